@@ -1,0 +1,4 @@
+// Package wire holds the messages that replicas exchange and store.
+package wire
+
+//go:generate protoc --go_out=. --go_opt=paths=source_relative --go-vtproto_out=. --go-vtproto_opt=paths=source_relative,features=marshal+unmarshal+size wire.proto
