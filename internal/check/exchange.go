@@ -1,0 +1,56 @@
+// Package check judges what clients sent to a pool and what they got back
+// against the pool's promises.
+//
+// It sees only HTTP bodies and the clients' own clock, has its own overlap
+// test, and imports nothing else of this module, so a mistake in the system
+// cannot hide itself here.
+//
+// A run gives every HTTP exchange to a [Recorder], then passes the
+// recorder's [History] to [Judge].
+package check
+
+import "time"
+
+// Caller says who made a request, and where.
+type Caller struct {
+	Provider string // the provider's id
+	Operator string // any name that is the same for one operator at all its provider's nodes
+	Node     string // the node's name; used only in reports
+}
+
+// Exchange is one HTTP request and its answer. Each retry and each page of a
+// query is an exchange of its own.
+type Exchange struct {
+	Caller
+	Method  string
+	Path    string // such as "/v1/flights/f1/activate"
+	IfMatch string // the header, with or without its quotes
+	Request []byte // the request's body
+
+	Sent   time.Time // no later than the first byte left: the real send, not the scheduled one
+	Done   time.Time // no earlier than the answer, or the error, arrived
+	Status int       // 0 if no whole answer came; NeverSent if no connection was made
+	Answer []byte    // the answer's body
+}
+
+// NeverSent is the status of an exchange whose request certainly reached no node.
+const NeverSent = -1
+
+// Marker returns a string to plant in a provider's flight ids and details.
+// It is URL-safe. Finding it in another provider's answer breaks the promise
+// of privacy.
+func Marker(provider string) string { return markerPrefix + provider + "~" }
+
+const markerPrefix = "Zq~"
+
+// Options say what Judge may assume.
+type Options struct {
+	// Others holds what the other load machines of the run wrote. Their
+	// queries are theirs to judge.
+	Others []*History
+	// ClockSkew is the most by which the load machines' clocks differ.
+	ClockSkew time.Duration
+	// Shared says that clients outside the histories also use the pool, so a
+	// reservation that nobody here filed is not a phantom.
+	Shared bool
+}
