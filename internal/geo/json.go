@@ -1,0 +1,48 @@
+package geo
+
+import (
+	"math"
+	"strconv"
+	"time"
+)
+
+// AppendVolumeJSON appends volume i as the HTTP interface shows it. Every number
+// reads back as the float64 that was sent. An area's unbounded sides are left out.
+func (p *Plan) AppendVolumeJSON(dst []byte, i int) []byte {
+	v := &p.volumes[i]
+	if v.isCircle() {
+		dst = appendPosition(append(dst, `{"circle":{"center":`...), p.positions[v.first])
+		dst = append(appendNumber(append(dst, `,"radius_m":`...), v.radiusM), '}')
+	} else {
+		dst = append(dst, `{"polygon":[`...)
+		for _, at := range p.positionsOf(v) {
+			dst = append(appendPosition(dst, at), ',')
+		}
+		dst[len(dst)-1] = ']'
+	}
+	if !math.IsInf(v.floorM, 0) {
+		dst = appendNumber(append(dst, `,"floor_m":`...), v.floorM)
+	}
+	if !math.IsInf(v.ceilingM, 0) {
+		dst = appendNumber(append(dst, `,"ceiling_m":`...), v.ceilingM)
+	}
+	if v.start != Always {
+		dst = AppendTimeJSON(append(dst, `,"start":`...), v.start)
+	}
+	if v.end != Forever {
+		dst = AppendTimeJSON(append(dst, `,"end":`...), v.end)
+	}
+	return append(dst, '}')
+}
+
+func appendPosition(dst []byte, at LngLat) []byte {
+	dst = append(appendNumber(append(dst, '['), at.Lng), ',')
+	return append(appendNumber(dst, at.Lat), ']')
+}
+
+func appendNumber(dst []byte, x float64) []byte { return strconv.AppendFloat(dst, x, 'f', -1, 64) }
+
+// AppendTimeJSON appends Unix microseconds as a quoted RFC 3339 time in UTC.
+func AppendTimeJSON(dst []byte, us int64) []byte {
+	return append(time.UnixMicro(us).UTC().AppendFormat(append(dst, '"'), time.RFC3339Nano), '"')
+}

@@ -1,0 +1,188 @@
+package geo
+
+import (
+	"fmt"
+	"slices"
+	"unsafe"
+)
+
+// Plan is a valid list of volumes, ready for overlap tests. It is immutable and
+// safe for concurrent use. Its bulk is in slices that hold no pointers, which
+// the garbage collector skips.
+type Plan struct {
+	volumes    []volume
+	positions  []LngLat // as sent
+	points     []vec    // parallel to positions; see volume.corners
+	trees      []tree   // one for each polygon of more than treeCorners, in order
+	start, end int64
+}
+
+// volume fills one cache line, and holds all that the quick refusals need.
+type volume struct {
+	start, end       int64
+	floorM, ceilingM float64
+	box              Box
+	radiusM          float64 // a circle's; zero for a polygon
+	first            uint16  // offset in positions and in points
+	sent             uint16  // how many positions; one for a circle
+	corners          uint16  // how many points: sent, less repeats
+	tree             uint16  // index in trees, if corners > treeCorners
+}
+
+// NewPlan checks and prepares volumes, which it copies. An error is a *FieldError.
+func NewPlan(volumes []Volume) (*Plan, error) { return fromVolumes(volumes, false) }
+
+// NewArea is NewPlan for a single volume whose altitudes may be infinite and
+// whose times may be Always and Forever. Errors name the field "area".
+func NewArea(v Volume) (*Plan, error) { return fromVolumes([]Volume{v}, true) }
+
+func fromVolumes(volumes []Volume, area bool) (*Plan, error) {
+	vertices := 0
+	for i := range volumes {
+		v := &volumes[i]
+		switch {
+		case v.Polygon != nil && v.RadiusM != 0:
+			return nil, inVolume(i, area, fieldError("", "has both a polygon and a circle; send one"))
+		case v.Polygon != nil && len(v.Polygon) < 3:
+			return nil, inVolume(i, area, fieldError(".polygon", "needs at least 3 vertices"))
+		}
+		vertices += max(1, len(v.Polygon))
+	}
+	p, err := allocate(len(volumes), vertices, area)
+	if err != nil {
+		return nil, err
+	}
+	for i := range volumes {
+		v, first := &volumes[i], len(p.positions)
+		if v.Polygon == nil {
+			p.positions = append(p.positions, v.Center)
+		}
+		p.positions = append(p.positions, v.Polygon...)
+		p.volumes[i] = volume{
+			start: v.Start, end: v.End, floorM: v.FloorM, ceilingM: v.CeilingM, radiusM: v.RadiusM,
+			first: uint16(first), sent: uint16(len(p.positions) - first),
+		}
+	}
+	return p.prepare(area)
+}
+
+// allocate returns a plan with room for its volumes, if they are within limits.
+func allocate(volumes, vertices int, area bool) (*Plan, error) {
+	switch {
+	case volumes == 0:
+		return nil, fieldError("volumes", "needs at least one volume")
+	case volumes > MaxVolumes:
+		return nil, fieldError("volumes", "has %d volumes; the limit is %d", volumes, MaxVolumes)
+	case vertices > MaxVertices && area:
+		return nil, fieldError("area.polygon", "has %d vertices; the limit is %d", vertices, MaxVertices)
+	case vertices > MaxVertices:
+		return nil, fieldError("volumes", "has %d vertices in all; the limit is %d", vertices, MaxVertices)
+	}
+	return &Plan{
+		volumes:   make([]volume, volumes),
+		positions: make([]LngLat, 0, vertices),
+		points:    make([]vec, vertices),
+	}, nil
+}
+
+// prepare checks what was sent and derives the rest.
+func (p *Plan) prepare(area bool) (*Plan, error) {
+	p.start, p.end = Forever, Always
+	for i := range p.volumes {
+		v := &p.volumes[i]
+		err := p.prepareOutline(v)
+		if err == nil {
+			err = v.checkRanges(area)
+		}
+		if err != nil {
+			return nil, inVolume(i, area, err)
+		}
+		p.start, p.end = min(p.start, v.start), max(p.end, v.end)
+	}
+	return p, nil
+}
+
+func inVolume(i int, area bool, err *FieldError) *FieldError {
+	if area {
+		err.Field = "area" + err.Field
+	} else {
+		err.Field = fmt.Sprintf("volumes[%d]%s", i, err.Field)
+	}
+	return err
+}
+
+func (v *volume) isCircle() bool { return v.sent == 1 }
+
+func (p *Plan) positionsOf(v *volume) []LngLat { return p.positions[v.first:][:v.sent] }
+
+// Len returns the number of volumes.
+func (p *Plan) Len() int { return len(p.volumes) }
+
+// Vertices returns the number of vertices, counted as for MaxVertices.
+func (p *Plan) Vertices() int { return len(p.positions) }
+
+// Volume returns a copy of volume i, exactly as it was sent.
+func (p *Plan) Volume(i int) Volume {
+	v := &p.volumes[i]
+	out := Volume{RadiusM: v.radiusM, FloorM: v.floorM, CeilingM: v.ceilingM, Start: v.start, End: v.end}
+	if v.isCircle() {
+		out.Center = p.positions[v.first]
+	} else {
+		out.Polygon = slices.Clone(p.positionsOf(v))
+	}
+	return out
+}
+
+// Volumes returns a copy of every volume.
+func (p *Plan) Volumes() []Volume {
+	out := make([]Volume, p.Len())
+	for i := range out {
+		out[i] = p.Volume(i)
+	}
+	return out
+}
+
+// Span returns the earliest start and the latest end.
+func (p *Plan) Span() (start, end int64) { return p.start, p.end }
+
+// Times returns the start and end of volume i.
+func (p *Plan) Times(i int) (start, end int64) { return p.volumes[i].start, p.volumes[i].end }
+
+// Altitudes returns the floor and ceiling of volume i.
+func (p *Plan) Altitudes(i int) (floorM, ceilingM float64) {
+	return p.volumes[i].floorM, p.volumes[i].ceilingM
+}
+
+// Box returns a box that holds the outline of volume i.
+func (p *Plan) Box(i int) Box { return p.volumes[i].box }
+
+// Shift returns the plan moved later by us microseconds. The two share their
+// outlines. An unbounded time stays unbounded.
+func (p *Plan) Shift(us int64) *Plan {
+	if us == 0 {
+		return p
+	}
+	shift := func(t int64) int64 {
+		if t == Always || t == Forever {
+			return t
+		}
+		return t + us
+	}
+	q := *p
+	q.start, q.end, q.volumes = shift(p.start), shift(p.end), slices.Clone(p.volumes)
+	for i := range q.volumes {
+		v := &q.volumes[i]
+		v.start, v.end = shift(v.start), shift(v.end)
+	}
+	return &q
+}
+
+// SizeBytes returns roughly how much memory the plan holds.
+func (p *Plan) SizeBytes() int {
+	size := int(unsafe.Sizeof(*p)) + len(p.volumes)*int(unsafe.Sizeof(volume{})) +
+		len(p.positions)*int(unsafe.Sizeof(LngLat{})+unsafe.Sizeof(vec{}))
+	for i := range p.trees {
+		size += int(unsafe.Sizeof(tree{})) + len(p.trees[i].strips)*int(unsafe.Sizeof(strip{}))
+	}
+	return size
+}
