@@ -1,0 +1,82 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// Status is a node's account of itself. Voter and Leader are of the index.
+type Status struct {
+	Node     string    `json:"node"`
+	Provider string    `json:"provider"`
+	Ready    bool      `json:"ready"`
+	Voter    bool      `json:"voter"`
+	Leader   string    `json:"leader"`
+	Pool     string    `json:"pool,omitempty"`
+	Version  string    `json:"version,omitempty"`
+	Index    LogStatus `json:"index"`
+	Book     LogStatus `json:"book"`
+}
+
+// LogStatus is a node's view of one replicated log.
+type LogStatus struct {
+	Ready   bool   `json:"ready"`
+	Voter   bool   `json:"voter"`
+	Leader  string `json:"leader"`
+	Term    uint64 `json:"term"`
+	Commit  uint64 `json:"commit"`
+	Applied uint64 `json:"applied"`
+	// Waiting says what a node that is not ready is waiting for.
+	Waiting string   `json:"waiting,omitempty"`
+	Alarms  []string `json:"alarms"`
+}
+
+// CredentialRequest asks for an operator's credential.
+type CredentialRequest struct {
+	Operator    string `json:"operator"`
+	MaxPriority int    `json:"max_priority,omitempty"`
+}
+
+// Credential is an issued credential. Token is shown only when it is issued.
+type Credential struct {
+	ID          string    `json:"id"`
+	Operator    string    `json:"operator"`
+	MaxPriority int       `json:"max_priority"`
+	Issued      time.Time `json:"issued,omitzero"`
+	Token       string    `json:"token,omitempty"`
+}
+
+// CredentialList is one page of issued credentials.
+type CredentialList struct {
+	Credentials []Credential `json:"credentials"`
+	Next        string       `json:"next,omitempty"`
+}
+
+// Status asks one node about itself. Use At to say which.
+func (c *Client) Status(ctx context.Context) (*Status, error) {
+	return call[Status](ctx, c, Request{Method: http.MethodGet, Path: "/v1/status"})
+}
+
+// IssueCredential issues an operator's credential. It needs the provider's own.
+func (c *Client) IssueCredential(ctx context.Context, want CredentialRequest) (*Credential, error) {
+	return call[Credential](ctx, c, Request{Method: http.MethodPost, Path: "/v1/credentials", Body: &want})
+}
+
+// RevokeCredential revokes a credential at every node of the provider.
+func (c *Client) RevokeCredential(ctx context.Context, id string) error {
+	return c.remove(ctx, "/v1/credentials/"+url.PathEscape(id))
+}
+
+// Credentials yields the issued credentials, without their tokens.
+func (c *Client) Credentials(ctx context.Context) iter.Seq2[Credential, error] {
+	return pages(func(page string) ([]Credential, string, error) {
+		list, err := call[CredentialList](ctx, c, Request{Method: http.MethodGet, Path: withPage("/v1/credentials", page)})
+		if err != nil {
+			return nil, "", err
+		}
+		return list.Credentials, list.Next, nil
+	})
+}

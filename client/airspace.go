@@ -1,0 +1,141 @@
+package client
+
+import "time"
+
+// LngLat is a point in degrees: longitude, then latitude.
+type LngLat = [2]float64
+
+// Circle is an outline of a radius in metres on the WGS84 ellipsoid.
+type Circle struct {
+	Center  LngLat  `json:"center"`
+	RadiusM float64 `json:"radius_m"`
+}
+
+// Volume is a polygon or a circle, between two altitudes and two times.
+// Altitudes are metres above the WGS84 ellipsoid, times are kept to the
+// microsecond, and both ranges are half-open.
+type Volume struct {
+	Polygon  []LngLat  `json:"polygon,omitempty"`
+	Circle   *Circle   `json:"circle,omitempty"`
+	FloorM   float64   `json:"floor_m"`
+	CeilingM float64   `json:"ceiling_m"`
+	Start    time.Time `json:"start"`
+	End      time.Time `json:"end"`
+}
+
+// Area is a volume whose altitudes and times are optional. A nil altitude or a
+// zero time leaves the area unbounded that way.
+type Area struct {
+	Polygon  []LngLat  `json:"polygon,omitempty"`
+	Circle   *Circle   `json:"circle,omitempty"`
+	FloorM   *float64  `json:"floor_m,omitempty"`
+	CeilingM *float64  `json:"ceiling_m,omitempty"`
+	Start    time.Time `json:"start,omitzero"`
+	End      time.Time `json:"end,omitzero"`
+}
+
+// Area returns the area that covers exactly v.
+func (v Volume) Area() Area {
+	return Area{Polygon: v.Polygon, Circle: v.Circle, FloorM: &v.FloorM, CeilingM: &v.CeilingM, Start: v.Start, End: v.End}
+}
+
+// The kinds of a Reservation.
+const (
+	KindReservation = "reservation"
+	KindRestriction = "restriction"
+	KindHazard      = "hazard"
+)
+
+// The states of a Flight and of its Reservation.
+const (
+	StateAccepted      = "accepted"
+	StateActivated     = "activated"
+	StateNonconforming = "nonconforming"
+	StateContingent    = "contingent"
+	StateEnded         = "ended"
+	StateCancelled     = "cancelled"
+)
+
+// Reservation is an entry of the index, as anyone in the pool sees it.
+type Reservation struct {
+	ID        string   `json:"id"`
+	Kind      string   `json:"kind"`
+	Provider  string   `json:"provider"`
+	Priority  int      `json:"priority"`
+	State     string   `json:"state"`
+	Token     string   `json:"token"`
+	Custodian string   `json:"custodian,omitempty"`
+	Volumes   []Volume `json:"volumes"`
+}
+
+// ReservationRequest is a raw commit, for providers that do their own planning.
+type ReservationRequest struct {
+	Volumes  []Volume `json:"volumes"`
+	Priority int      `json:"priority,omitempty"`
+	// Key holds the current token of every entry that the volumes overlap.
+	Key []string `json:"key,omitempty"`
+}
+
+// RestrictionRequest closes volumes to new flights. Only an authority named in
+// the charter may send one.
+type RestrictionRequest struct {
+	Volumes []Volume `json:"volumes"`
+}
+
+// QueryRequest asks what overlaps an area.
+type QueryRequest struct {
+	Area Area `json:"area"`
+	// Page is the Next of the previous page.
+	Page string `json:"page,omitempty"`
+}
+
+// QueryResult lists reservations, each with only its volumes that overlap the area.
+type QueryResult struct {
+	// Cursor is where an event stream takes over from this answer.
+	Cursor       string        `json:"cursor"`
+	Reservations []Reservation `json:"reservations"`
+	Next         string        `json:"next,omitempty"`
+}
+
+// Meeting says that one volume of a plan meets a reservation, and when.
+type Meeting struct {
+	// Volume is the position in the plan's volumes, from 0.
+	Volume      int       `json:"volume"`
+	Reservation string    `json:"reservation"`
+	Start       time.Time `json:"start"`
+	End         time.Time `json:"end"`
+}
+
+// Obstacles is what stands in a plan's way: the body of a dry run, and of a 409.
+type Obstacles struct {
+	// Conflicts is what blocks the plan.
+	Conflicts []Reservation `json:"conflicts"`
+	// Missed is what the key lacked. It may share entries with Conflicts.
+	Missed   []Reservation `json:"missed"`
+	Meetings []Meeting     `json:"meetings,omitempty"`
+	// ClosedRegions names the regions whose terms refuse the plan.
+	ClosedRegions []string `json:"closed_regions,omitempty"`
+	// EarliestDelayS is the least delay that would clear the plan, if one was found.
+	EarliestDelayS *float64 `json:"earliest_delay_s,omitempty"`
+	Next           string   `json:"next,omitempty"`
+}
+
+// Closure closes a region to inbound flights under a priority. A zero time is unbounded.
+type Closure struct {
+	Start time.Time `json:"start,omitzero"`
+	End   time.Time `json:"end,omitzero"`
+	// BelowPriority is the lowest priority that may still enter.
+	BelowPriority int `json:"below_priority"`
+}
+
+// Terms are a provider's standing terms for its region. With no closures it is open.
+type Terms struct {
+	// Region is the provider's id. It is left out when terms are published.
+	Region   string    `json:"region,omitempty"`
+	Closures []Closure `json:"closures"`
+}
+
+// TermsList holds the terms of every region.
+type TermsList struct {
+	Terms []Terms `json:"terms"`
+}

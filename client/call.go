@@ -1,0 +1,222 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/bytedance/sonic"
+)
+
+const (
+	maxAnswerBytes = 256 << 20
+	maxPooledBytes = 1 << 20
+	firstPause     = 25 * time.Millisecond
+	longestPause   = time.Second
+)
+
+var (
+	// codec copies strings out of the answer, whose buffer is used again.
+	codec       = sonic.Config{CopyString: true}.Froze()
+	buffers     = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+	contentJSON = []string{"application/json"}
+)
+
+// Request is a call in the raw, for Do.
+type Request struct {
+	Method string
+	// Path may end in a query string.
+	Path string
+	// IfMatch is a token, without quotes.
+	IfMatch string
+	// Body is encoded as JSON, unless it is nil or a []byte.
+	Body any
+}
+
+// Do sends a request, repeating it at other nodes as needed, and decodes a
+// successful answer into out, which may be nil. A *[]byte receives the answer
+// undecoded, in the space that it already has.
+func (c *Client) Do(ctx context.Context, request Request, out any) error {
+	_, err := c.do(ctx, request, out)
+	return err
+}
+
+// do also reports whether some attempt went unanswered.
+func (c *Client) do(ctx context.Context, request Request, out any) (unanswered bool, err error) {
+	body, ok := request.Body.([]byte)
+	if !ok && request.Body != nil {
+		if body, err = codec.Marshal(request.Body); err != nil {
+			return false, fmt.Errorf("client: encode the request: %w", err)
+		}
+	}
+	return c.retry(ctx, request, func(at *node) (int, error) {
+		return c.exchange(ctx, at, request, body, out)
+	})
+}
+
+func call[T any](ctx context.Context, c *Client, request Request) (*T, error) {
+	out := new(T)
+	err := c.Do(ctx, request, out)
+	if err == nil {
+		return out, nil
+	}
+	if blocked := Refusal(err); blocked != nil {
+		if pageErr := c.gatherObstacles(ctx, request, blocked); pageErr != nil {
+			return nil, errors.Join(err, pageErr)
+		}
+	}
+	return nil, err
+}
+
+// remove deletes something. If an unanswered attempt came first, "not found" is its doing.
+func (c *Client) remove(ctx context.Context, path string) error {
+	unanswered, err := c.do(ctx, Request{Method: http.MethodDelete, Path: path}, nil)
+	if unanswered && StatusOf(err) == http.StatusNotFound {
+		return nil
+	}
+	return err
+}
+
+// retry runs try at one node after another, until one gives a verdict or time is up.
+func (c *Client) retry(ctx context.Context, request Request, try func(*node) (int, error)) (unanswered bool, err error) {
+	began, pause := time.Now(), firstPause
+	for number, now := 1, began; ; number, now = number+1, time.Now() {
+		at := c.pick(now)
+		var status int
+		status, err = try(at)
+		unknown := status == http.StatusGatewayTimeout || (status == 0 && !neverSent(err))
+		if c.config.OnAttempt != nil {
+			c.config.OnAttempt(ctx, Attempt{
+				Number: number, Node: at.url, Method: request.Method, Path: request.Path,
+				Sent: now, Done: time.Now(), Status: status, Err: err, Unknown: unknown,
+			})
+		}
+		if !worthRepeating(status) {
+			return unanswered, err
+		}
+		unanswered = unanswered || unknown
+		if ctx.Err() != nil {
+			break
+		}
+		at.shunnedUntil.Store(time.Now().Add(shunFor).UnixNano())
+		if c.config.NoRetry || time.Since(began) >= c.config.RetryFor {
+			break
+		}
+		if number%len(c.nodes) == 0 { // Every node has had its turn.
+			if !sleep(ctx, max(pause, retryAfter(err))) {
+				err = errors.Join(err, ctx.Err())
+				break
+			}
+			pause = min(2*pause, longestPause)
+		}
+	}
+	if unanswered {
+		err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	}
+	return unanswered, err
+}
+
+func worthRepeating(status int) bool {
+	switch status {
+	case 0, http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+		return true
+	}
+	return false
+}
+
+func neverSent(err error) bool {
+	failure, ok := errors.AsType[*net.OpError](err)
+	return ok && failure.Op == "dial"
+}
+
+func retryAfter(err error) time.Duration {
+	if answer, ok := errors.AsType[*Error](err); ok {
+		return answer.RetryAfter
+	}
+	return 0
+}
+
+// sleep waits d and up to a quarter more, so that refused clients do not return in step.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d + rand.N(d/4)): //nolint:gosec // Jitter is no secret.
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (c *Client) newRequest(ctx context.Context, at *node, request Request, body io.Reader) (*http.Request, error) {
+	r, err := http.NewRequestWithContext(ctx, request.Method, at.url+request.Path, body)
+	if err != nil {
+		return nil, err
+	}
+	r.Header["Authorization"] = c.authorization
+	if request.IfMatch != "" {
+		r.Header["If-Match"] = []string{`"` + request.IfMatch + `"`}
+	}
+	return r, nil
+}
+
+// exchange makes one attempt. Its status is 0 if no whole answer came.
+func (c *Client) exchange(ctx context.Context, at *node, request Request, body []byte, out any) (int, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.config.AttemptTimeout)
+	defer cancel()
+	r, err := c.newRequest(ctx, at, request, bytes.NewReader(body))
+	if err != nil {
+		return http.StatusBadRequest, err
+	}
+	if body != nil {
+		r.Header["Content-Type"] = contentJSON
+	}
+	response, err := c.config.Transport.RoundTrip(r)
+	if err != nil {
+		return 0, fmt.Errorf("%s: %w", at.url, err)
+	}
+	return readAnswer(response, out)
+}
+
+func readAnswer(response *http.Response, out any) (int, error) {
+	defer func() { _ = response.Body.Close() }()
+	buffer := buffers.Get().(*bytes.Buffer)
+	defer func() {
+		if buffer.Reset(); buffer.Cap() <= maxPooledBytes {
+			buffers.Put(buffer)
+		}
+	}()
+	if _, err := buffer.ReadFrom(http.MaxBytesReader(nil, response.Body, maxAnswerBytes)); err != nil {
+		return 0, fmt.Errorf("read the answer: %w", err)
+	}
+	if response.StatusCode >= http.StatusMultipleChoices {
+		return response.StatusCode, errorOf(response, buffer.Bytes())
+	}
+	switch out := out.(type) {
+	case nil:
+	case *[]byte:
+		*out = append((*out)[:0], buffer.Bytes()...)
+	default:
+		if err := codec.Unmarshal(buffer.Bytes(), out); err != nil {
+			return response.StatusCode, fmt.Errorf("client: decode the answer: %w", err)
+		}
+	}
+	return response.StatusCode, nil
+}
+
+func errorOf(response *http.Response, body []byte) *Error {
+	answer := &Error{Status: response.StatusCode}
+	if codec.Unmarshal(body, answer) != nil || answer.Code == "" {
+		answer.Problem = Problem{Code: "unexpected_answer", Message: http.StatusText(response.StatusCode)}
+	}
+	if seconds, err := strconv.Atoi(response.Header.Get("Retry-After")); err == nil {
+		answer.RetryAfter = time.Duration(seconds) * time.Second
+	}
+	return answer
+}

@@ -1,0 +1,159 @@
+// Package client is the Go client of Airpact's HTTP API, and holds its wire types.
+//
+// A Client names several nodes of one provider and spreads calls over them.
+// When a node is down, overloaded, cut off or slow, the same request is sent
+// to another, which is safe: a node recognises a repeat and never applies it twice.
+//
+//	c, err := client.New(client.Config{URLs: urls, Token: token})
+//	flight, err := c.File(ctx, "delivery-17", client.FlightRequest{Volumes: volumes})
+//	if blocked := client.Refusal(err); blocked != nil {
+//		// blocked.Conflicts is in the way.
+//	}
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	defaultRetryFor = 30 * time.Second
+	// A node answers within 5 s, so one that takes longer is paused or cut off.
+	defaultAttemptTimeout = 6 * time.Second
+	// shunFor is how long a node that failed is tried only after the others.
+	shunFor             = time.Second
+	maxIdleConnsPerNode = 4096
+)
+
+// Config describes a Client. Only URLs is required.
+type Config struct {
+	// URLs are nodes of one provider. Plain http is for loopback only.
+	URLs []string
+	// Token is the bearer credential.
+	Token string
+	// NoRetry makes one attempt of each call, and never reconnects a stream.
+	NoRetry bool
+	// RetryFor is how long a call goes on starting new attempts. The default is 30 s.
+	RetryFor time.Duration
+	// AttemptTimeout bounds one attempt. The default is 6 s.
+	AttemptTimeout time.Duration
+	// OnAttempt sees every attempt as it ends, on the caller's goroutine and
+	// with the caller's context.
+	OnAttempt func(context.Context, Attempt)
+	// TLS configures https, for instance with a private certificate authority.
+	TLS *tls.Config
+	// Transport replaces the client's own pool of connections; TLS is then unused.
+	Transport http.RoundTripper
+}
+
+// Attempt is one try of a request at one node.
+type Attempt struct {
+	// Number counts from 1 within a request.
+	Number       int
+	Node         string
+	Method, Path string
+	Sent, Done   time.Time
+	// Status is 0 if no whole answer came.
+	Status int
+	// Err is nil for a success, an *Error for another answer, or the connection's error.
+	Err error
+	// Unknown is whether this attempt may have taken effect without saying so.
+	Unknown bool
+}
+
+// Client calls the nodes of one provider. It is safe for concurrent use.
+type Client struct {
+	config        Config
+	authorization []string
+	nodes         []*node
+	turn          *atomic.Uint64
+}
+
+type node struct {
+	url string
+	// shunnedUntil is in Unix nanoseconds.
+	shunnedUntil atomic.Int64
+}
+
+// New returns a client. It opens no connection until the first call.
+func New(config Config) (*Client, error) {
+	if len(config.URLs) == 0 {
+		return nil, errors.New("client: give the URL of at least one node")
+	}
+	config.RetryFor = cmp.Or(config.RetryFor, defaultRetryFor)
+	config.AttemptTimeout = cmp.Or(config.AttemptTimeout, defaultAttemptTimeout)
+	if config.Transport == nil {
+		config.Transport = &http.Transport{
+			DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
+			TLSClientConfig:     config.TLS,
+			TLSHandshakeTimeout: config.AttemptTimeout,
+			MaxIdleConnsPerHost: maxIdleConnsPerNode,
+			IdleConnTimeout:     90 * time.Second,
+			DisableCompression:  true,
+		}
+	}
+	c := &Client{config: config, turn: new(atomic.Uint64)}
+	for _, address := range config.URLs {
+		if err := checkURL(address); err != nil {
+			return nil, err
+		}
+		c.nodes = append(c.nodes, &node{url: strings.TrimRight(address, "/")})
+	}
+	return c.WithToken(config.Token), nil
+}
+
+func checkURL(address string) error {
+	parsed, err := url.Parse(address)
+	if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+		return fmt.Errorf("client: %q is not a node's URL, such as https://node.example:7400", address)
+	}
+	ip, _ := netip.ParseAddr(parsed.Hostname())
+	if parsed.Scheme == "http" && !ip.IsLoopback() && parsed.Hostname() != "localhost" {
+		return fmt.Errorf("client: %s would send credentials in the clear: use https beyond loopback", address)
+	}
+	return nil
+}
+
+// WithToken returns a client with another credential, which shares c's connections.
+func (c *Client) WithToken(token string) *Client {
+	other := *c
+	other.authorization = nil
+	if token != "" {
+		other.authorization = []string{"Bearer " + token}
+	}
+	return &other
+}
+
+// At returns a client that calls only the i-th of c's nodes, and shares c's connections.
+func (c *Client) At(i int) *Client {
+	other := *c
+	other.nodes = c.nodes[i : i+1]
+	return &other
+}
+
+// Close closes idle connections. The client can still be used.
+func (c *Client) Close() {
+	(&http.Client{Transport: c.config.Transport}).CloseIdleConnections()
+}
+
+// pick takes the nodes in turn, and passes over those that failed lately unless all did.
+func (c *Client) pick(now time.Time) *node {
+	first, count := c.turn.Add(1), uint64(len(c.nodes))
+	best := c.nodes[first%count]
+	for i := uint64(1); i < count && best.shunnedUntil.Load() > now.UnixNano(); i++ {
+		if next := c.nodes[(first+i)%count]; next.shunnedUntil.Load() < best.shunnedUntil.Load() {
+			best = next
+		}
+	}
+	return best
+}

@@ -1,0 +1,49 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+)
+
+// ErrOutcomeUnknown is wrapped by the error of a call that may have taken
+// effect: an attempt timed out or lost its connection, and no later attempt
+// settled the matter. Repeat the same call to learn the outcome.
+var ErrOutcomeUnknown = errors.New("outcome unknown")
+
+// Problem is the "error" member of every answer that is not a success.
+type Problem struct {
+	Code    string `json:"code"`
+	Message string `json:"message"`
+	// Field names the input at fault, as in "volumes[3].polygon".
+	Field string `json:"field,omitempty"`
+}
+
+// Error is a node's answer other than success. Obstacles is filled in for a 409.
+type Error struct {
+	Status     int           `json:"-"`
+	RetryAfter time.Duration `json:"-"`
+	Problem    `json:"error"`
+	Obstacles
+}
+
+func (e *Error) Error() string {
+	return fmt.Sprintf("%s (%d %s)", e.Message, e.Status, e.Code)
+}
+
+// StatusOf returns the HTTP status that err holds, or 0 if it holds none.
+func StatusOf(err error) int {
+	if answer, ok := errors.AsType[*Error](err); ok {
+		return answer.Status
+	}
+	return 0
+}
+
+// Refusal returns what blocked a plan, or nil if err is not a 409.
+func Refusal(err error) *Obstacles {
+	if answer, ok := errors.AsType[*Error](err); ok && answer.Status == http.StatusConflict {
+		return &answer.Obstacles
+	}
+	return nil
+}

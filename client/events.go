@@ -1,0 +1,215 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// The types of an Event.
+const (
+	// EventChange is a change in a subscribed area.
+	EventChange = "change"
+	// EventResync says that the reader fell too far behind and must query again.
+	EventResync = "resync"
+	// EventFlight is news of one of the caller's own flights.
+	EventFlight = "flight"
+)
+
+// The values of Change.Change.
+const (
+	ChangePut     = "put"
+	ChangeRemoved = "removed"
+)
+
+const (
+	// A node sends a comment every 5 s, so a stream this quiet is dead.
+	streamSilence = 12 * time.Second
+	maxEventBytes = 32 << 20
+)
+
+// Change is the data of a change event.
+type Change struct {
+	Change        string      `json:"change"`
+	Reservation   Reservation `json:"reservation"`
+	Subscriptions []string    `json:"subscriptions"`
+}
+
+// FlightNews is the data of a flight event: a flight's state, flags or custody have changed.
+type FlightNews struct {
+	ID          string `json:"id"`
+	Reservation string `json:"reservation"`
+	State       string `json:"state"`
+	Token       string `json:"token"`
+	Custodian   string `json:"custodian"`
+	Flags       []Flag `json:"flags"`
+	// HandoffOverdue names the provider that should have taken custody and has not.
+	HandoffOverdue string `json:"handoff_overdue,omitempty"`
+}
+
+// Event is one server-sent event.
+type Event struct {
+	// ID is a cursor, to resume from at any node of the provider.
+	ID   string
+	Type string
+	// Change is set for EventChange, and Flight for EventFlight, unless the stream is Raw.
+	Change *Change
+	Flight *FlightNews
+	// Data is the event's JSON. It is good until the next call of Next.
+	Data []byte
+}
+
+// EventOptions selects what a stream carries.
+type EventOptions struct {
+	// Subscriptions narrows the stream to these. The default is all of the caller's.
+	Subscriptions []string
+	// After is a cursor, from a query or an event. The default is now.
+	After string
+	// Flights adds news of the caller's own flights.
+	Flights bool
+	// Raw leaves events undecoded.
+	Raw bool
+}
+
+// Stream reads events in order. When its connection breaks it resumes at
+// another node, with no gap and no duplicate. One goroutine may use it at a
+// time; cancel its context to interrupt Next.
+type Stream struct {
+	ctx     context.Context //nolint:containedctx // A stream is one long call.
+	client  *Client
+	request Request
+	raw     bool
+	cursor  string
+	data    []byte
+
+	// The present connection.
+	lines    *bufio.Scanner
+	hangUp   func()
+	watchdog *time.Timer
+}
+
+// Events opens a stream. Every change acknowledged after it returns is in the stream.
+func (c *Client) Events(ctx context.Context, options EventOptions) (*Stream, error) {
+	query := url.Values{"subscription": options.Subscriptions}
+	if options.Flights {
+		query.Set("flights", "true")
+	}
+	s := &Stream{
+		ctx: ctx, client: c, raw: options.Raw, cursor: options.After,
+		request: Request{Method: http.MethodGet, Path: "/v1/events?" + query.Encode()},
+	}
+	if err := s.connect(); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// Cursor returns the point from which a new stream would carry on.
+func (s *Stream) Cursor() string { return s.cursor }
+
+// Close ends the stream.
+func (s *Stream) Close() {
+	if s.lines != nil {
+		s.hangUp()
+		s.lines = nil
+	}
+}
+
+// Next waits for the next event.
+func (s *Stream) Next() (Event, error) {
+	for s.lines != nil {
+		event, err := s.read()
+		if err == nil {
+			err = s.decode(&event)
+			return event, err
+		}
+		s.Close()
+		if s.client.config.NoRetry || !sleep(s.ctx, firstPause) {
+			return Event{}, cmp.Or(s.ctx.Err(), err)
+		}
+		if err := s.connect(); err != nil {
+			return Event{}, err
+		}
+	}
+	return Event{}, io.ErrClosedPipe
+}
+
+func (s *Stream) connect() error {
+	_, err := s.client.retry(s.ctx, s.request, s.connectTo)
+	return err
+}
+
+func (s *Stream) connectTo(at *node) (int, error) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	s.watchdog = time.AfterFunc(s.client.config.AttemptTimeout, cancel)
+	defer s.watchdog.Stop()
+	r, err := s.client.newRequest(ctx, at, s.request, nil)
+	if err != nil {
+		cancel()
+		return http.StatusBadRequest, err
+	}
+	if s.cursor != "" {
+		r.Header.Set("Last-Event-ID", s.cursor)
+	}
+	response, err := s.client.config.Transport.RoundTrip(r) //nolint:bodyclose // hangUp or readAnswer closes it.
+	if err != nil {
+		cancel()
+		return 0, fmt.Errorf("%s: %w", at.url, err)
+	}
+	if response.StatusCode != http.StatusOK {
+		defer cancel()
+		return readAnswer(response, nil)
+	}
+	s.cursor = cmp.Or(s.cursor, response.Header.Get("Airpact-Cursor"))
+	s.hangUp = func() { cancel(); _ = response.Body.Close() }
+	s.lines = bufio.NewScanner(response.Body)
+	s.lines.Buffer(nil, maxEventBytes)
+	return http.StatusOK, nil
+}
+
+// read returns the connection's next whole event. The cursor moves only at the
+// blank line that ends a block, so an event cut short is sent again.
+func (s *Stream) read() (Event, error) {
+	defer s.watchdog.Stop()
+	s.watchdog.Reset(streamSilence)
+	for event := (Event{}); s.lines.Scan(); {
+		name, value, _ := bytes.Cut(s.lines.Bytes(), []byte(": "))
+		switch string(name) {
+		case "id":
+			event.ID = string(value)
+		case "event":
+			event.Type = string(value)
+		case "data":
+			s.data = append(s.data[:0], value...)
+			event.Data = s.data
+		case "":
+			if len(value) > 0 {
+				continue // A comment.
+			}
+			s.cursor = cmp.Or(event.ID, s.cursor)
+			if event.Data != nil {
+				return event, nil
+			}
+			event = Event{}
+			s.watchdog.Reset(streamSilence)
+		}
+	}
+	return Event{}, cmp.Or(s.lines.Err(), io.ErrUnexpectedEOF)
+}
+
+func (s *Stream) decode(event *Event) error {
+	switch {
+	case s.raw:
+	case event.Type == EventChange:
+		return codec.Unmarshal(event.Data, &event.Change)
+	case event.Type == EventFlight:
+		return codec.Unmarshal(event.Data, &event.Flight)
+	}
+	return nil
+}

@@ -1,0 +1,158 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"iter"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// FlightRequest is a whole plan.
+type FlightRequest struct {
+	Volumes  []Volume `json:"volumes,omitempty"`
+	Priority int      `json:"priority,omitempty"`
+	// Details is any JSON object. It never leaves the provider.
+	Details json.RawMessage `json:"details,omitempty"`
+	// DelayUpToS lets the pool grant the earliest clear departure within this many seconds.
+	DelayUpToS float64 `json:"delay_up_to_s,omitempty"`
+}
+
+// Leg is a stretch of a flight in one region. Region is a provider's id.
+type Leg struct {
+	Region string    `json:"region"`
+	Start  time.Time `json:"start"`
+	End    time.Time `json:"end"`
+}
+
+// Flag names something that now conflicts with a flight.
+type Flag struct {
+	Reason      string `json:"reason"`
+	Reservation string `json:"reservation"`
+}
+
+// Flight is a flight as its own operator sees it.
+type Flight struct {
+	ID          string   `json:"id"`
+	State       string   `json:"state"`
+	Reservation string   `json:"reservation"`
+	Token       string   `json:"token"`
+	Priority    int      `json:"priority"`
+	Volumes     []Volume `json:"volumes"`
+	DelayS      float64  `json:"delay_s"`
+	Legs        []Leg    `json:"legs"`
+	Custodian   string   `json:"custodian"`
+	Outranks    []string `json:"outranks"`
+	Flags       []Flag   `json:"flags"`
+	// Details is filled in when the flight is read or listed.
+	Details json.RawMessage `json:"details,omitempty"`
+	// Pass is a bearer token, good at any provider, that names only the reservation.
+	Pass string `json:"pass,omitempty"`
+	// EndSecret ends the flight at any provider. Reveal it only for that.
+	EndSecret string `json:"end_secret,omitempty"`
+}
+
+// FlightList is one page of an operator's flights.
+type FlightList struct {
+	Flights []Flight `json:"flights"`
+	Next    string   `json:"next,omitempty"`
+}
+
+// Position is where a drone was. A zero Time means now.
+type Position struct {
+	Point     LngLat    `json:"point"`
+	AltitudeM float64   `json:"altitude_m"`
+	Time      time.Time `json:"time,omitzero"`
+}
+
+// PositionResult answers a position report.
+type PositionResult struct {
+	// Conforming is whether the position lies inside the flight's volumes.
+	Conforming bool   `json:"conforming"`
+	State      string `json:"state"`
+	Custodian  string `json:"custodian"`
+}
+
+// EndRequest ends a flight away from its home provider.
+type EndRequest struct {
+	Secret string `json:"secret"`
+}
+
+func flightPath(id string) string { return "/v1/flights/" + url.PathEscape(id) }
+
+// File files a new flight. A refusal is an *Error with status 409.
+func (c *Client) File(ctx context.Context, id string, plan FlightRequest) (*Flight, error) {
+	return c.Change(ctx, id, "", plan)
+}
+
+// Change replaces the plan of the flight whose current token is token. A
+// refusal leaves the old plan in force.
+func (c *Client) Change(ctx context.Context, id, token string, plan FlightRequest) (*Flight, error) {
+	return call[Flight](ctx, c, Request{Method: http.MethodPut, Path: flightPath(id), IfMatch: token, Body: &plan})
+}
+
+// Flight reads a flight, with its details.
+func (c *Client) Flight(ctx context.Context, id string) (*Flight, error) {
+	return call[Flight](ctx, c, Request{Method: http.MethodGet, Path: flightPath(id)})
+}
+
+// Cancel cancels a flight and frees its sky.
+func (c *Client) Cancel(ctx context.Context, id string) (*Flight, error) {
+	return call[Flight](ctx, c, Request{Method: http.MethodDelete, Path: flightPath(id)})
+}
+
+// Activate says that the flight is about to take off. It gets a new token.
+func (c *Client) Activate(ctx context.Context, id string) (*Flight, error) {
+	return call[Flight](ctx, c, Request{Method: http.MethodPost, Path: flightPath(id) + "/activate"})
+}
+
+// End ends a flight and frees the rest of its sky.
+func (c *Client) End(ctx context.Context, id string) (*Flight, error) {
+	return call[Flight](ctx, c, Request{Method: http.MethodPost, Path: flightPath(id) + "/end"})
+}
+
+// Check is a dry run: it says what would block the plan, and reserves nothing.
+func (c *Client) Check(ctx context.Context, plan FlightRequest) (*Obstacles, error) {
+	request := Request{Method: http.MethodPost, Path: "/v1/check", Body: &plan}
+	found, err := call[Obstacles](ctx, c, request)
+	if err != nil {
+		return nil, err
+	}
+	return found, c.gatherObstacles(ctx, request, found)
+}
+
+// FlightsPage reads one page of the caller's flights. The first page is "".
+func (c *Client) FlightsPage(ctx context.Context, page string) (*FlightList, error) {
+	return call[FlightList](ctx, c, Request{Method: http.MethodGet, Path: withPage("/v1/flights", page)})
+}
+
+// Flights yields all of the caller's flights. An error ends the sequence.
+func (c *Client) Flights(ctx context.Context) iter.Seq2[Flight, error] {
+	return pages(func(page string) ([]Flight, string, error) {
+		list, err := c.FlightsPage(ctx, page)
+		if err != nil {
+			return nil, "", err
+		}
+		return list.Flights, list.Next, nil
+	})
+}
+
+// ReportPosition reports a position to the flight's home provider.
+func (c *Client) ReportPosition(ctx context.Context, id string, at Position) (*PositionResult, error) {
+	return call[PositionResult](ctx, c, Request{Method: http.MethodPost, Path: flightPath(id) + "/positions", Body: &at})
+}
+
+// ReportPositionWithPass reports a position to the flight's custodian, whose
+// nodes c must name. The client's own credential is not sent.
+func (c *Client) ReportPositionWithPass(ctx context.Context, reservation, pass string, at Position) (*PositionResult, error) {
+	request := Request{Method: http.MethodPost, Path: reservationPath(reservation) + "/positions", Body: &at}
+	return call[PositionResult](ctx, c.WithToken(pass), request)
+}
+
+// EndWithSecret ends a flight at any provider, even if its home provider is
+// down. The client's own credential is not sent.
+func (c *Client) EndWithSecret(ctx context.Context, reservation, pass, secret string) (*Reservation, error) {
+	request := Request{Method: http.MethodPost, Path: reservationPath(reservation) + "/end", Body: &EndRequest{Secret: secret}}
+	return call[Reservation](ctx, c.WithToken(pass), request)
+}

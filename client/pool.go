@@ -1,0 +1,61 @@
+package client
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+)
+
+// Pool is the pool.json that `airpact up` writes.
+type Pool struct {
+	Providers []PoolProvider `json:"providers"`
+}
+
+// PoolProvider is one provider of a local pool.
+type PoolProvider struct {
+	ID          string          `json:"id"`
+	Name        string          `json:"name"`
+	Region      []LngLat        `json:"region"`
+	Credentials PoolCredentials `json:"credentials"`
+	Nodes       []PoolNode      `json:"nodes"`
+}
+
+// PoolCredentials are bearer tokens, good at any node of one provider.
+type PoolCredentials struct {
+	// Operator may use priority 0.
+	Operator string `json:"operator"`
+	// Emergency is an operator who may use priorities 0 to 100.
+	Emergency string `json:"emergency"`
+	// Provider is the provider's own.
+	Provider string `json:"provider"`
+}
+
+// PoolNode is one node of a local pool.
+type PoolNode struct {
+	Name string `json:"name"`
+	URL  string `json:"url"`
+	Dir  string `json:"dir"`
+	PID  int    `json:"pid"`
+}
+
+// ReadPool reads a pool.json file.
+func ReadPool(path string) (*Pool, error) {
+	data, err := os.ReadFile(path) //nolint:gosec // The caller names the file.
+	if err != nil {
+		return nil, err
+	}
+	var pool Pool
+	if err := json.Unmarshal(data, &pool); err != nil {
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
+	return &pool, nil
+}
+
+// URLs lists the addresses of the provider's nodes.
+func (p PoolProvider) URLs() []string {
+	urls := make([]string, len(p.Nodes))
+	for i, node := range p.Nodes {
+		urls[i] = node.URL
+	}
+	return urls
+}

@@ -1,0 +1,66 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+)
+
+func reservationPath(id string) string { return "/v1/reservations/" + url.PathEscape(id) }
+func restrictionPath(id string) string { return "/v1/restrictions/" + url.PathEscape(id) }
+
+// Query returns everything that overlaps the area, following pages to the end.
+func (c *Client) Query(ctx context.Context, area Area) (*QueryResult, error) {
+	all, err := c.QueryPage(ctx, QueryRequest{Area: area})
+	for err == nil && all.Next != "" {
+		var more *QueryResult
+		if more, err = c.QueryPage(ctx, QueryRequest{Area: area, Page: all.Next}); err != nil {
+			return nil, err
+		}
+		all.Reservations, all.Next = append(all.Reservations, more.Reservations...), more.Next
+	}
+	return all, err
+}
+
+// QueryPage returns one page of a query.
+func (c *Client) QueryPage(ctx context.Context, query QueryRequest) (*QueryResult, error) {
+	return call[QueryResult](ctx, c, Request{Method: http.MethodPost, Path: "/v1/query", Body: &query})
+}
+
+// Reservation reads one live entry of the index.
+func (c *Client) Reservation(ctx context.Context, id string) (*Reservation, error) {
+	return call[Reservation](ctx, c, Request{Method: http.MethodGet, Path: reservationPath(id)})
+}
+
+// PutReservation makes a raw commit under a UUID, with the provider's
+// credential. token is "" for a new reservation, and its current token for a change.
+func (c *Client) PutReservation(ctx context.Context, id, token string, commit ReservationRequest) (*Reservation, error) {
+	return call[Reservation](ctx, c, Request{Method: http.MethodPut, Path: reservationPath(id), IfMatch: token, Body: &commit})
+}
+
+// DeleteReservation removes a raw reservation.
+func (c *Client) DeleteReservation(ctx context.Context, id string) error {
+	return c.remove(ctx, reservationPath(id))
+}
+
+// PutRestriction publishes a restriction under a UUID. token is "" for a new
+// restriction, and its current token for a change.
+func (c *Client) PutRestriction(ctx context.Context, id, token string, closed RestrictionRequest) (*Reservation, error) {
+	return call[Reservation](ctx, c, Request{Method: http.MethodPut, Path: restrictionPath(id), IfMatch: token, Body: &closed})
+}
+
+// DeleteRestriction lifts a restriction.
+func (c *Client) DeleteRestriction(ctx context.Context, id string) error {
+	return c.remove(ctx, restrictionPath(id))
+}
+
+// Terms returns the standing terms of every region.
+func (c *Client) Terms(ctx context.Context) (*TermsList, error) {
+	return call[TermsList](ctx, c, Request{Method: http.MethodGet, Path: "/v1/terms"})
+}
+
+// PutTerms replaces the terms of the provider's own region.
+func (c *Client) PutTerms(ctx context.Context, closures []Closure) (*Terms, error) {
+	terms := Terms{Closures: append([]Closure{}, closures...)}
+	return call[Terms](ctx, c, Request{Method: http.MethodPut, Path: "/v1/terms", Body: &terms})
+}
