@@ -1,0 +1,95 @@
+package mesh
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// Protocol is the version of the wire format, agreed in the TLS handshake (ALPN).
+//
+// After the handshake the dialler sends one byte: a channel's number to open a
+// stream, or purposeMessages. Each message is then a header of one byte for the
+// channel and four for the length, big-endian, followed by the body.
+const Protocol = "airpact/1"
+
+const (
+	purposeMessages = 0xff
+	headerBytes     = 5
+)
+
+var errUnknownKey = errors.New("the key is not the one in the charter")
+
+// Certificate wraps a node key for TLS. Peers look at nothing in it but the key.
+func Certificate(key ed25519.PrivateKey) (tls.Certificate, error) {
+	template := &x509.Certificate{NotBefore: time.Unix(0, 0), NotAfter: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	if err != nil {
+		return tls.Certificate{}, fmt.Errorf("mesh: make a certificate: %w", err)
+	}
+	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, nil
+}
+
+// tlsConfig serves either end of a connection with a peer whose key passes trusts.
+func (m *Mesh) tlsConfig(trusts func(ed25519.PublicKey) bool) *tls.Config {
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{m.certificate},
+		NextProtos:                  []string{Protocol},
+		ClientAuth:                  tls.RequireAnyClientCert,
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+		InsecureSkipVerify:          true, // no chain to verify: VerifyConnection pins the key
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if state.NegotiatedProtocol != Protocol {
+				return fmt.Errorf("the peer does not speak %s", Protocol)
+			}
+			if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); !ok || !trusts(key) {
+				return errUnknownKey
+			}
+			return nil
+		},
+	}
+}
+
+// conn is an authenticated connection that lives no longer than its link.
+type conn struct {
+	*tls.Conn
+	unbind  func() bool
+	onClose func() // may be nil; must bear being called twice
+}
+
+func (l *link) bind(c *tls.Conn) *conn {
+	return &conn{Conn: c, unbind: context.AfterFunc(l.ctx, func() { _ = c.NetConn().Close() })}
+}
+
+// Close says goodbye to the peer, which can take seconds on a stalled connection.
+func (c *conn) Close() error {
+	defer c.abort()
+	return c.Conn.Close()
+}
+
+// abort closes the socket at once.
+func (c *conn) abort() {
+	c.unbind()
+	_ = c.NetConn().Close()
+	if c.onClose != nil {
+		c.onClose()
+	}
+}
+
+func (l *link) dial(ctx context.Context) (*conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, l.mesh.allowing(handshakeTimeout, 4))
+	defer cancel()
+	dialer := tls.Dialer{Config: l.mesh.tlsConfig(func(key ed25519.PublicKey) bool { return key.Equal(l.peer.Key) })}
+	c, err := dialer.DialContext(ctx, "tcp", l.peer.Addr)
+	if err != nil {
+		return nil, err
+	}
+	return l.bind(c.(*tls.Conn)), nil
+}

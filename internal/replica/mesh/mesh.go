@@ -1,0 +1,187 @@
+// Package mesh connects the nodes of a pool with mutual TLS 1.3, pinned to the
+// node keys in the charter. There is no certificate authority: a peer is its key.
+//
+// Each ordered pair of nodes has at most one connection for messages, dialled by
+// the sender when it first has something to say. Messages arrive in the order
+// sent and never twice, but may be dropped; every drop is counted by its reason.
+//
+// A receiver answers traffic with a one-byte beat. A sender that hears none
+// keeps its connection, which may only be slow, and races fresh dials against
+// it, so that a healed link does not wait for TCP's exponential back-off.
+package mesh
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// MaxMessageBytes is the size of the largest message that Send accepts.
+const MaxMessageBytes = 16 << 20
+
+const (
+	maxQueueBytes     = 2 * MaxMessageBytes
+	maxQueueMessages  = 1 << 15
+	maxStreamsPerPeer = 64
+	maxHandshakes     = 1024
+	bufferBytes       = 16 << 10 // one TLS record
+
+	beatInterval     = 100 * time.Millisecond
+	redialInterval   = 100 * time.Millisecond
+	suspectAfter     = 300 * time.Millisecond // without a beat, plus two round trips
+	abandonAfter     = 5 * time.Second        // of suspicion
+	handshakeTimeout = 2 * time.Second        // plus four round trips
+)
+
+// Peer is another node, as the charter lists it.
+type Peer struct {
+	Name     string
+	Provider string
+	Addr     string // host:port to dial
+	Key      ed25519.PublicKey
+}
+
+// Config says who the local node is.
+type Config struct {
+	Name     string
+	Provider string
+	Key      ed25519.PrivateKey
+	Listener net.Listener // plain TCP; the mesh closes it
+	Logger   *slog.Logger // nil discards
+}
+
+// Mesh is one node's set of connections to its peers.
+type Mesh struct {
+	config      Config
+	certificate tls.Certificate
+	networks    [channelCount]Network
+	drops       [dropReasonCount]atomic.Uint64
+	roundTrip   atomic.Int64
+
+	ctx   context.Context // ends at Close
+	stop  context.CancelFunc
+	tasks sync.WaitGroup
+
+	mu    sync.Mutex                       // serialises SetPeers and Close
+	links atomic.Pointer[map[string]*link] // by name; the map is never changed once stored
+}
+
+// New starts a mesh that has no peers until SetPeers names them.
+func New(config Config) (*Mesh, error) {
+	certificate, err := Certificate(config.Key)
+	if err != nil {
+		return nil, err
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	m := &Mesh{config: config, certificate: certificate}
+	m.ctx, m.stop = context.WithCancel(context.Background())
+	m.links.Store(&map[string]*link{})
+	for i := range m.networks {
+		m.networks[i].mesh, m.networks[i].channel = m, Channel(i)
+	}
+	m.tasks.Go(m.accept)
+	return m, nil
+}
+
+// SetPeers replaces the set of peers; the local node may be among them. The
+// connections of a peer that has left or changed are closed. roundTrip is the
+// expected round trip, which the timeouts allow for.
+func (m *Mesh) SetPeers(peers []Peer, roundTrip time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.ctx.Err() != nil {
+		return
+	}
+	m.roundTrip.Store(int64(roundTrip))
+	old, links := *m.links.Load(), make(map[string]*link, len(peers))
+	for _, peer := range peers {
+		switch l := old[peer.Name]; {
+		case peer.Name == m.config.Name:
+		case l != nil && l.peer.Addr == peer.Addr && l.peer.Provider == peer.Provider && l.peer.Key.Equal(peer.Key):
+			links[peer.Name] = l
+		default:
+			links[peer.Name] = newLink(m, peer)
+		}
+	}
+	m.links.Store(&links)
+	for name, l := range old {
+		if links[name] != l {
+			l.stop()
+		}
+	}
+}
+
+// Network returns the given channel of the mesh.
+func (m *Mesh) Network(channel Channel) *Network { return &m.networks[channel] }
+
+// Close breaks every connection and waits for running onMessage and onDown
+// callbacks to return.
+func (m *Mesh) Close() error {
+	m.mu.Lock()
+	m.stop()
+	m.mu.Unlock()
+	err := m.config.Listener.Close()
+	m.tasks.Wait()
+	return err
+}
+
+// allowing returns d plus the time of some round trips.
+func (m *Mesh) allowing(d time.Duration, roundTrips int64) time.Duration {
+	return d + time.Duration(roundTrips*m.roundTrip.Load())
+}
+
+// reportDown tells every channel that a connection with l's peer broke.
+func (m *Mesh) reportDown(l *link) {
+	if l.ctx.Err() != nil {
+		return
+	}
+	for i := range m.networks {
+		n := &m.networks[i]
+		if h := n.handlers.Load(); h != nil && h.onDown != nil && l.mayUse(n.channel) {
+			h.onDown(l.peer.Name)
+		}
+	}
+}
+
+type dropReason int
+
+const (
+	dropUnknownPeer dropReason = iota
+	dropForbidden
+	dropTooLarge
+	dropQueueFull
+	dropUnreachable
+	dropBroken
+	dropNoListener
+	dropTooManyStreams
+	dropHandshake
+	dropReasonCount
+)
+
+var dropNames = [dropReasonCount]string{
+	dropUnknownPeer:    "unknown_peer",
+	dropForbidden:      "forbidden_channel",
+	dropTooLarge:       "too_large",
+	dropQueueFull:      "queue_full",
+	dropUnreachable:    "unreachable",
+	dropBroken:         "connection_broke",
+	dropNoListener:     "no_listener",
+	dropTooManyStreams: "too_many_streams",
+	dropHandshake:      "failed_handshake",
+}
+
+// Drops counts the messages and connections discarded so far, by reason.
+func (m *Mesh) Drops() map[string]uint64 {
+	counts := make(map[string]uint64, len(dropNames))
+	for reason, name := range dropNames {
+		counts[name] = m.drops[reason].Load()
+	}
+	return counts
+}

@@ -1,0 +1,73 @@
+package mesh
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync/atomic"
+)
+
+// Channel keeps the users of one mesh apart. Its values are sent on the wire.
+type Channel uint8
+
+// The channels. Book is private: it carries nothing to or from a rival's node.
+const (
+	Index Channel = iota
+	Book
+	Receipts
+	channelCount
+)
+
+// Network is one channel of a mesh. It satisfies replica.Network.
+type Network struct {
+	mesh     *Mesh
+	channel  Channel
+	handlers atomic.Pointer[handlers] // nil until Listen
+}
+
+type handlers struct {
+	onMessage func(from string, message []byte)
+	onDown    func(peer string)
+	onStream  func(from string, conn net.Conn)
+}
+
+// Listen sets the channel's callbacks, any of which may be nil. onMessage runs
+// on the peer's reader goroutine and owns message. onDown says that a connection
+// with the peer broke, and may come once for each direction. onStream runs on a
+// goroutine of its own and must close conn.
+func (n *Network) Listen(onMessage func(from string, message []byte), onDown func(peer string), onStream func(from string, conn net.Conn)) {
+	n.handlers.Store(&handlers{onMessage, onDown, onStream})
+}
+
+// Send queues a message and never blocks. The caller must not change message
+// afterwards, but may send the same slice to several peers.
+func (n *Network) Send(to string, message []byte) {
+	switch l := (*n.mesh.links.Load())[to]; {
+	case l == nil:
+		n.mesh.drops[dropUnknownPeer].Add(1)
+	case !l.mayUse(n.channel):
+		n.mesh.drops[dropForbidden].Add(1)
+	case len(message) > MaxMessageBytes:
+		n.mesh.drops[dropTooLarge].Add(1)
+	default:
+		l.send(frame{n.channel, message})
+	}
+}
+
+// Dial opens a separate connection, which the peer's onStream receives. ctx
+// bounds the dial only. The connection is closed if the peer leaves the mesh.
+func (n *Network) Dial(ctx context.Context, to string) (net.Conn, error) {
+	l := (*n.mesh.links.Load())[to]
+	if l == nil || !l.mayUse(n.channel) {
+		return nil, fmt.Errorf("mesh: %q is not a peer on channel %d", to, n.channel)
+	}
+	conn, err := l.dial(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("mesh: dial %s: %w", to, err)
+	}
+	if _, err := conn.Write([]byte{byte(n.channel)}); err != nil {
+		conn.abort()
+		return nil, fmt.Errorf("mesh: dial %s: %w", to, err)
+	}
+	return conn, nil
+}
