@@ -1,0 +1,132 @@
+// Package link puts a TCP proxy on each directed pair of a local pool's nodes,
+// so that a run can delay and cut the network without root.
+//
+// A cut is silent, as a real one is: bytes, new connections and closes all
+// wait, and arrive late and in order when it heals.
+package link
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+)
+
+// Condition is what happens to the bytes that one node sends to another,
+// whichever of them dialled. The zero value is a healthy link.
+type Condition struct {
+	Delay time.Duration // one way
+	Cut   bool
+}
+
+// Network is a set of proxies. It is safe for concurrent use.
+type Network struct {
+	ctx     context.Context // ends at Close
+	stop    context.CancelFunc
+	running sync.WaitGroup
+
+	mu    sync.Mutex
+	paths map[[2]string]*path
+}
+
+// New returns a network with no routes.
+func New() *Network {
+	ctx, stop := context.WithCancel(context.Background())
+	return &Network{ctx: ctx, stop: stop, paths: map[[2]string]*path{}}
+}
+
+// Route starts a proxy to target, the peer address of node to, and returns the
+// loopback address that node from should dial instead.
+func (n *Network) Route(from, to, target string) (string, error) {
+	listener, err := new(net.ListenConfig).Listen(n.ctx, "tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", fmt.Errorf("link from %s to %s: %w", from, to, err)
+	}
+	context.AfterFunc(n.ctx, func() { _ = listener.Close() })
+	out, back := n.path(from, to), n.path(to, from)
+	n.running.Go(func() {
+		for {
+			conn, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			n.running.Go(func() { relay(n.ctx, conn, target, out, back) })
+		}
+	})
+	return listener.Addr().String(), nil
+}
+
+// Set replaces the condition on what from sends to to.
+func (n *Network) Set(from, to string, c Condition) { n.path(from, to).set(c) }
+
+// SetAll replaces the condition on every directed pair with what choose returns.
+func (n *Network) SetAll(choose func(from, to string) Condition) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for pair, p := range n.paths {
+		p.set(choose(pair[0], pair[1]))
+	}
+}
+
+// Heal removes every cut and delay.
+func (n *Network) Heal() { n.SetAll(func(_, _ string) Condition { return Condition{} }) }
+
+// Close ends every proxy and connection.
+func (n *Network) Close() {
+	n.stop()
+	n.running.Wait()
+}
+
+func (n *Network) path(from, to string) *path {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	pair := [2]string{from, to}
+	if n.paths[pair] == nil {
+		n.paths[pair] = &path{changed: make(chan struct{})}
+	}
+	return n.paths[pair]
+}
+
+// path holds the condition of one direction.
+type path struct {
+	mu        sync.Mutex
+	condition Condition
+	changed   chan struct{} // closed and replaced whenever condition is set
+}
+
+func (p *path) set(c Condition) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.condition = c
+	close(p.changed)
+	p.changed = make(chan struct{})
+}
+
+func (p *path) get() (Condition, <-chan struct{}) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.condition, p.changed
+}
+
+// await blocks until something sent at the given time may arrive. It returns
+// false if ctx ends first.
+func (p *path) await(ctx context.Context, sent time.Time) bool {
+	for {
+		c, changed := p.get()
+		var due <-chan time.Time
+		if !c.Cut {
+			left := c.Delay - time.Since(sent)
+			if left <= 0 {
+				return true
+			}
+			due = time.After(left)
+		}
+		select {
+		case <-due:
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}

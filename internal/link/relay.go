@@ -1,0 +1,81 @@
+package link
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"sync"
+	"time"
+)
+
+// A direction holds at most chunkBytes × chunksInFlight; then the sender blocks.
+const (
+	chunkBytes     = 32 << 10
+	chunksInFlight = 512
+)
+
+// chunk is one read. Empty data stands for the sender's close.
+type chunk struct {
+	data []byte
+	sent time.Time
+}
+
+// relay joins a caller to target until either closes.
+func relay(ctx context.Context, caller net.Conn, target string, out, back *path) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	context.AfterFunc(ctx, func() { _ = caller.Close() })
+	if !out.await(ctx, time.Time{}) || !back.await(ctx, time.Time{}) {
+		return
+	}
+	callee, err := new(net.Dialer).DialContext(ctx, "tcp", target)
+	if err != nil {
+		return
+	}
+	context.AfterFunc(ctx, func() { _ = callee.Close() })
+
+	var running sync.WaitGroup
+	carry := func(from, to net.Conn, p *path) {
+		chunks := make(chan chunk, chunksInFlight)
+		running.Go(func() { read(ctx, from, chunks) })
+		running.Go(func() {
+			deliver(ctx, to, p, chunks)
+			stop()
+		})
+	}
+	carry(caller, callee, out)
+	carry(callee, caller, back)
+	running.Wait()
+}
+
+func read(ctx context.Context, from net.Conn, chunks chan<- chunk) {
+	buffer := make([]byte, chunkBytes)
+	for {
+		n, _ := from.Read(buffer) // TCP returns bytes or an error, never both
+		select {
+		case chunks <- chunk{bytes.Clone(buffer[:n]), time.Now()}:
+		case <-ctx.Done():
+			return
+		}
+		if n == 0 {
+			return
+		}
+	}
+}
+
+// deliver returns once the sender's close has arrived. A failed write does not
+// end it: the sender must learn of that through the other direction, which may
+// be cut or still hold bytes.
+func deliver(ctx context.Context, to net.Conn, p *path, chunks <-chan chunk) {
+	for {
+		select {
+		case c := <-chunks:
+			if !p.await(ctx, c.sent) || len(c.data) == 0 {
+				return
+			}
+			_, _ = to.Write(c.data)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
