@@ -1,0 +1,90 @@
+// Package replica replicates a state machine among parties that do not trust
+// each other. It carries both the pool's index and each provider's book.
+//
+// The work is split so that all decisions can be simulated: core is the
+// protocol, with no I/O and no clock; ledger applies committed entries; host
+// does the disk work, synchronously. This package only adds goroutines, timers
+// and the network.
+package replica
+
+import (
+	"context"
+	"crypto/ed25519"
+	"log/slog"
+	"net"
+
+	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/replica/ledger"
+)
+
+// These types are documented where they are defined.
+type (
+	// Machine is the replicated state.
+	Machine = ledger.Machine
+	// Roster lists who may take part.
+	Roster = ledger.Roster
+	// Party is a group of nodes with one seat.
+	Party = ledger.Party
+	// Node is one process of a party.
+	Node = ledger.Node
+	// Class is a command's urgency.
+	Class = core.Class
+	// Status describes a replica.
+	Status = core.Status
+	// Peer describes a seat.
+	Peer = core.Peer
+	// Checkpoint is a cosigned statement of the state.
+	Checkpoint = core.Checkpoint
+	// Alarm reports misbehaviour or damage.
+	Alarm = core.Alarm
+)
+
+// The classes of command.
+const (
+	Ordinary = core.Ordinary
+	Urgent   = core.Urgent
+)
+
+// The ways in which a command or a barrier can fail.
+var (
+	ErrNoMajority = core.ErrNoMajority
+	ErrOverloaded = core.ErrOverloaded
+	ErrUnknown    = core.ErrUnknown
+)
+
+// Pending is a submitted command.
+type Pending interface {
+	// Wait returns what Machine.Apply returned for it on this node, or ErrUnknown.
+	Wait(ctx context.Context) (any, error)
+}
+
+// Network carries one log's traffic between authenticated nodes.
+type Network interface {
+	// Send never blocks and takes ownership of message. It may drop it.
+	Send(to string, message []byte)
+	// Listen sets the handlers. onMessage owns message.
+	Listen(onMessage func(from string, message []byte), onDown func(peer string), onStream func(from string, conn net.Conn))
+	// Dial opens a connection of its own, which arrives at the peer's onStream.
+	Dial(ctx context.Context, to string) (net.Conn, error)
+}
+
+// Config describes one node's part in one log.
+type Config struct {
+	Group   string // names the pool and the log; every signature covers it
+	Node    string
+	Key     ed25519.PrivateKey
+	Dir     string
+	Machine Machine
+	// Roster returns the machine's present roster. It is called after each
+	// batch, so it returns the same pointer until the roster changes.
+	Roster func() *Roster
+	// Contacts is the newest roster known from outside the log, if any. A node
+	// that is behind uses it to find and check those it catches up from.
+	Contacts *Roster
+	Network  Network
+	// Trusted says that all parties belong to one owner, so nothing is signed.
+	Trusted bool
+	// TrustDisk is an administrator's word that this disk has lost nothing.
+	TrustDisk bool
+	Logger    *slog.Logger
+}

@@ -1,0 +1,77 @@
+package core
+
+import (
+	"errors"
+	"time"
+)
+
+// The ways in which a command can fail.
+var (
+	ErrNoMajority = errors.New("this node cannot reach a majority; nothing was proposed, so try again or use another node")
+	ErrOverloaded = errors.New("too many commands are waiting; nothing was proposed, so try again shortly")
+	ErrUnknown    = errors.New("the command was proposed but its outcome is unknown; repeat it to learn the outcome")
+)
+
+// Class says which commands go first, and which are shed first.
+type Class uint8
+
+// The classes.
+const (
+	Ordinary Class = iota
+	Urgent
+)
+
+// Status describes a replica for people and for metrics.
+type Status struct {
+	Ready    bool   // it has a leader and can prove itself fresh
+	Voter    bool   // it holds its party's seat and counts toward majorities
+	Leader   string // the live leader's node name, if there is one
+	IsLeader bool
+	Term     uint64
+	Commit   uint64
+	Applied  uint64
+	Waiting  string // what it is waiting for, if it is not ready or its seat cannot vote
+	Peers    []Peer // one for each seat
+	// Checkpoint is the newest one that a majority signed and this node matches.
+	Checkpoint Checkpoint
+	Alarms     []Alarm
+}
+
+// Peer is a seat as this node sees it. A mirror hears only from its own seat,
+// so it reports the others by their part in the newest checkpoint.
+type Peer struct {
+	Party  string
+	Node   string
+	Heard  bool   // directly, within the election timeout
+	Commit uint64 // as last heard
+	Agrees bool   // it signed the newest checkpoint that this node matches
+}
+
+// Checkpoint is a cosigned statement of the log and the state.
+type Checkpoint struct {
+	Index   uint64
+	Hash    string   // hexadecimal
+	Signers []string // parties
+	Age     time.Duration
+}
+
+// Alarm reports misbehaviour or damage. A replica keeps the latest of each
+// kind for each party.
+type Alarm struct {
+	Kind     string
+	Party    string // the party concerned, if known
+	Message  string
+	Evidence []byte // an encoded wire.Evidence, where signed proof exists
+}
+
+// The kinds of alarm.
+const (
+	AlarmBadBatch    = "bad_batch"    // the log holds a batch or seat claim with no valid signature
+	AlarmBadMessage  = "bad_message"  // a peer sent what no honest node sends
+	AlarmBadSnapshot = "bad_snapshot" // a peer served a snapshot that a majority did not sign
+	AlarmCensorship  = "censorship"   // the leader left out a party's batches
+	AlarmConflict    = "conflict"     // a peer signed a history or state that differs from this node's
+	AlarmDiverged    = "diverged"     // a majority did so; this node rebuilds
+	AlarmFork        = "fork"         // majorities signed two histories; this node stops answering
+	AlarmDisk        = "disk"         // the disk is damaged or cannot be written
+)

@@ -1,0 +1,26 @@
+// Package ledger gives meaning to committed log entries: it checks their
+// signatures, applies each batch to the state machine at most once, moves
+// seats and states checkpoints. It is deterministic and does no I/O, so a live
+// node, a simulation and an audit all reach the same result.
+package ledger
+
+import "io"
+
+// Machine is the state that a log replicates. It is volatile: the replica
+// rebuilds it at start from a snapshot and the log.
+type Machine interface {
+	// Prepare does the work that needs no order. It runs on any goroutine, in
+	// parallel, perhaps for a command that is never applied, and changes nothing.
+	Prepare(party string, command []byte) any
+	// Apply runs in log order. Its result goes to the proposer.
+	Apply(party string, prepared any) any
+	// Hash covers the whole state. It is called between Applies.
+	Hash() [32]byte
+	// Snapshot captures the state cheaply between Applies. write runs later on
+	// another goroutine, if at all; release always runs.
+	Snapshot() (write func(io.Writer) error, release func())
+	// Restore replaces the state, but only if its Hash would then be want.
+	Restore(r io.Reader, want [32]byte) error
+	// Reset returns to the first state.
+	Reset()
+}

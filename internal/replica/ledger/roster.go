@@ -1,0 +1,51 @@
+package ledger
+
+import (
+	"crypto/ed25519"
+	"time"
+)
+
+// Roster lists who may take part in a log. It is immutable.
+type Roster struct {
+	Version   uint64
+	RoundTrip time.Duration // expected between parties; timeouts follow it
+	Parties   []Party
+}
+
+// Party is a group of nodes that trust each other and share one seat, which
+// Nodes[0] holds first.
+type Party struct {
+	ID    string
+	Nodes []Node
+}
+
+// Node is one process, known by its name and key.
+type Node struct {
+	Name string
+	Key  ed25519.PublicKey
+}
+
+// Find returns a node's party and key, or nil for a node that is not listed.
+func (r *Roster) Find(name string) (*Party, ed25519.PublicKey) {
+	for i := range r.Parties {
+		for _, n := range r.Parties[i].Nodes {
+			if n.Name == name {
+				return &r.Parties[i], n.Key
+			}
+		}
+	}
+	return nil, nil
+}
+
+// Has reports whether a party is listed.
+func (r *Roster) Has(party string) bool {
+	for i := range r.Parties {
+		if r.Parties[i].ID == party {
+			return true
+		}
+	}
+	return false
+}
+
+// Majority returns the least count that is more than half of n.
+func Majority(n int) int { return n/2 + 1 }
