@@ -1,0 +1,21 @@
+// Airpact lets rival drone service providers reserve airspace, with no one
+// trusted to run the centre. Run "airpact help" for its commands.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+)
+
+func main() {
+	// The first signal ends the command's context; a second ends the process.
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	if err := rootCommand().ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "airpact:", err)
+		os.Exit(1)
+	}
+}

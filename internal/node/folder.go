@@ -1,0 +1,169 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/json"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/gofrs/flock"
+	"github.com/google/renameio/v2"
+
+	"github.com/airpact/airpact/client"
+)
+
+// The names in a node's folder.
+const (
+	ConfigFile       = "node.json"
+	KeyFile          = "node.key"
+	NextKeyFile      = "node.next.key"      // during a rotation; used once the charter lists it
+	FirstCharterFile = "first-charter.json" // where every replica's index starts
+	CharterFile      = "charter.json"       // the newest that the node has seen, if amended
+	DataDir          = "data"               // all durable state
+	IndexDir         = DataDir + "/index"
+	BookDir          = DataDir + "/book"
+	lockFile         = "node.pid"
+)
+
+// ConfigFormat is the version of node.json that this program reads and writes.
+const ConfigFormat = 1
+
+// Config is a node's node.json. It holds secrets.
+type Config struct {
+	Format   int    `json:"format"`
+	Name     string `json:"name"`
+	Provider string `json:"provider"`
+	// ListenAPI and ListenPeers are host:port. The charter says how others reach them.
+	ListenAPI   string `json:"listen_api"`
+	ListenPeers string `json:"listen_peers"`
+	// TLSCert and TLSKey are PEM files for the API, absolute or within the
+	// node's folder. Without them ListenAPI must be on loopback.
+	TLSCert string `json:"tls_cert,omitempty"`
+	TLSKey  string `json:"tls_key,omitempty"`
+	// PeerRoutes gives, by a peer's name, an address to dial instead of the charter's.
+	PeerRoutes map[string]string `json:"peer_routes,omitempty"`
+	// Secret keys the provider's reservation ids and fingerprints. It is the
+	// same at all of a provider's nodes, for life, as are Credentials.
+	Secret      []byte                 `json:"secret"`
+	Credentials client.PoolCredentials `json:"credentials"`
+}
+
+// ReadConfig reads the node.json in a node's folder.
+func ReadConfig(dir string) (*Config, error) {
+	var config Config
+	err := ReadJSON(filepath.Join(dir, ConfigFile), &config)
+	switch {
+	case errors.Is(err, os.ErrNotExist):
+		return nil, fmt.Errorf("%s is not a node's folder: it has no %s ('airpact up' and 'airpact init' make such folders)", dir, ConfigFile)
+	case err != nil:
+		return nil, err
+	case config.Format != ConfigFormat:
+		return nil, fmt.Errorf("%s in %s has format %d; this release reads format %d", ConfigFile, dir, config.Format, ConfigFormat)
+	}
+	return &config, nil
+}
+
+// Write saves the configuration in a node's folder.
+func (c *Config) Write(dir string) error {
+	return WriteJSON(filepath.Join(dir, ConfigFile), c)
+}
+
+// ReadJSON decodes a file, and refuses fields that v lacks.
+func ReadJSON(path string, v any) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(v); err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	return nil
+}
+
+// WriteJSON replaces a file atomically with one that only its owner may read.
+func WriteJSON(path string, v any) error {
+	data, err := json.MarshalIndent(v, "", "  ")
+	if err != nil {
+		return err
+	}
+	return writePrivate(path, append(data, '\n'))
+}
+
+func writePrivate(path string, data []byte) error {
+	return renameio.WriteFile(path, data, 0o600, renameio.WithTempDir(filepath.Dir(path)), renameio.IgnoreUmask())
+}
+
+// NewKey saves a new private key, in PEM, and returns its public half.
+func NewKey(path string) (ed25519.PublicKey, error) {
+	public, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	return public, writeKey(path, key)
+}
+
+func writeKey(path string, key any) error {
+	der, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return err
+	}
+	return writePrivate(path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}))
+}
+
+// ReadKey reads a key that NewKey saved.
+func ReadKey(path string) (ed25519.PrivateKey, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if block, _ := pem.Decode(data); block != nil {
+		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
+		if key, ok := parsed.(ed25519.PrivateKey); ok {
+			return key, nil
+		}
+	}
+	return nil, fmt.Errorf("%s is not an Ed25519 private key in PEM", path)
+}
+
+// Lock claims a file for this process, and writes the process's id in it. It
+// waits a moment for a holder that is exiting.
+func Lock(path string) (unlock func(), err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	lock := flock.New(path)
+	if _, err := lock.TryLockContext(ctx, 10*time.Millisecond); errors.Is(err, context.DeadlineExceeded) {
+		return nil, fmt.Errorf("the folder %s is in use by process %d: stop it first, or choose another folder", filepath.Dir(path), readPID(path))
+	} else if err != nil {
+		return nil, err
+	}
+	if err := os.WriteFile(path, []byte(strconv.Itoa(os.Getpid())+"\n"), 0o600); err != nil {
+		return nil, errors.Join(err, lock.Unlock())
+	}
+	return func() { _ = lock.Unlock() }, nil
+}
+
+// RunningPID returns the id of the process that runs the node in dir, or 0.
+func RunningPID(dir string) int {
+	lock := flock.New(filepath.Join(dir, lockFile))
+	if free, err := lock.TryRLock(); free || err != nil {
+		_ = lock.Unlock()
+		return 0
+	}
+	return readPID(lock.Path())
+}
+
+func readPID(path string) int {
+	data, _ := os.ReadFile(path)
+	pid, _ := strconv.Atoi(string(bytes.TrimSpace(data)))
+	return pid
+}

@@ -1,0 +1,203 @@
+// Package pool lays out the folders of a pool's nodes, and runs a local pool
+// with each node as a process of its own.
+//
+//	p, err := pool.Create(pool.Options{Dir: dir}) // or pool.Open(dir)
+//	err = p.Start(ctx)                            // returns once every node is ready
+//	defer p.Stop()
+//	p.Node("corvid-1").Kill()
+package pool
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/node"
+)
+
+// File is the name of the file that tells clients about a pool.
+const File = "pool.json"
+
+// DefaultDir is where commands look for a local pool.
+const DefaultDir = ".airpact"
+
+// Pool is a pool whose nodes' folders are all in one folder.
+type Pool struct {
+	Dir string // absolute
+	// Binary is the airpact program that nodes run; by default, this process's.
+	Binary string
+	// Nodes are in the charter's order, so a provider's nodes are adjacent.
+	Nodes []*Node
+
+	providers []client.PoolProvider // without their nodes
+	unlock    func()                // set between Start and Stop
+}
+
+// Node returns the node with a name, or nil.
+func (p *Pool) Node(name string) *Node {
+	if i := slices.IndexFunc(p.Nodes, func(n *Node) bool { return n.Name == name }); i >= 0 {
+		return p.Nodes[i]
+	}
+	return nil
+}
+
+// NodesOf returns a provider's nodes.
+func (p *Pool) NodesOf(provider string) []*Node {
+	return slices.DeleteFunc(slices.Clone(p.Nodes), func(n *Node) bool { return n.Provider != provider })
+}
+
+// Describe returns the content of pool.json, with the present process ids.
+func (p *Pool) Describe() *client.Pool {
+	described := &client.Pool{Providers: slices.Clone(p.providers)}
+	for i := range described.Providers {
+		provider := &described.Providers[i]
+		for _, n := range p.NodesOf(provider.ID) {
+			provider.Nodes = append(provider.Nodes, client.PoolNode{Name: n.Name, URL: n.URL, Dir: n.Dir, PID: n.PID()})
+		}
+	}
+	return described
+}
+
+// WriteFile writes pool.json.
+func (p *Pool) WriteFile() error {
+	return node.WriteJSON(filepath.Join(p.Dir, File), p.Describe())
+}
+
+// Start claims the folder, starts each node that is not running already, waits
+// until all are ready, and writes pool.json. If it fails, it stops what it started.
+func (p *Pool) Start(ctx context.Context) (err error) {
+	if p.unlock, err = node.Lock(filepath.Join(p.Dir, "pool.pid")); err != nil {
+		return err
+	}
+	defer func() {
+		if err != nil {
+			p.Stop()
+		}
+	}()
+	if err := os.Remove(filepath.Join(p.Dir, File)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	stopped := slices.DeleteFunc(slices.Clone(p.Nodes), func(n *Node) bool { return n.PID() != 0 })
+	for _, n := range stopped {
+		if err := checkFree(n.config.ListenAPI, n.config.ListenPeers); err != nil {
+			return fmt.Errorf("%s cannot start: %w", n.Name, err)
+		}
+	}
+	for _, n := range stopped {
+		if err := n.Start(); err != nil {
+			return err
+		}
+	}
+	if err := WaitReady(ctx, p.Nodes...); err != nil {
+		return err
+	}
+	return p.WriteFile()
+}
+
+// Stop stops every process that was started through p, and frees the folder.
+func (p *Pool) Stop() {
+	var stopping sync.WaitGroup
+	for _, n := range p.Nodes {
+		stopping.Go(n.Stop)
+	}
+	stopping.Wait()
+	if p.unlock != nil {
+		p.unlock()
+		p.unlock = nil
+	}
+}
+
+// Leader returns the node that leads the index in the highest term, or nil.
+func (p *Pool) Leader(ctx context.Context) *Node {
+	statuses := make([]*client.Status, len(p.Nodes))
+	var asking sync.WaitGroup
+	for i, n := range p.Nodes {
+		asking.Go(func() { statuses[i], _ = n.Status(ctx) })
+	}
+	asking.Wait()
+	var leader *Node
+	var term uint64
+	for i, status := range statuses {
+		if status != nil && status.Leader == status.Node && status.Index.Term >= term {
+			leader, term = p.Nodes[i], status.Index.Term
+		}
+	}
+	return leader
+}
+
+// environment is that of the nodes. They share one machine, so each is given a
+// share of its cores: idle threads of many Go runtimes would spin against each other.
+func (p *Pool) environment() []string {
+	cores := runtime.GOMAXPROCS(0)
+	share := min(cores, max(2, 2*cores/len(p.Nodes)))
+	return append([]string{"GOMAXPROCS=" + strconv.Itoa(share)}, os.Environ()...) // the later value wins
+}
+
+// Client returns a client of this node alone, which makes one attempt of each call.
+func (n *Node) Client(token string) (*client.Client, error) {
+	return client.New(client.Config{URLs: []string{n.URL}, Token: token, NoRetry: true})
+}
+
+// Status asks the node about itself, and waits a second at most.
+func (n *Node) Status(ctx context.Context) (*client.Status, error) {
+	c, err := n.Client("")
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	return c.Status(ctx)
+}
+
+// WaitReady waits until each of the nodes has said that it is ready. It fails
+// as soon as it finds one without a process.
+func WaitReady(ctx context.Context, nodes ...*Node) error {
+	for i, n := range nodes {
+		for {
+			status, err := n.Status(ctx)
+			if err == nil && status.Ready {
+				break
+			}
+			for _, other := range nodes[i:] {
+				if other.PID() == 0 {
+					return fmt.Errorf("%s has stopped; its %s ends: %s", other.Name, LogFile, other.LastWords())
+				}
+			}
+			select {
+			case <-ctx.Done():
+				return fmt.Errorf("%s is not ready (%s): %w", n.Name, whyNotReady(n), context.Cause(ctx))
+			case <-time.After(20 * time.Millisecond):
+			}
+		}
+	}
+	return nil
+}
+
+func whyNotReady(n *Node) string {
+	status, err := n.Status(context.Background())
+	if err != nil {
+		return err.Error()
+	}
+	return fmt.Sprintf("index: %q, book: %q", status.Index.Waiting, status.Book.Waiting)
+}
+
+func checkFree(addrs ...string) error {
+	for _, addr := range addrs {
+		listener, err := net.Listen("tcp", addr)
+		if err != nil {
+			return fmt.Errorf("%w: stop the program that uses this port, or give a new pool other ports with --port", err)
+		}
+		_ = listener.Close()
+	}
+	return nil
+}

@@ -1,0 +1,126 @@
+package pool
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+
+	"github.com/paulmach/orb"
+	"github.com/paulmach/orb/geojson"
+
+	"github.com/airpact/airpact/client"
+)
+
+// Region is a provider of a new pool, with the airspace in its custody.
+type Region struct {
+	ID, Name string
+	Polygon  []client.LngLat
+}
+
+// Larkmoor returns the five regions of the made-up metro, about 120 km each
+// way: one downtown and four around it. Neighbours share their vertices, so the
+// regions tile it exactly.
+func Larkmoor() []Region {
+	type p = client.LngLat
+	var (
+		nw, ne, se, sw     = p{-97.70, 39.05}, p{-96.30, 39.05}, p{-96.30, 37.95}, p{-97.70, 37.95}
+		north, east        = p{-96.92, 39.05}, p{-96.30, 38.44}
+		south, west        = p{-97.08, 37.95}, p{-97.70, 38.56}
+		inN, inE, inS, inW = p{-96.98, 38.79}, p{-96.63, 38.48}, p{-97.03, 38.21}, p{-97.37, 38.52}
+		inNE, inSW         = p{-96.74, 38.69}, p{-97.25, 38.31}
+	)
+	return []Region{
+		{"skyledger", "SkyLedger", []p{inN, inW, inSW, inS, inE, inNE}},
+		{"corvid", "Corvid Ops", []p{nw, west, inW, inN, north}},
+		{"halden", "Halden Air", []p{ne, north, inN, inNE, inE, east}},
+		{"tessel", "Tessel", []p{se, east, inE, inS, south}},
+		{"meridian", "Meridian Uplink", []p{sw, south, inS, inSW, inW, west}},
+	}
+}
+
+// Grid returns count regions that tile Larkmoor's bounds in rows, for pools of
+// other sizes.
+func Grid(count int) []Region {
+	const west, south, width, height = -97.70, 37.95, 1.40, 1.10
+	columns := 1
+	for columns*columns < count {
+		columns++
+	}
+	rows := (count + columns - 1) / columns
+	corner := func(column, row int) client.LngLat {
+		return client.LngLat{west + width*float64(column)/float64(columns), south + height*float64(row)/float64(rows)}
+	}
+	regions := make([]Region, count)
+	for i := range regions {
+		c, r := i%columns, i/columns
+		regions[i] = Region{
+			ID:      fmt.Sprintf("provider%d", i+1),
+			Name:    fmt.Sprintf("Provider %d", i+1),
+			Polygon: []client.LngLat{corner(c, r), corner(c+1, r), corner(c+1, r+1), corner(c, r+1)},
+		}
+	}
+	return regions
+}
+
+// ReadRegions reads a GeoJSON FeatureCollection with one polygon for each
+// provider. A provider's id is the feature's property "id", or else is made
+// from its property "name".
+func ReadRegions(path string) ([]Region, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read regions: %w", err)
+	}
+	collection, err := geojson.UnmarshalFeatureCollection(bytes.TrimPrefix(data, []byte("\ufeff")))
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a GeoJSON FeatureCollection: %w", path, err)
+	}
+	if collection == nil || len(collection.Features) == 0 {
+		return nil, fmt.Errorf("%s has no features: give one polygon for each provider", path)
+	}
+	regions := make([]Region, len(collection.Features))
+	seen := map[string]int{}
+	for i, feature := range collection.Features {
+		if regions[i], err = regionOf(feature, i); err != nil {
+			return nil, fmt.Errorf("%s: features[%d] %w", path, i, err)
+		}
+		if first, taken := seen[regions[i].ID]; taken {
+			return nil, fmt.Errorf("%s: features[%d] and features[%d] are both provider %q: give each its own name", path, first, i, regions[i].ID)
+		}
+		seen[regions[i].ID] = i
+	}
+	return regions, nil
+}
+
+var notInID = regexp.MustCompile(`[^a-z0-9]+`)
+
+func regionOf(feature *geojson.Feature, ordinal int) (Region, error) {
+	if feature == nil {
+		return Region{}, errors.New("is null")
+	}
+	var region Region
+	if region.Name, _ = feature.Properties["name"].(string); strings.TrimSpace(region.Name) == "" {
+		return region, errors.New(`needs the property "name", as text`)
+	}
+	if region.ID, _ = feature.Properties["id"].(string); region.ID == "" {
+		id := notInID.ReplaceAllString(strings.ToLower(region.Name), "-")
+		region.ID = strings.Trim(id[:min(len(id), 32)], "-")
+	}
+	if region.ID == "" {
+		region.ID = fmt.Sprintf("provider%d", ordinal+1)
+	}
+	geometry := feature.Geometry
+	if parts, ok := geometry.(orb.MultiPolygon); ok && len(parts) == 1 {
+		geometry = parts[0]
+	}
+	polygon, ok := geometry.(orb.Polygon)
+	if !ok || len(polygon) != 1 {
+		return region, errors.New("must be one Polygon, without holes")
+	}
+	for _, point := range polygon[0] {
+		region.Polygon = append(region.Polygon, point)
+	}
+	return region, nil
+}
