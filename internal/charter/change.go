@@ -1,0 +1,127 @@
+package charter
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// ErrApplied reports a change that the charter has moved past.
+var ErrApplied = errors.New("the charter has changed since this was proposed: propose it again")
+
+// Amendment replaces the charter once a majority of its providers have signed.
+// It cannot change the key or nodes of a provider that stays: those are taken
+// from the charter in force. To replace a lost key, remove the provider and
+// admit it again.
+type Amendment struct {
+	// Charter is the text proposed. Its Amendments is one more than the present one's.
+	Charter *Charter `json:"charter"`
+	// Signatures are by provider id.
+	Signatures map[string][]byte `json:"signatures,omitempty"`
+}
+
+// Propose returns an unsigned amendment, with a copy of c for the caller to edit.
+func (c *Charter) Propose() *Amendment {
+	next := c.Clone()
+	next.Amendments++
+	return &Amendment{Charter: next}
+}
+
+func (a *Amendment) message() []byte {
+	return append([]byte("airpact amendment 1\n"), canonical(a.Charter)...)
+}
+
+// Sign adds a provider's signature.
+func (a *Amendment) Sign(provider string, key ed25519.PrivateKey) {
+	if a.Signatures == nil {
+		a.Signatures = map[string][]byte{}
+	}
+	a.Signatures[provider] = ed25519.Sign(key, a.message())
+}
+
+// Signers returns the providers of c whose signatures on a are good.
+func (c *Charter) Signers(a *Amendment) []string {
+	var signers []string
+	message := a.message()
+	for _, p := range c.Providers {
+		if ed25519.Verify(p.Key, message, a.Signatures[p.ID]) {
+			signers = append(signers, p.ID)
+		}
+	}
+	return signers
+}
+
+// Amended returns the charter that a makes of c.
+func (c *Charter) Amended(a *Amendment) (*Charter, error) {
+	switch {
+	case a.Charter == nil || a.Charter.Pool != c.Pool:
+		return nil, fmt.Errorf("the amendment is not for pool %q", c.Pool)
+	case a.Charter.Amendments != c.Amendments+1:
+		return nil, ErrApplied
+	}
+	if signed := len(c.Signers(a)); signed < c.Majority() {
+		return nil, fmt.Errorf("the amendment has %d good signatures and needs %d", signed, c.Majority())
+	}
+	next := a.Charter.Clone()
+	next.Version = c.Version + 1
+	for i := range next.Providers {
+		p := &next.Providers[i]
+		p.Revision = next.Version
+		if old := c.Provider(p.ID); old != nil {
+			p.Key, p.Nodes, p.Revision = old.Key, old.Nodes, old.Revision
+		}
+	}
+	if err := next.Validate(); err != nil {
+		return nil, err
+	}
+	return next, nil
+}
+
+// Update replaces one provider's key and nodes, on its own signature.
+type Update struct {
+	Pool     string `json:"pool"`
+	Provider string `json:"provider"`
+	// Revision is the provider's present one, so an Update applies at most once.
+	Revision uint64            `json:"revision"`
+	Key      ed25519.PublicKey `json:"key"`
+	Nodes    []Node            `json:"nodes"`
+	// Signature is by the key in force, not the new one.
+	Signature []byte `json:"signature,omitempty"`
+}
+
+// ProposeUpdate returns an unsigned update to member p, for the caller to edit.
+func (c *Charter) ProposeUpdate(p *Provider) *Update {
+	return &Update{Pool: c.Pool, Provider: p.ID, Revision: p.Revision, Key: p.Key, Nodes: slices.Clone(p.Nodes)}
+}
+
+func (u *Update) message() []byte {
+	unsigned := *u
+	unsigned.Signature = nil
+	return append([]byte("airpact update 1\n"), canonical(unsigned)...)
+}
+
+// Sign signs the update with the provider's present key.
+func (u *Update) Sign(key ed25519.PrivateKey) { u.Signature = ed25519.Sign(key, u.message()) }
+
+// Updated returns the charter that u makes of c.
+func (c *Charter) Updated(u *Update) (*Charter, error) {
+	old := c.Provider(u.Provider)
+	switch {
+	case u.Pool != c.Pool || old == nil:
+		return nil, fmt.Errorf("the update is not for a member of pool %q", c.Pool)
+	case u.Revision != old.Revision:
+		return nil, ErrApplied
+	case !ed25519.Verify(old.Key, u.message(), u.Signature):
+		return nil, fmt.Errorf("the update is not signed by the present key of %s", old.ID)
+	}
+	next := *c
+	next.Version++
+	next.Providers = slices.Clone(c.Providers)
+	p := next.Provider(u.Provider)
+	p.Key, p.Nodes, p.Revision = u.Key, u.Nodes, next.Version
+	if err := next.checkProviders(); err != nil {
+		return nil, fmt.Errorf("charter: %w", err)
+	}
+	return &next, nil
+}
