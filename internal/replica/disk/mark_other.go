@@ -1,0 +1,10 @@
+//go:build !linux
+
+package disk
+
+// OpenMark returns a mark whose Load always reports none: only Linux has the
+// memory that a Mark needs.
+func OpenMark(_, _ string) (*Mark, error) { return &Mark{}, nil }
+
+// RemoveMark has nothing to remove.
+func RemoveMark(string) error { return nil }

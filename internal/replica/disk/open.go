@@ -1,0 +1,183 @@
+package disk
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Open locks and opens the store in dir, creating it if need be. A torn tail
+// is cut off; other damage to the log is ErrCorrupt. All that the store then
+// shows is durable.
+//
+// If a crash left the log short of the snapshot, the log restarts after the
+// snapshot. If the log holds the snapshot's index, the caller must check that
+// entry against the snapshot's meta, and Restart if they differ.
+func Open(fs vfs.FS, dir string) (*Store, error) { return Options{}.Open(fs, dir) }
+
+// Open is the package's Open with these options.
+func (o Options) Open(fs vfs.FS, dir string) (*Store, error) {
+	s := &Store{folder: folder{fs, fs.PathJoin(dir)}, options: o.withDefaults()}
+	if err := s.create(); err != nil {
+		return nil, err
+	}
+	lock, err := fs.Lock(s.path(lockName))
+	if err != nil {
+		return nil, fmt.Errorf("disk: lock %s (is another node using it?): %w", dir, err)
+	}
+	l := loader{Store: s}
+	if err = l.load(); err == nil {
+		err = l.settle()
+	}
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	s.lock = lock
+	return s, nil
+}
+
+// OpenReadOnly shows a store as it is now, and changes nothing. A node may be
+// running on it, and may then remove log well before its latest snapshot, which
+// Read reports as fs.ErrNotExist.
+func OpenReadOnly(fs vfs.FS, dir string) (*Store, error) {
+	var err error
+	for range 5 { // a concurrent write can look like damage once; damage stays
+		l := loader{Store: &Store{folder: folder{fs, dir}, failure: ErrClosed}}
+		if err = l.load(); err == nil {
+			return l.Store, nil
+		}
+	}
+	return nil, err
+}
+
+// loader rebuilds a Store from its files.
+type loader struct {
+	*Store
+	leftovers []string
+	data      []byte // the segment being read; at the end, the newest
+	scratch   []Entry
+}
+
+func (l *loader) load() error {
+	l.first = 1
+	index, _, body, err := l.OpenSnapshot()
+	if err == nil {
+		l.snapshotIndex, err = index, body.Close()
+	}
+	if err != nil && !errors.Is(err, ErrNoSnapshot) {
+		return err
+	}
+	var numbers []uint64
+	if numbers, l.leftovers, err = l.list(); err != nil {
+		return err
+	}
+	for _, number := range numbers {
+		if err := l.loadSegment(number); err != nil {
+			return err
+		}
+	}
+	if l.vouchedBeyondEnd() {
+		return l.damaged(segmentName(l.tail.number), l.tail.end)
+	}
+	if l.first > l.snapshotIndex+1 {
+		return fmt.Errorf("%w: %s lacks entries %d to %d", ErrCorrupt, l.dir, l.snapshotIndex+1, l.first-1)
+	}
+	if l.last() < l.snapshotIndex {
+		l.clear(l.snapshotIndex)
+		l.tail.restart = true
+	}
+	return nil
+}
+
+func (l *loader) loadSegment(number uint64) error {
+	name, t := segmentName(number), &l.tail
+	if err := l.readFile(name); err != nil {
+		return err
+	}
+	if err := segmentFormat.Check(l.data); err != nil {
+		return fmt.Errorf("%s: %w", l.path(name), err)
+	}
+	seg, ok := decodeSegmentHead(l.data)
+	if !ok || seg.number != number {
+		return l.damaged(name, 0)
+	}
+	if len(l.segments) > 0 && (seg.previousBytes != t.end || !seg.restart && seg.after != l.last()) {
+		return l.damaged(segmentName(t.number), t.end)
+	}
+	l.begin(seg)
+	t.number, t.salt, t.end, t.synced = number, seg.salt, segmentHeadBytes, 0
+	for {
+		rec, ok := decodeRecord(l.data[t.end:], t.end, t.salt, l.scratch)
+		if !ok && t.end > segmentHeadBytes { // the first record is never torn
+			return nil
+		}
+		if !ok || rec.syncedBytes > t.end || len(rec.entries) > 0 && rec.entries[0].Index > l.last()+1 {
+			return l.damaged(name, t.end)
+		}
+		l.add(rec, t.end)
+		t.end, t.synced, l.scratch = t.end+rec.sizeBytes, rec.syncedBytes, rec.entries
+	}
+}
+
+func (l *loader) readFile(name string) error {
+	file, err := l.fs.Open(l.path(name))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if info.Size() > 3*maxRecordBytes {
+		return l.damaged(name, 0)
+	}
+	buffer := bytes.NewBuffer(l.data[:0])
+	buffer.Grow(int(info.Size()) + bytes.MinRead)
+	if _, err := buffer.ReadFrom(file); err != nil {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	l.data = buffer.Bytes()
+	return nil
+}
+
+// vouchedBeyondEnd reports whether a record past the first bad one in the
+// newest segment says that the bad one had been synced.
+func (l *loader) vouchedBeyondEnd() bool {
+	t := &l.tail
+	for offset := t.end; int(offset) < len(l.data); offset++ {
+		if !startsRecord(l.data[offset:], offset) {
+			continue
+		}
+		if rec, ok := decodeRecord(l.data[offset:], offset, t.salt, l.scratch); ok && rec.syncedBytes > t.end {
+			return true
+		}
+	}
+	return false
+}
+
+// settle makes what load found durable, and removes the leftovers.
+func (l *loader) settle() error {
+	for _, name := range l.leftovers {
+		if err := l.fs.Remove(l.path(name)); err != nil {
+			return err
+		}
+	}
+	if t := &l.tail; t.number > 0 {
+		file, err := l.fs.OpenReadWrite(l.path(segmentName(t.number)), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		// After a failed sync, Linux keeps showing the data but no longer means
+		// to write it. Writing it again makes this sync cover it.
+		if _, err = file.WriteAt(l.data[t.synced:t.end], int64(t.synced)); err == nil {
+			err = file.SyncData()
+		}
+		if err = errors.Join(err, file.Close()); err != nil {
+			return err
+		}
+	}
+	return l.sync()
+}

@@ -1,0 +1,129 @@
+package disk
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/airpact/airpact/internal/replica/disk/checked"
+)
+
+var (
+	segmentFormat = checked.Format{Magic: "APLOGSEG", Version: 1}
+	le            = binary.LittleEndian
+)
+
+const (
+	segmentHeadBytes = checked.HeaderBytes + 29
+	recordHeadBytes  = 28
+	entryHeadBytes   = 45
+	// maxRecordBytes limits one Append, and keeps offsets within 31 bits.
+	maxRecordBytes = 512 << 20
+	// noState, as a state's length, leaves the state as it was.
+	noState = math.MaxUint32
+)
+
+func (seg *segment) appendHead(b []byte) []byte {
+	start := len(b)
+	b = append(b, segmentFormat.Header()...)
+	b = le.AppendUint64(b, seg.number)
+	b = le.AppendUint64(b, seg.after)
+	b = le.AppendUint32(b, seg.previousBytes)
+	b = le.AppendUint32(b, seg.salt)
+	if seg.restart {
+		b = append(b, 1)
+	} else {
+		b = append(b, 0)
+	}
+	return le.AppendUint32(b, checked.Sum(0, b[start:]))
+}
+
+// decodeSegmentHead reads the fields that follow a checked format header.
+func decodeSegmentHead(b []byte) (*segment, bool) {
+	const sumAt = segmentHeadBytes - 4
+	if len(b) < segmentHeadBytes || checked.Sum(0, b[:sumAt]) != le.Uint32(b[sumAt:]) {
+		return nil, false
+	}
+	b = b[checked.HeaderBytes:]
+	return &segment{
+		number: le.Uint64(b), after: le.Uint64(b[8:]),
+		previousBytes: le.Uint32(b[16:]), salt: le.Uint32(b[20:]), restart: b[24] != 0,
+	}, true
+}
+
+// record is one Append.
+type record struct {
+	sizeBytes uint32
+	// syncedBytes is how much of the segment was durable before this record was
+	// written. A bad record below that is damage, and not a torn tail.
+	syncedBytes uint32
+	state       []byte  // nil: unchanged
+	entries     []Entry // consecutive
+}
+
+func recordBytes(state []byte, entries []Entry) int {
+	n := recordHeadBytes + len(state)
+	for i := range entries {
+		n += entryHeadBytes + len(entries[i].Data)
+	}
+	return n
+}
+
+func (rec record) append(b []byte, offset, salt uint32) []byte {
+	start := len(b)
+	stateBytes, first := uint32(noState), uint64(0)
+	if rec.state != nil {
+		stateBytes = uint32(len(rec.state))
+	}
+	if len(rec.entries) > 0 {
+		first = rec.entries[0].Index
+	}
+	for _, field := range [...]uint32{0, offset, rec.sizeBytes, rec.syncedBytes, stateBytes} {
+		b = le.AppendUint32(b, field)
+	}
+	b = append(le.AppendUint64(b, first), rec.state...)
+	for i := range rec.entries {
+		e := &rec.entries[i]
+		b = le.AppendUint64(le.AppendUint32(b, uint32(len(e.Data))), e.Term)
+		b = append(append(append(b, e.Kind), e.Chain[:]...), e.Data...)
+	}
+	le.PutUint32(b[start:], checked.Sum(salt, b[start+4:]))
+	return b
+}
+
+// startsRecord is a quick test of whether b could start the record at offset.
+func startsRecord(b []byte, offset uint32) bool {
+	return len(b) >= recordHeadBytes && le.Uint32(b[4:]) == offset
+}
+
+// decodeRecord reads the record that starts b, if it is whole and was written
+// at this offset with this salt. The result points into b, and reuses scratch.
+func decodeRecord(b []byte, offset, salt uint32, scratch []Entry) (rec record, ok bool) {
+	if !startsRecord(b, offset) {
+		return rec, false
+	}
+	rec = record{sizeBytes: le.Uint32(b[8:]), syncedBytes: le.Uint32(b[12:]), entries: scratch[:0]}
+	if rec.sizeBytes < recordHeadBytes || !holds(b, rec.sizeBytes) || checked.Sum(salt, b[4:rec.sizeBytes]) != le.Uint32(b) {
+		return rec, false
+	}
+	stateBytes, index := le.Uint32(b[16:]), le.Uint64(b[20:])
+	b = b[recordHeadBytes:rec.sizeBytes]
+	if stateBytes != noState {
+		if !holds(b, stateBytes) {
+			return rec, false
+		}
+		rec.state, b = b[:stateBytes], b[stateBytes:]
+	}
+	for ; len(b) > 0; index++ {
+		if index == 0 || len(b) < entryHeadBytes || !holds(b[entryHeadBytes:], le.Uint32(b)) {
+			return rec, false
+		}
+		end := entryHeadBytes + int(le.Uint32(b))
+		rec.entries = append(rec.entries, Entry{
+			Index: index, Term: le.Uint64(b[4:]), Kind: b[12], Chain: [32]byte(b[13:]), Data: b[entryHeadBytes:end:end],
+		})
+		b = b[end:]
+	}
+	return rec, true
+}
+
+func holds(b []byte, sizeBytes uint32) bool { return uint64(len(b)) >= uint64(sizeBytes) }

@@ -1,0 +1,143 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	iofs "io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/airpact/airpact/internal/replica/disk/checked"
+)
+
+var snapshotFormat = checked.Format{Magic: "APSNAPSH", Version: 1}
+
+const (
+	snapshotHeadBytes = 12 // the index, then the length of the meta
+	maxMetaBytes      = 16 << 20
+)
+
+// SaveSnapshot atomically replaces the snapshot with meta and the body that
+// write gives, then removes the log well before index. An error from write
+// changes nothing, and nor does an index below the saved snapshot's.
+func (s *Store) SaveSnapshot(index uint64, meta []byte, write func(io.Writer) error) error {
+	if len(meta) > maxMetaBytes {
+		return fmt.Errorf("disk: a snapshot's meta of %d bytes is over the limit of %d", len(meta), maxMetaBytes)
+	}
+	s.mu.Lock()
+	s.drafts++
+	draft, err := fmt.Sprintf("%s-%d%s", snapshotName, s.drafts, draftSuffix), s.failure
+	s.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	published := false
+	if err = s.writeDraft(draft, index, meta, write); err == nil {
+		published, err = s.publish(draft, index)
+	}
+	if !published {
+		_ = s.fs.Remove(s.path(draft)) // else the next Open does
+	}
+	return err
+}
+
+func (s *Store) writeDraft(name string, index uint64, meta []byte, write func(io.Writer) error) error {
+	file, err := s.fs.Create(s.path(name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return s.fail(err)
+	}
+	out := snapshotFormat.NewWriter(&pacedFile{store: s, file: file})
+	head := le.AppendUint32(le.AppendUint64(nil, index), uint32(len(meta)))
+	if _, err = out.Write(append(head, meta...)); err == nil {
+		err = write(out)
+	}
+	if err == nil {
+		err = out.Close()
+	}
+	if err == nil {
+		err = s.fail(file.Sync())
+	}
+	return errors.Join(err, s.fail(file.Close()))
+}
+
+// pacedFile writes no faster than the disk takes, with little in flight, so
+// that a sync of the log never queues behind much of a snapshot.
+type pacedFile struct {
+	store        *Store
+	file         vfs.File
+	end, flushed int64
+}
+
+func (f *pacedFile) Write(p []byte) (int, error) {
+	if err := f.store.Err(); err != nil {
+		return 0, err
+	}
+	n, err := f.file.Write(p)
+	if f.end += int64(n); err == nil && f.end-f.flushed >= writeBackBytes {
+		f.flushed = f.end
+		_, err = f.file.SyncTo(f.end) // waits for the write-back before, and starts the next
+	}
+	return n, f.store.fail(err)
+}
+
+func (s *Store) publish(draft string, index uint64) (published bool, err error) {
+	s.publishing.Lock()
+	defer s.publishing.Unlock()
+	s.mu.Lock()
+	stale, err := index < s.snapshotIndex, s.failure
+	s.mu.Unlock()
+	if stale || err != nil {
+		return false, err
+	}
+	// While the old file is open, the slow work of freeing it waits for Close.
+	// In the rename it would lock the folder against Append.
+	if old, err := s.fs.Open(s.path(snapshotName)); err == nil {
+		defer old.Close()
+	}
+	if err := s.rename(draft, snapshotName); err != nil {
+		return false, s.fail(err)
+	}
+	s.mu.Lock()
+	s.snapshotIndex = index
+	needless := s.compact(index, s.options.KeepBytes)
+	s.mu.Unlock()
+	return true, s.fail(s.removeSegments(needless))
+}
+
+// OpenSnapshot opens the newest snapshot, or returns ErrNoSnapshot. The body
+// gives only verified bytes, fails with ErrCorrupt, and stays readable after a
+// newer snapshot is saved. The caller closes it.
+func (s *Store) OpenSnapshot() (index uint64, meta []byte, body io.ReadCloser, err error) {
+	path := s.path(snapshotName)
+	file, err := s.fs.Open(path)
+	if errors.Is(err, iofs.ErrNotExist) {
+		return 0, nil, nil, ErrNoSnapshot
+	}
+	if err != nil {
+		return 0, nil, nil, err
+	}
+	in, err := snapshotFormat.NewReader(file)
+	if err == nil {
+		index, meta, err = readSnapshotHead(in)
+	}
+	if err != nil {
+		return 0, nil, nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
+	}
+	return index, meta, struct {
+		io.Reader
+		io.Closer
+	}{in, file}, nil
+}
+
+func readSnapshotHead(in io.Reader) (index uint64, meta []byte, err error) {
+	var head [snapshotHeadBytes]byte
+	if _, err := io.ReadFull(in, head[:]); err != nil || le.Uint32(head[8:]) > maxMetaBytes {
+		return 0, nil, ErrCorrupt
+	}
+	meta = make([]byte, le.Uint32(head[8:]))
+	if _, err := io.ReadFull(in, meta); err != nil {
+		return 0, nil, ErrCorrupt
+	}
+	return le.Uint64(head[:]), meta, nil
+}

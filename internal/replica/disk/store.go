@@ -1,0 +1,184 @@
+// Package disk keeps a replica's log, state and snapshot in one folder.
+//
+// The log is a run of segment files. Each Append is one checksummed record,
+// one write and at most one fdatasync, and is atomic in a crash. Bytes once
+// written are never changed: a replaced suffix is overridden by a later
+// record, and each Open starts a new segment that says where the last one
+// ends. The package starts no goroutine and reads no clock.
+//
+// docs/formats.md gives the layouts.
+package disk
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/airpact/airpact/internal/replica/disk/checked"
+)
+
+var (
+	// ErrCorrupt means damage that is not a torn tail. Discard the folder and
+	// catch up from peers.
+	ErrCorrupt = checked.ErrCorrupt
+	// ErrNewerFormat means that a later release wrote the folder. Keep it.
+	ErrNewerFormat = checked.ErrNewerFormat
+	// ErrCompacted means that the entry is now only in the snapshot.
+	ErrCompacted = errors.New("disk: the entry has been compacted")
+	// ErrNoSnapshot means that no snapshot has been saved.
+	ErrNoSnapshot = errors.New("disk: no snapshot")
+	// ErrFailed wraps a failed write or sync. What reached the disk is then
+	// unknown, so every write fails until the store is opened again.
+	ErrFailed = errors.New("disk: a write failed; free space or repair the disk")
+	// ErrClosed means that the store is closed, or open only for reading.
+	ErrClosed = errors.New("disk: the store is not open for writing")
+)
+
+// Entry is one entry of the log.
+type Entry struct {
+	Index, Term uint64
+	Kind        uint8
+	Chain       [32]byte
+	Data        []byte
+}
+
+// Options tunes a Store. Simulations use small values to reach every path.
+type Options struct {
+	// SegmentBytes is the size at which the log moves to a new file, and so the
+	// unit of compaction. The default is 16 MiB.
+	SegmentBytes int
+	// KeepBytes is how much log stays before a snapshot, so that a peer that is
+	// a little behind needs no snapshot. The default is 32 MiB.
+	KeepBytes int
+}
+
+func (o Options) withDefaults() Options {
+	return Options{
+		SegmentBytes: min(cmp.Or(o.SegmentBytes, 16<<20), maxRecordBytes),
+		KeepBytes:    cmp.Or(o.KeepBytes, 32<<20),
+	}
+}
+
+// Store is an open folder. Append, Restart and Close belong to one goroutine;
+// the other methods are safe on any.
+type Store struct {
+	folder
+	options Options
+	lock    io.Closer // nil if read-only or closed
+
+	tail tail // Append's goroutine only
+
+	// publishing is held while the snapshot file is replaced.
+	publishing sync.Mutex
+
+	// mu guards the rest, and is never held during I/O.
+	mu sync.Mutex
+	contents
+	snapshotIndex uint64 // 0 if none; at least first-1
+	drafts        int    // snapshots begun, to name their files
+	failure       error  // why writes are refused
+}
+
+// State returns the state last appended, or nil. The caller must not change it.
+func (s *Store) State() []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.state
+}
+
+// Bounds returns the indexes of the first and last entries. An empty log has
+// first == last+1, and a new one is (1, 0).
+func (s *Store) Bounds() (first, last uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.first, s.last()
+}
+
+// Err returns why writes are refused, or nil.
+func (s *Store) Err() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.failure
+}
+
+// fail refuses all further writes, if err is not nil.
+func (s *Store) fail(err error) error {
+	if err == nil {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.failure == nil {
+		s.failure = fmt.Errorf("%w: %w", ErrFailed, err)
+	}
+	return s.failure
+}
+
+// Read returns the entries that start at from and whose Data fit in maxBytes:
+// at least one, unless from is past the last. The caller owns them.
+func (s *Store) Read(from uint64, maxBytes int) ([]Entry, error) {
+	s.mu.Lock()
+	runs, err := s.locate(from, maxBytes)
+	s.mu.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	reader := segmentReader{folder: s.folder}
+	defer reader.close()
+	var entries []Entry
+	for _, run := range runs {
+		found, err := reader.read(run)
+		if err != nil {
+			if first, _ := s.Bounds(); from < first {
+				return nil, ErrCompacted // since locate
+			}
+			return nil, err
+		}
+		for _, e := range found {
+			if maxBytes -= len(e.Data); maxBytes < 0 && len(entries) > 0 {
+				return entries, nil
+			}
+			entries = append(entries, e)
+		}
+	}
+	return entries, nil
+}
+
+// segmentReader reads records, keeping the latest file open.
+type segmentReader struct {
+	folder
+	number uint64
+	file   vfs.File
+}
+
+func (r *segmentReader) read(run run) ([]Entry, error) {
+	name := segmentName(run.segment.number)
+	if r.file == nil || r.number != run.segment.number {
+		r.close()
+		file, err := r.fs.Open(r.path(name))
+		if err != nil {
+			return nil, err
+		}
+		r.file, r.number = file, run.segment.number
+	}
+	raw := make([]byte, run.sizeBytes)
+	if n, err := r.file.ReadAt(raw, int64(run.offset)); n < len(raw) {
+		return nil, fmt.Errorf("%w: %s: %w", ErrCorrupt, r.path(name), err)
+	}
+	rec, ok := decodeRecord(raw, run.offset, run.segment.salt, nil)
+	if !ok || len(rec.entries) < run.count || rec.entries[0].Index != run.first {
+		return nil, r.damaged(name, run.offset)
+	}
+	return rec.entries[run.skip:run.count], nil
+}
+
+func (r *segmentReader) close() {
+	if r.file != nil {
+		_ = r.file.Close() // only read
+		r.file = nil
+	}
+}
