@@ -15,6 +15,7 @@ const (
 	Index Channel = iota
 	Book
 	Receipts
+	Positions
 	channelCount
 )
 
