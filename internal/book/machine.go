@@ -1,0 +1,218 @@
+package book
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/replica/disk/checked"
+)
+
+// Options configures a Machine.
+type Options struct {
+	// Dir is scratch space for this machine alone. OpenMachine empties it.
+	Dir string
+	// FS defaults to the operating system's.
+	FS vfs.FS
+	// Roster is the book's first roster, the same at every node.
+	Roster *replica.Roster
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+	// OnFailure is called once, on any goroutine, when local storage fails or
+	// the log holds a command from a newer release. It must stop the node and
+	// not block. The machine answers only with errors from then on. The default
+	// panics.
+	OnFailure func(error)
+}
+
+// Machine is the book's replica.Machine. Its records are on disk to keep them
+// out of memory, but only as a cache: the replica's snapshot and log are the
+// durable copy, and rebuild it at each start.
+type Machine struct {
+	options Options
+	db      *pebble.DB
+	store   *pebble.Options
+	roster  atomic.Pointer[replica.Roster]
+
+	// order is held from a change until its watchers have been told.
+	order    sync.Mutex
+	watchers []*watcher
+
+	mu      sync.Mutex
+	stopped error          // once set, enter admits no one
+	users   sync.WaitGroup // callers between enter and leave
+	closing sync.Once
+}
+
+var _ replica.Machine = (*Machine)(nil)
+
+// outcome is the result of Apply.
+type outcome struct {
+	puts int // records written
+	err  error
+}
+
+// OpenMachine returns an empty machine.
+func OpenMachine(o Options) (*Machine, error) {
+	if o.Dir == "" || o.Roster == nil {
+		return nil, errors.New("book: Options needs a Dir and a Roster")
+	}
+	if _, err := decodeRoster(appendRoster(nil, o.Roster)); err != nil {
+		return nil, err
+	}
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	if o.Logger == nil {
+		o.Logger = slog.Default()
+	}
+	if o.OnFailure == nil {
+		o.OnFailure = func(err error) { panic(err) }
+	}
+	m := &Machine{options: o}
+	m.roster.Store(o.Roster)
+	if err := m.openStore(); err != nil {
+		return nil, fmt.Errorf("book: open %s: %w", o.Dir, err)
+	}
+	return m, nil
+}
+
+// Close waits for running reads and snapshots, and releases the store.
+func (m *Machine) Close() (err error) {
+	m.closing.Do(func() {
+		m.stop(ErrClosed)
+		m.users.Wait()
+		err = m.db.Close()
+	})
+	return err
+}
+
+// enter keeps the store open until leave.
+func (m *Machine) enter() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.stopped == nil {
+		m.users.Add(1)
+	}
+	return m.stopped
+}
+
+func (m *Machine) leave() { m.users.Done() }
+
+func (m *Machine) stop(why error) (first bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if first = m.stopped == nil; first {
+		m.stopped = why
+	}
+	return first
+}
+
+// fail stops the machine for good: it may no longer match the other nodes.
+func (m *Machine) fail(cause error) error {
+	err := fmt.Errorf("book: this node's copy in %s failed; fix the cause and restart the node, which rebuilds it: %w",
+		m.options.Dir, cause)
+	if m.stop(err) {
+		m.options.Logger.Error("book stopped", "error", err)
+		m.options.OnFailure(err)
+	}
+	return err
+}
+
+// Roster is for replica.Config.Roster.
+func (m *Machine) Roster() *replica.Roster { return m.roster.Load() }
+
+// Hash is zero, since a provider's nodes trust each other.
+func (m *Machine) Hash() [32]byte { return [32]byte{} }
+
+// Prepare implements replica.Machine.
+func (m *Machine) Prepare(_ string, encoded []byte) any {
+	c, err := decodeCommand(encoded)
+	if err != nil {
+		return err
+	}
+	return c
+}
+
+// Apply implements replica.Machine.
+func (m *Machine) Apply(_ string, prepared any) any {
+	c, ok := prepared.(*command)
+	if !ok {
+		err, _ := prepared.(error)
+		if errors.Is(err, checked.ErrNewerFormat) {
+			err = m.fail(err) // newer nodes apply it, so to skip it is to diverge
+		}
+		return outcome{err: err}
+	}
+	if err := m.enter(); err != nil {
+		return outcome{err: err}
+	}
+	defer m.leave()
+	m.order.Lock()
+	defer m.order.Unlock()
+	if c.roster == nil {
+		return m.transact(c.ops)
+	}
+	if c.roster.Version > m.Roster().Version {
+		m.roster.Store(c.roster)
+	}
+	return outcome{}
+}
+
+func (m *Machine) transact(ops []op) outcome {
+	writes, err := m.decide(ops)
+	if err != nil {
+		return outcome{err: err}
+	}
+	batch := m.db.NewBatch()
+	puts := 0
+	for _, o := range writes {
+		switch o.kind {
+		case opDeleteRange:
+			err = errors.Join(err, batch.DeleteRange(o.key, o.value, nil))
+		case opDelete:
+			err = errors.Join(err, batch.Delete(o.key, nil))
+		default:
+			err = errors.Join(err, batch.Set(o.key, o.value, nil))
+			puts++
+		}
+	}
+	if err == nil {
+		err = batch.Commit(pebble.NoSync)
+	}
+	if err = errors.Join(err, batch.Close()); err != nil {
+		return outcome{err: m.fail(err)}
+	}
+	m.announce(writes)
+	return outcome{puts: puts}
+}
+
+// decide tests the conditions and returns the writes that take effect.
+func (m *Machine) decide(ops []op) ([]op, error) {
+	writes := make([]op, 0, len(ops))
+	for i, o := range ops {
+		if o.kind == opPut || o.kind == opDelete || o.kind == opDeleteRange {
+			writes = append(writes, o)
+			continue
+		}
+		current, found, err := m.lookUp(o.key)
+		switch {
+		case err != nil:
+			return nil, err
+		case o.kind == opPutIfAbsent:
+			if !found {
+				writes = append(writes, o)
+			}
+		case found == (o.kind == opAbsent), o.kind == opEquals && !bytes.Equal(current, o.value):
+			return nil, &ConditionError{Index: i, Found: found, Current: current}
+		}
+	}
+	return writes, nil
+}

@@ -1,0 +1,133 @@
+package book
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+const (
+	memTableBytes = 4 << 20
+	// cacheBytes includes the memtables, which Pebble charges to the cache.
+	cacheBytes = 12 << 20
+	tableBytes = 8 << 20
+)
+
+func (m *Machine) openStore() (err error) {
+	fs, dir := m.options.FS, m.options.Dir
+	if err := fs.RemoveAll(dir); err != nil {
+		return err
+	}
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	m.store = &pebble.Options{
+		FS:                 fs,
+		DisableWAL:         true,
+		FormatMajorVersion: pebble.FormatNewest,
+		MemTableSize:       memTableBytes,
+		CacheSize:          cacheBytes,
+		MaxOpenFiles:       256,
+		Logger:             storeLogger{m},
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { _ = m.fail(err) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = m.fail(info.Details) },
+		},
+	}
+	m.store.Levels[0] = pebble.LevelOptions{
+		BlockSize:    16 << 10,
+		FilterPolicy: bloom.FilterPolicy(10),
+		Compression:  func() *sstable.CompressionProfile { return sstable.NoCompression },
+	}
+	m.store.EnsureDefaults()
+	m.db, err = pebble.Open(dir, m.store)
+	return err
+}
+
+// storeLogger drops Pebble's chatter, which may quote keys.
+type storeLogger struct{ m *Machine }
+
+func (storeLogger) Infof(string, ...any)  {}
+func (storeLogger) Errorf(string, ...any) {}
+
+// Fatalf must not return.
+func (l storeLogger) Fatalf(format string, args ...any) {
+	panic(l.m.fail(fmt.Errorf(format, args...)))
+}
+
+func (m *Machine) get(key string) ([]byte, bool, error) {
+	if err := m.enter(); err != nil {
+		return nil, false, err
+	}
+	defer m.leave()
+	return m.lookUp([]byte(key))
+}
+
+func (m *Machine) lookUp(key []byte) ([]byte, bool, error) {
+	value, closer, err := m.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, false, nil
+	}
+	if err == nil {
+		value = bytes.Clone(value)
+		err = closer.Close()
+	}
+	if err != nil {
+		return nil, false, m.fail(err)
+	}
+	return value, true, nil
+}
+
+func (m *Machine) scan(r Range, visit func(key string, value []byte) bool) error {
+	v, err := m.view(r)
+	if err != nil {
+		return err
+	}
+	defer v.close()
+	return v.each(func(key, value []byte) bool { return visit(string(key), value) })
+}
+
+// view is a range of records as of one moment, whatever is applied or restored
+// later.
+type view struct {
+	m    *Machine
+	iter *pebble.Iterator
+}
+
+func (m *Machine) view(r Range) (view, error) {
+	if err := m.enter(); err != nil {
+		return view{}, err
+	}
+	start, end := r.bounds()
+	iter, err := m.db.NewIter(&pebble.IterOptions{LowerBound: []byte(start), UpperBound: []byte(end)})
+	if err != nil {
+		m.leave()
+		return view{}, m.fail(err)
+	}
+	return view{m, iter}, nil
+}
+
+func (v view) each(visit func(key, value []byte) bool) error {
+	for ok := v.iter.First(); ok; ok = v.iter.Next() {
+		value, err := v.iter.ValueAndErr()
+		if err != nil {
+			return v.m.fail(err)
+		}
+		if !visit(v.iter.Key(), value) {
+			break
+		}
+	}
+	if err := v.iter.Error(); err != nil {
+		return v.m.fail(err)
+	}
+	return nil
+}
+
+func (v view) close() {
+	_ = v.iter.Close() // it repeats the error that each has reported
+	v.m.leave()
+}
