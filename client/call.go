@@ -147,7 +147,7 @@ func retryAfter(err error) time.Duration {
 // sleep waits d and up to a quarter more, so that refused clients do not return in step.
 func sleep(ctx context.Context, d time.Duration) bool {
 	select {
-	case <-time.After(d + rand.N(d/4)): //nolint:gosec // Jitter is no secret.
+	case <-time.After(d + rand.N(d/4)):
 		return true
 	case <-ctx.Done():
 		return false

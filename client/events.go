@@ -81,7 +81,7 @@ type EventOptions struct {
 // another node, with no gap and no duplicate. One goroutine may use it at a
 // time; cancel its context to interrupt Next.
 type Stream struct {
-	ctx     context.Context //nolint:containedctx // A stream is one long call.
+	ctx     context.Context
 	client  *Client
 	request Request
 	raw     bool
@@ -189,8 +189,11 @@ func (s *Stream) read() (Event, error) {
 			s.data = append(s.data[:0], value...)
 			event.Data = s.data
 		case "":
-			if len(value) > 0 {
-				continue // A comment.
+			if len(value) > 0 { // A comment, which may say how far the stream has come.
+				if cursor, ok := bytes.CutPrefix(value, []byte("cursor ")); ok {
+					event.ID = string(cursor)
+				}
+				continue
 			}
 			s.cursor = cmp.Or(event.ID, s.cursor)
 			if event.Data != nil {

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -36,11 +38,13 @@ type PoolNode struct {
 	URL  string `json:"url"`
 	Dir  string `json:"dir"`
 	PID  int    `json:"pid"`
+	// Certificate is the PEM of the node's self-signed certificate, if it serves https with one.
+	Certificate string `json:"certificate,omitempty"`
 }
 
 // ReadPool reads a pool.json file.
 func ReadPool(path string) (*Pool, error) {
-	data, err := os.ReadFile(path) //nolint:gosec // The caller names the file.
+	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -58,4 +62,16 @@ func (p PoolProvider) URLs() []string {
 		urls[i] = node.URL
 	}
 	return urls
+}
+
+// TLS returns a Config.TLS that trusts only the nodes' own certificates, or nil if they have none.
+func (p PoolProvider) TLS() *tls.Config {
+	roots, found := x509.NewCertPool(), false
+	for _, node := range p.Nodes {
+		found = roots.AppendCertsFromPEM([]byte(node.Certificate)) || found
+	}
+	if !found {
+		return nil
+	}
+	return &tls.Config{RootCAs: roots}
 }
