@@ -18,12 +18,12 @@ const (
 	CertKeyFile = "api.key"
 )
 
-// NewCertificate saves in dir a self-signed certificate for host, which clients
-// pin. Its key is P-256, because browsers do not accept Ed25519.
-func NewCertificate(dir, name, host string) error {
+// NewCertificate saves in dir a self-signed certificate for host, and returns its
+// PEM for clients to pin. Its key is P-256, because browsers do not accept Ed25519.
+func NewCertificate(dir, name, host string) (string, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
-		return err
+		return "", err
 	}
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: "Airpact node " + name},
@@ -39,12 +39,13 @@ func NewCertificate(dir, name, host string) error {
 	}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {
-		return err
+		return "", err
 	}
 	if err := writeKey(filepath.Join(dir, CertKeyFile), key); err != nil {
-		return err
+		return "", err
 	}
-	return writePrivate(filepath.Join(dir, CertFile), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}))
+	text := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
+	return string(text), writePrivate(filepath.Join(dir, CertFile), text)
 }
 
 // IsLoopback says whether a host, given by name or address, is this machine alone.

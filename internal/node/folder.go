@@ -18,6 +18,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/charter"
 )
 
 // The names in a node's folder.
@@ -50,6 +51,9 @@ type Config struct {
 	TLSKey  string `json:"tls_key,omitempty"`
 	// PeerRoutes gives, by a peer's name, an address to dial instead of the charter's.
 	PeerRoutes map[string]string `json:"peer_routes,omitempty"`
+	// Founders are the nodes that the provider started with: its book's first
+	// roster. The list is the same at all of its nodes, for life.
+	Founders []string `json:"founders"`
 	// Secret keys the provider's reservation ids and fingerprints. It is the
 	// same at all of a provider's nodes, for life, as are Credentials.
 	Secret      []byte                 `json:"secret"`
@@ -166,4 +170,46 @@ func readPID(path string) int {
 	data, _ := os.ReadFile(path)
 	pid, _ := strconv.Atoi(string(bytes.TrimSpace(data)))
 	return pid
+}
+
+// ReadCharter reads and validates a charter file.
+func ReadCharter(path string) (*charter.Charter, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	c, err := charter.Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
+	return c, nil
+}
+
+// Charters are what a node needs to take part in a pool. They hold no secret.
+type Charters struct {
+	First   *charter.Charter `json:"first"`
+	Present *charter.Charter `json:"present"`
+}
+
+// ReadCharters reads the first charter and the newest known one from a folder.
+func ReadCharters(dir string) (Charters, error) {
+	first, err := ReadCharter(filepath.Join(dir, FirstCharterFile))
+	if err != nil {
+		return Charters{}, err
+	}
+	present, err := ReadCharter(filepath.Join(dir, CharterFile))
+	if errors.Is(err, os.ErrNotExist) {
+		return Charters{first, first}, nil
+	}
+	return Charters{first, present}, err
+}
+
+// Write saves the charters in a folder.
+func (c Charters) Write(dir string) error {
+	if c.Present.Version > c.First.Version {
+		if err := WriteJSON(filepath.Join(dir, CharterFile), c.Present); err != nil {
+			return err
+		}
+	}
+	return WriteJSON(filepath.Join(dir, FirstCharterFile), c.First)
 }

@@ -21,11 +21,14 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/node"
 )
 
 // File is the name of the file that tells clients about a pool.
 const File = "pool.json"
+
+const lockFile = "pool.pid"
 
 // DefaultDir is where commands look for a local pool.
 const DefaultDir = ".airpact"
@@ -35,11 +38,13 @@ type Pool struct {
 	Dir string // absolute
 	// Binary is the airpact program that nodes run; by default, this process's.
 	Binary string
+	// Charter is the newest that was known when the pool was opened.
+	Charter *charter.Charter
 	// Nodes are in the charter's order, so a provider's nodes are adjacent.
 	Nodes []*Node
 
-	providers []client.PoolProvider // without their nodes
-	unlock    func()                // set between Start and Stop
+	members []*Member
+	unlock  func() // set between Start and Stop
 }
 
 // Node returns the node with a name, or nil.
@@ -57,12 +62,15 @@ func (p *Pool) NodesOf(provider string) []*Node {
 
 // Describe returns the content of pool.json, with the present process ids.
 func (p *Pool) Describe() *client.Pool {
-	described := &client.Pool{Providers: slices.Clone(p.providers)}
-	for i := range described.Providers {
-		provider := &described.Providers[i]
-		for _, n := range p.NodesOf(provider.ID) {
-			provider.Nodes = append(provider.Nodes, client.PoolNode{Name: n.Name, URL: n.URL, Dir: n.Dir, PID: n.PID()})
+	described := new(client.Pool)
+	for _, m := range p.members {
+		provider := m.Describe()
+		for i := range provider.Nodes {
+			if n := p.Node(provider.Nodes[i].Name); n != nil {
+				provider.Nodes[i].PID = n.PID()
+			}
 		}
+		described.Providers = append(described.Providers, provider)
 	}
 	return described
 }
@@ -75,7 +83,7 @@ func (p *Pool) WriteFile() error {
 // Start claims the folder, starts each node that is not running already, waits
 // until all are ready, and writes pool.json. If it fails, it stops what it started.
 func (p *Pool) Start(ctx context.Context) (err error) {
-	if p.unlock, err = node.Lock(filepath.Join(p.Dir, "pool.pid")); err != nil {
+	if p.unlock, err = node.Lock(filepath.Join(p.Dir, lockFile)); err != nil {
 		return err
 	}
 	defer func() {
@@ -144,7 +152,7 @@ func (p *Pool) environment() []string {
 
 // Client returns a client of this node alone, which makes one attempt of each call.
 func (n *Node) Client(token string) (*client.Client, error) {
-	return client.New(client.Config{URLs: []string{n.URL}, Token: token, NoRetry: true})
+	return client.New(client.Config{URLs: []string{n.URL}, Token: token, NoRetry: true, TLS: n.member.TLS()})
 }
 
 // Status asks the node about itself, and waits a second at most.

@@ -31,6 +31,7 @@ type Node struct {
 	Args, Env []string
 
 	pool   *Pool
+	member *Member
 	config *node.Config
 
 	mu      sync.Mutex

@@ -1,0 +1,224 @@
+package pool
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/charter"
+	"github.com/airpact/airpact/internal/node"
+)
+
+// The names in a provider's folder, beside a folder for each of its nodes.
+const (
+	ProviderKeyFile = "provider.key"
+	CardFile        = "card.json" // public: the provider's entry for the charter
+	memberFile      = "provider.json"
+)
+
+// EmergencyPriority is the highest priority that a new provider's card asks for.
+const EmergencyPriority = 100
+
+// Member is a provider's own folder, from which it makes its nodes' folders and
+// governs the pool. It holds secrets, and never leaves the provider.
+type Member struct {
+	Dir    string `json:"-"`
+	Format int    `json:"format"`
+	client.PoolProvider
+	Founders []string `json:"founders"`
+	Secret   []byte   `json:"secret"`
+}
+
+// Place says where a new node will run.
+type Place struct {
+	Name string
+	// Host is the name or address by which operators and peers reach it.
+	Host              string
+	APIPort, PeerPort int
+	// TLSCert and TLSKey are the paths, on that host, of the API's certificate.
+	// Without them, a node off loopback gets a generated one.
+	TLSCert, TLSKey string
+}
+
+// NewMember makes a provider's keys, credentials, card and nodes' folders in dir.
+func NewMember(dir string, region Region, places []Place) (_ *Member, err error) {
+	m := &Member{Format: node.ConfigFormat, Secret: make([]byte, 32)}
+	if m.Dir, err = filepath.Abs(dir); err != nil {
+		return nil, err
+	}
+	if err := newFolder(m.Dir); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			_ = os.RemoveAll(m.Dir) // it held nothing before
+		}
+	}()
+	_, _ = rand.Read(m.Secret)
+	m.ID, m.Name, m.Region = region.ID, region.Name, region.Polygon
+	m.Credentials = client.PoolCredentials{Operator: rand.Text(), Emergency: rand.Text(), Provider: rand.Text()}
+	card := charter.Provider{ID: m.ID, Name: m.Name, Region: m.Region, MaxPriority: EmergencyPriority}
+	if card.Key, err = node.NewKey(filepath.Join(m.Dir, ProviderKeyFile)); err != nil {
+		return nil, err
+	}
+	for _, place := range places {
+		m.Founders = append(m.Founders, place.Name)
+	}
+	for _, place := range places {
+		listed, err := m.AddNode(place)
+		if err != nil {
+			return nil, err
+		}
+		card.Nodes = append(card.Nodes, listed)
+	}
+	if _, err := charter.New("card", 0, []charter.Provider{card}); err != nil {
+		return nil, err
+	}
+	if err := node.WriteJSON(filepath.Join(m.Dir, CardFile), card); err != nil {
+		return nil, err
+	}
+	return m, m.Save()
+}
+
+// newFolder makes a private folder, or accepts an empty one. Keys are never overwritten.
+func newFolder(dir string) error {
+	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
+		return fmt.Errorf("%s is not empty: choose another folder, or remove it", dir)
+	}
+	return os.MkdirAll(dir, 0o700)
+}
+
+// OpenMember reads a provider's folder.
+func OpenMember(dir string) (_ *Member, err error) {
+	m := new(Member)
+	if m.Dir, err = filepath.Abs(dir); err != nil {
+		return nil, err
+	}
+	switch err := node.ReadJSON(filepath.Join(dir, memberFile), m); {
+	case errors.Is(err, os.ErrNotExist):
+		return nil, fmt.Errorf("%s is not a provider's folder: it has no %s (a local pool has one for each provider, such as %s)",
+			dir, memberFile, filepath.Join(DefaultDir, "skyledger"))
+	case err != nil:
+		return nil, err
+	case m.Format != node.ConfigFormat:
+		return nil, fmt.Errorf("%s in %s has format %d; this release reads format %d", memberFile, dir, m.Format, node.ConfigFormat)
+	}
+	return m, nil
+}
+
+// Save records changes to the list of nodes.
+func (m *Member) Save() error { return node.WriteJSON(filepath.Join(m.Dir, memberFile), m) }
+
+// Key reads the provider's private key.
+func (m *Member) Key() (ed25519.PrivateKey, error) {
+	return node.ReadKey(filepath.Join(m.Dir, ProviderKeyFile))
+}
+
+// NodeDir is where the folder of one of the provider's nodes is made.
+func (m *Member) NodeDir(name string) string { return filepath.Join(m.Dir, name) }
+
+// Client returns a client of the provider's nodes, with its own credential.
+func (m *Member) Client() (*client.Client, error) {
+	return client.New(client.Config{URLs: m.URLs(), Token: m.Credentials.Provider, TLS: m.TLS()})
+}
+
+// AddNode makes a node's folder, which still lacks the charters, and returns the
+// node as the charter should list it. The caller saves m.
+func (m *Member) AddNode(place Place) (listed charter.Node, err error) {
+	if place.Name != filepath.Base(place.Name) || !filepath.IsLocal(place.Name) {
+		return listed, fmt.Errorf("%q cannot name a node: use letters, digits and dashes", place.Name)
+	}
+	if min(place.APIPort, place.PeerPort) < 1 || max(place.APIPort, place.PeerPort) > 65535 || place.APIPort == place.PeerPort {
+		return listed, fmt.Errorf("%s needs two different ports from 1 to 65535, not %d and %d", place.Name, place.APIPort, place.PeerPort)
+	}
+	dir := m.NodeDir(place.Name)
+	if err := newFolder(dir); err != nil {
+		return listed, err
+	}
+	listenHost, scheme := "", "https://"
+	if node.IsLoopback(place.Host) {
+		listenHost = place.Host
+	}
+	config := node.Config{
+		Format: node.ConfigFormat, Name: place.Name, Provider: m.ID,
+		ListenAPI: hostPort(listenHost, place.APIPort), ListenPeers: hostPort(listenHost, place.PeerPort),
+		TLSCert: place.TLSCert, TLSKey: place.TLSKey,
+		Founders: m.Founders, Secret: m.Secret, Credentials: m.Credentials,
+	}
+	known := client.PoolNode{Name: place.Name}
+	switch {
+	case place.TLSCert != "":
+	case node.IsLoopback(place.Host):
+		scheme = "http://"
+	default:
+		config.TLSCert, config.TLSKey = node.CertFile, node.CertKeyFile
+		if known.Certificate, err = node.NewCertificate(dir, place.Name, place.Host); err != nil {
+			return listed, err
+		}
+	}
+	known.URL = scheme + hostPort(place.Host, place.APIPort)
+	listed = charter.Node{Name: place.Name, PeerAddr: hostPort(place.Host, place.PeerPort), URL: known.URL}
+	if listed.Key, err = node.NewKey(filepath.Join(dir, node.KeyFile)); err != nil {
+		return listed, err
+	}
+	m.Nodes = append(m.Nodes, known)
+	return listed, config.Write(dir)
+}
+
+// DropNode forgets a node, and leaves its folder. The caller saves m.
+func (m *Member) DropNode(name string) {
+	m.Nodes = slices.DeleteFunc(m.Nodes, func(n client.PoolNode) bool { return n.Name == name })
+}
+
+// Join checks that the present charter lists the provider as its card does, and
+// gives the charters to its nodes' folders.
+func (m *Member) Join(charters node.Charters) error {
+	var card charter.Provider
+	if err := node.ReadJSON(filepath.Join(m.Dir, CardFile), &card); err != nil {
+		return err
+	}
+	listed := charters.Present.Provider(m.ID)
+	if listed == nil {
+		return fmt.Errorf("the charter does not list %s", m.ID)
+	}
+	sameNode := func(a, b charter.Node) bool { return a.Name == b.Name && a.PeerAddr == b.PeerAddr && a.URL == b.URL && a.Key.Equal(b.Key) }
+	if !listed.Key.Equal(card.Key) || !slices.EqualFunc(listed.Nodes, card.Nodes, sameNode) {
+		return fmt.Errorf("the charter lists other keys or nodes for %s than its %s does: do not use this charter", m.ID, CardFile)
+	}
+	for _, n := range m.Nodes {
+		if _, err := os.Stat(filepath.Join(m.NodeDir(n.Name), node.DataDir)); err == nil {
+			return fmt.Errorf("%s has already run in a pool; 'airpact charter' changes a live one", n.Name)
+		}
+	}
+	for _, n := range m.Nodes {
+		if err := charters.Write(m.NodeDir(n.Name)); err != nil {
+			return err
+		}
+	}
+	m.Region = listed.Region
+	return m.Save()
+}
+
+// Describe returns the provider as pool.json lists it.
+func (m *Member) Describe() client.PoolProvider {
+	described := m.PoolProvider
+	described.Nodes = slices.Clone(m.Nodes)
+	for i := range described.Nodes {
+		described.Nodes[i].Dir = m.NodeDir(described.Nodes[i].Name)
+	}
+	return described
+}
+
+// WriteFile writes a pool.json that lists this provider alone, for its own clients.
+func (m *Member) WriteFile() error {
+	return node.WriteJSON(filepath.Join(m.Dir, File), client.Pool{Providers: []client.PoolProvider{m.Describe()}})
+}
+
+func hostPort(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
