@@ -28,6 +28,7 @@ func rootCommand() *cobra.Command {
 	}
 	group("Run a pool",
 		upCommand(),
+		initCommand(),
 	)
 	root.AddCommand(versionCommand())
 	return root

@@ -188,7 +188,9 @@ func (m *Member) Join(charters node.Charters) error {
 	if listed == nil {
 		return fmt.Errorf("the charter does not list %s", m.ID)
 	}
-	sameNode := func(a, b charter.Node) bool { return a.Name == b.Name && a.PeerAddr == b.PeerAddr && a.URL == b.URL && a.Key.Equal(b.Key) }
+	sameNode := func(a, b charter.Node) bool {
+		return a.Name == b.Name && a.PeerAddr == b.PeerAddr && a.URL == b.URL && a.Key.Equal(b.Key)
+	}
 	if !listed.Key.Equal(card.Key) || !slices.EqualFunc(listed.Nodes, card.Nodes, sameNode) {
 		return fmt.Errorf("the charter lists other keys or nodes for %s than its %s does: do not use this charter", m.ID, CardFile)
 	}
