@@ -9,13 +9,16 @@
 // recorder's [History] to [Judge].
 package check
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Caller says who made a request, and where.
 type Caller struct {
 	Provider string // the provider's id
 	Operator string // any name that is the same for one operator at all its provider's nodes
-	Node     string // the node's name; used only in reports
+	Node     string // the node's name
 }
 
 // Exchange is one HTTP request and its answer. Each retry and each page of a
@@ -53,4 +56,25 @@ type Options struct {
 	// Shared says that clients outside the histories also use the pool, so a
 	// reservation that nobody here filed is not a phantom.
 	Shared bool
+	// Isolated lists when nodes could reach no majority.
+	Isolated []Outage
+	// Down lists when providers had no node running.
+	Down []Outage
 }
+
+// Outage is a time throughout which a node or a provider had a fault.
+type Outage struct {
+	Name     string
+	From, To time.Time
+}
+
+func within(outages []Outage, name string, s span) bool {
+	return slices.ContainsFunc(outages, func(o Outage) bool {
+		return o.Name == name && micros(o.From) < s.from && s.to < micros(o.To)
+	})
+}
+
+var processStart = time.Now()
+
+// micros reads t by the monotonic clock, so that a step of the wall clock cannot reorder a history.
+func micros(t time.Time) int64 { return processStart.UnixMicro() + t.Sub(processStart).Microseconds() }

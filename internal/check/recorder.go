@@ -1,54 +1,276 @@
 package check
 
 import (
-	"io"
+	"bytes"
+	"fmt"
+	"math/rand/v2"
 	"net/http"
-	"time"
+	"slices"
+	"strings"
+	"sync"
+	"unsafe"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/tidwall/gjson"
+)
+
+const (
+	queryLogs  = 16
+	chunkBytes = 256 << 10
+	maxNoticed = 10_000
 )
 
 // Recorder builds a compact History. It is safe for concurrent use.
-type Recorder struct{}
+type Recorder struct {
+	callers   table[Caller]
+	entries   table[entry]
+	sightings table[*sighting]
+	audiences table[[]string]
+	logs      [queryLogs]queryLog
 
-// History is what one load machine's clients sent and got.
-type History struct{}
+	mu      sync.Mutex
+	data    records
+	streams []*Stream
+	paging  map[uint64][]*query // queries that await a page, by area and page
+}
+
+type queryLog struct {
+	mu     sync.Mutex
+	chunks [][]byte
+}
 
 // NewRecorder returns an empty recorder.
-func NewRecorder() *Recorder { return &Recorder{} }
+func NewRecorder() *Recorder { return &Recorder{paging: map[uint64][]*query{}} }
 
 // Record notes an exchange. It keeps no reference to the bodies.
-func (r *Recorder) Record(Exchange) {}
-
-// Transport returns a round tripper that records all that passes through
-// next, event streams included. who names the caller of a request.
-func (r *Recorder) Transport(next http.RoundTripper, _ func(*http.Request) Caller) http.RoundTripper {
-	return next
+func (r *Recorder) Record(x Exchange) {
+	r.scanForMarkers(x.Caller, x.Path, x.Answer)
+	switch x.Status {
+	case 0, http.StatusGatewayTimeout, http.StatusOK, http.StatusCreated, http.StatusNotFound, http.StatusConflict,
+		http.StatusGone, http.StatusPreconditionFailed, http.StatusPreconditionRequired:
+	case NeverSent, http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden,
+		http.StatusRequestEntityTooLarge, http.StatusTooManyRequests, http.StatusServiceUnavailable:
+		return // These change nothing, so any effect of theirs is a phantom.
+	default:
+		r.notice(WellFormed, "%s %s at %s: status %d: %.200s", x.Method, x.Path, x.Node, x.Status, x.Answer)
+	}
+	path, _, _ := strings.Cut(strings.TrimPrefix(x.Path, "/v1/"), "?")
+	collection, rest, _ := strings.Cut(path, "/")
+	switch collection {
+	case "query":
+		r.recordQuery(&x)
+	case "check":
+		r.recordCall(&x, &call{Verb: verbCheck})
+	case "flights", "reservations":
+		id, action, _ := strings.Cut(rest, "/")
+		if v, ok := verbs[x.Method+" "+action]; ok && id != "" {
+			r.recordCall(&x, &call{Verb: v, Raw: collection == "reservations", ID: strings.Clone(id)})
+		}
+	case "subscriptions":
+		r.recordWatch(&x, rest)
+	case "restrictions", "terms":
+		r.update(func(d *records) { d.Obstructed = d.Obstructed || x.Method == http.MethodPut })
+	}
 }
 
-// Stream records one connection to /v1/events.
-type Stream struct{}
-
-// OpenStream notes that a stream's response headers have just arrived.
-// subscription is the request's filter and lastEventID its header; either may be empty.
-func (r *Recorder) OpenStream(_ Caller, subscription, lastEventID string, sent time.Time) *Stream {
-	return &Stream{}
+var verbs = map[string]verb{
+	"PUT ": verbPut, "DELETE ": verbCancel, "GET ": verbGet,
+	"POST activate": verbActivate, "POST end": verbEnd, "POST positions": verbPosition,
 }
-
-// Event notes the stream's next event.
-func (s *Stream) Event(name, id string, data []byte) {}
 
 // History ends the recording. Call it once every request has returned.
-func (r *Recorder) History() *History { return &History{} }
+func (r *Recorder) History() *History {
+	r.mu.Lock()
+	d, streams, paging := r.data, r.streams, r.paging
+	r.paging = map[uint64][]*query{}
+	r.mu.Unlock()
+	for _, waiting := range paging {
+		for _, q := range waiting {
+			q.partial = true
+			r.keep(q)
+		}
+	}
+	for _, s := range streams {
+		d.Streams = append(d.Streams, s.snapshot())
+	}
+	for i := range r.logs {
+		r.logs[i].mu.Lock()
+		d.Queries = append(d.Queries, r.logs[i].chunks...)
+		r.logs[i].mu.Unlock()
+	}
+	// Each table is read before those that its values point into.
+	d.Sightings, d.Entries, d.Audiences, d.Callers = r.sightings.all(), r.entries.all(), r.audiences.all(), r.callers.all()
+	d.Format = historyFormat
+	return &History{d}
+}
 
-// SaveWrites writes the part of the history that other load machines need.
-func (h *History) SaveWrites(io.Writer) error { return nil }
+func (r *Recorder) update(change func(*records)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change(&r.data)
+}
 
-// Save writes the whole history.
-func (h *History) Save(io.Writer) error { return nil }
+func (r *Recorder) notice(rule Rule, format string, args ...any) {
+	r.update(func(d *records) {
+		if len(d.Noticed) < maxNoticed {
+			d.Noticed = append(d.Noticed, Violation{rule, fmt.Sprintf(format, args...)})
+		}
+	})
+}
 
-// Load reads what Save or SaveWrites wrote.
-func Load(io.Reader) (*History, error) { return &History{}, nil }
+func (r *Recorder) scanForMarkers(who Caller, path string, answer []byte) {
+	for {
+		// The prefix's last byte is rare in JSON, and a search for one byte is the fastest.
+		at := bytes.IndexByte(answer, '~')
+		if at < 0 {
+			return
+		}
+		marked := bytes.HasSuffix(answer[:at+1], []byte(markerPrefix))
+		answer = answer[at+1:]
+		if marked && !bytes.HasPrefix(answer, []byte(who.Provider+"~")) {
+			r.notice(Private, "%s at %s showed a rival's marker: %.60s", path, who.Node, answer)
+			return
+		}
+	}
+}
 
-// Judge checks a history against every rule, on all cores.
-func Judge(*History, Options) *Report {
-	return &Report{Broken: map[Rule]int{"not judged": 1}}
+func (r *Recorder) recordQuery(x *Exchange) {
+	if x.Status != http.StatusOK {
+		return
+	}
+	request := view(x.Request)
+	area := gjson.Get(request, "area")
+	q := &query{sent: micros(x.Sent), done: micros(x.Done) + 1, area: parseVolume(area), seen: make([]uint32, 0, 16)}
+	q.caller = r.callers.intern(hashStrings(x.Provider, x.Operator, x.Node), func() Caller { return x.Caller })
+	before, list, found := strings.Cut(view(x.Answer), `"reservations":`)
+	var after string
+	if q.seen, after = r.parseSightings(list, q.seen); !found || !strings.HasSuffix(strings.TrimSpace(after), "}") {
+		r.notice(WellFormed, "a query at %s got %.200s", x.Node, x.Answer)
+		return
+	}
+	others := before + `"reservations":0` + after
+	q.cursor = hashCursor(gjson.Get(others, "cursor").Str)
+	page, next := gjson.Get(request, "page").Str, gjson.Get(others, "next").Str
+	if page == "" && next == "" || r.joinPages(q, area.Raw, page, next) {
+		r.keep(q)
+	}
+}
+
+// joinPages adds the earlier pages to q, and reports whether q is the last.
+func (r *Recorder) joinPages(q *query, area, page, next string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if page != "" {
+		key := hashStrings(area, page)
+		if waiting := r.paging[key]; len(waiting) == 0 {
+			q.partial = true
+		} else {
+			earlier := waiting[0]
+			r.paging[key] = waiting[1:]
+			q.sent, q.done = min(q.sent, earlier.sent), max(q.done, earlier.done)
+			q.cursor, q.partial, q.seen = earlier.cursor, earlier.partial, append(earlier.seen, q.seen...)
+		}
+	}
+	if next != "" {
+		key := hashStrings(area, next)
+		r.paging[key] = append(r.paging[key], q)
+	}
+	return next == ""
+}
+
+func (r *Recorder) keep(q *query) {
+	log := &r.logs[rand.IntN(queryLogs)]
+	log.mu.Lock()
+	defer log.mu.Unlock()
+	if n := len(log.chunks); n == 0 || len(log.chunks[n-1]) > chunkBytes-(4<<10) {
+		log.chunks = append(log.chunks, make([]byte, 0, chunkBytes))
+	}
+	last := &log.chunks[len(log.chunks)-1]
+	*last = q.appendTo(*last)
+}
+
+func (r *Recorder) recordWatch(x *Exchange, id string) {
+	if x.Method == http.MethodGet {
+		return
+	}
+	w := &watch{Caller: x.Caller, ID: strings.Clone(id), Sent: micros(x.Sent), Done: micros(x.Done) + 1}
+	if x.Method == http.MethodPut {
+		area := parseVolume(gjson.Get(view(x.Request), "area"))
+		w.Area = &area
+		if x.Status == http.StatusOK || x.Status == http.StatusCreated {
+			if w.Expires = parseTime(gjson.Get(view(x.Answer), "expires")); w.Expires == 0 {
+				w.Expires = forever
+			}
+		}
+	}
+	r.update(func(d *records) { d.Watches = append(d.Watches, w) })
+}
+
+// view reads a body as a string without copying it. What is kept of it must be cloned.
+func view(body []byte) string { return unsafe.String(unsafe.SliceData(body), len(body)) }
+
+func hashStrings(parts ...string) (h uint64) {
+	for _, part := range parts {
+		h = mix(h, xxhash.Sum64String(part))
+	}
+	return h
+}
+
+func hashCursor(cursor string) uint64 {
+	if cursor == "" {
+		return 0
+	}
+	return xxhash.Sum64String(cursor)
+}
+
+// table numbers distinct values by a 64-bit hash of their source.
+type table[T any] struct {
+	shards [256]struct {
+		mu      sync.Mutex
+		numbers map[uint64]uint32
+	}
+	mu     sync.Mutex
+	blocks [][]T // in blocks, so that growth never copies much
+	count  uint32
+}
+
+const blockValues = 4096
+
+func (t *table[T]) find(hash uint64) (uint32, bool) {
+	shard := &t.shards[hash>>56]
+	shard.mu.Lock()
+	n, ok := shard.numbers[hash]
+	shard.mu.Unlock()
+	return n, ok
+}
+
+func (t *table[T]) intern(hash uint64, build func() T) uint32 {
+	if n, ok := t.find(hash); ok {
+		return n
+	}
+	value := build()
+	shard := &t.shards[hash>>56]
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	if n, ok := shard.numbers[hash]; ok {
+		return n
+	}
+	if shard.numbers == nil {
+		shard.numbers = map[uint64]uint32{}
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.count%blockValues == 0 {
+		t.blocks = append(t.blocks, nil)
+	}
+	t.blocks[len(t.blocks)-1] = append(t.blocks[len(t.blocks)-1], value)
+	shard.numbers[hash] = t.count
+	t.count++
+	return t.count - 1
+}
+
+func (t *table[T]) all() []T {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.Concat(t.blocks...)
 }

@@ -10,6 +10,38 @@ import (
 // Rule names one thing that must hold in every history.
 type Rule string
 
+// The rules. Where an outcome is unknown or two calls race, a rule is broken
+// only if no order of events explains the answers.
+const (
+	Durable      Rule = "durable"               // what was acknowledged does not vanish
+	Exclusive    Rule = "exclusive"             // equal priorities never overlap
+	Yields       Rule = "priority"              // nothing is cleared into a higher priority
+	Proved       Rule = "proved"                // a key holds every token that it must, and a refusal lists what it lacked
+	Visible      Rule = "visible"               // an answer shows all that was acknowledged before it was asked for
+	Fresh        Rule = "fresh"                 // an answer shows nothing that had been replaced or removed
+	Phantom      Rule = "phantom"               // an answer shows nothing that nobody filed
+	Volumes      Rule = "volumes"               // volumes are as filed, and a query shows exactly those in its area
+	AllOrNone    Rule = "all or none"           // a flight has all its volumes, and legs in order over its whole time
+	Outlives     Rule = "outlives its provider" // a dead provider's reservations still show and block
+	NoGuessing   Rule = "no guessing"           // a node with no majority gives no verdict
+	Private      Rule = "private"               // no marker or subscription reaches a rival
+	TrueRefusal  Rule = "true refusal"          // every refusal has a real obstacle, and lists only real ones
+	AppliedOnce  Rule = "applied once"          // a repeat changes nothing
+	Fenced       Rule = "fenced"                // a first try does not land after a later refusal or cancellation
+	Linearizable Rule = "linearizable"          // each flight's answers fit one order of its requests
+	Details      Rule = "details"               // acknowledged details come back as they were filed
+	UniqueTokens Rule = "unique tokens"         // a token stands for one version of one reservation
+	EarliestSlot Rule = "earliest slot"         // a window grants the least clear delay
+	FirstCome    Rule = "first come"            // a slot is not kept for a later request
+	EventOrder   Rule = "event order"           // events come in the order of the changes
+	EventOnce    Rule = "event once"            // no event comes twice
+	EventGap     Rule = "event gap"             // no event is left out without a resync
+	EventTrue    Rule = "event true"            // an event is of a real change in the subscribed area
+	Custody      Rule = "custody"               // custody follows the legs, forwards only
+	Flags        Rule = "flags"                 // flags and outranks list exactly the overlaps across priorities
+	WellFormed   Rule = "well formed"           // an answer has a documented status and shape
+)
+
 // Violation is one broken rule, with the evidence.
 type Violation struct {
 	Rule    Rule   `json:"rule"`
@@ -24,6 +56,9 @@ type Report struct {
 	Reads    int `json:"reads"`    // reads of flights judged
 	Queries  int `json:"queries"`  // queries and dry runs judged
 	Events   int `json:"events"`   // events judged
+	// UnjudgedWindows counts departure windows that something outside the
+	// history, such as a hazard or another client, may have delayed.
+	UnjudgedWindows int `json:"unjudged_windows,omitempty"`
 
 	Broken     map[Rule]int `json:"broken,omitempty"`     // how often each rule was broken
 	Violations []Violation  `json:"violations,omitempty"` // the first few for each rule
@@ -37,6 +72,9 @@ func (r *Report) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "judged %d writes (%d refused, %d with no outcome), %d reads, %d queries, %d events: ",
 		r.Writes, r.Refusals, r.Unknown, r.Reads, r.Queries, r.Events)
+	if r.UnjudgedWindows > 0 {
+		fmt.Fprintf(&b, "(%d windows not judged) ", r.UnjudgedWindows)
+	}
 	if r.OK() {
 		return b.String() + "no wrong answer"
 	}

@@ -1,0 +1,328 @@
+package check
+
+import (
+	"bytes"
+	"maps"
+	"net/http"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	ok, created, notFound, conflict, timedOut = 200, 201, 404, 409, 504
+)
+
+var (
+	a      = newTrip("a", "a", cell{0, 0}, cell{1, 1})
+	a2     = a.moved("a-2", cell{2, 0}, cell{3, 1})
+	b      = newTrip("b", "b", cell{4, 0})
+	rival  = newTrip("b", "rival", cell{1.5, 1}) // overlaps a
+	urgent = rival.with(func(t *trip) { t.priority, t.more = 100, object{"outranks": []string{"r-a"}} })
+	far    = newTrip("a", "far", cell{9, 0})
+)
+
+func slot(id string, delayMin int) trip {
+	return newTrip("a", id, cell{0, 0}).with(func(t *trip) { t.windowMin, t.delayMin = 2, delayMin })
+}
+
+// faults are histories that are right, until the one mistake in each is planted.
+var faults = []struct {
+	name  string
+	rule  Rule
+	write func(*script)
+}{
+	{"a flight vanishes from queries", Durable, func(s *script) {
+		s.file(a)
+		s.query(pick(s, []trip{a}, nil)...)
+	}},
+	{"a flight vanishes from its provider", Durable, func(s *script) {
+		s.file(a)
+		s.get(a, pick(s, ok, notFound))
+	}},
+	{"an unanswered flight is seen, then lost", Durable, func(s *script) {
+		s.put(a, "", timedOut)
+		s.query(pick(s, nil, []trip{a})...)
+		s.query()
+	}},
+	{"a query lags", Visible, func(s *script) {
+		s.file(a)
+		s.query(pick(s, []trip{a}, nil)...)
+		s.query(a)
+	}},
+	{"a query falls between two versions", Visible, func(s *script) {
+		s.file(a)
+		x := Exchange{Caller: caller("b"), Method: "POST", Path: "/v1/query", Request: encode(street), Status: ok, Sent: time.Now()}
+		s.put(a2, a.token, ok)
+		x.Done, x.Answer = time.Now(), encode(object{"reservations": s.entries(pick(s, []trip{a}, nil)...)})
+		s.Record(x)
+		time.Sleep(time.Millisecond)
+		s.query(a2)
+	}},
+	{"pages leave one out", Durable, func(s *script) {
+		s.file(a, b)
+		s.exchange("b", "POST", "/v1/query", "", street, ok, object{"reservations": s.entries(a), "next": "p"})
+		s.exchange("b", "POST", "/v1/query", "", object{"area": street["area"], "page": "p"}, ok,
+			object{"reservations": s.entries(pick(s, []trip{b}, nil)...)})
+	}},
+	{"a dry run misses a conflict", Durable, func(s *script) {
+		s.file(a)
+		s.exchange("b", "POST", "/v1/check", "", s.request(rival), ok, object{"conflicts": s.entries(pick(s, []trip{a}, nil)...)})
+	}},
+	{"a query shows a replaced plan", Fresh, func(s *script) {
+		s.file(a)
+		s.put(a2, a.token, ok)
+		s.query(pick(s, a2, a))
+	}},
+	{"a query shows a cancelled flight", Fresh, func(s *script) {
+		s.file(a)
+		s.cancel(a, pick(s, timedOut, ok))
+		s.query(a)
+	}},
+	{"a query shows what nobody filed", Phantom, func(s *script) {
+		s.put(a, "", pick(s, timedOut, http.StatusServiceUnavailable))
+		s.query(a)
+	}},
+	{"a refused change takes effect", Phantom, func(s *script) {
+		s.file(a, b)
+		s.put(a.moved("a-2", cell{4, 0}), a.token, conflict, b)
+		s.cancel(b, ok)
+		s.query(pick(s, a, a.moved("a-2", cell{4, 0})))
+	}},
+	{"a query drops a volume", Volumes, func(s *script) {
+		s.file(a)
+		s.query(pick(s, a, a.moved(a.token, a.cells[0])))
+	}},
+	{"a query shows a volume outside its area", Volumes, func(s *script) {
+		long := a.moved(a.token, cell{0, 0}, cell{9, 1})
+		s.file(long)
+		s.query(pick(s, a.moved(a.token, cell{0, 0}), long))
+	}},
+	{"a query alters a volume", Volumes, func(s *script) {
+		s.file(b)
+		s.query(pick(s, b, b.moved(b.token, cell{3.99, 0})))
+	}},
+	{"only part of a flight is committed", AllOrNone, func(s *script) {
+		s.exchange("a", "PUT", "/v1/flights/a", "", s.request(a), timedOut, nil)
+		s.get(pick(s, a, a.moved(a.token, a.cells[0])), ok)
+	}},
+	{"legs stop short", AllOrNone, func(s *script) {
+		s.file(a.with(func(t *trip) {
+			t.more = object{"legs": []object{{"region": "a", "start": s.minute(0), "end": s.minute(pick(s, 2, 1))}}}
+		}))
+	}},
+	{"two flights share the sky", Exclusive, func(s *script) {
+		s.file(a, rival.moved(rival.token, cell{1.5, pick(s, 2, 1)}))
+	}},
+	{"two racing flights share the sky", Exclusive, func(s *script) {
+		x := Exchange{Caller: caller("a"), Method: "PUT", Path: "/v1/flights/a", Request: encode(s.request(a)), Sent: time.Now()}
+		s.file(rival)
+		x.Done, x.Status, x.Answer = time.Now(), pick(s, conflict, created), encode(pick(s, s.refusal([]trip{rival}, nil), s.flight(a)))
+		s.Record(x)
+	}},
+	{"a flight is cleared into an emergency", Yields, func(s *script) {
+		s.file(urgent.with(func(t *trip) { t.more = nil }))
+		flagged := a.with(func(t *trip) { t.more = object{"flags": []object{{"reservation": "r-rival"}}} })
+		s.put(flagged, "", pick(s, conflict, created), urgent)
+	}},
+	{"an outranked flight is activated", Yields, func(s *script) {
+		s.file(a, urgent)
+		s.activate(a.with(func(t *trip) { t.more = object{"flags": []object{{"reservation": "r-rival"}}} }), pick(s, conflict, ok), urgent)
+	}},
+	{"a key lacks a token", Proved, func(s *script) {
+		s.file(a)
+		s.commit(urgent, []string{pick(s, a.token, "stale")}, created)
+	}},
+	{"a refusal lists a token that the key held", Proved, func(s *script) {
+		s.file(a)
+		s.commit(urgent, []string{pick(s, "stale", a.token)}, conflict, a)
+	}},
+	{"a dead provider's flight stops blocking", Outlives, func(s *script) {
+		s.file(a)
+		s.options.Down = outage("a")
+		time.Sleep(time.Second)
+		s.put(rival, "", pick(s, conflict, created), a)
+	}},
+	{"a cut-off node answers", NoGuessing, func(s *script) {
+		s.options.Isolated = outage(pick(s, "a-1", "b-1"))
+		time.Sleep(time.Second)
+		s.query()
+	}},
+	{"a rival sees a marker", Private, func(s *script) {
+		s.exchange("b", "GET", "/v1/status", "", nil, ok, object{"note": Marker(pick(s, "b", "a"))})
+	}},
+	{"a refusal names nothing", TrueRefusal, func(s *script) {
+		s.file(a)
+		s.put(rival, "", conflict, pick(s, []trip{a}, nil)...)
+	}},
+	{"a refusal names a flight elsewhere", TrueRefusal, func(s *script) {
+		s.file(a, far)
+		s.put(rival, "", conflict, pick(s, []trip{a}, []trip{a, far})...)
+	}},
+	{"a window is refused with room in it", TrueRefusal, func(s *script) {
+		s.file(pick(s, []trip{slot("x", 0), slot("y", 1), slot("z", 2)}, []trip{slot("x", 0), slot("y", 1)})...)
+		s.put(slot("late", 0), "", conflict, slot("x", 0))
+	}},
+	{"a window grants a late slot", EarliestSlot, func(s *script) {
+		s.file(slot("x", 0), slot("y", pick(s, 1, 2)))
+	}},
+	{"a later request gets the earlier slot", FirstCome, func(s *script) {
+		s.file(slot("x", pick(s, 0, 1)), slot("y", pick(s, 1, 0)))
+	}},
+	{"a repeat makes a new version", AppliedOnce, func(s *script) {
+		s.file(a)
+		s.put(a2, a.token, ok)
+		s.put(a2.moved(pick(s, "a-2", "a-3"), a2.cells...), a.token, ok)
+	}},
+	{"a first try lands after its retry is refused", Fenced, func(s *script) {
+		s.file(rival)
+		s.put(a, "", timedOut)
+		s.put(a, "", pick(s, timedOut, conflict), rival)
+		s.cancel(rival, ok)
+		s.query(a)
+	}},
+	{"a first try lands after a cancellation", Fenced, func(s *script) {
+		s.put(a, "", 0)
+		s.cancel(a, notFound)
+		s.get(a, pick(s, notFound, ok))
+	}},
+	{"an old token changes a flight", Linearizable, func(s *script) {
+		s.file(a)
+		s.put(a2, a.token, ok)
+		s.put(a.moved("a-3", cell{4, 4}), a.token, pick(s, http.StatusPreconditionFailed, ok))
+	}},
+	{"a cancelled flight is activated", Linearizable, func(s *script) {
+		s.file(a)
+		s.cancel(a, ok)
+		s.activate(a, pick(s, http.StatusGone, http.StatusPreconditionFailed))
+	}},
+	{"acknowledged details are lost", Details, func(s *script) {
+		s.put(a.with(func(t *trip) { t.details = "blood" }), "", pick(s, timedOut, created))
+		s.get(a, ok)
+	}},
+	{"an old plan's details come back", Details, func(s *script) {
+		s.file(a.with(func(t *trip) { t.details = "old" }))
+		s.put(a2.with(func(t *trip) { t.details = "new" }), a.token, ok)
+		s.get(a2.with(func(t *trip) { t.details = pick(s, "new", "old") }), ok)
+	}},
+	{"two flights get one token", UniqueTokens, func(s *script) {
+		s.file(a, b.moved(pick(s, b.token, a.token), b.cells...))
+	}},
+	{"an outranked flight has no flag", Flags, func(s *script) {
+		s.file(a, urgent)
+		s.get(a.with(func(t *trip) { t.more = pick(s, object{"flags": []object{{"reservation": "r-rival"}}}, nil) }), ok)
+	}},
+	{"a flag outlasts its cause", Flags, func(s *script) {
+		s.file(a, urgent)
+		s.cancel(urgent, pick(s, timedOut, ok))
+		s.get(a.with(func(t *trip) { t.more = object{"flags": []object{{"reservation": "r-rival"}}} }), ok)
+	}},
+	{"custody goes back", Custody, func(s *script) {
+		crossing := a.with(func(t *trip) {
+			t.more = object{"legs": []object{
+				{"region": "a", "start": s.minute(0), "end": s.minute(1)}, {"region": "b", "start": s.minute(1), "end": s.minute(2)},
+			}}
+		})
+		s.file(crossing)
+		s.activate(crossing, ok)
+		time.Sleep(time.Until(s.minute(1)))
+		for _, custodian := range []string{"a", "b", pick(s, "b", "a")} {
+			s.get(crossing.activated().with(func(t *trip) { t.custodian = custodian }), ok)
+		}
+	}},
+	{"events are out of order", EventOrder, func(s *script) {
+		stream := s.subscribe()
+		s.file(a, b)
+		s.send(stream, "put", pick(s, []trip{a, b}, []trip{b, a})...)
+	}},
+	{"an event is repeated after a reconnection", EventOnce, func(s *script) {
+		stream := s.subscribe()
+		s.file(a, b)
+		s.send(stream, "put", a)
+		s.send(s.connect("put"+a.token), "put", pick(s, []trip{b}, []trip{a, b})...)
+	}},
+	{"an event is dropped with no resync", EventGap, func(s *script) {
+		stream := s.subscribe()
+		s.file(a, b)
+		stream.Event(pick(s, "resync", ""), "c", nil)
+		s.send(stream, "put", b)
+	}},
+	{"a removal is dropped", EventGap, func(s *script) {
+		stream := s.subscribe()
+		s.file(a)
+		s.cancel(a, ok)
+		s.file(b)
+		s.send(stream, "put", a)
+		s.send(stream, "removed", pick(s, []trip{a}, nil)...)
+		s.send(stream, "put", b)
+	}},
+	{"an event falls between a query and its stream", EventGap, func(s *script) {
+		s.subscribe()
+		s.query()
+		s.file(a, b)
+		s.send(s.connect("q"), "put", pick(s, []trip{a, b}, []trip{b})...)
+	}},
+	{"an event is from elsewhere", EventTrue, func(s *script) {
+		stream := s.subscribe()
+		s.file(a, far)
+		s.send(stream, "put", pick(s, []trip{a}, []trip{a, far})...)
+	}},
+	{"a live flight is removed", EventTrue, func(s *script) {
+		stream := s.subscribe()
+		s.file(a)
+		s.cancel(a, pick(s, timedOut, NeverSent))
+		s.send(stream, "put", a)
+		s.send(stream, "removed", a)
+	}},
+	{"a node fails inside", WellFormed, func(s *script) {
+		s.put(a, "", pick(s, timedOut, http.StatusInternalServerError))
+	}},
+}
+
+func newScript(planted bool) *script {
+	return &script{Recorder: NewRecorder(), t0: time.Now().Add(time.Hour), planted: planted}
+}
+
+func reload(t *testing.T, save func(*bytes.Buffer) error) *History {
+	t.Helper()
+	var file bytes.Buffer
+	require.NoError(t, save(&file))
+	h, err := Load(&file)
+	require.NoError(t, err)
+	return h
+}
+
+func TestPlantedFaults(t *testing.T) {
+	for _, fault := range faults {
+		t.Run(fault.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				judged := func(planted bool) *Report {
+					s := newScript(planted)
+					fault.write(s)
+					return Judge(reload(t, func(b *bytes.Buffer) error { return s.History().Save(b) }), s.options)
+				}
+				right, wrong := judged(false), judged(true)
+				require.True(t, right.OK(), "without the fault: %v", right)
+				require.Contains(t, slices.Collect(maps.Keys(wrong.Broken)), fault.rule, "%v", wrong)
+			})
+		})
+	}
+}
+
+func TestPartsJudgeTheirQueriesByAllWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		writer, reader := newScript(false), newScript(false)
+		writer.file(a)
+		reader.query()
+		time.Sleep(time.Second)
+		reader.query(a)
+		others := []*History{reload(t, func(b *bytes.Buffer) error { return writer.History().SaveWrites(b) })}
+
+		require.Contains(t, Judge(reader.History(), Options{}).Broken, Phantom)
+		require.Contains(t, Judge(reader.History(), Options{Others: others}).Broken, Visible)
+		require.True(t, Judge(reader.History(), Options{Others: others, ClockSkew: 5 * time.Millisecond}).OK())
+	})
+}

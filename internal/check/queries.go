@@ -1,0 +1,96 @@
+package check
+
+import "fmt"
+
+func (w *worker) judgeQuery(q *query) {
+	during, node := span{q.sent, q.done}, w.Callers[q.caller].Node
+	what := lazy(func() string { return fmt.Sprintf("the query of %v at %s", during, node) })
+	if within(w.options.Isolated, node, during) {
+		w.broke(NoGuessing, "%v was answered with no majority", what)
+	}
+	if w.volumeMarks == nil {
+		w.volumeMarks, w.flightMarks = make([]uint32, w.volumes), make([]uint32, len(w.flights))
+		w.shownStates = make([]*state, len(w.flights))
+	}
+	w.turn++
+	w.probe.aim(newSolid(&q.area, w.probe.points[:0]))
+	for _, n := range q.seen {
+		w.judgeShown(&w.sights[n], during, what)
+	}
+	if !q.partial {
+		w.judgeUnshown(during, what)
+	}
+}
+
+// judgeShown checks that what a query showed was current and in its area.
+func (w *worker) judgeShown(seen *sight, during span, what lazy) {
+	s := seen.state
+	if s == nil {
+		return
+	}
+	w.judgeFresh(s, during, what)
+	if w.flightMarks[s.flight.number] == w.turn {
+		w.broke(Phantom, "%v showed twice %v", what, s.flight.later(during.to))
+	}
+	w.flightMarks[s.flight.number], w.shownStates[s.flight.number] = w.turn, s
+	if seen.volumes != nil && len(seen.volumes) == 0 {
+		w.broke(Volumes, "%v showed no volume of %v", what, s.flight.later(during.to))
+	}
+	for _, i := range seen.volumes {
+		w.volumeMarks[s.stamp+i] = w.turn
+		if w.probe.meets(s.plan.all[i], s.delay) == apart {
+			w.broke(Volumes, "%v showed volume %d, which is outside its area, of %v", what, i, s.flight.later(during.to))
+		}
+	}
+}
+
+func (j *judge) judgeFresh(s *state, during span, what fmt.Stringer) {
+	if s.gone < during.from {
+		j.broke(Fresh, "%v showed token %s, which was gone by %s, of %v", what, s.token, clock(s.gone), s.flight.later(during.to))
+	}
+}
+
+// judgeUnshown checks that a query left out nothing in its area.
+func (w *worker) judgeUnshown(during span, what lazy) {
+	area := w.box(w.probe.solid, span{w.probe.Start, w.probe.End}, during)
+	w.all.search(&area, func(it *item) {
+		s := w.states[it.state]
+		if w.volumeMarks[s.stamp+it.volume] == w.turn || s.ghost || !s.possible(during) {
+			return
+		}
+		f := s.flight
+		listed := w.flightMarks[f.number] == w.turn
+		if listed && w.shownStates[f.number] != s || w.probe.meets(s.plan.all[it.volume], s.delay) != overlapping {
+			return
+		}
+		if listed {
+			w.broke(Volumes, "%v left out volume %d of %v", what, it.volume, f.later(during.to))
+		} else if f.throughout(during, func(s *state) bool { return w.probe.meetsAny(s) == overlapping }) {
+			w.broke(w.ruleForMissing(f, during), "%v left out %v", what, f.later(during.to))
+			w.flightMarks[f.number], w.shownStates[f.number] = w.turn, nil
+		}
+	})
+}
+
+func (p *probe) meetsAny(s *state) contact {
+	result := apart
+	for _, v := range s.plan.all {
+		if result = max(result, p.meets(v, s.delay)); result == overlapping {
+			break
+		}
+	}
+	return result
+}
+
+// ruleForMissing names the promise that an answer broke by ignoring a flight.
+func (j *judge) ruleForMissing(f *flight, during span) Rule {
+	if within(j.options.Down, f.provider, during) {
+		return Outlives
+	}
+	for _, s := range f.states {
+		if s.version() && s.lastSeen > during.to {
+			return Visible
+		}
+	}
+	return Durable
+}

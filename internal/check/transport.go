@@ -1,0 +1,190 @@
+package check
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/tidwall/gjson"
+)
+
+// Transport returns a round tripper that records all that passes through
+// next, event streams included. who names the caller of a request. An exchange
+// is recorded when its answer's body is closed.
+func (r *Recorder) Transport(next http.RoundTripper, who func(*http.Request) Caller) http.RoundTripper {
+	return &transport{r, next, who}
+}
+
+type transport struct {
+	recorder *Recorder
+	next     http.RoundTripper
+	who      func(*http.Request) Caller
+}
+
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
+	x := Exchange{Caller: t.who(request), Method: request.Method, Path: request.URL.RequestURI(), IfMatch: request.Header.Get("If-Match")}
+	if request.GetBody != nil {
+		body, err := request.GetBody()
+		if err == nil {
+			x.Request = make([]byte, request.ContentLength)
+			_, err = io.ReadFull(body, x.Request)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	x.Sent = time.Now()
+	response, err := t.next.RoundTrip(request)
+	if err == nil && response.StatusCode == http.StatusOK && request.URL.Path == "/v1/events" {
+		filter := strings.Join(request.URL.Query()["subscription"], ",")
+		stream := t.recorder.OpenStream(x.Caller, filter, request.Header.Get("Last-Event-ID"), x.Sent)
+		response.Body = &streamBody{ReadCloser: response.Body, stream: stream}
+		return response, nil
+	}
+	buffer := buffers.Get().(*bytes.Buffer)
+	if err == nil {
+		_, err = buffer.ReadFrom(response.Body)
+		_ = response.Body.Close()
+	}
+	x.Done = time.Now()
+	body := &answerBody{Reader: bytes.NewReader(buffer.Bytes()), recorder: t.recorder, exchange: x, buffer: buffer}
+	if err != nil {
+		if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {
+			body.exchange.Status = NeverSent
+		}
+		return nil, errors.Join(err, body.Close())
+	}
+	body.exchange.Status, body.exchange.Answer = response.StatusCode, buffer.Bytes()
+	response.Body = body
+	return response, nil
+}
+
+type answerBody struct {
+	*bytes.Reader
+	recorder *Recorder
+	exchange Exchange
+	buffer   *bytes.Buffer // nil once closed
+}
+
+func (b *answerBody) Close() error {
+	if b.buffer != nil {
+		b.recorder.Record(b.exchange)
+		b.Reset(nil)
+		b.buffer.Reset()
+		buffers.Put(b.buffer)
+		b.buffer = nil
+	}
+	return nil
+}
+
+// streamBody records server-sent events as its reader takes them.
+type streamBody struct {
+	io.ReadCloser
+	stream  *Stream
+	pending []byte // the start of an event
+}
+
+func (b *streamBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	b.pending = append(b.pending, p[:n]...)
+	rest := b.pending
+	for {
+		block, after, whole := bytes.Cut(rest, []byte("\n\n"))
+		if !whole {
+			break
+		}
+		rest = after
+		var name, id, data []byte
+		for line := range bytes.SplitSeq(block, []byte("\n")) {
+			field, value, _ := bytes.Cut(line, []byte(":"))
+			switch value = bytes.TrimPrefix(value, []byte(" ")); string(field) {
+			case "event":
+				name = value
+			case "id":
+				id = value
+			case "data":
+				data = value
+			}
+		}
+		b.stream.Event(view(name), view(id), data)
+	}
+	b.pending = append(b.pending[:0], rest...)
+	return n, err
+}
+
+// Stream records one connection to /v1/events.
+type Stream struct {
+	recorder *Recorder
+	mu       sync.Mutex
+	data     connection
+}
+
+// OpenStream notes that a stream's response headers have just arrived.
+// subscriptions is the request's filter, joined by commas, and lastEventID its
+// header; either may be empty. A stream with a lastEventID is taken to carry on
+// from the caller's latest stream with that filter that had reached that cursor.
+func (r *Recorder) OpenStream(who Caller, subscriptions, lastEventID string, _ time.Time) *Stream {
+	s := &Stream{recorder: r, data: connection{Caller: who, Filter: subscriptions, After: hashCursor(lastEventID), Opened: micros(time.Now()) + 1}}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.streams = append(r.streams, s)
+	return s
+}
+
+// Event notes the stream's next event. A block with only an id moves the
+// stream's cursor, and is an event with no name.
+func (s *Stream) Event(name, id string, data []byte) {
+	r := s.recorder
+	r.scanForMarkers(s.data.Caller, "/v1/events", data)
+	e := event{Cursor: hashCursor(id), At: micros(time.Now()) + 1, Kind: eventCursor}
+	switch {
+	case name == "resync":
+		e.Kind = eventResync
+	case name == "change":
+		if !r.parseChange(view(data), &e) {
+			r.notice(WellFormed, "a change event at %s held %.200s", s.data.Node, data)
+			return
+		}
+	case id == "":
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.data.Events = append(s.data.Events, e)
+}
+
+func (r *Recorder) parseChange(data string, e *event) bool {
+	parts := 0
+	gjson.Parse(data).ForEach(func(key, value gjson.Result) bool {
+		switch {
+		case key.Str == "change" && value.Str == "put":
+			e.Kind = eventPut
+		case key.Str == "change" && value.Str == "removed":
+			e.Kind = eventRemoved
+		case key.Str == "reservation":
+			e.Sighting = r.sight(value)
+		case key.Str == "subscriptions":
+			e.Audience = r.audiences.intern(xxhash.Sum64String(value.Raw), func() []string { return texts(value) })
+		default:
+			return true
+		}
+		parts++
+		return true
+	})
+	return parts == 3
+}
+
+func (s *Stream) snapshot() *connection {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := s.data
+	return &c
+}
