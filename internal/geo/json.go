@@ -1,10 +1,6 @@
 package geo
 
-import (
-	"math"
-	"strconv"
-	"time"
-)
+import "math"
 
 // AppendVolumeJSON appends volume i as the HTTP interface shows it. Every number
 // reads back as the float64 that was sent. An area's unbounded sides are left out.
@@ -38,11 +34,4 @@ func (p *Plan) AppendVolumeJSON(dst []byte, i int) []byte {
 func appendPosition(dst []byte, at LngLat) []byte {
 	dst = append(appendNumber(append(dst, '['), at.Lng), ',')
 	return append(appendNumber(dst, at.Lat), ']')
-}
-
-func appendNumber(dst []byte, x float64) []byte { return strconv.AppendFloat(dst, x, 'f', -1, 64) }
-
-// AppendTimeJSON appends Unix microseconds as a quoted RFC 3339 time in UTC.
-func AppendTimeJSON(dst []byte, us int64) []byte {
-	return append(time.UnixMicro(us).UTC().AppendFormat(append(dst, '"'), time.RFC3339Nano), '"')
 }

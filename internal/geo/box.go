@@ -1,0 +1,65 @@
+package geo
+
+import "math"
+
+// Box is a range of longitudes and latitudes, ends included, in steps of 2^-32 of
+// a turn (9 mm at the equator). Longitudes wrap as uint32 does, so the
+// antimeridian is no special case. A box round a pole holds every longitude.
+type Box struct {
+	West, Width  uint32
+	South, North int32
+}
+
+const (
+	stepsPerDegree = (1 << 32) / 360.0
+	stepsPerRadian = (1 << 32) / (2 * math.Pi)
+	quarterTurn    = 1 << 30
+	fullWidth      = math.MaxUint32
+)
+
+// Meets reports whether two boxes share a position. Outlines whose boxes do not
+// meet never overlap.
+func (b Box) Meets(c Box) bool {
+	return b.South <= c.North && c.South <= b.North && (c.West-b.West <= b.Width || b.West-c.West <= c.Width)
+}
+
+func steps(degrees float64) int64 { return int64(mul(degrees, stepsPerDegree)) }
+
+// boxAround returns a box that holds a polygon within MaxReachM, or one position.
+func boxAround(positions []LngLat) Box {
+	lng, south := steps(positions[0].Lng), steps(positions[0].Lat)
+	west, east, north := int64(0), int64(0), south
+	for _, at := range positions[1:] {
+		x, y := int64(int32(steps(at.Lng)-lng)), steps(at.Lat)
+		west, east, south, north = min(west, x), max(east, x), min(south, y), max(north, y)
+	}
+	const rounding = 2
+	width := east - west
+	switch {
+	case width > quarterTurn && north > 0: // only so near a pole can it be so wide
+		return newBox(0, fullWidth, south-rounding, quarterTurn)
+	case width > quarterTurn:
+		return newBox(0, fullWidth, -quarterTurn, north+rounding)
+	}
+	// An arc across w radians of longitude bows poleward by less than 0.09 w².
+	bow := rounding + int64(mul(float64(width*width), 0.09/stepsPerRadian))
+	return newBox(lng+west-rounding, width+2*rounding, south-bow, north+bow)
+}
+
+func newBox(west, width, south, north int64) Box {
+	return Box{uint32(west), uint32(min(width, fullWidth)), int32(max(south, -quarterTurn)), int32(min(north, quarterTurn))}
+}
+
+// Grown returns a box that holds everything within metres of b.
+func (b Box) Grown(metres float64) Box {
+	radians := min(metres/minRadiusM, math.Pi)
+	dLat := 1 + int64(mul(radians, stepsPerRadian))
+	south, north := int64(b.South)-dLat, int64(b.North)+dLat
+	_, cosLat := sincos(float64(max(b.North, -b.South)) / stepsPerDegree)
+	if radians >= mul(cosLat, 0.7) {
+		return newBox(0, fullWidth, south, north)
+	}
+	sin := radians / cosLat // of the greatest change in longitude, which its tangent bounds
+	dLng := 1 + int64(mul(sin/math.Sqrt(1-mul(sin, sin)), stepsPerRadian))
+	return newBox(int64(b.West)-dLng, int64(b.Width)+2*dLng, south, north)
+}

@@ -1,0 +1,74 @@
+package geo
+
+import "math"
+
+// StaysWithin reports whether every point of outline i of a, its inside included,
+// is within metres of some outline of b. Up to metres the answer is yes, and past
+// 1.03 times that it is no. Times and altitudes play no part. Like an overlap, it
+// is the same on every processor.
+//
+// It is meant for distances of kilometres: the work grows with the length of the
+// outline over metres, and the answer is no if that passes several hundred.
+func StaysWithin(a *Plan, i int, b *Plan, metres float64) bool {
+	c := coverage{inner: a.outline(i), outer: b, metres: max(1, min(metres, MaxDistanceM)), budget: 1 << 20}
+	c.frame = frameAt(c.inner.middle())
+	reach := mul(c.inner.radiusM, 1.01/minRadiusM)
+	for _, corner := range c.inner.ring {
+		at := c.project(corner)
+		reach = max(reach, math.Abs(at.x), math.Abs(at.y))
+	}
+	around := a.Box(i).Grown(c.metres)
+	var nearby []uint16
+	for j := range b.volumes {
+		if around.Meets(b.Box(j)) {
+			nearby = append(nearby, uint16(j))
+		}
+	}
+	return c.covers(xy{}, reach, nearby)
+}
+
+// coverage quarters a square round the inner outline until each part is clear of
+// it, or is plainly near or plainly far from the outer plan.
+type coverage struct {
+	frame
+	inner  outline
+	outer  *Plan
+	metres float64
+	budget int // distance tests left
+}
+
+// covers judges one square. nearby lists the outer volumes that could cover any of it.
+func (c *coverage) covers(center xy, half float64, nearby []uint16) bool {
+	p := c.origin.plus(c.along(center)).point()
+	cornerM := mul(half, math.Sqrt2*maxRadiusM) // the projection never shrinks
+	if cornerM < MaxDistanceM && !c.inner.near(p, cornerM) {
+		return true
+	}
+	if c.budget -= 1 + len(nearby); c.budget < 0 {
+		return false
+	}
+	// A point of the inner outline is within cornerM of p, so with this slack a
+	// small enough square is always decided.
+	sureM := mul(c.metres, 1.03) - cornerM
+	var still []uint16
+	for _, j := range nearby {
+		o := c.outer.outline(int(j))
+		if cornerM < MaxDistanceM && !o.near(p, c.metres+cornerM) {
+			continue
+		}
+		if sureM > 0 && o.near(p, sureM) {
+			return true
+		}
+		still = append(still, j)
+	}
+	if len(still) == 0 {
+		return false
+	}
+	half = div(half, 2)
+	for _, d := range [4]xy{{-half, -half}, {-half, half}, {half, -half}, {half, half}} {
+		if !c.covers(center.minus(d), half, still) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,99 @@
+package geo
+
+import (
+	"math"
+	"math/bits"
+)
+
+const (
+	treeCorners = 24    // a polygon with more has a tree
+	leafEdges   = 8     // a run of edges that is not halved again
+	treeSlack   = 1e-11 // 64 µm, far over the rounding of a projection
+)
+
+// tree finds the edges of a large polygon that may be near a segment. It halves
+// the ring again and again, and bounds each run of edges by a rectangle that lies
+// along it, so that combs and diagonal slivers prune as well as round shapes.
+// It only ever skips edges that an exact test would reject.
+type tree struct {
+	frame
+	reach2 float64 // the square of the furthest corner's distance from the origin
+	strips []strip // the root is at 1, and the halves of i at 2i and 2i+1
+}
+
+// strip is a rectangle. Its centre and half sides are in its own axes.
+type strip struct{ axis, center, half xy }
+
+func (s *strip) local(p xy) xy { return xy{s.axis.dot(p), s.axis.cross(p)} }
+
+func newTree(ring []vec) tree {
+	t := tree{frame: frameAt(ring[0])}
+	t.strips = make([]strip, 2<<bits.Len(uint((len(ring)-1)/leafEdges)))
+	flat := make([]xy, len(ring)+1) // edge k is from flat[k] to flat[k+1]
+	for k, corner := range ring {
+		flat[k+1] = t.project(corner)
+		t.reach2 = max(t.reach2, flat[k+1].dot(flat[k+1]))
+	}
+	flat[0] = flat[len(ring)]
+	t.build(1, flat)
+	return t
+}
+
+// build bounds a run of edges, and returns its longest edge.
+func (t *tree) build(node int, run []xy) (longest xy) {
+	longer := func(a, b xy) xy {
+		if b.dot(b) > a.dot(a) {
+			return b
+		}
+		return a
+	}
+	if edges := len(run) - 1; edges > leafEdges {
+		longest = longer(t.build(2*node, run[:edges/2+1]), t.build(2*node+1, run[edges/2:]))
+	} else {
+		for k := range edges {
+			longest = longer(longest, run[k+1].minus(run[k]))
+		}
+	}
+	axis := longer(longest, run[len(run)-1].minus(run[0]))
+	length := math.Sqrt(axis.dot(axis))
+	s := &t.strips[node]
+	s.axis = xy{axis.x / length, axis.y / length}
+	low := s.local(run[0])
+	high := low
+	for _, p := range run[1:] {
+		p = s.local(p)
+		low, high = xy{min(low.x, p.x), min(low.y, p.y)}, xy{max(high.x, p.x), max(high.y, p.y)}
+	}
+	s.half = xy{div(high.x-low.x, 2) + treeSlack, div(high.y-low.y, 2) + treeSlack}
+	s.center = xy{div(high.x+low.x, 2), div(high.y+low.y, 2)}
+	return longest
+}
+
+// probe is a segment on a tree's frame, thickened by pad.
+type probe struct {
+	from, to xy
+	pad      float64
+	visited  int // counts strips tried
+}
+
+func (s *strip) meets(p *probe) bool {
+	a, b := s.local(p.from).minus(s.center), s.local(p.to).minus(s.center)
+	half, d := xy{s.half.x + p.pad, s.half.y + p.pad}, b.minus(a)
+	return (a.x <= half.x || b.x <= half.x) && (a.x >= -half.x || b.x >= -half.x) &&
+		(a.y <= half.y || b.y <= half.y) && (a.y >= -half.y || b.y >= -half.y) &&
+		math.Abs(d.cross(a)) <= mul(half.x, math.Abs(d.y))+mul(half.y, math.Abs(d.x))
+}
+
+// find reports whether test holds for some run of edges, from <= k < to, that the
+// probe may meet. A search starts at node 1 with the whole ring.
+func (t *tree) find(p *probe, node, from, to int, test func(from, to int) bool) bool {
+	p.visited++
+	if !t.strips[node].meets(p) {
+		return false
+	}
+	if to-from <= leafEdges {
+		return test(from, to)
+	}
+	mid := from + (to-from)/2
+	return t.find(p, 2*node, from, mid, test) || t.find(p, 2*node+1, mid, to, test)
+}
