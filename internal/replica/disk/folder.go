@@ -35,17 +35,21 @@ func (f folder) damaged(name string, offset uint32) error {
 	return fmt.Errorf("%w: %s at byte %d", ErrCorrupt, f.path(name), offset)
 }
 
-// create makes the folder, and any missing above it, durably.
+// create makes the folder, and any missing above it, durably. It syncs the name
+// of the deepest that exists too, which an earlier try may have left unsynced.
 func (f folder) create() error {
-	if _, err := f.fs.Stat(f.parent().dir); errors.Is(err, iofs.ErrNotExist) && f.parent().dir != f.dir {
+	if _, err := f.fs.Stat(f.dir); errors.Is(err, iofs.ErrNotExist) && f.parent().dir != f.dir {
 		if err := f.parent().create(); err != nil {
 			return err
 		}
+		if err := f.fs.MkdirAll(f.dir, 0o700); err != nil {
+			return err
+		}
 	}
-	if err := f.fs.MkdirAll(f.dir, 0o700); err != nil {
+	if err := f.parent().sync(); !errors.Is(err, iofs.ErrPermission) { // a parent we cannot read is not one we made
 		return err
 	}
-	return f.parent().sync()
+	return nil
 }
 
 func (f folder) sync() error {
