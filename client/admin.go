@@ -10,15 +10,17 @@ import (
 
 // Status is a node's account of itself. Voter and Leader are of the index.
 type Status struct {
-	Node     string    `json:"node"`
-	Provider string    `json:"provider"`
-	Ready    bool      `json:"ready"`
-	Voter    bool      `json:"voter"`
-	Leader   string    `json:"leader"`
-	Pool     string    `json:"pool,omitempty"`
-	Version  string    `json:"version,omitempty"`
-	Index    LogStatus `json:"index"`
-	Book     LogStatus `json:"book"`
+	Node     string `json:"node"`
+	Provider string `json:"provider"`
+	Ready    bool   `json:"ready"`
+	Voter    bool   `json:"voter"`
+	Leader   string `json:"leader"`
+	Pool     string `json:"pool,omitempty"`
+	// Version is the program's, and Charter the charter's.
+	Version string    `json:"version,omitempty"`
+	Charter uint64    `json:"charter"`
+	Index   LogStatus `json:"index"`
+	Book    LogStatus `json:"book"`
 }
 
 // LogStatus is a node's view of one replicated log.
@@ -30,14 +32,60 @@ type LogStatus struct {
 	Commit  uint64 `json:"commit"`
 	Applied uint64 `json:"applied"`
 	// Waiting says what a node that is not ready is waiting for.
-	Waiting string   `json:"waiting,omitempty"`
-	Alarms  []string `json:"alarms"`
+	Waiting string `json:"waiting,omitempty"`
+	// Peers has one entry for each seat.
+	Peers []Peer `json:"peers"`
+	// Checkpoint is the newest one that a majority signed and this node matches.
+	Checkpoint *Checkpoint `json:"checkpoint,omitempty"`
+	Alarms     []Alarm     `json:"alarms"`
+}
+
+// Peer is a seat as one node sees it. In the index, Party is a provider's id.
+type Peer struct {
+	Party string `json:"party"`
+	Node  string `json:"node"`
+	// Heard is whether it was heard from directly of late. A mirror hears few seats.
+	Heard  bool   `json:"heard"`
+	Commit uint64 `json:"commit"`
+	// Agrees is whether it signed the node's Checkpoint.
+	Agrees bool `json:"agrees"`
+}
+
+// Checkpoint is a cosigned statement of a log and its state.
+type Checkpoint struct {
+	Index   uint64   `json:"index"`
+	Hash    string   `json:"hash"`
+	Signers []string `json:"signers"`
+	AgeS    float64  `json:"age_s"`
+}
+
+// Alarm reports misbehaviour or damage.
+type Alarm struct {
+	Kind    string `json:"kind"`
+	Party   string `json:"party,omitempty"`
+	Message string `json:"message"`
+	// HasEvidence is whether /v1/evidence holds signed proof.
+	HasEvidence bool `json:"has_evidence,omitzero"`
+}
+
+// Evidence is the signed proof behind an Alarm.
+type Evidence struct {
+	Kind  string `json:"kind"`
+	Party string `json:"party,omitempty"`
+	Proof []byte `json:"proof"`
+}
+
+// EvidenceList holds the proof of each alarm that has some.
+type EvidenceList struct {
+	Evidence []Evidence `json:"evidence"`
 }
 
 // CredentialRequest asks for an operator's credential.
 type CredentialRequest struct {
 	Operator    string `json:"operator"`
 	MaxPriority int    `json:"max_priority,omitempty"`
+	// Authority is the id of an authority in the charter, whose restrictions the credential may publish.
+	Authority string `json:"authority,omitempty"`
 }
 
 // Credential is an issued credential. Token is shown only when it is issued.
@@ -45,6 +93,7 @@ type Credential struct {
 	ID          string    `json:"id"`
 	Operator    string    `json:"operator"`
 	MaxPriority int       `json:"max_priority"`
+	Authority   string    `json:"authority,omitempty"`
 	Issued      time.Time `json:"issued,omitzero"`
 	Token       string    `json:"token,omitempty"`
 }
