@@ -1,0 +1,107 @@
+package meter
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+	"golang.org/x/sys/unix"
+)
+
+// Server is a process that publishes Prometheus's standard process metrics.
+type Server struct {
+	Name       string
+	MetricsURL string
+	Credential string      // a bearer token, or empty
+	TLS        *tls.Config // nil for the system's roots
+}
+
+// Usage is what one server spent while it was watched.
+type Usage struct {
+	Name  string  `json:"name"`
+	Cores float64 `json:"cores"` // CPU seconds a second, over the whole watch
+	// MemoryMB is its resident memory at each reading that it answered.
+	MemoryMB []int `json:"memory_mb"`
+}
+
+// Watch reads the servers' CPU and memory about twenty times, evenly from
+// start to start+length.
+func Watch(ctx context.Context, servers []Server, start time.Time, length time.Duration) []Usage {
+	readings := min(20, max(1, int(length/time.Second)))
+	usage := make([]Usage, len(servers))
+	var all sync.WaitGroup
+	for i, server := range servers {
+		all.Go(func() {
+			u := &usage[i]
+			u.Name = server.Name
+			var lastCPUSeconds float64
+			for r := 0; r <= readings && sleepUntil(ctx, start.Add(length*time.Duration(r)/time.Duration(readings))); r++ {
+				cpuSeconds, memoryBytes, err := server.read(ctx)
+				if err != nil {
+					continue // it may have been killed on purpose
+				}
+				if cpuSeconds < lastCPUSeconds {
+					lastCPUSeconds = 0 // restarted
+				}
+				if u.MemoryMB != nil {
+					u.Cores += (cpuSeconds - lastCPUSeconds) / length.Seconds()
+				}
+				lastCPUSeconds = cpuSeconds
+				u.MemoryMB = append(u.MemoryMB, int(memoryBytes/1e6))
+			}
+		})
+	}
+	all.Wait()
+	return usage
+}
+
+func (s Server) read(ctx context.Context) (cpuSeconds, memoryBytes float64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.MetricsURL, nil)
+	if err != nil {
+		return 0, 0, err
+	}
+	if s.Credential != "" {
+		request.Header.Set("Authorization", "Bearer "+s.Credential)
+	}
+	response, err := (&http.Transport{TLSClientConfig: s.TLS, DisableKeepAlives: true, DisableCompression: true}).RoundTrip(request)
+	if err != nil {
+		return 0, 0, err
+	}
+	defer func() { _ = response.Body.Close() }()
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(response.Body)
+	if err != nil {
+		return 0, 0, err
+	}
+	cpu, memory := families["process_cpu_seconds_total"].GetMetric(), families["process_resident_memory_bytes"].GetMetric()
+	if len(cpu) == 0 || len(memory) == 0 {
+		return 0, 0, fmt.Errorf("%s publishes no process metrics", s.MetricsURL)
+	}
+	return cpu[0].GetCounter().GetValue(), memory[0].GetGauge().GetValue(), nil
+}
+
+// Total returns the cores used by all the servers, and the most memory that
+// any one of them held.
+func Total(usage []Usage) (cores float64, mostMB int) {
+	for _, u := range usage {
+		cores += u.Cores
+		for _, mb := range u.MemoryMB {
+			mostMB = max(mostMB, mb)
+		}
+	}
+	return cores, mostMB
+}
+
+// OwnCPU returns the CPU time that this process has used.
+func OwnCPU() time.Duration {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // fails only on a bad argument
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
