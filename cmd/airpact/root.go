@@ -27,8 +27,12 @@ func rootCommand() *cobra.Command {
 		}
 	}
 	group("Run a pool",
+		demoCommand(),
 		upCommand(),
 		initCommand(),
+	)
+	group("Measure and test",
+		benchCommand(),
 	)
 	root.AddCommand(versionCommand())
 	return root

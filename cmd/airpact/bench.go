@@ -1,0 +1,195 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/link"
+	"github.com/airpact/airpact/internal/pool"
+	"github.com/airpact/airpact/internal/sim"
+)
+
+type benchFlags struct {
+	config sim.Config
+	asJSON bool
+
+	poolFile, part, meet string
+	keep                 bool
+
+	local     poolFlags
+	providers int
+	binary    string
+}
+
+// localFlags describe a pool that bench starts, and mean nothing with --pool.
+var localFlags = []string{"dir", "port", "nodes", "regions", "providers", "round-trip", "binary"}
+
+func benchCommand() *cobra.Command {
+	var f benchFlags
+	var names []string
+	var list strings.Builder
+	for _, s := range sim.Scenarios() {
+		names = append(names, s.Name)
+		fmt.Fprintf(&list, "\n  %-19s %s", s.Name, s.About)
+	}
+	cmd := &cobra.Command{
+		Use:   "bench SCENARIO",
+		Short: "Load a pool with simulated operators, time it and check every answer",
+		Long: `Send Larkmoor's peak, open loop, to a fresh local pool or the one in --pool.
+Exit with 1 if any answer is wrong or any request fails. Each scenario runs on top of the peak:
+` + list.String(),
+		Args:      cobra.ExactArgs(1),
+		ValidArgs: names,
+		RunE:      func(cmd *cobra.Command, args []string) error { return f.run(cmd, args[0]) },
+	}
+	flags := cmd.Flags()
+	flags.Float64Var(&f.config.Scale, "scale", 1, "the load, as a multiple of Larkmoor's peak")
+	flags.Uint64Var(&f.config.Seed, "seed", 0, "the seed of the traffic (default: a new one)")
+	flags.DurationVar(&f.config.Duration, "duration", time.Minute, "how long the timed load lasts")
+	flags.Float64Var(&f.config.WritesPerS, "writes", 0, "writes a second (default: 1,500 times the scale)")
+	flags.Float64Var(&f.config.QueriesPerS, "queries", 0, "queries a second (default: 20,000 times the scale)")
+	flags.IntVar(&f.config.Subscriptions, "subscriptions", 0, "standing subscriptions (default: 10,000 times the scale)")
+	flags.BoolVar(&f.asJSON, "json", false, "print the result as JSON, with figures for each node and each second")
+
+	flags.StringVar(&f.poolFile, "pool", "", "load the running pool that this pool.json describes")
+	flags.BoolVar(&f.keep, "keep", false, "leave the run's flights and subscriptions in that pool")
+	flags.StringVar(&f.part, "part", "1/1", "send part I/N of the load; needs --pool, --meet and --seed")
+	flags.StringVar(&f.meet, "meet", "", "the HOST:PORT at which part 1 listens for the other parts")
+
+	flags.StringVar(&f.local.options.Dir, "dir", "", "a new folder for the local pool, which is kept (default: a temporary one)")
+	flags.IntVar(&f.local.options.Port, "port", 0, "the local pool's first port (default: free ones)")
+	flags.IntVar(&f.local.options.Nodes, "nodes", 3, "nodes for each provider")
+	flags.StringVar(&f.local.regionsFile, "regions", "", "a GeoJSON file of regions, as for 'up'")
+	flags.IntVar(&f.providers, "providers", 0, "this many providers in a grid (default: Larkmoor's five)")
+	flags.DurationVar(&f.local.options.RoundTrip, "round-trip", 0, "add this round trip between providers, through proxies")
+	flags.StringVar(&f.binary, "binary", "", "the airpact program that the nodes run (default: this one)")
+	cmd.MarkFlagsMutuallyExclusive("regions", "providers")
+	for _, name := range localFlags {
+		cmd.MarkFlagsMutuallyExclusive("pool", name)
+	}
+	return cmd
+}
+
+func (f *benchFlags) run(cmd *cobra.Command, scenario string) error {
+	config, err := f.resolve(cmd, scenario)
+	if err != nil {
+		return err
+	}
+	target := sim.Target{Meet: f.meet, Keep: f.keep}
+	if f.poolFile != "" {
+		described, err := client.ReadPool(f.poolFile)
+		if err != nil {
+			return err
+		}
+		target.Providers = described.Providers
+	} else {
+		local, stop, err := f.startPool(cmd)
+		if err != nil {
+			return err
+		}
+		defer stop()
+		target.Local, target.Providers = local, local.Describe().Providers
+	}
+	result, err := sim.Bench(cmd.Context(), config, target)
+	if err != nil {
+		return err
+	}
+	if f.asJSON {
+		return errors.Join(json.NewEncoder(cmd.OutOrStdout()).Encode(result), result.Err())
+	}
+	result.Print(cmd.OutOrStdout())
+	return result.Err()
+}
+
+func (f *benchFlags) resolve(cmd *cobra.Command, scenario string) (sim.Config, error) {
+	given := cmd.Flags().Changed
+	config := sim.NewConfig(scenario, f.config.Scale, f.config.Seed, f.config.Duration)
+	config.Progress = cmd.ErrOrStderr()
+	if !given("seed") {
+		config.Seed = rand.Uint64N(1e9)
+	}
+	if given("writes") {
+		config.WritesPerS = f.config.WritesPerS
+	}
+	if given("queries") {
+		config.QueriesPerS = f.config.QueriesPerS
+	}
+	if given("subscriptions") {
+		config.Subscriptions = f.config.Subscriptions
+	}
+	if _, err := fmt.Sscanf(f.part+"\n", "%d/%d\n", &config.Part, &config.Parts); err != nil {
+		return config, fmt.Errorf("--part %q is not of the form I/N, such as 2/5", f.part)
+	}
+	config.Part--
+	switch {
+	case config.Parts > 1 && (f.poolFile == "" || f.meet == "" || !given("seed")):
+		return config, errors.New("--part needs the same --pool, --meet and --seed at every part")
+	case given("providers") && (f.providers < 1 || f.providers > 100):
+		return config, errors.New("--providers must be from 1 to 100")
+	case f.local.options.RoundTrip < 0:
+		return config, errors.New("--round-trip cannot be negative")
+	}
+	return config, config.Validate()
+}
+
+// startPool starts a fresh pool, and returns what stops it and clears up.
+func (f *benchFlags) startPool(cmd *cobra.Command) (p *pool.Pool, stop func(), err error) {
+	options, err := f.local.resolve()
+	if err != nil {
+		return nil, nil, err
+	}
+	if f.providers > 0 {
+		options.Regions = pool.Grid(f.providers)
+	}
+	temporary, links := "", link.New()
+	if options.Dir == "" {
+		if temporary, err = os.MkdirTemp("", "airpact-bench-"); err != nil {
+			return nil, nil, err
+		}
+		options.Dir = temporary
+	}
+	clearUp := func() { links.Close(); _ = os.RemoveAll(temporary) }
+	if p, err = pool.Create(options); err == nil && options.RoundTrip > 0 {
+		err = spread(p, links, options.RoundTrip)
+	}
+	if err == nil {
+		if f.binary != "" {
+			p.Binary = f.binary
+		}
+		err = p.Start(cmd.Context())
+	}
+	if err != nil {
+		clearUp()
+		return nil, nil, err
+	}
+	cmd.PrintErrf("started %d nodes in %s\n", len(p.Nodes), p.Dir)
+	return p, func() { p.Stop(); clearUp() }, nil
+}
+
+// spread routes every link between two providers through a proxy that delays it.
+func spread(p *pool.Pool, links *link.Network, roundTrip time.Duration) (err error) {
+	for _, from := range p.Nodes {
+		routes := map[string]string{}
+		for _, to := range p.Nodes {
+			if to.Provider == from.Provider {
+				continue
+			}
+			if routes[to.Name], err = links.Route(from.Name, to.Name, to.PeerAddr); err != nil {
+				return err
+			}
+		}
+		if err := from.SetPeerRoutes(routes); err != nil {
+			return err
+		}
+	}
+	links.SetAll(func(_, _ string) link.Condition { return link.Condition{Delay: roundTrip / 2} })
+	return nil
+}

@@ -1,0 +1,38 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/airpact/airpact/internal/sim"
+)
+
+func demoCommand() *cobra.Command {
+	var flags poolFlags
+	cmd := &cobra.Command{
+		Use:   "demo",
+		Short: "Run the Larkmoor pool with simulated operators, and print the console's address",
+		Long: `Run a local pool as 'up' does, with a few hundred simulated drones: they file,
+take off, report positions, cross boundaries and land. A few are emergencies,
+and a few stray. The load suits a two-core laptop.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			p, err := flags.start(cmd)
+			if errors.Is(err, context.Canceled) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			defer p.Stop()
+			printPool(cmd.OutOrStdout(), p)
+			fmt.Fprintf(cmd.OutOrStdout(), "\nSimulated drones are flying. The console is at %s/\n", p.Nodes[0].URL)
+			reportDeaths(cmd, p)
+			return sim.Demo(cmd.Context(), p.Describe().Providers, cmd.ErrOrStderr())
+		},
+	}
+	flags.register(cmd)
+	return cmd
+}

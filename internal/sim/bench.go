@@ -1,0 +1,135 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"runtime/debug"
+	"time"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/check"
+	"github.com/airpact/airpact/internal/pool"
+)
+
+// Target is the pool that a benchmark loads.
+type Target struct {
+	Providers []client.PoolProvider
+	// Local is set if this process runs the pool, and may kill its nodes.
+	Local *pool.Pool
+	// Meet is the address at which the first part listens for the others, if there are any.
+	Meet string
+	// Keep leaves the run's flights and subscriptions in an outside pool.
+	Keep bool
+}
+
+// Validate says whether a run makes sense, before a pool is started for it.
+func (c Config) Validate() error {
+	_, err := c.validate()
+	return err
+}
+
+// Bench runs a scenario and judges every answer. The first part's result
+// covers the whole run, and another's only its own share.
+func Bench(ctx context.Context, config Config, target Target) (*Result, error) {
+	if config.Scenario == "restart" && target.Local == nil {
+		return nil, errors.New("restart kills nodes, so it needs a pool of its own")
+	}
+	parts, err := meet(ctx, config, target.Meet)
+	if err != nil {
+		return nil, err
+	}
+	defer parts.leave()
+	agreed, err := parts.agree(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	recorder := check.NewRecorder()
+	l, err := prepare(ctx, config, agreed, target.Providers, recorder)
+	if err != nil {
+		return nil, err
+	}
+	defer l.close()
+	switch config.Scenario {
+	case "failover":
+		l.addFailover(ctx, target.Local)
+	case "restart":
+		l.addRestarts(target.Local)
+	}
+
+	// Collect now, and seldom afterwards: a collection takes CPU from the nodes beside it.
+	defer debug.SetGCPercent(debug.SetGCPercent(300))
+	runtime.GC()
+	start, err := parts.startTime(ctx)
+	if err != nil {
+		return nil, err
+	}
+	config.sayf("warming up for %v; the timed load starts at %s", warmUp, start.Add(warmUp).Format("15:04:05.000"))
+	own := partResult{Measurement: l.run(ctx, start)}
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	debug.SetGCPercent(100)
+	if own.Report, err = judge(ctx, config, parts, recorder.History()); err != nil {
+		return nil, err
+	}
+	if err := parts.gather(ctx, &own); err != nil {
+		return nil, err
+	}
+	if target.Local == nil && !target.Keep {
+		l.tidyOrSay(ctx, own.Measurement)
+	}
+	result := summarize(config, target.Providers, own.Measurement)
+	result.Check = own.Report
+	return result, nil
+}
+
+func (l *Load) tidyOrSay(ctx context.Context, m *measurement) {
+	if len(m.Lost) > 0 {
+		l.config.sayf("the run's flights stay in the pool, since a provider is down: use a fresh pool for the next run")
+	} else if err := l.tidy(ctx); err != nil {
+		l.config.sayf("some of the run's flights stay in the pool, so use a fresh one for the next run: %v", err)
+	}
+}
+
+// judge checks this part's answers against the writes of all parts.
+func judge(ctx context.Context, config Config, parts *meeting, history *check.History) (*check.Report, error) {
+	began := time.Now()
+	options := check.Options{ClockSkew: parts.skew}
+	if config.Parts > 1 {
+		var writes bytes.Buffer
+		if err := history.SaveWrites(&writes); err != nil {
+			return nil, err
+		}
+		config.sayf("sharing %d MB of writes; the parts' clocks agree to %v", writes.Len()/1e6, parts.skew)
+		all, err := parts.share(ctx, "writes", writes.Bytes(), true)
+		if err != nil {
+			return nil, err
+		}
+		for part, saved := range all {
+			if part != config.Part {
+				other, err := check.Load(bytes.NewReader(saved))
+				if err != nil {
+					return nil, fmt.Errorf("read the writes of part %d: %w", part+1, err)
+				}
+				options.Others = append(options.Others, other)
+			}
+		}
+	}
+	report := check.Judge(history, options)
+	config.sayf("checked every answer in %.1f s", time.Since(began).Seconds())
+	return report, nil
+}
+
+// Err says why a run is no good, if it is not.
+func (r *Result) Err() error {
+	if !r.Check.OK() {
+		return errors.New("the pool gave wrong answers")
+	}
+	if r.Failed > 0 {
+		return fmt.Errorf("no answer was wrong, but %d requests failed", r.Failed)
+	}
+	return nil
+}

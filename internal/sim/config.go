@@ -1,0 +1,79 @@
+// Package sim is Airpact's simulated operators: the benchmark scenarios and
+// the demo's traffic. All of it goes through the public client, and a
+// benchmark's every answer goes to internal/check.
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"github.com/airpact/airpact/internal/sim/traffic"
+)
+
+// warmUp is load that is sent and checked but not timed, while connections open.
+const warmUp = 3 * time.Second
+
+// Config describes the load of one run.
+type Config struct {
+	Scenario string        `json:"scenario"`
+	Seed     uint64        `json:"seed"`
+	Duration time.Duration `json:"-"`
+	// Scale sets the live volumes, the hubs and a scenario's own load.
+	Scale         float64 `json:"scale"`
+	WritesPerS    float64 `json:"writes_per_s"`
+	QueriesPerS   float64 `json:"queries_per_s"`
+	Subscriptions int     `json:"subscriptions"`
+	// Part is this load machine's number, from 0, among Parts.
+	Part  int `json:"-"`
+	Parts int `json:"parts"`
+	// Progress gets a line now and then.
+	Progress io.Writer `json:"-"`
+}
+
+// NewConfig returns a scenario on top of scale times Larkmoor's peak, sent by one machine.
+func NewConfig(scenario string, scale float64, seed uint64, duration time.Duration) Config {
+	return Config{
+		Scenario: scenario, Seed: seed, Duration: duration, Scale: scale,
+		WritesPerS: 1500 * scale, QueriesPerS: 20_000 * scale, Subscriptions: int(math.Round(10_000 * scale)),
+		Parts: 1, Progress: io.Discard,
+	}
+}
+
+func (c Config) validate() (Scenario, error) {
+	const mostRequests = 500e6
+	scenario, err := findScenario(c.Scenario)
+	switch {
+	case err != nil:
+	case !(c.Scale >= 0.001 && c.Scale <= 30):
+		err = errors.New("the scale must be from 0.001 to 30")
+	case c.Duration < time.Second || c.Duration > traffic.Horizon:
+		err = fmt.Errorf("the duration must be from 1s to %v", traffic.Horizon)
+	case !(c.WritesPerS >= 0 && c.QueriesPerS >= 0) || c.Subscriptions < 0:
+		err = errors.New("writes, queries and subscriptions cannot be negative")
+	case c.Part < 0 || c.Part >= c.Parts:
+		err = errors.New("a part is written I/N, with I from 1 to N")
+	case (c.WritesPerS+c.QueriesPerS)*c.Duration.Seconds() > mostRequests:
+		err = errors.New("over 500 million requests are too many to record: lower the rates or the duration")
+	case c.Parts > 1 && scenario.setUp != nil:
+		err = fmt.Errorf("%s runs from one load machine; only peak, corridor and failover can be split", c.Scenario)
+	}
+	return scenario, err
+}
+
+// sharers says how many parts send to a provider. Each part keeps to as few
+// providers as it can, so that it can sit next to them.
+func (c Config) sharers(provider, providers int) int {
+	return max(1, (c.Parts-provider+providers-1)/providers)
+}
+
+// owns says whether this part sends the nth flight of a provider.
+func (c Config) owns(provider, providers, n int) bool {
+	return (provider+providers*(n%c.sharers(provider, providers)))%c.Parts == c.Part
+}
+
+func (c Config) sayf(format string, args ...any) {
+	_, _ = fmt.Fprintf(c.Progress, format+"\n", args...)
+}

@@ -1,0 +1,149 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/airpact/airpact/internal/sim/meter"
+	"github.com/airpact/airpact/internal/sim/traffic"
+)
+
+const (
+	rushEvery      = 10 * time.Second
+	rushFlights    = 600
+	contestedPerS  = 5500
+	contestedShare = 0.35 // of the cell's slots that are kept booked
+)
+
+// setUpRush makes 600 flights, from all providers, ask for the same pad and
+// moment at once, every ten seconds at a new pad. Their window has room for
+// about nine in ten, so that some get a true "the window is full".
+func setUpRush(_ context.Context, l *Load) error {
+	each := min(rushFlights, max(20, int(rushFlights*l.config.Scale)))
+	window := time.Duration(each) * traffic.RushSlot
+	var due []time.Duration
+	for at := min(rushEvery, l.config.Duration) / 2; at < l.config.Duration; at += rushEvery {
+		for range each {
+			due = append(due, warmUp+at)
+		}
+	}
+	flights := l.newFlights(len(due))
+	l.addStream(due, func(ctx context.Context, i int, s *sample) error {
+		site := l.metro.NewSite(traffic.Rand(l.config.Seed, "rush site", i/each))
+		s.Class = rush
+		return l.put(ctx, l.name(&flights[i], i%len(l.operators), "r", i), site.Rush(traffic.Rand(l.config.Seed, "rush", i)), window, s)
+	})
+	return nil
+}
+
+// setUpContested makes all providers book and free the slots of one cell, blindly.
+func setUpContested(ctx context.Context, l *Load) error {
+	booked := contestedShare * float64(traffic.ContestedSlots) * min(1, l.config.Scale)
+	c := l.newChurn(contested, contestedPerS*l.config.Scale, max(10, int(booked)))
+	return inParallel(ctx, c.target, func(ctx context.Context, i int) error { return c.send(ctx, len(c.flights)-1-i, new(sample)) })
+}
+
+// churn files, changes and cancels launches at one site, and keeps about
+// target of them booked. Each write goes to the flight that has rested longest.
+type churn struct {
+	load    *Load
+	class   class
+	site    traffic.Site
+	target  int
+	flights []flight // one for each write, which uses it if it files a new flight
+
+	mu     sync.Mutex
+	booked []*flight // with no write under way
+}
+
+func (l *Load) newChurn(kind class, perSecond float64, target int) *churn {
+	due := l.arrivals("churn", perSecond)
+	c := &churn{load: l, class: kind, site: l.metro.NewSite(traffic.Rand(l.config.Seed, "site", 0)), target: target}
+	c.flights = l.newFlights(len(due) + target)
+	l.addStream(due, c.send)
+	return c
+}
+
+func (c *churn) send(ctx context.Context, i int, s *sample) error {
+	l, rng := c.load, traffic.Rand(c.load.config.Seed, "churn", 1+i)
+	s.Class = c.class
+	f, cancel := c.pick(rng.Float64() < 0.4)
+	if cancel {
+		return l.cancel(ctx, f, s)
+	}
+	if f == nil {
+		f = l.name(&c.flights[i], rng.IntN(len(l.operators)), "c", i)
+	}
+	err := l.put(ctx, f, c.site.Launch(rng), 0, s)
+	if f.mayHoldSky() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.booked = append(c.booked, f)
+	}
+	return err
+}
+
+func (c *churn) pick(change bool) (f *flight, cancel bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.booked) == 0 || !change && len(c.booked) < c.target {
+		return nil, false
+	}
+	f, c.booked = c.booked[0], c.booked[1:]
+	return f, !change
+}
+
+// fanout puts 10,000 subscriptions on one area, and changes what is in it.
+// Of every 100 streams, five are read at half the rate of change and one is not read.
+type fanout struct {
+	perStream   int
+	changesPerS float64
+}
+
+func (f fanout) setUp(ctx context.Context, l *Load) error {
+	streams := max(1, int(math.Round(10_000*l.config.Scale))/f.perStream)
+	area := wireArea(l.newChurn(watched, f.changesPerS, 20).site.Area())
+	readers, ids := make([]*reader, streams), make([][]string, streams)
+	var wanted []subscription
+	for i := range readers {
+		readers[i] = &reader{provider: i % len(l.operators)}
+		if place := i % 100; place == 7 {
+			readers[i].dawdle = math.MaxInt64
+		} else if place%21 == 3 {
+			readers[i].dawdle = time.Duration(2 / f.changesPerS * float64(time.Second))
+		}
+		for range f.perStream {
+			s := subscription{l.operators[readers[i].provider].second, fmt.Sprint("w", len(wanted)), area}
+			wanted, ids[i] = append(wanted, s), append(ids[i], s.id)
+		}
+	}
+	if err := l.subscribe(ctx, wanted); err != nil {
+		return err
+	}
+	l.findings = append(l.findings, func(m *measurement) { reportFanout(l, readers, m) })
+	return inParallel(ctx, streams, func(_ context.Context, i int) error {
+		return l.listen(readers[i], l.operators[readers[i].provider].second, ids[i])
+	})
+}
+
+// reportFanout counts each plan that a healthy reader never heard of as an infinite wait.
+func reportFanout(l *Load, readers []*reader, m *measurement) {
+	plans := l.acknowledged.count(watched)
+	for _, r := range readers {
+		if r.dawdle > 0 {
+			m.addCount("slow and dead readers", 1)
+			m.addCount("slow and dead readers: resyncs", r.resyncs)
+			continue
+		}
+		lags := l.acknowledged.lags(r, watched)
+		for len(lags) < plans {
+			lags = append(lags, meter.Forever)
+		}
+		m.addWaits("healthy readers: acknowledgement to delivery", lags...)
+		m.addCount("healthy readers", 1)
+		m.addCount("healthy readers: resyncs", r.resyncs)
+	}
+}

@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"context"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/airpact/airpact/client"
+)
+
+const (
+	demoFlightsPerS = 0.6
+	demoFirstFleet  = 200 // already in the air at the start, so that there is something to see
+)
+
+// Demo flies a few hundred drones through whole lives, gently enough for a
+// laptop, until ctx ends. Now and then it says how it is going.
+func Demo(ctx context.Context, providers []client.PoolProvider, progress io.Writer) error {
+	config := NewConfig("demo", 1, rand.Uint64(), 0)
+	config.Progress = progress
+	l, err := newLoad(ctx, config, newTerms(config), providers, nil)
+	if err != nil {
+		return err
+	}
+	l.notes.waits = nil
+	var flying sync.WaitGroup
+	defer l.close()
+	defer flying.Wait()
+	rng := rand.New(rand.NewPCG(config.Seed, 0))
+	for n, said := 0, int64(0); ; n++ {
+		t, gap := l.demoTrip(rng, n), time.Duration(rng.ExpFloat64()/demoFlightsPerS*float64(time.Second))
+		if n < demoFirstFleet {
+			t.departure, gap = time.Now().Add(-time.Duration(0.8*rng.Float64()*float64(t.Length()))), 10*time.Millisecond
+		}
+		flying.Go(func() { l.fly(ctx, t) })
+		if !pause(ctx, gap) {
+			return nil
+		}
+		if failed := l.notes.failed.Load(); failed > 10*said {
+			config.sayf("%d simulated requests have failed, such as: %s", failed, l.notes.anyError())
+			said = failed
+		}
+	}
+}
+
+// demoTrip draws mostly deliveries, with a few emergencies and a few drones that stray.
+func (l *Load) demoTrip(rng *rand.Rand, n int) trip {
+	home := rng.IntN(len(l.operators))
+	t := trip{
+		Trip: l.metro.Trip(rng, home, rng.IntN(4) == 0), id: l.name(new(flight), home, "d", n).id,
+		home: l.operators[home], pilot: l.operators[home].writes, window: 2 * time.Minute,
+		departure:   time.Now().Add(time.Duration(10+rng.IntN(120)) * time.Second).Truncate(time.Second),
+		reportEvery: 3 * time.Second,
+	}
+	switch roll := rng.IntN(100); {
+	case roll < 30:
+		t.Trip = l.metro.HubTrip(rng)
+	case roll < 34:
+		t.Trip, t.pilot, t.priority, t.window = l.metro.HubTrip(rng), t.home.second, 100, 0
+	case roll < 36:
+		t.strayAfter = t.Length() * 2 / 3
+	}
+	t.landAfter = t.Length() - 5*time.Second
+	return t
+}
+
+func (n *notes) anyError() string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, text := range n.firstErrors {
+		return text
+	}
+	return ""
+}

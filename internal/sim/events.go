@@ -1,0 +1,136 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"hash/maphash"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/sim/meter"
+)
+
+var (
+	tokenSeed = maphash.MakeSeed()
+	// epoch lets a time be kept as a duration, which the garbage collector can skip.
+	epoch = time.Now()
+)
+
+type subscription struct {
+	owner *client.Client
+	id    string
+	area  client.Area
+}
+
+func (l *Load) subscribe(ctx context.Context, wanted []subscription) error {
+	for _, s := range wanted {
+		l.undo = append(l.undo, func(ctx context.Context) error { return s.owner.Unsubscribe(ctx, s.id) })
+	}
+	return inParallel(ctx, len(wanted), func(ctx context.Context, i int) error {
+		s := wanted[i]
+		if _, err := s.owner.Subscribe(ctx, s.id, client.SubscriptionRequest{Area: s.area}); err != nil {
+			return fmt.Errorf("subscribe: %w", err)
+		}
+		return nil
+	})
+}
+
+// reader reads one event stream. What it heard may be looked at once the load is closed.
+type reader struct {
+	provider int
+	// dawdle is how long it takes over each event. A dead reader takes for ever.
+	dawdle time.Duration
+
+	heard   []delivery
+	resyncs int
+}
+
+type delivery struct {
+	token uint64
+	at    time.Duration
+}
+
+// listen opens a stream of some or, if ids is nil, all of a client's subscriptions.
+func (l *Load) listen(r *reader, c *client.Client, ids []string) error {
+	return l.follow(r.provider, c, client.EventOptions{Subscriptions: ids, Raw: true}, func(event client.Event) {
+		if event.Type == client.EventResync {
+			r.resyncs++
+		} else if !bytes.Contains(event.Data, []byte(`"removed"`)) {
+			_, token, _ := bytes.Cut(event.Data, []byte(`"token":"`))
+			token, _, _ = bytes.Cut(token, []byte(`"`))
+			r.heard = append(r.heard, delivery{maphash.Bytes(tokenSeed, token), time.Since(epoch)})
+		}
+		if r.dawdle > 0 {
+			pause(l.listening, r.dawdle)
+		}
+	})
+}
+
+// follow opens a stream, then passes on its events until the load is closed.
+// It outlasts any outage, and resumes where it was.
+func (l *Load) follow(provider int, c *client.Client, options client.EventOptions, handle func(client.Event)) error {
+	events, err := c.Events(l.listening, options)
+	if err != nil {
+		return fmt.Errorf("open an event stream at %s: %w", l.operators[provider].ID, err)
+	}
+	l.readers.Go(func() {
+		defer func() { events.Close() }()
+		for l.listening.Err() == nil {
+			if event, err := events.Next(); err == nil {
+				handle(event)
+			} else if pause(l.listening, 100*time.Millisecond) {
+				events.Close()
+				options.After = events.Cursor()
+				if again, err := c.Events(l.listening, options); err == nil {
+					events = again
+				}
+			}
+		}
+	})
+	return nil
+}
+
+// acknowledgements remembers when each token was granted to its writer.
+type acknowledgements struct {
+	mu      sync.Mutex
+	byToken map[uint64]acknowledgement
+}
+
+type acknowledgement struct {
+	at    time.Duration
+	class class
+}
+
+func (a *acknowledgements) note(token string, c class) {
+	now := time.Since(epoch)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.byToken == nil {
+		a.byToken = map[uint64]acknowledgement{}
+	}
+	a.byToken[maphash.String(tokenSeed, token)] = acknowledgement{now, c}
+}
+
+// lags says how long after their acknowledgement a reader heard this
+// machine's plans of the given classes.
+func (a *acknowledgements) lags(r *reader, of ...class) []meter.Wait {
+	lags := make([]meter.Wait, 0, len(r.heard))
+	for _, d := range r.heard {
+		if ack := a.byToken[d.token]; slices.Contains(of, ack.class) {
+			lags = append(lags, meter.WaitOf(d.at-ack.at))
+		}
+	}
+	return lags
+}
+
+func (a *acknowledgements) count(of class) (n int) {
+	for _, ack := range a.byToken {
+		if ack.class == of {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/airpact/airpact/internal/sim/traffic"
+)
+
+// Scenario is something that happens on top of the peak.
+type Scenario struct {
+	Name, About   string
+	corridorShare float64
+	// setUp adds the scenario's own load.
+	setUp func(context.Context, *Load) error
+	// byProvider lists the classes that are also reported for each provider.
+	byProvider []class
+}
+
+// Scenarios lists what can be run.
+func Scenarios() []Scenario {
+	const usual = traffic.PeakCorridorShare
+	return []Scenario{
+		{"peak", "Larkmoor's peak alone", usual, nil, nil},
+		{"hub", "600 flights ask for one pad at once, with departure windows", usual, setUpRush, []class{rush}},
+		{"contested", "five providers write to one cell 5,500 times a second", usual, setUpContested, []class{contested}},
+		{"corridor", "corridors are 5% of writes, some of 2,000 volumes", 0.05, nil, nil},
+		{"fanout", "10,000 subscriptions on one area, over 100 streams", usual, fanout{100, 100}.setUp, nil},
+		{"fanout-connections", "10,000 subscriptions on one area, a stream each", usual, fanout{1, 10}.setUp, nil},
+		{"handoff", "flights are flown across boundaries", usual, setUpHandoff, nil},
+		{"failover", "the leader's whole provider is killed", usual, nil, []class{ordinary, hub, corridor, query, hubQuery}},
+		{"restart", "a node is restarted, then restarted with an empty disk", usual, nil, nil},
+	}
+}
+
+func findScenario(name string) (Scenario, error) {
+	var names []string
+	for _, s := range Scenarios() {
+		if s.Name == name {
+			return s, nil
+		}
+		names = append(names, s.Name)
+	}
+	return Scenario{}, fmt.Errorf("there is no scenario %q: choose from %s", name, strings.Join(names, ", "))
+}
