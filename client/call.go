@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -28,6 +29,8 @@ var (
 	codec       = sonic.Config{CopyString: true}.Froze()
 	buffers     = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 	contentJSON = []string{"application/json"}
+
+	errMalformed = errors.New("client: the request is malformed")
 )
 
 // Request is a call in the raw, for Do.
@@ -39,6 +42,8 @@ type Request struct {
 	IfMatch string
 	// Body is encoded as JSON, unless it is nil or a []byte.
 	Body any
+
+	lastEventID string
 }
 
 // Do sends a request, repeating it at other nodes as needed, and decodes a
@@ -111,6 +116,9 @@ func (c *Client) retry(ctx context.Context, request Request, try func(*node) (in
 			break
 		}
 		if number%len(c.nodes) == 0 { // Every node has had its turn.
+			if hopeless(err) {
+				break
+			}
 			if !sleep(ctx, max(pause, retryAfter(err))) {
 				err = errors.Join(err, ctx.Err())
 				break
@@ -134,7 +142,13 @@ func worthRepeating(status int) bool {
 
 func neverSent(err error) bool {
 	failure, ok := errors.AsType[*net.OpError](err)
-	return ok && failure.Op == "dial"
+	return (ok && failure.Op == "dial") || hopeless(err)
+}
+
+// hopeless is whether an attempt failed before it was sent, in a way that waiting will not mend.
+func hopeless(err error) bool {
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return untrusted || errors.Is(err, errMalformed)
 }
 
 func retryAfter(err error) time.Duration {
@@ -154,32 +168,36 @@ func sleep(ctx context.Context, d time.Duration) bool {
 	}
 }
 
-func (c *Client) newRequest(ctx context.Context, at *node, request Request, body io.Reader) (*http.Request, error) {
+// open sends a request to one node, and returns when the answer's headers come.
+func (c *Client) open(ctx context.Context, at *node, request Request, body io.Reader) (*http.Response, error) {
 	r, err := http.NewRequestWithContext(ctx, request.Method, at.url+request.Path, body)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", errMalformed, err)
 	}
 	r.Header["Authorization"] = c.authorization
+	if request.Body != nil {
+		r.Header["Content-Type"] = contentJSON
+	}
 	if request.IfMatch != "" {
 		r.Header["If-Match"] = []string{`"` + request.IfMatch + `"`}
 	}
-	return r, nil
+	if request.lastEventID != "" {
+		r.Header.Set("Last-Event-ID", request.lastEventID)
+	}
+	response, err := c.config.Transport.RoundTrip(r)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", at.url, err)
+	}
+	return response, nil
 }
 
 // exchange makes one attempt. Its status is 0 if no whole answer came.
 func (c *Client) exchange(ctx context.Context, at *node, request Request, body []byte, out any) (int, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.config.AttemptTimeout)
 	defer cancel()
-	r, err := c.newRequest(ctx, at, request, bytes.NewReader(body))
+	response, err := c.open(ctx, at, request, bytes.NewReader(body)) //nolint:bodyclose // readAnswer closes it.
 	if err != nil {
-		return http.StatusBadRequest, err
-	}
-	if body != nil {
-		r.Header["Content-Type"] = contentJSON
-	}
-	response, err := c.config.Transport.RoundTrip(r)
-	if err != nil {
-		return 0, fmt.Errorf("%s: %w", at.url, err)
+		return 0, err
 	}
 	return readAnswer(response, out)
 }

@@ -128,7 +128,7 @@ func checkURL(address string) error {
 func (c *Client) WithToken(token string) *Client {
 	other := *c
 	other.authorization = nil
-	if token != "" {
+	if token = strings.TrimSpace(token); token != "" {
 		other.authorization = []string{"Bearer " + token}
 	}
 	return &other

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -149,18 +148,11 @@ func (s *Stream) connectTo(at *node) (int, error) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	s.watchdog = time.AfterFunc(s.client.config.AttemptTimeout, cancel)
 	defer s.watchdog.Stop()
-	r, err := s.client.newRequest(ctx, at, s.request, nil)
+	s.request.lastEventID = s.cursor
+	response, err := s.client.open(ctx, at, s.request, nil) //nolint:bodyclose // hangUp or readAnswer closes it.
 	if err != nil {
 		cancel()
-		return http.StatusBadRequest, err
-	}
-	if s.cursor != "" {
-		r.Header.Set("Last-Event-ID", s.cursor)
-	}
-	response, err := s.client.config.Transport.RoundTrip(r) //nolint:bodyclose // hangUp or readAnswer closes it.
-	if err != nil {
-		cancel()
-		return 0, fmt.Errorf("%s: %w", at.url, err)
+		return 0, err
 	}
 	if response.StatusCode != http.StatusOK {
 		defer cancel()

@@ -1,0 +1,53 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+)
+
+// Restored counts the records of a restored backup.
+type Restored struct {
+	// Added were missing from the book.
+	Added int `json:"added"`
+	// Kept were in the book already, and stay as they were.
+	Kept int `json:"kept"`
+}
+
+// Backup copies the provider's book to w. It holds flight details and is not
+// encrypted. Only ctx limits how long it takes.
+func (c *Client) Backup(ctx context.Context, w io.Writer) error {
+	request := Request{Method: http.MethodGet, Path: "/v1/backup"}
+	_, err := c.retry(ctx, request, func(at *node) (int, error) {
+		response, err := c.open(ctx, at, request, nil)
+		if err != nil {
+			return 0, err
+		}
+		if response.StatusCode != http.StatusOK {
+			return readAnswer(response, nil)
+		}
+		defer response.Body.Close()
+		if _, err := io.Copy(w, response.Body); err != nil {
+			return http.StatusOK, fmt.Errorf("the backup is not whole: %w", err)
+		}
+		return http.StatusOK, nil
+	})
+	return err
+}
+
+// Restore adds the records of a backup that the provider's book lacks. It makes
+// one attempt, and is safe to call again with the same backup.
+func (c *Client) Restore(ctx context.Context, backup io.Reader) (*Restored, error) {
+	request := Request{Method: http.MethodPost, Path: "/v1/restore"}
+	response, err := c.open(ctx, c.pick(time.Now()), request, io.NopCloser(backup)) //nolint:bodyclose // readAnswer closes it.
+	if err != nil {
+		return nil, err
+	}
+	var done Restored
+	if _, err := readAnswer(response, &done); err != nil {
+		return nil, err
+	}
+	return &done, nil
+}

@@ -1,0 +1,119 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/client"
+)
+
+// script serves the steps in turn, whichever of the client's nodes is asked.
+func script(t *testing.T, config client.Config, steps ...http.HandlerFunc) *client.Client {
+	var next atomic.Int32
+	for range 4 {
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { steps[next.Add(1)-1](w, r) }))
+		t.Cleanup(node.Close)
+		config.URLs = append(config.URLs, node.URL)
+	}
+	c, err := client.New(config)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.EqualValues(t, len(steps), next.Load()) })
+	return c
+}
+
+func answer(status int, body string) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(status)
+		_, _ = io.WriteString(w, body)
+	}
+}
+
+func hangUp(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
+
+func TestARequestIsRepeatedUnchangedAtOtherNodes(t *testing.T) {
+	var attempts []client.Attempt
+	requests := make(chan string, 4)
+	record := func(then http.HandlerFunc) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			body, _ := io.ReadAll(r.Body)
+			requests <- fmt.Sprint(r.URL, " ", r.Header.Get("If-Match"), " ", r.Header.Get("Authorization"), " ", string(body))
+			then(w, r)
+		}
+	}
+	c := script(t, client.Config{Token: "secret", OnAttempt: func(_ context.Context, a client.Attempt) { attempts = append(attempts, a) }},
+		record(answer(503, "")), record(answer(504, "")), record(hangUp), record(answer(200, `{"token":"new"}`)))
+	flight, err := c.Change(t.Context(), "a", "old", client.FlightRequest{Priority: 1})
+	require.NoError(t, err)
+	require.Equal(t, "new", flight.Token)
+
+	nodes := map[string]bool{}
+	for i, unknown := range []bool{false, true, true, false} {
+		require.Equal(t, `/v1/flights/a "old" Bearer secret {"priority":1}`, <-requests)
+		require.Equal(t, unknown, attempts[i].Unknown)
+		nodes[attempts[i].Node] = true
+	}
+	require.Len(t, nodes, 4)
+}
+
+func TestGivingUpSaysWhetherTheOutcomeIsUnknown(t *testing.T) {
+	c := script(t, client.Config{NoRetry: true}, answer(429, ""), answer(504, ""))
+	_, err := c.Cancel(t.Context(), "a")
+	require.Equal(t, 429, client.StatusOf(err))
+	require.NotErrorIs(t, err, client.ErrOutcomeUnknown)
+	_, err = c.Cancel(t.Context(), "a")
+	require.Equal(t, 504, client.StatusOf(err))
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+}
+
+func TestADeleteThatWentUnansweredIsNotThenNotFound(t *testing.T) {
+	c := script(t, client.Config{}, answer(504, ""), answer(404, ""), answer(404, ""))
+	require.NoError(t, c.Unsubscribe(t.Context(), "a"))
+	require.Equal(t, 404, client.StatusOf(c.Unsubscribe(t.Context(), "a")))
+}
+
+func TestAStreamResumesAfterItsLastWholeEvent(t *testing.T) {
+	const event = "id: %d\nevent: change\ndata: {\"change\":\"put\"}\n"
+	resumed := make(chan string, 2)
+	send := func(text string) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			resumed <- r.Header.Get("Last-Event-ID")
+			_, _ = io.WriteString(w, text)
+		}
+	}
+	c := script(t, client.Config{},
+		send(fmt.Sprintf(event+"\n: cursor 6\n\n"+event, 2, 8)), send(fmt.Sprintf(event+"\n", 8)))
+	stream, err := c.Events(t.Context(), client.EventOptions{After: "0"})
+	require.NoError(t, err)
+	defer stream.Close()
+	for _, step := range [][2]string{{"0", "2"}, {"6", "8"}} {
+		got, err := stream.Next()
+		require.NoError(t, err)
+		require.Equal(t, step, [2]string{<-resumed, got.ID})
+		require.Equal(t, client.ChangePut, got.Change.Change)
+	}
+}
+
+func TestAnAreaLeavesOutWhatIsUnbounded(t *testing.T) {
+	sent := make(chan string, 1)
+	c := script(t, client.Config{}, func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		sent <- string(body)
+		_, _ = io.WriteString(w, "{}")
+	})
+	_, err := c.Query(t.Context(), client.Area{Circle: &client.Circle{RadiusM: 5}, FloorM: new(0.0), Start: time.Unix(0, 1000).UTC()})
+	require.NoError(t, err)
+	require.JSONEq(t, `{"area":{"circle":{"center":[0,0],"radius_m":5},"floor_m":0,"start":"1970-01-01T00:00:00.000001Z"}}`, <-sent)
+}
+
+func TestPlainHTTPIsForLoopbackOnly(t *testing.T) {
+	_, err := client.New(client.Config{URLs: []string{"http://node.example:7400"}})
+	require.ErrorContains(t, err, "use https")
+}
