@@ -78,6 +78,25 @@ var verbs = map[string]verb{
 	"POST activate": verbActivate, "POST end": verbEnd, "POST positions": verbPosition,
 }
 
+// Flight names a flight, and one who asked for it.
+type Flight struct {
+	Caller
+	ID string
+}
+
+// Flights lists the flights that may have been filed so far, so that a run can read them back.
+func (r *Recorder) Flights() (list []Flight) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	listed := map[[3]string]bool{}
+	for _, c := range r.data.Calls {
+		if key := [3]string{c.Provider, c.Operator, c.ID}; c.Verb == verbPut && !c.Raw && !listed[key] {
+			listed[key], list = true, append(list, Flight{c.Caller, c.ID})
+		}
+	}
+	return list
+}
+
 // History ends the recording. Call it once every request has returned.
 func (r *Recorder) History() *History {
 	r.mu.Lock()

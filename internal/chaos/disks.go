@@ -1,0 +1,146 @@
+package chaos
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/airpact/airpact/internal/node"
+	"github.com/airpact/airpact/internal/pool"
+	"github.com/airpact/airpact/internal/replica/disk"
+)
+
+// backupDir, in a node's folder, holds an old copy of its data.
+const backupDir = "backup"
+
+var logDirs = []string{node.IndexDir, node.BookDir}
+
+// forgetMarks takes from a stopped node what a reboot would.
+func forgetMarks(n *pool.Node) (err error) {
+	for _, dir := range logDirs {
+		err = errors.Join(err, disk.RemoveMark(filepath.Join(n.Dir, dir)))
+	}
+	return err
+}
+
+// harmable picks nodes whose disks can be harmed with a majority of every log
+// left sound: one node a provider, of a minority of providers, none of which
+// has fewer than three nodes for its book.
+func (c *cluster) harmable(ctx context.Context) (nodes []*pool.Node) {
+	for range 1 + c.random.IntN(2) {
+		sound := slices.DeleteFunc(slices.Clone(c.pool.Nodes), func(n *pool.Node) bool {
+			own := c.pool.NodesOf(n.Provider)
+			return len(own) < 3 || len(without(own, c.damaged...)) < len(own)
+		})
+		if len(sound) == 0 || len(c.damaged) >= c.minority() {
+			break
+		}
+		n := c.playing(ctx, oneOf(c.random, leads, votes, votes, leadsBook, anything), sound)
+		nodes, c.damaged = append(nodes, n), append(c.damaged, n)
+	}
+	return nodes
+}
+
+// harm kills nodes and changes their disks. Half the time they reboot too, and
+// half the time they come straight back, to meet the round's other faults.
+func (c *cluster) harm(what string, nodes []*pool.Node, change func(*pool.Node) error) {
+	if len(nodes) == 0 {
+		return
+	}
+	reboot, straightBack := c.random.IntN(2) == 0, c.random.IntN(2) == 0
+	c.journal.fault("%s the disks of %v, with a reboot: %t, back at once: %t", what, names(nodes), reboot, straightBack)
+	c.kill(nodes...)
+	for _, n := range nodes {
+		if c.must(change(n)); reboot {
+			c.must(forgetMarks(n))
+		}
+	}
+	if straightBack {
+		c.start(nodes...)
+	}
+}
+
+func erase(n *pool.Node) error { return os.RemoveAll(filepath.Join(n.Dir, node.DataDir)) }
+
+func (c *cluster) wipe(ctx context.Context) { c.harm("wipe", c.harmable(ctx), erase) }
+
+// rollBack restores a copy made a moment ago or, if the node has one, in an earlier round.
+func (c *cluster) rollBack(ctx context.Context) {
+	nodes := c.harmable(ctx)
+	for _, n := range nodes {
+		backup := filepath.Join(n.Dir, backupDir)
+		if _, err := os.Stat(backup); c.random.IntN(2) == 0 || err != nil {
+			c.must(c.backUp(n, backup))
+		}
+	}
+	pause(ctx, c.between(100*time.Millisecond, 2*time.Second))
+	c.harm("roll back", nodes, func(n *pool.Node) error {
+		return replace(filepath.Join(n.Dir, node.DataDir), filepath.Join(n.Dir, backupDir))
+	})
+}
+
+func (c *cluster) backUp(n *pool.Node, to string) error {
+	if c.paused[n] == nil {
+		c.pause(n)
+		defer c.resume(n)
+	}
+	time.Sleep(20 * time.Millisecond) // for the signal to take hold
+	return replace(to, filepath.Join(n.Dir, node.DataDir))
+}
+
+func replace(dir, with string) error {
+	return errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(with)))
+}
+
+func (c *cluster) flipBits(ctx context.Context) {
+	c.harm("flip bits on", c.harmable(ctx), func(n *pool.Node) (err error) {
+		for _, dir := range logDirs {
+			err = errors.Join(err, c.flipBit(filepath.Join(n.Dir, dir)))
+		}
+		return err
+	})
+}
+
+// flipBit flips a bit in the written part of one of a folder's files.
+func (c *cluster) flipBit(dir string) error {
+	pick, place, bit := c.random.Uint64(), c.random.Float64(), c.random.IntN(8)
+	paths, _ := filepath.Glob(filepath.Join(dir, "*"))
+	for i := range paths {
+		path := paths[(pick%uint64(len(paths))+uint64(i))%uint64(len(paths))]
+		data, _ := os.ReadFile(path) // a folder reads as empty
+		if written := len(bytes.TrimRight(data, "\x00")); written > 0 {
+			at := int(place * float64(written))
+			data[at] ^= 1 << bit
+			c.journal.say("  %s, byte %d of %d", path[len(c.pool.Dir)+1:], at, written)
+			return os.WriteFile(path, data, 0o600)
+		}
+	}
+	return nil
+}
+
+// upsetSnapshot makes nodes catch up from nothing, and kills the first node
+// that it finds writing a snapshot or, failing that, one that is catching up.
+func (c *cluster) upsetSnapshot(ctx context.Context) {
+	nodes := c.harmable(ctx)
+	if len(nodes) == 0 {
+		return
+	}
+	c.harm("wipe", nodes, erase)
+	c.start(nodes...)
+	victim := nodes[0]
+	caught := await(ctx, c.between(100*time.Millisecond, 1500*time.Millisecond), func() bool {
+		return slices.ContainsFunc(c.pool.Nodes, func(n *pool.Node) bool {
+			drafts, _ := filepath.Glob(filepath.Join(n.Dir, node.DataDir, "*", "snapshot*.tmp"))
+			if len(drafts) > 0 && !c.killed[n] {
+				victim = n
+			}
+			return len(drafts) > 0 && !c.killed[n]
+		})
+	})
+	c.kill(victim)
+	c.journal.fault("kill %s, %s", victim.Name, map[bool]string{true: "in the middle of a snapshot", false: "just after its return"}[caught])
+}

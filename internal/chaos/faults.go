@@ -1,0 +1,283 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/link"
+	"github.com/airpact/airpact/internal/pool"
+)
+
+// kind is a kind of fault. What it does lasts until the round ends.
+type kind struct {
+	name string
+	make func(*cluster, context.Context)
+	// harmsDisk faults start from a whole pool, so that only a minority of each log is ever harmed.
+	harmsDisk bool
+}
+
+func allKinds() []kind {
+	return []kind{
+		{"kill", (*cluster).killSome, false},
+		{"stop", (*cluster).stopOne, false},
+		{"pause", (*cluster).pauseSome, false},
+		{"providers", (*cluster).loseProviders, false},
+		{"power", (*cluster).losePower, false},
+		{"partition", (*cluster).partition, false},
+		{"one-way", (*cluster).partitionOneWay, false},
+		{"partial", (*cluster).partitionPartly, false},
+		{"delay", (*cluster).delay, false},
+		{"clock", (*cluster).jumpClock, false},
+		{"seat-move", (*cluster).upsetSeatMove, false},
+		{"snapshot", (*cluster).upsetSnapshot, true},
+		{"wipe", (*cluster).wipe, true},
+		{"rollback", (*cluster).rollBack, true},
+		{"bit-flip", (*cluster).flipBits, true},
+	}
+}
+
+// FaultNames lists the kinds of fault.
+func FaultNames() (list []string) {
+	for _, k := range allKinds() {
+		list = append(list, k.name)
+	}
+	return list
+}
+
+func findKinds(wanted []string) ([]kind, error) {
+	if unknown := without(wanted, FaultNames()...); len(unknown) > 0 {
+		return nil, fmt.Errorf("there is no fault %q: choose from %s", unknown[0], strings.Join(FaultNames(), ", "))
+	}
+	return slices.DeleteFunc(allKinds(), func(k kind) bool { return len(wanted) > 0 && !slices.Contains(wanted, k.name) }), nil
+}
+
+// torment makes rounds of one to three faults at once until the deadline, and leaves the pool healed.
+// It deals the kinds like cards, so that even a short run meets many.
+func (c *cluster) torment(ctx context.Context, kinds []kind, deadline time.Time) {
+	dealer := rand.New(rand.NewPCG(c.seed, 0))
+	var deck []kind
+	for round := uint64(1); time.Now().Before(deadline) && pause(ctx, time.Duration(dealer.Int64N(int64(1500*time.Millisecond)))); round++ {
+		if len(deck) == 0 {
+			deck = shuffled(dealer, kinds)
+		}
+		hand := deck[:min(len(deck), 1+dealer.IntN(3))]
+		deck = deck[len(hand):]
+		if slices.ContainsFunc(hand, func(k kind) bool { return k.harmsDisk }) && !c.settle(ctx) {
+			return
+		}
+		c.random = rand.New(rand.NewPCG(c.seed, round))
+		hold := oneOf(c.random, c.between(0, time.Second), c.between(time.Second, 3*time.Second), c.between(3*time.Second, 7*time.Second))
+		for _, k := range hand {
+			k.make(c, ctx)
+			pause(ctx, c.between(0, 600*time.Millisecond))
+		}
+		pause(ctx, hold)
+		c.heal(ctx)
+	}
+	c.settle(ctx)
+}
+
+func (c *cluster) between(least, most time.Duration) time.Duration {
+	return least + time.Duration(c.random.Int64N(int64(most-least)))
+}
+
+// minority is the most providers that a pool can do without.
+func (c *cluster) minority() int { return (len(c.providers) - 1) / 2 }
+
+// The parts that a node can play.
+var (
+	leads     = func(s *client.Status) bool { return s.Leader == s.Node }
+	votes     = func(s *client.Status) bool { return s.Voter }
+	leadsBook = func(s *client.Status) bool { return s.Book.Leader == s.Node }
+	anything  = func(*client.Status) bool { return true }
+)
+
+// playing picks one of the nodes that plays a part or, if none does, any of them.
+func (c *cluster) playing(ctx context.Context, part func(*client.Status) bool, among []*pool.Node) *pool.Node {
+	statuses, among := c.statuses(ctx), shuffled(c.random, among)
+	return among[max(0, slices.IndexFunc(among, func(n *pool.Node) bool { return statuses[n] != nil && part(statuses[n]) }))]
+}
+
+// victims picks up to most nodes, and favours those with a duty.
+func (c *cluster) victims(ctx context.Context, most int) (nodes []*pool.Node) {
+	for range min(1+c.random.IntN(most), len(c.pool.Nodes)) {
+		nodes = append(nodes, c.playing(ctx, oneOf(c.random, leads, leads, votes, leadsBook, anything), without(c.pool.Nodes, nodes...)))
+	}
+	return nodes
+}
+
+// someProviders picks providers, the leader's among them more often than not.
+func (c *cluster) someProviders(ctx context.Context, count int) (ids []string, nodes []*pool.Node) {
+	first := c.playing(ctx, oneOf(c.random, leads, anything), c.pool.Nodes).Provider
+	ids = append([]string{first}, shuffled(c.random, without(c.providers, first))...)[:min(count, len(c.providers))]
+	for _, id := range ids {
+		nodes = append(nodes, c.pool.NodesOf(id)...)
+	}
+	return ids, nodes
+}
+
+func (c *cluster) killSome(ctx context.Context) {
+	nodes := c.victims(ctx, 3)
+	c.journal.fault("kill %v", names(nodes))
+	c.kill(nodes...)
+}
+
+func (c *cluster) stopOne(ctx context.Context) {
+	n := c.victims(ctx, 1)[0]
+	c.journal.fault("stop %s in good order", n.Name)
+	c.resume(n)
+	n.Stop()
+	c.killed[n] = true
+	c.kill(n)
+}
+
+func (c *cluster) pauseSome(ctx context.Context) {
+	nodes := c.victims(ctx, 3)
+	if c.random.IntN(3) == 0 {
+		_, nodes = c.someProviders(ctx, 1)
+	}
+	c.journal.fault("pause %v", names(nodes))
+	c.pause(nodes...)
+}
+
+func (c *cluster) loseProviders(ctx context.Context) {
+	ids, nodes := c.someProviders(ctx, 1+c.random.IntN(c.minority()+1))
+	withPower := c.random.IntN(2) == 0
+	c.journal.fault("lose providers %v, by power loss: %t", ids, withPower)
+	c.kill(nodes...)
+	for _, n := range nodes {
+		if withPower {
+			c.must(forgetMarks(n))
+		}
+	}
+	for _, id := range ids {
+		c.lost[id] = c.journal.open(&c.journal.down, id)
+	}
+}
+
+func (c *cluster) losePower(context.Context) {
+	c.journal.fault("lose power everywhere")
+	c.kill(c.pool.Nodes...)
+	for _, n := range c.pool.Nodes {
+		c.must(forgetMarks(n))
+	}
+}
+
+// side picks one side of a partition: whole providers, a few nodes with duties, or half the nodes.
+func (c *cluster) side(ctx context.Context) []*pool.Node {
+	switch c.random.IntN(4) {
+	case 0:
+		return c.victims(ctx, 3)
+	case 1:
+		return shuffled(c.random, c.pool.Nodes)[:len(c.pool.Nodes)/2]
+	}
+	_, nodes := c.someProviders(ctx, 1+c.random.IntN(max(1, c.minority())))
+	return nodes
+}
+
+// withoutMajority returns the nodes of each side that has nodes of no majority of providers.
+func (c *cluster) withoutMajority(side []*pool.Node) (isolated []*pool.Node) {
+	for _, nodes := range [][]*pool.Node{side, without(c.pool.Nodes, side...)} {
+		present := map[string]bool{}
+		for _, n := range nodes {
+			present[n.Provider] = true
+		}
+		if len(present) <= len(c.providers)/2 {
+			isolated = append(isolated, nodes...)
+		}
+	}
+	return isolated
+}
+
+func (c *cluster) partition(ctx context.Context) {
+	side := c.side(ctx)
+	c.journal.fault("cut off %v", names(side))
+	c.impair(func(from, to *pool.Node) link.Condition {
+		return link.Condition{Cut: slices.Contains(side, from) != slices.Contains(side, to)}
+	}, c.withoutMajority(side)...)
+}
+
+func (c *cluster) partitionOneWay(ctx context.Context) {
+	side, mute := c.side(ctx), c.random.IntN(2) == 0
+	c.journal.fault("cut what %v %s", names(side), map[bool]string{true: "send", false: "hear"}[mute])
+	c.impair(func(from, to *pool.Node) link.Condition {
+		return link.Condition{Cut: slices.Contains(side, from) == mute && slices.Contains(side, to) != mute}
+	}, c.withoutMajority(side)...)
+}
+
+// partitionPartly cuts two sides apart while some third party, perhaps within a provider, reaches both.
+func (c *cluster) partitionPartly(ctx context.Context) {
+	side := c.side(ctx)
+	bridge := c.pool.NodesOf(oneOf(c.random, c.providers...))
+	if c.random.IntN(3) == 0 {
+		bridge = shuffled(c.random, c.pool.Nodes)[:len(c.pool.Nodes)/3]
+	}
+	c.journal.fault("cut off %v from all but %v", names(side), names(bridge))
+	c.impair(func(from, to *pool.Node) link.Condition {
+		bridged := slices.Contains(bridge, from) || slices.Contains(bridge, to)
+		return link.Condition{Cut: !bridged && slices.Contains(side, from) != slices.Contains(side, to)}
+	})
+}
+
+func (c *cluster) delay(ctx context.Context) {
+	side := c.side(ctx)
+	delay := oneOf(c.random, c.between(5*time.Millisecond, 50*time.Millisecond), c.between(50*time.Millisecond, 800*time.Millisecond))
+	c.journal.fault("delay what %v send by %v", names(side), delay.Round(time.Millisecond))
+	c.impair(func(from, _ *pool.Node) link.Condition {
+		if slices.Contains(side, from) {
+			return link.Condition{Delay: delay}
+		}
+		return link.Condition{}
+	})
+}
+
+func (c *cluster) jumpClock(ctx context.Context) {
+	_, nodes := c.someProviders(ctx, 1)
+	offset := oneOf(c.random, 24*time.Hour, -24*time.Hour)
+	if c.clocked || c.minority() == 0 {
+		return
+	}
+	c.clocked = true
+	c.journal.fault("move the clocks of %v by %v", names(nodes), offset)
+	for _, n := range nodes {
+		c.must(setClock(n, offset))
+		c.undo = append(c.undo, func() { c.must(setClock(n, 0)) })
+	}
+}
+
+// upsetSeatMove kills a seat, and strikes again about when another node takes it.
+func (c *cluster) upsetSeatMove(ctx context.Context) {
+	seat := c.playing(ctx, votes, c.pool.Nodes)
+	c.journal.fault("kill the seat %s", seat.Name)
+	c.kill(seat)
+	heirs := without(c.pool.NodesOf(seat.Provider), seat)
+	if len(heirs) == 0 {
+		return
+	}
+	await(ctx, c.between(200*time.Millisecond, 4*time.Second), func() bool {
+		statuses := c.statuses(ctx)
+		return slices.ContainsFunc(heirs, func(n *pool.Node) bool { return statuses[n] != nil && statuses[n].Voter })
+	})
+	next := c.playing(ctx, votes, heirs)
+	if c.random.IntN(2) == 0 {
+		next = c.playing(ctx, leads, c.pool.Nodes)
+	}
+	c.journal.fault("kill %s and restart %s, as its seat moves", next.Name, seat.Name)
+	c.kill(next)
+	c.start(seat)
+}
+
+// await polls until done or for at most limit.
+func await(ctx context.Context, limit time.Duration, done func() bool) bool {
+	for deadline := time.Now().Add(limit); !done(); {
+		if time.Now().After(deadline) || !pause(ctx, 2*time.Millisecond) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,58 @@
+package chaos
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/check"
+)
+
+// provider has a client for each of a provider's credentials. Each makes one
+// attempt of a call, at the node that At picks.
+type provider struct {
+	client.PoolProvider
+	operator, emergency, own *client.Client
+	connections              *http.Transport
+}
+
+func connect(described client.PoolProvider, recorder *check.Recorder, j *journal) (*provider, error) {
+	p := &provider{PoolProvider: described, connections: &http.Transport{TLSClientConfig: described.TLS(), MaxIdleConnsPerHost: 64}}
+	credentials := described.Credentials
+	operators := map[string]string{credentials.Operator: "operator", credentials.Emergency: "emergency", credentials.Provider: "provider"}
+	nodes := map[string]string{}
+	for _, n := range described.Nodes {
+		nodes[strings.TrimRight(n.URL, "/")] = n.Name
+	}
+	var err error
+	p.operator, err = client.New(client.Config{
+		URLs: described.URLs(), Token: credentials.Operator, NoRetry: true, AttemptTimeout: answerLimit + time.Second,
+		OnAttempt: func(_ context.Context, a client.Attempt) {
+			a.Node = nodes[a.Node]
+			j.attempt(a)
+		},
+		Transport: recorder.Transport(p.connections, func(r *http.Request) check.Caller {
+			token := strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+			return check.Caller{Provider: p.ID, Operator: operators[token], Node: nodes[r.URL.Scheme+"://"+r.URL.Host]}
+		}),
+	})
+	if err != nil {
+		return nil, err
+	}
+	p.emergency, p.own = p.operator.WithToken(credentials.Emergency), p.operator.WithToken(credentials.Provider)
+	return p, nil
+}
+
+func (p *provider) as(operator string) *client.Client {
+	return map[string]*client.Client{"operator": p.operator, "emergency": p.emergency, "provider": p.own}[operator]
+}
+
+func (p *provider) close() { p.connections.CloseIdleConnections() }
+
+// answered reports whether err, if any, is a verdict.
+func answered(err error) bool {
+	status := client.StatusOf(err)
+	return err == nil || status != 0 && status != http.StatusTooManyRequests && status < http.StatusInternalServerError
+}
