@@ -33,6 +33,7 @@ func rootCommand() *cobra.Command {
 	)
 	group("Measure and test",
 		benchCommand(),
+		chaosCommand(),
 	)
 	root.AddCommand(versionCommand())
 	return root

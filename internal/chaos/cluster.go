@@ -308,8 +308,8 @@ func (c *cluster) inspect(ctx context.Context) {
 	c.noteCrashes()
 	for n, s := range c.statuses(ctx) {
 		for _, alarm := range slices.Concat(s.Index.Alarms, s.Book.Alarms) {
-			if !strings.HasPrefix(alarm, "disk") {
-				c.journal.fail("alarm", "%s: %s", n.Name, alarm)
+			if alarm.Kind != "disk" {
+				c.journal.fail("alarm", "%s: %s of %s: %s", n.Name, alarm.Kind, alarm.Party, alarm.Message)
 			}
 		}
 	}

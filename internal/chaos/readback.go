@@ -86,10 +86,9 @@ func (r *run) metro() client.Area {
 func (r *run) readBack(ctx context.Context, s *street, all *streams) error {
 	r.journal.say("reading everything back")
 	var number atomic.Int64
-	from := time.Now()
 	fileLast := func(p *provider, c *client.Client) error {
 		n := int(number.Add(1))
-		plan := s.lone(p, int(lastFloorM-probeFloorM), n, from)
+		plan := s.lone(p, int(lastFloorM-probeFloorM), n)
 		return insist(ctx, func() error {
 			_, err := c.File(ctx, fmt.Sprintf("%s%s-last-%d", check.Marker(p.ID), s.name, n), plan)
 			return err

@@ -38,6 +38,7 @@ type street struct {
 	seed      uint64
 	name      string // keeps ids apart from those of other runs
 	centre    client.LngLat
+	lonely    time.Time // when the flights that meet no other begin; apart from those of other runs
 	places    []*place
 }
 
@@ -67,6 +68,7 @@ type request func(context.Context, *client.Client) error
 func newStreet(providers []*provider, seed uint64) *street {
 	a, b := providers[0].Region[0], providers[0].Region[1]
 	s := &street{providers: providers, seed: seed, name: rand.Text()[:6], centre: client.LngLat{(a[0] + b[0]) / 2, (a[1] + b[1]) / 2}}
+	s.lonely = time.Now().Add(48*time.Hour + mathrand.N(20*24*time.Hour))
 	for _, p := range providers {
 		for i := range 4 {
 			s.places = append(s.places, &place{provider: p, raw: i == 0})
@@ -264,8 +266,8 @@ func (h *hot) learn(token string) {
 }
 
 // lone is a plan that meets no other: each lane and number has its own time and altitude.
-func (s *street) lone(p *provider, lane, number int, from time.Time) client.FlightRequest {
-	start, floor := from.Add(24*time.Hour+time.Duration(number)*time.Second), probeFloorM+float64(lane)
+func (s *street) lone(p *provider, lane, number int) client.FlightRequest {
+	start, floor := s.lonely.Add(time.Duration(number)*time.Second), probeFloorM+float64(lane)
 	return client.FlightRequest{
 		Volumes: []client.Volume{{Polygon: s.box(0, 1), FloorM: floor, CeilingM: floor + 1, Start: start, End: start.Add(time.Second)}},
 		Details: s.details(p, uint64(number)),
@@ -277,7 +279,7 @@ func (s *street) lone(p *provider, lane, number int, from time.Time) client.Flig
 func (s *street) probe(ctx context.Context, stop <-chan struct{}, j *journal) {
 	var lanes sync.WaitGroup
 	defer lanes.Wait()
-	from, count := time.Now(), 0
+	count := 0
 	for _, p := range s.providers {
 		for i := range p.Nodes {
 			lane := count
@@ -291,7 +293,7 @@ func (s *street) probe(ctx context.Context, stop <-chan struct{}, j *journal) {
 					}
 					id := fmt.Sprintf("%s%s-probe-%d-%d", check.Marker(p.ID), s.name, lane, n)
 					lanes.Go(func() {
-						if _, err := p.operator.At(i).File(ctx, id, s.lone(p, lane, n, from)); err == nil {
+						if _, err := p.operator.At(i).File(ctx, id, s.lone(p, lane, n)); err == nil {
 							j.locked(func() { j.cleared = append(j.cleared, time.Now()) })
 						}
 					})
