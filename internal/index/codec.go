@@ -1,0 +1,130 @@
+package index
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+)
+
+var errEncoding = errors.New("the encoding is damaged or of a newer format")
+
+// codec writes or reads fields, so that each layout is stated once. Equal values
+// give equal bytes, which the state's hash relies on. After an error, reads do nothing.
+type codec struct {
+	buf     []byte
+	reading bool
+	// hashing writes bulky parts as their digests.
+	hashing bool
+	err     error
+}
+
+func reader(data []byte) *codec { return &codec{buf: data, reading: true} }
+
+func (k *codec) fail(err error) {
+	if k.err == nil {
+		k.err = err
+	}
+	k.buf = nil
+}
+
+// finish returns the first error in reading, counting bytes left over as one.
+func (k *codec) finish() error {
+	if len(k.buf) > 0 {
+		k.fail(errEncoding)
+	}
+	return k.err
+}
+
+func (k *codec) take(n int) []byte {
+	if n < 0 || n > len(k.buf) {
+		k.fail(errEncoding)
+		return nil
+	}
+	taken := k.buf[:n:n]
+	k.buf = k.buf[n:]
+	return taken
+}
+
+func number[T ~int | ~int64 | ~uint8 | ~uint64](k *codec, v *T) {
+	if !k.reading {
+		k.buf = binary.AppendVarint(k.buf, int64(*v))
+		return
+	}
+	x, n := binary.Varint(k.buf)
+	if n <= 0 || int64(T(x)) != x {
+		k.fail(errEncoding)
+		return
+	}
+	*v, k.buf = T(x), k.buf[n:]
+}
+
+func enum[T ~uint8](k *codec, v *T, last T) {
+	if number(k, v); k.reading && *v > last {
+		k.fail(errEncoding)
+	}
+}
+
+func (k *codec) flag(v *bool) {
+	var n uint8
+	if *v {
+		n = 1
+	}
+	if enum(k, &n, 1); k.reading {
+		*v = n == 1
+	}
+}
+
+// format is the first byte of anything stored.
+func (k *codec) format(version byte) {
+	if !k.reading {
+		k.buf = append(k.buf, version)
+	} else if b := k.take(1); b != nil && b[0] != version {
+		k.fail(errEncoding)
+	}
+}
+
+func (k *codec) array(v []byte) {
+	if k.reading {
+		copy(v, k.take(len(v)))
+	} else {
+		k.buf = append(k.buf, v...)
+	}
+}
+
+func (k *codec) nonce(v *[16]byte) {
+	k.array(v[:])
+	if !k.reading && *v == [16]byte{} {
+		rand.Read(k.buf[len(k.buf)-len(v):])
+	}
+}
+
+// blob writes v and returns it, or reads one and returns it without copying.
+func (k *codec) blob(v []byte) []byte {
+	n := len(v)
+	if number(k, &n); k.reading {
+		return k.take(n)
+	}
+	k.buf = append(k.buf, v...)
+	return v
+}
+
+func (k *codec) text(v *string) {
+	if b := k.blob([]byte(*v)); k.reading {
+		*v = string(b)
+	}
+}
+
+// list allocates no more elements than there are bytes left to read.
+func list[T any](k *codec, v *[]T, limit int, each func(*T)) {
+	n := len(*v)
+	if number(k, &n); k.reading && n != 0 {
+		if n < 0 || n > min(limit, len(k.buf)) {
+			k.fail(errEncoding)
+			return
+		}
+		*v = make([]T, n)
+	}
+	for i := range *v {
+		each(&(*v)[i])
+	}
+}

@@ -1,0 +1,260 @@
+package index
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/airpact/airpact/internal/charter"
+	"github.com/airpact/airpact/internal/geo"
+)
+
+// filing is a Commit with the work done on it so far.
+type filing struct {
+	*Commit
+	party    string
+	standard Standard // zero for a native commit
+	key      map[Token]bool
+	// survey is nil unless it is a reservation. Its window was swept for the present rivalry.
+	survey  *survey
+	rivalry rivalry
+	// granted is the plan at the delay last found, and the rest are derived from it.
+	granted     *shape
+	weight      weight
+	barring     []string
+	barredUnder *rules
+}
+
+func (c *Commit) prepare(s *state, party string) step {
+	if v := c.check(); v != nil {
+		return answer(v)
+	}
+	return newFiling(s, party, c).apply
+}
+
+func newFiling(s *state, party string, c *Commit) *filing {
+	f := &filing{Commit: c, party: party}
+	if c.Standard != nil {
+		f.standard = *c.Standard
+	}
+	if len(c.Key) > 0 {
+		f.key = make(map[Token]bool, len(c.Key))
+		for _, t := range c.Key {
+			f.key[t] = true
+		}
+	}
+	f.work(s, s.get(c.ID))
+	return f
+}
+
+// check finds what is wrong with a commit in any state.
+func (c *Commit) check() *Verdict {
+	if c.ID == (ID{}) {
+		return because(Invalid, "id: must not be zero")
+	}
+	if c.Standard == nil && (c.Kind > Restriction || c.Source > FromRaw || c.Kind == Restriction && c.Source != FromRaw) ||
+		c.Standard != nil && (c.Kind > Hazard || c.Source != FromStandard || c.Standard.State.Closed()) ||
+		c.Kind != Restriction && c.Authority != "" {
+		return because(Invalid, "the commit's kind, source, state and authority do not go together")
+	}
+	return c.checkPlan()
+}
+
+func (c *Commit) checkPlan() *Verdict {
+	switch {
+	case c.Plan == nil:
+		return because(Invalid, "volumes: needs at least one volume")
+	case c.Priority < 0 || c.Priority > charter.MaxPriority:
+		return because(Invalid, "priority: must be 0 to %d", charter.MaxPriority)
+	case c.Window != 0 && c.Kind != Reservation:
+		return because(Invalid, "delay_up_to_s: only a reservation can be delayed")
+	case c.Window != 0 && (c.Window < 0 || c.Window > LongestWindow(c.Plan)):
+		return because(Invalid, "delay_up_to_s: must be 0 to %d for this plan; fewer or longer volumes allow up to %d",
+			LongestWindow(c.Plan)/second, MaxWindow/second)
+	}
+	if start, end := c.Plan.Span(); start <= geo.Always || end > lastTime {
+		return because(Invalid, "volumes: the times are out of range")
+	}
+	return nil
+}
+
+// work brings all that is derived up to date with s, in which old has the commit's id.
+func (f *filing) work(s *state, old *Entry) {
+	r, granted := s.rules.Load(), f.granted
+	if f.Kind == Reservation {
+		changed := f.rivalry.set(f.Priority, f.standard.Undeclared && r.charter.Standard.PlainOverlap, old)
+		if f.survey == nil || changed && f.Window > 0 {
+			f.survey = s.survey(request{f.ID, f.Plan, f.Window, f.rivalry.blocks, MaxOverlaps})
+		} else {
+			f.survey.refresh(s)
+		}
+		granted = f.survey.shape
+	} else if granted == nil {
+		granted = newShape(f.Plan)
+	}
+	if granted != f.granted {
+		f.granted, f.weight, f.barredUnder = granted, weigh(granted.plan), nil
+	}
+	if f.Kind == Reservation && f.barredUnder != r {
+		f.barring, f.barredUnder = r.barring(f.party, f.Priority, granted.plan), r
+	}
+}
+
+func (f *filing) apply(s *state) *Verdict {
+	old := s.row(f.ID)
+	if v := f.admit(s, old.entry); v != nil {
+		return v.about(old.entry)
+	}
+	f.work(s, old.entry)
+	v, deferred := f.weighUp(f.Standard == nil)
+	s.settleClaim(f, v)
+	if v.Outcome != Done {
+		return v.about(old.entry)
+	} else if deferred {
+		return deferral().about(old.entry)
+	}
+	e := f.entry(s, old.entry)
+	if over := s.accounts[f.party].afford(s.rules.Load().quotas(f.party), old.entry, e); over != nil {
+		return over.about(old.entry)
+	}
+	s.write(old, e, f.granted)
+	if old.entry == nil {
+		v.Outcome = Created
+	}
+	return v.about(e)
+}
+
+// admit gives any verdict that does not depend on what the plan overlaps.
+func (f *filing) admit(s *state, old *Entry) *Verdict {
+	if v := f.checkVersion(s, old); v != nil {
+		return v
+	}
+	if v := f.checkRights(s.rules.Load(), f.party); v != nil {
+		return v
+	}
+	if v := f.checkTimes(s.clock.now); v != nil {
+		return v
+	}
+	return s.spend(f.party)
+}
+
+func (f *filing) checkVersion(s *state, old *Entry) *Verdict {
+	switch {
+	case old == nil && f.Source == FromFlight && f.ArchivedThrough < s.accounts[f.party].forgotten:
+		return because(Behind, "the flight may have been closed and archived: look in the book again")
+	case old == nil && f.IfMatch != Token{}:
+		return notFound()
+	case old == nil:
+		return nil
+	case old.Owner != f.party || old.Source != f.Source || old.Authority != f.Authority ||
+		old.Kind != f.Kind && f.Standard == nil:
+		return notYours()
+	case old.State.Closed():
+		return gone(old)
+	case f.Standard != nil && f.standard.Token != old.Token:
+		return nil
+	case f.Standard != nil:
+		return because(WrongToken, "the new token is the present one")
+	case f.Fingerprint != Fingerprint{} && f.Fingerprint == old.Fingerprint && (f.IfMatch == Token{} || f.IfMatch == old.Replaced):
+		return &Verdict{Outcome: Repeated, Delay: old.Delay}
+	case f.IfMatch == Token{}:
+		return because(NeedsToken, "this id has another plan: send its token in If-Match to change it")
+	case f.IfMatch != old.Token:
+		return wrongToken()
+	}
+	return nil
+}
+
+func (c *Commit) checkRights(r *rules, party string) *Verdict {
+	member := r.members[party]
+	if member == nil {
+		return notMember(party)
+	}
+	if c.Priority > member.MaxPriority {
+		return because(Forbidden, "priority: the charter lets %s use 0 to %d", party, member.MaxPriority)
+	}
+	if c.Kind == Restriction && c.Standard == nil {
+		if a := r.charter.Authority(c.Authority); a == nil || a.Provider != party {
+			return because(Forbidden, "the charter names no such authority at %s", party)
+		}
+	}
+	return nil
+}
+
+func (c *Commit) checkTimes(now int64) *Verdict {
+	switch start, end := c.Plan.Span(); {
+	case now == 0:
+	case end <= now:
+		return because(Invalid, "volumes: the plan is wholly in the past")
+	case c.Standard == nil && (start > now+MaxAhead || end > now+MaxEndAhead):
+		return because(Invalid, "volumes: a plan must start within %d days and end within %d", MaxAhead/hour/24, MaxEndAhead/hour/24)
+	}
+	return nil
+}
+
+// weighUp judges the plan against what it overlaps, and reports whether a claim defers it.
+func (f *filing) weighUp(needsKey bool) (v *Verdict, deferred bool) {
+	if f.survey == nil {
+		return &Verdict{Outcome: Done}, false
+	}
+	if f.survey.pairs > MaxOverlaps {
+		return tooManyOverlaps(), false
+	}
+	overlapped, deferred := withoutClaims(f.survey.entries(), f.Priority)
+	v = &Verdict{
+		Outcome: Done, Delay: f.survey.delay, WindowFull: f.survey.full,
+		ClosedRegions: f.closedRegions(), Standing: standing(f.Priority, overlapped),
+	}
+	for _, e := range overlapped {
+		if f.rivalry.blocks(e) {
+			v.Conflicts = append(v.Conflicts, e)
+		}
+		if needsKey && !f.key[e.Token] {
+			v.Missed = append(v.Missed, e)
+		}
+	}
+	if v.Reason = v.refusal(); v.Reason != "" {
+		v.Outcome = Refused
+	}
+	return v, deferred
+}
+
+// closedRegions lets a flying drone stay in a region that closed around it.
+func (f *filing) closedRegions() []string {
+	if len(f.barring) == 0 || f.rivalry.flying == nil {
+		return f.barring
+	}
+	already := f.barredUnder.barring(f.party, f.rivalry.flyingPriority, f.rivalry.flying)
+	return slices.DeleteFunc(slices.Clone(f.barring), func(id string) bool { return slices.Contains(already, id) })
+}
+
+// entry makes the version that an accepted commit puts in force.
+func (f *filing) entry(s *state, old *Entry) *Entry {
+	owner := s.accounts[f.party].id
+	e := &Entry{
+		ID: f.ID, Kind: f.Kind, Source: f.Source, State: f.standard.State, Undeclared: f.standard.Undeclared,
+		Priority: f.Priority, Owner: owner, Custodian: owner, Token: f.standard.Token, Plan: f.granted.plan,
+		Fingerprint: f.Fingerprint, EndHash: f.EndHash, Authority: f.Authority, StateSince: s.clock.now, weight: f.weight,
+	}
+	if e.Token == (Token{}) {
+		e.Token = newToken(f.Nonce, s.seq)
+	}
+	if f.survey != nil {
+		e.Delay = f.survey.delay
+	}
+	if old != nil {
+		e.Replaced, e.Custodian, e.CustodySince = old.Token, old.Custodian, old.CustodySince
+		if f.Standard == nil || e.State == old.State {
+			e.State, e.StateSince = old.State, old.StateSince
+		}
+	}
+	e.Expires = s.expiryOf(e)
+	return e
+}
+
+func newToken(nonce [16]byte, seq uint64) Token {
+	var seed [24]byte
+	binary.LittleEndian.PutUint64(seed[copy(seed[:], nonce[:]):], seq)
+	sum := sha256.Sum256(seed[:])
+	return Token(sum[:len(Token{})])
+}

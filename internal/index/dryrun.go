@@ -1,0 +1,96 @@
+package index
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/airpact/airpact/internal/geo"
+)
+
+// Check judges a reservation's plan as a Commit from party would be judged now,
+// with a whole key, and changes nothing. The outcome is Done, Refused, Invalid
+// or Forbidden. Only Priority, Plan and Window are used, and ID if it is not
+// zero, so that a flight does not conflict with its own plan.
+func (x *Index) Check(party string, c *Commit) *Verdict {
+	s := x.state.Load()
+	dry := &Commit{ID: c.ID, Priority: c.Priority, Plan: c.Plan, Window: c.Window}
+	if v := dry.checkPlan(); v != nil {
+		return v
+	}
+	if v := cmp.Or(dry.checkRights(s.rules.Load(), party), dry.checkTimes(s.shownNow.Load())); v != nil {
+		return v
+	}
+	f, old := newFiling(s, party, dry), s.get(c.ID)
+	f.work(s, old)
+	v, _ := f.weighUp(false)
+	return v.about(old)
+}
+
+// EarliestDelay returns the least delay at which nothing would block c's plan,
+// whatever its Window. It returns false if there is none within LongestWindow.
+func (x *Index) EarliestDelay(c *Commit) (int64, bool) {
+	s := x.state.Load()
+	var r rivalry
+	r.set(c.Priority, false, s.get(c.ID))
+	v := &survey{s: s, request: request{self: c.ID, asked: c.Plan, window: LongestWindow(c.Plan), blocks: r.blocks}}
+	q := s.searcher()
+	defer q.release()
+	v.sweep(q, 0)
+	return v.delay, !v.full
+}
+
+// Key returns the tokens that c needs at any delay in its window: those of the
+// entries that it overlaps and that do not block it. At the lowest priority, on
+// the ground, there can be none, and it does not search.
+func (x *Index) Key(c *Commit) []Token {
+	s := x.state.Load()
+	var r rivalry
+	r.set(c.Priority, false, s.get(c.ID))
+	if c.Kind != Reservation || r.priority == 0 && r.flying == nil || c.checkPlan() != nil {
+		return nil
+	}
+	q, own, key, pairs := s.searcher(), request{self: c.ID}, map[Token]bool{}, 0
+	defer q.release()
+	for i := 0; i < c.Plan.Len() && pairs < MaxKey; i++ {
+		start, end := c.Plan.Times(i)
+		q.each(c.Plan, i, start, end+c.Window, func(o candidate) bool {
+			e := o.slot.entry.Load()
+			if e.Kind != claim && own.concerns(e) && !r.blocks(e) && geo.OverlapInSpace(c.Plan, i, e.Plan, o.volume) {
+				key[e.Token] = true
+				pairs++
+			}
+			return pairs < MaxKey
+		})
+	}
+	return slices.Collect(maps.Keys(key))
+}
+
+// Meeting is one overlap between a plan and an entry.
+type Meeting struct {
+	Entry *Entry
+	// Volume is the plan's, and EntryVolume the entry's.
+	Volume, EntryVolume int
+	// Start and End are the time that they share.
+	Start, End int64
+}
+
+// Meetings returns where p meets the entries, in their order and then by volume.
+// For a Verdict's lists, shift the plan by its Delay first.
+func Meetings(p *geo.Plan, entries []*Entry) []Meeting {
+	var meetings []Meeting
+	sh := newShape(p)
+	for _, e := range entries {
+		first := len(meetings)
+		sh.pairs(newShape(e.Plan), func(i, j int) bool {
+			start, end := p.Times(i)
+			begins, ends := e.Plan.Times(j)
+			meetings = append(meetings, Meeting{e, i, j, max(start, begins), min(end, ends)})
+			return true
+		})
+		slices.SortFunc(meetings[first:], func(a, b Meeting) int {
+			return cmp.Or(a.Volume-b.Volume, a.EntryVolume-b.EntryVolume)
+		})
+	}
+	return meetings
+}

@@ -1,0 +1,187 @@
+package index
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"reflect"
+	"slices"
+
+	"github.com/airpact/airpact/internal/charter"
+	"github.com/airpact/airpact/internal/geo"
+)
+
+// Format is the first byte of every encoded command and entry.
+const Format = 1
+
+// commandTypes is indexed by a command's second byte. Only ever append to it.
+var commandTypes = []reflect.Type{
+	reflect.TypeFor[*Commit](), reflect.TypeFor[*Activate](), reflect.TypeFor[*Close](), reflect.TypeFor[*Stray](),
+	reflect.TypeFor[*Recover](), reflect.TypeFor[*Handoff](), reflect.TypeFor[*Terms](), reflect.TypeFor[*Clock](),
+	reflect.TypeFor[*Forget](), reflect.TypeFor[*Amend](), reflect.TypeFor[*Update](),
+}
+
+// Encode returns the bytes to propose. It does not change c.
+func Encode(c Command) []byte {
+	k := &codec{buf: append(make([]byte, 0, 160), Format, byte(slices.Index(commandTypes, reflect.TypeOf(c))))}
+	c.fields(k)
+	return k.buf
+}
+
+// Decode reads what Encode wrote, and keeps no reference to data.
+func Decode(data []byte) (Command, error) {
+	if len(data) < 2 || data[0] != Format || int(data[1]) >= len(commandTypes) {
+		return nil, errEncoding
+	}
+	c := reflect.New(commandTypes[data[1]].Elem()).Interface().(Command)
+	k := reader(data[2:])
+	c.fields(k)
+	if err := k.finish(); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Commit) fields(k *codec) {
+	k.array(c.ID[:])
+	number(k, &c.Basis)
+	enum(k, &c.Kind, Restriction)
+	enum(k, &c.Source, FromRaw)
+	k.array(c.IfMatch[:])
+	k.array(c.Fingerprint[:])
+	k.nonce(&c.Nonce)
+	number(k, &c.Priority)
+	number(k, &c.Window)
+	k.array(c.EndHash[:])
+	number(k, &c.ArchivedThrough)
+	k.text(&c.Authority)
+	list(k, &c.Key, MaxKey, func(t *Token) { k.array(t[:]) })
+	k.plan(&c.Plan)
+}
+
+func (c *Activate) fields(k *codec) {
+	k.array(c.ID[:])
+	number(k, &c.Basis)
+	k.array(c.IfMatch[:])
+	k.nonce(&c.Nonce)
+}
+
+func (c *Close) fields(k *codec) {
+	k.array(c.ID[:])
+	number(k, &c.Basis)
+	enum(k, &c.State, Cancelled)
+	enum(k, &c.Source, FromRaw)
+	k.array(c.IfMatch[:])
+	k.array(c.Secret[:])
+	k.text(&c.Authority)
+}
+
+func (c *Stray) fields(k *codec) {
+	k.array(c.ID[:])
+	number(k, &c.Basis)
+	enum(k, &c.State, Cancelled)
+	k.nonce(&c.Nonce)
+	k.plan(&c.Plan)
+}
+
+func (c *Recover) fields(k *codec) {
+	k.array(c.ID[:])
+	number(k, &c.Basis)
+}
+
+func (c *Handoff) fields(k *codec) {
+	k.array(c.ID[:])
+	number(k, &c.At)
+}
+
+func (c *Terms) fields(k *codec) {
+	number(k, &c.Basis)
+	k.closures(&c.Closures)
+}
+
+func (c *Clock) fields(k *codec)  { number(k, &c.Now) }
+func (c *Forget) fields(k *codec) { number(k, &c.Through) }
+func (c *Amend) fields(k *codec)  { document(k, &c.Amendment) }
+func (c *Update) fields(k *codec) { document(k, &c.Update) }
+
+func (k *codec) closures(v *[]Closure) {
+	list(k, v, MaxClosures, func(c *Closure) {
+		number(k, &c.Start)
+		number(k, &c.End)
+		number(k, &c.BelowPriority)
+	})
+}
+
+// document carries one of the charter's types in its JSON form.
+func document[T any](k *codec, v **T) {
+	if !k.reading {
+		text, _ := json.Marshal(*v) // What cannot be encoded becomes no bytes, and so Invalid.
+		k.blob(text)
+		return
+	}
+	*v = new(T)
+	if err := charter.Decode(k.blob(nil), *v); err != nil {
+		k.fail(err)
+	}
+}
+
+// plan has a length of fixed width, so that it can be written in place.
+func (k *codec) plan(v **geo.Plan) {
+	var size [4]byte
+	k.array(size[:])
+	if k.reading {
+		var err error
+		if *v, err = geo.DecodePlan(k.take(int(binary.LittleEndian.Uint32(size[:])))); err != nil {
+			k.fail(err)
+		}
+	} else if *v != nil {
+		at := len(k.buf)
+		k.buf = (*v).AppendBinary(k.buf)
+		binary.LittleEndian.PutUint32(k.buf[at-len(size):], uint32(len(k.buf)-at))
+	}
+}
+
+func (e *Entry) fields(k *codec) {
+	k.format(Format)
+	k.array(e.ID[:])
+	enum(k, &e.Kind, claim)
+	enum(k, &e.Source, FromStandard)
+	enum(k, &e.State, Cancelled)
+	k.flag(&e.Undeclared)
+	number(k, &e.Priority)
+	k.text(&e.Owner)
+	k.text(&e.Custodian)
+	k.array(e.Token[:])
+	number(k, &e.Delay)
+	k.array(e.Fingerprint[:])
+	k.array(e.Replaced[:])
+	k.array(e.EndHash[:])
+	k.array(e.Flight[:])
+	k.text(&e.Authority)
+	number(k, &e.StateSince)
+	number(k, &e.CustodySince)
+	number(k, &e.Expires)
+	number(k, &e.Cursor)
+	if k.hashing {
+		k.array(e.weight.digest[:])
+	} else {
+		k.plan(&e.Plan)
+	}
+}
+
+// Append appends the entry's binary form, which carries its format.
+func (e *Entry) Append(dst []byte) []byte {
+	k := codec{buf: dst}
+	e.fields(&k)
+	return k.buf
+}
+
+// DecodeEntry reads what Append wrote, and keeps no reference to data.
+func DecodeEntry(data []byte) (*Entry, error) {
+	e, k := new(Entry), reader(data)
+	e.fields(k)
+	if err := k.finish(); err != nil {
+		return nil, fmt.Errorf("index: entry: %w", err)
+	}
+	return e, nil
+}

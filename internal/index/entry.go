@@ -1,0 +1,186 @@
+package index
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+
+	"github.com/google/uuid"
+
+	"github.com/airpact/airpact/internal/geo"
+)
+
+// ID names an entry for life. The zero ID names none.
+type ID [16]byte
+
+// NewID makes an ID that looks like a version 4 UUID from 16 or more
+// random-looking bytes, such as an HMAC.
+func NewID(random []byte) ID {
+	id := ID(random[:16])
+	id[6] = id[6]&0x0f | 0x40
+	id[8] = id[8]&0x3f | 0x80
+	return id
+}
+
+// ParseID reads an ID from a UUID of any version.
+func ParseID(text string) (ID, error) {
+	id, err := uuid.Parse(text)
+	if err != nil || len(text) != 36 || id == uuid.Nil {
+		return ID{}, errors.New("not a UUID such as 0b7f4d5e-3c1a-4e8b-9d2f-6a5c4b3a2f10")
+	}
+	return ID(id), nil
+}
+
+// String gives the ID as a UUID.
+func (id ID) String() string { return uuid.UUID(id).String() }
+
+// MarshalText gives the ID as a UUID.
+func (id ID) MarshalText() ([]byte, error) { return uuid.UUID(id).MarshalText() }
+
+// UnmarshalText reads what MarshalText wrote.
+func (id *ID) UnmarshalText(text []byte) error { return (*uuid.UUID)(id).UnmarshalText(text) }
+
+// Compare orders IDs by their bytes.
+func (id ID) Compare(other ID) int { return bytes.Compare(id[:], other[:]) }
+
+// Token names one version of an entry. The zero Token names none.
+type Token [16]byte
+
+// ParseToken reads a token. Text that is no token gives one that is not zero
+// and matches nothing, because a made-up token is just a stale one.
+func ParseToken(text string) Token {
+	if raw, err := hex.DecodeString(text); err == nil && len(raw) == len(Token{}) && Token(raw) != (Token{}) {
+		return Token(raw)
+	}
+	return Token{15: 1}
+}
+
+// String gives the token as 32 hex digits.
+func (t Token) String() string { return hex.EncodeToString(t[:]) }
+
+// MarshalText gives the token as 32 hex digits.
+func (t Token) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, t[:]), nil }
+
+// UnmarshalText reads a token as ParseToken does.
+func (t *Token) UnmarshalText(text []byte) error {
+	*t = ParseToken(string(text))
+	return nil
+}
+
+// Fingerprint is an HMAC of a request under its provider's secret. The zero
+// Fingerprint equals no other request's.
+type Fingerprint [16]byte
+
+// Secret lets its bearer end one flight through any provider.
+type Secret [32]byte
+
+// Hash is what a Commit publishes of the secret.
+func (s Secret) Hash() [32]byte { return sha256.Sum256(s[:]) }
+
+// Kind says what an entry means for those that overlap it.
+type Kind uint8
+
+// The kinds of entry.
+const (
+	Reservation Kind = iota // a clearance; blocks equal and lower priorities
+	Restriction             // closed by an authority; blocks all
+	Hazard                  // where a stray drone may be; blocks all
+	claim                   // defers lower priorities for a second; no read shows it
+)
+
+// String gives the name that the API uses.
+func (k Kind) String() string { return [...]string{"reservation", "restriction", "hazard", "claim"}[k] }
+
+// Source says through which interface an entry was made. Only that one can change it.
+type Source uint8
+
+// The sources of an entry.
+const (
+	FromFlight   Source = iota // an operator's flight, or its hazard; a flight leaves a tombstone
+	FromRaw                    // a raw commit or a restriction
+	FromStandard               // the ASTM F3548 adapter
+)
+
+// State is where an entry is in its life.
+type State uint8
+
+// The states, in the order of a flight's life.
+const (
+	Accepted State = iota
+	Activated
+	Nonconforming
+	Contingent
+	Ended
+	Cancelled
+)
+
+// String gives the name that the API uses.
+func (s State) String() string {
+	return [...]string{"accepted", "activated", "nonconforming", "contingent", "ended", "cancelled"}[s]
+}
+
+// Flying reports whether the drone may be in the air.
+func (s State) Flying() bool { return s >= Activated && s <= Contingent }
+
+// Closed reports whether the entry has left the sky.
+func (s State) Closed() bool { return s >= Ended }
+
+// Entry is one version of a reservation, restriction or hazard. It is
+// immutable: a change makes a new Entry. Times are Unix microseconds.
+type Entry struct {
+	ID     ID
+	Kind   Kind
+	Source Source
+	State  State
+	// Undeclared marks a standard reference that declared no priority.
+	Undeclared bool
+	Priority   int
+	// Owner and Custodian are provider ids. Neither is ever empty.
+	Owner, Custodian string
+	// Token changes with the plan and on activation, and at no other time.
+	Token Token
+	// Plan is as granted: Delay microseconds later than asked.
+	Plan  *geo.Plan
+	Delay int64
+	// Fingerprint is that of the request that set Plan.
+	Fingerprint Fingerprint
+	// Replaced is the token that Plan replaced. It is zero after activation.
+	Replaced Token
+	// EndHash is the hash of the Secret that ends the flight, or zero.
+	EndHash [32]byte
+	// Flight is the flight that a hazard is about.
+	Flight ID
+	// Authority is the id of the authority that published a restriction.
+	Authority string
+	// StateSince is the pool time at which State was set.
+	StateSince int64
+	// CustodySince is when custody last passed, or zero. It never goes back.
+	CustodySince int64
+	// Expires is the end of the plan, or of the flight's latest hazard if that is later.
+	Expires int64
+	// Cursor is that of the Change that made this version. On a tombstone it is
+	// the mark that Forget and Commit.ArchivedThrough refer to.
+	Cursor uint64
+
+	weight weight
+}
+
+// Change is one step of the index, as observers see it. Old is nil for a new
+// entry, and New is nil for one that left the sky. A handoff or a change of
+// conformance keeps the token.
+type Change struct {
+	// Cursor counts changes from 1, with no gaps, the same on every node.
+	Cursor   uint64
+	Old, New *Entry
+	// Closed is the last version, Ended or Cancelled, when New is nil.
+	Closed *Entry
+}
+
+// Observer follows the index. Its methods run in the ordered step, with no
+// lock held, so they must only enqueue.
+type Observer interface {
+	Changed(Change)
+	// Reset says that the whole state was replaced by the one at cursor.
+	Reset(cursor uint64)
+}

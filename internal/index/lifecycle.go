@@ -1,0 +1,225 @@
+package index
+
+import (
+	"crypto/sha256"
+
+	"github.com/airpact/airpact/internal/geo"
+)
+
+// on makes a step out of a rule about one existing entry.
+func on(id ID, rule func(*state, row) *Verdict) step {
+	return func(s *state) *Verdict {
+		r := s.row(id)
+		if r.entry == nil {
+			return notFound()
+		}
+		v := rule(s, r)
+		if v.Entry == nil {
+			v.Entry = r.entry
+		}
+		return v
+	}
+}
+
+// isFlight reports whether e has a life of activation, custody and hazards.
+func (e *Entry) isFlight() bool { return e.Kind == Reservation && e.Source != FromStandard }
+
+func (s *state) surveyOf(e *Entry, limit int) *survey {
+	return s.survey(request{self: e.ID, asked: e.Plan, limit: limit})
+}
+
+func (c *Activate) prepare(s *state, party string) step {
+	var ahead *survey
+	if e := s.get(c.ID); e != nil && e.Owner == party && e.State == Accepted {
+		ahead = s.surveyOf(e, MaxOverlaps)
+	}
+	return on(c.ID, func(s *state, r row) *Verdict {
+		if v := c.admit(s, party, r.entry); v != nil {
+			return v
+		}
+		if ahead == nil || ahead.asked != r.entry.Plan {
+			ahead = s.surveyOf(r.entry, MaxOverlaps)
+		}
+		if ahead.refresh(s); ahead.pairs > MaxOverlaps {
+			return tooManyOverlaps()
+		}
+		overlapped, deferred := withoutClaims(ahead.entries(), r.entry.Priority)
+		v := &Verdict{Outcome: Done, Standing: standing(r.entry.Priority, overlapped)}
+		if len(v.Flags) > 0 {
+			v.Outcome, v.Conflicts = Refused, v.Flags
+			v.Reason = "the flight is flagged: move it, or wait for the conflict to go"
+			return v
+		} else if deferred {
+			return deferral()
+		}
+		e := s.restated(r.entry, Activated)
+		e.Token, e.Replaced = newToken(c.Nonce, s.seq), Token{}
+		s.write(r, e, nil)
+		return v.about(e)
+	})
+}
+
+func (c *Activate) admit(s *state, party string, e *Entry) *Verdict {
+	switch {
+	case e.Owner != party || !e.isFlight():
+		return notYours()
+	case e.State.Closed():
+		return gone(e)
+	case e.State.Flying():
+		return &Verdict{Outcome: Repeated}
+	case c.IfMatch != Token{} && c.IfMatch != e.Token:
+		return wrongToken()
+	}
+	return s.spend(party)
+}
+
+func (c *Close) prepare(_ *state, party string) step {
+	if c.State != Ended && c.State != Cancelled || c.Standard != (c.Source == FromStandard) {
+		return answer(because(Invalid, "an entry is closed as ended or cancelled, through its own source"))
+	}
+	return on(c.ID, func(s *state, r row) *Verdict {
+		e := r.entry
+		bearer := c.State == Ended && c.Secret != Secret{} && c.Secret.Hash() == e.EndHash
+		switch {
+		case e.Owner != party && !bearer, e.Source != c.Source, e.Authority != c.Authority, e.Flight != ID{}:
+			return notYours()
+		case e.State == Cancelled && c.State == Ended:
+			return gone(e)
+		case e.State.Closed():
+			return &Verdict{Outcome: Repeated}
+		case c.IfMatch != Token{} && c.IfMatch != e.Token:
+			return wrongToken()
+		}
+		return &Verdict{Outcome: Done, Entry: s.close(r, c.State)}
+	})
+}
+
+// checkFlying refuses all but a flight that may be in the air.
+func (e *Entry) checkFlying() *Verdict {
+	switch {
+	case !e.isFlight():
+		return notYours()
+	case e.State.Closed():
+		return gone(e)
+	case !e.State.Flying():
+		return because(WrongState, "the flight is not activated")
+	}
+	return nil
+}
+
+// checkWatcher refuses all but the owner and the custodian of a flying flight.
+func (e *Entry) checkWatcher(party string) *Verdict {
+	if party != e.Owner && party != e.Custodian {
+		return because(Forbidden, "only the flight's owner or custodian may report on it")
+	}
+	return e.checkFlying()
+}
+
+func (c *Stray) prepare(s *state, party string) step {
+	if c.State != Nonconforming && c.State != Contingent || c.Plan == nil || c.Plan.Len() > MaxHazardVolumes {
+		return answer(because(Invalid, "a hazard has 1 to %d volumes, and makes its flight nonconforming or contingent", MaxHazardVolumes))
+	}
+	sh, w := newShape(c.Plan), weigh(c.Plan)
+	near := byPlan(s.get(c.ID), c.staysNear)
+	return on(c.ID, func(s *state, r row) *Verdict {
+		if v := r.entry.checkWatcher(party); v != nil {
+			return v
+		}
+		start, end := c.Plan.Span()
+		if now := s.clock.now; end <= now || end > now+HazardLife+ClockLead || start < now-MaxWindow {
+			return because(Invalid, "a hazard must end within the next %d s, and have started within a day", HazardLife/second)
+		}
+		if !near(r.entry) {
+			return because(Invalid, "a hazard must stay within %d m of its flight", HazardReachM)
+		}
+		old, owner := s.hazardOf(c.ID, party), s.accounts[party]
+		hazard := &Entry{
+			ID: old.id, Kind: Hazard, Source: r.entry.Source, State: max(c.State, r.entry.State), Owner: owner.id,
+			Custodian: owner.id, Token: newToken(c.Nonce, s.seq), Plan: c.Plan, Flight: c.ID,
+			StateSince: s.clock.now, Expires: end, weight: w,
+		}
+		if v := owner.afford(s.rules.Load().quotas(party), old.entry, hazard); v != nil {
+			return v
+		}
+		if old.entry == nil {
+			hazard.ID = s.unusedID(hazard.Token)
+		}
+		s.write(old, hazard, sh)
+		return &Verdict{Outcome: Done, Entry: s.restate(r, hazard.State)}
+	})
+}
+
+func (c *Stray) staysNear(flight *geo.Plan) bool {
+	for i := range c.Plan.Len() {
+		if !geo.StaysWithin(c.Plan, i, flight, HazardReachM) {
+			return false
+		}
+	}
+	return true
+}
+
+// byPlan works out f ahead for the plan of e, if any, and again only for another plan.
+func byPlan[T any](e *Entry, f func(*geo.Plan) T) func(*Entry) T {
+	var assumed *geo.Plan
+	var result T
+	get := func(e *Entry) T {
+		if e.Plan != assumed {
+			assumed, result = e.Plan, f(e.Plan)
+		}
+		return result
+	}
+	if e != nil {
+		get(e)
+	}
+	return get
+}
+
+func (s *state) hazardOf(flight ID, party string) row {
+	for _, id := range s.hazards[flight] {
+		if r := s.row(id); r.entry.Owner == party {
+			return r
+		}
+	}
+	return row{}
+}
+
+// unusedID lets nobody stop a hazard by taking its id first.
+func (s *state) unusedID(seed Token) ID {
+	sum := sha256.Sum256(seed[:])
+	for s.row(NewID(sum[:])).entry != nil {
+		sum = sha256.Sum256(sum[:])
+	}
+	return NewID(sum[:])
+}
+
+// restate gives a flight a state, and the expiry that its hazards call for.
+func (s *state) restate(r row, to State) *Entry {
+	e := s.restated(r.entry, to)
+	if e.Expires = s.expiryOf(e); *e == *r.entry {
+		return r.entry
+	}
+	s.write(r, e, nil)
+	return e
+}
+
+func (c *Recover) prepare(_ *state, party string) step {
+	return on(c.ID, func(s *state, r row) *Verdict {
+		if v := r.entry.checkWatcher(party); v != nil {
+			return v
+		}
+		if r.entry.State == Contingent && party != r.entry.Owner {
+			return because(WrongState, "only its owner can bring back a contingent flight")
+		}
+		before := s.cursor
+		for _, id := range s.hazards[c.ID] {
+			if hazard := s.row(id); party == r.entry.Owner || party == hazard.entry.Owner {
+				s.close(hazard, Ended)
+			}
+		}
+		v := &Verdict{Outcome: Done, Entry: s.restate(r, Activated)}
+		if s.cursor == before {
+			v.Outcome = Repeated
+		}
+		return v
+	})
+}

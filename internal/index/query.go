@@ -1,0 +1,119 @@
+package index
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/airpact/airpact/internal/geo"
+)
+
+// Match is an entry, and which of its volumes overlap an area, in order.
+type Match struct {
+	Entry   *Entry
+	Volumes []int
+}
+
+// Page is part of the answer to a query, as of one moment.
+type Page struct {
+	// Cursor is that of the last Change that the page reflects. The first page's
+	// joins up with the changes that follow.
+	Cursor uint64
+	// Matches are sorted by ID.
+	Matches []Match
+	// Next is zero on the last page, and otherwise the after for the next one.
+	Next ID
+}
+
+// Query returns the open entries with IDs above after that overlap the first
+// volume of area. A page ends once it holds maxVolumes. An entry that overlaps
+// the area for as long as the pages are being read is on exactly one of them.
+func (x *Index) Query(area *geo.Plan, after ID, maxVolumes int) Page {
+	s := x.state.Load()
+	found, cursor, ok := s.near(area)
+	if !ok {
+		return s.scan(area, after, maxVolumes)
+	}
+	found = slices.DeleteFunc(found, func(f sighting) bool {
+		return !geo.Overlap(area, 0, f.entry.Plan, f.volume) || f.entry.Kind == claim || !idLess(after, f.entry.ID)
+	})
+	slices.SortFunc(found, func(a, b sighting) int {
+		if a.entry == b.entry {
+			return cmp.Compare(a.volume, b.volume)
+		}
+		return a.entry.ID.Compare(b.entry.ID)
+	})
+	p := pager{Page: Page{Cursor: cursor}, limit: maxVolumes, volumes: make([]int, 0, len(found))}
+	for _, f := range found {
+		if !p.add(f.entry, f.volume) {
+			break
+		}
+	}
+	return p.Page
+}
+
+type sighting struct {
+	entry  *Entry
+	volume int
+}
+
+// near gathers an area's candidates at one moment, unless they are too many.
+func (s *state) near(area *geo.Plan) (found []sighting, cursor uint64, ok bool) {
+	q := s.searcher()
+	defer q.release()
+	start, end := area.Times(0)
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if !q.gather(area, 0, start, end, lockBudget) {
+		return nil, 0, false
+	}
+	found = make([]sighting, len(q.found))
+	for i, c := range q.found {
+		found[i] = sighting{c.slot.entry.Load(), c.volume}
+	}
+	return found, s.cursor, true
+}
+
+// scan answers a wide query from a frozen copy, in the order of the page, with no lock.
+func (s *state) scan(area *geo.Plan, after ID, maxVolumes int) Page {
+	frozen, cursor := s.frozen()
+	p := pager{Page: Page{Cursor: cursor}, limit: maxVolumes}
+	start, end := area.Times(0)
+	frozen.Ascend(row{id: after}, func(r row) bool {
+		if r.slot == nil || r.id == after {
+			return true
+		}
+		plan := r.slot.plan
+		if begins, ends := plan.Span(); ends <= start || end <= begins {
+			return true
+		}
+		for i := range plan.Len() {
+			if geo.Overlap(area, 0, plan, i) && !p.add(r.entry, i) {
+				return false
+			}
+		}
+		return true
+	})
+	return p.Page
+}
+
+// pager fills a page from volumes that come in order.
+type pager struct {
+	Page
+	limit   int
+	volumes []int
+}
+
+// add returns false if the page was full.
+func (p *pager) add(e *Entry, volume int) bool {
+	if n := len(p.Matches); n == 0 || p.Matches[n-1].Entry != e {
+		if n > 0 && len(p.volumes) >= p.limit {
+			p.Next = p.Matches[n-1].Entry.ID
+			return false
+		}
+		p.Matches = append(p.Matches, Match{Entry: e})
+	}
+	p.volumes = append(p.volumes, volume)
+	last := &p.Matches[len(p.Matches)-1]
+	last.Volumes = slices.Clip(p.volumes[len(p.volumes)-len(last.Volumes)-1:])
+	return true
+}

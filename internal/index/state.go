@@ -1,0 +1,230 @@
+package index
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidwall/btree"
+
+	"github.com/airpact/airpact/internal/geo"
+	"github.com/airpact/airpact/internal/space"
+)
+
+// state is everything that the log decides, and the structures derived from it.
+// Only the ordered step writes it, so the ordered step reads it without a lock.
+type state struct {
+	// The ordered step's alone.
+	seq     uint64
+	clock   clock
+	fence   fence
+	sum     lattice // of every entry and claim
+	claims  *table  // by scoped(owner, id)
+	expiry  *btree.BTreeG[deadline]
+	changes []Change // made by the present command
+
+	// Readable without a lock. The numbers are those after the last whole command.
+	rules                atomic.Pointer[rules]
+	shownSeq, shownFloor atomic.Uint64
+	shownNow             atomic.Int64
+
+	// mu guards the rest. It is held for one entry's change, or a bounded search.
+	mu       sync.RWMutex
+	copying  sync.Mutex // with mu read-held, for entries.IsoCopy
+	cursor   uint64
+	entries  *table              // open entries and tombstones
+	sky      *space.Index[*slot] // open entries and claims
+	recent   recent
+	hazards  map[ID][]ID         // by flight, sorted
+	accounts map[string]*account // of everyone who is or was a member
+}
+
+// table is ordered by ID, and copies itself lazily for snapshots and wide reads.
+type table = btree.BTreeG[row]
+
+// row is an entry with its place in the sky, which a tombstone lacks. The zero row is no entry.
+type row struct {
+	id    ID
+	entry *Entry
+	slot  *slot
+}
+
+// slot is one plan's stay in the sky. Its entry may be replaced, but only by
+// one that differs in nothing that decides whether it blocks another.
+type slot struct {
+	entry  atomic.Pointer[Entry]
+	plan   *geo.Plan
+	handle space.Handle
+	// born and died are marks: the slot is in the sky at mark m if born <= m < died.
+	born uint64
+	died atomic.Uint64
+}
+
+func (t *slot) liveAt(mark uint64) bool { return t.died.Load() > mark }
+
+type deadline struct {
+	at int64
+	id ID
+}
+
+func idLess(a, b ID) bool {
+	if x, y := binary.BigEndian.Uint64(a[:]), binary.BigEndian.Uint64(b[:]); x != y {
+		return x < y
+	}
+	return a.Compare(b) < 0
+}
+
+func newState() *state {
+	options := btree.Options{NoLocks: true}
+	byID := func(a, b row) bool { return idLess(a.id, b.id) }
+	byTime := func(a, b deadline) bool { return a.at < b.at || a.at == b.at && idLess(a.id, b.id) }
+	return &state{
+		entries: btree.NewBTreeGOptions(byID, options), claims: btree.NewBTreeGOptions(byID, options),
+		expiry: btree.NewBTreeGOptions(byTime, options), sky: space.New[*slot](),
+		hazards: map[ID][]ID{}, accounts: map[string]*account{},
+	}
+}
+
+func (s *state) publish() {
+	s.shownNow.Store(s.clock.now)
+	s.shownFloor.Store(s.fence.floor)
+	s.shownSeq.Store(s.seq)
+}
+
+// row needs mu, outside the ordered step.
+func (s *state) row(id ID) row {
+	r, _ := s.entries.Get(row{id: id})
+	return r
+}
+
+func (s *state) get(id ID) *Entry {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.row(id).entry
+}
+
+// frozen returns a copy of the entries that can be read with no lock, and its cursor.
+func (s *state) frozen() (*table, uint64) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	s.copying.Lock()
+	defer s.copying.Unlock()
+	return s.entries.IsoCopy(), s.cursor
+}
+
+// write replaces old, which may be the zero row, by e as one Change. A new plan
+// comes with its shape; without one, e takes over old's slot or is closed.
+func (s *state) write(old row, e *Entry, sh *shape) {
+	e.Cursor = s.cursor + 1
+	change, kept := Change{Cursor: e.Cursor, Old: old.entry, New: e}, e
+	if e.State.Closed() {
+		change.New, change.Closed = nil, e
+		if e.Kind != Reservation || e.Source != FromFlight || s.rules.Load().members[e.Owner] == nil {
+			kept = nil
+		}
+	}
+	s.changes = append(s.changes, change)
+	s.swap(s.entries, old, kept, sh, e.Cursor)
+}
+
+// swap replaces old by e in t and in all that is derived. Either may be absent.
+func (s *state) swap(t *table, old row, e *Entry, sh *shape, cursor uint64) {
+	s.sum.replace(old.entry, e)
+	s.reschedule(old.entry, e)
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.cursor = cursor
+	s.count(old.entry, -1)
+	s.count(e, +1)
+	next := row{id: old.id, entry: e}
+	if sh != nil {
+		next.id, next.slot = e.ID, s.enter(e, sh)
+	} else if e != nil && !e.State.Closed() {
+		next.slot = old.slot
+		next.slot.entry.Store(e)
+	}
+	if old.slot != nil && old.slot != next.slot {
+		s.sky.Remove(old.slot.handle)
+		s.recent.drop(old.slot)
+	}
+	if e == nil {
+		t.Delete(old)
+	} else {
+		t.Set(next)
+	}
+}
+
+// enter puts e's plan in the sky. Only a restore, which no survey outlives, gives no shape.
+func (s *state) enter(e *Entry, sh *shape) *slot {
+	t := &slot{plan: e.Plan}
+	t.entry.Store(e)
+	t.died.Store(math.MaxUint64)
+	t.handle = s.sky.Insert(e.Plan, t)
+	if sh != nil {
+		s.recent.add(t, sh)
+	}
+	return t
+}
+
+func (s *state) reschedule(old, e *Entry) {
+	if old != nil && old.inSky() {
+		s.expiry.Delete(deadline{old.Expires, old.ID})
+	}
+	if e != nil && e.inSky() {
+		s.expiry.Set(deadline{e.Expires, e.ID})
+	}
+}
+
+func (e *Entry) inSky() bool { return e.Kind != claim && !e.State.Closed() }
+
+// count adds e to its owner's account and its flight's hazards, or takes it off.
+func (s *state) count(e *Entry, sign int64) {
+	if e == nil {
+		return
+	}
+	s.accounts[e.Owner].count(e, sign)
+	if e.Flight == (ID{}) {
+		return
+	}
+	ids := slices.Clone(s.hazards[e.Flight]) // The ordered step may be ranging over the old list.
+	at, _ := slices.BinarySearchFunc(ids, e.ID, ID.Compare)
+	switch {
+	case sign > 0:
+		s.hazards[e.Flight] = slices.Insert(ids, at, e.ID)
+	case len(ids) > 1:
+		s.hazards[e.Flight] = slices.Delete(ids, at, at+1)
+	default:
+		delete(s.hazards, e.Flight)
+	}
+}
+
+// close takes an open entry out of the sky, and its hazards before it.
+func (s *state) close(r row, final State) *Entry {
+	for _, id := range s.hazards[r.id] {
+		s.close(s.row(id), Ended)
+	}
+	e := s.restated(r.entry, final)
+	s.write(r, e, nil)
+	return e
+}
+
+// restated returns a copy of e in the given state.
+func (s *state) restated(e *Entry, to State) *Entry {
+	next := *e
+	if e.State != to {
+		next.State, next.StateSince = to, s.clock.now
+	}
+	return &next
+}
+
+// expiryOf keeps a late drone's flight open for as long as it has a hazard.
+func (s *state) expiryOf(e *Entry) int64 {
+	_, end := e.Plan.Span()
+	for _, id := range s.hazards[e.ID] {
+		end = max(end, s.row(id).entry.Expires)
+	}
+	return end
+}

@@ -1,0 +1,161 @@
+package index
+
+import (
+	"slices"
+
+	"github.com/airpact/airpact/internal/geo"
+)
+
+// request is what a survey is asked.
+type request struct {
+	// self is the entry that the plan belongs to. It and its hazards are passed over.
+	self   ID
+	asked  *geo.Plan
+	window int64
+	// blocks is needed only with a window. Its answer for a slot must never change.
+	blocks func(*Entry) bool
+	// limit is the number of overlapping pairs past which the search may stop.
+	limit int
+}
+
+// survey is what a plan overlaps, at its earliest clear delay, as of a mark.
+// It is made without stopping the index, and made exact by refresh.
+type survey struct {
+	request
+	s    *state
+	mark uint64
+	// delay is zero if full. Every earlier delay, or if full every one, is blocked by a witness.
+	delay     int64
+	full      bool
+	witnesses []witness
+	shape     *shape // of the plan at that delay
+	// hits are the slots born by mark that overlap the plan, in pairs pairs of
+	// volumes. There may be others only if partial.
+	hits    []hit
+	pairs   int
+	partial bool
+}
+
+type hit struct {
+	slot  *slot
+	pairs int
+}
+
+func (s *state) survey(r request) *survey {
+	v := &survey{request: r, s: s}
+	v.search(0)
+	return v
+}
+
+func (r *request) concerns(e *Entry) bool {
+	return r.self == ID{} || e.Kind == claim || e.ID != r.self && e.Flight != r.self
+}
+
+// search looks at the whole sky, given that every delay before from is blocked.
+func (v *survey) search(from int64) {
+	v.s.mu.RLock()
+	v.mark = v.s.recent.mark
+	v.s.mu.RUnlock()
+	q := v.s.searcher()
+	defer q.release()
+	before := v.delay
+	if v.window > 0 {
+		v.sweep(q, from)
+	}
+	if v.shape == nil || v.delay != before {
+		v.shape = newShape(v.asked.Shift(v.delay))
+	}
+	v.find(q)
+}
+
+func (v *survey) find(q *searcher) {
+	v.hits, v.pairs, v.partial = nil, 0, false
+	plan, at := v.shape.plan, map[*slot]int{}
+	for i := 0; i < plan.Len() && !v.partial; i++ {
+		start, end := plan.Times(i)
+		v.partial = !q.each(plan, i, start, end, func(c candidate) bool {
+			if c.slot.born > v.mark || !v.concerns(c.slot.entry.Load()) || !geo.Overlap(plan, i, c.slot.plan, c.volume) {
+				return true
+			}
+			if _, ok := at[c.slot]; !ok {
+				at[c.slot] = len(v.hits)
+				v.hits = append(v.hits, hit{slot: c.slot})
+			}
+			v.hits[at[c.slot]].pairs++
+			v.pairs++
+			return v.pairs <= v.limit
+		})
+	}
+}
+
+// refresh brings the survey up to the present state s. In the ordered step
+// nothing moves meanwhile, so it searches again at most once and is then exact.
+// Elsewhere it settles for the last search if the sky keeps changing.
+func (v *survey) refresh(s *state) {
+	if v.s != s {
+		v.s, v.witnesses = s, nil
+		v.search(0)
+	}
+	for range 4 {
+		from, holds := v.catchUp()
+		if holds {
+			return
+		}
+		v.search(from)
+	}
+}
+
+// catchUp moves the survey to the present mark. If it no longer holds there,
+// it returns the delay from which to search again.
+func (v *survey) catchUp() (from int64, holds bool) {
+	var room [32]arrival
+	v.s.mu.RLock()
+	arrivals, known := v.s.recent.since(room[:0], v.mark, &v.shape.nodes[1])
+	v.mark = v.s.recent.mark
+	v.s.mu.RUnlock()
+
+	if from, holds = v.recallWitnesses(); !holds || !known {
+		return from, false
+	}
+	v.hits = slices.DeleteFunc(v.hits, func(h hit) bool {
+		if h.slot.liveAt(v.mark) {
+			return false
+		}
+		v.pairs -= h.pairs
+		return true
+	})
+	for _, a := range arrivals {
+		if v.concerns(a.slot.entry.Load()) {
+			v.meet(a)
+		}
+	}
+	if v.window > 0 && !v.full && v.blocked() {
+		return from, false
+	}
+	return from, !v.partial || v.pairs > v.limit
+}
+
+func (v *survey) meet(a arrival) {
+	h := hit{slot: a.slot}
+	stopped := !v.shape.pairs(a.shape, func(int, int) bool {
+		h.pairs++
+		return v.pairs+h.pairs <= v.limit
+	})
+	if h.pairs > 0 {
+		v.hits, v.pairs, v.partial = append(v.hits, h), v.pairs+h.pairs, v.partial || stopped
+	}
+}
+
+func (v *survey) blocked() bool {
+	return slices.ContainsFunc(v.hits, func(h hit) bool { return v.blocks(h.slot.entry.Load()) })
+}
+
+// entries returns what the plan overlaps, claims included, sorted by ID.
+func (v *survey) entries() []*Entry {
+	entries := make([]*Entry, len(v.hits))
+	for i, h := range v.hits {
+		entries[i] = h.slot.entry.Load()
+	}
+	slices.SortFunc(entries, func(a, b *Entry) int { return a.ID.Compare(b.ID) })
+	return entries
+}

@@ -1,0 +1,114 @@
+package index
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Outcome is the kind of a Verdict. All but Created and Done leave every entry as it was.
+type Outcome uint8
+
+// The outcomes, each with the HTTP status that it comes closest to.
+const (
+	Invalid    Outcome = iota // 400: malformed, wholly in the past, or past a limit
+	Created                   // 201
+	Done                      // 200
+	Repeated                  // 200: it had been done already
+	Refused                   // 409: see Conflicts, Missed and ClosedRegions
+	Deferred                  // a higher priority has a claim here: try again, for about a second
+	Superseded                // Basis is too old: rebuild the command if its client still waits
+	Behind                    // ArchivedThrough is too old: take a book barrier, look there, try again
+	NeedsToken                // 428
+	WrongToken                // 412
+	NotFound                  // 404
+	Gone                      // 410: Entry is the tombstone
+	WrongState                // 409: not in this state, or not yet due
+	Forbidden                 // 403
+	OverQuota                 // 403: the provider holds too much
+	TooFast                   // 429: the provider writes too fast
+)
+
+// String names the outcome, in a form fit for an error code or a metric's label.
+func (o Outcome) String() string {
+	return [...]string{
+		"invalid", "created", "done", "repeated", "refused", "deferred", "superseded", "behind", "needs_token",
+		"wrong_token", "not_found", "gone", "wrong_state", "forbidden", "over_quota", "too_fast",
+	}[o]
+}
+
+// OK reports whether the command has taken effect, now or before.
+func (o Outcome) OK() bool { return o >= Created && o <= Repeated }
+
+// Verdict is the index's answer to a command. Its lists are whole, and sorted by ID.
+type Verdict struct {
+	Outcome Outcome
+	// Reason tells a person why the outcome is not OK.
+	Reason string
+	// Seq is the command's own number, and so a good Basis for the next try.
+	Seq uint64
+	// Entry is the entry that the command named, as it now stands, if there is one.
+	Entry *Entry
+	// Conflicts block the plan, and Missed are overlapped entries whose token
+	// the key lacked. They may share entries.
+	Conflicts, Missed []*Entry
+	// ClosedRegions are the providers whose terms bar the plan.
+	ClosedRegions []string
+	// WindowFull says that no delay in the window was clear. The lists then
+	// describe the plan as asked.
+	WindowFull bool
+	// Delay is the delay at which the lists were taken.
+	Delay int64
+	// Standing is set whenever the plan was compared with the sky, so not when Repeated.
+	Standing
+}
+
+// Standing is what overlaps a reservation that is in force.
+type Standing struct {
+	// Flags conflict with it: higher priorities, restrictions and other flights' hazards.
+	Flags []*Entry
+	// Outranks are reservations of lower priority.
+	Outranks []*Entry
+}
+
+func because(outcome Outcome, format string, args ...any) *Verdict {
+	return &Verdict{Outcome: outcome, Reason: fmt.Sprintf(format, args...)}
+}
+
+func (v *Verdict) about(e *Entry) *Verdict {
+	v.Entry = e
+	return v
+}
+
+// refusal gives the reason for which the lists refuse a plan, or "".
+func (v *Verdict) refusal() string {
+	switch {
+	case v.WindowFull:
+		return "the window is full: no delay in it is clear"
+	case len(v.Conflicts) > 0:
+		return "the plan conflicts with airspace that others hold"
+	case len(v.ClosedRegions) > 0:
+		return "the plan enters a closed region: " + strings.Join(v.ClosedRegions, ", ")
+	case len(v.Missed) > 0:
+		return "the key lacks current tokens: add those of the missed reservations"
+	}
+	return ""
+}
+
+func notMember(party string) *Verdict {
+	return because(Forbidden, "%s is not a member of the pool", party)
+}
+func notFound() *Verdict     { return because(NotFound, "there is nothing with this id") }
+func notYours() *Verdict     { return because(Forbidden, "this id belongs to someone or something else") }
+func gone(e *Entry) *Verdict { return because(Gone, "the flight is %s: file a new one", e.State) }
+
+func wrongToken() *Verdict {
+	return because(WrongToken, "the token is not the present one: read it again")
+}
+
+func deferral() *Verdict {
+	return because(Deferred, "a higher priority is being cleared here: try again in a second")
+}
+
+func tooManyOverlaps() *Verdict {
+	return because(Invalid, "volumes: they overlap others in more than %d places: ask for less", MaxOverlaps)
+}
