@@ -1,0 +1,158 @@
+package feed
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/airpact/airpact/internal/book"
+	"github.com/airpact/airpact/internal/geo"
+)
+
+// Limits on subscriptions.
+const (
+	// DefaultLifetime and MaxLifetime are how long one lasts unless it is renewed.
+	DefaultLifetime = 24 * time.Hour
+	MaxLifetime     = 30 * 24 * time.Hour
+	// MaxVertices is the most vertices in one's area.
+	MaxVertices = 1000
+	// maxProviderBytes bounds the areas of all of a provider's subscriptions:
+	// about half a million simple ones.
+	maxProviderBytes = 256 << 20
+)
+
+const (
+	keyPrefix    = "s"
+	recordFormat = 1
+	recordHead   = 9 // the format and the expiry
+	sweepBatch   = 256
+)
+
+var (
+	// ErrNotFound means that the operator has no such subscription.
+	ErrNotFound = errors.New("no such subscription; it may have expired")
+	// ErrTooMany means that the provider has no room for another subscription.
+	ErrTooMany = errors.New("the provider holds as many subscriptions as it can; delete some first")
+)
+
+// Subscription is an operator's standing interest in an area. It is immutable.
+type Subscription struct {
+	Operator, ID string
+	Area         *geo.Plan
+	// Expires is in pool time. A subscription counts until the book drops it,
+	// shortly afterwards, so that all nodes agree on whether it exists.
+	Expires int64
+}
+
+func keyOf(operator, id string) string { return keyPrefix + operator + "\x00" + id }
+
+func splitKey(key string) (operator, id string) {
+	at := strings.LastIndexByte(key, 0)
+	return key[len(keyPrefix):max(at, len(keyPrefix))], key[at+1:]
+}
+
+func (s *Subscription) encode() []byte {
+	return s.Area.AppendBinary(binary.BigEndian.AppendUint64([]byte{recordFormat}, uint64(s.Expires)))
+}
+
+func decode(key string, value []byte) (*Subscription, error) {
+	if len(value) < recordHead || value[0] != recordFormat {
+		return nil, errors.New("a subscription is damaged or from a newer release")
+	}
+	area, err := geo.DecodeArea(value[recordHead:])
+	if err != nil {
+		return nil, fmt.Errorf("read a subscription: %w", err)
+	}
+	operator, id := splitKey(key)
+	return &Subscription{Operator: operator, ID: id, Area: area, Expires: int64(binary.BigEndian.Uint64(value[1:]))}, nil
+}
+
+// Put creates, changes or renews a subscription. From its return on, every
+// stream at every node of the provider takes it into account.
+func (f *Feed) Put(ctx context.Context, operator, id string, area *geo.Plan, lifetime time.Duration) (s *Subscription, created bool, err error) {
+	// A node that is still replaying the index has an old pool time.
+	if err := f.config.Index.Barrier(ctx); err != nil {
+		return nil, false, err
+	}
+	s = &Subscription{Operator: operator, ID: id, Area: area, Expires: f.config.Now() + lifetime.Microseconds()}
+	key := keyOf(operator, id)
+	puts := []book.Put{{Key: key, Value: s.encode()}}
+	existing, exists, err := f.config.Book.Get(key)
+	for err == nil {
+		if len(puts[0].Value) > len(existing) && f.areaBytes.Load() > maxProviderBytes {
+			return nil, false, ErrTooMany
+		}
+		guess := book.Absent(key)
+		if exists {
+			guess = book.Present(key)
+		}
+		err = f.config.Book.Do(ctx, book.Txn{Conditions: []book.Condition{guess}, Puts: puts})
+		wrong, ok := errors.AsType[*book.ConditionError](err)
+		if !ok {
+			return s, !exists, err
+		}
+		existing, exists, err = wrong.Current, wrong.Found, nil
+	}
+	return nil, false, err
+}
+
+// Delete removes a subscription.
+func (f *Feed) Delete(ctx context.Context, operator, id string) error {
+	key := keyOf(operator, id)
+	err := f.config.Book.Do(ctx, book.Txn{Conditions: []book.Condition{book.Present(key)}, Deletes: []string{key}})
+	if errors.Is(err, book.ErrCondition) {
+		return ErrNotFound
+	}
+	return err
+}
+
+// Get returns a subscription.
+func (f *Feed) Get(ctx context.Context, operator, id string) (*Subscription, error) {
+	if err := f.config.Book.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	value, found, err := f.config.Book.Get(keyOf(operator, id))
+	if err != nil {
+		return nil, err
+	}
+	if !found {
+		return nil, ErrNotFound
+	}
+	return decode(keyOf(operator, id), value)
+}
+
+// List visits an operator's subscriptions whose ids come after the given one, in order.
+func (f *Feed) List(ctx context.Context, operator, after string, visit func(*Subscription) bool) error {
+	if err := f.config.Book.Barrier(ctx); err != nil {
+		return err
+	}
+	var damage error
+	err := f.config.Book.Scan(book.Prefix(keyOf(operator, "")).After(keyOf(operator, after)), func(key string, value []byte) bool {
+		var s *Subscription
+		s, damage = decode(key, value)
+		return damage == nil && visit(s)
+	})
+	return errors.Join(err, damage)
+}
+
+// sweep drops expired subscriptions. Each delete holds only if the record is
+// unchanged, so a renewal always wins and two nodes may sweep at once.
+func (f *Feed) sweep(ctx context.Context) error {
+	for expired := f.expired(f.config.Now()); len(expired) > 0; {
+		var txn book.Txn
+		batch := expired[:min(len(expired), sweepBatch)]
+		for _, s := range batch {
+			key := keyOf(s.Operator, s.ID)
+			txn.Conditions = append(txn.Conditions, book.Equals(key, s.encode()))
+			txn.Deletes = append(txn.Deletes, key)
+		}
+		if err := f.config.Book.Do(ctx, txn); err != nil && !errors.Is(err, book.ErrCondition) {
+			return err
+		}
+		expired = expired[len(batch):]
+	}
+	return nil
+}
