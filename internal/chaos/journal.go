@@ -5,7 +5,6 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -147,7 +146,7 @@ func (j *journal) result(seed uint64) *Result {
 			r.Failures = append(r.Failures, fmt.Sprintf("%s: %d times in all", kind, count))
 		}
 	}
-	slices.SortStableFunc(r.Failures, func(a, b string) int { return strings.Compare(a[:strings.Index(a, ":")], b[:strings.Index(b, ":")]) })
+	slices.Sort(r.Failures)
 	last := j.from
 	for _, at := range append(j.cleared, j.to) {
 		longest := &r.Stall

@@ -220,6 +220,13 @@ func (m model) made(status int, next, before life, c *call) (list []outcome) {
 			tokens = append(tokens, s.token)
 		}
 	}
+	for _, later := range m.calls {
+		// A client may know a token that the checker could not tie to this flight.
+		if c.unknown() && later.IfMatch != "" && later.Sent >= c.Sent &&
+			!slices.ContainsFunc(m.states, func(s *state) bool { return s.token == later.IfMatch }) {
+			tokens = append(tokens, later.IfMatch)
+		}
+	}
 	for _, token := range tokens {
 		if next.token = token; token != before.token || token == unseenToken {
 			list = append(list, outcome{status, next})
