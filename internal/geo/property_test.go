@@ -218,3 +218,17 @@ func TestStaysWithinMatchesCircles(t *testing.T) {
 		require.False(t, StaysWithin(hazard, 0, flight, furthestM/1.031))
 	})
 }
+
+func TestBandHoldsTheWholeBorder(t *testing.T) {
+	forAll(t, 100, func(t *rapid.T, r *rand.Rand) {
+		origin, sizeM := anyPlace(r), 10+anySizeM(r)
+		far := nearby(r, origin, sizeM)
+		p, err := NewPlan([]Volume{polygon(origin, far, nearby(r, far, sizeM/1000))})
+		if err != nil {
+			return // too thin
+		}
+		at := fromS2(s2.Interpolate(r.Float64(), s2Point(origin), s2Point(far)))
+		band, x, y := p.Band(0), int64(uint32(steps(at.Lng))-p.Box(0).West), steps(at.Lat)-int64(p.Box(0).South)
+		require.True(t, band.Meets(x, y, x, y))
+	})
+}

@@ -15,9 +15,11 @@ const (
 	// MaxReachM is the furthest that a polygon's vertex may be from its first.
 	MaxReachM = 1_500_000
 	// MinRadiusM and MaxRadiusM bound a circle's radius.
-	MinRadiusM, MaxRadiusM = 0.001, 250_000
+	MinRadiusM = 0.001
+	MaxRadiusM = 250_000
 	// MinAltitudeM and MaxAltitudeM bound a plan's altitudes, but not an area's.
-	MinAltitudeM, MaxAltitudeM = -12_000, 100_000
+	MinAltitudeM = -12_000
+	MaxAltitudeM = 100_000
 )
 
 // Always and Forever are the start and end of an area that is unbounded in time.

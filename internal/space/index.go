@@ -1,4 +1,16 @@
 // Package space finds the volumes that may overlap a given one.
+//
+// The index is a stack of grids over longitude and latitude, each with cells four
+// times as wide as the last. A volume is stored once: in the finest grid whose
+// cells are as large as it is, in the cell of its south-west corner. So a huge
+// shape costs one item, and stays out of the way of small ones.
+//
+// A cell keeps its items in pages, ordered by length of life, then start, then
+// place. A search of a busy hub therefore reads only the pages of its own few
+// minutes, and a weeks-long volume does not widen any short one's page.
+//
+// The index only proposes candidates. Its shape depends on the order of past
+// changes, so no verdict may depend on their number or order.
 package space
 
 import "github.com/airpact/airpact/internal/geo"
@@ -7,13 +19,14 @@ import "github.com/airpact/airpact/internal/geo"
 type Handle uint32
 
 // Index holds plans, each with a value. The zero value is empty and ready. Any
-// number of searches may run together, but none during Insert or Remove.
+// number of searches may run together, but none during a change.
 type Index[T any] struct {
-	plans map[Handle]stored[T]
-	last  Handle
+	grids grids
+	slots []slot[T] // by handle, less one
+	free  []Handle
 }
 
-type stored[T any] struct {
+type slot[T any] struct {
 	plan  *geo.Plan
 	value T
 }
@@ -23,30 +36,36 @@ func New[T any]() *Index[T] { return &Index[T]{} }
 
 // Insert adds every volume of p.
 func (x *Index[T]) Insert(p *geo.Plan, value T) Handle {
-	if x.plans == nil {
-		x.plans = map[Handle]stored[T]{}
+	var h Handle
+	if n := len(x.free); n > 0 {
+		h, x.free = x.free[n-1], x.free[:n-1]
+	} else {
+		x.slots = append(x.slots, slot[T]{})
+		h = Handle(len(x.slots))
 	}
-	x.last++
-	x.plans[x.last] = stored[T]{p, value}
-	return x.last
+	x.slots[h-1] = slot[T]{p, value}
+	for i := range p.Len() {
+		x.grids.insert(p, i, h)
+	}
+	return h
 }
 
 // Set replaces the value of a plan, and leaves its volumes in place.
-func (x *Index[T]) Set(h Handle, value T) { x.plans[h] = stored[T]{x.plans[h].plan, value} }
+func (x *Index[T]) Set(h Handle, value T) { x.slots[h-1].value = value }
 
-// Remove takes out what Insert added.
-func (x *Index[T]) Remove(h Handle) { delete(x.plans, h) }
+// Remove takes out what Insert added. The handle may then be given out again.
+func (x *Index[T]) Remove(h Handle) {
+	p := x.slots[h-1].plan
+	for i := range p.Len() {
+		x.grids.remove(p, i, h)
+	}
+	x.slots[h-1] = slot[T]{}
+	x.free = append(x.free, h)
+}
 
 // Search calls visit, until it returns false, once for each volume that may meet
 // the outline and altitudes of volume i of p during [start, end). It misses none,
 // may add some that do not overlap, and keeps to no order.
 func (x *Index[T]) Search(p *geo.Plan, i int, start, end int64, visit func(value T, volume int) bool) {
-	for _, s := range x.plans {
-		for j := range s.plan.Len() {
-			from, to := s.plan.Times(j)
-			if from < end && start < to && geo.OverlapInSpace(p, i, s.plan, j) && !visit(s.value, j) {
-				return
-			}
-		}
-	}
+	x.grids.search(p, i, start, end, func(h Handle, volume int) bool { return visit(x.slots[h-1].value, volume) })
 }

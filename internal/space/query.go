@@ -1,0 +1,54 @@
+package space
+
+import (
+	"math"
+
+	"github.com/airpact/airpact/internal/geo"
+)
+
+// query is a search in progress.
+type query struct {
+	bounds // in the current cell's units
+	box    geo.Box
+	band   geo.Band
+	size   uint  // the current grid's sizeBits
+	x, y   int64 // steps from box's south-west corner to the current cell's
+}
+
+// everyLongitude reports whether the query is too wide to tell east from west.
+func (q *query) everyLongitude() bool { return q.box.Width > 1<<30 }
+
+// moveTo makes a cell the current one, and reports whether the query reaches it.
+func (q *query) moveTo(at square, g *grid) bool {
+	q.x, q.y = int64(int32(at.x<<q.size-q.box.West)), int64(at.y)<<q.size+southPole-int64(q.box.South)
+	west, east, south, north := -q.x, int64(q.box.Width)-q.x, -q.y, height(q.box)-q.y
+	if q.everyLongitude() {
+		west, east = 0, math.MaxUint32
+	}
+	width, height := 1<<q.size+g.width, 1<<q.size+g.height
+	local := func(steps int64) uint16 { return uint16(max(0, min(steps>>(q.size-cellBits), math.MaxUint16))) }
+	q.west, q.east, q.south, q.north = local(west), local(east), local(south), local(north)
+	return east >= 0 && north >= 0 && west <= width && south <= height && q.band.Meets(q.x, q.y, q.x+width, q.y+height)
+}
+
+func (q *query) bandMeets(b *bounds) bool {
+	unit := (q.size - cellBits) & 63
+	return q.band.Meets(q.x+int64(b.west)<<unit, q.y+int64(b.south)<<unit, q.x+(int64(b.east)+1)<<unit, q.y+(int64(b.north)+1)<<unit)
+}
+
+// scan visits the candidates in pages, and reports whether the search should go on.
+func (q *query) scan(pages []page, visit visitor) bool {
+	for n := range pages {
+		p := &pages[n]
+		if !q.meets(&p.bounds) {
+			continue
+		}
+		for i := range p.items {
+			it := &p.items[i]
+			if q.meets(&it.bounds) && q.bandMeets(&it.bounds) && it.bandMeets(&q.bounds) && !visit(it.handle, int(it.volume)) {
+				return false
+			}
+		}
+	}
+	return true
+}
