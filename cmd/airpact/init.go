@@ -166,7 +166,6 @@ func digest(c *charter.Charter) string {
 }
 
 func initJoinCommand() *cobra.Command {
-	var dir string
 	cmd := &cobra.Command{
 		Use:   "join FIRST_CHARTER [PRESENT_CHARTER]",
 		Short: "Check a charter and give it to the provider's nodes",
@@ -174,37 +173,31 @@ func initJoinCommand() *cobra.Command {
 provider's nodes. A provider admitted to a live pool needs the two files that
 'airpact charter export' writes.`,
 		Args: cobra.RangeArgs(1, 2),
-		RunE: func(cmd *cobra.Command, paths []string) error {
-			m, err := pool.OpenMember(dir)
-			if err != nil {
-				return err
-			}
-			var charters node.Charters
-			if charters.First, err = node.ReadCharter(paths[0]); err != nil {
-				return err
-			}
-			if charters.Present, err = node.ReadCharter(paths[len(paths)-1]); err != nil {
-				return err
-			}
-			if charters.First.Version != 1 || charters.First.Pool != charters.Present.Pool {
-				return errors.New("give the pool's first charter (version 1), and then its present one if that differs")
-			}
-			if err := m.Join(charters); err != nil {
-				return err
-			}
-			if err := m.WriteFile(); err != nil {
-				return err
-			}
-			out := cmd.OutOrStdout()
-			fmt.Fprintf(out, "Charter digest: %s. Check that the other providers see the same.\nMove each node's folder to its machine, and there run:\n", digest(charters.Present))
-			for _, n := range m.Nodes {
-				fmt.Fprintf(out, "  airpact node --dir %s\n", filepath.Join(dir, n.Name))
-			}
-			return nil
-		},
 	}
-	memberDirFlag(cmd, &dir)
-	return cmd
+	return memberCommand(cmd, func(m *pool.Member, paths []string) (err error) {
+		var charters node.Charters
+		if charters.First, err = node.ReadCharter(paths[0]); err != nil {
+			return err
+		}
+		if charters.Present, err = node.ReadCharter(paths[len(paths)-1]); err != nil {
+			return err
+		}
+		if charters.First.Version != 1 || charters.First.Pool != charters.Present.Pool {
+			return errors.New("give the pool's first charter (version 1), and then its present one if that differs")
+		}
+		if err := m.Join(charters); err != nil {
+			return err
+		}
+		if err := m.WriteFile(); err != nil {
+			return err
+		}
+		out := cmd.OutOrStdout()
+		fmt.Fprintf(out, "Charter digest: %s. Check that the other providers see the same.\nMove each node's folder to its machine, and there run:\n", digest(charters.Present))
+		for _, n := range m.Nodes {
+			fmt.Fprintf(out, "  airpact node --dir %s\n", m.NodeDir(n.Name))
+		}
+		return nil
+	})
 }
 
 func initTestPoolCommand() *cobra.Command {

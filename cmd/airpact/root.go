@@ -30,6 +30,7 @@ func rootCommand() *cobra.Command {
 		demoCommand(),
 		upCommand(),
 		initCommand(),
+		charterCommand(),
 	)
 	group("Measure and test",
 		benchCommand(),

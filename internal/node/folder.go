@@ -3,10 +3,7 @@ package node
 import (
 	"bytes"
 	"context"
-	"crypto/ed25519"
-	"crypto/x509"
 	"encoding/json"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
@@ -25,7 +22,6 @@ import (
 const (
 	ConfigFile       = "node.json"
 	KeyFile          = "node.key"
-	NextKeyFile      = "node.next.key"      // during a rotation; used once the charter lists it
 	FirstCharterFile = "first-charter.json" // where every replica's index starts
 	CharterFile      = "charter.json"       // the newest that the node has seen, if amended
 	DataDir          = "data"               // all durable state
@@ -105,38 +101,6 @@ func WriteJSON(path string, v any) error {
 
 func writePrivate(path string, data []byte) error {
 	return renameio.WriteFile(path, data, 0o600, renameio.WithTempDir(filepath.Dir(path)), renameio.IgnoreUmask())
-}
-
-// NewKey saves a new private key, in PEM, and returns its public half.
-func NewKey(path string) (ed25519.PublicKey, error) {
-	public, key, err := ed25519.GenerateKey(nil)
-	if err != nil {
-		return nil, err
-	}
-	return public, writeKey(path, key)
-}
-
-func writeKey(path string, key any) error {
-	der, err := x509.MarshalPKCS8PrivateKey(key)
-	if err != nil {
-		return err
-	}
-	return writePrivate(path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}))
-}
-
-// ReadKey reads a key that NewKey saved.
-func ReadKey(path string) (ed25519.PrivateKey, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	if block, _ := pem.Decode(data); block != nil {
-		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
-		if key, ok := parsed.(ed25519.PrivateKey); ok {
-			return key, nil
-		}
-	}
-	return nil, fmt.Errorf("%s is not an Ed25519 private key in PEM", path)
 }
 
 // Lock claims a file for this process, and writes the process's id in it. It

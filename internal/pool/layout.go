@@ -209,7 +209,7 @@ func Open(dir string) (*Pool, error) {
 		}
 	}
 	if len(p.Nodes) == 0 {
-		return nil, fmt.Errorf("%s has a charter but no provider's folder; if it is one node's folder, run 'airpact node --dir %[1]s'", dir)
+		return nil, fmt.Errorf("%s is the folder of one provider or node, not of a whole pool; 'airpact node --dir' runs a node", dir)
 	}
 	return p, nil
 }

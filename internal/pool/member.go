@@ -1,7 +1,6 @@
 package pool
 
 import (
-	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -116,11 +115,6 @@ func OpenMember(dir string) (_ *Member, err error) {
 // Save records changes to the list of nodes.
 func (m *Member) Save() error { return node.WriteJSON(filepath.Join(m.Dir, memberFile), m) }
 
-// Key reads the provider's private key.
-func (m *Member) Key() (ed25519.PrivateKey, error) {
-	return node.ReadKey(filepath.Join(m.Dir, ProviderKeyFile))
-}
-
 // NodeDir is where the folder of one of the provider's nodes is made.
 func (m *Member) NodeDir(name string) string { return filepath.Join(m.Dir, name) }
 
@@ -205,7 +199,7 @@ func (m *Member) Join(charters node.Charters) error {
 		}
 	}
 	m.Region = listed.Region
-	return m.Save()
+	return errors.Join(charters.Write(m.Dir), m.Save())
 }
 
 // Describe returns the provider as pool.json lists it.

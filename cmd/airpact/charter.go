@@ -1,0 +1,259 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/airpact/airpact/internal/charter"
+	"github.com/airpact/airpact/internal/node"
+	"github.com/airpact/airpact/internal/pool"
+)
+
+func charterCommand() *cobra.Command {
+	cmd := parentCommand("charter", "Show and change the charter of a live pool",
+		charterShowCommand(), charterProposeCommand(), charterSignCommand(), charterApplyCommand(), charterExportCommand(),
+		rotateKeyCommand(), addNodeCommand(), retireNodeCommand())
+	cmd.Long = `Show and change the charter of a live pool. Each command acts for the provider
+whose folder --dir names; a local pool has one for each, such as .airpact/skyledger.
+
+A majority amends the charter: one provider proposes, a majority sign the file,
+and any provider applies it. A provider changes its own keys and nodes alone.`
+	return cmd
+}
+
+// memberCommand completes a command that acts for the provider whose folder --dir names.
+func memberCommand(cmd *cobra.Command, run func(m *pool.Member, args []string) error) *cobra.Command {
+	var dir string
+	memberDirFlag(cmd, &dir)
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		m, err := pool.OpenMember(dir)
+		if err != nil {
+			return err
+		}
+		return run(m, args)
+	}
+	return cmd
+}
+
+func charterShowCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "show [AMENDMENT]", Short: "Show the charter, or what an amendment would change", Args: cobra.MaximumNArgs(1)}
+	asJSON := cmd.Flags().Bool("json", false, "print the whole charter, or the one proposed, as JSON")
+	return memberCommand(cmd, func(m *pool.Member, paths []string) error {
+		present, err := m.Charter(cmd.Context())
+		if err != nil {
+			return err
+		}
+		shown, a := present, (*charter.Amendment)(nil)
+		if len(paths) > 0 {
+			if a, err = readAmendment(paths[0]); err != nil {
+				return err
+			}
+			shown = a.Charter
+		}
+		switch {
+		case *asJSON:
+			encoder := json.NewEncoder(cmd.OutOrStdout())
+			encoder.SetIndent("", "  ")
+			return encoder.Encode(shown)
+		case a != nil:
+			return printAmendment(cmd.OutOrStdout(), present, a)
+		}
+		return printCharter(cmd.OutOrStdout(), present)
+	})
+}
+
+func printCharter(out io.Writer, c *charter.Charter) error {
+	fmt.Fprintf(out, "Pool %q, charter version %d, digest %s\nExpected round trip %v. An amendment needs %d of %d signatures.\n\n",
+		c.Pool, c.Version, digest(c), c.RoundTrip(), c.Majority(), len(c.Providers))
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "PROVIDER\tNAME\tMAX PRIORITY\tKM²·H\tSTORED MiB\tHAZARDS\tWRITES/S\tNODES")
+	for _, p := range c.Providers {
+		var names []string
+		for _, n := range p.Nodes {
+			names = append(names, n.Name)
+		}
+		q := c.QuotasOf(&p)
+		fmt.Fprintf(table, "%s\t%q\t%d\t%d\t%d\t%d\t%d\t%s\n",
+			p.ID, p.Name, p.MaxPriority, q.HeldKm2Hours, q.StoredMiB, q.Hazards, q.WritesPerSecond, strings.Join(names, " "))
+	}
+	for _, a := range c.Authorities {
+		fmt.Fprintf(table, "\nAuthority %s (%q) publishes through %s.\n", a.ID, a.Name, a.Provider)
+	}
+	return table.Flush()
+}
+
+func readAmendment(path string) (*charter.Amendment, error) {
+	var a charter.Amendment
+	if err := node.ReadJSON(path, &a); err != nil {
+		return nil, err
+	}
+	if a.Charter == nil {
+		return nil, fmt.Errorf("%s is not an amendment: make one with 'airpact charter propose'", path)
+	}
+	if err := a.Charter.Validate(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return &a, nil
+}
+
+// checkFollows refuses an amendment that could not be the next one of present.
+func checkFollows(present *charter.Charter, a *charter.Amendment) error {
+	switch {
+	case a.Charter.Pool != present.Pool:
+		return fmt.Errorf("the amendment is for pool %q, and this is %q", a.Charter.Pool, present.Pool)
+	case a.Charter.Amendments != present.Amendments+1:
+		return charter.ErrApplied
+	}
+	return nil
+}
+
+func printAmendment(out io.Writer, present *charter.Charter, a *charter.Amendment) error {
+	if err := checkFollows(present, a); err != nil {
+		return err
+	}
+	for _, line := range pool.Changes(present, a.Charter) {
+		fmt.Fprintln(out, line)
+	}
+	signers := present.Signers(a)
+	fmt.Fprintf(out, "It has %d of the %d signatures that it needs: %v\n", len(signers), present.Majority(), signers)
+	return nil
+}
+
+func charterSignCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "sign AMENDMENT", Short: "Add this provider's signature to an amendment's file", Args: cobra.ExactArgs(1)}
+	against := cmd.Flags().String("against", "", "a file with the charter in force, to sign on a machine that cannot reach the pool")
+	return memberCommand(cmd, func(m *pool.Member, paths []string) error {
+		a, err := readAmendment(paths[0])
+		if err != nil {
+			return err
+		}
+		var present *charter.Charter
+		if *against != "" {
+			present, err = node.ReadCharter(*against)
+		} else {
+			present, err = m.Charter(cmd.Context())
+		}
+		if err != nil {
+			return err
+		}
+		key, err := m.Key(present)
+		if err != nil {
+			return err
+		}
+		a.Sign(m.ID, key)
+		if err := printAmendment(cmd.OutOrStdout(), present, a); err != nil {
+			return err
+		}
+		return node.WriteJSON(paths[0], a)
+	})
+}
+
+func charterApplyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "apply AMENDMENT...",
+		Short: "Apply an amendment, from one file or from copies signed apart",
+		Args:  cobra.MinimumNArgs(1),
+	}
+	return memberCommand(cmd, func(m *pool.Member, paths []string) error {
+		present, err := m.Charter(cmd.Context())
+		if err != nil {
+			return err
+		}
+		merged := &charter.Amendment{Signatures: map[string][]byte{}}
+		for _, path := range paths {
+			a, err := readAmendment(path)
+			if err != nil {
+				return err
+			}
+			if merged.Charter != nil && !bytes.Equal(merged.Charter.JSON(), a.Charter.JSON()) {
+				return fmt.Errorf("%s and %s are different amendments", paths[0], path)
+			}
+			merged.Charter = a.Charter
+			for _, signer := range present.Signers(a) {
+				merged.Signatures[signer] = a.Signatures[signer]
+			}
+		}
+		next, err := m.Amend(cmd.Context(), merged)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "The amendment is in force, in charter version %d.\n", next.Version)
+		return nil
+	})
+}
+
+func charterExportCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "export FOLDER", Short: "Write the two charter files that an admitted provider needs to join", Args: cobra.ExactArgs(1)}
+	return memberCommand(cmd, func(m *pool.Member, args []string) error {
+		charters, err := m.Charters(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if err := os.MkdirAll(args[0], 0o755); err != nil {
+			return err
+		}
+		first, present := filepath.Join(args[0], node.FirstCharterFile), filepath.Join(args[0], node.CharterFile)
+		if err := errors.Join(node.WriteJSON(first, charters.First), node.WriteJSON(present, charters.Present)); err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "Charter digest: %s. The admitted provider runs:\n  airpact init join --dir ITS_FOLDER %s %s\n",
+			digest(charters.Present), first, present)
+		return nil
+	})
+}
+
+func rotateKeyCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "rotate-key [NODE]", Short: "Replace this provider's key, or one of its nodes'", Args: cobra.MaximumNArgs(1)}
+	return memberCommand(cmd, func(m *pool.Member, names []string) error {
+		if len(names) == 0 {
+			if err := m.RotateKey(cmd.Context()); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "%s has a new key. Sign again any amendment that is not yet applied.\n", m.ID)
+			return nil
+		}
+		if err := m.RotateNodeKey(cmd.Context(), names[0]); err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "%s has a new key. If it runs from another folder, move %s and %s there from %s.\n",
+			names[0], node.KeyFile+node.NextSuffix, node.CharterFile, m.NodeDir(names[0]))
+		return nil
+	})
+}
+
+func addNodeCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "add-node NAME=HOST:PORT", Short: "Add a node of this provider; its API takes PORT and its peers PORT+1", Args: cobra.ExactArgs(1)}
+	var where placeFlags
+	where.register(cmd)
+	return memberCommand(cmd, func(m *pool.Member, args []string) error {
+		place, err := where.parse(args[0])
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(m.EnrolNode(cmd.Context(), place), m.WriteFile()); err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "Move the node's folder to its machine, and there run:\n  airpact node --dir %s\n", m.NodeDir(place.Name))
+		return nil
+	})
+}
+
+func retireNodeCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "retire-node NAME", Short: "Take one of this provider's nodes out of the pool", Args: cobra.ExactArgs(1)}
+	return memberCommand(cmd, func(m *pool.Member, names []string) error {
+		if err := errors.Join(m.RetireNode(cmd.Context(), names[0]), m.WriteFile()); err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "%s is retired. Stop it, and destroy its folder, which holds this provider's secrets.\n", names[0])
+		return nil
+	})
+}

@@ -1,0 +1,203 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/airpact/airpact/internal/charter"
+	"github.com/airpact/airpact/internal/node"
+	"github.com/airpact/airpact/internal/pool"
+)
+
+// charterEdits are the flags of 'charter propose', in the order that they apply.
+var charterEdits = []struct {
+	flag, usage string
+	apply       func(c *charter.Charter, value string) error
+}{
+	{"from", "start from this edited copy of 'charter show --json' (`FILE`)", editFrom},
+	{"remove", "remove a provider, and the authorities and issuers that act through it (`ID`)", editRemove},
+	{"admit", "admit the provider of this card (`FILE`)", editAdmit},
+	{"regions", "redraw the regions of the providers in this GeoJSON FeatureCollection (`FILE`)", editRegions},
+	{"max-priority", "set the highest priority that a provider may use (`ID=N`)", editMaxPriority},
+	{"remove-authority", "remove an authority (`ID`)", editRemoveAuthority},
+	{"authority", "name an authority and the provider through which it publishes (`ID=PROVIDER[:NAME]`)", editAuthority},
+	{"quota", "set held_km2_hours, stored_mib, hazards or writes_per_second, for the pool or one provider (`[ID:]QUOTA=N`)", editQuota},
+	{"round-trip", "set the expected round trip between providers (`DURATION`)", editRoundTrip},
+}
+
+func charterProposeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "propose",
+		Short:   "Write an amendment for the providers to sign",
+		Example: "  airpact charter propose --dir corvid --admit card.json --max-priority tessel=50 --quota hazards=500",
+		Args:    cobra.NoArgs,
+	}
+	out := cmd.Flags().String("out", "amendment.json", "the file to write")
+	values := make([][]string, len(charterEdits))
+	for i, edit := range charterEdits {
+		cmd.Flags().StringArrayVar(&values[i], edit.flag, nil, edit.usage)
+	}
+	return memberCommand(cmd, func(m *pool.Member, _ []string) error {
+		present, err := m.Charter(cmd.Context())
+		if err != nil {
+			return err
+		}
+		a := present.Propose()
+		for i, edit := range charterEdits {
+			for _, value := range values[i] {
+				if err := edit.apply(a.Charter, value); err != nil {
+					return fmt.Errorf("--%s %s: %w", edit.flag, value, err)
+				}
+			}
+		}
+		if err := a.Charter.Validate(); err != nil {
+			return err
+		}
+		if len(pool.Changes(present, a.Charter)) == 0 {
+			return errors.New("that would change nothing; see 'airpact charter propose --help'")
+		}
+		if err := errors.Join(printAmendment(cmd.OutOrStdout(), present, a), node.WriteJSON(*out, a)); err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "Each provider that agrees runs: airpact charter sign --dir ITS_FOLDER %s\n", *out)
+		return nil
+	})
+}
+
+func memberOf(c *charter.Charter, id string) (*charter.Provider, error) {
+	if p := c.Provider(id); p != nil {
+		return p, nil
+	}
+	return nil, fmt.Errorf("no provider has the id %q", id)
+}
+
+func editFrom(c *charter.Charter, path string) error {
+	edited, err := node.ReadCharter(path)
+	if err != nil {
+		return err
+	}
+	if edited.Amendments++; edited.Pool != c.Pool || edited.Amendments != c.Amendments {
+		return errors.New("it is not a copy of the charter in force")
+	}
+	*c = *edited
+	return nil
+}
+
+func editRemove(c *charter.Charter, id string) error {
+	if _, err := memberOf(c, id); err != nil {
+		return err
+	}
+	c.Providers = slices.DeleteFunc(c.Providers, func(p charter.Provider) bool { return p.ID == id })
+	c.Authorities = slices.DeleteFunc(c.Authorities, func(a charter.Authority) bool { return a.Provider == id })
+	c.Standard.Issuers = slices.DeleteFunc(c.Standard.Issuers, func(i charter.Issuer) bool { return i.Provider == id })
+	delete(c.Standard.NotificationHosts, id)
+	return nil
+}
+
+func editAdmit(c *charter.Charter, path string) error {
+	var card charter.Provider
+	if err := node.ReadJSON(path, &card); err != nil {
+		return err
+	}
+	if c.Provider(card.ID) != nil {
+		return fmt.Errorf("%s is a member already", card.ID)
+	}
+	c.Providers = append(c.Providers, card)
+	return nil
+}
+
+func editRegions(c *charter.Charter, path string) error {
+	regions, err := pool.ReadRegions(path)
+	if err != nil {
+		return err
+	}
+	for _, region := range regions {
+		i := slices.IndexFunc(c.Providers, func(p charter.Provider) bool { return p.ID == region.ID })
+		if i < 0 {
+			i = slices.IndexFunc(c.Providers, func(p charter.Provider) bool { return p.Name == region.Name })
+		}
+		if i < 0 {
+			return fmt.Errorf("no provider has the id %q or the name %q", region.ID, region.Name)
+		}
+		c.Providers[i].Region = region.Polygon
+	}
+	return nil
+}
+
+// cutNumber splits NAME=N.
+func cutNumber(text string) (name string, n int, err error) {
+	name, number, _ := strings.Cut(text, "=")
+	if n, err = strconv.Atoi(number); err != nil {
+		return "", 0, errors.New("it must end in = and a whole number")
+	}
+	return name, n, nil
+}
+
+func editMaxPriority(c *charter.Charter, value string) error {
+	id, priority, err := cutNumber(value)
+	if err != nil {
+		return err
+	}
+	p, err := memberOf(c, id)
+	if err == nil {
+		p.MaxPriority = priority
+	}
+	return err
+}
+
+func editRemoveAuthority(c *charter.Charter, id string) error {
+	if c.Authority(id) == nil {
+		return errors.New("no authority has that id")
+	}
+	c.Authorities = slices.DeleteFunc(c.Authorities, func(a charter.Authority) bool { return a.ID == id })
+	return nil
+}
+
+func editAuthority(c *charter.Charter, value string) error {
+	id, rest, _ := strings.Cut(value, "=")
+	provider, name, _ := strings.Cut(rest, ":")
+	if _, err := memberOf(c, provider); err != nil {
+		return err
+	}
+	_ = editRemoveAuthority(c, id) // if it exists, it is being replaced
+	c.Authorities = append(c.Authorities, charter.Authority{ID: id, Name: cmp.Or(name, id), Provider: provider})
+	return nil
+}
+
+func editQuota(c *charter.Charter, value string) error {
+	name, limit, err := cutNumber(value)
+	if err != nil {
+		return err
+	}
+	quotas := &c.Quotas
+	if id, quota, own := strings.Cut(name, ":"); own {
+		p, err := memberOf(c, id)
+		if err != nil {
+			return err
+		}
+		p.Quotas = new(c.QuotasOf(p))
+		name, quotas = quota, p.Quotas
+	}
+	field := map[string]*int64{
+		"held_km2_hours": &quotas.HeldKm2Hours, "stored_mib": &quotas.StoredMiB,
+		"hazards": &quotas.Hazards, "writes_per_second": &quotas.WritesPerSecond,
+	}[name]
+	if field == nil {
+		return errors.New("the quotas are held_km2_hours, stored_mib, hazards and writes_per_second")
+	}
+	*field = int64(limit)
+	return nil
+}
+
+func editRoundTrip(c *charter.Charter, value string) error {
+	roundTrip, err := time.ParseDuration(value)
+	c.RoundTripMS = int(roundTrip.Milliseconds())
+	return err
+}

@@ -1,0 +1,77 @@
+package pool
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/airpact/airpact/internal/charter"
+)
+
+// Changes lists, one to a line, everything that amending present to proposed
+// would change. It compares the JSON forms, so no setting can be left out of
+// what a signer reads.
+func Changes(present, proposed *charter.Charter) []string {
+	effective := proposed.Clone()
+	effective.Version, effective.Amendments = present.Version, present.Amendments
+	for i := range effective.Providers {
+		p := &effective.Providers[i]
+		if old := present.Provider(p.ID); old != nil { // only its own provider can change these
+			p.Key, p.Nodes, p.Revision = old.Key, old.Nodes, old.Revision
+		}
+	}
+	var before, after any
+	_ = json.Unmarshal(present.JSON(), &before) // both are the package's own encoding
+	_ = json.Unmarshal(effective.JSON(), &after)
+	return differences("", before, after)
+}
+
+func differences(path string, before, after any) []string {
+	text := func(v any) string {
+		encoded, _ := json.Marshal(v)
+		return string(encoded)
+	}
+	switch {
+	case text(before) == text(after):
+		return nil
+	case before == nil:
+		return []string{fmt.Sprintf("add %s: %s", path, text(after))}
+	case after == nil:
+		return []string{"remove " + path}
+	}
+	was, is := fields(before), fields(after)
+	var lines []string
+	if was != nil && is != nil {
+		names := maps.Clone(was)
+		maps.Copy(names, is)
+		for _, name := range slices.Sorted(maps.Keys(names)) {
+			quoted := text(name) // a proposer's text must not act on the terminal
+			lines = append(lines, differences(path+"/"+quoted[1:len(quoted)-1], was[name], is[name])...)
+		}
+	}
+	if lines == nil {
+		return []string{fmt.Sprintf("change %s from %s to %s", cmp.Or(path, "/"), text(before), text(after))}
+	}
+	return lines
+}
+
+// fields returns an object's members, or a list's items by their ids; otherwise nil.
+func fields(v any) map[string]any {
+	list, ok := v.([]any)
+	if !ok {
+		object, _ := v.(map[string]any)
+		return object
+	}
+	byID := map[string]any{}
+	for _, item := range list {
+		object, _ := item.(map[string]any)
+		id, ok := object["id"].(string)
+		if !ok || byID[id] != nil {
+			return nil
+		}
+		byID[id] = item
+	}
+	return byID
+}
