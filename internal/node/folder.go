@@ -16,6 +16,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/charter"
+	"github.com/airpact/airpact/internal/replica/disk"
 )
 
 // The names in a node's folder.
@@ -27,6 +28,7 @@ const (
 	DataDir          = "data"               // all durable state
 	IndexDir         = DataDir + "/index"
 	BookDir          = DataDir + "/book"
+	bookCacheDir     = DataDir + "/book-cache"
 	lockFile         = "node.pid"
 )
 
@@ -176,4 +178,10 @@ func (c Charters) Write(dir string) error {
 		}
 	}
 	return WriteJSON(filepath.Join(dir, FirstCharterFile), c.First)
+}
+
+// RemoveMarks forgets, as a reboot would, the proof that the disk of the node in
+// dir is current.
+func RemoveMarks(dir string) error {
+	return errors.Join(disk.RemoveMark(filepath.Join(dir, IndexDir)), disk.RemoveMark(filepath.Join(dir, BookDir)))
 }

@@ -133,7 +133,7 @@ func (o *Options) places() ([]Place, error) {
 	if len(hosts) == 0 {
 		hosts = []string{loopback}
 		var err error
-		if port, err = freeRange(port, 2*len(places)); err != nil {
+		if port, err = FreeRange(port, 2*len(places)); err != nil {
 			return nil, err
 		}
 	}
@@ -155,10 +155,10 @@ func (o *Options) places() ([]Place, error) {
 	return places, nil
 }
 
-// freeRange checks that count ports from first are free on loopback. For a first
+// FreeRange checks that count ports from first are free on loopback. For a first
 // of zero it looks for such a range below those that systems give to outgoing
 // connections, which could take a port while its node is down.
-func freeRange(first, count int) (int, error) {
+func FreeRange(first, count int) (int, error) {
 	if first < 0 || first+count > 65536 {
 		return 0, fmt.Errorf("the pool needs %d ports, so --port must be from 1 to %d", count, 65536-count)
 	}

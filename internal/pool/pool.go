@@ -209,3 +209,12 @@ func checkFree(addrs ...string) error {
 	}
 	return nil
 }
+
+// Remove stops the pool and deletes it: its folder, and its nodes' marks in shared memory.
+func (p *Pool) Remove() (err error) {
+	p.Stop()
+	for _, n := range p.Nodes {
+		err = errors.Join(err, node.RemoveMarks(n.Dir))
+	}
+	return errors.Join(err, os.RemoveAll(p.Dir))
+}
