@@ -3,9 +3,9 @@ package space
 import "github.com/airpact/airpact/internal/geo"
 
 const (
-	finestBits = 17 // the finest cells are 2^17 of geo.Box's steps: 1.2 km from south to north
+	finestBits = 18 // the finest cells are 2^18 of geo.Box's steps: 2.4 km from south to north
 	// globe is the last grid. It has one cell and ignores longitude, for shapes over
-	// 45° wide, which happens only round a pole.
+	// 22° wide, which happens only round a pole.
 	globe = (29-finestBits)/2 + 1
 	// southPole makes latitudes count up from zero.
 	southPole = -1 << 30

@@ -22,7 +22,6 @@ type Handle uint32
 // number of searches may run together, but none during a change.
 type Index[T any] struct {
 	grids grids
-	trees trees
 	slots []slot[T] // by handle, less one
 	free  []Handle
 }
@@ -46,11 +45,7 @@ func (x *Index[T]) Insert(p *geo.Plan, value T) Handle {
 	}
 	x.slots[h-1] = slot[T]{p, value}
 	for i := range p.Len() {
-		if useTrees {
-			x.trees.insert(p, i, h)
-		} else {
-			x.grids.insert(p, i, h)
-		}
+		x.grids.insert(p, i, h)
 	}
 	return h
 }
@@ -62,11 +57,7 @@ func (x *Index[T]) Set(h Handle, value T) { x.slots[h-1].value = value }
 func (x *Index[T]) Remove(h Handle) {
 	p := x.slots[h-1].plan
 	for i := range p.Len() {
-		if useTrees {
-			x.trees.remove(p, i, h)
-		} else {
-			x.grids.remove(p, i, h)
-		}
+		x.grids.remove(p, i, h)
 	}
 	x.slots[h-1] = slot[T]{}
 	x.free = append(x.free, h)
@@ -76,10 +67,5 @@ func (x *Index[T]) Remove(h Handle) {
 // the outline and altitudes of volume i of p during [start, end). It misses none,
 // may add some that do not overlap, and keeps to no order.
 func (x *Index[T]) Search(p *geo.Plan, i int, start, end int64, visit func(value T, volume int) bool) {
-	each := func(h Handle, volume int) bool { return visit(x.slots[h-1].value, volume) }
-	if useTrees {
-		x.trees.search(p, i, start, end, each)
-	} else {
-		x.grids.search(p, i, start, end, each)
-	}
+	x.grids.search(p, i, start, end, func(h Handle, volume int) bool { return visit(x.slots[h-1].value, volume) })
 }
