@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"sync"
 	"syscall"
@@ -15,40 +14,24 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-type benchLog interface {
-	Append(state []byte, entries []Entry, sync bool) error
-	SaveSnapshot(index uint64, meta []byte, write func(io.Writer) error) error
-	Bounds() (first, last uint64)
-	Close() error
-}
-
 // BenchmarkSharedDisk puts the 30 stores of a 15-node pool at peak on one
 // disk for ten seconds, and times the synced appends. Use -benchtime 1x.
 func BenchmarkSharedDisk(b *testing.B) {
-	kinds := []struct {
-		name string
-		open func(dir string) (benchLog, error)
-	}{
-		{"segments", func(dir string) (benchLog, error) { return Open(vfs.Default, dir) }},
-		{"pebble", openPebbleLog},
-	}
 	for _, snapshotBytes := range []int{0, 200 << 20} {
-		for _, kind := range kinds {
-			b.Run(fmt.Sprintf("%s/snapshot=%dMB", kind.name, snapshotBytes>>20), func(b *testing.B) {
-				logs := make([]benchLog, 30)
-				for i := range logs {
-					log, err := kind.open(filepath.Join(b.TempDir(), "log"))
-					require.NoError(b, err)
-					defer log.Close()
-					logs[i] = log
-				}
-				runPeak(b, logs, snapshotBytes)
-			})
-		}
+		b.Run(fmt.Sprintf("snapshot=%dMB", snapshotBytes>>20), func(b *testing.B) {
+			logs := make([]*Store, 30)
+			for i := range logs {
+				log, err := Open(vfs.Default, b.TempDir())
+				require.NoError(b, err)
+				defer log.Close()
+				logs[i] = log
+			}
+			runPeak(b, logs, snapshotBytes)
+		})
 	}
 }
 
-func runPeak(b *testing.B, logs []benchLog, snapshotBytes int) {
+func runPeak(b *testing.B, logs []*Store, snapshotBytes int) {
 	end, cpuBefore := time.Now().Add(10*time.Second), cpuTime(b)
 	waits := make([][]time.Duration, len(logs))
 	var group sync.WaitGroup
@@ -77,7 +60,7 @@ func runPeak(b *testing.B, logs []benchLog, snapshotBytes int) {
 
 // feed appends entries as they arrive, in batches if it falls behind, and
 // returns each entry's wait from when the disk could first have taken it.
-func feed(b *testing.B, log benchLog, end time.Time, perSecond float64, entryBytes int, sync bool) (waits []time.Duration) {
+func feed(b *testing.B, log *Store, end time.Time, perSecond float64, entryBytes int, sync bool) (waits []time.Duration) {
 	data, state, index := randomBytes(entryBytes), randomBytes(50), uint64(0)
 	for next := time.Now(); next.Before(end); {
 		idle := time.Until(next) > 0
@@ -103,7 +86,7 @@ func feed(b *testing.B, log benchLog, end time.Time, perSecond float64, entryByt
 }
 
 // saveSnapshots starts a snapshot each second, or as soon as the last is done.
-func saveSnapshots(b *testing.B, logs []benchLog, end time.Time, sizeBytes int) {
+func saveSnapshots(b *testing.B, logs []*Store, end time.Time, sizeBytes int) {
 	chunk, saved, busy := randomBytes(64<<10), 0, time.Duration(0)
 	for ; time.Now().Before(end); saved++ {
 		start, log := time.Now(), logs[saved%len(logs)]
