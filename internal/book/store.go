@@ -8,6 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/airpact/airpact/internal/replica/disk"
 )
 
 const (
@@ -26,7 +29,7 @@ func (m *Machine) openStore() (err error) {
 		return err
 	}
 	m.store = &pebble.Options{
-		FS:                 fs,
+		FS:                 gentleFS{fs},
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatNewest,
 		MemTableSize:       memTableBytes,
@@ -47,6 +50,11 @@ func (m *Machine) openStore() (err error) {
 	m.db, err = pebble.Open(dir, m.store)
 	return err
 }
+
+// gentleFS keeps the removal of compacted tables from delaying the logs' syncs.
+type gentleFS struct{ vfs.FS }
+
+func (fs gentleFS) Remove(path string) error { return disk.RemoveGently(fs.FS, path) }
 
 // storeLogger drops Pebble's chatter, which may quote keys.
 type storeLogger struct{ m *Machine }

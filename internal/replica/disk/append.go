@@ -40,7 +40,7 @@ type tail struct {
 
 // Append saves state (nil leaves it unchanged) and entries, all or nothing.
 // The entries are consecutive, and replace any suffix of the log that starts
-// at their first index, which is above the snapshot's. With sync, this and all
+// at their first index. With sync, this and all
 // earlier appends are durable on return. Append keeps neither argument.
 func (s *Store) Append(state []byte, entries []Entry, sync bool) error {
 	sizeBytes := recordBytes(state, entries)

@@ -81,11 +81,17 @@ func (f folder) rename(from, to string) error {
 // removeSegments need not sync: Open copes with any that come back.
 func (f folder) removeSegments(segments []*segment) error {
 	for _, seg := range segments {
-		if err := f.fs.Remove(f.path(segmentName(seg.number))); err != nil {
+		if err := RemoveGently(f.fs, f.path(segmentName(seg.number))); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// RemoveGently removes a file without holding up syncs on the same disk.
+func RemoveGently(fs vfs.FS, path string) error {
+	defer holdSpace(fs, path)()
+	return fs.Remove(path)
 }
 
 // list returns the unbroken run of segments that ends with the newest, and the

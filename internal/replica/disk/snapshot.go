@@ -32,14 +32,11 @@ func (s *Store) SaveSnapshot(index uint64, meta []byte, write func(io.Writer) er
 	if err != nil {
 		return err
 	}
-	published := false
-	if err = s.writeDraft(draft, index, meta, write); err == nil {
-		published, err = s.publish(draft, index)
+	defer func() { _ = RemoveGently(s.fs, s.path(draft)) }() // if it is still there
+	if err := s.writeDraft(draft, index, meta, write); err != nil {
+		return err
 	}
-	if !published {
-		_ = s.fs.Remove(s.path(draft)) // else the next Open does
-	}
-	return err
+	return s.publish(draft, index)
 }
 
 func (s *Store) writeDraft(name string, index uint64, meta []byte, write func(io.Writer) error) error {
@@ -76,33 +73,35 @@ func (f *pacedFile) Write(p []byte) (int, error) {
 	n, err := f.file.Write(p)
 	if f.end += int64(n); err == nil && f.end-f.flushed >= writeBackBytes {
 		f.flushed = f.end
-		_, err = f.file.SyncTo(f.end) // waits for the write-back before, and starts the next
+		err = f.file.SyncData()
 	}
 	return n, f.store.fail(err)
 }
 
-func (s *Store) publish(draft string, index uint64) (published bool, err error) {
+func (s *Store) publish(draft string, index uint64) error {
 	s.publishing.Lock()
 	defer s.publishing.Unlock()
 	s.mu.Lock()
 	stale, err := index < s.snapshotIndex, s.failure
 	s.mu.Unlock()
 	if stale || err != nil {
-		return false, err
+		return err
 	}
-	// While the old file is open, the slow work of freeing it waits for Close.
-	// In the rename it would lock the folder against Append.
-	if old, err := s.fs.Open(s.path(snapshotName)); err == nil {
-		defer old.Close()
+	defer holdSpace(s.fs, s.path(snapshotName))()
+	s.naming.Lock()
+	err = s.fs.Rename(s.path(draft), s.path(snapshotName))
+	s.naming.Unlock()
+	if err == nil {
+		err = s.sync()
 	}
-	if err := s.rename(draft, snapshotName); err != nil {
-		return false, s.fail(err)
+	if err != nil {
+		return s.fail(err)
 	}
 	s.mu.Lock()
 	s.snapshotIndex = index
 	needless := s.compact(index, s.options.KeepBytes)
 	s.mu.Unlock()
-	return true, s.fail(s.removeSegments(needless))
+	return s.fail(s.removeSegments(needless))
 }
 
 // OpenSnapshot opens the newest snapshot, or returns ErrNoSnapshot. The body
@@ -110,7 +109,9 @@ func (s *Store) publish(draft string, index uint64) (published bool, err error) 
 // newer snapshot is saved. The caller closes it.
 func (s *Store) OpenSnapshot() (index uint64, meta []byte, body io.ReadCloser, err error) {
 	path := s.path(snapshotName)
+	s.naming.Lock()
 	file, err := s.fs.Open(path)
+	s.naming.Unlock()
 	if errors.Is(err, iofs.ErrNotExist) {
 		return 0, nil, nil, ErrNoSnapshot
 	}

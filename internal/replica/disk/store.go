@@ -72,8 +72,11 @@ type Store struct {
 
 	tail tail // Append's goroutine only
 
-	// publishing is held while the snapshot file is replaced.
+	// publishing is held while the snapshot is replaced and the log compacted.
 	publishing sync.Mutex
+	// naming keeps an open of the snapshot from straddling its replacement, so
+	// that holdSpace sees every reader of the old one.
+	naming sync.Mutex
 
 	// mu guards the rest, and is never held during I/O.
 	mu sync.Mutex
@@ -133,8 +136,8 @@ func (s *Store) Read(from uint64, maxBytes int) ([]Entry, error) {
 	for _, run := range runs {
 		found, err := reader.read(run)
 		if err != nil {
-			if first, _ := s.Bounds(); from < first {
-				return nil, ErrCompacted // since locate
+			if s.dropped(run.segment) { // since locate
+				return nil, ErrCompacted
 			}
 			return nil, err
 		}
@@ -146,6 +149,12 @@ func (s *Store) Read(from uint64, maxBytes int) ([]Entry, error) {
 		}
 	}
 	return entries, nil
+}
+
+func (s *Store) dropped(seg *segment) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return seg.number < s.segments[0].number
 }
 
 // segmentReader reads records, keeping the latest file open.

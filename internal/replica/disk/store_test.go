@@ -270,3 +270,27 @@ func BenchmarkOpenInMemory(b *testing.B) {
 		require.NoError(b, s.Close())
 	}
 }
+
+func TestReplacedSnapshotStaysWholeForAReaderOrALink(t *testing.T) {
+	s, err := Open(vfs.Default, t.TempDir())
+	require.NoError(t, err)
+	defer s.Close()
+	want := bytes.Repeat([]byte("large"), 1<<20)
+	replace := func() {
+		require.NoError(t, s.SaveSnapshot(1, nil, func(w io.Writer) error { _, err := w.Write(want); return err }))
+	}
+	replace()
+	_, _, body, err := s.OpenSnapshot()
+	require.NoError(t, err)
+	defer body.Close()
+	replace()
+	got, err := io.ReadAll(body)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(want, got))
+
+	require.NoError(t, s.fs.Link(s.path(snapshotName), s.path("copy")))
+	replace()
+	info, err := s.fs.Stat(s.path("copy"))
+	require.NoError(t, err)
+	require.Greater(t, info.Size(), int64(len(want)))
+}

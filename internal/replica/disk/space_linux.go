@@ -1,0 +1,43 @@
+package disk
+
+import (
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+const freeStepBytes = 1 << 20
+
+// holdSpace keeps a file's blocks while the caller takes its name away, and
+// free then gives them back a little at a time. Freeing a large file at once
+// stalls every sync on a disk that is told of (discards) free blocks.
+//
+// free shrinks the file only if it has no name and no other reader, in any
+// process. Otherwise, or on any error, the system frees it in its own time.
+func holdSpace(fs vfs.FS, path string) (free func()) {
+	if _, err := fs.Stat(path); err != nil { // OpenReadWrite would create it
+		return func() {}
+	}
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return func() {}
+	}
+	return func() {
+		defer file.Close()
+		fd := int(file.Fd())
+		var stat syscall.Stat_t
+		if syscall.Fstat(fd, &stat) != nil || stat.Nlink > 0 {
+			return
+		}
+		// Linux grants a write lease only to a file's sole opener.
+		if _, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK); err != nil {
+			return
+		}
+		for size := stat.Size - freeStepBytes; size > 0; size -= freeStepBytes {
+			if syscall.Ftruncate(fd, size) != nil {
+				return
+			}
+		}
+	}
+}
