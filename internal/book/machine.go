@@ -26,9 +26,9 @@ type Options struct {
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 	// OnFailure is called once, on any goroutine, when local storage fails or
-	// the log holds a command from a newer release. It must stop the node and
-	// not block. The machine answers only with errors from then on. The default
-	// panics.
+	// the log holds a command from a newer release. The machine answers only
+	// with errors from then on. It must end the process without waiting long for
+	// Close, which a write stuck on a full disk can hold up. The default panics.
 	OnFailure func(error)
 }
 

@@ -100,6 +100,7 @@ func (t *tables) add(key, value []byte) error {
 		}
 		t.paths = append(t.paths, path)
 		options := t.m.store.MakeWriterOptions(len(t.m.store.Levels)-1, t.m.db.TableFormat())
+		file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: t.m.store.BytesPerSync})
 		t.open = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 	}
 	if err := t.open.Set(key, value); err != nil {

@@ -46,6 +46,10 @@ func (m *Machine) openStore() (err error) {
 		FilterPolicy: bloom.FilterPolicy(10),
 		Compression:  func() *sstable.CompressionProfile { return sstable.NoCompression },
 	}
+	// Keys are random, so compaction would otherwise rewrite each value many times.
+	m.store.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: 100, TargetGarbageRatio: 0.3}
+	}
 	m.store.EnsureDefaults()
 	m.db, err = pebble.Open(dir, m.store)
 	return err
