@@ -62,6 +62,8 @@ type Alarm struct {
 	Party    string // the party concerned, if known
 	Message  string
 	Evidence []byte // an encoded wire.Evidence, where signed proof exists
+
+	until time.Duration
 }
 
 // The kinds of alarm.

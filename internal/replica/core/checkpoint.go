@@ -1,0 +1,225 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+// checkpoints makes seats state, under their signatures, what they have applied.
+//
+// About once a second the leader logs a checkpoint. Each seat signs the hashes
+// of its log and state there and sends that to the others directly. A majority
+// of equal statements is a certificate, which the next checkpoint carries to
+// mirrors and into the stored log.
+type checkpoints struct {
+	own     []*wire.Certificate // this node's latest statements, unsigned
+	tallies []*tally
+	pending *wire.Certificate // a majority's, for an entry not yet applied here
+
+	certified   *wire.Certificate // the newest that this node matches
+	signers     []string
+	certifiedAt time.Duration
+
+	proposedAt    time.Duration
+	proposedIndex uint64
+}
+
+// tally gathers signatures on one statement.
+type tally struct {
+	statement ledger.Statement
+	cert      *wire.Certificate
+	parties   []string
+}
+
+const (
+	keptCheckpoints = 8
+	// maxCertificates is how many a party may have checked in each checkpointEvery.
+	maxCertificates = 16
+)
+
+func (c *Core) beatCheckpoint() {
+	k := &c.checkpoint
+	idle := c.Notary.Trusted && c.log.last().Index == k.proposedIndex
+	if !c.leading() || idle || !c.every(&k.proposedAt, checkpointEvery) {
+		return
+	}
+	data := ledger.Encode(&wire.Payload{Checkpoint: &wire.Checkpoint{Previous: k.certified}})
+	c.intake.queue = append(c.intake.queue, &raftpb.Entry{Data: data})
+	k.proposedIndex = c.log.last().Index + uint64(len(c.intake.queue))
+}
+
+func signedBy(cert *wire.Certificate, signatures ...*wire.Signature) *wire.Certificate {
+	return &wire.Certificate{Point: cert.Point, MachineHash: cert.MachineHash, LedgerHash: cert.LedgerHash, Signatures: signatures}
+}
+
+// onCheckpoint takes this node's own statement, and the certificate that the entry carried.
+func (c *Core) onCheckpoint(own, previous *wire.Certificate) {
+	k := &c.checkpoint
+	k.own = append(k.own[max(0, len(k.own)+1-keptCheckpoints):], own)
+	if c.Notary.Trusted {
+		c.certify(own, nil)
+		return
+	}
+	if previous != nil && previous.GetPoint().GetIndex() >= k.certified.GetPoint().GetIndex() && c.commit-c.view.Applied.Index < 1<<14 {
+		c.tallyAll(previous)
+	}
+	for _, t := range k.tallies {
+		c.judge(t)
+	}
+	if !c.counts() || !c.served() { // a node that is replaying its log has nothing new to say
+		return
+	}
+	signed := signedBy(own, c.Notary.Sign(c.Notary.Checkpoint(own)))
+	for _, seat := range c.view.Seats.All() {
+		if p := c.peers.byName[seat.Node]; p != nil {
+			c.sendCertificate(p, signed)
+		}
+	}
+	c.tallyAll(signed)
+}
+
+func (c *Core) sendCertificate(p *peer, cert *wire.Certificate) {
+	env := c.envelope(p, 0)
+	env.Certificates = append(env.Certificates, cert)
+}
+
+func (c *Core) onPeerCertificate(p *peer, cert *wire.Certificate) {
+	if c.every(&p.limits.certificatesAt, checkpointEvery) {
+		p.limits.certificates = 0
+	}
+	if p.limits.certificates++; p.limits.certificates > maxCertificates || c.Notary.Trusted || cert.GetPoint() == nil {
+		return
+	}
+	c.tallyAll(cert)
+	if _, conflict := c.compare(cert); conflict && c.checkpoint.certified != nil && c.every(&p.limits.conflictAt, checkpointEvery) {
+		c.sendCertificate(p, c.checkpoint.certified) // show it what a majority signed
+	}
+}
+
+// tallyAll counts a statement's valid signatures.
+func (c *Core) tallyAll(cert *wire.Certificate) {
+	k := &c.checkpoint
+	statement := c.Notary.Checkpoint(cert)
+	i := slices.IndexFunc(k.tallies, func(t *tally) bool { return t.statement == statement })
+	t := &tally{statement: statement, cert: signedBy(cert)}
+	if i >= 0 {
+		t = k.tallies[i]
+	}
+	roster := c.known()
+	for _, sig := range cert.Signatures[:min(len(cert.Signatures), len(roster.Parties))] {
+		if party, _ := roster.Find(sig.GetNode()); party == nil || slices.Contains(t.parties, party.ID) {
+			continue
+		}
+		if party := c.Notary.Signer(roster, statement, sig.Node, sig.Signature); party != "" {
+			t.parties = append(t.parties, party)
+			t.cert = signedBy(t.cert, append(slices.Clip(t.cert.Signatures), sig)...)
+		}
+	}
+	if i < 0 && len(t.parties) > 0 {
+		k.tallies = append(k.tallies[max(0, len(k.tallies)+1-4*maxCertificates):], t)
+	}
+	c.judge(t)
+}
+
+// compare says whether a statement matches this node's, or contradicts it.
+// Neither holds for an entry that is not applied yet or long forgotten.
+func (c *Core) compare(cert *wire.Certificate) (match, conflict bool) {
+	point := ledger.PointOf(cert.GetPoint())
+	for _, own := range c.checkpoint.own {
+		if own.Point.Index == point.Index {
+			match = c.Notary.Checkpoint(own) == c.Notary.Checkpoint(cert)
+			return match, !match
+		}
+	}
+	mine, ok := c.log.point(point.Index)
+	return false, ok && point.Index <= c.view.Applied.Index && mine != point
+}
+
+func (c *Core) judge(t *tally) {
+	k := &c.checkpoint
+	majority := len(t.parties) >= ledger.Majority(len(c.known().Parties))
+	switch match, conflict := c.compare(t.cert); {
+	case match && majority:
+		c.certify(t.cert, t.parties)
+	case conflict && majority:
+		c.diverged(t.cert)
+	case conflict:
+		for _, party := range t.parties {
+			c.alarm(Alarm{Kind: AlarmConflict, Party: party, Evidence: c.evidence(t.cert),
+				Message: fmt.Sprintf("%s signed a different history or state at entry %d", party, t.cert.Point.Index)})
+		}
+	case majority && k.pending == nil && t.cert.Point.Index > c.view.Applied.Index:
+		k.pending = t.cert
+	}
+}
+
+func (c *Core) checkPendingCertificate() {
+	k := &c.checkpoint
+	if cert := k.pending; cert != nil && cert.Point.Index <= c.view.Applied.Index {
+		k.pending = nil
+		c.tallyAll(cert)
+	}
+}
+
+func (c *Core) certify(cert *wire.Certificate, signers []string) {
+	k := &c.checkpoint
+	old := k.certified.GetPoint().GetIndex()
+	if cert.Point.Index > old {
+		k.certifiedAt = c.now
+		if cert.Point.Index <= c.writer.written { // a snapshot must not overtake the log
+			c.out.Certified = cert
+		}
+	}
+	if cert.Point.Index >= old {
+		k.certified, k.signers = cert, signers
+	}
+}
+
+// evidence sets a statement beside this node's own for the same entry, and the
+// newest that a majority signed with this node.
+func (c *Core) evidence(theirs *wire.Certificate) []byte {
+	point, _ := c.log.point(theirs.Point.Index)
+	mine := &wire.Certificate{Point: point.Wire()}
+	for _, own := range c.checkpoint.own {
+		if own.Point.Index == theirs.Point.Index {
+			mine = own
+		}
+	}
+	certs := []*wire.Certificate{theirs, signedBy(mine, c.Notary.Sign(c.Notary.Checkpoint(mine)))}
+	if c.checkpoint.certified != nil {
+		certs = append(certs, c.checkpoint.certified)
+	}
+	return ledger.Encode(&wire.Evidence{Group: c.Notary.Group, Certificates: certs})
+}
+
+// diverged stops this node, because a majority signed something else. If another
+// majority has signed this node's history too, someone signed both, and no
+// machine can say which to keep.
+func (c *Core) diverged(theirs *wire.Certificate) {
+	if c.halted != "" {
+		return
+	}
+	a := Alarm{Kind: AlarmDiverged, Evidence: c.evidence(theirs),
+		Message: fmt.Sprintf("a majority signed a different history or state at entry %d; this node rebuilds", theirs.Point.Index)}
+	if mine := c.checkpoint.certified; mine.GetPoint().GetIndex() >= theirs.Point.Index {
+		both := slices.DeleteFunc(c.Notary.Signers(c.known(), c.Notary.Checkpoint(theirs), theirs.Signatures),
+			func(party string) bool { return !slices.Contains(c.checkpoint.signers, party) })
+		a.Kind, a.Message = AlarmFork, fmt.Sprintf("majorities signed two histories at entry %d, and %v signed both", theirs.Point.Index, both)
+		if len(both) == 1 {
+			a.Party = both[0]
+		}
+		for _, p := range c.peers.list {
+			p.out, p.outBytes = &wire.Envelope{Version: wire.Version, Certificates: []*wire.Certificate{mine, theirs}}, 0
+			c.post(p)
+		}
+	}
+	c.alarm(a)
+	c.halted, c.out.Rebuild = a.Message, a.Kind == AlarmDiverged
+	c.Abandon()
+}

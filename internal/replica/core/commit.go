@@ -1,0 +1,47 @@
+package core
+
+import "github.com/airpact/airpact/internal/replica/ledger"
+
+// commitTo hands newly committed entries to the machine.
+func (c *Core) commitTo(index uint64) {
+	if index <= c.commit {
+		return
+	}
+	c.out.Apply = append(c.out.Apply, c.log.between(c.commit, index)...)
+	c.commit = index
+	c.follower.advancedAt = c.now
+	c.oweWhere(func(p *peer) bool { return p.status.GetWitness() })
+}
+
+// commitByAcks applies Raft's commit rule at every seat and not only at the
+// leader: an entry of the current term is committed once a majority holds it.
+// A seat hears that from the others directly, which saves the half round trip
+// of waiting for the leader to say so.
+//
+// Which majority counts is unclear while seats move, so then it waits for the leader.
+func (c *Core) commitByAcks() {
+	last := c.log.last()
+	if c.raft == nil || c.commit == last.Index || last.Term != c.term || c.seatsMoving() || c.follower.fetching {
+		return
+	}
+	var own uint64
+	if c.writer.held.Term == c.term {
+		own = c.writer.held.Index
+	}
+	c.commitTo(c.quorum(ledger.Majority, own, func(p *peer) uint64 {
+		switch {
+		case p.ackedBy != p.status.Member || p.acked.Term != c.term:
+			return 0
+		case p.acked.Index > last.Index:
+			return last.Index // both logs are prefixes of this term's leader's
+		case c.log.has(p.acked):
+			return p.acked.Index
+		}
+		return 0
+	}))
+}
+
+// seatsMoving reports whether a change of seats is in the log and not yet complete here.
+func (c *Core) seatsMoving() bool {
+	return c.log.lastSeatChange() > c.view.Applied.Index || len(c.view.Seats.Outgoing) > 0
+}

@@ -1,0 +1,275 @@
+// Package core is the replication protocol: one node's decisions, with no I/O,
+// no clock and no goroutines. The caller reports events, then calls Flush and
+// carries out its Output.
+//
+// The Raft library orders the log. Around it:
+//
+//   - Seats tell each other directly what they hold, so each learns of a commit
+//     as soon as the leader does (commit.go), and proves a read fresh without
+//     the leader (fresh.go).
+//   - A node without a seat, or far behind, takes committed entries from a
+//     peer (follow.go, feed.go).
+//   - A node votes only if its disk is proved to hold all that it promised.
+//     Otherwise it takes the seat under a new member id (seat.go) or, with no
+//     leader, hears from every other seat (recover.go).
+//   - No message reaches the library unchecked (guard.go), a leader needs
+//     signed votes (election.go) and is watched for censorship (relay.go), and
+//     seats cosign checkpoints (checkpoint.go).
+//
+// Time decides only when to act. No answer's safety depends on it.
+package core
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+// Config is fixed for a Core's life.
+type Config struct {
+	Notary   ledger.Notary
+	Contacts *ledger.Roster // may be nil
+	Rand     *rand.Rand     // must differ for every start
+	Logger   *slog.Logger
+	// KeepBytes is how much applied log stays in memory for peers that lag.
+	KeepBytes int
+	// TrustDisk lets this node vote again, once, without hearing from every seat.
+	TrustDisk bool
+}
+
+// Boot is what a node finds on its disk.
+type Boot struct {
+	View    ledger.View     // after restoring the snapshot
+	Entries []*ledger.Entry // those after the snapshot
+	State   *wire.State     // Member is zero unless the disk is proved
+}
+
+// Core is one node's part in one log. It is not safe for concurrent use.
+type Core struct {
+	Config
+	now    time.Duration
+	timing timing
+	boot   uint64
+	out    Output
+
+	view   ledger.View // as applied
+	log    log
+	commit uint64 // view.Applied.Index <= commit <= log.last().Index
+	writer writer
+
+	// member is the seat that this node may vote with, or zero. raft is set
+	// exactly when member is. term and vote never go back while member stays.
+	member, term, vote uint64
+	raft               *raft.RawNode
+	library            libraryState
+
+	peers      peers
+	election   election
+	seat       seatState
+	recovery   recovery
+	reads      reads
+	proposer   proposer
+	intake     intake
+	follower   follower
+	checkpoint checkpoints
+	alarms     []Alarm
+	halted     string // why this node no longer takes part
+
+	beatAt time.Duration
+}
+
+// Epoch is the least time that a caller may pass, so that a zero time is long ago.
+const Epoch = time.Hour
+
+// New starts a Core.
+func New(cfg Config, boot Boot, now time.Duration) *Core {
+	c := &Core{Config: cfg, now: now, boot: cfg.Rand.Uint64(), view: boot.View}
+	c.log.reset(boot.View.Applied)
+	c.log.append(boot.Entries)
+	last := c.log.last()
+	c.writer = writer{written: last.Index, held: last, heldTerm: boot.State.Term}
+	c.term, c.vote, c.member = boot.State.Term, boot.State.Vote, boot.State.Member
+	if c.term < last.Term {
+		c.term, c.vote = last.Term, 0
+	}
+	if c.unseated() {
+		c.member = 0
+	}
+	c.commit = boot.View.Applied.Index
+	c.commitTo(min(boot.State.Commit, last.Index))
+	c.reads.start(cfg.Rand)
+	c.seat.nonce = cfg.Rand.Uint64() | 1
+	c.election.patience = 1
+	c.recovery.impatientAt = now + unavailableAfter
+	c.rosterChanged()
+	c.election.campaignAt = now + c.timing.timeout/2
+	c.restartRaft()
+	return c
+}
+
+// At sets the time for the calls that follow. It must not go backwards.
+func (c *Core) At(now time.Duration) *Core {
+	// A node that did not run heard nothing, through no fault of its peers.
+	if now-c.now > 2*c.timing.heartbeat {
+		c.election.quietUntil = now + c.timing.timeout/2
+	}
+	c.now = now
+	return c
+}
+
+// Receive takes a message from an authenticated node.
+func (c *Core) Receive(from string, env *wire.Envelope) {
+	p := c.peers.byName[from]
+	if p == nil || env.Version != wire.Version || c.halted != "" {
+		return
+	}
+	if !c.alive(p) {
+		p.owed = true
+	}
+	p.heardAt = c.now
+	if env.Election != nil {
+		c.onElection(p, env.Election)
+	}
+	if env.Feed != nil {
+		c.onFeed(p, env.Feed)
+	}
+	if env.Status != nil {
+		c.onStatus(p, env.Status)
+	}
+	for _, m := range env.Raft {
+		c.onRaft(p, m)
+	}
+	for _, data := range env.Proposals {
+		c.onProposal(p, data)
+	}
+	if len(env.Relays) > 0 {
+		c.onRelays(p, env.Relays)
+	}
+	for _, cert := range env.Certificates {
+		c.onPeerCertificate(p, cert)
+	}
+	if env.Claim != nil {
+		c.onClaim(p, env.Claim)
+	}
+	if env.Endorsement != nil {
+		c.onEndorsement(p, env.Endorsement)
+	}
+}
+
+// PeerDown reports that a peer's connection broke, which saves waiting for a timeout.
+func (c *Core) PeerDown(name string) {
+	if p := c.peers.byName[name]; p != nil {
+		p.heardAt, p.echoAt = 0, 0
+		c.peers.stale = true
+	}
+}
+
+// Applied reports applied entries, in order.
+func (c *Core) Applied(outcomes []ledger.Outcome) {
+	for i := range outcomes {
+		o := &outcomes[i]
+		if o.Own != nil {
+			c.resolve(o.Own, o.Results)
+		}
+		c.setView(o.View)
+		if o.Forged {
+			c.alarm(Alarm{Kind: AlarmBadBatch, Message: "an entry with no valid signature was skipped"})
+		}
+		if o.Checkpoint != nil {
+			c.onCheckpoint(o.Checkpoint, o.Previous)
+		}
+	}
+	c.requeueSkipped()
+	c.checkPendingCertificate()
+	c.releaseApplied()
+	c.log.compact(min(c.view.Applied.Index, c.writer.written, c.libraryFloor()), c.KeepBytes)
+}
+
+func (c *Core) setView(v ledger.View) {
+	old := c.view
+	c.view = v
+	if v.Roster != old.Roster {
+		c.rosterChanged()
+	}
+	if v.Seats != old.Seats {
+		c.seatsChanged()
+	}
+}
+
+// known returns the newest roster that this node has seen.
+func (c *Core) known() *ledger.Roster {
+	if c.Contacts != nil && c.Contacts.Version > c.view.Roster.Version {
+		return c.Contacts
+	}
+	return c.view.Roster
+}
+
+func (c *Core) rosterChanged() {
+	c.timing = newTiming(c.known())
+	c.peers.update(c.known(), c.Notary.Node)
+}
+
+// Flush does all that is due and returns the resulting work. The Output is
+// valid until the next call to the Core.
+func (c *Core) Flush() *Output {
+	c.out.wake(c.beatAt)
+	if c.halted != "" {
+		c.out.WakeAt = c.now + time.Hour
+		return &c.out
+	}
+	if c.now >= c.beatAt {
+		c.beat()
+	}
+	c.watchLeader()
+	if c.peers.stale {
+		c.chooseContacts()
+	}
+	c.seal()
+	c.lead()
+	c.commitByAcks()
+	c.advanceReads()
+	c.sendAll()
+	return &c.out
+}
+
+// beat does the periodic work.
+func (c *Core) beat() {
+	c.beatAt = c.now + c.timing.heartbeat
+	c.out.WakeAt = c.beatAt
+	c.peers.stale = true
+	for _, p := range c.peers.list {
+		p.owed = p.owed || c.now-p.sentAt >= c.timing.heartbeat/2
+	}
+	c.alarms = slices.DeleteFunc(c.alarms, func(a Alarm) bool { return c.now > a.until })
+	c.beatReads()
+	c.beatElection()
+	c.beatSeat()
+	c.beatRecovery()
+	c.beatProposer()
+	c.beatWatches()
+	c.beatCheckpoint()
+}
+
+// alarmLife is how long an alarm stays up after its last cause.
+const alarmLife = 10 * time.Minute
+
+// Raise adds an alarm from outside the protocol.
+func (c *Core) Raise(a Alarm) { c.alarm(a) }
+
+func (c *Core) alarm(a Alarm) {
+	a.until = c.now + alarmLife
+	for i, old := range c.alarms {
+		if old.Kind == a.Kind && old.Party == a.Party {
+			c.alarms[i] = a
+			return
+		}
+	}
+	c.alarms = append(c.alarms, a)
+	c.out.Alarms = append(c.out.Alarms, a)
+}

@@ -1,0 +1,72 @@
+package core
+
+import (
+	"encoding/hex"
+	"slices"
+	"strings"
+)
+
+// Ready reports whether this node can serve and has a leader to write through.
+func (c *Core) Ready() bool { return c.Available() && c.leaderAlive() }
+
+// Status describes this node.
+func (c *Core) Status() Status {
+	k := &c.checkpoint
+	s := Status{
+		Ready: c.Ready(), Voter: c.counts(), IsLeader: c.leading(), Term: c.term,
+		Commit: c.commit, Applied: c.view.Applied.Index, Waiting: c.waiting(), Alarms: slices.Clone(c.alarms),
+	}
+	if c.leaderAlive() {
+		s.Leader = c.election.proof.GetNode()
+	}
+	if k.certified != nil {
+		hash := c.Notary.Checkpoint(k.certified)
+		s.Checkpoint = Checkpoint{
+			Index: k.certified.Point.Index, Hash: hex.EncodeToString(hash[:]),
+			Signers: slices.Sorted(slices.Values(k.signers)), Age: c.now - k.certifiedAt,
+		}
+	}
+	for _, seat := range c.view.Seats.Current {
+		row := Peer{Party: seat.Party, Node: seat.Node, Heard: true, Commit: c.commit}
+		if seat.Node != c.Notary.Node {
+			p := c.peers.byName[seat.Node]
+			if row.Heard, row.Commit = p != nil && c.alive(p), 0; p != nil {
+				row.Commit = p.status.GetCommit().GetIndex()
+			}
+		}
+		row.Agrees = c.Notary.Trusted || slices.ContainsFunc(k.tallies[max(0, len(k.tallies)-2):], func(t *tally) bool {
+			match, _ := c.compare(t.cert)
+			return match && slices.Contains(t.parties, seat.Party)
+		})
+		s.Peers = append(s.Peers, row)
+	}
+	return s
+}
+
+func (c *Core) waiting() string {
+	var silent []string
+	for _, name := range c.recovery.asking {
+		if c.answered(name) == nil {
+			silent = append(silent, name)
+		}
+	}
+	switch {
+	case c.halted != "":
+		return c.halted
+	case c.diskStalled():
+		return "the disk, which has not finished a write"
+	case c.follower.fetching:
+		return "a snapshot from " + c.follower.source.name
+	case c.recovery.after != 0 && c.leaderAlive():
+		return "a new member id, because this disk may have lost writes"
+	case len(silent) > 0:
+		return "a leader, or an answer from " + strings.Join(silent, ", ") + ", because this disk may have lost writes"
+	case !c.served():
+		return "a majority of seats"
+	case !c.leaderAlive():
+		return "a leader"
+	case !c.Available():
+		return "the log, with which it is catching up"
+	}
+	return ""
+}

@@ -1,0 +1,233 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+// election decides who leads, and when to replace them.
+type election struct {
+	proof  *wire.Election // the newest verified; nil until there is one
+	leader *peer          // the node that proof names; nil for this node
+	votes  []*wire.Signature
+	wasLed bool
+
+	campaignAt    time.Duration
+	attempts      int
+	roleAt        time.Duration // when this node's role last changed
+	abstainUntil  time.Duration
+	distrustUntil time.Duration // the leader is alive but censors
+	quietUntil    time.Duration // this node has only just been able to listen
+	endorsedAt    time.Duration
+
+	// patience multiplies the timeout. It grows each time that a leader given up
+	// for dead speaks again, so an overloaded machine stops holding elections.
+	patience   time.Duration
+	patienceAt time.Duration
+	givenUp    *peer
+	givenUpAt  time.Duration
+}
+
+const (
+	maxPatience    = 8
+	patienceDecays = 20 * time.Second
+)
+
+func (c *Core) patientTimeout() time.Duration { return c.timing.timeout * c.election.patience }
+
+func (c *Core) leading() bool { return c.library.role == raft.StateLeader }
+
+// led reports whether this node leads, or hears a leader that it trusts.
+func (c *Core) led() bool { return c.ledWithin(c.timing.timeout) }
+
+func (c *Core) ledWithin(silence time.Duration) bool {
+	e := &c.election
+	if c.leading() {
+		return true
+	}
+	if e.leader == nil || c.now < e.distrustUntil || e.leader.heardAt == 0 {
+		return false
+	}
+	heard := c.now-e.leader.heardAt < silence*e.patience || (e.wasLed && c.now < e.quietUntil)
+	return heard && e.leader.status.GetLeading() && e.leader.status.LeaderTerm == e.proof.Term
+}
+
+// leaderAlive also believes peers that can hear the leader when this node cannot.
+func (c *Core) leaderAlive() bool {
+	return c.led() || slices.ContainsFunc(c.peers.contacts, func(p *peer) bool {
+		return c.alive(p) && p.status.GetLed() && p.status.LeaderTerm == c.election.proof.GetTerm()
+	})
+}
+
+// onElection accepts a leader on the signed votes of a majority of parties.
+func (c *Core) onElection(from *peer, proof *wire.Election) {
+	leader := c.peers.byName[proof.Node]
+	if proof.Term <= c.election.proof.GetTerm() || c.now-from.limits.badProofAt < c.timing.heartbeat {
+		return
+	}
+	signers := c.Notary.Signers(c.known(), c.Notary.Vote(proof.Term, proof.Node), proof.Votes)
+	if len(signers) < ledger.Majority(len(c.view.Seats.Current)) {
+		from.limits.badProofAt = c.now // not an alarm: this node's roster may be behind
+		return
+	}
+	c.raiseTerm(proof.Term)
+	c.setLeader(proof, leader)
+}
+
+func (c *Core) setLeader(proof *wire.Election, leader *peer) {
+	e := &c.election
+	e.proof, e.leader, e.distrustUntil, e.attempts = proof, leader, 0, 0
+	e.campaignAt = max(e.campaignAt, c.now+2*c.timing.trip)
+	c.Logger.Info("new leader", "leader", proof.Node, "term", proof.Term)
+	c.oweWhere(func(*peer) bool { return true })
+	c.intake.reset()
+	c.proposer.resend = true
+}
+
+// countVote records a party's signed vote for this node in its present term.
+func (c *Core) countVote(p *peer, signature []byte) bool {
+	if c.Notary.Signer(c.known(), c.Notary.Vote(c.term, c.Notary.Node), p.name, signature) == "" {
+		return false
+	}
+	others := slices.DeleteFunc(slices.Clone(c.election.votes), func(v *wire.Signature) bool {
+		voter := c.peers.byName[v.Node]
+		return v.Node != c.Notary.Node && (voter == nil || voter.party == p.party)
+	})
+	if p.party != c.peers.party {
+		c.election.votes = append(others, &wire.Signature{Node: p.name, Signature: signature})
+	}
+	return true
+}
+
+// onEndorsement keeps the leader's proof good as keys and parties change.
+func (c *Core) onEndorsement(p *peer, vote *wire.Signature) {
+	if c.leading() && c.every(&p.limits.endorsedAt, checkpointEvery/2) && c.countVote(p, vote.Signature) {
+		c.election.proof = &wire.Election{Term: c.term, Node: c.Notary.Node, Votes: c.election.votes}
+	}
+}
+
+func (c *Core) roleChanged() {
+	e := &c.election
+	e.roleAt = c.now
+	switch c.library.role {
+	case raft.StateCandidate:
+		e.votes = []*wire.Signature{c.Notary.Sign(c.Notary.Vote(c.term, c.Notary.Node))}
+		e.campaignAt = c.now + c.patientTimeout()/2 + c.jitter(c.patientTimeout())
+	case raft.StateLeader:
+		c.setLeader(&wire.Election{Term: c.term, Node: c.Notary.Node, Votes: e.votes}, nil)
+		c.stopFollowing()
+	default:
+	}
+}
+
+// Resign gives up the lead and stays out of the next election.
+func (c *Core) Resign(reason string) {
+	if c.leading() {
+		c.Logger.Info("giving up the lead", "reason", reason)
+		c.election.abstainUntil = c.now + 3*c.timing.timeout
+		c.restartRaft()
+		c.oweWhere(func(*peer) bool { return true })
+	}
+}
+
+// watchLeader campaigns when the leader is gone.
+func (c *Core) watchLeader() {
+	e := &c.election
+	if led := c.led(); led != e.wasLed {
+		e.wasLed = led
+		c.oweWhere(func(*peer) bool { return true })
+		if led {
+			c.proposer.resend = true
+		} else {
+			c.lostLeader()
+		}
+	}
+	if e.wasLed || !c.canStand() {
+		return
+	}
+	if c.now >= e.campaignAt {
+		e.attempts = min(e.attempts+1, 8)
+		e.campaignAt = c.now + time.Duration(1+e.attempts)*c.timing.trip + c.jitter(2*c.timing.trip)
+		_ = c.raft.Campaign() // the library declines while seats are moving; the timer tries again
+		c.drainRaft()
+	}
+	c.out.wake(e.campaignAt)
+}
+
+func (c *Core) lostLeader() {
+	e := &c.election
+	if e.leader != nil {
+		// A party cannot win, resign and win again to keep elections going.
+		e.leader.limits.shunnedUntil = c.now + 2*c.timing.timeout
+		if e.leader.heardAt != 0 && !c.alive(e.leader) {
+			e.givenUp, e.givenUpAt = e.leader, c.now
+		}
+	}
+	e.campaignAt = c.now + time.Duration(c.rank())*2*c.timing.trip
+}
+
+// rank counts the live seats that should stand before this one.
+func (c *Core) rank() (ahead int) {
+	for _, p := range c.peers.contacts {
+		if p == c.election.leader || !c.alive(p) || p.status.GetMember() == 0 {
+			continue
+		}
+		if c.writer.held.Before(p.held) || (c.writer.held == p.held && p.status.Member < c.member) {
+			ahead++
+		}
+	}
+	return min(ahead, 4)
+}
+
+func (c *Core) canStand() bool {
+	return c.counts() && !c.follower.fetching && c.now >= c.election.abstainUntil && !c.diskStalled()
+}
+
+func (c *Core) jitter(d time.Duration) time.Duration {
+	return time.Duration(c.Rand.Int64N(int64(d)))
+}
+
+func (c *Core) beatElection() {
+	e := &c.election
+	c.adjustPatience()
+	switch {
+	case c.leading() && c.diskStalled():
+		c.Resign("the disk has stalled")
+	case c.leading() && c.now-e.roleAt > 2*c.patientTimeout() && c.now >= e.quietUntil && !c.hasQuorum():
+		c.Resign("a majority does not answer")
+	case c.leading():
+		c.library.probing = true
+		c.raft.Tick()
+		c.drainRaft()
+	case c.counts() && c.led() && e.proof.Term == c.term && !c.Notary.Trusted && c.every(&e.endorsedAt, checkpointEvery):
+		c.envelope(e.leader, 0).Endorsement = c.Notary.Sign(c.Notary.Vote(c.term, e.leader.name))
+	}
+}
+
+func (c *Core) adjustPatience() {
+	e := &c.election
+	if e.givenUp != nil && c.alive(e.givenUp) {
+		if c.now-e.givenUpAt < 2*c.patientTimeout() {
+			e.patience, e.patienceAt = min(2*e.patience, maxPatience), c.now
+		}
+		e.givenUp = nil
+	}
+	if e.patience > 1 && c.every(&e.patienceAt, patienceDecays) {
+		e.patience /= 2
+	}
+}
+
+// hasQuorum reports whether a majority both hears this node and answers it.
+func (c *Core) hasQuorum() bool {
+	return c.quorum(ledger.Majority, 1, func(p *peer) uint64 {
+		if c.now-p.echoAt < 2*c.patientTimeout() {
+			return 1
+		}
+		return 0
+	}) == 1
+}

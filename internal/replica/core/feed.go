@@ -1,0 +1,77 @@
+package core
+
+import (
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+const (
+	// feedWindowBytes bounds what is on its way to one follower.
+	feedWindowBytes = 8 << 20
+	// earlyBytes is the size from which an entry is fed before it is committed,
+	// so that the follower prepares it while the seats agree.
+	earlyBytes = 8 << 10
+)
+
+// feed is the sending side of a peer that follows this node.
+type feed struct {
+	epoch     uint64 // zero if it does not
+	next      uint64
+	sentBytes uint64
+	reading   bool
+}
+
+func (c *Core) onFollowRequest(p *peer) {
+	if s := p.status; s.FollowEpoch != p.feed.epoch {
+		p.feed = feed{epoch: s.FollowEpoch, next: max(s.FollowFrom, 1), sentBytes: s.FollowBytes}
+	}
+}
+
+func (c *Core) feedPeer(p *peer) {
+	f, last := &p.feed, c.log.last().Index
+	for f.epoch != 0 && !f.reading && f.next <= last && c.alive(p) && f.sentBytes < p.status.FollowBytes+feedWindowBytes {
+		if f.next <= c.log.base.Index {
+			f.reading = true
+			c.out.Reads = append(c.out.Reads, Read{Peer: p.name, Epoch: f.epoch, From: f.next, MaxBytes: maxMessageBytes})
+			return
+		}
+		entries := firstBytes(c.log.between(f.next-1, last), maxMessageBytes)
+		if f.next > c.commit && p.out == nil && sizeBytes(entries) < earlyBytes {
+			return
+		}
+		c.sendEntries(p, entries, min(c.commit, entries[len(entries)-1].Index))
+	}
+}
+
+// ReadDone reports the entries that a Read found: none if they are compacted.
+func (c *Core) ReadDone(r Read, entries []*ledger.Entry) {
+	p := c.peers.byName[r.Peer]
+	if p == nil || p.feed.epoch != r.Epoch || !p.feed.reading || p.feed.next != r.From {
+		return
+	}
+	if len(entries) == 0 {
+		c.envelope(p, 0).Feed = &wire.Feed{Epoch: r.Epoch, Gone: true}
+		return // still reading, so that nothing more goes in this epoch
+	}
+	p.feed.reading = false
+	// Later entries on disk may have been replaced since; memory has those.
+	entries = entries[:min(uint64(len(entries)), c.log.base.Index+1-r.From)]
+	c.sendEntries(p, entries, entries[len(entries)-1].Index)
+}
+
+func (c *Core) sendEntries(p *peer, entries []*ledger.Entry, committed uint64) {
+	w := &wire.Feed{Epoch: p.feed.epoch, Entries: make([]*wire.Entry, len(entries))}
+	for i, e := range entries {
+		w.Entries[i] = e.Wire()
+		if e.Index == committed && committed < c.commit {
+			w.Committed = e.Point.Wire()
+		}
+	}
+	bytes := sizeBytes(entries)
+	if p.out.GetFeed() != nil {
+		c.post(p)
+	}
+	c.envelope(p, bytes).Feed = w
+	p.feed.next = entries[len(entries)-1].Index + 1
+	p.feed.sentBytes += uint64(bytes)
+}

@@ -1,0 +1,324 @@
+package core
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+// follower takes entries from a peer, outside Raft. A mirror always follows; a
+// seat does while the leader cannot bring it up to date.
+//
+// Entries are only offered until someone vouches that they are committed. A
+// node of the same party is believed. Among rivals it takes two, so that no
+// party's word alone is taken: two statuses, or one and another party's
+// signature in a checkpoint that the log itself carries.
+type follower struct {
+	source     *peer
+	epoch      uint64
+	offered    []*ledger.Entry // they follow the commit point
+	takenBytes uint64
+	toldBytes  uint64
+	advancedAt time.Duration // when the commit index last rose
+	chosenAt   time.Duration // when the source was chosen
+	behindAt   time.Duration // since when a peer has been known to be ahead
+	fetching   bool
+	failedAt   time.Duration // when a fetch last failed
+	fedThrough uint64        // the last entry that a seat took this way, until the leader is told
+}
+
+// vouches is what one peer has said is committed.
+type vouches struct {
+	open    []ledger.Point // not yet comparable with what is offered
+	through uint64         // the last offered entry that it vouched for
+}
+
+// chooseSource picks whom to follow, and picks again when that brings nothing.
+func (c *Core) chooseSource() {
+	f := &c.follower
+	if f.fetching || c.leading() {
+		return
+	}
+	ahead := slices.DeleteFunc(slices.Clone(c.peers.contacts), func(p *peer) bool {
+		return !c.alive(p) || p.status.GetCommit().GetIndex() <= c.commit
+	})
+	if len(ahead) == 0 || f.behindAt == 0 || c.backlogged() {
+		f.behindAt = c.now
+	}
+	stuck := c.now-max(f.behindAt, f.advancedAt, f.chosenAt) > c.timing.timeout
+	switch up := c.peers.upstream; {
+	case up != nil && (f.source != up || stuck):
+		c.follow(up)
+	case up != nil, len(ahead) == 0:
+	case stuck, c.member == 0 && (f.source == nil || !c.alive(f.source)):
+		own := slices.IndexFunc(ahead, func(p *peer) bool { return p.party == c.peers.party && p != f.source })
+		if own < 0 {
+			own = c.Rand.IntN(len(ahead))
+		}
+		c.follow(ahead[own])
+	}
+}
+
+func (c *Core) follow(source *peer) {
+	f := &c.follower
+	if f.source != nil {
+		f.source.owed = true
+	}
+	f.source, f.chosenAt, f.takenBytes, f.toldBytes = source, c.now, 0, 0
+	f.epoch++
+	c.dropOffered(0)
+	for _, p := range c.peers.contacts {
+		p.owed = true
+	}
+}
+
+func (c *Core) stopFollowing() {
+	if c.follower.source != nil && !c.follower.fetching {
+		c.follow(nil)
+	}
+}
+
+func (c *Core) dropOffered(keep int) {
+	c.follower.offered = slices.Clip(c.follower.offered[:keep])
+	for _, p := range c.peers.list {
+		p.vouches.through = min(p.vouches.through, c.commit+uint64(keep))
+	}
+}
+
+func (c *Core) describeFollowing(p *peer, s *wire.Status) {
+	f := &c.follower
+	if f.source == nil || f.fetching {
+		return
+	}
+	s.Witness = p == f.source || f.source.party != c.peers.party
+	if p == f.source {
+		if !c.backlogged() {
+			f.toldBytes = f.takenBytes
+		}
+		s.FollowEpoch, s.FollowFrom, s.FollowBytes = f.epoch, c.commit+1, f.toldBytes
+	}
+}
+
+func (c *Core) onFeed(p *peer, w *wire.Feed) {
+	f := &c.follower
+	if p != f.source || w.Epoch != f.epoch || f.fetching {
+		return
+	}
+	if w.Gone {
+		c.fetchSnapshot(p)
+		return
+	}
+	if !c.takeOffer(w.Entries) {
+		if c.now-f.chosenAt > c.timing.trip {
+			c.follow(p) // something was lost: ask again from the commit point
+		}
+		return
+	}
+	if f.takenBytes-f.toldBytes > feedWindowBytes/8 {
+		p.owed = true
+	}
+	if w.Committed != nil {
+		c.onVouch(p, ledger.PointOf(w.Committed))
+	}
+	c.confirm()
+}
+
+// takeOffer adds entries to those offered, and reports whether they fit.
+func (c *Core) takeOffer(entries []*wire.Entry) bool {
+	f := &c.follower
+	for _, e := range entries {
+		f.takenBytes += uint64(ledger.SizeBytes(e.GetData()))
+	}
+	c.trimOffered()
+	for len(entries) > 0 && entries[0].GetIndex() <= c.commit {
+		entries = entries[1:]
+	}
+	if len(entries) == 0 {
+		return true
+	}
+	keep := entries[0].Index - c.commit - 1
+	if keep > uint64(len(f.offered)) || sizeBytes(f.offered) > maxBacklogBytes {
+		return false
+	}
+	previous, _ := c.log.point(c.commit)
+	if keep > 0 {
+		previous = f.offered[keep-1].Point
+	}
+	if !wellFormed(entries, previous.Index, previous.Term, math.MaxInt64) {
+		return false
+	}
+	if keep < uint64(len(f.offered)) {
+		c.dropOffered(int(keep))
+	}
+	for _, w := range entries {
+		e := ledger.NewEntry(previous, w.Term, uint8(w.Kind), w.Data)
+		previous = e.Point
+		f.offered = append(f.offered, e)
+		if e.SizeBytes() >= earlyBytes {
+			c.out.Prepare = append(c.out.Prepare, e)
+		}
+		c.vouchByCheckpoint(e)
+	}
+	return true
+}
+
+// trimOffered drops offered entries that were committed some other way.
+func (c *Core) trimOffered() {
+	f := &c.follower
+	for len(f.offered) > 0 && f.offered[0].Index <= c.commit {
+		if !c.log.has(f.offered[0].Point) {
+			c.dropOffered(0)
+			return
+		}
+		f.offered = f.offered[1:]
+	}
+}
+
+func (c *Core) isOffered(p ledger.Point) bool {
+	offered := c.follower.offered
+	return len(offered) > 0 && p.Index >= offered[0].Index && p.Index-offered[0].Index < uint64(len(offered)) &&
+		offered[p.Index-offered[0].Index].Point == p
+}
+
+// vouchByCheckpoint counts the signers of a certificate in the log as having vouched.
+func (c *Core) vouchByCheckpoint(e *ledger.Entry) {
+	if c.believes(c.follower.source) || e.Kind != ledger.KindPayload || senderOf(e.Data) != "" {
+		return
+	}
+	var payload wire.Payload
+	if payload.UnmarshalVT(e.Data) != nil {
+		return
+	}
+	cert := payload.GetCheckpoint().GetPrevious()
+	point := ledger.PointOf(cert.GetPoint())
+	if !c.isOffered(point) {
+		return
+	}
+	signers := c.Notary.Signers(c.known(), c.Notary.Checkpoint(cert), cert.Signatures)
+	for _, p := range c.peers.list {
+		if slices.Contains(signers, p.party) {
+			p.vouches.through = max(p.vouches.through, point.Index)
+		}
+	}
+}
+
+func (c *Core) believes(p *peer) bool {
+	return c.Notary.Trusted || p.party == c.peers.party || len(c.known().Parties) <= 2
+}
+
+func (c *Core) onVouch(p *peer, commit ledger.Point) {
+	open := p.vouches.open
+	if commit.Index <= c.commit || (len(open) > 0 && open[len(open)-1] == commit) {
+		return
+	}
+	if c.follower.source == nil {
+		open = open[:0]
+		c.peers.stale = c.peers.stale || c.member == 0
+	}
+	p.vouches.open = bounded(open, commit)
+	c.confirm()
+}
+
+// confirm commits the offered entries that are sufficiently vouched for.
+func (c *Core) confirm() {
+	f := &c.follower
+	if c.trimOffered(); len(f.offered) == 0 || f.fetching {
+		return
+	}
+	var through uint64
+	for _, p := range c.peers.list {
+		v := &p.vouches
+		v.open = slices.DeleteFunc(v.open, func(commit ledger.Point) bool {
+			if c.isOffered(commit) {
+				v.through = max(v.through, commit.Index)
+				return true
+			}
+			return commit.Index <= c.commit
+		})
+	}
+	for _, p := range c.peers.list {
+		if p.vouches.through <= max(through, c.commit) {
+			continue
+		}
+		if c.believes(p) || slices.ContainsFunc(c.peers.list, func(q *peer) bool {
+			return q.party != p.party && q.vouches.through >= p.vouches.through
+		}) {
+			through = p.vouches.through
+		}
+	}
+	if through > c.commit {
+		n := through - c.commit
+		c.adopt(f.offered[:n])
+		f.offered = f.offered[min(n, uint64(len(f.offered))):]
+	}
+}
+
+// adopt puts committed entries into the log.
+func (c *Core) adopt(entries []*ledger.Entry) {
+	last := entries[len(entries)-1].Point
+	for len(entries) > 0 && c.log.has(entries[0].Point) {
+		entries = entries[1:]
+	}
+	if last.Term > c.term {
+		c.term, c.vote = last.Term, 0
+	}
+	if len(entries) > 0 {
+		c.appendEntries(slices.Clone(entries), last.Index)
+	}
+	c.commitTo(last.Index)
+	if c.raft != nil {
+		c.follower.fedThrough = last.Index
+		c.restartRaft()
+	}
+}
+
+func (c *Core) fetchSnapshot(from *peer) {
+	// Otherwise this node is stuck, and so soon picks a source again.
+	if c.now-c.follower.failedAt < c.timing.timeout || c.writer.written < c.log.last().Index {
+		return
+	}
+	c.follower.fetching = true
+	c.out.Fetch = &Fetch{Peer: from.name, After: c.commit}
+	if !c.Notary.Trusted && from.party != c.peers.party {
+		c.out.Fetch.Signers = c.known()
+	}
+	c.restartRaft()
+}
+
+// Fetched reports the end of a Fetch: the view after the snapshot was restored
+// and saved, or nil if it failed. doctored says that the failure was the peer's doing.
+func (c *Core) Fetched(view *ledger.View, doctored bool) {
+	f := &c.follower
+	f.fetching = false
+	if view == nil {
+		if doctored {
+			c.alarm(Alarm{Kind: AlarmBadSnapshot, Party: f.source.party, Message: f.source.name + " served a snapshot that does not match a majority's signatures"})
+		}
+		f.failedAt = c.now
+		return
+	}
+	at := view.Applied
+	if at.Term > c.term {
+		c.term, c.vote = at.Term, 0
+	}
+	c.commit, f.advancedAt, f.fedThrough = at.Index, c.now, at.Index
+	if !c.log.has(at) {
+		c.log.reset(at)
+		// Writes under way describe the old log. The snapshot is on disk already.
+		c.writer.held, c.writer.written = at, at.Index
+		for i := range c.writer.pending {
+			c.writer.pending[i].last = at
+		}
+		c.write(Write{Restart: true, RestartAfter: at.Index, Sync: true})
+	}
+	c.raft = nil
+	c.setView(*view)
+	c.restartRaft()
+	for _, cmd := range c.takeOvertaken() {
+		c.finish(cmd, nil, ErrUnknown)
+	}
+	c.follow(f.source)
+}

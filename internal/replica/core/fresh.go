@@ -1,0 +1,195 @@
+package core
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+// reads proves the machine fresh, in rounds that all waiting readers share.
+//
+// In a round, a node asks the seats what they hold. Whatever was acknowledged
+// before the round began is held by a majority, so once this node has committed
+// all that each of some majority held, it has everything. The leader plays no
+// part, and neither does any clock. A mirror has its own seat run the round.
+//
+// Among rivals, a round waits for one seat more than a majority while that many
+// answer, so that a single liar cannot hide a commit.
+type reads struct {
+	first     uint64 // rounds count up from a random number, so old answers match none
+	round     uint64 // the newest begun
+	wanted    bool
+	startedAt time.Duration
+	own       answers
+	// aged holds the newest round at each of the last beats. The oldest of them
+	// has waited long enough to settle for a plain majority.
+	aged [3]uint64
+
+	proved   uint64  // the newest round that a quorum has answered
+	waiting  []proof // proved rounds whose entries are not yet applied
+	fresh    uint64  // the newest round that is proved and applied
+	provedAt time.Duration
+	freshAt  time.Duration
+}
+
+type proof struct{ round, index uint64 }
+
+// answers are one seat's answers to rounds.
+type answers struct {
+	open    []answer // those that name entries not yet committed here
+	covered uint64   // the newest round whose answer is wholly committed here
+}
+
+type answer struct {
+	round uint64
+	held  ledger.Point
+}
+
+// delegate is the rounds that a mirror has asked this node to run.
+type delegate struct {
+	open        []delegated
+	echo, index uint64
+}
+
+type delegated struct{ theirs, ours uint64 }
+
+// maxOpen bounds each queue of rounds. A later round stands in for an earlier one.
+const maxOpen = 256
+
+func bounded[T any](queue []T, item T) []T {
+	return append(queue[:min(len(queue), maxOpen-1)], item)
+}
+
+func (r *reads) start(random *rand.Rand) {
+	r.first = random.Uint64()>>2 + 1
+	r.round, r.proved, r.fresh, r.wanted = r.first, r.first, r.first, true
+}
+
+func (r *reads) valid(round uint64) bool { return round > r.first && round <= r.round }
+
+// WantFresh returns a round that has not begun. Once Fresh reaches it, the
+// machine shows all that was acknowledged anywhere before this call.
+func (c *Core) WantFresh() uint64 {
+	c.reads.wanted = true
+	return c.reads.round + 1
+}
+
+// Fresh returns the newest complete round.
+func (c *Core) Fresh() uint64 { return c.reads.fresh }
+
+// Available reports whether this node has lately been in touch with a majority.
+func (c *Core) Available() bool {
+	return c.halted == "" && c.now-c.reads.freshAt < unavailableAfter
+}
+
+func (c *Core) served() bool { return c.now-c.reads.provedAt < 2*c.timing.timeout }
+
+func (c *Core) beatReads() {
+	r := &c.reads
+	r.wanted = r.wanted || c.now-r.startedAt >= c.timing.heartbeat/2
+	r.aged = [3]uint64{r.aged[1], r.aged[2], r.round}
+}
+
+// onRounds takes a peer's question and its answers.
+func (c *Core) onRounds(p *peer, old *wire.Status) {
+	r, s := &c.reads, p.status
+	if s.Ask != old.GetAsk() || s.Delegate != old.GetDelegate() {
+		if s.Delegate && p.party == c.peers.party {
+			p.delegate.open = bounded(p.delegate.open, delegated{theirs: s.Ask, ours: c.WantFresh()})
+		} else if s.Listen {
+			p.owed = true
+		}
+	}
+	if s.Member != old.GetMember() {
+		p.answers = answers{}
+	}
+	if r.valid(s.Echo) && (s.Echo != old.GetEcho() || s.Member != old.GetMember()) {
+		p.echoAt = c.now
+		if s.Member != 0 {
+			p.answers.open = bounded(p.answers.open, answer{round: s.Echo, held: p.held})
+		}
+	}
+	if r.valid(s.FreshEcho) && p.party == c.peers.party {
+		c.prove(s.FreshEcho, s.FreshIndex)
+	}
+}
+
+func (c *Core) advanceReads() {
+	r := &c.reads
+	if r.wanted && c.paced(r.startedAt) {
+		r.round++
+		r.wanted, r.startedAt = false, c.now
+		if c.counts() {
+			r.own.open = bounded(r.own.open, answer{round: r.round, held: c.writer.held})
+		}
+		for _, p := range c.peers.contacts {
+			p.owed = true
+		}
+	}
+	// An unapplied change of seats may mean that other seats must be asked.
+	unsettled := slices.ContainsFunc(c.log.seatsAt, func(i uint64) bool { return i > c.view.Applied.Index && i <= c.commit })
+	if r.proved < r.round && c.peers.upstream == nil && !unsettled {
+		c.prove(c.answeredRound(), c.commit)
+	}
+	for len(r.waiting) > 0 && r.waiting[0].index <= c.view.Applied.Index {
+		r.fresh, r.freshAt = r.waiting[0].round, c.now
+		r.waiting = slices.Delete(r.waiting, 0, 1)
+	}
+}
+
+// answeredRound returns the newest round that enough seats have answered with
+// nothing more than this node has committed.
+func (c *Core) answeredRound() uint64 {
+	commit, _ := c.log.point(c.commit)
+	own := c.reads.own.cover(commit)
+	covered := func(p *peer) uint64 { return p.answers.cover(commit) }
+	round := c.quorum(ledger.Majority, own, covered)
+	if c.Notary.Trusted || round <= c.reads.proved {
+		return round
+	}
+	spare := func(n int) int { return ledger.Majority(n) + 1 }
+	haveSpare := c.quorum(spare, 1, func(p *peer) uint64 {
+		if c.now-p.echoAt < 2*c.timing.heartbeat+c.timing.trip {
+			return 1
+		}
+		return 0
+	})
+	if haveSpare == 0 {
+		return round
+	}
+	return max(c.quorum(spare, own, covered), min(round, c.reads.aged[0]))
+}
+
+// cover returns the newest round for which this seat held nothing committed past
+// commit. An entry from an earlier term than commit's that lies past it never
+// will be committed.
+func (a *answers) cover(commit ledger.Point) uint64 {
+	n := 0
+	for ; n < len(a.open) && (a.open[n].held.Index <= commit.Index || a.open[n].held.Term < commit.Term); n++ {
+		a.covered = max(a.covered, a.open[n].round)
+	}
+	a.open = slices.Delete(a.open, 0, n)
+	return a.covered
+}
+
+func (c *Core) prove(round, index uint64) {
+	r := &c.reads
+	if round <= r.proved {
+		return
+	}
+	if !c.served() {
+		c.oweWhere(func(p *peer) bool { return p.party == c.peers.party })
+	}
+	r.proved, r.provedAt = round, c.now
+	r.waiting = bounded(r.waiting, proof{round: round, index: index})
+	for _, p := range c.peers.list {
+		d := &p.delegate
+		for len(d.open) > 0 && d.open[0].ours <= round {
+			d.echo, d.index, p.owed = d.open[0].theirs, index, true
+			d.open = slices.Delete(d.open, 0, 1)
+		}
+	}
+}

@@ -1,0 +1,154 @@
+package core
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+// maxTermJump bounds how far one peer's word can raise the term, so that none
+// can use the terms up. A larger gap is crossed in several steps.
+const maxTermJump = 1024
+
+// onRaft checks a peer's message before the Raft library, which believes what
+// it is told, sees it.
+func (c *Core) onRaft(p *peer, w *wire.Raft) {
+	if c.raft == nil || w.GetTo() != c.member || c.follower.fetching {
+		return
+	}
+	if !ledger.Owns(p.name, w.From) || w.From == c.member || w.Term == 0 {
+		c.alarm(Alarm{Kind: AlarmBadMessage, Party: p.party, Message: p.name + " sent a Raft message under an id that is not its own"})
+		return
+	}
+	p.member = w.From
+	kind := raftpb.MessageType(w.Type)
+	var admitted bool
+	switch kind {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		admitted = c.admitFromLeader(p, w)
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		admitted = c.library.role == raft.StateLeader && w.Term == c.term && w.Index <= c.log.last().Index
+		c.library.probing = admitted && (w.Reject || kind == raftpb.MsgHeartbeatResp)
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		admitted = c.admitCandidate(p, w)
+	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		admitted = c.admitBallot(p, w)
+	default:
+		c.alarm(Alarm{Kind: AlarmBadMessage, Party: p.party, Message: p.name + " sent a kind of Raft message that no node sends"})
+	}
+	if !admitted {
+		return
+	}
+	m := &raftpb.Message{
+		Type: &kind, To: &w.To, From: &w.From, Term: &w.Term, LogTerm: &w.LogTerm,
+		Index: &w.Index, Commit: &w.Commit, Reject: &w.Reject, RejectHint: &w.RejectHint,
+	}
+	if kind == raftpb.MsgApp {
+		for _, e := range w.Entries {
+			m.Entries = append(m.Entries, &raftpb.Entry{Term: &e.Term, Index: &e.Index, Type: raftpb.EntryType(e.Kind).Enum(), Data: e.Data})
+		}
+	}
+	last := c.log.last()
+	c.step(m)
+	c.drainRaft()
+	if c.log.last() != last {
+		c.stopFollowing()
+	}
+}
+
+// admitFromLeader accepts only the elected leader, and rewrites its message so
+// that it can neither touch a committed entry nor commit a missing one.
+func (c *Core) admitFromLeader(p *peer, w *wire.Raft) bool {
+	e := &c.election
+	if p != e.leader || w.Term != e.proof.GetTerm() || w.Term != c.term {
+		return false
+	}
+	if c.now < e.distrustUntil && c.library.role != raft.StateFollower {
+		return false // hearing it would end this node's campaign against it
+	}
+	commit, _ := c.log.point(c.commit)
+	if raftpb.MessageType(w.Type) == raftpb.MsgHeartbeat {
+		if w.Commit > c.log.last().Index {
+			c.alarm(Alarm{Kind: AlarmBadMessage, Party: p.party, Message: p.name + " announced a commit past the end of this node's log"})
+			return false
+		}
+		if w.Commit < c.follower.fedThrough {
+			// The leader does not know of entries that came from elsewhere, and may
+			// no longer hold those that it would probe with. An empty append at
+			// the commit point makes the library report them.
+			w.Type, w.Index, w.LogTerm, w.Entries = int32(raftpb.MsgApp), commit.Index, commit.Term, nil
+			c.follower.fedThrough = 0
+		}
+		w.Commit = max(w.Commit, commit.Index)
+		return true
+	}
+	if !wellFormed(w.Entries, w.Index, w.LogTerm, w.Term) {
+		c.alarm(Alarm{Kind: AlarmBadMessage, Party: p.party, Message: p.name + " sent entries out of order"})
+		return false
+	}
+	if w.Index < commit.Index {
+		w.Entries = w.Entries[min(commit.Index-w.Index, uint64(len(w.Entries))):]
+		w.Index, w.LogTerm = commit.Index, commit.Term
+	}
+	w.Commit = max(w.Commit, commit.Index)
+	// The library takes term zero to match an entry that it does not have.
+	return !c.backlogged() && (w.LogTerm != 0 || w.Index == 0) && wellFormed(w.Entries, w.Index, w.LogTerm, w.Term)
+}
+
+// wellFormed reports whether entries can follow an index and term in a log
+// written no later than maxTerm.
+func wellFormed(entries []*wire.Entry, index, term, maxTerm uint64) bool {
+	for _, e := range entries {
+		index++
+		kind := e.GetKind()
+		if e.GetIndex() != index || e.GetTerm() < max(term, 1) || e.Term > maxTerm || (kind != uint32(ledger.KindPayload) && kind != uint32(ledger.KindSeats)) {
+			return false
+		}
+		term = e.Term
+	}
+	return true
+}
+
+// admitCandidate ignores a candidate while the leader is well, so that no party
+// can force an election alone.
+func (c *Core) admitCandidate(p *peer, w *wire.Raft) bool {
+	log := ledger.Point{Term: w.LogTerm, Index: w.Index}
+	if c.ledWithin(c.timing.timeout/2) || c.now < p.limits.shunnedUntil || log.Before(c.recovery.floor) {
+		return false
+	}
+	if raftpb.MessageType(w.Type) == raftpb.MsgVote && !c.admitTerm(p, w.Term) {
+		return false
+	}
+	if !log.Before(c.log.last()) && c.every(&p.limits.yieldedAt, c.timing.timeout) {
+		c.election.campaignAt = max(c.election.campaignAt, c.now+3*c.timing.trip)
+	}
+	return true
+}
+
+func (c *Core) admitBallot(p *peer, w *wire.Raft) bool {
+	pre := raftpb.MessageType(w.Type) == raftpb.MsgPreVoteResp
+	switch {
+	case w.Reject:
+		return w.Term <= c.term || (!c.led() && c.admitTerm(p, w.Term))
+	case pre:
+		return w.Term == c.term+1
+	}
+	return w.Term == c.term && c.library.role == raft.StateCandidate && c.countVote(p, w.Signature)
+}
+
+// admitTerm lets each party raise the term only so far and so often.
+func (c *Core) admitTerm(p *peer, term uint64) bool {
+	if term <= c.term {
+		return true
+	}
+	if !c.every(&p.limits.raisedAt, c.timing.timeout/2) {
+		return false
+	}
+	if term > c.term+maxTermJump {
+		c.raiseTerm(c.term + maxTermJump)
+		return false
+	}
+	return true
+}

@@ -1,0 +1,228 @@
+package core
+
+import (
+	"fmt"
+	"io"
+	stdlog "log"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+// maxMessageBytes is the size past which entries go in another message.
+const maxMessageBytes = 1 << 20
+
+// libraryState is what the Core knows of the running Raft instance.
+type libraryState struct {
+	role    raft.StateType
+	applied uint64            // as the library has been told
+	applies []*raftpb.Message // its apply responses, each waiting for the machine
+	// probing keeps appends without entries, which the library otherwise sends
+	// only to announce a commit that the seats have already seen for themselves.
+	probing bool
+}
+
+var silent = &raft.DefaultLogger{Logger: stdlog.New(io.Discard, "", 0)}
+
+// restartRaft makes a new Raft instance from the Core's own state, as a
+// follower, or none if this node has no vote. That is as safe as restarting the
+// process, and it is how the Core changes the log or the term behind the
+// library's back.
+func (c *Core) restartRaft() {
+	c.raft = nil
+	c.library = libraryState{applied: c.view.Applied.Index}
+	for i := range c.writer.pending {
+		w := &c.writer.pending[i]
+		w.responses = slices.DeleteFunc(w.responses, func(m *raftpb.Message) bool { // meant for the old instance
+			return raft.IsLocalMsgTarget(m.GetFrom()) || m.GetTo() == m.GetFrom()
+		})
+	}
+	c.roleChanged()
+	if c.member == 0 {
+		return
+	}
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: c.member, Storage: storage{c}, Applied: c.view.Applied.Index, Logger: silent,
+		ElectionTick: 10, HeartbeatTick: 1, // only a leader is ticked; election.go times the rest
+		PreVote: true, AsyncStorageWrites: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
+		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: 64 << 20,
+		MaxInflightMsgs: 4096, MaxInflightBytes: 8 << 20, MaxUncommittedEntriesSize: maxBacklogBytes / 2,
+	})
+	if err != nil {
+		panic(fmt.Sprintf("invalid Raft configuration: %v", err))
+	}
+	c.raft = node
+}
+
+// raiseTerm moves to a later term, in which this node has not voted.
+func (c *Core) raiseTerm(term uint64) {
+	if term > c.term {
+		c.term, c.vote = term, 0
+		c.write(Write{Sync: true})
+		c.restartRaft()
+	}
+}
+
+// step gives the library a message. It refuses only messages that may be lost anyway.
+func (c *Core) step(m *raftpb.Message) {
+	if c.raft != nil {
+		_ = c.raft.Step(m)
+	}
+}
+
+// drainRaft takes all that the library has to say. Afterwards the library's log
+// and the Core's are the same.
+func (c *Core) drainRaft() {
+	for c.raft != nil && c.raft.HasReady() {
+		rd := c.raft.Ready()
+		changed := false
+		if hs := rd.HardState; !raft.IsEmptyHardState(hs) {
+			changed = hs.GetTerm() != c.term || hs.GetVote() != c.vote
+			c.term, c.vote = hs.GetTerm(), hs.GetVote()
+		}
+		if entries := c.chain(rd.Entries); len(entries) > 0 {
+			c.appendEntries(entries, rd.GetCommit())
+			c.out.Prepare = append(c.out.Prepare, entries...)
+		} else if changed {
+			c.write(Write{})
+		}
+		c.commitTo(rd.GetCommit())
+		if rd.SoftState != nil && rd.RaftState != c.library.role {
+			c.library.role = rd.RaftState
+			c.roleChanged()
+		}
+		for _, m := range rd.Messages {
+			c.route(m)
+		}
+	}
+	c.library.probing = false
+}
+
+func (c *Core) chain(entries []*raftpb.Entry) []*ledger.Entry {
+	if len(entries) == 0 {
+		return nil
+	}
+	out := make([]*ledger.Entry, len(entries))
+	previous, _ := c.log.point(entries[0].GetIndex() - 1)
+	for i, e := range entries {
+		out[i] = ledger.NewEntry(previous, e.GetTerm(), uint8(e.GetType()), e.Data)
+		previous = out[i].Point
+	}
+	return out
+}
+
+func (c *Core) route(m *raftpb.Message) {
+	switch m.GetType() {
+	case raftpb.MsgStorageAppend:
+		c.afterWrites(m.Responses)
+	case raftpb.MsgStorageApply:
+		c.library.applies = append(c.library.applies, m.Responses...)
+		c.stepApplied()
+	case raftpb.MsgApp:
+		if len(m.Entries) > 0 || c.library.probing || c.seatsMoving() {
+			c.sendRaft(m)
+		}
+	default:
+		c.sendRaft(m)
+	}
+}
+
+func (c *Core) deliver(responses []*raftpb.Message) {
+	for _, m := range responses {
+		if m.GetTo() == c.member {
+			c.step(m)
+		} else {
+			c.sendRaft(m)
+		}
+	}
+}
+
+// releaseApplied tells the library how far the machine has got.
+func (c *Core) releaseApplied() {
+	c.stepApplied()
+	c.drainRaft()
+}
+
+func (c *Core) stepApplied() {
+	for len(c.library.applies) > 0 {
+		m := c.library.applies[0]
+		index := m.Entries[len(m.Entries)-1].GetIndex()
+		if index > c.view.Applied.Index {
+			return
+		}
+		c.library.applies = slices.Delete(c.library.applies, 0, 1)
+		c.library.applied = index
+		c.step(m)
+	}
+}
+
+// libraryFloor returns the last entry that the library will not ask for again.
+func (c *Core) libraryFloor() uint64 {
+	if c.raft == nil {
+		return c.commit
+	}
+	return c.library.applied
+}
+
+func (c *Core) sendRaft(m *raftpb.Message) {
+	p := c.peerOf(m.GetTo())
+	if p == nil {
+		return
+	}
+	w := &wire.Raft{
+		Type: int32(m.GetType()), To: m.GetTo(), From: m.GetFrom(), Term: m.GetTerm(), LogTerm: m.GetLogTerm(),
+		Index: m.GetIndex(), Commit: m.GetCommit(), Reject: m.GetReject(), RejectHint: m.GetRejectHint(),
+	}
+	for _, e := range m.Entries {
+		w.Entries = append(w.Entries, &wire.Entry{Index: e.GetIndex(), Term: e.GetTerm(), Kind: uint32(e.GetType()), Data: e.Data})
+	}
+	if m.GetType() == raftpb.MsgVoteResp && !m.GetReject() {
+		w.Signature = c.Notary.Sign(c.Notary.Vote(m.GetTerm(), p.name)).Signature
+	}
+	env := c.envelope(p, w.SizeVT())
+	env.Raft = append(env.Raft, w)
+}
+
+// storage shows the Core's log to the library.
+type storage struct{ c *Core }
+
+func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	c := s.c
+	return &raftpb.HardState{Term: new(c.term), Vote: new(c.vote), Commit: new(c.commit)}, c.view.Seats.ConfState(), nil
+}
+
+func (s storage) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
+	if lo <= s.c.log.base.Index {
+		return nil, raft.ErrCompacted
+	}
+	entries := firstBytes(s.c.log.between(lo-1, hi-1), maxBytes)
+	out := make([]*raftpb.Entry, len(entries))
+	for i, e := range entries {
+		out[i] = &raftpb.Entry{Term: &e.Term, Index: &e.Index, Type: raftpb.EntryType(e.Kind).Enum(), Data: e.Data}
+	}
+	return out, nil
+}
+
+func (s storage) Term(index uint64) (uint64, error) {
+	p, ok := s.c.log.point(index)
+	switch {
+	case ok:
+		return p.Term, nil
+	case index < s.c.log.base.Index:
+		return 0, raft.ErrCompacted
+	}
+	return 0, raft.ErrUnavailable
+}
+
+func (s storage) LastIndex() (uint64, error)  { return s.c.log.last().Index, nil }
+func (s storage) FirstIndex() (uint64, error) { return s.c.log.base.Index + 1, nil }
+
+// Snapshot is never sent by the library: a seat that is too far behind for the
+// leader's memory catches up as a mirror does.
+func (s storage) Snapshot() (*raftpb.Snapshot, error) {
+	return nil, raft.ErrSnapshotTemporarilyUnavailable
+}

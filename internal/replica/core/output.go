@@ -1,0 +1,84 @@
+package core
+
+import (
+	"time"
+
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+// Output is the work that a Core asks for. The caller takes it, then calls Clear.
+type Output struct {
+	Sends   []Send
+	Writes  []Write         // do in order, then report with Written
+	Prepare []*ledger.Entry // not yet committed; preparing them is optional
+	Apply   []*ledger.Entry // do in order, then report with Applied
+	Reads   []Read          // report each with ReadDone
+	Results []Result
+	// Fetch, if set, asks for a snapshot, after everything in Apply. Report with Fetched.
+	Fetch *Fetch
+	// Certified, if set, is a checkpoint of this node's that a majority signed.
+	Certified *wire.Certificate
+	Alarms    []Alarm
+	// Rebuild asks to set the disk aside and start again from nothing.
+	Rebuild bool
+	// WakeAt is when to call Flush again, at the latest.
+	WakeAt time.Duration
+}
+
+// Send is a message for a peer. It may be lost, delayed or repeated.
+type Send struct {
+	To       string
+	Envelope *wire.Envelope
+}
+
+// Write is one atomic change to the disk.
+type Write struct {
+	State *wire.State
+	// Restart drops the whole log first; the next entry follows RestartAfter.
+	Restart      bool
+	RestartAfter uint64
+	Entries      []*ledger.Entry // they replace any from the same index on
+	Sync         bool
+}
+
+// Read asks for entries that have left memory, for a peer that follows this node.
+type Read struct {
+	Peer        string
+	Epoch, From uint64
+	MaxBytes    int
+}
+
+// Fetch names a peer to take a snapshot from.
+type Fetch struct {
+	Peer  string
+	After uint64 // the snapshot must be later than this index
+	// Signers, if set, is the roster of which a majority must have signed it.
+	Signers *ledger.Roster
+}
+
+// Result ends a submitted command.
+type Result struct {
+	Ticket any
+	Value  any
+	Err    error
+}
+
+// Clear empties the output and keeps its memory.
+func (o *Output) Clear() {
+	*o = Output{
+		Sends: emptied(o.Sends), Writes: emptied(o.Writes), Prepare: emptied(o.Prepare),
+		Apply: emptied(o.Apply), Results: emptied(o.Results),
+	}
+}
+
+func emptied[T any](s []T) []T {
+	clear(s)
+	return s[:0]
+}
+
+func (o *Output) wake(at time.Duration) {
+	if o.WakeAt == 0 || at < o.WakeAt {
+		o.WakeAt = at
+	}
+}

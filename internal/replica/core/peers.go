@@ -1,0 +1,176 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+// peer is another node, as this one knows it.
+type peer struct {
+	name, party string
+	limits      *limits // shared by its party
+	member      uint64  // the id in its last Raft message
+
+	heardAt time.Duration // zero once its connection breaks
+	echoAt  time.Duration // when it last answered a new round
+	status  *wire.Status  // its latest; nil until there is one
+	held    ledger.Point  // from status
+	// acked is the last entry that it stored in that entry's own term, as ackedBy.
+	acked   ledger.Point
+	ackedBy uint64
+
+	contact     bool          // this node wants its statuses
+	listenUntil time.Duration // it wants this node's
+	owed        bool          // a status should go at the next pace
+	sentAt      time.Duration
+	proofSentAt time.Duration
+	out         *wire.Envelope
+	outBytes    int
+
+	answers  answers
+	delegate delegate
+	feed     feed
+	vouches  vouches
+	budgets  map[string]*budget // for the batches that it sends, by their party
+}
+
+// limits keep one party from taking more than its share of anything.
+type limits struct {
+	shunnedUntil                            time.Duration
+	raisedAt, fencedAt, yieldedAt           time.Duration
+	badProofAt, endorsedAt, claimedAt       time.Duration
+	certificatesAt, conflictAt, seatMovedAt time.Duration
+	certificates                            int
+	relayed                                 budget
+}
+
+type peers struct {
+	party    string // this node's
+	ordinal  int    // this node's place in its party
+	list     []*peer
+	byName   map[string]*peer
+	contacts []*peer
+	upstream *peer // this party's seat, while it serves this mirror
+	stale    bool  // contacts need choosing again
+	seq      uint64
+}
+
+func (ps *peers) update(r *ledger.Roster, self string) {
+	old := ps.byName
+	ps.list, ps.byName, ps.stale = nil, map[string]*peer{}, true
+	for _, party := range r.Parties {
+		shared := &limits{}
+		for i, n := range party.Nodes {
+			if n.Name == self {
+				ps.party, ps.ordinal = party.ID, i
+				continue
+			}
+			p := old[n.Name]
+			if p == nil || p.party != party.ID {
+				p = &peer{name: n.Name, party: party.ID, budgets: map[string]*budget{}}
+			}
+			p.limits = shared
+			ps.list = append(ps.list, p)
+			ps.byName[n.Name] = p
+		}
+	}
+}
+
+func (c *Core) alive(p *peer) bool { return c.now-p.heardAt < c.timing.timeout }
+
+// peerOf returns the peer that has a member id, or nil.
+func (c *Core) peerOf(member uint64) *peer {
+	if seat := c.view.Seats.Find(func(s ledger.Seat) bool { return s.Member == member }); seat.Member != 0 {
+		return c.peers.byName[seat.Node]
+	}
+	if i := slices.IndexFunc(c.peers.list, func(p *peer) bool { return p.member == member }); i >= 0 {
+		return c.peers.list[i]
+	}
+	return nil
+}
+
+// voter returns the peer that holds a seat, if it says that it counts.
+func (c *Core) voter(seat ledger.Seat) *peer {
+	if p := c.peers.byName[seat.Node]; p != nil && p.status.GetMember() == seat.Member {
+		return p
+	}
+	return nil
+}
+
+// counts reports whether this node counts toward quorums.
+func (c *Core) counts() bool {
+	return c.member != 0 && c.view.Seats.Has(c.member) && !c.writer.held.Before(c.recovery.floor)
+}
+
+// quorum returns the highest value that need(n) of n seats have reached, in both
+// sets of seats during a move. A seat that does not count has reached zero.
+func (c *Core) quorum(need func(n int) int, own uint64, value func(*peer) uint64) uint64 {
+	reached := func(seats []ledger.Seat) uint64 {
+		values := make([]uint64, 0, 32)
+		for _, seat := range seats {
+			var v uint64
+			if seat.Member == c.member && c.counts() {
+				v = own
+			} else if p := c.voter(seat); p != nil {
+				v = value(p)
+			}
+			values = append(values, v)
+		}
+		slices.Sort(values)
+		return values[len(values)-min(need(len(values)), len(values))]
+	}
+	if s := c.view.Seats; len(s.Outgoing) > 0 {
+		return min(reached(s.Current), reached(s.Outgoing))
+	}
+	return reached(c.view.Seats.Current)
+}
+
+// chooseContacts decides whom to exchange statuses with. A mirror that its own
+// seat serves talks to no one else, so traffic between parties grows with
+// parties and not with nodes.
+func (c *Core) chooseContacts() {
+	ps := &c.peers
+	ps.stale, ps.upstream = false, nil
+	seat := ps.byName[c.view.Seats.OfParty(ps.party).Node]
+	if seat != nil && c.member == 0 && c.alive(seat) && seat.status.GetServed() {
+		ps.upstream = seat
+	}
+	ps.contacts = ps.contacts[:0]
+	for _, p := range ps.list {
+		was := p.contact
+		p.contact = p == ps.upstream || (ps.upstream == nil && c.worthAsking(p))
+		if p.contact {
+			ps.contacts = append(ps.contacts, p)
+			p.owed = p.owed || !was
+		}
+	}
+	c.chooseSource()
+}
+
+func (c *Core) worthAsking(p *peer) bool {
+	switch {
+	case c.view.Seats.OfNode(p.name).Member != 0, p == c.election.leader, p == c.follower.source:
+		return true
+	case p.party == c.peers.party:
+		return !c.counts()
+	case slices.Contains(c.recovery.asking, p.name):
+		return true
+	case c.served():
+		return false
+	}
+	// The seats that this node knows may be long gone: try each node in turn.
+	if seat := c.peers.byName[c.view.Seats.OfParty(p.party).Node]; seat != nil && c.alive(seat) {
+		return false
+	}
+	party, _ := c.known().Find(p.name)
+	return party.Nodes[int(c.now/listenFor)%len(party.Nodes)].Name == p.name
+}
+
+func (c *Core) oweWhere(match func(*peer) bool) {
+	for _, p := range c.peers.list {
+		p.owed = p.owed || match(p)
+	}
+}

@@ -1,0 +1,139 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+// recovery lets a seat with an unproved disk vote again when there is no leader
+// to give it a new member id, as after a power loss everywhere.
+//
+// It may have forgotten votes and acknowledgements. Each of those that mattered
+// is on a majority of disks, and only a minority are damaged, so hearing from
+// every other seat finds them all:
+//
+//  1. It asks each for its term, and picks a fence above them all.
+//  2. Each moves to the fence, which voids anything still under way from older
+//     terms, and says what it holds.
+//  3. It resumes at the fence, and backs no candidate with less than the most
+//     that anyone held.
+//
+// model/return.pml checks the rule.
+type recovery struct {
+	asking []string // whom it must hear from; empty unless it is recovering
+	after  uint64   // answers count from this round on
+	fence  uint64
+	// floor is the most that anyone held. Until its own log has as much, the
+	// node counts toward no read, and its disk still counts as unproved.
+	floor     ledger.Point
+	waitingAt time.Duration
+	// impatientAt is when TrustDisk stops waiting for the seats that are silent.
+	impatientAt time.Duration
+}
+
+func (r *recovery) restart() { r.asking, r.after, r.fence = nil, 0, 0 }
+
+func (c *Core) beatRecovery() {
+	r := &c.recovery
+	if c.member == 0 || !c.log.last().Before(r.floor) || c.leaderAlive() {
+		r.waitingAt = c.now
+	}
+	// If whoever held the floor has lost it since, no candidate can reach it: look again.
+	unreachable := c.now-r.waitingAt > 10*c.timing.timeout
+	if c.view.Seats.OfNode(c.Notary.Node).Member == 0 || (c.member != 0 && !unreachable) || c.view.Applied.Index < c.commit {
+		r.restart()
+		return
+	}
+	if r.after == 0 {
+		r.after = c.WantFresh()
+	}
+	c.advanceRecovery()
+}
+
+// seatNodes lists the nodes that hold a seat, or will if this log is committed.
+func (c *Core) seatNodes() (nodes []string) {
+	for _, seat := range c.view.Seats.All() {
+		nodes = append(nodes, seat.Node)
+	}
+	for _, index := range c.log.seatsAt {
+		if index > c.view.Applied.Index {
+			if claim := ledger.ClaimIn(c.log.between(index-1, index)[0]); claim != nil {
+				nodes = append(nodes, claim.Node)
+			}
+		}
+	}
+	return nodes
+}
+
+func (c *Core) answered(name string) *peer {
+	if p := c.peers.byName[name]; p != nil && c.reads.valid(p.status.GetEcho()) && p.status.Echo >= c.recovery.after && len(p.status.SeatNodes) > 0 {
+		return p
+	}
+	return nil
+}
+
+func (c *Core) advanceRecovery() {
+	r := &c.recovery
+	r.asking = nil
+	add := func(nodes []string) {
+		for _, name := range nodes {
+			if c.peers.byName[name] != nil && !slices.Contains(r.asking, name) {
+				r.asking = append(r.asking, name)
+			}
+		}
+	}
+	add(c.seatNodes())
+	term, lowest, floor, complete := c.term, r.fence, c.log.last(), true
+	for i := 0; i < len(r.asking); i++ {
+		p := c.answered(r.asking[i])
+		if p == nil {
+			complete = complete && c.TrustDisk && c.now >= r.impatientAt && !c.leaderAlive()
+			continue
+		}
+		if p.status.SeatsAt > c.view.Seats.At { // seats may have moved without this node's knowing
+			add(p.status.SeatNodes)
+		}
+		term, lowest = max(term, p.status.Term), min(lowest, p.status.Term)
+		if floor.Before(p.held) {
+			floor = p.held
+		}
+	}
+	switch {
+	case !complete || c.follower.fetching:
+	case r.fence == 0 && len(r.asking) > 0:
+		r.fence = term + 1
+		c.oweWhere(func(p *peer) bool { return p.contact })
+	case lowest >= r.fence:
+		member := c.view.Seats.OfNode(c.Notary.Node).Member
+		c.Logger.Info("the other seats have answered; voting again", "member", member)
+		c.term = max(term, r.fence)
+		r.restart()
+		r.waitingAt, c.TrustDisk = c.now, false
+		// It may have voted in this term and forgotten, so it counts as having voted.
+		c.becomeMember(member, member, floor)
+		c.election.campaignAt = c.now + c.timing.trip + c.jitter(4*c.timing.trip)
+	}
+}
+
+func (c *Core) describeRecovery(p *peer, s *wire.Status) {
+	s.Recovering, s.Fence = c.recovery.after != 0, c.recovery.fence
+	if p.status.GetRecovering() {
+		s.SeatsAt, s.SeatNodes = max(c.view.Seats.At, c.log.lastSeatChange()), c.seatNodes()
+	}
+}
+
+// onRecoveryStatus honours a fence, unless that would depose a working leader.
+func (c *Core) onRecoveryStatus(p *peer) {
+	if fence := p.status.Fence; fence > c.term && !c.led() && c.every(&p.limits.fencedAt, c.timing.timeout/2) {
+		c.raiseTerm(min(fence, c.term+maxTermJump))
+	}
+	if p.status.Fence > c.writer.heldTerm && c.term >= p.status.Fence && len(c.writer.pending) == 0 {
+		c.write(Write{Sync: true}) // a mirror reaches terms without syncing
+	}
+	if c.recovery.after != 0 {
+		c.advanceRecovery()
+	}
+}

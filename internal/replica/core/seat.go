@@ -1,0 +1,114 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+// seatState is this node's wish for its party's seat.
+//
+// A claim swaps the party's seat for a new member id, through joint consensus.
+// The new member has promised nothing, so any caught-up node can be it: a
+// mirror whose seat has died, or the seat's own node with a disk that it cannot
+// prove. The leader forgets the old id's acknowledgements along with the id.
+type seatState struct {
+	nonce       uint64 // marks this start's claims; replaced once one succeeds
+	vacantSince time.Duration
+	claimedAt   time.Duration
+	// stranded says that this node's term is above the live leader's. Raft would
+	// have it depose the leader; it takes a new member id instead.
+	stranded bool
+}
+
+func (c *Core) seatsChanged() {
+	c.peers.stale = true
+	c.recovery.restart()
+	seat := c.view.Seats.OfNode(c.Notary.Node)
+	switch {
+	case seat.Member != 0 && seat.Nonce == c.seat.nonce:
+		c.Logger.Info("taking the seat", "member", seat.Member)
+		if c.seat.stranded {
+			c.term = max(c.log.last().Term, c.election.proof.GetTerm())
+		}
+		c.seat = seatState{nonce: c.Rand.Uint64() | 1}
+		c.becomeMember(seat.Member, 0, ledger.Point{})
+	case c.unseated():
+		c.Logger.Info("the seat has moved to another node")
+		c.becomeMember(0, 0, ledger.Point{})
+	case c.raft != nil:
+		c.raft.ApplyConfChange(c.view.Seats.Change())
+		c.library.probing = true
+		c.drainRaft()
+	}
+}
+
+func (c *Core) unseated() bool {
+	return c.member != 0 && !c.view.Seats.Has(c.member) && ledger.MadeBy(c.member, c.view.Applied.Index)
+}
+
+func (c *Core) becomeMember(member, vote uint64, floor ledger.Point) {
+	c.member, c.vote, c.recovery.floor = member, vote, floor
+	c.reads.own = answers{}
+	c.write(Write{Sync: true})
+	c.restartRaft()
+	c.follower.fedThrough = c.commit
+	c.peers.stale = true
+	c.oweWhere(func(*peer) bool { return true })
+}
+
+func (c *Core) beatSeat() {
+	s := &c.seat
+	if c.leading() {
+		if !c.seatsMoving() && slices.ContainsFunc(c.view.Seats.Current, func(s ledger.Seat) bool { return !c.view.Roster.Has(s.Party) }) {
+			c.proposeSeats(nil)
+		}
+		return
+	}
+	s.stranded = c.member != 0 && c.led() && c.election.proof.Term < c.term
+	seat := c.view.Seats.OfParty(c.peers.party)
+	wait := time.Duration(0)
+	switch holder := c.peers.byName[seat.Node]; {
+	case seat.Node == c.Notary.Node && c.member != 0 && !s.stranded, holder != nil && c.alive(holder) && holder.status.GetServed():
+		s.vacantSince = c.now
+		return
+	case seat.Node != c.Notary.Node:
+		// Give a restart the time to come back, and siblings their turn.
+		wait = c.patientTimeout() * time.Duration(3+min(c.peers.ordinal, 4))
+	}
+	if s.vacantSince == 0 {
+		s.vacantSince = c.now
+	}
+	caughtUp := c.now-c.reads.freshAt < c.timing.timeout
+	if c.now-s.vacantSince < wait || !caughtUp || c.seatsMoving() || c.election.leader == nil || c.diskStalled() || !c.every(&s.claimedAt, c.timing.timeout) {
+		return
+	}
+	claim := &wire.Claim{Node: c.Notary.Node, Nonce: s.nonce, SeatsAt: c.view.Seats.At}
+	claim.Signature = c.Notary.Sign(c.Notary.Claim(claim)).Signature
+	c.envelope(c.election.leader, 0).Claim = ledger.Encode(claim)
+}
+
+// onClaim proposes a claim, unless the seat's present holder is well.
+func (c *Core) onClaim(p *peer, data []byte) {
+	var claim wire.Claim
+	if !c.leading() || c.seatsMoving() || p.party == c.peers.party || c.now-p.limits.seatMovedAt < 3*c.timing.timeout {
+		return
+	}
+	if holder := c.voter(c.view.Seats.OfParty(p.party)); holder != nil && holder != p && c.alive(holder) {
+		return
+	}
+	if !c.every(&p.limits.claimedAt, c.timing.heartbeat) || claim.UnmarshalVT(data) != nil || claim.SeatsAt != c.view.Seats.At {
+		return
+	}
+	if claim.Node == p.name && c.Notary.Signer(c.view.Roster, c.Notary.Claim(&claim), p.name, claim.Signature) != "" {
+		p.limits.seatMovedAt = c.now
+		c.proposeSeats(ledger.Encode(&wire.Claim{Node: claim.Node, Nonce: claim.Nonce, SeatsAt: claim.SeatsAt, Signature: claim.Signature}))
+	}
+}
+
+func (c *Core) proposeSeats(claim []byte) {
+	_ = c.raft.ProposeConfChange(ledger.SeatProposal(claim)) // a dropped claim is sent again
+	c.drainRaft()
+}

@@ -1,0 +1,76 @@
+package core
+
+import (
+	"time"
+
+	"github.com/airpact/airpact/internal/replica/ledger"
+)
+
+const (
+	// unavailableAfter is how long a node goes without proving itself fresh
+	// before it refuses at once.
+	unavailableAfter = 1900 * time.Millisecond
+	// commandLife is how long a command is offered to leaders.
+	commandLife = 5 * time.Second
+	// listenFor is how long a peer's request for statuses lasts.
+	listenFor       = time.Second
+	checkpointEvery = time.Second
+)
+
+// timing follows from the roster's round trip and size.
+type timing struct {
+	trip      time.Duration // a round trip, with slack for a sync
+	heartbeat time.Duration
+	timeout   time.Duration // silence after which a peer counts as gone
+	// pace is the least gap between batches, rounds and statuses. Every seat
+	// talks to every other, so it grows with their number.
+	pace time.Duration
+}
+
+func newTiming(r *ledger.Roster) timing {
+	return timing{
+		trip:      r.RoundTrip + 10*time.Millisecond,
+		heartbeat: min(max(50*time.Millisecond, r.RoundTrip), 200*time.Millisecond),
+		timeout:   max(300*time.Millisecond, 6*r.RoundTrip),
+		pace:      max(200*time.Microsecond, min(r.RoundTrip, 30*time.Millisecond)/200) * time.Duration(len(r.Parties)) / 2,
+	}
+}
+
+// paced reports whether a pace has passed since last, and if not, asks to be
+// woken when it has.
+func (c *Core) paced(last time.Duration) bool {
+	if c.now-last >= c.timing.pace {
+		return true
+	}
+	c.out.wake(last + c.timing.pace)
+	return false
+}
+
+// every reports whether gap has passed since *last, and if so starts a new gap.
+func (c *Core) every(last *time.Duration, gap time.Duration) bool {
+	if c.now-*last < gap {
+		return false
+	}
+	*last = c.now
+	return true
+}
+
+// budget is a token bucket of bytes.
+type budget struct {
+	emptyAt time.Duration // when all that was spent is repaid
+}
+
+const (
+	budgetBytesPerSecond = 32 << 20
+	budgetBurst          = time.Second
+)
+
+func (b *budget) spend(now time.Duration, bytes int) bool {
+	b.emptyAt = max(b.emptyAt, now)
+	if b.emptyAt-now > budgetBurst {
+		return false
+	}
+	const perMessageBytes = 2 << 10 // every batch costs each replica a signature check
+	b.emptyAt += time.Duration(bytes+perMessageBytes) * time.Second / budgetBytesPerSecond
+	return true
+}

@@ -1,0 +1,99 @@
+package core
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+// writer tracks what has reached the disk.
+type writer struct {
+	pending  []pendingWrite
+	written  uint64       // the log up to here can be read back
+	held     ledger.Point // the log up to here survives a power loss
+	heldTerm uint64
+}
+
+type pendingWrite struct {
+	last  ledger.Point
+	term  uint64
+	sync  bool
+	since time.Duration
+	// responses are Raft's votes and acknowledgements, which wait for the write.
+	responses []*raftpb.Message
+}
+
+// appendEntries adds entries to the log and asks for them to be written, along
+// with the commit index that came with them: Raft relies on a node that holds
+// one change of seats knowing that the one before is committed.
+func (c *Core) appendEntries(entries []*ledger.Entry, commit uint64) {
+	if previous, _ := c.log.point(entries[0].Index - 1); previous.Index < c.log.last().Index {
+		c.writer.truncate(previous)
+		for _, p := range c.peers.list {
+			p.feed.next = min(p.feed.next, entries[0].Index)
+		}
+	}
+	c.log.append(entries)
+	c.noteLanded(entries)
+	c.commitTo(commit)
+	c.write(Write{Entries: entries})
+}
+
+func (w *writer) truncate(last ledger.Point) {
+	w.written = min(w.written, last.Index)
+	if w.held.Index > last.Index {
+		w.held = last
+	}
+	for i := range w.pending {
+		if w.pending[i].last.Index > last.Index {
+			w.pending[i].last = last
+		}
+	}
+}
+
+// write queues a write with the present state. A voter syncs every write; a
+// mirror can fetch its log again, so it does not.
+func (c *Core) write(w Write) {
+	w.State = &wire.State{Term: c.term, Vote: c.vote, Commit: c.commit}
+	if !c.log.last().Before(c.recovery.floor) {
+		w.State.Member = c.member
+	}
+	w.Sync = w.Sync || c.member != 0
+	c.out.Writes = append(c.out.Writes, w)
+	c.writer.pending = append(c.writer.pending, pendingWrite{last: c.log.last(), term: c.term, sync: w.Sync, since: c.now})
+}
+
+// afterWrites delivers Raft's responses once all that is queued is on disk.
+func (c *Core) afterWrites(responses []*raftpb.Message) {
+	if n := len(c.writer.pending); n > 0 {
+		c.writer.pending[n-1].responses = append(c.writer.pending[n-1].responses, responses...)
+		return
+	}
+	c.deliver(responses)
+}
+
+// Written reports that the oldest n writes are done.
+func (c *Core) Written(n int) {
+	w := &c.writer
+	var responses []*raftpb.Message
+	for _, done := range w.pending[:n] {
+		w.written = done.last.Index
+		if done.sync {
+			w.held, w.heldTerm = done.last, done.term
+			c.oweWhere(func(p *peer) bool { return p.status.GetMember() != 0 || p.status.GetRecovering() })
+		}
+		responses = append(responses, done.responses...)
+	}
+	clear(w.pending[:n])
+	w.pending = w.pending[n:]
+	c.deliver(responses)
+	c.drainRaft()
+}
+
+// diskStalled reports whether a write has been waiting for far too long.
+func (c *Core) diskStalled() bool {
+	return len(c.writer.pending) > 0 && c.now-c.writer.pending[0].since > max(time.Second, c.patientTimeout())
+}

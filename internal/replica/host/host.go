@@ -1,0 +1,158 @@
+// Package host does a replica's disk and machine work, in plain blocking calls
+// with no goroutines, so that a node and a simulation run the same code.
+package host
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/replica/disk"
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+// Config describes a host.
+type Config struct {
+	FS      vfs.FS
+	Dir     string
+	Disk    disk.Options
+	Mark    Mark
+	Notary  ledger.Notary
+	Machine ledger.Machine
+	Roster  func() *ledger.Roster
+	Rand    *rand.Rand // used only by Open
+	// SnapshotBytes is the least amount of log between snapshots.
+	SnapshotBytes int
+}
+
+// Host is an open disk and the ledger rebuilt from it. Write belongs to one
+// goroutine; Apply, Certified and Install to another; the rest to any.
+type Host struct {
+	Config
+	Ledger *ledger.Ledger
+	store  *disk.Store
+	stamp  stamp
+	saver  saver
+}
+
+// Open rebuilds the machine from the disk. If the disk is damaged, the error
+// wraps disk.ErrCorrupt, and the caller may discard the folder and open again.
+func Open(cfg Config) (*Host, core.Boot, error) {
+	store, err := cfg.Disk.Open(cfg.FS, cfg.Dir)
+	if err != nil {
+		return nil, core.Boot{}, err
+	}
+	h := &Host{Config: cfg, store: store}
+	h.saver.gapBytes = cfg.SnapshotBytes + cfg.Rand.IntN(cfg.SnapshotBytes/2+1) // nodes take turns
+	boot, err := h.boot()
+	if err != nil {
+		return nil, core.Boot{}, errors.Join(err, store.Close())
+	}
+	return h, boot, nil
+}
+
+func (h *Host) boot() (boot core.Boot, err error) {
+	if boot.State, err = h.proveState(); err != nil {
+		return boot, err
+	}
+	h.Ledger = ledger.New(h.Notary, h.Machine, h.Roster)
+	if _, err := RestoreStored(h.store, h.Ledger); err != nil {
+		return boot, err
+	}
+	boot.View = h.Ledger.View()
+	h.saver.rosterVersion = boot.View.Roster.Version
+	at := boot.View.Applied
+	// A crash while installing a snapshot can leave an older history beside it.
+	if stored, err := h.store.Read(at.Index, 0); err == nil && len(stored) > 0 && stored[0].Chain != at.Chain {
+		return boot, h.store.Restart(at.Index)
+	}
+	err = Replay(h.store, at, func(e *ledger.Entry) error {
+		boot.Entries = append(boot.Entries, e)
+		return nil
+	})
+	return boot, err
+}
+
+// Replay visits the stored entries after a point, checking the chain of hashes.
+func Replay(store *disk.Store, after ledger.Point, visit func(*ledger.Entry) error) error {
+	for _, last := store.Bounds(); after.Index < last; {
+		stored, err := store.Read(after.Index+1, 4<<20)
+		if err != nil {
+			return fmt.Errorf("read entry %d: %w", after.Index+1, err)
+		}
+		for _, s := range stored {
+			e := ledger.NewEntry(after, s.Term, s.Kind, s.Data)
+			if e.Chain != s.Chain {
+				return fmt.Errorf("entry %d does not follow the one before: %w", s.Index, disk.ErrCorrupt)
+			}
+			if err := visit(e); err != nil {
+				return err
+			}
+			after = e.Point
+		}
+	}
+	return nil
+}
+
+// Write carries out writes in order, with at most one sync for each run of them
+// that one record can hold.
+func (h *Host) Write(writes []core.Write) error {
+	var entries []disk.Entry
+	sync := false
+	for i, w := range writes {
+		if w.Restart {
+			if err := h.store.Restart(w.RestartAfter); err != nil {
+				return err
+			}
+		}
+		if len(entries) > 0 && len(w.Entries) > 0 { // drop those that w replaces
+			entries = entries[:max(0, int(w.Entries[0].Index)-int(entries[0].Index))]
+		}
+		for _, e := range w.Entries {
+			entries = append(entries, disk.Entry{Index: e.Index, Term: e.Term, Kind: e.Kind, Chain: e.Chain, Data: e.Data})
+		}
+		sync = sync || w.Sync
+		if i+1 == len(writes) || writes[i+1].Restart || len(entries) >= maxRecordEntries {
+			if err := h.append(w.State, entries, sync); err != nil {
+				return err
+			}
+			entries, sync = entries[:0], false
+		}
+	}
+	return nil
+}
+
+const maxRecordEntries = 4096
+
+// Read returns stored entries for a follower, or none if they are gone or
+// damaged, in which case the follower takes a snapshot instead.
+func (h *Host) Read(r core.Read) []*ledger.Entry {
+	stored, err := h.store.Read(r.From, r.MaxBytes)
+	h.saver.noteDamage(err)
+	entries := make([]*ledger.Entry, len(stored))
+	for i, s := range stored {
+		entries[i] = &ledger.Entry{Point: ledger.Point{Term: s.Term, Index: s.Index, Chain: s.Chain}, Kind: s.Kind, Data: s.Data}
+	}
+	return entries
+}
+
+// Close releases the disk, once nothing else is running.
+func (h *Host) Close() error {
+	h.saver.drop()
+	return h.store.Close()
+}
+
+func decodeState(data []byte) (*wire.State, error) {
+	state := &wire.State{}
+	if err := state.UnmarshalVT(data); err != nil {
+		return nil, fmt.Errorf("decode the stored state: %w: %w", disk.ErrCorrupt, err)
+	}
+	if state.Version > wire.Version {
+		return nil, disk.ErrNewerFormat
+	}
+	return state, nil
+}

@@ -1,0 +1,143 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+
+	"github.com/airpact/airpact/internal/replica/disk"
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+// saver decides when to take a snapshot. One is captured at a checkpoint and
+// saved once a majority has signed that checkpoint, so every stored snapshot
+// carries its own proof.
+type saver struct {
+	gapBytes      int
+	sinceBytes    int    // of log since the last capture
+	rosterVersion uint64 // a snapshot signed with retired keys is no use to others
+	captured      *capture
+	saving        atomic.Bool
+	lastBytes     atomic.Int64
+	needed        atomic.Bool // the stored snapshot or log is damaged, or a save failed
+}
+
+type capture struct {
+	index   uint64
+	ledger  *wire.Ledger
+	write   func(io.Writer) error
+	release func()
+}
+
+// entryCostBytes stands for the time that replaying any entry takes, however small.
+const entryCostBytes = 1 << 10
+
+func (s *saver) drop() {
+	if s.captured != nil {
+		s.captured.release()
+		s.captured = nil
+	}
+}
+
+func (s *saver) noteDamage(err error) {
+	if errors.Is(err, disk.ErrCorrupt) {
+		s.needed.Store(true)
+	}
+}
+
+// Apply applies the next committed entry.
+func (h *Host) Apply(e *ledger.Entry) ledger.Outcome {
+	o := h.Ledger.Apply(e)
+	s := &h.saver
+	s.sinceBytes += len(e.Data) + entryCostBytes
+	if o.Checkpoint == nil || s.captured != nil || s.saving.Load() {
+		return o
+	}
+	// Writing no more snapshot than log keeps the cost for each entry constant.
+	if s.sinceBytes >= max(s.gapBytes, int(s.lastBytes.Load())) || s.rosterVersion != o.Roster.Version || s.needed.Load() {
+		s.captured = h.capture()
+	}
+	return o
+}
+
+func (h *Host) capture() *capture {
+	c := &capture{index: h.Ledger.View().Applied.Index, ledger: h.Ledger.State()}
+	c.write, c.release = h.Machine.Snapshot()
+	return c
+}
+
+// Certified takes a checkpoint that a majority signed. If a snapshot waits for
+// it, it returns the slow work of saving that, to be run on any goroutine.
+func (h *Host) Certified(cert *wire.Certificate) (save func() error) {
+	s := &h.saver
+	c := s.captured
+	if c == nil || cert.Point.Index < c.index {
+		return nil
+	}
+	if cert.Point.Index > c.index {
+		s.drop()
+		return nil
+	}
+	s.captured, s.sinceBytes, s.rosterVersion = nil, 0, h.Ledger.View().Roster.Version
+	s.saving.Store(true)
+	return func() error {
+		defer s.saving.Store(false)
+		return h.save(c, cert)
+	}
+}
+
+func (h *Host) save(c *capture, cert *wire.Certificate) error {
+	defer c.release()
+	head := ledger.Encode(&wire.Snapshot{Version: wire.Version, Certificate: cert, Ledger: c.ledger})
+	var size counter
+	err := h.store.SaveSnapshot(c.index, head, func(w io.Writer) error { return c.write(io.MultiWriter(w, &size)) })
+	h.saver.needed.Store(err != nil)
+	h.saver.lastBytes.Store(int64(size))
+	return err
+}
+
+type counter int64
+
+func (c *counter) Write(p []byte) (int, error) {
+	*c += counter(len(p))
+	return len(p), nil
+}
+
+// RestoreStored loads a store's snapshot into a ledger, and returns its
+// certificate, or nil if there is no snapshot.
+func RestoreStored(store *disk.Store, l *ledger.Ledger) (*wire.Certificate, error) {
+	_, meta, body, err := store.OpenSnapshot()
+	if errors.Is(err, disk.ErrNoSnapshot) {
+		return nil, nil //nolint:nilnil // no snapshot is not a failure
+	} else if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	var head wire.Snapshot
+	if err := head.UnmarshalVT(meta); err != nil {
+		return nil, fmt.Errorf("decode the snapshot's header: %w: %w", disk.ErrCorrupt, err)
+	}
+	// Only the checksums can say that it is damaged. Any other failure, such as
+	// a later format or a full disk, must not cost the node its data.
+	source := &watchedReader{Reader: body}
+	if err := l.Restore(&head, source); err != nil {
+		return nil, errors.Join(err, source.err)
+	}
+	return head.Certificate, nil
+}
+
+// watchedReader remembers a failure of the reader itself.
+type watchedReader struct {
+	io.Reader
+	err error
+}
+
+func (r *watchedReader) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	if err != nil && err != io.EOF { //nolint:errorlint // io.EOF is never wrapped
+		r.err = err
+	}
+	return n, err
+}

@@ -1,0 +1,80 @@
+package host
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"net/http/httputil"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+// The ways in which Install fails, besides a broken stream.
+var (
+	// ErrDoctored means that the snapshot is not what a majority signed. Nothing changed.
+	ErrDoctored = errors.New("the snapshot does not match a majority's signatures")
+	// ErrUnsaved means that the machine holds the snapshot but the disk does
+	// not. The host must be opened again.
+	ErrUnsaved = errors.New("the snapshot could not be saved")
+)
+
+const maxSnapshotBytes = 64 << 30
+
+// SendSnapshot streams the stored snapshot: its header, then its body in
+// chunks, so that the receiver can tell a broken stream from a false one.
+func (h *Host) SendSnapshot(w io.Writer) (err error) {
+	defer func() { h.saver.noteDamage(err) }()
+	_, meta, body, err := h.store.OpenSnapshot()
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	var head wire.Snapshot
+	if err := head.UnmarshalVT(meta); err != nil {
+		return err
+	}
+	if _, err := protodelim.MarshalTo(w, &head); err != nil {
+		return err
+	}
+	chunks := httputil.NewChunkedWriter(w)
+	if _, err := io.Copy(chunks, body); err != nil {
+		return err
+	}
+	return chunks.Close()
+}
+
+// Install checks a streamed snapshot, restores the machine from it and saves it.
+func (h *Host) Install(stream io.Reader, f core.Fetch) (*ledger.View, error) {
+	r := bufio.NewReaderSize(io.LimitReader(stream, maxSnapshotBytes), 256<<10)
+	var head wire.Snapshot
+	if err := protodelim.UnmarshalFrom(r, &head); err != nil {
+		return nil, fmt.Errorf("read the snapshot's header: %w", err)
+	}
+	cert := head.GetCertificate()
+	switch {
+	case head.Version > wire.Version:
+		return nil, ledger.ErrSnapshotFormat
+	case cert.GetPoint().GetIndex() <= f.After:
+		return nil, errors.New("the snapshot is no newer than this node's log")
+	case f.Signers != nil && !h.Notary.Certified(f.Signers, cert):
+		return nil, ErrDoctored
+	}
+	body := &watchedReader{Reader: httputil.NewChunkedReader(r)}
+	if err := h.Ledger.Restore(&head, body); body.err != nil && err != nil {
+		return nil, fmt.Errorf("read the snapshot: %w", body.err)
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDoctored, err)
+	}
+	view := h.Ledger.View()
+	h.saver.drop()
+	h.saver.sinceBytes, h.saver.rosterVersion = 0, view.Roster.Version
+	if err := h.save(h.capture(), cert); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnsaved, err)
+	}
+	return &view, nil
+}

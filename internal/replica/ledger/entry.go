@@ -1,0 +1,78 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"sync"
+	"sync/atomic"
+
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+// Point names a log entry and, through Chain, everything before it.
+type Point struct {
+	Term, Index uint64
+	Chain       [32]byte
+}
+
+// Before orders points as Raft orders logs: by term, then by length.
+func (p Point) Before(q Point) bool {
+	return p.Term < q.Term || (p.Term == q.Term && p.Index < q.Index)
+}
+
+// Wire encodes the point.
+func (p Point) Wire() *wire.Point {
+	return &wire.Point{Term: p.Term, Index: p.Index, Chain: p.Chain[:]}
+}
+
+// PointOf decodes a point. A malformed chain simply matches nothing.
+func PointOf(w *wire.Point) Point {
+	p := Point{Term: w.GetTerm(), Index: w.GetIndex()}
+	copy(p.Chain[:], w.GetChain())
+	return p
+}
+
+// The kinds of entry. The numbers are the Raft library's.
+const (
+	KindPayload uint8 = 0 // a wire.Payload, or nothing
+	KindSeats   uint8 = 2 // a change of seats
+)
+
+// Entry is one log entry. Its exported fields never change.
+type Entry struct {
+	Point
+	Kind uint8
+	Data []byte
+
+	once     sync.Once
+	begun    atomic.Bool
+	prepared *prepared // set by Prepare, dropped by Apply
+}
+
+// NewEntry makes the entry that follows previous.
+func NewEntry(previous Point, term uint64, kind uint8, data []byte) *Entry {
+	e := &Entry{Point: Point{Term: term, Index: previous.Index + 1}, Kind: kind, Data: data}
+	head := make([]byte, 0, 64)
+	head = append(head, previous.Chain[:]...)
+	head = binary.BigEndian.AppendUint64(head, e.Index)
+	head = binary.BigEndian.AppendUint64(head, term)
+	h := sha256.New()
+	h.Write(append(head, kind))
+	h.Write(data)
+	h.Sum(e.Chain[:0])
+	return e
+}
+
+// Wire encodes the entry. Receivers compute the chain themselves.
+func (e *Entry) Wire() *wire.Entry {
+	return &wire.Entry{Index: e.Index, Term: e.Term, Kind: uint32(e.Kind), Data: e.Data}
+}
+
+// Prepared reports whether preparing the entry has begun.
+func (e *Entry) Prepared() bool { return e.begun.Load() }
+
+// SizeBytes estimates the memory that the entry holds.
+func (e *Entry) SizeBytes() int { return SizeBytes(e.Data) }
+
+// SizeBytes estimates the memory of an entry with this data.
+func SizeBytes(data []byte) int { return len(data) + 160 }

@@ -1,0 +1,134 @@
+package ledger
+
+import (
+	"sync/atomic"
+
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+// MaxBatchCommands bounds the work that one signature can demand.
+const MaxBatchCommands = 1024
+
+// Ledger applies committed entries to a machine. Prepare may be called from any
+// goroutine; everything else belongs to one.
+type Ledger struct {
+	notary   Notary
+	machine  Machine
+	rosterOf func() *Roster
+	roster   atomic.Pointer[Roster]
+
+	applied  Point
+	seats    *Seats
+	sessions map[string]uint64 // each node's last applied batch
+}
+
+// View is what the protocol needs to know of the applied state.
+type View struct {
+	Applied Point
+	Roster  *Roster
+	Seats   *Seats
+	Session uint64 // this node's last applied batch
+}
+
+// Outcome is what applying one entry did.
+type Outcome struct {
+	View
+	// Own is this node's batch, if the entry applied one, with a result for each command.
+	Own     *wire.Batch
+	Results []any
+	// Checkpoint is this node's unsigned statement, if the entry asked for one,
+	// and Previous the unchecked certificate that the entry carried.
+	Checkpoint, Previous *wire.Certificate
+	// Forged says that the entry was malformed or lacked a valid signature, and was skipped.
+	Forged bool
+}
+
+// New resets the machine and starts before the first entry.
+func New(notary Notary, machine Machine, roster func() *Roster) *Ledger {
+	machine.Reset()
+	l := &Ledger{notary: notary, machine: machine, rosterOf: roster, sessions: map[string]uint64{}}
+	l.roster.Store(roster())
+	l.seats = firstSeats(roster())
+	return l
+}
+
+// View returns the present view.
+func (l *Ledger) View() View {
+	return View{Applied: l.applied, Roster: l.roster.Load(), Seats: l.seats, Session: l.sessions[l.notary.Node]}
+}
+
+// prepared is an entry decoded, verified against one roster and readied by the machine.
+type prepared struct {
+	roster   *Roster
+	payload  wire.Payload
+	party    string // "" unless the batch is validly signed
+	commands []any
+}
+
+// Prepare does an entry's unordered work ahead of Apply. It is optional.
+func (l *Ledger) Prepare(e *Entry) {
+	e.begun.Store(true)
+	e.once.Do(func() { e.prepared = l.prepare(e) })
+}
+
+func (l *Ledger) prepare(e *Entry) *prepared {
+	p := &prepared{roster: l.roster.Load()}
+	if e.Kind != KindPayload || p.payload.UnmarshalVT(e.Data) != nil {
+		p.payload.Reset()
+		return p
+	}
+	b := p.payload.Batch
+	if b == nil || len(b.Commands) > MaxBatchCommands {
+		return p
+	}
+	if p.party = l.notary.Signer(p.roster, l.notary.Batch(b), b.Node, b.Signature); p.party == "" {
+		return p
+	}
+	p.commands = make([]any, len(b.Commands))
+	for i, command := range b.Commands {
+		p.commands[i] = l.machine.Prepare(p.party, command)
+	}
+	return p
+}
+
+// Apply applies the next committed entry.
+func (l *Ledger) Apply(e *Entry) Outcome {
+	l.Prepare(e)
+	p := e.prepared
+	if p == nil || p.roster != l.roster.Load() { // keys may have changed since
+		p = l.prepare(e)
+	}
+	e.prepared = nil
+	l.applied = e.Point
+
+	var o Outcome
+	switch {
+	case e.Kind == KindSeats:
+		o.Forged = l.moveSeats(e, p.roster)
+	case p.party != "":
+		l.applyBatch(p, &o)
+	case p.payload.Batch == nil && p.payload.Checkpoint != nil:
+		o.Checkpoint, o.Previous = l.statement(), p.payload.Checkpoint.Previous
+	default:
+		o.Forged = len(e.Data) > 0
+	}
+	o.View = l.View()
+	return o
+}
+
+// applyBatch skips a batch unless it is its node's newest, which makes resent,
+// replayed and reordered batches harmless.
+func (l *Ledger) applyBatch(p *prepared, o *Outcome) {
+	b := p.payload.Batch
+	if b.Seq <= l.sessions[b.Node] {
+		return
+	}
+	l.sessions[b.Node] = b.Seq
+	for i, command := range p.commands {
+		p.commands[i] = l.machine.Apply(p.party, command)
+	}
+	if b.Node == l.notary.Node {
+		o.Own, o.Results = b, p.commands
+	}
+	l.roster.Store(l.rosterOf())
+}

@@ -1,0 +1,163 @@
+package ledger
+
+import (
+	"hash/fnv"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+// Seat is one party's vote. Member is its Raft id, which is never reused.
+type Seat struct {
+	Party, Node string
+	Member      uint64
+	Nonce       uint64 // from the claim, so that the claimant knows its own
+}
+
+// Seats is the Raft configuration. It is immutable. While a seat moves,
+// decisions need a majority of Current and one of Outgoing, and each has one
+// seat for each party, so no party ever has two votes.
+type Seats struct {
+	Current, Outgoing []Seat
+	At                uint64 // the entry that made it
+}
+
+const nodeBits = 20
+
+// memberID ties an id to its node, so that no node can vote or ask for votes
+// under another's id, even one that the listener has not heard of yet.
+func memberID(serial uint64, node string) uint64 {
+	h := fnv.New32a()
+	h.Write([]byte(node))
+	return serial<<nodeBits | uint64(h.Sum32())%(1<<nodeBits)
+}
+
+// Owns reports whether a member id can be this node's.
+func Owns(node string, member uint64) bool {
+	return member>>nodeBits != 0 && member>>62 == 0 && memberID(member>>nodeBits, node) == member
+}
+
+// maxFirstSeats keeps the first ids apart from those made from log indexes.
+const maxFirstSeats = 1024
+
+// MadeBy reports whether a member id dates from this entry or an earlier one.
+func MadeBy(member, index uint64) bool { return member>>nodeBits <= maxFirstSeats+index }
+
+func firstSeats(r *Roster) *Seats {
+	s := &Seats{}
+	for i, p := range r.Parties {
+		if len(p.Nodes) > 0 {
+			node := p.Nodes[0].Name
+			s.Current = append(s.Current, Seat{Party: p.ID, Node: node, Member: memberID(uint64(i)+1, node)})
+		}
+	}
+	return s
+}
+
+// All returns the current seats, then the outgoing ones that differ.
+func (s *Seats) All() []Seat {
+	all := slices.Clip(s.Current)
+	for _, seat := range s.Outgoing {
+		if !slices.Contains(s.Current, seat) {
+			all = append(all, seat)
+		}
+	}
+	return all
+}
+
+// Find returns the first seat of All that matches, or the zero Seat.
+func (s *Seats) Find(match func(Seat) bool) Seat {
+	for _, set := range [2][]Seat{s.Current, s.Outgoing} {
+		if i := slices.IndexFunc(set, match); i >= 0 {
+			return set[i]
+		}
+	}
+	return Seat{}
+}
+
+// OfNode returns the seat that a node holds, or the zero Seat.
+func (s *Seats) OfNode(node string) Seat {
+	return s.Find(func(seat Seat) bool { return seat.Node == node })
+}
+
+// OfParty returns a party's seat, or the zero Seat.
+func (s *Seats) OfParty(party string) Seat {
+	return s.Find(func(seat Seat) bool { return seat.Party == party })
+}
+
+// Has reports whether a member id is in force.
+func (s *Seats) Has(member uint64) bool {
+	return s.Find(func(seat Seat) bool { return seat.Member == member }).Member != 0
+}
+
+// ConfState is the same configuration for the Raft library.
+func (s *Seats) ConfState() *raftpb.ConfState {
+	members := func(set []Seat) (ids []uint64) {
+		for _, seat := range set {
+			ids = append(ids, seat.Member)
+		}
+		return ids
+	}
+	return &raftpb.ConfState{Voters: members(s.Current), VotersOutgoing: members(s.Outgoing), AutoLeave: new(len(s.Outgoing) > 0)}
+}
+
+// Change is the step that led to s, for the Raft library.
+func (s *Seats) Change() *raftpb.ConfChangeV2 {
+	cc := &raftpb.ConfChangeV2{}
+	if len(s.Outgoing) == 0 {
+		return cc
+	}
+	cc.Transition = raftpb.ConfChangeTransitionJointImplicit.Enum()
+	add := func(kind raftpb.ConfChangeType, set, other []Seat) {
+		for _, seat := range set {
+			if !slices.Contains(other, seat) {
+				cc.Changes = append(cc.Changes, &raftpb.ConfChangeSingle{Type: kind.Enum(), NodeId: new(seat.Member)})
+			}
+		}
+	}
+	add(raftpb.ConfChangeAddNode, s.Current, s.Outgoing)
+	add(raftpb.ConfChangeRemoveNode, s.Outgoing, s.Current)
+	return cc
+}
+
+// SeatProposal asks to drop the seats of removed parties and to honour a claim,
+// which may be nil. Its one change only marks it as the start of a move:
+// replicas work out the real changes themselves and never take the leader's.
+func SeatProposal(claim []byte) *raftpb.ConfChangeV2 {
+	return &raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{{}}, Context: claim}
+}
+
+// ClaimIn returns the unchecked claim of a KindSeats entry, or nil.
+func ClaimIn(e *Entry) *wire.Claim {
+	var cc raftpb.ConfChangeV2
+	claim := &wire.Claim{}
+	if proto.Unmarshal(e.Data, &cc) != nil || len(cc.Context) == 0 || claim.UnmarshalVT(cc.Context) != nil {
+		return nil
+	}
+	return claim
+}
+
+// moveSeats applies a KindSeats entry, and reports whether its claim was forged.
+func (l *Ledger) moveSeats(e *Entry, r *Roster) (forged bool) {
+	if joint := len(l.seats.Outgoing) > 0; joint || len(e.Data) == 0 {
+		if joint && len(e.Data) == 0 {
+			l.seats = &Seats{Current: l.seats.Current, At: e.Index}
+		}
+		return false
+	}
+	next := slices.DeleteFunc(slices.Clone(l.seats.Current), func(s Seat) bool { return !r.Has(s.Party) })
+	if c := ClaimIn(e); c != nil && c.SeatsAt == l.seats.At {
+		party := l.notary.Signer(r, l.notary.Claim(c), c.Node, c.Signature)
+		if forged = party == ""; !forged {
+			next = slices.DeleteFunc(next, func(s Seat) bool { return s.Party == party })
+			next = append(next, Seat{Party: party, Node: c.Node, Member: memberID(maxFirstSeats+e.Index, c.Node), Nonce: c.Nonce})
+		}
+	}
+	if len(next) > 0 && !slices.Equal(next, l.seats.Current) {
+		l.seats = &Seats{Current: next, Outgoing: l.seats.Current, At: e.Index}
+	}
+	return forged
+}

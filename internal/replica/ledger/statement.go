@@ -1,0 +1,104 @@
+package ledger
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+// A Statement is the digest of something that a node signs.
+type Statement [32]byte
+
+// Notary makes, signs and checks statements for one log.
+type Notary struct {
+	Group   string
+	Node    string
+	Key     ed25519.PrivateKey // nil where nothing is signed, as in an audit
+	Trusted bool               // every listed node is believed without a signature
+}
+
+func (n Notary) statement(kind string, numbers []uint64, fields ...[]byte) (s Statement) {
+	head := make([]byte, 0, 256)
+	head = append(head, "airpact/1/"+kind+"\x00"...)
+	head = binary.AppendUvarint(head, uint64(len(n.Group)))
+	head = append(head, n.Group...)
+	for _, v := range numbers {
+		head = binary.BigEndian.AppendUint64(head, v)
+	}
+	head = binary.AppendUvarint(head, uint64(len(fields)))
+	for _, f := range fields {
+		head = binary.AppendUvarint(head, uint64(len(f)))
+	}
+	h := sha256.New()
+	h.Write(head)
+	for _, f := range fields {
+		h.Write(f)
+	}
+	h.Sum(s[:0])
+	return s
+}
+
+// Batch states that a node proposes these commands.
+func (n Notary) Batch(b *wire.Batch) Statement {
+	if n.Trusted {
+		return Statement{}
+	}
+	return n.statement("batch", []uint64{b.Seq, b.Boot}, append([][]byte{[]byte(b.Node)}, b.Commands...)...)
+}
+
+// Vote states that a node may lead in a term.
+func (n Notary) Vote(term uint64, node string) Statement {
+	return n.statement("vote", []uint64{term}, []byte(node))
+}
+
+// Claim states that a node wants its party's seat.
+func (n Notary) Claim(c *wire.Claim) Statement {
+	return n.statement("claim", []uint64{c.Nonce, c.SeatsAt}, []byte(c.Node))
+}
+
+// Checkpoint states what the log and the state were at one entry.
+func (n Notary) Checkpoint(c *wire.Certificate) Statement {
+	p := c.GetPoint()
+	return n.statement("checkpoint", []uint64{p.GetTerm(), p.GetIndex()}, p.GetChain(), c.GetMachineHash(), c.GetLedgerHash())
+}
+
+// Sign signs as this node.
+func (n Notary) Sign(s Statement) *wire.Signature {
+	if n.Trusted {
+		return &wire.Signature{Node: n.Node}
+	}
+	return &wire.Signature{Node: n.Node, Signature: ed25519.Sign(n.Key, s[:])}
+}
+
+// Signer returns the party of the node that signed, or "" if it did not.
+func (n Notary) Signer(r *Roster, s Statement, node string, signature []byte) string {
+	party, key := r.Find(node)
+	if party == nil {
+		return ""
+	}
+	if !n.Trusted && (len(key) != ed25519.PublicKeySize || !ed25519.Verify(key, s[:], signature)) {
+		return ""
+	}
+	return party.ID
+}
+
+// Signers returns the distinct parties with a valid signature. It checks no
+// more signatures than there are parties.
+func (n Notary) Signers(r *Roster, s Statement, signatures []*wire.Signature) []string {
+	var parties []string
+	for _, sig := range signatures[:min(len(signatures), len(r.Parties))] {
+		party := n.Signer(r, s, sig.GetNode(), sig.GetSignature())
+		if party != "" && !slices.Contains(parties, party) {
+			parties = append(parties, party)
+		}
+	}
+	return parties
+}
+
+// Certified reports whether a majority of parties signed the checkpoint.
+func (n Notary) Certified(r *Roster, c *wire.Certificate) bool {
+	return len(n.Signers(r, n.Checkpoint(c), c.GetSignatures())) >= Majority(len(r.Parties))
+}

@@ -1,0 +1,171 @@
+package replica
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/replica/disk"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+// Replica is one node's copy of a log. It is safe for concurrent use.
+type Replica struct {
+	cfg     Config
+	mark    *disk.Mark
+	current atomic.Pointer[run] // never nil, but stopped while the disk is being reopened
+	trouble atomic.Pointer[Alarm]
+	closing chan struct{}
+	closed  chan error
+	close   func() error
+}
+
+var started = time.Now()
+
+// now is monotonic, so setting the wall clock changes nothing here.
+func now() time.Duration { return core.Epoch + time.Since(started) }
+
+// Open restores the machine from the disk and joins the log.
+func Open(cfg Config) (*Replica, error) {
+	r := &Replica{cfg: cfg, closing: make(chan struct{}), closed: make(chan error, 1)}
+	r.close = sync.OnceValue(r.shutDown)
+	if err := r.openFirst(); err != nil {
+		return nil, err
+	}
+	cfg.Network.Listen(r.onMessage, r.onDown, r.onStream)
+	go func() { r.closed <- r.supervise() }()
+	return r, nil
+}
+
+func (r *Replica) onMessage(from string, message []byte) {
+	var env wire.Envelope
+	if env.UnmarshalVT(message) == nil {
+		r.current.Load().with(func(c *core.Core) { c.Receive(from, &env) })
+	}
+}
+
+func (r *Replica) onDown(peer string) {
+	r.current.Load().with(func(c *core.Core) { c.PeerDown(peer) })
+}
+
+func (r *Replica) onStream(from string, conn net.Conn) {
+	r.current.Load().serveSnapshot(from, conn)
+}
+
+type pending struct {
+	done  chan struct{}
+	value any
+	err   error
+}
+
+func (p *pending) finish(value any, err error) {
+	p.value, p.err = value, err
+	close(p.done)
+}
+
+func (p *pending) Wait(ctx context.Context) (any, error) {
+	select {
+	case <-p.done:
+		return p.value, p.err
+	case <-ctx.Done():
+		return nil, ErrUnknown
+	}
+}
+
+// Submit proposes a command, which the replica then sees through changes of
+// leader and applies at most once. After an error, nothing was proposed.
+func (r *Replica) Submit(command []byte, class Class) (Pending, error) {
+	p := &pending{done: make(chan struct{})}
+	err := ErrNoMajority
+	r.current.Load().with(func(c *core.Core) { err = c.Submit(command, class, p) })
+	if err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// Propose submits a command and waits for its result.
+func (r *Replica) Propose(ctx context.Context, command []byte, class Class) (any, error) {
+	p, err := r.Submit(command, class)
+	if err != nil {
+		return nil, err
+	}
+	return p.Wait(ctx)
+}
+
+// Barrier returns once the local machine shows all that was acknowledged, at any
+// node, before the call. It fails with ErrNoMajority.
+func (r *Replica) Barrier(ctx context.Context) error {
+	b := r.current.Load().joinBarrier()
+	if b == nil {
+		return ErrNoMajority
+	}
+	select {
+	case <-b.done:
+		return b.err
+	case <-ctx.Done():
+		return ErrNoMajority
+	}
+}
+
+func (u *run) joinBarrier() *barrier {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	t := now()
+	if u.stopped || !u.core.At(t).Available() {
+		return nil
+	}
+	round := u.core.WantFresh()
+	if n := len(u.barriers); n > 0 && u.barriers[n-1].round == round {
+		return u.barriers[n-1]
+	}
+	b := &barrier{round: round, done: make(chan struct{})}
+	u.barriers = append(u.barriers, b)
+	u.dispatch(u.core.Flush(), t)
+	return b
+}
+
+// Available returns ErrNoMajority if a command or a barrier would be refused at once.
+func (r *Replica) Available() error {
+	u := r.current.Load()
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.stopped || !u.core.At(now()).Available() {
+		return ErrNoMajority
+	}
+	return nil
+}
+
+// Status describes the replica.
+func (r *Replica) Status() Status {
+	u := r.current.Load()
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if !u.stopped {
+		return u.core.At(now()).Status()
+	}
+	if a := r.trouble.Load(); a != nil {
+		return Status{Waiting: a.Message, Alarms: []Alarm{*a}}
+	}
+	return Status{Waiting: "nothing: it has stopped"}
+}
+
+// Close hands over the lead, if it has it, and stops.
+func (r *Replica) Close() error { return r.close() }
+
+// handoverWait bounds how long a stopping leader stays to help elect the next.
+const handoverWait = 500 * time.Millisecond
+
+func (r *Replica) shutDown() error {
+	if s := r.Status(); s.IsLeader && len(s.Peers) > 1 {
+		r.current.Load().with(func(c *core.Core) { c.Resign("the node is stopping") })
+		for deadline := now() + handoverWait; now() < deadline && r.Status().Leader == ""; {
+			time.Sleep(5 * time.Millisecond)
+		}
+	}
+	close(r.closing)
+	return <-r.closed
+}

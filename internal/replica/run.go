@@ -1,0 +1,223 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/replica/host"
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+var errDiverged = errors.New("this node has diverged from the majority")
+
+// run is one opening of the disk: a core, and the goroutines that work for it.
+//
+// The core has no goroutine of its own. Whoever has an event takes the lock,
+// reports it and hands on the work, so a message costs no extra wake-up.
+type run struct {
+	r      *Replica
+	host   *host.Host
+	ctx    context.Context //nolint:containedctx // the run's own lifetime
+	cancel context.CancelCauseFunc
+	tasks  sync.WaitGroup
+
+	writes   *queue[core.Write]
+	applies  *queue[task]
+	reads    *queue[core.Read]
+	prepares chan *ledger.Entry
+	serving  chan struct{} // a slot for each snapshot being sent
+
+	mu       sync.Mutex
+	core     *core.Core
+	stopped  bool
+	timer    *time.Timer
+	wakeAt   time.Duration
+	barriers []*barrier // by round
+}
+
+// task is one step for the goroutine that owns the machine.
+type task struct {
+	entry     *ledger.Entry
+	certified *wire.Certificate
+	fetch     *core.Fetch
+}
+
+// barrier is the callers who wait for one round.
+type barrier struct {
+	round uint64
+	done  chan struct{}
+	err   error
+}
+
+// prepareAhead is how many entries may be prepared before their turn.
+const prepareAhead = 64
+
+func startRun(r *Replica, h *host.Host, c *core.Core) *run {
+	u := &run{
+		r: r, host: h, core: c, writes: newQueue[core.Write](), applies: newQueue[task](), reads: newQueue[core.Read](),
+		prepares: make(chan *ledger.Entry, 4*prepareAhead), serving: make(chan struct{}, 4),
+	}
+	u.ctx, u.cancel = context.WithCancelCause(context.Background())
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.timer = time.AfterFunc(0, func() {
+		u.with(func(*core.Core) { u.wakeAt = 0 })
+	})
+	u.tasks.Go(func() { u.cancel(u.writes.drain(u.ctx, u.write)) })
+	u.tasks.Go(func() { u.cancel(u.applies.drain(u.ctx, u.apply)) })
+	u.tasks.Go(func() { u.cancel(u.reads.drain(u.ctx, u.read)) })
+	for range min(runtime.GOMAXPROCS(0), 8) {
+		u.tasks.Go(u.prepare)
+	}
+	return u
+}
+
+// with reports an event to the core and hands on the work that results. It
+// returns false if the run has stopped.
+func (u *run) with(event func(*core.Core)) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.stopped {
+		return false
+	}
+	t := now()
+	event(u.core.At(t))
+	u.dispatch(u.core.Flush(), t)
+	return true
+}
+
+func (u *run) dispatch(out *core.Output, t time.Duration) {
+	defer out.Clear()
+	u.writes.push(out.Writes...)
+	for _, s := range out.Sends {
+		u.r.cfg.Network.Send(s.To, ledger.Encode(s.Envelope))
+	}
+	for _, res := range out.Results {
+		if p, ok := res.Ticket.(*pending); ok {
+			p.finish(res.Value, res.Err)
+		}
+	}
+	for _, e := range out.Apply {
+		u.applies.push(task{entry: e})
+	}
+	if out.Certified != nil || out.Fetch != nil {
+		u.applies.push(task{certified: out.Certified, fetch: out.Fetch})
+	}
+	for _, e := range out.Prepare {
+		u.prepareSoon(e)
+	}
+	u.reads.push(out.Reads...)
+	for _, a := range out.Alarms {
+		u.r.report(a)
+	}
+	if out.Rebuild {
+		u.cancel(errDiverged)
+	}
+	u.releaseBarriers()
+	if u.wakeAt == 0 || out.WakeAt < u.wakeAt {
+		u.wakeAt = out.WakeAt
+		u.timer.Reset(out.WakeAt - t)
+	}
+}
+
+func (u *run) releaseBarriers() {
+	for len(u.barriers) > 0 {
+		b := u.barriers[0]
+		if b.round > u.core.Fresh() {
+			if u.core.Available() && !u.stopped {
+				return
+			}
+			b.err = ErrNoMajority
+		}
+		close(b.done)
+		u.barriers = u.barriers[1:]
+	}
+}
+
+// stop ends the run and waits for its goroutines.
+func (u *run) stop() error {
+	u.cancel(nil)
+	u.with(func(c *core.Core) {
+		u.stopped = true
+		c.Abandon()
+	})
+	u.timer.Stop()
+	u.tasks.Wait()
+	return u.host.Close()
+}
+
+func (u *run) write(writes []core.Write) error {
+	if err := u.host.Write(writes); err != nil {
+		return err
+	}
+	u.with(func(c *core.Core) { c.Written(len(writes)) })
+	return nil
+}
+
+func (u *run) read(reads []core.Read) error {
+	for _, r := range reads {
+		entries := u.host.Read(r)
+		u.with(func(c *core.Core) { c.ReadDone(r, entries) })
+	}
+	return nil
+}
+
+func (u *run) prepareSoon(e *ledger.Entry) {
+	select {
+	case u.prepares <- e:
+	default: // it is prepared in its turn
+	}
+}
+
+func (u *run) prepare() {
+	for {
+		select {
+		case <-u.ctx.Done():
+			return
+		case e := <-u.prepares:
+			u.host.Ledger.Prepare(e)
+		}
+	}
+}
+
+// reportEvery bounds how long readers wait to hear of progress through a long backlog.
+const reportEvery = 16
+
+func (u *run) apply(tasks []task) error {
+	var unreported []ledger.Outcome
+	report := func() {
+		if len(unreported) > 0 {
+			u.with(func(c *core.Core) { c.Applied(unreported) })
+			unreported = unreported[:0]
+		}
+	}
+	defer report()
+	ahead := 1
+	for i, t := range tasks {
+		if u.ctx.Err() != nil {
+			return nil
+		}
+		for ; ahead < min(len(tasks), i+prepareAhead); ahead++ {
+			if e := tasks[ahead].entry; e != nil && !e.Prepared() {
+				u.prepareSoon(e)
+			}
+		}
+		if t.entry == nil {
+			report()
+			if err := u.keep(t); err != nil {
+				return err
+			}
+			continue
+		}
+		o := u.host.Apply(t.entry)
+		if unreported = append(unreported, o); o.Own != nil || len(unreported) >= reportEvery {
+			report()
+		}
+	}
+	return nil
+}

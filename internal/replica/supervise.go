@@ -1,0 +1,131 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/replica/disk"
+	"github.com/airpact/airpact/internal/replica/host"
+	"github.com/airpact/airpact/internal/replica/ledger"
+)
+
+const (
+	snapshotBytes = 64 << 20 // about 25,000 ordinary entries, which replay in a second
+	keepBytes     = 8 << 20
+	reopenEvery   = time.Second
+)
+
+func (r *Replica) openFirst() (err error) {
+	if r.cfg.Logger == nil {
+		r.cfg.Logger = slog.New(slog.DiscardHandler)
+	}
+	if err := os.MkdirAll(r.cfg.Dir, 0o700); err != nil {
+		return err
+	}
+	if r.mark, err = disk.OpenMark(r.cfg.Dir, r.cfg.Group+"/"+r.cfg.Node); err != nil {
+		return err
+	}
+	if err := r.open(nil); err != nil {
+		return errors.Join(err, r.mark.Close())
+	}
+	r.cfg.TrustDisk = false
+	return nil
+}
+
+// open starts a run. A damaged disk is set aside, since the others hold all that it did.
+func (r *Replica) open(alarm *Alarm) error {
+	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) //nolint:gosec // seeded by the runtime's secure generator
+	notary := ledger.Notary{Group: r.cfg.Group, Node: r.cfg.Node, Key: r.cfg.Key, Trusted: r.cfg.Trusted}
+	cfg := host.Config{
+		FS: vfs.Default, Dir: r.cfg.Dir, Mark: r.mark, Notary: notary, Machine: r.cfg.Machine, Roster: r.cfg.Roster,
+		Rand: random, SnapshotBytes: snapshotBytes,
+	}
+	h, boot, err := host.Open(cfg)
+	if errors.Is(err, disk.ErrCorrupt) {
+		if len(r.cfg.Roster().Parties) == 1 {
+			return fmt.Errorf("%s is the only voting copy, so restore it from a backup: %w", r.cfg.Dir, err)
+		}
+		alarm = &Alarm{Kind: core.AlarmDisk, Message: "the data was damaged and has been set aside: " + err.Error()}
+		if err = disk.Discard(cfg.FS, cfg.Dir); err == nil {
+			h, boot, err = host.Open(cfg)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("open %s: %w", r.cfg.Dir, err)
+	}
+	c := core.New(core.Config{
+		Notary: notary, Contacts: r.cfg.Contacts, Rand: random, Logger: r.cfg.Logger, KeepBytes: keepBytes, TrustDisk: r.cfg.TrustDisk,
+	}, boot, now())
+	if alarm != nil {
+		c.Raise(*alarm)
+	}
+	r.current.Store(startRun(r, h, c))
+	return nil
+}
+
+// supervise starts a new run whenever one fails, until the replica closes.
+// Meanwhile the node acknowledges nothing, and its status says why.
+func (r *Replica) supervise() error {
+	defer r.mark.Close()
+	for {
+		u := r.current.Load()
+		select {
+		case <-r.closing:
+			return u.stop()
+		case <-u.ctx.Done():
+		}
+		cause := context.Cause(u.ctx)
+		alarm := Alarm{Kind: core.AlarmDisk, Message: cause.Error()}
+		if errors.Is(cause, errDiverged) {
+			alarm.Kind = core.AlarmDiverged
+		}
+		r.trouble.Store(&alarm)
+		r.cfg.Logger.Error("stopped taking part", "cause", cause, "closing", u.stop())
+		if !r.reopen(alarm) {
+			return nil
+		}
+	}
+}
+
+func (r *Replica) reopen(alarm Alarm) bool {
+	discard := alarm.Kind == core.AlarmDiverged
+	for {
+		select {
+		case <-r.closing:
+			return false
+		case <-time.After(reopenEvery):
+		}
+		var err error
+		if discard {
+			err = disk.Discard(vfs.Default, r.cfg.Dir)
+		}
+		if err == nil {
+			discard = false
+			if err = r.open(&alarm); err == nil {
+				return true
+			}
+		}
+		r.trouble.Store(&Alarm{Kind: core.AlarmDisk, Message: err.Error()})
+	}
+}
+
+// report logs an alarm and keeps its evidence beside the data folder, where a rebuild leaves it alone.
+func (r *Replica) report(a Alarm) {
+	r.cfg.Logger.Error("alarm", "kind", a.Kind, "party", a.Party, "message", a.Message)
+	if a.Evidence == nil {
+		return
+	}
+	path := filepath.Join(r.cfg.Dir+".evidence", fmt.Sprintf("%s-%d.pb", a.Kind, time.Now().UnixMicro()))
+	if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, a.Evidence, 0o600)); err != nil {
+		r.cfg.Logger.Error("could not keep the evidence", "error", err)
+	}
+}
