@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -141,7 +142,7 @@ func (f *benchFlags) resolve(cmd *cobra.Command, scenario string) (sim.Config, e
 }
 
 // startPool starts a fresh pool, and returns what stops it and clears up.
-func (f *benchFlags) startPool(cmd *cobra.Command) (p *pool.Pool, stop func(), err error) {
+func (f *benchFlags) startPool(cmd *cobra.Command) (*pool.Pool, func(), error) {
 	options, err := f.local.resolve()
 	if err != nil {
 		return nil, nil, err
@@ -149,29 +150,38 @@ func (f *benchFlags) startPool(cmd *cobra.Command) (p *pool.Pool, stop func(), e
 	if f.providers > 0 {
 		options.Regions = pool.Grid(f.providers)
 	}
-	temporary, links := "", link.New()
+	temporary := ""
 	if options.Dir == "" {
 		if temporary, err = os.MkdirTemp("", "airpact-bench-"); err != nil {
 			return nil, nil, err
 		}
 		options.Dir = temporary
 	}
-	clearUp := func() { links.Close(); _ = os.RemoveAll(temporary) }
-	if p, err = pool.Create(options); err == nil && options.RoundTrip > 0 {
+	p, err := pool.Create(options)
+	if err != nil {
+		return nil, nil, errors.Join(err, os.RemoveAll(temporary))
+	}
+	links := link.New()
+	stop := func() {
+		p.Stop()
+		links.Close()
+		if temporary != "" {
+			_ = p.Remove()
+		}
+	}
+	p.Binary = cmp.Or(f.binary, p.Binary)
+	if options.RoundTrip > 0 {
 		err = spread(p, links, options.RoundTrip)
 	}
 	if err == nil {
-		if f.binary != "" {
-			p.Binary = f.binary
-		}
 		err = p.Start(cmd.Context())
 	}
 	if err != nil {
-		clearUp()
+		stop()
 		return nil, nil, err
 	}
 	cmd.PrintErrf("started %d nodes in %s\n", len(p.Nodes), p.Dir)
-	return p, func() { p.Stop(); clearUp() }, nil
+	return p, stop, nil
 }
 
 // spread routes every link between two providers through a proxy that delays it.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/node"
 	"github.com/airpact/airpact/internal/pool"
 	"github.com/airpact/airpact/internal/sim/traffic"
 )
@@ -75,7 +76,7 @@ func (l *Load) addRestarts(local *pool.Pool) {
 
 		pause(ctx, time.Until(start.Add(l.config.Duration/2)))
 		n.Kill()
-		err := os.RemoveAll(filepath.Join(n.Dir, "data"))
+		err := errors.Join(os.RemoveAll(filepath.Join(n.Dir, node.DataDir)), node.RemoveMarks(n.Dir))
 		if began = time.Now(); err == nil {
 			err = startUntil(ctx, n, func() bool { return votes(ctx, n) && serves() })
 		}

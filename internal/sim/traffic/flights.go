@@ -79,13 +79,12 @@ func fromHub(rng *rand.Rand, hub orb.Point, departure int64) *sketch {
 }
 
 // corridor draws a flight that ends at a given place after criss-crossing the
-// metro, over its busiest hubs. Most cover 200 to 300 cells of 1 km², in
-// volumes 1 km long; a giant covers up to 1,000, in up to 2,000 volumes.
+// metro, over its busiest hubs. Most are 200 to 260 km long, in volumes of
+// 1 km. A giant covers up to 1,000 cells of 1 km², in up to 2,000 volumes.
 func (m *Metro) corridor(rng *rand.Rand, end orb.Point, giant bool, departure int64) *sketch {
-	const cellsPerKm = 4 / math.Pi // for a line at a random heading
-	km, pieceM := between(rng, 200, 300)/cellsPerKm, 1000.0
+	km, pieceM := between(rng, 200, 260), 1000.0
 	if giant {
-		km, pieceM = between(rng, 300, 1000)/cellsPerKm, 400
+		km, pieceM = between(rng, 260, 790), 400 // a slanting kilometre meets about 1.27 cells
 	}
 	turns := []orb.Point{end}
 	for leftM := km * 1000; leftM > 0; {
