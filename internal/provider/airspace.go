@@ -1,0 +1,139 @@
+package provider
+
+import (
+	"context"
+
+	"github.com/airpact/airpact/internal/geo"
+	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/replica"
+)
+
+// Query returns one page of what overlaps an area: see index.Index.Query.
+func (p *Provider) Query(ctx context.Context, area *geo.Plan, after index.ID, maxVolumes int) (index.Page, error) {
+	if err := p.fresh(ctx); err != nil {
+		return index.Page{}, err
+	}
+	return p.index.Query(area, after, maxVolumes), nil
+}
+
+// Reservation reads one live entry of the index.
+func (p *Provider) Reservation(ctx context.Context, id index.ID) (*index.Entry, error) {
+	if err := p.fresh(ctx); err != nil {
+		return nil, err
+	}
+	e := p.index.Get(id)
+	if e == nil || e.State.Closed() {
+		return nil, notFound("reservation")
+	}
+	return e, nil
+}
+
+// Commit makes a raw commit, with the caller's own key.
+func (p *Provider) Commit(ctx context.Context, c Caller, id index.ID, r *Request) (e *index.Entry, created bool, err error) {
+	commit, err := p.rawCommit(c, id, r)
+	if err != nil {
+		return nil, false, err
+	}
+	return p.commitRaw(ctx, classOf(r.Priority), commit)
+}
+
+func (p *Provider) rawCommit(c Caller, id index.ID, r *Request) (*index.Commit, error) {
+	if err := c.mustBeProvider(); err != nil {
+		return nil, err
+	}
+	if err := r.check(c); err != nil {
+		return nil, err
+	}
+	commit := &index.Commit{
+		ID: id, Source: index.FromRaw, IfMatch: ifMatch(r.IfMatch), Fingerprint: p.secret.fingerprint(id, r),
+		Priority: r.Priority, Plan: r.Plan, Window: r.WindowUS, Key: make([]index.Token, len(r.Key)),
+	}
+	for i, token := range r.Key {
+		commit.Key[i] = index.ParseToken(token)
+	}
+	return commit, nil
+}
+
+func (p *Provider) commitRaw(ctx context.Context, class replica.Class, commit *index.Commit) (*index.Entry, bool, error) {
+	v, err := p.order(ctx, class, func(basis uint64) index.Command {
+		commit.Basis = basis
+		return commit
+	})
+	if err != nil {
+		return nil, false, err
+	}
+	if !v.Outcome.OK() {
+		return nil, false, p.refusal(v, commit)
+	}
+	return v.Entry, v.Outcome == index.Created, nil
+}
+
+// Remove cancels a raw reservation, and returns its last version.
+func (p *Provider) Remove(ctx context.Context, c Caller, id index.ID, token string) (*index.Entry, error) {
+	if err := c.mustBeProvider(); err != nil {
+		return nil, err
+	}
+	return p.removeRaw(ctx, id, token, "")
+}
+
+func (p *Provider) removeRaw(ctx context.Context, id index.ID, token, authority string) (*index.Entry, error) {
+	return p.urgently(ctx, func(basis uint64) index.Command {
+		return &index.Close{ID: id, Basis: basis, State: index.Cancelled, Source: index.FromRaw, IfMatch: ifMatch(token), Authority: authority}
+	})
+}
+
+// urgently orders a command whose verdict is its whole answer.
+func (p *Provider) urgently(ctx context.Context, build func(basis uint64) index.Command) (*index.Entry, error) {
+	v, err := p.order(ctx, replica.Urgent, build)
+	if err == nil {
+		err = verdictError(v)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return v.Entry, nil
+}
+
+// Restrict publishes or changes a restriction. It uses r's Plan and IfMatch.
+func (p *Provider) Restrict(ctx context.Context, c Caller, id index.ID, r *Request) (e *index.Entry, created bool, err error) {
+	authority, err := p.authorityOf(ctx, c, id)
+	if err != nil {
+		return nil, false, err
+	}
+	return p.commitRaw(ctx, replica.Urgent, &index.Commit{
+		ID: id, Kind: index.Restriction, Source: index.FromRaw, Authority: authority,
+		IfMatch: ifMatch(r.IfMatch), Fingerprint: p.secret.fingerprint(id, &Request{Plan: r.Plan}), Plan: r.Plan,
+	})
+}
+
+// Lift removes a restriction, and returns its last version.
+func (p *Provider) Lift(ctx context.Context, c Caller, id index.ID, token string) (*index.Entry, error) {
+	authority, err := p.authorityOf(ctx, c, id)
+	if err != nil {
+		return nil, err
+	}
+	return p.removeRaw(ctx, id, token, authority)
+}
+
+// authorityOf names the authority that a caller speaks for. The provider's own
+// credential speaks for the one that published id, or else the first that it vouches for.
+func (p *Provider) authorityOf(ctx context.Context, c Caller, id index.ID) (string, error) {
+	if c.Authority != "" {
+		return c.Authority, nil
+	}
+	if !c.Provider {
+		return "", forbidden("only an authority that the charter names may publish or lift a restriction")
+	}
+	if err := p.fresh(ctx); err != nil {
+		return "", err
+	}
+	if e := p.index.Get(id); e != nil && e.Authority != "" {
+		return e.Authority, nil
+	}
+	for _, authority := range p.index.Charter().Authorities {
+		if authority.Provider == p.id {
+			return authority.ID, nil
+		}
+	}
+	return "", forbidden("the charter names no authority for this provider")
+}

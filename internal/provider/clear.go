@@ -1,0 +1,143 @@
+package provider
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/airpact/airpact/internal/book"
+	"github.com/airpact/airpact/internal/geo"
+	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/provider/records"
+)
+
+// MaxDetailsBytes limits a flight's details.
+const MaxDetailsBytes = 64 << 10
+
+// Request is a whole plan: for a flight, a raw commit or a restriction.
+type Request struct {
+	Plan     *geo.Plan
+	Priority int
+	// WindowUS is the longest acceptable delay.
+	WindowUS int64
+	// Details is a flight's private JSON object, if it has one.
+	Details []byte
+	// IfMatch is the token of the version to replace, or "" for something new.
+	IfMatch string
+	// Key is a raw commit's tokens. A flight's key is taken from the index.
+	Key []string
+}
+
+func (r *Request) check(c Caller) error {
+	switch {
+	case r.Priority < 0:
+		return invalid("priority", "must not be negative")
+	case r.WindowUS < 0 || r.WindowUS > index.MaxWindow:
+		return invalid("delay_up_to_s", "must be between 0 and %d", index.MaxWindow/1e6)
+	case len(r.Key) > index.MaxKey:
+		return invalid("key", "has %d tokens; the limit is %d", len(r.Key), index.MaxKey)
+	case len(r.Details) > MaxDetailsBytes:
+		e := invalid("details", "has %d bytes; the limit is %d", len(r.Details), MaxDetailsBytes)
+		e.Status, e.Code = http.StatusRequestEntityTooLarge, "too_large"
+		return e
+	case r.Priority > c.MaxPriority:
+		e := forbidden("priority: this credential may use priorities up to %d", c.MaxPriority)
+		e.Field = "priority"
+		return e
+	}
+	return nil
+}
+
+// File files or changes a flight, in one round of the pool and one of the book,
+// side by side. created is false for a change and for a repeat.
+func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request) (f *Flight, created bool, err error) {
+	id, err := p.flightID(c, flight)
+	if err == nil {
+		err = r.check(c)
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	fingerprint := p.secret.fingerprint(id, r)
+	a := &filing{
+		p: p, record: records.Record{Name: records.Name{Operator: c.Operator, Flight: flight}, Details: r.Details},
+		commit: index.Commit{
+			ID: id, Source: index.FromFlight, IfMatch: ifMatch(r.IfMatch), Fingerprint: fingerprint,
+			Priority: r.Priority, Plan: r.Plan, Window: r.WindowUS, EndHash: p.secret.endSecret(id, fingerprint).Hash(),
+		},
+	}
+	v, err := p.decide(ctx, classOf(r.Priority), func(basis uint64, last *index.Verdict) (index.Command, error) {
+		return a.next(ctx, basis, last)
+	}, passingOrMissed)
+	if err != nil {
+		return nil, false, err
+	}
+	if !v.Outcome.OK() {
+		return nil, false, p.refusal(v, &a.commit)
+	}
+	if a.saved.Wait(ctx) != nil {
+		return nil, false, unknownOutcome()
+	}
+	return p.withPass(p.afterVerdict(flight, v)), v.Outcome == index.Created, nil
+}
+
+// filing is the state of one File across its attempts.
+type filing struct {
+	p      *Provider
+	record records.Record
+	commit index.Commit
+	saved  *book.Pending // the latest attempt's draft
+}
+
+// next starts saving a draft, and returns the commit that goes with it.
+func (a *filing) next(ctx context.Context, basis uint64, last *index.Verdict) (index.Command, error) {
+	p, commit := a.p, &a.commit
+	mark, err := p.notArchived(ctx, commit.ID, last != nil && last.Outcome == index.Behind)
+	if err != nil {
+		return nil, err
+	}
+	commit.Basis, commit.ArchivedThrough = basis, mark
+	txn := records.Draft{ID: commit.ID, Fingerprint: commit.Fingerprint, Basis: basis}.Save(a.record)
+	txn.Urgent = commit.Priority > 0
+	if a.saved, err = p.book.Submit(txn); err != nil {
+		return nil, unavailable(theBook, err)
+	}
+	commit.Key = p.index.Key(commit)
+	return commit, nil
+}
+
+// notArchived returns a mark up to which the flight had not closed. The index
+// checks the rest. A 410 comes only from a book that is known to be fresh.
+func (p *Provider) notArchived(ctx context.Context, id index.ID, barrier bool) (uint64, error) {
+	if barrier {
+		if err := p.freshBook(ctx); err != nil {
+			return 0, err
+		}
+	}
+	mark, closed, err := p.lookInArchive(id)
+	switch {
+	case err != nil:
+		return 0, err
+	case closed == nil:
+		return mark, nil
+	case barrier:
+		return 0, gone(closed)
+	}
+	return p.notArchived(ctx, id, true)
+}
+
+func (p *Provider) lookInArchive(id index.ID) (mark uint64, closed *index.Entry, err error) {
+	if mark, err = p.records.Mark(); err == nil {
+		closed, err = p.records.Archived(id)
+	}
+	if err != nil {
+		return 0, nil, unavailable(theBook, err)
+	}
+	return mark, closed, nil
+}
+
+func (p *Provider) flightID(c Caller, flight string) (index.ID, error) {
+	if err := CheckName("id", flight); err != nil {
+		return index.ID{}, err
+	}
+	return p.secret.flightID(c.Operator, flight), nil
+}

@@ -1,0 +1,113 @@
+package provider
+
+import (
+	"context"
+	"time"
+
+	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/replica"
+)
+
+const (
+	// maxAttempts bounds one request's commands. Its deadline usually comes first.
+	maxAttempts = 100
+	// eagerAttempts follow each other at once; later ones, and deferred ones, after retryPause.
+	eagerAttempts = 8
+	retryPause    = 50 * time.Millisecond
+)
+
+// attempt builds a command on a basis. last is the verdict on the attempt before, or nil.
+type attempt func(basis uint64, last *index.Verdict) (index.Command, error)
+
+// decide proposes commands until one gets a verdict that again does not reject.
+// It proposes nothing once the client has stopped waiting, since the client may
+// by then have had another answer from another node.
+func (p *Provider) decide(ctx context.Context, class replica.Class, build attempt, again func(*index.Verdict) bool) (*index.Verdict, error) {
+	v, err := p.propose(ctx, class, build, nil)
+	for tries := 1; err == nil && again(v); tries++ {
+		if tries == maxAttempts {
+			return nil, unknownOutcome()
+		}
+		if tries >= eagerAttempts || v.Outcome == index.Deferred {
+			pause(ctx, retryPause)
+		}
+		v, err = p.propose(ctx, class, build, v)
+		err = afterProposal(err)
+	}
+	return v, err
+}
+
+func (p *Provider) propose(ctx context.Context, class replica.Class, build attempt, last *index.Verdict) (*index.Verdict, error) {
+	if err := p.poolReady(); err != nil {
+		return nil, err
+	}
+	// The basis comes before the look at the deadline. A node that was paused in
+	// between would otherwise take a basis that is past its client's retry.
+	basis := p.index.Seq()
+	if last != nil {
+		basis = max(basis, last.Seq)
+	}
+	if expired(ctx) {
+		return nil, unavailable(thePool, ctx.Err())
+	}
+	command, err := build(basis, last)
+	if err != nil {
+		return nil, err
+	}
+	pending, err := p.log.Submit(index.Encode(command), class)
+	if err != nil {
+		return nil, unavailable(thePool, err)
+	}
+	result, err := pending.Wait(ctx)
+	v, ok := result.(*index.Verdict)
+	if err != nil || !ok {
+		return nil, unknownOutcome()
+	}
+	return v, nil
+}
+
+// order is decide for a command that depends on nothing but its basis.
+func (p *Provider) order(ctx context.Context, class replica.Class, build func(basis uint64) index.Command) (*index.Verdict, error) {
+	return p.decide(ctx, class, func(basis uint64, _ *index.Verdict) (index.Command, error) { return build(basis), nil }, passing)
+}
+
+// passing reports whether a verdict says only "not this attempt".
+func passing(v *index.Verdict) bool {
+	return v.Outcome == index.Superseded || v.Outcome == index.Deferred || v.Outcome == index.Behind
+}
+
+// passingOrMissed is passing for a commit whose key the node took itself: a
+// missed token is then no answer for the operator.
+func passingOrMissed(v *index.Verdict) bool {
+	return passing(v) || v.Outcome == index.Refused && len(v.Conflicts) == 0 && len(v.ClosedRegions) == 0 && !v.WindowFull
+}
+
+// expired reads the clock as well, because a context's timer may not have run
+// yet in a process that has just been resumed.
+func expired(ctx context.Context) bool {
+	deadline, ok := ctx.Deadline()
+	return ctx.Err() != nil || ok && time.Until(deadline) <= 0
+}
+
+func pause(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}
+
+// classOf serves emergencies first.
+func classOf(priority int) replica.Class {
+	if priority > 0 {
+		return replica.Urgent
+	}
+	return replica.Ordinary
+}
+
+// ifMatch reads a token that may be absent.
+func ifMatch(token string) index.Token {
+	if token == "" {
+		return index.Token{}
+	}
+	return index.ParseToken(token)
+}

@@ -1,0 +1,167 @@
+package provider
+
+import (
+	"context"
+	"encoding/hex"
+
+	"github.com/airpact/airpact/internal/geo"
+	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/replica"
+)
+
+// Flight is a flight as its own operator sees it. Treat it as read-only.
+type Flight struct {
+	// ID is the operator's own.
+	ID    string
+	Entry *index.Entry
+	// Legs name the home provider for airspace outside every region.
+	Legs []geo.Leg
+	// Standing is empty once the flight is closed. See FlagReason.
+	index.Standing
+	// HandoffOverdue names a provider that should have taken custody and has not.
+	HandoffOverdue string
+	// Details is set by Flight and Flights.
+	Details []byte
+	// DetailsMissing says that this plan's request was never acknowledged and its
+	// details were not saved. Repeating that request saves them.
+	DetailsMissing bool
+	// Pass and EndSecret are set when one live flight is filed, activated or read.
+	Pass, EndSecret string
+}
+
+// FlagReason says why an entry in Flight.Flags conflicts with the flight.
+func FlagReason(flag *index.Entry) string {
+	if flag.Kind == index.Reservation {
+		return "outranked"
+	}
+	return flag.Kind.String()
+}
+
+func (p *Provider) describe(flight string, e *index.Entry, standing index.Standing) *Flight {
+	f := &Flight{ID: flight, Entry: e, Legs: p.legs(e), Standing: standing}
+	if e.State.Flying() {
+		f.HandoffOverdue = p.news.overdue(e)
+	}
+	return f
+}
+
+func (p *Provider) afterVerdict(flight string, v *index.Verdict) *Flight {
+	if v.Outcome == index.Repeated {
+		return p.describe(flight, v.Entry, p.index.Standing(v.Entry))
+	}
+	return p.describe(flight, v.Entry, v.Standing)
+}
+
+func (p *Provider) withPass(f *Flight) *Flight {
+	if e := f.Entry; !e.State.Closed() {
+		secret := p.secret.endSecret(e.ID, e.Fingerprint)
+		f.Pass, f.EndSecret = p.signPass(e.ID), hex.EncodeToString(secret[:])
+	}
+	return f
+}
+
+func (p *Provider) legs(e *index.Entry) []geo.Leg {
+	legs := p.index.Regions().Legs(e.Plan)
+	merged := legs[:0]
+	for _, leg := range legs {
+		if leg.Region == "" {
+			leg.Region = e.Owner
+		}
+		if last := len(merged) - 1; last >= 0 && merged[last].Region == leg.Region {
+			merged[last].End = leg.End
+		} else {
+			merged = append(merged, leg)
+		}
+	}
+	return merged
+}
+
+// Cancel cancels a flight and frees its sky. A flight that has already closed is
+// returned as it is. Cancelling a live flight does not need the book.
+func (p *Provider) Cancel(ctx context.Context, c Caller, flight, token string) (*Flight, error) {
+	return p.close(ctx, c, flight, token, index.Cancelled)
+}
+
+// End ends a flight and frees the rest of its sky.
+func (p *Provider) End(ctx context.Context, c Caller, flight, token string) (*Flight, error) {
+	f, err := p.close(ctx, c, flight, token, index.Ended)
+	if err == nil && f.Entry.State == index.Cancelled {
+		return nil, gone(f.Entry)
+	}
+	return f, err
+}
+
+func (p *Provider) close(ctx context.Context, c Caller, flight, token string, state index.State) (*Flight, error) {
+	id, err := p.flightID(c, flight)
+	if err != nil {
+		return nil, err
+	}
+	v, err := p.orderFlight(ctx, id, replica.Urgent, func(basis uint64) index.Command {
+		return &index.Close{ID: id, Basis: basis, State: state, Source: index.FromFlight, IfMatch: ifMatch(token)}
+	})
+	if err == nil && v.Outcome != index.Gone {
+		err = verdictError(v)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return p.describe(flight, v.Entry, index.Standing{}), nil
+}
+
+// Activate says that a flight is about to take off, and gives it a new token.
+// It is refused while the flight has flags. token, if not "", must be current.
+func (p *Provider) Activate(ctx context.Context, c Caller, flight, token string) (*Flight, error) {
+	id, err := p.flightID(c, flight)
+	if err != nil {
+		return nil, err
+	}
+	class := replica.Ordinary
+	if e := p.index.Get(id); e != nil {
+		class = classOf(e.Priority)
+	}
+	v, err := p.orderFlight(ctx, id, class, func(basis uint64) index.Command {
+		return &index.Activate{ID: id, Basis: basis, IfMatch: ifMatch(token)}
+	})
+	if err != nil {
+		return nil, err
+	}
+	if !v.Outcome.OK() {
+		return nil, p.activationRefusal(v)
+	}
+	return p.withPass(p.afterVerdict(flight, v)), nil
+}
+
+// orderFlight is order for one's own flight. One that the index has forgotten
+// and the archive holds is Gone, just as its tombstone was.
+func (p *Provider) orderFlight(ctx context.Context, id index.ID, class replica.Class, build func(basis uint64) index.Command) (*index.Verdict, error) {
+	v, err := p.order(ctx, class, build)
+	if err != nil || v.Entry != nil && p.owns(v.Entry) {
+		return v, err
+	}
+	if v.Entry == nil && v.Outcome != index.NotFound {
+		return nil, verdictError(v)
+	}
+	closed, err := p.archived(ctx, id)
+	switch {
+	case err != nil:
+		return nil, afterProposal(err)
+	case closed == nil:
+		return nil, notFound("flight")
+	}
+	return &index.Verdict{Outcome: index.Gone, Reason: gone(closed).Message, Entry: closed}, nil
+}
+
+// archived finds a flight that a fresh index lacks. It needs a barrier only if
+// the local book has not reached what the index has forgotten.
+func (p *Provider) archived(ctx context.Context, id index.ID) (*index.Entry, error) {
+	forgotten := p.index.Forgotten(p.id)
+	mark, closed, err := p.lookInArchive(id)
+	if err != nil || mark >= forgotten {
+		return closed, err
+	}
+	if err := p.freshBook(ctx); err != nil {
+		return nil, err
+	}
+	_, closed, err = p.lookInArchive(id)
+	return closed, err
+}

@@ -1,0 +1,77 @@
+package provider
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/airpact/airpact/internal/charter"
+	"github.com/airpact/airpact/internal/index"
+)
+
+// Terms are one provider's standing terms for its region.
+type Terms struct {
+	Region   string
+	Closures []index.Closure
+}
+
+// Terms returns every provider's terms, in the charter's order.
+func (p *Provider) Terms(ctx context.Context) ([]Terms, error) {
+	pact, err := p.Charter(ctx)
+	if err != nil {
+		return nil, err
+	}
+	terms := make([]Terms, len(pact.Providers))
+	for i, member := range pact.Providers {
+		terms[i] = Terms{member.ID, p.index.Terms(member.ID)}
+	}
+	return terms, nil
+}
+
+// PutTerms replaces the terms of this provider's region. Reservations already
+// granted stay in force.
+func (p *Provider) PutTerms(ctx context.Context, c Caller, closures []index.Closure) error {
+	if err := c.mustBeProvider(); err != nil {
+		return err
+	}
+	if len(closures) > index.MaxClosures {
+		return invalid("closures", "has %d entries; the limit is %d", len(closures), index.MaxClosures)
+	}
+	for i, closure := range closures {
+		if closure.Start >= closure.End {
+			return invalid(fmt.Sprintf("closures[%d].end", i), "must be after start")
+		}
+		if closure.BelowPriority < 1 {
+			return invalid(fmt.Sprintf("closures[%d].below_priority", i), "must be at least 1, or the closure bars nobody")
+		}
+	}
+	_, err := p.urgently(ctx, func(basis uint64) index.Command { return &index.Terms{Basis: basis, Closures: closures} })
+	return err
+}
+
+// Charter returns the charter in force. Do not modify it.
+func (p *Provider) Charter(ctx context.Context) (*charter.Charter, error) {
+	if err := p.fresh(ctx); err != nil {
+		return nil, err
+	}
+	return p.index.Charter(), nil
+}
+
+// Amend applies an amendment that a majority has signed, and returns the new charter.
+func (p *Provider) Amend(ctx context.Context, c Caller, amendment *charter.Amendment) (*charter.Charter, error) {
+	return p.changeCharter(ctx, c, &index.Amend{Amendment: amendment})
+}
+
+// Update applies a provider's signed change to its key and nodes, and returns the new charter.
+func (p *Provider) Update(ctx context.Context, c Caller, update *charter.Update) (*charter.Charter, error) {
+	return p.changeCharter(ctx, c, &index.Update{Update: update})
+}
+
+func (p *Provider) changeCharter(ctx context.Context, c Caller, change index.Command) (*charter.Charter, error) {
+	if err := c.mustBeProvider(); err != nil {
+		return nil, err
+	}
+	if _, err := p.urgently(ctx, func(uint64) index.Command { return change }); err != nil {
+		return nil, err
+	}
+	return p.index.Charter(), nil
+}

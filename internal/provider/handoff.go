@@ -1,0 +1,168 @@
+package provider
+
+import (
+	"container/heap"
+	"slices"
+
+	"github.com/airpact/airpact/internal/geo"
+	"github.com/airpact/airpact/internal/index"
+)
+
+const (
+	// standby, plus two round trips, is how long a mirror leaves a duty to its seat.
+	standby = second / 10
+	// resend is how long a duty waits for its command to show in the index.
+	resend = second / 4
+	// overdueAfter, plus four round trips, is how long a handoff may take before the operator is told.
+	overdueAfter = second
+)
+
+// watch is a flight in the air that this provider owns, has custody of or will receive.
+type watch struct {
+	id   index.ID
+	plan *geo.Plan // the one that legs are of
+	legs []geo.Leg
+	// due is who should have custody. dueSince is when this node first saw that.
+	due      string
+	dueSince int64
+	overdue  bool
+	// sent is when this node last proposed anything for the flight.
+	sent int64
+
+	at    int64 // when to look again
+	place int   // in timers
+}
+
+// attend does what is due for one flight, and sets its timer to a later time or drops it.
+func (t *tracker) attend(id index.ID) {
+	p := t.p
+	basis := p.index.Seq()
+	e, w := p.index.Get(id), t.watches[id]
+	if w == nil {
+		w = &watch{id: id, place: -1}
+	}
+	if flying(e) && w.plan != e.Plan {
+		w.plan, w.legs = e.Plan, p.index.Regions().Legs(e.Plan)
+	}
+	if !flying(e) || !answersFor(p.id, e) && !slices.ContainsFunc(w.legs, func(leg geo.Leg) bool { return leg.Region == p.id }) {
+		if w.place >= 0 {
+			heap.Remove(&t.timers, w.place)
+			delete(t.watches, id)
+		}
+		return
+	}
+	now := p.now()
+	w.at = min(t.attendCustody(w, e, now), t.attendConformance(w, e, basis, now))
+	if w.place >= 0 {
+		heap.Fix(&t.timers, w.place)
+	} else {
+		heap.Push(&t.timers, w)
+		t.watches[id] = w
+	}
+}
+
+// attendCustody returns a time after now at which to look again.
+func (t *tracker) attendCustody(w *watch, e *index.Entry, now int64) int64 {
+	p, next := t.p, geo.Forever
+	// A provider whose clock is a little ahead may have accepted already.
+	at := max(now, e.CustodySince)
+	if i := slices.IndexFunc(w.legs, func(leg geo.Leg) bool { return leg.Start > at }); i >= 0 {
+		next = w.legs[i].Start
+	}
+	if due := index.DueCustodian(e.Owner, w.legs, at); due != w.due {
+		w.due, w.dueSince, w.sent = due, now, 0
+	}
+	// Pool time, unlike the node's clock, moves only as the node sees the log.
+	// So a node that is cut off blames nobody.
+	waiting := w.due != e.Custodian
+	overdue := waiting && p.index.Now() >= w.dueSince+overdueAfter+4*t.roundTrip()
+	if overdue != w.overdue && p.owns(e) {
+		t.stale[e.ID] = struct{}{}
+	}
+	w.overdue = overdue
+	switch {
+	case waiting && w.due == p.id:
+		return min(next, t.act(w, w.dueSince, now, func() index.Command { return &index.Handoff{ID: e.ID, At: at} }))
+	case waiting && !overdue && p.owns(e):
+		return min(next, now+resend)
+	}
+	return next
+}
+
+// attendConformance makes a flight contingent once it has been nonconforming for
+// too long. That is the custodian's duty, and the owner's if the custodian fails.
+func (t *tracker) attendConformance(w *watch, e *index.Entry, basis uint64, now int64) int64 {
+	p := t.p
+	if e.State != index.Nonconforming || !answersFor(p.id, e) {
+		return geo.Forever
+	}
+	from := e.StateSince + contingentAfter
+	if e.Custodian != p.id {
+		from += overdueAfter + 4*t.roundTrip()
+	}
+	return t.act(w, from, now, func() index.Command {
+		return &index.Stray{ID: e.ID, Basis: basis, State: index.Contingent, Plan: p.contingentHazard(e, now)}
+	})
+}
+
+// contingentHazard widens the flight's newest hazard, if a provider drew it. One
+// that the operator drew stays as it is.
+func (p *Provider) contingentHazard(e *index.Entry, now int64) *geo.Plan {
+	var newest *index.Entry
+	for _, hazard := range p.index.Hazards(e.ID) {
+		if hazard.Expires > now && (newest == nil || hazard.Cursor > newest.Cursor) {
+			newest = hazard
+		}
+	}
+	at := p.lastKnown(e)
+	if newest != nil {
+		drawn := newest.Plan.Volume(0)
+		if newest.Plan.Len() != 1 || drawn.RadiusM != nonconformingRadiusM {
+			return newest.Plan
+		}
+		at = Position{Point: drawn.Center, AltitudeM: drawn.CeilingM - hazardAboveM, Time: now}
+	}
+	return hazardAround(e.Plan, index.Contingent, at, now)
+}
+
+// act sends a duty's command once its time has come, and again until the duty
+// goes. The seat goes first, so that one command usually does. It returns a time
+// after now at which to look again.
+func (t *tracker) act(w *watch, from, now int64, command func() index.Command) int64 {
+	if !t.p.seated.Load() {
+		from += standby + 2*t.roundTrip()
+	}
+	again := resend + 2*t.roundTrip()
+	if from = max(from, w.sent+again); now < from {
+		return from
+	}
+	if w.sent = now; t.p.log.Available() == nil {
+		t.p.announce(command())
+	}
+	return now + again
+}
+
+func (t *tracker) roundTrip() int64 { return t.p.index.Charter().RoundTrip().Microseconds() }
+
+// timers is a heap of watches, the earliest first.
+type timers []*watch
+
+func (h timers) Len() int           { return len(h) }
+func (h timers) Less(i, j int) bool { return h[i].at < h[j].at }
+
+func (h timers) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].place, h[j].place = i, j
+}
+
+func (h *timers) Push(w any) {
+	w.(*watch).place = len(*h)
+	*h = append(*h, w.(*watch))
+}
+
+func (h *timers) Pop() any {
+	last := len(*h) - 1
+	w := (*h)[last]
+	(*h)[last], *h = nil, (*h)[:last]
+	return w
+}

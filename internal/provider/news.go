@@ -1,0 +1,162 @@
+package provider
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/airpact/airpact/internal/index"
+)
+
+// maxUnread is the most flights whose news one Watcher holds.
+const maxUnread = 10_000
+
+// News is where one of an operator's flights now stands. It is sent when the
+// flight is flagged, off nominal, in a rival's custody or overdue for a handoff,
+// when any of that changes, and once more when none of it holds.
+type News struct {
+	// Flight is the operator's own id.
+	Flight string
+	Entry  *index.Entry
+	// Flags and HandoffOverdue are as in Flight.
+	Flags          []*index.Entry
+	HandoffOverdue string
+}
+
+func (n News) notable() bool {
+	e := n.Entry
+	return !e.State.Closed() && (len(n.Flags) > 0 || n.HandoffOverdue != "" || e.State > index.Activated || e.Custodian != e.Owner)
+}
+
+func (n News) equal(m News) bool {
+	return n.Entry.Token == m.Entry.Token && n.Entry.State == m.Entry.State && n.Entry.Custodian == m.Entry.Custodian &&
+		n.HandoffOverdue == m.HandoffOverdue &&
+		slices.EqualFunc(n.Flags, m.Flags, func(a, b *index.Entry) bool { return a.ID == b.ID })
+}
+
+// newsroom holds the latest news of each notable flight, and who wants it.
+type newsroom struct {
+	mu       sync.Mutex
+	standing map[index.ID]story
+	watchers map[string]map[*Watcher]struct{} // by operator
+}
+
+type story struct {
+	News
+	operator string
+}
+
+func (r *newsroom) latest(id index.ID) (story, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s, ok := r.standing[id]
+	return s, ok
+}
+
+func (r *newsroom) ids() []index.ID {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Collect(maps.Keys(r.standing))
+}
+
+func (r *newsroom) overdue(e *index.Entry) string {
+	if s, _ := r.latest(e.ID); s.HandoffOverdue != e.Custodian {
+		return s.HandoffOverdue
+	}
+	return ""
+}
+
+func (r *newsroom) publish(s story) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if s.notable() {
+		r.standing[s.Entry.ID] = s
+	} else {
+		delete(r.standing, s.Entry.ID)
+	}
+	for w := range r.watchers[s.operator] {
+		w.add(s.News)
+	}
+}
+
+// Watcher receives news of one operator's flights. A reader that falls behind
+// gets only the latest news of each flight, and delays nobody.
+type Watcher struct {
+	room     *newsroom
+	operator string
+	ready    chan struct{}
+
+	// Guarded by room.mu.
+	unread map[string]News // by flight
+	// replay says that Take must add all standing news, because the watcher is
+	// new or some did not fit.
+	replay bool
+}
+
+// Watch follows the caller's flights. It starts with all that are notable now,
+// so an operator who reconnects, to any node, misses no flag. Close it after use.
+func (p *Provider) Watch(c Caller) *Watcher {
+	r := &p.news
+	w := &Watcher{room: r, operator: c.Operator, ready: make(chan struct{}, 1), replay: true}
+	w.ready <- struct{}{}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.watchers[c.Operator] == nil {
+		r.watchers[c.Operator] = map[*Watcher]struct{}{}
+	}
+	r.watchers[c.Operator][w] = struct{}{}
+	return w
+}
+
+func (w *Watcher) add(n News) {
+	if _, held := w.unread[n.Flight]; held || len(w.unread) < maxUnread {
+		w.hold(n)
+	} else {
+		w.replay = true
+	}
+	signal(w.ready)
+}
+
+func (w *Watcher) hold(n News) {
+	if w.unread == nil {
+		w.unread = map[string]News{}
+	}
+	w.unread[n.Flight] = n
+}
+
+// Ready receives a value when Take may have something.
+func (w *Watcher) Ready() <-chan struct{} { return w.ready }
+
+// Take returns the unread news, which may be none, in order of flight id.
+func (w *Watcher) Take() []News {
+	w.room.mu.Lock()
+	if w.replay {
+		for _, s := range w.room.standing {
+			if s.operator == w.operator {
+				w.hold(s.News)
+			}
+		}
+	}
+	unread := w.unread
+	w.unread, w.replay = nil, false
+	w.room.mu.Unlock()
+	return slices.SortedFunc(maps.Values(unread), func(a, b News) int { return strings.Compare(a.Flight, b.Flight) })
+}
+
+// Close stops the news.
+func (w *Watcher) Close() {
+	w.room.mu.Lock()
+	defer w.room.mu.Unlock()
+	if delete(w.room.watchers[w.operator], w); len(w.room.watchers[w.operator]) == 0 {
+		delete(w.room.watchers, w.operator)
+	}
+}
+
+// signal wakes the reader of a channel with room for one, and never blocks.
+func signal(wake chan struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}

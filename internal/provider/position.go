@@ -1,0 +1,141 @@
+package provider
+
+import (
+	"context"
+	"encoding/binary"
+	"maps"
+	"net/http"
+	"sync"
+
+	"github.com/airpact/airpact/internal/geo"
+	"github.com/airpact/airpact/internal/index"
+)
+
+const (
+	second = int64(1e6)
+	// A report's time may be this far behind and ahead of the pool's.
+	maxReportAge, maxReportLead = 60 * second, 5 * second
+)
+
+// Position is where a drone was.
+type Position struct {
+	Point     geo.LngLat
+	AltitudeM float64
+	// Time is zero in a report to mean now.
+	Time int64
+}
+
+func (at Position) check(now int64) error {
+	switch {
+	case !at.Point.Valid():
+		return invalid("point", "must be [longitude, latitude] within ±180 and ±90")
+	case !(at.AltitudeM >= geo.MinAltitudeM && at.AltitudeM <= geo.MaxAltitudeM):
+		return invalid("altitude_m", "must be between %d and %d metres", geo.MinAltitudeM, geo.MaxAltitudeM)
+	case at.Time < now-maxReportAge || at.Time > now+maxReportLead:
+		return invalid("time", "must be within the last %d seconds", maxReportAge/second)
+	}
+	return nil
+}
+
+// positions holds the latest report of each flight that this provider follows.
+// Reports stay out of both logs: the next one replaces any that is lost.
+type positions struct {
+	mu     sync.Mutex
+	latest map[index.ID]Position
+}
+
+// put reports whether at is now the latest.
+func (s *positions) put(id index.ID, at Position) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.latest[id].Time > at.Time {
+		return false
+	}
+	s.latest[id] = at
+	return true
+}
+
+func (s *positions) get(id index.ID) (Position, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	at, ok := s.latest[id]
+	if !ok {
+		return at, failure(http.StatusNotFound, "no_position", "this node has had no position report for the flight")
+	}
+	return at, nil
+}
+
+func (s *positions) keep(wanted func(index.ID) bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.latest, func(id index.ID, _ Position) bool { return !wanted(id) })
+}
+
+// follows reports whether a flight is in the air and this provider answers for it.
+func (p *Provider) follows(id index.ID) bool {
+	e := p.index.Get(id)
+	return e != nil && e.State.Flying() && answersFor(p.id, e)
+}
+
+func answersFor(provider string, e *index.Entry) bool {
+	return provider == e.Owner || provider == e.Custodian
+}
+
+// Position returns the latest report of the caller's flight that has reached this node.
+func (p *Provider) Position(ctx context.Context, c Caller, flight string) (Position, error) {
+	e, err := p.freshFlight(ctx, c, flight)
+	if err != nil {
+		return Position{}, err
+	}
+	if e.State.Closed() {
+		return Position{}, gone(e)
+	}
+	return p.positions.get(e.ID)
+}
+
+// ReservationPosition is Position for a provider, of a flight that it owns or has custody of.
+func (p *Provider) ReservationPosition(ctx context.Context, c Caller, id index.ID) (Position, error) {
+	if err := c.mustBeProvider(); err != nil {
+		return Position{}, err
+	}
+	e, err := p.Reservation(ctx, id)
+	if err != nil {
+		return Position{}, err
+	}
+	if !answersFor(p.id, e) {
+		return Position{}, notCustodian(e)
+	}
+	return p.positions.get(id)
+}
+
+const positionFormat = 1
+
+// positionMessage is all that passes between providers about a drone in the air.
+type positionMessage struct {
+	Format   uint8
+	ID       index.ID
+	Position Position
+}
+
+// sharePosition sends a report to the nodes of the flight's owner and custodian.
+func (p *Provider) sharePosition(e *index.Entry, at Position) {
+	message, _ := binary.Append(nil, binary.BigEndian, positionMessage{positionFormat, e.ID, at}) // Its size is fixed.
+	for _, member := range p.index.Charter().Providers {
+		for _, node := range member.Nodes {
+			if answersFor(member.ID, e) && !node.Key.Equal(p.key.Public()) {
+				p.network.Send(node.Name, message)
+			}
+		}
+	}
+}
+
+func (p *Provider) receivePosition(from string, message []byte) {
+	var m positionMessage
+	if _, err := binary.Decode(message, binary.BigEndian, &m); err != nil || m.Format != positionFormat || m.Position.check(p.now()) != nil {
+		return
+	}
+	_, sender := p.index.Charter().Node(from)
+	if e := p.index.Get(m.ID); e != nil && sender != nil && answersFor(sender.ID, e) && answersFor(p.id, e) {
+		p.positions.put(m.ID, m.Position)
+	}
+}

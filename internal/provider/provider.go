@@ -1,0 +1,167 @@
+// Package provider serves one provider's operators at one node: it plans their
+// flights, sees them through their lives, and takes part in handoffs.
+//
+// The index alone holds a flight's state, and the book holds what is private.
+// A write takes no barrier, because the log's verdict is its answer; a read takes
+// one first. Background duties are safe when several nodes do them at once.
+//
+// Every request returns when its context ends, so give each a deadline. Errors
+// are of type *Error. Times are Unix microseconds.
+package provider
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/book"
+	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/provider/records"
+	"github.com/airpact/airpact/internal/replica"
+)
+
+// DefaultRetention is how long a closed flight's records are kept.
+const DefaultRetention = 30 * 24 * time.Hour
+
+// Log is the part of the index's replica that a Provider uses.
+type Log interface {
+	Submit(command []byte, class replica.Class) (replica.Pending, error)
+	Barrier(ctx context.Context) error
+	Available() error
+	Status() replica.Status
+}
+
+// Network carries position reports between nodes, and may drop them.
+type Network interface {
+	Send(to string, message []byte)
+	Listen(onMessage func(from string, message []byte), onDown func(peer string), onStream func(from string, conn net.Conn))
+}
+
+// Config describes a provider at one of its nodes.
+type Config struct {
+	// ID is the provider's id in the charter.
+	ID string
+	// Key is the node's key in the charter. It signs passes.
+	Key ed25519.PrivateKey
+	// Secret and Credentials are the same at all of the provider's nodes.
+	Secret      []byte
+	Credentials client.PoolCredentials
+	// Log feeds Index.
+	Index   *index.Index
+	Log     Log
+	Book    *book.Book
+	Network Network
+	// Now is the node's clock.
+	Now    func() time.Time
+	Logger *slog.Logger
+	// Retention defaults to DefaultRetention.
+	Retention time.Duration
+}
+
+// Provider is safe for concurrent use.
+type Provider struct {
+	id        string
+	key       ed25519.PrivateKey
+	secret    *secret
+	builtIn   map[[sha256.Size]byte]Caller
+	index     *index.Index
+	log       Log
+	book      *book.Book
+	records   records.Store
+	network   Network
+	clock     func() time.Time
+	logger    *slog.Logger
+	retention time.Duration
+
+	seated    atomic.Bool // this node held the provider's seat at the last reading
+	positions positions
+	news      newsroom
+	tracker   *tracker
+
+	stop   func()
+	duties sync.WaitGroup
+}
+
+// New starts the provider's background duties. Close it before its logs.
+func New(config Config) (*Provider, error) {
+	if len(config.Secret) < MinSecretBytes {
+		return nil, fmt.Errorf("provider: the secret has %d bytes and needs %d", len(config.Secret), MinSecretBytes)
+	}
+	p := &Provider{
+		id: config.ID, key: config.Key, secret: newSecret(config.Secret), builtIn: builtInCallers(config.Credentials),
+		index: config.Index, log: config.Log, book: config.Book, records: records.Store{Book: config.Book},
+		network: config.Network, clock: config.Now, logger: config.Logger, retention: config.Retention,
+	}
+	if p.retention <= 0 {
+		p.retention = DefaultRetention
+	}
+	p.news.standing, p.news.watchers = map[index.ID]story{}, map[string]map[*Watcher]struct{}{}
+	p.positions.latest = map[index.ID]Position{}
+	p.tracker = newTracker(p)
+	p.network.Listen(p.receivePosition, nil, nil)
+	_, unobserve := p.index.Observe(&p.tracker.inbox)
+	ctx, cancel := context.WithCancel(context.Background())
+	p.stop = func() { unobserve(); cancel() }
+	p.duties.Go(func() { p.tracker.run(ctx) })
+	p.startUpkeep(ctx)
+	return p, nil
+}
+
+// Close stops the background duties and waits for them.
+func (p *Provider) Close() {
+	p.stop()
+	p.duties.Wait()
+}
+
+// ID returns the provider's id.
+func (p *Provider) ID() string { return p.id }
+
+// Ready reports why this node would refuse a write now, if it would.
+func (p *Provider) Ready() error {
+	if err := p.poolReady(); err != nil {
+		return err
+	}
+	if err := p.book.Available(); err != nil {
+		return unavailable(theBook, err)
+	}
+	return nil
+}
+
+// poolReady also waits out a new pool's first moments, when it has no time to judge plans by.
+func (p *Provider) poolReady() error {
+	if err := p.log.Available(); err != nil || p.index.Now() == 0 {
+		return unavailable(thePool, err)
+	}
+	return nil
+}
+
+// fresh returns once the local index shows all that was acknowledged before.
+func (p *Provider) fresh(ctx context.Context) error {
+	if err := p.log.Barrier(ctx); err != nil {
+		return unavailable(thePool, err)
+	}
+	return nil
+}
+
+func (p *Provider) freshBook(ctx context.Context) error {
+	if err := p.book.Barrier(ctx); err != nil {
+		return unavailable(theBook, err)
+	}
+	return nil
+}
+
+// now is the node's clock while that agrees with pool time, and else pool time.
+func (p *Provider) now() int64 {
+	pool, own := p.index.Now(), p.clock().UnixMicro()
+	if own < pool || own > pool+index.ClockLead {
+		return pool
+	}
+	return own
+}

@@ -1,0 +1,185 @@
+package providertest
+
+import (
+	"context"
+	"net"
+	"sync"
+
+	"github.com/airpact/airpact/internal/replica"
+)
+
+type machine interface {
+	Prepare(party string, command []byte) any
+	Apply(party string, prepared any) any
+}
+
+// group is one log. Its lock guards the logs of all its members.
+type group struct {
+	mu      sync.Mutex
+	entries []*entry
+	members []*Log
+}
+
+type entry struct {
+	from    *Log
+	command []byte
+	result  chan any
+}
+
+// Wait implements replica.Pending.
+func (e *entry) Wait(ctx context.Context) (any, error) {
+	select {
+	case result := <-e.result:
+		return result, nil
+	case <-ctx.Done():
+		return nil, replica.ErrUnknown
+	}
+}
+
+// Log is one node's view of a log. With no fault set, a command is applied at
+// every node before Submit returns.
+type Log struct {
+	group   *group
+	party   string
+	machine machine
+	seat    bool
+
+	applied      int
+	cut, lagging bool
+	intercept    func(command []byte) Fate
+	held         []*entry
+}
+
+// Fate is what becomes of a submitted command.
+type Fate uint8
+
+// The fates.
+const (
+	Deliver    Fate = iota
+	Shed            // Submit returns replica.ErrOverloaded
+	Hold            // it is not ordered until Release, if ever
+	LoseAnswer      // it is applied, but Wait runs out of time
+)
+
+func (g *group) join(party string, m machine, seat bool) *Log {
+	l := &Log{group: g, party: party, machine: m, seat: seat}
+	g.members = append(g.members, l)
+	return l
+}
+
+func (g *group) order(entries ...*entry) {
+	g.entries = append(g.entries, entries...)
+	for _, l := range g.members {
+		if !l.lagging || len(entries) > 0 && entries[0].from == l {
+			l.catchUp()
+		}
+	}
+}
+
+func (l *Log) catchUp() {
+	for ; !l.cut && l.applied < len(l.group.entries); l.applied++ {
+		e := l.group.entries[l.applied]
+		if result := l.machine.Apply(e.from.party, l.machine.Prepare(e.from.party, e.command)); e.from == l {
+			e.result <- result
+		}
+	}
+}
+
+func (l *Log) change(edit func()) {
+	l.group.mu.Lock()
+	defer l.group.mu.Unlock()
+	edit()
+	l.group.order()
+}
+
+// Cut parts the node from the majority, or joins it again.
+func (l *Log) Cut(cut bool) { l.change(func() { l.cut = cut }) }
+
+// Lag makes the node apply others' commands only at a barrier or a command of its own.
+func (l *Log) Lag(lagging bool) { l.change(func() { l.lagging = lagging }) }
+
+// Intercept lets decide, which may be nil, choose each command's fate. It runs
+// with no lock held, so it may use the pool.
+func (l *Log) Intercept(decide func(command []byte) Fate) { l.change(func() { l.intercept = decide }) }
+
+// Release orders the commands that were held, even if the node has since been cut off.
+func (l *Log) Release() {
+	l.change(func() {
+		l.group.order(l.held...)
+		l.held = nil
+	})
+}
+
+// Submit implements provider.Log.
+func (l *Log) Submit(command []byte, _ replica.Class) (replica.Pending, error) {
+	if err := l.Available(); err != nil {
+		return nil, err
+	}
+	l.group.mu.Lock()
+	intercept, fate := l.intercept, Deliver
+	l.group.mu.Unlock()
+	if intercept != nil {
+		fate = intercept(command)
+	}
+	l.group.mu.Lock()
+	defer l.group.mu.Unlock()
+	e := &entry{from: l, command: command, result: make(chan any, 1)}
+	switch fate {
+	case Shed:
+		return nil, replica.ErrOverloaded
+	case Hold:
+		l.held = append(l.held, e)
+		return e, nil
+	}
+	if l.group.order(e); fate == LoseAnswer {
+		return &entry{}, nil
+	}
+	return e, nil
+}
+
+// Barrier implements provider.Log.
+func (l *Log) Barrier(context.Context) error {
+	l.group.mu.Lock()
+	l.catchUp()
+	l.group.mu.Unlock()
+	return l.Available()
+}
+
+// Available implements provider.Log.
+func (l *Log) Available() error {
+	l.group.mu.Lock()
+	defer l.group.mu.Unlock()
+	if l.cut {
+		return replica.ErrNoMajority
+	}
+	return nil
+}
+
+// Status implements provider.Log.
+func (l *Log) Status() replica.Status {
+	up := l.Available() == nil
+	return replica.Status{Ready: up, Voter: l.seat, Leader: "alpha-1", IsLeader: up && l.seat}
+}
+
+// network delivers at once, between nodes that are not cut off.
+type network struct {
+	pool *Pool
+	node *Node
+}
+
+func (w network) Listen(onMessage func(string, []byte), _ func(string), _ func(string, net.Conn)) {
+	w.node.mu.Lock()
+	defer w.node.mu.Unlock()
+	w.node.receive = onMessage
+}
+
+func (w network) Send(to string, message []byte) {
+	peer := w.pool.nodes[to]
+	if peer == nil || peer.IndexLog.Available() != nil {
+		return
+	}
+	peer.mu.Lock()
+	receive := peer.receive
+	peer.mu.Unlock()
+	receive(w.node.Name, message)
+}

@@ -1,0 +1,164 @@
+// Package providertest runs a pool's providers in one process, on the real index
+// and book, with a log that needs no network or disk. It works inside a
+// testing/synctest bubble and outside one.
+package providertest
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/book"
+	"github.com/airpact/airpact/internal/book/booktest"
+	"github.com/airpact/airpact/internal/charter"
+	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/provider"
+)
+
+// RegionDegrees is the width of the regions, strips that lie side by side, west to east from longitude 0,
+// between latitudes -0.5 and 0.5. The providers are "alpha", "bravo" and so on.
+const RegionDegrees = 0.1
+
+// Authority is the id of the charter's one authority, which alpha vouches for.
+const Authority = "fire-service"
+
+var providerIDs = []string{"alpha", "bravo", "charlie", "delta", "echo"}
+
+// Options shape a pool. The zero value gives three providers of one node each.
+type Options struct {
+	Providers, Nodes int
+	Retention        time.Duration
+	// Charter may edit the first charter.
+	Charter func(*charter.Charter)
+}
+
+// Pool is a running pool, which stops when the test ends.
+type Pool struct {
+	// Charter is the first one.
+	Charter *charter.Charter
+	nodes   map[string]*Node
+}
+
+// Node is one node. Each provider's first holds its seat and leads its book.
+type Node struct {
+	*provider.Provider
+	Name        string
+	Credentials client.PoolCredentials
+	Index       *index.Index
+	Book        *book.Book
+	// IndexLog and BookLog inject faults.
+	IndexLog, BookLog *Log
+
+	config  provider.Config
+	offset  atomic.Int64
+	mu      sync.Mutex
+	receive func(from string, message []byte)
+}
+
+// Key returns the private key of a provider or a node.
+func Key(name string) ed25519.PrivateKey {
+	seed := sha256.Sum256([]byte(name))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+// New starts a pool, and returns once it takes writes.
+func New(t testing.TB, options Options) *Pool {
+	t.Helper()
+	pool := &Pool{Charter: newCharter(t, options), nodes: map[string]*Node{}}
+	shared := &group{}
+	for _, member := range pool.Charter.Providers {
+		private := &group{}
+		for i, node := range member.Nodes {
+			pool.nodes[node.Name] = pool.newNode(t, member.ID, node.Name, i == 0, shared, private)
+			pool.nodes[node.Name].config.Retention = options.Retention
+		}
+		_, err := pool.nodes[member.Nodes[0].Name].IndexLog.Submit(index.Encode(&index.Clock{Now: time.Now().UnixMicro()}), 0)
+		require.NoError(t, err)
+	}
+	for _, n := range pool.nodes {
+		n.IndexLog.Lag(false)
+		n.Restart(t)
+		t.Cleanup(func() { n.Close() })
+	}
+	return pool
+}
+
+func newCharter(t testing.TB, options Options) *charter.Charter {
+	if options.Providers == 0 {
+		options.Providers = 3
+	}
+	var members []charter.Provider
+	for i, id := range providerIDs[:options.Providers] {
+		west, east := float64(i)*RegionDegrees, float64(i+1)*RegionDegrees
+		member := charter.Provider{
+			ID: id, Name: id, Key: Key(id).Public().(ed25519.PublicKey), MaxPriority: 100,
+			Region: [][2]float64{{west, -0.5}, {east, -0.5}, {east, 0.5}, {west, 0.5}},
+		}
+		for j := range max(options.Nodes, 1) {
+			name, address := fmt.Sprintf("%s-%d", id, j+1), fmt.Sprintf("127.0.0.1:%d", 1+10*i+j)
+			member.Nodes = append(member.Nodes, charter.Node{
+				Name: name, PeerAddr: address, URL: "http://" + address, Key: Key(name).Public().(ed25519.PublicKey),
+			})
+		}
+		members = append(members, member)
+	}
+	first, err := charter.New("test", 10*time.Millisecond, members)
+	require.NoError(t, err)
+	first.Authorities = []charter.Authority{{ID: Authority, Name: "Fire service", Provider: "alpha"}}
+	if options.Charter != nil {
+		options.Charter(first)
+	}
+	return first
+}
+
+func (pool *Pool) newNode(t testing.TB, id, name string, seat bool, shared, private *group) *Node {
+	x, err := index.New(pool.Charter)
+	require.NoError(t, err)
+	machine, err := book.OpenMachine(book.Options{Dir: "book", FS: vfs.NewMem(), Roster: booktest.Roster(1)})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, machine.Close()) })
+	n := &Node{
+		Name: name, Index: x, IndexLog: shared.join(id, x, seat), BookLog: private.join("0", machine, seat),
+		Credentials: client.PoolCredentials{Operator: id + "-operator", Emergency: id + "-emergency", Provider: id + "-provider"},
+	}
+	n.Book = book.New(machine, n.BookLog)
+	secret := sha256.Sum256([]byte("secret of " + id))
+	n.config = provider.Config{
+		ID: id, Key: Key(name), Secret: secret[:], Credentials: n.Credentials,
+		Index: x, Log: n.IndexLog, Book: n.Book, Network: network{pool, n}, Logger: slog.New(slog.DiscardHandler),
+		Now: func() time.Time { return time.Now().Add(time.Duration(n.offset.Load())) },
+	}
+	return n
+}
+
+// Node returns the node with a name such as "alpha-1".
+func (pool *Pool) Node(name string) *Node { return pool.nodes[name] }
+
+// Kill stops the node's provider and cuts it off from both logs.
+func (n *Node) Kill() {
+	n.IndexLog.Cut(true)
+	n.BookLog.Cut(true)
+	n.Close()
+}
+
+// Restart gives a killed node a new provider, which remembers nothing.
+func (n *Node) Restart(t testing.TB) {
+	t.Helper()
+	n.IndexLog.Cut(false)
+	n.BookLog.Cut(false)
+	var err error
+	n.Provider, err = provider.New(n.config)
+	require.NoError(t, err)
+}
+
+// SetClock puts the node's clock this far ahead of the true time.
+func (n *Node) SetClock(offset time.Duration) { n.offset.Store(int64(offset)) }

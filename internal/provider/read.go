@@ -1,0 +1,143 @@
+package provider
+
+import (
+	"context"
+
+	"github.com/airpact/airpact/internal/index"
+)
+
+// A page ends early once it is this large, or has passed over this many ids.
+const (
+	pageBytes = 4 << 20
+	pageRows  = 20_000
+)
+
+// Flight reads a flight with its details.
+func (p *Provider) Flight(ctx context.Context, c Caller, flight string) (*Flight, error) {
+	e, err := p.freshFlight(ctx, c, flight)
+	if err != nil {
+		return nil, err
+	}
+	f, err := p.withDetails(flight, e)
+	if err == nil && f.DetailsMissing {
+		// The book may be behind, or the plan replaced and its draft swept since.
+		if err := p.freshBook(ctx); err != nil {
+			return nil, err
+		}
+		if e, err = p.freshFlight(ctx, c, flight); err == nil {
+			f, err = p.withFreshDetails(ctx, flight, e)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return p.withPass(f), nil
+}
+
+// freshFlight returns the entry of the caller's flight, live or closed.
+func (p *Provider) freshFlight(ctx context.Context, c Caller, flight string) (*index.Entry, error) {
+	id, err := p.flightID(c, flight)
+	if err == nil {
+		err = p.fresh(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	e, err := p.find(ctx, id)
+	if e == nil && err == nil {
+		return nil, notFound("flight")
+	}
+	return e, err
+}
+
+// find looks for one's own flight in the index and then in the archive.
+func (p *Provider) find(ctx context.Context, id index.ID) (*index.Entry, error) {
+	if e := p.index.Get(id); e != nil && p.owns(e) {
+		return e, nil
+	}
+	return p.archived(ctx, id)
+}
+
+func (p *Provider) owns(e *index.Entry) bool {
+	return e.Owner == p.id && e.Source == index.FromFlight && e.Kind == index.Reservation
+}
+
+func (p *Provider) withDetails(flight string, e *index.Entry) (*Flight, error) {
+	record, err := p.records.Version(e.ID, e.Fingerprint)
+	if err != nil {
+		return nil, unavailable(theBook, err)
+	}
+	f := p.describe(flight, e, p.index.Standing(e))
+	if f.DetailsMissing = record == nil; record != nil {
+		f.Details = record.Details
+	}
+	return f, nil
+}
+
+// withFreshDetails says that details are missing only behind a book barrier.
+func (p *Provider) withFreshDetails(ctx context.Context, flight string, e *index.Entry) (*Flight, error) {
+	f, err := p.withDetails(flight, e)
+	if err != nil || !f.DetailsMissing {
+		return f, err
+	}
+	if err := p.freshBook(ctx); err != nil {
+		return nil, err
+	}
+	return p.withDetails(flight, e)
+}
+
+// Listing selects a page of the caller's flights.
+type Listing struct {
+	// Page is the next of the page before, or "".
+	Page string
+	// Live leaves out flights that have ended or been cancelled.
+	Live bool
+	// Limit is at most PageSize, which is also the default.
+	Limit int
+}
+
+// Flights returns a page of the caller's flights in order of id, with their
+// details. next is "" after the last page; a page before it may be short or empty.
+func (p *Provider) Flights(ctx context.Context, c Caller, l Listing) (flights []*Flight, next string, err error) {
+	if l.Page != "" && CheckName("page", l.Page) != nil {
+		return nil, "", invalid("page", "is not the next of an earlier page")
+	}
+	if l.Limit <= 0 || l.Limit > PageSize {
+		l.Limit = PageSize
+	}
+	if err = p.fresh(ctx); err == nil {
+		err = p.freshBook(ctx)
+	}
+	if err != nil {
+		return nil, "", err
+	}
+	last, rows, size := "", 0, 0
+	scanErr := p.records.Flights(c.Operator, l.Page, func(flight string, closed bool) bool {
+		if len(flights) == l.Limit || size >= pageBytes || rows == pageRows {
+			next = last
+			return false
+		}
+		last, rows = flight, rows+1
+		if closed && l.Live {
+			return true
+		}
+		var f *Flight
+		if f, err = p.listed(ctx, c, flight, l.Live); f != nil {
+			flights, size = append(flights, f), size+len(f.Details)+f.Entry.Plan.SizeBytes()
+		}
+		return err == nil
+	})
+	if scanErr != nil {
+		return nil, "", unavailable(theBook, scanErr)
+	}
+	return flights, next, err
+}
+
+// listed returns nil for an id whose every plan was refused.
+func (p *Provider) listed(ctx context.Context, c Caller, flight string, live bool) (*Flight, error) {
+	e, err := p.find(ctx, p.secret.flightID(c.Operator, flight))
+	if e == nil || live && e.State.Closed() {
+		return nil, err
+	}
+	return p.withFreshDetails(ctx, flight, e)
+}

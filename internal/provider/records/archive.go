@@ -1,0 +1,81 @@
+package records
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/airpact/airpact/internal/book"
+	"github.com/airpact/airpact/internal/index"
+)
+
+// Mark returns the cursor of the last tombstone archived. Read it before
+// Archived: that then shows every flight that closed up to the mark.
+func (s Store) Mark() (uint64, error) {
+	value, found, err := s.Book.Get(markKey)
+	switch {
+	case !found:
+		return 0, err
+	case len(value) != 8:
+		return 0, ErrDamaged
+	}
+	return binary.BigEndian.Uint64(value), nil
+}
+
+// Archived returns a closed flight's last entry, or nil.
+func (s Store) Archived(id index.ID) (*index.Entry, error) {
+	value, found, err := s.Book.Get(archivePrefix + string(id[:]))
+	if !found {
+		return nil, err
+	}
+	return index.DecodeEntry(value)
+}
+
+// MoveMark returns a transaction that fails unless the mark is still from.
+func MoveMark(from, to uint64) book.Txn {
+	unmoved := book.Equals(markKey, number(from))
+	if from == 0 {
+		unmoved = book.Absent(markKey)
+	}
+	return book.Txn{Conditions: []book.Condition{unmoved}, Puts: []book.Put{{Key: markKey, Value: number(to)}}}
+}
+
+// Archive returns the transaction that archives the first of tombstones, and as
+// many more as fit. They are the ones that follow mark, in order.
+func Archive(mark uint64, tombstones []*index.Entry, now int64) book.Txn {
+	var puts []book.Put
+	through, size := mark, 0
+	for _, e := range tombstones {
+		if size >= batchBytes || len(puts) >= 2*BatchRecords {
+			break
+		}
+		value := e.Append(nil)
+		puts = append(puts,
+			book.Put{Key: archivePrefix + string(e.ID[:]), Value: value},
+			book.Put{Key: expiryKey(now) + string(e.ID[:])})
+		through, size = e.Cursor, size+len(value)
+	}
+	txn := MoveMark(mark, through)
+	txn.Puts = append(txn.Puts, puts...)
+	return txn
+}
+
+func expiryKey(archived int64) string { return expiryPrefix + string(number(uint64(max(archived, 0)))) }
+
+// Expire returns a transaction that drops some of the flights archived before a
+// time. It has no Deletes if there are none.
+func (s Store) Expire(before int64) (txn book.Txn, err error) {
+	var failure error
+	end := expiryKey(before)
+	err = s.Book.Scan(book.Range{Start: expiryPrefix, End: end}, func(key string, _ []byte) bool {
+		id := key[len(end):]
+		// The condition keeps a late copy of this transaction off a later flight with the same id.
+		txn.Conditions = append(txn.Conditions, book.Present(key))
+		txn.Deletes = append(txn.Deletes, key, archivePrefix+id)
+		failure = s.Book.Scan(book.Prefix(keptPrefix+id), func(kept string, value []byte) bool {
+			txn.Deletes = append(txn.Deletes, kept, decodeRecord(value).listKey())
+			return true
+		})
+		return failure == nil && len(txn.Conditions) < BatchRecords
+	})
+	return txn, errors.Join(err, failure)
+}

@@ -1,0 +1,143 @@
+// Package records lays out a provider's flights in its book.
+//
+// Each attempt to commit a plan saves a draft of its own, named by the
+// reservation, the request's fingerprint and the attempt's basis. A draft counts
+// only while the index holds its fingerprint. No write ever replaces another
+// attempt's draft, so a sweep that has found a draft dead may delete it at any
+// later time without harming a retry.
+//
+// When a flight closes, its last index entry is archived, and later the sweep
+// keeps the draft that matches it. Both go when the retention period ends.
+package records
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"strings"
+
+	"github.com/airpact/airpact/internal/book"
+	"github.com/airpact/airpact/internal/index"
+)
+
+// The keys. The digit is the format version; numbers are 8 bytes, big-endian.
+const (
+	draftPrefix   = "f1d" // id, fingerprint, basis: operator NUL flight NUL details
+	keptPrefix    = "f1k" // id, fingerprint: the same, for a closed flight
+	listPrefix    = "f1l" // operator NUL flight NUL, then a draft's fingerprint and basis: empty
+	archivePrefix = "f1a" // id: the closed flight's entry
+	expiryPrefix  = "f1x" // time archived, id: empty
+	markKey       = "f1m" // the cursor of the last tombstone archived
+)
+
+// Limits on one background transaction, so that clearances never wait long behind one.
+const (
+	// BatchRecords is the most flights or drafts in one.
+	BatchRecords = 256
+	batchBytes   = 256 << 10
+)
+
+// ErrDamaged means that a record is not in the format that its key promises.
+var ErrDamaged = errors.New("records: a flight's record is damaged")
+
+// Name is what an operator calls a flight. Neither part has a NUL.
+type Name struct{ Operator, Flight string }
+
+func (n Name) listKey() string { return listPrefix + n.Operator + "\x00" + n.Flight + "\x00" }
+
+// Record is the private part of one version of a flight.
+type Record struct {
+	Name
+	Details []byte
+}
+
+func (r Record) encode() []byte {
+	value := make([]byte, 0, len(r.Operator)+len(r.Flight)+2+len(r.Details))
+	value = append(append(value, r.Operator...), 0)
+	value = append(append(value, r.Flight...), 0)
+	return append(value, r.Details...)
+}
+
+// decodeRecord's result shares Details with value.
+func decodeRecord(value []byte) Record {
+	operator, rest, _ := bytes.Cut(value, []byte{0})
+	flight, details, _ := bytes.Cut(rest, []byte{0})
+	return Record{Name{string(operator), string(flight)}, details}
+}
+
+// Draft names one attempt to commit a plan.
+type Draft struct {
+	ID          index.ID
+	Fingerprint index.Fingerprint
+	Basis       uint64
+}
+
+// Save returns the transaction that saves the attempt's record.
+func (d Draft) Save(r Record) book.Txn {
+	key := draftPrefix + string(d.ID[:]) + string(d.Fingerprint[:]) + string(number(d.Basis))
+	return book.Txn{Puts: []book.Put{{Key: key, Value: r.encode()}, {Key: r.listKey() + key[draftVersionAt:]}}}
+}
+
+// Offsets in a draft's key.
+const (
+	draftVersionAt = len(draftPrefix) + len(index.ID{})
+	draftBasisAt   = draftVersionAt + len(index.Fingerprint{})
+	draftKeyBytes  = draftBasisAt + 8
+)
+
+func parseDraft(key string) Draft {
+	raw := []byte(key)
+	return Draft{index.ID(raw[len(draftPrefix):]), index.Fingerprint(raw[draftVersionAt:]), binary.BigEndian.Uint64(raw[draftBasisAt:])}
+}
+
+func number(n uint64) []byte { return binary.BigEndian.AppendUint64(make([]byte, 0, 8), n) }
+
+// Store reads the local copy of the book, which may be stale, and builds transactions.
+type Store struct{ Book *book.Book }
+
+// Version returns the record of one version of a flight, or nil.
+func (s Store) Version(id index.ID, version index.Fingerprint) (*Record, error) {
+	return s.first(string(id[:]) + string(version[:]))
+}
+
+// Any returns a record of any version of a flight, or nil.
+func (s Store) Any(id index.ID) (*Record, error) { return s.first(string(id[:])) }
+
+// first looks at drafts before kept records, since a record moves only that way.
+func (s Store) first(suffix string) (record *Record, err error) {
+	for _, prefix := range [...]string{draftPrefix, keptPrefix} {
+		err = s.Book.Scan(book.Prefix(prefix+suffix), func(_ string, value []byte) bool {
+			record = new(decodeRecord(bytes.Clone(value)))
+			return false
+		})
+		if record != nil || err != nil {
+			break
+		}
+	}
+	return record, err
+}
+
+// Flights visits, in order and until visit returns false, the ids above after
+// that an operator has tried to file. closed says that the book has only the
+// kept record of that flight.
+func (s Store) Flights(operator, after string, visit func(flight string, closed bool) bool) error {
+	prefix := listPrefix + operator + "\x00"
+	rows := book.Prefix(prefix)
+	if after != "" {
+		rows.Start = prefix + after + "\x01"
+	}
+	current, closed := "", false
+	err := s.Book.Scan(rows, func(key string, _ []byte) bool {
+		flight, draft, _ := strings.Cut(key[len(prefix):], "\x00")
+		if flight != current && current != "" && !visit(current, closed) {
+			current = ""
+			return false
+		}
+		current, closed = flight, draft == "" // A kept record's row sorts first.
+		return true
+	})
+	if current != "" && err == nil {
+		visit(current, closed)
+	}
+	return err
+}

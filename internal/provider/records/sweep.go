@@ -1,0 +1,62 @@
+package records
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/airpact/airpact/internal/book"
+)
+
+// Fate is what the sweep does with a draft.
+type Fate uint8
+
+// The fates.
+const (
+	Undecided Fate = iota // it may yet count
+	Current               // the index holds its version
+	Dead                  // it does not count, and its attempt can never land
+	Final                 // the archive holds its version
+)
+
+// sweepDrafts is the most drafts that one step of a sweep looks at.
+const sweepDrafts = 4096
+
+// Sweep judges the drafts after the one named by from, which is "" at first. It
+// returns what to do about them, and where to go on, which is "" at the end.
+func (s Store) Sweep(from string, judge func(Draft) (Fate, error)) (txn book.Txn, next string, err error) {
+	var seen, size int
+	var previous string // the last Current draft
+	var failure error
+	drop := func(key string, value []byte) {
+		txn.Deletes = append(txn.Deletes, key, decodeRecord(value).listKey()+key[draftVersionAt:])
+	}
+	err = s.Book.Scan(book.Prefix(draftPrefix).After(from), func(key string, value []byte) bool {
+		if len(key) != draftKeyBytes {
+			failure = ErrDamaged
+			return false
+		}
+		var fate Fate
+		switch fate, failure = judge(parseDraft(key)); fate {
+		case Current:
+			// Of a version's drafts, the one with the highest basis is judged dead last.
+			if previous != "" && previous[:draftBasisAt] == key[:draftBasisAt] {
+				drop(previous, value)
+			}
+			previous = key
+		case Final:
+			txn.Conditions = append(txn.Conditions, book.Present(archivePrefix+key[len(draftPrefix):draftVersionAt]))
+			txn.Puts = append(txn.Puts,
+				book.Put{Key: keptPrefix + key[len(draftPrefix):draftBasisAt], Value: bytes.Clone(value)},
+				book.Put{Key: decodeRecord(value).listKey()})
+			size += len(value)
+			drop(key, value)
+		case Dead:
+			drop(key, value)
+		}
+		if seen++; seen == sweepDrafts || size >= batchBytes || len(txn.Deletes) >= 2*BatchRecords {
+			next = key
+		}
+		return next == "" && failure == nil
+	})
+	return txn, next, errors.Join(err, failure)
+}

@@ -1,0 +1,72 @@
+package provider
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"hash"
+	"sync"
+
+	"github.com/airpact/airpact/internal/index"
+)
+
+// MinSecretBytes is the least length of Config.Secret.
+const MinSecretBytes = 32
+
+// The first byte of each message keeps the secret's uses apart. These values
+// and the layouts below are part of the book's format.
+const (
+	useFlightID byte = iota + 1
+	useFingerprint
+	useEndSecret
+	useCredential
+)
+
+// secret derives everything that must be the same at all of a provider's nodes
+// and mean nothing to its rivals.
+type secret struct{ macs sync.Pool }
+
+type mac struct {
+	hash.Hash
+	message []byte
+}
+
+func newSecret(key []byte) *secret {
+	return &secret{macs: sync.Pool{New: func() any { return &mac{Hash: hmac.New(sha256.New, key)} }}}
+}
+
+// sum returns the HMAC of use and whatever build appends.
+func (s *secret) sum(use byte, build func([]byte) []byte) [sha256.Size]byte {
+	m := s.macs.Get().(*mac)
+	defer s.macs.Put(m)
+	m.message = build(append(m.message[:0], use))
+	m.Reset()
+	m.Write(m.message)
+	m.message = m.Sum(m.message[:0])
+	return [sha256.Size]byte(m.message)
+}
+
+func (s *secret) flightID(operator, flight string) index.ID {
+	sum := s.sum(useFlightID, func(b []byte) []byte { return append(append(append(b, operator...), 0), flight...) })
+	return index.NewID(sum[:])
+}
+
+// fingerprint covers the id, so that equal requests for two flights look
+// unrelated. The plan's encoding gives its own length.
+func (s *secret) fingerprint(id index.ID, r *Request) index.Fingerprint {
+	sum := s.sum(useFingerprint, func(b []byte) []byte {
+		b = binary.AppendVarint(binary.AppendVarint(append(b, id[:]...), int64(r.Priority)), r.WindowUS)
+		return append(r.Plan.AppendBinary(b), r.Details...)
+	})
+	return index.Fingerprint(sum[:])
+}
+
+// endSecret differs for each plan, so one that has been revealed cannot end a
+// later flight under the same id.
+func (s *secret) endSecret(id index.ID, plan index.Fingerprint) index.Secret {
+	return s.sum(useEndSecret, func(b []byte) []byte { return append(append(b, id[:]...), plan[:]...) })
+}
+
+func (s *secret) credentialProof(id string) [sha256.Size]byte {
+	return s.sum(useCredential, func(b []byte) []byte { return append(b, id...) })
+}

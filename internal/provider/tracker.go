@@ -1,0 +1,224 @@
+package provider
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/airpact/airpact/internal/index"
+)
+
+const (
+	// maxQueued changes wait for the tracker; past that it reads the whole index again.
+	maxQueued = 1 << 16
+	// longestNap bounds the wait for changes that wake nobody, and for a clock that has jumped.
+	longestNap = 250 * time.Millisecond
+)
+
+// inbox hands the index's changes to the tracker.
+type inbox struct {
+	provider string
+	wake     chan struct{}
+	resets   atomic.Uint64
+
+	mu      sync.Mutex
+	changes []index.Change
+	lost    bool
+}
+
+// mayFlag reports whether an entry can conflict with a reservation that is in force.
+func mayFlag(e *index.Entry) bool {
+	return e != nil && (e.Kind != index.Reservation || e.Priority > 0)
+}
+
+func flying(e *index.Entry) bool {
+	return e != nil && e.Kind == index.Reservation && e.Source != index.FromStandard && e.State.Flying()
+}
+
+// Changed implements index.Observer. It drops most changes at a glance.
+func (in *inbox) Changed(c index.Change) {
+	urgent := mayFlag(c.Old) || mayFlag(c.New) || flying(c.Old) || flying(c.New)
+	if !urgent && (c.Old == nil || c.Old.Owner != in.provider) {
+		return
+	}
+	in.mu.Lock()
+	if len(in.changes) == maxQueued {
+		in.changes, in.lost = nil, true
+	}
+	in.changes = append(in.changes, c)
+	in.mu.Unlock()
+	if urgent {
+		signal(in.wake)
+	}
+}
+
+// Reset implements index.Observer.
+func (in *inbox) Reset(uint64) {
+	in.resets.Add(1)
+	in.mu.Lock()
+	in.changes, in.lost = nil, true
+	in.mu.Unlock()
+	signal(in.wake)
+}
+
+func (in *inbox) take() (changes []index.Change, lost bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	changes, lost, in.changes, in.lost = in.changes, in.lost, nil, false
+	return changes, lost
+}
+
+// tracker follows the index on one goroutine: it accepts handoffs, escalates
+// nonconformance and tells operators their news. A change only says where to
+// look; what it does follows from the index as it then is, so a node that was
+// down finds all that it missed.
+type tracker struct {
+	p     *Provider
+	inbox inbox
+	// watches holds the flights in the air that this provider has a part in.
+	watches map[index.ID]*watch
+	timers  timers
+	// stale holds own flights whose news may have changed.
+	stale map[index.ID]struct{}
+	// closed holds the last versions of those of them that have closed.
+	closed map[index.ID]*index.Entry
+	// charter is the version that the watches' legs follow.
+	charter uint64
+}
+
+func newTracker(p *Provider) *tracker {
+	return &tracker{
+		p: p, inbox: inbox{provider: p.id, wake: make(chan struct{}, 1), lost: true},
+		watches: map[index.ID]*watch{}, stale: map[index.ID]struct{}{}, closed: map[index.ID]*index.Entry{},
+	}
+}
+
+func (t *tracker) run(ctx context.Context) {
+	nap := time.NewTimer(0)
+	defer nap.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-t.inbox.wake:
+		case <-nap.C:
+		}
+		changes, lost := t.inbox.take()
+		if version := t.p.index.Charter().Version; lost || version != t.charter {
+			t.charter = version
+			t.startOver()
+		}
+		for _, c := range changes {
+			t.notice(c)
+		}
+		for now := t.p.now(); len(t.timers) > 0 && t.timers[0].at <= now; {
+			t.attend(t.timers[0].id)
+		}
+		t.tell()
+		wait := longestNap
+		if len(t.timers) > 0 {
+			wait = time.Duration(min(max(t.timers[0].at-t.p.now(), 1000), wait.Microseconds())) * time.Microsecond
+		}
+		nap.Reset(wait)
+	}
+}
+
+func (t *tracker) startOver() {
+	for id, w := range t.watches {
+		w.plan = nil
+		t.attend(id)
+	}
+	for _, id := range t.p.news.ids() {
+		t.stale[id] = struct{}{}
+	}
+	entries, _ := t.p.index.All()
+	for e := range entries {
+		t.notice(index.Change{New: e})
+	}
+}
+
+func (t *tracker) notice(c index.Change) {
+	e := c.New
+	if e == nil {
+		e = c.Closed
+	}
+	if c.Old == nil || c.New == nil || c.Old.Plan != c.New.Plan || c.Old.Priority != c.New.Priority || c.Old.Kind != c.New.Kind {
+		t.underneath(c.Old)
+		t.underneath(c.New)
+	}
+	if flying(c.Old) || flying(c.New) {
+		t.attend(e.ID)
+	}
+	// A flight on the ground that has no flags can gain one only from another entry.
+	if _, told := t.p.news.latest(e.ID); t.p.owns(e) && (told || flying(e)) {
+		t.stale[e.ID] = struct{}{}
+		if c.New == nil {
+			t.closed[e.ID] = e
+		}
+	}
+}
+
+// underneath marks the own flights that e flags, or flagged.
+func (t *tracker) underneath(e *index.Entry) {
+	if !mayFlag(e) {
+		return
+	}
+	for _, other := range t.p.index.Overlapping(e) {
+		if t.p.owns(other) {
+			t.stale[other.ID] = struct{}{}
+		}
+	}
+}
+
+func (t *tracker) tell() {
+	for id := range t.stale {
+		if t.tellOf(id) {
+			delete(t.stale, id)
+		}
+	}
+	clear(t.closed)
+}
+
+// tellOf returns false if the book does not yet say whose flight it is.
+func (t *tracker) tellOf(id index.ID) bool {
+	p := t.p
+	s, told := p.news.latest(id)
+	news := News{Flight: s.Flight, Entry: p.index.Get(id)}
+	switch {
+	case news.Entry != nil && p.owns(news.Entry):
+		news.Flags = p.index.Standing(news.Entry).Flags
+	case told:
+		news.Entry = t.lastVersion(s.Entry)
+	default:
+		return true
+	}
+	if w := t.watches[id]; w != nil && w.overdue && w.due != news.Entry.Custodian && news.Entry.State.Flying() {
+		news.HandoffOverdue = w.due
+	}
+	if told && news.equal(s.News) || !told && !news.notable() {
+		return true
+	}
+	if !told {
+		record, _ := p.records.Any(id) // A book that cannot be read is asked again.
+		if record == nil {
+			return false
+		}
+		s.operator, news.Flight = record.Operator, record.Flight
+	}
+	p.news.publish(story{news, s.operator})
+	return true
+}
+
+// lastVersion stands in for the tombstone of a flight that the index no longer has.
+func (t *tracker) lastVersion(told *index.Entry) *index.Entry {
+	if e := t.closed[told.ID]; e != nil {
+		return e
+	}
+	if e, _ := t.p.records.Archived(told.ID); e != nil {
+		return e
+	}
+	ended := *told
+	ended.State = index.Ended
+	return &ended
+}

@@ -1,0 +1,181 @@
+package provider
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/airpact/airpact/internal/book"
+	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/provider/records"
+	"github.com/airpact/airpact/internal/replica"
+)
+
+const (
+	readingInterval = 250 * time.Millisecond
+	archiveInterval = time.Second
+	sweepInterval   = 10 * time.Second
+	// stepTimeout bounds one step of a background duty.
+	stepTimeout = 5 * time.Second
+)
+
+func (p *Provider) startUpkeep(ctx context.Context) {
+	p.every(ctx, readingInterval, p.sendReading)
+	p.every(ctx, sweepInterval, func() { p.positions.keep(p.follows) })
+	p.every(ctx, archiveInterval, func() { p.lead(ctx, p.forget, p.archive) })
+	p.every(ctx, sweepInterval, func() { p.lead(ctx, p.sweeper(), p.expire) })
+}
+
+func (p *Provider) every(ctx context.Context, interval time.Duration, duty func()) {
+	p.duties.Go(func() {
+		ticker := time.NewTicker(interval)
+		defer ticker.Stop()
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-ticker.C:
+				duty()
+			}
+		}
+	})
+}
+
+// step does a bounded part of a duty, and reports whether more is left.
+type step func(ctx context.Context) (more bool, err error)
+
+// lead runs each duty to its end, while this node leads the book. One that fails
+// waits for its next turn.
+func (p *Provider) lead(ctx context.Context, duties ...step) {
+	for _, duty := range duties {
+		for more := true; more && ctx.Err() == nil && p.book.IsLeader() && p.poolReady() == nil; {
+			stepCtx, cancel := context.WithTimeout(ctx, stepTimeout)
+			left, err := duty(stepCtx)
+			cancel()
+			if errors.Is(err, records.ErrDamaged) || errors.Is(err, book.ErrInvalid) {
+				p.logger.Error("upkeep of flight records is stuck", "error", err)
+			}
+			more = left && err == nil
+		}
+	}
+}
+
+// announce proposes a command whose verdict nobody needs: the duty that sent it
+// looks at the index again, and sends another if it must.
+func (p *Provider) announce(command index.Command) {
+	_, _ = p.log.Submit(index.Encode(command), replica.Urgent)
+}
+
+func (p *Provider) sendReading() {
+	seated := p.log.Status().Voter
+	if p.seated.Store(seated); seated {
+		p.announce(&index.Clock{Now: p.clock().UnixMicro()})
+	}
+}
+
+// archive copies tombstones into the book.
+func (p *Provider) archive(ctx context.Context) (bool, error) {
+	forgotten := p.index.Forgotten(p.id)
+	mark, err := p.records.Mark()
+	if err != nil {
+		return false, err
+	}
+	if mark < forgotten {
+		return true, p.catchUpMark(ctx, forgotten)
+	}
+	tombstones := p.index.Tombstones(p.id, mark, index.MaxForget)
+	if len(tombstones) == 0 {
+		return false, nil
+	}
+	// Under steady load there is always a new tombstone, so a few wait for the next turn.
+	return len(tombstones) > records.BatchRecords, p.book.Do(ctx, records.Archive(mark, tombstones, p.index.Now()))
+}
+
+// catchUpMark deals with a book that is behind what the index has forgotten. If
+// a barrier does not mend that, the book has lost writes, as when it is restored
+// from a backup, and every commit would be Behind for ever.
+func (p *Provider) catchUpMark(ctx context.Context, forgotten uint64) error {
+	if err := p.book.Barrier(ctx); err != nil {
+		return err
+	}
+	mark, err := p.records.Mark()
+	if err != nil || mark >= forgotten {
+		return err
+	}
+	p.logger.Warn("the book has lost the records of some closed flights; their ids can be used again", "mark", mark, "forgotten", forgotten)
+	return p.book.Do(ctx, records.MoveMark(mark, forgotten))
+}
+
+// forget drops the tombstones that were archived a turn ago, by when the
+// provider's other nodes have seen the mark.
+func (p *Provider) forget(ctx context.Context) (bool, error) {
+	mark, err := p.records.Mark()
+	if err != nil {
+		return false, err
+	}
+	if oldest := p.index.Tombstones(p.id, 0, 1); len(oldest) == 0 || oldest[0].Cursor > mark {
+		return false, nil
+	}
+	v, err := p.order(ctx, replica.Ordinary, func(uint64) index.Command { return &index.Forget{Through: mark} })
+	return err == nil && v.Outcome.OK(), err
+}
+
+// sweeper returns a duty that passes once over the drafts.
+func (p *Provider) sweeper() step {
+	from := ""
+	return func(ctx context.Context) (bool, error) {
+		txn, next, err := p.planSweep(ctx, from)
+		if from = next; err == nil && len(txn.Deletes) > 0 {
+			err = p.book.Do(ctx, txn)
+		}
+		return next != "", err
+	}
+}
+
+var errIndexReplaced = errors.New("the index was replaced during a sweep")
+
+// planSweep builds a transaction that stays harmless however late it is applied.
+func (p *Provider) planSweep(ctx context.Context, from string) (book.Txn, string, error) {
+	// No attempt below this floor can land after the entries are read.
+	resets, floor := p.tracker.inbox.resets.Load(), p.index.Floor()
+	txn, next, err := p.records.Sweep(from, func(d records.Draft) (records.Fate, error) { return p.judge(d, floor) })
+	if err != nil || len(txn.Deletes) == 0 {
+		return txn, next, err
+	}
+	// A node whose index is wrong, or was emptied to be rebuilt, must delete nothing.
+	if err := p.log.Barrier(ctx); err != nil {
+		return book.Txn{}, "", err
+	}
+	if p.index.Floor() < floor || p.tracker.inbox.resets.Load() != resets {
+		return book.Txn{}, "", errIndexReplaced
+	}
+	return txn, next, nil
+}
+
+func (p *Provider) judge(d records.Draft, floor uint64) (records.Fate, error) {
+	e, match := p.index.Get(d.ID), records.Current
+	if e == nil || !p.owns(e) {
+		forgotten := p.index.Forgotten(p.id)
+		mark, closed, err := p.lookInArchive(d.ID)
+		if err != nil || mark < forgotten {
+			return records.Undecided, err
+		}
+		e, match = closed, records.Final
+	}
+	switch {
+	case e != nil && e.Fingerprint == d.Fingerprint:
+		return match, nil
+	case d.Basis < floor:
+		return records.Dead, nil
+	}
+	return records.Undecided, nil
+}
+
+// expire drops the records of flights that closed a retention period ago, by pool time.
+func (p *Provider) expire(ctx context.Context) (bool, error) {
+	txn, err := p.records.Expire(p.index.Now() - p.retention.Microseconds())
+	if err != nil || len(txn.Deletes) == 0 {
+		return false, err
+	}
+	return true, p.book.Do(ctx, txn)
+}
