@@ -17,18 +17,23 @@ import (
 // party's word alone is taken: two statuses, or one and another party's
 // signature in a checkpoint that the log itself carries.
 type follower struct {
-	source     *peer
-	epoch      uint64
-	offered    []*ledger.Entry // they follow the commit point
-	takenBytes uint64
-	toldBytes  uint64
-	advancedAt time.Duration // when the commit index last rose
-	chosenAt   time.Duration // when the source was chosen
-	behindAt   time.Duration // since when a peer has been known to be ahead
-	fetching   bool
-	failedAt   time.Duration // when a fetch last failed
-	fedThrough uint64        // the last entry that a seat took this way, until the leader is told
+	source                   *peer
+	epoch                    uint64
+	offered                  []*ledger.Entry // they follow the commit point
+	takenBytes               uint64
+	toldBytes                uint64
+	advancedAt               time.Duration // when the commit index last rose
+	chosenAt                 time.Duration // when the source was chosen, or last delivered steadyBytes
+	steadyBytes, steadyIndex uint64
+	behindAt                 time.Duration // since when a peer has been known to be ahead
+	fetching                 bool
+	failedAt                 time.Duration // when a fetch last failed
+	fedThrough               uint64        // the last entry that a seat took this way, until the leader is told
 }
+
+// steadyBytes is what a source must deliver in each timeout to be kept while
+// nothing can be confirmed yet.
+const steadyBytes = 128 << 10
 
 // vouches is what one peer has said is committed.
 type vouches struct {
@@ -68,6 +73,7 @@ func (c *Core) follow(source *peer) {
 		f.source.owed = true
 	}
 	f.source, f.chosenAt, f.takenBytes, f.toldBytes = source, c.now, 0, 0
+	f.steadyBytes, f.steadyIndex = 0, 0
 	f.epoch++
 	c.dropOffered(0)
 	for _, p := range c.peers.contacts {
@@ -119,6 +125,9 @@ func (c *Core) onFeed(p *peer, w *wire.Feed) {
 	}
 	if f.takenBytes-f.toldBytes > feedWindowBytes/8 {
 		p.owed = true
+	}
+	if n := len(f.offered); n > 0 && f.takenBytes-f.steadyBytes >= steadyBytes && f.offered[n-1].Index > f.steadyIndex {
+		f.chosenAt, f.steadyBytes, f.steadyIndex = c.now, f.takenBytes, f.offered[n-1].Index
 	}
 	if w.Committed != nil {
 		c.onVouch(p, ledger.PointOf(w.Committed))
