@@ -1,0 +1,29 @@
+package disk
+
+import (
+	"io"
+	"os"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+// testdata/format1 was written by the first release. Never regenerate it.
+func TestOpensFormat1(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, os.CopyFS(dir, os.DirFS("testdata/format1")))
+	s, err := Open(vfs.Default, dir)
+	require.NoError(t, err)
+	defer s.Close()
+	require.Equal(t, []byte{8}, s.State())
+	fill(t, s, 1)
+	require.Equal(t, []Entry{entryAt(4), entryAt(5), entryAt(6), entryAt(7), entryAt(8), entryAt(9)}, readAll(t, s))
+
+	index, meta, body, err := s.OpenSnapshot()
+	require.NoError(t, err)
+	defer body.Close()
+	got, err := io.ReadAll(body)
+	require.NoError(t, err)
+	require.Equal(t, []any{uint64(4), "meta", "body"}, []any{index, string(meta), string(got)})
+}
