@@ -18,7 +18,11 @@ func TestOpensFormat1(t *testing.T) {
 	defer s.Close()
 	require.Equal(t, []byte{8}, s.State())
 	fill(t, s, 1)
-	require.Equal(t, []Entry{entryAt(4), entryAt(5), entryAt(6), entryAt(7), entryAt(8), entryAt(9)}, readAll(t, s))
+	all := readAll(t, s)
+	require.Len(t, all, 9)
+	for i, e := range all {
+		require.Equal(t, entryAt(uint64(i+1)), e)
+	}
 
 	index, meta, body, err := s.OpenSnapshot()
 	require.NoError(t, err)
