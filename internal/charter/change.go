@@ -2,6 +2,7 @@ package charter
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -29,7 +30,8 @@ func (c *Charter) Propose() *Amendment {
 }
 
 func (a *Amendment) message() []byte {
-	return append([]byte("airpact amendment 1\n"), canonical(a.Charter)...)
+	digest := sha256.Sum256(canonical(a.Charter))
+	return append([]byte("airpact amendment 1\n"), digest[:]...)
 }
 
 // Sign adds a provider's signature.

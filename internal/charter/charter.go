@@ -36,7 +36,7 @@ type Charter struct {
 	Authorities []Authority `json:"authorities,omitempty"`
 	// Quotas bind each provider that has none of its own.
 	Quotas   Quotas   `json:"quotas"`
-	Standard Standard `json:"standard,omitzero"`
+	Standard Standard `json:"standard"`
 }
 
 // Provider is one member of the pool.

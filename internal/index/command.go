@@ -39,6 +39,8 @@ const (
 	HazardReachM = 5000
 	// MaxClosures is the most closures in one provider's terms.
 	MaxClosures = 256
+	// MaxChangeBytes is the longest Amend or Update, as compact JSON.
+	MaxChangeBytes = 2 << 20
 	// MaxForget is the most tombstones that one Forget drops.
 	MaxForget = 1024
 )
@@ -126,9 +128,9 @@ type Close struct {
 	Standard bool
 }
 
-// Stray, from a flying flight's owner or custodian, marks it off nominal and
-// publishes or renews that provider's hazard for it. The verdict's Entry is the
-// flight; Index.Hazards gives the hazard.
+// Stray marks a flying flight off nominal, and publishes or renews the sender's
+// hazard for it. The sender is its owner or custodian. The verdict's Entry is
+// the flight; Index.Hazards gives the hazard.
 type Stray struct {
 	ID    ID
 	Basis uint64

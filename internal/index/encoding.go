@@ -101,8 +101,8 @@ func (c *Terms) fields(k *codec) {
 
 func (c *Clock) fields(k *codec)  { number(k, &c.Now) }
 func (c *Forget) fields(k *codec) { number(k, &c.Through) }
-func (c *Amend) fields(k *codec)  { document(k, &c.Amendment) }
-func (c *Update) fields(k *codec) { document(k, &c.Update) }
+func (c *Amend) fields(k *codec)  { document(k, &c.Amendment, MaxChangeBytes) }
+func (c *Update) fields(k *codec) { document(k, &c.Update, MaxChangeBytes) }
 
 func (k *codec) closures(v *[]Closure) {
 	list(k, v, MaxClosures, func(c *Closure) {
@@ -113,14 +113,16 @@ func (k *codec) closures(v *[]Closure) {
 }
 
 // document carries one of the charter's types in its JSON form.
-func document[T any](k *codec, v **T) {
+func document[T any](k *codec, v **T, maxBytes int) {
 	if !k.reading {
 		text, _ := json.Marshal(*v) // What cannot be encoded becomes no bytes, and so Invalid.
 		k.blob(text)
 		return
 	}
 	*v = new(T)
-	if err := charter.Decode(k.blob(nil), *v); err != nil {
+	if text := k.blob(nil); len(text) > maxBytes {
+		k.fail(fmt.Errorf("the document is over %d bytes", maxBytes))
+	} else if err := charter.Decode(text, *v); err != nil {
 		k.fail(err)
 	}
 }

@@ -31,7 +31,7 @@ type Index struct {
 
 // New returns an empty index under the pool's first charter.
 func New(first *charter.Charter) (*Index, error) {
-	r, err := newRules(first, nil)
+	r, err := newRules(first.Clone(), nil)
 	if err != nil {
 		return nil, fmt.Errorf("index: %w", err)
 	}

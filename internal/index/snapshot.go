@@ -46,7 +46,7 @@ func (s *state) fields(k *codec) {
 		k.array(s.rules.Load().digest[:])
 	case k.reading:
 		var c *charter.Charter
-		if document(k, &c); k.err != nil {
+		if document(k, &c, charter.MaxBytes); k.err != nil {
 			return
 		}
 		r, err := newRules(c, terms)
@@ -56,7 +56,7 @@ func (s *state) fields(k *codec) {
 		}
 		s.setRules(r)
 	default:
-		document(k, &s.rules.Load().charter)
+		document(k, &s.rules.Load().charter, charter.MaxBytes)
 	}
 }
 

@@ -1,0 +1,239 @@
+package index
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/airpact/airpact/internal/geo"
+)
+
+// model is the sky as an observer knows it, judged by comparing every pair of volumes.
+type model map[ID]*Entry
+
+func (m model) Reset(uint64) {}
+
+func (m model) Changed(c Change) {
+	if c.New == nil {
+		delete(m, c.Old.ID)
+	} else {
+		m[c.New.ID] = c.New
+	}
+}
+
+func bruteOverlap(a, b *geo.Plan) bool {
+	for i := range a.Len() {
+		for j := range b.Len() {
+			if geo.Overlap(a, i, b, j) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (m model) overlapping(id ID, p *geo.Plan, keep func(*Entry) bool) []*Entry {
+	var found []*Entry
+	for _, other := range slices.SortedFunc(maps.Keys(m), ID.Compare) {
+		if e := m[other]; e.ID != id && e.Flight != id && keep(e) && bruteOverlap(p, e.Plan) {
+			found = append(found, e)
+		}
+	}
+	return found
+}
+
+func (m model) conflicts(c *Commit, delay int64) []*Entry {
+	old := m[c.ID]
+	return m.overlapping(c.ID, c.Plan.Shift(delay), func(e *Entry) bool {
+		if e.Kind == Reservation && e.Priority <= c.Priority {
+			return e.Priority == c.Priority
+		}
+		return old == nil || old.State == Accepted || !bruteOverlap(old.Plan, e.Plan)
+	})
+}
+
+// expect tries every delay that puts the start of a volume at the end of another.
+func (m model) expect(c *Commit) *Verdict {
+	tries := []int64{0}
+	for _, e := range m {
+		for _, theirs := range e.Plan.Volumes() {
+			for i := range c.Plan.Len() {
+				if start, _ := c.Plan.Times(i); theirs.End > start && theirs.End-start <= c.Window {
+					tries = append(tries, theirs.End-start)
+				}
+			}
+		}
+	}
+	slices.Sort(tries)
+	v := &Verdict{WindowFull: c.Window > 0}
+	for _, delay := range slices.Compact(tries) {
+		if len(m.conflicts(c, delay)) == 0 {
+			v.Delay, v.WindowFull = delay, false
+			break
+		}
+	}
+	v.Conflicts = m.conflicts(c, v.Delay)
+	v.Missed = m.overlapping(c.ID, c.Plan.Shift(v.Delay), func(e *Entry) bool { return !slices.Contains(c.Key, e.Token) })
+	return v
+}
+
+func (m model) checkCommit(t require.TestingT, p pool, party string, c *Commit) {
+	want, dry := m.expect(c), p.Check(party, c)
+	got := p.send(party, c)
+	if !slices.Contains([]Outcome{Created, Done, Refused, Deferred}, got.Outcome) {
+		return
+	}
+	require.Equal(t, ids(want.Conflicts...), ids(got.Conflicts...))
+	require.Equal(t, ids(want.Missed...), ids(got.Missed...))
+	require.Equal(t, len(want.Conflicts)+len(want.Missed)+len(got.ClosedRegions) > 0, got.Outcome == Refused)
+	require.Equal(t, []any{want.Delay, want.WindowFull, ids(want.Conflicts...)}, []any{dry.Delay, dry.WindowFull, ids(dry.Conflicts...)})
+	if got.Outcome.OK() {
+		require.Equal(t, c.Plan.Shift(want.Delay).Volumes(), got.Entry.Plan.Volumes())
+	}
+}
+
+func (m model) checkQuery(t require.TestingT, p pool, area *geo.Plan) {
+	var want []Match
+	for _, e := range m.overlapping(idOf("none"), area, func(*Entry) bool { return true }) {
+		match := Match{Entry: e}
+		for i := range e.Plan.Len() {
+			if geo.Overlap(area, 0, e.Plan, i) {
+				match.Volumes = append(match.Volumes, i)
+			}
+		}
+		want = append(want, match)
+	}
+	for _, query := range []func(*geo.Plan, ID, int) Page{p.Query, p.state.Load().scan} {
+		page := query(area, ID{}, 2)
+		got := page.Matches
+		for page.Next != (ID{}) {
+			page = query(area, page.Next, 2)
+			got = append(got, page.Matches...)
+		}
+		require.True(t, slices.EqualFunc(want, got, func(a, b Match) bool {
+			return a.Entry == b.Entry && slices.Equal(a.Volumes, b.Volumes)
+		}), "want %v, got %v", want, got)
+	}
+}
+
+func TestAgainstBruteForce(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		p, m := newPool(t), model{}
+		p.Observe(m)
+		g := newTraffic(p, rapid.Uint64().Draw(t, "seed"))
+		for range rapid.IntRange(100, 250).Draw(t, "commands") {
+			party, c := g.next()
+			if commit, ok := c.(*Commit); ok && commit.Kind == Reservation {
+				m.checkCommit(t, p, party, commit)
+			} else if v := p.send(party, c); v.Outcome == Done && v.Entry != nil && v.Entry.State == Activated {
+				if _, ok := c.(*Activate); ok {
+					require.Empty(t, m.overlapping(v.Entry.ID, v.Entry.Plan, func(e *Entry) bool {
+						return e.Kind != Reservation || e.Priority >= v.Entry.Priority
+					}))
+				}
+			}
+			m.checkQuery(t, p, plan(g.volume()))
+		}
+		require.NoError(t, p.Verify())
+	})
+}
+
+// told is a verdict as text, with each entry as its digest.
+func told(v *Verdict) string {
+	var b bytes.Buffer
+	fmt.Fprintln(&b, v.Outcome, v.Reason, v.Seq, v.ClosedRegions, v.WindowFull, v.Delay)
+	for _, entries := range [][]*Entry{{v.Entry}, v.Conflicts, v.Missed, v.Flags, v.Outranks} {
+		for _, e := range entries {
+			if e != nil {
+				fmt.Fprintf(&b, "%x ", e.digest())
+			}
+		}
+		b.WriteByte('\n')
+	}
+	return b.String()
+}
+
+func TestVerdictsDoNotDependOnWhenPrepareRan(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		first, second := newPool(t), newPool(t)
+		seed := rapid.Uint64().Draw(t, "seed")
+		log, want := newTraffic(first, seed).record(300)
+		r, lead := rand.New(rand.NewPCG(seed, 2)), rapid.SampledFrom([]int{3, 20, 300}).Draw(t, "lead")
+		due, prepared := make([][]int, len(log)), make([]any, len(log))
+		for i := range log {
+			at := max(0, i-r.IntN(lead))
+			due[at] = append(due[at], i)
+		}
+		for i, c := range log {
+			for _, j := range due[i] {
+				prepared[j] = second.Prepare(log[j].Party, log[j].Command)
+			}
+			if r.IntN(100) == 0 {
+				second.reload()
+			}
+			require.Equal(t, told(want[i]), told(second.Apply(c.Party, prepared[i]).(*Verdict)), "command %d", i)
+		}
+		require.Equal(t, first.Hash(), second.Hash())
+		require.Equal(t, first.snapshot(), second.snapshot())
+		for _, party := range parties {
+			require.Equal(t, first.Usage(party), second.Usage(party))
+		}
+	})
+}
+
+func TestPrepareReadsAndSnapshotsRunBesideApply(t *testing.T) {
+	first, second := newPool(t), newPool(t)
+	log, want := newTraffic(first, 1).record(5000)
+	outcomes := map[Outcome]bool{}
+	var readers sync.WaitGroup
+	var done atomic.Bool
+	readers.Go(func() {
+		for g := newTraffic(second, 2); !done.Load(); {
+			c := g.commit("a", idOf(1), nil)
+			second.Check("a", c)
+			second.Query(c.Plan, ID{}, 10)
+			second.state.Load().scan(c.Plan, ID{}, 10)
+			second.snapshot()
+		}
+	})
+	defer readers.Wait()
+	defer done.Store(true)
+	queue := make(chan chan any, 16)
+	go func() {
+		for _, c := range log {
+			result := make(chan any, 1)
+			queue <- result
+			go func() { result <- second.Prepare(c.Party, c.Command) }()
+		}
+	}()
+	for i, c := range log {
+		require.Equal(t, told(want[i]), told(second.Apply(c.Party, <-<-queue).(*Verdict)), "command %d", i)
+		outcomes[want[i].Outcome] = true
+	}
+	require.Equal(t, first.Hash(), second.Hash())
+	for _, o := range []Outcome{Created, Done, Repeated, Refused, Deferred, Superseded, NeedsToken, Gone, WrongState, Forbidden} {
+		require.True(t, outcomes[o], "the traffic is never %s", o)
+	}
+}
+
+func TestShapesWrapAroundTheAntimeridianAndThePoles(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		place := rapid.Custom(func(t *rapid.T) geo.Volume {
+			v := pad(0, hour)
+			v.RadiusM = rapid.SampledFrom([]float64{10, 50_000}).Draw(t, "radius")
+			v.Center.Lng = rapid.SampledFrom([]float64{-180, -179.5, -90, 0, 60, 179.5, 180}).Draw(t, "lng")
+			v.Center.Lat = rapid.SampledFrom([]float64{-90, 0, 89.8, 90}).Draw(t, "lat")
+			return v
+		})
+		a, b := plan(rapid.SliceOfN(place, 1, 40).Draw(t, "a")...), plan(place.Draw(t, "b"))
+		require.Equal(t, bruteOverlap(a, b), newShape(a).overlaps(newShape(b)))
+	})
+}
