@@ -37,9 +37,9 @@ func TestOneClosedRegionRefusesTheWholeFlight(t *testing.T) {
 	require.Equal(t, []string{"c"}, v.ClosedRegions)
 	require.Nil(t, p.Get(idOf("f")))
 	require.Equal(t, []string{"c"}, p.Check("a", later("f", hour)).ClosedRegions)
-	p.file("c", later("own", 50*minute))
+	p.file("c", later("own", 45*minute))
 	p.file("a", later("urgent", 75*minute).priority(50))
-	p.file("a", later("after", 100*minute))
+	p.file("a", later("after", 115*minute))
 	p.must(Done, "a", later("flying", second).over(flying))
 
 	prepared := p.Prepare("a", Encode(later("prepared", 5*hour)))
