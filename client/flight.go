@@ -45,8 +45,12 @@ type Flight struct {
 	Custodian   string   `json:"custodian"`
 	Outranks    []string `json:"outranks"`
 	Flags       []Flag   `json:"flags"`
+	// HandoffOverdue names a provider that should have taken custody and has not.
+	HandoffOverdue string `json:"handoff_overdue,omitempty"`
 	// Details is filled in when the flight is read or listed.
 	Details json.RawMessage `json:"details,omitempty"`
+	// DetailsMissing says that this plan's request was never acknowledged. Repeating it saves the details.
+	DetailsMissing bool `json:"details_missing,omitempty"`
 	// Pass is a bearer token, good at any provider, that names only the reservation.
 	Pass string `json:"pass,omitempty"`
 	// EndSecret ends the flight at any provider. Reveal it only for that.
@@ -72,6 +76,14 @@ type PositionResult struct {
 	Conforming bool   `json:"conforming"`
 	State      string `json:"state"`
 	Custodian  string `json:"custodian"`
+}
+
+// Declaration is an operator's word that a flight in the air has left its plan, or is back inside it.
+type Declaration struct {
+	// State is StateNonconforming, StateContingent or StateActivated.
+	State string `json:"state"`
+	// Volumes are the hazard. The default is one around where the drone should be.
+	Volumes []Volume `json:"volumes,omitempty"`
 }
 
 // EndRequest ends a flight away from its home provider.
@@ -136,6 +148,16 @@ func (c *Client) Flights(ctx context.Context) iter.Seq2[Flight, error] {
 		}
 		return list.Flights, list.Next, nil
 	})
+}
+
+// Declare publishes or renews a flight's hazard, or withdraws it.
+func (c *Client) Declare(ctx context.Context, id string, word Declaration) (*Flight, error) {
+	return call[Flight](ctx, c, Request{Method: http.MethodPost, Path: flightPath(id) + "/declare", Body: &word})
+}
+
+// Position returns a flight's latest reported position.
+func (c *Client) Position(ctx context.Context, id string) (*Position, error) {
+	return call[Position](ctx, c, Request{Method: http.MethodGet, Path: flightPath(id) + "/positions"})
 }
 
 // ReportPosition reports a position to the flight's home provider.

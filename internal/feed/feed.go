@@ -54,7 +54,7 @@ type Config struct {
 	Logger    *slog.Logger
 }
 
-// Feed serves one node's readers. It must observe the index, and Run.
+// Feed serves one node's readers. It must Follow the index, and Run.
 type Feed struct {
 	config Config
 	ring   ring
@@ -88,6 +88,13 @@ func New(config Config) *Feed {
 	}
 	f.ring.maxBytes = cmp.Or(config.RingBytes, defaultRingBytes)
 	return f
+}
+
+// Follow makes the feed an observer of an index, which may already be running, until stop is called.
+func (f *Feed) Follow(x *index.Index) (stop func()) {
+	cursor, stop := x.Observe(f)
+	f.ring.head.CompareAndSwap(0, cursor) // Unless a change has come already.
+	return stop
 }
 
 // Changed takes a change from the index's ordered step. It never blocks.

@@ -34,23 +34,27 @@ type ring struct {
 	slots    [ringSlots]atomic.Pointer[record]
 	maxBytes int64
 	bytes    atomic.Int64
-	// The ring holds the changes after tail, through head.
-	tail uint64
-	head atomic.Uint64
+	// The ring holds the changes after tail, through last. Readers see last as head.
+	tail, last uint64
+	head       atomic.Uint64
 }
 
 func (r *ring) add(change index.Change) {
+	if change.Cursor != r.last+1 { // The first change after Follow.
+		r.reset(change.Cursor - 1)
+	}
 	cost := int64(recordBytes)
 	if change.Old != nil && (change.New == nil || change.New.Plan != change.Old.Plan) {
 		cost += int64(change.Old.Plan.SizeBytes())
 	}
 	r.bytes.Add(cost)
-	for r.tail < r.head.Load() && (r.bytes.Load() > r.maxBytes || change.Cursor-r.tail > ringSlots) {
+	for r.tail < r.last && (r.bytes.Load() > r.maxBytes || change.Cursor-r.tail > ringSlots) {
 		r.evict()
 	}
 	added := &record{cursor: change.Cursor, old: change.Old, new: change.New, shown: cmp.Or(change.New, change.Closed, change.Old)}
 	added.cost.Store(cost)
 	r.slots[change.Cursor%ringSlots].Store(added)
+	r.last = change.Cursor
 	r.head.Store(change.Cursor)
 }
 
@@ -63,10 +67,10 @@ func (r *ring) evict() {
 
 // reset forgets everything. The next change follows cursor.
 func (r *ring) reset(cursor uint64) {
-	for r.tail < r.head.Load() {
+	for r.tail < r.last {
 		r.evict()
 	}
-	r.tail = cursor
+	r.tail, r.last = cursor, cursor
 	r.head.Store(cursor)
 }
 

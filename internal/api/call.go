@@ -1,0 +1,223 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/airpact/airpact/internal/provider"
+)
+
+const (
+	// MaxBodyBytes is the largest request.
+	MaxBodyBytes = 4 << 20
+	// An answer is sent on whenever it has grown by spillBytes, so a long one needs little memory.
+	spillBytes = 128 << 10
+	// A buffer that has grown past pooledBytes is left to the garbage collector.
+	pooledBytes = 1 << 20
+)
+
+var (
+	buffers     = sync.Pool{New: func() any { return new([]byte) }}
+	contentJSON = []string{"application/json"}
+	noSniff     = []string{"nosniff"}
+	noStore     = []string{"no-store"}
+)
+
+func takeBuffer() *[]byte { return buffers.Get().(*[]byte) }
+
+// returnBuffer puts back what has become of a buffer.
+func returnBuffer(buffer *[]byte, grown []byte) {
+	if cap(grown) <= pooledBytes {
+		*buffer = grown[:0]
+		buffers.Put(buffer)
+	}
+}
+
+// Call is one admitted request.
+type Call struct {
+	Writer  http.ResponseWriter
+	Request *http.Request
+	// Caller is set unless the route is Public.
+	Caller provider.Caller
+	// Query holds the query string's parameters, all of them known to the route.
+	Query url.Values
+
+	server *Server
+	// The lane is held until the answer is written. It is borrowed if it is the
+	// urgent one, and the request has yet to show that it is an emergency.
+	lane      *lane
+	laneBytes int
+	borrowed  bool
+	large     *largeLane
+	largeCost int64
+
+	// The answer: status is set by begin, and out is what has not been sent.
+	status  int
+	buffer  *[]byte
+	out     []byte
+	sent    int
+	started bool
+	// after is where the lists of a refusal start.
+	after obstaclesPage
+}
+
+// Decode reads the JSON body into a struct. Unknown, repeated and mistyped
+// fields are errors that name the field.
+func (c *Call) Decode(ctx context.Context, into any) error {
+	return c.readBody(ctx, func(body []byte) error { return decodeJSON(body, into) })
+}
+
+// readBody lends the whole body to use. A large one first waits its turn in the large lane.
+func (c *Call) readBody(ctx context.Context, use func(body []byte) error) error {
+	length := c.Request.ContentLength
+	if length > MaxBodyBytes {
+		return errTooLarge
+	}
+	buffer := takeBuffer()
+	body := bytes.NewBuffer(*buffer)
+	defer func() { returnBuffer(buffer, body.Bytes()) }()
+	var err error
+	if length <= smallBodyBytes { // Or not declared, in which case reading will tell.
+		_, err = body.ReadFrom(io.LimitReader(c.Request.Body, smallBodyBytes+1))
+	}
+	if err == nil && (length > smallBodyBytes || body.Len() > smallBodyBytes) {
+		if length < 0 {
+			length = MaxBodyBytes
+		}
+		if err := c.enterLarge(ctx, c.server.largeBodies, length); err != nil {
+			return err
+		}
+		body.Grow(int(max(c.Request.ContentLength, 0)) + bytes.MinRead)
+		_, err = body.ReadFrom(io.LimitReader(c.Request.Body, int64(MaxBodyBytes+1-body.Len())))
+	}
+	switch {
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return errSlowBody
+	case err != nil:
+		return invalid("body", "did not arrive whole")
+	case body.Len() > MaxBodyBytes:
+		return errTooLarge
+	}
+	return use(body.Bytes())
+}
+
+// parseQuery refuses parameters that the route does not know: a mistyped one would change the meaning.
+func (c *Call) parseQuery(route *Route) (err error) {
+	if c.Request.URL.RawQuery == "" {
+		return nil
+	}
+	if c.Query, err = url.ParseQuery(c.Request.URL.RawQuery); err != nil {
+		return invalid("query string", "is malformed or has too many parameters")
+	}
+	for name := range c.Query {
+		if !route.AnyQuery && !slices.Contains(route.Query, name) {
+			return invalid(name[:min(len(name), 64)], "is not a parameter of this call")
+		}
+	}
+	return nil
+}
+
+// flag reads a query parameter that is true or false.
+func (c *Call) flag(name string) (bool, error) {
+	set, err := strconv.ParseBool(cmp.Or(c.Query.Get(name), "false"))
+	if err != nil {
+		return false, invalid(name, "must be true or false")
+	}
+	return set, nil
+}
+
+// id returns the id in the request's path.
+func (c *Call) id() string { return c.Request.PathValue("id") }
+
+// ifMatch returns the token in If-Match, with or without its quotes, or "" if there is no such header.
+func (c *Call) ifMatch() string {
+	values := c.Request.Header["If-Match"]
+	if len(values) == 0 {
+		return ""
+	}
+	return cmp.Or(strings.Trim(strings.TrimPrefix(values[0], "W/"), `"`), "empty") // An empty token is a wrong one.
+}
+
+// bearer returns the request's bearer token, or "".
+func (c *Call) bearer() string {
+	scheme, token, _ := strings.Cut(c.Request.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return strings.TrimSpace(token)
+}
+
+// JSON answers with a value.
+func (c *Call) JSON(status int, value any) error {
+	text, err := json.Marshal(value)
+	if err == nil {
+		c.begin(status)
+		c.out = append(c.out, text...)
+	}
+	return err
+}
+
+// begin starts a JSON answer, to be appended to c.out.
+func (c *Call) begin(status int) {
+	if c.buffer == nil {
+		c.buffer = takeBuffer()
+	}
+	c.status, c.out = status, (*c.buffer)[:0]
+}
+
+// written is the size of the answer so far.
+func (c *Call) written() int { return c.sent + len(c.out) }
+
+// spill sends the answer so far, if there is much of it.
+func (c *Call) spill() {
+	if len(c.out) >= spillBytes {
+		c.send()
+	}
+}
+
+func (c *Call) send() {
+	if !c.started {
+		header := c.Writer.Header()
+		header["Content-Type"], header["X-Content-Type-Options"] = contentJSON, noSniff
+		c.Writer.WriteHeader(c.status)
+		c.started = true
+	}
+	_, _ = c.Writer.Write(c.out) // A client that has gone is not told.
+	c.sent, c.out = c.written(), c.out[:0]
+}
+
+// finish sends the rest of the answer, if begin started one.
+func (c *Call) finish() {
+	if c.buffer == nil {
+		return
+	}
+	c.out = append(c.out, '\n')
+	if !c.started {
+		c.Writer.Header()["Content-Length"] = []string{strconv.Itoa(len(c.out))}
+	}
+	c.send()
+	returnBuffer(c.buffer, c.out)
+}
+
+// takeOver hands the connection to a handler that writes its own answer for as long as it needs.
+func (c *Call) takeOver(contentType string) *http.ResponseController {
+	header := c.Writer.Header()
+	header["Content-Type"], header["X-Content-Type-Options"], header["Cache-Control"] = []string{contentType}, noSniff, noStore
+	control := http.NewResponseController(c.Writer)
+	_ = control.SetWriteDeadline(time.Time{}) // A writer without deadlines needs none lifted.
+	c.status = http.StatusOK
+	return control
+}

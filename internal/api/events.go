@@ -1,0 +1,160 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/airpact/airpact/internal/feed"
+	"github.com/airpact/airpact/internal/provider"
+)
+
+const (
+	heartbeatInterval = 5 * time.Second
+	// stalledWait is how long a reader may take nothing before it is cut off.
+	stalledWait = 5 * time.Minute
+	// streamChunkBytes bounds what a stream holds while its reader is slow.
+	streamChunkBytes = 32 << 10
+)
+
+// stream is one connection of server-sent events.
+type stream struct {
+	call    *Call
+	control *http.ResponseController
+	reader  *feed.Reader
+	// flights is nil unless the caller asked for news of its own flights.
+	flights *provider.Watcher
+}
+
+func (s *Server) getEvents(ctx context.Context, c *Call) error {
+	options := feed.Options{Operator: c.Caller.Operator, Subscriptions: c.Query["subscription"]}
+	// A browser cannot set the header on its first try, and does on later ones.
+	if text := cmp.Or(c.Request.Header.Get("Last-Event-ID"), c.Query.Get("after")); text != "" {
+		after, err := feed.ParseCursor(text)
+		if err != nil {
+			return err
+		}
+		options.After = &after
+	}
+	withFlights, err := c.flag("flights")
+	if err != nil {
+		return err
+	}
+	reader, err := s.config.Feed.Open(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	out := stream{call: c, reader: reader, control: c.takeOver("text/event-stream")}
+	if withFlights {
+		out.flights = s.provider.Watch(c.Caller)
+		defer out.flights.Close()
+	}
+	c.Writer.Header().Set("Airpact-Cursor", string(reader.Cursor().Append(nil)))
+	c.Writer.Header().Set("X-Accel-Buffering", "no")
+	if out.control.Flush() == nil && c.Request.Method != http.MethodHead {
+		out.run()
+	}
+	return nil
+}
+
+// run sends events until the reader or the node can no longer go on. Either way, the reader should resume.
+func (s *stream) run() {
+	var news <-chan struct{}
+	if s.flights != nil {
+		news = s.flights.Ready()
+	}
+	// Each stream has its own channel to wait on: one shared by thousands would be contended.
+	ctx, cancel := context.WithCancel(s.call.Request.Context())
+	defer cancel()
+	defer context.AfterFunc(s.call.server.stopping, cancel)()
+	heartbeat := time.Tick(heartbeatInterval)
+	for err := s.extend(); err == nil; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.reader.Ready():
+			err = s.sendChanges()
+		case <-news:
+			err = s.sendNews()
+		case <-heartbeat:
+			err = s.sendHeartbeat(ctx)
+		}
+	}
+}
+
+func (s *stream) extend() error { return s.control.SetWriteDeadline(time.Now().Add(stalledWait)) }
+
+func (s *stream) write(text []byte) error {
+	if len(text) == 0 {
+		return nil
+	}
+	if _, err := s.call.Writer.Write(text); err != nil {
+		return err
+	}
+	return s.control.Flush()
+}
+
+// sendChanges sends one chunk. If there may be more, the reader is left ready,
+// so that a stream that is always busy still takes its other turns.
+func (s *stream) sendChanges() error {
+	buffer := takeBuffer()
+	out, events := *buffer, 0
+	defer func() { returnBuffer(buffer, out) }()
+	var err error
+	for more := true; more; {
+		var event feed.Event
+		if event, more, err = s.reader.Next(); more {
+			out = appendEvent(out, event)
+			events++
+		}
+		if len(out) >= streamChunkBytes {
+			s.reader.Wake()
+			break
+		}
+	}
+	s.call.server.metrics.events.Add(float64(events))
+	return cmp.Or(s.write(out), err)
+}
+
+func appendEvent(out []byte, event feed.Event) []byte {
+	out = event.Cursor.Append(append(out, "id: "...))
+	switch event.Kind {
+	case feed.Resync:
+		out = event.Cursor.Append(append(out, "\nevent: resync\ndata: {\"cursor\":\""...))
+		return append(out, "\"}\n\n"...)
+	case feed.Put:
+		out = append(out, "\nevent: change\ndata: {\"change\":\"put\",\"reservation\":"...)
+	case feed.Removed:
+		out = append(out, "\nevent: change\ndata: {\"change\":\"removed\",\"reservation\":"...)
+	}
+	out = append(append(out, event.Entry...), `,"subscriptions":[`...)
+	for _, id := range event.Subscriptions {
+		out = append(appendName(out, id), ',')
+	}
+	return append(closeList(out), "}\n\n"...)
+}
+
+// sendNews sends the present state of flights that changed. It has no cursor: a new stream repeats what still stands.
+func (s *stream) sendNews() error {
+	var out []byte
+	for _, news := range s.flights.Take() {
+		out = append(out, "event: flight\ndata: "...)
+		out = append(appendFlightHead(out, news.Flight, news.Entry, news.Flags, news.HandoffOverdue), "}\n\n"...)
+	}
+	return s.write(out)
+}
+
+// sendHeartbeat says how far the stream has come, unless the credential has been revoked.
+func (s *stream) sendHeartbeat(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, requestWait)
+	defer cancel()
+	if err := s.call.authenticate(ctx); err != nil {
+		return err
+	}
+	if err := cmp.Or(s.extend(), s.sendChanges()); err != nil {
+		return err
+	}
+	return s.write(append(s.reader.Cursor().Append([]byte(": cursor ")), "\n\n"...))
+}

@@ -1,0 +1,848 @@
+openapi: 3.0.3
+info:
+  title: Airpact
+  version: "1"
+  license: {name: Apache-2.0}
+  description: |
+    The HTTP interface of an Airpact node. Any node of your provider serves any call.
+
+    Every request is answered within 5 s. After 429 or 503 nothing was proposed. After 504 or a
+    broken connection, repeat the same request, at any node, to learn its outcome.
+    Unknown fields and parameters are refused. A long answer carries `next`, which is sent back as `page`.
+security:
+  - credential: []
+paths:
+  /v1/flights:
+    get:
+      operationId: listFlights
+      summary: List the caller's flights
+      parameters:
+        - $ref: "#/components/parameters/page"
+        - {name: live, in: query, description: Leave out ended and cancelled flights., schema: {type: boolean}}
+        - {name: limit, in: query, description: The most flights in a page., schema: {type: integer, minimum: 1}}
+      responses:
+        "200":
+          description: One page, in the order of the flights' ids.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [flights]
+                properties:
+                  flights: {type: array, items: {$ref: "#/components/schemas/Flight"}}
+                  next: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/flights/{id}:
+    parameters: [$ref: "#/components/parameters/name"]
+    put:
+      operationId: putFlight
+      summary: File a flight, or change its plan
+      description: |
+        A change needs `If-Match`: without it the answer is 428, and with an old token 412.
+        Repeating the latest successful request answers 200 and changes nothing. A closed flight answers 410.
+      parameters: [$ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/refusalPage"]
+      requestBody: {$ref: "#/components/requestBodies/Plan"}
+      responses:
+        "200": {$ref: "#/components/responses/Flight"}
+        "201": {$ref: "#/components/responses/Flight"}
+        "409": {$ref: "#/components/responses/Refusal"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: getFlight
+      summary: Read a flight, with its details
+      responses:
+        "200": {$ref: "#/components/responses/Flight"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: cancelFlight
+      summary: Cancel a flight
+      parameters: [$ref: "#/components/parameters/ifMatch"]
+      responses:
+        "200": {$ref: "#/components/responses/Flight"}
+        "409": {$ref: "#/components/responses/Refusal"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/flights/{id}/activate:
+    parameters: [$ref: "#/components/parameters/name"]
+    post:
+      operationId: activateFlight
+      summary: Activate a flight, which gives it a new token
+      parameters: [$ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/refusalPage"]
+      responses:
+        "200": {$ref: "#/components/responses/Flight"}
+        "409": {$ref: "#/components/responses/Refusal"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/flights/{id}/end:
+    parameters: [$ref: "#/components/parameters/name"]
+    post:
+      operationId: endFlight
+      summary: End a flight, and free the rest of its sky
+      parameters: [$ref: "#/components/parameters/ifMatch"]
+      responses:
+        "200": {$ref: "#/components/responses/Flight"}
+        "409": {$ref: "#/components/responses/Refusal"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/flights/{id}/declare:
+    parameters: [$ref: "#/components/parameters/name"]
+    post:
+      operationId: declare
+      summary: Say that a flight in the air has left its plan, or is back inside it
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [state]
+              properties:
+                state: {type: string, enum: [nonconforming, contingent, activated]}
+                volumes: {$ref: "#/components/schemas/Volumes"}
+      responses:
+        "200": {$ref: "#/components/responses/Flight"}
+        "409": {$ref: "#/components/responses/Refusal"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/flights/{id}/positions:
+    parameters: [$ref: "#/components/parameters/name"]
+    get:
+      operationId: getPosition
+      summary: The latest position that has reached this node
+      responses:
+        "200": {$ref: "#/components/responses/Position"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: reportPosition
+      summary: Report a position to the home provider
+      requestBody: {$ref: "#/components/requestBodies/Position"}
+      responses:
+        "200": {$ref: "#/components/responses/Conformance"}
+        "409": {$ref: "#/components/responses/Refusal"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/check:
+    post:
+      operationId: check
+      summary: Say what would block a plan, and reserve nothing
+      parameters:
+        - $ref: "#/components/parameters/page"
+        - {name: flight, in: query, description: Judge the plan as a change of this flight., schema: {type: string}}
+      requestBody: {$ref: "#/components/requestBodies/Plan"}
+      responses:
+        "200":
+          description: The plan is clear if `conflicts` is empty and no region is closed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Obstacles"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/query:
+    post:
+      operationId: query
+      summary: List what overlaps an area
+      description: The answer shows every commit acknowledged before the request, at any node of the pool.
+      parameters: [$ref: "#/components/parameters/page"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [area]
+              properties:
+                area: {$ref: "#/components/schemas/Area"}
+                page: {type: string}
+      responses:
+        "200":
+          description: Each reservation has only its volumes that overlap the area. Every page has the first page's cursor.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [cursor, reservations]
+                properties:
+                  cursor: {type: string, description: Send it as `Last-Event-ID` to follow on from this answer.}
+                  reservations: {$ref: "#/components/schemas/Reservations"}
+                  next: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/reservations/{id}:
+    parameters: [$ref: "#/components/parameters/uuid"]
+    get:
+      operationId: getReservation
+      summary: Read any live reservation, restriction or hazard
+      responses:
+        "200": {$ref: "#/components/responses/Reservation"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: putReservation
+      summary: Commit with a key of your own (the provider's credential)
+      parameters: [$ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/refusalPage"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [volumes]
+              properties:
+                volumes: {$ref: "#/components/schemas/Volumes"}
+                priority: {type: integer, minimum: 0}
+                key: {type: array, items: {type: string}, description: The current token of everything that the volumes overlap.}
+      responses:
+        "200": {$ref: "#/components/responses/Reservation"}
+        "201": {$ref: "#/components/responses/Reservation"}
+        "409": {$ref: "#/components/responses/Refusal"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteReservation
+      summary: Remove a raw reservation (the provider's credential)
+      parameters: [$ref: "#/components/parameters/ifMatch"]
+      responses:
+        "200": {$ref: "#/components/responses/Reservation"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/reservations/{id}/positions:
+    parameters: [$ref: "#/components/parameters/uuid"]
+    get:
+      operationId: getReservationPosition
+      summary: The latest position of a flight that the provider owns or has custody of (the provider's credential)
+      responses:
+        "200": {$ref: "#/components/responses/Position"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: reportPositionWithPass
+      summary: Report a position at any provider
+      security: [pass: []]
+      requestBody: {$ref: "#/components/requestBodies/Position"}
+      responses:
+        "200": {$ref: "#/components/responses/Conformance"}
+        "409": {$ref: "#/components/responses/Refusal"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/reservations/{id}/end:
+    parameters: [$ref: "#/components/parameters/uuid"]
+    post:
+      operationId: endWithSecret
+      summary: End a flight at any provider
+      security: [pass: []]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [secret]
+              properties:
+                secret: {type: string, description: The flight's `end_secret`.}
+      responses:
+        "200": {$ref: "#/components/responses/Reservation"}
+        "409": {$ref: "#/components/responses/Refusal"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/restrictions/{id}:
+    parameters: [$ref: "#/components/parameters/uuid"]
+    put:
+      operationId: putRestriction
+      summary: Publish or change a restriction (an authority's credential)
+      parameters: [$ref: "#/components/parameters/ifMatch"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [volumes]
+              properties:
+                volumes: {$ref: "#/components/schemas/Volumes"}
+      responses:
+        "200": {$ref: "#/components/responses/Reservation"}
+        "201": {$ref: "#/components/responses/Reservation"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteRestriction
+      summary: Lift a restriction
+      parameters: [$ref: "#/components/parameters/ifMatch"]
+      responses:
+        "200": {$ref: "#/components/responses/Reservation"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/terms:
+    get:
+      operationId: listTerms
+      summary: Read every region's standing terms
+      responses:
+        "200":
+          description: One entry for each provider.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [terms]
+                properties:
+                  terms: {type: array, items: {$ref: "#/components/schemas/Terms"}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: putTerms
+      summary: Replace the terms of the provider's own region (the provider's credential)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Terms"}}}
+      responses:
+        "200":
+          description: The terms in force.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Terms"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/subscriptions:
+    get:
+      operationId: listSubscriptions
+      summary: List the caller's subscriptions
+      parameters: [$ref: "#/components/parameters/page"]
+      responses:
+        "200":
+          description: One page, in the order of the ids.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [subscriptions]
+                properties:
+                  subscriptions: {type: array, items: {$ref: "#/components/schemas/Subscription"}}
+                  next: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/subscriptions/{id}:
+    parameters: [$ref: "#/components/parameters/name"]
+    put:
+      operationId: putSubscription
+      summary: Create, change or renew a subscription
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [area]
+              properties:
+                area: {$ref: "#/components/schemas/Area"}
+                lifetime_s: {type: number, minimum: 0, maximum: 2592000, description: The default is a day.}
+      responses:
+        "200": {$ref: "#/components/responses/Subscription"}
+        "201": {$ref: "#/components/responses/Subscription"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: getSubscription
+      summary: Read a subscription
+      responses:
+        "200": {$ref: "#/components/responses/Subscription"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteSubscription
+      summary: Remove a subscription
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/events:
+    get:
+      operationId: events
+      summary: Follow the caller's subscriptions
+      parameters:
+        - {name: subscription, in: query, description: Follow only these., schema: {type: array, items: {type: string}}}
+        - {name: flights, in: query, description: Add news of the caller's own flights., schema: {type: boolean}}
+        - {name: Last-Event-ID, in: header, description: A cursor from a query or an event., schema: {type: string}}
+        - {name: after, in: query, description: "The same, for a client that cannot set the header.", schema: {type: string}}
+      responses:
+        "200":
+          description: Server-sent events. The data of `change` is a Change, of `resync` a Resync, and of `flight` a FlightNews.
+          headers:
+            Airpact-Cursor: {description: Where the stream starts., schema: {type: string}}
+          content: {text/event-stream: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/credentials:
+    get:
+      operationId: listCredentials
+      summary: List issued credentials, without their tokens (the provider's credential)
+      parameters: [$ref: "#/components/parameters/page"]
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [credentials]
+                properties:
+                  credentials: {type: array, items: {$ref: "#/components/schemas/Credential"}}
+                  next: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: issueCredential
+      summary: Issue an operator's credential (the provider's credential)
+      description: Each attempt issues another. One whose answer was lost is listed, and nobody holds its token.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [operator]
+              properties:
+                operator: {type: string, description: Credentials of one operator share its flights and subscriptions.}
+                max_priority: {type: integer, minimum: 0}
+                authority: {type: string, description: The id of an authority in the charter.}
+      responses:
+        "201":
+          description: The only answer that shows the token.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Credential"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/credentials/{id}:
+    parameters: [$ref: "#/components/parameters/name"]
+    delete:
+      operationId: revokeCredential
+      summary: Revoke a credential (the provider's credential)
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/charter:
+    get:
+      operationId: getCharter
+      summary: Read the charter
+      responses:
+        "200": {$ref: "#/components/responses/Charter"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/charter/amendments:
+    post:
+      operationId: amendCharter
+      summary: Submit an amendment that a majority of providers have signed (the provider's credential)
+      requestBody: {$ref: "#/components/requestBodies/SignedChange"}
+      responses:
+        "200": {$ref: "#/components/responses/Charter"}
+        "409": {$ref: "#/components/responses/Refusal"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/charter/updates:
+    post:
+      operationId: updateCharter
+      summary: Submit a provider's signed change of its own key and nodes (the provider's credential)
+      requestBody: {$ref: "#/components/requestBodies/SignedChange"}
+      responses:
+        "200": {$ref: "#/components/responses/Charter"}
+        "409": {$ref: "#/components/responses/Refusal"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/backup:
+    get:
+      operationId: backup
+      summary: Download the provider's book (the provider's credential)
+      responses:
+        "200":
+          description: It holds flight details, and is not encrypted.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/restore:
+    post:
+      operationId: restore
+      summary: Add the records of a backup that the book lacks (the provider's credential)
+      description: It has no limit of size or time, overwrites nothing, and is safe to repeat.
+      requestBody:
+        required: true
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        "200":
+          description: How many records were added, and how many the book had already.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [added, kept]
+                properties: {added: {type: integer}, kept: {type: integer}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/status:
+    get:
+      operationId: status
+      summary: The node's account of itself
+      security: []
+      responses:
+        "200":
+          description: Always 200, ready or not.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+  /v1/evidence:
+    get:
+      operationId: evidence
+      summary: The signed proof behind this node's alarms (the provider's credential)
+      responses:
+        "200":
+          description: One entry for each alarm that has proof.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [evidence]
+                properties:
+                  evidence:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [kind, proof]
+                      properties: {kind: {type: string}, party: {type: string}, proof: {type: string, format: byte}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/openapi.yaml:
+    get:
+      operationId: openapi
+      summary: This file
+      security: []
+      responses:
+        "200":
+          description: This file.
+          content: {application/yaml: {}}
+  /healthz:
+    get:
+      operationId: health
+      summary: 200 while the process runs
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+  /readyz:
+    get:
+      operationId: ready
+      summary: 200 while the node can clear a flight, and otherwise 503
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: metrics
+      summary: Prometheus metrics, which hold no details
+      security: []
+      responses:
+        "200":
+          description: The Prometheus text format.
+          content: {text/plain: {}}
+components:
+  securitySchemes:
+    credential: {type: http, scheme: bearer, description: "An operator's credential, or the provider's own."}
+    pass: {type: http, scheme: bearer, description: "The flight's `pass`, good at any provider."}
+  parameters:
+    name: {name: id, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9._~-]{1,128}$"}}
+    uuid: {name: id, in: path, required: true, schema: {type: string, format: uuid}}
+    ifMatch: {name: If-Match, in: header, description: "The current token, in quotes.", schema: {type: string}}
+    page: {name: page, in: query, description: The `next` of the previous answer., schema: {type: string}}
+    refusalPage:
+      name: page
+      in: query
+      description: The `next` of a 409. The request then changes nothing, and answers 409 with the rest of the lists.
+      schema: {type: string}
+  requestBodies:
+    Plan:
+      required: true
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            properties:
+              volumes: {$ref: "#/components/schemas/Volumes"}
+              priority: {type: integer, minimum: 0}
+              details: {type: object, description: Up to 64 KiB. It never leaves the provider.}
+              delay_up_to_s: {type: number, minimum: 0, description: Grant the earliest clear departure within this many seconds.}
+              page: {type: string, description: The same as the parameter.}
+    Position:
+      required: true
+      content: {application/json: {schema: {$ref: "#/components/schemas/Position"}}}
+    SignedChange:
+      required: true
+      description: The file that `airpact charter` writes.
+      content: {application/json: {schema: {type: object}}}
+  responses:
+    Flight:
+      description: The flight.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Flight"}}}
+    Reservation:
+      description: The entry of the index.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Reservation"}}}
+    Subscription:
+      description: The subscription.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Subscription"}}}
+    Charter:
+      description: The charter in force.
+      content: {application/json: {schema: {type: object, required: [pool, version, providers]}}}
+    Position:
+      description: The position.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Position"}}}
+    Conformance:
+      description: Whether the position is inside the flight's volumes, and how the flight stands.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [conforming, state, custodian]
+            properties:
+              conforming: {type: boolean}
+              state: {$ref: "#/components/schemas/State"}
+              custodian: {type: string}
+    Empty:
+      description: Done.
+      content: {application/json: {schema: {type: object}}}
+    Refusal:
+      description: Refused. A flight's old plan stays in force.
+      content:
+        application/json:
+          schema:
+            allOf: [$ref: "#/components/schemas/Obstacles", required: [error]]
+    Error:
+      description: |
+        400, 408, 413: bad, slow or oversized input. 401, 403: no valid credential; not allowed. 404: unknown.
+        410: closed. 412, 428: an old token; none. 429, 503: overloaded; no majority. 504: outcome unknown.
+      headers:
+        Retry-After: {description: "Seconds, with 429 and 503.", schema: {type: integer}}
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [error]
+            properties:
+              error: {$ref: "#/components/schemas/Problem"}
+  schemas:
+    Point: {type: array, minItems: 2, maxItems: 2, items: {type: number}, description: "[lng, lat] in degrees."}
+    Time: {type: string, format: date-time, description: Kept to the microsecond.}
+    State: {type: string, enum: [accepted, activated, nonconforming, contingent, ended, cancelled]}
+    Area:
+      type: object
+      additionalProperties: false
+      description: |
+        A polygon or a circle. Altitudes are metres above the WGS84 ellipsoid. Both ranges are half-open,
+        and a bound that is left out is no bound.
+      oneOf: [required: [polygon], required: [circle]]
+      properties:
+        polygon: {type: array, minItems: 3, items: {$ref: "#/components/schemas/Point"}}
+        circle:
+          type: object
+          additionalProperties: false
+          required: [center, radius_m]
+          properties:
+            center: {$ref: "#/components/schemas/Point"}
+            radius_m: {type: number}
+        floor_m: {type: number}
+        ceiling_m: {type: number}
+        start: {$ref: "#/components/schemas/Time"}
+        end: {$ref: "#/components/schemas/Time"}
+    Volume:
+      allOf: [$ref: "#/components/schemas/Area", required: [floor_m, ceiling_m, start, end]]
+    Volumes: {type: array, minItems: 1, maxItems: 4000, items: {$ref: "#/components/schemas/Volume"}}
+    Reservation:
+      type: object
+      additionalProperties: false
+      required: [id, kind, provider, priority, state, token, custodian, volumes]
+      properties:
+        id: {type: string, format: uuid}
+        kind: {type: string, enum: [reservation, restriction, hazard]}
+        provider: {type: string}
+        priority: {type: integer}
+        state: {$ref: "#/components/schemas/State"}
+        token: {type: string}
+        custodian: {type: string}
+        volumes: {$ref: "#/components/schemas/Volumes"}
+    Reservations: {type: array, items: {$ref: "#/components/schemas/Reservation"}}
+    Flags:
+      type: array
+      description: What now conflicts with the flight.
+      items:
+        type: object
+        additionalProperties: false
+        required: [reason, reservation]
+        properties:
+          reason: {type: string, enum: [outranked, restriction, hazard]}
+          reservation: {type: string, format: uuid}
+    Flight:
+      type: object
+      additionalProperties: false
+      required: [id, state, reservation, token, priority, volumes, delay_s, legs, custodian, outranks, flags]
+      properties:
+        id: {type: string}
+        state: {$ref: "#/components/schemas/State"}
+        reservation: {type: string, format: uuid}
+        token: {type: string}
+        priority: {type: integer}
+        volumes: {$ref: "#/components/schemas/Volumes"}
+        delay_s: {type: number, description: How much later than asked the volumes are.}
+        legs:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [region, start, end]
+            properties:
+              region: {type: string}
+              start: {$ref: "#/components/schemas/Time"}
+              end: {$ref: "#/components/schemas/Time"}
+        custodian: {type: string}
+        handoff_overdue: {type: string, description: The provider that should have taken custody and has not.}
+        outranks: {type: array, items: {type: string, format: uuid}}
+        flags: {$ref: "#/components/schemas/Flags"}
+        details: {type: object}
+        details_missing: {type: boolean, description: This plan's request was never acknowledged. Repeating it saves the details.}
+        pass: {type: string, description: A bearer token that names only the reservation.}
+        end_secret: {type: string, description: Ends the flight at any provider. Reveal it only for that.}
+    Position:
+      type: object
+      additionalProperties: false
+      description: Where a drone was. A report with no time is of now.
+      required: [point, altitude_m]
+      properties:
+        point: {$ref: "#/components/schemas/Point"}
+        altitude_m: {type: number}
+        time: {$ref: "#/components/schemas/Time"}
+    Problem:
+      type: object
+      additionalProperties: false
+      required: [code, message]
+      properties:
+        code: {type: string}
+        message: {type: string}
+        field: {type: string, example: "volumes[3].polygon"}
+    Obstacles:
+      type: object
+      additionalProperties: false
+      required: [conflicts, missed]
+      properties:
+        error: {$ref: "#/components/schemas/Problem"}
+        conflicts: {$ref: "#/components/schemas/Reservations"}
+        missed: {$ref: "#/components/schemas/Reservations"}
+        meetings:
+          type: array
+          description: Which volume of the plan meets which of this page's conflicts, and when.
+          items:
+            type: object
+            additionalProperties: false
+            required: [volume, reservation, start, end]
+            properties:
+              volume: {type: integer}
+              reservation: {type: string, format: uuid}
+              start: {$ref: "#/components/schemas/Time"}
+              end: {$ref: "#/components/schemas/Time"}
+        closed_regions: {type: array, items: {type: string}, description: Regions whose terms refuse the plan.}
+        earliest_delay_s: {type: number, description: "The least delay that would clear the plan, if one was found."}
+        next: {type: string}
+    Terms:
+      type: object
+      additionalProperties: false
+      required: [closures]
+      properties:
+        region: {type: string}
+        closures:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [below_priority]
+            properties:
+              start: {$ref: "#/components/schemas/Time"}
+              end: {$ref: "#/components/schemas/Time"}
+              below_priority: {type: integer, description: Inbound flights under this priority are refused.}
+    Subscription:
+      type: object
+      additionalProperties: false
+      required: [id, area, expires]
+      properties:
+        id: {type: string}
+        area: {$ref: "#/components/schemas/Area"}
+        expires: {$ref: "#/components/schemas/Time"}
+    Change:
+      type: object
+      additionalProperties: false
+      required: [change, reservation, subscriptions]
+      properties:
+        change: {type: string, enum: [put, removed]}
+        reservation: {$ref: "#/components/schemas/Reservation"}
+        subscriptions: {type: array, minItems: 1, items: {type: string}}
+    Resync:
+      type: object
+      additionalProperties: false
+      required: [cursor]
+      properties:
+        cursor: {type: string}
+    FlightNews:
+      type: object
+      additionalProperties: false
+      required: [id, reservation, state, token, custodian, flags]
+      properties:
+        id: {type: string}
+        reservation: {type: string, format: uuid}
+        state: {$ref: "#/components/schemas/State"}
+        token: {type: string}
+        custodian: {type: string}
+        handoff_overdue: {type: string}
+        flags: {$ref: "#/components/schemas/Flags"}
+    Credential:
+      type: object
+      additionalProperties: false
+      required: [id, operator, max_priority, issued]
+      properties:
+        id: {type: string}
+        operator: {type: string}
+        max_priority: {type: integer}
+        authority: {type: string}
+        issued: {$ref: "#/components/schemas/Time"}
+        token: {type: string}
+    Status:
+      type: object
+      additionalProperties: false
+      required: [node, provider, ready, voter, leader, charter, index, book]
+      properties:
+        node: {type: string}
+        provider: {type: string}
+        ready: {type: boolean}
+        voter: {type: boolean, description: Of the index.}
+        leader: {type: string, description: The index's leading node.}
+        pool: {type: string}
+        version: {type: string}
+        charter: {type: integer, description: The charter's version.}
+        index: {$ref: "#/components/schemas/LogStatus"}
+        book: {$ref: "#/components/schemas/LogStatus"}
+    LogStatus:
+      type: object
+      additionalProperties: false
+      required: [ready, voter, leader, term, commit, applied, peers, alarms]
+      properties:
+        ready: {type: boolean}
+        voter: {type: boolean}
+        leader: {type: string}
+        term: {type: integer}
+        commit: {type: integer}
+        applied: {type: integer}
+        waiting: {type: string, description: "What it waits for, if it is not ready or cannot vote."}
+        peers:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [party, node, heard, commit, agrees]
+            properties:
+              party: {type: string}
+              node: {type: string}
+              heard: {type: boolean}
+              commit: {type: integer}
+              agrees: {type: boolean, description: It signed this node's checkpoint.}
+        checkpoint:
+          type: object
+          additionalProperties: false
+          required: [index, hash, signers, age_s]
+          properties:
+            index: {type: integer}
+            hash: {type: string}
+            signers: {type: array, items: {type: string}}
+            age_s: {type: number}
+        alarms:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [kind, message]
+            properties:
+              kind: {type: string}
+              party: {type: string}
+              message: {type: string}
+              has_evidence: {type: boolean}

@@ -1,0 +1,114 @@
+package api
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/geo"
+	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/provider"
+)
+
+// withPass serves a route whose credential is a flight's pass. Anyone can reach
+// it, so its body must be small.
+func withPass(serve func(ctx context.Context, c *Call, id index.ID) error) Handler {
+	return withUUID(func(ctx context.Context, c *Call, id index.ID) error {
+		if c.bearer() == "" {
+			return errNoCredential
+		}
+		c.Request.Body = http.MaxBytesReader(c.Writer, c.Request.Body, passBodyBytes)
+		if c.Request.ContentLength > passBodyBytes {
+			return Fail(http.StatusRequestEntityTooLarge, "too_large", "body: is over the limit of %d bytes", passBodyBytes)
+		}
+		return serve(ctx, c, id)
+	})
+}
+
+const passBodyBytes = 4 << 10
+
+func (c *Call) readPosition(ctx context.Context) (provider.Position, error) {
+	var in struct {
+		Point     *point  `json:"point"`
+		AltitudeM number  `json:"altitude_m"`
+		Time      instant `json:"time"`
+	}
+	switch err := c.Decode(ctx, &in); {
+	case err != nil:
+		return provider.Position{}, err
+	case in.Point == nil:
+		return provider.Position{}, invalid("point", isMissing)
+	case !in.AltitudeM.given:
+		return provider.Position{}, invalid("altitude_m", isMissing)
+	}
+	return provider.Position{Point: geo.LngLat(*in.Point), AltitudeM: in.AltitudeM.value, Time: in.Time.us}, nil
+}
+
+func (c *Call) answerTracking(tracking provider.Tracking, err error) error {
+	if err != nil {
+		return err
+	}
+	e := tracking.Entry
+	return c.JSON(http.StatusOK, client.PositionResult{Conforming: tracking.Conforming, State: e.State.String(), Custodian: e.Custodian})
+}
+
+func (c *Call) answerPosition(at provider.Position, err error) error {
+	if err != nil {
+		return err
+	}
+	return c.JSON(http.StatusOK, client.Position{Point: client.LngLat{at.Point.Lng, at.Point.Lat}, AltitudeM: at.AltitudeM, Time: timeOf(at.Time)})
+}
+
+func (s *Server) reportPosition(ctx context.Context, c *Call) error {
+	at, err := c.readPosition(ctx)
+	if err != nil {
+		return err
+	}
+	return c.answerTracking(s.provider.Report(ctx, c.Caller, c.id(), at))
+}
+
+func (s *Server) reportWithPass(ctx context.Context, c *Call, id index.ID) error {
+	at, err := c.readPosition(ctx)
+	if err != nil {
+		return err
+	}
+	return c.answerTracking(s.provider.ReportWithPass(ctx, id, c.bearer(), at))
+}
+
+func (s *Server) getPosition(ctx context.Context, c *Call) error {
+	return c.answerPosition(s.provider.Position(ctx, c.Caller, c.id()))
+}
+
+func (s *Server) getReservationPosition(ctx context.Context, c *Call, id index.ID) error {
+	return c.answerPosition(s.provider.ReservationPosition(ctx, c.Caller, id))
+}
+
+func (s *Server) endWithSecret(ctx context.Context, c *Call, id index.ID) error {
+	var in client.EndRequest
+	if err := c.Decode(ctx, &in); err != nil {
+		return err
+	}
+	return c.answerEntry(s.provider.EndWithSecret(ctx, id, c.bearer(), in.Secret))
+}
+
+func (s *Server) declare(ctx context.Context, c *Call) error {
+	var in struct {
+		State   string       `json:"state"`
+		Volumes volumesInput `json:"volumes"`
+	}
+	err := c.Decode(ctx, &in)
+	var hazard *geo.Plan
+	if err == nil && in.Volumes != nil {
+		hazard, err = in.Volumes.plan()
+	}
+	if err != nil {
+		return err
+	}
+	for _, state := range []index.State{index.Activated, index.Nonconforming, index.Contingent} {
+		if in.State == state.String() {
+			flight, err := s.provider.Declare(ctx, c.Caller, c.id(), state, hazard)
+			return c.answerFlight(http.StatusOK, flight, err)
+		}
+	}
+	return invalid("state", "must be nonconforming, contingent or activated")
+}

@@ -1,0 +1,86 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"strings"
+
+	"github.com/airpact/airpact/internal/feed"
+	"github.com/airpact/airpact/internal/index"
+)
+
+// pageVolumes is the most volumes that are gathered for one page of a query.
+const pageVolumes = 20_000
+
+// queryPage carries the first page's cursor, since a stream from there makes up
+// for whatever changes while the later pages are read.
+type queryPage struct {
+	cursor feed.Cursor
+	after  index.ID
+}
+
+func parseQueryPage(text string) (page queryPage, err error) {
+	if text == "" {
+		return page, nil
+	}
+	cursor, id, _ := strings.Cut(text, ".")
+	if page.cursor, err = feed.ParseCursor(cursor); err == nil {
+		page.after, err = index.ParseID(id)
+	}
+	if err != nil {
+		return page, errBadPage
+	}
+	return page, nil
+}
+
+func (s *Server) query(ctx context.Context, c *Call) error {
+	var in struct {
+		Area *volumeInput `json:"area"`
+		Page string       `json:"page"`
+	}
+	if err := c.Decode(ctx, &in); err != nil {
+		return err
+	}
+	area, err := in.Area.area()
+	if err != nil {
+		return err
+	}
+	page, err := parseQueryPage(cmp.Or(in.Page, c.Query.Get("page")))
+	if err != nil {
+		return err
+	}
+	first := page.after == index.ID{}
+	if !first || area.AreaKm2(0) > smallAreaKm2 {
+		if err := c.enterLarge(ctx, s.largeQueries, 1); err != nil {
+			return err
+		}
+	}
+	found, err := s.provider.Query(ctx, area, page.after, pageVolumes)
+	if err != nil {
+		return err
+	}
+	if first {
+		page.cursor = feed.After(found.Cursor)
+	}
+	c.writeMatches(page.cursor, found)
+	return nil
+}
+
+func (c *Call) writeMatches(cursor feed.Cursor, found index.Page) {
+	c.begin(http.StatusOK)
+	c.out = append(cursor.Append(append(c.out, `{"cursor":"`...)), `","reservations":[`...)
+	for i, match := range found.Matches {
+		if c.written() >= listBytes {
+			found.Next = found.Matches[i-1].Entry.ID
+			break
+		}
+		c.item(i)
+		c.out = appendReservation(c.out, match.Entry, match.Volumes)
+	}
+	next := ""
+	if found.Next != (index.ID{}) {
+		next = string(cursor.Append(nil)) + "." + found.Next.String()
+	}
+	c.closePage(next)
+}

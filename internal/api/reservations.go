@@ -1,0 +1,85 @@
+package api
+
+import (
+	"context"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/provider"
+)
+
+// withUUID serves a route whose path holds an id of the index.
+func withUUID(serve func(ctx context.Context, c *Call, id index.ID) error) Handler {
+	return func(ctx context.Context, c *Call) error {
+		id, err := index.ParseID(c.id())
+		if err != nil {
+			return invalid("id", "is "+err.Error())
+		}
+		return serve(ctx, c, id)
+	}
+}
+
+func (c *Call) answerEntry(e *index.Entry, err error) error { return c.answerCommit(e, false, err) }
+
+func (c *Call) answerCommit(e *index.Entry, created bool, err error) error {
+	if err == nil {
+		c.begin(createdOrOK(created))
+		c.out = AppendReservation(c.out, e)
+	}
+	return err
+}
+
+type keyInput []string
+
+// UnmarshalJSONFrom implements json.UnmarshalerFrom.
+func (key *keyInput) UnmarshalJSONFrom(in *jsontext.Decoder) error {
+	return readList(in, (*[]string)(key), index.MaxKey)
+}
+
+func (s *Server) getReservation(ctx context.Context, c *Call, id index.ID) error {
+	return c.answerEntry(s.provider.Reservation(ctx, id))
+}
+
+func (s *Server) putReservation(ctx context.Context, c *Call, id index.ID) error {
+	var in struct {
+		Volumes  volumesInput `json:"volumes"`
+		Priority number       `json:"priority"`
+		Key      keyInput     `json:"key"`
+		Page     string       `json:"page"`
+	}
+	if err := c.Decode(ctx, &in); err != nil {
+		return err
+	}
+	request, err := c.request(in.Volumes, in.Priority, in.Page)
+	if err != nil {
+		return err
+	}
+	request.Key = in.Key
+	if c.after.given {
+		return moreObstacles(s.provider.CheckCommit(ctx, c.Caller, id, request))
+	}
+	return c.answerCommit(s.provider.Commit(ctx, c.Caller, id, request))
+}
+
+func (s *Server) deleteReservation(ctx context.Context, c *Call, id index.ID) error {
+	return c.answerEntry(s.provider.Remove(ctx, c.Caller, id, c.ifMatch()))
+}
+
+func (s *Server) putRestriction(ctx context.Context, c *Call, id index.ID) error {
+	var in struct {
+		Volumes volumesInput `json:"volumes"`
+	}
+	if err := c.Decode(ctx, &in); err != nil {
+		return err
+	}
+	plan, err := in.Volumes.plan()
+	if err != nil {
+		return err
+	}
+	return c.answerCommit(s.provider.Restrict(ctx, c.Caller, id, &provider.Request{Plan: plan, IfMatch: c.ifMatch()}))
+}
+
+func (s *Server) deleteRestriction(ctx context.Context, c *Call, id index.ID) error {
+	return c.answerEntry(s.provider.Lift(ctx, c.Caller, id, c.ifMatch()))
+}

@@ -1,0 +1,71 @@
+package api
+
+import (
+	"context"
+	_ "embed"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+//go:embed openapi.yaml
+var openAPI []byte
+
+// routes lists every endpoint. A test holds the list to openapi.yaml.
+func (s *Server) routes() map[string]Route {
+	page := []string{"page"}
+	metrics := promhttp.HandlerFor(s.config.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4, DisableCompression: true})
+	return map[string]Route{
+		"GET /v1/flights":                {Serve: s.listFlights, Query: []string{"page", "live", "limit"}},
+		"PUT /v1/flights/{id}":           {Serve: s.putFlight, Class: Write, Query: page},
+		"GET /v1/flights/{id}":           {Serve: s.getFlight},
+		"DELETE /v1/flights/{id}":        {Serve: s.cancelFlight, Class: Urgent},
+		"POST /v1/flights/{id}/activate": {Serve: s.activateFlight, Class: Write, Query: page},
+		"POST /v1/flights/{id}/end":      {Serve: s.endFlight, Class: Urgent},
+		"POST /v1/flights/{id}/declare":  {Serve: s.declare, Class: Urgent},
+		"POST /v1/check":                 {Serve: s.check, Query: []string{"page", "flight"}},
+		"POST /v1/query":                 {Serve: s.query, Query: page},
+
+		"POST /v1/flights/{id}/positions":      {Serve: s.reportPosition, Class: Report},
+		"GET /v1/flights/{id}/positions":       {Serve: s.getPosition},
+		"POST /v1/reservations/{id}/positions": {Serve: withPass(s.reportWithPass), Class: Report, Access: Public},
+		"GET /v1/reservations/{id}/positions":  {Serve: withUUID(s.getReservationPosition), Access: ProviderOnly},
+		"POST /v1/reservations/{id}/end":       {Serve: withPass(s.endWithSecret), Class: Report, Access: Public},
+
+		"GET /v1/reservations/{id}":    {Serve: withUUID(s.getReservation)},
+		"PUT /v1/reservations/{id}":    {Serve: withUUID(s.putReservation), Class: Write, Access: ProviderOnly, Query: page},
+		"DELETE /v1/reservations/{id}": {Serve: withUUID(s.deleteReservation), Class: Urgent, Access: ProviderOnly},
+		"PUT /v1/restrictions/{id}":    {Serve: withUUID(s.putRestriction), Class: Urgent},
+		"DELETE /v1/restrictions/{id}": {Serve: withUUID(s.deleteRestriction), Class: Urgent},
+		"GET /v1/terms":                {Serve: s.listTerms},
+		"PUT /v1/terms":                {Serve: s.putTerms, Class: Urgent, Access: ProviderOnly},
+
+		"GET /v1/subscriptions":         {Serve: s.listSubscriptions, Query: page},
+		"PUT /v1/subscriptions/{id}":    {Serve: s.putSubscription, Class: Write},
+		"GET /v1/subscriptions/{id}":    {Serve: s.getSubscription},
+		"DELETE /v1/subscriptions/{id}": {Serve: s.deleteSubscription, Class: Write},
+		"GET /v1/events":                {Serve: s.getEvents, Class: Unlimited, Lasting: true, Query: []string{"subscription", "flights", "after"}},
+
+		"GET /v1/credentials":         {Serve: s.listCredentials, Access: ProviderOnly, Query: page},
+		"POST /v1/credentials":        {Serve: s.issueCredential, Class: Write, Access: ProviderOnly},
+		"DELETE /v1/credentials/{id}": {Serve: s.revokeCredential, Class: Urgent, Access: ProviderOnly},
+		"GET /v1/charter":             {Serve: s.getCharter},
+		"POST /v1/charter/amendments": {Serve: changeCharter(s.provider.Amend), Class: Urgent, Access: ProviderOnly},
+		"POST /v1/charter/updates":    {Serve: changeCharter(s.provider.Update), Class: Urgent, Access: ProviderOnly},
+		"GET /v1/backup":              {Serve: s.backup, Class: Unlimited, Lasting: true, Access: ProviderOnly},
+		"POST /v1/restore":            {Serve: s.restore, Class: Unlimited, Lasting: true, Access: ProviderOnly},
+		"GET /v1/evidence":            {Serve: s.getEvidence, Access: ProviderOnly},
+
+		"GET /v1/status":       {Serve: s.getStatus, Class: Unlimited, Access: Public},
+		"GET /healthz":         {Serve: answerEmpty, Class: Unlimited, Access: Public},
+		"GET /readyz":          {Serve: s.getReady, Class: Unlimited, Access: Public},
+		"GET /metrics":         {Serve: Plain(metrics), Class: Unlimited, Access: Public},
+		"GET /v1/openapi.yaml": {Serve: getOpenAPI, Access: Public},
+		"/v1/":                 {Serve: s.noSuchRoute, Access: Public, AnyQuery: true},
+	}
+}
+
+func getOpenAPI(_ context.Context, c *Call) error {
+	c.Writer.Header().Set("Content-Type", "application/yaml")
+	_, _ = c.Writer.Write(openAPI) // A client that has gone is not told.
+	return nil
+}

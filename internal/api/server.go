@@ -1,0 +1,196 @@
+// Package api serves a node's HTTP interface, as openapi.yaml describes it.
+//
+// Every route takes the same steps: a place in a bounded lane, a deadline, the
+// credential, then its handler. Other packages add routes with Handle, and so
+// share admission, authentication, errors and metrics.
+package api
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/airpact/airpact/internal/book"
+	"github.com/airpact/airpact/internal/feed"
+	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/replica"
+)
+
+const (
+	// requestWait leaves time to answer within the promised 5 s.
+	requestWait = 4500 * time.Millisecond
+	// sendWait is how long a client has to take its answer, from when it asked.
+	sendWait = 20 * time.Second
+)
+
+// Log is a replicated log, as the API reports on it.
+type Log interface{ Status() replica.Status }
+
+// Config is what a Server is made from.
+type Config struct {
+	// Node is the node's name, and Version the program's.
+	Node, Version     string
+	Provider          *provider.Provider
+	Index             *index.Index
+	Feed              *feed.Feed
+	Book              *book.Book
+	IndexLog, BookLog Log
+	// Registry is served at /metrics, with the process's and the API's own metrics added.
+	Registry *prometheus.Registry
+	Logger   *slog.Logger
+}
+
+// Server is one node's HTTP handler.
+type Server struct {
+	config                    Config
+	provider                  *provider.Provider
+	mux                       *http.ServeMux
+	lanes                     [Unlimited]*lane
+	largeBodies, largeQueries *largeLane
+	metrics                   metrics
+	// stopping ends when the server shuts down, and event streams with it.
+	stopping context.Context
+	stop     context.CancelFunc
+}
+
+// Access says whose requests a route takes.
+type Access uint8
+
+// The kinds of access.
+const (
+	// AnyCredential is an operator's or the provider's own.
+	AnyCredential Access = iota
+	// ProviderOnly is the provider's own credential.
+	ProviderOnly
+	// Public needs none, or the handler checks one of another kind.
+	Public
+)
+
+// Handler answers a call, or returns an error to answer with. ctx ends shortly
+// before the answer is due.
+type Handler func(ctx context.Context, c *Call) error
+
+// Route describes one endpoint.
+type Route struct {
+	Access Access
+	Class  Class
+	// Query lists the parameters that it takes. Any other is refused, unless AnyQuery is set.
+	Query    []string
+	AnyQuery bool
+	Serve    Handler
+	// Lasting marks a stream or a download, whose length is no wait.
+	Lasting bool
+}
+
+// New returns a server with all of the API's routes.
+func New(config Config) *Server {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.Registry = cmp.Or(config.Registry, prometheus.NewRegistry())
+	s := &Server{
+		config: config, provider: config.Provider, mux: http.NewServeMux(), lanes: newLanes(),
+		largeBodies: newLargeLane(largeBodiesBytes), largeQueries: newLargeLane(largeQueriesAtOnce()),
+	}
+	s.stopping, s.stop = context.WithCancel(context.Background())
+	s.metrics = s.newMetrics()
+	for pattern, route := range s.routes() {
+		s.Handle(pattern, route)
+	}
+	return s
+}
+
+// HTTPServer returns a server for s, with the timeouts that the API's promises
+// rest on. Its Shutdown ends event streams.
+func (s *Server) HTTPServer() *http.Server {
+	server := &http.Server{
+		Handler: s, ReadTimeout: requestWait, WriteTimeout: sendWait, IdleTimeout: 2 * time.Minute,
+		MaxHeaderBytes: 256 << 10, ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
+	}
+	server.RegisterOnShutdown(s.stop)
+	return server
+}
+
+// ServeHTTP implements http.Handler.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }
+
+// Mount adds a plain handler under an http.ServeMux pattern, with no limit and
+// no credential. A page at the root needs "GET /{$}", since "GET /" would clash with "/v1/".
+func (s *Server) Mount(pattern string, handler http.Handler) { s.mux.Handle(pattern, handler) }
+
+// Handle adds a route under an http.ServeMux pattern.
+func (s *Server) Handle(pattern string, route Route) {
+	metrics := s.metrics.route(pattern)
+	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		began := time.Now()
+		c := &Call{Writer: w, Request: r, server: s}
+		defer func() {
+			now := time.Now()
+			c.leave(now, now.Sub(began))
+			metrics.count(cmp.Or(c.status, http.StatusOK))
+			if !route.Lasting {
+				metrics.observe(now.Sub(began))
+			}
+		}()
+		if err := c.serve(&route, began); err != nil {
+			c.fail(err)
+		}
+		c.finish()
+	})
+}
+
+// Plain makes a Handler of an http.Handler, which writes its own answer.
+func Plain(handler http.Handler) Handler {
+	return func(ctx context.Context, c *Call) error {
+		handler.ServeHTTP(c.Writer, c.Request.WithContext(ctx))
+		return nil
+	}
+}
+
+func (c *Call) serve(route *Route, began time.Time) error {
+	if err := c.enter(route.Class, began); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithDeadline(c.Request.Context(), began.Add(requestWait))
+	defer cancel()
+	if route.Access != Public {
+		if err := c.authenticate(ctx); err != nil {
+			return err
+		}
+		if route.Access == ProviderOnly && !c.Caller.Provider {
+			return errNotProvider
+		}
+	}
+	if err := cmp.Or(c.mayBorrow(c.Caller.MaxPriority), c.parseQuery(route)); err != nil {
+		return err
+	}
+	return route.Serve(ctx, c)
+}
+
+func (c *Call) authenticate(ctx context.Context) (err error) {
+	token := c.bearer()
+	if token == "" {
+		return errNoCredential
+	}
+	c.Caller, err = c.server.provider.Authenticate(ctx, token)
+	return err
+}
+
+// noSuchRoute answers in JSON what the mux would answer in plain text.
+func (s *Server) noSuchRoute(_ context.Context, c *Call) error {
+	var allowed []string
+	for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodPost, http.MethodDelete} {
+		if _, pattern := s.mux.Handler(&http.Request{Method: method, URL: c.Request.URL}); pattern != c.Request.Pattern {
+			allowed = append(allowed, method)
+		}
+	}
+	if len(allowed) == 0 {
+		return Fail(http.StatusNotFound, "not_found", "there is no such path; see /v1/openapi.yaml")
+	}
+	c.Writer.Header().Set("Allow", strings.Join(allowed, ", "))
+	return Fail(http.StatusMethodNotAllowed, "wrong_method", "this path takes only %s", strings.Join(allowed, ", "))
+}

@@ -1,0 +1,65 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/replica"
+)
+
+func (s *Server) status() client.Status {
+	index, book := logStatus(s.config.IndexLog.Status()), logStatus(s.config.BookLog.Status())
+	pact := s.config.Index.Charter()
+	return client.Status{
+		Node: s.config.Node, Provider: s.provider.ID(), Version: s.config.Version, Pool: pact.Pool, Charter: pact.Version,
+		Ready: index.Ready && book.Ready && s.stopping.Err() == nil, Voter: index.Voter, Leader: index.Leader,
+		Index: index, Book: book,
+	}
+}
+
+func logStatus(s replica.Status) client.LogStatus {
+	status := client.LogStatus{
+		Ready: s.Ready, Voter: s.Voter, Leader: s.Leader, Term: s.Term, Commit: s.Commit, Applied: s.Applied, Waiting: s.Waiting,
+	}
+	for _, peer := range s.Peers {
+		status.Peers = append(status.Peers, client.Peer{
+			Party: peer.Party, Node: peer.Node, Heard: peer.Heard, Commit: peer.Commit, Agrees: peer.Agrees,
+		})
+	}
+	if c := s.Checkpoint; c.Index > 0 {
+		status.Checkpoint = &client.Checkpoint{Index: c.Index, Hash: c.Hash, Signers: c.Signers, AgeS: c.Age.Seconds()}
+	}
+	for _, alarm := range s.Alarms {
+		status.Alarms = append(status.Alarms, client.Alarm{
+			Kind: alarm.Kind, Party: alarm.Party, Message: alarm.Message, HasEvidence: len(alarm.Evidence) > 0,
+		})
+	}
+	return status
+}
+
+func (s *Server) getStatus(_ context.Context, c *Call) error {
+	return c.JSON(http.StatusOK, s.status())
+}
+
+// getEvidence needs a credential, since evidence may quote the log.
+func (s *Server) getEvidence(_ context.Context, c *Call) error {
+	var list client.EvidenceList
+	for _, alarm := range s.config.IndexLog.Status().Alarms {
+		if len(alarm.Evidence) > 0 {
+			list.Evidence = append(list.Evidence, client.Evidence{Kind: alarm.Kind, Party: alarm.Party, Proof: alarm.Evidence})
+		}
+	}
+	return c.JSON(http.StatusOK, list)
+}
+
+func answerEmpty(_ context.Context, c *Call) error { return c.JSON(http.StatusOK, struct{}{}) }
+
+func (s *Server) getReady(ctx context.Context, c *Call) error {
+	if status := s.status(); !status.Ready {
+		return Fail(http.StatusServiceUnavailable, "not_ready", "this node is not ready: %s",
+			cmp.Or(status.Index.Waiting, status.Book.Waiting, "it is starting or stopping"))
+	}
+	return answerEmpty(ctx, c)
+}
