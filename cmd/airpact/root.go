@@ -29,8 +29,11 @@ func rootCommand() *cobra.Command {
 	group("Run a pool",
 		demoCommand(),
 		upCommand(),
+		nodeCommand(),
 		initCommand(),
 		charterCommand(),
+		backupCommand(),
+		restoreCommand(),
 	)
 	group("Measure and test",
 		benchCommand(),

@@ -1,7 +1,6 @@
 package pool
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -41,37 +40,41 @@ func differences(path string, before, after any) []string {
 	case after == nil:
 		return []string{"remove " + path}
 	}
-	was, is := fields(before), fields(after)
-	var lines []string
-	if was != nil && is != nil {
-		names := maps.Clone(was)
-		maps.Copy(names, is)
-		for _, name := range slices.Sorted(maps.Keys(names)) {
-			quoted := text(name) // a proposer's text must not act on the terminal
-			lines = append(lines, differences(path+"/"+quoted[1:len(quoted)-1], was[name], is[name])...)
-		}
+	was, wasOrder := fields(before)
+	is, isOrder := fields(after)
+	if was == nil || is == nil {
+		return []string{fmt.Sprintf("change %s from %s to %s", path, text(before), text(after))}
 	}
-	if lines == nil {
-		return []string{fmt.Sprintf("change %s from %s to %s", cmp.Or(path, "/"), text(before), text(after))}
+	var lines []string
+	names := maps.Clone(was)
+	maps.Copy(names, is)
+	for _, name := range slices.Sorted(maps.Keys(names)) {
+		quoted := text(name) // a proposer's text must not act on the terminal
+		lines = append(lines, differences(path+"/"+quoted[1:len(quoted)-1], was[name], is[name])...)
+	}
+	gone := func(id string) bool { return was[id] == nil || is[id] == nil }
+	if !slices.Equal(slices.DeleteFunc(wasOrder, gone), slices.DeleteFunc(slices.Clone(isOrder), gone)) {
+		lines = append(lines, fmt.Sprintf("change the order of %s to %v", path, isOrder))
 	}
 	return lines
 }
 
-// fields returns an object's members, or a list's items by their ids; otherwise nil.
-func fields(v any) map[string]any {
+// fields returns an object's members, or a list's items by their ids and those
+// ids in order. For anything else it returns nil.
+func fields(v any) (byName map[string]any, order []string) {
 	list, ok := v.([]any)
 	if !ok {
 		object, _ := v.(map[string]any)
-		return object
+		return object, nil
 	}
-	byID := map[string]any{}
+	byName = map[string]any{}
 	for _, item := range list {
 		object, _ := item.(map[string]any)
 		id, ok := object["id"].(string)
-		if !ok || byID[id] != nil {
-			return nil
+		if !ok || byName[id] != nil {
+			return nil, nil
 		}
-		byID[id] = item
+		byName[id], order = item, append(order, id)
 	}
-	return byID
+	return byName, order
 }

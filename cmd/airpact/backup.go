@@ -1,0 +1,87 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"github.com/airpact/airpact/internal/book"
+	"github.com/airpact/airpact/internal/pool"
+)
+
+func backupCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "backup FILE",
+		Short: "Save a provider's book from its running nodes",
+		Long: `Save every record of a provider's book, as of one moment. The file holds flight
+details and is not encrypted. It replaces FILE only once it has been verified.`,
+		Args: cobra.ExactArgs(1),
+	}
+	return memberCommand(cmd, func(m *pool.Member, paths []string) error {
+		c, err := m.Client()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		file, err := renameio.NewPendingFile(paths[0], renameio.WithTempDir(filepath.Dir(paths[0])), renameio.WithStaticPermissions(0o600))
+		if err != nil {
+			return err
+		}
+		defer func() { _ = file.Cleanup() }()
+		if err := c.Backup(cmd.Context(), file); err != nil {
+			return err
+		}
+		records, err := verifyBackup(file.File)
+		if err != nil {
+			return err
+		}
+		if err := file.CloseAtomicallyReplace(); err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "Saved %d records of %s in %s.\n", records, m.ID, paths[0])
+		return nil
+	})
+}
+
+func restoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore FILE",
+		Short: "Add a backup's records to a provider's book",
+		Long: `Add, through the provider's running nodes, each record of a backup that its book
+lacks. Records that the book has stay as they are. It is safe to run again.`,
+		Args: cobra.ExactArgs(1),
+	}
+	return memberCommand(cmd, func(m *pool.Member, paths []string) error {
+		c, err := m.Client()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		file, err := os.Open(paths[0])
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if _, err := verifyBackup(file); err != nil {
+			return err
+		}
+		done, err := c.Restore(cmd.Context(), wholeOf(file))
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "Added %d records; the book already had the other %d.\n", done.Added, done.Kept)
+		return nil
+	})
+}
+
+func verifyBackup(file *os.File) (records int, err error) {
+	_, records, err = book.VerifyBackup(wholeOf(file))
+	return records, err
+}
+
+func wholeOf(file *os.File) io.Reader { return io.NewSectionReader(file, 0, math.MaxInt64) }

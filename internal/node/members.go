@@ -1,0 +1,192 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/airpact/airpact/internal/charter"
+	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/replica/mesh"
+)
+
+const (
+	bookSeats = 3
+	// bookRoundTrip is expected between one provider's nodes, unless the charter's is shorter.
+	bookRoundTrip = 10 * time.Millisecond
+	// memberChoreInterval spaces retries, and looks at the charter file.
+	memberChoreInterval = time.Second
+)
+
+// IndexRoster makes each provider a party.
+func IndexRoster(c *charter.Charter) *replica.Roster {
+	roster := &replica.Roster{Version: c.Version, RoundTrip: c.RoundTrip()}
+	for _, p := range c.Providers {
+		party := replica.Party{ID: p.ID}
+		for _, n := range p.Nodes {
+			party.Nodes = append(party.Nodes, replica.Node{Name: n.Name, Key: n.Key})
+		}
+		roster.Parties = append(roster.Parties, party)
+	}
+	return roster
+}
+
+// rosterOf adapts the index's charter for replica.Config.Roster, and signals
+// changed whenever it finds a new one.
+func rosterOf(present func() *charter.Charter, changed chan<- struct{}) func() *replica.Roster {
+	type pair struct {
+		charter *charter.Charter
+		roster  *replica.Roster
+	}
+	var last atomic.Pointer[pair]
+	return func() *replica.Roster {
+		c := present()
+		if p := last.Load(); p != nil && p.charter == c {
+			return p.roster
+		}
+		p := &pair{c, IndexRoster(c)}
+		last.Store(p)
+		select {
+		case changed <- struct{}{}:
+		default:
+		}
+		return p.roster
+	}
+}
+
+// bookRoster spreads a provider's nodes over up to three parties. A node stays
+// in the party that it had in old, unless another party would be left empty.
+func bookRoster(old *replica.Roster, version uint64, names []string) *replica.Roster {
+	parties := make([]replica.Party, bookSeats)
+	for i := range parties {
+		parties[i].ID = strconv.Itoa(i)
+	}
+	bySize := func(a, b replica.Party) int { return len(a.Nodes) - len(b.Nodes) }
+	at := func(p replica.Party) *replica.Party {
+		return &parties[slices.IndexFunc(parties, func(q replica.Party) bool { return q.ID == p.ID })]
+	}
+	var fresh []replica.Node
+	for _, name := range names {
+		if was, _ := old.Find(name); was != nil {
+			at(*was).Nodes = append(at(*was).Nodes, replica.Node{Name: name})
+		} else {
+			fresh = append(fresh, replica.Node{Name: name})
+		}
+	}
+	for _, n := range fresh {
+		smallest := at(slices.MinFunc(parties, bySize))
+		smallest.Nodes = append(smallest.Nodes, n)
+	}
+	for i := range parties {
+		largest := at(slices.MaxFunc(parties, bySize))
+		if last := len(largest.Nodes) - 1; len(parties[i].Nodes) == 0 && last > 0 {
+			parties[i].Nodes, largest.Nodes = largest.Nodes[last:], largest.Nodes[:last]
+		}
+	}
+	parties = slices.DeleteFunc(parties, func(p replica.Party) bool { return len(p.Nodes) == 0 })
+	return &replica.Roster{Version: version, RoundTrip: old.RoundTrip, Parties: parties}
+}
+
+// firstBookRoster is the same at all of a provider's nodes, whenever they joined.
+func firstBookRoster(first *charter.Charter, founders []string) *replica.Roster {
+	return bookRoster(&replica.Roster{RoundTrip: min(first.RoundTrip(), bookRoundTrip)}, 1, founders)
+}
+
+// bookRosterFor returns old, or its successor if p has changed its nodes since.
+func bookRosterFor(old *replica.Roster, p *charter.Provider) *replica.Roster {
+	if p == nil || p.Revision < old.Version {
+		return old
+	}
+	names := make([]string, len(p.Nodes))
+	for i, n := range p.Nodes {
+		names[i] = n.Name
+	}
+	return bookRoster(old, p.Revision+1, names)
+}
+
+// followCharter keeps the mesh, the book's roster and the saved charter in step
+// with the newest charter, until ctx ends or the node's own key is replaced.
+func (n *node) followCharter(ctx context.Context) {
+	for tick := time.Tick(memberChoreInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.charterChanged:
+		case <-tick:
+			n.readSavedCharter()
+		}
+		if c := n.index.Charter(); c.Version > n.charters.Present.Version {
+			n.adopt(c)
+			if err := n.charters.Write(n.options.Dir); err != nil {
+				n.log.Warn("cannot save the charter", "error", err)
+			}
+		}
+		n.connect()
+		if listed, _ := n.charters.Present.Node(n.config.Name); listed != nil && !listed.Key.Equal(n.key.Public()) {
+			n.stop(errNewKey)
+			return
+		}
+		n.updateBookRoster(ctx)
+	}
+}
+
+// readSavedCharter notices a charter that an administrator put in the folder: a
+// node whose key was replaced can be cut off before the log has told it so.
+func (n *node) readSavedCharter() {
+	if _, err := os.Stat(filepath.Join(n.options.Dir, KeyFile+NextSuffix)); err != nil {
+		return
+	}
+	c, err := ReadCharter(filepath.Join(n.options.Dir, CharterFile))
+	if err == nil && c.Pool == n.charters.First.Pool && c.Version > n.charters.Present.Version {
+		n.adopt(c)
+	}
+}
+
+func (n *node) adopt(c *charter.Charter) {
+	n.charters.Present = c
+	n.log.Info("the charter has changed", "version", c.Version)
+	if listed, _ := c.Node(n.config.Name); listed == nil {
+		n.log.Warn("the charter no longer lists this node; it will be cut off, and can then be stopped")
+	}
+}
+
+func (n *node) updateBookRoster(ctx context.Context) {
+	old := n.book.Roster()
+	if next := bookRosterFor(old, n.charters.Present.Provider(n.config.Provider)); next != old {
+		ctx, cancel := context.WithTimeout(ctx, memberChoreInterval)
+		defer cancel()
+		if err := n.book.SetRoster(ctx, next); err != nil {
+			n.log.Debug("cannot update the book's roster yet", "error", err)
+		}
+	}
+}
+
+// connect gives the mesh the charter's nodes. One that has left the charter
+// stays a peer while it holds a seat, since moving the seat may need its vote.
+func (n *node) connect() {
+	c := n.charters.Present
+	var peers []mesh.Peer
+	for _, p := range c.Providers {
+		for _, listed := range p.Nodes {
+			addr := cmp.Or(n.config.PeerRoutes[listed.Name], listed.PeerAddr)
+			peers = append(peers, mesh.Peer{Name: listed.Name, Provider: p.ID, Addr: addr, Key: listed.Key})
+		}
+	}
+	for _, peer := range n.peers {
+		if listed, _ := c.Node(peer.Name); listed == nil && n.holdsSeat(peer.Name) {
+			peers = append(peers, peer)
+		}
+	}
+	n.peers = peers
+	n.mesh.SetPeers(peers, c.RoundTrip())
+}
+
+func (n *node) holdsSeat(name string) bool {
+	return slices.ContainsFunc(slices.Concat(n.indexLog.Status().Peers, n.bookLog.Status().Peers),
+		func(seat replica.Peer) bool { return seat.Node == name })
+}

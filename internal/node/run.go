@@ -1,0 +1,316 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/airpact/airpact/internal/api"
+	"github.com/airpact/airpact/internal/book"
+	"github.com/airpact/airpact/internal/feed"
+	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/replica/mesh"
+)
+
+const (
+	// drainTimeout is how long a stopping node waits for requests in progress.
+	drainTimeout = 5 * time.Second
+	closeTimeout = drainTimeout + 2*time.Second
+)
+
+var errNewKey = errors.New("the charter lists a new key for this node")
+
+// Options are a node's settings for one run.
+type Options struct {
+	Dir    string
+	Logger *slog.Logger
+	// TrustDisk is an administrator's word that the disk has lost nothing.
+	TrustDisk bool
+	// PprofAddr, if set, is a loopback address at which to serve profiles.
+	PprofAddr string
+	// ClockOffsetFile, if set, names a file with a duration to add to the clock.
+	ClockOffsetFile string
+}
+
+// node is one life of a node, from open to close.
+type node struct {
+	options Options
+	config  *Config
+	key     ed25519.PrivateKey
+	log     *slog.Logger
+	now     func() time.Time
+	stop    context.CancelCauseFunc
+	closers []func() // run last to first
+
+	mesh              *mesh.Mesh
+	index             *index.Index
+	book              *book.Book
+	indexLog, bookLog *replica.Replica
+	feed              *feed.Feed
+	provider          *provider.Provider
+
+	// After open, only followCharter uses these.
+	charters       Charters
+	peers          []mesh.Peer
+	charterChanged chan struct{}
+}
+
+// Run runs the node in a folder until ctx ends, and then stops it gracefully.
+// It takes over the process's garbage collector settings.
+func Run(ctx context.Context, options Options) (err error) {
+	if options.Dir, err = filepath.Abs(options.Dir); err != nil {
+		return err
+	}
+	config, err := ReadConfig(options.Dir)
+	if err != nil {
+		return err
+	}
+	unlock, err := Lock(filepath.Join(options.Dir, lockFile))
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if options.PprofAddr != "" {
+		stop, err := servePprof(options.PprofAddr)
+		if err != nil {
+			return err
+		}
+		defer stop()
+	}
+	tuneGC()
+	now := time.Now
+	if options.ClockOffsetFile != "" {
+		now = skewedClock(ctx, options.ClockOffsetFile)
+	}
+	log := cmp.Or(options.Logger, slog.Default()).With("node", config.Name)
+	for {
+		n := &node{options: options, config: config, log: log, now: now, charterChanged: make(chan struct{}, 1)}
+		switch err := n.live(ctx); {
+		case errors.Is(err, errNewKey):
+			log.Info("restarting with a new key")
+			options.TrustDisk = false // that word was given for one start
+		case err == nil || errors.Is(err, context.Cause(ctx)):
+			log.Info("stopped")
+			return nil
+		default:
+			return err
+		}
+	}
+}
+
+// live opens the node's parts, waits for a reason to stop, and closes them.
+func (n *node) live(ctx context.Context) (err error) {
+	ctx, n.stop = context.WithCancelCause(ctx)
+	defer func() {
+		n.stop(nil)
+		if !n.close() {
+			err = fmt.Errorf("gave up on stopping cleanly after %v (the reason to stop was: %v)", closeTimeout, err) //nolint:errorlint // The reason must not pass for a clean stop.
+		}
+	}()
+	if err := n.identify(); err != nil {
+		return err
+	}
+	listener, err := n.listenAPI()
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	for _, open := range []func() error{n.openMesh, n.openBook, n.openIndex, n.openProvider} {
+		if err := open(); err != nil {
+			return err
+		}
+	}
+	n.background(n.followCharter)
+	n.background(n.feed.Run)
+	n.serve(listener)
+	n.log.Info("started", "version", Version(), "pool", n.index.Charter().Pool, "api", n.config.ListenAPI, "peers", n.config.ListenPeers)
+	<-ctx.Done()
+	return context.Cause(ctx)
+}
+
+// close says whether all parts closed in time. On a failing disk one may never.
+func (n *node) close() bool {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for _, closer := range slices.Backward(n.closers) {
+			closer()
+		}
+	}()
+	select {
+	case <-done:
+		return true
+	case <-time.After(closeTimeout):
+		return false
+	}
+}
+
+func (n *node) onClose(what string, closer func() error) {
+	n.closers = append(n.closers, func() {
+		if err := closer(); err != nil {
+			n.log.Warn("cannot close cleanly", "part", what, "error", err)
+		}
+	})
+}
+
+// background runs a task until its turn to close comes.
+func (n *node) background(task func(context.Context)) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { task(ctx) })
+	n.closers = append(n.closers, func() {
+		cancel()
+		running.Wait()
+	})
+}
+
+func (n *node) path(name string) string {
+	if filepath.IsAbs(name) {
+		return name
+	}
+	return filepath.Join(n.options.Dir, name)
+}
+
+// identify reads the charters, and the key that they list for this node.
+func (n *node) identify() (err error) {
+	if n.charters, err = ReadCharters(n.options.Dir); errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("%s has no charter yet: run 'airpact init join' for its provider", n.options.Dir)
+	} else if err != nil {
+		return err
+	}
+	listed, p := n.charters.Present.Node(n.config.Name)
+	if listed == nil || p.ID != n.config.Provider {
+		return fmt.Errorf("the charter (version %d) lists no node %s of %s: it was retired, or its provider removed",
+			n.charters.Present.Version, n.config.Name, n.config.Provider)
+	}
+	if n.key, err = ListedKey(n.path(KeyFile), listed.Key); err != nil {
+		return err
+	}
+	return os.MkdirAll(n.path(DataDir), 0o700)
+}
+
+func listen(what, addr string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", addr)
+	if err != nil {
+		return nil, fmt.Errorf("cannot listen for %s: %w", what, err)
+	}
+	return listener, nil
+}
+
+func (n *node) listenAPI() (net.Listener, error) {
+	if n.config.TLSCert == "" {
+		if host, _, _ := net.SplitHostPort(n.config.ListenAPI); !IsLoopback(host) {
+			return nil, fmt.Errorf("%s: listen_api %q is not on loopback, so it needs tls_cert and tls_key", ConfigFile, n.config.ListenAPI)
+		}
+		return listen("the API", n.config.ListenAPI)
+	}
+	certificate, err := tls.LoadX509KeyPair(n.path(n.config.TLSCert), n.path(n.config.TLSKey))
+	if err != nil {
+		return nil, fmt.Errorf("%s: tls_cert and tls_key: %w", ConfigFile, err)
+	}
+	listener, err := listen("the API", n.config.ListenAPI)
+	if err != nil {
+		return nil, err
+	}
+	return tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}), nil
+}
+
+func (n *node) openMesh() error {
+	listener, err := listen("peers", n.config.ListenPeers)
+	if err != nil {
+		return err
+	}
+	n.mesh, err = mesh.New(mesh.Config{Name: n.config.Name, Provider: n.config.Provider, Key: n.key, Listener: listener, Logger: n.log})
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	n.onClose("mesh", n.mesh.Close)
+	n.connect()
+	return nil
+}
+
+// openLog completes config with what both logs share, and opens the replica.
+func (n *node) openLog(name string, config replica.Config) (*replica.Replica, error) {
+	config.Node, config.Key, config.TrustDisk, config.Logger = n.config.Name, n.key, n.options.TrustDisk, n.log.With("log", name)
+	r, err := replica.Open(config)
+	if err != nil {
+		return nil, fmt.Errorf("open the %s: %w", name, err)
+	}
+	n.onClose(name, r.Close)
+	return r, nil
+}
+
+// IndexGroup names a pool's index in everything that is signed for it.
+func IndexGroup(pool string) string { return pool + "/index" }
+
+func (n *node) openBook() error {
+	first := firstBookRoster(n.charters.First, n.config.Founders)
+	machine, err := book.OpenMachine(book.Options{Dir: n.path(bookCacheDir), Roster: first, Logger: n.log, OnFailure: n.stop})
+	if err != nil {
+		return err
+	}
+	n.onClose("book's cache", machine.Close)
+	n.bookLog, err = n.openLog("book", replica.Config{
+		Group: n.charters.First.Pool + "/book/" + n.config.Provider, Dir: n.path(BookDir), Network: n.mesh.Network(mesh.Book),
+		Machine: machine, Roster: machine.Roster, Trusted: true,
+		Contacts: bookRosterFor(first, n.charters.Present.Provider(n.config.Provider)),
+	})
+	if err != nil {
+		return err
+	}
+	n.book = book.New(machine, n.bookLog)
+	return nil
+}
+
+func (n *node) openIndex() (err error) {
+	if n.index, err = index.New(n.charters.First); err != nil {
+		return err
+	}
+	// The feed watches the log's replay, so that readers can resume across a restart.
+	log := new(struct{ *replica.Replica })
+	n.feed = feed.New(feed.Config{Index: log, Book: n.book, Now: n.index.Now, Render: api.AppendReservation, Logger: n.log})
+	n.feed.Follow(n.index)
+	n.indexLog, err = n.openLog("index", replica.Config{
+		Group: IndexGroup(n.charters.First.Pool), Dir: n.path(IndexDir), Network: n.mesh.Network(mesh.Index),
+		Machine: n.index, Roster: rosterOf(n.index.Charter, n.charterChanged), Contacts: IndexRoster(n.charters.Present),
+	})
+	log.Replica = n.indexLog
+	return err
+}
+
+func (n *node) openProvider() (err error) {
+	n.provider, err = provider.New(provider.Config{
+		ID: n.config.Provider, Key: n.key, Secret: n.config.Secret, Credentials: n.config.Credentials,
+		Index: n.index, Log: n.indexLog, Book: n.book, Network: n.mesh.Network(mesh.Positions), Now: n.now, Logger: n.log,
+	})
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.provider.Close)
+	return nil
+}
+
+func (n *node) serve(listener net.Listener) {
+	server := api.New(api.Config{
+		Node: n.config.Name, Version: Version(), Provider: n.provider, Index: n.index, Feed: n.feed, Book: n.book,
+		IndexLog: n.indexLog, BookLog: n.bookLog, Registry: meshMetrics(n.mesh), Logger: n.log,
+	}).HTTPServer()
+	go func() { n.stop(server.Serve(listener)) }()
+	n.onClose("API", func() error {
+		ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+		defer cancel()
+		return errors.Join(server.Shutdown(ctx), server.Close())
+	})
+}
