@@ -90,6 +90,6 @@ func TestChangesShowsAllThatASignerWouldAgreeTo(t *testing.T) {
 		"change /providers/halden/max_priority from 100 to 7",
 		"remove /providers/meridian",
 		"change the order of /providers to [corvid skyledger halden tessel]",
-		`add /standard: {"plain_overlap":true}`,
+		"add /standard/plain_overlap: true",
 	}, Changes(p.Charter, next))
 }
