@@ -222,10 +222,10 @@ func (c *Core) adjustPatience() {
 	}
 }
 
-// hasQuorum reports whether a majority both hears this node and answers it.
+// hasQuorum reports whether a majority hears this node, answers it and can follow it.
 func (c *Core) hasQuorum() bool {
 	return c.quorum(ledger.Majority, 1, func(p *peer) uint64 {
-		if c.now-p.echoAt < 2*c.patientTimeout() {
+		if c.now-p.echoAt < 2*c.patientTimeout() && p.status.Term <= c.term {
 			return 1
 		}
 		return 0

@@ -28,7 +28,6 @@ type follower struct {
 	behindAt                 time.Duration // since when a peer has been known to be ahead
 	fetching                 bool
 	failedAt                 time.Duration // when a fetch last failed
-	fedThrough               uint64        // the last entry that a seat took this way, until the leader is told
 }
 
 // steadyBytes is what a source must deliver in each timeout to be kept while
@@ -214,8 +213,10 @@ func (c *Core) vouchByCheckpoint(e *ledger.Entry) {
 	}
 }
 
+// believes reports whether one peer's word is enough. A seat already takes the
+// elected leader's, through Raft.
 func (c *Core) believes(p *peer) bool {
-	return c.Notary.Trusted || p.party == c.peers.party || len(c.known().Parties) <= 2
+	return c.Notary.Trusted || p.party == c.peers.party || len(c.known().Parties) <= 2 || (c.member != 0 && p == c.election.leader)
 }
 
 func (c *Core) onVouch(p *peer, commit ledger.Point) {
@@ -279,7 +280,6 @@ func (c *Core) adopt(entries []*ledger.Entry) {
 	}
 	c.commitTo(last.Index)
 	if c.raft != nil {
-		c.follower.fedThrough = last.Index
 		c.restartRaft()
 	}
 }
@@ -313,7 +313,7 @@ func (c *Core) Fetched(view *ledger.View, doctored bool) {
 	if at.Term > c.term {
 		c.term, c.vote = at.Term, 0
 	}
-	c.commit, f.advancedAt, f.fedThrough = at.Index, c.now, at.Index
+	c.commit, f.advancedAt = at.Index, c.now
 	if !c.log.has(at) {
 		c.log.reset(at)
 		// Writes under way describe the old log. The snapshot is on disk already.

@@ -74,12 +74,11 @@ func (c *Core) admitFromLeader(p *peer, w *wire.Raft) bool {
 			c.alarm(Alarm{Kind: AlarmBadMessage, Party: p.party, Message: p.name + " announced a commit past the end of this node's log"})
 			return false
 		}
-		if w.Commit < c.follower.fedThrough {
-			// The leader does not know of entries that came from elsewhere, and may
+		if w.Commit < commit.Index {
+			// The leader may not know of entries that came from elsewhere, and may
 			// no longer hold those that it would probe with. An empty append at
 			// the commit point makes the library report them.
-			w.Type, w.Index, w.LogTerm, w.Entries = int32(raftpb.MsgApp), commit.Index, commit.Term, nil
-			c.follower.fedThrough = 0
+			c.step(&raftpb.Message{Type: raftpb.MsgApp.Enum(), From: &w.From, Term: &w.Term, Index: &commit.Index, LogTerm: &commit.Term})
 		}
 		w.Commit = max(w.Commit, commit.Index)
 		return true

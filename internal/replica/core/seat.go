@@ -54,7 +54,6 @@ func (c *Core) becomeMember(member, vote uint64, floor ledger.Point) {
 	c.reads.own = answers{}
 	c.write(Write{Sync: true})
 	c.restartRaft()
-	c.follower.fedThrough = c.commit
 	c.peers.stale = true
 	c.oweWhere(func(*peer) bool { return true })
 }

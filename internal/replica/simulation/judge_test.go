@@ -1,0 +1,204 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/geo"
+	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/replica/ledger"
+)
+
+// machine is the real index. Each command carries a number for the judge.
+type machine struct {
+	*index.Index
+	n *node
+}
+
+type numbered struct {
+	number   uint64
+	prepared any
+}
+
+func (m *machine) Prepare(party string, command []byte) any {
+	return numbered{binary.BigEndian.Uint64(command), m.Index.Prepare(party, command[8:])}
+}
+
+func (m *machine) Apply(party string, prepared any) any {
+	p := prepared.(numbered)
+	verdict := m.Index.Apply(party, p.prepared).(*index.Verdict)
+	m.n.w.judge.applied(m.n, party, p.number, verdict)
+	return verdict
+}
+
+// judge sees everything, and fails the test at the first broken promise.
+type judge struct {
+	history  map[uint64]ledger.Point
+	commands []*fate
+	// acknowledged is the last command, in log order, whose proposer has its answer.
+	acknowledged             uint64
+	answers, reads, installs int
+	alarms                   []raised
+	// dishonest says that a node lies: alarms are expected, and histories may split.
+	dishonest, mayFork bool
+}
+
+type fate struct {
+	party   string
+	seq     uint64
+	outcome index.Outcome
+	took    time.Duration
+	sentAt  time.Duration
+}
+
+type raised struct {
+	core.Alarm
+	by *node
+}
+
+type barrier struct{ round, acknowledged uint64 }
+
+func newJudge() judge { return judge{history: map[uint64]ledger.Point{}} }
+
+// committed checks that every node commits the same entries, for ever.
+func (j *judge) committed(n *node, e *ledger.Entry) {
+	if first, ok := j.history[e.Index]; ok && first != e.Point && !j.mayFork {
+		require.FailNow(n.w.t, "two histories", "%s commits entry %d of term %d, but it was of term %d", n.name, e.Index, e.Term, first.Term)
+	}
+	j.history[e.Index] = e.Point
+}
+
+// applied checks that a command was proposed, and has one place and one verdict.
+func (j *judge) applied(n *node, party string, number uint64, v *index.Verdict) {
+	if number >= uint64(len(j.commands)) || j.commands[number].party != party {
+		require.FailNow(n.w.t, "a forged command was applied", "command %d at %s", number, n.name)
+	}
+	f := j.commands[number]
+	if f.seq != 0 && (f.seq != v.Seq || f.outcome != v.Outcome) && !j.mayFork {
+		require.FailNow(n.w.t, "a command was applied twice or differently", "command %d at %s: %d %v, but first %d %v", number, n.name, v.Seq, v.Outcome, f.seq, f.outcome)
+	}
+	f.seq, f.outcome = v.Seq, v.Outcome
+}
+
+func (j *judge) answered(n *node, r core.Result) {
+	if r.Err != nil {
+		return
+	}
+	f, seq := r.Ticket.(*fate), r.Value.(*index.Verdict).Seq
+	if f.seq != seq && !j.mayFork {
+		require.FailNow(n.w.t, "a proposer got another command's verdict", n.name)
+	}
+	f.took = n.w.now - f.sentAt
+	j.acknowledged = max(j.acknowledged, seq)
+	j.answers++
+}
+
+func (j *judge) alarmed(n *node, a core.Alarm) {
+	n.w.logf("%s alarm: %s", n.name, a.Message)
+	j.alarms = append(j.alarms, raised{a, n})
+	// To a seat, a leader whose links lose batches looks like one that censors.
+	if !j.dishonest && a.Kind != core.AlarmCensorship {
+		require.FailNow(n.w.t, "an alarm among honest nodes", "%s: %s", n.name, a.Message)
+	}
+}
+
+// checkBarriers checks that a fresh node shows all that was acknowledged before it asked.
+func (j *judge) checkBarriers(n *node) {
+	n.barriers = slices.DeleteFunc(n.barriers, func(b barrier) bool {
+		if b.round > n.core.Fresh() {
+			return false
+		}
+		if seq := n.machine.Seq(); seq < b.acknowledged && !j.mayFork {
+			require.FailNow(n.w.t, "a stale read", "%s shows %d commands, but %d were acknowledged", n.name, seq, b.acknowledged)
+		}
+		j.reads++
+		return true
+	})
+}
+
+func (n *node) read() {
+	acknowledged := n.w.judge.acknowledged
+	n.do(func(c *core.Core) { n.barriers = append(n.barriers, barrier{c.WantFresh(), acknowledged}) })
+}
+
+const firstMicros = 1_800_000_000_000_000
+
+// write proposes a time reading, or a reservation or cancellation at a contested pad.
+func (n *node) write() *fate {
+	w := n.w
+	f := &fate{party: n.party, sentAt: w.now}
+	if !n.up() {
+		return f
+	}
+	id := index.NewID(append(make([]byte, 14), n.party[0], byte(w.rand.IntN(4))))
+	var command index.Command = &index.Clock{Now: firstMicros + w.now.Microseconds()}
+	if w.percent(25) {
+		command = &index.Close{ID: id, Basis: n.machine.Seq(), State: index.Cancelled, Source: index.FromRaw}
+	} else if w.percent(70) {
+		start := firstMicros + (2*core.Epoch + w.upTo(5*time.Minute)).Microseconds()
+		plan, err := geo.NewPlan([]geo.Volume{{Center: geo.LngLat{Lng: 1, Lat: 1}, RadiusM: 30, CeilingM: 50, Start: start, End: start + 60e6}})
+		require.NoError(w.t, err)
+		commit := &index.Commit{ID: id, Basis: n.machine.Seq(), Kind: index.Reservation, Source: index.FromRaw, Plan: plan}
+		binary.BigEndian.PutUint64(commit.Nonce[:], w.rand.Uint64()|1)
+		copy(commit.Fingerprint[:], commit.Nonce[:])
+		command = commit
+	}
+	data := append(binary.BigEndian.AppendUint64(nil, uint64(len(w.judge.commands))), index.Encode(command)...)
+	w.judge.commands = append(w.judge.commands, f)
+	n.do(func(c *core.Core) { _ = c.Submit(data, core.Class(w.rand.IntN(2)), f) })
+	return f
+}
+
+// startLoad writes and reads at random nodes, for ever.
+func (w *world) startLoad(gap time.Duration) {
+	w.anyNode().write()
+	w.anyNode().read()
+	w.anyNode().read()
+	w.after(w.upTo(2*gap), func() { w.startLoad(gap) })
+}
+
+// requireProgress demands that each running node gets a write answered and a read proved.
+func (w *world) requireProgress(within time.Duration, nodes []*node) {
+	w.t.Helper()
+	end := w.now + within
+	for _, n := range nodes {
+		for done := !n.up(); !done; {
+			if w.now > end {
+				require.FailNow(w.t, "no progress", "%s cannot write and read:%s", n.name, w.describe())
+			}
+			f := n.write()
+			if done = w.runUntil(500*time.Millisecond, func() bool { return f.took > 0 }); done {
+				n.read()
+				done = w.runUntil(500*time.Millisecond, func() bool { return n.up() && len(n.barriers) == 0 }) || len(n.barriers) == 0
+			}
+		}
+		if n.up() {
+			require.NoError(w.t, n.machine.Verify())
+		}
+	}
+}
+
+// requireSeated demands that every party has exactly one voter, and all are ready.
+func (w *world) requireSeated(within time.Duration) {
+	w.t.Helper()
+	for end := w.now + within; ; w.run(100 * time.Millisecond) {
+		voters, ready := map[string]int{}, true
+		for _, n := range w.all {
+			s := n.status()
+			if ready = ready && s.Ready; s.Voter {
+				voters[n.party]++
+			}
+		}
+		if ready && len(voters) == w.parties && !slices.ContainsFunc(w.all, func(n *node) bool { return voters[n.party] > 1 }) {
+			w.run(time.Second) // for a move to finish
+			return
+		}
+		if w.now > end {
+			require.FailNow(w.t, "the seats did not recover", w.describe())
+		}
+	}
+}

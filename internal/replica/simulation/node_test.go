@@ -1,0 +1,258 @@
+package simulation
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/replica/disk"
+	"github.com/airpact/airpact/internal/replica/host"
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+type mark struct{ value []byte }
+
+func (m *mark) Load() ([]byte, bool) { return m.value, m.value != nil }
+func (m *mark) Store(value []byte)   { m.value = value }
+
+// node is a machine: its disk and mark, and perhaps a running process.
+type node struct {
+	w           *world
+	name, party string
+	fs          *vfs.MemFS
+	mark        mark
+	*process
+
+	pausedUntil, diskUntil time.Duration
+	// A dishonest node may drop or rewrite what it hears, says and serves.
+	hears  func(from *node, env *wire.Envelope) bool
+	says   func(to *node, env *wire.Envelope) *wire.Envelope
+	serves func(snapshot []byte) []byte
+}
+
+// process stands in for the goroutines of package replica.
+type process struct {
+	core     *core.Core
+	host     *host.Host
+	machine  *machine
+	writes   []core.Write
+	tasks    []func()
+	wakeAt   time.Duration
+	barriers []barrier
+}
+
+func (n *node) up() bool            { return n.process != nil }
+func (n *node) status() core.Status { return n.core.At(n.w.now).Status() }
+
+func (n *node) notary() ledger.Notary {
+	return ledger.Notary{Group: "simulation", Node: n.name, Key: privateKey(n.name), Trusted: n.w.trusted}
+}
+
+func (n *node) start() {
+	if n.up() {
+		return
+	}
+	w := n.w
+	w.logf("start %s", n.name)
+	x, err := index.New(w.charter)
+	require.NoError(w.t, err)
+	p := &process{machine: &machine{Index: x, n: n}}
+	random := rand.New(rand.NewPCG(w.rand.Uint64(), 0))
+	var boot core.Boot
+	p.host, boot, err = host.Open(host.Config{
+		FS: n.fs, Dir: "/log", Disk: disk.Options{SegmentBytes: 16 << 10, KeepBytes: 8 << 10}, Mark: &n.mark, Notary: n.notary(),
+		Machine: p.machine, Roster: func() *ledger.Roster { return w.roster }, Rand: random, SnapshotBytes: 96 << 10,
+	})
+	require.NoError(w.t, err, n.name)
+	p.core = core.New(core.Config{Notary: n.notary(), Rand: random, Logger: w.logger(n.name), KeepBytes: 16 << 10}, boot, w.now)
+	n.process, n.pausedUntil = p, 0
+	n.do(func(*core.Core) {})
+}
+
+// crash stops the process. With a power loss, unsynced writes and the mark go too.
+func (n *node) crash(powerLoss bool) {
+	n.w.logf("crash %s, power loss %v", n.name, powerLoss)
+	if n.up() && !powerLoss {
+		for _, other := range n.w.all {
+			if !n.w.cut[[2]*node{n, other}] {
+				n.w.after(n.w.roundTrip, func() { other.do(func(c *core.Core) { c.PeerDown(n.name) }) })
+			}
+		}
+	}
+	n.process, n.fs = nil, n.copyDisk(!powerLoss)
+	if powerLoss {
+		n.mark = mark{}
+	}
+}
+
+func (n *node) copyDisk(unsyncedToo bool) *vfs.MemFS {
+	cfg := vfs.CrashCloneCfg{RNG: rand.New(rand.NewPCG(0, 0))}
+	if unsyncedToo {
+		cfg.UnsyncedDataPercent = 100
+	}
+	return n.fs.CrashClone(cfg)
+}
+
+// later runs something in the present process, if it is still there and awake.
+func (n *node) later(d time.Duration, do func()) {
+	p := n.process
+	var try func()
+	try = func() {
+		switch {
+		case p != n.process:
+		case n.w.now < n.pausedUntil:
+			n.w.after(n.pausedUntil-n.w.now, try)
+		default:
+			do()
+		}
+	}
+	n.w.after(d, try)
+}
+
+// do reports an event to the core and hands on the work.
+func (n *node) do(event func(*core.Core)) {
+	if !n.up() {
+		return
+	}
+	if n.w.now < n.pausedUntil {
+		n.later(0, func() { n.do(event) })
+		return
+	}
+	w, p := n.w, n.process
+	event(p.core.At(w.now))
+	out := p.core.Flush()
+	defer out.Clear()
+	for _, s := range out.Sends {
+		if n.says != nil {
+			s.Envelope = n.says(w.byName[s.To], s.Envelope)
+		}
+		w.send(n, w.byName[s.To], s.Envelope)
+	}
+	n.queueWrites(out.Writes)
+	n.queueTasks(out)
+	for _, r := range out.Reads {
+		n.later(w.upTo(time.Millisecond), func() { n.do(func(c *core.Core) { c.ReadDone(r, p.host.Read(r)) }) })
+	}
+	for _, r := range out.Results {
+		w.judge.answered(n, r)
+	}
+	for _, a := range out.Alarms {
+		w.judge.alarmed(n, a)
+	}
+	w.judge.checkBarriers(n)
+	if out.Rebuild {
+		n.later(time.Second, func() {
+			n.crash(false)
+			require.NoError(w.t, disk.Discard(n.fs, "/log"))
+			n.start()
+		})
+	}
+	if at := out.WakeAt; p.wakeAt == 0 || at < p.wakeAt {
+		p.wakeAt = at
+		n.later(max(0, at-w.now), func() {
+			if p.wakeAt == at {
+				p.wakeAt = 0
+				n.do(func(*core.Core) {})
+			}
+		})
+	}
+}
+
+func (n *node) queueWrites(writes []core.Write) {
+	p := n.process
+	if p.writes = append(p.writes, writes...); len(writes) > 0 && len(p.writes) == len(writes) {
+		n.writeSoon()
+	}
+}
+
+// writeSoon writes what has gathered, and says so a moment later, so that a
+// crash can fall before the write, or between the write and its report.
+func (n *node) writeSoon() {
+	w, p := n.w, n.process
+	n.later(max(0, n.diskUntil-w.now)+w.upTo(time.Millisecond), func() {
+		count := len(p.writes)
+		require.NoError(w.t, p.host.Write(p.writes), n.name)
+		n.later(w.upTo(200*time.Microsecond), func() {
+			if p.writes = slices.Delete(p.writes, 0, count); len(p.writes) > 0 {
+				n.writeSoon()
+			}
+			n.do(func(c *core.Core) { c.Written(count) })
+		})
+	})
+}
+
+func (n *node) queueTasks(out *core.Output) {
+	w, p := n.w, n.process
+	idle := len(p.tasks) == 0
+	for _, e := range out.Prepare {
+		if w.percent(50) {
+			p.host.Ledger.Prepare(e)
+		}
+	}
+	if entries := slices.Clone(out.Apply); len(entries) > 0 {
+		for _, e := range entries {
+			w.judge.committed(n, e)
+		}
+		p.tasks = append(p.tasks, func() {
+			var outcomes []ledger.Outcome
+			for _, e := range entries {
+				outcomes = append(outcomes, p.host.Apply(e))
+			}
+			n.do(func(c *core.Core) { c.Applied(outcomes) })
+		})
+	}
+	if cert := out.Certified; cert != nil {
+		p.tasks = append(p.tasks, func() {
+			if save := p.host.Certified(cert); save != nil {
+				n.later(w.upTo(200*time.Millisecond), func() { require.NoError(w.t, save()) })
+			}
+		})
+	}
+	if f := out.Fetch; f != nil {
+		p.tasks = append(p.tasks, func() { n.fetch(*f) })
+	}
+	if idle && len(p.tasks) > 0 {
+		n.workSoon()
+	}
+}
+
+func (n *node) workSoon() {
+	w, p := n.w, n.process
+	delay := w.upTo(300 * time.Microsecond)
+	if w.percent(w.lossPercent) {
+		delay = w.upTo(50 * time.Millisecond)
+	}
+	n.later(delay, func() {
+		p.tasks[0]()
+		if p.tasks = p.tasks[1:]; len(p.tasks) > 0 {
+			n.workSoon()
+		}
+	})
+}
+
+func (n *node) fetch(f core.Fetch) {
+	var stream bytes.Buffer
+	if source := n.w.byName[f.Peer]; source.up() && !n.w.cut[[2]*node{source, n}] {
+		require.NoError(n.w.t, source.host.SendSnapshot(&stream))
+		if source.serves != nil {
+			stream = *bytes.NewBuffer(source.serves(stream.Bytes()))
+		}
+	}
+	view, err := n.host.Install(&stream, f)
+	n.w.logf("%s fetched a snapshot from %s: %v", n.name, f.Peer, err)
+	require.NotErrorIs(n.w.t, err, host.ErrUnsaved)
+	if err == nil {
+		n.w.judge.installs++
+	}
+	n.later(n.w.upTo(100*time.Millisecond), func() {
+		n.do(func(c *core.Core) { c.Fetched(view, errors.Is(err, host.ErrDoctored)) })
+	})
+}

@@ -1,0 +1,202 @@
+package simulation
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+// nemesis causes faults. It may crash, pause or cut off any number of nodes, but
+// keeps lost and rolled-back disks to a minority of parties at a time.
+type nemesis struct {
+	*world
+	backups map[*node]*vfs.MemFS
+	damaged map[string]bool
+}
+
+// target prefers the nodes that matter most.
+func (x *nemesis) target() *node {
+	if leader := x.leader(); leader != nil && x.percent(40) {
+		return leader
+	}
+	n := x.anyNode()
+	for try := 0; try < 3 && !(n.up() && n.status().Voter); try++ {
+		n = x.anyNode()
+	}
+	return n
+}
+
+func (x *nemesis) restartSoon(n *node) {
+	x.after(x.upTo([]time.Duration{20 * time.Millisecond, time.Second, 5 * time.Second}[x.rand.IntN(3)]), n.start)
+}
+
+func (x *nemesis) crashWhere(powerLoss bool, match func(*node) bool) {
+	for _, n := range x.all {
+		if match(n) {
+			n.crash(powerLoss)
+			x.restartSoon(n)
+		}
+	}
+}
+
+// damage wipes or rolls back a disk, if the budget allows. A party's damage is
+// over once all its nodes are fresh and one of them votes.
+func (x *nemesis) damage(n *node) {
+	for party := range x.damaged {
+		sick := slices.ContainsFunc(x.all, func(m *node) bool { return m.party == party && (!m.up() || !m.status().Ready) })
+		if !sick && slices.ContainsFunc(x.all, func(m *node) bool { return m.party == party && m.status().Voter }) {
+			delete(x.damaged, party)
+		}
+	}
+	if !x.damaged[n.party] && len(x.damaged) >= (x.parties-1)/2 {
+		return
+	}
+	x.damaged[n.party] = true
+	n.crash(x.percent(50))
+	n.fs = vfs.NewCrashableMem()
+	if backup := x.backups[n]; backup != nil && x.percent(70) {
+		n.fs = backup
+		n.fs = n.copyDisk(true)
+	}
+	x.logf("damage %s", n.name)
+	x.restartSoon(n)
+}
+
+func (x *nemesis) partition(cuts func(from, to *node) bool) {
+	clear(x.cut)
+	for _, from := range x.all {
+		for _, to := range x.all {
+			x.cut[[2]*node{from, to}] = cuts(from, to)
+		}
+	}
+}
+
+func (x *nemesis) strike() {
+	n := x.target()
+	switch kind := x.rand.IntN(16); kind {
+	case 0, 1:
+		x.crashWhere(kind == 0, func(m *node) bool { return m == n })
+	case 2:
+		x.crashWhere(x.percent(50), func(m *node) bool { return m.party == n.party })
+	case 3:
+		if x.percent(40) {
+			x.crashWhere(x.percent(70), func(*node) bool { return true })
+		}
+	case 4, 5:
+		x.damage(n)
+	case 6:
+		for _, m := range x.all {
+			x.backups[m] = m.copyDisk(true)
+		}
+	case 7:
+		x.logf("pause %s", n.name)
+		n.pausedUntil = x.now + x.upTo(3*time.Second)
+	case 8:
+		x.logf("stall the disk of %s", n.name)
+		n.diskUntil = x.now + x.upTo(3*time.Second)
+	case 9:
+		side := map[string]bool{n.party: true, x.anyNode().party: true}
+		oneWay := x.percent(30)
+		x.logf("partition %v, one way %v", side, oneWay)
+		x.partition(func(from, to *node) bool { return side[from.party] != side[to.party] && (!oneWay || side[from.party]) })
+	case 10:
+		x.logf("cut links at random")
+		x.partition(func(_, _ *node) bool { return x.percent(25) })
+	case 11:
+		x.logf("cut most links of %s", n.name)
+		x.partition(func(from, to *node) bool { return (from == n || to == n) && x.percent(70) })
+	case 12:
+		x.lossPercent = x.rand.IntN(15)
+		x.logf("lose %d%% of messages", x.lossPercent)
+	default:
+		x.heal()
+	}
+}
+
+func (x *nemesis) heal() {
+	x.logf("heal")
+	clear(x.cut)
+	x.lossPercent = 0
+}
+
+var shapes = []shape{{parties: 3, nodes: 1}, {parties: 5, nodes: 1}, {parties: 3, nodes: 2}, {parties: 5, nodes: 2}, {parties: 4, nodes: 1}, {parties: 3, nodes: 3}}
+
+func runSchedule(t *testing.T, seed uint64, verbose bool) *world {
+	pick := rand.New(rand.NewPCG(seed, 1))
+	s := shapes[pick.IntN(len(shapes))]
+	s.roundTrip = []time.Duration{time.Millisecond, 30 * time.Millisecond}[pick.IntN(2)]
+	s.trusted = pick.IntN(3) == 0
+	x := &nemesis{world: newWorld(t, seed, s), backups: map[*node]*vfs.MemFS{}, damaged: map[string]bool{}}
+	x.verbose = verbose
+	x.logf("%+v", s)
+	for _, n := range x.all {
+		x.after(x.upTo(100*time.Millisecond), n.start)
+	}
+	x.startLoad(40 * time.Millisecond)
+	gap := []time.Duration{300 * time.Millisecond, time.Second, 3 * time.Second}[pick.IntN(3)]
+	for end := x.now + 15*time.Second; x.now < end; {
+		x.run(x.upTo(gap))
+		x.strike()
+	}
+
+	x.heal()
+	for _, n := range x.all {
+		n.start()
+	}
+	x.run(3 * time.Second)
+	x.requireSeated(30 * time.Second)
+	x.requireProgress(20*time.Second, x.all)
+
+	// A bare majority must be enough, whoever led.
+	for _, i := range x.rand.Perm(s.parties)[:(s.parties-1)/2] {
+		for _, n := range x.all[i*s.nodes : (i+1)*s.nodes] {
+			n.crash(true)
+		}
+	}
+	x.run(time.Millisecond)
+	x.requireProgress(20*time.Second, slices.DeleteFunc(slices.Clone(x.all), func(n *node) bool { return !n.up() }))
+	return x.world
+}
+
+// seeds returns AIRPACT_SEED alone if it is set, or else AIRPACT_SEEDS of them from AIRPACT_FIRST_SEED.
+func seeds(t *testing.T) (first, count uint64, replay bool) {
+	number := func(name string, otherwise uint64) uint64 {
+		if os.Getenv(name) == "" {
+			return otherwise
+		}
+		n, err := strconv.ParseUint(os.Getenv(name), 10, 64)
+		require.NoError(t, err, name)
+		return n
+	}
+	if seed := number("AIRPACT_SEED", 0); seed != 0 {
+		return seed, 1, true
+	}
+	if count = 24; os.Getenv("AIRPACT_LONG") != "" {
+		count = 3000
+	}
+	return number("AIRPACT_FIRST_SEED", 1), number("AIRPACT_SEEDS", count), false
+}
+
+func TestSchedules(t *testing.T) {
+	first, count, replay := seeds(t)
+	for seed := first; seed < first+count; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runSchedule(t, seed, replay)
+		})
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	a, b := runSchedule(t, 7, false), runSchedule(t, 7, false)
+	require.Equal(t, a.seq, b.seq)
+	require.Equal(t, a.judge.history, b.judge.history)
+	require.NotEmpty(t, a.judge.history)
+}

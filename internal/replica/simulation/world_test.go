@@ -1,0 +1,197 @@
+package simulation
+
+import (
+	"container/heap"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/charter"
+	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+type event struct {
+	at  time.Duration
+	seq int
+	do  func()
+}
+
+type events []event
+
+func (e events) Len() int      { return len(e) }
+func (e events) Swap(i, j int) { e[i], e[j] = e[j], e[i] }
+func (e *events) Push(x any)   { *e = append(*e, x.(event)) }
+func (e events) Less(i, j int) bool {
+	return e[i].at < e[j].at || (e[i].at == e[j].at && e[i].seq < e[j].seq)
+}
+
+func (e *events) Pop() any {
+	last := (*e)[len(*e)-1]
+	*e = (*e)[:len(*e)-1]
+	return last
+}
+
+// shape describes a simulated pool.
+type shape struct {
+	parties, nodes int
+	roundTrip      time.Duration
+	trusted        bool
+}
+
+// world is a pool, its network and its clock.
+type world struct {
+	shape
+	t       *testing.T
+	rand    *rand.Rand
+	now     time.Duration
+	events  events
+	seq     int
+	charter *charter.Charter
+	roster  *ledger.Roster
+	all     []*node
+	byName  map[string]*node
+	verbose bool
+
+	cut         map[[2]*node]bool
+	arrival     map[[2]*node]time.Duration
+	lossPercent int // also of messages that are repeated, or held back for up to seconds
+
+	judge judge
+}
+
+func newWorld(t *testing.T, seed uint64, s shape) *world {
+	t.Helper()
+	w := &world{
+		shape: s, t: t, rand: rand.New(rand.NewPCG(seed, 0)), now: core.Epoch, byName: map[string]*node{},
+		roster: &ledger.Roster{Version: 1, RoundTrip: s.roundTrip},
+		cut:    map[[2]*node]bool{}, arrival: map[[2]*node]time.Duration{}, judge: newJudge(),
+	}
+	var providers []charter.Provider
+	for i := range s.parties {
+		party := ledger.Party{ID: string(rune('a' + i))}
+		provider := charter.Provider{ID: party.ID, Name: party.ID, Key: publicKey(party.ID)}
+		for j := range s.nodes {
+			n := &node{w: w, name: fmt.Sprint(party.ID, j), party: party.ID, fs: vfs.NewCrashableMem()}
+			w.all, w.byName[n.name] = append(w.all, n), n
+			party.Nodes = append(party.Nodes, ledger.Node{Name: n.name, Key: publicKey(n.name)})
+			provider.Nodes = append(provider.Nodes, charter.Node{Name: n.name, PeerAddr: n.name + ":1", URL: "https://" + n.name, Key: publicKey(n.name)})
+		}
+		w.roster.Parties, providers = append(w.roster.Parties, party), append(providers, provider)
+	}
+	var err error
+	w.charter, err = charter.New("simulation", max(s.roundTrip, time.Millisecond), providers)
+	require.NoError(t, err)
+	return w
+}
+
+func privateKey(name string) ed25519.PrivateKey {
+	seed := sha256.Sum256([]byte(name))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+func publicKey(name string) ed25519.PublicKey { return privateKey(name).Public().(ed25519.PublicKey) }
+
+func (w *world) after(d time.Duration, do func()) {
+	w.seq++
+	heap.Push(&w.events, event{at: w.now + d, seq: w.seq, do: do})
+}
+
+// runUntil runs events until done is true, or for at most d. It reports which.
+func (w *world) runUntil(d time.Duration, done func() bool) bool {
+	end := w.now + d
+	for len(w.events) > 0 && w.events[0].at <= end {
+		e := heap.Pop(&w.events).(event)
+		w.now = e.at
+		if e.do(); done != nil && done() {
+			return true
+		}
+	}
+	w.now = end
+	return false
+}
+
+func (w *world) run(d time.Duration) { w.runUntil(d, nil) }
+
+func (w *world) upTo(d time.Duration) time.Duration {
+	return time.Duration(w.rand.Int64N(int64(d) + 1))
+}
+func (w *world) percent(p int) bool { return w.rand.IntN(100) < p }
+func (w *world) anyNode() *node     { return w.all[w.rand.IntN(len(w.all))] }
+
+func (w *world) logf(format string, args ...any) {
+	if w.verbose {
+		w.t.Logf("%9.3f %s", (w.now - core.Epoch).Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+// Write lets the world take its nodes' logs.
+func (w *world) Write(line []byte) (int, error) {
+	w.logf("%s", line[len("time=2027-01-01T00:00:00.000Z"):len(line)-1])
+	return len(line), nil
+}
+
+func (w *world) logger(name string) *slog.Logger {
+	if !w.verbose {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(w, nil)).With("node", name)
+}
+
+// send carries a message. A link keeps order, except for what it holds back.
+func (w *world) send(from, to *node, env *wire.Envelope) {
+	link := [2]*node{from, to}
+	if w.cut[link] || w.percent(w.lossPercent) {
+		return
+	}
+	data := ledger.Encode(env)
+	deliver := func() {
+		to.do(func(c *core.Core) {
+			var received wire.Envelope
+			require.NoError(w.t, received.UnmarshalVT(data))
+			if to.hears == nil || to.hears(from, &received) {
+				c.Receive(from.name, &received)
+			}
+		})
+	}
+	delay := 50*time.Microsecond + w.upTo(200*time.Microsecond)
+	if from.party != to.party {
+		delay += w.roundTrip/2 + w.upTo(w.roundTrip/20)
+	}
+	w.arrival[link] = max(w.arrival[link], w.now+delay)
+	if w.percent(w.lossPercent) {
+		if w.after(delay+w.upTo(3*time.Second), deliver); w.percent(50) {
+			return
+		}
+	}
+	w.after(w.arrival[link]-w.now, deliver)
+}
+
+// leader returns a running node that leads, or nil.
+func (w *world) leader() *node {
+	for _, n := range w.all {
+		if n.up() && n.status().IsLeader {
+			return n
+		}
+	}
+	return nil
+}
+
+func (w *world) describe() (text string) {
+	for _, n := range w.all {
+		if n.up() {
+			s := n.status()
+			s.Peers, s.Checkpoint = nil, core.Checkpoint{}
+			text += fmt.Sprintf("\n%s %+v", n.name, s)
+		}
+	}
+	return text
+}
