@@ -111,7 +111,7 @@ func (c *Core) tallyAll(cert *wire.Certificate) {
 	if i >= 0 {
 		t = k.tallies[i]
 	}
-	roster := c.known()
+	roster := c.known
 	for _, sig := range cert.Signatures[:min(len(cert.Signatures), len(roster.Parties))] {
 		if party, _ := roster.Find(sig.GetNode()); party == nil || slices.Contains(t.parties, party.ID) {
 			continue
@@ -143,7 +143,7 @@ func (c *Core) compare(cert *wire.Certificate) (match, conflict bool) {
 
 func (c *Core) judge(t *tally) {
 	k := &c.checkpoint
-	majority := len(t.parties) >= ledger.Majority(len(c.known().Parties))
+	majority := len(t.parties) >= ledger.Majority(len(c.known.Parties))
 	switch match, conflict := c.compare(t.cert); {
 	case match && majority:
 		c.certify(t.cert, t.parties)
@@ -208,7 +208,7 @@ func (c *Core) diverged(theirs *wire.Certificate) {
 	a := Alarm{Kind: AlarmDiverged, Evidence: c.evidence(theirs),
 		Message: fmt.Sprintf("a majority signed a different history or state at entry %d; this node rebuilds", theirs.Point.Index)}
 	if mine := c.checkpoint.certified; mine.GetPoint().GetIndex() >= theirs.Point.Index {
-		both := slices.DeleteFunc(c.Notary.Signers(c.known(), c.Notary.Checkpoint(theirs), theirs.Signatures),
+		both := slices.DeleteFunc(c.Notary.Signers(c.known, c.Notary.Checkpoint(theirs), theirs.Signatures),
 			func(party string) bool { return !slices.Contains(c.checkpoint.signers, party) })
 		a.Kind, a.Message = AlarmFork, fmt.Sprintf("majorities signed two histories at entry %d, and %v signed both", theirs.Point.Index, both)
 		if len(both) == 1 {

@@ -59,6 +59,7 @@ type Core struct {
 	out    Output
 
 	view   ledger.View // as applied
+	known  *ledger.Roster
 	log    log
 	commit uint64 // view.Applied.Index <= commit <= log.last().Index
 	writer writer
@@ -194,7 +195,7 @@ func (c *Core) Applied(outcomes []ledger.Outcome) {
 func (c *Core) setView(v ledger.View) {
 	old := c.view
 	c.view = v
-	if v.Roster != old.Roster {
+	if v.Roster != old.Roster || (c.Notary.Trusted && v.Seats != old.Seats) {
 		c.rosterChanged()
 	}
 	if v.Seats != old.Seats {
@@ -202,17 +203,19 @@ func (c *Core) setView(v ledger.View) {
 	}
 }
 
-// known returns the newest roster that this node has seen.
-func (c *Core) known() *ledger.Roster {
-	if c.Contacts != nil && c.Contacts.Version > c.view.Roster.Version {
-		return c.Contacts
-	}
-	return c.view.Roster
-}
-
+// rosterChanged works out whom this node deals with: the newest roster that it
+// has seen. Within one owner, a retired node keeps its vote until its seat has
+// moved, since the move may need that vote. Among rivals its key is void at once.
 func (c *Core) rosterChanged() {
-	c.timing = newTiming(c.known())
-	c.peers.update(c.known(), c.Notary.Node)
+	c.known = c.view.Roster
+	if c.Contacts != nil && c.Contacts.Version > c.known.Version {
+		c.known = c.Contacts
+	}
+	if c.Notary.Trusted {
+		c.known = c.known.With(c.view.Seats.All())
+	}
+	c.timing = newTiming(c.known)
+	c.peers.update(c.known, c.Notary.Node)
 }
 
 // Flush does all that is due and returns the resulting work. The Output is

@@ -27,7 +27,7 @@ type election struct {
 
 	// patience multiplies the timeout. It grows each time that a leader given up
 	// for dead speaks again, so an overloaded machine stops holding elections.
-	patience   time.Duration
+	patience   int
 	patienceAt time.Duration
 	givenUp    *peer
 	givenUpAt  time.Duration
@@ -38,7 +38,9 @@ const (
 	patienceDecays = 20 * time.Second
 )
 
-func (c *Core) patientTimeout() time.Duration { return c.timing.timeout * c.election.patience }
+func (c *Core) patientTimeout() time.Duration { return c.patient(c.timing.timeout) }
+
+func (c *Core) patient(d time.Duration) time.Duration { return d * time.Duration(c.election.patience) }
 
 func (c *Core) leading() bool { return c.library.role == raft.StateLeader }
 
@@ -53,7 +55,7 @@ func (c *Core) ledWithin(silence time.Duration) bool {
 	if e.leader == nil || c.now < e.distrustUntil || e.leader.heardAt == 0 {
 		return false
 	}
-	heard := c.now-e.leader.heardAt < silence*e.patience || (e.wasLed && c.now < e.quietUntil)
+	heard := c.now-e.leader.heardAt < c.patient(silence) || (e.wasLed && c.now < e.quietUntil)
 	return heard && e.leader.status.GetLeading() && e.leader.status.LeaderTerm == e.proof.Term
 }
 
@@ -70,7 +72,7 @@ func (c *Core) onElection(from *peer, proof *wire.Election) {
 	if proof.Term <= c.election.proof.GetTerm() || c.now-from.limits.badProofAt < c.timing.heartbeat {
 		return
 	}
-	signers := c.Notary.Signers(c.known(), c.Notary.Vote(proof.Term, proof.Node), proof.Votes)
+	signers := c.Notary.Signers(c.known, c.Notary.Vote(proof.Term, proof.Node), proof.Votes)
 	if len(signers) < ledger.Majority(len(c.view.Seats.Current)) {
 		from.limits.badProofAt = c.now // not an alarm: this node's roster may be behind
 		return
@@ -91,7 +93,7 @@ func (c *Core) setLeader(proof *wire.Election, leader *peer) {
 
 // countVote records a party's signed vote for this node in its present term.
 func (c *Core) countVote(p *peer, signature []byte) bool {
-	if c.Notary.Signer(c.known(), c.Notary.Vote(c.term, c.Notary.Node), p.name, signature) == "" {
+	if c.Notary.Signer(c.known, c.Notary.Vote(c.term, c.Notary.Node), p.name, signature) == "" {
 		return false
 	}
 	others := slices.DeleteFunc(slices.Clone(c.election.votes), func(v *wire.Signature) bool {
@@ -99,7 +101,7 @@ func (c *Core) countVote(p *peer, signature []byte) bool {
 		return v.Node != c.Notary.Node && (voter == nil || voter.party == p.party)
 	})
 	if p.party != c.peers.party {
-		c.election.votes = append(others, &wire.Signature{Node: p.name, Signature: signature})
+		c.election.votes = slices.Concat(others, []*wire.Signature{{Node: p.name, Signature: signature}})
 	}
 	return true
 }

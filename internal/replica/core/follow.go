@@ -205,7 +205,7 @@ func (c *Core) vouchByCheckpoint(e *ledger.Entry) {
 	if !c.isOffered(point) {
 		return
 	}
-	signers := c.Notary.Signers(c.known(), c.Notary.Checkpoint(cert), cert.Signatures)
+	signers := c.Notary.Signers(c.known, c.Notary.Checkpoint(cert), cert.Signatures)
 	for _, p := range c.peers.list {
 		if slices.Contains(signers, p.party) {
 			p.vouches.through = max(p.vouches.through, point.Index)
@@ -216,7 +216,7 @@ func (c *Core) vouchByCheckpoint(e *ledger.Entry) {
 // believes reports whether one peer's word is enough. A seat already takes the
 // elected leader's, through Raft.
 func (c *Core) believes(p *peer) bool {
-	return c.Notary.Trusted || p.party == c.peers.party || len(c.known().Parties) <= 2 || (c.member != 0 && p == c.election.leader)
+	return c.Notary.Trusted || p.party == c.peers.party || len(c.known.Parties) <= 2 || (c.member != 0 && p == c.election.leader)
 }
 
 func (c *Core) onVouch(p *peer, commit ledger.Point) {
@@ -292,7 +292,7 @@ func (c *Core) fetchSnapshot(from *peer) {
 	c.follower.fetching = true
 	c.out.Fetch = &Fetch{Peer: from.name, After: c.commit}
 	if !c.Notary.Trusted && from.party != c.peers.party {
-		c.out.Fetch.Signers = c.known()
+		c.out.Fetch.Signers = c.known
 	}
 	c.restartRaft()
 }

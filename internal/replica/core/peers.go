@@ -165,7 +165,7 @@ func (c *Core) worthAsking(p *peer) bool {
 	if seat := c.peers.byName[c.view.Seats.OfParty(p.party).Node]; seat != nil && c.alive(seat) {
 		return false
 	}
-	party, _ := c.known().Find(p.name)
+	party, _ := c.known.Find(p.name)
 	return party.Nodes[int(c.now/listenFor)%len(party.Nodes)].Name == p.name
 }
 

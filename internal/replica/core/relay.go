@@ -39,11 +39,11 @@ func fingerprint(data []byte) uint64 { return maphash.Bytes(fingerprintSeed, dat
 
 func (in *intake) reset() { *in = intake{} }
 
-func (in *intake) land(now time.Duration, print uint64) {
+func (in *intake) land(now time.Duration, sum uint64) {
 	if in.landed == nil {
 		in.landed = map[uint64]time.Duration{}
 	}
-	in.landed[print] = now
+	in.landed[sum] = now
 }
 
 func (in *intake) landedWithin(now time.Duration, data []byte, age time.Duration) bool {
@@ -52,8 +52,8 @@ func (in *intake) landedWithin(now time.Duration, data []byte, age time.Duration
 
 // add queues a batch at the leader, unless a copy came by another way just now.
 func (in *intake) add(now time.Duration, data []byte, recent time.Duration) {
-	if print := fingerprint(data); now-in.landed[print] >= recent {
-		in.land(now, print)
+	if sum := fingerprint(data); now-in.landed[sum] >= recent {
+		in.land(now, sum)
 		in.queue = append(in.queue, &raftpb.Entry{Data: data})
 	}
 }
@@ -64,9 +64,9 @@ func (c *Core) noteLanded(entries []*ledger.Entry) {
 		return
 	}
 	for _, e := range entries {
-		print := fingerprint(e.Data)
-		in.land(c.now, print)
-		in.watches = slices.DeleteFunc(in.watches, func(w watch) bool { return w.fingerprint == print })
+		sum := fingerprint(e.Data)
+		in.land(c.now, sum)
+		in.watches = slices.DeleteFunc(in.watches, func(w watch) bool { return w.fingerprint == sum })
 	}
 }
 

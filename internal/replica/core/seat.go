@@ -70,7 +70,7 @@ func (c *Core) beatSeat() {
 	seat := c.view.Seats.OfParty(c.peers.party)
 	wait := time.Duration(0)
 	switch holder := c.peers.byName[seat.Node]; {
-	case seat.Node == c.Notary.Node && c.member != 0 && !s.stranded, holder != nil && c.alive(holder) && holder.status.GetServed():
+	case seat.Node == c.Notary.Node && c.member != 0 && !s.stranded, c.inService(holder) && holder.status.GetServed(), !c.listed(c.Notary.Node):
 		s.vacantSince = c.now
 		return
 	case seat.Node != c.Notary.Node:
@@ -89,13 +89,20 @@ func (c *Core) beatSeat() {
 	c.envelope(c.election.leader, 0).Claim = ledger.Encode(claim)
 }
 
+func (c *Core) listed(node string) bool {
+	party, _ := c.view.Roster.Find(node)
+	return party != nil
+}
+
+func (c *Core) inService(p *peer) bool { return p != nil && c.alive(p) && c.listed(p.name) }
+
 // onClaim proposes a claim, unless the seat's present holder is well.
 func (c *Core) onClaim(p *peer, data []byte) {
 	var claim wire.Claim
-	if !c.leading() || c.seatsMoving() || p.party == c.peers.party || c.now-p.limits.seatMovedAt < 3*c.timing.timeout {
+	if !c.leading() || c.seatsMoving() || (p.party == c.peers.party && c.listed(c.Notary.Node)) || c.now-p.limits.seatMovedAt < 3*c.timing.timeout {
 		return
 	}
-	if holder := c.voter(c.view.Seats.OfParty(p.party)); holder != nil && holder != p && c.alive(holder) {
+	if holder := c.voter(c.view.Seats.OfParty(p.party)); holder != p && c.inService(holder) {
 		return
 	}
 	if !c.every(&p.limits.claimedAt, c.timing.heartbeat) || claim.UnmarshalVT(data) != nil || claim.SeatsAt != c.view.Seats.At {

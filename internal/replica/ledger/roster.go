@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"crypto/ed25519"
+	"slices"
 	"time"
 )
 
@@ -45,6 +46,22 @@ func (r *Roster) Has(party string) bool {
 		}
 	}
 	return false
+}
+
+// With returns a roster that also lists the holders of these seats, without keys.
+func (r *Roster) With(seats []Seat) *Roster {
+	out := &Roster{Version: r.Version, RoundTrip: r.RoundTrip, Parties: slices.Clone(r.Parties)}
+	for _, seat := range seats {
+		if party, _ := out.Find(seat.Node); party != nil {
+			continue
+		}
+		if !out.Has(seat.Party) {
+			out.Parties = append(out.Parties, Party{ID: seat.Party})
+		}
+		p := &out.Parties[slices.IndexFunc(out.Parties, func(p Party) bool { return p.ID == seat.Party })]
+		p.Nodes = append(slices.Clip(p.Nodes), Node{Name: seat.Node})
+	}
+	return out
 }
 
 // Majority returns the least count that is more than half of n.

@@ -27,7 +27,7 @@ func (x *nemesis) target() *node {
 		return leader
 	}
 	n := x.anyNode()
-	for try := 0; try < 3 && !(n.up() && n.status().Voter); try++ {
+	for try := 0; try < 3 && (!n.up() || !n.status().Voter); try++ {
 		n = x.anyNode()
 	}
 	return n
