@@ -16,6 +16,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/link"
+	"github.com/airpact/airpact/internal/node"
 	"github.com/airpact/airpact/internal/pool"
 )
 
@@ -87,7 +88,7 @@ func startCluster(ctx context.Context, config *Config, j *journal) (_ *cluster, 
 func (c *cluster) stop() {
 	for _, n := range c.pool.Nodes {
 		n.Kill()
-		c.must(errors.Join(forgetMarks(n), n.SetPeerRoutes(nil)))
+		c.must(errors.Join(node.RemoveMarks(n.Dir), n.SetPeerRoutes(nil)))
 	}
 	c.pool.Stop()
 	c.network.Close()

@@ -11,21 +11,10 @@ import (
 
 	"github.com/airpact/airpact/internal/node"
 	"github.com/airpact/airpact/internal/pool"
-	"github.com/airpact/airpact/internal/replica/disk"
 )
 
 // backupDir, in a node's folder, holds an old copy of its data.
 const backupDir = "backup"
-
-var logDirs = []string{node.IndexDir, node.BookDir}
-
-// forgetMarks takes from a stopped node what a reboot would.
-func forgetMarks(n *pool.Node) (err error) {
-	for _, dir := range logDirs {
-		err = errors.Join(err, disk.RemoveMark(filepath.Join(n.Dir, dir)))
-	}
-	return err
-}
 
 // harmable picks nodes whose disks can be harmed with a majority of every log
 // left sound: one node a provider, of a minority of providers, none of which
@@ -56,7 +45,7 @@ func (c *cluster) harm(what string, nodes []*pool.Node, change func(*pool.Node) 
 	c.kill(nodes...)
 	for _, n := range nodes {
 		if c.must(change(n)); reboot {
-			c.must(forgetMarks(n))
+			c.must(node.RemoveMarks(n.Dir))
 		}
 	}
 	if straightBack {
@@ -98,7 +87,7 @@ func replace(dir, with string) error {
 
 func (c *cluster) flipBits(ctx context.Context) {
 	c.harm("flip bits on", c.harmable(ctx), func(n *pool.Node) (err error) {
-		for _, dir := range logDirs {
+		for _, dir := range []string{node.IndexDir, node.BookDir} {
 			err = errors.Join(err, c.flipBit(filepath.Join(n.Dir, dir)))
 		}
 		return err

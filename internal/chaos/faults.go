@@ -10,6 +10,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/link"
+	"github.com/airpact/airpact/internal/node"
 	"github.com/airpact/airpact/internal/pool"
 )
 
@@ -152,7 +153,7 @@ func (c *cluster) loseProviders(ctx context.Context) {
 	c.kill(nodes...)
 	for _, n := range nodes {
 		if withPower {
-			c.must(forgetMarks(n))
+			c.must(node.RemoveMarks(n.Dir))
 		}
 	}
 	for _, id := range ids {
@@ -164,7 +165,7 @@ func (c *cluster) losePower(context.Context) {
 	c.journal.fault("lose power everywhere")
 	c.kill(c.pool.Nodes...)
 	for _, n := range c.pool.Nodes {
-		c.must(forgetMarks(n))
+		c.must(node.RemoveMarks(n.Dir))
 	}
 }
 

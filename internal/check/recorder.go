@@ -220,6 +220,9 @@ func (r *Recorder) recordWatch(x *Exchange, id string) {
 			if w.Expires = parseTime(gjson.Get(view(x.Answer), "expires")); w.Expires == 0 {
 				w.Expires = forever
 			}
+			if lifetime := seconds(gjson.Get(view(x.Request), "lifetime_s")); w.Expires < w.Sent && (lifetime == 0 || lifetime > 60e6) {
+				r.notice(EventGap, "%s at %s was granted an expiry in the past: %.300s", x.Path, x.Node, x.Answer)
+			}
 		}
 	}
 	r.update(func(d *records) { d.Watches = append(d.Watches, w) })

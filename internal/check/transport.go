@@ -112,6 +112,10 @@ func (b *streamBody) Read(p []byte) (int, error) {
 				id = value
 			case "data":
 				data = value
+			case "": // A comment may tell how far a quiet stream has come.
+				if cursor, ok := bytes.CutPrefix(value, []byte("cursor ")); ok {
+					id = cursor
+				}
 			}
 		}
 		b.stream.Event(view(name), view(id), data)
