@@ -59,7 +59,8 @@ func Bench(ctx context.Context, config Config, target Target) (*Result, error) {
 		l.addRestarts(target.Local)
 	}
 
-	// Collect now, and seldom afterwards: a collection takes CPU from the nodes beside it.
+	// Collect now, seldom afterwards, and not on every core: a collection takes CPU from the nodes beside it.
+	procs := runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), l.procsNeeded()))
 	defer debug.SetGCPercent(debug.SetGCPercent(300))
 	runtime.GC()
 	start, err := parts.startTime(ctx)
@@ -72,6 +73,7 @@ func Bench(ctx context.Context, config Config, target Target) (*Result, error) {
 		return nil, ctx.Err()
 	}
 	debug.SetGCPercent(100)
+	runtime.GOMAXPROCS(procs)
 	if own.Report, err = judge(ctx, config, parts, recorder.History()); err != nil {
 		return nil, err
 	}
@@ -84,6 +86,16 @@ func Bench(ctx context.Context, config Config, target Target) (*Result, error) {
 	result := summarize(config, target.Providers, own.Measurement)
 	result.Check = own.Report
 	return result, nil
+}
+
+// procsNeeded is about three times the cores that sending the load takes.
+func (l *Load) procsNeeded() int {
+	const requestsPerProcS, readersPerProc = 2500, 1000
+	requests := 0
+	for _, s := range l.streams {
+		requests += len(s.due)
+	}
+	return 4 + requests/int((warmUp+l.config.Duration).Seconds())/requestsPerProcS + int(l.openStreams.Load())/readersPerProc
 }
 
 func (l *Load) tidyOrSay(ctx context.Context, m *measurement) {

@@ -76,6 +76,7 @@ func (l *Load) follow(provider int, c *client.Client, options client.EventOption
 	if err != nil {
 		return fmt.Errorf("open an event stream at %s: %w", l.operators[provider].ID, err)
 	}
+	l.openStreams.Add(1)
 	l.readers.Go(func() {
 		defer func() { events.Close() }()
 		for l.listening.Err() == nil {

@@ -52,6 +52,7 @@ type Load struct {
 	listening    context.Context // ends when the event readers should
 	hangUp       context.CancelFunc
 	acknowledged acknowledgements
+	openStreams  atomic.Int64
 	liveVolumes  atomic.Int64
 	answered     atomic.Int64
 	notes        notes
@@ -103,19 +104,19 @@ func newLoad(ctx context.Context, config Config, t terms, providers []client.Poo
 	if len(providers) == 0 || len(providers) > 255 {
 		return nil, errors.New("the pool must list from 1 to 255 providers")
 	}
-	l := &Load{config: config, terms: t}
+	metro, err := traffic.NewMetro(providers, config.Scale, config.Seed, t.First)
+	if err != nil {
+		return nil, err
+	}
+	l := &Load{config: config, terms: t, metro: metro}
 	l.notes.firstErrors, l.notes.waits = map[string]string{}, map[string][]meter.Wait{}
-	outlines, nodes := make([][]client.LngLat, len(providers)), 0
+	nodes := 0
 	for p, provider := range providers {
-		if outlines[p] = provider.Region; len(provider.Region) < 3 {
-			return nil, fmt.Errorf("provider %q has no region to fly in", provider.ID)
-		}
 		if config.owns(p, len(providers), config.Part/len(providers)) {
 			l.served = append(l.served, p)
 			nodes += len(provider.Nodes)
 		}
 	}
-	l.metro = traffic.NewMetro(outlines, config.Scale, config.Seed, t.First)
 	for _, provider := range providers {
 		o, err := newOperator(provider, recorder, min(3000, mostConnections/max(1, nodes)))
 		if err != nil {

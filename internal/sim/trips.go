@@ -104,29 +104,19 @@ const (
 
 // handoffs times custody's passing, as each flight's home provider tells its operator.
 type handoffs struct {
-	load    *Load
-	regions *geo.Regions
-	due     sync.Map // flight id to the client.Leg whose region is to take custody
+	load *Load
+	due  sync.Map // flight id to the client.Leg whose region is to take custody
 }
 
-func setUpHandoff(_ context.Context, l *Load) (err error) {
+func setUpHandoff(_ context.Context, l *Load) error {
 	if len(l.operators) < 2 {
 		return errors.New("handoff needs at least two providers")
 	}
 	h := &handoffs{load: l}
-	var regions []geo.Region
 	for p, o := range l.operators {
-		region := geo.Region{ID: o.ID}
-		for _, corner := range o.Region {
-			region.Polygon = append(region.Polygon, geo.LngLat{Lng: corner[0], Lat: corner[1]})
-		}
-		regions = append(regions, region)
 		if err := l.follow(p, o.second, client.EventOptions{Flights: true}, h.hear); err != nil {
 			return err
 		}
-	}
-	if h.regions, err = geo.NewRegions(regions); err != nil {
-		return err
 	}
 	due := meter.Arrivals(traffic.Rand(l.config.Seed, "handoffs", 0), max(2, handoffsPerS*l.config.Scale), l.config.Duration)
 	l.tasks = append(l.tasks, func(ctx context.Context, start time.Time) {
@@ -168,7 +158,7 @@ func (h *handoffs) draw(rng *rand.Rand, home int) (route traffic.Trip, boundary 
 		if err != nil {
 			continue
 		}
-		legs := h.regions.Legs(plan)
+		legs := h.load.metro.Legs(plan)
 		if len(legs) < 2 || legs[0].Region != h.load.operators[home].ID || legs[1].Region == "" {
 			continue
 		}

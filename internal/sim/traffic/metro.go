@@ -4,6 +4,7 @@
 package traffic
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/paulmach/orb"
 	"github.com/paulmach/orb/planar"
 
+	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/geo"
 )
 
@@ -29,6 +31,7 @@ type Metro struct {
 	centre     geo.LngLat
 	eastScale  float64 // metres in a degree of longitude
 	regions    []region
+	borders    *geo.Regions
 	hubs       []orb.Point
 	hubWeights []float64 // running total of how busy the hubs are
 	first      int64     // the earliest departure, in Unix microseconds
@@ -40,23 +43,35 @@ type region struct {
 	hubs    []orb.Point
 }
 
-// NewMetro places hubs in the providers' regions, each a list of [lng, lat].
-// No booking departs before first.
-func NewMetro(outlines [][][2]float64, scale float64, seed uint64, first time.Time) *Metro {
+// NewMetro places hubs in the providers' regions. No booking departs before first.
+func NewMetro(providers []client.PoolProvider, scale float64, seed uint64, first time.Time) (*Metro, error) {
 	var corners orb.MultiPoint
-	for _, corner := range slices.Concat(outlines...) {
-		corners = append(corners, corner)
+	outlines := make([]geo.Region, len(providers))
+	for i, provider := range providers {
+		if len(provider.Region) < 3 {
+			return nil, fmt.Errorf("provider %q has no region to fly in", provider.ID)
+		}
+		outlines[i].ID = provider.ID
+		for _, corner := range provider.Region {
+			corners = append(corners, corner)
+			outlines[i].Polygon = append(outlines[i].Polygon, geo.LngLat{Lng: corner[0], Lat: corner[1]})
+		}
+	}
+	borders, err := geo.NewRegions(outlines)
+	if err != nil {
+		return nil, err
 	}
 	centre := corners.Bound().Center()
 	m := &Metro{
 		centre:    geo.LngLat{Lng: centre.Lon(), Lat: centre.Lat()},
 		eastScale: metresPerDegree * math.Cos(centre.Lat()*math.Pi/180),
+		borders:   borders,
 		first:     first.UnixMicro(),
 	}
 	for _, outline := range outlines {
 		var ring orb.Ring
-		for _, corner := range outline {
-			ring = append(ring, m.flat(geo.LngLat{Lng: corner[0], Lat: corner[1]}))
+		for _, corner := range outline.Polygon {
+			ring = append(ring, m.flat(corner))
 		}
 		if !ring.Closed() {
 			ring = append(ring, ring[0])
@@ -71,8 +86,11 @@ func NewMetro(outlines [][][2]float64, scale float64, seed uint64, first time.Ti
 		total += 1 / float64(1+i%hubsAtScaleOne)
 		m.hubWeights = append(m.hubWeights, total)
 	}
-	return m
+	return m, nil
 }
+
+// Legs splits a plan by region, as the pool will.
+func (m *Metro) Legs(plan *geo.Plan) []geo.Leg { return m.borders.Legs(plan) }
 
 // Rand returns the nth random stream for a purpose. Streams are independent,
 // so things can be drawn in any order, or side by side.

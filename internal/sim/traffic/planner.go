@@ -16,7 +16,6 @@ type booking struct {
 	provider int
 	hub      orb.Point
 	plan     *geo.Plan // nil until its first plan is cleared
-	crosses  bool
 	handle   space.Handle
 	freeAt   float64 // seconds into the run from which it may be written again
 }
@@ -48,15 +47,12 @@ func (p *planner) plan(j *job) (err error) {
 	if old := j.booking.plan; old != nil && !j.collide && j.rng.IntN(2) == 0 {
 		// Half of all changes keep the route and move it by a few slots.
 		volumes := Volumes(old.Shift(int64(1+j.rng.IntN(6)) * int64(1-2*j.rng.IntN(2)) * padSlot.Microseconds()))
-		j.crosses = j.booking.crosses
 		if err = p.try(j, volumes); err != nil || j.clear {
 			return err
 		}
 	}
 	for range 20 {
-		s := p.draw(j)
-		j.crosses = p.crosses(s)
-		if err = p.try(j, p.volumes(s)); err != nil || j.clear != j.collide {
+		if err = p.try(j, p.volumes(p.draw(j))); err != nil || j.clear != j.collide {
 			break
 		}
 	}

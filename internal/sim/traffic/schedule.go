@@ -119,6 +119,9 @@ func (m *Metro) Schedule(ctx context.Context, mix Mix) (*Schedule, error) {
 // batchSize is how many plans are drawn side by side, unaware of each other.
 func (s *scheduler) batchSize() int { return min(1+s.volumes/3000, 512) }
 
+// catchUp is over how many plans a shortfall in some share is made good.
+func (s *scheduler) catchUp() float64 { return float64(100 + 2*s.batchSize()) }
+
 func (s *scheduler) pickClass(corridorShare float64) Class {
 	switch roll := s.rng.Float64(); {
 	case roll < corridorShare:
@@ -139,7 +142,7 @@ func (s *scheduler) newBooking(class Class) *booking {
 // ordinary flights make up the share.
 func (s *scheduler) ask(b *booking) *job {
 	s.plans++
-	j := &job{rng: Rand(s.mix.Seed, "plan", s.plans), booking: b, cross: s.rng.Float64() < crossingShare+s.crossingsWanted/1000}
+	j := &job{rng: Rand(s.mix.Seed, "plan", s.plans), booking: b, cross: s.rng.Float64() < crossingShare+s.crossingsWanted/s.catchUp()}
 	s.jobs = append(s.jobs, j)
 	return j
 }
@@ -162,7 +165,7 @@ func (s *scheduler) replan(ctx context.Context, due []time.Duration) ([]Write, e
 		b.freeAt = at.Seconds() + restSeconds
 		j := s.ask(b)
 		j.giant = s.mix.CorridorShare > PeakCorridorShare && s.rng.IntN(10) == 0
-		j.collide = s.rng.Float64() < conflictShare+s.conflictsWanted/1000
+		j.collide = s.rng.Float64() < conflictShare+s.conflictsWanted/s.catchUp()
 		if others := s.fleets[Ordinary].idle; j.collide && len(others) > 0 {
 			j.victim = others[s.rng.IntN(len(others))].plan
 		}
@@ -206,6 +209,7 @@ func (s *scheduler) planBatch(ctx context.Context) ([]*job, error) {
 				if err := s.plan(jobs[i]); err != nil {
 					return fmt.Errorf("a flight drawn over these regions is not valid: %w", err)
 				}
+				jobs[i].crosses = len(s.Legs(jobs[i].plan)) > 1
 			}
 			return ctx.Err()
 		})
@@ -216,10 +220,10 @@ func (s *scheduler) planBatch(ctx context.Context) ([]*job, error) {
 // settle gives a job the verdict that the pool is expected to give.
 func (s *scheduler) settle(j *job) {
 	b, f := j.booking, &s.fleets[j.booking.class]
-	s.crossingsWanted += crossingShare - one(j.crosses)
 	if j.clear {
+		s.crossingsWanted += crossingShare - one(j.crosses)
 		s.release(b)
-		b.plan, b.crosses, b.handle = j.plan, j.crosses, s.sky.Insert(j.plan, b)
+		b.plan, b.handle = j.plan, s.sky.Insert(j.plan, b)
 		f.live++
 		s.volumes += b.plan.Len()
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/pool"
 	"github.com/airpact/airpact/internal/sim/meter"
@@ -16,16 +17,18 @@ import (
 
 var first = time.Date(2027, 3, 1, 12, 0, 0, 0, time.UTC)
 
-func larkmoor(scale float64, seed uint64) *Metro {
-	var outlines [][][2]float64
+func larkmoor(t testing.TB, scale float64, seed uint64) *Metro {
+	var providers []client.PoolProvider
 	for _, region := range pool.Larkmoor() {
-		outlines = append(outlines, region.Polygon)
+		providers = append(providers, client.PoolProvider{ID: region.ID, Region: region.Polygon})
 	}
-	return NewMetro(outlines, scale, seed, first)
+	m, err := NewMetro(providers, scale, seed, first)
+	require.NoError(t, err)
+	return m
 }
 
 func schedule(t testing.TB, scale float64, seed uint64, length time.Duration) (*Metro, *Schedule) {
-	m := larkmoor(scale, seed)
+	m := larkmoor(t, scale, seed)
 	due := meter.Arrivals(Rand(seed, "writes", 0), 1500*scale, length)
 	s, err := m.Schedule(t.Context(), Mix{Seed: seed, LiveVolumes: int(300_000 * scale), Due: due, CorridorShare: PeakCorridorShare})
 	require.NoError(t, err)
@@ -59,10 +62,11 @@ func TestScheduleHasThePeaksMix(t *testing.T) {
 	}
 	require.InEpsilon(t, 60_000, volumes, 0.02)
 
-	var changed, cancelled, refused, corridors, ordinary, ordinaryVolumes float64
+	var changed, cancelled, refused, crossing, corridors, ordinary, ordinaryVolumes float64
 	for _, w := range s.Writes {
 		changed += one(w.Plan != nil && live[w.Flight].plan != nil)
 		cancelled += one(w.Plan == nil)
+		crossing += one(w.Plan != nil && len(m.Legs(w.Plan)) > 1)
 		corridors += one(w.Class == Corridor)
 		if w.Plan != nil && w.Class == Ordinary {
 			require.True(t, w.Plan.Len() >= 5 && w.Plan.Len() <= 20)
@@ -74,6 +78,7 @@ func TestScheduleHasThePeaksMix(t *testing.T) {
 	require.InDelta(t, 0.4, changed/writes, 0.02)
 	require.InDelta(t, 0.3, cancelled/writes, 0.02)
 	require.InDelta(t, 0.05, refused/(writes-cancelled), 0.01)
+	require.InDelta(t, 0.2, crossing/(writes-cancelled), 0.015)
 	require.InDelta(t, 0.005, corridors/writes, 0.002)
 	require.InDelta(t, 10, ordinaryVolumes/ordinary, 0.7)
 	require.InEpsilon(t, 60_000, volumes, 0.06)
@@ -91,7 +96,7 @@ func TestScheduleDependsOnlyOnItsSeed(t *testing.T) {
 }
 
 func TestADroneOnItsTrackIsInsideItsVolumes(t *testing.T) {
-	m := larkmoor(1, 1)
+	m := larkmoor(t, 1, 1)
 	inside, reports := 0, 0
 	for i := range 200 {
 		trip := m.Trip(Rand(1, "trip", i), i%5, i%2 == 0)
