@@ -62,7 +62,7 @@ func TestARefusalExplainsItself(t *testing.T) {
 	second := plan(pad(1), pad(0))
 	dry, err := bravo.operator.Check(ctx, second)
 	require.NoError(t, err)
-	for _, blocked := range []*client.Obstacles{dry, &failure(t, 409, errOf(bravo.operator.File(ctx, "second", second))).Obstacles} {
+	for _, blocked := range []client.Obstacles{*dry, failure(t, 409, errOf(bravo.operator.File(ctx, "second", second))).Obstacles} {
 		require.Equal(t, []string{first.Reservation}, ids(blocked.Conflicts))
 		require.Equal(t, []client.Meeting{{Volume: 1, Reservation: first.Reservation, Start: pad(0).Start, End: pad(0).End}}, blocked.Meetings)
 		require.Equal(t, 600.0, *blocked.EarliestDelayS)

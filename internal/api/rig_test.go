@@ -47,7 +47,7 @@ func (h heldToSpec) RoundTrip(r *http.Request) (*http.Response, error) {
 	_, router := spec()
 	route, parameters, unrouted := router.FindRoute(r)
 	if err != nil || unrouted != nil || !strings.HasPrefix(response.Header.Get("Content-Type"), "application/json") {
-		return response, err //nolint:nilerr // A path outside the file is not checked.
+		return response, err
 	}
 	body, err := io.ReadAll(response.Body)
 	response.Body = io.NopCloser(bytes.NewReader(body))
@@ -122,12 +122,12 @@ func file(t testing.TB, c *client.Client, id string, request client.FlightReques
 }
 
 // failure returns the answer that err holds, and demands its status.
-func failure(t testing.TB, status int, err error) *client.Error {
+func failure(t testing.TB, status int, err error) client.Error {
 	t.Helper()
 	var answer *client.Error
 	require.ErrorAs(t, err, &answer)
 	require.Equal(t, status, answer.Status, answer.Message)
-	return answer
+	return *answer
 }
 
 func errOf[T any](_ T, err error) error { return err }
