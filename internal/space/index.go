@@ -15,6 +15,9 @@ package space
 
 import "github.com/airpact/airpact/internal/geo"
 
+// batch is how many candidates a search prefetches together.
+const batch = 32
+
 // Handle names an inserted plan until it is removed. It is never zero.
 type Handle uint32
 
@@ -67,5 +70,28 @@ func (x *Index[T]) Remove(h Handle) {
 // the outline and altitudes of volume i of p during [start, end). It misses none,
 // may add some that do not overlap, and keeps to no order.
 func (x *Index[T]) Search(p *geo.Plan, i int, start, end int64, visit func(value T, volume int) bool) {
-	x.grids.search(p, i, start, end, func(h Handle, volume int) bool { return visit(x.slots[h-1].value, volume) })
+	// Candidates are handed over in batches, so that their cache misses overlap.
+	var handles [batch]Handle
+	var refs [batch]geo.Ref
+	n := 0
+	flush := func() bool {
+		found := refs[:n]
+		n = 0
+		for k := range found {
+			found[k].Plan = x.slots[handles[k]-1].plan
+		}
+		geo.Prefetch(found)
+		for k := range found {
+			if !visit(x.slots[handles[k]-1].value, found[k].Volume) {
+				return false
+			}
+		}
+		return true
+	}
+	x.grids.search(p, i, start, end, func(h Handle, volume int) bool {
+		handles[n], refs[n].Volume = h, volume
+		n++
+		return n < batch || flush()
+	})
+	flush()
 }
