@@ -85,3 +85,13 @@ func (p *Plan) AreaKm2(i int) float64 {
 	radiusM := poleM / (1 - mul(1-poleM2/equatorM2, mul(sinLat, sinLat))) // Gaussian
 	return mul(math.Abs(steradians), mul(radiusM, radiusM)) / 1e6
 }
+
+// DistanceM returns the distance on the WGS84 ellipsoid between two valid
+// positions, to a millimetre up to 500 km. Further, it is only rough.
+func DistanceM(a, b LngLat) float64 {
+	p, q := a.point(), b.point()
+	if p.dot(q) < 0 { // no chord is near the surface
+		return surface(p).minus(surface(q)).length()
+	}
+	return geodesicM(surface(p), surface(q))
+}
