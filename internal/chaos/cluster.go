@@ -74,6 +74,7 @@ func startCluster(ctx context.Context, config *Config, j *journal) (_ *cluster, 
 				return nil, err
 			}
 		}
+		n.Env = append(n.Env, fmt.Sprintf("AIRPACT_SNAPSHOT_BYTES=%d", 256<<10<<(c.seed%4))) // so that short runs have many
 		n.Args = append(n.Args, "--clock-offset-file", filepath.Join(n.Dir, clockFile))
 		if err := errors.Join(n.SetPeerRoutes(routes), setClock(n, 0)); err != nil {
 			return nil, err
@@ -177,12 +178,11 @@ func (c *cluster) applyRules() {
 	c.network.SetAll(func(from, to string) link.Condition { return c.condition(c.pool.Node(from), c.pool.Node(to)) })
 }
 
-// weigh notes when the faults stop leaving a majority of providers whose nodes
-// all reach each other and have most of their own running.
+// weigh notes when the faults stop leaving a majority of voting seats that all
+// reach each other, one of them with a majority of its book.
 func (c *cluster) weigh() {
-	up := slices.DeleteFunc(slices.Clone(c.pool.Nodes), func(n *pool.Node) bool {
-		return c.killed[n] || c.paused[n] != nil || slices.Contains(c.damaged, n)
-	})
+	end, statuses := c.journal.open(&c.journal.noMajority, ""), c.statuses(context.Background())
+	up := slices.DeleteFunc(slices.Clone(c.pool.Nodes), func(n *pool.Node) bool { return statuses[n] == nil })
 	cuts := func(n *pool.Node) (count int) {
 		for _, other := range up {
 			if c.condition(n, other).Cut || c.condition(other, n).Cut {
@@ -198,14 +198,14 @@ func (c *cluster) weigh() {
 		}
 		up = without(up, worst)
 	}
-	whole := 0
-	for _, p := range c.providers {
-		if own := c.pool.NodesOf(p); 2*len(without(own, up...)) < len(own) {
-			whole++
+	seats, book := 0, false
+	for _, n := range up {
+		if own := c.pool.NodesOf(n.Provider); statuses[n].Voter {
+			seats, book = seats+1, book || 2*len(without(own, up...)) < len(own)
 		}
 	}
-	if whole <= len(c.providers)/2 && c.endNoMajority == nil {
-		c.endNoMajority = c.journal.open(&c.journal.noMajority, "")
+	if (seats <= len(c.providers)/2 || !book) && c.endNoMajority == nil {
+		c.endNoMajority = end
 	}
 }
 
