@@ -48,7 +48,7 @@ type Request struct {
 
 // Do sends a request, repeating it at other nodes as needed, and decodes a
 // successful answer into out, which may be nil. A *[]byte receives the answer
-// undecoded, in the space that it already has.
+// undecoded, in the space that it already has, and an io.Writer in one Write.
 func (c *Client) Do(ctx context.Context, request Request, out any) error {
 	_, err := c.do(ctx, request, out)
 	return err
@@ -220,6 +220,10 @@ func readAnswer(response *http.Response, out any) (int, error) {
 	case nil:
 	case *[]byte:
 		*out = append((*out)[:0], buffer.Bytes()...)
+	case io.Writer:
+		if _, err := out.Write(buffer.Bytes()); err != nil {
+			return response.StatusCode, err
+		}
 	default:
 		if err := codec.Unmarshal(buffer.Bytes(), out); err != nil {
 			return response.StatusCode, fmt.Errorf("client: decode the answer: %w", err)

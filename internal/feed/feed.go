@@ -47,6 +47,8 @@ type Config struct {
 	Book  *book.Book
 	// Now returns pool time.
 	Now func() int64
+	// Clock is the node's own. The default is time.Now.
+	Clock func() time.Time
 	// Render appends an entry as events show it.
 	Render func(dst []byte, e *index.Entry) []byte
 	// RingBytes bounds the history from which readers resume. The default is 48 MiB.
@@ -82,6 +84,9 @@ type Feed struct {
 // New returns a feed whose history is empty.
 func New(config Config) *Feed {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.Clock == nil {
+		config.Clock = time.Now
+	}
 	f := &Feed{
 		config: config, work: make(chan struct{}, 1), stale: true,
 		operators: map[string]*operator{}, readers: map[*Reader]struct{}{},

@@ -37,11 +37,11 @@ func (l *laggingLog) Barrier(ctx context.Context) error {
 // rig is a feed whose index and dispatcher are driven by the test.
 type rig struct {
 	*Feed
-	t       testing.TB
-	log     *laggingLog
-	now     int64
-	cursor  uint64
-	entries map[int]*index.Entry
+	t          testing.TB
+	log        *laggingLog
+	now, clock int64
+	cursor     uint64
+	entries    map[int]*index.Entry
 }
 
 func newRig(t testing.TB, ringBytes int64) *rig {
@@ -50,6 +50,7 @@ func newRig(t testing.TB, ringBytes int64) *rig {
 	r.Feed = New(Config{
 		Index: log, Book: book.New(log.Machine, r.log), RingBytes: ringBytes,
 		Now:    func() int64 { return r.now },
+		Clock:  func() time.Time { return time.UnixMicro(r.clock) },
 		Render: func(dst []byte, e *index.Entry) []byte { return strconv.AppendUint(dst, e.Cursor, 10) },
 	})
 	t.Cleanup(r.config.Book.Watch(keyPrefix, r.noteEdit))
@@ -195,6 +196,15 @@ func TestSubscriptionsExpireUnlessRenewed(t *testing.T) {
 	require.NoError(t, r.dispatch(t.Context()))
 	require.Empty(t, r.operators)
 	require.Zero(t, r.Stats())
+}
+
+func TestASubscriptionOutlivesALeapOfPoolTime(t *testing.T) {
+	r := newRig(t, 0)
+	r.clock = time.Now().UnixMicro()
+	r.subscribe("ann", "early", 0, 0)
+	r.now = r.clock
+	require.NoError(t, r.dispatch(t.Context()))
+	require.Empty(t, r.expired(r.now))
 }
 
 func TestOpenRefusesWhatItCannotServe(t *testing.T) {

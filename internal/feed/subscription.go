@@ -73,11 +73,10 @@ func decode(key string, value []byte) (*Subscription, error) {
 // Put creates, changes or renews a subscription. From its return on, every
 // stream at every node of the provider takes it into account.
 func (f *Feed) Put(ctx context.Context, operator, id string, area *geo.Plan, lifetime time.Duration) (s *Subscription, created bool, err error) {
-	// A node that is still replaying the index has an old pool time.
-	if err := f.config.Index.Barrier(ctx); err != nil {
-		return nil, false, err
-	}
-	s = &Subscription{Operator: operator, ID: id, Area: area, Expires: f.config.Now() + lifetime.Microseconds()}
+	// Pool time lags in a new pool and after a stop, and would then leap past the
+	// expiry. The later of the two clocks can only make a subscription last longer.
+	now := max(f.config.Now(), f.config.Clock().UnixMicro())
+	s = &Subscription{Operator: operator, ID: id, Area: area, Expires: now + lifetime.Microseconds()}
 	key := keyOf(operator, id)
 	puts := []book.Put{{Key: key, Value: s.encode()}}
 	existing, exists, err := f.config.Book.Get(key)
