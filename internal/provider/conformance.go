@@ -91,7 +91,7 @@ func (p *Provider) track(ctx context.Context, e *index.Entry, at Position) (Trac
 	case !latest && (inside || e.State != index.Activated):
 		// An overtaken report may raise an alarm, but not lift or move one.
 	case inside && e.State == index.Nonconforming:
-		e, err = p.recover(ctx, e.ID, false)
+		e, err = p.recover(ctx, e)
 	case !inside || e.State == index.Contingent:
 		state := max(e.State, index.Nonconforming)
 		hazard := hazardAround(e.Plan, state, at, now)
@@ -117,26 +117,21 @@ func (p *Provider) stray(ctx context.Context, id index.ID, state index.State, ha
 	})
 }
 
-// recover marks a flight activated again. Only its operator's word undoes
-// contingent, so a report that lost a race with that changes nothing.
-func (p *Provider) recover(ctx context.Context, id index.ID, declared bool) (*index.Entry, error) {
-	var contingent *index.Entry
-	v, err := p.decide(ctx, replica.Urgent, func(basis uint64, _ *index.Verdict) (index.Command, error) {
-		if e := p.index.Get(id); !declared && e != nil && e.State == index.Contingent {
-			contingent = e
-			return nil, gone(e)
-		}
-		return &index.Recover{ID: id, Basis: basis}, nil
-	}, passing)
-	switch {
-	case contingent != nil:
-		return contingent, nil
-	case err != nil:
-		return nil, err
-	case v.Outcome == index.WrongState && v.Entry.State == index.Contingent:
-		return v.Entry, nil
+// recover acts on a report from inside the plan. It changes nothing if the
+// flight has become contingent meanwhile: only the operator's word undoes that.
+func (p *Provider) recover(ctx context.Context, e *index.Entry) (*index.Entry, error) {
+	basis := p.index.Seq()
+	if latest := p.index.Get(e.ID); latest == nil || latest.State != index.Nonconforming {
+		return cmp.Or(latest, e), nil
 	}
-	return v.Entry, verdictError(v)
+	// One attempt is enough: the next report makes another.
+	v, err := p.propose(ctx, replica.Urgent, func(uint64, *index.Verdict) (index.Command, error) {
+		return &index.Recover{ID: e.ID, Basis: basis}, nil
+	}, nil)
+	if err != nil {
+		return nil, err
+	}
+	return cmp.Or(v.Entry, p.index.Get(e.ID), e), nil
 }
 
 // Declare is the operator's own word that a flight in the air is Nonconforming
@@ -157,7 +152,7 @@ func (p *Provider) Declare(ctx context.Context, c Caller, flight string, state i
 		return nil, err
 	}
 	if state == index.Activated {
-		e, err = p.recover(ctx, e.ID, true)
+		e, err = p.urgently(ctx, func(basis uint64) index.Command { return &index.Recover{ID: e.ID, Basis: basis} })
 	} else {
 		if hazard == nil {
 			hazard = hazardAround(e.Plan, max(state, e.State), p.lastKnown(e), p.now())

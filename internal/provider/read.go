@@ -12,26 +12,26 @@ const (
 	pageRows  = 20_000
 )
 
+// detailsTries is how often a read looks for details whose write may still be on its way.
+const detailsTries = 8
+
 // Flight reads a flight with its details.
 func (p *Provider) Flight(ctx context.Context, c Caller, flight string) (*Flight, error) {
-	e, err := p.freshFlight(ctx, c, flight)
-	if err != nil {
-		return nil, err
-	}
-	f, err := p.withDetails(flight, e)
-	if err == nil && f.DetailsMissing {
-		// The book may be behind, or the plan replaced and its draft swept since.
-		if err := p.freshBook(ctx); err != nil {
+	for try := 1; ; try++ {
+		// The entry is read afresh each time, since its plan may have been replaced and swept.
+		e, err := p.freshFlight(ctx, c, flight)
+		if err != nil {
 			return nil, err
 		}
-		if e, err = p.freshFlight(ctx, c, flight); err == nil {
-			f, err = p.withFreshDetails(ctx, flight, e)
+		f, err := p.withFreshDetails(ctx, flight, e)
+		if err != nil {
+			return nil, err
 		}
+		if !f.DetailsMissing || try == detailsTries {
+			return p.withPass(f), nil
+		}
+		pause(ctx, retryPause)
 	}
-	if err != nil {
-		return nil, err
-	}
-	return p.withPass(f), nil
 }
 
 // freshFlight returns the entry of the caller's flight, live or closed.

@@ -112,7 +112,7 @@ func (t *tracker) run(ctx context.Context) {
 		for _, c := range changes {
 			t.notice(c)
 		}
-		for now := t.p.now(); len(t.timers) > 0 && t.timers[0].at <= now; {
+		for len(t.timers) > 0 && t.timers[0].at <= t.p.now() {
 			t.attend(t.timers[0].id)
 		}
 		t.tell()
@@ -171,7 +171,11 @@ func (t *tracker) underneath(e *index.Entry) {
 	}
 }
 
+// tell waits while the index is being rebuilt, since it then passes through old states.
 func (t *tracker) tell() {
+	if len(t.stale) == 0 || t.p.log.Available() != nil {
+		return
+	}
 	for id := range t.stale {
 		if t.tellOf(id) {
 			delete(t.stale, id)
@@ -180,7 +184,7 @@ func (t *tracker) tell() {
 	clear(t.closed)
 }
 
-// tellOf returns false if the book does not yet say whose flight it is.
+// tellOf returns false if the book does not yet say whose flight it is, or how it closed.
 func (t *tracker) tellOf(id index.ID) bool {
 	p := t.p
 	s, told := p.news.latest(id)
@@ -189,7 +193,12 @@ func (t *tracker) tellOf(id index.ID) bool {
 	case news.Entry != nil && p.owns(news.Entry):
 		news.Flags = p.index.Standing(news.Entry).Flags
 	case told:
-		news.Entry = t.lastVersion(s.Entry)
+		if news.Entry = t.closed[id]; news.Entry == nil {
+			news.Entry, _ = p.records.Archived(id) // A book that cannot be read is asked again.
+		}
+		if news.Entry == nil {
+			return false
+		}
 	default:
 		return true
 	}
@@ -200,7 +209,7 @@ func (t *tracker) tellOf(id index.ID) bool {
 		return true
 	}
 	if !told {
-		record, _ := p.records.Any(id) // A book that cannot be read is asked again.
+		record, _ := p.records.Any(id)
 		if record == nil {
 			return false
 		}
@@ -208,17 +217,4 @@ func (t *tracker) tellOf(id index.ID) bool {
 	}
 	p.news.publish(story{news, s.operator})
 	return true
-}
-
-// lastVersion stands in for the tombstone of a flight that the index no longer has.
-func (t *tracker) lastVersion(told *index.Entry) *index.Entry {
-	if e := t.closed[told.ID]; e != nil {
-		return e
-	}
-	if e, _ := t.p.records.Archived(told.ID); e != nil {
-		return e
-	}
-	ended := *told
-	ended.State = index.Ended
-	return &ended
 }

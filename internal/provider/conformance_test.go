@@ -1,0 +1,161 @@
+package provider_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/geo"
+	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/provider"
+)
+
+func at(lng float64) provider.Position {
+	return provider.Position{Point: geo.LngLat{Lng: lng}, AltitudeM: 120}
+}
+
+func (w world) report(n *node, position provider.Position) provider.Tracking {
+	w.Helper()
+	tracking, err := n.Report(w.ctx(), operator, "f", position)
+	require.NoError(w, err)
+	return tracking
+}
+
+func (w world) hazardHolds(n *node, f *provider.Flight, lng float64) bool {
+	w.Helper()
+	hazards := n.Index.Hazards(f.Entry.ID)
+	require.Len(w, hazards, 1)
+	return hazards[0].Plan.Contains(at(lng).Point, 120, time.Now().UnixMicro())
+}
+
+func TestEndingFreesTheSky(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		filed := w.file(a, operator, "f", w.request(0.01))
+		w.fails(409, errorOf(a.Report(w.ctx(), operator, "f", at(0.01))))
+		w.fails(412, errorOf(a.Activate(w.ctx(), operator, "f", "junk")))
+		first, err := a.Activate(w.ctx(), operator, "f", "")
+		require.NoError(w, err)
+		require.NotEqual(w, filed.Entry.Token, first.Entry.Token)
+		again, err := a.Activate(w.ctx(), operator, "f", "")
+		require.NoError(w, err)
+		require.Equal(w, first.Entry.Token, again.Entry.Token)
+		for _, pause := range []time.Duration{0, 0, time.Minute} {
+			w.wait(pause)
+			ended, err := a.End(w.ctx(), operator, "f", "")
+			require.NoError(w, err)
+			require.Equal(w, index.Ended, ended.Entry.State)
+			require.Equal(w, index.Ended, w.cancel(a, operator, "f").Entry.State)
+			w.fails(410, errorOf(a.Report(w.ctx(), operator, "f", at(0.01))))
+			w.file(w.Node("bravo-1"), operator, "g", w.request(0.01))
+		}
+	})
+}
+
+func TestAStrayDroneIsAHazardUntilItReturns(t *testing.T) {
+	inPool(t, options{Nodes: 2}, func(w world) {
+		a, b, rival := w.Node("alpha-1"), w.Node("alpha-2"), w.Node("bravo-1")
+		f := w.launch(a, w.plan(0, time.Hour, 0.01))
+		w.file(rival, operator, "near", w.request(0.022))
+		own, neighbour := w.watch(a, operator), w.watch(rival, operator)
+		cursor := a.Index.Cursor()
+		require.True(w, w.report(a, at(0.01)).Conforming)
+		require.Equal(w, cursor, a.Index.Cursor())
+
+		w.wait(time.Second)
+		tracking := w.report(b, at(0.02))
+		require.False(w, tracking.Conforming)
+		require.Equal(w, f.Entry.Token, tracking.Entry.Token)
+		news := w.news(own)
+		require.Equal(w, index.Nonconforming, news.Entry.State)
+		require.Empty(w, news.Flags, "its own hazard is no flag")
+		require.Equal(w, "hazard", provider.FlagReason(w.news(neighbour).Flags[0]))
+		w.refused(409, rival, operator, "new", w.request(0.018))
+
+		cursor = a.Index.Cursor()
+		w.report(a, at(0.0201))
+		overtaken := at(0.01)
+		overtaken.Time = w.start.UnixMicro()
+		w.report(a, overtaken)
+		require.Equal(w, cursor, a.Index.Cursor())
+		w.report(a, at(0.03))
+		require.True(w, w.hazardHolds(a, f, 0.033))
+
+		require.Equal(w, index.Activated, w.report(b, at(0.01)).Entry.State)
+		require.Empty(w, a.Index.Hazards(f.Entry.ID))
+		require.Empty(w, w.news(neighbour).Flags)
+		w.wait(2 * time.Minute)
+		require.Equal(w, index.Activated, w.read(a, "f").Entry.State)
+	})
+}
+
+func TestContingencyAndRenewal(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		f := w.launch(a, w.plan(0, 2*time.Minute, 0.01))
+		w.report(a, at(0.02))
+		w.until(59 * time.Second)
+		require.Equal(w, index.Nonconforming, w.read(a, "f").Entry.State)
+		w.until(61 * time.Second)
+		require.Equal(w, index.Contingent, w.read(a, "f").Entry.State)
+		require.True(w, w.hazardHolds(a, f, 0.03))
+		require.Equal(w, index.Contingent, w.report(a, at(0.01)).Entry.State)
+
+		// Reports renew the hazard, which keeps the flight open past its plan.
+		w.until(7 * time.Minute)
+		w.report(a, at(0.01))
+		w.until(16 * time.Minute)
+		require.True(w, w.hazardHolds(a, f, 0.01))
+		w.until(17*time.Minute + time.Second)
+		require.Empty(w, a.Index.Hazards(f.Entry.ID))
+		require.Equal(w, index.Ended, w.read(a, "f").Entry.State)
+	})
+}
+
+func TestAHazardFollowsADroneOnlyAsFarAsItMay(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		f := w.launch(a, w.plan(0, time.Hour, 179.99))
+		for _, lng := range []float64{-179.5, -90} {
+			require.Equal(w, index.Nonconforming, w.report(a, at(lng)).Entry.State)
+			require.True(w, w.hazardHolds(a, f, -179.97), "4.5 km from the plan, across the antimeridian")
+		}
+		w.report(a, at(-0.01)) // the antipode
+		require.Len(w, a.Index.Hazards(f.Entry.ID), 1)
+	})
+}
+
+func TestDeclaring(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		declare := func(state index.State, hazard *geo.Plan) error {
+			return errorOf(a.Declare(w.ctx(), operator, "f", state, hazard))
+		}
+		f := w.launch(a, w.plan(0, time.Hour, 0.01, 0.09))
+		w.fails(400, declare(index.Ended, nil))
+		w.fails(400, declare(index.Contingent, w.plan(0, time.Minute, 0.2)))
+		w.fails(400, declare(index.Contingent, w.plan(0, time.Hour, 0.02)))
+		require.NoError(w, declare(index.Nonconforming, nil))
+		require.True(w, w.hazardHolds(a, f, 0.01))
+		require.NoError(w, declare(index.Contingent, w.plan(0, time.Minute, 0.03)))
+		require.True(w, w.hazardHolds(a, f, 0.03))
+		require.NoError(w, declare(index.Activated, nil))
+		require.Empty(w, a.Index.Hazards(f.Entry.ID))
+	})
+}
+
+func TestBadReports(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		w.launch(a, w.plan(0, time.Hour, 0.01))
+		for field, position := range map[string]provider.Position{
+			"point":      {Point: geo.LngLat{Lat: 91}},
+			"altitude_m": {AltitudeM: 1e9},
+			"time":       {Time: w.start.Add(time.Minute).UnixMicro()},
+		} {
+			require.Equal(w, field, w.fails(400, errorOf(a.Report(w.ctx(), operator, "f", position))).Field)
+		}
+		w.fails(404, errorOf(a.Position(w.ctx(), operator, "f")))
+	})
+}

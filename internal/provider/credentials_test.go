@@ -1,0 +1,87 @@
+package provider_test
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/book"
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/providertest"
+)
+
+func TestBuiltInCredentials(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		a.BookLog.Cut(true)
+		for token, want := range map[string]provider.Caller{
+			a.Credentials.Operator: operator, a.Credentials.Emergency: emergency, a.Credentials.Provider: admin,
+		} {
+			caller, err := a.Authenticate(w.ctx(), token)
+			require.NoError(w, err)
+			require.Equal(w, want, caller)
+		}
+		for _, token := range []string{"", ".", "junk.junk", w.Node("bravo-1").Credentials.Provider} {
+			w.fails(401, errorOf(a.Authenticate(w.ctx(), token)))
+		}
+	})
+}
+
+func TestIssueAndRevoke(t *testing.T) {
+	inPool(t, options{Nodes: 2}, func(w world) {
+		a, stale := w.Node("alpha-1"), w.Node("alpha-2")
+		stale.BookLog.Lag(true)
+		want := provider.Credential{Operator: "acme", MaxPriority: 20, Authority: providertest.Authority}
+		w.fails(403, errorOf(a.Issue(w.ctx(), emergency, want)))
+		w.fails(403, errorOf(w.Node("bravo-1").Issue(w.ctx(), admin, want)))
+		w.fails(403, errorOf(a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme", MaxPriority: 101})))
+		w.fails(400, errorOf(a.Issue(w.ctx(), admin, provider.Credential{Operator: "@provider"})))
+		issued, err := a.Issue(w.ctx(), admin, want)
+		require.NoError(w, err)
+
+		caller, err := stale.Authenticate(w.ctx(), issued.Token)
+		require.NoError(w, err)
+		require.Equal(w, provider.Caller{Operator: "acme", MaxPriority: 20, Authority: providertest.Authority}, caller)
+		w.fails(401, errorOf(w.Node("bravo-1").Authenticate(w.ctx(), issued.Token)))
+		require.NoError(w, a.Book.Scan(book.Range{}, func(_ string, value []byte) bool {
+			require.False(w, bytes.Contains(value, []byte(issued.Token)))
+			return true
+		}))
+
+		w.fails(403, a.Revoke(w.ctx(), caller, issued.ID))
+		w.fails(404, a.Revoke(w.ctx(), admin, "unknown"))
+		for range 2 {
+			require.NoError(w, a.Revoke(w.ctx(), admin, issued.ID))
+		}
+		w.fails(401, errorOf(stale.Authenticate(w.ctx(), issued.Token)))
+		stale.BookLog.Cut(true)
+		w.fails(503, errorOf(stale.Authenticate(w.ctx(), issued.Token)))
+	})
+}
+
+func TestCredentialsArePaged(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a, live := w.Node("alpha-1"), map[string]bool{}
+		for i := range provider.PageSize + 3 {
+			issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+			require.NoError(w, err)
+			if i == 0 {
+				require.NoError(w, a.Revoke(w.ctx(), admin, issued.ID))
+			} else {
+				live[issued.ID] = true
+			}
+		}
+		first, next, err := a.Provider.Credentials(w.ctx(), admin, "")
+		require.NoError(w, err)
+		rest, next, err := a.Provider.Credentials(w.ctx(), admin, next)
+		require.NoError(w, err)
+		require.Empty(w, next)
+		require.Len(w, rest, 2)
+		for _, c := range append(first, rest...) {
+			require.Empty(w, c.Token)
+			delete(live, c.ID)
+		}
+		require.Empty(w, live)
+	})
+}

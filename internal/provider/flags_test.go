@@ -1,0 +1,155 @@
+package provider_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/geo"
+	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/providertest"
+)
+
+func (w world) outrank(n *node, lng float64) *provider.Flight {
+	r := w.request(lng)
+	r.Priority = 50
+	return w.file(n, emergency, "e", r)
+}
+
+func TestAnOutrankedFlightIsFlaggedAndGrounded(t *testing.T) {
+	for name, resolve := range map[string]func(w world, f *provider.Flight){
+		"the conflict goes": func(w world, _ *provider.Flight) { w.cancel(w.Node("bravo-1"), emergency, "e") },
+		"the flight is moved": func(w world, f *provider.Flight) {
+			w.file(w.Node("alpha-1"), operator, "f", replacing(f, w.request(0.02)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inPool(t, options{Nodes: 2}, func(w world) {
+				a := w.Node("alpha-1")
+				mine, others := w.watch(w.Node("alpha-2"), operator), w.watch(a, emergency)
+				f := w.file(a, operator, "f", w.request(0.01))
+				e := w.outrank(w.Node("bravo-1"), 0.01)
+				require.Equal(w, []index.ID{f.Entry.ID}, ids(e.Outranks))
+
+				news := w.news(mine)
+				require.Equal(w, "f", news.Flight)
+				require.Equal(w, []index.ID{e.Entry.ID}, ids(news.Flags))
+				require.Equal(w, "outranked", provider.FlagReason(news.Flags[0]))
+				require.Empty(w, others.Take())
+				require.Equal(w, f.Entry.Token, w.read(a, "f").Entry.Token)
+				require.Equal(w, ids(news.Flags), ids(w.file(a, operator, "f", w.request(0.01)).Flags), "a repeat shows the flags")
+				refusal := w.fails(409, errorOf(a.Activate(w.ctx(), operator, "f", "")))
+				require.Equal(w, ids(news.Flags), ids(refusal.Obstacles.Conflicts))
+
+				resolve(w, f)
+				w.wait(250 * time.Millisecond)
+				require.Empty(w, w.news(mine).Flags)
+				require.NoError(w, errorOf(a.Activate(w.ctx(), operator, "f", "")))
+				w.wait(time.Second)
+				require.Empty(w, mine.Take())
+			})
+		})
+	}
+}
+
+func TestAProviderThatWasDownFindsItsFlags(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		w.file(a, operator, "f", w.request(0.01))
+		a.Kill()
+		e := w.outrank(w.Node("bravo-1"), 0.01)
+		a.Restart(w)
+		w.wait(0)
+		late := w.watch(a, operator)
+		require.Equal(w, []index.ID{e.Entry.ID}, ids(w.news(late).Flags))
+		w.cancel(a, operator, "f")
+		w.wait(250 * time.Millisecond)
+		require.Equal(w, index.Cancelled, w.news(late).Entry.State)
+		require.Empty(w, w.watch(a, operator).Take())
+	})
+}
+
+func TestNewsWaitsForALaggingBook(t *testing.T) {
+	inPool(t, options{Nodes: 2}, func(w world) {
+		b := w.Node("alpha-2")
+		watcher := w.watch(b, operator)
+		b.BookLog.Lag(true)
+		w.file(w.Node("alpha-1"), operator, "f", w.request(0.01))
+		w.outrank(w.Node("bravo-1"), 0.01)
+		w.wait(0)
+		b.BookLog.Lag(false)
+		w.wait(250 * time.Millisecond)
+		require.Equal(w, "f", w.news(watcher).Flight)
+	})
+}
+
+func TestRestrictions(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a, b, id := w.Node("alpha-1"), w.Node("bravo-1"), index.ID{1}
+		watcher := w.watch(b, operator)
+		w.file(b, operator, "f", w.request(0.01))
+		area := &provider.Request{Plan: w.plan(0, time.Minute, 0.01, 0.02)}
+		_, _, err := a.Restrict(w.ctx(), emergency, id, area)
+		w.fails(403, err)
+		_, _, err = b.Restrict(w.ctx(), admin, id, area)
+		w.fails(403, err)
+		_, created, err := a.Restrict(w.ctx(), provider.Caller{Operator: "fire", Authority: providertest.Authority}, id, area)
+		require.NoError(w, err)
+		require.True(w, created)
+
+		require.Equal(w, "restriction", provider.FlagReason(w.news(watcher).Flags[0]))
+		urgent := w.request(0.02)
+		urgent.Priority = 100
+		w.refused(409, b, emergency, "e", urgent)
+		require.NoError(w, errorOf(a.Lift(w.ctx(), admin, id, "")))
+		require.Empty(w, w.news(watcher).Flags)
+	})
+}
+
+func TestTermsRefuseTheWholeFlight(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a, b := w.Node("alpha-1"), w.Node("bravo-1")
+		closed := []index.Closure{{Start: geo.Always, End: geo.Forever, BelowPriority: 50}}
+		w.fails(403, b.PutTerms(w.ctx(), operator, closed))
+		w.fails(400, b.PutTerms(w.ctx(), admin, []index.Closure{{Start: 2, End: 1, BelowPriority: 1}}))
+		require.NoError(w, b.PutTerms(w.ctx(), admin, closed))
+		b.Kill()
+		terms, err := a.Terms(w.ctx())
+		require.NoError(w, err)
+		require.Equal(w, provider.Terms{Region: "bravo", Closures: closed}, terms[1])
+
+		r := &provider.Request{Plan: w.plan(0, time.Minute, inAlpha, inBravo, inCharlie)}
+		refusal := w.refused(409, a, operator, "f", r)
+		require.Equal(w, []string{"bravo"}, refusal.Obstacles.ClosedRegions)
+		require.Nil(w, refusal.Obstacles.EarliestDelayUS)
+		require.Zero(w, a.Index.Cursor())
+		r.Priority = 50
+		require.Len(w, w.file(a, emergency, "f", r).Legs, 3)
+	})
+}
+
+func TestCharterChanges(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		amendment := w.Charter.Propose()
+		amendment.Charter.Provider("alpha").MaxPriority = 10
+		amendment.Sign("bravo", providertest.Key("bravo"))
+		require.Error(w, errorOf(a.Amend(w.ctx(), admin, amendment)))
+		amendment.Sign("charlie", providertest.Key("charlie"))
+		w.fails(403, errorOf(a.Amend(w.ctx(), operator, amendment)))
+		amended, err := a.Amend(w.ctx(), admin, amendment)
+		require.NoError(w, err)
+		urgent := w.request(0.01)
+		urgent.Priority = 11
+		w.refused(403, a, emergency, "e", urgent)
+
+		update := amended.ProposeUpdate(amended.Provider("alpha"))
+		update.Nodes[0].URL = "http://127.0.0.1:9"
+		update.Sign(providertest.Key("alpha"))
+		updated, err := a.Update(w.ctx(), admin, update)
+		require.NoError(w, err)
+		require.EqualValues(w, 3, updated.Version)
+	})
+}
