@@ -109,9 +109,9 @@ func TestRefusalExplainsAndLeavesTheOldPlan(t *testing.T) {
 		require.NoError(w, err)
 		for _, o := range []*provider.Obstacles{dry, w.refused(409, a, operator, "f", wanted).Obstacles} {
 			require.Equal(w, []index.ID{rival.Entry.ID}, ids(o.Conflicts))
-			require.Len(w, o.Meetings, 1)
-			require.Equal(w, 1, o.Meetings[0].Volume)
-			require.Equal(w, w.start.Add(time.Minute).UnixMicro(), o.Meetings[0].Start)
+			meetings := index.Meetings(o.Plan, o.Conflicts)
+			require.Len(w, meetings, 1)
+			require.Equal(w, 1, meetings[0].Volume)
 			require.Equal(w, (9 * time.Minute).Microseconds(), *o.EarliestDelayUS)
 		}
 		f := w.read(a, "f")

@@ -89,7 +89,7 @@ func (w world) file(n *node, c provider.Caller, id string, r *provider.Request) 
 	return f
 }
 
-func (w world) refused(status int, n *node, c provider.Caller, id string, r *provider.Request) *provider.Error {
+func (w world) refused(status int, n *node, c provider.Caller, id string, r *provider.Request) provider.Error {
 	w.Helper()
 	_, _, err := n.File(w.ctx(), c, id, r)
 	return w.fails(status, err)
@@ -118,12 +118,12 @@ func (w world) cancel(n *node, c provider.Caller, id string) *provider.Flight {
 	return f
 }
 
-func (w world) fails(status int, err error) *provider.Error {
+func (w world) fails(status int, err error) provider.Error {
 	w.Helper()
 	e, ok := errors.AsType[*provider.Error](err)
 	require.True(w, ok, "wanted %d, got %v", status, err)
 	require.Equal(w, status, e.Status, e.Message)
-	return e
+	return *e
 }
 
 func (w world) watch(n *node, c provider.Caller) *provider.Watcher {

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/airpact/airpact/internal/charter"
+	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/index"
 )
 
@@ -15,6 +16,8 @@ import (
 type Obstacles struct {
 	// Conflicts block the plan, and Missed are what its key lacked. Both are sorted by ID.
 	Conflicts, Missed []*index.Entry
+	// Plan is the one that the lists are about, for index.Meetings.
+	Plan *geo.Plan
 	// Meetings say which volume meets which conflict, and when.
 	Meetings      []index.Meeting
 	ClosedRegions []string
@@ -72,9 +75,9 @@ func (p *Provider) dryRun(ctx context.Context, commit *index.Commit) (*index.Ver
 }
 
 func (p *Provider) obstacles(v *index.Verdict, commit *index.Commit) *Obstacles {
-	o := &Obstacles{Conflicts: v.Conflicts, Missed: v.Missed, ClosedRegions: v.ClosedRegions}
+	o := &Obstacles{Conflicts: v.Conflicts, Missed: v.Missed, Plan: commit.Plan.Shift(v.Delay), ClosedRegions: v.ClosedRegions}
 	if len(v.Conflicts) > 0 {
-		o.Meetings = index.Meetings(commit.Plan.Shift(v.Delay), v.Conflicts)
+		o.Meetings = index.Meetings(o.Plan, v.Conflicts)
 	}
 	if len(v.Conflicts) == 0 && len(v.ClosedRegions) == 0 && !v.WindowFull {
 		o.EarliestDelayUS = &v.Delay
