@@ -9,9 +9,10 @@ import (
 	"time"
 )
 
-// FlightRequest is a whole plan.
+// FlightRequest is a whole plan, as Volumes or as a Route.
 type FlightRequest struct {
 	Volumes  []Volume `json:"volumes,omitempty"`
+	Route    *Route   `json:"route,omitempty"`
 	Priority int      `json:"priority,omitempty"`
 	// Details is any JSON object. It never leaves the provider.
 	Details json.RawMessage `json:"details,omitempty"`

@@ -16,6 +16,8 @@ import (
 	"github.com/airpact/airpact/internal/geo"
 )
 
+const aTime = `an RFC 3339 time with its offset, such as "2027-03-01T17:00:00Z"`
+
 var strict = json.RejectUnknownMembers(true)
 
 // decodeJSON refuses unknown, repeated and mistyped fields, by name.
@@ -64,6 +66,9 @@ func fieldName(pointer jsontext.Pointer) string {
 func describe(t reflect.Type) string {
 	if t == nil {
 		return "of another type"
+	}
+	if t == reflect.TypeFor[time.Time]() {
+		return aTime
 	}
 	switch t.Kind() {
 	case reflect.String:
@@ -141,7 +146,7 @@ func (t *instant) UnmarshalJSONFrom(in *jsontext.Decoder) error {
 	var parsed time.Time
 	// Some encoders escape the "+" of an offset, which only the slower way reads.
 	if parsed.UnmarshalJSON(text) != nil && json.Unmarshal(text, &parsed) != nil {
-		return mustBe(`an RFC 3339 time with its offset, such as "2027-03-01T17:00:00Z"`)
+		return mustBe(aTime)
 	}
 	if year := parsed.UTC().Year(); year < 1 || year > 9999 {
 		return mustBe("in the years 1 to 9999")

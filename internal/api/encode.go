@@ -75,11 +75,11 @@ func appendReservation(dst []byte, e *index.Entry, volumes []int) []byte {
 	dst = appendName(append(dst, `,"kind":`...), e.Kind.String())
 	dst = appendString(append(dst, `,"provider":`...), e.Owner)
 	dst = strconv.AppendInt(append(dst, `,"priority":`...), int64(e.Priority), 10)
-	return append(appendVolumes(appendStanding(dst, e), e.Plan, volumes), '}')
+	return append(appendVolumes(append(appendStanding(dst, e), ','), e.Plan, volumes), '}')
 }
 
 func appendVolumes(dst []byte, plan *geo.Plan, only []int) []byte {
-	dst = append(dst, `,"volumes":[`...)
+	dst = append(dst, `"volumes":[`...)
 	for _, i := range only {
 		dst = append(plan.AppendVolumeJSON(dst, i), ',')
 	}
@@ -108,7 +108,7 @@ func appendFlight(dst []byte, f *provider.Flight) []byte {
 		dst = appendString(append(dst, `{"region":`...), leg.Region)
 		dst = append(appendTimes(dst, leg.Start, leg.End), "},"...)
 	}
-	dst = appendVolumes(closeList(dst), e.Plan, nil)
+	dst = appendVolumes(append(closeList(dst), ','), e.Plan, nil)
 	if len(f.Details) > 0 {
 		dst = append(append(dst, `,"details":`...), f.Details...)
 	}

@@ -16,6 +16,7 @@ import (
 // planInput is the body of a flight and of a dry run.
 type planInput struct {
 	Volumes    volumesInput   `json:"volumes"`
+	Route      *routeInput    `json:"route"`
 	Priority   number         `json:"priority"`
 	Details    jsontext.Value `json:"details"`
 	DelayUpToS number         `json:"delay_up_to_s"`
@@ -31,27 +32,33 @@ func (c *Call) readPlan(ctx context.Context) (*provider.Request, error) {
 	if err != nil {
 		return nil, err
 	}
-	request, err := c.request(in.Volumes, in.Priority, in.Page)
+	request, err := c.request(in.Priority, in.Page)
 	if err != nil {
 		return nil, err
 	}
 	request.WindowUS = window.Microseconds()
-	request.Details, err = detailsOf(in.Details)
+	if request.Details, err = detailsOf(in.Details); err != nil {
+		return nil, err
+	}
+	switch {
+	case in.Route == nil:
+		request.Plan, err = in.Volumes.plan()
+	case in.Volumes == nil:
+		request.Plan, err = c.planRoute(ctx, in.Route)
+	default:
+		err = invalid("route", "cannot stand beside volumes; give one of them")
+	}
 	return request, err
 }
 
 // request reads what flights and raw commits have in common.
-func (c *Call) request(volumes volumesInput, priority number, page string) (*provider.Request, error) {
+func (c *Call) request(priority number, page string) (*provider.Request, error) {
 	request := &provider.Request{IfMatch: c.ifMatch()}
 	var err error
 	if request.Priority, err = priority.whole("priority"); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(c.mayBorrow(request.Priority), c.readObstaclesPage(page)); err != nil {
-		return nil, err
-	}
-	request.Plan, err = volumes.plan()
-	return request, err
+	return request, cmp.Or(c.mayBorrow(request.Priority), c.readObstaclesPage(page))
 }
 
 // detailsOf drops white space, so that a repeat is known however it is laid out.

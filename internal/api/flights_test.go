@@ -54,6 +54,17 @@ func TestAFlightsLife(t *testing.T) {
 	require.Equal(t, []string{"f1", "f2", ""}, []string{first.Flights[0].ID, rest.Flights[0].ID, rest.Next})
 }
 
+func TestAFlightIsFiledAsARoute(t *testing.T) {
+	n := serveOne(t)
+	route := &client.Route{Waypoints: [][]float64{{0.05, 0, 220}, {0.15, 0.01, 220}}, Depart: departure, SpeedMS: new(20.0)}
+	preview, err := n.operator.RouteVolumes(t.Context(), route)
+	require.NoError(t, err)
+	flight := file(t, n.operator, "f", client.FlightRequest{Route: route})
+	require.Equal(t, preview.Volumes, flight.Volumes)
+	require.Len(t, flight.Legs, 2)
+	require.Equal(t, flight, file(t, n.operator, "f", client.FlightRequest{Route: route}))
+}
+
 func TestARefusalExplainsItself(t *testing.T) {
 	pool := providertest.New(t, providertest.Options{})
 	alpha, bravo, ctx := serve(t, pool, "alpha-1"), serve(t, pool, "bravo-1"), t.Context()

@@ -131,6 +131,32 @@ paths:
           description: The plan is clear if `conflicts` is empty and no region is closed.
           content: {application/json: {schema: {$ref: "#/components/schemas/Obstacles"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/route:
+    post:
+      operationId: previewRoute
+      summary: Turn a route into the volumes that a flight on it would reserve
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [route]
+              properties:
+                route: {$ref: "#/components/schemas/Route"}
+      responses:
+        "200":
+          description: The volumes. Nothing is reserved.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [volumes]
+                properties:
+                  volumes: {$ref: "#/components/schemas/Volumes"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/query:
     post:
       operationId: query
@@ -540,9 +566,11 @@ components:
         application/json:
           schema:
             type: object
+            oneOf: [required: [volumes], required: [route]]
             additionalProperties: false
             properties:
               volumes: {$ref: "#/components/schemas/Volumes"}
+              route: {$ref: "#/components/schemas/Route"}
               priority: {type: integer, minimum: 0}
               details: {type: object, description: Up to 64 KiB. It never leaves the provider.}
               delay_up_to_s: {type: number, minimum: 0, description: Grant the earliest clear departure within this many seconds.}
@@ -632,6 +660,30 @@ components:
     Volume:
       allOf: [$ref: "#/components/schemas/Area", required: [floor_m, ceiling_m, start, end]]
     Volumes: {type: array, minItems: 1, maxItems: 4000, items: {$ref: "#/components/schemas/Volume"}}
+    Route:
+      type: object
+      additionalProperties: false
+      description: Waypoints or a file. Whatever the route needs and lacks is named in a 400, and never guessed.
+      properties:
+        waypoints: {type: array, items: {type: array, minItems: 2, maxItems: 3, items: {type: number}}, description: "[lng, lat] or [lng, lat, altitude]."}
+        file: {type: string, description: "The text of a .plan, .waypoints, KML or GeoJSON file."}
+        depart: {$ref: "#/components/schemas/Time"}
+        speed_m_s: {type: number, description: "Over the ground, until the file commands another."}
+        climb_m_s: {type: number}
+        descent_m_s: {type: number, description: The default is the climb.}
+        duration_s: {type: number, description: The longest that a flight with an endless loop or loiter lasts.}
+        margin_m: {type: number}
+        vertical_margin_m: {type: number}
+        time_margin_s: {type: number}
+        speed_tolerance: {type: number, description: The share by which any speed may be higher or lower.}
+        slice_s: {type: number, description: About how many seconds of flight one volume covers.}
+        altitude_m: {type: number, description: For waypoints that have none.}
+        geoid_m: {type: number, description: The altitude of sea level there.}
+        home: {$ref: "#/components/schemas/Point"}
+        home_altitude_m: {type: number}
+        ground_m: {type: array, minItems: 2, maxItems: 2, items: {type: number}, description: The lowest and highest terrain under the route.}
+        return_altitude_m: {type: number, description: The height above home of a return to launch.}
+        loiter_radius_m: {type: number}
     Reservation:
       type: object
       additionalProperties: false

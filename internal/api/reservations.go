@@ -51,7 +51,10 @@ func (s *Server) putReservation(ctx context.Context, c *Call, id index.ID) error
 	if err := c.Decode(ctx, &in); err != nil {
 		return err
 	}
-	request, err := c.request(in.Volumes, in.Priority, in.Page)
+	request, err := c.request(in.Priority, in.Page)
+	if err == nil {
+		request.Plan, err = in.Volumes.plan()
+	}
 	if err != nil {
 		return err
 	}

@@ -23,6 +23,7 @@ func (s *Server) routes() map[string]Route {
 		"POST /v1/flights/{id}/end":      {Serve: s.endFlight, Class: Urgent},
 		"POST /v1/flights/{id}/declare":  {Serve: s.declare, Class: Urgent},
 		"POST /v1/check":                 {Serve: s.check, Query: []string{"page", "flight"}},
+		"POST /v1/route":                 {Serve: previewRoute},
 		"POST /v1/query":                 {Serve: s.query, Query: page},
 
 		"POST /v1/flights/{id}/positions":      {Serve: s.reportPosition, Class: Report},
