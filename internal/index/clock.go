@@ -37,6 +37,7 @@ func (c *Clock) prepare(_ *state, party string) step {
 		s.fence.age(s.seq, s.clock.steady)
 		s.lapseClaims()
 		s.expire()
+		s.sky.settleSoon()
 		return &Verdict{Outcome: Done}
 	}
 }

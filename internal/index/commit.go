@@ -43,7 +43,10 @@ func newFiling(s *state, party string, c *Commit) *filing {
 			f.key[t] = true
 		}
 	}
-	f.work(s, s.get(c.ID))
+	if c.Kind == Reservation {
+		f.consider(s, s.get(c.ID))
+	}
+	f.derive(s.rules.Load())
 	return f
 }
 
@@ -78,16 +81,19 @@ func (c *Commit) checkPlan() *Verdict {
 	return nil
 }
 
-// work brings all that is derived up to date with s, in which old has the commit's id.
-func (f *filing) work(s *state, old *Entry) {
-	r, granted := s.rules.Load(), f.granted
-	if f.Kind == Reservation {
-		changed := f.rivalry.set(f.Priority, f.standard.Undeclared && r.charter.Standard.PlainOverlap, old)
-		if f.survey == nil || changed && f.Window > 0 {
-			f.survey = s.survey(request{f.ID, f.Plan, f.Window, f.rivalry.blocks, MaxOverlaps})
-		} else {
-			f.survey.refresh(s)
-		}
+// consider starts the survey, and starts again if old, the entry with the
+// commit's id, or the charter changes what the window must avoid.
+func (f *filing) consider(s *state, old *Entry) {
+	plain := f.standard.Undeclared && s.rules.Load().charter.Standard.PlainOverlap
+	if changed := f.rivalry.set(f.Priority, plain, old); f.survey == nil || changed && f.Window > 0 {
+		f.survey = s.survey(request{f.ID, f.Plan, f.Window, f.rivalry.blocks, MaxOverlaps})
+	}
+}
+
+// derive works out what follows from the granted plan, unless it has already.
+func (f *filing) derive(r *rules) {
+	granted := f.granted
+	if f.survey != nil {
 		granted = f.survey.shape
 	} else if granted == nil {
 		granted = newShape(f.Plan)
@@ -95,8 +101,17 @@ func (f *filing) work(s *state, old *Entry) {
 	if granted != f.granted {
 		f.granted, f.weight, f.barredUnder = granted, weigh(granted.plan), nil
 	}
-	if f.Kind == Reservation && f.barredUnder != r {
+	if f.survey != nil && f.barredUnder != r {
 		f.barring, f.barredUnder = r.barring(f.party, f.Priority, granted.plan), r
+	}
+}
+
+// refresh brings the work done ahead up to date.
+func (f *filing) refresh(s *state, old *Entry) {
+	if f.survey != nil {
+		f.consider(s, old)
+		f.survey.refresh(s)
+		f.derive(s.rules.Load())
 	}
 }
 
@@ -105,7 +120,7 @@ func (f *filing) apply(s *state) *Verdict {
 	if v := f.admit(s, old.entry); v != nil {
 		return v.about(old.entry)
 	}
-	f.work(s, old.entry)
+	f.refresh(s, old.entry)
 	v, deferred := f.weighUp(f.Standard == nil)
 	s.settleClaim(f, v)
 	if v.Outcome != Done {

@@ -22,7 +22,7 @@ func (x *Index) Check(party string, c *Commit) *Verdict {
 		return v
 	}
 	f, old := newFiling(s, party, dry), s.get(c.ID)
-	f.work(s, old)
+	f.refresh(s, old)
 	v, _ := f.weighUp(false)
 	return v.about(old)
 }
@@ -34,6 +34,7 @@ func (x *Index) EarliestDelay(c *Commit) (int64, bool) {
 	var r rivalry
 	r.set(c.Priority, false, s.get(c.ID))
 	v := &survey{s: s, request: request{self: c.ID, asked: c.Plan, window: LongestWindow(c.Plan), blocks: r.blocks}}
+	s.sky.settle()
 	q := s.searcher()
 	defer q.release()
 	v.sweep(q, 0)
@@ -50,6 +51,7 @@ func (x *Index) Key(c *Commit) []Token {
 	if c.Kind != Reservation || r.priority == 0 && r.flying == nil || c.checkPlan() != nil {
 		return nil
 	}
+	s.sky.settle()
 	q, own, key, pairs := s.searcher(), request{self: c.ID}, map[Token]bool{}, 0
 	defer q.release()
 	for i := 0; i < c.Plan.Len() && pairs < MaxKey; i++ {

@@ -237,3 +237,37 @@ func TestShapesWrapAroundTheAntimeridianAndThePoles(t *testing.T) {
 		require.Equal(t, bruteOverlap(a, b), newShape(a).overlaps(newShape(b)))
 	})
 }
+
+// A flight that keeps moving within an area, and changing its token, must show
+// in every query exactly once and exactly as it was at the query's cursor.
+func TestQueryIsOfOneMoment(t *testing.T) {
+	p, seen := newPool(t), new(recorder)
+	f := p.fly("a", flight("f", pad(0, hour)))
+	base, _ := p.Observe(seen)
+	area := plan(rectangle(0, 0, 10_000, 2000, 30*minute, hour))
+	var pages []Page
+	var reader sync.WaitGroup
+	var done atomic.Bool
+	reader.Go(func() {
+		for len(pages) < 100_000 && !done.Load() {
+			pages = append(pages, p.Query(area, ID{}, 10))
+		}
+	})
+	for i := range 2000 {
+		where := disc(1000+float64(i%8)*1000, 1000, 30, 0, hour)
+		f = p.must(Done, "a", flight("f", where).over(f)).Entry
+		where.End = t0 + minute
+		p.must(Done, "a", stray(f, Nonconforming, where))
+		p.must(Done, "a", &Recover{ID: f.ID})
+	}
+	done.Store(true)
+	reader.Wait()
+	for _, page := range pages {
+		require.Len(t, page.Matches, 1)
+		shown := page.Matches[0].Entry
+		require.LessOrEqual(t, shown.Cursor, page.Cursor)
+		for _, later := range seen.changes[shown.Cursor-base : page.Cursor-base] {
+			require.NotSame(t, shown, later.Old)
+		}
+	}
+}

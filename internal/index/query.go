@@ -29,13 +29,11 @@ type Page struct {
 // the area for as long as the pages are being read is on exactly one of them.
 func (x *Index) Query(area *geo.Plan, after ID, maxVolumes int) Page {
 	s := x.state.Load()
-	found, cursor, ok := s.near(area)
+	found, cursor, ok := s.within(area)
 	if !ok {
 		return s.scan(area, after, maxVolumes)
 	}
-	found = slices.DeleteFunc(found, func(f sighting) bool {
-		return !geo.Overlap(area, 0, f.entry.Plan, f.volume) || f.entry.Kind == claim || !idLess(after, f.entry.ID)
-	})
+	found = slices.DeleteFunc(found, func(f sighting) bool { return f.entry.Kind == claim || !idLess(after, f.entry.ID) })
 	slices.SortFunc(found, func(a, b sighting) int {
 		if a.entry == b.entry {
 			return cmp.Compare(a.volume, b.volume)
@@ -56,21 +54,53 @@ type sighting struct {
 	volume int
 }
 
-// near gathers an area's candidates at one moment, unless they are too many.
-func (s *state) near(area *geo.Plan) (found []sighting, cursor uint64, ok bool) {
+// within returns the volumes that overlap an area at one moment, unless the area is too busy.
+func (s *state) within(area *geo.Plan) (found []sighting, cursor uint64, ok bool) {
 	q := s.searcher()
 	defer q.release()
-	start, end := area.Times(0)
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	if !q.gather(area, 0, start, end, lockBudget) {
+	b, mark := boundsOf(area, 0), s.sky.mark.Load()
+	if !q.gather(area, 0, b.start, b.end, lockBudget) {
 		return nil, 0, false
 	}
-	found = make([]sighting, len(q.found))
-	for i, c := range q.found {
-		found[i] = sighting{c.slot.entry.Load(), c.volume}
+	q.found = slices.DeleteFunc(q.found, func(c candidate) bool {
+		return c.slot.born > mark || !geo.Overlap(area, 0, c.slot.plan, c.volume)
+	})
+	for range 3 {
+		var room [16]arrival
+		arrivals, now, known := s.since(room[:0], mark, &b)
+		if !known {
+			break
+		}
+		for _, a := range arrivals {
+			for i := range a.slot.plan.Len() {
+				if geo.Overlap(area, 0, a.slot.plan, i) {
+					q.found = append(q.found, candidate{a.slot, i})
+				}
+			}
+		}
+		if found, ok = sightings(q.found, now); ok {
+			return found, now.cursor, true
+		}
+		mark = now.mark
 	}
-	return found, s.cursor, true
+	return nil, 0, false
+}
+
+// sightings returns the volumes that were in the sky at a moment just past. It
+// returns false if one has changed since in a way that hides how it was then.
+func sightings(volumes []candidate, then moment) ([]sighting, bool) {
+	found := make([]sighting, 0, len(volumes))
+	for _, c := range volumes {
+		if !c.slot.liveAt(then.mark) {
+			continue
+		}
+		e := c.slot.entry.Load()
+		if e.Cursor > then.cursor {
+			return nil, false
+		}
+		found = append(found, sighting{e, c.volume})
+	}
+	return found, true
 }
 
 // scan answers a wide query from a frozen copy, in the order of the page, with no lock.

@@ -84,7 +84,7 @@ func TestOverlapLimitIsJudgedInOrder(t *testing.T) {
 }
 
 func TestPrepareFromLongAgo(t *testing.T) {
-	for _, since := range []int{recentPlans - 1, recentPlans} {
+	for _, since := range []int{recentMarks - 1, recentMarks} {
 		p := newPool(t)
 		prepared := p.Prepare("b", Encode(flight("f", pad(0, minute))))
 		for i := range int64(since + 1) {

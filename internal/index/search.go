@@ -6,7 +6,7 @@ import (
 	"github.com/airpact/airpact/internal/geo"
 )
 
-// lockBudget is the most candidates that are gathered under one hold of the read lock.
+// lockBudget is the most candidates that are gathered under one hold of the sky's lock.
 const lockBudget = 1 << 14
 
 // candidate is a volume in the sky that may overlap another.
@@ -35,11 +35,13 @@ func (q *searcher) release() {
 	searchers.Put(q)
 }
 
-// gather fills q.found, and returns false if there are over limit. It needs the read lock.
+// gather fills q.found, and returns false if there are over limit.
 func (q *searcher) gather(p *geo.Plan, i int, start, end int64, limit int) bool {
 	clear(q.found)
 	q.found = q.found[:0]
-	q.s.sky.Search(p, i, start, end, func(t *slot, volume int) bool {
+	q.s.sky.mu.RLock()
+	defer q.s.sky.mu.RUnlock()
+	q.s.sky.index.Search(p, i, start, end, func(t *slot, volume int) bool {
 		q.found = append(q.found, candidate{t, volume})
 		return len(q.found) <= limit
 	})
@@ -47,8 +49,8 @@ func (q *searcher) gather(p *geo.Plan, i int, start, end int64, limit int) bool 
 }
 
 // each calls visit, with no lock held, once for each candidate for volume i of
-// p whose time meets [start, end). It misses none that stays in the sky
-// throughout, and returns false as soon as visit does.
+// p whose time meets [start, end). It misses none that had arrived by the
+// sky's mark beforehand and is still there, and returns false as soon as visit does.
 func (q *searcher) each(p *geo.Plan, i int, start, end int64, visit func(candidate) bool) bool {
 	return q.eachDuring(p, i, start, start, end, lockBudget, visit)
 }
@@ -57,10 +59,7 @@ func (q *searcher) each(p *geo.Plan, i int, start, end int64, visit func(candida
 // of a search from start. Too many for one hold of the lock are split by time.
 // The limit grows as it splits, because long-lived volumes are in every part.
 func (q *searcher) eachDuring(p *geo.Plan, i int, start, from, to int64, limit int, visit func(candidate) bool) bool {
-	q.s.mu.RLock()
-	whole := q.gather(p, i, from, to, limit)
-	q.s.mu.RUnlock()
-	if !whole {
+	if !q.gather(p, i, from, to, limit) {
 		first, last, spanning := q.spread(from, to)
 		if mid := first + (last-first+1)/2; spanning < limit/2 && first < last {
 			return q.eachDuring(p, i, start, from, mid, limit, visit) && q.eachDuring(p, i, start, mid, to, limit, visit)

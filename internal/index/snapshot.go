@@ -225,7 +225,8 @@ func (s *state) load(entries []*Entry) {
 			t = s.claims
 		}
 		if !e.State.Closed() {
-			r.slot = s.enter(e, nil)
+			r.slot = newSlot(e)
+			r.slot.handle = s.sky.index.Insert(e.Plan, r.slot)
 		}
 		t.Load(r)
 		s.reschedule(nil, e)

@@ -30,12 +30,13 @@ type state struct {
 	shownSeq, shownFloor atomic.Uint64
 	shownNow             atomic.Int64
 
-	// mu guards the rest. It is held for one entry's change, or a bounded search.
-	mu       sync.RWMutex
+	sky sky
+
+	// mu guards the rest. It is held for one change or one look-up, and never for a search.
+	mu       lock
 	copying  sync.Mutex // with mu read-held, for entries.IsoCopy
 	cursor   uint64
-	entries  *table              // open entries and tombstones
-	sky      *space.Index[*slot] // open entries and claims
+	entries  *table // open entries and tombstones
 	recent   recent
 	hazards  map[ID][]ID         // by flight, sorted
 	accounts map[string]*account // of everyone who is or was a member
@@ -56,10 +57,17 @@ type row struct {
 type slot struct {
 	entry  atomic.Pointer[Entry]
 	plan   *geo.Plan
-	handle space.Handle
+	handle space.Handle // guarded by the sky's lock
 	// born and died are marks: the slot is in the sky at mark m if born <= m < died.
 	born uint64
 	died atomic.Uint64
+}
+
+func newSlot(e *Entry) *slot {
+	t := &slot{plan: e.Plan}
+	t.entry.Store(e)
+	t.died.Store(math.MaxUint64)
+	return t
 }
 
 func (t *slot) liveAt(mark uint64) bool { return t.died.Load() > mark }
@@ -82,7 +90,7 @@ func newState() *state {
 	byTime := func(a, b deadline) bool { return a.at < b.at || a.at == b.at && idLess(a.id, b.id) }
 	return &state{
 		entries: btree.NewBTreeGOptions(byID, options), claims: btree.NewBTreeGOptions(byID, options),
-		expiry: btree.NewBTreeGOptions(byTime, options), sky: space.New[*slot](),
+		expiry:  btree.NewBTreeGOptions(byTime, options),
 		hazards: map[ID][]ID{}, accounts: map[string]*account{},
 	}
 }
@@ -133,40 +141,34 @@ func (s *state) write(old row, e *Entry, sh *shape) {
 func (s *state) swap(t *table, old row, e *Entry, sh *shape, cursor uint64) {
 	s.sum.replace(old.entry, e)
 	s.reschedule(old.entry, e)
+	var arriving *slot
+	next, leaving := row{id: old.id, entry: e}, old.slot
+	if sh != nil {
+		arriving = newSlot(e)
+		next.id, next.slot = e.ID, arriving
+	} else if e != nil && !e.State.Closed() {
+		next.slot, leaving = old.slot, nil
+	}
 
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	s.cursor = cursor
 	s.count(old.entry, -1)
 	s.count(e, +1)
-	next := row{id: old.id, entry: e}
-	if sh != nil {
-		next.id, next.slot = e.ID, s.enter(e, sh)
-	} else if e != nil && !e.State.Closed() {
-		next.slot = old.slot
+	if arriving != nil {
+		s.recent.add(arriving, sh)
+	} else if next.slot != nil {
 		next.slot.entry.Store(e)
 	}
-	if old.slot != nil && old.slot != next.slot {
-		s.sky.Remove(old.slot.handle)
-		s.recent.drop(old.slot)
+	if leaving != nil {
+		s.recent.drop(leaving)
 	}
 	if e == nil {
 		t.Delete(old)
 	} else {
 		t.Set(next)
 	}
-}
-
-// enter puts e's plan in the sky. Only a restore, which no survey outlives, gives no shape.
-func (s *state) enter(e *Entry, sh *shape) *slot {
-	t := &slot{plan: e.Plan}
-	t.entry.Store(e)
-	t.died.Store(math.MaxUint64)
-	t.handle = s.sky.Insert(e.Plan, t)
-	if sh != nil {
-		s.recent.add(t, sh)
-	}
-	return t
+	s.mu.Unlock()
+	s.sky.queue(arriving, leaving)
 }
 
 func (s *state) reschedule(old, e *Entry) {

@@ -53,9 +53,7 @@ func (r *request) concerns(e *Entry) bool {
 
 // search looks at the whole sky, given that every delay before from is blocked.
 func (v *survey) search(from int64) {
-	v.s.mu.RLock()
-	v.mark = v.s.recent.mark
-	v.s.mu.RUnlock()
+	v.mark = v.s.sky.mark.Load()
 	q := v.s.searcher()
 	defer q.release()
 	before := v.delay
@@ -89,7 +87,7 @@ func (v *survey) find(q *searcher) {
 }
 
 // refresh brings the survey up to the present state s. In the ordered step
-// nothing moves meanwhile, so it searches again at most once and is then exact.
+// nothing moves meanwhile, so it searches again at most twice and is then exact.
 // Elsewhere it settles for the last search if the sky keeps changing.
 func (v *survey) refresh(s *state) {
 	if v.s != s {
@@ -101,6 +99,7 @@ func (v *survey) refresh(s *state) {
 		if holds {
 			return
 		}
+		s.sky.settle()
 		v.search(from)
 	}
 }
@@ -109,10 +108,8 @@ func (v *survey) refresh(s *state) {
 // it returns the delay from which to search again.
 func (v *survey) catchUp() (from int64, holds bool) {
 	var room [32]arrival
-	v.s.mu.RLock()
-	arrivals, known := v.s.recent.since(room[:0], v.mark, &v.shape.nodes[1])
-	v.mark = v.s.recent.mark
-	v.s.mu.RUnlock()
+	arrivals, now, known := v.s.since(room[:0], v.mark, &v.shape.nodes[1])
+	v.mark = now.mark
 
 	if from, holds = v.recallWitnesses(); !holds || !known {
 		return from, false

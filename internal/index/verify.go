@@ -17,6 +17,7 @@ func (x *Index) Verify() error {
 	x.ordered.Lock()
 	defer x.ordered.Unlock()
 	s := x.state.Load()
+	s.sky.settle()
 	rows := append(s.entries.Items(), s.claims.Items()...)
 	parts := slices.Collect(slices.Chunk(rows, len(rows)/runtime.GOMAXPROCS(0)+1))
 	sums, errs := make([]lattice, len(parts)), make([]error, len(parts))

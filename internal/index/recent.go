@@ -1,0 +1,60 @@
+package index
+
+import "github.com/airpact/airpact/internal/geo"
+
+// recentMarks covers a fifth of a second at 15,000 writes a second.
+const recentMarks = 4096
+
+// recent remembers the last plans to enter the sky, so that a search made at
+// an earlier mark can be brought up to date without being repeated.
+type recent struct {
+	// mark counts arrivals and departures. The plan born at m is at m % recentMarks.
+	mark     uint64
+	roots    [recentMarks]bounds
+	arrivals [recentMarks]arrival
+}
+
+type arrival struct {
+	slot  *slot
+	shape *shape
+}
+
+func (r *recent) add(t *slot, sh *shape) {
+	r.mark++
+	t.born = r.mark
+	r.roots[r.mark%recentMarks], r.arrivals[r.mark%recentMarks] = sh.nodes[1], arrival{t, sh}
+}
+
+// drop notes that t has left. That takes a mark too, so that a mark says exactly who is there.
+func (r *recent) drop(t *slot) {
+	r.mark++
+	r.blank(r.mark)
+	t.died.Store(r.mark)
+	if r.arrivals[t.born%recentMarks].slot == t {
+		r.blank(t.born)
+	}
+}
+
+func (r *recent) blank(mark uint64) {
+	r.roots[mark%recentMarks], r.arrivals[mark%recentMarks] = bounds{start: geo.Forever}, arrival{}
+}
+
+// moment is a state of the sky.
+type moment struct{ mark, cursor uint64 }
+
+// since appends the plans now in the sky that entered after mark and may meet b.
+// It returns false if it no longer knows them all.
+func (s *state) since(dst []arrival, mark uint64, b *bounds) ([]arrival, moment, bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	r, now := &s.recent, moment{s.recent.mark, s.cursor}
+	if r.mark-mark > recentMarks {
+		return dst, now, false
+	}
+	for m := mark + 1; m <= r.mark; m++ {
+		if r.roots[m%recentMarks].meets(b) {
+			dst = append(dst, r.arrivals[m%recentMarks])
+		}
+	}
+	return dst, now, true
+}
