@@ -1,0 +1,43 @@
+package provider_test
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/geo"
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/providertest"
+)
+
+// BenchmarkChange is one node's whole work for a changed plan of ten volumes,
+// the index's and the book's included, with no HTTP, network or disk.
+func BenchmarkChange(b *testing.B) {
+	const flights = 1000
+	n := providertest.New(b, options{Providers: 1}).Node("alpha-1")
+	ids, requests, start := make([]string, flights), make([]provider.Request, flights), time.Now().Add(time.Hour)
+	for i := range requests {
+		volumes := make([]geo.Volume, 10)
+		for j := range volumes {
+			lng, lat, from := 0.05+float64(j)/200, float64(i)/2500, start.Add(time.Duration(j)*time.Minute)
+			volumes[j] = geo.Volume{
+				Polygon: []geo.LngLat{{Lng: lng, Lat: lat}, {Lng: lng + 0.005, Lat: lat}, {Lng: lng + 0.005, Lat: lat + 0.0003}, {Lng: lng, Lat: lat + 0.0003}},
+				FloorM:  100, CeilingM: 130, Start: from.UnixMicro(), End: from.Add(time.Minute).UnixMicro(),
+			}
+		}
+		plan, err := geo.NewPlan(volumes)
+		require.NoError(b, err)
+		ids[i], requests[i] = fmt.Sprint("flight-", i), provider.Request{Plan: plan, Details: bytes.Repeat([]byte("x"), 200)}
+	}
+	b.ReportAllocs()
+	for i := 0; b.Loop(); i = (i + 1) % flights {
+		f, _, err := n.File(b.Context(), operator, ids[i], &requests[i])
+		if err != nil {
+			b.Fatal(err)
+		}
+		requests[i].IfMatch = f.Entry.Token.String()
+	}
+}
