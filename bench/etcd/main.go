@@ -124,10 +124,9 @@ func (c *cluster) measure(ctx context.Context, value string) result {
 			return err
 		})
 	})
-	before := meter.OwnCPU()
+	all.Go(func() { r.GeneratorCores = meter.OwnCores(ctx, start.Add(warmUp), *duration) })
 	r.Cores, r.MostMB = meter.Total(meter.Watch(ctx, c.servers, start.Add(warmUp), *duration))
 	all.Wait()
-	r.GeneratorCores = (meter.OwnCPU() - before).Seconds() / (warmUp + *duration).Seconds()
 	r.Classes = []meter.Row{{Name: "put", Summary: meter.Summarize(puts)}, {Name: "get", Summary: meter.Summarize(gets)}}
 	r.Lateness = meter.Summarize(append(latePuts, lateGets...))
 	return r

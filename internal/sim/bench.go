@@ -37,6 +37,9 @@ func Bench(ctx context.Context, config Config, target Target) (*Result, error) {
 	if config.Scenario == "restart" && target.Local == nil {
 		return nil, errors.New("restart kills nodes, so it needs a pool of its own")
 	}
+	if err := requireEmpty(ctx, config, target.Providers); err != nil {
+		return nil, err
+	}
 	parts, err := meet(ctx, config, target.Meet)
 	if err != nil {
 		return nil, err
@@ -88,6 +91,30 @@ func Bench(ctx context.Context, config Config, target Target) (*Result, error) {
 	return result, nil
 }
 
+// requireEmpty refuses a pool that holds other flights, since check would take
+// a reservation that it did not see filed for a wrong answer.
+func requireEmpty(ctx context.Context, config Config, providers []client.PoolProvider) error {
+	if len(providers) == 0 {
+		return errors.New("the pool lists no providers")
+	}
+	near := providers[config.Part%len(providers)]
+	c, err := client.New(client.Config{URLs: near.URLs(), Token: near.Credentials.Operator, TLS: near.TLS(), RetryFor: giveUpAfter})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	for _, provider := range providers {
+		found, err := c.QueryPage(ctx, client.QueryRequest{Area: client.Area{Polygon: provider.Region}})
+		if err != nil {
+			return fmt.Errorf("query the region of %s: %w", provider.ID, err)
+		}
+		if len(found.Reservations) > 0 {
+			return fmt.Errorf("the region of %s already holds reservations: a benchmark needs an empty pool, to check every answer", provider.ID)
+		}
+	}
+	return nil
+}
+
 // procsNeeded is about three times the cores that sending the load takes.
 func (l *Load) procsNeeded() int {
 	const requestsPerProcS, readersPerProc = 2500, 1000
@@ -95,7 +122,7 @@ func (l *Load) procsNeeded() int {
 	for _, s := range l.streams {
 		requests += len(s.due)
 	}
-	return 4 + requests/int((warmUp+l.config.Duration).Seconds())/requestsPerProcS + int(l.openStreams.Load())/readersPerProc
+	return 4 + requests/int((warmUp+l.config.Duration).Seconds())/requestsPerProcS + int(l.listeners.count.Load())/readersPerProc
 }
 
 func (l *Load) tidyOrSay(ctx context.Context, m *measurement) {

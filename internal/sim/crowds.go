@@ -109,14 +109,14 @@ func (f fanout) setUp(ctx context.Context, l *Load) error {
 	readers, ids := make([]*reader, streams), make([][]string, streams)
 	var wanted []subscription
 	for i := range readers {
-		readers[i] = &reader{provider: i % len(l.operators)}
+		readers[i] = new(reader)
 		if place := i % 100; place == 7 {
 			readers[i].dawdle = math.MaxInt64
 		} else if place%21 == 3 {
 			readers[i].dawdle = time.Duration(2 / f.changesPerS * float64(time.Second))
 		}
 		for range f.perStream {
-			s := subscription{l.operators[readers[i].provider].second, fmt.Sprint("w", len(wanted)), area}
+			s := subscription{l.operators[i%len(l.operators)].second, fmt.Sprint("w", len(wanted)), area}
 			wanted, ids[i] = append(wanted, s), append(ids[i], s.id)
 		}
 	}
@@ -125,25 +125,24 @@ func (f fanout) setUp(ctx context.Context, l *Load) error {
 	}
 	l.findings = append(l.findings, func(m *measurement) { reportFanout(l, readers, m) })
 	return inParallel(ctx, streams, func(_ context.Context, i int) error {
-		return l.listen(readers[i], l.operators[readers[i].provider].second, ids[i])
+		return l.listen(readers[i], l.operators[i%len(l.operators)].second, ids[i])
 	})
 }
 
-// reportFanout counts each plan that a healthy reader never heard of as an infinite wait.
+// reportFanout counts a plan that a reader never heard of as an infinite wait,
+// unless the reader was slow and was told to resync.
 func reportFanout(l *Load, readers []*reader, m *measurement) {
 	plans := l.acknowledged.count(watched)
 	for _, r := range readers {
+		kind, lags := "healthy readers", l.acknowledged.lags(r, watched)
 		if r.dawdle > 0 {
-			m.addCount("slow and dead readers", 1)
-			m.addCount("slow and dead readers: resyncs", r.resyncs)
-			continue
+			kind = "slow and dead readers"
 		}
-		lags := l.acknowledged.lags(r, watched)
-		for len(lags) < plans {
+		for len(lags) < plans && (r.dawdle == 0 || r.resyncs == 0) {
 			lags = append(lags, meter.Forever)
 		}
-		m.addWaits("healthy readers: acknowledgement to delivery", lags...)
-		m.addCount("healthy readers", 1)
-		m.addCount("healthy readers: resyncs", r.resyncs)
+		m.addWaits(kind+": acknowledgement to delivery", lags...)
+		m.addCount(kind, 1)
+		m.addCount(kind+": resyncs", r.resyncs)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"hash/maphash"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/airpact/airpact/client"
@@ -40,8 +41,7 @@ func (l *Load) subscribe(ctx context.Context, wanted []subscription) error {
 
 // reader reads one event stream. What it heard may be looked at once the load is closed.
 type reader struct {
-	provider int
-	// dawdle is how long it takes over each event. A dead reader takes for ever.
+	// dawdle is how long it takes over each event. A dead reader takes until the run is over.
 	dawdle time.Duration
 
 	heard   []delivery
@@ -55,7 +55,7 @@ type delivery struct {
 
 // listen opens a stream of some or, if ids is nil, all of a client's subscriptions.
 func (l *Load) listen(r *reader, c *client.Client, ids []string) error {
-	return l.follow(r.provider, c, client.EventOptions{Subscriptions: ids, Raw: true}, func(event client.Event) {
+	return l.listeners.follow(c, client.EventOptions{Subscriptions: ids, Raw: true}, func(event client.Event) {
 		if event.Type == client.EventResync {
 			r.resyncs++
 		} else if !bytes.Contains(event.Data, []byte(`"removed"`)) {
@@ -64,23 +64,40 @@ func (l *Load) listen(r *reader, c *client.Client, ids []string) error {
 			r.heard = append(r.heard, delivery{maphash.Bytes(tokenSeed, token), time.Since(epoch)})
 		}
 		if r.dawdle > 0 {
-			pause(l.listening, r.dawdle)
+			pause(l.listeners.dawdling, r.dawdle)
 		}
 	})
 }
 
-// follow opens a stream, then passes on its events until the load is closed.
-// It outlasts any outage, and resumes where it was.
-func (l *Load) follow(provider int, c *client.Client, options client.EventOptions, handle func(client.Event)) error {
+// listeners are a load's open event streams.
+type listeners struct {
+	listening, dawdling context.Context // dawdling ends first, with the run
+	hangUp, wake        context.CancelFunc
+	reading             sync.WaitGroup
+	count               atomic.Int64
+	heard               atomic.Bool // an event has come since drain last looked
+}
+
+func newListeners(ctx context.Context) *listeners {
+	l := new(listeners)
+	l.listening, l.hangUp = context.WithCancel(ctx)
+	l.dawdling, l.wake = context.WithCancel(l.listening)
+	return l
+}
+
+// follow opens a stream, then passes on its events until close. It outlasts
+// any outage, and resumes where it was.
+func (l *listeners) follow(c *client.Client, options client.EventOptions, handle func(client.Event)) error {
 	events, err := c.Events(l.listening, options)
 	if err != nil {
-		return fmt.Errorf("open an event stream at %s: %w", l.operators[provider].ID, err)
+		return fmt.Errorf("open an event stream: %w", err)
 	}
-	l.openStreams.Add(1)
-	l.readers.Go(func() {
+	l.count.Add(1)
+	l.reading.Go(func() {
 		defer func() { events.Close() }()
 		for l.listening.Err() == nil {
 			if event, err := events.Next(); err == nil {
+				l.heard.Store(true)
 				handle(event)
 			} else if pause(l.listening, 100*time.Millisecond) {
 				events.Close()
@@ -92,6 +109,22 @@ func (l *Load) follow(provider int, c *client.Client, options client.EventOption
 		}
 	})
 	return nil
+}
+
+// drain wakes the slow and dead readers, and waits for a second in which no reader hears anything.
+func (l *listeners) drain(ctx context.Context) {
+	l.wake()
+	l.heard.Store(false)
+	for range 30 {
+		if !pause(ctx, time.Second) || !l.heard.Swap(false) {
+			return
+		}
+	}
+}
+
+func (l *listeners) close() {
+	l.hangUp()
+	l.reading.Wait()
 }
 
 // acknowledgements remembers when each token was granted to its writer.

@@ -48,11 +48,8 @@ type Load struct {
 	undo     []func(context.Context) error                // each removes something that the run left in the pool
 	flights  [][]flight
 
-	readers      sync.WaitGroup
-	listening    context.Context // ends when the event readers should
-	hangUp       context.CancelFunc
+	listeners    *listeners
 	acknowledged acknowledgements
-	openStreams  atomic.Int64
 	liveVolumes  atomic.Int64
 	answered     atomic.Int64
 	notes        notes
@@ -124,7 +121,7 @@ func newLoad(ctx context.Context, config Config, t terms, providers []client.Poo
 		}
 		l.operators = append(l.operators, o)
 	}
-	l.listening, l.hangUp = context.WithCancel(ctx)
+	l.listeners = newListeners(ctx)
 	return l, nil
 }
 
@@ -146,7 +143,7 @@ func (l *Load) newFlights(count int) []flight {
 // run sends every stream, from the given start of the warm-up.
 func (l *Load) run(ctx context.Context, start time.Time) *measurement {
 	m := &measurement{VolumesBefore: l.liveVolumes.Load()}
-	timed, cpu := start.Add(warmUp), meter.OwnCPU()
+	timed := start.Add(warmUp)
 	var all sync.WaitGroup
 	for _, s := range l.streams {
 		all.Go(func() { l.fire(ctx, start, s) })
@@ -156,9 +153,9 @@ func (l *Load) run(ctx context.Context, start time.Time) *measurement {
 	}
 	all.Go(func() { m.Nodes = meter.Watch(ctx, l.servers(), timed, l.config.Duration) })
 	all.Go(func() { l.showProgress(ctx, timed) })
+	m.GeneratorCores = meter.OwnCores(ctx, timed, l.config.Duration)
 	all.Wait()
-	m.GeneratorCores = (meter.OwnCPU() - cpu).Seconds() / time.Since(start).Seconds()
-	pause(ctx, time.Second) // for the last events
+	l.listeners.drain(ctx)
 	l.close()
 
 	m.VolumesAfter, m.Errors, m.Waits = l.liveVolumes.Load(), l.notes.firstErrors, l.notes.waits
@@ -216,8 +213,7 @@ func (l *Load) showProgress(ctx context.Context, start time.Time) {
 
 // close ends the event streams and idle connections.
 func (l *Load) close() {
-	l.hangUp()
-	l.readers.Wait()
+	l.listeners.close()
 	for _, o := range l.operators {
 		o.close()
 	}

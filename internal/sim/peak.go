@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/airpact/airpact/client"
@@ -83,27 +82,30 @@ func (l *Load) addQueries() {
 	})
 }
 
-var answerBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
-// readArea fetches every page of a query and returns their size. It leaves
-// the reservations undecoded: check has recorded them, and judges them later.
+// readArea fetches every page of a query and returns their size.
 func readArea(ctx context.Context, c *client.Client, area client.Area) (size int, err error) {
-	answer := answerBuffers.Get().(*[]byte)
-	defer answerBuffers.Put(answer)
-	for request := (client.QueryRequest{Area: area}); ; {
-		if err := c.Do(ctx, client.Request{Method: http.MethodPost, Path: "/v1/query", Body: &request}, answer); err != nil {
-			return size, err
+	var pages skimmer
+	for request := (client.QueryRequest{Area: area}); ; request.Page = pages.Next {
+		err := c.Do(ctx, client.Request{Method: http.MethodPost, Path: "/v1/query", Body: &request}, &pages)
+		if err != nil || pages.Next == "" {
+			return pages.size, err
 		}
-		size += len(*answer)
-		if !bytes.Contains((*answer)[bytes.LastIndexByte(*answer, ']')+1:], []byte(`"next"`)) {
-			return size, nil
-		}
-		var page struct{ Next string }
-		if err := json.Unmarshal(*answer, &page); err != nil || page.Next == "" {
-			return size, err
-		}
-		request.Page = page.Next
 	}
+}
+
+// skimmer takes a query's pages, one a Write, and leaves their reservations
+// undecoded: check has recorded them, and judges them later.
+type skimmer struct {
+	Next string
+	size int
+}
+
+func (s *skimmer) Write(page []byte) (int, error) {
+	s.Next, s.size = "", s.size+len(page)
+	if bytes.Contains(page[bytes.LastIndexByte(page, ']')+1:], []byte(`"next"`)) {
+		return len(page), json.Unmarshal(page, s)
+	}
+	return len(page), nil
 }
 
 // addStandingSubscriptions spreads subscriptions as queries are spread, with
@@ -127,7 +129,7 @@ func (l *Load) addStandingSubscriptions(ctx context.Context) error {
 	var readers []*reader
 	for p := range min(providers, l.config.Subscriptions) {
 		if l.config.owns(p, providers, 0) {
-			r := &reader{provider: p}
+			r := new(reader)
 			if err := l.listen(r, l.operators[p].events, nil); err != nil {
 				return err
 			}

@@ -113,8 +113,8 @@ func setUpHandoff(_ context.Context, l *Load) error {
 		return errors.New("handoff needs at least two providers")
 	}
 	h := &handoffs{load: l}
-	for p, o := range l.operators {
-		if err := l.follow(p, o.second, client.EventOptions{Flights: true}, h.hear); err != nil {
+	for _, o := range l.operators {
+		if err := l.listeners.follow(o.second, client.EventOptions{Flights: true}, h.hear); err != nil {
 			return err
 		}
 	}

@@ -99,8 +99,15 @@ func Total(usage []Usage) (cores float64, mostMB int) {
 	return cores, mostMB
 }
 
-// OwnCPU returns the CPU time that this process has used.
-func OwnCPU() time.Duration {
+// OwnCores returns the CPU seconds a second that this process uses from start to start+length.
+func OwnCores(ctx context.Context, start time.Time, length time.Duration) float64 {
+	sleepUntil(ctx, start)
+	before := ownCPU()
+	sleepUntil(ctx, start.Add(length))
+	return (ownCPU() - before).Seconds() / length.Seconds()
+}
+
+func ownCPU() time.Duration {
 	var usage unix.Rusage
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // fails only on a bad argument
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
