@@ -28,9 +28,10 @@ const (
 )
 
 const (
-	// A body over smallBodyBytes, or a query over smallAreaKm2, also takes a large lane.
-	smallBodyBytes = 64 << 10
-	smallAreaKm2   = 25
+	// A body, a query's area or a query's answer over these also takes a large lane.
+	smallBodyBytes                  = 64 << 10
+	smallAreaKm2, smallAreaVertices = 25, 256
+	smallAnswerMatches              = 1500
 	// largeBodiesBytes is how much of large bodies is being worked on at once.
 	largeBodiesBytes = 4 * MaxBodyBytes
 	largeWait        = 1500 * time.Millisecond
@@ -55,7 +56,7 @@ type largeLane struct {
 func newLargeLane(room int64) *largeLane { return &largeLane{room: semaphore.NewWeighted(room)} }
 
 // largeQueriesAtOnce leaves most processors to small requests.
-func largeQueriesAtOnce() int64 { return int64(max(2, runtime.GOMAXPROCS(0)/2)) }
+func largeQueriesAtOnce() int64 { return int64(max(4, runtime.GOMAXPROCS(0)/2)) }
 
 // enter takes a place in the lane of the class.
 func (c *Call) enter(class Class, now time.Time) error {
@@ -100,6 +101,14 @@ func (c *Call) enterLarge(ctx context.Context, lane *largeLane, cost int64) erro
 	}
 	c.large, c.largeCost = lane, cost
 	return nil
+}
+
+// shrinkLarge gives back the room that a body of undeclared length turned out not to need.
+func (c *Call) shrinkLarge(cost int64) {
+	if spare := c.largeCost - cost; spare > 0 {
+		c.large.room.Release(spare)
+		c.largeCost = cost
+	}
 }
 
 // leave gives back the call's places. Only a small request that was served says how long its lane's queue is.

@@ -27,6 +27,7 @@ const (
 	spillBytes = 128 << 10
 	// A buffer that has grown past pooledBytes is left to the garbage collector.
 	pooledBytes = 1 << 20
+	drainBytes  = 256 << 20
 )
 
 var (
@@ -63,6 +64,7 @@ type Call struct {
 	borrowed  bool
 	large     *largeLane
 	largeCost int64
+	bodyRead  bool
 
 	// The answer: status is set by begin, and out is what has not been sent.
 	status  int
@@ -102,7 +104,9 @@ func (c *Call) readBody(ctx context.Context, use func(body []byte) error) error 
 		}
 		body.Grow(int(max(c.Request.ContentLength, 0)) + bytes.MinRead)
 		_, err = body.ReadFrom(io.LimitReader(c.Request.Body, int64(MaxBodyBytes+1-body.Len())))
+		c.shrinkLarge(int64(body.Len()))
 	}
+	c.bodyRead = err == nil && body.Len() <= MaxBodyBytes
 	switch {
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return errSlowBody
@@ -208,8 +212,26 @@ func (c *Call) finish() {
 	if !c.started {
 		c.Writer.Header()["Content-Length"] = []string{strconv.Itoa(len(c.out))}
 	}
+	if c.refusedUnread() {
+		c.Writer.Header().Set("Connection", "close")                // What drain leaves must not be read as a request.
+		_ = http.NewResponseController(c.Writer).EnableFullDuplex() // Without it, drain does nothing.
+	}
 	c.send()
 	returnBuffer(c.buffer, c.out)
+}
+
+// refusedUnread is whether the client may still be sending a long body that will not be used.
+func (c *Call) refusedUnread() bool {
+	length := c.Request.ContentLength
+	return c.status >= http.StatusBadRequest && !c.bodyRead && (length < 0 || length > smallBodyBytes) && c.Request.Header.Get("Expect") == ""
+}
+
+// drain takes the rest of a refused body, after the refusal. A client that sends
+// everything before it reads would otherwise see a broken connection and no answer.
+func (c *Call) drain() {
+	if c.refusedUnread() && http.NewResponseController(c.Writer).Flush() == nil {
+		_, _ = io.CopyN(io.Discard, c.Request.Body, drainBytes) // The read deadline bounds it too.
+	}
 }
 
 // takeOver hands the connection to a handler that writes its own answer for as long as it needs.

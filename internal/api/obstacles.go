@@ -8,12 +8,17 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/provider"
 )
 
-// listBytes is the size at which a list stops, and goes on in the next page.
-const listBytes = 4 << 20
+const (
+	// listBytes is the size at which a list stops, and goes on in the next page.
+	listBytes = 4 << 20
+	// meetingVolumes bounds the plan's volumes times the conflicts that are compared with it at a time.
+	meetingVolumes = 8000
+)
 
 // lastID marks a list that an earlier page finished.
 var lastID = index.ID(slices.Repeat([]byte{0xff}, len(index.ID{})))
@@ -65,7 +70,7 @@ func (c *Call) writeObstacles(o *provider.Obstacles) {
 	c.out = append(c.out, `,"missed":`...)
 	_, missedAt := c.writeEntries(o.Missed, c.after.missed)
 	if len(conflicts) > 0 {
-		c.writeMeetings(o, conflicts)
+		c.writeMeetings(o.Plan, conflicts)
 	}
 	if len(o.ClosedRegions) > 0 {
 		c.out = append(c.out, `,"closed_regions":[`...)
@@ -100,26 +105,20 @@ func (c *Call) writeEntries(entries []*index.Entry, after index.ID) (written []*
 }
 
 // writeMeetings writes, for each conflict and each of the plan's volumes that meets it, when they first and last meet.
-func (c *Call) writeMeetings(o *provider.Obstacles, conflicts []*index.Entry) {
+func (c *Call) writeMeetings(plan *geo.Plan, conflicts []*index.Entry) {
 	c.out = append(c.out, `,"meetings":[`...)
 	count := 0
-	for _, conflict := range conflicts {
-		for meetings := meetingsOf(o, conflict); len(meetings) > 0; count++ {
+	for some := range slices.Chunk(conflicts, max(1, meetingVolumes/plan.Len())) {
+		for meetings := index.Meetings(plan, some); len(meetings) > 0; count++ {
 			m := meetings[0]
-			for ; len(meetings) > 0 && meetings[0].Volume == m.Volume; meetings = meetings[1:] {
+			for ; len(meetings) > 0 && meetings[0].Entry == m.Entry && meetings[0].Volume == m.Volume; meetings = meetings[1:] {
 				m.Start, m.End = min(m.Start, meetings[0].Start), max(m.End, meetings[0].End)
 			}
 			c.item(count)
 			c.out = strconv.AppendInt(append(c.out, `{"volume":`...), int64(m.Volume), 10)
-			c.out = appendID(append(c.out, `,"reservation":`...), conflict.ID)
+			c.out = appendID(append(c.out, `,"reservation":`...), m.Entry.ID)
 			c.out = append(appendTimes(c.out, m.Start, m.End), '}')
 		}
 	}
 	c.out = append(c.out, ']')
-}
-
-func meetingsOf(o *provider.Obstacles, conflict *index.Entry) []index.Meeting {
-	from := sort.Search(len(o.Meetings), func(i int) bool { return o.Meetings[i].Entry.ID.Compare(conflict.ID) >= 0 })
-	to := sort.Search(len(o.Meetings), func(i int) bool { return o.Meetings[i].Entry.ID.Compare(conflict.ID) > 0 })
-	return o.Meetings[from:to]
 }

@@ -51,12 +51,15 @@ func (s *Server) query(ctx context.Context, c *Call) error {
 		return err
 	}
 	first := page.after == index.ID{}
-	if !first || area.AreaKm2(0) > smallAreaKm2 {
+	if !first || area.AreaKm2(0) > smallAreaKm2 || area.Vertices() > smallAreaVertices {
 		if err := c.enterLarge(ctx, s.largeQueries, 1); err != nil {
 			return err
 		}
 	}
 	found, err := s.provider.Query(ctx, area, page.after, pageVolumes)
+	if err == nil && len(found.Matches) > smallAnswerMatches {
+		err = c.enterLarge(ctx, s.largeQueries, 1)
+	}
 	if err != nil {
 		return err
 	}

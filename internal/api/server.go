@@ -23,8 +23,8 @@ import (
 )
 
 const (
-	// requestWait leaves time to answer within the promised 5 s.
-	requestWait = 4500 * time.Millisecond
+	// requestWait leaves time to answer within the promised 5 s, even on a busy machine.
+	requestWait = 4 * time.Second
 	// sendWait is how long a client has to take its answer, from when it asked.
 	sendWait = 20 * time.Second
 )
@@ -128,6 +128,7 @@ func (s *Server) Handle(pattern string, route Route) {
 	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		began := time.Now()
 		c := &Call{Writer: w, Request: r, server: s}
+		defer c.drain()
 		defer func() {
 			now := time.Now()
 			c.leave(now, now.Sub(began))

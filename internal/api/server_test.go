@@ -1,20 +1,24 @@
 package api
 
 import (
+	"bufio"
 	"bytes"
 	"io"
 	"maps"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/charter"
+	"github.com/airpact/airpact/internal/feed"
 	"github.com/airpact/airpact/internal/provider/providertest"
 )
 
@@ -95,6 +99,34 @@ func TestAnOversizedBodyIsRefusedWhetherOrNotItsLengthIsDeclared(t *testing.T) {
 		require.Equal(t, 413, w.Code)
 	}
 	require.True(t, n.server.largeBodies.room.TryAcquire(largeBodiesBytes), "the lane is given back")
+}
+
+func TestAClientThatSendsEverythingFirstStillGetsItsRefusal(t *testing.T) {
+	n := serveOne(t)
+	conn, err := net.Dial("tcp", n.web.Listener.Addr().String())
+	require.NoError(t, err)
+	defer conn.Close()
+	r, err := http.NewRequest(http.MethodPut, n.web.URL+"/v1/flights/f", bytes.NewReader(make([]byte, 8*MaxBodyBytes)))
+	require.NoError(t, err)
+	r.Header.Set("Authorization", "Bearer "+n.Credentials.Operator)
+	require.NoError(t, r.Write(conn))
+	response, err := http.ReadResponse(bufio.NewReader(conn), r)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, 413, response.StatusCode)
+}
+
+func TestAWriteWithNoVerdictIs504InTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := providertest.New(t, providertest.Options{}).Node("alpha-1")
+		server := New(Config{Provider: n.Provider, Index: n.Index, Feed: feed.New(feed.Config{}), IndexLog: n.IndexLog, BookLog: n.BookLog})
+		n.IndexLog.Intercept(func([]byte) providertest.Fate { return providertest.Hold })
+		r, w, began := httptest.NewRequest(http.MethodDelete, "/v1/flights/f", nil), httptest.NewRecorder(), time.Now()
+		r.Header.Set("Authorization", "Bearer "+n.Credentials.Operator)
+		server.ServeHTTP(w, r)
+		require.Equal(t, 504, w.Code)
+		require.Less(t, time.Since(began), 5*time.Second)
+	})
 }
 
 func TestEveryRouteNeedsACredentialButTheListedOnes(t *testing.T) {

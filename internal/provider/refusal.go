@@ -17,9 +17,7 @@ type Obstacles struct {
 	// Conflicts block the plan, and Missed are what its key lacked. Both are sorted by ID.
 	Conflicts, Missed []*index.Entry
 	// Plan is the one that the lists are about, for index.Meetings.
-	Plan *geo.Plan
-	// Meetings say which volume meets which conflict, and when.
-	Meetings      []index.Meeting
+	Plan          *geo.Plan
 	ClosedRegions []string
 	// EarliestDelayUS is the least delay of the plan as asked that would clear it, if one was found.
 	EarliestDelayUS *int64
@@ -76,9 +74,6 @@ func (p *Provider) dryRun(ctx context.Context, commit *index.Commit) (*index.Ver
 
 func (p *Provider) obstacles(v *index.Verdict, commit *index.Commit) *Obstacles {
 	o := &Obstacles{Conflicts: v.Conflicts, Missed: v.Missed, Plan: commit.Plan.Shift(v.Delay), ClosedRegions: v.ClosedRegions}
-	if len(v.Conflicts) > 0 {
-		o.Meetings = index.Meetings(o.Plan, v.Conflicts)
-	}
 	if len(v.Conflicts) == 0 && len(v.ClosedRegions) == 0 && !v.WindowFull {
 		o.EarliestDelayUS = &v.Delay
 	} else if delay, ok := p.index.EarliestDelay(commit); ok && p.admitted(commit, delay) {
