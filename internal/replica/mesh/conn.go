@@ -8,7 +8,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"net"
 	"time"
 )
 
@@ -61,11 +60,6 @@ func (m *Mesh) tlsConfig(trusts func(ed25519.PublicKey) bool) *tls.Config {
 // conn is an authenticated connection that lives no longer than its link.
 type conn struct {
 	*tls.Conn
-	socket *socket // nil if the peer dialled
-	// These belong to a connection for messages, and are guarded by the link's mu.
-	idle    bool // no one is writing
-	wroteAt time.Time
-	scratch []byte
 	unbind  func() bool
 	onClose func() // may be nil; must bear being called twice
 }
@@ -92,20 +86,10 @@ func (c *conn) abort() {
 func (l *link) dial(ctx context.Context) (*conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, l.mesh.allowing(handshakeTimeout, 4))
 	defer cancel()
-	plain, err := new(net.Dialer).DialContext(ctx, "tcp", l.peer.Addr)
+	dialer := tls.Dialer{Config: l.mesh.tlsConfig(func(key ed25519.PublicKey) bool { return key.Equal(l.peer.Key) })}
+	c, err := dialer.DialContext(ctx, "tcp", l.peer.Addr)
 	if err != nil {
 		return nil, err
 	}
-	s, err := newSocket(plain)
-	secure := tls.Client(s, l.mesh.tlsConfig(func(key ed25519.PublicKey) bool { return key.Equal(l.peer.Key) }))
-	if err == nil {
-		err = secure.HandshakeContext(ctx)
-	}
-	if err != nil {
-		_ = plain.Close()
-		return nil, err
-	}
-	c := l.bind(secure)
-	c.socket = s
-	return c, nil
+	return l.bind(c.(*tls.Conn)), nil
 }

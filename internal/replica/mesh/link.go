@@ -9,8 +9,6 @@ import (
 	"time"
 )
 
-const burstGap = 3 * time.Microsecond
-
 type frame struct {
 	channel Channel
 	body    []byte
@@ -60,23 +58,6 @@ func signal(c chan struct{}) {
 
 func (l *link) send(f frame) {
 	l.mu.Lock()
-	if c := l.out; c != nil && c.idle && len(l.queue) == 0 && len(f.body) <= bufferBytes-headerBytes {
-		if now := time.Now(); now.Sub(c.wroteAt) > burstGap {
-			l.awaitBeat()
-			c.scratch = binary.BigEndian.AppendUint32(append(c.scratch[:0], byte(f.channel)), uint32(len(f.body)))
-			c.scratch = append(c.scratch, f.body...)
-			c.socket.eager = true
-			_, _ = c.Write(c.scratch)
-			c.socket.eager = false
-			c.wroteAt = time.Now()
-			if len(c.socket.unsent) > 0 {
-				c.idle = false
-				signal(l.wake)
-			}
-			l.mu.Unlock()
-			return
-		}
-	}
 	if len(l.queue) >= maxQueueMessages || l.queuedBytes+len(f.body) > maxQueueBytes {
 		l.mu.Unlock()
 		l.mesh.drops[dropQueueFull].Add(1)
@@ -135,12 +116,7 @@ func (l *link) write(c *conn, done <-chan struct{}) {
 			return
 		}
 		batch, l.queue, l.queuedBytes = l.queue, batch[:0], 0
-		c.idle = false
 		l.mu.Unlock()
-		if c.socket.drain() != nil {
-			c.abort()
-			return
-		}
 		for _, f := range batch {
 			header := append(w.AvailableBuffer(), byte(f.channel))
 			_, _ = w.Write(binary.BigEndian.AppendUint32(header, uint32(len(f.body))))
@@ -152,9 +128,6 @@ func (l *link) write(c *conn, done <-chan struct{}) {
 			return
 		}
 		clear(batch)
-		l.mu.Lock()
-		c.idle = true
-		l.mu.Unlock()
 		select {
 		case <-l.wake:
 		case <-done:
