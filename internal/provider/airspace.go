@@ -2,9 +2,12 @@ package provider
 
 import (
 	"context"
+	"time"
 
+	"github.com/airpact/airpact/internal/book"
 	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/replica"
 )
 
@@ -76,10 +79,41 @@ func (p *Provider) Remove(ctx context.Context, c Caller, id index.ID, token stri
 	return p.removeRaw(ctx, id, token, "")
 }
 
+// noteTimeout is all that a removal waits for the book, which it can do without.
+const noteTimeout = time.Second
+
+// removeRaw notes the entry in the book meanwhile, so that a repeat is answered as the first was.
 func (p *Provider) removeRaw(ctx context.Context, id index.ID, token, authority string) (*index.Entry, error) {
-	return p.urgently(ctx, func(basis uint64) index.Command {
+	ours := func(e *index.Entry) bool {
+		return e != nil && e.Owner == p.id && e.Source == index.FromRaw && e.Authority == authority
+	}
+	var noted *book.Pending
+	note := func(e *index.Entry) {
+		if noted == nil && ours(e) {
+			noted, _ = p.book.Submit(records.NoteRemoval(*e, p.index.Now()))
+		}
+	}
+	v, err := p.order(ctx, replica.Urgent, func(basis uint64) index.Command {
+		note(p.index.Get(id))
 		return &index.Close{ID: id, Basis: basis, State: index.Cancelled, Source: index.FromRaw, IfMatch: ifMatch(token), Authority: authority}
 	})
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, noteTimeout)
+	defer cancel()
+	if v.Outcome == index.NotFound && p.book.Barrier(ctx) == nil {
+		if e, _ := p.records.Removed(id); ours(e) {
+			return e, nil
+		}
+	}
+	if !v.Outcome.OK() {
+		return nil, verdictError(v)
+	}
+	if note(v.Entry); noted != nil {
+		_ = noted.Wait(ctx)
+	}
+	return v.Entry, nil
 }
 
 // urgently orders a command whose verdict is its whole answer.

@@ -291,8 +291,20 @@ func TestRawCommits(t *testing.T) {
 		}
 		w.fails(403, errorOf(w.Node("alpha-1").Remove(w.ctx(), admin, id, "")))
 		w.fails(412, errorOf(b.Remove(w.ctx(), admin, id, "junk")))
-		require.NoError(w, errorOf(b.Remove(w.ctx(), admin, id, "")))
+		for range 2 {
+			removed, err := b.Remove(w.ctx(), admin, id, "")
+			require.NoError(w, err)
+			require.Equal(w, index.Cancelled, removed.State)
+		}
+		w.fails(404, errorOf(b.Remove(w.ctx(), admin, index.ID{2}, "")))
 		w.fails(404, errorOf(b.Reservation(w.ctx(), id)))
+
+		// The id can be used again, and removing it does not need the book.
+		b.BookLog.Cut(true)
+		_, created, err := b.Commit(w.ctx(), admin, id, r)
+		require.NoError(w, err)
+		require.True(w, created)
+		require.NoError(w, errorOf(b.Remove(w.ctx(), admin, id, "")))
 	})
 }
 

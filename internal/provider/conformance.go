@@ -87,17 +87,15 @@ func (p *Provider) track(ctx context.Context, e *index.Entry, at Position) (Trac
 	latest := p.positions.put(e.ID, at)
 	p.sharePosition(e, at)
 	inside := e.Plan.Contains(at.Point, at.AltitudeM, at.Time)
-	switch {
-	case !latest && (inside || e.State != index.Activated):
-		// An overtaken report may raise an alarm, but not lift or move one.
-	case inside && e.State == index.Nonconforming:
+	// An overtaken report may raise an alarm, but not lift or move one.
+	if e.State == index.Activated && inside || e.State != index.Activated && !latest {
+		return Tracking{Conforming: inside, Entry: e}, nil
+	}
+	state, h := max(e.State, index.Nonconforming), parseHazard(p.ownHazard(e.ID), e.Plan, now)
+	if inside && state == index.Nonconforming && len(h.declared) == 0 {
 		e, err = p.recover(ctx, e)
-	case !inside || e.State == index.Contingent:
-		state := max(e.State, index.Nonconforming)
-		hazard := hazardAround(e.Plan, state, at, now)
-		if state != e.State || !serves(p.ownHazard(e.ID), hazard, now) {
-			e, err = p.stray(ctx, e.ID, state, hazard)
-		}
+	} else if h.follow(e.Plan, state, at, now) || state != e.State {
+		e, err = p.stray(ctx, e.ID, state, h.plan())
 	}
 	return Tracking{Conforming: inside, Entry: e}, err
 }
@@ -135,14 +133,16 @@ func (p *Provider) recover(ctx context.Context, e *index.Entry) (*index.Entry, e
 }
 
 // Declare is the operator's own word that a flight in the air is Nonconforming
-// or Contingent, or Activated again. It publishes or renews the hazard, which
-// may be nil for one around the drone's last known or expected position.
-func (p *Provider) Declare(ctx context.Context, c Caller, flight string, state index.State, hazard *geo.Plan) (*Flight, error) {
+// or Contingent, or Activated again. It publishes or renews the hazard: volumes,
+// or if they are nil a cylinder around the drone's last known or expected position.
+func (p *Provider) Declare(ctx context.Context, c Caller, flight string, state index.State, volumes *geo.Plan) (*Flight, error) {
 	switch {
 	case !state.Flying():
 		return nil, invalid("state", "must be nonconforming, contingent or activated")
-	case state == index.Activated && hazard != nil:
+	case state == index.Activated && volumes != nil:
 		return nil, invalid("volumes", "a flight that is back inside its plan has no hazard")
+	case volumes != nil && (volumes.Len() >= index.MaxHazardVolumes || volumes.Vertices() >= geo.MaxVertices):
+		return nil, invalid("volumes", "a hazard may have %d volumes and %d vertices", index.MaxHazardVolumes-1, geo.MaxVertices-1)
 	}
 	e, err := p.freshFlight(ctx, c, flight)
 	if err == nil {
@@ -154,10 +154,10 @@ func (p *Provider) Declare(ctx context.Context, c Caller, flight string, state i
 	if state == index.Activated {
 		e, err = p.urgently(ctx, func(basis uint64) index.Command { return &index.Recover{ID: e.ID, Basis: basis} })
 	} else {
-		if hazard == nil {
-			hazard = hazardAround(e.Plan, max(state, e.State), p.lastKnown(e), p.now())
+		if volumes == nil {
+			volumes = p.renewed(p.ownHazard(e.ID), e, max(state, e.State))
 		}
-		e, err = p.stray(ctx, e.ID, state, hazard)
+		e, err = p.stray(ctx, e.ID, state, volumes)
 	}
 	if err != nil {
 		return nil, err
@@ -165,13 +165,20 @@ func (p *Provider) Declare(ctx context.Context, c Caller, flight string, state i
 	return p.describe(flight, e, p.index.Standing(e)), nil
 }
 
-func (p *Provider) lastKnown(e *index.Entry) Position {
+// renewed draws a flight's hazard again, with no new report to go by. old may be nil.
+func (p *Provider) renewed(old, e *index.Entry, state index.State) *geo.Plan {
 	now := p.now()
-	if at, err := p.positions.get(e.ID); err == nil && (at.Time >= now-maxReportAge || e.State != index.Activated) {
-		at.Time = now
-		return at
+	h := parseHazard(old, e.Plan, now)
+	at, err := p.positions.get(e.ID)
+	switch {
+	case h.cylinder != nil && (err != nil || at.Time < h.cylinder.Start):
+		at = Position{Point: h.cylinder.Center, AltitudeM: h.cylinder.CeilingM - hazardAboveM}
+	case err != nil || at.Time < now-maxReportAge && e.State == index.Activated:
+		at = expectedAt(e.Plan, now)
 	}
-	return expectedAt(e.Plan, now)
+	at.Time = now
+	h.follow(e.Plan, state, at, now)
+	return h.plan()
 }
 
 // EndWithSecret ends a flight at any provider, even if its home provider is down.

@@ -138,8 +138,16 @@ func TestDeclaring(t *testing.T) {
 		w.fails(400, declare(index.Contingent, w.plan(0, time.Hour, 0.02)))
 		require.NoError(w, declare(index.Nonconforming, nil))
 		require.True(w, w.hazardHolds(a, f, 0.01))
-		require.NoError(w, declare(index.Contingent, w.plan(0, time.Minute, 0.03)))
-		require.True(w, w.hazardHolds(a, f, 0.03))
+
+		// Neither a report nor the change to contingent takes away what the operator declared.
+		require.NoError(w, declare(index.Nonconforming, w.plan(0, 5*time.Minute, 0.04)))
+		require.Equal(w, index.Nonconforming, w.report(a, at(0.01)).Entry.State)
+		w.report(a, at(0.07))
+		w.wait(61 * time.Second)
+		require.Equal(w, index.Contingent, w.read(a, "f").Entry.State)
+		require.True(w, w.hazardHolds(a, f, 0.04))
+		require.True(w, w.hazardHolds(a, f, 0.08))
+		require.False(w, w.hazardHolds(a, f, 0.01))
 		require.NoError(w, declare(index.Activated, nil))
 		require.Empty(w, a.Index.Hazards(f.Entry.ID))
 	})

@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"cmp"
 	"container/heap"
 	"slices"
 
@@ -101,28 +102,17 @@ func (t *tracker) attendConformance(w *watch, e *index.Entry, basis uint64, now 
 		from += overdueAfter + 4*t.roundTrip()
 	}
 	return t.act(w, from, now, func() index.Command {
-		return &index.Stray{ID: e.ID, Basis: basis, State: index.Contingent, Plan: p.contingentHazard(e, now)}
+		return &index.Stray{ID: e.ID, Basis: basis, State: index.Contingent, Plan: p.renewed(p.newestHazard(e.ID), e, index.Contingent)}
 	})
 }
 
-// contingentHazard widens the flight's newest hazard, if a provider drew it. One
-// that the operator drew stays as it is.
-func (p *Provider) contingentHazard(e *index.Entry, now int64) *geo.Plan {
-	var newest *index.Entry
-	for _, hazard := range p.index.Hazards(e.ID) {
-		if hazard.Expires > now && (newest == nil || hazard.Cursor > newest.Cursor) {
-			newest = hazard
-		}
+// newestHazard prefers this provider's own, which a Stray replaces.
+func (p *Provider) newestHazard(flight index.ID) *index.Entry {
+	hazards := p.index.Hazards(flight)
+	if own := p.ownHazard(flight); own != nil || len(hazards) == 0 {
+		return own
 	}
-	at := p.lastKnown(e)
-	if newest != nil {
-		drawn := newest.Plan.Volume(0)
-		if newest.Plan.Len() != 1 || drawn.RadiusM != nonconformingRadiusM {
-			return newest.Plan
-		}
-		at = Position{Point: drawn.Center, AltitudeM: drawn.CeilingM - hazardAboveM, Time: now}
-	}
-	return hazardAround(e.Plan, index.Contingent, at, now)
+	return slices.MaxFunc(hazards, func(a, b *index.Entry) int { return cmp.Compare(a.Cursor, b.Cursor) })
 }
 
 // act sends a duty's command once its time has come, and again until the duty

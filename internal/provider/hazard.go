@@ -19,47 +19,81 @@ const (
 	renewWithin = index.HazardLife / 2
 )
 
-// hazardAround returns the hazard for a drone at a position. If the drone has
-// gone beyond a hazard's reach, it is the nearest one that the index allows.
-func hazardAround(flight *geo.Plan, state index.State, at Position, now int64) *geo.Plan {
-	volume := geo.Volume{
-		RadiusM: nonconformingRadiusM, Start: min(at.Time, now), End: now + index.HazardLife,
-		FloorM: max(at.AltitudeM-hazardBelowM, geo.MinAltitudeM), CeilingM: min(at.AltitudeM+hazardAboveM, geo.MaxAltitudeM),
+// hazard is a flight's hazard in two parts.
+type hazard struct {
+	// declared are the operator's own volumes, which no report takes away.
+	declared []geo.Volume
+	// cylinder, if there is one, is drawn around the drone.
+	cylinder *geo.Volume
+}
+
+// parseHazard keeps the volumes of e, which may be nil, that could be published again now.
+func parseHazard(e *index.Entry, flight *geo.Plan, now int64) (h hazard) {
+	for i := 0; e != nil && i < e.Plan.Len(); i++ {
+		switch v := e.Plan.Volume(i); {
+		case v.End <= now || !geo.StaysWithin(e.Plan, i, flight, index.HazardReachM):
+		case i == e.Plan.Len()-1 && isCylinder(v):
+			h.cylinder = &v
+		default:
+			h.declared = append(h.declared, v)
+		}
+	}
+	return h
+}
+
+func isCylinder(v geo.Volume) bool {
+	return (v.RadiusM == nonconformingRadiusM || v.RadiusM == contingentRadiusM) &&
+		math.Abs(v.CeilingM-v.FloorM-hazardAboveM-hazardBelowM) < 1e-6
+}
+
+// follow draws the cylinder around a position, and reports whether that is worth publishing.
+func (h *hazard) follow(flight *geo.Plan, state index.State, at Position, now int64) bool {
+	old, next := h.cylinder, cylinderAround(flight, state, at, now)
+	h.cylinder = &next
+	return old == nil || old.End-now < renewWithin || old.RadiusM != next.RadiusM ||
+		metres(pointOf(old.Center), pointOf(next.Center)) >= next.RadiusM/2 || math.Abs(old.CeilingM-next.CeilingM) >= hazardAboveM/2
+}
+
+// plan needs a cylinder.
+func (h *hazard) plan() *geo.Plan {
+	plan, err := geo.NewPlan(append(h.declared, *h.cylinder))
+	if err != nil || plan.Len() > index.MaxHazardVolumes { // Only a rival's hazard can leave no room.
+		plan, _ = geo.NewPlan([]geo.Volume{*h.cylinder})
+	}
+	return plan
+}
+
+// cylinderAround is centred on a position. If the drone has gone beyond a
+// hazard's reach, it is the nearest one that the index allows.
+func cylinderAround(flight *geo.Plan, state index.State, at Position, now int64) geo.Volume {
+	ceiling := min(max(at.AltitudeM+hazardAboveM, geo.MinAltitudeM+hazardAboveM+hazardBelowM), geo.MaxAltitudeM)
+	v := geo.Volume{
+		RadiusM: nonconformingRadiusM, FloorM: ceiling - hazardAboveM - hazardBelowM, CeilingM: ceiling,
+		Start: min(at.Time, now), End: now + index.HazardLife,
 	}
 	if state == index.Contingent {
-		volume.RadiusM = contingentRadiusM
+		v.RadiusM = contingentRadiusM
 	}
-	around := func(center geo.LngLat) (*geo.Plan, bool) {
-		volume.Center = center
-		plan, err := geo.NewPlan([]geo.Volume{volume})
-		return plan, err == nil && geo.StaysWithin(plan, 0, flight, index.HazardReachM)
+	allowed := func(center geo.LngLat) bool {
+		v.Center = center
+		plan, err := geo.NewPlan([]geo.Volume{v})
+		return err == nil && geo.StaysWithin(plan, 0, flight, index.HazardReachM)
 	}
-	if plan, ok := around(at.Point); ok {
-		return plan
+	if allowed(at.Point) {
+		return v
 	}
 	const closeEnoughM = 10
 	far := pointOf(at.Point)
 	near := nearestCorner(flight, far)
-	best, _ := around(lngLatOf(near))
 	for metres(near, far) > closeEnoughM {
-		middle := s2.Interpolate(0.5, near, far)
-		if plan, ok := around(lngLatOf(middle)); ok {
-			best, near = plan, middle
+		if middle := s2.Interpolate(0.5, near, far); allowed(lngLatOf(middle)) {
+			near = middle
 		} else {
 			far = middle
 		}
 	}
-	return best
-}
-
-// serves reports whether a published hazard can stand in for a new one from hazardAround.
-func serves(hazard *index.Entry, wanted *geo.Plan, now int64) bool {
-	if hazard == nil || hazard.Expires-now < renewWithin || hazard.Plan.Len() != 1 {
-		return false
-	}
-	has, want := hazard.Plan.Volume(0), wanted.Volume(0)
-	return has.RadiusM == want.RadiusM && metres(pointOf(has.Center), pointOf(want.Center)) < want.RadiusM/2 &&
-		math.Abs(has.CeilingM-want.CeilingM) < hazardAboveM/2
+	v.Center = lngLatOf(near)
+	return v
 }
 
 // expectedAt guesses, for a drone that has sent no position, the volume that it should be in.

@@ -30,6 +30,9 @@ func TestNothingIsLeftAfterRetention(t *testing.T) {
 			w.file(a, operator, id, short)
 			w.file(a, operator, id, short)
 		}
+		_, _, err := a.Commit(w.ctx(), admin, index.ID{1}, w.request(0.01))
+		require.NoError(w, err)
+		require.NoError(w, errorOf(a.Remove(w.ctx(), admin, index.ID{1}, "")))
 		w.until(35 * time.Second)
 		require.Equal(w, flights, w.records(a, drafts))
 

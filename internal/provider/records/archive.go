@@ -22,12 +22,27 @@ func (s Store) Mark() (uint64, error) {
 }
 
 // Archived returns a closed flight's last entry, or nil.
-func (s Store) Archived(id index.ID) (*index.Entry, error) {
-	value, found, err := s.Book.Get(archivePrefix + string(id[:]))
+func (s Store) Archived(id index.ID) (*index.Entry, error) { return s.entry(archivePrefix, id) }
+
+// Removed returns what NoteRemoval saved, or nil.
+func (s Store) Removed(id index.ID) (*index.Entry, error) { return s.entry(removedPrefix, id) }
+
+func (s Store) entry(prefix string, id index.ID) (*index.Entry, error) {
+	value, found, err := s.Book.Get(prefix + string(id[:]))
 	if !found {
 		return nil, err
 	}
 	return index.DecodeEntry(value)
+}
+
+// NoteRemoval returns the transaction that remembers a raw entry, which leaves
+// no tombstone. The note counts only while the index lacks the id.
+func NoteRemoval(e index.Entry, now int64) book.Txn {
+	e.State = index.Cancelled
+	key := removedPrefix + string(e.ID[:])
+	return book.Txn{Urgent: true, Puts: []book.Put{
+		{Key: key, Value: e.Append(nil)}, {Key: expiryKey(now) + string(e.ID[:]), Value: []byte(key)},
+	}}
 }
 
 // MoveMark returns a transaction that fails unless the mark is still from.
@@ -61,15 +76,19 @@ func Archive(mark uint64, tombstones []*index.Entry, now int64) book.Txn {
 
 func expiryKey(archived int64) string { return expiryPrefix + string(number(uint64(max(archived, 0)))) }
 
-// Expire returns a transaction that drops some of the flights archived before a
+// Expire returns a transaction that drops some of what was archived or noted before a
 // time. It has no Deletes if there are none.
 func (s Store) Expire(before int64) (txn book.Txn, err error) {
 	var failure error
 	end := expiryKey(before)
-	err = s.Book.Scan(book.Range{Start: expiryPrefix, End: end}, func(key string, _ []byte) bool {
+	err = s.Book.Scan(book.Range{Start: expiryPrefix, End: end}, func(key string, note []byte) bool {
 		id := key[len(end):]
 		// The condition keeps a late copy of this transaction off a later flight with the same id.
 		txn.Conditions = append(txn.Conditions, book.Present(key))
+		if len(note) > 0 {
+			txn.Deletes = append(txn.Deletes, key, string(note))
+			return len(txn.Conditions) < BatchRecords
+		}
 		txn.Deletes = append(txn.Deletes, key, archivePrefix+id)
 		failure = s.Book.Scan(book.Prefix(keptPrefix+id), func(kept string, value []byte) bool {
 			txn.Deletes = append(txn.Deletes, kept, decodeRecord(value).listKey())

@@ -26,7 +26,8 @@ const (
 	keptPrefix    = "f1k" // id, fingerprint: the same, for a closed flight
 	listPrefix    = "f1l" // operator NUL flight NUL, then a draft's fingerprint and basis: empty
 	archivePrefix = "f1a" // id: the closed flight's entry
-	expiryPrefix  = "f1x" // time archived, id: empty
+	removedPrefix = "f1r" // id: a raw reservation or restriction that was removed
+	expiryPrefix  = "f1x" // time, id: empty for an archived flight, or else the key to drop
 	markKey       = "f1m" // the cursor of the last tombstone archived
 )
 
