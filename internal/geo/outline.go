@@ -49,8 +49,7 @@ func (o *outline) holds(p vec) (inside bool) {
 		ray.set(p, p.distantAxis())
 		return ray.crossesOddly(o.ring, 0, len(o.ring))
 	}
-	// Along the longest edge, a ray slips between the teeth of a comb.
-	heading, from := o.tree.strips[1].axis, o.tree.project(p)
+	heading, from := o.tree.grain, o.tree.project(p)
 	ray.set(p, o.tree.along(heading).point())
 	o.tree.find(&probe{from: from, to: xy{from.x + heading.x, from.y + heading.y}}, 1, 0, len(o.ring), func(from, to int) bool {
 		inside = inside != ray.crossesOddly(o.ring, from, to)
@@ -116,7 +115,7 @@ func (o *outline) borderTouches(ring []vec) bool {
 		}
 		// Nested spirals defeat any tree. The sweep gives the same exact answer, and
 		// costs about as much as this many strips.
-		if p.visited > 16*(len(ring)+len(o.ring)) {
+		if p.visited > 32*(len(ring)+len(o.ring)) {
 			return sweep(ring, o.ring) >= 0
 		}
 	}

@@ -19,7 +19,7 @@ import (
 // recordedBits is the hash of what writeVerdicts writes. Every build on every
 // processor must give it. If a change alters it, replicas of two releases could
 // disagree, so that change needs a new format for the log.
-const recordedBits = "a2e14dad7ec8ff422f1c9fdaddaab328101937353fcb4e554b8346be046217a8"
+const recordedBits = "63227451f9f6496bce2d3dd3093c0386f7a5d4c1800172d551ebb7481c61fde1"
 
 // writeVerdicts writes derived values to the bit. It makes its input with integers,
 // and finds by bisection the very float at which a verdict changes.

@@ -18,6 +18,7 @@ const (
 type tree struct {
 	frame
 	reach2 float64 // the square of the furthest corner's distance from the origin
+	grain  xy      // the direction in which most of the border runs, of length 1
 	strips []strip // the root is at 1, and the halves of i at 2i and 2i+1
 }
 
@@ -36,7 +37,24 @@ func newTree(ring []vec) tree {
 	}
 	flat[0] = flat[len(ring)]
 	t.build(1, flat)
+	t.grain = grain(flat)
 	return t
+}
+
+// grain sums the edges as complex squares, so that opposite ones agree, and takes
+// the root. A ray in that direction slips between the teeth of a comb.
+func grain(run []xy) xy {
+	var sum xy
+	for k := range len(run) - 1 {
+		d := run[k+1].minus(run[k])
+		sum = xy{sum.x + (mul(d.x, d.x) - mul(d.y, d.y)), sum.y + mul(2, mul(d.x, d.y))}
+	}
+	root := xy{sum.x + math.Sqrt(sum.dot(sum)), sum.y}
+	length := math.Sqrt(root.dot(root))
+	if length < 1e-100 {
+		return xy{0, 1}
+	}
+	return xy{root.x / length, root.y / length}
 }
 
 // build bounds a run of edges, and returns its longest edge.

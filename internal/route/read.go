@@ -2,6 +2,7 @@ package route
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"strings"
@@ -79,6 +80,9 @@ func readFile(content string) (*mission, error) {
 	case strings.HasPrefix(start, "{"):
 		var kind struct{ FileType string }
 		if err := json.Unmarshal([]byte(text), &kind); err != nil {
+			if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
+				err = fmt.Errorf("line %d: %w", 1+strings.Count(text[:syntax.Offset], "\n"), err)
+			}
 			return nil, fmt.Errorf("is not valid JSON: %w", err)
 		}
 		if kind.FileType != "" {

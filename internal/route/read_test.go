@@ -177,7 +177,7 @@ func TestRefusals(t *testing.T) {
 		"give either waypoints or a file":      "",
 		"is not a QGroundControl":              "lat,lng\n1,2",
 		"is a zip archive":                     "PK\x03\x04",
-		"is not valid JSON":                    fixture(t, "survey.plan")[:300],
+		"is not valid JSON: line 9":            fixture(t, "survey.plan")[:300],
 		"is not valid KML":                     fixture(t, "line.kml")[:300],
 		"has no line to fly":                   `<kml><Polygon><coordinates>1,1 2,2 1,2</coordinates></Polygon></kml>`,
 		"has 2 lines":                          `{"type": "MultiLineString", "coordinates": [[[1,1],[2,2]], [[3,3],[4,4]]]}`,
