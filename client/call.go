@@ -97,18 +97,18 @@ func (c *Client) retry(ctx context.Context, request Request, try func(*node) (in
 		at := c.pick(now)
 		var status int
 		status, err = try(at)
-		unknown := status == http.StatusGatewayTimeout || (status == 0 && !neverSent(err))
+		unknown := (status >= http.StatusInternalServerError && status != http.StatusServiceUnavailable) || (status == 0 && !neverSent(err))
 		if c.config.OnAttempt != nil {
 			c.config.OnAttempt(ctx, Attempt{
 				Number: number, Node: at.url, Method: request.Method, Path: request.Path,
 				Sent: now, Done: time.Now(), Status: status, Err: err, Unknown: unknown,
 			})
 		}
-		if !worthRepeating(status) {
+		if isVerdict(status) {
 			return unanswered, err
 		}
 		unanswered = unanswered || unknown
-		if ctx.Err() != nil {
+		if !worthRepeating(status) || ctx.Err() != nil {
 			break
 		}
 		at.shunnedUntil.Store(time.Now().Add(shunFor).UnixNano())
@@ -132,12 +132,17 @@ func (c *Client) retry(ctx context.Context, request Request, try func(*node) (in
 	return unanswered, err
 }
 
-func worthRepeating(status int) bool {
+// isVerdict is whether an answer also settles earlier attempts. One that turns a request away at the door does not.
+func isVerdict(status int) bool {
 	switch status {
-	case 0, http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+	case http.StatusNotFound, http.StatusConflict, http.StatusGone, http.StatusPreconditionFailed, http.StatusPreconditionRequired:
 		return true
 	}
-	return false
+	return status >= http.StatusOK && status < http.StatusMultipleChoices
+}
+
+func worthRepeating(status int) bool {
+	return status == 0 || status == http.StatusTooManyRequests || status >= http.StatusInternalServerError
 }
 
 func neverSent(err error) bool {

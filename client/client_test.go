@@ -73,6 +73,15 @@ func TestGivingUpSaysWhetherTheOutcomeIsUnknown(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
 }
 
+func TestOnlyAVerdictSettlesAnUnansweredAttempt(t *testing.T) {
+	c := script(t, client.Config{}, answer(502, ""), answer(401, ""), answer(504, ""), answer(409, ""))
+	_, err := c.Activate(t.Context(), "a")
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	_, err = c.Activate(t.Context(), "a")
+	require.NotNil(t, client.Refusal(err))
+	require.NotErrorIs(t, err, client.ErrOutcomeUnknown)
+}
+
 func TestADeleteThatWentUnansweredIsNotThenNotFound(t *testing.T) {
 	c := script(t, client.Config{}, answer(504, ""), answer(404, ""), answer(404, ""))
 	require.NoError(t, c.Unsubscribe(t.Context(), "a"))

@@ -131,6 +131,12 @@ func appendFlightHead(dst []byte, id string, e *index.Entry, flags []*index.Entr
 	return closeList(dst)
 }
 
+// beginVersion starts an answer about one entry, whose ETag is what If-Match takes.
+func (c *Call) beginVersion(status int, e *index.Entry) {
+	c.Writer.Header()["Etag"] = []string{string(appendToken(make([]byte, 0, 2+2*len(e.Token)), e.Token))}
+	c.begin(status)
+}
+
 // item starts the next item of a list. The comma comes first, so that the answer may be sent on between items.
 func (c *Call) item(i int) {
 	if i > 0 {

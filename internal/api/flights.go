@@ -74,7 +74,7 @@ func detailsOf(details jsontext.Value) ([]byte, error) {
 
 func (c *Call) answerFlight(status int, flight *provider.Flight, err error) error {
 	if err == nil {
-		c.begin(status)
+		c.beginVersion(status, flight.Entry)
 		c.out = appendFlight(c.out, flight)
 	}
 	return err

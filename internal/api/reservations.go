@@ -24,7 +24,7 @@ func (c *Call) answerEntry(e *index.Entry, err error) error { return c.answerCom
 
 func (c *Call) answerCommit(e *index.Entry, created bool, err error) error {
 	if err == nil {
-		c.begin(createdOrOK(created))
+		c.beginVersion(createdOrOK(created), e)
 		c.out = AppendReservation(c.out, e)
 	}
 	return err
