@@ -153,17 +153,20 @@ func (c *cluster) resume(n *pool.Node) {
 	}
 }
 
-// impair applies a rule until the round ends. The nodes that it cuts off from every majority are given.
-func (c *cluster) impair(r rule, isolated ...*pool.Node) {
+// impair applies a rule until the round ends or lift is called. The nodes that
+// it cuts off from every majority are given.
+func (c *cluster) impair(r rule, isolated ...*pool.Node) (lift func()) {
 	c.rules = append(c.rules, &r)
 	c.applyRules()
 	c.weigh()
 	end := c.journal.open(&c.journal.isolated, names(isolated)...)
-	c.undo = append(c.undo, func() {
+	lift = sync.OnceFunc(func() {
 		end()
 		c.rules = without(c.rules, &r)
 		c.applyRules()
 	})
+	c.undo = append(c.undo, lift)
+	return lift
 }
 
 func (c *cluster) condition(from, to *pool.Node) (all link.Condition) {

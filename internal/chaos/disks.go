@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/node"
 	"github.com/airpact/airpact/internal/pool"
 )
@@ -67,9 +68,39 @@ func (c *cluster) rollBack(ctx context.Context) {
 		}
 	}
 	pause(ctx, c.between(100*time.Millisecond, 2*time.Second))
-	c.harm("roll back", nodes, func(n *pool.Node) error {
-		return replace(filepath.Join(n.Dir, node.DataDir), filepath.Join(n.Dir, backupDir))
-	})
+	c.harm("roll back", nodes, restore)
+}
+
+// forget sets the trap that a careless return falls into. A bare majority
+// acknowledges flights; then one of it is rolled back, and finds itself alone
+// with the providers that never saw them.
+func (c *cluster) forget(ctx context.Context) {
+	if len(c.damaged) > 0 || c.minority() == 0 {
+		return
+	}
+	seat := c.playing(ctx, func(s *client.Status) bool { return votes(s) && !leads(s) }, c.pool.Nodes)
+	own, backup := c.pool.NodesOf(seat.Provider), filepath.Join(seat.Dir, backupDir)
+	if len(own) < 3 {
+		return
+	}
+	c.damaged = append(c.damaged, seat)
+	var behind []*pool.Node
+	for _, id := range shuffled(c.random, without(c.providers, seat.Provider))[:c.minority()] {
+		behind = append(behind, c.pool.NodesOf(id)...)
+	}
+	c.must(c.backUp(seat, backup))
+	rejoin := c.cutOff(behind)
+	pause(ctx, c.between(time.Second, 2*time.Second))
+	c.kill(own...)
+	c.harm("roll back", []*pool.Node{seat}, restore)
+	c.cutOff(without(c.pool.Nodes, slices.Concat(own, behind)...))
+	rejoin()
+	c.start(seat)
+	pause(ctx, 2*time.Second)
+}
+
+func restore(n *pool.Node) error {
+	return replace(filepath.Join(n.Dir, node.DataDir), filepath.Join(n.Dir, backupDir))
 }
 
 func (c *cluster) backUp(n *pool.Node, to string) error {

@@ -38,6 +38,7 @@ func allKinds() []kind {
 		{"snapshot", (*cluster).upsetSnapshot, true},
 		{"wipe", (*cluster).wipe, true},
 		{"rollback", (*cluster).rollBack, true},
+		{"amnesia", (*cluster).forget, true},
 		{"bit-flip", (*cluster).flipBits, true},
 	}
 }
@@ -195,10 +196,11 @@ func (c *cluster) withoutMajority(side []*pool.Node) (isolated []*pool.Node) {
 	return isolated
 }
 
-func (c *cluster) partition(ctx context.Context) {
-	side := c.side(ctx)
+func (c *cluster) partition(ctx context.Context) { c.cutOff(c.side(ctx)) }
+
+func (c *cluster) cutOff(side []*pool.Node) (lift func()) {
 	c.journal.fault("cut off %v", names(side))
-	c.impair(func(from, to *pool.Node) link.Condition {
+	return c.impair(func(from, to *pool.Node) link.Condition {
 		return link.Condition{Cut: slices.Contains(side, from) != slices.Contains(side, to)}
 	}, c.withoutMajority(side)...)
 }

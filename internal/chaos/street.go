@@ -24,7 +24,6 @@ const (
 	slot         = 2 * time.Second
 
 	contendEvery = 5 * time.Millisecond
-	probeEvery   = 200 * time.Millisecond
 
 	// These keep one flight's history small enough to search every order of it.
 	callsPerFlight = 24
@@ -262,43 +261,5 @@ func (p *place) onFlight(h *hot, call func(*client.Client, context.Context, stri
 func (h *hot) learn(token string) {
 	if token != h.token {
 		h.old, h.token = h.token, token
-	}
-}
-
-// lone is a plan that meets no other: each lane and number has its own time and altitude.
-func (s *street) lone(p *provider, lane, number int) client.FlightRequest {
-	start, floor := s.lonely.Add(time.Duration(number)*time.Second), probeFloorM+float64(lane)
-	return client.FlightRequest{
-		Volumes: []client.Volume{{Polygon: s.box(0, 1), FloorM: floor, CeilingM: floor + 1, Start: start, End: start.Add(time.Second)}},
-		Details: s.details(p, uint64(number)),
-	}
-}
-
-// probe files flights that nothing blocks at every node, to measure stalls.
-// They are never cancelled, so all that are acknowledged must be there at the end.
-func (s *street) probe(ctx context.Context, stop <-chan struct{}, j *journal) {
-	var lanes sync.WaitGroup
-	defer lanes.Wait()
-	count := 0
-	for _, p := range s.providers {
-		for i := range p.Nodes {
-			lane := count
-			count++
-			lanes.Go(func() {
-				for n := 0; ; n++ {
-					select {
-					case <-stop:
-						return
-					case <-time.After(mathrand.N(2 * probeEvery)):
-					}
-					id := fmt.Sprintf("%s%s-probe-%d-%d", check.Marker(p.ID), s.name, lane, n)
-					lanes.Go(func() {
-						if _, err := p.operator.At(i).File(ctx, id, s.lone(p, lane, n)); err == nil {
-							j.locked(func() { j.cleared = append(j.cleared, time.Now()) })
-						}
-					})
-				}
-			})
-		}
 	}
 }
