@@ -232,6 +232,7 @@ func TestNothingIsProposedOnceTheClientHasLeft(t *testing.T) {
 		a, b := w.Node("alpha-1"), w.Node("alpha-2")
 		ctx, leave := context.WithCancel(w.ctx())
 		a.IndexLog.Intercept(on(func(*index.Commit) providertest.Fate {
+			a.IndexLog.Intercept(nil)
 			leave()
 			_, _ = b.Cancel(w.ctx(), operator, "f", "")
 			return providertest.Deliver

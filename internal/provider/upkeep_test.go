@@ -111,6 +111,26 @@ func TestASweepSparesAnAttemptThatCanStillLand(t *testing.T) {
 	})
 }
 
+func TestADeposedLeadersUpkeepDoesNoHarm(t *testing.T) {
+	inPool(t, options{Nodes: 2}, func(w world) {
+		a, old := w.Node("alpha-1"), w.Node("alpha-2")
+		w.file(a, operator, "f", w.request(0.01))
+		w.until(15 * time.Second)
+		// Its book will show a draft that neither its index nor its archive knows.
+		old.BookLog.Depose(true)
+		w.cancel(a, operator, "f")
+		a.BookLog.Intercept(func([]byte) providertest.Fate {
+			if time.Since(w.start) > 19*time.Second {
+				return providertest.Hold // the true leader's sweep
+			}
+			return providertest.Deliver
+		})
+		w.until(25 * time.Second)
+		require.JSONEq(w, `{"at":0.01}`, string(w.read(a, "f").Details))
+		w.refused(410, a, operator, "f", w.request(0.01))
+	})
+}
+
 func TestALostBookDoesNotStopClearing(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		a := w.Node("alpha-1")

@@ -28,6 +28,9 @@ type entry struct {
 
 // Wait implements replica.Pending.
 func (e *entry) Wait(ctx context.Context) (any, error) {
+	if len(e.result) > 0 {
+		return <-e.result, nil
+	}
 	select {
 	case result := <-e.result:
 		return result, nil
@@ -46,6 +49,7 @@ type Log struct {
 
 	applied      int
 	cut, lagging bool
+	deposed      bool
 	intercept    func(command []byte) Fate
 	held         []*entry
 }
@@ -77,7 +81,7 @@ func (g *group) order(entries ...*entry) {
 }
 
 func (l *Log) catchUp() {
-	for ; !l.cut && l.applied < len(l.group.entries); l.applied++ {
+	for ; !l.cut && !l.deposed && l.applied < len(l.group.entries); l.applied++ {
 		e := l.group.entries[l.applied]
 		if result := l.machine.Apply(e.from.party, l.machine.Prepare(e.from.party, e.command)); e.from == l {
 			e.result <- result
@@ -97,6 +101,10 @@ func (l *Log) Cut(cut bool) { l.change(func() { l.cut = cut }) }
 
 // Lag makes the node apply others' commands only at a barrier or a command of its own.
 func (l *Log) Lag(lagging bool) { l.change(func() { l.lagging = lagging }) }
+
+// Depose makes the node a leader that has not heard of its successor. It applies
+// nothing and its barriers fail, but its commands still reach the log.
+func (l *Log) Depose(deposed bool) { l.change(func() { l.deposed = deposed }) }
 
 // Intercept lets decide, which may be nil, choose each command's fate. It runs
 // with no lock held, so it may use the pool.
@@ -140,9 +148,12 @@ func (l *Log) Submit(command []byte, _ replica.Class) (replica.Pending, error) {
 // Barrier implements provider.Log.
 func (l *Log) Barrier(context.Context) error {
 	l.group.mu.Lock()
+	defer l.group.mu.Unlock()
+	if l.cut || l.deposed {
+		return replica.ErrNoMajority
+	}
 	l.catchUp()
-	l.group.mu.Unlock()
-	return l.Available()
+	return nil
 }
 
 // Available implements provider.Log.
@@ -157,8 +168,9 @@ func (l *Log) Available() error {
 
 // Status implements provider.Log.
 func (l *Log) Status() replica.Status {
-	up := l.Available() == nil
-	return replica.Status{Ready: up, Voter: l.seat, Leader: "alpha-1", IsLeader: up && l.seat}
+	l.group.mu.Lock()
+	defer l.group.mu.Unlock()
+	return replica.Status{Ready: !l.cut, Voter: l.seat, Leader: "alpha-1", IsLeader: !l.cut && (l.seat || l.deposed)}
 }
 
 // network delivers at once, between nodes that are not cut off.
