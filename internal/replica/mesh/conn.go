@@ -8,6 +8,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"net"
 	"time"
 )
 
@@ -86,10 +87,14 @@ func (c *conn) abort() {
 func (l *link) dial(ctx context.Context) (*conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, l.mesh.allowing(handshakeTimeout, 4))
 	defer cancel()
-	dialer := tls.Dialer{Config: l.mesh.tlsConfig(func(key ed25519.PublicKey) bool { return key.Equal(l.peer.Key) })}
-	c, err := dialer.DialContext(ctx, "tcp", l.peer.Addr)
+	plain, err := new(net.Dialer).DialContext(ctx, "tcp", l.peer.Addr)
 	if err != nil {
 		return nil, err
 	}
-	return l.bind(c.(*tls.Conn)), nil
+	secure := tls.Client(quicken(plain), l.mesh.tlsConfig(func(key ed25519.PublicKey) bool { return key.Equal(l.peer.Key) }))
+	if err = secure.HandshakeContext(ctx); err != nil {
+		_ = plain.Close()
+		return nil, err
+	}
+	return l.bind(secure), nil
 }
