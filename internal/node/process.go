@@ -10,6 +10,8 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,23 +21,28 @@ import (
 )
 
 const (
-	gcPercent    = 50
-	ballastBytes = 128 << 20
+	gcSlackBytes = 64 << 20
+	// gcLeastLiveBytes is the runtime's smallest heap, which it scales by the same percentage.
+	gcLeastLiveBytes = 4 << 20
 
 	offsetReadInterval = 50 * time.Millisecond
 )
 
-// ballast is never touched, so it takes no memory, but the collector counts it.
-var ballast []byte
-
 // tuneGC lets garbage grow to 64 MiB plus half of the live heap. Go's default of
 // the whole live heap collects constantly while the index is small, and doubles
 // the memory when it is large. GOGC in the environment turns this off.
-func tuneGC() {
-	if os.Getenv("GOGC") == "" && ballast == nil {
-		ballast = make([]byte, ballastBytes)
-		debug.SetGCPercent(gcPercent)
+var tuneGC = sync.OnceFunc(func() {
+	if os.Getenv("GOGC") == "" {
+		retuneGC(struct{}{})
 	}
+})
+
+// retuneGC runs again after every collection.
+func retuneGC(struct{}) {
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	debug.SetGCPercent(50 + int(100*gcSlackBytes/max(live[0].Value.Uint64(), gcLeastLiveBytes)))
+	runtime.AddCleanup(new(*byte), retuneGC, struct{}{})
 }
 
 // servePprof serves Go's profiles, which show memory and so flight details, on loopback only.

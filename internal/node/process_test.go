@@ -1,0 +1,51 @@
+package node
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/metrics"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestGarbageAllowanceFollowsTheLiveHeap(t *testing.T) {
+	t.Setenv("GOGC", "")
+	tuneGC()
+	live := make([]byte, 256<<20)
+	runtime.GC()
+	require.Eventually(t, func() bool {
+		goal := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
+		metrics.Read(goal)
+		mib := goal[0].Value.Uint64() >> 20
+		return mib >= 440 && mib <= 470 // 256 + 128 + 64
+	}, 20*time.Second, 10*time.Millisecond)
+	runtime.KeepAlive(live)
+}
+
+func TestClockFollowsItsOffsetFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "offset")
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		now := skewedClock(ctx, path)
+		require.Zero(t, time.Until(now()))
+		for _, text := range []string{"-24h\n", ""} { // a file caught half written changes nothing
+			require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+			time.Sleep(2 * offsetReadInterval)
+			require.Equal(t, -24*time.Hour, time.Until(now()))
+		}
+		stop()
+		time.Sleep(2 * offsetReadInterval)
+	})
+}
+
+func TestProfilesAndPlainHTTPStayOnLoopback(t *testing.T) {
+	_, err := servePprof(":0")
+	require.ErrorContains(t, err, "give a loopback address")
+	_, err = (&node{config: &Config{ListenAPI: ":0"}}).listenAPI()
+	require.ErrorContains(t, err, "needs tls_cert")
+}
