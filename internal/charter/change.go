@@ -67,12 +67,18 @@ func (c *Charter) Amended(a *Amendment) (*Charter, error) {
 	}
 	next := a.Charter.Clone()
 	next.Version = c.Version + 1
+	staying := 0
 	for i := range next.Providers {
 		p := &next.Providers[i]
 		p.Revision = next.Version
 		if old := c.Provider(p.ID); old != nil {
 			p.Key, p.Nodes, p.Revision = old.Key, old.Nodes, old.Revision
+			staying++
 		}
+	}
+	// A removed provider stops voting at once, and the log needs a majority of the old seats to drop them.
+	if staying < c.Majority() {
+		return nil, fmt.Errorf("%d of the present providers must stay: remove fewer providers at a time", c.Majority())
 	}
 	if err := next.Validate(); err != nil {
 		return nil, err

@@ -111,6 +111,14 @@ func TestAmendmentSurvivesAnUpdateAndCannotTakeOverAMember(t *testing.T) {
 	require.Equal(t, updated.Provider("c"), next.Provider("c"))
 }
 
+func TestAmendmentKeepsAMajority(t *testing.T) {
+	c := three(t)
+	a := c.Propose()
+	a.Charter.Providers = []Provider{member("a"), member("d"), member("e")}
+	_, err := c.Amended(signed(a, "a", "b", "c"))
+	require.ErrorContains(t, err, "remove fewer")
+}
+
 func TestKeyRotation(t *testing.T) {
 	c := three(t)
 	u := c.ProposeUpdate(c.Provider("a"))
