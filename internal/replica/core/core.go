@@ -80,7 +80,7 @@ type Core struct {
 	follower   follower
 	checkpoint checkpoints
 	alarms     []Alarm
-	halted     string // why this node no longer takes part
+	halt       halt
 
 	beatAt time.Duration
 }
@@ -127,7 +127,13 @@ func (c *Core) At(now time.Duration) *Core {
 // Receive takes a message from an authenticated node.
 func (c *Core) Receive(from string, env *wire.Envelope) {
 	p := c.peers.byName[from]
-	if p == nil || env.Version != wire.Version || c.halted != "" {
+	if p == nil || env.Version != wire.Version {
+		return
+	}
+	for _, cert := range env.Certificates {
+		c.onPeerCertificate(p, cert)
+	}
+	if c.halted() {
 		return
 	}
 	if !c.alive(p) {
@@ -151,9 +157,6 @@ func (c *Core) Receive(from string, env *wire.Envelope) {
 	}
 	if len(env.Relays) > 0 {
 		c.onRelays(p, env.Relays)
-	}
-	for _, cert := range env.Certificates {
-		c.onPeerCertificate(p, cert)
 	}
 	if env.Claim != nil {
 		c.onClaim(p, env.Claim)
@@ -222,8 +225,8 @@ func (c *Core) rosterChanged() {
 // valid until the next call to the Core.
 func (c *Core) Flush() *Output {
 	c.out.wake(c.beatAt)
-	if c.halted != "" {
-		c.out.WakeAt = c.now + time.Hour
+	if c.halted() {
+		c.flushHalted()
 		return &c.out
 	}
 	if c.now >= c.beatAt {

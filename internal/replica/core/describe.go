@@ -51,8 +51,8 @@ func (c *Core) waiting() string {
 		}
 	}
 	switch {
-	case c.halted != "":
-		return c.halted
+	case c.halted():
+		return "an administrator or a rebuild: " + c.halt.reason
 	case c.diskStalled():
 		return "the disk, which has not finished a write"
 	case c.follower.fetching:

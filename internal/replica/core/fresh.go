@@ -24,9 +24,6 @@ type reads struct {
 	wanted    bool
 	startedAt time.Duration
 	own       answers
-	// aged holds the newest round at each of the last beats. The oldest of them
-	// has waited long enough to settle for a plain majority.
-	aged [3]uint64
 
 	proved   uint64  // the newest round that a quorum has answered
 	waiting  []proof // proved rounds whose entries are not yet applied
@@ -82,7 +79,7 @@ func (c *Core) Fresh() uint64 { return c.reads.fresh }
 
 // Available reports whether this node has lately been in touch with a majority.
 func (c *Core) Available() bool {
-	return c.halted == "" && c.now-c.reads.freshAt < unavailableAfter
+	return !c.halted() && c.now-c.reads.freshAt < unavailableAfter
 }
 
 func (c *Core) served() bool { return c.now-c.reads.provedAt < 2*c.timing.timeout }
@@ -90,7 +87,6 @@ func (c *Core) served() bool { return c.now-c.reads.provedAt < 2*c.timing.timeou
 func (c *Core) beatReads() {
 	r := &c.reads
 	r.wanted = r.wanted || c.now-r.startedAt >= c.timing.heartbeat/2
-	r.aged = [3]uint64{r.aged[1], r.aged[2], r.round}
 }
 
 // onRounds takes a peer's question and its answers.
@@ -160,7 +156,7 @@ func (c *Core) answeredRound() uint64 {
 	if haveSpare == 0 {
 		return round
 	}
-	return max(c.quorum(spare, own, covered), min(round, c.reads.aged[0]))
+	return c.quorum(spare, own, covered)
 }
 
 // cover returns the newest round for which this seat held nothing committed past

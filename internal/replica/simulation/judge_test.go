@@ -130,23 +130,33 @@ const firstMicros = 1_800_000_000_000_000
 // write proposes a time reading, or a reservation or cancellation at a contested pad.
 func (n *node) write() *fate {
 	w := n.w
-	f := &fate{party: n.party, sentAt: w.now}
 	if !n.up() {
-		return f
+		return &fate{}
 	}
 	id := index.NewID(append(make([]byte, 14), n.party[0], byte(w.rand.IntN(4))))
-	var command index.Command = &index.Clock{Now: firstMicros + w.now.Microseconds()}
-	if w.percent(25) {
-		command = &index.Close{ID: id, Basis: n.machine.Seq(), State: index.Cancelled, Source: index.FromRaw}
-	} else if w.percent(70) {
-		start := firstMicros + (2*core.Epoch + w.upTo(5*time.Minute)).Microseconds()
-		plan, err := geo.NewPlan([]geo.Volume{{Center: geo.LngLat{Lng: 1, Lat: 1}, RadiusM: 30, CeilingM: 50, Start: start, End: start + 60e6}})
-		require.NoError(w.t, err)
-		commit := &index.Commit{ID: id, Basis: n.machine.Seq(), Kind: index.Reservation, Source: index.FromRaw, Plan: plan}
-		binary.BigEndian.PutUint64(commit.Nonce[:], w.rand.Uint64()|1)
-		copy(commit.Fingerprint[:], commit.Nonce[:])
-		command = commit
+	switch {
+	case w.percent(25):
+		return n.submit(&index.Close{ID: id, Basis: n.machine.Seq(), State: index.Cancelled, Source: index.FromRaw})
+	case w.percent(70):
+		return n.submit(n.commit(id))
 	}
+	return n.submit(&index.Clock{Now: firstMicros + (w.now + n.skew).Microseconds()})
+}
+
+func (n *node) commit(id index.ID) *index.Commit {
+	w := n.w
+	start := firstMicros + (2*core.Epoch + w.upTo(5*time.Minute)).Microseconds()
+	plan, err := geo.NewPlan([]geo.Volume{{Center: geo.LngLat{Lng: 1, Lat: 1}, RadiusM: 30, CeilingM: 50, Start: start, End: start + 60e6}})
+	require.NoError(w.t, err)
+	commit := &index.Commit{ID: id, Basis: n.machine.Seq(), Kind: index.Reservation, Source: index.FromRaw, Plan: plan}
+	binary.BigEndian.PutUint64(commit.Nonce[:], w.rand.Uint64()|1)
+	copy(commit.Fingerprint[:], commit.Nonce[:])
+	return commit
+}
+
+func (n *node) submit(command index.Command) *fate {
+	w := n.w
+	f := &fate{party: n.party, sentAt: w.now}
 	data := append(binary.BigEndian.AppendUint64(nil, uint64(len(w.judge.commands))), index.Encode(command)...)
 	w.judge.commands = append(w.judge.commands, f)
 	n.do(func(c *core.Core) { _ = c.Submit(data, core.Class(w.rand.IntN(2)), f) })

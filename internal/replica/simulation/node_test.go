@@ -31,7 +31,7 @@ type node struct {
 	mark        mark
 	*process
 
-	pausedUntil, diskUntil time.Duration
+	pausedUntil, diskUntil, skew time.Duration
 	// A dishonest node may drop or rewrite what it hears, says and serves.
 	hears  func(from *node, env *wire.Envelope) bool
 	says   func(to *node, env *wire.Envelope) *wire.Envelope
@@ -91,6 +91,11 @@ func (n *node) crash(powerLoss bool) {
 	if powerLoss {
 		n.mark = mark{}
 	}
+}
+
+func (n *node) wipe() {
+	n.crash(false)
+	n.fs = vfs.NewCrashableMem()
 }
 
 func (n *node) copyDisk(unsyncedToo bool) *vfs.MemFS {

@@ -1,0 +1,420 @@
+package simulation
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+// plot is a healthy pool of five under load, in which one seat is about to lie.
+// The judge goes on failing the test at any forged, doubled or lost command,
+// split history or stale read.
+type plot struct {
+	*world
+	liar   *node
+	honest []*node // the other seats
+}
+
+func newPlot(t *testing.T, nodes int, asLeader bool) *plot {
+	t.Helper()
+	t.Parallel()
+	p := &plot{world: newWorld(t, 11, shape{parties: 5, nodes: nodes, roundTrip: 30 * time.Millisecond})}
+	for _, n := range p.all {
+		n.start()
+	}
+	p.requireSeated(10 * time.Second)
+	p.startLoad(40 * time.Millisecond)
+	p.run(2 * time.Second)
+	for _, n := range p.all {
+		if s := n.status(); s.Voter && s.IsLeader == asLeader && p.liar == nil {
+			p.liar = n
+		} else if s.Voter {
+			p.honest = append(p.honest, n)
+		}
+	}
+	p.judge.dishonest = true
+	return p
+}
+
+func inBothRoles(t *testing.T, test func(*testing.T, *plot)) {
+	t.Parallel()
+	t.Run("as leader", func(t *testing.T) { test(t, newPlot(t, 1, true)) })
+	t.Run("as follower", func(t *testing.T) { test(t, newPlot(t, 1, false)) })
+}
+
+func (p *plot) tell(to *node, env *wire.Envelope) {
+	env.Version = wire.Version
+	p.send(p.liar, to, env)
+}
+
+// propose gets any bytes into the log: a leader can just append them, and a
+// follower can hand them to the leader.
+func (p *plot) propose(data []byte) {
+	p.send(p.honest[len(p.honest)-1], p.liar, &wire.Envelope{Version: wire.Version, Proposals: [][]byte{data}})
+	if leader := p.leader(); leader != p.liar {
+		p.tell(leader, &wire.Envelope{Proposals: [][]byte{data}})
+	}
+}
+
+func (p *plot) alarms(kind string) []raised {
+	return slices.DeleteFunc(slices.Clone(p.judge.alarms), func(a raised) bool { return a.Kind != kind || a.by == p.liar })
+}
+
+// overhear collects the honest batches that reach the liar.
+func (p *plot) overhear() (batches [][]byte) {
+	p.liar.hears = func(_ *node, env *wire.Envelope) bool {
+		batches = append(batches, env.Proposals...)
+		for _, m := range env.Raft {
+			for _, e := range m.Entries {
+				batches = append(batches, e.Data)
+			}
+		}
+		return true
+	}
+	p.run(time.Second)
+	p.liar.hears = nil
+	batches = slices.DeleteFunc(batches, func(data []byte) bool { return batchOf(data) == nil || batchOf(data).Node == p.liar.name })
+	require.NotEmpty(p.t, batches)
+	return batches
+}
+
+func batchOf(data []byte) *wire.Batch {
+	var payload wire.Payload
+	_ = payload.UnmarshalVT(data)
+	return payload.Batch
+}
+
+func memberOf(n *node) uint64 { return n.host.Ledger.View().Seats.OfNode(n.name).Member }
+
+var unproposed = append(binary.BigEndian.AppendUint64(nil, 1<<40), index.Encode(&index.Clock{Now: 1})...)
+
+func TestForgedBatchesAreSkipped(t *testing.T) {
+	inBothRoles(t, func(t *testing.T, p *plot) {
+		victim := p.honest[slices.IndexFunc(p.honest, func(n *node) bool { return n != p.leader() })]
+		forged := &wire.Batch{Node: victim.name, Seq: 1 << 30, Commands: [][]byte{unproposed}}
+		forged.Signature = p.liar.notary().Sign(p.liar.notary().Batch(forged)).Signature
+		p.propose(ledger.Encode(&wire.Payload{Batch: forged}))
+		p.run(time.Second)
+		require.Len(t, p.alarms(core.AlarmBadBatch), 4)
+		p.requireProgress(5*time.Second, p.honest)
+	})
+}
+
+func TestAlteredBatchesAreSkipped(t *testing.T) {
+	inBothRoles(t, func(t *testing.T, p *plot) {
+		for i, data := range p.overhear() {
+			b := batchOf(data)
+			if b.Seq += 1 << 30; i%2 == 0 {
+				b.Commands[0] = unproposed
+			}
+			p.propose(ledger.Encode(&wire.Payload{Batch: b}))
+		}
+		p.run(time.Second)
+		require.Len(t, p.alarms(core.AlarmBadBatch), 4)
+		p.requireProgress(5*time.Second, p.honest)
+	})
+}
+
+func TestReplayedBatchesApplyOnce(t *testing.T) {
+	inBothRoles(t, func(t *testing.T, p *plot) {
+		batches := p.overhear()
+		p.run(2 * time.Second)
+		before := p.honest[0].status().Applied
+		for _, data := range batches {
+			p.propose(data)
+		}
+		p.run(200 * time.Millisecond)
+		require.GreaterOrEqual(t, p.honest[0].status().Applied, before+uint64(len(batches)), "the replays reached the log")
+		p.requireProgress(5*time.Second, p.honest)
+	})
+}
+
+func TestALeaderThatDropsAPartysProposalsIsGoneRound(t *testing.T) {
+	p := newPlot(t, 1, true)
+	victim := p.honest[0]
+	p.liar.hears = func(from *node, env *wire.Envelope) bool {
+		if from == victim {
+			env.Proposals = nil
+		}
+		return true
+	}
+	f := victim.write()
+	require.True(t, p.runUntil(time.Second, func() bool { return f.took > 0 }), "the other seats relay it")
+}
+
+func TestALeaderThatCensorsAPartyIsReplaced(t *testing.T) {
+	p := newPlot(t, 1, true)
+	victim := p.honest[0]
+	p.liar.hears = func(_ *node, env *wire.Envelope) bool {
+		env.Proposals = slices.DeleteFunc(env.Proposals, func(data []byte) bool { return batchOf(data).Node == victim.name })
+		return true
+	}
+	f := victim.write()
+	require.True(t, p.runUntil(3*time.Second, func() bool { return f.took > 0 }))
+	require.NotEqual(t, p.liar.name, victim.status().Leader)
+	require.Equal(t, p.liar.party, p.alarms(core.AlarmCensorship)[0].Party)
+}
+
+func TestAnUnelectedLeaderIsIgnored(t *testing.T) {
+	p := newPlot(t, 1, false)
+	was := p.leader().status()
+	term := was.Term + 1
+	vote := p.liar.notary().Sign(p.liar.notary().Vote(term, p.liar.name))
+	for _, n := range p.honest {
+		at := p.judge.history[was.Commit-1]
+		p.tell(n, &wire.Envelope{
+			Election: &wire.Election{Term: term, Node: p.liar.name, Votes: []*wire.Signature{vote, vote, vote, {Node: n.name, Signature: vote.Signature}}},
+			Status:   &wire.Status{Leading: true, LeaderTerm: term},
+			Raft: []*wire.Raft{
+				{Type: int32(raftpb.MsgApp), From: memberOf(p.liar), To: memberOf(n), Term: term, Index: at.Index, LogTerm: at.Term, Entries: []*wire.Entry{{Index: at.Index + 1, Term: term}}},
+				{Type: int32(raftpb.MsgHeartbeat), From: memberOf(p.liar), To: memberOf(n), Term: term, Commit: 1 << 40},
+			},
+		})
+	}
+	p.requireProgress(5*time.Second, p.honest)
+	for _, n := range p.honest {
+		require.Equal(t, was.Leader, n.status().Leader)
+		require.Equal(t, was.Term, n.status().Term)
+	}
+}
+
+func TestALeaderCannotCommitPastTheLogOrReplaceACommittedEntry(t *testing.T) {
+	p := newPlot(t, 1, true)
+	was := p.liar.status()
+	for _, n := range p.honest {
+		at := p.judge.history[was.Commit-5]
+		p.tell(n, &wire.Envelope{Raft: []*wire.Raft{
+			{Type: int32(raftpb.MsgHeartbeat), From: memberOf(p.liar), To: memberOf(n), Term: was.Term, Commit: 1 << 40},
+			{Type: int32(raftpb.MsgApp), From: memberOf(p.liar), To: memberOf(n), Term: was.Term, Index: at.Index, LogTerm: at.Term, Entries: []*wire.Entry{{Index: at.Index + 1, Term: was.Term, Data: []byte("other")}}},
+		}})
+	}
+	p.requireProgress(5*time.Second, p.honest)
+	require.Len(t, p.alarms(core.AlarmBadMessage), 4)
+}
+
+func TestOnePartyCannotForceElections(t *testing.T) {
+	p := newPlot(t, 1, false)
+	was := p.leader().status()
+	for round := range uint64(200) {
+		term := was.Term + 1 + round
+		for _, n := range p.honest {
+			env := &wire.Envelope{Status: &wire.Status{Boot: round, Term: term, Recovering: true, Fence: term}}
+			for _, kind := range []raftpb.MessageType{raftpb.MsgPreVote, raftpb.MsgVote, raftpb.MsgAppResp, raftpb.MsgPreVoteResp, raftpb.MsgTimeoutNow} {
+				env.Raft = append(env.Raft, &wire.Raft{Type: int32(kind), From: memberOf(p.liar), To: memberOf(n), Term: term, LogTerm: term, Index: 1 << 40, Reject: true})
+			}
+			p.tell(n, env)
+		}
+		p.run(25 * time.Millisecond)
+	}
+	require.Equal(t, was.Term, p.leader().status().Term)
+}
+
+func TestASeatCannotBeClaimedForARival(t *testing.T) {
+	p := newPlot(t, 2, false)
+	before := p.honest[0].host.Ledger.View().Seats
+	claim := &wire.Claim{Node: p.honest[1].party + "1", Nonce: 1, SeatsAt: before.At}
+	claim.Signature = p.liar.notary().Sign(p.liar.notary().Claim(claim)).Signature
+	p.tell(p.leader(), &wire.Envelope{Claim: ledger.Encode(claim)})
+	p.run(time.Second)
+	require.Same(t, before, p.honest[0].host.Ledger.View().Seats)
+}
+
+func TestADoctoredSnapshotIsRefused(t *testing.T) {
+	for name, doctor := range map[string]func(w *world, snapshot []byte) []byte{
+		"other state": func(_ *world, s []byte) []byte { s[len(s)-20] ^= 1; return s },
+		"other seats": func(w *world, s []byte) []byte {
+			i := bytes.LastIndex(s[:1000], []byte(w.all[4].name))
+			s[i+1]++
+			return s
+		},
+		"other signatures": func(w *world, s []byte) []byte {
+			for _, n := range w.all[:3] {
+				s = bytes.Replace(s, []byte(n.name+"\x12\x40"), []byte("z9\x12\x40"), 1)
+			}
+			return s
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPlot(t, 1, true)
+			p.run(20 * time.Second)
+			victim := p.honest[0]
+			for _, n := range p.all { // whoever is asked first lies
+				n.serves = func(s []byte) []byte { return doctor(p.world, s) }
+			}
+			victim.wipe()
+			victim.start()
+			require.True(t, p.runUntil(5*time.Second, func() bool { return len(p.alarms(core.AlarmBadSnapshot)) > 0 }))
+			require.Zero(t, p.judge.installs)
+			for _, n := range p.honest {
+				n.serves = nil
+			}
+			p.requireSeated(10 * time.Second)
+			require.Equal(t, 1, p.judge.installs)
+		})
+	}
+}
+
+func TestAMirrorDoesNotTakeOneRivalsWord(t *testing.T) {
+	p := newPlot(t, 2, false)
+	mirror := p.byName[p.honest[0].party+"1"]
+	lies := 0
+	p.liar.says = func(to *node, env *wire.Envelope) *wire.Envelope {
+		if entries := env.GetFeed().GetEntries(); to == mirror && len(entries) > 0 {
+			previous := p.judge.history[entries[0].Index-1]
+			other := ledger.NewEntry(previous, previous.Term, ledger.KindPayload, []byte("other"))
+			env.Feed.Entries, env.Feed.Committed = []*wire.Entry{other.Wire()}, other.Point.Wire()
+			lies++
+		}
+		return env
+	}
+	for _, n := range p.all {
+		p.cut[[2]*node{n, mirror}] = n != p.liar
+	}
+	p.run(5 * time.Second)
+	require.Positive(t, lies)
+	clear(p.cut)
+	p.requireProgress(10*time.Second, []*node{mirror})
+}
+
+func TestOneLiarCannotServeAStaleRead(t *testing.T) {
+	p := newPlot(t, 1, true)
+	// The reader and one other seat get no entries, and the leader tells them
+	// that it has none either, so those three would make a stale majority.
+	behind, at := p.honest[:2], p.judge.history[p.liar.status().Commit]
+	p.liar.says = func(to *node, env *wire.Envelope) *wire.Envelope {
+		if slices.Contains(behind, to) && env.Status != nil {
+			env.Raft, env.Feed, env.Status.Held, env.Status.Commit = nil, nil, at.Wire(), at.Wire()
+		}
+		return env
+	}
+	before := p.judge.reads
+	for range 100 {
+		behind[0].read()
+		p.run(50 * time.Millisecond)
+	}
+	require.Empty(t, behind[0].barriers[:max(0, len(behind[0].barriers)-40)], "its reads complete")
+	require.Greater(t, p.judge.reads, before)
+}
+
+// tellTwoHistories makes the leader give its victims an empty entry in place of
+// the next one, and back each side's checkpoints.
+func (p *plot) tellTwoHistories(victims []*node) {
+	p.judge.mayFork = true
+	from := p.liar.status().Commit + 10
+	p.liar.says = func(to *node, env *wire.Envelope) *wire.Envelope {
+		for _, m := range env.Raft {
+			for _, e := range m.Entries {
+				if slices.Contains(victims, to) && e.Index >= from && e.Index < from+3 && batchOf(e.Data) != nil {
+					e.Data = nil
+				}
+			}
+		}
+		return env
+	}
+	p.liar.hears = func(n *node, env *wire.Envelope) bool {
+		if slices.Contains(victims, n) {
+			for _, cert := range env.Certificates {
+				cert.Signatures = []*wire.Signature{p.liar.notary().Sign(p.liar.notary().Checkpoint(cert))}
+				p.tell(n, &wire.Envelope{Certificates: []*wire.Certificate{cert}})
+			}
+			env.Certificates = nil
+		}
+		return true
+	}
+}
+
+// requireProof checks that evidence holds two signed statements about one entry that differ.
+func (p *plot) requireProof(a raised) {
+	var evidence wire.Evidence
+	require.NoError(p.t, evidence.UnmarshalVT(a.Evidence))
+	theirs, mine, notary := evidence.Certificates[0], evidence.Certificates[1], a.by.notary()
+	require.True(p.t, notary.Certified(p.roster, theirs))
+	require.Equal(p.t, []string{a.by.party}, notary.Signers(p.roster, notary.Checkpoint(mine), mine.Signatures))
+	require.Equal(p.t, theirs.Point.Index, mine.Point.Index)
+	require.NotEqual(p.t, theirs.Point.Chain, mine.Point.Chain)
+}
+
+func TestASeatToldAnotherHistoryRebuilds(t *testing.T) {
+	p := newPlot(t, 1, true)
+	victim := p.honest[0]
+	p.tellTwoHistories([]*node{victim})
+	require.True(t, p.runUntil(3*time.Second, func() bool { return !victim.status().Ready }))
+	require.True(t, p.runUntil(3*time.Second, func() bool { return len(p.alarms(core.AlarmDiverged)) > 0 }))
+	p.requireProof(p.alarms(core.AlarmDiverged)[0])
+
+	p.liar.says, p.liar.hears = nil, nil
+	p.run(2 * time.Second)
+	p.requireSeated(10 * time.Second)
+	p.run(2 * time.Second)
+	for _, seat := range p.honest[1].status().Peers {
+		require.True(t, seat.Agrees, seat.Node)
+	}
+}
+
+func TestTwoHistoriesWithTwoMajoritiesLeaveProof(t *testing.T) {
+	p := newPlot(t, 1, true)
+	p.tellTwoHistories(p.honest[:2])
+	for _, a := range p.honest[:2] { // each side certifies its own before it hears of the other
+		for _, b := range p.honest[2:] {
+			p.cut[[2]*node{a, b}], p.cut[[2]*node{b, a}] = true, true
+		}
+	}
+	tell := p.liar.says
+	p.liar.says = func(to *node, env *wire.Envelope) *wire.Envelope {
+		if slices.Contains(p.honest[:2], to) {
+			env.Certificates = nil
+			for _, m := range env.Raft {
+				for _, e := range m.Entries {
+					if len(e.Data) > 0 && batchOf(e.Data) == nil {
+						e.Data = ledger.Encode(&wire.Payload{Checkpoint: &wire.Checkpoint{}})
+					}
+				}
+			}
+		}
+		return tell(to, env)
+	}
+	p.run(3 * time.Second)
+	require.Empty(t, p.alarms(core.AlarmFork))
+	clear(p.cut)
+	p.run(3 * time.Second)
+	for _, n := range p.honest {
+		require.False(t, n.status().Ready, "%s still answers", n.name)
+	}
+	require.Empty(t, p.alarms(core.AlarmDiverged), "no side's data is thrown away")
+	forks := p.alarms(core.AlarmFork)
+	require.Len(t, forks, 4)
+	for _, a := range forks {
+		require.Equal(t, p.liar.party, a.Party)
+		p.requireProof(a)
+	}
+}
+
+func TestOnePartyCannotMovePoolTime(t *testing.T) {
+	inBothRoles(t, func(t *testing.T, p *plot) {
+		for _, offset := range []time.Duration{24 * time.Hour, -24 * time.Hour} {
+			p.liar.skew = offset
+			p.run(4 * time.Second)
+			require.InDelta(t, firstMicros+p.now.Microseconds(), p.honest[0].machine.Now(), 3e6)
+		}
+	})
+}
+
+func TestAPartyCannotClaimAPriorityItLacks(t *testing.T) {
+	inBothRoles(t, func(t *testing.T, p *plot) {
+		commit := p.liar.commit(index.NewID([]byte("sixteen byte id!")))
+		commit.Priority = p.charter.Provider(p.liar.party).MaxPriority + 1
+		f := p.liar.submit(commit)
+		require.True(t, p.runUntil(time.Second, func() bool { return f.took > 0 }))
+		require.Equal(t, index.Forbidden, f.outcome)
+	})
+}
