@@ -14,13 +14,14 @@ import (
 
 // Replica is one node's copy of a log. It is safe for concurrent use.
 type Replica struct {
-	cfg     Config
-	mark    *disk.Mark
-	current atomic.Pointer[run] // never nil, but stopped while the disk is being reopened
-	trouble atomic.Pointer[Alarm]
-	closing chan struct{}
-	closed  chan error
-	close   func() error
+	cfg           Config
+	mark          *disk.Mark
+	snapshotBytes int
+	current       atomic.Pointer[run] // never nil, but stopped while the disk is being reopened
+	trouble       atomic.Pointer[Alarm]
+	closing       chan struct{}
+	closed        chan error
+	close         func() error
 }
 
 var started = time.Now()

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,14 +20,22 @@ import (
 )
 
 const (
-	snapshotBytes = 64 << 20 // about 25,000 ordinary entries, which replay in a second
-	keepBytes     = 8 << 20
-	reopenEvery   = time.Second
+	// defaultSnapshotBytes is about 25,000 ordinary entries, which replay in a
+	// second. Fault runs lower it, through AIRPACT_SNAPSHOT_BYTES, to compact often.
+	defaultSnapshotBytes = 64 << 20
+	minSnapshotBytes     = 64 << 10
+	reopenEvery          = time.Second
 )
 
 func (r *Replica) openFirst() (err error) {
 	if r.cfg.Logger == nil {
 		r.cfg.Logger = slog.New(slog.DiscardHandler)
+	}
+	r.snapshotBytes = defaultSnapshotBytes
+	if text := os.Getenv("AIRPACT_SNAPSHOT_BYTES"); text != "" {
+		if r.snapshotBytes, err = strconv.Atoi(text); err != nil || r.snapshotBytes < minSnapshotBytes {
+			return fmt.Errorf("AIRPACT_SNAPSHOT_BYTES must be a number from %d up", minSnapshotBytes)
+		}
 	}
 	if err := os.MkdirAll(r.cfg.Dir, 0o700); err != nil {
 		return err
@@ -47,7 +56,8 @@ func (r *Replica) open(alarm *Alarm) error {
 	notary := ledger.Notary{Group: r.cfg.Group, Node: r.cfg.Node, Key: r.cfg.Key, Trusted: r.cfg.Trusted}
 	cfg := host.Config{
 		FS: vfs.Default, Dir: r.cfg.Dir, Mark: r.mark, Notary: notary, Machine: r.cfg.Machine, Roster: r.cfg.Roster,
-		Rand: random, SnapshotBytes: snapshotBytes,
+		Rand: random, SnapshotBytes: r.snapshotBytes,
+		Disk: disk.Options{SegmentBytes: r.snapshotBytes / 4, KeepBytes: r.snapshotBytes / 2},
 	}
 	h, boot, err := host.Open(cfg)
 	if errors.Is(err, disk.ErrCorrupt) {
@@ -63,7 +73,7 @@ func (r *Replica) open(alarm *Alarm) error {
 		return fmt.Errorf("open %s: %w", r.cfg.Dir, err)
 	}
 	c := core.New(core.Config{
-		Notary: notary, Contacts: r.cfg.Contacts, Rand: random, Logger: r.cfg.Logger, KeepBytes: keepBytes, TrustDisk: r.cfg.TrustDisk,
+		Notary: notary, Contacts: r.cfg.Contacts, Rand: random, Logger: r.cfg.Logger, KeepBytes: r.snapshotBytes / 8, TrustDisk: r.cfg.TrustDisk,
 	}, boot, now())
 	if alarm != nil {
 		c.Raise(*alarm)

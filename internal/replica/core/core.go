@@ -217,7 +217,7 @@ func (c *Core) rosterChanged() {
 	if c.Notary.Trusted {
 		c.known = c.known.With(c.view.Seats.All())
 	}
-	c.timing = newTiming(c.known)
+	c.timing = newTiming(c.known, 0)
 	c.peers.update(c.known, c.Notary.Node)
 }
 
@@ -253,6 +253,7 @@ func (c *Core) beat() {
 		p.owed = p.owed || c.now-p.sentAt >= c.timing.heartbeat/2
 	}
 	c.alarms = slices.DeleteFunc(c.alarms, func(a Alarm) bool { return c.now > a.until })
+	c.beatTiming()
 	c.beatReads()
 	c.beatElection()
 	c.beatSeat()

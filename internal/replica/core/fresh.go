@@ -104,6 +104,7 @@ func (c *Core) onRounds(p *peer, old *wire.Status) {
 	}
 	if r.valid(s.Echo) && (s.Echo != old.GetEcho() || s.Member != old.GetMember()) {
 		p.echoAt = c.now
+		p.probe.answered(c.now, s.Echo)
 		if s.Member != 0 {
 			p.answers.open = bounded(p.answers.open, answer{round: s.Echo, held: p.held})
 		}

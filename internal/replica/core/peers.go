@@ -30,6 +30,7 @@ type peer struct {
 	out         *wire.Envelope
 	outBytes    int
 
+	probe    probe
 	answers  answers
 	delegate delegate
 	feed     feed

@@ -28,6 +28,7 @@ type watch struct {
 	fingerprint uint64
 	since       time.Duration
 	strikes     int
+	heard       bool // the leader has answered this seat all along
 }
 
 // maxStrikes is how many times a seat hands the leader a batch before it gives up on the leader.
@@ -125,7 +126,7 @@ func (c *Core) onRelays(from *peer, batches [][]byte) {
 		c.toLeader(data)
 		watched := slices.ContainsFunc(in.watches, func(w watch) bool { return w.party == from.party })
 		if !watched && !c.leading() && c.counts() && !c.Notary.Trusted {
-			in.watches = append(in.watches, watch{party: from.party, data: data, fingerprint: fingerprint(data), since: c.now})
+			in.watches = append(in.watches, watch{party: from.party, data: data, fingerprint: fingerprint(data), since: c.now, heard: true})
 		}
 	}
 }
@@ -140,6 +141,7 @@ func (c *Core) beatWatches() {
 	}
 	for i := range in.watches {
 		w := &in.watches[i]
+		w.heard = w.heard && c.now-c.election.leader.echoAt < c.timing.timeout/2
 		if !c.every(&w.since, c.patientTimeout()) {
 			continue
 		}
@@ -147,8 +149,10 @@ func (c *Core) beatWatches() {
 			c.toLeader(w.data)
 			continue
 		}
-		leader := c.election.leader
-		c.alarm(Alarm{Kind: AlarmCensorship, Party: leader.party, Message: leader.name + " kept leaving out batches from " + w.party})
+		// A leader that cannot hear this seat is no more use, but is not to blame.
+		if leader := c.election.leader; w.heard {
+			c.alarm(Alarm{Kind: AlarmCensorship, Party: leader.party, Message: leader.name + " kept leaving out batches from " + w.party})
+		}
 		c.election.distrustUntil = c.now + 4*c.timing.timeout
 		in.watches = nil
 		return

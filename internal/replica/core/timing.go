@@ -17,7 +17,8 @@ const (
 	checkpointEvery = time.Second
 )
 
-// timing follows from the roster's round trip and size.
+// timing follows from the roster's round trip and size. It stretches while a
+// majority is slower than that to answer, so a slow pool is not taken for dead.
 type timing struct {
 	trip      time.Duration // a round trip, with slack for a sync
 	heartbeat time.Duration
@@ -27,12 +28,46 @@ type timing struct {
 	pace time.Duration
 }
 
-func newTiming(r *ledger.Roster) timing {
+func newTiming(r *ledger.Roster, measured time.Duration) timing {
 	return timing{
-		trip:      r.RoundTrip + 10*time.Millisecond,
+		trip:      max(r.RoundTrip, measured) + 10*time.Millisecond,
 		heartbeat: min(max(50*time.Millisecond, r.RoundTrip), 200*time.Millisecond),
-		timeout:   max(300*time.Millisecond, 6*r.RoundTrip),
+		timeout:   max(300*time.Millisecond, 6*r.RoundTrip, 3*measured),
 		pace:      max(200*time.Microsecond, min(r.RoundTrip, 30*time.Millisecond)/200) * time.Duration(len(r.Parties)) / 2,
+	}
+}
+
+// probe measures the round trip to a peer, by timing a read round.
+type probe struct {
+	round  uint64
+	sentAt time.Duration
+	took   time.Duration
+}
+
+const maxRoundTrip = 1500 * time.Millisecond
+
+func (c *Core) beatTiming() {
+	for _, p := range c.peers.contacts {
+		if p.probe.round == 0 || !c.alive(p) || c.now-p.probe.sentAt > maxRoundTrip {
+			p.probe.round, p.probe.sentAt = c.WantFresh(), c.now
+		}
+	}
+	var measured time.Duration
+	spare := c.quorum(ledger.Majority, uint64(maxRoundTrip), func(p *peer) uint64 {
+		if !c.alive(p) {
+			return 0
+		}
+		return uint64(maxRoundTrip - p.probe.took)
+	})
+	if spare > 0 {
+		measured = maxRoundTrip - time.Duration(spare)
+	}
+	c.timing = newTiming(c.known, measured)
+}
+
+func (p *probe) answered(now time.Duration, round uint64) {
+	if p.round != 0 && round >= p.round {
+		p.round, p.took = 0, min(now-p.sentAt, maxRoundTrip-1)
 	}
 }
 

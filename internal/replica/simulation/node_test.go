@@ -31,7 +31,7 @@ type node struct {
 	mark        mark
 	*process
 
-	pausedUntil, diskUntil, skew time.Duration
+	pausedUntil, diskUntil, skew, slowBy time.Duration
 	// A dishonest node may drop or rewrite what it hears, says and serves.
 	hears  func(from *node, env *wire.Envelope) bool
 	says   func(to *node, env *wire.Envelope) *wire.Envelope

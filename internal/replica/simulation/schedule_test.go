@@ -200,3 +200,21 @@ func TestASeedReplaysExactly(t *testing.T) {
 	require.Equal(t, a.judge.history, b.judge.history)
 	require.NotEmpty(t, a.judge.history)
 }
+
+func TestASlowMajorityStillElectsAndCommits(t *testing.T) {
+	w := newWorld(t, 1, shape{parties: 5, nodes: 1, roundTrip: time.Millisecond})
+	for _, n := range w.all {
+		n.start()
+	}
+	w.requireSeated(5 * time.Second)
+	w.leader().crash(true)
+	up := slices.DeleteFunc(slices.Clone(w.all), func(n *node) bool { return !n.up() })
+	up[0].crash(true)
+	up[1].slowBy, up[2].slowBy = 450*time.Millisecond, 450*time.Millisecond
+	require.True(t, w.runUntil(10*time.Second, func() bool { return up[3].status().Ready }))
+	w.run(5 * time.Second)
+	term, f := up[3].status().Term, up[3].write()
+	w.run(10 * time.Second)
+	require.Positive(t, f.took)
+	require.Equal(t, term, up[3].status().Term)
+}

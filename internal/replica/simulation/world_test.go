@@ -166,6 +166,7 @@ func (w *world) send(from, to *node, env *wire.Envelope) {
 	if from.party != to.party {
 		delay += w.roundTrip/2 + w.upTo(w.roundTrip/20)
 	}
+	delay += from.slowBy
 	w.arrival[link] = max(w.arrival[link], w.now+delay)
 	if w.percent(w.lossPercent) {
 		if w.after(delay+w.upTo(3*time.Second), deliver); w.percent(50) {
