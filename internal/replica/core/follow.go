@@ -285,8 +285,8 @@ func (c *Core) adopt(entries []*ledger.Entry) {
 }
 
 func (c *Core) fetchSnapshot(from *peer) {
-	// Otherwise this node is stuck, and so soon picks a source again.
-	if c.now-c.follower.failedAt < c.timing.timeout || c.writer.written < c.log.last().Index {
+	// A snapshot must not overtake a write. Left stuck, this node soon asks again.
+	if c.now-c.follower.failedAt < c.timing.timeout || len(c.writer.pending) > 0 {
 		return
 	}
 	c.follower.fetching = true

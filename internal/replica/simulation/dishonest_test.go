@@ -83,7 +83,10 @@ func (p *plot) overhear() (batches [][]byte) {
 	}
 	p.run(time.Second)
 	p.liar.hears = nil
-	batches = slices.DeleteFunc(batches, func(data []byte) bool { return batchOf(data) == nil || batchOf(data).Node == p.liar.name })
+	batches = slices.DeleteFunc(batches, func(data []byte) bool { // a leader takes its own batches from no one
+		b := batchOf(data)
+		return b == nil || b.Node == p.liar.name || b.Node == p.leader().name
+	})
 	require.NotEmpty(p.t, batches)
 	return batches
 }
