@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -141,4 +142,58 @@ func TestProviderChangesItsKeysAndNodesAlone(t *testing.T) {
 	require.NoError(t, err)
 	require.JSONEq(t, string(request.Details), string(got.Details))
 	file(t, successor, 3)
+}
+
+func TestProviderRecoversFromLostMachines(t *testing.T) {
+	p := startPool(t, pool.Options{Regions: pool.Larkmoor()[:3]})
+	sky := filepath.Join(p.Dir, "skyledger")
+	request := plan(1)
+	request.Details = json.RawMessage(`{"payload":"insulin"}`)
+	survivor := operator(t, memberOf(t, sky)).At(2)
+	_, err := survivor.File(patient(t), "kept", request)
+	require.NoError(t, err)
+	backup := filepath.Join(t.TempDir(), "book.backup")
+	airpact(t, "backup", "--dir", sky, backup)
+	requireKept := func(c *client.Client) {
+		got, err := c.Flight(patient(t), "kept")
+		require.NoError(t, err)
+		require.JSONEq(t, string(request.Details), string(got.Details))
+	}
+
+	// Two of three machines are gone, keys and all, and the book's majority with them.
+	lost := p.NodesOf("skyledger")[:2]
+	for _, n := range lost {
+		n.Kill()
+		require.NoError(t, errors.Join(os.RemoveAll(n.Dir), node.RemoveMarks(n.Dir)))
+	}
+	for _, n := range lost {
+		airpact(t, "charter", "retire-node", "--dir", sky, n.Name)
+		airpact(t, "charter", "add-node", "--dir", sky, newPlace(t, n.Name))
+		require.NoError(t, n.Start())
+	}
+	for i := range 3 {
+		c := operator(t, memberOf(t, sky)).At(i)
+		file(t, c, 10+i)
+		requireKept(c)
+	}
+
+	// Every copy of the book is lost, after two of its founders have retired.
+	for _, n := range lost {
+		awaitStatus(t, survivor, "the book is ready", func(s *client.Status) bool { return s.Ready })
+		airpact(t, "charter", "retire-node", "--dir", sky, n.Name)
+		awaitStatus(t, survivor, "the book drops "+n.Name, func(s *client.Status) bool {
+			return !slices.ContainsFunc(s.Book.Peers, func(seat client.Peer) bool { return seat.Node == n.Name })
+		})
+		n.Stop()
+	}
+	last := p.Node("skyledger-3")
+	last.Kill()
+	config, err := node.ReadConfig(last.Dir)
+	require.NoError(t, err)
+	config.Founders = []string{last.Name}
+	require.NoError(t, errors.Join(config.Write(last.Dir), os.RemoveAll(filepath.Join(last.Dir, node.DataDir)), node.RemoveMarks(last.Dir)))
+	require.NoError(t, last.Start())
+	require.NoError(t, pool.WaitReady(patient(t), last))
+	airpact(t, "restore", "--dir", sky, backup)
+	requireKept(survivor)
 }

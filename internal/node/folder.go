@@ -50,7 +50,7 @@ type Config struct {
 	// PeerRoutes gives, by a peer's name, an address to dial instead of the charter's.
 	PeerRoutes map[string]string `json:"peer_routes,omitempty"`
 	// Founders are the nodes that the provider started with: its book's first
-	// roster. The list is the same at all of its nodes, for life.
+	// roster. The list is the same at all of its nodes, for the life of the book.
 	Founders []string `json:"founders"`
 	// Secret keys the provider's reservation ids and fingerprints. It is the
 	// same at all of a provider's nodes, for life, as are Credentials.

@@ -202,6 +202,9 @@ func Open(dir string) (*Pool, error) {
 		p.members = append(p.members, m)
 		for _, listed := range provider.Nodes {
 			n := &Node{Name: listed.Name, Provider: m.ID, Dir: m.NodeDir(listed.Name), URL: listed.URL, PeerAddr: listed.PeerAddr, pool: p, member: m}
+			if _, err := os.Stat(n.Dir); errors.Is(err, os.ErrNotExist) {
+				continue // moved to another machine
+			}
 			if n.config, err = node.ReadConfig(n.Dir); err != nil {
 				return nil, err
 			}

@@ -11,12 +11,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -29,6 +28,9 @@ import (
 const File = "pool.json"
 
 const lockFile = "pool.pid"
+
+// slowStart is how long WaitReady waits before it logs what for.
+const slowStart = 15 * time.Second
 
 // DefaultDir is where commands look for a local pool.
 const DefaultDir = ".airpact"
@@ -142,14 +144,6 @@ func (p *Pool) Leader(ctx context.Context) *Node {
 	return leader
 }
 
-// environment is that of the nodes. They share one machine, so each is given a
-// share of its cores: idle threads of many Go runtimes would spin against each other.
-func (p *Pool) environment() []string {
-	cores := runtime.GOMAXPROCS(0)
-	share := min(cores, max(2, 2*cores/len(p.Nodes)))
-	return append([]string{"GOMAXPROCS=" + strconv.Itoa(share)}, os.Environ()...) // the later value wins
-}
-
 // Client returns a client of this node alone, which makes one attempt of each call.
 func (n *Node) Client(token string) (*client.Client, error) {
 	return client.New(client.Config{URLs: []string{n.URL}, Token: token, NoRetry: true, TLS: n.member.TLS()})
@@ -170,6 +164,7 @@ func (n *Node) Status(ctx context.Context) (*client.Status, error) {
 // WaitReady waits until each of the nodes has said that it is ready. It fails
 // as soon as it finds one without a process.
 func WaitReady(ctx context.Context, nodes ...*Node) error {
+	toldAt := time.Now()
 	for i, n := range nodes {
 		for {
 			status, err := n.Status(ctx)
@@ -180,6 +175,10 @@ func WaitReady(ctx context.Context, nodes ...*Node) error {
 				if other.PID() == 0 {
 					return fmt.Errorf("%s has stopped; its %s ends: %s", other.Name, LogFile, other.LastWords())
 				}
+			}
+			if time.Since(toldAt) > slowStart {
+				toldAt = time.Now()
+				slog.Warn("still waiting for a node", "node", n.Name, "why", whyNotReady(n))
 			}
 			select {
 			case <-ctx.Done():

@@ -52,7 +52,7 @@ func (n *Node) Start() error {
 	}
 	defer log.Close()
 	command := exec.Command(n.pool.Binary, append([]string{"node", "--dir", n.Dir}, n.Args...)...)
-	command.Env = append(n.pool.environment(), n.Env...)
+	command.Env = append(os.Environ(), n.Env...)
 	command.Stdout, command.Stderr = log, log
 	command.SysProcAttr = childAttributes()
 	if err := command.Start(); err != nil {
