@@ -31,7 +31,7 @@ const (
 	// A body, a query's area or a query's answer over these also takes a large lane.
 	smallBodyBytes                  = 64 << 10
 	smallAreaKm2, smallAreaVertices = 25, 256
-	smallAnswerMatches              = 1500
+	smallAnswerVolumes              = 1000
 	// largeBodiesBytes is how much of large bodies is being worked on at once.
 	largeBodiesBytes = 4 * MaxBodyBytes
 	largeWait        = 1500 * time.Millisecond
@@ -91,6 +91,7 @@ func (c *Call) enterLarge(ctx context.Context, lane *largeLane, cost int64) erro
 	if c.large != nil {
 		return nil
 	}
+	c.endTurn()
 	if !lane.room.TryAcquire(cost) {
 		defer lane.waiting.Add(-1)
 		ctx, cancel := context.WithTimeout(ctx, largeWait)
@@ -113,6 +114,7 @@ func (c *Call) shrinkLarge(cost int64) {
 
 // leave gives back the call's places. Only a small request that was served says how long its lane's queue is.
 func (c *Call) leave(now time.Time, held time.Duration) {
+	c.endTurn()
 	if c.large != nil {
 		c.large.room.Release(c.largeCost)
 	}

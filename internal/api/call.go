@@ -24,7 +24,7 @@ const (
 	// MaxBodyBytes is the largest request.
 	MaxBodyBytes = 4 << 20
 	// An answer is sent on whenever it has grown by spillBytes, so a long one needs little memory.
-	spillBytes = 128 << 10
+	spillBytes = 256 << 10
 	// A buffer that has grown past pooledBytes is left to the garbage collector.
 	pooledBytes = 1 << 20
 	drainBytes  = 256 << 20
@@ -64,6 +64,7 @@ type Call struct {
 	borrowed  bool
 	large     *largeLane
 	largeCost int64
+	hasTurn   bool
 	bodyRead  bool
 
 	// The answer: status is set by begin, and out is what has not been sent.
@@ -193,6 +194,7 @@ func (c *Call) spill() {
 }
 
 func (c *Call) send() {
+	c.endTurn()
 	if !c.started {
 		header := c.Writer.Header()
 		header["Content-Type"], header["X-Content-Type-Options"] = contentJSON, noSniff

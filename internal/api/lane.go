@@ -7,7 +7,8 @@ import (
 
 const (
 	// A lane is judged once a window. It is congested if even the quickest
-	// request of the window took longer than laneTarget.
+	// request of the window took longer than laneTarget and the backlog is not
+	// draining. It stays so for as long as it has to turn requests away.
 	laneWindow = 250 * time.Millisecond
 	laneTarget = 500 * time.Millisecond
 	// laneFloor is how many requests a congested lane still takes.
@@ -29,18 +30,23 @@ type lane struct {
 	// congestedCount replaces maxCount until congestedUntil.
 	congestedCount int
 	congestedUntil time.Time
-	// What has finished in the present window.
-	windowEnd time.Time
-	finished  int
-	quickest  time.Duration
+	// What has finished in the present window, and whether congestedCount turned any away.
+	heldBack     bool
+	countAtStart int
+	windowEnd    time.Time
+	finished     int
+	quickest     time.Duration
 }
 
 // enter takes a place for a request of so many bytes, if there is one.
 func (l *lane) enter(now time.Time, bytes int) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.count >= l.maxCount || l.bytes+bytes > l.maxBytes ||
-		(l.count >= l.congestedCount && now.Before(l.congestedUntil)) {
+	if l.count >= l.congestedCount && now.Before(l.congestedUntil) {
+		l.heldBack = true
+		return false
+	}
+	if l.count >= l.maxCount || l.bytes+bytes > l.maxBytes {
 		return false
 	}
 	l.count++
@@ -60,11 +66,13 @@ func (l *lane) observe(now time.Time, held time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if now.After(l.windowEnd) {
-		if l.finished > 0 && l.quickest > laneTarget && now.Before(l.windowEnd.Add(laneWindow)) {
+		draining := l.count < l.countAtStart-l.countAtStart/16
+		if (l.heldBack || (l.quickest > laneTarget && !draining)) && now.Before(l.windowEnd.Add(laneWindow)) {
 			l.congestedCount = max(laneFloor, l.finished*int(laneTarget/laneWindow))
 			l.congestedUntil = now.Add(2 * laneWindow)
 		}
-		l.windowEnd, l.finished, l.quickest = now.Add(laneWindow), 0, held
+		l.windowEnd, l.finished, l.quickest, l.heldBack = now.Add(laneWindow), 0, held, false
+		l.countAtStart = l.count
 	}
 	l.finished++
 	l.quickest = min(l.quickest, held)

@@ -1,9 +1,13 @@
 package api
 
 import (
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -20,7 +24,8 @@ func offer(l *lane, now *time.Time, queue *[]time.Time, seconds float64, rate, c
 				refused++
 			}
 		}
-		for range min(capacity/100, len(*queue)) {
+		uneven := capacity / 100 * (1 + now.Second()%2*2) / 2 // Half the capacity in one second, and half again more in the next.
+		for range min(uneven, len(*queue)) {
 			held := now.Sub((*queue)[0])
 			*queue, longest = (*queue)[1:], max(longest, held)
 			l.leave(1)
@@ -32,12 +37,12 @@ func offer(l *lane, now *time.Time, queue *[]time.Time, seconds float64, rate, c
 
 func TestALaneShedsThreeTimesItsCapacityAndRecoversAtOnce(t *testing.T) {
 	for _, capacity := range []int{200, 2000, 20000} {
-		l, now, queue := newLanes()[Read], time.Now(), []time.Time{}
+		l, now, queue := newLanes()[Read], time.Unix(0, 0), []time.Time{}
 		_, longest := offer(l, &now, &queue, 5, 3*capacity, capacity)
 		require.Less(t, longest, requestWait)
 		refused, longest := offer(l, &now, &queue, 20, 3*capacity, capacity)
 		require.InEpsilon(t, 20*2*capacity, refused, 0.1, "it serves its capacity")
-		require.Less(t, longest, 3*laneTarget)
+		require.Less(t, longest, 4*laneTarget)
 
 		offer(l, &now, &queue, 0.5, capacity/2, capacity)
 		refused, _ = offer(l, &now, &queue, 5, capacity/2, capacity)
@@ -46,7 +51,7 @@ func TestALaneShedsThreeTimesItsCapacityAndRecoversAtOnce(t *testing.T) {
 }
 
 func TestALaneRidesOutAnElection(t *testing.T) {
-	l, now, queue := newLanes()[Read], time.Now(), []time.Time{}
+	l, now, queue := newLanes()[Read], time.Unix(0, 0), []time.Time{}
 	for _, phase := range []struct {
 		seconds  float64
 		capacity int
@@ -54,4 +59,29 @@ func TestALaneRidesOutAnElection(t *testing.T) {
 		refused, _ := offer(l, &now, &queue, phase.seconds, 1500, phase.capacity)
 		require.Zero(t, refused)
 	}
+}
+
+func TestQueriesBeyondTheProcessorsAreRefusedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const work, offered = 3 * time.Millisecond, 5000
+		gate := &turns{taken: make(chan struct{}, 1)}
+		var served atomic.Int32
+		var queries sync.WaitGroup
+		for range offered {
+			time.Sleep(work / 3)
+			queries.Go(func() {
+				began := time.Now()
+				if !gate.take(t.Context()) {
+					assert.Zero(t, time.Since(began))
+					return
+				}
+				assert.Less(t, time.Since(began), 4*turnWait)
+				time.Sleep(work)
+				<-gate.taken
+				served.Add(1)
+			})
+		}
+		queries.Wait()
+		require.InEpsilon(t, offered/3, served.Load(), 0.1)
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/airpact/airpact/internal/feed"
+	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/index"
 )
 
@@ -56,10 +57,7 @@ func (s *Server) query(ctx context.Context, c *Call) error {
 			return err
 		}
 	}
-	found, err := s.provider.Query(ctx, area, page.after, pageVolumes)
-	if err == nil && len(found.Matches) > smallAnswerMatches {
-		err = c.enterLarge(ctx, s.largeQueries, 1)
-	}
+	found, err := s.search(ctx, c, area, page.after)
 	if err != nil {
 		return err
 	}
@@ -68,6 +66,25 @@ func (s *Server) query(ctx context.Context, c *Call) error {
 	}
 	c.writeMatches(page.cursor, found)
 	return nil
+}
+
+// search returns a fresh page, with the call holding a turn or a large place to encode it in.
+func (s *Server) search(ctx context.Context, c *Call, area *geo.Plan, after index.ID) (index.Page, error) {
+	err := s.config.IndexLog.Barrier(ctx)
+	if err == nil && c.large == nil {
+		err = c.takeTurn(ctx)
+	}
+	if err != nil {
+		return index.Page{}, err
+	}
+	found, volumes := s.config.Index.Query(area, after, pageVolumes), 0
+	for _, match := range found.Matches {
+		volumes += len(match.Volumes)
+	}
+	if volumes > smallAnswerVolumes {
+		err = c.enterLarge(ctx, s.largeQueries, 1)
+	}
+	return found, err
 }
 
 func (c *Call) writeMatches(cursor feed.Cursor, found index.Page) {

@@ -29,8 +29,11 @@ const (
 	sendWait = 20 * time.Second
 )
 
-// Log is a replicated log, as the API reports on it.
-type Log interface{ Status() replica.Status }
+// Log is a replicated log, as the API reads it.
+type Log interface {
+	Barrier(ctx context.Context) error
+	Status() replica.Status
+}
 
 // Config is what a Server is made from.
 type Config struct {
@@ -53,6 +56,7 @@ type Server struct {
 	mux                       *http.ServeMux
 	lanes                     [Unlimited]*lane
 	largeBodies, largeQueries *largeLane
+	turns                     *turns
 	metrics                   metrics
 	// stopping ends when the server shuts down, and event streams with it.
 	stopping context.Context
@@ -95,6 +99,7 @@ func New(config Config) *Server {
 	s := &Server{
 		config: config, provider: config.Provider, mux: http.NewServeMux(), lanes: newLanes(),
 		largeBodies: newLargeLane(largeBodiesBytes), largeQueries: newLargeLane(largeQueriesAtOnce()),
+		turns: newTurns(),
 	}
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.metrics = s.newMetrics()
