@@ -77,6 +77,16 @@ func TestAStreamEndsWhenItsNodeIsCutOff(t *testing.T) {
 	require.ErrorIs(t, errOf(stream.Next()), io.ErrUnexpectedEOF)
 }
 
+func TestAStreamEndsWhenItsCredentialIsRevoked(t *testing.T) {
+	t.Parallel() // It waits for a heartbeat.
+	n := serveOne(t)
+	issued, err := n.owner.IssueCredential(t.Context(), client.CredentialRequest{Operator: "ann"})
+	require.NoError(t, err)
+	stream := open(t, n.owner.WithToken(issued.Token), client.EventOptions{})
+	require.NoError(t, n.owner.RevokeCredential(t.Context(), issued.ID))
+	require.ErrorIs(t, errOf(stream.Next()), io.ErrUnexpectedEOF)
+}
+
 func TestAnOutrankedOperatorIsTold(t *testing.T) {
 	n := serveOne(t)
 	file(t, n.operator, "mine", plan(pad(0)))
