@@ -249,3 +249,33 @@ func BenchmarkBurst(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkCostliest times one command, Prepare and Apply, against a sky built to make it slow.
+func BenchmarkCostliest(b *testing.B) {
+	most := func(v geo.Volume) []geo.Volume { return slices.Repeat([]geo.Volume{v}, geo.MaxVolumes) }
+	slots := make([]geo.Volume, geo.MaxVolumes)
+	for i := range int64(len(slots)) {
+		slots[i] = pad(i*second, (i+1)*second)
+	}
+	for _, c := range []struct {
+		name string
+		held []geo.Volume
+		ask  *Commit
+	}{
+		{"all-overlap", most(pad(0, hour)), flight(1, most(pad(0, hour))...)},
+		{"all-nearly-overlap", most(pad(0, hour)), flight(1, most(disc(1043, 1043, 30, 0, hour))...)},
+		{"full-window", slots, flight(1, most(pad(0, 2*second))...).window(1000 * second)},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			p := newPool(b)
+			p.file("a", flight(0, c.held...))
+			for b.Loop() {
+				if p.send("b", p.fresh(c.ask)).Outcome == Created {
+					c.ask.ID = idOf(p.Seq())
+					p.Reset()
+					p.file("a", flight(0, c.held...))
+				}
+			}
+		})
+	}
+}

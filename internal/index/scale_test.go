@@ -105,3 +105,16 @@ func TestCorridorConflictInTheLastVolume(t *testing.T) {
 	require.Equal(t, []*Entry{last}, p.Apply("a", prepared).(*Verdict).Conflicts)
 	require.Equal(t, Usage{}, p.Usage("a"))
 }
+
+func TestScreenKeepsOutAPlanOfNearMisses(t *testing.T) {
+	p := newPool(t)
+	held := flight("held", slices.Repeat([]geo.Volume{pad(0, hour)}, 2000)...)
+	p.file("a", held)
+	beside := func(volumes int) *Commit {
+		return flight("beside", slices.Repeat([]geo.Volume{disc(1043, 1043, 30, 0, hour)}, volumes)...)
+	}
+	require.Nil(t, p.Screen(held))
+	require.Nil(t, p.Screen(beside(100)))
+	require.Equal(t, Invalid, p.Screen(beside(2000)).Outcome)
+	require.Equal(t, Invalid, p.Check("b", beside(2000)).Outcome)
+}
