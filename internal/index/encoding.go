@@ -154,6 +154,7 @@ func (e *Entry) fields(k *codec) {
 	k.text(&e.Owner)
 	k.text(&e.Custodian)
 	k.array(e.Token[:])
+	number(k, &e.Version)
 	number(k, &e.Delay)
 	k.array(e.Fingerprint[:])
 	k.array(e.Replaced[:])

@@ -140,6 +140,8 @@ type Entry struct {
 	Owner, Custodian string
 	// Token changes with the plan and on activation, and at no other time.
 	Token Token
+	// Version starts at 1, and rises by one whenever Token or State changes.
+	Version uint64
 	// Plan is as granted: Delay microseconds later than asked.
 	Plan  *geo.Plan
 	Delay int64

@@ -38,6 +38,7 @@ func TestCustodyFollowsTheLegs(t *testing.T) {
 	accept(WrongState, "c", 20*minute) // its leg passed while it was down
 	require.Equal(t, "b", p.Get(f.ID).Custodian)
 	require.Equal(t, f.Token, p.Get(f.ID).Token)
+	require.Equal(t, uint64(2), p.Get(f.ID).Version, "filed and activated")
 }
 
 func TestCustodianCannotFreeTheSky(t *testing.T) {

@@ -125,7 +125,12 @@ func (s *state) frozen() (*table, uint64) {
 // write replaces old, which may be the zero row, by e as one Change. A new plan
 // comes with its shape; without one, e takes over old's slot or is closed.
 func (s *state) write(old row, e *Entry, sh *shape) {
-	e.Cursor = s.cursor + 1
+	e.Cursor, e.Version = s.cursor+1, 1
+	if was := old.entry; was != nil && was.Token == e.Token && was.State == e.State {
+		e.Version = was.Version
+	} else if was != nil {
+		e.Version = was.Version + 1
+	}
 	change, kept := Change{Cursor: e.Cursor, Old: old.entry, New: e}, e
 	if e.State.Closed() {
 		change.New, change.Closed = nil, e
