@@ -59,7 +59,9 @@ type Result struct {
 	Stall Stall
 	// Recovery is the longest wait for a clearance after a majority came back.
 	Recovery Stall
-	Check    *check.Report
+	// Hiccup is the longest time for which the machine did not run the clients.
+	Hiccup Stall
+	Check  *check.Report
 	// Failures are what went wrong beside wrong answers: a crash, a slow answer, no progress.
 	Failures []string
 	// Kept is the folder with the nodes' disks and logs, if it was kept.
@@ -74,6 +76,9 @@ func (r *Result) String() string {
 	lines = append(lines, "longest stall with a majority: "+r.Stall.String())
 	if r.Recovery.Length > 0 {
 		lines = append(lines, "longest wait once a majority was back: "+r.Recovery.String())
+	}
+	if r.Hiccup.Length > 100*time.Millisecond {
+		lines = append(lines, "the machine itself held up the clients for "+r.Hiccup.String())
 	}
 	if r.Kept != "" {
 		lines = append(lines, "disks and logs are in "+r.Kept)
@@ -202,6 +207,7 @@ func (r *run) underLoad(ctx context.Context, described []client.PoolProvider, s 
 	defer close(stop)
 	r.journal.begin()
 	defer r.journal.end()
+	traffic.Go(func() { r.journal.watchMachine(stop) })
 	traffic.Go(func() { s.contend(ctx, stop) })
 	traffic.Go(func() { s.probe(ctx, stop, r.journal) })
 	if r.cluster == nil {

@@ -91,6 +91,7 @@ func (c *cluster) forget(ctx context.Context) {
 	c.must(c.backUp(seat, backup))
 	rejoin := c.cutOff(behind)
 	pause(ctx, c.between(time.Second, 2*time.Second))
+	c.journal.fault("kill %v; only %s will come back", names(own), seat.Name)
 	c.kill(own...)
 	c.harm("roll back", []*pool.Node{seat}, restore)
 	c.cutOff(without(c.pool.Nodes, slices.Concat(own, behind)...))

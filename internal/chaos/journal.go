@@ -26,6 +26,7 @@ const (
 // journal notes what was done to the pool and when, and what went wrong beside wrong answers.
 type journal struct {
 	progress io.Writer
+	hiccup   Stall // watchMachine's alone
 
 	mu         sync.Mutex
 	lines      []string
@@ -118,6 +119,23 @@ func (j *journal) attempt(a client.Attempt) {
 	}
 }
 
+// watchMachine notes the longest time for which this process could not run,
+// until stop is closed. It excuses nothing, but tells a busy machine from a slow pool.
+func (j *journal) watchMachine(stop <-chan struct{}) {
+	const every = 10 * time.Millisecond
+	for {
+		from := time.Now()
+		select {
+		case <-stop:
+			return
+		case <-time.After(every):
+		}
+		if late := time.Since(from) - every; late > j.hiccup.Length {
+			j.hiccup = Stall{Length: late, From: from}
+		}
+	}
+}
+
 // judgeWaits holds every node that was not paused to the limits on its answers.
 func (j *journal) judgeWaits() {
 	for _, a := range j.slow {
@@ -140,7 +158,7 @@ func (j *journal) judgeWaits() {
 // result may be called once the load has ended.
 func (j *journal) result(seed uint64) *Result {
 	j.judgeWaits()
-	r := &Result{Seed: seed, Faults: len(j.faults), Failures: j.failures}
+	r := &Result{Seed: seed, Faults: len(j.faults), Failures: j.failures, Hiccup: j.hiccup}
 	for kind, count := range j.counts {
 		if count > failuresPerKind {
 			r.Failures = append(r.Failures, fmt.Sprintf("%s: %d times in all", kind, count))

@@ -1,0 +1,26 @@
+package e2e
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/chaos"
+)
+
+func TestChaos(t *testing.T) {
+	seeds, duration := uint64(1), 10*time.Second
+	if os.Getenv("AIRPACT_LONG") != "" {
+		seeds, duration = 5, time.Minute
+	}
+	for seed := range seeds {
+		result, err := chaos.Run(t.Context(), chaos.Config{
+			Seed: seed + 1, Duration: duration, Scenario: "peak", Scale: 0.002, Binary: binary(t), Progress: t.Output(),
+		})
+		require.NoError(t, err)
+		require.True(t, result.OK(), "%v", result)
+		require.Positive(t, min(result.Faults, result.Check.Refusals, result.Check.Reads, result.Check.Queries, result.Check.Events), "%v", result)
+	}
+}
