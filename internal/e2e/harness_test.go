@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -86,7 +87,7 @@ func background(t *testing.T, args ...string) *process {
 	}()
 	t.Cleanup(func() {
 		_ = p.interrupt()
-		showOnFailure(t, log.Name())
+		checkLog(t, log.Name())
 	})
 	return p
 }
@@ -101,9 +102,12 @@ func (p *process) interrupt() error {
 	}
 }
 
-func showOnFailure(t *testing.T, path string) {
-	if t.Failed() {
-		text, _ := os.ReadFile(path)
+// checkLog fails the test on a panic or a data race, and shows the log of a failed test.
+func checkLog(t *testing.T, path string) {
+	text, _ := os.ReadFile(path)
+	if at := regexp.MustCompile(`WARNING: DATA RACE|panic: |panic serving|fatal error: `).FindIndex(text); at != nil {
+		t.Errorf("%s:\n%s", path, text[at[0]:min(len(text), at[0]+5000)])
+	} else if t.Failed() {
 		t.Logf("%s ends:\n%s", path, text[max(0, len(text)-2500):])
 	}
 }
@@ -118,7 +122,7 @@ func newPool(t *testing.T, options pool.Options) *pool.Pool {
 	t.Cleanup(func() {
 		for _, n := range p.Nodes {
 			n.Kill()
-			showOnFailure(t, filepath.Join(n.Dir, pool.LogFile))
+			checkLog(t, filepath.Join(n.Dir, pool.LogFile))
 		}
 		require.NoError(t, p.Remove())
 	})

@@ -49,6 +49,8 @@ type Config struct {
 	TLSKey  string `json:"tls_key,omitempty"`
 	// PeerRoutes gives, by a peer's name, an address to dial instead of the charter's.
 	PeerRoutes map[string]string `json:"peer_routes,omitempty"`
+	// RetentionDays is how long closed flights' records are kept; by default 30.
+	RetentionDays uint16 `json:"retention_days,omitempty"`
 	// Founders are the nodes that the provider started with: its book's first
 	// roster. The list is the same at all of its nodes, for the life of the book.
 	Founders []string `json:"founders"`

@@ -294,6 +294,7 @@ func (n *node) openProvider() (err error) {
 	n.provider, err = provider.New(provider.Config{
 		ID: n.config.Provider, Key: n.key, Secret: n.config.Secret, Credentials: n.config.Credentials,
 		Index: n.index, Log: n.indexLog, Book: n.book, Network: n.mesh.Network(mesh.Positions), Now: n.now, Logger: n.log,
+		Retention: time.Duration(n.config.RetentionDays) * 24 * time.Hour,
 	})
 	if err != nil {
 		return err
