@@ -29,10 +29,13 @@ import (
 const (
 	// batchPause spaces batches, to share each barrier and each write to a socket among many changes.
 	batchPause = 20 * time.Millisecond
-	// chunkChanges is how many changes are matched before readers are told and the lock is let go.
+	// chunkChanges is how many changes are matched before their hints are published and the lock is let go.
 	chunkChanges  = 128
 	barrierWait   = 3 * time.Second
 	choreInterval = time.Second
+	// Readers are woken in groups, with a pause between them.
+	wakeGroup, maxWakeGroups = 64, 60
+	wakePause                = time.Millisecond
 )
 
 // Log is the index's replicated log.
@@ -61,6 +64,8 @@ type Feed struct {
 	config Config
 	ring   ring
 	work   chan struct{}
+	// toWake is the dispatcher's list of readers with new hints.
+	toWake []*Reader
 
 	// edits are changes to the book that the table lacks. If stale, it lacks more.
 	editsMu sync.Mutex
@@ -137,10 +142,11 @@ func (f *Feed) Run(ctx context.Context) {
 			return
 		case <-f.work:
 		}
+		began := time.Now()
 		if err := f.dispatch(ctx); err != nil {
 			f.failAll(err)
 		}
-		time.Sleep(batchPause)
+		time.Sleep(batchPause - time.Since(began))
 	}
 }
 
@@ -181,7 +187,22 @@ func (f *Feed) dispatch(ctx context.Context) error {
 	for err == nil && streaming && f.dispatched.Load() < head {
 		f.dispatchChunk(head)
 	}
+	f.wakeReaders()
 	return err
+}
+
+// wakeReaders spreads a crowd over a few tens of milliseconds. Woken all at once,
+// its goroutines would fill the scheduler's queues ahead of the node's writers.
+func (f *Feed) wakeReaders() {
+	group := max(wakeGroup, len(f.toWake)/maxWakeGroups)
+	for i, r := range f.toWake {
+		if r.toWake = false; i > 0 && i%group == 0 {
+			time.Sleep(wakePause)
+		}
+		r.Wake()
+	}
+	clear(f.toWake)
+	f.toWake = f.toWake[:0]
 }
 
 func (f *Feed) dispatchChunk(head uint64) {
@@ -201,7 +222,9 @@ func (f *Feed) dispatchChunk(head uint64) {
 		f.matcher.match(change, f.hint)
 	}
 	for _, r := range f.hinted {
-		r.publish()
+		if r.publish(); !r.toWake {
+			r.toWake, f.toWake = true, append(f.toWake, r)
+		}
 	}
 	clear(f.hinted)
 	f.hinted = f.hinted[:0]

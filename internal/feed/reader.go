@@ -58,6 +58,8 @@ type Reader struct {
 	feed    *Feed
 	options Options
 	ready   chan struct{}
+	// toWake is the dispatcher's: whether the reader is in feed.toWake.
+	toWake bool
 
 	// Guarded by feed.mu: the hints of the chunk being dispatched, and the bound on hints.
 	staged   []hint
@@ -321,7 +323,6 @@ func (r *Reader) publish() {
 	}
 	r.mu.Unlock()
 	r.staged = r.staged[:0]
-	signal(r.ready)
 }
 
 func (r *Reader) fallBehind() {
