@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -108,10 +109,15 @@ func (j *journal) open(list *[]check.Outage, names ...string) (end func()) {
 	}
 }
 
-// attempt sees each attempt of the run's own clients, whose requests are all valid.
-func (j *journal) attempt(a client.Attempt) {
-	switch a.Status {
-	case http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden:
+// planEnd finds, in a request's context, when its plan ends.
+type planEnd struct{}
+
+// attempt sees each attempt of the run's own clients, whose requests are all
+// valid unless they come after their plan's end.
+func (j *journal) attempt(ctx context.Context, a client.Attempt) {
+	end, ends := ctx.Value(planEnd{}).(time.Time)
+	past := ends && a.Done.After(end)
+	if a.Status == http.StatusBadRequest && !past || a.Status == http.StatusUnauthorized || a.Status == http.StatusForbidden {
 		j.fail("valid request rejected", "%s %s at %s, %s: %v", a.Method, a.Path, a.Node, a.Sent.UTC().Format(timeLayout), a.Err)
 	}
 	if a.Done.Sub(a.Sent) > refusalLimit {

@@ -29,9 +29,9 @@ func connect(described client.PoolProvider, recorder *check.Recorder, j *journal
 	var err error
 	p.operator, err = client.New(client.Config{
 		URLs: described.URLs(), Token: credentials.Operator, NoRetry: true, AttemptTimeout: answerLimit + time.Second,
-		OnAttempt: func(_ context.Context, a client.Attempt) {
+		OnAttempt: func(ctx context.Context, a client.Attempt) {
 			a.Node = nodes[a.Node]
-			j.attempt(a)
+			j.attempt(ctx, a)
 		},
 		Transport: recorder.Transport(p.connections, func(r *http.Request) check.Caller {
 			token := strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")

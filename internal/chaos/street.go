@@ -97,9 +97,13 @@ func (s *street) volumes(random *mathrand.Rand) (list []client.Volume) {
 		})
 		cell, start = cell+step, start.Add(slot)
 	}
-	// No request is so late that its flight is wholly in the past.
+	// Few requests are so late that their flight is wholly in the past.
 	list[len(list)-1].End = start.Add(6 * slot)
 	return list
+}
+
+func ending(ctx context.Context, volumes []client.Volume) context.Context {
+	return context.WithValue(ctx, planEnd{}, volumes[len(volumes)-1].End)
 }
 
 func (s *street) details(p *provider, number uint64) []byte {
@@ -142,7 +146,8 @@ func (s *street) act(ctx context.Context, p *place, random *mathrand.Rand) {
 		_, _ = somewhere().Query(ctx, area)
 		return
 	case 2:
-		_, _ = somewhere().Check(ctx, client.FlightRequest{Volumes: s.volumes(random)})
+		volumes := s.volumes(random)
+		_, _ = somewhere().Check(ending(ctx, volumes), client.FlightRequest{Volumes: volumes})
 		return
 	}
 	h, send := s.draw(p, random)
@@ -201,13 +206,15 @@ func (s *street) put(p *place, h *hot, random *mathrand.Rand) request {
 	volumes, priority := s.volumes(random), oneOf(random, 0, 0, 0, 0, 50, 100)
 	if p.raw {
 		commit := client.ReservationRequest{Volumes: volumes, Priority: priority, Key: h.key}
-		return func(ctx context.Context, c *client.Client) error { return p.commit(ctx, c, h, token, commit) }
+		return func(ctx context.Context, c *client.Client) error {
+			return p.commit(ending(ctx, volumes), c, h, token, commit)
+		}
 	}
 	plan := client.FlightRequest{
 		Volumes: volumes, Priority: priority, DelayUpToS: oneOf(random, 0, 0, 0, 20.0), Details: s.details(p.provider, random.Uint64()),
 	}
 	return p.onFlight(h, func(c *client.Client, ctx context.Context, id string) (*client.Flight, error) {
-		return c.Change(ctx, id, token, plan)
+		return c.Change(ending(ctx, volumes), id, token, plan)
 	})
 }
 
