@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 )
@@ -164,24 +165,24 @@ func (w *worker) judgeEvents(r *reader, own map[string]*subscription, start int6
 			}
 		}
 	}
-	judgeOne := func(id string, s *subscription) {
-		if s != nil && len(s.areas) == 1 {
-			what := lazy(func() string { return fmt.Sprintf("for subscription %q, %v", id, what) })
-			w.probe.aim(s.areas[0])
-			w.judgeDeliveries(byID[id], what)
-			w.judgeGaps(byID[id], span{max(start, s.due.from), min(reached, s.due.to)}, what)
+	ids := strings.Split(r.filter, ",")
+	if r.filter == "" {
+		ids = slices.Collect(maps.Keys(own))
+	}
+	// One stream may carry all of a provider's subscriptions, so they share the cores too.
+	each(w.judge, slices.Collect(slices.Chunk(ids, subscriptionsPerTask)), func(w *worker, ids []string) {
+		for _, id := range ids {
+			if s := own[id]; s != nil && len(s.areas) == 1 {
+				what := lazy(func() string { return fmt.Sprintf("for subscription %q, %v", id, what) })
+				w.probe.aim(s.areas[0])
+				w.judgeDeliveries(byID[id], what)
+				w.judgeGaps(byID[id], span{max(start, s.due.from), min(reached, s.due.to)}, what)
+			}
 		}
-	}
-	if r.filter != "" {
-		for id := range strings.SplitSeq(r.filter, ",") {
-			judgeOne(id, own[id])
-		}
-		return
-	}
-	for id, s := range own {
-		judgeOne(id, s)
-	}
+	})
 }
+
+const subscriptionsPerTask = 100
 
 // judgeSequence checks order and uniqueness, and returns a time before which
 // every change precedes the last event.
