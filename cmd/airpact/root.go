@@ -35,6 +35,15 @@ func rootCommand() *cobra.Command {
 		backupCommand(),
 		restoreCommand(),
 	)
+	group("Fly",
+		flyCommand(),
+		checkCommand(),
+		flightsCommand(),
+		cancelCommand(),
+		queryCommand(),
+		watchCommand(),
+		statusCommand(),
+	)
 	group("Measure and test",
 		benchCommand(),
 		chaosCommand(),

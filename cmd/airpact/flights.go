@@ -1,0 +1,116 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/airpact/airpact/client"
+)
+
+func flightsCommand() *cobra.Command {
+	var o operator
+	cmd := &cobra.Command{
+		Use:               "flights [ID]",
+		Short:             "List your flights, or show one with its details",
+		Args:              cobra.MaximumNArgs(1),
+		ValidArgsFunction: o.completeFlights,
+	}
+	all := cmd.Flags().Bool("all", false, "also list flights that have ended or been cancelled")
+	return o.mapCommand(cmd, func(ctx context.Context, args []string) error {
+		if len(args) > 0 {
+			flight, err := o.client.Flight(ctx, args[0])
+			if err != nil {
+				return err
+			}
+			return o.showFlight(flight)
+		}
+		flights, err := o.listFlights(ctx, !*all)
+		if err != nil {
+			return err
+		}
+		return o.show(client.FlightList{Flights: flights}, func(f *features) { f.addFlights(flights...) }, func() { o.flightTable(flights) })
+	})
+}
+
+func (o *operator) flightTable(flights []client.Flight) {
+	if len(flights) == 0 {
+		o.sayf("You have no such flights. 'airpact fly' files one.")
+		return
+	}
+	slices.SortStableFunc(flights, func(a, b client.Flight) int { return extentOf(a.Volumes).start.Compare(extentOf(b.Volumes).start) })
+	rows := [][]string{{"FLIGHT", "STATE", "PRIORITY", "FROM", "UNTIL", "ALTITUDE", "CUSTODIAN", "FLAGS"}}
+	for _, f := range flights {
+		rows = append(rows, slices.Concat([]string{f.ID, f.State, strconv.Itoa(f.Priority)}, extentOf(f.Volumes).cells(),
+			[]string{f.Custodian, flagReasons(f.Flags, f.HandoffOverdue)}))
+	}
+	o.table(rows)
+}
+
+func flagReasons(flags []client.Flag, handoffOverdue string) string {
+	var reasons []string
+	for _, flag := range flags {
+		reasons = append(reasons, flag.Reason)
+	}
+	if handoffOverdue != "" {
+		reasons = append(reasons, "handoff to "+handoffOverdue+" overdue")
+	}
+	slices.Sort(reasons)
+	return strings.Join(slices.Compact(reasons), ", ")
+}
+
+func (o *operator) showFlight(flight *client.Flight) error {
+	return o.show(flight, func(f *features) { f.addFlights(*flight) }, func() {
+		cells := extentOf(flight.Volumes).cells()
+		rows := [][]string{
+			{"Flight", flight.ID}, {"State", flight.State}, {"Reservation", flight.Reservation}, {"Priority", strconv.Itoa(flight.Priority)},
+			{"From", cells[0]}, {"Until", cells[1]}, {"Altitude", cells[2]}, {"Volumes", strconv.Itoa(len(flight.Volumes))}, {"Custodian", flight.Custodian},
+		}
+		if flight.DelayS > 0 {
+			rows = append(rows, []string{"Delayed", fmt.Sprintf("depart %v later than you asked", inSeconds(flight.DelayS))})
+		}
+		for _, leg := range flight.Legs {
+			rows = append(rows, []string{"Leg", leg.Region + " from " + utc(leg.Start)})
+		}
+		for _, id := range flight.Outranks {
+			rows = append(rows, []string{"Outranks", id})
+		}
+		for _, flag := range flight.Flags {
+			rows = append(rows, []string{"Flag", flag.Reason + ": " + flag.Reservation})
+		}
+		if flight.HandoffOverdue != "" {
+			rows = append(rows, []string{"Flag", flagReasons(nil, flight.HandoffOverdue)})
+		}
+		if len(flight.Details) > 0 {
+			rows = append(rows, []string{"Details", string(flight.Details)})
+		}
+		o.table(rows)
+	})
+}
+
+func cancelCommand() *cobra.Command {
+	var o operator
+	return o.command(&cobra.Command{
+		Use:               "cancel ID...",
+		Short:             "Cancel flights, and free their sky",
+		Args:              cobra.MinimumNArgs(1),
+		ValidArgsFunction: o.completeFlights,
+	}, func(ctx context.Context, ids []string) error {
+		var failures []error
+		for _, id := range ids {
+			flight, err := o.client.Cancel(ctx, id)
+			if err == nil {
+				err = o.show(flight, nil, func() { o.sayf("%s is %s.", flight.ID, flight.State) })
+			}
+			if err != nil {
+				failures = append(failures, fmt.Errorf("%s: %w", id, err))
+			}
+		}
+		return errors.Join(failures...)
+	})
+}

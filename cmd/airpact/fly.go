@@ -1,0 +1,170 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/paulmach/orb/geojson"
+	"github.com/spf13/cobra"
+
+	"github.com/airpact/airpact/client"
+)
+
+const planHelp = `FILE is a QGroundControl .plan, a Mission Planner .waypoints, KML, GeoJSON, or JSON
+with "volumes" as the API takes it; - is standard input. Altitudes are metres above
+the WGS84 ellipsoid. If a route leaves something unknown, the error lists the flags
+that supply it. The exit status is 1 if the plan is blocked.`
+
+var errBlocked = errors.New("the plan is blocked, and nothing was reserved")
+
+func flyCommand() *cobra.Command {
+	var (
+		o    operator
+		plan planFlags
+	)
+	cmd := &cobra.Command{
+		Use:   "fly [FILE]",
+		Short: "File a flight, from a plan file or waypoints",
+		Long:  "File a flight, and print its clearance or what blocks it.\n\n" + planHelp,
+		Example: `  airpact fly --via=-97.05,38.50,520 --via=-96.95,38.55,520 --speed 20 --depart +5m
+  airpact fly survey.plan --id survey-1 --geoid -28 --climb 3 --delay-up-to 10m`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	id := cmd.Flags().String("id", "", "your own name for the flight; by default a new one")
+	replace := cmd.Flags().Bool("replace", false, "change the plan of the flight with this --id")
+	_ = cmd.RegisterFlagCompletionFunc("id", o.completeFlights)
+	plan.register(cmd)
+	return o.mapCommand(cmd, func(ctx context.Context, args []string) error {
+		request, err := plan.request(args)
+		switch {
+		case err != nil:
+			return err
+		case *replace && *id == "":
+			return errors.New("--replace needs the flight's --id")
+		case *id == "":
+			*id = "flight-" + strings.ToLower(rand.Text()[:10])
+		}
+		flight, err := o.file(ctx, *id, *replace, request)
+		if errors.Is(err, client.ErrOutcomeUnknown) {
+			repeat := "--id " + *id
+			if !plan.route.Depart.IsZero() {
+				repeat += " --depart " + plan.route.Depart.UTC().Format(time.RFC3339Nano)
+			}
+			return fmt.Errorf("%w\nThe flight may be filed. To find out, run the same command with %s", err, repeat)
+		}
+		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusConflict {
+			return errors.Join(o.showObstacles(refusal, &refusal.Obstacles, request, false), fmt.Errorf("%s was not cleared: %w", *id, err))
+		} else if err != nil {
+			return err
+		}
+		return o.showFlight(flight)
+	})
+}
+
+func (o *operator) file(ctx context.Context, id string, replace bool, request client.FlightRequest) (*client.Flight, error) {
+	if !replace {
+		return o.client.File(ctx, id, request)
+	}
+	old, err := o.client.Flight(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	if request.Details == nil {
+		request.Details = old.Details
+	}
+	return o.client.Change(ctx, id, old.Token, request)
+}
+
+func checkCommand() *cobra.Command {
+	var (
+		o    operator
+		plan planFlags
+	)
+	cmd := &cobra.Command{
+		Use:     "check [FILE]",
+		Short:   "Show what would block a flight, and its earliest clear departure",
+		Long:    "Judge a plan as 'fly' would, and reserve nothing.\n\n" + planHelp,
+		Example: `  airpact check --via=-97.05,38.50,520 --via=-96.95,38.55,520 --speed 20 --depart +5m`,
+		Args:    cobra.MaximumNArgs(1),
+	}
+	plan.register(cmd)
+	return o.mapCommand(cmd, func(ctx context.Context, args []string) error {
+		request, err := plan.request(args)
+		if err != nil {
+			return err
+		}
+		found, err := o.client.Check(ctx, request)
+		if err != nil {
+			return err
+		}
+		delay := found.EarliestDelayS
+		cleared := len(found.Conflicts) == 0 && len(found.ClosedRegions) == 0 && delay != nil && *delay <= request.DelayUpToS
+		if err := o.showObstacles(found, found, request, cleared); err != nil || cleared {
+			return err
+		}
+		return errBlocked
+	})
+}
+
+// showObstacles prints answer, in which found is what stands in the way of request.
+func (o *operator) showObstacles(answer any, found *client.Obstacles, request client.FlightRequest, cleared bool) error {
+	return o.show(answer, func(f *features) {
+		f.addVolumes(request.Volumes, geojson.Properties{"kind": "plan"})
+		f.addReservations(found.Conflicts)
+	}, func() {
+		cells := extentOf(request.Volumes).cells()
+		o.sayf("The plan has %d volumes, from %s until %s, at %s.", len(request.Volumes), cells[0], cells[1], cells[2])
+		if len(found.Conflicts) > 0 {
+			o.table(conflictRows(found))
+		}
+		for _, region := range found.ClosedRegions {
+			o.sayf("The region of %s is closed to it.", region)
+		}
+		switch delay := found.EarliestDelayS; {
+		case cleared && *delay == 0:
+			o.sayf("It is clear.")
+		case cleared:
+			o.sayf("It is clear after a delay of %v.", inSeconds(*delay))
+		case delay != nil:
+			o.sayf("The earliest clear departure is %v later. To take it: fly with --delay-up-to %v", inSeconds(*delay).Round(time.Millisecond), inSeconds(math.Ceil(*delay)))
+		default:
+			o.sayf("No clear departure was found. Try another altitude, route or day.")
+		}
+	})
+}
+
+// conflictRows gives the times at which each conflict meets the plan.
+func conflictRows(found *client.Obstacles) [][]string {
+	meetings := map[string][]client.Volume{}
+	for _, m := range found.Meetings {
+		meetings[m.Reservation] = append(meetings[m.Reservation], client.Volume{Start: m.Start, End: m.End})
+	}
+	rows := [][]string{{"CONFLICT", "KIND", "PROVIDER", "PRIORITY", "MEETS FROM", "UNTIL", "ITS ALTITUDE"}}
+	for _, r := range found.Conflicts {
+		e := extentOf(r.Volumes)
+		if met := extentOf(meetings[r.ID]); !met.end.IsZero() {
+			e.start, e.end = met.start, met.end
+		}
+		rows = append(rows, append([]string{r.ID, r.Kind, r.Provider, fmt.Sprint(r.Priority)}, e.cells()...))
+	}
+	return rows
+}
+
+func (o *operator) listFlights(ctx context.Context, live bool) ([]client.Flight, error) {
+	flights := []client.Flight{}
+	for query := (url.Values{"live": {fmt.Sprint(live)}}); ; {
+		var page client.FlightList
+		err := o.client.Do(ctx, client.Request{Method: http.MethodGet, Path: "/v1/flights?" + query.Encode()}, &page)
+		if flights = append(flights, page.Flights...); err != nil || page.Next == "" {
+			return flights, err
+		}
+		query.Set("page", page.Next)
+	}
+}

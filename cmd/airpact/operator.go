@@ -1,0 +1,185 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/pool"
+)
+
+// operatorPatience is how long a command tries other nodes: enough for an election and one lost attempt.
+const operatorPatience = 8 * time.Second
+
+// operator is what the operator commands share: whom they call, and how they print.
+type operator struct {
+	printer
+	dir, provider, role string
+	urls                []string
+	tokenFile, caFile   string
+	client              *client.Client
+}
+
+// command adds the shared flags to cmd, and makes it run with a client.
+func (o *operator) command(cmd *cobra.Command, run func(ctx context.Context, args []string) error) *cobra.Command {
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.BoolVar(&o.asJSON, "json", false, "print JSON")
+	flags.StringVar(&o.dir, "dir", cmp.Or(os.Getenv("AIRPACT_DIR"), pool.DefaultDir), "a local pool's folder ($AIRPACT_DIR)")
+	flags.StringVar(&o.provider, "provider", os.Getenv("AIRPACT_PROVIDER"), "which of its providers to use; by default the first ($AIRPACT_PROVIDER)")
+	flags.StringVar(&o.role, "as", "operator", "which of its credentials to use: operator, emergency or provider")
+	flags.StringSliceVar(&o.urls, "url", strings.FieldsFunc(os.Getenv("AIRPACT_URL"), isComma), "nodes of your provider, in place of a local pool ($AIRPACT_URL)")
+	flags.StringVar(&o.tokenFile, "token-file", "", "a file with your credential (or set $AIRPACT_TOKEN)")
+	flags.StringVar(&o.caFile, "ca", "", "a PEM file of certificates to trust in place of the system's")
+	_ = cmd.MarkFlagDirname("dir")
+	_ = cmd.RegisterFlagCompletionFunc("provider", o.completeProviders)
+	_ = cmd.RegisterFlagCompletionFunc("as", cobra.FixedCompletions([]string{"operator", "emergency", "provider"}, cobra.ShellCompDirectiveNoFileComp))
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		o.out = cmd.OutOrStdout()
+		if len(o.urls) > 0 && slices.ContainsFunc([]string{"dir", "provider", "as"}, flags.Changed) {
+			return errors.New("--dir, --provider and --as are for a local pool, but --url or AIRPACT_URL names other nodes")
+		}
+		err := o.connect()
+		if err == nil {
+			defer o.client.Close()
+			err = run(cmd.Context(), args)
+		}
+		return o.explain(err)
+	}
+	return cmd
+}
+
+// mapCommand is command for those that can also print GeoJSON.
+func (o *operator) mapCommand(cmd *cobra.Command, run func(ctx context.Context, args []string) error) *cobra.Command {
+	cmd.Flags().BoolVar(&o.asGeoJSON, "geojson", false, "print GeoJSON, with a feature for each volume")
+	o.command(cmd, run).MarkFlagsMutuallyExclusive("json", "geojson")
+	return cmd
+}
+
+func isComma(r rune) bool { return r == ',' }
+
+func (o *operator) connect() error {
+	config, err := o.config()
+	if err == nil {
+		config.RetryFor = operatorPatience
+		o.client, err = client.New(config)
+	}
+	return err
+}
+
+// config never pairs a local pool's credential with a node that the pool does not list.
+func (o *operator) config() (config client.Config, err error) {
+	config = client.Config{URLs: o.urls, Token: os.Getenv("AIRPACT_TOKEN")}
+	if o.tokenFile != "" {
+		token, err := os.ReadFile(o.tokenFile)
+		if config.Token = strings.TrimSpace(string(token)); err != nil || config.Token == "" {
+			return config, fmt.Errorf("--token-file: %w", cmp.Or(err, errors.New("it is empty")))
+		}
+	}
+	if len(o.urls) > 0 {
+		config.TLS, err = trustOnly(o.caFile)
+		return config, err
+	}
+	local, err := o.localPool()
+	if err != nil {
+		return config, err
+	}
+	i := slices.IndexFunc(local.Providers, func(p client.PoolProvider) bool { return o.provider == "" || p.ID == o.provider })
+	if i < 0 {
+		return config, fmt.Errorf("--provider: the pool has no %q, only %s", o.provider, strings.Join(providerIDs(local), ", "))
+	}
+	p := local.Providers[i]
+	token, known := map[string]string{"operator": p.Credentials.Operator, "emergency": p.Credentials.Emergency, "provider": p.Credentials.Provider}[o.role]
+	if !known {
+		return config, errors.New("--as must be operator, emergency or provider")
+	}
+	return client.Config{URLs: p.URLs(), Token: cmp.Or(config.Token, token), TLS: p.TLS()}, nil
+}
+
+func trustOnly(caFile string) (*tls.Config, error) {
+	if caFile == "" {
+		return nil, nil
+	}
+	roots := x509.NewCertPool()
+	if pem, err := os.ReadFile(caFile); err != nil || !roots.AppendCertsFromPEM(pem) {
+		return nil, fmt.Errorf("--ca: %w", cmp.Or(err, errors.New("it holds no PEM certificate")))
+	}
+	return &tls.Config{RootCAs: roots}, nil
+}
+
+func (o *operator) localPool() (*client.Pool, error) {
+	local, err := client.ReadPool(filepath.Join(o.dir, pool.File))
+	if errors.Is(err, os.ErrNotExist) {
+		err = fmt.Errorf("no pool is in %s: start one with 'airpact demo' or 'airpact up', name its folder with --dir, or name your provider's nodes with --url", o.dir)
+	}
+	return local, err
+}
+
+func providerIDs(local *client.Pool) (ids []string) {
+	for _, p := range local.Providers {
+		ids = append(ids, p.ID)
+	}
+	return ids
+}
+
+// explain adds what to do next. An error may quote a file or a node, so it is made plain too.
+func (o *operator) explain(err error) error {
+	if err == nil {
+		return nil
+	}
+	hint := ""
+	dial, _ := errors.AsType[*net.OpError](err)
+	switch status := client.StatusOf(err); {
+	case status == http.StatusUnauthorized:
+		hint = "Set AIRPACT_TOKEN, or --token-file, to a credential from this provider."
+	case status == http.StatusForbidden && len(o.urls) == 0:
+		hint = "In a local pool, '--as emergency' may use priorities up to 100."
+	case status == http.StatusPreconditionRequired:
+		hint = "Add --replace to change that flight's plan, or choose another --id."
+	case status == http.StatusServiceUnavailable, dial != nil && dial.Op == "dial":
+		hint = "'airpact status' shows which nodes are running."
+	}
+	lines := strings.Split(strings.TrimSpace(err.Error()+"\n"+hint), "\n")
+	for i := range lines {
+		lines[i] = plain(lines[i])
+	}
+	return errors.New(strings.Join(lines, "\n"))
+}
+
+func (o *operator) completeProviders(*cobra.Command, []string, string) ([]string, cobra.ShellCompDirective) {
+	local, err := o.localPool()
+	if err != nil {
+		return nil, cobra.ShellCompDirectiveError
+	}
+	return providerIDs(local), cobra.ShellCompDirectiveNoFileComp
+}
+
+// completeFlights offers the live flights that it can list in the time that a shell's user will wait.
+func (o *operator) completeFlights(cmd *cobra.Command, _ []string, typed string) (ids []string, _ cobra.ShellCompDirective) {
+	if o.connect() != nil {
+		return nil, cobra.ShellCompDirectiveError
+	}
+	defer o.client.Close()
+	ctx, cancel := context.WithTimeout(cmd.Context(), 2*time.Second)
+	defer cancel()
+	flights, _ := o.listFlights(ctx, true)
+	for _, flight := range flights {
+		if strings.HasPrefix(flight.ID, typed) {
+			ids = append(ids, cobra.CompletionWithDesc(plain(flight.ID), plain(flight.State)))
+		}
+	}
+	return ids, cobra.ShellCompDirectiveNoFileComp
+}

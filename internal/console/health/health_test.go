@@ -1,0 +1,65 @@
+package health
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/replica/core"
+)
+
+// account is that of a provider's seat in a healthy pool of a, b and c, which a leads.
+func account(provider string) client.Status {
+	s := client.Status{Provider: provider, Leader: "a-1"}
+	s.Index = client.LogStatus{Commit: 100, Checkpoint: &client.Checkpoint{Index: 90, Hash: "same", AgeS: 1}}
+	for _, party := range []string{"a", "b", "c"} {
+		s.Index.Peers = append(s.Index.Peers, client.Peer{Party: party, Node: party + "-1", Heard: true, Agrees: true, Commit: 100})
+	}
+	return s
+}
+
+func TestJudge(t *testing.T) {
+	conflict := []client.Alarm{{Kind: core.AlarmConflict, Party: "c"}}
+	for name, test := range map[string]struct {
+		edit func(a, b *client.LogStatus)
+		want [3]string
+	}{
+		"healthy": {func(_, _ *client.LogStatus) {}, [3]string{Agrees, Agrees, Agrees}},
+		"dead": {func(a, b *client.LogStatus) {
+			a.Peers[2], b.Peers[2] = client.Peer{Party: "c"}, client.Peer{Party: "c"}
+		}, [3]string{Agrees, Agrees, Silent}},
+		"slow":             {func(a, b *client.LogStatus) { a.Peers[2].Agrees, b.Peers[2].Agrees = false, false }, [3]string{Agrees, Agrees, Lagging}},
+		"stale checkpoint": {func(a, b *client.LogStatus) { a.Checkpoint.AgeS, b.Checkpoint.AgeS = 60, 60 }, [3]string{Lagging, Lagging, Lagging}},
+		"another state": {func(a, b *client.LogStatus) {
+			a.Alarms, a.Peers[2].Agrees, b.Peers[2].Agrees = conflict, false, false
+		}, [3]string{Agrees, Agrees, Disagrees}},
+		"repaired":   {func(a, _ *client.LogStatus) { a.Alarms = conflict }, [3]string{Agrees, Agrees, Agrees}},
+		"two hashes": {func(a, _ *client.LogStatus) { a.Checkpoint.Hash = "other" }, [3]string{Disagrees, Disagrees, Agrees}},
+		"fork":       {func(_, b *client.LogStatus) { b.Alarms = []client.Alarm{{Kind: core.AlarmFork}} }, [3]string{Agrees, Disagrees, Agrees}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := account("a"), account("b")
+			test.edit(&a.Index, &b.Index)
+			pool := Judge(a, b)
+			for i, want := range test.want {
+				require.Equal(t, want, pool.Providers[i].State, pool.Providers[i].ID)
+				require.Equal(t, i == 0, pool.Providers[i].Leads)
+			}
+			require.Equal(t, test.want == [3]string{Agrees, Agrees, Agrees}, pool.Agreed)
+		})
+	}
+}
+
+func TestLagIsKnownOnlyOfSeatsThatAreHeard(t *testing.T) {
+	a := account("a")
+	a.Index.Peers[1].Commit, a.Index.Peers[2].Heard = 60, false
+	pool := Judge(a)
+	require.EqualValues(t, 40, *pool.Providers[1].Behind)
+	require.Nil(t, pool.Providers[2].Behind)
+}
+
+func TestNoAccountIsNoAgreement(t *testing.T) {
+	require.False(t, Judge().Agreed)
+	require.False(t, Judge(client.Status{}).Agreed)
+}
