@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/node"
 	"github.com/airpact/airpact/internal/pool"
 )
 
@@ -162,4 +164,33 @@ func requireNoMajority(t *testing.T, n *pool.Node) {
 	})
 	_, err = c.Query(t.Context(), plan(1).Volumes[0].Area())
 	require.Equal(t, http.StatusServiceUnavailable, client.StatusOf(err), "%s answered %v", n.Name, err)
+}
+
+func TestPowerLossWaitsForEverySeatUnlessDisksAreTrusted(t *testing.T) {
+	p := startPool(t, pool.Options{Nodes: 1, Regions: pool.Larkmoor()[:3]})
+	clients := operators(t, p.Describe())
+	flight := file(t, clients["halden"], 1)
+	for _, n := range p.Nodes {
+		n.Kill()
+		require.NoError(t, node.RemoveMarks(n.Dir))
+	}
+
+	back := p.Nodes[:2]
+	for _, n := range back {
+		require.NoError(t, n.Start())
+	}
+	for _, n := range back {
+		awaitStatus(t, clients[n.Provider], n.Name+" names what it waits for", func(s *client.Status) bool {
+			require.False(t, s.Ready)
+			return strings.Contains(s.Index.Waiting, "halden-1")
+		})
+		requireNoMajority(t, n)
+	}
+
+	for _, n := range back {
+		n.Args = []string{"--trust-disk"}
+		require.NoError(t, n.Restart())
+	}
+	require.NoError(t, pool.WaitReady(patient(t), back...))
+	requireBlocks(t, flight, clients["corvid"])
 }

@@ -280,7 +280,7 @@ func (n *node) openIndex() (err error) {
 	}
 	// The feed watches the log's replay, so that readers can resume across a restart.
 	log := new(struct{ *replica.Replica })
-	n.feed = feed.New(feed.Config{Index: log, Book: n.book, Now: n.index.Now, Render: api.AppendReservation, Logger: n.log})
+	n.feed = feed.New(feed.Config{Index: log, Book: n.book, Now: n.index.Now, Clock: n.now, Render: api.AppendReservation, Logger: n.log})
 	n.feed.Follow(n.index)
 	n.indexLog, err = n.openLog("index", replica.Config{
 		Group: IndexGroup(n.charters.First.Pool), Dir: n.path(IndexDir), Network: n.mesh.Network(mesh.Index),
