@@ -19,9 +19,18 @@ func (q *queue[T]) push(items ...T) {
 	if len(items) == 0 {
 		return
 	}
+	q.hold(items...)
+	q.wake()
+}
+
+// hold adds items that can wait for the next push or wake.
+func (q *queue[T]) hold(items ...T) {
 	q.mu.Lock()
 	q.items = append(q.items, items...)
 	q.mu.Unlock()
+}
+
+func (q *queue[T]) wake() {
 	select {
 	case q.ready <- struct{}{}:
 	default:

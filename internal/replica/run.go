@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,12 +33,14 @@ type run struct {
 	prepares chan *ledger.Entry
 	serving  chan struct{} // a slot for each snapshot being sent
 
-	mu       sync.Mutex
-	core     *core.Core
-	stopped  bool
-	timer    *time.Timer
-	wakeAt   time.Duration
-	barriers []*barrier // by round
+	mu         sync.Mutex
+	core       *core.Core
+	stopped    bool
+	timer      *time.Timer
+	wakeAt     time.Duration
+	writesHeld bool
+	wroteAt    time.Duration
+	barriers   []*barrier // by round
 }
 
 // task is one step for the goroutine that owns the machine.
@@ -93,7 +96,7 @@ func (u *run) with(event func(*core.Core)) bool {
 
 func (u *run) dispatch(out *core.Output, t time.Duration) {
 	defer out.Clear()
-	u.writes.push(out.Writes...)
+	u.dispatchWrites(out.Writes, t)
 	for _, s := range out.Sends {
 		u.r.cfg.Network.Send(s.To, ledger.Encode(s.Envelope))
 	}
@@ -103,7 +106,10 @@ func (u *run) dispatch(out *core.Output, t time.Duration) {
 		}
 	}
 	for _, e := range out.Apply {
-		u.applies.push(task{entry: e})
+		u.applies.hold(task{entry: e})
+	}
+	if len(out.Apply) > 0 {
+		u.applies.wake()
 	}
 	if out.Certified != nil || out.Fetch != nil {
 		u.applies.push(task{certified: out.Certified, fetch: out.Fetch})
@@ -122,6 +128,20 @@ func (u *run) dispatch(out *core.Output, t time.Duration) {
 	if u.wakeAt == 0 || out.WakeAt < u.wakeAt {
 		u.wakeAt = out.WakeAt
 		u.timer.Reset(out.WakeAt - t)
+	}
+}
+
+// gatherWrites is how long writes that need no sync, which no one waits for, are left to gather.
+const gatherWrites = 40 * time.Millisecond
+
+func (u *run) dispatchWrites(writes []core.Write, t time.Duration) {
+	if len(writes) > 0 {
+		u.writes.hold(writes...)
+		u.writesHeld = true
+	}
+	if u.writesHeld && (t-u.wroteAt > gatherWrites || slices.ContainsFunc(writes, func(w core.Write) bool { return w.Sync })) {
+		u.writes.wake()
+		u.writesHeld, u.wroteAt = false, t
 	}
 }
 

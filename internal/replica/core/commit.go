@@ -10,7 +10,17 @@ func (c *Core) commitTo(index uint64) {
 	c.out.Apply = append(c.out.Apply, c.log.between(c.commit, index)...)
 	c.commit = index
 	c.follower.advancedAt = c.now
-	c.oweWhere(func(p *peer) bool { return p.status.GetWitness() })
+	for _, p := range c.peers.list {
+		for len(p.batches) > 0 && p.batches[0] <= index {
+			p.batches = p.batches[1:]
+			p.owe(atOnce)
+		}
+		if p.status.GetWitness() && p.party == c.peers.party {
+			p.owe(eventually)
+		} else if p.status.GetWitness() {
+			p.owe(soon)
+		}
+	}
 }
 
 // commitByAcks applies Raft's commit rule at every seat and not only at the

@@ -137,7 +137,7 @@ func (c *Core) Receive(from string, env *wire.Envelope) {
 		return
 	}
 	if !c.alive(p) {
-		p.owed = true
+		p.owe(soon)
 	}
 	p.heardAt = c.now
 	if env.Election != nil {
@@ -239,8 +239,9 @@ func (c *Core) Flush() *Output {
 	c.seal()
 	c.lead()
 	c.commitByAcks()
+	tick := c.tick()
 	c.advanceReads()
-	c.sendAll()
+	c.sendAll(tick)
 	return &c.out
 }
 
@@ -250,7 +251,9 @@ func (c *Core) beat() {
 	c.out.WakeAt = c.beatAt
 	c.peers.stale = true
 	for _, p := range c.peers.list {
-		p.owed = p.owed || c.now-p.sentAt >= c.timing.heartbeat/2
+		if c.now-p.sentAt >= c.timing.heartbeat/2 {
+			p.owe(soon)
+		}
 	}
 	c.alarms = slices.DeleteFunc(c.alarms, func(a Alarm) bool { return c.now > a.until })
 	c.beatTiming()

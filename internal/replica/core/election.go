@@ -86,7 +86,7 @@ func (c *Core) setLeader(proof *wire.Election, leader *peer) {
 	e.proof, e.leader, e.distrustUntil, e.attempts = proof, leader, 0, 0
 	e.campaignAt = max(e.campaignAt, c.now+2*c.timing.trip)
 	c.Logger.Info("new leader", "leader", proof.Node, "term", proof.Term)
-	c.oweWhere(func(*peer) bool { return true })
+	c.oweEveryone()
 	c.intake.reset()
 	c.proposer.resend = true
 }
@@ -133,7 +133,7 @@ func (c *Core) Resign(reason string) {
 		c.Logger.Info("giving up the lead", "reason", reason)
 		c.election.abstainUntil = c.now + 3*c.timing.timeout
 		c.restartRaft()
-		c.oweWhere(func(*peer) bool { return true })
+		c.oweEveryone()
 	}
 }
 
@@ -142,7 +142,7 @@ func (c *Core) watchLeader() {
 	e := &c.election
 	if led := c.led(); led != e.wasLed {
 		e.wasLed = led
-		c.oweWhere(func(*peer) bool { return true })
+		c.oweEveryone()
 		if led {
 			c.proposer.resend = true
 		} else {

@@ -1,12 +1,39 @@
 package core
 
 import (
+	"time"
+
 	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/replica/wire"
 )
 
-// envelope returns the message being put together for a peer, with room for more bytes.
+// urgency says how soon a peer must hear from this node. Messages cost far more
+// than what they carry, so only those that a proposer waits for go at once, and
+// the rest share a tick.
+type urgency uint8
+
+const (
+	never      urgency = iota
+	eventually         // no one is known to wait: at a tick, after a silence of several
+	soon               // a reader may wait: at the next tick
+	atOnce             // a proposer waits
+)
+
+// silentTicks is how long a peer is left without what is owed it eventually.
+const silentTicks = 5
+
+func (p *peer) owe(u urgency) { p.owed = max(p.owed, u) }
+
+// envelope returns the message being put together for a peer, with room for
+// more bytes, and has it sent at once.
 func (c *Core) envelope(p *peer, bytes int) *wire.Envelope {
+	env := c.draft(p, bytes)
+	p.owe(atOnce)
+	return env
+}
+
+// draft is envelope for what can wait.
+func (c *Core) draft(p *peer, bytes int) *wire.Envelope {
 	if p.out != nil && p.outBytes > 0 && p.outBytes+bytes > maxMessageBytes {
 		c.post(p)
 	}
@@ -17,16 +44,46 @@ func (c *Core) envelope(p *peer, bytes int) *wire.Envelope {
 	return p.out
 }
 
-// sendAll sends each peer its envelope. A status rides on any that goes anyway.
-func (c *Core) sendAll() {
+// tick reports whether what can wait should go now, and if so starts any read
+// round that is wanted. After a quiet spell, that is at once.
+func (c *Core) tick() bool {
+	due := c.now + time.Hour
+	if c.reads.wanted {
+		due = 0
+	}
 	for _, p := range c.peers.list {
-		c.feedPeer(p)
-		if p.owed && !c.talksTo(p) {
-			p.owed = false
+		if p.owed != never && p.out == nil && !c.talksTo(p) {
+			p.owed = never
 		}
-		if p.out != nil || (p.owed && c.paced(p.sentAt)) {
-			c.envelope(p, 0)
+		if p.owed == soon || p.owed == eventually {
+			due = min(due, c.dueAt(p))
+		}
+	}
+	if due = max(due, c.peers.tickAt+c.timing.tick); c.now < due {
+		c.out.wake(due)
+		return false
+	}
+	c.peers.tickAt = c.now
+	c.startRound()
+	return true
+}
+
+func (c *Core) dueAt(p *peer) time.Duration {
+	if p.owed == eventually {
+		return p.sentAt + silentTicks*c.timing.tick
+	}
+	return 0
+}
+
+// sendAll sends the envelopes that are due. A status rides on each.
+func (c *Core) sendAll(tick bool) {
+	for _, p := range c.peers.list {
+		due := p.owed == atOnce || (tick && p.owed != never && c.now >= c.dueAt(p))
+		if c.feedPeer(p, due); due || p.owed == atOnce {
+			c.draft(p, 0)
 			c.post(p)
+		} else if tick && p.owed != never {
+			c.out.wake(max(c.dueAt(p), c.now+c.timing.tick))
 		}
 	}
 }
@@ -36,7 +93,7 @@ func (c *Core) talksTo(p *peer) bool { return p.contact || c.now < p.listenUntil
 func (c *Core) post(p *peer) {
 	if c.talksTo(p) {
 		p.out.Status = c.statusFor(p)
-		p.owed, p.sentAt = false, c.now
+		p.sentAt = c.now
 	}
 	if proof := c.election.proof; proof != nil && p.status.GetLeaderTerm() < proof.Term {
 		if len(p.out.Raft) > 0 || c.every(&p.proofSentAt, c.timing.trip) {
@@ -44,7 +101,7 @@ func (c *Core) post(p *peer) {
 		}
 	}
 	c.out.Sends = append(c.out.Sends, Send{To: p.name, Envelope: p.out})
-	p.out, p.outBytes = nil, 0
+	p.out, p.outBytes, p.owed = nil, 0, never
 }
 
 func (c *Core) statusFor(p *peer) *wire.Status {
@@ -71,7 +128,8 @@ func (c *Core) onStatus(p *peer, s *wire.Status) {
 		return
 	}
 	if s.Boot != old.GetBoot() {
-		p.owed, p.delegate, p.feed, p.acked = true, delegate{}, feed{}, ledger.Point{}
+		p.delegate, p.feed, p.acked = delegate{}, feed{}, ledger.Point{}
+		p.owe(soon)
 	}
 	if s.Served != old.GetServed() || s.Member != old.GetMember() {
 		c.peers.stale = true

@@ -10,7 +10,8 @@ const (
 	feedWindowBytes = 8 << 20
 	// earlyBytes is the size from which an entry is fed before it is committed,
 	// so that the follower prepares it while the seats agree.
-	earlyBytes = 8 << 10
+	earlyBytes  = 8 << 10
+	manyEntries = 64
 )
 
 // feed is the sending side of a peer that follows this node.
@@ -24,10 +25,13 @@ type feed struct {
 func (c *Core) onFollowRequest(p *peer) {
 	if s := p.status; s.FollowEpoch != p.feed.epoch {
 		p.feed = feed{epoch: s.FollowEpoch, next: max(s.FollowFrom, 1), sentBytes: s.FollowBytes}
+		p.owe(soon)
 	}
 }
 
-func (c *Core) feedPeer(p *peer) {
+// feedPeer sends a follower its entries: those that are committed if a message is
+// due anyway, and any if there are many.
+func (c *Core) feedPeer(p *peer, due bool) {
 	f, last := &p.feed, c.log.last().Index
 	for f.epoch != 0 && !f.reading && f.next <= last && c.alive(p) && f.sentBytes < p.status.FollowBytes+feedWindowBytes {
 		if f.next <= c.log.base.Index {
@@ -35,10 +39,14 @@ func (c *Core) feedPeer(p *peer) {
 			c.out.Reads = append(c.out.Reads, Read{Peer: p.name, Epoch: f.epoch, From: f.next, MaxBytes: maxMessageBytes})
 			return
 		}
-		entries := firstBytes(c.log.between(f.next-1, last), maxMessageBytes)
-		if f.next > c.commit && p.out == nil && sizeBytes(entries) < earlyBytes {
+		if (!due || f.next > c.commit) && c.log.lastLarge < f.next && c.commit < f.next+manyEntries {
 			return
 		}
+		through := max(c.commit, min(c.log.lastLarge, last))
+		if through < f.next {
+			return
+		}
+		entries := firstBytes(c.log.between(f.next-1, through), maxMessageBytes)
 		c.sendEntries(p, entries, min(c.commit, entries[len(entries)-1].Index))
 	}
 }

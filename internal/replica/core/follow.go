@@ -69,14 +69,14 @@ func (c *Core) chooseSource() {
 func (c *Core) follow(source *peer) {
 	f := &c.follower
 	if f.source != nil {
-		f.source.owed = true
+		f.source.owe(soon)
 	}
 	f.source, f.chosenAt, f.takenBytes, f.toldBytes = source, c.now, 0, 0
 	f.steadyBytes, f.steadyIndex = 0, 0
 	f.epoch++
 	c.dropOffered(0)
 	for _, p := range c.peers.contacts {
-		p.owed = true
+		p.owe(soon)
 	}
 }
 
@@ -123,7 +123,7 @@ func (c *Core) onFeed(p *peer, w *wire.Feed) {
 		return
 	}
 	if f.takenBytes-f.toldBytes > feedWindowBytes/8 {
-		p.owed = true
+		p.owe(soon)
 	}
 	if n := len(f.offered); n > 0 && f.takenBytes-f.steadyBytes >= steadyBytes && f.offered[n-1].Index > f.steadyIndex {
 		f.chosenAt, f.steadyBytes, f.steadyIndex = c.now, f.takenBytes, f.offered[n-1].Index
@@ -163,6 +163,9 @@ func (c *Core) takeOffer(entries []*wire.Entry) bool {
 	}
 	for _, w := range entries {
 		e := ledger.NewEntry(previous, w.Term, uint8(w.Kind), w.Data)
+		if f.source.party == c.peers.party {
+			e.Verified.Store(w.Verified)
+		}
 		previous = e.Point
 		f.offered = append(f.offered, e)
 		if e.SizeBytes() >= earlyBytes {
@@ -193,7 +196,7 @@ func (c *Core) isOffered(p ledger.Point) bool {
 
 // vouchByCheckpoint counts the signers of a certificate in the log as having vouched.
 func (c *Core) vouchByCheckpoint(e *ledger.Entry) {
-	if c.believes(c.follower.source) || e.Kind != ledger.KindPayload || senderOf(e.Data) != "" {
+	if c.believes(c.follower.source) || e.Kind != ledger.KindPayload || senderOf(e.Data) != nil {
 		return
 	}
 	var payload wire.Payload

@@ -96,7 +96,7 @@ func (c *Core) onRounds(p *peer, old *wire.Status) {
 		if s.Delegate && p.party == c.peers.party {
 			p.delegate.open = bounded(p.delegate.open, delegated{theirs: s.Ask, ours: c.WantFresh()})
 		} else if s.Listen {
-			p.owed = true
+			p.owe(soon)
 		}
 	}
 	if s.Member != old.GetMember() {
@@ -114,18 +114,22 @@ func (c *Core) onRounds(p *peer, old *wire.Status) {
 	}
 }
 
-func (c *Core) advanceReads() {
+func (c *Core) startRound() {
 	r := &c.reads
-	if r.wanted && c.paced(r.startedAt) {
+	if r.wanted {
 		r.round++
 		r.wanted, r.startedAt = false, c.now
 		if c.counts() {
 			r.own.open = bounded(r.own.open, answer{round: r.round, held: c.writer.held})
 		}
 		for _, p := range c.peers.contacts {
-			p.owed = true
+			p.owe(soon)
 		}
 	}
+}
+
+func (c *Core) advanceReads() {
+	r := &c.reads
 	// An unapplied change of seats may mean that other seats must be asked.
 	unsettled := slices.ContainsFunc(c.log.seatsAt, func(i uint64) bool { return i > c.view.Applied.Index && i <= c.commit })
 	if r.proved < r.round && c.peers.upstream == nil && !unsettled {
@@ -178,14 +182,15 @@ func (c *Core) prove(round, index uint64) {
 		return
 	}
 	if !c.served() {
-		c.oweWhere(func(p *peer) bool { return p.party == c.peers.party })
+		c.oweEveryone()
 	}
 	r.proved, r.provedAt = round, c.now
 	r.waiting = bounded(r.waiting, proof{round: round, index: index})
 	for _, p := range c.peers.list {
 		d := &p.delegate
 		for len(d.open) > 0 && d.open[0].ours <= round {
-			d.echo, d.index, p.owed = d.open[0].theirs, index, true
+			d.echo, d.index = d.open[0].theirs, index
+			p.owe(atOnce)
 			d.open = slices.Delete(d.open, 0, 1)
 		}
 	}

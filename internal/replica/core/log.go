@@ -9,10 +9,11 @@ import (
 // log is the part of the log that is in memory: everything not yet applied or
 // written, and a little before.
 type log struct {
-	base    ledger.Point // the entry before the first; always committed
-	entries []*ledger.Entry
-	bytes   int
-	seatsAt []uint64 // the indexes of its KindSeats entries
+	base      ledger.Point // the entry before the first; always committed
+	entries   []*ledger.Entry
+	bytes     int
+	lastLarge uint64   // the last entry of earlyBytes or more
+	seatsAt   []uint64 // the indexes of its KindSeats entries
 }
 
 func (l *log) reset(base ledger.Point) { *l = log{base: base} }
@@ -58,6 +59,9 @@ func (l *log) append(entries []*ledger.Entry) {
 	l.entries = append(l.entries, entries...)
 	l.bytes += sizeBytes(entries)
 	for _, e := range entries {
+		if e.SizeBytes() >= earlyBytes {
+			l.lastLarge = e.Index
+		}
 		if e.Kind == ledger.KindSeats {
 			l.seatsAt = append(l.seatsAt, e.Index)
 		}

@@ -24,7 +24,8 @@ type peer struct {
 
 	contact     bool          // this node wants its statuses
 	listenUntil time.Duration // it wants this node's
-	owed        bool          // a status should go at the next pace
+	owed        urgency       // how soon a status should go
+	batches     []uint64      // its uncommitted batches, if it follows this node
 	sentAt      time.Duration
 	proofSentAt time.Duration
 	out         *wire.Envelope
@@ -45,6 +46,7 @@ type limits struct {
 	badProofAt, endorsedAt, claimedAt       time.Duration
 	certificatesAt, conflictAt, seatMovedAt time.Duration
 	certificates                            int
+	lastBatch                               uint64 // the index of the party's latest batch
 	relayed                                 budget
 }
 
@@ -57,6 +59,7 @@ type peers struct {
 	upstream *peer // this party's seat, while it serves this mirror
 	stale    bool  // contacts need choosing again
 	seq      uint64
+	tickAt   time.Duration
 }
 
 func (ps *peers) update(r *ledger.Roster, self string) {
@@ -145,7 +148,9 @@ func (c *Core) chooseContacts() {
 		p.contact = p == ps.upstream || (ps.upstream == nil && c.worthAsking(p))
 		if p.contact {
 			ps.contacts = append(ps.contacts, p)
-			p.owed = p.owed || !was
+			if !was {
+				p.owe(soon)
+			}
 		}
 	}
 	c.chooseSource()
@@ -170,8 +175,8 @@ func (c *Core) worthAsking(p *peer) bool {
 	return party.Nodes[int(c.now/listenFor)%len(party.Nodes)].Name == p.name
 }
 
-func (c *Core) oweWhere(match func(*peer) bool) {
+func (c *Core) oweEveryone() {
 	for _, p := range c.peers.list {
-		p.owed = p.owed || match(p)
+		p.owe(soon)
 	}
 }

@@ -105,7 +105,7 @@ func (c *Core) advanceRecovery() {
 	case !complete || c.follower.fetching:
 	case r.fence == 0 && len(r.asking) > 0:
 		r.fence = term + 1
-		c.oweWhere(func(p *peer) bool { return p.contact })
+		c.oweEveryone()
 	case lowest >= r.fence:
 		member := c.view.Seats.OfNode(c.Notary.Node).Member
 		c.Logger.Info("the other seats have answered; voting again", "member", member)

@@ -61,10 +61,15 @@ func (in *intake) add(now time.Duration, data []byte, recent time.Duration) {
 
 func (c *Core) noteLanded(entries []*ledger.Entry) {
 	in := &c.intake
-	if c.leading() {
-		return
-	}
 	for _, e := range entries {
+		if p := c.peers.byName[string(senderOf(e.Data))]; p != nil {
+			if p.limits.lastBatch = e.Index; p.feed.epoch != 0 {
+				p.batches = bounded(p.batches, e.Index)
+			}
+		}
+		if c.leading() || c.peers.upstream != nil && len(c.proposer.batches) == 0 {
+			continue
+		}
 		sum := fingerprint(e.Data)
 		in.land(c.now, sum)
 		in.watches = slices.DeleteFunc(in.watches, func(w watch) bool { return w.fingerprint == sum })
@@ -72,21 +77,21 @@ func (c *Core) noteLanded(entries []*ledger.Entry) {
 }
 
 // senderOf reads the node name at the head of an encoded batch, without the cost of decoding it.
-func senderOf(data []byte) string {
+func senderOf(data []byte) []byte {
 	for range 2 { // Payload.batch, then Batch.node
 		number, kind, n := protowire.ConsumeTag(data)
 		if n < 0 || number != 1 || kind != protowire.BytesType {
-			return ""
+			return nil
 		}
 		data, _ = protowire.ConsumeBytes(data[n:])
 	}
-	return string(data)
+	return data
 }
 
 // onProposal takes a batch at the leader. Every replica checks its signature
 // later, in parallel, so here it only has to be within its sender's budget.
 func (c *Core) onProposal(from *peer, data []byte) {
-	origin := c.peers.byName[senderOf(data)]
+	origin := c.peers.byName[string(senderOf(data))]
 	if !c.leading() || origin == nil || len(data) > MaxCommandBytes+maxBatchBytes {
 		return
 	}
@@ -116,7 +121,7 @@ func (c *Core) lead() {
 func (c *Core) onRelays(from *peer, batches [][]byte) {
 	in := &c.intake
 	for _, data := range batches {
-		if senderOf(data) != from.name || len(data) > MaxCommandBytes+maxBatchBytes || in.landedWithin(c.now, data, 4*c.timing.timeout) {
+		if string(senderOf(data)) != from.name || len(data) > MaxCommandBytes+maxBatchBytes || in.landedWithin(c.now, data, 4*c.timing.timeout) {
 			continue
 		}
 		// Counting double keeps this within the leader's budget for the same batches.

@@ -55,7 +55,7 @@ func (c *Core) becomeMember(member, vote uint64, floor ledger.Point) {
 	c.write(Write{Sync: true})
 	c.restartRaft()
 	c.peers.stale = true
-	c.oweWhere(func(*peer) bool { return true })
+	c.oweEveryone()
 }
 
 func (c *Core) beatSeat() {

@@ -23,17 +23,20 @@ type timing struct {
 	trip      time.Duration // a round trip, with slack for a sync
 	heartbeat time.Duration
 	timeout   time.Duration // silence after which a peer counts as gone
-	// pace is the least gap between batches, rounds and statuses. Every seat
-	// talks to every other, so it grows with their number.
-	pace time.Duration
+	// pace is the least gap between one node's batches, and between the leader's
+	// appends. tick is the same for read rounds and whatever else can wait. Every
+	// seat talks to every other, so both grow with their number.
+	pace, tick time.Duration
 }
 
 func newTiming(r *ledger.Roster, measured time.Duration) timing {
+	pace := time.Duration(max(len(r.Parties), 5)+5) * 100 * time.Microsecond
 	return timing{
 		trip:      max(r.RoundTrip, measured) + 10*time.Millisecond,
 		heartbeat: min(max(50*time.Millisecond, r.RoundTrip), 200*time.Millisecond),
 		timeout:   max(300*time.Millisecond, 6*r.RoundTrip, 3*measured),
-		pace:      max(200*time.Microsecond, min(r.RoundTrip, 30*time.Millisecond)/200) * time.Duration(len(r.Parties)) / 2,
+		pace:      pace,
+		tick:      3 * pace,
 	}
 }
 

@@ -82,8 +82,8 @@ func (c *Core) Written(n int) {
 	for _, done := range w.pending[:n] {
 		w.written = done.last.Index
 		if done.sync {
+			c.acknowledge(w.held.Index)
 			w.held, w.heldTerm = done.last, done.term
-			c.oweWhere(func(p *peer) bool { return p.status.GetMember() != 0 || p.status.GetRecovering() })
 		}
 		responses = append(responses, done.responses...)
 	}
@@ -91,6 +91,21 @@ func (c *Core) Written(n int) {
 	w.pending = w.pending[n:]
 	c.deliver(responses)
 	c.drainRaft()
+}
+
+// acknowledge tells the seats that the log past an index is on disk. Only those
+// whose party has a batch in that part are waiting for the news.
+func (c *Core) acknowledge(after uint64) {
+	for _, p := range c.peers.list {
+		switch {
+		case p.status.GetMember() != 0 && p.limits.lastBatch > after:
+			p.owe(atOnce)
+		case p.status.GetMember() != 0:
+			p.owe(eventually)
+		case p.status.GetRecovering():
+			p.owe(soon)
+		}
+	}
 }
 
 // diskStalled reports whether a write has been waiting for far too long.

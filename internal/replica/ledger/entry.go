@@ -38,13 +38,17 @@ const (
 	KindSeats   uint8 = 2 // a change of seats
 )
 
-// Entry is one log entry. Its exported fields never change.
+// Entry is one log entry. Its point, kind and data never change.
 type Entry struct {
 	Point
 	Kind uint8
 	Data []byte
 
-	once     sync.Once
+	once sync.Once
+	// Verified is the roster version under which this party has found the
+	// batch's signature valid, or zero.
+	Verified atomic.Uint64
+
 	begun    atomic.Bool
 	prepared *prepared // set by Prepare, dropped by Apply
 }
@@ -65,7 +69,7 @@ func NewEntry(previous Point, term uint64, kind uint8, data []byte) *Entry {
 
 // Wire encodes the entry. Receivers compute the chain themselves.
 func (e *Entry) Wire() *wire.Entry {
-	return &wire.Entry{Index: e.Index, Term: e.Term, Kind: uint32(e.Kind), Data: e.Data}
+	return &wire.Entry{Index: e.Index, Term: e.Term, Kind: uint32(e.Kind), Data: e.Data, Verified: e.Verified.Load()}
 }
 
 // Prepared reports whether preparing the entry has begun.

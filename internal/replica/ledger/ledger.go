@@ -81,9 +81,12 @@ func (l *Ledger) prepare(e *Entry) *prepared {
 	if b == nil || len(b.Commands) > MaxBatchCommands {
 		return p
 	}
-	if p.party = l.notary.Signer(p.roster, l.notary.Batch(b), b.Node, b.Signature); p.party == "" {
+	if party, _ := p.roster.Find(b.Node); party != nil && p.roster.Version != 0 && e.Verified.Load() == p.roster.Version {
+		p.party = party.ID
+	} else if p.party = l.notary.Signer(p.roster, l.notary.Batch(b), b.Node, b.Signature); p.party == "" {
 		return p
 	}
+	e.Verified.Store(p.roster.Version)
 	p.commands = make([]any, len(b.Commands))
 	for i, command := range b.Commands {
 		p.commands[i] = l.machine.Prepare(p.party, command)

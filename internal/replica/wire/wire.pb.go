@@ -438,11 +438,14 @@ func (x *Status) GetSeatNodes() []string {
 }
 
 type Entry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Kind          uint32                 `protobuf:"varint,3,opt,name=kind,proto3" json:"kind,omitempty"`
-	Data          []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Kind  uint32                 `protobuf:"varint,3,opt,name=kind,proto3" json:"kind,omitempty"`
+	Data  []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	// In a Feed: the sender found the batch validly signed under this roster
+	// version. Only its own party takes its word.
+	Verified      uint64 `protobuf:"varint,5,opt,name=verified,proto3" json:"verified,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -503,6 +506,13 @@ func (x *Entry) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *Entry) GetVerified() uint64 {
+	if x != nil {
+		return x.Verified
+	}
+	return 0
 }
 
 // Raft is the subset of the Raft library's messages that a peer may send.
@@ -1577,12 +1587,13 @@ const file_wire_proto_rawDesc = "" +
 	"\x05fence\x18\x17 \x01(\x04R\x05fence\x12\x19\n" +
 	"\bseats_at\x18\x18 \x01(\x04R\aseatsAt\x12\x1d\n" +
 	"\n" +
-	"seat_nodes\x18\x19 \x03(\tR\tseatNodes\"Y\n" +
+	"seat_nodes\x18\x19 \x03(\tR\tseatNodes\"u\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04kind\x18\x03 \x01(\rR\x04kind\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xa4\x02\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x12\x1a\n" +
+	"\bverified\x18\x05 \x01(\x04R\bverified\"\xa4\x02\n" +
 	"\x04Raft\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
