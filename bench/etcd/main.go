@@ -14,7 +14,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"sync"
 	"syscall"
 	"time"
@@ -103,8 +102,7 @@ func (c *cluster) preload(ctx context.Context, value string) error {
 }
 
 func (c *cluster) measure(ctx context.Context, value string) result {
-	debug.SetGCPercent(-1) // collect only near the limit, to keep the generator out of etcd's figures
-	debug.SetMemoryLimit(2 << 30)
+	defer meter.PostponeCollection()()
 	var r result
 	var puts, gets, latePuts, lateGets []meter.Wait
 	var all sync.WaitGroup

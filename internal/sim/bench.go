@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"runtime/debug"
 	"time"
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/check"
 	"github.com/airpact/airpact/internal/pool"
+	"github.com/airpact/airpact/internal/sim/meter"
 )
 
 // Target is the pool that a benchmark loads.
@@ -62,10 +62,9 @@ func Bench(ctx context.Context, config Config, target Target) (*Result, error) {
 		l.addRestarts(target.Local)
 	}
 
-	// Collect now, seldom afterwards, and not on every core: a collection takes CPU from the nodes beside it.
-	procs := runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), l.procsNeeded()))
-	defer debug.SetGCPercent(debug.SetGCPercent(300))
-	runtime.GC()
+	procs := runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), l.procsNeeded())) // idle ones would spin against the nodes
+	resumeCollector := meter.PostponeCollection()
+	defer resumeCollector()
 	start, err := parts.startTime(ctx)
 	if err != nil {
 		return nil, err
@@ -75,7 +74,7 @@ func Bench(ctx context.Context, config Config, target Target) (*Result, error) {
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	debug.SetGCPercent(100)
+	resumeCollector()
 	runtime.GOMAXPROCS(procs)
 	if own.Report, err = judge(ctx, config, parts, recorder.History()); err != nil {
 		return nil, err

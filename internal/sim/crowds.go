@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"container/list"
 	"context"
 	"fmt"
 	"math"
@@ -43,7 +44,7 @@ func setUpRush(_ context.Context, l *Load) error {
 func setUpContested(ctx context.Context, l *Load) error {
 	booked := contestedShare * float64(traffic.ContestedSlots) * min(1, l.config.Scale)
 	c := l.newChurn(contested, contestedPerS*l.config.Scale, max(10, int(booked)))
-	return inParallel(ctx, c.target, func(ctx context.Context, i int) error { return c.send(ctx, len(c.flights)-1-i, new(sample)) })
+	return inParallel(ctx, 2*c.target, func(ctx context.Context, i int) error { return c.send(ctx, len(c.flights)-1-i, new(sample)) })
 }
 
 // churn files, changes and cancels launches at one site, and keeps about
@@ -56,13 +57,14 @@ type churn struct {
 	flights []flight // one for each write, which uses it if it files a new flight
 
 	mu     sync.Mutex
-	booked []*flight // with no write under way
+	queue  list.List // of *flight: those booked or being filed, the longest rested first
+	places map[*flight]*list.Element
 }
 
 func (l *Load) newChurn(kind class, perSecond float64, target int) *churn {
 	due := l.arrivals("churn", perSecond)
 	c := &churn{load: l, class: kind, site: l.metro.NewSite(traffic.Rand(l.config.Seed, "site", 0)), target: target}
-	c.flights = l.newFlights(len(due) + target)
+	c.flights, c.places = l.newFlights(len(due)+2*target), map[*flight]*list.Element{}
 	l.addStream(due, c.send)
 	return c
 }
@@ -70,30 +72,40 @@ func (l *Load) newChurn(kind class, perSecond float64, target int) *churn {
 func (c *churn) send(ctx context.Context, i int, s *sample) error {
 	l, rng := c.load, traffic.Rand(c.load.config.Seed, "churn", 1+i)
 	s.Class = c.class
-	f, cancel := c.pick(rng.Float64() < 0.4)
+	f, cancel := c.pick(rng.Float64() < 0.4, l.name(&c.flights[i], rng.IntN(len(l.operators)), "c", i))
 	if cancel {
 		return l.cancel(ctx, f, s)
 	}
-	if f == nil {
-		f = l.name(&c.flights[i], rng.IntN(len(l.operators)), "c", i)
-	}
 	err := l.put(ctx, f, c.site.Launch(rng), 0, s)
-	if f.mayHoldSky() {
+	if !f.mayHoldSky() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.booked = append(c.booked, f)
+		c.drop(f)
 	}
 	return err
 }
 
-func (c *churn) pick(change bool) (f *flight, cancel bool) {
+// pick counts flights whose writes are still under way. Otherwise a slow pool
+// would be sent nothing but new flights, and the cell would fill.
+func (c *churn) pick(change bool, fresh *flight) (f *flight, cancel bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.booked) == 0 || !change && len(c.booked) < c.target {
-		return nil, false
+	if c.queue.Len() == 0 || !change && c.queue.Len() < c.target {
+		c.places[fresh] = c.queue.PushBack(fresh)
+		return fresh, false
 	}
-	f, c.booked = c.booked[0], c.booked[1:]
+	f = c.queue.Front().Value.(*flight)
+	if c.queue.MoveToBack(c.places[f]); !change {
+		c.drop(f)
+	}
 	return f, !change
+}
+
+func (c *churn) drop(f *flight) {
+	if place := c.places[f]; place != nil {
+		c.queue.Remove(place)
+		delete(c.places, f)
+	}
 }
 
 // fanout puts 10,000 subscriptions on one area, and changes what is in it.

@@ -41,10 +41,10 @@ func flightRequest(provider, id string, volumes []geo.Volume) client.FlightReque
 // put files or changes a flight. A refusal is an answer, not an error.
 func (l *Load) put(ctx context.Context, f *flight, volumes []geo.Volume, window time.Duration, s *sample) error {
 	o := l.operators[f.provider]
-	request := flightRequest(o.ID, f.id, volumes)
-	request.DelayUpToS = window.Seconds()
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	request := flightRequest(o.ID, f.id, volumes)
+	request.DelayUpToS = window.Seconds()
 	s.Provider, s.Verb, s.Size = uint8(f.provider), filed, uint16(len(volumes))
 	if f.unsure {
 		known, err := o.writes.Flight(ctx, f.id)
@@ -82,6 +82,7 @@ func (l *Load) cancel(ctx context.Context, f *flight, s *sample) error {
 		return err
 	}
 	l.hold(f, nil)
+	f.id += "x" // a cancelled id is spent, so a change that this write overtook files a new flight
 	return nil
 }
 

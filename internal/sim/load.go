@@ -153,7 +153,9 @@ func (l *Load) run(ctx context.Context, start time.Time) *measurement {
 	}
 	all.Go(func() { m.Nodes = meter.Watch(ctx, l.servers(), timed, l.config.Duration) })
 	all.Go(func() { l.showProgress(ctx, timed) })
+	collections := meter.Collections()
 	m.GeneratorCores = meter.OwnCores(ctx, timed, l.config.Duration)
+	m.Collections = meter.Collections() - collections
 	all.Wait()
 	l.listeners.drain(ctx)
 	l.close()

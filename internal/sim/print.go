@@ -32,10 +32,11 @@ func (r *Result) Print(w io.Writer) {
 	sayf("queries: %.0f a second, %.1f%% at hubs; answers of %.1f kB, and %.1f kB at hubs; %d standing subscriptions",
 		m.QueriesPerS, 100*m.QueriesAtHubs, m.AnswerKB, m.HubAnswerKB, r.Subscriptions)
 	if r.NodeMostMB == 0 {
-		sayf("nodes: no CPU or memory figures at /metrics; generator: %.2f cores", r.GeneratorCores)
+		sayf("nodes: no CPU or memory figures at /metrics")
 	} else {
-		sayf("nodes: %.2f cores in all %d, at most %d MB each; generator: %.2f cores", r.NodeCores, len(r.Nodes), r.NodeMostMB, r.GeneratorCores)
+		sayf("nodes: %.2f cores in all %d, at most %d MB each", r.NodeCores, len(r.Nodes), r.NodeMostMB)
 	}
+	sayf("generator: %.2f cores, %d garbage collections", r.GeneratorCores, r.Collections)
 	for _, provider := range slices.Sorted(maps.Keys(r.Errors)) {
 		sayf("first failure at %s: %s", provider, r.Errors[provider])
 	}

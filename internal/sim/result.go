@@ -60,6 +60,7 @@ type measurement struct {
 	Lost                        []int             // providers that were killed, and are left out of the classes
 	Nodes                       []meter.Usage
 	GeneratorCores              float64
+	Collections                 int
 	VolumesBefore, VolumesAfter int64
 }
 
@@ -90,6 +91,7 @@ func (m *measurement) merge(other *measurement) {
 	}
 	maps.Copy(m.Errors, other.Errors)
 	m.GeneratorCores += other.GeneratorCores
+	m.Collections += other.Collections
 	m.VolumesBefore += other.VolumesBefore
 	m.VolumesAfter += other.VolumesAfter
 }
@@ -118,6 +120,8 @@ type Result struct {
 	NodeMostMB     int           `json:"node_most_mb"`
 	Nodes          []meter.Usage `json:"nodes"`
 	GeneratorCores float64       `json:"generator_cores"`
+	// Collections counts the generator's garbage collections, each of which delays some requests.
+	Collections int `json:"generator_collections"`
 	// Lateness is how long after they were due requests were sent. It is part of their waits.
 	Lateness meter.Summary `json:"lateness"`
 	// Seconds has the peak's requests by the second in which they were due.
@@ -179,7 +183,7 @@ func (t *tally) group(name string) Group {
 func summarize(config Config, providers []client.PoolProvider, m *measurement) *Result {
 	r := &Result{
 		Config: config, DurationS: config.Duration.Seconds(), Errors: m.Errors, Counts: m.Counts,
-		Nodes: m.Nodes, GeneratorCores: m.GeneratorCores, Mix: mixOf(m, config.Duration.Seconds()),
+		Nodes: m.Nodes, GeneratorCores: m.GeneratorCores, Collections: m.Collections, Mix: mixOf(m, config.Duration.Seconds()),
 	}
 	r.NodeCores, r.NodeMostMB = meter.Total(m.Nodes)
 	scenario, _ := findScenario(config.Scenario)

@@ -29,25 +29,51 @@ func Arrivals(rng *rand.Rand, perSecond float64, length time.Duration) []time.Du
 // Fire calls send(i) at start+due[i], however many earlier calls are still
 // running, and returns when all have. It stops sending once ctx ends.
 func Fire(ctx context.Context, start time.Time, due []time.Duration, send func(i int)) {
-	var workers sync.WaitGroup
-	idle := make(chan int) // workers are reused, since a new goroutine has to grow its stack first
+	c := crew{send: send}
 	for i := range due {
 		if !sleepUntil(ctx, start.Add(due[i])) {
 			break
 		}
-		select {
-		case idle <- i:
-		default:
-			workers.Go(func() {
-				send(i)
-				for next := range idle {
-					send(next)
-				}
-			})
-		}
+		c.hand(i)
 	}
-	close(idle)
-	workers.Wait()
+	c.busy.Wait()
+	for _, worker := range c.idle {
+		close(worker)
+	}
+}
+
+// crew reuses goroutines, since a new one has to grow its stack first. The
+// last to finish goes first, so the thousands left by a stall stay asleep.
+type crew struct {
+	send func(i int)
+	busy sync.WaitGroup
+	mu   sync.Mutex
+	idle []chan int
+}
+
+func (c *crew) hand(i int) {
+	c.busy.Add(1)
+	var worker chan int
+	c.mu.Lock()
+	if last := len(c.idle) - 1; last >= 0 {
+		worker, c.idle = c.idle[last], c.idle[:last]
+	}
+	c.mu.Unlock()
+	if worker == nil {
+		worker = make(chan int, 1)
+		go c.work(worker)
+	}
+	worker <- i
+}
+
+func (c *crew) work(jobs chan int) {
+	for i := range jobs {
+		c.send(i)
+		c.mu.Lock()
+		c.idle = append(c.idle, jobs)
+		c.mu.Unlock()
+		c.busy.Done()
+	}
 }
 
 // sleepUntil reports whether ctx is still live at t. It sleeps in the kernel:
