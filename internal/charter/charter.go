@@ -106,6 +106,8 @@ type Issuer struct {
 	PublicKeyPEM string `json:"public_key_pem"`
 	// Subjects, if set, are the only "sub" claims that it may vouch for.
 	Subjects []string `json:"subjects,omitempty"`
+	// Audiences are the hosts, beside those of a node's own provider, that its tokens may be addressed to.
+	Audiences []string `json:"audiences,omitempty"`
 }
 
 // DefaultQuotas leave one provider room for several times the whole of a pool

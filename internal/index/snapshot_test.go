@@ -90,6 +90,14 @@ func TestEntryRoundTrips(t *testing.T) {
 	}
 }
 
+// Stored logs carry cosigned hashes, and two releases may run side by side. A
+// change to the index that alters this hash needs a new Format.
+func TestRecordedHash(t *testing.T) {
+	p := newPool(t)
+	newTraffic(p, 7).record(5000)
+	require.Equal(t, "3c056e186da41dece6b657f352c59f2e46df3d5a08d26659e3e76ef6df35392a", fmt.Sprintf("%x", p.Hash()))
+}
+
 // TestReplay is also the half of TestBuildsAgree that runs in each build.
 func TestReplay(t *testing.T) {
 	path := os.Getenv("AIRPACT_REPLAY")
