@@ -30,3 +30,7 @@ The end secret is derived from the plan's fingerprint as well as the id. One sec
 |---|---|---|---|---|---|---|
 | none added | 996650232 | 82 | 350 | 14 ms | 138 ms | 203 ms |
 | 30 ms | 69091659 | 137 | 545 | 251 ms | 1,110 ms | 1,487 ms |
+| 30 ms | 602354932 | 24, rising to 118 | 356, of which 63 never passed | 12 s | none | none |
+| 30 ms, at scale 0.1 | 151930835 | 117 to 132 | 58 | 49 ms | 57 ms | 65 ms |
+
+In the third run 337,786 requests failed, and the load generator itself ran 14 s late at the median while the nodes got 3.5 cores. It was not profiled, so starvation is the likely cause and not a proven one. The target at peak with a 30 ms round trip is not shown by these runs.

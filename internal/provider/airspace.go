@@ -58,10 +58,13 @@ func (p *Provider) rawCommit(c Caller, id index.ID, r *Request) (*index.Commit, 
 }
 
 func (p *Provider) commitRaw(ctx context.Context, class replica.Class, commit *index.Commit) (*index.Entry, bool, error) {
-	v, err := p.order(ctx, class, func(basis uint64) index.Command {
-		commit.Basis = basis
-		return commit
-	})
+	v, err := p.screen(ctx, commit)
+	if v == nil && err == nil {
+		v, err = p.order(ctx, class, func(basis uint64) index.Command {
+			commit.Basis = basis
+			return commit
+		})
+	}
 	if err != nil {
 		return nil, false, err
 	}

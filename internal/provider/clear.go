@@ -65,9 +65,7 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 			Priority: r.Priority, Plan: r.Plan, Window: r.WindowUS, EndHash: p.secret.endSecret(id, fingerprint).Hash(),
 		},
 	}
-	v, err := p.decide(ctx, classOf(r.Priority), func(basis uint64, last *index.Verdict) (index.Command, error) {
-		return a.next(ctx, basis, last)
-	}, passingOrMissed)
+	v, err := a.verdict(ctx)
 	if err != nil {
 		return nil, false, err
 	}
@@ -88,21 +86,37 @@ type filing struct {
 	saved  *book.Pending // the latest attempt's draft
 }
 
-// next starts saving a draft, and returns the commit that goes with it.
-func (a *filing) next(ctx context.Context, basis uint64, last *index.Verdict) (index.Command, error) {
+// verdict leaves a draft on its way to the book whenever it is OK.
+func (a *filing) verdict(ctx context.Context) (*index.Verdict, error) {
+	switch v, err := a.p.screen(ctx, &a.commit); {
+	case err != nil || v != nil && !v.Outcome.OK():
+		return v, err
+	case v != nil:
+		return v, a.save(ctx, v.Seq, false)
+	}
+	return a.p.decide(ctx, classOf(a.commit.Priority), func(basis uint64, last *index.Verdict) (index.Command, error) {
+		if err := a.save(ctx, basis, last != nil && last.Outcome == index.Behind); err != nil {
+			return nil, err
+		}
+		a.commit.Key = a.p.index.Key(&a.commit)
+		return &a.commit, nil
+	}, passingOrMissed)
+}
+
+// save starts saving an attempt's draft, and puts the commit on the same basis.
+func (a *filing) save(ctx context.Context, basis uint64, behind bool) error {
 	p, commit := a.p, &a.commit
-	mark, err := p.notArchived(ctx, commit.ID, last != nil && last.Outcome == index.Behind)
+	mark, err := p.notArchived(ctx, commit.ID, behind)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	commit.Basis, commit.ArchivedThrough = basis, mark
 	txn := records.Draft{ID: commit.ID, Fingerprint: commit.Fingerprint, Basis: basis}.Save(a.record)
 	txn.Urgent = commit.Priority > 0
 	if a.saved, err = p.book.Submit(txn); err != nil {
-		return nil, unavailable(theBook, err)
+		return unavailable(theBook, err)
 	}
-	commit.Key = p.index.Key(commit)
-	return commit, nil
+	return nil
 }
 
 // notArchived returns a mark up to which the flight had not closed. The index

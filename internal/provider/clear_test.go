@@ -3,6 +3,8 @@ package provider_test
 import (
 	"bytes"
 	"context"
+	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/providertest"
@@ -317,6 +320,37 @@ func TestAClaimDelaysALowerPriorityButDoesNotRefuseIt(t *testing.T) {
 		require.Equal(w, "missed_tokens", w.fails(409, err).Code)
 		w.file(a, operator, "f", w.request(0.02))
 		require.GreaterOrEqual(w, time.Since(w.start), 500*time.Millisecond)
+	})
+}
+
+func TestAPlanOfNearMissesStaysOutOfTheLog(t *testing.T) {
+	inPool(t, options{Providers: 1, Nodes: 2}, func(w world) {
+		a, stale := w.Node("alpha-1"), w.Node("alpha-2")
+		// Circles 255 m apart on a diagonal miss each other, but their boxes do not.
+		stack := func(offset float64, volumes int) *provider.Request {
+			v := w.plan(0, time.Hour, 0.01+offset).Volume(0)
+			v.Center.Lat = offset
+			plan, err := geo.NewPlan(slices.Repeat([]geo.Volume{v}, volumes))
+			require.NoError(w, err)
+			return &provider.Request{Plan: plan}
+		}
+		const apart = 0.00162
+		big := w.file(a, operator, "big", stack(0, 4000))
+		for i := range 5 {
+			r := stack(apart, 30)
+			r.Priority = i
+			w.file(a, emergency, fmt.Sprint(i), r)
+		}
+		seq := a.Index.Seq()
+		require.Equal(w, "volumes", w.refused(400, a, operator, "beside", stack(-apart, 4000)).Field)
+		_, _, err := a.Commit(w.ctx(), admin, index.ID{1}, stack(-apart, 4000))
+		w.fails(400, err)
+		require.Equal(w, big.Entry.Token, w.file(a, operator, "big", stack(0, 4000)).Entry.Token)
+		require.Equal(w, seq, a.Index.Seq())
+
+		stale.IndexLog.Lag(true)
+		w.cancel(a, operator, "big")
+		w.file(stale, operator, "beside", stack(-apart, 4000))
 	})
 }
 
