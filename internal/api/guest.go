@@ -1,0 +1,32 @@
+package api
+
+import (
+	"context"
+
+	"github.com/airpact/airpact/internal/provider"
+)
+
+// These are for routes of other packages, whose bodies, credentials and errors have other forms.
+
+// Body lends the whole body to use, within the API's limits.
+func (c *Call) Body(ctx context.Context, use func(body []byte) error) error { return c.readBody(ctx, use) }
+
+// Bearer returns the request's bearer token, or "".
+func (c *Call) Bearer() string { return c.bearer() }
+
+// Append answers with the JSON that write appends.
+func (c *Call) Append(status int, write func(dst []byte) []byte) {
+	c.begin(status)
+	c.out = write(c.out)
+}
+
+// Wide waits for room to search an area, if it is a large one.
+func (c *Call) Wide(ctx context.Context, areaKm2 float64) error {
+	if areaKm2 <= smallAreaKm2 {
+		return nil
+	}
+	return c.enterLarge(ctx, c.server.largeQueries, 1)
+}
+
+// Problem returns the status and message with which the API would answer an error.
+func Problem(err error) *provider.Error { return problemOf(err) }

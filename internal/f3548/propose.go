@@ -1,0 +1,64 @@
+package f3548
+
+import (
+	"context"
+	"crypto/rand"
+	"time"
+
+	"github.com/airpact/airpact/internal/f3548/registry"
+	"github.com/airpact/airpact/internal/f3548/wire"
+	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/replica"
+)
+
+const (
+	// The first eagerAttempts follow each other at once, and later ones after retryPause.
+	eagerAttempts = 2
+	retryPause    = 50 * time.Millisecond
+)
+
+// decide completes a command as the caller's, and proposes it until it has a
+// final result. Any but Done is an error.
+func (s *Server) decide(ctx context.Context, c *call, id index.ID, command *wire.Command, class replica.Class) (*registry.Result, error) {
+	command.Id, command.Manager, command.Nonce = id[:], c.caller.Subject, make([]byte, 16)
+	rand.Read(command.Nonce)
+	for attempts := 1; ; attempts++ {
+		result, err := s.propose(ctx, command, class)
+		switch {
+		case err != nil:
+			return nil, err
+		case result.Outcome == registry.Done:
+			return result, nil
+		case result.Outcome != registry.Again:
+			return nil, refusal{result, c.caller}
+		case attempts >= eagerAttempts:
+			select {
+			case <-ctx.Done():
+				return nil, refusal{result, c.caller}
+			case <-time.After(retryPause):
+			}
+		}
+	}
+}
+
+func (s *Server) propose(ctx context.Context, command *wire.Command, class replica.Class) (*registry.Result, error) {
+	if err := s.Log.Available(); err != nil || s.Registry.Index().Now() == 0 {
+		return nil, replica.ErrNoMajority
+	}
+	// The basis comes before the look at the deadline. A node that was paused in
+	// between would otherwise take a basis that is past its client's retry.
+	command.Basis = s.Registry.Index().Seq()
+	if deadline, _ := ctx.Deadline(); ctx.Err() != nil || time.Until(deadline) <= 0 {
+		return nil, replica.ErrNoMajority
+	}
+	pending, err := s.Log.Submit(registry.Encode(command), class)
+	if err != nil {
+		return nil, err
+	}
+	value, err := pending.Wait(ctx)
+	result, ok := value.(*registry.Result)
+	if err != nil || !ok {
+		return nil, replica.ErrUnknown
+	}
+	return result, nil
+}

@@ -1,0 +1,207 @@
+package registry
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/airpact/airpact/internal/charter"
+	"github.com/airpact/airpact/internal/f3548/wire"
+	"github.com/airpact/airpact/internal/geo"
+	"github.com/airpact/airpact/internal/index"
+)
+
+// filing is the creation or update of a reference, with the work done on it ahead.
+type filing struct {
+	*command
+	put    *wire.PutReference
+	plan   *geo.Plan
+	next   *Reference // without its entry
+	commit *index.Prepared
+	// survey is nil if it needs no key.
+	survey *survey
+	key    map[index.Token]bool
+}
+
+func (c *command) putReference(put *wire.PutReference) step {
+	f := &filing{command: c, put: cmp.Or(put, &wire.PutReference{})}
+	if refusal := f.check(); refusal != nil {
+		return answer(refusal)
+	}
+	if err := f.prepare(); err != nil {
+		return answer(refuse(Invalid, "%v", err))
+	}
+	return f.apply
+}
+
+// check finds what is wrong with the filing in any state.
+func (f *filing) check() *Result {
+	put := f.put
+	subscribes := len(put.Subscription) > 0 || put.NewSubscription != nil
+	switch {
+	case put.State > uint32(index.Contingent), put.Constraint && (put.State != 0 || put.Priority != nil || subscribes),
+		len(put.Key)%len(index.Token{}) != 0, len(put.Subscription) != 0 && len(put.Subscription) != len(index.ID{}),
+		put.OvnSuffix != "" && !isText(put.OvnSuffix, maxSuffixBytes), put.GetPriority() > charter.MaxPriority:
+		return refuse(Invalid, "the command's fields do not go together")
+	case len(put.Key) > index.MaxKey*len(index.Token{}):
+		return refuse(Invalid, "key: the limit is %d OVNs", index.MaxKey)
+	case f.Version == "" && index.State(put.State) != index.Accepted:
+		return refuse(Invalid, "state: a new operational intent must be Accepted")
+	case len(put.Subscription) > 0 && put.NewSubscription != nil:
+		return refuse(Invalid, "subscription_id: cannot go with new_subscription")
+	case !subscribes && index.State(put.State) != index.Accepted:
+		return refuse(Invalid, "subscription_id: this state needs a subscription, or new_subscription")
+	case put.NewSubscription != nil:
+		return cmp.Or(checkURL("uss_base_url", put.Url), checkURL("new_subscription.uss_base_url", put.NewSubscription.Url))
+	}
+	return checkURL("uss_base_url", put.Url)
+}
+
+func (f *filing) prepare() (err error) {
+	put, x := f.put, f.machine.index
+	if f.plan, err = geo.DecodePlan(put.Plan); err != nil {
+		return err
+	}
+	f.next = &Reference{Manager: f.Manager, URL: put.Url, Suffix: put.OvnSuffix, Revision: 1}
+	if err := f.next.setPlan(f.plan); err != nil {
+		return err
+	}
+	commit := &index.Commit{
+		ID: f.id, Source: index.FromStandard, Nonce: [nonceBytes]byte(f.Nonce), Priority: int(put.GetPriority()), Plan: f.plan,
+		Standard: &index.Standard{State: index.State(put.State), Undeclared: put.Priority == nil},
+	}
+	if put.OvnSuffix != "" {
+		commit.Standard.Token = TokenOf(f.id.String() + "_" + put.OvnSuffix)
+	}
+	switch {
+	case put.Constraint:
+		commit.Kind = index.Restriction
+	case commit.Standard.State >= index.Nonconforming:
+		commit.Kind = index.Hazard
+	default:
+		probe, err := NewProbe(f.plan)
+		if err != nil {
+			return err
+		}
+		f.survey, f.key = f.machine.state.Load().survey(x, probe), make(map[index.Token]bool, len(put.Key)/len(index.Token{}))
+		for token := range slices.Chunk(put.Key, len(index.Token{})) {
+			f.key[index.Token(token)] = true
+		}
+	}
+	f.commit = x.PrepareCommand(f.party, commit)
+	return nil
+}
+
+func (f *filing) apply(s *state) *Result {
+	absent := Invalid
+	if f.put.Constraint {
+		absent = Conflict
+	}
+	old, refusal := f.present(s, f.put.Constraint, absent)
+	if refusal = cmp.Or(f.checkAuthority(), refusal); refusal != nil {
+		return refusal
+	}
+	was, sub, refusal := f.subscription(s, old)
+	if refusal != nil {
+		return refusal
+	}
+	if refusal := f.checkKey(s, sub != nil && sub.Constraints); refusal != nil {
+		return refusal
+	}
+	v := f.machine.index.ApplyPrepared(f.party, f.commit)
+	if !v.Outcome.OK() {
+		result := fromVerdict(v)
+		for _, e := range v.Conflicts {
+			result.Conflicts = append(result.Conflicts, s.resolve(e))
+		}
+		return result
+	}
+	if f.next.Entry = v.Entry; old != nil {
+		f.next.Revision = min(old.Revision+1, math.MaxInt32)
+	}
+	if sub != nil {
+		f.next.Subscription = sub.ID
+	}
+	if sub != was {
+		s.replaceSubscription(was, sub)
+	}
+	s.replaceReference(old, f.next)
+	return f.announce(s, old, f.next)
+}
+
+// checkAuthority keeps a provider from closing the sky with a token that it issued to itself.
+func (f *filing) checkAuthority() *Result {
+	vouches := func(a charter.Authority) bool { return a.Provider == f.party }
+	if f.put.Constraint && !slices.ContainsFunc(f.machine.index.Charter().Authorities, vouches) {
+		return refuse(Forbidden, "constraints come from authorities, and the charter names none at %s", f.party)
+	}
+	return nil
+}
+
+// subscription returns the one to attach, if any, as it is and as it must become.
+func (f *filing) subscription(s *state, old *Reference) (was, sub *Subscription, refusal *Result) {
+	if implicit := f.put.NewSubscription; implicit != nil {
+		return f.implicitSubscription(s, old, implicit)
+	} else if len(f.put.Subscription) == 0 {
+		return nil, nil, nil
+	}
+	switch was = s.subscriptions.get(index.ID(f.put.Subscription)); {
+	case was == nil:
+		return nil, nil, refuse(Invalid, "subscription_id: there is no such subscription")
+	case !f.owns(was.Provider, was.Manager):
+		return nil, nil, refuse(Forbidden, "subscription_id: this subscription has another manager")
+	case was.Implicit:
+		return was, f.grown(was, f.next.extent), nil
+	case !was.covers(f.next.extent, f.machine.index.Now(), 0):
+		return nil, nil, refuse(Invalid, "subscription_id: this subscription does not cover the intent's area and times")
+	}
+	return was, was, nil
+}
+
+func (f *filing) implicitSubscription(s *state, old *Reference, implicit *wire.ImplicitSubscription) (was, sub *Subscription, refusal *Result) {
+	room := MaxSubscriptions
+	if old != nil { // A flight in the air can always replace its own.
+		room += MaxSubscriptions / 10
+	}
+	if s.subscribed[f.party] >= room {
+		return nil, nil, tooManySubscriptions(f.party)
+	}
+	id := f.fresh("subscription")
+	for s.subscriptions.get(id) != nil {
+		id = derive("subscription", id[:])
+	}
+	return nil, f.newSubscription(id, f.next.extent, &wire.Subscription{
+		Url: implicit.Url, Intents: true, Constraints: implicit.Constraints, Implicit: true,
+	}), nil
+}
+
+// checkKey needs the OVN of all that the probe meets. The probe holds the plan,
+// so that includes all that the plan overlaps.
+func (f *filing) checkKey(s *state, constraints bool) *Result {
+	if f.survey == nil {
+		return nil
+	}
+	missing := f.survey.current(f.machine.index, s)
+	// A manager that is Down is waived only beside the plan, and never under it:
+	// with plain overlap, the key is all that guards its airspace.
+	overlapped := sync.OnceValue(func() []*index.Entry { return f.machine.index.Overlapping(&index.Entry{ID: f.id, Plan: f.plan}) })
+	waived := func(r *Reference) bool {
+		if s.availability(r.ManagerName()) != wire.Availability_Down {
+			return false
+		}
+		_, under := slices.BinarySearchFunc(overlapped(), r.ID, func(e *index.Entry, id index.ID) int { return e.ID.Compare(id) })
+		return !under
+	}
+	maps.DeleteFunc(missing, func(id index.ID, r *Reference) bool {
+		return id == f.id || f.key[r.Token] || r.IsConstraint() && !constraints || !r.IsConstraint() && waived(r)
+	})
+	switch {
+	case len(missing) > MaxResults:
+		return refuse(TooLarge, "extents: over %d references are near them: ask for less", MaxResults)
+	case len(missing) > 0:
+		return &Result{Outcome: Conflict, Reason: "the key lacks the present OVNs of the references listed", Missing: missing.sorted()}
+	}
+	return nil
+}

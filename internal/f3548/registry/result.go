@@ -1,0 +1,100 @@
+package registry
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/airpact/airpact/internal/f3548/tally"
+	"github.com/airpact/airpact/internal/index"
+)
+
+// Limits. They are part of every verdict.
+const (
+	// MaxNameBytes bounds a manager's name, and MaxURLBytes a base URL.
+	MaxNameBytes, MaxURLBytes = 256, 512
+	// MaxResults is the most references or subscriptions in one answer.
+	MaxResults = 10_000
+	// MaxSubscriptions and MaxStatuses bound what each provider keeps.
+	MaxSubscriptions, MaxStatuses = 20_000, 1000
+	// MaxSubscriptionLife is how long an explicit subscription may last, in microseconds.
+	MaxSubscriptionLife = 24 * 60 * minute
+
+	minute = int64(time.Minute / time.Microsecond)
+	// lateness is how far in the past a subscription may start, how long after
+	// an intent that it serves, and how long it can be read once it has ended.
+	lateness       = 5 * minute
+	maxSuffixBytes = 64
+	nonceBytes     = 16
+)
+
+var le = binary.LittleEndian
+
+// Outcome is the kind of a Result, and the HTTP status that it gets.
+type Outcome int
+
+// The outcomes. All but Done leave everything as it was.
+const (
+	Done      Outcome = http.StatusOK
+	Invalid   Outcome = http.StatusBadRequest
+	Forbidden Outcome = http.StatusForbidden
+	NotFound  Outcome = http.StatusNotFound
+	Conflict  Outcome = http.StatusConflict
+	TooLarge  Outcome = http.StatusRequestEntityTooLarge
+	TooFast   Outcome = http.StatusTooManyRequests
+	// Again means "not this attempt": build the command anew if its client still waits.
+	Again Outcome = http.StatusServiceUnavailable
+)
+
+// Result is the answer to a standard command.
+type Result struct {
+	Outcome Outcome
+	// Reason tells a person why the outcome is not Done.
+	Reason string
+	// One of the next three is what was written or deleted.
+	Reference    *Reference
+	Subscription *Subscription
+	Status       *Status
+	// Audience is whom to notify of a reference. Only its provider's nodes have it.
+	// For a deleted subscription, it holds the last count.
+	Audience *tally.Audience
+	// Missing are those whose OVN the key lacked, and Conflicts those that block. Both are sorted by id.
+	Missing, Conflicts []*Reference
+}
+
+func answer(r *Result) step { return func(*state) *Result { return r } }
+
+func refuse(outcome Outcome, format string, args ...any) *Result {
+	return &Result{Outcome: outcome, Reason: fmt.Sprintf(format, args...)}
+}
+
+// fromVerdict words a refusal by the index.
+func fromVerdict(v *index.Verdict) *Result {
+	outcome := Conflict
+	switch v.Outcome {
+	case index.Invalid:
+		outcome = Invalid
+	case index.Forbidden, index.OverQuota:
+		outcome = Forbidden
+	case index.TooFast:
+		outcome = TooFast
+	case index.Deferred, index.Superseded:
+		outcome = Again
+	}
+	return &Result{Outcome: outcome, Reason: strings.Replace(v.Reason, "volumes:", "extents:", 1)}
+}
+
+func isText(text string, maxBytes int) bool {
+	return text != "" && len(text) <= maxBytes && utf8.ValidString(text)
+}
+
+// checkURL uses no parser, whose judgement could change with the release of Go.
+func checkURL(field, text string) *Result {
+	if !isText(text, MaxURLBytes) || !strings.HasPrefix(text, "https://") && !strings.HasPrefix(text, "http://") {
+		return refuse(Invalid, "%s: must be an http or https URL of at most %d bytes", field, MaxURLBytes)
+	}
+	return nil
+}

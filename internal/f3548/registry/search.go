@@ -1,0 +1,130 @@
+package registry
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"github.com/airpact/airpact/internal/geo"
+	"github.com/airpact/airpact/internal/index"
+)
+
+const (
+	// lockBudget is the most candidates that are gathered under one hold of the read lock.
+	lockBudget = 1 << 14
+	// recentChanges covers a quarter of a second at 15,000 writes a second.
+	recentChanges = 4096
+)
+
+// found is a set of references by id.
+type found map[index.ID]*Reference
+
+func (f found) sorted() []*Reference {
+	return slices.SortedFunc(maps.Values(f), func(a, b *Reference) int { return a.ID.Compare(b.ID) })
+}
+
+// search returns every reference that meets the probe and does not change meanwhile.
+func (s *state) search(x *index.Index, q *Probe) found {
+	f := found{}
+	for _, a := range q.areas {
+		for _, match := range x.Query(a, index.ID{}, math.MaxInt).Matches {
+			if e := match.Entry; e.Source != index.FromStandard && f[e.ID] == nil {
+				f[e.ID] = Native(e)
+			}
+		}
+	}
+	for _, a := range q.areas {
+		if !s.searchEnvelopes(a, f) {
+			s.references.frozen(s).Scan(func(r row[*Reference]) bool {
+				if q.meets(r.value.envelope) {
+					f[r.id] = r.value
+				}
+				return true
+			})
+			break
+		}
+	}
+	return f
+}
+
+// searchEnvelopes returns false if the area has too many candidates for one hold of the lock.
+func (s *state) searchEnvelopes(a *geo.Plan, f found) bool {
+	type candidate struct {
+		*Reference
+		volume int
+	}
+	candidates := make([]candidate, 0, 128)
+	start, end := a.Span()
+	s.mu.RLock()
+	s.envelopes.Search(a, 0, start, end, func(r *Reference, volume int) bool {
+		candidates = append(candidates, candidate{r, volume})
+		return len(candidates) <= lockBudget
+	})
+	s.mu.RUnlock()
+	if len(candidates) > lockBudget {
+		return false
+	}
+	for _, c := range candidates {
+		if f[c.ID] == nil && geo.Overlap(a, 0, c.envelope, c.volume) {
+			f[c.ID] = c.Reference
+		}
+	}
+	return true
+}
+
+// recent remembers the last entries to change, so that a search made ahead of
+// the ordered step can be brought up to date without being repeated.
+type recent struct {
+	entries [recentChanges]*index.Entry
+	count   uint64
+	// shown is count after the last whole command. Any goroutine may read it.
+	shown atomic.Uint64
+}
+
+func (r *recent) add(e *index.Entry) {
+	r.entries[r.count%recentChanges] = e
+	r.count++
+}
+
+func (r *recent) publish() { r.shown.Store(r.count) }
+
+// survey is a search, and the moment from which it may be out of date.
+type survey struct {
+	probe *Probe
+	state *state
+	mark  uint64
+	found found
+}
+
+func (s *state) survey(x *index.Index, q *Probe) *survey {
+	mark := s.recent.shown.Load()
+	return &survey{probe: q, state: s, mark: mark, found: s.search(x, q)}
+}
+
+// current returns exactly what meets the probe now. It belongs to the ordered step.
+func (v *survey) current(x *index.Index, s *state) found {
+	if v.state != s || s.recent.count-v.mark > recentChanges {
+		return s.search(x, v.probe)
+	}
+	for n := v.mark; n < s.recent.count; n++ {
+		e := s.recent.entries[n%recentChanges]
+		delete(v.found, e.ID)
+		start, end := e.Plan.Span()
+		if e.State.Closed() || end <= v.probe.start || v.probe.end <= start {
+			continue
+		}
+		if r := s.resolve(e); r != nil && v.probe.meets(r.matchPlan()) {
+			v.found[e.ID] = r
+		}
+	}
+	return v.found
+}
+
+// resolve returns an entry as a reference: nil for a standard one that has gone.
+func (s *state) resolve(e *index.Entry) *Reference {
+	if e.Source == index.FromStandard {
+		return s.references.get(e.ID)
+	}
+	return Native(e)
+}
