@@ -26,6 +26,7 @@ func (f *poolFlags) register(cmd *cobra.Command) {
 	flags.IntVar(&f.options.Nodes, "nodes", 3, "nodes for each provider")
 	flags.StringVar(&f.regionsFile, "regions", "", "a GeoJSON FeatureCollection with one named polygon for each provider (default: Larkmoor's five)")
 	flags.DurationVar(&f.options.RoundTrip, "round-trip", pool.DefaultRoundTrip, "the expected round trip between providers, which timeouts follow")
+	flags.BoolVar(&f.options.PlainOverlap, "plain-overlap", false, "let ASTM F3548 references that declare no priority overlap each other, as the plain standard does")
 }
 
 func (f *poolFlags) resolve() (_ pool.Options, err error) {
@@ -55,7 +56,7 @@ func (f *poolFlags) start(cmd *cobra.Command) (*pool.Pool, error) {
 		return nil, err
 	}
 	cmd.PrintErrf("Resuming the pool in %s.\n", p.Dir)
-	for _, name := range []string{"port", "nodes", "regions", "round-trip"} {
+	for _, name := range []string{"port", "nodes", "regions", "round-trip", "plain-overlap"} {
 		if cmd.Flags().Changed(name) {
 			cmd.PrintErrf("It keeps its own settings: --%s applies to a new pool only.\n", name)
 		}

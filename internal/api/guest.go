@@ -9,7 +9,9 @@ import (
 // These are for routes of other packages, whose bodies, credentials and errors have other forms.
 
 // Body lends the whole body to use, within the API's limits.
-func (c *Call) Body(ctx context.Context, use func(body []byte) error) error { return c.readBody(ctx, use) }
+func (c *Call) Body(ctx context.Context, use func(body []byte) error) error {
+	return c.readBody(ctx, use)
+}
 
 // Bearer returns the request's bearer token, or "".
 func (c *Call) Bearer() string { return c.bearer() }

@@ -183,7 +183,9 @@ func (s *Server) authenticate(bearer string) (*token.Caller, error) {
 	return caller, nil
 }
 
-func refuse(status int, format string, args ...any) error { return api.Fail(status, "", format, args...) }
+func refuse(status int, format string, args ...any) error {
+	return api.Fail(status, "", format, args...)
+}
 
 func invalid(field, problem string) error {
 	return refuse(http.StatusBadRequest, "%s: %s", field, problem)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/airpact/airpact/internal/api"
 	"github.com/airpact/airpact/internal/book"
+	"github.com/airpact/airpact/internal/f3548/registry"
 	"github.com/airpact/airpact/internal/feed"
 	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/provider"
@@ -56,6 +57,7 @@ type node struct {
 
 	mesh              *mesh.Mesh
 	index             *index.Index
+	registry          *registry.Machine // the index, as its log applies it
 	book              *book.Book
 	indexLog, bookLog *replica.Replica
 	feed              *feed.Feed
@@ -134,7 +136,9 @@ func (n *node) live(ctx context.Context) (err error) {
 	}
 	n.background(n.followCharter)
 	n.background(n.feed.Run)
-	n.serve(listener)
+	if err := n.serve(listener); err != nil {
+		return err
+	}
 	n.log.Info("started", "version", Version(), "pool", n.index.Charter().Pool, "api", n.config.ListenAPI, "peers", n.config.ListenPeers)
 	<-ctx.Done()
 	return context.Cause(ctx)
@@ -278,13 +282,14 @@ func (n *node) openIndex() (err error) {
 	if n.index, err = index.New(n.charters.First); err != nil {
 		return err
 	}
+	n.registry = registry.New(n.index, n.config.Provider)
 	// The feed watches the log's replay, so that readers can resume across a restart.
 	log := new(struct{ *replica.Replica })
 	n.feed = feed.New(feed.Config{Index: log, Book: n.book, Now: n.index.Now, Clock: n.now, Render: api.AppendReservation, Logger: n.log})
 	n.feed.Follow(n.index)
 	n.indexLog, err = n.openLog("index", replica.Config{
 		Group: IndexGroup(n.charters.First.Pool), Dir: n.path(IndexDir), Network: n.mesh.Network(mesh.Index),
-		Machine: n.index, Roster: rosterOf(n.index.Charter, n.charterChanged), Contacts: IndexRoster(n.charters.Present),
+		Machine: n.registry, Roster: rosterOf(n.index.Charter, n.charterChanged), Contacts: IndexRoster(n.charters.Present),
 	})
 	log.Replica = n.indexLog
 	return err
@@ -303,15 +308,21 @@ func (n *node) openProvider() (err error) {
 	return nil
 }
 
-func (n *node) serve(listener net.Listener) {
-	server := api.New(api.Config{
+func (n *node) serve(listener net.Listener) error {
+	metrics := meshMetrics(n.mesh)
+	routes := api.New(api.Config{
 		Node: n.config.Name, Version: Version(), Provider: n.provider, Index: n.index, Feed: n.feed, Book: n.book,
-		IndexLog: n.indexLog, BookLog: n.bookLog, Registry: meshMetrics(n.mesh), Logger: n.log,
-	}).HTTPServer()
+		IndexLog: n.indexLog, BookLog: n.bookLog, Registry: metrics, Logger: n.log,
+	})
+	if err := n.serveStandard(routes, metrics); err != nil {
+		return err
+	}
+	server := routes.HTTPServer()
 	go func() { n.stop(server.Serve(listener)) }()
 	n.onClose("API", func() error {
 		ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
 		defer cancel()
 		return errors.Join(server.Shutdown(ctx), server.Close())
 	})
+	return nil
 }

@@ -44,6 +44,8 @@ type Options struct {
 	// Hosts are the machines that the nodes go to, in order and in equal shares;
 	// by default loopback.
 	Hosts []string
+	// PlainOverlap is the charter's setting for the standard's API.
+	PlainOverlap bool
 	// Edit may change the first charter before it is saved.
 	Edit func(*charter.Charter)
 }
@@ -108,6 +110,10 @@ func (o *Options) found(members []*Member) error {
 		return err
 	}
 	first.Authorities = []charter.Authority{{ID: Authority, Name: "Airspace Authority", Provider: cards[0].ID}}
+	if err := addIssuers(first, members); err != nil {
+		return err
+	}
+	first.Standard.PlainOverlap = o.PlainOverlap
 	if o.Edit != nil {
 		o.Edit(first)
 	}

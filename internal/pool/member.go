@@ -136,6 +136,9 @@ func (m *Member) AddNode(place Place) (listed charter.Node, err error) {
 	if err := newFolder(dir); err != nil {
 		return listed, err
 	}
+	if err := m.shareIssuerKey(place.Name); err != nil {
+		return listed, err
+	}
 	listenHost, scheme := "", "https://"
 	if node.IsLoopback(place.Host) {
 		listenHost = place.Host

@@ -152,7 +152,9 @@ func derive(purpose string, seed []byte) index.ID {
 }
 
 // owns reports whether the command comes from the given manager.
-func (c *command) owns(provider, manager string) bool { return provider == c.party && manager == c.Manager }
+func (c *command) owns(provider, manager string) bool {
+	return provider == c.party && manager == c.Manager
+}
 
 // observer follows the index, in the ordered step.
 type observer struct{ *Machine }

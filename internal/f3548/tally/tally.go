@@ -60,9 +60,9 @@ type Audience struct {
 	// Provider, if set, leaves out the subscriptions of all others.
 	Provider string
 
-	tally       *Tally
-	position    uint64
-	notices []Notice
+	tally    *Tally
+	position uint64
+	notices  []Notice
 }
 
 // Notices returns those concerned, with their counts just after the change.

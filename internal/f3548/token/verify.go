@@ -116,7 +116,9 @@ func (v *Verifier) check(parser *jwt.Parser, text string, i int, now time.Time) 
 	if _, err := parser.ParseWithClaims(text, &c, func(*jwt.Token) (any, error) { return v.keys[i], nil }); err != nil {
 		return nil, err
 	}
-	switch ours := func(host string) bool { return slices.Contains(v.hosts, host) || slices.Contains(issuer.Audiences, host) }; {
+	switch ours := func(host string) bool {
+		return slices.Contains(v.hosts, host) || slices.Contains(issuer.Audiences, host)
+	}; {
 	case c.ExpiresAt.Sub(now) > MaxLife+leeway:
 		return nil, errors.New("it must expire within an hour")
 	case !slices.ContainsFunc(c.Audience, ours):

@@ -16,6 +16,7 @@ const (
 	Book
 	Receipts
 	Positions
+	Standard
 	channelCount
 )
 

@@ -1,0 +1,26 @@
+package node
+
+import (
+	"errors"
+	"os"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/airpact/airpact/internal/api"
+	"github.com/airpact/airpact/internal/f3548"
+	"github.com/airpact/airpact/internal/f3548/token"
+	"github.com/airpact/airpact/internal/replica/mesh"
+)
+
+// serveStandard adds the ASTM F3548 API to routes.
+func (n *node) serveStandard(routes *api.Server, metrics prometheus.Registerer) error {
+	signer, err := token.ReadSigner(n.config.Provider, n.path(token.KeyFile))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	n.background(f3548.New(f3548.Config{
+		Node: n.config.Name, Provider: n.config.Provider, Version: Version(), Registry: n.registry, Log: n.indexLog,
+		Network: n.mesh.Network(mesh.Standard), Notifies: n.book.IsLeader, Signer: signer, Now: n.now, Metrics: metrics, Logger: n.log,
+	}, routes).Run)
+	return nil
+}
