@@ -47,10 +47,9 @@ type round struct {
 
 // Share is a part's contribution to a round. It is exported for net/rpc.
 type Share struct {
-	Round   string
-	Part    int
-	Data    []byte
-	WantAll bool
+	Round string
+	Part  int
+	Data  []byte
 }
 
 func (t *table) Now(_ int, unixNano *int64) error {
@@ -58,7 +57,8 @@ func (t *table) Now(_ int, unixNano *int64) error {
 	return nil
 }
 
-func (t *table) Put(s Share, all *[][]byte) error {
+// Put returns the number of parts, once each has put its share.
+func (t *table) Put(s Share, parts *int) error {
 	t.mu.Lock()
 	r := t.rounds[s.Round]
 	if r == nil {
@@ -83,9 +83,19 @@ func (t *table) Put(s Share, all *[][]byte) error {
 	default:
 		return errors.New("another part of the run has stopped")
 	}
-	if s.WantAll {
-		*all = r.shares
+	*parts = t.parts
+	return nil
+}
+
+// Get returns one share. All of a round's together may be over a gigabyte.
+func (t *table) Get(s Share, data *[]byte) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	r := t.rounds[s.Round]
+	if r == nil || s.Part < 0 || s.Part >= t.parts {
+		return errors.New("there is no such share")
 	}
+	*data = r.shares[s.Part]
 	return nil
 }
 
@@ -147,14 +157,22 @@ func join(ctx context.Context, part int, address string) (*meeting, error) {
 
 // share hands data to a round and, if asked, returns every part's.
 func (m *meeting) share(ctx context.Context, name string, data []byte, wantAll bool) (all [][]byte, err error) {
-	s := Share{Round: name, Part: m.part, Data: data, WantAll: wantAll}
-	if m.table != nil {
-		err = m.table.Put(s, &all)
-		return all, err
+	put, get := m.table.Put, m.table.Get
+	if m.remote != nil {
+		defer context.AfterFunc(ctx, m.leave)()
+		put = func(s Share, parts *int) error { return m.remote.Call("table.Put", s, parts) }
+		get = func(s Share, data *[]byte) error { return m.remote.Call("table.Get", s, data) }
 	}
-	defer context.AfterFunc(ctx, m.leave)()
-	if err = m.remote.Call("table.Put", s, &all); err != nil {
-		return nil, fmt.Errorf("exchange %s with the first part: %w", name, err)
+	var parts int
+	err = put(Share{Round: name, Part: m.part, Data: data}, &parts)
+	for part := 0; wantAll && part < parts && err == nil; part++ {
+		if all = append(all, data); part != m.part {
+			all[part] = nil
+			err = get(Share{Round: name, Part: part}, &all[part])
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("exchange %s with the other parts: %w", name, err)
 	}
 	return all, nil
 }

@@ -215,13 +215,13 @@ func summarize(config Config, providers []client.PoolProvider, m *measurement) *
 	return r
 }
 
-// addClasses keeps cancellations apart, since they are cheap and would flatter a class.
+// addClasses keeps the peak's cancellations apart, since they are cheap and would flatter a class.
 func (r *Result) addClasses(samples []sample) {
 	var byClass [classes]tally
 	var cancellations tally
 	late := make([]meter.Wait, len(samples))
 	for i := range samples {
-		if s := &samples[i]; s.Verb == cancelled {
+		if s := &samples[i]; s.Verb == cancelled && s.Class <= corridor {
 			cancellations.add(s)
 		} else {
 			byClass[s.Class].add(s)
