@@ -17,10 +17,12 @@ type Status struct {
 	Leader   string `json:"leader"`
 	Pool     string `json:"pool,omitempty"`
 	// Version is the program's, and Charter the charter's.
-	Version string    `json:"version,omitempty"`
-	Charter uint64    `json:"charter"`
-	Index   LogStatus `json:"index"`
-	Book    LogStatus `json:"book"`
+	Version string `json:"version,omitempty"`
+	Charter uint64 `json:"charter"`
+	// PlainOverlap is whether the charter lets standard references that declare no priority overlap each other.
+	PlainOverlap bool      `json:"plain_overlap"`
+	Index        LogStatus `json:"index"`
+	Book         LogStatus `json:"book"`
 }
 
 // LogStatus is a node's view of one replicated log.

@@ -852,6 +852,7 @@ components:
         pool: {type: string}
         version: {type: string}
         charter: {type: integer, description: The charter's version.}
+        plain_overlap: {type: boolean, description: Whether standard references that declare no priority may overlap each other.}
         index: {$ref: "#/components/schemas/LogStatus"}
         book: {$ref: "#/components/schemas/LogStatus"}
     LogStatus:

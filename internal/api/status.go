@@ -15,7 +15,7 @@ func (s *Server) status() client.Status {
 	return client.Status{
 		Node: s.config.Node, Provider: s.provider.ID(), Version: s.config.Version, Pool: pact.Pool, Charter: pact.Version,
 		Ready: index.Ready && book.Ready && s.provider.Ready() == nil && s.stopping.Err() == nil, Voter: index.Voter, Leader: index.Leader,
-		Index: index, Book: book,
+		PlainOverlap: pact.Standard.PlainOverlap, Index: index, Book: book,
 	}
 }
 
