@@ -6,7 +6,7 @@ At three times its capacity a node must answer 429 quickly, keep its memory boun
 
 ## The measurement
 
-One node with `GOMAXPROCS=2`, in a pool of five single nodes. An open-loop client sent 1,000 queries a second for 8 s, then 15,000 for 16 s, then 1,000 again, each answered with about 500 volumes, and five cancellations a second throughout. The node served 1,800 to 3,800 such queries a second, so this is four to eight times its capacity. Each design ran once, on 32 cores shared with other work (load average 76 to 146). The figures are of the second 8 s of overload.
+One node with `GOMAXPROCS=2`, in a pool of five single nodes. An open-loop client sent 1,000 queries a second for 8 s, then 15,000 for 16 s, then 1,000 again, each answered with about 400 volumes, and five cancellations a second throughout. The node served 1,800 to 3,800 such queries a second, so this is four to eight times its capacity. Each design ran once, on 32 cores shared with other work (load average 76 to 146). The figures are of the second 8 s of overload.
 
 | Design | Cancellation p50 / p99 | 429 p50 | Served query p50 / p99 | Served a second | Peak memory | 429s in the 8 s after |
 |---|---|---|---|---|---|---|
