@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net"
 	"net/url"
 	"strings"
 	"time"
@@ -77,8 +78,12 @@ func (c *call) id() (index.ID, error) { return parseID("id", c.Request.PathValue
 func (c *call) version() string { return c.Request.PathValue("version") }
 
 func checkURL(field, text string) error {
-	if u, err := url.Parse(text); err != nil || u.Hostname() == "" || u.User != nil || strings.ContainsAny(text, "?#") {
+	u, err := url.Parse(text)
+	if err != nil || u.Hostname() == "" || u.User != nil || strings.ContainsAny(text, "?#") {
 		return invalid(field, "must be a URL with a host, and no user, query or fragment")
+	}
+	if u.Scheme != "https" && u.Hostname() != "localhost" && !net.ParseIP(u.Hostname()).IsLoopback() {
+		return invalid(field, "must be https, unless it is on loopback")
 	}
 	return nil
 }

@@ -36,6 +36,9 @@ type relay struct {
 	next atomic.Uint32
 }
 
+// plainConn hides the mesh's TLS, from which net/http would choose the protocol.
+type plainConn struct{ net.Conn }
+
 func onlyHTTP2() *http.Protocols {
 	var protocols http.Protocols
 	protocols.SetUnencryptedHTTP2(true) // The mesh encrypts.
@@ -51,12 +54,13 @@ func newRelay(network replica.Network) *relay {
 		DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
 			ctx, cancel := context.WithTimeout(ctx, relayDialWait)
 			defer cancel()
-			return network.Dial(ctx, strings.TrimSuffix(addr, ":80"))
+			conn, err := network.Dial(ctx, strings.TrimSuffix(addr, ":80"))
+			return plainConn{conn}, err
 		},
 	}
 	network.Listen(nil, nil, func(_ string, conn net.Conn) {
 		select {
-		case r.arrivals <- conn:
+		case r.arrivals <- plainConn{conn}:
 		case <-r.closed:
 			_ = conn.Close()
 		}
