@@ -100,7 +100,9 @@ func (f *benchFlags) run(cmd *cobra.Command, scenario string) error {
 		target.Local, target.Providers = local, local.Describe().Providers
 	}
 	result, err := sim.Bench(cmd.Context(), config, target)
-	if err != nil {
+	if cmd.Context().Err() != nil {
+		return errors.New("interrupted, so there is no result")
+	} else if err != nil {
 		return err
 	}
 	if f.asJSON {

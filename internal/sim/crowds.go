@@ -16,7 +16,7 @@ const (
 	rushEvery      = 10 * time.Second
 	rushFlights    = 600
 	contestedPerS  = 5500
-	contestedShare = 0.35 // of the cell's slots that are kept booked
+	contestedShare = 0.25 // of the cell's slots that are kept booked
 )
 
 // setUpRush makes 600 flights, from all providers, ask for the same pad and
