@@ -5,19 +5,10 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/internal/book"
-	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/replica"
 )
-
-// Query returns one page of what overlaps an area: see index.Index.Query.
-func (p *Provider) Query(ctx context.Context, area *geo.Plan, after index.ID, maxVolumes int) (index.Page, error) {
-	if err := p.fresh(ctx); err != nil {
-		return index.Page{}, err
-	}
-	return p.index.Query(area, after, maxVolumes), nil
-}
 
 // Reservation reads one live entry of the index.
 func (p *Provider) Reservation(ctx context.Context, id index.ID) (*index.Entry, error) {

@@ -3,7 +3,6 @@ package provider_test
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -164,7 +163,7 @@ func TestWithoutAMajority(t *testing.T) {
 		w.fails(503, a.Ready())
 		w.refused(503, a, operator, "g", w.request(0.02))
 		w.fails(503, errorOf(a.Flight(w.ctx(), operator, "f")))
-		w.fails(503, errorOf(a.Query(w.ctx(), f.Entry.Plan, index.ID{}, 100)))
+		w.fails(503, errorOf(a.Reservation(w.ctx(), f.Entry.ID)))
 		w.fails(503, errorOf(a.Check(w.ctx(), operator, "", w.request(0.02))))
 		a.IndexLog.Cut(false)
 
@@ -326,31 +325,24 @@ func TestAClaimDelaysALowerPriorityButDoesNotRefuseIt(t *testing.T) {
 func TestAPlanOfNearMissesStaysOutOfTheLog(t *testing.T) {
 	inPool(t, options{Providers: 1, Nodes: 2}, func(w world) {
 		a, stale := w.Node("alpha-1"), w.Node("alpha-2")
-		// Circles 255 m apart on a diagonal miss each other, but their boxes do not.
-		stack := func(offset float64, volumes int) *provider.Request {
-			v := w.plan(0, time.Hour, 0.01+offset).Volume(0)
-			v.Center.Lat = offset
-			plan, err := geo.NewPlan(slices.Repeat([]geo.Volume{v}, volumes))
+		// A plan comes near all that lies in its departure window.
+		stack := func(from time.Duration) *provider.Request {
+			plan, err := geo.NewPlan(slices.Repeat(w.plan(from, time.Hour, 0.01).Volumes(), 750))
 			require.NoError(w, err)
-			return &provider.Request{Plan: plan}
+			return &provider.Request{Plan: plan, WindowUS: time.Minute.Microseconds()}
 		}
-		const apart = 0.00162
-		big := w.file(a, operator, "big", stack(0, 4000))
-		for i := range 5 {
-			r := stack(apart, 30)
-			r.Priority = i
-			w.file(a, emergency, fmt.Sprint(i), r)
-		}
+		first := w.file(a, operator, "first", stack(0))
+		w.file(a, operator, "later", stack(time.Hour))
 		seq := a.Index.Seq()
-		require.Equal(w, "volumes", w.refused(400, a, operator, "beside", stack(-apart, 4000)).Field)
-		_, _, err := a.Commit(w.ctx(), admin, index.ID{1}, stack(-apart, 4000))
+		require.Equal(w, "volumes", w.refused(400, a, operator, "earlier", stack(-time.Hour+time.Second)).Field)
+		_, _, err := a.Commit(w.ctx(), admin, index.ID{1}, stack(0))
 		w.fails(400, err)
-		require.Equal(w, big.Entry.Token, w.file(a, operator, "big", stack(0, 4000)).Entry.Token)
+		require.Equal(w, first.Entry.Token, w.file(a, operator, "first", stack(0)).Entry.Token)
 		require.Equal(w, seq, a.Index.Seq())
 
 		stale.IndexLog.Lag(true)
-		w.cancel(a, operator, "big")
-		w.file(stale, operator, "beside", stack(-apart, 4000))
+		w.cancel(a, operator, "later")
+		w.file(stale, operator, "next", stack(time.Hour))
 	})
 }
 
