@@ -2,11 +2,13 @@
 // so that a run can delay and cut the network without root.
 //
 // A cut is silent, as a real one is: bytes, new connections and closes all
-// wait, and arrive late and in order when it heals.
+// wait, and arrive late and in order when it heals. A new connection that its
+// caller gives up meanwhile never arrives.
 package link
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -48,10 +50,14 @@ func (n *Network) Route(from, to, target string) (string, error) {
 	n.running.Go(func() {
 		for {
 			conn, err := listener.Accept()
-			if err != nil {
+			switch {
+			case err == nil:
+				n.running.Go(func() { relay(n.ctx, conn, target, out, back) })
+			case errors.Is(err, net.ErrClosed):
 				return
+			default: // Out of files, for now.
+				time.Sleep(10 * time.Millisecond)
 			}
-			n.running.Go(func() { relay(n.ctx, conn, target, out, back) })
 		}
 	})
 	return listener.Addr().String(), nil

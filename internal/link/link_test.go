@@ -53,6 +53,18 @@ func TestOneWayCutIsSilentUntilHealed(t *testing.T) {
 	require.Equal(t, "late", string(got))
 }
 
+func TestADialGivenUpDuringACutHoldsNothing(t *testing.T) {
+	n := New()
+	n.Set("a", "b", Condition{Cut: true})
+	caller, accepted := net.Pipe()
+	go func() {
+		_, _ = caller.Write([]byte("hello"))
+		_ = caller.Close()
+	}()
+	relay(t.Context(), accepted, "never dialled", n.path("a", "b"), n.path("b", "a"))
+	require.NoError(t, t.Context().Err(), "relay returned while the cut still held")
+}
+
 func TestDelayCountsFromTheSend(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := New().path("a", "b")

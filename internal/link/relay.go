@@ -23,9 +23,18 @@ type chunk struct {
 // relay joins a caller to target until either closes.
 func relay(ctx context.Context, caller net.Conn, target string, out, back *path) {
 	ctx, stop := context.WithCancel(ctx)
-	defer stop()
 	context.AfterFunc(ctx, func() { _ = caller.Close() })
-	if !out.await(ctx, time.Time{}) || !back.await(ctx, time.Time{}) {
+
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	outward, backward := make(chan chunk, chunksInFlight), make(chan chunk, chunksInFlight)
+	dialling, giveUp := context.WithCancel(ctx)
+	running.Go(func() {
+		defer giveUp()
+		read(ctx, caller, outward)
+	})
+	if !out.await(dialling, time.Time{}) || !back.await(dialling, time.Time{}) {
 		return
 	}
 	callee, err := new(net.Dialer).DialContext(ctx, "tcp", target)
@@ -33,19 +42,12 @@ func relay(ctx context.Context, caller net.Conn, target string, out, back *path)
 		return
 	}
 	context.AfterFunc(ctx, func() { _ = callee.Close() })
-
-	var running sync.WaitGroup
-	carry := func(from, to net.Conn, p *path) {
-		chunks := make(chan chunk, chunksInFlight)
-		running.Go(func() { read(ctx, from, chunks) })
-		running.Go(func() {
-			deliver(ctx, to, p, chunks)
-			stop()
-		})
-	}
-	carry(caller, callee, out)
-	carry(callee, caller, back)
-	running.Wait()
+	running.Go(func() { read(ctx, callee, backward) })
+	running.Go(func() {
+		defer stop()
+		deliver(ctx, caller, back, backward)
+	})
+	deliver(ctx, callee, out, outward)
 }
 
 func read(ctx context.Context, from net.Conn, chunks chan<- chunk) {
