@@ -103,7 +103,17 @@ func passingOrMissed(v *index.Verdict) bool {
 // yet in a process that has just been resumed.
 func expired(ctx context.Context) bool {
 	deadline, ok := ctx.Deadline()
-	return ctx.Err() != nil || ok && time.Until(deadline) <= 0
+	hungUp, _ := ctx.Value(hangUpKey{}).(func() bool)
+	return ctx.Err() != nil || ok && time.Until(deadline) <= 0 || hungUp != nil && hungUp()
+}
+
+type hangUpKey struct{}
+
+// WithHangUp gives requests a way to tell at once that their client has gone.
+// A request can wait unread while its client gives up and cancels the flight at
+// another node, and its context ends only some time after it is read.
+func WithHangUp(ctx context.Context, hungUp func() bool) context.Context {
+	return context.WithValue(ctx, hangUpKey{}, hungUp)
 }
 
 func pause(ctx context.Context, d time.Duration) {
