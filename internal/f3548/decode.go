@@ -79,8 +79,8 @@ func (c *call) version() string { return c.Request.PathValue("version") }
 
 func checkURL(field, text string) error {
 	u, err := url.Parse(text)
-	if err != nil || u.Hostname() == "" || u.User != nil || strings.ContainsAny(text, "?#") {
-		return invalid(field, "must be a URL with a host, and no user, query or fragment")
+	if err != nil || u.Hostname() == "" || u.User != nil {
+		return invalid(field, "must be a URL with a host, and no user or password")
 	}
 	if u.Scheme != "https" && u.Hostname() != "localhost" && !net.ParseIP(u.Hostname()).IsLoopback() {
 		return invalid(field, "must be https, unless it is on loopback")

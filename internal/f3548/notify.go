@@ -183,8 +183,9 @@ func (n *notifier) deliver(ctx context.Context, to string, l letter) string {
 		body = n.view(nil).appendDetails(append(body, `,"`+k.name+`":`...), r)
 	}
 	body = append(appendList(append(body, `,"subscriptions":`...), l.notices, appendNotice), '}')
+	to, _ = url.JoinPath(to, "uss/v1", k.name+"s") // sort has parsed it.
 	for range maxPosts {
-		switch status, err := n.post(ctx, strings.TrimSuffix(to, "/")+"/uss/v1/"+k.name+"s", r.ManagerName(), k.scope, body); {
+		switch status, err := n.post(ctx, to, r.ManagerName(), k.scope, body); {
 		case err == nil && status < http.StatusMultipleChoices:
 			return "delivered"
 		case err == nil && status < http.StatusInternalServerError && status != http.StatusTooManyRequests:
