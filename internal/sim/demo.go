@@ -7,7 +7,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/geo"
+	"github.com/airpact/airpact/internal/sim/traffic"
 )
 
 const (
@@ -28,6 +32,7 @@ func Demo(ctx context.Context, providers []client.PoolProvider, progress io.Writ
 	var flying sync.WaitGroup
 	defer l.close()
 	defer flying.Wait()
+	flying.Go(func() { l.closeStadium(ctx) })
 	rng := rand.New(rand.NewPCG(config.Seed, 0))
 	for n, said := 0, int64(0); ; n++ {
 		t, gap := l.demoTrip(rng, n), time.Duration(rng.ExpFloat64()/demoFlightsPerS*float64(time.Second))
@@ -45,11 +50,25 @@ func Demo(ctx context.Context, providers []client.PoolProvider, progress io.Writ
 	}
 }
 
+// closeStadium keeps one restriction in force, always in the same place. It
+// gives up quietly if the first provider is not an authority.
+func (l *Load) closeStadium(ctx context.Context) {
+	const lasts = 30 * time.Minute
+	authority := l.operators[0].writes.WithToken(l.operators[0].Credentials.Provider)
+	centre := l.metro.NewSite(traffic.Rand(1, "stadium", 0)).Area().Polygon[0]
+	for start := time.Now(); pause(ctx, time.Until(start)); start = start.Add(lasts) {
+		sky := geo.Volume{Center: centre, RadiusM: 2000, FloorM: 180, CeilingM: 330, Start: start.UnixMicro(), End: start.Add(lasts).UnixMicro()}
+		if _, err := authority.PutRestriction(ctx, uuid.NewString(), "", client.RestrictionRequest{Volumes: wireVolumes([]geo.Volume{sky})}); err != nil {
+			return
+		}
+	}
+}
+
 // demoTrip draws mostly deliveries, with a few emergencies and a few drones that stray.
 func (l *Load) demoTrip(rng *rand.Rand, n int) trip {
 	home := rng.IntN(len(l.operators))
 	t := trip{
-		Trip: l.metro.Trip(rng, home, rng.IntN(4) == 0), id: l.name(new(flight), home, "d", n).id,
+		Trip: l.metro.Trip(rng, home, rng.IntN(4) == 0), id: l.name(new(flight), home, "parcel", n).id,
 		home: l.operators[home], pilot: l.operators[home].writes, window: 2 * time.Minute,
 		departure:   time.Now().Add(time.Duration(10+rng.IntN(120)) * time.Second).Truncate(time.Second),
 		reportEvery: 3 * time.Second,

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/check"
 	"github.com/airpact/airpact/internal/geo"
 )
 
@@ -23,18 +22,18 @@ type flight struct {
 	unsure   bool // its last write failed, and may have taken effect
 }
 
-// name gives a flight its private id, which check looks for in rivals' answers.
+// name gives a flight its private id.
 func (l *Load) name(f *flight, provider int, kind string, number int) *flight {
 	f.provider = provider
-	f.id = fmt.Sprintf("%s%s-%s%d", check.Marker(l.operators[provider].ID), l.terms.RunID, kind, number)
+	f.id = fmt.Sprintf("%s%s-%s-%d", l.operators[provider].marker, kind, l.terms.RunID, number)
 	return f
 }
 
-func flightRequest(provider, id string, volumes []geo.Volume) client.FlightRequest {
+func (o *operator) request(id string, volumes []geo.Volume) client.FlightRequest {
 	return client.FlightRequest{
 		Volumes: wireVolumes(volumes),
 		Details: fmt.Appendf(nil, `{"operator":"%sLarkmoor Parcels","aircraft":"quadcopter, 4.2 kg","purpose":"delivery",`+
-			`"payload":{"kind":"parcel","kg":1.3},"order":%q}`, check.Marker(provider), id),
+			`"payload":{"kind":"parcel","kg":1.3},"order":%q}`, o.marker, id),
 	}
 }
 
@@ -43,7 +42,7 @@ func (l *Load) put(ctx context.Context, f *flight, volumes []geo.Volume, window 
 	o := l.operators[f.provider]
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	request := flightRequest(o.ID, f.id, volumes)
+	request := o.request(f.id, volumes)
 	request.DelayUpToS = window.Seconds()
 	s.Provider, s.Verb, s.Size = uint8(f.provider), filed, uint16(len(volumes))
 	if f.unsure {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,7 +31,7 @@ type terms struct {
 }
 
 func newTerms(config Config) terms {
-	return terms{RunID: rand.Text()[:6], First: time.Now().Add(time.Hour + config.Duration).Truncate(time.Minute)}
+	return terms{RunID: strings.ToLower(rand.Text()[:5]), First: time.Now().Add(time.Hour + config.Duration).Truncate(time.Minute)}
 }
 
 // Load is one machine's share of a run.

@@ -28,10 +28,16 @@ type operator struct {
 	writes, queries, events *client.Client
 	// second is another operator of the provider, for a scenario's own subscriptions.
 	second *client.Client
+	// marker starts all that is private to the provider, if check is to look for leaks.
+	marker string
 }
 
 // newOperator allows each node the given number of connections for writes and queries.
 func newOperator(provider client.PoolProvider, recorder *check.Recorder, connections int) (*operator, error) {
+	var marker string
+	if recorder != nil {
+		marker = check.Marker(provider.ID)
+	}
 	var errs []error
 	connect := func(name, token string, connections int) *client.Client {
 		c, err := client.New(client.Config{
@@ -43,6 +49,7 @@ func newOperator(provider client.PoolProvider, recorder *check.Recorder, connect
 	}
 	return &operator{
 		PoolProvider: provider,
+		marker:       marker,
 		writes:       connect("operator", provider.Credentials.Operator, connections/3),
 		queries:      connect("operator", provider.Credentials.Operator, connections-connections/3),
 		events:       connect("operator", provider.Credentials.Operator, 0),

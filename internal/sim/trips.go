@@ -47,7 +47,7 @@ func (l *Load) fly(ctx context.Context, t trip) {
 		}
 		return answer != nil
 	}
-	request := flightRequest(t.home.ID, t.id, t.Volumes(t.departure))
+	request := t.home.request(t.id, t.Volumes(t.departure))
 	request.Priority, request.DelayUpToS = t.priority, t.window.Seconds()
 	if !step("filing", func() (*client.Flight, error) { return t.pilot.File(ctx, t.id, request) }) {
 		return
