@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/url"
 
 	"github.com/spf13/cobra"
 
@@ -28,7 +29,9 @@ and a few stray. The load suits a two-core laptop.`,
 			}
 			defer p.Stop()
 			printPool(cmd.OutOrStdout(), p)
-			fmt.Fprintf(cmd.OutOrStdout(), "\nSimulated drones are flying. The console is at %s/\n", p.Nodes[0].URL)
+			first := p.Nodes[0]
+			fmt.Fprintf(cmd.OutOrStdout(), "\nSimulated drones are flying. The console, signed in as an operator of %s, is at\n%s/#token=%s\n",
+				first.Provider, first.URL, url.QueryEscape(first.Credentials().Operator))
 			reportDeaths(cmd, p)
 			return sim.Demo(cmd.Context(), p.Describe().Providers, cmd.ErrOrStderr())
 		},

@@ -9,7 +9,8 @@ import (
 	"github.com/airpact/airpact/internal/replica"
 )
 
-func (s *Server) status() client.Status {
+// Status is the node's account of itself.
+func (s *Server) Status() client.Status {
 	index, book := logStatus(s.config.IndexLog.Status()), logStatus(s.config.BookLog.Status())
 	pact := s.config.Index.Charter()
 	return client.Status{
@@ -40,7 +41,7 @@ func logStatus(s replica.Status) client.LogStatus {
 }
 
 func (s *Server) getStatus(_ context.Context, c *Call) error {
-	return c.JSON(http.StatusOK, s.status())
+	return c.JSON(http.StatusOK, s.Status())
 }
 
 // getEvidence needs a credential, since evidence may quote the log.
@@ -57,7 +58,7 @@ func (s *Server) getEvidence(_ context.Context, c *Call) error {
 func answerEmpty(_ context.Context, c *Call) error { return c.JSON(http.StatusOK, struct{}{}) }
 
 func (s *Server) getReady(ctx context.Context, c *Call) error {
-	if status := s.status(); !status.Ready {
+	if status := s.Status(); !status.Ready {
 		return Fail(http.StatusServiceUnavailable, "not_ready", "this node is not ready: %s",
 			cmp.Or(status.Index.Waiting, status.Book.Waiting, "it is starting or stopping"))
 	}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/airpact/airpact/internal/api"
 	"github.com/airpact/airpact/internal/book"
+	"github.com/airpact/airpact/internal/console"
 	"github.com/airpact/airpact/internal/f3548/registry"
 	"github.com/airpact/airpact/internal/feed"
 	"github.com/airpact/airpact/internal/index"
@@ -317,6 +318,7 @@ func (n *node) serve(listener net.Listener) error {
 	if err := n.serveStandard(routes, metrics); err != nil {
 		return err
 	}
+	console.Mount(routes, console.Config{Index: n.index, Book: n.book, Now: n.now})
 	server := routes.HTTPServer()
 	go func() { n.stop(server.Serve(listener)) }()
 	n.onClose("API", func() error {

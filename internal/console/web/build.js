@@ -1,0 +1,18 @@
+// Builds ../dist. Leaflet stays in a folder of its own, unchanged and with its licence.
+import { cpSync, rmSync } from "node:fs";
+import { buildSync } from "esbuild";
+
+rmSync("../dist", { recursive: true, force: true });
+buildSync({
+  entryPoints: { console: "src/main.ts", style: "src/style.css", index: "src/index.html", icon: "src/icon.svg" },
+  loader: { ".html": "copy", ".svg": "copy" },
+  banner: { js: "// Code generated from ../web/src by esbuild. DO NOT EDIT." },
+  outdir: "../dist",
+  bundle: true,
+  minify: true,
+  format: "esm",
+  target: "es2022",
+});
+for (const path of ["dist/leaflet.js", "dist/leaflet.css", "LICENSE"]) {
+  cpSync(`node_modules/leaflet/${path}`, `../dist/leaflet/${path.replace("dist/", "")}`);
+}

@@ -1,0 +1,80 @@
+// Calls to the node that served the page, and the credential that goes with them.
+
+const storageKey = "airpact-credential";
+const answerWithinMs = 6000;
+
+/** An answer other than success. Status 0 means that none came. */
+export class Refusal extends Error {
+  constructor(readonly status: number, message: string, readonly field = "") {
+    super(message);
+  }
+}
+
+export const messageOf = (error: unknown) => (error instanceof Error ? error.message : String(error));
+
+export const signedIn = () => sessionStorage.getItem(storageKey) !== null;
+
+/** Keeps a credential for this tab, or forgets it. The page starts afresh, so nothing of the last user's stays. */
+export function signIn(token: string | null): void {
+  if (token) sessionStorage.setItem(storageKey, token.trim());
+  else sessionStorage.removeItem(storageKey);
+  location.reload();
+}
+
+/** Takes a credential from the link's fragment, which no server sees, and clears it from the address bar. */
+export function takeLinkCredential(): boolean {
+  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (!token) return false;
+  sessionStorage.setItem(storageKey, token);
+  history.replaceState(null, "", location.pathname);
+  return true;
+}
+
+export async function callForText(method: string, path: string, body?: unknown): Promise<string> {
+  let response: Response;
+  let text: string;
+  try {
+    response = await fetch(path, {
+      method,
+      headers: signedIn() ? { Authorization: `Bearer ${sessionStorage.getItem(storageKey)}` } : {},
+      body: JSON.stringify(body),
+      cache: "no-store",
+      signal: AbortSignal.timeout(answerWithinMs),
+    });
+    text = await response.text();
+  } catch {
+    throw new Refusal(0, "This node does not answer.");
+  }
+  if (response.ok) return text;
+  const problem = response.headers.get("Content-Type") === "application/json" ? JSON.parse(text).error : undefined;
+  throw new Refusal(response.status, problem?.message ?? response.statusText, problem?.field);
+}
+
+export const call = async <T>(method: string, path: string, body?: unknown): Promise<T> => JSON.parse(await callForText(method, path, body));
+
+export const flightPath = (id: string) => `/v1/flights/${encodeURIComponent(id)}`;
+
+/**
+ * Runs a task now and then every so often while the page is visible. The function
+ * returned asks for a run at once. Runs never overlap, and requests made during one become one more.
+ */
+export function poll(everyMs: number, task: () => Promise<void>): () => void {
+  let running = false;
+  let wanted = false;
+  let timer = 0;
+  const run = async () => {
+    wanted = true;
+    if (running) return;
+    clearTimeout(timer);
+    running = true;
+    while (wanted) {
+      wanted = false;
+      if (!document.hidden) await task().catch(reportError);
+    }
+    running = false;
+    timer = setTimeout(run, everyMs);
+  };
+  document.addEventListener("visibilitychange", run);
+  void run();
+  return run;
+}

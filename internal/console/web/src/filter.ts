@@ -1,0 +1,52 @@
+// The bar under the map: which times and altitudes it shows.
+
+import { byId, field, update } from "./dom";
+import { clock, duration, endOf, startOf } from "./format";
+import { now } from "./pool";
+import type { Filter, Volume } from "./types";
+
+const form = byId<HTMLFormElement>("filter");
+const anyAltitudeM = 1e6;
+
+function numberOr(name: string, otherwise: number): number {
+  const value = field(form, name).valueAsNumber; // A date and time is read as UTC.
+  return Number.isNaN(value) ? otherwise : value;
+}
+
+export function filter(): Filter {
+  const from_ms = numberOr("from", now()) + 1000 * numberOr("ahead", 0);
+  return {
+    from_ms,
+    until_ms: from_ms + 1000 * Number(field(form, "span").value),
+    floor_m: numberOr("floor", -anyAltitudeM),
+    ceiling_m: numberOr("ceiling", anyAltitudeM),
+  };
+}
+
+export function showFilter(): void {
+  const ahead = numberOr("ahead", 0);
+  byId("live").ariaPressed = String(ahead === 0 && field(form, "from").value === "");
+  update("shown-time", `${clock(filter().from_ms)} UTC`, ahead > 0 && `, ${duration(ahead)} on`);
+}
+
+function jump(fromMs: number): void {
+  field(form, "from").valueAsNumber = fromMs;
+  field(form, "ahead").value = "0";
+  form.dispatchEvent(new Event("input"));
+}
+
+/** Moves the map's time to a span, unless it is within it already. */
+export function showTimeOf(spans: Pick<Volume, "start" | "end">[]): void {
+  const [start, shown] = [startOf(spans), filter().from_ms];
+  if (start <= shown && shown < endOf(spans)) return;
+  jump(start <= now() ? NaN : Math.ceil(start / 1000) * 1000);
+}
+
+export function startFilter(onChange: () => void): void {
+  form.onsubmit = (event) => event.preventDefault();
+  form.oninput = () => {
+    showFilter();
+    onChange();
+  };
+  byId("live").onclick = () => jump(NaN);
+}

@@ -1,0 +1,34 @@
+// Numbers and times for people. Every time on the page is UTC.
+
+import { now } from "./pool";
+import type { Volume } from "./types";
+
+export const iso = (ms: number) => new Date(ms).toISOString();
+
+/** The time of day, with the date unless it is today's. */
+export function clock(ms: number): string {
+  const [date, time = ""] = iso(ms).split("T");
+  return (iso(now()).startsWith(`${date}T`) ? "" : `${date} `) + time.slice(0, 8);
+}
+
+export const count = (n: number) => n.toLocaleString("en");
+
+export const plural = (n: number, noun: string) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
+
+export function duration(seconds: number): string {
+  const whole = Math.ceil(seconds);
+  const parts = [[Math.floor(whole / 3600), "h"], [Math.floor(whole / 60) % 60, "min"], [whole % 60, "s"]];
+  return parts.filter(([n]) => n).flat().join(" ") || "0 s";
+}
+
+type Timed = { start: string; end: string };
+
+export const startOf = (spans: Timed[]) => spans.reduce((first, span) => Math.min(first, Date.parse(span.start)), Infinity);
+
+export const endOf = (spans: Timed[]) => spans.reduce((last, span) => Math.max(last, Date.parse(span.end)), 0);
+
+export const times = (spans: Timed[]) => `${clock(startOf(spans))} to ${clock(endOf(spans))}`;
+
+export function altitudes(volumes: Volume[]): string {
+  return `${Math.round(Math.min(...volumes.map((v) => v.floor_m)))} to ${Math.round(Math.max(...volumes.map((v) => v.ceiling_m)))} m`;
+}

@@ -1,0 +1,71 @@
+// The pool's health: the badge in the header, the alert over the map, and the Pool tab.
+
+import { call } from "./api";
+import { byId, facts, make, update } from "./dom";
+import { count } from "./format";
+import { nameOf, pool, providerLabel, troubleOf } from "./pool";
+import type { Health, LogStatus } from "./types";
+
+const tones = { agrees: "good", lagging: "warn", silent: "bad", disagrees: "bad" };
+
+function announce(tone: string, summary: string, alert: string): void {
+  byId("pool-summary").className = `badge ${tone}`;
+  update("pool-summary", summary);
+  byId("alert").hidden = alert === "";
+  update("alert", alert);
+}
+
+function announceHealth({ status, pool: { agreed, providers } }: Health): void {
+  const agreeing = providers.filter((p) => p.state === "agrees").length;
+  const alarms = status.index.alarms.length + status.book.alarms.length;
+  const alerts = providers.filter((p) => troubleOf(p.id)).map((p) => `${nameOf(p.id)} ${p.state === "silent" ? "is silent" : "signed a different index"}.`);
+  if (!status.ready) alerts.push(`This node cannot clear flights, and its map may be out of date. It is waiting for ${status.index.waiting ?? status.book.waiting ?? "its start"}.`);
+  else if (alerts.length > 0) alerts.push("The pool is still clearing flights.");
+  const summary = agreed ? `All ${providers.length} providers agree` : `${agreeing} of ${providers.length} providers agree`;
+  announce(alerts.length > 0 ? "bad" : agreed && alarms === 0 ? "good" : "warn", summary + (alarms > 0 ? " · alarms" : ""), alerts.join(" "));
+}
+
+function showProviders({ pool: { providers, checkpoint }, status }: Health): void {
+  const rows = providers.map((p) =>
+    make("tr", troubleOf(p.id) ? "down" : "",
+      make("td", "", providerLabel(p.id), make("small", "", p.seat, p.leads && make("b", "good", " · leads"))),
+      make("td", "", p.behind === null ? "–" : count(p.behind)),
+      make("td", "", make("span", `badge ${tones[p.state]}`, p.state)),
+    ),
+  );
+  const alarms = [...status.index.alarms, ...status.book.alarms];
+  update("pool-providers",
+    ...alarms.map((alarm) => make("div", "card", make("h3", "bad", `Alarm: ${alarm.kind} ${nameOf(alarm.party ?? "")}`), alarm.message)),
+    make("h2", "", "Providers"),
+    make("table", "", make("tr", "", ...["Provider and seat", "Entries behind", "Checkpoint"].map((title) => make("th", "", title))), ...rows),
+    make("p", "quiet", checkpoint ? `Last checkpoint: entry ${count(checkpoint.index)}, hash ${checkpoint.hash.slice(0, 8)}, ${Math.round(checkpoint.age_s)} s ago.` : "There is no checkpoint yet."),
+    !status.index.voter && make("p", "quiet", "This node is a mirror, so it cannot see how far behind most seats are."),
+  );
+}
+
+function showNode({ status: { node, version, index, book } }: Health): void {
+  const describe = (log: LogStatus) => `${log.leader === node ? "leader" : log.voter ? "seat" : "mirror"}, term ${log.term}, at entry ${count(log.applied)}`;
+  const unheard = book.peers.filter((peer) => !peer.heard).map((peer) => peer.node);
+  update("pool-node", make("h2", "", "This node"), facts(
+    ["Name", node],
+    ["Version", version],
+    ["Index", describe(index)],
+    ["Book", describe(book)],
+    unheard.length > 0 && ["Not heard", make("span", "bad", unheard.join(", "))],
+  ));
+}
+
+export async function loadHealth(): Promise<void> {
+  const health = await call<Health>("GET", "/console/health").catch(() => undefined);
+  byId("pool").style.opacity = health ? "1" : "0.4";
+  if (!health) {
+    const node = pool.health?.status.node ?? "This node";
+    return announce("bad", "No answer", `${node} does not answer, so this page is out of date. Open the console at another of your provider's nodes.`);
+  }
+  pool.health = health;
+  // The delay of one answer is no reason to move the clock.
+  if (Math.abs(health.now_ms - Date.now() - pool.clockAheadMs) > 1500) pool.clockAheadMs = health.now_ms - Date.now();
+  announceHealth(health);
+  showProviders(health);
+  showNode(health);
+}

@@ -1,0 +1,82 @@
+// Starts the page. The pool's health needs no credential; everything else waits for one.
+
+import { call, poll, Refusal, signedIn, signIn, takeLinkCredential } from "./api";
+import { byId, currentTab, field, showTab, update } from "./dom";
+import { showFilter, startFilter } from "./filter";
+import { selectAt, startFlights } from "./flights";
+import { clock } from "./format";
+import { loadHealth } from "./health";
+import { map, refreshSky, showLegend, startMap } from "./map";
+import { startPlan, suggestDeparture } from "./plan";
+import { now, pool, providerLabel } from "./pool";
+import { loadRates, noteChanges } from "./rates";
+import { addWaypoint } from "./route";
+import type { Session } from "./types";
+
+let refreshFlights = () => {};
+
+function askForCredential(problem = ""): void {
+  const form = byId<HTMLFormElement>("sign-in");
+  update("sign-in-problem", problem);
+  if (!form.hidden) return;
+  form.hidden = false;
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    signIn(field(form, "token").value);
+  };
+  showTab("pool");
+  field(form, "token").focus();
+}
+
+function startWork(): void {
+  startMap();
+  startFilter(() => refreshSky());
+  startPlan();
+  showTab("flights");
+  refreshFlights = startFlights();
+  map.on("click", ({ latlng }) => (currentTab() === "plan" ? addWaypoint(latlng) : selectAt(latlng)));
+}
+
+async function loadSession(): Promise<void> {
+  const first = !pool.session;
+  try {
+    pool.session = await call<Session>("GET", "/console/session");
+  } catch (error) {
+    if (error instanceof Refusal && error.status === 401) askForCredential("This node's provider does not know that credential, or has revoked it.");
+    return; // Any other failure shows in the pool's health.
+  }
+  if (first) startWork();
+  noteChanges(pool.session.changes);
+  update("who", pool.health && providerLabel(pool.health.status.provider), ` · ${pool.session.operator.replace(/^@/, "")}`);
+}
+
+function tick(): void {
+  update("clock", `${clock(now())} UTC`);
+  showFilter();
+  suggestDeparture();
+}
+
+takeLinkCredential();
+window.onhashchange = () => takeLinkCredential() && location.reload();
+byId("sign-out").hidden = !signedIn();
+byId("sign-out").onclick = () => signIn(null);
+byId("pool-summary").onclick = () => showTab("pool");
+for (const tab of ["flights", "plan", "pool"] as const) {
+  byId(`tab-${tab}`).onclick = () => {
+    if (tab === "pool" || pool.session) showTab(tab);
+    refreshFlights();
+    refreshSky();
+  };
+}
+showTab("pool");
+
+await loadHealth();
+tick();
+setInterval(tick, 500);
+poll(1000, async () => {
+  await loadHealth();
+  showLegend();
+});
+poll(2000, loadRates);
+if (signedIn()) poll(2000, loadSession);
+else askForCredential();

@@ -1,0 +1,125 @@
+// The map. The node sends a picture of the part of the sky that is on the screen, of a size that
+// does not grow with the sky. It goes on one canvas, which Leaflet moves and scales between pictures.
+
+import { call, messageOf, poll } from "./api";
+import { button, byId, currentTab, make, update } from "./dom";
+import { filter } from "./filter";
+import { count, plural } from "./format";
+import { cellImage, type Mark, paintCells, paintGrid, paintMark, paintPicture, paintRegionNames, paintRegions } from "./paint";
+import { Pen } from "./pen";
+import { pool, providerLabel, troubleOf } from "./pool";
+import type { LngLat, Picture, View, Volume } from "./types";
+
+/** How far the picture reaches beyond each edge of the screen, as a share of it, so that a drag reveals no gap. */
+const overscan = 0.2;
+const cellPixels = 5;
+const maxCells = 60_000;
+
+export const map = L.map("map", { zoomControl: false, attributionControl: false, doubleClickZoom: false, zoomSnap: 0.1, minZoom: 3, maxZoom: 20 }).setView([0, 0], 3);
+L.control.zoom({ position: "topright" }).addTo(map);
+L.control.scale({ position: "bottomright", imperial: false }).addTo(map);
+
+const canvas = make("canvas", "");
+// An SVG overlay keeps any element in place over the map.
+const overlay = L.svgOverlay(canvas as unknown as SVGElement, map.getBounds()).addTo(map);
+
+const marks = new Map<string, Mark[]>();
+const hidden = new Set<string>();
+let latest: { view: View; picture: Picture; cells?: HTMLCanvasElement } | undefined;
+let zooming = false;
+let frame = 0;
+
+/** Asks for a new picture at once. */
+export let refreshSky = () => {};
+
+function coveredBounds(): L.LatLngBounds {
+  const wide = map.getBounds().pad(overscan);
+  return L.latLngBounds([Math.max(wide.getSouth(), -85), wide.getWest()], [Math.min(wide.getNorth(), 85), wide.getEast()]);
+}
+
+function repaint(): void {
+  cancelAnimationFrame(frame);
+  frame = requestAnimationFrame(() => {
+    if (zooming) return;
+    const bounds = coveredBounds();
+    const pen = new Pen(canvas, map, bounds);
+    const members = pool.session?.providers ?? [];
+    overlay.setBounds(bounds);
+    paintGrid(pen, bounds);
+    paintRegions(pen, members);
+    if (latest?.cells) paintCells(pen, latest.cells, latest.view);
+    if (latest) paintPicture(pen, latest.picture);
+    paintRegionNames(pen, members);
+    for (const mark of marks.get(currentTab() === "plan" ? "plan" : "selection") ?? []) paintMark(pen, mark, filter());
+  });
+}
+
+/** Replaces the marks of the selection, or those of the plan, which show in its tab instead. */
+export function setMarks(name: "selection" | "plan", ...list: Mark[]): void {
+  marks.set(name, list);
+  repaint();
+}
+
+export function fitPoints(points: LngLat[], padding: number): void {
+  if (points.length > 0) map.fitBounds(L.latLngBounds(points.map(([lng, lat]) => [lat, lng])), { padding: [padding, padding], maxZoom: 15 });
+}
+
+export const fitVolumes = (volumes: Volume[]) => fitPoints(volumes.flatMap((v) => v.polygon ?? (v.circle ? [v.circle.center] : [])), 90);
+
+async function fetchPicture(): Promise<void> {
+  const bounds = coveredBounds();
+  const size = map.getSize().multiplyBy(1 + 2 * overscan);
+  const cell = Math.max(cellPixels, Math.sqrt((size.x * size.y) / maxCells));
+  const view: View = {
+    ...filter(),
+    west: bounds.getWest(),
+    east: bounds.getEast(),
+    south: bounds.getSouth(),
+    north: bounds.getNorth(),
+    columns: Math.ceil(size.x / cell),
+    rows: Math.ceil(size.y / cell),
+    hidden: [...hidden],
+  };
+  try {
+    const picture = await call<Picture>("POST", "/console/sky", view);
+    latest = { view, picture, cells: cellImage(picture, view) };
+    const dots = picture.dotted > 0 && ` · ${count(picture.dotted)} shown as dots: zoom in for outlines`;
+    update("in-view", `${plural(picture.volumes, "volume")} of ${plural(picture.entries, "reservation")} in and near the view`, dots);
+    canvas.style.opacity = "1";
+    repaint();
+  } catch (error) {
+    update("in-view", make("span", "bad", `The map is out of date. ${messageOf(error)}`));
+    canvas.style.opacity = "0.4";
+  }
+}
+
+export function showLegend(): void {
+  const rows = (pool.session?.providers ?? []).map(({ id, entries }) => {
+    const toggle = () => {
+      if (!hidden.delete(id)) hidden.add(id);
+      showLegend();
+      refreshSky();
+    };
+    const trouble = troubleOf(id);
+    const row = button("", toggle, providerLabel(id), make("span", trouble ? "bad" : "quiet", trouble ?? count(entries)));
+    row.ariaPressed = String(!hidden.has(id));
+    row.title = "Show or hide its reservations";
+    return row;
+  });
+  update("legend-providers", ...rows);
+}
+
+export function startMap(): void {
+  const showWholePool = () => fitPoints((pool.session?.providers ?? []).flatMap((p) => p.region), 12);
+  showWholePool();
+  byId("whole-pool").onclick = showWholePool;
+  map.on("mousemove", ({ latlng }) => update("pointer", `lng ${latlng.wrap().lng.toFixed(5)}, lat ${latlng.lat.toFixed(5)}`));
+  byId("legend").hidden = byId("in-view").hidden = false;
+  refreshSky = poll(1000, fetchPicture);
+  map.on("zoomanim", () => (zooming = true));
+  map.on("moveend", () => {
+    zooming = false;
+    repaint();
+    refreshSky();
+  });
+}

@@ -1,0 +1,120 @@
+// What the node sends. The first half is the public API's; the rest is the console package's.
+
+export type LngLat = [number, number];
+
+export interface Volume {
+  polygon?: LngLat[];
+  circle?: { center: LngLat; radius_m: number };
+  floor_m: number;
+  ceiling_m: number;
+  start: string;
+  end: string;
+}
+
+export type Kind = "reservation" | "restriction" | "hazard";
+
+export interface Reservation {
+  id: string;
+  kind: Kind;
+  provider: string;
+  state: string;
+  custodian?: string;
+  volumes: Volume[];
+}
+
+export interface Flight {
+  id: string;
+  state: string;
+  token: string;
+  reservation: string;
+  priority: number;
+  volumes: Volume[];
+  delay_s: number;
+  legs: { region: string; start: string }[];
+  custodian: string;
+  flags: { reason: string; reservation: string }[];
+  handoff_overdue?: string;
+  details?: Record<string, unknown>;
+}
+
+export interface Obstacles {
+  conflicts: Reservation[];
+  meetings?: { volume: number; reservation: string; start: string; end: string }[];
+  closed_regions?: string[];
+  earliest_delay_s?: number;
+  next?: string;
+}
+
+export interface LogStatus {
+  leader: string;
+  voter: boolean;
+  term: number;
+  commit: number;
+  applied: number;
+  waiting?: string;
+  peers: { node: string; heard: boolean }[];
+  alarms: { kind: string; party?: string; message: string }[];
+}
+
+export interface Standing {
+  id: string;
+  seat: string;
+  leads: boolean;
+  state: "agrees" | "lagging" | "silent" | "disagrees";
+  behind: number | null;
+}
+
+export interface Health {
+  status: { node: string; provider: string; ready: boolean; version: string; index: LogStatus; book: LogStatus };
+  pool: { agreed: boolean; checkpoint: { index: number; hash: string; age_s: number } | null; providers: Standing[] };
+  now_ms: number;
+}
+
+export interface Member {
+  id: string;
+  name: string;
+  region: LngLat[];
+  entries: number;
+  volumes: number;
+}
+
+export interface Session {
+  operator: string;
+  max_priority: number;
+  providers: Member[];
+  changes: number;
+}
+
+export interface Filter {
+  from_ms: number;
+  until_ms: number;
+  floor_m: number;
+  ceiling_m: number;
+}
+
+export interface View extends Filter {
+  west: number;
+  east: number;
+  south: number;
+  north: number;
+  columns: number;
+  rows: number;
+  hidden: string[];
+}
+
+/** Longitudes and latitudes in turn: a polygon, or the centre of a circle. */
+export interface Outline {
+  points: number[];
+  radius_m?: number;
+}
+
+export interface Picture {
+  providers: string[];
+  entries: number;
+  volumes: number;
+  dotted: number;
+  shapes: (Outline & { provider: number; kind: Kind; flying?: boolean })[];
+  cells: string;
+  tracks: { provider: number; points: number[] }[];
+  handoffs: { point: LngLat; to: number; done: boolean }[];
+}

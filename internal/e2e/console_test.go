@@ -1,0 +1,202 @@
+package e2e
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/pool"
+)
+
+const (
+	markup      = `<img src=x onerror="document.title='ran'"><b>bold</b>`
+	inputLayout = "2006-01-02T15:04:05"
+)
+
+// stack is a flight of 5 km round the middle of the map, in one of several layers.
+func stack(layer int, note string) client.FlightRequest {
+	details, _ := json.Marshal(map[string]string{"note": note})
+	floorM := 100 * float64(layer)
+	return client.FlightRequest{Details: details, Volumes: []client.Volume{{
+		Circle: &client.Circle{Center: client.LngLat{-97, 38.5}, RadiusM: 5000},
+		FloorM: floorM, CeilingM: floorM + 50, Start: departure, End: departure.Add(10 * time.Minute),
+	}}}
+}
+
+func TestConsole(t *testing.T) {
+	all := pool.Larkmoor()
+	regions := []pool.Region{all[0], all[1], all[3]} // Opposite corners, so the map's middle is Larkmoor's.
+	regions[1].Name = "<i>Corvid</i>"
+	p := startPool(t, pool.Options{Nodes: 1, Regions: regions})
+	home, members := p.Nodes[0], p.Describe().Providers
+	own := operator(t, members[0])
+	var flights []*client.Flight
+	for layer, c := range []*client.Client{own, own.WithToken(members[0].Credentials.Emergency), operator(t, members[1])} {
+		flight, err := c.File(patient(t), fmt.Sprint("layer-", layer), stack(layer, markup))
+		require.NoError(t, err)
+		flights = append(flights, flight)
+	}
+	t.Run("without a credential", func(t *testing.T) { testConsoleGuards(t, home, flights) })
+
+	b := newBrowser(t)
+	t.Run("signing in", func(t *testing.T) { testConsoleSignIn(b.in(t), home) })
+	t.Run("the map", func(t *testing.T) { testConsoleMap(b.in(t), own.WithToken(members[0].Credentials.Provider), flights) })
+	t.Run("drawing a route", func(t *testing.T) { testConsoleDraw(b.in(t), own) })
+	t.Run("dropping a file", func(t *testing.T) { testConsoleDrop(b.in(t), own) })
+	t.Run("killing providers", func(t *testing.T) {
+		b := b.in(t)
+		b.click("#whole-pool")
+		b.click("#tab-pool")
+		b.sees("#pool-summary", "All 3 providers agree")
+		b.sees("#pool-providers", "leads")
+		b.sees("#pool-rates", "Filings")
+		p.Nodes[1].Kill()
+		b.sees("#alert", "<i>Corvid</i> is silent. The pool is still clearing flights.")
+		b.sees("#pool-summary", "2 of 3")
+		b.screenshot("killed")
+		p.Nodes[2].Kill()
+		b.sees("#alert", "cannot clear flights")
+		home.Kill()
+		b.sees("#alert", home.Name+" does not answer")
+		b.sees("#in-view", "out of date")
+	})
+}
+
+func testConsoleGuards(t *testing.T, home *pool.Node, flights []*client.Flight) {
+	for _, path := range []string{"/", "/console/console.js", "/console/health"} {
+		response, err := http.Get(home.URL + path)
+		require.NoError(t, err)
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusOK, response.StatusCode)
+		require.NotContains(t, string(body), home.Credentials().Operator)
+		require.NotRegexp(t, "innerHTML|outerHTML|insertAdjacentHTML", string(body))
+		if path == "/" {
+			require.Contains(t, response.Header.Get("Content-Security-Policy"), "default-src 'none'; script-src 'self';")
+		}
+	}
+	stranger, err := home.Client("")
+	require.NoError(t, err)
+	defer stranger.Close()
+	for _, call := range []string{"GET /console/session", "POST /console/sky", "GET /console/flight/" + flights[0].Reservation} {
+		method, path, _ := strings.Cut(call, " ")
+		require.Equal(t, http.StatusUnauthorized, client.StatusOf(stranger.Do(patient(t), client.Request{Method: method, Path: path}, nil)), call)
+	}
+	for i, want := range []string{flights[0].ID, "", ""} {
+		var found struct{ ID string }
+		request := client.Request{Method: http.MethodGet, Path: "/console/flight/" + flights[i].Reservation}
+		require.NoError(t, stranger.WithToken(home.Credentials().Operator).Do(patient(t), request, &found))
+		require.Equal(t, want, found.ID)
+	}
+}
+
+func testConsoleSignIn(b *browser, home *pool.Node) {
+	inBrowser(b, chromedp.Navigate(home.URL))
+	b.sees("#sign-in", "Paste a credential")
+	b.sees("#pool-providers", "agrees")
+	b.set("token", "mistyped")
+	b.click("#sign-in button")
+	b.sees("#sign-in", "does not know that credential")
+	b.screenshot("sign-in")
+	b.open(home.URL, home.Credentials().Operator)
+	require.Equal(b.t, home.URL+"/", b.run("return location.href"))
+	b.sees("#legend", "<i>Corvid</i>")
+}
+
+func testConsoleMap(b *browser, provider *client.Client, flights []*client.Flight) {
+	t := b.t
+	b.sees("#in-view", "0 volumes")
+	b.set("from", departure.Add(-time.Minute).Format(inputLayout))
+	b.set("ahead", "120")
+	b.sees("#in-view", "3 volumes")
+	b.clickAt("#map", 0, 0)
+	b.sees("#selected", "Several are here")
+	for layer, flight := range flights {
+		b.set("floor", fmt.Sprint(100*layer))
+		b.set("ceiling", fmt.Sprint(100*layer+50))
+		b.sees("#in-view", "1 volume of")
+		b.clickAt("#map", 0, 0)
+		card := b.sees("#selected", flight.Reservation)
+		require.Equal(t, layer == 0, strings.Contains(card, markup), card)
+		require.Equal(t, layer == 0, strings.Contains(card, flight.ID), card)
+		require.Nil(t, b.run(`return $("#selected img, #selected b")?.tagName`))
+	}
+
+	authority, err := provider.IssueCredential(patient(t), client.CredentialRequest{Operator: "tower", Authority: pool.Authority})
+	require.NoError(t, err)
+	closed := stack(2, "").Volumes
+	closed[0].Circle = &client.Circle{Center: client.LngLat{-97.4, 38.2}, RadiusM: 12_000}
+	const red = `const c = $("#map canvas"), d = c.getContext("2d").getImageData(0, 0, c.width, c.height).data; let n = 0;
+		for (let i = 0; i < d.length; i += 4) if (d[i] > 240 && d[i+1] < 130 && d[i+2] < 130 && d[i+3] > 50) n++; return n > 5000`
+	require.Equal(t, false, b.run(red))
+	_, err = provider.WithToken(authority.Token).PutRestriction(patient(t), uuid.NewString(), "", client.RestrictionRequest{Volumes: closed})
+	require.NoError(t, err)
+	eventually(t, "the restriction is painted", func() error {
+		if b.run(red) == false {
+			return errors.New("too little is red")
+		}
+		return nil
+	})
+	b.screenshot("rival")
+}
+
+func testConsoleDraw(b *browser, own *client.Client) {
+	b.click("#tab-plan")
+	b.set("depart", departure.Format(inputLayout))
+	b.clickAt("#map", -45, 10)
+	b.clickAt("#map", 45, -10)
+	require.Contains(b.t, b.sees("#verdict", "More is needed"), "Altitude")
+	b.set("speed_m_s", "25")
+	b.set("altitude_m", "225")
+	b.set("flight", "drawn")
+	require.Contains(b.t, b.sees("#verdict", "1 conflict"), "Earliest clear departure")
+	b.screenshot("conflict")
+	b.click("#verdict .primary")
+	b.sees("#verdict", "File this flight")
+	b.click("#verdict .primary")
+	b.sees("#selected", "drawn")
+	flight, err := own.Flight(patient(b.t), "drawn")
+	require.NoError(b.t, err)
+	require.Equal(b.t, client.StateAccepted, flight.State)
+	require.True(b.t, flight.Volumes[0].Start.After(departure), "it leaves later than first asked")
+}
+
+func testConsoleDrop(b *browser, own *client.Client) {
+	const drop = `const dataTransfer = new DataTransfer(); dataTransfer.items.add(new File([%q], %q));
+		$("#map").dispatchEvent(new DragEvent("drop", {dataTransfer, bubbles: true}))`
+	b.run(drop, "not a plan", markup)
+	b.sees("#plan-source", markup)
+	b.sees("#verdict", "This cannot be checked")
+	b.run(drop, `<kml><Placemark><LineString><altitudeMode>absolute</altitudeMode>
+		<coordinates>-97.2,38.7,600 -97.19,38.7,600</coordinates></LineString></Placemark></kml>`, "line.kml")
+	require.Contains(b.t, b.sees("#verdict", "Sea level"), "Speed", "the last route's speed must not carry over")
+	b.screenshot("missing")
+	b.set("speed_m_s", "15")
+	b.set("geoid_m", "-28")
+	b.set("flight", "drawn")
+	b.sees("#verdict", "562 to 582 m")
+	b.click("#verdict .primary")
+	b.sees("#verdict", "you have another flight with this id")
+	b.set("flight", "dropped")
+	b.set("note", "blood samples")
+	b.click("#verdict .primary")
+	b.sees("#selected", "blood samples")
+
+	b.run("window.confirm = () => true")
+	b.click("#selected .row:last-child button:last-child")
+	b.sees("#selected", "cancelled")
+	flight, err := own.Flight(patient(b.t), "dropped")
+	require.NoError(b.t, err)
+	require.Equal(b.t, client.StateCancelled, flight.State)
+}
