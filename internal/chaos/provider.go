@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -20,6 +21,14 @@ type provider struct {
 
 func connect(described client.PoolProvider, recorder *check.Recorder, j *journal) (*provider, error) {
 	p := &provider{PoolProvider: described, connections: &http.Transport{TLSClientConfig: described.TLS(), MaxIdleConnsPerHost: 64}}
+	p.connections.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		began := time.Now()
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		if took := time.Since(began); took > refusalLimit { // It explains a slow answer, and does not excuse it.
+			j.say("  the kernel took %v to connect to %s", took.Round(time.Millisecond), address)
+		}
+		return conn, err
+	}
 	credentials := described.Credentials
 	operators := map[string]string{credentials.Operator: "operator", credentials.Emergency: "emergency", credentials.Provider: "provider"}
 	nodes := map[string]string{}
