@@ -45,6 +45,9 @@ func rootCommand() *cobra.Command {
 		watchCommand(),
 		statusCommand(),
 	)
+	group("Check the pool",
+		auditCommand(),
+	)
 	group("Measure and test",
 		benchCommand(),
 		chaosCommand(),

@@ -36,9 +36,9 @@ func IndexRoster(c *charter.Charter) *replica.Roster {
 	return roster
 }
 
-// rosterOf adapts the index's charter for replica.Config.Roster, and signals
-// changed whenever it finds a new one.
-func rosterOf(present func() *charter.Charter, changed chan<- struct{}) func() *replica.Roster {
+// RosterOf adapts the index's charter for replica.Config.Roster, and signals
+// changed, which may be nil, whenever it finds a new one.
+func RosterOf(present func() *charter.Charter, changed chan<- struct{}) func() *replica.Roster {
 	type pair struct {
 		charter *charter.Charter
 		roster  *replica.Roster

@@ -280,17 +280,17 @@ func (n *node) openBook() error {
 }
 
 func (n *node) openIndex() (err error) {
-	if n.index, err = index.New(n.charters.First); err != nil {
+	if n.registry, err = NewIndexMachine(n.charters.First, n.config.Provider); err != nil {
 		return err
 	}
-	n.registry = registry.New(n.index, n.config.Provider)
+	n.index = n.registry.Index()
 	// The feed watches the log's replay, so that readers can resume across a restart.
 	log := new(struct{ *replica.Replica })
 	n.feed = feed.New(feed.Config{Index: log, Book: n.book, Now: n.index.Now, Clock: n.now, Render: api.AppendReservation, Logger: n.log})
 	n.feed.Follow(n.index)
 	n.indexLog, err = n.openLog("index", replica.Config{
 		Group: IndexGroup(n.charters.First.Pool), Dir: n.path(IndexDir), Network: n.mesh.Network(mesh.Index),
-		Machine: n.registry, Roster: rosterOf(n.index.Charter, n.charterChanged), Contacts: IndexRoster(n.charters.Present),
+		Machine: n.registry, Roster: RosterOf(n.index.Charter, n.charterChanged), Contacts: IndexRoster(n.charters.Present),
 	})
 	log.Replica = n.indexLog
 	return err

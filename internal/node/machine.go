@@ -1,0 +1,17 @@
+package node
+
+import (
+	"github.com/airpact/airpact/internal/charter"
+	"github.com/airpact/airpact/internal/f3548/registry"
+	"github.com/airpact/airpact/internal/index"
+)
+
+// NewIndexMachine returns the machine that a pool's shared log is applied to, in
+// its first state. provider is the one whose requests it answers, or "" for none.
+func NewIndexMachine(first *charter.Charter, provider string) (*registry.Machine, error) {
+	x, err := index.New(first)
+	if err != nil {
+		return nil, err
+	}
+	return registry.New(x, provider), nil
+}
