@@ -191,7 +191,7 @@ func appendSubscription(dst []byte, sub subscription) []byte {
 	dst = appendID(append(dst, `{"id":`...), sub.ID)
 	dst = appendString(append(dst, `,"version":`...), sub.Version)
 	dst = strconv.AppendUint(append(dst, `,"notification_index":`...), uint64(sub.count), 10)
-	dst = appendString(append(appendTimes(dst, sub.Start, sub.End), `,"uss_base_url":`...), sub.Url)
+	dst = appendString(append(appendTimes(dst, sub.Extent.Start, sub.Extent.End), `,"uss_base_url":`...), sub.Url)
 	dst = strconv.AppendBool(append(dst, `,"notify_for_operational_intents":`...), sub.Intents)
 	dst = strconv.AppendBool(append(dst, `,"notify_for_constraints":`...), sub.Constraints)
 	dst = strconv.AppendBool(append(dst, `,"implicit_subscription":`...), sub.Implicit)

@@ -113,7 +113,9 @@ func (l *standardLoad) setUp(ctx context.Context) error {
 	}
 	l.intents, l.known = make([]intent, schedule.Flights), make([]knownIntent, schedule.Flights)
 	for _, w := range slices.Concat(schedule.Preload, schedule.Writes) {
-		l.undo = append(l.undo, func(ctx context.Context) error { return l.write(ctx, traffic.Write{Flight: w.Flight, Provider: w.Provider}, new(sample)) })
+		l.undo = append(l.undo, func(ctx context.Context) error {
+			return l.write(ctx, traffic.Write{Flight: w.Flight, Provider: w.Provider}, new(sample))
+		})
 	}
 	began := time.Now()
 	if err := l.preload(ctx, schedule.Preload); err != nil {

@@ -98,7 +98,9 @@ func (u *uss) call(ctx context.Context, method, path string, body []byte, use fu
 	return use(response.StatusCode, answer.Bytes())
 }
 
-func unexpected(status int, answer []byte) error { return fmt.Errorf("answered %d: %.200s", status, answer) }
+func unexpected(status int, answer []byte) error {
+	return fmt.Errorf("answered %d: %.200s", status, answer)
+}
 
 // standardID is a UUID from which skimID can read a number and a life.
 func (l *Load) standardID(number int, life uint16) string {

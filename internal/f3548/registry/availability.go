@@ -38,8 +38,8 @@ func (c *command) setAvailability(set *wire.SetAvailability) step {
 		old := s.status(set.Uss)
 		if c.Version != old.Version {
 			return refuse(Conflict, "old_version: is not the present one: read it again")
-		} else if old.Provider != c.party && s.reported[c.party] >= MaxStatuses {
-			return refuse(Forbidden, "%s may set the availability of %d USSs", c.party, MaxStatuses)
+		} else if old.Provider != c.party && s.reported[c.party] >= maxStatuses {
+			return refuse(Forbidden, "%s may set the availability of %d USSs", c.party, maxStatuses)
 		}
 		st := &Status{&wire.Status{Uss: set.Uss, Availability: set.Availability, Version: c.newVersion(), Provider: c.party}}
 		s.reported[old.Provider]--

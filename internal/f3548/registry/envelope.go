@@ -3,6 +3,7 @@ package registry
 import (
 	"math"
 
+	"github.com/airpact/airpact/internal/f3548/wire"
 	"github.com/airpact/airpact/internal/geo"
 )
 
@@ -32,6 +33,18 @@ func extentOf(p *geo.Plan) extent {
 		x.floorM, x.ceilingM = min(x.floorM, floorM), max(x.ceilingM, ceilingM)
 	}
 	return x
+}
+
+func fromWire(x *wire.Extent) extent {
+	box := geo.Box{West: x.GetWest(), Width: x.GetWidth(), South: x.GetSouth(), North: x.GetNorth()}
+	return extent{box, x.GetFloorM(), x.GetCeilingM(), x.GetStart(), x.GetEnd()}
+}
+
+func (x extent) wire() *wire.Extent {
+	return &wire.Extent{
+		West: x.box.West, Width: x.box.Width, South: x.box.South, North: x.box.North,
+		FloorM: x.floorM, CeilingM: x.ceilingM, Start: x.start, End: x.end,
+	}
 }
 
 func (x extent) union(y extent) extent {

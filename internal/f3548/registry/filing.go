@@ -104,7 +104,7 @@ func (f *filing) apply(s *state) *Result {
 		return refusal
 	}
 	was, sub, refusal := f.subscription(s, old)
-	if refusal != nil {
+	if refusal = cmp.Or(refusal, f.tether(old)); refusal != nil {
 		return refusal
 	}
 	if refusal := f.checkKey(s, sub != nil && sub.Constraints); refusal != nil {
@@ -136,6 +136,20 @@ func (f *filing) checkAuthority() *Result {
 	vouches := func(a charter.Authority) bool { return a.Provider == f.party }
 	if f.put.Constraint && !slices.ContainsFunc(f.machine.index.Charter().Authorities, vouches) {
 		return refuse(Forbidden, "constraints come from authorities, and the charter names none at %s", f.party)
+	}
+	return nil
+}
+
+// tether keeps a hazard, which blocks every priority, near what its flight was last cleared for.
+func (f *filing) tether(old *Reference) *Result {
+	if index.State(f.put.State) < index.Nonconforming {
+		return nil
+	}
+	f.next.cleared = cmp.Or(old.cleared, old.extent.wire())
+	cleared, x := fromWire(f.next.cleared), f.next.extent
+	if !holds(cleared.box.Grown(index.HazardReachM), x.box) || x.end > max(cleared.end, f.machine.index.Now())+hazardOverrun {
+		return refuse(Invalid, "extents: off nominal, they must stay within %d m of the box round the last cleared ones, "+
+			"and end within %d minutes of those or of now", index.HazardReachM, hazardOverrun/minute)
 	}
 	return nil
 }

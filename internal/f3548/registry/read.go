@@ -71,7 +71,7 @@ func (m *Machine) Subscriptions(provider, manager string, area *geo.Plan, now in
 	box := x.box.Grown(marginM)
 	s.subscriptions.frozen(s).Scan(func(r row[*Subscription]) bool {
 		if sub := r.value; sub.Manager == manager && sub.Provider == provider &&
-			sub.Start < x.end && sub.End >= max(x.start, now) && box.Meets(sub.extent().box) {
+			sub.Extent.Start < x.end && sub.Extent.End >= max(x.start, now) && box.Meets(sub.extent().box) {
 			subs = append(subs, sub)
 		}
 		return true
@@ -97,5 +97,5 @@ func (m *Machine) Usage(id index.ID) (count uint32, dependents []index.ID) {
 
 // Area returns an area's outline during the subscription's times, at any altitude.
 func (sub *Subscription) Area(outline *geo.Plan) (*geo.Plan, error) {
-	return geo.NewArea(extent{floorM: math.Inf(-1), ceilingM: math.Inf(1), start: sub.Start, end: sub.End}.stretch(outline.Volume(0)))
+	return geo.NewArea(extent{floorM: math.Inf(-1), ceilingM: math.Inf(1), start: sub.Extent.Start, end: sub.Extent.End}.stretch(outline.Volume(0)))
 }

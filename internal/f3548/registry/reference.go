@@ -12,7 +12,7 @@ import (
 	"github.com/airpact/airpact/internal/space"
 )
 
-// NativeManager, followed by a provider's id, is the manager of that provider's native entries.
+// NativeManager and then a provider's id is the manager of that provider's native entries.
 const NativeManager = "airpact:"
 
 // Reference is an entry of the index as the standard sees it: a constraint if
@@ -24,6 +24,7 @@ type Reference struct {
 	Subscription         index.ID
 	Revision             uint32
 
+	cleared  *wire.Extent // of the last plan that was cleared, while it is a hazard
 	extent   extent
 	envelope *geo.Plan
 	handle   space.Handle
@@ -69,7 +70,7 @@ func TokenOf(ovn string) (token index.Token) {
 
 func (r *Reference) record() *wire.Record {
 	return &wire.Record{Id: r.ID[:], Kind: &wire.Record_Reference{Reference: &wire.Reference{
-		Manager: r.Manager, Url: r.URL, Version: r.Revision, OvnSuffix: r.Suffix, Subscription: r.Subscription[:],
+		Manager: r.Manager, Url: r.URL, Version: r.Revision, OvnSuffix: r.Suffix, Subscription: r.Subscription[:], Cleared: r.cleared,
 	}}}
 }
 

@@ -14,19 +14,23 @@ import (
 
 // Limits. They are part of every verdict.
 const (
-	// MaxNameBytes bounds a manager's name, and MaxURLBytes a base URL.
-	MaxNameBytes, MaxURLBytes = 256, 512
+	// MaxNameBytes bounds a manager's name.
+	MaxNameBytes = 256
 	// MaxResults is the most references or subscriptions in one answer.
 	MaxResults = 10_000
-	// MaxSubscriptions and MaxStatuses bound what each provider keeps.
-	MaxSubscriptions, MaxStatuses = 20_000, 1000
+	// MaxSubscriptions is the most that one provider has.
+	MaxSubscriptions = 20_000
 	// MaxSubscriptionLife is how long an explicit subscription may last, in microseconds.
 	MaxSubscriptionLife = 24 * 60 * minute
 
 	minute = int64(time.Minute / time.Microsecond)
 	// lateness is how far in the past a subscription may start, how long after
 	// an intent that it serves, and how long it can be read once it has ended.
-	lateness       = 5 * minute
+	lateness = 5 * minute
+	// hazardOverrun is how long a hazard may outlast its flight's clearance, until it is renewed.
+	hazardOverrun  = 60 * minute
+	maxURLBytes    = 512
+	maxStatuses    = 1000 // that one provider has set
 	maxSuffixBytes = 64
 	nonceBytes     = 16
 )
@@ -93,8 +97,8 @@ func isText(text string, maxBytes int) bool {
 
 // checkURL uses no parser, whose judgement could change with the release of Go.
 func checkURL(field, text string) *Result {
-	if !isText(text, MaxURLBytes) || !strings.HasPrefix(text, "https://") && !strings.HasPrefix(text, "http://") {
-		return refuse(Invalid, "%s: must be an http or https URL of at most %d bytes", field, MaxURLBytes)
+	if !isText(text, maxURLBytes) || !strings.HasPrefix(text, "https://") && !strings.HasPrefix(text, "http://") {
+		return refuse(Invalid, "%s: must be an http or https URL of at most %d bytes", field, maxURLBytes)
 	}
 	return nil
 }

@@ -144,7 +144,7 @@ func (s *state) readRecord(in io.Reader) (more bool, err error) {
 	case len(r.GetSubscription()) == len(id):
 		s.references.put(s, id, &Reference{
 			Entry: &index.Entry{ID: id}, Manager: r.Manager, URL: r.Url, Suffix: r.OvnSuffix, Revision: r.Version,
-			Subscription: index.ID(r.Subscription),
+			Subscription: index.ID(r.Subscription), cleared: r.Cleared,
 		})
 	default:
 		return false, errEncoding

@@ -19,13 +19,10 @@ func (sub *Subscription) record() *wire.Record {
 	return &wire.Record{Id: sub.ID[:], Kind: &wire.Record_Subscription{Subscription: sub.Subscription}}
 }
 
-func (sub *Subscription) extent() extent {
-	box := geo.Box{West: sub.West, Width: sub.Width, South: sub.South, North: sub.North}
-	return extent{box, sub.FloorM, sub.CeilingM, sub.Start, sub.End}
-}
+func (sub *Subscription) extent() extent { return fromWire(sub.Extent) }
 
 func (sub *Subscription) scope() tally.Scope {
-	scope := tally.Scope{Box: sub.extent().box.Grown(marginM), Start: sub.Start, End: sub.End}
+	scope := tally.Scope{Box: sub.extent().box.Grown(marginM), Start: sub.Extent.Start, End: sub.Extent.End}
 	if sub.Intents {
 		scope.Topics |= tally.Intents
 	}
@@ -35,19 +32,17 @@ func (sub *Subscription) scope() tally.Scope {
 	return scope
 }
 
-func (sub *Subscription) lapse() lapse { return lapse{sub.End + lateness, sub.ID} }
+func (sub *Subscription) lapse() lapse { return lapse{sub.Extent.End + lateness, sub.ID} }
 
 // covers reports whether the subscription holds an intent's area and what is left
 // of its time, if it may start so much later.
 func (sub *Subscription) covers(x extent, now, late int64) bool {
-	return holds(sub.scope().Box, x.box) && sub.End >= x.end && sub.Start <= max(x.start+late, now+index.ClockLead)
+	return holds(sub.scope().Box, x.box) && sub.Extent.End >= x.end && sub.Extent.Start <= max(x.start+late, now+index.ClockLead)
 }
 
 // newSubscription completes a subscription of the command's manager.
 func (c *command) newSubscription(id index.ID, x extent, sub *wire.Subscription) *Subscription {
-	sub.Provider, sub.Manager, sub.Version = c.party, c.Manager, c.newVersion()
-	sub.West, sub.Width, sub.South, sub.North = x.box.West, x.box.Width, x.box.South, x.box.North
-	sub.FloorM, sub.CeilingM, sub.Start, sub.End = x.floorM, x.ceilingM, x.start, x.end
+	sub.Provider, sub.Manager, sub.Version, sub.Extent = c.party, c.Manager, c.newVersion(), x.wire()
 	return &Subscription{id, sub}
 }
 
@@ -119,15 +114,15 @@ func (c *command) putSubscription(put *wire.PutSubscription) step {
 func (x *extent) settleTimes(old *Subscription, now int64) *Result {
 	switch {
 	case x.start == geo.Always && old != nil:
-		x.start = old.Start
+		x.start = old.Extent.Start
 	case x.start == geo.Always:
 		x.start = now
-	case x.start < now-lateness && (old == nil || x.start < old.Start):
+	case x.start < now-lateness && (old == nil || x.start < old.Extent.Start):
 		return refuse(Invalid, "extents.time_start: is over %d minutes ago", lateness/minute)
 	}
 	if x.end == geo.Forever {
 		if x.end = x.start + MaxSubscriptionLife; old != nil {
-			x.end = old.End
+			x.end = old.Extent.End
 		}
 	}
 	switch {
@@ -143,7 +138,7 @@ func (x *extent) settleTimes(old *Subscription, now int64) *Result {
 
 func (s *state) checkDependents(sub *Subscription, now int64) (refusal *Result) {
 	s.eachDependent(sub.ID, func(intent index.ID) bool {
-		if x := s.references.get(intent).extent; !sub.covers(x, now, lateness) || sub.FloorM > x.floorM || sub.CeilingM < x.ceilingM {
+		if x := s.references.get(intent).extent; !sub.covers(x, now, lateness) || sub.Extent.FloorM > x.floorM || sub.Extent.CeilingM < x.ceilingM {
 			refusal = refuse(Invalid, "extents: would not cover the operational intent %s, which depends on this subscription", intent)
 		}
 		return refusal == nil

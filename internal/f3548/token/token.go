@@ -24,7 +24,7 @@ const (
 	ReadPool              = "interuss.pool_status.read"
 )
 
-// KeyFile, in a node's folder, is the key with which it signs its notifications' tokens.
+// KeyFile is the key in a node's folder with which it signs its notifications' tokens.
 const KeyFile = "issuer.key"
 
 // MaxLife is how far ahead a token may expire.

@@ -725,12 +725,14 @@ func (*Record_Status) isRecord_Kind() {}
 
 // Reference is what the standard keeps about an entry of the index.
 type Reference struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Manager       string                 `protobuf:"bytes,1,opt,name=manager,proto3" json:"manager,omitempty"`
-	Url           string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
-	Version       uint32                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	OvnSuffix     string                 `protobuf:"bytes,4,opt,name=ovn_suffix,json=ovnSuffix,proto3" json:"ovn_suffix,omitempty"`
-	Subscription  []byte                 `protobuf:"bytes,5,opt,name=subscription,proto3" json:"subscription,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Manager      string                 `protobuf:"bytes,1,opt,name=manager,proto3" json:"manager,omitempty"`
+	Url          string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	Version      uint32                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	OvnSuffix    string                 `protobuf:"bytes,4,opt,name=ovn_suffix,json=ovnSuffix,proto3" json:"ovn_suffix,omitempty"`
+	Subscription []byte                 `protobuf:"bytes,5,opt,name=subscription,proto3" json:"subscription,omitempty"`
+	// cleared holds the volumes that it was last cleared for. Only a hazard has it.
+	Cleared       *Extent `protobuf:"bytes,6,opt,name=cleared,proto3" json:"cleared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -800,31 +802,131 @@ func (x *Reference) GetSubscription() []byte {
 	return nil
 }
 
+func (x *Reference) GetCleared() *Extent {
+	if x != nil {
+		return x.Cleared
+	}
+	return nil
+}
+
+// Extent is a geo.Box, with altitudes and times.
+type Extent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	West          uint32                 `protobuf:"fixed32,1,opt,name=west,proto3" json:"west,omitempty"`
+	Width         uint32                 `protobuf:"fixed32,2,opt,name=width,proto3" json:"width,omitempty"`
+	South         int32                  `protobuf:"fixed32,3,opt,name=south,proto3" json:"south,omitempty"`
+	North         int32                  `protobuf:"fixed32,4,opt,name=north,proto3" json:"north,omitempty"`
+	FloorM        float64                `protobuf:"fixed64,5,opt,name=floor_m,json=floorM,proto3" json:"floor_m,omitempty"`
+	CeilingM      float64                `protobuf:"fixed64,6,opt,name=ceiling_m,json=ceilingM,proto3" json:"ceiling_m,omitempty"`
+	Start         int64                  `protobuf:"varint,7,opt,name=start,proto3" json:"start,omitempty"`
+	End           int64                  `protobuf:"varint,8,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Extent) Reset() {
+	*x = Extent{}
+	mi := &file_standard_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Extent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Extent) ProtoMessage() {}
+
+func (x *Extent) ProtoReflect() protoreflect.Message {
+	mi := &file_standard_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Extent.ProtoReflect.Descriptor instead.
+func (*Extent) Descriptor() ([]byte, []int) {
+	return file_standard_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Extent) GetWest() uint32 {
+	if x != nil {
+		return x.West
+	}
+	return 0
+}
+
+func (x *Extent) GetWidth() uint32 {
+	if x != nil {
+		return x.Width
+	}
+	return 0
+}
+
+func (x *Extent) GetSouth() int32 {
+	if x != nil {
+		return x.South
+	}
+	return 0
+}
+
+func (x *Extent) GetNorth() int32 {
+	if x != nil {
+		return x.North
+	}
+	return 0
+}
+
+func (x *Extent) GetFloorM() float64 {
+	if x != nil {
+		return x.FloorM
+	}
+	return 0
+}
+
+func (x *Extent) GetCeilingM() float64 {
+	if x != nil {
+		return x.CeilingM
+	}
+	return 0
+}
+
+func (x *Extent) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *Extent) GetEnd() int64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
 type Subscription struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Provider    string                 `protobuf:"bytes,1,opt,name=provider,proto3" json:"provider,omitempty"`
-	Manager     string                 `protobuf:"bytes,2,opt,name=manager,proto3" json:"manager,omitempty"`
-	Url         string                 `protobuf:"bytes,3,opt,name=url,proto3" json:"url,omitempty"`
-	Version     string                 `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
-	Intents     bool                   `protobuf:"varint,5,opt,name=intents,proto3" json:"intents,omitempty"`
-	Constraints bool                   `protobuf:"varint,6,opt,name=constraints,proto3" json:"constraints,omitempty"`
-	Implicit    bool                   `protobuf:"varint,7,opt,name=implicit,proto3" json:"implicit,omitempty"`
-	// The next four are a geo.Box.
-	West          uint32  `protobuf:"fixed32,8,opt,name=west,proto3" json:"west,omitempty"`
-	Width         uint32  `protobuf:"fixed32,9,opt,name=width,proto3" json:"width,omitempty"`
-	South         int32   `protobuf:"fixed32,10,opt,name=south,proto3" json:"south,omitempty"`
-	North         int32   `protobuf:"fixed32,11,opt,name=north,proto3" json:"north,omitempty"`
-	FloorM        float64 `protobuf:"fixed64,12,opt,name=floor_m,json=floorM,proto3" json:"floor_m,omitempty"`
-	CeilingM      float64 `protobuf:"fixed64,13,opt,name=ceiling_m,json=ceilingM,proto3" json:"ceiling_m,omitempty"`
-	Start         int64   `protobuf:"varint,14,opt,name=start,proto3" json:"start,omitempty"`
-	End           int64   `protobuf:"varint,15,opt,name=end,proto3" json:"end,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Provider      string                 `protobuf:"bytes,1,opt,name=provider,proto3" json:"provider,omitempty"`
+	Manager       string                 `protobuf:"bytes,2,opt,name=manager,proto3" json:"manager,omitempty"`
+	Url           string                 `protobuf:"bytes,3,opt,name=url,proto3" json:"url,omitempty"`
+	Version       string                 `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
+	Intents       bool                   `protobuf:"varint,5,opt,name=intents,proto3" json:"intents,omitempty"`
+	Constraints   bool                   `protobuf:"varint,6,opt,name=constraints,proto3" json:"constraints,omitempty"`
+	Implicit      bool                   `protobuf:"varint,7,opt,name=implicit,proto3" json:"implicit,omitempty"`
+	Extent        *Extent                `protobuf:"bytes,8,opt,name=extent,proto3" json:"extent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_standard_proto_msgTypes[9]
+	mi := &file_standard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +938,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_standard_proto_msgTypes[9]
+	mi := &file_standard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +951,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_standard_proto_rawDescGZIP(), []int{9}
+	return file_standard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Subscription) GetProvider() string {
@@ -901,60 +1003,11 @@ func (x *Subscription) GetImplicit() bool {
 	return false
 }
 
-func (x *Subscription) GetWest() uint32 {
+func (x *Subscription) GetExtent() *Extent {
 	if x != nil {
-		return x.West
+		return x.Extent
 	}
-	return 0
-}
-
-func (x *Subscription) GetWidth() uint32 {
-	if x != nil {
-		return x.Width
-	}
-	return 0
-}
-
-func (x *Subscription) GetSouth() int32 {
-	if x != nil {
-		return x.South
-	}
-	return 0
-}
-
-func (x *Subscription) GetNorth() int32 {
-	if x != nil {
-		return x.North
-	}
-	return 0
-}
-
-func (x *Subscription) GetFloorM() float64 {
-	if x != nil {
-		return x.FloorM
-	}
-	return 0
-}
-
-func (x *Subscription) GetCeilingM() float64 {
-	if x != nil {
-		return x.CeilingM
-	}
-	return 0
-}
-
-func (x *Subscription) GetStart() int64 {
-	if x != nil {
-		return x.Start
-	}
-	return 0
-}
-
-func (x *Subscription) GetEnd() int64 {
-	if x != nil {
-		return x.End
-	}
-	return 0
+	return nil
 }
 
 type Status struct {
@@ -970,7 +1023,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_standard_proto_msgTypes[10]
+	mi := &file_standard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1035,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_standard_proto_msgTypes[10]
+	mi := &file_standard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1048,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_standard_proto_rawDescGZIP(), []int{10}
+	return file_standard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Status) GetUss() string {
@@ -1080,14 +1133,24 @@ const file_standard_proto_rawDesc = "" +
 	"\treference\x18\x02 \x01(\v2\x18.airpact.f3548.ReferenceH\x00R\treference\x12A\n" +
 	"\fsubscription\x18\x03 \x01(\v2\x1b.airpact.f3548.SubscriptionH\x00R\fsubscription\x12/\n" +
 	"\x06status\x18\x04 \x01(\v2\x15.airpact.f3548.StatusH\x00R\x06statusB\x06\n" +
-	"\x04kind\"\x94\x01\n" +
+	"\x04kind\"\xc5\x01\n" +
 	"\tReference\x12\x18\n" +
 	"\amanager\x18\x01 \x01(\tR\amanager\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
 	"ovn_suffix\x18\x04 \x01(\tR\tovnSuffix\x12\"\n" +
-	"\fsubscription\x18\x05 \x01(\fR\fsubscription\"\xfc\x02\n" +
+	"\fsubscription\x18\x05 \x01(\fR\fsubscription\x12/\n" +
+	"\acleared\x18\x06 \x01(\v2\x15.airpact.f3548.ExtentR\acleared\"\xbc\x01\n" +
+	"\x06Extent\x12\x12\n" +
+	"\x04west\x18\x01 \x01(\aR\x04west\x12\x14\n" +
+	"\x05width\x18\x02 \x01(\aR\x05width\x12\x14\n" +
+	"\x05south\x18\x03 \x01(\x0fR\x05south\x12\x14\n" +
+	"\x05north\x18\x04 \x01(\x0fR\x05north\x12\x17\n" +
+	"\afloor_m\x18\x05 \x01(\x01R\x06floorM\x12\x1b\n" +
+	"\tceiling_m\x18\x06 \x01(\x01R\bceilingM\x12\x14\n" +
+	"\x05start\x18\a \x01(\x03R\x05start\x12\x10\n" +
+	"\x03end\x18\b \x01(\x03R\x03end\"\xf7\x01\n" +
 	"\fSubscription\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x18\n" +
 	"\amanager\x18\x02 \x01(\tR\amanager\x12\x10\n" +
@@ -1095,16 +1158,8 @@ const file_standard_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\tR\aversion\x12\x18\n" +
 	"\aintents\x18\x05 \x01(\bR\aintents\x12 \n" +
 	"\vconstraints\x18\x06 \x01(\bR\vconstraints\x12\x1a\n" +
-	"\bimplicit\x18\a \x01(\bR\bimplicit\x12\x12\n" +
-	"\x04west\x18\b \x01(\aR\x04west\x12\x14\n" +
-	"\x05width\x18\t \x01(\aR\x05width\x12\x14\n" +
-	"\x05south\x18\n" +
-	" \x01(\x0fR\x05south\x12\x14\n" +
-	"\x05north\x18\v \x01(\x0fR\x05north\x12\x17\n" +
-	"\afloor_m\x18\f \x01(\x01R\x06floorM\x12\x1b\n" +
-	"\tceiling_m\x18\r \x01(\x01R\bceilingM\x12\x14\n" +
-	"\x05start\x18\x0e \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x0f \x01(\x03R\x03end\"\x91\x01\n" +
+	"\bimplicit\x18\a \x01(\bR\bimplicit\x12-\n" +
+	"\x06extent\x18\b \x01(\v2\x15.airpact.f3548.ExtentR\x06extent\"\x91\x01\n" +
 	"\x06Status\x12\x10\n" +
 	"\x03uss\x18\x01 \x01(\tR\x03uss\x12?\n" +
 	"\favailability\x18\x02 \x01(\x0e2\x1b.airpact.f3548.AvailabilityR\favailability\x12\x18\n" +
@@ -1129,7 +1184,7 @@ func file_standard_proto_rawDescGZIP() []byte {
 }
 
 var file_standard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_standard_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_standard_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_standard_proto_goTypes = []any{
 	(Availability)(0),            // 0: airpact.f3548.Availability
 	(*Command)(nil),              // 1: airpact.f3548.Command
@@ -1141,8 +1196,9 @@ var file_standard_proto_goTypes = []any{
 	(*SetAvailability)(nil),      // 7: airpact.f3548.SetAvailability
 	(*Record)(nil),               // 8: airpact.f3548.Record
 	(*Reference)(nil),            // 9: airpact.f3548.Reference
-	(*Subscription)(nil),         // 10: airpact.f3548.Subscription
-	(*Status)(nil),               // 11: airpact.f3548.Status
+	(*Extent)(nil),               // 10: airpact.f3548.Extent
+	(*Subscription)(nil),         // 11: airpact.f3548.Subscription
+	(*Status)(nil),               // 12: airpact.f3548.Status
 }
 var file_standard_proto_depIdxs = []int32{
 	2,  // 0: airpact.f3548.Command.put_reference:type_name -> airpact.f3548.PutReference
@@ -1153,14 +1209,16 @@ var file_standard_proto_depIdxs = []int32{
 	3,  // 5: airpact.f3548.PutReference.new_subscription:type_name -> airpact.f3548.ImplicitSubscription
 	0,  // 6: airpact.f3548.SetAvailability.availability:type_name -> airpact.f3548.Availability
 	9,  // 7: airpact.f3548.Record.reference:type_name -> airpact.f3548.Reference
-	10, // 8: airpact.f3548.Record.subscription:type_name -> airpact.f3548.Subscription
-	11, // 9: airpact.f3548.Record.status:type_name -> airpact.f3548.Status
-	0,  // 10: airpact.f3548.Status.availability:type_name -> airpact.f3548.Availability
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 8: airpact.f3548.Record.subscription:type_name -> airpact.f3548.Subscription
+	12, // 9: airpact.f3548.Record.status:type_name -> airpact.f3548.Status
+	10, // 10: airpact.f3548.Reference.cleared:type_name -> airpact.f3548.Extent
+	10, // 11: airpact.f3548.Subscription.extent:type_name -> airpact.f3548.Extent
+	0,  // 12: airpact.f3548.Status.availability:type_name -> airpact.f3548.Availability
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_standard_proto_init() }
@@ -1187,7 +1245,7 @@ func file_standard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_standard_proto_rawDesc), len(file_standard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
