@@ -24,6 +24,7 @@ import (
 	"github.com/airpact/airpact/internal/book"
 	"github.com/airpact/airpact/internal/console/health"
 	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/records"
 )
 
@@ -31,16 +32,20 @@ import (
 const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
-// maxScans is how many pictures of the sky are drawn at once, so that consoles cannot crowd out clearances.
-const maxScans = 2
+const (
+	// maxScans is how many pictures of the sky are drawn at once, so that consoles cannot crowd out clearances.
+	maxScans    = 2
+	maxTroubles = 50
+)
 
 //go:embed dist
 var dist embed.FS
 
 // Config is what the console reads.
 type Config struct {
-	Index *index.Index
-	Book  *book.Book
+	Provider *provider.Provider
+	Index    *index.Index
+	Book     *book.Book
 	// Now is the node's clock.
 	Now func() time.Time
 }
@@ -94,7 +99,8 @@ type member struct {
 	Volumes int64        `json:"volumes"`
 }
 
-// session says who the caller is, and who is in the pool. Unlike /v1/charter, it needs no majority.
+// session says who the caller is, what needs its attention, and who is in the pool.
+// Unlike /v1/charter, it needs no majority.
 func (c *console) session(_ context.Context, call *api.Call) error {
 	var members []member
 	for _, p := range c.Index.Charter().Providers {
@@ -106,7 +112,35 @@ func (c *console) session(_ context.Context, call *api.Call) error {
 		MaxPriority int      `json:"max_priority"`
 		Providers   []member `json:"providers"`
 		Changes     uint64   `json:"changes"`
-	}{call.Caller.Operator, call.Caller.MaxPriority, members, c.Index.Cursor()})
+		Troubles    troubles `json:"troubles"`
+	}{call.Caller.Operator, call.Caller.MaxPriority, members, c.Index.Cursor(), c.troubles(call.Caller)})
+}
+
+// troubles are an operator's flights that are flagged, off nominal or overdue for a handoff.
+type troubles struct {
+	Count int `json:"count"`
+	// First holds at most maxTroubles of them.
+	First []client.FlightNews `json:"first"`
+}
+
+func (c *console) troubles(caller provider.Caller) (found troubles) {
+	watcher := c.Provider.Watch(caller)
+	defer watcher.Close()
+	for _, n := range watcher.Take() {
+		state := n.Entry.State
+		if state.Closed() || state <= index.Activated && len(n.Flags) == 0 && n.HandoffOverdue == "" {
+			continue
+		}
+		if found.Count++; found.Count > maxTroubles {
+			continue
+		}
+		news := client.FlightNews{ID: n.Flight, Reservation: n.Entry.ID.String(), State: state.String(), HandoffOverdue: n.HandoffOverdue}
+		for _, flag := range n.Flags[:min(len(n.Flags), maxTroubles)] {
+			news.Flags = append(news.Flags, client.Flag{Reason: provider.FlagReason(flag), Reservation: flag.ID.String()})
+		}
+		found.First = append(found.First, news)
+	}
+	return found
 }
 
 // flight gives the caller's own id for a reservation. For anyone else's it gives "".

@@ -58,10 +58,7 @@ func TestConsoleAt300000Volumes(t *testing.T) {
 	b.set("from", departure.Format(inputLayout))
 
 	for _, zoomSteps := range []int{0, 3, 2} {
-		for range zoomSteps {
-			b.click(".leaflet-control-zoom-in")
-			time.Sleep(400 * time.Millisecond)
-		}
+		b.zoom(slices.Repeat([]string{"in"}, zoomSteps)...)
 		for _, span := range []string{"31536000", "1"} {
 			b.set("span", span)
 			b.set("ahead", map[string]string{"31536000": "0", "1": "900"}[span])
@@ -69,11 +66,19 @@ func TestConsoleAt300000Volumes(t *testing.T) {
 			t.Log(b.sees("#in-view", "volumes"))
 			b.screenshot(fmt.Sprintf("crowd-%d-%s", zoomSteps, span))
 			b.measure("drag", b.dragAbout)
+			b.measure("zoom", func() { b.zoom("in", "out", "in", "out") })
 			b.measure("slide", func() {
 				b.run(`const e = $("[name=ahead]"); for (let i = 0; i < 120; i++) {
 					e.value = 600 + 10*i; e.dispatchEvent(new Event("input", {bubbles: true})); await new Promise(requestAnimationFrame) }`)
 			})
 		}
+	}
+}
+
+func (b *browser) zoom(ways ...string) {
+	for _, way := range ways {
+		b.click(".leaflet-control-zoom-" + way)
+		time.Sleep(500 * time.Millisecond) // A click during the animation is ignored.
 	}
 }
 

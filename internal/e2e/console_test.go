@@ -120,6 +120,7 @@ func testConsoleMap(b *browser, provider *client.Client, flights []*client.Fligh
 	b.set("from", departure.Add(-time.Minute).Format(inputLayout))
 	b.set("ahead", "120")
 	b.sees("#in-view", "3 volumes")
+	b.sees("#in-view", "Not live")
 	b.clickAt("#map", 0, 0)
 	b.sees("#selected", "Several are here")
 	for layer, flight := range flights {
@@ -149,6 +150,12 @@ func testConsoleMap(b *browser, provider *client.Client, flights []*client.Fligh
 		return nil
 	})
 	b.screenshot("rival")
+
+	_, err = provider.WithToken(authority.Token).PutRestriction(patient(t), uuid.NewString(), "", client.RestrictionRequest{Volumes: flights[0].Volumes})
+	require.NoError(t, err)
+	require.Contains(t, b.sees("#troubles", flights[0].ID), "Flagged")
+	b.click("#troubles button")
+	b.sees("#selected", "Flagged")
 }
 
 func testConsoleDraw(b *browser, own *client.Client) {

@@ -318,7 +318,7 @@ func (n *node) serve(listener net.Listener) error {
 	if err := n.serveStandard(routes, metrics); err != nil {
 		return err
 	}
-	console.Mount(routes, console.Config{Index: n.index, Book: n.book, Now: n.now})
+	console.Mount(routes, console.Config{Provider: n.provider, Index: n.index, Book: n.book, Now: n.now})
 	server := routes.HTTPServer()
 	go func() { n.stop(server.Serve(listener)) }()
 	n.onClose("API", func() error {

@@ -23,9 +23,18 @@ export function filter(): Filter {
   };
 }
 
+const live = () => numberOr("ahead", 0) === 0 && field(form, "from").value === "";
+
+/** Says so if the map leaves out some of what is in the air now. */
+export function filterWarning(): string | undefined {
+  const { from_ms, floor_m, ceiling_m } = filter();
+  const limits = [!live() && `Not live: ${clock(from_ms)} UTC`, (floor_m !== -anyAltitudeM || ceiling_m !== anyAltitudeM) && "Some altitudes only"];
+  return limits.filter(Boolean).join(" · ") || undefined;
+}
+
 export function showFilter(): void {
   const ahead = numberOr("ahead", 0);
-  byId("live").ariaPressed = String(ahead === 0 && field(form, "from").value === "");
+  byId("live").ariaPressed = String(live());
   update("shown-time", `${clock(filter().from_ms)} UTC`, ahead > 0 && `, ${duration(ahead)} on`);
 }
 

@@ -6,7 +6,7 @@ import { filter, showTimeOf } from "./filter";
 import { altitudes, clock, duration, iso, times } from "./format";
 import { fitVolumes, map, refreshSky, setMarks } from "./map";
 import { nameOf, providerLabel } from "./pool";
-import type { Flight, Reservation, Volume } from "./types";
+import type { Flight, News, Reservation, Session, Volume } from "./types";
 
 const pageSize = 50;
 const clickPixels = 7;
@@ -37,7 +37,7 @@ export function reservationRow(r: Reservation, onClick: () => void, when?: strin
   return row;
 }
 
-function warnings(flight: Flight): HTMLElement[] {
+function warnings(flight: News): HTMLElement[] {
   const reasons = new Set(flight.flags.map((flag) => `Flagged: ${flag.reason.replaceAll("_", " ")}`));
   if (flight.handoff_overdue) reasons.add(`The handoff to ${nameOf(flight.handoff_overdue)} is overdue`);
   return [...reasons].map((text) => make("div", "warn", text));
@@ -121,6 +121,16 @@ export function showFlight(flight: Flight): void {
   fitVolumes(flight.volumes);
   document.getElementById("flights")?.scrollTo(0, 0);
   refresh();
+}
+
+/** Lists the flights that need attention, whichever page they are on. */
+export function showTroubles({ count, first }: Session["troubles"]): void {
+  const open = (news: News) => call<Flight>("GET", flightPath(news.id)).then(showFlight, () => select(news.reservation, news.id));
+  update("tab-flights", "Flights ", count > 0 && make("span", "badge warn", String(count)));
+  update("troubles",
+    count > 0 && make("h2", "warn", count > first.length ? `Needs attention (${first.length} of ${count})` : "Needs attention"),
+    ...first.map((news) => listRow(() => open(news), news.id, news.state, ...warnings(news))),
+  );
 }
 
 async function loadList(): Promise<void> {

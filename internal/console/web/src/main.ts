@@ -3,7 +3,7 @@
 import { call, poll, Refusal, signedIn, signIn, takeLinkCredential } from "./api";
 import { byId, currentTab, field, showTab, update } from "./dom";
 import { showFilter, startFilter } from "./filter";
-import { selectAt, startFlights } from "./flights";
+import { selectAt, showTroubles, startFlights } from "./flights";
 import { clock } from "./format";
 import { loadHealth } from "./health";
 import { map, refreshSky, showLegend, startMap } from "./map";
@@ -46,6 +46,7 @@ async function loadSession(): Promise<void> {
     return; // Any other failure shows in the pool's health.
   }
   if (first) startWork();
+  showTroubles(pool.session.troubles);
   noteChanges(pool.session.changes);
   update("who", pool.health && providerLabel(pool.health.status.provider), ` · ${pool.session.operator.replace(/^@/, "")}`);
 }

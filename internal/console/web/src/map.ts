@@ -3,7 +3,7 @@
 
 import { call, messageOf, poll } from "./api";
 import { button, byId, currentTab, make, update } from "./dom";
-import { filter } from "./filter";
+import { filter, filterWarning } from "./filter";
 import { count, plural } from "./format";
 import { cellImage, type Mark, paintCells, paintGrid, paintMark, paintPicture, paintRegionNames, paintRegions } from "./paint";
 import { Pen } from "./pen";
@@ -84,7 +84,8 @@ async function fetchPicture(): Promise<void> {
     const picture = await call<Picture>("POST", "/console/sky", view);
     latest = { view, picture, cells: cellImage(picture, view) };
     const dots = picture.dotted > 0 && ` · ${count(picture.dotted)} shown as dots: zoom in for outlines`;
-    update("in-view", `${plural(picture.volumes, "volume")} of ${plural(picture.entries, "reservation")} in and near the view`, dots);
+    const warning = filterWarning();
+    update("in-view", warning && make("b", "warn", `${warning} · `), `${plural(picture.volumes, "volume")} of ${plural(picture.entries, "reservation")} in and near the view`, dots);
     canvas.style.opacity = "1";
     repaint();
   } catch (error) {

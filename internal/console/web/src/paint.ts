@@ -20,9 +20,11 @@ export function paintRegions(pen: Pen, members: Member[]): void {
   for (const { id, region } of members) {
     if (region.length === 0) continue;
     pen.outline({ points: region.flat() });
-    if (troubleOf(id)) pen.paint(red, 0.14, 0.9, 2);
+    pen.ink.setLineDash(troubleOf(id) ? [10, 7] : []); // A restriction is red too, but solid.
+    if (troubleOf(id)) pen.paint(red, 0.07, 0.9, 2);
     else pen.paint(colourOf(id), 0.045, 0.28);
   }
+  pen.ink.setLineDash([]);
 }
 
 export function paintRegionNames(pen: Pen, members: Member[]): void {
@@ -53,7 +55,7 @@ export function cellImage(picture: Picture, view: View): HTMLCanvasElement | und
     const volumes = cells.charCodeAt(i);
     if (volumes === 0) continue;
     const colour = colours[cells.charCodeAt(i + 1)] ?? 0xffffff;
-    image.data.set([colour >> 16, (colour >> 8) & 255, colour & 255, 70 + 26 * Math.log2(volumes)], 2 * i);
+    image.data.set([colour >> 16, (colour >> 8) & 255, colour & 255, 70 + 15 * Math.log2(volumes)], 2 * i);
   }
   const canvas = Object.assign(document.createElement("canvas"), { width: view.columns, height: view.rows });
   canvas.getContext("2d")!.putImageData(image, 0, 0);
@@ -81,6 +83,11 @@ export function paintPicture(pen: Pen, picture: Picture): void {
     if (shape.kind !== "reservation") pen.paint(shape.kind === "hazard" ? amber : red, 0.28, 1, dot ? 4 : 1.5);
     else if (dot) pen.paint(colours[shape.provider]!, shape.flying ? 1 : 0.5, 0);
     else pen.paint(colours[shape.provider]!, shape.flying ? 0.35 : 0.12, shape.flying ? 1 : 0.6);
+  }
+  for (const { points: [lng = 0, lat = 0] } of picture.shapes.filter((shape) => shape.kind === "hazard")) {
+    pen.ink.beginPath();
+    pen.ink.arc(...pen.at(lng, lat), 13, 0, 2 * Math.PI); // A ring, to catch the eye at any zoom.
+    pen.paint(amber, 0, 0.8, 1.5);
   }
   for (const { point, to, done } of picture.handoffs) {
     const [x, y] = pen.at(...point);

@@ -37,6 +37,8 @@ export interface Flight {
   details?: Record<string, unknown>;
 }
 
+export type News = Pick<Flight, "id" | "reservation" | "state" | "flags" | "handoff_overdue">;
+
 export interface Obstacles {
   conflicts: Reservation[];
   meetings?: { volume: number; reservation: string; start: string; end: string }[];
@@ -83,6 +85,7 @@ export interface Session {
   max_priority: number;
   providers: Member[];
   changes: number;
+  troubles: { count: number; first: News[] };
 }
 
 export interface Filter {
