@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -159,27 +158,6 @@ func (o *Options) places() ([]Place, error) {
 		places[i].PeerPort = places[i].APIPort + onHost[places[i].Host]
 	}
 	return places, nil
-}
-
-// FreeRange checks that count ports from first are free on loopback. For a first
-// of zero it looks for such a range below those that systems give to outgoing
-// connections, which could take a port while its node is down.
-func FreeRange(first, count int) (int, error) {
-	if first < 0 || first+count > 65536 {
-		return 0, fmt.Errorf("the pool needs %d ports, so --port must be from 1 to %d", count, 65536-count)
-	}
-	var err error
-	for range 50 {
-		from := cmp.Or(first, 10000+mathrand.IntN(32768-10000-count))
-		addrs := make([]string, count)
-		for i := range addrs {
-			addrs[i] = hostPort(loopback, from+i)
-		}
-		if err = checkFree(addrs...); err == nil || first != 0 {
-			return from, err
-		}
-	}
-	return 0, err
 }
 
 // Open reads the pool in a folder, and starts nothing. Its nodes are those of

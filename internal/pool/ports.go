@@ -1,0 +1,61 @@
+package pool
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+)
+
+const (
+	// Picked ports lie below those that systems give to outgoing connections,
+	// which could take a port while its node is down.
+	lowestPicked, highestPicked = 10000, 32767
+	// blockPorts is how many ports one claim covers.
+	blockPorts = 16
+)
+
+// claims keeps the sockets of claim open until the process ends.
+var claims sync.Map
+
+// FreeRange checks that count ports from first are free on loopback. For a first
+// of zero it picks such a range, which no other process will pick while this one lives.
+func FreeRange(first, count int) (_ int, err error) {
+	if first < 0 || first+count > 65536 {
+		return 0, fmt.Errorf("the pool needs %d ports, so --port must be from 1 to %d", count, 65536-count)
+	}
+	if first != 0 {
+		return first, checkRange(first, count)
+	}
+	for range 50 {
+		first = lowestPicked + blockPorts*rand.IntN((highestPicked-lowestPicked-count)/blockPorts)
+		if err = claim(first, count); err != nil {
+			continue
+		}
+		if err = checkRange(first, count); err == nil {
+			return first, nil
+		}
+	}
+	return 0, err
+}
+
+// claim binds the UDP port at the start of each block. Nodes use only TCP, so
+// the claim holds before they start and while they are down.
+func claim(first, count int) error {
+	for port := first; port < first+count; port += blockPorts {
+		socket, err := net.ListenPacket("udp", hostPort(loopback, port))
+		if err != nil {
+			return err
+		}
+		claims.Store(port, socket)
+	}
+	return nil
+}
+
+func checkRange(first, count int) error {
+	addrs := make([]string, count)
+	for i := range addrs {
+		addrs[i] = hostPort(loopback, first+i)
+	}
+	return checkFree(addrs...)
+}
