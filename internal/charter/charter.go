@@ -20,6 +20,16 @@ import (
 // Format is the version of the JSON form.
 const Format = 1
 
+// An edition is a set of commands and rules. A release that adds to them does so
+// under a new edition, which a pool adopts by amendment once all its nodes run
+// that release. Until then old and new nodes reach the same state from one log.
+const (
+	// StandardEdition adds the commands of the ASTM F3548 API.
+	StandardEdition = 1
+	// LatestEdition is the newest that this release knows, and that of a new pool.
+	LatestEdition = StandardEdition
+)
+
 // Charter is one version of a pool's constitution.
 type Charter struct {
 	Format int `json:"format"`
@@ -30,6 +40,8 @@ type Charter struct {
 	// Amendments counts Amendments alone, so that one provider's Update cannot
 	// void the signatures that others are gathering.
 	Amendments uint64 `json:"amendments"`
+	// Edition is the one in force; 0 in a pool founded by v0.1.0.
+	Edition uint8 `json:"edition,omitempty"`
 	// RoundTripMS is the expected round trip between providers.
 	RoundTripMS int         `json:"round_trip_ms"`
 	Providers   []Provider  `json:"providers"`
@@ -119,7 +131,7 @@ func DefaultQuotas() Quotas {
 // New returns the first charter of a pool, with default quotas.
 func New(pool string, roundTrip time.Duration, providers []Provider) (*Charter, error) {
 	c := &Charter{
-		Format: Format, Pool: pool, Version: 1, Providers: providers,
+		Format: Format, Pool: pool, Version: 1, Edition: LatestEdition, Providers: providers,
 		RoundTripMS: int(roundTrip.Milliseconds()), Quotas: DefaultQuotas(),
 	}
 	if err := c.Validate(); err != nil {

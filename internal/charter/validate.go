@@ -48,6 +48,8 @@ func (c *Charter) checkSettings() error {
 		return fmt.Errorf("pool: needs 1 to %d bytes", maxText)
 	case c.Version == 0:
 		return errors.New("version: starts at 1")
+	case c.Edition > LatestEdition:
+		return fmt.Errorf("edition: this release knows editions up to %d, not %d", LatestEdition, c.Edition)
 	case c.RoundTripMS < 0 || c.RoundTripMS > maxRoundTripMS:
 		return fmt.Errorf("round_trip_ms: must be 0 to %d", maxRoundTripMS)
 	case len(c.Providers) == 0 || len(c.Providers) > MaxProviders:

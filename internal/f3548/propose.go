@@ -3,8 +3,11 @@ package f3548
 import (
 	"context"
 	"crypto/rand"
+	"net/http"
 	"time"
 
+	"github.com/airpact/airpact/internal/api"
+	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/f3548/registry"
 	"github.com/airpact/airpact/internal/f3548/wire"
 	"github.com/airpact/airpact/internal/index"
@@ -17,9 +20,15 @@ const (
 	retryPause    = 50 * time.Millisecond
 )
 
+var errOldEdition = api.Fail(http.StatusForbidden, "",
+	"this pool takes no standard writes yet: once all its nodes are upgraded, amend its charter to edition %d", charter.StandardEdition)
+
 // decide completes a command as the caller's, and proposes it until it has a
 // final result. Any but Done is an error.
 func (s *Server) decide(ctx context.Context, c *call, id index.ID, command *wire.Command, class replica.Class) (*registry.Result, error) {
+	if s.Registry.Index().Charter().Edition < charter.StandardEdition {
+		return nil, errOldEdition
+	}
 	command.Id, command.Manager, command.Nonce = id[:], c.caller.Subject, make([]byte, 16)
 	rand.Read(command.Nonce)
 	for attempts := 1; ; attempts++ {
