@@ -118,6 +118,12 @@ func newPool(t *testing.T, options pool.Options) *pool.Pool {
 	options.Dir = t.TempDir()
 	p, err := pool.Create(options)
 	require.NoError(t, err)
+	adopt(t, p, program)
+	return p
+}
+
+// adopt gives a pool its program, and removes the pool when the test ends.
+func adopt(t *testing.T, p *pool.Pool, program string) {
 	p.Binary = program
 	t.Cleanup(func() {
 		for _, n := range p.Nodes {
@@ -126,7 +132,6 @@ func newPool(t *testing.T, options pool.Options) *pool.Pool {
 		}
 		require.NoError(t, p.Remove())
 	})
-	return p
 }
 
 func startPool(t *testing.T, options pool.Options) *pool.Pool {

@@ -1,0 +1,73 @@
+package e2e
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/charter"
+	"github.com/airpact/airpact/internal/f3548/token"
+	"github.com/airpact/airpact/internal/pool"
+)
+
+// newOldPool has the program that AIRPACT_OLD_BINARY names, by default this
+// build, lay out a pool of three providers for itself to run.
+func newOldPool(t *testing.T, nodes int) *pool.Pool {
+	program, dir := cmp.Or(os.Getenv("AIRPACT_OLD_BINARY"), binary(t)), t.TempDir()
+	port, err := pool.FreeRange(0, 2*3*nodes)
+	require.NoError(t, err)
+	output, err := exec.Command(program, "init", "test-pool", "--dir", dir,
+		"--providers", "3", "--nodes", fmt.Sprint(nodes), "--port", fmt.Sprint(port), "127.0.0.1").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	p, err := pool.Open(dir)
+	require.NoError(t, err)
+	adopt(t, p, program)
+	return p
+}
+
+// The steps are those of docs/upgrading.md.
+func TestRollingUpgradeUnderLoad(t *testing.T) {
+	t.Parallel()
+	p := newOldPool(t, 3)
+	for _, n := range p.Nodes {
+		n.Env = []string{smallSnapshots}
+	}
+	require.NoError(t, p.Start(patient(t)))
+	load := startJudgedLoad(t, p)
+	load.awaitMore(t, 20)
+
+	p.Binary = binary(t)
+	for _, n := range p.Nodes {
+		requireHealthy(t, p.NodesOf(n.Provider)...)
+		n.Stop()
+		require.Contains(t, n.LastWords(), `"msg":"stopped"`, "%s did not stop cleanly", n.Name)
+		load.awaitMore(t, 5)
+		require.NoError(t, n.Start())
+	}
+	requireHealthy(t, p.Nodes...)
+	load.awaitMore(t, 20)
+	load.judge(t)
+}
+
+// A node of v0.1.0 cannot apply a standard command, so one must not reach the
+// log while such a node may be running.
+func TestStandardWritesWaitForTheirEdition(t *testing.T) {
+	t.Parallel()
+	p := startPool(t, pool.Options{Nodes: 1, Regions: pool.Larkmoor()[:1], Edit: func(c *charter.Charter) { c.Edition = 0 }})
+	c := nodeClient(t, p.Nodes[0]).WithToken(strings.TrimSpace(airpact(t, "token", "--dir", p.Dir, "--scope", token.Arbitration)))
+	write := client.Request{Method: http.MethodPut, Path: "/dss/v1/uss_availability/uss1", Body: map[string]string{"old_version": "", "availability": "Down"}}
+	require.Equal(t, http.StatusForbidden, client.StatusOf(c.Do(patient(t), write, new(any))))
+
+	dir := filepath.Dir(p.Nodes[0].Dir)
+	refused(t, "knows editions up to", "charter", "propose", "--dir", dir, "--edition", "99")
+	amend(t, []string{dir}, "--edition", "1")
+	require.NoError(t, c.Do(patient(t), write, new(any)))
+}
