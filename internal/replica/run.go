@@ -63,7 +63,7 @@ const prepareAhead = 64
 func startRun(r *Replica, h *host.Host, c *core.Core) *run {
 	u := &run{
 		r: r, host: h, core: c, writes: newQueue[core.Write](), applies: newQueue[task](), reads: newQueue[core.Read](),
-		prepares: make(chan *ledger.Entry, 4*prepareAhead), serving: make(chan struct{}, 4),
+		prepares: make(chan *ledger.Entry, 16*prepareAhead), serving: make(chan struct{}, 4),
 	}
 	u.ctx, u.cancel = context.WithCancelCause(context.Background())
 	u.mu.Lock()
@@ -217,14 +217,16 @@ func (u *run) apply(tasks []task) error {
 		}
 	}
 	defer report()
-	ahead := 1
+	ahead, aheadBytes := 0, 0
 	for i, t := range tasks {
 		if u.ctx.Err() != nil {
 			return nil
 		}
-		for ; ahead < min(len(tasks), i+prepareAhead); ahead++ {
-			if e := tasks[ahead].entry; e != nil && !e.Prepared() {
-				u.prepareSoon(e)
+		for ; ahead < min(len(tasks), i+prepareAhead) && aheadBytes < core.PrepareAheadBytes/4; ahead++ {
+			if e := tasks[ahead].entry; e != nil {
+				if aheadBytes += e.SizeBytes(); ahead > i && !e.Prepared() {
+					u.prepareSoon(e)
+				}
 			}
 		}
 		if t.entry == nil {
@@ -234,6 +236,7 @@ func (u *run) apply(tasks []task) error {
 			}
 			continue
 		}
+		aheadBytes -= t.entry.SizeBytes()
 		o := u.host.Apply(t.entry)
 		if unreported = append(unreported, o); o.Own != nil || len(unreported) >= reportEvery {
 			report()

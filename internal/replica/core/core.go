@@ -262,6 +262,7 @@ func (c *Core) beat() {
 	c.beatSeat()
 	c.beatRecovery()
 	c.beatProposer()
+	c.beatIntake()
 	c.beatWatches()
 	c.beatCheckpoint()
 }

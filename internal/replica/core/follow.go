@@ -168,8 +168,8 @@ func (c *Core) takeOffer(entries []*wire.Entry) bool {
 		}
 		previous = e.Point
 		f.offered = append(f.offered, e)
-		if e.SizeBytes() >= earlyBytes {
-			c.out.Prepare = append(c.out.Prepare, e)
+		if e.SizeBytes() >= earlyBytes && len(f.offered) < 16*manyEntries {
+			c.prepare(e)
 		}
 		c.vouchByCheckpoint(e)
 	}

@@ -86,7 +86,7 @@ func (c *Core) drainRaft() {
 		}
 		if entries := c.chain(rd.Entries); len(entries) > 0 {
 			c.appendEntries(entries, rd.GetCommit())
-			c.out.Prepare = append(c.out.Prepare, entries...)
+			c.prepare(entries...)
 		} else if changed {
 			c.write(Write{})
 		}

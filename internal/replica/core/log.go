@@ -11,7 +11,8 @@ import (
 type log struct {
 	base      ledger.Point // the entry before the first; always committed
 	entries   []*ledger.Entry
-	bytes     int
+	ends      []int // for each entry, the bytes ever appended up to its end
+	baseEnd   int
 	lastLarge uint64   // the last entry of earlyBytes or more
 	seatsAt   []uint64 // the indexes of its KindSeats entries
 }
@@ -52,13 +53,13 @@ func (l *log) append(entries []*ledger.Entry) {
 		return
 	}
 	if keep := int(entries[0].Index - l.base.Index - 1); keep < len(l.entries) {
-		l.bytes -= sizeBytes(l.entries[keep:])
+		l.ends = l.ends[:keep]
 		l.entries = slices.Clip(l.entries[:keep])
 		l.seatsAt = slices.DeleteFunc(l.seatsAt, func(i uint64) bool { return i >= entries[0].Index })
 	}
 	l.entries = append(l.entries, entries...)
-	l.bytes += sizeBytes(entries)
 	for _, e := range entries {
+		l.ends = append(l.ends, l.end(e.Index-1)+e.SizeBytes())
 		if e.SizeBytes() >= earlyBytes {
 			l.lastLarge = e.Index
 		}
@@ -67,6 +68,15 @@ func (l *log) append(entries []*ledger.Entry) {
 		}
 	}
 }
+
+func (l *log) end(index uint64) int {
+	if index <= l.base.Index {
+		return l.baseEnd
+	}
+	return l.ends[index-l.base.Index-1]
+}
+
+func (l *log) bytesAfter(index uint64) int { return l.end(l.last().Index) - l.end(index) }
 
 // lastSeatChange returns the index of the last KindSeats entry in memory, or zero.
 func (l *log) lastSeatChange() uint64 {
@@ -78,9 +88,8 @@ func (l *log) lastSeatChange() uint64 {
 
 // compact drops entries up to an index, while more than keepBytes are held.
 func (l *log) compact(through uint64, keepBytes int) {
-	for l.bytes > keepBytes && l.base.Index < through {
-		l.base = l.entries[0].Point
-		l.bytes -= l.entries[0].SizeBytes()
+	for l.bytesAfter(l.base.Index) > keepBytes && l.base.Index < through {
+		l.base, l.baseEnd, l.ends = l.entries[0].Point, l.ends[0], l.ends[1:]
 		l.entries[0] = nil
 		l.entries = l.entries[1:]
 	}
@@ -113,5 +122,16 @@ const maxBacklogBytes = 96 << 20
 
 func (c *Core) backlogged() bool {
 	behind := c.view.Applied.Index < c.commit || len(c.writer.pending) > 0
-	return behind && c.log.bytes > c.KeepBytes+maxBacklogBytes
+	return behind && c.log.bytesAfter(0) > c.KeepBytes+maxBacklogBytes
+}
+
+// PrepareAheadBytes is how far ahead of the machine entries are prepared. Work
+// done much earlier goes stale and is done again in the ordered step, which
+// would turn a short backlog into a lasting one.
+const PrepareAheadBytes = 1 << 20
+
+func (c *Core) prepare(entries ...*ledger.Entry) {
+	if c.log.bytesAfter(c.view.Applied.Index) <= PrepareAheadBytes+sizeBytes(entries) {
+		c.out.Prepare = append(c.out.Prepare, entries...)
+	}
 }

@@ -31,7 +31,12 @@ type proposer struct {
 	bytes    int
 	sealedAt time.Duration
 	resend   bool
-	// relayUntil is set when batches stall. Until then they also go through the other seats.
+	// When none of its batches lands for a while, it sends the oldest through
+	// every seat. Once that lands, the rest follow, and for a time each batch also
+	// goes through one seat. Resending everything at once would feed an overload.
+	movedAt    time.Duration
+	stalls     int // since a batch last landed
+	relay      int // counts the choices of seat
 	relayUntil time.Duration
 }
 
@@ -46,7 +51,6 @@ type batch struct {
 	seq      uint64
 	data     []byte
 	commands []command
-	sentAt   time.Duration
 }
 
 // Submit queues a command. Unless it fails at once, a Result with the ticket follows.
@@ -83,13 +87,18 @@ func (c *Core) finish(cmd command, value any, err error) {
 func (c *Core) seal() {
 	p := &c.proposer
 	if p.resend {
-		p.resend = false
-		for i := range p.batches {
-			c.offer(&p.batches[i])
+		p.resend, p.movedAt = false, c.now
+		for _, b := range p.batches {
+			if !c.intake.hasLanded(b.data) {
+				c.offer(b.data)
+			}
 		}
 	}
-	if len(p.queue) == 0 || !c.paced(p.sealedAt) {
+	if len(p.queue) == 0 || !c.paced(p.sealedAt, 2*c.timing.pace) {
 		return
+	}
+	if len(p.batches) == 0 {
+		p.movedAt, p.stalls = c.now, 0
 	}
 	p.sealedAt = c.now
 	for len(p.queue) > 0 {
@@ -106,27 +115,41 @@ func (c *Core) seal() {
 		n := len(w.Commands)
 		p.batches = append(p.batches, batch{seq: w.Seq, data: ledger.Encode(&wire.Payload{Batch: w}), commands: slices.Clone(p.queue[:n])})
 		p.queue = slices.Delete(p.queue, 0, n)
-		c.offer(&p.batches[len(p.batches)-1])
+		c.offer(p.batches[len(p.batches)-1].data)
 	}
 }
 
-func (c *Core) offer(b *batch) {
-	b.sentAt = c.now
-	c.toLeader(b.data)
-	if c.leading() || c.now >= c.proposer.relayUntil {
-		return
-	}
-	for _, seat := range c.view.Seats.Current {
-		if p := c.peers.byName[seat.Node]; p != nil && p != c.election.leader {
-			env := c.envelope(p, len(b.data))
-			env.Relays = append(env.Relays, b.data)
+func (c *Core) offer(data []byte) {
+	c.toLeader(data)
+	if c.now < c.proposer.relayUntil {
+		if seats := c.relays(); len(seats) > 0 {
+			c.relayThrough(seats[c.proposer.relay%len(seats)], data)
 		}
 	}
 }
 
+// relays returns the seats that could pass a batch to the leader.
+func (c *Core) relays() (seats []*peer) {
+	for _, seat := range c.view.Seats.Current {
+		if p := c.peers.byName[seat.Node]; p != nil && p != c.election.leader && !c.leading() && (!p.contact || c.alive(p)) {
+			seats = append(seats, p)
+		}
+	}
+	return seats
+}
+
+func (c *Core) relayThrough(p *peer, data []byte) {
+	env := c.envelope(p, len(data))
+	env.Relays = append(env.Relays, data)
+}
+
+func (p *proposer) progressed(now time.Duration) {
+	p.movedAt, p.resend, p.stalls = now, p.resend || p.stalls > 0, 0
+}
+
 func (c *Core) toLeader(data []byte) {
 	if c.leading() {
-		c.intake.add(c.now, data, c.timing.timeout)
+		c.intake.add(data)
 	} else if leader := c.election.leader; leader != nil {
 		env := c.envelope(leader, len(data))
 		env.Proposals = append(env.Proposals, data)
@@ -177,16 +200,19 @@ func (c *Core) beatProposer() {
 		}
 		return true
 	})
-	if len(p.batches) == 0 || c.now-p.batches[0].sentAt < c.timing.timeout {
+	// A batch that is in the log waits only for the disks or the machine.
+	i := slices.IndexFunc(p.batches, func(b batch) bool { return c.now-p.movedAt >= c.timing.timeout && !c.intake.hasLanded(b.data) })
+	if i < 0 {
 		return
 	}
-	// A batch that is in the log and waits only for the disks or the machine is not stalled.
-	if b := &p.batches[0]; c.intake.landedWithin(c.now, b.data, 4*c.timing.timeout) {
-		return
-	}
-	p.resend = true
-	if c.leaderAlive() && c.view.Applied.Index == c.commit {
-		p.relayUntil = c.now + commandLife
+	p.movedAt = c.now
+	p.stalls++
+	c.toLeader(p.batches[i].data)
+	if c.leaderAlive() {
+		p.relay, p.relayUntil = p.relay+1, c.now+commandLife
+		for _, seat := range c.relays() {
+			c.relayThrough(seat, p.batches[i].data)
+		}
 	}
 }
 

@@ -23,8 +23,8 @@ type timing struct {
 	trip      time.Duration // a round trip, with slack for a sync
 	heartbeat time.Duration
 	timeout   time.Duration // silence after which a peer counts as gone
-	// pace is the least gap between one node's batches, and between the leader's
-	// appends. tick is the same for read rounds and whatever else can wait. Every
+	// pace is the least gap between the leader's appends, and half that between
+	// one node's batches. tick is the same for read rounds and whatever else can wait. Every
 	// seat talks to every other, so both grow with their number.
 	pace, tick time.Duration
 }
@@ -76,11 +76,11 @@ func (p *probe) answered(now time.Duration, round uint64) {
 
 // paced reports whether a pace has passed since last, and if not, asks to be
 // woken when it has.
-func (c *Core) paced(last time.Duration) bool {
-	if c.now-last >= c.timing.pace {
+func (c *Core) paced(last, pace time.Duration) bool {
+	if c.now-last >= pace {
 		return true
 	}
-	c.out.wake(last + c.timing.pace)
+	c.out.wake(last + pace)
 	return false
 }
 

@@ -131,7 +131,7 @@ func TestAlteredBatchesAreSkipped(t *testing.T) {
 func TestReplayedBatchesApplyOnce(t *testing.T) {
 	inBothRoles(t, func(t *testing.T, p *plot) {
 		batches := p.overhear()
-		p.run(2 * time.Second)
+		p.run(6 * time.Second) // until the leader no longer knows them for copies
 		before := p.honest[0].status().Applied
 		for _, data := range batches {
 			p.propose(data)
