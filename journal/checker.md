@@ -39,6 +39,8 @@ The guess that random faults and racing clients would be enough was wrong for th
 - A filing landed after its cancellation had answered 404 (seed 34, once in about 30 runs). Its node had just been resumed. The likely order is that it read the request after the client had hung up, so its basis was past the fence and the request's context had not yet ended. Nodes now ask the kernel whether the client is still there.
 - 504s came after 5.0 to 5.1 s on a busy machine, with a deadline of 4.5 s inside. It is now 4 s.
 - An honest leader was accused of censorship during a one-way cut (seed 9).
-- A majority that needed two providers delayed by 451 ms cleared nothing for 6.6 s (seed 7).
+- A majority that needed two providers delayed by 451 ms cleared nothing for 6.6 s (seed 7); a bare majority with one node delayed by 357 ms, nothing for 4.4 s (seed 42).
 
 One failure was the test's own. The link proxy kept every dial that was abandoned during a cut, and a listener stopped for good at its first error, so after a ten-second partition the pool seemed never to recover (seed 33).
+
+Three runs on the busy machine failed the limits on waits for a reason that was not found: a few requests took 1.0 to 1.7 s longer than their neighbours (seeds 25, 34 and 36). In seed 34 they were sent within 40 ms of each other to different nodes, which looks like a retransmitted SYN. The limits stand, and a run now notes slow connections.
