@@ -46,6 +46,7 @@ func rootCommand() *cobra.Command {
 		statusCommand(),
 	)
 	group("Check the pool",
+		receiptCommand(),
 		auditCommand(),
 	)
 	group("Measure and test",

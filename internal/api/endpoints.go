@@ -40,6 +40,9 @@ func (s *Server) routes() map[string]Route {
 		"GET /v1/terms":                {Serve: s.listTerms},
 		"PUT /v1/terms":                {Serve: s.putTerms, Class: Urgent, Access: ProviderOnly},
 
+		"GET /v1/flights/{id}/receipt":      {Serve: s.getFlightReceipt},
+		"GET /v1/reservations/{id}/receipt": {Serve: withUUID(s.getReceipt)},
+
 		"GET /v1/subscriptions":         {Serve: s.listSubscriptions, Query: page},
 		"PUT /v1/subscriptions/{id}":    {Serve: s.putSubscription, Class: Write},
 		"GET /v1/subscriptions/{id}":    {Serve: s.getSubscription},
@@ -51,7 +54,7 @@ func (s *Server) routes() map[string]Route {
 		"DELETE /v1/credentials/{id}": {Serve: s.revokeCredential, Class: Urgent, Access: ProviderOnly},
 		"GET /v1/charter":             {Serve: s.getCharter},
 		"POST /v1/charter/amendments": {Serve: changeCharter(s.provider.Amend), Class: Urgent, Access: ProviderOnly},
-		"POST /v1/charter/updates":    {Serve: changeCharter(s.provider.Update), Class: Urgent, Access: ProviderOnly},
+		"POST /v1/charter/updates":    {Serve: changeCharter(s.updateCharter), Class: Urgent, Access: ProviderOnly},
 		"GET /v1/backup":              {Serve: s.backup, Class: Unlimited, Lasting: true, Access: ProviderOnly},
 		"POST /v1/restore":            {Serve: s.restore, Class: Unlimited, Lasting: true, Access: ProviderOnly},
 		"GET /v1/evidence":            {Serve: s.getEvidence, Access: ProviderOnly},

@@ -188,6 +188,22 @@ paths:
                   reservations: {$ref: "#/components/schemas/Reservations"}
                   next: {type: string}
         default: {$ref: "#/components/responses/Error"}
+  /v1/flights/{id}/receipt:
+    parameters: [$ref: "#/components/parameters/name"]
+    get:
+      operationId: getFlightReceipt
+      summary: Gather a majority's signatures on an open flight's reservation
+      responses:
+        "200": {$ref: "#/components/responses/Receipt"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/reservations/{id}/receipt:
+    parameters: [$ref: "#/components/parameters/uuid"]
+    get:
+      operationId: getReservationReceipt
+      summary: Gather a majority's signatures on any live entry that this provider owns
+      responses:
+        "200": {$ref: "#/components/responses/Receipt"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/reservations/{id}:
     parameters: [$ref: "#/components/parameters/uuid"]
     get:
@@ -589,6 +605,34 @@ components:
     Reservation:
       description: The entry of the index.
       content: {application/json: {schema: {$ref: "#/components/schemas/Reservation"}}}
+    Receipt:
+      description: Proof that a majority of providers recorded the reservation. `airpact receipt verify` checks it offline.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [format, pool, reservation, kind, provider, priority, token, volumes, charter_version, witnesses]
+            properties:
+              format: {type: integer, enum: [1]}
+              pool: {type: string}
+              reservation: {type: string, format: uuid}
+              kind: {type: string, enum: [reservation, restriction, hazard]}
+              provider: {type: string}
+              priority: {type: integer}
+              token: {type: string}
+              volumes: {$ref: "#/components/schemas/Volumes"}
+              charter_version: {type: integer, description: The charter that lists the witnesses' keys. It is not signed.}
+              witnesses:
+                type: array
+                items:
+                  type: object
+                  additionalProperties: false
+                  required: [node, at, signature]
+                  properties:
+                    node: {type: string}
+                    at: {type: string, format: date-time, description: The pool time at which the node saw it in force.}
+                    signature: {type: string, format: byte}
     Subscription:
       description: The subscription.
       content: {application/json: {schema: {$ref: "#/components/schemas/Subscription"}}}

@@ -20,6 +20,7 @@ import (
 	"github.com/airpact/airpact/internal/feed"
 	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/receipt"
 	"github.com/airpact/airpact/internal/replica"
 )
 
@@ -44,6 +45,7 @@ type Config struct {
 	Index             *index.Index
 	Feed              *feed.Feed
 	Book              *book.Book
+	Receipts          *receipt.Service
 	IndexLog, BookLog Log
 	// Registry is served at /metrics, with the process's and the API's own metrics added.
 	Registry *prometheus.Registry

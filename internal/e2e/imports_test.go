@@ -23,7 +23,7 @@ var layers = [][]string{
 	{"internal/audit"},
 	{"internal/node"},
 	{"internal/api", "internal/f3548", "internal/console"},
-	{"internal/provider", "internal/feed"},
+	{"internal/provider", "internal/feed", "internal/receipt"},
 	{"internal/book"},
 	{"internal/replica"},
 	{"internal/index"},

@@ -22,6 +22,7 @@ import (
 	"github.com/airpact/airpact/internal/feed"
 	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/receipt"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/replica/mesh"
 )
@@ -314,6 +315,9 @@ func (n *node) serve(listener net.Listener) error {
 	routes := api.New(api.Config{
 		Node: n.config.Name, Version: Version(), Provider: n.provider, Index: n.index, Feed: n.feed, Book: n.book,
 		IndexLog: n.indexLog, BookLog: n.bookLog, Registry: metrics, Logger: n.log,
+		Receipts: receipt.New(receipt.Config{
+			Node: n.config.Name, Key: n.key, Index: n.index, Barrier: n.indexLog.Barrier, Network: n.mesh.Network(mesh.Receipts),
+		}),
 	})
 	if err := n.serveStandard(routes, metrics); err != nil {
 		return err

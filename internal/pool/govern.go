@@ -170,16 +170,13 @@ func (m *Member) EnrolNode(ctx context.Context, place Place) error {
 
 // RetireNode takes a node out of the charter, and leaves its folder.
 func (m *Member) RetireNode(ctx context.Context, name string) error {
-	_, err := m.update(ctx, func(c *charter.Charter, u *charter.Update) error {
+	_, err := m.update(ctx, func(_ *charter.Charter, u *charter.Update) error {
 		i, err := m.findNode(u, name)
 		if err != nil {
 			return err
 		}
 		if len(u.Nodes) == 1 {
 			return fmt.Errorf("%s is the last node of %s: add another first, or propose to remove the provider", name, m.ID)
-		}
-		if err := m.checkSpare(ctx, c, name); err != nil {
-			return err
 		}
 		u.Nodes = slices.Delete(u.Nodes, i, i+1)
 		return nil
@@ -189,25 +186,6 @@ func (m *Member) RetireNode(ctx context.Context, name string) error {
 	}
 	m.DropNode(name)
 	return m.Save()
-}
-
-// checkSpare refuses to retire a node if the other seats of the index could not
-// then make the majority that moves its seat.
-func (m *Member) checkSpare(ctx context.Context, present *charter.Charter, name string) error {
-	c, err := m.Client()
-	if err != nil {
-		return err
-	}
-	defer c.Close()
-	status, err := c.Status(ctx)
-	if err != nil {
-		return err
-	}
-	seats := status.Index.Peers
-	if len(seats)-1 < present.Majority() && slices.ContainsFunc(seats, func(s client.Peer) bool { return s.Node == name }) {
-		return fmt.Errorf("%s holds the seat of %s, and a pool needs three seats to move one: it cannot be retired", name, m.ID)
-	}
-	return nil
 }
 
 func (m *Member) findNode(u *charter.Update, name string) (int, error) {
