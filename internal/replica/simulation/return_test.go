@@ -1,0 +1,108 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+// forgetting is a pool of three in which only the leader ends up holding an
+// acknowledged write. Each test needs one part of the safe-return rule, which
+// random schedules reach in only a few seeds of a hundred.
+type forgetting struct {
+	*world
+	holder, forgetter, outsider *node
+}
+
+func newForgetting(t *testing.T) forgetting {
+	t.Helper()
+	t.Parallel()
+	w := newWorld(t, 1, shape{parties: 3, nodes: 1, roundTrip: time.Millisecond})
+	for _, n := range w.all {
+		n.start()
+	}
+	w.requireSeated(5 * time.Second)
+	holder := w.leader()
+	others := slices.DeleteFunc(slices.Clone(w.all), func(n *node) bool { return n == holder })
+	return forgetting{world: w, holder: holder, forgetter: others[0], outsider: others[1]}
+}
+
+// withhold leaves the holder's statuses to some nodes, and loses its entries and ballots.
+func (f forgetting) withhold(from ...*node) {
+	f.holder.says = func(to *node, env *wire.Envelope) *wire.Envelope {
+		if slices.Contains(from, to) {
+			env.Raft, env.Feed = nil, nil
+		}
+		return env
+	}
+}
+
+func (f forgetting) requireAnswered(write *fate) {
+	require.True(f.t, f.runUntil(2*time.Second, func() bool { return write.took > 0 }), f.describe())
+}
+
+// requireWaiting demands that the two without the write serve nothing until they have it.
+func (f forgetting) requireWaiting() {
+	answers := f.judge.answers
+	for range 20 {
+		for _, n := range []*node{f.forgetter, f.outsider} {
+			n.write()
+			n.read()
+		}
+		f.run(250 * time.Millisecond)
+	}
+	require.Equal(f.t, answers, f.judge.answers)
+	f.withhold()
+	f.holder.start()
+	f.requireSeated(30 * time.Second)
+	f.requireProgress(20*time.Second, f.all)
+}
+
+func TestTheMarkKeepsARolledBackDiskFromVoting(t *testing.T) {
+	t.Parallel()
+	for name, reboot := range map[string]bool{"the mark is ahead": false, "the mark is gone": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newForgetting(t)
+			backup := f.forgetter.copyDisk(true)
+			f.withhold(f.outsider)
+			f.requireAnswered(f.holder.write())
+			f.holder.crash(false)
+			f.forgetter.crash(reboot)
+			f.forgetter.fs = backup
+			f.forgetter.start()
+			f.requireWaiting()
+		})
+	}
+}
+
+func TestTheFloorKeepsAReturnedSeatFromElectingAShorterLog(t *testing.T) {
+	f := newForgetting(t)
+	f.withhold(f.outsider)
+	f.requireAnswered(f.holder.write())
+	f.withhold(f.outsider, f.forgetter)
+	f.holder.crash(false)
+	f.forgetter.wipe()
+	f.holder.start()
+	f.forgetter.start()
+	f.requireWaiting()
+}
+
+// The leader counts an acknowledgement from before the wipe, for an entry that
+// was on no disk when the returning seat asked.
+func TestTheFenceVoidsAnAcknowledgementThatWasForgotten(t *testing.T) {
+	f := newForgetting(t)
+	f.withhold(f.outsider)
+	f.holder.diskUntil = f.now + 800*time.Millisecond
+	write := f.holder.write()
+	f.run(50 * time.Millisecond)
+	f.withhold(f.outsider, f.forgetter)
+	f.forgetter.wipe()
+	f.forgetter.start()
+	f.requireAnswered(write)
+	f.holder.crash(false)
+	f.requireWaiting()
+}
