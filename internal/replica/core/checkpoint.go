@@ -26,6 +26,7 @@ type checkpoints struct {
 	signers     []string
 	certifiedAt time.Duration
 
+	seenAt        time.Duration // when one was last applied, or there was cause for none
 	proposedAt    time.Duration
 	proposedIndex uint64
 }
@@ -45,6 +46,11 @@ const (
 
 func (c *Core) beatCheckpoint() {
 	k := &c.checkpoint
+	if c.Notary.Trusted || c.leading() || !c.led() || c.behind() || !c.caughtUp() {
+		k.seenAt = c.now
+	} else if c.now-k.seenAt > uncertifiedFor-checkpointEvery {
+		c.distrustLeader() // without checkpoints, nothing holds it to one history
+	}
 	idle := c.Notary.Trusted && c.log.last().Index == k.proposedIndex
 	if !c.leading() || idle || !c.every(&k.proposedAt, checkpointEvery) {
 		return
@@ -54,6 +60,9 @@ func (c *Core) beatCheckpoint() {
 	k.proposedIndex = c.log.last().Index + uint64(len(c.intake.queue))
 }
 
+// behind reports whether the machine has a long way to go through the log.
+func (c *Core) behind() bool { return c.commit-c.view.Applied.Index > 1<<14 }
+
 func signedBy(cert *wire.Certificate, signatures ...*wire.Signature) *wire.Certificate {
 	return &wire.Certificate{Point: cert.Point, MachineHash: cert.MachineHash, LedgerHash: cert.LedgerHash, Signatures: signatures}
 }
@@ -61,18 +70,19 @@ func signedBy(cert *wire.Certificate, signatures ...*wire.Signature) *wire.Certi
 // onCheckpoint takes this node's own statement, and the certificate that the entry carried.
 func (c *Core) onCheckpoint(own, previous *wire.Certificate) {
 	k := &c.checkpoint
+	k.seenAt = c.now
 	k.own = append(k.own[max(0, len(k.own)+1-keptCheckpoints):], own)
 	if c.Notary.Trusted {
 		c.certify(own, nil)
 		return
 	}
-	if previous != nil && previous.GetPoint().GetIndex() >= k.certified.GetPoint().GetIndex() && c.commit-c.view.Applied.Index < 1<<14 {
+	if previous != nil && previous.GetPoint().GetIndex() >= k.certified.GetPoint().GetIndex() && !c.behind() {
 		c.tallyAll(previous)
 	}
 	for _, t := range k.tallies {
 		c.judge(t)
 	}
-	if !c.counts() || !c.served() { // a node that is replaying its log has nothing new to say
+	if !c.counts() || c.behind() { // a node that is replaying its log has nothing new to say
 		return
 	}
 	signed := signedBy(own, c.Notary.Sign(c.Notary.Checkpoint(own)))

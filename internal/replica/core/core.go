@@ -104,7 +104,7 @@ func New(cfg Config, boot Boot, now time.Duration) *Core {
 	}
 	c.commit = boot.View.Applied.Index
 	c.commitTo(min(boot.State.Commit, last.Index))
-	c.reads.start(cfg.Rand)
+	c.reads.start(cfg.Rand, now)
 	c.seat.nonce = cfg.Rand.Uint64() | 1
 	c.election.patience = 1
 	c.recovery.impatientAt = now + unavailableAfter
@@ -179,7 +179,7 @@ func (c *Core) Applied(outcomes []ledger.Outcome) {
 	for i := range outcomes {
 		o := &outcomes[i]
 		if o.Own != nil {
-			c.resolve(o.Own, o.Results)
+			c.resolve(o)
 		}
 		c.setView(o.View)
 		if o.Forged {
@@ -236,11 +236,11 @@ func (c *Core) Flush() *Output {
 	if c.peers.stale {
 		c.chooseContacts()
 	}
-	c.seal()
-	c.lead()
 	c.commitByAcks()
 	tick := c.tick()
 	c.advanceReads()
+	c.seal()
+	c.lead()
 	c.sendAll(tick)
 	return &c.out
 }

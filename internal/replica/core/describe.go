@@ -61,10 +61,12 @@ func (c *Core) waiting() string {
 		return "a new member id, because this disk may have lost writes"
 	case len(silent) > 0:
 		return "a leader, or an answer from " + strings.Join(silent, ", ") + ", because this disk may have lost writes"
-	case !c.served():
+	case !c.served() && !c.caughtUp():
 		return "a majority of seats"
 	case !c.leaderAlive():
 		return "a leader"
+	case !c.served():
+		return "a cosigned checkpoint, since only a bare majority answers"
 	case !c.Available():
 		return "the log, with which it is catching up"
 	}

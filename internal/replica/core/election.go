@@ -127,6 +127,8 @@ func (c *Core) roleChanged() {
 	}
 }
 
+func (c *Core) distrustLeader() { c.election.distrustUntil = c.now + 4*c.timing.timeout }
+
 // Resign gives up the lead and stays out of the next election.
 func (c *Core) Resign(reason string) {
 	if c.leading() {
@@ -168,6 +170,7 @@ func (c *Core) lostLeader() {
 		e.leader.limits.shunnedUntil = c.now + 2*c.timing.timeout
 		if e.leader.heardAt != 0 && !c.alive(e.leader) {
 			e.givenUp, e.givenUpAt = e.leader, c.now
+			e.leader.heardAt = 0 // or a timeout that then stretches would bring it back to life
 		}
 	}
 	e.campaignAt = c.now + time.Duration(c.rank())*2*c.timing.trip

@@ -16,14 +16,22 @@ import (
 // all that each of some majority held, it has everything. The leader plays no
 // part, and neither does any clock. A mirror has its own seat run the round.
 //
-// Among rivals, a round waits for one seat more than a majority while that many
-// answer, so that a single liar cannot hide a commit.
+// Among rivals, one seat may lie about what it holds, so a round waits for one
+// seat more than a majority. While only a bare majority answers, a round is
+// proved through the log instead, by a batch that this node sealed after the
+// round began, and only while checkpoints are being cosigned. A stale read then
+// takes two histories, and keeping both alive takes signing both.
 type reads struct {
 	first     uint64 // rounds count up from a random number, so old answers match none
 	round     uint64 // the newest begun
 	wanted    bool
 	startedAt time.Duration
 	own       answers
+
+	answered   uint64 // the newest round that a plain majority has answered
+	answeredAt time.Duration
+	throughLog bool          // only a bare majority answers
+	sparedAt   time.Duration // when more last did, or this node started
 
 	proved   uint64  // the newest round that a quorum has answered
 	waiting  []proof // proved rounds whose entries are not yet applied
@@ -60,7 +68,8 @@ func bounded[T any](queue []T, item T) []T {
 	return append(queue[:min(len(queue), maxOpen-1)], item)
 }
 
-func (r *reads) start(random *rand.Rand) {
+func (r *reads) start(random *rand.Rand, now time.Duration) {
+	r.sparedAt = now
 	r.first = random.Uint64()>>2 + 1
 	r.round, r.proved, r.fresh, r.wanted = r.first, r.first, r.first, true
 }
@@ -133,7 +142,7 @@ func (c *Core) advanceReads() {
 	// An unapplied change of seats may mean that other seats must be asked.
 	unsettled := slices.ContainsFunc(c.log.seatsAt, func(i uint64) bool { return i > c.view.Applied.Index && i <= c.commit })
 	if r.proved < r.round && c.peers.upstream == nil && !unsettled {
-		c.prove(c.answeredRound(), c.commit)
+		c.countAnswers()
 	}
 	for len(r.waiting) > 0 && r.waiting[0].index <= c.view.Applied.Index {
 		r.fresh, r.freshAt = r.waiting[0].round, c.now
@@ -141,36 +150,59 @@ func (c *Core) advanceReads() {
 	}
 }
 
-// answeredRound returns the newest round that enough seats have answered with
+// countAnswers proves the newest round that enough seats have answered with
 // nothing more than this node has committed.
-func (c *Core) answeredRound() uint64 {
-	commit, _ := c.log.point(c.commit)
-	own := c.reads.own.cover(commit)
-	covered := func(p *peer) uint64 { return p.answers.cover(commit) }
-	round := c.quorum(ledger.Majority, own, covered)
-	if c.Notary.Trusted || round <= c.reads.proved {
-		return round
+func (c *Core) countAnswers() {
+	r := &c.reads
+	own := c.cover(&r.own)
+	covered := func(p *peer) uint64 { return c.cover(&p.answers) }
+	if round := c.quorum(ledger.Majority, own, covered); round > r.answered {
+		r.answered, r.answeredAt = round, c.now
+	}
+	if c.Notary.Trusted {
+		c.prove(r.answered, c.commit)
+		return
+	}
+	if r.answered <= r.proved {
+		return
 	}
 	spare := func(n int) int { return ledger.Majority(n) + 1 }
-	haveSpare := c.quorum(spare, 1, func(p *peer) uint64 {
-		if c.now-p.echoAt < 2*c.timing.heartbeat+c.timing.trip {
-			return 1
-		}
-		return 0
-	})
-	if haveSpare == 0 {
-		return round
+	if round := c.quorum(spare, own, covered); round > r.proved {
+		r.sparedAt = c.now
+		c.prove(round, c.commit)
 	}
-	return c.quorum(spare, own, covered)
+	r.throughLog = c.now-r.sparedAt > 2*c.timing.heartbeat+c.timing.trip
 }
 
-// cover returns the newest round for which this seat held nothing committed past
-// commit. An entry from an earlier term than commit's that lies past it never
-// will be committed.
-func (a *answers) cover(commit ledger.Point) uint64 {
+// caughtUp reports whether a majority has lately held nothing that this node lacks.
+func (c *Core) caughtUp() bool { return c.now-c.reads.answeredAt < 2*c.timing.timeout }
+
+// wantsBatch reports whether a round is waiting for a batch to prove it.
+func (c *Core) wantsBatch() bool {
+	r := &c.reads
+	const maxUnderWay = 32
+	return len(c.proposer.batches) < maxUnderWay && r.throughLog && c.peers.upstream == nil && c.caughtUp() && r.round > max(r.proved, c.proposer.round)
+}
+
+// proveByBatch takes an applied batch of this node's, sealed after a round began.
+func (c *Core) proveByBatch(round, index uint64) {
+	if c.reads.throughLog && c.caughtUp() && c.now-max(c.checkpoint.certifiedAt, c.reads.sparedAt) < uncertifiedFor {
+		c.prove(round, index)
+	}
+}
+
+// cover returns the newest round for which a seat held nothing committed that
+// this node has not. An entry of an earlier term that lies past the commit point
+// never will be committed. An entry that differs from this node's in the same
+// term is from another history, and such an answer never counts.
+func (c *Core) cover(a *answers) uint64 {
+	commit, _ := c.log.point(c.commit)
 	n := 0
 	for ; n < len(a.open) && (a.open[n].held.Index <= commit.Index || a.open[n].held.Term < commit.Term); n++ {
-		a.covered = max(a.covered, a.open[n].round)
+		held := a.open[n].held
+		if mine, ok := c.log.point(held.Index); !ok || mine.Term != held.Term || mine == held {
+			a.covered = max(a.covered, a.open[n].round)
+		}
 	}
 	a.open = slices.Delete(a.open, 0, n)
 	return a.covered

@@ -122,6 +122,10 @@ func (c *Core) route(m *raftpb.Message) {
 	case raftpb.MsgStorageApply:
 		c.library.applies = append(c.library.applies, m.Responses...)
 		c.stepApplied()
+	case raftpb.MsgVote:
+		// A returning seat learns the terms that it may have voted in from the
+		// candidates' disks, so a term must be there before it is asked for.
+		c.afterWrites([]*raftpb.Message{m})
 	case raftpb.MsgApp:
 		if len(m.Entries) > 0 || c.library.probing || c.seatsMoving() {
 			c.sendRaft(m)

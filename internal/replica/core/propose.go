@@ -27,6 +27,7 @@ type proposer struct {
 	queue    []command // urgent ones first
 	batches  []batch   // sent and unresolved, by seq
 	seq      uint64
+	round    uint64 // of the newest batch
 	count    int
 	bytes    int
 	sealedAt time.Duration
@@ -50,7 +51,9 @@ type command struct {
 type batch struct {
 	seq      uint64
 	data     []byte
-	commands []command
+	commands []command // none if it only proves a read round
+	round    uint64    // the newest read round begun before it was sealed
+	expires  time.Duration
 }
 
 // Submit queues a command. Unless it fails at once, a Result with the ticket follows.
@@ -94,14 +97,15 @@ func (c *Core) seal() {
 			}
 		}
 	}
-	if len(p.queue) == 0 || !c.paced(p.sealedAt, 2*c.timing.pace) {
+	if (len(p.queue) == 0 && !c.wantsBatch()) || !c.paced(p.sealedAt, 2*c.timing.pace) {
 		return
 	}
 	if len(p.batches) == 0 {
 		p.movedAt, p.stalls = c.now, 0
 	}
 	p.sealedAt = c.now
-	for len(p.queue) > 0 {
+	for first := true; first || len(p.queue) > 0; first = false {
+		p.round = c.reads.round
 		p.seq = max(p.seq, c.view.Session) + 1
 		w := &wire.Batch{Node: c.Notary.Node, Seq: p.seq, Boot: c.boot}
 		for bytes := 0; len(w.Commands) < min(len(p.queue), ledger.MaxBatchCommands); {
@@ -113,7 +117,9 @@ func (c *Core) seal() {
 		}
 		w.Signature = c.Notary.Sign(c.Notary.Batch(w)).Signature
 		n := len(w.Commands)
-		p.batches = append(p.batches, batch{seq: w.Seq, data: ledger.Encode(&wire.Payload{Batch: w}), commands: slices.Clone(p.queue[:n])})
+		p.batches = append(p.batches, batch{
+			seq: w.Seq, data: ledger.Encode(&wire.Payload{Batch: w}), commands: slices.Clone(p.queue[:n]), round: p.round, expires: c.now + commandLife,
+		})
 		p.queue = slices.Delete(p.queue, 0, n)
 		c.offer(p.batches[len(p.batches)-1].data)
 	}
@@ -157,15 +163,16 @@ func (c *Core) toLeader(data []byte) {
 }
 
 // resolve ends the commands of an applied batch.
-func (c *Core) resolve(applied *wire.Batch, results []any) {
-	p := &c.proposer
+func (c *Core) resolve(o *ledger.Outcome) {
+	p, applied := &c.proposer, o.Own
 	i := slices.IndexFunc(p.batches, func(b batch) bool { return b.seq == applied.Seq })
 	if i < 0 || applied.Boot != c.boot {
 		return
 	}
 	for j, cmd := range p.batches[i].commands {
-		c.finish(cmd, results[j], nil)
+		c.finish(cmd, o.Results[j], nil)
 	}
+	c.proveByBatch(p.batches[i].round, o.Applied.Index)
 	p.batches = slices.Delete(p.batches, i, i+1)
 }
 
@@ -192,7 +199,7 @@ func (c *Core) requeueSkipped() {
 func (c *Core) beatProposer() {
 	p := &c.proposer
 	p.batches = slices.DeleteFunc(p.batches, func(b batch) bool {
-		if slices.ContainsFunc(b.commands, func(cmd command) bool { return c.now < cmd.expires }) {
+		if c.now < b.expires {
 			return false
 		}
 		for _, cmd := range b.commands {

@@ -67,7 +67,7 @@ func (c *Core) beatWatches() {
 		if w.heard { // one that cannot hear this seat is no more use, but is not to blame
 			c.alarm(Alarm{Kind: AlarmCensorship, Party: leader.party, Message: leader.name + " kept leaving out batches from " + w.party})
 		}
-		c.election.distrustUntil = c.now + 4*c.timing.timeout
+		c.distrustLeader()
 		in.watches = nil
 		return
 	}

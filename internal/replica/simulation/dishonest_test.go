@@ -367,11 +367,7 @@ func TestASeatToldAnotherHistoryRebuilds(t *testing.T) {
 func TestTwoHistoriesWithTwoMajoritiesLeaveProof(t *testing.T) {
 	p := newPlot(t, 1, true)
 	p.tellTwoHistories(p.honest[:2])
-	for _, a := range p.honest[:2] { // each side certifies its own before it hears of the other
-		for _, b := range p.honest[2:] {
-			p.cut[[2]*node{a, b}], p.cut[[2]*node{b, a}] = true, true
-		}
-	}
+	p.split() // each side certifies its own before it hears of the other
 	tell := p.liar.says
 	p.liar.says = func(to *node, env *wire.Envelope) *wire.Envelope {
 		if slices.Contains(p.honest[:2], to) {
@@ -420,4 +416,59 @@ func TestAPartyCannotClaimAPriorityItLacks(t *testing.T) {
 		require.True(t, p.runUntil(time.Second, func() bool { return f.took > 0 }))
 		require.Equal(t, index.Forbidden, f.outcome)
 	})
+}
+
+// split leaves two honest seats in touch with the liar alone.
+func (p *plot) split() {
+	for _, a := range p.honest[:2] {
+		for _, b := range p.honest[2:] {
+			p.cut[[2]*node{a, b}], p.cut[[2]*node{b, a}] = true, true
+		}
+	}
+}
+
+func TestALiarInABareMajorityCannotServeAStaleRead(t *testing.T) {
+	p := newPlot(t, 1, true)
+	p.split()
+	behind, at := p.honest[:2], p.judge.history[p.liar.status().Commit]
+	p.liar.says = func(to *node, env *wire.Envelope) *wire.Envelope {
+		if slices.Contains(behind, to) && env.Status != nil {
+			env.Raft, env.Feed, env.Status.Held, env.Status.Commit = nil, nil, at.Wire(), at.Wire()
+		}
+		return env
+	}
+	acknowledged := p.judge.acknowledged
+	p.run(4 * time.Second)
+	require.Greater(t, p.judge.acknowledged, acknowledged, "the other side goes on")
+	require.False(t, behind[0].status().Ready)
+}
+
+func TestASideOfAForkThatTheLiarWillNotSignStops(t *testing.T) {
+	p := newPlot(t, 1, true)
+	p.tellTwoHistories(p.honest[:2])
+	p.liar.hears = nil
+	p.split()
+	p.run(9 * time.Second)
+	for _, n := range p.honest[:2] {
+		require.False(t, n.status().Ready, "%s still answers", n.name)
+	}
+}
+
+func TestALeaderThatLogsNoCheckpointsIsReplaced(t *testing.T) {
+	p := newPlot(t, 1, true)
+	p.judge.mayFork = true // the liar's own log differs
+	p.liar.says = func(_ *node, env *wire.Envelope) *wire.Envelope {
+		env.Certificates = nil
+		for _, m := range env.Raft {
+			for _, e := range m.Entries {
+				if batchOf(e.Data) == nil {
+					e.Data = nil
+				}
+			}
+		}
+		return env
+	}
+	p.liar.hears = func(_ *node, env *wire.Envelope) bool { env.Certificates = nil; return true }
+	require.True(t, p.runUntil(8*time.Second, func() bool { return slices.Contains(p.honest, p.leader()) }))
+	p.requireProgress(5*time.Second, p.honest)
 }

@@ -218,3 +218,17 @@ func TestASlowMajorityStillElectsAndCommits(t *testing.T) {
 	require.Positive(t, f.took)
 	require.Equal(t, term, up[3].status().Term)
 }
+
+func TestADeadLeaderStaysDeadWhenTimeoutsStretch(t *testing.T) {
+	w := newWorld(t, 1, shape{parties: 5, nodes: 1, roundTrip: 30 * time.Millisecond})
+	for _, n := range w.all {
+		n.start()
+	}
+	w.requireSeated(5 * time.Second)
+	w.leader().crash(true)
+	up := slices.DeleteFunc(slices.Clone(w.all), func(n *node) bool { return !n.up() })
+	up[0].crash(true)
+	up[1].slowBy = 357 * time.Millisecond
+	f := up[2].write()
+	require.True(t, w.runUntil(3*time.Second, func() bool { return f.took > 0 }))
+}
