@@ -40,6 +40,9 @@ func Bench(ctx context.Context, config Config, target Target) (*Result, error) {
 	if err := requireEmpty(ctx, config, target.Providers); err != nil {
 		return nil, err
 	}
+	if config.Scenario == "f3548" {
+		return benchStandard(ctx, config, target)
+	}
 	parts, err := meet(ctx, config, target.Meet)
 	if err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"hash/crc32"
 	"math"
 	"net"
 	"net/http"
@@ -104,7 +105,7 @@ func unexpected(status int, answer []byte) error {
 
 // standardID is a UUID from which skimID can read a number and a life.
 func (l *Load) standardID(number int, life uint16) string {
-	return fmt.Sprintf("%08x-%04x-4000-8000-%x", number, life, l.terms.RunID)
+	return fmt.Sprintf("%08x-%04x-4000-8000-%012x", number, life, crc32.ChecksumIEEE([]byte(l.terms.RunID)))
 }
 
 func skimID(text []byte) (number uint32, life uint16) {
