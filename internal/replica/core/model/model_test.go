@@ -1,0 +1,71 @@
+package model
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var long = os.Getenv("AIRPACT_LONG") != ""
+
+// search explores every state of the model under some definitions, and returns spin's report.
+func search(t *testing.T, definitions string) string {
+	if _, err := exec.LookPath("spin"); err != nil {
+		t.Skip("needs the spin model checker and a C compiler: apt-get install spin gcc")
+	} else if testing.Short() {
+		t.Skip("compiles and runs a model")
+	}
+	t.Parallel()
+	model, err := os.ReadFile("return.pml")
+	require.NoError(t, err)
+	dir := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "return.pml"), model, 0o600))
+	run := func(command string) string {
+		words := strings.Fields(command)
+		cmd := exec.CommandContext(t.Context(), words[0], words[1:]...)
+		cmd.Dir = dir
+		output, err := cmd.CombinedOutput()
+		require.NoError(t, err, "%s\n%s", command, output)
+		return string(output)
+	}
+	optimize, tableBits := "-O0", "-w21"
+	if long {
+		optimize, tableBits = "-O2", "-w24"
+	}
+	run("spin -D" + strings.ReplaceAll(definitions, " ", " -D") + " -a return.pml")
+	run("cc -w -DSAFETY -DNOREDUCE -o pan pan.c " + optimize)
+	return run("./pan -n -m1000 " + tableBits)
+}
+
+func TestTheRuleIsSafe(t *testing.T) {
+	sizes := []string{"TERMS=2 REBOOTS=1"}
+	if long {
+		sizes = append(sizes, "TERMS=3 REBOOTS=1", "TERMS=2 REBOOTS=1 PER_TERM=2", "TERMS=2 REBOOTS=2 SHAKY=2")
+	}
+	for _, size := range sizes {
+		t.Run(size, func(t *testing.T) {
+			report := search(t, size)
+			require.Contains(t, report, "errors: 0")
+			require.NotContains(t, report, "Search not completed")
+			require.NotContains(t, report, "depth too small")
+		})
+	}
+}
+
+func TestEachPartOfTheRuleIsNeeded(t *testing.T) {
+	// With NO_READS the error is a lost entry or two leaders in a term. Without
+	// the floor, two terms are enough for a stale read, and a loss takes three.
+	broken := []string{"NO_RULE NO_READS TERMS=2", "NO_FENCE NO_READS TERMS=2", "NO_FLOOR TERMS=2", "NOT_ALL NO_READS TERMS=2", "ASK_EARLY NO_READS TERMS=2"}
+	if long {
+		broken = append(broken, "NO_FLOOR NO_READS TERMS=3")
+	}
+	for _, rule := range broken {
+		t.Run(rule, func(t *testing.T) {
+			require.Contains(t, search(t, rule+" REBOOTS=1"), "pan:1: assertion violated")
+		})
+	}
+}
