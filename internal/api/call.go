@@ -201,7 +201,7 @@ func (c *Call) send() {
 		c.Writer.WriteHeader(c.status)
 		c.started = true
 	}
-	_, _ = c.Writer.Write(c.out) // A client that has gone is not told.
+	c.write(c.out)
 	c.sent, c.out = c.written(), c.out[:0]
 }
 

@@ -1,9 +1,9 @@
 package api
 
 import (
-	"crypto/tls"
 	"net"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -11,9 +11,6 @@ import (
 // hungUp asks the kernel whether the client has closed the connection.
 // net/http learns that on another goroutine, which may not have run yet.
 func hungUp(conn net.Conn) (closed bool) {
-	if secure, ok := conn.(*tls.Conn); ok {
-		conn = secure.NetConn()
-	}
 	socket, ok := conn.(syscall.Conn)
 	if !ok {
 		return false
@@ -23,10 +20,11 @@ func hungUp(conn net.Conn) (closed bool) {
 		return true
 	}
 	err = raw.Control(func(fd uintptr) {
-		events := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}
-		for {
-			if ready, err := unix.Poll(events, 0); err != unix.EINTR {
-				closed = ready > 0
+		event, noWait := unix.PollFd{Fd: int32(fd), Events: unix.POLLRDHUP}, unix.Timespec{}
+		for { // A raw call, for the reason that rawtcp gives.
+			_, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&event)), 1, uintptr(unsafe.Pointer(&noWait)), 0, 0, 0)
+			if errno != unix.EINTR {
+				closed = event.Revents != 0
 				return
 			}
 		}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/rawtcp"
 )
 
 func TestAHangUpIsSeenBehindUnreadBytes(t *testing.T) {
@@ -14,7 +16,7 @@ func TestAHangUpIsSeenBehindUnreadBytes(t *testing.T) {
 	defer listener.Close()
 	caller, err := net.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)
-	conn, err := listener.Accept()
+	conn, err := rawtcp.Listener{Listener: listener}.Accept()
 	require.NoError(t, err)
 	defer conn.Close()
 

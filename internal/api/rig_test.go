@@ -22,6 +22,7 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/feed"
 	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/rawtcp"
 )
 
 var spec = sync.OnceValues(func() (*openapi3.T, routers.Router) {
@@ -88,6 +89,7 @@ func serve(t testing.TB, pool *providertest.Pool, name string) *testNode {
 	})
 	n.web = httptest.NewUnstartedServer(nil)
 	n.web.Config = n.server.HTTPServer()
+	n.web.Listener = rawtcp.Listener{Listener: n.web.Listener}
 	n.web.Start()
 	t.Cleanup(func() { _ = n.web.Config.Shutdown(context.Background()) })
 	c, err := client.New(client.Config{URLs: []string{n.web.URL}, NoRetry: true, Transport: heldToSpec{t}, AttemptTimeout: time.Minute})

@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -116,11 +115,8 @@ func New(config Config) *Server {
 // rest on. Its Shutdown ends event streams.
 func (s *Server) HTTPServer() *http.Server {
 	server := &http.Server{
-		Handler: s, ReadTimeout: requestWait, WriteTimeout: sendWait, IdleTimeout: 2 * time.Minute,
+		Handler: s, ConnContext: withConn, ReadTimeout: requestWait, WriteTimeout: sendWait, IdleTimeout: 2 * time.Minute,
 		MaxHeaderBytes: 256 << 10, ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
-		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			return provider.WithHangUp(ctx, func() bool { return hungUp(conn) })
-		},
 	}
 	server.RegisterOnShutdown(s.stop)
 	return server

@@ -22,6 +22,7 @@ import (
 	"github.com/airpact/airpact/internal/feed"
 	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/rawtcp"
 	"github.com/airpact/airpact/internal/receipt"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/replica/mesh"
@@ -220,7 +221,8 @@ func (n *node) listenAPI() (net.Listener, error) {
 		if host, _, _ := net.SplitHostPort(n.config.ListenAPI); !IsLoopback(host) {
 			return nil, fmt.Errorf("%s: listen_api %q is not on loopback, so it needs tls_cert and tls_key", ConfigFile, n.config.ListenAPI)
 		}
-		return listen("the API", n.config.ListenAPI)
+		listener, err := listen("the API", n.config.ListenAPI)
+		return rawtcp.Listener{Listener: listener}, err
 	}
 	certificate, err := tls.LoadX509KeyPair(n.path(n.config.TLSCert), n.path(n.config.TLSKey))
 	if err != nil {
@@ -230,7 +232,10 @@ func (n *node) listenAPI() (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}), nil
+	return tls.NewListener(rawtcp.Listener{Listener: listener}, &tls.Config{
+		Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12,
+		DynamicRecordSizingDisabled: true, // An answer is no use until it is whole.
+	}), nil
 }
 
 func (n *node) openMesh() error {

@@ -1,0 +1,39 @@
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/rawtcp"
+)
+
+// oneWriteBytes is the longest body that fits in net/http's buffer beside its headers.
+const oneWriteBytes = 3500
+
+type connKey struct{}
+
+// withConn lets requests find the socket beneath their connection.
+func withConn(ctx context.Context, conn net.Conn) context.Context {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	return provider.WithHangUp(context.WithValue(ctx, connKey{}, conn), func() bool { return hungUp(conn) })
+}
+
+// write sends part of the body in one system call, where net/http would make two
+// and TLS one for each record. A client that has gone is not told.
+func (c *Call) write(body []byte) {
+	if len(body) > oneWriteBytes && c.Request.Method != http.MethodHead {
+		if conn, ok := c.Request.Context().Value(connKey{}).(*rawtcp.Conn); ok {
+			last := len(body) - 1
+			conn.Hold(true)
+			_, _ = c.Writer.Write(body[:last])
+			conn.Hold(false)
+			body = body[last:] // The rest leaves when net/http flushes this.
+		}
+	}
+	_, _ = c.Writer.Write(body)
+}

@@ -1,0 +1,74 @@
+// Package rawtcp makes a busy TCP connection cheaper: its system calls bypass the
+// Go scheduler, and several writes can leave as one.
+package rawtcp
+
+import (
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+)
+
+// maxHeldBytes bounds what Hold keeps back.
+const maxHeldBytes = 512 << 10
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Conn is a TCP connection for one read and one write at a time, as crypto/tls
+// and net/http use theirs.
+type Conn struct {
+	net.Conn
+	tcp     *net.TCPConn
+	socket  socket
+	holding atomic.Bool
+	held    *[]byte // nil unless bytes are held; it belongs to Write
+}
+
+// New returns c as a *Conn if it is a TCP connection, and otherwise unchanged.
+func New(c net.Conn) net.Conn {
+	tcp, ok := c.(*net.TCPConn)
+	if !ok {
+		return c
+	}
+	conn := &Conn{Conn: c, tcp: tcp}
+	conn.socket.open(tcp)
+	return conn
+}
+
+// Listener passes each connection that it accepts through New.
+type Listener struct{ net.Listener }
+
+// Accept implements net.Listener.
+func (l Listener) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	return New(c), err
+}
+
+// Hold says whether writes are kept back. They leave with the first write after Hold(false).
+func (c *Conn) Hold(hold bool) { c.holding.Store(hold) }
+
+// SyscallConn implements syscall.Conn.
+func (c *Conn) SyscallConn() (syscall.RawConn, error) { return c.tcp.SyscallConn() }
+
+// CloseWrite shuts down the sending side.
+func (c *Conn) CloseWrite() error { return c.tcp.CloseWrite() }
+
+func (c *Conn) Read(p []byte) (int, error) { return c.socket.Read(p) }
+
+func (c *Conn) Write(p []byte) (int, error) {
+	holding := c.holding.Load()
+	if c.held == nil {
+		if !holding {
+			return c.socket.Write(p)
+		}
+		c.held = buffers.Get().(*[]byte)
+	}
+	held, before := c.held, len(*c.held)
+	if *held = append(*held, p...); holding && len(*held) < maxHeldBytes {
+		return len(p), nil
+	}
+	n, err := c.socket.Write(*held)
+	c.held, *held = nil, (*held)[:0]
+	buffers.Put(held)
+	return max(0, n-before), err
+}

@@ -1,0 +1,9 @@
+//go:build !linux
+
+package rawtcp
+
+import "net"
+
+type socket struct{ *net.TCPConn }
+
+func (s *socket) open(c *net.TCPConn) { s.TCPConn = c }
