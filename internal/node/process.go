@@ -21,16 +21,16 @@ import (
 )
 
 const (
-	gcSlackBytes = 64 << 20
+	gcSlackBytes = 96 << 20
 	// gcLeastLiveBytes is the runtime's smallest heap, which it scales by the same percentage.
 	gcLeastLiveBytes = 4 << 20
 
 	offsetReadInterval = 50 * time.Millisecond
 )
 
-// tuneGC lets garbage grow to 64 MiB plus half of the live heap. Go's default of
-// the whole live heap collects constantly while the index is small, and doubles
-// the memory when it is large. GOGC in the environment turns this off.
+// tuneGC lets garbage grow to 96 MiB or half of the live heap, whichever is more.
+// Go's default of the whole live heap collects constantly while the index is small,
+// and doubles the memory when it is large. GOGC in the environment turns this off.
 var tuneGC = sync.OnceFunc(func() {
 	if os.Getenv("GOGC") == "" {
 		retuneGC(struct{}{})
@@ -41,7 +41,7 @@ var tuneGC = sync.OnceFunc(func() {
 func retuneGC(struct{}) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
-	debug.SetGCPercent(50 + int(100*gcSlackBytes/max(live[0].Value.Uint64(), gcLeastLiveBytes)))
+	debug.SetGCPercent(max(50, int(100*gcSlackBytes/max(live[0].Value.Uint64(), gcLeastLiveBytes))))
 	runtime.AddCleanup(new(*byte), retuneGC, struct{}{})
 }
 
