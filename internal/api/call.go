@@ -201,7 +201,7 @@ func (c *Call) send() {
 		c.Writer.WriteHeader(c.status)
 		c.started = true
 	}
-	c.write(c.out)
+	_ = c.write(c.out) // A client that has gone is not told.
 	c.sent, c.out = c.written(), c.out[:0]
 }
 

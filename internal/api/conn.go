@@ -24,16 +24,17 @@ func withConn(ctx context.Context, conn net.Conn) context.Context {
 }
 
 // write sends part of the body in one system call, where net/http would make two
-// and TLS one for each record. A client that has gone is not told.
-func (c *Call) write(body []byte) {
+// and TLS one for each record.
+func (c *Call) write(body []byte) error {
 	if len(body) > oneWriteBytes && c.Request.Method != http.MethodHead {
 		if conn, ok := c.Request.Context().Value(connKey{}).(*rawtcp.Conn); ok {
 			last := len(body) - 1
 			conn.Hold(true)
-			_, _ = c.Writer.Write(body[:last])
+			_, _ = c.Writer.Write(body[:last]) // After an error, the next write fails too.
 			conn.Hold(false)
 			body = body[last:] // The rest leaves when net/http flushes this.
 		}
 	}
-	_, _ = c.Writer.Write(body)
+	_, err := c.Writer.Write(body)
+	return err
 }

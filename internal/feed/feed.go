@@ -34,7 +34,7 @@ const (
 	barrierWait   = 3 * time.Second
 	choreInterval = time.Second
 	// Readers are woken in groups, with a pause between them.
-	wakeGroup, maxWakeGroups = 64, 60
+	wakeGroup, maxWakeGroups = 8, 60
 	wakePause                = time.Millisecond
 )
 
@@ -194,7 +194,7 @@ func (f *Feed) dispatch(ctx context.Context) error {
 // wakeReaders spreads a crowd over a few tens of milliseconds. Woken all at once,
 // its goroutines would fill the scheduler's queues ahead of the node's writers.
 func (f *Feed) wakeReaders() {
-	group := max(wakeGroup, len(f.toWake)/maxWakeGroups)
+	group := max(wakeGroup, len(f.toWake)/maxWakeGroups+1)
 	for i, r := range f.toWake {
 		if r.toWake = false; i > 0 && i%group == 0 {
 			time.Sleep(wakePause)

@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"crypto/sha256"
+
 	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/space"
@@ -9,28 +11,55 @@ import (
 // target is a subscription inside one matcher.
 type target struct {
 	*Subscription
-	handle space.Handle
-	// matched is the matcher's round in which it last matched.
-	matched uint64
+	// It is site.targets[at].
+	site *site
+	at   int
 	// followers and owner.followers are the readers to tell. Only the feed's own matcher has them.
 	followers *followers
 	owner     *operator
 }
 
-// idle is whether nobody at this node would hear of a match.
-func (t *target) idle() bool {
-	return t.owner != nil && len(t.owner.followers.readers) == 0 && len(t.followers.readers) == 0
+// site is an area, and all the subscriptions to exactly that area. A crowd that
+// watches one airport costs a single test.
+type site struct {
+	area    *geo.Plan
+	key     [sha256.Size]byte
+	handle  space.Handle
+	targets []*target // never empty
+	// matched is the matcher's round in which it last matched.
+	matched uint64
 }
 
 // matcher finds the subscriptions that a change concerns. It is for one goroutine at a time.
 type matcher struct {
-	areas        space.Index[*target]
+	areas        space.Index[*site]
+	sites        map[[sha256.Size]byte]*site
 	round        uint64
-	put, removed []*target
+	put, removed []*site
 }
 
-func (m *matcher) add(t *target)    { t.handle = m.areas.Insert(t.Area, t) }
-func (m *matcher) remove(t *target) { m.areas.Remove(t.handle) }
+func (m *matcher) add(t *target) {
+	key := sha256.Sum256(t.Area.AppendBinary(nil))
+	s := m.sites[key]
+	if s == nil {
+		if m.sites == nil {
+			m.sites = map[[sha256.Size]byte]*site{}
+		}
+		s = &site{area: t.Area, key: key}
+		s.handle, m.sites[key] = m.areas.Insert(s.area, s), s
+	}
+	t.site, t.at, s.targets = s, len(s.targets), append(s.targets, t)
+}
+
+func (m *matcher) remove(t *target) {
+	s, last := t.site, len(t.site.targets)-1
+	s.targets[last].at, s.targets[t.at] = t.at, s.targets[last]
+	s.targets[last], s.targets = nil, s.targets[:last]
+	if last == 0 {
+		m.areas.Remove(s.handle)
+		delete(m.sites, s.key)
+	}
+}
 
 // match calls visit for each subscription that the change concerns, in the order of the places.
 func (m *matcher) match(change *record, visit func(Cursor, *target)) {
@@ -46,22 +75,26 @@ func (m *matcher) match(change *record, visit func(Cursor, *target)) {
 	if before != nil && (after == nil || after.Plan != before.Plan) {
 		m.removed = m.overlapping(m.removed, before.Plan)
 	}
-	for _, t := range m.removed {
-		visit(After(change.cursor)-1, t)
-	}
-	for _, t := range m.put {
-		visit(After(change.cursor), t)
+	visitAll(m.removed, After(change.cursor)-1, visit)
+	visitAll(m.put, After(change.cursor), visit)
+}
+
+func visitAll(sites []*site, place Cursor, visit func(Cursor, *target)) {
+	for _, s := range sites {
+		for _, t := range s.targets {
+			visit(place, t)
+		}
 	}
 }
 
-// overlapping appends the targets that overlap plan and have not matched in this round.
-func (m *matcher) overlapping(found []*target, plan *geo.Plan) []*target {
+// overlapping appends the sites that overlap plan and have not matched in this round.
+func (m *matcher) overlapping(found []*site, plan *geo.Plan) []*site {
 	for i := range plan.Len() {
 		start, end := plan.Times(i)
-		m.areas.Search(plan, i, start, end, func(t *target, _ int) bool {
-			if t.matched != m.round && !t.idle() && geo.Overlap(t.Area, 0, plan, i) {
-				t.matched = m.round
-				found = append(found, t)
+		m.areas.Search(plan, i, start, end, func(s *site, _ int) bool {
+			if s.matched != m.round && geo.Overlap(s.area, 0, plan, i) {
+				s.matched = m.round
+				found = append(found, s)
 			}
 			return true
 		})
