@@ -310,7 +310,7 @@ func BenchmarkDispatch(b *testing.B) {
 	}
 	for b.Loop() {
 		r.move(1, 0)
-		require.NoError(b, r.dispatch(b.Context()))
+		r.dispatchChunk(r.ring.head.Load()) // The rest of a dispatch is pauses.
 		for _, reader := range readers {
 			for ok := true; ok; {
 				_, ok, _ = reader.Next()
