@@ -3,8 +3,10 @@ package api
 import (
 	"context"
 	"crypto/tls"
+	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/rawtcp"
@@ -37,4 +39,16 @@ func (c *Call) write(body []byte) error {
 	}
 	_, err := c.Writer.Write(body)
 	return err
+}
+
+// serverLog takes net/http's complaints. Anyone can fail a handshake, at any rate, so that is no warning.
+type serverLog struct{ logger *slog.Logger }
+
+func (l serverLog) Write(line []byte) (int, error) {
+	text, level := strings.TrimSpace(string(line)), slog.LevelWarn
+	if strings.HasPrefix(text, "http: TLS handshake error") {
+		level = slog.LevelDebug
+	}
+	l.logger.Log(context.Background(), level, text)
+	return len(line), nil
 }

@@ -38,7 +38,7 @@ var (
 		"body: is over the limit of %d MiB", MaxBodyBytes>>20)
 	errInternal = Fail(http.StatusInternalServerError, "internal",
 		"the node failed, and its log says why; the outcome is unknown, so repeat the request at another node")
-	errSlowBody = Fail(http.StatusRequestTimeout, "slow_body",
+	errSlowBody = Fail(http.StatusTooManyRequests, "slow_body",
 		"body: did not arrive in time; nothing was proposed, so try again")
 	errBadPage = invalid("page", `must be the "next" of the previous answer to this request`)
 )

@@ -665,8 +665,8 @@ components:
             allOf: [$ref: "#/components/schemas/Obstacles", required: [error]]
     Error:
       description: |
-        400, 408, 413: bad, slow or oversized input. 401, 403: no valid credential; not allowed. 404: unknown.
-        410: closed. 412, 428: an old token; none. 429, 503: overloaded; no majority. 504: outcome unknown.
+        400, 413: bad or oversized input. 401, 403: no valid credential; not allowed. 404: unknown.
+        410: closed. 412, 428: an old token; none. 429, 503: overloaded, or a slow body; no majority. 504: outcome unknown.
       headers:
         Retry-After: {description: "Seconds, with 429 and 503.", schema: {type: integer}}
       content:

@@ -8,6 +8,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"log"
 	"log/slog"
 	"net/http"
 	"strings"
@@ -116,7 +117,7 @@ func New(config Config) *Server {
 func (s *Server) HTTPServer() *http.Server {
 	server := &http.Server{
 		Handler: s, ConnContext: withConn, ReadTimeout: requestWait, WriteTimeout: sendWait, IdleTimeout: 2 * time.Minute,
-		MaxHeaderBytes: 256 << 10, ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
+		MaxHeaderBytes: 256 << 10, ErrorLog: log.New(serverLog{s.config.Logger}, "", 0),
 	}
 	server.RegisterOnShutdown(s.stop)
 	return server
