@@ -77,7 +77,7 @@ func draw(t *testing.T) *experiment {
 		described = append(described, client.PoolProvider{ID: region.ID, Region: region.Polygon})
 		regions = append(regions, geo.Region{ID: region.ID})
 		for _, p := range region.Polygon {
-			regions[len(regions)-1].Polygon = append(regions[len(regions)-1].Polygon, geo.LngLat{Lng: p[0], Lat: p[1]})
+			regions[len(regions)-1].Polygon = append(regions[len(regions)-1].Polygon, geo.LngLat{Lng: stretched(p[0]), Lat: stretched(p[1])})
 		}
 	}
 	r := &experiment{waits: map[string][]time.Duration{}, writeDue: meter.Arrivals(traffic.Rand(*seed, "writes", 0), *writeRate, *length)}
@@ -103,6 +103,12 @@ func draw(t *testing.T) *experiment {
 		r.areas, r.areaLogs = append(r.areas, area), append(r.areaLogs, logs)
 	}
 	return r
+}
+
+// stretched moves the metro's outer edge out by 2 km. Sky that belongs to no
+// region belongs to no log, and two flights could both be cleared into it.
+func stretched(degrees float64) float64 {
+	return degrees + map[float64]float64{-97.70: -0.02, -96.30: 0.02, 37.95: -0.02, 39.05: 0.02}[degrees]
 }
 
 // adopt gives each flight to the provider of the region where it first departs.

@@ -66,7 +66,7 @@ func (d *design) split(plan *geo.Plan) (out parts, touched []int) {
 	for i := 0; plan != nil && i < plan.Len(); i++ {
 		regions := d.regions.Touched(plan, i)
 		if len(regions) == 0 {
-			regions = []int{0}
+			panic("a volume lies outside every region")
 		}
 		for _, r := range regions {
 			if volumes[r] = append(volumes[r], plan.Volume(i)); !slices.Contains(touched, r) {
