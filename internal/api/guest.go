@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 
+	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/provider"
 )
 
@@ -29,6 +30,12 @@ func (c *Call) Wide(ctx context.Context, areaKm2 float64) error {
 	}
 	return c.enterLarge(ctx, c.server.largeQueries, 1)
 }
+
+// AppendID appends an id as a JSON string.
+func AppendID(dst []byte, id index.ID) []byte { return appendID(dst, id) }
+
+// AppendString appends any text as a JSON string.
+func AppendString(dst []byte, text string) []byte { return appendString(dst, text) }
 
 // Problem returns the status and message with which the API would answer an error.
 func Problem(err error) *provider.Error { return problemOf(err) }

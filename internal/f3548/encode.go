@@ -1,10 +1,10 @@
 package f3548
 
 import (
+	"slices"
 	"strconv"
 
-	"github.com/go-json-experiment/json/jsontext"
-
+	"github.com/airpact/airpact/internal/api"
 	"github.com/airpact/airpact/internal/f3548/registry"
 	"github.com/airpact/airpact/internal/f3548/tally"
 	"github.com/airpact/airpact/internal/f3548/token"
@@ -22,16 +22,6 @@ const (
 
 // stateNames is indexed by index.State.
 var stateNames = []string{"Accepted", "Activated", "Nonconforming", "Contingent"}
-
-// appendString appends any text as a JSON string. Bytes that are not UTF-8 become U+FFFD.
-func appendString(dst []byte, text string) []byte {
-	dst, _ = jsontext.AppendQuote(dst, text) // Its only error reports that replacement.
-	return dst
-}
-
-func appendID(dst []byte, id index.ID) []byte {
-	return append(append(append(dst, '"'), id.String()...), '"')
-}
 
 func appendList[T any](dst []byte, items []T, appendItem func([]byte, T) []byte) []byte {
 	dst = append(dst, '[')
@@ -74,21 +64,21 @@ func (v *view) appendReference(dst []byte, r *registry.Reference) []byte {
 	if r.IsNative() {
 		url = v.nodeURL
 	}
-	dst = appendID(append(dst, `{"id":`...), r.ID)
-	dst = appendString(append(dst, `,"manager":`...), r.ManagerName())
-	dst = appendString(append(dst, `,"uss_availability":`...), v.registry.Availability(r).String())
+	dst = api.AppendID(append(dst, `{"id":`...), r.ID)
+	dst = api.AppendString(append(dst, `,"manager":`...), r.ManagerName())
+	dst = api.AppendString(append(dst, `,"uss_availability":`...), v.registry.Availability(r).String())
 	dst = strconv.AppendUint(append(dst, `,"version":`...), uint64(r.Revision), 10)
-	dst = appendString(append(dst, `,"ovn":`...), ovn)
+	dst = api.AppendString(append(dst, `,"ovn":`...), ovn)
 	start, end := r.Plan.Span()
-	dst = appendString(append(appendTimes(dst, start, end), `,"uss_base_url":`...), url)
+	dst = api.AppendString(append(appendTimes(dst, start, end), `,"uss_base_url":`...), url)
 	if r.IsConstraint() {
 		return append(dst, '}')
 	}
-	dst = append(appendString(append(dst, `,"state":`...), stateNames[r.State]), `,"subscription_id":`...)
+	dst = append(api.AppendString(append(dst, `,"state":`...), stateNames[r.State]), `,"subscription_id":`...)
 	if r.Subscription == (index.ID{}) {
 		return append(dst, `"`+noSubscription+`"}`...)
 	}
-	return append(appendID(dst, r.Subscription), '}')
+	return append(api.AppendID(dst, r.Subscription), '}')
 }
 
 // appendObstacles appends the members that say why a write was refused.
@@ -154,11 +144,15 @@ func appendVolume(dst []byte, v geo.Volume) []byte {
 
 // byURL groups notices by where they go, in the order of first appearance.
 func byURL(notices []tally.Notice) (groups [][]tally.Notice) {
+	if !slices.ContainsFunc(notices, func(n tally.Notice) bool { return n.URL != notices[0].URL }) {
+		return slices.Collect(slices.Chunk(notices, max(1, len(notices))))
+	}
 	places := map[string]int{}
 	for _, n := range notices {
 		i, ok := places[n.URL]
 		if !ok {
-			i, places[n.URL], groups = len(groups), len(groups), append(groups, nil)
+			i = len(groups)
+			places[n.URL], groups = i, append(groups, nil)
 		}
 		groups[i] = append(groups[i], n)
 	}
@@ -166,12 +160,12 @@ func byURL(notices []tally.Notice) (groups [][]tally.Notice) {
 }
 
 func appendNotice(dst []byte, n tally.Notice) []byte {
-	dst = appendID(append(dst, `{"subscription_id":`...), n.ID)
+	dst = api.AppendID(append(dst, `{"subscription_id":`...), n.ID)
 	return append(strconv.AppendUint(append(dst, `,"notification_index":`...), uint64(n.Count), 10), '}')
 }
 
 func appendSubscriber(dst []byte, group []tally.Notice) []byte {
-	dst = appendString(append(dst, `{"uss_base_url":`...), group[0].URL)
+	dst = api.AppendString(append(dst, `{"uss_base_url":`...), group[0].URL)
 	return append(appendList(append(dst, `,"subscriptions":`...), group, appendNotice), '}')
 }
 
@@ -188,12 +182,12 @@ func (s *Server) inUse(sub *registry.Subscription) subscription {
 }
 
 func appendSubscription(dst []byte, sub subscription) []byte {
-	dst = appendID(append(dst, `{"id":`...), sub.ID)
-	dst = appendString(append(dst, `,"version":`...), sub.Version)
+	dst = api.AppendID(append(dst, `{"id":`...), sub.ID)
+	dst = api.AppendString(append(dst, `,"version":`...), sub.Version)
 	dst = strconv.AppendUint(append(dst, `,"notification_index":`...), uint64(sub.count), 10)
-	dst = appendString(append(appendTimes(dst, sub.Extent.Start, sub.Extent.End), `,"uss_base_url":`...), sub.Url)
+	dst = api.AppendString(append(appendTimes(dst, sub.Extent.Start, sub.Extent.End), `,"uss_base_url":`...), sub.Url)
 	dst = strconv.AppendBool(append(dst, `,"notify_for_operational_intents":`...), sub.Intents)
 	dst = strconv.AppendBool(append(dst, `,"notify_for_constraints":`...), sub.Constraints)
 	dst = strconv.AppendBool(append(dst, `,"implicit_subscription":`...), sub.Implicit)
-	return append(appendList(append(dst, `,"dependent_operational_intents":`...), sub.dependents, appendID), '}')
+	return append(appendList(append(dst, `,"dependent_operational_intents":`...), sub.dependents, api.AppendID), '}')
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/airpact/airpact/internal/api"
 	"github.com/airpact/airpact/internal/f3548/registry"
 	"github.com/airpact/airpact/internal/f3548/tally"
 	"github.com/airpact/airpact/internal/f3548/token"
@@ -32,6 +33,8 @@ const (
 	postWait   = 5 * time.Second
 	// A notification is tried maxPosts times, postPause apart.
 	maxPosts, postPause = 3, 500 * time.Millisecond
+	// noticeBytes is about the length of a subscription in a notification.
+	noticeBytes = 96
 	// dutyInterval is how often a node looks whether it is the one to notify.
 	dutyInterval = 50 * time.Millisecond
 )
@@ -92,7 +95,7 @@ func (n *notifier) run(ctx context.Context) {
 		case news := <-n.news:
 			n.sort(ctx, news)
 		case <-tick:
-			if n.Notifies() {
+			if n.Notifies() && n.Log.Status().Ready { // What a starting node replays is no news.
 				n.Registry.Listen(n.hear)
 			} else {
 				n.Registry.Listen(nil)
@@ -178,7 +181,8 @@ func (n *notifier) deliver(ctx context.Context, to string, l letter) string {
 	if r.IsConstraint() {
 		k = constraint
 	}
-	body := appendID([]byte(`{"`+k.name+`_id":`), r.ID)
+	body := make([]byte, 0, r.Plan.SizeBytes()*2+len(l.notices)*noticeBytes)
+	body = api.AppendID(append(body, `{"`+k.name+`_id":`...), r.ID)
 	if l.news.New != nil {
 		body = n.view(nil).appendDetails(append(body, `,"`+k.name+`":`...), r)
 	}

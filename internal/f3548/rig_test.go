@@ -182,7 +182,7 @@ func (n *testNode) Available() error {
 }
 
 func (n *testNode) Barrier(context.Context) error { return n.Available() }
-func (n *testNode) Status() replica.Status        { return replica.Status{} }
+func (n *testNode) Status() replica.Status        { return replica.Status{Ready: true} }
 func (n *testNode) Send(string, []byte)           {}
 
 func (n *testNode) Listen(_ func(string, []byte), _ func(string), onStream func(string, net.Conn)) {

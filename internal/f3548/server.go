@@ -218,7 +218,7 @@ func (s *Server) fail(c *api.Call, err error) {
 		s.Logger.Error("a request failed", "route", c.Request.Pattern, "error", err)
 	}
 	c.Append(status, func(dst []byte) []byte {
-		dst = appendString(append(dst, `{"message":`...), message)
+		dst = api.AppendString(append(dst, `{"message":`...), message)
 		if refused {
 			dst = s.view(r.caller).appendObstacles(dst, r.Result)
 		}

@@ -14,6 +14,8 @@ type table struct {
 	rows   []row
 	who    []*Subscriber // beside rows
 	places map[index.ID]int
+	// scratch spares each audience from growing its list.
+	scratch []Notice
 }
 
 type row struct {
@@ -68,7 +70,7 @@ func (t *table) play(e *event) {
 func (t *table) change(e *event) {
 	scope, other, audience := e.scope, e.other, e.audience
 	e.audience = nil // The event outlives the answer.
-	moved := other != scope.Box
+	moved, notices := other != scope.Box, t.scratch[:0]
 	for i := range t.rows {
 		r := &t.rows[i]
 		if !r.scope.Box.Meets(scope.Box) && (!moved || !r.scope.Box.Meets(other)) ||
@@ -77,7 +79,10 @@ func (t *table) change(e *event) {
 		}
 		r.count = (r.count + 1) & math.MaxInt32 // The standard's type is a signed one.
 		if audience != nil && (audience.Provider == "" || audience.Provider == t.who[i].Provider) {
-			audience.notices = append(audience.notices, Notice{t.who[i], r.count})
+			notices = append(notices, Notice{t.who[i], r.count})
 		}
+	}
+	if t.scratch = notices; len(notices) > 0 {
+		audience.notices = slices.Clone(notices)
 	}
 }
