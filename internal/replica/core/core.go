@@ -256,6 +256,7 @@ func (c *Core) beat() {
 		}
 	}
 	c.alarms = slices.DeleteFunc(c.alarms, func(a Alarm) bool { return c.now > a.until })
+	c.beatLinks()
 	c.beatTiming()
 	c.beatReads()
 	c.beatElection()

@@ -59,6 +59,7 @@ type peers struct {
 	upstream *peer // this party's seat, while it serves this mirror
 	stale    bool  // contacts need choosing again
 	seq      uint64
+	linkedAt time.Duration
 	tickAt   time.Duration
 }
 
@@ -173,6 +174,19 @@ func (c *Core) worthAsking(p *peer) bool {
 	}
 	party, _ := c.known.Find(p.name)
 	return party.Nodes[int(c.now/listenFor)%len(party.Nodes)].Name == p.name
+}
+
+// beatLinks keeps a mirror connected to every seat, so that its first batch to
+// a new leader does not wait for a handshake.
+func (c *Core) beatLinks() {
+	if c.peers.upstream == nil || !c.every(&c.peers.linkedAt, 5*time.Second) {
+		return
+	}
+	for _, seat := range c.view.Seats.Current {
+		if p := c.peers.byName[seat.Node]; p != nil {
+			c.envelope(p, 0)
+		}
+	}
 }
 
 func (c *Core) oweEveryone() {

@@ -36,7 +36,7 @@ func newTiming(r *ledger.Roster, measured time.Duration) timing {
 	return timing{
 		trip:      max(r.RoundTrip, measured) + 10*time.Millisecond,
 		heartbeat: min(max(50*time.Millisecond, r.RoundTrip), 200*time.Millisecond),
-		timeout:   max(300*time.Millisecond, 6*r.RoundTrip, 3*measured),
+		timeout:   max(250*time.Millisecond, 6*r.RoundTrip, 3*measured),
 		pace:      pace,
 		tick:      3 * pace,
 	}
