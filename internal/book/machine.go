@@ -117,7 +117,7 @@ func (m *Machine) stop(why error) (first bool) {
 
 // fail stops the machine for good: it may no longer match the other nodes.
 func (m *Machine) fail(cause error) error {
-	err := fmt.Errorf("book: this node's copy in %s failed; fix the cause and restart the node, which rebuilds it: %w",
+	err := fmt.Errorf("book: this node's copy in %s failed, and is rebuilt when the node next starts: %w",
 		m.options.Dir, cause)
 	if m.stop(err) {
 		m.options.Logger.Error("book stopped", "error", err)

@@ -22,7 +22,7 @@ var layers = [][]string{
 	{"internal/pool"},
 	{"internal/audit"},
 	{"internal/node"},
-	{"internal/api", "internal/f3548", "internal/console"},
+	{"internal/api", "internal/f3548", "internal/console", "internal/vitals"},
 	{"internal/provider", "internal/feed", "internal/receipt"},
 	{"internal/book"},
 	{"internal/replica"},

@@ -103,8 +103,8 @@ func Run(ctx context.Context, options Options) (err error) {
 	for {
 		n := &node{options: options, config: config, log: log, now: now, charterChanged: make(chan struct{}, 1)}
 		switch err := n.live(ctx); {
-		case errors.Is(err, errNewKey):
-			log.Info("restarting with a new key")
+		case errors.Is(err, errNewKey), errors.Is(err, errRoomAgain):
+			log.Info("restarting", "why", err)
 			options.TrustDisk = false // that word was given for one start
 		case err == nil || errors.Is(err, context.Cause(ctx)):
 			log.Info("stopped")
@@ -116,15 +116,27 @@ func Run(ctx context.Context, options Options) (err error) {
 }
 
 // live opens the node's parts, waits for a reason to stop, and closes them.
-func (n *node) live(ctx context.Context) (err error) {
+func (n *node) live(ctx context.Context) error {
+	err := n.work(ctx)
+	closed := n.close()
+	if isFull(err) {
+		err = n.awaitRoom(ctx, err) // a part may need the room in order to close
+	}
+	select {
+	case <-closed:
+		return err
+	case <-time.After(closeTimeout): // on a failing disk a part may never close
+		return fmt.Errorf("gave up on stopping cleanly after %v (the reason to stop was: %v)", closeTimeout, err) //nolint:errorlint // The reason must not pass for a clean stop.
+	}
+}
+
+func (n *node) work(ctx context.Context) error {
 	ctx, n.stop = context.WithCancelCause(ctx)
-	defer func() {
-		n.stop(nil)
-		if !n.close() {
-			err = fmt.Errorf("gave up on stopping cleanly after %v (the reason to stop was: %v)", closeTimeout, err) //nolint:errorlint // The reason must not pass for a clean stop.
-		}
-	}()
+	defer n.stop(nil)
 	if err := n.identify(); err != nil {
+		return err
+	}
+	if err := n.checkRoom(startRoomBytes); err != nil {
 		return err
 	}
 	listener, err := n.listenAPI()
@@ -147,8 +159,8 @@ func (n *node) live(ctx context.Context) (err error) {
 	return context.Cause(ctx)
 }
 
-// close says whether all parts closed in time. On a failing disk one may never.
-func (n *node) close() bool {
+// close closes all parts in the background, and then the channel.
+func (n *node) close() <-chan struct{} {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
@@ -156,12 +168,7 @@ func (n *node) close() bool {
 			closer()
 		}
 	}()
-	select {
-	case <-done:
-		return true
-	case <-time.After(closeTimeout):
-		return false
-	}
+	return done
 }
 
 func (n *node) onClose(what string, closer func() error) {
@@ -317,6 +324,7 @@ func (n *node) openProvider() (err error) {
 
 func (n *node) serve(listener net.Listener) error {
 	metrics := meshMetrics(n.mesh)
+	metrics.MustRegister(n.vitals(n.indexLog.Status, n.bookLog.Status))
 	routes := api.New(api.Config{
 		Node: n.config.Name, Version: Version(), Provider: n.provider, Index: n.index, Feed: n.feed, Book: n.book,
 		IndexLog: n.indexLog, BookLog: n.bookLog, Registry: metrics, Logger: n.log,

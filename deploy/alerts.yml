@@ -1,0 +1,120 @@
+# Prometheus rules for one provider's nodes, scraped as the job "airpact".
+# docs/operations.md says what to do about each.
+groups:
+  - name: airpact
+    rules:
+      - alert: AirpactFork
+        expr: airpact_log_alarm{kind="fork"} == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has proof of two histories of the {{ $labels.log }}, and has stopped answering"
+
+      - alert: AirpactAlarm
+        expr: airpact_log_alarm{kind!="fork"} == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} raised the alarm {{ $labels.kind }} in the {{ $labels.log }} {{ $labels.party }}"
+
+      - alert: AirpactProviderDown
+        expr: absent(airpact_log_ready{log="index"} == 1) or absent(airpact_log_ready{log="book"} == 1)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "No node can clear a flight"
+
+      - alert: AirpactNoSpareSeat
+        # Fewer seats than the whole are signing, and one fewer would be no majority.
+        expr: >
+          max by (job) (sum without (party) (airpact_log_seat_agrees{log="index"})) - 1
+            <= max by (job) (count without (party) (airpact_log_seat_agrees{log="index"})) / 2
+          and on (job) max by (job, party) (airpact_log_seat_agrees{log="index"}) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The loss of one more provider would stop the pool"
+
+      - alert: AirpactSeatMissing
+        expr: max by (job, party) (airpact_log_seat_agrees{log="index"}) == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.party }} is not signing the pool's checkpoints"
+
+      - alert: AirpactNodeDown
+        expr: up{job="airpact"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+
+      - alert: AirpactWaiting
+        expr: airpact_log_waiting == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The {{ $labels.log }} at {{ $labels.instance }} is waiting; /v1/status says for what"
+
+      - alert: AirpactLagging
+        expr: airpact_log_checkpoint_age_seconds{log="index"} > 10
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} last matched the pool {{ $value | humanizeDuration }} ago"
+
+      - alert: AirpactElections
+        expr: changes(airpact_log_term[10m]) > 5
+        labels: {severity: ticket}
+        annotations:
+          summary: "The {{ $labels.log }} keeps changing its leader, as seen by {{ $labels.instance }}"
+
+      - alert: AirpactShedding
+        expr: >
+          sum without (route, status) (rate(airpact_http_answers_total{status="429"}[2m]))
+            / sum without (route, status) (rate(airpact_http_answers_total[2m])) > 0.01
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} turns away {{ $value | humanizePercentage }} of requests"
+
+      - alert: AirpactErrors
+        expr: sum without (route) (rate(airpact_http_answers_total{status=~"500|504"}[2m])) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps answering {{ $labels.status }}"
+
+      - alert: AirpactSlowClearance
+        expr: histogram_quantile(0.99, rate(airpact_http_wait_seconds_bucket{route="PUT /v1/flights/{id}"}[5m])) > 0.5
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "One clearance in a hundred takes over {{ $value | humanizeDuration }} at {{ $labels.instance }}"
+
+      - alert: AirpactMeshDrops
+        # Messages to a peer that is down are dropped too, and other alerts tell of that.
+        expr: rate(airpact_mesh_drops_total{reason!="unreachable"}[5m]) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps dropping peers' traffic: {{ $labels.reason }}"
+
+      - alert: AirpactDiskFilling
+        expr: airpact_disk_free_bytes < 2 * 2 ^ 30 or predict_linear(airpact_disk_free_bytes[6h], 24 * 3600) < 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full, or will be within a day"
+
+      - alert: AirpactClockSkew
+        expr: abs(airpact_clock_ahead_seconds) > 3 and ignoring (log) airpact_log_ready{log="index"} == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from pool time"
+
+      - alert: AirpactQuota
+        expr: max by (job, quota) (airpact_quota_used_ratio) > 0.8
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the quota {{ $labels.quota }} is in use"

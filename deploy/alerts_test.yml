@@ -1,0 +1,65 @@
+# promtool test rules deploy/alerts_test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: one provider of five is down, and then a second
+    interval: 1m
+    input_series:
+      - {series: 'airpact_log_ready{job="airpact",instance="n1",log="index"}', values: 1+0x20}
+      - {series: 'airpact_log_ready{job="airpact",instance="n1",log="book"}', values: 1+0x20}
+      - {series: 'airpact_log_seat_agrees{job="airpact",instance="n1",log="index",party="a"}', values: 1+0x20}
+      - {series: 'airpact_log_seat_agrees{job="airpact",instance="n1",log="index",party="b"}', values: 1+0x20}
+      - {series: 'airpact_log_seat_agrees{job="airpact",instance="n1",log="index",party="c"}', values: 1+0x20}
+      - {series: 'airpact_log_seat_agrees{job="airpact",instance="n1",log="index",party="d"}', values: 1+0x14 0+0x5}
+      - {series: 'airpact_log_seat_agrees{job="airpact",instance="n1",log="index",party="e"}', values: 1+0x4 0+0x15}
+    promql_expr_test:
+      - {eval_time: 4m, expr: ALERTS, exp_samples: []}
+      - eval_time: 14m
+        expr: &firing count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="AirpactSeatMissing"}', value: 1}
+      - eval_time: 17m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="AirpactSeatMissing"}', value: 1}
+          - {labels: '{alertname="AirpactNoSpareSeat"}', value: 1}
+
+  - name: a node on which everything goes wrong
+    interval: 1m
+    input_series:
+      - {series: 'up{job="airpact",instance="n2"}', values: 0+0x30}
+      - {series: 'airpact_log_ready{instance="n1",log="index"}', values: 1+0x30}
+      - {series: 'airpact_log_ready{instance="n1",log="book"}', values: 0+0x30}
+      - {series: 'airpact_log_waiting{instance="n1",log="book"}', values: 1+0x30}
+      - {series: 'airpact_log_alarm{instance="n1",log="book",kind="disk"}', values: 1+0x30}
+      - {series: 'airpact_log_alarm{instance="n1",log="index",kind="fork"}', values: 1+0x30}
+      - {series: 'airpact_log_checkpoint_age_seconds{instance="n1",log="index"}', values: 0+60x30}
+      - {series: 'airpact_log_term{instance="n1",log="index"}', values: 0+1x30}
+      - {series: 'airpact_http_answers_total{instance="n1",route="r",status="200"}', values: 0+900x30}
+      - {series: 'airpact_http_answers_total{instance="n1",route="r",status="429"}', values: 0+100x30}
+      - {series: 'airpact_http_answers_total{instance="n1",route="r",status="504"}', values: 0+1x30}
+      - {series: 'airpact_http_wait_seconds_bucket{instance="n1",route="PUT /v1/flights/{id}",le="0.5"}', values: 0+90x30}
+      - {series: 'airpact_http_wait_seconds_bucket{instance="n1",route="PUT /v1/flights/{id}",le="1"}', values: 0+100x30}
+      - {series: 'airpact_http_wait_seconds_bucket{instance="n1",route="PUT /v1/flights/{id}",le="+Inf"}', values: 0+100x30}
+      - {series: 'airpact_mesh_drops_total{instance="n1",reason="queue_full"}', values: 0+60x30}
+      - {series: 'airpact_mesh_drops_total{instance="n1",reason="unreachable"}', values: 0+60x30}
+      - {series: 'airpact_disk_free_bytes{instance="n1"}', values: 100000000000-100000000x30}
+      - {series: 'airpact_clock_ahead_seconds{instance="n1"}', values: -10+0x30}
+      - {series: 'airpact_quota_used_ratio{instance="n1",quota="hazards"}', values: 0.9+0x30}
+    promql_expr_test:
+      - eval_time: 30m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="AirpactAlarm"}', value: 1}
+          - {labels: '{alertname="AirpactClockSkew"}', value: 1}
+          - {labels: '{alertname="AirpactDiskFilling"}', value: 1}
+          - {labels: '{alertname="AirpactElections"}', value: 1}
+          - {labels: '{alertname="AirpactErrors"}', value: 1}
+          - {labels: '{alertname="AirpactFork"}', value: 1}
+          - {labels: '{alertname="AirpactLagging"}', value: 1}
+          - {labels: '{alertname="AirpactMeshDrops"}', value: 1}
+          - {labels: '{alertname="AirpactNodeDown"}', value: 1}
+          - {labels: '{alertname="AirpactProviderDown"}', value: 1}
+          - {labels: '{alertname="AirpactQuota"}', value: 1}
+          - {labels: '{alertname="AirpactShedding"}', value: 1}
+          - {labels: '{alertname="AirpactSlowClearance"}', value: 1}
+          - {labels: '{alertname="AirpactWaiting"}', value: 1}

@@ -1,0 +1,104 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/vitals"
+)
+
+// Each log outlasts a full disk by itself. The book's cache cannot, and neither
+// can a start, so then the node closes, says why, and waits to open again.
+const (
+	startRoomBytes  = 1 << 20
+	returnRoomBytes = 16 << 20 // more, so that it does not come and go
+	roomInterval    = time.Second
+	roomFile        = DataDir + "/room.tmp"
+)
+
+var errRoomAgain = errors.New("the disk has room again")
+
+func isFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG)
+}
+
+// checkRoom writes a file, since a count of free blocks knows nothing of quotas.
+func (n *node) checkRoom(sizeBytes int) error {
+	defer os.Remove(n.path(roomFile))
+	return os.WriteFile(n.path(roomFile), make([]byte, sizeBytes), 0o600)
+}
+
+// awaitRoom answers for the node until its disk has room, or ctx ends.
+func (n *node) awaitRoom(ctx context.Context, cause error) error {
+	n.log.Error("the disk is full; waiting for room", "cause", cause)
+	listener, err := n.listenAPI()
+	if err != nil {
+		return errors.Join(cause, err)
+	}
+	why := fmt.Sprintf("%d MiB of room on the disk, which is full: %v", returnRoomBytes>>20, cause)
+	server := &http.Server{Handler: n.standIn(why), ReadTimeout: 5 * time.Second, WriteTimeout: 5 * time.Second}
+	defer server.Close()
+	go func() { _ = server.Serve(listener) }()
+	for {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(roomInterval):
+		}
+		if err := n.checkRoom(returnRoomBytes); err == nil {
+			return errRoomAgain
+		} else if !isFull(err) {
+			return err
+		}
+	}
+}
+
+// standIn is the API of a node that has closed its logs.
+func (n *node) standIn(why string) http.Handler {
+	answer := func(status int, body any) http.HandlerFunc {
+		return func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Type", "application/json")
+			if status == http.StatusServiceUnavailable {
+				w.Header().Set("Retry-After", "1")
+			}
+			w.WriteHeader(status)
+			_ = json.NewEncoder(w).Encode(body) // only the client's going can fail it
+		}
+	}
+	stopped := func() replica.Status {
+		return replica.Status{Waiting: why, Alarms: []replica.Alarm{{Kind: core.AlarmDisk}}}
+	}
+	metrics := prometheus.NewRegistry()
+	metrics.MustRegister(n.vitals(stopped, stopped))
+	log := client.LogStatus{Waiting: why, Alarms: []client.Alarm{{Kind: core.AlarmDisk, Message: why}}}
+
+	routes := http.NewServeMux()
+	routes.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
+	routes.Handle("GET /healthz", answer(http.StatusOK, struct{}{}))
+	routes.Handle("GET /v1/status", answer(http.StatusOK, client.Status{
+		Node: n.config.Name, Provider: n.config.Provider, Version: Version(), Index: log, Book: log,
+	}))
+	routes.Handle("/", answer(http.StatusServiceUnavailable, map[string]client.Problem{
+		"error": {Code: "not_ready", Message: "this node's disk is full; nothing was proposed, so use another node"},
+	}))
+	return routes
+}
+
+func (n *node) vitals(index, book func() replica.Status) vitals.Collector {
+	return vitals.Collector{
+		Version: Version(), Provider: n.config.Provider, Node: n.config.Name, Dir: n.path(DataDir),
+		Logs: map[string]func() replica.Status{"index": index, "book": book}, Index: n.index, Now: n.now,
+	}
+}
