@@ -78,19 +78,19 @@ func Run(dir string, trusted *charter.Charter) (*Report, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	anchors := []*charter.Charter{charters.Present, charters.First}
+	believed := []*charter.Charter{charters.Present, charters.First}
 	if trusted != nil {
 		if trusted.Pool != charters.First.Pool {
 			return nil, fmt.Errorf("the charter is of pool %q, and the folder of pool %q", trusted.Pool, charters.First.Pool)
 		}
-		anchors = []*charter.Charter{trusted}
+		believed = []*charter.Charter{trusted}
 	}
 	logDir := filepath.Join(dir, node.IndexDir)
 	if _, err := os.Stat(logDir); err != nil {
 		return nil, fmt.Errorf("there is no log to audit; has the node ever run? %w", err)
 	}
 	for attempt := 1; ; attempt++ {
-		r, err := newReplay(charters, anchors)
+		r, err := newReplay(charters, trusted)
 		if err != nil {
 			return nil, err
 		}
@@ -102,7 +102,7 @@ func Run(dir string, trusted *charter.Charter) (*Report, error) {
 		if err != nil && !errors.As(err, &report.Fault) {
 			return nil, err
 		}
-		report.Evidence, err = keptEvidence(logDir+".evidence", anchors)
+		report.Evidence, err = keptEvidence(logDir+".evidence", believed)
 		return report, err
 	}
 }

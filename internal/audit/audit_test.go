@@ -136,9 +136,11 @@ func TestAFolderCannotVouchForItself(t *testing.T) {
 	}
 
 	forged.first = genuine // Only the snapshot holds the forger's charter.
-	require.ErrorContains(t, forged.audit().Fault, "no checkpoint is signed by a majority")
+	report, err := Run(forged.save(), genuine)
+	require.NoError(t, err)
+	require.ErrorContains(t, report.Fault, "no checkpoint is signed by a majority")
 
-	report, err := Run(newStory(t, "").save(), genuine)
+	report, err = Run(newStory(t, "").save(), genuine)
 	require.NoError(t, err)
 	require.Nil(t, report.Fault)
 }

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io/fs"
 	"slices"
@@ -24,33 +25,34 @@ const maxUnsigned = 60
 //
 // Keys change within the log, so each signature is checked against the charters
 // that the log itself has set. That proves nothing alone, since a doctored
-// snapshot can bring its own charter: a majority of an anchor must have signed
-// some checkpoint too, which vouches for everything before it.
+// snapshot can bring its own charter: if the auditor has one from elsewhere, a
+// majority of that must have signed some checkpoint, which vouches for all before it.
 type replay struct {
-	notary  ledger.Notary
-	index   *index.Index
-	ledger  *ledger.Ledger
-	sky     *exclusion
+	notary ledger.Notary
+	index  *index.Index
+	ledger *ledger.Ledger
+	sky    *exclusion
+
 	first   *charter.Charter
-	anchors []*charter.Charter
-	// charters are the newest anchor, then each that was in force during the replay.
+	trusted *charter.Charter // nil if the folder is believed
+	vouched bool             // a majority of trusted has signed a checkpoint
+	// charters are the trusted one or else the folder's newest, then each that was in force during the replay.
 	charters []*charter.Charter
-	anchored bool
 
 	statements map[uint64]*wire.Certificate // what the replay itself found, by entry
 	unsigned   int                          // checkpoints since the last cosigned one
 	report     Report
 }
 
-func newReplay(charters node.Charters, anchors []*charter.Charter) (*replay, error) {
+func newReplay(charters node.Charters, trusted *charter.Charter) (*replay, error) {
 	machine, err := node.NewIndexMachine(charters.First, "")
 	if err != nil {
 		return nil, err
 	}
 	r := &replay{
-		notary: ledger.Notary{Group: node.IndexGroup(charters.First.Pool)}, index: machine.Index(), anchors: anchors,
-		first: charters.First, charters: []*charter.Charter{anchors[0]}, statements: map[uint64]*wire.Certificate{},
-		report: Report{Pool: charters.First.Pool},
+		notary: ledger.Notary{Group: node.IndexGroup(charters.First.Pool)}, index: machine.Index(),
+		first: charters.First, trusted: trusted, charters: []*charter.Charter{cmp.Or(trusted, charters.Present)},
+		statements: map[uint64]*wire.Certificate{}, report: Report{Pool: charters.First.Pool},
 	}
 	r.ledger = ledger.New(r.notary, machine, node.RosterOf(r.index.Charter, nil))
 	r.sky = watchExclusion(r.index)
@@ -67,16 +69,11 @@ func (r *replay) run(store *disk.Store) error {
 	if err := r.index.Verify(); err != nil {
 		return faultAt(r.report.Last, "%v", err)
 	}
-	if !r.anchored && (r.report.Checkpoints > 0 || !r.beganAtAnchor()) {
-		return faultAt(0, "no checkpoint is signed by a majority of the providers in charter version %d; "+
-			"if their keys have changed since, pass the charter of the log's time with --charter", r.anchors[0].Version)
+	if r.trusted == nil || r.vouched || (r.report.Checkpoints == 0 && bytes.Equal(r.trusted.JSON(), r.first.JSON())) {
+		return nil
 	}
-	return nil
-}
-
-// beganAtAnchor matters for a log so young that nothing in it is cosigned.
-func (r *replay) beganAtAnchor() bool {
-	return slices.ContainsFunc(r.anchors, func(c *charter.Charter) bool { return bytes.Equal(c.JSON(), r.first.JSON()) })
+	return faultAt(0, "no checkpoint is signed by a majority of the providers in the given charter, version %d; "+
+		"if their keys have changed since, give the charter of the log's time", r.trusted.Version)
 }
 
 // unreadable reports whether an error is the auditor's trouble and not the log's.
@@ -185,7 +182,7 @@ func (r *replay) lapsed(e *ledger.Entry) bool {
 	} else if payload.UnmarshalVT(e.Data) == nil && payload.Batch != nil && len(payload.Batch.Commands) <= ledger.MaxBatchCommands {
 		statement, signer, signature = r.notary.Batch(payload.Batch), payload.Batch.Node, payload.Batch.Signature
 	}
-	return slices.ContainsFunc(slices.Concat(r.charters, r.anchors), func(c *charter.Charter) bool {
+	return slices.ContainsFunc(append(slices.Clip(r.charters), r.first), func(c *charter.Charter) bool {
 		return r.notary.Signer(node.IndexRoster(c), statement, signer, signature) != ""
 	})
 }
@@ -222,8 +219,8 @@ func sameState(a, b *wire.Certificate) bool {
 
 // accept counts a checkpoint that a majority signed and the replay matches.
 func (r *replay) accept(cert *wire.Certificate, signers []string) {
-	if !r.anchored {
-		_, r.anchored = signersOf(r.notary, cert, r.anchors)
+	if r.trusted != nil && !r.vouched {
+		r.vouched = r.notary.Certified(node.IndexRoster(r.trusted), cert)
 	}
 	r.report.Checkpoints++
 	r.report.Cosigned, r.report.Signers, r.unsigned = cert.GetPoint().GetIndex(), signers, 0

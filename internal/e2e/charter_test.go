@@ -142,6 +142,9 @@ func TestProviderChangesItsKeysAndNodesAlone(t *testing.T) {
 	require.NoError(t, err)
 	require.JSONEq(t, string(request.Details), string(got.Details))
 	file(t, successor, 3)
+	for _, n := range p.Nodes {
+		airpact(t, "audit", "--dir", n.Dir) // Honest changes of keys must raise no alarm.
+	}
 }
 
 func TestProviderRecoversFromLostMachines(t *testing.T) {
