@@ -75,10 +75,7 @@ func draw(t *testing.T) *experiment {
 	var regions []geo.Region
 	for _, region := range pool.Larkmoor() {
 		described = append(described, client.PoolProvider{ID: region.ID, Region: region.Polygon})
-		regions = append(regions, geo.Region{ID: region.ID})
-		for _, p := range region.Polygon {
-			regions[len(regions)-1].Polygon = append(regions[len(regions)-1].Polygon, geo.LngLat{Lng: stretched(p[0]), Lat: stretched(p[1])})
-		}
+		regions = append(regions, geo.Region{ID: region.ID, Polygon: stretched(region.Polygon)})
 	}
 	r := &experiment{waits: map[string][]time.Duration{}, writeDue: meter.Arrivals(traffic.Rand(*seed, "writes", 0), *writeRate, *length)}
 	metro, err := traffic.NewMetro(described, *scale, *seed, time.Now().Add(time.Hour))
@@ -105,10 +102,25 @@ func draw(t *testing.T) *experiment {
 	return r
 }
 
-// stretched moves the metro's outer edge out by 2 km. Sky that belongs to no
-// region belongs to no log, and two flights could both be cleared into it.
-func stretched(degrees float64) float64 {
-	return degrees + map[float64]float64{-97.70: -0.02, -96.30: 0.02, 37.95: -0.02, 39.05: 0.02}[degrees]
+// stretched carries a region on for a degree past the metro's edge. Sky that belongs
+// to no region belongs to no log, and two flights could both be cleared into it.
+func stretched(ring []client.LngLat) (out []geo.LngLat) {
+	outward := map[float64]float64{-97.70: -1, -96.30: 1, 37.95: -1, 39.05: 1}
+	inner := func(i int) bool { p := ring[i%len(ring)]; return outward[p[0]] == 0 && outward[p[1]] == 0 }
+	for i, p := range ring {
+		near, far := geo.LngLat{Lng: p[0], Lat: p[1]}, geo.LngLat{Lng: p[0] + outward[p[0]], Lat: p[1] + outward[p[1]]}
+		switch {
+		case inner(i):
+			out = append(out, near)
+		case inner(i + 1):
+			out = append(out, far, near)
+		case inner(i + len(ring) - 1):
+			out = append(out, near, far)
+		default:
+			out = append(out, far)
+		}
+	}
+	return out
 }
 
 // adopt gives each flight to the provider of the region where it first departs.
