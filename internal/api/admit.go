@@ -67,8 +67,10 @@ func (c *Call) enter(class Class, now time.Time) error {
 	if length := c.Request.ContentLength; length >= 0 && length < smallBodyBytes {
 		c.laneBytes = int(length)
 	}
-	switch lanes := &c.server.lanes; {
-	case lanes[class].enter(now, c.laneBytes):
+	lanes := &c.server.lanes
+	shed := class == Write && lanes[Write].inProgress() >= laneFloor && c.server.backlog.sheds(now)
+	switch {
+	case !shed && lanes[class].enter(now, c.laneBytes):
 		c.lane = lanes[class]
 	case class == Write && lanes[Urgent].enter(now, c.laneBytes):
 		c.lane, c.borrowed = lanes[Urgent], true

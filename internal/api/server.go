@@ -60,6 +60,7 @@ type Server struct {
 	lanes                     [Unlimited]*lane
 	largeBodies, largeQueries *largeLane
 	turns                     *turns
+	backlog                   *backlog
 	metrics                   metrics
 	// stopping ends when the server shuts down, and event streams with it.
 	stopping context.Context
@@ -102,7 +103,7 @@ func New(config Config) *Server {
 	s := &Server{
 		config: config, provider: config.Provider, mux: http.NewServeMux(), lanes: newLanes(),
 		largeBodies: newLargeLane(largeBodiesBytes), largeQueries: newLargeLane(largeQueriesAtOnce()),
-		turns: newTurns(),
+		turns: newTurns(), backlog: newBacklog(),
 	}
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.metrics = s.newMetrics()

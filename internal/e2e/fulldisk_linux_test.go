@@ -32,10 +32,7 @@ func requireFull(t *testing.T, n *pool.Node) {
 		return !s.Ready && !s.Voter && strings.Contains(s.Index.Waiting, syscall.EFBIG.Error()) &&
 			len(s.Index.Alarms) > 0 && s.Index.Alarms[0].Kind == "disk"
 	})
-	c, err := n.Client(n.Credentials().Operator)
-	require.NoError(t, err)
-	defer c.Close()
-	_, err = c.File(patient(t), "on-a-full-disk", plan(9500))
+	_, err := oneTry(t, n, n.Credentials().Operator).File(patient(t), "on-a-full-disk", plan(9500))
 	require.Contains(t, []int{http.StatusServiceUnavailable, http.StatusGatewayTimeout}, client.StatusOf(err), "%v", err)
 }
 
@@ -70,9 +67,7 @@ func TestOnlyNodeKeepsWhatItAcknowledgedWhenItsCacheRunsOutOfRoom(t *testing.T) 
 	n := p.Nodes[0]
 	n.Env = []string{smallSnapshots}
 	require.NoError(t, p.Start(patient(t)))
-	c, err := n.Client(n.Credentials().Operator)
-	require.NoError(t, err)
-	defer c.Close()
+	c := oneTry(t, n, n.Credentials().Operator)
 
 	leaveRoom(t, n, 400<<10) // enough for a segment of the logs, but not for a table of the cache
 	details := fmt.Appendf(nil, `{"note":%q}`, strings.Repeat("x", 15_000))

@@ -141,12 +141,17 @@ func requireHealthy(t *testing.T, nodes ...*pool.Node) {
 // awaitNode returns the first status of a node for which holds is true.
 func awaitNode(t *testing.T, n *pool.Node, what string, holds func(*client.Status) bool) (status *client.Status) {
 	t.Helper()
-	c, err := n.Client("")
-	require.NoError(t, err)
-	defer c.Close()
-	awaitStatus(t, c, n.Name+" "+what, func(s *client.Status) bool {
+	awaitStatus(t, oneTry(t, n, ""), n.Name+" "+what, func(s *client.Status) bool {
 		status = s
 		return holds(s)
 	})
 	return status
+}
+
+// oneTry returns a client of one node, which never retries.
+func oneTry(t *testing.T, n *pool.Node, token string) *client.Client {
+	c, err := n.Client(token)
+	require.NoError(t, err)
+	t.Cleanup(c.Close)
+	return c
 }
