@@ -97,12 +97,23 @@ func (w *worker) judgeDetails(f *flight, read *call) {
 		puts = slices.DeleteFunc(slices.Clone(puts), func(c *call) bool { return !c.Ask.same(puts[made].Ask) })
 	}
 	for _, c := range puts {
-		acknowledged := slices.ContainsFunc(puts, func(o *call) bool { return o.success() && o.Done < read.Sent && o.Ask.same(c.Ask) })
+		acknowledged := slices.ContainsFunc(puts, func(o *call) bool {
+			return o.success() && o.Done < read.Sent && o.Ask.same(c.Ask) && !f.replacedBetween(o, c)
+		})
 		if read.Got.Details == c.Ask.Details || read.Got.Details == 0 && !acknowledged {
 			return
 		}
 	}
 	w.broke(Details, "lost or wrong details came with %v of %v", read, f.later(read.Done))
+}
+
+// replacedBetween reports whether another plan was acknowledged between two
+// requests for the same one. The second then makes a new version, whose details
+// the first one's acknowledgement does not cover.
+func (f *flight) replacedBetween(first, second *call) bool {
+	return slices.ContainsFunc(f.puts(), func(c *call) bool {
+		return c.success() && !c.Ask.same(first.Ask) && first.Done < c.Sent && c.Done < second.Sent
+	})
 }
 
 // judgeCustody checks that a flight starts in its provider's custody, which

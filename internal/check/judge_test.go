@@ -203,6 +203,13 @@ var faults = []struct {
 		s.put(a.with(func(t *trip) { t.details = "blood" }), "", pick(s, timedOut, created))
 		s.get(a, ok)
 	}},
+	{"the details of a plan that was gone back to are lost", Details, func(s *script) {
+		first := a.with(func(t *trip) { t.details = "blood" })
+		s.file(first)
+		s.put(a2, a.token, ok)
+		s.put(first.with(func(t *trip) { t.token = "again" }), a2.token, pick(s, timedOut, ok))
+		s.get(a.with(func(t *trip) { t.token = "again" }), ok)
+	}},
 	{"an old plan's details come back", Details, func(s *script) {
 		s.file(a.with(func(t *trip) { t.details = "old" }))
 		s.put(a2.with(func(t *trip) { t.details = "new" }), a.token, ok)
