@@ -30,7 +30,7 @@ var layers = [][]string{
 	{"internal/charter"},
 	{"internal/space", "internal/route"},
 	{"internal/geo"},
-	{"client", "internal/link"},
+	{"client", "internal/link", "internal/rawtcp"},
 }
 
 func layerOf(t *testing.T, path string) int {
