@@ -41,6 +41,7 @@ func TestBenchScenariosRunClean(t *testing.T) {
 	for scenario, row := range map[string]string{
 		"hub": "rush", "contested": "contested", "fanout-connections": "healthy readers: acknowledgement to delivery",
 		"handoff": "custody: falling due to the operator's being told", "failover": "ordinary", "restart": "empty disk to voting",
+		"f3548": "ordinary",
 	} {
 		t.Run(scenario, func(t *testing.T) {
 			if os.Getenv("AIRPACT_LONG") == "" && (scenario == "failover" || scenario == "contested") {

@@ -69,6 +69,8 @@ func (s *Server) putSubscription(ctx context.Context, c *call) error {
 	area, err := readArea("extents", in.Extents)
 	if err != nil {
 		return err
+	} else if err := c.Wide(ctx, area.AreaKm2(0)); err != nil { // for the answer's search
+		return err
 	}
 	put := &wire.PutSubscription{Area: area.AppendBinary(nil), Now: s.Now().UnixMicro(), Url: in.URL, Intents: in.Intents, Constraints: in.Constraints}
 	command := &wire.Command{Version: c.version(), Action: &wire.Command_PutSubscription{PutSubscription: put}}

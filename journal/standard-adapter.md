@@ -1,0 +1,46 @@
+# The F3548 adapter: who signs, and how coarse
+
+## A write is relayed to its manager's provider
+
+The suites, like real clients, create a reference at one DSS and change it at another. But a command belongs to the provider whose node signs it, and no provider may alter a rival's commit.
+
+| Option | Verdict |
+|---|---|
+| The answering node signs, and names the manager | Any member could name any manager |
+| Put the access token in the log, for every replica to verify | Every member would get a bearer token that is good for an hour |
+| **Relay the request to a node of the token's provider** | One more hop, and no writes while that whole provider is down |
+
+Relaying alone is not enough. A rival is handed tokens whenever a client reads from it, and could relay one. So the provider checks the audience against its own hosts, unless its issuer lists the rival's.
+
+The first prober run failed 81 tests, nearly all on 504s. HTTP/2 without TLS did not work over the mesh's connections until their own TLS was hidden from `net/http` (cf1eb05).
+
+## Rectangles, not cells
+
+The reference DSS matches by S2 cells of about 1 km², and the suites need only a little of that: one altitude and time range for a whole plan, and a match between flights 12 m apart. Rectangles with a 50 m margin give it with `geo`'s portable arithmetic. A plan has at most 32, and one if that is no larger, which bounds what a dishonest command can make every replica search.
+
+Native entries are matched by their exact volumes. An index of their envelopes would charge every native write for a feature that it may never use.
+
+The key is checked in the ordered step, like a native one: search ahead, then look again only at what changed. `TestResultsDependOnlyOnTheLog` holds the two to the same answer.
+
+## What the suites taught
+
+After the relay worked, the prober passed 173 of 173 and the qualifier 19 of 20. The wrong guess was that a base URL has no query: `OIRSimple` appends one.
+
+The suites ran on conda-forge's Python 3.13. Their libraries needed `X | None` support, modules regenerated from the interface files, one scope constant, and an empty stand-in for `testcontainers`, which only a unit test of the qualifier imports.
+
+## Where the plain standard would break a promise
+
+- A Down manager's OVNs are waived only beside its intents. With plain overlap the key is all that guards them, so a full waiver would free its airspace.
+- A provider controls its own issuer, so a scope proves nothing to its rivals. Constraints therefore need an authority in the charter, and hazards stay near what was cleared.
+
+## Load
+
+`airpact bench f3548`, on a shared 32-core VM. Every run held 1,500 writes and 20,000 queries a second, with no failed request and no wrong answer. The tails are mostly the machine's: the generator itself was up to 30 ms late at p99.
+
+| Nodes | Length | Load average | Ordinary commit p50, p99, ms | Query p50, p99, ms | Nodes' cores |
+|---|---|---|---|---|---|
+| 5 | 15 s | 131 | 13.1, 110 | 11.3, 89 | 8.2 |
+| 5 | 15 s | not noted | 9.9, 80 | 8.6, 57 | 8.9 |
+| 15 | 30 s | 65 | 9.4, 241 | 9.9, 141 | 15.5 |
+
+Stale keys cost 2 to 3 retries in 100 commits at hubs, and under 0.4 elsewhere. Searching took 23% of a node's time, and checking tokens did not reach the profile's first 70 lines, since verified ones are remembered.

@@ -1,0 +1,39 @@
+# Notification indices: counted beside the log, hashed an epoch late
+
+F3548 gives each subscription an index that rises by exactly one for every change in its area, the same at every DSS. InterUSS's DSS updates all matching subscriptions inside the write, so subscribers stall writers. Here native changes count too, 10,000 subscriptions may cost native writers 10%, and all state must be under the cosigned hash, or a rival's snapshot could carry any counts.
+
+## Options
+
+`go test ./internal/f3548/registry -run - -bench NativeStep -benchtime 3000x -count 2` times the ordered step of a native commit that concerns every subscription. Both runs are shown. All figures here are from a shared 32-core VM with a load average of 27 to 170.
+
+| Counting | Subscriptions | p50, µs | p99, µs |
+|---|---|---|---|
+| In the ordered step | 0 | 5.8, 5.4 | 30, 28 |
+| In the ordered step | 10,000 | 44, 42 | 105, 81 |
+| **Beside it** | 0 | 12.2, 6.4 | 39, 35 |
+| **Beside it** | 10,000 | 6.7, 6.7 | 31, 27 |
+
+Counting in order would cap the whole pool near 23,000 changes a second, and the cap would fall with each subscription. The benchmark keeps both ways.
+
+Counting on another goroutine leaves the hash: taking it would wait for that goroutine every second. So the hashed state is the table of one to two epochs ago (16,384 events each), plus the events since. A restored node can check both, and plays the events again.
+
+Two designs were dropped on paper. Leaving counts out of the hash makes them unverifiable. Hashing late counts of the *present* subscriptions fails because a restored node cannot recount those deleted since; that is why the start and end of a subscription are events in the same list.
+
+The table is a flat array that each change reads whole. In profiles it took 0.08 to 0.10 of a core at each node, at 1,500 changes a second and 10,000 subscriptions. No tree was tried. It is the known ceiling: cost grows as changes times subscriptions, and writers wait once it passes one core.
+
+## End to end
+
+`airpact bench peak` and `f3548-fanout`, alternately, with `--nodes 1 --queries 0 --subscriptions 0 --duration 15s`. Ordinary plans' waits in ms, without and with the subscriptions. About 12,500 notifications of 2,000 subscriptions each arrived in every run, with no gap.
+
+| Seed | p50 | p99 | Load average |
+|---|---|---|---|
+| 11 | 2.9, 3.6 | 11.4, 17.0 | 88, 79 |
+| 12 | 4.1, 5.9 | 20.1, 27.9 | 87, 125 |
+| 13 | 3.5, 5.6 | 13.0, 35.6 | 167, 146 |
+| 21 | 3.6, 3.0 | 13.7, 12.4 | 28, 31 |
+| 22 | 3.8, 3.4 | 17.5, 14.4 | 34, 40 |
+| 23 | 3.4, 3.7 | 11.1, 19.5 | 40, 34 |
+| 24 | 4.3, 3.9 | 19.7, 15.8 | 41, 48 |
+| 25 | 4.0, 3.8 | 22.4, 13.6 | 50, 63 |
+
+The first three were worse every time, on an overloaded machine and before 5941ab7 removed an allocation for each notice. The last five show no slowdown (median p99 17.5 without, 14.4 with), but their spread is far wider than 10%, so they do not prove the bound. The five nodes used about one more core in all, before and after that change.
