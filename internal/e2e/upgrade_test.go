@@ -44,15 +44,20 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	load := startJudgedLoad(t, p)
 	load.awaitMore(t, 20)
 
-	p.Binary = binary(t)
-	for _, n := range p.Nodes {
-		requireHealthy(t, p.NodesOf(n.Provider)...)
-		n.Stop()
-		require.Contains(t, n.LastWords(), `"msg":"stopped"`, "%s did not stop cleanly", n.Name)
-		load.awaitMore(t, 5)
-		require.NoError(t, n.Start())
+	roll := func(program string, nodes []*pool.Node) {
+		p.Binary = program
+		for _, n := range nodes {
+			requireHealthy(t, p.NodesOf(n.Provider)...)
+			n.Stop()
+			require.Contains(t, n.LastWords(), `"msg":"stopped"`, "%s did not stop cleanly", n.Name)
+			load.awaitMore(t, 5)
+			require.NoError(t, n.Start())
+		}
+		requireHealthy(t, p.Nodes...)
 	}
-	requireHealthy(t, p.Nodes...)
+	old := p.Binary
+	roll(binary(t), p.Nodes)
+	roll(old, p.Nodes[:3]) // one provider goes back
 	load.awaitMore(t, 20)
 	load.judge(t)
 }

@@ -1,0 +1,30 @@
+# Three times the capacity for writes
+
+## The problem
+
+The lanes in [overload.md](overload.md) had been measured with a flood of queries, and with a simulated server. Nobody had flooded real processes with plans.
+
+## The measurement
+
+`AIRPACT_LONG=1 go test ./internal/e2e -v -run TestAtThreeTimes`. Three single-node providers share one core. 300 callers find the capacity, and then plans of ten volumes arrive open loop at three times that for 20 s, with ten cancellations and ten emergencies a second. Nothing is retried. The machine had 32 cores and a load average of 40 to 60.
+
+| Design | Capacity a second | Plans cleared a second | Cancellations served, of 200 | Their p50 / p99 | Plans with 503, 504 or no answer | Peak memory of a node |
+|---|---|---|---|---|---|---|
+| Lanes alone | 4,465 | 461 | 33 | 2,379 / 4,169 ms | 84,282 | 611 MiB |
+| Lanes alone, a later build | 3,471 | 788 | 63 | 1,527 / 4,714 ms | 46,504 | 507 MiB |
+| Lanes, and the sockets' backlog | 3,376 | 2,051 | 200 | 170 / 1,776 ms | 0 | 354 MiB |
+| The same again | 3,203 | 1,801 | 200 | 168 / 1,117 ms | 0 | 311 MiB |
+
+Emergencies fared as cancellations did. In all four runs every plan succeeded once the load fell to a quarter of the capacity.
+
+## What was wrong
+
+A profile of the collapse showed a node still decoding and proposing plans that would end in 504. A lane learns only from requests that finish, so when nothing commits it stays open to its fixed bound of 4,096.
+
+Our reading is that the queue forms among sockets that are ready and not yet read. The logs' connections wait in it at every step of a commit, so no lane can protect an urgent request. We did not trace that directly; acting on it removed the failures.
+
+## The choice
+
+A busy node sends a byte through a pipe, and times how long its own poller takes to notice. A timer would not do, since it does not wait among the sockets. After 250 ms above 100 ms, the node refuses ordinary plans whenever that wait is over 25 ms. It always takes 64 at once, and below that it measures nothing. These thresholds were the first tried.
+
+The cost that remains is the refusals themselves: the pool clears about 60% of its capacity while it turns away four plans in five. The p99 of a cancellation is still over a second.
