@@ -176,13 +176,12 @@ func (c *Core) lostLeader() {
 	e.campaignAt = c.now + time.Duration(c.rank())*2*c.timing.trip
 }
 
-// rank counts the live seats that should stand before this one.
+// rank counts the live seats that should stand before this one. It ignores the
+// length of logs: each seat's news of the others is older than its own, so under
+// load every one would think itself first, and the vote would split.
 func (c *Core) rank() (ahead int) {
 	for _, p := range c.peers.contacts {
-		if p == c.election.leader || !c.alive(p) || p.status.GetMember() == 0 {
-			continue
-		}
-		if c.writer.held.Before(p.held) || (c.writer.held == p.held && p.status.Member < c.member) {
+		if member := p.status.GetMember(); p != c.election.leader && c.alive(p) && member != 0 && member < c.member {
 			ahead++
 		}
 	}
