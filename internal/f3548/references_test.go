@@ -188,6 +188,16 @@ func TestARequestedOVN(t *testing.T) {
 	one.call(200, http.MethodDelete, f.next, nil)
 }
 
+func TestARequestedOVNCannotComeBack(t *testing.T) {
+	r := newRig(t)
+	one, _ := twoRivals(r)
+	first := uuid.Must(uuid.NewV7()).String()
+	f := one.create(with(r.intent(spot{}), "requested_ovn_suffix", first))
+	f = one.write(200, f.next, r.intent(spot{eastM: 5}))
+	one.call(400, http.MethodPut, f.next, with(r.intent(spot{eastM: 10}), "requested_ovn_suffix", first))
+	one.write(200, f.next, with(r.intent(spot{eastM: 10}), "requested_ovn_suffix", uuid.Must(uuid.NewV7()).String()))
+}
+
 func TestBadInputIsRefusedByName(t *testing.T) {
 	r := newRig(t)
 	one, _ := twoRivals(r)

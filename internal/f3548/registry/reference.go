@@ -24,10 +24,11 @@ type Reference struct {
 	Subscription         index.ID
 	Revision             uint32
 
-	cleared  *wire.Extent // of the last plan that was cleared, while it is a hazard
-	extent   extent
-	envelope *geo.Plan
-	handle   space.Handle
+	spentSuffix string       // an earlier version's, if Suffix is empty
+	cleared     *wire.Extent // of the last plan that was cleared, while it is a hazard
+	extent      extent
+	envelope    *geo.Plan
+	handle      space.Handle
 }
 
 // Native returns the reference for an entry that was not made through the standard's API.
@@ -71,6 +72,7 @@ func TokenOf(ovn string) (token index.Token) {
 func (r *Reference) record() *wire.Record {
 	return &wire.Record{Id: r.ID[:], Kind: &wire.Record_Reference{Reference: &wire.Reference{
 		Manager: r.Manager, Url: r.URL, Version: r.Revision, OvnSuffix: r.Suffix, Subscription: r.Subscription[:], Cleared: r.cleared,
+		SpentSuffix: r.spentSuffix,
 	}}}
 }
 

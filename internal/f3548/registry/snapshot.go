@@ -143,7 +143,7 @@ func (s *state) readRecord(in io.Reader) (more bool, err error) {
 		s.subscriptions.put(s, id, &Subscription{id, record.GetSubscription()})
 	case len(r.GetSubscription()) == len(id):
 		s.references.put(s, id, &Reference{
-			Entry: &index.Entry{ID: id}, Manager: r.Manager, URL: r.Url, Suffix: r.OvnSuffix, Revision: r.Version,
+			Entry: &index.Entry{ID: id}, Manager: r.Manager, URL: r.Url, Suffix: r.OvnSuffix, spentSuffix: r.SpentSuffix, Revision: r.Version,
 			Subscription: index.ID(r.Subscription), cleared: r.Cleared,
 		})
 	default:

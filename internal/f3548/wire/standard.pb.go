@@ -732,7 +732,9 @@ type Reference struct {
 	OvnSuffix    string                 `protobuf:"bytes,4,opt,name=ovn_suffix,json=ovnSuffix,proto3" json:"ovn_suffix,omitempty"`
 	Subscription []byte                 `protobuf:"bytes,5,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	// cleared holds the volumes that it was last cleared for. Only a hazard has it.
-	Cleared       *Extent `protobuf:"bytes,6,opt,name=cleared,proto3" json:"cleared,omitempty"`
+	Cleared *Extent `protobuf:"bytes,6,opt,name=cleared,proto3" json:"cleared,omitempty"`
+	// spent_suffix is the last suffix of an earlier version, if this one has none.
+	SpentSuffix   string `protobuf:"bytes,7,opt,name=spent_suffix,json=spentSuffix,proto3" json:"spent_suffix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -807,6 +809,13 @@ func (x *Reference) GetCleared() *Extent {
 		return x.Cleared
 	}
 	return nil
+}
+
+func (x *Reference) GetSpentSuffix() string {
+	if x != nil {
+		return x.SpentSuffix
+	}
+	return ""
 }
 
 // Extent is a geo.Box, with altitudes and times.
@@ -1133,7 +1142,7 @@ const file_standard_proto_rawDesc = "" +
 	"\treference\x18\x02 \x01(\v2\x18.airpact.f3548.ReferenceH\x00R\treference\x12A\n" +
 	"\fsubscription\x18\x03 \x01(\v2\x1b.airpact.f3548.SubscriptionH\x00R\fsubscription\x12/\n" +
 	"\x06status\x18\x04 \x01(\v2\x15.airpact.f3548.StatusH\x00R\x06statusB\x06\n" +
-	"\x04kind\"\xc5\x01\n" +
+	"\x04kind\"\xe8\x01\n" +
 	"\tReference\x12\x18\n" +
 	"\amanager\x18\x01 \x01(\tR\amanager\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x18\n" +
@@ -1141,7 +1150,8 @@ const file_standard_proto_rawDesc = "" +
 	"\n" +
 	"ovn_suffix\x18\x04 \x01(\tR\tovnSuffix\x12\"\n" +
 	"\fsubscription\x18\x05 \x01(\fR\fsubscription\x12/\n" +
-	"\acleared\x18\x06 \x01(\v2\x15.airpact.f3548.ExtentR\acleared\"\xbc\x01\n" +
+	"\acleared\x18\x06 \x01(\v2\x15.airpact.f3548.ExtentR\acleared\x12!\n" +
+	"\fspent_suffix\x18\a \x01(\tR\vspentSuffix\"\xbc\x01\n" +
 	"\x06Extent\x12\x12\n" +
 	"\x04west\x18\x01 \x01(\aR\x04west\x12\x14\n" +
 	"\x05width\x18\x02 \x01(\aR\x05width\x12\x14\n" +

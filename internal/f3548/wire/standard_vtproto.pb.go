@@ -667,6 +667,13 @@ func (m *Reference) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SpentSuffix) > 0 {
+		i -= len(m.SpentSuffix)
+		copy(dAtA[i:], m.SpentSuffix)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SpentSuffix)))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.Cleared != nil {
 		size, err := m.Cleared.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1251,6 +1258,10 @@ func (m *Reference) SizeVT() (n int) {
 	}
 	if m.Cleared != nil {
 		l = m.Cleared.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.SpentSuffix)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2998,6 +3009,38 @@ func (m *Reference) UnmarshalVT(dAtA []byte) error {
 			if err := m.Cleared.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpentSuffix", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SpentSuffix = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
