@@ -38,7 +38,7 @@ func (u *run) keep(t task) error {
 		return err
 	}
 	u.r.cfg.Logger.Info("fetched a snapshot", "from", t.fetch.Peer, "error", err)
-	u.with(func(c *core.Core) { c.Fetched(view, errors.Is(err, host.ErrDoctored)) })
+	u.with(func(c *core.Core) { c.Fetched(view, err) })
 	return nil
 }
 

@@ -25,6 +25,12 @@ type checkpoints struct {
 	certified   *wire.Certificate // the newest that this node matches
 	signers     []string
 	certifiedAt time.Duration
+	unsaved     bool // certified has not yet been offered for a snapshot
+
+	// A majority of seats is fewer than one of parties while a newcomer has no seat.
+	agreed      uint64 // the newest that a majority of seats signed as this node does
+	agreedAt    time.Duration
+	uncertified int // checkpoints applied since
 
 	seenAt        time.Duration // when one was last applied, or there was cause for none
 	proposedAt    time.Duration
@@ -42,12 +48,14 @@ const (
 	keptCheckpoints = 8
 	// maxCertificates is how many a party may have checked in each checkpointEvery.
 	maxCertificates = 16
+	// maxUncertified is more than an honest leader logs in uncertifiedFor. Seats cannot cosign a flood.
+	maxUncertified = 4 * keptCheckpoints
 )
 
 func (c *Core) beatCheckpoint() {
 	k := &c.checkpoint
 	if c.Notary.Trusted || c.leading() || !c.led() || c.behind() || !c.caughtUp() {
-		k.seenAt = c.now
+		k.seenAt, k.uncertified = c.now, 0
 	} else if c.now-k.seenAt > uncertifiedFor-checkpointEvery {
 		c.distrustLeader() // without checkpoints, nothing holds it to one history
 	}
@@ -70,7 +78,10 @@ func signedBy(cert *wire.Certificate, signatures ...*wire.Signature) *wire.Certi
 // onCheckpoint takes this node's own statement, and the certificate that the entry carried.
 func (c *Core) onCheckpoint(own, previous *wire.Certificate) {
 	k := &c.checkpoint
-	k.seenAt = c.now
+	if k.uncertified++; k.uncertified <= maxUncertified {
+		k.seenAt = c.now
+	}
+	c.offerToSave()
 	k.own = append(k.own[max(0, len(k.own)+1-keptCheckpoints):], own)
 	if c.Notary.Trusted {
 		c.certify(own, nil)
@@ -154,7 +165,11 @@ func (c *Core) compare(cert *wire.Certificate) (match, conflict bool) {
 func (c *Core) judge(t *tally) {
 	k := &c.checkpoint
 	majority := len(t.parties) >= ledger.Majority(len(c.known.Parties))
-	switch match, conflict := c.compare(t.cert); {
+	match, conflict := c.compare(t.cert)
+	if match && t.cert.Point.Index > k.agreed && c.mostSeats(t.parties) {
+		k.agreed, k.agreedAt, k.uncertified = t.cert.Point.Index, c.now, 0
+	}
+	switch {
 	case match && majority:
 		c.certify(t.cert, t.parties)
 	case conflict && majority:
@@ -169,6 +184,16 @@ func (c *Core) judge(t *tally) {
 	}
 }
 
+func (c *Core) mostSeats(parties []string) bool {
+	signed := 0
+	for _, seat := range c.view.Seats.Current {
+		if slices.Contains(parties, seat.Party) {
+			signed++
+		}
+	}
+	return signed >= ledger.Majority(len(c.view.Seats.Current))
+}
+
 func (c *Core) checkPendingCertificate() {
 	k := &c.checkpoint
 	if cert := k.pending; cert != nil && cert.Point.Index <= c.view.Applied.Index {
@@ -181,12 +206,22 @@ func (c *Core) certify(cert *wire.Certificate, signers []string) {
 	k := &c.checkpoint
 	old := k.certified.GetPoint().GetIndex()
 	if cert.Point.Index > old {
-		k.certifiedAt = c.now
-		if cert.Point.Index <= c.writer.written { // a snapshot must not overtake the log
-			c.out.Certified = cert
-		}
+		k.certifiedAt, k.unsaved = c.now, true
 	}
 	if cert.Point.Index >= old {
 		k.certified, k.signers = cert, signers
+	}
+	if c.Notary.Trusted || len(k.signers) >= len(c.known.Parties) || k.certified.Point.Index < k.own[len(k.own)-1].Point.Index {
+		c.offerToSave()
+	}
+}
+
+// offerToSave hands on the newest certificate, once every party has signed it or
+// the next checkpoint has come. With a bare majority's signatures, one replaced
+// key would make a snapshot useless to a node that missed the change.
+func (c *Core) offerToSave() {
+	k := &c.checkpoint
+	if k.unsaved && k.certified.Point.Index <= c.writer.written { // a snapshot must not overtake the log
+		c.out.Certified, k.unsaved = k.certified, false
 	}
 }

@@ -1,6 +1,11 @@
 package core
 
-import "github.com/airpact/airpact/internal/replica/ledger"
+import (
+	"slices"
+	"time"
+
+	"github.com/airpact/airpact/internal/replica/ledger"
+)
 
 // commitTo hands newly committed entries to the machine.
 func (c *Core) commitTo(index uint64) {
@@ -54,4 +59,30 @@ func (c *Core) commitByAcks() {
 // seatsMoving reports whether a change of seats is in the log and not yet complete here.
 func (c *Core) seatsMoving() bool {
 	return c.log.lastSeatChange() > c.view.Applied.Index || len(c.view.Seats.Outgoing) > 0
+}
+
+// beatCommit gives up on a leader that leaves an entry uncommitted for long. It
+// can do so with no sign of censorship, by sending it to too few seats.
+func (c *Core) beatCommit() {
+	e := &c.election
+	if e.leader == nil {
+		return
+	}
+	committed := c.commit >= e.awaited || slices.ContainsFunc(c.peers.contacts, func(p *peer) bool {
+		return p.status.GetCommit().GetIndex() >= e.awaited && p.party != e.leader.party
+	})
+	if !committed && c.counts() && c.led() && !c.diskStalled() && !c.backlogged() {
+		if c.now-e.awaitedAt > max(1500*time.Millisecond, 4*c.patientTimeout()) {
+			c.distrustLeader()
+		}
+		return
+	}
+	// Two seats' word, so that no follower can get an honest leader blamed.
+	heldByTwo := c.quorum(func(int) int { return 2 }, 0, func(p *peer) uint64 {
+		if p.held.Term != c.term {
+			return 0
+		}
+		return p.held.Index
+	})
+	e.awaited, e.awaitedAt = max(c.log.last().Index, heldByTwo), c.now
 }

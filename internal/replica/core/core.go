@@ -182,7 +182,7 @@ func (c *Core) Applied(outcomes []ledger.Outcome) {
 			c.resolve(o)
 		}
 		c.setView(o.View)
-		if o.Forged {
+		if o.Forged && !o.Lapsed {
 			c.alarm(Alarm{Kind: AlarmBadBatch, Message: "an entry with no valid signature was skipped"})
 		}
 		if o.Checkpoint != nil {
@@ -219,6 +219,9 @@ func (c *Core) rosterChanged() {
 	}
 	c.timing = newTiming(c.known, 0)
 	c.peers.update(c.known, c.Notary.Node)
+	if leader := c.peers.byName[c.election.proof.GetNode()]; leader != nil {
+		c.election.leader = leader // it may have been elected before this node knew of it
+	}
 }
 
 // Flush does all that is due and returns the resulting work. The Output is
@@ -256,6 +259,7 @@ func (c *Core) beat() {
 		}
 	}
 	c.alarms = slices.DeleteFunc(c.alarms, func(a Alarm) bool { return c.now > a.until })
+	c.beatLimits()
 	c.beatLinks()
 	c.beatTiming()
 	c.beatReads()
@@ -265,6 +269,7 @@ func (c *Core) beat() {
 	c.beatProposer()
 	c.beatIntake()
 	c.beatWatches()
+	c.beatCommit()
 	c.beatCheckpoint()
 }
 

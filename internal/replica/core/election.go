@@ -24,6 +24,8 @@ type election struct {
 	distrustUntil time.Duration // the leader is alive but censors
 	quietUntil    time.Duration // this node has only just been able to listen
 	endorsedAt    time.Duration
+	awaited       uint64 // an entry that seats have held, uncommitted, since awaitedAt
+	awaitedAt     time.Duration
 
 	// patience multiplies the timeout. It grows each time that a leader given up
 	// for dead speaks again, so an overloaded machine stops holding elections.
@@ -72,8 +74,7 @@ func (c *Core) onElection(from *peer, proof *wire.Election) {
 	if proof.Term <= c.election.proof.GetTerm() || c.now-from.limits.badProofAt < c.timing.heartbeat {
 		return
 	}
-	signers := c.Notary.Signers(c.known, c.Notary.Vote(proof.Term, proof.Node), proof.Votes)
-	if len(signers) < ledger.Majority(len(c.view.Seats.Current)) {
+	if !c.proves(proof) {
 		from.limits.badProofAt = c.now // not an alarm: this node's roster may be behind
 		return
 	}
@@ -81,10 +82,23 @@ func (c *Core) onElection(from *peer, proof *wire.Election) {
 	c.setLeader(proof, leader)
 }
 
+// proves checks an election. One owner's nodes are believed: they move between
+// parties, so their votes cannot be counted by party.
+func (c *Core) proves(proof *wire.Election) bool {
+	if c.Notary.Trusted {
+		return true
+	}
+	need := ledger.Majority(len(c.view.Seats.Current))
+	if len(c.known.Parties) > 2 && c.known.Version > c.view.Roster.Version {
+		need = max(need, 2) // the seats that this node knows may date from a pool of one
+	}
+	return len(c.Notary.Signers(c.known, c.Notary.Vote(proof.Term, proof.Node), proof.Votes)) >= need
+}
+
 func (c *Core) setLeader(proof *wire.Election, leader *peer) {
 	e := &c.election
 	e.proof, e.leader, e.distrustUntil, e.attempts = proof, leader, 0, 0
-	e.campaignAt = max(e.campaignAt, c.now+2*c.timing.trip)
+	e.awaited, e.campaignAt = 0, max(e.campaignAt, c.now+2*c.timing.trip)
 	c.Logger.Info("new leader", "leader", proof.Node, "term", proof.Term)
 	c.oweEveryone()
 	c.intake.reset()

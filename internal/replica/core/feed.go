@@ -22,11 +22,18 @@ type feed struct {
 	reading   bool
 }
 
+// onFollowRequest starts a feed. Each start can cost a window of entries, so it
+// is allowed only so often; the peer's next status asks again.
 func (c *Core) onFollowRequest(p *peer) {
-	if s := p.status; s.FollowEpoch != p.feed.epoch {
-		p.feed = feed{epoch: s.FollowEpoch, next: max(s.FollowFrom, 1), sentBytes: s.FollowBytes}
-		p.owe(soon)
+	s := p.status
+	if s.FollowEpoch == p.feed.epoch {
+		return
 	}
+	p.feed = feed{}
+	if s.FollowEpoch != 0 && c.every(&p.fedAt, c.timing.heartbeat/2) {
+		p.feed = feed{epoch: s.FollowEpoch, next: max(s.FollowFrom, 1), sentBytes: s.FollowBytes}
+	}
+	p.owe(soon)
 }
 
 // feedPeer sends a follower its entries: those that are committed if a message is
@@ -35,8 +42,9 @@ func (c *Core) feedPeer(p *peer, due bool) {
 	f, last := &p.feed, c.log.last().Index
 	for f.epoch != 0 && !f.reading && f.next <= last && c.alive(p) && f.sentBytes < p.status.FollowBytes+feedWindowBytes {
 		if f.next <= c.log.base.Index {
-			f.reading = true
-			c.out.Reads = append(c.out.Reads, Read{Peer: p.name, Epoch: f.epoch, From: f.next, MaxBytes: maxMessageBytes})
+			if f.reading = !c.writer.restarting(); f.reading {
+				c.out.Reads = append(c.out.Reads, Read{Peer: p.name, Epoch: f.epoch, From: f.next, MaxBytes: maxMessageBytes, through: c.log.base.Index})
+			}
 			return
 		}
 		if (!due || f.next > c.commit) && c.log.lastLarge < f.next && c.commit < f.next+manyEntries {
@@ -62,8 +70,7 @@ func (c *Core) ReadDone(r Read, entries []*ledger.Entry) {
 		return // still reading, so that nothing more goes in this epoch
 	}
 	p.feed.reading = false
-	// Later entries on disk may have been replaced since; memory has those.
-	entries = entries[:min(uint64(len(entries)), c.log.base.Index+1-r.From)]
+	entries = entries[:min(uint64(len(entries)), r.through+1-r.From)]
 	c.sendEntries(p, entries, entries[len(entries)-1].Index)
 }
 

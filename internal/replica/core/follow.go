@@ -196,7 +196,7 @@ func (c *Core) isOffered(p ledger.Point) bool {
 
 // vouchByCheckpoint counts the signers of a certificate in the log as having vouched.
 func (c *Core) vouchByCheckpoint(e *ledger.Entry) {
-	if c.believes(c.follower.source) || e.Kind != ledger.KindPayload || senderOf(e.Data) != nil {
+	if c.believes(c.follower.source, e.Term) || e.Kind != ledger.KindPayload || senderOf(e.Data) != nil {
 		return
 	}
 	var payload wire.Payload
@@ -216,10 +216,15 @@ func (c *Core) vouchByCheckpoint(e *ledger.Entry) {
 	}
 }
 
-// believes reports whether one peer's word is enough. A seat already takes the
-// elected leader's, through Raft.
-func (c *Core) believes(p *peer) bool {
-	return c.Notary.Trusted || p.party == c.peers.party || len(c.known.Parties) <= 2 || (c.member != 0 && p == c.election.leader)
+// believes reports whether one peer's word is enough for an entry of some term.
+// A seat already takes the elected leader's, through Raft, up to that leader's term.
+func (c *Core) believes(p *peer, term uint64) bool {
+	return c.trusts(p) || (c.member != 0 && p == c.election.leader && term <= c.election.proof.Term)
+}
+
+// trusts reports whether a peer is no rival, or the only one.
+func (c *Core) trusts(p *peer) bool {
+	return c.Notary.Trusted || p.party == c.peers.party || len(c.known.Parties) <= 2
 }
 
 func (c *Core) onVouch(p *peer, commit ledger.Point) {
@@ -256,7 +261,7 @@ func (c *Core) confirm() {
 		if p.vouches.through <= max(through, c.commit) {
 			continue
 		}
-		if c.believes(p) || slices.ContainsFunc(c.peers.list, func(q *peer) bool {
+		if c.believes(p, f.offered[p.vouches.through-c.commit-1].Term) || slices.ContainsFunc(c.peers.list, func(q *peer) bool {
 			return q.party != p.party && q.vouches.through >= p.vouches.through
 		}) {
 			through = p.vouches.through
@@ -285,52 +290,4 @@ func (c *Core) adopt(entries []*ledger.Entry) {
 	if c.raft != nil {
 		c.restartRaft()
 	}
-}
-
-func (c *Core) fetchSnapshot(from *peer) {
-	// A snapshot must not overtake a write. Left stuck, this node soon asks again.
-	if c.now-c.follower.failedAt < c.timing.timeout || len(c.writer.pending) > 0 {
-		return
-	}
-	c.follower.fetching = true
-	c.out.Fetch = &Fetch{Peer: from.name, After: c.commit}
-	if !c.Notary.Trusted && from.party != c.peers.party {
-		c.out.Fetch.Signers = c.known
-	}
-	c.restartRaft()
-}
-
-// Fetched reports the end of a Fetch: the view after the snapshot was restored
-// and saved, or nil if it failed. doctored says that the failure was the peer's doing.
-func (c *Core) Fetched(view *ledger.View, doctored bool) {
-	f := &c.follower
-	f.fetching = false
-	if view == nil {
-		if doctored {
-			c.alarm(Alarm{Kind: AlarmBadSnapshot, Party: f.source.party, Message: f.source.name + " served a snapshot that does not match a majority's signatures"})
-		}
-		f.failedAt = c.now
-		return
-	}
-	at := view.Applied
-	if at.Term > c.term {
-		c.term, c.vote = at.Term, 0
-	}
-	c.commit, f.advancedAt = at.Index, c.now
-	if !c.log.has(at) {
-		c.log.reset(at)
-		// Writes under way describe the old log. The snapshot is on disk already.
-		c.writer.held, c.writer.written = at, at.Index
-		for i := range c.writer.pending {
-			c.writer.pending[i].last = at
-		}
-		c.write(Write{Restart: true, RestartAfter: at.Index, Sync: true})
-	}
-	c.raft = nil
-	c.setView(*view)
-	c.restartRaft()
-	for _, cmd := range c.takeOvertaken() {
-		c.finish(cmd, nil, ErrUnknown)
-	}
-	c.follow(f.source)
 }

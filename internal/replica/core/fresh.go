@@ -186,7 +186,7 @@ func (c *Core) wantsBatch() bool {
 
 // proveByBatch takes an applied batch of this node's, sealed after a round began.
 func (c *Core) proveByBatch(round, index uint64) {
-	if c.reads.throughLog && c.caughtUp() && c.now-max(c.checkpoint.certifiedAt, c.reads.sparedAt) < uncertifiedFor {
+	if c.reads.throughLog && c.caughtUp() && c.now-max(c.checkpoint.agreedAt, c.reads.sparedAt) < uncertifiedFor {
 		c.prove(round, index)
 	}
 }

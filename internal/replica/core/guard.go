@@ -1,6 +1,8 @@
 package core
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -11,6 +13,13 @@ import (
 // maxTermJump bounds how far one peer's word can raise the term, so that none
 // can use the terms up. A larger gap is crossed in several steps.
 const maxTermJump = 1024
+
+// maxProbes is how often in a heartbeat a party may have the leader send it entries again.
+const maxProbes = 8
+
+// maxEntryBytes is the largest batch. A much larger entry might fit in a
+// dishonest leader's message and in no honest node's.
+const maxEntryBytes = MaxCommandBytes + maxBatchBytes
 
 // onRaft checks a peer's message before the Raft library, which believes what
 // it is told, sees it.
@@ -30,7 +39,11 @@ func (c *Core) onRaft(p *peer, w *wire.Raft) {
 		admitted = c.admitFromLeader(p, w)
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		admitted = c.library.role == raft.StateLeader && w.Term == c.term && w.Index <= c.log.last().Index
-		c.library.probing = admitted && (w.Reject || kind == raftpb.MsgHeartbeatResp)
+		if admitted && (w.Reject || kind == raftpb.MsgHeartbeatResp) {
+			p.limits.probes++
+			admitted = p.limits.probes <= maxProbes
+			c.library.probing = admitted
+		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		admitted = c.admitCandidate(p, w)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
@@ -84,7 +97,7 @@ func (c *Core) admitFromLeader(p *peer, w *wire.Raft) bool {
 		return true
 	}
 	if !wellFormed(w.Entries, w.Index, w.LogTerm, w.Term) {
-		c.alarm(Alarm{Kind: AlarmBadMessage, Party: p.party, Message: p.name + " sent entries out of order"})
+		c.alarm(Alarm{Kind: AlarmBadMessage, Party: p.party, Message: p.name + " sent entries that are malformed or out of order"})
 		return false
 	}
 	if w.Index < commit.Index {
@@ -102,6 +115,9 @@ func wellFormed(entries []*wire.Entry, index, term, maxTerm uint64) bool {
 	for _, e := range entries {
 		index++
 		kind := e.GetKind()
+		if len(e.GetData()) > maxEntryBytes {
+			return false
+		}
 		if e.GetIndex() != index || e.GetTerm() < max(term, 1) || e.Term > maxTerm || (kind != uint32(ledger.KindPayload) && kind != uint32(ledger.KindSeats)) {
 			return false
 		}
@@ -120,7 +136,11 @@ func (c *Core) admitCandidate(p *peer, w *wire.Raft) bool {
 	if raftpb.MessageType(w.Type) == raftpb.MsgVote && !c.admitTerm(p, w.Term) {
 		return false
 	}
-	if !log.Before(c.log.last()) && c.every(&p.limits.yieldedAt, c.timing.timeout) {
+	// A pre-vote promises a vote, or a candidate could use up its turns at different seats at different times.
+	if w.Term > c.term && raftpb.MessageType(w.Type) == raftpb.MsgPreVote && p.limits.raises > freeRaises && c.now-p.limits.raisedAt < c.raiseGap(p) {
+		return false
+	}
+	if !log.Before(c.log.last()) && c.every(&p.limits.yieldedAt, max(c.timing.timeout, 6*c.timing.trip)) {
 		c.election.campaignAt = max(c.election.campaignAt, c.now+3*c.timing.trip)
 	}
 	return true
@@ -142,7 +162,7 @@ func (c *Core) admitTerm(p *peer, term uint64) bool {
 	if term <= c.term {
 		return true
 	}
-	if !c.every(&p.limits.raisedAt, c.timing.timeout/2) {
+	if !c.mayRaise(p, &p.limits.raisedAt) {
 		return false
 	}
 	if term > c.term+maxTermJump {
@@ -150,4 +170,30 @@ func (c *Core) admitTerm(p *peer, term uint64) bool {
 		return false
 	}
 	return true
+}
+
+const freeRaises = 2
+
+// raiseGap lets a party raise the term ever more seldom while no leader comes of
+// it, so that it cannot spoil every election.
+func (c *Core) raiseGap(p *peer) time.Duration {
+	const maxDoublings = 4
+	return c.timing.timeout / 2 << min(max(p.limits.raises-freeRaises, 0), maxDoublings)
+}
+
+func (c *Core) mayRaise(p *peer, last *time.Duration) bool {
+	if !c.every(last, c.raiseGap(p)) {
+		return false
+	}
+	p.limits.raises++
+	return true
+}
+
+func (c *Core) beatLimits() {
+	led := c.led() && c.election.proof.GetTerm() == c.term
+	for _, l := range c.peers.limits {
+		if l.probes = 0; led {
+			l.raises = 0
+		}
+	}
 }

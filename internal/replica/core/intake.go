@@ -88,7 +88,7 @@ func senderOf(data []byte) []byte {
 // later, in parallel, so here it only has to be within its sender's budget.
 func (c *Core) onProposal(from *peer, data []byte) {
 	origin := c.peers.byName[string(senderOf(data))]
-	if !c.leading() || origin == nil || len(data) > MaxCommandBytes+maxBatchBytes {
+	if !c.leading() || origin == nil || len(data) > maxEntryBytes {
 		return
 	}
 	if from.budgets[origin.party] == nil {

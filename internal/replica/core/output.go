@@ -47,6 +47,7 @@ type Read struct {
 	Peer        string
 	Epoch, From uint64
 	MaxBytes    int
+	through     uint64 // later entries on the disk may never be committed
 }
 
 // Fetch names a peer to take a snapshot from.

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -28,6 +29,7 @@ type peer struct {
 	batches     []uint64      // its uncommitted batches, if it follows this node
 	sentAt      time.Duration
 	proofSentAt time.Duration
+	fedAt       time.Duration // when its feed last started
 	out         *wire.Envelope
 	outBytes    int
 
@@ -43,6 +45,8 @@ type peer struct {
 type limits struct {
 	shunnedUntil                            time.Duration
 	raisedAt, fencedAt, yieldedAt           time.Duration
+	raises                                  int // of the term, since there was last a leader
+	probes                                  int // answers to the leader that ask for entries again, in this heartbeat
 	badProofAt, endorsedAt, claimedAt       time.Duration
 	certificatesAt, conflictAt, seatMovedAt time.Duration
 	certificates                            int
@@ -56,18 +60,19 @@ type peers struct {
 	list     []*peer
 	byName   map[string]*peer
 	contacts []*peer
-	upstream *peer // this party's seat, while it serves this mirror
-	stale    bool  // contacts need choosing again
+	upstream *peer              // this party's seat, while it serves this mirror
+	limits   map[string]*limits // by party; they outlast a change of roster, which a party can make alone
+	stale    bool               // contacts need choosing again
 	seq      uint64
 	linkedAt time.Duration
 	tickAt   time.Duration
 }
 
 func (ps *peers) update(r *ledger.Roster, self string) {
-	old := ps.byName
-	ps.list, ps.byName, ps.stale = nil, map[string]*peer{}, true
+	old, oldLimits := ps.byName, ps.limits
+	ps.list, ps.byName, ps.limits, ps.stale = nil, map[string]*peer{}, map[string]*limits{}, true
 	for _, party := range r.Parties {
-		shared := &limits{}
+		ps.limits[party.ID] = cmp.Or(oldLimits[party.ID], &limits{})
 		for i, n := range party.Nodes {
 			if n.Name == self {
 				ps.party, ps.ordinal = party.ID, i
@@ -77,7 +82,7 @@ func (ps *peers) update(r *ledger.Roster, self string) {
 			if p == nil || p.party != party.ID {
 				p = &peer{name: n.Name, party: party.ID, budgets: map[string]*budget{}}
 			}
-			p.limits = shared
+			p.limits = ps.limits[party.ID]
 			ps.list = append(ps.list, p)
 			ps.byName[n.Name] = p
 		}
@@ -140,7 +145,7 @@ func (c *Core) chooseContacts() {
 	ps := &c.peers
 	ps.stale, ps.upstream = false, nil
 	seat := ps.byName[c.view.Seats.OfParty(ps.party).Node]
-	if seat != nil && c.member == 0 && c.alive(seat) && seat.status.GetServed() {
+	if seat != nil && seat.party == ps.party && c.member == 0 && c.alive(seat) && seat.status.GetServed() {
 		ps.upstream = seat
 	}
 	ps.contacts = ps.contacts[:0]

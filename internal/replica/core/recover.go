@@ -109,9 +109,9 @@ func (c *Core) advanceRecovery() {
 	case lowest >= r.fence:
 		member := c.view.Seats.OfNode(c.Notary.Node).Member
 		c.Logger.Info("the other seats have answered; voting again", "member", member)
-		c.term = max(term, r.fence)
+		c.term = max(c.term, r.fence)
 		r.restart()
-		r.waitingAt, c.TrustDisk = c.now, false
+		r.waitingAt = c.now
 		// It may have voted in this term and forgotten, so it counts as having voted.
 		c.becomeMember(member, member, floor)
 		c.election.campaignAt = c.now + c.timing.trip + c.jitter(4*c.timing.trip)
@@ -127,7 +127,7 @@ func (c *Core) describeRecovery(p *peer, s *wire.Status) {
 
 // onRecoveryStatus honours a fence, unless that would depose a working leader.
 func (c *Core) onRecoveryStatus(p *peer) {
-	if fence := p.status.Fence; fence > c.term && !c.led() && c.every(&p.limits.fencedAt, c.timing.timeout/2) {
+	if fence := p.status.Fence; fence > c.term && !c.led() && c.mayRaise(p, &p.limits.fencedAt) {
 		c.raiseTerm(min(fence, c.term+maxTermJump))
 	}
 	if p.status.Fence > c.writer.heldTerm && c.term >= p.status.Fence && len(c.writer.pending) == 0 {

@@ -51,7 +51,7 @@ func (c *Core) unseated() bool {
 
 func (c *Core) becomeMember(member, vote uint64, floor ledger.Point) {
 	c.member, c.vote, c.recovery.floor = member, vote, floor
-	c.reads.own = answers{}
+	c.reads.own, c.TrustDisk = answers{}, c.TrustDisk && member == 0
 	c.write(Write{Sync: true})
 	c.restartRaft()
 	c.peers.stale = true
@@ -70,7 +70,7 @@ func (c *Core) beatSeat() {
 	seat := c.view.Seats.OfParty(c.peers.party)
 	wait := time.Duration(0)
 	switch holder := c.peers.byName[seat.Node]; {
-	case seat.Node == c.Notary.Node && c.member != 0 && !s.stranded, c.inService(holder) && holder.status.GetServed(), !c.listed(c.Notary.Node):
+	case seat.Node == c.Notary.Node && c.member != 0 && !s.stranded, c.inService(holder, seat) && holder.status.GetServed(), !c.mayClaim():
 		s.vacantSince = c.now
 		return
 	case seat.Node != c.Notary.Node:
@@ -94,15 +94,36 @@ func (c *Core) listed(node string) bool {
 	return party != nil
 }
 
-func (c *Core) inService(p *peer) bool { return p != nil && c.alive(p) && c.listed(p.name) }
+// mayClaim is false for a node that has changed party until its old party has
+// taken its seat back: a node runs only one member.
+func (c *Core) mayClaim() bool {
+	held := c.view.Seats.OfNode(c.Notary.Node)
+	return c.listed(c.Notary.Node) && (held.Member == 0 || held.Party == c.peers.party)
+}
+
+func (c *Core) inService(holder *peer, seat ledger.Seat) bool {
+	return holder != nil && c.alive(holder) && c.listed(holder.name) && holder.party == seat.Party
+}
+
+// canSpare reports whether a majority answers without a node. One that replaces
+// its own id gives up the old id's vote before the move is complete.
+func (c *Core) canSpare(claimant *peer) bool {
+	return c.quorum(ledger.Majority, 1, func(p *peer) uint64 {
+		if p != claimant && c.alive(p) && c.now-p.echoAt < 2*c.timing.heartbeat+c.timing.trip && p.status.Term <= c.term {
+			return 1
+		}
+		return 0
+	}) == 1
+}
 
 // onClaim proposes a claim, unless the seat's present holder is well.
 func (c *Core) onClaim(p *peer, data []byte) {
 	var claim wire.Claim
-	if !c.leading() || c.seatsMoving() || (p.party == c.peers.party && c.listed(c.Notary.Node)) || c.now-p.limits.seatMovedAt < 3*c.timing.timeout {
+	if !c.leading() || c.seatsMoving() || (p.party == c.peers.party && c.mayClaim()) || c.now-p.limits.seatMovedAt < 3*c.timing.timeout {
 		return
 	}
-	if holder := c.voter(c.view.Seats.OfParty(p.party)); holder != p && c.inService(holder) {
+	seat := c.view.Seats.OfParty(p.party)
+	if holder := c.voter(seat); (holder != p && c.inService(holder, seat)) || !c.canSpare(p) {
 		return
 	}
 	if !c.every(&p.limits.claimedAt, c.timing.heartbeat) || claim.UnmarshalVT(data) != nil || claim.SeatsAt != c.view.Seats.At {

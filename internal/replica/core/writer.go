@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -18,10 +19,11 @@ type writer struct {
 }
 
 type pendingWrite struct {
-	last  ledger.Point
-	term  uint64
-	sync  bool
-	since time.Duration
+	last    ledger.Point
+	term    uint64
+	sync    bool
+	restart bool
+	since   time.Duration
 	// responses are Raft's votes and acknowledgements, which wait for the write.
 	responses []*raftpb.Message
 }
@@ -54,6 +56,11 @@ func (w *writer) truncate(last ledger.Point) {
 	}
 }
 
+// restarting reports whether the disk still has the log that a snapshot replaced.
+func (w *writer) restarting() bool {
+	return slices.ContainsFunc(w.pending, func(p pendingWrite) bool { return p.restart })
+}
+
 // write queues a write with the present state. A voter syncs every write; a
 // mirror can fetch its log again, so it does not.
 func (c *Core) write(w Write) {
@@ -63,7 +70,7 @@ func (c *Core) write(w Write) {
 	}
 	w.Sync = w.Sync || c.member != 0
 	c.out.Writes = append(c.out.Writes, w)
-	c.writer.pending = append(c.writer.pending, pendingWrite{last: c.log.last(), term: c.term, sync: w.Sync, since: c.now})
+	c.writer.pending = append(c.writer.pending, pendingWrite{last: c.log.last(), term: c.term, sync: w.Sync, restart: w.Restart, since: c.now})
 }
 
 // afterWrites delivers Raft's responses once all that is queued is on disk.

@@ -14,14 +14,9 @@ import (
 	"github.com/airpact/airpact/internal/replica/wire"
 )
 
-// The ways in which Install fails, besides a broken stream.
-var (
-	// ErrDoctored means that the snapshot is not what a majority signed. Nothing changed.
-	ErrDoctored = errors.New("the snapshot does not match a majority's signatures")
-	// ErrUnsaved means that the machine holds the snapshot but the disk does
-	// not. The host must be opened again.
-	ErrUnsaved = errors.New("the snapshot could not be saved")
-)
+// ErrUnsaved means that the machine holds an installed snapshot but the disk
+// does not. The host must be opened again.
+var ErrUnsaved = errors.New("the snapshot could not be saved")
 
 const maxSnapshotBytes = 64 << 30
 
@@ -62,13 +57,13 @@ func (h *Host) Install(stream io.Reader, f core.Fetch) (*ledger.View, error) {
 	case cert.GetPoint().GetIndex() <= f.After:
 		return nil, errors.New("the snapshot is no newer than this node's log")
 	case f.Signers != nil && !h.Notary.Certified(f.Signers, cert):
-		return nil, ErrDoctored
+		return nil, core.ErrUnsigned
 	}
 	body := &watchedReader{Reader: httputil.NewChunkedReader(r)}
 	if err := h.Ledger.Restore(&head, body); body.err != nil && err != nil {
 		return nil, fmt.Errorf("read the snapshot: %w", body.err)
 	} else if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrDoctored, err)
+		return nil, fmt.Errorf("%w: %w", core.ErrDoctored, err)
 	}
 	view := h.Ledger.View()
 	h.saver.drop()

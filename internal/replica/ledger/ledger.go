@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"github.com/airpact/airpact/internal/replica/wire"
@@ -16,6 +17,8 @@ type Ledger struct {
 	machine  Machine
 	rosterOf func() *Roster
 	roster   atomic.Pointer[Roster]
+
+	former []*Roster // the last few before roster
 
 	applied  Point
 	seats    *Seats
@@ -41,6 +44,9 @@ type Outcome struct {
 	Checkpoint, Previous *wire.Certificate
 	// Forged says that the entry was malformed or lacked a valid signature, and was skipped.
 	Forged bool
+	// Lapsed adds that it was well signed under a recent roster, as is one that
+	// is on its way while a key is replaced or a node retired.
+	Lapsed bool
 }
 
 // New resets the machine and starts before the first entry.
@@ -115,8 +121,34 @@ func (l *Ledger) Apply(e *Entry) Outcome {
 	default:
 		o.Forged = len(e.Data) > 0
 	}
-	o.View = l.View()
+	o.View, o.Lapsed = l.View(), o.Forged && l.lapsed(e, p.payload.Batch)
 	return o
+}
+
+const keptRosters = 4
+
+func (l *Ledger) updateRoster() {
+	if old := l.roster.Swap(l.rosterOf()); old != l.roster.Load() {
+		l.former = append(l.former[max(0, len(l.former)+1-keptRosters):], old)
+	}
+}
+
+// lapsed checks a skipped batch or claim against its node's former keys. Within
+// one owner nothing is signed, and a retired node runs until it is stopped.
+func (l *Ledger) lapsed(e *Entry, b *wire.Batch) bool {
+	node, signature, statement := b.GetNode(), b.GetSignature(), func() Statement { return l.notary.Batch(b) }
+	if e.Kind == KindSeats {
+		c := ClaimIn(e)
+		node, signature, statement = c.GetNode(), c.GetSignature(), func() Statement { return l.notary.Claim(c) }
+	}
+	if l.notary.Trusted {
+		return node != ""
+	}
+	_, present := l.roster.Load().Find(node)
+	return slices.ContainsFunc(l.former, func(r *Roster) bool {
+		_, key := r.Find(node)
+		return key != nil && !key.Equal(present) && l.notary.Signer(r, statement(), node, signature) != ""
+	})
 }
 
 // applyBatch skips a batch unless it is its node's newest, which makes resent,
@@ -133,5 +165,5 @@ func (l *Ledger) applyBatch(p *prepared, o *Outcome) {
 	if b.Node == l.notary.Node {
 		o.Own, o.Results = b, p.commands
 	}
-	l.roster.Store(l.rosterOf())
+	l.updateRoster()
 }

@@ -74,6 +74,6 @@ func (l *Ledger) Restore(head *wire.Snapshot, body io.Reader) error {
 	for _, s := range state.Sessions {
 		l.sessions[s.GetNode()] = s.GetSeq()
 	}
-	l.roster.Store(l.rosterOf())
+	l.updateRoster()
 	return nil
 }

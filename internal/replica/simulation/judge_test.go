@@ -101,7 +101,9 @@ func (j *judge) alarmed(n *node, a core.Alarm) {
 	n.w.logf("%s alarm: %s", n.name, a.Message)
 	j.alarms = append(j.alarms, raised{a, n})
 	// To a seat, a leader whose links lose batches looks like one that censors.
-	if !j.dishonest && a.Kind != core.AlarmCensorship {
+	// A snapshot that is signed under another charter is refused, and no one is blamed.
+	lapsed := a.Kind == core.AlarmBadSnapshot && a.Party == "" && n.w.newest != n.w.charter
+	if !j.dishonest && a.Kind != core.AlarmCensorship && !lapsed {
 		require.FailNow(n.w.t, "an alarm among honest nodes", "%s: %s", n.name, a.Message)
 	}
 }
@@ -130,7 +132,7 @@ const firstMicros = 1_800_000_000_000_000
 // write proposes a time reading, or a reservation or cancellation at a contested pad.
 func (n *node) write() *fate {
 	w := n.w
-	if !n.up() {
+	if !n.up() || n.quiet {
 		return &fate{}
 	}
 	id := index.NewID(append(make([]byte, 14), n.party[0], byte(w.rand.IntN(4))))
@@ -197,13 +199,13 @@ func (w *world) requireSeated(within time.Duration) {
 	w.t.Helper()
 	for end := w.now + within; ; w.run(100 * time.Millisecond) {
 		voters, ready := map[string]int{}, true
-		for _, n := range w.all {
+		for _, n := range w.members() {
 			s := n.status()
 			if ready = ready && s.Ready; s.Voter {
 				voters[n.party]++
 			}
 		}
-		if ready && len(voters) == w.parties && !slices.ContainsFunc(w.all, func(n *node) bool { return voters[n.party] > 1 }) {
+		if ready && len(voters) == len(w.newest.Providers) && !slices.ContainsFunc(w.all, func(n *node) bool { return voters[n.party] > 1 }) {
 			w.run(time.Second) // for a move to finish
 			return
 		}

@@ -2,7 +2,8 @@ package simulation
 
 import (
 	"bytes"
-	"errors"
+	"cmp"
+	"crypto/ed25519"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/disk"
@@ -29,9 +31,13 @@ type node struct {
 	name, party string
 	fs          *vfs.MemFS
 	mark        mark
+	key         ed25519.PrivateKey
+	saved       *charter.Charter // the newest that it knows, kept apart from its disk
+	trustDisk   bool
+	quiet       bool // it is given no writes
 	*process
 
-	pausedUntil, diskUntil, skew, slowBy time.Duration
+	pausedUntil, diskUntil, readUntil, skew, slowBy time.Duration
 	// A dishonest node may drop or rewrite what it hears, says and serves.
 	hears  func(from *node, env *wire.Envelope) bool
 	says   func(to *node, env *wire.Envelope) *wire.Envelope
@@ -53,7 +59,7 @@ func (n *node) up() bool            { return n.process != nil }
 func (n *node) status() core.Status { return n.core.At(n.w.now).Status() }
 
 func (n *node) notary() ledger.Notary {
-	return ledger.Notary{Group: "simulation", Node: n.name, Key: privateKey(n.name), Trusted: n.w.trusted}
+	return ledger.Notary{Group: "simulation", Node: n.name, Key: n.key, Trusted: n.w.trusted}
 }
 
 func (n *node) start() {
@@ -62,6 +68,7 @@ func (n *node) start() {
 	}
 	w := n.w
 	w.logf("start %s", n.name)
+	n.saved = cmp.Or(n.saved, w.newest)
 	x, err := index.New(w.charter)
 	require.NoError(w.t, err)
 	p := &process{machine: &machine{Index: x, n: n}}
@@ -69,11 +76,13 @@ func (n *node) start() {
 	var boot core.Boot
 	p.host, boot, err = host.Open(host.Config{
 		FS: n.fs, Dir: "/log", Disk: disk.Options{SegmentBytes: 16 << 10, KeepBytes: 8 << 10}, Mark: &n.mark, Notary: n.notary(),
-		Machine: p.machine, Roster: func() *ledger.Roster { return w.roster }, Rand: random, SnapshotBytes: 96 << 10,
+		Machine: p.machine, Roster: func() *ledger.Roster { return n.learn(x.Charter()) }, Rand: random, SnapshotBytes: 96 << 10,
 	})
 	require.NoError(w.t, err, n.name)
-	p.core = core.New(core.Config{Notary: n.notary(), Rand: random, Logger: w.logger(n.name), KeepBytes: 16 << 10}, boot, w.now)
-	n.process, n.pausedUntil = p, 0
+	p.core = core.New(core.Config{
+		Notary: n.notary(), Contacts: w.rosterOf(n.saved), Rand: random, Logger: w.logger(n.name), KeepBytes: 16 << 10, TrustDisk: n.trustDisk,
+	}, boot, w.now)
+	n.process, n.pausedUntil, n.trustDisk = p, 0, false
 	n.do(func(*core.Core) {})
 }
 
@@ -144,7 +153,10 @@ func (n *node) do(event func(*core.Core)) {
 	n.queueWrites(out.Writes)
 	n.queueTasks(out)
 	for _, r := range out.Reads {
-		n.later(w.upTo(time.Millisecond), func() { n.do(func(c *core.Core) { c.ReadDone(r, p.host.Read(r)) }) })
+		n.later(w.upTo(time.Millisecond), func() {
+			entries := p.host.Read(r)
+			n.later(max(0, n.readUntil-w.now), func() { n.do(func(c *core.Core) { c.ReadDone(r, entries) }) })
+		})
 	}
 	for _, r := range out.Results {
 		w.judge.answered(n, r)
@@ -258,6 +270,6 @@ func (n *node) fetch(f core.Fetch) {
 		n.w.judge.installs++
 	}
 	n.later(n.w.upTo(100*time.Millisecond), func() {
-		n.do(func(c *core.Core) { c.Fetched(view, errors.Is(err, host.ErrDoctored)) })
+		n.do(func(c *core.Core) { c.Fetched(view, err) })
 	})
 }

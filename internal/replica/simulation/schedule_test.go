@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/charter"
 )
 
 // nemesis causes faults. It may crash, pause or cut off any number of nodes, but
@@ -19,6 +21,7 @@ type nemesis struct {
 	*world
 	backups map[*node]*vfs.MemFS
 	damaged map[string]bool
+	changes int // of the roster, so far
 }
 
 // target prefers the nodes that matter most.
@@ -50,12 +53,12 @@ func (x *nemesis) crashWhere(powerLoss bool, match func(*node) bool) {
 // over once all its nodes are fresh and one of them votes.
 func (x *nemesis) damage(n *node) {
 	for party := range x.damaged {
-		sick := slices.ContainsFunc(x.all, func(m *node) bool { return m.party == party && (!m.up() || !m.status().Ready) })
-		if !sick && slices.ContainsFunc(x.all, func(m *node) bool { return m.party == party && m.status().Voter }) {
+		sick := slices.ContainsFunc(x.members(), func(m *node) bool { return m.party == party && (!m.up() || !m.status().Ready) })
+		if !sick && slices.ContainsFunc(x.members(), func(m *node) bool { return m.party == party && m.status().Voter }) {
 			delete(x.damaged, party)
 		}
 	}
-	if !x.damaged[n.party] && len(x.damaged) >= (x.parties-1)/2 {
+	if !x.damaged[n.party] && len(x.damaged) >= (min(x.parties, len(x.newest.Providers))-1)/2 {
 		return
 	}
 	x.damaged[n.party] = true
@@ -101,6 +104,7 @@ func (x *nemesis) strike() {
 	case 8:
 		x.logf("stall the disk of %s", n.name)
 		n.diskUntil = x.now + x.upTo(3*time.Second)
+		n.readUntil = n.diskUntil
 	case 9:
 		side := map[string]bool{n.party: true, x.anyNode().party: true}
 		oneWay := x.percent(30)
@@ -126,13 +130,28 @@ func (x *nemesis) heal() {
 	x.lossPercent = 0
 }
 
-var shapes = []shape{{parties: 3, nodes: 1}, {parties: 5, nodes: 1}, {parties: 3, nodes: 2}, {parties: 5, nodes: 2}, {parties: 4, nodes: 1}, {parties: 3, nodes: 3}}
+var shapes = []shape{
+	{parties: 3, nodes: 1},
+	{parties: 5, nodes: 1},
+	{parties: 3, nodes: 2},
+	{parties: 5, nodes: 2},
+	{parties: 4, nodes: 1},
+	{parties: 3, nodes: 3},
+}
+
+var smallShapes = []shape{{parties: 1, nodes: 1}, {parties: 1, nodes: 2}, {parties: 2, nodes: 1}, {parties: 2, nodes: 2}}
 
 func runSchedule(t *testing.T, seed uint64, verbose bool) *world {
 	pick := rand.New(rand.NewPCG(seed, 1))
 	s := shapes[pick.IntN(len(shapes))]
 	s.roundTrip = []time.Duration{time.Millisecond, 30 * time.Millisecond}[pick.IntN(2)]
 	s.trusted = pick.IntN(3) == 0
+	gap := []time.Duration{300 * time.Millisecond, time.Second, 3 * time.Second}[pick.IntN(3)]
+	governed := pick.IntN(2) == 0
+	if pick.IntN(6) == 0 {
+		small := smallShapes[pick.IntN(len(smallShapes))]
+		s.parties, s.nodes = small.parties, small.nodes
+	}
 	x := &nemesis{world: newWorld(t, seed, s), backups: map[*node]*vfs.MemFS{}, damaged: map[string]bool{}}
 	x.verbose = verbose
 	x.logf("%+v", s)
@@ -140,9 +159,12 @@ func runSchedule(t *testing.T, seed uint64, verbose bool) *world {
 		x.after(x.upTo(100*time.Millisecond), n.start)
 	}
 	x.startLoad(40 * time.Millisecond)
-	gap := []time.Duration{300 * time.Millisecond, time.Second, 3 * time.Second}[pick.IntN(3)]
 	for end := x.now + 15*time.Second; x.now < end; {
 		x.run(x.upTo(gap))
+		if governed && x.percent(50) {
+			x.govern()
+			x.run(x.upTo(8 * s.roundTrip))
+		}
 		x.strike()
 	}
 
@@ -151,17 +173,25 @@ func runSchedule(t *testing.T, seed uint64, verbose bool) *world {
 		n.start()
 	}
 	x.run(3 * time.Second)
-	x.requireSeated(30 * time.Second)
-	x.requireProgress(20*time.Second, x.all)
+	for seen := (*charter.Charter)(nil); seen != x.newest; { // a change may still be under way
+		seen = x.newest
+		x.administer()
+		for end := x.now + 25*time.Second; x.now < end && seen == x.newest && !x.settled(); {
+			x.run(100 * time.Millisecond)
+		}
+	}
+	x.requireSeated(5 * time.Second)
+	x.requireProgress(20*time.Second, x.members())
 
 	// A bare majority must be enough, whoever led.
-	for _, i := range x.rand.Perm(s.parties)[:(s.parties-1)/2] {
-		for _, n := range x.all[i*s.nodes : (i+1)*s.nodes] {
-			n.crash(true)
+	providers := x.newest.Providers
+	for _, i := range x.rand.Perm(len(providers))[:(len(providers)-1)/2] {
+		for _, n := range providers[i].Nodes {
+			x.byName[n.Name].crash(true)
 		}
 	}
 	x.run(time.Millisecond)
-	x.requireProgress(20*time.Second, slices.DeleteFunc(slices.Clone(x.all), func(n *node) bool { return !n.up() }))
+	x.requireProgress(20*time.Second, x.members())
 	return x.world
 }
 

@@ -55,8 +55,10 @@ type world struct {
 	now     time.Duration
 	events  events
 	seq     int
-	charter *charter.Charter
-	roster  *ledger.Roster
+	charter *charter.Charter // the first
+	newest  *charter.Charter // that any node has applied
+	roster  *ledger.Roster   // the first
+	rosters map[uint64]*ledger.Roster
 	all     []*node
 	byName  map[string]*node
 	verbose bool
@@ -72,25 +74,47 @@ func newWorld(t *testing.T, seed uint64, s shape) *world {
 	t.Helper()
 	w := &world{
 		shape: s, t: t, rand: rand.New(rand.NewPCG(seed, 0)), now: core.Epoch, byName: map[string]*node{},
-		roster: &ledger.Roster{Version: 1, RoundTrip: s.roundTrip},
-		cut:    map[[2]*node]bool{}, arrival: map[[2]*node]time.Duration{}, judge: newJudge(),
+		rosters: map[uint64]*ledger.Roster{},
+		cut:     map[[2]*node]bool{}, arrival: map[[2]*node]time.Duration{}, judge: newJudge(),
 	}
 	var providers []charter.Provider
 	for i := range s.parties {
-		party := ledger.Party{ID: string(rune('a' + i))}
-		provider := charter.Provider{ID: party.ID, Name: party.ID, Key: publicKey(party.ID)}
-		for j := range s.nodes {
-			n := &node{w: w, name: fmt.Sprint(party.ID, j), party: party.ID, fs: vfs.NewCrashableMem()}
-			w.all, w.byName[n.name] = append(w.all, n), n
-			party.Nodes = append(party.Nodes, ledger.Node{Name: n.name, Key: publicKey(n.name)})
-			provider.Nodes = append(provider.Nodes, charter.Node{Name: n.name, PeerAddr: n.name + ":1", URL: "https://" + n.name, Key: publicKey(n.name)})
-		}
-		w.roster.Parties, providers = append(w.roster.Parties, party), append(providers, provider)
+		providers = append(providers, w.newProvider(string(rune('a'+i))))
 	}
 	var err error
 	w.charter, err = charter.New("simulation", max(s.roundTrip, time.Millisecond), providers)
 	require.NoError(t, err)
+	w.newest, w.roster = w.charter, w.rosterOf(w.charter)
 	return w
+}
+
+func (w *world) newProvider(id string) charter.Provider {
+	provider := charter.Provider{ID: id, Name: id, Key: publicKey(id)}
+	for j := range w.nodes {
+		provider.Nodes = append(provider.Nodes, w.newNode(id, fmt.Sprint(id, j)))
+	}
+	return provider
+}
+
+func (w *world) newNode(party, name string) charter.Node {
+	n := &node{w: w, name: name, party: party, key: privateKey(name), fs: vfs.NewCrashableMem()}
+	w.all, w.byName[name] = append(w.all, n), n
+	return charter.Node{Name: name, PeerAddr: name + ":1", URL: "https://" + name, Key: publicKey(name)}
+}
+
+func (w *world) rosterOf(c *charter.Charter) *ledger.Roster {
+	if w.rosters[c.Version] == nil {
+		r := &ledger.Roster{Version: c.Version, RoundTrip: w.roundTrip}
+		for _, p := range c.Providers {
+			party := ledger.Party{ID: p.ID}
+			for _, n := range p.Nodes {
+				party.Nodes = append(party.Nodes, ledger.Node{Name: n.Name, Key: n.Key})
+			}
+			r.Parties = append(r.Parties, party)
+		}
+		w.rosters[c.Version] = r
+	}
+	return w.rosters[c.Version]
 }
 
 func privateKey(name string) ed25519.PrivateKey {
@@ -152,12 +176,12 @@ func (w *world) send(from, to *node, env *wire.Envelope) {
 	if w.cut[link] || w.percent(w.lossPercent) {
 		return
 	}
-	data := ledger.Encode(env)
+	data, key := ledger.Encode(env), from.key
 	deliver := func() {
 		to.do(func(c *core.Core) {
 			var received wire.Envelope
 			require.NoError(w.t, received.UnmarshalVT(data))
-			if to.hears == nil || to.hears(from, &received) {
+			if to.pins(from, key) && (to.hears == nil || to.hears(from, &received)) {
 				c.Receive(from.name, &received)
 			}
 		})

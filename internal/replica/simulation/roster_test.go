@@ -1,0 +1,237 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/charter"
+	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+// newPool returns a healthy pool under load.
+func newPool(t *testing.T, seed uint64, s shape) *world {
+	t.Helper()
+	t.Parallel()
+	w := newWorld(t, seed, s)
+	for _, n := range w.all {
+		n.start()
+	}
+	w.requireSeated(10 * time.Second)
+	w.startLoad(40 * time.Millisecond)
+	return w
+}
+
+func (w *world) followers() []*node {
+	return slices.DeleteFunc(w.members(), func(n *node) bool { return !n.up() || !n.status().Voter || n.status().IsLeader })
+}
+
+func (w *world) requireWhole() {
+	w.t.Helper()
+	w.run(2 * time.Second)
+	w.requireSeated(20 * time.Second)
+	w.requireProgress(10*time.Second, w.members())
+}
+
+// compacting runs until every node has dropped the start of its log.
+func (w *world) compacting() { w.run(20 * time.Second) }
+
+func TestABatchSignedJustBeforeItsKeyIsReplacedRaisesNoAlarm(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 3, nodes: 1, roundTrip: 30 * time.Millisecond})
+	n := w.followers()[0]
+	w.rotate(n, n)
+	w.run(5 * time.Millisecond)
+	n.write()
+	w.requireWhole()
+	require.Empty(t, w.judge.alarms)
+}
+
+func TestAPoolOfOneAdmitsASecondAfterItsLogIsCompacted(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 1, nodes: 1, roundTrip: time.Millisecond})
+	w.compacting()
+	w.admit(w.all[0], "b")
+	w.requireWhole()
+	require.Positive(t, w.judge.installs)
+}
+
+func TestAMajorityOfSeatsServesWhileANewcomerHasNone(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 3, nodes: 1, roundTrip: time.Millisecond})
+	w.followers()[0].crash(true)
+	w.admit(w.leader(), "d")
+	for _, n := range w.all {
+		w.cut[[2]*node{w.byName["d0"], n}] = true
+	}
+	w.run(10 * time.Second)
+	w.requireProgress(time.Second, w.all[:3])
+}
+
+func TestANodeThatMissedAKeyChangeCanCheckASnapshot(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 5, nodes: 1, roundTrip: time.Millisecond})
+	away, rotated := w.followers()[0], w.followers()[1]
+	away.crash(false)
+	w.followers()[1].slowBy = 20 * time.Millisecond // so the new key is among the first three to sign
+	w.rotate(w.leader(), rotated)
+	w.compacting()
+	away.start()
+	w.requireWhole()
+	require.Positive(t, w.judge.installs)
+}
+
+func TestASeatAcceptsALeaderThatItLearnsOfLate(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 5, nodes: 1, roundTrip: time.Millisecond})
+	away := w.followers()[0]
+	away.crash(false)
+	w.admit(w.leader(), "f")
+	w.run(3 * time.Second)
+	for range 50 {
+		if leader := w.leader(); leader != nil && leader.party != "f" {
+			for _, n := range w.followers() {
+				if n.party != "f" {
+					n.diskUntil = w.now + 300*time.Millisecond // the longest log stands first
+				}
+			}
+			leader.write()
+			w.run(50 * time.Millisecond)
+			leader.crash(false)
+			leader.start()
+			w.run(time.Second)
+		}
+	}
+	require.Equal(t, "f0", w.leader().name)
+	away.start()
+	w.run(3 * time.Second)
+	proposes := false
+	w.leader().hears = func(from *node, env *wire.Envelope) bool {
+		proposes = proposes || (from == away && len(env.Proposals) > 0)
+		return true
+	}
+	away.write()
+	w.run(100 * time.Millisecond)
+	require.True(t, proposes, w.describe())
+	require.Equal(t, "f0", w.leader().name)
+}
+
+// A book refills a party that has lost its last node with another party's node, which may hold that party's seat.
+func TestASeatHolderThatChangesPartyLeavesThreeVoters(t *testing.T) {
+	for _, name := range []string{"a0", "b0", "c0"} {
+		t.Run(name, func(t *testing.T) {
+			w := newPool(t, 1, shape{parties: 3, nodes: 1, roundTrip: time.Millisecond, trusted: true})
+			mover := w.byName[name]
+			i := slices.Index(w.all, mover)
+			gone := w.all[(i+1)%3]
+			w.add(mover, mover.party, "spare")
+			w.run(3 * time.Second)
+			next := w.newest.Clone()
+			next.Version++
+			from, to := next.Provider(mover.party), next.Provider(gone.party)
+			from.Nodes, to.Nodes = from.Nodes[1:], from.Nodes[:1]
+			w.rosterOf(next)
+			mover.quiet = true // the judge knows its commands by their party
+			w.run(100 * time.Millisecond)
+			w.amend(gone, func(*charter.Charter) {})
+			w.run(5 * time.Second)
+			w.leader().crash(false)
+			w.equip()
+			for _, n := range w.all {
+				n.start()
+			}
+			w.run(10 * time.Second)
+			seats := mover.host.Ledger.View().Seats
+			require.Equal(t, "spare", seats.OfParty(mover.party).Node)
+			require.Equal(t, mover.name, seats.OfParty(gone.party).Node)
+			mover.party, mover.quiet = gone.party, false
+			gone.crash(true)
+			w.all[(i+2)%3].crash(true)
+			w.requireProgress(5*time.Second, w.all)
+		})
+	}
+}
+
+func TestAStrandedSeatKeepsItsIDIfTheMoveWouldNeedIt(t *testing.T) {
+	t.Parallel()
+	for moment := time.Duration(0); moment < 50*time.Millisecond; moment += 10 * time.Millisecond {
+		t.Run(moment.String(), func(t *testing.T) {
+			w := newPool(t, uint64(moment), shape{parties: 2, nodes: 1, roundTrip: time.Millisecond, trusted: true})
+			w.followers()[0].pausedUntil = w.now + 75*time.Millisecond // so that the two beat out of step
+			w.run(time.Second + moment)
+			leader := w.leader()
+			// A late status, from the leader's last start, has a fence that is no longer needed.
+			w.followers()[0].do(func(c *core.Core) {
+				c.Receive(leader.name, &wire.Envelope{Version: wire.Version, Status: &wire.Status{Fence: leader.status().Term + 1}})
+			})
+			w.requireWhole()
+		})
+	}
+}
+
+func TestPowerLossAtEveryMomentOfASeatMove(t *testing.T) {
+	t.Parallel()
+	for moment := time.Duration(0); moment < 150*time.Millisecond; moment += 10 * time.Millisecond {
+		t.Run(moment.String(), func(t *testing.T) {
+			w := newPool(t, uint64(moment), shape{parties: 3, nodes: 2, roundTrip: 30 * time.Millisecond})
+			leader, holder := w.leader(), w.followers()[0]
+			claimed := false
+			leader.hears = func(_ *node, env *wire.Envelope) bool { claimed = claimed || env.Claim != nil; return true }
+			if holder.crash(false); w.percent(50) {
+				holder.wipe()
+				holder.start()
+			}
+			require.True(t, w.runUntil(5*time.Second, func() bool { return claimed }))
+			w.run(moment)
+			for _, n := range w.all {
+				n.crash(true)
+				n.start()
+			}
+			w.requireWhole()
+		})
+	}
+}
+
+func TestTrustDiskRestartsAMajorityThatCannotHearEverySeat(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 5, nodes: 1, roundTrip: 30 * time.Millisecond})
+	w.run(time.Second)
+	for _, n := range w.all {
+		n.crash(true)
+	}
+	for _, n := range w.all[:3] {
+		n.start()
+	}
+	answers := w.judge.answers
+	w.run(10 * time.Second)
+	require.Equal(t, answers, w.judge.answers)
+	for _, n := range w.all[:3] {
+		n.crash(false)
+		n.trustDisk = true
+		n.start()
+	}
+	w.requireProgress(10*time.Second, w.all)
+	w.all[3].start()
+	w.all[4].start()
+	w.requireWhole()
+}
+
+func TestEntriesThatASnapshotReplacesAreNotFedAsCommitted(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 3, nodes: 2, roundTrip: time.Millisecond})
+	old := w.leader()
+	mirror := w.byName[old.party+"1"]
+	for _, n := range w.all {
+		w.cut[[2]*node{old, n}], w.cut[[2]*node{n, old}] = n.party != old.party, n.party != old.party
+		w.cut[[2]*node{n, mirror}], w.cut[[2]*node{mirror, n}] = n != old, n != old
+	}
+	old.write() // stays on its disk, and is never committed
+	w.run(100 * time.Millisecond)
+	mirror.crash(false)
+	w.compacting()
+	for _, n := range w.all {
+		w.cut[[2]*node{old, n}], w.cut[[2]*node{n, old}] = false, false
+	}
+	require.True(t, w.runUntil(5*time.Second, func() bool { return w.judge.installs > 0 }))
+	old.diskUntil = w.now + 900*time.Millisecond
+	mirror.start()
+	w.run(time.Second)
+	clear(w.cut)
+	w.requireWhole()
+}
