@@ -28,3 +28,5 @@ Our reading is that the queue forms among sockets that are ready and not yet rea
 A busy node sends a byte through a pipe, and times how long its own poller takes to notice. A timer would not do, since it does not wait among the sockets. After 250 ms above 100 ms, the node refuses ordinary plans whenever that wait is over 25 ms. It always takes 64 at once, and below that it measures nothing. These thresholds were the first tried.
 
 The cost that remains is the refusals themselves: the pool clears about 60% of its capacity while it turns away four plans in five. The p99 of a cancellation is still over a second.
+
+On two cores in all (load average 190), the test fails for another reason: the generator falls seconds behind, so that even a 429 shows a wait of 7.9 s, and 3 cancellations in 200 got no answer. It measures nothing there, and skips below four cores.

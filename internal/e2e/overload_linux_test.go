@@ -132,6 +132,9 @@ func TestAtThreeTimesItsCapacityAPoolShedsOnlyOrdinaryPlans(t *testing.T) {
 	if os.Getenv("AIRPACT_LONG") == "" {
 		t.Skip("set AIRPACT_LONG=1")
 	}
+	if runtime.NumCPU() < 4 {
+		t.Skip("needs four cores: with fewer, the generator falls behind before the pool does")
+	}
 	const overloadFor, urgentPerSecond = 20 * time.Second, 10
 	p := newPool(t, pool.Options{Nodes: 1, Regions: pool.Larkmoor()[:3]})
 	startOnOneCore(t, p)
