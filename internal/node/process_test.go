@@ -16,15 +16,17 @@ import (
 func TestGarbageAllowanceFollowsTheLiveHeap(t *testing.T) {
 	t.Setenv("GOGC", "")
 	tuneGC()
-	live := make([]byte, 256<<20)
-	runtime.GC()
-	require.Eventually(t, func() bool {
-		goal := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
-		metrics.Read(goal)
-		mib := goal[0].Value.Uint64() >> 20
-		return mib >= 440 && mib <= 470 // 256 + 128 + 64
-	}, 20*time.Second, 10*time.Millisecond)
-	runtime.KeepAlive(live)
+	for liveMiB, goalMiB := range map[int]uint64{64: 64 + 96, 256: 256 + 128} {
+		live := make([]byte, liveMiB<<20)
+		runtime.GC()
+		require.Eventually(t, func() bool {
+			goal := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
+			metrics.Read(goal)
+			mib := goal[0].Value.Uint64() >> 20
+			return mib >= goalMiB-8 && mib <= goalMiB+22
+		}, 20*time.Second, 10*time.Millisecond)
+		runtime.KeepAlive(live)
+	}
 }
 
 func TestClockFollowsItsOffsetFile(t *testing.T) {
