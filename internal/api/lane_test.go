@@ -42,7 +42,7 @@ func TestALaneShedsThreeTimesItsCapacityAndRecoversAtOnce(t *testing.T) {
 		require.Less(t, longest, requestWait)
 		refused, longest := offer(l, &now, &queue, 20, 3*capacity, capacity)
 		require.InEpsilon(t, 20*2*capacity, refused, 0.1, "it serves its capacity")
-		require.Less(t, longest, 4*laneTarget)
+		require.Less(t, longest, 3*laneTarget)
 
 		offer(l, &now, &queue, 0.5, capacity/2, capacity)
 		refused, _ = offer(l, &now, &queue, 5, capacity/2, capacity)
