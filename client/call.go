@@ -44,6 +44,7 @@ type Request struct {
 	Body any
 
 	lastEventID string
+	isStream    bool
 }
 
 // Do sends a request, repeating it at other nodes as needed, and decodes a
@@ -189,7 +190,11 @@ func (c *Client) open(ctx context.Context, at *node, request Request, body io.Re
 	if request.lastEventID != "" {
 		r.Header.Set("Last-Event-ID", request.lastEventID)
 	}
-	response, err := c.config.Transport.RoundTrip(r)
+	transport := c.config.Transport
+	if request.isStream {
+		transport = c.streams
+	}
+	response, err := transport.RoundTrip(r)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", at.url, err)
 	}

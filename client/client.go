@@ -31,8 +31,8 @@ const (
 	// A node answers within 5 s, so one that takes longer is paused or cut off.
 	defaultAttemptTimeout = 6 * time.Second
 	// shunFor is how long a node that failed is tried only after the others.
-	shunFor             = time.Second
-	maxIdleConnsPerNode = 4096
+	shunFor                   = time.Second
+	defaultConnectionsPerNode = 1024
 )
 
 // Config describes a Client. Only URLs is required.
@@ -50,9 +50,13 @@ type Config struct {
 	// OnAttempt sees every attempt as it ends, on the caller's goroutine and
 	// with the caller's context.
 	OnAttempt func(context.Context, Attempt)
+	// ConnectionsPerNode bounds the calls in progress at one node, so that a slow
+	// node is not also sent a flood of handshakes. Further calls wait, within their
+	// AttemptTimeout. Event streams do not count. The default is 1,024.
+	ConnectionsPerNode int
 	// TLS configures https, for instance with a private certificate authority.
 	TLS *tls.Config
-	// Transport replaces the client's own pool of connections; TLS is then unused.
+	// Transport replaces the client's own pool of connections; ConnectionsPerNode and TLS are then unused.
 	Transport http.RoundTripper
 }
 
@@ -74,6 +78,7 @@ type Attempt struct {
 // Client calls the nodes of one provider. It is safe for concurrent use.
 type Client struct {
 	config        Config
+	streams       http.RoundTripper
 	authorization []string
 	nodes         []*node
 	turn          *atomic.Uint64
@@ -92,17 +97,11 @@ func New(config Config) (*Client, error) {
 	}
 	config.RetryFor = cmp.Or(config.RetryFor, defaultRetryFor)
 	config.AttemptTimeout = cmp.Or(config.AttemptTimeout, defaultAttemptTimeout)
+	streams := config.Transport
 	if config.Transport == nil {
-		config.Transport = &http.Transport{
-			DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
-			TLSClientConfig:     config.TLS,
-			TLSHandshakeTimeout: config.AttemptTimeout,
-			MaxIdleConnsPerHost: maxIdleConnsPerNode,
-			IdleConnTimeout:     90 * time.Second,
-			DisableCompression:  true,
-		}
+		config.Transport, streams = config.transport(cmp.Or(config.ConnectionsPerNode, defaultConnectionsPerNode)), config.transport(0)
 	}
-	c := &Client{config: config, turn: new(atomic.Uint64)}
+	c := &Client{config: config, streams: streams, turn: new(atomic.Uint64)}
 	for _, address := range config.URLs {
 		if err := checkURL(address); err != nil {
 			return nil, err
@@ -110,6 +109,19 @@ func New(config Config) (*Client, error) {
 		c.nodes = append(c.nodes, &node{url: strings.TrimRight(address, "/")})
 	}
 	return c.WithToken(config.Token), nil
+}
+
+// transport takes 0 connections for no limit.
+func (c *Config) transport(connections int) *http.Transport {
+	return &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
+		TLSClientConfig:     c.TLS,
+		TLSHandshakeTimeout: c.AttemptTimeout,
+		MaxConnsPerHost:     connections,
+		MaxIdleConnsPerHost: connections,
+		IdleConnTimeout:     90 * time.Second,
+		DisableCompression:  true,
+	}
 }
 
 func checkURL(address string) error {
@@ -144,6 +156,7 @@ func (c *Client) At(i int) *Client {
 // Close closes idle connections. The client can still be used.
 func (c *Client) Close() {
 	(&http.Client{Transport: c.config.Transport}).CloseIdleConnections()
+	(&http.Client{Transport: c.streams}).CloseIdleConnections()
 }
 
 // pick takes the nodes in turn, and passes over those that failed lately unless all did.

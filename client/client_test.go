@@ -126,3 +126,28 @@ func TestPlainHTTPIsForLoopbackOnly(t *testing.T) {
 	_, err := client.New(client.Config{URLs: []string{"http://node.example:7400"}})
 	require.ErrorContains(t, err, "use https")
 }
+
+func TestCallsWaitForAConnectionAndStreamsDoNot(t *testing.T) {
+	arrived, release := make(chan struct{}), make(chan struct{})
+	stream := func(w http.ResponseWriter, r *http.Request) {
+		_ = http.NewResponseController(w).Flush()
+		<-r.Context().Done()
+	}
+	held := func(http.ResponseWriter, *http.Request) {
+		close(arrived)
+		<-release
+	}
+	c := script(t, client.Config{ConnectionsPerNode: 1, NoRetry: true}, held, stream).At(0)
+	first := make(chan error)
+	go func() { first <- c.Do(t.Context(), client.Request{Path: "/first"}, nil) }()
+	<-arrived
+
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, c.Do(ctx, client.Request{Path: "/second"}, nil), context.DeadlineExceeded)
+	events, err := c.Events(t.Context(), client.EventOptions{})
+	require.NoError(t, err)
+	events.Close()
+	close(release)
+	require.NoError(t, <-first)
+}

@@ -148,7 +148,7 @@ func (s *Stream) connectTo(at *node) (int, error) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	s.watchdog = time.AfterFunc(s.client.config.AttemptTimeout, cancel)
 	defer s.watchdog.Stop()
-	s.request.lastEventID = s.cursor
+	s.request.lastEventID, s.request.isStream = s.cursor, true
 	response, err := s.client.open(ctx, at, s.request, nil) //nolint:bodyclose // hangUp or readAnswer closes it.
 	if err != nil {
 		cancel()
