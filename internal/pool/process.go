@@ -7,6 +7,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
 	"sync"
 	"syscall"
 	"time"
@@ -52,7 +55,7 @@ func (n *Node) Start() error {
 	}
 	defer log.Close()
 	command := exec.Command(n.pool.Binary, append([]string{"node", "--dir", n.Dir}, n.Args...)...)
-	command.Env = append(os.Environ(), n.Env...)
+	command.Env = slices.Concat([]string{n.pool.processorShare()}, os.Environ(), n.Env) // The last setting wins.
 	command.Stdout, command.Stderr = log, log
 	command.SysProcAttr = childAttributes()
 	if err := command.Start(); err != nil {
@@ -65,6 +68,14 @@ func (n *Node) Start() error {
 		close(exited)
 	}()
 	return nil
+}
+
+// processorShare gives a node its share of the machine. One that took the whole for
+// its own would spin idle threads, and collect garbage, on the others' processors.
+func (p *Pool) processorShare() string {
+	const least = 2 // With one, a snapshot or a corridor holds up every request.
+	all := runtime.NumCPU()
+	return "GOMAXPROCS=" + strconv.Itoa(min(all, max(least, (all-1)/len(p.Nodes)+1)))
 }
 
 // running needs n.mu.
