@@ -318,3 +318,19 @@ func BenchmarkDispatch(b *testing.B) {
 		}
 	}
 }
+
+func TestSubscriptionsToOneAreaComeAndGoSeparately(t *testing.T) {
+	r := newRig(t, 0)
+	for _, id := range []string{"a", "b", "c"} {
+		r.subscribe("ann", id, 0, 0)
+	}
+	reader := r.open(nil)
+	for i, step := range []struct{ leaves, want string }{{"a", "[put 1 [b c]]"}, {"c", "[put 2 [b]]"}, {"b", "[]"}} {
+		r.subscribe("ann", step.leaves, 9, 0)
+		r.move(i, 0)
+		require.Equal(t, step.want, fmt.Sprint(r.read(reader, 9)))
+	}
+	require.Len(t, r.matcher.sites, 1)
+	r.move(9, 9)
+	require.Equal(t, []string{"put 4 [a b c]"}, r.read(reader, 9))
+}
