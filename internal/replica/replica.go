@@ -157,16 +157,21 @@ func (r *Replica) Status() Status {
 // Close hands over the lead, if it has it, and stops.
 func (r *Replica) Close() error { return r.close() }
 
-// handoverWait bounds how long a stopping leader stays to help elect the next.
+// handoverWait bounds how long a stopping node stays to finish a seat's move, or to help elect the next leader.
 const handoverWait = 500 * time.Millisecond
 
 func (r *Replica) shutDown() error {
+	r.await(func(s Status) bool { return !s.Moving || !s.Voter })
 	if s := r.Status(); s.IsLeader && len(s.Peers) > 1 {
 		r.current.Load().with(func(c *core.Core) { c.Resign("the node is stopping") })
-		for deadline := now() + handoverWait; now() < deadline && r.Status().Leader == ""; {
-			time.Sleep(5 * time.Millisecond)
-		}
+		r.await(func(s Status) bool { return s.Leader != "" })
 	}
 	close(r.closing)
 	return <-r.closed
+}
+
+func (r *Replica) await(done func(Status) bool) {
+	for deadline := now() + handoverWait; now() < deadline && !done(r.Status()); {
+		time.Sleep(5 * time.Millisecond)
+	}
 }

@@ -4,6 +4,8 @@ import (
 	"encoding/hex"
 	"slices"
 	"strings"
+
+	"github.com/airpact/airpact/internal/replica/ledger"
 )
 
 // Ready reports whether this node can serve and has a leader to write through.
@@ -13,7 +15,7 @@ func (c *Core) Ready() bool { return c.Available() && c.leaderAlive() }
 func (c *Core) Status() Status {
 	k := &c.checkpoint
 	s := Status{
-		Ready: c.Ready(), Voter: c.counts(), IsLeader: c.leading(), Term: c.term,
+		Ready: c.Ready(), Voter: c.counts() && !c.incoming(), Moving: c.seatsMoving(), IsLeader: c.leading(), Term: c.term,
 		Commit: c.commit, Applied: c.view.Applied.Index, Waiting: c.waiting(), Alarms: slices.Clone(c.alarms),
 	}
 	if c.leaderAlive() {
@@ -41,6 +43,12 @@ func (c *Core) Status() Status {
 		s.Peers = append(s.Peers, row)
 	}
 	return s
+}
+
+// incoming reports whether this node's seat is so new that the old seats still decide too.
+func (c *Core) incoming() bool {
+	outgoing := c.view.Seats.Outgoing
+	return len(outgoing) > 0 && !slices.ContainsFunc(outgoing, func(s ledger.Seat) bool { return s.Member == c.member })
 }
 
 func (c *Core) waiting() string {

@@ -240,10 +240,11 @@ func (c *Core) adjustPatience() {
 	}
 }
 
-// hasQuorum reports whether a majority hears this node, answers it and can follow it.
+// hasQuorum reports whether a majority hears this node, answers it and can
+// follow it. A seat cannot if a key has changed that the election was signed with.
 func (c *Core) hasQuorum() bool {
 	return c.quorum(ledger.Majority, 1, func(p *peer) uint64 {
-		if c.now-p.echoAt < 2*c.patientTimeout() && p.status.Term <= c.term {
+		if c.now-p.echoAt < 2*c.patientTimeout() && p.status.Term <= c.term && p.status.LeaderTerm == c.term {
 			return 1
 		}
 		return 0

@@ -235,3 +235,23 @@ func TestEntriesThatASnapshotReplacesAreNotFedAsCommitted(t *testing.T) {
 	clear(w.cut)
 	w.requireWhole()
 }
+
+func TestALeaderWhoseElectionNoLongerVerifiesIsElectedAgain(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 2, nodes: 1, roundTrip: time.Millisecond})
+	w.run(time.Second)
+	n := w.followers()[0]
+	w.rotate(n, n)
+	require.True(t, w.runUntil(time.Second, func() bool { return n.saved.Version == 2 }))
+	w.equip()
+	w.requireWhole()
+}
+
+func TestAnySeatMayStopOnceAReturnedOneIsAVoter(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 3, nodes: 1, roundTrip: 30 * time.Millisecond})
+	leader, returning := w.leader(), w.followers()[0]
+	returning.wipe()
+	returning.start()
+	require.True(t, w.runUntil(5*time.Second, func() bool { return returning.status().Voter }))
+	leader.crash(false)
+	w.requireProgress(5*time.Second, w.all)
+}
