@@ -19,6 +19,8 @@ type Ledger struct {
 	roster   atomic.Pointer[Roster]
 
 	former []*Roster // the last few before roster
+	// unsure counts down the checkpoints after a snapshot, which hides the rosters before it.
+	unsure int
 
 	applied  Point
 	seats    *Seats
@@ -44,7 +46,7 @@ type Outcome struct {
 	Checkpoint, Previous *wire.Certificate
 	// Forged says that the entry was malformed or lacked a valid signature, and was skipped.
 	Forged bool
-	// Lapsed adds that it was well signed under a recent roster, as is one that
+	// Lapsed adds that it may have been well signed under a recent roster, as is one that
 	// is on its way while a key is replaced or a node retired.
 	Lapsed bool
 }
@@ -117,6 +119,7 @@ func (l *Ledger) Apply(e *Entry) Outcome {
 	case p.party != "":
 		l.applyBatch(p, &o)
 	case p.payload.Batch == nil && p.payload.Checkpoint != nil:
+		l.unsure = max(l.unsure-1, 0)
 		o.Checkpoint, o.Previous = l.statement(), p.payload.Checkpoint.Previous
 	default:
 		o.Forged = len(e.Data) > 0
@@ -125,7 +128,11 @@ func (l *Ledger) Apply(e *Entry) Outcome {
 	return o
 }
 
-const keptRosters = 4
+const (
+	keptRosters = 4
+	// unsureCheckpoints outlasts the time for which a batch is offered to leaders.
+	unsureCheckpoints = 8
+)
 
 func (l *Ledger) updateRoster() {
 	if old := l.roster.Swap(l.rosterOf()); old != l.roster.Load() {
@@ -141,7 +148,7 @@ func (l *Ledger) lapsed(e *Entry, b *wire.Batch) bool {
 		c := ClaimIn(e)
 		node, signature, statement = c.GetNode(), c.GetSignature(), func() Statement { return l.notary.Claim(c) }
 	}
-	if l.notary.Trusted {
+	if l.notary.Trusted || l.unsure > 0 {
 		return node != ""
 	}
 	_, present := l.roster.Load().Find(node)

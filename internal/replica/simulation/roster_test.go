@@ -241,14 +241,15 @@ func TestALeaderWhoseElectionNoLongerVerifiesIsElectedAgain(t *testing.T) {
 	w.run(time.Second)
 	n := w.followers()[0]
 	w.rotate(n, n)
-	require.True(t, w.runUntil(time.Second, func() bool { return n.saved.Version == 2 }))
+	require.True(t, w.runUntil(time.Second, func() bool { return n.saved.Version == 2 && w.leader().saved.Version == 2 }))
 	w.equip()
 	w.requireWhole()
 }
 
 func TestAnySeatMayStopOnceAReturnedOneIsAVoter(t *testing.T) {
-	w := newPool(t, 1, shape{parties: 3, nodes: 1, roundTrip: 30 * time.Millisecond})
+	w := newPool(t, 1, shape{parties: 3, nodes: 1, roundTrip: time.Millisecond, trusted: true})
 	leader, returning := w.leader(), w.followers()[0]
+	w.followers()[1].slowBy = 40 * time.Millisecond
 	returning.wipe()
 	returning.start()
 	require.True(t, w.runUntil(5*time.Second, func() bool { return returning.status().Voter }))
