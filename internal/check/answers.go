@@ -98,7 +98,8 @@ func (w *worker) judgeDetails(f *flight, read *call) {
 	}
 	for _, c := range puts {
 		acknowledged := slices.ContainsFunc(puts, func(o *call) bool {
-			return o.success() && o.Done < read.Sent && o.Ask.same(c.Ask) && !f.replacedBetween(o, c)
+			return o.success() && o.Done < read.Sent && o.Ask.same(c.Ask) &&
+				(o.Got.Token == read.Got.Token || !f.replacedBetween(o, c))
 		})
 		if read.Got.Details == c.Ask.Details || read.Got.Details == 0 && !acknowledged {
 			return
@@ -107,12 +108,13 @@ func (w *worker) judgeDetails(f *flight, read *call) {
 	w.broke(Details, "lost or wrong details came with %v of %v", read, f.later(read.Done))
 }
 
-// replacedBetween reports whether another plan was acknowledged between two
-// requests for the same one. The second then makes a new version, whose details
-// the first one's acknowledgement does not cover.
+// replacedBetween reports whether an answer showed another plan in force between
+// two requests for the same one. The second can then make a new version, whose
+// details the first one's acknowledgement does not cover, unless it only repeats the first.
 func (f *flight) replacedBetween(first, second *call) bool {
-	return slices.ContainsFunc(f.puts(), func(c *call) bool {
-		return c.success() && !c.Ask.same(first.Ask) && first.Done < c.Sent && c.Done < second.Sent
+	return second.IfMatch != "" && second.IfMatch != first.IfMatch && slices.ContainsFunc(f.calls, func(c *call) bool {
+		return c.Got != nil && first.Done < c.Done && c.Done < second.Sent && (first.Done < c.Sent || c.IfMatch == first.Got.Token) &&
+			(!first.Ask.grants(c.Got) || c.Ask != nil && !c.Ask.same(first.Ask))
 	})
 }
 

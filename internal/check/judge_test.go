@@ -210,6 +210,33 @@ var faults = []struct {
 		s.put(first.with(func(t *trip) { t.token = "again" }), a2.token, pick(s, timedOut, ok))
 		s.get(a.with(func(t *trip) { t.token = "again" }), ok)
 	}},
+	{"a plan is gone back to from one that only a read showed", Details, func(s *script) {
+		first := a.with(func(t *trip) { t.details = "blood" })
+		s.file(first)
+		s.put(a2, a.token, timedOut)
+		s.get(a2, ok)
+		s.put(first.with(func(t *trip) { t.token = "again" }), a2.token, pick(s, timedOut, ok))
+		s.get(a.with(func(t *trip) { t.token = "again" }), ok)
+	}},
+	{"an unanswered return excuses the version that was acknowledged", Details, func(s *script) {
+		first := a.with(func(t *trip) { t.details = "blood" })
+		s.file(first)
+		read := Exchange{Caller: caller("a"), Method: "GET", Path: "/v1/flights/a", Status: ok, Sent: time.Now()}
+		s.put(a2, a.token, ok)
+		s.put(first, a2.token, timedOut)
+		read.Done, read.Answer = time.Now(), encode(s.flight(pick(s, first, a)))
+		s.Record(read)
+	}},
+	{"a late repeat, which cannot land, excuses lost details", Details, func(s *script) {
+		first := a.with(func(t *trip) { t.details = "blood" })
+		s.file(first)
+		read := Exchange{Caller: caller("a"), Method: "GET", Path: "/v1/flights/a", Status: ok, Sent: time.Now()}
+		s.activate(first, ok)
+		s.put(a2.with(func(t *trip) { t.state = stateActivated }), a.activated().token, ok)
+		s.put(first, "", timedOut)
+		read.Done, read.Answer = time.Now(), encode(s.flight(pick(s, first, a).activated()))
+		s.Record(read)
+	}},
 	{"an old plan's details come back", Details, func(s *script) {
 		s.file(a.with(func(t *trip) { t.details = "old" }))
 		s.put(a2.with(func(t *trip) { t.details = "new" }), a.token, ok)
