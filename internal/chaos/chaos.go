@@ -62,7 +62,9 @@ type Result struct {
 	// Hiccup is the longest time for which the machine did not run the clients.
 	Hiccup Stall
 	Check  *check.Report
-	// Failures are what went wrong beside wrong answers: a crash, a slow answer, no progress.
+	// ObstacleAnswers counts the answers about restrictions, hazards and closures that were judged.
+	ObstacleAnswers int
+	// Failures are what went wrong outside the history: a missed obstacle, a crash, a slow answer, no progress.
 	Failures []string
 	// Kept is the folder with the nodes' disks and logs, if it was kept.
 	Kept string
@@ -72,7 +74,7 @@ type Result struct {
 func (r *Result) OK() bool { return len(r.Failures) == 0 && r.Check.OK() }
 
 func (r *Result) String() string {
-	lines := append([]string{r.Check.String()}, r.Failures...)
+	lines := append([]string{r.Check.String(), fmt.Sprintf("judged %d answers about restrictions, hazards and closures", r.ObstacleAnswers)}, r.Failures...)
 	lines = append(lines, "longest stall with a majority: "+r.Stall.String())
 	if r.Recovery.Length > 0 {
 		lines = append(lines, "longest wait once a majority was back: "+r.Recovery.String())
@@ -213,6 +215,9 @@ func (r *run) underLoad(ctx context.Context, described []client.PoolProvider, s 
 	if r.cluster == nil {
 		pause(ctx, r.Duration)
 	} else {
+		if len(r.providers) > 1 {
+			traffic.Go(func() { s.obstruct(ctx, stop, r.journal) })
+		}
 		r.cluster.torment(ctx, kinds, time.Now().Add(r.Duration))
 	}
 	return nil

@@ -41,6 +41,8 @@ type journal struct {
 	down       []check.Outage // by provider
 	cleared    []time.Time
 	slow       []client.Attempt // longer than refusalLimit; Node is a name
+
+	obstacleAnswers int
 }
 
 // Stall is a time in which no flight was cleared anywhere.
@@ -164,7 +166,7 @@ func (j *journal) judgeWaits() {
 // result may be called once the load has ended.
 func (j *journal) result(seed uint64) *Result {
 	j.judgeWaits()
-	r := &Result{Seed: seed, Faults: len(j.faults), Failures: j.failures, Hiccup: j.hiccup}
+	r := &Result{Seed: seed, Faults: len(j.faults), Failures: j.failures, Hiccup: j.hiccup, ObstacleAnswers: j.obstacleAnswers}
 	for kind, count := range j.counts {
 		if count > failuresPerKind {
 			r.Failures = append(r.Failures, fmt.Sprintf("%s: %d times in all", kind, count))

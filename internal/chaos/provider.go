@@ -16,7 +16,9 @@ import (
 type provider struct {
 	client.PoolProvider
 	operator, emergency, own *client.Client
-	connections              *http.Transport
+	// unrecorded repeats a call until it has a verdict, and stays out of the history.
+	unrecorded  *client.Client
+	connections *http.Transport
 }
 
 func connect(described client.PoolProvider, recorder *check.Recorder, j *journal) (*provider, error) {
@@ -51,7 +53,8 @@ func connect(described client.PoolProvider, recorder *check.Recorder, j *journal
 		return nil, err
 	}
 	p.emergency, p.own = p.operator.WithToken(credentials.Emergency), p.operator.WithToken(credentials.Provider)
-	return p, nil
+	p.unrecorded, err = client.New(client.Config{URLs: described.URLs(), Token: credentials.Provider, Transport: p.connections})
+	return p, err
 }
 
 func (p *provider) as(operator string) *client.Client {

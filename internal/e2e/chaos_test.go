@@ -21,6 +21,6 @@ func TestChaos(t *testing.T) {
 		})
 		require.NoError(t, err)
 		require.True(t, result.OK(), "%v", result)
-		require.Positive(t, min(result.Faults, result.Check.Refusals, result.Check.Reads, result.Check.Queries, result.Check.Events), "%v", result)
+		require.Positive(t, min(result.Faults, result.Check.Refusals, result.Check.Reads, result.Check.Queries, result.Check.Events, result.ObstacleAnswers), "%v", result)
 	}
 }

@@ -1,0 +1,195 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/airpact/airpact/client"
+)
+
+const (
+	looksPerObstacle = 4
+	lookEvery        = 250 * time.Millisecond
+	// Restrictions and hazards are this far south of the street, where no recorded request looks.
+	awayDegrees = 3
+	// Closures are this far ahead, later than any recorded flight.
+	closureAhead = 29 * 24 * time.Hour
+)
+
+// obstacle is a restriction, a hazard or a region's closure. The checker does
+// not follow these, so each kind is raised and lifted in a sequence of its own,
+// outside the history. Between the two verdicts every answer is known.
+type obstacle struct {
+	kind        string
+	raise, lift func(context.Context) error
+	// barred is a volume that only this obstacle blocks.
+	barred client.Volume
+	// region is set for a closure, which no query shows and which flags nothing.
+	region string
+}
+
+// obstruct raises and lifts obstacles until stop is closed. It replaces the
+// first provider's terms, so it is only for a pool that the run owns.
+func (s *street) obstruct(ctx context.Context, stop <-chan struct{}, j *journal) {
+	var lanes sync.WaitGroup
+	defer lanes.Wait()
+	for _, draw := range []func(int) obstacle{s.restriction, s.hazard, s.closure} {
+		lanes.Go(func() {
+			for n := 0; ; n++ {
+				select {
+				case <-stop:
+					return
+				case <-time.After(lookEvery):
+				}
+				o := draw(n)
+				judged, err := o.try(ctx, s.providers[1+rand.IntN(len(s.providers)-1)].unrecorded)
+				if err != nil {
+					j.fail(o.kind, "by %s: %v", time.Now().UTC().Format(timeLayout), err)
+				}
+				j.locked(func() { j.obstacleAnswers += judged })
+			}
+		})
+	}
+}
+
+// away is a volume that begins now, in a lane, at an altitude that no recent round has used.
+func (s *street) away(lane float64, round int) client.Volume {
+	polygon, floor, now := s.box(lane, lane+0.5), 10*float64(round%500), time.Now().Truncate(time.Second)
+	for i := range polygon {
+		polygon[i][1] -= awayDegrees
+	}
+	return client.Volume{Polygon: polygon, FloorM: floor, CeilingM: floor + 10, Start: now, End: now.Add(5 * time.Minute)}
+}
+
+func (s *street) restriction(round int) obstacle {
+	authority, id, barred := s.providers[0].unrecorded, uuid.NewString(), s.away(0, round)
+	return obstacle{
+		kind: "restriction", barred: barred,
+		raise: func(ctx context.Context) error {
+			_, err := authority.PutRestriction(ctx, id, "", client.RestrictionRequest{Volumes: []client.Volume{barred}})
+			return err
+		},
+		lift: func(ctx context.Context) error { return authority.DeleteRestriction(ctx, id) },
+	}
+}
+
+func (s *street) hazard(round int) obstacle {
+	home, id, barred := s.providers[round%len(s.providers)].unrecorded, uuid.NewString(), s.away(1, round)
+	return obstacle{
+		kind: "hazard", barred: barred,
+		raise: func(ctx context.Context) error {
+			if _, err := home.File(ctx, id, planOf(s.away(2, round))); err != nil {
+				return err
+			}
+			if _, err := home.Activate(ctx, id); err != nil {
+				return err
+			}
+			_, err := home.Declare(ctx, id, client.Declaration{State: "nonconforming", Volumes: []client.Volume{barred}})
+			return err
+		},
+		lift: func(ctx context.Context) error { _, err := home.End(ctx, id); return err },
+	}
+}
+
+func (s *street) closure(round int) obstacle {
+	p, start := s.providers[0], time.Now().Add(closureAhead+time.Duration(round)*time.Second).Truncate(time.Second)
+	barred := client.Volume{Polygon: s.box(0, streetCells), FloorM: streetFloorM, CeilingM: probeFloorM, Start: start, End: start.Add(time.Second)}
+	set := func(closures ...client.Closure) func(context.Context) error {
+		return func(ctx context.Context) error {
+			_, err := p.unrecorded.PutTerms(ctx, append([]client.Closure{}, closures...))
+			return err
+		}
+	}
+	return obstacle{
+		kind: "closure", barred: barred, region: p.ID,
+		raise: set(client.Closure{Start: barred.Start, End: barred.End, BelowPriority: 1}), lift: set(),
+	}
+}
+
+func planOf(v client.Volume) client.FlightRequest {
+	return client.FlightRequest{Volumes: []client.Volume{v}}
+}
+
+// try raises the obstacle, looks for it at a rival, lifts it and looks again.
+// It returns how many answers it judged, and the first that was wrong.
+func (o obstacle) try(ctx context.Context, rival *client.Client) (judged int, wrong error) {
+	look := func(standing bool, views ...view) {
+		for _, v := range views {
+			shown, err := v.shows(ctx)
+			if !answered(err) || wrong != nil {
+				continue
+			}
+			if judged++; err != nil {
+				wrong = fmt.Errorf("%s was rejected: %w", v.name, err)
+			} else if shown != standing {
+				wrong = fmt.Errorf("%s showed it: %t; it stood: %t", v.name, shown, standing)
+			}
+		}
+	}
+	views, filing, leave := o.views(ctx, rival)
+	defer leave()
+	if err := o.raise(ctx); err == nil {
+		for range looksPerObstacle {
+			look(true, append(slices.Clone(views), filing)...)
+			pause(ctx, lookEvery)
+		}
+	} else if answered(err) {
+		wrong = fmt.Errorf("it could not be raised: %w", err)
+	}
+	if o.lift(ctx) == nil {
+		look(false, views...)
+	}
+	return judged, wrong
+}
+
+// view is a request whose answer shows whether an obstacle stands.
+type view struct {
+	name  string
+	shows func(context.Context) (bool, error)
+}
+
+// views returns the reads that must show the obstacle, and the filing that it must refuse.
+// For the flags, it files a flight in the upper half of the barred volume, which leave cancels.
+func (o obstacle) views(ctx context.Context, c *client.Client) (reads []view, filing view, leave func()) {
+	lower, upper := o.barred, o.barred
+	lower.CeilingM = (lower.FloorM + lower.CeilingM) / 2
+	upper.FloorM = lower.CeilingM
+	among := func(list []client.Reservation) bool {
+		return slices.ContainsFunc(list, func(r client.Reservation) bool { return r.Kind == o.kind })
+	}
+	blocks := func(found *client.Obstacles) bool {
+		return found != nil && (among(found.Conflicts) || slices.Contains(found.ClosedRegions, o.region))
+	}
+	filing = view{"a filing", func(ctx context.Context) (bool, error) {
+		_, err := c.File(ctx, uuid.NewString(), planOf(lower))
+		if refusal := client.Refusal(err); refusal != nil {
+			return blocks(refusal), nil
+		}
+		return false, err
+	}}
+	reads = []view{{"a dry run", func(ctx context.Context) (bool, error) {
+		found, err := c.Check(ctx, planOf(lower))
+		return blocks(found), err
+	}}}
+	if o.region != "" {
+		return reads, filing, func() {}
+	}
+	reads = append(reads, view{"a query", func(ctx context.Context) (bool, error) {
+		found, err := c.Query(ctx, client.Area{Polygon: lower.Polygon, FloorM: &lower.FloorM, CeilingM: &lower.CeilingM})
+		return err == nil && among(found.Reservations), err
+	}})
+	id := uuid.NewString()
+	if _, err := c.File(ctx, id, planOf(upper)); err == nil {
+		reads = append(reads, view{"a flight's flags", func(ctx context.Context) (bool, error) {
+			f, err := c.Flight(ctx, id)
+			return err == nil && slices.ContainsFunc(f.Flags, func(flag client.Flag) bool { return flag.Reason == o.kind }), err
+		}})
+	}
+	return reads, filing, func() { _, _ = c.Cancel(ctx, id) }
+}
