@@ -101,7 +101,9 @@ func (c *Core) setLeader(proof *wire.Election, leader *peer) {
 	e.awaited, e.campaignAt = 0, max(e.campaignAt, c.now+2*c.timing.trip)
 	c.Logger.Info("new leader", "leader", proof.Node, "term", proof.Term)
 	c.oweEveryone()
-	c.intake.reset()
+	if c.intake.reset(); c.log.last().Term >= proof.Term {
+		c.intake.blindAt = c.now
+	}
 	c.proposer.resend = true
 }
 

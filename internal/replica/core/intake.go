@@ -21,6 +21,8 @@ type intake struct {
 	landed  [3]map[uint64]bool
 	agedAt  time.Duration
 	watches []watch // at most one for each party
+	// blindAt is when this node last missed entries that the leader remembers.
+	blindAt time.Duration
 }
 
 var fingerprintSeed = maphash.MakeSeed()
@@ -61,6 +63,7 @@ func (c *Core) noteLanded(entries []*ledger.Entry) {
 			}
 		}
 		if c.member == 0 && !own {
+			in.blindAt = c.now
 			continue
 		}
 		sum := fingerprint(e.Data)

@@ -45,7 +45,9 @@ func (c *Core) onRelays(from *peer, batches [][]byte) {
 
 func (c *Core) beatWatches() {
 	in, leader := &c.intake, c.election.leader
-	if !c.led() || c.leading() || c.backlogged() || c.follower.source != nil {
+	// The leader rightly ignores a copy of a batch that landed while this node was not looking.
+	blind := c.now-in.blindAt < commandLife+c.timing.timeout
+	if !c.led() || c.leading() || c.backlogged() || c.follower.source != nil || blind {
 		in.watches = nil
 	}
 	for i := range in.watches {

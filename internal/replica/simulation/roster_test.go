@@ -78,6 +78,7 @@ func TestANodeThatMissedAKeyChangeCanCheckASnapshot(t *testing.T) {
 	away.start()
 	w.requireWhole()
 	require.Positive(t, w.judge.installs)
+	require.Empty(t, w.judge.alarms)
 }
 
 func TestASeatAcceptsALeaderThatItLearnsOfLate(t *testing.T) {
@@ -255,4 +256,47 @@ func TestAnySeatMayStopOnceAReturnedOneIsAVoter(t *testing.T) {
 	require.True(t, w.runUntil(5*time.Second, func() bool { return returning.status().Voter }))
 	leader.crash(false)
 	w.requireProgress(5*time.Second, w.all)
+}
+
+func TestTwoSeatsOfABookElectALeaderWhileInOneParty(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 3, nodes: 1, roundTrip: time.Millisecond, trusted: true})
+	next := w.newest.Clone()
+	next.Version++
+	next.Providers[0].Nodes, next.Providers[1].Nodes = nil, slices.Concat(next.Providers[0].Nodes, next.Providers[1].Nodes)
+	w.rosterOf(next)
+	w.all[0].quiet = true
+	w.run(100 * time.Millisecond)
+	w.amend(w.all[1], func(*charter.Charter) {})
+	w.run(time.Second)
+	w.all[2].crash(false)
+	for _, n := range w.all[:2] {
+		n.crash(false)
+		n.start()
+	}
+	w.requireProgress(5*time.Second, w.all[1:2])
+}
+
+func TestASeatThatMissedABatchDoesNotBlameTheLeaderForIgnoringACopy(t *testing.T) {
+	for name, leave := range map[string]func(*node){"restarted": func(n *node) { n.crash(false) }, "wiped": (*node).wipe} {
+		t.Run(name, func(t *testing.T) {
+			w := newPool(t, 1, shape{parties: 3, nodes: 1, roundTrip: time.Millisecond})
+			sender, watcher := w.followers()[0], w.followers()[1]
+			var batch []byte
+			w.leader().hears = func(from *node, env *wire.Envelope) bool {
+				if from == sender && len(env.Proposals) > 0 && batch == nil {
+					batch = env.Proposals[0]
+				}
+				return true
+			}
+			sender.write()
+			w.run(100 * time.Millisecond)
+			leave(watcher)
+			watcher.start()
+			w.run(500 * time.Millisecond)
+			require.True(t, watcher.status().Voter)
+			w.send(sender, watcher, &wire.Envelope{Version: wire.Version, Relays: [][]byte{batch}})
+			w.run(3 * time.Second)
+			require.Empty(t, w.judge.alarms)
+		})
+	}
 }
