@@ -43,6 +43,17 @@ func (h *Host) SendSnapshot(w io.Writer) (err error) {
 	return chunks.Close()
 }
 
+// signed reports whether a majority signed a snapshot. One party without a seat
+// in it is not counted, or an admission would void every snapshot until the
+// newcomer had signed one, and it needs one to get its seat.
+func (h *Host) signed(r *ledger.Roster, head *wire.Snapshot) bool {
+	parties, cert := len(r.Parties), head.GetCertificate()
+	if len(head.GetLedger().GetSeats()) < parties {
+		parties--
+	}
+	return len(h.Notary.Signers(r, h.Notary.Checkpoint(cert), cert.GetSignatures())) >= ledger.Majority(parties)
+}
+
 // Install checks a streamed snapshot, restores the machine from it and saves it.
 func (h *Host) Install(stream io.Reader, f core.Fetch) (*ledger.View, error) {
 	r := bufio.NewReaderSize(io.LimitReader(stream, maxSnapshotBytes), 256<<10)
@@ -56,7 +67,7 @@ func (h *Host) Install(stream io.Reader, f core.Fetch) (*ledger.View, error) {
 		return nil, ledger.ErrSnapshotFormat
 	case cert.GetPoint().GetIndex() <= f.After:
 		return nil, errors.New("the snapshot is no newer than this node's log")
-	case f.Signers != nil && !h.Notary.Certified(f.Signers, cert):
+	case f.Signers != nil && !h.signed(f.Signers, &head):
 		return nil, core.ErrUnsigned
 	}
 	body := &watchedReader{Reader: httputil.NewChunkedReader(r)}

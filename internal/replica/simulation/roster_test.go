@@ -68,15 +68,28 @@ func TestAMajorityOfSeatsServesWhileANewcomerHasNone(t *testing.T) {
 	w.requireProgress(time.Second, w.all[:3])
 }
 
+func TestAWipedSeatAndANewcomerBothJoinAPoolOfThree(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 3, nodes: 1, roundTrip: time.Millisecond})
+	wiped := w.followers()[0]
+	wiped.wipe()
+	w.compacting()
+	w.admit(w.leader(), "d")
+	w.run(100 * time.Millisecond)
+	wiped.saved = w.newest
+	wiped.start()
+	w.requireWhole()
+}
+
 func TestANodeThatMissedAKeyChangeCanCheckASnapshot(t *testing.T) {
 	w := newPool(t, 1, shape{parties: 5, nodes: 1, roundTrip: time.Millisecond})
 	away, rotated := w.followers()[0], w.followers()[1]
 	away.crash(false)
-	w.followers()[1].slowBy = 20 * time.Millisecond // so the new key is among the first three to sign
+	slow := w.followers()[1] // so that the new key is among the first three to sign
+	slow.slowBy, w.cut[[2]*node{slow, away}] = 20*time.Millisecond, true
 	w.rotate(w.leader(), rotated)
 	w.compacting()
 	away.start()
-	w.requireWhole()
+	w.requireProgress(5*time.Second, w.all)
 	require.Positive(t, w.judge.installs)
 	require.Empty(t, w.judge.alarms)
 }
