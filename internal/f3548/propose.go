@@ -11,6 +11,7 @@ import (
 	"github.com/airpact/airpact/internal/f3548/registry"
 	"github.com/airpact/airpact/internal/f3548/wire"
 	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/replica"
 )
 
@@ -57,7 +58,7 @@ func (s *Server) propose(ctx context.Context, command *wire.Command, class repli
 	// The basis comes before the look at the deadline. A node that was paused in
 	// between would otherwise take a basis that is past its client's retry.
 	command.Basis = s.Registry.Index().Seq()
-	if deadline, _ := ctx.Deadline(); ctx.Err() != nil || time.Until(deadline) <= 0 {
+	if provider.Expired(ctx) {
 		return nil, replica.ErrNoMajority
 	}
 	pending, err := s.Log.Submit(registry.Encode(command), class)

@@ -47,7 +47,7 @@ func (p *Provider) propose(ctx context.Context, class replica.Class, build attem
 	if last != nil {
 		basis = max(basis, last.Seq)
 	}
-	if expired(ctx) {
+	if Expired(ctx) {
 		return nil, unavailable(thePool, ctx.Err())
 	}
 	command, err := build(basis, last)
@@ -99,9 +99,9 @@ func passingOrMissed(v *index.Verdict) bool {
 	return passing(v) || v.Outcome == index.Refused && len(v.Conflicts) == 0 && len(v.ClosedRegions) == 0 && !v.WindowFull
 }
 
-// expired reads the clock as well, because a context's timer may not have run
-// yet in a process that has just been resumed.
-func expired(ctx context.Context) bool {
+// Expired reports whether a request's client has gone. It reads the clock as well,
+// because a context's timer may not have run yet in a process that has just been resumed.
+func Expired(ctx context.Context) bool {
 	deadline, ok := ctx.Deadline()
 	hungUp, _ := ctx.Value(hangUpKey{}).(func() bool)
 	return ctx.Err() != nil || ok && time.Until(deadline) <= 0 || hungUp != nil && hungUp()
