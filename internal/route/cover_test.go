@@ -79,7 +79,7 @@ func TestVolumesAreTight(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 10, plan.Len())
 	for i, v := range plan.Volumes() {
-		require.InEpsilon(t, 659.3*60/1e6, plan.AreaKm2(i), 0.02)
+		require.InEpsilon(t, 659.3*60/1e6, plan.AreaKm2(i), 0.012)
 		require.InDelta(t, 90+10*i, v.FloorM, 0.11)
 		require.InDelta(t, 120+10*i, v.CeilingM, 0.11)
 		require.InDelta(t, after(float64(30*i-30)), v.Start, 1e6)
