@@ -377,7 +377,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: deleteSubscription
-      summary: Remove a subscription
+      summary: Remove a subscription, if there is one
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}

@@ -191,7 +191,9 @@ func TestSubscriptionsExpireUnlessRenewed(t *testing.T) {
 	require.ErrorIs(t, err, ErrNotFound)
 
 	reader.Close()
-	require.ErrorIs(t, r.Delete(t.Context(), "bob", "kept"), ErrNotFound)
+	require.NoError(t, r.Delete(t.Context(), "bob", "kept"))
+	_, missing := r.Get(t.Context(), "ann", "kept")
+	require.NoError(t, missing, "one operator cannot delete another's")
 	require.NoError(t, r.Delete(t.Context(), "ann", "kept"))
 	require.NoError(t, r.dispatch(t.Context()))
 	require.Empty(t, r.operators)
@@ -333,4 +335,19 @@ func TestSubscriptionsToOneAreaComeAndGoSeparately(t *testing.T) {
 	require.Len(t, r.matcher.sites, 1)
 	r.move(9, 9)
 	require.Equal(t, []string{"put 4 [a b c]"}, r.read(reader, 9))
+}
+
+type cutOff struct{ Log }
+
+func (cutOff) Available() error { return replica.ErrNoMajority }
+
+func TestSubscriptionsDoNotChangeWithoutThePool(t *testing.T) {
+	r := newRig(t, 0)
+	r.subscribe("ann", "a", 0, 0)
+	kept, err := r.Get(t.Context(), "ann", "a")
+	require.NoError(t, err)
+	r.config.Index = cutOff{r.config.Index}
+	_, _, err = r.Put(t.Context(), "ann", "b", kept.Area, time.Hour)
+	require.ErrorIs(t, err, replica.ErrNoMajority)
+	require.ErrorIs(t, r.Delete(t.Context(), "ann", "a"), replica.ErrNoMajority)
 }

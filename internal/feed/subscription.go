@@ -73,6 +73,9 @@ func decode(key string, value []byte) (*Subscription, error) {
 // Put creates, changes or renews a subscription. From its return on, every
 // stream at every node of the provider takes it into account.
 func (f *Feed) Put(ctx context.Context, operator, id string, area *geo.Plan, lifetime time.Duration) (s *Subscription, created bool, err error) {
+	if err := f.config.Index.Available(); err != nil {
+		return nil, false, err
+	}
 	// Pool time lags in a new pool and after a stop, and would then leap past the
 	// expiry. The later of the two clocks can only make a subscription last longer.
 	now := max(f.config.Now(), f.config.Clock().UnixMicro())
@@ -98,14 +101,12 @@ func (f *Feed) Put(ctx context.Context, operator, id string, area *geo.Plan, lif
 	return nil, false, err
 }
 
-// Delete removes a subscription.
+// Delete removes a subscription, if there is one, so a repeat succeeds too.
 func (f *Feed) Delete(ctx context.Context, operator, id string) error {
-	key := keyOf(operator, id)
-	err := f.config.Book.Do(ctx, book.Txn{Conditions: []book.Condition{book.Present(key)}, Deletes: []string{key}})
-	if errors.Is(err, book.ErrCondition) {
-		return ErrNotFound
+	if err := f.config.Index.Available(); err != nil {
+		return err
 	}
-	return err
+	return f.config.Book.Do(ctx, book.Txn{Deletes: []string{keyOf(operator, id)}})
 }
 
 // Get returns a subscription.
