@@ -30,3 +30,15 @@ A busy node sends a byte through a pipe, and times how long its own poller takes
 The cost that remains is the refusals themselves: the pool clears about 60% of its capacity while it turns away four plans in five. The p99 of a cancellation is still over a second.
 
 On two cores in all (load average 190), the test fails for another reason: the generator falls seconds behind, so that even a 429 shows a wait of 7.9 s, and 3 cancellations in 200 got no answer. It measures nothing there, and skips below four cores.
+
+## Not settled
+
+On a later build (acd55ae), with a load average of 90 to 135 and the nodes' core not reserved, the test fails.
+
+| Design | Capacity a second | Cancellations served, of 200 | Their p50 | Plans with 503 or 504 | 429 p50 |
+|---|---|---|---|---|---|
+| As above | 1,839 | 195 | 1,759 ms | 1,309 | 19 ms |
+| The lane also counts the backlog's refusals, and stays congested while it refuses | 1,402 | 198 | 951 ms | 154 | 8 ms |
+| The same again | 1,754 | 192 | 922 ms | 1,002 | 11 ms |
+
+Refusals were quick, so the sockets' backlog was short and the wait was elsewhere: in the logs, the disk or the kernel's scheduler. We could not tell a regression from the busy machine. The second design did not pass either, and was not kept. Three of its runs at once starved their generators, and failed too. The test is unchanged, and `.ci/run overload` runs it; it is not among the default stages.
