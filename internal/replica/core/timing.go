@@ -32,7 +32,7 @@ type timing struct {
 }
 
 func newTiming(r *ledger.Roster, measured time.Duration) timing {
-	pace := time.Duration(max(len(r.Parties), 5)+5) * 100 * time.Microsecond
+	pace := time.Duration(max(len(r.Parties), 5)) * 200 * time.Microsecond
 	return timing{
 		trip:      max(r.RoundTrip, measured) + 10*time.Millisecond,
 		heartbeat: min(max(50*time.Millisecond, r.RoundTrip), 200*time.Millisecond),
