@@ -55,6 +55,7 @@ Exit with 1 if any answer is wrong or any request fails. Each scenario runs on t
 	flags.Float64Var(&f.config.Scale, "scale", 1, "the load, as a multiple of Larkmoor's peak")
 	flags.Uint64Var(&f.config.Seed, "seed", 0, "the seed of the traffic (default: a new one)")
 	flags.DurationVar(&f.config.Duration, "duration", time.Minute, "how long the timed load lasts")
+	flags.DurationVar(&f.config.WarmUp, "warm-up", sim.DefaultWarmUp, "how long the load runs before it is timed; thousands of TLS connections need longer")
 	flags.Float64Var(&f.config.WritesPerS, "writes", 0, "writes a second (default: 1,500 times the scale)")
 	flags.Float64Var(&f.config.QueriesPerS, "queries", 0, "queries a second (default: 20,000 times the scale)")
 	flags.IntVar(&f.config.Subscriptions, "subscriptions", 0, "standing subscriptions (default: 10,000 times the scale)")
@@ -115,7 +116,7 @@ func (f *benchFlags) run(cmd *cobra.Command, scenario string) error {
 func (f *benchFlags) resolve(cmd *cobra.Command, scenario string) (sim.Config, error) {
 	given := cmd.Flags().Changed
 	config := sim.NewConfig(scenario, f.config.Scale, f.config.Seed, f.config.Duration)
-	config.Progress = cmd.ErrOrStderr()
+	config.Progress, config.WarmUp = cmd.ErrOrStderr(), f.config.WarmUp
 	if !given("seed") {
 		config.Seed = rand.Uint64N(1e9)
 	}

@@ -72,7 +72,7 @@ func Bench(ctx context.Context, config Config, target Target) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	config.sayf("warming up for %v; the timed load starts at %s", warmUp, start.Add(warmUp).Format("15:04:05.000"))
+	config.sayf("warming up for %v; the timed load starts at %s", config.WarmUp, start.Add(config.WarmUp).Format("15:04:05.000"))
 	own := partResult{Measurement: l.run(ctx, start)}
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
@@ -124,7 +124,7 @@ func (l *Load) procsNeeded() int {
 	for _, s := range l.streams {
 		requests += len(s.due)
 	}
-	return 4 + requests/int((warmUp+l.config.Duration).Seconds())/requestsPerProcS + int(l.listeners.count.Load())/readersPerProc
+	return 4 + requests/int((l.config.WarmUp+l.config.Duration).Seconds())/requestsPerProcS + int(l.listeners.count.Load())/readersPerProc
 }
 
 func (l *Load) tidyOrSay(ctx context.Context, m *measurement) {

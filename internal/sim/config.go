@@ -13,14 +13,16 @@ import (
 	"github.com/airpact/airpact/internal/sim/traffic"
 )
 
-// warmUp is load that is sent and checked but not timed, while connections open.
-const warmUp = 3 * time.Second
+// DefaultWarmUp is enough for connections to open on one machine.
+const DefaultWarmUp = 3 * time.Second
 
 // Config describes the load of one run.
 type Config struct {
 	Scenario string        `json:"scenario"`
 	Seed     uint64        `json:"seed"`
 	Duration time.Duration `json:"-"`
+	// WarmUp is load that is sent and checked but not timed, while connections open.
+	WarmUp time.Duration `json:"-"`
 	// Scale sets the live volumes, the hubs and a scenario's own load.
 	Scale         float64 `json:"scale"`
 	WritesPerS    float64 `json:"writes_per_s"`
@@ -36,7 +38,7 @@ type Config struct {
 // NewConfig returns a scenario on top of scale times Larkmoor's peak, sent by one machine.
 func NewConfig(scenario string, scale float64, seed uint64, duration time.Duration) Config {
 	return Config{
-		Scenario: scenario, Seed: seed, Duration: duration, Scale: scale,
+		Scenario: scenario, Seed: seed, Duration: duration, WarmUp: DefaultWarmUp, Scale: scale,
 		WritesPerS: 1500 * scale, QueriesPerS: 20_000 * scale, Subscriptions: int(math.Round(10_000 * scale)),
 		Parts: 1, Progress: io.Discard,
 	}
@@ -51,6 +53,8 @@ func (c Config) validate() (Scenario, error) {
 		err = errors.New("the scale must be from 0.001 to 30")
 	case c.Duration < time.Second || c.Duration > traffic.Horizon:
 		err = fmt.Errorf("the duration must be from 1s to %v", traffic.Horizon)
+	case c.WarmUp < 0 || c.WarmUp > time.Minute:
+		err = errors.New("the warm-up must be from 0 to 1m")
 	case !(c.WritesPerS >= 0 && c.QueriesPerS >= 0) || c.Subscriptions < 0:
 		err = errors.New("writes, queries and subscriptions cannot be negative")
 	case c.Part < 0 || c.Part >= c.Parts:

@@ -28,7 +28,7 @@ func setUpRush(_ context.Context, l *Load) error {
 	var due []time.Duration
 	for at := min(rushEvery, l.config.Duration) / 2; at < l.config.Duration; at += rushEvery {
 		for range each {
-			due = append(due, warmUp+at)
+			due = append(due, l.config.WarmUp+at)
 		}
 	}
 	flights := l.newFlights(len(due))

@@ -89,7 +89,7 @@ func benchStandard(ctx context.Context, config Config, target Target) (*Result, 
 		return nil, err
 	}
 	procs, resumeCollector := runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), l.procsNeeded())), meter.PostponeCollection()
-	config.sayf("warming up for %v", warmUp)
+	config.sayf("warming up for %v", config.WarmUp)
 	m := l.run(ctx, time.Now())
 	resumeCollector()
 	if runtime.GOMAXPROCS(procs); ctx.Err() != nil {

@@ -128,7 +128,7 @@ func newLoad(ctx context.Context, config Config, t terms, providers []client.Poo
 
 // arrivals draws the due times of a stream that lasts the whole run.
 func (l *Load) arrivals(purpose string, perSecond float64) []time.Duration {
-	return meter.Arrivals(traffic.Rand(l.config.Seed, purpose, 0), perSecond, warmUp+l.config.Duration)
+	return meter.Arrivals(traffic.Rand(l.config.Seed, purpose, 0), perSecond, l.config.WarmUp+l.config.Duration)
 }
 
 func (l *Load) addStream(due []time.Duration, send func(context.Context, int, *sample) error) {
@@ -144,7 +144,7 @@ func (l *Load) newFlights(count int) []flight {
 // run sends every stream, from the given start of the warm-up.
 func (l *Load) run(ctx context.Context, start time.Time) *measurement {
 	m := &measurement{VolumesBefore: l.liveVolumes.Load()}
-	timed := start.Add(warmUp)
+	timed := start.Add(l.config.WarmUp)
 	var all sync.WaitGroup
 	for _, s := range l.streams {
 		all.Go(func() { l.fire(ctx, start, s) })
@@ -164,7 +164,7 @@ func (l *Load) run(ctx context.Context, start time.Time) *measurement {
 	m.VolumesAfter, m.Errors, m.Waits = l.liveVolumes.Load(), l.notes.firstErrors, l.notes.waits
 	for _, s := range l.streams {
 		for i := range s.samples {
-			if s.due[i] >= warmUp && s.samples[i].Class != unsent {
+			if s.due[i] >= l.config.WarmUp && s.samples[i].Class != unsent {
 				m.Samples = append(m.Samples, s.samples[i])
 			}
 		}
@@ -178,7 +178,7 @@ func (l *Load) run(ctx context.Context, start time.Time) *measurement {
 func (l *Load) fire(ctx context.Context, start time.Time, st *stream) {
 	meter.Fire(ctx, start, st.due, func(i int) {
 		s, due := &st.samples[i], start.Add(st.due[i])
-		s.DueMs, s.Late = int32((st.due[i] - warmUp).Milliseconds()), meter.WaitOf(time.Since(due))
+		s.DueMs, s.Late = int32((st.due[i] - l.config.WarmUp).Milliseconds()), meter.WaitOf(time.Since(due))
 		err := st.send(context.WithValue(ctx, sampleKey{}, s), i, s)
 		if s.Wait = meter.WaitOf(time.Since(due)); err != nil {
 			s.Wait = meter.Forever
