@@ -34,6 +34,9 @@ type recovery struct {
 	impatientAt time.Duration
 }
 
+// maxSeatNodes is more than two full sets of seats.
+const maxSeatNodes = 512
+
 func (r *recovery) restart() { r.asking, r.after, r.fence = nil, 0, 0 }
 
 func (c *Core) beatRecovery() {
@@ -78,9 +81,10 @@ func (c *Core) answered(name string) *peer {
 func (c *Core) advanceRecovery() {
 	r := &c.recovery
 	r.asking = nil
+	// A seat whose node is retired or unknown cannot answer, yet may hold the only copy.
 	add := func(nodes []string) {
-		for _, name := range nodes {
-			if c.peers.byName[name] != nil && !slices.Contains(r.asking, name) {
+		for _, name := range nodes[:min(len(nodes), maxSeatNodes)] {
+			if name != c.Notary.Node && !slices.Contains(r.asking, name) {
 				r.asking = append(r.asking, name)
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/airpact/airpact/internal/charter"
@@ -61,16 +62,49 @@ func (n *node) listedIn(c *charter.Charter) bool {
 }
 
 // administer also hands out the newest charter, as the manual says to: to a node
-// that has missed several changes, or to all if a change has left no leader.
+// that has missed several changes, or a change of key.
 func (w *world) administer() {
 	w.equip()
 	for _, n := range w.members() {
-		if missed := w.newest.Version - n.saved.Version; missed > 1 || (missed > 0 && w.leader() == nil) {
+		if w.newest.Version > n.saved.Version+1 || slices.ContainsFunc(w.members(), func(m *node) bool { return !n.pins(m, m.key) }) {
 			n.crash(false)
 			n.saved = w.newest
 		}
 		n.start()
 	}
+}
+
+// awaitsRetired reports whether a returning seat waits for a node that has left the charter.
+func (w *world) awaitsRetired() bool {
+	return w.leader() == nil && slices.ContainsFunc(w.members(), func(n *node) bool {
+		return slices.ContainsFunc(w.all, func(gone *node) bool {
+			return !gone.listedIn(w.newest) && strings.Contains(n.status().Waiting, " "+gone.name+",")
+		})
+	})
+}
+
+// mend does what the manual asks of an administrator once the faults are over.
+// It reports false if waiting for ever is the right answer: a seat's node has
+// left, and another's disk may have lost what only those two held.
+func (x *nemesis) mend() bool {
+	for seen := (*charter.Charter)(nil); seen != x.newest; { // a change may still be under way
+		seen = x.newest
+		x.administer()
+		for step := 0; step < 250 && seen == x.newest && !x.settled(); step++ {
+			if x.run(100 * time.Millisecond); step != 50 || !x.awaitsRetired() {
+				continue
+			}
+			if len(x.damaged) > 0 {
+				return false
+			}
+			for _, n := range x.members() {
+				n.crash(false)
+				n.trustDisk = true
+				n.start()
+			}
+		}
+	}
+	return true
 }
 
 func (w *world) amend(through *node, edit func(*charter.Charter)) *fate {

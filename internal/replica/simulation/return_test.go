@@ -106,3 +106,19 @@ func TestTheFenceVoidsAnAcknowledgementThatWasForgotten(t *testing.T) {
 	f.holder.crash(false)
 	f.requireWaiting()
 }
+
+func TestAReturningSeatWaitsForOneWhoseNodeIsRetired(t *testing.T) {
+	f := newForgetting(t)
+	f.add(f.holder, f.holder.party, "spare")
+	f.run(20 * time.Millisecond)
+	f.byName["spare"].saved = f.newest // and it is never started
+	f.withhold(f.outsider)
+	f.retire(f.holder, f.holder)
+	require.True(t, f.runUntil(time.Second, func() bool { return !f.holder.listedIn(f.forgetter.saved) }))
+	f.holder.crash(false)
+	f.forgetter.wipe()
+	f.forgetter.start()
+	f.run(5 * time.Second)
+	require.Nil(t, f.leader())
+	require.Contains(t, f.forgetter.status().Waiting, f.holder.name)
+}
