@@ -62,11 +62,12 @@ func (n *node) listedIn(c *charter.Charter) bool {
 }
 
 // administer also hands out the newest charter, as the manual says to: to a node
-// that has missed several changes, or a change of key.
+// that has missed several changes or a change of key, or to all if there is no leader.
 func (w *world) administer() {
 	w.equip()
 	for _, n := range w.members() {
-		if w.newest.Version > n.saved.Version+1 || slices.ContainsFunc(w.members(), func(m *node) bool { return !n.pins(m, m.key) }) {
+		missed, oldKey := w.newest.Version-n.saved.Version, slices.ContainsFunc(w.members(), func(m *node) bool { return !n.pins(m, m.key) })
+		if missed > 1 || oldKey || (missed > 0 && w.leader() == nil) {
 			n.crash(false)
 			n.saved = w.newest
 		}
@@ -182,12 +183,13 @@ func (x *nemesis) govern() {
 	x.changes++
 	parties := len(x.newest.Providers)
 	spare := parties > 2 && len(x.damaged) < (parties-1)/2 // among rivals, a seat is void from the change on
+	relieved := slices.ContainsFunc(members, func(m *node) bool { return m != n && m.party == n.party && m.up() && m.status().Ready })
 	switch kind := x.rand.IntN(5); {
 	case kind == 0 && parties < 6:
 		x.admit(through, fmt.Sprintf("p%d-", x.changes))
 	case kind == 1 && spare:
 		x.remove(through, n.party)
-	case kind == 2 && len(x.newest.Provider(n.party).Nodes) > 1 && (spare || x.trusted):
+	case kind == 2 && relieved && (spare || x.trusted):
 		x.retire(through, n)
 	case kind == 3:
 		x.add(through, n.party, fmt.Sprintf("%sn%d", n.party, x.changes))
