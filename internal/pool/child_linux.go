@@ -1,9 +1,29 @@
 package pool
 
-import "syscall"
+import (
+	"os/exec"
+	"runtime"
+	"syscall"
+	"time"
 
-// childAttributes keeps a terminal's Ctrl-C from the nodes, so that their parent
-// stops them, and leaves no orphans if the parent is killed.
-func childAttributes() *syscall.SysProcAttr {
-	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	"golang.org/x/sys/unix"
+)
+
+// timerSlack is how late the kernel may end a node's sleeps. At its default of
+// 50 µs, the Go runtime's own short naps wake a thread thousands of times a second.
+const timerSlack = 300 * time.Microsecond
+
+// startChild keeps a terminal's Ctrl-C from the node, so that its parent stops
+// it, and leaves no orphan if the parent is killed.
+func startChild(command *exec.Cmd) error {
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	runtime.LockOSThread() // The child inherits this thread's slack.
+	defer runtime.UnlockOSThread()
+	defer setTimerSlack(0) // the default
+	setTimerSlack(timerSlack)
+	return command.Start()
+}
+
+func setTimerSlack(slack time.Duration) {
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0) // It only saves processor time.
 }

@@ -2,8 +2,8 @@
 
 package pool
 
-import "syscall"
+import "os/exec"
 
-// childAttributes leaves the nodes in their parent's process group, so that
-// closing the terminal ends them too.
-func childAttributes() *syscall.SysProcAttr { return nil }
+// startChild leaves the node in its parent's process group, so that closing the
+// terminal ends it too.
+func startChild(command *exec.Cmd) error { return command.Start() }

@@ -57,8 +57,7 @@ func (n *Node) Start() error {
 	command := exec.Command(n.pool.Binary, append([]string{"node", "--dir", n.Dir}, n.Args...)...)
 	command.Env = slices.Concat([]string{n.pool.processorShare()}, os.Environ(), n.Env) // The last setting wins.
 	command.Stdout, command.Stderr = log, log
-	command.SysProcAttr = childAttributes()
-	if err := command.Start(); err != nil {
+	if err := startChild(command); err != nil {
 		return fmt.Errorf("start %s: %w", n.Name, err)
 	}
 	exited := make(chan struct{})
