@@ -2,7 +2,7 @@
 
 ## Garbage collection
 
-Go's default lets garbage grow to the size of the live heap: it collects constantly while the index is small, and doubles the memory when it is large. The rule chosen is 64 MiB plus half of the live heap. It was chosen from the 400 MB target, and not compared with other sizes.
+Go's default lets garbage grow to the size of the live heap: it collects constantly while the index is small, and doubles the memory when it is large. The rule chosen is 64 MiB plus half of the live heap. It was chosen from the 400 MB target, and not compared with other sizes. It proved too loose; [node-cpu.md](node-cpu.md) has the present rule.
 
 The first version got that rule from `GOGC=50` and an untouched 128 MiB ballast, on the guess that untouched memory is never resident. That was wrong: in runs of `bench peak --scale 0.2` the largest node was either 164 to 168 MB or 275 to 302 MB, a step of about the ballast's size, most likely because the runtime zeroes an allocation that reuses pages. Now the percentage is recomputed after every collection. In the next six runs, at scale 0.3, the largest node was 182 to 198 MB.
 
@@ -18,4 +18,4 @@ The first version gave each of 15 local nodes four of 32 cores, on the guess tha
 | 0.3 | 4.19, 130.4 | 4.65, 135.9 |
 | 0.3 | 6.15, 18.1 | 6.67, 13.2 |
 
-The limit saved 5% to 14% of the CPU and had the worse p99 in four pairs of five, so it was dropped. A limit of two saved another 10% and raised p99 by 24% and 95%. On a busy machine more threads also win a larger share of it, so a quiet one may rank them differently.
+The limit saved 5% to 14% of the CPU and had the worse p99 in four pairs of five, so it was dropped. A limit of two saved another 10% and raised p99 by 24% and 95%. On a busy machine more threads also win a larger share of it, so a quiet one may rank them differently. It did: see [node-cpu.md](node-cpu.md).

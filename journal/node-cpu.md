@@ -1,0 +1,68 @@
+# Where 15 nodes on one machine spend their time
+
+## The problem
+
+At the peak the nodes used 15 to 19 cores, against a target of two thirds of etcd's 9.6. Ordinary p99 was 22 to 34 ms against etcd's 7, and the largest node held 370 to 440 MB.
+
+Unless a line says otherwise, each figure below is one run of `airpact bench SCENARIO --duration 8s` with a new seed, on a 32-vCPU AMD EPYC VM that ran nothing else. The generator takes another 5 to 8 of its cores. Eight seconds is short: it can miss a snapshot, and says nothing about a soak. Runs during which the host held back the VM's processors are marked or left out.
+
+## The tail
+
+**The first guesses were garbage collection and snapshots.** With both turned off, p99 was 1,068 ms where it had been 88, on a contended host. That pointed at memory instead: a fresh VM pays dearly for each page that it touches for the first time, and nodes, page cache and generator all grow during a run. With 40 GB touched and freed beforehand, p99 was 8.5 to 16 ms. No pair of runs on a quiet host isolates this, and e0273de came in between, so the code should get little of the credit. All later figures, etcd's too, are from a warmed VM.
+
+## What was tried
+
+| Change | Cores | Ordinary p99, ms | Kept |
+|---|---|---|---|
+| `GOMAXPROCS=32`, Go's default | 17.2, 17.7 | 11.4, 14.5 | |
+| 3, each node's share (367c194) | 16.4, 15.8, 15.8, 16.2 | 9.9, 9.5, 9.6, 10.4 | yes |
+| 2 | 14.6 | 12.1 | no: `contested` p99 was 196 ms |
+| 1 | 9.9 | 118 | no |
+| Each node pinned to two processors | 12.9 | 14.8 | no |
+| 4, and huge pages for the heap | 15.7 | 8.5 | no: within the noise |
+| 3, and a timer slack of 300 µs | 14.9, 14.3 | 9.7, 8.6 | yes |
+| 3, and read rounds every 10 ms instead of 3 | 14.6 | 9.5 | not here: a query's median rose from 6.5 to 14 ms |
+| The last two, and signatures checked by `curve25519-voi` | 12.8 | 8.7 | not here |
+| etcd, with Go's and the kernel's defaults | 9.7, 9.6 | 7.3, 6.8 (put) | |
+
+The share and the slack are settings of a local pool, and etcd was not tried with them.
+
+- **Raw system calls on the API's sockets, and one write for each answer** (e0273de). On a contended host the runtime's monitor thread took 4.6% and 6.6% of the CPU, against 8% before; `fdatasync` still wakes it. The whole showed no gain beyond the noise. Over TLS, which was not measured, it saves a write for every 16 kB.
+- **Timer slack** lengthens that thread's 20 µs naps, and the scheduler's. A process cannot set it for the runtime's existing threads when cgo is linked, so whoever starts the node does.
+- **Memory** (d62652a). The live heap is about 200 MB: plans 119, of which the feed's history can keep 48 alive, and the spatial index 16. Garbage was allowed 64 MiB plus half of that, and is now allowed the larger of 96 MiB and half. The largest node fell to 312 to 334 MB at the peak, and 373 MB in a 20 s run with restarts.
+- **A crowd on one area** (5790acd). Matching was 12% of the nodes' CPU in `fanout`, since each volume met 2,000 subscriptions. Identical areas now share one entry: `BenchmarkDispatch` fell from 2.5 ms to 0.17 ms. Areas that differ at all gain nothing.
+- **Signatures** are 7% of the CPU at the peak and 13% in `contested`. One check takes 59 to 78 µs in the standard library, 36 µs in `curve25519-voi` with an expanded key, and its arithmetic 24 µs with a table for each key (a busy Xeon). `contested` p99 was 68 ms with the library and 128 ms without, but a later run without it gave 67.
+- **Replacing `net/http`** was not built. Its own work and its share of the wake-ups come to roughly an eighth of the profile, and its watch on the connection is what ends a request whose client has gone.
+
+## Why the CPU target is missed
+
+No one thing is large. A profile at the peak, on a busy Xeon:
+
+| | Share of the nodes' CPU |
+|---|---|
+| HTTP in all (searching 7, encoding 4, decoding 3, socket writes 3) | 32% |
+| The scheduler: sleeping, waking and looking for work | 18% |
+| Preparing entries (signatures 7) | 13% |
+| The mesh, with the replica's core | 11% |
+| Applying entries | 8% |
+| Writing the logs | 6% |
+| Garbage collection | 4% |
+
+Fifteen nodes each check and apply every write, where etcd's five do no airspace work. And a node that is woken thousands of times a second pays for each wake-up and starts with cold caches: the same load took 7.7 to 9.6 cores on a machine so busy that work queued up, and 9.9 with one thread a node. Fewer wake-ups cost waiting, and the p99 row has none to spare.
+
+## The other rows
+
+Before the timer slack, against a peak p99 of 9.5 to 10.4 ms:
+
+| Scenario | Ordinary p99, ms | Its own figure |
+|---|---|---|
+| `corridor` | 17.3, 20.6 | |
+| `fanout` | 12.0, 12.8 | delivery p99 28 and 30 ms |
+| `fanout-connections` | 148, 23.4 | delivery p99 254 and 167 ms |
+| `contested` | 71, 124 | p99 67 and 128 ms at 5,500 a second; 69% and 67% not refused |
+| `handoff` | 8.8 | custody p99 13 ms |
+| `restart`, 20 s | 32 | 2.1 s to serving, 2.3 s from an empty disk to voting |
+
+In `contested` and `fanout-connections`, nodes and generator together use 24 to 25 of the 32 processors. With its folders in memory, `contested` had a p99 of 37 ms, so the one disk under 30 logs matters too. With Go's default of 32 threads a node it collapsed, to 1,566 ms.
+
+**Unexplained:** four runs with experimental settings or a profiler attached stalled, with an ordinary p99 of 214 to 834 ms. The generator was late too, by 42 to 187 ms at p99, which suggests the VM or its disk, but that was not shown.
