@@ -182,15 +182,18 @@ func (x *nemesis) govern() {
 	}
 	x.changes++
 	parties := len(x.newest.Providers)
-	spare := parties > 2 && len(x.damaged) < (parties-1)/2 // among rivals, a seat is void from the change on
+	spare := parties > 2 && len(x.damaged) < (parties-1)/2                       // among rivals, a seat is void from the change on
+	spare = spare && (parties > 3 || x.departure == nil || x.departure.seq != 0) // a pool of two cannot lose a seat
 	relieved := slices.ContainsFunc(members, func(m *node) bool { return m != n && m.party == n.party && m.up() && m.status().Ready })
 	switch kind := x.rand.IntN(5); {
 	case kind == 0 && parties < 6:
 		x.admit(through, fmt.Sprintf("p%d-", x.changes))
 	case kind == 1 && spare:
 		x.remove(through, n.party)
+		x.departure = x.judge.commands[len(x.judge.commands)-1]
 	case kind == 2 && relieved && (spare || x.trusted):
 		x.retire(through, n)
+		x.departure = x.judge.commands[len(x.judge.commands)-1]
 	case kind == 3:
 		x.add(through, n.party, fmt.Sprintf("%sn%d", n.party, x.changes))
 	case kind == 4 && !x.trusted:
