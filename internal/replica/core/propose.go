@@ -51,7 +51,7 @@ type command struct {
 type batch struct {
 	seq      uint64
 	data     []byte
-	commands []command // none if it only proves a read round
+	commands []command // none if it only proves a read round, or no one waits for it
 	round    uint64    // the newest read round begun before it was sealed
 	expires  time.Duration
 }
@@ -207,6 +207,9 @@ func (c *Core) beatProposer() {
 		}
 		return true
 	})
+	if c.now-c.reads.freshAt >= releaseAfter {
+		c.releaseWaiters()
+	}
 	// A batch that is in the log waits only for the disks or the machine.
 	i := slices.IndexFunc(p.batches, func(b batch) bool { return c.now-p.movedAt >= c.timing.timeout && !c.intake.hasLanded(b.data) })
 	if i < 0 {
@@ -220,6 +223,18 @@ func (c *Core) beatProposer() {
 		for _, seat := range c.relays() {
 			c.relayThrough(seat, p.batches[i].data)
 		}
+	}
+}
+
+// releaseWaiters ends the commands that wait at a node with no majority, so that
+// their clients can try another. Their batches stay on offer, and may still land.
+func (c *Core) releaseWaiters() {
+	for i := range c.proposer.batches {
+		b := &c.proposer.batches[i]
+		for _, cmd := range b.commands {
+			c.finish(cmd, nil, ErrUnknown)
+		}
+		b.commands = nil
 	}
 }
 

@@ -10,6 +10,9 @@ const (
 	// unavailableAfter is how long a node goes without proving itself fresh
 	// before it refuses at once.
 	unavailableAfter = 1900 * time.Millisecond
+	// releaseAfter is how long it goes so before it gives up on the commands that
+	// were already waiting. They outlast a slow failover, but not a lasting cut.
+	releaseAfter = 3 * time.Second
 	// commandLife is how long a command is offered to leaders.
 	commandLife = 5 * time.Second
 	// listenFor is how long a peer's request for statuses lasts.

@@ -53,6 +53,7 @@ type fate struct {
 	outcome index.Outcome
 	took    time.Duration
 	sentAt  time.Duration
+	err     error
 }
 
 type raised struct {
@@ -86,6 +87,7 @@ func (j *judge) applied(n *node, party string, number uint64, v *index.Verdict) 
 
 func (j *judge) answered(n *node, r core.Result) {
 	if r.Err != nil {
+		r.Ticket.(*fate).err = r.Err
 		return
 	}
 	f, seq := r.Ticket.(*fate), r.Value.(*index.Verdict).Seq
