@@ -1,6 +1,6 @@
 # A review of replication
 
-The package had passed its random schedules, a model check and fault runs. A reviewer who wrote none of it read all of it, wrote a scenario for each suspicion, saw it fail, and then fixed it. Roster changes and pools of one and two were added to the random schedules, which found four more. Scenarios are in `internal/replica/simulation`: `roster_test.go`, `stalling_test.go` and `return_test.go`. No fix adds a message to the fault-free path, or changes a stored format.
+The package had passed its random schedules, a model check and fault runs. A reviewer who wrote none of it read all of it, wrote a scenario for each suspicion, saw it fail, and then fixed it. Roster changes and pools of one and two were added to the random schedules, which found the ones that name a seed. Scenarios are in `internal/replica/simulation`: `roster_test.go`, `stalling_test.go` and `return_test.go`. No fix adds a message to the fault-free path, or changes a stored format.
 
 ## Among honest nodes
 
@@ -15,6 +15,7 @@ The package had passed its random schedules, a model check and fault runs. A rev
 | A key change voided the leader's election in a bare majority (seed 496) | Stalled for good | A leader that a majority cannot verify resigns |
 | A leader unknown when its proof came stayed unknown | That seat ignored it for the whole term | Look again when the roster changes |
 | A book's seat holder changed party | A voter lost for good, or a leader that no one accepted | The old party takes its seat back first; a book does not count votes by party |
+| A seat that restarted after claiming a new id kept the old one (seed 2094) | With a provider dropped in the same move, no one could be elected | With no leader, it recovers into the new id |
 | `voter` was true during a move | Stopping another seat then stalled the log | True once the move is complete |
 | Batches under way at a key change, snapshots under another charter, and copies of batches that a seat had missed | False `bad_batch`, `bad_snapshot` and `censorship` alarms (seeds 25, 214, 326 and a fault run) | Check former keys; blame no one; do not watch for 5 s after a gap |
 
@@ -32,6 +33,10 @@ The package had passed its random schedules, a model check and fault runs. A rev
 | Log an entry too large for an honest node to pass on | Bounded |
 | Be sent 12,001 entries for one message, or 2,706 by restarting a feed | Bounded in each heartbeat |
 
+## Runs
+
+Seeds 1 to 3,000, on which the fixes were made, end with no failure, and so do 2,000 fresh ones from 300,000. Of these, 95 and 66 skip the demand for progress, as described below. Earlier rounds, before the last fixes, failed 5 of 3,000 fresh seeds and 3 of 1,200. Besides the fixes, those led to changes in the schedules themselves: the administrator hands out the charter and uses `--trust-disk` where the manual says to, a node is retired only beside a ready one, and no departure may leave a pool of two without a seat. `FuzzPeerMessages` ran 840,000 inputs in 90 s and found nothing.
+
 ## Wrong guesses
 
 - The first backoff on terms stalled honest nodes (seed 30): a candidate used its turns at two seats at different times. Pre-votes now obey it too.
@@ -40,7 +45,7 @@ The package had passed its random schedules, a model check and fault runs. A rev
 
 ## Not fixed
 
-- A removal that lands while another seat replaces its own id can leave the outgoing seats without a majority, for good. It happened in one schedule of 1,200, with four seats. The cure is for one node to vote under both ids.
+- A removal that lands while another seat replaces its own id can leave the outgoing seats without a majority, for good. It happened once, with four seats (seed 200031 at 4e69327). The cure is for one node to vote under both ids.
 - A node that misses a key change may need the newest charter by hand. The schedules' administrator hands it over.
 - If a seat's node leaves and power fails before the seat moves, the pool waits for `--trust-disk`. The schedules use it, or skip their last part if a disk may also be damaged.
 - Found by reading only:
