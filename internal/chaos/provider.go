@@ -27,7 +27,7 @@ func connect(described client.PoolProvider, recorder *check.Recorder, j *journal
 		began := time.Now()
 		conn, err := new(net.Dialer).DialContext(ctx, network, address)
 		if took := time.Since(began); took > refusalLimit { // It explains a slow answer, and does not excuse it.
-			j.say("  the kernel took %v to connect to %s", took.Round(time.Millisecond), address)
+			j.say("  the client took %v to connect to %s", took.Round(time.Millisecond), address)
 		}
 		return conn, err
 	}
