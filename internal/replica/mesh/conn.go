@@ -10,6 +10,8 @@ import (
 	"fmt"
 	"net"
 	"time"
+
+	"github.com/airpact/airpact/internal/rawtcp"
 )
 
 // Protocol is the version of the wire format, agreed in the TLS handshake (ALPN).
@@ -91,7 +93,7 @@ func (l *link) dial(ctx context.Context) (*conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	secure := tls.Client(quicken(plain), l.mesh.tlsConfig(func(key ed25519.PublicKey) bool { return key.Equal(l.peer.Key) }))
+	secure := tls.Client(rawtcp.New(plain), l.mesh.tlsConfig(func(key ed25519.PublicKey) bool { return key.Equal(l.peer.Key) }))
 	if err = secure.HandshakeContext(ctx); err != nil {
 		_ = plain.Close()
 		return nil, err
