@@ -1,13 +1,12 @@
 package main
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"net/url"
 
 	"github.com/spf13/cobra"
 
+	"github.com/airpact/airpact/internal/pool"
 	"github.com/airpact/airpact/internal/sim"
 )
 
@@ -21,19 +20,12 @@ take off, report positions, cross boundaries and land. A few are emergencies,
 and a few stray. The load suits a two-core laptop.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			p, err := flags.start(cmd)
-			if errors.Is(err, context.Canceled) {
-				return nil
-			} else if err != nil {
-				return err
-			}
-			defer p.Stop()
-			printPool(cmd.OutOrStdout(), p)
-			first := p.Nodes[0]
-			fmt.Fprintf(cmd.OutOrStdout(), "\nSimulated drones are flying. The console, signed in as an operator of %s, is at\n%s/#token=%s\n",
-				first.Provider, first.URL, url.QueryEscape(first.Credentials().Operator))
-			reportDeaths(cmd, p)
-			return sim.Demo(cmd.Context(), p.Describe().Providers, cmd.ErrOrStderr())
+			return flags.run(cmd, func(p *pool.Pool) error {
+				first := p.Nodes[0]
+				fmt.Fprintf(cmd.OutOrStdout(), "\nSimulated drones are flying. The console, signed in as an operator of %s, is at\n%s/#token=%s\n",
+					first.Provider, first.URL, url.QueryEscape(first.Credentials().Operator))
+				return sim.Demo(cmd.Context(), p.Describe().Providers, cmd.ErrOrStderr())
+			})
 		},
 	}
 	flags.register(cmd)

@@ -64,6 +64,20 @@ func (f *poolFlags) start(cmd *cobra.Command) (*pool.Pool, error) {
 	return p, p.Start(cmd.Context())
 }
 
+// run starts the pool, prints its nodes, and stops it once use returns.
+func (f *poolFlags) run(cmd *cobra.Command, use func(*pool.Pool) error) error {
+	p, err := f.start(cmd)
+	if errors.Is(err, context.Canceled) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer p.Stop()
+	printPool(cmd.OutOrStdout(), p)
+	reportDeaths(cmd, p)
+	return use(p)
+}
+
 func upCommand() *cobra.Command {
 	var flags poolFlags
 	cmd := &cobra.Command{
@@ -74,17 +88,10 @@ Once the pool takes writes, DIR/pool.json lists its nodes and credentials.
 A node that dies is not restarted; 'airpact node --dir' starts it again.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			p, err := flags.start(cmd)
-			if errors.Is(err, context.Canceled) {
+			return flags.run(cmd, func(*pool.Pool) error {
+				<-cmd.Context().Done()
 				return nil
-			} else if err != nil {
-				return err
-			}
-			defer p.Stop()
-			printPool(cmd.OutOrStdout(), p)
-			reportDeaths(cmd, p)
-			<-cmd.Context().Done()
-			return nil
+			})
 		},
 	}
 	flags.register(cmd)
