@@ -13,7 +13,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/node"
 	"github.com/airpact/airpact/internal/pool"
@@ -85,7 +84,7 @@ func initProviderCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			region.Name = cmp.Or(region.Name, region.ID)
 			if regionFile != "" {
-				if region.Polygon, err = regionFor(region.ID, regionFile); err != nil {
+				if region.Polygon, err = pool.ReadRegion(region.ID, regionFile); err != nil {
 					return err
 				}
 			}
@@ -105,25 +104,11 @@ func initProviderCommand() *cobra.Command {
 	memberDirFlag(cmd, &dir)
 	cmd.Flags().StringVar(&region.ID, "id", "", "the provider's id")
 	cmd.Flags().StringVar(&region.Name, "name", "", "its name for people (default: the id)")
-	cmd.Flags().StringVar(&regionFile, "region", "", "a GeoJSON FeatureCollection with its region (default: no region)")
+	cmd.Flags().StringVar(&regionFile, "region", "", "a GeoJSON file with its polygon, or with every provider's (default: no region)")
 	cmd.Flags().StringArrayVar(&nodes, "node", nil, "a node, as "+placeSyntax+" (repeat for each)")
 	where.register(cmd)
 	requireFlags(cmd, "id", "node")
 	return cmd
-}
-
-// regionFor reads a provider's region from a file of its own or of the whole pool.
-func regionFor(id, path string) ([]client.LngLat, error) {
-	regions, err := pool.ReadRegions(path)
-	if err != nil {
-		return nil, err
-	}
-	for _, region := range regions {
-		if region.ID == id || len(regions) == 1 {
-			return region.Polygon, nil
-		}
-	}
-	return nil, fmt.Errorf("%s has %d regions, and none with the id %q", path, len(regions), id)
 }
 
 func initCharterCommand() *cobra.Command {

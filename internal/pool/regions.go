@@ -69,11 +69,11 @@ func Grid(count int) []Region {
 // provider. A provider's id is the feature's property "id", or else is made
 // from its property "name".
 func ReadRegions(path string) ([]Region, error) {
-	data, err := os.ReadFile(path)
+	data, err := readGeoJSON(path)
 	if err != nil {
-		return nil, fmt.Errorf("read regions: %w", err)
+		return nil, err
 	}
-	collection, err := geojson.UnmarshalFeatureCollection(bytes.TrimPrefix(data, []byte("\ufeff")))
+	collection, err := geojson.UnmarshalFeatureCollection(data)
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a GeoJSON FeatureCollection: %w", path, err)
 	}
@@ -94,6 +94,54 @@ func ReadRegions(path string) ([]Region, error) {
 	return regions, nil
 }
 
+// ReadRegion reads the region of the provider id. The file holds one polygon,
+// which needs no name, or is one for ReadRegions.
+func ReadRegion(id, path string) ([]client.LngLat, error) {
+	data, err := readGeoJSON(path)
+	if err != nil {
+		return nil, err
+	}
+	if geometry := soleGeometry(data); geometry != nil {
+		polygon, err := polygonOf(geometry)
+		if err != nil {
+			return nil, fmt.Errorf("%s %w", path, err)
+		}
+		return polygon, nil
+	}
+	regions, err := ReadRegions(path)
+	if err != nil {
+		return nil, err
+	}
+	for _, region := range regions {
+		if region.ID == id {
+			return region.Polygon, nil
+		}
+	}
+	return nil, fmt.Errorf("%s has %d regions, and none with the id %q", path, len(regions), id)
+}
+
+func readGeoJSON(path string) ([]byte, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read regions: %w", err)
+	}
+	return bytes.TrimPrefix(data, []byte("\ufeff")), nil
+}
+
+// soleGeometry returns nil unless data is a geometry, a feature, or a collection of one feature.
+func soleGeometry(data []byte) orb.Geometry {
+	if c, err := geojson.UnmarshalFeatureCollection(data); err == nil && c != nil && len(c.Features) == 1 && c.Features[0] != nil {
+		return c.Features[0].Geometry
+	}
+	if feature, err := geojson.UnmarshalFeature(data); err == nil && feature != nil {
+		return feature.Geometry
+	}
+	if geometry, err := geojson.UnmarshalGeometry(data); err == nil && geometry != nil {
+		return geometry.Coordinates
+	}
+	return nil
+}
+
 var notInID = regexp.MustCompile(`[^a-z0-9]+`)
 
 func regionOf(feature *geojson.Feature, ordinal int) (Region, error) {
@@ -111,16 +159,21 @@ func regionOf(feature *geojson.Feature, ordinal int) (Region, error) {
 	if region.ID == "" {
 		region.ID = fmt.Sprintf("provider%d", ordinal+1)
 	}
-	geometry := feature.Geometry
+	var err error
+	region.Polygon, err = polygonOf(feature.Geometry)
+	return region, err
+}
+
+func polygonOf(geometry orb.Geometry) (vertices []client.LngLat, err error) {
 	if parts, ok := geometry.(orb.MultiPolygon); ok && len(parts) == 1 {
 		geometry = parts[0]
 	}
 	polygon, ok := geometry.(orb.Polygon)
 	if !ok || len(polygon) != 1 {
-		return region, errors.New("must be one Polygon, without holes")
+		return nil, errors.New("must be one Polygon, without holes")
 	}
 	for _, point := range polygon[0] {
-		region.Polygon = append(region.Polygon, point)
+		vertices = append(vertices, point)
 	}
-	return region, nil
+	return vertices, nil
 }

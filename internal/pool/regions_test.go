@@ -1,0 +1,48 @@
+package pool
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/client"
+)
+
+func TestAProvidersOwnRegionNeedsNoName(t *testing.T) {
+	const (
+		polygon = `{"type":"Polygon","coordinates":[[[1,2],[3,2],[3,4],[1,2]]]}`
+		other   = `{"type":"Polygon","coordinates":[[[5,6],[7,6],[7,8],[5,6]]]}`
+	)
+	feature := func(properties, geometry string) string {
+		return `{"type":"Feature","properties":{` + properties + `},"geometry":` + geometry + `}`
+	}
+	collection := func(features string) string { return `{"type":"FeatureCollection","features":[` + features + `]}` }
+	read := func(text string) ([]client.LngLat, error) {
+		path := filepath.Join(t.TempDir(), "region.geojson")
+		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+		return ReadRegion("corvid", path)
+	}
+	rival := feature(`"name":"Halden"`, other)
+
+	for _, text := range []string{
+		polygon, "\ufeff" + polygon, feature("", polygon), collection(feature("", polygon)),
+		collection(rival + "," + feature(`"name":"Corvid"`, polygon)),
+	} {
+		got, err := read(text)
+		require.NoError(t, err, text)
+		require.Equal(t, []client.LngLat{{1, 2}, {3, 2}, {3, 4}, {1, 2}}, got, text)
+	}
+	for text, why := range map[string]string{
+		`{"type":"Point","coordinates":[1,2]}`:                        "must be one Polygon",
+		collection(rival + "," + feature(`"name":"Tessel"`, polygon)): `none with the id "corvid"`,
+		collection("null"):  "is null",
+		feature("", "null"): "is not a GeoJSON",
+		"null":              "has no features",
+		"{":                 "is not a GeoJSON",
+	} {
+		_, err := read(text)
+		require.ErrorContains(t, err, why, text)
+	}
+}
