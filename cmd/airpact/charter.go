@@ -253,7 +253,8 @@ func retireNodeCommand() *cobra.Command {
 		if err := errors.Join(m.RetireNode(cmd.Context(), names[0]), m.WriteFile()); err != nil {
 			return err
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "%s is retired. Stop it, and destroy its folder, which holds this provider's secrets.\n", names[0])
+		fmt.Fprintf(cmd.OutOrStdout(), "%s is retired. Once 'airpact status' shows another of your nodes in the seat, stop it.\n"+
+			"Then destroy its folder, which holds this provider's secrets.\n", names[0])
 		return nil
 	})
 }
