@@ -150,6 +150,17 @@ func (c *Call) closePage(next string) {
 	c.out = append(appendOptional(append(c.out, ']'), `,"next":`, next), '}')
 }
 
+// answerList answers with one page of a list, as the member name.
+func answerList[T any](c *Call, name string, items []T, appendItem func([]byte, T) []byte, next string) {
+	c.begin(http.StatusOK)
+	c.out = append(appendName(append(c.out, '{'), name), ":["...)
+	for i, item := range items {
+		c.item(i)
+		c.out = appendItem(c.out, item)
+	}
+	c.closePage(next)
+}
+
 func createdOrOK(created bool) int {
 	if created {
 		return http.StatusCreated

@@ -166,12 +166,6 @@ func (s *Server) listFlights(ctx context.Context, c *Call) error {
 	if err != nil {
 		return err
 	}
-	c.begin(http.StatusOK)
-	c.out = append(c.out, `{"flights":[`...)
-	for i, flight := range flights {
-		c.item(i)
-		c.out = appendFlight(c.out, flight)
-	}
-	c.closePage(next)
+	answerList(c, "flights", flights, appendFlight, next)
 	return nil
 }

@@ -80,13 +80,7 @@ func (s *Server) listSubscriptions(ctx context.Context, c *Call) error {
 	if err != nil {
 		return err
 	}
-	c.begin(http.StatusOK)
-	c.out = append(c.out, `{"subscriptions":[`...)
-	for i, subscription := range list {
-		c.item(i)
-		c.out = appendSubscription(c.out, subscription)
-	}
-	c.closePage(next)
+	answerList(c, "subscriptions", list, appendSubscription, next)
 	return nil
 }
 
