@@ -63,9 +63,6 @@ func (n *Network) Route(from, to, target string) (string, error) {
 	return listener.Addr().String(), nil
 }
 
-// Set replaces the condition on what from sends to to.
-func (n *Network) Set(from, to string, c Condition) { n.path(from, to).set(c) }
-
 // SetAll replaces the condition on every directed pair with what choose returns.
 func (n *Network) SetAll(choose func(from, to string) Condition) {
 	n.mu.Lock()
@@ -74,9 +71,6 @@ func (n *Network) SetAll(choose func(from, to string) Condition) {
 		p.set(choose(pair[0], pair[1]))
 	}
 }
-
-// Heal removes every cut and delay.
-func (n *Network) Heal() { n.SetAll(func(_, _ string) Condition { return Condition{} }) }
 
 // Close ends every proxy and connection.
 func (n *Network) Close() {

@@ -32,7 +32,7 @@ func connect(t *testing.T) (n *Network, a, b net.Conn) {
 
 func TestOneWayCutIsSilentUntilHealed(t *testing.T) {
 	n, a, b := connect(t)
-	n.Set("a", "b", Condition{Cut: true})
+	n.path("a", "b").set(Condition{Cut: true})
 
 	_, err := b.Write([]byte("x"))
 	require.NoError(t, err)
@@ -46,7 +46,7 @@ func TestOneWayCutIsSilentUntilHealed(t *testing.T) {
 	_, err = b.Read(make([]byte, 1))
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded, "neither the bytes nor the close pass a cut")
 
-	n.Heal()
+	n.SetAll(func(_, _ string) Condition { return Condition{} })
 	require.NoError(t, b.SetReadDeadline(time.Time{}))
 	got, err := io.ReadAll(b)
 	require.NoError(t, err)
@@ -55,7 +55,7 @@ func TestOneWayCutIsSilentUntilHealed(t *testing.T) {
 
 func TestADialGivenUpDuringACutHoldsNothing(t *testing.T) {
 	n := New()
-	n.Set("a", "b", Condition{Cut: true})
+	n.path("a", "b").set(Condition{Cut: true})
 	caller, accepted := net.Pipe()
 	go func() {
 		_, _ = caller.Write([]byte("hello"))
