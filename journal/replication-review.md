@@ -1,6 +1,6 @@
 # A review of replication
 
-The package had passed its random schedules, a model check and fault runs. A reviewer who wrote none of it read all of it, wrote a scenario for each suspicion, saw it fail, and then fixed it. Roster changes and pools of one and two were added to the random schedules, which found the ones that name a seed. Scenarios are in `internal/replica/simulation`: `roster_test.go`, `stalling_test.go` and `return_test.go`. No fix adds a message to the fault-free path, or changes a stored format.
+The package had passed its random schedules, a model check and fault runs. It was then read afresh, in full. Each suspicion got a scenario, which was seen to fail before the fix. Roster changes and pools of one and two were added to the random schedules, which found the ones that name a seed. Scenarios are in `internal/replica/simulation`: `roster_test.go`, `stalling_test.go` and `return_test.go`. No fix adds a message to the fault-free path, or changes a stored format.
 
 ## Among honest nodes
 
