@@ -43,6 +43,8 @@ Seeds 1 to 3,000, on which the fixes were made, end with no failure, and so do 2
 - Timing only the entries that a seat itself holds deposed no one, since the two holders are no majority.
 - No defect was found in the claim's nonce, fast commit across a change of seats, `Entry.Verified`, a feed across its source's restart, `TrustDisk`, or power loss at 15 moments of a move. The driver's goroutines were read, not simulated.
 
+Two more were found by reading and fixed afterwards. In a pool of one, a wiped seat started afresh; it now hears from its mirrors first. After a disk failure the machine was reset within a second, under any reader that had passed its barrier; the reset now waits longer than a request lives.
+
 ## Not fixed
 
 - A removal that lands while another seat replaces its own id can leave the outgoing seats without a majority, for good. It happened once, with four seats (seed 200031 at 4e69327). The cure is for one node to vote under both ids.
@@ -52,8 +54,6 @@ Seeds 1 to 3,000, on which the fixes were made, end with no failure, and so do 2
   - A liar can send a snapshot slowly or without end, or hold a rival's four snapshot streams.
   - A 16 MiB message of empty fields decodes to far more.
   - Batch numbers outlive a retired node's name, so a liar can spoil a name that a rival later picks.
-  - In a pool of one, a wiped seat starts afresh without asking its mirrors.
-  - After a disk failure the machine is reset, and a reader that stalled for a second after its barrier could see that.
 
 ## Changes that authors made to their own tests
 

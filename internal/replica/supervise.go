@@ -24,7 +24,10 @@ const (
 	// second. Fault runs lower it, through AIRPACT_SNAPSHOT_BYTES, to compact often.
 	defaultSnapshotBytes = 64 << 20
 	minSnapshotBytes     = 64 << 10
-	reopenEvery          = time.Second
+	// readersLeave is longer than any request lives. Opening resets the machine,
+	// which a reader that has passed its barrier must not see.
+	readersLeave = 5 * time.Second
+	reopenEvery  = time.Second
 )
 
 func (r *Replica) openFirst() (err error) {
@@ -108,12 +111,7 @@ func (r *Replica) supervise() error {
 
 func (r *Replica) reopen(alarm Alarm) bool {
 	discard := alarm.Kind == core.AlarmDiverged
-	for {
-		select {
-		case <-r.closing:
-			return false
-		case <-time.After(reopenEvery):
-		}
+	for wait := readersLeave; r.pause(wait); wait = reopenEvery {
 		var err error
 		if discard {
 			err = disk.Discard(vfs.Default, r.cfg.Dir)
@@ -126,6 +124,21 @@ func (r *Replica) reopen(alarm Alarm) bool {
 		}
 		r.trouble.Store(&Alarm{Kind: core.AlarmDisk, Message: err.Error()})
 	}
+	return false
+}
+
+// pause reports whether the replica is still open after a while. It counts
+// steps, so that time during which the process was stopped does not count.
+func (r *Replica) pause(d time.Duration) bool {
+	const step = 20 * time.Millisecond
+	for range d / step {
+		select {
+		case <-r.closing:
+			return false
+		case <-time.After(step):
+		}
+	}
+	return true
 }
 
 // report logs an alarm and keeps its evidence beside the data folder, where a rebuild leaves it alone.

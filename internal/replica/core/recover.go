@@ -92,6 +92,11 @@ func (c *Core) advanceRecovery() {
 		}
 	}
 	add(c.seatNodes())
+	if party, _ := c.known.Find(c.Notary.Node); party != nil && len(c.view.Seats.Current) == 1 {
+		for _, n := range party.Nodes { // with one seat, the mirrors hold the only other copies
+			add([]string{n.Name})
+		}
+	}
 	term, lowest, floor, complete := c.term, r.fence, c.log.last(), true
 	for i := 0; i < len(r.asking); i++ {
 		p := c.answered(r.asking[i])

@@ -257,3 +257,17 @@ func TestADeadLeaderStaysDeadWhenTimeoutsStretch(t *testing.T) {
 	f := up[2].write()
 	require.True(t, w.runUntil(3*time.Second, func() bool { return f.took > 0 }))
 }
+
+func TestTheOnlySeatReturnsFromItsMirrors(t *testing.T) {
+	w := newWorld(t, 1, shape{parties: 1, nodes: 3, roundTrip: time.Millisecond})
+	for _, n := range w.all {
+		n.start()
+	}
+	w.requireSeated(5 * time.Second)
+	w.requireProgress(5*time.Second, w.all)
+	w.run(time.Second)
+	w.all[0].wipe()
+	w.all[0].start()
+	w.all[0].read()
+	w.requireProgress(10*time.Second, w.all)
+}
