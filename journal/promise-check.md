@@ -51,3 +51,40 @@ What the system could mend was its margin: those writes waited out their whole 4
 | 3 s | Chosen (9a14dd7) |
 
 A pass does not prove much here, since the failure came once in 24 runs. A write that waits its 4 s at a node with a majority still leaves a starved machine only one second.
+
+## A second check, at 1f34b59
+
+Twelve new seeds of 150 s, each run once, four at a time, on 32 cores with a load average of up to 145. They made 915 faults, and the checker judged 466,987 writes, 225,606 reads, 1,309,033 queries and 464,769 events. All twelve passed: no wrong answer, no slow one and no false alarm.
+
+| Seed | Scenario and scale | Faults | Longest stall with a majority, s | Longest wait once one was back, s |
+|---|---|---|---|---|
+| 8201 | `peak` 0.02 | 79 | 2.79 | 0.91 |
+| 8212 | `peak` 0.03 | 76 | 0.67 | 0.88 |
+| 8206 | `peak` 0.05 | 73 | 0.62 | 1.70 |
+| 8208 | `hub` 0.02 | 87 | 0.54 | 0.76 |
+| 8209 | `hub` 0.03 | 73 | 0.64 | 0.58 |
+| 8202 | `hub` 0.05 | 84 | 0.53 | 1.25 |
+| 8203 | `corridor` 0.02 | 68 | 0.53 | 1.03 |
+| 8210 | `corridor` 0.05 | 75 | 0.53 | 1.14 |
+| 8207 | `fanout` 0.02 | 69 | 0.37 | 0.85 |
+| 8204 | `fanout` 0.05 | 72 | 0.58 | 1.26 |
+| 8211 | `handoff` 0.02 | 74 | 1.10 | 0.82 |
+| 8205 | `handoff` 0.05 | 85 | 0.70 | 1.36 |
+
+In 8201's stall, seven nodes of four providers were sending 656 ms late and another fault had stopped one of them, just after two wipes and three kills. No run used scale 0.1, at which 7114 failed.
+
+### A pool of one
+
+Fault runs never have one, and the schedules never harm a disk in a pool of one or two. So three real nodes were tried by hand. With their marks removed, two of them answered 503 and named the third; with the third, the pool resumed. A plain restart needed only two. No flight was lost when the seat was wiped, with or without a reboot. Without its fix, `TestTheOnlySeatReturnsFromItsMirrors` fails with a stale read.
+
+The mirrors had a second to catch up before each wipe, as they have in that test. By reading: they are fed only what is already committed, so a wipe can still lose the last acknowledged entries. The manual said neither this nor that all nodes are needed; now it does.
+
+### Changes that authors made to tests
+
+| Change | As strict as before? |
+|---|---|
+| The details rule (0093133) | Yes. It is stricter in two cases, and excuses one more: a read or an activation may show the plan in between, which proves as much as its acknowledgement. The three planted faults fail under the old rule and pass under the new |
+| The simulated administrator | For wrong answers, yes: the judge runs throughout, `--trust-disk` included. For progress, no: a pass now means recovery with the manual's steps, not recovery alone. Handing out a charter restarts a node, and every node if there is no leader and they are a change behind, which could hide a stall that a restart cures. Schedules with no roster change get no help |
+| The restricted retirements (801d05b, and only beside a ready node) | No, it draws fewer schedules, but it leaves out only what the manual advises against. With both limits taken out, seeds 820,000 to 820,599 still had no failure |
+| The skipped demand for progress (4e69327) | No. It skipped 20 of those 600 seeds, and the other 580 passed. A skip also drops the last reads and the index's self-check, and nothing limits the number of skips. It is wider than it need be, since a party counts as damaged until the next disk fault looks again. Given `--trust-disk` in place of the skip, all 20 passed in full, so it hid nothing here. The wait itself is needed: without it, `TestAReturningSeatWaitsForOneWhoseNodeIsRetired` finds two histories |
+| The overload test runs only when named (ceebe46) | No. The test is unchanged, but it was taken out while it failed for an unknown cause, and no default stage now overloads real processes. The lanes' own tests still run. One run here passed, at a load average of about 40: capacity 2,306 a second, all 200 cancellations and 200 emergencies served (p99 2.5 and 3.3 s), and no 503 or 504. That points to the busy machine, and does not prove it |
