@@ -36,3 +36,5 @@ The first 300 simulated schedules found no wrong answer but nine stalls (fixed i
 - In a pool of three with one seat down, a lagging seat waited for two rivals to vouch for entries, and there was only the leader.
 
 The simulation then passed 1,200 schedules while the rule was still unsafe. With asynchronous writes, the library sends a request for votes before the candidate's term is on its disk, and the fence is picked from terms on disk. The model found two leaders in one term in 26 steps (fixed in 9484dc7). The guess had been that random schedules would reach whatever the model could; they did not.
+
+Candidates were first ranked by the length of their logs. Under load each seat's news of the others is older than its own, so all thought themselves first, and 19 of 20 simulated failovers split the vote: 323 to 467 ms, against 170 to 179 ms when ranked by member id alone (940515e).
