@@ -66,3 +66,7 @@ Before the timer slack, against a peak p99 of 9.5 to 10.4 ms:
 In `contested` and `fanout-connections`, nodes and generator together use 24 to 25 of the 32 processors. With its folders in memory, `contested` had a p99 of 37 ms, so the one disk under 30 logs matters too. With Go's default of 32 threads a node it collapsed, to 1,566 ms.
 
 **Unexplained:** four runs with experimental settings or a profiler attached stalled, with an ordinary p99 of 214 to 834 ms. The generator was late too, by 42 to 187 ms at p99, which suggests the VM or its disk, but that was not shown.
+
+## The soak
+
+Over 30 minutes at the peak's writes, nodes grew from 370 to 515 MB. The first guess was a leak in the heap, but two heap profiles 115 s apart, at over three times the write rate, differed by 5 MB, while the memory outside Go's grew by about 45. The default build links cgo, and Pebble then allocates through the C library. Built without it, nodes stayed level; [performance.md](../docs/performance.md#memory-over-time) has the figures. The two soaks were also of different commits.

@@ -42,3 +42,12 @@ On a later build (acd55ae), with a load average of 90 to 135 and the nodes' core
 | The same again | 1,754 | 192 | 922 ms | 1,002 | 11 ms |
 
 Refusals were quick, so the sockets' backlog was short and the wait was elsewhere: in the logs, the disk or the kernel's scheduler. We could not tell a regression from the busy machine. The second design did not pass either, and was not kept. Three of its runs at once starved their generators, and failed too. The test is unchanged, and `.ci/run overload` runs it; it is not among the default stages.
+
+On a machine that ran nothing else (1f34b59), it passed once and failed twice: 1 and 3 of the 400 urgent calls got 503 or 504, and served calls took 1.0 to 1.3 s at the median. So the busy machine was not the cause. Too many plans are let in each time that shedding pauses.
+
+| Tried on a lightly loaded machine, and not kept | Cancellations' p50 | Passed |
+|---|---|---|
+| The lane stays congested for 3 s, and measures its rate over the real time between answers | 985, 746 ms | 1 of 2 |
+| The same, the backlog's shedding congests it at once, and it holds 300 ms of work | 359, 401, 448 ms | 1 of 3 |
+
+The second cuts the median to a third, but its p99 stayed at 1.6 to 2.7 s, perhaps from the rush before any shedding begins. It was not tried against the hub's bursts, which it might refuse.
