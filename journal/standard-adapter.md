@@ -44,3 +44,15 @@ The suites ran on conda-forge's Python 3.13. Their libraries needed `X | None` s
 | 15 | 30 s | 65 | 9.4, 241 | 9.9, 141 | 15.5 |
 
 Stale keys cost 2 to 3 retries in 100 commits at hubs, and under 0.4 elsewhere. Searching took 23% of a node's time, and checking tokens did not reach the profile's first 70 lines, since verified ones are remembered.
+
+## A requested OVN that came back
+
+A reference remembered its last suffix only while it lived. Deleted and created again with the same suffix, it had the same OVN for other volumes, and a rival's stale key passed. Review found it; `TestARequestedOVNCannotComeBackAfterADeletion` failed first.
+
+| Option | Verdict |
+|---|---|
+| Mix the log position into the token | A key holds only the OVN's text, which the client chose |
+| One pool-wide mark: no suffix older than the last one removed | One client with a fast clock would lock out all others |
+| **A tombstone for each id, until its suffix is ten minutes old** | Exact, and bounded by the write rate. The log must then judge a suffix's age too, which only the answering node did |
+
+It is a new verdict, so it needs edition 2. Until a pool adopts that, a node screens its own proposals against the removals that it has seen. That cannot cover removals inside the snapshot that the node started from, and refusing every suffix for ten minutes after each start would have broken working clients.

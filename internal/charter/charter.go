@@ -26,8 +26,10 @@ const Format = 1
 const (
 	// StandardEdition adds the commands of the ASTM F3548 API.
 	StandardEdition = 1
+	// SecondEdition changes the verdicts that docs/upgrading.md lists.
+	SecondEdition = 2
 	// LatestEdition is the newest that this release knows, and that of a new pool.
-	LatestEdition = StandardEdition
+	LatestEdition = SecondEdition
 )
 
 // Charter is one version of a pool's constitution.

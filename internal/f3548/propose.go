@@ -61,6 +61,9 @@ func (s *Server) propose(ctx context.Context, command *wire.Command, class repli
 	if provider.Expired(ctx) {
 		return nil, replica.ErrNoMajority
 	}
+	if refusal := s.Registry.Screen(command); refusal != nil {
+		return refusal, nil
+	}
 	pending, err := s.Log.Submit(registry.Encode(command), class)
 	if err != nil {
 		return nil, err

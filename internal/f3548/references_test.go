@@ -10,6 +10,7 @@ import (
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/f3548/token"
 	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/index"
@@ -196,6 +197,26 @@ func TestARequestedOVNCannotComeBack(t *testing.T) {
 	f = one.write(200, f.next, r.intent(spot{eastM: 5}))
 	one.call(400, http.MethodPut, f.next, with(r.intent(spot{eastM: 10}), "requested_ovn_suffix", first))
 	one.write(200, f.next, with(r.intent(spot{eastM: 10}), "requested_ovn_suffix", uuid.Must(uuid.NewV7()).String()))
+}
+
+func TestARequestedOVNCannotComeBackAfterADeletion(t *testing.T) {
+	for edition := uint8(charter.StandardEdition); edition <= charter.LatestEdition; edition++ {
+		r := newRig(t, func(c *charter.Charter) { c.Edition = edition })
+		one, two := twoRivals(r)
+		first := uuid.Must(uuid.NewV7()).String()
+		f := one.create(with(r.intent(spot{}), "requested_ovn_suffix", first))
+		path, stale := intents+f.id, f.ovn()
+		one.call(200, http.MethodDelete, f.next, nil)
+		one.call(400, http.MethodPut, path, with(r.intent(spot{eastM: 5}), "requested_ovn_suffix", first))
+
+		f = one.write(201, path, r.intent(spot{eastM: 5}))
+		one.call(400, http.MethodPut, f.next, with(r.intent(spot{eastM: 5}), "requested_ovn_suffix", first))
+		one.call(200, http.MethodDelete, f.next, nil)
+		one.call(400, http.MethodPut, path, with(r.intent(spot{eastM: 5}), "requested_ovn_suffix", first))
+
+		one.write(201, path, with(r.intent(spot{eastM: 5}), "requested_ovn_suffix", uuid.Must(uuid.NewV7()).String()))
+		two.refused(409, with(r.intent(spot{eastM: 217}), "key", []string{stale}))
+	}
 }
 
 func TestBadInputIsRefusedByName(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/airpact/airpact/internal/charter"
@@ -105,7 +104,7 @@ func (f *filing) apply(s *state) *Result {
 		return refusal
 	}
 	was, sub, refusal := f.subscription(s, old)
-	if refusal = cmp.Or(refusal, f.tether(old), f.checkSuffix(old)); refusal != nil {
+	if refusal = cmp.Or(refusal, f.tether(old), f.checkSuffix(s, old)); refusal != nil {
 		return refusal
 	}
 	if refusal := f.checkKey(s, sub != nil && sub.Constraints); refusal != nil {
@@ -130,21 +129,6 @@ func (f *filing) apply(s *state) *Result {
 	}
 	s.replaceReference(old, f.next)
 	return f.announce(s, old, f.next)
-}
-
-// checkSuffix keeps an OVN from coming back for other volumes, which would let a
-// stale key pass. Version 7 UUIDs sort by time.
-func (f *filing) checkSuffix(old *Reference) *Result {
-	if old == nil {
-		return nil
-	}
-	last := cmp.Or(old.Suffix, old.spentSuffix)
-	if f.next.Suffix == "" {
-		f.next.spentSuffix = last
-	} else if strings.ToLower(f.next.Suffix) <= strings.ToLower(last) {
-		return refuse(Invalid, "requested_ovn_suffix: must be later than the last one for this id")
-	}
-	return nil
 }
 
 // checkAuthority keeps a provider from closing the sky with a token that it issued to itself.

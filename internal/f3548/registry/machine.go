@@ -11,6 +11,8 @@ import (
 	"crypto/sha256"
 	"sync/atomic"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/airpact/airpact/internal/f3548/tally"
 	"github.com/airpact/airpact/internal/f3548/wire"
 	"github.com/airpact/airpact/internal/index"
@@ -26,6 +28,8 @@ type Machine struct {
 	provider string
 	state    atomic.Pointer[state]
 	listener atomic.Pointer[func(News)]
+	// recalled has the last suffixes of removed references that left no tombstone. It is no part of the state.
+	recalled *lru.Cache[index.ID, string]
 }
 
 // News is a change that was not made through the standard's API, and those of
@@ -39,6 +43,7 @@ type News struct {
 // Machine. provider is the node's own, or "" for a copy that answers nobody.
 func New(x *index.Index, provider string) *Machine {
 	m := &Machine{index: x, provider: provider}
+	m.recalled, _ = lru.New[index.ID, string](maxRecalled) // Only a size below 1 is an error.
 	m.state.Store(newState())
 	x.Observe(observer{m})
 	return m
@@ -93,6 +98,7 @@ func (m *Machine) Apply(party string, prepared any) (result any) {
 		result = m.index.Apply(party, prepared)
 	}
 	s.lapse(m.index.Now())
+	s.forget(m.index.Now())
 	s.recent.publish()
 	return result
 }
@@ -171,7 +177,7 @@ func (o observer) Changed(change index.Change) {
 	switch old := change.Old; {
 	case e.Source == index.FromStandard:
 		if r := s.references.get(e.ID); change.New == nil && e.State == index.Ended && r != nil {
-			s.replaceReference(r, nil)
+			o.remove(s, r)
 		}
 	case s.subscriptions.Len() == 0:
 	case old == nil || old.Token != e.Token || old.State != e.State:

@@ -232,6 +232,40 @@ func TestADelayedFirstTryCannotLand(t *testing.T) {
 	require.Nil(t, m.Reference(id))
 }
 
+func TestATombstoneLastsAsLongAsItsSuffixCouldComeBack(t *testing.T) {
+	m := newMachine(t)
+	w, id := &traffic{rand.New(rand.NewPCG(1, 2)), m, epoch}, index.ID{1}
+	at := func(minutes int64) {
+		w.now = epoch + minutes*minute
+		for _, party := range []string{"a", "b"} {
+			m.run(party, index.Encode(&index.Clock{Now: w.now}))
+		}
+	}
+	create := func(suffixMinutes int64) Outcome {
+		v, ms := w.volume(), (epoch+suffixMinutes*minute)/1000
+		v.Start, v.End = w.now, w.now+minute
+		plan, _ := geo.NewPlan([]geo.Volume{v})
+		put := &wire.PutReference{Plan: plan.AppendBinary(nil), Url: "https://u", OvnSuffix: fmt.Sprintf("%08x-%04x-7000-8000-000000000000", ms>>16, ms&0xffff)}
+		return m.run("a", Encode(&wire.Command{
+			Id: id[:], Manager: "u", Nonce: id[:], Basis: m.index.Seq(), Action: &wire.Command_PutReference{PutReference: put},
+		})).(*Result).Outcome
+	}
+	at(0)
+	require.Equal(t, Again, create(11), "its tombstone would last too long")
+	require.Equal(t, Done, create(0))
+	at(9)
+	require.Nil(t, m.Reference(id), "it has ended")
+
+	restored := newMachine(t)
+	require.NoError(t, restored.Restore(bytes.NewReader(saved(t, m.Snapshot)), m.Hash()))
+	m = restored
+	require.Equal(t, Invalid, create(0))
+	at(10)
+	require.Zero(t, m.state.Load().tombstones.Len())
+	require.Equal(t, Invalid, create(0))
+	require.Equal(t, Done, create(10))
+}
+
 func TestDamagedCommandsLeaveASoundState(t *testing.T) {
 	m, w := busyMachine(t)
 	for range 20_000 {

@@ -141,7 +141,7 @@ func (c *command) deleteReference(constraint bool) step {
 		if v := x.ApplyPrepared(c.party, closing); !v.Outcome.OK() {
 			return fromVerdict(v)
 		}
-		defer s.replaceReference(old, nil) // Its implicit subscription hears of it first.
+		defer c.machine.remove(s, old) // Its implicit subscription hears of it first.
 		return c.announce(s, old, nil)
 	}
 }

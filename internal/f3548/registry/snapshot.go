@@ -17,7 +17,7 @@ import (
 // A snapshot is the index's own if there has never been a record. Otherwise it is:
 //
 //	magic, format u8, the index's hash
-//	each record after its length u16: statuses, subscriptions, references; then a length of 0
+//	each record after its length u16: statuses, subscriptions, references, tombstones; then a length of 0
 //	1 and the tally, or 0
 //	the index's snapshot
 //
@@ -54,6 +54,7 @@ func (m *Machine) Snapshot() (write func(io.Writer) error, release func()) {
 	}
 	ofIndex := m.index.Hash()
 	statuses, subscriptions, references := s.statuses.frozen(s), s.subscriptions.frozen(s), s.references.frozen(s)
+	tombstones := s.tombstones.frozen(s)
 	hasTally, writeTally := byte(0), func(io.Writer) error { return nil }
 	if s.tally != nil {
 		hasTally, writeTally = 1, s.tally.Snapshot()
@@ -64,6 +65,7 @@ func (m *Machine) Snapshot() (write func(io.Writer) error, release func()) {
 		statuses.write(out)
 		subscriptions.write(out)
 		references.write(out)
+		tombstones.write(out)
 		_, _ = out.Write([]byte{0, 0, hasTally})
 		if err := errors.Join(writeTally(out), out.Flush()); err != nil {
 			return err
@@ -146,6 +148,8 @@ func (s *state) readRecord(in io.Reader) (more bool, err error) {
 			Entry: &index.Entry{ID: id}, Manager: r.Manager, URL: r.Url, Suffix: r.OvnSuffix, spentSuffix: r.SpentSuffix, Revision: r.Version,
 			Subscription: index.ID(r.Subscription), cleared: r.Cleared,
 		})
+	case r.GetSpentSuffix() != "":
+		s.bury(id, &tombstone{id, r.SpentSuffix})
 	default:
 		return false, errEncoding
 	}

@@ -15,16 +15,17 @@ import (
 	"github.com/airpact/airpact/internal/space"
 )
 
-// lapseBudget is the most ended subscriptions that one command drops.
+// lapseBudget is the most ended subscriptions, and the most tombstones, that one command drops.
 const lapseBudget = 8
 
 // state is what the log decides beyond the index. Only the ordered step writes
 // it, so the ordered step reads it without a lock. Its records are immutable.
 type state struct {
 	// The ordered step's alone.
-	used   bool // whether any record was ever kept
-	sum    index.SetHash
-	lapses *btree.BTreeG[lapse] // of the subscriptions that no intent depends on
+	used    bool // whether any record was ever kept
+	sum     index.SetHash
+	lapses  *btree.BTreeG[lapse] // of the subscriptions that no intent depends on
+	burials *btree.BTreeG[lapse] // of the tombstones
 	// nextLapse is at most the first of lapses.
 	nextLapse int64
 	// subscribed and reported count each provider's subscriptions and statuses.
@@ -38,6 +39,7 @@ type state struct {
 	references    table[*Reference]
 	subscriptions table[*Subscription]
 	statuses      table[*Status]
+	tombstones    table[*tombstone]
 	dependents    *btree.BTreeG[dependent]
 	envelopes     space.Index[*Reference]
 }
@@ -47,6 +49,8 @@ type lapse struct {
 	id index.ID
 }
 
+func (a lapse) before(b lapse) bool { return cmp.Or(cmp.Compare(a.at, b.at), a.id.Compare(b.id)) < 0 }
+
 type dependent struct{ subscription, intent index.ID }
 
 var noLocks = btree.Options{NoLocks: true}
@@ -55,7 +59,7 @@ func newState() *state {
 	return &state{
 		references: newTable[*Reference](), subscriptions: newTable[*Subscription](), statuses: newTable[*Status](),
 		nextLapse: math.MaxInt64, subscribed: map[string]int{}, reported: map[string]int{},
-		lapses: btree.NewBTreeGOptions(func(a, b lapse) bool { return cmp.Or(cmp.Compare(a.at, b.at), a.id.Compare(b.id)) < 0 }, noLocks),
+		tombstones: newTable[*tombstone](), lapses: btree.NewBTreeGOptions(lapse.before, noLocks), burials: btree.NewBTreeGOptions(lapse.before, noLocks),
 		dependents: btree.NewBTreeGOptions(func(a, b dependent) bool {
 			return cmp.Or(a.subscription.Compare(b.subscription), a.intent.Compare(b.intent)) < 0
 		}, noLocks),

@@ -733,7 +733,7 @@ type Reference struct {
 	Subscription []byte                 `protobuf:"bytes,5,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	// cleared holds the volumes that it was last cleared for. Only a hazard has it.
 	Cleared *Extent `protobuf:"bytes,6,opt,name=cleared,proto3" json:"cleared,omitempty"`
-	// spent_suffix is the last suffix of an earlier version, if this one has none.
+	// spent_suffix is the last suffix of an earlier version, if this one has none. A tombstone has no other field.
 	SpentSuffix   string `protobuf:"bytes,7,opt,name=spent_suffix,json=spentSuffix,proto3" json:"spent_suffix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
