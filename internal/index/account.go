@@ -9,9 +9,6 @@ import (
 	"github.com/airpact/airpact/internal/geo"
 )
 
-// writeBurst is how much unused write rate a provider may save up.
-const writeBurst = 2 * second
-
 // account is what the index knows of one provider.
 type account struct {
 	id string
@@ -107,18 +104,6 @@ func (a *account) afford(q charter.Quotas, old, e *Entry) *Verdict {
 	case u.StoredBytes > max(was.StoredBytes, q.StoredMiB<<20) && e.Flight == ID{}:
 		return because(OverQuota, "%s may store %d MiB of plans: cancel some, or ask for less", a.id, q.StoredMiB)
 	}
-	return nil
-}
-
-// spend counts one write against the provider's rate, or refuses it.
-func (s *state) spend(party string) *Verdict {
-	a, rate := s.accounts[party], s.rules.Load().quotas(party).WritesPerSecond
-	a.debt = max(0, a.debt-min(s.clock.steady-a.debtAt, writeBurst)*rate)
-	a.debt, a.debtAt = min(a.debt, writeBurst*rate), s.clock.steady
-	if a.debt+second > writeBurst*rate {
-		return because(TooFast, "%s may write %d times a second: try again shortly", party, rate)
-	}
-	a.debt += second
 	return nil
 }
 

@@ -170,7 +170,7 @@ func (f *filing) checkVersion(s *state, old *Entry) *Verdict {
 		return nil
 	case f.Standard != nil:
 		return because(WrongToken, "the new token is the present one")
-	case f.Fingerprint != Fingerprint{} && f.Fingerprint == old.Fingerprint && (f.IfMatch == Token{} || f.IfMatch == old.Replaced):
+	case f.Repeats(old):
 		return &Verdict{Outcome: Repeated, Delay: old.Delay}
 	case f.IfMatch == Token{}:
 		return because(NeedsToken, "this id has another plan: send its token in If-Match to change it")
@@ -178,6 +178,11 @@ func (f *filing) checkVersion(s *state, old *Entry) *Verdict {
 		return wrongToken()
 	}
 	return nil
+}
+
+// Repeats reports whether c is the request that made e, an entry with its ID.
+func (c *Commit) Repeats(e *Entry) bool {
+	return c.Fingerprint != Fingerprint{} && c.Fingerprint == e.Fingerprint && (c.IfMatch == Token{} || c.IfMatch == e.Replaced)
 }
 
 func (c *Commit) checkRights(r *rules, party string) *Verdict {

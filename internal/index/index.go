@@ -27,6 +27,8 @@ type Index struct {
 	// ordered is held by whatever changes the state, and guards observers.
 	ordered   sync.Mutex
 	observers []*Observer
+	// writing counts this node's own writes that are under way.
+	writing atomic.Int64
 }
 
 // New returns an empty index under the pool's first charter.

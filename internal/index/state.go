@@ -26,9 +26,9 @@ type state struct {
 	changes []Change // made by the present command
 
 	// Readable without a lock. The numbers are those after the last whole command.
-	rules                atomic.Pointer[rules]
-	shownSeq, shownFloor atomic.Uint64
-	shownNow             atomic.Int64
+	rules                 atomic.Pointer[rules]
+	shownSeq, shownFloor  atomic.Uint64
+	shownNow, shownSteady atomic.Int64
 
 	sky sky
 
@@ -97,6 +97,7 @@ func newState() *state {
 
 func (s *state) publish() {
 	s.shownNow.Store(s.clock.now)
+	s.shownSteady.Store(s.clock.steady)
 	s.shownFloor.Store(s.fence.floor)
 	s.shownSeq.Store(s.seq)
 }

@@ -25,7 +25,7 @@ const (
 	WrongState                // 409: not in this state, or not yet due
 	Forbidden                 // 403
 	OverQuota                 // 403: the provider holds too much
-	TooFast                   // 429: the provider writes too fast
+	TooFast                   // the provider writes too fast: try again once it has WritesLeft
 )
 
 // String names the outcome, in a form fit for an error code or a metric's label.

@@ -49,6 +49,10 @@ func (p *Provider) rawCommit(c Caller, id index.ID, r *Request) (*index.Commit, 
 }
 
 func (p *Provider) commitRaw(ctx context.Context, class replica.Class, commit *index.Commit) (*index.Entry, bool, error) {
+	defer p.index.EndWrite()
+	if err := p.beginWrite(class, commit.ID, commit.Repeats); err != nil {
+		return nil, false, err
+	}
 	v, err := p.screen(ctx, commit)
 	if v == nil && err == nil {
 		v, err = p.order(ctx, class, func(basis uint64) index.Command {

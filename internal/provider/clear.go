@@ -88,6 +88,10 @@ type filing struct {
 
 // verdict leaves a draft on its way to the book whenever it is OK.
 func (a *filing) verdict(ctx context.Context) (*index.Verdict, error) {
+	defer a.p.index.EndWrite()
+	if err := a.p.beginWrite(classOf(a.commit.Priority), a.commit.ID, a.commit.Repeats); err != nil {
+		return nil, err
+	}
 	switch v, err := a.p.screen(ctx, &a.commit); {
 	case err != nil || v != nil && !v.Outcome.OK():
 		return v, err

@@ -31,6 +31,9 @@ func (p *Provider) decide(ctx context.Context, class replica.Class, build attemp
 		if tries >= eagerAttempts || v.Outcome == index.Deferred {
 			pause(ctx, retryPause)
 		}
+		if v.Outcome == index.TooFast {
+			p.awaitRate(ctx)
+		}
 		v, err = p.propose(ctx, class, build, v)
 		err = afterProposal(err)
 	}
@@ -81,8 +84,7 @@ func (p *Provider) screen(ctx context.Context, c *index.Commit) (*index.Verdict,
 		return nil, err
 	}
 	basis, e := p.index.Seq(), p.index.Get(c.ID)
-	if e != nil && e.Owner == p.id && e.Source == c.Source && !e.State.Closed() && e.Fingerprint == c.Fingerprint &&
-		(c.IfMatch == index.Token{} || c.IfMatch == e.Replaced) {
+	if e != nil && e.Owner == p.id && e.Source == c.Source && !e.State.Closed() && c.Repeats(e) {
 		return &index.Verdict{Outcome: index.Repeated, Seq: basis, Entry: e}, nil
 	}
 	return p.index.Screen(c), nil
@@ -90,7 +92,7 @@ func (p *Provider) screen(ctx context.Context, c *index.Commit) (*index.Verdict,
 
 // passing reports whether a verdict says only "not this attempt".
 func passing(v *index.Verdict) bool {
-	return v.Outcome == index.Superseded || v.Outcome == index.Deferred || v.Outcome == index.Behind
+	return v.Outcome == index.Superseded || v.Outcome == index.Deferred || v.Outcome == index.Behind || v.Outcome == index.TooFast
 }
 
 // passingOrMissed is passing for a commit whose key the node took itself: a

@@ -89,7 +89,6 @@ var outcomeStatus = map[index.Outcome]int{
 	index.WrongState: http.StatusConflict,
 	index.Forbidden:  http.StatusForbidden,
 	index.OverQuota:  http.StatusForbidden,
-	index.TooFast:    http.StatusTooManyRequests,
 }
 
 // verdictError returns nil for a verdict that is OK.

@@ -119,6 +119,10 @@ func (p *Provider) Activate(ctx context.Context, c Caller, flight, token string)
 	if e := p.index.Get(id); e != nil {
 		class = classOf(e.Priority)
 	}
+	defer p.index.EndWrite()
+	if err := p.beginWrite(class, id, func(e *index.Entry) bool { return e.State != index.Accepted }); err != nil {
+		return nil, err
+	}
 	v, err := p.orderFlight(ctx, id, class, func(basis uint64) index.Command {
 		return &index.Activate{ID: id, Basis: basis, IfMatch: ifMatch(token)}
 	})
