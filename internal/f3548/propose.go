@@ -24,17 +24,28 @@ const (
 var errOldEdition = api.Fail(http.StatusForbidden, "",
 	"this pool takes no standard writes yet: once all its nodes are upgraded, amend its charter to edition %d", charter.StandardEdition)
 
+var errTooFast = api.Fail(http.StatusTooManyRequests, "",
+	"this provider is writing as fast as the charter lets it; nothing was proposed, so try again shortly")
+
 // decide completes a command as the caller's, and proposes it until it has a
 // final result. Any but Done is an error.
 func (s *Server) decide(ctx context.Context, c *call, id index.ID, command *wire.Command, class replica.Class) (*registry.Result, error) {
 	if s.Registry.Index().Charter().Edition < charter.StandardEdition {
 		return nil, errOldEdition
 	}
+	if x := s.Registry.Index(); command.GetPutReference() != nil {
+		defer x.EndWrite()
+		if !x.BeginWrite(s.Provider) && class != replica.Urgent {
+			return nil, errTooFast
+		}
+	}
 	command.Id, command.Manager, command.Nonce = id[:], c.caller.Subject, make([]byte, 16)
 	rand.Read(command.Nonce)
 	for attempts := 1; ; attempts++ {
 		result, err := s.propose(ctx, command, class)
 		switch {
+		case err != nil && attempts > 1:
+			return nil, replica.ErrUnknown
 		case err != nil:
 			return nil, err
 		case result.Outcome == registry.Done:
@@ -44,7 +55,7 @@ func (s *Server) decide(ctx context.Context, c *call, id index.ID, command *wire
 		case attempts >= eagerAttempts:
 			select {
 			case <-ctx.Done():
-				return nil, refusal{result, c.caller}
+				return nil, replica.ErrUnknown
 			case <-time.After(retryPause):
 			}
 		}

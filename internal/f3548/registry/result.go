@@ -48,7 +48,6 @@ const (
 	NotFound  Outcome = http.StatusNotFound
 	Conflict  Outcome = http.StatusConflict
 	TooLarge  Outcome = http.StatusRequestEntityTooLarge
-	TooFast   Outcome = http.StatusTooManyRequests
 	// Again means "not this attempt": build the command anew if its client still waits.
 	Again Outcome = http.StatusServiceUnavailable
 )
@@ -83,9 +82,7 @@ func fromVerdict(v *index.Verdict) *Result {
 		outcome = Invalid
 	case index.Forbidden, index.OverQuota:
 		outcome = Forbidden
-	case index.TooFast:
-		outcome = TooFast
-	case index.Deferred, index.Superseded:
+	case index.Deferred, index.Superseded, index.TooFast:
 		outcome = Again
 	}
 	return &Result{Outcome: outcome, Reason: strings.Replace(v.Reason, "volumes:", "extents:", 1)}
