@@ -187,6 +187,9 @@ func (c *Client) open(ctx context.Context, at *node, request Request, body io.Re
 	if request.IfMatch != "" {
 		r.Header["If-Match"] = []string{`"` + request.IfMatch + `"`}
 	}
+	if request.bearsBasis() {
+		r.Header[BasisHeader] = []string{c.basis.get()}
+	}
 	if request.lastEventID != "" {
 		r.Header.Set("Last-Event-ID", request.lastEventID)
 	}
@@ -205,11 +208,16 @@ func (c *Client) open(ctx context.Context, at *node, request Request, body io.Re
 func (c *Client) exchange(ctx context.Context, at *node, request Request, body []byte, out any) (int, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.config.AttemptTimeout)
 	defer cancel()
-	response, err := c.open(ctx, at, request, bytes.NewReader(body)) //nolint:bodyclose // readAnswer closes it.
-	if err != nil {
-		return 0, err
+	for {
+		response, err := c.open(ctx, at, request, bytes.NewReader(body)) //nolint:bodyclose // readAnswer closes it.
+		if err != nil {
+			return 0, err
+		}
+		learnt := c.basis.learn(response.Header)
+		if status, err := readAnswer(response, out); status != http.StatusTooEarly || !learnt {
+			return status, err
+		}
 	}
-	return readAnswer(response, out)
 }
 
 func readAnswer(response *http.Response, out any) (int, error) {

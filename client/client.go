@@ -2,7 +2,8 @@
 //
 // A Client names several nodes of one provider and spreads calls over them.
 // When a node is down, overloaded, cut off or slow, the same request is sent
-// to another, which is safe: a node recognises a repeat and never applies it twice.
+// to another, which is safe: a node recognises a repeat and never applies it twice,
+// and a try that was held up on its way cannot land after a later verdict.
 //
 //	c, err := client.New(client.Config{URLs: urls, Token: token})
 //	flight, err := c.File(ctx, "delivery-17", client.FlightRequest{Volumes: volumes})
@@ -82,6 +83,7 @@ type Client struct {
 	authorization []string
 	nodes         []*node
 	turn          *atomic.Uint64
+	basis         *basis
 }
 
 type node struct {
@@ -101,7 +103,7 @@ func New(config Config) (*Client, error) {
 	if config.Transport == nil {
 		config.Transport, streams = config.transport(cmp.Or(config.ConnectionsPerNode, defaultConnectionsPerNode)), config.transport(0)
 	}
-	c := &Client{config: config, streams: streams, turn: new(atomic.Uint64)}
+	c := &Client{config: config, streams: streams, turn: new(atomic.Uint64), basis: new(basis)}
 	for _, address := range config.URLs {
 		if err := checkURL(address); err != nil {
 			return nil, err

@@ -3,6 +3,7 @@ package api
 import (
 	"net"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -30,4 +31,21 @@ func hungUp(conn net.Conn) (closed bool) {
 		}
 	})
 	return closed || err != nil
+}
+
+// silentFor asks the kernel how long ago the client's last bytes came. They wait
+// there, unread, for as long as this process is paused or behind.
+func silentFor(conn net.Conn) (silence time.Duration) {
+	socket, ok := conn.(syscall.Conn)
+	if !ok {
+		return 0
+	}
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { // A closed connection is hungUp's to find.
+			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				silence = time.Duration(info.Last_data_recv) * time.Millisecond
+			}
+		})
+	}
+	return silence
 }

@@ -2,7 +2,13 @@
 
 package api
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 // hungUp cannot tell here, which leaves it to the request's context.
 func hungUp(net.Conn) bool { return false }
+
+// silentFor cannot tell here, so a request counts as arriving when it is read.
+func silentFor(net.Conn) time.Duration { return 0 }

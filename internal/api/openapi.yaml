@@ -41,7 +41,7 @@ paths:
       description: |
         A change needs `If-Match`: without it the answer is 428, and with an old token 412.
         Repeating the latest successful request answers 200 and changes nothing. A closed flight answers 410.
-      parameters: [$ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/refusalPage"]
+      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/refusalPage"]
       requestBody: {$ref: "#/components/requestBodies/Plan"}
       responses:
         "200": {$ref: "#/components/responses/Flight"}
@@ -57,7 +57,7 @@ paths:
     delete:
       operationId: cancelFlight
       summary: Cancel a flight
-      parameters: [$ref: "#/components/parameters/ifMatch"]
+      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/ifMatch"]
       responses:
         "200": {$ref: "#/components/responses/Flight"}
         "409": {$ref: "#/components/responses/Refusal"}
@@ -67,7 +67,7 @@ paths:
     post:
       operationId: activateFlight
       summary: Activate a flight, which gives it a new token
-      parameters: [$ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/refusalPage"]
+      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/refusalPage"]
       responses:
         "200": {$ref: "#/components/responses/Flight"}
         "409": {$ref: "#/components/responses/Refusal"}
@@ -77,7 +77,7 @@ paths:
     post:
       operationId: endFlight
       summary: End a flight, and free the rest of its sky
-      parameters: [$ref: "#/components/parameters/ifMatch"]
+      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/ifMatch"]
       responses:
         "200": {$ref: "#/components/responses/Flight"}
         "409": {$ref: "#/components/responses/Refusal"}
@@ -87,6 +87,7 @@ paths:
     post:
       operationId: declare
       summary: Say that a flight in the air has left its plan, or is back inside it
+      parameters: [$ref: "#/components/parameters/basis"]
       requestBody:
         required: true
         content:
@@ -215,7 +216,7 @@ paths:
     put:
       operationId: putReservation
       summary: Commit with a key of your own (the provider's credential)
-      parameters: [$ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/refusalPage"]
+      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/refusalPage"]
       requestBody:
         required: true
         content:
@@ -236,7 +237,7 @@ paths:
     delete:
       operationId: deleteReservation
       summary: Remove a raw reservation (the provider's credential)
-      parameters: [$ref: "#/components/parameters/ifMatch"]
+      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/ifMatch"]
       responses:
         "200": {$ref: "#/components/responses/Reservation"}
         default: {$ref: "#/components/responses/Error"}
@@ -282,7 +283,7 @@ paths:
     put:
       operationId: putRestriction
       summary: Publish or change a restriction (an authority's credential)
-      parameters: [$ref: "#/components/parameters/ifMatch"]
+      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/ifMatch"]
       requestBody:
         required: true
         content:
@@ -300,7 +301,7 @@ paths:
     delete:
       operationId: deleteRestriction
       summary: Lift a restriction
-      parameters: [$ref: "#/components/parameters/ifMatch"]
+      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/ifMatch"]
       responses:
         "200": {$ref: "#/components/responses/Reservation"}
         default: {$ref: "#/components/responses/Error"}
@@ -323,6 +324,7 @@ paths:
     put:
       operationId: putTerms
       summary: Replace the terms of the provider's own region (the provider's credential)
+      parameters: [$ref: "#/components/parameters/basis"]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Terms"}}}
@@ -569,6 +571,13 @@ components:
     name: {name: id, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9._~-]{1,128}$"}}
     uuid: {name: id, in: path, required: true, schema: {type: string, format: uuid}}
     ifMatch: {name: If-Match, in: header, description: "The current token, in quotes.", schema: {type: string}}
+    basis:
+      name: Airpact-Basis
+      in: header
+      description: |
+        The highest value that answers have lately borne in this header, or 0. The request then cannot land after
+        a later verdict on the same id. After 425 nothing has changed: send it again at once, with that answer's value.
+      schema: {type: string, pattern: "^[0-9]+$"}
     page: {name: page, in: query, description: The `next` of the previous answer., schema: {type: string}}
     refusalPage:
       name: page
@@ -666,7 +675,8 @@ components:
     Error:
       description: |
         400, 413: bad or oversized input. 401, 403: no valid credential; not allowed. 404: unknown.
-        410: closed. 412, 428: an old token; none. 429, 503: overloaded, or a slow body; no majority. 504: outcome unknown.
+        410: closed. 412, 428: an old token; none. 425: needs a newer `Airpact-Basis`.
+        429: overloaded, or a slow body. 503: no majority, or the request waited too long. 504: outcome unknown.
       headers:
         Retry-After: {description: "Seconds, with 429 and 503.", schema: {type: integer}}
       content:

@@ -122,6 +122,10 @@ func (j *journal) attempt(ctx context.Context, a client.Attempt) {
 	if a.Status == http.StatusBadRequest && !past || a.Status == http.StatusUnauthorized || a.Status == http.StatusForbidden {
 		j.fail("valid request rejected", "%s %s at %s, %s: %v", a.Method, a.Path, a.Node, a.Sent.UTC().Format(timeLayout), a.Err)
 	}
+}
+
+// took sees each request that those attempts make.
+func (j *journal) took(a client.Attempt) {
 	if a.Done.Sub(a.Sent) > refusalLimit {
 		j.locked(func() { j.slow = append(j.slow, a) })
 	}

@@ -29,9 +29,9 @@ func TestOnlyAPauseExcusesASlowAnswer(t *testing.T) {
 	for node, failures := range map[string]int{"paused": 0, "cut off": 2, "healthy": 1} {
 		j := newJournal(nil)
 		j.paused, j.isolated = outage("paused", 0, 30), outage("cut off", 0, 30)
-		j.attempt(t.Context(), client.Attempt{Node: node, Sent: second(0), Done: second(5.1), Status: 504})
-		j.attempt(t.Context(), client.Attempt{Node: node, Sent: second(1), Done: second(4), Status: 504})
-		j.attempt(t.Context(), client.Attempt{Node: node, Sent: second(10), Done: second(13), Status: 503})
+		j.took(client.Attempt{Node: node, Sent: second(0), Done: second(5.1), Status: 504})
+		j.took(client.Attempt{Node: node, Sent: second(1), Done: second(4), Status: 504})
+		j.took(client.Attempt{Node: node, Sent: second(10), Done: second(13), Status: 503})
 		require.Len(t, j.result(0).Failures, failures, node)
 	}
 }

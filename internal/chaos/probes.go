@@ -56,9 +56,16 @@ func (s *street) probe(ctx context.Context, stop <-chan struct{}, j *journal) {
 
 // fileAndRegret gives up on a filing within 100 ms, and cancels it at the next
 // node. If the first node is slow, the filing arrives second and must not land.
+// A third of these state no basis, and a third are held up on the way for up to 13 s.
 func fileAndRegret(ctx context.Context, p *provider, node int, id string, plan client.FlightRequest) {
 	impatient, cancel := context.WithTimeout(ctx, rand.N(100*time.Millisecond))
 	defer cancel()
+	switch rand.N(3) {
+	case 0:
+		impatient = plainly(impatient)
+	case 1:
+		impatient = late(impatient, 50*time.Millisecond<<rand.N(9))
+	}
 	if _, err := p.operator.At(node).File(impatient, id, plan); !answered(err) {
 		_, _ = p.operator.At((node+1)%len(p.Nodes)).Cancel(ctx, id)
 	}

@@ -37,6 +37,11 @@ func connect(described client.PoolProvider, recorder *check.Recorder, j *journal
 	for _, n := range described.Nodes {
 		nodes[strings.TrimRight(n.URL, "/")] = n.Name
 	}
+	nodeOf := func(r *http.Request) string { return nodes[r.URL.Scheme+"://"+r.URL.Host] }
+	recorded := recorder.Transport(transit(p.connections), func(r *http.Request) check.Caller {
+		token := strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+		return check.Caller{Provider: p.ID, Operator: operators[token], Node: nodeOf(r)}
+	})
 	var err error
 	p.operator, err = client.New(client.Config{
 		URLs: described.URLs(), Token: credentials.Operator, NoRetry: true, AttemptTimeout: answerLimit + time.Second,
@@ -44,10 +49,7 @@ func connect(described client.PoolProvider, recorder *check.Recorder, j *journal
 			a.Node = nodes[a.Node]
 			j.attempt(ctx, a)
 		},
-		Transport: recorder.Transport(p.connections, func(r *http.Request) check.Caller {
-			token := strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
-			return check.Caller{Provider: p.ID, Operator: operators[token], Node: nodes[r.URL.Scheme+"://"+r.URL.Host]}
-		}),
+		Transport: timed(recorded, j, nodeOf),
 	})
 	if err != nil {
 		return nil, err

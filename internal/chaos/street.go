@@ -155,13 +155,20 @@ func (s *street) act(ctx context.Context, p *place, random *mathrand.Rand) {
 		return
 	}
 	defer func() { <-h.busy }()
-	// One client in ten hangs up early. Most who get no verdict try again elsewhere.
-	patience := time.Minute
-	if random.IntN(10) == 0 {
+	// One client in four states no basis. One in ten hangs up early, and half of those
+	// requests that state one arrive later. Most who get no verdict try again elsewhere.
+	plain, hasty, patience := random.IntN(4) == 0, random.IntN(10) == 0, time.Minute
+	if plain {
+		ctx = plainly(ctx)
+	}
+	if hasty {
 		patience = time.Duration(random.Int64N(int64(10 * time.Millisecond)))
 	}
 	first, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	if hasty && !plain && random.IntN(2) == 0 {
+		first = late(first, time.Duration(random.Int64N(int64(time.Second))))
+	}
 	err := send(first, somewhere())
 	for try := 0; try < 2 && !answered(err) && random.IntN(4) > 0; try++ {
 		err = send(ctx, somewhere())

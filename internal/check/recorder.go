@@ -49,7 +49,7 @@ func (r *Recorder) Record(x Exchange) {
 	case 0, http.StatusGatewayTimeout, http.StatusOK, http.StatusCreated, http.StatusNotFound, http.StatusConflict,
 		http.StatusGone, http.StatusPreconditionFailed, http.StatusPreconditionRequired:
 	case NeverSent, http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden,
-		http.StatusRequestEntityTooLarge, http.StatusTooManyRequests, http.StatusServiceUnavailable:
+		http.StatusRequestEntityTooLarge, http.StatusTooEarly, http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		return // These change nothing, so any effect of theirs is a phantom.
 	default:
 		r.notice(WellFormed, "%s %s at %s: status %d: %.200s", x.Method, x.Path, x.Node, x.Status, x.Answer)

@@ -27,6 +27,7 @@ type Index struct {
 	// ordered is held by whatever changes the state, and guards observers.
 	ordered   sync.Mutex
 	observers []*Observer
+	echoes    echoes
 	// writing counts this node's own writes that are under way.
 	writing atomic.Int64
 }
@@ -56,10 +57,11 @@ type fenced interface {
 
 // Prepared is a command that is ready to be applied, once.
 type Prepared struct {
-	step   step
-	fenced bool
-	key    ID
-	basis  uint64
+	command Command
+	step    step
+	fenced  bool
+	key     ID
+	basis   uint64
 }
 
 // Prepare decodes a command from the provider party, and returns a *Prepared.
@@ -74,7 +76,7 @@ func (x *Index) Prepare(party string, command []byte) any {
 
 // PrepareCommand is Prepare for a typed command, which must not change afterwards.
 func (x *Index) PrepareCommand(party string, c Command) *Prepared {
-	p := &Prepared{step: c.prepare(x.state.Load(), party)}
+	p := &Prepared{command: c, step: c.prepare(x.state.Load(), party)}
 	if f, ok := c.(fenced); ok {
 		var id ID
 		id, p.basis, p.fenced = f.fence()
@@ -96,6 +98,7 @@ func (x *Index) ApplyPrepared(party string, p *Prepared) *Verdict {
 	s.seq++
 	v := s.judge(party, p)
 	v.Seq = s.seq
+	x.echoes.note(p.key, p.command, v)
 	s.publish()
 	for _, change := range s.changes {
 		for _, o := range x.observers {

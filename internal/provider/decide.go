@@ -46,9 +46,9 @@ func (p *Provider) propose(ctx context.Context, class replica.Class, build attem
 	}
 	// The basis comes before the look at the deadline. A node that was paused in
 	// between would otherwise take a basis that is past its client's retry.
-	basis := p.index.Seq()
-	if last != nil {
-		basis = max(basis, last.Seq)
+	basis, err := p.basis(ctx, last)
+	if err != nil {
+		return nil, err
 	}
 	if Expired(ctx) {
 		return nil, unavailable(thePool, ctx.Err())
@@ -56,6 +56,9 @@ func (p *Provider) propose(ctx context.Context, class replica.Class, build attem
 	command, err := build(basis, last)
 	if err != nil {
 		return nil, err
+	}
+	if !p.stillMeant(ctx, command) {
+		return nil, errTooLate
 	}
 	pending, err := p.log.Submit(index.Encode(command), class)
 	if err != nil {

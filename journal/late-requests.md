@@ -1,0 +1,48 @@
+# A try that arrives after its client has moved on
+
+## The problem
+
+The index refuses a command whose basis is older than a verdict on the same id. But the node chose the basis when it read the request, and took a newer one for as long as the connection looked open. So the fence covered delays behind the node, and none before it.
+
+`api/late_test.go` keeps a request in a proxy and delivers it later. All seven orders went wrong, in each of three ways of being late:
+
+| The lost try | What the client was told since | What the try then did |
+|---|---|---|
+| A filing | `DELETE`: 404 | Held sky that nobody knew of |
+| A filing | Its retry: 409, and the obstacle has gone | The same |
+| A change | The same | Replaced the plan that the operator believes to be in force |
+| An activation | The same | Changed the state and the token |
+| A cancellation | Its retry: 404; a filing: 201 | Freed the sky of a cleared flight |
+| A raw commit | Its retry: 201; `DELETE`: 200 | Made it again |
+| A raw removal | Its retry: 200; a new commit: 201 | Removed the new one |
+
+After a flight's `DELETE` has answered 200, or a change's retry has been accepted, the tombstone or the token already stops a late try.
+
+## What cannot be done
+
+Take a plain `PUT` that a proxy holds, and delivers on a connection that it keeps open. Its bytes and their timing are those of a client that files anew after the 404 or 409, and the interface says that such a request is judged afresh. No node can give the two different answers. Either the request says how old it is, or something else gives it away.
+
+## Options
+
+Only the last three were built. The others were dropped on the argument given.
+
+| Option | Why not |
+|---|---|
+| A `DELETE` of an unknown id leaves a tombstone | A later filing would get 410 where the interface promises 201. It covers two orders of seven |
+| Answer 503 once to whatever looks late | It fails honest clients with a status that means something else, and a second late copy lands |
+| Test that the client lives, by a redirect or a 1xx answer | Common clients follow no redirect of a `PUT`, and a proxy answers for a client that has gone |
+| The client sends a deadline by its own clock | Safety would rest on a clock |
+| The client numbers its tries, and the index remembers the numbers | A new replicated rule, and no help between two runs of the command line |
+| **The client states the basis** | |
+| **A request that states none is dated by the kernel** | |
+| **One that would undo a verdict waits for its close** | |
+
+## The choice
+
+**A stated basis** is exact, and needs no clock and no new rule in the index. The client heard it before it sent the try, so every later verdict is above it. The node may move on only to the position of the request's own verdicts. Otherwise it answers 425 with a newer basis, and only a client that still waits can use that. The price is one more trip to the client's own node, and none through the pool, for the first write after five idle seconds. A retry whose first try did land also pays one more round.
+
+**The kernel knows when a request's last bytes came**, even if the process was stopped. A plain request may take no basis from more than a second after that. The second lets racing requests, and a node that lags, go on without an error.
+
+**A late request's close is usually just behind it**, since both waited in one queue. The node used to win that race. Each node now remembers which requests would undo a recent verdict, and holds just those: for 1 s after a withdrawal, and for 250 ms after a refusal of the very same request. A plain client that means it sees only the wait.
+
+What remains is a plain request that is held before the node's machine, and whose close comes later than that or never.
