@@ -35,6 +35,7 @@ func (c *Clock) prepare(_ *state, party string) step {
 		a.reading, a.heard = c.Now, true
 		s.advance()
 		s.fence.age(s.seq, s.clock.steady)
+		s.timetables.age(s.clock.steady)
 		s.lapseClaims()
 		s.expire()
 		s.sky.settleSoon()

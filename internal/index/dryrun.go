@@ -69,6 +69,7 @@ func (x *Index) EarliestDelay(c *Commit) (int64, bool) {
 	r.set(c.Priority, false, s.get(c.ID))
 	v := &survey{s: s, request: request{self: c.ID, asked: c.Plan, window: LongestWindow(c.Plan), blocks: r.blocks}}
 	s.sky.settle()
+	v.mark = s.sky.mark.Load()
 	q := s.searcher()
 	defer q.release()
 	v.sweep(q, 0)

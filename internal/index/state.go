@@ -30,7 +30,8 @@ type state struct {
 	shownSeq, shownFloor  atomic.Uint64
 	shownNow, shownSteady atomic.Int64
 
-	sky sky
+	sky        sky
+	timetables timetables
 
 	// mu guards the rest. It is held for one change or one look-up, and never for a search.
 	mu       lock

@@ -121,15 +121,14 @@ func (v *survey) catchUp() (from int64, holds bool) {
 		v.pairs -= h.pairs
 		return true
 	})
-	for _, a := range arrivals {
-		if v.concerns(a.slot.entry.Load()) {
+	taken := v.window > 0 && !v.full && v.blocked(v.hits)
+	for k := 0; k < len(arrivals) && !taken; k++ {
+		if a, known := arrivals[k], len(v.hits); v.concerns(a.slot.entry.Load()) {
 			v.meet(a)
+			taken = v.window > 0 && !v.full && v.blocked(v.hits[known:])
 		}
 	}
-	if v.window > 0 && !v.full && v.blocked() {
-		return from, false
-	}
-	return from, !v.partial || v.pairs > v.limit
+	return from, !taken && (!v.partial || v.pairs > v.limit)
 }
 
 func (v *survey) meet(a arrival) {
@@ -143,8 +142,8 @@ func (v *survey) meet(a arrival) {
 	}
 }
 
-func (v *survey) blocked() bool {
-	return slices.ContainsFunc(v.hits, func(h hit) bool { return v.blocks(h.slot.entry.Load()) })
+func (v *survey) blocked(hits []hit) bool {
+	return slices.ContainsFunc(hits, func(h hit) bool { return v.blocks(h.slot.entry.Load()) })
 }
 
 // entries returns what the plan overlaps, claims included, sorted by ID.

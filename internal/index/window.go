@@ -42,56 +42,114 @@ type obstacle struct {
 	delays
 }
 
+// sweeper is one sweep of a survey's window.
+type sweeper struct {
+	*survey
+	q *searcher
+	// bookings are those of the fullest timetable on the way, which volume booked holds.
+	bookings []booking
+	booked   int
+
+	obstacles []obstacle
+	found     map[int][]candidate // the witnesses that searches gave, by the volume that they block
+}
+
 // sweep finds the earliest clear delay that is not before from. It takes ever
-// longer stretches of the window, and lets each volume cut what it must out of
-// what the others left. At a busy pad one volume cuts everything, and the
-// others are never searched.
+// longer stretches of what a timetable leaves of the window, and lets each volume
+// cut what it must out of what the others left. At a busy pad one volume cuts
+// everything, and the others are never searched.
 func (v *survey) sweep(q *searcher, from int64) {
-	var obstacles []obstacle
-	n, first := v.asked.Len(), 0
-	for stretch := min(shortest(v.asked), MaxWindow); from <= v.window; stretch *= 4 {
-		gaps := []delays{{from, min(from+stretch, v.window+1)}}
-		from = gaps[0].to
+	w := sweeper{survey: v, q: q, found: map[int][]candidate{}}
+	w.consult()
+	v.delay, v.full = w.earliest(from)
+	for i, found := range w.found {
+		v.s.note(v.asked, i, found, v.mark)
+	}
+}
+
+func (w *sweeper) consult() {
+	tables := w.s.timetables.read()
+	for i := 0; i < w.asked.Len() && len(tables) > 0; i++ {
+		if t, bookings := timetableOf(tables, w.asked, i); len(bookings) > len(w.bookings) {
+			t.usedAt.Store(w.s.shownSteady.Load())
+			w.bookings, w.booked = bookings, i
+		}
+	}
+}
+
+func (w *sweeper) earliest(from int64) (delay int64, full bool) {
+	var gaps, left []delays
+	n, first := w.asked.Len(), w.booked
+	for stretch := min(shortest(w.asked), MaxWindow); from <= w.window; stretch *= 4 {
+		gaps, from = w.unbooked(gaps[:0], from, stretch)
 		for k := 0; k < n && len(gaps) > 0; k++ {
-			i, left := (first+k)%n, []delays(nil)
+			i := (first + k) % n
+			left = left[:0]
 			for _, gap := range gaps {
-				obstacles = v.obstacles(obstacles[:0], q, i, gap)
-				left = v.cut(left, i, gap, obstacles)
+				left = w.cut(left, i, gap)
 			}
-			if gaps = left; len(gaps) == 0 {
+			if gaps, left = left, gaps; len(gaps) == 0 {
 				first = i
 			}
 		}
 		if len(gaps) > 0 {
-			v.delay, v.full = gaps[0].from, false
-			return
+			return gaps[0].from, false
 		}
 	}
-	v.delay, v.full = 0, true
+	return 0, true
 }
 
-// obstacles appends what may block volume i during gap, earliest first.
-func (v *survey) obstacles(dst []obstacle, q *searcher, i int, gap delays) []obstacle {
-	start, end := v.asked.Times(i)
-	q.each(v.asked, i, start+gap.from, end+gap.to-1, func(c candidate) bool {
-		begins, ends := c.slot.plan.Times(c.volume)
-		dst = append(dst, obstacle{c, delays{begins - end + 1, ends - start}})
-		return true
-	})
-	slices.SortFunc(dst, func(a, b obstacle) int { return cmp.Compare(a.from, b.from) })
-	return dst
+// unbooked appends the first delays, stretch of them in all, that are not before
+// from and that no booking blocks. It returns the delay at which it stopped.
+func (w *sweeper) unbooked(dst []delays, from, stretch int64) ([]delays, int64) {
+	start, end := w.asked.Times(w.booked)
+	floorM, ceilingM := w.asked.Altitudes(w.booked)
+	at, _ := slices.BinarySearchFunc(w.bookings, booking{start: start + from + 1}, byStart)
+	ahead := w.bookings[max(0, at-1):]
+	for k := range ahead {
+		b := &ahead[k]
+		blocked := delays{max(from, b.start-end+1), b.end - start}
+		if blocked.from > w.window || blocked.from-from >= stretch {
+			break
+		}
+		if blocked.to <= from || b.floorM >= ceilingM || floorM >= b.ceilingM || !b.slot.liveAt(w.mark) || !w.blockedBy(b.slot) {
+			continue
+		}
+		if blocked.from > from {
+			dst, stretch = append(dst, delays{from, blocked.from}), stretch-(blocked.from-from)
+		}
+		if len(w.witnesses) == cap(w.witnesses) {
+			w.witnesses = slices.Grow(w.witnesses, min(len(ahead)-k, 4*len(w.witnesses)+256))
+		}
+		w.witnesses, from = append(w.witnesses, witness{b.slot, blocked.from}), blocked.to
+	}
+	if from > w.window {
+		return dst, from
+	}
+	to := min(from+stretch, w.window+1)
+	return append(dst, delays{from, to}), to
+}
+
+func (r *request) blockedBy(t *slot) bool {
+	e := t.entry.Load()
+	return r.concerns(e) && r.blocks(e)
 }
 
 // cut appends the parts of gap in which volume i is clear.
-func (v *survey) cut(dst []delays, i int, gap delays, obstacles []obstacle) []delays {
-	for _, o := range obstacles {
-		if o.to <= gap.from {
+func (w *sweeper) cut(dst []delays, i int, gap delays) []delays {
+	start, end := w.asked.Times(i)
+	w.obstacles = w.obstacles[:0]
+	w.q.each(w.asked, i, start+gap.from, end+gap.to-1, func(c candidate) bool {
+		begins, ends := c.slot.plan.Times(c.volume)
+		w.obstacles = append(w.obstacles, obstacle{c, delays{begins - end + 1, ends - start}})
+		return true
+	})
+	slices.SortFunc(w.obstacles, func(a, b obstacle) int { return cmp.Compare(a.from, b.from) })
+	for _, o := range w.obstacles {
+		if o.to <= gap.from || !w.blockedBy(o.slot) || !geo.OverlapInSpace(w.asked, i, o.slot.plan, o.volume) {
 			continue
 		}
-		if e := o.slot.entry.Load(); !v.concerns(e) || !v.blocks(e) || !geo.OverlapInSpace(v.asked, i, o.slot.plan, o.volume) {
-			continue
-		}
-		v.witnesses = append(v.witnesses, witness{o.slot, max(o.from, gap.from)})
+		w.witnesses, w.found[i] = append(w.witnesses, witness{o.slot, max(o.from, gap.from)}), append(w.found[i], o.candidate)
 		if o.from > gap.from {
 			dst = append(dst, delays{gap.from, o.from})
 		}
