@@ -95,7 +95,7 @@ func (p *Plan) decodeVolume(v *volume, data []byte) int {
 	if v.isCircle() {
 		size += radiusBytes
 	}
-	if v.sent == 0 || len(data) < size || len(p.positions)+int(v.sent) > len(p.points) {
+	if v.sent == 0 || len(data) < size || len(p.positions)+int(v.sent) > cap(p.positions) {
 		return 0
 	}
 	for b := data[volumeHeaderBytes:positionsEnd]; len(b) >= positionBytes; b = b[positionBytes:] {

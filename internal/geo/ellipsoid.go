@@ -70,7 +70,7 @@ func clamp01(t float64) float64 { return max(0, min(1, t)) }
 // AreaKm2 returns the area of the outline of volume i, to within 0.5%. Like an
 // overlap, it is the same on every processor.
 func (p *Plan) AreaKm2(i int) float64 {
-	o := p.outline(i)
+	o := p.outline(i, new(room))
 	if o.isCircle() {
 		return mul(mul(o.radiusM, o.radiusM), math.Pi/1e6)
 	}

@@ -74,7 +74,7 @@ func (r *Regions) Legs(p *Plan) []Leg {
 func (r *Regions) stops(p *Plan) []stop {
 	stops := make([]stop, p.Len())
 	for i := range stops {
-		o := p.outline(i)
+		o := p.outline(i, new(room))
 		middle := o.middle()
 		stops[i] = stop{i, p.volumes[i].start, middle, r.holding(middle, p.Box(i))}
 	}
@@ -114,7 +114,7 @@ func (r *Regions) farEnd(p *Plan, s stop, beside []stop, current int) (region in
 	if current == outside {
 		return outside, false
 	}
-	ring := p.outline(s.volume).ring
+	ring := p.outline(s.volume, new(room)).ring
 	for k := 0; k < len(ring); k += 1 + len(ring)/treeCorners {
 		region = r.holding(ring[k], p.Box(s.volume))
 		if region == current || region == outside || r.near(current, ring[k], strayM) {

@@ -11,13 +11,29 @@ type outline struct {
 	radiusM float64
 }
 
-func (p *Plan) outline(i int) outline {
+// room holds the corners of an outline that its plan does not keep.
+type room [treeCorners]vec
+
+// outline is good for as long as r is not used again.
+func (p *Plan) outline(i int, r *room) outline {
 	v := &p.volumes[i]
-	o := outline{ring: p.points[v.first:][:v.corners], radiusM: v.radiusM}
-	if v.corners > treeCorners {
-		o.tree = &p.trees[v.tree]
+	if v.kept > 0 {
+		return p.kept[v.kept-1]
 	}
-	return o
+	return outline{ring: appendCorners(r[:0], p.positionsOf(v)), radiusM: v.radiusM}
+}
+
+// appendCorners appends the points of valid positions to an empty ring, less repeats.
+func appendCorners(ring []vec, positions []LngLat) []vec {
+	for _, at := range positions {
+		if point := at.point(); len(ring) == 0 || apart(point, ring[len(ring)-1], sameCorner) {
+			ring = append(ring, point)
+		}
+	}
+	for len(ring) > 1 && !apart(ring[0], ring[len(ring)-1], sameCorner) {
+		ring = ring[:len(ring)-1]
+	}
+	return ring
 }
 
 func (o *outline) isCircle() bool { return len(o.ring) == 1 }

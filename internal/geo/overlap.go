@@ -24,7 +24,7 @@ func OutlinesOverlap(a *Plan, i int, b *Plan, j int) bool {
 	if !a.volumes[i].box.Meets(b.volumes[j].box) {
 		return false
 	}
-	first, second := a.outline(i), b.outline(j)
+	first, second := a.outline(i, new(room)), b.outline(j, new(room))
 	return first.overlaps(&second)
 }
 
@@ -35,7 +35,7 @@ func OutlinesWithin(a *Plan, i int, b *Plan, j int, metres float64) bool {
 	if !a.volumes[i].box.Grown(metres).Meets(b.volumes[j].box) {
 		return false
 	}
-	first, second := a.outline(i), b.outline(j)
+	first, second := a.outline(i, new(room)), b.outline(j, new(room))
 	return first.overlaps(&second) || first.cornerNear(&second, metres) || second.cornerNear(&first, metres)
 }
 
@@ -53,7 +53,7 @@ func (p *Plan) Contains(at LngLat, altitudeM float64, time int64) bool {
 	for i := range p.volumes {
 		v := &p.volumes[i]
 		if v.start <= time && time < v.end && v.floorM <= altitudeM && altitudeM < v.ceilingM {
-			if o := p.outline(i); o.near(point, rimM) {
+			if o := p.outline(i, new(room)); o.near(point, rimM) {
 				return true
 			}
 		}

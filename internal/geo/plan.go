@@ -9,11 +9,14 @@ import (
 // Plan is a valid list of volumes, ready for overlap tests. It is immutable and
 // safe for concurrent use. Its bulk is in slices that hold no pointers, which
 // the garbage collector skips.
+//
+// It keeps the outlines only of an area, which is tested often, and of large
+// polygons. The rest would nearly double its size, and are worked out again
+// from their positions in less time than a cache miss takes.
 type Plan struct {
 	volumes    []volume
 	positions  []LngLat // as sent
-	points     []vec    // parallel to positions; see volume.corners
-	trees      []tree   // one for each polygon of more than treeCorners, in order
+	kept       []outline
 	start, end int64
 }
 
@@ -23,10 +26,9 @@ type volume struct {
 	floorM, ceilingM float64
 	box              Box
 	radiusM          float64 // a circle's; zero for a polygon
-	first            uint16  // offset in positions and in points
+	first            uint16  // offset in positions
 	sent             uint16  // how many positions; one for a circle
-	corners          uint16  // how many points: sent, less repeats
-	tree             uint16  // index in trees, if corners > treeCorners
+	kept             uint16  // its outline's place in kept, from 1, or zero
 }
 
 // NewPlan checks and prepares volumes, which it copies. An error is a *FieldError.
@@ -78,19 +80,16 @@ func allocate(volumes, vertices int, area bool) (*Plan, error) {
 	case vertices > MaxVertices:
 		return nil, fieldError("volumes", "has %d vertices in all; the limit is %d", vertices, MaxVertices)
 	}
-	return &Plan{
-		volumes:   make([]volume, volumes),
-		positions: make([]LngLat, 0, vertices),
-		points:    make([]vec, vertices),
-	}, nil
+	return &Plan{volumes: make([]volume, volumes), positions: make([]LngLat, 0, vertices)}, nil
 }
 
 // prepare checks what was sent and derives the rest.
 func (p *Plan) prepare(area bool) (*Plan, error) {
 	p.start, p.end = Forever, Always
+	var r room
 	for i := range p.volumes {
 		v := &p.volumes[i]
-		err := p.prepareOutline(v)
+		err := p.prepareOutline(v, &r, area)
 		if err == nil {
 			err = v.checkRanges(area)
 		}
@@ -179,10 +178,11 @@ func (p *Plan) Shift(us int64) *Plan {
 
 // SizeBytes returns roughly how much memory the plan holds.
 func (p *Plan) SizeBytes() int {
-	size := int(unsafe.Sizeof(*p)) + len(p.volumes)*int(unsafe.Sizeof(volume{})) +
-		len(p.positions)*int(unsafe.Sizeof(LngLat{})+unsafe.Sizeof(vec{}))
-	for i := range p.trees {
-		size += int(unsafe.Sizeof(tree{})) + len(p.trees[i].strips)*int(unsafe.Sizeof(strip{}))
+	size := int(unsafe.Sizeof(*p)) + len(p.volumes)*int(unsafe.Sizeof(volume{})) + len(p.positions)*int(unsafe.Sizeof(LngLat{}))
+	for _, o := range p.kept {
+		if size += int(unsafe.Sizeof(o)) + len(o.ring)*int(unsafe.Sizeof(vec{})); o.tree != nil {
+			size += int(unsafe.Sizeof(tree{})) + len(o.tree.strips)*int(unsafe.Sizeof(strip{}))
+		}
 	}
 	return size
 }

@@ -75,7 +75,7 @@ func TestRepeatedVerticesAreKeptButDoNoHarm(t *testing.T) {
 	v.Polygon = append(v.Polygon, v.Polygon[3], place(metro, 0.0004, -0.0004), v.Polygon[0])
 	p := mustPlan(t, v)
 	require.Equal(t, v, p.Volume(0))
-	require.Len(t, p.outline(0).ring, 4)
+	require.Len(t, p.outline(0, new(room)).ring, 4)
 }
 
 func TestBinaryRoundTrip(t *testing.T) {

@@ -44,7 +44,14 @@ func writeVerdicts(t *testing.T, w io.Writer) {
 				low = mid + 1
 			}
 		}
-		fmt.Fprintln(w, p.points, p.trees, p.Box(0), p.Box(1), p.AreaKm2(0), low, StaysWithin(p, 0, p, 5000))
+		points, trees := make([]vec, p.Vertices()), []tree(nil)
+		for i, v := range p.volumes {
+			o := p.outline(i, new(room))
+			if copy(points[v.first:], o.ring); o.tree != nil {
+				trees = append(trees, *o.tree)
+			}
+		}
+		fmt.Fprintln(w, points, trees, p.Box(0), p.Box(1), p.AreaKm2(0), low, StaysWithin(p, 0, p, 5000))
 	}
 }
 

@@ -18,7 +18,7 @@ func Prefetch(refs []Ref) (sum float64) {
 	for _, r := range refs {
 		v := &r.Plan.volumes[r.Volume]
 		last := v.first + v.sent - 1
-		sum += r.Plan.points[v.first].x + r.Plan.points[last].z + r.Plan.positions[v.first].Lng + r.Plan.positions[last].Lat
+		sum += r.Plan.positions[v.first].Lng + r.Plan.positions[last].Lat
 	}
 	return sum
 }

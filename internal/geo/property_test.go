@@ -75,7 +75,7 @@ func TestPolygonsMatchS2(t *testing.T) {
 		want := oraclePolygonsOverlap(v, w)
 		require.Equal(t, want, Overlap(p, 0, p, 1))
 		require.Equal(t, want, Overlap(p, 1, p, 0))
-		require.Equal(t, oracleCross(v, w), sweep(p.outline(0).ring, p.outline(1).ring) >= 0)
+		require.Equal(t, oracleCross(v, w), sweep(p.outline(0, new(room)).ring, p.outline(1, new(room)).ring) >= 0)
 		require.InEpsilon(t, s2Loop(v).Area()*6371*6371, p.AreaKm2(0), 0.01)
 	})
 }

@@ -80,6 +80,5 @@ func (r *Regions) holding(p vec, box Box) int {
 }
 
 func (r *Regions) near(ordinal int, p vec, metres float64) bool {
-	o := r.areas[ordinal].outline(0)
-	return o.near(p, metres)
+	return r.areas[ordinal].kept[0].near(p, metres)
 }

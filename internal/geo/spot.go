@@ -9,7 +9,7 @@ type Spot struct {
 
 // Middle returns the spot in the middle of outline i, which a concave one may not hold.
 func (p *Plan) Middle(i int) Spot {
-	o := p.outline(i)
+	o := p.outline(i, new(room))
 	return Spot{o.middle(), p.volumes[i].box}
 }
 
@@ -18,7 +18,7 @@ func (p *Plan) Holds(i int, s *Spot) bool {
 	if !p.volumes[i].box.Meets(s.box) {
 		return false
 	}
-	o := p.outline(i)
+	o := p.outline(i, new(room))
 	if o.isCircle() {
 		return o.radiusM > rimM && pointsWithin(o.ring[0], s.point, o.radiusM-rimM)
 	}

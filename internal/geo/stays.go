@@ -10,7 +10,7 @@ import "math"
 // It is meant for distances of kilometres: the work grows with the length of the
 // outline over metres, and the answer is no if that passes several hundred.
 func StaysWithin(a *Plan, i int, b *Plan, metres float64) bool {
-	c := coverage{inner: a.outline(i), outer: b, metres: max(1, min(metres, MaxDistanceM)), budget: 1 << 20}
+	c := coverage{inner: a.outline(i, new(room)), outer: b, metres: max(1, min(metres, MaxDistanceM)), budget: 1 << 20}
 	c.frame = frameAt(c.inner.middle())
 	reach := mul(c.inner.radiusM, 1.01/minRadiusM)
 	for _, corner := range c.inner.ring {
@@ -52,7 +52,7 @@ func (c *coverage) covers(center xy, half float64, nearby []uint16) bool {
 	sureM := mul(c.metres, 1.03) - cornerM
 	var still []uint16
 	for _, j := range nearby {
-		o := c.outer.outline(int(j))
+		o := c.outer.outline(int(j), new(room))
 		if cornerM < MaxDistanceM && !o.near(p, c.metres+cornerM) {
 			continue
 		}

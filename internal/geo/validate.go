@@ -12,45 +12,46 @@ const (
 	maxReach = MaxReachM * unit / minRadiusM
 )
 
-// prepareOutline checks v's positions and derives its points, box and tree.
-func (p *Plan) prepareOutline(v *volume) *FieldError {
-	if v.isCircle() {
-		return p.prepareCircle(v)
-	}
+// prepareOutline checks v's positions and derives its box, and its outline if that is kept.
+func (p *Plan) prepareOutline(v *volume, r *room, keep bool) *FieldError {
 	positions := p.positionsOf(v)
-	ring := p.points[v.first:v.first]
-	for _, at := range positions {
-		if !at.Valid() {
-			return positionError(".polygon", at)
-		}
-		if point := at.point(); len(ring) == 0 || apart(point, ring[len(ring)-1], sameCorner) {
-			ring = append(ring, point)
-		}
-	}
-	for len(ring) > 1 && !apart(ring[0], ring[len(ring)-1], sameCorner) {
-		ring = ring[:len(ring)-1]
-	}
-	if err := checkRing(ring, positions); err != nil {
+	if err := v.checkPositions(positions); err != nil {
 		return err
 	}
-	v.corners, v.box = uint16(len(ring)), boxAround(positions)
-	if len(ring) > treeCorners {
-		v.tree = uint16(len(p.trees))
-		p.trees = append(p.trees, newTree(ring))
+	if v.box = boxAround(positions); v.isCircle() {
+		v.box = v.box.Grown(v.radiusM + rimM)
 	}
+	if !keep && len(positions) <= len(r) {
+		if v.isCircle() {
+			return nil
+		}
+		return checkRing(appendCorners(r[:0], positions), positions)
+	}
+	o := outline{ring: appendCorners(make([]vec, 0, len(positions)), positions), radiusM: v.radiusM}
+	if !v.isCircle() {
+		if err := checkRing(o.ring, positions); err != nil {
+			return err
+		}
+	}
+	if len(o.ring) > treeCorners {
+		o.tree = new(newTree(o.ring))
+	}
+	p.kept = append(p.kept, o)
+	v.kept = uint16(len(p.kept))
 	return nil
 }
 
-func (p *Plan) prepareCircle(v *volume) *FieldError {
-	center := p.positions[v.first]
-	if !center.Valid() {
-		return positionError(".circle.center", center)
+func (v *volume) checkPositions(positions []LngLat) *FieldError {
+	for _, at := range positions {
+		if !at.Valid() && v.isCircle() {
+			return positionError(".circle.center", at)
+		} else if !at.Valid() {
+			return positionError(".polygon", at)
+		}
 	}
-	if !(v.radiusM >= MinRadiusM && v.radiusM <= MaxRadiusM) {
+	if v.isCircle() && !(v.radiusM >= MinRadiusM && v.radiusM <= MaxRadiusM) {
 		return fieldError(".circle.radius_m", "must be between %v and %v metres", MinRadiusM, MaxRadiusM)
 	}
-	p.points[v.first] = center.point()
-	v.corners, v.box = 1, boxAround(p.positionsOf(v)).Grown(v.radiusM+rimM)
 	return nil
 }
 
