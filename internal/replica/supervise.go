@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -64,8 +65,8 @@ func (r *Replica) open(alarm *Alarm) error {
 	}
 	h, boot, err := host.Open(cfg)
 	if errors.Is(err, disk.ErrCorrupt) {
-		if len(r.cfg.Roster().Parties) == 1 {
-			return fmt.Errorf("%s is the only voting copy, so restore it from a backup: %w", r.cfg.Dir, err)
+		if parties := cmp.Or(r.cfg.Contacts, r.cfg.Roster()).Parties; len(parties) == 1 && len(parties[0].Nodes) == 1 {
+			return fmt.Errorf("%s is the only copy, so restore it from a backup: %w", r.cfg.Dir, err)
 		}
 		alarm = &Alarm{Kind: core.AlarmDisk, Message: "the data was damaged and has been set aside: " + err.Error()}
 		if err = disk.Discard(cfg.FS, cfg.Dir); err == nil {

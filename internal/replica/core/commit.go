@@ -7,13 +7,13 @@ import (
 	"github.com/airpact/airpact/internal/replica/ledger"
 )
 
-// commitTo hands newly committed entries to the machine.
+// commitTo takes newly committed entries.
 func (c *Core) commitTo(index uint64) {
 	if index <= c.commit {
 		return
 	}
-	c.out.Apply = append(c.out.Apply, c.log.between(c.commit, index)...)
 	c.commit = index
+	c.release()
 	c.follower.advancedAt = c.now
 	for _, p := range c.peers.list {
 		for len(p.batches) > 0 && p.batches[0] <= index {

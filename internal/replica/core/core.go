@@ -9,6 +9,7 @@
 //     the leader (fresh.go).
 //   - A node without a seat, or far behind, takes committed entries from a
 //     peer (follow.go, feed.go).
+//   - Where there is one seat, an entry also waits for a mirror's disk (copies.go).
 //   - A node votes only if its disk is proved to hold all that it promised.
 //     Otherwise it takes the seat under a new member id (seat.go) or, with no
 //     leader, hears from every other seat (recover.go).
@@ -63,6 +64,7 @@ type Core struct {
 	log    log
 	commit uint64 // view.Applied.Index <= commit <= log.last().Index
 	writer writer
+	copies copies
 
 	// member is the seat that this node may vote with, or zero. raft is set
 	// exactly when member is. term and vote never go back while member stays.
@@ -103,12 +105,14 @@ func New(cfg Config, boot Boot, now time.Duration) *Core {
 		c.member = 0
 	}
 	c.commit = boot.View.Applied.Index
-	c.commitTo(min(boot.State.Commit, last.Index))
+	c.copies = copies{required: boot.State.Copied, released: c.commit}
 	c.reads.start(cfg.Rand, now)
+	c.follower.epoch = c.boot >> 44 // so that what was fed to the last start is not taken
 	c.seat.nonce = cfg.Rand.Uint64() | 1
 	c.election.patience = 1
 	c.recovery.impatientAt = now + unavailableAfter
 	c.rosterChanged()
+	c.commitTo(min(boot.State.Commit, last.Index))
 	c.election.campaignAt = now + c.timing.timeout/2
 	c.restartRaft()
 	return c
@@ -240,6 +244,7 @@ func (c *Core) Flush() *Output {
 		c.chooseContacts()
 	}
 	c.commitByAcks()
+	c.advanceCopies()
 	tick := c.tick()
 	c.advanceReads()
 	c.seal()

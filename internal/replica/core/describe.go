@@ -69,6 +69,8 @@ func (c *Core) waiting() string {
 		return "a new member id, because this disk may have lost writes"
 	case len(silent) > 0:
 		return "a leader, or an answer from " + strings.Join(silent, ", ") + ", because this disk may have lost writes"
+	case c.awaitsCopy():
+		return "another node, to keep a second copy of the log"
 	case !c.served() && !c.caughtUp():
 		return "a majority of seats"
 	case !c.leaderAlive():

@@ -63,7 +63,7 @@ func (c *Core) Fetched(view *ledger.View, err error) {
 	if at.Term > c.term {
 		c.term, c.vote = at.Term, 0
 	}
-	c.commit, f.advancedAt, c.intake.blindAt = at.Index, c.now, c.now
+	c.commit, c.copies.released, f.advancedAt, c.intake.blindAt = at.Index, at.Index, c.now, c.now
 	if !c.log.has(at) {
 		c.log.reset(at)
 		// Writes under way describe the old log. The snapshot is on disk already.

@@ -18,6 +18,7 @@ import (
 // signature in a checkpoint that the log itself carries.
 type follower struct {
 	source                   *peer
+	sourceBoot               uint64
 	epoch                    uint64
 	offered                  []*ledger.Entry // they follow the commit point
 	takenBytes               uint64
@@ -38,6 +39,13 @@ const steadyBytes = 128 << 10
 type vouches struct {
 	open    []ledger.Point // not yet comparable with what is offered
 	through uint64         // the last offered entry that it vouched for
+}
+
+func (p *peer) vouched() uint64 {
+	if p.status.GetSole() {
+		return min(p.vouches.through, p.status.Commit.GetIndex())
+	}
+	return p.vouches.through
 }
 
 // chooseSource picks whom to follow, and picks again when that brings nothing.
@@ -73,7 +81,9 @@ func (c *Core) follow(source *peer) {
 	}
 	f.source, f.chosenAt, f.takenBytes, f.toldBytes = source, c.now, 0, 0
 	f.steadyBytes, f.steadyIndex = 0, 0
-	f.epoch++
+	if f.epoch++; source != nil {
+		f.sourceBoot = source.status.GetBoot()
+	}
 	c.dropOffered(0)
 	for _, p := range c.peers.contacts {
 		p.owe(soon)
@@ -94,6 +104,10 @@ func (c *Core) dropOffered(keep int) {
 }
 
 func (c *Core) describeFollowing(p *peer, s *wire.Status) {
+	if s.Sole = c.sole(); s.Sole {
+		synced, _ := c.log.point(c.synced())
+		s.Commit = synced.Wire()
+	}
 	f := &c.follower
 	if f.source == nil || f.fetching {
 		return
@@ -258,13 +272,14 @@ func (c *Core) confirm() {
 		})
 	}
 	for _, p := range c.peers.list {
-		if p.vouches.through <= max(through, c.commit) {
+		vouched := p.vouched()
+		if vouched <= max(through, c.commit) {
 			continue
 		}
-		if c.believes(p, f.offered[p.vouches.through-c.commit-1].Term) || slices.ContainsFunc(c.peers.list, func(q *peer) bool {
-			return q.party != p.party && q.vouches.through >= p.vouches.through
+		if c.believes(p, f.offered[vouched-c.commit-1].Term) || slices.ContainsFunc(c.peers.list, func(q *peer) bool {
+			return q.party != p.party && q.vouched() >= vouched
 		}) {
-			through = p.vouches.through
+			through = vouched
 		}
 	}
 	if through > c.commit {

@@ -92,9 +92,9 @@ func (c *Core) advanceRecovery() {
 		}
 	}
 	add(c.seatNodes())
-	if party, _ := c.known.Find(c.Notary.Node); party != nil && len(c.view.Seats.Current) == 1 {
-		for _, n := range party.Nodes { // with one seat, the mirrors hold the only other copies
-			add([]string{n.Name})
+	if c.sole() { // any node may hold the only other copy, or a seat that this disk has forgotten
+		for _, p := range c.peers.list {
+			add([]string{p.name})
 		}
 	}
 	term, lowest, floor, complete := c.term, r.fence, c.log.last(), true
@@ -106,6 +106,9 @@ func (c *Core) advanceRecovery() {
 		}
 		if p.status.SeatsAt > c.view.Seats.At { // seats may have moved without this node's knowing
 			add(p.status.SeatNodes)
+		}
+		if p.status.Sole && p.status.Commit.GetIndex() > c.commit {
+			complete = false // what it has yet to apply may list more mirrors
 		}
 		term, lowest = max(term, p.status.Term), min(lowest, p.status.Term)
 		if floor.Before(p.held) {

@@ -62,13 +62,13 @@ func (w *writer) restarting() bool {
 }
 
 // write queues a write with the present state. A voter syncs every write; a
-// mirror can fetch its log again, so it does not.
+// mirror can fetch its log again, so it does not, unless it keeps the second copy.
 func (c *Core) write(w Write) {
-	w.State = &wire.State{Term: c.term, Vote: c.vote, Commit: c.commit}
+	w.State = &wire.State{Term: c.term, Vote: c.vote, Commit: c.commit, Copied: c.copies.required}
 	if !c.log.last().Before(c.recovery.floor) {
 		w.State.Member = c.member
 	}
-	w.Sync = w.Sync || c.member != 0
+	w.Sync = w.Sync || c.member != 0 || c.copying()
 	c.out.Writes = append(c.out.Writes, w)
 	c.writer.pending = append(c.writer.pending, pendingWrite{last: c.log.last(), term: c.term, sync: w.Sync, restart: w.Restart, since: c.now})
 }

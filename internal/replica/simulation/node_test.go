@@ -35,6 +35,7 @@ type node struct {
 	saved       *charter.Charter // the newest that it knows, kept apart from its disk
 	trustDisk   bool
 	quiet       bool // it is given no writes
+	served      bool // it has been ready
 	*process
 
 	pausedUntil, diskUntil, readUntil, skew, slowBy time.Duration
@@ -165,6 +166,7 @@ func (n *node) do(event func(*core.Core)) {
 		w.judge.alarmed(n, a)
 	}
 	w.judge.checkBarriers(n)
+	n.served = n.served || p.core.Ready()
 	if out.Rebuild {
 		n.later(time.Second, func() {
 			n.crash(false)

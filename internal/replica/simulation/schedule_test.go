@@ -57,7 +57,11 @@ func (x *nemesis) damage(n *node) {
 			delete(x.damaged, party)
 		}
 	}
-	if !x.damaged[n.party] && len(x.damaged) >= (min(x.parties, len(x.newest.Providers))-1)/2 {
+	if !x.damaged[n.party] && len(x.damaged) >= max(1, (min(x.parties, len(x.newest.Providers))-1)/2) {
+		return
+	}
+	// One seat's log is on two disks, once a second node has served.
+	if x.parties == 1 && (len(x.damaged) > 0 || !slices.ContainsFunc(x.members(), func(m *node) bool { return m != n && m.served })) {
 		return
 	}
 	x.damaged[n.party] = true
@@ -138,7 +142,7 @@ var shapes = []shape{
 	{parties: 3, nodes: 3},
 }
 
-var smallShapes = []shape{{parties: 1, nodes: 1}, {parties: 1, nodes: 2}, {parties: 2, nodes: 1}, {parties: 2, nodes: 2}}
+var smallShapes = []shape{{parties: 1, nodes: 1}, {parties: 1, nodes: 2}, {parties: 1, nodes: 3}, {parties: 2, nodes: 1}, {parties: 2, nodes: 2}}
 
 func runSchedule(t *testing.T, seed uint64, verbose bool) *world {
 	pick := rand.New(rand.NewPCG(seed, 1))

@@ -228,6 +228,7 @@ type Status struct {
 	Fence         uint64                 `protobuf:"varint,23,opt,name=fence,proto3" json:"fence,omitempty"`                         // a term that a recovering sender needs everyone to reach
 	SeatsAt       uint64                 `protobuf:"varint,24,opt,name=seats_at,json=seatsAt,proto3" json:"seats_at,omitempty"`      // the last seat change in the sender's log
 	SeatNodes     []string               `protobuf:"bytes,25,rep,name=seat_nodes,json=seatNodes,proto3" json:"seat_nodes,omitempty"` // for a recovering receiver: who holds or may hold a seat
+	Sole          bool                   `protobuf:"varint,26,opt,name=sole,proto3" json:"sole,omitempty"`                           // the log has one seat, so commit goes only as far as the sender has synced
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -435,6 +436,13 @@ func (x *Status) GetSeatNodes() []string {
 		return x.SeatNodes
 	}
 	return nil
+}
+
+func (x *Status) GetSole() bool {
+	if x != nil {
+		return x.Sole
+	}
+	return false
 }
 
 type Entry struct {
@@ -1396,6 +1404,7 @@ type State struct {
 	Commit        uint64                 `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
 	Lineage       uint64                 `protobuf:"fixed64,6,opt,name=lineage,proto3" json:"lineage,omitempty"` // with serial, compared against the mark
 	Serial        uint64                 `protobuf:"varint,7,opt,name=serial,proto3" json:"serial,omitempty"`
+	Copied        bool                   `protobuf:"varint,8,opt,name=copied,proto3" json:"copied,omitempty"` // with one seat, entries wait for a second disk
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1479,6 +1488,13 @@ func (x *State) GetSerial() uint64 {
 	return 0
 }
 
+func (x *State) GetCopied() bool {
+	if x != nil {
+		return x.Copied
+	}
+	return false
+}
+
 // Evidence holds signed statements that cannot all be true.
 type Evidence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1553,7 +1569,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x05Point\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xbc\x05\n" +
+	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xd0\x05\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x16\n" +
@@ -1587,7 +1603,8 @@ const file_wire_proto_rawDesc = "" +
 	"\x05fence\x18\x17 \x01(\x04R\x05fence\x12\x19\n" +
 	"\bseats_at\x18\x18 \x01(\x04R\aseatsAt\x12\x1d\n" +
 	"\n" +
-	"seat_nodes\x18\x19 \x03(\tR\tseatNodes\"u\n" +
+	"seat_nodes\x18\x19 \x03(\tR\tseatNodes\x12\x12\n" +
+	"\x04sole\x18\x1a \x01(\bR\x04sole\"u\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1663,7 +1680,7 @@ const file_wire_proto_rawDesc = "" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12>\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1c.airpact.replica.CertificateR\vcertificate\x12/\n" +
-	"\x06ledger\x18\x03 \x01(\v2\x17.airpact.replica.LedgerR\x06ledger\"\xab\x01\n" +
+	"\x06ledger\x18\x03 \x01(\v2\x17.airpact.replica.LedgerR\x06ledger\"\xc3\x01\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\x04R\x06member\x12\x12\n" +
@@ -1671,7 +1688,8 @@ const file_wire_proto_rawDesc = "" +
 	"\x04vote\x18\x04 \x01(\x04R\x04vote\x12\x16\n" +
 	"\x06commit\x18\x05 \x01(\x04R\x06commit\x12\x18\n" +
 	"\alineage\x18\x06 \x01(\x06R\alineage\x12\x16\n" +
-	"\x06serial\x18\a \x01(\x04R\x06serial\"b\n" +
+	"\x06serial\x18\a \x01(\x04R\x06serial\x12\x16\n" +
+	"\x06copied\x18\b \x01(\bR\x06copied\"b\n" +
 	"\bEvidence\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12@\n" +
 	"\fcertificates\x18\x02 \x03(\v2\x1c.airpact.replica.CertificateR\fcertificatesB2Z0github.com/airpact/airpact/internal/replica/wireb\x06proto3"
