@@ -28,7 +28,7 @@ var layers = [][]string{
 	{"internal/replica"},
 	{"internal/index"},
 	{"internal/charter"},
-	{"internal/space", "internal/route"},
+	{"internal/space", "internal/boxes", "internal/route"},
 	{"internal/geo"},
 	{"client", "internal/link", "internal/rawtcp"},
 }

@@ -33,8 +33,8 @@ const (
 	postWait   = 5 * time.Second
 	// A notification is tried maxPosts times, postPause apart.
 	maxPosts, postPause = 3, 500 * time.Millisecond
-	// noticeBytes is about the length of a subscription in a notification.
-	noticeBytes = 96
+	// newsPause lets changes share a wake-up, since most concern nobody.
+	newsPause = 5 * time.Millisecond
 	// dutyInterval is how often a node looks whether it is the one to notify.
 	dutyInterval = 50 * time.Millisecond
 )
@@ -94,6 +94,10 @@ func (n *notifier) run(ctx context.Context) {
 			return
 		case news := <-n.news:
 			n.sort(ctx, news)
+			for range len(n.news) {
+				n.sort(ctx, <-n.news)
+			}
+			time.Sleep(newsPause)
 		case <-tick:
 			if n.Notifies() && n.Log.Status().Ready { // What a starting node replays is no news.
 				n.Registry.Listen(n.hear)
@@ -181,15 +185,16 @@ func (n *notifier) deliver(ctx context.Context, to string, l letter) string {
 	if r.IsConstraint() {
 		k = constraint
 	}
-	body := make([]byte, 0, r.Plan.SizeBytes()*2+len(l.notices)*noticeBytes)
-	body = api.AppendID(append(body, `{"`+k.name+`_id":`...), r.ID)
-	if l.news.New != nil {
-		body = n.view(nil).appendDetails(append(body, `,"`+k.name+`":`...), r)
+	render := func(body []byte) []byte {
+		body = api.AppendID(append(body, `{"`+k.name+`_id":`...), r.ID)
+		if l.news.New != nil {
+			body = n.view(nil).appendDetails(append(body, `,"`+k.name+`":`...), r)
+		}
+		return append(appendList(append(body, `,"subscriptions":`...), l.notices, appendNotice), '}')
 	}
-	body = append(appendList(append(body, `,"subscriptions":`...), l.notices, appendNotice), '}')
 	to, _ = url.JoinPath(to, "uss/v1", k.name+"s") // sort has parsed it.
 	for range maxPosts {
-		switch status, err := n.post(ctx, to, r.ManagerName(), k.scope, body); {
+		switch status, err := n.post(ctx, to, r.ManagerName(), k.scope, render); {
 		case err == nil && status < http.StatusMultipleChoices:
 			return "delivered"
 		case err == nil && status < http.StatusInternalServerError && status != http.StatusTooManyRequests:
@@ -203,8 +208,8 @@ func (n *notifier) deliver(ctx context.Context, to string, l letter) string {
 	return "failed"
 }
 
-func (n *notifier) post(ctx context.Context, to, manager, scope string, body []byte) (status int, err error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, to, bytes.NewReader(body))
+func (n *notifier) post(ctx context.Context, to, manager, scope string, render func([]byte) []byte) (status int, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, to, nil)
 	if err != nil {
 		return 0, err
 	}
@@ -216,6 +221,9 @@ func (n *notifier) post(ctx context.Context, to, manager, scope string, body []b
 		}
 		request.Header.Set("Authorization", "Bearer "+bearer)
 	}
+	body := newBody(render)
+	request.Body, request.ContentLength = body, body.text.Size()
+	request.GetBody = func() (io.ReadCloser, error) { return newBody(render), nil }
 	response, err := n.client.Do(request)
 	if err != nil {
 		return 0, err
@@ -223,6 +231,40 @@ func (n *notifier) post(ctx context.Context, to, manager, scope string, body []b
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, 4<<10) // So that the connection can be used again.
 	return response.StatusCode, nil
+}
+
+// body is a notification's text. A crowd's is long, so its buffer is used again
+// once the transport has closed it, which may be after the answer.
+type body struct {
+	mu     sync.Mutex
+	text   bytes.Reader
+	buffer *[]byte // nil once closed
+}
+
+var bodyBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func newBody(render func([]byte) []byte) *body {
+	b := &body{buffer: bodyBuffers.Get().(*[]byte)}
+	*b.buffer = render((*b.buffer)[:0])
+	b.text.Reset(*b.buffer)
+	return b
+}
+
+func (b *body) Read(p []byte) (int, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.text.Read(p)
+}
+
+func (b *body) Close() error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.buffer != nil {
+		b.text.Reset(nil)
+		bodyBuffers.Put(b.buffer)
+		b.buffer = nil
+	}
+	return nil
 }
 
 func (n *notifier) token(key tokenKey) (string, error) {

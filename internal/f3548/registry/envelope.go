@@ -3,6 +3,7 @@ package registry
 import (
 	"math"
 
+	"github.com/airpact/airpact/internal/boxes"
 	"github.com/airpact/airpact/internal/f3548/wire"
 	"github.com/airpact/airpact/internal/geo"
 )
@@ -26,7 +27,7 @@ type extent struct {
 }
 
 func extentOf(p *geo.Plan) extent {
-	x := extent{box: boxOf(p, 0, p.Len()), floorM: math.Inf(1), ceilingM: math.Inf(-1)}
+	x := extent{box: boxes.Around(p, 0, p.Len()), floorM: math.Inf(1), ceilingM: math.Inf(-1)}
 	x.start, x.end = p.Span()
 	for i := range p.Len() {
 		floorM, ceilingM := p.Altitudes(i)
@@ -48,33 +49,13 @@ func (x extent) wire() *wire.Extent {
 }
 
 func (x extent) union(y extent) extent {
-	return extent{union(x.box, y.box), min(x.floorM, y.floorM), max(x.ceilingM, y.ceilingM), min(x.start, y.start), max(x.end, y.end)}
+	return extent{boxes.Union(x.box, y.box), min(x.floorM, y.floorM), max(x.ceilingM, y.ceilingM), min(x.start, y.start), max(x.end, y.end)}
 }
 
 // stretch gives a volume the extent's altitudes and times.
 func (x extent) stretch(v geo.Volume) geo.Volume {
 	v.FloorM, v.CeilingM, v.Start, v.End = x.floorM, x.ceilingM, x.start, x.end
 	return v
-}
-
-func boxOf(p *geo.Plan, from, to int) geo.Box {
-	box := p.Box(from)
-	for i := from + 1; i < to; i++ {
-		box = union(box, p.Box(i))
-	}
-	return box
-}
-
-// union takes the narrower way round, since longitudes wrap.
-func union(a, b geo.Box) geo.Box {
-	widthFrom := func(a, b geo.Box) uint32 {
-		return uint32(min(max(uint64(a.Width), uint64(b.West-a.West)+uint64(b.Width)), math.MaxUint32))
-	}
-	box := geo.Box{West: a.West, Width: widthFrom(a, b), South: min(a.South, b.South), North: max(a.North, b.North)}
-	if width := widthFrom(b, a); width < box.Width {
-		box.West, box.Width = b.West, width
-	}
-	return box
 }
 
 func holds(outer, inner geo.Box) bool {
@@ -107,7 +88,7 @@ func NewProbe(p *geo.Plan) (*Probe, error) {
 	size := (p.Len() + maxGroups - 1) / maxGroups
 	var steps uint64
 	for from := 0; from < p.Len(); from += size {
-		steps += area(boxOf(p, from, min(from+size, p.Len())))
+		steps += area(boxes.Around(p, from, min(from+size, p.Len())))
 	}
 	if steps >= area(q.box) && fits(q.box) { // One rectangle is less to search.
 		size = p.Len()
@@ -119,7 +100,7 @@ func NewProbe(p *geo.Plan) (*Probe, error) {
 	}
 	q.box = q.areas[0].Box(0)
 	for _, a := range q.areas {
-		q.box = union(q.box, a.Box(0))
+		q.box = boxes.Union(q.box, a.Box(0))
 	}
 	return q, nil
 }
@@ -135,7 +116,7 @@ func fits(b geo.Box) bool {
 
 func (q *Probe) cover(p *geo.Plan, from, to int) error {
 	var v geo.Volume
-	switch box := boxOf(p, from, to); {
+	switch box := boxes.Around(p, from, to); {
 	case len(q.areas) == maxProbes:
 		return &geo.FieldError{Field: "extents", Problem: "are too many for volumes so large, so scattered or so near a pole"}
 	case fits(box):

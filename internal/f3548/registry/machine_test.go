@@ -15,6 +15,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/airpact/airpact/internal/charter"
+	"github.com/airpact/airpact/internal/f3548/tally"
 	"github.com/airpact/airpact/internal/f3548/wire"
 	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/index"
@@ -140,7 +141,7 @@ func describe(result any) string {
 	for _, other := range slices.Concat(r.Missing, r.Conflicts) {
 		text += other.OVN()
 	}
-	for _, n := range r.Audience.Notices() {
+	for _, n := range slices.SortedFunc(slices.Values(r.Audience.Notices()), func(a, b tally.Notice) int { return a.ID.Compare(b.ID) }) {
 		text += fmt.Sprint(n.ID, n.Count)
 	}
 	return text

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/airpact/airpact/internal/boxes"
 	"github.com/airpact/airpact/internal/f3548/tally"
 	"github.com/airpact/airpact/internal/f3548/wire"
 	"github.com/airpact/airpact/internal/geo"
@@ -220,7 +221,7 @@ func (s *state) count(old, e *index.Entry, now int64, audience *tally.Audience) 
 		return
 	}
 	old, e = cmp.Or(old, e), cmp.Or(e, old)
-	scope := tally.Scope{Box: boxOf(e.Plan, 0, e.Plan.Len()), Topics: tally.Intents}
+	scope := tally.Scope{Box: boxes.Around(e.Plan, 0, e.Plan.Len()), Topics: tally.Intents}
 	if e.Kind == index.Restriction {
 		scope.Topics = tally.Constraints
 	}
@@ -228,7 +229,7 @@ func (s *state) count(old, e *index.Entry, now int64, audience *tally.Audience) 
 	other := scope.Box
 	if old.Plan != e.Plan {
 		start, end := old.Plan.Span()
-		other, scope.Start, scope.End = boxOf(old.Plan, 0, old.Plan.Len()), min(scope.Start, start), max(scope.End, end)
+		other, scope.Start, scope.End = boxes.Around(old.Plan, 0, old.Plan.Len()), min(scope.Start, start), max(scope.End, end)
 	}
 	if scope.Start = max(scope.Start, now); scope.Start < scope.End {
 		s.tally.Change(scope, other, audience)

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"math"
 
 	"github.com/airpact/airpact/internal/geo"
 )
@@ -39,7 +40,7 @@ func (s *Subscriber) append(dst []byte) []byte {
 	return append(le.AppendUint16(dst, uint16(len(s.URL))), s.URL...)
 }
 
-func (t *table) write(w io.Writer) error {
+func (t *list) write(w io.Writer) error {
 	out := bufio.NewWriter(w)
 	_, _ = out.Write(le.AppendUint32(nil, uint32(len(t.rows)))) // Flush reports any error.
 	for i := range t.rows {
@@ -135,10 +136,12 @@ func Read(r io.Reader) (*Tally, error) {
 	if d.read(&first, &events, &rows); first%epochEvents != 0 || first > 1<<62 || events >= 2*epochEvents || rows > maxRows {
 		return nil, errEncoding
 	}
-	var base table
+	var base list
 	for i := uint32(0); i < rows && d.err == nil; i++ {
 		var r row
-		d.read(&r.scope, &r.count)
+		if d.read(&r.scope, &r.count); r.count > math.MaxInt32 {
+			return nil, errEncoding
+		}
 		base.rows, base.who = append(base.rows, r), append(base.who, d.who())
 	}
 	t := startAt(first, base)

@@ -65,7 +65,7 @@ type Audience struct {
 	notices  []Notice
 }
 
-// Notices returns those concerned, with their counts just after the change.
+// Notices returns those concerned, with their counts just after the change, in no order.
 // It may run on any goroutine. A nil Audience has none.
 func (a *Audience) Notices() []Notice {
 	if a == nil || a.tally == nil {
@@ -115,16 +115,16 @@ type Tally struct {
 	mu     sync.Mutex
 	played atomic.Uint64
 	at     *epoch
-	table  table
+	table  *table
 }
 
 // New returns a tally with no subscriptions.
-func New() *Tally { return startAt(0, table{}) }
+func New() *Tally { return startAt(0, list{}) }
 
-func startAt(first uint64, from table) *Tally {
-	e := &epoch{first: first, base: from.freeze(), digest: sha256.New()}
-	t := &Tally{oldest: e, newest: e, at: e, table: from}
-	t.table.reindex()
+func startAt(first uint64, from list) *Tally {
+	table := newTable(from)
+	e := &epoch{first: first, base: table.freeze(), digest: sha256.New()}
+	t := &Tally{oldest: e, newest: e, at: e, table: table}
 	t.appended.Store(first)
 	t.played.Store(first)
 	return t
@@ -196,5 +196,5 @@ func (t *Tally) Count(id index.ID) (count uint32, ok bool) {
 	if !ok {
 		return 0, false
 	}
-	return t.table.rows[i].count, true
+	return t.table.count(i), true
 }

@@ -11,10 +11,11 @@ import (
 	"github.com/airpact/airpact/internal/index"
 )
 
+// drawScope gives boxes that fall into a few crowds, across the place where longitudes wrap.
 func drawScope(rng *rand.Rand) Scope {
-	south, start := rng.Int32N(100), rng.Int64N(100)
+	south, start := rng.Int32N(100)<<8, rng.Int64N(100)
 	return Scope{
-		Box:   geo.Box{West: rng.Uint32N(100) - 50, Width: rng.Uint32N(50), South: south, North: south + rng.Int32N(50)},
+		Box:   geo.Box{West: (rng.Uint32N(100) - 50) << 8, Width: rng.Uint32N(100) << 8, South: south, North: south + rng.Int32N(50)<<8},
 		Start: start, End: start + rng.Int64N(80), Topics: Topics(1 + rng.IntN(3)),
 	}
 }
