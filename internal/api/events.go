@@ -3,7 +3,9 @@ package api
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/airpact/airpact/internal/feed"
@@ -65,21 +67,30 @@ func (s *stream) run() {
 	if s.flights != nil {
 		news = s.flights.Ready()
 	}
-	// Each stream has its own channel to wait on: one shared by thousands would be contended.
+	// Thousands of streams take turns, so each turn waits on as little as it can.
 	ctx, cancel := context.WithCancel(s.call.Request.Context())
 	defer cancel()
 	defer context.AfterFunc(s.call.server.stopping, cancel)()
-	heartbeat := time.Tick(heartbeatInterval)
+	context.AfterFunc(ctx, s.reader.Wake)
+	var beatDue atomic.Bool
+	// Streams that were opened together do not beat together.
+	heartbeat := time.AfterFunc(heartbeatInterval-rand.N(heartbeatInterval), func() { beatDue.Store(true); s.reader.Wake() })
+	defer heartbeat.Stop()
 	for err := s.extend(); err == nil; {
 		select {
-		case <-ctx.Done():
-			return
-		case <-s.reader.Ready():
-			err = s.sendChanges()
 		case <-news:
 			err = s.sendNews()
-		case <-heartbeat:
+			continue
+		case <-s.reader.Ready():
+		}
+		switch {
+		case ctx.Err() != nil:
+			return
+		case beatDue.Swap(false):
+			heartbeat.Reset(heartbeatInterval)
 			err = s.sendHeartbeat(ctx)
+		default:
+			err = s.sendChanges()
 		}
 	}
 }

@@ -33,9 +33,6 @@ const (
 	chunkChanges  = 128
 	barrierWait   = 3 * time.Second
 	choreInterval = time.Second
-	// Readers are woken in groups, with a pause between them.
-	wakeGroup, maxWakeGroups = 8, 60
-	wakePause                = time.Millisecond
 )
 
 // Log is the index's replicated log.
@@ -64,6 +61,7 @@ type Feed struct {
 	config Config
 	ring   ring
 	work   chan struct{}
+	waker  waker
 	// toWake is the dispatcher's list of readers with new hints.
 	toWake []*Reader
 
@@ -75,7 +73,7 @@ type Feed struct {
 	// mu guards the table of subscriptions and readers. Neither log's ordered step takes it.
 	mu        sync.Mutex
 	operators map[string]*operator
-	matcher   matcher
+	matcher   matcher // of the subscriptions that have a reader here
 	readers   map[*Reader]struct{}
 	hinted    []*Reader
 	// firstExpiry is no later than any subscription's.
@@ -93,7 +91,7 @@ func New(config Config) *Feed {
 		config.Clock = time.Now
 	}
 	f := &Feed{
-		config: config, work: make(chan struct{}, 1), stale: true,
+		config: config, work: make(chan struct{}, 1), stale: true, waker: waker{work: make(chan struct{}, 1)},
 		operators: map[string]*operator{}, readers: map[*Reader]struct{}{},
 	}
 	f.ring.maxBytes = cmp.Or(config.RingBytes, defaultRingBytes)
@@ -135,6 +133,7 @@ func (f *Feed) Run(ctx context.Context) {
 	var chores sync.WaitGroup
 	defer chores.Wait()
 	chores.Go(func() { f.runChores(ctx) })
+	chores.Go(func() { f.waker.run(ctx) })
 	for {
 		select {
 		case <-ctx.Done():
@@ -191,16 +190,11 @@ func (f *Feed) dispatch(ctx context.Context) error {
 	return err
 }
 
-// wakeReaders spreads a crowd over a few tens of milliseconds. Woken all at once,
-// its goroutines would fill the scheduler's queues ahead of the node's writers.
 func (f *Feed) wakeReaders() {
-	group := max(wakeGroup, len(f.toWake)/maxWakeGroups+1)
-	for i, r := range f.toWake {
-		if r.toWake = false; i > 0 && i%group == 0 {
-			time.Sleep(wakePause)
-		}
-		r.Wake()
+	for _, r := range f.toWake {
+		r.toWake = false
 	}
+	f.waker.wake(f.toWake)
 	clear(f.toWake)
 	f.toWake = f.toWake[:0]
 }

@@ -3,15 +3,18 @@ package feed
 import (
 	"crypto/sha256"
 
+	"github.com/airpact/airpact/internal/boxes"
 	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/index"
-	"github.com/airpact/airpact/internal/space"
 )
+
+// runVolumes is how many neighbouring volumes of a plan share one search.
+const runVolumes = 12
 
 // target is a subscription inside one matcher.
 type target struct {
 	*Subscription
-	// It is site.targets[at].
+	// It is site.targets[at], unless site is nil and it is not matched.
 	site *site
 	at   int
 	// followers and owner.followers are the readers to tell. Only the feed's own matcher has them.
@@ -24,7 +27,6 @@ type target struct {
 type site struct {
 	area    *geo.Plan
 	key     [sha256.Size]byte
-	handle  space.Handle
 	targets []*target // never empty
 	// matched is the matcher's round in which it last matched.
 	matched uint64
@@ -32,7 +34,7 @@ type site struct {
 
 // matcher finds the subscriptions that a change concerns. It is for one goroutine at a time.
 type matcher struct {
-	areas        space.Index[*site]
+	areas        boxes.Index[*site]
 	sites        map[[sha256.Size]byte]*site
 	round        uint64
 	put, removed []*site
@@ -46,17 +48,21 @@ func (m *matcher) add(t *target) {
 			m.sites = map[[sha256.Size]byte]*site{}
 		}
 		s = &site{area: t.Area, key: key}
-		s.handle, m.sites[key] = m.areas.Insert(s.area, s), s
+		m.sites[key] = s
+		m.areas.Insert(s.area.Box(0), s)
 	}
 	t.site, t.at, s.targets = s, len(s.targets), append(s.targets, t)
 }
 
 func (m *matcher) remove(t *target) {
+	if t.site == nil {
+		return
+	}
 	s, last := t.site, len(t.site.targets)-1
 	s.targets[last].at, s.targets[t.at] = t.at, s.targets[last]
-	s.targets[last], s.targets = nil, s.targets[:last]
+	t.site, s.targets[last], s.targets = nil, nil, s.targets[:last]
 	if last == 0 {
-		m.areas.Remove(s.handle)
+		m.areas.Remove(s.area.Box(0), s)
 		delete(m.sites, s.key)
 	}
 }
@@ -89,14 +95,20 @@ func visitAll(sites []*site, place Cursor, visit func(Cursor, *target)) {
 
 // overlapping appends the sites that overlap plan and have not matched in this round.
 func (m *matcher) overlapping(found []*site, plan *geo.Plan) []*site {
-	for i := range plan.Len() {
-		start, end := plan.Times(i)
-		m.areas.Search(plan, i, start, end, func(s *site, _ int) bool {
-			if s.matched != m.round && geo.Overlap(s.area, 0, plan, i) {
-				s.matched = m.round
-				found = append(found, s)
+	for from := 0; from < plan.Len(); from += runVolumes {
+		to := min(from+runVolumes, plan.Len())
+		m.areas.Search(boxes.Around(plan, from, to), func(box geo.Box, s *site) {
+			for i := from; i < to; i++ {
+				if !box.Meets(plan.Box(i)) { // Most sites are never read.
+					continue
+				}
+				if s.matched == m.round {
+					return
+				}
+				if geo.Overlap(s.area, 0, plan, i) {
+					s.matched, found = m.round, append(found, s)
+				}
 			}
-			return true
 		})
 	}
 	return found

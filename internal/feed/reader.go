@@ -60,6 +60,8 @@ type Reader struct {
 	ready   chan struct{}
 	// toWake is the dispatcher's: whether the reader is in feed.toWake.
 	toWake bool
+	// queued is guarded by the waker's lock.
+	queued bool
 
 	// Guarded by feed.mu: the hints of the chunk being dispatched, and the bound on hints.
 	staged   []hint
@@ -149,6 +151,7 @@ func (f *Feed) enrol(r *Reader) error {
 		named.readers = append(named.readers, r)
 	}
 	f.readers[r] = struct{}{}
+	f.review(o, ids)
 	return nil
 }
 
@@ -165,6 +168,7 @@ func (r *Reader) Close() {
 		o.named[id].remove(r)
 		f.tidy(r.options.Operator, id)
 	}
+	f.review(o, r.options.Subscriptions)
 	f.tidy(r.options.Operator, "")
 }
 

@@ -114,10 +114,33 @@ func (f *Feed) load(key string, value []byte) {
 	f.unindex(o.targets[s.ID])
 	t := &target{Subscription: s, owner: o, followers: o.followersOf(s.ID)}
 	o.targets[s.ID] = t
-	f.matcher.add(t)
+	f.place(t)
 	f.count.Add(1)
 	f.areaBytes.Add(int64(s.Area.SizeBytes()))
 	f.firstExpiry = min(f.firstExpiry, s.Expires)
+}
+
+// place keeps a subscription in the matcher only while it has a reader at this node.
+func (f *Feed) place(t *target) {
+	if len(t.followers.readers)+len(t.owner.followers.readers) == 0 {
+		f.matcher.remove(t)
+	} else if t.site == nil {
+		f.matcher.add(t)
+	}
+}
+
+// review places the subscriptions whose reader has come or gone. No ids means all.
+func (f *Feed) review(o *operator, ids []string) {
+	if len(ids) == 0 && len(o.followers.readers) <= 1 {
+		for _, t := range o.targets {
+			f.place(t)
+		}
+	}
+	for _, id := range ids {
+		if t := o.targets[id]; t != nil {
+			f.place(t)
+		}
+	}
 }
 
 func (f *Feed) unindex(t *target) {
