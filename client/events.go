@@ -176,7 +176,9 @@ func (s *Stream) read() (Event, error) {
 		case "id":
 			event.ID = string(value)
 		case "event":
-			event.Type = string(value)
+			if event.Type = EventChange; string(value) != EventChange { // The usual one needs no memory.
+				event.Type = string(value)
+			}
 		case "data":
 			s.data = append(s.data[:0], value...)
 			event.Data = s.data

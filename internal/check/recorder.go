@@ -27,6 +27,8 @@ type Recorder struct {
 	sightings table[*sighting]
 	audiences table[[]string]
 	logs      [queryLogs]queryLog
+	// heads and tails hold the two parts of change events, by their hashes.
+	heads, tails sync.Map
 
 	mu      sync.Mutex
 	data    records

@@ -94,8 +94,11 @@ type streamBody struct {
 
 func (b *streamBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
-	b.pending = append(b.pending, p[:n]...)
-	rest := b.pending
+	rest := p[:n]
+	if len(b.pending) > 0 {
+		b.pending = append(b.pending, rest...)
+		rest = b.pending
+	}
 	for {
 		block, after, whole := bytes.Cut(rest, []byte("\n\n"))
 		if !whole {
@@ -165,8 +168,20 @@ func (s *Stream) Event(name, id string, data []byte) {
 	s.data.Events = append(s.data.Events, e)
 }
 
+const audienceKey = `,"subscriptions":`
+
+// parseChange reads a change's data. Thousands of readers get the same text before
+// its subscriptions, and each reader the same after, so both are remembered.
 func (r *Recorder) parseChange(data string, e *event) bool {
-	parts := 0
+	at := max(0, strings.LastIndex(data, audienceKey))
+	head, tail := xxhash.Sum64String(data[:at]), xxhash.Sum64String(data[at:])
+	if known, ok := r.heads.Load(head); ok {
+		if audience, ok := r.tails.Load(tail); ok {
+			e.Kind, e.Sighting, e.Audience = known.(event).Kind, known.(event).Sighting, audience.(uint32)
+			return true
+		}
+	}
+	parts, endsInAudience := 0, false
 	gjson.Parse(data).ForEach(func(key, value gjson.Result) bool {
 		switch {
 		case key.Str == "change" && value.Str == "put":
@@ -177,12 +192,17 @@ func (r *Recorder) parseChange(data string, e *event) bool {
 			e.Sighting = r.sight(value)
 		case key.Str == "subscriptions":
 			e.Audience = r.audiences.intern(xxhash.Sum64String(value.Raw), func() []string { return texts(value) })
+			endsInAudience = value.Index == at+len(audienceKey) && data[value.Index+len(value.Raw):] == "}"
 		default:
 			return true
 		}
 		parts++
 		return true
 	})
+	if parts == 3 && endsInAudience {
+		r.heads.Store(head, *e)
+		r.tails.Store(tail, e.Audience)
+	}
 	return parts == 3
 }
 

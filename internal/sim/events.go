@@ -58,10 +58,8 @@ func (l *Load) listen(r *reader, c *client.Client, ids []string) error {
 	return l.listeners.follow(c, client.EventOptions{Subscriptions: ids, Raw: true}, func(event client.Event) {
 		if event.Type == client.EventResync {
 			r.resyncs++
-		} else if !bytes.Contains(event.Data, []byte(`"removed"`)) {
-			_, token, _ := bytes.Cut(event.Data, []byte(`"token":"`))
-			token, _, _ = bytes.Cut(token, []byte(`"`))
-			r.heard = append(r.heard, delivery{maphash.Bytes(tokenSeed, token), time.Since(epoch)})
+		} else if bytes.HasPrefix(textAfter(event.Data, `"change":`), []byte(`"put"`)) {
+			r.heard = append(r.heard, delivery{maphash.Bytes(tokenSeed, quotedAfter(event.Data, `"token":"`)), time.Since(epoch)})
 		}
 		if r.dawdle > 0 {
 			pause(l.listeners.dawdling, r.dawdle)
@@ -97,7 +95,9 @@ func (l *listeners) follow(c *client.Client, options client.EventOptions, handle
 		defer func() { events.Close() }()
 		for l.listening.Err() == nil {
 			if event, err := events.Next(); err == nil {
-				l.heard.Store(true)
+				if !l.heard.Load() { // Thousands of readers share it.
+					l.heard.Store(true)
+				}
 				handle(event)
 			} else if pause(l.listening, 100*time.Millisecond) {
 				events.Close()
