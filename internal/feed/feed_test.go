@@ -351,3 +351,46 @@ func TestSubscriptionsDoNotChangeWithoutThePool(t *testing.T) {
 	require.ErrorIs(t, err, replica.ErrNoMajority)
 	require.ErrorIs(t, r.Delete(t.Context(), "ann", "a"), replica.ErrNoMajority)
 }
+
+func TestOnlySubscriptionsWithAReaderHereAreMatched(t *testing.T) {
+	r := newRig(t, 0)
+	r.subscribe("ann", "a", 0, 0)
+	r.subscribe("ann", "b", 1, 0)
+	r.subscribe("bob", "c", 2, 0)
+	named := r.open(nil, "a")
+	require.Len(t, r.matcher.sites, 1)
+	first, second := r.open(nil), r.open(nil)
+	require.Len(t, r.matcher.sites, 2)
+	require.Empty(t, r.read(second, all))
+	first.Close()
+	r.move(1, 1)
+	require.Equal(t, []string{"put 1 [b]"}, r.read(second, all))
+	second.Close()
+	require.Len(t, r.matcher.sites, 1)
+	r.move(1, 0)
+	require.Equal(t, []string{"put 2 [a]"}, r.read(named, all))
+	named.Close()
+	require.Empty(t, r.matcher.sites)
+}
+
+func TestACrowdIsWokenEvenlyAndOnceInARound(t *testing.T) {
+	w, crowd := &waker{work: make(chan struct{}, 1)}, make([]*Reader, 4000)
+	for i := range crowd {
+		crowd[i] = &Reader{ready: make(chan struct{}, 2)}
+	}
+	woken := func() (n int) {
+		for _, r := range crowd {
+			n += len(r.ready)
+		}
+		return n
+	}
+	w.wake(crowd)
+	w.wake(crowd)
+	lone := &Reader{ready: make(chan struct{}, 1)}
+	w.wake([]*Reader{lone})
+	require.Len(t, lone.ready, 1, "it does not wait for the crowd")
+	for turns := 1; w.turn(wakePause); turns++ {
+		require.InEpsilon(t, len(crowd)*turns/int(wakeRound/wakePause), woken(), 0.05)
+	}
+	require.Equal(t, len(crowd), woken())
+}
