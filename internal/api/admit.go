@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"net/http"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -17,7 +18,7 @@ type Class uint8
 const (
 	// Read is for requests that propose nothing.
 	Read Class = iota
-	// Write is for plans. An emergency that finds this lane full borrows the urgent one.
+	// Write is for plans. An emergency passes those that wait, and borrows the urgent lane if this one is full.
 	Write
 	// Urgent is for what frees the sky or shuts out a credential.
 	Urgent
@@ -40,10 +41,10 @@ const (
 
 func newLanes() [Unlimited]*lane {
 	return [...]*lane{
-		Read:   {name: "read", maxCount: 8192, maxBytes: 16 << 20},
-		Write:  {name: "write", maxCount: 4096, maxBytes: 32 << 20},
-		Urgent: {name: "urgent", maxCount: 4096, maxBytes: 8 << 20},
-		Report: {name: "report", maxCount: 2048, maxBytes: 4 << 20},
+		Read:   {name: "read", maxCount: 8192, maxBytes: 16 << 20, floor: 128, slack: 50 * time.Millisecond},
+		Write:  {name: "write", maxCount: 4096, maxBytes: 32 << 20, floor: 64, slack: 50 * time.Millisecond},
+		Urgent: {name: "urgent", maxCount: 4096, maxBytes: 8 << 20, floor: 1024, slack: time.Second},
+		Report: {name: "report", maxCount: 2048, maxBytes: 4 << 20, floor: 128, slack: 50 * time.Millisecond},
 	}
 }
 
@@ -58,6 +59,17 @@ func newLargeLane(room int64) *largeLane { return &largeLane{room: semaphore.New
 // largeQueriesAtOnce leaves most processors to small requests.
 func largeQueriesAtOnce() int64 { return int64(max(4, runtime.GOMAXPROCS(0)/2)) }
 
+// admission is a call's place in its lane, which it holds until the answer is written.
+type admission struct {
+	lane      *lane
+	laneBytes int
+	// startedAt is zero unless the lane counts the call as work.
+	startedAt time.Time
+	// An early call found no room, and goes on only while it may be an emergency.
+	// A borrowed one found no place either, and has one in the urgent lane.
+	early, borrowed bool
+}
+
 // enter takes a place in the lane of the class.
 func (c *Call) enter(class Class, now time.Time) error {
 	if class == Unlimited {
@@ -67,25 +79,59 @@ func (c *Call) enter(class Class, now time.Time) error {
 	if length := c.Request.ContentLength; length >= 0 && length < smallBodyBytes {
 		c.laneBytes = int(length)
 	}
-	lanes := &c.server.lanes
-	shed := class == Write && lanes[Write].inProgress() >= laneFloor && c.server.backlog.sheds(now)
-	switch {
-	case !shed && lanes[class].enter(now, c.laneBytes):
-		c.lane = lanes[class]
-	case class == Write && lanes[Urgent].enter(now, c.laneBytes):
-		c.lane, c.borrowed = lanes[Urgent], true
-	default:
+	lane := c.server.lanes[class]
+	entered, started := lane.enter(c.laneBytes)
+	if !entered && class == Write {
+		lane, c.borrowed = c.server.lanes[Urgent], true
+		entered, started = lane.enter(c.laneBytes)
+	}
+	if !entered {
 		return errOverloaded
 	}
+	if c.lane, c.early = lane, !started; started {
+		c.startedAt = now
+	}
+	if class == Write {
+		return nil
+	}
+	return c.yield(0)
+}
+
+// yield makes a call wait its turn, once its highest possible priority shows it to be no emergency.
+func (c *Call) yield(priority int) error {
+	switch {
+	case priority > 0:
+		return nil
+	case c.borrowed:
+		return errOverloaded
+	case !c.early:
+		return nil
+	}
+	c.early = false
+	switch {
+	case c.lane.sheds(time.Now()):
+		return errOverloaded
+	case c.large != nil || c.server.provider.Ready() != nil:
+		return nil //nolint:nilerr // With no majority, the handler answers 503 at once.
+	case !c.lane.await():
+		return errOverloaded
+	}
+	c.startedAt = time.Now()
 	return nil
 }
 
-// mayBorrow refuses a request in the urgent lane that turns out to be no emergency.
-func (c *Call) mayBorrow(priority int) error {
-	if c.borrowed && priority == 0 {
-		return errOverloaded
+// stopWork makes room in the call's lane. Only a small request that was served, or slow, says how busy that is.
+func (c *Call) stopWork(now time.Time) {
+	if c.startedAt.IsZero() {
+		return
 	}
-	return nil
+	trip := time.Duration(c.server.config.Index.Charter().RoundTripMS) * time.Millisecond
+	speed := float64(c.lane.slack+3*trip) / float64(now.Sub(c.startedAt))
+	if c.status == 0 || speed > 1 && c.status >= http.StatusBadRequest && c.status != http.StatusConflict {
+		speed = 0
+	}
+	c.lane.finish(now, speed)
+	c.startedAt = time.Time{}
 }
 
 // enterLarge waits briefly for room in a large lane. A call takes at most one.
@@ -94,6 +140,7 @@ func (c *Call) enterLarge(ctx context.Context, lane *largeLane, cost int64) erro
 		return nil
 	}
 	c.endTurn()
+	c.stopWork(time.Now())
 	if !lane.room.TryAcquire(cost) {
 		defer lane.waiting.Add(-1)
 		ctx, cancel := context.WithTimeout(ctx, largeWait)
@@ -114,16 +161,14 @@ func (c *Call) shrinkLarge(cost int64) {
 	}
 }
 
-// leave gives back the call's places. Only a small request that was served says how long its lane's queue is.
-func (c *Call) leave(now time.Time, held time.Duration) {
+// leave gives back the call's places.
+func (c *Call) leave(now time.Time) {
 	c.endTurn()
+	c.stopWork(now)
 	if c.large != nil {
 		c.large.room.Release(c.largeCost)
 	}
 	if c.lane != nil {
 		c.lane.leave(c.laneBytes)
-		if c.large == nil && (c.status < 400 || c.status == 409 || held > laneTarget) {
-			c.lane.observe(now, held)
-		}
 	}
 }

@@ -57,11 +57,7 @@ type Call struct {
 	Query url.Values
 
 	server *Server
-	// The lane is held until the answer is written. It is borrowed if it is the
-	// urgent one, and the request has yet to show that it is an emergency.
-	lane      *lane
-	laneBytes int
-	borrowed  bool
+	admission
 	large     *largeLane
 	largeCost int64
 	hasTurn   bool

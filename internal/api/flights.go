@@ -58,7 +58,7 @@ func (c *Call) request(priority number, page string) (*provider.Request, error) 
 	if request.Priority, err = priority.whole("priority"); err != nil {
 		return nil, err
 	}
-	return request, cmp.Or(c.mayBorrow(request.Priority), c.readObstaclesPage(page))
+	return request, cmp.Or(c.yield(request.Priority), c.readObstaclesPage(page))
 }
 
 // detailsOf drops white space, so that a repeat is known however it is laid out.

@@ -1,87 +1,130 @@
 package api
 
 import (
+	"fmt"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
-// offer sends requests for some seconds through a lane, in simulated time, to a server that
-// finishes capacity of them a second, in order. It returns how many were refused and the longest wait.
-func offer(l *lane, now *time.Time, queue *[]time.Time, seconds float64, rate, capacity int) (refused int, longest time.Duration) {
-	const step = 10 * time.Millisecond
-	for range int(seconds * 100) {
-		*now = now.Add(step)
-		for range rate / 100 {
-			if l.enter(*now, 1) {
-				*queue = append(*queue, *now)
-			} else {
-				refused++
-			}
-		}
-		uneven := capacity / 100 * (1 + now.Second()%2*2) / 2 // Half the capacity in one second, and half again more in the next.
-		for range min(uneven, len(*queue)) {
-			held := now.Sub((*queue)[0])
-			*queue, longest = (*queue)[1:], max(longest, held)
-			l.leave(1)
-			l.observe(*now, held)
-		}
+// plant stands, in simulated time, for all that is behind a lane: a network, and
+// then a server that finishes requests in order.
+type plant struct {
+	lane    *lane
+	network time.Duration
+	// capacity is a second's on average: half of it in one second, and half again more in the next.
+	capacity int
+
+	mu     sync.Mutex
+	freeAt time.Time
+	calls  sync.WaitGroup
+}
+
+// tally is what became of some requests. work is what an urgent one would have waited behind them.
+type tally struct {
+	refused                            int
+	longest, longestWork, slowRefusals time.Duration
+}
+
+func newPlant(t *testing.T, class Class, capacity int, network time.Duration) *plant {
+	p := &plant{lane: newLanes()[class], capacity: capacity, network: network}
+	t.Cleanup(p.calls.Wait)
+	return p
+}
+
+func (p *plant) serve(result *tally) {
+	began := time.Now()
+	entered, started := p.lane.enter(1)
+	if entered {
+		defer p.lane.leave(1)
 	}
-	return refused, longest
+	started = started || entered && !p.lane.sheds(began) && p.lane.await()
+	now := time.Now()
+	p.mu.Lock()
+	if !started {
+		result.refused, result.slowRefusals = result.refused+1, max(result.slowRefusals, now.Sub(began))
+		p.mu.Unlock()
+		return
+	}
+	if p.freeAt.Before(now) {
+		p.freeAt = now
+	}
+	p.freeAt = p.freeAt.Add(2 * time.Second / time.Duration(p.capacity*(1+p.freeAt.Second()%2*2)))
+	work := p.freeAt.Sub(now) + p.network
+	result.longest, result.longestWork = max(result.longest, now.Sub(began)+work), max(result.longestWork, work)
+	p.mu.Unlock()
+	time.Sleep(work)
+	p.lane.finish(time.Now(), float64(p.lane.slack+3*30*time.Millisecond)/float64(work))
+}
+
+// offer sends requests for a while, open loop. Read its result after p.calls.Wait.
+func (p *plant) offer(duration time.Duration, rate int) *tally {
+	const step = 10 * time.Millisecond
+	result := new(tally)
+	for range duration / step {
+		for range rate / 100 {
+			p.calls.Go(func() { p.serve(result) })
+		}
+		time.Sleep(step)
+	}
+	return result
+}
+
+func (p *plant) stall(d time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.freeAt = time.Now().Add(d)
 }
 
 func TestALaneShedsThreeTimesItsCapacityAndRecoversAtOnce(t *testing.T) {
-	for _, capacity := range []int{200, 2000, 20000} {
-		l, now, queue := newLanes()[Read], time.Unix(0, 0), []time.Time{}
-		_, longest := offer(l, &now, &queue, 5, 3*capacity, capacity)
-		require.Less(t, longest, requestWait)
-		refused, longest := offer(l, &now, &queue, 20, 3*capacity, capacity)
-		require.InEpsilon(t, 20*2*capacity, refused, 0.1, "it serves its capacity")
-		require.Less(t, longest, 3*laneTarget)
-
-		offer(l, &now, &queue, 0.5, capacity/2, capacity)
-		refused, _ = offer(l, &now, &queue, 5, capacity/2, capacity)
-		require.Zero(t, refused)
+	for _, capacity := range []int{200, 2000, 10000} {
+		t.Run(fmt.Sprint(capacity), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				p := newPlant(t, Write, capacity, 5*time.Millisecond)
+				onset, steady := p.offer(5*time.Second, 3*capacity), p.offer(6*time.Second, 3*capacity)
+				p.offer(500*time.Millisecond, capacity/2)
+				after := p.offer(2*time.Second, capacity/2)
+				p.calls.Wait()
+				require.Less(t, onset.longest, requestWait)
+				require.Less(t, onset.longestWork, 1500*time.Millisecond, "even at first")
+				require.InEpsilon(t, 6*2*capacity, steady.refused, 0.1, "it serves its capacity")
+				require.Less(t, steady.longest, 1500*time.Millisecond)
+				require.Zero(t, steady.slowRefusals)
+				require.Zero(t, after.refused)
+			})
+		})
 	}
 }
 
 func TestALaneRidesOutAnElection(t *testing.T) {
-	l, now, queue := newLanes()[Read], time.Unix(0, 0), []time.Time{}
-	for _, phase := range []struct {
-		seconds  float64
-		capacity int
-	}{{1, 6000}, {1.5, 0}, {3, 6000}} {
-		refused, _ := offer(l, &now, &queue, phase.seconds, 1500, phase.capacity)
-		require.Zero(t, refused)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		p := newPlant(t, Write, 6000, 45*time.Millisecond)
+		before := p.offer(time.Second, 1500)
+		p.stall(1500 * time.Millisecond)
+		after := p.offer(4500*time.Millisecond, 1500)
+		p.calls.Wait()
+		require.Zero(t, before.refused+after.refused)
+	})
 }
 
-func TestQueriesBeyondTheProcessorsAreRefusedAtOnce(t *testing.T) {
+func TestAnIdleLaneTakesABurst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const work, offered = 3 * time.Millisecond, 5000
-		gate := &turns{taken: make(chan struct{}, 1)}
-		var served atomic.Int32
-		var queries sync.WaitGroup
-		for range offered {
-			time.Sleep(work / 3)
-			queries.Go(func() {
-				began := time.Now()
-				if !gate.take(t.Context()) {
-					assert.Zero(t, time.Since(began))
-					return
-				}
-				assert.Less(t, time.Since(began), 4*turnWait)
-				time.Sleep(work)
-				<-gate.taken
-				served.Add(1)
-			})
-		}
-		queries.Wait()
-		require.InEpsilon(t, offered/3, served.Load(), 0.1)
+		p := newPlant(t, Write, 600, 45*time.Millisecond)
+		burst, next := p.offer(10*time.Millisecond, 600*100), p.offer(3*time.Second, 100)
+		p.calls.Wait()
+		require.Zero(t, burst.refused+next.refused)
+	})
+}
+
+func TestALaneMakesNobodyWaitForADistantPoolThatKeepsUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPlant(t, Read, 60_000, 70*time.Millisecond)
+		first, steady := p.offer(time.Second, 14_000), p.offer(time.Second, 14_000)
+		p.calls.Wait()
+		require.Zero(t, first.refused+steady.refused)
+		require.Equal(t, steady.longestWork, steady.longest)
 	})
 }

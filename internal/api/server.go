@@ -59,8 +59,7 @@ type Server struct {
 	mux                       *http.ServeMux
 	lanes                     [Unlimited]*lane
 	largeBodies, largeQueries *largeLane
-	turns                     *turns
-	backlog                   *backlog
+	turns                     turns
 	metrics                   metrics
 	// stopping ends when the server shuts down, and event streams with it.
 	stopping context.Context
@@ -103,7 +102,7 @@ func New(config Config) *Server {
 	s := &Server{
 		config: config, provider: config.Provider, mux: http.NewServeMux(), lanes: newLanes(),
 		largeBodies: newLargeLane(largeBodiesBytes), largeQueries: newLargeLane(largeQueriesAtOnce()),
-		turns: newTurns(), backlog: newBacklog(),
+		turns: newTurns(),
 	}
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.metrics = s.newMetrics()
@@ -140,7 +139,7 @@ func (s *Server) Handle(pattern string, route Route) {
 		defer c.drain()
 		defer func() {
 			now := time.Now()
-			c.leave(now, now.Sub(began))
+			c.leave(now)
 			metrics.count(cmp.Or(c.status, http.StatusOK))
 			if !route.Lasting {
 				metrics.observe(now.Sub(began))
@@ -175,7 +174,7 @@ func (c *Call) serve(route *Route, began time.Time) error {
 			return errNotProvider
 		}
 	}
-	if err := cmp.Or(c.mayBorrow(c.Caller.MaxPriority), c.parseQuery(route)); err != nil {
+	if err := cmp.Or(c.yield(c.Caller.MaxPriority), c.parseQuery(route)); err != nil {
 		return err
 	}
 	return route.Serve(ctx, c)

@@ -176,14 +176,28 @@ func TestANodeThatIsCutOffSaysSo(t *testing.T) {
 func TestAFullWriteLaneStillServesEmergenciesCancellationsAndQueries(t *testing.T) {
 	n, ctx := serveOne(t), t.Context()
 	file(t, n.operator, "old", plan(pad(0)))
-	for n.server.lanes[Write].enter(time.Now(), 0) {
-		continue
+	for entered := true; entered; {
+		entered, _ = n.server.lanes[Write].enter(0)
 	}
 	require.Equal(t, time.Second, failure(t, 429, errOf(n.operator.File(ctx, "new", plan(pad(1))))).RetryAfter)
 	failure(t, 429, errOf(n.emergency.File(ctx, "new", plan(pad(1)))))
 	file(t, n.emergency, "new", client.FlightRequest{Volumes: []client.Volume{pad(1)}, Priority: 1})
 	require.NoError(t, errOf(n.operator.Cancel(ctx, "old")))
 	require.NoError(t, errOf(n.operator.Query(ctx, pad(0).Area())))
+}
+
+func TestOnlyEmergenciesPassThePlansThatWait(t *testing.T) {
+	t.Parallel()
+	n, ctx := serveOne(t), t.Context()
+	file(t, n.operator, "old", plan(pad(0)))
+	for started := true; started; {
+		_, started = n.server.lanes[Write].enter(0)
+	}
+	failure(t, 429, errOf(n.emergency.File(ctx, "new", plan(pad(1)))))
+	file(t, n.emergency, "new", client.FlightRequest{Volumes: []client.Volume{pad(1)}, Priority: 1})
+	require.NoError(t, errOf(n.operator.Cancel(ctx, "old")))
+	n.IndexLog.Cut(true)
+	failure(t, 503, errOf(n.operator.File(ctx, "new", plan(pad(2)))))
 }
 
 func TestFullLargeLanesDoNotHoldUpSmallRequests(t *testing.T) {
