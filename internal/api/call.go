@@ -62,6 +62,8 @@ type Call struct {
 	largeCost int64
 	hasTurn   bool
 	bodyRead  bool
+	// stopWatching is set by takeOver.
+	stopWatching func()
 
 	// The answer: status is set by begin, and out is what has not been sent.
 	status  int
@@ -197,12 +199,15 @@ func (c *Call) send() {
 		c.Writer.WriteHeader(c.status)
 		c.started = true
 	}
-	_ = c.write(c.out) // A client that has gone is not told.
+	_, _ = c.Writer.Write(c.out) // A client that has gone is not told.
 	c.sent, c.out = c.written(), c.out[:0]
 }
 
 // finish sends the rest of the answer, if begin started one.
 func (c *Call) finish() {
+	if c.stopWatching != nil {
+		c.stopWatching()
+	}
 	if c.buffer == nil {
 		return
 	}
@@ -211,8 +216,7 @@ func (c *Call) finish() {
 		c.Writer.Header()["Content-Length"] = []string{strconv.Itoa(len(c.out))}
 	}
 	if c.refusedUnread() {
-		c.Writer.Header().Set("Connection", "close")                // What drain leaves must not be read as a request.
-		_ = http.NewResponseController(c.Writer).EnableFullDuplex() // Without it, drain does nothing.
+		c.Writer.Header().Set("Connection", "close") // What drain leaves must not be read as a request.
 	}
 	c.send()
 	returnBuffer(c.buffer, c.out)
@@ -221,7 +225,7 @@ func (c *Call) finish() {
 // refusedUnread is whether the client may still be sending a long body that will not be used.
 func (c *Call) refusedUnread() bool {
 	length := c.Request.ContentLength
-	return c.status >= http.StatusBadRequest && !c.bodyRead && (length < 0 || length > smallBodyBytes) && c.Request.Header.Get("Expect") == ""
+	return c.status >= http.StatusBadRequest && !c.bodyRead && (length < 0 || length > smallBodyBytes)
 }
 
 // drain takes the rest of a refused body, after the refusal. A client that sends
@@ -232,12 +236,15 @@ func (c *Call) drain() {
 	}
 }
 
-// takeOver hands the connection to a handler that writes its own answer for as long as it needs.
+// takeOver hands the connection to a handler that writes its own answer for as long as it
+// needs. From then on, the request's context ends when the client leaves.
 func (c *Call) takeOver(contentType string) *http.ResponseController {
 	header := c.Writer.Header()
 	header["Content-Type"], header["X-Content-Type-Options"], header["Cache-Control"] = []string{contentType}, noSniff, noStore
 	control := http.NewResponseController(c.Writer)
 	_ = control.SetWriteDeadline(time.Time{}) // A writer without deadlines needs none lifted.
 	c.status = http.StatusOK
+	watched, stop := WatchClient(c.Request.Context())
+	c.Request, c.stopWatching = c.Request.WithContext(watched), stop
 	return control
 }

@@ -3,52 +3,84 @@ package api
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
-	"strings"
+	"syscall"
+	"time"
 
 	"github.com/airpact/airpact/internal/provider"
-	"github.com/airpact/airpact/internal/rawtcp"
+	"github.com/airpact/airpact/internal/web"
 )
 
-// oneWriteBytes is the longest body that fits in net/http's buffer beside its headers.
-const oneWriteBytes = 3500
+// Web is a server of the API on a listener.
+type Web struct {
+	*web.Server
+	endStreams func()
+}
+
+// Web returns a server for s, with the timeouts that the API's promises rest on. secure may be nil.
+func (s *Server) Web(secure *tls.Config) Web {
+	return Web{endStreams: s.stop, Server: web.New(web.Config{
+		Handler: s, TLS: secure, ConnContext: withConn, Refuse: s.refuse, Logger: s.config.Logger,
+		ReadTimeout: requestWait, WriteTimeout: sendWait, IdleTimeout: idleWait,
+	})}
+}
+
+// Shutdown ends event streams, and waits for other requests.
+func (w Web) Shutdown(ctx context.Context) error {
+	w.endStreams()
+	return w.Server.Shutdown(ctx)
+}
+
+// HTTPServer is Web for a caller that needs HTTP/2.
+func (s *Server) HTTPServer() *http.Server {
+	return &http.Server{
+		Handler: s, ReadTimeout: requestWait, WriteTimeout: sendWait, IdleTimeout: idleWait,
+		ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
+	}
+}
+
+// refuse answers what is no HTTP request.
+func (s *Server) refuse(w http.ResponseWriter, cause error) {
+	c := &Call{Writer: w, Request: new(http.Request), server: s}
+	if errors.Is(cause, web.ErrLongHeader) {
+		c.fail(errLongHeader)
+	} else {
+		c.fail(invalid("request", "is not valid HTTP/1.1"))
+	}
+	c.finish()
+}
 
 type connKey struct{}
 
 // withConn lets requests find the socket beneath their connection.
 func withConn(ctx context.Context, conn net.Conn) context.Context {
-	if secure, ok := conn.(*tls.Conn); ok {
-		conn = secure.NetConn()
-	}
 	return provider.WithHangUp(context.WithValue(ctx, connKey{}, conn), func() bool { return hungUp(conn) })
 }
 
-// write sends part of the body in one system call, where net/http would make two
-// and TLS one for each record.
-func (c *Call) write(body []byte) error {
-	if len(body) > oneWriteBytes && c.Request.Method != http.MethodHead {
-		if conn, ok := c.Request.Context().Value(connKey{}).(*rawtcp.Conn); ok {
-			last := len(body) - 1
-			conn.Hold(true)
-			_, _ = c.Writer.Write(body[:last]) // After an error, the next write fails too.
-			conn.Hold(false)
-			body = body[last:] // The rest leaves when net/http flushes this.
-		}
+// WatchClient returns a context that also ends when the client hangs up, which a
+// request's own does not. The body must have been read. Call stop before the handler returns.
+func WatchClient(ctx context.Context) (watched context.Context, stop func()) {
+	conn, ok := ctx.Value(connKey{}).(interface {
+		net.Conn
+		syscall.Conn
+	})
+	if !ok {
+		return ctx, func() {}
 	}
-	_, err := c.Writer.Write(body)
-	return err
-}
-
-// serverLog takes net/http's complaints. Anyone can fail a handshake, at any rate, so that is no warning.
-type serverLog struct{ logger *slog.Logger }
-
-func (l serverLog) Write(line []byte) (int, error) {
-	text, level := strings.TrimSpace(string(line)), slog.LevelWarn
-	if strings.HasPrefix(text, "http: TLS handshake error") {
-		level = slog.LevelDebug
+	watched, cancel := context.WithCancel(ctx)
+	raw, _ := conn.SyscallConn() // It fails only for a nil connection.
+	done := make(chan struct{})
+	_ = conn.SetReadDeadline(time.Time{})
+	go func() {
+		defer close(done)
+		defer cancel()
+		_ = raw.Read(func(uintptr) bool { return hungUp(conn) }) // It is called again whenever more arrives.
+	}()
+	return watched, func() {
+		_ = conn.SetReadDeadline(time.Now())
+		<-done
 	}
-	l.logger.Log(context.Background(), level, text)
-	return len(line), nil
 }

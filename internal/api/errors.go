@@ -11,6 +11,7 @@ import (
 	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/web"
 )
 
 const isMissing = "is missing"
@@ -36,6 +37,8 @@ var (
 	errNotProvider = Fail(http.StatusForbidden, "forbidden", "this needs the provider's own credential")
 	errTooLarge    = Fail(http.StatusRequestEntityTooLarge, "too_large",
 		"body: is over the limit of %d MiB", MaxBodyBytes>>20)
+	errLongHeader = Fail(http.StatusRequestEntityTooLarge, "too_large",
+		"request: its address and headers are over the limit of %d KiB", web.MaxHeaderBytes>>10)
 	errInternal = Fail(http.StatusInternalServerError, "internal",
 		"the node failed, and its log says why; the outcome is unknown, so repeat the request at another node")
 	errSlowBody = Fail(http.StatusTooManyRequests, "slow_body",

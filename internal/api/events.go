@@ -101,7 +101,7 @@ func (s *stream) write(text []byte) error {
 	if len(text) == 0 {
 		return nil
 	}
-	if err := s.call.write(text); err != nil {
+	if _, err := s.call.Writer.Write(text); err != nil {
 		return err
 	}
 	return s.control.Flush()

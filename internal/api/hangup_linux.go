@@ -10,7 +10,6 @@ import (
 )
 
 // hungUp asks the kernel whether the client has closed the connection.
-// net/http learns that on another goroutine, which may not have run yet.
 func hungUp(conn net.Conn) (closed bool) {
 	socket, ok := conn.(syscall.Conn)
 	if !ok {

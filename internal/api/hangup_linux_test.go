@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/airpact/airpact/internal/rawtcp"
 )
 
 func TestAHangUpIsSeenBehindUnreadBytes(t *testing.T) {
@@ -16,7 +14,7 @@ func TestAHangUpIsSeenBehindUnreadBytes(t *testing.T) {
 	defer listener.Close()
 	caller, err := net.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)
-	conn, err := rawtcp.Listener{Listener: listener}.Accept()
+	conn, err := listener.Accept()
 	require.NoError(t, err)
 	defer conn.Close()
 

@@ -6,15 +6,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/airpact/airpact/internal/rawtcp"
 )
 
 func TestATryThatWaitedAtAPausedNodeDoesNotLandThoughItsConnectionIsOpen(t *testing.T) {
 	eachLateOrder(t, plain{}, func(d *delayer) {
 		paused, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(d.t, err)
-		d.to.web.Listener = rawtcp.Listener{Listener: paused}
+		d.to.web.Listener = paused
 		d.deliver()
 		time.Sleep(1500 * time.Millisecond)
 	}, func(d *delayer) {

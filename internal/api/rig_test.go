@@ -5,8 +5,8 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync"
 	"testing"
@@ -22,7 +22,6 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/feed"
 	"github.com/airpact/airpact/internal/provider/providertest"
-	"github.com/airpact/airpact/internal/rawtcp"
 )
 
 var spec = sync.OnceValues(func() (*openapi3.T, routers.Router) {
@@ -68,10 +67,16 @@ func (h heldToSpec) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 // testNode is a node's HTTP server, with a client for each of its credentials.
+type testWeb struct {
+	Config   Web
+	Listener net.Listener
+	URL      string
+}
+
 type testNode struct {
 	*providertest.Node
 	server                     *Server
-	web                        *httptest.Server
+	web                        *testWeb
 	operator, emergency, owner *client.Client
 }
 
@@ -87,11 +92,11 @@ func serve(t testing.TB, pool *providertest.Pool, name string) *testNode {
 	n.server = New(Config{
 		Node: name, Provider: n.Provider, Index: n.Index, Feed: events, Book: n.Book, IndexLog: n.IndexLog, BookLog: n.BookLog, Logger: logger,
 	})
-	n.web = httptest.NewUnstartedServer(nil)
-	n.web.Config = n.server.HTTPServer()
-	n.web.Listener = rawtcp.Listener{Listener: n.web.Listener}
-	n.web.Start()
-	t.Cleanup(func() { _ = n.web.Config.Shutdown(context.Background()) })
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	n.web = &testWeb{Config: n.server.Web(nil), Listener: listener, URL: "http://" + listener.Addr().String()}
+	go func() { _ = n.web.Config.Serve(listener) }()
+	t.Cleanup(func() { _, _ = listener.Close(), n.web.Config.Shutdown(context.Background()) })
 	c, err := client.New(client.Config{URLs: []string{n.web.URL}, NoRetry: true, Transport: heldToSpec{t}, AttemptTimeout: time.Minute})
 	require.NoError(t, err)
 	n.operator, n.emergency, n.owner = c.WithToken(n.Credentials.Operator), c.WithToken(n.Credentials.Emergency), c.WithToken(n.Credentials.Provider)

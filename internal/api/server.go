@@ -8,7 +8,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"log"
 	"log/slog"
 	"net/http"
 	"strings"
@@ -29,6 +28,7 @@ const (
 	requestWait = 4 * time.Second
 	// sendWait is how long a client has to take its answer, from when it asked.
 	sendWait = 20 * time.Second
+	idleWait = 2 * time.Minute
 )
 
 // Log is a replicated log, as the API reads it.
@@ -60,6 +60,7 @@ type Server struct {
 	lanes                     [Unlimited]*lane
 	largeBodies, largeQueries *largeLane
 	turns                     turns
+	deadlines                 deadlines
 	metrics                   metrics
 	// stopping ends when the server shuts down, and event streams with it.
 	stopping context.Context
@@ -112,17 +113,6 @@ func New(config Config) *Server {
 	return s
 }
 
-// HTTPServer returns a server for s, with the timeouts that the API's promises
-// rest on. Its Shutdown ends event streams.
-func (s *Server) HTTPServer() *http.Server {
-	server := &http.Server{
-		Handler: s, ConnContext: withConn, ReadTimeout: requestWait, WriteTimeout: sendWait, IdleTimeout: 2 * time.Minute,
-		MaxHeaderBytes: 256 << 10, ErrorLog: log.New(serverLog{s.config.Logger}, "", 0),
-	}
-	server.RegisterOnShutdown(s.stop)
-	return server
-}
-
 // ServeHTTP implements http.Handler.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }
 
@@ -164,7 +154,7 @@ func (c *Call) serve(route *Route, began time.Time) error {
 	if err := c.enter(route.Class, began); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithDeadline(c.Request.Context(), began.Add(requestWait))
+	ctx, cancel := c.server.deadlines.after(c.Request.Context(), began)
 	defer cancel()
 	if route.Access != Public {
 		if err := c.authenticate(ctx); err != nil {

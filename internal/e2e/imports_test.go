@@ -30,6 +30,7 @@ var layers = [][]string{
 	{"internal/charter"},
 	{"internal/space", "internal/boxes", "internal/route"},
 	{"internal/geo"},
+	{"internal/web"},
 	{"client", "internal/link", "internal/rawtcp"},
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/airpact/airpact/internal/api"
 	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/replica"
 )
@@ -104,6 +105,8 @@ func (r *relay) forward(ctx context.Context, c *call, to *charter.Provider) erro
 	if err := c.Body(ctx, func(lent []byte) error { body = bytes.Clone(lent); return nil }); err != nil {
 		return err
 	}
+	ctx, stop := api.WatchClient(ctx) // The other node must not go on for a client that has gone.
+	defer stop()
 	first := r.next.Load()
 	for i := range uint32(len(to.Nodes)) {
 		status, answer, err := r.send(ctx, c, to.Nodes[(first+i)%uint32(len(to.Nodes))].Name, body)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -43,9 +44,12 @@ func (n *node) checkRoom(sizeBytes int) error {
 // awaitRoom answers for the node until its disk has room, or ctx ends.
 func (n *node) awaitRoom(ctx context.Context, cause error) error {
 	n.log.Error("the disk is full; waiting for room", "cause", cause)
-	listener, err := n.listenAPI()
+	listener, secure, err := n.listenAPI()
 	if err != nil {
 		return errors.Join(cause, err)
+	}
+	if secure != nil {
+		listener = tls.NewListener(listener, secure)
 	}
 	why := fmt.Sprintf("%d MiB of room on the disk, which is full: %v", returnRoomBytes>>20, cause)
 	server := &http.Server{Handler: n.standIn(why), ReadTimeout: 5 * time.Second, WriteTimeout: 5 * time.Second}

@@ -48,6 +48,6 @@ func TestClockFollowsItsOffsetFile(t *testing.T) {
 func TestProfilesAndPlainHTTPStayOnLoopback(t *testing.T) {
 	_, err := servePprof(":0")
 	require.ErrorContains(t, err, "give a loopback address")
-	_, err = (&node{config: &Config{ListenAPI: ":0"}}).listenAPI()
+	_, _, err = (&node{config: &Config{ListenAPI: ":0"}}).listenAPI()
 	require.ErrorContains(t, err, "needs tls_cert")
 }

@@ -22,7 +22,6 @@ import (
 	"github.com/airpact/airpact/internal/feed"
 	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/provider"
-	"github.com/airpact/airpact/internal/rawtcp"
 	"github.com/airpact/airpact/internal/receipt"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/replica/mesh"
@@ -139,7 +138,7 @@ func (n *node) work(ctx context.Context) error {
 	if err := n.checkRoom(startRoomBytes); err != nil {
 		return err
 	}
-	listener, err := n.listenAPI()
+	listener, secure, err := n.listenAPI()
 	if err != nil {
 		return err
 	}
@@ -151,7 +150,7 @@ func (n *node) work(ctx context.Context) error {
 	}
 	n.background(n.followCharter)
 	n.background(n.feed.Run)
-	if err := n.serve(listener); err != nil {
+	if err := n.serve(listener, secure); err != nil {
 		return err
 	}
 	n.log.Info("started", "version", Version(), "pool", n.index.Charter().Pool, "api", n.config.ListenAPI, "peers", n.config.ListenPeers)
@@ -223,26 +222,29 @@ func listen(what, addr string) (net.Listener, error) {
 	return listener, nil
 }
 
-func (n *node) listenAPI() (net.Listener, error) {
+func (n *node) listenAPI() (listener net.Listener, secure *tls.Config, err error) {
+	if secure, err = n.apiTLS(); err == nil {
+		listener, err = listen("the API", n.config.ListenAPI)
+	}
+	return listener, secure, err
+}
+
+// apiTLS returns nil for plain HTTP.
+func (n *node) apiTLS() (*tls.Config, error) {
 	if n.config.TLSCert == "" {
 		if host, _, _ := net.SplitHostPort(n.config.ListenAPI); !IsLoopback(host) {
 			return nil, fmt.Errorf("%s: listen_api %q is not on loopback, so it needs tls_cert and tls_key", ConfigFile, n.config.ListenAPI)
 		}
-		listener, err := listen("the API", n.config.ListenAPI)
-		return rawtcp.Listener{Listener: listener}, err
+		return nil, nil
 	}
 	certificate, err := tls.LoadX509KeyPair(n.path(n.config.TLSCert), n.path(n.config.TLSKey))
 	if err != nil {
 		return nil, fmt.Errorf("%s: tls_cert and tls_key: %w", ConfigFile, err)
 	}
-	listener, err := listen("the API", n.config.ListenAPI)
-	if err != nil {
-		return nil, err
-	}
-	return tls.NewListener(rawtcp.Listener{Listener: listener}, &tls.Config{
+	return &tls.Config{
 		Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12,
 		DynamicRecordSizingDisabled: true, // An answer is no use until it is whole.
-	}), nil
+	}, nil
 }
 
 func (n *node) openMesh() error {
@@ -322,7 +324,7 @@ func (n *node) openProvider() (err error) {
 	return nil
 }
 
-func (n *node) serve(listener net.Listener) error {
+func (n *node) serve(listener net.Listener, secure *tls.Config) error {
 	metrics := meshMetrics(n.mesh)
 	metrics.MustRegister(n.vitals(n.indexLog.Status, n.bookLog.Status))
 	routes := api.New(api.Config{
@@ -336,12 +338,12 @@ func (n *node) serve(listener net.Listener) error {
 		return err
 	}
 	console.Mount(routes, console.Config{Provider: n.provider, Index: n.index, Book: n.book, Now: n.now})
-	server := routes.HTTPServer()
+	server := routes.Web(secure)
 	go func() { n.stop(server.Serve(listener)) }()
 	n.onClose("API", func() error {
 		ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
 		defer cancel()
-		return errors.Join(server.Shutdown(ctx), server.Close())
+		return server.Shutdown(ctx)
 	})
 	return nil
 }

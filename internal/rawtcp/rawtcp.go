@@ -9,19 +9,19 @@ import (
 	"syscall"
 )
 
-// maxHeldBytes bounds what Hold keeps back.
+// maxHeldBytes bounds what Gather keeps back.
 const maxHeldBytes = 512 << 10
 
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Conn is a TCP connection for one read and one write at a time, as crypto/tls
-// and net/http use theirs.
+// uses its own.
 type Conn struct {
 	net.Conn
 	tcp     *net.TCPConn
 	socket  socket
-	holding atomic.Bool
-	held    *[]byte // nil unless bytes are held; it belongs to Write
+	awaited atomic.Int64 // bytes to go before those held are sent
+	held    *[]byte      // nil unless bytes are held; it belongs to Write
 }
 
 // New returns c as a *Conn if it is a TCP connection, and otherwise unchanged.
@@ -35,17 +35,8 @@ func New(c net.Conn) net.Conn {
 	return conn
 }
 
-// Listener passes each connection that it accepts through New.
-type Listener struct{ net.Listener }
-
-// Accept implements net.Listener.
-func (l Listener) Accept() (net.Conn, error) {
-	c, err := l.Listener.Accept()
-	return New(c), err
-}
-
-// Hold says whether writes are kept back. They leave with the first write after Hold(false).
-func (c *Conn) Hold(hold bool) { c.holding.Store(hold) }
+// Gather keeps writes back until they come to n bytes. The caller must go on to write that many.
+func (c *Conn) Gather(n int) { c.awaited.Store(int64(n)) }
 
 // SyscallConn implements syscall.Conn.
 func (c *Conn) SyscallConn() (syscall.RawConn, error) { return c.tcp.SyscallConn() }
@@ -56,7 +47,7 @@ func (c *Conn) CloseWrite() error { return c.tcp.CloseWrite() }
 func (c *Conn) Read(p []byte) (int, error) { return c.socket.Read(p) }
 
 func (c *Conn) Write(p []byte) (int, error) {
-	holding := c.holding.Load()
+	holding := c.awaited.Load() > 0 && c.awaited.Add(-int64(len(p))) > 0
 	if c.held == nil {
 		if !holding {
 			return c.socket.Write(p)

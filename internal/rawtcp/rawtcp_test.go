@@ -20,22 +20,21 @@ func pair(t *testing.T) (served *Conn, caller net.Conn) {
 	defer listener.Close()
 	caller, err = net.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)
-	accepted, err := Listener{listener}.Accept()
+	accepted, err := listener.Accept()
 	require.NoError(t, err)
 	t.Cleanup(func() { _, _ = caller.Close(), accepted.Close() })
-	return accepted.(*Conn), New(caller)
+	return New(accepted).(*Conn), New(caller)
 }
 
-func TestHeldBytesLeaveWithTheNextWrite(t *testing.T) {
+func TestHeldBytesLeaveWithTheLastWrite(t *testing.T) {
 	served, caller := pair(t)
-	served.Hold(true)
+	served.Gather(len("held, sent"))
 	_, err := served.Write([]byte("held, "))
 	require.NoError(t, err)
 	require.NoError(t, caller.SetReadDeadline(time.Now().Add(10*time.Millisecond)))
 	_, err = caller.Read(make([]byte, 1))
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 
-	served.Hold(false)
 	n, err := served.Write([]byte("sent"))
 	require.NoError(t, err)
 	require.Equal(t, 4, n)
@@ -54,7 +53,9 @@ func TestMoreThanTheBuffersHoldArrivesInOrder(t *testing.T) {
 		defer served.Close()
 		parts := slices.Collect(slices.Chunk(sent, 100_000))
 		for i, part := range parts {
-			served.Hold(i%10 < 7 && i < len(parts)-1)
+			if i%10 == 0 && i+8 <= len(parts)-1 {
+				served.Gather(800_000)
+			}
 			n, err := served.Write(part)
 			assert.NoError(t, err)
 			assert.Equal(t, len(part), n)

@@ -1,0 +1,47 @@
+package web
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"time"
+
+	"github.com/airpact/airpact/internal/rawtcp"
+)
+
+// conn is an accepted connection.
+type conn struct {
+	net.Conn
+	socket *rawtcp.Conn    // beneath any TLS
+	ctx    context.Context //nolint:containedctx // its requests share it
+}
+
+// acceptor outlasts a shortage of files, at which fasthttp would stop serving.
+type acceptor struct {
+	net.Listener
+	config *Config
+}
+
+func (a acceptor) Accept() (net.Conn, error) {
+	for {
+		accepted, err := a.Listener.Accept()
+		if err == nil {
+			return a.open(accepted), nil
+		}
+		if errors.Is(err, net.ErrClosed) {
+			return nil, err
+		}
+		a.config.Logger.Warn("cannot accept a client's connection", "error", err)
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func (a acceptor) open(accepted net.Conn) *conn {
+	socket := rawtcp.New(accepted).(*rawtcp.Conn)
+	c := &conn{Conn: socket, socket: socket, ctx: a.config.ConnContext(context.Background(), socket)}
+	if a.config.TLS != nil {
+		c.Conn = tls.Server(socket, a.config.TLS)
+	}
+	return c
+}

@@ -1,0 +1,146 @@
+// Package web serves an http.Handler through fasthttp.
+//
+// net/http starts a goroutine for each request to watch its connection, and
+// wakes it again to stop it. That costs more than a small query does. Here a
+// request stays on its connection's goroutine, and its context does not end
+// when its client leaves. A handler that needs to know asks the socket.
+package web
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"runtime/debug"
+	"time"
+
+	"github.com/valyala/fasthttp"
+)
+
+// MaxHeaderBytes bounds a request's first line and headers together.
+const MaxHeaderBytes = 16 << 10
+
+// Config is what a Server is made from.
+type Config struct {
+	Handler http.Handler
+	// TLS is nil for plain HTTP.
+	TLS *tls.Config
+	// ConnContext derives the context of a connection's requests from its socket.
+	ConnContext func(context.Context, net.Conn) context.Context
+	// Refuse answers what could not be read as a request.
+	Refuse                                 func(w http.ResponseWriter, cause error)
+	ReadTimeout, WriteTimeout, IdleTimeout time.Duration
+	Logger                                 *slog.Logger
+}
+
+// ErrLongHeader is the cause for a request past MaxHeaderBytes.
+var ErrLongHeader = errors.New("the request's line and headers are too long")
+
+// Server is an HTTP/1.1 server.
+type Server struct {
+	config Config
+	fast   fasthttp.Server
+}
+
+// New returns a server.
+func New(config Config) *Server {
+	s := &Server{config: config}
+	s.fast = fasthttp.Server{
+		Handler: s.serve, ErrorHandler: s.refuse, Logger: quiet{config.Logger},
+		ReadTimeout: config.ReadTimeout, WriteTimeout: config.WriteTimeout, IdleTimeout: config.IdleTimeout,
+		ReadBufferSize: MaxHeaderBytes, WriteBufferSize: oneWriteBytes + 1024, LazyRequestTime: true,
+		// A body is left for the handler to read, once it has room for it.
+		StreamRequestBody: true, MaxRequestBodySize: 1, DisablePreParseMultipartForm: true,
+		NoDefaultServerHeader: true, NoDefaultContentType: true, SecureErrorLogMessage: true, CloseOnShutdown: true,
+	}
+	return s
+}
+
+// Serve takes a listener for TCP, and returns once the server is shut down or the listener is closed.
+func (s *Server) Serve(listener net.Listener) error {
+	return s.fast.Serve(acceptor{listener, &s.config})
+}
+
+// Shutdown stops taking requests, and waits for those in progress.
+func (s *Server) Shutdown(ctx context.Context) error { return s.fast.ShutdownWithContext(ctx) }
+
+func (s *Server) serve(fast *fasthttp.RequestCtx) {
+	r, err := request(fast)
+	if err != nil {
+		s.refuse(fast, err)
+		return
+	}
+	w := s.newWriter(fast)
+	defer func() {
+		if cause := recover(); cause != nil {
+			if cause != http.ErrAbortHandler { //nolint:errorlint // It is a panic's value.
+				s.config.Logger.Error("a request failed", "error", cause, "stack", string(debug.Stack()))
+			}
+			w.detach()
+		}
+	}()
+	s.config.Handler.ServeHTTP(w, r)
+	w.finish()
+}
+
+// request copies all but the body, since fasthttp uses its memory again.
+func request(fast *fasthttp.RequestCtx) (*http.Request, error) {
+	head := &fast.Request.Header
+	target, err := url.ParseRequestURI(string(head.RequestURI()))
+	if err != nil {
+		return nil, err
+	}
+	r := http.Request{
+		Method: string(head.Method()), URL: target, Host: string(head.Host()), Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1,
+		Header: make(http.Header, 8), Body: http.NoBody,
+	}
+	for key, value := range head.All() {
+		name := string(key)
+		r.Header[name] = append(r.Header[name], string(value))
+	}
+	if stream := fast.RequestBodyStream(); stream != nil {
+		r.ContentLength = int64(head.ContentLength())
+		r.Body = &body{stream, head.ContentLength()}
+	}
+	return r.WithContext(fast.Conn().(*conn).ctx), nil
+}
+
+// body reports a connection that ends before the declared length, which fasthttp takes for the body's end.
+type body struct {
+	stream  io.Reader
+	missing int
+}
+
+func (b *body) Read(p []byte) (int, error) {
+	n, err := b.stream.Read(p)
+	if b.missing -= n; b.missing > 0 && errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	return n, err
+}
+
+func (b *body) Close() error { return nil }
+
+func (s *Server) refuse(fast *fasthttp.RequestCtx, cause error) {
+	if errors.Is(cause, os.ErrDeadlineExceeded) {
+		_ = fast.Conn().Close() // The client may have asked nothing, and would take an answer for its next request's.
+		return
+	}
+	if _, long := errors.AsType[*fasthttp.ErrSmallBuffer](cause); long {
+		cause = ErrLongHeader
+	}
+	w := s.newWriter(fast)
+	s.config.Refuse(w, cause)
+	w.finish()
+}
+
+// quiet takes fasthttp's complaints. Anyone can send nonsense or fail a handshake, at any rate, so that is no warning.
+type quiet struct{ logger *slog.Logger }
+
+func (q quiet) Printf(format string, args ...any) { q.logger.Debug(fmt.Sprintf(format, args...)) }
