@@ -23,6 +23,19 @@ func (b Box) Meets(c Box) bool {
 	return b.South <= c.North && c.South <= b.North && (c.West-b.West <= b.Width || b.West-c.West <= c.Width)
 }
 
+// Union returns a box that holds both.
+func (b Box) Union(c Box) Box {
+	// Longitudes wrap, so it may start at either box's west. Take the narrower.
+	from := func(a, b Box) uint32 {
+		return uint32(min(max(uint64(a.Width), uint64(b.West-a.West)+uint64(b.Width)), fullWidth))
+	}
+	u := Box{b.West, from(b, c), min(b.South, c.South), max(b.North, c.North)}
+	if width := from(c, b); width < u.Width {
+		u.West, u.Width = c.West, width
+	}
+	return u
+}
+
 func steps(degrees float64) int64 { return int64(mul(degrees, stepsPerDegree)) }
 
 // boxAround returns a box that holds a polygon within MaxReachM, or one position.

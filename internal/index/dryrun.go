@@ -27,17 +27,14 @@ func (x *Index) Screen(c *Commit) *Verdict {
 	s.sky.settle()
 	q, near := s.searcher(), 0
 	defer q.release()
-	count := func(o candidate) bool {
+	count := func(_ int, o candidate) bool {
 		if o.slot.entry.Load().ID != c.ID { // Its own earlier plan is passed over without a test.
 			near++
 		}
 		return near <= maxCandidates
 	}
-	for i := range c.Plan.Len() {
-		start, end := c.Plan.Times(i)
-		if !q.each(c.Plan, i, start, end+c.Window, count) {
-			return because(Invalid, "volumes: they come near others in more than %d places: ask for less", maxCandidates)
-		}
+	if !q.eachOf(c.Plan, c.Window, count) {
+		return because(Invalid, "volumes: they come near others in more than %d places: ask for less", maxCandidates)
 	}
 	return nil
 }
@@ -89,17 +86,14 @@ func (x *Index) Key(c *Commit) []Token {
 	s.sky.settle()
 	q, own, key, pairs := s.searcher(), request{self: c.ID}, map[Token]bool{}, 0
 	defer q.release()
-	for i := 0; i < c.Plan.Len() && pairs < MaxKey; i++ {
-		start, end := c.Plan.Times(i)
-		q.each(c.Plan, i, start, end+c.Window, func(o candidate) bool {
-			e := o.slot.entry.Load()
-			if e.Kind != claim && own.concerns(e) && !r.blocks(e) && geo.OverlapInSpace(c.Plan, i, e.Plan, o.volume) {
-				key[e.Token] = true
-				pairs++
-			}
-			return pairs < MaxKey
-		})
-	}
+	q.eachOf(c.Plan, c.Window, func(i int, o candidate) bool {
+		e := o.slot.entry.Load()
+		if e.Kind != claim && own.concerns(e) && !r.blocks(e) && geo.OverlapInSpace(c.Plan, i, e.Plan, o.volume) {
+			key[e.Token] = true
+			pairs++
+		}
+		return pairs < MaxKey
+	})
 	return slices.Collect(maps.Keys(key))
 }
 

@@ -19,6 +19,8 @@ type candidate struct {
 type searcher struct {
 	s     *state
 	found []candidate
+	// sought holds, for each that eachOf has found, the volume that it may overlap.
+	sought []int
 }
 
 var searchers = sync.Pool{New: func() any { return new(searcher) }}
@@ -53,6 +55,44 @@ func (q *searcher) gather(p *geo.Plan, i int, start, end int64, limit int) bool 
 // sky's mark beforehand and is still there, and returns false as soon as visit does.
 func (q *searcher) each(p *geo.Plan, i int, start, end int64, visit func(candidate) bool) bool {
 	return q.eachDuring(p, i, start, start, end, lockBudget, visit)
+}
+
+// lockVolumes is the most volumes that are searched for under one hold of the sky's lock.
+const lockVolumes = 64
+
+// eachOf is each for every volume i of p, during its own time and for longer after.
+func (q *searcher) eachOf(p *geo.Plan, longer int64, visit func(i int, c candidate) bool) bool {
+	for from := 0; from < p.Len(); from += lockVolumes {
+		to := min(from+lockVolumes, p.Len())
+		if q.gatherEach(p, from, to, longer) {
+			for k, c := range q.found {
+				start, end := p.Times(q.sought[k])
+				if begins, ends := c.slot.plan.Times(c.volume); begins < end+longer && start < ends && !visit(q.sought[k], c) {
+					return false
+				}
+			}
+			continue
+		}
+		for i := from; i < to; i++ {
+			if start, end := p.Times(i); !q.each(p, i, start, end+longer, func(c candidate) bool { return visit(i, c) }) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// gatherEach fills q.found and q.sought, and returns false if there are too many.
+func (q *searcher) gatherEach(p *geo.Plan, from, to int, longer int64) bool {
+	clear(q.found)
+	q.found, q.sought = q.found[:0], q.sought[:0]
+	q.s.sky.mu.RLock()
+	defer q.s.sky.mu.RUnlock()
+	q.s.sky.index.SearchEach(p, from, to, longer, func(i int, t *slot, volume int) bool {
+		q.found, q.sought = append(q.found, candidate{t, volume}), append(q.sought, i)
+		return len(q.found) <= lockBudget
+	})
+	return len(q.found) <= lockBudget
 }
 
 // eachDuring visits the candidates that are first met during [from, to), a part

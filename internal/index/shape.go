@@ -1,7 +1,6 @@
 package index
 
 import (
-	"math"
 	"math/bits"
 
 	"github.com/airpact/airpact/internal/geo"
@@ -26,16 +25,7 @@ func (a *bounds) meets(b *bounds) bool {
 }
 
 func (a bounds) union(b bounds) bounds {
-	// Longitudes wrap, so the union may start at either box's west. Take the narrower.
-	from := func(a, b geo.Box) uint32 {
-		return uint32(min(max(uint64(a.Width), uint64(b.West-a.West)+uint64(b.Width)), math.MaxUint32))
-	}
-	box := geo.Box{West: a.box.West, Width: from(a.box, b.box)}
-	if width := from(b.box, a.box); width < box.Width {
-		box.West, box.Width = b.box.West, width
-	}
-	box.South, box.North = min(a.box.South, b.box.South), max(a.box.North, b.box.North)
-	return bounds{min(a.start, b.start), max(a.end, b.end), box, min(a.floorM, b.floorM), max(a.ceilingM, b.ceilingM)}
+	return bounds{min(a.start, b.start), max(a.end, b.end), a.box.Union(b.box), min(a.floorM, b.floorM), max(a.ceilingM, b.ceilingM)}
 }
 
 // leafVolumes is the most volumes under a leaf of a shape.

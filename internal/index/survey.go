@@ -69,21 +69,18 @@ func (v *survey) search(from int64) {
 func (v *survey) find(q *searcher) {
 	v.hits, v.pairs, v.partial = nil, 0, false
 	plan, at := v.shape.plan, map[*slot]int{}
-	for i := 0; i < plan.Len() && !v.partial; i++ {
-		start, end := plan.Times(i)
-		v.partial = !q.each(plan, i, start, end, func(c candidate) bool {
-			if c.slot.born > v.mark || !v.concerns(c.slot.entry.Load()) || !geo.Overlap(plan, i, c.slot.plan, c.volume) {
-				return true
-			}
-			if _, ok := at[c.slot]; !ok {
-				at[c.slot] = len(v.hits)
-				v.hits = append(v.hits, hit{slot: c.slot})
-			}
-			v.hits[at[c.slot]].pairs++
-			v.pairs++
-			return v.pairs <= v.limit
-		})
-	}
+	v.partial = !q.eachOf(plan, 0, func(i int, c candidate) bool {
+		if c.slot.born > v.mark || !v.concerns(c.slot.entry.Load()) || !geo.Overlap(plan, i, c.slot.plan, c.volume) {
+			return true
+		}
+		if _, ok := at[c.slot]; !ok {
+			at[c.slot] = len(v.hits)
+			v.hits = append(v.hits, hit{slot: c.slot})
+		}
+		v.hits[at[c.slot]].pairs++
+		v.pairs++
+		return v.pairs <= v.limit
+	})
 }
 
 // refresh brings the survey up to the present state s. In the ordered step

@@ -1,31 +1,33 @@
 package space
 
-import "slices"
+import (
+	"math/bits"
+	"slices"
+)
 
 const (
 	pageItems  = 32 // a full page splits in two
 	mergeItems = 24 // neighbours that together hold no more than this become one
-	fewPages   = 8  // a search tries this many faster than it could bisect them
 )
 
 // cell holds the items whose south-west corner is in one square of a grid.
 type cell struct {
 	pages []page // in key order; none is empty
+	lows  []key  // page n holds the keys from lows[n] up to the next; the first is ignored
 	lives uint8  // a bit for each class of life that the cell has held
 }
 
-// page holds the items from its low key up to the next page's, in no order.
+// page holds items in no order.
 type page struct {
-	bounds     // holds every item's; removal leaves it loose until a split or merge
-	low    key // ignored on a cell's first page
+	bounds // holds every item's; removal leaves it loose until a split or merge
 	items  []item
 }
 
 // find returns the page that k belongs in.
 func (c *cell) find(k key) int {
-	low, high := 0, len(c.pages)
+	low, high := 0, len(c.lows)
 	for high-low > 1 {
-		if mid := (low + high) / 2; k.less(c.pages[mid].low) {
+		if mid := (low + high) / 2; k.less(c.lows[mid]) {
 			high = mid
 		} else {
 			low = mid
@@ -37,12 +39,12 @@ func (c *cell) find(k key) int {
 func (c *cell) insert(it *item) {
 	c.lives |= 1 << it.life()
 	if len(c.pages) == 0 {
-		c.pages = []page{{bounds: it.bounds}}
+		c.pages, c.lows = []page{{bounds: it.bounds}}, []key{{}}
 	}
 	k := it.key()
 	n := c.find(k)
 	if len(c.pages[n].items) == pageItems {
-		if c.split(n); !k.less(c.pages[n+1].low) {
+		if c.split(n); !k.less(c.lows[n+1]) {
 			n++
 		}
 	}
@@ -71,7 +73,7 @@ func (c *cell) split(n int) {
 		items[j], keys[j] = it, k
 	}
 	const half = pageItems / 2
-	c.pages = slices.Insert(c.pages, n+1, page{low: keys[half]})
+	c.pages, c.lows = slices.Insert(c.pages, n+1, page{}), slices.Insert(c.lows, n+1, keys[half])
 	c.pages[n].fill(roomy(items[:half], nil))
 	c.pages[n+1].fill(roomy(items[half:], nil))
 }
@@ -94,7 +96,7 @@ func (c *cell) remove(it *item) {
 	p.items[i], p.items = p.items[last], p.items[:last]
 	switch {
 	case last == 0:
-		c.pages = slices.Delete(c.pages, n, n+1)
+		c.drop(n)
 	case n > 0 && last+len(c.pages[n-1].items) <= mergeItems:
 		c.merge(n - 1)
 	case n+1 < len(c.pages) && last+len(c.pages[n+1].items) <= mergeItems:
@@ -104,27 +106,23 @@ func (c *cell) remove(it *item) {
 
 func (c *cell) merge(n int) {
 	c.pages[n].fill(roomy(c.pages[n].items, c.pages[n+1].items))
-	c.pages = slices.Delete(c.pages, n+1, n+2)
+	c.drop(n + 1)
 }
 
-// search reports whether the search should go on.
-func (c *cell) search(q *query, visit visitor) bool {
-	if len(c.pages) <= fewPages {
-		return q.scan(c.pages, visit)
-	}
+func (c *cell) drop(n int) {
+	c.pages, c.lows = slices.Delete(c.pages, n, n+1), slices.Delete(c.lows, n, n+1)
+}
+
+// during visits, until visit returns false, the pages whose keys allow an item at b's time.
+func (c *cell) during(b *bounds, visit func(*page) bool) {
 	next := 0 // a page may hold two classes, and must be read once
-	for life := range lives {
-		if c.lives&(1<<life) == 0 {
-			continue
-		}
-		earliest := uint32(max(0, int64(q.start)-1<<lifeBits(life)))
-		from, last := max(next, c.find(key{order: period(life, earliest)})), period(life, q.end)|periodMask
-		for next = from; next < len(c.pages) && (next == 0 || c.pages[next].low.order <= last); {
-			next++
-		}
-		if !q.scan(c.pages[from:next], visit) {
-			return false
+	for left := c.lives; left != 0; left &= left - 1 {
+		life := bits.TrailingZeros8(left)
+		earliest, last := uint32(max(0, int64(b.start)-1<<lifeBits(life))), period(life, b.end)|periodMask
+		for next = max(next, c.find(key{order: period(life, earliest)})); next < len(c.lows) && (next == 0 || c.lows[next].order <= last); next++ {
+			if !visit(&c.pages[next]) {
+				return
+			}
 		}
 	}
-	return true
 }

@@ -13,10 +13,11 @@
 // changes, so no verdict may depend on their number or order.
 package space
 
-import "github.com/airpact/airpact/internal/geo"
+import (
+	"slices"
 
-// batch is how many candidates a search prefetches together.
-const batch = 32
+	"github.com/airpact/airpact/internal/geo"
+)
 
 // Handle names an inserted plan until it is removed. It is never zero.
 type Handle uint32
@@ -47,9 +48,7 @@ func (x *Index[T]) Insert(p *geo.Plan, value T) Handle {
 		h = Handle(len(x.slots))
 	}
 	x.slots[h-1] = slot[T]{p, value}
-	for i := range p.Len() {
-		x.grids.insert(p, i, h)
-	}
+	x.grids.change(p, h, (*grids).insert)
 	return h
 }
 
@@ -58,10 +57,7 @@ func (x *Index[T]) Set(h Handle, value T) { x.slots[h-1].value = value }
 
 // Remove takes out what Insert added. The handle may then be given out again.
 func (x *Index[T]) Remove(h Handle) {
-	p := x.slots[h-1].plan
-	for i := range p.Len() {
-		x.grids.remove(p, i, h)
-	}
+	x.grids.change(x.slots[h-1].plan, h, (*grids).remove)
 	x.slots[h-1] = slot[T]{}
 	x.free = append(x.free, h)
 }
@@ -70,28 +66,38 @@ func (x *Index[T]) Remove(h Handle) {
 // the outline and altitudes of volume i of p during [start, end). It misses none,
 // may add some that do not overlap, and keeps to no order.
 func (x *Index[T]) Search(p *geo.Plan, i int, start, end int64, visit func(value T, volume int) bool) {
-	// Candidates are handed over in batches, so that their cache misses overlap.
-	var handles [batch]Handle
+	x.search(p, run{i, i + 1, query{bounds: ranges(p, i, start, end), box: p.Box(i), band: p.Band(i)}}, i+1, 0,
+		func(_ int, value T, volume int) bool { return visit(value, volume) })
+}
+
+// SearchEach is Search for each volume i of p in [from, to), during its own time
+// and for longer µs after. Where they follow a route, that is faster than one by one.
+func (x *Index[T]) SearchEach(p *geo.Plan, from, to int, longer int64, visit func(i int, value T, volume int) bool) {
+	x.search(p, nextRun(p, from, to, longer), to, longer, visit)
+}
+
+// search goes on from a first run to the volume before limit.
+func (x *Index[T]) search(p *geo.Plan, r run, limit int, longer int64, visit func(i int, value T, volume int) bool) {
 	var refs [batch]geo.Ref
-	n := 0
-	flush := func() bool {
-		found := refs[:n]
-		n = 0
-		for k := range found {
-			found[k].Plan = x.slots[handles[k]-1].plan
-		}
-		geo.Prefetch(found)
-		for k := range found {
-			if !visit(x.slots[handles[k]-1].value, found[k].Volume) {
-				return false
+	receive := func(hits []hit) bool {
+		for some := range slices.Chunk(hits, batch) {
+			for k, h := range some {
+				refs[k] = geo.Ref{Plan: x.slots[h.handle-1].plan, Volume: int(h.volume)}
+			}
+			geo.Prefetch(refs[:len(some)])
+			for _, h := range some {
+				if !visit(int(h.i), x.slots[h.handle-1].value, int(h.volume)) {
+					return false
+				}
 			}
 		}
 		return true
 	}
-	x.grids.search(p, i, start, end, func(h Handle, volume int) bool {
-		handles[n], refs[n].Volume = h, volume
-		n++
-		return n < batch || flush()
-	})
-	flush()
+	s := searches.Get().(*search)
+	defer searches.Put(s)
+	s.plan, s.longer, s.stopped, s.memberIn = p, longer, false, nil
+	for x.grids.search(s, r, receive); r.to < limit && !s.stopped; x.grids.search(s, r, receive) {
+		r = nextRun(p, r.to, limit, longer)
+	}
+	s.openCells(receive)
 }

@@ -1,9 +1,11 @@
 package space
 
 import (
+	"maps"
 	"math"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -104,6 +106,53 @@ func checkSearch(t *rapid.T, x *Index[*geo.Plan], live map[*geo.Plan]Handle, p *
 	require.Equal(t, min(1, len(seen)), visits)
 }
 
+// route draws volumes that follow each other, with now and then a leap.
+func (s sky) route(t require.TestingT) *geo.Plan {
+	volumes, stepM := make([]geo.Volume, 1+s.IntN(40)), min(s.sizeM/10, 1000)
+	var x, y, heading float64
+	var start int64
+	for i := range volumes {
+		v := s.volume()
+		if i == 0 || s.IntN(10) == 0 {
+			x, y, start, volumes[i] = s.sizeM*(s.Float64()-0.5), s.sizeM*(s.Float64()-0.5), v.Start, v
+			continue
+		}
+		heading += s.NormFloat64()
+		v.Polygon, v.RadiusM = strip(s.origin, x, y, heading, stepM, stepM/10).Polygon, 0
+		v.Start, v.End = start, start+1+s.Int64N(minute)
+		x, y, start, volumes[i] = x+stepM*math.Cos(heading), y+stepM*math.Sin(heading), v.End, v
+	}
+	p, err := geo.NewPlan(volumes)
+	require.NoError(t, err)
+	return p
+}
+
+func checkSearchEach(t *rapid.T, x *Index[*geo.Plan], p *geo.Plan, longer int64) {
+	meets := func(i int, other *geo.Plan, j int) bool {
+		start, end := p.Times(i)
+		begins, ends := other.Times(j)
+		return start < ends && begins < end+longer && geo.OverlapInSpace(p, i, other, j)
+	}
+	want, got := make([]map[found]int, p.Len()), make([]map[found]int, p.Len())
+	for i := range want {
+		want[i], got[i] = map[found]int{}, map[found]int{}
+		start, end := p.Times(i)
+		x.Search(p, i, start, end+longer, func(other *geo.Plan, j int) bool {
+			if meets(i, other, j) {
+				want[i][found{other, j}] = 1
+			}
+			return true
+		})
+	}
+	x.SearchEach(p, 0, p.Len(), longer, func(i int, other *geo.Plan, j int) bool {
+		if meets(i, other, j) {
+			got[i][found{other, j}]++
+		}
+		return true
+	})
+	require.True(t, slices.EqualFunc(want, got, maps.Equal))
+}
+
 func TestSearchMatchesBruteForce(t *testing.T) {
 	origins := []geo.LngLat{{}, {Lat: 90}, {Lng: 30, Lat: -89.9}, {Lng: 180, Lat: 60}, {Lng: -93.2, Lat: 44.9}, {Lng: 45, Lat: -73}}
 	changes := 1500
@@ -127,6 +176,9 @@ func TestSearchMatchesBruteForce(t *testing.T) {
 			}
 			if step%20 == 0 {
 				checkSearch(t, x, live, s.plan(t))
+			}
+			if step%100 == 0 {
+				checkSearchEach(t, x, s.route(t), []int64{0, minute, hour}[r.IntN(3)])
 			}
 		}
 		require.Zero(t, x.grids, "an emptied index holds nothing")

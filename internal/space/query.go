@@ -6,7 +6,7 @@ import (
 	"github.com/airpact/airpact/internal/geo"
 )
 
-// query is a search in progress.
+// query is what is searched for, as seen from the current grid and cell.
 type query struct {
 	bounds // in the current cell's units
 	box    geo.Box
@@ -17,6 +17,13 @@ type query struct {
 
 // everyLongitude reports whether the query is too wide to tell east from west.
 func (q *query) everyLongitude() bool { return q.box.Width > 1<<30 }
+
+// enter makes a grid the current one. The globe must be the last.
+func (q *query) enter(g *grid) {
+	if q.size = sizeBits(g.level); g.level == globe {
+		q.box.Width, q.band = 1<<32-1, geo.Band{}
+	}
+}
 
 // moveTo makes a cell the current one, and reports whether the query reaches it.
 func (q *query) moveTo(at square, g *grid) bool {
@@ -34,21 +41,4 @@ func (q *query) moveTo(at square, g *grid) bool {
 func (q *query) bandMeets(b *bounds) bool {
 	unit := (q.size - cellBits) & 63
 	return q.band.Meets(q.x+int64(b.west)<<unit, q.y+int64(b.south)<<unit, q.x+(int64(b.east)+1)<<unit, q.y+(int64(b.north)+1)<<unit)
-}
-
-// scan visits the candidates in pages, and reports whether the search should go on.
-func (q *query) scan(pages []page, visit visitor) bool {
-	for n := range pages {
-		p := &pages[n]
-		if !q.meets(&p.bounds) {
-			continue
-		}
-		for i := range p.items {
-			it := &p.items[i]
-			if q.meets(&it.bounds) && q.bandMeets(&it.bounds) && it.bandMeets(&q.bounds) && !visit(it.handle, int(it.volume)) {
-				return false
-			}
-		}
-	}
-	return true
 }
