@@ -67,12 +67,8 @@ func (s *state) advance() {
 // expire ends a few of the entries whose time is over, oldest first, and drops
 // a few of the tombstones that removed providers will never collect.
 func (s *state) expire() {
-	for work := 0; work < expiryBudget; {
-		next, ok := s.expiry.Min()
-		if !ok || next.at > s.clock.now {
-			break
-		}
-		work += entryWork + s.close(s.row(next.id), Ended).Plan.Len()
+	for work := 0; work < expiryBudget && len(s.expiry) > 0 && s.expiry[0].at <= s.clock.now; {
+		work += entryWork + s.close(s.row(s.expiry[0].slot.entry.Load().ID), Ended).Plan.Len()
 	}
 	for id, a := range s.accounts {
 		if s.rules.Load().members[id] == nil {

@@ -43,8 +43,10 @@ func newFiling(s *state, party string, c *Commit) *filing {
 			f.key[t] = true
 		}
 	}
-	if c.Kind == Reservation {
+	if c.Window > 0 {
 		f.consider(s, s.get(c.ID))
+	} else if c.Kind == Reservation {
+		f.consider(s, nil) // What it overlaps does not depend on the plan in force.
 	}
 	f.derive(s.rules.Load())
 	return f

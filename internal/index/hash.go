@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math/rand/v2"
+	"sync"
 )
 
 // lattice is LtHash, a collision-resistant hash of a set that is updated one
@@ -16,19 +17,33 @@ const laneTops = 0x8000_8000_8000_8000
 // addLanes adds four pairs of 16-bit numbers, with no carry between them.
 func addLanes(a, b uint64) uint64 { return (a&^laneTops + b&^laneTops) ^ (a^b)&laneTops }
 
+// hasher is what hashing an element needs, all of which would escape to the heap.
+type hasher struct {
+	stream rand.ChaCha8
+	codec  codec
+}
+
+var hashers = sync.Pool{New: func() any { return &hasher{codec: codec{hashing: true}} }}
+
+// The flips that make mix add an element, and take it out.
+const adding, removing = 0, ^uint64(0)
+
+func (l *lattice) mix(digest [32]byte, flip uint64) {
+	h := hashers.Get().(*hasher)
+	defer hashers.Put(h)
+	h.stream.Seed(digest)
+	for i := range l {
+		l[i] = addLanes(l[i]^flip, h.stream.Uint64()) ^ flip
+	}
+}
+
 // replace takes old out and puts e in. Either may be nil.
 func (l *lattice) replace(old, e *Entry) {
 	if old != nil {
-		stream := rand.NewChaCha8(old.digest())
-		for i := range l {
-			l[i] = ^addLanes(^l[i], stream.Uint64())
-		}
+		l.mix(old.digest(), removing)
 	}
 	if e != nil {
-		stream := rand.NewChaCha8(e.digest())
-		for i := range l {
-			l[i] = addLanes(l[i], stream.Uint64())
-		}
+		l.mix(e.digest(), adding)
 	}
 }
 
@@ -39,9 +54,11 @@ func (l *lattice) merge(other *lattice) {
 }
 
 func (e *Entry) digest() [32]byte {
-	k := codec{buf: make([]byte, 0, 256), hashing: true}
-	e.fields(&k)
-	return sha256.Sum256(k.buf)
+	h := hashers.Get().(*hasher)
+	defer hashers.Put(h)
+	h.codec.buf = h.codec.buf[:0]
+	e.fields(&h.codec)
+	return sha256.Sum256(h.codec.buf)
 }
 
 // Hash returns a collision-resistant hash of the whole state. Its cost does not

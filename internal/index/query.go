@@ -2,6 +2,7 @@ package index
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/airpact/airpact/internal/geo"
@@ -29,18 +30,29 @@ type Page struct {
 // the area for as long as the pages are being read is on exactly one of them.
 func (x *Index) Query(area *geo.Plan, after ID, maxVolumes int) Page {
 	s := x.state.Load()
-	found, cursor, ok := s.within(area)
+	q := s.searcher()
+	defer q.release()
+	cursor, ok := q.within(area)
 	if !ok {
 		return s.scan(area, after, maxVolumes)
 	}
-	found = slices.DeleteFunc(found, func(f sighting) bool { return f.entry.Kind == claim || !idLess(after, f.entry.ID) })
+	found := slices.DeleteFunc(q.seen, func(f sighting) bool { return f.entry.Kind == claim || !idLess(after, f.entry.ID) })
 	slices.SortFunc(found, func(a, b sighting) int {
-		if a.entry == b.entry {
-			return cmp.Compare(a.volume, b.volume)
+		switch {
+		case a.prefix != b.prefix:
+			return cmp.Compare(a.prefix, b.prefix)
+		case a.entry == b.entry:
+			return a.volume - b.volume
 		}
 		return a.entry.ID.Compare(b.entry.ID)
 	})
-	p := pager{Page: Page{Cursor: cursor}, limit: maxVolumes, volumes: make([]int, 0, len(found))}
+	entries := 0
+	for k := range found {
+		if k == 0 || found[k].entry != found[k-1].entry {
+			entries++
+		}
+	}
+	p := pager{Page: Page{Cursor: cursor, Matches: slices.Grow([]Match(nil), entries)}, limit: maxVolumes, volumes: make([]int, 0, len(found))}
 	for _, f := range found {
 		if !p.add(f.entry, f.volume) {
 			break
@@ -50,18 +62,19 @@ func (x *Index) Query(area *geo.Plan, after ID, maxVolumes int) Page {
 }
 
 type sighting struct {
+	prefix uint64 // of the entry's ID
 	entry  *Entry
 	volume int
 }
 
-// within returns the volumes that overlap an area at one moment, unless the area is too busy.
-func (s *state) within(area *geo.Plan) (found []sighting, cursor uint64, ok bool) {
-	q := s.searcher()
-	defer q.release()
+// within fills q.seen with the volumes that overlap an area at one moment, unless the area is too busy.
+func (q *searcher) within(area *geo.Plan) (cursor uint64, ok bool) {
+	s := q.s
 	b, mark := boundsOf(area, 0), s.sky.mark.Load()
 	if !q.gather(area, 0, b.start, b.end, lockBudget) {
-		return nil, 0, false
+		return 0, false
 	}
+	readAhead(q.found)
 	q.found = slices.DeleteFunc(q.found, func(c candidate) bool {
 		return c.slot.born > mark || !geo.Overlap(area, 0, c.slot.plan, c.volume)
 	})
@@ -78,29 +91,44 @@ func (s *state) within(area *geo.Plan) (found []sighting, cursor uint64, ok bool
 				}
 			}
 		}
-		if found, ok = sightings(q.found, now); ok {
-			return found, now.cursor, true
+		if q.sight(now) {
+			return now.cursor, true
 		}
 		mark = now.mark
 	}
-	return nil, 0, false
+	return 0, false
 }
 
-// sightings returns the volumes that were in the sky at a moment just past. It
+// readAhead waits for the cache misses of many candidates together. Its result means nothing.
+//
+//go:noinline
+func readAhead(found []candidate) (sum uint64) {
+	for _, c := range found {
+		sum += c.slot.born
+	}
+	for _, c := range found {
+		e := c.slot.entry.Load()
+		sum += e.Cursor + uint64(e.Kind)
+	}
+	return sum
+}
+
+// sight fills q.seen with those found that were in the sky at a moment just past. It
 // returns false if one has changed since in a way that hides how it was then.
-func sightings(volumes []candidate, then moment) ([]sighting, bool) {
-	found := make([]sighting, 0, len(volumes))
-	for _, c := range volumes {
+func (q *searcher) sight(then moment) bool {
+	clear(q.seen)
+	q.seen = q.seen[:0]
+	for _, c := range q.found {
 		if !c.slot.liveAt(then.mark) {
 			continue
 		}
 		e := c.slot.entry.Load()
 		if e.Cursor > then.cursor {
-			return nil, false
+			return false
 		}
-		found = append(found, sighting{e, c.volume})
+		q.seen = append(q.seen, sighting{binary.BigEndian.Uint64(e.ID[:]), e, c.volume})
 	}
-	return found, true
+	return true
 }
 
 // scan answers a wide query from a frozen copy, in the order of the page, with no lock.

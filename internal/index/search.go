@@ -21,6 +21,7 @@ type searcher struct {
 	found []candidate
 	// sought holds, for each that eachOf has found, the volume that it may overlap.
 	sought []int
+	seen   []sighting
 }
 
 var searchers = sync.Pool{New: func() any { return new(searcher) }}
@@ -33,7 +34,8 @@ func (s *state) searcher() *searcher {
 
 func (q *searcher) release() {
 	clear(q.found)
-	q.s, q.found = nil, q.found[:0]
+	clear(q.seen)
+	q.s, q.found, q.seen = nil, q.found[:0], q.seen[:0]
 	searchers.Put(q)
 }
 

@@ -3,7 +3,6 @@ package index
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"math/rand/v2"
 )
 
 // SetHash is the index's incremental hash, for a machine that keeps a set of
@@ -11,20 +10,10 @@ import (
 type SetHash struct{ sum lattice }
 
 // Add puts in the element with this digest.
-func (h *SetHash) Add(digest [32]byte) {
-	stream := rand.NewChaCha8(digest)
-	for i := range h.sum {
-		h.sum[i] = addLanes(h.sum[i], stream.Uint64())
-	}
-}
+func (h *SetHash) Add(digest [32]byte) { h.sum.mix(digest, adding) }
 
 // Remove takes out what Add put in.
-func (h *SetHash) Remove(digest [32]byte) {
-	stream := rand.NewChaCha8(digest)
-	for i := range h.sum {
-		h.sum[i] = ^addLanes(^h.sum[i], stream.Uint64())
-	}
-}
+func (h *SetHash) Remove(digest [32]byte) { h.sum.mix(digest, removing) }
 
 // Sum returns the hash of the set.
 func (h *SetHash) Sum() [32]byte {

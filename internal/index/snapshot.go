@@ -229,7 +229,7 @@ func (s *state) load(entries []*Entry) {
 			r.slot.handle = s.sky.index.Insert(e.Plan, r.slot)
 		}
 		t.Load(r)
-		s.reschedule(nil, e)
+		s.expiry.replace(row{}, r)
 		s.count(e, +1)
 	}
 	for _, a := range s.accounts {

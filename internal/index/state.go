@@ -22,7 +22,7 @@ type state struct {
 	fence   fence
 	sum     lattice // of every entry and claim
 	claims  *table  // by scoped(owner, id)
-	expiry  *btree.BTreeG[deadline]
+	expiry  expiry
 	changes []Change // made by the present command
 
 	// Readable without a lock. The numbers are those after the last whole command.
@@ -59,6 +59,7 @@ type slot struct {
 	entry  atomic.Pointer[Entry]
 	plan   *geo.Plan
 	handle space.Handle // guarded by the sky's lock
+	due    int32        // its place in expiry
 	// born and died are marks: the slot is in the sky at mark m if born <= m < died.
 	born uint64
 	died atomic.Uint64
@@ -73,11 +74,6 @@ func newSlot(e *Entry) *slot {
 
 func (t *slot) liveAt(mark uint64) bool { return t.died.Load() > mark }
 
-type deadline struct {
-	at int64
-	id ID
-}
-
 func idLess(a, b ID) bool {
 	if x, y := binary.BigEndian.Uint64(a[:]), binary.BigEndian.Uint64(b[:]); x != y {
 		return x < y
@@ -88,10 +84,8 @@ func idLess(a, b ID) bool {
 func newState() *state {
 	options := btree.Options{NoLocks: true}
 	byID := func(a, b row) bool { return idLess(a.id, b.id) }
-	byTime := func(a, b deadline) bool { return a.at < b.at || a.at == b.at && idLess(a.id, b.id) }
 	return &state{
 		entries: btree.NewBTreeGOptions(byID, options), claims: btree.NewBTreeGOptions(byID, options),
-		expiry:  btree.NewBTreeGOptions(byTime, options),
 		hazards: map[ID][]ID{}, accounts: map[string]*account{},
 	}
 }
@@ -147,7 +141,6 @@ func (s *state) write(old row, e *Entry, sh *shape) {
 // swap replaces old by e in t and in all that is derived. Either may be absent.
 func (s *state) swap(t *table, old row, e *Entry, sh *shape, cursor uint64) {
 	s.sum.replace(old.entry, e)
-	s.reschedule(old.entry, e)
 	var arriving *slot
 	next, leaving := row{id: old.id, entry: e}, old.slot
 	if sh != nil {
@@ -175,19 +168,9 @@ func (s *state) swap(t *table, old row, e *Entry, sh *shape, cursor uint64) {
 		t.Set(next)
 	}
 	s.mu.Unlock()
+	s.expiry.replace(old, next)
 	s.sky.queue(arriving, leaving)
 }
-
-func (s *state) reschedule(old, e *Entry) {
-	if old != nil && old.inSky() {
-		s.expiry.Delete(deadline{old.Expires, old.ID})
-	}
-	if e != nil && e.inSky() {
-		s.expiry.Set(deadline{e.Expires, e.ID})
-	}
-}
-
-func (e *Entry) inSky() bool { return e.Kind != claim && !e.State.Closed() }
 
 // count adds e to its owner's account and its flight's hazards, or takes it off.
 func (s *state) count(e *Entry, sign int64) {

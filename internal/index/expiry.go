@@ -1,0 +1,51 @@
+package index
+
+import "container/heap"
+
+// expiry is a heap of the open entries, by Expires and then ID. Against a tree,
+// a change touches one place that is not in the cache, and not a dozen.
+type expiry []deadline
+
+type deadline struct {
+	at   int64
+	slot *slot
+}
+
+func (h expiry) Len() int { return len(h) }
+
+func (h expiry) Less(i, j int) bool {
+	a, b := h[i], h[j]
+	return a.at < b.at || a.at == b.at && idLess(a.slot.entry.Load().ID, b.slot.entry.Load().ID)
+}
+
+func (h expiry) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].slot.due, h[j].slot.due = int32(i), int32(j)
+}
+
+func (h *expiry) Push(t any) {
+	slot := t.(*slot)
+	slot.due, *h = int32(len(*h)), append(*h, deadline{slot.entry.Load().Expires, slot})
+}
+
+func (h *expiry) Pop() any {
+	last := len(*h) - 1
+	(*h)[last], *h = deadline{}, (*h)[:last]
+	return nil
+}
+
+// replace follows a change of row. Either may be absent, a tombstone or a claim.
+func (h *expiry) replace(old, next row) {
+	switch was, is := old.expires(), next.expires(); {
+	case was && is:
+		next.slot.due = old.slot.due
+		(*h)[next.slot.due] = deadline{next.entry.Expires, next.slot}
+		heap.Fix(h, int(next.slot.due))
+	case was:
+		heap.Remove(h, int(old.slot.due))
+	case is:
+		heap.Push(h, next.slot)
+	}
+}
+
+func (r row) expires() bool { return r.slot != nil && r.entry.Kind != claim }
