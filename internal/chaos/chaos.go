@@ -62,7 +62,7 @@ type Result struct {
 	// Hiccup is the longest time for which the machine did not run the clients.
 	Hiccup Stall
 	Check  *check.Report
-	// ObstacleAnswers counts the answers about restrictions, hazards and closures that were judged.
+	// ObstacleAnswers counts the answers about restrictions, hazards, closures and standard intents that were judged.
 	ObstacleAnswers int
 	// Failures are what went wrong outside the history: a missed obstacle, a crash, a slow answer, no progress.
 	Failures []string
@@ -74,7 +74,7 @@ type Result struct {
 func (r *Result) OK() bool { return len(r.Failures) == 0 && r.Check.OK() }
 
 func (r *Result) String() string {
-	lines := append([]string{r.Check.String(), fmt.Sprintf("judged %d answers about restrictions, hazards and closures", r.ObstacleAnswers)}, r.Failures...)
+	lines := append([]string{r.Check.String(), fmt.Sprintf("judged %d answers about restrictions, hazards, closures and standard intents", r.ObstacleAnswers)}, r.Failures...)
 	lines = append(lines, "longest stall with a majority: "+r.Stall.String())
 	if r.Recovery.Length > 0 {
 		lines = append(lines, "longest wait once a majority was back: "+r.Recovery.String())
@@ -165,6 +165,11 @@ func (r *run) perform(ctx context.Context, kinds []kind) (err error) {
 			return err
 		}
 		defer connected.close()
+		if r.cluster != nil {
+			if connected.signer, err = pool.Signer(r.Pool.Dir, p.ID); err != nil {
+				return err
+			}
+		}
 		r.providers = append(r.providers, connected)
 	}
 	found, err := r.providers[0].emergency.QueryPage(ctx, client.QueryRequest{Area: r.metro()})

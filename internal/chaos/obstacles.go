@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -22,8 +23,8 @@ const (
 	closureAhead = 29 * 24 * time.Hour
 )
 
-// obstacle is a restriction, a hazard or a region's closure. The checker does
-// not follow these, so each kind is raised and lifted in a sequence of its own,
+// obstacle is a restriction, a hazard, a region's closure or a standard intent. The
+// checker does not follow these, so each kind is raised and lifted in a sequence of its own,
 // outside the history. Between the two verdicts every answer is known.
 type obstacle struct {
 	kind        string
@@ -32,14 +33,21 @@ type obstacle struct {
 	barred client.Volume
 	// region is set for a closure, which no query shows and which flags nothing.
 	region string
+	// id is set for an intent, which is a reservation among others and flags nothing.
+	id string
+	// reads and filings are further ways to see it.
+	reads, filings []view
 }
+
+// wrongAnswer is what raise or lift returns if the pool has broken a promise.
+type wrongAnswer struct{ error }
 
 // obstruct raises and lifts obstacles until stop is closed. It replaces the
 // first provider's terms, so it is only for a pool that the run owns.
 func (s *street) obstruct(ctx context.Context, stop <-chan struct{}, j *journal) {
 	var lanes sync.WaitGroup
 	defer lanes.Wait()
-	for _, draw := range []func(int) obstacle{s.restriction, s.hazard, s.closure} {
+	for _, draw := range []func(int) obstacle{s.restriction, s.hazard, s.closure, s.intent} {
 		lanes.Go(func() {
 			for n := 0; ; n++ {
 				select {
@@ -136,14 +144,18 @@ func (o obstacle) try(ctx context.Context, rival *client.Client) (judged int, wr
 	defer leave()
 	if err := o.raise(ctx); err == nil {
 		for range looksPerObstacle {
-			look(true, append(slices.Clone(views), filing)...)
+			look(true, slices.Concat(views, o.filings, []view{filing})...)
 			pause(ctx, lookEvery)
 		}
-	} else if answered(err) {
+	} else if answered(err) || errors.As(err, new(wrongAnswer)) {
 		wrong = fmt.Errorf("it could not be raised: %w", err)
+	} else if o.id != "" {
+		return 0, nil // Its OVN is unknown, so it is left to expire.
 	}
-	if o.lift(ctx) == nil {
+	if err := o.lift(ctx); err == nil {
 		look(false, views...)
+	} else if wrong == nil && errors.As(err, new(wrongAnswer)) {
+		wrong = fmt.Errorf("it could not be lifted: %w", err)
 	}
 	return judged, wrong
 }
@@ -161,7 +173,7 @@ func (o obstacle) views(ctx context.Context, c *client.Client) (reads []view, fi
 	lower.CeilingM = (lower.FloorM + lower.CeilingM) / 2
 	upper.FloorM = lower.CeilingM
 	among := func(list []client.Reservation) bool {
-		return slices.ContainsFunc(list, func(r client.Reservation) bool { return r.Kind == o.kind })
+		return slices.ContainsFunc(list, func(r client.Reservation) bool { return r.Kind == o.kind || r.ID == o.id })
 	}
 	blocks := func(found *client.Obstacles) bool {
 		return found != nil && (among(found.Conflicts) || slices.Contains(found.ClosedRegions, o.region))
@@ -184,6 +196,9 @@ func (o obstacle) views(ctx context.Context, c *client.Client) (reads []view, fi
 		found, err := c.Query(ctx, client.Area{Polygon: lower.Polygon, FloorM: &lower.FloorM, CeilingM: &lower.CeilingM})
 		return err == nil && among(found.Reservations), err
 	}})
+	if o.id != "" {
+		return append(reads, o.reads...), filing, func() {}
+	}
 	id := uuid.NewString()
 	if _, err := c.File(ctx, id, planOf(upper)); err == nil {
 		reads = append(reads, view{"a flight's flags", func(ctx context.Context) (bool, error) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/check"
+	"github.com/airpact/airpact/internal/f3548/token"
 )
 
 // provider has a client for each of a provider's credentials. Each makes one
@@ -19,6 +20,8 @@ type provider struct {
 	// unrecorded repeats a call until it has a verdict, and stays out of the history.
 	unrecorded  *client.Client
 	connections *http.Transport
+	// signer mints tokens for the standard's API, if the run owns the pool.
+	signer *token.Signer
 }
 
 func connect(described client.PoolProvider, recorder *check.Recorder, j *journal) (*provider, error) {
@@ -39,8 +42,8 @@ func connect(described client.PoolProvider, recorder *check.Recorder, j *journal
 	}
 	nodeOf := func(r *http.Request) string { return nodes[r.URL.Scheme+"://"+r.URL.Host] }
 	recorded := recorder.Transport(transit(p.connections), func(r *http.Request) check.Caller {
-		token := strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
-		return check.Caller{Provider: p.ID, Operator: operators[token], Node: nodeOf(r)}
+		bearer := strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+		return check.Caller{Provider: p.ID, Operator: operators[bearer], Node: nodeOf(r)}
 	})
 	var err error
 	p.operator, err = client.New(client.Config{
