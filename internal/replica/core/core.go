@@ -101,9 +101,6 @@ func New(cfg Config, boot Boot, now time.Duration) *Core {
 	if c.term < last.Term {
 		c.term, c.vote = last.Term, 0
 	}
-	if c.unseated() {
-		c.member = 0
-	}
 	c.commit = boot.View.Applied.Index
 	c.copies = copies{required: boot.State.Copied, released: c.commit}
 	c.reads.start(cfg.Rand, now)
@@ -113,6 +110,7 @@ func New(cfg Config, boot Boot, now time.Duration) *Core {
 	c.recovery.impatientAt = now + unavailableAfter
 	c.rosterChanged()
 	c.commitTo(min(boot.State.Commit, last.Index))
+	c.seatsChanged()
 	c.election.campaignAt = now + c.timing.timeout/2
 	c.restartRaft()
 	return c

@@ -24,6 +24,10 @@ const maxEntryBytes = MaxCommandBytes + maxBatchBytes
 // onRaft checks a peer's message before the Raft library, which believes what
 // it is told, sees it.
 func (c *Core) onRaft(p *peer, w *wire.Raft) {
+	kind := raftpb.MessageType(w.GetType())
+	if c.succeeds(w.GetTo()) && !raft.IsResponseMsg(kind) { // a vote for the old id was for another log
+		p.called, p.calledAt, w.To = w.To, c.now, c.member
+	}
 	if c.raft == nil || w.GetTo() != c.member || c.follower.fetching {
 		return
 	}
@@ -32,7 +36,6 @@ func (c *Core) onRaft(p *peer, w *wire.Raft) {
 		return
 	}
 	p.member = w.From
-	kind := raftpb.MessageType(w.Type)
 	var admitted bool
 	switch kind {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:

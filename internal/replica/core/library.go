@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/replica/wire"
@@ -139,10 +140,27 @@ func (c *Core) deliver(responses []*raftpb.Message) {
 	for _, m := range responses {
 		if m.GetTo() == c.member {
 			c.step(m)
+			if again := c.asFormer(nil, m); again != nil {
+				c.step(again)
+			}
 		} else {
 			c.sendRaft(m)
 		}
 	}
+}
+
+// asFormer returns a copy of an answer under this node's old id, if that is awaited too.
+func (c *Core) asFormer(to *peer, m *raftpb.Message) *raftpb.Message {
+	if (to == nil && len(c.view.Seats.Outgoing) == 0) || m.GetFrom() != c.member || !raft.IsResponseMsg(m.GetType()) {
+		return nil
+	}
+	former := c.formerID(to)
+	if former == 0 {
+		return nil
+	}
+	again := proto.CloneOf(m)
+	again.From = &former
+	return again
 }
 
 // releaseApplied tells the library how far the machine has got.
@@ -196,6 +214,9 @@ func (c *Core) sendRaft(m *raftpb.Message) {
 	// Seats count acknowledgements for themselves, so no proposer waits on the leader's count.
 	p.owe(soon)
 	env.Raft = append(env.Raft, w)
+	if again := c.asFormer(p, m); again != nil {
+		c.sendRaft(again)
+	}
 }
 
 // storage shows the Core's log to the library.

@@ -14,6 +14,9 @@ type peer struct {
 	name, party string
 	limits      *limits // shared by its party
 	member      uint64  // the id in its last Raft message
+	// called is an earlier id of this node's, to which it last wrote at calledAt.
+	called   uint64
+	calledAt time.Duration
 
 	heardAt time.Duration // zero once its connection breaks
 	echoAt  time.Duration // when it last answered a new round
@@ -102,9 +105,9 @@ func (c *Core) peerOf(member uint64) *peer {
 	return nil
 }
 
-// voter returns the peer that holds a seat, if it says that it counts.
+// voter returns the peer that holds a seat, if it says that it counts under that id or a later one.
 func (c *Core) voter(seat ledger.Seat) *peer {
-	if p := c.peers.byName[seat.Node]; p != nil && p.status.GetMember() == seat.Member {
+	if p := c.peers.byName[seat.Node]; p != nil && p.status.GetMember() >= seat.Member {
 		return p
 	}
 	return nil
@@ -122,7 +125,7 @@ func (c *Core) quorum(need func(n int) int, own uint64, value func(*peer) uint64
 		values := make([]uint64, 0, 32)
 		for _, seat := range seats {
 			var v uint64
-			if seat.Member == c.member && c.counts() {
+			if seat.Node == c.Notary.Node && seat.Member <= c.member && c.counts() {
 				v = own
 			} else if p := c.voter(seat); p != nil {
 				v = value(p)

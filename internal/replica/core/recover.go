@@ -41,9 +41,7 @@ func (r *recovery) restart() { r.asking, r.after, r.fence = nil, 0, 0 }
 
 func (c *Core) beatRecovery() {
 	r := &c.recovery
-	// It restarted after claiming a new id, which the move may need and only it can use.
-	superseded := c.view.Seats.Has(c.member) && c.view.Seats.OfNode(c.Notary.Node).Member != c.member
-	if c.member == 0 || (!c.log.last().Before(r.floor) && !superseded) || c.leaderAlive() {
+	if c.member == 0 || !c.log.last().Before(r.floor) || c.leaderAlive() {
 		r.waitingAt = c.now
 	}
 	// If whoever held the floor has lost it since, no candidate can reach it: look again.

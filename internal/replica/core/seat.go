@@ -14,6 +14,10 @@ import (
 // The new member has promised nothing, so any caught-up node can be it: a
 // mirror whose seat has died, or the seat's own node with a disk that it cannot
 // prove. The leader forgets the old id's acknowledgements along with the id.
+//
+// A node that replaces its own id answers for the old one too, or the outgoing
+// seats could lack a majority for good. The others committed its claim without
+// it, which voids whatever it promised before claiming, and it remembers the rest.
 type seatState struct {
 	nonce       uint64 // marks this start's claims; replaced once one succeeds
 	vacantSince time.Duration
@@ -21,20 +25,23 @@ type seatState struct {
 	// stranded says that this node's term is above the live leader's. Raft would
 	// have it depose the leader; it takes a new member id instead.
 	stranded bool
+	ballot   ballot // as it was when a stranded seat first used nonce
 }
+
+type ballot struct{ term, vote uint64 }
 
 func (c *Core) seatsChanged() {
 	c.peers.stale = true
 	c.recovery.restart()
 	seat := c.view.Seats.OfNode(c.Notary.Node)
 	switch {
-	case seat.Member != 0 && seat.Nonce == c.seat.nonce:
+	case seat.Member > c.member && (c.member != 0 || seat.Nonce == c.seat.nonce):
 		c.Logger.Info("taking the seat", "member", seat.Member)
-		if c.seat.stranded {
-			c.term = max(c.log.last().Term, c.election.proof.GetTerm())
+		if c.seat.stranded && seat.Nonce == c.seat.nonce && c.seat.ballot == (ballot{c.term, c.vote}) {
+			c.term, c.vote, c.recovery.floor = max(c.log.last().Term, c.election.proof.GetTerm()), 0, ledger.Point{}
 		}
 		c.seat = seatState{nonce: c.Rand.Uint64() | 1}
-		c.becomeMember(seat.Member, 0, ledger.Point{})
+		c.becomeMember(seat.Member, c.vote, c.recovery.floor)
 	case c.unseated():
 		c.Logger.Info("the seat has moved to another node")
 		c.becomeMember(0, 0, ledger.Point{})
@@ -47,6 +54,22 @@ func (c *Core) seatsChanged() {
 
 func (c *Core) unseated() bool {
 	return c.member != 0 && !c.view.Seats.Has(c.member) && ledger.MadeBy(c.member, c.view.Applied.Index)
+}
+
+// succeeds reports whether an id is an earlier one of this node's.
+func (c *Core) succeeds(member uint64) bool {
+	return member < c.member && ledger.Owns(c.Notary.Node, member)
+}
+
+// formerID returns the id under which a peer, or this node if p is nil, also awaits its answers, or zero.
+func (c *Core) formerID(p *peer) uint64 {
+	if p == nil {
+		return c.view.Seats.Find(func(s ledger.Seat) bool { return s.Node == c.Notary.Node && s.Member < c.member }).Member
+	}
+	if c.now-p.calledAt < c.patientTimeout() {
+		return p.called
+	}
+	return 0
 }
 
 func (c *Core) becomeMember(member, vote uint64, floor ledger.Point) {
@@ -84,6 +107,9 @@ func (c *Core) beatSeat() {
 	if c.now-s.vacantSince < wait || !caughtUp || c.seatsMoving() || c.election.leader == nil || c.diskStalled() || !c.every(&s.claimedAt, c.timing.timeout) {
 		return
 	}
+	if now := (ballot{c.term, c.vote}); s.stranded && s.ballot != now {
+		s.nonce, s.ballot = c.Rand.Uint64()|1, now
+	}
 	claim := &wire.Claim{Node: c.Notary.Node, Nonce: s.nonce, SeatsAt: c.view.Seats.At}
 	claim.Signature = c.Notary.Sign(c.Notary.Claim(claim)).Signature
 	c.envelope(c.election.leader, 0).Claim = ledger.Encode(claim)
@@ -105,8 +131,7 @@ func (c *Core) inService(holder *peer, seat ledger.Seat) bool {
 	return holder != nil && c.alive(holder) && c.listed(holder.name) && holder.party == seat.Party
 }
 
-// canSpare reports whether a majority answers without a node. One that replaces
-// its own id gives up the old id's vote before the move is complete.
+// canSpare reports whether a majority answers without a node, as its claim needs.
 func (c *Core) canSpare(claimant *peer) bool {
 	return c.quorum(ledger.Majority, 1, func(p *peer) uint64 {
 		if p != claimant && c.alive(p) && c.now-p.echoAt < 2*c.timing.heartbeat+c.timing.trip && p.status.Term <= c.term {

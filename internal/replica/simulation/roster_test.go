@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -311,5 +312,55 @@ func TestASeatThatMissedABatchDoesNotBlameTheLeaderForIgnoringACopy(t *testing.T
 			w.run(3 * time.Second)
 			require.Empty(t, w.judge.alarms)
 		})
+	}
+}
+
+// The outgoing seats then lack both the removed seat and the id that was replaced.
+func TestAProviderIsRemovedAtEveryMomentOfASeatsReturn(t *testing.T) {
+	t.Parallel()
+	for _, parties := range []int{3, 4} {
+		for moment := time.Duration(0); moment < 200*time.Millisecond; moment += 20 * time.Millisecond {
+			t.Run(fmt.Sprint(parties, " after ", moment), func(t *testing.T) {
+				w := newPool(t, uint64(moment), shape{parties: parties, nodes: 1, roundTrip: 30 * time.Millisecond})
+				leader, returning, leaving := w.leader(), w.followers()[0], w.followers()[1]
+				returning.crash(true)
+				returning.start()
+				w.onClaim(leader, func() { w.after(moment, func() { w.remove(leader, leaving.party) }) })
+				w.requireWhole()
+				require.Len(t, w.newest.Providers, parties-1)
+				require.True(t, w.settled(), w.describe())
+			})
+		}
+	}
+}
+
+func TestASeatDiesAtEveryMomentAfterAnotherTakesANewID(t *testing.T) {
+	t.Parallel()
+	for moment := time.Duration(0); moment < 60*time.Millisecond; moment += 15 * time.Millisecond {
+		for i, role := range []string{"leader", "follower"} {
+			t.Run(fmt.Sprint(role, " after ", moment), func(t *testing.T) {
+				w := newPool(t, uint64(moment), shape{parties: 3, nodes: 1, roundTrip: 30 * time.Millisecond, trusted: true})
+				returning, dying := w.followers()[0], []*node{w.leader(), w.followers()[1]}[i]
+				w.followers()[1].slowBy = 20 * time.Millisecond
+				old := memberOf(returning)
+				returning.crash(true)
+				returning.start()
+				require.True(t, w.runUntil(5*time.Second, func() bool { return memberOf(returning) != old }))
+				w.run(moment)
+				dying.crash(true)
+				w.requireProgress(10*time.Second, w.all)
+			})
+		}
+	}
+}
+
+// onClaim does something when a node first hears a claim.
+func (w *world) onClaim(n *node, do func()) {
+	n.hears = func(_ *node, env *wire.Envelope) bool {
+		if env.Claim != nil {
+			n.hears = nil
+			do()
+		}
+		return true
 	}
 }
