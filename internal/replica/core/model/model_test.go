@@ -59,7 +59,7 @@ func TestTheRuleIsSafe(t *testing.T) {
 func TestEachPartOfTheRuleIsNeeded(t *testing.T) {
 	// With NO_READS the error is a lost entry or two leaders in a term. Without
 	// the floor, two terms are enough for a stale read, and a loss takes three.
-	broken := []string{"NO_RULE NO_READS TERMS=2", "NO_FENCE NO_READS TERMS=2", "NO_FLOOR TERMS=2", "NOT_ALL NO_READS TERMS=2", "ASK_EARLY NO_READS TERMS=2"}
+	broken := []string{"NO_RULE NO_READS TERMS=2", "NO_FENCE NO_READS TERMS=2", "NO_FLOOR TERMS=2", "NOT_ALL NO_READS TERMS=2", "ASK_EARLY NO_READS TERMS=2", "ANY_BALLOT NO_READS TERMS=2"}
 	if long {
 		broken = append(broken, "NO_FLOOR NO_READS TERMS=3")
 	}

@@ -14,8 +14,9 @@
  *
  * Simplified: an append brings the leader's whole log up to one entry. There
  * are no pre-votes or timeouts, which only withhold steps. A claimed seat keeps
- * its id, so the votes and acknowledgements that it gave before still count; the
- * real change of id, through joint consensus, only takes quorums away.
+ * its id, so the votes and acknowledgements that it gave before still count, as
+ * they do while a real one answers for its old id. The rest of the change of id,
+ * through joint consensus, only takes quorums away.
  *
  * Each of these definitions breaks the rule, and spin must then find an error:
  *   NO_RULE    a seat votes again at once
@@ -23,6 +24,7 @@
  *   NO_FLOOR   it backs any candidate that is ahead of its own log
  *   NOT_ALL    it hears from all the others but one
  *   ASK_EARLY  a candidate asks for votes before its term is on its disk
+ *   ANY_BALLOT a stranded seat goes back a term although it has voted since its claim
  *   ANY_ORDER  messages from a peer's old process may arrive at any time
  * NO_READS leaves out the third check, so that the error must be one of the others.
  */
@@ -91,17 +93,29 @@ byte late[SEATS * TERMS];  /* votes that wait for a seat to stand in that term a
 byte prefix[ENTRIES + 1];  /* the set of entries up to this one; empty until it is made */
 byte acks[ENTRIES + 1];    /* who has stored it in its own term */
 byte claims[ENTRIES + 1];  /* whose present process it gives a seat */
+byte strands[ENTRIES + 1]; /* the same for voters, while their term and vote stay as they were */
 
 /* What no seat can see. */
 byte damaged, reboots;
 byte counted;   /* entries that a majority acknowledged in their own term */
 byte committed; /* those, and all before them */
 
-hidden byte i, j, lacking;
+hidden byte i, j, k, lacking;
+
+inline lapse(n) {
+	for (k : 1 .. ENTRIES) { strands[k] = strands[k] & ~bit(n) }
+}
+
+#ifdef ANY_BALLOT
+#define newBallot(n) skip
+#else
+#define newBallot(n) lapse(n)
+#endif
 
 inline enter(n, t) {
 	if
 	:: t > term[n] ->
+		newBallot(n);
 		term[n] = t; voted[n] = false; votes[n] = 0;
 		role[n] = (member(n) -> FOLLOWER : role[n])
 	:: else
@@ -113,10 +127,14 @@ inline enter(n, t) {
 inline make(e, previous) {
 	assert(prefix[e] == 0); /* one leader in a term */
 	prefix[e] = prefix[previous] | bit(e - 1);
-	for (i : 0 .. SEATS - 1) { claims[e] = claims[e] | (member(i) || i >= SHAKY -> 0 : bit(i)) }
+	for (i : 0 .. SEATS - 1) {
+		claims[e] = claims[e] | (member(i) || i >= SHAKY -> 0 : bit(i));
+		strands[e] = strands[e] | (member(i) && i < SHAKY && reboots < REBOOTS -> bit(i) : 0)
+	}
 }
 
 inline resume() {
+	lapse(me);
 	role[me] = FOLLOWER; heard[me] = 0; fence[me] = 0;
 	for (i : 1 .. ENTRIES) { claims[i] = claims[i] & ~bit(me) }
 }
@@ -212,7 +230,7 @@ inline campaign(t) {
 /* guard.go, admitCandidate. */
 #define vote(n, t) step(n < SEATS && t <= TERMS && n != me && member(me) && (t > term[me] || (t == term[me] && !voted[me])) && \
 		!overtaken(n) && asked[slot(n, t)] > max(log[me], floor[me]), \
-	enter(me, t); voted[me] = true; \
+	enter(me, t); voted[me] = true; newBallot(me); \
 	if \
 	:: role[n] == CANDIDATE && term[n] == t -> votes[n] = votes[n] | bit(me) \
 	:: else -> late[slot(n, t)] = late[slot(n, t)] | bit(me) \
@@ -234,6 +252,12 @@ inline campaign(t) {
 	enter(me, termOf(e)); log[me] = (in(prefix[log[me]], e - 1) -> log[me] : e); \
 	for (j : 1 .. TERMS) { asked[slot(me, j)] = 0; late[slot(me, j)] = 0 } /* addressed to the old id */ \
 	voted[me] = false; floor[me] = 0; resume())
+
+/* The same for a stranded seat, which goes back to the leader's term. It counts as a reboot, to bound the search. */
+#define rejoin(e) step(e <= ENTRIES && in(strands[e], me) && in(committed, e - 1) && reboots < REBOOTS, \
+	log[me] = (in(prefix[log[me]], e - 1) -> log[me] : e); term[me] = termOf(log[me]); \
+	for (j : 1 .. TERMS) { asked[slot(me, j)] = 0; late[slot(me, j)] = 0 } \
+	reboots++; voted[me] = false; votes[me] = 0; unwritten[me] = 0; floor[me] = 0; resume())
 
 /* recover.go. An answer shows its sender at one moment after this process started. */
 
@@ -297,6 +321,7 @@ end:
 	eachEntry(store)
 
 	eachEntry(claim)
+	eachEntry(rejoin)
 	eachSeat(ask)
 #ifdef NO_FENCE
 	step(role[me] == ASKING && heardEnough, voteAgain())
