@@ -61,51 +61,62 @@ func (n *node) listedIn(c *charter.Charter) bool {
 	return listed != nil
 }
 
-// administer also hands out the newest charter, as the manual says to: to a node
-// that has missed several changes or a change of key, or to all if there is no leader.
+// administer hands the newest charter to the nodes that lack it, as the manual says to.
 func (w *world) administer() {
-	w.equip()
 	for _, n := range w.members() {
-		missed, oldKey := w.newest.Version-n.saved.Version, slices.ContainsFunc(w.members(), func(m *node) bool { return !n.pins(m, m.key) })
-		if missed > 1 || oldKey || (missed > 0 && w.leader() == nil) {
+		if n.saved.Version < w.newest.Version {
+			w.t.Log("the administrator hands the charter to", n.name)
 			n.crash(false)
 			n.saved = w.newest
+			n.start()
 		}
-		n.start()
 	}
 }
 
-// awaitsRetired reports whether a returning seat waits for a node that has left the charter.
-func (w *world) awaitsRetired() bool {
-	return w.leader() == nil && slices.ContainsFunc(w.members(), func(n *node) bool {
-		return slices.ContainsFunc(w.all, func(gone *node) bool {
-			return !gone.listedIn(w.newest) && strings.Contains(n.status().Waiting, " "+gone.name+",")
-		})
-	})
-}
-
-// mend does what the manual asks of an administrator once the faults are over.
-// It reports false if waiting for ever is the right answer: a seat's node has
-// left, and another's disk may have lost what only those two held.
-func (x *nemesis) mend() bool {
-	for seen := (*charter.Charter)(nil); seen != x.newest; { // a change may still be under way
-		seen = x.newest
-		x.administer()
-		for step := 0; step < 250 && seen == x.newest && !x.settled(); step++ {
-			if x.run(100 * time.Millisecond); step != 50 || !x.awaitsRetired() {
-				continue
-			}
-			if len(x.damaged) > 0 {
-				return false
-			}
-			for _, n := range x.members() {
-				n.crash(false)
-				n.trustDisk = true
-				n.start()
-			}
+// awaitedRetired returns a node that has left the charter, if this one says that it waits for it.
+func (n *node) awaitedRetired() *node {
+	for _, gone := range n.w.all {
+		if !gone.listedIn(n.w.newest) && strings.Contains(n.status().Waiting, " "+gone.name+",") {
+			return gone
 		}
 	}
-	return true
+	return nil
+}
+
+// vouchForDisks does as the manual says at the seats that wait for a retired node:
+// one whose disk is in doubt gets a copy of that node's, and each is then trusted.
+func (x *nemesis) vouchForDisks() (needed bool) {
+	for _, n := range x.members() {
+		if gone := n.awaitedRetired(); gone != nil {
+			x.t.Log("the administrator trusts the disk of", n.name)
+			gone.crash(false)
+			if n.crash(false); x.damaged[n.party] {
+				n.fs, n.mark = gone.copyDisk(true), mark{}
+			}
+			n.trustDisk, needed = true, true
+			n.start()
+		}
+	}
+	return needed
+}
+
+// mend gives the pool time to settle by itself. Only if it does not, and so only
+// after a change of roster, does an administrator take the manual's steps.
+func (x *nemesis) mend() {
+	for tries := 0; tries < 4 && !x.settles(); tries++ {
+		if !x.vouchForDisks() {
+			x.administer()
+		}
+	}
+}
+
+func (x *nemesis) settles() bool {
+	for range 100 {
+		if x.run(100 * time.Millisecond); x.settled() {
+			return true
+		}
+	}
+	return false
 }
 
 func (w *world) amend(through *node, edit func(*charter.Charter)) *fate {
@@ -182,16 +193,17 @@ func (x *nemesis) govern() {
 	}
 	x.changes++
 	parties := len(x.newest.Providers)
-	spare := parties > 2 && len(x.damaged) < (parties-1)/2                       // among rivals, a seat is void from the change on
-	spare = spare && (parties > 3 || x.departure == nil || x.departure.seq != 0) // a pool of two cannot lose a seat
-	relieved := slices.ContainsFunc(members, func(m *node) bool { return m != n && m.party == n.party && m.up() && m.status().Ready })
+	// Among rivals a seat is void from the change on, so the rest must be a majority. The
+	// charter and the API check one departure, and the manual asks for one at a time.
+	spare := x.trusted || parties > 4 || x.departure == nil || x.departure.seq != 0
+	movable := x.trusted || parties > 2 || through.host.Ledger.View().Seats.OfNode(n.name).Member == 0
 	switch kind := x.rand.IntN(5); {
 	case kind == 0 && parties < 6:
 		x.admit(through, fmt.Sprintf("p%d-", x.changes))
 	case kind == 1 && spare:
 		x.remove(through, n.party)
 		x.departure = x.judge.commands[len(x.judge.commands)-1]
-	case kind == 2 && relieved && (spare || x.trusted):
+	case kind == 2 && spare && movable:
 		x.retire(through, n)
 		x.departure = x.judge.commands[len(x.judge.commands)-1]
 	case kind == 3:

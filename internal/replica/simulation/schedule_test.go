@@ -176,9 +176,7 @@ func runSchedule(t *testing.T, seed uint64, verbose bool) *world {
 		n.start()
 	}
 	x.run(3 * time.Second)
-	if !x.mend() {
-		t.Skip("it rightly waits for a retired node")
-	}
+	x.mend()
 	x.requireSeated(5 * time.Second)
 	x.requireProgress(20*time.Second, x.members())
 
