@@ -28,7 +28,7 @@ var layers = [][]string{
 	{"internal/replica"},
 	{"internal/index"},
 	{"internal/charter"},
-	{"internal/space", "internal/boxes", "internal/route"},
+	{"internal/space", "internal/route"},
 	{"internal/geo"},
 	{"internal/web"},
 	{"client", "internal/link", "internal/rawtcp"},

@@ -3,13 +3,10 @@ package feed
 import (
 	"crypto/sha256"
 
-	"github.com/airpact/airpact/internal/boxes"
 	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/space"
 )
-
-// runVolumes is how many neighbouring volumes of a plan share one search.
-const runVolumes = 12
 
 // target is a subscription inside one matcher.
 type target struct {
@@ -27,6 +24,7 @@ type target struct {
 type site struct {
 	area    *geo.Plan
 	key     [sha256.Size]byte
+	handle  space.Handle
 	targets []*target // never empty
 	// matched is the matcher's round in which it last matched.
 	matched uint64
@@ -34,7 +32,7 @@ type site struct {
 
 // matcher finds the subscriptions that a change concerns. It is for one goroutine at a time.
 type matcher struct {
-	areas        boxes.Index[*site]
+	areas        space.Index[*site]
 	sites        map[[sha256.Size]byte]*site
 	round        uint64
 	put, removed []*site
@@ -48,8 +46,7 @@ func (m *matcher) add(t *target) {
 			m.sites = map[[sha256.Size]byte]*site{}
 		}
 		s = &site{area: t.Area, key: key}
-		m.sites[key] = s
-		m.areas.Insert(s.area.Box(0), s)
+		s.handle, m.sites[key] = m.areas.Insert(s.area, s), s
 	}
 	t.site, t.at, s.targets = s, len(s.targets), append(s.targets, t)
 }
@@ -62,7 +59,7 @@ func (m *matcher) remove(t *target) {
 	s.targets[last].at, s.targets[t.at] = t.at, s.targets[last]
 	t.site, s.targets[last], s.targets = nil, nil, s.targets[:last]
 	if last == 0 {
-		m.areas.Remove(s.area.Box(0), s)
+		m.areas.Remove(s.handle)
 		delete(m.sites, s.key)
 	}
 }
@@ -95,20 +92,14 @@ func visitAll(sites []*site, place Cursor, visit func(Cursor, *target)) {
 
 // overlapping appends the sites that overlap plan and have not matched in this round.
 func (m *matcher) overlapping(found []*site, plan *geo.Plan) []*site {
-	for from := 0; from < plan.Len(); from += runVolumes {
-		to := min(from+runVolumes, plan.Len())
-		m.areas.Search(boxes.Around(plan, from, to), func(box geo.Box, s *site) {
-			for i := from; i < to; i++ {
-				if !box.Meets(plan.Box(i)) { // Most sites are never read.
-					continue
-				}
-				if s.matched == m.round {
-					return
-				}
-				if geo.Overlap(s.area, 0, plan, i) {
-					s.matched, found = m.round, append(found, s)
-				}
+	for i := range plan.Len() {
+		start, end := plan.Times(i)
+		m.areas.Search(plan, i, start, end, func(s *site, _ int) bool {
+			if s.matched != m.round && geo.Overlap(s.area, 0, plan, i) {
+				s.matched = m.round
+				found = append(found, s)
 			}
+			return true
 		})
 	}
 	return found

@@ -3,7 +3,7 @@ package registry
 import (
 	"math"
 
-	"github.com/airpact/airpact/internal/boxes"
+	"github.com/airpact/airpact/internal/f3548/boxes"
 	"github.com/airpact/airpact/internal/f3548/wire"
 	"github.com/airpact/airpact/internal/geo"
 )

@@ -8,7 +8,7 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"github.com/airpact/airpact/internal/boxes"
+	"github.com/airpact/airpact/internal/f3548/boxes"
 	"github.com/airpact/airpact/internal/f3548/tally"
 	"github.com/airpact/airpact/internal/f3548/wire"
 	"github.com/airpact/airpact/internal/geo"

@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/airpact/airpact/internal/boxes"
+	"github.com/airpact/airpact/internal/f3548/boxes"
 	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/index"
 )

@@ -1,5 +1,4 @@
-// Package boxes joins ranges of longitude and latitude, and finds those that meet
-// a given one. It suits standing areas, which package space's order by time does not help.
+// Package boxes joins ranges of longitude and latitude, and finds those that meet a given one.
 package boxes
 
 import (
