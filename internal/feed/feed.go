@@ -51,7 +51,7 @@ type Config struct {
 	Clock func() time.Time
 	// Render appends an entry as events show it.
 	Render func(dst []byte, e *index.Entry) []byte
-	// RingBytes bounds the history from which readers resume. The default is 48 MiB.
+	// RingBytes bounds the history from which readers resume. The default is 32 MiB.
 	RingBytes int64
 	Logger    *slog.Logger
 }

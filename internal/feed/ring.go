@@ -10,7 +10,7 @@ import (
 
 const (
 	ringSlots        = 1 << 17
-	defaultRingBytes = 48 << 20
+	defaultRingBytes = 32 << 20
 	// recordBytes covers a record and the retired entry that it keeps alive.
 	recordBytes = 384
 )
