@@ -55,6 +55,14 @@ func (o *outline) near(p vec, metres float64) bool {
 	return o.holds(p) || (metres > 0 && o.borderWithin(p, metres))
 }
 
+// surrounds reports whether p is so far in the outline that any other with p in it overlaps this one.
+func (o *outline) surrounds(p vec) bool {
+	if o.isCircle() {
+		return o.radiusM > rimM && pointsWithin(o.ring[0], p, o.radiusM-rimM)
+	}
+	return o.holds(p)
+}
+
 // holds reports whether p is in the polygon. On its border, either may be said.
 func (o *outline) holds(p vec) (inside bool) {
 	if apart(o.ring[0], p, maxReach+4) {

@@ -21,8 +21,13 @@ func OverlapInSpace(a *Plan, i int, b *Plan, j int) bool {
 
 // OutlinesOverlap is Overlap without regard to time or altitude.
 func OutlinesOverlap(a *Plan, i int, b *Plan, j int) bool {
-	if !a.volumes[i].box.Meets(b.volumes[j].box) {
+	v, w := &a.volumes[i], &b.volumes[j]
+	if !v.box.Meets(w.box) {
 		return false
+	}
+	// Most of what meets a query's area is wholly in it, which one corner shows.
+	if v.kept > 0 && w.kept == 0 && !w.isCircle() && a.kept[v.kept-1].surrounds(b.positions[w.first].point()) {
+		return true
 	}
 	first, second := a.outline(i, new(room)), b.outline(j, new(room))
 	return first.overlaps(&second)

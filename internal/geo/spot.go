@@ -19,8 +19,5 @@ func (p *Plan) Holds(i int, s *Spot) bool {
 		return false
 	}
 	o := p.outline(i, new(room))
-	if o.isCircle() {
-		return o.radiusM > rimM && pointsWithin(o.ring[0], s.point, o.radiusM-rimM)
-	}
-	return o.holds(s.point) && !o.borderWithin(s.point, rimM)
+	return o.surrounds(s.point) && (o.isCircle() || !o.borderWithin(s.point, rimM))
 }
