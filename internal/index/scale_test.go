@@ -2,6 +2,8 @@ package index
 
 import (
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -117,4 +119,29 @@ func TestScreenKeepsOutAPlanOfNearMisses(t *testing.T) {
 	require.Nil(t, p.Screen(beside(100)))
 	require.Equal(t, Invalid, p.Screen(beside(2000)).Outcome)
 	require.Equal(t, Invalid, p.Check("b", beside(2000)).Outcome)
+}
+
+// A corridor enters and leaves the spatial index a part at a time.
+func TestACorridorIsSeenWholeOrNotAtAll(t *testing.T) {
+	const volumes = 1500
+	corridor := func(yM float64) *Commit { return flight("c", route(0, yM, 0, 20, 0, t0, volumes)...) }
+	p, area := newPool(t), plan(rectangle(-100, 0, 40_000, 3000, 0, hour))
+	e, ways := p.file("a", corridor(1000)), []*Commit{corridor(2000), corridor(1000)}
+	var reader sync.WaitGroup
+	var done atomic.Bool
+	reader.Go(func() {
+		for !done.Load() {
+			if m := p.Query(area, ID{}, volumes).Matches; len(m) != 1 || len(m[0].Volumes) != volumes {
+				t.Error("a query saw a part of the corridor, or two of them")
+				return
+			}
+		}
+	})
+	defer reader.Wait()
+	defer done.Store(true)
+	for i := range 100 {
+		e = p.must(Done, "a", ways[i%2].over(e)).Entry
+		last := ways[i%2].Plan.Volume(volumes - 1)
+		require.Equal(t, []*Entry{e}, p.must(Refused, "b", flight(i, last)).Conflicts)
+	}
 }

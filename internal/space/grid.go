@@ -53,32 +53,30 @@ func locate(p *geo.Plan, i int, h Handle) located {
 	return located{it, level, square{box.West >> size, uint32(south >> size)}}
 }
 
-// change calls do for each volume of p, having read ahead the pages that they belong in.
-func (gs *grids) change(p *geo.Plan, h Handle, do func(*grids, *geo.Plan, located)) {
+// change calls do for a batch of p's volumes, having read ahead the pages that they belong in.
+func (gs *grids) change(p *geo.Plan, from, count int, h Handle, do func(*grids, *geo.Plan, located)) {
 	var places [batch]located
-	var keys [batch]key
+	var homes [batch]*located
 	var cells [batch]*cell
 	var pages [batch]*page
-	for from := 0; from < p.Len(); from += batch {
-		some, n := places[:min(batch, p.Len()-from)], 0
-		for k := range some {
-			some[k] = locate(p, from+k, h)
-			if l := &some[k]; k == 0 || l.at != some[k-1].at {
-				if c := gs[l.level].cells[l.at]; c != nil {
-					cells[n], keys[n] = c, l.key()
-					n++
-				}
+	some, n := places[:count], 0
+	for k := range some {
+		some[k] = locate(p, from+k, h)
+		if l := &some[k]; k == 0 || l.at != some[k-1].at {
+			if c := gs[l.level].cells[l.at]; c != nil {
+				cells[n], homes[n] = c, l
+				n++
 			}
 		}
-		readKeys(cells[:n])
-		for k, c := range cells[:n] {
-			pages[k] = &c.pages[c.find(keys[k])]
-		}
-		readPages(pages[:n])
-		readItems(pages[:n])
-		for _, l := range some {
-			do(gs, p, l)
-		}
+	}
+	readKeys(cells[:n])
+	for k, c := range cells[:n] {
+		pages[k] = &c.pages[c.find(homes[k].key())]
+	}
+	readPages(pages[:n])
+	readItems(pages[:n])
+	for _, l := range some {
+		do(gs, p, l)
 	}
 }
 

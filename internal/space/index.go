@@ -19,15 +19,23 @@ import (
 	"github.com/airpact/airpact/internal/geo"
 )
 
+// pauseVolumes take about a tenth of a millisecond to insert or remove.
+const pauseVolumes = 256
+
 // Handle names an inserted plan until it is removed. It is never zero.
 type Handle uint32
 
 // Index holds plans, each with a value. The zero value is empty and ready. Any
 // number of searches may run together, but none during a change.
 type Index[T any] struct {
-	grids grids
-	slots []slot[T] // by handle, less one
-	free  []Handle
+	// Pause, if set, is called now and then during changes. Searches may run
+	// until it returns, and see a part of the plan that is coming or going.
+	Pause func()
+
+	changed int // volumes, since the last Pause
+	grids   grids
+	slots   []slot[T] // by handle, less one
+	free    []Handle
 }
 
 type slot[T any] struct {
@@ -48,8 +56,20 @@ func (x *Index[T]) Insert(p *geo.Plan, value T) Handle {
 		h = Handle(len(x.slots))
 	}
 	x.slots[h-1] = slot[T]{p, value}
-	x.grids.change(p, h, (*grids).insert)
+	x.change(h, (*grids).insert)
 	return h
+}
+
+func (x *Index[T]) change(h Handle, do func(*grids, *geo.Plan, located)) {
+	p := x.slots[h-1].plan
+	for from := 0; from < p.Len(); from += batch {
+		n := min(batch, p.Len()-from)
+		x.grids.change(p, from, n, h, do)
+		if x.changed += n; x.changed >= pauseVolumes && x.Pause != nil {
+			x.changed = 0
+			x.Pause()
+		}
+	}
 }
 
 // Set replaces the value of a plan, and leaves its volumes in place.
@@ -57,7 +77,7 @@ func (x *Index[T]) Set(h Handle, value T) { x.slots[h-1].value = value }
 
 // Remove takes out what Insert added. The handle may then be given out again.
 func (x *Index[T]) Remove(h Handle) {
-	x.grids.change(x.slots[h-1].plan, h, (*grids).remove)
+	x.change(h, (*grids).remove)
 	x.slots[h-1] = slot[T]{}
 	x.free = append(x.free, h)
 }
