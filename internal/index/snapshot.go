@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/airpact/airpact/internal/charter"
+	"github.com/airpact/airpact/internal/geo"
 )
 
 // A snapshot is a series of blocks, each after its length in four bytes: the
@@ -110,20 +111,48 @@ func writeSnapshot(w io.Writer, head *state, tables ...*table) error {
 	}
 	head.fields(k)
 	flush()
-	for _, t := range tables {
-		t.Scan(func(r row) bool {
+	var batch []*Entry
+	var refs []geo.Ref
+	drain := func() {
+		refs = readPlansAhead(batch, refs[:0])
+		for _, e := range batch {
 			if len(k.buf) >= blockBytes {
 				flush()
 			}
-			r.entry.fields(k)
+			e.fields(k)
+		}
+		batch = batch[:0]
+	}
+	for _, t := range tables {
+		t.Scan(func(r row) bool {
+			if batch = append(batch, r.entry); len(batch) == 16 {
+				drain()
+			}
 			return err == nil
 		})
 	}
+	drain()
 	if len(k.buf) > 4 {
 		flush()
 	}
 	flush()
 	return err
+}
+
+// readPlansAhead waits for many plans' cache misses together. refs is room to work in.
+func readPlansAhead(entries []*Entry, refs []geo.Ref) []geo.Ref {
+	for _, e := range entries {
+		refs = append(refs, geo.Ref{Plan: e.Plan})
+	}
+	geo.Prefetch(refs)
+	refs = refs[:0]
+	for _, e := range entries {
+		for i := 1; i < min(e.Plan.Len(), 32); i++ {
+			refs = append(refs, geo.Ref{Plan: e.Plan, Volume: i})
+		}
+	}
+	geo.Prefetch(refs)
+	return refs
 }
 
 // Restore replaces the state by a snapshot's, if its Hash is want. The snapshot
