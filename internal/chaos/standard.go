@@ -80,7 +80,7 @@ func (s *street) intent(round int) obstacle {
 			return written
 		}
 		if latest, err = home.get(ctx, id); err == nil && latest.Version != version {
-			return wrongAnswer{fmt.Errorf("a write answered %v, and left version %d in place of %d", written, latest.Version, version)}
+			return wrongAnswer{fmt.Errorf("a write with error status %d left version %d in place of %d", client.StatusOf(written), latest.Version, version)}
 		}
 		return err
 	}
