@@ -111,7 +111,7 @@ func (c *Call) yield(priority int) error {
 	switch {
 	case c.lane.sheds(time.Now()):
 		return errOverloaded
-	case c.large != nil || c.server.provider.Ready() != nil:
+	case c.large != nil || c.server.config.IndexLog.Available() != nil || c.server.config.BookLog.Available() != nil:
 		return nil //nolint:nilerr // With no majority, the handler answers 503 at once.
 	case !c.lane.await():
 		return errOverloaded

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"time"
 
 	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/provider"
@@ -13,6 +14,18 @@ import (
 func (c *Call) Body(ctx context.Context, use func(body []byte) error) error {
 	return c.readBody(ctx, use)
 }
+
+// Yield waits for the call's turn in its lane, unless it may be urgent. The
+// handler of a Public route of class Write calls it as soon as it can tell.
+func (c *Call) Yield(mayBeUrgent bool) error {
+	if mayBeUrgent {
+		return nil
+	}
+	return c.yield(0)
+}
+
+// StepAside makes room in the call's lane, before the call waits for another node's.
+func (c *Call) StepAside() { c.stopWork(time.Now()) }
 
 // Bearer returns the request's bearer token, or "".
 func (c *Call) Bearer() string { return c.bearer() }

@@ -34,6 +34,7 @@ const (
 // Log is a replicated log, as the API reads it.
 type Log interface {
 	Barrier(ctx context.Context) error
+	Available() error
 	Status() replica.Status
 }
 
@@ -163,8 +164,11 @@ func (c *Call) serve(route *Route, began time.Time) error {
 		if route.Access == ProviderOnly && !c.Caller.Provider {
 			return errNotProvider
 		}
+		if err := c.yield(c.Caller.MaxPriority); err != nil {
+			return err
+		}
 	}
-	if err := cmp.Or(c.yield(c.Caller.MaxPriority), c.parseQuery(route)); err != nil {
+	if err := c.parseQuery(route); err != nil {
 		return err
 	}
 	return route.Serve(ctx, c)

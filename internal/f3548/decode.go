@@ -1,6 +1,7 @@
 package f3548
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -55,6 +56,9 @@ type (
 // decode reads the body. As the standard asks, it ignores fields that it does not know.
 func (c *call) decode(ctx context.Context, into any) error {
 	return c.Body(ctx, func(body []byte) error {
+		if err := c.Yield(mayBeUrgent(body)); err != nil {
+			return err
+		}
 		err := json.Unmarshal(body, into)
 		if wrong, ok := errors.AsType[*json.SemanticError](err); ok {
 			return invalid(fmt.Sprintf("body%.200s", wrong.JSONPointer), "is of the wrong type")
@@ -63,6 +67,11 @@ func (c *call) decode(ctx context.Context, into any) error {
 		}
 		return nil
 	})
+}
+
+// mayBeUrgent spares a node that sheds load from decoding most writes.
+func mayBeUrgent(body []byte) bool {
+	return bytes.Contains(body, []byte("priority")) || bytes.Contains(body, []byte("Nonconforming")) || bytes.Contains(body, []byte("Contingent"))
 }
 
 func parseID(field, text string) (index.ID, error) {

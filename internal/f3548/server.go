@@ -158,6 +158,7 @@ func (s *Server) serve(ctx context.Context, c *call, r *route) (err error) {
 		return refuse(http.StatusForbidden, "the token needs one of the scopes %s", strings.Join(r.scopes, ", "))
 	}
 	if r.class != api.Read && c.caller.Provider != s.Provider {
+		c.StepAside()
 		return s.relay.forward(ctx, c, s.Registry.Index().Charter().Provider(c.caller.Provider))
 	}
 	return r.serve(ctx, c)
