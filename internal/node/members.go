@@ -25,7 +25,7 @@ const (
 
 // IndexRoster makes each provider a party.
 func IndexRoster(c *charter.Charter) *replica.Roster {
-	roster := &replica.Roster{Version: c.Version, RoundTrip: c.RoundTrip()}
+	roster := &replica.Roster{Version: c.Version, RoundTrip: c.RoundTrip(), Renumber: c.Edition >= charter.SecondEdition}
 	for _, p := range c.Providers {
 		party := replica.Party{ID: p.ID}
 		for _, n := range p.Nodes {

@@ -43,7 +43,7 @@ func Open(cfg Config) (*Replica, error) {
 
 func (r *Replica) onMessage(from string, message []byte) {
 	var env wire.Envelope
-	if env.UnmarshalVT(message) == nil {
+	if !wire.Swells[*wire.Envelope](message) && env.UnmarshalVT(message) == nil {
 		r.current.Load().with(func(c *core.Core) { c.Receive(from, &env) })
 	}
 }

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -12,6 +13,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -196,6 +198,16 @@ func TestEveryNodeWritesAndSeesEveryWrite(t *testing.T) {
 	}
 }
 
+func TestAMessageThatWouldSwellIsNotDecoded(t *testing.T) {
+	m := newGroup(t, 2, 1).members["a0"]
+	message := bytes.Repeat([]byte{4<<3 | 2, 0}, 8<<20) // empty Raft messages
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	m.message("b0", message)
+	runtime.ReadMemStats(&after)
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(4*len(message)))
+}
+
 func TestASeatMovesToAMirror(t *testing.T) {
 	g := newGroup(t, 3, 2)
 	g.members["a0"].await("votes", votes)
@@ -237,11 +249,7 @@ func TestAnEmptyDiskCatchesUpFromASnapshot(t *testing.T) {
 	g := newGroup(t, 3, 1)
 	a, b := g.members["a0"], g.members["b0"]
 	a.write([]byte("first"))
-	compacted := func(m *member) bool {
-		names, err := filepath.Glob(filepath.Join(m.dir, "*snap*"))
-		return err == nil && len(names) > 0
-	}
-	for !compacted(a) || !compacted(g.members["c0"]) {
+	for !a.hasSnapshot() || !g.members["c0"].hasSnapshot() {
 		a.write(make([]byte, 2<<20))
 		time.Sleep(20 * time.Millisecond)
 	}

@@ -31,7 +31,6 @@ type run struct {
 	applies  *queue[task]
 	reads    *queue[core.Read]
 	prepares chan *ledger.Entry
-	serving  chan struct{} // a slot for each snapshot being sent
 
 	mu         sync.Mutex
 	core       *core.Core
@@ -63,7 +62,7 @@ const prepareAhead = 64
 func startRun(r *Replica, h *host.Host, c *core.Core) *run {
 	u := &run{
 		r: r, host: h, core: c, writes: newQueue[core.Write](), applies: newQueue[task](), reads: newQueue[core.Read](),
-		prepares: make(chan *ledger.Entry, 16*prepareAhead), serving: make(chan struct{}, 4),
+		prepares: make(chan *ledger.Entry, 16*prepareAhead),
 	}
 	u.ctx, u.cancel = context.WithCancelCause(context.Background())
 	u.mu.Lock()

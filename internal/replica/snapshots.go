@@ -50,17 +50,20 @@ func (u *run) fetch(f core.Fetch) (*ledger.View, error) {
 		return nil, err
 	}
 	defer u.closeWithRun(conn)()
-	return u.host.Install(&stream{Conn: conn}, f)
+	s := &stream{Conn: conn}
+	if f.Within != 0 {
+		s.end = time.Now().Add(f.Within)
+	}
+	return u.host.Install(s, f)
 }
 
 func (u *run) serveSnapshot(to string, conn net.Conn) {
 	defer u.closeWithRun(conn)()
-	select {
-	case u.serving <- struct{}{}:
-		defer func() { <-u.serving }()
-	default:
+	var done func()
+	if u.with(func(c *core.Core) { done = c.ServeSnapshot(to) }); done == nil {
 		return // the peer tries another
 	}
+	defer u.with(func(*core.Core) { done() })
 	if err := u.host.SendSnapshot(&stream{Conn: conn}); err != nil {
 		u.r.cfg.Logger.Info("could not send a snapshot", "to", to, "error", err)
 	}
@@ -77,13 +80,18 @@ func (u *run) closeWithRun(conn net.Conn) (closeNow func()) {
 // stream is a connection that must keep moving.
 type stream struct {
 	net.Conn
-	leftBytes int // before the deadline is put off again
+	leftBytes int       // before the deadline is put off again
+	end       time.Time // if set, it is never put off past this
 }
 
 func (s *stream) move(p []byte, do func([]byte) (int, error)) (int, error) {
 	if s.leftBytes <= 0 {
 		s.leftBytes = streamStepBytes
-		if err := s.SetDeadline(time.Now().Add(streamPatience)); err != nil {
+		deadline := time.Now().Add(streamPatience)
+		if !s.end.IsZero() && s.end.Before(deadline) {
+			deadline = s.end
+		}
+		if err := s.SetDeadline(deadline); err != nil {
 			return 0, err
 		}
 	}

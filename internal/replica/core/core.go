@@ -155,7 +155,9 @@ func (c *Core) Receive(from string, env *wire.Envelope) {
 		c.onRaft(p, m)
 	}
 	for _, data := range env.Proposals {
-		c.onProposal(p, data)
+		if fitBatch(data) {
+			c.onProposal(p, data)
+		}
 	}
 	if len(env.Relays) > 0 {
 		c.onRelays(p, env.Relays)

@@ -2,9 +2,66 @@ package core
 
 import (
 	"errors"
+	"time"
 
 	"github.com/airpact/airpact/internal/replica/ledger"
 )
+
+// A rival's snapshot cannot be checked until its end, and meanwhile this node
+// neither votes nor applies. So each attempt has an allowance, which doubles
+// when one is used up, and a party that fails sits out for as long as it took.
+const (
+	firstFetchTime  = 10 * time.Second
+	firstFetchBytes = 512 << 20
+	maxFetchDoubles = 7
+)
+
+// fetches is the record of attempts since the last that succeeded.
+type fetches struct {
+	startedAt time.Duration
+	within    time.Duration
+	overruns  int
+	failures  map[string]int // by party
+}
+
+// doublings counts only as many overruns as other parties have failed, so that none earns more by itself.
+func (f *fetches) doublings(party string) int {
+	others := -f.failures[party]
+	for _, n := range f.failures {
+		others += n
+	}
+	return min(f.overruns, others, maxFetchDoubles)
+}
+
+func (c *Core) fetchFailed(from *peer, err error) {
+	f := &c.follower.fetches
+	if f.within == 0 {
+		return
+	}
+	took := c.now - f.startedAt
+	if took >= f.within || errors.Is(err, ErrOversized) {
+		f.overruns++
+	}
+	if f.failures == nil {
+		f.failures = map[string]int{}
+	}
+	f.failures[from.party]++
+	from.limits.fetchAfter = c.now + took
+}
+
+// ServeSnapshot takes one of a party's turns to be sent a snapshot, and returns
+// how to give it back, which is a call to the Core. It returns nil if there is
+// none free. Each party has its own, so that none can keep another out.
+func (c *Core) ServeSnapshot(to string) (done func()) {
+	const ownTurns = 4
+	p := c.peers.byName[to]
+	if p == nil || p.limits.snapshots >= ownTurns || (p.limits.snapshots > 0 && p.party != c.peers.party) {
+		return nil
+	}
+	l := p.limits
+	l.snapshots++
+	return func() { l.snapshots-- }
+}
 
 // fetchSnapshot asks for a snapshot in place of entries that a peer no longer has.
 func (c *Core) fetchSnapshot(from *peer) {
@@ -12,15 +69,17 @@ func (c *Core) fetchSnapshot(from *peer) {
 	if c.now-c.follower.failedAt < c.timing.timeout || len(c.writer.pending) > 0 {
 		return
 	}
-	// Meanwhile this node neither votes nor applies, for as long as the peer likes.
-	if !c.trusts(from) && c.levelWithMajority() {
+	if !c.trusts(from) && (c.now < from.limits.fetchAfter || c.levelWithMajority()) {
 		return
 	}
 	c.follower.fetching = true
 	c.out.Fetch = &Fetch{Peer: from.name, After: c.commit}
+	tries := &c.follower.fetches
 	if !c.trusts(from) {
-		c.out.Fetch.Signers = c.known
+		n := tries.doublings(from.party)
+		c.out.Fetch.Signers, c.out.Fetch.Within, c.out.Fetch.MaxBytes = c.known, firstFetchTime<<n, firstFetchBytes<<n
 	}
+	tries.startedAt, tries.within = c.now, c.out.Fetch.Within
 	c.restartRaft()
 }
 
@@ -42,6 +101,8 @@ var (
 	// ErrUnsigned means that a majority did not sign it with the keys that this
 	// node knows. An honest peer's can be from before or after a change of roster.
 	ErrUnsigned = errors.New("the snapshot lacks a majority's signatures")
+	// ErrOversized means that it went on past the Fetch's MaxBytes.
+	ErrOversized = errors.New("the snapshot is larger than this attempt allows")
 )
 
 // Fetched reports the end of a Fetch: the view after the snapshot was restored
@@ -57,8 +118,10 @@ func (c *Core) Fetched(view *ledger.View, err error) {
 				" is forged or signed under another charter; if this lasts, give this node the newest charter.json"})
 		}
 		f.failedAt = c.now
+		c.fetchFailed(f.source, err)
 		return
 	}
+	f.fetches = fetches{}
 	at := view.Applied
 	if at.Term > c.term {
 		c.term, c.vote = at.Term, 0

@@ -28,6 +28,7 @@ type follower struct {
 	steadyBytes, steadyIndex uint64
 	behindAt                 time.Duration // since when a peer has been known to be ahead
 	fetching                 bool
+	fetches                  fetches
 	failedAt                 time.Duration // when a fetch last failed
 }
 

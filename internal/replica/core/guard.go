@@ -21,6 +21,19 @@ const maxProbes = 8
 // dishonest leader's message and in no honest node's.
 const maxEntryBytes = MaxCommandBytes + maxBatchBytes
 
+// maxSeatsBytes is many times the size of a change of seats.
+const maxSeatsBytes = 4 << 10
+
+// fit reports whether data is within bounds for an entry, both as it is and decoded.
+func fit(kind uint32, data []byte) bool {
+	if kind == uint32(ledger.KindSeats) {
+		return len(data) <= maxSeatsBytes
+	}
+	return kind == uint32(ledger.KindPayload) && len(data) <= maxEntryBytes && !wire.Swells[*wire.Payload](data)
+}
+
+func fitBatch(data []byte) bool { return fit(uint32(ledger.KindPayload), data) }
+
 // onRaft checks a peer's message before the Raft library, which believes what
 // it is told, sees it.
 func (c *Core) onRaft(p *peer, w *wire.Raft) {
@@ -117,11 +130,7 @@ func (c *Core) admitFromLeader(p *peer, w *wire.Raft) bool {
 func wellFormed(entries []*wire.Entry, index, term, maxTerm uint64) bool {
 	for _, e := range entries {
 		index++
-		kind := e.GetKind()
-		if len(e.GetData()) > maxEntryBytes {
-			return false
-		}
-		if e.GetIndex() != index || e.GetTerm() < max(term, 1) || e.Term > maxTerm || (kind != uint32(ledger.KindPayload) && kind != uint32(ledger.KindSeats)) {
+		if e.GetIndex() != index || e.GetTerm() < max(term, 1) || e.Term > maxTerm || !fit(e.Kind, e.Data) {
 			return false
 		}
 		term = e.Term

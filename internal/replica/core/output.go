@@ -56,6 +56,9 @@ type Fetch struct {
 	After uint64 // the snapshot must be later than this index
 	// Signers, if set, is the roster of which a majority must have signed it.
 	Signers *ledger.Roster
+	// Within and MaxBytes, if set, bound the transfer.
+	Within   time.Duration
+	MaxBytes int64
 }
 
 // Result ends a submitted command.

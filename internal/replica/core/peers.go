@@ -46,7 +46,7 @@ type peer struct {
 
 // limits keep one party from taking more than its share of anything.
 type limits struct {
-	shunnedUntil                            time.Duration
+	shunnedUntil, fetchAfter                time.Duration
 	raisedAt, fencedAt, yieldedAt           time.Duration
 	raises                                  int // of the term, since there was last a leader
 	probes                                  int // answers to the leader that ask for entries again, in this heartbeat
@@ -54,6 +54,7 @@ type limits struct {
 	certificatesAt, conflictAt, seatMovedAt time.Duration
 	certificates                            int
 	lastBatch                               uint64 // the index of the party's latest batch
+	snapshots                               int    // being sent to it
 	relayed                                 budget
 }
 

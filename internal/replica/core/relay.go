@@ -26,7 +26,7 @@ const maxStrikes = 3
 func (c *Core) onRelays(from *peer, batches [][]byte) {
 	in := &c.intake
 	for _, data := range batches {
-		if string(senderOf(data)) != from.name || len(data) > maxEntryBytes || in.hasLanded(data) {
+		if string(senderOf(data)) != from.name || !fitBatch(data) || in.hasLanded(data) {
 			continue
 		}
 		// Counting double keeps this within the leader's budget for the same batches.

@@ -2,6 +2,7 @@ package host
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -18,7 +19,10 @@ import (
 // does not. The host must be opened again.
 var ErrUnsaved = errors.New("the snapshot could not be saved")
 
-const maxSnapshotBytes = 64 << 30
+const (
+	maxSnapshotBytes = 64 << 30
+	maxHeadBytes     = 1 << 20 // room for the largest charter's seats and sessions
+)
 
 // SendSnapshot streams the stored snapshot: its header, then its body in
 // chunks, so that the receiver can tell a broken stream from a false one.
@@ -56,9 +60,10 @@ func (h *Host) signed(r *ledger.Roster, head *wire.Snapshot) bool {
 
 // Install checks a streamed snapshot, restores the machine from it and saves it.
 func (h *Host) Install(stream io.Reader, f core.Fetch) (*ledger.View, error) {
-	r := bufio.NewReaderSize(io.LimitReader(stream, maxSnapshotBytes), 256<<10)
+	limited := &io.LimitedReader{R: stream, N: cmp.Or(f.MaxBytes, maxSnapshotBytes)}
+	r := bufio.NewReaderSize(limited, 256<<10)
 	var head wire.Snapshot
-	if err := protodelim.UnmarshalFrom(r, &head); err != nil {
+	if err := (protodelim.UnmarshalOptions{MaxSize: maxHeadBytes}).UnmarshalFrom(r, &head); err != nil {
 		return nil, fmt.Errorf("read the snapshot's header: %w", err)
 	}
 	cert := head.GetCertificate()
@@ -71,9 +76,12 @@ func (h *Host) Install(stream io.Reader, f core.Fetch) (*ledger.View, error) {
 		return nil, core.ErrUnsigned
 	}
 	body := &watchedReader{Reader: httputil.NewChunkedReader(r)}
-	if err := h.Ledger.Restore(&head, body); body.err != nil && err != nil {
+	switch err := h.Ledger.Restore(&head, body); {
+	case err != nil && limited.N == 0:
+		return nil, core.ErrOversized
+	case err != nil && body.err != nil:
 		return nil, fmt.Errorf("read the snapshot: %w", body.err)
-	} else if err != nil {
+	case err != nil:
 		return nil, fmt.Errorf("%w: %w", core.ErrDoctored, err)
 	}
 	view := h.Ledger.View()

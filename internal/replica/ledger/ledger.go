@@ -172,5 +172,27 @@ func (l *Ledger) applyBatch(p *prepared, o *Outcome) {
 	if b.Node == l.notary.Node {
 		o.Own, o.Results = b, p.commands
 	}
-	l.updateRoster()
+	old := l.roster.Load()
+	if l.updateRoster(); l.roster.Load() != old && l.roster.Load().Renumber {
+		l.renumber(old, l.roster.Load())
+	}
+}
+
+// batchesPerEntry is far more than a node seals while the log grows by one entry.
+const batchesPerEntry = 1 << 20
+
+// renumber forgets the nodes that have left. One that is new starts above every
+// number that an honest node can have used under its name, so none is replayed.
+func (l *Ledger) renumber(old, present *Roster) {
+	sessions := map[string]uint64{}
+	for _, party := range present.Parties {
+		for _, n := range party.Nodes {
+			if was, _ := old.Find(n.Name); was == nil || was.ID != party.ID {
+				sessions[n.Name] = l.applied.Index * batchesPerEntry
+			} else if seq, ok := l.sessions[n.Name]; ok {
+				sessions[n.Name] = seq
+			}
+		}
+	}
+	l.sessions = sessions
 }

@@ -11,6 +11,8 @@ type Roster struct {
 	Version   uint64
 	RoundTrip time.Duration // expected between parties; timeouts follow it
 	Parties   []Party
+	// Renumber makes a node's batch numbers end with its listing, so that its name can be used again.
+	Renumber bool
 }
 
 // Party is a group of nodes that trust each other and share one seat, which

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"time"
 
@@ -38,11 +39,12 @@ type node struct {
 	served      bool // it has been ready
 	*process
 
-	pausedUntil, diskUntil, readUntil, skew, slowBy time.Duration
+	pausedUntil, diskUntil, readUntil, skew, slowBy, fetchTakes time.Duration
 	// A dishonest node may drop or rewrite what it hears, says and serves.
 	hears  func(from *node, env *wire.Envelope) bool
 	says   func(to *node, env *wire.Envelope) *wire.Envelope
 	serves func(snapshot []byte) []byte
+	drips  bool // its snapshots never end
 }
 
 // process stands in for the goroutines of package replica.
@@ -258,6 +260,18 @@ func (n *node) workSoon() {
 }
 
 func (n *node) fetch(f core.Fetch) {
+	takes := n.fetchTakes
+	if n.w.byName[f.Peer].drips {
+		takes = time.Hour
+	}
+	if f.Within != 0 && takes > f.Within {
+		n.later(f.Within, func() { n.do(func(c *core.Core) { c.Fetched(nil, os.ErrDeadlineExceeded) }) })
+		return
+	}
+	n.later(takes, func() { n.install(f) })
+}
+
+func (n *node) install(f core.Fetch) {
 	var stream bytes.Buffer
 	if source := n.w.byName[f.Peer]; source.up() && !n.w.cut[[2]*node{source, n}] {
 		require.NoError(n.w.t, source.host.SendSnapshot(&stream))

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"bytes"
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -9,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/replica/wire"
@@ -78,16 +81,21 @@ func TestALeaderThatLogsTooManyCheckpointsToSignIsReplaced(t *testing.T) {
 	p.requireDeposed(10 * time.Second)
 }
 
+// appendAt has the liar, as leader, send one seat an entry.
+func (p *plot) appendAt(victim *node, kind uint8, data []byte) {
+	s := victim.status()
+	at := p.judge.history[s.Commit]
+	entry := &wire.Entry{Index: at.Index + 1, Term: s.Term, Kind: uint32(kind), Data: data}
+	p.tell(victim, &wire.Envelope{Raft: []*wire.Raft{
+		{Type: int32(raftpb.MsgApp), From: memberOf(p.liar), To: memberOf(victim), Term: s.Term, Index: at.Index, LogTerm: at.Term, Entries: []*wire.Entry{entry}},
+	}})
+	p.run(100 * time.Millisecond)
+}
+
 // An entry near the network's limit would fit in the leader's message and in no one else's.
 func TestAnEntryLargerThanAnyBatchIsRefused(t *testing.T) {
 	p := newPlot(t, 1, true)
-	victim, s := p.honest[0], p.honest[0].status()
-	at := p.judge.history[s.Commit]
-	huge := &wire.Entry{Index: at.Index + 1, Term: s.Term, Data: make([]byte, core.MaxCommandBytes+1<<20)}
-	p.tell(victim, &wire.Envelope{Raft: []*wire.Raft{
-		{Type: int32(raftpb.MsgApp), From: memberOf(p.liar), To: memberOf(victim), Term: s.Term, Index: at.Index, LogTerm: at.Term, Entries: []*wire.Entry{huge}},
-	}})
-	p.run(100 * time.Millisecond)
+	p.appendAt(p.honest[0], ledger.KindPayload, make([]byte, core.MaxCommandBytes+1<<20))
 	require.Len(t, p.alarms(core.AlarmBadMessage), 1)
 }
 
@@ -245,4 +253,100 @@ func TestAFounderCannotElectItselfAtANodeThatIsBehind(t *testing.T) {
 	proof := &wire.Election{Term: math.MaxUint64, Node: founder.name, Votes: []*wire.Signature{notary.Sign(notary.Vote(math.MaxUint64, founder.name))}}
 	w.send(founder, victim, &wire.Envelope{Version: wire.Version, Election: proof})
 	w.requireWhole()
+}
+
+// A snapshot cannot be checked until its end.
+func TestALiarCannotHoldANodeWithASnapshotThatNeverEnds(t *testing.T) {
+	p := newPlot(t, 1, false)
+	p.compacting()
+	victim := p.followers()[slices.IndexFunc(p.followers(), func(n *node) bool { return n != p.liar })]
+	p.liar.drips = true
+	for _, n := range p.honest {
+		p.cut[[2]*node{n, victim}] = true
+	}
+	victim.wipe()
+	victim.start()
+	p.run(time.Minute) // with no one else to try, the liar must not earn more time
+	require.True(t, p.runUntil(time.Minute, func() bool { return victim.status().Waiting == "a snapshot from "+p.liar.name }))
+	clear(p.cut)
+	p.requireSeated(13 * time.Second)
+}
+
+func TestASnapshotThatIsSlowFromEveryPeerStillArrives(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 3, nodes: 1, roundTrip: 30 * time.Millisecond})
+	w.compacting()
+	n := w.followers()[0]
+	n.wipe()
+	n.fetchTakes = 25 * time.Second
+	n.start()
+	require.True(t, w.runUntil(90*time.Second, func() bool { return w.judge.installs > 0 }))
+}
+
+func TestASnapshotIsCutOffAtItsAllowance(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 3, nodes: 1, roundTrip: time.Millisecond})
+	w.compacting()
+	var stream bytes.Buffer
+	require.NoError(t, w.all[0].host.SendSnapshot(&stream))
+	_, err := w.all[1].host.Install(&stream, core.Fetch{MaxBytes: int64(stream.Len()) - 20})
+	require.ErrorIs(t, err, core.ErrOversized)
+}
+
+func TestAnEntryThatWouldSwellInMemoryIsNotLogged(t *testing.T) {
+	swollen := func(node string) []byte {
+		return ledger.Encode(&wire.Payload{Batch: &wire.Batch{Node: node, Commands: make([][]byte, 1<<20)}})
+	}
+	t.Parallel()
+	t.Run("from a follower", func(t *testing.T) {
+		p := newPlot(t, 1, false)
+		p.run(6 * time.Second) // until seats watch the leader
+		for _, n := range p.honest {
+			p.tell(n, &wire.Envelope{Proposals: [][]byte{swollen(p.liar.name)}, Relays: [][]byte{swollen(p.liar.name)}})
+		}
+		p.run(3 * time.Second)
+		require.Empty(t, p.judge.alarms)
+	})
+	for kind, data := range map[uint8][]byte{ledger.KindPayload: swollen("a0"), ledger.KindSeats: bytes.Repeat([]byte{0x12, 0}, 1<<20)} {
+		t.Run(fmt.Sprint("from the leader, of kind ", kind), func(t *testing.T) {
+			p := newPlot(t, 1, true)
+			p.appendAt(p.honest[0], kind, data)
+			require.Len(t, p.alarms(core.AlarmBadMessage), 1)
+		})
+	}
+}
+
+func TestALiarCannotSpoilANameThatARivalLaterPicks(t *testing.T) {
+	p := newPlot(t, 1, false)
+	p.add(p.liar, p.liar.party, "spare")
+	p.requireWhole()
+	spoiler, notary := p.byName["spare"], p.byName["spare"].notary()
+	last := &wire.Batch{Node: spoiler.name, Seq: math.MaxUint64}
+	last.Signature = notary.Sign(notary.Batch(last)).Signature
+	p.propose(ledger.Encode(&wire.Payload{Batch: last}))
+	p.run(time.Second)
+	p.retire(p.liar, spoiler)
+	p.run(time.Second)
+	spoiler.crash(false)
+	p.all = slices.DeleteFunc(p.all, func(n *node) bool { return n == spoiler })
+	require.Len(t, p.liar.host.Ledger.State().Sessions, len(p.all))
+
+	p.add(p.honest[0], p.honest[0].party, "spare")
+	p.requireWhole()
+}
+
+func TestABatchCannotBeReplayedOnceItsNodeIsListedAgain(t *testing.T) {
+	p := newPlot(t, 2, true)
+	mirror := p.byName[p.honest[0].party+"1"]
+	batches := slices.DeleteFunc(p.overhear(), func(data []byte) bool { return batchOf(data).Node != mirror.name })
+	require.NotEmpty(t, batches)
+	listed, _ := p.newest.Node(mirror.name)
+	mirror.crash(false)
+	p.retire(p.honest[0], mirror)
+	p.run(6 * time.Second) // until the leader has forgotten them
+	p.update(p.honest[0], mirror.party, func(nodes []charter.Node) []charter.Node { return append(nodes, *listed) })
+	p.run(500 * time.Millisecond)
+	for _, data := range batches {
+		p.propose(data)
+	}
+	mirror.start()
+	p.requireWhole()
 }

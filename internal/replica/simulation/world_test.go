@@ -104,7 +104,7 @@ func (w *world) newNode(party, name string) charter.Node {
 
 func (w *world) rosterOf(c *charter.Charter) *ledger.Roster {
 	if w.rosters[c.Version] == nil {
-		r := &ledger.Roster{Version: c.Version, RoundTrip: w.roundTrip}
+		r := &ledger.Roster{Version: c.Version, RoundTrip: w.roundTrip, Renumber: !w.trusted}
 		for _, p := range c.Providers {
 			party := ledger.Party{ID: p.ID}
 			for _, n := range p.Nodes {
