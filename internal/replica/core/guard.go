@@ -76,7 +76,7 @@ func (c *Core) onRaft(p *peer, w *wire.Raft) {
 	}
 	if kind == raftpb.MsgApp {
 		for _, e := range w.Entries {
-			m.Entries = append(m.Entries, &raftpb.Entry{Term: &e.Term, Index: &e.Index, Type: raftpb.EntryType(e.Kind).Enum(), Data: e.Data})
+			m.Entries = append(m.Entries, libraryEntry(&e.Term, &e.Index, uint8(e.Kind), e.Data))
 		}
 	}
 	last := c.log.last()

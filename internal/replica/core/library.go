@@ -234,9 +234,13 @@ func (s storage) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
 	entries := firstBytes(s.c.log.between(lo-1, hi-1), maxBytes)
 	out := make([]*raftpb.Entry, len(entries))
 	for i, e := range entries {
-		out[i] = &raftpb.Entry{Term: &e.Term, Index: &e.Index, Type: raftpb.EntryType(e.Kind).Enum(), Data: e.Data}
+		out[i] = libraryEntry(&e.Term, &e.Index, e.Kind, e.Data)
 	}
 	return out, nil
+}
+
+func libraryEntry(term, index *uint64, kind uint8, data []byte) *raftpb.Entry {
+	return &raftpb.Entry{Term: term, Index: index, Type: raftpb.EntryType(kind).Enum(), Data: data}
 }
 
 func (s storage) Term(index uint64) (uint64, error) {
