@@ -72,7 +72,7 @@ func (c *Core) waiting() string {
 	case c.awaitsCopy():
 		return "another node, to keep a second copy of the log"
 	case !c.served() && !c.caughtUp():
-		return "a majority of seats"
+		return "a majority of seats" + c.silentSeats()
 	case !c.leaderAlive():
 		return "a leader"
 	case !c.served():
@@ -81,4 +81,15 @@ func (c *Core) waiting() string {
 		return "the log, with which it is catching up"
 	}
 	return ""
+}
+
+// silentSeats names the nodes to bring back: without a majority, no other can take their seats.
+func (c *Core) silentSeats() (text string) {
+	separator := "; it does not hear "
+	for _, seat := range c.view.Seats.All() {
+		if p := c.peers.byName[seat.Node]; seat.Node != c.Notary.Node && (p == nil || !c.alive(p)) {
+			text, separator = text+separator+seat.Node, ", "
+		}
+	}
+	return text
 }

@@ -122,3 +122,24 @@ func TestAReturningSeatWaitsForOneWhoseNodeIsRetired(t *testing.T) {
 	require.Nil(t, f.leader())
 	require.Contains(t, f.forgetter.status().Waiting, f.holder.name)
 }
+
+// Their mirrors may lack what the three acknowledged, so none may take over.
+func TestThreeSeatsThatDieTogetherAreNamedAndAwaited(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 5, nodes: 2, roundTrip: 30 * time.Millisecond})
+	dead := []*node{w.byName["a0"], w.byName["b0"], w.byName["c0"]}
+	for _, n := range dead {
+		n.crash(true)
+	}
+	w.run(10 * time.Second)
+	for _, n := range w.all {
+		if n.up() {
+			require.Equal(t, "a majority of seats; it does not hear a0, b0, c0", n.status().Waiting, n.name)
+		}
+	}
+	dead[0].wipe()
+	dead[1].wipe()
+	for _, n := range dead {
+		n.start()
+	}
+	w.requireWhole()
+}
