@@ -113,7 +113,9 @@ func (s *state) note(p *geo.Plan, i int, found []candidate, mark uint64) {
 	ts := &s.timetables
 	t, _ := timetableOf(ts.read(), p, i)
 	if t == nil && len(found) >= busyCuts {
-		if spot := p.Middle(i); p.Holds(i, &spot) {
+		spot := p.Middle(i)
+		holds := func(c candidate) bool { return c.slot.plan.Holds(c.volume, &spot) }
+		if p.Holds(i, &spot) && len(slices.DeleteFunc(slices.Clone(found[:busyCuts]), holds)) <= busyCuts/2 {
 			t = &timetable{spot: spot}
 			t.usedAt.Store(s.shownSteady.Load())
 			ts.mu.Lock()

@@ -84,10 +84,7 @@ func (w *sweeper) earliest(from int64) (delay int64, full bool) {
 		gaps, from = w.unbooked(gaps[:0], from, stretch)
 		for k := 0; k < n && len(gaps) > 0; k++ {
 			i := (first + k) % n
-			left = left[:0]
-			for _, gap := range gaps {
-				left = w.cut(left, i, gap)
-			}
+			left = w.cut(left[:0], i, gaps)
 			if gaps, left = left, gaps; len(gaps) == 0 {
 				first = i
 			}
@@ -135,29 +132,56 @@ func (r *request) blockedBy(t *slot) bool {
 	return r.concerns(e) && r.blocks(e)
 }
 
-// cut appends the parts of gap in which volume i is clear.
-func (w *sweeper) cut(dst []delays, i int, gap delays) []delays {
+// cut appends the parts of gaps in which volume i is clear. Gaps so close that
+// the volume would span them share one search.
+func (w *sweeper) cut(dst []delays, i int, gaps []delays) []delays {
 	start, end := w.asked.Times(i)
-	w.obstacles = w.obstacles[:0]
-	w.q.each(w.asked, i, start+gap.from, end+gap.to-1, func(c candidate) bool {
-		begins, ends := c.slot.plan.Times(c.volume)
-		w.obstacles = append(w.obstacles, obstacle{c, delays{begins - end + 1, ends - start}})
-		return true
-	})
-	slices.SortFunc(w.obstacles, func(a, b obstacle) int { return cmp.Compare(a.from, b.from) })
+	for len(gaps) > 0 {
+		n := 1
+		for n < len(gaps) && gaps[n].from-gaps[n-1].to <= 2*(end-start) {
+			n++
+		}
+		w.obstacles = w.obstacles[:0]
+		w.q.each(w.asked, i, start+gaps[0].from, end+gaps[n-1].to-1, func(c candidate) bool {
+			begins, ends := c.slot.plan.Times(c.volume)
+			w.obstacles = append(w.obstacles, obstacle{c, delays{begins - end + 1, ends - start}})
+			return true
+		})
+		slices.SortFunc(w.obstacles, func(a, b obstacle) int { return cmp.Compare(a.from, b.from) })
+		dst, gaps = w.cutObstacles(dst, i, gaps[:n]), gaps[n:]
+	}
+	return dst
+}
+
+// cutObstacles uses up gaps.
+func (w *sweeper) cutObstacles(dst []delays, i int, gaps []delays) []delays {
+	found := w.found[i]
 	for _, o := range w.obstacles {
-		if o.to <= gap.from || !w.blockedBy(o.slot) || !geo.OverlapInSpace(w.asked, i, o.slot.plan, o.volume) {
+		for len(gaps) > 0 && gaps[0].to <= o.from {
+			dst, gaps = append(dst, gaps[0]), gaps[1:]
+		}
+		if len(gaps) == 0 {
+			break
+		}
+		from := gaps[0].from
+		if o.to <= from || !w.blockedBy(o.slot) || !geo.OverlapInSpace(w.asked, i, o.slot.plan, o.volume) {
 			continue
 		}
-		w.witnesses, w.found[i] = append(w.witnesses, witness{o.slot, max(o.from, gap.from)}), append(w.found[i], o.candidate)
-		if o.from > gap.from {
-			dst = append(dst, delays{gap.from, o.from})
+		w.witnesses, found = append(w.witnesses, witness{o.slot, max(o.from, from)}), append(found, o.candidate)
+		if o.from > from {
+			dst = append(dst, delays{from, o.from})
 		}
-		if gap.from = o.to; gap.from >= gap.to {
-			return dst
+		for len(gaps) > 0 && gaps[0].to <= o.to {
+			gaps = gaps[1:]
+		}
+		if len(gaps) > 0 {
+			gaps[0].from = max(gaps[0].from, o.to)
 		}
 	}
-	return append(dst, gap)
+	if len(found) > 0 {
+		w.found[i] = found
+	}
+	return append(dst, gaps...)
 }
 
 // recallWitnesses drops those that have left. It returns the delay before which
