@@ -1,6 +1,9 @@
 package geo
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // MaxDistanceM is the furthest that OutlinesWithin and StaysWithin look.
 const MaxDistanceM = 1_000_000
@@ -31,6 +34,19 @@ func OutlinesOverlap(a *Plan, i int, b *Plan, j int) bool {
 	}
 	first, second := a.outline(i, new(room)), b.outline(j, new(room))
 	return first.overlaps(&second)
+}
+
+// MayReach reports whether outline i may overlap anything in a box. It is worth
+// asking of a box that is far smaller than the outline's own.
+func (p *Plan) MayReach(i int, b Box) bool {
+	width, height := float64(b.Width), float64(int64(b.North)-int64(b.South))
+	metres := 1 + mul(math.Sqrt(mul(width, width)+mul(height, height)), 0.505*maxRadiusM/stepsPerRadian)
+	if metres > MaxRadiusM {
+		return true
+	}
+	middle := LngLat{float64(int32(b.West+b.Width/2)) / stepsPerDegree, float64((int64(b.South)+int64(b.North))/2) / stepsPerDegree}
+	o := p.outline(i, new(room))
+	return o.near(middle.point(), metres)
 }
 
 // OutlinesWithin reports whether two outlines overlap or come within metres of

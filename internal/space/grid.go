@@ -27,6 +27,13 @@ func sizeBits(level int) uint { return uint(finestBits + 2*level) }
 
 func height(box geo.Box) int64 { return int64(box.North) - int64(box.South) }
 
+// reach returns a box that holds every item of a cell.
+func (g *grid) reach(at square) geo.Box {
+	size := sizeBits(g.level)
+	south := int64(at.y)<<size + southPole
+	return geo.Box{West: at.x << size, Width: uint32(1<<size + g.width), South: int32(south), North: int32(min(south+1<<size+g.height, -southPole))}
+}
+
 // located is a volume as an item, and where it belongs.
 type located struct {
 	item

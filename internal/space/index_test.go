@@ -57,6 +57,10 @@ func (s sky) volume() geo.Volume {
 	if s.IntN(5) == 0 {
 		v = geo.Volume{Center: offset(s.origin, x, y), RadiusM: lengthM / 4}
 	}
+	if v.Polygon != nil && s.IntN(5) == 0 { // a thin chevron, whose box is nearly all empty
+		at := func(east, north float64) geo.LngLat { return offset(s.origin, x+east*lengthM, y+north*lengthM) }
+		v.Polygon = []geo.LngLat{at(0, 0), at(0.5, 0.8), at(1, 0), at(0.5, 0.7)}
+	}
 	v.FloorM = []float64{0, 29.5, 30, 59.9, 40_000}[s.IntN(5)]
 	v.CeilingM = v.FloorM + 30
 	v.Start = today + int64(s.spanUs*s.Float64())
@@ -220,4 +224,19 @@ func TestWhatIsPlainlyApartIsNoCandidate(t *testing.T) {
 	x.Set(x.Insert(p, 0), 4)
 	require.Equal(t, []int{4}, candidates(&x, p))
 	require.Equal(t, []int{1}, candidates(&x, diagonal))
+}
+
+func TestWhatIsFarInsideARingIsNoCandidate(t *testing.T) {
+	var x Index[int]
+	x.Insert(mustPlan(t, geo.Volume{Center: metro, RadiusM: 30}, 0, today, today+hour), 1)
+	x.Insert(mustPlan(t, geo.Volume{Center: offset(metro, 0, 30_500), RadiusM: 30}, 0, today, today+hour), 2)
+	var ring geo.Volume
+	for k := range 200 {
+		radiusM, turn := 30_000.0, 0.06*float64(k)
+		if k >= 100 {
+			radiusM, turn = 31_000, 0.06*float64(199-k)
+		}
+		ring.Polygon = append(ring.Polygon, offset(metro, radiusM*math.Cos(turn), radiusM*math.Sin(turn)))
+	}
+	require.Equal(t, []int{2}, candidates(&x, mustPlan(t, ring, 0, today, today+hour)))
 }

@@ -15,6 +15,8 @@ const (
 	runVolumes = 8
 	// runUs is the longest that they may last in all.
 	runUs = 1 << (tickBits + 9)
+	// wideCells is the size from which a volume's outline is tried against each cell.
+	wideCells = 4
 )
 
 // search is the state of one Search or SearchEach.
@@ -87,6 +89,11 @@ func nextRun(p *geo.Plan, from, limit int, longer int64) run {
 }
 
 func (s *search) add(p probe, to receiver) {
+	// The box of a ring or a river holds many cells that the shape itself is far from.
+	if p.to == p.from+1 && p.grid.level < globe && max(int64(p.box.Width), height(p.box)) > wideCells<<p.size &&
+		!s.plan.MayReach(p.from, p.grid.reach(p.at)) {
+		return
+	}
 	if s.probes = append(s.probes, p); len(s.probes) == batch {
 		s.openCells(to)
 	}
