@@ -52,6 +52,15 @@ What the system could mend was its margin: those writes waited out their whole 4
 
 A pass does not prove much here, since the failure came once in 24 runs. A write that waits its 4 s at a node with a majority still leaves a starved machine only one second.
 
+**It was the clients' process.** Seed 7114 was run again, with cuts only, with the whole run on two busy cores. Each node logged how long a request had lain in its socket, by the kernel's account, and how long its handler took.
+
+| Build | Answers that a client timed at over 5 s | Longest at any node, socket included | The slowest that both sides logged |
+|---|---|---|---|
+| Before 9a14dd7 | 759 | 4.06 s | 7.6 s: 0.7 s before it reached the node, 4.0 s there, 2.9 s after the answer |
+| 17363bd | 98 | 4.02 s | 6.0 s: 0.7 s before, 2.8 s there, 2.6 s after |
+
+Neither run had a wrong answer, and both failed on time. Even starved, a node overran its 4 s by less than 60 ms. The clients' one process also holds 210 link proxies and the scenario's load, and competes with 15 nodes, so its goroutines waited for seconds. At a heal the proxies let go of all that they held at once, which fits the first three. So the margin of a second stays, and the rule is not loosened: run faults on a machine with room.
+
 ## A second check, at 1f34b59
 
 Twelve new seeds of 150 s, each run once, four at a time, on 32 cores with a load average of up to 145. They made 915 faults, and the checker judged 466,987 writes, 225,606 reads, 1,309,033 queries and 464,769 events. All twelve passed: no wrong answer, no slow one and no false alarm.

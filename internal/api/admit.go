@@ -63,6 +63,7 @@ func largeQueriesAtOnce() int64 { return int64(max(4, runtime.GOMAXPROCS(0)/2)) 
 type admission struct {
 	lane      *lane
 	laneBytes int
+	enteredAt time.Time
 	// startedAt is zero unless the lane counts the call as work.
 	startedAt time.Time
 	// An early call found no room, and goes on only while it may be an emergency.
@@ -88,7 +89,7 @@ func (c *Call) enter(class Class, now time.Time) error {
 	if !entered {
 		return errOverloaded
 	}
-	if c.lane, c.early = lane, !started; started {
+	if c.lane, c.enteredAt, c.early = lane, now, !started; started {
 		c.startedAt = now
 	}
 	if class == Write {
@@ -113,7 +114,7 @@ func (c *Call) yield(priority int) error {
 		return errOverloaded
 	case c.large != nil || c.server.config.IndexLog.Available() != nil || c.server.config.BookLog.Available() != nil:
 		return nil //nolint:nilerr // With no majority, the handler answers 503 at once.
-	case !c.lane.await():
+	case !c.lane.await(c.enteredAt):
 		return errOverloaded
 	}
 	c.startedAt = time.Now()

@@ -81,8 +81,8 @@ func (l *lane) sheds(now time.Time) bool {
 	return true
 }
 
-// await starts a request in its turn, unless that takes too long.
-func (l *lane) await() (started bool) {
+// await starts a request in its turn, unless that is too long after it entered.
+func (l *lane) await(entered time.Time) (started bool) {
 	l.mu.Lock()
 	if l.start() {
 		l.mu.Unlock()
@@ -94,7 +94,7 @@ func (l *lane) await() (started bool) {
 	select {
 	case <-w.started:
 		return true
-	case <-time.After(maxQueueWait):
+	case <-time.After(maxQueueWait - time.Since(entered)):
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()

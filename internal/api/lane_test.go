@@ -41,7 +41,7 @@ func (p *plant) serve(result *tally) {
 	if entered {
 		defer p.lane.leave(1)
 	}
-	started = started || entered && !p.lane.sheds(began) && p.lane.await()
+	started = started || entered && !p.lane.sheds(began) && p.lane.await(began)
 	now := time.Now()
 	p.mu.Lock()
 	if !started {

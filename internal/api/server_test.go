@@ -129,6 +129,29 @@ func TestAWriteWithNoVerdictIs504InTime(t *testing.T) {
 	})
 }
 
+// lateReader has its first byte only after a while.
+type lateReader struct{ io.Reader }
+
+func (r lateReader) Read(p []byte) (int, error) {
+	time.Sleep(1900 * time.Millisecond)
+	return r.Reader.Read(p)
+}
+
+func TestASlowBodyAndAQueueTogetherAreAnsweredInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := providertest.New(t, providertest.Options{}).Node("alpha-1")
+		server := New(Config{Provider: n.Provider, Index: n.Index, Feed: feed.New(feed.Config{}), IndexLog: n.IndexLog, BookLog: n.BookLog})
+		for started := true; started; {
+			_, started = server.lanes[Write].enter(0)
+		}
+		r, w, began := httptest.NewRequest(http.MethodPut, "/v1/flights/f", lateReader{strings.NewReader("{}")}), httptest.NewRecorder(), time.Now()
+		r.Header.Set("Authorization", "Bearer "+n.Credentials.Emergency)
+		server.ServeHTTP(w, r)
+		require.Equal(t, 429, w.Code)
+		require.Less(t, time.Since(began), requestWait)
+	})
+}
+
 func TestEveryRouteNeedsACredentialButTheListedOnes(t *testing.T) {
 	n := serveOne(t)
 	open := []string{"/v1/", "GET /v1/status", "GET /v1/openapi.yaml", "GET /healthz", "GET /readyz", "GET /metrics"}
