@@ -92,16 +92,13 @@ func visitAll(sites []*site, place Cursor, visit func(Cursor, *target)) {
 
 // overlapping appends the sites that overlap plan and have not matched in this round.
 func (m *matcher) overlapping(found []*site, plan *geo.Plan) []*site {
-	for i := range plan.Len() {
-		start, end := plan.Times(i)
-		m.areas.Search(plan, i, start, end, func(s *site, _ int) bool {
-			if s.matched != m.round && geo.Overlap(s.area, 0, plan, i) {
-				s.matched = m.round
-				found = append(found, s)
-			}
-			return true
-		})
-	}
+	m.areas.SearchEach(plan, 0, plan.Len(), 0, func(i int, s *site, _ int) bool {
+		if s.matched != m.round && geo.Overlap(s.area, 0, plan, i) {
+			s.matched = m.round
+			found = append(found, s)
+		}
+		return true
+	})
 	return found
 }
 
