@@ -223,11 +223,7 @@ func (c *Client) exchange(ctx context.Context, at *node, request Request, body [
 func readAnswer(response *http.Response, out any) (int, error) {
 	defer func() { _ = response.Body.Close() }()
 	buffer := buffers.Get().(*bytes.Buffer)
-	defer func() {
-		if buffer.Reset(); buffer.Cap() <= maxPooledBytes {
-			buffers.Put(buffer)
-		}
-	}()
+	defer release(buffer)
 	if _, err := buffer.ReadFrom(http.MaxBytesReader(nil, response.Body, maxAnswerBytes)); err != nil {
 		return 0, fmt.Errorf("read the answer: %w", err)
 	}
@@ -259,4 +255,10 @@ func errorOf(response *http.Response, body []byte) *Error {
 		answer.RetryAfter = time.Duration(seconds) * time.Second
 	}
 	return answer
+}
+
+func release(buffer *bytes.Buffer) {
+	if buffer.Reset(); buffer.Cap() <= maxPooledBytes {
+		buffers.Put(buffer)
+	}
 }

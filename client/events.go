@@ -1,13 +1,13 @@
 package client
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"context"
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 )
 
@@ -27,11 +27,8 @@ const (
 	ChangeRemoved = "removed"
 )
 
-const (
-	// A node sends a comment every 5 s, so a stream this quiet is dead.
-	streamSilence = 12 * time.Second
-	maxEventBytes = 32 << 20
-)
+// A node sends a comment every 5 s, so a stream this quiet is dead.
+const streamSilence = 12 * time.Second
 
 // Change is the data of a change event.
 type Change struct {
@@ -85,10 +82,9 @@ type Stream struct {
 	request Request
 	raw     bool
 	cursor  string
-	data    []byte
 
 	// The present connection.
-	lines    *bufio.Scanner
+	blocks   *blocks
 	hangUp   func()
 	watchdog *time.Timer
 }
@@ -114,15 +110,15 @@ func (s *Stream) Cursor() string { return s.cursor }
 
 // Close ends the stream.
 func (s *Stream) Close() {
-	if s.lines != nil {
+	if s.blocks != nil {
 		s.hangUp()
-		s.lines = nil
+		s.blocks = nil
 	}
 }
 
 // Next waits for the next event.
 func (s *Stream) Next() (Event, error) {
-	for s.lines != nil {
+	for s.blocks != nil {
 		event, err := s.read()
 		if err == nil {
 			err = s.decode(&event)
@@ -160,8 +156,7 @@ func (s *Stream) connectTo(at *node) (int, error) {
 	}
 	s.cursor = cmp.Or(s.cursor, response.Header.Get("Airpact-Cursor"))
 	s.hangUp = func() { cancel(); _ = response.Body.Close() }
-	s.lines = bufio.NewScanner(response.Body)
-	s.lines.Buffer(nil, maxEventBytes)
+	s.blocks = &blocks{from: response.Body}
 	return http.StatusOK, nil
 }
 
@@ -169,10 +164,22 @@ func (s *Stream) connectTo(at *node) (int, error) {
 // blank line that ends a block, so an event cut short is sent again.
 func (s *Stream) read() (Event, error) {
 	defer s.watchdog.Stop()
-	s.watchdog.Reset(streamSilence)
-	for event := (Event{}); s.lines.Scan(); {
-		name, value, _ := bytes.Cut(s.lines.Bytes(), []byte(": "))
-		switch string(name) {
+	for {
+		s.watchdog.Reset(streamSilence)
+		block, err := s.blocks.next()
+		if err != nil {
+			return Event{}, err
+		}
+		event := parseEvent(block)
+		if s.cursor = cmp.Or(event.ID, s.cursor); event.Data != nil {
+			return event, nil
+		}
+	}
+}
+
+func parseEvent(block []byte) (event Event) {
+	for line := range bytes.SplitSeq(block, []byte("\n")) {
+		switch name, value, _ := bytes.Cut(line, []byte(": ")); string(name) {
 		case "id":
 			event.ID = string(value)
 		case "event":
@@ -180,24 +187,14 @@ func (s *Stream) read() (Event, error) {
 				event.Type = string(value)
 			}
 		case "data":
-			s.data = append(s.data[:0], value...)
-			event.Data = s.data
-		case "":
-			if len(value) > 0 { // A comment, which may say how far the stream has come.
-				if cursor, ok := bytes.CutPrefix(value, []byte("cursor ")); ok {
-					event.ID = string(cursor)
-				}
-				continue
+			event.Data = slices.Clip(value)
+		case "": // A comment, which may say how far the stream has come.
+			if cursor, ok := bytes.CutPrefix(value, []byte("cursor ")); ok {
+				event.ID = string(cursor)
 			}
-			s.cursor = cmp.Or(event.ID, s.cursor)
-			if event.Data != nil {
-				return event, nil
-			}
-			event = Event{}
-			s.watchdog.Reset(streamSilence)
 		}
 	}
-	return Event{}, cmp.Or(s.lines.Err(), io.ErrUnexpectedEOF)
+	return event
 }
 
 func (s *Stream) decode(event *Event) error {
