@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -88,16 +90,18 @@ func (b *answerBody) Close() error {
 // streamBody records server-sent events as its reader takes them.
 type streamBody struct {
 	io.ReadCloser
-	stream  *Stream
-	pending []byte // the start of an event
+	stream *Stream
+	// pending is the start of an event, or nil. No stream keeps a buffer, since one long
+	// event would have thousands grow theirs at once.
+	pending *bytes.Buffer
 }
 
 func (b *streamBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
 	rest := p[:n]
-	if len(b.pending) > 0 {
-		b.pending = append(b.pending, rest...)
-		rest = b.pending
+	if b.pending != nil {
+		b.pending.Write(rest)
+		rest = b.pending.Bytes()
 	}
 	for {
 		block, after, whole := bytes.Cut(rest, []byte("\n\n"))
@@ -123,7 +127,17 @@ func (b *streamBody) Read(p []byte) (int, error) {
 		}
 		b.stream.Event(view(name), view(id), data)
 	}
-	b.pending = append(b.pending[:0], rest...)
+	switch {
+	case b.pending != nil && len(rest) == 0:
+		b.pending.Reset()
+		buffers.Put(b.pending)
+		b.pending = nil
+	case b.pending != nil:
+		b.pending.Next(b.pending.Len() - len(rest))
+	case len(rest) > 0:
+		b.pending = buffers.Get().(*bytes.Buffer)
+		b.pending.Write(rest)
+	}
 	return n, err
 }
 
@@ -131,7 +145,10 @@ func (b *streamBody) Read(p []byte) (int, error) {
 type Stream struct {
 	recorder *Recorder
 	mu       sync.Mutex
-	data     connection
+	data     connection // with no events
+	// blocks hold the events, in sizes that differ. Thousands of streams whose lists
+	// all doubled at the same event would stall the process that times the pool.
+	blocks [][]event
 }
 
 // OpenStream notes that a stream's response headers have just arrived.
@@ -165,7 +182,11 @@ func (s *Stream) Event(name, id string, data []byte) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.data.Events = append(s.data.Events, e)
+	if n := len(s.blocks); n == 0 || len(s.blocks[n-1]) == cap(s.blocks[n-1]) {
+		s.blocks = append(s.blocks, make([]event, 0, 8+rand.IntN(120)))
+	}
+	last := &s.blocks[len(s.blocks)-1]
+	*last = append(*last, e)
 }
 
 const audienceKey = `,"subscriptions":`
@@ -210,5 +231,6 @@ func (s *Stream) snapshot() *connection {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	c := s.data
+	c.Events = slices.Concat(s.blocks...)
 	return &c
 }

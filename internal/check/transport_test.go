@@ -1,7 +1,11 @@
 package check
 
 import (
+	"fmt"
+	"io"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -26,4 +30,24 @@ func TestARememberedChangeReadsAsANewOne(t *testing.T) {
 	require.Equal(t, second, parse(`{"change":"removed"`+two[:len(two)-1]+`,"reservation":{"id":"r","token":"2"}}`))
 	require.False(t, r.parseChange(`{"change":"removed"`+two, new(event)))
 	require.False(t, r.parseChange(put, new(event)))
+}
+
+func TestEventsAreRecordedHoweverTheyAreCut(t *testing.T) {
+	var text string
+	for i := range 300 {
+		text += fmt.Sprintf("id: %d\nevent: change\ndata: "+`{"change":"put","reservation":{"id":"r%d"},"subscriptions":[]}`+"\n\n", i, i)
+	}
+	for _, size := range []int{1, 50, 200, len(text)} {
+		stream := NewRecorder().OpenStream(Caller{}, "", "", time.Time{})
+		body := &streamBody{ReadCloser: io.NopCloser(strings.NewReader(text)), stream: stream}
+		for err := error(nil); err == nil; {
+			_, err = body.Read(make([]byte, size))
+		}
+		events := stream.snapshot().Events
+		require.Len(t, events, 300)
+		for i, e := range events {
+			require.Equal(t, []any{hashCursor(fmt.Sprint(i)), uint32(i)}, []any{e.Cursor, e.Sighting})
+		}
+		require.Nil(t, body.pending)
+	}
 }

@@ -117,11 +117,13 @@ type fanout struct {
 
 func (f fanout) setUp(ctx context.Context, l *Load) error {
 	streams := max(1, int(math.Round(10_000*l.config.Scale))/f.perStream)
-	area := wireArea(l.newChurn(watched, f.changesPerS, 20).site.Area())
+	changes := l.newChurn(watched, f.changesPerS, 20)
+	area := wireArea(changes.site.Area())
 	readers, ids := make([]*reader, streams), make([][]string, streams)
 	var wanted []subscription
 	for i := range readers {
-		readers[i] = new(reader)
+		// Lists that all grew at the same event would stall the writers too.
+		readers[i] = &reader{heard: make([]delivery, 0, len(changes.flights))}
 		if place := i % 100; place == 7 {
 			readers[i].dawdle = math.MaxInt64
 		} else if place%21 == 3 {
