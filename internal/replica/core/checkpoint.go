@@ -102,6 +102,12 @@ func (c *Core) onCheckpoint(own, previous *wire.Certificate) {
 			c.sendCertificate(p, signed)
 		}
 	}
+	// While a newcomer has no seat, the log may carry no certificate to the nodes that could take one.
+	for _, p := range c.peers.list {
+		if len(c.known.Parties) > len(c.view.Seats.Current) && c.now < p.listenUntil && c.view.Seats.OfNode(p.name).Member == 0 {
+			c.sendCertificate(p, signed)
+		}
+	}
 	c.tallyAll(signed)
 }
 

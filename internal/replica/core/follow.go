@@ -234,7 +234,26 @@ func (c *Core) vouchByCheckpoint(e *ledger.Entry) {
 // believes reports whether one peer's word is enough for an entry of some term.
 // A seat already takes the elected leader's, through Raft, up to that leader's term.
 func (c *Core) believes(p *peer, term uint64) bool {
-	return c.trusts(p) || (c.member != 0 && p == c.election.leader && term <= c.election.proof.Term)
+	return c.trusts(p) || c.onlyWitness(p) || (c.member != 0 && p == c.election.leader && term <= c.election.proof.Term)
+}
+
+// onlyWitness reports whether a peer is still the only rival that has ever had
+// a seat, as far as this node's log and all the other rivals can tell.
+func (c *Core) onlyWitness(p *peer) bool {
+	seats := c.view.Seats.Current
+	if len(seats) > 2 || slices.ContainsFunc(seats, func(s ledger.Seat) bool { return s.Party != p.party && s.Party != c.peers.party }) {
+		return false
+	}
+	heard := map[string]bool{p.party: true, c.peers.party: true}
+	for _, q := range c.peers.list {
+		if q.party != p.party && c.alive(q) && q.status != nil {
+			if q.status.GetCommit().GetIndex() > c.commit {
+				return false
+			}
+			heard[q.party] = true
+		}
+	}
+	return len(heard) == len(c.known.Parties)
 }
 
 // trusts reports whether a peer is no rival, or the only one.

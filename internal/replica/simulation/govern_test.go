@@ -62,15 +62,16 @@ func (n *node) listedIn(c *charter.Charter) bool {
 }
 
 // administer hands the newest charter to the nodes that lack it, as the manual says to.
-func (w *world) administer() {
+func (w *world) administer() (needed bool) {
 	for _, n := range w.members() {
 		if n.saved.Version < w.newest.Version {
 			w.t.Log("the administrator hands the charter to", n.name)
 			n.crash(false)
-			n.saved = w.newest
+			n.saved, needed = w.newest, true
 			n.start()
 		}
 	}
+	return needed
 }
 
 // awaitedRetired returns a node that has left the charter, if this one says that it waits for it.
@@ -85,7 +86,7 @@ func (n *node) awaitedRetired() *node {
 
 // vouchForDisks does as the manual says at the seats that wait for a retired node:
 // one whose disk is in doubt gets a copy of that node's, and each is then trusted.
-func (x *nemesis) vouchForDisks() (needed bool) {
+func (x *nemesis) vouchForDisks() {
 	for _, n := range x.members() {
 		if gone := n.awaitedRetired(); gone != nil {
 			x.t.Log("the administrator trusts the disk of", n.name)
@@ -93,19 +94,18 @@ func (x *nemesis) vouchForDisks() (needed bool) {
 			if n.crash(false); x.damaged[n.party] {
 				n.fs, n.mark = gone.copyDisk(true), mark{}
 			}
-			n.trustDisk, needed = true, true
+			n.trustDisk = true
 			n.start()
 		}
 	}
-	return needed
 }
 
 // mend gives the pool time to settle by itself. Only if it does not, and so only
 // after a change of roster, does an administrator take the manual's steps.
 func (x *nemesis) mend() {
 	for tries := 0; tries < 4 && !x.settles(); tries++ {
-		if !x.vouchForDisks() {
-			x.administer()
+		if !x.administer() {
+			x.vouchForDisks()
 		}
 	}
 }

@@ -364,3 +364,32 @@ func (w *world) onClaim(n *node, do func()) {
 		return true
 	}
 }
+
+// No checkpoint then has a majority of providers, so the log carries none to the mirror.
+func TestAMirrorTakesADeadSeatWhileANewcomerHasNone(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 3, nodes: 2, roundTrip: time.Millisecond})
+	holder := w.followers()[0]
+	mirror := w.byName[holder.party+"1"]
+	w.admit(w.leader(), "d")
+	for _, n := range w.all {
+		w.cut[[2]*node{w.byName["d0"], n}], w.cut[[2]*node{w.byName["d1"], n}] = true, true
+	}
+	w.run(6 * time.Second)
+	holder.crash(true)
+	mirror.pausedUntil = w.now + 6*time.Second
+	w.run(6 * time.Second)
+	require.True(t, w.runUntil(10*time.Second, func() bool { return mirror.status().Voter }), w.describe())
+}
+
+// Until the newcomer catches up, only one rival can vouch for anything.
+func TestAWipedSeatAndANewcomerBothJoinAPoolOfTwo(t *testing.T) {
+	w := newPoolOfOne(t, 1)
+	w.admit(w.all[0], "b")
+	second := w.byName["b0"]
+	require.True(t, w.runUntil(5*time.Second, func() bool { return second.up() && second.status().Voter }))
+	w.admit(w.all[0], "c")
+	w.run(20 * time.Millisecond)
+	second.wipe()
+	second.start()
+	w.requireWhole()
+}
