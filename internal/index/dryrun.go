@@ -8,37 +8,6 @@ import (
 	"github.com/airpact/airpact/internal/geo"
 )
 
-const (
-	// screenVolumes is the size from which a plan is screened.
-	screenVolumes = 32
-	// maxCandidates is the most volumes, summed over its own, that a screened plan may come near.
-	maxCandidates = 2 * MaxOverlaps
-)
-
-// Screen returns an Invalid verdict if c comes near so many volumes that every
-// node would be slow to judge it, and otherwise nil. Call it before proposing.
-// Near misses depend on the shape of the local spatial index, so no replicated
-// rule can count them: only the proposer can keep such a plan out of the log.
-func (x *Index) Screen(c *Commit) *Verdict {
-	if c.Kind != Reservation || c.Plan == nil || c.Plan.Len() < screenVolumes || c.checkPlan() != nil {
-		return nil
-	}
-	s := x.state.Load()
-	s.sky.settle()
-	q, near := s.searcher(), 0
-	defer q.release()
-	count := func(_ int, o candidate) bool {
-		if o.slot.entry.Load().ID != c.ID { // Its own earlier plan is passed over without a test.
-			near++
-		}
-		return near <= maxCandidates
-	}
-	if !q.eachOf(c.Plan, c.Window, count) {
-		return because(Invalid, "volumes: they come near others in more than %d places: ask for less", maxCandidates)
-	}
-	return nil
-}
-
 // Check judges a reservation's plan as a Commit from party would be judged now,
 // with a whole key, and changes nothing. The outcome is Done, Refused, Invalid
 // or Forbidden. Only Priority, Plan and Window are used, and ID if it is not
@@ -49,7 +18,7 @@ func (x *Index) Check(party string, c *Commit) *Verdict {
 	if v := dry.checkPlan(); v != nil {
 		return v
 	}
-	if v := cmp.Or(dry.checkRights(s.rules.Load(), party), dry.checkTimes(s.shownNow.Load()), x.Screen(dry)); v != nil {
+	if v := cmp.Or(dry.checkRights(s.rules.Load(), party), dry.checkTimes(s.shownNow.Load()), s.checkCrowding(dry)); v != nil {
 		return v
 	}
 	f, old := newFiling(s, party, dry), s.get(c.ID)

@@ -115,9 +115,9 @@ func TestScreenKeepsOutAPlanOfNearMisses(t *testing.T) {
 	beside := func(volumes int) *Commit {
 		return flight("beside", slices.Repeat([]geo.Volume{disc(1043, 1043, 30, 0, hour)}, volumes)...)
 	}
-	require.Nil(t, p.Screen(held))
-	require.Nil(t, p.Screen(beside(100)))
-	require.Equal(t, Invalid, p.Screen(beside(2000)).Outcome)
+	require.Nil(t, p.Screen("a", held.over(p.Get(held.ID))))
+	require.Nil(t, p.Screen("b", beside(100)))
+	require.Equal(t, Invalid, p.Screen("b", beside(2000)).Verdict().Outcome)
 	require.Equal(t, Invalid, p.Check("b", beside(2000)).Outcome)
 }
 

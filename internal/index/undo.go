@@ -60,14 +60,13 @@ func (m *echoes) get(e echo) Undoing {
 
 // note takes in a verdict on a command whose fence has this key.
 func (m *echoes) note(key ID, command Command, v *Verdict) {
-	blocked := v.Outcome == Refused && (len(v.Conflicts) > 0 || len(v.ClosedRegions) > 0 || v.WindowFull)
 	switch c := command.(type) {
 	case *Commit:
-		if blocked && c.Standard == nil {
+		if (v.blocked() || c.Priority == standInPriority && v.Outcome == Invalid) && c.Standard == nil {
 			m.add(echo{key, echoCommit, c.Fingerprint, c.IfMatch}, UndoesRefusal)
 		}
 	case *Activate:
-		if blocked || v.Outcome == NotFound {
+		if v.blocked() || v.Outcome == NotFound {
 			m.add(echo{key: key, verb: echoActivate}, UndoesRefusal)
 		}
 	case *Close:

@@ -79,6 +79,11 @@ func (v *Verdict) about(e *Entry) *Verdict {
 	return v
 }
 
+// blocked reports a refusal that no key would cure.
+func (v *Verdict) blocked() bool {
+	return v.Outcome == Refused && (len(v.Conflicts) > 0 || len(v.ClosedRegions) > 0 || v.WindowFull)
+}
+
 // refusal gives the reason for which the lists refuse a plan, or "".
 func (v *Verdict) refusal() string {
 	switch {

@@ -53,13 +53,10 @@ func (p *Provider) commitRaw(ctx context.Context, class replica.Class, commit *i
 	if err := p.beginWrite(class, commit.ID, commit.Repeats); err != nil {
 		return nil, false, err
 	}
-	v, err := p.screen(ctx, commit)
-	if v == nil && err == nil {
-		v, err = p.order(ctx, class, func(basis uint64) index.Command {
-			commit.Basis = basis
-			return commit
-		})
-	}
+	v, err := p.decideCommit(ctx, class, commit, func(basis uint64, _ *index.Verdict) (index.Command, error) {
+		commit.Basis = basis
+		return commit, nil
+	}, passing)
 	if err != nil {
 		return nil, false, err
 	}

@@ -92,19 +92,17 @@ func (a *filing) verdict(ctx context.Context) (*index.Verdict, error) {
 	if err := a.p.beginWrite(classOf(a.commit.Priority), a.commit.ID, a.commit.Repeats); err != nil {
 		return nil, err
 	}
-	switch v, err := a.p.screen(ctx, &a.commit); {
-	case err != nil || v != nil && !v.Outcome.OK():
-		return v, err
-	case v != nil:
-		return v, a.save(ctx, v.Seq, false)
-	}
-	return a.p.decide(ctx, classOf(a.commit.Priority), func(basis uint64, last *index.Verdict) (index.Command, error) {
+	v, err := a.p.decideCommit(ctx, classOf(a.commit.Priority), &a.commit, func(basis uint64, last *index.Verdict) (index.Command, error) {
 		if err := a.save(ctx, basis, last != nil && last.Outcome == index.Behind); err != nil {
 			return nil, err
 		}
 		a.commit.Key = a.p.index.Key(&a.commit)
 		return &a.commit, nil
 	}, passingOrMissed)
+	if err == nil && a.saved == nil { // It was judged here alone, so the archive has not been asked.
+		err = afterProposal(a.save(ctx, v.Seq, v.Entry == nil))
+	}
+	return v, err
 }
 
 // save starts saving an attempt's draft, and puts the commit on the same basis.

@@ -333,12 +333,12 @@ func TestAPlanOfNearMissesStaysOutOfTheLog(t *testing.T) {
 		}
 		first := w.file(a, operator, "first", stack(0))
 		w.file(a, operator, "later", stack(time.Hour))
-		seq := a.Index.Seq()
+		proposed := costly(a)
 		require.Equal(w, "volumes", w.refused(400, a, operator, "earlier", stack(-time.Hour+time.Second)).Field)
 		_, _, err := a.Commit(w.ctx(), admin, index.ID{1}, stack(0))
 		w.fails(400, err)
 		require.Equal(w, first.Entry.Token, w.file(a, operator, "first", stack(0)).Entry.Token)
-		require.Equal(w, seq, a.Index.Seq())
+		require.Zero(w, *proposed)
 
 		stale.IndexLog.Lag(true)
 		w.cancel(a, operator, "later")

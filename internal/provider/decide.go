@@ -77,22 +77,6 @@ func (p *Provider) order(ctx context.Context, class replica.Class, build func(ba
 	return p.decide(ctx, class, func(basis uint64, _ *index.Verdict) (index.Command, error) { return build(basis), nil }, passing)
 }
 
-// screen returns a verdict for a commit that is too costly to put in the log, and
-// otherwise nil. It refuses only from a fresh index, and never refuses a repeat.
-func (p *Provider) screen(ctx context.Context, c *index.Commit) (*index.Verdict, error) {
-	if p.index.Screen(c) == nil {
-		return nil, nil
-	}
-	if err := p.fresh(ctx); err != nil {
-		return nil, err
-	}
-	basis, e := p.index.Seq(), p.index.Get(c.ID)
-	if e != nil && e.Owner == p.id && e.Source == c.Source && !e.State.Closed() && c.Repeats(e) {
-		return &index.Verdict{Outcome: index.Repeated, Seq: basis, Entry: e}, nil
-	}
-	return p.index.Screen(c), nil
-}
-
 // passing reports whether a verdict says only "not this attempt".
 func passing(v *index.Verdict) bool {
 	return v.Outcome == index.Superseded || v.Outcome == index.Deferred || v.Outcome == index.Behind || v.Outcome == index.TooFast
