@@ -137,6 +137,7 @@ func (f fanout) setUp(ctx context.Context, l *Load) error {
 	if err := l.subscribe(ctx, wanted); err != nil {
 		return err
 	}
+	l.listeners.crowd = readers
 	l.findings = append(l.findings, func(m *measurement) { reportFanout(l, readers, m) })
 	return inParallel(ctx, streams, func(_ context.Context, i int) error {
 		return l.listen(readers[i], l.operators[i%len(l.operators)].second, ids[i])
@@ -152,11 +153,11 @@ func reportFanout(l *Load, readers []*reader, m *measurement) {
 		if r.dawdle > 0 {
 			kind = "slow and dead readers"
 		}
-		for len(lags) < plans && (r.dawdle == 0 || r.resyncs == 0) {
+		for len(lags) < plans && (r.dawdle == 0 || r.resyncs.Load() == 0) {
 			lags = append(lags, meter.Forever)
 		}
 		m.addWaits(kind+": acknowledgement to delivery", lags...)
 		m.addCount(kind, 1)
-		m.addCount(kind+": resyncs", r.resyncs)
+		m.addCount(kind+": resyncs", int(r.resyncs.Load()))
 	}
 }

@@ -44,8 +44,15 @@ type reader struct {
 	// dawdle is how long it takes over each event. A dead reader takes until the run is over.
 	dawdle time.Duration
 
-	heard   []delivery
-	resyncs int
+	heard []delivery
+	// These two may be looked at any time. last is the hash of the latest event's id.
+	last    atomic.Uint64
+	resyncs atomic.Int64
+}
+
+// trails reports whether it has yet to hear what another reader of the same area last did.
+func (r *reader) trails(other *reader) bool {
+	return r.last.Load() != other.last.Load() && r.resyncs.Load()+other.resyncs.Load() == 0
 }
 
 type delivery struct {
@@ -56,8 +63,8 @@ type delivery struct {
 // listen opens a stream of some or, if ids is nil, all of a client's subscriptions.
 func (l *Load) listen(r *reader, c *client.Client, ids []string) error {
 	return l.listeners.follow(c, client.EventOptions{Subscriptions: ids, Raw: true}, func(event client.Event) {
-		if event.Type == client.EventResync {
-			r.resyncs++
+		if r.last.Store(maphash.String(tokenSeed, event.ID)); event.Type == client.EventResync {
+			r.resyncs.Add(1)
 		} else if bytes.HasPrefix(textAfter(event.Data, `"change":`), []byte(`"put"`)) {
 			r.heard = append(r.heard, delivery{maphash.Bytes(tokenSeed, quotedAfter(event.Data, `"token":"`)), time.Since(epoch)})
 		}
@@ -74,6 +81,7 @@ type listeners struct {
 	reading             sync.WaitGroup
 	count               atomic.Int64
 	heard               atomic.Bool // an event has come since drain last looked
+	crowd               []*reader   // readers of one area
 }
 
 func newListeners(ctx context.Context) *listeners {
@@ -111,12 +119,15 @@ func (l *listeners) follow(c *client.Client, options client.EventOptions, handle
 	return nil
 }
 
-// drain wakes the slow and dead readers, and waits for a second in which no reader hears anything.
+// drain wakes the slow and dead readers, and waits for a second in which no reader
+// hears anything. It waits longer for one that trails its crowd: TCP may leave a
+// socket that was full without a word for up to two minutes.
 func (l *listeners) drain(ctx context.Context) {
 	l.wake()
 	l.heard.Store(false)
-	for range 30 {
-		if !pause(ctx, time.Second) || !l.heard.Swap(false) {
+	for seconds := 1; seconds <= 150 && pause(ctx, time.Second); seconds++ {
+		busy := l.heard.Swap(false) && seconds < 30
+		if !busy && !slices.ContainsFunc(l.crowd, func(r *reader) bool { return r.trails(l.crowd[0]) }) {
 			return
 		}
 	}

@@ -139,7 +139,7 @@ func (l *Load) addStandingSubscriptions(ctx context.Context) error {
 	l.findings = append(l.findings, func(m *measurement) {
 		for _, r := range readers {
 			m.addWaits("standing subscriptions: acknowledgement to delivery", l.acknowledged.lags(r, flightClasses[:]...)...)
-			m.addCount("standing subscriptions: resyncs", r.resyncs)
+			m.addCount("standing subscriptions: resyncs", int(r.resyncs.Load()))
 		}
 	})
 	l.config.sayf("made %d subscriptions in %.1f s", len(wanted), time.Since(began).Seconds())
