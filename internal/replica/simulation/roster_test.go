@@ -374,10 +374,10 @@ func TestAMirrorTakesADeadSeatWhileANewcomerHasNone(t *testing.T) {
 	for _, n := range w.all {
 		w.cut[[2]*node{w.byName["d0"], n}], w.cut[[2]*node{w.byName["d1"], n}] = true, true
 	}
-	w.run(6 * time.Second)
 	holder.crash(true)
-	mirror.pausedUntil = w.now + 6*time.Second
-	w.run(6 * time.Second)
+	mirror.says = func(_ *node, env *wire.Envelope) *wire.Envelope { env.Claim = nil; return env }
+	w.run(7 * time.Second)
+	mirror.says = nil
 	require.True(t, w.runUntil(10*time.Second, func() bool { return mirror.status().Voter }), w.describe())
 }
 
