@@ -5,6 +5,8 @@ import (
 	_ "embed"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/airpact/airpact/internal/charter"
 )
 
 //go:embed openapi.yaml
@@ -53,8 +55,8 @@ func (s *Server) routes() map[string]Route {
 		"POST /v1/credentials":        {Serve: s.issueCredential, Class: Write, Access: ProviderOnly},
 		"DELETE /v1/credentials/{id}": {Serve: s.revokeCredential, Class: Urgent, Access: ProviderOnly},
 		"GET /v1/charter":             {Serve: s.getCharter},
-		"POST /v1/charter/amendments": {Serve: changeCharter(s.provider.Amend), Class: Urgent, Access: ProviderOnly},
-		"POST /v1/charter/updates":    {Serve: changeCharter(s.updateCharter), Class: Urgent, Access: ProviderOnly},
+		"POST /v1/charter/amendments": {Serve: changeSeats(s, (*charter.Charter).Amended, s.provider.Amend), Class: Urgent, Access: ProviderOnly},
+		"POST /v1/charter/updates":    {Serve: changeSeats(s, (*charter.Charter).Updated, s.provider.Update), Class: Urgent, Access: ProviderOnly},
 		"GET /v1/backup":              {Serve: s.backup, Class: Unlimited, Lasting: true, Access: ProviderOnly},
 		"POST /v1/restore":            {Serve: s.restore, Class: Unlimited, Lasting: true, Access: ProviderOnly},
 		"GET /v1/evidence":            {Serve: s.getEvidence, Access: ProviderOnly},
