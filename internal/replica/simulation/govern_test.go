@@ -76,8 +76,9 @@ func (w *world) administer() (needed bool) {
 
 // awaitedRetired returns a node that has left the charter, if this one says that it waits for it.
 func (n *node) awaitedRetired() *node {
+	_, awaited, _ := strings.Cut(n.status().Waiting, "an answer from")
 	for _, gone := range n.w.all {
-		if !gone.listedIn(n.w.newest) && strings.Contains(n.status().Waiting, " "+gone.name+",") {
+		if !gone.listedIn(n.w.newest) && strings.Contains(awaited, " "+gone.name+",") {
 			return gone
 		}
 	}
@@ -193,19 +194,20 @@ func (x *nemesis) govern() {
 	}
 	x.changes++
 	parties := len(x.newest.Providers)
-	// Among rivals a seat is void from the change on, so the rest must be a majority. The
-	// charter and the API check one departure, and the manual asks for one at a time.
-	spare := x.trusted || parties > 4 || x.departure == nil || x.departure.seq != 0
+	// Among rivals a seat is void from the change on, so the rest must be a majority. The API
+	// checks that, but cannot see the departures that are still on their way to the log.
+	x.departures = slices.DeleteFunc(x.departures, func(f *fate) bool { return f.seq != 0 })
+	spare := x.trusted || len(x.departures) < max(1, (parties-1)/2)
 	movable := x.trusted || parties > 2 || through.host.Ledger.View().Seats.OfNode(n.name).Member == 0
 	switch kind := x.rand.IntN(5); {
 	case kind == 0 && parties < 6:
 		x.admit(through, fmt.Sprintf("p%d-", x.changes))
 	case kind == 1 && spare:
 		x.remove(through, n.party)
-		x.departure = x.judge.commands[len(x.judge.commands)-1]
+		x.departures = append(x.departures, x.judge.commands[len(x.judge.commands)-1])
 	case kind == 2 && spare && movable:
 		x.retire(through, n)
-		x.departure = x.judge.commands[len(x.judge.commands)-1]
+		x.departures = append(x.departures, x.judge.commands[len(x.judge.commands)-1])
 	case kind == 3:
 		x.add(through, n.party, fmt.Sprintf("%sn%d", n.party, x.changes))
 	case kind == 4 && !x.trusted:
