@@ -56,3 +56,7 @@ A reference remembered its last suffix only while it lived. Deleted and created 
 | **A tombstone for each id, until its suffix is ten minutes old** | Exact, and bounded by the write rate. The log must then judge a suffix's age too, which only the answering node did |
 
 It is a new verdict, so it needs edition 2. Until a pool adopts that, a node screens its own proposals against the removals that it has seen. That cannot cover removals inside the snapshot that the node started from, and refusing every suffix for ten minutes after each start would have broken working clients.
+
+## Whose clock ends a token
+
+The node's own did. Fault runs that move one provider's clocks by a day got 401 for good tokens (seeds 127555 and 664326), and a slow node took yesterday's. Pool time alone would take expired tokens too, since it stands still while the pool is stopped. So the later of the two decides. A node that is ahead cannot tell whether it or the pool is wrong, and answers 503, which a client repeats elsewhere.

@@ -268,7 +268,7 @@ func (b *body) Close() error {
 }
 
 func (n *notifier) token(key tokenKey) (string, error) {
-	now := n.Now()
+	now := n.now()
 	if m, ok := n.tokens.Get(key); ok && now.Before(m.renewAt) {
 		return m.token, nil
 	}

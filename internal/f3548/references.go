@@ -114,7 +114,7 @@ func (s *Server) put(k kind) handler {
 		} else if err := c.decode(ctx, &in); err != nil {
 			return err
 		}
-		put, err := in.read(k, c.caller, s.Now())
+		put, err := in.read(k, c.caller, s.now())
 		if err != nil {
 			return err
 		}

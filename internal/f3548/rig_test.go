@@ -14,6 +14,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -91,6 +92,8 @@ type testNode struct {
 	api      *api.Server
 	onStream func(string, net.Conn)
 	cut      bool
+	// ahead is how fast its clock is.
+	ahead atomic.Int64
 }
 
 func newRig(t *testing.T, edits ...func(*charter.Charter)) *rig {
@@ -117,7 +120,7 @@ func newRig(t *testing.T, edits ...func(*charter.Charter)) *rig {
 		n.api, r.nodes[id] = api.New(api.Config{Index: x, IndexLog: n, BookLog: n, Logger: logger}), n
 		s := New(Config{
 			Node: id, Provider: id, Version: "v1", Registry: n.machine, Log: n, Network: n, Notifies: func() bool { return true },
-			Signer: issuerKeys()[id].Signer, Now: time.Now, Logger: logger,
+			Signer: issuerKeys()[id].Signer, Now: func() time.Time { return time.Now().Add(time.Duration(n.ahead.Load())) }, Logger: logger,
 		}, n.api)
 		n.machine.Listen(s.notifier.hear)
 		var running sync.WaitGroup
@@ -205,7 +208,8 @@ type client struct {
 }
 
 func (r *rig) client(provider, subject, scopes string) client {
-	bearer, err := issuerKeys()[provider].Mint(subject, "pool.example", scopes, time.Now().Add(time.Minute))
+	now := time.UnixMicro(max(time.Now().UnixMicro(), r.nodes[provider].machine.Index().Now()))
+	bearer, err := issuerKeys()[provider].Mint(subject, "pool.example", scopes, now.Add(time.Minute))
 	require.NoError(r, err)
 	return client{r, provider, bearer}
 }

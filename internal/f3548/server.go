@@ -25,6 +25,9 @@ import (
 	"github.com/airpact/airpact/internal/replica"
 )
 
+// clockDoubt is how far a node's clock may be ahead of pool time, and still declare a token expired.
+const clockDoubt = 10 * time.Second
+
 // Config is what a Server is made from.
 type Config struct {
 	// Node and Provider are the node's own name and provider, and Version is the program's.
@@ -164,6 +167,18 @@ func (s *Server) serve(ctx context.Context, c *call, r *route) (err error) {
 	return r.serve(ctx, c)
 }
 
+func (s *Server) poolTime() time.Time { return time.UnixMicro(s.Registry.Index().Now()) }
+
+// now is the later of the node's clock, which may be slow, and pool time, which lags
+// after a stop. Either alone could let an expired token pass.
+func (s *Server) now() time.Time {
+	own, pool := s.Now(), s.poolTime()
+	if pool.After(own) {
+		return pool
+	}
+	return own
+}
+
 func (s *Server) authenticate(bearer string) (*token.Caller, error) {
 	if bearer == "" {
 		return nil, refuse(http.StatusUnauthorized, `send an access token, as "Authorization: Bearer TOKEN"`)
@@ -173,8 +188,13 @@ func (s *Server) authenticate(bearer string) (*token.Caller, error) {
 		verifier = token.NewVerifier(pact, s.Provider)
 		s.verifier.Store(verifier)
 	}
-	caller, err := verifier.Verify(bearer, s.Now())
+	caller, err := verifier.Verify(bearer, s.now())
 	if err != nil {
+		if pool := s.poolTime(); s.Now().Sub(pool) > clockDoubt {
+			if _, err := verifier.Verify(bearer, pool); err == nil {
+				return nil, refuse(http.StatusServiceUnavailable, "this node's clock is ahead of the pool's, so it cannot tell whether the access token has expired")
+			}
+		}
 		return nil, refuse(http.StatusUnauthorized, "the access token is no good: %v", err)
 	}
 	if name := caller.Subject; name == "" || len(name) > registry.MaxNameBytes || strings.HasPrefix(name, registry.NativeManager) {

@@ -42,6 +42,22 @@ func TestOnlyGoodTokensAreTaken(t *testing.T) {
 	require.ErrorIs(t, err, jwt.ErrTokenExpired, "a remembered token still expires")
 }
 
+func TestOneWrongClockMisjudgesNoToken(t *testing.T) {
+	const day = 24 * time.Hour
+	r := newRig(t)
+	expired, err := issuerKeys()["alpha"].Mint("one", "pool.example", allScopes, time.Now().Add(time.Minute-day))
+	require.NoError(t, err)
+	good, stale := r.client("alpha", "one", allScopes), client{r, "alpha", expired}
+
+	r.nodes["alpha"].ahead.Store(int64(-day))
+	stale.refused(401, r.intent(spot{}))
+	good.create(with(r.intent(spot{}), "requested_ovn_suffix", uuid.Must(uuid.NewV7()).String()))
+
+	r.nodes["alpha"].ahead.Store(int64(day))
+	stale.refused(401, r.intent(spot{}))
+	good.refused(503, r.intent(spot{}))
+}
+
 func TestEachCallNeedsItsScope(t *testing.T) {
 	r, id := newRig(t), uuid.NewString()
 	scopes := map[string]string{

@@ -39,7 +39,7 @@ func (s *Server) querySubscriptions(ctx context.Context, c *call) error {
 	if err != nil {
 		return err
 	}
-	found := s.Registry.Subscriptions(c.caller.Provider, c.caller.Subject, area, s.Now().UnixMicro())
+	found := s.Registry.Subscriptions(c.caller.Provider, c.caller.Subject, area, s.now().UnixMicro())
 	if len(found) > registry.MaxResults {
 		return errTooMany
 	}
@@ -72,7 +72,7 @@ func (s *Server) putSubscription(ctx context.Context, c *call) error {
 	} else if err := c.Wide(ctx, area.AreaKm2(0)); err != nil { // for the answer's search
 		return err
 	}
-	put := &wire.PutSubscription{Area: area.AppendBinary(nil), Now: s.Now().UnixMicro(), Url: in.URL, Intents: in.Intents, Constraints: in.Constraints}
+	put := &wire.PutSubscription{Area: area.AppendBinary(nil), Now: s.now().UnixMicro(), Url: in.URL, Intents: in.Intents, Constraints: in.Constraints}
 	command := &wire.Command{Version: c.version(), Action: &wire.Command_PutSubscription{PutSubscription: put}}
 	result, err := s.decide(ctx, c, id, command, replica.Ordinary)
 	if err != nil {

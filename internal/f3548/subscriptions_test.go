@@ -62,6 +62,7 @@ func TestSubscriptionTimes(t *testing.T) {
 	require.True(t, start.Before(r.start))
 	require.Equal(t, start.Add(24*time.Hour), sub.Get("time_end.value").Time())
 	r.setClock(start.Add(25 * time.Hour))
+	one, _ = twoRivals(r) // Its token has expired.
 	one.call(404, http.MethodGet, sub.path, nil)
 }
 
@@ -93,6 +94,7 @@ func TestAttachedSubscriptions(t *testing.T) {
 	require.True(t, one.call(200, http.MethodGet, subscriptions+shared, nil).Get("*.implicit_subscription").Bool())
 
 	r.setClock(r.start.Add(41 * time.Minute))
+	one, _ = twoRivals(r) // Its token has expired.
 	one.call(404, http.MethodGet, later.path, nil)
 	one.call(404, http.MethodGet, subscriptions+shared, nil)
 }
