@@ -160,8 +160,15 @@ func byURL(notices []tally.Notice) (groups [][]tally.Notice) {
 }
 
 func appendNotice(dst []byte, n tally.Notice) []byte {
-	dst = api.AppendID(append(dst, `{"subscription_id":`...), n.ID)
-	return append(strconv.AppendUint(append(dst, `,"notification_index":`...), uint64(n.Count), 10), '}')
+	return appendNoticeTail(appendNoticeHead(dst, n), n)
+}
+
+func appendNoticeHead(dst []byte, n tally.Notice) []byte {
+	return append(api.AppendID(append(dst, `{"subscription_id":`...), n.ID), `,"notification_index":`...)
+}
+
+func appendNoticeTail(dst []byte, n tally.Notice) []byte {
+	return append(strconv.AppendUint(dst, uint64(n.Count), 10), '}')
 }
 
 func appendSubscriber(dst []byte, group []tally.Notice) []byte {

@@ -1,7 +1,6 @@
 package f3548
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"io"
@@ -152,12 +151,12 @@ func (n *notifier) enqueue(ctx context.Context, l letter) bool {
 
 // drain sends one URL's letters in order, until it has had none for a while.
 func (n *notifier) drain(ctx context.Context, to string, outbox chan letter) {
-	for {
+	for known := new(roster); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case l := <-outbox:
-			n.count(n.deliver(ctx, to, l))
+			n.count(n.deliver(ctx, to, l, known))
 			n.queuedNotices.Add(-int64(len(l.notices)))
 		case <-time.After(time.Second):
 			if n.retire(to, outbox) {
@@ -177,7 +176,7 @@ func (n *notifier) retire(to string, outbox chan letter) bool {
 }
 
 // deliver returns the outcome.
-func (n *notifier) deliver(ctx context.Context, to string, l letter) string {
+func (n *notifier) deliver(ctx context.Context, to string, l letter, known *roster) string {
 	if time.Since(l.written) > staleAfter {
 		return "stale"
 	}
@@ -190,7 +189,7 @@ func (n *notifier) deliver(ctx context.Context, to string, l letter) string {
 		if l.news.New != nil {
 			body = n.view(nil).appendDetails(append(body, `,"`+k.name+`":`...), r)
 		}
-		return append(appendList(append(body, `,"subscriptions":`...), l.notices, appendNotice), '}')
+		return append(known.appendNotices(append(body, `,"subscriptions":`...), l.notices), '}')
 	}
 	to, _ = url.JoinPath(to, "uss/v1", k.name+"s") // sort has parsed it.
 	for range maxPosts {
@@ -231,40 +230,6 @@ func (n *notifier) post(ctx context.Context, to, manager, scope string, render f
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, 4<<10) // So that the connection can be used again.
 	return response.StatusCode, nil
-}
-
-// body is a notification's text. A crowd's is long, so its buffer is used again
-// once the transport has closed it, which may be after the answer.
-type body struct {
-	mu     sync.Mutex
-	text   bytes.Reader
-	buffer *[]byte // nil once closed
-}
-
-var bodyBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
-func newBody(render func([]byte) []byte) *body {
-	b := &body{buffer: bodyBuffers.Get().(*[]byte)}
-	*b.buffer = render((*b.buffer)[:0])
-	b.text.Reset(*b.buffer)
-	return b
-}
-
-func (b *body) Read(p []byte) (int, error) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.text.Read(p)
-}
-
-func (b *body) Close() error {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.buffer != nil {
-		b.text.Reset(nil)
-		bodyBuffers.Put(b.buffer)
-		b.buffer = nil
-	}
-	return nil
 }
 
 func (n *notifier) token(key tokenKey) (string, error) {

@@ -124,7 +124,7 @@ func (d *decoder) text() string {
 func (d *decoder) who() *Subscriber {
 	who := new(Subscriber)
 	d.read(who.ID[:])
-	who.Provider, who.URL = d.text(), d.text()
+	who.Provider, who.URL = d.text(), shared(d.text())
 	return who
 }
 

@@ -15,6 +15,7 @@ import (
 	"hash"
 	"sync"
 	"sync/atomic"
+	"unique"
 
 	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/index"
@@ -132,8 +133,12 @@ func startAt(first uint64, from list) *Tally {
 
 // Watch starts a subscription at a count of zero, or changes one and keeps its count.
 func (t *Tally) Watch(who Subscriber, scope Scope) {
+	who.URL = shared(who.URL)
 	t.append(event{kind: watched, scope: scope, who: &who})
 }
+
+// shared lets a crowd's URLs be compared without being read.
+func shared(url string) string { return unique.Make(url).Value() }
 
 // Unwatch ends a subscription, and returns an audience of it alone, with its last count.
 func (t *Tally) Unwatch(id index.ID) *Audience {
