@@ -45,4 +45,8 @@ Only the last three were built. The others were dropped on the argument given.
 
 **A late request's close is usually just behind it**, since both waited in one queue. The node used to win that race. Each node now remembers which requests would undo a recent verdict, and holds just those: for 1 s after a withdrawal, and for 250 ms after a refusal of the very same request. A plain client that means it sees only the wait.
 
-What remains is a plain request that is held before the node's machine, and whose close comes later than that or never.
+What remains is a plain request that is held before the node's machine, and whose close comes later than that or never. Writes through the F3548 API, and subscriptions, have none of these three guards.
+
+## Do the tests notice?
+
+Fault runs now deliver some abandoned requests late, and send a quarter of the street's with no basis. With the guards off, a run of 5 s (seed 302) broke the rule *fenced* 51 times.

@@ -15,7 +15,7 @@ After 2 s with no majority, flights and queries got 503 within 8 ms. No benchmar
 
 ## What the checker did not judge
 
-**Restrictions, hazards and closures.** Following them in the history would have turned off the judging of windows, so a fault run now raises and lifts them outside it (e566f82). A build in which none of the three blocked failed a 5 s run on each.
+**Restrictions, hazards and closures.** Following them in the history would have turned off the judging of windows, so a fault run now raises and lifts them outside it (e566f82). A build in which none of the three blocked failed a 5 s run on each. Standard intents are followed in the same way (0241387). A build whose standard reads took no barrier failed 27 times in 20 s, and seeds 305 and 306 found that a node with a wrong clock answered good tokens with 401 (a3dd55a).
 
 **Details.** The rule had just been loosened for plan A, then B, then an unanswered A. That was right: the third is a new version, B's replacement of A lets A's details be swept, and nothing acknowledged the new ones. But it also excused two real losses: from the acknowledged version itself, and after a repeat that could not land. It still raised a false alarm when only a read had shown B. Each is now a planted fault (0093133).
 
