@@ -186,7 +186,8 @@ func (n *testNode) Available() error {
 
 func (n *testNode) Barrier(context.Context) error { return n.Available() }
 func (n *testNode) Status() replica.Status        { return replica.Status{Ready: true} }
-func (n *testNode) Send(string, []byte)           {}
+func (n *testNode) Post(string, []byte)           {}
+func (n *testNode) Push(string)                   {}
 
 func (n *testNode) Listen(_ func(string, []byte), _ func(string), onStream func(string, net.Conn)) {
 	n.onStream = onStream

@@ -46,6 +46,9 @@ func (c *Conn) CloseWrite() error { return c.tcp.CloseWrite() }
 
 func (c *Conn) Read(p []byte) (int, error) { return c.socket.Read(p) }
 
+// Offer returns how many bytes the kernel took without waiting. It reports no error; a Write would.
+func (c *Conn) Offer(p []byte) int { return c.socket.offer(p) }
+
 func (c *Conn) Write(p []byte) (int, error) {
 	holding := c.awaited.Load() > 0 && c.awaited.Add(-int64(len(p))) > 0
 	if c.held == nil {

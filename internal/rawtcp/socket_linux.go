@@ -12,8 +12,8 @@ import (
 // block, so the scheduler need not be told of them; telling it wakes the
 // runtime's monitor thread for most messages.
 type socket struct {
-	raw         syscall.RawConn
-	read, write transfer
+	raw                  syscall.RawConn
+	read, write, offered transfer
 }
 
 // transfer is a system call in progress. Its callback is made once, so that a
@@ -25,18 +25,19 @@ type transfer struct {
 	try   func(fd uintptr) (done bool)
 }
 
-func (t *transfer) use(call uintptr) {
+func (t *transfer) use(call uintptr, wait bool) {
 	t.try = func(fd uintptr) bool {
 		n, _, errno := syscall.RawSyscall(call, fd, uintptr(unsafe.Pointer(&t.bytes[0])), uintptr(len(t.bytes)))
 		t.moved, t.errno = int(n), errno
-		return errno != syscall.EAGAIN
+		return errno != syscall.EAGAIN || !wait
 	}
 }
 
 func (s *socket) open(c *net.TCPConn) {
 	s.raw, _ = c.SyscallConn() // it fails only for a nil connection
-	s.read.use(syscall.SYS_READ)
-	s.write.use(syscall.SYS_WRITE)
+	s.read.use(syscall.SYS_READ, true)
+	s.write.use(syscall.SYS_WRITE, true)
+	s.offered.use(syscall.SYS_WRITE, false)
 }
 
 func (s *socket) Read(p []byte) (int, error) {
@@ -66,4 +67,11 @@ func (s *socket) Write(p []byte) (n int, err error) {
 		}
 	}
 	return n, nil
+}
+
+func (s *socket) offer(p []byte) int {
+	if s.offered.bytes = p; len(p) == 0 || s.raw.Write(s.offered.try) != nil || s.offered.errno != 0 {
+		return 0
+	}
+	return s.offered.moved
 }

@@ -60,8 +60,10 @@ type Pending interface {
 
 // Network carries one log's traffic between authenticated nodes.
 type Network interface {
-	// Send never blocks and takes ownership of message. It may drop it.
-	Send(to string, message []byte)
+	// Post queues a message, takes ownership of it and never blocks. It may drop it.
+	Post(to string, message []byte)
+	// Push sends what was posted to a peer. It never blocks either, but takes longer.
+	Push(to string)
 	// Listen sets the handlers. onMessage owns message.
 	Listen(onMessage func(from string, message []byte), onDown func(peer string), onStream func(from string, conn net.Conn))
 	// Dial opens a connection of its own, which arrives at the peer's onStream.

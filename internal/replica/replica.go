@@ -112,20 +112,25 @@ func (r *Replica) Barrier(ctx context.Context) error {
 	}
 }
 
-func (u *run) joinBarrier() *barrier {
+func (u *run) joinBarrier() (b *barrier) {
 	u.mu.Lock()
-	defer u.mu.Unlock()
-	t := now()
-	if u.stopped || !u.core.At(t).Available() {
-		return nil
+	if n := len(u.barriers); n > 0 && u.barriers[n-1].round == u.core.WantFresh() {
+		b = u.barriers[n-1]
 	}
-	round := u.core.WantFresh()
-	if n := len(u.barriers); n > 0 && u.barriers[n-1].round == round {
-		return u.barriers[n-1]
+	u.mu.Unlock()
+	if b != nil {
+		return b // it has been asked for already, so the core has nothing to do
 	}
-	b := &barrier{round: round, done: make(chan struct{})}
-	u.barriers = append(u.barriers, b)
-	u.dispatch(u.core.Flush(), t)
+	u.with(func(c *core.Core) {
+		if !c.Available() {
+			return
+		}
+		round := c.WantFresh()
+		if n := len(u.barriers); n == 0 || u.barriers[n-1].round != round {
+			u.barriers = append(u.barriers, &barrier{round: round, done: make(chan struct{})})
+		}
+		b = u.barriers[len(u.barriers)-1]
+	})
 	return b
 }
 

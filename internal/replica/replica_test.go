@@ -98,7 +98,9 @@ func (m *member) Listen(onMessage func(string, []byte), _ func(string), onStream
 	m.message, m.onStream = onMessage, onStream
 }
 
-func (m *member) Send(to string, message []byte) {
+func (m *member) Push(string) {}
+
+func (m *member) Post(to string, message []byte) {
 	m.g.mu.RLock()
 	defer m.g.mu.RUnlock()
 	if peer := m.g.members[to]; peer.message != nil {

@@ -30,7 +30,7 @@ type run struct {
 	writes   *queue[core.Write]
 	applies  *queue[task]
 	reads    *queue[core.Read]
-	prepares chan *ledger.Entry
+	prepares chan []*ledger.Entry
 
 	mu         sync.Mutex
 	core       *core.Core
@@ -62,7 +62,7 @@ const prepareAhead = 64
 func startRun(r *Replica, h *host.Host, c *core.Core) *run {
 	u := &run{
 		r: r, host: h, core: c, writes: newQueue[core.Write](), applies: newQueue[task](), reads: newQueue[core.Read](),
-		prepares: make(chan *ledger.Entry, 16*prepareAhead),
+		prepares: make(chan []*ledger.Entry, 16*prepareAhead),
 	}
 	u.ctx, u.cancel = context.WithCancelCause(context.Background())
 	u.mu.Lock()
@@ -82,22 +82,30 @@ func startRun(r *Replica, h *host.Host, c *core.Core) *run {
 // with reports an event to the core and hands on the work that results. It
 // returns false if the run has stopped.
 func (u *run) with(event func(*core.Core)) bool {
+	var sentTo [8]string
 	u.mu.Lock()
-	defer u.mu.Unlock()
 	if u.stopped {
+		u.mu.Unlock()
 		return false
 	}
 	t := now()
 	event(u.core.At(t))
-	u.dispatch(u.core.Flush(), t)
+	peers := u.dispatch(u.core.Flush(), t, sentTo[:0])
+	u.mu.Unlock()
+	// Messages are put in order under the lock, and leave outside it.
+	for _, peer := range peers {
+		u.r.cfg.Network.Push(peer)
+	}
 	return true
 }
 
-func (u *run) dispatch(out *core.Output, t time.Duration) {
+// dispatch returns peers, with those added for whom it posted a message.
+func (u *run) dispatch(out *core.Output, t time.Duration, peers []string) []string {
 	defer out.Clear()
 	u.dispatchWrites(out.Writes, t)
 	for _, s := range out.Sends {
-		u.r.cfg.Network.Send(s.To, ledger.Encode(s.Envelope))
+		u.r.cfg.Network.Post(s.To, ledger.Encode(s.Envelope))
+		peers = append(peers, s.To)
 	}
 	for _, res := range out.Results {
 		if p, ok := res.Ticket.(*pending); ok {
@@ -113,8 +121,8 @@ func (u *run) dispatch(out *core.Output, t time.Duration) {
 	if out.Certified != nil || out.Fetch != nil {
 		u.applies.push(task{certified: out.Certified, fetch: out.Fetch})
 	}
-	for _, e := range out.Prepare {
-		u.prepareSoon(e)
+	if !u.r.cfg.Trusted { // with no signature to check, there is little to prepare
+		u.prepareSoon(slices.Clone(out.Prepare))
 	}
 	u.reads.push(out.Reads...)
 	for _, a := range out.Alarms {
@@ -128,6 +136,7 @@ func (u *run) dispatch(out *core.Output, t time.Duration) {
 		u.wakeAt = out.WakeAt
 		u.timer.Reset(out.WakeAt - t)
 	}
+	return peers
 }
 
 // gatherWrites is how long writes that need no sync, which no one waits for, are left to gather.
@@ -186,10 +195,21 @@ func (u *run) read(reads []core.Read) error {
 	return nil
 }
 
-func (u *run) prepareSoon(e *ledger.Entry) {
-	select {
-	case u.prepares <- e:
-	default: // it is prepared in its turn
+// shareBytes is how much of the log is worth waking a thread to prepare.
+const shareBytes = 8 << 10
+
+// prepareSoon shares entries out among the preparers, and keeps the slice.
+func (u *run) prepareSoon(entries []*ledger.Entry) {
+	for len(entries) > 0 {
+		n, bytes := 1, entries[0].SizeBytes()
+		for ; n < len(entries) && bytes+entries[n].SizeBytes() <= shareBytes; n++ {
+			bytes += entries[n].SizeBytes()
+		}
+		select {
+		case u.prepares <- entries[:n]:
+		default: // they are prepared in their turn
+		}
+		entries = entries[n:]
 	}
 }
 
@@ -198,8 +218,10 @@ func (u *run) prepare() {
 		select {
 		case <-u.ctx.Done():
 			return
-		case e := <-u.prepares:
-			u.host.Ledger.Prepare(e)
+		case entries := <-u.prepares:
+			for _, e := range entries {
+				u.host.Ledger.Prepare(e)
+			}
 		}
 	}
 }
@@ -221,13 +243,16 @@ func (u *run) apply(tasks []task) error {
 		if u.ctx.Err() != nil {
 			return nil
 		}
-		for ; ahead < min(len(tasks), i+prepareAhead) && aheadBytes < core.PrepareAheadBytes/4; ahead++ {
+		var later []*ledger.Entry
+		for refill := ahead <= i+prepareAhead/2; refill && ahead < min(len(tasks), i+prepareAhead) && aheadBytes < core.PrepareAheadBytes/4; ahead++ {
 			if e := tasks[ahead].entry; e != nil {
-				if aheadBytes += e.SizeBytes(); ahead > i && !e.Prepared() {
-					u.prepareSoon(e)
+				// The first share is prepared here, in its turn.
+				if aheadBytes += e.SizeBytes(); ahead > i && aheadBytes > shareBytes && !e.Prepared() {
+					later = append(later, e)
 				}
 			}
 		}
+		u.prepareSoon(later)
 		if t.entry == nil {
 			report()
 			if err := u.keep(t); err != nil {

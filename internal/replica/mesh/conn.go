@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"bufio"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -63,6 +64,11 @@ func (m *Mesh) tlsConfig(trusts func(ed25519.PublicKey) bool) *tls.Config {
 // conn is an authenticated connection that lives no longer than its link.
 type conn struct {
 	*tls.Conn
+	// These belong to a connection on which this node sends messages.
+	socket  *socket
+	buffer  *bufio.Writer // it keeps its first error
+	writing bool          // someone is using buffer; guarded by the link's mu
+
 	unbind  func() bool
 	onClose func() // may be nil; must bear being called twice
 }
@@ -93,10 +99,13 @@ func (l *link) dial(ctx context.Context) (*conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	secure := tls.Client(rawtcp.New(plain), l.mesh.tlsConfig(func(key ed25519.PublicKey) bool { return key.Equal(l.peer.Key) }))
+	beneath := &socket{Conn: rawtcp.New(plain).(*rawtcp.Conn)}
+	secure := tls.Client(beneath, l.mesh.tlsConfig(func(key ed25519.PublicKey) bool { return key.Equal(l.peer.Key) }))
 	if err = secure.HandshakeContext(ctx); err != nil {
 		_ = plain.Close()
 		return nil, err
 	}
-	return l.bind(secure), nil
+	c := l.bind(secure)
+	c.socket = beneath
+	return c, nil
 }

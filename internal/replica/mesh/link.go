@@ -1,9 +1,10 @@
 package mesh
 
 import (
-	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,7 @@ type link struct {
 
 	mu          sync.Mutex
 	queue       []frame
+	spare       []frame     // empty, for the next queue
 	queuedBytes int         // the bodies in queue
 	enqueued    uint64      // frames ever put in queue
 	out         *conn       // nil while there is no connection
@@ -56,7 +58,8 @@ func signal(c chan struct{}) {
 	}
 }
 
-func (l *link) send(f frame) {
+// post queues a frame for push.
+func (l *link) post(f frame) {
 	l.mu.Lock()
 	if len(l.queue) >= maxQueueMessages || l.queuedBytes+len(f.body) > maxQueueBytes {
 		l.mu.Unlock()
@@ -66,17 +69,62 @@ func (l *link) send(f frame) {
 	l.queue = append(l.queue, f)
 	l.queuedBytes += len(f.body)
 	l.enqueued++
-	first, connected := len(l.queue) == 1, l.out != nil
-	if connected {
+	if l.out != nil {
 		l.awaitBeat()
+	} else {
+		signal(l.wanted)
 	}
 	l.mu.Unlock()
-	switch {
-	case !connected:
-		signal(l.wanted)
-	case first:
+}
+
+// push sends the queue, and never waits. A short one is written here, which
+// saves waking a thread for each message; the rest is left to the link's writer.
+func (l *link) push() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	c := l.out
+	if c == nil || c.writing || len(l.queue) == 0 {
+		return // the next writer, or the present one, finds the queue
+	}
+	if l.queuedBytes+headerBytes*len(l.queue) > turnBytes || len(c.socket.kept()) > 0 {
+		signal(l.wake)
+		return
+	}
+	l.writeQueue(c, func() error { return nil })
+	if len(l.queue) > 0 || len(c.socket.kept()) > 0 {
 		signal(l.wake)
 	}
+}
+
+// writeQueue needs l.mu, and lets go of it meanwhile. It calls drain after each turn's worth of bytes.
+func (l *link) writeQueue(c *conn, drain func() error) {
+	batch := l.queue
+	l.queue, l.spare, l.queuedBytes, c.writing = l.spare, nil, 0, true
+	l.mu.Unlock()
+	if c.writeFrames(batch, drain) != nil {
+		l.mesh.drops[dropBroken].Add(uint64(len(batch)))
+		c.abort()
+	}
+	clear(batch)
+	l.mu.Lock()
+	l.spare, c.writing = batch[:0], false
+}
+
+func (c *conn) writeFrames(frames []frame, drain func() error) error {
+	for _, f := range frames {
+		header := append(c.buffer.AvailableBuffer(), byte(f.channel))
+		_, _ = c.buffer.Write(binary.BigEndian.AppendUint32(header, uint32(len(f.body))))
+		for part := range slices.Chunk(f.body, turnBytes) {
+			_, _ = c.buffer.Write(part)
+			if err := drain(); err != nil {
+				return err
+			}
+		}
+		if err := drain(); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(c.buffer.Flush(), drain())
 }
 
 // awaitBeat needs l.mu.
@@ -102,12 +150,8 @@ func (l *link) onSilence() {
 	}
 }
 
-// write sends the queue over c until c breaks or done is closed. Whatever is
-// queued during one write leaves together in the next.
+// write sends what push leaves to it, until done is closed or c is replaced.
 func (l *link) write(c *conn, done <-chan struct{}) {
-	w := bufio.NewWriterSize(c, bufferBytes)
-	_ = w.WriteByte(purposeMessages) // a bufio.Writer keeps its first error for Flush
-	var batch []frame
 	for {
 		l.mu.Lock()
 		if l.out != c {
@@ -115,19 +159,12 @@ func (l *link) write(c *conn, done <-chan struct{}) {
 			signal(l.wake) // it was meant for the next writer
 			return
 		}
-		batch, l.queue, l.queuedBytes = l.queue, batch[:0], 0
+		if !c.writing { // or else that sender signals if it leaves anything
+			if l.writeQueue(c, c.socket.drain); len(l.queue) > 0 {
+				signal(l.wake)
+			}
+		}
 		l.mu.Unlock()
-		for _, f := range batch {
-			header := append(w.AvailableBuffer(), byte(f.channel))
-			_, _ = w.Write(binary.BigEndian.AppendUint32(header, uint32(len(f.body))))
-			_, _ = w.Write(f.body)
-		}
-		if w.Flush() != nil {
-			l.mesh.drops[dropBroken].Add(uint64(len(batch)))
-			c.abort()
-			return
-		}
-		clear(batch)
 		select {
 		case <-l.wake:
 		case <-done:

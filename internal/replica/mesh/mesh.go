@@ -30,6 +30,8 @@ const (
 	maxStreamsPerPeer = 64
 	maxHandshakes     = 1024
 	bufferBytes       = 16 << 10 // one TLS record
+	// turnBytes is the most that a sender writes itself, and that is written before waiting for the kernel.
+	turnBytes = 64 << 10
 
 	beatInterval     = 100 * time.Millisecond
 	redialInterval   = 100 * time.Millisecond

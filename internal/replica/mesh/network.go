@@ -41,9 +41,23 @@ func (n *Network) Listen(onMessage func(from string, message []byte), onDown fun
 	n.handlers.Store(&handlers{onMessage, onDown, onStream})
 }
 
-// Send queues a message and never blocks. The caller must not change message
-// afterwards, but may send the same slice to several peers.
+// Send is Post and Push.
 func (n *Network) Send(to string, message []byte) {
+	n.Post(to, message)
+	n.Push(to)
+}
+
+// Push sends what was posted to a peer, on any channel. It never blocks, but it
+// makes a system call, so it is best called with no lock held.
+func (n *Network) Push(to string) {
+	if l := (*n.mesh.links.Load())[to]; l != nil {
+		l.push()
+	}
+}
+
+// Post queues a message for Push, and never blocks. The caller must not change
+// message afterwards, but may post the same slice to several peers.
+func (n *Network) Post(to string, message []byte) {
 	switch l := (*n.mesh.links.Load())[to]; {
 	case l == nil:
 		n.mesh.drops[dropUnknownPeer].Add(1)
@@ -52,7 +66,7 @@ func (n *Network) Send(to string, message []byte) {
 	case len(message) > MaxMessageBytes:
 		n.mesh.drops[dropTooLarge].Add(1)
 	default:
-		l.send(frame{n.channel, message})
+		l.post(frame{n.channel, message})
 	}
 }
 

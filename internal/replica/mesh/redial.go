@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"bufio"
 	"context"
 	"time"
 )
@@ -128,6 +129,9 @@ func (l *link) dropThrough(n uint64) {
 // use makes c the link's connection. The peer closes the one that it replaces;
 // closing that here first would look to the peer like a crash.
 func (l *link) use(c *conn) {
+	c.socket.makeEager()
+	c.buffer = bufio.NewWriterSize(c, bufferBytes)
+	_ = c.buffer.WriteByte(purposeMessages)
 	l.mu.Lock()
 	old := l.out
 	l.out = c
