@@ -57,7 +57,10 @@ func (c *Core) beatCheckpoint() {
 	if c.Notary.Trusted || c.leading() || !c.led() || c.behind() || !c.caughtUp() {
 		k.seenAt, k.uncertified = c.now, 0
 	} else if c.now-k.seenAt > uncertifiedFor-checkpointEvery {
-		c.distrustLeader() // without checkpoints, nothing holds it to one history
+		// Without checkpoints, nothing holds it to one history. It can make seats see
+		// that at different times, so each waits until all the others' limits have passed.
+		c.distrustLeader()
+		c.election.distrustUntil = max(c.election.distrustUntil, c.now+uncertifiedFor)
 	}
 	idle := c.Notary.Trusted && c.log.last().Index == k.proposedIndex
 	if !c.leading() || idle || !c.every(&k.proposedAt, checkpointEvery) {
