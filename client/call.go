@@ -22,6 +22,7 @@ const (
 	maxPooledBytes = 1 << 20
 	firstPause     = 25 * time.Millisecond
 	longestPause   = time.Second
+	longestBackOff = 4 * time.Second
 )
 
 var (
@@ -93,7 +94,7 @@ func (c *Client) remove(ctx context.Context, path string) error {
 
 // retry runs try at one node after another, until one gives a verdict or time is up.
 func (c *Client) retry(ctx context.Context, request Request, try func(*node) (int, error)) (unanswered bool, err error) {
-	began, pause := time.Now(), firstPause
+	began, pause, backOff := time.Now(), firstPause, time.Duration(0)
 	for number, now := 1, began; ; number, now = number+1, time.Now() {
 		at := c.pick(now)
 		var status int
@@ -116,7 +117,14 @@ func (c *Client) retry(ctx context.Context, request Request, try func(*node) (in
 		if c.config.NoRetry || time.Since(began) >= c.config.RetryFor {
 			break
 		}
-		if number%len(c.nodes) == 0 { // Every node has had its turn.
+		if status == http.StatusTooManyRequests && c.allShunned() {
+			// Trying each node in turn, again and again, would keep them all overloaded.
+			backOff = min(max(2*backOff, firstPause, retryAfter(err)), longestBackOff)
+			if !sleep(ctx, backOff) {
+				err = errors.Join(err, ctx.Err())
+				break
+			}
+		} else if number%len(c.nodes) == 0 { // Every node has had its turn.
 			if hopeless(err) {
 				break
 			}

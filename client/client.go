@@ -22,6 +22,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -171,4 +172,10 @@ func (c *Client) pick(now time.Time) *node {
 		}
 	}
 	return best
+}
+
+// allShunned reports whether every node has failed lately, for this call or another.
+func (c *Client) allShunned() bool {
+	now := time.Now().UnixNano()
+	return !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.shunnedUntil.Load() <= now })
 }

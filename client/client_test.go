@@ -6,8 +6,10 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -150,4 +152,28 @@ func TestCallsWaitForAConnectionAndStreamsDoNot(t *testing.T) {
 	events.Close()
 	close(release)
 	require.NoError(t, <-first)
+}
+
+type overloaded struct{ attempts *atomic.Int32 }
+
+func (o overloaded) RoundTrip(*http.Request) (*http.Response, error) {
+	o.attempts.Add(1)
+	return &http.Response{StatusCode: http.StatusTooManyRequests, Header: http.Header{"Retry-After": {"1"}}, Body: http.NoBody}, nil
+}
+
+func TestRepeatsDoNotMultiplyAnOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const calls = 1000
+		var attempts atomic.Int32
+		urls := []string{"https://a.invalid", "https://b.invalid", "https://c.invalid"}
+		c, err := client.New(client.Config{URLs: urls, RetryFor: 10 * time.Second, Transport: overloaded{&attempts}})
+		require.NoError(t, err)
+		var all sync.WaitGroup
+		for range calls {
+			all.Go(func() { _, _ = c.Cancel(t.Context(), "a") })
+			time.Sleep(10 * time.Millisecond)
+		}
+		all.Wait()
+		require.InDelta(t, 5, float64(attempts.Load())/calls, 1)
+	})
 }
