@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"net/http"
 	"time"
 
 	"github.com/airpact/airpact/internal/rawtcp"
@@ -13,8 +14,9 @@ import (
 // conn is an accepted connection.
 type conn struct {
 	net.Conn
-	socket *rawtcp.Conn    // beneath any TLS
-	ctx    context.Context //nolint:containedctx // its requests share it
+	socket *rawtcp.Conn // beneath any TLS
+	last   incoming
+	writer writer
 }
 
 // acceptor outlasts a shortage of files, at which fasthttp would stop serving.
@@ -39,7 +41,9 @@ func (a acceptor) Accept() (net.Conn, error) {
 
 func (a acceptor) open(accepted net.Conn) *conn {
 	socket := rawtcp.New(accepted).(*rawtcp.Conn)
-	c := &conn{Conn: socket, socket: socket, ctx: a.config.ConnContext(context.Background(), socket)}
+	c := &conn{Conn: socket, socket: socket, writer: writer{header: http.Header{}}}
+	blank := http.Request{Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, Body: http.NoBody}
+	c.last.blank = blank.WithContext(a.config.ConnContext(context.Background(), socket))
 	if a.config.TLS != nil {
 		c.Conn = tls.Server(socket, a.config.TLS)
 	}

@@ -4,6 +4,9 @@
 // wakes it again to stop it. That costs more than a small query does. Here a
 // request stays on its connection's goroutine, and its context does not end
 // when its client leaves. A handler that needs to know asks the socket.
+//
+// A handler must not change its request's URL or headers, nor keep the request
+// or the writer after it returns: the connection uses them again.
 package web
 
 import (
@@ -11,11 +14,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"net/http"
-	"net/url"
 	"os"
 	"runtime/debug"
 	"time"
@@ -71,7 +72,7 @@ func (s *Server) Serve(listener net.Listener) error {
 func (s *Server) Shutdown(ctx context.Context) error { return s.fast.ShutdownWithContext(ctx) }
 
 func (s *Server) serve(fast *fasthttp.RequestCtx) {
-	r, err := request(fast)
+	r, err := fast.Conn().(*conn).last.next(fast)
 	if err != nil {
 		s.refuse(fast, err)
 		return
@@ -88,44 +89,6 @@ func (s *Server) serve(fast *fasthttp.RequestCtx) {
 	s.config.Handler.ServeHTTP(w, r)
 	w.finish()
 }
-
-// request copies all but the body, since fasthttp uses its memory again.
-func request(fast *fasthttp.RequestCtx) (*http.Request, error) {
-	head := &fast.Request.Header
-	target, err := url.ParseRequestURI(string(head.RequestURI()))
-	if err != nil {
-		return nil, err
-	}
-	r := http.Request{
-		Method: string(head.Method()), URL: target, Host: string(head.Host()), Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1,
-		Header: make(http.Header, 8), Body: http.NoBody,
-	}
-	for key, value := range head.All() {
-		name := string(key)
-		r.Header[name] = append(r.Header[name], string(value))
-	}
-	if stream := fast.RequestBodyStream(); stream != nil {
-		r.ContentLength = int64(head.ContentLength())
-		r.Body = &body{stream, head.ContentLength()}
-	}
-	return r.WithContext(fast.Conn().(*conn).ctx), nil
-}
-
-// body reports a connection that ends before the declared length, which fasthttp takes for the body's end.
-type body struct {
-	stream  io.Reader
-	missing int
-}
-
-func (b *body) Read(p []byte) (int, error) {
-	n, err := b.stream.Read(p)
-	if b.missing -= n; b.missing > 0 && errors.Is(err, io.EOF) {
-		err = io.ErrUnexpectedEOF
-	}
-	return n, err
-}
-
-func (b *body) Close() error { return nil }
 
 func (s *Server) refuse(fast *fasthttp.RequestCtx, cause error) {
 	if errors.Is(cause, os.ErrDeadlineExceeded) {

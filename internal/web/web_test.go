@@ -157,3 +157,32 @@ func TestALongHeaderIsRefusedByName(t *testing.T) {
 	require.Equal(t, http.StatusTeapot, status)
 	require.Contains(t, string(answer), ErrLongHeader.Error())
 }
+
+func TestNothingOfOneRequestOrAnswerPassesToTheNext(t *testing.T) {
+	url, _ := start(t, false, func(w http.ResponseWriter, r *http.Request) {
+		if token := r.Header.Get("Authorization"); token != "" {
+			w.Header().Set("Etag", token)
+		}
+		body, _ := io.ReadAll(r.Body)
+		_, _ = fmt.Fprint(w, r.Method, r.URL, r.Header["Authorization"], r.Header["If-Match"], string(body))
+	})
+	conn := dial(t, url, "")
+	answers := bufio.NewReader(conn)
+	for _, step := range []struct{ line, rest, want, etag string }{
+		{"PUT /a?x=1", "Authorization: one\r\nIf-Match: m\r\nContent-Length: 1\r\n\r\nb", "PUT/a?x=1 [one] [m]b", "one"},
+		{"GET /a?x=1", "Authorization: two\r\nIf-Match: m\r\n\r\n", "GET/a?x=1 [two] [m]", "two"},
+		{"GET /a", "Authorization: two\r\n\r\n", "GET/a [two] []", "two"},
+		{"GET /a", "If-Match: two\r\n\r\n", "GET/a [] [two]", ""},
+		{"GET /b", "\r\n", "GET/b [] []", ""},
+	} {
+		_, err := io.WriteString(conn, step.line+" HTTP/1.1\r\nHost: a\r\n"+step.rest)
+		require.NoError(t, err)
+		response, err := http.ReadResponse(answers, nil)
+		require.NoError(t, err)
+		got, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, step.want, string(got))
+		require.Equal(t, step.etag, response.Header.Get("Etag"))
+	}
+}

@@ -51,7 +51,10 @@ type writer struct {
 }
 
 func (s *Server) newWriter(fast *fasthttp.RequestCtx) *writer {
-	return &writer{fast: fast, conn: fast.Conn().(*conn), header: make(http.Header, 4), timeout: s.config.WriteTimeout}
+	c := fast.Conn().(*conn)
+	clear(c.writer.header)
+	c.writer = writer{fast: fast, conn: c, header: c.writer.header, timeout: s.config.WriteTimeout}
+	return &c.writer
 }
 
 func (w *writer) Header() http.Header    { return w.header }
