@@ -9,9 +9,6 @@ import (
 	"net/http/pprof"
 	"os"
 	"runtime"
-	"runtime/debug"
-	"runtime/metrics"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,30 +17,7 @@ import (
 	"github.com/airpact/airpact/internal/replica/mesh"
 )
 
-const (
-	gcSlackBytes = 96 << 20
-	// gcLeastLiveBytes is the runtime's smallest heap, which it scales by the same percentage.
-	gcLeastLiveBytes = 4 << 20
-
-	offsetReadInterval = 50 * time.Millisecond
-)
-
-// tuneGC lets garbage grow to 96 MiB or half of the live heap, whichever is more.
-// Go's default of the whole live heap collects constantly while the index is small,
-// and doubles the memory when it is large. GOGC in the environment turns this off.
-var tuneGC = sync.OnceFunc(func() {
-	if os.Getenv("GOGC") == "" {
-		retuneGC(struct{}{})
-	}
-})
-
-// retuneGC runs again after every collection.
-func retuneGC(struct{}) {
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(live)
-	debug.SetGCPercent(max(50, int(100*gcSlackBytes/max(live[0].Value.Uint64(), gcLeastLiveBytes))))
-	runtime.AddCleanup(new(*byte), retuneGC, struct{}{})
-}
+const offsetReadInterval = 50 * time.Millisecond
 
 // servePprof serves Go's profiles, which show memory and so flight details, on loopback only.
 func servePprof(addr string) (stop func(), err error) {

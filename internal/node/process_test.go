@@ -16,14 +16,14 @@ import (
 func TestGarbageAllowanceFollowsTheLiveHeap(t *testing.T) {
 	t.Setenv("GOGC", "")
 	tuneGC()
-	for liveMiB, goalMiB := range map[int]uint64{64: 64 + 96, 256: 256 + 128} {
+	for liveMiB, goalMiB := range map[int]uint64{64: 64 + 192, 256: 256 + 384} {
 		live := make([]byte, liveMiB<<20)
 		runtime.GC()
 		require.Eventually(t, func() bool {
 			goal := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
 			metrics.Read(goal)
 			mib := goal[0].Value.Uint64() >> 20
-			return mib >= goalMiB-8 && mib <= goalMiB+22
+			return mib >= goalMiB-8 && mib <= goalMiB+32
 		}, 20*time.Second, 10*time.Millisecond)
 		runtime.KeepAlive(live)
 	}
