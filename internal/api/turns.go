@@ -5,12 +5,13 @@ import (
 	"runtime"
 )
 
-// turns lets small queries use only some of the processors. Without it, all that
-// their lane lets in would wait in the Go scheduler, where cancellations, refusals
-// and the logs' own goroutines queue behind them.
+// turns lets only a few small queries for each processor be ready to run. Without it,
+// all that their lane lets in would wait in the Go scheduler, where cancellations,
+// refusals and the logs' own goroutines queue behind them. A query holds its turn while
+// it waits there, so with one turn a processor any delay in scheduling would cap their rate.
 type turns chan struct{}
 
-func newTurns() turns { return make(turns, max(1, runtime.GOMAXPROCS(0)*3/4)) }
+func newTurns() turns { return make(turns, 4*runtime.GOMAXPROCS(0)) }
 
 func (c *Call) takeTurn(ctx context.Context) error {
 	select {

@@ -112,14 +112,10 @@ func (r *Replica) Barrier(ctx context.Context) error {
 	}
 }
 
+// joinBarrier takes no lock, except for the first caller in each round.
 func (u *run) joinBarrier() (b *barrier) {
-	u.mu.Lock()
-	if n := len(u.barriers); n > 0 && u.barriers[n-1].round == u.core.WantFresh() {
-		b = u.barriers[n-1]
-	}
-	u.mu.Unlock()
-	if b != nil {
-		return b // it has been asked for already, so the core has nothing to do
+	if b = u.joinable.Load(); b != nil {
+		return b
 	}
 	u.with(func(c *core.Core) {
 		if !c.Available() {
@@ -130,16 +126,14 @@ func (u *run) joinBarrier() (b *barrier) {
 			u.barriers = append(u.barriers, &barrier{round: round, done: make(chan struct{})})
 		}
 		b = u.barriers[len(u.barriers)-1]
+		u.joinable.Store(b)
 	})
 	return b
 }
 
 // Available returns ErrNoMajority if a command or a barrier would be refused at once.
 func (r *Replica) Available() error {
-	u := r.current.Load()
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if u.stopped || !u.core.At(now()).Available() {
+	if now() >= time.Duration(r.current.Load().availableUntil.Load()) {
 		return ErrNoMajority
 	}
 	return nil

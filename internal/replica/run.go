@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/airpact/airpact/internal/replica/core"
@@ -31,6 +32,10 @@ type run struct {
 	applies  *queue[task]
 	reads    *queue[core.Read]
 	prepares chan []*ledger.Entry
+
+	// These are written under mu, and spare each request from taking it.
+	availableUntil atomic.Int64
+	joinable       atomic.Pointer[barrier] // its round has not been asked for; or nil
 
 	mu         sync.Mutex
 	core       *core.Core
@@ -102,6 +107,16 @@ func (u *run) with(event func(*core.Core)) bool {
 // dispatch returns peers, with those added for whom it posted a message.
 func (u *run) dispatch(out *core.Output, t time.Duration, peers []string) []string {
 	defer out.Clear()
+	// This comes before any question leaves. What the round noted of this node's own
+	// log is still true, since that changes only under the lock.
+	if b := u.joinable.Load(); b != nil && b.round <= u.core.Round() {
+		u.joinable.Store(nil)
+	}
+	if u.stopped {
+		u.availableUntil.Store(0)
+	} else {
+		u.availableUntil.Store(int64(u.core.AvailableUntil()))
+	}
 	u.dispatchWrites(out.Writes, t)
 	for _, s := range out.Sends {
 		u.r.cfg.Network.Post(s.To, ledger.Encode(s.Envelope))
@@ -161,6 +176,7 @@ func (u *run) releaseBarriers() {
 				return
 			}
 			b.err = ErrNoMajority
+			u.joinable.CompareAndSwap(b, nil)
 		}
 		close(b.done)
 		u.barriers = u.barriers[1:]

@@ -83,12 +83,21 @@ func (c *Core) WantFresh() uint64 {
 	return c.reads.round + 1
 }
 
+// Round returns the newest round that has begun.
+func (c *Core) Round() uint64 { return c.reads.round }
+
 // Fresh returns the newest complete round.
 func (c *Core) Fresh() uint64 { return c.reads.fresh }
 
 // Available reports whether this node has lately been in touch with a majority.
-func (c *Core) Available() bool {
-	return !c.halted() && c.now-c.reads.freshAt < unavailableAfter
+func (c *Core) Available() bool { return c.now < c.AvailableUntil() }
+
+// AvailableUntil returns when that stops being so, unless more is heard.
+func (c *Core) AvailableUntil() time.Duration {
+	if c.halted() {
+		return 0
+	}
+	return c.reads.freshAt + unavailableAfter
 }
 
 func (c *Core) served() bool { return c.now-c.reads.provedAt < 2*c.timing.timeout }
