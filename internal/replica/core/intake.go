@@ -13,8 +13,8 @@ import (
 
 // intake is how batches reach the log.
 type intake struct {
-	queue      []*raftpb.Entry // at the leader
-	proposedAt time.Duration
+	queue     []*raftpb.Entry // at the leader
+	proposeAt time.Duration
 	// landed holds the fingerprints of recent entries, newest generation first.
 	// The leader ignores a copy of any in the first two. Others remember longer,
 	// so that they never watch for a batch that the leader rightly ignores.
@@ -105,10 +105,13 @@ func (c *Core) onProposal(from *peer, data []byte) {
 // lead puts the leader's queue into the log.
 func (c *Core) lead() {
 	in := &c.intake
-	if len(in.queue) == 0 || !c.paced(in.proposedAt, c.timing.pace) {
+	burst := 0 // The index is busy enough to use it up, and would only sync more often.
+	if c.Notary.Trusted {
+		burst = paceBurst
+	}
+	if len(in.queue) == 0 || !c.paced(&in.proposeAt, c.timing.pace, burst) {
 		return
 	}
-	in.proposedAt = c.now
 	if c.leading() && !c.backlogged() {
 		c.step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(c.member), Entries: in.queue})
 		c.drainRaft()

@@ -206,13 +206,11 @@ func (c *Core) sendRaft(m *raftpb.Message) {
 		w.Signature = c.Notary.Sign(c.Notary.Vote(m.GetTerm(), p.name)).Signature
 	}
 	env := c.draft(p, w.SizeVT())
-	if m.GetType() != raftpb.MsgAppResp || m.GetReject() || c.seatsMoving() {
-		p.owe(atOnce)
-	} else if n := len(env.Raft) - 1; n >= 0 && env.Raft[n].Type == w.Type && env.Raft[n].Term == w.Term && env.Raft[n].From == w.From && env.Raft[n].Index <= w.Index && !env.Raft[n].Reject {
+	owed := c.urgencyOf(p, m)
+	if n := len(env.Raft) - 1; owed != atOnce && m.GetType() == raftpb.MsgAppResp && n >= 0 && env.Raft[n].Type == w.Type && env.Raft[n].Term == w.Term && env.Raft[n].From == w.From && env.Raft[n].Index <= w.Index && !env.Raft[n].Reject {
 		env.Raft = env.Raft[:n] // the later acknowledgement says it all
 	}
-	// Seats count acknowledgements for themselves, so no proposer waits on the leader's count.
-	p.owe(soon)
+	p.owe(owed)
 	env.Raft = append(env.Raft, w)
 	if again := c.asFormer(p, m); again != nil {
 		c.sendRaft(again)

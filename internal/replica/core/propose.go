@@ -24,14 +24,14 @@ const (
 // freely, and one that was overtaken can never apply, which makes it safe to put
 // its commands in a new one.
 type proposer struct {
-	queue    []command // urgent ones first
-	batches  []batch   // sent and unresolved, by seq
-	seq      uint64
-	round    uint64 // of the newest batch
-	count    int
-	bytes    int
-	sealedAt time.Duration
-	resend   bool
+	queue   []command // urgent ones first
+	batches []batch   // sent and unresolved, by seq
+	seq     uint64
+	round   uint64 // of the newest batch
+	count   int
+	bytes   int
+	sealAt  time.Duration
+	resend  bool
 	// When none of its batches lands for a while, it sends the oldest through
 	// every seat. Once that lands, the rest follow, and for a time each batch also
 	// goes through one seat. Resending everything at once would feed an overload.
@@ -97,13 +97,12 @@ func (c *Core) seal() {
 			}
 		}
 	}
-	if (len(p.queue) == 0 && !c.wantsBatch()) || !c.paced(p.sealedAt, 2*c.timing.pace) {
+	if (len(p.queue) == 0 && !c.wantsBatch()) || !c.paced(&p.sealAt, c.sealGap(), paceBurst) {
 		return
 	}
 	if len(p.batches) == 0 {
 		p.movedAt, p.stalls = c.now, 0
 	}
-	p.sealedAt = c.now
 	for first := true; first || len(p.queue) > 0; first = false {
 		p.round = c.reads.round
 		p.seq = max(p.seq, c.view.Session) + 1
@@ -123,6 +122,12 @@ func (c *Core) seal() {
 		p.queue = slices.Delete(p.queue, 0, n)
 		c.offer(p.batches[len(p.batches)-1].data)
 	}
+}
+
+// sealGap grows with the batches under way. Each costs every seat a signature
+// check, and a short wait matters less when answers take long anyway.
+func (c *Core) sealGap() time.Duration {
+	return c.timing.pace * time.Duration(16+min(2*len(c.proposer.batches), 48)) / 8
 }
 
 func (c *Core) offer(data []byte) {

@@ -79,14 +79,18 @@ func (p *probe) answered(now time.Duration, round uint64) {
 	}
 }
 
-// paced reports whether a pace has passed since last, and if not, asks to be
-// woken when it has.
-func (c *Core) paced(last, pace time.Duration) bool {
-	if c.now-last >= pace {
-		return true
+// paceBurst is enough that chance arrivals, well within the pace on average, seldom wait.
+const paceBurst = 2
+
+// paced reports whether it is time for the next of some events, and if not, asks to
+// be woken when it is. They keep a pace on average, and after a pause burst more may go at once.
+func (c *Core) paced(next *time.Duration, pace time.Duration, burst int) bool {
+	if from := *next - time.Duration(burst)*pace; c.now < from {
+		c.out.wake(from)
+		return false
 	}
-	c.out.wake(last + pace)
-	return false
+	*next = max(*next, c.now) + pace
+	return true
 }
 
 // every reports whether gap has passed since *last, and if so starts a new gap.
