@@ -77,7 +77,10 @@ func (c *Core) fetchSnapshot(from *peer) {
 	tries := &c.follower.fetches
 	if !c.trusts(from) {
 		n := tries.doublings(from.party)
-		c.out.Fetch.Signers, c.out.Fetch.Within, c.out.Fetch.MaxBytes = c.known, firstFetchTime<<n, firstFetchBytes<<n
+		c.out.Fetch.Within, c.out.Fetch.MaxBytes = firstFetchTime<<n, firstFetchBytes<<n
+		if !c.onlyWitness(from) {
+			c.out.Fetch.Signers = c.known
+		}
 	}
 	tries.startedAt, tries.within = c.now, c.out.Fetch.Within
 	c.restartRaft()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http/httputil"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
@@ -49,13 +50,18 @@ func (h *Host) SendSnapshot(w io.Writer) (err error) {
 
 // signed reports whether a majority signed a snapshot. One party without a seat
 // in it is not counted, or an admission would void every snapshot until the
-// newcomer had signed one, and it needs one to get its seat.
-func (h *Host) signed(r *ledger.Roster, head *wire.Snapshot) bool {
+// newcomer had signed one, and it needs one to get its seat. To send
+// a snapshot is as good as to sign it.
+func (h *Host) signed(r *ledger.Roster, head *wire.Snapshot, sender string) bool {
 	parties, cert := len(r.Parties), head.GetCertificate()
 	if len(head.GetLedger().GetSeats()) < parties {
 		parties--
 	}
-	return len(h.Notary.Signers(r, h.Notary.Checkpoint(cert), cert.GetSignatures())) >= ledger.Majority(parties)
+	signers := h.Notary.Signers(r, h.Notary.Checkpoint(cert), cert.GetSignatures())
+	if party, _ := r.Find(sender); party != nil && !slices.Contains(signers, party.ID) {
+		signers = append(signers, party.ID)
+	}
+	return len(signers) >= ledger.Majority(parties)
 }
 
 // Install checks a streamed snapshot, restores the machine from it and saves it.
@@ -72,7 +78,7 @@ func (h *Host) Install(stream io.Reader, f core.Fetch) (*ledger.View, error) {
 		return nil, ledger.ErrSnapshotFormat
 	case cert.GetPoint().GetIndex() <= f.After:
 		return nil, errors.New("the snapshot is no newer than this node's log")
-	case f.Signers != nil && !h.signed(f.Signers, &head):
+	case f.Signers != nil && !h.signed(f.Signers, &head, f.Peer):
 		return nil, core.ErrUnsigned
 	}
 	body := &watchedReader{Reader: httputil.NewChunkedReader(r)}
@@ -90,5 +96,7 @@ func (h *Host) Install(stream io.Reader, f core.Fetch) (*ledger.View, error) {
 	if err := h.save(h.capture(), cert); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnsaved, err)
 	}
+	// One that does not prove itself is replaced at the next checkpoint.
+	h.saver.needed.Store(!h.Notary.Trusted && !h.Notary.Certified(view.Roster, cert))
 	return &view, nil
 }

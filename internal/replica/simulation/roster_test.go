@@ -393,3 +393,19 @@ func TestAWipedSeatAndANewcomerBothJoinAPoolOfTwo(t *testing.T) {
 	second.start()
 	w.requireWhole()
 }
+
+func TestASnapshotFromAPoolOfOneServesUntilAThirdHasJoined(t *testing.T) {
+	w := newPoolOfOne(t, 1)
+	w.compacting()
+	founder := w.all[0]
+	founder.hears = func(_ *node, env *wire.Envelope) bool { env.Certificates = nil; return true } // so no later one is saved
+	w.admit(founder, "b")
+	second := w.byName["b0"]
+	require.True(t, w.runUntil(5*time.Second, func() bool { return second.up() && second.status().Voter }))
+	w.admit(founder, "c")
+	w.run(20 * time.Millisecond)
+	second.wipe()
+	second.start()
+	founder.hears = nil
+	w.requireWhole()
+}
