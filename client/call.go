@@ -98,7 +98,9 @@ func (c *Client) retry(ctx context.Context, request Request, try func(*node) (in
 	for number, now := 1, began; ; number, now = number+1, time.Now() {
 		at := c.pick(now)
 		var status int
+		at.busy.Add(1)
 		status, err = try(at)
+		at.busy.Add(-1)
 		unknown := (status >= http.StatusInternalServerError && status != http.StatusServiceUnavailable) || (status == 0 && !neverSent(err))
 		if c.config.OnAttempt != nil {
 			c.config.OnAttempt(ctx, Attempt{

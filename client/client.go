@@ -1,6 +1,6 @@
 // Package client is the Go client of Airpact's HTTP API, and holds its wire types.
 //
-// A Client names several nodes of one provider and spreads calls over them.
+// A Client names several nodes of one provider and gives each call to the least busy.
 // When a node is down, overloaded, cut off or slow, the same request is sent
 // to another, which is safe: a node recognises a repeat and never applies it twice,
 // and a try that was held up on its way cannot land after a later verdict.
@@ -91,6 +91,8 @@ type node struct {
 	url string
 	// shunnedUntil is in Unix nanoseconds.
 	shunnedUntil atomic.Int64
+	// busy counts the calls in progress, but no open stream.
+	busy atomic.Int32
 }
 
 // New returns a client. It opens no connection until the first call.
@@ -162,12 +164,16 @@ func (c *Client) Close() {
 	(&http.Client{Transport: c.streams}).CloseIdleConnections()
 }
 
-// pick takes the nodes in turn, and passes over those that failed lately unless all did.
+// pick takes the node with the fewest calls in progress, so that one which has slowed
+// down is soon given no more. It passes over those that failed lately unless all did,
+// and takes equals in turn.
 func (c *Client) pick(now time.Time) *node {
 	first, count := c.turn.Add(1), uint64(len(c.nodes))
+	shunned := func(n *node) int64 { return max(n.shunnedUntil.Load(), now.UnixNano()) }
 	best := c.nodes[first%count]
-	for i := uint64(1); i < count && best.shunnedUntil.Load() > now.UnixNano(); i++ {
-		if next := c.nodes[(first+i)%count]; next.shunnedUntil.Load() < best.shunnedUntil.Load() {
+	for i := uint64(1); i < count; i++ {
+		next := c.nodes[(first+i)%count]
+		if cmp.Or(cmp.Compare(shunned(next), shunned(best)), cmp.Compare(next.busy.Load(), best.busy.Load())) < 0 {
 			best = next
 		}
 	}

@@ -177,3 +177,36 @@ func TestRepeatsDoNotMultiplyAnOverload(t *testing.T) {
 		require.InDelta(t, 5, float64(attempts.Load())/calls, 1)
 	})
 }
+
+// stalling answers at once, except at one host.
+type stalling struct {
+	host  string
+	calls *sync.Map
+}
+
+func (s stalling) RoundTrip(r *http.Request) (*http.Response, error) {
+	count, _ := s.calls.LoadOrStore(r.URL.Host, new(atomic.Int32))
+	count.(*atomic.Int32).Add(1)
+	if r.URL.Host == s.host {
+		time.Sleep(time.Second)
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+}
+
+func TestANodeThatStallsIsGivenNoMoreCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var calls sync.Map
+		c, err := client.New(client.Config{URLs: []string{"https://a.invalid", "https://b.invalid", "https://c.invalid"}, Transport: stalling{"b.invalid", &calls}})
+		require.NoError(t, err)
+		var all sync.WaitGroup
+		for range 100 {
+			all.Go(func() { _ = c.Do(t.Context(), client.Request{Method: http.MethodGet, Path: "/"}, nil) })
+			time.Sleep(time.Millisecond)
+		}
+		all.Wait()
+		for host, want := range map[string]float64{"a.invalid": 50, "b.invalid": 1, "c.invalid": 50} {
+			count, _ := calls.Load(host)
+			require.InEpsilon(t, want, count.(*atomic.Int32).Load(), 0.4, host)
+		}
+	})
+}
