@@ -47,7 +47,7 @@ func Open(cfg Config) (*Host, core.Boot, error) {
 		return nil, core.Boot{}, err
 	}
 	h := &Host{Config: cfg, store: store}
-	h.saver.gapBytes = cfg.SnapshotBytes + cfg.Rand.IntN(cfg.SnapshotBytes/2+1) // nodes take turns
+	h.saver.stretch = 1 + cfg.Rand.Float64()/2
 	boot, err := h.boot()
 	if err != nil {
 		return nil, core.Boot{}, errors.Join(err, store.Close())

@@ -15,9 +15,9 @@ import (
 // saved once a majority has signed that checkpoint, so every stored snapshot
 // carries its own proof.
 type saver struct {
-	gapBytes      int
-	sinceBytes    int    // of log since the last capture
-	rosterVersion uint64 // a snapshot signed with retired keys is no use to others
+	stretch       float64 // lengthens the gap between snapshots, so that nodes take turns
+	sinceBytes    int     // of log since the last capture
+	rosterVersion uint64  // a snapshot signed with retired keys is no use to others
 	captured      *capture
 	saving        atomic.Bool
 	lastBytes     atomic.Int64
@@ -56,7 +56,8 @@ func (h *Host) Apply(e *ledger.Entry) ledger.Outcome {
 		return o
 	}
 	// Writing no more snapshot than log keeps the cost for each entry constant.
-	if s.sinceBytes >= max(s.gapBytes, int(s.lastBytes.Load())) || s.rosterVersion != o.Roster.Version || s.needed.Load() {
+	gapBytes := s.stretch * float64(max(h.SnapshotBytes, int(s.lastBytes.Load())))
+	if float64(s.sinceBytes) >= gapBytes || s.rosterVersion != o.Roster.Version || s.needed.Load() {
 		s.captured = h.capture()
 	}
 	return o
