@@ -15,7 +15,7 @@ type filing struct {
 	party    string
 	standard Standard // zero for a native commit
 	key      map[Token]bool
-	// survey is nil unless it is a reservation. Its window was swept for the present rivalry.
+	// survey is a reservation's, from refresh at the latest. Its window was swept for the present rivalry.
 	survey  *survey
 	rivalry rivalry
 	// granted is the plan at the delay last found, and the rest are derived from it.
@@ -43,9 +43,12 @@ func newFiling(s *state, party string, c *Commit) *filing {
 			f.key[t] = true
 		}
 	}
-	if c.Window > 0 {
+	switch {
+	case c.Window > 0 && s.rushed(c.Plan):
+		return f // Whatever slot it found now would be gone by its turn.
+	case c.Window > 0:
 		f.consider(s, s.get(c.ID))
-	} else if c.Kind == Reservation {
+	case c.Kind == Reservation:
 		f.consider(s, nil) // What it overlaps does not depend on the plan in force.
 	}
 	f.derive(s.rules.Load())
@@ -110,7 +113,10 @@ func (f *filing) derive(r *rules) {
 
 // refresh brings the work done ahead up to date.
 func (f *filing) refresh(s *state, old *Entry) {
-	if f.survey != nil {
+	if f.Kind == Reservation {
+		if f.survey == nil {
+			s.sky.settle()
+		}
 		f.consider(s, old)
 		f.survey.refresh(s)
 		f.derive(s.rules.Load())

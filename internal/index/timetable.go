@@ -13,6 +13,8 @@ const (
 	// busyCuts is how many volumes must stand in the way of one for its place to get a timetable.
 	busyCuts      = 8
 	maxTimetables = 64
+	// rushMarks is how lately a place must have been booked to count as rushed.
+	rushMarks = 32
 	// timetableLife is how long one is kept unused. It holds on to plans that have left.
 	timetableLife = 2 * second
 )
@@ -24,7 +26,8 @@ const (
 // for, and whatever it has is checked to be there still, so no verdict depends on it.
 type timetable struct {
 	spot   geo.Spot
-	usedAt atomic.Int64 // steady time
+	usedAt atomic.Int64  // steady time
+	grewAt atomic.Uint64 // when the latest booking entered the sky
 
 	mu       sync.Mutex
 	bookings []booking // by start; what a reader has been given never changes
@@ -53,6 +56,7 @@ func (t *timetable) add(volumes []candidate, mark uint64) {
 			b.start, b.end = c.slot.plan.Times(c.volume)
 			b.floorM, b.ceilingM = c.slot.plan.Altitudes(c.volume)
 			fresh = append(fresh, b)
+			t.grewAt.Store(max(t.grewAt.Load(), c.slot.born))
 		}
 	}
 	slices.SortFunc(fresh, byStart)
@@ -106,6 +110,22 @@ func timetableOf(tables []*timetable, p *geo.Plan, i int) (fullest *timetable, b
 		}
 	}
 	return fullest, bookings
+}
+
+// rushed reports whether a small plan wants a place that others are booking one after another.
+func (s *state) rushed(p *geo.Plan) bool {
+	if isLarge(p) {
+		return false
+	}
+	mark := s.sky.mark.Load()
+	for _, t := range s.timetables.read() {
+		for i := 0; i < p.Len() && t.grewAt.Load()+rushMarks > mark; i++ {
+			if p.Holds(i, &t.spot) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // note records what a search found in the way of volume i of p.
