@@ -55,4 +55,34 @@ The sweep takes stretches of the window that grow fourfold, and lets each volume
 
 The entries that did the cutting are kept as witnesses. In log order, the sweep resumes only from the first delay whose witness has left, or from the delay found if a newer plan took it.
 
-In a true burst nothing can be done ahead, since each request depends on the last. 600 requests for one pad then take 57 ms in the ordered step (73 ms on a loaded machine; `BenchmarkBurst`), which the table above leaves out. The cost is quadratic: each request tests every earlier one's pad, at about 0.3 µs each. Sharing witnesses between requests for the same pad would remove that, and has not been built.
+In a true burst nothing can be done ahead, since each request depends on the last. The table above leaves that CPU time out.
+
+## A rush
+
+**How it showed.** In `airpact bench hub`, 600 requests for one pad lifted ordinary p99 from 9 to about 300 ms. Each request searched for, sorted and tested every earlier one. The guess was that the ordered step did it. The profile put more in Prepare (1.8 s of the nodes' CPU, against 0.5), whose result was then thrown away. Screening, keys and refusal bodies did not show.
+
+`BenchmarkIndex/rush` in `internal/sim/traffic` replays the scenario's own requests, 100 prepared at a time. Times are µs a request at one node.
+
+| Design | Prepare | Apply |
+|---|---|---|
+| Sweep from nothing (f6e3b10) | 84, 91, 84 | 40, 46, 39 |
+| Timetables (4b25f75, 4b82a85) | 24, 27, 25 | 28, 29, 28 |
+| And no Prepare at a rushed pad (b3a46da) | 3.4, 3.3, and 7 on a busy machine | 34, 33, and 61 |
+
+**Timetables.** A sweep that meets eight obstacles to one volume notes those that hold a 4 cm spot in its middle. Any later volume that holds the spot overlaps them all, so it steps over them with one geometric test in all. A timetable is only a hint: each booking is checked to be alive and blocking, and the gaps are searched as before. So nothing has to be invalidated, and verdicts cannot change. Keying by identical outlines would have been simpler, but rivals draw the same pad differently.
+
+Stepping is still a scan, at about 10 ns a booking. It is a tenth of the cost at 600 requests, and would pass the rest at several thousand.
+
+**Doing nothing ahead** looked worth a third, and was worth more. Each request settles the spatial index under its write lock, and the useless searches held the read lock. That is the likely reason; it was not isolated. Whole pools, alternately, 8 s runs on 24 cores:
+
+| | Ordinary p99, ms | The rush's own p99 |
+|---|---|---|
+| Neither (e0d7a23, one run, with the earlier HTTP server) | 304 | 440 |
+| Timetables | 62, 58, 55 | 125, 144, 124 |
+| Both | 18, 19, 13 | 81, 92, 77 |
+
+On a slower machine, with the earlier HTTP server, timetables alone gave 211, 242 and 23 against 296, 276 and 297. The generator was late by over 70 ms in the two slow runs.
+
+**What failed.** The first version searched each gap between bookings alone. Where a lane and not the pad is the limit, that left hundreds of gaps, and `BenchmarkBurst` went from 53 to 90 ms. Close gaps now share a search. That benchmark's lanes fan out from one point and share no spot, so it is still quadratic, and slower than it was (about 70 ms), since outlines are now [worked out for each test](spatial-index.md#smaller-plans).
+
+**Not built.** About 8 of a request's 13 searches find nothing, and the search at the granted delay repeats them. Trying that delay first would save an estimated 4 µs of 33.

@@ -44,9 +44,31 @@ Entries are in a copy-on-write B-tree by id, which gives snapshots, paging and m
 | Restore | 181 ms | 1.9 s |
 | Verify | 78 ms | 731 ms |
 
+Expiry was a second B-tree, which cost 1.9% of the nodes' CPU in `contested`, all in cache misses. It is now a heap whose slots know their places (ba7e251). Reading 16 plans ahead took a snapshot of 3 million volumes from 340 to 159 ms, in one run of each (909af7a).
+
+## Large plans
+
+Entries are applied in order, so all wait for a large one's Prepare. Three things made that long.
+
+| Plan, among 300,000 volumes | Held up every node for | Now |
+|---|---|---|
+| A ring of 10,000 vertices round the metro, for three weeks | 320 ms | 4 ms: cells far from the outline are skipped (a40519b) |
+| A solid polygon, 11 km across to the whole metro | 6 to 260 ms, to be refused | Over 8,192 candidates, only its own node judges it (4b0fb57) |
+| 2,000 volumes entering the spatial index | About 1 ms, for searches | The lock is let go every 256 volumes (15c624a) |
+
+A refusal that never enters the log fences nothing, so a delayed first try could land after it. The older screen for near misses had that hole. The node now proposes an invalid commit with the same id, which costs nothing, fences, and serves as the read barrier. Older releases give it the same verdict.
+
+Two ideas were measured and not built. A corridor costs about 0.7 µs a volume to prepare and as much to screen, so handing the screen's search to Prepare would save one node of 15 about 0.2 ms for a usual corridor, and at most 2 ms. Splitting Prepare between goroutines would save less than that, and only where cores are idle.
+
+## The write rate
+
+The log's `TooFast` was answered with 429, which promises that nothing was proposed. A check before proposing cannot be enough, because a provider's nodes share one allowance and each sees it a round late. Answering 504 to all would be true, but would put every excess write in the log. So a node admits only as many writes at once as its share of what is left, and one that still loses waits and is proposed again. Without the share, each of three nodes could admit the whole allowance, and two thirds of the writes would wait.
+
 ## What is not bounded well
 
-A search stops at 262,144 overlapping pairs, which is the same on every replica. `BenchmarkCostliest` puts that at 0.5 s for circles. Near misses cannot be counted by a replicated rule, because the candidates depend on each node's spatial index. 4,000 circles that each just miss 4,000 stored ones took 0.9 s, and the cost grows with what is stored there. So an honest node screens such plans before proposing them (`Index.Screen`), and a dishonest provider can still stall the log with them.
+A search stops at 262,144 overlapping pairs, which is the same on every replica. `BenchmarkCostliest` puts that at 0.2 s for circles. Near misses cannot be counted by a replicated rule, because the candidates depend on each node's spatial index. 4,000 circles that each just miss 4,000 stored ones take 1.0 s (0.6 s while plans kept their points), and the cost grows with what is stored there. So an honest node screens such plans before proposing them (`Index.Screen`), and a dishonest provider can still stall the log with them.
+
+Counting pairs whose boxes meet would be the same on every replica, but would not cure it. The spatial index rounds to a second and a metre, so volumes can be made candidates without their boxes meeting. And any limit on one command still allows 0.2 s for each of thousands a second. A cure needs a coarse measure of work that no tree's shape affects, charged against the provider's rate. That is a new edition's rule, and has not been built.
 
 ## Can the tests fail?
 

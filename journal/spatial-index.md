@@ -46,6 +46,31 @@ At 3 million volumes every structure took about 1 µs for each volume found, aga
 | 3 million: hub query | 834, 770 | 291, 281 |
 | 3 million: a flight's volume | 2.15, 2.11 | 2.25, 2.24 |
 
+## Cold caches
+
+The figures above are for one index that has a processor's caches to itself. In a node, a search took about 1 µs a volume, nearly all of it waiting: for a cell, its keys, a page and its items, one after another. `BenchmarkIndex` in `internal/sim/traffic` shows the same, by replaying the scenarios' traffic through 15 copies in turn.
+
+A search now goes in stages, each reading a batch ahead, and up to eight neighbouring volumes share one scan of a page (b49dcaf). Inserts and removals read ahead too. In one profile of each, searching for plans fell from 1.76 to 0.96 s, and changing the index from 1.48 to 0.96 s.
+
+With the smaller plans below, and the changes in [ordered-step.md](ordered-step.md): f6e3b10 against a40519b's index, side by side on a busy machine, with three seeds. Both gave the same hash for every seed. Times are µs for each write or query.
+
+| | Prepare | Apply | Background | Query | Bytes allocated |
+|---|---|---|---|---|---|
+| Peak, before | 12.2, 11.7, 12.6 | 7.1, 7.0, 7.2 | 5.6, 5.2, 5.7 | 31, 30, 33 | 4,930 |
+| after | 9.5, 7.6, 7.7 | 7.2, 5.8, 5.7 | 5.7, 4.1, 4.2 | 17, 14, 14 | 3,120 |
+| Corridors, before | 23, 29, 24 | 7.7, 9.8, 7.7 | 11, 14, 11 | | 8,290 |
+| after | 19, 21, 15 | 7.8, 7.7, 6.0 | 11, 11, 8.6 | | 5,430 |
+| 3 million volumes, before | 15.4, 14.9, 14.0 | 8.0, 7.8, 7.5 | 5.5, 5.4, 4.8 | 40, 37, 40 | 5,800 |
+| after | 8.7, 9.8, 9.8 | 5.9, 6.6, 6.7 | 3.9, 4.5, 4.4 | 21, 22, 23 | 3,970 |
+
+Looking up a batch's cells in one tight loop gained nothing (16.3 against 16.0 µs), and was not kept.
+
+In whole pools the nodes' CPU fell by only about 4% (14.9, 15.2 and 14.0 cores, to 14.1, 14.7 and 13.4). `contested` p99 went from 111, 138 and 65 ms to 51, 36 and 58, since that pool is nearly saturated. With corridors, ordinary p99 did not improve (13.4, 11.8 and 11.8 ms, to 12.9, 11.7 and 14.4). The guess that the index causes that rise was wrong: a corridor's bytes are also parsed, signed, sent, synced and encoded.
+
+## Smaller plans
+
+A plan kept each vertex twice: as sent, and as a point of 24 bytes. It now keeps points only for areas and large polygons, and works the rest out for each test (c1a60e2). An index of 300,000 volumes fell from 95 to 67 MB, and a node at the peak from 317 to 280 MB resident. With everything cached, a test of two small outlines takes 106 ns where it took 55. In a node it saves a cache miss, and the time did not change beyond the noise. A query mostly needs only one corner, to see that a volume is inside its area (70fb526).
+
 ## What is left
 
-A search at 3 million volumes takes over twice the microsecond aimed for. Long diagonals are not free either: each that is alive in the same coarse cell costs a band test, about 2 ns, so 2,000 of them add 4.5 µs to every search, exact tests included. Cutting them into pieces would avoid that, at the price of removing duplicates from every answer; it was not built.
+A stored outline whose box holds the metro costs every volume an exact test, about 0.3 µs. Long diagonals are not free either: each that is alive in the same coarse cell costs a band test, about 2 ns, so 2,000 of them add 4.5 µs to every search, exact tests included. Cutting them into pieces would avoid that, at the price of removing duplicates from every answer; it was not built.
