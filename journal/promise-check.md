@@ -86,9 +86,11 @@ In 8201's stall, seven nodes of four providers were sending 656 ms late and anot
 
 Fault runs never have one, and the schedules never harm a disk in a pool of one or two. So three real nodes were tried by hand. With their marks removed, two of them answered 503 and named the third; with the third, the pool resumed. A plain restart needed only two. No flight was lost when the seat was wiped, with or without a reboot. Without its fix, `TestTheOnlySeatReturnsFromItsMirrors` fails with a stale read.
 
-The mirrors had a second to catch up before each wipe, as they have in that test. By reading: they are fed only what is already committed, so a wipe can still lose the last acknowledged entries. The manual said neither this nor that all nodes are needed; now it does.
+The mirrors had a second to catch up before each wipe, as they have in that test. By reading: they are fed only what is already committed, so a wipe can still lose the last acknowledged entries. That has since been [fixed](pool-of-one.md).
 
 ### Changes that authors made to tests
+
+The three to the simulation have since been [tightened](replication-review.md#no-schedule-is-skipped).
 
 | Change | As strict as before? |
 |---|---|

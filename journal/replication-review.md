@@ -35,7 +35,7 @@ The package had passed its random schedules, a model check and fault runs. It wa
 
 ## Runs
 
-Seeds 1 to 3,000, on which the fixes were made, end with no failure, and so do 2,000 fresh ones from 300,000. Of these, 95 and 66 skip the demand for progress, as described below. Earlier rounds, before the last fixes, failed 5 of 3,000 fresh seeds and 3 of 1,200. Besides the fixes, those led to changes in the schedules themselves: the administrator hands out the charter and uses `--trust-disk` where the manual says to, a node is retired only beside a ready one, and no departure may leave a pool of two without a seat. `FuzzPeerMessages` ran 840,000 inputs in 90 s and found nothing.
+Seeds 1 to 3,000, on which the fixes were made, end with no failure, and so do 2,000 fresh ones from 300,000. Of these, 95 and 66 skipped the demand for progress. Earlier rounds, before the last fixes, failed 5 of 3,000 fresh seeds and 3 of 1,200. Besides the fixes, those led to changes in the schedules themselves: the administrator hands out the charter and uses `--trust-disk` where the manual says to, a node is retired only beside a ready one, and no departure may leave a pool of two without a seat. `FuzzPeerMessages` ran 840,000 inputs in 90 s and found nothing.
 
 ## Wrong guesses
 
@@ -45,15 +45,39 @@ Seeds 1 to 3,000, on which the fixes were made, end with no failure, and so do 2
 
 Two more were found by reading and fixed afterwards. In a pool of one, a wiped seat started afresh; it now hears from its mirrors first. After a disk failure the machine was reset within a second, under any reader that had passed its barrier; the reset now waits longer than a request lives.
 
+## A second pass
+
+The stall that the first pass left is in [safe-return.md](safe-return.md#answering-for-the-old-id), and the loss in a pool of one in [pool-of-one.md](pool-of-one.md). The liar's moves that had been found by reading each got a failing test (b38cdde):
+
+| It could | Fix | Not chosen |
+|---|---|---|
+| Send a snapshot without end | 10 s and 512 MiB for an attempt, doubled only while other providers fail too | A signed size would change the checkpoint. A fixed limit shuts out a large pool on a slow link |
+| Hold all four snapshot streams | One for each rival | |
+| Have 16 MiB decoded into 1.68 GB | Count the list elements of anything over 256 KiB first | Skipping such an entry when applying it would split replicas of two releases, so it is kept out of the log instead |
+| Leave the last batch number on a name, or grow the ledger with names | From edition 2, numbers end with the listing | Only forgetting them let old batches replay when a node was listed again. A new node starts from the log index times 2^20 |
+
+### No schedule is skipped
+
+About 3% of seeds used to skip the demand for progress. Now none does. Every departure that the API accepts is drawn, up to a minority at once, and disks are harmed in pools of one and two. After the heal the pool gets 10 s alone; only then does the administrator hand out the charter or use `--trust-disk`, and only at the nodes that need it.
+
+Using `--trust-disk` in place of the skip lost an entry in seed 161: a removed seat and a wiped one were its only holders. That is the option's documented risk, and showed that the manual had no safe step for the case. It now has one, which the schedules take: copy the departed node's log first.
+
+| Fresh seeds | Failed | Cause | Fix |
+|---|---|---|---|
+| 4,000 from 500,000 | 502236 | With a newcomer unseated and a seat down, no checkpoint had a majority of providers, so no mirror could prove itself fresh and claim | Seats then send their signatures to those who ask (5f7fd96) |
+| | 501570 | A wiped seat of two needed two rivals' word, and the second was a newcomer | One is enough while no other has had a seat or is ahead (5f7fd96) |
+| | 503217 | The administrator trusted a disk and never handed out a missed key | The charter comes first |
+| 4,000 from 600,000 | 602471 | Three departures at once, of six seats | Outside the budget, and no longer drawn. But the API had not counted seats that were already leaving, or removals (6d5ed6d) |
+| 5,000 from 700,000 | 701229 | After two quick admissions the only snapshot had one signature | Its sender counts as a signer (78c9680) |
+| 5,000 from 800,000 | None | | |
+
+Of those last 5,000, the administrator used `--trust-disk` in 287 and handed out a charter in 49. Half of all schedules change the roster, in the middle of their other faults.
+
 ## Not fixed
 
-- A removal that lands while another seat replaces its own id can leave the outgoing seats without a majority, for good. It happened once, with four seats (seed 200031 at 4e69327). The cure is for one node to vote under both ids.
-- A node that misses a key change may need the newest charter by hand. The schedules' administrator hands it over.
-- If a seat's node leaves and power fails before the seat moves, the pool waits for `--trust-disk`. The schedules use it, or skip their last part if a disk may also be damaged.
-- Found by reading only:
-  - A liar can send a snapshot slowly or without end, or hold a rival's four snapshot streams.
-  - A 16 MiB message of empty fields decodes to far more.
-  - Batch numbers outlive a retired node's name, so a liar can spoil a name that a rival later picks.
+- Two departures in the same moment can leave a pool of three or four without a majority, for good. The root is that a rival's key is void before its seat is dropped. The cure is to let it vote until then, which needs its key and address kept after the charter drops them, and a way to depose a removed leader that does not drop itself.
+- For the same reason, reboots during a departure need `--trust-disk`.
+- A node that misses a key change may need the newest charter by hand. A charter does not carry the signatures that made it, so one from a peer could not be checked.
 
 ## Changes that authors made to their own tests
 

@@ -10,16 +10,17 @@ Messages are sets that only grow, so loss, delay and reordering need no channels
 
 | Seats | Terms | Reboots | Disks that go back | States | Errors |
 |---|---|---|---|---|---|
-| 3 | 2 | 1 | 1 | 111,673 | 0 |
-| 3 | 2, two entries each | 1 | 1 | 1.5 M | 0 |
-| 3 | 3 | 1 | 1 | 2.8 M | 0 |
-| 3 | 2 | 2 | 2, in turn | 3.0 M | 0 |
+| 3 | 2 | 1 | 1 | 121,786 | 0 |
+| 3 | 2, two entries each | 1 | 1 | 1.7 M | 0 |
+| 3 | 3 | 1 | 1 | 3.0 M | 0 |
+| 3 | 2 | 2 | 2, in turn | 3.6 M | 0 |
+| 3 | 3 | 2 | 1 | 42.3 M | 0 |
 | 3 | 2 | 3 | 3, in turn | 37.8 M | 0 |
 | 3 | 3 | 2 | 2, in turn | 130 M | 0 |
 | 5 | 2 | 1 | 1 | 141 M | 0 |
 | 5 | 2 | 2 | 2, at once | 191 M, unfinished | 0 |
 
-The first four are exhaustive. The next three ran to the end with hash compaction (`-DHC4`), which can miss a state by collision, and took 145, 538 and 792 s. The last is a bit-state search stopped after 15 minutes, and is weak evidence: at that size the same kind of search found the errors of `NO_RULE` and `NO_FENCE`, but not those of `NO_FLOOR` or `NOT_ALL` in 5 minutes.
+The first five are exhaustive. The rest predate the step in which a stranded seat goes back a term. Three of them ran to the end with hash compaction (`-DHC4`), which can miss a state by collision, and took 145, 538 and 792 s. The last is a bit-state search stopped after 15 minutes, and is weak evidence: at that size the same kind of search found the errors of `NO_RULE` and `NO_FENCE`, but not those of `NO_FLOOR` or `NOT_ALL` in 5 minutes.
 
 With three seats, each removal gives an error:
 
@@ -29,6 +30,7 @@ With three seats, each removal gives an error:
 | The fence | A committed entry is lost |
 | The floor | A stale read with two terms; a lost entry with three |
 | One peer's answer | Two leaders in a term |
+| A stranded seat's check that it has not voted since its claim | Two leaders in a term |
 
 ## A real hole
 
@@ -40,6 +42,6 @@ Reading the same code for the model showed that a seat resumed at the highest te
 
 Two early errors were the assertion's. It demanded that every later entry contain every committed one, which fails for an entry committed only by way of a later term, as in figure 8 of the Raft paper. It now holds for entries counted in their own term, which carry the rest.
 
-A third error needed a request for votes to arrive after messages from its sender's next process. The mesh rules that out, since it drains a peer's old connection before it reads the new one, and the model now assumes so. `ANY_ORDER` drops the assumption and finds an error (three terms, two reboots, two disks). The trails that were read also relied on a claimed seat keeping its id, which is the model's simplification, so the real code may not need the order.
+A third error needed a request for votes to arrive after messages from its sender's next process. The mesh rules that out, since it drains a peer's old connection before it reads the new one, and the model now assumes so. `ANY_ORDER` drops the assumption and finds an error (three terms, two reboots, two disks). The trails that were read also relied on a claimed seat keeping its id, which the real code now does in effect while it answers for its old id, so it needs the order too.
 
 Joint consensus itself, appends that end short of the leader's term, and liars are not modelled.

@@ -38,3 +38,15 @@ The first 300 simulated schedules found no wrong answer but nine stalls (fixed i
 The simulation then passed 1,200 schedules while the rule was still unsafe. With asynchronous writes, the library sends a request for votes before the candidate's term is on its disk, and the fence is picked from terms on disk. The model found two leaders in one term in 26 steps (fixed in 9484dc7). The guess had been that random schedules would reach whatever the model could; they did not.
 
 Candidates were first ranked by the length of their logs. Under load each seat's news of the others is older than its own, so all thought themselves first, and 19 of 20 simulated failovers split the vote: 323 to 467 ms, against 170 to 179 ms when ranked by member id alone (940515e).
+
+## Answering for the old id
+
+While a seat moves, decisions also need a majority of the outgoing seats. A node that had replaced its own id no longer answered for the old one. So one more failure during the move stopped the log although a majority of nodes was well, and if that failure was a removal, for good. `TestAProviderIsRemovedAtEveryMomentOfASeatsReturn` showed it in 4 of 20 timings.
+
+| Option | Verdict |
+|---|---|
+| The leader logs nothing else during a move | Pauses all writes for two round trips at each reboot, and does not help when a seat dies |
+| Every node counts the new id in place of the old | Less code, but unsafe beside a node of the last release, which forgets its vote on taking an id |
+| **The node answers under both** | Chosen (27a4d90). The node that makes the promise is the one that must keep it |
+
+The first guess was that this is safe as it stands, since the model already lets a claimed seat keep its id. That holds for a node that has not voted since it started. A stranded seat is a voter, and went back to the leader's term on taking its id: it could vote in one term as the old id and again as the new. Now it goes back only if its term and vote are as they were when it claimed. A voter that finds a newer id of its own simply takes it, which replaced the recovery of a seat that had restarted after claiming.
