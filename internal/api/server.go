@@ -132,7 +132,7 @@ func (s *Server) Handle(pattern string, route Route) {
 			now := time.Now()
 			c.leave(now)
 			metrics.count(cmp.Or(c.status, http.StatusOK))
-			if !route.Lasting {
+			if !route.Lasting && c.status != http.StatusTooEarly { // That is no answer yet.
 				metrics.observe(now.Sub(began))
 			}
 		}()
