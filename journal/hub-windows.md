@@ -83,6 +83,6 @@ Stepping is still a scan, at about 10 ns a booking. It is a tenth of the cost at
 
 On a slower machine, with the earlier HTTP server, timetables alone gave 211, 242 and 23 against 296, 276 and 297. The generator was late by over 70 ms in the two slow runs.
 
-**What failed.** The first version searched each gap between bookings alone. Where a lane and not the pad is the limit, that left hundreds of gaps, and `BenchmarkBurst` went from 53 to 90 ms. Close gaps now share a search. That benchmark's lanes fan out from one point and share no spot, so it is still quadratic, and slower than it was (about 70 ms), since outlines are now [worked out for each test](spatial-index.md#smaller-plans).
+**What failed.** The first version searched each gap between bookings alone. Where a lane and not the pad is the limit, that left hundreds of gaps, and `BenchmarkBurst` went from 53 to 90 ms. Close gaps now share a search. That benchmark's lanes fan out from one point and share no spot, so it is still quadratic, and slower than it was: 80, 84 and 83 ms against 50, 50 and 52. Outlines are now [worked out for each test](spatial-index.md#smaller-plans), which is a quarter of its profile. Keeping the asking volume's outline through a sweep gave 83, 110 and 68, and was not kept.
 
 **Not built.** About 8 of a request's 13 searches find nothing, and the search at the granted delay repeats them. Trying that delay first would save an estimated 4 µs of 33.
