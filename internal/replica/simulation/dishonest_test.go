@@ -241,7 +241,7 @@ func TestADoctoredSnapshotIsRefused(t *testing.T) {
 			return s
 		},
 		"other signatures": func(w *world, s []byte) []byte {
-			for _, n := range w.all[:3] {
+			for _, n := range w.all[:4] { // one is left, and the sender is a second
 				s = bytes.Replace(s, []byte(n.name+"\x12\x40"), []byte("z9\x12\x40"), 1)
 			}
 			return s
