@@ -74,7 +74,8 @@ func (c *Core) onElection(from *peer, proof *wire.Election) {
 	if proof.Term <= c.election.proof.GetTerm() || c.now-from.limits.badProofAt < c.timing.heartbeat {
 		return
 	}
-	if !c.proves(proof) {
+	// A mirror hears only its own seat, whose copy may predate a change of roster.
+	if from != c.peers.upstream && !c.proves(proof) {
 		from.limits.badProofAt = c.now // not an alarm: this node's roster may be behind
 		return
 	}

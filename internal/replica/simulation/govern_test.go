@@ -178,6 +178,10 @@ func (n *node) seatedAsListed() bool {
 		!slices.ContainsFunc(view.Seats.Current, func(s ledger.Seat) bool { return !n.w.byName[s.Node].listedIn(c) })
 }
 
+func (w *world) servedBesides(n *node) bool {
+	return slices.ContainsFunc(w.members(), func(m *node) bool { return m != n && m.served })
+}
+
 func (w *world) settled() bool {
 	return !slices.ContainsFunc(w.members(), func(n *node) bool { return !n.up() || !n.seatedAsListed() || !n.status().Ready })
 }
@@ -199,6 +203,7 @@ func (x *nemesis) govern() {
 	x.departures = slices.DeleteFunc(x.departures, func(f *fate) bool { return f.seq != 0 })
 	spare := x.trusted || len(x.departures) < max(1, (parties-1)/2)
 	movable := x.trusted || parties > 2 || through.host.Ledger.View().Seats.OfNode(n.name).Member == 0
+	movable = movable && x.servedBesides(n) // or the log's only copy would leave
 	switch kind := x.rand.IntN(5); {
 	case kind == 0 && parties < 6:
 		x.admit(through, fmt.Sprintf("p%d-", x.changes))

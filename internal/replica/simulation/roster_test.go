@@ -409,3 +409,18 @@ func TestASnapshotFromAPoolOfOneServesUntilAThirdHasJoined(t *testing.T) {
 	founder.hears = nil
 	w.requireWhole()
 }
+
+// Its seat keeps the proof as it first saw it, from when fewer votes were enough.
+func TestAMirrorLearnsOfALeaderElectedBeforeAnAdmission(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 3, nodes: 2, roundTrip: 30 * time.Millisecond})
+	seat := w.followers()[0]
+	mirror := w.byName[seat.party+"1"]
+	w.admit(w.leader(), "d")
+	w.requireWhole()
+	mirror.crash(false)
+	mirror.hears = func(from *node, _ *wire.Envelope) bool { return from == seat }
+	mirror.start()
+	w.run(time.Second)
+	mirror.hears = nil
+	w.requireWhole()
+}

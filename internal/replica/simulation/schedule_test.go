@@ -61,7 +61,7 @@ func (x *nemesis) damage(n *node) {
 		return
 	}
 	// One seat's log is on two disks, once a second node has served.
-	if x.parties == 1 && (len(x.damaged) > 0 || !slices.ContainsFunc(x.members(), func(m *node) bool { return m != n && m.served })) {
+	if x.parties == 1 && (len(x.damaged) > 0 || !x.servedBesides(n)) {
 		return
 	}
 	x.damaged[n.party] = true
