@@ -60,7 +60,7 @@ type Pending interface {
 
 // Network carries one log's traffic between authenticated nodes.
 type Network interface {
-	// Post queues a message, takes ownership of it and never blocks. It may drop it.
+	// Post queues a copy of a message and never blocks. It may drop it.
 	Post(to string, message []byte)
 	// Push sends what was posted to a peer. It never blocks either, but takes longer.
 	Push(to string)

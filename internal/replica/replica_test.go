@@ -104,7 +104,7 @@ func (m *member) Post(to string, message []byte) {
 	m.g.mu.RLock()
 	defer m.g.mu.RUnlock()
 	if peer := m.g.members[to]; peer.message != nil {
-		handle := peer.message
+		handle, message := peer.message, bytes.Clone(message)
 		select {
 		case peer.inbox <- func() { handle(m.name, message) }:
 		default:

@@ -44,6 +44,7 @@ type run struct {
 	wakeAt     time.Duration
 	writesHeld bool
 	wroteAt    time.Duration
+	encoded    []byte     // the last message
 	barriers   []*barrier // by round
 }
 
@@ -119,7 +120,7 @@ func (u *run) dispatch(out *core.Output, t time.Duration, peers []string) []stri
 	}
 	u.dispatchWrites(out.Writes, t)
 	for _, s := range out.Sends {
-		u.r.cfg.Network.Post(s.To, ledger.Encode(s.Envelope))
+		u.r.cfg.Network.Post(s.To, u.encode(s.Envelope))
 		peers = append(peers, s.To)
 	}
 	for _, res := range out.Results {
@@ -152,6 +153,13 @@ func (u *run) dispatch(out *core.Output, t time.Duration, peers []string) []stri
 		u.timer.Reset(out.WakeAt - t)
 	}
 	return peers
+}
+
+// encode returns bytes that last until its next call.
+func (u *run) encode(env *wire.Envelope) []byte {
+	u.encoded = slices.Grow(u.encoded[:0], env.SizeVT())
+	n, _ := env.MarshalToVT(u.encoded[:cap(u.encoded)]) // It cannot fail.
+	return u.encoded[:n]
 }
 
 // gatherWrites is how long writes that need no sync, which no one waits for, are left to gather.

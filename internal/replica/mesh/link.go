@@ -10,9 +10,23 @@ import (
 	"time"
 )
 
-type frame struct {
-	channel Channel
-	body    []byte
+// frame is a message behind its header.
+type frame struct{ bytes []byte }
+
+// frames spares a leader, which sends each entry to every seat, from making that much garbage.
+var frames = sync.Pool{New: func() any { return new(frame) }}
+
+func newFrame(channel Channel, message []byte) *frame {
+	f := frames.Get().(*frame)
+	f.bytes = binary.BigEndian.AppendUint32(append(f.bytes[:0], byte(channel)), uint32(len(message)))
+	f.bytes = append(f.bytes, message...)
+	return f
+}
+
+func (f *frame) release() {
+	if cap(f.bytes) <= turnBytes {
+		frames.Put(f)
+	}
 }
 
 // link is everything that the mesh holds for one peer.
@@ -27,9 +41,9 @@ type link struct {
 	streams atomic.Int32  // open streams that the peer dialled
 
 	mu          sync.Mutex
-	queue       []frame
-	spare       []frame     // empty, for the next queue
-	queuedBytes int         // the bodies in queue
+	queue       []*frame
+	spare       []*frame // empty, for the next queue
+	queuedBytes int
 	enqueued    uint64      // frames ever put in queue
 	out         *conn       // nil while there is no connection
 	awaiting    bool        // something was sent since the last beat, and silence is set
@@ -59,15 +73,15 @@ func signal(c chan struct{}) {
 }
 
 // post queues a frame for push.
-func (l *link) post(f frame) {
+func (l *link) post(f *frame) {
 	l.mu.Lock()
-	if len(l.queue) >= maxQueueMessages || l.queuedBytes+len(f.body) > maxQueueBytes {
+	if len(l.queue) >= maxQueueMessages || l.queuedBytes+len(f.bytes) > maxQueueBytes {
 		l.mu.Unlock()
 		l.mesh.drops[dropQueueFull].Add(1)
 		return
 	}
 	l.queue = append(l.queue, f)
-	l.queuedBytes += len(f.body)
+	l.queuedBytes += len(f.bytes)
 	l.enqueued++
 	if l.out != nil {
 		l.awaitBeat()
@@ -86,7 +100,7 @@ func (l *link) push() {
 	if c == nil || c.writing || len(l.queue) == 0 {
 		return // the next writer, or the present one, finds the queue
 	}
-	if l.queuedBytes+headerBytes*len(l.queue) > turnBytes || len(c.socket.kept()) > 0 {
+	if l.queuedBytes > turnBytes || len(c.socket.kept()) > 0 {
 		signal(l.wake)
 		return
 	}
@@ -110,19 +124,15 @@ func (l *link) writeQueue(c *conn, drain func() error) {
 	l.spare, c.writing = batch[:0], false
 }
 
-func (c *conn) writeFrames(frames []frame, drain func() error) error {
-	for _, f := range frames {
-		header := append(c.buffer.AvailableBuffer(), byte(f.channel))
-		_, _ = c.buffer.Write(binary.BigEndian.AppendUint32(header, uint32(len(f.body))))
-		for part := range slices.Chunk(f.body, turnBytes) {
+func (c *conn) writeFrames(batch []*frame, drain func() error) error {
+	for _, f := range batch {
+		for part := range slices.Chunk(f.bytes, turnBytes) {
 			_, _ = c.buffer.Write(part)
 			if err := drain(); err != nil {
 				return err
 			}
 		}
-		if err := drain(); err != nil {
-			return err
-		}
+		f.release()
 	}
 	return cmp.Or(c.buffer.Flush(), drain())
 }

@@ -25,7 +25,7 @@ import (
 const MaxMessageBytes = 16 << 20
 
 const (
-	maxQueueBytes     = 2 * MaxMessageBytes
+	maxQueueBytes     = 2 * (headerBytes + MaxMessageBytes)
 	maxQueueMessages  = 1 << 15
 	maxStreamsPerPeer = 64
 	maxHandshakes     = 1024

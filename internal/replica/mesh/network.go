@@ -55,8 +55,7 @@ func (n *Network) Push(to string) {
 	}
 }
 
-// Post queues a message for Push, and never blocks. The caller must not change
-// message afterwards, but may post the same slice to several peers.
+// Post queues a copy of a message for Push, and never blocks.
 func (n *Network) Post(to string, message []byte) {
 	switch l := (*n.mesh.links.Load())[to]; {
 	case l == nil:
@@ -66,7 +65,7 @@ func (n *Network) Post(to string, message []byte) {
 	case len(message) > MaxMessageBytes:
 		n.mesh.drops[dropTooLarge].Add(1)
 	default:
-		l.post(frame{n.channel, message})
+		l.post(newFrame(n.channel, message))
 	}
 }
 

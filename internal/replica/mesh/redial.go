@@ -119,7 +119,7 @@ func (l *link) dropThrough(n uint64) {
 		return
 	}
 	for _, f := range l.queue[:stale] {
-		l.queuedBytes -= len(f.body)
+		l.queuedBytes -= len(f.bytes)
 	}
 	clear(l.queue[:stale])
 	l.queue = l.queue[stale:]
