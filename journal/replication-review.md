@@ -58,7 +58,7 @@ The stall that the first pass left is in [safe-return.md](safe-return.md#answeri
 
 ### No schedule is skipped
 
-About 3% of seeds used to skip the demand for progress. Now none does. Every departure that the API accepts is drawn, up to a minority at once, and disks are harmed in pools of one and two. After the heal the pool gets 10 s alone; only then does the administrator hand out the charter or use `--trust-disk`, and only at the nodes that need it.
+About 3% of seeds used to skip the demand for progress. Now none does. Every departure that the API accepts is drawn, up to a minority at once and as long as a node that has served stays, and disks are harmed in pools of one and two. After the heal the pool gets 10 s alone; only then does the administrator hand out the charter or use `--trust-disk`, and only at the nodes that need it.
 
 Using `--trust-disk` in place of the skip lost an entry in seed 161: a removed seat and a wiped one were its only holders. That is the option's documented risk, and showed that the manual had no safe step for the case. It now has one, which the schedules take: copy the departed node's log first.
 
@@ -70,8 +70,11 @@ Using `--trust-disk` in place of the skip lost an entry in seed 161: a removed s
 | 4,000 from 600,000 | 602471 | Three departures at once, of six seats | Outside the budget, and no longer drawn. But the API had not counted seats that were already leaving, or removals (6d5ed6d) |
 | 5,000 from 700,000 | 701229 | After two quick admissions the only snapshot had one signature | Its sender counts as a signer (78c9680) |
 | 5,000 from 800,000 | None | | |
+| 3,000 from 900,000 | 901750 | A restarted mirror could not verify its seat's copy of an election from before an admission | It takes its own seat's word (0ecd3f9) |
+| | 902682 | A book's only node was retired before its successor had ever run | Waiting is right, and the manual says not to. No longer drawn |
+| 6,000 from 1,000,000 | None | | |
 
-Of those last 5,000, the administrator used `--trust-disk` in 287 and handed out a charter in 49. Half of all schedules change the roster, in the middle of their other faults.
+Of those last 6,000, the administrator used `--trust-disk` in 369 and handed out a charter in 76. Half of all schedules change the roster, in the middle of their other faults.
 
 ## Not fixed
 

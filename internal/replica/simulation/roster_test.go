@@ -413,12 +413,11 @@ func TestASnapshotFromAPoolOfOneServesUntilAThirdHasJoined(t *testing.T) {
 // Its seat keeps the proof as it first saw it, from when fewer votes were enough.
 func TestAMirrorLearnsOfALeaderElectedBeforeAnAdmission(t *testing.T) {
 	w := newPool(t, 1, shape{parties: 3, nodes: 2, roundTrip: 30 * time.Millisecond})
-	seat := w.followers()[0]
-	mirror := w.byName[seat.party+"1"]
+	mirror := w.byName[w.followers()[0].party+"1"]
 	w.admit(w.leader(), "d")
 	w.requireWhole()
 	mirror.crash(false)
-	mirror.hears = func(from *node, _ *wire.Envelope) bool { return from == seat }
+	mirror.hears = func(_ *node, env *wire.Envelope) bool { env.Election = nil; return true } // until it has caught up
 	mirror.start()
 	w.run(time.Second)
 	mirror.hears = nil
