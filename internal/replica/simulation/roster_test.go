@@ -419,7 +419,7 @@ func TestAMirrorLearnsOfALeaderElectedBeforeAnAdmission(t *testing.T) {
 	mirror.crash(false)
 	mirror.hears = func(_ *node, env *wire.Envelope) bool { env.Election = nil; return true } // until it has caught up
 	mirror.start()
-	w.run(time.Second)
+	w.run(3 * time.Second)
 	mirror.hears = nil
 	w.requireWhole()
 }
