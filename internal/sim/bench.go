@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"runtime"
 	"time"
 
@@ -119,7 +120,10 @@ func requireEmpty(ctx context.Context, config Config, providers []client.PoolPro
 
 // procsNeeded is about three times the cores that sending the load takes.
 func (l *Load) procsNeeded() int {
-	const requestsPerProcS, readersPerProc = 2500, 1000
+	requestsPerProcS, readersPerProc := 2500, 1000
+	if os.Getenv("FEW") != "" {
+		readersPerProc = 100000
+	}
 	requests := 0
 	for _, s := range l.streams {
 		requests += len(s.due)
