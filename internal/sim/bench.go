@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"runtime"
 	"time"
 
@@ -118,17 +117,15 @@ func requireEmpty(ctx context.Context, config Config, providers []client.PoolPro
 	return nil
 }
 
-// procsNeeded is about three times the cores that sending the load takes.
+// procsNeeded is about three times the cores that sending the load takes. Readers of
+// events get no more: each event would wake an idle one, at more cost than its reading.
 func (l *Load) procsNeeded() int {
-	requestsPerProcS, readersPerProc := 2500, 1000
-	if os.Getenv("FEW") != "" {
-		readersPerProc = 100000
-	}
+	const requestsPerProcS = 2500
 	requests := 0
 	for _, s := range l.streams {
 		requests += len(s.due)
 	}
-	return 4 + requests/int((l.config.WarmUp+l.config.Duration).Seconds())/requestsPerProcS + int(l.listeners.count.Load())/readersPerProc
+	return 4 + requests/int((l.config.WarmUp+l.config.Duration).Seconds())/requestsPerProcS
 }
 
 func (l *Load) tidyOrSay(ctx context.Context, m *measurement) {

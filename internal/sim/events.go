@@ -79,7 +79,6 @@ type listeners struct {
 	listening, dawdling context.Context // dawdling ends first, with the run
 	hangUp, wake        context.CancelFunc
 	reading             sync.WaitGroup
-	count               atomic.Int64
 	heard               atomic.Bool // an event has come since drain last looked
 	crowd               []*reader   // readers of one area
 }
@@ -98,7 +97,6 @@ func (l *listeners) follow(c *client.Client, options client.EventOptions, handle
 	if err != nil {
 		return fmt.Errorf("open an event stream: %w", err)
 	}
-	l.count.Add(1)
 	l.reading.Go(func() {
 		defer func() { events.Close() }()
 		for l.listening.Err() == nil {

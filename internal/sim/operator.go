@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net"
 	"net/http"
-	"os"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -93,9 +92,6 @@ func newTransport(provider client.PoolProvider, operator string, recorder *check
 	for _, node := range provider.Nodes {
 		_, address, _ := strings.Cut(strings.TrimRight(node.URL, "/"), "://")
 		t.hosts[address] = &host{caller: check.Caller{Provider: provider.ID, Operator: operator, Node: node.Name}}
-	}
-	if operator == "emergency" && os.Getenv("POLL") != "" {
-		t.connections.DialContext = polled(t.connections.DialContext)
 	}
 	t.recorded = t.connections
 	if recorder != nil {
