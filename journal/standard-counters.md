@@ -19,9 +19,22 @@ Counting on another goroutine leaves the hash: taking it would wait for that gor
 
 Two designs were dropped on paper. Leaving counts out of the hash makes them unverifiable. Hashing late counts of the *present* subscriptions fails because a restored node cannot recount those deleted since; that is why the start and end of a subscription are events in the same list.
 
-The table is a flat array that each change reads whole. In profiles it took 0.08 to 0.10 of a core at each node, at 1,500 changes a second and 10,000 subscriptions. No tree was tried. It is the known ceiling: cost grows as changes times subscriptions, and writers wait once it passes one core.
+## Finding the subscriptions
 
-## End to end
+At first each change read the whole table: 0.57 of a core over 15 nodes, in bursts of 128 changes and 3 ms that writers waited behind. Subscriptions are now found through nested boxes, and one provider's on nearly the same area (to 150 m) form a crowd. A change that meets what all of a crowd have in common adds to one shared counter; one at its fringe reads the members. That takes 0.04 of a core (2b07a39). The hashed table and its order are as before, so it needed no edition. `space` indexes plans, and the tally has only boxes.
+
+Writing 2,000 ids into each notification was then the largest cost. Keeping each URL's last text cut sending from 0.26 to 0.10 of a core (aca071b).
+
+Ordinary p99 in ms, in 10 s runs on an otherwise idle 32-vCPU VM:
+
+| Build | `peak` | `f3548-fanout` |
+|---|---|---|
+| e0d7a23 | 8.9, 11.0, 8.5 | 15.2, 12.3, 10.9 |
+| After | 9.7, 8.4, 8.1 | 10.3, 9.6, 8.9 |
+
+The rise is now 6 to 15%, where it was 12 to 71%.
+
+## End to end, with the flat table
 
 `airpact bench peak` and `f3548-fanout`, alternately, with `--nodes 1 --queries 0 --subscriptions 0 --duration 15s`. Ordinary plans' waits in ms, without and with the subscriptions. About 12,500 notifications of 2,000 subscriptions each arrived in every run, with no gap.
 
