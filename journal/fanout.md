@@ -54,11 +54,11 @@ Ordinary p99 in ms, with delivery p99 in brackets. Each is a 10 s run with a new
 | The same with no such threads, which was kept | | 14.6, 10.8, 10.3 (170, 374, 169) |
 | That, and the readers' sockets polled every 2 ms (92f875f) | | 17.3, 10.4, 10.0 (275, 170, 171) |
 
-The stalls are gone, but writers still wait about 30% longer than at the peak, not 10%. The crowd takes 1 to 2 more cores in the nodes, mostly in socket writes, and 1.1 to 1.4 in the generator.
+The stalls are gone, but writers still wait 28 to 51% longer than at the peak, not 10%. The crowd takes 1 to 2 more cores in the nodes, mostly in socket writes, and 1.1 to 1.4 in the generator.
 
 Three of the nine delivery figures are over 250 ms, and were not profiled. In 10 s a single change is 1% of the deliveries. The likely cause is a long plan through the area, which is sent whole 10,000 times: in six other runs, the one that sent most bytes had the longest delivery, 224 ms against about 190.
 
-**A false failure.** The first run of e0d7a23 counted 560 failures, and seed 5 gave 53 to 265 on every build, all of them events that slow or dead readers never got. The node had written them: `ss` showed the bytes behind TCP's window probe, which waits seconds after a socket has been full, and the run ended after one quiet second. It now waits for a reader that trails the others (ad6fc46).
+**A false failure.** Seed 5 gave 53 to 265 failures, on e0d7a23 too, all of them events that slow or dead readers never got. The node had written them: `ss` showed the bytes behind TCP's window probe, which waits seconds after a socket has been full, and the run ended after one quiet second. It now waits for a reader that trails the others (ad6fc46).
 
 ## Matching
 
@@ -73,7 +73,7 @@ One change against one provider's standing subscriptions, on the peak's traffic,
 | That, with each volume's band | 8.3, 7.7 | 20, 24 |
 | The spatial index, a route at a time (kept, as the shortest) | 7.0, 7.1 | 17, 17 |
 
-**The wrong guess** was that the searches were the cost. A change concerns 21 to 34 subscriptions, and half the time goes to their exact tests. Remembering each live plan's matches would spare searching for it again when it goes, but would take about 50 MB at scale 10, and was not built.
+**The wrong guess** was that the searches were the cost. A change concerns 21 to 34 subscriptions, and with the tree of boxes half the time went to exact tests. Remembering each live plan's matches would spare searching for it again when it goes, but would take about 50 MB at scale 10, and was not built.
 
 ## History
 
