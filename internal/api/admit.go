@@ -121,6 +121,16 @@ func (c *Call) yield(priority int) error {
 	return nil
 }
 
+// idle runs a wait that would be no shorter if the lane held fewer calls, and so does not count it as work.
+func (c *Call) idle(wait func() error) error {
+	began := time.Now()
+	err := wait()
+	if !c.startedAt.IsZero() {
+		c.startedAt = c.startedAt.Add(time.Since(began))
+	}
+	return err
+}
+
 // stopWork makes room in the call's lane. Only a small request that was served, or slow, says how busy that is.
 func (c *Call) stopWork(now time.Time) {
 	if c.startedAt.IsZero() {

@@ -3,6 +3,7 @@ package api
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"io"
 	"maps"
 	"net"
@@ -10,6 +11,8 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -273,4 +276,34 @@ func TestABackupRestoresOnlyAtItsOwnProvider(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 1, done.Added)
 	require.NoError(t, alpha.operator.Unsubscribe(ctx, "s"))
+}
+
+// distantLog takes far longer to prove a read than the charter expects.
+type distantLog struct{ Log }
+
+func (l distantLog) Barrier(ctx context.Context) error {
+	time.Sleep(400 * time.Millisecond)
+	return l.Log.Barrier(ctx)
+}
+
+func TestQueriesAreNotShedBecauseThePoolIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := providertest.New(t, providertest.Options{}).Node("alpha-1")
+		server := New(Config{Provider: n.Provider, Index: n.Index, Feed: feed.New(feed.Config{}), IndexLog: distantLog{n.IndexLog}, BookLog: n.BookLog})
+		var all sync.WaitGroup
+		var failed atomic.Int32
+		for range 5000 {
+			time.Sleep(time.Millisecond)
+			all.Go(func() {
+				body := strings.NewReader(`{"area": {"circle": {"center": [0.05, 0], "radius_m": 30}}}`)
+				r, w := httptest.NewRequest(http.MethodPost, "/v1/query", body), httptest.NewRecorder()
+				r.Header.Set("Authorization", "Bearer "+n.Credentials.Operator)
+				if server.ServeHTTP(w, r); w.Code != http.StatusOK {
+					failed.Add(1)
+				}
+			})
+		}
+		all.Wait()
+		require.Zero(t, failed.Load())
+	})
 }
