@@ -223,6 +223,7 @@ func (c *Client) exchange(ctx context.Context, at *node, request Request, body [
 		if err != nil {
 			return 0, err
 		}
+		at.learnLoad(response.Header)
 		learnt := c.basis.learn(response.Header)
 		if status, err := readAnswer(response, out); status != http.StatusTooEarly || !learnt {
 			return status, err

@@ -22,7 +22,6 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -85,14 +84,6 @@ type Client struct {
 	nodes         []*node
 	turn          *atomic.Uint64
 	basis         *basis
-}
-
-type node struct {
-	url string
-	// shunnedUntil is in Unix nanoseconds.
-	shunnedUntil atomic.Int64
-	// busy counts the calls in progress, but no open stream.
-	busy atomic.Int32
 }
 
 // New returns a client. It opens no connection until the first call.
@@ -162,26 +153,4 @@ func (c *Client) At(i int) *Client {
 func (c *Client) Close() {
 	(&http.Client{Transport: c.config.Transport}).CloseIdleConnections()
 	(&http.Client{Transport: c.streams}).CloseIdleConnections()
-}
-
-// pick takes the node with the fewest calls in progress, so that one which has slowed
-// down is soon given no more. It passes over those that failed lately unless all did,
-// and takes equals in turn.
-func (c *Client) pick(now time.Time) *node {
-	first, count := c.turn.Add(1), uint64(len(c.nodes))
-	shunned := func(n *node) int64 { return max(n.shunnedUntil.Load(), now.UnixNano()) }
-	best := c.nodes[first%count]
-	for i := uint64(1); i < count; i++ {
-		next := c.nodes[(first+i)%count]
-		if cmp.Or(cmp.Compare(shunned(next), shunned(best)), cmp.Compare(next.busy.Load(), best.busy.Load())) < 0 {
-			best = next
-		}
-	}
-	return best
-}
-
-// allShunned reports whether every node has failed lately, for this call or another.
-func (c *Client) allShunned() bool {
-	now := time.Now().UnixNano()
-	return !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.shunnedUntil.Load() <= now })
 }

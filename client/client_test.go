@@ -178,35 +178,44 @@ func TestRepeatsDoNotMultiplyAnOverload(t *testing.T) {
 	})
 }
 
-// stalling answers at once, except at one host.
-type stalling struct {
-	host  string
-	calls *sync.Map
+// fakeNodes takes a time to answer at each host, and reports a load.
+type fakeNodes map[string]*fakeNode
+
+type fakeNode struct {
+	takes time.Duration
+	load  string
+	calls atomic.Int32
 }
 
-func (s stalling) RoundTrip(r *http.Request) (*http.Response, error) {
-	count, _ := s.calls.LoadOrStore(r.URL.Host, new(atomic.Int32))
-	count.(*atomic.Int32).Add(1)
-	if r.URL.Host == s.host {
-		time.Sleep(time.Second)
+func (nodes fakeNodes) RoundTrip(r *http.Request) (*http.Response, error) {
+	n := nodes[r.URL.Host]
+	n.calls.Add(1)
+	time.Sleep(n.takes)
+	return &http.Response{StatusCode: http.StatusOK, Header: http.Header{client.LoadHeader: {n.load}}, Body: http.NoBody}, nil
+}
+
+func TestANodeThatStallsOrIsBusyIsGivenFewerCalls(t *testing.T) {
+	const usual = 50 * time.Millisecond
+	for name, c := range map[string]struct {
+		odd         *fakeNode
+		least, most int32
+	}{
+		"like the others": {&fakeNode{takes: usual}, 320, 346},
+		"stalled":         {&fakeNode{takes: time.Minute}, 1, 30},
+		"busy":            {&fakeNode{takes: usual, load: "85"}, 15, 70},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			nodes := fakeNodes{"a.invalid": {takes: usual}, "b.invalid": c.odd, "c.invalid": {takes: usual, load: "nonsense"}}
+			caller, err := client.New(client.Config{URLs: []string{"https://a.invalid", "https://b.invalid", "https://c.invalid"}, Transport: nodes})
+			require.NoError(t, err)
+			var all sync.WaitGroup
+			for range 1000 {
+				all.Go(func() { _ = caller.Do(t.Context(), client.Request{Method: http.MethodGet, Path: "/"}, nil) })
+				time.Sleep(time.Millisecond)
+			}
+			all.Wait()
+			require.GreaterOrEqual(t, c.odd.calls.Load(), c.least, name)
+			require.LessOrEqual(t, c.odd.calls.Load(), c.most, name)
+		})
 	}
-	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
-}
-
-func TestANodeThatStallsIsGivenNoMoreCalls(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var calls sync.Map
-		c, err := client.New(client.Config{URLs: []string{"https://a.invalid", "https://b.invalid", "https://c.invalid"}, Transport: stalling{"b.invalid", &calls}})
-		require.NoError(t, err)
-		var all sync.WaitGroup
-		for range 100 {
-			all.Go(func() { _ = c.Do(t.Context(), client.Request{Method: http.MethodGet, Path: "/"}, nil) })
-			time.Sleep(time.Millisecond)
-		}
-		all.Wait()
-		for host, want := range map[string]float64{"a.invalid": 50, "b.invalid": 1, "c.invalid": 50} {
-			count, _ := calls.Load(host)
-			require.InEpsilon(t, want, count.(*atomic.Int32).Load(), 0.4, host)
-		}
-	})
 }

@@ -48,6 +48,8 @@ type Config struct {
 	Book              *book.Book
 	Receipts          *receipt.Service
 	IndexLog, BookLog Log
+	// Load says how busy the machine is, in percent. It may be nil.
+	Load func() int
 	// Registry is served at /metrics, with the process's and the API's own metrics added.
 	Registry *prometheus.Registry
 	Logger   *slog.Logger
@@ -161,6 +163,7 @@ func (c *Call) serve(route *Route, began time.Time) error {
 		if err := c.authenticate(ctx); err != nil {
 			return err
 		}
+		c.tellLoad()
 		if route.Access == ProviderOnly && !c.Caller.Provider {
 			return errNotProvider
 		}

@@ -25,6 +25,7 @@ import (
 	"github.com/airpact/airpact/internal/receipt"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/replica/mesh"
+	"github.com/airpact/airpact/internal/vitals"
 )
 
 const (
@@ -327,9 +328,11 @@ func (n *node) openProvider() (err error) {
 func (n *node) serve(listener net.Listener, secure *tls.Config) error {
 	metrics := meshMetrics(n.mesh)
 	metrics.MustRegister(n.vitals(n.indexLog.Status, n.bookLog.Status))
+	var load vitals.Load
+	n.background(load.Run)
 	routes := api.New(api.Config{
 		Node: n.config.Name, Version: Version(), Provider: n.provider, Index: n.index, Feed: n.feed, Book: n.book,
-		IndexLog: n.indexLog, BookLog: n.bookLog, Registry: metrics, Logger: n.log,
+		IndexLog: n.indexLog, BookLog: n.bookLog, Load: load.Percent, Registry: metrics, Logger: n.log,
 		Receipts: receipt.New(receipt.Config{
 			Node: n.config.Name, Key: n.key, Index: n.index, Barrier: n.indexLog.Barrier, Network: n.mesh.Network(mesh.Receipts),
 		}),

@@ -1,5 +1,5 @@
 // Package vitals gives Prometheus what an on-call engineer needs to know of a
-// node beyond its requests. Everything is read when it is scraped.
+// node beyond its requests. Everything is read when it is scraped, except the machine's load.
 package vitals
 
 import (

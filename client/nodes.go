@@ -1,0 +1,60 @@
+package client
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+)
+
+// LoadHeader says how busy a node's machine is, in percent. It is absent under 40.
+const LoadHeader = "Airpact-Load"
+
+type node struct {
+	url string
+	// shunnedUntil is in Unix nanoseconds.
+	shunnedUntil atomic.Int64
+	// busy counts the calls in progress, but no open stream.
+	busy atomic.Int32
+	// load is from its latest answer.
+	load atomic.Int32
+}
+
+func (n *node) learnLoad(header http.Header) {
+	var load int
+	if values := header[LoadHeader]; len(values) > 0 {
+		load, _ = strconv.Atoi(values[0]) // Nonsense counts as no load.
+	}
+	n.load.Store(int32(min(max(load, 0), 100)))
+}
+
+// strain weighs the calls in progress by the square of the machine's spare time. It is
+// zero with none, so that a node which was busy is still asked, and can say that it is no longer.
+func (n *node) strain() float64 {
+	spare := float64(min(max(100-n.load.Load(), 10), 60))
+	return float64(n.busy.Load()) / (spare * spare)
+}
+
+// pick takes the node under the least strain, so that one which has slowed down is
+// soon given no more. It passes over those that failed lately unless all did,
+// and takes equals in turn.
+func (c *Client) pick(now time.Time) *node {
+	first, count := c.turn.Add(1), uint64(len(c.nodes))
+	shunned := func(n *node) int64 { return max(n.shunnedUntil.Load(), now.UnixNano()) }
+	best := c.nodes[first%count]
+	for i := uint64(1); i < count; i++ {
+		next := c.nodes[(first+i)%count]
+		if cmp.Or(cmp.Compare(shunned(next), shunned(best)), cmp.Compare(next.strain(), best.strain())) < 0 {
+			best = next
+		}
+	}
+	return best
+}
+
+// allShunned reports whether every node has failed lately, for this call or another.
+func (c *Client) allShunned() bool {
+	now := time.Now().UnixNano()
+	return !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.shunnedUntil.Load() <= now })
+}
