@@ -127,7 +127,7 @@ func (c *Core) seal() {
 // sealGap grows with the batches under way. Each costs every seat a signature
 // check, and a short wait matters less when answers take long anyway.
 func (c *Core) sealGap() time.Duration {
-	return c.timing.pace * time.Duration(16+min(2*len(c.proposer.batches), 48)) / 8
+	return 2*c.timing.pace + time.Duration(min(len(c.proposer.batches), 24))*250*time.Microsecond
 }
 
 func (c *Core) offer(data []byte) {
