@@ -25,3 +25,11 @@ Writing inline saves a wake-up and 5% of the CPU, but p99 was worse in all three
 Raw calls save the same 5% with no cost in p99, and were kept. With 256 messages in flight writes coalesce, and a 120-byte echo cost 0.7 µs and one allocation at each end.
 
 Runs at scale 1, one after the other, were useless on that machine: one build's ordinary p99 ranged from 36 ms to 2.5 s.
+
+## Writing inline after all
+
+The loss above came from making the system call under the replica's lock. Now messages are queued under it, which fixes their order, and written after it by the same goroutine (1361c0b; its parent has the writer goroutine). The socket never blocks that goroutine: what the kernel will not take is left for the link's writer, as is any queue over 64 KiB.
+
+Two pairs of 6 s runs at the peak, on a shared machine: 7.99 and 8.17 cores against 8.28 and 8.53, with p99 7.9 and 7.3 ms against 7.7 and 6.7. So about 4%, and no sure change in the tail.
+
+**The wrong guess** was that each hand-off saved is a wake-up saved. When the poller returns with work, the Go runtime wakes a second thread in any case, and a hand-off while that one spins is free. What counts is the number of messages.

@@ -32,7 +32,7 @@ The share and the slack are settings of a local pool, and etcd was not tried wit
 - **Memory** (d62652a). The live heap is about 200 MB: plans 119, of which the feed's history can keep 48 alive, and the spatial index 16. Garbage was allowed 64 MiB plus half of that, and is now allowed the larger of 96 MiB and half. The largest node fell to 312 to 334 MB at the peak, and 373 MB in a 20 s run with restarts.
 - **A crowd on one area** (5790acd). Matching was 12% of the nodes' CPU in `fanout`, since each volume met 2,000 subscriptions. Identical areas now share one entry: `BenchmarkDispatch` fell from 2.5 ms to 0.17 ms. Areas that differ at all gain nothing.
 - **Signatures** are 7% of the CPU at the peak and 13% in `contested`. One check takes 59 to 78 µs in the standard library, 36 µs in `curve25519-voi` with an expanded key, and its arithmetic 24 µs with a table for each key (a busy Xeon). `contested` p99 was 68 ms with the library and 128 ms without, but a later run without it gave 67.
-- **Replacing `net/http`** was not built. Its own work and its share of the wake-ups come to roughly an eighth of the profile, and its watch on the connection is what ends a request whose client has gone.
+- **Replacing `net/http`** saved about 8%: see [http-server.md](http-server.md).
 
 ## Why the CPU target is missed
 
@@ -49,6 +49,23 @@ No one thing is large. A profile at the peak, on a busy Xeon:
 | Garbage collection | 4% |
 
 Fifteen nodes each check and apply every write, where etcd's five do no airspace work. And a node that is woken thousands of times a second pays for each wake-up and starts with cold caches: the same load took 7.7 to 9.6 cores on a machine so busy that work queued up, and 9.9 with one thread a node. Fewer wake-ups cost waiting, and the p99 row has none to spare.
+
+## A second attempt
+
+The server, inline sends, a cheaper index and a book that spares its third node took the nodes from 15.5, 14.9 and 15.2 cores to 12.9, 13.2 and 12.8, where etcd used 9.9. Three 7 s runs of each variant on that build, on an idle 32-vCPU EPYC:
+
+| Variant | Cores | Ordinary p99, ms | Kept |
+|---|---|---|---|
+| As built | 12.9, 13.2, 12.8 | 8.5, 8.6, 8.1 | |
+| The book's third node syncs each entry at once | 13.5, 13.0, 13.4 | 8.9, 9.6, 8.8 | no |
+| Read rounds every 6 ms | 12.2, 11.9, 12.7 | 8.9, 9.1, 9.2 | no: a query's median rose from 6.1 to 9.2 ms |
+| The kernel's default timer slack | 14.0, 13.5, 13.4 | 8.6, 8.4, 7.8 | no |
+| Two threads a node | 11.1, 12.5, 10.8 | 9.6, 15.4, 9.9 | no |
+| Folders in memory | 11.5, 12.8, 12.5 | 6.3, 8.0, 6.7 | only to see the disk's share |
+
+The cost depends on the processor far more than etcd's does. On a newer EPYC, shared with other work, the same nodes used 7.6 to 8.7 cores and etcd 9.6. There, writes alone took 5.4 of the release's 8.4 cores, and the profile was as flat as before. Of 7.2 sampled cores: sleeping and waking 1.6, the mesh and the core 1.2, preparing and applying 1.0, HTTP and sockets 0.9, queries' searches 0.6, syncs 0.5, JSON 0.4, signatures 0.3.
+
+Not built: a table for each key would make a signature check about twice as fast, for 2% of the CPU, with curve arithmetic of our own.
 
 ## The other rows
 

@@ -19,3 +19,7 @@ The first version gave each of 15 local nodes four of 32 cores, on the guess tha
 | 0.3 | 6.15, 18.1 | 6.67, 13.2 |
 
 The limit saved 5% to 14% of the CPU and had the worse p99 in four pairs of five, so it was dropped. A limit of two saved another 10% and raised p99 by 24% and 95%. On a busy machine more threads also win a larger share of it, so a quiet one may rank them differently. It did: see [node-cpu.md](node-cpu.md).
+
+## Collecting early
+
+The node now starts each collection itself, at 96 MiB of garbage or four fifths of the live heap, with the runtime's goal half as far again. [tail-at-scale.md](tail-at-scale.md) has what that did and did not cure. Allowing the whole live heap, and at least 128 MiB, reached 396 MB in a contested cell and 2.83 GB at scale 10, too near both limits.
