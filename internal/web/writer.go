@@ -45,7 +45,7 @@ type writer struct {
 	header http.Header
 	body   *gathered // nil while there is nothing
 
-	// timeout is how long a stream may take, unless its handler sets a deadline.
+	// timeout is how long sending may take, unless its handler sets a deadline.
 	timeout                         time.Duration
 	ownDeadline, streaming, chunked bool
 }
@@ -151,6 +151,11 @@ func (w *writer) finish() {
 	if w.streaming {
 		_ = w.send(true) // A client that has gone is not told.
 		return
+	}
+	if !w.ownDeadline {
+		// Unless a handler has set a deadline, fasthttp keeps the answer back while a
+		// pipelined request is served, and that request's stream would overtake it.
+		_ = w.SetWriteDeadline(time.Now().Add(w.timeout))
 	}
 	if w.copyHeader(); w.body != nil {
 		w.inOneWrite(w.body)
