@@ -180,7 +180,17 @@ type Clock struct{ Now int64 }
 type Forget struct{ Through uint64 }
 
 // Amend applies an amendment that a majority has signed. Any member may send it.
-type Amend struct{ Amendment *charter.Amendment }
+type Amend struct {
+	Amendment *charter.Amendment
+	// JudgedOn is the Version of the charter under which the sender counted the
+	// seats. From the second edition, a change that takes a node out applies to
+	// that version alone. Before it, JudgedOn must be 0.
+	JudgedOn uint64
+}
 
 // Update applies a provider's signed change to its key and nodes. Any member may send it.
-type Update struct{ Update *charter.Update }
+type Update struct {
+	Update *charter.Update
+	// JudgedOn is as in Amend.
+	JudgedOn uint64
+}

@@ -101,8 +101,25 @@ func (c *Terms) fields(k *codec) {
 
 func (c *Clock) fields(k *codec)  { number(k, &c.Now) }
 func (c *Forget) fields(k *codec) { number(k, &c.Through) }
-func (c *Amend) fields(k *codec)  { document(k, &c.Amendment, MaxChangeBytes) }
-func (c *Update) fields(k *codec) { document(k, &c.Update, MaxChangeBytes) }
+func (c *Amend) fields(k *codec) {
+	document(k, &c.Amendment, MaxChangeBytes)
+	k.trailing(&c.JudgedOn)
+}
+
+func (c *Update) fields(k *codec) {
+	document(k, &c.Update, MaxChangeBytes)
+	k.trailing(&c.JudgedOn)
+}
+
+// trailing is a last field that is left out when it is 0.
+func (k *codec) trailing(v *uint64) {
+	if *v == 0 && (!k.reading || len(k.buf) == 0) {
+		return
+	}
+	if number(k, v); *v == 0 {
+		k.fail(errEncoding)
+	}
+}
 
 func (k *codec) closures(v *[]Closure) {
 	list(k, v, MaxClosures, func(c *Closure) {

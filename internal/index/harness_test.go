@@ -186,7 +186,7 @@ func (p pool) amendment(edit func(*charter.Charter)) *Amend {
 	for _, id := range parties[:3] {
 		a.Sign(id, keyOf(id))
 	}
-	return &Amend{a}
+	return &Amend{a, p.Charter().Stamp()}
 }
 
 func (p pool) snapshot() []byte {

@@ -112,15 +112,15 @@ func (c *Terms) prepare(_ *state, party string) step {
 }
 
 func (c *Amend) prepare(s *state, _ string) step {
-	return s.recharter(func(old *charter.Charter) (*charter.Charter, error) { return old.Amended(c.Amendment) })
+	return s.recharter(c.JudgedOn, func(old *charter.Charter) (*charter.Charter, error) { return old.Amended(c.Amendment) })
 }
 
 func (c *Update) prepare(s *state, _ string) step {
-	return s.recharter(func(old *charter.Charter) (*charter.Charter, error) { return old.Updated(c.Update) })
+	return s.recharter(c.JudgedOn, func(old *charter.Charter) (*charter.Charter, error) { return old.Updated(c.Update) })
 }
 
 // recharter checks signatures and regions ahead, and again only if the charter has changed.
-func (s *state) recharter(change func(*charter.Charter) (*charter.Charter, error)) step {
+func (s *state) recharter(judgedOn uint64, change func(*charter.Charter) (*charter.Charter, error)) step {
 	derive := func(old *charter.Charter) (*rules, error) {
 		c, err := change(old)
 		if err != nil {
@@ -132,6 +132,10 @@ func (s *state) recharter(change func(*charter.Charter) (*charter.Charter, error
 	next, err := derive(assumed)
 	return func(s *state) *Verdict {
 		old := s.rules.Load()
+		counted := old.charter.Edition >= charter.SecondEdition
+		if !counted && judgedOn != 0 {
+			return because(Invalid, "%v", errEncoding)
+		}
 		if old.charter != assumed {
 			next, err = derive(old.charter)
 		}
@@ -139,6 +143,9 @@ func (s *state) recharter(change func(*charter.Charter) (*charter.Charter, error
 			return because(WrongState, "%v", err)
 		} else if err != nil {
 			return because(Invalid, "%v", err)
+		}
+		if counted && judgedOn != old.charter.Version && old.charter.Loses(next.charter) {
+			return because(WrongState, "the charter has changed since the seats were counted: send this again")
 		}
 		s.setRules(next.withTerms(old.terms))
 		return &Verdict{Outcome: Done}

@@ -69,9 +69,9 @@ func TestCharterChangesApplyInLogOrder(t *testing.T) {
 	prepared := p.Prepare("a", Encode(admit))
 	u := p.Charter().ProposeUpdate(p.Charter().Provider("c"))
 	u.Key = member("new").Key
-	p.must(Invalid, "c", &Update{u})
+	p.must(Invalid, "c", &Update{Update: u})
 	u.Sign(keyOf("c"))
-	p.must(Done, "d", &Update{u})
+	p.must(Done, "d", &Update{Update: u})
 	require.Equal(t, Invalid, p.Apply("a", prepared).(*Verdict).Outcome, "one signature was by a retired key")
 	admit.Amendment.Sign("c", keyOf("new"))
 	p.must(Done, "a", admit)
@@ -121,4 +121,24 @@ func TestWriteRate(t *testing.T) {
 	p.tick(second)
 	write(Created, "a", 5)
 	write(TooFast, "a", 1)
+}
+
+func TestADepartureAppliesOnlyToTheCharterThatItWasJudgedOn(t *testing.T) {
+	for edition, overtaken := range map[uint8]Outcome{charter.StandardEdition: Done, charter.SecondEdition: WrongState} {
+		p := newPool(t)
+		p.must(Done, "a", p.amendment(func(c *charter.Charter) { c.Edition = edition }))
+		u := p.Charter().ProposeUpdate(p.Charter().Provider("c"))
+		u.Nodes = member("successor").Nodes
+		u.Sign(keyOf("c"))
+		retire := &Update{u, p.Charter().Stamp()}
+		p.must(Done, "b", p.amendment(func(c *charter.Charter) { c.Providers = slices.Delete(c.Providers, 3, 4) }))
+		if edition < charter.SecondEdition {
+			p.must(Invalid, "c", &Update{u, p.Charter().Version}) // An earlier release cannot read it.
+			require.Equal(t, Invalid, p.Apply("c", p.Prepare("c", append(Encode(retire), 0))).(*Verdict).Outcome)
+		}
+		if p.must(overtaken, "c", retire); overtaken != Done {
+			p.must(WrongState, "c", &Update{Update: u})
+			p.must(Done, "c", &Update{u, p.Charter().Stamp()})
+		}
+	}
 }

@@ -147,7 +147,7 @@ func FuzzCommand(f *testing.F) {
 	}
 	u := p.Charter().ProposeUpdate(p.Charter().Provider("a"))
 	u.Sign(keyOf("a"))
-	for _, c := range []Command{&Update{u}, &Update{}, &Amend{}, &Commit{}, &Stray{}} {
+	for _, c := range []Command{&Update{u, 1}, &Update{}, &Amend{}, &Commit{}, &Stray{}} {
 		f.Add(uint8(0), Encode(c))
 	}
 	f.Fuzz(func(t *testing.T, who uint8, command []byte) {

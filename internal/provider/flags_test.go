@@ -136,10 +136,10 @@ func TestCharterChanges(t *testing.T) {
 		amendment := w.Charter.Propose()
 		amendment.Charter.Provider("alpha").MaxPriority = 10
 		amendment.Sign("bravo", providertest.Key("bravo"))
-		require.Error(w, errorOf(a.Amend(w.ctx(), admin, amendment)))
+		require.Error(w, errorOf(a.Amend(w.ctx(), admin, amendment, 0)))
 		amendment.Sign("charlie", providertest.Key("charlie"))
-		w.fails(403, errorOf(a.Amend(w.ctx(), operator, amendment)))
-		amended, err := a.Amend(w.ctx(), admin, amendment)
+		w.fails(403, errorOf(a.Amend(w.ctx(), operator, amendment, 0)))
+		amended, err := a.Amend(w.ctx(), admin, amendment, 0)
 		require.NoError(w, err)
 		urgent := w.request(0.01)
 		urgent.Priority = 11
@@ -148,7 +148,7 @@ func TestCharterChanges(t *testing.T) {
 		update := amended.ProposeUpdate(amended.Provider("alpha"))
 		update.Nodes[0].URL = "http://127.0.0.1:9"
 		update.Sign(providertest.Key("alpha"))
-		updated, err := a.Update(w.ctx(), admin, update)
+		updated, err := a.Update(w.ctx(), admin, update, 0)
 		require.NoError(w, err)
 		require.EqualValues(w, 3, updated.Version)
 	})

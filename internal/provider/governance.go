@@ -57,13 +57,14 @@ func (p *Provider) Charter(ctx context.Context) (*charter.Charter, error) {
 }
 
 // Amend applies an amendment that a majority has signed, and returns the new charter.
-func (p *Provider) Amend(ctx context.Context, c Caller, amendment *charter.Amendment) (*charter.Charter, error) {
-	return p.changeCharter(ctx, c, &index.Amend{Amendment: amendment})
+// judgedOn is the Stamp of the charter under which the caller counted the seats.
+func (p *Provider) Amend(ctx context.Context, c Caller, amendment *charter.Amendment, judgedOn uint64) (*charter.Charter, error) {
+	return p.changeCharter(ctx, c, &index.Amend{Amendment: amendment, JudgedOn: judgedOn})
 }
 
 // Update applies a provider's signed change to its key and nodes, and returns the new charter.
-func (p *Provider) Update(ctx context.Context, c Caller, update *charter.Update) (*charter.Charter, error) {
-	return p.changeCharter(ctx, c, &index.Update{Update: update})
+func (p *Provider) Update(ctx context.Context, c Caller, update *charter.Update, judgedOn uint64) (*charter.Charter, error) {
+	return p.changeCharter(ctx, c, &index.Update{Update: update, JudgedOn: judgedOn})
 }
 
 func (p *Provider) changeCharter(ctx context.Context, c Caller, change index.Command) (*charter.Charter, error) {

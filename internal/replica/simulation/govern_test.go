@@ -126,7 +126,7 @@ func (w *world) amend(through *node, edit func(*charter.Charter)) *fate {
 	for _, p := range w.newest.Providers {
 		a.Sign(p.ID, privateKey(p.ID))
 	}
-	return through.submit(&index.Amend{Amendment: a})
+	return through.submit(&index.Amend{Amendment: a, JudgedOn: w.newest.Stamp()})
 }
 
 func (w *world) admit(through *node, id string) {
@@ -145,7 +145,7 @@ func (w *world) update(through *node, party string, edit func([]charter.Node) []
 	u := w.newest.ProposeUpdate(w.newest.Provider(party))
 	u.Nodes = edit(u.Nodes)
 	u.Sign(privateKey(party))
-	through.submit(&index.Update{Update: u})
+	through.submit(&index.Update{Update: u, JudgedOn: w.newest.Stamp()})
 }
 
 // rotate gives a node a new key, which equip derives from its new URL.
@@ -186,33 +186,45 @@ func (w *world) settled() bool {
 	return !slices.ContainsFunc(w.members(), func(n *node) bool { return !n.up() || !n.seatedAsListed() || !n.status().Ready })
 }
 
-// govern changes the roster, whatever faults are under way, once the last change has moved its seats.
+// mayLeave is the API's count of seats, at a node that has the newest charter.
+func (n *node) mayLeave(leaves func(charter.Provider, charter.Node) bool) bool {
+	next := n.w.newest.Clone()
+	for i, p := range next.Providers {
+		next.Providers[i].Nodes = slices.DeleteFunc(p.Nodes, func(m charter.Node) bool { return leaves(p, m) })
+	}
+	var seats []string
+	for _, seat := range n.status().Peers {
+		seats = append(seats, seat.Node)
+	}
+	return n.w.trusted || n.w.newest.CheckSeats(next, seats) == nil
+}
+
+// govern changes the roster, whatever faults are under way and whatever changes are on
+// their way to the log. Only a departure may come before the last change has moved its seats.
 func (x *nemesis) govern() {
 	members := x.members()
 	through, n := members[x.rand.IntN(len(members))], members[x.rand.IntN(len(members))]
 	if leader := x.leader(); leader != nil && leader.listedIn(x.newest) && x.percent(30) {
 		n = leader
 	}
-	if !through.up() || !through.seatedAsListed() {
+	if !through.up() {
+		return
+	}
+	view := through.host.Ledger.View()
+	leaving := !x.trusted && view.Roster.Version == x.newest.Version && len(view.Seats.Outgoing) == 0 &&
+		slices.ContainsFunc(view.Seats.Current, func(s ledger.Seat) bool { return !x.byName[s.Node].listedIn(x.newest) })
+	if !leaving && !through.seatedAsListed() {
 		return
 	}
 	x.changes++
-	parties := len(x.newest.Providers)
-	// Among rivals a seat is void from the change on, so the rest must be a majority. The API
-	// checks that, but cannot see the departures that are still on their way to the log.
-	x.departures = slices.DeleteFunc(x.departures, func(f *fate) bool { return f.seq != 0 })
-	spare := x.trusted || len(x.departures) < max(1, (parties-1)/2)
-	movable := x.trusted || parties > 2 || through.host.Ledger.View().Seats.OfNode(n.name).Member == 0
-	movable = movable && x.servedBesides(n) // or the log's only copy would leave
 	switch kind := x.rand.IntN(5); {
-	case kind == 0 && parties < 6:
-		x.admit(through, fmt.Sprintf("p%d-", x.changes))
-	case kind == 1 && spare:
+	case kind == 1 && through.mayLeave(func(p charter.Provider, _ charter.Node) bool { return p.ID == n.party }):
 		x.remove(through, n.party)
-		x.departures = append(x.departures, x.judge.commands[len(x.judge.commands)-1])
-	case kind == 2 && spare && movable:
+	case kind == 2 && x.servedBesides(n) && through.mayLeave(func(_ charter.Provider, m charter.Node) bool { return m.Name == n.name }):
 		x.retire(through, n)
-		x.departures = append(x.departures, x.judge.commands[len(x.judge.commands)-1])
+	case leaving:
+	case kind == 0 && len(x.newest.Providers) < 6:
+		x.admit(through, fmt.Sprintf("p%d-", x.changes))
 	case kind == 3:
 		x.add(through, n.party, fmt.Sprintf("%sn%d", n.party, x.changes))
 	case kind == 4 && !x.trusted:

@@ -423,3 +423,23 @@ func TestAMirrorLearnsOfALeaderElectedBeforeAnAdmission(t *testing.T) {
 	mirror.hears = nil
 	w.requireWhole()
 }
+
+func TestTwoDeparturesInOneMomentLeaveAMajority(t *testing.T) {
+	for _, parties := range []int{3, 4} {
+		w := newWorld(t, 1, shape{parties: parties, nodes: 2, roundTrip: 30 * time.Millisecond})
+		for _, n := range w.all {
+			n.start()
+		}
+		w.requireSeated(5 * time.Second)
+		w.requireProgress(5*time.Second, w.all)
+		through := w.leader()
+		for _, seat := range through.status().Peers[:2] {
+			require.True(t, through.mayLeave(func(_ charter.Provider, m charter.Node) bool { return m.Name == seat.Node }))
+			w.retire(through, w.byName[seat.Node])
+		}
+		w.run(3 * time.Second)
+		w.requireSeated(10 * time.Second)
+		w.requireProgress(10*time.Second, w.members())
+		require.Len(t, w.members(), 2*parties-1)
+	}
+}

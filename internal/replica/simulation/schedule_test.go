@@ -17,10 +17,9 @@ import (
 // keeps lost and rolled-back disks to a minority of parties at a time.
 type nemesis struct {
 	*world
-	backups    map[*node]*vfs.MemFS
-	damaged    map[string]bool
-	changes    int     // of the roster, so far
-	departures []*fate // removals and retirements not yet applied
+	backups map[*node]*vfs.MemFS
+	damaged map[string]bool
+	changes int // of the roster, so far
 }
 
 // target prefers the nodes that matter most.
