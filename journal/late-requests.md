@@ -45,7 +45,15 @@ Only the last three were built. The others were dropped on the argument given.
 
 **A late request's close is usually just behind it**, since both waited in one queue. The node used to win that race. Each node now remembers which requests would undo a recent verdict, and holds just those: for 1 s after a withdrawal, and for 250 ms after a refusal of the very same request. A plain client that means it sees only the wait.
 
-What remains is a plain request that is held before the node's machine, and whose close comes later than that or never. Writes through the F3548 API, and subscriptions, have none of these three guards.
+What remains is a plain request that is held before the node's machine, and whose close comes later than that or never.
+
+## The F3548 API and subscriptions
+
+A standard change or deletion names a version that never comes back, so it can land late only after its retry was refused. A create names none. `f3548/late_linux_test.go` has five orders: a create, a change and a subscription's deletion after the retry was refused, and a create of a reference or a subscription after the retry was accepted and deleted.
+
+The standard has no header for a basis, so its writes get the other two guards. The refusal that is remembered includes the key, so the usual second try with more OVNs does not wait. A relayed write would be dated anew by the second node, so the first states a basis for it and answers any 425 itself. The second node holds it all the same, unless its basis is below the verdict: holding it then would use up the second in which a relay that lags can take a newer one.
+
+Native subscriptions are in the book, which has no fence. A late `PUT` brings back a deleted one, and a late `DELETE` drops a new one. A node now refuses either if its client has gone or it arrived over a second ago. A try that is held anywhere else, the book's log included, can still land. Stopping that needs a version for each id, kept after its deletion, and was not built.
 
 ## Do the tests notice?
 

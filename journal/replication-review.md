@@ -58,7 +58,7 @@ The stall that the first pass left is in [safe-return.md](safe-return.md#answeri
 
 ### No schedule is skipped
 
-About 3% of seeds used to skip the demand for progress. Now none does. Every departure that the API accepts is drawn, up to a minority at once and as long as a node that has served stays, and disks are harmed in pools of one and two. After the heal the pool gets 10 s alone; only then does the administrator hand out the charter or use `--trust-disk`, and only at the nodes that need it.
+About 3% of seeds used to skip the demand for progress. Now none does. Every departure that the API accepts is drawn, as long as a node that has served stays, and disks are harmed in pools of one and two. After the heal the pool gets 10 s alone; only then does the administrator hand out the charter or use `--trust-disk`, and only at the nodes that need it.
 
 Using `--trust-disk` in place of the skip lost an entry in seed 161: a removed seat and a wiped one were its only holders. That is the option's documented risk, and showed that the manual had no safe step for the case. It now has one, which the schedules take: copy the departed node's log first.
 
@@ -67,19 +67,30 @@ Using `--trust-disk` in place of the skip lost an entry in seed 161: a removed s
 | 4,000 from 500,000 | 502236 | With a newcomer unseated and a seat down, no checkpoint had a majority of providers, so no mirror could prove itself fresh and claim | Seats then send their signatures to those who ask (5f7fd96) |
 | | 501570 | A wiped seat of two needed two rivals' word, and the second was a newcomer | One is enough while no other has had a seat or is ahead (5f7fd96) |
 | | 503217 | The administrator trusted a disk and never handed out a missed key | The charter comes first |
-| 4,000 from 600,000 | 602471 | Three departures at once, of six seats | Outside the budget, and no longer drawn. But the API had not counted seats that were already leaving, or removals (6d5ed6d) |
+| 4,000 from 600,000 | 602471 | Three departures at once, of six seats | The API had not counted seats that were already leaving, or removals (6d5ed6d). The rest is [below](#departures-in-one-moment) |
 | 5,000 from 700,000 | 701229 | After two quick admissions the only snapshot had one signature | Its sender counts as a signer (78c9680) |
 | 5,000 from 800,000 | None | | |
 | 3,000 from 900,000 | 901750 | A restarted mirror could not verify its seat's copy of an election from before an admission | It takes its own seat's word (0ecd3f9) |
-| | 902682 | A book's only node was retired before its successor had ever run | Waiting is right, and the manual says not to. No longer drawn |
+| | 902682 | A book's only node was retired before its successor had ever run | Waiting is right. That node now refuses its own retirement, so it is not drawn. A rival's node cannot see the book, and would pass it |
 | 6,000 from 1,000,000 | None | | |
 
 Of those last 6,000, the administrator used `--trust-disk` in 369 and handed out a charter in 76. Half of all schedules change the roster, in the middle of their other faults.
 
+### Departures in one moment
+
+The API counts seats, but cannot see a departure that is on its way to the log. Two of them stopped a pool of three for good (`TestTwoDeparturesInOneMomentLeaveAMajority`). From edition 2 the command names the charter version of the count, and the index refuses a departure under any other. The node then counts again.
+
+| Not chosen | Why |
+|---|---|
+| Departures some pool time apart | A seat can take any time to move, so safety would rest on a clock |
+| The command lists the seats, and the index counts | The list is stale after an admission |
+| The version inside the signed change | Any update would void the signatures being gathered |
+
+The schedules now use the API's own count, with no limit on departures under way. 1,500 fresh seeds from 2,000,000 pass.
+
 ## Not fixed
 
-- Two departures in the same moment can leave a pool of three or four without a majority, for good. The root is that a rival's key is void before its seat is dropped. The cure is to let it vote until then, which needs its key and address kept after the charter drops them, and a way to depose a removed leader that does not drop itself.
-- For the same reason, reboots during a departure need `--trust-disk`.
+- Reboots during a departure need `--trust-disk`. The root is that a rival's key is void before its seat is dropped. The cure is to let it vote until then, which needs its key and address kept after the charter drops them, and a way to depose a removed leader that does not drop itself.
 - A node that misses a key change may need the newest charter by hand. A charter does not carry the signatures that made it, so one from a peer could not be checked.
 
 ## Changes that authors made to their own tests

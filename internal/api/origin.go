@@ -15,9 +15,7 @@ func fenced(serve Handler) Handler {
 	return func(ctx context.Context, c *Call) error {
 		stated := c.Request.Header[client.BasisHeader]
 		if len(stated) == 0 {
-			conn, _ := ctx.Value(connKey{}).(net.Conn)
-			now := time.Now()
-			return serve(provider.WithOrigin(ctx, &provider.Origin{Arrived: now.Add(-silentFor(conn))}), c)
+			return serve(provider.WithOrigin(ctx, &provider.Origin{Arrived: Arrival(ctx)}), c)
 		}
 		basis, err := strconv.ParseUint(stated[0], 10, 64)
 		if err != nil {
@@ -27,4 +25,11 @@ func fenced(serve Handler) Handler {
 		c.Writer.Header()[client.BasisHeader] = []string{strconv.FormatUint(c.server.config.Index.Seq(), 10)}
 		return err
 	}
+}
+
+// Arrival is when the last bytes so far of a request reached this machine.
+func Arrival(ctx context.Context) time.Time {
+	conn, _ := ctx.Value(connKey{}).(net.Conn)
+	now := time.Now()
+	return now.Add(-silentFor(conn))
 }

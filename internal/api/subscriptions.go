@@ -19,6 +19,9 @@ func (s *Server) putSubscription(ctx context.Context, c *Call) error {
 	if err := cmp.Or(provider.CheckName("id", c.id()), c.yield(0), c.Decode(ctx, &in)); err != nil {
 		return err
 	}
+	if err := provider.Timely(ctx, Arrival(ctx)); err != nil {
+		return err
+	}
 	lifetime, err := in.LifetimeS.seconds("lifetime_s", feed.MaxLifetime)
 	if err != nil {
 		return err
@@ -53,7 +56,7 @@ func (s *Server) getSubscription(ctx context.Context, c *Call) error {
 }
 
 func (s *Server) deleteSubscription(ctx context.Context, c *Call) error {
-	if err := provider.CheckName("id", c.id()); err != nil {
+	if err := cmp.Or(provider.CheckName("id", c.id()), provider.Timely(ctx, Arrival(ctx))); err != nil {
 		return err
 	}
 	if err := s.config.Feed.Delete(ctx, c.Caller.Operator, c.id()); err != nil {

@@ -3,6 +3,7 @@ package f3548
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"net/http"
 	"time"
 
@@ -42,9 +43,9 @@ func (s *Server) decide(ctx context.Context, c *call, id index.ID, command *wire
 	command.Id, command.Manager, command.Nonce = id[:], c.caller.Subject, make([]byte, 16)
 	rand.Read(command.Nonce)
 	for attempts := 1; ; attempts++ {
-		result, err := s.propose(ctx, command, class)
+		result, err := s.propose(ctx, &c.origin, command, class)
 		switch {
-		case err != nil && attempts > 1:
+		case err != nil && attempts > 1 && !errors.Is(err, provider.ErrNeedsBasis):
 			return nil, replica.ErrUnknown
 		case err != nil:
 			return nil, err
@@ -62,13 +63,21 @@ func (s *Server) decide(ctx context.Context, c *call, id index.ID, command *wire
 	}
 }
 
-func (s *Server) propose(ctx context.Context, command *wire.Command, class replica.Class) (*registry.Result, error) {
+func (s *Server) propose(ctx context.Context, o *provider.Origin, command *wire.Command, class replica.Class) (*registry.Result, error) {
 	if err := s.Log.Available(); err != nil || s.Registry.Index().Now() == 0 {
 		return nil, replica.ErrNoMajority
 	}
 	// The basis comes before the look at the deadline. A node that was paused in
 	// between would otherwise take a basis that is past its client's retry.
-	command.Basis = s.Registry.Index().Seq()
+	x := s.Registry.Index()
+	basis, err := o.Next(&s.past, x.Floor(), x.Seq())
+	if err != nil {
+		return nil, err
+	}
+	command.Basis = basis
+	if err := o.Hold(ctx, s.Registry.Undoes(command)); err != nil {
+		return nil, err
+	}
 	if provider.Expired(ctx) {
 		return nil, replica.ErrNoMajority
 	}
@@ -84,5 +93,6 @@ func (s *Server) propose(ctx context.Context, command *wire.Command, class repli
 	if err != nil || !ok {
 		return nil, replica.ErrUnknown
 	}
+	o.Passed = max(o.Passed, result.Passed)
 	return result, nil
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -96,8 +97,9 @@ func (r *relay) serve(ctx context.Context, server *http.Server) {
 }
 
 // forward answers a call with the answer of one of a provider's nodes. It tries
-// another only while it knows that nothing was proposed.
-func (r *relay) forward(ctx context.Context, c *call, to *charter.Provider) error {
+// another only while it knows that nothing was proposed. rebase returns the
+// next basis to state, given the newest that the other node has offered.
+func (r *relay) forward(ctx context.Context, c *call, to *charter.Provider, rebase func(uint64) (uint64, error)) error {
 	if to == nil || ctx.Value(relayedKey{}) != nil {
 		return refuse(http.StatusServiceUnavailable, "the charter is changing; nothing was proposed, so try again")
 	}
@@ -107,9 +109,21 @@ func (r *relay) forward(ctx context.Context, c *call, to *charter.Provider) erro
 	}
 	ctx, stop := api.WatchClient(ctx) // The other node must not go on for a client that has gone.
 	defer stop()
+	basis, err := rebase(0)
+	if err != nil {
+		return err
+	}
 	first := r.next.Load()
 	for i := range uint32(len(to.Nodes)) {
-		status, answer, err := r.send(ctx, c, to.Nodes[(first+i)%uint32(len(to.Nodes))].Name, body)
+		node, offered := to.Nodes[(first+i)%uint32(len(to.Nodes))].Name, basis
+		status, answer, err := r.send(ctx, c, node, body, &offered)
+		for err == nil && status == http.StatusTooEarly {
+			if basis, err = rebase(offered); err != nil {
+				return replica.ErrUnknown
+			}
+			offered = basis
+			status, answer, err = r.send(ctx, c, node, body, &offered)
+		}
 		if err == nil && status != http.StatusServiceUnavailable {
 			if status == http.StatusTooManyRequests {
 				c.Writer.Header().Set("Retry-After", "1")
@@ -125,8 +139,8 @@ func (r *relay) forward(ctx context.Context, c *call, to *charter.Provider) erro
 		"only a node of %s can write for its subjects, and none is ready; nothing was proposed, so try again", to.ID)
 }
 
-// send returns replica.ErrUnknown if the node may have acted.
-func (r *relay) send(ctx context.Context, c *call, node string, body []byte) (status int, answer jsontext.Value, err error) {
+// send returns replica.ErrUnknown if the node may have acted. It replaces basis with any that is offered.
+func (r *relay) send(ctx context.Context, c *call, node string, body []byte, basis *uint64) (status int, answer jsontext.Value, err error) {
 	var connected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
 	request, err := http.NewRequestWithContext(ctx, c.Request.Method, "http://"+node+c.Request.URL.EscapedPath(), bytes.NewReader(body))
@@ -134,6 +148,7 @@ func (r *relay) send(ctx context.Context, c *call, node string, body []byte) (st
 		return 0, nil, err
 	}
 	request.Header["Authorization"] = c.Request.Header["Authorization"]
+	request.Header.Set(basisHeader, strconv.FormatUint(*basis, 10))
 	response, err := r.transport.RoundTrip(request)
 	if err != nil && !connected.Load() {
 		return 0, nil, err
@@ -141,6 +156,7 @@ func (r *relay) send(ctx context.Context, c *call, node string, body []byte) (st
 		return 0, nil, replica.ErrUnknown
 	}
 	defer response.Body.Close()
+	*basis, _ = strconv.ParseUint(response.Header.Get(basisHeader), 10, 64) // 0 if there is none
 	answer, err = io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes))
 	if err != nil || !answer.IsValid() || response.StatusCode < http.StatusOK || response.StatusCode > http.StatusNetworkAuthenticationRequired {
 		return 0, nil, replica.ErrUnknown

@@ -92,6 +92,8 @@ type testNode struct {
 	api      *api.Server
 	onStream func(string, net.Conn)
 	cut      bool
+	// dialing, if set, runs before each dial.
+	dialing func()
 	// ahead is how fast its clock is.
 	ahead atomic.Int64
 }
@@ -196,6 +198,9 @@ func (n *testNode) Listen(_ func(string, []byte), _ func(string), onStream func(
 func (n *testNode) Dial(_ context.Context, to string) (net.Conn, error) {
 	if n.rig.nodes[to].Available() != nil {
 		return nil, errors.New("unreachable")
+	}
+	if n.dialing != nil {
+		n.dialing()
 	}
 	near, far := net.Pipe()
 	go n.rig.nodes[to].onStream(n.provider, far)

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -52,12 +53,14 @@ type Server struct {
 	verifier atomic.Pointer[token.Verifier]
 	relay    *relay
 	notifier *notifier
+	past     provider.Past
 }
 
 // call is a request whose token has been checked.
 type call struct {
 	*api.Call
 	caller *token.Caller
+	origin provider.Origin // of a write
 }
 
 type route struct {
@@ -89,6 +92,7 @@ func (s *Server) Run(ctx context.Context) {
 	var parts sync.WaitGroup
 	parts.Go(func() { s.relay.serve(ctx, s.api.HTTPServer()) })
 	parts.Go(func() { s.notifier.run(ctx) })
+	parts.Go(func() { s.keepPast(ctx) })
 	parts.Wait()
 }
 
@@ -160,9 +164,15 @@ func (s *Server) serve(ctx context.Context, c *call, r *route) (err error) {
 	if !c.caller.May(r.scopes...) {
 		return refuse(http.StatusForbidden, "the token needs one of the scopes %s", strings.Join(r.scopes, ", "))
 	}
-	if r.class != api.Read && c.caller.Provider != s.Provider {
+	if r.class == api.Read {
+		return r.serve(ctx, c)
+	}
+	if c.date(ctx); c.caller.Provider != s.Provider {
 		c.StepAside()
-		return s.relay.forward(ctx, c, s.Registry.Index().Charter().Provider(c.caller.Provider))
+		x := s.Registry.Index()
+		return s.relay.forward(ctx, c, x.Charter().Provider(c.caller.Provider), func(offered uint64) (uint64, error) {
+			return c.origin.Next(&s.past, 0, max(x.Seq(), offered))
+		})
 	}
 	return r.serve(ctx, c)
 }
@@ -231,6 +241,8 @@ func (s *Server) fail(c *api.Call, err error) {
 	switch status {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		c.Writer.Header().Set("Retry-After", "1")
+	case http.StatusTooEarly:
+		c.Writer.Header().Set(basisHeader, strconv.FormatUint(s.Registry.Index().Seq(), 10))
 	case http.StatusUnauthorized:
 		c.Writer.Header().Set("WWW-Authenticate", "Bearer")
 	case http.StatusGatewayTimeout:

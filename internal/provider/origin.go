@@ -27,10 +27,12 @@ type Origin struct {
 	Stated bool
 	// Arrived is when a request that states none reached this machine.
 	Arrived time.Time
+	// Passed is the Seq of its latest command that was not superseded, so that no other verdict came before.
+	Passed uint64
 
-	// tried is the latest command's basis, and passed the Seq of the latest that was not superseded.
-	tried, passed uint64
-	held          bool
+	// tried is the latest command's basis.
+	tried uint64
+	held  bool
 }
 
 type originKey struct{}
@@ -41,7 +43,8 @@ func WithOrigin(ctx context.Context, o *Origin) context.Context {
 }
 
 var (
-	errNeedsBasis = failure(http.StatusTooEarly, "needs_basis",
+	// ErrNeedsBasis asks whoever stated a basis for a newer one.
+	ErrNeedsBasis = failure(http.StatusTooEarly, "needs_basis",
 		"nothing has changed; send the request again with the Airpact-Basis of this answer")
 	errTooLate = failure(http.StatusServiceUnavailable, "too_late",
 		"the request waited too long at this node; nothing was proposed, so try again")
@@ -58,41 +61,59 @@ func (p *Provider) basis(ctx context.Context, last *index.Verdict) (uint64, erro
 		return basis, nil
 	}
 	if last != nil && last.Outcome != index.Superseded {
-		o.passed = last.Seq // No other verdict came before this one.
+		o.Passed = last.Seq
 	}
-	limit, refusal := o.Basis, errNeedsBasis
+	return o.Next(&p.past, p.index.Floor(), basis)
+}
+
+// Next returns the newest basis from floor to newest that the request may have, and has not yet tried.
+func (o *Origin) Next(past *Past, floor, newest uint64) (uint64, error) {
+	limit, refusal := o.Basis, ErrNeedsBasis
 	if !o.Stated {
-		limit, refusal = p.past.seqAt(o.Arrived.Add(rebaseFor)), errTooLate
+		limit, refusal = past.seqAt(o.Arrived.Add(rebaseFor)), errTooLate
 	}
-	if basis = min(basis, max(limit, o.passed)); basis <= o.tried || basis < p.index.Floor() {
+	basis := min(newest, max(limit, o.Passed))
+	if basis <= o.tried || basis < floor {
 		return 0, refusal
 	}
 	o.tried = basis
 	return basis, nil
 }
 
-// stillMeant reports whether a command's client still waits, as far as can be
-// told. One that states no basis may have given up while its request was on the
-// way, and then the connection's close is likely to be just behind.
+// stillMeant reports whether a command's client still waits, as far as can be told.
 func (p *Provider) stillMeant(ctx context.Context, command index.Command) bool {
 	o, ok := ctx.Value(originKey{}).(*Origin)
-	if !ok || o.Stated || o.held {
-		return true
-	}
-	switch p.index.Undoes(p.id, command) {
-	case index.UndoesNothing:
-		return true
-	case index.UndoesWithdrawal:
-		pause(ctx, holdWithdrawn)
-	case index.UndoesRefusal:
-		pause(ctx, holdRefused)
-	}
-	o.held = true
-	return !Expired(ctx)
+	return !ok || o.Stated || o.Hold(ctx, p.index.Undoes(p.id, command)) == nil
 }
 
-// past is what this node had applied at some recent moments.
-type past struct {
+// Hold delays, once, a request that would undo a verdict. Its client may have given
+// up while it was on the way, and then the connection's close is likely to be just behind.
+func (o *Origin) Hold(ctx context.Context, undoes index.Undoing) error {
+	switch {
+	case o.held || undoes == index.UndoesNothing:
+		return nil
+	case undoes == index.UndoesWithdrawal:
+		pause(ctx, holdWithdrawn)
+	default:
+		pause(ctx, holdRefused)
+	}
+	if o.held = true; Expired(ctx) {
+		return errTooLate
+	}
+	return nil
+}
+
+// Timely refuses a request whose client has gone, or that has waited too long
+// since it arrived. It is for a write that has no fence.
+func Timely(ctx context.Context, arrived time.Time) error {
+	if Expired(ctx) || time.Since(arrived) > rebaseFor {
+		return errTooLate
+	}
+	return nil
+}
+
+// Past is what this node had applied at some recent moments.
+type Past struct {
 	mu      sync.Mutex
 	moments [64]moment
 	noted   int
@@ -103,7 +124,8 @@ type moment struct {
 	at  time.Time
 }
 
-func (h *past) note(seq uint64) {
+// Note records what is applied now. Call it a few times a second.
+func (h *Past) Note(seq uint64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.moments[h.noted%len(h.moments)] = moment{seq, time.Now()}
@@ -111,7 +133,7 @@ func (h *past) note(seq uint64) {
 }
 
 // seqAt returns a Seq that had been applied by t, or no limit if t is yet to come.
-func (h *past) seqAt(t time.Time) (seq uint64) {
+func (h *Past) seqAt(t time.Time) (seq uint64) {
 	if time.Until(t) > 0 {
 		return math.MaxUint64
 	}

@@ -81,7 +81,7 @@ type Provider struct {
 	retention time.Duration
 
 	seated    atomic.Bool // this node held the provider's seat at the last reading
-	past      past
+	past      Past
 	positions positions
 	news      newsroom
 	tracker   *tracker

@@ -20,7 +20,7 @@ const (
 )
 
 func (p *Provider) startUpkeep(ctx context.Context) {
-	p.every(ctx, readingInterval, func() { p.past.note(p.index.Seq()); p.sendReading() })
+	p.every(ctx, readingInterval, func() { p.past.Note(p.index.Seq()); p.sendReading() })
 	p.every(ctx, sweepInterval, func() { p.positions.keep(p.follows) })
 	p.every(ctx, archiveInterval, func() { p.lead(ctx, p.forget, p.archive) })
 	p.every(ctx, sweepInterval, func() { p.lead(ctx, p.sweeper(), p.expire) })

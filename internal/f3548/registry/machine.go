@@ -30,6 +30,8 @@ type Machine struct {
 	listener atomic.Pointer[func(News)]
 	// recalled has the last suffixes of removed references that left no tombstone. It is no part of the state.
 	recalled *lru.Cache[index.ID, string]
+	// echoes has the Seq of each. It is no part of the state either.
+	echoes *lru.Cache[echo, uint64]
 }
 
 // News is a change that was not made through the standard's API, and those of
@@ -44,6 +46,7 @@ type News struct {
 func New(x *index.Index, provider string) *Machine {
 	m := &Machine{index: x, provider: provider}
 	m.recalled, _ = lru.New[index.ID, string](maxRecalled) // Only a size below 1 is an error.
+	m.echoes, _ = lru.New[echo, uint64](maxEchoes)
 	m.state.Store(newState())
 	x.Observe(observer{m})
 	return m
@@ -140,10 +143,14 @@ func (c *command) fenced(next step) step {
 	x := c.machine.index
 	gate := x.PrepareCommand(c.party, &index.Recover{ID: derive("fence", c.Id), Basis: c.Basis})
 	return func(s *state) *Result {
-		if v := x.ApplyPrepared(c.party, gate); v.Outcome != index.NotFound {
+		v := x.ApplyPrepared(c.party, gate)
+		if v.Outcome != index.NotFound {
 			return fromVerdict(v)
 		}
-		return next(s)
+		result := *next(s)
+		result.Passed = v.Seq
+		c.note(&result)
+		return &result
 	}
 }
 

@@ -57,6 +57,8 @@ type Result struct {
 	Outcome Outcome
 	// Reason tells a person why the outcome is not Done.
 	Reason string
+	// Passed is the Seq at which the command passed the fence, or 0.
+	Passed uint64
 	// One of the next three is what was written or deleted.
 	Reference    *Reference
 	Subscription *Subscription
