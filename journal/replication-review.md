@@ -86,7 +86,7 @@ The API counts seats, but cannot see a departure that is on its way to the log. 
 | The command lists the seats, and the index counts | The list is stale after an admission |
 | The version inside the signed change | Any update would void the signatures being gathered |
 
-The schedules now use the API's own count, with no limit on departures under way. 1,500 fresh seeds from 2,000,000 pass.
+The schedules now use the API's own count, with no limit on departures under way. 1,500 fresh seeds from 2,000,000 pass; with the rule off, three of them fail (2000327, 2000637 and 2001071).
 
 ## Not fixed
 
