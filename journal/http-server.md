@@ -23,7 +23,7 @@ fasthttp, for about 8%. Handlers still see `net/http`'s types, so the standard's
 
 What it costs:
 
-- Headers must fit in the connection's read buffer, so their limit fell from 256 to 16 KiB.
+- Headers must fit in the connection's read buffer, of 16 KiB. That refused a stream that names 330 subscriptions, so a longer head, up to 256 KiB, goes to `net/http`'s parser and ends its connection.
 - A request's context no longer ends when its client leaves. Writes already asked the socket; streams and relayed writes now watch theirs.
 - An answer that is flushed, or is over 1 MiB, ends its connection.
 - The library takes a body that is cut short for a whole one, stops serving when the process is out of files, and keeps a body's buffer with each connection. `internal/web` covers each.

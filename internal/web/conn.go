@@ -15,6 +15,7 @@ import (
 type conn struct {
 	net.Conn
 	socket *rawtcp.Conn // beneath any TLS
+	head   unfinished
 	last   incoming
 	writer writer
 }

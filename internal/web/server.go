@@ -25,7 +25,7 @@ import (
 )
 
 // MaxHeaderBytes bounds a request's first line and headers together.
-const MaxHeaderBytes = 16 << 10
+const MaxHeaderBytes = 256 << 10
 
 // Config is what a Server is made from.
 type Config struct {
@@ -55,7 +55,7 @@ func New(config Config) *Server {
 	s.fast = fasthttp.Server{
 		Handler: s.serve, ErrorHandler: s.refuse, Logger: quiet{config.Logger},
 		ReadTimeout: config.ReadTimeout, WriteTimeout: config.WriteTimeout, IdleTimeout: config.IdleTimeout,
-		ReadBufferSize: MaxHeaderBytes, WriteBufferSize: oneWriteBytes + 1024, LazyRequestTime: true,
+		ReadBufferSize: bufferBytes, WriteBufferSize: oneWriteBytes + 1024, LazyRequestTime: true,
 		// A body is left for the handler to read, once it has room for it.
 		StreamRequestBody: true, MaxRequestBodySize: 1, DisablePreParseMultipartForm: true,
 		NoDefaultServerHeader: true, NoDefaultContentType: true, SecureErrorLogMessage: true, CloseOnShutdown: true,
@@ -72,12 +72,17 @@ func (s *Server) Serve(listener net.Listener) error {
 func (s *Server) Shutdown(ctx context.Context) error { return s.fast.ShutdownWithContext(ctx) }
 
 func (s *Server) serve(fast *fasthttp.RequestCtx) {
-	r, err := fast.Conn().(*conn).last.next(fast)
-	if err != nil {
+	c := fast.Conn().(*conn)
+	c.head = unfinished{whole: true}
+	if r, err := c.last.next(fast); err != nil {
 		s.refuse(fast, err)
-		return
+	} else {
+		s.handle(s.newWriter(fast), r)
 	}
-	w := s.newWriter(fast)
+	c.head.whole = false
+}
+
+func (s *Server) handle(w *writer, r *http.Request) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			if cause != http.ErrAbortHandler { //nolint:errorlint // It is a panic's value.
@@ -91,12 +96,18 @@ func (s *Server) serve(fast *fasthttp.RequestCtx) {
 }
 
 func (s *Server) refuse(fast *fasthttp.RequestCtx, cause error) {
+	if _, long := errors.AsType[*fasthttp.ErrSmallBuffer](cause); long {
+		var r *http.Request
+		if r, cause = fast.Conn().(*conn).readLong(fast); cause == nil {
+			if s.handle(s.newWriter(fast), r); fast.Hijacked() {
+				_ = fast.Conn().Close() // Here fasthttp would add an answer of its own.
+			}
+			return
+		}
+	}
 	if errors.Is(cause, os.ErrDeadlineExceeded) {
 		_ = fast.Conn().Close() // The client may have asked nothing, and would take an answer for its next request's.
 		return
-	}
-	if _, long := errors.AsType[*fasthttp.ErrSmallBuffer](cause); long {
-		cause = ErrLongHeader
 	}
 	w := s.newWriter(fast)
 	s.config.Refuse(w, cause)
