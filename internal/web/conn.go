@@ -40,6 +40,14 @@ func (a acceptor) Accept() (net.Conn, error) {
 	}
 }
 
+// Close takes a listener that its owner has closed already as no failure.
+func (a acceptor) Close() error {
+	if err := a.Listener.Close(); !errors.Is(err, net.ErrClosed) {
+		return err
+	}
+	return nil
+}
+
 func (a acceptor) open(accepted net.Conn) *conn {
 	socket := rawtcp.New(accepted).(*rawtcp.Conn)
 	c := &conn{Conn: socket, socket: socket, writer: writer{header: http.Header{}}}
