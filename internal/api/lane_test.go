@@ -80,10 +80,14 @@ func (p *plant) stall(d time.Duration) {
 }
 
 func TestALaneShedsThreeTimesItsCapacityAndRecoversAtOnce(t *testing.T) {
-	for _, capacity := range []int{200, 2000, 10000} {
-		t.Run(fmt.Sprint(capacity), func(t *testing.T) {
+	for _, c := range []struct {
+		class    Class
+		capacity int
+	}{{Write, 200}, {Write, 2000}, {Write, 10000}, {Read, 200}, {Read, 2000}, {Read, 20000}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				p := newPlant(t, Write, capacity, 5*time.Millisecond)
+				capacity := c.capacity
+				p := newPlant(t, c.class, capacity, 5*time.Millisecond)
 				onset, steady := p.offer(5*time.Second, 3*capacity), p.offer(6*time.Second, 3*capacity)
 				p.offer(500*time.Millisecond, capacity/2)
 				after := p.offer(2*time.Second, capacity/2)
