@@ -35,13 +35,13 @@ type timing struct {
 }
 
 func newTiming(r *ledger.Roster, measured time.Duration) timing {
-	parties := time.Duration(max(len(r.Parties), 5))
+	parties := max(len(r.Parties), 5)
 	return timing{
 		trip:      max(r.RoundTrip, measured) + 10*time.Millisecond,
 		heartbeat: min(max(50*time.Millisecond, r.RoundTrip), 200*time.Millisecond),
 		timeout:   max(250*time.Millisecond, 6*r.RoundTrip, 3*measured),
-		pace:      (parties - 3) * 250 * time.Microsecond,
-		tick:      parties * 600 * time.Microsecond,
+		pace:      time.Duration(parties-3) * 250 * time.Microsecond,
+		tick:      time.Duration(parties) * 600 * time.Microsecond,
 	}
 }
 
