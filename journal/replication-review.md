@@ -65,7 +65,7 @@ Using `--trust-disk` in place of the skip lost an entry in seed 161: a removed s
 | Fresh seeds | Failed | Cause | Fix |
 |---|---|---|---|
 | 4,000 from 500,000 | 502236 | With a newcomer unseated and a seat down, no checkpoint had a majority of providers, so no mirror could prove itself fresh and claim | Seats then send their signatures to those who ask (5f7fd96) |
-| | 501570 | A wiped seat of two needed two rivals' word, and the second was a newcomer | One is enough while no other has had a seat or is ahead (5f7fd96) |
+| | 501570 | A wiped seat of two needed two rivals' word, and the second was a newcomer | One is enough while no other has had a seat or is ahead (5f7fd96), [at any of its nodes](promise-check.md#a-third-check-at-e8c06d1) |
 | | 503217 | The administrator trusted a disk and never handed out a missed key | The charter comes first |
 | 4,000 from 600,000 | 602471 | Three departures at once, of six seats | The API had not counted seats that were already leaving, or removals (6d5ed6d). The rest is [below](#departures-in-one-moment) |
 | 5,000 from 700,000 | 701229 | After two quick admissions the only snapshot had one signature | Its sender counts as a signer (78c9680) |

@@ -238,7 +238,7 @@ func (c *Core) believes(p *peer, term uint64) bool {
 }
 
 // onlyWitness reports whether a peer is still the only rival that has ever had
-// a seat, as far as this node's log and all the other rivals can tell.
+// a seat, as far as this node's log and every node of the other rivals can tell.
 func (c *Core) onlyWitness(p *peer) bool {
 	seats := c.view.Seats.Current
 	if len(seats) > 2 || slices.ContainsFunc(seats, func(s ledger.Seat) bool { return s.Party != p.party && s.Party != c.peers.party }) {
@@ -246,10 +246,14 @@ func (c *Core) onlyWitness(p *peer) bool {
 	}
 	heard := map[string]bool{p.party: true, c.peers.party: true}
 	for _, q := range c.peers.list {
-		if q.party != p.party && c.alive(q) && q.status != nil {
-			if q.status.GetCommit().GetIndex() > c.commit {
-				return false
-			}
+		ahead := q.status.GetCommit().GetIndex() > c.commit
+		switch {
+		case q.party == p.party:
+		case q.party != c.peers.party && (q.status == nil || ahead): // Any of its nodes may have had a seat.
+			return false
+		case c.alive(q) && ahead:
+			return false
+		case c.alive(q):
 			heard[q.party] = true
 		}
 	}
