@@ -1,0 +1,28 @@
+package node
+
+import (
+	"runtime"
+	"runtime/metrics"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestGarbageIsCollectedBeforeTheRuntimeWould(t *testing.T) {
+	t.Setenv("GOGC", "")
+	tuneGC()
+	heap := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	runtime.GC()
+	require.Eventually(t, func() bool {
+		metrics.Read(heap)
+		return heap[0].Value.Uint64() > leastGarbageBytes/3*4
+	}, 20*time.Second, 10*time.Millisecond)
+	for range leastGarbageBytes>>20 + 5 {
+		runtime.KeepAlive(make([]byte, 1<<20))
+	}
+	require.Eventually(t, func() bool {
+		metrics.Read(heap)
+		return heap[1].Value.Uint64() < heap[2].Value.Uint64()+leastGarbageBytes/2
+	}, 20*time.Second, 10*time.Millisecond)
+}
