@@ -99,3 +99,60 @@ The three to the simulation have since been [tightened](replication-review.md#no
 | The restricted retirements (801d05b, and only beside a ready node) | No, it draws fewer schedules, but it leaves out only what the manual advises against. With both limits taken out, seeds 820,000 to 820,599 still had no failure |
 | The skipped demand for progress (4e69327) | No. It skipped 20 of those 600 seeds, and the other 580 passed. A skip also drops the last reads and the index's self-check, and nothing limits the number of skips. It is wider than it need be, since a party counts as damaged until the next disk fault looks again. Given `--trust-disk` in place of the skip, all 20 passed in full, so it hid nothing here. The wait itself is needed: without it, `TestAReturningSeatWaitsForOneWhoseNodeIsRetired` finds two histories |
 | The overload test runs only when named (ceebe46) | No. The test is unchanged, but it was taken out while it failed for an unknown cause, and no default stage now overloads real processes. The lanes' own tests still run. One run here passed, at a load average of about 40: capacity 2,306 a second, all 200 cancellations and 200 emergencies served (p99 2.5 and 3.3 s), and no 503 or 504. That points to the busy machine, and does not prove it |
+
+## A third check, at e8c06d1
+
+Twenty-four new seeds of 150 s, each run once, four or five at a time, on 24 cores. They made 1,707 faults, and the checker judged 1,211,211 writes, 532,510 reads, 3,981,261 queries and 2,163,723 events. All passed. So did 90 s under the race detector (9331, `fanout` 0.003, two nodes each), which reported no race.
+
+| Scenario | Seeds and scales | Longest stall with a majority, s |
+|---|---|---|
+| `peak` | 9308 at 0.02, 9301 at 0.05, 9309 and 9341 at 0.1 | 0.54 |
+| `hub` | 9310 at 0.02, 9302 at 0.05, 9315 at 0.1 | 0.72 |
+| `contested` | 9311 at 0.02, 9303 at 0.05, 9342 at 0.1 | 0.63 |
+| `corridor` | 9305 at 0.05, 9313 at 0.1 | 3.50, after two nodes' disks were damaged |
+| `fanout` | 9314 at 0.02, 9306 at 0.05, 9343 at 0.1 | 1.25 |
+| `fanout-connections` | 9304 at 0.02, 9316 at 0.05 | 1.31 |
+| `handoff` | 9312 at 0.03, 9344 at 0.05, 9307 at 0.1 | 1.79 |
+| One node a provider | 9321 (`peak`), 9323 (`handoff`) at 0.02 | 0.87 |
+| Two nodes a provider | 9322 (`hub` 0.02), 9324 (`peak` 0.03) | 2.36 |
+
+Seeds 9341 to 9344 ran at 7cfd9c0, after the fixes below. The longest wait once a majority was back was 3.3 s (9316).
+
+### What the runs could not find
+
+They have one kind of client, five founders and no liar. Reading found these, and each has a test that failed first.
+
+| Defect | Fix |
+|---|---|
+| **Pipelined answers changed places.** fasthttp keeps an answer in its buffer while the next request is waiting. A stream, or an answer of over 1 MiB, is written past that buffer, so a client took each answer for the other's | Setting a write deadline makes fasthttp send at once (b9f32e8). Its cost was not measured |
+| **A wiped seat took a snapshot that nobody had signed.** One rival's word is enough while no other has had a seat. In a pool founded by one or two, an empty disk knows only the founders' seats, and a third provider's empty mirror, with its seat down, passed for a newcomer | Every node of the other rivals must have answered, with nothing more (7cfd9c0). So a seat of two that is wiped during an admission waits for all the newcomer's nodes. Schedules 930,000 to 930,499 pass, as does 501570, for which the rule was made |
+| **An event stream could name only about 330 subscriptions**, since a request's head had to fit in 16 KiB. The release took 256 KiB, and its manual gave no limit | A longer head goes to `net/http`'s parser (e6cb01a). Larger buffers would cost every connection |
+| Every stop warned that the API could not close cleanly | fa42002 |
+
+About 50 kinds of raw exchange were sent to the release and to the new server, and again to the new one over TLS. What still differs: an answer of over 1 MiB ends its connection, `100 Continue` comes before the credential or the length is checked, HTTP/1.0 is answered as 1.1, `OPTIONS *` is redirected, a query is answered to a client that has closed its sending side, and what is no request gets a JSON error. A pool written by e0d7a23 opened with the same flights, reservations and subscriptions at each node of one provider, and passed an audit. Backups passed both ways, and the rolling upgrade from it passed.
+
+Read with no finding:
+
+- **The barrier.** A query can join between a round's start and the end of that step. But the round's questions have not left, and the node's own log and verdicts change only under the lock, so the round still covers all that was acknowledged before the query.
+- **`spares`** and **the longer distrust** (2ec1327) change only when a message leaves or an election starts.
+- Inline sends, shared deadlines, the reuse of a connection's request, and the client's choice of node.
+
+### What nothing judges
+
+Each of the nine promises has a rule or a test, as [the manual](../docs/promises.md) lists. But the history holds no headers, `flight` events or receipts, which only packages' and end-to-end tests check. Only the simulation has liars, or pools of other than five providers under faults, and its schedules have no liar while a pool grows. Nothing in a fault run notices a needless `resync` or a flight that outstays its end, or times the scenario's own requests.
+
+### Changes that authors made to tests
+
+| Change | As strict as before? |
+|---|---|
+| `TestAPlanOfNearMissesStaysOutOfTheLog` | Yes, for its purpose. The log now takes a stand-in of one volume, and any real proposal still fails it |
+| `TestScreenKeepsOutAPlanOfNearMisses`, `TestRecordedBits`, `rawtcp`'s tests | Yes. The calls changed, and the verdicts, the recorded hash and the assertions did not |
+| The lanes' tests | No: shedding was tested only for writes, up to 10,000 a second. Reads, up to 20,000, are back and pass (d85180f). The backlog's tests went with its code, as did the test that queries beyond the processors are refused at once |
+| Fault runs time each request | Yes, for the promise: the time includes the body. A long chain of 425s would no longer count as one slow answer |
+| One thread for the provider's race tests | Nearly. The detector needs no second thread, but sees fewer orders. The end-to-end race tests still use several |
+| `TestADoctoredSnapshotIsRefused` | Yes. Two signers of five are still one short, and the sender could have signed |
+| The administrator hands out the charter first | Stricter. It acts only after the pool has had 10 s to settle alone, and no schedule is skipped |
+| Waiting up to 150 s for a trailing reader | Yes for lost events, and a late one counts with its whole lag. A reader that stalls for 30 to 150 s now shows as slow, not as never served |
+| Sorted notices; tokens minted again | Yes. The notices' order is no part of the replicated state, and the old tokens have rightly expired |
+| Wider boxes in the tally's test | Nearly. All edges are now multiples of 256, so boxes touch but are never one unit apart |
+| `TestGarbageAllowanceFollowsTheLiveHeap` | Its slack grew less than the allowance did. But nothing tested the early collection; `TestGarbageIsCollectedBeforeTheRuntimeWould` fails without it |
