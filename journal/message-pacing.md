@@ -29,3 +29,25 @@ The estimate was 6 cores after this change, from 25 µs a message and 50 µs a r
 ## Not built: one round trip
 
 A clearance takes three one-way trips, 45 ms at a 30 ms round trip, and the physical limit is two. The known ways there (Fast Paxos, EPaxos, CURP, ordering by timestamps) all need four seats of five to answer alike, and a recovery step at each election. Here the verdict and the token also depend on the place in the log, so the proposer would need the leader's answer in any case. It would save 15 ms at four providers of five, at the price of a second commit protocol under the safe-return rule. It was not tried.
+
+## The leader's pace
+
+Once the nodes' CPU had come down, an ordinary clearance's p99 at the peak was still a little above that of an etcd put. The index's leader gets 1,500 writes a second, so with 1 ms between its appends nearly every batch waited for the next. Halving the pace in a pool of five (e8c06d1) cost no CPU. Three runs of 7 s each, on an otherwise idle machine of 32 AMD EPYC cores, with waits in milliseconds:
+
+| Pace | Ordinary p50 | Ordinary p99 | Cores |
+|---|---|---|---|
+| 1 ms | 4.10, 4.07, 3.98 | 8.51, 8.63, 8.07 | 12.9, 13.2, 12.8 |
+| 0.5 ms | 3.65, 3.57, 3.60 | 8.01, 7.42, 7.83 | 12.6, 12.7, 12.9 |
+
+The guess was that the rest of the pace held the rest of the gap. Four ways of waiting less were tried on 275aa2f, each a few lines, in four rounds of 8 s runs. A round had one new seed and a shuffled order.
+
+| The leader appends | Ordinary p50 | Ordinary p99 | Cores |
+|---|---|---|---|
+| Every 0.5 ms at most | 3.67, 3.56, 3.51, 3.70 | 7.89, 7.87, 7.58, 7.76 | 12.6, 12.6, 12.4, 13.0 |
+| The same, but two more at once after a pause, as a book's leader does | 3.76, 3.53, 3.43, 4.17 | 9.54, 7.93, 7.59, 9.87 | 13.1, 12.8, 12.6, 13.9 |
+| Every 0.25 ms at most | 3.66, 3.57, 3.57, 3.85 | 8.13, 8.11, 8.02, 8.54 | 12.8, 12.7, 12.9, 13.4 |
+| At once if its own last write is synced, else when that ends or the pace is up | 6.79, 3.85, 3.46, 3.94 | 19.75, 8.29, 7.45, 9.24 | 13.3, 13.3, 12.2, 13.5 |
+| Always at once | 4.11, 3.56, 3.46, 3.79 | 10.39, 8.72, 7.60, 11.25 | 13.6, 13.0, 12.8, 13.4 |
+| etcd's puts, for comparison | 4.34, 3.43, 3.38, 3.32 | 10.24, 7.05, 6.84, 6.91 | 9.5, 9.8, 9.7, 9.7 |
+
+The host held the machine back in the first round, and somewhat in the last, so the middle two say most. In them, no option took more than 0.1 ms off the median or 0.2 ms off the p99, and having no pace at all gained nothing. So the guess was wrong, and the pace stays at 0.5 ms. The remaining 0.8 ms at p99 is elsewhere. The generator's own lateness, which is part of every wait, had a p99 of 1.6 ms beside Airpact and 0.7 ms beside etcd; how much of the gap that explains was not measured.
