@@ -22,4 +22,6 @@ The limit saved 5% to 14% of the CPU and had the worse p99 in four pairs of five
 
 ## Collecting early
 
-The node now starts each collection itself, at 96 MiB of garbage or four fifths of the live heap, with the runtime's goal half as far again. [tail-at-scale.md](tail-at-scale.md) has what that did and did not cure. Allowing the whole live heap, and at least 128 MiB, reached 396 MB in a contested cell and 2.83 GB at scale 10, too near both limits.
+The node now starts each collection itself, at 96 MiB of garbage plus four fifths of any live heap past 160 MiB, with the runtime's goal half as far again. [tail-at-scale.md](tail-at-scale.md) has what that did and did not cure. Allowing the whole live heap, and at least 128 MiB, reached 396 MB in a contested cell and 2.83 GB at scale 10, too near both limits.
+
+Four fifths of the whole live heap was also too much: five minutes into a soak, nodes held 341 to 389 MB with 152 live. The runtime keeps memory up to its own goal, and not only up to where collections start.

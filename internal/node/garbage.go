@@ -11,12 +11,13 @@ import (
 
 const (
 	leastGarbageBytes = 96 << 20
+	smallLiveBytes    = 160 << 20
 	// leastLiveBytes is the runtime's smallest heap, which it scales by the same percentage.
 	leastLiveBytes = 4 << 20
 	heapInterval   = 100 * time.Millisecond
 )
 
-// tuneGC collects garbage once there is 96 MiB of it, or four fifths of the live heap.
+// tuneGC collects garbage once there is 96 MiB of it, plus four fifths of any live heap past 160 MiB.
 //
 // The runtime starts a collection as late as it dares, and when it runs short of room
 // it makes whoever allocates do the marking, the ordered step included. So the node
@@ -33,7 +34,7 @@ func collectEarly() {
 	for set := 0; ; time.Sleep(heapInterval) {
 		metrics.Read(heap)
 		live := max(heap[0].Value.Uint64(), leastLiveBytes)
-		garbage := max(live/5*4, leastGarbageBytes)
+		garbage := leastGarbageBytes + (max(live, smallLiveBytes)-smallLiveBytes)/5*4
 		if percent := int(150 * garbage / live); percent != set {
 			set = percent
 			debug.SetGCPercent(percent)
