@@ -15,3 +15,7 @@ A small memtable (4 MiB) with random keys means much compaction, on the disk tha
 Blob files double the time of a snapshot, which is in the background, and cut the writes sevenfold. Pebble lists the option as experimental, and dead values are reclaimed late, so `TestChurnKeepsRecordsRightAndDiskBounded` checks every record and the folder's size. Over 2.4 million replacements of 15 MB of live records, the folder stayed between 39 and 54 MiB.
 
 My first benchmark wrote flat out and showed 4.3 bytes written per byte for the first row, with a 256 ms stall. Both misled: a backlog makes compaction cheaper, and no provider writes at that rate. It now pauses so that compaction keeps up.
+
+## An empty book, for a moment
+
+`TestReadersSeeOneWholeBookDuringRestores` failed once in a full run of the tests: a record that is in both the old book and the new was not found. The guess had been that Pebble's `IngestAndExcise` is atomic for readers. It is not: a reader that starts in the middle sees the old tables gone, and the new ones' records not yet visible. A test with many small swaps showed it at once. Reads now wait for the swap.

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -228,6 +229,32 @@ func TestReadersSeeOneWholeBookDuringRestores(t *testing.T) {
 	var late bytes.Buffer
 	require.NoError(t, write(&late))
 	require.True(t, bytes.Equal(streams[1], late.Bytes()), "a snapshot keeps the moment of its capture")
+}
+
+func TestARecordIsNeverMissingWhileTheTablesAreSwapped(t *testing.T) {
+	b, log := booktest.New(t)
+	put(t, b, "a", "x")
+	stream := snapshot(t, log.Machine)
+	var stop atomic.Bool
+	var missed atomic.Int32
+	var readers sync.WaitGroup
+	for range 2 {
+		readers.Go(func() {
+			for !stop.Load() {
+				_, found, _ := b.Get("a")
+				seen := false
+				if _ = b.Scan(book.Range{}, func(string, []byte) bool { seen = true; return true }); !found || !seen {
+					missed.Add(1)
+				}
+			}
+		})
+	}
+	for range 300 {
+		require.NoError(t, restore(log.Machine, stream))
+	}
+	stop.Store(true)
+	readers.Wait()
+	require.Zero(t, missed.Load())
 }
 
 func TestFailureStopsTheMachine(t *testing.T) {

@@ -45,6 +45,10 @@ type Machine struct {
 	order    sync.Mutex
 	watchers []*watcher
 
+	// swapping keeps readers out while the tables are replaced. Pebble drops the old
+	// ones a moment before the new ones' records are visible.
+	swapping sync.RWMutex
+
 	mu      sync.Mutex
 	stopped error          // once set, enter admits no one
 	users   sync.WaitGroup // callers between enter and leave

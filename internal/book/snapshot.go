@@ -69,11 +69,13 @@ func (m *Machine) replace(paths []string, roster *replica.Roster) (err error) {
 	m.order.Lock()
 	defer m.order.Unlock()
 	all := pebble.KeyRange{Start: []byte(keysStart), End: []byte(keysEnd)}
+	m.swapping.Lock()
 	if len(paths) == 0 {
 		err = m.db.Excise(context.Background(), all)
 	} else {
 		_, err = m.db.IngestAndExcise(context.Background(), paths, nil, nil, all)
 	}
+	m.swapping.Unlock()
 	if err != nil {
 		return m.fail(err)
 	}

@@ -76,6 +76,8 @@ func (m *Machine) get(key string) ([]byte, bool, error) {
 		return nil, false, err
 	}
 	defer m.leave()
+	m.swapping.RLock()
+	defer m.swapping.RUnlock()
 	return m.lookUp([]byte(key))
 }
 
@@ -115,7 +117,9 @@ func (m *Machine) view(r Range) (view, error) {
 		return view{}, err
 	}
 	start, end := r.bounds()
+	m.swapping.RLock()
 	iter, err := m.db.NewIter(&pebble.IterOptions{LowerBound: []byte(start), UpperBound: []byte(end)})
+	m.swapping.RUnlock()
 	if err != nil {
 		m.leave()
 		return view{}, m.fail(err)
