@@ -33,3 +33,5 @@ What it costs:
 The estimate was 12 to 15%. And the first adapter made a request, a URL and two header maps each time, at 4.5 µs: fresh memory is never in the cache. Under a storm of refusals that was a third of all allocation. A connection now keeps what did not change.
 
 Huge pages were expected to matter under nested paging, and gave 2%, which is within the noise.
+
+Two wrong answers came from the adapter, and outside checks found both before a release. A stream could overtake the answer to the pipelined request before it (b9f32e8). And the first way of reading a long head took the rest of an unread body for its start, so a body could be run as a request with the next one's credential. It now parses only the last 16 KiB read, which is exactly what the library's full buffer holds. These are the price of the 8%.

@@ -15,17 +15,21 @@ import (
 // reads. Each connection has such a buffer, so a longer head is left to net/http's parser.
 const bufferBytes = 16 << 10
 
-// unfinished is what has been read since the last answer, while that holds no whole head.
+// unfinished is the last bytes read since the last answer, and since any whole head.
 type unfinished struct {
 	bytes []byte
-	whole bool
+	whole bool // a request is being served
 }
 
 func (c *conn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if head := &c.head; !head.whole {
-		if head.whole = len(head.bytes)+n > bufferBytes || bytes.Contains(p[:n], []byte("\r\n\r\n")); !head.whole {
+		if bytes.Contains(p[:n], []byte("\r\n\r\n")) {
+			head.bytes = nil
+		} else {
+			// The rest of an unread body may come first. A full buffer holds the last bytes read.
 			head.bytes = append(head.bytes, p[:n]...)
+			head.bytes = head.bytes[max(0, len(head.bytes)-bufferBytes):]
 		}
 	}
 	return n, err
