@@ -17,17 +17,18 @@ const bufferBytes = 16 << 10
 
 // unfinished is the last bytes read since the last answer, and since any whole head.
 type unfinished struct {
-	bytes []byte
-	whole bool // a request is being served
+	bytes     []byte
+	whole     bool // a request is being served
+	afterBody bool // the rest of an unread body may come first, and hold a blank line that ends no head
 }
 
 func (c *conn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if head := &c.head; !head.whole {
-		if bytes.Contains(p[:n], []byte("\r\n\r\n")) {
+		if !head.afterBody && bytes.Contains(p[:n], []byte("\r\n\r\n")) {
 			head.bytes = nil
 		} else {
-			// The rest of an unread body may come first. A full buffer holds the last bytes read.
+			// A full buffer holds the last bytes read.
 			head.bytes = append(head.bytes, p[:n]...)
 			head.bytes = head.bytes[max(0, len(head.bytes)-bufferBytes):]
 		}

@@ -36,7 +36,7 @@ func (in *incoming) next(fast *fasthttp.RequestCtx) (*http.Request, error) {
 	update(&in.method, head.Method())
 	update(&in.host, head.Host())
 	in.readHeader(head)
-	in.request = *in.blank
+	in.request, in.body = *in.blank, body{}
 	r := &in.request
 	r.Method, r.Host, r.URL, r.Header = in.method, in.host, in.url, in.header
 	if stream := fast.RequestBodyStream(); stream != nil {
@@ -77,7 +77,7 @@ func update(text *string, to []byte) (changed bool) {
 // body reports a connection that ends before the declared length, which fasthttp takes for the body's end.
 type body struct {
 	stream  io.Reader
-	missing int
+	missing int // negative if the body is chunked
 }
 
 func (b *body) Read(p []byte) (int, error) {

@@ -79,7 +79,7 @@ func (s *Server) serve(fast *fasthttp.RequestCtx) {
 	} else {
 		s.handle(s.newWriter(fast), r)
 	}
-	c.head.whole = false
+	c.head = unfinished{afterBody: c.last.body.missing != 0}
 }
 
 func (s *Server) handle(w *writer, r *http.Request) {
