@@ -156,3 +156,38 @@ Each of the nine promises has a rule or a test, as [the manual](../docs/promises
 | Sorted notices; tokens minted again | Yes. The notices' order is no part of the replicated state, and the old tokens have rightly expired |
 | Wider boxes in the tally's test | Nearly. All edges are now multiples of 256, so boxes touch but are never one unit apart |
 | `TestGarbageAllowanceFollowsTheLiveHeap` | Its slack grew less than the allowance did. But nothing tested the early collection; `TestGarbageIsCollectedBeforeTheRuntimeWould` fails without it |
+
+## A fourth check, at d516673
+
+It found that an unread body could be run as the next request, which de75ba9 fixes. It read c064c3b, b3ba9b5, 7cfd9c0, b9f32e8, d516673 and 8c6be3e with their test changes, and found no other wrong answer or weaker test. It noted, without reproducing it, that a seat which moves onto a retiring node after the count escapes c064c3b's rule. Its four fault runs (seeds 88101 to 88104) were stopped unfinished for the fix.
+
+## A fifth check, at de75ba9
+
+Fifteen new seeds of 150 s, each run once, five at a time, on 22 cores. They made 1,110 faults, and the checker judged 660,184 writes, 308,446 reads, 1,787,577 queries and 1,279,458 events. All passed. Seeds 99311 to 99315 ran at aaa2216, after the fix below.
+
+| Scenario | Seeds and scales | Longest stall with a majority, s |
+|---|---|---|
+| `peak` | 99315 at 0.03, 99301 at 0.05, 99306 at 0.1 | 0.55 |
+| `hub` | 99309 at 0.02, 99302 at 0.03 | 0.55 |
+| `contested` | 99310 at 0.02, 99303 at 0.03 | 0.61 |
+| `corridor` | 99307 at 0.03, 99312 at 0.05 | 1.80 |
+| `fanout` | 99304 at 0.02, 99313 at 0.04 | 1.36 |
+| `fanout-connections` | 99308 at 0.02, 99314 at 0.03 | 3.07 |
+| `handoff` | 99305 at 0.04, 99311 at 0.05 | 0.79 |
+
+In 99314's stall, a seat and then another node had just been killed, one provider was sending 605 ms late and another could not send. The longest wait once a majority was back was 1.36 s (99305).
+
+Promises 1 to 8 each have a rule that the history is judged by, and every test that the manual names exists. Promise 9 rests on tests, and [the gaps above](#what-nothing-judges) remain. One more: *no guessing* passes over dry runs, 412s and answers that show a closed flight. Other rules catch those if they are stale, and `TestWithoutAMajority` covers the dry run.
+
+### Requests on one connection
+
+de75ba9 is right: a full buffer holds the last 16 KiB read, and nothing else is parsed. `TestEveryRequestIsOneThatWasSentAndGetsItsOwnAnswer` now draws sequences of heads, bodies, cuts and answers, pipelined or not, with and without TLS.
+
+| Code | Result |
+|---|---|
+| Before de75ba9 | Failed five runs of five, of 100 sequences each. In one, a body was run as a request |
+| Without b9f32e8's deadline | Failed two runs of five |
+| de75ba9 | **Failed** four of four, with no wrong answer. A head of over 16 KiB was refused as too long if it came in one read with the end of an unread chunked body, whose blank line passed for the end of a head |
+| 3bc19f1, which keeps every read after such a body | Passed 10,000 sequences, and 500 under the race detector |
+
+A connection that the server ends with bytes unread is reset, so the last of a long answer can be lost. The client then gets an error, and the test allows that. Its first draft closed its side of TLS before the last answer, and so failed twice in that way.
