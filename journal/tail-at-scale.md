@@ -14,6 +14,7 @@ All runs are on separate virtual machines with a 30 ms round trip, 20 s each wit
 | The same, with 5 or 6 of 8 processors at four providers | 179 | 409 | 0 |
 | More turns; no lock to join a read round | 370 | 489 | 0 |
 | The client picks the least busy node; snapshots take turns | 306 | 496 | 0 |
+| Nodes tell their load, and slow rounds shed nothing (three runs, on other machines) | 139, 129, 129 | 130, 115, 116 | 0 |
 
 [performance.md](../docs/performance.md) has the present figures.
 
@@ -43,3 +44,9 @@ Every clearance passes through the leader, whose machine also sends each entry 2
 **A wrong guess:** picking the node with the fewest calls in progress would spare the leader. It does not. Its mirrors wait for it, so they look as slow as it does, and being a hop nearer it even gets more. So nodes now say how busy their machine is, and the client weighs by the square of what is spare. The machine's figure is used, and not the process's, because most of a leader's load is in the kernel.
 
 The failed run also showed a fault in the lanes. They took a slow read round for overload and let in fewer queries, which cannot shorten a round. That wait no longer counts (`TestQueriesAreNotShedBecauseThePoolIsSlow`).
+
+One more national run's result was overwritten before it was read. Its seed was run again, and gave the 74 ms in the manual.
+
+## A false alarm in the failover runs
+
+Three of six failover runs reported an acknowledged flight as lost. The script that ran them wiped all 15 disks and started the next pool every 58 s, while a generator was still retrying at the dead provider. Each 404 came 4 to 5 s after such a wipe, from the new, empty pool, and two other runs refused to start because the last one's flights had reached their pool. Four of the seeds were run again, each to its end, with no wrong answer.
