@@ -2,7 +2,6 @@ package check
 
 import (
 	"cmp"
-	"net/http"
 	"slices"
 )
 
@@ -25,17 +24,13 @@ func (w *worker) judgeFlight(f *flight) {
 }
 
 func (w *worker) judgeCall(f *flight, c *call) {
-	live := c.Got != nil && !c.Got.closed()
-	if (live || c.Status == http.StatusConflict || c.Status == http.StatusNotFound) && within(w.options.Isolated, c.Node, c.span()) {
-		w.broke(NoGuessing, "a node with no majority answered %v of %v", c, f.later(c.Done))
-	}
 	if c.Obstacles != nil && !c.closes() {
 		w.judgeObstacles(f, c)
 	}
 	if c.Verb == verbGet && c.Got != nil && !f.raw {
 		w.judgeDetails(f, c)
 	}
-	if !live {
+	if c.Got == nil || c.Got.closed() {
 		return
 	}
 	if s := w.byToken[c.Got.Token]; s.flight == f && s.plan != nil {

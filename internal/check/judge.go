@@ -55,6 +55,10 @@ func Judge(h *History, options Options) *Report {
 	j.build()
 	each(j, j.flights, (*worker).judgeFlight)
 	each(j, j.Calls, func(w *worker, c *call) {
+		// A flight closes for good, so its provider's book can prove a 410 alone.
+		if !c.unknown() && c.Status != http.StatusGone && within(options.Isolated, c.Node, c.span()) {
+			w.broke(NoGuessing, "a node with no majority answered %v, for %q", c, c.ID)
+		}
 		if c.Verb == verbCheck && c.Obstacles != nil {
 			w.judgeObstacles(nil, c)
 		}

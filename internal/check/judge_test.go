@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	ok, created, notFound, conflict, timedOut = 200, 201, 404, 409, 504
+	ok, created, notFound, conflict, unavailable, timedOut = 200, 201, 404, 409, 503, 504
 )
 
 var (
@@ -147,9 +147,34 @@ var faults = []struct {
 		s.put(rival, "", pick(s, conflict, created), a)
 	}},
 	{"a cut-off node answers", NoGuessing, func(s *script) {
-		s.options.Isolated = outage(pick(s, "a-1", "b-1"))
-		time.Sleep(time.Second)
+		s.cutOff(pick(s, "a", "b"))
 		s.query()
+	}},
+	{"a cut-off node answers a dry run", NoGuessing, func(s *script) {
+		s.cutOff("a")
+		s.exchange("a", "POST", "/v1/check", "", s.request(a), pick(s, unavailable, ok), object{"conflicts": s.entries()})
+	}},
+	{"a cut-off node calls a token old", NoGuessing, func(s *script) {
+		s.file(a)
+		s.cutOff("a")
+		s.put(a2, "old", pick(s, unavailable, http.StatusPreconditionFailed))
+	}},
+	{"a cut-off node calls an id taken", NoGuessing, func(s *script) {
+		s.file(a)
+		s.cutOff("a")
+		s.put(a2, "", pick(s, unavailable, http.StatusPreconditionRequired))
+	}},
+	{"a cut-off node cancels", NoGuessing, func(s *script) {
+		s.file(a)
+		s.cutOff("a")
+		s.cancel(a, pick(s, timedOut, ok))
+	}},
+	{"a cut-off node does more than refuse a closed flight", NoGuessing, func(s *script) {
+		s.file(a)
+		s.cancel(a, ok)
+		s.cutOff("a")
+		s.put(a2, a.token, http.StatusGone)
+		s.get(a.with(func(t *trip) { t.state = stateCancelled }), pick(s, unavailable, ok))
 	}},
 	{"a rival sees a marker", Private, func(s *script) {
 		s.exchange("b", "GET", "/v1/status", "", nil, ok, object{"note": Marker(pick(s, "b", "a"))})

@@ -196,4 +196,9 @@ func (s *script) send(stream *Stream, change string, trips ...trip) {
 	}
 }
 
+func (s *script) cutOff(provider string) {
+	s.options.Isolated = outage(caller(provider).Node)
+	time.Sleep(time.Second)
+}
+
 func outage(name string) []Outage { return []Outage{{name, time.Now(), time.Now().Add(time.Hour)}} }
