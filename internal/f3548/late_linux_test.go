@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/google/uuid"
@@ -152,4 +153,18 @@ func TestAClientMayMeanWhatLooksLate(t *testing.T) {
 	// The next is relayed with a basis from before the deletion, as by a node that lags.
 	r.nodes["bravo"].dialing = sync.OnceFunc(func() { c.call(http.StatusOK, http.MethodDelete, first.next, nil) })
 	c.at("bravo").write(http.StatusCreated, path, c.intent(spot{}))
+}
+
+func TestARelayThatLagsHasItsWriteHeldOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		c := r.client("alpha", "uss", allScopes)
+		first := c.create(c.intent(spot{}))
+		c.call(http.StatusOK, http.MethodDelete, first.next, nil)
+		// The write is relayed with a basis from after the deletion, but before a refusal.
+		r.nodes["bravo"].dialing = sync.OnceFunc(func() { c.call(http.StatusBadRequest, http.MethodPut, first.next, c.intent(spot{})) })
+		sent := time.Now()
+		c.at("bravo").write(http.StatusCreated, first.path, c.intent(spot{}))
+		require.Equal(t, time.Second, time.Since(sent))
+	})
 }

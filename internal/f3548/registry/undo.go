@@ -40,17 +40,18 @@ func (c *command) note(r *Result) {
 	}
 }
 
-// Undoes says what a command of this provider's might undo, by the verdicts that this
-// node has lately applied. It leaves those above the command's basis to the fence.
+// Undoes says what a command of this provider's might undo, by the verdicts that this node
+// has lately applied. A command whose basis is below one of them is left to the fence.
 func (m *Machine) Undoes(c *wire.Command) index.Undoing {
-	below := func(undoes index.Undoing, request uint64) bool {
-		seq, ok := m.echoes.Peek(echo{index.ID(c.Id), undoes, request})
-		return ok && seq <= c.Basis
-	}
+	id := index.ID(c.Id)
+	withdrawnAt, withdrawn := m.echoes.Peek(echo{id, index.UndoesWithdrawal, 0})
+	refusedAt, refused := m.echoes.Peek(echo{id, index.UndoesRefusal, 0})
 	switch {
-	case c.Version == "" && below(index.UndoesWithdrawal, 0):
+	case c.Basis < max(withdrawnAt, refusedAt):
+		return index.UndoesNothing
+	case withdrawn && c.Version == "":
 		return index.UndoesWithdrawal
-	case below(index.UndoesRefusal, 0) && below(index.UndoesRefusal, fingerprint(c)):
+	case refused && m.echoes.Contains(echo{id, index.UndoesRefusal, fingerprint(c)}):
 		return index.UndoesRefusal
 	}
 	return index.UndoesNothing
