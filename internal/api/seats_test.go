@@ -1,33 +1,63 @@
 package api
 
 import (
+	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/replica"
 )
 
-// seated is a log whose seats a test chooses.
-type seated struct {
-	*providertest.Log
-	seats []replica.Peer
-}
-
-func (l *seated) Status() replica.Status { return replica.Status{Ready: true, Peers: l.seats} }
-
-func TestANodeStaysUntilItsSuccessorHasTheBook(t *testing.T) {
-	n := providertest.New(t, providertest.Options{Nodes: 2}).Node("alpha-1")
-	book := &seated{n.BookLog, []replica.Peer{{Node: "alpha-1"}}}
-	s := New(Config{Node: "alpha-1", Provider: n.Provider, Index: n.Index, IndexLog: &seated{Log: n.IndexLog}, BookLog: book})
-	present := n.Index.Charter()
-	next := present.Clone()
-	next.Provider("alpha").Nodes = next.Provider("alpha").Nodes[1:]
-	err := s.checkSeats(present, next)
-	require.ErrorContains(t, err, "successor")
-	require.Equal(t, http.StatusBadRequest, Problem(err).Status)
-	book.seats = append(book.seats, replica.Peer{Node: "alpha-2"})
-	require.NoError(t, s.checkSeats(present, next))
+// Node a judges. Among the seats, a capital is a node that is down, and u one that runs with an unproved disk.
+func TestARetirementMustLeaveTheBookWholeAndRunning(t *testing.T) {
+	const allowed, never, notHere = 0, http.StatusBadRequest, http.StatusServiceUnavailable
+	stalled := func(r *retirement) { r.fresh = false }
+	for _, c := range []struct {
+		what, nodes, seats, leaver string
+		edit                       func(*retirement)
+		want                       int
+	}{
+		{"one of three", "abc", "abc", "b", nil, allowed},
+		{"the judge itself", "ab", "ab", "a", nil, allowed},
+		{"the node that is down", "abc", "abC", "c", nil, allowed},
+		{"a node that never started", "ab", "a", "b", nil, allowed},
+		{"the only copy", "ab", "a", "a", nil, never},
+		{"before a successor has a seat", "abc", "ab", "b", nil, never},
+		{"beside a node that is down", "abc", "abC", "b", nil, never},
+		{"beside a wiped node", "abu", "abu", "b", nil, never},
+		{"before the last has gone", "abd", "abc", "b", nil, never},
+		{"while a seat moves", "abc", "abc", "b", func(r *retirement) { r.book.Moving = true }, notHere},
+		{"before the book has the last change", "abc", "abc", "b", func(r *retirement) { r.provider.Revision = 1 }, notHere},
+		{"a seat, at a mirror", "bcda", "bCD", "b", nil, notHere},
+		{"a lost machine", "abc", "aBC", "b", stalled, allowed},
+		{"a second lost machine, before the first is replaced", "ac", "aBC", "c", stalled, never},
+		{"a running node of a stalled book", "abc", "abC", "b", stalled, notHere},
+		{"at a node that never caught up", "ab", "B", "b", stalled, notHere},
+		{"at a wiped founder", "ab", "aB", "b", func(r *retirement) { r.fresh, r.book.Commit = false, 0 }, notHere},
+	} {
+		r := retirement{leaver: c.leaver, judge: "a", fresh: true, provider: &charter.Provider{}, roster: &replica.Roster{Version: 1}}
+		r.book.Commit = 1
+		for i, name := range strings.Split(c.nodes, "") {
+			if r.provider.Nodes = append(r.provider.Nodes, charter.Node{Name: name}); i < 3 {
+				r.roster.Parties = append(r.roster.Parties, replica.Party{ID: fmt.Sprint(i), Nodes: []replica.Node{{Name: name}}})
+			}
+		}
+		for i, letter := range strings.Split(c.seats, "") {
+			name := strings.ToLower(letter)
+			r.book.Peers = append(r.book.Peers, replica.Peer{Party: fmt.Sprint(i), Node: name, Heard: name == letter, Votes: name == letter && name != "u"})
+		}
+		if c.edit != nil {
+			c.edit(&r)
+		}
+		if err := r.check(); c.want == allowed {
+			require.NoError(t, err, c.what)
+		} else {
+			require.Error(t, err, c.what)
+			require.Equal(t, c.want, Problem(err).Status, c.what)
+		}
+	}
 }

@@ -2,6 +2,7 @@ package charter
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -11,23 +12,46 @@ func (c *Charter) Lists(node string) bool {
 	return listed != nil
 }
 
-// Loses reports whether next leaves out any node of c.
-func (c *Charter) Loses(next *Charter) bool {
-	return slices.ContainsFunc(c.Providers, func(p Provider) bool {
-		return slices.ContainsFunc(p.Nodes, func(n Node) bool { return !next.Lists(n.Name) })
-	})
+// Leavers returns the names of p's nodes that next leaves out.
+func (p *Provider) Leavers(next *Charter) (names []string) {
+	for _, n := range p.Nodes {
+		if !next.Lists(n.Name) {
+			names = append(names, n.Name)
+		}
+	}
+	return names
 }
 
+// Loses reports whether next leaves out any node of c.
+func (c *Charter) Loses(next *Charter) bool {
+	return slices.ContainsFunc(c.Providers, func(p Provider) bool { return len(p.Leavers(next)) > 0 })
+}
+
+// seatsToMoveOne is the fewest seats of which the others are a majority.
+const seatsToMoveOne = 3
+
 // CheckSeats refuses a next charter that would leave too few seats to move or drop
-// the others, and so stop the pool for good. seats names the nodes that hold them.
-func (c *Charter) CheckSeats(next *Charter, seats []string) error {
-	staying := slices.DeleteFunc(slices.Clone(seats), func(seat string) bool { return !next.Lists(seat) })
-	for _, seat := range seats {
-		if _, p := c.Node(seat); p != nil && !next.Lists(seat) && 2*len(staying) <= len(seats) {
-			return fmt.Errorf("%s holds the seat of %s, and only %d of %d seats would be left. "+
-				"A pool needs three seats to move one, and a majority must stay: wait for any other that is leaving",
-				seat, p.ID, len(staying), len(seats))
+// the others, and so stop the pool for good. seats gives each holder by its provider.
+// Seats go on moving until the change is logged, so one that a leaving node could
+// take counts as lost too.
+func (c *Charter) CheckSeats(next *Charter, seats map[string]string) error {
+	staying, total, leaver := maps.Clone(seats), len(seats), ""
+	maps.DeleteFunc(staying, func(_, holder string) bool { return !next.Lists(holder) })
+	for _, p := range c.Providers {
+		leavers := p.Leavers(next)
+		holder, seated := seats[p.ID]
+		if len(leavers) == 0 || (seated && len(seats) < seatsToMoveOne && next.Lists(holder)) {
+			continue
 		}
+		if leaver = leavers[0]; !seated {
+			total++
+		}
+		delete(staying, p.ID)
+	}
+	if leaver != "" && 2*len(staying) <= total {
+		return fmt.Errorf("%s holds its provider's seat, or could take it, and only %d of %d seats would be left. "+
+			"A pool needs three seats to move one, and a majority must stay: wait for any other that is joining or leaving",
+			leaver, len(staying), total)
 	}
 	return nil
 }

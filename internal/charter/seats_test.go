@@ -7,26 +7,40 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// A node's name is its provider's letter and a digit.
 func TestAChangeMustLeaveAMajorityOfSeats(t *testing.T) {
 	listing := func(names string) *Charter {
-		var p Provider
-		for _, name := range names {
-			p.Nodes = append(p.Nodes, Node{Name: string(name)})
+		c := new(Charter)
+		for name := range strings.FieldsSeq(names) {
+			if c.Provider(name[:1]) == nil {
+				c.Providers = append(c.Providers, Provider{ID: name[:1]})
+			}
+			p := c.Provider(name[:1])
+			p.Nodes = append(p.Nodes, Node{Name: name})
 		}
-		return &Charter{Providers: []Provider{p}}
+		return c
 	}
 	for _, c := range []struct {
-		seats, present, next string
-		allowed              bool
+		seats, staying, leaving string
+		allowed                 bool
 	}{
-		{"abc", "abc", "bc", true},
-		{"ab", "abx", "bx", false},
-		{"ab", "abx", "ab", true},
-		{"abc", "bcx", "cx", false}, // a's seat has not moved yet
-		{"abc", "bcx", "bc", true},
-		{"abcde", "bcde", "cde", true},
-		{"abcd", "bcd", "cd", false},
+		{"a0 b0 c0", "b0 c0", "a0", true},
+		{"a0 b0", "a1 b0", "a0", false},
+		{"a0 b0", "a0 b0", "a1", true},
+		{"a0 b0 c0", "a1 b1 c0", "b0", false}, // a's seat has not moved yet
+		{"a0 b0 c0", "a1 b0 c0", "b1", false},
+		{"a0 b0 c0", "a2 b0 c0", "a1", true},
+		{"a0 b0 c0", "a1 b0 c0", "", true},
+		{"a0 b0 c0 d0 e0", "c0 d0 e0", "b0", true},
+		{"a0 b0 c0 d0", "c0 d0", "b0", false},
+		{"a0", "a0 z1", "z0", false}, // z is a newcomer
+		{"a0 b0", "a0 b0", "z0 z1", true},
+		{"a0 b0 c0", "a1 b0 c0", "z0", false},
 	} {
-		require.Equal(t, c.allowed, listing(c.present).CheckSeats(listing(c.next), strings.Split(c.seats, "")) == nil, "%+v", c)
+		seats := map[string]string{}
+		for name := range strings.FieldsSeq(c.seats) {
+			seats[name[:1]] = name
+		}
+		require.Equal(t, c.allowed, listing(c.staying+" "+c.leaving).CheckSeats(listing(c.staying), seats) == nil, "%+v", c)
 	}
 }

@@ -167,7 +167,7 @@ func (n *node) updateBookRoster(ctx context.Context) {
 }
 
 // connect gives the mesh the charter's nodes. One that has left the charter
-// stays a peer while it holds a seat, since moving the seat may need its vote.
+// stays a peer while it may vote, since moving its seat may need that vote.
 func (n *node) connect() {
 	c := n.charters.Present
 	var peers []mesh.Peer
@@ -178,7 +178,7 @@ func (n *node) connect() {
 		}
 	}
 	for _, peer := range n.peers {
-		if listed, _ := c.Node(peer.Name); listed == nil && n.holdsSeat(peer.Name) {
+		if listed, _ := c.Node(peer.Name); listed == nil && n.mayVote(peer.Name) {
 			peers = append(peers, peer)
 		}
 	}
@@ -186,7 +186,8 @@ func (n *node) connect() {
 	n.mesh.SetPeers(peers, c.RoundTrip())
 }
 
-func (n *node) holdsSeat(name string) bool {
-	return slices.ContainsFunc(slices.Concat(n.indexLog.Status().Peers, n.bookLog.Status().Peers),
-		func(seat replica.Peer) bool { return seat.Node == name })
+// mayVote reports whether a node holds a seat, or could yet claim one in the book.
+func (n *node) mayVote(name string) bool {
+	party, _ := n.book.Roster().Find(name)
+	return party != nil || n.indexLog.Status().Seated(name) || n.bookLog.Status().Seated(name)
 }

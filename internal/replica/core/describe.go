@@ -28,21 +28,28 @@ func (c *Core) Status() Status {
 			Signers: slices.Sorted(slices.Values(k.signers)), Age: c.now - k.certifiedAt,
 		}
 	}
-	for _, seat := range c.view.Seats.Current {
-		row := Peer{Party: seat.Party, Node: seat.Node, Heard: true, Commit: c.commit}
+	s.Peers, s.Outgoing = c.describeSeats(c.view.Seats.Current), c.describeSeats(c.view.Seats.Outgoing)
+	return s
+}
+
+func (c *Core) describeSeats(seats []ledger.Seat) (rows []Peer) {
+	k := &c.checkpoint
+	for _, seat := range seats {
+		row := Peer{Party: seat.Party, Node: seat.Node, Heard: true, Votes: c.counts(), Commit: c.commit}
 		if seat.Node != c.Notary.Node {
 			p := c.peers.byName[seat.Node]
 			if row.Heard, row.Commit = p != nil && c.alive(p), 0; p != nil {
 				row.Commit = p.status.GetCommit().GetIndex()
 			}
+			row.Votes = row.Heard && c.voter(seat) != nil
 		}
 		row.Agrees = c.Notary.Trusted || slices.ContainsFunc(k.tallies[max(0, len(k.tallies)-2):], func(t *tally) bool {
 			match, _ := c.compare(t.cert)
 			return match && slices.Contains(t.parties, seat.Party)
 		})
-		s.Peers = append(s.Peers, row)
+		rows = append(rows, row)
 	}
-	return s
+	return rows
 }
 
 // incoming reports whether this node's seat is so new that the old seats still decide too.

@@ -2,6 +2,7 @@ package core
 
 import (
 	"errors"
+	"slices"
 	"time"
 )
 
@@ -33,9 +34,29 @@ type Status struct {
 	Applied  uint64
 	Waiting  string // what it is waiting for, if it is not ready or its seat cannot vote
 	Peers    []Peer // one for each seat
+	Outgoing []Peer // the seats from before a move, which decide too until it ends
 	// Checkpoint is the newest one that a majority signed and this node matches.
 	Checkpoint Checkpoint
 	Alarms     []Alarm
+}
+
+// Seated reports whether a node holds a seat, or one that is outgoing.
+func (s Status) Seated(node string) bool {
+	return slices.ContainsFunc(slices.Concat(s.Peers, s.Outgoing), func(p Peer) bool { return p.Node == node })
+}
+
+// Holders gives each seat's node by its party, for each set of seats that must have a majority.
+func (s Status) Holders() (sets []map[string]string) {
+	for _, seats := range [][]Peer{s.Peers, s.Outgoing} {
+		holders := map[string]string{}
+		for _, seat := range seats {
+			holders[seat.Party] = seat.Node
+		}
+		if len(holders) > 0 {
+			sets = append(sets, holders)
+		}
+	}
+	return sets
 }
 
 // Peer is a seat as this node sees it. A mirror hears only from its own seat,
@@ -44,6 +65,7 @@ type Peer struct {
 	Party  string
 	Node   string
 	Heard  bool   // directly, within the election timeout
+	Votes  bool   // it is heard, and its disk is proved
 	Commit uint64 // as last heard
 	Agrees bool   // it signed the newest checkpoint that this node matches
 }

@@ -192,11 +192,9 @@ func (n *node) mayLeave(leaves func(charter.Provider, charter.Node) bool) bool {
 	for i, p := range next.Providers {
 		next.Providers[i].Nodes = slices.DeleteFunc(p.Nodes, func(m charter.Node) bool { return leaves(p, m) })
 	}
-	var seats []string
-	for _, seat := range n.status().Peers {
-		seats = append(seats, seat.Node)
-	}
-	return n.w.trusted || n.w.newest.CheckSeats(next, seats) == nil
+	return n.w.trusted || !slices.ContainsFunc(n.status().Holders(), func(seats map[string]string) bool {
+		return n.w.newest.CheckSeats(next, seats) != nil
+	})
 }
 
 // govern changes the roster, whatever faults are under way and whatever changes are on

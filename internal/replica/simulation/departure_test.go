@@ -1,0 +1,87 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/charter"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+func (n *node) mayRetire(leaver *node) bool {
+	return n.mayLeave(func(_ charter.Provider, m charter.Node) bool { return m.Name == leaver.name })
+}
+
+func withoutClaims(_ *node, env *wire.Envelope) *wire.Envelope {
+	env.Claim = nil
+	return env
+}
+
+// The seats are counted while a newcomer has none, and the retirement is logged after it has taken one.
+func TestANewcomerTakesASeatAfterItsRetirementIsCounted(t *testing.T) {
+	for _, parties := range []int{1, 2, 3, 4} {
+		t.Run(fmt.Sprint(parties), func(t *testing.T) {
+			w := newPool(t, 1, shape{parties: parties, nodes: 2, roundTrip: 30 * time.Millisecond})
+			through := w.leader()
+			w.admit(through, "z")
+			newcomer, slow := w.byName["z0"], []*node{w.byName["z0"], w.byName["z1"]}
+			if parties >= 3 { // one seat is already failed, and has yet to move
+				seat := w.followers()[0]
+				slow = append(slow, w.byName[seat.party+"1"])
+				w.after(time.Second, func() { w.retire(through, seat) })
+			}
+			for _, n := range slow {
+				n.says = withoutClaims
+			}
+			w.run(3 * time.Second)
+			allowed := through.mayRetire(newcomer)
+			newcomer.says = nil
+			require.True(t, w.runUntil(10*time.Second, func() bool { return newcomer.status().Voter }), w.describe())
+			if allowed {
+				w.retire(through, newcomer)
+			}
+			w.run(time.Second)
+			for _, n := range slow {
+				n.says = nil
+			}
+			w.requireWhole()
+			require.Equal(t, parties%2 == 0, allowed)
+		})
+	}
+}
+
+// The outgoing seats decide too, and a leader may be slow to end the move.
+func TestASeatIsNotRetiredWhileTheOutgoingSeatsNeedIt(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 2, nodes: 2, roundTrip: 30 * time.Millisecond})
+	through, other := w.leader(), w.followers()[0]
+	w.admit(through, "z")
+	require.True(t, w.runUntil(10*time.Second, func() bool { return len(through.status().Peers) == 3 }))
+	require.True(t, through.status().Moving)
+	require.False(t, through.mayRetire(other))
+	require.True(t, w.runUntil(time.Second, func() bool { return !through.status().Moving }))
+	require.True(t, through.mayRetire(other))
+	w.retire(through, other)
+	w.requireWhole()
+}
+
+// A seat dies after a mirror's retirement is counted, and that mirror claims it.
+func TestAMirrorIsRetiredAtEveryMomentOfTakingASeat(t *testing.T) {
+	t.Parallel()
+	for moment := time.Duration(0); moment < 200*time.Millisecond; moment += 20 * time.Millisecond {
+		t.Run(moment.String(), func(t *testing.T) {
+			w := newPool(t, uint64(moment), shape{parties: 3, nodes: 2, roundTrip: 30 * time.Millisecond})
+			through, holder := w.leader(), w.followers()[0]
+			mirror := w.byName[holder.party+"1"]
+			require.True(t, through.mayRetire(mirror))
+			holder.crash(true)
+			w.onClaim(through, func() { w.after(moment, func() { w.retire(through, mirror) }) })
+			require.True(t, w.runUntil(5*time.Second, func() bool { return !mirror.listedIn(w.newest) }))
+			w.requireProgress(5*time.Second, w.members())
+			holder.start()
+			w.requireWhole()
+		})
+	}
+}
