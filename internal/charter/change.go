@@ -66,7 +66,7 @@ func (c *Charter) Amended(a *Amendment) (*Charter, error) {
 		return nil, fmt.Errorf("the amendment has %d good signatures and needs %d", signed, c.Majority())
 	}
 	next := a.Charter.Clone()
-	next.Version = c.Version + 1
+	next.Version, next.recent = c.Version+1, c.recentWith(Change{Amendment: a})
 	staying := 0
 	for i := range next.Providers {
 		p := &next.Providers[i]
@@ -124,7 +124,7 @@ func (c *Charter) Updated(u *Update) (*Charter, error) {
 		return nil, fmt.Errorf("the update is not signed by the present key of %s", old.ID)
 	}
 	next := *c
-	next.Version++
+	next.Version, next.recent = c.Version+1, c.recentWith(Change{Update: u})
 	next.Providers = slices.Clone(c.Providers)
 	p := next.Provider(u.Provider)
 	p.Key, p.Nodes, p.Revision = u.Key, u.Nodes, next.Version

@@ -51,6 +51,8 @@ type Charter struct {
 	// Quotas bind each provider that has none of its own.
 	Quotas   Quotas   `json:"quotas"`
 	Standard Standard `json:"standard"`
+
+	recent []Change
 }
 
 // Provider is one member of the pool.

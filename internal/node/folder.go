@@ -25,6 +25,7 @@ const (
 	KeyFile          = "node.key"
 	FirstCharterFile = "first-charter.json" // where every replica's index starts
 	CharterFile      = "charter.json"       // the newest that the node has seen, if amended
+	ChangesDir       = "charter-changes"    // the signed steps to it, for peers that missed them
 	DataDir          = "data"               // all durable state
 	IndexDir         = DataDir + "/index"
 	BookDir          = DataDir + "/book"

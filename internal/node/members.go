@@ -3,10 +3,12 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -112,19 +114,32 @@ func bookRosterFor(old *replica.Roster, p *charter.Provider) *replica.Roster {
 // followCharter keeps the mesh, the book's roster and the saved charter in step
 // with the newest charter, until ctx ends or the node's own key is replaced.
 func (n *node) followCharter(ctx context.Context) {
+	var surveying sync.WaitGroup
+	defer surveying.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	surveys, asked := make(chan survey, 1), false
 	for tick := time.Tick(memberChoreInterval); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-n.charterChanged:
+		case s := <-surveys:
+			asked = false
+			if log := n.indexLog.Status(); s.base == n.charters.Present && !log.Ready && !log.Fetching {
+				n.setTrail(n.trail.next(s.answers))
+			}
 		case <-tick:
 			n.readSavedCharter()
-		}
-		if c := n.index.Charter(); c.Version > n.charters.Present.Version {
-			n.adopt(c)
-			if err := n.charters.Write(n.options.Dir); err != nil {
-				n.log.Warn("cannot save the charter", "error", err)
+			n.guideBook()
+			if base, contacts := n.charters.Present, n.contacts(); !asked && !n.indexLog.Status().Ready {
+				asked = true
+				surveying.Go(func() { surveys <- n.survey(ctx, base, contacts) })
 			}
+		}
+		n.saveCharter()
+		if len(n.trail) > 0 && n.indexLog.Status().Ready {
+			n.setTrail(nil)
 		}
 		n.connect()
 		if listed, _ := n.charters.Present.Node(n.config.Name); listed != nil && !listed.Key.Equal(n.key.Public()) {
@@ -132,6 +147,23 @@ func (n *node) followCharter(ctx context.Context) {
 			return
 		}
 		n.updateBookRoster(ctx)
+	}
+}
+
+// saveCharter keeps the changes that the index has applied, and adopts its charter if that is new.
+func (n *node) saveCharter() {
+	c := n.index.Charter()
+	if c == n.applied {
+		return
+	}
+	n.applied = c
+	err := n.history().save(n.trail.recall(c))
+	if c.Version > n.charters.Present.Version {
+		n.adopt(c)
+		err = errors.Join(err, n.charters.Write(n.options.Dir))
+	}
+	if err != nil {
+		n.log.Warn("cannot save the charter", "error", err)
 	}
 }
 
@@ -149,9 +181,19 @@ func (n *node) readSavedCharter() {
 
 func (n *node) adopt(c *charter.Charter) {
 	n.charters.Present = c
+	n.setTrail(n.trail.after(c))
 	n.log.Info("the charter has changed", "version", c.Version)
 	if listed, _ := c.Node(n.config.Name); listed == nil {
 		n.log.Warn("the charter no longer lists this node; it will be cut off, and can then be stopped")
+	}
+}
+
+// guideBook tells a book that has stopped which nodes the provider has now.
+func (n *node) guideBook() {
+	next := bookRosterFor(n.book.Roster(), n.charters.Present.Provider(n.config.Provider))
+	if next.Version > n.bookGuided && !n.bookLog.Status().Ready {
+		n.bookGuided = next.Version
+		n.bookLog.SetContacts(next)
 	}
 }
 
@@ -169,7 +211,7 @@ func (n *node) updateBookRoster(ctx context.Context) {
 // connect gives the mesh the charter's nodes. One that has left the charter
 // stays a peer while it may vote, since moving its seat may need that vote.
 func (n *node) connect() {
-	c := n.charters.Present
+	c := n.contacts()
 	var peers []mesh.Peer
 	for _, p := range c.Providers {
 		for _, listed := range p.Nodes {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/airpact/airpact/internal/api"
 	"github.com/airpact/airpact/internal/book"
+	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/console"
 	"github.com/airpact/airpact/internal/f3548/registry"
 	"github.com/airpact/airpact/internal/feed"
@@ -68,6 +69,9 @@ type node struct {
 
 	// After open, only followCharter uses these.
 	charters       Charters
+	applied        *charter.Charter // the index's, as last seen
+	bookGuided     uint64           // the roster version last given to the book as its contacts
+	trail          trail
 	peers          []mesh.Peer
 	charterChanged chan struct{}
 }
@@ -149,6 +153,7 @@ func (n *node) work(ctx context.Context) error {
 			return err
 		}
 	}
+	n.serveHistory()
 	n.background(n.followCharter)
 	n.background(n.feed.Run)
 	if err := n.serve(listener, secure); err != nil {

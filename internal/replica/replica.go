@@ -18,6 +18,7 @@ type Replica struct {
 	mark          *disk.Mark
 	snapshotBytes int
 	current       atomic.Pointer[run] // never nil, but stopped while the disk is being reopened
+	contacts      atomic.Pointer[Roster]
 	trouble       atomic.Pointer[Alarm]
 	closing       chan struct{}
 	closed        chan error
@@ -32,6 +33,7 @@ func now() time.Duration { return core.Epoch + time.Since(started) }
 // Open restores the machine from the disk and joins the log.
 func Open(cfg Config) (*Replica, error) {
 	r := &Replica{cfg: cfg, closing: make(chan struct{}), closed: make(chan error, 1)}
+	r.contacts.Store(cfg.Contacts)
 	r.close = sync.OnceValue(r.shutDown)
 	if err := r.openFirst(); err != nil {
 		return nil, err
@@ -137,6 +139,16 @@ func (r *Replica) Available() error {
 		return ErrNoMajority
 	}
 	return nil
+}
+
+// SetContacts replaces Config.Contacts.
+func (r *Replica) SetContacts(roster *Roster) {
+	r.contacts.Store(roster)
+	r.applyContacts()
+}
+
+func (r *Replica) applyContacts() {
+	r.current.Load().with(func(c *core.Core) { c.SetContacts(r.contacts.Load()) })
 }
 
 // Status describes the replica.

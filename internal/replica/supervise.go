@@ -65,7 +65,7 @@ func (r *Replica) open(alarm *Alarm) error {
 	}
 	h, boot, err := host.Open(cfg)
 	if errors.Is(err, disk.ErrCorrupt) {
-		if parties := cmp.Or(r.cfg.Contacts, r.cfg.Roster()).Parties; len(parties) == 1 && len(parties[0].Nodes) == 1 {
+		if parties := cmp.Or(r.contacts.Load(), r.cfg.Roster()).Parties; len(parties) == 1 && len(parties[0].Nodes) == 1 {
 			return fmt.Errorf("%s is the only copy, so restore it from a backup: %w", r.cfg.Dir, err)
 		}
 		alarm = &Alarm{Kind: core.AlarmDisk, Message: "the data was damaged and has been set aside: " + err.Error()}
@@ -77,12 +77,13 @@ func (r *Replica) open(alarm *Alarm) error {
 		return fmt.Errorf("open %s: %w", r.cfg.Dir, err)
 	}
 	c := core.New(core.Config{
-		Notary: notary, Contacts: r.cfg.Contacts, Rand: random, Logger: r.cfg.Logger, KeepBytes: r.snapshotBytes / 8, TrustDisk: r.cfg.TrustDisk,
+		Notary: notary, Contacts: r.contacts.Load(), Rand: random, Logger: r.cfg.Logger, KeepBytes: r.snapshotBytes / 8, TrustDisk: r.cfg.TrustDisk,
 	}, boot, now())
 	if alarm != nil {
 		c.Raise(*alarm)
 	}
 	r.current.Store(startRun(r, h, c))
+	r.applyContacts() // they may have changed meanwhile
 	return nil
 }
 

@@ -32,7 +32,7 @@ import (
 	"github.com/airpact/airpact/internal/replica/wire"
 )
 
-// Config is fixed for a Core's life.
+// Config is fixed for a Core's life, but for Contacts.
 type Config struct {
 	Notary   ledger.Notary
 	Contacts *ledger.Roster // may be nil
@@ -210,14 +210,26 @@ func (c *Core) setView(v ledger.View) {
 	}
 }
 
+// SetContacts replaces the newest roster known from outside the log.
+func (c *Core) SetContacts(r *ledger.Roster) {
+	if r != c.Contacts {
+		c.Contacts = r
+		c.rosterChanged()
+	}
+}
+
+func (c *Core) newestRoster() *ledger.Roster {
+	if c.Contacts != nil && c.Contacts.Version > c.view.Roster.Version {
+		return c.Contacts
+	}
+	return c.view.Roster
+}
+
 // rosterChanged works out whom this node deals with: the newest roster that it
 // has seen. Within one owner, a retired node keeps its vote until its seat has
 // moved, since the move may need that vote. Among rivals its key is void at once.
 func (c *Core) rosterChanged() {
-	c.known = c.view.Roster
-	if c.Contacts != nil && c.Contacts.Version > c.known.Version {
-		c.known = c.Contacts
-	}
+	c.known = c.newestRoster()
 	if c.Notary.Trusted {
 		c.known = c.known.With(c.view.Seats.All())
 	}

@@ -16,7 +16,7 @@ func (c *Core) Status() Status {
 	k := &c.checkpoint
 	s := Status{
 		Ready: c.Ready(), Voter: c.counts() && !c.incoming(), Moving: c.seatsMoving(), IsLeader: c.leading(), Term: c.term,
-		Commit: c.commit, Applied: c.view.Applied.Index, Waiting: c.waiting(), Alarms: slices.Clone(c.alarms),
+		Commit: c.commit, Applied: c.view.Applied.Index, Fetching: c.follower.fetching, Waiting: c.waiting(), Alarms: slices.Clone(c.alarms),
 	}
 	if c.leaderAlive() {
 		s.Leader = c.election.proof.GetNode()
@@ -62,7 +62,7 @@ func (c *Core) waiting() string {
 	var silent []string
 	for _, name := range c.recovery.asking {
 		if c.answered(name) == nil {
-			silent = append(silent, name)
+			silent = append(silent, c.nameAwaited(name))
 		}
 	}
 	switch {
@@ -95,8 +95,16 @@ func (c *Core) silentSeats() (text string) {
 	separator := "; it does not hear "
 	for _, seat := range c.view.Seats.All() {
 		if p := c.peers.byName[seat.Node]; seat.Node != c.Notary.Node && (p == nil || !c.alive(p)) {
-			text, separator = text+separator+seat.Node, ", "
+			text, separator = text+separator+c.nameAwaited(seat.Node), ", "
 		}
 	}
 	return text
+}
+
+// nameAwaited adds what to do about a node that one owner's log still needs, and has retired.
+func (c *Core) nameAwaited(node string) string {
+	if party, _ := c.newestRoster().Find(node); party == nil && c.Notary.Trusted {
+		return node + " (retired: add a node of that name)"
+	}
+	return node
 }

@@ -2,6 +2,7 @@ package core
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/airpact/airpact/internal/replica/ledger"
@@ -22,6 +23,8 @@ type fetches struct {
 	within    time.Duration
 	overruns  int
 	failures  map[string]int // by party
+	// known is the roster version under which the last began, and unsigned the newest under which one lacked signatures.
+	known, unsigned uint64
 }
 
 // doublings counts only as many overruns as other parties have failed, so that none earns more by itself.
@@ -82,7 +85,7 @@ func (c *Core) fetchSnapshot(from *peer) {
 			c.out.Fetch.Signers = c.known
 		}
 	}
-	tries.startedAt, tries.within = c.now, c.out.Fetch.Within
+	tries.startedAt, tries.within, tries.known = c.now, c.out.Fetch.Within, c.known.Version
 	c.restartRaft()
 }
 
@@ -117,12 +120,16 @@ func (c *Core) Fetched(view *ledger.View, err error) {
 		if errors.Is(err, ErrDoctored) {
 			c.alarm(Alarm{Kind: AlarmBadSnapshot, Party: f.source.party, Message: f.source.name + " served a snapshot that does not match a majority's signatures"})
 		} else if errors.Is(err, ErrUnsigned) {
+			f.fetches.unsigned = max(f.fetches.unsigned, f.fetches.known)
 			c.alarm(Alarm{Kind: AlarmBadSnapshot, Message: "a snapshot from " + f.source.name +
 				" is forged or signed under another charter; if this lasts, give this node the newest charter.json"})
 		}
 		f.failedAt = c.now
 		c.fetchFailed(f.source, err)
 		return
+	}
+	if f.fetches.unsigned != 0 && f.fetches.unsigned < view.Roster.Version { // this node's keys were out of date
+		c.alarms = slices.DeleteFunc(c.alarms, func(a Alarm) bool { return a.Kind == AlarmBadSnapshot && a.Party == "" })
 	}
 	f.fetches = fetches{}
 	at := view.Applied

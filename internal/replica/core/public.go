@@ -27,6 +27,7 @@ type Status struct {
 	Ready    bool   // it has a leader and can prove itself fresh
 	Voter    bool   // it holds its party's seat and counts toward majorities
 	Moving   bool   // a seat is moving, and until that ends one fewer may fail
+	Fetching bool   // a snapshot is on its way
 	Leader   string // the live leader's node name, if there is one
 	IsLeader bool
 	Term     uint64

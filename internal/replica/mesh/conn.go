@@ -92,7 +92,9 @@ func (c *conn) abort() {
 	}
 }
 
-func (l *link) dial(ctx context.Context) (*conn, error) {
+func (l *link) pins(key ed25519.PublicKey) bool { return key.Equal(l.peer.Key) }
+
+func (l *link) dial(ctx context.Context, trusts func(*link, ed25519.PublicKey) bool) (*conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, l.mesh.allowing(handshakeTimeout, 4))
 	defer cancel()
 	plain, err := new(net.Dialer).DialContext(ctx, "tcp", l.peer.Addr)
@@ -100,7 +102,7 @@ func (l *link) dial(ctx context.Context) (*conn, error) {
 		return nil, err
 	}
 	beneath := &socket{Conn: rawtcp.New(plain).(*rawtcp.Conn)}
-	secure := tls.Client(beneath, l.mesh.tlsConfig(func(key ed25519.PublicKey) bool { return key.Equal(l.peer.Key) }))
+	secure := tls.Client(beneath, l.mesh.tlsConfig(func(key ed25519.PublicKey) bool { return trusts(l, key) }))
 	if err = secure.HandshakeContext(ctx); err != nil {
 		_ = plain.Close()
 		return nil, err

@@ -281,3 +281,24 @@ func FuzzDeliver(f *testing.F) {
 		require.LessOrEqual(t, delivered, len(stream))
 	})
 }
+
+func TestOnlyDialAnyKeyReachesAPeerWhoseKeyHasChanged(t *testing.T) {
+	a, b := pair(t, "a-1", "b-1")
+	stale := b.peer
+	stale.Key = a.peer.Key
+	a.SetPeers([]Peer{stale}, 0)
+	_, err := a.Network(Index).Dial(t.Context(), "b-1")
+	require.ErrorIs(t, err, errUnknownKey)
+	greeting := func() string {
+		conn, err := a.Network(Index).DialAnyKey(t.Context(), "b-1")
+		if err != nil {
+			return ""
+		}
+		defer conn.Close()
+		text, _ := io.ReadAll(conn)
+		return string(text)
+	}
+	require.Equal(t, "hello a-1", greeting())
+	b.SetPeers(nil, 0)
+	require.Empty(t, greeting())
+}

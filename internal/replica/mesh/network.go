@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"net"
 	"sync/atomic"
@@ -17,6 +18,7 @@ const (
 	Receipts
 	Positions
 	Standard
+	Charter
 	channelCount
 )
 
@@ -72,11 +74,21 @@ func (n *Network) Post(to string, message []byte) {
 // Dial opens a separate connection, which the peer's onStream receives. ctx
 // bounds the dial only. The connection is closed if the peer leaves the mesh.
 func (n *Network) Dial(ctx context.Context, to string) (net.Conn, error) {
+	return n.dial(ctx, to, (*link).pins)
+}
+
+// DialAnyKey is Dial to whoever answers at the peer's address, for what is no
+// secret and proves itself. The peer still checks this node's key.
+func (n *Network) DialAnyKey(ctx context.Context, to string) (net.Conn, error) {
+	return n.dial(ctx, to, func(*link, ed25519.PublicKey) bool { return true })
+}
+
+func (n *Network) dial(ctx context.Context, to string, trusts func(*link, ed25519.PublicKey) bool) (net.Conn, error) {
 	l := (*n.mesh.links.Load())[to]
 	if l == nil || !l.mayUse(n.channel) {
 		return nil, fmt.Errorf("mesh: %q is not a peer on channel %d", to, n.channel)
 	}
-	conn, err := l.dial(ctx)
+	conn, err := l.dial(ctx, trusts)
 	if err != nil {
 		return nil, fmt.Errorf("mesh: dial %s: %w", to, err)
 	}

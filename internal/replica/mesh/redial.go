@@ -71,7 +71,7 @@ func (l *link) race() (*conn, error) {
 		l.mu.Lock()
 		o := outcome{enqueued: l.enqueued}
 		l.mu.Unlock()
-		o.conn, o.err = l.dial(ctx)
+		o.conn, o.err = l.dial(ctx, (*link).pins)
 		select {
 		case outcomes <- o:
 		case <-ctx.Done():

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -84,4 +85,51 @@ func TestAMirrorIsRetiredAtEveryMomentOfTakingASeat(t *testing.T) {
 			w.requireWhole()
 		})
 	}
+}
+
+func TestARivalThatTakesARetiredNodesNameDoesNotCountAsItsSeat(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 3, nodes: 2, roundTrip: time.Millisecond})
+	watcher, retired, liar := w.leader(), w.followers()[0], w.followers()[1]
+	member := memberOf(retired)
+	w.byName[retired.party+"1"].says = withoutClaims
+	w.retire(watcher, retired)
+	w.run(time.Second)
+	retired.crash(false)
+	w.all = slices.DeleteFunc(w.all, func(n *node) bool { return n == retired })
+	w.add(watcher, liar.party, retired.name)
+	w.byName[retired.name].says = func(_ *node, env *wire.Envelope) *wire.Envelope {
+		if env.Status != nil {
+			env.Status.Member = member
+		}
+		return env
+	}
+	liar.crash(false)
+	liar.start()
+	heard := false
+	w.runUntil(10*time.Second, func() bool {
+		for _, n := range []*node{watcher, liar} {
+			for _, seat := range n.status().Peers {
+				heard = heard || (seat.Node == retired.name && seat.Heard)
+				require.False(t, seat.Node == retired.name && seat.Votes)
+			}
+		}
+		return false
+	})
+	require.True(t, heard)
+}
+
+func TestANodeThatMissedMostKeysTakesASnapshotAndDropsItsAlarm(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 5, nodes: 1, roundTrip: time.Millisecond})
+	followers := w.followers()
+	away := followers[0]
+	away.crash(false)
+	for _, n := range followers[1:3] {
+		w.rotate(w.leader(), n)
+		w.run(3 * time.Second)
+	}
+	w.compacting()
+	away.start()
+	require.True(t, w.runUntil(5*time.Second, func() bool { return len(away.status().Alarms) > 0 }))
+	w.requireWhole()
+	require.Empty(t, away.status().Alarms)
 }

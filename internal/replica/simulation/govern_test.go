@@ -9,6 +9,7 @@ import (
 
 	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/ledger"
 )
 
@@ -28,7 +29,7 @@ func (n *node) learn(c *charter.Charter) *ledger.Roster {
 
 // pins is the mesh's check of a sender's key.
 func (n *node) pins(from *node, key ed25519.PrivateKey) bool {
-	listed, _ := n.saved.Node(from.name)
+	listed, _ := n.knows().Node(from.name)
 	return listed == nil || n.w.trusted || listed.Key.Equal(key.Public())
 }
 
@@ -61,10 +62,38 @@ func (n *node) listedIn(c *charter.Charter) bool {
 	return listed != nil
 }
 
-// administer hands the newest charter to the nodes that lack it, as the manual says to.
+// knows returns the newest charter that this node has heard of.
+func (n *node) knows() *charter.Charter {
+	if n.up() && n.trail != nil && n.trail.Version > n.saved.Version {
+		return n.trail
+	}
+	return n.saved
+}
+
+// survey stands in for package node, which each second asks peers for the changes that a node has missed.
+func (n *node) survey() {
+	n.later(time.Second, n.survey)
+	if s := n.status(); s.Ready || s.Fetching {
+		return
+	}
+	for _, peer := range n.w.all {
+		reached := peer.up() && peer.listedIn(n.knows()) && !n.w.cut[[2]*node{n, peer}] && !n.w.cut[[2]*node{peer, n}]
+		if reached && peer.saved.Version > n.knows().Version && n.listedIn(peer.saved) && peer.pins(n, n.key) && n.mayUse(peer.saved) {
+			n.trail = peer.saved
+			n.do(func(c *core.Core) { c.SetContacts(n.w.rosterOf(n.trail)) })
+		}
+	}
+}
+
+// mayUse is false for a charter that would newly have this node believe one rival alone.
+func (n *node) mayUse(c *charter.Charter) bool {
+	return len(c.Providers) > 2 || slices.EqualFunc(c.Providers, n.saved.Providers, func(a, b charter.Provider) bool { return a.ID == b.ID })
+}
+
+// administer hands the newest charter to the nodes that cannot find it, as the manual says to.
 func (w *world) administer() (needed bool) {
 	for _, n := range w.members() {
-		if n.saved.Version < w.newest.Version {
+		if n.knows().Version < w.newest.Version {
 			w.t.Log("the administrator hands the charter to", n.name)
 			n.crash(false)
 			n.saved, needed = w.newest, true
@@ -78,7 +107,7 @@ func (w *world) administer() (needed bool) {
 func (n *node) awaitedRetired() *node {
 	_, awaited, _ := strings.Cut(n.status().Waiting, "an answer from")
 	for _, gone := range n.w.all {
-		if !gone.listedIn(n.w.newest) && strings.Contains(awaited, " "+gone.name+",") {
+		if !gone.listedIn(n.w.newest) && (strings.Contains(awaited, " "+gone.name+",") || strings.Contains(awaited, " "+gone.name+" (retired")) {
 			return gone
 		}
 	}

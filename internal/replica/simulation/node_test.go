@@ -56,6 +56,7 @@ type process struct {
 	tasks    []func()
 	wakeAt   time.Duration
 	barriers []barrier
+	trail    *charter.Charter // a newer one than saved, on a peer's word
 }
 
 func (n *node) up() bool            { return n.process != nil }
@@ -87,6 +88,7 @@ func (n *node) start() {
 	}, boot, w.now)
 	n.process, n.pausedUntil, n.trustDisk = p, 0, false
 	n.do(func(*core.Core) {})
+	n.later(time.Second, n.survey)
 }
 
 // crash stops the process. With a power loss, unsynced writes and the mark go too.

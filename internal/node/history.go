@@ -1,0 +1,122 @@
+package node
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/airpact/airpact/internal/charter"
+	"github.com/airpact/airpact/internal/replica/mesh"
+)
+
+// A node keeps the signed changes that it applies, one to a file, for peers that
+// missed them. A peer sends the version that it has, in 8 bytes, and is sent the
+// changes after it, each a line of JSON.
+const (
+	keptChanges     = 1024
+	maxChangeBytes  = 2 << 20
+	maxHistoryBytes = 32 << 20
+	// historyWait, and some round trips, bound one exchange.
+	historyWait = time.Second
+)
+
+// history is a folder of changes, each named for the version that it made.
+type history string
+
+func (h history) file(version uint64) string {
+	return filepath.Join(string(h), strconv.FormatUint(version, 10)+".json")
+}
+
+// save keeps the changes that led to c.
+func (h history) save(c *charter.Charter) error {
+	for version, change := range c.Recent() {
+		line, err := json.Marshal(change)
+		if err := errors.Join(err, os.MkdirAll(string(h), 0o700)); err != nil {
+			return err
+		}
+		line = append(line, '\n')
+		if saved, _ := os.ReadFile(h.file(version)); bytes.Equal(saved, line) {
+			continue
+		}
+		if err := writePrivate(h.file(version), line); err != nil {
+			return err
+		}
+		if version > keptChanges {
+			_ = os.Remove(h.file(version - keptChanges)) // This node may never have had it.
+		}
+	}
+	return nil
+}
+
+// send answers one peer.
+func (h history) send(peer io.ReadWriter) {
+	var version uint64
+	if binary.Read(peer, binary.BigEndian, &version) != nil {
+		return
+	}
+	for {
+		version++
+		line, err := os.ReadFile(h.file(version))
+		if err != nil {
+			return
+		}
+		if _, err := peer.Write(line); err != nil {
+			return
+		}
+	}
+}
+
+// readHistory asks a peer what came after base, and returns as much as is well signed.
+func readHistory(peer io.ReadWriter, base *charter.Charter) (later trail) {
+	if binary.Write(peer, binary.BigEndian, base.Version) != nil {
+		return nil
+	}
+	lines := bufio.NewScanner(io.LimitReader(peer, maxHistoryBytes))
+	lines.Buffer(nil, maxChangeBytes)
+	for c := base; len(later) < keptChanges && lines.Scan(); later = append(later, c) {
+		var change charter.Change
+		err := charter.Decode(lines.Bytes(), &change)
+		if err == nil {
+			c, err = c.Changed(change)
+		}
+		if err != nil {
+			break
+		}
+	}
+	return later
+}
+
+func historyTimeout(c *charter.Charter) time.Duration { return historyWait + 6*c.RoundTrip() }
+
+func (n *node) history() history { return history(n.path(ChangesDir)) }
+
+func (n *node) serveHistory() {
+	n.mesh.Network(mesh.Charter).Listen(nil, nil, func(_ string, conn net.Conn) {
+		defer conn.Close()
+		if conn.SetDeadline(time.Now().Add(historyTimeout(n.index.Charter()))) == nil {
+			n.history().send(conn)
+		}
+	})
+}
+
+// askHistory takes an answer under any key, since the peer's may be among the changes.
+func (n *node) askHistory(ctx context.Context, peer string, base *charter.Charter) trail {
+	ctx, cancel := context.WithTimeout(ctx, historyTimeout(base))
+	defer cancel()
+	conn, err := n.mesh.Network(mesh.Charter).DialAnyKey(ctx, peer)
+	if err != nil {
+		return nil
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })()
+	return readHistory(conn, base)
+}

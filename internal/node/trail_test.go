@@ -1,0 +1,117 @@
+package node
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/charter"
+)
+
+func keyOf(name string) ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed([]byte(name + strings.Repeat(".", ed25519.SeedSize-len(name))))
+}
+
+func publicOf(name string) ed25519.PublicKey { return keyOf(name).Public().(ed25519.PublicKey) }
+
+// founded returns a pool of a, b, c and d, with nodes a1 and so on.
+func founded(t *testing.T) *charter.Charter {
+	var providers []charter.Provider
+	for _, id := range []string{"a", "b", "c", "d"} {
+		node := charter.Node{Name: id + "1", PeerAddr: id + ":1", Key: publicOf(id + "1")}
+		providers = append(providers, charter.Provider{ID: id, Key: publicOf(id), Nodes: []charter.Node{node}})
+	}
+	c, err := charter.New("pool", 0, providers)
+	require.NoError(t, err)
+	return c
+}
+
+func rotated(t *testing.T, c *charter.Charter, id, key string) *charter.Charter {
+	u := c.ProposeUpdate(c.Provider(id))
+	u.Nodes[0].Key = publicOf(key)
+	u.Sign(keyOf(id))
+	next, err := c.Updated(u)
+	require.NoError(t, err)
+	return next
+}
+
+func without(t *testing.T, c *charter.Charter, id string) *charter.Charter {
+	a := c.Propose()
+	a.Charter.Providers = slices.DeleteFunc(a.Charter.Providers, func(p charter.Provider) bool { return p.ID == id })
+	for _, p := range c.Providers {
+		a.Sign(p.ID, keyOf(p.ID))
+	}
+	next, err := c.Amended(a)
+	require.NoError(t, err)
+	return next
+}
+
+func exchange(h history, base *charter.Charter) trail {
+	type ends struct {
+		io.Reader
+		io.Writer
+	}
+	var question, answer bytes.Buffer
+	readHistory(ends{&answer, &question}, base)
+	h.send(ends{&question, &answer})
+	return readHistory(ends{&answer, io.Discard}, base)
+}
+
+func TestAHistoryIsTakenAsFarAsItIsWellSigned(t *testing.T) {
+	first := founded(t)
+	second := rotated(t, first, "b", "new")
+	third := without(t, second, "d")
+	fourth := rotated(t, third, "c", "newer")
+	h := history(t.TempDir())
+	require.NoError(t, h.save(fourth))
+	require.True(t, slices.EqualFunc(trail{second, third, fourth}, exchange(h, first), (*charter.Charter).Equal))
+	require.True(t, slices.EqualFunc(trail{fourth}, exchange(h, third), (*charter.Charter).Equal))
+	require.Empty(t, exchange(h, fourth))
+
+	line, err := os.ReadFile(h.file(4))
+	require.NoError(t, err)
+	for _, bad := range []string{strings.Replace(string(line), `"c:1"`, `"x:1"`, 1), "{}\n", "{\"update\":", strings.Repeat(" ", maxChangeBytes) + string(line)} {
+		require.NoError(t, os.WriteFile(h.file(4), []byte(bad), 0o600))
+		require.True(t, exchange(h, first).last().Equal(third))
+	}
+	require.NoError(t, h.save(fourth))
+	require.True(t, exchange(h, first).last().Equal(fourth))
+}
+
+func TestALiarsTrailNeitherLastsNorShutsOutTheTrueOne(t *testing.T) {
+	first := founded(t)
+	truth := trail{rotated(t, first, "b", "new")}
+	lie := trail{rotated(t, first, "d", "x")}
+	lie = append(lie, rotated(t, lie.last(), "d", "y"))
+	require.Empty(t, lie.after(truth.last()), "the log ends it")
+	require.Equal(t, lie[1:], lie.after(lie[0].Clone()))
+
+	taken := 0
+	for range 100 {
+		if lie.next([]trail{lie, truth, nil}).last() == truth.last() {
+			taken++
+		}
+	}
+	require.Positive(t, taken, "the longer one does not always win")
+
+	amended := append(slices.Clip(truth), without(t, truth.last(), "d"))
+	require.Equal(t, amended, trail(nil).next([]trail{lie, amended, truth}))
+	require.Equal(t, amended, amended.next([]trail{lie, truth, nil}))
+	require.Equal(t, lie, lie.next([]trail{lie[:1]}), "a peer that lags sets no one back")
+}
+
+func TestATrailStopsBeforeAPoolOfTwoOrTheLossOfTheNodesKey(t *testing.T) {
+	first := founded(t)
+	three := without(t, first, "d")
+	two := without(t, three, "c")
+	require.Equal(t, trail{three}, trail{three, two}.usable(first, "a1", publicOf("a1")))
+	require.Equal(t, trail{three}, trail{three, rotated(t, three, "a", "new")}.usable(first, "a1", publicOf("a1")))
+	require.Empty(t, trail{three}.usable(first, "d1", publicOf("d1")))
+	require.Len(t, trail{rotated(t, two, "b", "new")}.usable(two, "a1", publicOf("a1")), 1)
+}
