@@ -71,7 +71,7 @@ Using `--trust-disk` in place of the skip lost an entry in seed 161: a removed s
 | 5,000 from 700,000 | 701229 | After two quick admissions the only snapshot had one signature | Its sender counts as a signer (78c9680) |
 | 5,000 from 800,000 | None | | |
 | 3,000 from 900,000 | 901750 | A restarted mirror could not verify its seat's copy of an election from before an admission | It takes its own seat's word (0ecd3f9) |
-| | 902682 | A book's only node was retired before its successor had ever run | Waiting is right. That node now refuses its own retirement, so it is not drawn. A rival's node cannot see the book, and would pass it |
+| | 902682 | A book's only node was retired before its successor had ever run | Waiting is right. That node now refuses its own retirement, so it is not drawn. See [below](#retirements-and-the-book) |
 | 6,000 from 1,000,000 | None | | |
 
 Of those last 6,000, the administrator used `--trust-disk` in 369 and handed out a charter in 76. Half of all schedules change the roster, in the middle of their other faults.
@@ -88,10 +88,44 @@ The API counts seats, but cannot see a departure that is on its way to the log. 
 
 The schedules now use the API's own count, with no limit on departures under way. 1,500 fresh seeds from 2,000,000 pass; with the rule off, three of them fail (2000327, 2000637 and 2001071).
 
+### Seats that move after the count
+
+The count still missed two things (`departure_test.go`). A newcomer could take a seat between the count and the entry: that stopped a pool of one for good, and one of three with a seat already leaving. And during a move only the new seats were counted, though the outgoing ones decide too.
+
+| Option | Verdict |
+|---|---|
+| The ledger refuses a departure by the seats at its entry | Exact, but the index would have to know the seats, and it helps only from edition 2 |
+| Refuse while a seat moves | A lying leader could block its own removal by never ending a move |
+| **Count both sets, and any seat that a leaving node could take** | Chosen. It needs nothing in the log. The price is that a mirror's retirement can wait for a rival's seat to move |
+
+The suspected case, a mirror that takes its own provider's dead seat, stopped nothing at any of ten timings: that move needs a majority without the seat.
+
+### Retirements and the book
+
+Only a node's own retirement was checked against the book. With real processes (`e2e/retire_test.go`), a rival's node and an empty successor each retired the only copy, and one of three was retired beside one that was down. By reading, the mesh could also cut off a retired node whose outgoing seat was still needed.
+
+| Option | Verdict |
+|---|---|
+| Take the node out of the book first, then the charter | The book's roster is numbered by the charter, so a lost race would leave the two apart for good |
+| Demand a ready book | Two lost machines of three could then never be replaced |
+| **The provider's own node judges: by the seats if the book is ready, or else only for a silent node** | Chosen. A provider's updates already apply one at a time, in every edition |
+
+### A node that missed a key change
+
+It needed `charter.json` by hand: with four of five keys replaced it was still out after 60 s. So did an old folder whose siblings were all new, since the book took its contacts only at start. Both now return in a few seconds (`e2e/away_test.go`).
+
+| Option | Verdict |
+|---|---|
+| Believe the charter that a majority of known keys send | Fails just when it is needed: one new key in a pool of three leaves one witness |
+| Keep the signatures in the charter | An amendment signs a whole charter, so each would hold the last. It also changes the state |
+| Save whatever chain verifies | A provider can sign updates that it never submits. A version of 1,000 would shut out the true charter for good |
+| **Nodes keep the changes; a chain only chooses peers, and the log decides** | Chosen |
+
+A made-up chain could list a retired holder's name under the liar, and so could a real update. Seats were counted by name alone; now the provider must match.
+
 ## Not fixed
 
-- Reboots during a departure need `--trust-disk`. The root is that a rival's key is void before its seat is dropped. The cure is to let it vote until then, which needs its key and address kept after the charter drops them, and a way to depose a removed leader that does not drop itself.
-- A node that misses a key change may need the newest charter by hand. A charter does not carry the signatures that made it, so one from a peer could not be checked.
+Reboots during a departure need `--trust-disk`. The root is that a rival's key is void before its seat is dropped. Skipping the departed seat lost an entry (seed 101247), since a rebooted disk cannot be told from a restored one. The cure is to let it vote until then, which needs its key and address kept after the charter drops them, and a way to depose a removed leader that does not drop itself.
 
 ## Changes that authors made to their own tests
 
