@@ -143,5 +143,8 @@ func (r retirement) checkStayers() error {
 			return harmful("%s has no seat in the book yet: start it and wait until it has caught up, or retire it first", party.Nodes[0].Name)
 		}
 	}
+	if len(r.book.Silent) > 0 && !slices.ContainsFunc(r.book.Peers, func(seat replica.Peer) bool { return !seat.Votes }) {
+		return undecided("%s may be the one to take the seat of %s, and is not heard: start it, or retire it first", r.book.Silent[0], r.leaver)
+	}
 	return nil
 }

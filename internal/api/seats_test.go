@@ -32,6 +32,8 @@ func TestARetirementMustLeaveTheBookWholeAndRunning(t *testing.T) {
 		{"before the last has gone", "abd", "abc", "b", nil, never},
 		{"while a seat moves", "abc", "abc", "b", func(r *retirement) { r.book.Moving = true }, notHere},
 		{"before the book has the last change", "abc", "abc", "b", func(r *retirement) { r.provider.Revision = 1 }, notHere},
+		{"before a fourth has started", "abcd", "abc", "b", func(r *retirement) { r.book.Silent = []string{"d"} }, notHere},
+		{"the node that is down, before a fourth has started", "abcd", "abC", "c", func(r *retirement) { r.book.Silent = []string{"c", "d"} }, allowed},
 		{"a seat, at a mirror", "bcda", "bCD", "b", nil, notHere},
 		{"a lost machine", "abc", "aBC", "b", stalled, allowed},
 		{"a second lost machine, before the first is replaced", "ac", "aBC", "c", stalled, never},

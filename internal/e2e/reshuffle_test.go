@@ -26,6 +26,7 @@ type reshuffle struct {
 	rand    *rand.Rand
 	running map[string]*process
 	down    string
+	lost    []string // retired while down, as a lost machine is
 }
 
 func (r *reshuffle) add(name string) {
@@ -72,6 +73,12 @@ func (r *reshuffle) retire(name string, through int) {
 			return
 		}
 	}
+	if r.running[name] == nil {
+		r.lost = append(r.lost, name)
+	}
+	if r.down == name {
+		r.down = ""
+	}
 	r.kill(name)
 	m.DropNode(name)
 	require.NoError(r.t, errors.Join(m.Save(), os.RemoveAll(m.NodeDir(name)), node.RemoveMarks(m.NodeDir(name))))
@@ -100,7 +107,7 @@ func (r *reshuffle) step(number int) {
 
 var askedFor = regexp.MustCompile(`(\S+) \(retired: add a node of that name\)`)
 
-// mend starts every node, and does what status says until all are ready.
+// mend starts every node, and replaces a lost one if status says to, until all are ready.
 func (r *reshuffle) mend() {
 	eventually(r.t, "every node is ready", func() (err error) {
 		nodes := memberOf(r.t, r.dir).Nodes
@@ -108,7 +115,7 @@ func (r *reshuffle) mend() {
 			r.start(n.Name)
 			s := r.status(i)
 			asked := askedFor.FindStringSubmatch(s.Book.Waiting)
-			if asked != nil && !slices.ContainsFunc(nodes, func(n client.PoolNode) bool { return n.Name == asked[1] }) {
+			if asked != nil && slices.Contains(r.lost, asked[1]) && !slices.ContainsFunc(nodes, func(n client.PoolNode) bool { return n.Name == asked[1] }) {
 				r.t.Log("add", asked[1], "again")
 				r.add(asked[1])
 				return errors.New("a node is new")

@@ -28,6 +28,11 @@ func (c *Core) Status() Status {
 			Signers: slices.Sorted(slices.Values(k.signers)), Age: c.now - k.certifiedAt,
 		}
 	}
+	for _, p := range c.peers.list {
+		if c.now-p.heardAt > 2*linkEvery {
+			s.Silent = append(s.Silent, p.name)
+		}
+	}
 	s.Peers, s.Outgoing = c.describeSeats(c.view.Seats.Current), c.describeSeats(c.view.Seats.Outgoing)
 	return s
 }
@@ -102,8 +107,11 @@ func (c *Core) silentSeats() (text string) {
 }
 
 // nameAwaited adds what to do about a node that one owner's log still needs, and has retired.
+// A node that is behind knows only seats that may be long gone, and gives no advice.
 func (c *Core) nameAwaited(node string) string {
-	if party, _ := c.newestRoster().Find(node); party == nil && c.Notary.Trusted {
+	behind := c.commit == 0 || c.view.Applied.Index < c.commit || c.view.Seats.OfNode(c.Notary.Node).Member == 0 ||
+		slices.ContainsFunc(c.peers.list, func(p *peer) bool { return p.status.GetCommit().GetIndex() > c.commit })
+	if party, _ := c.newestRoster().Find(node); party == nil && c.Notary.Trusted && !behind {
 		return node + " (retired: add a node of that name)"
 	}
 	return node

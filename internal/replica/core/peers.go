@@ -186,10 +186,12 @@ func (c *Core) worthAsking(p *peer) bool {
 	return party.Nodes[int(c.now/listenFor)%len(party.Nodes)].Name == p.name
 }
 
+const linkEvery = 5 * time.Second
+
 // beatLinks keeps a mirror connected to every seat, so that its first batch to
 // a new leader does not wait for a handshake.
 func (c *Core) beatLinks() {
-	if c.peers.upstream == nil || !c.every(&c.peers.linkedAt, 5*time.Second) {
+	if c.peers.upstream == nil || !c.every(&c.peers.linkedAt, linkEvery) {
 		return
 	}
 	for _, seat := range c.view.Seats.Current {

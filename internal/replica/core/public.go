@@ -36,6 +36,8 @@ type Status struct {
 	Waiting  string // what it is waiting for, if it is not ready or its seat cannot vote
 	Peers    []Peer // one for each seat
 	Outgoing []Peer // the seats from before a move, which decide too until it ends
+	// Silent names the nodes not heard of late. A seat hears from every node that runs.
+	Silent []string
 	// Checkpoint is the newest one that a majority signed and this node matches.
 	Checkpoint Checkpoint
 	Alarms     []Alarm
