@@ -45,7 +45,7 @@ func (r *reshuffle) start(name string) {
 func (r *reshuffle) kill(name string) {
 	if p := r.running[name]; p != nil {
 		require.NoError(r.t, p.Process.Kill())
-		<-p.exited
+		require.Error(r.t, <-p.exited)
 		delete(r.running, name)
 	}
 }
