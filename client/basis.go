@@ -9,7 +9,7 @@ import (
 )
 
 // BasisHeader carries a place in the pool's log. A write that bears one cannot
-// land after a later verdict on the same flight, however long it is held up on
+// land after a later verdict on the same id, however long it is held up on
 // its way. Its answer bears a newer one, and is 425 if the write needs that.
 const BasisHeader = "Airpact-Basis"
 
@@ -48,7 +48,7 @@ func (b *basis) learn(answer http.Header) bool {
 	return err == nil
 }
 
-// bearsBasis is whether a request may be a write to the index. Others would ignore the header.
+// bearsBasis is whether a request may be a fenced write. Others would ignore the header.
 func (r *Request) bearsBasis() bool {
-	return r.Method != http.MethodGet && (r.Method != http.MethodPost || strings.HasPrefix(r.Path, "/v1/flights/"))
+	return r.Method != http.MethodGet && (r.Method != http.MethodPost || strings.HasPrefix(r.Path, "/v1/flights/") || r.Path == "/v1/credentials")
 }

@@ -46,13 +46,13 @@ func (s *Server) routes() map[string]Route {
 		"GET /v1/reservations/{id}/receipt": {Serve: withUUID(s.getReceipt)},
 
 		"GET /v1/subscriptions":         {Serve: s.listSubscriptions, Query: page},
-		"PUT /v1/subscriptions/{id}":    {Serve: s.putSubscription, Class: Write},
+		"PUT /v1/subscriptions/{id}":    {Serve: fenced(s.putSubscription), Class: Write},
 		"GET /v1/subscriptions/{id}":    {Serve: s.getSubscription},
-		"DELETE /v1/subscriptions/{id}": {Serve: s.deleteSubscription, Class: Write},
+		"DELETE /v1/subscriptions/{id}": {Serve: fenced(s.deleteSubscription), Class: Write},
 		"GET /v1/events":                {Serve: s.getEvents, Class: Unlimited, Lasting: true, Query: []string{"subscription", "flights", "after"}},
 
 		"GET /v1/credentials":         {Serve: s.listCredentials, Access: ProviderOnly, Query: page},
-		"POST /v1/credentials":        {Serve: s.issueCredential, Class: Write, Access: ProviderOnly},
+		"POST /v1/credentials":        {Serve: fenced(s.issueCredential), Class: Write, Access: ProviderOnly},
 		"DELETE /v1/credentials/{id}": {Serve: s.revokeCredential, Class: Urgent, Access: ProviderOnly},
 		"GET /v1/charter":             {Serve: s.getCharter},
 		"POST /v1/charter/amendments": {Serve: changeSeats(s, (*charter.Charter).Amended, s.provider.Amend), Class: Urgent, Access: ProviderOnly},

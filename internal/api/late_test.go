@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -29,9 +30,11 @@ func (plain) RoundTrip(r *http.Request) (*http.Response, error) {
 // try is one request, which a test sends twice.
 type try func(context.Context, *client.Client) error
 
-// lateOrders lists the ways in which a try can do harm by coming late. Each
-// calls lose for the try, which gets no answer, and then makes a later verdict final.
-var lateOrders = map[string]func(t *testing.T, c *client.Client, lose func(try)){
+// lateOrder is a way in which a try can do harm by coming late. It calls lose
+// for the try, which gets no answer, and then makes a later verdict final.
+type lateOrder func(t *testing.T, c *client.Client, lose func(try))
+
+var lateOrders = map[string]lateOrder{
 	"a filing, after a cancellation that found nothing": func(t *testing.T, c *client.Client, lose func(try)) {
 		lose(func(ctx context.Context, c *client.Client) error { return errOf(c.File(ctx, "f", plan(pad(0)))) })
 		failure(t, 404, errOf(c.Cancel(t.Context(), "f")))
@@ -67,6 +70,57 @@ var lateOrders = map[string]func(t *testing.T, c *client.Client, lose func(try))
 		require.NoError(t, c.DeleteReservation(t.Context(), id))
 		require.NoError(t, commitAt(id, 1)(t.Context(), c))
 	},
+}
+
+// lateBookOrders are the like for what only the book holds.
+var lateBookOrders = map[string]lateOrder{
+	"a subscription, after a deletion that found nothing": func(t *testing.T, c *client.Client, lose func(try)) {
+		lose(subscribeAt(0))
+		require.NoError(t, unsubscribe(t.Context(), c))
+	},
+	"a subscription, after its retry and a deletion": func(t *testing.T, c *client.Client, lose func(try)) {
+		lose(subscribeAt(0))
+		require.NoError(t, subscribeAt(0)(t.Context(), c))
+		require.NoError(t, unsubscribe(t.Context(), c))
+	},
+	"a subscription, after its retry and a move": func(t *testing.T, c *client.Client, lose func(try)) {
+		lose(subscribeAt(0))
+		require.NoError(t, subscribeAt(0)(t.Context(), c))
+		require.NoError(t, subscribeAt(1)(t.Context(), c))
+	},
+	"a subscription's deletion, after its retry and a new subscription": func(t *testing.T, c *client.Client, lose func(try)) {
+		require.NoError(t, subscribeAt(0)(t.Context(), c))
+		lose(unsubscribe)
+		require.NoError(t, unsubscribe(t.Context(), c))
+		require.NoError(t, subscribeAt(0)(t.Context(), c))
+	},
+	"a credential, after its retry was revoked": func(t *testing.T, c *client.Client, lose func(try)) {
+		want := client.CredentialRequest{Operator: "acme"}
+		lose(func(ctx context.Context, c *client.Client) error { return errOf(c.IssueCredential(ctx, want)) })
+		issued, err := c.IssueCredential(t.Context(), want)
+		require.NoError(t, err)
+		require.NoError(t, c.RevokeCredential(t.Context(), issued.ID))
+	},
+}
+
+func subscribeAt(number int) try {
+	return func(ctx context.Context, c *client.Client) error {
+		return errOf(c.Subscribe(ctx, "s", client.SubscriptionRequest{Area: client.Area{Circle: pad(number).Circle}}))
+	}
+}
+
+func unsubscribe(ctx context.Context, c *client.Client) error { return c.Unsubscribe(ctx, "s") }
+
+// held is all that a late try could change.
+func (n *testNode) held(t *testing.T) []any {
+	all := []any{n.Index.Cursor()}
+	for subscription, err := range n.owner.Subscriptions(t.Context()) {
+		all = append(all, subscription, err)
+	}
+	for credential, err := range n.owner.Credentials(t.Context()) {
+		all = append(all, credential, err)
+	}
+	return all
 }
 
 func commitAt(id string, number int) try {
@@ -110,10 +164,12 @@ func (d *delayer) awaitAnswer() {
 	require.NoError(d.t, response.Body.Close())
 }
 
-// eachLateOrder fails if the lost try changes the sky. early runs as soon as the
+// eachLateOrder fails if the lost try changes anything. early runs as soon as the
 // client has given up on it, and late after the later verdicts.
 func eachLateOrder(t *testing.T, transport http.RoundTripper, early, late func(*delayer)) {
-	for name, order := range lateOrders {
+	orders := maps.Clone(lateOrders)
+	maps.Copy(orders, lateBookOrders)
+	for name, order := range orders {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			pool := providertest.New(t, providertest.Options{Nodes: 2})
@@ -138,10 +194,10 @@ func eachLateOrder(t *testing.T, transport http.RoundTripper, early, late func(*
 				proxy.Close()
 				early(d)
 			})
-			before := near.Index.Cursor()
+			before := near.held(t)
 			late(d)
 			d.awaitAnswer()
-			require.Equal(t, before, near.Index.Cursor(), "the late try changed the sky")
+			require.Equal(t, before, near.held(t), "the late try landed")
 		})
 	}
 }
@@ -158,6 +214,26 @@ func TestALateTryDoesNotLandIfItsCloseIsJustBehind(t *testing.T) {
 	})
 }
 
+func TestATryThatWaitedInTheBooksLogNeverLands(t *testing.T) {
+	for name, order := range lateBookOrders {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			pool := providertest.New(t, providertest.Options{Nodes: 2})
+			near, far := serve(t, pool, "alpha-1"), serve(t, pool, "alpha-2")
+			order(t, near.owner, func(send try) {
+				ctx, giveUp := context.WithCancel(t.Context())
+				far.BookLog.Intercept(func([]byte) providertest.Fate { giveUp(); return providertest.Hold })
+				require.ErrorIs(t, send(ctx, far.owner), client.ErrOutcomeUnknown)
+			})
+			before := near.held(t)
+			far.BookLog.Intercept(nil)
+			far.BookLog.Release()
+			require.NoError(t, far.web.Config.Shutdown(t.Context())) // It waits for the request to end.
+			require.Equal(t, before, near.held(t), "the late try landed")
+		})
+	}
+}
+
 func TestAPlainClientMayMeanWhatLooksLate(t *testing.T) {
 	t.Parallel()
 	n := serveOne(t)
@@ -166,4 +242,11 @@ func TestAPlainClientMayMeanWhatLooksLate(t *testing.T) {
 	failure(t, 404, errOf(c.Cancel(t.Context(), "f")))
 	refuseRetry(t, c, func(try) {}, 0, func(ctx context.Context, c *client.Client) error { return errOf(c.File(ctx, "f", plan(pad(0)))) })
 	require.Equal(t, client.StateAccepted, file(t, c, "f", plan(pad(0))).State)
+	for _, order := range lateBookOrders {
+		var lost try
+		order(t, c, func(send try) { lost = send })
+		before := n.held(t)
+		require.NoError(t, lost(t.Context(), c))
+		require.NotEqual(t, before, n.held(t))
+	}
 }

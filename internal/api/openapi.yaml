@@ -356,6 +356,7 @@ paths:
     put:
       operationId: putSubscription
       summary: Create, change or renew a subscription
+      parameters: [$ref: "#/components/parameters/basis"]
       requestBody:
         required: true
         content:
@@ -380,6 +381,7 @@ paths:
     delete:
       operationId: deleteSubscription
       summary: Remove a subscription, if there is one
+      parameters: [$ref: "#/components/parameters/basis"]
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
@@ -420,6 +422,7 @@ paths:
     post:
       operationId: issueCredential
       summary: Issue an operator's credential (the provider's credential)
+      parameters: [$ref: "#/components/parameters/basis"]
       description: Each attempt issues another. One whose answer was lost is listed, and nobody holds its token.
       requestBody:
         required: true

@@ -33,7 +33,7 @@ func (s *Server) putSubscription(ctx context.Context, c *Call) error {
 	if area.Vertices() > feed.MaxVertices {
 		return invalid("area.polygon", fmt.Sprintf("has more than %d vertices", feed.MaxVertices))
 	}
-	subscription, created, err := s.config.Feed.Put(ctx, c.Caller.Operator, c.id(), area, cmp.Or(lifetime, feed.DefaultLifetime))
+	subscription, created, err := s.config.Feed.Put(ctx, s.provider.WriteRecord, c.Caller.Operator, c.id(), area, cmp.Or(lifetime, feed.DefaultLifetime))
 	if err != nil {
 		return err
 	}
@@ -59,7 +59,7 @@ func (s *Server) deleteSubscription(ctx context.Context, c *Call) error {
 	if err := cmp.Or(provider.CheckName("id", c.id()), provider.Timely(ctx, Arrival(ctx))); err != nil {
 		return err
 	}
-	if err := s.config.Feed.Delete(ctx, c.Caller.Operator, c.id()); err != nil {
+	if err := s.config.Feed.Delete(ctx, s.provider.WriteRecord, c.Caller.Operator, c.id()); err != nil {
 		return err
 	}
 	return answerEmpty(ctx, c)

@@ -43,7 +43,7 @@ type Put struct {
 	IfAbsent bool
 }
 
-// Condition is a test of one record; see Absent, Present and Equals.
+// Condition is a test of one record; see Absent, Present, Equals and Unchanged.
 type Condition struct {
 	test  opKind
 	key   string
@@ -59,6 +59,14 @@ func Present(key string) Condition { return Condition{test: opPresent, key: key}
 // Equals holds if key has a record with exactly this value.
 func Equals(key string, value []byte) Condition {
 	return Condition{test: opEquals, key: key, value: value}
+}
+
+// Unchanged holds if key still has the value that was read, or no record if that was empty.
+func Unchanged(key string, read []byte) Condition {
+	if len(read) == 0 {
+		return Absent(key)
+	}
+	return Equals(key, read)
 }
 
 // ConditionError names the first condition of a transaction that failed.

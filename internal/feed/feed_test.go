@@ -62,12 +62,21 @@ func spot(place, reach int) geo.Volume {
 	return geo.Volume{Center: geo.LngLat{Lng: float64(place) * 0.009}, RadiusM: 100 + 1000*float64(reach), CeilingM: 100, End: 1e9}
 }
 
+func (r *rig) write(ctx context.Context, key string, value []byte) (bool, error) {
+	_, existed, err := r.config.Book.Get(key)
+	require.NoError(r.t, err)
+	if value == nil {
+		return existed, r.config.Book.Do(ctx, book.Txn{Deletes: []string{key}})
+	}
+	return existed, r.config.Book.Do(ctx, book.Txn{Puts: []book.Put{{Key: key, Value: value}}})
+}
+
 func (r *rig) subscribe(operator, id string, place, reach int) bool {
 	v := spot(place, reach)
 	v.CeilingM, v.End = math.Inf(1), geo.Forever
 	area, err := geo.NewArea(v)
 	require.NoError(r.t, err)
-	_, created, err := r.Put(r.t.Context(), operator, id, area, time.Hour)
+	_, created, err := r.Put(r.t.Context(), r.write, operator, id, area, time.Hour)
 	require.NoError(r.t, err)
 	return created
 }
@@ -191,10 +200,10 @@ func TestSubscriptionsExpireUnlessRenewed(t *testing.T) {
 	require.ErrorIs(t, err, ErrNotFound)
 
 	reader.Close()
-	require.NoError(t, r.Delete(t.Context(), "bob", "kept"))
+	require.NoError(t, r.Delete(t.Context(), r.write, "bob", "kept"))
 	_, missing := r.Get(t.Context(), "ann", "kept")
 	require.NoError(t, missing, "one operator cannot delete another's")
-	require.NoError(t, r.Delete(t.Context(), "ann", "kept"))
+	require.NoError(t, r.Delete(t.Context(), r.write, "ann", "kept"))
 	require.NoError(t, r.dispatch(t.Context()))
 	require.Empty(t, r.operators)
 	require.Zero(t, r.Stats())
@@ -347,9 +356,9 @@ func TestSubscriptionsDoNotChangeWithoutThePool(t *testing.T) {
 	kept, err := r.Get(t.Context(), "ann", "a")
 	require.NoError(t, err)
 	r.config.Index = cutOff{r.config.Index}
-	_, _, err = r.Put(t.Context(), "ann", "b", kept.Area, time.Hour)
+	_, _, err = r.Put(t.Context(), r.write, "ann", "b", kept.Area, time.Hour)
 	require.ErrorIs(t, err, replica.ErrNoMajority)
-	require.ErrorIs(t, r.Delete(t.Context(), "ann", "a"), replica.ErrNoMajority)
+	require.ErrorIs(t, r.Delete(t.Context(), r.write, "ann", "a"), replica.ErrNoMajority)
 }
 
 func TestOnlySubscriptionsWithAReaderHereAreMatched(t *testing.T) {

@@ -70,9 +70,12 @@ func decode(key string, value []byte) (*Subscription, error) {
 	return &Subscription{Operator: operator, ID: id, Area: area, Expires: int64(binary.BigEndian.Uint64(value[1:]))}, nil
 }
 
+// Writer puts a record in the book, or deletes it if value is nil.
+type Writer func(ctx context.Context, key string, value []byte) (existed bool, err error)
+
 // Put creates, changes or renews a subscription. From its return on, every
 // stream at every node of the provider takes it into account.
-func (f *Feed) Put(ctx context.Context, operator, id string, area *geo.Plan, lifetime time.Duration) (s *Subscription, created bool, err error) {
+func (f *Feed) Put(ctx context.Context, write Writer, operator, id string, area *geo.Plan, lifetime time.Duration) (s *Subscription, created bool, err error) {
 	if err := f.config.Index.Available(); err != nil {
 		return nil, false, err
 	}
@@ -80,33 +83,25 @@ func (f *Feed) Put(ctx context.Context, operator, id string, area *geo.Plan, lif
 	// expiry. The later of the two clocks can only make a subscription last longer.
 	now := max(f.config.Now(), f.config.Clock().UnixMicro())
 	s = &Subscription{Operator: operator, ID: id, Area: area, Expires: now + lifetime.Microseconds()}
-	key := keyOf(operator, id)
-	puts := []book.Put{{Key: key, Value: s.encode()}}
-	existing, exists, err := f.config.Book.Get(key)
-	for err == nil {
-		if len(puts[0].Value) > len(existing) && f.areaBytes.Load() > maxProviderBytes {
-			return nil, false, ErrTooMany
-		}
-		guess := book.Absent(key)
-		if exists {
-			guess = book.Present(key)
-		}
-		err = f.config.Book.Do(ctx, book.Txn{Conditions: []book.Condition{guess}, Puts: puts})
-		wrong, ok := errors.AsType[*book.ConditionError](err)
-		if !ok {
-			return s, !exists, err
-		}
-		existing, exists, err = wrong.Current, wrong.Found, nil
+	key, value := keyOf(operator, id), s.encode()
+	existing, _, err := f.config.Book.Get(key)
+	if err != nil {
+		return nil, false, err
 	}
-	return nil, false, err
+	if len(value) > len(existing) && f.areaBytes.Load() > maxProviderBytes {
+		return nil, false, ErrTooMany
+	}
+	existed, err := write(ctx, key, value)
+	return s, !existed, err
 }
 
 // Delete removes a subscription, if there is one, so a repeat succeeds too.
-func (f *Feed) Delete(ctx context.Context, operator, id string) error {
+func (f *Feed) Delete(ctx context.Context, write Writer, operator, id string) error {
 	if err := f.config.Index.Available(); err != nil {
 		return err
 	}
-	return f.config.Book.Do(ctx, book.Txn{Deletes: []string{keyOf(operator, id)}})
+	_, err := write(ctx, keyOf(operator, id), nil)
+	return err
 }
 
 // Get returns a subscription.

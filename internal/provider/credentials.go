@@ -119,23 +119,11 @@ func (p *Provider) Issue(ctx context.Context, c Caller, want Credential) (*Crede
 	}
 	want.ID, want.Issued = rand.Text(), time.UnixMicro(p.now()).UTC()
 	value, _ := json.Marshal(want) // It holds only strings, numbers and a valid time.
-	if err := p.writeBook(ctx, book.Txn{Puts: []book.Put{{Key: credentialPrefix + want.ID, Value: value}}}); err != nil {
+	if err := p.putUnlessRevokedSince(ctx, book.Put{Key: credentialPrefix + want.ID, Value: value}); err != nil {
 		return nil, err
 	}
 	want.Token = p.tokenOf(want.ID)
 	return &want, nil
-}
-
-// Revoke withdraws an issued credential. Its operator's flights stay.
-func (p *Provider) Revoke(ctx context.Context, c Caller, id string) error {
-	if err := c.mustBeProvider(); err != nil {
-		return err
-	}
-	if err := CheckName("id", id); err != nil {
-		return err
-	}
-	key := credentialPrefix + id
-	return p.writeBook(ctx, book.Txn{Conditions: []book.Condition{book.Present(key)}, Puts: []book.Put{{Key: key}}, Urgent: true})
 }
 
 // Credentials returns one page of issued credentials, and the next page's name if there is one.
@@ -163,20 +151,6 @@ func (p *Provider) Credentials(ctx context.Context, c Caller, page string) (list
 		return nil, "", unavailable(theBook, err)
 	}
 	return list, next, nil
-}
-
-func (p *Provider) writeBook(ctx context.Context, txn book.Txn) error {
-	pending, err := p.book.Submit(txn)
-	if err != nil {
-		return unavailable(theBook, err)
-	}
-	switch err := pending.Wait(ctx); {
-	case errors.Is(err, book.ErrCondition):
-		return notFound("credential")
-	case err != nil:
-		return unknownOutcome()
-	}
-	return nil
 }
 
 func (c Caller) mustBeProvider() error {

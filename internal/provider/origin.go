@@ -29,6 +29,8 @@ type Origin struct {
 	Arrived time.Time
 	// Passed is the Seq of its latest command that was not superseded, so that no other verdict came before.
 	Passed uint64
+	// StepAside, if set, is called before a write to the book alone waits, so that no clearance waits behind it.
+	StepAside func()
 
 	// tried is the latest command's basis.
 	tried uint64
@@ -68,16 +70,27 @@ func (p *Provider) basis(ctx context.Context, last *index.Verdict) (uint64, erro
 
 // Next returns the newest basis from floor to newest that the request may have, and has not yet tried.
 func (o *Origin) Next(past *Past, floor, newest uint64) (uint64, error) {
-	limit, refusal := o.Basis, ErrNeedsBasis
-	if !o.Stated {
-		limit, refusal = past.seqAt(o.Arrived.Add(rebaseFor)), errTooLate
-	}
+	limit, refusal := o.limit(past)
 	basis := min(newest, max(limit, o.Passed))
 	if basis <= o.tried || basis < floor {
 		return 0, refusal
 	}
 	o.tried = basis
 	return basis, nil
+}
+
+// limit returns the newest basis that the request's age allows, and the answer if it needs a newer one.
+func (o *Origin) limit(past *Past) (uint64, error) {
+	if o.Stated {
+		return o.Basis, ErrNeedsBasis
+	}
+	return past.seqAt(o.Arrived.Add(rebaseFor)), errTooLate
+}
+
+func (o *Origin) stepAside() {
+	if o.StepAside != nil {
+		o.StepAside()
+	}
 }
 
 // stillMeant reports whether a command's client still waits, as far as can be told.
@@ -104,7 +117,8 @@ func (o *Origin) Hold(ctx context.Context, undoes index.Undoing) error {
 }
 
 // Timely refuses a request whose client has gone, or that has waited too long
-// since it arrived. It is for a write that has no fence.
+// since it arrived. It is all that guards a subscription against a write at a
+// node of v0.2.0, which leaves no stamp.
 func Timely(ctx context.Context, arrived time.Time) error {
 	if Expired(ctx) || time.Since(arrived) > rebaseFor {
 		return errTooLate

@@ -1,4 +1,5 @@
-// Package records lays out a provider's flights in its book.
+// Package records lays out a provider's flights in its book, and the stamps that
+// fence its other records.
 //
 // Each attempt to commit a plan saves a draft of its own, named by the
 // reservation, the request's fingerprint and the attempt's basis. A draft counts
@@ -39,7 +40,7 @@ const (
 )
 
 // ErrDamaged means that a record is not in the format that its key promises.
-var ErrDamaged = errors.New("records: a flight's record is damaged")
+var ErrDamaged = errors.New("records: a record is damaged")
 
 // Name is what an operator calls a flight. Neither part has a NUL.
 type Name struct{ Operator, Flight string }

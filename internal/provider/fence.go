@@ -1,0 +1,128 @@
+package provider
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/airpact/airpact/internal/book"
+	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/provider/records"
+)
+
+// seqPause is how often a request looks whether the index has moved on.
+const seqPause = 5 * time.Millisecond
+
+// WriteRecord puts a record that only the book holds, or deletes it if value is
+// nil, unless a request that was sent later has written it.
+//
+// Each write leaves a stamp, above any basis that a client had heard before it.
+// A request from below the stamp is refused here, and one that is held up in the
+// book's log fails its condition there.
+func (p *Provider) WriteRecord(ctx context.Context, key string, value []byte) (existed bool, err error) {
+	err = p.retryBook(ctx, func() (txn book.Txn, err error) {
+		txn, existed, err = p.stamped(ctx, key, value)
+		return txn, err
+	})
+	return existed, err
+}
+
+func (p *Provider) stamped(ctx context.Context, key string, value []byte) (txn book.Txn, exists bool, err error) {
+	shelfKey, name := records.ShelfOf(key)
+	seen, _, shelfErr := p.book.Get(shelfKey)
+	_, exists, err = p.book.Get(key)
+	if err := errors.Join(shelfErr, err); err != nil {
+		return txn, false, unavailable(theBook, err)
+	}
+	next, err := p.nextStamp(ctx)
+	if err != nil {
+		return txn, false, err
+	}
+	shelf, err := records.DecodeShelf(seen, next)
+	if err != nil {
+		return txn, false, unavailable(theBook, err)
+	}
+	stamp, known := shelf.Get(name)
+	deletes, undoes := value == nil, index.UndoesNothing
+	switch {
+	case !exists && !deletes && stamp.Deleted:
+		undoes = index.UndoesWithdrawal
+	case exists && deletes && stamp.Deleted, exists && !deletes && known && stamp.Basis > p.index.Floor():
+		undoes = index.UndoesRefusal
+	}
+	if err := p.admit(ctx, stamp.Basis, undoes); err != nil {
+		return txn, false, err
+	}
+	stamp.Basis, stamp.Deleted = next, stamp.Deleted || deletes
+	txn.Conditions = []book.Condition{book.Unchanged(shelfKey, seen), book.Absent(key)}
+	if exists {
+		txn.Conditions[1] = book.Present(key)
+	}
+	txn.Puts = []book.Put{{Key: shelfKey, Value: shelf.With(stamp)}}
+	if deletes {
+		txn.Deletes = []string{key}
+	} else {
+		txn.Puts = append(txn.Puts, book.Put{Key: key, Value: value})
+	}
+	return txn, exists, nil
+}
+
+// nextStamp is above any basis that any node has given out, and no lower than any stamp read before.
+func (p *Provider) nextStamp(ctx context.Context) (uint64, error) {
+	err := p.fresh(ctx)
+	return p.index.Seq() + 1, err
+}
+
+// admit refuses a request that may have been sent before the write that left stamp.
+func (p *Provider) admit(ctx context.Context, stamp uint64, undoes index.Undoing) error {
+	if o, ok := ctx.Value(originKey{}).(*Origin); ok {
+		if limit, refusal := o.limit(&p.past); limit < stamp {
+			for o.Stated && p.index.Seq() < stamp && ctx.Err() == nil { // So that the answer's basis will do.
+				o.stepAside()
+				pause(ctx, seqPause)
+			}
+			return refusal
+		}
+		if !o.Stated && undoes != index.UndoesNothing {
+			o.stepAside()
+			if err := o.Hold(ctx, undoes); err != nil {
+				return err
+			}
+		}
+	}
+	if Expired(ctx) {
+		return errTooLate
+	}
+	return nil
+}
+
+// retryBook builds and proposes transactions until one's conditions hold. Each
+// failure leaves the local book showing why.
+func (p *Provider) retryBook(ctx context.Context, build func() (book.Txn, error)) error {
+	for tries := range maxAttempts {
+		txn, err := build()
+		if err == nil {
+			err = p.writeBook(ctx, txn)
+		}
+		switch {
+		case errors.Is(err, book.ErrCondition):
+		case tries == 0:
+			return err
+		default:
+			return afterProposal(err)
+		}
+	}
+	return unknownOutcome()
+}
+
+// writeBook returns book.ErrCondition, or else an *Error, if it fails.
+func (p *Provider) writeBook(ctx context.Context, txn book.Txn) error {
+	pending, err := p.book.Submit(txn)
+	if err != nil {
+		return unavailable(theBook, err)
+	}
+	if err = pending.Wait(ctx); err != nil && !errors.Is(err, book.ErrCondition) {
+		return unknownOutcome()
+	}
+	return err
+}

@@ -1,0 +1,85 @@
+package records
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+)
+
+const (
+	// stampsPrefix is followed by a shelf's number, in 2 bytes.
+	stampsPrefix = "v1s"
+	// The book holds at most shelves × shelfStamps stamps, in under 3 MB.
+	shelves, shelfStamps = 1 << 14, 8
+)
+
+// Stamp dates the latest write of a record, and outlives the record.
+type Stamp struct {
+	// Name is a hash of the record's key.
+	Name uint64
+	// Basis is above any that a client had heard when that write was sent.
+	Basis uint64
+	// Deleted says that one of the writes was a deletion.
+	Deleted bool
+}
+
+// Shelf holds the latest stamps of the keys that hash to it.
+type Shelf struct {
+	shelfHead
+	stamps []Stamp // oldest first
+}
+
+type shelfHead struct {
+	// Writes keeps a shelf from ever having the same value twice.
+	Writes uint64
+	// Floor is the highest Basis of the stamps that have been dropped.
+	Floor uint64
+}
+
+// ShelfOf returns the key of the shelf for a record, and the record's name there.
+func ShelfOf(key string) (shelf string, name uint64) {
+	sum := sha256.Sum256([]byte(key))
+	number := binary.BigEndian.Uint16(sum[:]) % shelves
+	return string(binary.BigEndian.AppendUint16([]byte(stampsPrefix), number)), binary.BigEndian.Uint64(sum[2:])
+}
+
+// DecodeShelf reads a shelf, which is empty if value is. It leaves out any basis
+// above highest: that is from an index whose history has been lost.
+func DecodeShelf(value []byte, highest uint64) (s Shelf, err error) {
+	if len(value) == 0 {
+		return s, nil
+	}
+	n, err := binary.Decode(value, binary.BigEndian, &s.shelfHead)
+	size := binary.Size(Stamp{})
+	if err != nil || (len(value)-n)%size != 0 {
+		return s, ErrDamaged
+	}
+	s.stamps = make([]Stamp, (len(value)-n)/size)
+	_, err = binary.Decode(value[n:], binary.BigEndian, s.stamps)
+	s.stamps = slices.DeleteFunc(s.stamps, func(stamp Stamp) bool { return stamp.Basis > highest })
+	if s.Floor > highest {
+		s.Floor = 0
+	}
+	return s, err
+}
+
+// Get returns a record's stamp, and whether the shelf has it. If not, the Basis is the floor.
+func (s Shelf) Get(name uint64) (Stamp, bool) {
+	for _, stamp := range s.stamps {
+		if stamp.Name == name {
+			return stamp, true
+		}
+	}
+	return Stamp{Name: name, Basis: s.Floor}, false
+}
+
+// With returns the shelf's value after a write.
+func (s Shelf) With(stamp Stamp) []byte {
+	stamps := append(slices.DeleteFunc(slices.Clone(s.stamps), func(old Stamp) bool { return old.Name == stamp.Name }), stamp)
+	if s.Writes++; len(stamps) > shelfStamps {
+		s.Floor, stamps = max(s.Floor, stamps[0].Basis), stamps[1:]
+	}
+	value, _ := binary.Append(nil, binary.BigEndian, s.shelfHead) // Both are of fixed size.
+	value, _ = binary.Append(value, binary.BigEndian, stamps)
+	return value
+}
