@@ -2,11 +2,11 @@ package provider
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/airpact/airpact/internal/book"
 	"github.com/airpact/airpact/internal/index"
-	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/replica"
 )
 
@@ -83,13 +83,14 @@ func (p *Provider) removeRaw(ctx context.Context, id index.ID, token, authority 
 		return e != nil && e.Owner == p.id && e.Source == index.FromRaw && e.Authority == authority
 	}
 	var noted *book.Pending
-	note := func(e *index.Entry) {
-		if noted == nil && ours(e) {
-			noted, _ = p.book.Submit(records.NoteRemoval(*e, p.index.Now()))
-		}
-	}
+	var notedToken index.Token
 	v, err := p.order(ctx, replica.Urgent, func(basis uint64) index.Command {
-		note(p.index.Get(id))
+		if e := p.index.Get(id); noted == nil && ours(e) {
+			if txn, err := p.records.NoteRemoval(*e, p.index.Now()); err == nil {
+				noted, _ = p.book.Submit(txn)
+				notedToken = e.Token
+			}
+		}
 		return &index.Close{ID: id, Basis: basis, State: index.Cancelled, Source: index.FromRaw, IfMatch: ifMatch(token), Authority: authority}
 	})
 	if err != nil {
@@ -105,8 +106,8 @@ func (p *Provider) removeRaw(ctx context.Context, id index.ID, token, authority 
 	if !v.Outcome.OK() {
 		return nil, verdictError(v)
 	}
-	if note(v.Entry); noted != nil {
-		_ = noted.Wait(ctx)
+	if ours(v.Entry) && (noted == nil || errors.Is(noted.Wait(ctx), book.ErrCondition) || notedToken != v.Entry.Token) {
+		_ = p.retryBook(ctx, func() (book.Txn, error) { return p.records.NoteRemoval(*v.Entry, p.index.Now()) })
 	}
 	return v.Entry, nil
 }

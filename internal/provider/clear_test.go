@@ -311,6 +311,36 @@ func TestRawCommits(t *testing.T) {
 	})
 }
 
+func TestALateNoteOfARemovalDoesNotReplaceALaterOne(t *testing.T) {
+	inPool(t, options{Nodes: 2}, func(w world) {
+		a, slow, id := w.Node("alpha-1"), w.Node("alpha-2"), index.ID{1}
+		slow.BookLog.Intercept(always[[]byte](providertest.Hold))
+		var last *index.Entry
+		for _, n := range []*node{slow, a} {
+			var err error
+			last, _, err = n.Commit(w.ctx(), admin, id, w.request(inAlpha))
+			require.NoError(w, err)
+			require.NoError(w, errorOf(n.Remove(w.ctx(), admin, id, "")))
+		}
+		slow.BookLog.Release()
+		repeated, err := a.Remove(w.ctx(), admin, id, "")
+		require.NoError(w, err)
+		require.Equal(w, last.Token, repeated.Token)
+
+		// A node whose book lags still notes its own removal.
+		slow.BookLog.Intercept(nil)
+		slow.BookLog.Lag(true)
+		for _, n := range []*node{a, slow} {
+			last, _, err = n.Commit(w.ctx(), admin, id, w.request(inAlpha))
+			require.NoError(w, err)
+			require.NoError(w, errorOf(n.Remove(w.ctx(), admin, id, "")))
+		}
+		repeated, err = a.Remove(w.ctx(), admin, id, "")
+		require.NoError(w, err)
+		require.Equal(w, last.Token, repeated.Token)
+	})
+}
+
 func TestAClaimDelaysALowerPriorityButDoesNotRefuseIt(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		a := w.Node("alpha-1")

@@ -36,13 +36,17 @@ func (s Store) entry(prefix string, id index.ID) (*index.Entry, error) {
 }
 
 // NoteRemoval returns the transaction that remembers a raw entry, which leaves
-// no tombstone. The note counts only while the index lacks the id.
-func NoteRemoval(e index.Entry, now int64) book.Txn {
+// no tombstone. The note counts only while the index lacks the id. However late
+// it is applied, it never replaces the note of a later version.
+func (s Store) NoteRemoval(e index.Entry, now int64) (book.Txn, error) {
 	e.State = index.Cancelled
 	key := removedPrefix + string(e.ID[:])
-	return book.Txn{Urgent: true, Puts: []book.Put{
-		{Key: key, Value: e.Append(nil)}, {Key: expiryKey(now) + string(e.ID[:]), Value: []byte(key)},
-	}}
+	seen, _, err := s.Book.Get(key)
+	txn := book.Txn{Urgent: true, Conditions: []book.Condition{book.Unchanged(key, seen)}}
+	if noted, _ := index.DecodeEntry(seen); noted == nil || noted.Cursor <= e.Cursor {
+		txn.Puts = []book.Put{{Key: key, Value: e.Append(nil)}, {Key: expiryKey(now) + string(e.ID[:]), Value: []byte(key)}}
+	}
+	return txn, err
 }
 
 // MoveMark returns a transaction that fails unless the mark is still from.
