@@ -59,6 +59,7 @@ Exit with 1 if any answer is wrong or any request fails. Each scenario runs on t
 	flags.Float64Var(&f.config.WritesPerS, "writes", 0, "writes a second (default: 1,500 times the scale)")
 	flags.Float64Var(&f.config.QueriesPerS, "queries", 0, "queries a second (default: 20,000 times the scale)")
 	flags.IntVar(&f.config.Subscriptions, "subscriptions", 0, "standing subscriptions (default: 10,000 times the scale)")
+	flags.BoolVar(&f.config.Issued, "issued", false, "send the load with issued credentials, as real operators do")
 	flags.BoolVar(&f.asJSON, "json", false, "print the result as JSON, with figures for each node and each second")
 
 	flags.StringVar(&f.poolFile, "pool", "", "load the running pool that this pool.json describes")
@@ -116,7 +117,7 @@ func (f *benchFlags) run(cmd *cobra.Command, scenario string) error {
 func (f *benchFlags) resolve(cmd *cobra.Command, scenario string) (sim.Config, error) {
 	given := cmd.Flags().Changed
 	config := sim.NewConfig(scenario, f.config.Scale, f.config.Seed, f.config.Duration)
-	config.Progress, config.WarmUp = cmd.ErrOrStderr(), f.config.WarmUp
+	config.Progress, config.WarmUp, config.Issued = cmd.ErrOrStderr(), f.config.WarmUp, f.config.Issued
 	if !given("seed") {
 		config.Seed = rand.Uint64N(1e9)
 	}

@@ -28,6 +28,8 @@ type Config struct {
 	WritesPerS    float64 `json:"writes_per_s"`
 	QueriesPerS   float64 `json:"queries_per_s"`
 	Subscriptions int     `json:"subscriptions"`
+	// Issued sends the operators' load with issued credentials, and not the configured ones.
+	Issued bool `json:"issued_credentials"`
 	// Part is this load machine's number, from 0, among Parts.
 	Part  int `json:"-"`
 	Parts int `json:"parts"`

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -47,6 +48,7 @@ type Load struct {
 	tasks    []func(ctx context.Context, start time.Time) // run beside the streams; start is the end of the warm-up
 	findings []func(*measurement)                         // called after the run
 	undo     []func(context.Context) error                // each removes something that the run left in the pool
+	revoke   []func(context.Context) error                // each revokes a credential, which undo needs
 	flights  [][]flight
 
 	listeners    *listeners
@@ -115,7 +117,12 @@ func newLoad(ctx context.Context, config Config, t terms, providers []client.Poo
 			nodes += len(provider.Nodes)
 		}
 	}
-	for _, provider := range providers {
+	for p, provider := range providers {
+		if config.Issued && slices.Contains(l.served, p) {
+			if provider.Credentials.Operator, err = l.issueCredential(ctx, provider); err != nil {
+				return nil, fmt.Errorf("issue a credential at %s: %w", provider.ID, err)
+			}
+		}
 		o, err := newOperator(provider, recorder, min(3000, mostConnections/max(1, nodes)))
 		if err != nil {
 			return nil, err
@@ -233,12 +240,16 @@ func (l *Load) tidy(ctx context.Context) error {
 		}
 	}
 	defer l.close()
-	return inParallel(ctx, len(undo), func(ctx context.Context, i int) error {
+	err := inParallel(ctx, len(undo), func(ctx context.Context, i int) error {
 		if err := undo[i](ctx); client.StatusOf(err) != http.StatusNotFound {
 			return err
 		}
 		return nil
 	})
+	for _, revoke := range l.revoke {
+		err = errors.Join(err, revoke(ctx))
+	}
+	return err
 }
 
 // inParallel calls do for each number below count, many at a time, until one fails.

@@ -57,6 +57,24 @@ func newOperator(provider client.PoolProvider, recorder *check.Recorder, connect
 	}, errors.Join(errs...)
 }
 
+// issueCredential returns a token such as a real operator has. All parts and runs name the same operator.
+func (l *Load) issueCredential(ctx context.Context, provider client.PoolProvider) (string, error) {
+	owner, err := client.New(client.Config{URLs: provider.URLs(), Token: provider.Credentials.Provider, TLS: provider.TLS(), RetryFor: giveUpAfter})
+	if err != nil {
+		return "", err
+	}
+	defer owner.Close()
+	issued, err := owner.IssueCredential(ctx, client.CredentialRequest{Operator: "airpact-bench"})
+	if err != nil {
+		return "", err
+	}
+	l.revoke = append(l.revoke, func(ctx context.Context) error {
+		defer owner.Close()
+		return owner.RevokeCredential(ctx, issued.ID)
+	})
+	return issued.Token, nil
+}
+
 func (o *operator) close() {
 	for _, c := range []*client.Client{o.writes, o.queries, o.events, o.second} {
 		c.Close()
