@@ -47,13 +47,31 @@ Only the last three were built. The others were dropped on the argument given.
 
 What remains is a plain request that is held before the node's machine, and whose close comes later than that or never.
 
-## The F3548 API and subscriptions
+## The F3548 API
 
 A standard change or deletion names a version that never comes back, so it can land late only after its retry was refused. A create names none. `f3548/late_linux_test.go` has five orders: a create, a change and a subscription's deletion after the retry was refused, and a create of a reference or a subscription after the retry was accepted and deleted.
 
 The standard has no header for a basis, so its writes get the other two guards. The refusal that is remembered includes the key, so the usual second try with more OVNs does not wait. A relayed write would be dated anew by the second node, so the first states a basis for it and answers any 425 itself. The second node holds it all the same, unless its basis is below the verdict: holding it then would use up the second in which a relay that lags can take a newer one.
 
-Native subscriptions are in the book, which has no fence. A late `PUT` brings back a deleted one, and a late `DELETE` drops a new one. A node now refuses either if its client has gone or it arrived over a second ago. A try that is held anywhere else, the book's log included, can still land. Stopping that needs a version for each id, kept after its deletion, and was not built.
+## Writes that only the book holds
+
+The book had no fence. Five more orders went wrong, whether the try was held in a proxy or in the book's log: a late `PUT` brought back a deleted subscription (two orders) or moved one back, a late `DELETE` dropped a new one, and a late issue left a live credential after its retry's had been revoked. A revoked id itself never came back, since each try draws a new one.
+
+| Option | Why not |
+|---|---|
+| Get a verdict from the index on a hashed id | Rivals would see each subscription's writes, and a try held in the book's log would still need a version there |
+| A basis from the book's own log | A client would keep two, and nothing would say which an answer bore |
+| A tombstone for each id, swept later | A try that is conditional on "no tombstone" lands after the sweep, unless a floor is added. It also needs a sweeper |
+| A new book command that compares numbers | v0.2.0 could not apply it |
+| **A stamp for each id, on a fixed number of shelves** | |
+
+A write takes the index's barrier and stamps its id with the position after that, which is above any basis given out so far. A request from below the stamp gets 425, or 503 if it is plain and too old. The transaction requires the shelf to be as it was read, so a try that waits in the log fails there. A shelf keeps eight stamps and the highest that it dropped, so all take under 3 MB, and a dropped stamp costs at most a needless 425.
+
+The price is one round trip of the pool for each write. A second write to the same id may also wait for the index to move, since until then a new request and a late one bear the same basis. An idle pool's clock readings move it every 250 ms.
+
+A revocation must take effect without the pool, so it writes only a nonce, and is stamped afterwards. An issue is conditional on that record and leaves no stamp, so issues do not hold each other up.
+
+Of the book's other writes, one could land late: the note that lets a repeated `DELETE` of a raw reservation answer as the first did. A late one replaced a later version's, and it is now conditional too. Drafts have keys of their own, archiving and expiry were already conditional, a roster has a version, and a restore overwrites nothing.
 
 ## Do the tests notice?
 

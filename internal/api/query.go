@@ -70,7 +70,7 @@ func (s *Server) query(ctx context.Context, c *Call) error {
 
 // search returns a fresh page, with the call holding a turn or a large place to encode it in.
 func (s *Server) search(ctx context.Context, c *Call, area *geo.Plan, after index.ID) (index.Page, error) {
-	err := c.idle(func() error { return s.config.IndexLog.Barrier(ctx) })
+	err := c.idle(func() error { return s.provider.Fresh(ctx) })
 	if err == nil && c.large == nil {
 		err = c.takeTurn(ctx)
 	}

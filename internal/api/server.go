@@ -79,6 +79,9 @@ const (
 	AnyCredential Access = iota
 	// ProviderOnly is the provider's own credential.
 	ProviderOnly
+	// ThroughIndex is AnyCredential for a handler that shows and changes nothing except
+	// behind the index's barrier or through its verdict. Those also check the credential.
+	ThroughIndex
 	// Public needs none, or the handler checks one of another kind.
 	Public
 )
@@ -159,18 +162,33 @@ func (c *Call) serve(route *Route, began time.Time) error {
 	}
 	ctx, cancel := c.server.deadlines.after(c.Request.Context(), began)
 	defer cancel()
-	if route.Access != Public {
-		if err := c.authenticate(ctx); err != nil {
-			return err
-		}
-		c.tellLoad()
-		if route.Access == ProviderOnly && !c.Caller.Provider {
-			return errNotProvider
-		}
-		if err := c.yield(c.Caller.MaxPriority); err != nil {
-			return err
-		}
+	if route.Access == Public {
+		return c.run(ctx, route)
 	}
+	token := c.bearer()
+	var err error
+	switch {
+	case token == "":
+		return errNoCredential
+	case route.Access == ThroughIndex:
+		ctx, c.Caller, err = c.server.provider.Presume(ctx, token)
+	default:
+		err = c.authenticate(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	c.tellLoad()
+	if route.Access == ProviderOnly && !c.Caller.Provider {
+		return errNotProvider
+	}
+	if err := c.yield(c.Caller.MaxPriority); err != nil {
+		return err
+	}
+	return c.server.provider.Settle(ctx, c.run(ctx, route))
+}
+
+func (c *Call) run(ctx context.Context, route *Route) error {
 	if err := c.parseQuery(route); err != nil {
 		return err
 	}
@@ -178,11 +196,7 @@ func (c *Call) serve(route *Route, began time.Time) error {
 }
 
 func (c *Call) authenticate(ctx context.Context) (err error) {
-	token := c.bearer()
-	if token == "" {
-		return errNoCredential
-	}
-	c.Caller, err = c.server.provider.Authenticate(ctx, token)
+	c.Caller, err = c.server.provider.Authenticate(ctx, c.bearer())
 	return err
 }
 

@@ -19,6 +19,7 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[*Commit](), reflect.TypeFor[*Activate](), reflect.TypeFor[*Close](), reflect.TypeFor[*Stray](),
 	reflect.TypeFor[*Recover](), reflect.TypeFor[*Handoff](), reflect.TypeFor[*Terms](), reflect.TypeFor[*Clock](),
 	reflect.TypeFor[*Forget](), reflect.TypeFor[*Amend](), reflect.TypeFor[*Update](),
+	reflect.TypeFor[*Revoked](), reflect.TypeFor[*Presuming](),
 }
 
 // Encode returns the bytes to propose. It does not change c.
@@ -33,13 +34,17 @@ func Decode(data []byte) (Command, error) {
 	if len(data) < 2 || data[0] != Format || int(data[1]) >= len(commandTypes) {
 		return nil, errEncoding
 	}
-	c := reflect.New(commandTypes[data[1]].Elem()).Interface().(Command)
+	c := newCommand(int(data[1]))
 	k := reader(data[2:])
 	c.fields(k)
 	if err := k.finish(); err != nil {
 		return nil, err
 	}
 	return c, nil
+}
+
+func newCommand(kind int) Command {
+	return reflect.New(commandTypes[kind].Elem()).Interface().(Command)
 }
 
 func (c *Commit) fields(k *codec) {

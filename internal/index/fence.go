@@ -41,8 +41,8 @@ func scoped(party string, id ID) ID {
 	return ID(sum[:len(id)])
 }
 
-// pass records a verdict on key, unless the command is superseded.
-func (f *fence) pass(key ID, basis, seq uint64, steady int64) bool {
+// clear reports whether key is known to have had no verdict since basis.
+func (f *fence) clear(key ID, basis uint64) bool {
 	if basis < f.floor {
 		return false
 	}
@@ -50,6 +50,14 @@ func (f *fence) pass(key ID, basis, seq uint64, steady int64) bool {
 		if f.generations[i].last[key] > basis {
 			return false
 		}
+	}
+	return true
+}
+
+// pass records a verdict on key, unless the command is superseded.
+func (f *fence) pass(key ID, basis, seq uint64, steady int64) bool {
+	if !f.clear(key, basis) {
+		return false
 	}
 	g := f.age(seq, steady)
 	g.records = binary.LittleEndian.AppendUint64(append(g.records, key[:]...), seq)

@@ -29,7 +29,8 @@ type Index struct {
 	observers []*Observer
 	echoes    echoes
 	// writing counts this node's own writes that are under way.
-	writing atomic.Int64
+	writing     atomic.Int64
+	revocations atomic.Uint64
 }
 
 // New returns an empty index under the pool's first charter.
@@ -62,6 +63,8 @@ type Prepared struct {
 	fenced  bool
 	key     ID
 	basis   uint64
+	// presumed is set if command came inside a Presuming.
+	presumed *presumption
 }
 
 // Prepare decodes a command from the provider party, and returns a *Prepared.
@@ -77,7 +80,10 @@ func (x *Index) Prepare(party string, command []byte) any {
 // PrepareCommand is Prepare for a typed command, which must not change afterwards.
 func (x *Index) PrepareCommand(party string, c Command) *Prepared {
 	p := &Prepared{command: c, step: c.prepare(x.state.Load(), party)}
-	if f, ok := c.(fenced); ok {
+	if outer, ok := c.(*Presuming); ok {
+		p.command, p.presumed = outer.Command, &presumption{revokedKey(party), outer.Since}
+	}
+	if f, ok := p.command.(fenced); ok {
 		var id ID
 		id, p.basis, p.fenced = f.fence()
 		p.key = scoped(party, id)
@@ -96,6 +102,7 @@ func (x *Index) ApplyPrepared(party string, p *Prepared) *Verdict {
 	defer x.ordered.Unlock()
 	s := x.state.Load()
 	s.seq++
+	x.countRevocation(p.command)
 	v := s.judge(party, p)
 	v.Seq = s.seq
 	x.echoes.note(p.key, p.command, v)
@@ -111,6 +118,9 @@ func (x *Index) ApplyPrepared(party string, p *Prepared) *Verdict {
 }
 
 func (s *state) judge(party string, p *Prepared) *Verdict {
+	if p.presumed != nil && !p.presumed.holds(s) {
+		return because(Superseded, "a credential may have been revoked since: ask the book")
+	}
 	if s.rules.Load().members[party] == nil {
 		return notMember(party)
 	}
@@ -130,6 +140,7 @@ func (x *Index) Reset() {
 func (x *Index) install(s *state) {
 	x.ordered.Lock()
 	defer x.ordered.Unlock()
+	x.revocations.Add(1)
 	s.publish()
 	x.state.Store(s)
 	for _, o := range x.observers {

@@ -12,7 +12,7 @@ import (
 
 // Reservation reads one live entry of the index.
 func (p *Provider) Reservation(ctx context.Context, id index.ID) (*index.Entry, error) {
-	if err := p.fresh(ctx); err != nil {
+	if err := p.Fresh(ctx); err != nil {
 		return nil, err
 	}
 	e := p.index.Get(id)
@@ -154,7 +154,7 @@ func (p *Provider) authorityOf(ctx context.Context, c Caller, id index.ID) (stri
 	if !c.Provider {
 		return "", forbidden("only an authority that the charter names may publish or lift a restriction")
 	}
-	if err := p.fresh(ctx); err != nil {
+	if err := p.Fresh(ctx); err != nil {
 		return "", err
 	}
 	if e := p.index.Get(id); e != nil && e.Authority != "" {

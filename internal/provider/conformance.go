@@ -45,7 +45,7 @@ func (p *Provider) ReportWithPass(ctx context.Context, id index.ID, pass string,
 }
 
 func (p *Provider) admitPass(ctx context.Context, id index.ID, pass string) (*index.Entry, error) {
-	if err := p.fresh(ctx); err != nil {
+	if err := p.Fresh(ctx); err != nil {
 		return nil, err
 	}
 	signer, err := p.passSigner(id, pass)

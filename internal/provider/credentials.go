@@ -68,16 +68,36 @@ func builtInCallers(tokens client.PoolCredentials) map[[sha256.Size]byte]Caller 
 // Authenticate checks a bearer token. An issued one is checked behind a book
 // barrier, so a revoked one is refused at every node at once.
 func (p *Provider) Authenticate(ctx context.Context, token string) (Caller, error) {
+	caller, id, err := p.recognize(token)
+	if err != nil || id == "" {
+		return caller, err
+	}
+	return p.freshHolder(ctx, id)
+}
+
+// recognize returns the caller of a built-in token, or else the id of an issued one.
+func (p *Provider) recognize(token string) (builtIn Caller, id string, err error) {
 	if caller, ok := p.builtIn[sha256.Sum256([]byte(token))]; ok {
-		return caller, nil
+		return caller, "", nil
 	}
-	id, _, _ := strings.Cut(token, ".")
-	if subtle.ConstantTimeCompare([]byte(token), []byte(p.tokenOf(id))) != 1 {
-		return Caller{}, unauthorized()
+	id, _, _ = strings.Cut(token, ".")
+	if id == "" || subtle.ConstantTimeCompare([]byte(token), []byte(p.tokenOf(id))) != 1 {
+		return Caller{}, "", unauthorized()
 	}
+	return Caller{}, id, nil
+}
+
+func (p *Provider) freshHolder(ctx context.Context, id string) (Caller, error) {
+	doubts := p.doubts()
 	if err := p.freshBook(ctx); err != nil {
 		return Caller{}, err
 	}
+	p.settled.Store(doubts)
+	return p.holder(id)
+}
+
+// holder looks in the local book, which may be stale.
+func (p *Provider) holder(id string) (Caller, error) {
 	value, found, err := p.book.Get(credentialPrefix + id)
 	if err != nil {
 		return Caller{}, unavailable(theBook, err)
@@ -107,7 +127,7 @@ func (p *Provider) Issue(ctx context.Context, c Caller, want Credential) (*Crede
 	if want.MaxPriority < 0 {
 		return nil, invalid("max_priority", "must not be negative")
 	}
-	if err := p.fresh(ctx); err != nil {
+	if err := p.Fresh(ctx); err != nil {
 		return nil, err
 	}
 	pact := p.index.Charter()
@@ -150,7 +170,7 @@ func (p *Provider) Credentials(ctx context.Context, c Caller, page string) (list
 	if err := errors.Join(err, damage); err != nil {
 		return nil, "", unavailable(theBook, err)
 	}
-	return list, next, nil
+	return list, next, p.finishRevocation(ctx) // So that what the list leaves out is refused everywhere.
 }
 
 func (c Caller) mustBeProvider() error {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/book"
+	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/providertest"
 )
@@ -57,6 +58,35 @@ func TestIssueAndRevoke(t *testing.T) {
 		w.fails(401, errorOf(stale.Authenticate(w.ctx(), issued.Token)))
 		stale.BookLog.Cut(true)
 		w.fails(503, errorOf(stale.Authenticate(w.ctx(), issued.Token)))
+	})
+}
+
+func TestAWriteWithNoVerdictIsNever401(t *testing.T) {
+	inPool(t, options{Nodes: 2}, func(w world) {
+		a, slow := w.Node("alpha-1"), w.Node("alpha-2")
+		issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+		require.NoError(w, err)
+		require.NoError(w, errorOf(slow.Authenticate(w.ctx(), issued.Token)))
+		slow.IndexLog.Intercept(on(always[*index.Presuming](providertest.LoseAnswer)))
+		ctx, caller, err := slow.Presume(w.ctx(), issued.Token)
+		require.NoError(w, err)
+		_, _, err = slow.File(ctx, caller, "f", w.request(inAlpha))
+		require.NoError(w, a.Revoke(w.ctx(), admin, issued.ID))
+		w.fails(504, slow.Settle(ctx, err))
+	})
+}
+
+func TestABookThatWentBackIsNotPresumedOn(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+		require.NoError(w, err)
+		require.NoError(w, errorOf(a.Authenticate(w.ctx(), issued.Token)))
+		ctx, _, err := a.Presume(w.ctx(), issued.Token)
+		require.NoError(w, err)
+		// Watchers hear of this as they do of a snapshot.
+		require.NoError(w, a.Book.Do(w.ctx(), book.Txn{DeleteRanges: []book.Range{{}}}))
+		w.fails(401, a.Fresh(ctx))
 	})
 }
 

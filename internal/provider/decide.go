@@ -44,6 +44,10 @@ func (p *Provider) propose(ctx context.Context, class replica.Class, build attem
 	if err := p.poolReady(); err != nil {
 		return nil, err
 	}
+	presumed, since, err := p.presumedSince(ctx)
+	if err != nil {
+		return nil, err
+	}
 	// The basis comes before the look at the deadline. A node that was paused in
 	// between would otherwise take a basis that is past its client's retry.
 	basis, err := p.basis(ctx, last)
@@ -60,6 +64,17 @@ func (p *Provider) propose(ctx context.Context, class replica.Class, build attem
 	if !p.stillMeant(ctx, command) {
 		return nil, errTooLate
 	}
+	if presumed != nil {
+		command = &index.Presuming{Since: since, Command: command}
+	}
+	v, err := p.submit(ctx, class, command)
+	if presumed != nil && err == nil {
+		presumed.confirmed = v.Outcome != index.Superseded
+	}
+	return v, err
+}
+
+func (p *Provider) submit(ctx context.Context, class replica.Class, command index.Command) (*index.Verdict, error) {
 	pending, err := p.log.Submit(index.Encode(command), class)
 	if err != nil {
 		return nil, unavailable(thePool, err)

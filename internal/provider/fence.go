@@ -69,7 +69,7 @@ func (p *Provider) stamped(ctx context.Context, key string, value []byte) (txn b
 
 // nextStamp is above any basis that any node has given out, and no lower than any stamp read before.
 func (p *Provider) nextStamp(ctx context.Context) (uint64, error) {
-	err := p.fresh(ctx)
+	err := p.Fresh(ctx)
 	return p.index.Seq() + 1, err
 }
 

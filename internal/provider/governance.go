@@ -50,7 +50,7 @@ func (p *Provider) PutTerms(ctx context.Context, c Caller, closures []index.Clos
 
 // Charter returns the charter in force. Do not modify it.
 func (p *Provider) Charter(ctx context.Context) (*charter.Charter, error) {
-	if err := p.fresh(ctx); err != nil {
+	if err := p.Fresh(ctx); err != nil {
 		return nil, err
 	}
 	return p.index.Charter(), nil

@@ -38,7 +38,7 @@ func (p *Provider) Flight(ctx context.Context, c Caller, flight string) (*Flight
 func (p *Provider) freshFlight(ctx context.Context, c Caller, flight string) (*index.Entry, error) {
 	id, err := p.flightID(c, flight)
 	if err == nil {
-		err = p.fresh(ctx)
+		err = p.Fresh(ctx)
 	}
 	if err != nil {
 		return nil, err
@@ -105,7 +105,7 @@ func (p *Provider) Flights(ctx context.Context, c Caller, l Listing) (flights []
 	if l.Limit <= 0 || l.Limit > PageSize {
 		l.Limit = PageSize
 	}
-	if err = p.fresh(ctx); err == nil {
+	if err = p.Fresh(ctx); err == nil {
 		err = p.freshBook(ctx)
 	}
 	if err != nil {

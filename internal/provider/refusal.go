@@ -62,7 +62,7 @@ func (p *Provider) CheckCommit(ctx context.Context, c Caller, id index.ID, r *Re
 }
 
 func (p *Provider) dryRun(ctx context.Context, commit *index.Commit) (*index.Verdict, error) {
-	if err := p.fresh(ctx); err != nil {
+	if err := p.Fresh(ctx); err != nil {
 		return nil, err
 	}
 	v := p.index.Check(p.id, commit)

@@ -5,13 +5,16 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"net/http"
 
 	"github.com/airpact/airpact/internal/book"
+	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/replica"
 )
 
-// The record of the latest revocation is a nonce, and later also a stamp. The stamp
-// needs the pool, and the revocation itself must not wait for that.
+// The record of the latest revocation is a nonce, and also a stamp once the index has
+// heard of it. That needs the pool, and the revocation itself must not wait for that.
 const (
 	revocationKey        = "v1r"
 	revocationNonceBytes = 16
@@ -33,14 +36,39 @@ func (p *Provider) Revoke(ctx context.Context, c Caller, id string) error {
 	if errors.Is(err, book.ErrCondition) {
 		return notFound("credential")
 	}
+	if err == nil && p.finishRevocation(ctx) != nil {
+		return failure(http.StatusGatewayTimeout, "outcome_unknown",
+			"the credential is revoked in the book, and a node that lags may not know yet; repeat the request to be sure")
+	}
 	return err
 }
 
-// stampRevocation stamps the revocation with this nonce, unless another has followed it.
-func (p *Provider) stampRevocation(ctx context.Context, nonce []byte) error {
-	stamp, err := p.nextStamp(ctx)
-	if err != nil {
+// lastRevocation reads the local book. A record with no stamp yet gives 0, as does none.
+func (p *Provider) lastRevocation() (record []byte, stamp uint64, err error) {
+	if record, _, err = p.book.Get(revocationKey); err != nil {
+		return nil, 0, unavailable(theBook, err)
+	}
+	if len(record) == revocationNonceBytes+8 {
+		stamp = binary.BigEndian.Uint64(record[revocationNonceBytes:])
+	}
+	return record, stamp, nil
+}
+
+// finishRevocation returns once the index has heard of every revocation in the local book.
+// It stamps the latest, unless another follows meanwhile.
+func (p *Provider) finishRevocation(ctx context.Context) error {
+	nonce, stamp, err := p.lastRevocation()
+	if err != nil || len(nonce) == 0 || stamp != 0 {
 		return err
+	}
+	if stamp, err = p.nextStamp(ctx); err != nil {
+		return err
+	}
+	if p.index.Charter().Edition >= charter.SecondEdition {
+		// A provider that has left the pool is refused, and so are all its commands.
+		if _, err := p.submit(ctx, replica.Urgent, &index.Revoked{}); err != nil {
+			return unavailable(thePool, err)
+		}
 	}
 	err = p.writeBook(ctx, book.Txn{
 		Conditions: []book.Condition{book.Equals(revocationKey, nonce)},
@@ -52,28 +80,15 @@ func (p *Provider) stampRevocation(ctx context.Context, nonce []byte) error {
 	return nil
 }
 
-// stampedRevocation returns the local record of the latest revocation, once that has its stamp.
-func (p *Provider) stampedRevocation(ctx context.Context) (record []byte, stamp uint64, err error) {
-	for {
-		record, _, err = p.book.Get(revocationKey)
-		switch {
-		case err != nil:
-			return nil, 0, unavailable(theBook, err)
-		case len(record) == revocationNonceBytes+8:
-			return record, binary.BigEndian.Uint64(record[revocationNonceBytes:]), nil
-		case len(record) == 0:
-			return nil, 0, nil
-		}
-		if err := p.stampRevocation(ctx, record); err != nil {
-			return nil, 0, err
-		}
-	}
-}
-
 // putUnlessRevokedSince saves a credential, unless any has been revoked since its request was sent.
 func (p *Provider) putUnlessRevokedSince(ctx context.Context, credential book.Put) error {
 	return p.retryBook(ctx, func() (book.Txn, error) {
-		seen, stamp, err := p.stampedRevocation(ctx)
+		seen, stamp, err := p.lastRevocation()
+		for err == nil && len(seen) > 0 && stamp == 0 {
+			if err = p.finishRevocation(ctx); err == nil {
+				seen, stamp, err = p.lastRevocation()
+			}
+		}
 		if err != nil {
 			return book.Txn{}, err
 		}

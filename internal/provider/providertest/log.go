@@ -48,6 +48,7 @@ type Log struct {
 	seat    bool
 
 	applied      int
+	barriers     int
 	cut, lagging bool
 	deposed      bool
 	intercept    func(command []byte) Fate
@@ -149,11 +150,18 @@ func (l *Log) Submit(command []byte, _ replica.Class) (replica.Pending, error) {
 func (l *Log) Barrier(context.Context) error {
 	l.group.mu.Lock()
 	defer l.group.mu.Unlock()
-	if l.cut || l.deposed {
+	if l.barriers++; l.cut || l.deposed {
 		return replica.ErrNoMajority
 	}
 	l.catchUp()
 	return nil
+}
+
+// Barriers counts the calls of Barrier.
+func (l *Log) Barriers() int {
+	l.group.mu.Lock()
+	defer l.group.mu.Unlock()
+	return l.barriers
 }
 
 // Available implements provider.Log.

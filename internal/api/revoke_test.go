@@ -1,0 +1,115 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/charter"
+	"github.com/airpact/airpact/internal/provider/providertest"
+)
+
+// holder is an operator with an issued credential and the flight "f". It uses far, and the provider near.
+type holder struct {
+	*client.Client
+	near, far  *testNode
+	credential string
+	flight     *client.Flight
+}
+
+func newHolder(t *testing.T, edition uint8) *holder {
+	pool := providertest.New(t, providertest.Options{Nodes: 2, Charter: func(c *charter.Charter) { c.Edition = edition }})
+	h := &holder{near: serve(t, pool, "alpha-1"), far: serve(t, pool, "alpha-2")}
+	issued, err := h.near.owner.IssueCredential(t.Context(), client.CredentialRequest{Operator: "acme"})
+	require.NoError(t, err)
+	h.Client, h.credential = h.far.owner.WithToken(issued.Token), issued.ID
+	h.flight = file(t, h.Client, "f", plan(pad(0)))
+	return h
+}
+
+var everywhere = client.QueryRequest{Area: client.Area{Circle: pad(0).Circle}}
+
+// throughIndex has a use of each route of that access.
+var throughIndex = map[string]func(context.Context, *holder) error{
+	"PUT /v1/flights/{id}":           func(ctx context.Context, h *holder) error { return errOf(h.File(ctx, "g", plan(pad(1)))) },
+	"GET /v1/flights/{id}":           func(ctx context.Context, h *holder) error { return errOf(h.Flight(ctx, "f")) },
+	"DELETE /v1/flights/{id}":        func(ctx context.Context, h *holder) error { return errOf(h.Cancel(ctx, "f")) },
+	"POST /v1/flights/{id}/activate": func(ctx context.Context, h *holder) error { return errOf(h.Activate(ctx, "f")) },
+	"POST /v1/flights/{id}/end":      func(ctx context.Context, h *holder) error { return errOf(h.End(ctx, "f")) },
+	"POST /v1/check":                 func(ctx context.Context, h *holder) error { return errOf(h.Check(ctx, plan(pad(0)))) },
+	"POST /v1/query":                 func(ctx context.Context, h *holder) error { return errOf(h.QueryPage(ctx, everywhere)) },
+	"GET /v1/reservations/{id}":      func(ctx context.Context, h *holder) error { return errOf(h.Reservation(ctx, h.flight.Reservation)) },
+}
+
+func TestARequestThroughTheIndexTakesNoBarrierOfTheBook(t *testing.T) {
+	for pattern, route := range serveOne(t).server.routes() {
+		if route.Access != ThroughIndex {
+			continue
+		}
+		t.Run(pattern, func(t *testing.T) {
+			t.Parallel()
+			h := newHolder(t, charter.LatestEdition)
+			require.NoError(t, errOf(h.Activate(t.Context(), "f")))
+			barriers := h.far.BookLog.Barriers()
+			require.NoError(t, throughIndex[pattern](t.Context(), h))
+			require.Equal(t, barriers, h.far.BookLog.Barriers())
+
+			h.far.BookLog.Cut(true)
+			failure(t, 503, throughIndex[pattern](t.Context(), h))
+		})
+	}
+}
+
+func TestARevokedCredentialIsRefusedAtOnceAtANodeThatLags(t *testing.T) {
+	uses := map[string]func(context.Context, *holder) error{
+		"a mistake": func(ctx context.Context, h *holder) error {
+			return h.Do(ctx, client.Request{Method: http.MethodPut, Path: "/v1/flights/g", Body: []byte("{}")}, nil)
+		},
+	}
+	maps.Copy(uses, throughIndex)
+	for name, use := range uses {
+		for _, lags := range []struct {
+			edition uint8
+			index   bool
+		}{{charter.LatestEdition, false}, {charter.LatestEdition, true}, {charter.StandardEdition, true}} {
+			t.Run(fmt.Sprint(name, lags), func(t *testing.T) {
+				t.Parallel()
+				h := newHolder(t, lags.edition)
+				h.far.BookLog.Lag(true)
+				h.far.IndexLog.Lag(lags.index)
+				require.NoError(t, h.near.owner.RevokeCredential(t.Context(), h.credential))
+				before := h.near.Index.Cursor()
+				failure(t, 401, use(t.Context(), h))
+				require.Equal(t, before, h.near.Index.Cursor())
+			})
+		}
+	}
+}
+
+func TestAnotherCredentialsRevocationOnlyDelaysAClearance(t *testing.T) {
+	t.Parallel()
+	h := newHolder(t, charter.LatestEdition)
+	other, err := h.near.owner.IssueCredential(t.Context(), client.CredentialRequest{Operator: "other"})
+	require.NoError(t, err)
+	h.far.IndexLog.Lag(true)
+	require.NoError(t, h.near.owner.RevokeCredential(t.Context(), other.ID))
+	file(t, h.Client, "g", plan(pad(1)))
+}
+
+func TestARevocationWithoutThePoolIsFinishedBeforeAListShowsIt(t *testing.T) {
+	t.Parallel()
+	h := newHolder(t, charter.LatestEdition)
+	h.far.BookLog.Lag(true)
+	h.near.IndexLog.Cut(true)
+	failure(t, 504, h.near.owner.RevokeCredential(t.Context(), h.credential))
+	h.near.IndexLog.Cut(false)
+	for credential, err := range h.near.owner.Credentials(t.Context()) {
+		require.Fail(t, "the list is not empty", "%v, %v", credential, err)
+	}
+	failure(t, 401, errOf(h.QueryPage(t.Context(), everywhere)))
+}
