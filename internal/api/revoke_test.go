@@ -80,11 +80,14 @@ func TestARevokedCredentialIsRefusedAtOnceAtANodeThatLags(t *testing.T) {
 			t.Run(fmt.Sprint(name, lags), func(t *testing.T) {
 				t.Parallel()
 				h := newHolder(t, lags.edition)
+				require.NoError(t, errOf(h.QueryPage(t.Context(), everywhere))) // The node now remembers the token.
 				h.far.BookLog.Lag(true)
 				h.far.IndexLog.Lag(lags.index)
 				require.NoError(t, h.near.owner.RevokeCredential(t.Context(), h.credential))
 				before := h.near.Index.Cursor()
-				failure(t, 401, use(t.Context(), h))
+				for range 2 {
+					failure(t, 401, use(t.Context(), h))
+				}
 				require.Equal(t, before, h.near.Index.Cursor())
 			})
 		}

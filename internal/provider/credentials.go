@@ -68,32 +68,28 @@ func builtInCallers(tokens client.PoolCredentials) map[[sha256.Size]byte]Caller 
 // Authenticate checks a bearer token. An issued one is checked behind a book
 // barrier, so a revoked one is refused at every node at once.
 func (p *Provider) Authenticate(ctx context.Context, token string) (Caller, error) {
-	caller, id, err := p.recognize(token)
-	if err != nil || id == "" {
-		return caller, err
-	}
-	return p.freshHolder(ctx, id)
-}
-
-// recognize returns the caller of a built-in token, or else the id of an issued one.
-func (p *Provider) recognize(token string) (builtIn Caller, id string, err error) {
 	if caller, ok := p.builtIn[sha256.Sum256([]byte(token))]; ok {
-		return caller, "", nil
+		return caller, nil
 	}
-	id, _, _ = strings.Cut(token, ".")
-	if id == "" || subtle.ConstantTimeCompare([]byte(token), []byte(p.tokenOf(id))) != 1 {
-		return Caller{}, "", unauthorized()
+	id, err := p.credentialID(token)
+	if err != nil {
+		return Caller{}, err
 	}
-	return Caller{}, id, nil
-}
-
-func (p *Provider) freshHolder(ctx context.Context, id string) (Caller, error) {
 	doubts := p.doubts()
 	if err := p.freshBook(ctx); err != nil {
 		return Caller{}, err
 	}
 	p.settled.Store(doubts)
 	return p.holder(id)
+}
+
+// credentialID returns the id in a token that this provider made.
+func (p *Provider) credentialID(token string) (string, error) {
+	id, _, _ := strings.Cut(token, ".")
+	if subtle.ConstantTimeCompare([]byte(token), []byte(p.tokenOf(id))) != 1 {
+		return "", unauthorized()
+	}
+	return id, nil
 }
 
 // holder looks in the local book, which may be stale.

@@ -2,8 +2,11 @@ package provider
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"net/http"
+	"sync"
+	"sync/atomic"
 
 	"github.com/airpact/airpact/internal/book"
 	"github.com/airpact/airpact/internal/charter"
@@ -28,26 +31,54 @@ type presumptionKey struct{}
 // doubts changes whenever the local book may lack a revocation that the local index is past.
 func (p *Provider) doubts() uint64 { return p.index.Revocations() + p.bookResets.Load() }
 
-func (p *Provider) noteBookReset(e book.Event) {
+// maxHolders bounds holders.
+const maxHolders = 1 << 16
+
+// holders remembers what the local book says of tokens, by their hashes. It is replaced whenever that may change.
+type holders struct {
+	callers sync.Map
+	count   atomic.Int32
+}
+
+func (p *Provider) noteCredential(e book.Event) {
+	p.holders.Store(new(holders))
 	if e.Reset {
 		p.bookResets.Add(1)
 	}
+}
+
+// localHolder reports whether the local book allows an issued token.
+func (p *Provider) localHolder(token string, hash [sha256.Size]byte) (Caller, bool) {
+	known := p.holders.Load()
+	if caller, ok := known.callers.Load(hash); ok {
+		return caller.(Caller), true
+	}
+	id, err := p.credentialID(token)
+	if err != nil {
+		return Caller{}, false
+	}
+	caller, err := p.holder(id)
+	if err == nil && known.count.Load() < maxHolders {
+		known.count.Add(1)
+		known.callers.Store(hash, caller)
+	}
+	return caller, err == nil
 }
 
 // Presume is Authenticate for a request that shows and changes nothing except
 // behind the index's barrier or through its verdict. Serve the request with the
 // context that this returns, and pass the result through Settle.
 func (p *Provider) Presume(ctx context.Context, token string) (context.Context, Caller, error) {
-	caller, id, err := p.recognize(token)
-	if err != nil || id == "" {
-		return ctx, caller, err
+	hash := sha256.Sum256([]byte(token))
+	if caller, ok := p.builtIn[hash]; ok {
+		return ctx, caller, nil
 	}
 	if doubts := p.settled.Load(); p.index.Charter().Edition >= charter.SecondEdition && doubts == p.doubts() {
-		if caller, err = p.holder(id); err == nil && p.book.Available() == nil {
+		if caller, ok := p.localHolder(token, hash); ok && p.book.Available() == nil {
 			return context.WithValue(ctx, presumptionKey{}, &presumption{token: token, doubts: doubts}), caller, nil
 		}
 	}
-	caller, err = p.freshHolder(ctx, id)
+	caller, err := p.Authenticate(ctx, token)
 	return ctx, caller, err
 }
 

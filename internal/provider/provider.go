@@ -87,6 +87,7 @@ type Provider struct {
 	tracker   *tracker
 	// settled is what doubts gave before a book barrier that has passed.
 	settled, bookResets atomic.Uint64
+	holders             atomic.Pointer[holders]
 
 	stop   func()
 	duties sync.WaitGroup
@@ -111,7 +112,7 @@ func New(config Config) (*Provider, error) {
 	p.network.Listen(p.receivePosition, nil, nil)
 	_, unobserve := p.index.Observe(&p.tracker.inbox)
 	ctx, cancel := context.WithCancel(context.Background())
-	unwatch := p.book.Watch(credentialPrefix, p.noteBookReset)
+	unwatch := p.book.Watch(credentialPrefix, p.noteCredential)
 	p.stop = func() { unobserve(); unwatch(); cancel() }
 	p.duties.Go(func() { p.tracker.run(ctx) })
 	p.startUpkeep(ctx)
