@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -59,7 +60,7 @@ Exit with 1 if any answer is wrong or any request fails. Each scenario runs on t
 	flags.Float64Var(&f.config.WritesPerS, "writes", 0, "writes a second (default: 1,500 times the scale)")
 	flags.Float64Var(&f.config.QueriesPerS, "queries", 0, "queries a second (default: 20,000 times the scale)")
 	flags.IntVar(&f.config.Subscriptions, "subscriptions", 0, "standing subscriptions (default: 10,000 times the scale)")
-	flags.BoolVar(&f.config.Issued, "issued", false, "send the load with issued credentials, as real operators do")
+	flags.BoolVar(&f.config.Issued, "issued", true, "send the load with issued credentials, as real operators do, and not with those in pool.json")
 	flags.BoolVar(&f.asJSON, "json", false, "print the result as JSON, with figures for each node and each second")
 
 	flags.StringVar(&f.poolFile, "pool", "", "load the running pool that this pool.json describes")
@@ -93,6 +94,10 @@ func (f *benchFlags) run(cmd *cobra.Command, scenario string) error {
 			return err
 		}
 		target.Providers = described.Providers
+		cannotIssue := func(p client.PoolProvider) bool { return p.Credentials.Provider == "" }
+		if !cmd.Flags().Changed("issued") && slices.ContainsFunc(target.Providers, cannotIssue) {
+			config.Issued = false
+		}
 	} else {
 		local, stop, err := f.startPool(cmd)
 		if err != nil {

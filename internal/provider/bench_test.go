@@ -41,3 +41,20 @@ func BenchmarkChange(b *testing.B) {
 		requests[i].IfMatch = f.Entry.Token.String()
 	}
 }
+
+// BenchmarkCredential is what a query spends on its credential, without the log's barrier.
+func BenchmarkCredential(b *testing.B) {
+	n := providertest.New(b, providertest.Options{}).Node("alpha-1")
+	issued, err := n.Issue(b.Context(), admin, provider.Credential{Operator: "acme"})
+	require.NoError(b, err)
+	for name, token := range map[string]string{"configured": n.Credentials.Operator, "issued": issued.Token} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				ctx, _, err := n.Presume(b.Context(), token)
+				if err != nil || n.Settle(ctx, n.Fresh(ctx)) != nil {
+					b.Fatal("the credential was refused")
+				}
+			}
+		})
+	}
+}
