@@ -1,0 +1,54 @@
+# Checking a credential without a round of the book
+
+## The problem
+
+A revoked credential must be refused at once at every node, and after a 401 nothing may have changed. So every request with an issued credential took a barrier of the book before anything else. The benchmark used configured credentials, which take none, and so hid what real operators paid.
+
+`airpact bench peak --scale 0.3 --duration 15s` ran 15 nodes and the generator on 8 cores of a shared machine. Ranges are over three seeds, or two with `--round-trip 30ms`, run alternately. Waits are in milliseconds.
+
+| Credential | Ordinary clearance, p50 | p99 | Query, p50 | p99 | Cores, all nodes |
+|---|---|---|---|---|---|
+| Configured | 1.7–2.1 | 5.3–8.0 | 5.6–5.8 | 10.9–12.3 | 2.9–3.3 |
+| Issued, with the barrier | 5.2–5.7 | 10.9–12.0 | 9.5–9.7 | 16.8–17.0 | 3.3–3.6 |
+| Issued, through the index | 1.8–2.1 | 6.9–7.8 | 5.7–5.8 | 11.5–11.9 | 3.1–3.5 |
+| Configured, 30 ms | 47.3–47.4 | 53.7–54.3 | 36.4–36.6 | 44.3–44.4 | 3.4–3.5 |
+| With the barrier, 30 ms | 50.2–50.6 | 58.0 | 40.4–40.7 | 48.3–49.0 | 3.5–3.9 |
+| Through the index, 30 ms | 46.9–47.1 | 52.9–53.1 | 36.2–36.3 | 43.7–44.0 | 3.0–3.2 |
+
+The barrier added 3 to 4 ms to every request, about one tick of the rounds that readers share.
+
+## Options
+
+Only the last was built. The others were dropped on the argument given.
+
+| Option | Why not |
+|---|---|
+| Trust the local book for a second, and hold each revocation as long | Safety would rest on a clock |
+| A revocation waits for all of the provider's nodes | One dead node would block it for ever |
+| Run the book's barrier beside the index's | It hides a query's wait but keeps its rounds, and does nothing for a write, which cannot be taken back |
+| Keep credentials in the index | Rivals could tell which flights share an operator |
+| A marker in the index that supersedes all of a provider's commands | A run of revocations would starve its writes, an emergency's too |
+| **A marker that supersedes only the commands that presumed** | |
+
+## The choice
+
+A revocation goes into the book, then logs `Revoked` in the index, and is answered after both. A node that has passed a book barrier since it applied the last `Revoked` therefore has, in its own book, every answered revocation up to its place in the index. It takes the caller from that book, and the request's own trip through the pool proves the rest:
+
+- A read checks after the index's barrier that no `Revoked` has come.
+- A write goes inside `Presuming`, with the node's place. The index supersedes it if the provider has logged `Revoked` since. The fence already keeps such records, so the snapshot has no new field.
+- Any doubt leads to the old barrier, once, for all credentials. So does an answer that never reached the index, such as a 400, unless it only says to try again.
+
+The node also remembers what its book says of each token. An issued credential then costs 290 ns a request, against 135 ns for a configured one (`BenchmarkCredential`). Eight more pairs of runs gave 3.2–3.8 cores with issued credentials and 3.1–3.8 with configured ones, with means of 3.54 and 3.41. That gap is within the noise, and the benchmark now issues its credentials by default.
+
+## Costs
+
+- It needs edition 2. Before that, every request takes the barrier.
+- A revocation takes two rounds of the pool and two of the book. Without the pool it answers 504 where it answered 200, although the book has it. Listing credentials finishes such a revocation first, so that the list never omits one that a node still takes.
+- A revocation supersedes that provider's presuming writes that are under way, and each pays one more round.
+- Rivals see when a provider revokes, and which of its commands came with an issued credential rather than a configured one. They cannot tell issued ones apart.
+- A node that is fed a false history by a rival could miss a `Revoked`. It would take the credential only while its own book lagged too.
+- Position reports, declarations, restrictions, lists, subscriptions and streams still take the barrier.
+
+## Under faults
+
+Two fault runs of 60 s sent all operator traffic with issued credentials, while each provider revoked another every 300 ms or so and at once tried it at each node. No answer was wrong. Of 2,985 such tries, 2,883 got 401, and the rest 503 or no answer. That harness was not kept.
