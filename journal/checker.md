@@ -33,6 +33,12 @@ Then one safeguard at a time was removed from the real system, and `airpact chao
 
 The guess that random faults and racing clients would be enough was wrong for the last two. They needed traps: clients that give up a filing and cancel it at another node, and a round that leaves a rolled-back seat alone with the providers that missed its writes. A missing fsync cannot be seen by killing processes.
 
+## What a node that is cut off may say
+
+*No guessing* first listed the answers that need a majority: a live flight, 404 and 409. That left out dry runs, 412, 428, a cancellation's 200 and reads of a closed flight. Other rules caught those only if they were also stale. But a dry run is a query, a 412 or 428 asserts what is current, and promise 7 refuses every write. So the rule now lists the one exception, 410: a flight closes for good, and the provider's book proves that alone.
+
+With the dry run's barrier removed, 20 s of partitions (seed 70501) broke the old rule 0 times and the new one 6 times. Stale dry runs broke other rules in both.
+
 ## What it found
 
 - A subscription made in a pool's first moments expired in 1970, because pool time was still zero. The checker believed the expiry that it was told; only the demand that streams catch up showed it.

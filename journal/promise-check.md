@@ -177,7 +177,7 @@ Fifteen new seeds of 150 s, each run once, five at a time, on 22 cores. They mad
 
 In 99314's stall, a seat and then another node had just been killed, one provider was sending 605 ms late and another could not send. The longest wait once a majority was back was 1.36 s (99305).
 
-Promises 1 to 8 each have a rule that the history is judged by, and every test that the manual names exists. Promise 9 rests on tests, and [the gaps above](#what-nothing-judges) remain. One more: *no guessing* passes over dry runs, 412s and answers that show a closed flight. Other rules catch those if they are stale, and `TestWithoutAMajority` covers the dry run.
+Promises 1 to 8 each have a rule that the history is judged by, and every test that the manual names exists. Promise 9 rests on tests, and [the gaps above](#what-nothing-judges) remain. One more: *no guessing* passes over dry runs, 412s and answers that show a closed flight. Other rules catch those if they are stale, and `TestWithoutAMajority` covers the dry run. It [now judges them](checker.md#what-a-node-that-is-cut-off-may-say).
 
 ### Requests on one connection
 

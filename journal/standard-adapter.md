@@ -28,6 +28,10 @@ After the relay worked, the prober passed 173 of 173 and the qualifier 19 of 20.
 
 The suites ran on conda-forge's Python 3.13. Their libraries needed `X | None` support, modules regenerated from the interface files, one scope constant, and an empty stand-in for `testcontainers`, which only a unit test of the qualifier imports.
 
+Run again after the move to fasthttp and the [guards against late requests](late-requests.md), the prober's results were the same, but the qualifier lost `OIRExplicitSubHandling` at 3 of the 4 instances that relay. It makes a subscription 2 s shorter than an intent, counting from a later moment, so it assumes that the intent is created within 2 s. The suite reuses its ids, so that create is held for 1 s. When the relay's basis was behind the refusal just before, it was held, fenced, and held again. Now a command that the fence is sure to stop is not held (3868780), and six runs of six gave the old figures.
+
+The holds remain: 167 of the qualifier's 2,114 requests wait 1 s, so it takes over three minutes. Forgetting a deletion after some seconds was not tried, since a packet can be retransmitted for minutes.
+
 ## Where the plain standard would break a promise
 
 - A Down manager's OVNs are waived only beside its intents. With plain overlap the key is all that guards them, so a full waiver would free its airspace.
