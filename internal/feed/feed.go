@@ -203,6 +203,7 @@ func (f *Feed) dispatchChunk(head uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	at := f.dispatched.Load()
+	changes := make([]*record, 0, chunkChanges)
 	for end := min(head, at+chunkChanges); at < end; {
 		at++
 		change := f.ring.get(at)
@@ -213,8 +214,9 @@ func (f *Feed) dispatchChunk(head uint64) {
 			at = head
 			break
 		}
-		f.matcher.match(change, f.hint)
+		changes = append(changes, change)
 	}
+	f.matcher.match(changes, f.hint)
 	for _, r := range f.hinted {
 		if r.publish(); !r.toWake {
 			r.toWake, f.toWake = true, append(f.toWake, r)
@@ -225,17 +227,23 @@ func (f *Feed) dispatchChunk(head uint64) {
 	f.dispatched.Store(at)
 }
 
-func (f *Feed) hint(place Cursor, t *target) {
-	for _, readers := range [...][]*Reader{t.followers.readers, t.owner.followers.readers} {
-		for _, r := range readers {
-			if len(r.staged) == 0 {
-				f.hinted = append(f.hinted, r)
-			}
-			if len(r.staged) <= r.maxHints {
-				r.staged = append(r.staged, hint{place, t.ID})
+func (f *Feed) hint(m *match) {
+	var last *Reader
+	several := false
+	m.visit(func(place Cursor, t *target) {
+		for _, readers := range [...][]*Reader{t.followers.readers, t.owner.followers.readers} {
+			for _, r := range readers {
+				last, several = r, several || last != nil && last != r
+				if len(r.staged) == 0 {
+					f.hinted = append(f.hinted, r)
+				}
+				if len(r.staged) <= r.maxHints {
+					r.staged = append(r.staged, hint{place, t.ID})
+				}
 			}
 		}
-	}
+	})
+	m.change.lone.Store(last != nil && !several)
 }
 
 func (f *Feed) failAll(err error) {

@@ -2,6 +2,10 @@ package feed
 
 import (
 	"crypto/sha256"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/index"
@@ -26,15 +30,32 @@ type site struct {
 	key     [sha256.Size]byte
 	handle  space.Handle
 	targets []*target // never empty
-	// matched is the matcher's round in which it last matched.
-	matched uint64
 }
 
 // matcher finds the subscriptions that a change concerns. It is for one goroutine at a time.
 type matcher struct {
-	areas        space.Index[*site]
-	sites        map[[sha256.Size]byte]*site
-	round        uint64
+	areas   space.Index[*site]
+	sites   map[[sha256.Size]byte]*site
+	finders [maxFinders]finder
+	matches []match
+}
+
+const (
+	// Up to maxFinders goroutines share a list of changes, if there are finderChanges for each.
+	maxFinders    = 4
+	finderChanges = 32
+)
+
+// finder is what one goroutine needs to find each site once for a change.
+type finder struct {
+	round uint64
+	// found holds, by handle, the round in which a site was last found.
+	found []uint64
+}
+
+// match is the sites that a change concerns.
+type match struct {
+	change       *record
 	put, removed []*site
 }
 
@@ -64,42 +85,67 @@ func (m *matcher) remove(t *target) {
 	}
 }
 
-// match calls visit for each subscription that the change concerns, in the order of the places.
-func (m *matcher) match(change *record, visit func(Cursor, *target)) {
-	before, after := change.old, change.new
+// match calls use for each change, in order.
+func (m *matcher) match(changes []*record, use func(*match)) {
+	m.matches = slices.Grow(m.matches[:0], len(changes))[:len(changes)]
+	var taken atomic.Int64
+	work := func(f *finder) {
+		for k := int(taken.Add(1)) - 1; k < len(changes); k = int(taken.Add(1)) - 1 {
+			m.matches[k].change = changes[k]
+			m.find(f, &m.matches[k])
+		}
+	}
+	var others sync.WaitGroup
+	for n := 1; n < min(maxFinders, len(changes)/finderChanges, (runtime.GOMAXPROCS(0)+1)/2); n++ {
+		others.Go(func() { work(&m.finders[n]) })
+	}
+	work(&m.finders[0])
+	others.Wait()
+	for k := range m.matches {
+		use(&m.matches[k])
+		m.matches[k].change = nil
+	}
+}
+
+func (m *matcher) find(f *finder, into *match) {
+	f.round++
+	into.put, into.removed = into.put[:0], into.removed[:0]
+	before, after := into.change.old, into.change.new
 	if before != nil && after != nil && looksTheSame(before, after) {
 		return
 	}
-	m.round++
-	m.put, m.removed = m.put[:0], m.removed[:0]
 	if after != nil {
-		m.put = m.overlapping(m.put, after.Plan)
+		into.put = m.overlapping(f, into.put, after.Plan)
 	}
 	if before != nil && (after == nil || after.Plan != before.Plan) {
-		m.removed = m.overlapping(m.removed, before.Plan)
-	}
-	visitAll(m.removed, After(change.cursor)-1, visit)
-	visitAll(m.put, After(change.cursor), visit)
-}
-
-func visitAll(sites []*site, place Cursor, visit func(Cursor, *target)) {
-	for _, s := range sites {
-		for _, t := range s.targets {
-			visit(place, t)
-		}
+		into.removed = m.overlapping(f, into.removed, before.Plan)
 	}
 }
 
-// overlapping appends the sites that overlap plan and have not matched in this round.
-func (m *matcher) overlapping(found []*site, plan *geo.Plan) []*site {
+// overlapping appends the sites that overlap plan and that f has not found in this round.
+func (m *matcher) overlapping(f *finder, sites []*site, plan *geo.Plan) []*site {
 	m.areas.SearchEach(plan, 0, plan.Len(), 0, func(i int, s *site, _ int) bool {
-		if s.matched != m.round && geo.Overlap(s.area, 0, plan, i) {
-			s.matched = m.round
-			found = append(found, s)
+		if short := int(s.handle) + 1 - len(f.found); short > 0 {
+			f.found = append(f.found, make([]uint64, short)...)
+		}
+		if f.found[s.handle] != f.round && geo.Overlap(s.area, 0, plan, i) {
+			f.found[s.handle] = f.round
+			sites = append(sites, s)
 		}
 		return true
 	})
-	return found
+	return sites
+}
+
+// visit calls do for each subscription concerned, in the order of the places.
+func (c *match) visit(do func(Cursor, *target)) {
+	for k, sites := range [...][]*site{c.removed, c.put} {
+		for _, s := range sites {
+			for _, t := range s.targets {
+				do(After(c.change.cursor)-1+Cursor(k), t)
+			}
+		}
+	}
 }
 
 func looksTheSame(a, b *index.Entry) bool {

@@ -78,6 +78,9 @@ type Reader struct {
 	hints  []hint
 	taken  int
 	ids    []string
+	// encoded is the entry of the change at encodedAt.
+	encoded   []byte
+	encodedAt uint64
 	// backlog matches the changes through backlogEnd, for which there are no hints.
 	backlog    *matcher
 	backlogEnd uint64
@@ -202,6 +205,7 @@ func (r *Reader) Next() (event Event, ok bool, err error) {
 			}
 		default:
 			if more, err := r.refill(); !more {
+				r.encoded, r.encodedAt = nil, 0
 				return Event{}, false, err
 			}
 		}
@@ -223,11 +227,23 @@ func (r *Reader) takeEvent() (Event, bool) {
 		return r.resync(), true
 	}
 	r.cursor = place
-	event := Event{Kind: Put, Cursor: place, Entry: r.feed.ring.encode(change, r.feed.config.Render), Subscriptions: r.ids}
+	event := Event{Kind: Put, Cursor: place, Entry: r.encode(change), Subscriptions: r.ids}
 	if place.isRemoval() {
 		event.Kind = Removed
 	}
 	return event, true
+}
+
+// encode keeps out of the ring what no other reader waits for. It would take
+// twice the room of the history there.
+func (r *Reader) encode(change *record) []byte {
+	if r.backlog != nil || !change.lone.Load() {
+		return r.feed.ring.encode(change, r.feed.config.Render)
+	}
+	if r.encodedAt != change.cursor {
+		r.encoded, r.encodedAt = change.render(r.encoded[:0], r.feed.config.Render), change.cursor
+	}
+	return r.encoded
 }
 
 // matchBacklog makes the hints for one more change, and reports whether the ring still had it.
@@ -242,10 +258,12 @@ func (r *Reader) matchBacklog() bool {
 		return false
 	}
 	r.hints, r.taken = r.hints[:0], 0
-	r.backlog.match(change, func(place Cursor, t *target) {
-		if place > r.cursor {
-			r.hints = append(r.hints, hint{place, t.ID})
-		}
+	r.backlog.match([]*record{change}, func(m *match) {
+		m.visit(func(place Cursor, t *target) {
+			if place > r.cursor {
+				r.hints = append(r.hints, hint{place, t.ID})
+			}
+		})
 	})
 	if len(r.hints) == 0 {
 		r.cursor = After(next)

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -23,7 +24,9 @@ type record struct {
 	shown *index.Entry
 
 	// cost is what the ring has been charged for it, or 0 once it is evicted.
-	cost    atomic.Int64
+	cost atomic.Int64
+	// lone says that the dispatcher told only one reader of it.
+	lone    atomic.Bool
 	once    sync.Once
 	encoded []byte
 }
@@ -82,11 +85,14 @@ func (r *ring) get(cursor uint64) *record {
 	return nil
 }
 
+func (c *record) render(dst []byte, render func([]byte, *index.Entry) []byte) []byte {
+	return render(slices.Grow(dst, 256+112*c.shown.Plan.Len()+42*c.shown.Plan.Vertices()), c.shown)
+}
+
 // encode returns the entry that a change's events show, encoded once for all readers.
 func (r *ring) encode(change *record, render func([]byte, *index.Entry) []byte) []byte {
 	change.once.Do(func() {
-		shown := change.shown
-		change.encoded = render(make([]byte, 0, 256+112*shown.Plan.Len()+42*shown.Plan.Vertices()), shown)
+		change.encoded = change.render(nil, render)
 		size := int64(cap(change.encoded))
 		if cost := change.cost.Load(); cost != 0 && change.cost.CompareAndSwap(cost, cost+size) {
 			r.bytes.Add(size)
