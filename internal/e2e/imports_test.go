@@ -31,7 +31,7 @@ var layers = [][]string{
 	{"internal/space", "internal/route"},
 	{"internal/geo"},
 	{"internal/web"},
-	{"client", "internal/link", "internal/rawtcp"},
+	{"client", "internal/link", "internal/rawtcp", "internal/spin"},
 }
 
 func layerOf(t *testing.T, path string) int {

@@ -71,7 +71,7 @@ type sighting struct {
 func (q *searcher) within(area *geo.Plan) (cursor uint64, ok bool) {
 	s := q.s
 	b, mark := boundsOf(area, 0), s.sky.mark.Load()
-	if !q.gather(area, 0, b.start, b.end, lockBudget) {
+	if !q.gather(area, 0, b.start, b.end, gatherBudget) {
 		return 0, false
 	}
 	readAhead(q.found)

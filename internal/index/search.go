@@ -6,8 +6,8 @@ import (
 	"github.com/airpact/airpact/internal/geo"
 )
 
-// lockBudget is the most candidates that are gathered under one hold of the sky's lock.
-const lockBudget = 1 << 14
+// gatherBudget is the most candidates that are gathered at a time.
+const gatherBudget = 1 << 14
 
 // candidate is a volume in the sky that may overlap another.
 type candidate struct {
@@ -15,7 +15,7 @@ type candidate struct {
 	volume int
 }
 
-// searcher gathers candidates under the read lock, for testing outside it.
+// searcher gathers candidates while it holds their cells, for testing once it has let go.
 type searcher struct {
 	s     *state
 	found []candidate
@@ -43,8 +43,6 @@ func (q *searcher) release() {
 func (q *searcher) gather(p *geo.Plan, i int, start, end int64, limit int) bool {
 	clear(q.found)
 	q.found = q.found[:0]
-	q.s.sky.mu.RLock()
-	defer q.s.sky.mu.RUnlock()
 	q.s.sky.index.Search(p, i, start, end, func(t *slot, volume int) bool {
 		q.found = append(q.found, candidate{t, volume})
 		return len(q.found) <= limit
@@ -56,16 +54,16 @@ func (q *searcher) gather(p *geo.Plan, i int, start, end int64, limit int) bool 
 // p whose time meets [start, end). It misses none that had arrived by the
 // sky's mark beforehand and is still there, and returns false as soon as visit does.
 func (q *searcher) each(p *geo.Plan, i int, start, end int64, visit func(candidate) bool) bool {
-	return q.eachDuring(p, i, start, start, end, lockBudget, visit)
+	return q.eachDuring(p, i, start, start, end, gatherBudget, visit)
 }
 
-// lockVolumes is the most volumes that are searched for under one hold of the sky's lock.
-const lockVolumes = 64
+// gatherVolumes is the most volumes that are searched for at a time.
+const gatherVolumes = 64
 
 // eachOf is each for every volume i of p, during its own time and for longer after.
 func (q *searcher) eachOf(p *geo.Plan, longer int64, visit func(i int, c candidate) bool) bool {
-	for from := 0; from < p.Len(); from += lockVolumes {
-		to := min(from+lockVolumes, p.Len())
+	for from := 0; from < p.Len(); from += gatherVolumes {
+		to := min(from+gatherVolumes, p.Len())
 		if q.gatherEach(p, from, to, longer) {
 			for k, c := range q.found {
 				start, end := p.Times(q.sought[k])
@@ -88,17 +86,15 @@ func (q *searcher) eachOf(p *geo.Plan, longer int64, visit func(i int, c candida
 func (q *searcher) gatherEach(p *geo.Plan, from, to int, longer int64) bool {
 	clear(q.found)
 	q.found, q.sought = q.found[:0], q.sought[:0]
-	q.s.sky.mu.RLock()
-	defer q.s.sky.mu.RUnlock()
 	q.s.sky.index.SearchEach(p, from, to, longer, func(i int, t *slot, volume int) bool {
 		q.found, q.sought = append(q.found, candidate{t, volume}), append(q.sought, i)
-		return len(q.found) <= lockBudget
+		return len(q.found) <= gatherBudget
 	})
-	return len(q.found) <= lockBudget
+	return len(q.found) <= gatherBudget
 }
 
 // eachDuring visits the candidates that are first met during [from, to), a part
-// of a search from start. Too many for one hold of the lock are split by time.
+// of a search from start. Too many to gather are split by time.
 // The limit grows as it splits, because long-lived volumes are in every part.
 func (q *searcher) eachDuring(p *geo.Plan, i int, start, from, to int64, limit int, visit func(candidate) bool) bool {
 	if !q.gather(p, i, from, to, limit) {

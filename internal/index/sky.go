@@ -20,15 +20,13 @@ const (
 // who are searching it. A search finds what had arrived by the sky's mark, and
 // all or part of some slots that have come or gone since; recent supplies the rest.
 type sky struct {
-	// changing is held for a whole settling, and mu for only a part of it at a time,
-	// so that no search waits for all of a corridor.
+	// changing is held for a whole settling. Searches go on meanwhile.
 	changing sync.Mutex
-	mu       sync.RWMutex
 	index    space.Index[*slot]
 	// mark is that of the last move made.
 	mark atomic.Uint64
 
-	backlogMu sync.Mutex // inside changing and mu
+	backlogMu sync.Mutex // inside changing
 	backlog   []move
 	settling  atomic.Bool
 }
@@ -71,11 +69,6 @@ func (k *sky) settleSoon() {
 	}
 }
 
-func (k *sky) letSearchesIn() {
-	k.mu.Unlock()
-	k.mu.Lock() // It waits for the readers that Unlock has admitted.
-}
-
 // settle makes every move queued so far. Any goroutine may call it.
 func (k *sky) settle() {
 	if !k.behind() {
@@ -83,9 +76,6 @@ func (k *sky) settle() {
 	}
 	k.changing.Lock()
 	defer k.changing.Unlock()
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.index.Pause = k.letSearchesIn
 	k.backlogMu.Lock()
 	moves := k.backlog[:len(k.backlog):len(k.backlog)]
 	k.backlogMu.Unlock()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/space"
+	"github.com/airpact/airpact/internal/spin"
 )
 
 // state is everything that the log decides, and the structures derived from it.
@@ -34,7 +35,7 @@ type state struct {
 	timetables timetables
 
 	// mu guards the rest. It is held for one change or one look-up, and never for a search.
-	mu       lock
+	mu       spin.RWMutex
 	copying  sync.Mutex // with mu read-held, for entries.IsoCopy
 	cursor   uint64
 	entries  *table // open entries and tombstones
@@ -58,7 +59,7 @@ type row struct {
 type slot struct {
 	entry  atomic.Pointer[Entry]
 	plan   *geo.Plan
-	handle space.Handle // guarded by the sky's lock
+	handle space.Handle // guarded by sky.changing
 	due    int32        // its place in expiry
 	// born and died are marks: the slot is in the sky at mark m if born <= m < died.
 	born uint64

@@ -3,6 +3,8 @@ package space
 import (
 	"math/bits"
 	"slices"
+
+	"github.com/airpact/airpact/internal/spin"
 )
 
 const (
@@ -12,9 +14,10 @@ const (
 
 // cell holds the items whose south-west corner is in one square of a grid.
 type cell struct {
-	pages []page // in key order; none is empty
-	lows  []key  // page n holds the keys from lows[n] up to the next; the first is ignored
-	lives uint8  // a bit for each class of life that the cell has held
+	mu    spin.RWMutex // held for writing while one plan's items change, and for reading during one batch of a search
+	pages []page       // in key order; none is empty
+	lows  []key        // page n holds the keys from lows[n] up to the next; the first is ignored
+	lives uint8        // a bit for each class of life that the cell has held
 }
 
 // page holds items in no order.

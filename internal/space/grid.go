@@ -1,22 +1,32 @@
 package space
 
-import "github.com/airpact/airpact/internal/geo"
+import (
+	"sync/atomic"
+
+	"github.com/puzpuzpuz/xsync/v4"
+
+	"github.com/airpact/airpact/internal/geo"
+)
 
 const (
 	finestBits = 18 // the finest cells are 2^18 of geo.Box's steps: 2.4 km from south to north
 	// globe is the last grid. It has one cell and ignores longitude, for shapes over
 	// 22° wide, which happens only round a pole.
 	globe = (29-finestBits)/2 + 1
+	// lookUps cost about as much as going through a grid that is nearly empty.
+	lookUps = 16
 	// southPole makes latitudes count up from zero.
 	southPole = -1 << 30
 )
 
-type grids [globe + 1]grid
+// grids are nil while they are empty.
+type grids [globe + 1]atomic.Pointer[grid]
 
 type grid struct {
-	cells         map[square]*cell // none is empty
+	cells         *xsync.Map[square, *cell] // none stays empty
+	count         atomic.Int64              // of cells
 	level         int
-	width, height int64 // of the largest items since the grid was last empty
+	width, height atomic.Int64 // of the largest items that it has held
 }
 
 // square is a cell's column and row.
@@ -31,7 +41,7 @@ func height(box geo.Box) int64 { return int64(box.North) - int64(box.South) }
 func (g *grid) reach(at square) geo.Box {
 	size := sizeBits(g.level)
 	south := int64(at.y)<<size + southPole
-	return geo.Box{West: at.x << size, Width: uint32(1<<size + g.width), South: int32(south), North: int32(min(south+1<<size+g.height, -southPole))}
+	return geo.Box{West: at.x << size, Width: uint32(1<<size + g.width.Load()), South: int32(south), North: int32(min(south+1<<size+g.height.Load(), -southPole))}
 }
 
 // located is a volume as an item, and where it belongs.
@@ -40,6 +50,8 @@ type located struct {
 	level int
 	at    square
 }
+
+func (l *located) beside(other *located) bool { return l.level == other.level && l.at == other.at }
 
 // locate leaves out the item's band.
 func locate(p *geo.Plan, i int, h Handle) located {
@@ -60,8 +72,16 @@ func locate(p *geo.Plan, i int, h Handle) located {
 	return located{it, level, square{box.West >> size, uint32(south >> size)}}
 }
 
-// change calls do for a batch of p's volumes, having read ahead the pages that they belong in.
-func (gs *grids) change(p *geo.Plan, from, count int, h Handle, do func(*grids, *geo.Plan, located)) {
+// find returns nil for a cell that does not exist.
+func (gs *grids) find(l *located) (c *cell) {
+	if g := gs[l.level].Load(); g != nil {
+		c, _ = g.cells.Load(l.at)
+	}
+	return c
+}
+
+// change inserts or removes a batch of p's volumes, having read ahead the pages that they belong in.
+func (gs *grids) change(p *geo.Plan, from, count int, h Handle, inserting bool) {
 	var places [batch]located
 	var homes [batch]*located
 	var cells [batch]*cell
@@ -69,8 +89,8 @@ func (gs *grids) change(p *geo.Plan, from, count int, h Handle, do func(*grids, 
 	some, n := places[:count], 0
 	for k := range some {
 		some[k] = locate(p, from+k, h)
-		if l := &some[k]; k == 0 || l.at != some[k-1].at {
-			if c := gs[l.level].cells[l.at]; c != nil {
+		if l := &some[k]; k == 0 || !l.beside(&some[k-1]) {
+			if c := gs.find(l); c != nil {
 				cells[n], homes[n] = c, l
 				n++
 			}
@@ -82,39 +102,72 @@ func (gs *grids) change(p *geo.Plan, from, count int, h Handle, do func(*grids, 
 	}
 	readPages(pages[:n])
 	readItems(pages[:n])
-	for _, l := range some {
-		do(gs, p, l)
-	}
-}
-
-func (gs *grids) insert(p *geo.Plan, l located) {
-	g, box := &gs[l.level], p.Box(int(l.volume))
-	l.setBand(p.Band(int(l.volume)), sizeBits(l.level)-cellBits)
-	c := g.cells[l.at]
-	if c == nil {
-		if g.cells == nil {
-			g.cells, g.level = map[square]*cell{}, l.level
+	for ; len(some) > 0; some = some[n:] {
+		for n = 1; n < len(some) && some[n].beside(&some[0]); {
+			n++
 		}
-		c = &cell{}
-		g.cells[l.at] = c
+		if inserting {
+			gs.insert(p, some[:n])
+		} else {
+			gs.remove(some[:n])
+		}
 	}
-	g.width, g.height = max(g.width, int64(box.Width)), max(g.height, height(box))
-	c.insert(&l.item)
 }
 
-func (gs *grids) remove(_ *geo.Plan, l located) {
-	g := &gs[l.level]
-	c := g.cells[l.at]
-	if c.remove(&l.item); len(c.pages) == 0 {
-		if delete(g.cells, l.at); len(g.cells) == 0 {
-			*g = grid{}
+// insert takes items of one cell.
+func (gs *grids) insert(p *geo.Plan, items []located) {
+	first := &items[0]
+	g := gs[first.level].Load()
+	if g == nil {
+		g = &grid{cells: xsync.NewMap[square, *cell](), level: first.level}
+		gs[first.level].Store(g)
+	}
+	c := gs.find(first)
+	if c == nil {
+		c = &cell{}
+		g.cells.Store(first.at, c)
+		g.count.Add(1)
+	}
+	for k := range items {
+		l := &items[k]
+		l.setBand(p.Band(int(l.volume)), sizeBits(l.level)-cellBits)
+		box := p.Box(int(l.volume))
+		raise(&g.width, int64(box.Width))
+		raise(&g.height, height(box))
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for k := range items {
+		c.insert(&items[k].item)
+	}
+}
+
+func raise(most *atomic.Int64, to int64) {
+	if to > most.Load() {
+		most.Store(to)
+	}
+}
+
+// remove takes items of one cell.
+func (gs *grids) remove(items []located) {
+	first := &items[0]
+	c := gs.find(first)
+	c.mu.Lock()
+	for k := range items {
+		c.remove(&items[k].item)
+	}
+	c.mu.Unlock()
+	if len(c.pages) == 0 {
+		g := gs[first.level].Load()
+		if g.cells.Delete(first.at); g.count.Add(-1) == 0 {
+			gs[first.level].Store(nil)
 		}
 	}
 }
 
 func (gs *grids) search(s *search, r run, to receiver) {
 	for level := range gs {
-		if g := &gs[level]; len(g.cells) > 0 && !s.stopped {
+		if g := gs[level].Load(); g != nil && !s.stopped {
 			r.enter(g)
 			g.search(s, &r, to)
 		}
@@ -125,16 +178,15 @@ func (gs *grids) search(s *search, r run, to receiver) {
 // through the cells that exist.
 func (g *grid) search(s *search, q *run, to receiver) {
 	west, south := int64(q.box.West), int64(q.box.South)-southPole
-	firstX, lastX := (west-g.width)>>q.size, (west+int64(q.box.Width))>>q.size
-	firstY, lastY := max(0, south-g.height)>>q.size, (south+height(q.box))>>q.size
-	if q.everyLongitude() || (lastX-firstX+1)*(lastY-firstY+1) > int64(len(g.cells)) {
-		for at, c := range g.cells {
-			if s.stopped {
-				return
-			} else if q.moveTo(at, g) {
+	firstX, lastX := (west-g.width.Load())>>q.size, (west+int64(q.box.Width))>>q.size
+	firstY, lastY := max(0, south-g.height.Load())>>q.size, (south+height(q.box))>>q.size
+	if q.everyLongitude() || (lastX-firstX+1)*(lastY-firstY+1) > g.count.Load()+lookUps {
+		g.cells.Range(func(at square, c *cell) bool {
+			if q.moveTo(at, g) {
 				s.add(probe{*q, c, g, at}, to)
 			}
-		}
+			return !s.stopped
+		})
 		return
 	}
 	for y := firstY; y <= lastY && !s.stopped; y++ {
@@ -143,7 +195,7 @@ func (g *grid) search(s *search, q *run, to receiver) {
 			if !q.moveTo(at, g) {
 				continue
 			}
-			if c := g.cells[at]; c != nil {
+			if c, ok := g.cells.Load(at); ok {
 				s.add(probe{*q, c, g, at}, to)
 			}
 		}

@@ -9,33 +9,32 @@
 // place. A search of a busy hub therefore reads only the pages of its own few
 // minutes, and a weeks-long volume does not widen any short one's page.
 //
+// Each cell has a lock of its own. Under one lock for all, thousands of changes
+// a second make every search queue, and each change wait for that queue to run.
+//
 // The index only proposes candidates. Its shape depends on the order of past
 // changes, so no verdict may depend on their number or order.
 package space
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/airpact/airpact/internal/geo"
 )
 
-// pauseVolumes take about a tenth of a millisecond to insert or remove.
-const pauseVolumes = 256
-
 // Handle names an inserted plan until it is removed. It is never zero.
 type Handle uint32
 
-// Index holds plans, each with a value. The zero value is empty and ready. Any
-// number of searches may run together, but none during a change.
+// Index holds plans, each with a value. The zero value is empty and ready. One
+// goroutine at a time may change it, while any number search it. They may find
+// all, part or none of a plan that is coming or going.
 type Index[T any] struct {
-	// Pause, if set, is called now and then during changes. Searches may run
-	// until it returns, and see a part of the plan that is coming or going.
-	Pause func()
-
-	changed int // volumes, since the last Pause
-	grids   grids
-	slots   []slot[T] // by handle, less one
-	free    []Handle
+	grids grids
+	// slots are by handle, less one. A search reads one only while it holds a cell with an item of it.
+	slots atomic.Pointer[[]slot[T]]
+	used  Handle // the highest given out
+	free  []Handle
 }
 
 type slot[T any] struct {
@@ -48,43 +47,48 @@ func New[T any]() *Index[T] { return &Index[T]{} }
 
 // Insert adds every volume of p.
 func (x *Index[T]) Insert(p *geo.Plan, value T) Handle {
-	var h Handle
-	if n := len(x.free); n > 0 {
-		h, x.free = x.free[n-1], x.free[:n-1]
-	} else {
-		x.slots = append(x.slots, slot[T]{})
-		h = Handle(len(x.slots))
-	}
-	x.slots[h-1] = slot[T]{p, value}
-	x.change(h, (*grids).insert)
+	h := x.newHandle()
+	*x.slot(h) = slot[T]{p, value}
+	x.change(h, true)
 	return h
 }
 
-func (x *Index[T]) change(h Handle, do func(*grids, *geo.Plan, located)) {
-	p := x.slots[h-1].plan
+func (x *Index[T]) slot(h Handle) *slot[T] { return &(*x.slots.Load())[h-1] }
+
+func (x *Index[T]) newHandle() (h Handle) {
+	if n := len(x.free); n > 0 {
+		h, x.free = x.free[n-1], x.free[:n-1]
+		return h
+	}
+	var slots []slot[T]
+	if x.used > 0 {
+		slots = *x.slots.Load()
+	}
+	if x.used++; int(x.used) > len(slots) {
+		grown := slices.Grow(slots, 1)
+		x.slots.Store(new(grown[:cap(grown)]))
+	}
+	return x.used
+}
+
+func (x *Index[T]) change(h Handle, inserting bool) {
+	p := x.slot(h).plan
 	for from := 0; from < p.Len(); from += batch {
-		n := min(batch, p.Len()-from)
-		x.grids.change(p, from, n, h, do)
-		if x.changed += n; x.changed >= pauseVolumes && x.Pause != nil {
-			x.changed = 0
-			x.Pause()
-		}
+		x.grids.change(p, from, min(batch, p.Len()-from), h, inserting)
 	}
 }
 
-// Set replaces the value of a plan, and leaves its volumes in place.
-func (x *Index[T]) Set(h Handle, value T) { x.slots[h-1].value = value }
-
 // Remove takes out what Insert added. The handle may then be given out again.
 func (x *Index[T]) Remove(h Handle) {
-	x.change(h, (*grids).remove)
-	x.slots[h-1] = slot[T]{}
+	x.change(h, false)
+	*x.slot(h) = slot[T]{}
 	x.free = append(x.free, h)
 }
 
 // Search calls visit, until it returns false, once for each volume that may meet
 // the outline and altitudes of volume i of p during [start, end). It misses none,
-// may add some that do not overlap, and keeps to no order.
+// may add some that do not overlap, and keeps to no order. Changes wait for
+// visit, so it must be brief, and must not use the index.
 func (x *Index[T]) Search(p *geo.Plan, i int, start, end int64, visit func(value T, volume int) bool) {
 	x.search(p, run{i, i + 1, query{bounds: ranges(p, i, start, end), box: p.Box(i), band: p.Band(i)}}, i+1, 0,
 		func(_ int, value T, volume int) bool { return visit(value, volume) })
@@ -102,11 +106,11 @@ func (x *Index[T]) search(p *geo.Plan, r run, limit int, longer int64, visit fun
 	receive := func(hits []hit) bool {
 		for some := range slices.Chunk(hits, batch) {
 			for k, h := range some {
-				refs[k] = geo.Ref{Plan: x.slots[h.handle-1].plan, Volume: int(h.volume)}
+				refs[k] = geo.Ref{Plan: x.slot(h.handle).plan, Volume: int(h.volume)}
 			}
 			geo.Prefetch(refs[:len(some)])
 			for _, h := range some {
-				if !visit(int(h.i), x.slots[h.handle-1].value, int(h.volume)) {
+				if !visit(int(h.i), x.slot(h.handle).value, int(h.volume)) {
 					return false
 				}
 			}

@@ -185,7 +185,9 @@ func TestSearchMatchesBruteForce(t *testing.T) {
 				checkSearchEach(t, x, s.route(t), []int64{0, minute, hour}[r.IntN(3)])
 			}
 		}
-		require.Zero(t, x.grids, "an emptied index holds nothing")
+		for level := range x.grids {
+			require.Nil(t, x.grids[level].Load(), "an emptied index holds nothing")
+		}
 	})
 }
 
@@ -221,7 +223,7 @@ func TestWhatIsPlainlyApartIsNoCandidate(t *testing.T) {
 	x.Insert(mustPlan(t, pad, 30, today, today+hour), 2)
 	x.Insert(mustPlan(t, pad, 0, today+hour+2*second, today+500*hour), 3)
 	p := mustPlan(t, pad, 0, today, today+hour)
-	x.Set(x.Insert(p, 0), 4)
+	x.Insert(p, 4)
 	require.Equal(t, []int{4}, candidates(&x, p))
 	require.Equal(t, []int{1}, candidates(&x, diagonal))
 }

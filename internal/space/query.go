@@ -32,7 +32,7 @@ func (q *query) moveTo(at square, g *grid) bool {
 	if q.everyLongitude() {
 		west, east = 0, math.MaxUint32
 	}
-	width, height := 1<<q.size+g.width, 1<<q.size+g.height
+	width, height := 1<<q.size+g.width.Load(), 1<<q.size+g.height.Load()
 	local := func(steps int64) uint16 { return uint16(max(0, min(steps>>(q.size-cellBits), math.MaxUint16))) }
 	q.west, q.east, q.south, q.north = local(west), local(east), local(south), local(north)
 	return east >= 0 && north >= 0 && west <= width && south <= height && q.band.Meets(q.x, q.y, q.x+width, q.y+height)

@@ -1,6 +1,7 @@
 package space
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/airpact/airpact/internal/geo"
@@ -99,12 +100,27 @@ func (s *search) add(p probe, to receiver) {
 	}
 }
 
+// openCells holds several cells at once. That cannot deadlock, since the one writer waits for only one.
 func (s *search) openCells(to receiver) {
 	var cells [batch]*cell
 	for k := range s.probes {
 		cells[k] = s.probes[k].cell
 	}
-	readKeys(cells[:len(s.probes)])
+	var held [batch]*cell
+	n := 0
+	for _, c := range cells[:len(s.probes)] {
+		if !slices.Contains(held[:n], c) {
+			c.mu.RLock()
+			held[n] = c
+			n++
+		}
+	}
+	defer func() {
+		for _, c := range held[:n] {
+			c.mu.RUnlock()
+		}
+	}()
+	readKeys(held[:n])
 	for k := 0; k < len(s.probes) && !s.stopped; k++ {
 		p := &s.probes[k]
 		p.cell.during(&p.bounds, func(pg *page) bool {

@@ -1,4 +1,5 @@
-package index
+// Package spin has a lock for data that is changed thousands of times a second.
+package spin
 
 import (
 	"sync"
@@ -7,20 +8,21 @@ import (
 
 // Each is some tens of microseconds: several times the usual hold, and about
 // what it costs to wake a thread.
-const writerSpins, readerSpins = 500, 30_000
+const writerSpins, readerSpins = 2000, 30_000
 
-// lock is a sync.RWMutex for one writer, whose waiters spin briefly before they sleep.
+// RWMutex is a sync.RWMutex for one writer, whose waiters spin briefly before they sleep.
 //
 // A reader that sleeps in an RWMutex is handed the lock while still asleep, so
 // the writer's next change waits for that thread to wake. With thousands of
-// changes a second, the ordered step would spend most of its time so.
-type lock struct {
+// changes a second, the writer would spend most of its time so.
+type RWMutex struct {
 	rw sync.RWMutex
 	// wanted keeps new readers back while the writer spins. It is only a hint.
 	wanted atomic.Bool
 }
 
-func (l *lock) Lock() {
+// Lock is for the one writer.
+func (l *RWMutex) Lock() {
 	l.wanted.Store(true)
 	for range writerSpins {
 		if l.rw.TryLock() {
@@ -30,12 +32,14 @@ func (l *lock) Lock() {
 	l.rw.Lock()
 }
 
-func (l *lock) Unlock() {
+// Unlock ends a Lock.
+func (l *RWMutex) Unlock() {
 	l.rw.Unlock()
 	l.wanted.Store(false)
 }
 
-func (l *lock) RLock() {
+// RLock must not be called by one who holds it already.
+func (l *RWMutex) RLock() {
 	for range readerSpins {
 		if !l.wanted.Load() && l.rw.TryRLock() {
 			return
@@ -44,4 +48,5 @@ func (l *lock) RLock() {
 	l.rw.RLock()
 }
 
-func (l *lock) RUnlock() { l.rw.RUnlock() }
+// RUnlock ends an RLock.
+func (l *RWMutex) RUnlock() { l.rw.RUnlock() }

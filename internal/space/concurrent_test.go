@@ -1,0 +1,69 @@
+package space
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/geo"
+)
+
+func TestSearchesDuringChangesFindEachPlanThatStaysOnce(t *testing.T) {
+	for name, staying := range map[string]int{"cells and grids come and go": 6, "pages split and merge": 400} {
+		t.Run(name, func(t *testing.T) {
+			s := sky{rand.New(rand.NewPCG(rand.Uint64(), 0)), metro, 6000, hour}
+			var x Index[*geo.Plan]
+			stays := map[*geo.Plan]bool{}
+			for range staying {
+				p := s.plan(t)
+				x.Insert(p, p)
+				stays[p] = true
+			}
+			type sighting struct {
+				i int
+				found
+			}
+			search := func(route *geo.Plan) map[sighting]int {
+				seen := map[sighting]int{}
+				x.SearchEach(route, 0, route.Len(), 0, func(i int, p *geo.Plan, volume int) bool {
+					// A handle that had passed to another plan would be out of range, or would add to one that stays.
+					if geo.Overlap(route, i, p, volume) && stays[p] {
+						seen[sighting{i, found{p, volume}}]++
+					}
+					return true
+				})
+				return seen
+			}
+			var done atomic.Bool
+			var readers sync.WaitGroup
+			for p := range stays {
+				if staying--; staying >= 4 {
+					continue
+				}
+				want := search(p)
+				require.NotEmpty(t, want)
+				readers.Go(func() {
+					for same := true; same && !done.Load(); {
+						same = assert.Equal(t, want, search(p))
+					}
+				})
+			}
+			var passing []Handle
+			for step := range 6000 {
+				if k := s.IntN(len(passing) + 1); k < len(passing) && (step/600%2 == 1 || s.IntN(4) == 0) {
+					x.Remove(passing[k])
+					passing[k], passing = passing[len(passing)-1], passing[:len(passing)-1]
+				} else {
+					p := s.plan(t)
+					passing = append(passing, x.Insert(p, p))
+				}
+			}
+			done.Store(true)
+			readers.Wait()
+		})
+	}
+}
