@@ -9,6 +9,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -171,6 +172,7 @@ func (l *link) receive(c *conn, order uint64) {
 // deliver hands messages to their channels until r fails.
 func (l *link) deliver(r io.Reader) error {
 	var header [headerBytes]byte
+	var reused []byte
 	for {
 		if _, err := io.ReadFull(r, header[:]); err != nil {
 			return err
@@ -180,7 +182,10 @@ func (l *link) deliver(r io.Reader) error {
 			l.mesh.drops[dropTooLarge].Add(1)
 			return errTooLarge
 		}
-		message := make([]byte, size)
+		message := slices.Grow(reused[:0], int(size))[:size]
+		if cap(message) <= reusedBytes {
+			reused = message
+		}
 		if _, err := io.ReadFull(r, message); err != nil {
 			return err
 		}

@@ -24,7 +24,7 @@ func newFrame(channel Channel, message []byte) *frame {
 }
 
 func (f *frame) release() {
-	if cap(f.bytes) <= turnBytes {
+	if cap(f.bytes) <= reusedBytes {
 		frames.Put(f)
 	}
 }

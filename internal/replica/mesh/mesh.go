@@ -32,6 +32,8 @@ const (
 	bufferBytes       = 16 << 10 // one TLS record
 	// turnBytes is the most that a sender writes itself, and that is written before waiting for the kernel.
 	turnBytes = 64 << 10
+	// reusedBytes is the largest buffer that is kept for another message.
+	reusedBytes = 512 << 10
 
 	beatInterval     = 100 * time.Millisecond
 	redialInterval   = 100 * time.Millisecond

@@ -45,7 +45,7 @@ func (n *testNode) start(t testing.TB) {
 	n.Mesh = m
 	for _, channel := range []Channel{Index, Book} {
 		m.Network(channel).Listen(
-			func(_ string, message []byte) { n.got <- message },
+			func(_ string, message []byte) { n.got <- bytes.Clone(message) },
 			func(peer string) { n.down <- peer },
 			func(from string, conn net.Conn) {
 				defer conn.Close()
@@ -251,7 +251,7 @@ func TestLinkRecoversFromASilentBlackHole(t *testing.T) {
 func TestSlowReceiverKeepsItsConnectionAndBoundsTheQueue(t *testing.T) {
 	a, b := pair(t, "a-1", "b-1")
 	release := make(chan struct{})
-	b.Network(Index).Listen(func(_ string, message []byte) { <-release; b.got <- message }, nil, nil)
+	b.Network(Index).Listen(func(_ string, message []byte) { <-release; b.got <- bytes.Clone(message) }, nil, nil)
 	const sent = 100
 	for i := range uint32(sent) {
 		a.Network(Index).Send("b-1", binary.BigEndian.AppendUint32(make([]byte, 1<<20), i))

@@ -36,7 +36,7 @@ type handlers struct {
 }
 
 // Listen sets the channel's callbacks, any of which may be nil. onMessage runs
-// on the peer's reader goroutine and owns message. onDown says that a connection
+// on the peer's reader goroutine, and must not keep message. onDown says that a connection
 // with the peer broke, and may come once for each direction. onStream runs on a
 // goroutine of its own and must close conn.
 func (n *Network) Listen(onMessage func(from string, message []byte), onDown func(peer string), onStream func(from string, conn net.Conn)) {
