@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,6 +16,10 @@ const (
 	// leastLiveBytes is the runtime's smallest heap, which it scales by the same percentage.
 	leastLiveBytes = 4 << 20
 	heapInterval   = 100 * time.Millisecond
+	// collectionNotice lets clients hear of a collection, and the calls that they had sent be answered.
+	collectionNotice = 50 * time.Millisecond
+	// collectionPercent is the share of the processors that the runtime sets aside for one.
+	collectionPercent = 25
 )
 
 // tuneGC collects garbage once there is 96 MiB of it, plus four fifths of any live heap past 160 MiB.
@@ -29,6 +34,20 @@ var tuneGC = sync.OnceFunc(func() {
 	}
 })
 
+// collecting is set from shortly before a collection until it ends.
+var collecting atomic.Bool
+
+// toldLoad adds a collection to the machine's load ahead of time. Clients then give
+// their calls to the provider's other nodes, and leave the processors to the logs.
+func toldLoad(machinePercent func() int) func() int {
+	return func() int {
+		if collecting.Load() {
+			return min(machinePercent()+collectionPercent, 100)
+		}
+		return machinePercent()
+	}
+}
+
 func collectEarly() {
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
 	for set := 0; ; time.Sleep(heapInterval) {
@@ -40,7 +59,10 @@ func collectEarly() {
 			debug.SetGCPercent(percent)
 		}
 		if heap[1].Value.Uint64() > live+garbage {
+			collecting.Store(true)
+			time.Sleep(collectionNotice)
 			runtime.GC()
+			collecting.Store(false)
 		}
 	}
 }

@@ -337,7 +337,7 @@ func (n *node) serve(listener net.Listener, secure *tls.Config) error {
 	n.background(load.Run)
 	routes := api.New(api.Config{
 		Node: n.config.Name, Version: Version(), Provider: n.provider, Index: n.index, Feed: n.feed, Book: n.book,
-		IndexLog: n.indexLog, BookLog: n.bookLog, Load: load.Percent, Registry: metrics, Logger: n.log,
+		IndexLog: n.indexLog, BookLog: n.bookLog, Load: toldLoad(load.Percent), Registry: metrics, Logger: n.log,
 		Receipts: receipt.New(receipt.Config{
 			Node: n.config.Name, Key: n.key, Index: n.index, Barrier: n.indexLog.Barrier, Network: n.mesh.Network(mesh.Receipts),
 		}),
