@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/index"
 )
 
@@ -51,4 +52,32 @@ func TestALongBatchIsMatchedInOrder(t *testing.T) {
 		want = append(want, fmt.Sprintf("put %d [%d]", r.cursor, n%places))
 	}
 	require.Equal(t, want, r.read(reader, all))
+	require.Equal(t, want, r.read(r.open(new(After(0))), all), "from the history")
+}
+
+func TestABatchWithMoreMatchesThanAreHeldAtOnceLosesNone(t *testing.T) {
+	const areas, changes = 1100, chunkChanges + 7
+	r := newRig(t, 0)
+	for reach := range areas {
+		v := spot(0, 0)
+		v.RadiusM += float64(reach)
+		area, err := geo.NewArea(v)
+		require.NoError(t, err)
+		r.load(keyOf("ann", fmt.Sprint(reach)), (&Subscription{Area: area, Expires: geo.Forever}).encode())
+	}
+	r.stale = false // They are not in the book.
+	live := r.open(nil)
+	require.Empty(t, r.read(live, all))
+	for flight := range changes {
+		r.move(flight, 0)
+	}
+	require.NoError(t, r.dispatch(t.Context()))
+	for _, reader := range []*Reader{live, r.open(new(After(0)))} {
+		for n := range uint64(changes) {
+			event, ok, err := reader.Next()
+			require.True(t, ok && err == nil)
+			require.Equal(t, After(n+1), event.Cursor)
+			require.Len(t, event.Subscriptions, areas)
+		}
+	}
 }

@@ -227,7 +227,7 @@ func (f *Feed) dispatchChunk(head uint64) {
 	f.dispatched.Store(at)
 }
 
-func (f *Feed) hint(m *match) {
+func (f *Feed) hint(m *match) bool {
 	var last *Reader
 	several := false
 	m.visit(func(place Cursor, t *target) {
@@ -244,6 +244,7 @@ func (f *Feed) hint(m *match) {
 		}
 	})
 	m.change.lone.Store(last != nil && !several)
+	return true
 }
 
 func (f *Feed) failAll(err error) {

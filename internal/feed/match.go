@@ -44,6 +44,8 @@ const (
 	// Up to maxFinders goroutines share a list of changes, if there are finderChanges for each.
 	maxFinders    = 4
 	finderChanges = 32
+	// These bound what is held for a list of changes, and the room that is kept for the next change.
+	mostSites, keptSites = 1 << 16, 1 << 12
 )
 
 // finder is what one goroutine needs to find each site once for a change.
@@ -85,14 +87,34 @@ func (m *matcher) remove(t *target) {
 	}
 }
 
-// match calls use for each change, in order.
-func (m *matcher) match(changes []*record, use func(*match)) {
+// match calls use for each change in order, until it returns false.
+func (m *matcher) match(changes []*record, use func(*match) bool) {
+	for more := true; more && len(changes) > 0; changes = changes[len(m.matches):] {
+		m.findSome(changes)
+		for k := range m.matches {
+			found := &m.matches[k]
+			more = more && use(found)
+			if found.change = nil; cap(found.put)+cap(found.removed) > keptSites {
+				*found = match{}
+			}
+		}
+	}
+}
+
+// findSome fills m.matches for the first changes: all of them, unless they have mostSites.
+func (m *matcher) findSome(changes []*record) {
 	m.matches = slices.Grow(m.matches[:0], len(changes))[:len(changes)]
-	var taken atomic.Int64
+	var taken, sites atomic.Int64
 	work := func(f *finder) {
-		for k := int(taken.Add(1)) - 1; k < len(changes); k = int(taken.Add(1)) - 1 {
-			m.matches[k].change = changes[k]
-			m.find(f, &m.matches[k])
+		for sites.Load() < mostSites {
+			k := int(taken.Add(1)) - 1
+			if k >= len(changes) {
+				return
+			}
+			into := &m.matches[k]
+			into.change = changes[k]
+			m.find(f, into)
+			sites.Add(int64(len(into.put) + len(into.removed)))
 		}
 	}
 	var others sync.WaitGroup
@@ -101,10 +123,7 @@ func (m *matcher) match(changes []*record, use func(*match)) {
 	}
 	work(&m.finders[0])
 	others.Wait()
-	for k := range m.matches {
-		use(&m.matches[k])
-		m.matches[k].change = nil
-	}
+	m.matches = m.matches[:min(int(taken.Load()), len(changes))]
 }
 
 func (m *matcher) find(f *finder, into *match) {

@@ -246,28 +246,35 @@ func (r *Reader) encode(change *record) []byte {
 	return r.encoded
 }
 
-// matchBacklog makes the hints for one more change, and reports whether the ring still had it.
+// matchBacklog makes the hints for some more changes, and reports whether the ring still had them.
 func (r *Reader) matchBacklog() bool {
 	next := (r.cursor + 1).change()
 	if next > r.backlogEnd {
 		r.backlog = nil
 		return true
 	}
-	change := r.feed.ring.get(next)
-	if change == nil {
-		return false
+	count := uint64(1)
+	if r.maxHints == mostHints { // With so many subscriptions, one processor might never catch up.
+		count = min(chunkChanges, r.backlogEnd+1-next)
+	}
+	changes := make([]*record, count)
+	for k := range changes {
+		if changes[k] = r.feed.ring.get(next + uint64(k)); changes[k] == nil {
+			return false
+		}
 	}
 	r.hints, r.taken = r.hints[:0], 0
-	r.backlog.match([]*record{change}, func(m *match) {
+	r.backlog.match(changes, func(m *match) bool {
 		m.visit(func(place Cursor, t *target) {
 			if place > r.cursor {
 				r.hints = append(r.hints, hint{place, t.ID})
 			}
 		})
+		if len(r.hints) == 0 {
+			r.cursor = After(m.change.cursor)
+		}
+		return len(r.hints) < r.maxHints
 	})
-	if len(r.hints) == 0 {
-		r.cursor = After(next)
-	}
 	return true
 }
 
