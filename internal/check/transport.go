@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -125,7 +126,7 @@ func (b *streamBody) Read(p []byte) (int, error) {
 				}
 			}
 		}
-		b.stream.Event(view(name), view(id), data)
+		b.stream.event(view(name), view(id), data, len(rest) > 0)
 	}
 	switch {
 	case b.pending != nil && len(rest) == 0:
@@ -149,6 +150,8 @@ type Stream struct {
 	// blocks hold the events, in sizes that differ. Thousands of streams whose lists
 	// all doubled at the same event would stall the process that times the pool.
 	blocks [][]event
+	// parsing is read-held for each event whose place in blocks is yet to be filled.
+	parsing sync.RWMutex
 }
 
 // OpenStream notes that a stream's response headers have just arrived.
@@ -165,21 +168,43 @@ func (r *Recorder) OpenStream(who Caller, subscriptions, lastEventID string, _ t
 
 // Event notes the stream's next event. A block with only an id moves the
 // stream's cursor, and is an event with no name.
-func (s *Stream) Event(name, id string, data []byte) {
-	r := s.recorder
-	r.scanForMarkers(s.data.Caller, "/v1/events", data)
+func (s *Stream) Event(name, id string, data []byte) { s.event(name, id, data, false) }
+
+// parsers lets a reader that has fallen behind parse its events on several
+// processors. On one, it would be slower than the node that it is timing.
+var parsers = make(chan struct{}, 1+runtime.GOMAXPROCS(0)/2)
+
+func (s *Stream) event(name, id string, data []byte, behind bool) {
+	s.recorder.scanForMarkers(s.data.Caller, "/v1/events", data)
 	e := event{Cursor: hashCursor(id), At: micros(time.Now()) + 1, Kind: eventCursor}
 	switch {
 	case name == "resync":
 		e.Kind = eventResync
-	case name == "change":
-		if !r.parseChange(view(data), &e) {
-			r.notice(WellFormed, "a change event at %s held %.200s", s.data.Node, data)
-			return
-		}
-	case id == "":
+	case name != "change" && id == "":
 		return
 	}
+	s.parsing.RLock()
+	place := s.add(e)
+	if name != "change" {
+		s.parsing.RUnlock()
+		return
+	}
+	if behind && len(s.data.Filter) == 0 {
+		select {
+		case parsers <- struct{}{}:
+			text := string(data)
+			go func() {
+				s.fill(place, text)
+				<-parsers
+			}()
+			return
+		default:
+		}
+	}
+	s.fill(place, view(data))
+}
+
+func (s *Stream) add(e event) *event {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if n := len(s.blocks); n == 0 || len(s.blocks[n-1]) == cap(s.blocks[n-1]) {
@@ -187,6 +212,17 @@ func (s *Stream) Event(name, id string, data []byte) {
 	}
 	last := &s.blocks[len(s.blocks)-1]
 	*last = append(*last, e)
+	return &(*last)[len(*last)-1]
+}
+
+// fill completes a change event, and lets go of s.parsing.
+func (s *Stream) fill(place *event, data string) {
+	defer s.parsing.RUnlock()
+	if e := *place; s.recorder.parseChange(data, &e) {
+		*place = e
+	} else {
+		s.recorder.notice(WellFormed, "a change event at %s held %.200s", s.data.Node, data)
+	}
 }
 
 const audienceKey = `,"subscriptions":`
@@ -228,6 +264,8 @@ func (r *Recorder) parseChange(data string, e *event) bool {
 }
 
 func (s *Stream) snapshot() *connection {
+	s.parsing.Lock()
+	defer s.parsing.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	c := s.data

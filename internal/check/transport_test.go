@@ -38,15 +38,18 @@ func TestEventsAreRecordedHoweverTheyAreCut(t *testing.T) {
 		text += fmt.Sprintf("id: %d\nevent: change\ndata: "+`{"change":"put","reservation":{"id":"r%d"},"subscriptions":[]}`+"\n\n", i, i)
 	}
 	for _, size := range []int{1, 50, 200, len(text)} {
-		stream := NewRecorder().OpenStream(Caller{}, "", "", time.Time{})
+		r := NewRecorder()
+		stream := r.OpenStream(Caller{}, "", "", time.Time{})
 		body := &streamBody{ReadCloser: io.NopCloser(strings.NewReader(text)), stream: stream}
 		for err := error(nil); err == nil; {
 			_, err = body.Read(make([]byte, size))
 		}
 		events := stream.snapshot().Events
 		require.Len(t, events, 300)
+		sightings, entries := r.sightings.all(), r.entries.all()
+		require.Len(t, sightings, 300)
 		for i, e := range events {
-			require.Equal(t, []any{hashCursor(fmt.Sprint(i)), uint32(i)}, []any{e.Cursor, e.Sighting})
+			require.Equal(t, []any{hashCursor(fmt.Sprint(i)), eventPut, fmt.Sprint("r", i)}, []any{e.Cursor, e.Kind, entries[sightings[e.Sighting].Entry].ID})
 		}
 		require.Nil(t, body.pending)
 	}
