@@ -102,17 +102,22 @@ func (r *Recorder) Flights() (list []Flight) {
 // History ends the recording. Call it once every request has returned.
 func (r *Recorder) History() *History {
 	r.mu.Lock()
-	d, streams, paging := r.data, r.streams, r.paging
+	streams, paging := r.streams, r.paging
 	r.paging = map[uint64][]*query{}
 	r.mu.Unlock()
+	var connections []*connection
+	for _, s := range streams { // first, since an event that is still being parsed may be noticed
+		connections = append(connections, s.snapshot())
+	}
+	r.mu.Lock()
+	d := r.data
+	r.mu.Unlock()
+	d.Streams = connections
 	for _, waiting := range paging {
 		for _, q := range waiting {
 			q.partial = true
 			r.keep(q)
 		}
-	}
-	for _, s := range streams {
-		d.Streams = append(d.Streams, s.snapshot())
 	}
 	for i := range r.logs {
 		r.logs[i].mu.Lock()

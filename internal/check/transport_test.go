@@ -54,3 +54,10 @@ func TestEventsAreRecordedHoweverTheyAreCut(t *testing.T) {
 		require.Nil(t, body.pending)
 	}
 }
+
+func TestAMalformedEventThatIsStillBeingParsedIsInTheHistory(t *testing.T) {
+	r := NewRecorder()
+	slow := `{"junk":[` + strings.Repeat("0,", 1<<22) + "0]}"
+	r.OpenStream(Caller{}, "", "", time.Time{}).event("change", "1", []byte(slow), true)
+	require.Len(t, r.History().data.Noticed, 1)
+}
