@@ -2,6 +2,7 @@ package space
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -66,4 +67,39 @@ func TestSearchesDuringChangesFindEachPlanThatStaysOnce(t *testing.T) {
 			readers.Wait()
 		})
 	}
+}
+
+func TestAWideSearchFindsEachPlanOnceWhileTheTableOfCellsGrowsAndShrinks(t *testing.T) {
+	const side, staying, apartM = 50, 12, 5000
+	var pads []*geo.Plan
+	for _, n := range rand.Perm(side * side) {
+		pads = append(pads, mustPlan(t, geo.Volume{Center: offset(metro, float64(n%side*apartM), float64(n/side*apartM)), RadiusM: 10}, 0, today, today+hour))
+	}
+	everywhere := mustPlan(t, geo.Volume{Center: offset(metro, side*apartM/2, side*apartM/2), RadiusM: side * apartM}, 0, today, today+hour)
+	var x Index[int]
+	for n, p := range pads[:staying] {
+		x.Insert(p, n)
+	}
+	var done atomic.Bool
+	var readers sync.WaitGroup
+	for range 3 {
+		readers.Go(func() {
+			for once := true; once && !done.Load(); {
+				seen := make([]int, len(pads))
+				x.Search(everywhere, 0, today, today+hour, func(n, _ int) bool { seen[n]++; return true })
+				once = assert.Equal(t, slices.Repeat([]int{1}, staying), seen[:staying])
+			}
+		})
+	}
+	for range 10 {
+		var passing []Handle
+		for n := staying; n < len(pads); n++ {
+			passing = append(passing, x.Insert(pads[n], n))
+		}
+		for _, h := range passing {
+			x.Remove(h)
+		}
+	}
+	done.Store(true)
+	readers.Wait()
 }
