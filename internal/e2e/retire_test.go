@@ -39,6 +39,12 @@ func requireBook(t *testing.T, c *client.Client) {
 
 // retirement returns a call that posts a provider's signed retirement of a node, once, to one node of any provider.
 func retirement(t *testing.T, dir, name string, through client.PoolProvider, at int) func() error {
+	return relisting(t, dir, func(nodes []charter.Node) []charter.Node {
+		return slices.DeleteFunc(nodes, func(n charter.Node) bool { return n.Name == name })
+	}, through, at)
+}
+
+func relisting(t *testing.T, dir string, edit func([]charter.Node) []charter.Node, through client.PoolProvider, at int) func() error {
 	m, err := pool.OpenMember(dir)
 	require.NoError(t, err)
 	c, err := client.New(client.Config{URLs: through.URLs()[at : at+1], Token: through.Credentials.Provider, TLS: through.TLS(), NoRetry: true})
@@ -49,7 +55,7 @@ func retirement(t *testing.T, dir, name string, through client.PoolProvider, at 
 	key, err := m.Key(present)
 	require.NoError(t, err)
 	u := present.ProposeUpdate(present.Provider(m.ID))
-	u.Nodes = slices.DeleteFunc(u.Nodes, func(n charter.Node) bool { return n.Name == name })
+	u.Nodes = edit(u.Nodes)
 	u.Sign(key)
 	return func() error {
 		return c.Do(patient(t), client.Request{Method: http.MethodPost, Path: "/v1/charter/updates", Body: u}, new([]byte))
@@ -116,4 +122,15 @@ func TestOfTwoRetirementsAtOnceOneApplies(t *testing.T) {
 	require.Error(t, outcomes[1-gone])
 	nodes[gone].Kill()
 	requireBook(t, operator(t, memberOf(t, sky)).At(1-gone))
+}
+
+func TestAChangeRetiresOneNodeAndAddsNone(t *testing.T) {
+	_, sky := startKeeping(t, 3)
+	swap := func(nodes []charter.Node) []charter.Node {
+		nodes[2].Name = "skyledger-4"
+		return nodes
+	}
+	for _, edit := range []func([]charter.Node) []charter.Node{swap, func(nodes []charter.Node) []charter.Node { return nodes[:1] }} {
+		require.ErrorContains(t, relisting(t, sky, edit, memberOf(t, sky), 0)(), "one node at a time")
+	}
 }
