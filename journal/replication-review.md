@@ -123,6 +123,15 @@ It needed `charter.json` by hand: with four of five keys replaced it was still o
 
 A made-up chain could list a retired holder's name under the liar, and so could a real update. Seats were counted by name alone; now the provider must match.
 
+A second review found that names were still believed in four places:
+
+| A rival lists | It gained | Now |
+|---|---|---|
+| A retired seat's name | A second acknowledgement in the Raft library, which counts by member id. Two providers of five committed an entry. It could also answer a returning seat for it | The seat must be the sender's provider's |
+| A retired node's name and public key | That node took the rival for its own provider, so it would take any snapshot, and with it a charter that opens its book | A node never changes provider |
+| In a made-up chain, a name that another provider really added | That provider's standing, from when the log named the true owner until the mesh followed | The mesh says whose key each message came under |
+| With a provider's replaced key, new nodes for it | The book of a node that was away | A chain gives the mesh only rivals' keys |
+
 ## Not fixed
 
 Reboots during a departure need `--trust-disk`. The root is that a rival's key is void before its seat is dropped. Skipping the departed seat lost an entry (seed 101247), since a rebooted disk cannot be told from a restored one. The cure is to let it vote until then, which needs its key and address kept after the charter drops them, and a way to depose a removed leader that does not drop itself.

@@ -191,7 +191,7 @@ func (n *testNode) Status() replica.Status        { return replica.Status{Ready:
 func (n *testNode) Post(string, []byte)           {}
 func (n *testNode) Push(string)                   {}
 
-func (n *testNode) Listen(_ func(string, []byte), _ func(string), onStream func(string, net.Conn)) {
+func (n *testNode) Listen(_ func(string, string, []byte), _ func(string), onStream func(string, net.Conn)) {
 	n.onStream = onStream
 }
 

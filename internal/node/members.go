@@ -112,7 +112,7 @@ func bookRosterFor(old *replica.Roster, p *charter.Provider) *replica.Roster {
 }
 
 // followCharter keeps the mesh, the book's roster and the saved charter in step
-// with the newest charter, until ctx ends or the node's own key is replaced.
+// with the newest charter, until ctx ends or the node's own listing is replaced.
 func (n *node) followCharter(ctx context.Context) {
 	var surveying sync.WaitGroup
 	defer surveying.Wait()
@@ -127,7 +127,7 @@ func (n *node) followCharter(ctx context.Context) {
 		case s := <-surveys:
 			asked = false
 			if log := n.indexLog.Status(); s.base == n.charters.Present && !log.Ready && !log.Fetching {
-				n.setTrail(n.trail.next(s.answers))
+				n.takeTrail(n.trail.next(s.answers))
 			}
 		case <-tick:
 			n.readSavedCharter()
@@ -142,7 +142,7 @@ func (n *node) followCharter(ctx context.Context) {
 			n.setTrail(nil)
 		}
 		n.connect()
-		if listed, _ := n.charters.Present.Node(n.config.Name); listed != nil && !listed.Key.Equal(n.key.Public()) {
+		if listed, p := n.charters.Present.Node(n.config.Name); listed != nil && (p.ID != n.config.Provider || !listed.Key.Equal(n.key.Public())) {
 			n.stop(errNewKey)
 			return
 		}
@@ -212,15 +212,12 @@ func (n *node) updateBookRoster(ctx context.Context) {
 // stays a peer while it may vote, since moving its seat may need that vote.
 func (n *node) connect() {
 	c := n.contacts()
-	var peers []mesh.Peer
-	for _, p := range c.Providers {
-		for _, listed := range p.Nodes {
-			addr := cmp.Or(n.config.PeerRoutes[listed.Name], listed.PeerAddr)
-			peers = append(peers, mesh.Peer{Name: listed.Name, Provider: p.ID, Addr: addr, Key: listed.Key})
-		}
+	peers := listedPeers(n.charters.Present, c, n.config.Provider)
+	for i, peer := range peers {
+		peers[i].Addr = cmp.Or(n.config.PeerRoutes[peer.Name], peer.Addr)
 	}
 	for _, peer := range n.peers {
-		if listed, _ := c.Node(peer.Name); listed == nil && n.mayVote(peer.Name) {
+		if !slices.ContainsFunc(peers, func(p mesh.Peer) bool { return p.Name == peer.Name }) && n.mayVote(peer.Name) {
 			peers = append(peers, peer)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/airpact/airpact/internal/charter"
+	"github.com/airpact/airpact/internal/replica/mesh"
 )
 
 // A trail is the charters that a peer says came after this node's, oldest first.
@@ -38,12 +39,12 @@ func (t trail) recall(c *charter.Charter) *charter.Charter {
 
 // usable shortens t to end in a charter under which this node can run, and that
 // gives no one rival's word more weight than base does, as a pool of two would.
-func (t trail) usable(base *charter.Charter, name string, key ed25519.PublicKey) trail {
+func (t trail) usable(base *charter.Charter, provider, name string, key ed25519.PublicKey) trail {
 	for ; len(t) > 0; t = t[:len(t)-1] {
 		c := t.last()
-		listed, _ := c.Node(name)
+		listed, p := c.Node(name)
 		sameProviders := slices.EqualFunc(c.Providers, base.Providers, func(a, b charter.Provider) bool { return a.ID == b.ID })
-		if listed != nil && listed.Key.Equal(key) && (len(c.Providers) > 2 || sameProviders) {
+		if listed != nil && p.ID == provider && listed.Key.Equal(key) && (len(c.Providers) > 2 || sameProviders) {
 			break
 		}
 	}
@@ -76,7 +77,7 @@ func (n *node) survey(ctx context.Context, base, contacts *charter.Charter) surv
 	for i, p := range contacts.Providers {
 		asking.Go(func() {
 			answer := n.askHistory(ctx, p.Nodes[rand.IntN(len(p.Nodes))].Name, base)
-			s.answers[i] = answer.usable(base, n.config.Name, n.key.Public().(ed25519.PublicKey))
+			s.answers[i] = answer.usable(base, n.config.Provider, n.config.Name, n.key.Public().(ed25519.PublicKey))
 		})
 	}
 	asking.Wait()
@@ -89,6 +90,32 @@ func (n *node) contacts() *charter.Charter {
 		return n.trail.last()
 	}
 	return n.charters.Present
+}
+
+// listedPeers returns the nodes of contacts that a node of provider own may talk to
+// while its log is at present. Its provider's nodes are believed and may read the
+// book, so it takes them from a trail only if there is no rival to catch up from.
+// Nor may a trail give one provider's name to another.
+func listedPeers(present, contacts *charter.Charter, own string) (peers []mesh.Peer) {
+	for _, p := range contacts.Providers {
+		if was := present.Provider(own); p.ID == own && was != nil && len(present.Providers) > 1 {
+			p = *was
+		}
+		for _, listed := range p.Nodes {
+			if _, holder := present.Node(listed.Name); holder == nil || holder.ID == p.ID {
+				peers = append(peers, mesh.Peer{Name: listed.Name, Provider: p.ID, Addr: listed.PeerAddr, Key: listed.Key})
+			}
+		}
+	}
+	return peers
+}
+
+// takeTrail changes no peers under a snapshot's fetch, which was judged by who they were.
+func (n *node) takeTrail(t trail) {
+	old := n.trail
+	if n.setTrail(t); n.indexLog.Status().Fetching {
+		n.setTrail(old)
+	}
 }
 
 func (n *node) setTrail(t trail) {

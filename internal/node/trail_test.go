@@ -110,8 +110,48 @@ func TestATrailStopsBeforeAPoolOfTwoOrTheLossOfTheNodesKey(t *testing.T) {
 	first := founded(t)
 	three := without(t, first, "d")
 	two := without(t, three, "c")
-	require.Equal(t, trail{three}, trail{three, two}.usable(first, "a1", publicOf("a1")))
-	require.Equal(t, trail{three}, trail{three, rotated(t, three, "a", "new")}.usable(first, "a1", publicOf("a1")))
-	require.Empty(t, trail{three}.usable(first, "d1", publicOf("d1")))
-	require.Len(t, trail{rotated(t, two, "b", "new")}.usable(two, "a1", publicOf("a1")), 1)
+	require.Equal(t, trail{three}, trail{three, two}.usable(first, "a", "a1", publicOf("a1")))
+	require.Equal(t, trail{three}, trail{three, rotated(t, three, "a", "new")}.usable(first, "a", "a1", publicOf("a1")))
+	require.Empty(t, trail{three}.usable(first, "d", "d1", publicOf("d1")))
+	require.Len(t, trail{rotated(t, two, "b", "new")}.usable(two, "a", "a1", publicOf("a1")), 1)
+}
+
+// relisted gives a provider nodes of these names, each with the key of its name.
+func relisted(t *testing.T, c *charter.Charter, id string, names ...string) *charter.Charter {
+	u := c.ProposeUpdate(c.Provider(id))
+	u.Nodes = nil
+	for _, name := range names {
+		u.Nodes = append(u.Nodes, charter.Node{Name: name, PeerAddr: id + ":1", Key: publicOf(name)})
+	}
+	u.Sign(keyOf(id))
+	next, err := c.Updated(u)
+	require.NoError(t, err)
+	return next
+}
+
+func TestATrailCannotGiveARetiredNodeToARival(t *testing.T) {
+	first := founded(t)
+	for _, retired := range []*charter.Charter{relisted(t, first, "a", "a2"), without(t, first, "a")} {
+		adopted := relisted(t, retired, "d", "d1", "a1")
+		require.Empty(t, trail{retired, adopted}.usable(first, "a", "a1", publicOf("a1")))
+		require.Empty(t, trail{adopted}.usable(retired, "a", "a1", publicOf("a1")))
+	}
+}
+
+func TestATrailNamesOnlyRivalsAndMovesNoName(t *testing.T) {
+	peers := func(present, contacts *charter.Charter) (list []string) {
+		for _, p := range listedPeers(present, contacts, "a") {
+			require.Equal(t, publicOf(p.Name), p.Key)
+			list = append(list, p.Provider+"/"+p.Name)
+		}
+		return list
+	}
+	first := founded(t)
+	later := relisted(t, relisted(t, relisted(t, first, "b", "b2"), "d", "d1", "b1"), "a", "a1", "a2")
+	require.Equal(t, []string{"a/a1", "b/b2", "c/c1", "d/d1"}, peers(first, rotated(t, later, "a", "thief")))
+	require.Equal(t, []string{"a/a1", "a/a2", "b/b2", "c/c1", "d/d1", "d/b1"}, peers(later, later))
+
+	alone, err := charter.New("pool", 0, first.Providers[:1])
+	require.NoError(t, err)
+	require.Equal(t, []string{"a/a1", "a/a2"}, peers(alone, relisted(t, alone, "a", "a1", "a2")))
 }

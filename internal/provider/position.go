@@ -129,13 +129,13 @@ func (p *Provider) sharePosition(e *index.Entry, at Position) {
 	}
 }
 
-func (p *Provider) receivePosition(from string, message []byte) {
+func (p *Provider) receivePosition(from, provider string, message []byte) {
 	var m positionMessage
 	if _, err := binary.Decode(message, binary.BigEndian, &m); err != nil || m.Format != positionFormat || m.Position.check(p.now()) != nil {
 		return
 	}
 	_, sender := p.index.Charter().Node(from)
-	if e := p.index.Get(m.ID); e != nil && sender != nil && answersFor(sender.ID, e) && answersFor(p.id, e) {
+	if e := p.index.Get(m.ID); e != nil && sender != nil && answersFor(provider, e) && answersFor(p.id, e) {
 		p.positions.put(m.ID, m.Position)
 	}
 }

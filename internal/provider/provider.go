@@ -41,7 +41,7 @@ type Log interface {
 // Network carries position reports between nodes, and may drop them.
 type Network interface {
 	Send(to string, message []byte)
-	Listen(onMessage func(from string, message []byte), onDown func(peer string), onStream func(from string, conn net.Conn))
+	Listen(onMessage func(from, provider string, message []byte), onDown func(peer string), onStream func(from string, conn net.Conn))
 }
 
 // Config describes a provider at one of its nodes.

@@ -45,13 +45,13 @@ type testNode struct {
 	pool      *pool
 	name      string
 	index     *index.Index
-	onMessage func(from string, message []byte)
+	onMessage func(from, provider string, message []byte)
 	stale     error
 	says      func(message []byte) []byte // nil for the truth
 	sent      atomic.Int64
 }
 
-func (n *testNode) Listen(onMessage func(string, []byte), _ func(string), _ func(string, net.Conn)) {
+func (n *testNode) Listen(onMessage func(string, string, []byte), _ func(string), _ func(string, net.Conn)) {
 	n.onMessage = onMessage
 }
 
@@ -60,7 +60,7 @@ func (n *testNode) Send(to string, message []byte) {
 	if n.says != nil {
 		message = n.says(message)
 	}
-	n.pool.nodes[to].onMessage(n.name, message)
+	n.pool.nodes[to].onMessage(n.name, "", message)
 }
 
 func (n *testNode) apply(provider string, c index.Command) {
@@ -210,16 +210,16 @@ func TestOneRivalGetsOnlySoMuchWork(t *testing.T) {
 		witness := p.nodes["b-1"]
 		ask := encode(request{Format, 1, flightID, witness.index.Get(flightID).Token})
 		for _, junk := range [][]byte{nil, ask[:len(ask)-1], append(ask[:len(ask):len(ask)], 0), encode(answer{Format: Format})} {
-			witness.onMessage("a-1", junk)
+			witness.onMessage("a-1", "", junk)
 		}
-		witness.onMessage("c-1", ask) // not the owner
-		witness.onMessage("stranger", ask)
+		witness.onMessage("c-1", "", ask) // not the owner
+		witness.onMessage("stranger", "", ask)
 		synctest.Wait()
 		require.Zero(t, witness.sent.Load())
 
 		for range signaturesPerSecond {
-			witness.onMessage("a-1", ask)
-			witness.onMessage("a-2", ask)
+			witness.onMessage("a-1", "", ask)
+			witness.onMessage("a-2", "", ask)
 		}
 		synctest.Wait()
 		require.EqualValues(t, signaturesPerSecond, witness.sent.Load())

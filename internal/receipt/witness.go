@@ -25,7 +25,7 @@ const (
 // Network is the mesh's channel for receipts.
 type Network interface {
 	Send(to string, message []byte)
-	Listen(onMessage func(from string, message []byte), onDown func(peer string), onStream func(from string, conn net.Conn))
+	Listen(onMessage func(from, provider string, message []byte), onDown func(peer string), onStream func(from string, conn net.Conn))
 }
 
 // Config is what a Service is made from.
@@ -87,7 +87,7 @@ func New(config Config) *Service {
 	return s
 }
 
-func (s *Service) onMessage(from string, data []byte) {
+func (s *Service) onMessage(from, _ string, data []byte) {
 	if r := new(request); decode(data, r) {
 		if _, p := s.config.Index.Charter().Node(from); p != nil && s.spend(p.ID, 1) {
 			go s.witness(from, p.ID, r)

@@ -64,8 +64,8 @@ type Network interface {
 	Post(to string, message []byte)
 	// Push sends what was posted to a peer. It never blocks either, but takes longer.
 	Push(to string)
-	// Listen sets the handlers. onMessage must not keep message.
-	Listen(onMessage func(from string, message []byte), onDown func(peer string), onStream func(from string, conn net.Conn))
+	// Listen sets the handlers. onMessage is told whose key the sender proved, and must not keep message.
+	Listen(onMessage func(from, provider string, message []byte), onDown func(peer string), onStream func(from string, conn net.Conn))
 	// Dial opens a connection of its own, which arrives at the peer's onStream.
 	Dial(ctx context.Context, to string) (net.Conn, error)
 }

@@ -43,10 +43,14 @@ func Open(cfg Config) (*Replica, error) {
 	return r, nil
 }
 
-func (r *Replica) onMessage(from string, message []byte) {
+func (r *Replica) onMessage(from, provider string, message []byte) {
 	var env wire.Envelope
 	if !wire.Swells[*wire.Envelope](message) && env.UnmarshalVT(message) == nil {
-		r.current.Load().with(func(c *core.Core) { c.Receive(from, &env) })
+		r.current.Load().with(func(c *core.Core) {
+			if c.Owns(provider, from) {
+				c.Receive(from, &env)
+			}
+		})
 	}
 }
 

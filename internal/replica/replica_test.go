@@ -81,7 +81,7 @@ type member struct {
 	key      ed25519.PrivateKey
 	list     *list
 	inbox    chan func()
-	message  func(string, []byte)
+	message  func(string, string, []byte)
 	onStream func(string, net.Conn)
 }
 
@@ -92,7 +92,7 @@ type group struct {
 	members map[string]*member
 }
 
-func (m *member) Listen(onMessage func(string, []byte), _ func(string), onStream func(string, net.Conn)) {
+func (m *member) Listen(onMessage func(string, string, []byte), _ func(string), onStream func(string, net.Conn)) {
 	m.g.mu.Lock()
 	defer m.g.mu.Unlock()
 	m.message, m.onStream = onMessage, onStream
@@ -106,7 +106,7 @@ func (m *member) Post(to string, message []byte) {
 	if peer := m.g.members[to]; peer.message != nil {
 		handle, message := peer.message, bytes.Clone(message)
 		select {
-		case peer.inbox <- func() { handle(m.name, message) }:
+		case peer.inbox <- func() { handle(m.name, m.name[:1], message) }:
 		default:
 		}
 	}
@@ -205,7 +205,7 @@ func TestAMessageThatWouldSwellIsNotDecoded(t *testing.T) {
 	message := bytes.Repeat([]byte{4<<3 | 2, 0}, 8<<20) // empty Raft messages
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	m.message("b0", message)
+	m.message("b0", "b", message)
 	runtime.ReadMemStats(&after)
 	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(4*len(message)))
 }

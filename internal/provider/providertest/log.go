@@ -187,7 +187,7 @@ type network struct {
 	node *Node
 }
 
-func (w network) Listen(onMessage func(string, []byte), _ func(string), _ func(string, net.Conn)) {
+func (w network) Listen(onMessage func(string, string, []byte), _ func(string), _ func(string, net.Conn)) {
 	w.node.mu.Lock()
 	defer w.node.mu.Unlock()
 	w.node.receive = onMessage
@@ -201,5 +201,5 @@ func (w network) Send(to string, message []byte) {
 	peer.mu.Lock()
 	receive := peer.receive
 	peer.mu.Unlock()
-	receive(w.node.Name, message)
+	receive(w.node.Name, w.node.config.ID, message)
 }

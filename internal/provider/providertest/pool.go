@@ -61,7 +61,7 @@ type Node struct {
 	config  provider.Config
 	offset  atomic.Int64
 	mu      sync.Mutex
-	receive func(from string, message []byte)
+	receive func(from, provider string, message []byte)
 }
 
 // Key returns the private key of a provider or a node.

@@ -234,7 +234,7 @@ func (c *Core) rosterChanged() {
 		c.known = c.known.With(c.view.Seats.All())
 	}
 	c.timing = newTiming(c.known, 0)
-	c.peers.update(c.known, c.Notary.Node)
+	c.peers.update(c.known, c.Notary)
 	if leader := c.peers.byName[c.election.proof.GetNode()]; leader != nil {
 		c.election.leader = leader // it may have been elected before this node knew of it
 	}

@@ -48,6 +48,9 @@ func (c *Core) onRaft(p *peer, w *wire.Raft) {
 		c.alarm(Alarm{Kind: AlarmBadMessage, Party: p.party, Message: p.name + " sent a Raft message under an id that is not its own"})
 		return
 	}
+	if c.usurps(p, func(s ledger.Seat) bool { return s.Member == w.From }) {
+		return
+	}
 	p.member = w.From
 	var admitted bool
 	switch kind {

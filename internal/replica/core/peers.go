@@ -72,14 +72,18 @@ type peers struct {
 	tickAt   time.Duration
 }
 
-func (ps *peers) update(r *ledger.Roster, self string) {
+// update never moves a node among rivals to another party, which it would then
+// trust: any of them can list its name and key once it is retired.
+func (ps *peers) update(r *ledger.Roster, self ledger.Notary) {
 	old, oldLimits := ps.byName, ps.limits
 	ps.list, ps.byName, ps.limits, ps.stale = nil, map[string]*peer{}, map[string]*limits{}, true
 	for _, party := range r.Parties {
 		ps.limits[party.ID] = cmp.Or(oldLimits[party.ID], &limits{})
 		for i, n := range party.Nodes {
-			if n.Name == self {
-				ps.party, ps.ordinal = party.ID, i
+			if n.Name == self.Node {
+				if self.Trusted || ps.party == "" || ps.party == party.ID {
+					ps.party, ps.ordinal = party.ID, i
+				}
 				continue
 			}
 			p := old[n.Name]
@@ -91,6 +95,13 @@ func (ps *peers) update(r *ledger.Roster, self string) {
 			ps.byName[n.Name] = p
 		}
 	}
+}
+
+// Owns reports whether a peer is a provider's. A name can pass from one provider
+// to another, and the network does not learn of that in the same moment.
+func (c *Core) Owns(provider, node string) bool {
+	p := c.peers.byName[node]
+	return p != nil && (c.Notary.Trusted || p.party == provider)
 }
 
 func (c *Core) alive(p *peer) bool { return c.now-p.heardAt < c.timing.timeout }
@@ -113,6 +124,11 @@ func (c *Core) voter(seat ledger.Seat) *peer {
 		return p
 	}
 	return nil
+}
+
+// usurps reports whether a seat that a peer speaks for is a rival's, as when it has taken a retired holder's name.
+func (c *Core) usurps(p *peer, speaksFor func(ledger.Seat) bool) bool {
+	return !c.Notary.Trusted && c.view.Seats.Find(func(s ledger.Seat) bool { return speaksFor(s) && s.Party != p.party }).Member != 0
 }
 
 // counts reports whether this node counts toward quorums.

@@ -72,7 +72,8 @@ func (c *Core) seatNodes() (nodes []string) {
 }
 
 func (c *Core) answered(name string) *peer {
-	if p := c.peers.byName[name]; p != nil && c.reads.valid(p.status.GetEcho()) && p.status.Echo >= c.recovery.after && len(p.status.SeatNodes) > 0 {
+	if p := c.peers.byName[name]; p != nil && !c.usurps(p, func(s ledger.Seat) bool { return s.Node == name }) &&
+		c.reads.valid(p.status.GetEcho()) && p.status.Echo >= c.recovery.after && len(p.status.SeatNodes) > 0 {
 		return p
 	}
 	return nil

@@ -6,7 +6,7 @@ import (
 
 func echo(n *testNode) {
 	network := n.Network(Index)
-	network.Listen(func(from string, message []byte) { network.Send(from, message) }, nil, nil)
+	network.Listen(func(from, _ string, message []byte) { network.Send(from, message) }, nil, nil)
 }
 
 // BenchmarkRoundTrip has one message in flight: the cost of an idle link.

@@ -190,7 +190,7 @@ func (l *link) deliver(r io.Reader) error {
 			return err
 		}
 		if h := l.handlersFor(Channel(header[0])); h != nil && h.onMessage != nil {
-			h.onMessage(l.peer.Name, message)
+			h.onMessage(l.peer.Name, l.peer.Provider, message)
 		}
 	}
 }

@@ -45,7 +45,7 @@ func (n *testNode) start(t testing.TB) {
 	n.Mesh = m
 	for _, channel := range []Channel{Index, Book} {
 		m.Network(channel).Listen(
-			func(_ string, message []byte) { n.got <- bytes.Clone(message) },
+			func(_, _ string, message []byte) { n.got <- bytes.Clone(message) },
 			func(peer string) { n.down <- peer },
 			func(from string, conn net.Conn) {
 				defer conn.Close()
@@ -251,7 +251,7 @@ func TestLinkRecoversFromASilentBlackHole(t *testing.T) {
 func TestSlowReceiverKeepsItsConnectionAndBoundsTheQueue(t *testing.T) {
 	a, b := pair(t, "a-1", "b-1")
 	release := make(chan struct{})
-	b.Network(Index).Listen(func(_ string, message []byte) { <-release; b.got <- bytes.Clone(message) }, nil, nil)
+	b.Network(Index).Listen(func(_, _ string, message []byte) { <-release; b.got <- bytes.Clone(message) }, nil, nil)
 	const sent = 100
 	for i := range uint32(sent) {
 		a.Network(Index).Send("b-1", binary.BigEndian.AppendUint32(make([]byte, 1<<20), i))
@@ -275,8 +275,8 @@ func FuzzDeliver(f *testing.F) {
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		l := &link{mesh: &Mesh{}, peer: Peer{Provider: "rival"}}
 		delivered := 0
-		l.mesh.Network(Index).Listen(func(_ string, message []byte) { delivered += headerBytes + len(message) }, nil, nil)
-		l.mesh.Network(Book).Listen(func(string, []byte) { t.Error("a rival reached the book") }, nil, nil)
+		l.mesh.Network(Index).Listen(func(_, _ string, message []byte) { delivered += headerBytes + len(message) }, nil, nil)
+		l.mesh.Network(Book).Listen(func(string, string, []byte) { t.Error("a rival reached the book") }, nil, nil)
 		require.Error(t, l.deliver(bytes.NewReader(stream)))
 		require.LessOrEqual(t, delivered, len(stream))
 	})

@@ -30,7 +30,7 @@ type Network struct {
 }
 
 type handlers struct {
-	onMessage func(from string, message []byte)
+	onMessage func(from, provider string, message []byte)
 	onDown    func(peer string)
 	onStream  func(from string, conn net.Conn)
 }
@@ -39,7 +39,7 @@ type handlers struct {
 // on the peer's reader goroutine, and must not keep message. onDown says that a connection
 // with the peer broke, and may come once for each direction. onStream runs on a
 // goroutine of its own and must close conn.
-func (n *Network) Listen(onMessage func(from string, message []byte), onDown func(peer string), onStream func(from string, conn net.Conn)) {
+func (n *Network) Listen(onMessage func(from, provider string, message []byte), onDown func(peer string), onStream func(from string, conn net.Conn)) {
 	n.handlers.Store(&handlers{onMessage, onDown, onStream})
 }
 

@@ -7,8 +7,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/airpact/airpact/internal/charter"
+	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/replica/wire"
 )
 
@@ -132,4 +135,47 @@ func TestANodeThatMissedMostKeysTakesASnapshotAndDropsItsAlarm(t *testing.T) {
 	require.True(t, w.runUntil(5*time.Second, func() bool { return len(away.status().Alarms) > 0 }))
 	w.requireWhole()
 	require.Empty(t, away.status().Alarms)
+}
+
+// usurpedPool has a rival list the name of a retired node whose seat has not moved.
+func usurpedPool(t *testing.T) (w *world, leader *node, seat ledger.Seat, honest []*node) {
+	w = newPool(t, 1, shape{parties: 5, nodes: 2, roundTrip: time.Millisecond})
+	leader, followers := w.leader(), w.followers()
+	retired, liar, view := followers[0], followers[1], leader.host.Ledger.View()
+	w.byName[retired.party+"1"].says = withoutClaims
+	w.retire(leader, retired)
+	w.run(time.Second)
+	retired.crash(false)
+	w.all = slices.DeleteFunc(w.all, func(n *node) bool { return n == retired })
+	w.add(leader, liar.party, retired.name)
+	w.run(2 * time.Second)
+	return w, leader, view.Seats.OfNode(retired.name), followers[2:]
+}
+
+func TestARivalThatTakesARetiredNodesNameCannotAcknowledgeForItsSeat(t *testing.T) {
+	w, leader, seat, honest := usurpedPool(t)
+	for _, n := range honest {
+		n.crash(false)
+	}
+	w.run(10 * time.Millisecond)
+	leader.write()
+	w.run(20 * time.Millisecond)
+	before := leader.status()
+	require.True(t, before.IsLeader)
+	ack := &wire.Raft{Type: int32(raftpb.MsgAppResp), From: seat.Member, To: memberOf(leader), Term: before.Term, Index: before.Commit + 1}
+	leader.do(func(c *core.Core) {
+		c.Receive(seat.Node, &wire.Envelope{Version: wire.Version, Raft: []*wire.Raft{ack}})
+	})
+	w.run(20 * time.Millisecond)
+	require.Equal(t, before.Commit, leader.status().Commit, "two providers of five committed an entry")
+}
+
+func TestARivalThatTakesARetiredNodesNameCannotAnswerAReturningSeatForIt(t *testing.T) {
+	w, leader, seat, honest := usurpedPool(t)
+	for _, n := range append(honest, leader) {
+		n.crash(true)
+		n.start()
+	}
+	require.False(t, w.runUntil(10*time.Second, func() bool { return leader.status().Voter }))
+	require.Contains(t, leader.status().Waiting, seat.Node)
 }
