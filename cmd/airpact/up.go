@@ -22,7 +22,7 @@ type poolFlags struct {
 func (f *poolFlags) register(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.options.Dir, "dir", pool.DefaultDir, "the pool's folder")
-	flags.IntVar(&f.options.Port, "port", 7400, "the first port; each node takes two (0 picks free ones)")
+	flags.IntVar(&f.options.Port, "port", 7400, "the first port; each node takes two (0 picks free ones, for a local pool)")
 	flags.IntVar(&f.options.Nodes, "nodes", 3, "nodes for each provider")
 	flags.StringVar(&f.regionsFile, "regions", "", "a GeoJSON FeatureCollection with one named polygon for each provider (default: Larkmoor's five)")
 	flags.DurationVar(&f.options.RoundTrip, "round-trip", pool.DefaultRoundTrip, "the expected round trip between providers, which timeouts follow")

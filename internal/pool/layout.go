@@ -141,6 +141,8 @@ func (o *Options) places() ([]Place, error) {
 		if port, err = FreeRange(port, 2*len(places)); err != nil {
 			return nil, err
 		}
+	} else if port == 0 {
+		return nil, errors.New("free ports can be picked only for a local pool: give the first port")
 	}
 	if len(hosts) > len(places) {
 		return nil, fmt.Errorf("there are %d hosts and only %d nodes", len(hosts), len(places))
