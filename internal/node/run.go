@@ -23,6 +23,7 @@ import (
 	"github.com/airpact/airpact/internal/feed"
 	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/rawtcp"
 	"github.com/airpact/airpact/internal/receipt"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/replica/mesh"
@@ -99,6 +100,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		defer stop()
 	}
 	tuneGC()
+	go rawtcp.ReserveFiles()
 	now := time.Now
 	if options.ClockOffsetFile != "" {
 		now = skewedClock(ctx, options.ClockOffsetFile)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/check"
+	"github.com/airpact/airpact/internal/rawtcp"
 	"github.com/airpact/airpact/internal/sim/meter"
 	"github.com/airpact/airpact/internal/sim/traffic"
 )
@@ -108,6 +109,7 @@ func newLoad(ctx context.Context, config Config, t terms, providers []client.Poo
 	if err != nil {
 		return nil, err
 	}
+	rawtcp.ReserveFiles()
 	l := &Load{config: config, terms: t, metro: metro}
 	l.notes.firstErrors, l.notes.waits = map[string]string{}, map[string][]meter.Wait{}
 	nodes := 0
