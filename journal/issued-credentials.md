@@ -43,7 +43,7 @@ The node also remembers what its book says of each token. An issued credential t
 ## Costs
 
 - It needs edition 2. Before that, every request takes the barrier.
-- A revocation takes two rounds of the pool and two of the book. Without the pool it answers 504 where it answered 200, although the book has it. Listing credentials finishes such a revocation first, so that the list never omits one that a node still takes.
+- A revocation takes two rounds of the pool and two of the book. Without the pool it answers 504 where it answered 200, although the book has it. The book's leader finishes such a revocation within about a second of the pool's return, and a listing finishes it first, so that the list never omits one that a node still takes.
 - A revocation supersedes that provider's presuming writes that are under way, and each pays one more round.
 - Rivals see when a provider revokes, and which of its commands came with an issued credential rather than a configured one. They cannot tell issued ones apart.
 - A node that is fed a false history by a rival could miss a `Revoked`. It would take the credential only while its own book lagged too.

@@ -36,7 +36,7 @@ func (p *Provider) Revoke(ctx context.Context, c Caller, id string) error {
 	if errors.Is(err, book.ErrCondition) {
 		return notFound("credential")
 	}
-	if err == nil && p.finishRevocation(ctx) != nil {
+	if err == nil && p.logRevocation(ctx, nonce) != nil {
 		return failure(http.StatusGatewayTimeout, "outcome_unknown",
 			"the credential is revoked in the book, and a node that lags may not know yet; repeat the request to be sure")
 	}
@@ -55,13 +55,19 @@ func (p *Provider) lastRevocation() (record []byte, stamp uint64, err error) {
 }
 
 // finishRevocation returns once the index has heard of every revocation in the local book.
-// It stamps the latest, unless another follows meanwhile.
 func (p *Provider) finishRevocation(ctx context.Context) error {
 	nonce, stamp, err := p.lastRevocation()
 	if err != nil || len(nonce) == 0 || stamp != 0 {
 		return err
 	}
-	if stamp, err = p.nextStamp(ctx); err != nil {
+	return p.logRevocation(ctx, nonce)
+}
+
+// logRevocation tells the index of a revocation that the book has, and of all before it.
+// It then stamps that one, unless another has followed.
+func (p *Provider) logRevocation(ctx context.Context, nonce []byte) error {
+	stamp, err := p.nextStamp(ctx)
+	if err != nil {
 		return err
 	}
 	if p.index.Charter().Edition >= charter.SecondEdition {
