@@ -51,4 +51,13 @@ The node also remembers what its book says of each token. An issued credential t
 
 ## Under faults
 
-Two fault runs of 60 s sent all operator traffic with issued credentials, while each provider revoked another every 300 ms or so and at once tried it at each node. No answer was wrong. Of 2,985 such tries, 2,883 got 401, and the rest 503 or no answer. That harness was not kept.
+Every [fault run](../docs/chaos.md#load) issues and revokes credentials. Eight runs of 30 to 90 s (seeds 9101 and 9104 to 9110) refused 56,528 uses of revoked ones, and took none. Each of these broken builds failed its first run:
+
+| The build | Run | Wrong answers |
+|---|---|---|
+| Logs no `Revoked` | 60 s | 4 uses were taken, and one made a flight |
+| The index ignores `Since` | 60 s | 1 cancellation was taken |
+| A read does not look for `Revoked` after the barrier | 60 s | 5 reads were taken |
+| Refuses a token that the local book lacks | 30 s | 121 uses of new credentials got 401 |
+
+The first three show only at a node whose book lags while it reaches the pool, so a short run may miss them.

@@ -75,4 +75,4 @@ Of the book's other writes, one could land late: the note that lets a repeated `
 
 ## Do the tests notice?
 
-Fault runs now deliver some abandoned requests late, and send a quarter of the street's with no basis. With the guards off, a run of 5 s (seed 302) broke the rule *fenced* 51 times.
+Fault runs now deliver some abandoned requests late, and send a quarter of the street's with no basis. With the guards off, a run of 5 s (seed 302) broke the rule *fenced* 51 times. They overtake writes to subscriptions too: with stamps ignored, 31 of 75 landed in a run of 15 s (seed 9103).

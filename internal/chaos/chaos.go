@@ -64,6 +64,8 @@ type Result struct {
 	Check  *check.Report
 	// ObstacleAnswers counts the answers about restrictions, hazards, closures and standard intents that were judged.
 	ObstacleAnswers int
+	// RevokedUses counts the 401s after a revocation was answered, and LateWrites the overtaken writes to subscriptions that did not land.
+	RevokedUses, LateWrites int
 	// Failures are what went wrong outside the history: a missed obstacle, a crash, a slow answer, no progress.
 	Failures []string
 	// Kept is the folder with the nodes' disks and logs, if it was kept.
@@ -74,7 +76,11 @@ type Result struct {
 func (r *Result) OK() bool { return len(r.Failures) == 0 && r.Check.OK() }
 
 func (r *Result) String() string {
-	lines := append([]string{r.Check.String(), fmt.Sprintf("judged %d answers about restrictions, hazards, closures and standard intents", r.ObstacleAnswers)}, r.Failures...)
+	lines := append([]string{
+		r.Check.String(),
+		fmt.Sprintf("judged %d answers about restrictions, hazards, closures and standard intents", r.ObstacleAnswers),
+		fmt.Sprintf("%d uses of revoked credentials were refused, and %d late writes to subscriptions did not land", r.RevokedUses, r.LateWrites),
+	}, r.Failures...)
 	lines = append(lines, "longest stall with a majority: "+r.Stall.String())
 	if r.Recovery.Length > 0 {
 		lines = append(lines, "longest wait once a majority was back: "+r.Recovery.String())
@@ -151,7 +157,7 @@ func (c *Config) load() sim.Config {
 }
 
 func (r *run) perform(ctx context.Context, kinds []kind) (err error) {
-	described := r.Outside
+	described := slices.Clone(r.Outside)
 	if described == nil {
 		if r.cluster, err = startCluster(ctx, &r.Config, r.journal); err != nil {
 			return err
@@ -159,12 +165,13 @@ func (r *run) perform(ctx context.Context, kinds []kind) (err error) {
 		defer r.cluster.stop()
 		described = r.cluster.pool.Describe().Providers
 	}
-	for _, p := range described {
-		connected, err := connect(p, r.recorder, r.journal)
+	for i, p := range described {
+		connected, err := connect(ctx, p, r.recorder, r.journal)
 		if err != nil {
 			return err
 		}
-		defer connected.close()
+		defer connected.close(ctx)
+		described[i] = connected.PoolProvider
 		if r.cluster != nil {
 			if connected.signer, err = pool.Signer(r.Pool.Dir, p.ID); err != nil {
 				return err
@@ -220,6 +227,8 @@ func (r *run) underLoad(ctx context.Context, described []client.PoolProvider, s 
 	if r.cluster == nil {
 		pause(ctx, r.Duration)
 	} else {
+		traffic.Go(func() { s.churn(ctx, stop, r.journal) })
+		traffic.Go(func() { s.overtake(ctx, stop, r.journal) })
 		if len(r.providers) > 1 {
 			traffic.Go(func() { s.obstruct(ctx, stop, r.journal) })
 		}

@@ -42,7 +42,7 @@ type journal struct {
 	cleared    []time.Time
 	slow       []client.Attempt // longer than refusalLimit; Node is a name
 
-	obstacleAnswers int
+	obstacleAnswers, revokedUses, lateWrites int
 }
 
 // Stall is a time in which no flight was cleared anywhere.
@@ -170,7 +170,10 @@ func (j *journal) judgeWaits() {
 // result may be called once the load has ended.
 func (j *journal) result(seed uint64) *Result {
 	j.judgeWaits()
-	r := &Result{Seed: seed, Faults: len(j.faults), Failures: j.failures, Hiccup: j.hiccup, ObstacleAnswers: j.obstacleAnswers}
+	r := &Result{
+		Seed: seed, Faults: len(j.faults), Failures: j.failures, Hiccup: j.hiccup,
+		ObstacleAnswers: j.obstacleAnswers, RevokedUses: j.revokedUses, LateWrites: j.lateWrites,
+	}
 	for kind, count := range j.counts {
 		if count > failuresPerKind {
 			r.Failures = append(r.Failures, fmt.Sprintf("%s: %d times in all", kind, count))

@@ -44,7 +44,8 @@ type street struct {
 // place holds one hot flight after another, or one raw reservation after another.
 type place struct {
 	*provider
-	raw bool
+	raw    bool
+	caller *client.Client
 
 	mu  sync.Mutex
 	hot *hot
@@ -69,8 +70,8 @@ func newStreet(providers []*provider, seed uint64) *street {
 	s := &street{providers: providers, seed: seed, name: rand.Text()[:6], centre: client.LngLat{(a[0] + b[0]) / 2, (a[1] + b[1]) / 2}}
 	s.lonely = time.Now().Add(48*time.Hour + mathrand.N(20*24*time.Hour))
 	for _, p := range providers {
-		for i := range 4 {
-			s.places = append(s.places, &place{provider: p, raw: i == 0})
+		for i, caller := range []*client.Client{p.own, p.emergency, p.street, p.street} {
+			s.places = append(s.places, &place{provider: p, raw: i == 0, caller: caller})
 		}
 	}
 	return s
@@ -133,11 +134,7 @@ func (s *street) contend(ctx context.Context, stop <-chan struct{}) {
 }
 
 func (s *street) act(ctx context.Context, p *place, random *mathrand.Rand) {
-	c := p.emergency
-	if p.raw {
-		c = p.own
-	}
-	somewhere := func() *client.Client { return c.At(random.IntN(len(p.Nodes))) }
+	somewhere := func() *client.Client { return p.caller.At(random.IntN(len(p.Nodes))) }
 	switch west := float64(random.IntN(streetCells)); random.IntN(10) {
 	case 0, 1:
 		area := s.area(west, west+3)

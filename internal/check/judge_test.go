@@ -336,6 +336,9 @@ var faults = []struct {
 		s.send(stream, "put", a)
 		s.send(stream, "removed", a)
 	}},
+	{"a live credential is refused", Admitted, func(s *script) {
+		s.put(a, "", pick(s, http.StatusServiceUnavailable, http.StatusUnauthorized))
+	}},
 	{"a node fails inside", WellFormed, func(s *script) {
 		s.put(a, "", pick(s, timedOut, http.StatusInternalServerError))
 	}},

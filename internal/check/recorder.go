@@ -50,7 +50,10 @@ func (r *Recorder) Record(x Exchange) {
 	switch x.Status {
 	case 0, http.StatusGatewayTimeout, http.StatusOK, http.StatusCreated, http.StatusNotFound, http.StatusConflict,
 		http.StatusGone, http.StatusPreconditionFailed, http.StatusPreconditionRequired:
-	case NeverSent, http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden,
+	case http.StatusUnauthorized:
+		r.notice(Admitted, "%s %s at %s got 401", x.Method, x.Path, x.Node)
+		return
+	case NeverSent, http.StatusBadRequest, http.StatusForbidden,
 		http.StatusRequestEntityTooLarge, http.StatusTooEarly, http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		return // These change nothing, so any effect of theirs is a phantom.
 	default:

@@ -39,6 +39,7 @@ const (
 	EventTrue    Rule = "event true"            // an event is of a real change in the subscribed area
 	Custody      Rule = "custody"               // custody follows the legs, forwards only
 	Flags        Rule = "flags"                 // flags and outranks list exactly the overlaps across priorities
+	Admitted     Rule = "admitted"              // a live credential is not refused
 	WellFormed   Rule = "well formed"           // an answer has a documented status and shape
 )
 
