@@ -69,7 +69,7 @@ A write takes the index's barrier and stamps its id with the position after that
 
 The price is one round trip of the pool for each write. A second write to the same id may also wait for the index to move, since until then a new request and a late one bear the same basis. An idle pool's clock readings move it every 250 ms.
 
-A revocation must take effect without the pool, so it writes only a nonce, and is stamped afterwards. An issue is conditional on that record and leaves no stamp, so issues do not hold each other up.
+A revocation must take effect without the pool, so it writes only a nonce, in a record of its operator's, which the next issue stamps. An issue is conditional on that record and otherwise leaves it alone, so issues do not hold each other up. One record for the whole provider was tried first, and starved them: while one client revoked back to back for 8 s, no credential was issued. With a record for each operator, 871 were, against 866 with no revocations.
 
 Of the book's other writes, one could land late: the note that lets a repeated `DELETE` of a raw reservation answer as the first did. A late one replaced a later version's, and it is now conditional too. Drafts have keys of their own, archiving and expiry were already conditional, a roster has a version, and a restore overwrites nothing.
 

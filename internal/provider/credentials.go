@@ -135,7 +135,7 @@ func (p *Provider) Issue(ctx context.Context, c Caller, want Credential) (*Crede
 	}
 	want.ID, want.Issued = rand.Text(), time.UnixMicro(p.now()).UTC()
 	value, _ := json.Marshal(want) // It holds only strings, numbers and a valid time.
-	if err := p.putUnlessRevokedSince(ctx, book.Put{Key: credentialPrefix + want.ID, Value: value}); err != nil {
+	if err := p.putUnlessRevokedSince(ctx, want.Operator, book.Put{Key: credentialPrefix + want.ID, Value: value}); err != nil {
 		return nil, err
 	}
 	want.Token = p.tokenOf(want.ID)

@@ -188,3 +188,28 @@ func TestARevokedCredentialIsNotShownWhatBlocksAHugePlan(t *testing.T) {
 		w.fails(401, stale.Settle(ctx, err))
 	})
 }
+
+func TestRevocationsDoNotHoldUpAnotherOperatorsCredential(t *testing.T) {
+	inPool(t, options{Nodes: 2}, func(w world) {
+		a, b := w.Node("alpha-1"), w.Node("alpha-2")
+		b.BookLog.Intercept(func([]byte) providertest.Fate {
+			old, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "old"})
+			require.NoError(w, err)
+			require.NoError(w, a.Revoke(w.ctx(), admin, old.ID))
+			return providertest.Deliver
+		})
+		require.NoError(w, errorOf(b.Issue(w.ctx(), admin, provider.Credential{Operator: "new"})))
+	})
+}
+
+func TestARevocationAtANodeThatLagsFencesALateIssue(t *testing.T) {
+	inPool(t, options{Nodes: 2}, func(w world) {
+		a, stale := w.Node("alpha-1"), w.Node("alpha-2")
+		late := provider.WithOrigin(w.ctx(), &provider.Origin{Basis: a.Index.Seq(), Stated: true})
+		stale.BookLog.Lag(true)
+		issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+		require.NoError(w, err)
+		require.NoError(w, stale.Revoke(w.ctx(), admin, issued.ID))
+		w.fails(425, errorOf(a.Issue(late, admin, provider.Credential{Operator: "acme"})))
+	})
+}

@@ -13,10 +13,12 @@ import (
 	"github.com/airpact/airpact/internal/replica"
 )
 
-// The record of the latest revocation is a nonce, and also a stamp once the index has
-// heard of it. That needs the pool, and the revocation itself must not wait for that.
+// A revocation must not wait for the pool, so it leaves only a nonce, in two records.
 const (
-	revocationKey        = "v1r"
+	// unloggedKey has the latest revocation's, until the index has heard of it.
+	unloggedKey = "v1r"
+	// revokedPrefix and an operator's name have that of its latest. The next issue adds a stamp.
+	revokedPrefix        = "v1o"
 	revocationNonceBytes = 16
 )
 
@@ -28,11 +30,20 @@ func (p *Provider) Revoke(ctx context.Context, c Caller, id string) error {
 	if err := CheckName("id", id); err != nil {
 		return err
 	}
+	holder, err := p.holder(id)
+	if err != nil {
+		if err := p.freshBook(ctx); err != nil {
+			return err
+		}
+		holder, err = p.holder(id)
+	}
 	key, nonce := credentialPrefix+id, make([]byte, revocationNonceBytes)
 	_, _ = rand.Read(nonce) // It never fails.
-	err := p.writeBook(ctx, book.Txn{
-		Conditions: []book.Condition{book.Present(key)}, Puts: []book.Put{{Key: key}, {Key: revocationKey, Value: nonce}}, Urgent: true,
-	})
+	puts := []book.Put{{Key: key}, {Key: unloggedKey, Value: nonce}}
+	if err == nil { // Otherwise it is unknown, or this is a repeat.
+		puts = append(puts, book.Put{Key: revokedPrefix + holder.Operator, Value: nonce})
+	}
+	err = p.writeBook(ctx, book.Txn{Conditions: []book.Condition{book.Present(key)}, Puts: puts, Urgent: true})
 	if errors.Is(err, book.ErrCondition) {
 		return notFound("credential")
 	}
@@ -43,31 +54,21 @@ func (p *Provider) Revoke(ctx context.Context, c Caller, id string) error {
 	return err
 }
 
-// lastRevocation reads the local book. A record with no stamp yet gives 0, as does none.
-func (p *Provider) lastRevocation() (record []byte, stamp uint64, err error) {
-	if record, _, err = p.book.Get(revocationKey); err != nil {
-		return nil, 0, unavailable(theBook, err)
-	}
-	if len(record) == revocationNonceBytes+8 {
-		stamp = binary.BigEndian.Uint64(record[revocationNonceBytes:])
-	}
-	return record, stamp, nil
-}
-
 // finishRevocation returns once the index has heard of every revocation in the local book.
 func (p *Provider) finishRevocation(ctx context.Context) error {
-	nonce, stamp, err := p.lastRevocation()
-	if err != nil || len(nonce) == 0 || stamp != 0 {
-		return err
+	nonce, found, err := p.book.Get(unloggedKey)
+	if err != nil {
+		return unavailable(theBook, err)
+	}
+	if !found {
+		return nil
 	}
 	return p.logRevocation(ctx, nonce)
 }
 
-// logRevocation tells the index of a revocation that the book has, and of all before it.
-// It then stamps that one, unless another has followed.
+// logRevocation tells the index of a revocation that the book has, and so of all before it.
 func (p *Provider) logRevocation(ctx context.Context, nonce []byte) error {
-	stamp, err := p.nextStamp(ctx)
-	if err != nil {
+	if err := p.Fresh(ctx); err != nil {
 		return err
 	}
 	if p.index.Charter().Edition >= charter.SecondEdition {
@@ -76,25 +77,45 @@ func (p *Provider) logRevocation(ctx context.Context, nonce []byte) error {
 			return unavailable(thePool, err)
 		}
 	}
-	err = p.writeBook(ctx, book.Txn{
-		Conditions: []book.Condition{book.Equals(revocationKey, nonce)},
-		Puts:       []book.Put{{Key: revocationKey, Value: binary.BigEndian.AppendUint64(nonce, stamp)}}, Urgent: true,
-	})
-	if err != nil && !errors.Is(err, book.ErrCondition) {
+	return p.unlessFollowed(ctx, unloggedKey, nonce, book.Txn{Deletes: []string{unloggedKey}})
+}
+
+// unlessFollowed applies txn, unless another revocation has replaced the nonce at key.
+func (p *Provider) unlessFollowed(ctx context.Context, key string, nonce []byte, txn book.Txn) error {
+	txn.Conditions, txn.Urgent = []book.Condition{book.Equals(key, nonce)}, true
+	if err := p.writeBook(ctx, txn); err != nil && !errors.Is(err, book.ErrCondition) {
 		return unavailable(theBook, err)
 	}
 	return nil
 }
 
-// putUnlessRevokedSince saves a credential, unless any has been revoked since its request was sent.
-func (p *Provider) putUnlessRevokedSince(ctx context.Context, credential book.Put) error {
-	return p.retryBook(ctx, func() (book.Txn, error) {
-		seen, stamp, err := p.lastRevocation()
-		for err == nil && len(seen) > 0 && stamp == 0 {
-			if err = p.finishRevocation(ctx); err == nil {
-				seen, stamp, err = p.lastRevocation()
-			}
+// stampedRevocation returns the local record of an operator's latest revocation, once that has its stamp.
+func (p *Provider) stampedRevocation(ctx context.Context, key string) (record []byte, stamp uint64, err error) {
+	for {
+		record, _, err = p.book.Get(key)
+		switch {
+		case err != nil:
+			return nil, 0, unavailable(theBook, err)
+		case len(record) == 0:
+			return nil, 0, nil
+		case len(record) == revocationNonceBytes+8:
+			return record, binary.BigEndian.Uint64(record[revocationNonceBytes:]), nil
 		}
+		if stamp, err = p.nextStamp(ctx); err != nil {
+			return nil, 0, err
+		}
+		stamped := book.Put{Key: key, Value: binary.BigEndian.AppendUint64(record, stamp)}
+		if err := p.unlessFollowed(ctx, key, record, book.Txn{Puts: []book.Put{stamped}}); err != nil {
+			return nil, 0, err
+		}
+	}
+}
+
+// putUnlessRevokedSince saves a credential, unless one of its operator's has been revoked since its request was sent.
+func (p *Provider) putUnlessRevokedSince(ctx context.Context, operator string, credential book.Put) error {
+	key := revokedPrefix + operator
+	return p.retryBook(ctx, func() (book.Txn, error) {
+		seen, stamp, err := p.stampedRevocation(ctx, key)
 		if err != nil {
 			return book.Txn{}, err
 		}
@@ -108,6 +129,6 @@ func (p *Provider) putUnlessRevokedSince(ctx context.Context, credential book.Pu
 		} else if stamp > p.index.Floor() {
 			undoes = index.UndoesRefusal
 		}
-		return book.Txn{Conditions: []book.Condition{book.Unchanged(revocationKey, seen)}, Puts: []book.Put{credential}}, p.admit(ctx, stamp, undoes)
+		return book.Txn{Conditions: []book.Condition{book.Unchanged(key, seen)}, Puts: []book.Put{credential}}, p.admit(ctx, stamp, undoes)
 	})
 }
