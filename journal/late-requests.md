@@ -51,7 +51,7 @@ What remains is a plain request that is held before the node's machine, and whos
 
 A standard change or deletion names a version that never comes back, so it can land late only after its retry was refused. A create names none. `f3548/late_linux_test.go` has five orders: a create, a change and a subscription's deletion after the retry was refused, and a create of a reference or a subscription after the retry was accepted and deleted.
 
-The standard has no header for a basis, so its writes get the other two guards. The refusal that is remembered includes the key, so the usual second try with more OVNs does not wait. A relayed write would be dated anew by the second node, so the first states a basis for it and answers any 425 itself. The second node holds it all the same, unless its basis is below the verdict: holding it then would use up the second in which a relay that lags can take a newer one.
+The standard has no header for a basis, so its writes get the other two guards. The refusal that is remembered includes the key, so the usual second try with more OVNs does not wait. A relayed write would be dated anew by the second node, so the first states a basis for it and answers any 425 itself. The second node holds it all the same, unless its basis is below the verdict: holding it then would use up the second in which a relay that lags can take a newer one. It takes a barrier before such a hold, since it may lag too.
 
 ## Writes that only the book holds
 

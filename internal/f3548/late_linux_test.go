@@ -156,15 +156,22 @@ func TestAClientMayMeanWhatLooksLate(t *testing.T) {
 }
 
 func TestARelayThatLagsHasItsWriteHeldOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t)
-		c := r.client("alpha", "uss", allScopes)
-		first := c.create(c.intent(spot{}))
-		c.call(http.StatusOK, http.MethodDelete, first.next, nil)
-		// The write is relayed with a basis from after the deletion, but before a refusal.
-		r.nodes["bravo"].dialing = sync.OnceFunc(func() { c.call(http.StatusBadRequest, http.MethodPut, first.next, c.intent(spot{})) })
-		sent := time.Now()
-		c.at("bravo").write(http.StatusCreated, first.path, c.intent(spot{}))
-		require.Equal(t, time.Second, time.Since(sent))
-	})
+	for _, bothLag := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t)
+			c := r.client("alpha", "uss", allScopes)
+			first := c.create(c.intent(spot{}))
+			c.call(http.StatusOK, http.MethodDelete, first.next, nil)
+			// The write is relayed with a basis from after the deletion, but before a refusal.
+			refuse := sync.OnceFunc(func() { c.call(http.StatusBadRequest, http.MethodPut, first.next, c.intent(spot{})) })
+			if bothLag {
+				r.nodes["alpha"].unapplied = refuse
+			} else {
+				r.nodes["bravo"].dialing = refuse
+			}
+			sent := time.Now()
+			c.at("bravo").write(http.StatusCreated, first.path, c.intent(spot{}))
+			require.Equal(t, time.Second, time.Since(sent))
+		})
+	}
 }

@@ -75,6 +75,12 @@ func (s *Server) propose(ctx context.Context, o *provider.Origin, command *wire.
 		return nil, err
 	}
 	command.Basis = basis
+	// A relayed write that a verdict not yet applied here would fence comes back, and would be held again.
+	if o.Stated && s.Registry.Undoes(command) != index.UndoesNothing {
+		if err := s.Log.Barrier(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if err := o.Hold(ctx, s.Registry.Undoes(command)); err != nil {
 		return nil, err
 	}

@@ -94,6 +94,8 @@ type testNode struct {
 	cut      bool
 	// dialing, if set, runs before each dial.
 	dialing func()
+	// unapplied, if set, runs once before the next barrier or command, as if the node had lagged behind its writes.
+	unapplied func()
 	// ahead is how fast its clock is.
 	ahead atomic.Int64
 }
@@ -174,6 +176,7 @@ type applied struct{ result any }
 func (a applied) Wait(context.Context) (any, error) { return a.result, nil }
 
 func (n *testNode) Submit(command []byte, _ replica.Class) (replica.Pending, error) {
+	n.catchUp()
 	return applied{n.rig.apply(n.provider, command)}, nil
 }
 
@@ -186,10 +189,18 @@ func (n *testNode) Available() error {
 	return nil
 }
 
-func (n *testNode) Barrier(context.Context) error { return n.Available() }
-func (n *testNode) Status() replica.Status        { return replica.Status{Ready: true} }
-func (n *testNode) Post(string, []byte)           {}
-func (n *testNode) Push(string)                   {}
+func (n *testNode) Barrier(context.Context) error { n.catchUp(); return n.Available() }
+
+func (n *testNode) catchUp() {
+	if writes := n.unapplied; writes != nil {
+		n.unapplied = nil
+		writes()
+	}
+}
+
+func (n *testNode) Status() replica.Status { return replica.Status{Ready: true} }
+func (n *testNode) Post(string, []byte)    {}
+func (n *testNode) Push(string)            {}
 
 func (n *testNode) Listen(_ func(string, string, []byte), _ func(string), onStream func(string, net.Conn)) {
 	n.onStream = onStream
