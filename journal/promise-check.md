@@ -191,3 +191,39 @@ de75ba9 is right: a full buffer holds the last 16 KiB read, and nothing else is 
 | 3bc19f1, which keeps every read after such a body | Passed 10,000 sequences, and 500 under the race detector |
 
 A connection that the server ends with bytes unread is reset, so the last of a long answer can be lost. The client then gets an error, and the test allows that. Its first draft closed its side of TLS before the last answer, and so failed twice in that way.
+
+## A sixth check, at 3f12996
+
+Fourteen new seeds of 150 s, each run once, on 32 cores. They made 954 faults, and the checker judged 1,573,625 writes, 625,254 reads, 8,810,929 queries and 2,699,000 events. None gave a wrong answer, 171,707 uses of revoked credentials were refused, and no late write to a subscription landed. Two failed on time.
+
+| Scenario | Seeds and scales | Longest stall with a majority, s |
+|---|---|---|
+| `peak` | 66101 at 0.05, 66111 at 0.5, 66109 at 1; 66106 at 0.5 **failed** | 1.58 |
+| `hub` | 66102 at 0.05, 66112 at 0.1 | 0.46 |
+| `contested` | 66103 at 0.03, 66113 at 0.2; 66107 at 0.2 **failed** | 1.01 |
+| `corridor` | 66104 at 0.05, 66114 at 0.2 | 0.33 |
+| `fanout`, `fanout-connections` | 66105 at 0.04, 66110 at 0.02 | 4.72, with seven nodes sending 600 ms late and two paused, just after two wipes |
+| `handoff` | 66108 at 0.05 | 2.90, with two providers sending 650 ms late |
+
+66106 had 29 answers that took over 5 s and six slow refusals, and 66107 had one answer after 5.13 s. They ran together, beside a third run and the simulation, at a load average of 70 or more. The clients' process was held up for as long as 1.1 s, connections took up to 3.6 s, and 66106 changed leaders three times with no fault in force. That points to the machine. So does the passing of the same loads two at a time, but under other seeds, so it is not proved.
+
+Schedules 6,610,000 to 6,612,999 passed, as did the rolling upgrade from v0.2.0 and 60 s under the race detector (66203). Two broken builds failed their first runs. One admits a write from below its stamp: 91 late writes landed in 30 s. In the other, a search skips a cell that is being changed: nodes diverged within 60 s at scale 0.3.
+
+Reading found no wrong answer in the cells' locks, the parallel matching, the mesh's buffers, presumed credentials, stamps, retirements or the fetching of charter changes. Fault runs change no charter, so the last two rest on tests and the simulation.
+
+| Change to a test | As strict as before? |
+|---|---|
+| The simulated mesh believes no trail about its own provider (9ae0496) | Yes. It copies the node's rule and only drops more messages, and the administrator helps in no new case. The model still lets a node take a trail from a new node of its own provider, which a real one cannot dial |
+| Issued credentials in fault runs (5e3ca5a) | Yes: no rule or limit is looser, and there are more rules. But while a book has no majority, issued credentials get 503, so only half of the street still tests that node's index |
+
+### A slow bare majority
+
+Seed 9101 once stalled for 6.1 s, with two providers lost and 761 ms of delay. The manual limits each answer and the recovery once healed, and not a stall, so that breaks no rule. The simulation shows the same. Of five seats, the leader and one more were killed as some of the rest began to send late, with a charter's round trip of 1 ms. These are the seconds until a write was answered, over four seeds:
+
+| Delay | One seat slow | Two | All three |
+|---|---|---|---|
+| 450 ms | 2.1–2.9 | 2.7–2.9 | 15–18 |
+| 761 ms | 4.4–12.7 | 5.2–9.9 | 26–32 |
+| 800 ms | 4.4–10.6 | 8.6–10.3 | None in 40 s |
+
+The likely cause of the last is that a round trip of over 1.5 s is not measured. Why three seats at 450 ms need so long was not found.
