@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
-	"github.com/klauspost/compress/zstd"
 
 	"github.com/airpact/airpact/internal/provider"
 )
@@ -37,9 +36,6 @@ var (
 	noSniff     = []string{"nosniff"}
 	noStore     = []string{"no-store"}
 )
-
-var zMin, _ = strconv.Atoi(os.Getenv("AK_Z"))
-var zEnc, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<17))
 
 func takeBuffer() *[]byte { return buffers.Get().(*[]byte) }
 
@@ -216,13 +212,6 @@ func (c *Call) finish() {
 		return
 	}
 	c.out = append(c.out, '\n')
-	if zMin > 0 && !c.started && len(c.out) > zMin && len(c.Request.Header["Accept-Encoding"]) > 0 {
-		b := takeBuffer()
-		z := zEnc.EncodeAll(c.out, (*b)[:0])
-		returnBuffer(c.buffer, c.out)
-		c.buffer, c.out = b, z
-		c.Writer.Header()["Content-Encoding"] = []string{"zstd"}
-	}
 	if !c.started {
 		c.Writer.Header()["Content-Length"] = []string{strconv.Itoa(len(c.out))}
 	}

@@ -111,9 +111,9 @@ func newTransport(provider client.PoolProvider, operator string, recorder *check
 		_, address, _ := strings.Cut(strings.TrimRight(node.URL, "/"), "://")
 		t.hosts[address] = &host{caller: check.Caller{Provider: provider.ID, Operator: operator, Node: node.Name}}
 	}
-	t.recorded = unz{t.connections}
+	t.recorded = t.connections
 	if recorder != nil {
-		t.recorded = recorder.Transport(t.recorded, func(r *http.Request) check.Caller { return t.hosts[r.URL.Host].caller })
+		t.recorded = recorder.Transport(t.connections, func(r *http.Request) check.Caller { return t.hosts[r.URL.Host].caller })
 	}
 	return t
 }
