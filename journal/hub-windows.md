@@ -86,3 +86,9 @@ On a slower machine, with the earlier HTTP server, timetables alone gave 211, 24
 **What failed.** The first version searched each gap between bookings alone. Where a lane and not the pad is the limit, that left hundreds of gaps, and `BenchmarkBurst` went from 53 to 90 ms. Close gaps now share a search. That benchmark's lanes fan out from one point and share no spot, so it is still quadratic, and slower than it was: 80, 84 and 83 ms against 50, 50 and 52. Outlines are now [worked out for each test](spatial-index.md#smaller-plans), which is a quarter of its profile. Keeping the asking volume's outline through a sweep gave 83, 110 and 68, and was not kept.
 
 **Not built.** About 8 of a request's 13 searches find nothing, and the search at the granted delay repeats them. Trying that delay first would save an estimated 4 µs of 33.
+
+## A rush of connections
+
+On the slower of two machines, a rush raised everyone's p99 to about 200 ms, and the generator ran 50 ms late. Six hundred requests at once open hundreds of connections. A test program showed that Linux holds up a new socket for 14 to 36 ms each time that it doubles a process's table of files, and Go makes that call without giving up its processor. Nodes and the generator now grow the table when they start (a9f8bb9).
+
+That was not the whole cause. The only later run on that machine while its host was quiet still gave 114 ms, with the generator 27 ms late. The next guess, untested, is that 15 nodes and the generator simply fill the machine for the length of the rush. On the faster machine the p99 is 4 ms.

@@ -205,7 +205,9 @@ Fourteen new seeds of 150 s, each run once, on 32 cores. They made 954 faults, a
 | `fanout`, `fanout-connections` | 66105 at 0.04, 66110 at 0.02 | 4.72, with seven nodes sending 600 ms late and two paused, just after two wipes |
 | `handoff` | 66108 at 0.05 | 2.90, with two providers sending 650 ms late |
 
-66106 had 29 answers that took over 5 s and six slow refusals, and 66107 had one answer after 5.13 s. They ran together, beside a third run and the simulation, at a load average of 70 or more. The clients' process was held up for as long as 1.1 s, connections took up to 3.6 s, and 66106 changed leaders three times with no fault in force. That points to the machine. So does the passing of the same loads two at a time, but under other seeds, so it is not proved.
+66106 had 29 answers that took over 5 s and six slow refusals, and 66107 had one answer after 5.13 s. They ran together, beside a third run and the simulation, at a load average of 70 or more. The clients' process was held up for as long as 1.1 s, connections took up to 3.6 s, and 66106 changed leaders three times with no fault in force. That points to the machine. So does the passing of the same loads two at a time, but under other seeds, so it is not proved. To tell, the two seeds were then run once more, together and with nothing else. Both passed, with longest stalls of 1.6 and 1.1 s. The first runs stand as failures.
+
+A run on separate machines never recovered from its first power loss. Its script had copied the nodes' folders without a sync, so their `node.json` came back empty. With the sync, the same seed and faults gave the figures in the manual.
 
 Schedules 6,610,000 to 6,612,999 passed, as did the rolling upgrade from v0.2.0 and 60 s under the race detector (66203). Two broken builds failed their first runs. One admits a write from below its stamp: 91 late writes landed in 30 s. In the other, a search skips a cell that is being changed: nodes diverged within 60 s at scale 0.3.
 

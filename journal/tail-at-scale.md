@@ -28,7 +28,43 @@ All runs are on separate virtual machines with a 30 ms round trip, 20 s each wit
 
 **Snapshots together.** The random stretch of the gap between snapshots was lost once a snapshot outgrew the least gap, so all five seats wrote 350 MB in the same second (72a6ecb).
 
-**What is left** is seats' collections, and stalls of about a second in which a provider's nodes sit idle. Those match the tunnel's drops and TCP's timeouts, which the kernel counted in thousands. Compressing answers would empty the tunnel, but at an estimated half a core a node, and was not built. Nor was an index that the collector can skip: it marks about 3 million objects.
+**What is left** is seats' collections, and stalls of about a second in which a provider's nodes sit idle. Those match the tunnel's drops and TCP's timeouts, which the kernel counted in thousands. An index that the collector can skip was not built: it marks about 2.3 million objects.
+
+## Scale 10 again: a convoy behind one lock
+
+Each group of rows is one set of machines. Sets differ by more than most changes do, so compare only within one.
+
+| Build | Ordinary p99, ms | Worst class | Query | Resyncs |
+|---|---|---|---|---|
+| **First set.** Matching on several processors (c647f8a) | 130 | 161 | 123 | 13 |
+| The same, telling clients of a collection's marking | 121 | 134 | 106 | 16 |
+| The same, answers over 8 kB compressed with zstd (bc0a478) | 150 | 224 | 141 | 10 |
+| The same, with no garbage collection | 142 | 203 | 128 | 20 |
+| The same, profile-guided, and traced | 142 | 194 | 134 | 17 |
+| **Second set.** A lock for each cell (313f857), buffers used again (4f62cbe) | 91, 99 | 117, 114 | 84, 91 | 15, 13 |
+| The same, telling clients of the marking | 78 | 90 | 74 | 21 |
+| **Third set.** Told through the sweep too (5d40c18); streams keep up; issued credentials | 122, 117 | 135, 120 | 111, 101 | 4, 4 |
+| **Fourth set.** 3f12996 | 118, 121, 111, 219 | 150, 121, 124, 219 | 112, 107, 100, 279 | 4, 5, 2, 5 |
+| The same, configured credentials | 180 | 204 | 292 | 6 |
+| The build before all these (e8c4cd6), configured credentials | 136, 119, 149 | 150, 154, 175 | 123, 112, 139 | 4, 6, 13 |
+
+**Two wrong guesses.** Compression halved the bytes and left the tunnel as busy as before, so its cost is in packets; the nodes paid half a core each. And with the collector off the tail was no shorter, although fresh memory has its own cost. So the collector was not the whole cause.
+
+**The trace showed a convoy.** One read-write lock guarded the spatial index. In 440 ms with no collection, searches slept on it 7,600 times, about once each, and the ordered step spent 127 ms waiting for entries whose preparers were in that queue. Go hands the lock to sleeping readers, and the writer then waits for the scheduler to run them all. A collection slows the scheduler, and the convoy multiplied that. Requests that settle the sky first waited up to 150 ms.
+
+| Cure | Why, or why not |
+|---|---|
+| Two copies, one read while the other changes | Not built: 138 MB more at scale 10, and twice the work for each change |
+| Fewer, longer holds | Not built: every search would wait up to 6 ms |
+| **A lock for each cell, and a map that readers need not lock** | A search costs about the same in `BenchmarkIndex`, and a change up to 20% more. Changes no longer queue behind searches |
+
+**Telling clients of a collection.** The node starts each one itself, so it can raise `Airpact-Load` 50 ms ahead. That helped in both pairs of runs that isolate it. The version kept lasts through the sweep, which is simpler and was not compared with it. It needs siblings with room: the two worst runs of the fourth set were at one provider whose machines had none, and the older build had no such run.
+
+**The honest sum.** On the same machines the ordinary p99 was 111 to 121 in three runs against 119 to 149, and 180 and 219 in two more. One run of 90 met the target, and none of the final build did. The gain is within the noise of these machines.
+
+**Streams.** The dispatcher needed most of a core, and now shares long batches out. The resyncs stayed, and a trace showed the node blocked on its socket: the generator parsed events on one goroutine (c429da1). Most of the drop in resyncs is that, as the last row shows. Once behind, a reader matched its backlog on one processor and could never catch up (a723968).
+
+**Not kept.** Profile-guided optimisation saved no processor time (53.2 cores with a trace running, against 52.1). Huge pages made a random read 15 to 40% faster in a test program, but touching them first was three to seven times slower.
 
 ## 25 providers on nodes of two cores
 
