@@ -102,14 +102,10 @@ func (s *search) add(p probe, to receiver) {
 
 // openCells holds several cells at once. That cannot deadlock, since the one writer waits for only one.
 func (s *search) openCells(to receiver) {
-	var cells [batch]*cell
-	for k := range s.probes {
-		cells[k] = s.probes[k].cell
-	}
 	var held [batch]*cell
 	n := 0
-	for _, c := range cells[:len(s.probes)] {
-		if !slices.Contains(held[:n], c) {
+	for k := range s.probes {
+		if c := s.probes[k].cell; !slices.Contains(held[:n], c) {
 			c.mu.RLock()
 			held[n] = c
 			n++
