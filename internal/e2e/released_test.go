@@ -150,7 +150,9 @@ func TestArchiveARelease(t *testing.T) {
 	for range 10 {
 		was.Flights = append(was.Flights, fileWithDetails(t, home, 10+len(was.Flights)))
 	}
-	p.Stop()
+	for _, n := range p.Nodes {
+		n.Kill() // The next release must cope with a log that was never closed.
+	}
 	was.Stopped = time.Now().UTC()
 	require.NoError(t, node.WriteJSON(filepath.Join(p.Dir, answersFile), was))
 	zipPool(t, p.Dir, "testdata/pool-"+version+".zip")
