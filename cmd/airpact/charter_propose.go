@@ -30,7 +30,6 @@ var charterEdits = []struct {
 	{"authority", "name an authority and the provider through which it publishes (`ID=PROVIDER[:NAME]`)", editAuthority},
 	{"quota", "set held_km2_hours, stored_mib, hazards or writes_per_second, for the pool or one provider (`[ID:]QUOTA=N`)", editQuota},
 	{"round-trip", "set the expected round trip between providers (`DURATION`)", editRoundTrip},
-	{"edition", "adopt a later release's commands and rules, once every node runs that release (`N`)", editEdition},
 }
 
 func charterProposeCommand() *cobra.Command {
@@ -194,15 +193,6 @@ func editQuota(c *charter.Charter, value string) error {
 		return errors.New("the quotas are held_km2_hours, stored_mib, hazards and writes_per_second")
 	}
 	*field = int64(limit)
-	return nil
-}
-
-func editEdition(c *charter.Charter, text string) error {
-	edition, err := strconv.ParseUint(text, 10, 8)
-	if err != nil || uint8(edition) < c.Edition {
-		return fmt.Errorf("give a number from %d to %d", c.Edition, charter.LatestEdition)
-	}
-	c.Edition = uint8(edition)
 	return nil
 }
 

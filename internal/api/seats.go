@@ -34,7 +34,7 @@ func changeSeats[Change any](
 					return nil, err
 				}
 			}
-			next, err := apply(ctx, c, change, present.Stamp())
+			next, err := apply(ctx, c, change, present.Version)
 			if err == nil {
 				s.awaitHandover(ctx, retiring)
 			}

@@ -20,9 +20,8 @@ import (
 // Format is the version of the JSON form.
 const Format = 1
 
-// An edition is a set of commands and rules. A release that adds to them does so
-// under a new edition, which a pool adopts by amendment once all its nodes run
-// that release. Until then old and new nodes reach the same state from one log.
+// An edition is a set of commands and rules. Earlier releases named theirs in the
+// charter, where it now only tells the index how to replay their logs.
 const (
 	// StandardEdition adds the commands of the ASTM F3548 API.
 	StandardEdition = 1

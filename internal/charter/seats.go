@@ -55,11 +55,3 @@ func (c *Charter) CheckSeats(next *Charter, seats map[string]string) error {
 	}
 	return nil
 }
-
-// Stamp is what a change that was judged under c must name, for the index to apply it.
-func (c *Charter) Stamp() uint64 {
-	if c.Edition < SecondEdition {
-		return 0
-	}
-	return c.Version
-}

@@ -3,18 +3,12 @@ package e2e
 import (
 	"cmp"
 	"fmt"
-	"net/http"
 	"os"
 	"os/exec"
-	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/charter"
-	"github.com/airpact/airpact/internal/f3548/token"
 	"github.com/airpact/airpact/internal/pool"
 )
 
@@ -60,19 +54,4 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	roll(old, p.Nodes[:3]) // one provider goes back
 	load.awaitMore(t, 20)
 	load.judge(t)
-}
-
-// A node of v0.1.0 cannot apply a standard command, so one must not reach the
-// log while such a node may be running.
-func TestStandardWritesWaitForTheirEdition(t *testing.T) {
-	t.Parallel()
-	p := startPool(t, pool.Options{Nodes: 1, Regions: pool.Larkmoor()[:1], Edit: func(c *charter.Charter) { c.Edition = 0 }})
-	c := nodeClient(t, p.Nodes[0]).WithToken(strings.TrimSpace(airpact(t, "token", "--dir", p.Dir, "--scope", token.Arbitration)))
-	write := client.Request{Method: http.MethodPut, Path: "/dss/v1/uss_availability/uss1", Body: map[string]string{"old_version": "", "availability": "Down"}}
-	require.Equal(t, http.StatusForbidden, client.StatusOf(c.Do(patient(t), write, new(any))))
-
-	dir := filepath.Dir(p.Nodes[0].Dir)
-	refused(t, "knows editions up to", "charter", "propose", "--dir", dir, "--edition", "99")
-	amend(t, []string{dir}, "--edition", "1")
-	require.NoError(t, c.Do(patient(t), write, new(any)))
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/internal/api"
-	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/f3548/registry"
 	"github.com/airpact/airpact/internal/f3548/wire"
 	"github.com/airpact/airpact/internal/index"
@@ -22,18 +21,12 @@ const (
 	retryPause    = 50 * time.Millisecond
 )
 
-var errOldEdition = api.Fail(http.StatusForbidden, "",
-	"this pool takes no standard writes yet: once all its nodes are upgraded, amend its charter to edition %d", charter.StandardEdition)
-
 var errTooFast = api.Fail(http.StatusTooManyRequests, "",
 	"this provider is writing as fast as the charter lets it; nothing was proposed, so try again shortly")
 
 // decide completes a command as the caller's, and proposes it until it has a
 // final result. Any but Done is an error.
 func (s *Server) decide(ctx context.Context, c *call, id index.ID, command *wire.Command, class replica.Class) (*registry.Result, error) {
-	if s.Registry.Index().Charter().Edition < charter.StandardEdition {
-		return nil, errOldEdition
-	}
 	if x := s.Registry.Index(); command.GetPutReference() != nil {
 		defer x.EndWrite()
 		if !x.BeginWrite(s.Provider) && class != replica.Urgent {
@@ -86,9 +79,6 @@ func (s *Server) propose(ctx context.Context, o *provider.Origin, command *wire.
 	}
 	if provider.Expired(ctx) {
 		return nil, replica.ErrNoMajority
-	}
-	if refusal := s.Registry.Screen(command); refusal != nil {
-		return refusal, nil
 	}
 	pending, err := s.Log.Submit(registry.Encode(command), class)
 	if err != nil {

@@ -15,7 +15,9 @@ type codec struct {
 	reading bool
 	// hashing writes bulky parts as their digests.
 	hashing bool
-	err     error
+	// legacy is set for the layout of an earlier release: see editions.go.
+	legacy bool
+	err    error
 }
 
 func reader(data []byte) *codec { return &codec{buf: data, reading: true} }
@@ -71,15 +73,6 @@ func (k *codec) flag(v *bool) {
 	}
 	if enum(k, &n, 1); k.reading {
 		*v = n == 1
-	}
-}
-
-// format is the first byte of anything stored.
-func (k *codec) format(version byte) {
-	if !k.reading {
-		k.buf = append(k.buf, version)
-	} else if b := k.take(1); b != nil && b[0] != version {
-		k.fail(errEncoding)
 	}
 }
 

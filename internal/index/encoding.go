@@ -11,8 +11,8 @@ import (
 	"github.com/airpact/airpact/internal/geo"
 )
 
-// Format is the first byte of every encoded command and entry.
-const Format = 1
+// Format is the first byte of every encoded command, entry and snapshot.
+const Format = 2
 
 // commandTypes is indexed by a command's second byte. Only ever append to it.
 var commandTypes = []reflect.Type{
@@ -31,11 +31,12 @@ func Encode(c Command) []byte {
 
 // Decode reads what Encode wrote, and keeps no reference to data.
 func Decode(data []byte) (Command, error) {
-	if len(data) < 2 || data[0] != Format || int(data[1]) >= len(commandTypes) {
+	if len(data) < 2 || (data[0] != Format && data[0] != legacyFormat) || int(data[1]) >= len(commandTypes) {
 		return nil, errEncoding
 	}
 	c := newCommand(int(data[1]))
 	k := reader(data[2:])
+	k.legacy = data[0] == legacyFormat
 	c.fields(k)
 	if err := k.finish(); err != nil {
 		return nil, err
@@ -166,7 +167,7 @@ func (k *codec) plan(v **geo.Plan) {
 }
 
 func (e *Entry) fields(k *codec) {
-	k.format(Format)
+	k.format(&e.legacy)
 	k.array(e.ID[:])
 	enum(k, &e.Kind, claim)
 	enum(k, &e.Source, FromStandard)

@@ -166,6 +166,8 @@ type Entry struct {
 	Cursor uint64
 
 	weight weight
+	// legacy is set if an earlier release wrote this version: see editions.go.
+	legacy bool
 }
 
 // Change is one step of the index, as observers see it. Old is nil for a new

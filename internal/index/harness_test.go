@@ -186,7 +186,7 @@ func (p pool) amendment(edit func(*charter.Charter)) *Amend {
 	for _, id := range parties[:3] {
 		a.Sign(id, keyOf(id))
 	}
-	return &Amend{a, p.Charter().Stamp()}
+	return &Amend{a, p.Charter().Version}
 }
 
 func (p pool) snapshot() []byte {

@@ -63,6 +63,9 @@ type Prepared struct {
 	fenced  bool
 	key     ID
 	basis   uint64
+	// legacy is set if an earlier release wrote the command, and preparedInLegacy
+	// if the state was under such a release's rules when step was made.
+	legacy, preparedInLegacy bool
 	// presumed is set if command came inside a Presuming.
 	presumed *presumption
 }
@@ -74,12 +77,17 @@ func (x *Index) Prepare(party string, command []byte) any {
 	if err != nil {
 		return &Prepared{step: answer(because(Invalid, "%v", err))}
 	}
+	if command[0] == legacyFormat {
+		return x.PrepareLegacy(party, c)
+	}
 	return x.PrepareCommand(party, c)
 }
 
 // PrepareCommand is Prepare for a typed command, which must not change afterwards.
 func (x *Index) PrepareCommand(party string, c Command) *Prepared {
-	p := &Prepared{command: c, step: c.prepare(x.state.Load(), party)}
+	s := x.state.Load()
+	p := &Prepared{command: c, preparedInLegacy: s.legacy.Load()}
+	p.step = c.prepare(s, party)
 	if outer, ok := c.(*Presuming); ok {
 		p.command, p.presumed = outer.Command, &presumption{revokedKey(party), outer.Since}
 	}
@@ -101,6 +109,7 @@ func (x *Index) ApplyPrepared(party string, p *Prepared) *Verdict {
 	x.ordered.Lock()
 	defer x.ordered.Unlock()
 	s := x.state.Load()
+	s.adopt(party, p)
 	s.seq++
 	x.countRevocation(p.command)
 	v := s.judge(party, p)
@@ -133,6 +142,7 @@ func (s *state) judge(party string, p *Prepared) *Verdict {
 // Reset goes back to the state that New made.
 func (x *Index) Reset() {
 	s := newState()
+	s.legacy.Store(true)
 	s.setRules(x.first)
 	x.install(s)
 }

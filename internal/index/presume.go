@@ -4,8 +4,6 @@ import (
 	"math"
 	"reflect"
 	"slices"
-
-	"github.com/airpact/airpact/internal/charter"
 )
 
 // Revoked says that the sender has revoked a credential, and not which. Before
@@ -36,7 +34,7 @@ func (x *Index) countRevocation(c Command) {
 // revokedKey is where the fence keeps party's Revoked. No id has that key, since no party's name has a NUL.
 func revokedKey(party string) ID { return scoped(party+"\x00", ID{}) }
 
-func (s *state) presumes() bool { return s.rules.Load().charter.Edition >= charter.SecondEdition }
+func (s *state) presumes() bool { return !s.beforeSecondEdition() }
 
 func (*Revoked) fields(*codec) {}
 

@@ -132,7 +132,7 @@ func (s *state) recharter(judgedOn uint64, change func(*charter.Charter) (*chart
 	next, err := derive(assumed)
 	return func(s *state) *Verdict {
 		old := s.rules.Load()
-		counted := old.charter.Edition >= charter.SecondEdition
+		counted := !s.beforeSecondEdition()
 		if !counted && judgedOn != 0 {
 			return because(Invalid, "%v", errEncoding)
 		}

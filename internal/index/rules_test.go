@@ -124,21 +124,13 @@ func TestWriteRate(t *testing.T) {
 }
 
 func TestADepartureAppliesOnlyToTheCharterThatItWasJudgedOn(t *testing.T) {
-	for edition, overtaken := range map[uint8]Outcome{charter.StandardEdition: Done, charter.SecondEdition: WrongState} {
-		p := newPool(t)
-		p.must(Done, "a", p.amendment(func(c *charter.Charter) { c.Edition = edition }))
-		u := p.Charter().ProposeUpdate(p.Charter().Provider("c"))
-		u.Nodes = member("successor").Nodes
-		u.Sign(keyOf("c"))
-		retire := &Update{u, p.Charter().Stamp()}
-		p.must(Done, "b", p.amendment(func(c *charter.Charter) { c.Providers = slices.Delete(c.Providers, 3, 4) }))
-		if edition < charter.SecondEdition {
-			p.must(Invalid, "c", &Update{u, p.Charter().Version}) // An earlier release cannot read it.
-			require.Equal(t, Invalid, p.Apply("c", p.Prepare("c", append(Encode(retire), 0))).(*Verdict).Outcome)
-		}
-		if p.must(overtaken, "c", retire); overtaken != Done {
-			p.must(WrongState, "c", &Update{Update: u})
-			p.must(Done, "c", &Update{u, p.Charter().Stamp()})
-		}
-	}
+	p := newPool(t, func(c *charter.Charter) { c.Edition = 0 }) // An upgraded pool needs no amendment.
+	u := p.Charter().ProposeUpdate(p.Charter().Provider("c"))
+	u.Nodes = member("successor").Nodes
+	u.Sign(keyOf("c"))
+	retire := &Update{u, p.Charter().Version}
+	p.must(Done, "b", p.amendment(func(c *charter.Charter) { c.Providers = slices.Delete(c.Providers, 3, 4) }))
+	p.must(WrongState, "c", retire)
+	p.must(WrongState, "c", &Update{Update: u})
+	p.must(Done, "c", &Update{u, p.Charter().Version})
 }

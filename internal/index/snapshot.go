@@ -22,11 +22,10 @@ import (
 // A snapshot is a series of blocks, each after its length in four bytes: the
 // head (state.fields), the entries and then the claims by ID, and an empty block.
 const (
-	snapshotFormat = 1
-	blockBytes     = 256 << 10
-	maxHeadBytes   = 64 << 20
-	maxBlockBytes  = 2 << 20 // blockBytes and then the largest entry
-	maxAccounts    = 1 << 16
+	blockBytes    = 256 << 10
+	maxHeadBytes  = 64 << 20
+	maxBlockBytes = 2 << 20 // blockBytes and then the largest entry
+	maxAccounts   = 1 << 16
 )
 
 // ErrWrongHash reports a snapshot that is not of the state that it should be.
@@ -34,7 +33,9 @@ var ErrWrongHash = errors.New("index: the snapshot does not have the expected ha
 
 // fields covers all of the state but its entries and claims.
 func (s *state) fields(k *codec) {
-	k.format(snapshotFormat)
+	legacy := s.legacy.Load()
+	k.format(&legacy)
+	s.legacy.Store(legacy)
 	number(k, &s.seq)
 	number(k, &s.cursor)
 	number(k, &s.clock.now)
@@ -91,6 +92,7 @@ func (x *Index) Snapshot() (write func(io.Writer) error, release func()) {
 	head := &state{seq: s.seq, cursor: s.cursor, clock: s.clock, accounts: map[string]*account{}}
 	head.fence = fence{s.fence.floor, slices.Clone(s.fence.generations)}
 	head.rules.Store(s.rules.Load())
+	head.legacy.Store(s.legacy.Load())
 	for id, a := range s.accounts {
 		head.accounts[id] = new(*a)
 	}

@@ -28,6 +28,7 @@ type state struct {
 
 	// Readable without a lock. The numbers are those after the last whole command.
 	rules                 atomic.Pointer[rules]
+	legacy                atomic.Bool // see editions.go
 	shownSeq, shownFloor  atomic.Uint64
 	shownNow, shownSteady atomic.Int64
 
@@ -141,6 +142,9 @@ func (s *state) write(old row, e *Entry, sh *shape) {
 
 // swap replaces old by e in t and in all that is derived. Either may be absent.
 func (s *state) swap(t *table, old row, e *Entry, sh *shape, cursor uint64) {
+	if e != nil {
+		e.legacy = s.legacy.Load()
+	}
 	s.sum.replace(old.entry, e)
 	var arriving *slot
 	next, leaving := row{id: old.id, entry: e}, old.slot

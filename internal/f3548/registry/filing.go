@@ -90,7 +90,7 @@ func (f *filing) prepare() (err error) {
 			f.key[index.Token(token)] = true
 		}
 	}
-	f.commit = x.PrepareCommand(f.party, commit)
+	f.commit = f.prepareInIndex(commit)
 	return nil
 }
 

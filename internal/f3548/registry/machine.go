@@ -19,7 +19,8 @@ import (
 )
 
 // Format is the first byte of a standard command. The index's own have lower ones.
-const Format = 0x80
+// Earlier releases wrote legacyFormat, which is replayed by their rules.
+const Format, legacyFormat = 0x81, 0x80
 
 // Machine is one copy of the index with the standard's state. It satisfies replica.Machine.
 type Machine struct {
@@ -28,9 +29,7 @@ type Machine struct {
 	provider string
 	state    atomic.Pointer[state]
 	listener atomic.Pointer[func(News)]
-	// recalled has the last suffixes of removed references that left no tombstone. It is no part of the state.
-	recalled *lru.Cache[index.ID, string]
-	// echoes has the Seq of each. It is no part of the state either.
+	// echoes has the Seq of each. It is no part of the state.
 	echoes *lru.Cache[echo, uint64]
 }
 
@@ -45,8 +44,7 @@ type News struct {
 // Machine. provider is the node's own, or "" for a copy that answers nobody.
 func New(x *index.Index, provider string) *Machine {
 	m := &Machine{index: x, provider: provider}
-	m.recalled, _ = lru.New[index.ID, string](maxRecalled) // Only a size below 1 is an error.
-	m.echoes, _ = lru.New[echo, uint64](maxEchoes)
+	m.echoes, _ = lru.New[echo, uint64](maxEchoes) // Only a size below 1 is an error.
 	m.state.Store(newState())
 	x.Observe(observer{m})
 	return m
@@ -78,10 +76,10 @@ type step func(*state) *Result
 
 // Prepare implements replica.Machine.
 func (m *Machine) Prepare(party string, data []byte) any {
-	if len(data) == 0 || data[0] != Format {
+	if len(data) == 0 || (data[0] != Format && data[0] != legacyFormat) {
 		return m.index.Prepare(party, data)
 	}
-	c := &command{Command: new(wire.Command), machine: m, party: party}
+	c := &command{Command: new(wire.Command), machine: m, party: party, legacy: data[0] == legacyFormat}
 	if c.UnmarshalVT(data[1:]) != nil || len(c.Id) != len(c.id) || len(c.Nonce) != nonceBytes {
 		return answer(refuse(Invalid, "the command is damaged or of a newer format"))
 	}
@@ -118,6 +116,16 @@ type command struct {
 	machine *Machine
 	party   string
 	id      index.ID
+	// legacy is set if an earlier release wrote the command.
+	legacy bool
+}
+
+// prepareInIndex prepares one of the index's commands as a part of this one.
+func (c *command) prepareInIndex(part index.Command) *index.Prepared {
+	if c.legacy {
+		return c.machine.index.PrepareLegacy(c.party, part)
+	}
+	return c.machine.index.PrepareCommand(c.party, part)
 }
 
 func (c *command) prepare() step {
@@ -141,7 +149,7 @@ func (c *command) prepare() step {
 // index about an id that is made from the command's, and names nothing.
 func (c *command) fenced(next step) step {
 	x := c.machine.index
-	gate := x.PrepareCommand(c.party, &index.Recover{ID: derive("fence", c.Id), Basis: c.Basis})
+	gate := c.prepareInIndex(&index.Recover{ID: derive("fence", c.Id), Basis: c.Basis})
 	return func(s *state) *Result {
 		v := x.ApplyPrepared(c.party, gate)
 		if v.Outcome != index.NotFound {

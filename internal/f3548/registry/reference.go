@@ -132,7 +132,7 @@ func (c *command) deleteReference(constraint bool) step {
 		return answer(refuse(Invalid, "a deletion needs the OVN in the path"))
 	}
 	x := c.machine.index
-	closing := x.PrepareCommand(c.party, &index.Close{ID: c.id, State: index.Cancelled, Source: index.FromStandard, Standard: true})
+	closing := c.prepareInIndex(&index.Close{ID: c.id, State: index.Cancelled, Source: index.FromStandard, Standard: true})
 	return func(s *state) *Result {
 		old, refusal := c.present(s, constraint, NotFound)
 		if refusal != nil {

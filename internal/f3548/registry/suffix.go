@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"strings"
 
-	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/f3548/wire"
 	"github.com/airpact/airpact/internal/index"
 )
@@ -18,8 +17,6 @@ import (
 const (
 	// suffixLife is how far from pool time a suffix may be. Nodes allow half of it from their own clocks.
 	suffixLife = 10 * minute
-	// maxRecalled bounds a node's own memory of suffixes.
-	maxRecalled = 1 << 17
 )
 
 // tombstone is the last suffix of a reference that was deleted or has ended.
@@ -49,7 +46,7 @@ func checkLater(suffix, last string) *Result {
 	return nil
 }
 
-func (m *Machine) keepsTombstones() bool { return m.index.Charter().Edition >= charter.SecondEdition }
+func (m *Machine) keepsTombstones() bool { return !m.index.BeforeSecondEdition() }
 
 func (f *filing) checkSuffix(s *state, old *Reference) *Result {
 	suffix, last := f.next.Suffix, ""
@@ -77,11 +74,8 @@ func (f *filing) checkSuffix(s *state, old *Reference) *Result {
 // remove drops a reference, and remembers its last suffix.
 func (m *Machine) remove(s *state, r *Reference) {
 	s.replaceReference(r, nil)
-	switch t := (&tombstone{r.ID, r.lastSuffix()}); {
-	case t.suffix == "":
-	case !m.keepsTombstones():
-		m.recalled.Add(t.id, t.suffix)
-	case t.lapse().at > m.index.Now():
+	t := &tombstone{r.ID, r.lastSuffix()}
+	if t.suffix != "" && m.keepsTombstones() && t.lapse().at > m.index.Now() {
 		s.bury(t.id, t)
 	}
 }
@@ -108,12 +102,4 @@ func (s *state) forget(now int64) {
 		}
 		s.bury(first.id, nil)
 	}
-}
-
-// Screen refuses a command whose suffix this node saw spent while the pool's
-// edition kept no tombstones. Call it after taking the command's basis: any
-// later deletion supersedes the command.
-func (m *Machine) Screen(c *wire.Command) *Result {
-	last, _ := m.recalled.Peek(index.ID(c.Id))
-	return checkLater(c.GetPutReference().GetOvnSuffix(), last)
 }

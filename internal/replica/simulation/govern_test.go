@@ -159,7 +159,7 @@ func (w *world) amend(through *node, edit func(*charter.Charter)) *fate {
 	for _, p := range w.newest.Providers {
 		a.Sign(p.ID, privateKey(p.ID))
 	}
-	return through.submit(&index.Amend{Amendment: a, JudgedOn: w.newest.Stamp()})
+	return through.submit(&index.Amend{Amendment: a, JudgedOn: w.newest.Version})
 }
 
 func (w *world) admit(through *node, id string) {
@@ -178,7 +178,7 @@ func (w *world) update(through *node, party string, edit func([]charter.Node) []
 	u := w.newest.ProposeUpdate(w.newest.Provider(party))
 	u.Nodes = edit(u.Nodes)
 	u.Sign(privateKey(party))
-	through.submit(&index.Update{Update: u, JudgedOn: w.newest.Stamp()})
+	through.submit(&index.Update{Update: u, JudgedOn: w.newest.Version})
 }
 
 // rotate gives a node a new key, which equip derives from its new URL.
