@@ -18,15 +18,15 @@ func (s *Server) routes() map[string]Route {
 	metrics := promhttp.HandlerFor(s.config.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4, DisableCompression: true})
 	return map[string]Route{
 		"GET /v1/flights":                {Serve: s.listFlights, Query: []string{"page", "live", "limit"}},
-		"PUT /v1/flights/{id}":           {Serve: fenced(s.putFlight), Access: ThroughIndex, Class: Write, Query: page},
-		"GET /v1/flights/{id}":           {Serve: s.getFlight, Access: ThroughIndex},
-		"DELETE /v1/flights/{id}":        {Serve: fenced(s.cancelFlight), Access: ThroughIndex, Class: Urgent},
-		"POST /v1/flights/{id}/activate": {Serve: fenced(s.activateFlight), Access: ThroughIndex, Class: Write, Query: page},
-		"POST /v1/flights/{id}/end":      {Serve: fenced(s.endFlight), Access: ThroughIndex, Class: Urgent},
+		"PUT /v1/flights/{id}":           {Serve: fenced(s.putFlight), Class: Write, Query: page},
+		"GET /v1/flights/{id}":           {Serve: s.getFlight},
+		"DELETE /v1/flights/{id}":        {Serve: fenced(s.cancelFlight), Class: Urgent},
+		"POST /v1/flights/{id}/activate": {Serve: fenced(s.activateFlight), Class: Write, Query: page},
+		"POST /v1/flights/{id}/end":      {Serve: fenced(s.endFlight), Class: Urgent},
 		"POST /v1/flights/{id}/declare":  {Serve: fenced(s.declare), Class: Urgent},
-		"POST /v1/check":                 {Serve: s.check, Access: ThroughIndex, Query: []string{"page", "flight"}},
+		"POST /v1/check":                 {Serve: s.check, Query: []string{"page", "flight"}},
 		"POST /v1/route":                 {Serve: previewRoute},
-		"POST /v1/query":                 {Serve: s.query, Access: ThroughIndex, Query: page},
+		"POST /v1/query":                 {Serve: s.query, Query: page},
 
 		"POST /v1/flights/{id}/positions":      {Serve: s.reportPosition, Class: Report},
 		"GET /v1/flights/{id}/positions":       {Serve: s.getPosition},
@@ -34,7 +34,7 @@ func (s *Server) routes() map[string]Route {
 		"GET /v1/reservations/{id}/positions":  {Serve: withUUID(s.getReservationPosition), Access: ProviderOnly},
 		"POST /v1/reservations/{id}/end":       {Serve: withPass(s.endWithSecret), Class: Report, Access: Public},
 
-		"GET /v1/reservations/{id}":    {Serve: withUUID(s.getReservation), Access: ThroughIndex},
+		"GET /v1/reservations/{id}":    {Serve: withUUID(s.getReservation)},
 		"PUT /v1/reservations/{id}":    {Serve: fenced(withUUID(s.putReservation)), Class: Write, Access: ProviderOnly, Query: page},
 		"DELETE /v1/reservations/{id}": {Serve: fenced(withUUID(s.deleteReservation)), Class: Urgent, Access: ProviderOnly},
 		"PUT /v1/restrictions/{id}":    {Serve: fenced(withUUID(s.putRestriction)), Class: Urgent},

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/provider/providertest"
 )
 
@@ -22,8 +21,8 @@ type holder struct {
 	flight     *client.Flight
 }
 
-func newHolder(t *testing.T, edition uint8) *holder {
-	pool := providertest.New(t, providertest.Options{Nodes: 2, Charter: func(c *charter.Charter) { c.Edition = edition }})
+func newHolder(t *testing.T) *holder {
+	pool := providertest.New(t, providertest.Options{Nodes: 2})
 	h := &holder{near: serve(t, pool, "alpha-1"), far: serve(t, pool, "alpha-2")}
 	issued, err := h.near.owner.IssueCredential(t.Context(), client.CredentialRequest{Operator: "acme"})
 	require.NoError(t, err)
@@ -34,7 +33,7 @@ func newHolder(t *testing.T, edition uint8) *holder {
 
 var everywhere = client.QueryRequest{Area: client.Area{Circle: pad(0).Circle}}
 
-// throughIndex has a use of each route of that access.
+// throughIndex has a use of each route that reads or writes the index.
 var throughIndex = map[string]func(context.Context, *holder) error{
 	"PUT /v1/flights/{id}":           func(ctx context.Context, h *holder) error { return errOf(h.File(ctx, "g", plan(pad(1)))) },
 	"GET /v1/flights/{id}":           func(ctx context.Context, h *holder) error { return errOf(h.Flight(ctx, "f")) },
@@ -46,25 +45,6 @@ var throughIndex = map[string]func(context.Context, *holder) error{
 	"GET /v1/reservations/{id}":      func(ctx context.Context, h *holder) error { return errOf(h.Reservation(ctx, h.flight.Reservation)) },
 }
 
-func TestARequestThroughTheIndexTakesNoBarrierOfTheBook(t *testing.T) {
-	for pattern, route := range serveOne(t).server.routes() {
-		if route.Access != ThroughIndex {
-			continue
-		}
-		t.Run(pattern, func(t *testing.T) {
-			t.Parallel()
-			h := newHolder(t, charter.LatestEdition)
-			require.NoError(t, errOf(h.Activate(t.Context(), "f")))
-			barriers := h.far.BookLog.Barriers()
-			require.NoError(t, throughIndex[pattern](t.Context(), h))
-			require.Equal(t, barriers, h.far.BookLog.Barriers())
-
-			h.far.BookLog.Cut(true)
-			failure(t, 503, throughIndex[pattern](t.Context(), h))
-		})
-	}
-}
-
 func TestARevokedCredentialIsRefusedAtOnceAtANodeThatLags(t *testing.T) {
 	uses := map[string]func(context.Context, *holder) error{
 		"a mistake": func(ctx context.Context, h *holder) error {
@@ -73,16 +53,13 @@ func TestARevokedCredentialIsRefusedAtOnceAtANodeThatLags(t *testing.T) {
 	}
 	maps.Copy(uses, throughIndex)
 	for name, use := range uses {
-		for _, lags := range []struct {
-			edition uint8
-			index   bool
-		}{{charter.LatestEdition, false}, {charter.LatestEdition, true}, {charter.StandardEdition, true}} {
-			t.Run(fmt.Sprint(name, lags), func(t *testing.T) {
+		for _, indexLags := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, indexLags), func(t *testing.T) {
 				t.Parallel()
-				h := newHolder(t, lags.edition)
+				h := newHolder(t)
 				require.NoError(t, errOf(h.QueryPage(t.Context(), everywhere))) // The node now remembers the token.
 				h.far.BookLog.Lag(true)
-				h.far.IndexLog.Lag(lags.index)
+				h.far.IndexLog.Lag(indexLags)
 				require.NoError(t, h.near.owner.RevokeCredential(t.Context(), h.credential))
 				before := h.near.Index.Cursor()
 				for range 2 {
@@ -92,27 +69,4 @@ func TestARevokedCredentialIsRefusedAtOnceAtANodeThatLags(t *testing.T) {
 			})
 		}
 	}
-}
-
-func TestAnotherCredentialsRevocationOnlyDelaysAClearance(t *testing.T) {
-	t.Parallel()
-	h := newHolder(t, charter.LatestEdition)
-	other, err := h.near.owner.IssueCredential(t.Context(), client.CredentialRequest{Operator: "other"})
-	require.NoError(t, err)
-	h.far.IndexLog.Lag(true)
-	require.NoError(t, h.near.owner.RevokeCredential(t.Context(), other.ID))
-	file(t, h.Client, "g", plan(pad(1)))
-}
-
-func TestARevocationWithoutThePoolIsFinishedBeforeAListShowsIt(t *testing.T) {
-	t.Parallel()
-	h := newHolder(t, charter.LatestEdition)
-	h.far.BookLog.Lag(true)
-	h.near.IndexLog.Cut(true)
-	failure(t, 504, h.near.owner.RevokeCredential(t.Context(), h.credential))
-	h.near.IndexLog.Cut(false)
-	for credential, err := range h.near.owner.Credentials(t.Context()) {
-		require.Fail(t, "the list is not empty", "%v, %v", credential, err)
-	}
-	failure(t, 401, errOf(h.QueryPage(t.Context(), everywhere)))
 }

@@ -79,9 +79,6 @@ const (
 	AnyCredential Access = iota
 	// ProviderOnly is the provider's own credential.
 	ProviderOnly
-	// ThroughIndex is AnyCredential for a handler that shows and changes nothing except
-	// behind the index's barrier or through its verdict. Those also check the credential.
-	ThroughIndex
 	// Public needs none, or the handler checks one of another kind.
 	Public
 )
@@ -165,17 +162,10 @@ func (c *Call) serve(route *Route, began time.Time) error {
 	if route.Access == Public {
 		return c.run(ctx, route)
 	}
-	token := c.bearer()
-	var err error
-	switch {
-	case token == "":
+	if c.bearer() == "" {
 		return errNoCredential
-	case route.Access == ThroughIndex:
-		ctx, c.Caller, err = c.server.provider.Presume(ctx, token)
-	default:
-		err = c.authenticate(ctx)
 	}
-	if err != nil {
+	if err := c.authenticate(ctx); err != nil {
 		return err
 	}
 	c.tellLoad()
@@ -185,7 +175,7 @@ func (c *Call) serve(route *Route, began time.Time) error {
 	if err := c.yield(c.Caller.MaxPriority); err != nil {
 		return err
 	}
-	return c.server.provider.Settle(ctx, c.run(ctx, route))
+	return c.run(ctx, route)
 }
 
 func (c *Call) run(ctx context.Context, route *Route) error {

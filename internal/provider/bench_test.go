@@ -50,8 +50,7 @@ func BenchmarkCredential(b *testing.B) {
 	for name, token := range map[string]string{"configured": n.Credentials.Operator, "issued": issued.Token} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				ctx, _, err := n.Presume(b.Context(), token)
-				if err != nil || n.Settle(ctx, n.Fresh(ctx)) != nil {
+				if _, err := n.Authenticate(b.Context(), token); err != nil {
 					b.Fatal("the credential was refused")
 				}
 			}

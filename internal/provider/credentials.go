@@ -9,6 +9,8 @@ import (
 	"encoding/json"
 	"errors"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/airpact/airpact/client"
@@ -37,6 +39,8 @@ type Caller struct {
 	Provider bool
 	// Authority is the id of the charter's authority that it speaks for, if any.
 	Authority string
+	// Limits are the operator's. One that is 0 does not bind.
+	Limits client.Limits
 }
 
 // Credential is an issued credential.
@@ -68,19 +72,47 @@ func builtInCallers(tokens client.PoolCredentials) map[[sha256.Size]byte]Caller 
 // Authenticate checks a bearer token. An issued one is checked behind a book
 // barrier, so a revoked one is refused at every node at once.
 func (p *Provider) Authenticate(ctx context.Context, token string) (Caller, error) {
-	if caller, ok := p.builtIn[sha256.Sum256([]byte(token))]; ok {
+	hash := sha256.Sum256([]byte(token))
+	if caller, ok := p.builtIn[hash]; ok {
 		return caller, nil
+	}
+	if _, seen := p.callers.Load().byHash.Load(hash); !seen {
+		if _, err := p.credentialID(token); err != nil {
+			return Caller{}, err
+		}
+	}
+	if err := p.freshBook(ctx); err != nil {
+		return Caller{}, err
+	}
+	return p.localCaller(token, hash)
+}
+
+// maxCallers bounds callers.
+const maxCallers = 1 << 16
+
+// callers remembers what the local book says of tokens. It is replaced whenever that may change.
+type callers struct {
+	byHash sync.Map
+	count  atomic.Int32
+}
+
+func (p *Provider) forgetCallers(book.Event) { p.callers.Store(new(callers)) }
+
+// localCaller says whose a token is according to the local book, which may be stale.
+func (p *Provider) localCaller(token string, hash [sha256.Size]byte) (Caller, error) {
+	known := p.callers.Load()
+	if caller, ok := known.byHash.Load(hash); ok {
+		return caller.(Caller), nil
 	}
 	id, err := p.credentialID(token)
 	if err != nil {
 		return Caller{}, err
 	}
-	doubts := p.doubts()
-	if err := p.freshBook(ctx); err != nil {
-		return Caller{}, err
+	caller, err := p.holder(id)
+	if err == nil && known.count.Add(1) <= maxCallers {
+		known.byHash.Store(hash, caller)
 	}
-	p.settled.Store(doubts)
-	return p.holder(id)
+	return caller, err
 }
 
 // credentialID returns the id in a token that this provider made.
@@ -102,7 +134,7 @@ func (p *Provider) holder(id string) (Caller, error) {
 	if !found || json.Unmarshal(value, &c) != nil {
 		return Caller{}, unauthorized()
 	}
-	return Caller{Operator: c.Operator, MaxPriority: c.MaxPriority, Authority: c.Authority}, nil
+	return Caller{Operator: c.Operator, MaxPriority: c.MaxPriority, Authority: c.Authority, Limits: DefaultLimits}, nil
 }
 
 // tokenOf lets a made-up token be refused without asking the book.
@@ -142,6 +174,29 @@ func (p *Provider) Issue(ctx context.Context, c Caller, want Credential) (*Crede
 	return &want, nil
 }
 
+// Revoke withdraws an issued credential. Its operator's flights stay.
+func (p *Provider) Revoke(ctx context.Context, c Caller, id string) error {
+	if err := c.mustBeProvider(); err != nil {
+		return err
+	}
+	if err := CheckName("id", id); err != nil {
+		return err
+	}
+	if err := p.freshBook(ctx); err != nil {
+		return err
+	}
+	key := credentialPrefix + id
+	puts := []book.Put{{Key: key}}
+	if holder, err := p.holder(id); err == nil { // Otherwise it is unknown, or this is a repeat.
+		puts = append(puts, noteRevocation(holder.Operator))
+	}
+	err := p.writeBook(ctx, book.Txn{Conditions: []book.Condition{book.Present(key)}, Puts: puts, Urgent: true})
+	if errors.Is(err, book.ErrCondition) {
+		return notFound("credential")
+	}
+	return err
+}
+
 // Credentials returns one page of issued credentials, and the next page's name if there is one.
 func (p *Provider) Credentials(ctx context.Context, c Caller, page string) (list []Credential, next string, err error) {
 	if err := c.mustBeProvider(); err != nil {
@@ -166,7 +221,7 @@ func (p *Provider) Credentials(ctx context.Context, c Caller, page string) (list
 	if err := errors.Join(err, damage); err != nil {
 		return nil, "", unavailable(theBook, err)
 	}
-	return list, next, p.finishRevocation(ctx) // So that what the list leaves out is refused everywhere.
+	return list, next, nil
 }
 
 func (c Caller) mustBeProvider() error {

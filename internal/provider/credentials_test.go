@@ -2,15 +2,11 @@ package provider_test
 
 import (
 	"bytes"
-	"context"
-	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/book"
-	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/providertest"
 )
@@ -46,7 +42,7 @@ func TestIssueAndRevoke(t *testing.T) {
 
 		caller, err := stale.Authenticate(w.ctx(), issued.Token)
 		require.NoError(w, err)
-		require.Equal(w, provider.Caller{Operator: "acme", MaxPriority: 20, Authority: providertest.Authority}, caller)
+		require.Equal(w, provider.Caller{Operator: "acme", MaxPriority: 20, Authority: providertest.Authority, Limits: provider.DefaultLimits}, caller)
 		w.fails(401, errorOf(w.Node("bravo-1").Authenticate(w.ctx(), issued.Token)))
 		require.NoError(w, a.Book.Scan(book.Range{}, func(_ string, value []byte) bool {
 			require.False(w, bytes.Contains(value, []byte(issued.Token)))
@@ -64,32 +60,18 @@ func TestIssueAndRevoke(t *testing.T) {
 	})
 }
 
-func TestAWriteWithNoVerdictIsNever401(t *testing.T) {
+func TestARevocationNeedsNoPoolAndRivalsSeeNothingOfIt(t *testing.T) {
 	inPool(t, options{Nodes: 2}, func(w world) {
-		a, slow := w.Node("alpha-1"), w.Node("alpha-2")
+		a, stale := w.Node("alpha-1"), w.Node("alpha-2")
 		issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
 		require.NoError(w, err)
-		require.NoError(w, errorOf(slow.Authenticate(w.ctx(), issued.Token)))
-		slow.IndexLog.Intercept(on(always[*index.Presuming](providertest.LoseAnswer)))
-		ctx, caller, err := slow.Presume(w.ctx(), issued.Token)
-		require.NoError(w, err)
-		_, _, err = slow.File(ctx, caller, "f", w.request(inAlpha))
+		require.NoError(w, errorOf(stale.Authenticate(w.ctx(), issued.Token)))
+		stale.BookLog.Lag(true)
+		a.IndexLog.Cut(true)
+		before := stale.Index.Seq()
 		require.NoError(w, a.Revoke(w.ctx(), admin, issued.ID))
-		w.fails(504, slow.Settle(ctx, err))
-	})
-}
-
-func TestABookThatWentBackIsNotPresumedOn(t *testing.T) {
-	inPool(t, options{}, func(w world) {
-		a := w.Node("alpha-1")
-		issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
-		require.NoError(w, err)
-		require.NoError(w, errorOf(a.Authenticate(w.ctx(), issued.Token)))
-		ctx, _, err := a.Presume(w.ctx(), issued.Token)
-		require.NoError(w, err)
-		// Watchers hear of this as they do of a snapshot.
-		require.NoError(w, a.Book.Do(w.ctx(), book.Txn{DeleteRanges: []book.Range{{}}}))
-		w.fails(401, a.Fresh(ctx))
+		w.fails(401, errorOf(stale.Authenticate(w.ctx(), issued.Token)))
+		require.Equal(w, before, stale.Index.Seq())
 	})
 }
 
@@ -116,76 +98,6 @@ func TestCredentialsArePaged(t *testing.T) {
 			delete(live, c.ID)
 		}
 		require.Empty(w, live)
-	})
-}
-
-// presumedAtStale returns a credential that alpha-2 takes without asking the book, whose copy there then lags.
-func (w world) presumedAtStale() (issued *provider.Credential, use func() error) {
-	stale := w.Node("alpha-2")
-	issued, err := w.Node("alpha-1").Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
-	require.NoError(w, err)
-	require.NoError(w, errorOf(stale.Authenticate(w.ctx(), issued.Token)))
-	stale.BookLog.Lag(true)
-	return issued, func() error {
-		ctx, _, err := stale.Presume(w.ctx(), issued.Token)
-		if err != nil {
-			return err
-		}
-		return stale.Fresh(ctx)
-	}
-}
-
-func TestARevocationWithoutThePoolIsFinishedUnasked(t *testing.T) {
-	inPool(t, options{Nodes: 2}, func(w world) {
-		a, stale := w.Node("alpha-1"), w.Node("alpha-2")
-		issued, use := w.presumedAtStale()
-		a.IndexLog.Cut(true)
-		stale.IndexLog.Cut(true)
-		w.fails(504, a.Revoke(w.ctx(), admin, issued.ID))
-		w.fails(401, errorOf(a.Authenticate(w.ctx(), issued.Token)))
-		w.fails(503, use())
-
-		a.IndexLog.Cut(false)
-		stale.IndexLog.Cut(false)
-		w.wait(time.Second)
-		w.fails(401, use())
-	})
-}
-
-// whenAwaited runs do as soon as someone waits with the context.
-type whenAwaited struct {
-	context.Context
-	do func()
-}
-
-func (c whenAwaited) Done() <-chan struct{} { c.do(); return c.Context.Done() }
-
-func TestARevocationReachesTheIndexThoughTheBookGoesBack(t *testing.T) {
-	inPool(t, options{Nodes: 2}, func(w world) {
-		a := w.Node("alpha-1")
-		issued, use := w.presumedAtStale()
-		a.BookLog.Intercept(always[[]byte](providertest.Hold))
-		require.NoError(w, a.Revoke(whenAwaited{w.ctx(), sync.OnceFunc(func() {
-			a.BookLog.Intercept(nil)
-			a.BookLog.Release()
-			// So the book looks while it is rebuilt.
-			require.NoError(w, a.Book.Do(w.ctx(), book.Txn{DeleteRanges: []book.Range{{}}}))
-		})}, admin, issued.ID))
-		w.fails(401, use())
-	})
-}
-
-func TestARevokedCredentialIsNotShownWhatBlocksAHugePlan(t *testing.T) {
-	inPool(t, options{Providers: 1, Nodes: 2}, func(w world) {
-		a, stale := w.Node("alpha-1"), w.Node("alpha-2")
-		_, blanket := w.fill(a)
-		issued, _ := w.presumedAtStale()
-		stale.IndexLog.Lag(true)
-		require.NoError(w, a.Revoke(w.ctx(), admin, issued.ID))
-		ctx, caller, err := stale.Presume(w.ctx(), issued.Token)
-		require.NoError(w, err)
-		_, _, err = stale.File(ctx, caller, "f", blanket)
-		w.fails(401, stale.Settle(ctx, err))
 	})
 }
 

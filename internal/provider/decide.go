@@ -44,10 +44,6 @@ func (p *Provider) propose(ctx context.Context, class replica.Class, build attem
 	if err := p.poolReady(); err != nil {
 		return nil, err
 	}
-	presumed, since, err := p.presumedSince(ctx)
-	if err != nil {
-		return nil, err
-	}
 	// The basis comes before the look at the deadline. A node that was paused in
 	// between would otherwise take a basis that is past its client's retry.
 	basis, err := p.basis(ctx, last)
@@ -64,14 +60,7 @@ func (p *Provider) propose(ctx context.Context, class replica.Class, build attem
 	if !p.stillMeant(ctx, command) {
 		return nil, errTooLate
 	}
-	if presumed != nil {
-		command = &index.Presuming{Since: since, Command: command}
-	}
-	v, err := p.submit(ctx, class, command)
-	if presumed != nil && err == nil {
-		presumed.confirmed = v.Outcome != index.Superseded
-	}
-	return v, err
+	return p.submit(ctx, class, command)
 }
 
 func (p *Provider) submit(ctx context.Context, class replica.Class, command index.Command) (*index.Verdict, error) {

@@ -85,9 +85,7 @@ type Provider struct {
 	positions positions
 	news      newsroom
 	tracker   *tracker
-	// settled is what doubts gave before a book barrier that has passed.
-	settled, bookResets atomic.Uint64
-	holders             atomic.Pointer[holders]
+	callers   atomic.Pointer[callers]
 
 	stop   func()
 	duties sync.WaitGroup
@@ -112,7 +110,7 @@ func New(config Config) (*Provider, error) {
 	p.network.Listen(p.receivePosition, nil, nil)
 	_, unobserve := p.index.Observe(&p.tracker.inbox)
 	ctx, cancel := context.WithCancel(context.Background())
-	unwatch := p.book.Watch(credentialPrefix, p.noteCredential)
+	unwatch := p.book.Watch(credentialPrefix, p.forgetCallers)
 	p.stop = func() { unobserve(); unwatch(); cancel() }
 	p.duties.Go(func() { p.tracker.run(ctx) })
 	p.startUpkeep(ctx)
@@ -142,6 +140,14 @@ func (p *Provider) Ready() error {
 // poolReady also waits out a new pool's first moments, when it has no time to judge plans by.
 func (p *Provider) poolReady() error {
 	if err := p.log.Available(); err != nil || p.index.Now() == 0 {
+		return unavailable(thePool, err)
+	}
+	return nil
+}
+
+// Fresh returns once the local index shows all that was acknowledged before.
+func (p *Provider) Fresh(ctx context.Context) error {
+	if err := p.log.Barrier(ctx); err != nil {
 		return unavailable(thePool, err)
 	}
 	return nil

@@ -15,8 +15,6 @@ const (
 	readingInterval = 250 * time.Millisecond
 	archiveInterval = time.Second
 	sweepInterval   = 10 * time.Second
-	// revocationInterval is how soon a revocation is finished if its own request could not.
-	revocationInterval = time.Second
 	// stepTimeout bounds one step of a background duty.
 	stepTimeout = 5 * time.Second
 )
@@ -26,9 +24,6 @@ func (p *Provider) startUpkeep(ctx context.Context) {
 	p.every(ctx, sweepInterval, func() { p.positions.keep(p.follows) })
 	p.every(ctx, archiveInterval, func() { p.lead(ctx, p.forget, p.archive) })
 	p.every(ctx, sweepInterval, func() { p.lead(ctx, p.sweeper(), p.expire) })
-	p.every(ctx, revocationInterval, func() {
-		p.lead(ctx, func(ctx context.Context) (bool, error) { return false, p.finishRevocation(ctx) })
-	})
 }
 
 func (p *Provider) every(ctx context.Context, interval time.Duration, duty func()) {

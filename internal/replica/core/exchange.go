@@ -94,7 +94,12 @@ func (c *Core) tick() bool {
 			due = min(due, c.dueAt(p))
 		}
 	}
-	if due = max(due, c.peers.tickAt+c.timing.tick); c.now < due {
+	gap := c.timing.tick
+	if c.Notary.Trusted { // A book's round checks a request's credential, so a clearance waits for it.
+		gap = 0
+	}
+	due = max(due, c.peers.tickAt+gap)
+	if c.now < due {
 		c.out.wake(due)
 		return false
 	}
