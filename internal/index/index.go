@@ -29,8 +29,7 @@ type Index struct {
 	observers []*Observer
 	echoes    echoes
 	// writing counts this node's own writes that are under way.
-	writing     atomic.Int64
-	revocations atomic.Uint64
+	writing atomic.Int64
 }
 
 // New returns an empty index under the pool's first charter.
@@ -111,7 +110,6 @@ func (x *Index) ApplyPrepared(party string, p *Prepared) *Verdict {
 	s := x.state.Load()
 	s.adopt(party, p)
 	s.seq++
-	x.countRevocation(p.command)
 	v := s.judge(party, p)
 	v.Seq = s.seq
 	x.echoes.note(p.key, p.command, v)
@@ -150,7 +148,6 @@ func (x *Index) Reset() {
 func (x *Index) install(s *state) {
 	x.ordered.Lock()
 	defer x.ordered.Unlock()
-	x.revocations.Add(1)
 	s.publish()
 	x.state.Store(s)
 	for _, o := range x.observers {

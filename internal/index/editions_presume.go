@@ -1,5 +1,8 @@
 package index
 
+// Earlier releases told the index of revoked credentials. This file replays their
+// two commands for that. Neither can be written in the present format.
+
 import (
 	"math"
 	"reflect"
@@ -19,24 +22,16 @@ type Presuming struct {
 	Command Command
 }
 
-// Revocations changes before this copy shows anything that may hide a revocation
-// from a node that presumes: any provider's Revoked, an amendment or a snapshot.
-// It is no part of the state, and only grows.
-func (x *Index) Revocations() uint64 { return x.revocations.Load() }
-
-func (x *Index) countRevocation(c Command) {
-	switch c.(type) {
-	case *Revoked, *Amend:
-		x.revocations.Add(1)
-	}
-}
-
 // revokedKey is where the fence keeps party's Revoked. No id has that key, since no party's name has a NUL.
 func revokedKey(party string) ID { return scoped(party+"\x00", ID{}) }
 
 func (s *state) presumes() bool { return !s.beforeSecondEdition() }
 
-func (*Revoked) fields(*codec) {}
+func (*Revoked) fields(k *codec) {
+	if !k.legacy {
+		k.fail(errEncoding)
+	}
+}
 
 func (*Revoked) prepare(_ *state, party string) step {
 	key := revokedKey(party)
@@ -54,7 +49,7 @@ func (c *Presuming) fields(k *codec) {
 	if number(k, &kind); k.reading && kind >= 0 && kind < len(commandTypes) {
 		c.Command = newCommand(kind)
 	}
-	if _, ok := c.Command.(fenced); !ok {
+	if _, ok := c.Command.(fenced); !ok || !k.legacy {
 		k.fail(errEncoding)
 		return
 	}
