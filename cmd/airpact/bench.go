@@ -21,6 +21,7 @@ import (
 
 type benchFlags struct {
 	config sim.Config
+	cases  []string
 	asJSON bool
 
 	poolFile, part, meet string
@@ -42,6 +43,11 @@ func benchCommand() *cobra.Command {
 		names = append(names, s.Name)
 		fmt.Fprintf(&list, "\n  %-19s %s", s.Name, s.About)
 	}
+	list.WriteString("\n\nThe cases of neighbours, which by default runs each for 10s at scale 0.2:\n")
+	for _, c := range sim.Cases() {
+		f.cases = append(f.cases, c.Name)
+		fmt.Fprintf(&list, "\n  %-23s %s", c.Name, c.About)
+	}
 	cmd := &cobra.Command{
 		Use:   "bench SCENARIO",
 		Short: "Load a pool with simulated operators, time it and check every answer",
@@ -61,6 +67,8 @@ Exit with 1 if any answer is wrong or any request fails. Each scenario runs on t
 	flags.Float64Var(&f.config.QueriesPerS, "queries", 0, "queries a second (default: 20,000 times the scale)")
 	flags.IntVar(&f.config.Subscriptions, "subscriptions", 0, "standing subscriptions (default: 10,000 times the scale)")
 	flags.BoolVar(&f.config.Issued, "issued", true, "send the load with issued credentials, as real operators do, and not with those in pool.json")
+	flags.StringSliceVar(&f.cases, "case", f.cases, "the cases of neighbours to run")
+	flags.Lookup("case").DefValue = "all"
 	flags.BoolVar(&f.asJSON, "json", false, "print the result as JSON, with figures for each node and each second")
 
 	flags.StringVar(&f.poolFile, "pool", "", "load the running pool that this pool.json describes")
@@ -83,33 +91,15 @@ Exit with 1 if any answer is wrong or any request fails. Each scenario runs on t
 }
 
 func (f *benchFlags) run(cmd *cobra.Command, scenario string) error {
-	config, err := f.resolve(cmd, scenario)
+	if scenario == "neighbours" {
+		return f.runCases(cmd)
+	}
+	config, err := f.resolve(cmd, scenario, "")
 	if err != nil {
 		return err
 	}
-	target := sim.Target{Meet: f.meet, Keep: f.keep}
-	if f.poolFile != "" {
-		described, err := client.ReadPool(f.poolFile)
-		if err != nil {
-			return err
-		}
-		target.Providers = described.Providers
-		cannotIssue := func(p client.PoolProvider) bool { return p.Credentials.Provider == "" }
-		if !cmd.Flags().Changed("issued") && slices.ContainsFunc(target.Providers, cannotIssue) {
-			config.Issued = false
-		}
-	} else {
-		local, stop, err := f.startPool(cmd)
-		if err != nil {
-			return err
-		}
-		defer stop()
-		target.Local, target.Providers = local, local.Describe().Providers
-	}
-	result, err := sim.Bench(cmd.Context(), config, target)
-	if cmd.Context().Err() != nil {
-		return errors.New("interrupted, so there is no result")
-	} else if err != nil {
+	result, err := f.bench(cmd, config)
+	if err != nil {
 		return err
 	}
 	if f.asJSON {
@@ -119,10 +109,77 @@ func (f *benchFlags) run(cmd *cobra.Command, scenario string) error {
 	return result.Err()
 }
 
-func (f *benchFlags) resolve(cmd *cobra.Command, scenario string) (sim.Config, error) {
+// runCases gives each case of neighbours a fresh pool, so that none pays for another.
+func (f *benchFlags) runCases(cmd *cobra.Command) error {
+	if !cmd.Flags().Changed("scale") {
+		f.config.Scale = sim.NeighbourScale
+	}
+	if !cmd.Flags().Changed("duration") {
+		f.config.Duration = 10 * time.Second
+	}
+	if f.local.options.Dir != "" && len(f.cases) > 1 {
+		return errors.New("--dir holds one pool, so choose one --case")
+	}
+	configs := make([]sim.Config, len(f.cases))
+	for i, name := range f.cases {
+		config, err := f.resolve(cmd, "neighbours", name)
+		if err != nil {
+			return err
+		}
+		configs[i] = config
+	}
+	var results []sim.CaseResult
+	var failed error
+	for _, config := range configs {
+		cmd.PrintErrf("case %s, seed %d\n", config.Case, config.Seed)
+		result, err := f.bench(cmd, config)
+		if cmd.Context().Err() != nil {
+			return err
+		}
+		results = append(results, sim.NewCaseResult(config.Case, result, err))
+		if results[len(results)-1].Problem != "" {
+			failed = errors.New("a neighbour made a request fail, or an answer was wrong")
+		}
+	}
+	if f.asJSON {
+		return errors.Join(json.NewEncoder(cmd.OutOrStdout()).Encode(results), failed)
+	}
+	sim.PrintCases(cmd.OutOrStdout(), results)
+	return failed
+}
+
+func (f *benchFlags) bench(cmd *cobra.Command, config sim.Config) (*sim.Result, error) {
+	target := sim.Target{Meet: f.meet, Keep: f.keep}
+	if f.poolFile != "" {
+		described, err := client.ReadPool(f.poolFile)
+		if err != nil {
+			return nil, err
+		}
+		target.Providers = described.Providers
+		cannotIssue := func(p client.PoolProvider) bool { return p.Credentials.Provider == "" }
+		if !cmd.Flags().Changed("issued") && slices.ContainsFunc(target.Providers, cannotIssue) {
+			config.Issued = false
+		}
+	} else {
+		local, stop, err := f.startPool(cmd)
+		if err != nil {
+			return nil, err
+		}
+		defer stop()
+		target.Local, target.Providers = local, local.Describe().Providers
+	}
+	result, err := sim.Bench(cmd.Context(), config, target)
+	if cmd.Context().Err() != nil {
+		return nil, errors.New("interrupted, so there is no result")
+	}
+	return result, err
+}
+
+func (f *benchFlags) resolve(cmd *cobra.Command, scenario, neighbour string) (sim.Config, error) {
 	given := cmd.Flags().Changed
 	config := sim.NewConfig(scenario, f.config.Scale, f.config.Seed, f.config.Duration)
 	config.Progress, config.WarmUp, config.Issued = cmd.ErrOrStderr(), f.config.WarmUp, f.config.Issued
+	config.Case = neighbour
 	if !given("seed") {
 		config.Seed = rand.Uint64N(1e9)
 	}
@@ -142,6 +199,8 @@ func (f *benchFlags) resolve(cmd *cobra.Command, scenario string) (sim.Config, e
 	switch {
 	case config.Parts > 1 && (f.poolFile == "" || f.meet == "" || !given("seed")):
 		return config, errors.New("--part needs the same --pool, --meet and --seed at every part")
+	case given("case") && neighbour == "":
+		return config, errors.New("--case names one of the cases of the scenario neighbours")
 	case given("providers") && (f.providers < 1 || f.providers > 100):
 		return config, errors.New("--providers must be from 1 to 100")
 	case f.local.options.RoundTrip < 0:

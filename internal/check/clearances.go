@@ -45,7 +45,7 @@ func (w *worker) contacts(in *tree, self *flight, p *solids, delay int64, during
 	for _, v := range p.all {
 		moved := *v.volume
 		moved.Start, moved.End = v.Start+delay, v.End+delay
-		w.probe.aim(solid{&moved, v.points})
+		w.probe.aim(solid{&moved, v.points, v.outline})
 		around := w.box(v, span{moved.Start, moved.End}, during)
 		in.search(&around, func(it *item) {
 			s := w.states[it.state]
@@ -67,10 +67,11 @@ func (w *worker) contacts(in *tree, self *flight, p *solids, delay int64, during
 
 // inTheWay lists the flights that overlapped for all of a span, in versions that all satisfy holds.
 func inTheWay(met map[*state]contact, during span, holds func(*state) bool) (flights []*flight) {
+	listed := map[*flight]bool{}
 	for s, how := range met {
-		if how == overlapping && holds(s) && !slices.Contains(flights, s.flight) &&
+		if how == overlapping && holds(s) && !listed[s.flight] &&
 			s.flight.throughout(during, func(s *state) bool { return met[s] == overlapping && holds(s) }) {
-			flights = append(flights, s.flight)
+			flights, listed[s.flight] = append(flights, s.flight), true
 		}
 	}
 	return flights

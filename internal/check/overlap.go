@@ -34,14 +34,17 @@ const (
 // solid is a volume with its outline as unit vectors.
 type solid struct {
 	*volume
-	points []r3.Vector
+	points  []r3.Vector
+	outline uint64 // a hash of the outline alone
 }
 
 func newSolid(v *volume, into []r3.Vector) solid {
+	outline := math.Float64bits(v.RadiusM)
 	for i := 0; i+1 < len(v.Outline); i += 2 {
 		into = append(into, s2.PointFromLatLng(s2.LatLngFromDegrees(v.Outline[i+1], v.Outline[i])).Vector)
+		outline = mix(outline, math.Float64bits(v.Outline[i]), math.Float64bits(v.Outline[i+1]))
 	}
-	return solid{v, into}
+	return solid{v, into, outline}
 }
 
 // probe tests one solid against many. It projects outlines from the Earth's
@@ -51,6 +54,11 @@ type probe struct {
 	solid
 	plane      plane
 	own, other []r2.Point
+	// recent remembers how pairs of outlines met, since layers and slots repeat theirs thousands of times.
+	recent [64]struct {
+		pair [2]uint64
+		met  contact
+	}
 }
 
 func (p *probe) aim(s solid) {
@@ -68,8 +76,19 @@ func (p *probe) meets(s solid, delay int64) contact {
 }
 
 func (p *probe) meetsInSpace(s solid) contact {
+	if p.FloorM >= s.CeilingM || s.FloorM >= p.CeilingM {
+		return apart
+	}
+	pair, known := [2]uint64{p.outline, s.outline}, &p.recent[(p.outline+s.outline)%uint64(len(p.recent))]
+	if known.pair != pair {
+		known.pair, known.met = pair, p.meetsOutline(s)
+	}
+	return known.met
+}
+
+func (p *probe) meetsOutline(s solid) contact {
 	switch {
-	case p.FloorM >= s.CeilingM || s.FloorM >= p.CeilingM || p.plane.up.Dot(s.points[0]) < 0.5:
+	case p.plane.up.Dot(s.points[0]) < 0.5:
 		return apart
 	case p.RadiusM > 0 && s.RadiusM > 0:
 		return byClearance(distanceM(p.points[0], s.points[0]), p.RadiusM+s.RadiusM)

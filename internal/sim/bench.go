@@ -37,6 +37,9 @@ func Bench(ctx context.Context, config Config, target Target) (*Result, error) {
 	if config.Scenario == "restart" && target.Local == nil {
 		return nil, errors.New("restart kills nodes, so it needs a pool of its own")
 	}
+	if config.Scenario == "neighbours" && target.Local == nil {
+		return nil, errors.New("neighbours may stall a pool, so it needs one of its own")
+	}
 	if err := requireEmpty(ctx, config, target.Providers); err != nil {
 		return nil, err
 	}
@@ -121,6 +124,9 @@ func requireEmpty(ctx context.Context, config Config, providers []client.PoolPro
 // events get no more: each event would wake an idle one, at more cost than its reading.
 func (l *Load) procsNeeded() int {
 	const requestsPerProcS = 2500
+	if l.config.Case != "" {
+		return runtime.NumCPU() // The neighbour's own work must not hold up the requests that are timed.
+	}
 	requests := 0
 	for _, s := range l.streams {
 		requests += len(s.due)

@@ -18,7 +18,9 @@ const DefaultWarmUp = 3 * time.Second
 
 // Config describes the load of one run.
 type Config struct {
-	Scenario string        `json:"scenario"`
+	Scenario string `json:"scenario"`
+	// Case is what the bad neighbour does, in the scenario neighbours.
+	Case     string        `json:"case,omitempty"`
 	Seed     uint64        `json:"seed"`
 	Duration time.Duration `json:"-"`
 	// WarmUp is load that is sent and checked but not timed, while connections open.
@@ -65,6 +67,8 @@ func (c Config) validate() (Scenario, error) {
 		err = errors.New("over 500 million requests are too many to record: lower the rates or the duration")
 	case c.Parts > 1 && scenario.setUp != nil:
 		err = fmt.Errorf("%s runs from one load machine; only peak, corridor and failover can be split", c.Scenario)
+	case c.Scenario == "neighbours":
+		_, err = findCase(c.Case)
 	}
 	return scenario, err
 }

@@ -224,26 +224,33 @@ func setUpStandardFanout(ctx context.Context, l *Load) error {
 	if err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	inbox, err := l.openInbox()
 	if err != nil {
 		return err
+	}
+	area := l.busiestHub()
+	return l.subscribeAll(ctx, usses, int(math.Ceil(10_000*l.config.Scale)), func(i int) (geo.Volume, string) {
+		return area, fmt.Sprintf("%s/%d", inbox, i%len(usses))
+	})
+}
+
+// openInbox takes and counts the standard's notifications until the load is closed, and returns its URL.
+func (l *Load) openInbox() (string, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", err
 	}
 	inbox := &standardInbox{last: map[string]int{}}
 	server := &http.Server{Handler: inbox, ReadTimeout: giveUpAfter}
 	go func() { _ = server.Serve(listener) }() // It ends only by being closed.
-	stop := context.AfterFunc(ctx, func() { _ = server.Close() })
+	context.AfterFunc(l.listeners.listening, func() { _ = server.Close() })
 	l.findings = append(l.findings, func(m *measurement) {
-		stop()
-		_ = server.Close()
 		inbox.mu.Lock()
 		defer inbox.mu.Unlock()
 		m.addCount("standard notifications received", inbox.received)
 		m.addCount("standard notifications missed", inbox.missed)
 	})
-	area := l.busiestHub()
-	return l.subscribeAll(ctx, usses, int(math.Ceil(10_000*l.config.Scale)), func(i int) (geo.Volume, string) {
-		return area, fmt.Sprintf("http://%s/%d", listener.Addr(), i%len(usses))
-	})
+	return "http://" + listener.Addr().String(), nil
 }
 
 // busiestHub returns the area of the hub query, among many, that meets most others.

@@ -41,6 +41,7 @@ type Load struct {
 	config    Config
 	terms     terms
 	metro     *traffic.Metro
+	recorder  *check.Recorder // nil to record nothing
 	operators []*operator
 	served    []int // the providers that this part sends to
 
@@ -52,6 +53,7 @@ type Load struct {
 	revoke   []func(context.Context) error                // each revokes a credential, which undo needs
 	flights  [][]flight
 
+	ends         time.Time // of the timed load
 	listeners    *listeners
 	acknowledged acknowledgements
 	liveVolumes  atomic.Int64
@@ -110,7 +112,7 @@ func newLoad(ctx context.Context, config Config, t terms, providers []client.Poo
 		return nil, err
 	}
 	rawtcp.ReserveFiles()
-	l := &Load{config: config, terms: t, metro: metro}
+	l := &Load{config: config, terms: t, metro: metro, recorder: recorder}
 	l.notes.firstErrors, l.notes.waits = map[string]string{}, map[string][]meter.Wait{}
 	nodes := 0
 	for p, provider := range providers {
@@ -120,8 +122,9 @@ func newLoad(ctx context.Context, config Config, t terms, providers []client.Poo
 		}
 	}
 	for p, provider := range providers {
+		configured := provider.Credentials.Operator
 		if config.Issued && slices.Contains(l.served, p) {
-			if provider.Credentials.Operator, err = l.issueCredential(ctx, provider); err != nil {
+			if provider.Credentials.Operator, err = l.issueCredential(ctx, provider, "airpact-bench"); err != nil {
 				return nil, fmt.Errorf("issue a credential at %s: %w", provider.ID, err)
 			}
 		}
@@ -129,6 +132,7 @@ func newLoad(ctx context.Context, config Config, t terms, providers []client.Poo
 		if err != nil {
 			return nil, err
 		}
+		o.configured = configured
 		l.operators = append(l.operators, o)
 	}
 	l.listeners = newListeners(ctx)
@@ -154,6 +158,7 @@ func (l *Load) newFlights(count int) []flight {
 func (l *Load) run(ctx context.Context, start time.Time) *measurement {
 	m := &measurement{VolumesBefore: l.liveVolumes.Load()}
 	timed := start.Add(l.config.WarmUp)
+	l.ends = timed.Add(l.config.Duration)
 	var all sync.WaitGroup
 	for _, s := range l.streams {
 		all.Go(func() { l.fire(ctx, start, s) })
@@ -302,6 +307,10 @@ func (n *notes) time(name string, from time.Time, provider string, err error) {
 		wait = meter.Forever
 		n.fail(provider, fmt.Errorf("%s: %w", name, err))
 	}
+	n.wait(name, wait)
+}
+
+func (n *notes) wait(name string, wait meter.Wait) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.waits != nil {

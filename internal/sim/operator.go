@@ -28,6 +28,8 @@ type operator struct {
 	writes, queries, events *client.Client
 	// second is another operator of the provider, for a scenario's own subscriptions.
 	second *client.Client
+	// configured is the operator's credential in pool.json, even if the load uses an issued one.
+	configured string
 	// marker starts all that is private to the provider, if check is to look for leaks.
 	marker string
 }
@@ -57,14 +59,14 @@ func newOperator(provider client.PoolProvider, recorder *check.Recorder, connect
 	}, errors.Join(errs...)
 }
 
-// issueCredential returns a token such as a real operator has. All parts and runs name the same operator.
-func (l *Load) issueCredential(ctx context.Context, provider client.PoolProvider) (string, error) {
+// issueCredential returns a token such as a real operator has.
+func (l *Load) issueCredential(ctx context.Context, provider client.PoolProvider, operator string) (string, error) {
 	owner, err := client.New(client.Config{URLs: provider.URLs(), Token: provider.Credentials.Provider, TLS: provider.TLS(), RetryFor: giveUpAfter})
 	if err != nil {
 		return "", err
 	}
 	defer owner.Close()
-	issued, err := owner.IssueCredential(ctx, client.CredentialRequest{Operator: "airpact-bench"})
+	issued, err := owner.IssueCredential(ctx, client.CredentialRequest{Operator: operator})
 	if err != nil {
 		return "", err
 	}

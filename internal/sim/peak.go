@@ -13,7 +13,10 @@ import (
 	"github.com/airpact/airpact/internal/sim/traffic"
 )
 
-const peakLiveVolumes = 300_000
+const (
+	peakLiveVolumes = 300_000
+	standingTiming  = "standing subscriptions: acknowledgement to delivery"
+)
 
 var flightClasses = [...]class{traffic.Ordinary: ordinary, traffic.Hub: hub, traffic.Corridor: corridor}
 
@@ -138,7 +141,7 @@ func (l *Load) addStandingSubscriptions(ctx context.Context) error {
 	}
 	l.findings = append(l.findings, func(m *measurement) {
 		for _, r := range readers {
-			m.addWaits("standing subscriptions: acknowledgement to delivery", l.acknowledged.lags(r, flightClasses[:]...)...)
+			m.addWaits(standingTiming, l.acknowledged.lags(r, flightClasses[:]...)...)
 			m.addCount("standing subscriptions: resyncs", int(r.resyncs.Load()))
 		}
 	})

@@ -22,10 +22,11 @@ const (
 	rush
 	contested
 	watched
+	emergency
 	classes
 )
 
-var classNames = [classes]string{"", "ordinary", "hub", "corridor", "query", "hub query", "rush", "contested", "watched"}
+var classNames = [classes]string{"", "ordinary", "hub", "corridor", "query", "hub query", "rush", "contested", "watched", "emergency"}
 
 type verb uint8
 

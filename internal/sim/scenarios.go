@@ -31,6 +31,7 @@ func Scenarios() []Scenario {
 		{"handoff", "flights are flown across boundaries", usual, setUpHandoff, nil},
 		{"failover", "the leader's whole provider is killed", usual, nil, []class{ordinary, hub, corridor, query, hubQuery}},
 		{"restart", "a node is restarted, then restarted with an empty disk", usual, nil, nil},
+		{"neighbours", "one operator is as costly as it can be, in a run for each --case", usual, setUpNeighbour, []class{ordinary, hub, corridor}},
 		{"f3548", "the peak through the ASTM F3548 API", usual, nil, nil},
 		{"f3548-fanout", "10,000 standard subscriptions on the busiest hub", usual, setUpStandardFanout, nil},
 	}

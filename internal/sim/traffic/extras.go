@@ -43,6 +43,16 @@ func square(centre orb.Point, turn float64) piece {
 	return p
 }
 
+// Circle returns a circle that holds every region.
+func (m *Metro) Circle() (centre geo.LngLat, radiusM float64) {
+	for _, r := range m.regions {
+		for _, corner := range r.outline {
+			radiusM = max(radiusM, math.Hypot(corner[0], corner[1]))
+		}
+	}
+	return m.centre, math.Ceil(radiusM)
+}
+
 // Site is a place that a scenario adds to the metro.
 type Site struct {
 	metro  *Metro
