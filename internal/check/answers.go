@@ -10,9 +10,9 @@ import (
 func (w *worker) judgeAnswer(s *state, c *call) {
 	f, got := s.flight, c.Got
 	if c.Verb == verbPut {
-		delay := got.First - c.Ask.Plan.first()
+		_, delay, granted := c.Ask.granted(got)
 		switch {
-		case !c.Ask.grants(got) || max(got.Delay-delay, delay-got.Delay) > 1:
+		case !granted || max(got.Delay-delay, delay-got.Delay) > 1:
 			w.broke(Volumes, "the plan or delay granted is not the one asked for by %v of %v", c, f.later(c.Done))
 		case f.raw:
 			w.judgeKey(s, c)
@@ -40,10 +40,7 @@ func (w *worker) judgeKey(s *state, c *call) {
 }
 
 func (w *worker) judgeLegs(s *state, c *call) {
-	legs, start := c.Got.Legs, forever
-	for _, v := range s.plan.all {
-		start = min(start, v.Start+s.delay)
-	}
+	legs, start := c.Got.Legs, s.plan.start()+s.delay
 	whole := len(legs) > 0 && legs[0].Start == start && legs[len(legs)-1].End == s.plan.end+s.delay
 	for i, l := range legs {
 		whole = whole && l.Start < l.End && (i == 0 || legs[i-1].End <= l.Start)
@@ -63,7 +60,7 @@ func (w *worker) judgeFlags(s *state, c *call) {
 	compare := func(name string, listed []string, holds func(*state) bool) {
 		for _, id := range listed {
 			other := w.byReservation[id]
-			if other == nil && !w.Obstructed && !w.options.Shared && !w.mayBeUnanswered(met, holds) ||
+			if other == nil && !w.mayBeUnanswered(met, holds) && !w.mayBeObstructed(s.plan) ||
 				other != nil && !other.orphan && !slices.ContainsFunc(other.states, func(o *state) bool { return met[o] != apart && holds(o) }) {
 				w.broke(Flags, "%s is wrongly in the %s of %v of %v", id, name, c, s.flight.later(c.Done))
 			}

@@ -20,6 +20,7 @@ func (w *worker) judgeFlight(f *flight) {
 		}
 	}
 	w.judgeCustody(f)
+	w.judgeDrone(f)
 	w.judgeOrder(f)
 }
 
@@ -94,6 +95,9 @@ func (w *worker) judgeClearance(s *state) {
 		}
 		w.broke(rule, "token %s of %v\nwas cleared into %v", s.token, s.flight.later(s.firstSeen), other.later(s.firstSeen))
 	}
+	if s.phase == stateActivated {
+		met = w.contactsAhead(s.flight, s.plan, s.delay, s.birth(), met)
+	}
 	for _, other := range inTheWay(met, s.birth(), func(o *state) bool { return o.priority > s.priority }) {
 		if !w.alreadyFlyingIn(s, other) {
 			w.broke(Yields, "token %s of %v\nwas cleared into the higher priority of %v", s.token, s.flight.later(s.firstSeen), other.later(s.firstSeen))
@@ -132,6 +136,9 @@ func (w *worker) judgeObstacles(f *flight, c *call) {
 		}
 		return c.String() + " of " + f.story(c.Done)
 	})
+	if f != nil && o.Code == "leaves_drone" && len(f.reports) > 0 {
+		return
+	}
 	if f != nil && len(o.Conflicts) == 0 && (len(o.Missed) == 0 || !f.raw) && (!o.ClosedRegions || !w.Obstructed && !w.options.Shared) {
 		w.broke(TrueRefusal, "nothing blocks %v", what)
 		return
@@ -146,6 +153,7 @@ func (w *worker) judgeObstacles(f *flight, c *call) {
 		w.judgeRefusedActivation(f, c, what)
 	case c.Ask.Window == 0:
 		w.judgeLists(f, c, what)
+	case f.mayHaveLeft(c): // A flight that has left cannot be delayed, so its window does not count.
 	case f != nil && !o.ClosedRegions:
 		w.judgeWindow(f, c, c.Ask.Window+1, during)
 	}
@@ -168,7 +176,7 @@ func (w *worker) judgeLists(f *flight, c *call, what lazy) {
 	if o.Partial {
 		return
 	}
-	flying := f != nil && slices.ContainsFunc(f.calls, func(a *call) bool { return a.Verb == verbActivate && a.Sent <= c.Done })
+	flying, met := f.mayBeFlying(c.Done), w.contactsAhead(f, p, 0, c.span(), met)
 	for _, other := range inTheWay(met, c.span(), func(s *state) bool {
 		return s.priority == c.Ask.Priority || s.priority > c.Ask.Priority && !flying
 	}) {
@@ -217,7 +225,7 @@ func (w *worker) judgeWindow(f *flight, c *call, granted int64, during span) {
 	clearAt := w.firstClear(f, p, c.Ask.Priority, granted, during)
 	switch {
 	case clearAt >= granted:
-	case w.Obstructed || w.options.Shared:
+	case w.mayBeObstructed(p):
 		w.tally(func(r *Report) { r.UnjudgedWindows++ })
 	case w.firstClear(f, p, c.Ask.Priority, granted, span{during.from, forever}) >= granted:
 		w.broke(FirstCome, "a later request got the slot at %d µs that was clear for %v of %v", clearAt, c, f.later(c.Done))

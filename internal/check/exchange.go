@@ -60,6 +60,8 @@ type Options struct {
 	Isolated []Outage
 	// Down lists when providers had no node running.
 	Down []Outage
+	// Lying lists when a provider may have told two histories, until the pool had one again.
+	Lying []Outage
 }
 
 // Outage is a time throughout which a node or a provider had a fault.

@@ -19,6 +19,7 @@ type flight struct {
 	raw         bool   // its id can be used again once it is deleted
 	orphan      bool   // seen in the index, but which unanswered request filed it is not known
 	calls       []*call
+	reports     []*report
 	doubts      []doubt
 	landed      []*call // puts with no outcome whose version was seen
 	// states holds every state that the flight can have had. At each instant
@@ -52,7 +53,7 @@ type state struct {
 type solids struct {
 	*plan
 	all    []solid
-	shapes []uint64
+	places []uint64
 	end    int64
 }
 

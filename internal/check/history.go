@@ -12,13 +12,14 @@ import (
 // History is what one load machine's clients sent and got.
 type History struct{ data records }
 
-const historyFormat = 1
+const historyFormat = 2
 
 // records is a history's content. Its types export their fields for encoding/gob.
 type records struct {
 	Format  int
 	Calls   []*call
 	Watches []*watch
+	Reports []*report
 	// Obstructed says that the run made obstacles that the checker does not
 	// follow: hazards, restrictions or closed regions.
 	Obstructed bool
@@ -85,24 +86,18 @@ func (a *ask) same(b *ask) bool {
 		a.Priority == b.Priority && a.Window == b.Window && a.Details == b.Details
 }
 
-// grants reports whether an answer shows this plan, at an allowed delay.
-func (a *ask) grants(got *shown) bool {
-	delay := got.First - a.Plan.first()
-	return got.Shape == a.Plan.Shape && got.Priority == a.Priority && 0 <= delay && delay <= a.Window
-}
-
 // shown is a flight or a raw reservation as its owner was shown it.
 type shown struct {
-	Reservation, Token, State, Custodian string
+	Reservation, Token, State, Custodian, Assurance string
 
-	Priority        int
-	Shape           uint64 // with First, stands for the volumes
-	First           int64
-	Count           int // of volumes
-	Delay           int64
-	Details         uint64
-	Legs            []leg
-	Outranks, Flags []string
+	Priority          int
+	Shape             uint64 // with First, stands for the volumes
+	First, Start, End int64
+	Count             int // of volumes
+	Delay             int64
+	Details           uint64
+	Legs              []leg
+	Outranks, Flags   []string
 }
 
 func (s *shown) closed() bool { return s.State == stateEnded || s.State == stateCancelled }

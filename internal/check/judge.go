@@ -52,6 +52,8 @@ func Judge(h *History, options Options) *Report {
 	for _, v := range j.Noticed {
 		j.broke(v.Rule, "%s", v.Message)
 	}
+	j.judgeTiers()
+	j.setAsideUncertified()
 	j.build()
 	each(j, j.flights, (*worker).judgeFlight)
 	each(j, j.Calls, func(w *worker, c *call) {

@@ -29,12 +29,14 @@ func slot(id string, delayMin int) trip {
 	return newTrip("a", id, cell{0, 0}).with(func(t *trip) { t.windowMin, t.delayMin = 2, delayMin })
 }
 
-// faults are histories that are right, until the one mistake in each is planted.
-var faults = []struct {
+// fault is a history that is right, until its one mistake is planted.
+type fault struct {
 	name  string
 	rule  Rule
 	write func(*script)
-}{
+}
+
+var faults = []fault{
 	{"a flight vanishes from queries", Durable, func(s *script) {
 		s.file(a)
 		s.query(pick(s, []trip{a}, nil)...)
@@ -358,7 +360,7 @@ func reload(t *testing.T, save func(*bytes.Buffer) error) *History {
 }
 
 func TestPlantedFaults(t *testing.T) {
-	for _, fault := range faults {
+	for _, fault := range slices.Concat(faults, skyFaults, tierFaults) {
 		t.Run(fault.name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				judged := func(planted bool) *Report {

@@ -18,8 +18,9 @@ func (r *Recorder) recordCall(x *Exchange, c *call) {
 	}
 	answer := gjson.Parse(view(x.Answer))
 	if c.Verb == verbPosition {
-		if !answer.Get("conforming").Bool() && (c.success() || c.unknown()) {
-			r.update(func(d *records) { d.Obstructed = true })
+		if c.success() || c.unknown() {
+			position := parseReport(c, x.Request, answer)
+			r.update(func(d *records) { d.Reports = append(d.Reports, position) })
 		}
 		return
 	}
@@ -80,6 +81,9 @@ func parseShown(answer gjson.Result, raw bool) *shown {
 		case "volumes":
 			p := parsePlan(value)
 			s.Shape, s.First, s.Count = p.Shape, p.first(), len(p.Volumes)
+			s.Start, s.End = p.start(), p.end()
+		case "assurance":
+			s.Assurance = text(value)
 		case "delay_s":
 			s.Delay = seconds(value)
 		case "details":
@@ -173,7 +177,7 @@ func (r *Recorder) sight(reservation gjson.Result) uint32 {
 		})
 		s := &sighting{Pieces: make([]piece, len(p.Volumes))}
 		for i := range p.Volumes {
-			s.Pieces[i] = piece{p.Volumes[i].shape(), p.Volumes[i].Start}
+			s.Pieces[i] = piece{p.Volumes[i].place(), p.Volumes[i].Start, p.Volumes[i].End}
 		}
 		if cmp.Or(e.Kind, kindReservation) != kindReservation {
 			s.Plan = p

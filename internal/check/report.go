@@ -24,6 +24,8 @@ const (
 	AllOrNone    Rule = "all or none"           // a flight has all its volumes, and legs in order over its whole time
 	Outlives     Rule = "outlives its provider" // a dead provider's reservations still show and block
 	NoGuessing   Rule = "no guessing"           // a node with no majority gives no verdict
+	KeepsSky     Rule = "keeps its sky"         // nobody is cleared at a drone in the air, and no new plan leaves it
+	Assurance    Rule = "assurance"             // a certified answer stays so, and a majority's is not undone in silence
 	Private      Rule = "private"               // no marker or subscription reaches a rival
 	TrueRefusal  Rule = "true refusal"          // every refusal has a real obstacle, and lists only real ones
 	AppliedOnce  Rule = "applied once"          // a repeat changes nothing
@@ -57,6 +59,11 @@ type Report struct {
 	Reads    int `json:"reads"`    // reads of flights judged
 	Queries  int `json:"queries"`  // queries and dry runs judged
 	Events   int `json:"events"`   // events judged
+	// Positions counts the reports from the air whose place was watched for intruders.
+	Positions int `json:"positions,omitempty"`
+	// Majority counts the answers of the weaker tier, and SetAside the reads beside a liar that were not judged.
+	Majority int `json:"majority,omitempty"`
+	SetAside int `json:"set_aside,omitempty"`
 	// UnjudgedWindows counts departure windows that something outside the
 	// history, such as a hazard or another client, may have delayed.
 	UnjudgedWindows int `json:"unjudged_windows,omitempty"`
@@ -73,9 +80,15 @@ func (r *Report) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "judged %d writes (%d refused, %d with no outcome), %d reads, %d queries, %d events: ",
 		r.Writes, r.Refusals, r.Unknown, r.Reads, r.Queries, r.Events)
-	if r.UnjudgedWindows > 0 {
-		fmt.Fprintf(&b, "(%d windows not judged) ", r.UnjudgedWindows)
+	note := func(count int, what string) {
+		if count > 0 {
+			fmt.Fprintf(&b, "(%d %s) ", count, what)
+		}
 	}
+	note(r.Positions, "drones' positions watched")
+	note(r.Majority, "answers with only a majority")
+	note(r.SetAside, "reads beside a liar not judged")
+	note(r.UnjudgedWindows, "windows not judged")
 	if r.OK() {
 		return b.String() + "no wrong answer"
 	}

@@ -12,14 +12,14 @@ import (
 // This file turns a history into flights and their states.
 
 func prepare(p *plan) *solids {
-	s := &solids{plan: p, end: p.end(), all: make([]solid, len(p.Volumes)), shapes: make([]uint64, len(p.Volumes))}
+	s := &solids{plan: p, end: p.end(), all: make([]solid, len(p.Volumes)), places: make([]uint64, len(p.Volumes))}
 	numbers := 0
 	for i := range p.Volumes {
 		numbers += len(p.Volumes[i].Outline)
 	}
 	points := make([]r3.Vector, numbers/2)
 	for i := range p.Volumes {
-		s.all[i], s.shapes[i] = newSolid(&p.Volumes[i], points[:0]), p.Volumes[i].shape()
+		s.all[i], s.places[i] = newSolid(&p.Volumes[i], points[:0]), p.Volumes[i].place()
 		points = points[len(s.all[i].points):]
 	}
 	return s
@@ -31,7 +31,7 @@ func (s *solids) locate(pieces []piece, delay int64) ([]int32, bool) {
 	at := 0
 	for _, p := range pieces {
 		tries := 0
-		for ; tries < len(s.all) && (s.shapes[at] != p.Shape || s.all[at].Start+delay != p.Start); tries++ {
+		for ; tries < len(s.all) && p != (piece{s.places[at], s.all[at].Start + delay, s.all[at].End + delay}); tries++ {
 			at = (at + 1) % len(s.all)
 		}
 		if tries == len(s.all) {
@@ -84,6 +84,15 @@ func (j *judge) gatherFlights() {
 		if f := j.byReservation[c.ID]; f != nil && (f.raw && f.provider == c.Provider || c.Verb == verbEnd && (c.success() || c.unknown())) {
 			at, _ := slices.BinarySearchFunc(f.calls, c.Sent, func(c *call, t int64) int { return cmp.Compare(c.Sent, t) })
 			f.calls = slices.Insert(f.calls, at, c)
+		}
+	}
+	for _, r := range j.Reports {
+		f := named[[3]string{r.Provider, r.Operator, r.ID}]
+		if r.Raw {
+			f = j.byReservation[r.ID]
+		}
+		if f != nil {
+			f.reports = append(f.reports, r)
 		}
 	}
 }
@@ -215,23 +224,23 @@ func (j *judge) gatherSightings() {
 	}
 }
 
-// unansweredFilings lists the flights that never learnt their reservation's id, by the shapes that they asked for.
+// unansweredFilings lists the flights that never learnt their reservation's id, by the places that they asked for.
 func (j *judge) unansweredFilings() map[uint64][]*flight {
-	byShape := map[uint64][]*flight{}
+	byPlace := map[uint64][]*flight{}
 	for _, f := range j.flights {
 		if f.reservation != "" {
 			continue
 		}
 		for _, c := range f.puts() {
 			for i := range c.Ask.Plan.Volumes {
-				shape := c.Ask.Plan.Volumes[i].shape()
-				if list := byShape[shape]; len(list) == 0 || list[len(list)-1] != f {
-					byShape[shape] = append(list, f)
+				place := c.Ask.Plan.Volumes[i].place()
+				if list := byPlace[place]; len(list) == 0 || list[len(list)-1] != f {
+					byPlace[place] = append(list, f)
 				}
 			}
 		}
 	}
-	return byShape
+	return byPlace
 }
 
 // adopt finds whose unanswered request made a reservation with an unknown id.
@@ -241,8 +250,8 @@ func (j *judge) adopt(e entry, seen []*sighting, unanswered map[uint64][]*flight
 	}
 	var filers []*flight
 	var puts []*call
-	for _, f := range unanswered[seen[0].Pieces[0].Shape] {
-		if f.provider == e.Provider && len(fits(f.puts(), e.Priority, seen)) > 0 {
+	for _, f := range unanswered[seen[0].Pieces[0].Place] {
+		if f.provider == e.Provider && len(fits(f.puts(), e.Priority, seen, always)) > 0 {
 			filers, puts = append(filers, f), append(puts, f.puts()...)
 		}
 	}
@@ -258,31 +267,6 @@ func (j *judge) adopt(e entry, seen []*sighting, unanswered map[uint64][]*flight
 	return f
 }
 
-// fit is a request and a delay that would account for a version.
-type fit struct {
-	put   *call
-	delay int64
-}
-
-// fits finds the requests that hold all the volumes that were seen.
-func fits(puts []*call, priority int, seen []*sighting) (found []fit) {
-	if len(seen[0].Pieces) == 0 {
-		return nil
-	}
-	mark := seen[0].Pieces[0]
-	for _, c := range puts {
-		p := prepare(c.Ask.Plan)
-		for i, shape := range p.shapes {
-			delay := mark.Start - p.all[i].Start
-			lacks := func(s *sighting) bool { _, ok := p.locate(s.Pieces, delay); return !ok }
-			if c.Ask.Priority == priority && shape == mark.Shape && 0 <= delay && delay <= c.Ask.Window && !slices.ContainsFunc(seen, lacks) {
-				found = append(found, fit{c, delay})
-			}
-		}
-	}
-	return found
-}
-
 // resolve finds each version's plan and the earliest request that can have made it.
 func (j *judge) resolve(f *flight) {
 	puts := append(f.puts(), j.orphanPuts[f]...)
@@ -291,23 +275,24 @@ func (j *judge) resolve(f *flight) {
 		var found []fit
 		if got := j.shownAs[s]; got != nil {
 			for _, c := range puts {
-				if c.Ask.grants(got) {
-					found = append(found, fit{c, got.First - c.Ask.Plan.first()})
+				if granted, delay, ok := c.Ask.granted(got); ok {
+					found = append(found, fit{c, granted, delay, false})
 				}
 			}
 		} else {
-			found = fits(puts, s.priority, j.sightedAs[s])
+			found = fits(puts, s.priority, j.sightedAs[s], s.firstSeen)
 		}
+		found = slices.DeleteFunc(found, func(o fit) bool { return o.plan.cut() && o.plan.Lost+o.delay > s.firstSeen+expirySlack })
 		f.trace(s, found)
 		if s.earliest > s.firstSeen {
 			j.unexplained(s, len(found) > 0, puts)
 			s.earliest = always
 		}
 		if len(found) > 0 && !slices.ContainsFunc(found, func(other fit) bool {
-			a, b := other.put.Ask.Plan, found[0].put.Ask.Plan
-			return a.Shape != b.Shape || a.first()+other.delay != b.first()+found[0].delay
+			a, b := other.plan, found[0].plan
+			return other.vague || a.Shape != b.Shape || a.first()+other.delay != b.first()+found[0].delay
 		}) {
-			s.plan, s.delay = prepare(found[0].put.Ask.Plan), found[0].delay
+			s.plan, s.delay = prepare(found[0].plan), found[0].delay
 			f.noteLanded(s, found)
 		} else {
 			ambiguous[s] = found
@@ -318,7 +303,7 @@ func (j *judge) resolve(f *flight) {
 	for s, found := range ambiguous {
 		for _, possible := range found {
 			ghost := *s
-			ghost.ghost, ghost.sighted, ghost.plan, ghost.delay = true, false, prepare(possible.put.Ask.Plan), possible.delay
+			ghost.ghost, ghost.sighted, ghost.plan, ghost.delay = true, false, prepare(possible.plan), possible.delay
 			f.add(&ghost)
 		}
 	}

@@ -24,14 +24,17 @@ type volume struct {
 
 // piece identifies a volume that an answer showed, without its geometry.
 type piece struct {
-	Shape uint64
-	Start int64
+	Place      uint64
+	Start, End int64
 }
 
 // plan is a list of volumes as it was asked for.
 type plan struct {
 	Volumes []volume
 	Shape   uint64 // the same for two plans that differ only by a delay
+	// Asked is the Shape of the plan that this was cut from, or its own. Lost is where what was cut off ends.
+	Asked uint64
+	Lost  int64
 }
 
 func parseVolume(json gjson.Result) volume {
@@ -96,12 +99,24 @@ func parseTime(json gjson.Result) int64 {
 func parsePlan(volumes gjson.Result) *plan {
 	p := &plan{}
 	volumes.ForEach(func(_, json gjson.Result) bool {
-		v := parseVolume(json)
-		p.Volumes = append(p.Volumes, v)
-		p.Shape = mix(p.Shape, v.shape(), uint64(v.Start-p.first()))
+		p.add(parseVolume(json))
 		return true
 	})
+	p.Asked = p.Shape
 	return p
+}
+
+func (p *plan) add(v volume) {
+	p.Volumes = append(p.Volumes, v)
+	p.Shape = mix(p.Shape, v.shape(), uint64(v.Start-p.first()))
+}
+
+func (p *plan) start() int64 {
+	start := forever
+	for i := range p.Volumes {
+		start = min(start, p.Volumes[i].Start)
+	}
+	return start
 }
 
 // first is the start of the first volume listed: the mark by which a delay is measured.
@@ -120,15 +135,17 @@ func (p *plan) end() int64 {
 	return end
 }
 
-// shape hashes all but the start time. Winding and the choice of first vertex
-// do not matter.
-func (v *volume) shape() uint64 {
+// shape hashes all but the start time.
+func (v *volume) shape() uint64 { return mix(v.place(), uint64(v.End-v.Start)) }
+
+// place hashes all but the times. Winding and the choice of first vertex do not matter.
+func (v *volume) place() uint64 {
 	var edges uint64
 	vertex := func(i int) uint64 { return mix(math.Float64bits(v.Outline[i]), math.Float64bits(v.Outline[i+1])) }
 	for i, j := 0, len(v.Outline)-2; i+1 < len(v.Outline); i, j = i+2, i {
 		edges += mix(vertex(i) + vertex(j))
 	}
-	return mix(edges, math.Float64bits(v.RadiusM), math.Float64bits(v.FloorM), math.Float64bits(v.CeilingM), uint64(v.End-v.Start))
+	return mix(edges, math.Float64bits(v.RadiusM), math.Float64bits(v.FloorM), math.Float64bits(v.CeilingM))
 }
 
 // mix hashes words in order, identically on every machine.

@@ -1,0 +1,59 @@
+package check
+
+import "time"
+
+// now makes minute 0 of the script begin ten seconds ago.
+func (s *script) now() { s.t0 = time.Now().Add(-10 * time.Second) }
+
+// takeOff files and activates a flight of one cell, and reports from inside it.
+func (s *script) takeOff(t trip) {
+	s.now()
+	s.file(t)
+	s.activate(t, ok)
+	s.exchange(t.provider, "POST", "/v1/flights/"+t.id+"/positions", "",
+		object{"point": []float64{t.cells[0].x/1000 + 0.0004, 45.0005}, "altitude_m": 15}, ok, object{"conforming": true})
+}
+
+// startingAt returns a flight's volumes with what comes before a time cut off the first.
+func (s *script) startingAt(t trip, start time.Time) object {
+	volumes := s.volumes(t.cells, 0)
+	volumes[0]["start"] = start
+	return object{"volumes": volumes, "legs": []object{{"region": t.provider, "start": start, "end": volumes[len(volumes)-1]["end"]}}}
+}
+
+var hovering = newTrip("a", "hovering", cell{0, 0})
+
+var skyFaults = []fault{
+	{"a rival is cleared at an overdue drone", KeepsSky, func(s *script) {
+		s.takeOff(hovering)
+		time.Sleep(time.Minute)
+		if !s.planted {
+			s.exchange("a", "POST", "/v1/flights/hovering/end", "", nil, ok, nil)
+		}
+		s.file(newTrip("b", "rival", cell{0, 1}))
+	}},
+	{"a rival is cleared at the drone of a cancelled flight", KeepsSky, func(s *script) {
+		s.takeOff(hovering)
+		s.cancel(hovering, ok)
+		s.file(newTrip("b", "rival", cell{pick(s, 2.0, 0), 0}))
+	}},
+	{"a rival is cleared behind a drone that is not planned to move on", KeepsSky, func(s *script) {
+		s.takeOff(pick(s, hovering.moved(hovering.token, cell{0, 0}, cell{1, 1}), hovering))
+		time.Sleep(time.Minute)
+		s.file(newTrip("b", "rival", cell{0, 1}))
+	}},
+	{"a new plan leaves its drone", KeepsSky, func(s *script) {
+		s.takeOff(hovering)
+		s.put(hovering.activated().moved("later", cell{0, pick(s, 0, 5)}, cell{1, 6}), "hovering-active", ok)
+	}},
+	{"a plan is cut by more than has passed", Volumes, func(s *script) {
+		s.now()
+		s.file(a.with(func(t *trip) { t.more = s.startingAt(a, time.Now().Add(pick(s, 0, 10*time.Second))) }))
+	}},
+	{"a refusal leaves out a conflict that has not passed", Durable, func(s *script) {
+		s.now()
+		s.file(a, b.moved(b.token, cell{4, 1}))
+		time.Sleep(pick(s, time.Minute, 0))
+		s.put(newTrip("b", "rival", cell{0, 0}, cell{4, 1}), "", conflict, b.moved(b.token, cell{4, 1}))
+	}},
+}

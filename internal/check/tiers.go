@@ -1,0 +1,105 @@
+package check
+
+// This file judges the two tiers of assurance.
+//
+// A certified answer is held to every rule, whatever a liar does. While a provider lies, an
+// answer with only a majority behind it may be undone, and so may anything that was read then.
+// So if any answer in such a time admits to the weaker tier, only its certified answers are
+// kept: its other writes are taken to have had no outcome, and its reads are not judged.
+
+import (
+	"net/http"
+	"slices"
+)
+
+const (
+	certified = "certified"
+	majority  = "majority"
+)
+
+// judgeTiers checks the tiers themselves. It sees the history before anything is set aside.
+func (j *judge) judgeTiers() {
+	certifiedBy, filedBy := map[string]int64{}, map[[3]string]int64{}
+	for _, c := range j.Calls {
+		if c.Got == nil {
+			continue
+		}
+		if by, ok := certifiedBy[c.Got.Token]; c.Got.Assurance == certified && !c.Got.closed() && (!ok || c.Done < by) {
+			certifiedBy[c.Got.Token] = c.Done
+		}
+		if c.Got.Assurance == majority && c.Status == http.StatusCreated && !c.Raw {
+			filedBy[[3]string{c.Provider, c.Operator, c.ID}] = c.Done
+		}
+	}
+	for _, c := range j.Calls {
+		if by, ok := filedBy[[3]string{c.Provider, c.Operator, c.ID}]; ok && by < c.Sent && c.Verb == verbGet && c.Status == http.StatusNotFound {
+			j.broke(Assurance, "%q was cleared by a majority, and then its operator was not told what became of it: %v", c.ID, c)
+		}
+		if c.Got == nil || c.Got.Assurance == certified || c.Got.Assurance == "" {
+			continue
+		}
+		j.report.Majority++
+		if c.Got.Assurance != majority {
+			j.broke(WellFormed, "%v, for %q, has the assurance %q", c, c.ID, c.Got.Assurance)
+		} else if by, ok := certifiedBy[c.Got.Token]; ok && by < c.Sent && c.Got.State == stateAccepted && c.Node == j.certifier(c.Got.Token, by) {
+			j.broke(Assurance, "%v, for %q, has only a majority, but its node had called that certified by %s", c, c.ID, clock(by))
+		}
+	}
+}
+
+// certifier names the node whose answer at that time called a token certified. Another may learn of it later.
+func (j *judge) certifier(token string, at int64) string {
+	return j.Calls[slices.IndexFunc(j.Calls, func(c *call) bool { return c.Done == at && c.Got != nil && c.Got.Token == token })].Node
+}
+
+// setAsideUncertified leaves the history's own lists as they were.
+func (j *judge) setAsideUncertified() {
+	var forks []span
+	meets := func(a, b span) bool { return a.from <= b.to && b.from <= a.to }
+	for _, lie := range j.options.Lying {
+		during := span{micros(lie.From), micros(lie.To)}
+		if slices.ContainsFunc(j.Calls, func(c *call) bool { return c.Got != nil && c.Got.Assurance == majority && meets(c.span(), during) }) {
+			forks = append(forks, during)
+		}
+	}
+	if len(forks) == 0 {
+		return
+	}
+	forked := func(s span) bool { return slices.ContainsFunc(forks, func(fork span) bool { return meets(s, fork) }) }
+
+	var calls []*call
+	for _, c := range j.Calls {
+		switch {
+		case !forked(c.span()) || c.Got != nil && c.Got.Assurance == certified && c.Verb != verbGet:
+			calls = append(calls, c)
+		case c.Verb != verbGet && c.Verb != verbCheck:
+			doubtful := *c
+			doubtful.Status, doubtful.Got, doubtful.Obstacles = 0, nil, nil
+			calls = append(calls, &doubtful)
+		}
+	}
+	j.report.SetAside = len(j.Calls) - len(calls)
+	j.Calls = calls
+	j.Reports = slices.DeleteFunc(slices.Clone(j.Reports), func(r *report) bool { return r.Done > forks[0].from })
+
+	queries := make([][]byte, len(j.Queries))
+	for i, chunk := range j.Queries {
+		eachQuery(chunk, func(q *query) {
+			if forked(span{q.sent, q.done}) {
+				j.report.SetAside++
+			} else {
+				queries[i] = q.appendTo(queries[i])
+			}
+		})
+	}
+	j.Queries = queries
+
+	// A stream may be told of a fork long after it, so it is judged only up to the first.
+	var streams []*connection
+	for _, c := range j.Streams {
+		before := *c
+		before.Events = slices.DeleteFunc(slices.Clone(c.Events), func(e event) bool { return e.At >= forks[0].from })
+		streams = append(streams, &before)
+	}
+	j.Streams = streams
+}
