@@ -3,10 +3,13 @@ package main
 import (
 	"fmt"
 	"log/slog"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/airpact/airpact/internal/node"
+	"github.com/airpact/airpact/internal/vitals"
 )
 
 func nodeCommand() *cobra.Command {
@@ -25,7 +28,10 @@ SIGINT or SIGTERM makes it finish its requests, hand over any lead, and stop.`,
 			if err := level.UnmarshalText([]byte(levelName)); err != nil {
 				return fmt.Errorf("--log-level %q: choose debug, info, warn or error", levelName)
 			}
-			options.Logger = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+			signal.Ignore(syscall.SIGPIPE) // The node outlives the reader of its logs.
+			logs := vitals.NewLogWriter(cmd.ErrOrStderr())
+			defer logs.Flush()
+			options.Logger = slog.New(slog.NewJSONHandler(logs, &slog.HandlerOptions{Level: level}))
 			return node.Run(cmd.Context(), options)
 		},
 	}
@@ -36,6 +42,8 @@ SIGINT or SIGTERM makes it finish its requests, hand over any lead, and stop.`,
 	flags.BoolVar(&options.TrustDisk, "trust-disk", false,
 		"vote without proof that the disk is current; if it has lost writes, acknowledged reservations can be lost too")
 	flags.StringVar(&options.ClockOffsetFile, "clock-offset-file", "", "for fault runs: add the duration in this file, such as -24h, to the clock")
+	flags.StringVar(&options.DiskFaultFile, "disk-fault-file", "",
+		"for fault runs: give the disk the fault in this file: read-error, write-error, sync-error, hang, or slow and a duration")
 	requireFlags(cmd, "dir")
 	return cmd
 }

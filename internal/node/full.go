@@ -20,8 +20,8 @@ import (
 	"github.com/airpact/airpact/internal/vitals"
 )
 
-// Each log outlasts a full disk by itself. The book's cache cannot, and neither
-// can a start, so then the node closes, says why, and waits to open again.
+// Each log outlasts a full or failing disk by itself. The book's cache cannot, and
+// neither can a start, so then the node closes, says why, and waits to open again.
 const (
 	startRoomBytes  = 1 << 20
 	returnRoomBytes = 16 << 20 // more, so that it does not come and go
@@ -29,7 +29,12 @@ const (
 	roomFile        = DataDir + "/room.tmp"
 )
 
-var errRoomAgain = errors.New("the disk has room again")
+var errRoomAgain = errors.New("the disk takes writes again")
+
+// mayPass reports whether an error is that of a full or failing disk, or of too many open files.
+func mayPass(err error) bool {
+	return isFull(err) || replica.Passing(err)
+}
 
 func isFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG)
@@ -43,7 +48,7 @@ func (n *node) checkRoom(sizeBytes int) error {
 
 // awaitRoom answers for the node until its disk has room, or ctx ends.
 func (n *node) awaitRoom(ctx context.Context, cause error) error {
-	n.log.Error("the disk is full; waiting for room", "cause", cause)
+	n.log.Error("the disk is full or failing; waiting for it", "cause", cause)
 	listener, secure, err := n.listenAPI()
 	if err != nil {
 		return errors.Join(cause, err)
@@ -52,6 +57,9 @@ func (n *node) awaitRoom(ctx context.Context, cause error) error {
 		listener = tls.NewListener(listener, secure)
 	}
 	why := fmt.Sprintf("%d MiB of room on the disk, which is full: %v", returnRoomBytes>>20, cause)
+	if !isFull(cause) {
+		why = "the disk, which fails: " + cause.Error()
+	}
 	server := &http.Server{Handler: n.standIn(why), ReadTimeout: 5 * time.Second, WriteTimeout: 5 * time.Second}
 	defer server.Close()
 	go func() { _ = server.Serve(listener) }()
@@ -63,7 +71,7 @@ func (n *node) awaitRoom(ctx context.Context, cause error) error {
 		}
 		if err := n.checkRoom(returnRoomBytes); err == nil {
 			return errRoomAgain
-		} else if !isFull(err) {
+		} else if !mayPass(err) {
 			return err
 		}
 	}
@@ -95,7 +103,7 @@ func (n *node) standIn(why string) http.Handler {
 		Node: n.config.Name, Provider: n.config.Provider, Version: Version(), Index: log, Book: log,
 	}))
 	routes.Handle("/", answer(http.StatusServiceUnavailable, map[string]client.Problem{
-		"error": {Code: "not_ready", Message: "this node's disk is full; nothing was proposed, so use another node"},
+		"error": {Code: "not_ready", Message: "this node's disk is full or failing; nothing was proposed, so use another node"},
 	}))
 	return routes
 }

@@ -12,12 +12,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/airpact/airpact/internal/replica/disk/faults"
 	"github.com/airpact/airpact/internal/replica/mesh"
 )
 
-const offsetReadInterval = 50 * time.Millisecond
+const followInterval = 50 * time.Millisecond
 
 // servePprof serves Go's profiles, which show memory and so flight details, on loopback only.
 func servePprof(addr string) (stop func(), err error) {
@@ -38,23 +40,37 @@ func servePprof(addr string) (stop func(), err error) {
 	return func() { _ = server.Close() }, nil
 }
 
-// skewedClock is the wall clock plus the duration written in a file, which it
-// keeps reading until ctx ends. A missing or unreadable file changes nothing.
-func skewedClock(ctx context.Context, path string) func() time.Time {
-	var offset atomic.Int64
+// followFile passes on a file's text, now and then often until ctx ends. The text of a missing file is empty.
+func followFile(ctx context.Context, path string, take func(text string)) {
 	read := func() {
 		text, _ := os.ReadFile(path)
-		if d, err := time.ParseDuration(string(bytes.TrimSpace(text))); err == nil {
-			offset.Store(int64(d))
-		}
+		take(string(bytes.TrimSpace(text)))
 	}
 	read()
 	go func() {
-		for tick := time.Tick(offsetReadInterval); ctx.Err() == nil; <-tick {
+		for tick := time.Tick(followInterval); ctx.Err() == nil; <-tick {
 			read()
 		}
+		take("")
 	}()
+}
+
+// skewedClock is the wall clock plus the duration written in a file. A missing or unreadable file changes nothing.
+func skewedClock(ctx context.Context, path string) func() time.Time {
+	var offset atomic.Int64
+	followFile(ctx, path, func(text string) {
+		if d, err := time.ParseDuration(text); err == nil {
+			offset.Store(int64(d))
+		}
+	})
 	return func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }
+}
+
+// faultyDisk is the real disk with the fault that a file names.
+func faultyDisk(ctx context.Context, path string) vfs.FS {
+	var fault atomic.Pointer[string]
+	followFile(ctx, path, func(text string) { fault.Store(&text) })
+	return faults.Wrap(vfs.Default, func() string { return *fault.Load() })
 }
 
 // meshMetrics returns a registry with the mesh's drop counters.

@@ -37,11 +37,11 @@ func TestClockFollowsItsOffsetFile(t *testing.T) {
 		require.Zero(t, time.Until(now()))
 		for _, text := range []string{"-24h\n", ""} { // a file caught half written changes nothing
 			require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
-			time.Sleep(2 * offsetReadInterval)
+			time.Sleep(2 * followInterval)
 			require.Equal(t, -24*time.Hour, time.Until(now()))
 		}
 		stop()
-		time.Sleep(2 * offsetReadInterval)
+		time.Sleep(2 * followInterval)
 	})
 }
 

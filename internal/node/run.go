@@ -15,6 +15,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/airpact/airpact/internal/api"
 	"github.com/airpact/airpact/internal/book"
 	"github.com/airpact/airpact/internal/charter"
@@ -48,6 +50,8 @@ type Options struct {
 	PprofAddr string
 	// ClockOffsetFile, if set, names a file with a duration to add to the clock.
 	ClockOffsetFile string
+	// DiskFaultFile, if set, names a file that says which of package faults' faults the disk has.
+	DiskFaultFile string
 }
 
 // node is one life of a node, from open to close.
@@ -57,6 +61,8 @@ type node struct {
 	key     ed25519.PrivateKey
 	log     *slog.Logger
 	now     func() time.Time
+	fs      vfs.FS // holds both logs and the book's cache
+	syncs   vitals.Syncs
 	stop    context.CancelCauseFunc
 	closers []func() // run last to first
 
@@ -105,9 +111,13 @@ func Run(ctx context.Context, options Options) (err error) {
 	if options.ClockOffsetFile != "" {
 		now = skewedClock(ctx, options.ClockOffsetFile)
 	}
+	fs := vfs.Default
+	if options.DiskFaultFile != "" {
+		fs = faultyDisk(ctx, options.DiskFaultFile)
+	}
 	log := cmp.Or(options.Logger, slog.Default()).With("node", config.Name)
 	for {
-		n := &node{options: options, config: config, log: log, now: now, charterChanged: make(chan struct{}, 1)}
+		n := &node{options: options, config: config, log: log, now: now, fs: fs, syncs: vitals.NewSyncs(), charterChanged: make(chan struct{}, 1)}
 		switch err := n.live(ctx); {
 		case errors.Is(err, errNewKey), errors.Is(err, errRoomAgain):
 			log.Info("restarting", "why", err)
@@ -125,7 +135,7 @@ func Run(ctx context.Context, options Options) (err error) {
 func (n *node) live(ctx context.Context) error {
 	err := n.work(ctx)
 	closed := n.close()
-	if isFull(err) {
+	if mayPass(err) {
 		err = n.awaitRoom(ctx, err) // a part may need the room in order to close
 	}
 	select {
@@ -272,6 +282,7 @@ func (n *node) openMesh() error {
 // openLog completes config with what both logs share, and opens the replica.
 func (n *node) openLog(name string, config replica.Config) (*replica.Replica, error) {
 	config.Node, config.Key, config.TrustDisk, config.Logger = n.config.Name, n.key, n.options.TrustDisk, n.log.With("log", name)
+	config.FS, config.OnSync = n.fs, n.syncs.Of(name)
 	r, err := replica.Open(config)
 	if err != nil {
 		return nil, fmt.Errorf("open the %s: %w", name, err)
@@ -285,7 +296,7 @@ func IndexGroup(pool string) string { return pool + "/index" }
 
 func (n *node) openBook() error {
 	first := firstBookRoster(n.charters.First, n.config.Founders)
-	machine, err := book.OpenMachine(book.Options{Dir: n.path(bookCacheDir), Roster: first, Logger: n.log, OnFailure: n.stop})
+	machine, err := book.OpenMachine(book.Options{Dir: n.path(bookCacheDir), FS: n.fs, Roster: first, Logger: n.log, OnFailure: n.stop})
 	if err != nil {
 		return err
 	}
@@ -334,7 +345,7 @@ func (n *node) openProvider() (err error) {
 
 func (n *node) serve(listener net.Listener, secure *tls.Config) error {
 	metrics := meshMetrics(n.mesh)
-	metrics.MustRegister(n.vitals(n.indexLog.Status, n.bookLog.Status))
+	metrics.MustRegister(n.vitals(n.indexLog.Status, n.bookLog.Status), n.syncs)
 	var load vitals.Load
 	n.background(load.Run)
 	routes := api.New(api.Config{

@@ -12,6 +12,9 @@ import (
 	"crypto/ed25519"
 	"log/slog"
 	"net"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/ledger"
@@ -89,4 +92,8 @@ type Config struct {
 	// TrustDisk is an administrator's word that this disk has lost nothing.
 	TrustDisk bool
 	Logger    *slog.Logger
+	// FS holds Dir, and defaults to the operating system's.
+	FS vfs.FS
+	// OnSync, if set, is told how long each sync of the disk took.
+	OnSync func(took time.Duration)
 }

@@ -20,6 +20,7 @@ type Replica struct {
 	current       atomic.Pointer[run] // never nil, but stopped while the disk is being reopened
 	contacts      atomic.Pointer[Roster]
 	trouble       atomic.Pointer[Alarm]
+	diskProgress  atomic.Uint64 // counts finished writes and syncs
 	closing       chan struct{}
 	closed        chan error
 	close         func() error
@@ -45,8 +46,9 @@ func Open(cfg Config) (*Replica, error) {
 
 func (r *Replica) onMessage(from, provider string, message []byte) {
 	var env wire.Envelope
-	if !wire.Swells[*wire.Envelope](message) && env.UnmarshalVT(message) == nil {
-		r.current.Load().with(func(c *core.Core) {
+	u := r.current.Load()
+	if !u.hung.Load() && !wire.Swells[*wire.Envelope](message) && env.UnmarshalVT(message) == nil {
+		u.with(func(c *core.Core) {
 			if c.Owns(provider, from) {
 				c.Receive(from, &env)
 			}
@@ -87,7 +89,9 @@ func (p *pending) Wait(ctx context.Context) (any, error) {
 func (r *Replica) Submit(command []byte, class Class) (Pending, error) {
 	p := &pending{done: make(chan struct{})}
 	err := ErrNoMajority
-	r.current.Load().with(func(c *core.Core) { err = c.Submit(command, class, p) })
+	if u := r.current.Load(); !u.hung.Load() {
+		u.with(func(c *core.Core) { err = c.Submit(command, class, p) })
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -161,7 +165,11 @@ func (r *Replica) Status() Status {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if !u.stopped {
-		return u.core.At(now()).Status()
+		s := u.core.At(now()).Status()
+		if u.hung.Load() {
+			s.Ready, s.Voter, s.Waiting = false, false, waitingForHungDisk
+		}
+		return s
 	}
 	if a := r.trouble.Load(); a != nil {
 		return Status{Waiting: a.Message, Alarms: []Alarm{*a}}

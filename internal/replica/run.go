@@ -33,6 +33,9 @@ type run struct {
 	reads    *queue[core.Read]
 	prepares chan []*ledger.Entry
 
+	writing atomic.Bool // a write is under way
+	hung    atomic.Bool // it has been for too long, so no message comes or goes
+
 	// These are written under mu, and spare each request from taking it.
 	availableUntil atomic.Int64
 	joinable       atomic.Pointer[barrier] // its round has not been asked for; or nil
@@ -79,6 +82,7 @@ func startRun(r *Replica, h *host.Host, c *core.Core) *run {
 	u.tasks.Go(func() { u.cancel(u.writes.drain(u.ctx, u.write)) })
 	u.tasks.Go(func() { u.cancel(u.applies.drain(u.ctx, u.apply)) })
 	u.tasks.Go(func() { u.cancel(u.reads.drain(u.ctx, u.read)) })
+	u.tasks.Go(u.watchDisk)
 	for range min(runtime.GOMAXPROCS(0), 8) {
 		u.tasks.Go(u.prepare)
 	}
@@ -113,7 +117,10 @@ func (u *run) dispatch(out *core.Output, t time.Duration, peers []string) []stri
 	if b := u.joinable.Load(); b != nil && b.round <= u.core.Round() {
 		u.joinable.Store(nil)
 	}
-	if u.stopped {
+	if u.hung.Load() {
+		out.Sends = nil
+	}
+	if u.stopped || u.hung.Load() {
 		u.availableUntil.Store(0)
 	} else {
 		u.availableUntil.Store(int64(u.core.AvailableUntil()))
@@ -204,7 +211,11 @@ func (u *run) stop() error {
 }
 
 func (u *run) write(writes []core.Write) error {
-	if err := u.host.Write(writes); err != nil {
+	u.writing.Store(true)
+	err := u.host.Write(writes)
+	u.writing.Store(false)
+	u.r.diskProgress.Add(1)
+	if err != nil {
 		return err
 	}
 	u.with(func(c *core.Core) { c.Written(len(writes)) })

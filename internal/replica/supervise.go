@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,6 +36,12 @@ func (r *Replica) openFirst() (err error) {
 	if r.cfg.Logger == nil {
 		r.cfg.Logger = slog.New(slog.DiscardHandler)
 	}
+	r.cfg.FS = timedFS{cmp.Or(r.cfg.FS, vfs.Default), func(took time.Duration) {
+		r.diskProgress.Add(1)
+		if r.cfg.OnSync != nil {
+			r.cfg.OnSync(took)
+		}
+	}}
 	r.snapshotBytes = defaultSnapshotBytes
 	if text := os.Getenv("AIRPACT_SNAPSHOT_BYTES"); text != "" {
 		if r.snapshotBytes, err = strconv.Atoi(text); err != nil || r.snapshotBytes < minSnapshotBytes {
@@ -45,7 +52,9 @@ func (r *Replica) openFirst() (err error) {
 		return err
 	}
 	if r.mark, err = disk.OpenMark(r.cfg.Dir, r.cfg.Group+"/"+r.cfg.Node); err != nil {
-		return err
+		r.cfg.Logger.Warn("running without a mark, so each restart will count as a reboot", "error", err)
+		r.mark = &disk.Mark{}
+		_ = disk.RemoveMark(r.cfg.Dir) // An old one knows nothing of what this start will promise.
 	}
 	if err := r.open(nil); err != nil {
 		return errors.Join(err, r.mark.Close())
@@ -59,7 +68,7 @@ func (r *Replica) open(alarm *Alarm) error {
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) //nolint:gosec // seeded by the runtime's secure generator
 	notary := ledger.Notary{Group: r.cfg.Group, Node: r.cfg.Node, Key: r.cfg.Key, Trusted: r.cfg.Trusted}
 	cfg := host.Config{
-		FS: vfs.Default, Dir: r.cfg.Dir, Mark: r.mark, Notary: notary, Machine: r.cfg.Machine, Roster: r.cfg.Roster,
+		FS: r.cfg.FS, Dir: r.cfg.Dir, Mark: r.mark, Notary: notary, Machine: r.cfg.Machine, Roster: r.cfg.Roster,
 		Rand: random, SnapshotBytes: r.snapshotBytes,
 		Disk: disk.Options{SegmentBytes: r.snapshotBytes / 4, KeepBytes: r.snapshotBytes / 2},
 	}
@@ -116,7 +125,7 @@ func (r *Replica) reopen(alarm Alarm) bool {
 	for wait := readersLeave; r.pause(wait); wait = reopenEvery {
 		var err error
 		if discard {
-			err = disk.Discard(vfs.Default, r.cfg.Dir)
+			err = disk.Discard(r.cfg.FS, r.cfg.Dir)
 		}
 		if err == nil {
 			discard = false
@@ -143,14 +152,23 @@ func (r *Replica) pause(d time.Duration) bool {
 	return true
 }
 
-// report logs an alarm and keeps its evidence beside the data folder, where a rebuild leaves it alone.
+// report logs an alarm and keeps its evidence beside the data folder, where a
+// rebuild leaves it alone. The caller holds the core, so it must not wait for the disk.
 func (r *Replica) report(a Alarm) {
 	r.cfg.Logger.Error("alarm", "kind", a.Kind, "party", a.Party, "message", a.Message)
-	if a.Evidence == nil {
-		return
+	if a.Evidence != nil {
+		go r.keepEvidence(a)
 	}
+}
+
+func (r *Replica) keepEvidence(a Alarm) {
 	path := filepath.Join(r.cfg.Dir+".evidence", fmt.Sprintf("%s-%d.pb", a.Kind, time.Now().UnixMicro()))
 	if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, a.Evidence, 0o600)); err != nil {
 		r.cfg.Logger.Error("could not keep the evidence", "error", err)
 	}
+}
+
+// Passing reports whether the system failed a call for a reason that may pass, and says nothing of the data.
+func Passing(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }

@@ -137,7 +137,7 @@ func (l *loader) readFile(name string) error {
 	buffer := bytes.NewBuffer(l.data[:0])
 	buffer.Grow(int(info.Size()) + bytes.MinRead)
 	if _, err := buffer.ReadFrom(file); err != nil {
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+		return err
 	}
 	l.data = buffer.Bytes()
 	return nil

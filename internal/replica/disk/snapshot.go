@@ -133,12 +133,12 @@ func (s *Store) OpenSnapshot() (index uint64, meta []byte, body io.ReadCloser, e
 
 func readSnapshotHead(in io.Reader) (index uint64, meta []byte, err error) {
 	var head [snapshotHeadBytes]byte
-	if _, err := io.ReadFull(in, head[:]); err != nil || le.Uint32(head[8:]) > maxMetaBytes {
+	if err := checked.Fill(in, head[:]); err != nil {
+		return 0, nil, err
+	}
+	if le.Uint32(head[8:]) > maxMetaBytes {
 		return 0, nil, ErrCorrupt
 	}
 	meta = make([]byte, le.Uint32(head[8:]))
-	if _, err := io.ReadFull(in, meta); err != nil {
-		return 0, nil, ErrCorrupt
-	}
-	return le.Uint64(head[:]), meta, nil
+	return le.Uint64(head[:]), meta, checked.Fill(in, meta)
 }

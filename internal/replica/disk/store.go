@@ -175,8 +175,8 @@ func (r *segmentReader) read(run run) ([]Entry, error) {
 		r.file, r.number = file, run.segment.number
 	}
 	raw := make([]byte, run.sizeBytes)
-	if n, err := r.file.ReadAt(raw, int64(run.offset)); n < len(raw) {
-		return nil, fmt.Errorf("%w: %s: %w", ErrCorrupt, r.path(name), err)
+	if n, err := r.file.ReadAt(raw, int64(run.offset)); n < len(raw) && !errors.Is(err, io.EOF) {
+		return nil, err
 	}
 	rec, ok := decodeRecord(raw, run.offset, run.segment.salt, nil)
 	if !ok || len(rec.entries) < run.count || rec.entries[0].Index != run.first {

@@ -117,7 +117,7 @@ type Reader struct {
 // NewReader checks the header of the stream in r.
 func (f Format) NewReader(r io.Reader) (*Reader, error) {
 	header := make([]byte, HeaderBytes)
-	if err := fill(r, header); err != nil {
+	if err := Fill(r, header); err != nil {
 		return nil, err
 	}
 	if err := f.Check(header); err != nil {
@@ -126,7 +126,8 @@ func (f Format) NewReader(r io.Reader) (*Reader, error) {
 	return &Reader{r: r}, nil
 }
 
-// Read implements io.Reader. Every error but io.EOF wraps ErrCorrupt.
+// Read implements io.Reader. A failure of the underlying reader is passed on as it
+// is, since it says nothing of the data. Every other error but io.EOF wraps ErrCorrupt.
 func (r *Reader) Read(p []byte) (int, error) {
 	if len(r.unread) == 0 && r.err == nil {
 		r.err = r.next()
@@ -138,7 +139,7 @@ func (r *Reader) Read(p []byte) (int, error) {
 
 func (r *Reader) next() error {
 	var head [blockHeadBytes]byte
-	if err := fill(r.r, head[:]); err != nil {
+	if err := Fill(r.r, head[:]); err != nil {
 		return err
 	}
 	size := le.Uint32(head[:])
@@ -149,7 +150,7 @@ func (r *Reader) next() error {
 		r.block = make([]byte, size)
 	}
 	block := r.block[:size]
-	if err := fill(r.r, block); err != nil {
+	if err := Fill(r.r, block); err != nil {
 		return err
 	}
 	if r.sum = Sum(Sum(r.sum, head[:4]), block); r.sum != le.Uint32(head[4:]) {
@@ -162,13 +163,11 @@ func (r *Reader) next() error {
 	return nil
 }
 
-func fill(r io.Reader, p []byte) error {
+// Fill reads all of p. Data that ends early is ErrCorrupt, and any other failure is not.
+func Fill(r io.Reader, p []byte) error {
 	_, err := io.ReadFull(r, p)
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return fmt.Errorf("%w: it ends early", ErrCorrupt)
 	}
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
-	}
-	return nil
+	return err
 }
