@@ -13,8 +13,6 @@ import (
 	"strconv"
 	"sync"
 	"time"
-
-	"github.com/bytedance/sonic"
 )
 
 const (
@@ -26,8 +24,6 @@ const (
 )
 
 var (
-	// codec copies strings out of the answer, whose buffer is used again.
-	codec       = sonic.Config{CopyString: true}.Froze()
 	buffers     = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 	contentJSON = []string{"application/json"}
 
@@ -60,7 +56,7 @@ func (c *Client) Do(ctx context.Context, request Request, out any) error {
 func (c *Client) do(ctx context.Context, request Request, out any) (unanswered bool, err error) {
 	body, ok := request.Body.([]byte)
 	if !ok && request.Body != nil {
-		if body, err = codec.Marshal(request.Body); err != nil {
+		if body, err = encodeJSON(request.Body); err != nil {
 			return false, fmt.Errorf("client: encode the request: %w", err)
 		}
 	}
@@ -250,7 +246,7 @@ func readAnswer(response *http.Response, out any) (int, error) {
 			return response.StatusCode, err
 		}
 	default:
-		if err := codec.Unmarshal(buffer.Bytes(), out); err != nil {
+		if err := decodeJSON(buffer.Bytes(), out); err != nil {
 			return response.StatusCode, fmt.Errorf("client: decode the answer: %w", err)
 		}
 	}
@@ -259,7 +255,7 @@ func readAnswer(response *http.Response, out any) (int, error) {
 
 func errorOf(response *http.Response, body []byte) *Error {
 	answer := &Error{Status: response.StatusCode}
-	if codec.Unmarshal(body, answer) != nil || answer.Code == "" {
+	if decodeJSON(body, answer) != nil || answer.Code == "" {
 		answer.Problem = Problem{Code: "unexpected_answer", Message: http.StatusText(response.StatusCode)}
 	}
 	if seconds, err := strconv.Atoi(response.Header.Get("Retry-After")); err == nil {

@@ -201,9 +201,9 @@ func (s *Stream) decode(event *Event) error {
 	switch {
 	case s.raw:
 	case event.Type == EventChange:
-		return codec.Unmarshal(event.Data, &event.Change)
+		return decodeJSON(event.Data, &event.Change)
 	case event.Type == EventFlight:
-		return codec.Unmarshal(event.Data, &event.Flight)
+		return decodeJSON(event.Data, &event.Flight)
 	}
 	return nil
 }
