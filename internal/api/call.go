@@ -148,7 +148,7 @@ func (c *Call) id() string { return c.Request.PathValue("id") }
 // ifMatch returns the token in If-Match, with or without its quotes, or "" if there is no such header.
 func (c *Call) ifMatch() string {
 	values := c.Request.Header["If-Match"]
-	if len(values) == 0 {
+	if len(values) == 0 || values[0] == "*" && c.Request.Method != http.MethodPut { // Only a PUT could do without a version.
 		return ""
 	}
 	return cmp.Or(strings.Trim(strings.TrimPrefix(values[0], "W/"), `"`), "empty") // An empty token is a wrong one.

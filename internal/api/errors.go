@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/airpact/airpact/internal/feed"
 	"github.com/airpact/airpact/internal/geo"
@@ -43,6 +44,9 @@ var (
 		"the node failed, and its log says why; the outcome is unknown, so repeat the request at another node")
 	errSlowBody = Fail(http.StatusTooManyRequests, "slow_body",
 		"body: did not arrive in time; nothing was proposed, so try again")
+	errClosed = Fail(http.StatusBadRequest, "connection_closed",
+		"the client closed its side of the connection, as one does that has given up; nothing was proposed, so send the request again and keep the connection open")
+	errDots    = invalid("id", `must not be "." or "..", which clients remove from an address`)
 	errBadPage = invalid("page", `must be the "next" of the previous answer to this request`)
 )
 
@@ -71,6 +75,18 @@ func problemOf(err error) *provider.Error {
 		return Fail(http.StatusTooManyRequests, "overloaded", "%v", err)
 	}
 	return errInternal
+}
+
+// trueReason corrects "no majority", which is all that a wait can say when its request
+// ends. If both logs are available, the cause was the client's close or the node's load.
+func (c *Call) trueReason(ctx context.Context, err error) error {
+	if err == nil || problemOf(err).Code != errNoMajority.Code || !provider.Expired(ctx) || c.server.provider.Ready() != nil {
+		return err
+	}
+	if deadline, _ := ctx.Deadline(); time.Until(deadline) > 0 {
+		return errClosed
+	}
+	return errOverloaded
 }
 
 // fail answers with an error.

@@ -1,8 +1,10 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"net/http"
 	"strconv"
 	"time"
@@ -61,6 +63,9 @@ func (c *Call) request(priority number, page string) (*provider.Request, error) 
 	return request, cmp.Or(c.yield(request.Priority), c.readObstaclesPage(page))
 }
 
+// maxDetailsDepth keeps a list of flights within the 64 levels that the strictest common parsers read.
+const maxDetailsDepth = 32
+
 // detailsOf drops white space, so that a repeat is known however it is laid out.
 func detailsOf(details jsontext.Value) ([]byte, error) {
 	if len(details) == 0 || details.Kind() == 'n' {
@@ -68,6 +73,14 @@ func detailsOf(details jsontext.Value) ([]byte, error) {
 	}
 	if details.Kind() != '{' || details.Compact() != nil {
 		return nil, invalid("details", "must be an object")
+	}
+	if bytes.Count(details, []byte("["))+bytes.Count(details, []byte("{")) <= maxDetailsDepth {
+		return details, nil
+	}
+	for in := jsontext.NewDecoder(bytes.NewBuffer(details)); in.PeekKind() != 0; _, _ = in.ReadToken() {
+		if in.StackDepth() > maxDetailsDepth {
+			return nil, invalid("details", fmt.Sprintf("may be nested at most %d deep", maxDetailsDepth))
+		}
 	}
 	return details, nil
 }

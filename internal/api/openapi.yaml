@@ -545,14 +545,14 @@ paths:
   /healthz:
     get:
       operationId: health
-      summary: 200 while the process runs
+      summary: 200 while the process runs. HEAD and OPTIONS answer alike
       security: []
       responses:
         "200": {$ref: "#/components/responses/Empty"}
   /readyz:
     get:
       operationId: ready
-      summary: 200 while the node can clear a flight, and otherwise 503
+      summary: 200 while the node can clear a flight, and otherwise 503. HEAD and OPTIONS answer alike
       security: []
       responses:
         "200": {$ref: "#/components/responses/Empty"}
@@ -571,9 +571,9 @@ components:
     credential: {type: http, scheme: bearer, description: "An operator's credential, or the provider's own."}
     pass: {type: http, scheme: bearer, description: "The flight's `pass`, good at any provider."}
   parameters:
-    name: {name: id, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9._~-]{1,128}$"}}
+    name: {name: id, in: path, required: true, description: "Any but . and .. will do.", schema: {type: string, pattern: "^[A-Za-z0-9._~-]{1,128}$"}}
     uuid: {name: id, in: path, required: true, schema: {type: string, format: uuid}}
-    ifMatch: {name: If-Match, in: header, description: "The current token, in quotes.", schema: {type: string}}
+    ifMatch: {name: If-Match, in: header, description: "The current token, in quotes, or * for any version.", schema: {type: string}}
     basis:
       name: Airpact-Basis
       in: header
@@ -594,13 +594,15 @@ components:
         application/json:
           schema:
             type: object
-            oneOf: [required: [volumes], required: [route]]
+            oneOf:
+              - {required: [volumes], properties: {volumes: {$ref: "#/components/schemas/Volumes"}}}
+              - {required: [route], properties: {route: {$ref: "#/components/schemas/Route"}}}
             additionalProperties: false
             properties:
               volumes: {$ref: "#/components/schemas/Volumes"}
               route: {$ref: "#/components/schemas/Route"}
               priority: {type: integer, minimum: 0}
-              details: {type: object, description: Up to 64 KiB. It never leaves the provider.}
+              details: {type: object, additionalProperties: true, description: "Up to 64 KiB, nested up to 32 deep. It never leaves the provider."}
               delay_up_to_s: {type: number, minimum: 0, description: Grant the earliest clear departure within this many seconds.}
               page: {type: string, description: The same as the parameter.}
     Position:
@@ -609,7 +611,7 @@ components:
     SignedChange:
       required: true
       description: The file that `airpact charter` writes.
-      content: {application/json: {schema: {type: object}}}
+      content: {application/json: {schema: {type: object, additionalProperties: true}}}
   responses:
     Flight:
       description: The flight.
@@ -650,7 +652,7 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/Subscription"}}}
     Charter:
       description: The charter in force.
-      content: {application/json: {schema: {type: object, required: [pool, version, providers]}}}
+      content: {application/json: {schema: {$ref: "#/components/schemas/Charter"}}}
     Position:
       description: The position.
       content: {application/json: {schema: {$ref: "#/components/schemas/Position"}}}
@@ -668,13 +670,15 @@ components:
               custodian: {type: string}
     Empty:
       description: Done.
-      content: {application/json: {schema: {type: object}}}
+      content: {application/json: {schema: {type: object, additionalProperties: true}}}
     Refusal:
       description: Refused. A flight's old plan stays in force.
       content:
         application/json:
           schema:
-            allOf: [$ref: "#/components/schemas/Obstacles", required: [error]]
+            allOf:
+              - $ref: "#/components/schemas/Obstacles"
+              - {required: [error], properties: {error: {$ref: "#/components/schemas/Problem"}}}
     Error:
       description: |
         400, 413: bad or oversized input. 401, 403: no valid credential; not allowed. 404: unknown.
@@ -694,28 +698,47 @@ components:
     Point: {type: array, minItems: 2, maxItems: 2, items: {type: number}, description: "[lng, lat] in degrees."}
     Time: {type: string, format: date-time, description: Kept to the microsecond.}
     State: {type: string, enum: [accepted, activated, nonconforming, contingent, ended, cancelled]}
+    Charter:
+      type: object
+      additionalProperties: true
+      required: [pool, version, providers]
+      properties:
+        pool: {type: string}
+        version: {type: integer}
+        providers: {type: array, items: {type: object, additionalProperties: true}}
+    Polygon: {type: array, minItems: 3, items: {$ref: "#/components/schemas/Point"}}
+    Circle:
+      type: object
+      additionalProperties: false
+      required: [center, radius_m]
+      properties:
+        center: {$ref: "#/components/schemas/Point"}
+        radius_m: {type: number}
     Area:
       type: object
       additionalProperties: false
       description: |
         A polygon or a circle. Altitudes are metres above the WGS84 ellipsoid. Both ranges are half-open,
         and a bound that is left out is no bound.
-      oneOf: [required: [polygon], required: [circle]]
+      oneOf:
+        - {required: [polygon], properties: {polygon: {$ref: "#/components/schemas/Polygon"}}}
+        - {required: [circle], properties: {circle: {$ref: "#/components/schemas/Circle"}}}
       properties:
-        polygon: {type: array, minItems: 3, items: {$ref: "#/components/schemas/Point"}}
-        circle:
-          type: object
-          additionalProperties: false
-          required: [center, radius_m]
-          properties:
-            center: {$ref: "#/components/schemas/Point"}
-            radius_m: {type: number}
+        polygon: {$ref: "#/components/schemas/Polygon"}
+        circle: {$ref: "#/components/schemas/Circle"}
         floor_m: {type: number}
         ceiling_m: {type: number}
         start: {$ref: "#/components/schemas/Time"}
         end: {$ref: "#/components/schemas/Time"}
     Volume:
-      allOf: [$ref: "#/components/schemas/Area", required: [floor_m, ceiling_m, start, end]]
+      allOf:
+        - $ref: "#/components/schemas/Area"
+        - required: [floor_m, ceiling_m, start, end]
+          properties:
+            floor_m: {type: number}
+            ceiling_m: {type: number}
+            start: {$ref: "#/components/schemas/Time"}
+            end: {$ref: "#/components/schemas/Time"}
     Volumes: {type: array, minItems: 1, maxItems: 4000, items: {$ref: "#/components/schemas/Volume"}}
     Route:
       type: object
@@ -791,7 +814,7 @@ components:
         handoff_overdue: {type: string, description: The provider that should have taken custody and has not.}
         outranks: {type: array, items: {type: string, format: uuid}}
         flags: {$ref: "#/components/schemas/Flags"}
-        details: {type: object}
+        details: {type: object, additionalProperties: true}
         details_missing: {type: boolean, description: This plan's request was never acknowledged. Repeating it saves the details.}
         pass: {type: string, description: A bearer token that names only the reservation.}
         end_secret: {type: string, description: Ends the flight at any provider. Reveal it only for that.}

@@ -113,11 +113,22 @@ func New(config Config) *Server {
 	for pattern, route := range s.routes() {
 		s.Handle(pattern, route)
 	}
+	for _, path := range []string{"/healthz", "/readyz"} { // HAProxy checks health with OPTIONS.
+		s.Handle("OPTIONS "+path, s.routes()["GET "+path])
+	}
 	return s
 }
 
 // ServeHTTP implements http.Handler.
-func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if namesDots(r) {
+		c := &Call{Writer: w, Request: r, server: s}
+		c.fail(errDots)
+		c.finish()
+		return
+	}
+	s.mux.ServeHTTP(w, r)
+}
 
 // Mount adds a plain handler under an http.ServeMux pattern, with no limit and
 // no credential. A page at the root needs "GET /{$}", since "GET /" would clash with "/v1/".
@@ -153,12 +164,13 @@ func Plain(handler http.Handler) Handler {
 	}
 }
 
-func (c *Call) serve(route *Route, began time.Time) error {
+func (c *Call) serve(route *Route, began time.Time) (err error) {
 	if err := c.enter(route.Class, began); err != nil {
 		return err
 	}
 	ctx, cancel := c.server.deadlines.after(c.Request.Context(), began)
 	defer cancel()
+	defer func() { err = c.trueReason(ctx, err) }()
 	if route.Access == Public {
 		return c.run(ctx, route)
 	}

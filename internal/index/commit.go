@@ -182,7 +182,7 @@ func (f *filing) checkVersion(s *state, old *Entry) *Verdict {
 		return &Verdict{Outcome: Repeated, Delay: old.Delay}
 	case f.IfMatch == Token{}:
 		return because(NeedsToken, "this id has another plan: send its token in If-Match to change it")
-	case f.IfMatch != old.Token:
+	case f.IfMatch != old.Token && f.IfMatch != AnyToken:
 		return wrongToken()
 	}
 	return nil
@@ -190,7 +190,7 @@ func (f *filing) checkVersion(s *state, old *Entry) *Verdict {
 
 // Repeats reports whether c is the request that made e, an entry with its ID.
 func (c *Commit) Repeats(e *Entry) bool {
-	return c.Fingerprint != Fingerprint{} && c.Fingerprint == e.Fingerprint && (c.IfMatch == Token{} || c.IfMatch == e.Replaced)
+	return c.Fingerprint != Fingerprint{} && c.Fingerprint == e.Fingerprint && (c.IfMatch == Token{} || c.IfMatch == AnyToken || c.IfMatch == e.Replaced)
 }
 
 func (c *Commit) checkRights(r *rules, party string) *Verdict {
