@@ -206,4 +206,24 @@ func testConsoleDrop(b *browser, own *client.Client) {
 	flight, err := own.Flight(patient(b.t), "dropped")
 	require.NoError(b.t, err)
 	require.Equal(b.t, client.StateCancelled, flight.State)
+
+	// A colleague activates a flight while the question about cancelling it is on the screen.
+	_, err = own.File(patient(b.t), "0-shared", client.FlightRequest{Volumes: flight.Volumes})
+	require.NoError(b.t, err)
+	b.sees("#flight-list button", "0-shared")
+	b.click("#flight-list button")
+	b.sees("#selected", "Cancel flight")
+	b.run(`window.alert = (text) => { document.body.append(Object.assign(document.createElement("p"), {id: "told", textContent: text})) };
+		window.confirm = () => {
+			const colleague = new XMLHttpRequest();
+			colleague.open("POST", "/v1/flights/0-shared/activate", false);
+			colleague.setRequestHeader("Authorization", "Bearer " + sessionStorage.getItem("airpact-credential"));
+			colleague.send();
+			return true;
+		}; true`)
+	b.click("#selected .row:last-child button:last-child")
+	b.sees("#told", "nothing was done")
+	flight, err = own.End(patient(b.t), "0-shared")
+	require.NoError(b.t, err)
+	require.Equal(b.t, client.StateEnded, flight.State)
 }

@@ -30,13 +30,17 @@ export function takeLinkCredential(): boolean {
   return true;
 }
 
-export async function callForText(method: string, path: string, body?: unknown): Promise<string> {
+/** With a token, the call is refused unless that is still the flight's. */
+export async function callForText(method: string, path: string, body?: unknown, token?: string): Promise<string> {
   let response: Response;
   let text: string;
   try {
     response = await fetch(path, {
       method,
-      headers: signedIn() ? { Authorization: `Bearer ${sessionStorage.getItem(storageKey)}` } : {},
+      headers: {
+        ...(signedIn() && { Authorization: `Bearer ${sessionStorage.getItem(storageKey)}` }),
+        ...(token && { "If-Match": `"${token}"` }),
+      },
       body: JSON.stringify(body),
       cache: "no-store",
       signal: AbortSignal.timeout(answerWithinMs),

@@ -1,6 +1,6 @@
 // The Flights tab: the operator's own flights, and whatever is selected there or on the map.
 
-import { call, flightPath, messageOf, poll, Refusal } from "./api";
+import { call, callForText, flightPath, messageOf, poll, Refusal } from "./api";
 import { button, type Child, currentTab, type Fact, facts, make, showTab, update } from "./dom";
 import { filter, showTimeOf } from "./filter";
 import { altitudes, clock, duration, iso, times } from "./format";
@@ -50,13 +50,20 @@ function card(title: Child, badge: Child, ...body: Child[]): void {
 }
 
 function showOwn(flight: Flight): void {
-  const act = (label: string, method: string, suffix: string, question?: string) =>
-    button("", async () => {
+  const act = (label: string, method: string, suffix: string, question?: string) => {
+    const control = button("", async () => {
       if (question && !confirm(question)) return;
-      await call(method, flightPath(flight.id) + suffix).catch((error) => alert(`${flight.id}: ${messageOf(error)}`));
+      // The token is that of the card on show, so nothing is done to a flight that a colleague has changed meanwhile.
+      await callForText(method, flightPath(flight.id) + suffix, undefined, flight.token).catch((error) => {
+        const stale = error instanceof Refusal && error.status === 412;
+        alert(`${flight.id}: ${stale ? "it has just been changed or activated, so nothing was done. Look at it again." : messageOf(error)}`);
+      });
       refresh();
       refreshSky();
     }, label);
+    control.dataset.token = flight.token; // so that update replaces it when only the token has changed
+    return control;
+  };
   const closed = flight.state === "ended" || flight.state === "cancelled";
   const details = Object.entries(flight.details ?? {}).map(([key, value]): Fact => [key, typeof value === "string" ? value : JSON.stringify(value)]);
   card(flight.id, stateBadge(flight.state),
