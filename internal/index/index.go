@@ -27,7 +27,7 @@ type Index struct {
 	// ordered is held by whatever changes the state, and guards observers.
 	ordered   sync.Mutex
 	observers []*Observer
-	echoes    echoes
+	echoes    sync.Map // of *echoes, by provider
 	// writing counts this node's own writes that are under way.
 	writing atomic.Int64
 }
@@ -112,7 +112,7 @@ func (x *Index) ApplyPrepared(party string, p *Prepared) *Verdict {
 	s.seq++
 	v := s.judge(party, p)
 	v.Seq = s.seq
-	x.echoes.note(p.key, p.command, v)
+	x.echoesOf(party).note(p.key, p.command, v)
 	s.publish()
 	for _, change := range s.changes {
 		for _, o := range x.observers {

@@ -19,11 +19,20 @@ const (
 // maxEchoes is the size of each of two generations.
 const maxEchoes = 1 << 15
 
-// echoes remembers the requests whose late copies would undo a verdict. It is
+// echoes remembers one provider's requests whose late copies would undo a verdict. It is
 // advice for this node's own proposals: no verdict depends on it, and no snapshot holds it.
 type echoes struct {
 	mu           sync.Mutex
 	newer, older map[uint64]Undoing
+}
+
+// echoesOf gives each provider its own, so that none can push out a rival's.
+func (x *Index) echoesOf(party string) *echoes {
+	m, ok := x.echoes.Load(party)
+	if !ok {
+		m, _ = x.echoes.LoadOrStore(party, new(echoes))
+	}
+	return m.(*echoes)
 }
 
 // echo names a request, apart from all that differs between its tries.
@@ -79,18 +88,19 @@ func (m *echoes) note(key ID, command Command, v *Verdict) {
 
 // Undoes says what party's command might undo, by the verdicts that this node has lately applied.
 func (x *Index) Undoes(party string, command Command) Undoing {
+	m := x.echoesOf(party)
 	switch c := command.(type) {
 	case *Commit:
 		key := scoped(party, c.ID)
-		if c.IfMatch == (Token{}) && x.echoes.get(echo{key: key, verb: echoCommit}) != UndoesNothing && x.Get(c.ID) == nil {
+		if c.IfMatch == (Token{}) && m.get(echo{key: key, verb: echoCommit}) != UndoesNothing && x.Get(c.ID) == nil {
 			return UndoesWithdrawal
 		}
-		return x.echoes.get(echo{key, echoCommit, c.Fingerprint, c.IfMatch})
+		return m.get(echo{key, echoCommit, c.Fingerprint, c.IfMatch})
 	case *Activate:
-		return x.echoes.get(echo{key: scoped(party, c.ID), verb: echoActivate})
+		return m.get(echo{key: scoped(party, c.ID), verb: echoActivate})
 	case *Close:
 		if c.IfMatch == (Token{}) && x.Get(c.ID) != nil {
-			return x.echoes.get(echo{key: scoped(party, c.ID), verb: echoClose})
+			return m.get(echo{key: scoped(party, c.ID), verb: echoClose})
 		}
 	}
 	return UndoesNothing
