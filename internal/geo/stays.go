@@ -11,12 +11,8 @@ import "math"
 // outline over metres, and the answer is no if that passes several hundred.
 func StaysWithin(a *Plan, i int, b *Plan, metres float64) bool {
 	c := coverage{inner: a.outline(i, new(room)), outer: b, metres: max(1, min(metres, MaxDistanceM)), budget: 1 << 20}
-	c.frame = frameAt(c.inner.middle())
-	reach := mul(c.inner.radiusM, 1.01/minRadiusM)
-	for _, corner := range c.inner.ring {
-		at := c.project(corner)
-		reach = max(reach, math.Abs(at.x), math.Abs(at.y))
-	}
+	var reach float64
+	c.frame, reach = squareRound(&c.inner)
 	around := a.Box(i).Grown(c.metres)
 	var nearby []uint16
 	for j := range b.volumes {
@@ -25,6 +21,16 @@ func StaysWithin(a *Plan, i int, b *Plan, metres float64) bool {
 		}
 	}
 	return c.covers(xy{}, reach, nearby)
+}
+
+// squareRound returns a frame in the middle of an outline, and half the side of a square in it that holds the outline.
+func squareRound(o *outline) (f frame, half float64) {
+	f, half = frameAt(o.middle()), mul(o.radiusM, 1.01/minRadiusM)
+	for _, corner := range o.ring {
+		at := f.project(corner)
+		half = max(half, math.Abs(at.x), math.Abs(at.y))
+	}
+	return f, half
 }
 
 // coverage quarters a square round the inner outline until each part is clear of
