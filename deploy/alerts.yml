@@ -105,6 +105,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is nearly full, or will be within a day"
 
+      - alert: AirpactPoolTime
+        expr: abs(airpact_pool_time_gap_seconds) > 3 and ignoring (log) airpact_log_ready{log="index"} == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Pool time is {{ $value | humanizeDuration }} from a majority's clocks"
+
       - alert: AirpactClockSkew
         expr: abs(airpact_clock_ahead_seconds) > 3 and ignoring (log) airpact_log_ready{log="index"} == 1
         for: 5m

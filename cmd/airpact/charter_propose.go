@@ -30,6 +30,7 @@ var charterEdits = []struct {
 	{"authority", "name an authority and the provider through which it publishes (`ID=PROVIDER[:NAME]`)", editAuthority},
 	{"quota", "set held_km2_hours, stored_mib, hazards or writes_per_second, for the pool or one provider (`[ID:]QUOTA=N`)", editQuota},
 	{"round-trip", "set the expected round trip between providers (`DURATION`)", editRoundTrip},
+	{"set-time-back", "set pool time back, after wrong clocks have run it ahead, to 'now' or an RFC 3339 `TIME`", editTimeBack},
 }
 
 func charterProposeCommand() *cobra.Command {
@@ -193,6 +194,18 @@ func editQuota(c *charter.Charter, value string) error {
 		return errors.New("the quotas are held_km2_hours, stored_mib, hazards and writes_per_second")
 	}
 	*field = int64(limit)
+	return nil
+}
+
+func editTimeBack(c *charter.Charter, value string) error {
+	to, err := time.Parse(time.RFC3339, value)
+	if value == "now" {
+		to, err = time.Now(), nil
+	}
+	if err != nil {
+		return errors.New("give 'now', or a time such as 2027-01-05T13:00:00Z")
+	}
+	c.TimeSetBackTo = to.UTC().Truncate(time.Second)
 	return nil
 }
 

@@ -12,6 +12,9 @@ import (
 // Status is the node's account of itself.
 func (s *Server) Status() client.Status {
 	index, book := logStatus(s.config.IndexLog.Status()), logStatus(s.config.BookLog.Status())
+	if message := s.config.Index.TimeAlarm(); message != "" {
+		index.Alarms = append(index.Alarms, client.Alarm{Kind: "clock", Message: message})
+	}
 	pact := s.config.Index.Charter()
 	return client.Status{
 		Node: s.config.Node, Provider: s.provider.ID(), Version: s.config.Version, Pool: pact.Pool, Charter: pact.Version,

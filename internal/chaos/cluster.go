@@ -312,7 +312,7 @@ func (c *cluster) inspect(ctx context.Context) {
 	c.noteCrashes()
 	for n, s := range c.statuses(ctx) {
 		for _, alarm := range slices.Concat(s.Index.Alarms, s.Book.Alarms) {
-			if alarm.Kind != "disk" {
+			if alarm.Kind != "disk" && alarm.Kind != "clock" {
 				c.journal.fail("alarm", "%s: %s of %s: %s", n.Name, alarm.Kind, alarm.Party, alarm.Message)
 			}
 		}

@@ -50,6 +50,9 @@ type Charter struct {
 	// Quotas bind each provider that has none of its own.
 	Quotas   Quotas   `json:"quotas"`
 	Standard Standard `json:"standard"`
+	// TimeSetBackTo is the way back for a pool whose time has run ahead. An amendment
+	// that changes it makes pool time no later than this, once.
+	TimeSetBackTo time.Time `json:"time_set_back_to,omitzero"`
 
 	recent []Change
 }

@@ -11,10 +11,8 @@ import (
 
 // account is what the index knows of one provider.
 type account struct {
-	id string
-	// reading is its latest Clock, and heard says that it came in the present round.
-	reading int64
-	heard   bool
+	id    string
+	watch watch
 	// debt is its recent writes, in millionths, as of the steady time debtAt.
 	debt, debtAt int64
 	// forgotten is the Cursor of the last tombstone dropped.

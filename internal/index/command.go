@@ -174,7 +174,13 @@ type Closure struct {
 }
 
 // Clock is a provider's reading of the time.
-type Clock struct{ Now int64 }
+type Clock struct {
+	Now int64
+	// Elapsed is the time on a stopwatch that setting the clock does not move.
+	// Stopwatch names it, since a restart or another node has a new one.
+	Stopwatch uint64
+	Elapsed   int64
+}
 
 // Forget drops up to MaxForget of the sender's tombstones whose Cursor is at most Through.
 type Forget struct{ Through uint64 }

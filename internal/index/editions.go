@@ -1,6 +1,10 @@
 package index
 
-import "github.com/airpact/airpact/internal/charter"
+import (
+	"slices"
+
+	"github.com/airpact/airpact/internal/charter"
+)
 
 // A log's hashes are cosigned, so it must be replayed by the rules under which it
 // was written. This file holds all that differs for logs of earlier releases.
@@ -64,4 +68,17 @@ func (k *codec) format(legacy *bool) {
 	if k.reading {
 		*legacy = k.legacy
 	}
+}
+
+// hearLegacy made pool time the latest that a majority's last readings had reached, however old.
+func (s *state) hearLegacy(party string, c *Clock) {
+	s.accounts[party].watch = watch{last: Clock{Now: c.Now}, heard: true}
+	members := s.rules.Load().charter
+	var readings []int64
+	for i := range members.Providers {
+		readings = append(readings, s.accounts[members.Providers[i].ID].watch.last.Now)
+	}
+	slices.Sort(readings)
+	now := max(s.clock.now, readings[len(readings)-members.Majority()])
+	s.clock.now, s.clock.steady = now, s.clock.steady+now-s.clock.now
 }

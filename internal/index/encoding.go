@@ -105,7 +105,6 @@ func (c *Terms) fields(k *codec) {
 	k.closures(&c.Closures)
 }
 
-func (c *Clock) fields(k *codec)  { number(k, &c.Now) }
 func (c *Forget) fields(k *codec) { number(k, &c.Through) }
 func (c *Amend) fields(k *codec) {
 	document(k, &c.Amendment, MaxChangeBytes)

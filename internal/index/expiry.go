@@ -1,6 +1,9 @@
 package index
 
-import "container/heap"
+import (
+	"container/heap"
+	"math"
+)
 
 // expiry is a heap of the open entries, by Expires and then ID. Against a tree,
 // a change touches one place that is not in the cache, and not a dozen.
@@ -49,3 +52,20 @@ func (h *expiry) replace(old, next row) {
 }
 
 func (r row) expires() bool { return r.slot != nil && r.entry.Kind != claim }
+
+// expiryBudget is the work, in volumes, that one reading spends on expiry,
+// and entryWork is what an entry costs beyond its volumes.
+const expiryBudget, entryWork = 2000, 4
+
+// expire ends a few of the entries whose time is over, oldest first, and drops
+// a few of the tombstones that removed providers will never collect.
+func (s *state) expire() {
+	for work := 0; work < expiryBudget && len(s.expiry) > 0 && s.expiry[0].at <= s.clock.now; {
+		work += entryWork + s.close(s.row(s.expiry[0].slot.entry.Load().ID), Ended).Plan.Len()
+	}
+	for id, a := range s.accounts {
+		if s.rules.Load().members[id] == nil {
+			s.forget(a, math.MaxUint64)
+		}
+	}
+}

@@ -148,6 +148,9 @@ func (s *state) recharter(judgedOn uint64, change func(*charter.Charter) (*chart
 			return because(WrongState, "the charter has changed since the seats were counted: send this again")
 		}
 		s.setRules(next.withTerms(old.terms))
+		if to := next.charter.TimeSetBackTo; !to.IsZero() && !to.Equal(old.charter.TimeSetBackTo) {
+			s.setTimeBack(to)
+		}
 		return &Verdict{Outcome: Done}
 	}
 }

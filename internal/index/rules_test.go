@@ -21,6 +21,8 @@ func TestMinorityCannotMovePoolTime(t *testing.T) {
 	require.Same(t, f, p.Get(f.ID))
 	p.must(Done, "d", &Clock{Now: t0 - 24*hour})
 	p.must(Done, "c", &Clock{Now: t0 + second})
+	require.Equal(t, t0, p.Now(), "no stopwatch shows that second, and two dispute it")
+	p.must(Done, "e", &Clock{Now: t0 + second})
 	require.Equal(t, t0+second, p.Now())
 	p.tick(-hour)
 	require.Equal(t, t0+second, p.Now(), "it never goes back")

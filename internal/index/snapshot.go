@@ -38,9 +38,7 @@ func (s *state) fields(k *codec) {
 	s.legacy.Store(legacy)
 	number(k, &s.seq)
 	number(k, &s.cursor)
-	number(k, &s.clock.now)
-	number(k, &s.clock.steady)
-	number(k, &s.clock.steadyAtRound)
+	s.clock.fields(k)
 	s.fence.fields(k)
 	terms := s.accountFields(k)
 	switch {
@@ -73,8 +71,7 @@ func (s *state) accountFields(k *codec) map[string][]Closure {
 			closures = s.rules.Load().terms[*id]
 		}
 		a := s.accounts[*id]
-		number(k, &a.reading)
-		k.flag(&a.heard)
+		a.watch.fields(k)
 		number(k, &a.debt)
 		number(k, &a.debtAt)
 		number(k, &a.forgotten)

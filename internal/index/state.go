@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -31,6 +32,7 @@ type state struct {
 	legacy                atomic.Bool // see editions.go
 	shownSeq, shownFloor  atomic.Uint64
 	shownNow, shownSteady atomic.Int64
+	shownGap              atomic.Int64
 
 	sky        sky
 	timetables timetables
@@ -95,6 +97,7 @@ func newState() *state {
 func (s *state) publish() {
 	s.shownNow.Store(s.clock.now)
 	s.shownSteady.Store(s.clock.steady)
+	s.shownGap.Store(cmp.Or(s.clock.wanted, s.clock.now) - s.clock.now)
 	s.shownFloor.Store(s.fence.floor)
 	s.shownSeq.Store(s.seq)
 }

@@ -20,7 +20,8 @@ const (
 )
 
 func (p *Provider) startUpkeep(ctx context.Context) {
-	p.every(ctx, readingInterval, func() { p.past.Note(p.index.Seq()); p.sendReading() })
+	watch := newStopwatch()
+	p.every(ctx, readingInterval, func() { p.past.Note(p.index.Seq()); p.sendReading(watch) })
 	p.every(ctx, sweepInterval, func() { p.positions.keep(p.follows) })
 	p.every(ctx, archiveInterval, func() { p.lead(ctx, p.forget, p.archive) })
 	p.every(ctx, sweepInterval, func() { p.lead(ctx, p.sweeper(), p.expire) })
@@ -64,13 +65,6 @@ func (p *Provider) lead(ctx context.Context, duties ...step) {
 // looks at the index again, and sends another if it must.
 func (p *Provider) announce(command index.Command) {
 	_, _ = p.log.Submit(index.Encode(command), replica.Urgent)
-}
-
-func (p *Provider) sendReading() {
-	seated := p.log.Status().Voter
-	if p.seated.Store(seated); seated {
-		p.announce(&index.Clock{Now: p.clock().UnixMicro()})
-	}
 }
 
 // archive copies tombstones into the book.

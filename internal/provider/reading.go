@@ -1,0 +1,26 @@
+package provider
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/airpact/airpact/internal/index"
+)
+
+// stopwatch measures how long this process has run, on the monotonic clock, which
+// setting the time does not move. The index compares it with the node's clock, and
+// so tells a jump from time that has passed.
+type stopwatch struct {
+	name    uint64
+	started time.Time
+}
+
+func newStopwatch() stopwatch { return stopwatch{rand.Uint64(), time.Now()} }
+
+// sendReading tells the pool the time, if this node holds its provider's seat.
+func (p *Provider) sendReading(w stopwatch) {
+	seated := p.log.Status().Voter
+	if p.seated.Store(seated); seated {
+		p.announce(&index.Clock{Now: p.clock().UnixMicro(), Stopwatch: w.name, Elapsed: time.Since(w.started).Microseconds()})
+	}
+}
