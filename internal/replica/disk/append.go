@@ -43,8 +43,9 @@ type tail struct {
 // at their first index. With sync, this and all
 // earlier appends are durable on return. Append keeps neither argument.
 func (s *Store) Append(state []byte, entries []Entry, sync bool) error {
-	sizeBytes := recordBytes(state, entries)
-	if err := s.checkAppend(entries, sizeBytes); err != nil {
+	s.appending.Lock()
+	defer s.appending.Unlock()
+	if err := s.checkAppend(entries, recordBytes(state, entries)); err != nil {
 		return err
 	}
 	t := &s.tail
@@ -60,7 +61,7 @@ func (s *Store) Append(state []byte, entries []Entry, sync bool) error {
 			return s.fail(err)
 		}
 	}
-	rec, offset := record{sizeBytes: uint32(sizeBytes), state: state, entries: entries}, t.end
+	rec, offset := newRecord(state, entries, s.head()), t.end
 	if err := t.write(rec, sync); err != nil {
 		return s.fail(err)
 	}
@@ -68,6 +69,12 @@ func (s *Store) Append(state []byte, entries []Entry, sync bool) error {
 	defer s.mu.Unlock()
 	s.add(rec, offset)
 	return nil
+}
+
+func (s *Store) head() Head {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return Head{s.last(), s.chain}
 }
 
 func (s *Store) checkAppend(entries []Entry, sizeBytes int) error {
@@ -137,8 +144,11 @@ func (s *Store) roll(after uint64) error {
 	var salt [4]byte
 	_, _ = rand.Read(salt[:]) // it never fails
 	seg := &segment{number: t.number + 1, salt: le.Uint32(salt[:]), previousBytes: t.end, after: after, restart: t.restart}
-	state := s.State()
-	opening := record{sizeBytes: uint32(recordBytes(state, nil)), state: state}
+	head := s.head()
+	if seg.restart {
+		head = Head{Index: after}
+	}
+	opening := newRecord(s.State(), nil, head)
 	b := opening.append(seg.appendHead(nil), segmentHeadBytes, seg.salt)
 
 	name := segmentName(seg.number)
@@ -157,7 +167,9 @@ func (s *Store) roll(after uint64) error {
 
 	var void []*segment
 	s.mu.Lock()
-	if s.begin(seg); seg.restart {
+	s.begin(seg)
+	s.add(opening, segmentHeadBytes)
+	if seg.restart {
 		void = s.dropSegments(len(s.segments) - 1)
 	}
 	s.mu.Unlock()
@@ -167,6 +179,8 @@ func (s *Store) roll(after uint64) error {
 // Restart durably drops every entry, so that the next is after+1. The state
 // stays. after is the index of the saved snapshot.
 func (s *Store) Restart(after uint64) error {
+	s.appending.Lock()
+	defer s.appending.Unlock()
 	s.mu.Lock()
 	failure, snapshotIndex := s.failure, s.snapshotIndex
 	s.mu.Unlock()
@@ -186,6 +200,8 @@ func (s *Store) Close() error {
 	if s.lock == nil {
 		return nil
 	}
+	s.appending.Lock()
+	defer s.appending.Unlock()
 	s.publishing.Lock()
 	defer s.publishing.Unlock()
 	s.mu.Lock()
@@ -196,7 +212,7 @@ func (s *Store) Close() error {
 	var err error
 	if t := &s.tail; t.file != nil {
 		if healthy {
-			err = t.seal()
+			err = t.seal(s.head())
 		}
 		err = errors.Join(err, t.file.Close())
 	}
@@ -206,10 +222,10 @@ func (s *Store) Close() error {
 }
 
 // seal ends the log with an empty record that vouches for all before it.
-func (t *tail) seal() error {
+func (t *tail) seal(head Head) error {
 	if err := t.sync(); err != nil {
 		return err
 	}
 	t.zeroBytes = 0
-	return t.write(record{sizeBytes: recordHeadBytes}, true)
+	return t.write(newRecord(nil, nil, head), true)
 }

@@ -34,6 +34,9 @@ type contents struct {
 	runs     []run      // consecutive entries, from first on
 	first    uint64
 	state    []byte
+	chain    [chainBytes]byte // of the last entry, if that was ever in this log
+	endBytes uint32           // where the records of the newest segment end
+	spared   *segment         // if set, the segments before it are condemned
 }
 
 func (c *contents) last() uint64 {
@@ -52,7 +55,7 @@ func (c *contents) begin(seg *segment) {
 	c.segments = append(c.segments, seg)
 }
 
-func (c *contents) clear(after uint64) { c.runs, c.first = nil, after+1 }
+func (c *contents) clear(after uint64) { c.runs, c.first, c.chain = nil, after+1, [chainBytes]byte{} }
 
 // add takes in a record of the newest segment. Its entries start at or before
 // last+1.
@@ -60,9 +63,14 @@ func (c *contents) add(rec record, offset uint32) {
 	if rec.state != nil {
 		c.state = bytes.Clone(rec.state)
 	}
+	c.endBytes = offset + rec.sizeBytes
+	if rec.head != nil {
+		c.chain = rec.head.Chain
+	}
 	if len(rec.entries) == 0 {
 		return
 	}
+	c.chain = rec.entries[len(rec.entries)-1].Chain
 	from := rec.entries[0].Index
 	for len(c.runs) > 0 && c.runs[len(c.runs)-1].first >= from {
 		c.runs = c.runs[:len(c.runs)-1]

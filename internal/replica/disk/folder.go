@@ -16,7 +16,7 @@ const (
 	snapshotName  = "snapshot"
 	segmentPrefix = "log-"
 	draftSuffix   = ".tmp"
-	damagedSuffix = ".damaged"
+	partialName   = "partial"
 )
 
 // folder is the directory of a Store.
@@ -116,20 +116,4 @@ func (f folder) list() (numbers []uint64, leftovers []string, err error) {
 	}
 	slices.Reverse(numbers)
 	return numbers, leftovers, nil
-}
-
-// Discard sets a closed store's folder aside as dir.damaged, in place of any
-// earlier one, so that Open starts empty.
-func Discard(fs vfs.FS, dir string) error {
-	dir = fs.PathJoin(dir) // without a trailing separator
-	if _, err := fs.Stat(dir); errors.Is(err, iofs.ErrNotExist) {
-		return nil
-	}
-	if err := fs.RemoveAll(dir + damagedSuffix); err != nil {
-		return err
-	}
-	if err := fs.Rename(dir, dir+damagedSuffix); err != nil {
-		return err
-	}
-	return folder{fs, dir}.parent().sync()
 }

@@ -20,6 +20,9 @@ func Open(fs vfs.FS, dir string) (*Store, error) { return Options{}.Open(fs, dir
 // Open is the package's Open with these options.
 func (o Options) Open(fs vfs.FS, dir string) (*Store, error) {
 	s := &Store{folder: folder{fs, fs.PathJoin(dir)}, options: o.withDefaults()}
+	if err := s.completeReplacement(); err != nil {
+		return nil, err
+	}
 	if err := s.create(); err != nil {
 		return nil, err
 	}
@@ -78,7 +81,7 @@ func (l *loader) load() error {
 			return err
 		}
 	}
-	if l.vouchedBeyondEnd() {
+	if len(numbers) > 0 && !(segmentData{l.data, l.tail.salt}).endsAt(l.tail.end) {
 		return l.damaged(segmentName(l.tail.number), l.tail.end)
 	}
 	if l.first > l.snapshotIndex+1 {
@@ -141,21 +144,6 @@ func (l *loader) readFile(name string) error {
 	}
 	l.data = buffer.Bytes()
 	return nil
-}
-
-// vouchedBeyondEnd reports whether a record past the first bad one in the
-// newest segment says that the bad one had been synced.
-func (l *loader) vouchedBeyondEnd() bool {
-	t := &l.tail
-	for offset := t.end; int(offset) < len(l.data); offset++ {
-		if !startsRecord(l.data[offset:], offset) {
-			continue
-		}
-		if rec, ok := decodeRecord(l.data[offset:], offset, t.salt, l.scratch); ok && rec.syncedBytes > t.end {
-			return true
-		}
-	}
-	return false
 }
 
 // settle makes what load found durable, and removes the leftovers.

@@ -8,7 +8,7 @@ import (
 )
 
 var (
-	segmentFormat = checked.Format{Magic: "APLOGSEG", Version: 1}
+	segmentFormat = checked.Format{Magic: "APLOGSEG", Version: 2}
 	le            = binary.LittleEndian
 )
 
@@ -16,6 +16,7 @@ const (
 	segmentHeadBytes = checked.HeaderBytes + 29
 	recordHeadBytes  = 28
 	entryHeadBytes   = 45
+	chainBytes       = 32
 	// maxRecordBytes limits one Append, and keeps offsets within 31 bits.
 	maxRecordBytes = 512 << 20
 	// noState, as a state's length, leaves the state as it was.
@@ -58,6 +59,23 @@ type record struct {
 	syncedBytes uint32
 	state       []byte  // nil: unchanged
 	entries     []Entry // consecutive
+	// head is set if there are no entries, so that every record says where the log
+	// ends, and a repair can check all that it fetches. The first format lacks it.
+	head *Head
+}
+
+// Head names the last entry of a log. Chain is zero if only the snapshot has that entry.
+type Head struct {
+	Index uint64
+	Chain [chainBytes]byte
+}
+
+func newRecord(state []byte, entries []Entry, head Head) record {
+	rec := record{sizeBytes: uint32(recordBytes(state, entries)), state: state, entries: entries}
+	if len(entries) == 0 {
+		rec.head, rec.sizeBytes = &Head{head.Index, head.Chain}, rec.sizeBytes+chainBytes
+	}
+	return rec
 }
 
 func recordBytes(state []byte, entries []Entry) int {
@@ -76,11 +94,16 @@ func (rec record) append(b []byte, offset, salt uint32) []byte {
 	}
 	if len(rec.entries) > 0 {
 		first = rec.entries[0].Index
+	} else if rec.head != nil {
+		first = rec.head.Index
 	}
 	for _, field := range [...]uint32{0, offset, rec.sizeBytes, rec.syncedBytes, stateBytes} {
 		b = le.AppendUint32(b, field)
 	}
 	b = append(le.AppendUint64(b, first), rec.state...)
+	if rec.head != nil {
+		b = append(b, rec.head.Chain[:]...)
+	}
 	for i := range rec.entries {
 		e := &rec.entries[i]
 		b = le.AppendUint64(le.AppendUint32(b, uint32(len(e.Data))), e.Term)
@@ -112,6 +135,10 @@ func decodeRecord(b []byte, offset, salt uint32, scratch []Entry) (rec record, o
 			return rec, false
 		}
 		rec.state, b = b[:stateBytes], b[stateBytes:]
+	}
+	if len(b) == chainBytes { // too short for an entry
+		rec.head = &Head{index, [chainBytes]byte(b)}
+		return rec, true
 	}
 	for ; len(b) > 0; index++ {
 		if index == 0 || len(b) < entryHeadBytes || !holds(b[entryHeadBytes:], le.Uint32(b)) {

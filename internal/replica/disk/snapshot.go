@@ -11,7 +11,7 @@ import (
 	"github.com/airpact/airpact/internal/replica/disk/checked"
 )
 
-var snapshotFormat = checked.Format{Magic: "APSNAPSH", Version: 1}
+var snapshotFormat = checked.Format{Magic: "APSNAPSH", Version: 2}
 
 const (
 	snapshotHeadBytes = 12 // the index, then the length of the meta
@@ -44,13 +44,17 @@ func (s *Store) writeDraft(name string, index uint64, meta []byte, write func(io
 	if err != nil {
 		return s.fail(err)
 	}
-	out := snapshotFormat.NewWriter(&pacedFile{store: s, file: file})
+	paced, written := &pacedFile{store: s, file: file}, &parity{}
+	out := snapshotFormat.NewWriter(io.MultiWriter(paced, written))
 	head := le.AppendUint32(le.AppendUint64(nil, index), uint32(len(meta)))
 	if _, err = out.Write(append(head, meta...)); err == nil {
 		err = write(out)
 	}
 	if err == nil {
 		err = out.Close()
+	}
+	if err == nil {
+		_, err = paced.Write(written.trailer())
 	}
 	if err == nil {
 		err = s.fail(file.Sync())
@@ -99,7 +103,7 @@ func (s *Store) publish(draft string, index uint64) error {
 	}
 	s.mu.Lock()
 	s.snapshotIndex = index
-	needless := s.compact(index, s.options.KeepBytes)
+	needless := append(s.compact(index, s.options.KeepBytes), s.dropCondemned(index)...)
 	s.mu.Unlock()
 	return s.fail(s.removeSegments(needless))
 }
@@ -108,22 +112,16 @@ func (s *Store) publish(draft string, index uint64) error {
 // gives only verified bytes, fails with ErrCorrupt, and stays readable after a
 // newer snapshot is saved. The caller closes it.
 func (s *Store) OpenSnapshot() (index uint64, meta []byte, body io.ReadCloser, err error) {
-	path := s.path(snapshotName)
-	s.naming.Lock()
-	file, err := s.fs.Open(path)
-	s.naming.Unlock()
+	file, err := s.openSnapshotFile()
 	if errors.Is(err, iofs.ErrNotExist) {
 		return 0, nil, nil, ErrNoSnapshot
 	}
 	if err != nil {
 		return 0, nil, nil, err
 	}
-	in, err := snapshotFormat.NewReader(file)
-	if err == nil {
-		index, meta, err = readSnapshotHead(in)
-	}
+	index, meta, in, err := readSnapshot(file)
 	if err != nil {
-		return 0, nil, nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
+		return 0, nil, nil, errors.Join(fmt.Errorf("%s: %w", s.path(snapshotName), err), file.Close())
 	}
 	return index, meta, struct {
 		io.Reader
@@ -131,14 +129,24 @@ func (s *Store) OpenSnapshot() (index uint64, meta []byte, body io.ReadCloser, e
 	}{in, file}, nil
 }
 
-func readSnapshotHead(in io.Reader) (index uint64, meta []byte, err error) {
+func (s *Store) openSnapshotFile() (vfs.File, error) {
+	s.naming.Lock()
+	defer s.naming.Unlock()
+	return s.fs.Open(s.path(snapshotName))
+}
+
+func readSnapshot(file io.Reader) (index uint64, meta []byte, body io.Reader, err error) {
+	in, err := snapshotFormat.NewReader(file)
+	if err != nil {
+		return 0, nil, nil, err
+	}
 	var head [snapshotHeadBytes]byte
 	if err := checked.Fill(in, head[:]); err != nil {
-		return 0, nil, err
+		return 0, nil, nil, err
 	}
 	if le.Uint32(head[8:]) > maxMetaBytes {
-		return 0, nil, ErrCorrupt
+		return 0, nil, nil, ErrCorrupt
 	}
 	meta = make([]byte, le.Uint32(head[8:]))
-	return le.Uint64(head[:]), meta, checked.Fill(in, meta)
+	return le.Uint64(head[:]), meta, in, checked.Fill(in, meta)
 }

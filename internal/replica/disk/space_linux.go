@@ -41,3 +41,8 @@ func holdSpace(fs vfs.FS, path string) (free func()) {
 		}
 	}
 }
+
+// uncache has the next read of a file's first bytes, or of all for zero, come from the disk and not from memory.
+func uncache(file vfs.File, sizeBytes int64) {
+	_ = unix.Fadvise(int(file.Fd()), 0, sizeBytes, unix.FADV_DONTNEED) // It is only advice.
+}

@@ -6,3 +6,5 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 
 // holdSpace does nothing here: the system frees a file when it likes.
 func holdSpace(vfs.FS, string) (free func()) { return func() {} }
+
+func uncache(vfs.File, int64) {}

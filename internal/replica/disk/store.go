@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,8 +23,8 @@ import (
 )
 
 var (
-	// ErrCorrupt means damage that is not a torn tail. Discard the folder and
-	// catch up from peers.
+	// ErrCorrupt means damage that is not a torn tail. Salvage reads what is
+	// left. A failed read is never ErrCorrupt.
 	ErrCorrupt = checked.ErrCorrupt
 	// ErrNewerFormat means that a later release wrote the folder. Keep it.
 	ErrNewerFormat = checked.ErrNewerFormat
@@ -70,7 +71,8 @@ type Store struct {
 	options Options
 	lock    io.Closer // nil if read-only or closed
 
-	tail tail // Append's goroutine only
+	appending sync.Mutex // guards tail
+	tail      tail
 
 	// publishing is held while the snapshot is replaced and the log compacted.
 	publishing sync.Mutex
@@ -149,6 +151,30 @@ func (s *Store) Read(from uint64, maxBytes int) ([]Entry, error) {
 		}
 	}
 	return entries, nil
+}
+
+// ReadBack returns entries that end at through, newest first, until it has more
+// than maxBytes. It leaves out those that it cannot read.
+func (s *Store) ReadBack(through uint64, maxBytes int) (entries []Entry) {
+	reader := segmentReader{folder: s.folder}
+	defer reader.close()
+	_, last := s.Bounds()
+	for through = min(through, last); maxBytes >= 0; {
+		s.mu.Lock()
+		runs, _ := s.locate(through, -1)
+		s.mu.Unlock()
+		if len(runs) == 0 {
+			break
+		}
+		r := runs[0]
+		r.count, r.skip = r.skip+1, 0
+		found, _ := reader.read(r)
+		for _, e := range slices.Backward(found) {
+			entries = append(entries, e)
+		}
+		through, maxBytes = r.first-1, maxBytes-int(r.sizeBytes)
+	}
+	return entries
 }
 
 func (s *Store) dropped(seg *segment) bool {

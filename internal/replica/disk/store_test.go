@@ -66,8 +66,9 @@ func TestEveryFlippedBit(t *testing.T) {
 			overwrite(t, damaged, name, flipped)
 			s, err := Open(damaged, testDir)
 			if err == nil {
-				_, _, body, _ := s.OpenSnapshot()
-				_, err = io.ReadAll(body)
+				if found, _ := s.Scrub(unpaced); slices.Equal(found, []string{name}) {
+					err = ErrCorrupt
+				}
 			}
 			if err != nil {
 				require.ErrorIs(t, err, ErrCorrupt)
@@ -86,20 +87,15 @@ func TestEveryFlippedBit(t *testing.T) {
 	require.Greater(t, reported, 8*8*entryHeadBytes)
 }
 
-func TestAfterACrashOnlyTheLastAppendPassesForTorn(t *testing.T) {
+func TestAfterACrashEvenTheLastAppendIsNotTakenForTorn(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	fill(t, open(t, fs, Options{}), 5)
 	for index := range uint64(5) {
 		damaged, data := fs.CrashClone(vfs.CrashCloneCfg{}), contentsOf(t, fs, segmentName(1))
 		data[bytes.Index(data, entryAt(index+1).Data)]++
 		overwrite(t, damaged, segmentName(1), data)
-		s, err := Open(damaged, testDir)
-		if index+1 < 5 {
-			require.ErrorIs(t, err, ErrCorrupt)
-			continue
-		}
-		require.NoError(t, err)
-		require.Len(t, readAll(t, s), 4)
+		_, err := Open(damaged, testDir)
+		require.ErrorIs(t, err, ErrCorrupt)
 	}
 }
 
@@ -127,7 +123,7 @@ func TestMissingFileIsCorruptAndDiscardRecovers(t *testing.T) {
 	}
 	names, err := fs.List(fs.PathDir(testDir))
 	require.NoError(t, err)
-	require.Equal(t, []string{"index.damaged"}, names)
+	require.ElementsMatch(t, []string{"index.damaged", "index.damaged-2", "index.damaged-3"}, names)
 }
 
 func TestNewerFormatIsNotDamage(t *testing.T) {

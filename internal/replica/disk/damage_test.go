@@ -1,0 +1,166 @@
+package disk
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+)
+
+func unpaced(int) error { return nil }
+
+func TestNoFailedReadIsTakenForDamage(t *testing.T) {
+	fs := vfs.NewMem()
+	s := open(t, fs, Options{SegmentBytes: 300})
+	fill(t, s, 8)
+	require.NoError(t, errors.Join(save(s, 2), s.Close()))
+	use := func(fs vfs.FS) error {
+		s, err := Open(fs, testDir)
+		if err != nil {
+			return err
+		}
+		defer s.Close()
+		damaged, err := s.Scrub(unpaced)
+		require.Empty(t, damaged)
+		_, readErr := s.Read(1, 1<<20)
+		return errors.Join(err, readErr)
+	}
+	for failing := 0; ; failing++ {
+		reads := 0
+		err := use(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt {
+				reads++
+				if reads > failing {
+					return syscall.EIO
+				}
+			}
+			return nil
+		})))
+		if reads <= failing {
+			require.NoError(t, err)
+			require.Greater(t, failing, 10)
+			return
+		}
+		require.ErrorIs(t, err, syscall.EIO)
+		require.NotErrorIs(t, err, ErrCorrupt)
+	}
+}
+
+// A mirror does not sync, so no record vouches for those before it.
+func TestDamageToAnUnsyncedLogIsNotATornTail(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	s := open(t, fs, Options{})
+	for index := range uint64(40) {
+		require.NoError(t, s.Append([]byte("state"), []Entry{entryAt(index + 1)}, false))
+	}
+	reopen := func(harm func(data []byte)) (*Store, error) {
+		clone, data := fs.CrashClone(vfs.CrashCloneCfg{}), contentsOf(t, fs, segmentName(1))
+		harm(data)
+		overwrite(t, clone, segmentName(1), data)
+		return Open(clone, testDir)
+	}
+	_, err := reopen(func(data []byte) { data[len(data)/2] ^= 1 })
+	require.ErrorIs(t, err, ErrCorrupt)
+
+	torn, err := reopen(func(data []byte) { clear(data[2*sectorBytes : 3*sectorBytes]) })
+	require.NoError(t, err)
+	require.Len(t, readAll(t, torn), 10)
+}
+
+func TestASnapshotMendsItself(t *testing.T) {
+	for _, sizeBytes := range []int{10, 3 * pageBytes, 3*stripeBytes + 1000} {
+		fs, body := vfs.NewMem(), make([]byte, sizeBytes)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(body)
+		s := open(t, fs, Options{})
+		require.NoError(t, s.SaveSnapshot(1, []byte("meta"), func(w io.Writer) error { _, err := w.Write(body); return err }))
+		require.NoError(t, s.Close())
+		good := contentsOf(t, fs, snapshotName)
+		salvage := func(harm func(data []byte)) ([]byte, error) {
+			data := slices.Clone(good)
+			harm(data)
+			overwrite(t, fs, snapshotName, data)
+			_, mended, err := Options{}.Salvage(fs, testDir)
+			require.NoError(t, err)
+			defer mended.Close()
+			_, _, in, err := mended.OpenSnapshot()
+			if err != nil {
+				return nil, err
+			}
+			defer in.Close()
+			return io.ReadAll(in)
+		}
+		for _, harm := range []func([]byte){
+			func(data []byte) { data[0] ^= 1 },
+			func(data []byte) { data[len(data)-1] ^= 1 },
+			func(data []byte) { data[sizeBytes/3]++; data[sizeBytes/2]++ },
+			func(data []byte) { clear(data[sizeBytes/5:][:min(sizeBytes/2, stripeBytes-pageBytes)]) },
+		} {
+			got, err := salvage(harm)
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(body, got))
+		}
+		_, err := salvage(func(data []byte) { clear(data[:len(data)*9/10]) })
+		require.ErrorIs(t, err, ErrNoSnapshot)
+	}
+}
+
+func TestScrubFindsEveryFlippedByteAndTheFileIsKept(t *testing.T) {
+	fs := vfs.NewMem()
+	s := open(t, fs, Options{SegmentBytes: 300})
+	fill(t, s, 8)
+	require.NoError(t, save(s, 2))
+	used := map[string]int{snapshotName: len(contentsOf(t, fs, snapshotName))}
+	for i, seg := range s.segments {
+		used[segmentName(seg.number)] = int(s.endBytes)
+		if i+1 < len(s.segments) {
+			used[segmentName(seg.number)] = int(s.segments[i+1].previousBytes)
+		}
+	}
+	for name, sizeBytes := range used {
+		data := contentsOf(t, fs, name)
+		for at := range sizeBytes {
+			data[at] ^= 4
+			overwrite(t, fs, name, data)
+			damaged, err := s.Scrub(unpaced)
+			require.NoError(t, err)
+			require.Equal(t, []string{name}, damaged, "byte %d", at)
+			data[at] ^= 4
+		}
+		overwrite(t, fs, name, data)
+	}
+
+	kept, err := s.Keep([]string{segmentName(1)})
+	require.NoError(t, errors.Join(err, s.Condemn(), save(s, 7)))
+	require.True(t, s.Condemned(), "the snapshot does not cover entry 8")
+	require.NoError(t, errors.Join(save(s, 8), s.Close()))
+	require.False(t, s.Condemned())
+	_, err = fs.Stat(fs.PathJoin(kept, segmentName(1)))
+	require.NoError(t, err)
+	first, last := open(t, fs, Options{}).Bounds()
+	require.Equal(t, []uint64{9, 8}, []uint64{first, last})
+}
+
+func TestACrashWhileAFolderIsReplacedLeavesTheOldOrTheNew(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	old := open(t, fs, Options{})
+	fill(t, old, 1)
+	require.NoError(t, old.Close())
+	_, mended, err := Options{}.Salvage(fs, testDir)
+	require.NoError(t, err)
+	fill(t, mended, 2)
+	require.NoError(t, mended.Close())
+	var lengths []int
+	check := func(errorfs.Op) error {
+		lengths = append(lengths, len(readAll(t, open(t, fs.CrashClone(vfs.CrashCloneCfg{}), Options{}))))
+		return nil
+	}
+	require.NoError(t, Replace(errorfs.Wrap(fs, errorfs.InjectorFunc(check)), testDir))
+	require.Equal(t, []int{1, 2}, slices.Compact(lengths))
+}

@@ -1,0 +1,93 @@
+package disk
+
+// Nodes take their snapshots at different entries, so one node's file cannot
+// mend another's. Each snapshot therefore ends with the means to mend itself: the
+// exclusive or of its stripes, and then a checksum of each page. The checksums
+// say which pages are wrong, and the parity says how. That mends any run of
+// damage within a stripe's length, and scattered pages unless two lie at the same
+// place in their stripes. The result is checked like any other snapshot.
+
+import (
+	"crypto/subtle"
+	"io"
+	"sort"
+
+	"github.com/airpact/airpact/internal/replica/disk/checked"
+)
+
+const (
+	pageBytes   = 4 << 10
+	stripeBytes = 64 * pageBytes
+)
+
+// parity gathers the trailer of the bytes that are written to it.
+type parity struct {
+	sizeBytes int64
+	stripe    []byte
+	sums      []uint32 // the last covers a page so far
+}
+
+func (p *parity) Write(b []byte) (int, error) {
+	for rest := b; len(rest) > 0; {
+		at := int(p.sizeBytes % stripeBytes)
+		part := rest[:min(len(rest), pageBytes-at%pageBytes)]
+		if at%pageBytes == 0 {
+			p.sums = append(p.sums, 0)
+		}
+		p.sums[len(p.sums)-1] = checked.Sum(p.sums[len(p.sums)-1], part)
+		if p.sizeBytes < stripeBytes {
+			p.stripe = append(p.stripe, part...)
+		} else {
+			subtle.XORBytes(p.stripe[at:], p.stripe[at:], part)
+		}
+		p.sizeBytes, rest = p.sizeBytes+int64(len(part)), rest[len(part):]
+	}
+	return len(b), nil
+}
+
+// trailer ends the parity's use.
+func (p *parity) trailer() []byte {
+	b := p.stripe
+	for _, sum := range p.sums {
+		b = le.AppendUint32(b, sum)
+	}
+	return b
+}
+
+// mended reads the part of a file before its trailer, with its wrong pages put right.
+type mended struct {
+	file       io.ReaderAt
+	difference []byte // between the stored parity and that of the stored bytes
+	wrong      []bool // by page
+}
+
+func mend(file io.ReaderAt, fileBytes int64) (io.Reader, error) {
+	sizeBytes := int64(sort.Search(int(fileBytes), func(n int) bool {
+		return int64(n+min(n, stripeBytes)+(n+pageBytes-1)/pageBytes*4) >= fileBytes
+	}))
+	var found parity
+	whole := io.NewSectionReader(file, 0, fileBytes)
+	if _, err := io.CopyN(&found, whole, sizeBytes); err != nil {
+		return nil, err
+	}
+	trailer := make([]byte, len(found.stripe)+4*len(found.sums))
+	if err := checked.Fill(whole, trailer); err != nil {
+		return nil, err
+	}
+	m := mended{file: file, difference: found.stripe}
+	subtle.XORBytes(m.difference, found.stripe, trailer)
+	for page, sum := range found.sums {
+		m.wrong = append(m.wrong, sum != le.Uint32(trailer[len(found.stripe)+4*page:]))
+	}
+	return io.NewSectionReader(m, 0, sizeBytes), nil
+}
+
+func (m mended) ReadAt(b []byte, offset int64) (int, error) {
+	n, err := m.file.ReadAt(b, offset)
+	for i := range b[:n] {
+		if at := offset + int64(i); m.wrong[at/pageBytes] {
+			b[i] ^= m.difference[at%stripeBytes]
+		}
+	}
+	return n, err
+}

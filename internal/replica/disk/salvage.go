@@ -1,0 +1,224 @@
+package disk
+
+// This file reads what is left in a folder that does not open, and swaps in a
+// folder that was built from that. It changes and deletes nothing that is damaged.
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	iofs "io/fs"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/airpact/airpact/internal/replica/disk/checked"
+)
+
+const (
+	damagedSuffix = ".damaged"
+	mendingSuffix = ".mending" // a replacement that is being built
+	mendedSuffix  = ".mended"  // one that is complete
+)
+
+// Remains is what can still be read of a log.
+type Remains struct {
+	// Entries are those of every whole record, in the order written. Some may have
+	// been replaced since: only the chain of hashes from Head says which were not.
+	Entries []Entry
+	// Head is where the log ended, or nil if the records that said so are lost.
+	Head *Head
+	// State is the last that can be read, or nil.
+	State []byte
+}
+
+// Salvage reads a closed store that is damaged. It also opens an empty store to
+// replace it, and saves the snapshot there if that is whole or its parity mends it.
+func (o Options) Salvage(fs vfs.FS, dir string) (*Remains, *Store, error) {
+	old := &Store{folder: folder{fs, fs.PathJoin(dir)}}
+	remains, err := old.readRemains()
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := fs.RemoveAll(old.dir + mendingSuffix); err != nil {
+		return nil, nil, err
+	}
+	s, err := o.Open(fs, old.dir+mendingSuffix)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := errors.Join(old.copySnapshot(s), s.SetPartial(old.Partial())); err != nil {
+		return nil, nil, errors.Join(err, s.Close())
+	}
+	return remains, s, nil
+}
+
+func (s *Store) readRemains() (*Remains, error) {
+	names, err := s.fs.List(s.dir)
+	if err != nil {
+		return nil, err
+	}
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return !strings.HasPrefix(name, segmentPrefix) || strings.HasSuffix(name, draftSuffix)
+	})
+	slices.Sort(names)
+	r := &Remains{}
+	for i, name := range names {
+		l := loader{Store: s}
+		if err := l.readFile(name); err != nil && !errors.Is(err, ErrCorrupt) {
+			return nil, err
+		}
+		if err := segmentFormat.Check(l.data); errors.Is(err, ErrNewerFormat) {
+			return nil, err
+		}
+		r.Head, r.State = nil, nil // Each segment begins by repeating them.
+		if len(l.data) >= segmentHeadBytes {
+			r.add(segmentData{l.data, le.Uint32(l.data[saltAt:])}, i == len(names)-1)
+		}
+	}
+	return r, nil
+}
+
+// add takes in one segment. Its head may be damaged: the records show whether its salt is right.
+func (r *Remains) add(d segmentData, newest bool) {
+	for offset := uint32(segmentHeadBytes); ; {
+		rec, at, found := d.next(offset)
+		if !found || at != offset {
+			if newest && d.endsAt(offset) {
+				return
+			}
+			r.Head = nil
+		}
+		if !found {
+			return
+		}
+		r.Entries = append(r.Entries, rec.entries...)
+		if rec.state != nil {
+			r.State = rec.state
+		}
+		if rec.head != nil {
+			r.Head = rec.head
+		} else if n := len(rec.entries); n > 0 {
+			r.Head = &Head{rec.entries[n-1].Index, rec.entries[n-1].Chain}
+		}
+		offset = at + rec.sizeBytes
+	}
+}
+
+// copySnapshot saves nothing if the snapshot is missing or beyond mending.
+func (s *Store) copySnapshot(to *Store) error {
+	file, err := s.fs.Open(s.path(snapshotName))
+	if errors.Is(err, iofs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	err = to.saveFrom(io.NewSectionReader(file, 0, info.Size()))
+	if errors.Is(err, ErrCorrupt) {
+		var whole io.Reader
+		whole, err = mend(file, info.Size())
+		if err == nil {
+			err = to.saveFrom(whole)
+		}
+	}
+	if errors.Is(err, ErrCorrupt) {
+		return nil
+	}
+	return err
+}
+
+func (s *Store) saveFrom(file io.Reader) error {
+	index, meta, body, err := readSnapshot(file)
+	if err != nil {
+		return err
+	}
+	return s.SaveSnapshot(index, meta, func(w io.Writer) error {
+		_, err := io.Copy(w, body)
+		return err
+	})
+}
+
+// Replace sets a damaged folder aside, and gives its name to the closed store
+// that Salvage opened for it. If a crash interrupts that, Open completes it.
+func Replace(fs vfs.FS, dir string) error {
+	f := folder{fs, fs.PathJoin(dir)}
+	if err := f.move(f.dir+mendingSuffix, f.dir+mendedSuffix); err != nil {
+		return err
+	}
+	return f.completeReplacement()
+}
+
+func (f folder) completeReplacement() error {
+	if waiting, err := f.exists(f.dir + mendedSuffix); !waiting {
+		return err
+	}
+	if err := Discard(f.fs, f.dir); err != nil {
+		return err
+	}
+	return f.move(f.dir+mendedSuffix, f.dir)
+}
+
+// Discard sets a closed store's folder aside, so that Open starts empty.
+func Discard(fs vfs.FS, dir string) error {
+	f := folder{fs, fs.PathJoin(dir)} // without a trailing separator
+	if present, err := f.exists(f.dir); !present {
+		return err
+	}
+	aside, err := f.asideName()
+	if err != nil {
+		return err
+	}
+	return f.move(f.dir, aside)
+}
+
+// asideName returns the first unused name of dir.damaged, dir.damaged-2 and so on.
+func (f folder) asideName() (string, error) {
+	for n, name := 2, f.dir+damagedSuffix; ; n++ {
+		if taken, err := f.exists(name); !taken {
+			return name, err
+		}
+		name = fmt.Sprintf("%s%s-%d", f.dir, damagedSuffix, n)
+	}
+}
+
+func (f folder) exists(path string) (bool, error) {
+	_, err := f.fs.Stat(path)
+	if errors.Is(err, iofs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// move durably renames the folder or one beside it.
+func (f folder) move(from, to string) error {
+	if err := f.fs.Rename(from, to); err != nil {
+		return err
+	}
+	return f.parent().sync()
+}
+
+// Partial reports whether the store is marked as perhaps lacking what its node once held.
+func (s *Store) Partial() bool {
+	marked, err := s.exists(s.path(partialName))
+	return marked || err != nil
+}
+
+// SetPartial durably sets or removes that mark.
+func (s *Store) SetPartial(partial bool) error {
+	var err error
+	if partial {
+		err = s.writeFile(partialName, nil)
+	} else {
+		err = s.fs.RemoveAll(s.path(partialName))
+	}
+	return errors.Join(err, s.sync())
+}
+
+// saltAt is where a segment's head has its salt.
+const saltAt = checked.HeaderBytes + 20

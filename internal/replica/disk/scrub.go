@@ -1,0 +1,163 @@
+package disk
+
+// A running node seldom reads what it has written, so damage would wait until
+// the next start, when the other copies may have gone bad too. Scrub finds it
+// sooner. The node still has its state in memory then, so the cure is a new
+// snapshot, after which Condemn has the old files go.
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	iofs "io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/airpact/airpact/internal/replica/disk/checked"
+)
+
+const scrubStepBytes = 256 << 10
+
+// Scrub checks every stored byte that matters, and returns the names of the
+// damaged files. It tells pace of each read, and gives up if that fails.
+func (s *Store) Scrub(pace func(bytes int) error) (damaged []string, err error) {
+	s.mu.Lock()
+	segments, endBytes, hasSnapshot := slices.Clone(s.segments), s.endBytes, s.snapshotIndex > 0
+	s.mu.Unlock()
+	judge := func(name string, err error) error {
+		if errors.Is(err, ErrCorrupt) || errors.Is(err, iofs.ErrNotExist) {
+			damaged = append(damaged, name)
+			return nil
+		}
+		return err
+	}
+	for _, seg := range slices.Backward(segments) {
+		err := s.scrubSegment(seg, endBytes, pace)
+		if s.dropped(seg) {
+			break
+		}
+		if err := judge(segmentName(seg.number), err); err != nil {
+			return nil, err
+		}
+		endBytes = seg.previousBytes
+	}
+	if hasSnapshot {
+		err = judge(snapshotName, s.scrubSnapshot(pace))
+	}
+	return damaged, err
+}
+
+func (s *Store) scrubSegment(seg *segment, endBytes uint32, pace func(int) error) error {
+	file, err := s.fs.Open(s.path(segmentName(seg.number)))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	uncache(file, int64(endBytes))
+	data := make([]byte, endBytes)
+	if err := checked.Fill(pacedReader{file, pace}, data); err != nil {
+		return err
+	}
+	if head, ok := decodeSegmentHead(data); !ok || *head != *seg {
+		return ErrCorrupt
+	}
+	var scratch []Entry
+	for offset := uint32(segmentHeadBytes); offset < endBytes; {
+		rec, ok := decodeRecord(data[offset:], offset, seg.salt, scratch)
+		if !ok {
+			return ErrCorrupt
+		}
+		offset, scratch = offset+rec.sizeBytes, rec.entries
+	}
+	return nil
+}
+
+func (s *Store) scrubSnapshot(pace func(int) error) error {
+	file, err := s.openSnapshotFile()
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	uncache(file, 0)
+	var found parity
+	_, _, body, err := readSnapshot(io.TeeReader(pacedReader{file, pace}, &found))
+	if err != nil {
+		return err
+	}
+	if _, err := io.Copy(io.Discard, body); err != nil {
+		return err
+	}
+	trailer, err := io.ReadAll(file)
+	if err == nil && len(trailer) > 0 && !bytes.Equal(trailer, found.trailer()) { // The first format has no trailer.
+		return ErrCorrupt
+	}
+	return err
+}
+
+type pacedReader struct {
+	io.Reader
+	pace func(bytes int) error
+}
+
+func (r pacedReader) Read(p []byte) (int, error) {
+	p = p[:min(len(p), scrubStepBytes)]
+	if err := r.pace(len(p)); err != nil {
+		return 0, err
+	}
+	return r.Reader.Read(p)
+}
+
+// Keep links files into a new folder beside the store, where they outlast their
+// removal from it, and returns that folder's path.
+func (s *Store) Keep(names []string) (string, error) {
+	dir, err := s.asideName()
+	if err != nil {
+		return "", err
+	}
+	aside := folder{s.fs, dir}
+	if err := aside.create(); err != nil {
+		return "", err
+	}
+	for _, name := range names {
+		if err := vfs.LinkOrCopy(s.fs, s.path(name), aside.path(name)); err != nil && !errors.Is(err, iofs.ErrNotExist) {
+			return "", fmt.Errorf("keep %s: %w", name, err)
+		}
+	}
+	return dir, aside.sync()
+}
+
+// Condemn starts a new segment, and has all before it go with the first snapshot that covers them.
+func (s *Store) Condemn() error {
+	s.appending.Lock()
+	defer s.appending.Unlock()
+	if err := s.Err(); err != nil {
+		return err
+	}
+	_, last := s.Bounds()
+	if err := s.roll(last); err != nil {
+		return s.fail(err)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.spared = s.segments[len(s.segments)-1]
+	return nil
+}
+
+// Condemned reports whether files still wait for that snapshot.
+func (s *Store) Condemned() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.spared != nil
+}
+
+// dropCondemned forgets, and returns, the condemned segments, if a snapshot at index covers them.
+func (c *contents) dropCondemned(index uint64) []*segment {
+	n := slices.Index(c.segments, c.spared)
+	if n >= 0 && c.spared.after > index {
+		return nil
+	}
+	c.spared = nil
+	return c.dropSegments(max(n, 0))
+}
