@@ -1,5 +1,13 @@
 package client
 
+import (
+	"context"
+	"iter"
+	"net/http"
+	"net/url"
+	"strconv"
+)
+
 // Limits bound what one operator may take. In an answer, 0 means no limit. In a
 // request, 0 leaves that limit at its default.
 type Limits struct {
@@ -13,4 +21,94 @@ type Limits struct {
 	// Streams and RequestsPerSecond are counted at each node.
 	Streams           int `json:"streams,omitempty"`
 	RequestsPerSecond int `json:"requests_per_second,omitempty"`
+}
+
+// Unbounded returns the highest limits that a provider can set, for an operator that stands for many.
+func Unbounded() Limits {
+	return Limits{MaxLimit, MaxLimit, MaxLimit, MaxLimit, MaxLimit, MaxLimit}
+}
+
+// MaxLimit is the highest value of any limit.
+const MaxLimit = 1_000_000_000
+
+// OperatorSettings are what a provider decides about one of its operators.
+type OperatorSettings struct {
+	Limits Limits `json:"limits"`
+	// Suspended stops it from filing, changing and activating flights on the ground.
+	Suspended bool `json:"suspended"`
+}
+
+// Usage is what an operator's live flights count for against its limits.
+type Usage struct {
+	Flights      int     `json:"flights"`
+	HeldKm2Hours float64 `json:"held_km2_hours"`
+}
+
+// Operator is one of a provider's operators, as that provider sees it.
+type Operator struct {
+	Name string `json:"name"`
+	// Limits are those in force, and Chosen those of them that the provider has set.
+	Limits    Limits `json:"limits"`
+	Chosen    Limits `json:"chosen"`
+	Suspended bool   `json:"suspended"`
+	Usage     Usage  `json:"usage"`
+}
+
+// OperatorList is one page of a provider's operators.
+type OperatorList struct {
+	Operators []Operator `json:"operators"`
+	Next      string     `json:"next,omitempty"`
+}
+
+// Ownership says whose flight a reservation is. Operator and the flight's ID
+// are empty if the provider's book has lost them.
+type Ownership struct {
+	Operator string `json:"operator"`
+	Flight   Flight `json:"flight"`
+}
+
+func operatorPath(name string) string { return "/v1/operators/" + url.PathEscape(name) }
+
+// Operators yields the provider's operators, by name. This and the calls below need the provider's own credential.
+func (c *Client) Operators(ctx context.Context) iter.Seq2[Operator, error] {
+	return pages(func(page string) ([]Operator, string, error) {
+		list, err := call[OperatorList](ctx, c, Request{Method: http.MethodGet, Path: withPage("/v1/operators", page)})
+		if err != nil {
+			return nil, "", err
+		}
+		return list.Operators, list.Next, nil
+	})
+}
+
+// Operator reads one operator's limits and usage. An operator may read its own.
+func (c *Client) Operator(ctx context.Context, name string) (*Operator, error) {
+	return call[Operator](ctx, c, Request{Method: http.MethodGet, Path: operatorPath(name)})
+}
+
+// SetOperator replaces an operator's settings, at every node of the provider.
+func (c *Client) SetOperator(ctx context.Context, name string, settings OperatorSettings) (*Operator, error) {
+	return call[Operator](ctx, c, Request{Method: http.MethodPut, Path: operatorPath(name), Body: &settings})
+}
+
+// OperatorFlights yields an operator's flights, or only the live ones.
+func (c *Client) OperatorFlights(ctx context.Context, name string, live bool) iter.Seq2[Flight, error] {
+	return pages(func(page string) ([]Flight, string, error) {
+		query := url.Values{"live": {strconv.FormatBool(live)}, "page": {page}}
+		list, err := call[FlightList](ctx, c, Request{Method: http.MethodGet, Path: operatorPath(name) + "/flights?" + query.Encode()})
+		if err != nil {
+			return nil, "", err
+		}
+		return list.Flights, list.Next, nil
+	})
+}
+
+// Whose says which of the provider's flights holds, or held, a reservation.
+func (c *Client) Whose(ctx context.Context, reservation string) (*Ownership, error) {
+	return call[Ownership](ctx, c, Request{Method: http.MethodGet, Path: reservationPath(reservation) + "/flight"})
+}
+
+// CancelFlightOf cancels whichever of the provider's flights holds a reservation.
+// One that may be in the air is cancelled only if token is its current one.
+func (c *Client) CancelFlightOf(ctx context.Context, reservation, token string) (*Ownership, error) {
+	return call[Ownership](ctx, c, Request{Method: http.MethodDelete, Path: reservationPath(reservation) + "/flight", IfMatch: token})
 }

@@ -32,6 +32,7 @@ func rootCommand() *cobra.Command {
 		nodeCommand(),
 		initCommand(),
 		charterCommand(),
+		operatorsCommand(),
 		tokenCommand(),
 		backupCommand(),
 		restoreCommand(),

@@ -51,6 +51,13 @@ func (s *Server) routes() map[string]Route {
 		"DELETE /v1/subscriptions/{id}": {Serve: fenced(s.deleteSubscription), Class: Write},
 		"GET /v1/events":                {Serve: s.getEvents, Class: Unlimited, Lasting: true, Query: []string{"subscription", "flights", "after"}},
 
+		"GET /v1/operators":                   {Serve: s.listOperators, Access: ProviderOnly, Query: page},
+		"GET /v1/operators/{id}":              {Serve: s.getOperator},
+		"PUT /v1/operators/{id}":              {Serve: fenced(s.putOperator), Class: Urgent, Access: ProviderOnly},
+		"GET /v1/operators/{id}/flights":      {Serve: s.listOperatorFlights, Access: ProviderOnly, Query: []string{"page", "live", "limit"}},
+		"GET /v1/reservations/{id}/flight":    {Serve: withUUID(s.getOwnership), Access: ProviderOnly},
+		"DELETE /v1/reservations/{id}/flight": {Serve: fenced(withUUID(s.cancelWhoever)), Class: Urgent, Access: ProviderOnly},
+
 		"GET /v1/credentials":         {Serve: s.listCredentials, Access: ProviderOnly, Query: page},
 		"POST /v1/credentials":        {Serve: fenced(s.issueCredential), Class: Write, Access: ProviderOnly},
 		"DELETE /v1/credentials/{id}": {Serve: s.revokeCredential, Class: Urgent, Access: ProviderOnly},

@@ -18,20 +18,10 @@ paths:
       summary: List the caller's flights
       parameters:
         - $ref: "#/components/parameters/page"
-        - {name: live, in: query, description: Leave out ended and cancelled flights., schema: {type: boolean}}
-        - {name: limit, in: query, description: The most flights in a page., schema: {type: integer, minimum: 1}}
+        - $ref: "#/components/parameters/live"
+        - $ref: "#/components/parameters/limit"
       responses:
-        "200":
-          description: One page, in the order of the flights' ids.
-          content:
-            application/json:
-              schema:
-                type: object
-                additionalProperties: false
-                required: [flights]
-                properties:
-                  flights: {type: array, items: {$ref: "#/components/schemas/Flight"}}
-                  next: {type: string}
+        "200": {$ref: "#/components/responses/Flights"}
         default: {$ref: "#/components/responses/Error"}
   /v1/flights/{id}:
     parameters: [$ref: "#/components/parameters/name"]
@@ -401,6 +391,77 @@ paths:
             Airpact-Cursor: {description: Where the stream starts., schema: {type: string}}
           content: {text/event-stream: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/operators:
+    get:
+      operationId: listOperators
+      summary: List the operators that have a credential, settings or a live flight (the provider's credential)
+      parameters: [$ref: "#/components/parameters/page"]
+      responses:
+        "200":
+          description: One page, by name.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [operators]
+                properties:
+                  operators: {type: array, items: {$ref: "#/components/schemas/Operator"}}
+                  next: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/operators/{id}:
+    parameters: [$ref: "#/components/parameters/operator"]
+    get:
+      operationId: getOperator
+      summary: Read an operator's limits and usage (its own credential, or the provider's)
+      responses:
+        "200": {$ref: "#/components/responses/Operator"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: setOperator
+      summary: Replace an operator's limits, and suspend it or not (the provider's credential)
+      parameters: [$ref: "#/components/parameters/basis"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                limits: {$ref: "#/components/schemas/Limits"}
+                suspended: {type: boolean, description: "It can no longer file, change or activate a flight on the ground."}
+      responses:
+        "200": {$ref: "#/components/responses/Operator"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/operators/{id}/flights:
+    get:
+      operationId: listOperatorFlights
+      summary: List any operator's flights (the provider's credential)
+      parameters:
+        - $ref: "#/components/parameters/operator"
+        - $ref: "#/components/parameters/page"
+        - $ref: "#/components/parameters/live"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200": {$ref: "#/components/responses/Flights"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/reservations/{id}/flight:
+    parameters: [$ref: "#/components/parameters/uuid"]
+    get:
+      operationId: getFlightOfReservation
+      summary: See whose flight one of the provider's reservations is (the provider's credential)
+      responses:
+        "200": {$ref: "#/components/responses/Ownership"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: cancelFlightOfReservation
+      summary: Cancel any operator's flight (the provider's credential)
+      description: A flight that may be in the air needs `If-Match`, and gets 428 without it.
+      parameters: [$ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/basis"]
+      responses:
+        "200": {$ref: "#/components/responses/Ownership"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/credentials:
     get:
       operationId: listCredentials
@@ -582,6 +643,14 @@ components:
         a later verdict on the same id. After 425 nothing has changed: send it again at once, with that answer's value.
       schema: {type: string, pattern: "^[0-9]+$"}
     page: {name: page, in: query, description: The `next` of the previous answer., schema: {type: string}}
+    live: {name: live, in: query, description: Leave out ended and cancelled flights., schema: {type: boolean}}
+    limit: {name: limit, in: query, description: The most flights in a page., schema: {type: integer, minimum: 1}}
+    operator:
+      name: id
+      in: path
+      required: true
+      description: An operator's name. Those of the built-in credentials are `@operator`, `@emergency` and `@provider`.
+      schema: {type: string, pattern: "^@?[A-Za-z0-9._~-]{1,128}$"}
     refusalPage:
       name: page
       in: query
@@ -613,6 +682,37 @@ components:
       description: The file that `airpact charter` writes.
       content: {application/json: {schema: {type: object, additionalProperties: true}}}
   responses:
+    Flights:
+      description: One page, in the order of the flights' ids.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [flights]
+            properties:
+              flights: {type: array, items: {$ref: "#/components/schemas/Flight"}}
+              unnamed:
+                type: array
+                items: {type: string, format: uuid}
+                description: |
+                  On the last page, the reservations of the provider's live flights whose names its book has lost, as after
+                  a restore. Any of them may be this operator's. Reading such a flight by its id puts it back in the list.
+              next: {type: string}
+    Operator:
+      description: The operator.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Operator"}}}
+    Ownership:
+      description: The flight and its operator. Both names are empty if the book has lost them.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [operator, flight]
+            properties:
+              operator: {type: string}
+              flight: {$ref: "#/components/schemas/Flight"}
     Flight:
       description: The flight.
       content: {application/json: {schema: {$ref: "#/components/schemas/Flight"}}}
@@ -908,6 +1008,31 @@ components:
         custodian: {type: string}
         handoff_overdue: {type: string}
         flags: {$ref: "#/components/schemas/Flags"}
+    Limits:
+      type: object
+      description: In an answer's `limits`, one that is left out does not bind. In a request, it takes its default.
+      additionalProperties: false
+      properties:
+        held_km2_hours: {type: integer, minimum: 0, description: "Area times duration, summed over the operator's live flights."}
+        volume_km2: {type: integer, minimum: 0, description: The area of any one volume of a flight.}
+        flights: {type: integer, minimum: 0, description: Live flights.}
+        subscriptions: {type: integer, minimum: 0}
+        streams: {type: integer, minimum: 0, description: Event streams at each node.}
+        requests_per_second: {type: integer, minimum: 0, description: At each node.}
+    Operator:
+      type: object
+      additionalProperties: false
+      required: [name, limits, chosen, suspended, usage]
+      properties:
+        name: {type: string}
+        limits: {$ref: "#/components/schemas/Limits"}
+        chosen: {description: Those of the limits that the provider has set., allOf: [$ref: "#/components/schemas/Limits"]}
+        suspended: {type: boolean}
+        usage:
+          type: object
+          additionalProperties: false
+          required: [flights, held_km2_hours]
+          properties: {flights: {type: integer}, held_km2_hours: {type: number}}
     Credential:
       type: object
       additionalProperties: false

@@ -16,6 +16,7 @@ import (
 // holder is an operator with an issued credential and the flight "f". It uses far, and the provider near.
 type holder struct {
 	*client.Client
+	pool       *providertest.Pool
 	near, far  *testNode
 	credential string
 	flight     *client.Flight
@@ -23,7 +24,7 @@ type holder struct {
 
 func newHolder(t *testing.T) *holder {
 	pool := providertest.New(t, providertest.Options{Nodes: 2})
-	h := &holder{near: serve(t, pool, "alpha-1"), far: serve(t, pool, "alpha-2")}
+	h := &holder{pool: pool, near: serve(t, pool, "alpha-1"), far: serve(t, pool, "alpha-2")}
 	issued, err := h.near.owner.IssueCredential(t.Context(), client.CredentialRequest{Operator: "acme"})
 	require.NoError(t, err)
 	h.Client, h.credential = h.far.owner.WithToken(issued.Token), issued.ID

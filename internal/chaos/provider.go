@@ -63,6 +63,9 @@ func connect(ctx context.Context, described client.PoolProvider, recorder *check
 		&p.witnessToken:         {Operator: tenantOperator},
 	} {
 		issued, err := p.unrecorded.IssueCredential(ctx, want)
+		if err == nil { // Each stands for many operators.
+			_, err = p.unrecorded.SetOperator(ctx, want.Operator, client.OperatorSettings{Limits: client.Unbounded()})
+		}
 		if err != nil {
 			p.close(ctx)
 			return nil, fmt.Errorf("issue a credential at %s: %w", p.ID, err)

@@ -127,6 +127,9 @@ func (p *Provider) urgently(ctx context.Context, build func(basis uint64) index.
 // Restrict publishes or changes a restriction. It uses r's Plan and IfMatch.
 func (p *Provider) Restrict(ctx context.Context, c Caller, id index.ID, r *Request) (e *index.Entry, created bool, err error) {
 	authority, err := p.authorityOf(ctx, c, id)
+	if err == nil {
+		err = p.mayBook(ctx, c, id)
+	}
 	if err != nil {
 		return nil, false, err
 	}

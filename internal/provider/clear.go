@@ -57,6 +57,11 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 	if err != nil {
 		return nil, false, err
 	}
+	release, err := p.hold(ctx, c, id, r.Priority, r.Plan)
+	if err != nil {
+		return nil, false, err
+	}
+	defer release()
 	fingerprint := p.secret.fingerprint(id, r)
 	a := &filing{
 		p: p, record: records.Record{Name: records.Name{Operator: c.Operator, Flight: flight}, Details: r.Details},

@@ -40,7 +40,8 @@ type Caller struct {
 	// Authority is the id of the charter's authority that it speaks for, if any.
 	Authority string
 	// Limits are the operator's. One that is 0 does not bind.
-	Limits client.Limits
+	Limits    client.Limits
+	Suspended bool
 }
 
 // Credential is an issued credential.
@@ -58,9 +59,9 @@ type Credential struct {
 func builtInCallers(tokens client.PoolCredentials) map[[sha256.Size]byte]Caller {
 	callers := map[[sha256.Size]byte]Caller{}
 	for token, caller := range map[string]Caller{
-		tokens.Operator:  {Operator: "@operator"},
-		tokens.Emergency: {Operator: "@emergency", MaxPriority: builtInMaxPriority},
-		tokens.Provider:  {Operator: "@provider", MaxPriority: builtInMaxPriority, Provider: true},
+		tokens.Operator:  {Operator: builtInOperator},
+		tokens.Emergency: {Operator: builtInEmergency, MaxPriority: builtInMaxPriority},
+		tokens.Provider:  {Operator: builtInProvider, MaxPriority: builtInMaxPriority, Provider: true},
 	} {
 		if token != "" {
 			callers[sha256.Sum256([]byte(token))] = caller
@@ -73,8 +74,8 @@ func builtInCallers(tokens client.PoolCredentials) map[[sha256.Size]byte]Caller 
 // barrier, so a revoked one is refused at every node at once.
 func (p *Provider) Authenticate(ctx context.Context, token string) (Caller, error) {
 	hash := sha256.Sum256([]byte(token))
-	if caller, ok := p.builtIn[hash]; ok {
-		return caller, nil
+	if _, ok := p.builtIn[hash]; ok {
+		return p.localCaller(token, hash)
 	}
 	if _, seen := p.callers.Load().byHash.Load(hash); !seen {
 		if _, err := p.credentialID(token); err != nil {
@@ -96,7 +97,12 @@ type callers struct {
 	count  atomic.Int32
 }
 
-func (p *Provider) forgetCallers(book.Event) { p.callers.Store(new(callers)) }
+// watchCallers keeps callers true to the local book until stop is called.
+func (p *Provider) watchCallers() (stop func()) {
+	forget := func(book.Event) { p.callers.Store(new(callers)) }
+	credentials, operators := p.book.Watch(credentialPrefix, forget), p.book.Watch(operatorPrefix, forget)
+	return func() { credentials(); operators() }
+}
 
 // localCaller says whose a token is according to the local book, which may be stale.
 func (p *Provider) localCaller(token string, hash [sha256.Size]byte) (Caller, error) {
@@ -104,15 +110,25 @@ func (p *Provider) localCaller(token string, hash [sha256.Size]byte) (Caller, er
 	if caller, ok := known.byHash.Load(hash); ok {
 		return caller.(Caller), nil
 	}
-	id, err := p.credentialID(token)
+	caller, ok := p.builtIn[hash]
+	if !ok {
+		id, err := p.credentialID(token)
+		if err == nil {
+			caller, err = p.holder(id)
+		}
+		if err != nil {
+			return Caller{}, err
+		}
+	}
+	operator, err := p.localOperator(caller.Operator)
 	if err != nil {
 		return Caller{}, err
 	}
-	caller, err := p.holder(id)
-	if err == nil && known.count.Add(1) <= maxCallers {
+	caller.Limits, caller.Suspended = operator.Limits, operator.Suspended
+	if known.count.Add(1) <= maxCallers {
 		known.byHash.Store(hash, caller)
 	}
-	return caller, err
+	return caller, nil
 }
 
 // credentialID returns the id in a token that this provider made.
@@ -134,7 +150,7 @@ func (p *Provider) holder(id string) (Caller, error) {
 	if !found || json.Unmarshal(value, &c) != nil {
 		return Caller{}, unauthorized()
 	}
-	return Caller{Operator: c.Operator, MaxPriority: c.MaxPriority, Authority: c.Authority, Limits: DefaultLimits}, nil
+	return Caller{Operator: c.Operator, MaxPriority: c.MaxPriority, Authority: c.Authority}, nil
 }
 
 // tokenOf lets a made-up token be refused without asking the book.

@@ -96,6 +96,10 @@ func (p *Provider) close(ctx context.Context, c Caller, flight, token string, st
 	if err != nil {
 		return nil, err
 	}
+	return p.closeByID(ctx, id, flight, token, state)
+}
+
+func (p *Provider) closeByID(ctx context.Context, id index.ID, flight, token string, state index.State) (*Flight, error) {
 	v, err := p.orderFlight(ctx, id, replica.Urgent, func(basis uint64) index.Command {
 		return &index.Close{ID: id, Basis: basis, State: state, Source: index.FromFlight, IfMatch: ifMatch(token)}
 	})
@@ -112,6 +116,9 @@ func (p *Provider) close(ctx context.Context, c Caller, flight, token string, st
 // It is refused while the flight has flags. token, if not "", must be current.
 func (p *Provider) Activate(ctx context.Context, c Caller, flight, token string) (*Flight, error) {
 	id, err := p.flightID(c, flight)
+	if err == nil {
+		err = p.mayBook(ctx, c, id)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -85,6 +85,7 @@ type Provider struct {
 	positions positions
 	news      newsroom
 	tracker   *tracker
+	holdings  holdings
 	callers   atomic.Pointer[callers]
 
 	stop   func()
@@ -110,8 +111,8 @@ func New(config Config) (*Provider, error) {
 	p.network.Listen(p.receivePosition, nil, nil)
 	_, unobserve := p.index.Observe(&p.tracker.inbox)
 	ctx, cancel := context.WithCancel(context.Background())
-	unwatch := p.book.Watch(credentialPrefix, p.forgetCallers)
-	p.stop = func() { unobserve(); unwatch(); cancel() }
+	unwatch, stopCounting := p.watchCallers(), p.countHoldings(ctx)
+	p.stop = func() { unobserve(); unwatch(); stopCounting(); cancel() }
 	p.duties.Go(func() { p.tracker.run(ctx) })
 	p.startUpkeep(ctx)
 	return p, nil

@@ -124,7 +124,7 @@ func newLoad(ctx context.Context, config Config, t terms, providers []client.Poo
 	for p, provider := range providers {
 		configured := provider.Credentials.Operator
 		if config.Issued && slices.Contains(l.served, p) {
-			if provider.Credentials.Operator, err = l.issueCredential(ctx, provider, "airpact-bench"); err != nil {
+			if provider.Credentials.Operator, err = l.issueCredential(ctx, provider, benchOperator); err != nil {
 				return nil, fmt.Errorf("issue a credential at %s: %w", provider.ID, err)
 			}
 		}

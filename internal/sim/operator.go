@@ -59,6 +59,9 @@ func newOperator(provider client.PoolProvider, recorder *check.Recorder, connect
 	}, errors.Join(errs...)
 }
 
+// benchOperator is the same in all parts and runs.
+const benchOperator = "airpact-bench"
+
 // issueCredential returns a token such as a real operator has.
 func (l *Load) issueCredential(ctx context.Context, provider client.PoolProvider, operator string) (string, error) {
 	owner, err := client.New(client.Config{URLs: provider.URLs(), Token: provider.Credentials.Provider, TLS: provider.TLS(), RetryFor: giveUpAfter})
@@ -66,6 +69,11 @@ func (l *Load) issueCredential(ctx context.Context, provider client.PoolProvider
 		return "", err
 	}
 	defer owner.Close()
+	if operator == benchOperator { // It stands for all of the provider's operators.
+		if _, err := owner.SetOperator(ctx, operator, client.OperatorSettings{Limits: client.Unbounded()}); err != nil {
+			return "", err
+		}
+	}
 	issued, err := owner.IssueCredential(ctx, client.CredentialRequest{Operator: operator})
 	if err != nil {
 		return "", err

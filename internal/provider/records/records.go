@@ -105,6 +105,20 @@ func (s Store) Version(id index.ID, version index.Fingerprint) (*Record, error) 
 // Any returns a record of any version of a flight, or nil.
 func (s Store) Any(id index.ID) (*Record, error) { return s.first(string(id[:])) }
 
+// WatchNames calls named whenever a flight gains a record, and reset when any may have. Both must be brief.
+func (s Store) WatchNames(named func(index.ID), reset func()) (stop func()) {
+	notify := func(e book.Event) {
+		switch {
+		case e.Reset:
+			reset()
+		case !e.Deleted && len(e.Key) >= draftVersionAt:
+			named(index.ID([]byte(e.Key[len(draftPrefix):draftVersionAt])))
+		}
+	}
+	drafts, kept := s.Book.Watch(draftPrefix, notify), s.Book.Watch(keptPrefix, notify)
+	return func() { drafts(); kept() }
+}
+
 // first looks at drafts before kept records, since a record moves only that way.
 func (s Store) first(suffix string) (record *Record, err error) {
 	for _, prefix := range [...]string{draftPrefix, keptPrefix} {

@@ -1,0 +1,222 @@
+package provider
+
+// This file counts what each operator holds, and keeps it within its limits.
+//
+// The index knows what each flight holds and the book knows whose it is, so every
+// node counts for itself, and a clearance waits for no other node on that account.
+// A node counts its own filings from the moment that they begin, and its siblings'
+// once it has applied them. So filings that are under way at several nodes at once
+// can pass a limit together, but none is refused on the word of a stale count.
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/geo"
+	"github.com/airpact/airpact/internal/index"
+)
+
+// recountInterval is how often a node counts the flights that have changed, so that a filing finds few.
+const recountInterval = 50 * time.Millisecond
+
+// share is what one flight counts for, or several.
+type share struct{ flights, m2Hours int64 }
+
+func (s share) plus(t share, sign int64) share {
+	return share{s.flights + sign*t.flights, s.m2Hours + sign*t.m2Hours}
+}
+
+func (s share) atLeast(t share) share {
+	return share{max(s.flights, t.flights), max(s.m2Hours, t.m2Hours)}
+}
+
+// holding is a flight that is live, or is being filed at this node.
+type holding struct {
+	// operator is "" while the book does not say.
+	operator string
+	// live is what the index holds, and asked the most that any of the filings under way asks for.
+	live, asked share
+	filings     int
+}
+
+func (h holding) share() share { return h.live.atLeast(h.asked) }
+
+// holdings is safe for concurrent use.
+type holdings struct {
+	stale staleFlights
+
+	mu sync.Mutex
+	// byOperator is always the sum of the shares in flights.
+	flights    map[index.ID]holding
+	byOperator map[string]share
+}
+
+// set replaces one flight's holding. The caller holds mu.
+func (h *holdings) set(id index.ID, next holding) {
+	old := h.flights[id]
+	h.byOperator[old.operator] = h.byOperator[old.operator].plus(old.share(), -1)
+	h.byOperator[next.operator] = h.byOperator[next.operator].plus(next.share(), +1)
+	if next.share() == (share{}) {
+		delete(h.flights, id)
+	} else {
+		h.flights[id] = next
+	}
+}
+
+// staleFlights names the flights whose holdings may be out of date. It observes the index.
+type staleFlights struct {
+	owns func(*index.Entry) bool
+
+	mu  sync.Mutex
+	ids []index.ID
+	all bool
+}
+
+// Changed implements index.Observer.
+func (s *staleFlights) Changed(c index.Change) {
+	switch {
+	case c.New != nil && s.owns(c.New):
+		s.add(c.New.ID)
+	case c.Old != nil && s.owns(c.Old):
+		s.add(c.Old.ID)
+	}
+}
+
+// Reset implements index.Observer.
+func (s *staleFlights) Reset(uint64) { s.addAll() }
+
+func (s *staleFlights) add(id index.ID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.ids = append(s.ids, id)
+}
+
+func (s *staleFlights) addAll() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.all = true
+}
+
+func (s *staleFlights) take() (ids []index.ID, all bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	ids, all = s.ids, s.all
+	s.ids, s.all = nil, false
+	return ids, all
+}
+
+// countHoldings keeps the count until ctx ends and stop has been called.
+func (p *Provider) countHoldings(ctx context.Context) (stop func()) {
+	h := &p.holdings
+	h.flights, h.byOperator, h.stale.owns = map[index.ID]holding{}, map[string]share{}, p.owns
+	_, unobserve := p.index.Observe(&h.stale)
+	unwatch := p.records.WatchNames(h.stale.add, h.stale.addAll)
+	p.every(ctx, recountInterval, func() { p.withHoldings(func(*holdings) {}) })
+	return func() { unobserve(); unwatch() }
+}
+
+// withHoldings lends the holdings, as the local index and book now have them.
+func (p *Provider) withHoldings(use func(*holdings)) {
+	h := &p.holdings
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	ids, all := h.stale.take()
+	if all {
+		ids = slices.AppendSeq(ids, maps.Keys(h.flights))
+		for _, e := range p.liveFlights() {
+			ids = append(ids, e.ID)
+		}
+	}
+	for _, id := range ids {
+		flight := h.flights[id]
+		flight.live = share{}
+		if e := p.index.Get(id); e != nil && p.owns(e) && !e.State.Closed() {
+			flight.live = share{1, e.HeldM2Hours()}
+		}
+		if flight.operator == "" && flight.live.flights > 0 {
+			if record, _ := p.records.Any(id); record != nil { // A book that cannot be read stops the node.
+				flight.operator = record.Operator
+			}
+		}
+		h.set(id, flight)
+	}
+	use(h)
+}
+
+// liveFlights returns the provider's flights that are in the local index's sky, by id.
+func (p *Provider) liveFlights() (flights []*index.Entry) {
+	entries, _ := p.index.All()
+	for e := range entries {
+		if p.owns(e) {
+			flights = append(flights, e)
+		}
+	}
+	return flights
+}
+
+// hold counts a filing against its operator's limits until release is called, or
+// refuses it. It may take the operator no further past a limit than it already is.
+func (p *Provider) hold(ctx context.Context, c Caller, id index.ID, priority int, plans ...*geo.Plan) (release func(), err error) {
+	if err := p.mayBook(ctx, c, id); err != nil {
+		return nil, err
+	}
+	if c.Limits == (client.Limits{}) {
+		return func() {}, nil
+	}
+	asked := share{flights: 1}
+	for _, plan := range plans {
+		m2Hours, largestKm2 := index.Held(plan)
+		if limit := c.Limits.VolumeKm2; limit > 0 && largestKm2 > float64(limit) {
+			return nil, OverLimit("volume_km2", limit)
+		}
+		asked.m2Hours = max(asked.m2Hours, m2Hours)
+	}
+	if p.tryHold(c, id, priority, asked) != nil {
+		// This node may not yet have heard of a cancellation, or of an earlier try of this request.
+		if err := p.Fresh(ctx); err != nil {
+			return nil, err
+		}
+		if err := p.tryHold(c, id, priority, asked); err != nil {
+			return nil, err
+		}
+	}
+	return func() {
+		p.withHoldings(func(h *holdings) {
+			flight := h.flights[id]
+			flight.filings--
+			if flight.filings == 0 {
+				flight.asked = share{}
+			}
+			h.set(id, flight)
+		})
+	}, nil
+}
+
+func (p *Provider) tryHold(c Caller, id index.ID, priority int, asked share) (err error) {
+	passes := func(was, will, limit int64) bool {
+		return limit > 0 && will > max(was, index.Allowance(limit, priority))
+	}
+	p.withHoldings(func(h *holdings) {
+		flight := h.flights[id]
+		flight.operator = c.Operator
+		h.set(id, flight)
+		was := h.byOperator[c.Operator]
+		will := was.plus(flight.share(), -1)
+		flight.asked = flight.asked.atLeast(asked)
+		flight.filings++
+		will = will.plus(flight.share(), +1)
+		switch {
+		case passes(was.flights, will.flights, int64(c.Limits.Flights)):
+			err = OverLimit("flights", c.Limits.Flights)
+		case passes(was.m2Hours, will.m2Hours, int64(c.Limits.HeldKm2Hours)*1e6):
+			err = OverLimit("held_km2_hours", c.Limits.HeldKm2Hours)
+		default:
+			h.set(id, flight)
+		}
+	})
+	return err
+}

@@ -1,0 +1,175 @@
+package provider
+
+// This file keeps what a provider decides about each of its operators: their limits,
+// and whether they are suspended. All of it stays in the book, so rivals learn none of it.
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/book"
+	"github.com/airpact/airpact/internal/index"
+)
+
+// operatorPrefix and an operator's name hold its client.OperatorSettings, as JSON.
+const operatorPrefix = "o1"
+
+// The operators of the built-in credentials, which have no limits unless they are given some.
+const builtInOperator, builtInEmergency, builtInProvider = "@operator", "@emergency", "@provider"
+
+var builtInOperators = []string{builtInOperator, builtInEmergency, builtInProvider}
+
+func checkOperator(name string) error {
+	if slices.Contains(builtInOperators, name) {
+		return nil
+	}
+	return CheckName("operator", name)
+}
+
+// localOperator reads an operator's settings from the local book, and leaves out its usage.
+func (p *Provider) localOperator(name string) (client.Operator, error) {
+	var set client.OperatorSettings
+	value, found, err := p.book.Get(operatorPrefix + name)
+	if found {
+		err = json.Unmarshal(value, &set)
+	}
+	if err != nil {
+		return client.Operator{}, unavailable(theBook, err)
+	}
+	usual := DefaultLimits
+	if slices.Contains(builtInOperators, name) {
+		usual = client.Limits{}
+	}
+	return client.Operator{Name: name, Suspended: set.Suspended, Chosen: set.Limits, Limits: client.Limits{
+		HeldKm2Hours:      cmp.Or(set.Limits.HeldKm2Hours, usual.HeldKm2Hours),
+		VolumeKm2:         cmp.Or(set.Limits.VolumeKm2, usual.VolumeKm2),
+		Flights:           cmp.Or(set.Limits.Flights, usual.Flights),
+		Subscriptions:     cmp.Or(set.Limits.Subscriptions, usual.Subscriptions),
+		Streams:           cmp.Or(set.Limits.Streams, usual.Streams),
+		RequestsPerSecond: cmp.Or(set.Limits.RequestsPerSecond, usual.RequestsPerSecond),
+	}}, nil
+}
+
+// SetOperator replaces an operator's settings. A lower limit cancels nothing.
+func (p *Provider) SetOperator(ctx context.Context, c Caller, name string, set client.OperatorSettings) (*client.Operator, error) {
+	if err := cmp.Or(c.mustBeProvider(), checkOperator(name)); err != nil {
+		return nil, err
+	}
+	if name == builtInProvider {
+		return nil, invalid("operator", "is the provider itself, which has no limits")
+	}
+	l := set.Limits
+	limits := []int{l.HeldKm2Hours, l.VolumeKm2, l.Flights, l.Subscriptions, l.Streams, l.RequestsPerSecond}
+	if slices.Min(limits) < 0 || slices.Max(limits) > client.MaxLimit {
+		return nil, invalid("limits", "must each be from 1 to %d, or be left out for the default", client.MaxLimit)
+	}
+	value, _ := json.Marshal(set) // It holds only numbers and a flag.
+	if _, err := p.WriteRecord(ctx, operatorPrefix+name, value); err != nil {
+		return nil, err
+	}
+	described, err := p.describeOperators([]string{name})
+	if err != nil {
+		return nil, afterProposal(err)
+	}
+	return &described[0], nil
+}
+
+// Operator returns an operator's limits and usage, to its provider or to itself.
+func (p *Provider) Operator(ctx context.Context, c Caller, name string) (*client.Operator, error) {
+	if name != c.Operator {
+		if err := cmp.Or(c.mustBeProvider(), checkOperator(name)); err != nil {
+			return nil, err
+		}
+	}
+	if err := p.freshLogs(ctx); err != nil {
+		return nil, err
+	}
+	described, err := p.describeOperators([]string{name})
+	if err != nil {
+		return nil, err
+	}
+	return &described[0], nil
+}
+
+// Operators returns one page of the operators that have a credential, settings or a live flight.
+func (p *Provider) Operators(ctx context.Context, c Caller, page string) (*client.OperatorList, error) {
+	if err := c.mustBeProvider(); err != nil {
+		return nil, err
+	}
+	if err := p.freshLogs(ctx); err != nil {
+		return nil, err
+	}
+	known := map[string]bool{}
+	p.withHoldings(func(h *holdings) {
+		for name, held := range h.byOperator {
+			known[name] = held.flights > 0
+		}
+	})
+	err := errors.Join(
+		p.book.Scan(book.Prefix(operatorPrefix), func(key string, _ []byte) bool {
+			known[key[len(operatorPrefix):]] = true
+			return true
+		}),
+		p.book.Scan(book.Prefix(credentialPrefix), func(_ string, value []byte) bool {
+			var issued Credential
+			if json.Unmarshal(value, &issued) == nil { // A revoked one is empty.
+				known[issued.Operator] = true
+			}
+			return true
+		}))
+	if err != nil {
+		return nil, unavailable(theBook, err)
+	}
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(known)), func(name string) bool { return !known[name] || name <= page })
+	list := new(client.OperatorList)
+	if len(names) > PageSize {
+		names, list.Next = names[:PageSize], names[PageSize-1]
+	}
+	list.Operators, err = p.describeOperators(names)
+	return list, err
+}
+
+func (p *Provider) describeOperators(names []string) (operators []client.Operator, err error) {
+	operators = make([]client.Operator, len(names))
+	for i, name := range names {
+		if operators[i], err = p.localOperator(name); err != nil {
+			return nil, err
+		}
+	}
+	p.withHoldings(func(h *holdings) {
+		for i, name := range names {
+			held := h.byOperator[name]
+			operators[i].Usage = client.Usage{Flights: int(held.flights), HeldKm2Hours: float64(held.m2Hours) / 1e6}
+		}
+	})
+	return operators, nil
+}
+
+// freshLogs returns once the local index and book both show all that was acknowledged before.
+func (p *Provider) freshLogs(ctx context.Context) error {
+	if err := p.Fresh(ctx); err != nil {
+		return err
+	}
+	return p.freshBook(ctx)
+}
+
+// mayBook refuses a suspended operator more sky, unless it is for a drone that is already in the air.
+func (p *Provider) mayBook(ctx context.Context, c Caller, id index.ID) error {
+	if !c.Suspended {
+		return nil
+	}
+	if err := p.Fresh(ctx); err != nil {
+		return err
+	}
+	if e := p.index.Get(id); e != nil && p.owns(e) && e.State.Flying() {
+		return nil
+	}
+	return failure(http.StatusForbidden, "suspended",
+		"the provider has suspended this operator, which can still read, cancel and end its flights and look after those in the air")
+}

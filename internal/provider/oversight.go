@@ -1,0 +1,63 @@
+package provider
+
+// This file lets a provider find and cancel any of its operators' flights.
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+
+	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/provider/records"
+)
+
+// Owned is a flight and its operator. Both names are empty if the book has lost them.
+type Owned struct {
+	Operator string
+	*Flight
+}
+
+// As returns the caller with which a provider reads one of its operators' flights.
+func (c Caller) As(operator string) (Caller, error) {
+	return Caller{Operator: operator}, cmp.Or(c.mustBeProvider(), checkOperator(operator))
+}
+
+// Whose finds the flight, live or closed, behind one of the provider's reservations.
+func (p *Provider) Whose(ctx context.Context, c Caller, id index.ID) (*Owned, error) {
+	if err := c.mustBeProvider(); err != nil {
+		return nil, err
+	}
+	if err := p.freshLogs(ctx); err != nil {
+		return nil, err
+	}
+	e, err := p.find(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	if e == nil {
+		return nil, notFound("flight at this provider")
+	}
+	record, err := p.records.Any(id)
+	if err != nil {
+		return nil, unavailable(theBook, err)
+	}
+	record = cmp.Or(record, &records.Record{})
+	flight, err := p.withDetails(record.Flight, e)
+	return &Owned{record.Operator, flight}, err
+}
+
+// CancelWhoever cancels the flight behind one of the provider's reservations. That
+// frees its sky, so a flight that may be in the air is cancelled only by its token.
+func (p *Provider) CancelWhoever(ctx context.Context, c Caller, id index.ID, token string) (*Owned, error) {
+	owned, err := p.Whose(ctx, c, id)
+	if err != nil || owned.Entry.State.Closed() {
+		return owned, err
+	}
+	if token == "" && owned.Entry.State.Flying() {
+		return nil, failure(http.StatusPreconditionRequired, index.NeedsToken.String(),
+			"the flight is %s, so its drone may be in the air: to free its sky all the same, give its token in If-Match", owned.Entry.State)
+	}
+	// The token changes on activation, so a flight that takes off meanwhile is not cancelled.
+	owned.Flight, err = p.closeByID(ctx, id, owned.ID, cmp.Or(token, owned.Entry.Token.String()), index.Cancelled)
+	return owned, err
+}
