@@ -39,6 +39,9 @@ type clock struct {
 	steady, steadyAtRound int64
 	// wanted is the latest time that a majority's fresh readings had reached, or zero.
 	wanted int64
+	// present is the best guess at the true time, for keeping sky and never for freeing
+	// it. It is now, except that while now stands still it goes on by a majority's stopwatches.
+	present int64
 }
 
 // watch is what the log has shown of one provider's clock.
@@ -50,6 +53,8 @@ type watch struct {
 	roundsLeft int
 	// paced is last.Now, less any jump that its stopwatch did not measure and that is still disputed.
 	paced int64
+	// counted is pool time as it last moved, plus what its stopwatch has measured since.
+	counted int64
 }
 
 func (w *watch) fields(k *codec) {
@@ -58,6 +63,7 @@ func (w *watch) fields(k *codec) {
 	if !k.legacy {
 		number(k, &w.roundsLeft)
 		number(k, &w.paced)
+		number(k, &w.counted)
 	}
 }
 
@@ -67,6 +73,7 @@ func (c *clock) fields(k *codec) {
 	number(k, &c.steadyAtRound)
 	if !k.legacy {
 		number(k, &c.wanted)
+		number(k, &c.present)
 	}
 }
 
@@ -102,18 +109,21 @@ func (c *Clock) prepare(_ *state, party string) step {
 func (s *state) hear(party string, c *Clock) {
 	members, w := s.rules.Load().charter, &s.accounts[party].watch
 	restarted := c.Stopwatch != w.last.Stopwatch
-	if !restarted {
+	if restarted {
+		w.counted = max(s.clock.now, s.clock.present)
+	} else {
 		w.paced += c.Elapsed - w.last.Elapsed
+		w.counted += c.Elapsed - w.last.Elapsed
 	}
 	w.last, w.heard, w.paced = *c, true, max(0, min(w.paced, c.Now))
 	// A minority that sends readings without pause ends a round with each of the
 	// others' readings. Even then, no provider's next one is this many rounds away.
 	w.roundsLeft = len(members.Providers) + 1
 
-	var readings, paced []int64
+	var readings, paced, counted []int64
 	for i := range members.Providers {
 		if other := &s.accounts[members.Providers[i].ID].watch; other.roundsLeft > 0 {
-			readings, paced = append(readings, other.last.Now), append(paced, other.paced)
+			readings, paced, counted = append(readings, other.last.Now), append(paced, other.paced), append(counted, other.counted)
 		}
 	}
 	n := len(readings)
@@ -122,6 +132,7 @@ func (s *state) hear(party string, c *Clock) {
 	}
 	slices.Sort(readings)
 	slices.Sort(paced)
+	slices.Sort(counted)
 	s.clock.wanted = readings[n-members.Majority()]
 	undisputed := min(s.clock.wanted, readings[min(1, n-1)])
 	measured := min(s.clock.wanted, paced[max(0, n-2)]) // by two, so that one false stopwatch counts for nothing
@@ -130,7 +141,11 @@ func (s *state) hear(party string, c *Clock) {
 	}
 	if to := max(undisputed, measured); to > s.clock.now {
 		s.clock.now, s.clock.steady = to, s.clock.steady+min(to-s.clock.now, hour)
+		for _, a := range s.accounts {
+			a.watch.counted = to
+		}
 	}
+	s.clock.present = max(s.clock.present, s.clock.now, min(readings[n-1], counted[n-members.Majority()]))
 
 	w.paced = max(w.paced, min(c.Now, undisputed))
 	if restarted || w.paced < s.clock.now-alarmingGap {
@@ -159,7 +174,7 @@ func (s *state) endRound() {
 // setTimeBack makes pool time no later than to, and forgets the readings so far.
 func (s *state) setTimeBack(to time.Time) {
 	s.clock.now = min(s.clock.now, max(1, to.UnixMicro()))
-	s.clock.wanted = s.clock.now
+	s.clock.wanted, s.clock.present = s.clock.now, s.clock.now
 	for _, a := range s.accounts {
 		a.watch = watch{}
 	}

@@ -98,7 +98,7 @@ func TestAJumpWaitsWhileTwoProvidersDisputeIt(t *testing.T) {
 	s.start("a")
 	s.run(minute)
 	s.requireOnTime()
-	require.Same(t, f, s.Get(f.ID))
+	require.Equal(t, Accepted, s.Get(f.ID).State)
 	require.Contains(t, s.TimeAlarm(), "8760h0m0s ahead of pool time")
 
 	s.skew(0, "a", "b", "c")
@@ -137,6 +137,19 @@ func TestAPoolThatWasSwitchedOffResumes(t *testing.T) {
 			require.Empty(t, s.TimeAlarm())
 		})
 	}
+}
+
+func TestThePresentGoesOnWhilePoolTimeStandsStill(t *testing.T) {
+	s := newSeats(t)
+	s.stop("d", "e")
+	s.skew(-hour, "a")
+	s.skew(hour, "b")
+	s.run(minute)
+	s.reload()
+	s.run(minute)
+	require.Less(t, s.Now(), t0+3*second)
+	require.Contains(t, s.TimeAlarm(), "stands still")
+	require.InDelta(t, s.truth-second/2, s.state.Load().clock.present, float64(second/2))
 }
 
 func TestAnAmendmentBringsBackTimeThatRanAway(t *testing.T) {
