@@ -15,8 +15,10 @@ import (
 const (
 	// EventChange is a change in a subscribed area.
 	EventChange = "change"
-	// EventResync says that the reader fell too far behind and must query again.
+	// EventResync says that the reader has missed something and must query again.
 	EventResync = "resync"
+	// EventUnsubscribed says that subscriptions have expired or were deleted. Its Data lists them.
+	EventUnsubscribed = "unsubscribed"
 	// EventFlight is news of one of the caller's own flights.
 	EventFlight = "flight"
 )

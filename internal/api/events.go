@@ -43,6 +43,7 @@ func (s *Server) getEvents(ctx context.Context, c *Call) error {
 	if err != nil {
 		return err
 	}
+	options.MayBeEmpty = withFlights
 	reader, err := s.config.Feed.Open(ctx, options)
 	if err != nil {
 		return err
@@ -55,7 +56,9 @@ func (s *Server) getEvents(ctx context.Context, c *Call) error {
 	}
 	c.Writer.Header().Set("Airpact-Cursor", string(reader.Cursor().Append(nil)))
 	c.Writer.Header().Set("X-Accel-Buffering", "no")
-	if out.control.Flush() == nil && c.Request.Method != http.MethodHead {
+	if c.Request.Method == http.MethodHead {
+		_ = out.control.Flush() // If the reader has gone, there is nobody to tell.
+	} else if out.extend() == nil && out.sendChanges(true) == nil {
 		out.run()
 	}
 	return nil
@@ -76,7 +79,7 @@ func (s *stream) run() {
 	// Streams that were opened together do not beat together.
 	heartbeat := time.AfterFunc(heartbeatInterval-rand.N(heartbeatInterval), func() { beatDue.Store(true); s.reader.Wake() })
 	defer heartbeat.Stop()
-	for err := s.extend(); err == nil; {
+	for err := error(nil); err == nil; {
 		select {
 		case <-news:
 			err = s.sendNews()
@@ -90,7 +93,7 @@ func (s *stream) run() {
 			heartbeat.Reset(heartbeatInterval)
 			err = s.sendHeartbeat(ctx)
 		default:
-			err = s.sendChanges()
+			err = s.sendChanges(false)
 		}
 	}
 }
@@ -109,23 +112,21 @@ func (s *stream) write(text []byte) error {
 
 // sendChanges sends one chunk. If there may be more, the reader is left ready,
 // so that a stream that is always busy still takes its other turns.
-func (s *stream) sendChanges() error {
+// With mark, it ends by saying how far the stream has come. That is an id with no
+// data, from which any client resumes, although it sees no event.
+func (s *stream) sendChanges(mark bool) error {
 	buffer := takeBuffer()
 	out, events := *buffer, 0
 	defer func() { returnBuffer(buffer, out) }()
-	var err error
-	for more := true; more; {
-		var event feed.Event
-		if event, more, err = s.reader.Next(); more {
-			out = appendEvent(out, event)
-			events++
-		}
-		if len(out) >= streamChunkBytes {
-			s.reader.Wake()
-			break
-		}
-	}
+	err := s.reader.Read(func(event feed.Event) bool {
+		out = appendEvent(out, event)
+		events++
+		return len(out) < streamChunkBytes
+	})
 	s.call.server.metrics.events.Add(float64(events))
+	if cursor := s.reader.Cursor(); mark && err == nil {
+		out = append(cursor.Append(append(cursor.Append(append(out, ": cursor "...)), "\nid: "...)), "\n\n"...)
+	}
 	return cmp.Or(s.write(out), err)
 }
 
@@ -134,13 +135,15 @@ func appendEvent(out []byte, event feed.Event) []byte {
 	switch event.Kind {
 	case feed.Resync:
 		out = event.Cursor.Append(append(out, "\nevent: resync\ndata: {\"cursor\":\""...))
-		return append(out, "\"}\n\n"...)
+		return append(appendName(append(out, `","reason":`...), string(event.Reason)), "}\n\n"...)
+	case feed.Unsubscribed:
+		out = append(out, "\nevent: unsubscribed\ndata: {"...)
 	case feed.Put:
-		out = append(out, "\nevent: change\ndata: {\"change\":\"put\",\"reservation\":"...)
+		out = append(append(append(out, "\nevent: change\ndata: {\"change\":\"put\",\"reservation\":"...), event.Entry...), ',')
 	case feed.Removed:
-		out = append(out, "\nevent: change\ndata: {\"change\":\"removed\",\"reservation\":"...)
+		out = append(append(append(out, "\nevent: change\ndata: {\"change\":\"removed\",\"reservation\":"...), event.Entry...), ',')
 	}
-	out = append(append(out, event.Entry...), `,"subscriptions":[`...)
+	out = append(out, `"subscriptions":[`...)
 	for _, id := range event.Subscriptions {
 		out = append(appendName(out, id), ',')
 	}
@@ -164,8 +167,5 @@ func (s *stream) sendHeartbeat(ctx context.Context) error {
 	if err := s.call.authenticate(ctx); err != nil {
 		return err
 	}
-	if err := cmp.Or(s.extend(), s.sendChanges()); err != nil {
-		return err
-	}
-	return s.write(append(s.reader.Cursor().Append([]byte(": cursor ")), "\n\n"...))
+	return cmp.Or(s.extend(), s.sendChanges(true))
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"encoding/json"
 	"io"
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -97,4 +98,35 @@ func TestAnOutrankedOperatorIsTold(t *testing.T) {
 	require.Equal(t, []client.Flag{{Reason: "outranked", Reservation: over.Reservation}}, news.Flags)
 	require.NoError(t, errOf(n.emergency.Cancel(t.Context(), "urgent")))
 	require.Empty(t, next(t, stream, "FlightNews").Flight.Flags)
+}
+
+func TestAPlainReaderGetsAnIDBeforeItsFirstEvent(t *testing.T) {
+	n := serveOne(t)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, n.web.URL+"/v1/events", nil)
+	require.NoError(t, err)
+	issued, err := n.owner.IssueCredential(t.Context(), client.CredentialRequest{Operator: "ann"})
+	require.NoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+issued.Token)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	cursor := response.Header.Get("Airpact-Cursor")
+	want := ": cursor " + cursor + "\nid: " + cursor + "\n\n"
+	got := make([]byte, len(want))
+	require.NoError(t, errOf(io.ReadFull(response.Body, got)))
+	require.Equal(t, want, string(got))
+}
+
+// The second pool stands for the first, put back from a cold copy that has since gone its own way.
+func TestACursorFromAnotherHistoryGetsAResync(t *testing.T) {
+	lost, n := serveOne(t), serveOne(t)
+	file(t, lost.operator, "gone", plan(pad(0)))
+	found, err := lost.operator.Query(t.Context(), pad(0).Area())
+	require.NoError(t, err)
+	file(t, n.operator, "other", plan(pad(0)))
+	file(t, n.operator, "later", plan(pad(1)))
+	require.NoError(t, errOf(n.operator.Subscribe(t.Context(), "hub", client.SubscriptionRequest{Area: pad(1).Area()})))
+	event, err := open(t, n.operator, client.EventOptions{After: found.Cursor}).Next()
+	require.NoError(t, err)
+	require.Equal(t, client.EventResync, event.Type)
 }

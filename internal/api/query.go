@@ -62,7 +62,7 @@ func (s *Server) query(ctx context.Context, c *Call) error {
 		return err
 	}
 	if first {
-		page.cursor = feed.After(found.Cursor)
+		page.cursor = feed.After(found.Position)
 	}
 	c.writeMatches(page.cursor, found)
 	return nil

@@ -3,32 +3,53 @@ package feed
 import (
 	"errors"
 	"strconv"
+	"strings"
+
+	"github.com/airpact/airpact/internal/index"
 )
 
-// ErrBadCursor means that a cursor was not given out by this pool.
-var ErrBadCursor = errors.New("this is not a cursor from a query or an event of this pool")
+// ErrBadCursor means that some text is not a cursor at all.
+var ErrBadCursor = errors.New("this is not a cursor from a query or an event")
 
-// Cursor is a place in the stream of events, the same at every node. One change
-// of the index can be two events, a removal from some areas and then a put in
-// others, so the change numbered n has the places 2n-1 and 2n.
-type Cursor uint64
+// Cursor is a place in the stream of events, the same at every node. It carries
+// enough for a node to tell whether a reader that resumes from it has missed something.
+type Cursor struct {
+	// One change of the index can be two events, a removal from some areas and
+	// then a put in others, so the change numbered n has the places 2n-1 and 2n.
+	place uint64
+	// history is the index's, as of that change.
+	history uint64
+	// following names the subscriptions that the stream had (see follow.go), or is 0.
+	following uint64
+}
 
-// After returns the place just after the index's change numbered n.
-func After(n uint64) Cursor { return Cursor(2 * n) }
+// After returns the place just after a change of the index.
+func After(p index.Position) Cursor { return Cursor{place: 2 * p.Cursor, history: p.History} }
 
 // ParseCursor reads what Append wrote.
-func ParseCursor(text string) (Cursor, error) {
-	n, err := strconv.ParseUint(text, 10, 62)
-	if err != nil {
-		return 0, ErrBadCursor
+func ParseCursor(text string) (c Cursor, err error) {
+	fields, parts := []*uint64{&c.place, &c.history, &c.following}, strings.Split(text, "-")
+	if len(parts) > len(fields) {
+		return Cursor{}, ErrBadCursor
 	}
-	return Cursor(n), nil
+	for i, part := range parts {
+		if *fields[i], err = strconv.ParseUint(part, 16, 64); err != nil {
+			return Cursor{}, ErrBadCursor
+		}
+	}
+	return c, nil
 }
 
 // Append appends the cursor's text.
-func (c Cursor) Append(dst []byte) []byte { return strconv.AppendUint(dst, uint64(c), 10) }
+func (c Cursor) Append(dst []byte) []byte {
+	dst = strconv.AppendUint(append(strconv.AppendUint(dst, c.place, 16), '-'), c.history, 16)
+	if c.following != 0 {
+		dst = strconv.AppendUint(append(dst, '-'), c.following, 16)
+	}
+	return dst
+}
 
-// change returns the number of the change that the place belongs to.
-func (c Cursor) change() uint64 { return (uint64(c) + 1) / 2 }
-
-func (c Cursor) isRemoval() bool { return c%2 == 1 }
+// position returns the change that the place belongs to.
+func (c Cursor) position() index.Position {
+	return index.Position{Cursor: c.place/2 + c.place%2, History: c.history}
+}

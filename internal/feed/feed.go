@@ -1,22 +1,25 @@
 // Package feed keeps a provider's subscriptions and turns the index's changes
 // into each reader's events.
 //
-// The index's ordered step only adds a change to a ring. A dispatcher follows
-// the ring in batches, finds the subscriptions that each change concerns, and
-// leaves their readers a bounded list of hints. A reader that overflows its
-// list, or resumes from an old cursor, matches its own subscriptions against
-// the ring on its own goroutine. If the ring has moved on, it gets a resync.
-// So a slow reader costs the others nothing, and never misses a change silently.
+// The index's ordered step only adds a change to a ring. Each reader walks the
+// ring by itself and matches its own subscriptions, in its operator's turn. So
+// all the cost of a slow or greedy reader falls on its own operator. If the ring
+// moves on without it, it gets a resync: no change is ever missed silently.
+//
+// One dispatcher tells readers how far they may go, and wakes only those near
+// which something has changed. It does no geometry, and its work does not grow
+// with the number of subscriptions.
 //
 // Subscriptions live in the book, a separate log from the index, so a node can
 // apply a change before it learns of a subscription that was acknowledged
 // earlier at another node. The dispatcher therefore takes a book barrier between
-// seeing a batch and matching it.
+// seeing a batch of changes and releasing it to the readers.
 package feed
 
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -28,12 +31,15 @@ import (
 
 const (
 	// batchPause spaces batches, to share each barrier and each write to a socket among many changes.
-	batchPause = 20 * time.Millisecond
-	// chunkChanges is how many changes are matched before their hints are published and the lock is let go.
-	chunkChanges  = 128
+	batchPause    = 20 * time.Millisecond
 	barrierWait   = 3 * time.Second
 	choreInterval = time.Second
+	// narrowCells is the most cells in which a reader is listed. One that watches more is
+	// woken for every batch, and a volume that touches more wakes every reader.
+	narrowCells = 64
 )
+
+var errReplaced = errors.New("this node's copy of the index was replaced")
 
 // Log is the index's replicated log.
 type Log interface {
@@ -56,30 +62,36 @@ type Config struct {
 	Logger    *slog.Logger
 }
 
+type readerSet = map[*Reader]struct{}
+
 // Feed serves one node's readers. It must Follow the index, and Run.
 type Feed struct {
 	config Config
-	ring   ring
-	work   chan struct{}
-	waker  waker
-	// toWake is the dispatcher's list of readers with new hints.
-	toWake []*Reader
+	// ring is replaced whenever the index is, so that no reader crosses from one history to another.
+	ring  atomic.Pointer[ring]
+	work  chan struct{}
+	waker waker
+	turns turns
 
 	// edits are changes to the book that the table lacks. If stale, it lacks more.
 	editsMu sync.Mutex
 	edits   []book.Event
 	stale   bool
 
-	// mu guards the table of subscriptions and readers. Neither log's ordered step takes it.
+	// mu guards the rest. Neither log's ordered step takes it, and no reader holds it while it matches.
 	mu        sync.Mutex
 	operators map[string]*operator
-	matcher   matcher // of the subscriptions that have a reader here
-	readers   map[*Reader]struct{}
-	hinted    []*Reader
 	// firstExpiry is no later than any subscription's.
 	firstExpiry int64
-	// dispatched is the last change whose hints all readers have. It is written under mu.
-	dispatched atomic.Uint64
+	// Readers may go as far as released, which is in releasedIn. The table has
+	// every subscription that was acknowledged before that change.
+	released   index.Position
+	releasedIn *ring
+	// Every reader is in readers, and either in broad or in each cell that it watches.
+	readers, broad readerSet
+	watchers       map[cell]readerSet
+	// stirred are the readers to wake.
+	stirred readerSet
 
 	streams, count, areaBytes, resyncs atomic.Int64
 }
@@ -91,31 +103,28 @@ func New(config Config) *Feed {
 		config.Clock = time.Now
 	}
 	f := &Feed{
-		config: config, work: make(chan struct{}, 1), stale: true, waker: waker{work: make(chan struct{}, 1)},
-		operators: map[string]*operator{}, readers: map[*Reader]struct{}{},
+		config: config, work: make(chan struct{}, 1), stale: true, waker: waker{work: make(chan struct{}, 1)}, turns: newTurns(),
+		operators: map[string]*operator{}, readers: readerSet{}, broad: readerSet{}, stirred: readerSet{}, watchers: map[cell]readerSet{},
 	}
-	f.ring.maxBytes = cmp.Or(config.RingBytes, defaultRingBytes)
+	f.Reset(index.Position{})
 	return f
 }
 
 // Follow makes the feed an observer of an index, which may already be running, until stop is called.
-func (f *Feed) Follow(x *index.Index) (stop func()) {
-	cursor, stop := x.Observe(f)
-	f.ring.head.CompareAndSwap(0, cursor) // Unless a change has come already.
-	return stop
-}
+func (f *Feed) Follow(x *index.Index) (stop func()) { return x.Follow(f) }
 
 // Changed takes a change from the index's ordered step. It never blocks.
-func (f *Feed) Changed(change index.Change) {
-	f.ring.add(change)
+func (f *Feed) Changed(change index.Change, at index.Position) {
+	f.ring.Load().add(newRecord(change, at))
 	if f.streams.Load() > 0 {
 		signal(f.work)
 	}
 }
 
-// Reset says that the index has jumped to cursor without its changes being seen.
-func (f *Feed) Reset(cursor uint64) {
-	f.ring.reset(cursor)
+// Reset says that the index has jumped, forward or back. That ends every stream,
+// and each reader learns what it has missed when it resumes.
+func (f *Feed) Reset(to index.Position) {
+	f.ring.Store(newRing(to, f.config.RingBytes))
 	signal(f.work)
 }
 
@@ -124,7 +133,7 @@ type Stats struct{ Subscriptions, Streams, Resyncs, RingBytes int64 }
 
 // Stats returns the present counts.
 func (f *Feed) Stats() Stats {
-	return Stats{f.count.Load(), f.streams.Load(), f.resyncs.Load(), f.ring.bytes.Load()}
+	return Stats{f.count.Load(), f.streams.Load(), f.resyncs.Load(), f.ring.Load().bytes.Load()}
 }
 
 // Run dispatches events and drops expired subscriptions until ctx ends, and then ends all streams.
@@ -170,10 +179,12 @@ func (f *Feed) runChores(ctx context.Context) {
 	}
 }
 
-// dispatch hints at every change so far.
+// dispatch releases every change so far.
 func (f *Feed) dispatch(ctx context.Context) error {
-	head, streaming := f.ring.head.Load(), f.streams.Load() > 0
-	if streaming && head > f.dispatched.Load() {
+	in := f.ring.Load()
+	// A reader that is counted after this takes barriers of its own.
+	head := *in.head.Load()
+	if f.streams.Load() > 0 {
 		ctx, cancel := context.WithTimeout(ctx, barrierWait)
 		defer cancel()
 		if err := f.config.Book.Barrier(ctx); err != nil {
@@ -181,70 +192,75 @@ func (f *Feed) dispatch(ctx context.Context) error {
 		}
 	}
 	f.mu.Lock()
-	err := f.applyEdits()
-	f.mu.Unlock()
-	for err == nil && streaming && f.dispatched.Load() < head {
-		f.dispatchChunk(head)
+	err := f.release(in, head)
+	woken := make([]*Reader, 0, len(f.stirred))
+	for r := range f.stirred {
+		woken = append(woken, r)
 	}
-	f.wakeReaders()
+	clear(f.stirred)
+	f.mu.Unlock()
+	f.waker.wake(woken)
 	return err
 }
 
-func (f *Feed) wakeReaders() {
-	for _, r := range f.toWake {
-		r.toWake = false
+// release lets readers go as far as head. The caller holds mu, and has taken a book barrier since it saw head.
+func (f *Feed) release(in *ring, head index.Position) error {
+	if err := f.applyEdits(); err != nil {
+		return err
 	}
-	f.waker.wake(f.toWake)
-	clear(f.toWake)
-	f.toWake = f.toWake[:0]
+	if in != f.ring.Load() {
+		return nil // The index was replaced meanwhile, and another dispatch is due.
+	}
+	if in != f.releasedIn {
+		for r := range f.readers {
+			r.fail(errReplaced)
+		}
+		f.releasedIn, f.released = in, head
+	}
+	if head.Cursor > f.released.Cursor {
+		f.stirNear(in, head.Cursor)
+		f.released = head
+	}
+	return nil
 }
 
-func (f *Feed) dispatchChunk(head uint64) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	at := f.dispatched.Load()
-	changes := make([]*record, 0, chunkChanges)
-	for end := min(head, at+chunkChanges); at < end; {
-		at++
-		change := f.ring.get(at)
-		if change == nil { // Each reader finds the gap for itself, if it has not passed it.
-			for r := range f.readers {
-				r.fallBehind()
+// stirNear stirs each reader that the changes after those released, through last, may concern.
+func (f *Feed) stirNear(in *ring, last uint64) {
+	f.stir(f.broad)
+	if len(f.watchers) == 0 {
+		return
+	}
+	touched := map[cell]bool{}
+	for at := f.released.Cursor + 1; at <= last; at++ {
+		change := in.get(at)
+		if change == nil {
+			f.stir(f.readers) // Each finds the gap for itself.
+			return
+		}
+		for box := range change.boxes {
+			cells := spanOf(box, 0)
+			if cells.count() > narrowCells {
+				f.stir(f.readers)
+				return
 			}
-			at = head
-			break
-		}
-		changes = append(changes, change)
-	}
-	f.matcher.match(changes, f.hint)
-	for _, r := range f.hinted {
-		if r.publish(); !r.toWake {
-			r.toWake, f.toWake = true, append(f.toWake, r)
-		}
-	}
-	clear(f.hinted)
-	f.hinted = f.hinted[:0]
-	f.dispatched.Store(at)
-}
-
-func (f *Feed) hint(m *match) bool {
-	var last *Reader
-	several := false
-	m.visit(func(place Cursor, t *target) {
-		for _, readers := range [...][]*Reader{t.followers.readers, t.owner.followers.readers} {
-			for _, r := range readers {
-				last, several = r, several || last != nil && last != r
-				if len(r.staged) == 0 {
-					f.hinted = append(f.hinted, r)
-				}
-				if len(r.staged) <= r.maxHints {
-					r.staged = append(r.staged, hint{place, t.ID})
+			for c := range cells.cells() {
+				if watchers := f.watchers[c]; watchers != nil && !touched[c] {
+					touched[c] = true
+					f.stir(watchers)
 				}
 			}
 		}
-	})
-	m.change.lone.Store(last != nil && !several)
-	return true
+	}
+}
+
+// stir says that something after the last change released may concern the readers.
+func (f *Feed) stir(readers readerSet) {
+	for r := range readers {
+		if !r.stirred {
+			r.stirred, r.quietUntil = true, f.released
+		}
+		f.stirred[r] = struct{}{}
+	}
 }
 
 func (f *Feed) failAll(err error) {

@@ -37,11 +37,11 @@ func (l *laggingLog) Barrier(ctx context.Context) error {
 // rig is a feed whose index and dispatcher are driven by the test.
 type rig struct {
 	*Feed
-	t          testing.TB
-	log        *laggingLog
-	now, clock int64
-	cursor     uint64
-	entries    map[int]*index.Entry
+	t               testing.TB
+	log             *laggingLog
+	now, clock      int64
+	cursor, history uint64
+	entries         map[int]*index.Entry
 }
 
 func newRig(t testing.TB, ringBytes int64) *rig {
@@ -93,8 +93,10 @@ func (r *rig) move(flight, place int) {
 		change.New = &index.Entry{Plan: plan, Cursor: r.cursor}
 	}
 	r.entries[flight] = change.New
-	r.Changed(change)
+	r.Changed(change, r.position())
 }
+
+func (r *rig) position() index.Position { return index.Position{Cursor: r.cursor, History: r.history} }
 
 func (r *rig) open(after *Cursor, ids ...string) *Reader {
 	reader, err := r.Open(r.t.Context(), Options{Operator: "ann", Subscriptions: ids, After: after})
@@ -103,21 +105,27 @@ func (r *rig) open(after *Cursor, ids ...string) *Reader {
 }
 
 func describe(event Event) string {
-	return fmt.Sprintf("%s %s %v", [...]string{"put", "removed", "resync"}[event.Kind], event.Entry, slices.Sorted(slices.Values(event.Subscriptions)))
+	return fmt.Sprintf("%s %s %v", [...]string{"put", "removed", "resync", "unsubscribed"}[event.Kind], string(event.Entry)+string(event.Reason), slices.Sorted(slices.Values(event.Subscriptions)))
 }
 
 // read dispatches, and returns up to most of a reader's events.
 func (r *rig) read(reader *Reader, most int) (events []string) {
 	require.NoError(r.t, r.dispatch(r.t.Context()))
-	for len(events) < most {
-		event, ok, err := reader.Next()
-		require.NoError(r.t, err)
-		if !ok {
-			break
-		}
-		events = append(events, describe(event))
-	}
+	events, err := drain(reader, most)
+	require.NoError(r.t, err)
 	return events
+}
+
+// drain reads for as long as the reader is ready.
+func drain(reader *Reader, most int) (events []string, err error) {
+	for reader.Wake(); err == nil && len(events) < most && len(reader.Ready()) > 0; {
+		<-reader.Ready()
+		err = reader.Read(func(event Event) bool {
+			events = append(events, describe(event))
+			return len(events) < most
+		})
+	}
+	return events, err
 }
 
 const all = math.MaxInt
@@ -148,7 +156,7 @@ func TestASubscriptionMadeAtAnotherNodeMissesNothing(t *testing.T) {
 }
 
 func TestASlowReaderCatchesUpOrIsToldToResync(t *testing.T) {
-	const changes = 3 * baseHints
+	const changes = 3000
 	for ringBytes, want := range map[int64]int{0: changes, 64 << 10: 1} {
 		r := newRig(t, ringBytes)
 		r.subscribe("ann", "hub", 0, 0)
@@ -157,12 +165,11 @@ func TestASlowReaderCatchesUpOrIsToldToResync(t *testing.T) {
 		for range changes {
 			r.move(1, 0)
 			require.Equal(t, []string{fmt.Sprintf("put %d [hub]", r.cursor)}, r.read(quick, all))
-			require.LessOrEqual(t, len(slow.pending), slow.maxHints)
 		}
-		require.LessOrEqual(t, r.Stats().RingBytes, r.ring.maxBytes+1024)
+		require.LessOrEqual(t, r.Stats().RingBytes, r.ring.Load().maxBytes+1024)
 		events := r.read(slow, all)
 		require.Len(t, events, want)
-		require.Equal(t, want == 1, events[0] == "resync  []")
+		require.Equal(t, want == 1, events[0] == "resync behind []")
 		r.move(1, -1)
 		require.Equal(t, []string{fmt.Sprintf("removed %d [hub]", r.cursor)}, r.read(slow, all))
 	}
@@ -174,8 +181,12 @@ func TestAnInstalledSnapshotIsAResync(t *testing.T) {
 	reader := r.open(nil)
 	require.Empty(t, r.read(reader, all))
 	r.cursor = 50
-	r.Reset(r.cursor)
-	require.Equal(t, []string{"resync  []"}, r.read(reader, all))
+	r.Reset(r.position())
+	require.NoError(t, r.dispatch(t.Context()))
+	_, err := drain(reader, all)
+	require.ErrorIs(t, err, errReplaced)
+	reader = r.open(new(reader.Cursor()))
+	require.Equal(t, []string{"resync behind []"}, r.read(reader, all))
 	r.move(1, 0)
 	require.Equal(t, []string{"put 51 [hub]"}, r.read(reader, all))
 }
@@ -196,7 +207,7 @@ func TestSubscriptionsExpireUnlessRenewed(t *testing.T) {
 	require.NoError(t, err)
 	_, err = r.Get(t.Context(), "ann", "lapsed")
 	require.ErrorIs(t, err, ErrNotFound)
-	_, _, err = reader.Next()
+	_, err = drain(reader, all)
 	require.ErrorIs(t, err, ErrNotFound)
 
 	reader.Close()
@@ -223,8 +234,6 @@ func TestOpenRefusesWhatItCannotServe(t *testing.T) {
 	r.subscribe("bob", "hub", 0, 0)
 	_, err := r.Open(t.Context(), Options{Operator: "ann", Subscriptions: []string{"hub"}})
 	require.ErrorIs(t, err, ErrNotFound)
-	_, err = r.Open(t.Context(), Options{Operator: "ann", After: new(After(1))})
-	require.ErrorIs(t, err, ErrBadCursor)
 	r.log.Refuse(replica.ErrNoMajority)
 	_, err = r.Open(t.Context(), Options{Operator: "ann"})
 	require.ErrorIs(t, err, replica.ErrNoMajority)
@@ -284,23 +293,26 @@ func TestReadersGetEveryEventOnceAndInOrder(t *testing.T) {
 
 func (r *rig) readUnevenly(random *rand.Rand, count int) (events []string) {
 	ids := []string{"0", "1", "2", "3", "4", "5", "6", "7"}[:8*random.IntN(2)]
-	reader := r.open(new(Cursor(0)), ids...)
+	reader := r.open(new(Cursor), ids...)
 	for len(events) < count {
-		event, ok, err := reader.Next()
+		<-reader.Ready()
+		given := len(events)
+		err := reader.Read(func(event Event) bool {
+			events = append(events, describe(event))
+			return false
+		})
 		if err != nil {
 			break
 		}
-		if !ok {
-			<-reader.Ready()
+		if given == len(events) {
 			continue
 		}
-		events = append(events, describe(event))
 		switch random.IntN(1000) {
 		case 0:
 			time.Sleep(5 * batchPause)
 		case 1, 2:
 			reader.Close()
-			reader = r.open(&event.Cursor, ids...)
+			reader = r.open(new(reader.Cursor()), ids...)
 		}
 	}
 	reader.Close()
@@ -321,11 +333,9 @@ func BenchmarkDispatch(b *testing.B) {
 	}
 	for b.Loop() {
 		r.move(1, 0)
-		r.dispatchChunk(r.ring.head.Load()) // The rest of a dispatch is pauses.
+		require.NoError(b, r.release(r.ring.Load(), r.position()))
 		for _, reader := range readers {
-			for ok := true; ok; {
-				_, ok, _ = reader.Next()
-			}
+			require.NoError(b, reader.Read(func(Event) bool { return true }))
 		}
 	}
 }
@@ -341,7 +351,7 @@ func TestSubscriptionsToOneAreaComeAndGoSeparately(t *testing.T) {
 		r.move(i, 0)
 		require.Equal(t, step.want, fmt.Sprint(r.read(reader, 9)))
 	}
-	require.Len(t, r.matcher.sites, 1)
+	require.Len(t, reader.matcher.byArea, 1)
 	r.move(9, 9)
 	require.Equal(t, []string{"put 4 [a b c]"}, r.read(reader, 9))
 }
@@ -361,25 +371,20 @@ func TestSubscriptionsDoNotChangeWithoutThePool(t *testing.T) {
 	require.ErrorIs(t, r.Delete(t.Context(), r.write, "ann", "a"), replica.ErrNoMajority)
 }
 
-func TestOnlySubscriptionsWithAReaderHereAreMatched(t *testing.T) {
+func TestOnlyReadersNearAChangeAreWoken(t *testing.T) {
 	r := newRig(t, 0)
-	r.subscribe("ann", "a", 0, 0)
-	r.subscribe("ann", "b", 1, 0)
-	r.subscribe("bob", "c", 2, 0)
-	named := r.open(nil, "a")
-	require.Len(t, r.matcher.sites, 1)
-	first, second := r.open(nil), r.open(nil)
-	require.Len(t, r.matcher.sites, 2)
-	require.Empty(t, r.read(second, all))
-	first.Close()
-	r.move(1, 1)
-	require.Equal(t, []string{"put 1 [b]"}, r.read(second, all))
-	second.Close()
-	require.Len(t, r.matcher.sites, 1)
+	r.subscribe("ann", "near", 0, 0)
+	r.subscribe("ann", "far", 30, 0)
+	near, far := r.open(nil, "near"), r.open(nil, "far")
+	require.Empty(t, append(r.read(near, all), r.read(far, all)...))
 	r.move(1, 0)
-	require.Equal(t, []string{"put 2 [a]"}, r.read(named, all))
-	named.Close()
-	require.Empty(t, r.matcher.sites)
+	require.NoError(t, r.dispatch(t.Context()))
+	require.Equal(t, []int{1, 0}, []int{len(near.Ready()), len(far.Ready())})
+	require.Empty(t, r.read(far, all))
+	require.Equal(t, r.position(), far.Cursor().position())
+	near.Close()
+	far.Close()
+	require.Empty(t, r.watchers)
 }
 
 func TestACrowdIsWokenEvenlyAndOnceInARound(t *testing.T) {

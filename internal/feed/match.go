@@ -1,46 +1,17 @@
 package feed
 
 import (
-	"crypto/sha256"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/airpact/airpact/internal/geo"
-	"github.com/airpact/airpact/internal/index"
-	"github.com/airpact/airpact/internal/space"
 )
 
-// target is a subscription inside one matcher.
-type target struct {
-	*Subscription
-	// It is site.targets[at], unless site is nil and it is not matched.
-	site *site
-	at   int
-	// followers and owner.followers are the readers to tell. Only the feed's own matcher has them.
-	followers *followers
-	owner     *operator
-}
-
-// site is an area, and all the subscriptions to exactly that area. A crowd that
-// watches one airport costs a single test.
-type site struct {
-	area    *geo.Plan
-	key     [sha256.Size]byte
-	handle  space.Handle
-	targets []*target // never empty
-}
-
-// matcher finds the subscriptions that a change concerns. It is for one goroutine at a time.
-type matcher struct {
-	areas   space.Index[*site]
-	sites   map[[sha256.Size]byte]*site
-	finders [maxFinders]finder
-	matches []match
-}
-
 const (
+	// A site is listed in the finest level at which it touches at most siteCells.
+	siteCells = 9
 	// Up to maxFinders goroutines share a list of changes, if there are finderChanges for each.
 	maxFinders    = 4
 	finderChanges = 32
@@ -48,11 +19,45 @@ const (
 	mostSites, keptSites = 1 << 16, 1 << 12
 )
 
-// finder is what one goroutine needs to find each site once for a change.
-type finder struct {
-	round uint64
-	// found holds, by handle, the round in which a site was last found.
-	found []uint64
+// site is an area, and all of a reader's subscriptions to exactly that area. A
+// crowd that watches one airport costs a single test.
+type site struct {
+	area *geo.Plan
+	ids  []string // never empty
+	// number is small, and no other site of the matcher has it.
+	number int32
+}
+
+func (s *site) span() (at span) {
+	for level := range int32(levels) {
+		if at = spanOf(s.area.Box(0), level); at.count() <= siteCells {
+			break
+		}
+	}
+	return at
+}
+
+// listing is a site in a cell, with enough to pass over most without reading them.
+type listing struct {
+	box    geo.Box
+	number int32
+	site   *site
+}
+
+// matcher finds which of one reader's subscriptions a change concerns. Only that reader uses it.
+type matcher struct {
+	byID   map[string]*site
+	byArea map[string]*site // by the area's encoding
+	cells  map[cell][]listing
+	// sitesAt counts the sites of each level.
+	sitesAt [levels]int
+	// numbers are those that sites have given back.
+	numbers []int32
+	// box holds every area that the matcher has had since it was last empty.
+	box geo.Box
+
+	finders [maxFinders]finder
+	matches []match
 }
 
 // match is the sites that a change concerns.
@@ -61,48 +66,59 @@ type match struct {
 	put, removed []*site
 }
 
-func (m *matcher) add(t *target) {
-	key := sha256.Sum256(t.Area.AppendBinary(nil))
-	s := m.sites[key]
+func newMatcher() *matcher {
+	return &matcher{byID: map[string]*site{}, byArea: map[string]*site{}, cells: map[cell][]listing{}}
+}
+
+// add takes an id that the matcher does not have.
+func (m *matcher) add(id string, area *geo.Plan) {
+	key := string(area.AppendBinary(nil))
+	s := m.byArea[key]
 	if s == nil {
-		if m.sites == nil {
-			m.sites = map[[sha256.Size]byte]*site{}
+		s = &site{area: area, number: int32(len(m.byArea))}
+		if n := len(m.numbers); n > 0 {
+			s.number, m.numbers = m.numbers[n-1], m.numbers[:n-1]
 		}
-		s = &site{area: t.Area, key: key}
-		s.handle, m.sites[key] = m.areas.Insert(s.area, s), s
-	}
-	t.site, t.at, s.targets = s, len(s.targets), append(s.targets, t)
-}
-
-func (m *matcher) remove(t *target) {
-	if t.site == nil {
-		return
-	}
-	s, last := t.site, len(t.site.targets)-1
-	s.targets[last].at, s.targets[t.at] = t.at, s.targets[last]
-	t.site, s.targets[last], s.targets = nil, nil, s.targets[:last]
-	if last == 0 {
-		m.areas.Remove(s.handle)
-		delete(m.sites, s.key)
-	}
-}
-
-// match calls use for each change in order, until it returns false.
-func (m *matcher) match(changes []*record, use func(*match) bool) {
-	for more := true; more && len(changes) > 0; changes = changes[len(m.matches):] {
-		m.findSome(changes)
-		for k := range m.matches {
-			found := &m.matches[k]
-			more = more && use(found)
-			if found.change = nil; cap(found.put)+cap(found.removed) > keptSites {
-				*found = match{}
-			}
+		if len(m.byArea) == 0 {
+			m.box = area.Box(0)
+		}
+		m.byArea[key], m.box = s, m.box.Union(area.Box(0))
+		at := s.span()
+		m.sitesAt[at.level]++
+		for c := range at.cells() {
+			m.cells[c] = append(m.cells[c], listing{area.Box(0), s.number, s})
 		}
 	}
+	m.byID[id], s.ids = s, append(s.ids, id)
 }
 
-// findSome fills m.matches for the first changes: all of them, unless they have mostSites.
-func (m *matcher) findSome(changes []*record) {
+// remove reports whether the matcher had the id.
+func (m *matcher) remove(id string) bool {
+	s := m.byID[id]
+	if s == nil {
+		return false
+	}
+	delete(m.byID, id)
+	s.ids = slices.DeleteFunc(s.ids, func(other string) bool { return other == id })
+	if len(s.ids) > 0 {
+		return true
+	}
+	delete(m.byArea, string(s.area.AppendBinary(nil)))
+	m.numbers = append(m.numbers, s.number)
+	at := s.span()
+	m.sitesAt[at.level]--
+	for c := range at.cells() {
+		m.cells[c] = slices.DeleteFunc(m.cells[c], func(l listing) bool { return l.site == s })
+		if len(m.cells[c]) == 0 {
+			delete(m.cells, c)
+		}
+	}
+	return true
+}
+
+// match returns the matches of the first changes: all of them, unless they have
+// mostSites. They are good until the next call.
+func (m *matcher) match(changes []*record) []match {
 	m.matches = slices.Grow(m.matches[:0], len(changes))[:len(changes)]
 	var taken, sites atomic.Int64
 	work := func(f *finder) {
@@ -112,8 +128,7 @@ func (m *matcher) findSome(changes []*record) {
 				return
 			}
 			into := &m.matches[k]
-			into.change = changes[k]
-			m.find(f, into)
+			f.find(m, changes[k], into)
 			sites.Add(int64(len(into.put) + len(into.removed)))
 		}
 	}
@@ -123,50 +138,106 @@ func (m *matcher) findSome(changes []*record) {
 	}
 	work(&m.finders[0])
 	others.Wait()
-	m.matches = m.matches[:min(int(taken.Load()), len(changes))]
+	return m.matches[:min(int(taken.Load()), len(changes))]
 }
 
-func (m *matcher) find(f *finder, into *match) {
+// release lets go of the change, and of any room that few changes need.
+func (c *match) release() {
+	c.change = nil
+	if cap(c.put)+cap(c.removed) > keptSites {
+		*c = match{}
+	}
+}
+
+// finder is what one goroutine needs to find each site once for a change.
+type finder struct {
+	round uint64
+	// found holds, by number, the round in which a site was last found.
+	found []uint64
+	// runs are those of the plan and level being searched that may still grow.
+	runs []run
+}
+
+// run is the volumes [from, to) of a plan, all of which touch one cell.
+type run struct {
+	cell     cell
+	from, to int
+}
+
+func (f *finder) find(m *matcher, change *record, into *match) {
 	f.round++
-	into.put, into.removed = into.put[:0], into.removed[:0]
-	before, after := into.change.old, into.change.new
-	if before != nil && after != nil && looksTheSame(before, after) {
-		return
+	if short := len(m.byArea) + len(m.numbers) - len(f.found); short > 0 {
+		f.found = append(f.found, make([]uint64, short)...)
 	}
-	if after != nil {
-		into.put = m.overlapping(f, into.put, after.Plan)
-	}
-	if before != nil && (after == nil || after.Plan != before.Plan) {
-		into.removed = m.overlapping(f, into.removed, before.Plan)
-	}
+	into.change = change
+	into.put = f.overlapping(m, into.put[:0], change.arriving)
+	into.removed = f.overlapping(m, into.removed[:0], change.leaving)
 }
 
 // overlapping appends the sites that overlap plan and that f has not found in this round.
-func (m *matcher) overlapping(f *finder, sites []*site, plan *geo.Plan) []*site {
-	m.areas.SearchEach(plan, 0, plan.Len(), 0, func(i int, s *site, _ int) bool {
-		if short := int(s.handle) + 1 - len(f.found); short > 0 {
-			f.found = append(f.found, make([]uint64, short)...)
+// A cell's list is read once for each run of volumes that crosses it, and not for each volume.
+func (f *finder) overlapping(m *matcher, sites []*site, plan *geo.Plan) []*site {
+	for level := range int32(levels) {
+		if plan == nil || m.sitesAt[level] == 0 {
+			continue
 		}
-		if f.found[s.handle] != f.round && geo.Overlap(s.area, 0, plan, i) {
-			f.found[s.handle] = f.round
-			sites = append(sites, s)
+		for i := range plan.Len() {
+			if at := spanOf(plan.Box(i), level); at.count() <= siteCells {
+				for c := range at.cells() {
+					f.extend(c, i)
+				}
+			} else {
+				sites = f.searchWide(m, sites, plan, i, at)
+			}
+			// A run ends at the first volume that leaves its cell, or with the plan.
+			f.runs = slices.DeleteFunc(f.runs, func(r run) bool {
+				ended := r.to <= i || i == plan.Len()-1
+				if ended {
+					sites = f.search(m.cells[r.cell], sites, plan, r.from, r.to)
+				}
+				return ended
+			})
 		}
-		return true
-	})
+	}
 	return sites
 }
 
-// visit calls do for each subscription concerned, in the order of the places.
-func (c *match) visit(do func(Cursor, *target)) {
-	for k, sites := range [...][]*site{c.removed, c.put} {
-		for _, s := range sites {
-			for _, t := range s.targets {
-				do(After(c.change.cursor)-1+Cursor(k), t)
+// extend adds volume i to the run in a cell, or begins one.
+func (f *finder) extend(c cell, i int) {
+	for k := range f.runs {
+		if f.runs[k].cell == c {
+			f.runs[k].to = i + 1
+			return
+		}
+	}
+	f.runs = append(f.runs, run{c, i, i + 1})
+}
+
+// searchWide looks up each cell of a large volume or, if those are more, goes through the cells that exist.
+func (f *finder) searchWide(m *matcher, sites []*site, plan *geo.Plan, i int, at span) []*site {
+	if at.count() <= int64(len(m.cells)) {
+		for c := range at.cells() {
+			sites = f.search(m.cells[c], sites, plan, i, i+1)
+		}
+		return sites
+	}
+	for c, listed := range m.cells {
+		if c.level == at.level {
+			sites = f.search(listed, sites, plan, i, i+1)
+		}
+	}
+	return sites
+}
+
+func (f *finder) search(listed []listing, sites []*site, plan *geo.Plan, from, to int) []*site {
+	for k := range listed {
+		l := &listed[k]
+		for i := from; i < to && f.found[l.number] != f.round; i++ {
+			if l.box.Meets(plan.Box(i)) && geo.Overlap(l.site.area, 0, plan, i) {
+				f.found[l.number] = f.round
+				sites = append(sites, l.site)
 			}
 		}
 	}
-}
-
-func looksTheSame(a, b *index.Entry) bool {
-	return a.Token == b.Token && a.State == b.State && a.Custodian == b.Custodian && a.Plan == b.Plan
+	return sites
 }

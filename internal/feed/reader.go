@@ -3,16 +3,16 @@ package feed
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
-	"sync"
+
+	"github.com/airpact/airpact/internal/index"
 )
 
 const (
 	// MaxStreams is the most readers at one node.
 	MaxStreams = 25_000
-	// A reader's hints are bounded by how many subscriptions it follows.
-	baseHints, hintsPerSubscription, mostHints = 1024, 32, 1 << 17
+	// In one turn a reader matches up to turnChanges, and passes over up to turnPassed that are far from its areas.
+	turnChanges, turnPassed = 256, 1 << 14
 )
 
 // ErrTooManyStreams means that this node has MaxStreams readers.
@@ -25,6 +25,8 @@ type Options struct {
 	Subscriptions []string
 	// After is where to resume. Nil means now.
 	After *Cursor
+	// MayBeEmpty keeps a reader of all subscriptions open when the last one lapses.
+	MayBeEmpty bool
 }
 
 // Kind is what an Event reports.
@@ -36,125 +38,118 @@ const (
 	Removed
 	// Resync says that changes before the event's cursor were missed.
 	Resync
+	// Unsubscribed says that the event's subscriptions have expired or were deleted.
+	Unsubscribed
 )
 
-// Event is good until the next call of Next, and read-only.
+// Reason is why a reader must resync.
+type Reason string
+
+// The reasons for a resync.
+const (
+	// Behind means that the node does not hold the reader's place: it is too old, or in another history.
+	Behind Reason = "behind"
+	// SubscriptionsChanged means that a subscription may have been lost while the reader was away.
+	SubscriptionsChanged Reason = "subscriptions_changed"
+)
+
+// Event is good only during the call that it is given to, and read-only.
 type Event struct {
 	Kind   Kind
 	Cursor Cursor
 	// Entry is what Config.Render made of the reservation.
 	Entry         []byte
 	Subscriptions []string
-}
-
-// hint says that the event at a place concerns a subscription.
-type hint struct {
-	place Cursor
-	id    string
+	Reason        Reason
 }
 
 // Reader is one stream of events, for one goroutine.
 type Reader struct {
-	feed    *Feed
-	options Options
-	ready   chan struct{}
-	// toWake is the dispatcher's: whether the reader is in feed.toWake.
-	toWake bool
+	feed     *Feed
+	options  Options
+	operator *operator
+	ring     *ring
+	ready    chan struct{}
 	// queued is guarded by the waker's lock.
 	queued bool
 
-	// Guarded by feed.mu: the hints of the chunk being dispatched, and the bound on hints.
-	staged   []hint
-	maxHints int
-
-	mu sync.Mutex
-	// pending has every hint since the reader last joined, unless it is behind.
-	pending []hint
-	behind  bool
-	err     error
+	// These are guarded by feed.mu. Unless the reader is stirred, no change
+	// released after end concerns it. If it is, none does through quietUntil.
+	stirred    bool
+	quietUntil index.Position
+	cells      []cell
+	// edited is how many of the operator's edits the matcher has, or -1 at first.
+	edited   int
+	followed int
+	err      error
 
 	// The rest is the reading goroutine's. Every event through cursor has been given.
 	cursor Cursor
-	hints  []hint
-	taken  int
-	ids    []string
-	// encoded is the entry of the change at encodedAt.
-	encoded   []byte
-	encodedAt uint64
-	// backlog matches the changes through backlogEnd, for which there are no hints.
-	backlog    *matcher
-	backlogEnd uint64
+	// mustResync, if set, is the reason for the next event.
+	mustResync Reason
+	// end is how far the reader may go with the matcher as it is.
+	end     index.Position
+	matcher *matcher
+	// matches are the next events. No other change through matched has any.
+	matches []match
+	matched index.Position
+	changes []*record
+	ids     []string
+	encoded []byte
 }
 
 // Open starts a reader, which the caller must Close. A named subscription that
 // does not exist is ErrNotFound; a reader that resumes needs only one of its own left.
 func (f *Feed) Open(ctx context.Context, options Options) (*Reader, error) {
 	options.Subscriptions = slices.Compact(slices.Sorted(slices.Values(options.Subscriptions)))
-	r := &Reader{feed: f, options: options, ready: make(chan struct{}, 1), behind: true}
-	if err := f.countStream(); err != nil {
-		return nil, err
-	}
-	err := f.config.Index.Barrier(ctx)
-	if err == nil {
-		err = f.config.Book.Barrier(ctx)
-	}
-	if err == nil {
-		err = f.enrol(r)
+	r := &Reader{feed: f, options: options, ready: make(chan struct{}, 1), stirred: true, edited: -1, matcher: newMatcher()}
+	// The count comes before the barriers, so that whatever the dispatcher released
+	// with no barrier, while nobody was reading, is older than they are.
+	err := ErrTooManyStreams
+	if f.streams.Add(1) <= MaxStreams {
+		err = f.enrol(ctx, r)
 	}
 	if err != nil {
 		f.streams.Add(-1)
 		return nil, err
 	}
-	signal(r.ready)
+	r.Wake()
 	signal(f.work)
 	return r, nil
 }
 
-// countStream comes before a reader's barriers, so that whatever the dispatcher
-// skipped while idle is older than they are.
-func (f *Feed) countStream() error {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	switch streams := f.streams.Load(); {
-	case streams >= MaxStreams:
-		return ErrTooManyStreams
-	case streams == 0:
-		f.dispatched.Store(max(f.dispatched.Load(), f.ring.head.Load()))
-	}
-	f.streams.Add(1)
-	return nil
-}
-
-func (f *Feed) enrol(r *Reader) error {
-	r.cursor = After(f.ring.head.Load())
-	if after := r.options.After; after != nil {
-		if *after > r.cursor {
-			return ErrBadCursor
-		}
-		r.cursor = *after
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if err := f.applyEdits(); err != nil {
+func (f *Feed) enrol(ctx context.Context, r *Reader) (err error) {
+	if err := f.config.Index.Barrier(ctx); err != nil {
 		return err
 	}
-	o, ids := f.operator(r.options.Operator), r.options.Subscriptions
-	missing := slices.IndexFunc(ids, func(id string) bool { return o.targets[id] == nil })
-	if missing >= 0 && (r.options.After == nil || o.known(ids) == 0) {
-		f.tidy(r.options.Operator, "")
-		return fmt.Errorf("%q: %w", ids[missing], ErrNotFound)
+	r.ring = f.ring.Load()
+	head := *r.ring.head.Load()
+	if err := f.config.Book.Barrier(ctx); err != nil {
+		return err
 	}
-	r.maxHints = min(baseHints+hintsPerSubscription*len(ids), mostHints)
-	if len(ids) == 0 {
-		r.maxHints = mostHints
-		o.followers.readers = append(o.followers.readers, r)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if err := f.release(r.ring, head); err != nil {
+		return err
 	}
-	for _, id := range ids {
-		named := o.followersOf(id)
-		named.readers = append(named.readers, r)
+	signal(f.work) // Others may have been stirred.
+	defer f.tidy(r.options.Operator)
+	r.operator = f.operator(r.options.Operator)
+	if r.mustResync, err = r.checkSubscriptions(); err != nil {
+		return err
 	}
-	f.readers[r] = struct{}{}
-	f.review(o, ids)
+	r.cursor = After(head)
+	if after := r.options.After; after != nil && r.mustResync == "" && r.ring.knows(after.position()) {
+		r.cursor = *after
+	} else if after != nil && r.mustResync == "" {
+		r.mustResync = Behind
+	}
+	r.cursor.following, r.followed = r.following()
+	r.operator.followed += r.followed
+	f.readers[r], r.operator.readers[r] = struct{}{}, struct{}{}
+	if r.ring != f.releasedIn {
+		r.fail(errReplaced)
+	}
 	return nil
 }
 
@@ -163,207 +158,170 @@ func (r *Reader) Close() {
 	f := r.feed
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	r.unlist()
 	delete(f.readers, r)
+	delete(r.operator.readers, r)
+	r.operator.followed -= r.followed
 	f.streams.Add(-1)
-	o := f.operator(r.options.Operator)
-	o.followers.remove(r)
-	for _, id := range r.options.Subscriptions {
-		o.named[id].remove(r)
-		f.tidy(r.options.Operator, id)
-	}
-	f.review(o, r.options.Subscriptions)
-	f.tidy(r.options.Operator, "")
+	f.tidy(r.options.Operator)
 }
 
-func (s *followers) remove(r *Reader) {
-	if at := slices.Index(s.readers, r); at >= 0 {
-		s.readers = slices.Delete(s.readers, at, at+1)
-	}
+// fail ends the reader once it has given what it has in hand. The caller holds feed.mu.
+func (r *Reader) fail(err error) {
+	r.err = err
+	r.Wake()
 }
 
-// Ready receives when Next may have more to give.
+// Ready receives when Read may have more to give.
 func (r *Reader) Ready() <-chan struct{} { return r.ready }
 
-// Wake makes Ready receive, for a caller that stopped before Next ran out.
+// Wake makes Ready receive.
 func (r *Reader) Wake() { signal(r.ready) }
 
-// Cursor is where another reader would carry on. It passes changes that concern nobody here.
+// Cursor is where another reader would carry on, once all that Read has given
+// has been delivered. It passes changes that concern nobody here.
 func (r *Reader) Cursor() Cursor { return r.cursor }
 
-// Next returns the next event without waiting; ok is false if there is none
-// yet. After an error the stream should be resumed at another node.
-func (r *Reader) Next() (event Event, ok bool, err error) {
-	for {
-		switch {
-		case r.taken < len(r.hints):
-			if event, ok = r.takeEvent(); ok {
-				return event, true, nil
-			}
-		case r.backlog != nil:
-			if !r.matchBacklog() {
-				return r.resync(), true, nil
-			}
-		default:
-			if more, err := r.refill(); !more {
-				r.encoded, r.encodedAt = nil, 0
-				return Event{}, false, err
-			}
+// Read waits for the operator's turn, and gives events to use until it returns
+// false or the turn is over. use must not block. If there may be more events,
+// Ready receives. After an error the stream should be resumed at another node.
+func (r *Reader) Read(use func(Event) (more bool)) error {
+	r.feed.turns.take(r.operator)
+	defer r.feed.turns.give(r.operator)
+	if len(r.matches) == 0 && r.mustResync == "" {
+		var gone []string
+		var err error
+		if r.cursor.place >= 2*r.end.Cursor {
+			gone, err = r.refill()
 		}
+		if err != nil {
+			return err
+		}
+		if len(gone) > 0 && !use(Event{Kind: Unsubscribed, Cursor: r.cursor, Subscriptions: gone}) {
+			return nil
+		}
+		if !r.match() {
+			return nil
+		}
+	}
+	if r.mustResync != "" {
+		use(r.resync())
+	} else {
+		r.give(use)
+	}
+	r.Wake()
+	return nil
+}
+
+// refill learns how far the reader may go now, and returns the subscriptions that have gone.
+func (r *Reader) refill() (gone []string, err error) {
+	f := r.feed
+	f.mu.Lock()
+	var edits map[string]*Subscription
+	if r.err == nil {
+		edits, r.err = r.takeEdits()
+	}
+	if err := r.err; err != nil {
+		f.mu.Unlock()
+		return nil, err
+	}
+	r.end = f.released
+	if r.stirred {
+		r.pass(r.quietUntil)
+	} else {
+		r.pass(r.end)
+	}
+	r.stirred = false
+	f.mu.Unlock()
+	if len(edits) == 0 {
+		return nil, nil
+	}
+	r.Wake()
+	return r.apply(edits), nil
+}
+
+// pass moves the cursor on to just after a change.
+func (r *Reader) pass(p index.Position) {
+	if 2*p.Cursor > r.cursor.place {
+		r.cursor.place, r.cursor.history = 2*p.Cursor, p.History
 	}
 }
 
-// takeEvent joins the hints for one place into an event, unless it was given already.
-func (r *Reader) takeEvent() (Event, bool) {
-	place := r.hints[r.taken].place
-	r.ids = r.ids[:0]
-	for ; r.taken < len(r.hints) && r.hints[r.taken].place == place; r.taken++ {
-		r.ids = append(r.ids, r.hints[r.taken].id)
+// match matches some of the changes before end, and reports whether there were any.
+func (r *Reader) match() bool {
+	next := r.cursor.place/2 + 1
+	if next > r.end.Cursor {
+		return false
 	}
-	if place <= r.cursor {
-		return Event{}, false
-	}
-	change := r.feed.ring.get(place.change())
-	if change == nil {
-		return r.resync(), true
-	}
-	r.cursor = place
-	event := Event{Kind: Put, Cursor: place, Entry: r.encode(change), Subscriptions: r.ids}
-	if place.isRemoval() {
-		event.Kind = Removed
-	}
-	return event, true
-}
-
-// encode keeps out of the ring what no other reader waits for. It would take
-// twice the room of the history there.
-func (r *Reader) encode(change *record) []byte {
-	if r.backlog != nil || !change.lone.Load() {
-		return r.feed.ring.encode(change, r.feed.config.Render)
-	}
-	if r.encodedAt != change.cursor {
-		r.encoded, r.encodedAt = change.render(r.encoded[:0], r.feed.config.Render), change.cursor
-	}
-	return r.encoded
-}
-
-// matchBacklog makes the hints for some more changes, and reports whether the ring still had them.
-func (r *Reader) matchBacklog() bool {
-	next := (r.cursor + 1).change()
-	if next > r.backlogEnd {
-		r.backlog = nil
-		return true
-	}
-	count := uint64(1)
-	if r.maxHints == mostHints { // With so many subscriptions, one processor might never catch up.
-		count = min(chunkChanges, r.backlogEnd+1-next)
-	}
-	changes := make([]*record, count)
-	for k := range changes {
-		if changes[k] = r.feed.ring.get(next + uint64(k)); changes[k] == nil {
-			return false
+	for last := min(r.end.Cursor, next+turnPassed); next <= last && len(r.changes) < turnChanges; next++ {
+		change := r.ring.get(next)
+		if change == nil {
+			r.mustResync = Behind
+			break
 		}
-	}
-	r.hints, r.taken = r.hints[:0], 0
-	r.backlog.match(changes, func(m *match) bool {
-		m.visit(func(place Cursor, t *target) {
-			if place > r.cursor {
-				r.hints = append(r.hints, hint{place, t.ID})
-			}
-		})
-		if len(r.hints) == 0 {
-			r.cursor = After(m.change.cursor)
+		if change.near(r.matcher.box) {
+			r.changes = append(r.changes, change)
 		}
-		return len(r.hints) < r.maxHints
-	})
+		r.matched = change.Position
+	}
+	r.matches = r.matcher.match(r.changes)
+	if n := len(r.matches); n < len(r.changes) {
+		r.matched = r.changes[n-1].Position
+	}
+	clear(r.changes)
+	r.changes = r.changes[:0]
 	return true
+}
+
+// give turns matches into events.
+func (r *Reader) give(use func(Event) bool) {
+	for more := true; len(r.matches) > 0; r.matches = r.matches[1:] {
+		m := &r.matches[0]
+		var entry []byte
+		for k, sites := range [...][]*site{m.removed, m.put} {
+			place := 2*m.change.Cursor - 1 + uint64(k)
+			if len(sites) == 0 || place <= r.cursor.place {
+				continue
+			}
+			if !more {
+				return
+			}
+			if entry == nil {
+				entry = r.encode(m.change)
+			}
+			r.ids = r.ids[:0]
+			for _, s := range sites {
+				r.ids = append(r.ids, s.ids...)
+			}
+			r.cursor.place, r.cursor.history = place, m.change.History
+			more = use(Event{Kind: [...]Kind{Removed, Put}[k], Cursor: r.cursor, Entry: entry, Subscriptions: r.ids})
+		}
+		m.release()
+	}
+	r.pass(r.matched)
+	if cap(r.encoded) > keptEncoding {
+		r.encoded = nil
+	}
+}
+
+// keptEncoding is the most room that an idle reader keeps for encoding.
+const keptEncoding = 8 << 10
+
+// encode keeps a change's encoding in the ring only once a second reader wants
+// it, since it takes twice the room of the history there.
+func (r *Reader) encode(change *record) []byte {
+	if change.wanted.Load() || change.wanted.Swap(true) {
+		return r.ring.encode(change, r.feed.config.Render)
+	}
+	r.encoded = change.render(r.encoded[:0], r.feed.config.Render)
+	return r.encoded
 }
 
 // resync skips to the present. A query made after the event shows all that was skipped.
 func (r *Reader) resync() Event {
 	r.feed.resyncs.Add(1)
-	r.cursor = max(r.cursor, After(r.feed.ring.head.Load()))
-	r.hints, r.taken, r.backlog = r.hints[:0], 0, nil
-	return Event{Kind: Resync, Cursor: r.cursor}
-}
-
-// refill takes the dispatcher's hints, and reports whether there is more to do.
-func (r *Reader) refill() (bool, error) {
-	dispatched := r.feed.dispatched.Load()
-	r.mu.Lock()
-	r.hints, r.pending, r.taken = r.pending, r.hints[:0], 0
-	behind, err := r.behind, r.err
-	r.mu.Unlock()
-	switch {
-	case len(r.hints) > 0:
-		return true, nil
-	case err != nil:
-		return false, err
-	case behind:
-		r.join()
-		return true, nil
-	}
-	r.cursor = max(r.cursor, After(dispatched))
-	return false, nil
-}
-
-// join asks for hints from the dispatcher's place on, and prepares to match what lies before it.
-func (r *Reader) join() {
-	f := r.feed
-	f.mu.Lock()
-	r.mu.Lock()
-	r.behind = false
-	r.mu.Unlock()
-	r.backlogEnd = f.dispatched.Load()
-	if r.cursor >= After(r.backlogEnd) {
-		f.mu.Unlock()
-		return
-	}
-	followed := r.followed()
-	f.mu.Unlock()
-	r.backlog = new(matcher)
-	for _, s := range followed {
-		r.backlog.add(&target{Subscription: s})
-	}
-}
-
-// followed lists the reader's subscriptions. The caller holds feed.mu.
-func (r *Reader) followed() (found []*Subscription) {
-	o := r.feed.operators[r.options.Operator]
-	if len(r.options.Subscriptions) == 0 {
-		for _, t := range o.targets {
-			found = append(found, t.Subscription)
-		}
-	}
-	for _, id := range r.options.Subscriptions {
-		if t := o.targets[id]; t != nil {
-			found = append(found, t.Subscription)
-		}
-	}
-	return found
-}
-
-// publish hands over the staged hints. The caller holds feed.mu.
-func (r *Reader) publish() {
-	r.mu.Lock()
-	if r.behind || len(r.pending)+len(r.staged) > r.maxHints {
-		r.behind, r.pending = true, nil
-	} else {
-		r.pending = append(r.pending, r.staged...)
-	}
-	r.mu.Unlock()
-	r.staged = r.staged[:0]
-}
-
-func (r *Reader) fallBehind() {
-	r.mu.Lock()
-	r.behind, r.pending = true, nil
-	r.mu.Unlock()
-	signal(r.ready)
-}
-
-func (r *Reader) fail(err error) {
-	r.mu.Lock()
-	r.err = err
-	r.mu.Unlock()
-	signal(r.ready)
+	r.pass(*r.ring.head.Load())
+	event := Event{Kind: Resync, Cursor: r.cursor, Reason: r.mustResync}
+	r.matches, r.mustResync = nil, ""
+	return event
 }

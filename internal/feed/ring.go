@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/index"
 )
 
@@ -18,80 +19,121 @@ const (
 
 // record is one change of the index.
 type record struct {
-	cursor   uint64
-	old, new *index.Entry
+	index.Position
+	// A reader whose area meets arriving gets a put, and one whose area meets only
+	// leaving gets a removal. Both are nil if no reader could tell the difference.
+	arriving, leaving *geo.Plan
 	// shown is the entry in its events: the new one, or the last if it left the sky.
 	shown *index.Entry
 
+	boxOnce sync.Once
+	box     geo.Box
+
 	// cost is what the ring has been charged for it, or 0 once it is evicted.
 	cost atomic.Int64
-	// lone says that the dispatcher told only one reader of it.
-	lone    atomic.Bool
-	once    sync.Once
-	encoded []byte
+	// wanted is set by the first reader that sends it.
+	wanted     atomic.Bool
+	encodeOnce sync.Once
+	encoded    []byte
 }
 
-// ring keeps the latest changes, within a budget of bytes. One goroutine, the
-// index's ordered step, writes it. Readers take no lock, so none can delay a write.
+func newRecord(change index.Change, at index.Position) *record {
+	before, after := change.Old, change.New
+	c := &record{Position: at, shown: cmp.Or(after, change.Closed, before)}
+	if before != nil && after != nil && looksTheSame(before, after) {
+		return c
+	}
+	if after != nil {
+		c.arriving = after.Plan
+	}
+	if before != nil && before.Plan != c.arriving {
+		c.leaving = before.Plan
+	}
+	return c
+}
+
+func looksTheSame(a, b *index.Entry) bool {
+	return a.Token == b.Token && a.State == b.State && a.Custodian == b.Custodian && a.Plan == b.Plan
+}
+
+// boxes yields a box round each volume that arrives or leaves.
+func (c *record) boxes(yield func(geo.Box) bool) {
+	for _, p := range [...]*geo.Plan{c.arriving, c.leaving} {
+		for i := 0; p != nil && i < p.Len(); i++ {
+			if !yield(p.Box(i)) {
+				return
+			}
+		}
+	}
+}
+
+// near reports whether the change may concern anything in a box.
+func (c *record) near(box geo.Box) bool {
+	c.boxOnce.Do(func() {
+		c.box = c.shown.Plan.Box(0)
+		for b := range c.boxes {
+			c.box = c.box.Union(b)
+		}
+	})
+	return c.box.Meets(box)
+}
+
+// ring keeps the latest changes of one history, within a budget of bytes. One
+// goroutine, the index's ordered step, writes it. Readers take no lock, so none
+// can delay a write.
 type ring struct {
 	slots    [ringSlots]atomic.Pointer[record]
 	maxBytes int64
 	bytes    atomic.Int64
-	// The ring holds the changes after tail, through last. Readers see last as head.
-	tail, last uint64
-	head       atomic.Uint64
+	// start is where the ring began, and head is its latest change.
+	start index.Position
+	head  atomic.Pointer[index.Position]
+	// tail is the last change evicted.
+	tail uint64
 }
 
-func (r *ring) add(change index.Change) {
-	if change.Cursor != r.last+1 { // The first change after Follow.
-		r.reset(change.Cursor - 1)
-	}
+func newRing(start index.Position, maxBytes int64) *ring {
+	r := &ring{start: start, tail: start.Cursor, maxBytes: cmp.Or(maxBytes, defaultRingBytes)}
+	r.head.Store(&r.start)
+	return r
+}
+
+func (r *ring) add(added *record) {
 	cost := int64(recordBytes)
-	if change.Old != nil && (change.New == nil || change.New.Plan != change.Old.Plan) {
-		cost += int64(change.Old.Plan.SizeBytes())
+	if added.leaving != nil {
+		cost += int64(added.leaving.SizeBytes())
 	}
-	r.bytes.Add(cost)
-	for r.tail < r.last && (r.bytes.Load() > r.maxBytes || change.Cursor-r.tail > ringSlots) {
-		r.evict()
-	}
-	added := &record{cursor: change.Cursor, old: change.Old, new: change.New, shown: cmp.Or(change.New, change.Closed, change.Old)}
 	added.cost.Store(cost)
-	r.slots[change.Cursor%ringSlots].Store(added)
-	r.last = change.Cursor
-	r.head.Store(change.Cursor)
-}
-
-func (r *ring) evict() {
-	r.tail++
-	if evicted := r.slots[r.tail%ringSlots].Swap(nil); evicted != nil {
-		r.bytes.Add(-evicted.cost.Swap(0))
+	r.bytes.Add(cost)
+	for r.tail+1 < added.Cursor && (r.bytes.Load() > r.maxBytes || added.Cursor-r.tail > ringSlots) {
+		r.tail++
+		r.bytes.Add(-r.slots[r.tail%ringSlots].Swap(nil).cost.Swap(0))
 	}
-}
-
-// reset forgets everything. The next change follows cursor.
-func (r *ring) reset(cursor uint64) {
-	for r.tail < r.last {
-		r.evict()
-	}
-	r.tail, r.last = cursor, cursor
-	r.head.Store(cursor)
+	r.slots[added.Cursor%ringSlots].Store(added)
+	r.head.Store(&added.Position)
 }
 
 // get returns the change at cursor, or nil if the ring does not hold it.
 func (r *ring) get(cursor uint64) *record {
-	if found := r.slots[cursor%ringSlots].Load(); found != nil && found.cursor == cursor {
+	if found := r.slots[cursor%ringSlots].Load(); found != nil && found.Cursor == cursor {
 		return found
 	}
 	return nil
+}
+
+// knows reports whether p is certainly a part of this ring's history.
+func (r *ring) knows(p index.Position) bool {
+	found := r.get(p.Cursor)
+	return p == r.start || found != nil && found.Position == p
 }
 
 func (c *record) render(dst []byte, render func([]byte, *index.Entry) []byte) []byte {
 	return render(slices.Grow(dst, 256+112*c.shown.Plan.Len()+42*c.shown.Plan.Vertices()), c.shown)
 }
 
-// encode returns the entry that a change's events show, encoded once for all readers.
+// encode returns the entry that a change's events show, encoded once for all who ask.
 func (r *ring) encode(change *record, render func([]byte, *index.Entry) []byte) []byte {
-	change.once.Do(func() {
+	change.encodeOnce.Do(func() {
 		change.encoded = change.render(nil, render)
 		size := int64(cap(change.encoded))
 		if cost := change.cost.Load(); cost != 0 && change.cost.CompareAndSwap(cost, cost+size) {

@@ -2,51 +2,65 @@ package feed
 
 import (
 	"bytes"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/airpact/airpact/internal/book"
 	"github.com/airpact/airpact/internal/geo"
 )
 
-// maxEdits bounds the queue from the book. Past it, the table is read afresh.
-const maxEdits = 1 << 16
+const (
+	// maxEdits bounds the queue from the book. Past it, the table is read afresh.
+	maxEdits = 1 << 16
+	// keptEdits is the least that an operator's list of edits goes back.
+	keptEdits = 1 << 10
+	// expirySlack allows for a node whose pool time trails that of the node that swept.
+	expirySlack = 5_000_000
+)
 
-// followers is a set of readers.
-type followers struct{ readers []*Reader }
-
-// operator is what this node knows of one operator's subscriptions.
+// operator is what this node knows of one operator's subscriptions. Feed.mu guards it.
 type operator struct {
-	targets map[string]*target
-	// followers follow all of the subscriptions, and named some of them by id.
-	// An id stays in named while it has a reader or a subscription.
-	followers followers
-	named     map[string]*followers
+	subscriptions map[string]*Subscription
+	// set is the exclusive or of the hashes of their ids.
+	set uint64
+	// edits are the latest of the edited changes that they have had.
+	edits  []edit
+	edited int
+	// lapsed is set if the last of them went without being deleted by its owner.
+	lapsed bool
+
+	readers readerSet
+	// followed is how many subscriptions those readers hold in their matchers, in all.
+	followed int
+	turn     chan struct{}
+}
+
+// edit is a change of one subscription, and the operator's set before it.
+type edit struct {
+	id  string
+	set uint64
 }
 
 func (f *Feed) operator(name string) *operator {
 	found := f.operators[name]
 	if found == nil {
-		found = &operator{targets: map[string]*target{}, named: map[string]*followers{}}
+		found = &operator{subscriptions: map[string]*Subscription{}, readers: readerSet{}, turn: make(chan struct{}, 1)}
 		f.operators[name] = found
 	}
 	return found
 }
 
-func (o *operator) followersOf(id string) *followers {
-	if o.named[id] == nil {
-		o.named[id] = new(followers)
-	}
-	return o.named[id]
-}
-
-// tidy forgets an id, and then its operator, once nothing refers to them.
-func (f *Feed) tidy(name, id string) {
-	o := f.operator(name)
-	if named := o.named[id]; named != nil && len(named.readers) == 0 && o.targets[id] == nil {
-		delete(o.named, id)
-	}
-	if len(o.named) == 0 && len(o.followers.readers) == 0 {
+// tidy forgets an operator once nothing refers to it.
+func (f *Feed) tidy(name string) {
+	if o := f.operator(name); len(o.subscriptions)+len(o.readers) == 0 {
 		delete(f.operators, name)
 	}
+}
+
+// had reports whether the operator's subscriptions are, or lately were, the given set.
+func (o *operator) had(set uint64) bool {
+	return set == o.set || !o.lapsed && slices.ContainsFunc(o.edits, func(e edit) bool { return e.set == set })
 }
 
 // noteEdit runs in the book's ordered step, so it only queues.
@@ -63,30 +77,31 @@ func (f *Feed) noteEdit(edit book.Event) {
 	signal(f.work)
 }
 
-// applyEdits brings the table up to the local book. The caller holds f.mu.
-func (f *Feed) applyEdits() error {
+// applyEdits brings the table up to the local book, and stirs the readers of
+// each operator that it changes. The caller holds f.mu.
+func (f *Feed) applyEdits() (err error) {
 	f.editsMu.Lock()
 	edits, stale := f.edits, f.stale
 	f.edits, f.stale = nil, false
 	f.editsMu.Unlock()
+	changed := map[string]bool{}
 	if stale {
-		return f.reload()
+		err = f.reload(changed)
 	}
 	for _, edit := range edits {
-		if edit.Deleted {
-			f.drop(splitKey(edit.Key))
-		} else {
-			f.load(edit.Key, edit.Value)
-		}
+		changed[f.load(edit.Key, edit.Value, edit.Deleted)] = true
 	}
-	return nil
+	for name := range changed {
+		f.stir(f.operator(name).readers)
+		f.tidy(name)
+	}
+	return err
 }
 
-func (f *Feed) reload() error {
+func (f *Feed) reload(changed map[string]bool) error {
 	present := map[string]bool{}
 	err := f.config.Book.Scan(book.Prefix(keyPrefix), func(key string, value []byte) bool {
-		present[key] = true
-		f.load(key, value)
+		present[key], changed[f.load(key, value, false)] = true, true
 		return true
 	})
 	if err != nil {
@@ -94,86 +109,53 @@ func (f *Feed) reload() error {
 		return err
 	}
 	for name, o := range f.operators {
-		for id := range o.targets {
+		for id := range o.subscriptions {
 			if !present[keyOf(name, id)] {
-				f.drop(name, id)
+				f.replace(o, id, nil)
+				o.lapsed, changed[name] = len(o.subscriptions) == 0, true
 			}
 		}
 	}
 	return nil
 }
 
-func (f *Feed) load(key string, value []byte) {
-	s, err := decode(key, value)
-	if err != nil {
-		f.config.Logger.Error("a subscription cannot be served at this node", "error", err)
-		f.drop(splitKey(key))
-		return
-	}
-	o := f.operator(s.Operator)
-	f.unindex(o.targets[s.ID])
-	t := &target{Subscription: s, owner: o, followers: o.followersOf(s.ID)}
-	o.targets[s.ID] = t
-	f.place(t)
-	f.count.Add(1)
-	f.areaBytes.Add(int64(s.Area.SizeBytes()))
-	f.firstExpiry = min(f.firstExpiry, s.Expires)
-}
-
-// place keeps a subscription in the matcher only while it has a reader at this node.
-func (f *Feed) place(t *target) {
-	if len(t.followers.readers)+len(t.owner.followers.readers) == 0 {
-		f.matcher.remove(t)
-	} else if t.site == nil {
-		f.matcher.add(t)
-	}
-}
-
-// review places the subscriptions whose reader has come or gone. No ids means all.
-func (f *Feed) review(o *operator, ids []string) {
-	if len(ids) == 0 && len(o.followers.readers) <= 1 {
-		for _, t := range o.targets {
-			f.place(t)
+// load takes in one of the book's records, and returns the name of its operator.
+func (f *Feed) load(key string, value []byte, deleted bool) string {
+	name, id := splitKey(key)
+	var s *Subscription
+	if !deleted {
+		var err error
+		if s, err = decode(key, value); err != nil {
+			f.config.Logger.Error("a subscription cannot be served at this node", "error", err)
 		}
 	}
-	for _, id := range ids {
-		if t := o.targets[id]; t != nil {
-			f.place(t)
-		}
+	f.replace(f.operator(name), id, s)
+	return name
+}
+
+// replace sets a subscription, or drops it for nil.
+func (f *Feed) replace(o *operator, id string, s *Subscription) {
+	if len(o.edits) == 2*keptEdits {
+		o.edits = slices.Delete(o.edits, 0, keptEdits)
+	}
+	o.edits = append(o.edits, edit{id, o.set})
+	o.edited++
+	if old := o.subscriptions[id]; old != nil {
+		delete(o.subscriptions, id)
+		f.tally(o, old, -1)
+		o.lapsed = len(o.subscriptions) == 0 && old.Expires <= f.config.Now()+expirySlack
+	}
+	if s != nil {
+		o.subscriptions[id], o.lapsed = s, false
+		f.tally(o, s, +1)
+		f.firstExpiry = min(f.firstExpiry, s.Expires)
 	}
 }
 
-func (f *Feed) unindex(t *target) {
-	if t != nil {
-		f.matcher.remove(t)
-		f.count.Add(-1)
-		f.areaBytes.Add(-int64(t.Area.SizeBytes()))
-	}
-}
-
-// drop removes a subscription, and ends the streams that it leaves with nothing to follow.
-func (f *Feed) drop(name, id string) {
-	o := f.operator(name)
-	if t := o.targets[id]; t != nil {
-		f.unindex(t)
-		delete(o.targets, id)
-		for _, r := range t.followers.readers {
-			if o.known(r.options.Subscriptions) == 0 {
-				r.fail(ErrNotFound)
-			}
-		}
-	}
-	f.tidy(name, id)
-}
-
-// known counts the ids that name a subscription.
-func (o *operator) known(ids []string) (n int) {
-	for _, id := range ids {
-		if o.targets[id] != nil {
-			n++
-		}
-	}
-	return n
+func (f *Feed) tally(o *operator, s *Subscription, sign int64) {
+	o.set ^= xxhash.Sum64String(s.ID)
+	f.count.Add(sign)
+	f.areaBytes.Add(sign * int64(s.Area.SizeBytes()))
 }
 
 // expired lists the subscriptions whose time is up.
@@ -185,10 +167,10 @@ func (f *Feed) expired(now int64) (found []*Subscription) {
 	}
 	f.firstExpiry = geo.Forever
 	for _, o := range f.operators {
-		for _, t := range o.targets {
-			f.firstExpiry = min(f.firstExpiry, t.Expires)
-			if t.Expires <= now {
-				found = append(found, t.Subscription)
+		for _, s := range o.subscriptions {
+			f.firstExpiry = min(f.firstExpiry, s.Expires)
+			if s.Expires <= now {
+				found = append(found, s)
 			}
 		}
 	}

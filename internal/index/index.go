@@ -159,8 +159,12 @@ func (x *Index) install(s *state) {
 func (x *Index) Observe(o Observer) (cursor uint64, stop func()) {
 	x.ordered.Lock()
 	defer x.ordered.Unlock()
+	return x.state.Load().cursor, x.observe(o)
+}
+
+func (x *Index) observe(o Observer) (stop func()) {
 	x.observers = append(x.observers, &o)
-	return x.state.Load().cursor, func() {
+	return func() {
 		x.ordered.Lock()
 		defer x.ordered.Unlock()
 		x.observers = slices.DeleteFunc(x.observers, func(other *Observer) bool { return other == &o })

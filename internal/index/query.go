@@ -16,9 +16,9 @@ type Match struct {
 
 // Page is part of the answer to a query, as of one moment.
 type Page struct {
-	// Cursor is that of the last Change that the page reflects. The first page's
+	// Position is that of the last Change that the page reflects. The first page's
 	// joins up with the changes that follow.
-	Cursor uint64
+	Position
 	// Matches are sorted by ID.
 	Matches []Match
 	// Next is zero on the last page, and otherwise the after for the next one.
@@ -32,7 +32,7 @@ func (x *Index) Query(area *geo.Plan, after ID, maxVolumes int) Page {
 	s := x.state.Load()
 	q := s.searcher()
 	defer q.release()
-	cursor, ok := q.within(area)
+	at, ok := q.within(area)
 	if !ok {
 		return s.scan(area, after, maxVolumes)
 	}
@@ -52,7 +52,7 @@ func (x *Index) Query(area *geo.Plan, after ID, maxVolumes int) Page {
 			entries++
 		}
 	}
-	p := pager{Page: Page{Cursor: cursor, Matches: slices.Grow([]Match(nil), entries)}, limit: maxVolumes, volumes: make([]int, 0, len(found))}
+	p := pager{Page: Page{Position: at, Matches: slices.Grow([]Match(nil), entries)}, limit: maxVolumes, volumes: make([]int, 0, len(found))}
 	for _, f := range found {
 		if !p.add(f.entry, f.volume) {
 			break
@@ -68,11 +68,11 @@ type sighting struct {
 }
 
 // within fills q.seen with the volumes that overlap an area at one moment, unless the area is too busy.
-func (q *searcher) within(area *geo.Plan) (cursor uint64, ok bool) {
+func (q *searcher) within(area *geo.Plan) (at Position, ok bool) {
 	s := q.s
 	b, mark := boundsOf(area, 0), s.sky.mark.Load()
 	if !q.gather(area, 0, b.start, b.end, gatherBudget) {
-		return 0, false
+		return at, false
 	}
 	readAhead(q.found)
 	q.found = slices.DeleteFunc(q.found, func(c candidate) bool {
@@ -92,11 +92,11 @@ func (q *searcher) within(area *geo.Plan) (cursor uint64, ok bool) {
 			}
 		}
 		if q.sight(now) {
-			return now.cursor, true
+			return now.Position, true
 		}
 		mark = now.mark
 	}
-	return 0, false
+	return at, false
 }
 
 // readAhead waits for the cache misses of many candidates together. Its result means nothing.
@@ -123,7 +123,7 @@ func (q *searcher) sight(then moment) bool {
 			continue
 		}
 		e := c.slot.entry.Load()
-		if e.Cursor > then.cursor {
+		if e.Cursor > then.Cursor {
 			return false
 		}
 		q.seen = append(q.seen, sighting{binary.BigEndian.Uint64(e.ID[:]), e, c.volume})
@@ -133,8 +133,8 @@ func (q *searcher) sight(then moment) bool {
 
 // scan answers a wide query from a frozen copy, in the order of the page, with no lock.
 func (s *state) scan(area *geo.Plan, after ID, maxVolumes int) Page {
-	frozen, cursor := s.frozen()
-	p := pager{Page: Page{Cursor: cursor}, limit: maxVolumes}
+	frozen, at := s.frozen()
+	p := pager{Page: Page{Position: at}, limit: maxVolumes}
 	start, end := area.Times(0)
 	frozen.Ascend(row{id: after}, func(r row) bool {
 		if r.slot == nil || r.id == after {

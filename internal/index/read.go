@@ -42,10 +42,10 @@ func (x *Index) Get(id ID) *Entry { return x.state.Load().get(id) }
 
 // All yields the open entries of one moment, by ID, and holds no lock meanwhile.
 func (x *Index) All() (entries iter.Seq[*Entry], cursor uint64) {
-	frozen, cursor := x.state.Load().frozen()
+	frozen, at := x.state.Load().frozen()
 	return func(yield func(*Entry) bool) {
 		frozen.Scan(func(r row) bool { return r.slot == nil || yield(r.entry) })
-	}, cursor
+	}, at.Cursor
 }
 
 // Hazards returns a flight's hazards: at most one from each provider that has watched it.

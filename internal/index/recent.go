@@ -40,14 +40,17 @@ func (r *recent) blank(mark uint64) {
 }
 
 // moment is a state of the sky.
-type moment struct{ mark, cursor uint64 }
+type moment struct {
+	mark uint64
+	Position
+}
 
 // since appends the plans now in the sky that entered after mark and may meet b.
 // It returns false if it no longer knows them all.
 func (s *state) since(dst []arrival, mark uint64, b *bounds) ([]arrival, moment, bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	r, now := &s.recent, moment{s.recent.mark, s.cursor}
+	r, now := &s.recent, moment{s.recent.mark, s.position()}
 	if r.mark-mark > recentMarks {
 		return dst, now, false
 	}

@@ -38,6 +38,9 @@ func (s *state) fields(k *codec) {
 	s.legacy.Store(legacy)
 	number(k, &s.seq)
 	number(k, &s.cursor)
+	if !k.legacy {
+		number(k, &s.history)
+	}
 	s.clock.fields(k)
 	s.fence.fields(k)
 	terms := s.accountFields(k)
@@ -86,7 +89,7 @@ func (x *Index) Snapshot() (write func(io.Writer) error, release func()) {
 	x.ordered.Lock()
 	defer x.ordered.Unlock()
 	s := x.state.Load()
-	head := &state{seq: s.seq, cursor: s.cursor, clock: s.clock, accounts: map[string]*account{}}
+	head := &state{seq: s.seq, cursor: s.cursor, history: s.history, clock: s.clock, accounts: map[string]*account{}}
 	head.fence = fence{s.fence.floor, slices.Clone(s.fence.generations)}
 	head.rules.Store(s.rules.Load())
 	head.legacy.Store(s.legacy.Load())

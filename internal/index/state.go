@@ -26,6 +26,8 @@ type state struct {
 	claims  *table  // by scoped(owner, id)
 	expiry  expiry
 	changes []Change // made by the present command
+	// nextHistory is that of the change being written.
+	nextHistory uint64
 
 	// Readable without a lock. The numbers are those after the last whole command.
 	rules                 atomic.Pointer[rules]
@@ -41,6 +43,7 @@ type state struct {
 	mu       spin.RWMutex
 	copying  sync.Mutex // with mu read-held, for entries.IsoCopy
 	cursor   uint64
+	history  uint64 // see Position
 	entries  *table // open entries and tombstones
 	recent   recent
 	hazards  map[ID][]ID         // by flight, sorted
@@ -114,13 +117,13 @@ func (s *state) get(id ID) *Entry {
 	return s.row(id).entry
 }
 
-// frozen returns a copy of the entries that can be read with no lock, and its cursor.
-func (s *state) frozen() (*table, uint64) {
+// frozen returns a copy of the entries that can be read with no lock, and its position.
+func (s *state) frozen() (*table, Position) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	s.copying.Lock()
 	defer s.copying.Unlock()
-	return s.entries.IsoCopy(), s.cursor
+	return s.entries.IsoCopy(), s.position()
 }
 
 // write replaces old, which may be the zero row, by e as one Change. A new plan
@@ -139,7 +142,7 @@ func (s *state) write(old row, e *Entry, sh *shape) {
 			kept = nil
 		}
 	}
-	s.changes = append(s.changes, change)
+	s.changes, s.nextHistory = append(s.changes, change), s.position().next(e, s.legacy.Load()).History
 	s.swap(s.entries, old, kept, sh, e.Cursor)
 }
 
@@ -159,7 +162,9 @@ func (s *state) swap(t *table, old row, e *Entry, sh *shape, cursor uint64) {
 	}
 
 	s.mu.Lock()
-	s.cursor = cursor
+	if cursor != s.cursor {
+		s.cursor, s.history = cursor, s.nextHistory
+	}
 	s.count(old.entry, -1)
 	s.count(e, +1)
 	if arriving != nil {
