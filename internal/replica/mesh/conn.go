@@ -27,7 +27,10 @@ const (
 	headerBytes     = 5
 )
 
-var errUnknownKey = errors.New("the key is not the one in the charter")
+var (
+	errUnknownKey = errors.New("the key is not the one in the charter")
+	errOutraced   = errors.New("another dial is shaking hands")
+)
 
 // Certificate wraps a node key for TLS. Peers look at nothing in it but the key.
 func Certificate(key ed25519.PrivateKey) (tls.Certificate, error) {
@@ -94,12 +97,20 @@ func (c *conn) abort() {
 
 func (l *link) pins(key ed25519.PublicKey) bool { return key.Equal(l.peer.Key) }
 
-func (l *link) dial(ctx context.Context, trusts func(*link, ed25519.PublicKey) bool) (*conn, error) {
+// dial connects and shakes hands. A dial that is one of a race may have to leave the handshake to another.
+func (l *link) dial(ctx context.Context, trusts func(*link, ed25519.PublicKey) bool, racing bool) (*conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, l.mesh.allowing(handshakeTimeout, 4))
 	defer cancel()
 	plain, err := new(net.Dialer).DialContext(ctx, "tcp", l.peer.Addr)
 	if err != nil {
 		return nil, err
+	}
+	if racing {
+		defer l.handshakes.Add(-1)
+		if l.handshakes.Add(1) > 1 && !l.extraHandshakes.Allow() {
+			_ = plain.Close()
+			return nil, errOutraced
+		}
 	}
 	beneath := &socket{Conn: rawtcp.New(plain).(*rawtcp.Conn)}
 	secure := tls.Client(beneath, l.mesh.tlsConfig(func(key ed25519.PublicKey) bool { return trusts(l, key) }))

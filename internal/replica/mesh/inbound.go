@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/airpact/airpact/internal/rawtcp"
@@ -21,8 +22,11 @@ var errTooLarge = errors.New("the peer sent an oversized message")
 
 func (m *Mesh) accept() {
 	// Handshakes in progress, in a ring: a flood of idle connections pushes out
-	// its own oldest members and cannot lock peers out.
-	var ring [maxHandshakes]context.CancelFunc
+	// its own oldest members and cannot lock peers out, or take the files that the logs need.
+	var files syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // It fails only for a bad argument.
+	size := min(maxHandshakes, files.Cur/8+1)
+	ring := make([]context.CancelFunc, size)
 	for order := uint64(0); m.ctx.Err() == nil; order++ {
 		socket, err := m.config.Listener.Accept()
 		if err != nil {
@@ -34,10 +38,10 @@ func (m *Mesh) accept() {
 			continue
 		}
 		ctx, cancel := context.WithTimeout(m.ctx, m.allowing(handshakeTimeout, 4))
-		if oldest := ring[order%maxHandshakes]; oldest != nil {
+		if oldest := ring[order%size]; oldest != nil {
 			oldest()
 		}
-		ring[order%maxHandshakes] = cancel
+		ring[order%size] = cancel
 		m.tasks.Go(func() {
 			l, c, purpose := m.greet(ctx, socket)
 			cancel()
@@ -66,6 +70,9 @@ func (m *Mesh) greet(ctx context.Context, socket net.Conn) (from *link, c *conn,
 	var first [1]byte
 	if _, err := io.ReadFull(secure, first[:]); !keep() || err != nil {
 		_ = socket.Close()
+		if errors.Is(err, io.EOF) { // The dialler had another connection, or only checked the port.
+			return nil, nil, 0
+		}
 		m.drops[dropHandshake].Add(1)
 		m.config.Logger.Debug("a handshake failed", "from", socket.RemoteAddr(), "error", err)
 		return nil, nil, 0

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // frame is a message behind its header.
@@ -40,6 +42,9 @@ type link struct {
 	wake    chan struct{} // tells the writer to look at the queue
 	streams atomic.Int32  // open streams that the peer dialled
 
+	handshakes      atomic.Int32  // under way in races
+	extraHandshakes *rate.Limiter // of those that start beside another
+
 	mu          sync.Mutex
 	queue       []*frame
 	spare       []*frame // empty, for the next queue
@@ -54,6 +59,7 @@ type link struct {
 
 func newLink(m *Mesh, peer Peer) *link {
 	l := &link{mesh: m, peer: peer, wanted: make(chan struct{}, 1), wake: make(chan struct{}, 1)}
+	l.extraHandshakes = rate.NewLimiter(1, 1)
 	l.ctx, l.stop = context.WithCancel(m.ctx)
 	l.silence = time.AfterFunc(time.Hour, l.onSilence)
 	l.silence.Stop()

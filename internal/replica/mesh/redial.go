@@ -3,6 +3,7 @@ package mesh
 import (
 	"bufio"
 	"context"
+	"errors"
 	"time"
 )
 
@@ -58,6 +59,10 @@ func (l *link) needsDial() bool {
 // race dials until one dial succeeds or none is needed, and returns the last
 // failure in the second case. A dial into a black hole never answers, so a new
 // one starts every redialInterval without waiting for those before it.
+//
+// Connecting costs little, but a handshake costs both ends much, and one that is
+// slow means that they are short of CPU already. So while one is under way, only
+// one more may start in each second.
 func (l *link) race() (*conn, error) {
 	type outcome struct {
 		conn     *conn
@@ -71,7 +76,10 @@ func (l *link) race() (*conn, error) {
 		l.mu.Lock()
 		o := outcome{enqueued: l.enqueued}
 		l.mu.Unlock()
-		o.conn, o.err = l.dial(ctx, (*link).pins)
+		o.conn, o.err = l.dial(ctx, (*link).pins, true)
+		if errors.Is(o.err, errOutraced) {
+			return
+		}
 		select {
 		case outcomes <- o:
 		case <-ctx.Done():

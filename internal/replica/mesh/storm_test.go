@@ -1,0 +1,34 @@
+package mesh
+
+import (
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A peer that is short of CPU accepts connections, which its kernel does, and is slow to shake hands.
+func TestASlowPeerIsNotFloodedWithHandshakes(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	var hellos atomic.Int32
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			defer conn.Close()
+			if n, _ := conn.Read(make([]byte, 1)); n > 0 {
+				hellos.Add(1)
+			}
+		}
+	}()
+	a, slow := newTestNode(t, "a-1"), newTestNode(t, "b-1").peer
+	slow.Addr = listener.Addr().String()
+	a.SetPeers([]Peer{slow}, 0)
+	began := time.Now()
+	a.Network(Index).Send(slow.Name, []byte("waiting"))
+	time.Sleep(15 * redialInterval)
+	require.Positive(t, hellos.Load())
+	require.LessOrEqual(t, int(hellos.Load()), 3+2*int(time.Since(began).Seconds()))
+}
