@@ -64,7 +64,7 @@ func (l *Load) closeStadium(ctx context.Context) {
 	}
 }
 
-// demoTrip draws mostly deliveries, with a few emergencies and a few drones that stray.
+// demoTrip draws mostly deliveries, with a few emergencies and a few flights that go wrong.
 func (l *Load) demoTrip(rng *rand.Rand, n int) trip {
 	home := rng.IntN(len(l.operators))
 	t := trip{
@@ -73,6 +73,7 @@ func (l *Load) demoTrip(rng *rand.Rand, n int) trip {
 		departure:   time.Now().Add(time.Duration(10+rng.IntN(120)) * time.Second).Truncate(time.Second),
 		reportEvery: 3 * time.Second,
 	}
+	late := -5 * time.Second
 	switch roll := rng.IntN(100); {
 	case roll < 30:
 		t.Trip = l.metro.HubTrip(rng)
@@ -80,8 +81,14 @@ func (l *Load) demoTrip(rng *rand.Rand, n int) trip {
 		t.Trip, t.pilot, t.priority, t.window = l.metro.HubTrip(rng), t.home.second, 100, 0
 	case roll < 36:
 		t.strayAfter = t.Length() * 2 / 3
+	case roll < 37:
+		t.mishap, late = fliesLate, time.Minute
+	case roll < 38:
+		t.mishap = fallsSilent
+	case roll < 44:
+		t.mishap = asksForTime
 	}
-	t.landAfter = t.Length() - 5*time.Second
+	t.landAfter = t.Length() + late
 	return t
 }
 

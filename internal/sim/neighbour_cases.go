@@ -69,9 +69,10 @@ func (n *neighbour) overMetro(length time.Duration) geo.Volume {
 }
 
 func wideWindows(ctx context.Context, n *neighbour) error {
-	n.keepUp(1, time.Second, func(ctx context.Context, _, round int) {
-		n.put(ctx, fmt.Sprint("wide-", round), "", planBody(24*time.Hour-time.Minute, n.overMetro(time.Minute)))
-	})
+	wide := n.overMetro(24 * time.Hour)
+	wide.FloorM = 0 // The crowd fills the whole window, so it is never cleared.
+	body := planBody(24*time.Hour-time.Minute, wide)
+	n.keepUp(1, time.Second, func(ctx context.Context, _, round int) { n.put(ctx, fmt.Sprint("wide-", round), "", body) })
 	return n.bookCrowd(ctx)
 }
 
@@ -230,15 +231,20 @@ func bookRegions(ctx context.Context, n *neighbour) error {
 }
 
 // bookOcean shrinks its bookings each time that one is refused, until it holds all that it may.
-func bookOcean(ctx context.Context, n *neighbour) error {
-	radiusM, length := 200_000.0, month-24*time.Hour
-	for i := 0; i < 300 && length > time.Second; i++ {
-		v := column(geo.LngLat{Lng: -35, Lat: 30}, radiusM, n.terms.First, length)
-		v.FloorM, v.CeilingM = 10*float64(i), 10*float64(i+1)
-		if status, _ := n.put(ctx, fmt.Sprint("ocean-", i), "", planBody(0, v)); status != http.StatusCreated {
-			radiusM, length = radiusM*0.7, (length / 2).Truncate(time.Second)
+// It does so again and again, to take whatever others free.
+func bookOcean(_ context.Context, n *neighbour) error {
+	booked := 0
+	n.keepUp(1, 100*time.Millisecond, func(ctx context.Context, _, _ int) {
+		for radiusM, length := 200_000.0, month-24*time.Hour; length > time.Second && booked < 1000; {
+			v := column(geo.LngLat{Lng: -35, Lat: 30}, radiusM, n.terms.First, length)
+			v.FloorM, v.CeilingM = 10*float64(booked), 10*float64(booked+1)
+			if status, _ := n.put(ctx, fmt.Sprint("ocean-", booked), "", planBody(0, v)); status == http.StatusCreated {
+				booked++
+			} else {
+				radiusM, length = radiusM*0.7, (length / 2).Truncate(time.Second)
+			}
 		}
-	}
+	})
 	return nil
 }
 

@@ -29,6 +29,7 @@ func Scenarios() []Scenario {
 		{"fanout", "10,000 subscriptions on one area, over 100 streams", usual, fanout{100, 100}.setUp, nil},
 		{"fanout-connections", "10,000 subscriptions on one area, a stream each", usual, fanout{1, 10}.setUp, nil},
 		{"handoff", "flights are flown across boundaries", usual, setUpHandoff, nil},
+		{"aloft", "drones fly late, fall silent and re-plan, while rivals ask for their places", usual, setUpMishaps, nil},
 		{"failover", "the leader's whole provider is killed", usual, nil, []class{ordinary, hub, corridor, query, hubQuery}},
 		{"restart", "a node is restarted, then restarted with an empty disk", usual, nil, nil},
 		{"neighbours", "one operator is as costly as it can be, in a run for each --case", usual, setUpNeighbour, []class{ordinary, hub, corridor}},

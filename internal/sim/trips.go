@@ -3,7 +3,9 @@ package sim
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -27,6 +29,8 @@ type trip struct {
 	reportEvery time.Duration
 	landAfter   time.Duration // since departure
 	strayAfter  time.Duration // when the drone starts to drift off its track; 0 for never
+	mishap      mishap
+	rival       *operator // who tries to take the drone's place; nil for nobody
 	onActivated func(*client.Flight)
 }
 
@@ -37,8 +41,7 @@ func (l *Load) fly(ctx context.Context, t trip) {
 	step := func(name string, do func() (*client.Flight, error)) bool {
 		began := time.Now()
 		answer, err := do()
-		refused := client.Refusal(err) != nil
-		if refused {
+		if client.Refusal(err) != nil || t.mishap == cancelsAloft && client.StatusOf(err) == http.StatusGone {
 			err = nil
 		}
 		l.notes.time("flown: "+name, began, t.home.ID, err)
@@ -63,17 +66,36 @@ func (l *Load) fly(ctx context.Context, t trip) {
 	if t.onActivated != nil {
 		t.onActivated(f)
 	}
-	for custodian := f.Custodian; time.Since(t.departure)+t.reportEvery < t.landAfter; {
+	var at client.Position
+	for n, custodian := 0, f.Custodian; time.Since(t.departure)+t.reportEvery < t.landAfter; n++ {
 		if !pause(ctx, t.reportEvery) {
 			return
 		}
-		custodian = l.reportPosition(ctx, t, f, custodian)
+		if n < 2 || t.mishap != fallsSilent && t.mishap != cancelsAloft {
+			at = t.position()
+			custodian = l.reportPosition(ctx, t, f, custodian, at)
+		}
+		if n == 1 && time.Since(t.departure) < t.Length()-time.Second {
+			switch t.mishap {
+			case asksForTime:
+				step("change", func() (*client.Flight, error) { return t.pilot.Change(ctx, t.id, f.Token, t.replan(0, 2*time.Second)) })
+			case asksToJump:
+				step("change", func() (*client.Flight, error) {
+					return t.pilot.Change(ctx, t.id, f.Token, t.replan(5*time.Minute, 5*time.Minute))
+				})
+			case cancelsAloft:
+				step("cancellation", func() (*client.Flight, error) { return t.pilot.Cancel(ctx, t.id) })
+			default:
+			}
+		}
+		if t.rival != nil {
+			l.intrude(ctx, t, fmt.Sprintf("%s%s-%s-%d", t.rival.marker, l.terms.RunID, f.Reservation, n), at)
+		}
 	}
 	step("ending", func() (*client.Flight, error) { return t.pilot.End(ctx, t.id) })
 }
 
-// reportPosition returns who has custody now.
-func (l *Load) reportPosition(ctx context.Context, t trip, f *client.Flight, custodian string) string {
+func (t trip) position() client.Position {
 	const driftMS, mostDriftM = 5, 400
 	now := time.Now()
 	flown, driftM := now.Sub(t.departure), 0.0
@@ -81,12 +103,18 @@ func (l *Load) reportPosition(ctx context.Context, t trip, f *client.Flight, cus
 		driftM = min(max(0, driftMS*(flown-t.strayAfter).Seconds()), mostDriftM)
 	}
 	at, altitudeM := t.Position(flown, driftM)
-	position := client.Position{Point: client.LngLat{at.Lng, at.Lat}, AltitudeM: altitudeM, Time: now.UTC()}
+	return client.Position{Point: client.LngLat{at.Lng, at.Lat}, AltitudeM: altitudeM, Time: now.UTC()}
+}
+
+// reportPosition returns who has custody now.
+func (l *Load) reportPosition(ctx context.Context, t trip, f *client.Flight, custodian string, position client.Position) string {
+	now := time.Now()
 	var answer *client.PositionResult
 	var err error
 	if i := slices.IndexFunc(l.operators, func(o *operator) bool { return o.ID == custodian }); i >= 0 && l.operators[i] != t.home {
 		answer, err = l.operators[i].second.ReportPositionWithPass(ctx, f.Reservation, f.Pass, position)
-	} else {
+	}
+	if answer == nil && err == nil || client.StatusOf(err) == http.StatusConflict { // Custody may have passed on.
 		answer, err = t.pilot.ReportPosition(ctx, t.id, position)
 	}
 	if l.notes.time("flown: position report", now, custodian, err); err != nil {
