@@ -1,5 +1,7 @@
 # Feeding subscribers
 
+The hints and the shared matcher described here were later replaced: see [readers-match-for-themselves.md](readers-match-for-themselves.md).
+
 ## The problem
 
 Ten thousand readers of one area, some slow and some dead, must each get every change once and in order, at any node, without delaying a writer.

@@ -386,7 +386,7 @@ paths:
         - {name: after, in: query, description: "The same, for a client that cannot set the header.", schema: {type: string}}
       responses:
         "200":
-          description: Server-sent events. The data of `change` is a Change, of `resync` a Resync, and of `flight` a FlightNews.
+          description: Server-sent events. The data of `change` is a Change, of `resync` a Resync, of `unsubscribed` an Unsubscribed, and of `flight` a FlightNews.
           headers:
             Airpact-Cursor: {description: Where the stream starts., schema: {type: string}}
           content: {text/event-stream: {schema: {type: string}}}
@@ -993,9 +993,16 @@ components:
     Resync:
       type: object
       additionalProperties: false
-      required: [cursor]
+      required: [cursor, reason]
       properties:
         cursor: {type: string}
+        reason: {type: string, enum: [behind, subscriptions_changed]}
+    Unsubscribed:
+      type: object
+      additionalProperties: false
+      required: [subscriptions]
+      properties:
+        subscriptions: {type: array, items: {type: string}}
     FlightNews:
       type: object
       additionalProperties: false
