@@ -21,7 +21,7 @@ import (
 func charterCommand() *cobra.Command {
 	cmd := parentCommand("charter", "Show and change the charter of a live pool",
 		charterShowCommand(), charterProposeCommand(), charterSignCommand(), charterApplyCommand(), charterExportCommand(),
-		rotateKeyCommand(), addNodeCommand(), retireNodeCommand())
+		rotateKeyCommand(), addNodeCommand(), retireNodeCommand(), foundBookCommand())
 	cmd.Long = `Show and change the charter of a live pool. Each command acts for the provider
 whose folder --dir names; a local pool has one for each, such as .airpact/skyledger.
 
@@ -255,6 +255,24 @@ func retireNodeCommand() *cobra.Command {
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "%s is retired. Once 'airpact status' shows another of your nodes in the seat, stop it.\n"+
 			"Then destroy its folder, which holds this provider's secrets.\n", names[0])
+		return nil
+	})
+}
+
+func foundBookCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "found-book",
+		Short: "Start an empty book, after every copy of this provider's was lost",
+		Long: `Start an empty book, after every copy of this provider's was lost. Nodes with
+empty data folders never do so by themselves. Start all of the provider's nodes
+first. The command refuses while any of them holds a copy of the old book.`,
+		Args: cobra.NoArgs,
+	}
+	return memberCommand(cmd, func(m *pool.Member, _ []string) error {
+		if err := m.FoundBook(cmd.Context()); err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "%s has a new, empty book. Now run 'airpact restore' with its latest backup.\n", m.ID)
 		return nil
 	})
 }

@@ -70,9 +70,9 @@ func (c *Charter) Amended(a *Amendment) (*Charter, error) {
 	staying := 0
 	for i := range next.Providers {
 		p := &next.Providers[i]
-		p.Revision = next.Version
+		p.Revision, p.Book = next.Version, nil
 		if old := c.Provider(p.ID); old != nil {
-			p.Key, p.Nodes, p.Revision = old.Key, old.Nodes, old.Revision
+			p.Key, p.Nodes, p.Revision, p.Book = old.Key, old.Nodes, old.Revision, old.Book
 			staying++
 		}
 	}
@@ -94,6 +94,8 @@ type Update struct {
 	Revision uint64            `json:"revision"`
 	Key      ed25519.PublicKey `json:"key"`
 	Nodes    []Node            `json:"nodes"`
+	// FoundBook gives up the provider's book, and has its nodes found an empty one.
+	FoundBook bool `json:"found_book,omitempty"`
 	// Signature is by the key in force, not the new one.
 	Signature []byte `json:"signature,omitempty"`
 }
@@ -128,6 +130,9 @@ func (c *Charter) Updated(u *Update) (*Charter, error) {
 	next.Providers = slices.Clone(c.Providers)
 	p := next.Provider(u.Provider)
 	p.Key, p.Nodes, p.Revision = u.Key, u.Nodes, next.Version
+	if u.FoundBook {
+		p.Book = &Book{Generation: old.BookGeneration() + 1, Founders: p.NodeNames()}
+	}
 	if err := next.checkProviders(); err != nil {
 		return nil, fmt.Errorf("charter: %w", err)
 	}

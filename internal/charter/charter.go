@@ -44,9 +44,12 @@ type Charter struct {
 	// Edition is the one in force; 0 in a pool founded by v0.1.0.
 	Edition uint8 `json:"edition,omitempty"`
 	// RoundTripMS is the expected round trip between providers.
-	RoundTripMS int         `json:"round_trip_ms"`
-	Providers   []Provider  `json:"providers"`
-	Authorities []Authority `json:"authorities,omitempty"`
+	RoundTripMS int `json:"round_trip_ms"`
+	// CertifiedOnly forbids answers that only a bare majority holds. The pool then
+	// stops, and moves no seat, while too few providers vote to certify.
+	CertifiedOnly bool        `json:"certified_only,omitempty"`
+	Providers     []Provider  `json:"providers"`
+	Authorities   []Authority `json:"authorities,omitempty"`
 	// Quotas bind each provider that has none of its own.
 	Quotas   Quotas   `json:"quotas"`
 	Standard Standard `json:"standard"`
@@ -73,6 +76,8 @@ type Provider struct {
 	Nodes []Node `json:"nodes"`
 	// Revision is the charter's Version when Key or Nodes last changed.
 	Revision uint64 `json:"revision,omitempty"`
+	// Book is set once it has founded its book again.
+	Book *Book `json:"book,omitempty"`
 }
 
 // Node is one process of a provider. Names and keys are unique in the pool.

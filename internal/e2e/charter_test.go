@@ -191,12 +191,9 @@ func TestProviderRecoversFromLostMachines(t *testing.T) {
 	}
 	last := p.Node("skyledger-3")
 	last.Kill()
-	config, err := node.ReadConfig(last.Dir)
-	require.NoError(t, err)
-	config.Founders = []string{last.Name}
-	require.NoError(t, errors.Join(config.Write(last.Dir), os.RemoveAll(filepath.Join(last.Dir, node.DataDir)), node.RemoveMarks(last.Dir)))
+	emptyData(t, last)
 	require.NoError(t, last.Start())
-	require.NoError(t, pool.WaitReady(patient(t), last))
+	foundBook(t, sky, survivor)
 	airpact(t, "restore", "--dir", sky, backup)
 	requireKept(survivor)
 }

@@ -69,12 +69,13 @@ func TestBackupBringsBackALostBook(t *testing.T) {
 	backup := filepath.Join(t.TempDir(), "book.backup")
 	airpact(t, "backup", "--dir", sky, backup)
 
+	refused(t, "holds a copy of the book", "charter", "found-book", "--dir", sky)
 	lost := p.Node("skyledger-1")
 	lost.Kill()
 	require.NoError(t, os.RemoveAll(filepath.Join(lost.Dir, node.DataDir)))
 	require.NoError(t, node.RemoveMarks(lost.Dir))
 	require.NoError(t, lost.Start())
-	require.NoError(t, pool.WaitReady(patient(t), lost))
+	foundBook(t, sky, c)
 	requireBlocks(t, flight, c)
 
 	whole, err := os.ReadFile(backup)
@@ -85,4 +86,13 @@ func TestBackupBringsBackALostBook(t *testing.T) {
 	got, err := c.Flight(patient(t), "kept")
 	require.NoError(t, err)
 	require.JSONEq(t, string(request.Details), string(got.Details))
+}
+
+// foundBook checks that a node with an empty disk founds no book by itself, and has it found one.
+func foundBook(t *testing.T, dir string, c *client.Client) {
+	awaitStatus(t, c, "the book waits", func(s *client.Status) bool {
+		require.False(t, s.Book.Ready)
+		return s.Index.Ready && s.Book.Waiting != ""
+	})
+	airpact(t, "charter", "found-book", "--dir", dir)
 }

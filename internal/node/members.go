@@ -104,11 +104,7 @@ func bookRosterFor(old *replica.Roster, p *charter.Provider) *replica.Roster {
 	if p == nil || p.Revision < old.Version {
 		return old
 	}
-	names := make([]string, len(p.Nodes))
-	for i, n := range p.Nodes {
-		names[i] = n.Name
-	}
-	return bookRoster(old, p.Revision+1, names)
+	return bookRoster(old, p.Revision+1, p.NodeNames())
 }
 
 // followCharter keeps the mesh, the book's roster and the saved charter in step
@@ -144,6 +140,10 @@ func (n *node) followCharter(ctx context.Context) {
 		n.connect()
 		if listed, p := n.charters.Present.Node(n.config.Name); listed != nil && (p.ID != n.config.Provider || !listed.Key.Equal(n.key.Public())) {
 			n.stop(errNewKey)
+			return
+		}
+		if n.charters.Present.Provider(n.config.Provider).BookGeneration() > n.bookGeneration {
+			n.stop(errNewBook)
 			return
 		}
 		n.updateBookRoster(ctx)

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -66,6 +67,10 @@ type node struct {
 	stop    context.CancelCauseFunc
 	closers []func() // run last to first
 
+	foundsBook     bool   // the life before this one saw the book's generation rise
+	bookGeneration uint64 // of the book that is open
+	freshCharter   atomic.Pointer[charter.Charter]
+
 	mesh              *mesh.Mesh
 	index             *index.Index
 	registry          *registry.Machine // the index, as its log applies it
@@ -116,11 +121,12 @@ func Run(ctx context.Context, options Options) (err error) {
 		fs = faultyDisk(ctx, options.DiskFaultFile)
 	}
 	log := cmp.Or(options.Logger, slog.Default()).With("node", config.Name)
-	for {
-		n := &node{options: options, config: config, log: log, now: now, fs: fs, syncs: vitals.NewSyncs(), charterChanged: make(chan struct{}, 1)}
+	for foundsBook := false; ; {
+		n := &node{foundsBook: foundsBook, options: options, config: config, log: log, now: now, fs: fs, syncs: vitals.NewSyncs(), charterChanged: make(chan struct{}, 1)}
 		switch err := n.live(ctx); {
-		case errors.Is(err, errNewKey), errors.Is(err, errRoomAgain):
+		case errors.Is(err, errNewKey), errors.Is(err, errNewBook), errors.Is(err, errRoomAgain):
 			log.Info("restarting", "why", err)
+			foundsBook = errors.Is(err, errNewBook) && n.sawBookRaised()
 			options.TrustDisk = false // that word was given for one start
 		case err == nil || errors.Is(err, context.Cause(ctx)):
 			log.Info("stopped")
@@ -160,12 +166,13 @@ func (n *node) work(ctx context.Context) error {
 		return err
 	}
 	defer listener.Close()
-	for _, open := range []func() error{n.openMesh, n.openBook, n.openIndex, n.openProvider} {
+	for _, open := range []func() error{n.openMesh, n.renewBook, n.openBook, n.openIndex, n.openProvider} {
 		if err := open(); err != nil {
 			return err
 		}
 	}
 	n.serveHistory()
+	n.background(n.noteFreshCharter)
 	n.background(n.followCharter)
 	n.background(n.feed.Run)
 	if err := n.serve(listener, secure); err != nil {
@@ -295,14 +302,14 @@ func (n *node) openLog(name string, config replica.Config) (*replica.Replica, er
 func IndexGroup(pool string) string { return pool + "/index" }
 
 func (n *node) openBook() error {
-	first := firstBookRoster(n.charters.First, n.config.Founders)
+	group, first := bookOrigin(n.charters, n.config)
 	machine, err := book.OpenMachine(book.Options{Dir: n.path(bookCacheDir), FS: n.fs, Roster: first, Logger: n.log, OnFailure: n.stop})
 	if err != nil {
 		return err
 	}
 	n.onClose("book's cache", machine.Close)
 	n.bookLog, err = n.openLog("book", replica.Config{
-		Group: n.charters.First.Pool + "/book/" + n.config.Provider, Dir: n.path(BookDir), Network: n.mesh.Network(mesh.Book),
+		Group: group, Dir: n.path(BookDir), Network: n.mesh.Network(mesh.Book),
 		Machine: machine, Roster: machine.Roster, Trusted: true,
 		Contacts: bookRosterFor(first, n.charters.Present.Provider(n.config.Provider)),
 	})
@@ -325,6 +332,7 @@ func (n *node) openIndex() (err error) {
 	n.indexLog, err = n.openLog("index", replica.Config{
 		Group: IndexGroup(n.charters.First.Pool), Dir: n.path(IndexDir), Network: n.mesh.Network(mesh.Index),
 		Machine: n.registry, Roster: RosterOf(n.index.Charter, n.charterChanged), Contacts: IndexRoster(n.charters.Present),
+		SavedRoster: n.charters.Present.Version,
 	})
 	log.Replica = n.indexLog
 	return err

@@ -18,7 +18,7 @@ func Changes(present, proposed *charter.Charter) []string {
 	for i := range effective.Providers {
 		p := &effective.Providers[i]
 		if old := present.Provider(p.ID); old != nil { // only its own provider can change these
-			p.Key, p.Nodes, p.Revision = old.Key, old.Nodes, old.Revision
+			p.Key, p.Nodes, p.Revision, p.Book = old.Key, old.Nodes, old.Revision, old.Book
 		}
 	}
 	var before, after any

@@ -32,7 +32,9 @@ type Member struct {
 	Format int    `json:"format"`
 	client.PoolProvider
 	Founders []string `json:"founders"`
-	Secret   []byte   `json:"secret"`
+	// Joined names the pool for which its nodes were given their genesis records.
+	Joined string `json:"joined,omitempty"`
+	Secret []byte `json:"secret"`
 }
 
 // Place says where a new node will run.
@@ -175,7 +177,8 @@ func (m *Member) DropNode(name string) {
 }
 
 // Join checks that the present charter lists the provider as its card does, and
-// gives the charters to its nodes' folders.
+// gives the charters and their genesis records to its nodes' folders. It does so
+// once, since a second set of records could found a second history.
 func (m *Member) Join(charters node.Charters) error {
 	var card charter.Provider
 	if err := node.ReadJSON(filepath.Join(m.Dir, CardFile), &card); err != nil {
@@ -191,17 +194,18 @@ func (m *Member) Join(charters node.Charters) error {
 	if !listed.Key.Equal(card.Key) || !slices.EqualFunc(listed.Nodes, card.Nodes, sameNode) {
 		return fmt.Errorf("the charter lists other keys or nodes for %s than its %s does: do not use this charter", m.ID, CardFile)
 	}
-	for _, n := range m.Nodes {
-		if _, err := os.Stat(filepath.Join(m.NodeDir(n.Name), node.DataDir)); err == nil {
-			return fmt.Errorf("%s has already run in a pool; 'airpact charter' changes a live one", n.Name)
-		}
+	if first, err := node.ReadCharter(filepath.Join(m.Dir, node.FirstCharterFile)); err == nil {
+		m.Joined = first.Pool // It joined under a release that kept no note of that.
+	}
+	if m.Joined != "" {
+		return fmt.Errorf("%s has already joined pool %s. 'airpact charter' changes a live pool, and 'airpact init provider' starts afresh", m.ID, m.Joined)
 	}
 	for _, n := range m.Nodes {
-		if err := charters.Write(m.NodeDir(n.Name)); err != nil {
+		if err := errors.Join(charters.Write(m.NodeDir(n.Name)), node.WriteGenesis(m.NodeDir(n.Name), charters)); err != nil {
 			return err
 		}
 	}
-	m.Region = listed.Region
+	m.Region, m.Joined = listed.Region, charters.First.Pool
 	return errors.Join(charters.Write(m.Dir), m.Save())
 }
 

@@ -86,7 +86,10 @@ type Config struct {
 	// Contacts is the newest roster known from outside the log, if any. A node
 	// that is behind uses it to find and check those it catches up from.
 	Contacts *Roster
-	Network  Network
+	// SavedRoster is the newest roster version that this node has seen in force. It
+	// serves no history that lacks it.
+	SavedRoster uint64
+	Network     Network
 	// Trusted says that all parties belong to one owner, so nothing is signed.
 	Trusted bool
 	// TrustDisk is an administrator's word that this disk has lost nothing.

@@ -147,6 +147,7 @@ func newGroup(t *testing.T, parties, nodes int) *group {
 		g.roster.Parties = append(g.roster.Parties, party)
 	}
 	for _, m := range g.members {
+		require.NoError(t, replica.Found(m.dir, "test", g.roster))
 		m.start()
 		t.Cleanup(func() { require.NoError(t, errors.Join(m.Close(), disk.RemoveMark(m.dir))) })
 	}

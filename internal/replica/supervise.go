@@ -87,6 +87,7 @@ func (r *Replica) open(alarm *Alarm) error {
 	}
 	c := core.New(core.Config{
 		Notary: notary, Contacts: r.contacts.Load(), Rand: random, Logger: r.cfg.Logger, KeepBytes: r.snapshotBytes / 8, TrustDisk: r.cfg.TrustDisk,
+		SavedRoster: r.cfg.SavedRoster,
 	}, boot, now())
 	if alarm != nil {
 		c.Raise(*alarm)

@@ -40,7 +40,9 @@ type Config struct {
 	Logger   *slog.Logger
 	// KeepBytes is how much applied log stays in memory for peers that lag.
 	KeepBytes int
-	// TrustDisk lets this node vote again, once, without hearing from every seat.
+	// SavedRoster is the newest roster version that this node has seen in force, or zero.
+	SavedRoster uint64
+	// TrustDisk lets this node vote again, once, without hearing from every node.
 	TrustDisk bool
 }
 
@@ -76,6 +78,7 @@ type Core struct {
 	election   election
 	seat       seatState
 	recovery   recovery
+	genesis    bool // the disk held a genesis record at this start
 	reads      reads
 	proposer   proposer
 	intake     intake
@@ -109,6 +112,9 @@ func New(cfg Config, boot Boot, now time.Duration) *Core {
 	c.election.patience = 1
 	c.recovery.impatientAt = now + unavailableAfter
 	c.rosterChanged()
+	if !c.checkOrigin(boot.State) {
+		return c
+	}
 	c.commitTo(min(boot.State.Commit, last.Index))
 	c.seatsChanged()
 	c.election.campaignAt = now + c.timing.timeout/2
@@ -129,7 +135,7 @@ func (c *Core) At(now time.Duration) *Core {
 // Receive takes a message from an authenticated node.
 func (c *Core) Receive(from string, env *wire.Envelope) {
 	p := c.peers.byName[from]
-	if p == nil || env.Version != wire.Version {
+	if p == nil || !c.sameLog(p, env) {
 		return
 	}
 	for _, cert := range env.Certificates {

@@ -18,6 +18,7 @@ func (c *Core) Status() Status {
 		Ready: c.Ready(), Voter: c.counts() && !c.incoming(), Moving: c.seatsMoving(), IsLeader: c.leading(), Term: c.term,
 		Commit: c.commit, Applied: c.view.Applied.Index, Fetching: c.follower.fetching, Waiting: c.waiting(), Alarms: slices.Clone(c.alarms),
 	}
+	s.Stale = c.now - max(c.reads.freshAt, c.reads.begunAt)
 	if c.leaderAlive() {
 		s.Leader = c.election.proof.GetNode()
 	}
@@ -48,10 +49,13 @@ func (c *Core) describeSeats(seats []ledger.Seat) (rows []Peer) {
 			}
 			row.Votes = row.Heard && c.voter(seat) != nil
 		}
-		row.Agrees = c.Notary.Trusted || slices.ContainsFunc(k.tallies[max(0, len(k.tallies)-2):], func(t *tally) bool {
+		row.Agrees = slices.ContainsFunc(k.tallies[max(0, len(k.tallies)-2):], func(t *tally) bool {
 			match, _ := c.compare(t.cert)
 			return match && slices.Contains(t.parties, seat.Party)
 		})
+		if c.Notary.Trusted || c.now-k.certifiedAt > uncertifiedFor { // there is no recent checkpoint to judge by
+			row.Agrees = row.Votes
+		}
 		rows = append(rows, row)
 	}
 	return rows
@@ -81,6 +85,8 @@ func (c *Core) waiting() string {
 		return "a new member id, because this disk may have lost writes"
 	case len(silent) > 0:
 		return "a leader, or an answer from " + strings.Join(silent, ", ") + ", because this disk may have lost writes"
+	case c.recovery.lacks != "":
+		return c.recovery.lacks
 	case c.awaitsCopy():
 		return "another node, to keep a second copy of the log"
 	case !c.served() && !c.caughtUp():

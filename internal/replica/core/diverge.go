@@ -14,17 +14,24 @@ import (
 // second majority on its own side, someone signed both histories and no machine
 // can say which to keep, so it stays halted. Otherwise it rebuilds.
 type halt struct {
-	theirs    *wire.Certificate // nil unless halted
-	reason    string
+	theirs    *wire.Certificate // set if a majority's certificate is the cause
+	reason    string            // empty unless halted
 	forked    bool
 	rebuildAt time.Duration
 }
 
-func (c *Core) halted() bool { return c.halt.theirs != nil }
+func (c *Core) halted() bool { return c.halt.reason != "" }
+
+// stop halts this node until an administrator has dealt with it.
+func (c *Core) stop(reason string) {
+	c.halt = halt{reason: reason, forked: true}
+	c.alarm(Alarm{Kind: AlarmHistory, Message: reason})
+	c.Abandon()
+}
 
 func (c *Core) diverged(theirs *wire.Certificate) {
 	h := &c.halt
-	if c.halted() && h.theirs.Point.Index <= theirs.Point.Index {
+	if c.halted() && h.theirs.GetPoint().GetIndex() <= theirs.Point.Index {
 		return
 	}
 	h.theirs = theirs
@@ -65,7 +72,7 @@ func (c *Core) flushHalted() {
 	}
 	for _, p := range c.peers.list {
 		if certs := p.out.GetCertificates(); len(certs) > 0 {
-			c.out.Sends = append(c.out.Sends, Send{To: p.name, Envelope: &wire.Envelope{Version: wire.Version, Certificates: certs}})
+			c.out.Sends = append(c.out.Sends, Send{To: p.name, Envelope: &wire.Envelope{Version: wire.Version, Origin: c.view.Origin, Certificates: certs}})
 		}
 		p.out, p.outBytes = nil, 0
 	}

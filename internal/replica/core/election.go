@@ -217,7 +217,7 @@ func (c *Core) beatElection() {
 	e := &c.election
 	c.adjustPatience()
 	switch {
-	case c.leading() && c.diskStalled():
+	case c.leading() && c.diskStalled() && c.othersCanLead():
 		c.Resign("the disk has stalled")
 	case c.leading() && c.now-e.roleAt > 2*c.patientTimeout() && c.now >= e.quietUntil && !c.hasQuorum():
 		c.Resign("a majority does not answer")
@@ -228,6 +228,12 @@ func (c *Core) beatElection() {
 	case c.counts() && c.led() && e.proof.Term == c.term && !c.Notary.Trusted && c.every(&e.endorsedAt, checkpointEvery):
 		c.envelope(e.leader, 0).Endorsement = c.Notary.Sign(c.Notary.Vote(c.term, e.leader.name))
 	}
+}
+
+// othersCanLead reports whether a majority could go on without this node. If not, a
+// leader whose disk is slow is better than none.
+func (c *Core) othersCanLead() bool {
+	return c.quorum(ledger.Majority, 0, func(p *peer) uint64 { return one(c.alive(p)) }) == 1
 }
 
 func (c *Core) adjustPatience() {

@@ -73,7 +73,7 @@ func (c *Core) draft(p *peer, bytes int) *wire.Envelope {
 		c.post(p)
 	}
 	if p.out == nil {
-		p.out = &wire.Envelope{Version: wire.Version}
+		p.out = &wire.Envelope{Version: wire.Version, Origin: c.view.Origin}
 	}
 	p.outBytes += bytes
 	return p.out
@@ -153,6 +153,7 @@ func (c *Core) statusFor(p *peer) *wire.Status {
 		LeaderTerm: c.election.proof.GetTerm(), Leading: c.leading(), Led: c.led(), Served: c.served(),
 		Ask: c.reads.round, Echo: p.status.GetAsk(), Delegate: p == c.peers.upstream,
 		FreshEcho: p.delegate.echo, FreshIndex: p.delegate.index,
+		Genesis: c.holdsGenesis(), WriteMicros: uint64(c.writeTime().Microseconds()),
 	}
 	if c.counts() {
 		s.Member, s.Acked = c.member, c.writer.held.Term == c.term

@@ -22,8 +22,9 @@ import (
 // round began, and only while checkpoints are being cosigned. A stale read then
 // takes two histories, and keeping both alive takes signing both.
 type reads struct {
-	first     uint64 // rounds count up from a random number, so old answers match none
-	round     uint64 // the newest begun
+	first     uint64        // rounds count up from a random number, so old answers match none
+	round     uint64        // the newest begun
+	begunAt   time.Duration // when this node started
 	wanted    bool
 	startedAt time.Duration
 	own       answers
@@ -69,7 +70,7 @@ func bounded[T any](queue []T, item T) []T {
 }
 
 func (r *reads) start(random *rand.Rand, now time.Duration) {
-	r.sparedAt = now
+	r.begunAt, r.sparedAt = now, now
 	r.first = random.Uint64()>>2 + 1
 	r.round, r.proved, r.fresh, r.wanted = r.first, r.first, r.first, true
 }
@@ -154,6 +155,9 @@ func (c *Core) advanceReads() {
 		c.countAnswers()
 	}
 	for len(r.waiting) > 0 && r.waiting[0].index <= c.view.Applied.Index {
+		if !c.checkRoster() {
+			return
+		}
 		r.fresh, r.freshAt = r.waiting[0].round, c.now
 		r.waiting = slices.Delete(r.waiting, 0, 1)
 	}

@@ -159,6 +159,14 @@ func (c *Core) quorum(need func(n int) int, own uint64, value func(*peer) uint64
 	return reached(c.view.Seats.Current)
 }
 
+// one is a seat's value in a quorum of those that meet a condition.
+func one(meets bool) uint64 {
+	if meets {
+		return 1
+	}
+	return 0
+}
+
 // chooseContacts decides whom to exchange statuses with. A mirror that its own
 // seat serves talks to no one else, so traffic between parties grows with
 // parties and not with nodes.

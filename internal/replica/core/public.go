@@ -33,9 +33,10 @@ type Status struct {
 	Term     uint64
 	Commit   uint64
 	Applied  uint64
-	Waiting  string // what it is waiting for, if it is not ready or its seat cannot vote
-	Peers    []Peer // one for each seat
-	Outgoing []Peer // the seats from before a move, which decide too until it ends
+	Stale    time.Duration // since it last proved itself fresh, or started
+	Waiting  string        // what it is waiting for, if it is not ready or its seat cannot vote
+	Peers    []Peer        // one for each seat
+	Outgoing []Peer        // the seats from before a move, which decide too until it ends
 	// Silent names the nodes not heard of late. A seat hears from every node that runs.
 	Silent []string
 	// Checkpoint is the newest one that a majority signed and this node matches.
@@ -101,5 +102,7 @@ const (
 	AlarmConflict    = "conflict"     // a peer signed a history or state that differs from this node's
 	AlarmDiverged    = "diverged"     // a majority did so; this node rebuilds
 	AlarmFork        = "fork"         // majorities signed two histories; this node stops answering
+	AlarmHistory     = "history"      // this node's data, or a peer's, is from another history of the log
+	AlarmRelease     = "release"      // a peer runs a release that cannot work with this one
 	AlarmDisk        = "disk"         // the disk is damaged or cannot be written
 )

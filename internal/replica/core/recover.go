@@ -12,8 +12,8 @@ import (
 // to give it a new member id, as after a power loss everywhere.
 //
 // It may have forgotten votes and acknowledgements. Each of those that mattered
-// is on a majority of disks, and only a minority are damaged, so hearing from
-// every other seat finds them all:
+// is on a majority of seats' disks, and only a minority are damaged. Its own disk
+// may be too old to say who the seats are, so it hears from every listed node:
 //
 //  1. It asks each for its term, and picks a fence above them all.
 //  2. Each moves to the fence, which voids anything still under way from older
@@ -26,6 +26,7 @@ type recovery struct {
 	asking []string // whom it must hear from; empty unless it is recovering
 	after  uint64   // answers count from this round on
 	fence  uint64
+	lacks  string // why it may not vote although all have answered
 	// floor is the most that anyone held. Until its own log has as much, the
 	// node counts toward no read, and its disk still counts as unproved.
 	floor     ledger.Point
@@ -37,7 +38,7 @@ type recovery struct {
 // maxSeatNodes is more than two full sets of seats.
 const maxSeatNodes = 512
 
-func (r *recovery) restart() { r.asking, r.after, r.fence = nil, 0, 0 }
+func (r *recovery) restart() { r.asking, r.after, r.fence, r.lacks = nil, 0, 0, "" }
 
 func (c *Core) beatRecovery() {
 	r := &c.recovery
@@ -81,7 +82,7 @@ func (c *Core) answered(name string) *peer {
 
 func (c *Core) advanceRecovery() {
 	r := &c.recovery
-	r.asking = nil
+	r.asking, r.lacks = nil, ""
 	// A seat whose node is retired or unknown cannot answer, yet may hold the only copy.
 	add := func(nodes []string) {
 		for _, name := range nodes[:min(len(nodes), maxSeatNodes)] {
@@ -91,10 +92,8 @@ func (c *Core) advanceRecovery() {
 		}
 	}
 	add(c.seatNodes())
-	if c.sole() { // any node may hold the only other copy, or a seat that this disk has forgotten
-		for _, p := range c.peers.list {
-			add([]string{p.name})
-		}
+	for _, p := range c.peers.list {
+		add([]string{p.name})
 	}
 	term, lowest, floor, complete := c.term, r.fence, c.log.last(), true
 	for i := 0; i < len(r.asking); i++ {
@@ -114,14 +113,17 @@ func (c *Core) advanceRecovery() {
 			floor = p.held
 		}
 	}
+	if complete {
+		r.lacks = c.lacksHistory(floor)
+	}
 	switch {
-	case !complete || c.follower.fetching:
+	case !complete || c.follower.fetching || r.lacks != "":
 	case r.fence == 0 && len(r.asking) > 0:
 		r.fence = term + 1
 		c.oweEveryone()
 	case lowest >= r.fence:
 		member := c.view.Seats.OfNode(c.Notary.Node).Member
-		c.Logger.Info("the other seats have answered; voting again", "member", member)
+		c.Logger.Info("every node has answered; voting again", "member", member)
 		c.term = max(c.term, r.fence)
 		r.restart()
 		r.waitingAt = c.now

@@ -10,7 +10,7 @@ import (
 // A leader that answers that round has had the batch, so if its log lacks it
 // time after time, it is censoring. A leader that is merely slow answers late too.
 type watch struct {
-	party       string
+	sender      *peer
 	data        []byte
 	fingerprint uint64
 	round       uint64
@@ -34,10 +34,10 @@ func (c *Core) onRelays(from *peer, batches [][]byte) {
 			return
 		}
 		c.toLeader(data)
-		watched := slices.ContainsFunc(in.watches, func(w watch) bool { return w.party == from.party })
+		watched := slices.ContainsFunc(in.watches, func(w watch) bool { return w.sender.party == from.party })
 		if !watched && !c.leading() && c.counts() && !c.Notary.Trusted {
 			in.watches = append(in.watches, watch{
-				party: from.party, data: data, fingerprint: fingerprint(data), round: c.WantFresh(), since: c.now, heard: true,
+				sender: from, data: data, fingerprint: fingerprint(data), round: c.WantFresh(), since: c.now, heard: true,
 			})
 		}
 	}
@@ -50,6 +50,8 @@ func (c *Core) beatWatches() {
 	if !c.led() || c.leading() || c.backlogged() || c.follower.source != nil || blind {
 		in.watches = nil
 	}
+	// So does it ignore a node that has left the roster.
+	in.watches = slices.DeleteFunc(in.watches, func(w watch) bool { return c.peers.byName[w.sender.name] != w.sender })
 	for i := range in.watches {
 		w := &in.watches[i]
 		// The leader must have had the batch a while, and this seat all that the leader has.
@@ -67,7 +69,7 @@ func (c *Core) beatWatches() {
 			continue
 		}
 		if w.heard { // one that cannot hear this seat is no more use, but is not to blame
-			c.alarm(Alarm{Kind: AlarmCensorship, Party: leader.party, Message: leader.name + " kept leaving out batches from " + w.party})
+			c.alarm(Alarm{Kind: AlarmCensorship, Party: leader.party, Message: leader.name + " kept leaving out batches from " + w.sender.party})
 		}
 		c.distrustLeader()
 		in.watches = nil

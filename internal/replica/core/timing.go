@@ -60,12 +60,15 @@ func (c *Core) beatTiming() {
 			p.probe.round, p.probe.sentAt = c.WantFresh(), c.now
 		}
 	}
+	// An answer that matters waits for a disk too, so a slow disk counts as a slow link.
+	left := func(took time.Duration) uint64 { return uint64(maxRoundTrip - min(took, maxRoundTrip-1)) }
 	var measured time.Duration
-	spare := c.quorum(ledger.Majority, uint64(maxRoundTrip), func(p *peer) uint64 {
+	spare := c.quorum(ledger.Majority, left(c.writeTime()), func(p *peer) uint64 {
 		if !c.alive(p) {
 			return 0
 		}
-		return uint64(maxRoundTrip - p.probe.took)
+		writeMicros := min(p.status.WriteMicros, uint64(maxRoundTrip.Microseconds()))
+		return left(p.probe.took + time.Duration(writeMicros)*time.Microsecond)
 	})
 	if spare > 0 {
 		measured = maxRoundTrip - time.Duration(spare)

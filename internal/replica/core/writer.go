@@ -16,6 +16,8 @@ type writer struct {
 	written  uint64       // the log up to here can be read back
 	held     ledger.Point // the log up to here survives a power loss
 	heldTerm uint64
+	// took is how long the last synced write waited, and tookAt when it ended.
+	took, tookAt time.Duration
 }
 
 type pendingWrite struct {
@@ -64,7 +66,7 @@ func (w *writer) restarting() bool {
 // write queues a write with the present state. A voter syncs every write; a
 // mirror can fetch its log again, so it does not, unless it keeps the second copy.
 func (c *Core) write(w Write) {
-	w.State = &wire.State{Term: c.term, Vote: c.vote, Commit: c.commit, Copied: c.copies.required}
+	w.State = &wire.State{Term: c.term, Vote: c.vote, Commit: c.commit, Copied: c.copies.required, Origin: c.view.Origin, Genesis: c.holdsGenesis()}
 	if !c.log.last().Before(c.recovery.floor) {
 		w.State.Member = c.member
 	}
@@ -91,6 +93,7 @@ func (c *Core) Written(n int) {
 		if done.sync {
 			c.acknowledge(w.held.Index)
 			w.held, w.heldTerm = done.last, done.term
+			w.took, w.tookAt = c.now-done.since, c.now
 		}
 		responses = append(responses, done.responses...)
 	}
@@ -113,6 +116,19 @@ func (c *Core) acknowledge(after uint64) {
 			p.owe(soon)
 		}
 	}
+}
+
+// writeTime returns how long the disk has lately taken over a write that someone waits for.
+func (c *Core) writeTime() (took time.Duration) {
+	const remembered = 5 * time.Second
+	w := &c.writer
+	if c.now-w.tookAt < remembered {
+		took = w.took
+	}
+	if len(w.pending) > 0 && w.pending[0].sync {
+		took = max(took, c.now-w.pending[0].since)
+	}
+	return took
 }
 
 // diskStalled reports whether a write has been waiting for far too long.

@@ -3,6 +3,7 @@ package ledger
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"sync"
 	"sync/atomic"
 
@@ -38,11 +39,18 @@ const (
 	KindSeats   uint8 = 2 // a change of seats
 )
 
+// ErrVoid is the result of each command in a void entry.
+var ErrVoid = errors.New("the command was voided, because applying it panics; nothing changed")
+
 // Entry is one log entry. Its point, kind and data never change.
 type Entry struct {
 	Point
 	Kind uint8
 	Data []byte
+
+	// Void, if set before Prepare, makes the batch count as applied although its
+	// commands never reach the machine. Each one's result is ErrVoid.
+	Void bool
 
 	once sync.Once
 	// Verified is the roster version under which this party has found the

@@ -22,6 +22,7 @@ type Ledger struct {
 	// unsure counts down the checkpoints after a snapshot, which hides the rosters before it.
 	unsure int
 
+	origin   uint64
 	applied  Point
 	seats    *Seats
 	sessions map[string]uint64 // each node's last applied batch
@@ -29,6 +30,7 @@ type Ledger struct {
 
 // View is what the protocol needs to know of the applied state.
 type View struct {
+	Origin  uint64 // names the log's founding; see Origin
 	Applied Point
 	Roster  *Roster
 	Seats   *Seats
@@ -56,13 +58,13 @@ func New(notary Notary, machine Machine, roster func() *Roster) *Ledger {
 	machine.Reset()
 	l := &Ledger{notary: notary, machine: machine, rosterOf: roster, sessions: map[string]uint64{}}
 	l.roster.Store(roster())
-	l.seats = firstSeats(roster())
+	l.seats, l.origin = firstSeats(roster()), Origin(notary.Group, roster())
 	return l
 }
 
 // View returns the present view.
 func (l *Ledger) View() View {
-	return View{Applied: l.applied, Roster: l.roster.Load(), Seats: l.seats, Session: l.sessions[l.notary.Node]}
+	return View{Origin: l.origin, Applied: l.applied, Roster: l.roster.Load(), Seats: l.seats, Session: l.sessions[l.notary.Node]}
 }
 
 // prepared is an entry decoded, verified against one roster and readied by the machine.
@@ -97,7 +99,9 @@ func (l *Ledger) prepare(e *Entry) *prepared {
 	e.Verified.Store(p.roster.Version)
 	p.commands = make([]any, len(b.Commands))
 	for i, command := range b.Commands {
-		p.commands[i] = l.machine.Prepare(p.party, command)
+		if !e.Void {
+			p.commands[i] = l.machine.Prepare(p.party, command)
+		}
 	}
 	return p
 }
@@ -117,7 +121,7 @@ func (l *Ledger) Apply(e *Entry) Outcome {
 	case e.Kind == KindSeats:
 		o.Forged = l.moveSeats(e, p.roster)
 	case p.party != "":
-		l.applyBatch(p, &o)
+		l.applyBatch(p, e.Void, &o)
 	case p.payload.Batch == nil && p.payload.Checkpoint != nil:
 		l.unsure = max(l.unsure-1, 0)
 		o.Checkpoint, o.Previous = l.statement(), p.payload.Checkpoint.Previous
@@ -160,14 +164,17 @@ func (l *Ledger) lapsed(e *Entry, b *wire.Batch) bool {
 
 // applyBatch skips a batch unless it is its node's newest, which makes resent,
 // replayed and reordered batches harmless.
-func (l *Ledger) applyBatch(p *prepared, o *Outcome) {
+func (l *Ledger) applyBatch(p *prepared, void bool, o *Outcome) {
 	b := p.payload.Batch
 	if b.Seq <= l.sessions[b.Node] {
 		return
 	}
 	l.sessions[b.Node] = b.Seq
 	for i, command := range p.commands {
-		p.commands[i] = l.machine.Apply(p.party, command)
+		p.commands[i] = ErrVoid
+		if !void {
+			p.commands[i] = l.machine.Apply(p.party, command)
+		}
 	}
 	if b.Node == l.notary.Node {
 		o.Own, o.Results = b, p.commands

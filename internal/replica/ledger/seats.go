@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"hash/fnv"
 	"slices"
 
@@ -55,6 +56,17 @@ func firstSeats(r *Roster) *Seats {
 		}
 	}
 	return s
+}
+
+// Origin names a founding: one log, with its first seats. Nodes that differ on it
+// would replay the same entries to different seats, so they must not work together.
+func Origin(group string, first *Roster) uint64 {
+	var fields [][]byte
+	for _, seat := range firstSeats(first).Current {
+		fields = append(fields, []byte(seat.Party), []byte(seat.Node))
+	}
+	digest := Notary{Group: group}.statement("origin", nil, fields...)
+	return binary.BigEndian.Uint64(digest[:]) | 1
 }
 
 // All returns the current seats, then the outgoing ones that differ.

@@ -164,7 +164,7 @@ func TestARivalThatTakesARetiredNodesNameCannotAcknowledgeForItsSeat(t *testing.
 	require.True(t, before.IsLeader)
 	ack := &wire.Raft{Type: int32(raftpb.MsgAppResp), From: seat.Member, To: memberOf(leader), Term: before.Term, Index: before.Commit + 1}
 	leader.do(func(c *core.Core) {
-		c.Receive(seat.Node, &wire.Envelope{Version: wire.Version, Raft: []*wire.Raft{ack}})
+		c.Receive(seat.Node, w.stamp(&wire.Envelope{Raft: []*wire.Raft{ack}}))
 	})
 	w.run(20 * time.Millisecond)
 	require.Equal(t, before.Commit, leader.status().Commit, "two providers of five committed an entry")

@@ -155,13 +155,17 @@ func TestALeaderThatDropsAPartysProposalsIsGoneRound(t *testing.T) {
 	require.True(t, p.runUntil(time.Second, func() bool { return f.took > 0 }), "the other seats relay it")
 }
 
-func TestALeaderThatCensorsAPartyIsReplaced(t *testing.T) {
-	p := newPlot(t, 1, true)
-	victim := p.honest[0]
-	p.liar.hears = func(_ *node, env *wire.Envelope) bool {
+func withoutBatchesOf(victim *node) func(*node, *wire.Envelope) bool {
+	return func(_ *node, env *wire.Envelope) bool {
 		env.Proposals = slices.DeleteFunc(env.Proposals, func(data []byte) bool { return batchOf(data).Node == victim.name })
 		return true
 	}
+}
+
+func TestALeaderThatCensorsAPartyIsReplaced(t *testing.T) {
+	p := newPlot(t, 1, true)
+	victim := p.honest[0]
+	p.liar.hears = withoutBatchesOf(victim)
 	f := victim.write()
 	require.True(t, p.runUntil(3*time.Second, func() bool { return f.took > 0 }))
 	require.NotEqual(t, p.liar.name, victim.status().Leader)
@@ -402,7 +406,12 @@ func TestOnePartyCannotMovePoolTime(t *testing.T) {
 	inBothRoles(t, func(t *testing.T, p *plot) {
 		for _, offset := range []time.Duration{24 * time.Hour, -24 * time.Hour} {
 			p.liar.skew = offset
-			p.run(4 * time.Second)
+			for range 8 { // as often as real nodes log their clocks
+				for _, n := range p.all {
+					n.submit(&index.Clock{Now: firstMicros + (p.now + n.skew).Microseconds()})
+				}
+				p.run(500 * time.Millisecond)
+			}
 			require.InDelta(t, firstMicros+p.now.Microseconds(), p.honest[0].machine.Now(), 3e6)
 		}
 	})

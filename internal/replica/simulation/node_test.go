@@ -39,7 +39,7 @@ type node struct {
 	served      bool // it has been ready
 	*process
 
-	pausedUntil, diskUntil, readUntil, skew, slowBy, fetchTakes time.Duration
+	pausedUntil, diskUntil, readUntil, skew, slowBy, fetchTakes, syncTakes time.Duration
 	// A dishonest node may drop or rewrite what it hears, says and serves.
 	hears  func(from *node, env *wire.Envelope) bool
 	says   func(to *node, env *wire.Envelope) *wire.Envelope
@@ -83,8 +83,13 @@ func (n *node) start() {
 		Machine: p.machine, Roster: func() *ledger.Roster { return n.learn(x.Charter()) }, Rand: random, SnapshotBytes: 96 << 10,
 	})
 	require.NoError(w.t, err, n.name)
+	var saved uint64
+	if !w.trusted {
+		saved = n.saved.Version
+	}
 	p.core = core.New(core.Config{
-		Notary: n.notary(), Contacts: w.rosterOf(n.saved), Rand: random, Logger: w.logger(n.name), KeepBytes: 16 << 10, TrustDisk: n.trustDisk,
+		SavedRoster: saved,
+		Notary:      n.notary(), Contacts: w.rosterOf(n.saved), Rand: random, Logger: w.logger(n.name), KeepBytes: 16 << 10, TrustDisk: n.trustDisk,
 	}, boot, w.now)
 	n.process, n.pausedUntil, n.trustDisk = p, 0, false
 	n.do(func(*core.Core) {})
@@ -200,7 +205,7 @@ func (n *node) queueWrites(writes []core.Write) {
 // crash can fall before the write, or between the write and its report.
 func (n *node) writeSoon() {
 	w, p := n.w, n.process
-	n.later(max(0, n.diskUntil-w.now)+w.upTo(time.Millisecond), func() {
+	n.later(max(0, n.diskUntil-w.now)+n.syncTakes+w.upTo(time.Millisecond), func() {
 		count := len(p.writes)
 		require.NoError(w.t, p.host.Write(p.writes), n.name)
 		n.later(w.upTo(200*time.Microsecond), func() {

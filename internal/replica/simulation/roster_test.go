@@ -175,7 +175,7 @@ func TestAStrandedSeatKeepsItsIDIfTheMoveWouldNeedIt(t *testing.T) {
 			leader := w.leader()
 			// A late status, from the leader's last start, has a fence that is no longer needed.
 			w.followers()[0].do(func(c *core.Core) {
-				c.Receive(leader.name, &wire.Envelope{Version: wire.Version, Status: &wire.Status{Fence: leader.status().Term + 1}})
+				c.Receive(leader.name, w.stamp(&wire.Envelope{Status: &wire.Status{Fence: leader.status().Term + 1}}))
 			})
 			w.requireWhole()
 		})

@@ -50,6 +50,9 @@ func (x *nemesis) crashWhere(powerLoss bool, match func(*node) bool) {
 // damage wipes or rolls back a disk, if the budget allows. A party's damage is
 // over once all its nodes are fresh and one of them votes.
 func (x *nemesis) damage(n *node) {
+	if len(x.judge.history) == 0 {
+		return // A founder that loses its genesis record can found nothing.
+	}
 	for party := range x.damaged {
 		sick := slices.ContainsFunc(x.members(), func(m *node) bool { return m.party == party && (!m.up() || !m.status().Ready) })
 		if !sick && slices.ContainsFunc(x.members(), func(m *node) bool { return m.party == party && m.status().Voter }) {
@@ -65,13 +68,40 @@ func (x *nemesis) damage(n *node) {
 	}
 	x.damaged[n.party] = true
 	n.crash(x.percent(50))
+	x.setBack(n)
+	x.logf("damage %s", n.name)
+	x.restartSoon(n)
+}
+
+// harmMirrors wipes or rolls back every node that has surely lost its seat or never had
+// one, which is within any budget. The power fails, and they boot before the seats.
+func (x *nemesis) harmMirrors() {
+	if !x.settled() || x.parties < 3 || len(x.newest.Providers) < 3 || len(x.damaged) > 0 {
+		return
+	}
+	seats := x.members()[0].host.Ledger.View().Seats
+	if slices.ContainsFunc(x.members(), func(n *node) bool { return n.status().Moving || n.host.Ledger.View().Seats.At != seats.At }) {
+		return
+	}
+	mirror := func(n *node) bool { return seats.OfNode(n.name).Member == 0 }
+	x.logf("harm the mirrors")
+	for _, n := range x.members() {
+		if n.crash(true); !mirror(n) {
+			x.after(x.upTo(4*time.Second), n.start)
+			continue
+		}
+		x.setBack(n)
+		n.start()
+	}
+}
+
+// setBack gives a stopped node an empty disk or an old one.
+func (x *nemesis) setBack(n *node) {
 	n.fs = vfs.NewCrashableMem()
 	if backup := x.backups[n]; backup != nil && x.percent(70) {
 		n.fs = backup
 		n.fs = n.copyDisk(true)
 	}
-	x.logf("damage %s", n.name)
-	x.restartSoon(n)
 }
 
 func (x *nemesis) partition(cuts func(from, to *node) bool) {
@@ -85,7 +115,7 @@ func (x *nemesis) partition(cuts func(from, to *node) bool) {
 
 func (x *nemesis) strike() {
 	n := x.target()
-	switch kind := x.rand.IntN(16); kind {
+	switch kind := x.rand.IntN(18); kind {
 	case 0, 1:
 		x.crashWhere(kind == 0, func(m *node) bool { return m == n })
 	case 2:
@@ -121,6 +151,8 @@ func (x *nemesis) strike() {
 	case 12:
 		x.lossPercent = x.rand.IntN(15)
 		x.logf("lose %d%% of messages", x.lossPercent)
+	case 13, 14:
+		x.harmMirrors()
 	default:
 		x.heal()
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/replica/host"
 	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/replica/wire"
 )
@@ -85,7 +86,18 @@ func newWorld(t *testing.T, seed uint64, s shape) *world {
 	w.charter, err = charter.New("simulation", max(s.roundTrip, time.Millisecond), providers)
 	require.NoError(t, err)
 	w.newest, w.roster = w.charter, w.rosterOf(w.charter)
+	for _, n := range w.all {
+		require.NoError(t, host.Found(n.fs, "/log", w.origin()))
+	}
 	return w
+}
+
+func (w *world) origin() uint64 { return ledger.Origin("simulation", w.roster) }
+
+// stamp completes a message that a test has made up.
+func (w *world) stamp(env *wire.Envelope) *wire.Envelope {
+	env.Version, env.Origin = wire.Version, w.origin()
+	return env
 }
 
 func (w *world) newProvider(id string) charter.Provider {
@@ -176,7 +188,7 @@ func (w *world) send(from, to *node, env *wire.Envelope) {
 	if w.cut[link] || w.percent(w.lossPercent) {
 		return
 	}
-	data, key := ledger.Encode(env), from.key
+	data, key := ledger.Encode(w.stamp(env)), from.key
 	deliver := func() {
 		to.do(func(c *core.Core) {
 			var received wire.Envelope

@@ -7,11 +7,12 @@
 package wire
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -34,6 +35,7 @@ type Envelope struct {
 	Certificates  []*Certificate         `protobuf:"bytes,8,rep,name=certificates,proto3" json:"certificates,omitempty"` // with one signature or a majority's
 	Claim         []byte                 `protobuf:"bytes,9,opt,name=claim,proto3" json:"claim,omitempty"`               // an encoded Claim, for the leader
 	Endorsement   *Signature             `protobuf:"bytes,10,opt,name=endorsement,proto3" json:"endorsement,omitempty"`  // a fresh vote for the sitting leader
+	Origin        uint64                 `protobuf:"fixed64,11,opt,name=origin,proto3" json:"origin,omitempty"`          // names the founding that the sender belongs to
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -138,6 +140,13 @@ func (x *Envelope) GetEndorsement() *Signature {
 	return nil
 }
 
+func (x *Envelope) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
 // Point names a log entry and, through the chain hash, all before it.
 type Point struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -225,10 +234,12 @@ type Status struct {
 	FollowFrom    uint64                 `protobuf:"varint,20,opt,name=follow_from,json=followFrom,proto3" json:"follow_from,omitempty"`
 	FollowBytes   uint64                 `protobuf:"varint,21,opt,name=follow_bytes,json=followBytes,proto3" json:"follow_bytes,omitempty"` // taken so far in this epoch
 	Recovering    bool                   `protobuf:"varint,22,opt,name=recovering,proto3" json:"recovering,omitempty"`
-	Fence         uint64                 `protobuf:"varint,23,opt,name=fence,proto3" json:"fence,omitempty"`                         // a term that a recovering sender needs everyone to reach
-	SeatsAt       uint64                 `protobuf:"varint,24,opt,name=seats_at,json=seatsAt,proto3" json:"seats_at,omitempty"`      // the last seat change in the sender's log
-	SeatNodes     []string               `protobuf:"bytes,25,rep,name=seat_nodes,json=seatNodes,proto3" json:"seat_nodes,omitempty"` // for a recovering receiver: who holds or may hold a seat
-	Sole          bool                   `protobuf:"varint,26,opt,name=sole,proto3" json:"sole,omitempty"`                           // the log has one seat, so commit goes only as far as the sender has synced
+	Fence         uint64                 `protobuf:"varint,23,opt,name=fence,proto3" json:"fence,omitempty"`                                // a term that a recovering sender needs everyone to reach
+	SeatsAt       uint64                 `protobuf:"varint,24,opt,name=seats_at,json=seatsAt,proto3" json:"seats_at,omitempty"`             // the last seat change in the sender's log
+	SeatNodes     []string               `protobuf:"bytes,25,rep,name=seat_nodes,json=seatNodes,proto3" json:"seat_nodes,omitempty"`        // for a recovering receiver: who holds or may hold a seat
+	Sole          bool                   `protobuf:"varint,26,opt,name=sole,proto3" json:"sole,omitempty"`                                  // the log has one seat, so commit goes only as far as the sender has synced
+	Genesis       bool                   `protobuf:"varint,27,opt,name=genesis,proto3" json:"genesis,omitempty"`                            // the sender holds a genesis record, so it has never held an entry
+	WriteMicros   uint64                 `protobuf:"varint,28,opt,name=write_micros,json=writeMicros,proto3" json:"write_micros,omitempty"` // how long the sender's disk now takes over a write
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -443,6 +454,20 @@ func (x *Status) GetSole() bool {
 		return x.Sole
 	}
 	return false
+}
+
+func (x *Status) GetGenesis() bool {
+	if x != nil {
+		return x.Genesis
+	}
+	return false
+}
+
+func (x *Status) GetWriteMicros() uint64 {
+	if x != nil {
+		return x.WriteMicros
+	}
+	return 0
 }
 
 type Entry struct {
@@ -1404,7 +1429,9 @@ type State struct {
 	Commit        uint64                 `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
 	Lineage       uint64                 `protobuf:"fixed64,6,opt,name=lineage,proto3" json:"lineage,omitempty"` // with serial, compared against the mark
 	Serial        uint64                 `protobuf:"varint,7,opt,name=serial,proto3" json:"serial,omitempty"`
-	Copied        bool                   `protobuf:"varint,8,opt,name=copied,proto3" json:"copied,omitempty"` // with one seat, entries wait for a second disk
+	Copied        bool                   `protobuf:"varint,8,opt,name=copied,proto3" json:"copied,omitempty"`    // with one seat, entries wait for a second disk
+	Origin        uint64                 `protobuf:"fixed64,9,opt,name=origin,proto3" json:"origin,omitempty"`   // names the founding that this log belongs to
+	Genesis       bool                   `protobuf:"varint,10,opt,name=genesis,proto3" json:"genesis,omitempty"` // this node may help to found the log; its first entry ends that
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1495,6 +1522,20 @@ func (x *State) GetCopied() bool {
 	return false
 }
 
+func (x *State) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *State) GetGenesis() bool {
+	if x != nil {
+		return x.Genesis
+	}
+	return false
+}
+
 // Evidence holds signed statements that cannot all be true.
 type Evidence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1553,7 +1594,7 @@ var File_wire_proto protoreflect.FileDescriptor
 const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"wire.proto\x12\x0fairpact.replica\"\xae\x03\n" +
+	"wire.proto\x12\x0fairpact.replica\"\xc6\x03\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12/\n" +
 	"\x06status\x18\x02 \x01(\v2\x17.airpact.replica.StatusR\x06status\x125\n" +
@@ -1565,11 +1606,12 @@ const file_wire_proto_rawDesc = "" +
 	"\fcertificates\x18\b \x03(\v2\x1c.airpact.replica.CertificateR\fcertificates\x12\x14\n" +
 	"\x05claim\x18\t \x01(\fR\x05claim\x12<\n" +
 	"\vendorsement\x18\n" +
-	" \x01(\v2\x1a.airpact.replica.SignatureR\vendorsement\"G\n" +
+	" \x01(\v2\x1a.airpact.replica.SignatureR\vendorsement\x12\x16\n" +
+	"\x06origin\x18\v \x01(\x06R\x06origin\"G\n" +
 	"\x05Point\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xd0\x05\n" +
+	"\x05chain\x18\x03 \x01(\fR\x05chain\"\x8d\x06\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x16\n" +
@@ -1604,7 +1646,9 @@ const file_wire_proto_rawDesc = "" +
 	"\bseats_at\x18\x18 \x01(\x04R\aseatsAt\x12\x1d\n" +
 	"\n" +
 	"seat_nodes\x18\x19 \x03(\tR\tseatNodes\x12\x12\n" +
-	"\x04sole\x18\x1a \x01(\bR\x04sole\"u\n" +
+	"\x04sole\x18\x1a \x01(\bR\x04sole\x12\x18\n" +
+	"\agenesis\x18\x1b \x01(\bR\agenesis\x12!\n" +
+	"\fwrite_micros\x18\x1c \x01(\x04R\vwriteMicros\"u\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1680,7 +1724,7 @@ const file_wire_proto_rawDesc = "" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12>\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1c.airpact.replica.CertificateR\vcertificate\x12/\n" +
-	"\x06ledger\x18\x03 \x01(\v2\x17.airpact.replica.LedgerR\x06ledger\"\xc3\x01\n" +
+	"\x06ledger\x18\x03 \x01(\v2\x17.airpact.replica.LedgerR\x06ledger\"\xf5\x01\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\x04R\x06member\x12\x12\n" +
@@ -1689,7 +1733,10 @@ const file_wire_proto_rawDesc = "" +
 	"\x06commit\x18\x05 \x01(\x04R\x06commit\x12\x18\n" +
 	"\alineage\x18\x06 \x01(\x06R\alineage\x12\x16\n" +
 	"\x06serial\x18\a \x01(\x04R\x06serial\x12\x16\n" +
-	"\x06copied\x18\b \x01(\bR\x06copied\"b\n" +
+	"\x06copied\x18\b \x01(\bR\x06copied\x12\x16\n" +
+	"\x06origin\x18\t \x01(\x06R\x06origin\x12\x18\n" +
+	"\agenesis\x18\n" +
+	" \x01(\bR\agenesis\"b\n" +
 	"\bEvidence\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12@\n" +
 	"\fcertificates\x18\x02 \x03(\v2\x1c.airpact.replica.CertificateR\fcertificatesB2Z0github.com/airpact/airpact/internal/replica/wireb\x06proto3"

@@ -1,0 +1,96 @@
+package node
+
+// This file founds a node's two logs. An empty data folder founds nothing, because
+// it may have lost a history. The index is founded once, from the genesis records
+// that a first provider's folders get when it joins. A book is too, and again only
+// when its provider raises the book's generation in the charter.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/airpact/airpact/internal/charter"
+	"github.com/airpact/airpact/internal/replica"
+)
+
+// generationFile holds the generation of the book beside it. A first book has none.
+const generationFile = DataDir + "/book-generation"
+
+var errNewBook = errors.New("the charter names a new generation of the book")
+
+// WriteGenesis gives a node that has never run its genesis records: one for its
+// provider's first book, and one for the index if it joins under the first charter.
+func WriteGenesis(dir string, charters Charters) error {
+	config, err := ReadConfig(dir)
+	if err != nil {
+		return err
+	}
+	if charters.Present.Version == charters.First.Version {
+		if err := replica.Found(filepath.Join(dir, IndexDir), IndexGroup(charters.First.Pool), IndexRoster(charters.First)); err != nil {
+			return err
+		}
+	}
+	group, first := bookOrigin(charters, config)
+	return replica.Found(filepath.Join(dir, BookDir), group, first)
+}
+
+// bookOrigin returns the group and the first roster of the book that the charter names.
+func bookOrigin(charters Charters, config *Config) (group string, first *replica.Roster) {
+	group, founders := charters.First.Pool+"/book/"+config.Provider, config.Founders
+	if p := charters.Present.Provider(config.Provider); p.BookGeneration() > 0 {
+		group, founders = fmt.Sprint(group, "/", p.Book.Generation), p.Book.Founders
+	}
+	return group, firstBookRoster(charters.First, founders)
+}
+
+// renewBook sets aside a book of an earlier generation than the charter's. The node
+// helps to found the new one only if it has just seen the generation rise. One that
+// merely finds it in the log may have an empty disk, and the new book a long history.
+func (n *node) renewBook() error {
+	p := n.charters.Present.Provider(n.config.Provider)
+	n.bookGeneration = p.BookGeneration()
+	var stored uint64
+	if err := ReadJSON(n.path(generationFile), &stored); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if stored >= n.bookGeneration {
+		return nil
+	}
+	aside := fmt.Sprintf("%s.replaced-%d", n.path(BookDir), time.Now().UnixMicro())
+	if err := os.Rename(n.path(BookDir), aside); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if n.foundsBook && slices.Contains(p.Book.Founders, n.config.Name) {
+		n.log.Warn("founding the book again", "generation", n.bookGeneration)
+		group, first := bookOrigin(n.charters, n.config)
+		if err := replica.Found(n.path(BookDir), group, first); err != nil {
+			return err
+		}
+	}
+	return WriteJSON(n.path(generationFile), n.bookGeneration)
+}
+
+// noteFreshCharter records the charter as of the first moment at which the index is
+// proved fresh. Any later generation of the book was raised while this node ran.
+func (n *node) noteFreshCharter(ctx context.Context) {
+	for n.indexLog.Available() != nil {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(5 * time.Millisecond):
+		}
+	}
+	n.freshCharter.Store(n.index.Charter())
+}
+
+// sawBookRaised reports whether the newest charter's generation of the book rose while this node ran.
+func (n *node) sawBookRaised() bool {
+	generation := func(c *charter.Charter) uint64 { return c.Provider(n.config.Provider).BookGeneration() }
+	fresh := n.freshCharter.Load()
+	return fresh != nil && generation(fresh) < generation(n.charters.Present)
+}

@@ -1,0 +1,91 @@
+package core
+
+// This file keeps a log to one history from its first entry on.
+//
+// Invariants:
+//
+//   - An empty disk founds nothing. A log with no entries gets its first leader only
+//     if every first seat holds a genesis record, and no listed node holds an entry.
+//   - A genesis record is written once, from outside, and a node's first entry
+//     replaces it in the same write. So a node that shows one has never held an entry.
+//   - A node works only with the peers, and the disk, of its own founding.
+//   - A node never serves a history that lacks a roster which it has seen in force.
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+// Genesis returns the stored state of a node that may help to found a log.
+func Genesis(origin uint64) *wire.State {
+	return &wire.State{Version: wire.Version, Origin: origin, Genesis: true}
+}
+
+func (c *Core) holdsGenesis() bool { return c.genesis && c.log.last().Index == 0 }
+
+// checkOrigin reports whether the disk belongs to this node's founding, and halts the
+// node if not. A disk with no entries, or from before origins were stored, takes this one.
+func (c *Core) checkOrigin(stored *wire.State) bool {
+	if stored.Origin != 0 && stored.Origin != c.view.Origin && c.log.last().Index > 0 {
+		c.stop("this disk belongs to a log that was founded by other nodes, or in another pool: " +
+			"put back the node's founders and charters, or empty its data")
+		return false
+	}
+	c.genesis = stored.Genesis && stored.Origin == c.view.Origin
+	return true
+}
+
+// sameLog reports whether a message is from this release and this founding.
+func (c *Core) sameLog(p *peer, env *wire.Envelope) bool {
+	switch {
+	case env.Version != wire.Version:
+		c.alarm(Alarm{Kind: AlarmRelease, Party: p.party, Message: fmt.Sprintf(
+			"%s speaks version %d of the protocol and this node version %d, so it is ignored: run one release at every node", p.name, env.Version, wire.Version)})
+	case env.Origin != c.view.Origin:
+		c.alarm(Alarm{Kind: AlarmHistory, Party: p.party, Message: p.name +
+			" belongs to a log that was founded by other nodes, so it is ignored: compare the two nodes' founders and charters"})
+	default:
+		return true
+	}
+	return false
+}
+
+// lacksHistory says what a recovering seat still waits for when every node has
+// answered, and floor is the most that any holds. It returns "" if it may vote.
+func (c *Core) lacksHistory(floor ledger.Point) string {
+	if floor.Index <= c.view.Applied.Index && c.view.Roster.Version < c.SavedRoster && floor.Term <= c.view.Applied.Term {
+		return fmt.Sprintf("a node whose log has charter %d, which was in force; none that answers has it", c.SavedRoster)
+	}
+	if floor.Index > 0 {
+		return ""
+	}
+	var empty []string
+	for _, seat := range c.view.Seats.Current {
+		holds := c.holdsGenesis()
+		if seat.Node != c.Notary.Node {
+			p := c.answered(seat.Node)
+			holds = p != nil && p.status.Genesis
+		}
+		if !holds {
+			empty = append(empty, seat.Node)
+		}
+	}
+	if len(empty) == 0 {
+		return ""
+	}
+	return "a copy of the log: no node holds one, and " + strings.Join(empty, ", ") + " cannot found it, having no genesis record"
+}
+
+// checkRoster runs when the machine is proved fresh, and so has every roster that has
+// been in force. If it lacks one, the log has gone back, and the node halts.
+func (c *Core) checkRoster() bool {
+	if c.view.Roster.Version >= c.SavedRoster {
+		return true
+	}
+	c.stop(fmt.Sprintf("charter %d was in force, but the log that the other nodes serve ends at charter %d, so their disks have gone back",
+		c.SavedRoster, c.view.Roster.Version))
+	return false
+}

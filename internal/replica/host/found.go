@@ -1,0 +1,26 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/replica/disk"
+	"github.com/airpact/airpact/internal/replica/ledger"
+)
+
+// Found writes a genesis record into a folder that holds no log, which lets its
+// node help to found the log with that origin.
+func Found(fs vfs.FS, dir string, origin uint64) (err error) {
+	store, err := disk.Options{}.Open(fs, dir)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, store.Close()) }()
+	if _, last := store.Bounds(); last > 0 {
+		return fmt.Errorf("%s already holds a log", dir)
+	}
+	return store.Append(ledger.Encode(core.Genesis(origin)), nil, true)
+}
