@@ -66,7 +66,7 @@ func (c *Call) answerCharter(pact *charter.Charter, err error) error {
 func changeCharter[Change any](apply func(context.Context, provider.Caller, *Change) (*charter.Charter, error)) Handler {
 	return func(ctx context.Context, c *Call) error {
 		change := new(Change)
-		err := c.readBody(ctx, func(body []byte) error {
+		err := c.readBody(func(body []byte) error {
 			if err := charter.Decode(body, change); err != nil {
 				return invalid("body", err.Error())
 			}

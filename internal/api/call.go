@@ -17,12 +17,17 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/airpact/airpact/internal/admission"
 	"github.com/airpact/airpact/internal/provider"
 )
 
 const (
 	// MaxBodyBytes is the largest request.
 	MaxBodyBytes = 4 << 20
+	// firstBodyBytes of a body are covered by the memory that any request is charged.
+	firstBodyBytes = 4 << 10
+	// longAnswerBytes is the memory that a long answer holds while its reader is slow.
+	longAnswerBytes = 2 << 20
 	// An answer is sent on whenever it has grown by spillBytes, so a long one needs little memory.
 	spillBytes = 256 << 10
 	// A buffer that has grown past pooledBytes is left to the garbage collector.
@@ -57,11 +62,11 @@ type Call struct {
 	Query url.Values
 
 	server *Server
-	admission
-	large     *largeLane
-	largeCost int64
-	hasTurn   bool
-	bodyRead  bool
+	route  *Route
+	ticket admission.Ticket
+	// unclassified is set while the call may or may not be an emergency.
+	unclassified bool
+	bodyRead     bool
 	// stopWatching is set by takeOver.
 	stopWatching func()
 
@@ -71,48 +76,54 @@ type Call struct {
 	out     []byte
 	sent    int
 	started bool
+	// unsent is why a long answer was given up before any of it was sent.
+	unsent error
 	// after is where the lists of a refusal start.
 	after obstaclesPage
 }
 
 // Decode reads the JSON body into a struct. Unknown, repeated and mistyped
 // fields are errors that name the field.
-func (c *Call) Decode(ctx context.Context, into any) error {
-	return c.readBody(ctx, func(body []byte) error { return decodeJSON(body, into) })
+func (c *Call) Decode(_ context.Context, into any) error {
+	return c.readBody(func(body []byte) error { return decodeJSON(body, into) })
 }
 
-// readBody lends the whole body to use. A large one first waits its turn in the large lane.
-func (c *Call) readBody(ctx context.Context, use func(body []byte) error) error {
-	length := c.Request.ContentLength
+// readBody lends the whole body to use, with a turn to work on it. It holds none while the body arrives.
+func (c *Call) readBody(use func(body []byte) error) error {
+	length := int(c.Request.ContentLength)
 	if length > MaxBodyBytes {
 		return errTooLarge
 	}
 	buffer := takeBuffer()
 	body := bytes.NewBuffer(*buffer)
 	defer func() { returnBuffer(buffer, body.Bytes()) }()
-	var err error
-	if length <= smallBodyBytes { // Or not declared, in which case reading will tell.
-		_, err = body.ReadFrom(io.LimitReader(c.Request.Body, smallBodyBytes+1))
+	c.ticket.Rest()
+	if length < 0 { // It was not declared, so reading will tell.
+		length = MaxBodyBytes + 1
 	}
-	if err == nil && (length > smallBodyBytes || body.Len() > smallBodyBytes) {
-		if length < 0 {
-			length = MaxBodyBytes
+	// Memory is taken in doubling steps, so a client holds little more than it has sent.
+	for ended := false; !ended && body.Len() < length; {
+		step := min(max(firstBodyBytes, body.Len()), length-body.Len())
+		if body.Len() > 0 {
+			if err := c.ticket.Reserve(step); err != nil {
+				return err
+			}
 		}
-		if err := c.enterLarge(ctx, c.server.largeBodies, length); err != nil {
-			return err
+		body.Grow(step + bytes.MinRead)
+		n, err := body.ReadFrom(io.LimitReader(c.Request.Body, int64(step)))
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			return errSlowBody
+		} else if err != nil {
+			return invalid("body", "did not arrive whole")
 		}
-		body.Grow(int(max(c.Request.ContentLength, 0)) + bytes.MinRead)
-		_, err = body.ReadFrom(io.LimitReader(c.Request.Body, int64(MaxBodyBytes+1-body.Len())))
-		c.shrinkLarge(int64(body.Len()))
+		ended = int(n) < step
 	}
-	c.bodyRead = err == nil && body.Len() <= MaxBodyBytes
-	switch {
-	case errors.Is(err, os.ErrDeadlineExceeded):
-		return errSlowBody
-	case err != nil:
-		return invalid("body", "did not arrive whole")
-	case body.Len() > MaxBodyBytes:
+	if body.Len() > MaxBodyBytes {
 		return errTooLarge
+	}
+	c.bodyRead = true
+	if err := c.work(body.Len()); err != nil {
+		return err
 	}
 	return use(body.Bytes())
 }
@@ -186,13 +197,22 @@ func (c *Call) written() int { return c.sent + len(c.out) }
 
 // spill sends the answer so far, if there is much of it.
 func (c *Call) spill() {
-	if len(c.out) >= spillBytes {
-		c.send()
+	if len(c.out) < spillBytes {
+		return
 	}
+	if !c.started && c.unsent == nil {
+		c.unsent = c.ticket.Reserve(longAnswerBytes)
+	}
+	if c.unsent != nil {
+		c.sent, c.out = c.written(), c.out[:0]
+		return
+	}
+	c.send()
+	c.ticket.Continue()
 }
 
 func (c *Call) send() {
-	c.endTurn()
+	c.ticket.Rest()
 	if !c.started {
 		header := c.Writer.Header()
 		header["Content-Type"], header["X-Content-Type-Options"] = contentJSON, noSniff
@@ -210,6 +230,9 @@ func (c *Call) finish() {
 	}
 	if c.buffer == nil {
 		return
+	}
+	if c.unsent != nil {
+		c.fail(c.unsent)
 	}
 	c.out = append(c.out, '\n')
 	if !c.started {
@@ -244,6 +267,7 @@ func (c *Call) takeOver(contentType string) *http.ResponseController {
 	control := http.NewResponseController(c.Writer)
 	_ = control.SetWriteDeadline(time.Time{}) // A writer without deadlines needs none lifted.
 	c.status = http.StatusOK
+	c.ticket.Rest()
 	watched, stop := WatchClient(c.Request.Context())
 	c.Request, c.stopWatching = c.Request.WithContext(watched), stop
 	return control

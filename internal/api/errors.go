@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/airpact/airpact/internal/admission"
 	"github.com/airpact/airpact/internal/feed"
 	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/provider"
@@ -27,8 +28,6 @@ func invalid(field, problem string) *provider.Error {
 }
 
 var (
-	errOverloaded = Fail(http.StatusTooManyRequests, "overloaded",
-		"this node is overloaded; nothing was proposed, so try again shortly or use another node")
 	errNoMajority = Fail(http.StatusServiceUnavailable, "no_majority",
 		"this node cannot reach a majority; nothing was proposed, so try again or use another node")
 	errUnknown = Fail(http.StatusGatewayTimeout, "outcome_unknown",
@@ -55,6 +54,9 @@ func problemOf(err error) *provider.Error {
 	if problem, ok := errors.AsType[*provider.Error](err); ok {
 		return problem
 	}
+	if refusal, ok := errors.AsType[*admission.Refusal](err); ok {
+		return Fail(http.StatusTooManyRequests, refusal.Code, "%s", refusal.Message)
+	}
 	if field, ok := errors.AsType[*geo.FieldError](err); ok {
 		return invalid(field.Field, field.Problem)
 	}
@@ -62,7 +64,7 @@ func problemOf(err error) *provider.Error {
 	case errors.Is(err, replica.ErrUnknown):
 		return errUnknown
 	case errors.Is(err, replica.ErrOverloaded):
-		return errOverloaded
+		return problemOf(admission.ErrOverloaded)
 	case errors.Is(err, replica.ErrNoMajority), errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
 		return errNoMajority // Only a wait that has proposed nothing ends in its context's error.
 	case errors.Is(err, feed.ErrNotFound):
@@ -77,16 +79,22 @@ func problemOf(err error) *provider.Error {
 	return errInternal
 }
 
-// trueReason corrects "no majority", which is all that a wait can say when its request
-// ends. If both logs are available, the cause was the client's close or the node's load.
+// trueReason names the cause when a request gives up a wait. It is a lost majority if and only
+// if a log is unavailable, and otherwise the client's close or the node's load.
 func (c *Call) trueReason(ctx context.Context, err error) error {
-	if err == nil || problemOf(err).Code != errNoMajority.Code || !provider.Expired(ctx) || c.server.provider.Ready() != nil {
+	if err == nil {
+		return nil
+	}
+	if _, waited := errors.AsType[*admission.Refusal](err); waited {
+		return cmp.Or(c.server.provider.Ready(), err)
+	}
+	if problemOf(err).Code != errNoMajority.Code || !provider.Expired(ctx) || c.server.provider.Ready() != nil {
 		return err
 	}
 	if deadline, _ := ctx.Deadline(); time.Until(deadline) > 0 {
 		return errClosed
 	}
-	return errOverloaded
+	return admission.ErrOverloaded
 }
 
 // fail answers with an error.

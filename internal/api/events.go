@@ -115,6 +115,11 @@ func (s *stream) write(text []byte) error {
 // With mark, it ends by saying how far the stream has come. That is an id with no
 // data, from which any client resumes, although it sees no event.
 func (s *stream) sendChanges(mark bool) error {
+	for s.call.ticket.Work() != nil { // A stream is never refused. Its operator's overload makes it late.
+		if err := cmp.Or(s.call.Request.Context().Err(), s.call.server.stopping.Err()); err != nil {
+			return err
+		}
+	}
 	buffer := takeBuffer()
 	out, events := *buffer, 0
 	defer func() { returnBuffer(buffer, out) }()
@@ -123,6 +128,7 @@ func (s *stream) sendChanges(mark bool) error {
 		events++
 		return len(out) < streamChunkBytes
 	})
+	s.call.ticket.Rest()
 	s.call.server.metrics.events.Add(float64(events))
 	if cursor := s.reader.Cursor(); mark && err == nil {
 		out = append(cursor.Append(append(cursor.Append(append(out, ": cursor "...)), "\nid: "...)), "\n\n"...)

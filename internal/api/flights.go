@@ -60,7 +60,7 @@ func (c *Call) request(priority number, page string) (*provider.Request, error) 
 	if request.Priority, err = priority.whole("priority"); err != nil {
 		return nil, err
 	}
-	return request, cmp.Or(c.yield(request.Priority), c.readObstaclesPage(page))
+	return request, cmp.Or(c.Classify(request.Priority > 0), c.readObstaclesPage(page))
 }
 
 // maxDetailsDepth keeps a list of flights within the 64 levels that the strictest common parsers read.
@@ -133,7 +133,7 @@ func (s *Server) cancelFlight(ctx context.Context, c *Call) error {
 func (s *Server) endFlight(ctx context.Context, c *Call) error { return c.step(ctx, s.provider.End) }
 
 func (s *Server) activateFlight(ctx context.Context, c *Call) error {
-	if err := c.readObstaclesPage(""); err != nil {
+	if err := cmp.Or(c.readObstaclesPage(""), c.Classify(c.unclassified && s.provider.IsEmergency(c.Caller, c.id()))); err != nil {
 		return err
 	}
 	if !c.after.given {
@@ -149,7 +149,7 @@ func (s *Server) activateFlight(ctx context.Context, c *Call) error {
 // step takes a flight one step through its life. A body would be ignored, so one with any field is refused.
 func (c *Call) step(ctx context.Context, do func(ctx context.Context, c provider.Caller, flight, token string) (*provider.Flight, error)) error {
 	if c.Request.ContentLength != 0 {
-		err := c.readBody(ctx, func(body []byte) error {
+		err := c.readBody(func(body []byte) error {
 			if len(body) == 0 {
 				return nil
 			}
@@ -172,7 +172,7 @@ func (s *Server) listFlights(ctx context.Context, c *Call) error {
 	if err != nil {
 		return err
 	}
-	if err := c.enterLarge(ctx, s.largeQueries, 1); err != nil {
+	if err := c.Costly(); err != nil {
 		return err
 	}
 	flights, next, err := s.provider.Flights(ctx, c.Caller, provider.Listing{Page: c.Query.Get("page"), Live: live, Limit: limit})

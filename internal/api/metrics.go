@@ -26,8 +26,9 @@ func (s *Server) newMetrics() metrics {
 	gauge := func(name, help string, labels prometheus.Labels, value func() float64) {
 		add.NewGaugeFunc(prometheus.GaugeOpts{Name: "airpact_" + name, Help: help, ConstLabels: labels}, value)
 	}
-	for _, l := range s.lanes {
-		gauge("http_in_progress", "Requests in progress.", prometheus.Labels{"lane": l.name}, l.inProgress)
+	for class, name := range map[Class]string{Read: "read", Write: "write", Urgent: "urgent"} {
+		gauge("http_in_progress", "Requests with a credential in progress.", prometheus.Labels{"lane": name},
+			func() float64 { return float64(s.scheduler.InProgress(class)) })
 	}
 	for name, log := range map[string]Log{"index": s.config.IndexLog, "book": s.config.BookLog} {
 		for _, g := range logGauges {

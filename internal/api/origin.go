@@ -15,13 +15,13 @@ func fenced(serve Handler) Handler {
 	return func(ctx context.Context, c *Call) error {
 		stated := c.Request.Header[client.BasisHeader]
 		if len(stated) == 0 {
-			return serve(provider.WithOrigin(ctx, &provider.Origin{Arrived: Arrival(ctx), StepAside: c.StepAside}), c)
+			return serve(provider.WithOrigin(ctx, &provider.Origin{Arrived: Arrival(ctx)}), c)
 		}
 		basis, err := strconv.ParseUint(stated[0], 10, 64)
 		if err != nil {
 			return invalid(client.BasisHeader, "must be 0, or the value from an earlier answer")
 		}
-		err = serve(provider.WithOrigin(ctx, &provider.Origin{Basis: basis, Stated: true, StepAside: c.StepAside}), c)
+		err = serve(provider.WithOrigin(ctx, &provider.Origin{Basis: basis, Stated: true}), c)
 		c.Writer.Header()[client.BasisHeader] = []string{strconv.FormatUint(c.server.config.Index.Seq(), 10)}
 		return err
 	}

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/airpact/airpact/internal/feed"
-	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/index"
 )
 
@@ -53,38 +52,19 @@ func (s *Server) query(ctx context.Context, c *Call) error {
 	}
 	first := page.after == index.ID{}
 	if !first || area.AreaKm2(0) > smallAreaKm2 || area.Vertices() > smallAreaVertices {
-		if err := c.enterLarge(ctx, s.largeQueries, 1); err != nil {
+		if err := c.Costly(); err != nil {
 			return err
 		}
 	}
-	found, err := s.search(ctx, c, area, page.after)
-	if err != nil {
+	if err := s.provider.Fresh(ctx); err != nil {
 		return err
 	}
+	found := s.config.Index.Query(area, page.after, pageVolumes)
 	if first {
 		page.cursor = feed.After(found.Position)
 	}
 	c.writeMatches(page.cursor, found)
 	return nil
-}
-
-// search returns a fresh page, with the call holding a turn or a large place to encode it in.
-func (s *Server) search(ctx context.Context, c *Call, area *geo.Plan, after index.ID) (index.Page, error) {
-	err := c.idle(func() error { return s.provider.Fresh(ctx) })
-	if err == nil && c.large == nil {
-		err = c.takeTurn(ctx)
-	}
-	if err != nil {
-		return index.Page{}, err
-	}
-	found, volumes := s.config.Index.Query(area, after, pageVolumes), 0
-	for _, match := range found.Matches {
-		volumes += len(match.Volumes)
-	}
-	if volumes > smallAnswerVolumes {
-		err = c.enterLarge(ctx, s.largeQueries, 1)
-	}
-	return found, err
 }
 
 func (c *Call) writeMatches(cursor feed.Cursor, found index.Page) {

@@ -12,9 +12,6 @@ import (
 	"github.com/airpact/airpact/internal/route"
 )
 
-// routeCostBytes is what a route counts for in the large lane, since a few waypoints can make a corridor.
-const routeCostBytes = 256 << 10
-
 // noNullNumbers keeps a null in a list of coordinates from being read as zero.
 var noNullNumbers = json.WithUnmarshalers(json.UnmarshalFromFunc(func(in *jsontext.Decoder, value *float64) error {
 	var n number
@@ -34,11 +31,11 @@ func (r *routeInput) UnmarshalJSONFrom(in *jsontext.Decoder) error {
 	return json.UnmarshalDecode(in, (*client.Route)(r), noNullNumbers)
 }
 
-func (c *Call) planRoute(ctx context.Context, in *routeInput) (*geo.Plan, error) {
+func (c *Call) planRoute(_ context.Context, in *routeInput) (*geo.Plan, error) {
 	if in == nil {
 		return nil, invalid("route", isMissing)
 	}
-	if err := c.enterLarge(ctx, c.server.largeBodies, routeCostBytes); err != nil {
+	if err := c.Costly(); err != nil {
 		return nil, err
 	}
 	return route.Plan((*route.Request)(in))

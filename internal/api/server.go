@@ -1,7 +1,7 @@
 // Package api serves a node's HTTP interface, as openapi.yaml describes it.
 //
-// Every route takes the same steps: a place in a bounded lane, a deadline, the
-// credential, then its handler. Other packages add routes with Handle, and so
+// Every route takes the same steps: a deadline, the credential, its operator's share
+// of the node, then its handler. Other packages add routes with Handle, and so
 // share admission, authentication, errors and metrics.
 package api
 
@@ -10,11 +10,13 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"runtime"
 	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/airpact/airpact/internal/admission"
 	"github.com/airpact/airpact/internal/book"
 	"github.com/airpact/airpact/internal/feed"
 	"github.com/airpact/airpact/internal/index"
@@ -57,14 +59,12 @@ type Config struct {
 
 // Server is one node's HTTP handler.
 type Server struct {
-	config                    Config
-	provider                  *provider.Provider
-	mux                       *http.ServeMux
-	lanes                     [Unlimited]*lane
-	largeBodies, largeQueries *largeLane
-	turns                     turns
-	deadlines                 deadlines
-	metrics                   metrics
+	config    Config
+	provider  *provider.Provider
+	mux       *http.ServeMux
+	scheduler *admission.Scheduler
+	deadlines deadlines
+	metrics   metrics
 	// stopping ends when the server shuts down, and event streams with it.
 	stopping context.Context
 	stop     context.CancelFunc
@@ -91,6 +91,8 @@ type Handler func(ctx context.Context, c *Call) error
 type Route struct {
 	Access Access
 	Class  Class
+	// Prioritised marks a Write that may be an emergency. Its handler calls Classify.
+	Prioritised bool
 	// Query lists the parameters that it takes. Any other is refused, unless AnyQuery is set.
 	Query    []string
 	AnyQuery bool
@@ -104,9 +106,7 @@ func New(config Config) *Server {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Registry = cmp.Or(config.Registry, prometheus.NewRegistry())
 	s := &Server{
-		config: config, provider: config.Provider, mux: http.NewServeMux(), lanes: newLanes(),
-		largeBodies: newLargeLane(largeBodiesBytes), largeQueries: newLargeLane(largeQueriesAtOnce()),
-		turns: newTurns(),
+		config: config, provider: config.Provider, mux: http.NewServeMux(), scheduler: admission.New(runtime.GOMAXPROCS(0)),
 	}
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.metrics = s.newMetrics()
@@ -139,17 +139,16 @@ func (s *Server) Handle(pattern string, route Route) {
 	metrics := s.metrics.route(pattern)
 	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		began := time.Now()
-		c := &Call{Writer: w, Request: r, server: s}
+		c := &Call{Writer: w, Request: r, server: s, route: &route}
 		defer c.drain()
 		defer func() {
-			now := time.Now()
-			c.leave(now)
+			c.leave(began)
 			metrics.count(cmp.Or(c.status, http.StatusOK))
 			if !route.Lasting && c.status != http.StatusTooEarly { // That is no answer yet.
-				metrics.observe(now.Sub(began))
+				metrics.observe(time.Since(began))
 			}
 		}()
-		if err := c.serve(&route, began); err != nil {
+		if err := c.serve(began); err != nil {
 			c.fail(err)
 		}
 		c.finish()
@@ -164,16 +163,28 @@ func Plain(handler http.Handler) Handler {
 	}
 }
 
-func (c *Call) serve(route *Route, began time.Time) (err error) {
-	if err := c.enter(route.Class, began); err != nil {
-		return err
-	}
+func (c *Call) serve(began time.Time) error {
 	ctx, cancel := c.server.deadlines.after(c.Request.Context(), began)
 	defer cancel()
-	defer func() { err = c.trueReason(ctx, err) }()
-	if route.Access == Public {
-		return c.run(ctx, route)
+	c.ticket.Context = ctx
+	if c.route.Lasting { // It outlives its deadline, and takes a turn only where it says so.
+		c.ticket.Context = c.Request.Context()
+	} else {
+		ctx = &c.ticket
 	}
+	if c.route.Access != Public {
+		if err := c.admit(ctx); err != nil {
+			return c.trueReason(ctx, err)
+		}
+	}
+	if err := c.parseQuery(c.route); err != nil {
+		return err
+	}
+	return c.trueReason(ctx, c.route.Serve(ctx, c))
+}
+
+// admit checks the call's credential, and counts the call against its operator.
+func (c *Call) admit(ctx context.Context) error {
 	if c.bearer() == "" {
 		return errNoCredential
 	}
@@ -181,20 +192,12 @@ func (c *Call) serve(route *Route, began time.Time) (err error) {
 		return err
 	}
 	c.tellLoad()
-	if route.Access == ProviderOnly && !c.Caller.Provider {
+	if c.route.Access == ProviderOnly && !c.Caller.Provider {
 		return errNotProvider
 	}
-	if err := c.yield(c.Caller.MaxPriority); err != nil {
-		return err
-	}
-	return c.run(ctx, route)
-}
-
-func (c *Call) run(ctx context.Context, route *Route) error {
-	if err := c.parseQuery(route); err != nil {
-		return err
-	}
-	return route.Serve(ctx, c)
+	limits := c.Caller.Limits
+	caller := admission.Caller{Name: c.Caller.Operator, RequestsPerSecond: limits.RequestsPerSecond, Streams: limits.Streams}
+	return c.Enter(caller, c.route.Prioritised && c.Caller.MaxPriority > 0)
 }
 
 func (c *Call) authenticate(ctx context.Context) (err error) {

@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/admission"
 	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/feed"
 	"github.com/airpact/airpact/internal/provider/providertest"
@@ -101,7 +102,7 @@ func TestAnOversizedBodyIsRefusedWhetherOrNotItsLengthIsDeclared(t *testing.T) {
 		n.server.ServeHTTP(w, r)
 		require.Equal(t, 413, w.Code)
 	}
-	require.True(t, n.server.largeBodies.room.TryAcquire(largeBodiesBytes), "the lane is given back")
+	require.Zero(t, n.server.scheduler.InProgress(Read), "its share is given back")
 }
 
 func TestAClientThatSendsEverythingFirstStillGetsItsRefusal(t *testing.T) {
@@ -144,11 +145,9 @@ func TestASlowBodyAndAQueueTogetherAreAnsweredInTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := providertest.New(t, providertest.Options{}).Node("alpha-1")
 		server := New(Config{Provider: n.Provider, Index: n.Index, Feed: feed.New(feed.Config{}), IndexLog: n.IndexLog, BookLog: n.BookLog})
-		for started := true; started; {
-			_, started = server.lanes[Write].enter(0)
-		}
+		(&testNode{Node: n, server: server}).exhaust(t, n.Credentials.Operator, (*admission.Ticket).Place)
 		r, w, began := httptest.NewRequest(http.MethodPut, "/v1/flights/f", lateReader{strings.NewReader("{}")}), httptest.NewRecorder(), time.Now()
-		r.Header.Set("Authorization", "Bearer "+n.Credentials.Emergency)
+		r.Header.Set("Authorization", "Bearer "+n.Credentials.Operator)
 		server.ServeHTTP(w, r)
 		require.Equal(t, 429, w.Code)
 		require.Less(t, time.Since(began), requestWait)
@@ -197,44 +196,6 @@ func TestANodeThatIsCutOffSaysSo(t *testing.T) {
 	status, err := n.operator.Status(ctx)
 	require.NoError(t, err)
 	require.Equal(t, []any{"alpha-1", "alpha", false}, []any{status.Node, status.Provider, status.Ready})
-}
-
-func TestAFullWriteLaneStillServesEmergenciesCancellationsAndQueries(t *testing.T) {
-	n, ctx := serveOne(t), t.Context()
-	file(t, n.operator, "old", plan(pad(0)))
-	for entered := true; entered; {
-		entered, _ = n.server.lanes[Write].enter(0)
-	}
-	require.Equal(t, time.Second, failure(t, 429, errOf(n.operator.File(ctx, "new", plan(pad(1))))).RetryAfter)
-	failure(t, 429, errOf(n.emergency.File(ctx, "new", plan(pad(1)))))
-	file(t, n.emergency, "new", client.FlightRequest{Volumes: []client.Volume{pad(1)}, Priority: 1})
-	require.NoError(t, errOf(n.operator.Cancel(ctx, "old")))
-	require.NoError(t, errOf(n.operator.Query(ctx, pad(0).Area())))
-}
-
-func TestOnlyEmergenciesPassThePlansThatWait(t *testing.T) {
-	t.Parallel()
-	n, ctx := serveOne(t), t.Context()
-	file(t, n.operator, "old", plan(pad(0)))
-	for started := true; started; {
-		_, started = n.server.lanes[Write].enter(0)
-	}
-	failure(t, 429, errOf(n.emergency.File(ctx, "new", plan(pad(1)))))
-	file(t, n.emergency, "new", client.FlightRequest{Volumes: []client.Volume{pad(1)}, Priority: 1})
-	require.NoError(t, errOf(n.operator.Cancel(ctx, "old")))
-	n.IndexLog.Cut(true)
-	failure(t, 503, errOf(n.operator.File(ctx, "new", plan(pad(2)))))
-}
-
-func TestFullLargeLanesDoNotHoldUpSmallRequests(t *testing.T) {
-	n, ctx := serveOne(t), t.Context()
-	require.True(t, n.server.largeBodies.room.TryAcquire(largeBodiesBytes) && n.server.largeQueries.room.TryAcquire(largeQueriesAtOnce()))
-	n.server.largeBodies.waiting.Store(maxLargeWaiting)
-	n.server.largeQueries.waiting.Store(maxLargeWaiting)
-	failure(t, 429, errOf(n.operator.File(ctx, "corridor", plan(slices.Repeat([]client.Volume{pad(0)}, 1000)...))))
-	failure(t, 429, errOf(n.operator.Query(ctx, client.Area{Circle: &client.Circle{RadiusM: 50_000}})))
-	file(t, n.operator, "hop", plan(pad(0)))
-	require.NoError(t, errOf(n.operator.Query(ctx, pad(0).Area())))
 }
 
 func TestMetricsHoldNoFlightID(t *testing.T) {

@@ -32,11 +32,7 @@ import (
 const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
-const (
-	// maxScans is how many pictures of the sky are drawn at once, so that consoles cannot crowd out clearances.
-	maxScans    = 2
-	maxTroubles = 50
-)
+const maxTroubles = 50
 
 //go:embed dist
 var dist embed.FS
@@ -53,20 +49,19 @@ type Config struct {
 type console struct {
 	Config
 	server *api.Server
-	scans  chan struct{}
 }
 
 // Mount adds the page, at the root, and its routes to a server.
 func Mount(server *api.Server, config Config) {
-	c := &console{Config: config, server: server, scans: make(chan struct{}, maxScans)}
+	c := &console{Config: config, server: server}
 	files, _ := fs.Sub(dist, "dist") // The name is valid.
 	page := guarded(http.FileServerFS(files))
 	server.Mount("GET /{$}", page)
 	server.Mount("GET /console/", http.StripPrefix("/console", page))
-	server.Handle("GET /console/health", api.Route{Serve: c.health, Access: api.Public, Class: api.Unlimited})
+	server.Handle("GET /console/health", api.Route{Serve: c.health, Access: api.Public})
 	server.Handle("GET /console/session", api.Route{Serve: c.session})
 	server.Handle("GET /console/flight/{reservation}", api.Route{Serve: c.flight})
-	server.Handle("POST /console/sky", api.Route{Serve: c.sky, Class: api.Unlimited})
+	server.Handle("POST /console/sky", api.Route{Serve: c.sky})
 }
 
 func guarded(files http.Handler) http.Handler {
@@ -169,11 +164,8 @@ func (c *console) sky(ctx context.Context, call *api.Call) error {
 	if err := v.check(); err != nil {
 		return api.Fail(http.StatusBadRequest, "invalid", "%v", err)
 	}
-	select {
-	case c.scans <- struct{}{}:
-		defer func() { <-c.scans }()
-	case <-ctx.Done():
-		return api.Fail(http.StatusTooManyRequests, "overloaded", "too many consoles are drawing at this node; try another")
+	if err := call.Costly(); err != nil {
+		return err
 	}
 	entries, _ := c.Index.All()
 	return call.JSON(http.StatusOK, draw(entries, c.Index.Charter(), c.Index.Regions(), &v))

@@ -30,7 +30,7 @@ var layers = [][]string{
 	{"internal/charter"},
 	{"internal/space", "internal/route"},
 	{"internal/geo"},
-	{"internal/web"},
+	{"internal/web", "internal/admission"},
 	{"client", "internal/link", "internal/rawtcp", "internal/spin"},
 }
 

@@ -1,7 +1,6 @@
 package f3548
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -54,11 +53,8 @@ type (
 )
 
 // decode reads the body. As the standard asks, it ignores fields that it does not know.
-func (c *call) decode(ctx context.Context, into any) error {
-	return c.Body(ctx, func(body []byte) error {
-		if err := c.Yield(mayBeUrgent(body)); err != nil {
-			return err
-		}
+func (c *call) decode(_ context.Context, into any) error {
+	return c.Body(func(body []byte) error {
 		err := json.Unmarshal(body, into)
 		if wrong, ok := errors.AsType[*json.SemanticError](err); ok {
 			return invalid(fmt.Sprintf("body%.200s", wrong.JSONPointer), "is of the wrong type")
@@ -67,11 +63,6 @@ func (c *call) decode(ctx context.Context, into any) error {
 		}
 		return nil
 	})
-}
-
-// mayBeUrgent spares a node that sheds load from decoding most writes.
-func mayBeUrgent(body []byte) bool {
-	return bytes.Contains(body, []byte("priority")) || bytes.Contains(body, []byte("Nonconforming")) || bytes.Contains(body, []byte("Contingent"))
 }
 
 func parseID(field, text string) (index.ID, error) {
@@ -223,7 +214,7 @@ func (s *Server) readQuery(ctx context.Context, c *call) (*geo.Plan, error) {
 	} else if err := s.Log.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	return area, c.Wide(ctx, area.AreaKm2(0))
+	return area, c.Wide(area.AreaKm2(0))
 }
 
 // readExtents reads what a reference reserves. A constraint may leave out its altitudes.

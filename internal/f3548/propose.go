@@ -1,12 +1,14 @@
 package f3548
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"net/http"
 	"time"
 
+	"github.com/airpact/airpact/internal/admission"
 	"github.com/airpact/airpact/internal/api"
 	"github.com/airpact/airpact/internal/f3548/registry"
 	"github.com/airpact/airpact/internal/f3548/wire"
@@ -27,6 +29,9 @@ var errTooFast = api.Fail(http.StatusTooManyRequests, "",
 // decide completes a command as the caller's, and proposes it until it has a
 // final result. Any but Done is an error.
 func (s *Server) decide(ctx context.Context, c *call, id index.ID, command *wire.Command, class replica.Class) (*registry.Result, error) {
+	if err := cmp.Or(c.Classify(class == replica.Urgent), admission.Of(ctx).Place()); err != nil {
+		return nil, err
+	}
 	if x := s.Registry.Index(); command.GetPutReference() != nil {
 		defer x.EndWrite()
 		if !x.BeginWrite(s.Provider) && class != replica.Urgent {

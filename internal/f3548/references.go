@@ -121,8 +121,6 @@ func (s *Server) put(k kind) handler {
 		class := replica.Ordinary
 		if k.constraint || put.GetPriority() > 0 || index.State(put.State) >= index.Nonconforming {
 			class = replica.Urgent
-		} else if err := c.Yield(false); err != nil {
-			return err
 		}
 		return s.change(ctx, c, k, id, &wire.Command{Action: &wire.Command_PutReference{PutReference: put}}, class)
 	}

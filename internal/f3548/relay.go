@@ -104,7 +104,7 @@ func (r *relay) forward(ctx context.Context, c *call, to *charter.Provider, reba
 		return refuse(http.StatusServiceUnavailable, "the charter is changing; nothing was proposed, so try again")
 	}
 	var body []byte // The transport may read it after the call is over.
-	if err := c.Body(ctx, func(lent []byte) error { body = bytes.Clone(lent); return nil }); err != nil {
+	if err := c.Body(func(lent []byte) error { body = bytes.Clone(lent); return nil }); err != nil {
 		return err
 	}
 	ctx, stop := api.WatchClient(ctx) // The other node must not go on for a client that has gone.

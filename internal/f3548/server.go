@@ -19,6 +19,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/airpact/airpact/internal/admission"
 	"github.com/airpact/airpact/internal/api"
 	"github.com/airpact/airpact/internal/f3548/registry"
 	"github.com/airpact/airpact/internal/f3548/token"
@@ -164,11 +165,13 @@ func (s *Server) serve(ctx context.Context, c *call, r *route) (err error) {
 	if !c.caller.May(r.scopes...) {
 		return refuse(http.StatusForbidden, "the token needs one of the scopes %s", strings.Join(r.scopes, ", "))
 	}
+	if err := c.Enter(admission.Caller{Name: c.caller.Provider + " " + c.caller.Subject}, true); err != nil {
+		return err
+	}
 	if r.class == api.Read {
 		return r.serve(ctx, c)
 	}
 	if c.date(ctx); c.caller.Provider != s.Provider {
-		c.StepAside()
 		x := s.Registry.Index()
 		return s.relay.forward(ctx, c, x.Charter().Provider(c.caller.Provider), func(offered uint64) (uint64, error) {
 			return c.origin.Next(&s.past, 0, max(x.Seq(), offered))

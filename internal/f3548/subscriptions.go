@@ -69,7 +69,7 @@ func (s *Server) putSubscription(ctx context.Context, c *call) error {
 	area, err := readArea("extents", in.Extents)
 	if err != nil {
 		return err
-	} else if err := c.Wide(ctx, area.AreaKm2(0)); err != nil { // for the answer's search
+	} else if err := c.Wide(area.AreaKm2(0)); err != nil { // for the answer's search
 		return err
 	}
 	put := &wire.PutSubscription{Area: area.AppendBinary(nil), Now: s.now().UnixMicro(), Url: in.URL, Intents: in.Intents, Constraints: in.Constraints}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/airpact/airpact/internal/admission"
 	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/replica"
 )
@@ -42,6 +43,9 @@ func (p *Provider) decide(ctx context.Context, class replica.Class, build attemp
 
 func (p *Provider) propose(ctx context.Context, class replica.Class, build attempt, last *index.Verdict) (*index.Verdict, error) {
 	if err := p.poolReady(); err != nil {
+		return nil, err
+	}
+	if err := admission.Of(ctx).Place(); err != nil {
 		return nil, err
 	}
 	// The basis comes before the look at the deadline. A node that was paused in
@@ -114,6 +118,12 @@ func pause(ctx context.Context, d time.Duration) {
 	case <-ctx.Done():
 	case <-time.After(d):
 	}
+}
+
+// IsEmergency reports whether a caller's flight has a priority, as far as this node has heard.
+func (p *Provider) IsEmergency(c Caller, flight string) bool {
+	e := p.index.Get(p.secret.flightID(c.Operator, flight))
+	return e != nil && e.Priority > 0
 }
 
 // classOf serves emergencies first.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"github.com/airpact/airpact/internal/admission"
 	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/replica"
 )
@@ -73,6 +74,9 @@ const (
 
 // afterProposal turns "nothing was proposed" into "outcome unknown".
 func afterProposal(err error) error {
+	if _, ok := errors.AsType[*admission.Refusal](err); ok {
+		return unknownOutcome()
+	}
 	if e, ok := errors.AsType[*Error](err); ok && (e.Status == http.StatusServiceUnavailable || e.Status == http.StatusTooManyRequests) {
 		return unknownOutcome()
 	}

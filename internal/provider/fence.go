@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/airpact/airpact/internal/admission"
 	"github.com/airpact/airpact/internal/book"
 	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/provider/records"
@@ -78,13 +79,12 @@ func (p *Provider) admit(ctx context.Context, stamp uint64, undoes index.Undoing
 	if o, ok := ctx.Value(originKey{}).(*Origin); ok {
 		if limit, refusal := o.limit(&p.past); limit < stamp {
 			for o.Stated && p.index.Seq() < stamp && ctx.Err() == nil { // So that the answer's basis will do.
-				o.stepAside()
+				admission.Of(ctx).StepAside()
 				pause(ctx, seqPause)
 			}
 			return refusal
 		}
 		if !o.Stated && undoes != index.UndoesNothing {
-			o.stepAside()
 			if err := o.Hold(ctx, undoes); err != nil {
 				return err
 			}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/airpact/airpact/internal/admission"
 	"github.com/airpact/airpact/internal/index"
 )
 
@@ -29,8 +30,6 @@ type Origin struct {
 	Arrived time.Time
 	// Passed is the Seq of its latest command that was not superseded, so that no other verdict came before.
 	Passed uint64
-	// StepAside, if set, is called before a write to the book alone waits, so that no clearance waits behind it.
-	StepAside func()
 
 	// tried is the latest command's basis.
 	tried uint64
@@ -87,12 +86,6 @@ func (o *Origin) limit(past *Past) (uint64, error) {
 	return past.seqAt(o.Arrived.Add(rebaseFor)), errTooLate
 }
 
-func (o *Origin) stepAside() {
-	if o.StepAside != nil {
-		o.StepAside()
-	}
-}
-
 // stillMeant reports whether a command's client still waits, as far as can be told.
 func (p *Provider) stillMeant(ctx context.Context, command index.Command) bool {
 	o, ok := ctx.Value(originKey{}).(*Origin)
@@ -106,8 +99,10 @@ func (o *Origin) Hold(ctx context.Context, undoes index.Undoing) error {
 	case o.held || undoes == index.UndoesNothing:
 		return nil
 	case undoes == index.UndoesWithdrawal:
+		admission.Of(ctx).StepAside()
 		pause(ctx, holdWithdrawn)
 	default:
+		admission.Of(ctx).StepAside()
 		pause(ctx, holdRefused)
 	}
 	if o.held = true; Expired(ctx) {

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/admission"
 	"github.com/airpact/airpact/internal/book"
 	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/provider/records"
@@ -151,7 +152,7 @@ func (p *Provider) Fresh(ctx context.Context) error {
 	if err := p.log.Barrier(ctx); err != nil {
 		return unavailable(thePool, err)
 	}
-	return nil
+	return admission.Of(ctx).Work()
 }
 
 func (p *Provider) freshBook(ctx context.Context) error {

@@ -1,11 +1,14 @@
 package web
 
 import (
+	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/airpact/airpact/internal/rawtcp"
@@ -15,15 +18,38 @@ import (
 type conn struct {
 	net.Conn
 	socket *rawtcp.Conn // beneath any TLS
-	head   unfinished
 	last   incoming
 	writer writer
+	// refused is set once the client has been told that it sent no request.
+	refused atomic.Bool
+
+	crowd *crowd
+	// idleSince is in Unix nanoseconds, or busy. Only the connection's own goroutine uses trusted.
+	idleSince atomic.Int64
+	trusted   bool
+	// crowd.mu guards these.
+	opened   time.Time
+	stranger *list.Element
+	dropped  bool
+}
+
+// A refused client has lingerWait to read why, and what it sends meanwhile is dropped.
+const lingerWait, lingerBytes = 500 * time.Millisecond, 1 << 20
+
+// Close lingers after a refusal, since closing with bytes unread would reset the connection and lose the answer.
+func (c *conn) Close() error {
+	defer c.crowd.remove(c)
+	if c.refused.Swap(false) && c.socket.CloseWrite() == nil && c.socket.SetReadDeadline(time.Now().Add(lingerWait)) == nil {
+		_, _ = io.CopyN(io.Discard, c.socket, lingerBytes)
+	}
+	return c.Conn.Close()
 }
 
 // acceptor outlasts a shortage of files, at which fasthttp would stop serving.
 type acceptor struct {
 	net.Listener
 	config *Config
+	crowd  *crowd
 }
 
 func (a acceptor) Accept() (net.Conn, error) {
@@ -50,11 +76,14 @@ func (a acceptor) Close() error {
 
 func (a acceptor) open(accepted net.Conn) *conn {
 	socket := rawtcp.New(accepted).(*rawtcp.Conn)
-	c := &conn{Conn: socket, socket: socket, writer: writer{header: http.Header{}}}
+	c := &conn{Conn: socket, socket: socket, crowd: a.crowd, writer: writer{header: http.Header{}}}
 	blank := http.Request{Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, Body: http.NoBody}
 	c.last.blank = blank.WithContext(a.config.ConnContext(context.Background(), socket))
 	if a.config.TLS != nil {
 		c.Conn = tls.Server(socket, a.config.TLS)
+	}
+	for _, unwanted := range a.crowd.add(c) {
+		_ = unwanted.socket.Close() // Its goroutine then finds it closed, and ends.
 	}
 	return c
 }

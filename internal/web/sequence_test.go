@@ -50,7 +50,7 @@ func drawExchange(t *rapid.T, n int) *exchange {
 	head := func() string {
 		return fmt.Sprintf("%s %s HTTP/1.1\r\nHost: a\r\nX-Note: n%s\r\nAuthorization: %s\r\n%s\r\n", e.method, e.target, e.note, e.token, framing)
 	}
-	size := oneOf("head", 0, 0, 0, 5000, bufferBytes-1, bufferBytes, bufferBytes+1, bufferBytes+3, 20_000, 100_000, 0, 0)
+	size := oneOf("head", 0, 0, 0, 5000, MaxHeaderBytes-1, MaxHeaderBytes, MaxHeaderBytes+1, 0, 0, 100_000, 0, 0, 0, 0, 0, 0)
 	if padding := strings.Repeat("a", max(0, size-len(head()))); rapid.Bool().Draw(t, "long address") {
 		e.target += padding
 	} else {
@@ -66,12 +66,12 @@ func drawExchange(t *rapid.T, n int) *exchange {
 
 // drawBody returns the header that frames a body, the body as sent, and how much of that the answer waits for.
 func (e *exchange) drawBody(t *rapid.T, n int) (framing, frames string, needed int) {
-	size := rapid.SampledFrom([]int{-1, 100, 0, 1, 2, 5000, bufferBytes, bufferBytes + 2, 40_000, drainBytes + 9000, 100, -1}).Draw(t, "body")
+	size := rapid.SampledFrom([]int{-1, 100, 0, 1, 2, 5000, MaxHeaderBytes, MaxHeaderBytes + 2, 40_000, drainBytes + 9000, 100, -1}).Draw(t, "body")
 	if e.reads = -1; size < 0 {
 		return "", "", 0
 	}
 	text := fmt.Sprintf(rapid.SampledFrom([]string{
-		"body%d ", "DELETE /body%d HTTP/1.1\r\nHost: a\r\n\r\n", "bbDELETE /body%d HTTP/1.1\r\nX-Note: " + strings.Repeat("b", bufferBytes),
+		"body%d ", "DELETE /body%d HTTP/1.1\r\nHost: a\r\n\r\n", "bbDELETE /body%d HTTP/1.1\r\nX-Note: " + strings.Repeat("b", MaxHeaderBytes),
 	}).Draw(t, "text"), n)
 	e.body = filled(text, size)
 	e.reads = rapid.SampledFrom([]int{0, -1, size / 2}).Draw(t, "reads")
@@ -104,10 +104,10 @@ func (e *exchange) String() string {
 	return describe(e.method, e.target, e.token, "n"+e.note, body)
 }
 
-func (e *exchange) long() bool { return e.headBytes > bufferBytes }
+func (e *exchange) long() bool { return e.headBytes > MaxHeaderBytes }
 
 func (e *exchange) mayEndConnection() bool {
-	return e.long() || e.flushes || e.answerBytes > gatherBytes || e.reads >= 0 && len(e.body)-e.reads > drainBytes
+	return e.flushes || e.answerBytes > gatherBytes || e.reads >= 0 && len(e.body)-e.reads > drainBytes
 }
 
 func filled(text string, size int) string { return strings.Repeat(text, size/len(text)+1)[:size] }
@@ -263,11 +263,16 @@ func TestEveryRequestIsOneThatWasSentAndGetsItsOwnAnswer(t *testing.T) {
 		seen := handler.follow(nil)
 
 		n := len(seen)
+		require.False(t, slices.ContainsFunc(script[:min(n, len(script))], (*exchange).long), "a long head was served")
+		if script[0].long() {
+			require.True(t, refused)
+			return
+		}
 		require.NotZero(t, n)
 		require.Equal(t, sent[:min(n, len(sent))], seen)
 		last := script[n-1]
 		if n < len(script) && (refused || !last.mayEndConnection()) {
-			require.True(t, script[n].long() && last.await < 0, "request %d was not served, though it is no long head in a pipeline", n)
+			require.True(t, script[n].long(), "request %d was not served, though its head is not too long", n)
 		}
 		// Closing a socket that has unread bytes resets it, and loses what it has yet to send.
 		if n == len(script) && (last.reads < 0 || !last.mayEndConnection()) {

@@ -24,8 +24,8 @@ import (
 	"github.com/valyala/fasthttp"
 )
 
-// MaxHeaderBytes bounds a request's first line and headers together.
-const MaxHeaderBytes = 256 << 10
+// MaxHeaderBytes bounds a request's first line and headers together. Each connection has a buffer of this size.
+const MaxHeaderBytes = 16 << 10
 
 // Config is what a Server is made from.
 type Config struct {
@@ -47,15 +47,16 @@ var ErrLongHeader = errors.New("the request's line and headers are too long")
 type Server struct {
 	config Config
 	fast   fasthttp.Server
+	crowd  crowd
 }
 
 // New returns a server.
 func New(config Config) *Server {
-	s := &Server{config: config}
+	s := &Server{config: config, crowd: crowd{limit: connectionLimit(), known: map[*conn]struct{}{}}}
 	s.fast = fasthttp.Server{
 		Handler: s.serve, ErrorHandler: s.refuse, Logger: quiet{config.Logger},
 		ReadTimeout: config.ReadTimeout, WriteTimeout: config.WriteTimeout, IdleTimeout: config.IdleTimeout,
-		ReadBufferSize: bufferBytes, WriteBufferSize: oneWriteBytes + 1024, LazyRequestTime: true,
+		ReadBufferSize: MaxHeaderBytes, WriteBufferSize: oneWriteBytes + 1024, LazyRequestTime: true,
 		// A body is left for the handler to read, once it has room for it.
 		StreamRequestBody: true, MaxRequestBodySize: 1, DisablePreParseMultipartForm: true,
 		NoDefaultServerHeader: true, NoDefaultContentType: true, SecureErrorLogMessage: true, CloseOnShutdown: true,
@@ -65,7 +66,7 @@ func New(config Config) *Server {
 
 // Serve takes a listener for TCP, and returns once the server is shut down or the listener is closed.
 func (s *Server) Serve(listener net.Listener) error {
-	return s.fast.Serve(acceptor{listener, &s.config})
+	return s.fast.Serve(acceptor{listener, &s.config, &s.crowd})
 }
 
 // Shutdown stops taking requests, and waits for those in progress.
@@ -73,13 +74,13 @@ func (s *Server) Shutdown(ctx context.Context) error { return s.fast.ShutdownWit
 
 func (s *Server) serve(fast *fasthttp.RequestCtx) {
 	c := fast.Conn().(*conn)
-	c.head = unfinished{whole: true}
+	c.idleSince.Store(busy)
 	if r, err := c.last.next(fast); err != nil {
 		s.refuse(fast, err)
 	} else {
 		s.handle(s.newWriter(fast), r)
 	}
-	c.head = unfinished{afterBody: c.last.body.missing != 0}
+	c.idleSince.Store(time.Now().UnixNano())
 }
 
 func (s *Server) handle(w *writer, r *http.Request) {
@@ -97,13 +98,8 @@ func (s *Server) handle(w *writer, r *http.Request) {
 
 func (s *Server) refuse(fast *fasthttp.RequestCtx, cause error) {
 	if _, long := errors.AsType[*fasthttp.ErrSmallBuffer](cause); long {
-		var r *http.Request
-		if r, cause = fast.Conn().(*conn).readLong(fast); cause == nil {
-			if s.handle(s.newWriter(fast), r); fast.Hijacked() {
-				_ = fast.Conn().Close() // Here fasthttp would add an answer of its own.
-			}
-			return
-		}
+		cause = ErrLongHeader
+		fast.Conn().(*conn).refused.Store(true)
 	}
 	if errors.Is(cause, os.ErrDeadlineExceeded) {
 		_ = fast.Conn().Close() // The client may have asked nothing, and would take an answer for its next request's.

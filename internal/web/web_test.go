@@ -20,7 +20,7 @@ import (
 )
 
 // start serves a handler, and returns its URL and a client that trusts it.
-func start(t *testing.T, secure bool, handler http.HandlerFunc) (string, *http.Client) {
+func start(t *testing.T, secure bool, handler http.HandlerFunc, adjust ...func(*Server)) (string, *http.Client) {
 	config := Config{
 		Handler: handler, Logger: slog.New(slog.DiscardHandler), ReadTimeout: time.Minute, WriteTimeout: time.Minute,
 		ConnContext: func(ctx context.Context, _ net.Conn) context.Context { return ctx },
@@ -34,7 +34,11 @@ func start(t *testing.T, secure bool, handler http.HandlerFunc) (string, *http.C
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	go func() { _ = New(config).Serve(listener) }()
+	server := New(config)
+	for _, change := range adjust {
+		change(server)
+	}
+	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { _ = listener.Close(); client.CloseIdleConnections() })
 	return scheme + listener.Addr().String(), client
 }
@@ -152,10 +156,12 @@ func TestALongHeaderIsRefusedByName(t *testing.T) {
 	status, _, err := fetch(t, client, http.MethodGet, url+"/?"+strings.Repeat("a", MaxHeaderBytes-200), nil)
 	require.NoError(t, err)
 	require.Equal(t, http.StatusOK, status)
-	status, answer, err := fetch(t, client, http.MethodGet, url+"/?"+strings.Repeat("a", MaxHeaderBytes), nil)
-	require.NoError(t, err)
-	require.Equal(t, http.StatusTeapot, status)
-	require.Contains(t, string(answer), ErrLongHeader.Error())
+	for _, size := range []int{MaxHeaderBytes, 250_000} {
+		status, answer, err := fetch(t, client, http.MethodGet, url+"/?"+strings.Repeat("a", size), nil)
+		require.NoError(t, err)
+		require.Equal(t, http.StatusTeapot, status)
+		require.Contains(t, string(answer), ErrLongHeader.Error())
+	}
 }
 
 func TestNothingOfOneRequestOrAnswerPassesToTheNext(t *testing.T) {

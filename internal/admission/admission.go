@@ -1,0 +1,170 @@
+// Package admission shares one node fairly between its operators.
+//
+// A request holds memory from its start to its answer, a turn while it computes, and a
+// place while its ordinary write is in the log. One rule shares out all three: an
+// operator may take more only while it holds less than remains free. So no operator
+// gets over half of anything, and there is something left for the next.
+//
+// A request that may not go on waits here, because nothing can pass it later: the Go
+// scheduler knows no priorities, and every node applies the log in order. Emergencies
+// and cancellations are served first, and then the operator whose turns have taken the
+// least time. Each operator waits in lines of its own, so the one that sends too much
+// is the one that is refused.
+//
+// A request holds no turn while it waits for anything else, such as its body, a round
+// of the pool or a slow reader.
+package admission
+
+import (
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	memoryBytes = 128 << 20
+	// requestBytes stands for a request's goroutine and state, apart from its body and answer.
+	requestBytes = 8 << 10
+	// logPlaces lets one operator write 4,000 times a second at a node whose writes take 60 ms.
+	logPlaces = 512
+	// burstSeconds is how much of its rate an operator may save up.
+	burstSeconds = 2
+)
+
+// Class orders the requests that wait. A higher one goes first.
+type Class uint8
+
+// The classes of request.
+const (
+	// Read is for requests that propose nothing.
+	Read Class = iota
+	// Write is for ordinary changes.
+	Write
+	// Urgent is for emergencies, positions, and whatever frees the sky or shuts out a credential.
+	Urgent
+	classes
+)
+
+// Caller is who a request counts against. A limit of 0 is no limit.
+type Caller struct {
+	Name                       string
+	RequestsPerSecond, Streams int
+}
+
+// Refusal is the error for a request that may not go on. It has changed nothing.
+type Refusal struct{ Code, Message string }
+
+func (r *Refusal) Error() string { return r.Message }
+
+// ErrOverloaded refuses a request whose own operator is not to blame.
+var ErrOverloaded = &Refusal{"overloaded", "this node is overloaded; nothing has changed, so try again shortly or use another node"}
+
+var errOwnMemory = overShare("memory, with its requests and answers in progress")
+
+func overShare(of string) *Refusal {
+	return &Refusal{"over_share", "this operator is using its whole share of this node's " + of +
+		"; nothing has changed, so send fewer at once, or use another node"}
+}
+
+func overLimit(name string, limit int) *Refusal {
+	return &Refusal{"over_limit", fmt.Sprintf("this operator is at its limit %s, which is %d at each node; "+
+		"nothing has changed, and its provider can raise the limit", name, limit)}
+}
+
+// Scheduler admits one node's requests.
+type Scheduler struct {
+	mu        sync.Mutex
+	operators map[string]*operator
+	// forgetAt is the number of operators at which idle ones are next forgotten.
+	forgetAt int
+	// free is the memory that no ticket holds. Answers that were already made can take it below zero.
+	free       int
+	inProgress [classes]int
+	gates      [gateKinds]gate
+	// sweeping is set while a timer will look for requests that have waited too long.
+	sweeping bool
+}
+
+// operator is one caller's use of the node.
+type operator struct {
+	tickets, streams, bytes int
+	// used is the time that its turns have taken, and usual is the mean of its latest short ones.
+	used, usual time.Duration
+	lines       [gateKinds]line
+	// Urgent requests have a rate of their own, so that other requests cannot use it up.
+	urgentRate, otherRate rate.Limiter
+	lastLeft              time.Time
+}
+
+// New returns the scheduler of a node that runs on so many processors.
+//
+// One operator's short turns leave a processor free, since Go looks at the network
+// only every 10 ms while all are busy. Its long turns take at most a quarter of them.
+func New(processors int) *Scheduler {
+	s := &Scheduler{operators: map[string]*operator{}, free: memoryBytes}
+	s.gates[shortTurns] = gate{free: 2 * max(1, processors-1), own: overShare("processors")}
+	s.gates[longTurns] = gate{free: 2 * max(1, processors/4), own: overShare("processors, with costly requests")}
+	s.gates[logPlace] = gate{free: logPlaces, own: overShare("writes in progress")}
+	return s
+}
+
+// InProgress counts the requests of a class that have entered and not left.
+func (s *Scheduler) InProgress(class Class) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.inProgress[class]
+}
+
+// operator finds or adds an operator. The caller holds s.mu.
+func (s *Scheduler) operator(name string) *operator {
+	o := s.operators[name]
+	if o != nil {
+		return o
+	}
+	if len(s.operators) >= s.forgetAt {
+		maps.DeleteFunc(s.operators, func(_ string, o *operator) bool {
+			return o.tickets == 0 && time.Since(o.lastLeft) > burstSeconds*time.Second
+		})
+		s.forgetAt = 2*len(s.operators) + 1024
+	}
+	o = new(operator)
+	s.operators[name] = o
+	return o
+}
+
+// checkMemory says whether an operator may take so many more bytes. An urgent request
+// may go on until it holds twice what is free. The caller holds s.mu.
+func (s *Scheduler) checkMemory(o *operator, class Class, bytes int) error {
+	share := s.free
+	if class == Urgent {
+		share *= 2
+	}
+	switch {
+	case bytes > s.free:
+		return ErrOverloaded
+	case o.bytes+bytes > share:
+		return errOwnMemory
+	}
+	return nil
+}
+
+// spend counts a request against its operator's rate. The caller holds s.mu.
+func (o *operator) spend(class Class, perSecond int) error {
+	if perSecond == 0 {
+		return nil
+	}
+	limiter := &o.otherRate
+	if class == Urgent {
+		limiter = &o.urgentRate
+	}
+	if limiter.Burst() != burstSeconds*perSecond {
+		*limiter = *rate.NewLimiter(rate.Limit(perSecond), burstSeconds*perSecond)
+	}
+	if !limiter.Allow() {
+		return overLimit("requests_per_second", perSecond)
+	}
+	return nil
+}

@@ -1,0 +1,174 @@
+package admission
+
+// This file holds the lines in which requests wait. The caller of everything here holds Scheduler.mu.
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// patience leaves a request that has waited half of its time for the work itself. None waits
+	// past leastTimeLeft before its deadline, since what it then began would be wasted.
+	patience, leastTimeLeft = 2 * time.Second, 250 * time.Millisecond
+	// A line stands once it has been served for standsAfter without emptying. A burst or an
+	// election leaves one that drains sooner. Whoever joins a standing line waits only
+	// shortPatience, so an overload gets quick refusals and the line stays short.
+	standsAfter, shortPatience = time.Second, 100 * time.Millisecond
+	// sweepInterval is how often waits are checked. They share a timer, since setting one may wake a thread.
+	sweepInterval = 10 * time.Millisecond
+)
+
+type gateKind uint8
+
+const (
+	// Work that is known to be costly takes long turns, so that nobody's small requests wait behind it.
+	shortTurns gateKind = iota
+	longTurns
+	logPlace
+	gateKinds
+)
+
+// gate lets a fixed number of requests through at a time. No operator in waiting may take a free slot.
+type gate struct {
+	free int
+	// waiting lists the operators whose line here is not empty.
+	waiting []*operator
+	// level is the time used by the operator that was last served from a line. One that starts to
+	// wait is brought up to it, so that having been idle earns it one turn and not many.
+	level time.Duration
+	// own refuses a request that waited behind its own operator's.
+	own *Refusal
+}
+
+// line is one operator's use of one gate.
+type line struct {
+	held    int
+	waiters [classes][]*waiter
+	// servedSince is when a waiter was first served since the line was last empty.
+	servedSince time.Time
+}
+
+type waiter struct {
+	until time.Time
+	// answer receives nil with a slot, or else the refusal.
+	answer chan error
+}
+
+// first returns the class of the waiter that is next, if there is one.
+func (l *line) first() Class {
+	class := Urgent
+	for class > Read && len(l.waiters[class]) == 0 {
+		class--
+	}
+	return class
+}
+
+func (l *line) empty() bool { return len(l.waiters[l.first()]) == 0 }
+
+// take gives an operator a slot, or returns the waiter that it has put in line.
+func (s *Scheduler) take(kind gateKind, o *operator, class Class, deadline time.Time) *waiter {
+	g, l := &s.gates[kind], &o.lines[kind]
+	if l.held < g.free {
+		l.held++
+		g.free--
+		return nil
+	}
+	now := time.Now()
+	w := &waiter{until: now.Add(patience), answer: make(chan error, 1)}
+	if class != Urgent && !l.servedSince.IsZero() && now.Sub(l.servedSince) > standsAfter {
+		w.until = now.Add(shortPatience)
+	}
+	if last := deadline.Add(-leastTimeLeft); !deadline.IsZero() && last.Before(w.until) {
+		w.until = last
+	}
+	if l.empty() {
+		o.used = max(o.used, g.level)
+		g.waiting = append(g.waiting, o)
+	}
+	l.waiters[class] = append(l.waiters[class], w)
+	if !s.sweeping {
+		s.sweeping = true
+		time.AfterFunc(sweepInterval, s.sweep)
+	}
+	return w
+}
+
+// release takes back an operator's slot, and serves whoever may then go on.
+func (s *Scheduler) release(kind gateKind, from *operator) {
+	g := &s.gates[kind]
+	from.lines[kind].held--
+	g.free++
+	for o := g.next(kind); o != nil; o = g.next(kind) {
+		l := &o.lines[kind]
+		class := l.first()
+		l.waiters[class][0].answer <- nil
+		l.waiters[class] = l.waiters[class][1:]
+		l.held++
+		g.free--
+		g.level = max(g.level, o.used)
+		if l.empty() {
+			g.dropEmpty(kind)
+		} else if l.servedSince.IsZero() {
+			l.servedSince = time.Now()
+		}
+	}
+}
+
+// next returns the operator to serve, or nil. Of equals it takes the one that has waited longest.
+func (g *gate) next(kind gateKind) (best *operator) {
+	rank := func(o *operator) int { return int(max(o.lines[kind].first(), Write)) } // Urgent or not.
+	for _, o := range g.waiting {
+		if o.lines[kind].held < g.free && (best == nil || cmp.Or(rank(best)-rank(o), cmp.Compare(o.used, best.used)) < 0) {
+			best = o
+		}
+	}
+	return best
+}
+
+// dropEmpty takes the operators whose lines have emptied off the waiting list.
+func (g *gate) dropEmpty(kind gateKind) {
+	g.waiting = slices.DeleteFunc(g.waiting, func(o *operator) bool {
+		l := &o.lines[kind]
+		if l.empty() {
+			l.servedSince = time.Time{}
+		}
+		return l.empty()
+	})
+}
+
+// sweep refuses the requests that have waited too long. It takes s.mu itself.
+func (s *Scheduler) sweep() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sweeping = false
+	now := time.Now()
+	for kind := range gateKinds {
+		g := &s.gates[kind]
+		for _, o := range g.waiting {
+			refusal := ErrOverloaded
+			if o.lines[kind].held > 0 {
+				refusal = g.own
+			}
+			o.lines[kind].refuseLate(now, refusal)
+		}
+		g.dropEmpty(kind)
+		s.sweeping = s.sweeping || len(g.waiting) > 0
+	}
+	if s.sweeping {
+		time.AfterFunc(sweepInterval, s.sweep)
+	}
+}
+
+func (l *line) refuseLate(now time.Time, refusal error) {
+	for class, waiters := range l.waiters {
+		l.waiters[class] = slices.DeleteFunc(waiters, func(w *waiter) bool {
+			late := !now.Before(w.until)
+			if late {
+				w.answer <- refusal
+			}
+			return late
+		})
+	}
+}

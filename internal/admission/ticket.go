@@ -1,0 +1,249 @@
+package admission
+
+// This file holds what one request takes from the Scheduler, and gives back.
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// An operator whose short turns take over costlyTurn on average gets long ones instead,
+	// until its requests are cheap again. The mean is of about the last usualTurns.
+	costlyTurn, usualTurns = 2 * time.Millisecond, 16
+)
+
+// Ticket is one request's claim on the node, and the request's context. Until Enter, and
+// after Leave, it holds nothing and its other methods do nothing. So do those of a nil Ticket.
+//
+// Only the request's own goroutine may call its methods, apart from Rest and those of a context.
+type Ticket struct {
+	context.Context //nolint:containedctx // It is a context.
+	scheduler       *Scheduler
+	operator        *operator
+	caller          Caller
+	class           Class
+	bytes           int
+	// costly is set once the request is known to need long turns.
+	costly, stream, placed bool
+
+	// working is set while it holds a turn of the given kind, which it took at began.
+	working atomic.Bool
+	kind    gateKind
+	began   time.Time
+}
+
+type ticketKey struct{}
+
+// Of returns the ticket that a context comes from, or nil.
+func Of(ctx context.Context) *Ticket {
+	t, _ := ctx.Value(ticketKey{}).(*Ticket)
+	return t
+}
+
+// Value implements context.Context.
+func (t *Ticket) Value(key any) any {
+	if key == (ticketKey{}) {
+		return t
+	}
+	return t.Context.Value(key)
+}
+
+// Done ends the request's turn. Code asks for this channel when it is about to wait,
+// so no wait, in whatever package, can keep a turn by mistake.
+func (t *Ticket) Done() <-chan struct{} {
+	t.Rest()
+	return t.Context.Done()
+}
+
+// Entered reports whether the request counts against a caller.
+func (t *Ticket) Entered() bool { return t != nil && t.operator != nil }
+
+// Enter admits a request whose Context is set. Call Leave afterwards either way.
+func (t *Ticket) Enter(s *Scheduler, caller Caller, class Class) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	o := s.operator(caller.Name)
+	if err := s.checkMemory(o, class, requestBytes); err != nil {
+		return err
+	}
+	t.scheduler, t.operator, t.caller, t.class = s, o, caller, class
+	o.tickets++
+	s.inProgress[class]++
+	t.charge(requestBytes)
+	return nil
+}
+
+// Classify settles the request's class, and counts it against its operator's rate. Call it once.
+// A request that may be an emergency enters as Urgent, and is classified when it has been read.
+func (t *Ticket) Classify(class Class) error {
+	if !t.Entered() || class == t.class && t.caller.RequestsPerSecond == 0 {
+		return nil
+	}
+	s := t.scheduler
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.inProgress[t.class]--
+	s.inProgress[class]++
+	t.class = class
+	return t.operator.spend(class, t.caller.RequestsPerSecond)
+}
+
+// Reserve takes memory for what the request is about to read or make.
+func (t *Ticket) Reserve(bytes int) error {
+	if !t.Entered() {
+		return nil
+	}
+	t.scheduler.mu.Lock()
+	defer t.scheduler.mu.Unlock()
+	err := t.scheduler.checkMemory(t.operator, t.class, bytes)
+	if err == nil {
+		t.charge(bytes)
+	}
+	return err
+}
+
+func (t *Ticket) charge(bytes int) {
+	t.bytes += bytes
+	t.operator.bytes += bytes
+	t.scheduler.free -= bytes
+}
+
+// Stream makes the request one of its operator's event streams, which are limited by their number.
+func (t *Ticket) Stream() error {
+	if !t.Entered() {
+		return nil
+	}
+	t.scheduler.mu.Lock()
+	defer t.scheduler.mu.Unlock()
+	if limit := t.caller.Streams; limit > 0 && t.operator.streams >= limit {
+		return overLimit("streams", limit)
+	}
+	t.stream = true
+	t.operator.streams++
+	t.charge(-t.bytes)
+	return nil
+}
+
+// Work waits for a turn to compute, unless the request has one. The turn lasts until the request next waits.
+func (t *Ticket) Work() error {
+	if !t.Entered() {
+		return nil
+	}
+	return t.work(t.class)
+}
+
+// Continue is Work for an answer that has begun, and so cannot be refused. It goes before
+// its operator's reads that have not, and goes on without a turn if it has waited too long.
+func (t *Ticket) Continue() {
+	if t.Entered() {
+		_ = t.work(max(t.class, Write))
+	}
+}
+
+func (t *Ticket) work(class Class) error {
+	if t.working.Load() {
+		return nil
+	}
+	s := t.scheduler
+	s.mu.Lock()
+	t.kind = shortTurns
+	if t.costly || t.operator.usual > costlyTurn {
+		t.kind = longTurns
+	}
+	if err := t.pass(t.kind, class); err != nil {
+		return err
+	}
+	t.began = time.Now()
+	t.working.Store(true)
+	if deadline, ok := t.Deadline(); ok && !t.began.Before(deadline) {
+		t.Rest()
+		return ErrOverloaded
+	}
+	return nil
+}
+
+// WorkLong is Work for a request that may be costly. Its later turns are long too.
+func (t *Ticket) WorkLong() error {
+	if t.Entered() && !t.costly {
+		t.StepAside()
+		t.costly = true
+	}
+	return t.Work()
+}
+
+// pass takes a slot of a gate, and waits for it if need be. The caller holds the scheduler's lock, which pass releases.
+func (t *Ticket) pass(kind gateKind, class Class) error {
+	deadline, _ := t.Deadline()
+	w := t.scheduler.take(kind, t.operator, class, deadline)
+	t.scheduler.mu.Unlock()
+	if w == nil {
+		return nil
+	}
+	return <-w.answer
+}
+
+// Rest ends the request's turn, if it has one, and charges its operator for the time.
+func (t *Ticket) Rest() {
+	if t == nil || !t.working.Load() {
+		return
+	}
+	t.scheduler.mu.Lock()
+	defer t.scheduler.mu.Unlock()
+	if !t.working.Load() { // Another goroutine was first.
+		return
+	}
+	o, took := t.operator, time.Since(t.began)
+	o.used += took
+	if !t.costly {
+		o.usual += (took - o.usual) / usualTurns
+	}
+	t.scheduler.release(t.kind, o)
+	t.working.Store(false)
+}
+
+// Place waits for a place in the log, if the request is an ordinary write and has none.
+func (t *Ticket) Place() error {
+	if !t.Entered() || t.placed || t.class != Write {
+		return nil
+	}
+	t.Rest()
+	t.scheduler.mu.Lock()
+	err := t.pass(logPlace, t.class)
+	t.placed = err == nil
+	return err
+}
+
+// StepAside gives up the request's turn and its place, before a wait that others should not share.
+func (t *Ticket) StepAside() {
+	t.Rest()
+	if t == nil || !t.placed {
+		return
+	}
+	t.scheduler.mu.Lock()
+	defer t.scheduler.mu.Unlock()
+	t.placed = false
+	t.scheduler.release(logPlace, t.operator)
+}
+
+// Leave gives back all that the request holds.
+func (t *Ticket) Leave() {
+	if !t.Entered() {
+		return
+	}
+	t.StepAside()
+	t.scheduler.mu.Lock()
+	defer t.scheduler.mu.Unlock()
+	o := t.operator
+	t.charge(-t.bytes)
+	t.scheduler.inProgress[t.class]--
+	if t.stream {
+		o.streams--
+	}
+	o.tickets--
+	if o.tickets == 0 {
+		o.lastLeft = time.Now()
+	}
+	t.operator = nil
+}
