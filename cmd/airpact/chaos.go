@@ -62,6 +62,7 @@ A run that fails keeps the nodes' disks and logs, its history and its report.`,
 	flags.StringVar(&config.Pool.Dir, "dir", "", "a new folder for the pool, kept afterwards (default: a temporary one)")
 	flags.IntVar(&config.Pool.Port, "port", 0, "the first port (default: free ones)")
 	flags.IntVar(&config.Pool.Nodes, "nodes", 3, "nodes for each provider")
+	flags.StringVar(&config.Binary, "binary", "", "the airpact program that the nodes run (default: this one)")
 	flags.StringVar(&poolFile, "pool", "", "the pool.json of a running pool to load and judge, while you make its faults")
 	flags.StringVar(&historyFile, "judge", "", "judge a kept "+chaos.HistoryFile+" again, and run nothing")
 	return cmd

@@ -39,7 +39,7 @@ type Config struct {
 	// Scenario and Scale choose the load that runs beside the contended flights. A scale of 0 is none.
 	Scenario string
 	Scale    float64
-	// Faults names the kinds to draw from; by default all.
+	// Faults names the kinds to draw from; by default all but twins.
 	Faults []string
 	// Pool describes the pool to start. An empty Dir means a temporary one, removed if the run passes.
 	Pool pool.Options
@@ -127,7 +127,7 @@ func Run(ctx context.Context, config Config) (result *Result, err error) {
 	}
 	history := r.recorder.History()
 	result = r.journal.result(config.Seed)
-	result.Check = check.Judge(history, check.Options{Shared: r.shared, Isolated: r.journal.isolated, Down: r.journal.down})
+	result.Check = check.Judge(history, check.Options{Shared: r.shared, Isolated: r.journal.isolated, Down: r.journal.down, Lying: r.journal.lying})
 	if result.OK() && temporary {
 		return result, os.RemoveAll(config.Pool.Dir)
 	}
@@ -148,6 +148,12 @@ func (c *Config) validate() ([]kind, error) {
 		}
 	}
 	return findKinds(c.Faults)
+}
+
+// draws reports whether the run may make a kind of fault.
+func (c *Config) draws(name string) bool {
+	kinds, _ := findKinds(c.Faults)
+	return slices.ContainsFunc(kinds, func(k kind) bool { return k.name == name })
 }
 
 func (c *Config) load() sim.Config {
@@ -226,14 +232,16 @@ func (r *run) underLoad(ctx context.Context, described []client.PoolProvider, s 
 	traffic.Go(func() { s.probe(ctx, stop, r.journal) })
 	if r.cluster == nil {
 		pause(ctx, r.Duration)
-	} else {
+		return nil
+	}
+	traffic.Go(func() { s.overtake(ctx, stop, r.journal) })
+	if !r.draws("twins") { // These two take every verdict for final, and a liar can undo a bare majority's.
 		traffic.Go(func() { s.churn(ctx, stop, r.journal) })
-		traffic.Go(func() { s.overtake(ctx, stop, r.journal) })
 		if len(r.providers) > 1 {
 			traffic.Go(func() { s.obstruct(ctx, stop, r.journal) })
 		}
-		r.cluster.torment(ctx, kinds, time.Now().Add(r.Duration))
 	}
+	r.cluster.torment(ctx, kinds, time.Now().Add(r.Duration))
 	return nil
 }
 

@@ -20,8 +20,6 @@ import (
 	"github.com/airpact/airpact/internal/pool"
 )
 
-const clockFile = "clock-offset"
-
 // cluster is a local pool and the faults that are in force. One goroutine uses it.
 type cluster struct {
 	pool      *pool.Pool
@@ -43,6 +41,13 @@ type cluster struct {
 
 	// damaged holds the nodes whose disks were harmed since the pool was last whole.
 	damaged []*pool.Node
+	// retired is a node that has left the charter, and so may stop by itself.
+	retired *pool.Node
+
+	// liar is the one provider that has had twins, if any. endLie is set from then until the pool is whole again.
+	liar   string
+	twin   *twin
+	endLie func()
 }
 
 // rule is one fault's effect on the links.
@@ -68,15 +73,12 @@ func startCluster(ctx context.Context, config *Config, j *journal) (_ *cluster, 
 		if !slices.Contains(c.providers, n.Provider) {
 			c.providers = append(c.providers, n.Provider)
 		}
-		routes := map[string]string{}
-		for _, peer := range without(c.pool.Nodes, n) {
-			if routes[peer.Name], err = c.network.Route(n.Name, peer.Name, peer.PeerAddr); err != nil {
-				return nil, err
-			}
-		}
 		n.Env = append(n.Env, fmt.Sprintf("AIRPACT_SNAPSHOT_BYTES=%d", 256<<10<<(c.seed%4))) // so that short runs have many
 		n.Args = append(n.Args, "--clock-offset-file", filepath.Join(n.Dir, clockFile))
-		if err := errors.Join(n.SetPeerRoutes(routes), setClock(n, 0)); err != nil {
+		if config.draws("disk-error") {
+			n.Args = append(n.Args, "--disk-fault-file", filepath.Join(n.Dir, diskFile))
+		}
+		if err := c.connect(n); err != nil {
 			return nil, err
 		}
 	}
@@ -85,11 +87,31 @@ func startCluster(ctx context.Context, config *Config, j *journal) (_ *cluster, 
 	return c, c.pool.Start(ctx)
 }
 
+// connect prepares a node's folder for the run.
+func (c *cluster) connect(n *pool.Node) error {
+	return errors.Join(c.route(n, n.Name, without(c.pool.Nodes, n)), setClock(n, 0))
+}
+
+// route makes a node, which the network knows by the given name, dial its peers through proxies.
+func (c *cluster) route(n *pool.Node, name string, peers []*pool.Node) error {
+	config, err := node.ReadConfig(n.Dir)
+	if err != nil {
+		return err
+	}
+	config.PeerRoutes = map[string]string{}
+	for _, peer := range peers {
+		if config.PeerRoutes[peer.Name], err = c.network.Route(name, peer.Name, peer.PeerAddr); err != nil {
+			return err
+		}
+	}
+	return config.Write(n.Dir)
+}
+
 // stop kills the nodes, so that their disks stay as the run left them.
 func (c *cluster) stop() {
 	for _, n := range c.pool.Nodes {
 		n.Kill()
-		c.must(errors.Join(node.RemoveMarks(n.Dir), n.SetPeerRoutes(nil)))
+		c.must(errors.Join(node.RemoveMarks(n.Dir), c.route(n, n.Name, nil)))
 	}
 	c.pool.Stop()
 	c.network.Close()
@@ -102,8 +124,15 @@ func (c *cluster) must(err error) {
 	}
 }
 
-func setClock(n *pool.Node, offset time.Duration) error {
-	return renameio.WriteFile(filepath.Join(n.Dir, clockFile), []byte(offset.String()), 0o600)
+func setFile(n *pool.Node, name, text string) error {
+	return renameio.WriteFile(filepath.Join(n.Dir, name), []byte(text), 0o600)
+}
+
+func (c *cluster) nodesOf(providers []string) (nodes []*pool.Node) {
+	for _, id := range providers {
+		nodes = append(nodes, c.pool.NodesOf(id)...)
+	}
+	return nodes
 }
 
 // kill crashes nodes until the round ends.
@@ -178,7 +207,15 @@ func (c *cluster) condition(from, to *pool.Node) (all link.Condition) {
 }
 
 func (c *cluster) applyRules() {
-	c.network.SetAll(func(from, to string) link.Condition { return c.condition(c.pool.Node(from), c.pool.Node(to)) })
+	c.network.SetAll(func(from, to string) link.Condition {
+		switch {
+		case c.twin != nil:
+			return c.twin.condition(c, from, to)
+		case from == twinName || to == twinName:
+			return link.Condition{} // so that the closes of a twin that has gone arrive
+		}
+		return c.condition(c.pool.Node(from), c.pool.Node(to))
+	})
 }
 
 // weigh notes when the faults stop leaving a majority of voting seats that all
@@ -229,7 +266,7 @@ func (c *cluster) heal(ctx context.Context) {
 // noteCrashes reports and restarts the nodes that stopped by themselves.
 func (c *cluster) noteCrashes() {
 	for _, n := range c.pool.Nodes {
-		if !n.Running() && !c.killed[n] {
+		if !n.Running() && !c.killed[n] && n != c.retired {
 			log, _ := os.ReadFile(filepath.Join(n.Dir, pool.LogFile))
 			words := n.LastWords()
 			if at := strings.LastIndex(string(log), "\npanic: "); at >= 0 {
@@ -259,6 +296,11 @@ func (c *cluster) statuses(ctx context.Context) map[*pool.Node]*client.Status {
 	}
 	asking.Wait()
 	return all
+}
+
+func (c *cluster) votesAmong(ctx context.Context, nodes []*pool.Node) bool {
+	statuses := c.statuses(ctx)
+	return slices.ContainsFunc(nodes, func(n *pool.Node) bool { return statuses[n] != nil && statuses[n].Voter })
 }
 
 // unsettled lists what keeps the pool from being whole.
@@ -291,6 +333,10 @@ func (c *cluster) unsettled(ctx context.Context) (lacks []string) {
 
 // settle waits until the pool is whole, and fails the run if that takes too long.
 func (c *cluster) settle(ctx context.Context) bool {
+	if c.endLie != nil {
+		defer c.endLie()
+		c.endLie = nil
+	}
 	for deadline := time.Now().Add(recoveryLimit); ctx.Err() == nil; pause(ctx, 100*time.Millisecond) {
 		c.noteCrashes()
 		lacks := c.unsettled(ctx)
@@ -307,12 +353,12 @@ func (c *cluster) settle(ctx context.Context) bool {
 	return false
 }
 
-// inspect fails the run for a crash, or for an alarm that accuses a provider: none has lied.
+// inspect fails the run for a crash, or for an alarm that accuses a provider that has not lied.
 func (c *cluster) inspect(ctx context.Context) {
 	c.noteCrashes()
 	for n, s := range c.statuses(ctx) {
 		for _, alarm := range slices.Concat(s.Index.Alarms, s.Book.Alarms) {
-			if alarm.Kind != "disk" && alarm.Kind != "clock" {
+			if alarm.Kind != "disk" && alarm.Kind != "clock" && (c.liar == "" || alarm.Party != c.liar) {
 				c.journal.fail("alarm", "%s: %s of %s: %s", n.Name, alarm.Kind, alarm.Party, alarm.Message)
 			}
 		}

@@ -14,8 +14,12 @@ import (
 	"github.com/airpact/airpact/internal/pool"
 )
 
-// backupDir, in a node's folder, holds an old copy of its data.
-const backupDir = "backup"
+const (
+	// backupDir, in a node's folder, holds an old copy of its data, and diskFile says how its disk fails.
+	backupDir, diskFile = "backup", "disk-fault"
+	// signalTakes is enough for a pause to take hold.
+	signalTakes = 20 * time.Millisecond
+)
 
 // harmable picks nodes whose disks can be harmed with a majority of every log
 // left sound: one node a provider, of a minority of providers, none of which
@@ -84,10 +88,7 @@ func (c *cluster) forget(ctx context.Context) {
 		return
 	}
 	c.damaged = append(c.damaged, seat)
-	var behind []*pool.Node
-	for _, id := range shuffled(c.random, without(c.providers, seat.Provider))[:c.minority()] {
-		behind = append(behind, c.pool.NodesOf(id)...)
-	}
+	behind := c.nodesOf(shuffled(c.random, without(c.providers, seat.Provider))[:c.minority()])
 	c.must(c.backUp(seat, backup))
 	rejoin := c.cutOff(behind)
 	pause(ctx, c.between(time.Second, 2*time.Second))
@@ -109,7 +110,7 @@ func (c *cluster) backUp(n *pool.Node, to string) error {
 		c.pause(n)
 		defer c.resume(n)
 	}
-	time.Sleep(20 * time.Millisecond) // for the signal to take hold
+	time.Sleep(signalTakes)
 	return replace(to, filepath.Join(n.Dir, node.DataDir))
 }
 
@@ -120,16 +121,57 @@ func replace(dir, with string) error {
 func (c *cluster) flipBits(ctx context.Context) {
 	c.harm("flip bits on", c.harmable(ctx), func(n *pool.Node) (err error) {
 		for _, dir := range []string{node.IndexDir, node.BookDir} {
-			err = errors.Join(err, c.flipBit(filepath.Join(n.Dir, dir)))
+			err = errors.Join(err, c.flipBit(filepath.Join(n.Dir, dir, "*"), 1))
 		}
 		return err
 	})
 }
 
-// flipBit flips a bit in the written part of one of a folder's files.
-func (c *cluster) flipBit(dir string) error {
-	pick, place, bit := c.random.Uint64(), c.random.Float64(), c.random.IntN(8)
-	paths, _ := filepath.Glob(filepath.Join(dir, "*"))
+// rot flips a bit in both logs at every node of one provider, or of all. Each record keeps a good
+// copy, since the places differ. It spares the end of each file, and one snapshot of each provider.
+func (c *cluster) rot(ctx context.Context) {
+	ids, nodes := c.someProviders(ctx, oneOf(c.random, 1, len(c.providers)))
+	if len(nodes) < 3*len(ids) {
+		return
+	}
+	c.journal.fault("flip bits at every node of %v", ids)
+	c.damaged = c.pool.Nodes // No copy may be lost until these are mended.
+	c.kill(nodes...)
+	for _, id := range ids {
+		for i, n := range shuffled(c.random, c.pool.NodesOf(id)) {
+			files := "log-*"
+			if i > 0 {
+				files = oneOf(c.random, "log-*", "log-*", "snapshot")
+			}
+			c.must(errors.Join(c.flipBit(filepath.Join(n.Dir, node.IndexDir, files), 0.5), c.flipBit(filepath.Join(n.Dir, node.BookDir, files), 0.5)))
+		}
+	}
+	c.start(nodes...)
+}
+
+// upsetDisks makes disks fail, hang or crawl. It loses nothing that they hold, so it may strike any number.
+func (c *cluster) upsetDisks(ctx context.Context) {
+	nodes := c.side(ctx)
+	fault := oneOf(c.random, "read-error", "write-error", "sync-error", "hang", "slow "+c.between(20*time.Millisecond, 900*time.Millisecond).String())
+	c.journal.fault("give the disks of %v the fault %q", names(nodes), fault)
+	for _, n := range nodes {
+		c.must(setFile(n, diskFile, fault))
+		c.undo = append(c.undo, func() { c.must(setFile(n, diskFile, "")) })
+	}
+	if fault == "read-error" { // A node reads little but when it starts.
+		running := slices.DeleteFunc(nodes, func(n *pool.Node) bool { return c.killed[n] })
+		c.kill(running...)
+		c.start(running...)
+	}
+	if c.endNoMajority == nil && len(nodes) > c.minority() {
+		c.endNoMajority = c.journal.open(&c.journal.noMajority, "")
+	}
+}
+
+// flipBit flips a bit in one of the files that match, within the first share of what is written there.
+func (c *cluster) flipBit(pattern string, share float64) error {
+	pick, place, bit := c.random.Uint64(), share*c.random.Float64(), c.random.IntN(8)
+	paths, _ := filepath.Glob(pattern)
 	for i := range paths {
 		path := paths[(pick%uint64(len(paths))+uint64(i))%uint64(len(paths))]
 		data, _ := os.ReadFile(path) // a folder reads as empty

@@ -10,36 +10,52 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/link"
-	"github.com/airpact/airpact/internal/node"
 	"github.com/airpact/airpact/internal/pool"
 )
 
 // kind is a kind of fault. What it does lasts until the round ends.
 type kind struct {
-	name string
-	make func(*cluster, context.Context)
-	// harmsDisk faults start from a whole pool, so that only a minority of each log is ever harmed.
-	harmsDisk bool
+	name  string
+	make  func(*cluster, context.Context)
+	needs need
 }
+
+// need is what a kind of fault starts from.
+type need uint8
+
+const (
+	anyPool need = iota
+	// wholePool is one that was whole when the round began, so that only a minority of each log is ever harmed.
+	wholePool
+	// untouchedPool is a whole one in which this is the round's first fault.
+	untouchedPool
+)
 
 func allKinds() []kind {
 	return []kind{
-		{"kill", (*cluster).killSome, false},
-		{"stop", (*cluster).stopOne, false},
-		{"pause", (*cluster).pauseSome, false},
-		{"providers", (*cluster).loseProviders, false},
-		{"power", (*cluster).losePower, false},
-		{"partition", (*cluster).partition, false},
-		{"one-way", (*cluster).partitionOneWay, false},
-		{"partial", (*cluster).partitionPartly, false},
-		{"delay", (*cluster).delay, false},
-		{"clock", (*cluster).jumpClock, false},
-		{"seat-move", (*cluster).upsetSeatMove, false},
-		{"snapshot", (*cluster).upsetSnapshot, true},
-		{"wipe", (*cluster).wipe, true},
-		{"rollback", (*cluster).rollBack, true},
-		{"amnesia", (*cluster).forget, true},
-		{"bit-flip", (*cluster).flipBits, true},
+		{"kill", (*cluster).killSome, anyPool},
+		{"stop", (*cluster).stopOne, anyPool},
+		{"pause", (*cluster).pauseSome, anyPool},
+		{"providers", (*cluster).loseProviders, anyPool},
+		{"power", (*cluster).losePower, anyPool},
+		{"partition", (*cluster).partition, anyPool},
+		{"one-way", (*cluster).partitionOneWay, anyPool},
+		{"partial", (*cluster).partitionPartly, anyPool},
+		{"delay", (*cluster).delay, anyPool},
+		{"clock", (*cluster).jumpClocks, anyPool},
+		{"clock-relay", (*cluster).relayClocks, anyPool},
+		{"charter", (*cluster).changeCharter, anyPool},
+		{"disk-error", (*cluster).upsetDisks, wholePool},
+		{"seat-move", (*cluster).upsetSeatMove, anyPool},
+		{"snapshot", (*cluster).upsetSnapshot, wholePool},
+		{"wipe", (*cluster).wipe, wholePool},
+		{"rollback", (*cluster).rollBack, wholePool},
+		{"amnesia", (*cluster).forget, wholePool},
+		{"bit-flip", (*cluster).flipBits, wholePool},
+		{"rot", (*cluster).rot, untouchedPool},
+		{"mirrors", (*cluster).harmMirrors, untouchedPool},
+		{"replace", (*cluster).replaceNode, untouchedPool},
+		{"twins", (*cluster).runTwins, untouchedPool},
 	}
 }
 
@@ -55,7 +71,10 @@ func findKinds(wanted []string) ([]kind, error) {
 	if unknown := without(wanted, FaultNames()...); len(unknown) > 0 {
 		return nil, fmt.Errorf("there is no fault %q: choose from %s", unknown[0], strings.Join(FaultNames(), ", "))
 	}
-	return slices.DeleteFunc(allKinds(), func(k kind) bool { return len(wanted) > 0 && !slices.Contains(wanted, k.name) }), nil
+	if len(wanted) == 0 {
+		wanted = without(FaultNames(), "twins", "rot", "mirrors", "clock-relay")
+	}
+	return slices.DeleteFunc(allKinds(), func(k kind) bool { return !slices.Contains(wanted, k.name) }), nil
 }
 
 // torment makes rounds of one to three faults at once until the deadline, and leaves the pool healed.
@@ -68,8 +87,11 @@ func (c *cluster) torment(ctx context.Context, kinds []kind, deadline time.Time)
 			deck = shuffled(dealer, kinds)
 		}
 		hand := deck[:min(len(deck), 1+dealer.IntN(3))]
+		if i := slices.IndexFunc(hand[1:], func(k kind) bool { return k.needs == untouchedPool }); i >= 0 {
+			hand = hand[:1+i]
+		}
 		deck = deck[len(hand):]
-		if slices.ContainsFunc(hand, func(k kind) bool { return k.harmsDisk }) && !c.settle(ctx) {
+		if (c.endLie != nil || slices.ContainsFunc(hand, func(k kind) bool { return k.needs != anyPool })) && !c.settle(ctx) {
 			return
 		}
 		c.random = rand.New(rand.NewPCG(c.seed, round))
@@ -117,10 +139,7 @@ func (c *cluster) victims(ctx context.Context, most int) (nodes []*pool.Node) {
 func (c *cluster) someProviders(ctx context.Context, count int) (ids []string, nodes []*pool.Node) {
 	first := c.playing(ctx, oneOf(c.random, leads, anything), c.pool.Nodes).Provider
 	ids = append([]string{first}, shuffled(c.random, without(c.providers, first))...)[:min(count, len(c.providers))]
-	for _, id := range ids {
-		nodes = append(nodes, c.pool.NodesOf(id)...)
-	}
-	return ids, nodes
+	return ids, c.nodesOf(ids)
 }
 
 func (c *cluster) killSome(ctx context.Context) {
@@ -151,22 +170,24 @@ func (c *cluster) loseProviders(ctx context.Context) {
 	ids, nodes := c.someProviders(ctx, 1+c.random.IntN(c.minority()+1))
 	withPower := c.random.IntN(2) == 0
 	c.journal.fault("lose providers %v, by power loss: %t", ids, withPower)
-	c.kill(nodes...)
-	for _, n := range nodes {
-		if withPower {
-			c.must(node.RemoveMarks(n.Dir))
-		}
+	if withPower {
+		c.reboot(nodes...)
+	} else {
+		c.kill(nodes...)
 	}
 	for _, id := range ids {
 		c.lost[id] = c.journal.open(&c.journal.down, id)
 	}
 }
 
-func (c *cluster) losePower(context.Context) {
-	c.journal.fault("lose power everywhere")
-	c.kill(c.pool.Nodes...)
-	for _, n := range c.pool.Nodes {
-		c.must(node.RemoveMarks(n.Dir))
+// losePower brings some nodes back one by one, and the rest when the round ends.
+func (c *cluster) losePower(ctx context.Context) {
+	early := shuffled(c.random, c.pool.Nodes)[:c.random.IntN(len(c.pool.Nodes))]
+	c.journal.fault("lose power everywhere; %v come back first, in turn", names(early))
+	c.reboot(c.pool.Nodes...)
+	for _, n := range early {
+		c.start(n)
+		pause(ctx, c.between(0, 300*time.Millisecond))
 	}
 }
 
@@ -239,20 +260,6 @@ func (c *cluster) delay(ctx context.Context) {
 	})
 }
 
-func (c *cluster) jumpClock(ctx context.Context) {
-	_, nodes := c.someProviders(ctx, 1)
-	offset := oneOf(c.random, 24*time.Hour, -24*time.Hour)
-	if c.clocked || c.minority() == 0 {
-		return
-	}
-	c.clocked = true
-	c.journal.fault("move the clocks of %v by %v", names(nodes), offset)
-	for _, n := range nodes {
-		c.must(setClock(n, offset))
-		c.undo = append(c.undo, func() { c.must(setClock(n, 0)) })
-	}
-}
-
 // upsetSeatMove kills a seat, and strikes again about when another node takes it.
 func (c *cluster) upsetSeatMove(ctx context.Context) {
 	seat := c.playing(ctx, votes, c.pool.Nodes)
@@ -262,10 +269,7 @@ func (c *cluster) upsetSeatMove(ctx context.Context) {
 	if len(heirs) == 0 {
 		return
 	}
-	await(ctx, c.between(200*time.Millisecond, 4*time.Second), func() bool {
-		statuses := c.statuses(ctx)
-		return slices.ContainsFunc(heirs, func(n *pool.Node) bool { return statuses[n] != nil && statuses[n].Voter })
-	})
+	await(ctx, c.between(200*time.Millisecond, 4*time.Second), func() bool { return c.votesAmong(ctx, heirs) })
 	next := c.playing(ctx, votes, heirs)
 	if c.random.IntN(2) == 0 {
 		next = c.playing(ctx, leads, c.pool.Nodes)

@@ -39,6 +39,7 @@ type journal struct {
 	isolated   []check.Outage // by node
 	paused     []check.Outage // by node
 	down       []check.Outage // by provider
+	lying      []check.Outage // by provider
 	cleared    []time.Time
 	slow       []client.Attempt // longer than refusalLimit; Node is a name
 

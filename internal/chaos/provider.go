@@ -11,6 +11,7 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/check"
 	"github.com/airpact/airpact/internal/f3548/token"
+	"github.com/airpact/airpact/internal/sim"
 )
 
 // The operators to which a run issues credentials.
@@ -64,7 +65,7 @@ func connect(ctx context.Context, described client.PoolProvider, recorder *check
 	} {
 		issued, err := p.unrecorded.IssueCredential(ctx, want)
 		if err == nil { // Each stands for many operators.
-			_, err = p.unrecorded.SetOperator(ctx, want.Operator, client.OperatorSettings{Limits: client.Unbounded()})
+			err = sim.LiftLimits(ctx, p.unrecorded, want.Operator)
 		}
 		if err != nil {
 			p.close(ctx)

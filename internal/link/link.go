@@ -7,6 +7,7 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,8 @@ import (
 type Condition struct {
 	Delay time.Duration // one way
 	Cut   bool
+	// Divert names a node that gets the sender's new connections instead, on the sender's links with it.
+	Divert string
 }
 
 // Network is a set of proxies. It is safe for concurrent use.
@@ -28,14 +31,15 @@ type Network struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
-	mu    sync.Mutex
-	paths map[[2]string]*path
+	mu        sync.Mutex
+	paths     map[[2]string]*path
+	addresses map[string]string // by node
 }
 
 // New returns a network with no routes.
 func New() *Network {
 	ctx, stop := context.WithCancel(context.Background())
-	return &Network{ctx: ctx, stop: stop, paths: map[[2]string]*path{}}
+	return &Network{ctx: ctx, stop: stop, paths: map[[2]string]*path{}, addresses: map[string]string{}}
 }
 
 // Route starts a proxy to target, the peer address of node to, and returns the
@@ -46,13 +50,16 @@ func (n *Network) Route(from, to, target string) (string, error) {
 		return "", fmt.Errorf("link from %s to %s: %w", from, to, err)
 	}
 	context.AfterFunc(n.ctx, func() { _ = listener.Close() })
-	out, back := n.path(from, to), n.path(to, from)
+	n.Add(to, target)
+	out, _ := n.path(from, to), n.path(to, from) // SetAll must know both before the first connection.
 	n.running.Go(func() {
 		for {
 			conn, err := listener.Accept()
 			switch {
 			case err == nil:
-				n.running.Go(func() { relay(n.ctx, conn, target, out, back) })
+				condition, _ := out.get()
+				callee := cmp.Or(condition.Divert, to)
+				n.running.Go(func() { relay(n.ctx, conn, n.address(callee), n.path(from, callee), n.path(callee, from)) })
 			case errors.Is(err, net.ErrClosed):
 				return
 			default: // Out of files, for now.
@@ -61,6 +68,19 @@ func (n *Network) Route(from, to, target string) (string, error) {
 		}
 	})
 	return listener.Addr().String(), nil
+}
+
+// Add gives the peer address of a node to which connections may be diverted.
+func (n *Network) Add(name, address string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.addresses[name] = address
+}
+
+func (n *Network) address(name string) string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.addresses[name]
 }
 
 // SetAll replaces the condition on every directed pair with what choose returns.

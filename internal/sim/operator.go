@@ -62,6 +62,16 @@ func newOperator(provider client.PoolProvider, recorder *check.Recorder, connect
 // benchOperator is the same in all parts and runs.
 const benchOperator = "airpact-bench"
 
+// LiftLimits frees an operator that stands for many from the limits of one. A pool
+// of v0.3.0, which a run may be compared with, has no such limits and answers 404.
+func LiftLimits(ctx context.Context, provider *client.Client, operator string) error {
+	_, err := provider.SetOperator(ctx, operator, client.OperatorSettings{Limits: client.Unbounded()})
+	if client.StatusOf(err) == http.StatusNotFound {
+		return nil
+	}
+	return err
+}
+
 // issueCredential returns a token such as a real operator has.
 func (l *Load) issueCredential(ctx context.Context, provider client.PoolProvider, operator string) (string, error) {
 	owner, err := client.New(client.Config{URLs: provider.URLs(), Token: provider.Credentials.Provider, TLS: provider.TLS(), RetryFor: giveUpAfter})
@@ -70,7 +80,7 @@ func (l *Load) issueCredential(ctx context.Context, provider client.PoolProvider
 	}
 	defer owner.Close()
 	if operator == benchOperator { // It stands for all of the provider's operators.
-		if _, err := owner.SetOperator(ctx, operator, client.OperatorSettings{Limits: client.Unbounded()}); err != nil {
+		if err := LiftLimits(ctx, owner, operator); err != nil {
 			return "", err
 		}
 	}

@@ -68,3 +68,14 @@ func RemoveMark(dir string) error {
 	}
 	return os.RemoveAll(path)
 }
+
+// CopyMark gives the store in dir the mark of the one in from, as an image of a running machine would.
+func CopyMark(dir, from string) error {
+	source, sourceErr := markPath(from)
+	target, targetErr := markPath(dir)
+	mark, err := os.ReadFile(source)
+	if err = errors.Join(sourceErr, targetErr, err); err != nil {
+		return err
+	}
+	return os.WriteFile(target, mark, 0o600)
+}

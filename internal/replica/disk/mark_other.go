@@ -8,3 +8,6 @@ func OpenMark(_, _ string) (*Mark, error) { return &Mark{}, nil }
 
 // RemoveMark has nothing to remove.
 func RemoveMark(string) error { return nil }
+
+// CopyMark does nothing.
+func CopyMark(_, _ string) error { return nil }
