@@ -133,18 +133,13 @@ type Issuer struct {
 	Audiences []string `json:"audiences,omitempty"`
 }
 
-// DefaultQuotas leave one provider room for several times the whole of a pool
-// that takes 15,000 writes a second and holds 3 million volumes.
-func DefaultQuotas() Quotas {
-	return Quotas{HeldKm2Hours: 5_000_000, StoredMiB: 2048, Hazards: 10_000, WritesPerSecond: 100_000}
-}
-
 // New returns the first charter of a pool, with default quotas.
 func New(pool string, roundTrip time.Duration, providers []Provider) (*Charter, error) {
 	c := &Charter{
 		Format: Format, Pool: pool, Version: 1, Edition: LatestEdition, Providers: providers,
-		RoundTripMS: int(roundTrip.Milliseconds()), Quotas: DefaultQuotas(),
+		RoundTripMS: int(roundTrip.Milliseconds()),
 	}
+	c.Quotas = defaultQuotas(c.Outlines())
 	if err := c.Validate(); err != nil {
 		return nil, err
 	}
