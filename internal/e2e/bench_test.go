@@ -63,7 +63,7 @@ func TestBenchScenariosRunClean(t *testing.T) {
 func TestBenchSplitsOverPartsAndLeavesThePoolEmpty(t *testing.T) {
 	t.Parallel()
 	p := startPool(t, pool.Options{Nodes: 1})
-	port, err := pool.FreeRange(0, 1)
+	port, err := pool.FreeRange(0, 3)
 	require.NoError(t, err)
 	file := filepath.Join(p.Dir, pool.File)
 	var parts errgroup.Group

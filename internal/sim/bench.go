@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"runtime"
 	"time"
 
@@ -152,18 +153,13 @@ func judge(ctx context.Context, config Config, parts *meeting, history *check.Hi
 			return nil, err
 		}
 		config.sayf("sharing %d MB of writes; the parts' clocks agree to %v", writes.Len()/1e6, parts.skew)
-		all, err := parts.share(ctx, "writes", writes.Bytes(), true)
+		err := parts.swap(ctx, writes.Bytes(), func(saved io.Reader) error {
+			other, err := check.Load(saved)
+			options.Others = append(options.Others, other)
+			return err
+		})
 		if err != nil {
 			return nil, err
-		}
-		for part, saved := range all {
-			if part != config.Part {
-				other, err := check.Load(bytes.NewReader(saved))
-				if err != nil {
-					return nil, fmt.Errorf("read the writes of part %d: %w", part+1, err)
-				}
-				options.Others = append(options.Others, other)
-			}
 		}
 	}
 	report := check.Judge(history, options)

@@ -17,13 +17,15 @@ import (
 )
 
 // partsFormat is the version of what the parts of a run say to each other.
-const partsFormat = 1
+const partsFormat = 2
 
 // meeting joins the load machines of one run. It goes in rounds: each part
 // hands something to the first part's table, and waits until all have.
 // Only simulated traffic passes through it, never a credential.
 type meeting struct {
 	part   int
+	host   string      // this part's own, as the others reach it
+	port   int         // the first part's
 	table  *table      // at the first part
 	remote *rpc.Client // at the others
 	leave  func()
@@ -87,7 +89,7 @@ func (t *table) Put(s Share, parts *int) error {
 	return nil
 }
 
-// Get returns one share. All of a round's together may be over a gigabyte.
+// Get returns one share.
 func (t *table) Get(s Share, data *[]byte) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -114,6 +116,7 @@ func meet(ctx context.Context, config Config, address string) (*meeting, error) 
 		breakUp()
 		return nil, fmt.Errorf("listen for the other parts: %w", err)
 	}
+	m.locate(listener.Addr(), listener.Addr())
 	var guests sync.WaitGroup
 	guests.Go(func() {
 		for range config.Parts - 1 {
@@ -126,6 +129,10 @@ func meet(ctx context.Context, config Config, address string) (*meeting, error) 
 	m.leave = func() { breakUp(); _ = listener.Close(); guests.Wait() }
 	config.sayf("waiting at %s for %d more parts", listener.Addr(), config.Parts-1)
 	return m, nil
+}
+
+func (m *meeting) locate(own, first net.Addr) {
+	m.host, m.port = own.(*net.TCPAddr).IP.String(), first.(*net.TCPAddr).Port
 }
 
 // guest is another part's connection, which breaks up the meeting when it ends.
@@ -147,7 +154,9 @@ func join(ctx context.Context, part int, address string) (*meeting, error) {
 		conn, err := (&net.Dialer{Timeout: 5 * time.Second}).DialContext(ctx, "tcp", address)
 		if err == nil {
 			remote := rpc.NewClient(conn)
-			return &meeting{part: part, remote: remote, leave: func() { _ = remote.Close() }}, nil
+			m := &meeting{part: part, remote: remote, leave: func() { _ = remote.Close() }}
+			m.locate(conn.LocalAddr(), conn.RemoteAddr())
+			return m, nil
 		}
 		if time.Since(began) > 2*time.Minute || !pause(ctx, 200*time.Millisecond) {
 			return nil, fmt.Errorf("reach the first part: %w", err)
@@ -155,8 +164,12 @@ func join(ctx context.Context, part int, address string) (*meeting, error) {
 	}
 }
 
-// share hands data to a round and, if asked, returns every part's.
-func (m *meeting) share(ctx context.Context, name string, data []byte, wantAll bool) (all [][]byte, err error) {
+// exchange hands own to a round and, if asked, returns every part's.
+func exchange[T any](ctx context.Context, m *meeting, name string, own T, wantAll bool) (all []T, err error) {
+	var data bytes.Buffer
+	if err := gob.NewEncoder(&data).Encode(own); err != nil {
+		return nil, err
+	}
 	put, get := m.table.Put, m.table.Get
 	if m.remote != nil {
 		defer context.AfterFunc(ctx, m.leave)()
@@ -164,30 +177,21 @@ func (m *meeting) share(ctx context.Context, name string, data []byte, wantAll b
 		get = func(s Share, data *[]byte) error { return m.remote.Call("table.Get", s, data) }
 	}
 	var parts int
-	err = put(Share{Round: name, Part: m.part, Data: data}, &parts)
-	for part := 0; wantAll && part < parts && err == nil; part++ {
-		if all = append(all, data); part != m.part {
-			all[part] = nil
-			err = get(Share{Round: name, Part: part}, &all[part])
+	err = put(Share{Round: name, Part: m.part, Data: data.Bytes()}, &parts)
+	if wantAll {
+		all = make([]T, parts)
+	}
+	for part := 0; part < len(all) && err == nil; part++ {
+		var share []byte
+		err = get(Share{Round: name, Part: part}, &share)
+		if err == nil {
+			err = gob.NewDecoder(bytes.NewReader(share)).Decode(&all[part])
 		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("exchange %s with the other parts: %w", name, err)
 	}
 	return all, nil
-}
-
-func exchange[T any](ctx context.Context, m *meeting, name string, own T, wantAll bool) ([]T, error) {
-	var data bytes.Buffer
-	if err := gob.NewEncoder(&data).Encode(own); err != nil {
-		return nil, err
-	}
-	shares, err := m.share(ctx, name, data.Bytes(), wantAll)
-	all := make([]T, len(shares))
-	for i, share := range shares {
-		err = errors.Join(err, gob.NewDecoder(bytes.NewReader(share)).Decode(&all[i]))
-	}
-	return all, err
 }
 
 // agree makes sure that all parts mean the same run, and returns the first part's terms.

@@ -2,7 +2,7 @@ package sim
 
 import (
 	"fmt"
-	"net"
+	"io"
 	"testing"
 	"time"
 
@@ -11,6 +11,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/check"
+	"github.com/airpact/airpact/internal/pool"
 	"github.com/airpact/airpact/internal/sim/meter"
 )
 
@@ -31,15 +32,14 @@ func TestEveryFlightBelongsToExactlyOnePart(t *testing.T) {
 
 // runParts calls do for each of three parts that have met on loopback.
 func runParts(t *testing.T, do func(Config, *meeting) error) error {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	port, err := pool.FreeRange(0, 4)
 	require.NoError(t, err)
-	require.NoError(t, listener.Close())
 	var all errgroup.Group
 	for part := range 3 {
 		all.Go(func() error {
 			config := NewConfig("peak", 1, 1, time.Second)
 			config.Part, config.Parts = part, 3
-			m, err := meet(t.Context(), config, listener.Addr().String())
+			m, err := meet(t.Context(), config, fmt.Sprint("127.0.0.1:", port))
 			if err != nil {
 				return err
 			}
@@ -114,4 +114,16 @@ func TestTheWorstClassDecidesAndLostProvidersAreApart(t *testing.T) {
 	r.Check = &check.Report{}
 	require.Equal(t, meter.Forever, r.QueryP99)
 	require.ErrorContains(t, r.Err(), "1 requests failed")
+}
+
+func TestEachPartGetsEveryOthersData(t *testing.T) {
+	var got [3][]string
+	require.NoError(t, runParts(t, func(config Config, m *meeting) error {
+		return m.swap(t.Context(), fmt.Append(nil, config.Part), func(r io.Reader) error {
+			data, err := io.ReadAll(r)
+			got[config.Part] = append(got[config.Part], string(data))
+			return err
+		})
+	}))
+	require.Equal(t, [3][]string{{"1", "2"}, {"2", "0"}, {"0", "1"}}, got)
 }

@@ -26,6 +26,7 @@ func (l *Load) setUpPeak(ctx context.Context, corridorShare float64) error {
 	due := l.arrivals("writes", l.config.WritesPerS)
 	schedule, err := l.metro.Schedule(ctx, traffic.Mix{
 		Seed: l.config.Seed, LiveVolumes: int(peakLiveVolumes * l.config.Scale), Due: due, CorridorShare: corridorShare,
+		Foreign: func(w traffic.Write) bool { return !l.config.owns(w.Provider, len(l.operators), w.Flight) },
 	})
 	if err != nil {
 		return err
@@ -33,12 +34,8 @@ func (l *Load) setUpPeak(ctx context.Context, corridorShare float64) error {
 	l.config.sayf("drew %d flights and %d writes in %.1f s", len(schedule.Preload), len(schedule.Writes), time.Since(began).Seconds())
 
 	flights := l.newFlights(schedule.Flights)
-	foreign := func(w traffic.Write) bool {
-		if !l.config.owns(w.Provider, len(l.operators), w.Flight) {
-			return true
-		}
+	for _, w := range slices.Concat(schedule.Preload, schedule.Writes) {
 		l.name(&flights[w.Flight], w.Provider, "f", w.Flight)
-		return false
 	}
 	write := func(ctx context.Context, w traffic.Write, s *sample) error {
 		if s.Class = flightClasses[w.Class]; w.Plan == nil {
@@ -46,18 +43,15 @@ func (l *Load) setUpPeak(ctx context.Context, corridorShare float64) error {
 		}
 		return l.put(ctx, &flights[w.Flight], traffic.Volumes(w.Plan), 0, s)
 	}
-	var ownDue []time.Duration
-	var own []traffic.Write
-	for i, w := range schedule.Writes {
-		if !foreign(w) {
-			ownDue, own = append(ownDue, due[i]), append(own, w)
-		}
+	own, ownDue := schedule.Writes, make([]time.Duration, len(schedule.Writes))
+	for i, w := range own {
+		ownDue[i] = w.Due
 	}
 	l.addStream(ownDue, func(ctx context.Context, i int, s *sample) error { return write(ctx, own[i], s) })
 	l.addQueries()
 
 	began = time.Now()
-	preload := slices.DeleteFunc(schedule.Preload, foreign)
+	preload := schedule.Preload
 	err = inParallel(ctx, len(preload), func(ctx context.Context, i int) error { return write(ctx, preload[i], new(sample)) })
 	if err != nil {
 		return fmt.Errorf("preload: %w", err)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -41,6 +42,7 @@ type Write struct {
 	Class    Class
 	Provider int // its place in the list of regions
 	Plan     *geo.Plan
+	Due      time.Duration // zero in the preload
 }
 
 // Mix says what to schedule.
@@ -51,12 +53,14 @@ type Mix struct {
 	// CorridorShare is the corridors' share of those writes. Above the peak's,
 	// one corridor in ten is a giant.
 	CorridorShare float64
+	// Foreign, if set, names the writes that another load machine sends. They are planned round, and not kept.
+	Foreign func(Write) bool
 }
 
 // Schedule is every write of a run.
 type Schedule struct {
 	Preload []Write
-	Writes  []Write // one for each of the mix's due times
+	Writes  []Write // one for each of the mix's due times, less the foreign
 	Flights int     // how many flight numbers are used
 }
 
@@ -86,6 +90,9 @@ type scheduler struct {
 // keeps their number steady.
 func (m *Metro) Schedule(ctx context.Context, mix Mix) (*Schedule, error) {
 	s := &scheduler{planner: planner{m, space.New[*booking]()}, mix: mix, rng: Rand(mix.Seed, "schedule", 0)}
+	if mix.Foreign == nil {
+		mix.Foreign = func(Write) bool { return false }
+	}
 	var out Schedule
 	for s.volumes < mix.LiveVolumes {
 		for range s.batchSize() {
@@ -96,7 +103,8 @@ func (m *Metro) Schedule(ctx context.Context, mix Mix) (*Schedule, error) {
 			return nil, err
 		}
 		for _, j := range jobs {
-			if s.settle(j); j.clear {
+			s.settle(j)
+			if j.clear && !mix.Foreign(j.write()) {
 				out.Preload = append(out.Preload, j.write())
 			}
 		}
@@ -110,7 +118,10 @@ func (m *Metro) Schedule(ctx context.Context, mix Mix) (*Schedule, error) {
 		if err != nil {
 			return nil, err
 		}
-		out.Writes, due = append(out.Writes, writes...), due[n:]
+		for i := range writes {
+			writes[i].Due = due[i]
+		}
+		out.Writes, due = append(out.Writes, slices.DeleteFunc(writes, mix.Foreign)...), due[n:]
 	}
 	out.Flights = s.flights
 	return &out, nil
