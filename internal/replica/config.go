@@ -94,7 +94,9 @@ type Config struct {
 	Trusted bool
 	// TrustDisk is an administrator's word that this disk has lost nothing.
 	TrustDisk bool
-	Logger    *slog.Logger
+	// AcceptLoss is an administrator's word to drop damaged records that no peer has, committed or not.
+	AcceptLoss bool
+	Logger     *slog.Logger
 	// FS holds Dir, and defaults to the operating system's.
 	FS vfs.FS
 	// OnSync, if set, is told how long each sync of the disk took.

@@ -2,13 +2,15 @@ package replica
 
 import (
 	"context"
-	"net"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/disk"
+	"github.com/airpact/airpact/internal/replica/host"
+	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/replica/wire"
 )
 
@@ -20,8 +22,10 @@ type Replica struct {
 	current       atomic.Pointer[run] // never nil, but stopped while the disk is being reopened
 	contacts      atomic.Pointer[Roster]
 	trouble       atomic.Pointer[Alarm]
-	diskProgress  atomic.Uint64 // counts finished writes and syncs
-	closing       chan struct{}
+	diskProgress  atomic.Uint64               // counts finished writes and syncs
+	mender        atomic.Pointer[host.Mender] // set while damage is being repaired
+	ctx           context.Context             //nolint:containedctx // It ends when the replica closes.
+	cancel        context.CancelFunc
 	closed        chan error
 	close         func() error
 }
@@ -31,9 +35,12 @@ var started = time.Now()
 // now is monotonic, so setting the wall clock changes nothing here.
 func now() time.Duration { return core.Epoch + time.Since(started) }
 
-// Open restores the machine from the disk and joins the log.
+// Open restores the machine from the disk and joins the log. If the disk is damaged
+// or cannot be read just now, it does so later, and until then its status says why.
 func Open(cfg Config) (*Replica, error) {
-	r := &Replica{cfg: cfg, closing: make(chan struct{}), closed: make(chan error, 1)}
+	r := &Replica{cfg: cfg, closed: make(chan error, 1)}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.current.Store(&run{stopped: true})
 	r.contacts.Store(cfg.Contacts)
 	r.close = sync.OnceValue(r.shutDown)
 	if err := r.openFirst(); err != nil {
@@ -60,10 +67,6 @@ func (r *Replica) onDown(peer string) {
 	r.current.Load().with(func(c *core.Core) { c.PeerDown(peer) })
 }
 
-func (r *Replica) onStream(from string, conn net.Conn) {
-	r.current.Load().serveSnapshot(from, conn)
-}
-
 type pending struct {
 	done  chan struct{}
 	value any
@@ -71,6 +74,9 @@ type pending struct {
 }
 
 func (p *pending) finish(value any, err error) {
+	if void, ok := value.(error); ok && errors.Is(void, ledger.ErrVoid) {
+		value, err = nil, void
+	}
 	p.value, p.err = value, err
 	close(p.done)
 }
@@ -189,7 +195,7 @@ func (r *Replica) shutDown() error {
 		r.current.Load().with(func(c *core.Core) { c.Resign("the node is stopping") })
 		r.await(func(s Status) bool { return s.Leader != "" })
 	}
-	close(r.closing)
+	r.cancel()
 	return <-r.closed
 }
 

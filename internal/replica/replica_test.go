@@ -80,6 +80,7 @@ type member struct {
 	dir      string
 	key      ed25519.PrivateKey
 	list     *list
+	tune     func(*replica.Config) // may be nil
 	inbox    chan func()
 	message  func(string, string, []byte)
 	onStream func(string, net.Conn)
@@ -120,7 +121,7 @@ func (m *member) Dial(_ context.Context, to string) (net.Conn, error) {
 	return near, nil
 }
 
-func newGroup(t *testing.T, parties, nodes int) *group {
+func newGroup(t *testing.T, parties, nodes int, tune ...func(*replica.Config)) *group {
 	t.Helper()
 	g := &group{t: t, roster: &replica.Roster{Version: 1}, members: map[string]*member{}}
 	root, ctx := t.TempDir(), t.Context()
@@ -131,6 +132,9 @@ func newGroup(t *testing.T, parties, nodes int) *group {
 			require.NoError(t, err)
 			m := &member{g: g, name: fmt.Sprint(party.ID, j), key: key, list: &list{}, inbox: make(chan func(), 4096)}
 			m.dir = filepath.Join(root, m.name)
+			if len(tune) > 0 {
+				m.tune = tune[0]
+			}
 			g.members[m.name] = m
 			party.Nodes = append(party.Nodes, replica.Node{Name: m.name, Key: public})
 			go func() {
@@ -155,12 +159,16 @@ func newGroup(t *testing.T, parties, nodes int) *group {
 }
 
 func (m *member) start() {
-	var err error
-	m.Replica, err = replica.Open(replica.Config{
+	cfg := replica.Config{
 		Group: "test", Node: m.name, Key: m.key, Dir: m.dir, Machine: m.list, Network: m,
 		Roster: func() *replica.Roster { return m.g.roster },
 		Logger: slog.New(slog.NewTextHandler(m.g.t.Output(), nil)).With("node", m.name),
-	})
+	}
+	if m.tune != nil {
+		m.tune(&cfg)
+	}
+	var err error
+	m.Replica, err = replica.Open(cfg)
 	require.NoError(m.g.t, err)
 }
 

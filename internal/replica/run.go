@@ -56,6 +56,7 @@ type task struct {
 	entry     *ledger.Entry
 	certified *wire.Certificate
 	fetch     *core.Fetch
+	saveIdle  bool
 }
 
 // barrier is the callers who wait for one round.
@@ -83,6 +84,8 @@ func startRun(r *Replica, h *host.Host, c *core.Core) *run {
 	u.tasks.Go(func() { u.cancel(u.applies.drain(u.ctx, u.apply)) })
 	u.tasks.Go(func() { u.cancel(u.reads.drain(u.ctx, u.read)) })
 	u.tasks.Go(u.watchDisk)
+	u.tasks.Go(u.noteCaughtUp)
+	u.tasks.Go(u.scrub)
 	for range min(runtime.GOMAXPROCS(0), 8) {
 		u.tasks.Go(u.prepare)
 	}
@@ -255,7 +258,7 @@ func (u *run) prepare() {
 			return
 		case entries := <-u.prepares:
 			for _, e := range entries {
-				u.host.Ledger.Prepare(e)
+				u.host.Prepare(e)
 			}
 		}
 	}
@@ -294,6 +297,12 @@ func (u *run) apply(tasks []task) error {
 				return err
 			}
 			continue
+		}
+		if u.host.Doubts(t.entry) {
+			report()
+			if err := u.settle(t.entry); err != nil {
+				return err
+			}
 		}
 		aheadBytes -= t.entry.SizeBytes()
 		o := u.host.Apply(t.entry)

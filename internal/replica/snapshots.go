@@ -19,16 +19,18 @@ const (
 
 // keep saves or installs a snapshot, on the goroutine that owns the machine.
 func (u *run) keep(t task) error {
+	var save func() error
 	if t.certified != nil {
-		if save := u.host.Certified(t.certified); save != nil {
-			u.tasks.Go(func() {
-				if err := save(); err != nil {
-					u.with(func(c *core.Core) {
-						c.Raise(Alarm{Kind: core.AlarmDisk, Message: "a snapshot could not be saved: " + err.Error()})
-					})
-				}
-			})
-		}
+		save = u.host.Certified(t.certified)
+	} else if t.saveIdle {
+		save = u.host.SaveIdle()
+	}
+	if save != nil {
+		u.tasks.Go(func() {
+			if err := save(); err != nil {
+				u.raise("a snapshot could not be saved: " + err.Error())
+			}
+		})
 	}
 	if t.fetch == nil {
 		return nil
@@ -43,46 +45,47 @@ func (u *run) keep(t task) error {
 }
 
 func (u *run) fetch(f core.Fetch) (*ledger.View, error) {
-	ctx, cancel := context.WithTimeout(u.ctx, streamPatience)
-	defer cancel()
-	conn, err := u.r.cfg.Network.Dial(ctx, f.Peer)
+	s, err := u.r.peers(u.ctx).dial(f.Peer, host.Question{Snapshot: true})
 	if err != nil {
 		return nil, err
 	}
-	defer u.closeWithRun(conn)()
-	s := &stream{Conn: conn}
+	defer s.Close()
 	if f.Within != 0 {
-		s.end = time.Now().Add(f.Within)
+		s.endBy(time.Now().Add(f.Within))
 	}
 	return u.host.Install(s, f)
 }
 
-func (u *run) serveSnapshot(to string, conn net.Conn) {
-	defer u.closeWithRun(conn)()
+func (u *run) serveSnapshot(to string, s *stream) error {
 	var done func()
-	if u.with(func(c *core.Core) { done = c.ServeSnapshot(to) }); done == nil {
-		return // the peer tries another
+	u.with(func(c *core.Core) { done = c.ServeSnapshot(to) })
+	if done == nil {
+		return nil // the peer tries another
 	}
 	defer u.with(func(*core.Core) { done() })
-	if err := u.host.SendSnapshot(&stream{Conn: conn}); err != nil {
-		u.r.cfg.Logger.Info("could not send a snapshot", "to", to, "error", err)
-	}
-}
-
-func (u *run) closeWithRun(conn net.Conn) (closeNow func()) {
-	stop := context.AfterFunc(u.ctx, func() { _ = conn.Close() })
-	return func() {
-		stop()
-		_ = conn.Close()
-	}
+	defer context.AfterFunc(u.ctx, func() { _ = s.Close() })()
+	return u.host.SendSnapshot(s)
 }
 
 // stream is a connection that must keep moving.
 type stream struct {
 	net.Conn
+	unbind    func() bool
 	leftBytes int       // before the deadline is put off again
 	end       time.Time // if set, it is never put off past this
 }
+
+// newStream returns a stream that also closes when ctx ends.
+func newStream(ctx context.Context, conn net.Conn) *stream {
+	return &stream{Conn: conn, unbind: context.AfterFunc(ctx, func() { _ = conn.Close() })}
+}
+
+func (s *stream) Close() error {
+	s.unbind()
+	return s.Conn.Close()
+}
+
+func (s *stream) endBy(end time.Time) { s.end, s.leftBytes = end, 0 }
 
 func (s *stream) move(p []byte, do func([]byte) (int, error)) (int, error) {
 	if s.leftBytes <= 0 {

@@ -26,6 +26,8 @@ func TestOneRivalCannotHoldEverySnapshotStream(t *testing.T) {
 		conn, err := g.members[name].Dial(t.Context(), source.name)
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = conn.Close() })
+		_, err = io.WriteString(conn, `{"Snapshot": true}`+"\n")
+		require.NoError(t, err)
 		_, err = io.ReadFull(conn, make([]byte, 1))
 		return err == nil
 	}

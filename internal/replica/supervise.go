@@ -30,6 +30,10 @@ const (
 	// which a reader that has passed its barrier must not see.
 	readersLeave = 5 * time.Second
 	reopenEvery  = time.Second
+	// mendEvery is short, since nodes that start together must first find each other.
+	mendEvery = 200 * time.Millisecond
+	// lossPatience is how long a repair is tried before an administrator's word to drop records is taken.
+	lossPatience = 5 * time.Second
 )
 
 func (r *Replica) openFirst() (err error) {
@@ -56,32 +60,29 @@ func (r *Replica) openFirst() (err error) {
 		r.mark = &disk.Mark{}
 		_ = disk.RemoveMark(r.cfg.Dir) // An old one knows nothing of what this start will promise.
 	}
-	if err := r.open(nil); err != nil {
+	switch err := r.open(nil); {
+	case errors.Is(err, disk.ErrCorrupt) || Passing(err):
+		r.wait(err)
+	case err != nil:
 		return errors.Join(err, r.mark.Close())
 	}
-	r.cfg.TrustDisk = false
 	return nil
 }
 
-// open starts a run. A damaged disk is set aside, since the others hold all that it did.
+func (r *Replica) hostConfig() host.Config {
+	return host.Config{
+		FS: r.cfg.FS, Dir: r.cfg.Dir, Mark: r.mark, Machine: r.cfg.Machine, Roster: r.cfg.Roster, SnapshotBytes: r.snapshotBytes,
+		Notary: ledger.Notary{Group: r.cfg.Group, Node: r.cfg.Node, Key: r.cfg.Key, Trusted: r.cfg.Trusted},
+		Rand:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), //nolint:gosec // seeded by the runtime's secure generator
+		Disk:   disk.Options{SegmentBytes: r.snapshotBytes / 4, KeepBytes: r.snapshotBytes / 2},
+	}
+}
+
+// open starts a run.
 func (r *Replica) open(alarm *Alarm) error {
-	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) //nolint:gosec // seeded by the runtime's secure generator
-	notary := ledger.Notary{Group: r.cfg.Group, Node: r.cfg.Node, Key: r.cfg.Key, Trusted: r.cfg.Trusted}
-	cfg := host.Config{
-		FS: r.cfg.FS, Dir: r.cfg.Dir, Mark: r.mark, Notary: notary, Machine: r.cfg.Machine, Roster: r.cfg.Roster,
-		Rand: random, SnapshotBytes: r.snapshotBytes,
-		Disk: disk.Options{SegmentBytes: r.snapshotBytes / 4, KeepBytes: r.snapshotBytes / 2},
-	}
+	cfg := r.hostConfig()
+	notary, random := cfg.Notary, cfg.Rand
 	h, boot, err := host.Open(cfg)
-	if errors.Is(err, disk.ErrCorrupt) {
-		if parties := cmp.Or(r.contacts.Load(), r.cfg.Roster()).Parties; len(parties) == 1 && len(parties[0].Nodes) == 1 {
-			return fmt.Errorf("%s is the only copy, so restore it from a backup: %w", r.cfg.Dir, err)
-		}
-		alarm = &Alarm{Kind: core.AlarmDisk, Message: "the data was damaged and has been set aside: " + err.Error()}
-		if err = disk.Discard(cfg.FS, cfg.Dir); err == nil {
-			h, boot, err = host.Open(cfg)
-		}
-	}
 	if err != nil {
 		return fmt.Errorf("open %s: %w", r.cfg.Dir, err)
 	}
@@ -92,6 +93,7 @@ func (r *Replica) open(alarm *Alarm) error {
 	if alarm != nil {
 		c.Raise(*alarm)
 	}
+	r.cfg.TrustDisk, r.cfg.AcceptLoss = false, false // Each word was given for one start.
 	r.current.Store(startRun(r, h, c))
 	r.applyContacts() // they may have changed meanwhile
 	return nil
@@ -101,10 +103,13 @@ func (r *Replica) open(alarm *Alarm) error {
 // Meanwhile the node acknowledges nothing, and its status says why.
 func (r *Replica) supervise() error {
 	defer r.mark.Close()
+	if trouble := r.trouble.Load(); trouble != nil && !r.reopen(*trouble, 0) {
+		return nil
+	}
 	for {
 		u := r.current.Load()
 		select {
-		case <-r.closing:
+		case <-r.ctx.Done():
 			return u.stop()
 		case <-u.ctx.Done():
 		}
@@ -115,28 +120,67 @@ func (r *Replica) supervise() error {
 		}
 		r.trouble.Store(&alarm)
 		r.cfg.Logger.Error("stopped taking part", "cause", cause, "closing", u.stop())
-		if !r.reopen(alarm) {
+		if !r.reopen(alarm, readersLeave) {
 			return nil
 		}
 	}
 }
 
-func (r *Replica) reopen(alarm Alarm) bool {
+// reopen tries to start a run until it can, and returns false if the replica closes first.
+func (r *Replica) reopen(alarm Alarm, wait time.Duration) bool {
 	discard := alarm.Kind == core.AlarmDiverged
-	for wait := readersLeave; r.pause(wait); wait = reopenEvery {
+	for ; r.pause(wait); wait = reopenEvery {
 		var err error
 		if discard {
 			err = disk.Discard(r.cfg.FS, r.cfg.Dir)
 		}
 		if err == nil {
-			discard = false
-			if err = r.open(&alarm); err == nil {
-				return true
+			discard, err = false, r.open(&alarm)
+		}
+		if errors.Is(err, disk.ErrCorrupt) {
+			alarm, err = r.mend(err)
+			if err == nil {
+				err = r.open(&alarm)
 			}
 		}
-		r.trouble.Store(&Alarm{Kind: core.AlarmDisk, Message: err.Error()})
+		if err == nil {
+			return true
+		}
+		r.wait(err)
 	}
 	return false
+}
+
+// mend repairs the folder, however long that takes, and returns the alarm that tells of it.
+func (r *Replica) mend(damage error) (Alarm, error) {
+	alarm := Alarm{Kind: core.AlarmDisk, Message: damage.Error()}
+	m, err := host.NewMender(r.hostConfig())
+	if err != nil {
+		return alarm, err
+	}
+	defer m.Close()
+	r.mender.Store(m)
+	defer r.mender.Store(nil)
+	for began := now(); ; {
+		peers := r.peers(r.ctx)
+		how, err := m.Mend(peers.roster, peers, r.cfg.AcceptLoss && now()-began > lossPatience)
+		if !errors.Is(err, host.ErrUnmended) {
+			alarm.Message += "; " + how + "; the damaged files are kept beside the folder"
+			return alarm, err
+		}
+		r.wait(fmt.Errorf("%w (%w)", err, damage))
+		if !r.pause(min(max(mendEvery, (now()-began)/10), 5*reopenEvery)) {
+			return alarm, r.ctx.Err()
+		}
+	}
+}
+
+// wait shows why the log is not open, and logs that once.
+func (r *Replica) wait(why error) {
+	old := r.trouble.Swap(&Alarm{Kind: core.AlarmDisk, Message: why.Error()})
+	if r.ctx.Err() == nil && (old == nil || old.Message != why.Error()) {
+		r.cfg.Logger.Error("the log cannot be opened, and waits", "why", why)
+	}
 }
 
 // pause reports whether the replica is still open after a while. It counts
@@ -145,12 +189,12 @@ func (r *Replica) pause(d time.Duration) bool {
 	const step = 20 * time.Millisecond
 	for range d / step {
 		select {
-		case <-r.closing:
+		case <-r.ctx.Done():
 			return false
 		case <-time.After(step):
 		}
 	}
-	return true
+	return r.ctx.Err() == nil
 }
 
 // report logs an alarm and keeps its evidence beside the data folder, where a

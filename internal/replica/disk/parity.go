@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	pageBytes   = 4 << 10
-	stripeBytes = 64 * pageBytes
+	pageBytes   = 512
+	stripeBytes = 512 * pageBytes
 )
 
 // parity gathers the trailer of the bytes that are written to it.

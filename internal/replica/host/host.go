@@ -37,10 +37,11 @@ type Host struct {
 	store  *disk.Store
 	stamp  stamp
 	saver  saver
+	panics panics
 }
 
 // Open rebuilds the machine from the disk. If the disk is damaged, the error
-// wraps disk.ErrCorrupt, and the caller may discard the folder and open again.
+// wraps disk.ErrCorrupt, and the caller may repair it with a Mender and open again.
 func Open(cfg Config) (*Host, core.Boot, error) {
 	store, err := cfg.Disk.Open(cfg.FS, cfg.Dir)
 	if err != nil {
@@ -56,6 +57,14 @@ func Open(cfg Config) (*Host, core.Boot, error) {
 }
 
 func (h *Host) boot() (boot core.Boot, err error) {
+	if _, last := h.store.Bounds(); last == 0 { // It may have been emptied.
+		if err := h.store.SetPartial(true); err != nil {
+			return boot, err
+		}
+	}
+	if err := h.panics.load(h.FS, h.Dir); err != nil {
+		return boot, err
+	}
 	if boot.State, err = h.proveState(); err != nil {
 		return boot, err
 	}
@@ -66,6 +75,7 @@ func (h *Host) boot() (boot core.Boot, err error) {
 	boot.View = h.Ledger.View()
 	h.saver.rosterVersion = boot.View.Roster.Version
 	at := boot.View.Applied
+	h.panics.applied.Store(at.Index)
 	// A crash while installing a snapshot can leave an older history beside it.
 	if stored, err := h.store.Read(at.Index, 0); err == nil && len(stored) > 0 && stored[0].Chain != at.Chain {
 		return boot, h.store.Restart(at.Index)
@@ -100,7 +110,18 @@ func Replay(store *disk.Store, after ledger.Point, visit func(*ledger.Entry) err
 
 // Write carries out writes in order, with at most one sync for each run of them
 // that one record can hold.
+//
+// After a failure nobody knows what the disk holds, since a repeated sync can succeed
+// with the data gone. So the mark goes, and the node recovers as after a loss of power.
 func (h *Host) Write(writes []core.Write) error {
+	err := h.write(writes)
+	if err != nil {
+		h.Mark.Store(nil)
+	}
+	return err
+}
+
+func (h *Host) write(writes []core.Write) error {
 	var entries []disk.Entry
 	sync := false
 	for i, w := range writes {

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -21,7 +22,10 @@ type saver struct {
 	captured      *capture
 	saving        atomic.Bool
 	lastBytes     atomic.Int64
-	needed        atomic.Bool // the stored snapshot or log is damaged, or a save failed
+	needed        atomic.Bool // the last save failed, or does not prove itself
+	suspect       atomic.Bool // a read met damage
+	// checkpoint is this node's statement, if the last applied entry asked for one.
+	checkpoint *wire.Certificate
 }
 
 type capture struct {
@@ -43,21 +47,22 @@ func (s *saver) drop() {
 
 func (s *saver) noteDamage(err error) {
 	if errors.Is(err, disk.ErrCorrupt) {
-		s.needed.Store(true)
+		s.suspect.Store(true)
 	}
 }
 
 // Apply applies the next committed entry.
 func (h *Host) Apply(e *ledger.Entry) ledger.Outcome {
-	o := h.Ledger.Apply(e)
+	o := h.applyWatched(e)
 	s := &h.saver
+	s.checkpoint = o.Checkpoint
 	s.sinceBytes += len(e.Data) + entryCostBytes
 	if o.Checkpoint == nil || s.captured != nil || s.saving.Load() {
 		return o
 	}
 	// Writing no more snapshot than log keeps the cost for each entry constant.
 	gapBytes := s.stretch * float64(max(h.SnapshotBytes, int(s.lastBytes.Load())))
-	if float64(s.sinceBytes) >= gapBytes || s.rosterVersion != o.Roster.Version || s.needed.Load() {
+	if float64(s.sinceBytes) >= gapBytes || s.rosterVersion != o.Roster.Version || s.needed.Load() || h.store.Condemned() {
 		s.captured = h.capture()
 	}
 	return o
@@ -124,7 +129,7 @@ func RestoreStored(store *disk.Store, l *ledger.Ledger) (*wire.Certificate, erro
 	// a later format or a full disk, must not cost the node its data.
 	source := &watchedReader{Reader: body}
 	if err := l.Restore(&head, source); err != nil {
-		return nil, errors.Join(err, source.err)
+		return nil, cmp.Or(source.err, err) // A machine may call a failed read damage.
 	}
 	return head.Certificate, nil
 }

@@ -91,7 +91,9 @@ func (h *Host) Install(stream io.Reader, f core.Fetch) (*ledger.View, error) {
 		return nil, fmt.Errorf("%w: %w", core.ErrDoctored, err)
 	}
 	view := h.Ledger.View()
+	h.panics.applied.Store(view.Applied.Index)
 	h.saver.drop()
+	h.saver.checkpoint = nil
 	h.saver.sinceBytes, h.saver.rosterVersion = 0, view.Roster.Version
 	if err := h.save(h.capture(), cert); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnsaved, err)

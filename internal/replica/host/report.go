@@ -1,0 +1,137 @@
+package host
+
+// A node that is in trouble asks its peers for reports, outside the protocol,
+// since it may have no core to speak for it. Nothing in a report is taken on
+// trust from one rival: entries are checked against the chain of hashes, and
+// claims count only by majorities, or when two rivals make them.
+
+import (
+	"encoding/json"
+	"io"
+
+	"github.com/airpact/airpact/internal/replica/disk"
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+const (
+	// A report has entries until it passes either of these. Its reader allows for one of the largest size more.
+	reportBytes    = 256 << 10
+	reportEntries  = 4096
+	maxReportBytes = 32 << 20
+)
+
+// Question asks for a Report, or else for a snapshot.
+type Question struct {
+	Snapshot bool
+	// Through asks for the entries that end at this index.
+	Through uint64
+	// Panicked asks what became of this entry.
+	Panicked ledger.Point
+}
+
+// Report is what a peer says of its copy of the log.
+type Report struct {
+	// Whole says that the peer holds all that it ever stored, as far as it can know.
+	Whole bool
+	// Fresh says that, since the asker stopped taking part, the peer has proved
+	// that it holds everything that was acknowledged.
+	Fresh    bool
+	Snapshot ledger.Point // of its snapshot, if it has one
+	Fate     fate
+	Entries  []disk.Entry `json:"-"` // They follow it, one at a time, newest first.
+}
+
+// Peers is how a node reaches the others.
+type Peers interface {
+	// Ask puts a question to every other node, and returns the reports that came, by node.
+	Ask(Question) map[string]*Report
+	// Snapshot opens the stream that SendSnapshot writes at a peer.
+	Snapshot(peer string) (io.ReadCloser, error)
+}
+
+// Report answers a question, but for Fresh, which only the core can know.
+func (h *Host) Report(q Question) *Report {
+	return &Report{
+		Whole: !h.store.Partial(), Snapshot: h.snapshotPoint(), Fate: h.panics.fate(q.Panicked),
+		Entries: h.store.ReadBack(q.Through, reportBytes),
+	}
+}
+
+func (h *Host) snapshotPoint() ledger.Point {
+	_, meta, body, err := h.store.OpenSnapshot()
+	if err != nil {
+		return ledger.Point{}
+	}
+	defer body.Close()
+	var head wire.Snapshot
+	if head.UnmarshalVT(meta) != nil {
+		return ledger.Point{}
+	}
+	return ledger.PointOf(head.GetCertificate().GetPoint())
+}
+
+// Send writes the report for ReadReport.
+func (r *Report) Send(w io.Writer) error {
+	out := json.NewEncoder(w)
+	err := out.Encode(r)
+	leftBytes := reportBytes
+	for i := 0; i < min(len(r.Entries), reportEntries) && leftBytes >= 0 && err == nil; i++ {
+		err = out.Encode(r.Entries[i])
+		leftBytes -= len(r.Entries[i].Data)
+	}
+	return err
+}
+
+// ReadReport reads a report, with as many entries as arrive whole.
+func ReadReport(stream io.Reader) (*Report, error) {
+	in, r := json.NewDecoder(io.LimitReader(stream, maxReportBytes)), &Report{}
+	if err := in.Decode(r); err != nil {
+		return nil, err
+	}
+	for range reportEntries {
+		var e disk.Entry
+		if in.Decode(&e) != nil {
+			break
+		}
+		r.Entries = append(r.Entries, e)
+	}
+	return r, nil //nolint:nilerr // The entries end with the stream, however that ends.
+}
+
+// poll is the reports that came for one question.
+type poll struct {
+	notary  ledger.Notary
+	roster  *ledger.Roster
+	reports map[string]*Report
+}
+
+// parties counts those in which any node makes a claim.
+func (p poll) parties(claims func(*Report) bool) (n int) {
+	for _, party := range p.roster.Parties {
+		for _, node := range party.Nodes {
+			if r := p.reports[node.Name]; r != nil && claims(r) {
+				n++
+				break
+			}
+		}
+	}
+	return n
+}
+
+// trusts reports whether a peer is no rival, or the only one.
+func (p poll) trusts(peer string) bool {
+	own, _ := p.roster.Find(p.notary.Node)
+	theirs, _ := p.roster.Find(peer)
+	return theirs != nil && (p.notary.Trusted || theirs == own || len(p.roster.Parties) <= 2)
+}
+
+// believes reports whether a trusted peer makes a claim, or two rivals do.
+func (p poll) believes(claims func(*Report) bool) bool {
+	for peer, r := range p.reports {
+		if claims(r) && p.trusts(peer) {
+			return true
+		}
+	}
+	return p.parties(claims) >= 2
+}

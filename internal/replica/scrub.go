@@ -1,0 +1,79 @@
+package replica
+
+// This file runs the host's slow work for a run: checking the stored files, noting
+// that the log is whole, and settling an entry on which the machine panics.
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/replica/ledger"
+)
+
+const (
+	// A pass reads at scrubPace bytes a second, and then rests for long enough to
+	// average scrubAverage, but for scrubRest at least.
+	scrubPace    = 32 << 20
+	scrubAverage = 256 << 10
+	scrubRest    = 10 * time.Second
+)
+
+// noteCaughtUp waits until the node first holds all that was committed.
+func (u *run) noteCaughtUp() {
+	for u.pause(watchEvery) {
+		if now() < time.Duration(u.availableUntil.Load()) && u.host.CaughtUp() == nil {
+			return
+		}
+	}
+}
+
+// scrub checks the stored files again and again.
+func (u *run) scrub() {
+	for due := now() + scrubRest; u.pause(time.Second); {
+		if now() >= due || u.host.Suspect() {
+			rest := u.scrubOnce()
+			due = now() + rest
+		}
+		if u.host.Replacing() {
+			u.applies.push(task{saveIdle: true})
+		}
+	}
+}
+
+func (u *run) scrubOnce() (rest time.Duration) {
+	damage, err := u.host.Scrub(func(bytes int) error {
+		rest += time.Duration(bytes) * time.Second / scrubAverage
+		if !u.pause(time.Duration(bytes) * time.Second / scrubPace) {
+			return context.Canceled
+		}
+		return nil
+	})
+	switch {
+	case err != nil:
+		u.raise("the stored files could not be checked, and will be again: " + err.Error())
+		return scrubRest
+	case damage != "":
+		u.r.cfg.Logger.Error("the data is damaged", "damage", damage)
+		u.raise(damage)
+	}
+	return max(rest, scrubRest)
+}
+
+// AlarmPanic says that applying an entry of the log panics.
+const AlarmPanic = "panic"
+
+// settle waits until an entry that the host doubts may be applied, or the run ends.
+func (u *run) settle(e *ledger.Entry) error {
+	message := fmt.Sprintf("applying entry %d panics; it is voided if a majority of parties find the same", e.Index)
+	for {
+		u.with(func(c *core.Core) { c.Raise(Alarm{Kind: AlarmPanic, Message: message}) })
+		if settled, err := u.host.Settle(e, u.r.peers(u.ctx)); settled {
+			return err
+		}
+		if !u.pause(reopenEvery) {
+			return context.Canceled
+		}
+	}
+}
