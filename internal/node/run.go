@@ -47,6 +47,8 @@ type Options struct {
 	Logger *slog.Logger
 	// TrustDisk is an administrator's word that the disk has lost nothing.
 	TrustDisk bool
+	// Blame is an administrator's word that a provider has forked the index.
+	Blame string
 	// PprofAddr, if set, is a loopback address at which to serve profiles.
 	PprofAddr string
 	// ClockOffsetFile, if set, names a file with a duration to add to the clock.
@@ -332,7 +334,7 @@ func (n *node) openIndex() (err error) {
 	n.indexLog, err = n.openLog("index", replica.Config{
 		Group: IndexGroup(n.charters.First.Pool), Dir: n.path(IndexDir), Network: n.mesh.Network(mesh.Index),
 		Machine: n.registry, Roster: RosterOf(n.index.Charter, n.charterChanged), Contacts: IndexRoster(n.charters.Present),
-		SavedRoster: n.charters.Present.Version,
+		SavedRoster: n.charters.Present.Version, Position: n.index.Seq, Blame: n.options.Blame,
 	})
 	log.Replica = n.indexLog
 	return err

@@ -21,6 +21,8 @@ type Replica struct {
 	snapshotBytes int
 	current       atomic.Pointer[run] // never nil, but stopped while the disk is being reopened
 	contacts      atomic.Pointer[Roster]
+	tiers         tiers
+	resume        atomic.Pointer[core.Resume] // what the last run left for the next
 	trouble       atomic.Pointer[Alarm]
 	diskProgress  atomic.Uint64               // counts finished writes and syncs
 	mender        atomic.Pointer[host.Mender] // set while damage is being repaired

@@ -128,6 +128,10 @@ func (u *run) dispatch(out *core.Output, t time.Duration, peers []string) []stri
 	} else {
 		u.availableUntil.Store(int64(u.core.AvailableUntil()))
 	}
+	if out.Undone {
+		u.r.undone(out.UndoneAfter)
+	}
+	u.r.tiers.set(u.core.CertifiedThrough()) // before the machine is given anything
 	u.dispatchWrites(out.Writes, t)
 	for _, s := range out.Sends {
 		u.r.cfg.Network.Post(s.To, u.encode(s.Envelope))
@@ -154,7 +158,8 @@ func (u *run) dispatch(out *core.Output, t time.Duration, peers []string) []stri
 	for _, a := range out.Alarms {
 		u.r.report(a)
 	}
-	if out.Rebuild {
+	if out.Resume != nil {
+		u.r.resume.Store(out.Resume)
 		u.cancel(errDiverged)
 	}
 	u.releaseBarriers()
@@ -306,6 +311,7 @@ func (u *run) apply(tasks []task) error {
 		}
 		aheadBytes -= t.entry.SizeBytes()
 		o := u.host.Apply(t.entry)
+		o.Position = u.r.position()
 		if unreported = append(unreported, o); o.Own != nil || len(unreported) >= reportEvery {
 			report()
 		}

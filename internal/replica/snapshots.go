@@ -40,6 +40,9 @@ func (u *run) keep(t task) error {
 		return err
 	}
 	u.r.cfg.Logger.Info("fetched a snapshot", "from", t.fetch.Peer, "error", err)
+	if view != nil {
+		view.Position = u.r.position()
+	}
 	u.with(func(c *core.Core) { c.Fetched(view, err) })
 	return nil
 }

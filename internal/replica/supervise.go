@@ -86,9 +86,10 @@ func (r *Replica) open(alarm *Alarm) error {
 	if err != nil {
 		return fmt.Errorf("open %s: %w", r.cfg.Dir, err)
 	}
+	boot.View.Position = r.position()
 	c := core.New(core.Config{
 		Notary: notary, Contacts: r.contacts.Load(), Rand: random, Logger: r.cfg.Logger, KeepBytes: r.snapshotBytes / 8, TrustDisk: r.cfg.TrustDisk,
-		SavedRoster: r.cfg.SavedRoster,
+		SavedRoster: r.cfg.SavedRoster, Blame: r.cfg.Blame, Resume: r.resume.Swap(nil),
 	}, boot, now())
 	if alarm != nil {
 		c.Raise(*alarm)
@@ -128,7 +129,7 @@ func (r *Replica) supervise() error {
 
 // reopen tries to start a run until it can, and returns false if the replica closes first.
 func (r *Replica) reopen(alarm Alarm, wait time.Duration) bool {
-	discard := alarm.Kind == core.AlarmDiverged
+	discard := alarm.Kind == core.AlarmDiverged && r.resume.Load().Discard
 	for ; r.pause(wait); wait = reopenEvery {
 		var err error
 		if discard {

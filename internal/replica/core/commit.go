@@ -12,7 +12,7 @@ func (c *Core) commitTo(index uint64) {
 	if index <= c.commit {
 		return
 	}
-	c.commit = index
+	c.commit, c.certified = index, index
 	c.release()
 	c.follower.advancedAt = c.now
 	for _, p := range c.peers.list {

@@ -40,6 +40,10 @@ type Config struct {
 	Logger   *slog.Logger
 	// KeepBytes is how much applied log stays in memory for peers that lag.
 	KeepBytes int
+	// Resume is what the Core before this one left, if it asked to be replaced.
+	Resume *Resume
+	// Blame is an administrator's word that a party has forked the log, or empty.
+	Blame string
 	// SavedRoster is the newest roster version that this node has seen in force, or zero.
 	SavedRoster uint64
 	// TrustDisk lets this node vote again, once, without hearing from every node.
@@ -65,8 +69,11 @@ type Core struct {
 	known  *ledger.Roster
 	log    log
 	commit uint64 // view.Applied.Index <= commit <= log.last().Index
-	writer writer
-	copies copies
+	// certified is the part of commit that no one liar can undo.
+	certified uint64
+	tiers     tiers
+	writer    writer
+	copies    copies
 
 	// member is the seat that this node may vote with, or zero. raft is set
 	// exactly when member is. term and vote never go back while member stays.
@@ -105,6 +112,7 @@ func New(cfg Config, boot Boot, now time.Duration) *Core {
 		c.term, c.vote = last.Term, 0
 	}
 	c.commit = boot.View.Applied.Index
+	c.certified = c.commit
 	c.copies = copies{required: boot.State.Copied, released: c.commit}
 	c.reads.start(cfg.Rand, now)
 	c.follower.epoch = c.boot >> 44 // so that what was fed to the last start is not taken
@@ -192,6 +200,7 @@ func (c *Core) Applied(outcomes []ledger.Outcome) {
 			c.resolve(o)
 		}
 		c.setView(o.View)
+		c.notePosition()
 		if o.Forged && !o.Lapsed {
 			c.alarm(Alarm{Kind: AlarmBadBatch, Message: "an entry with no valid signature was skipped"})
 		}

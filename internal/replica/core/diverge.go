@@ -68,7 +68,7 @@ func (c *Core) flushHalted() {
 		c.tellEveryone(h.theirs)
 	case c.now >= h.rebuildAt:
 		c.alarm(Alarm{Kind: AlarmDiverged, Message: h.reason + "; this node rebuilds", Evidence: c.evidence(h.theirs)})
-		c.out.Rebuild, h.rebuildAt = true, c.now+time.Hour
+		c.out.Resume, h.rebuildAt = &Resume{Discard: true}, c.now+time.Hour
 	}
 	for _, p := range c.peers.list {
 		if certs := p.out.GetCertificates(); len(certs) > 0 {

@@ -137,6 +137,7 @@ func (c *Core) Fetched(view *ledger.View, err error) {
 		c.term, c.vote = at.Term, 0
 	}
 	c.commit, c.copies.released, f.advancedAt, c.intake.blindAt = at.Index, at.Index, c.now, c.now
+	c.certified = at.Index
 	if !c.log.has(at) {
 		c.log.reset(at)
 		// Writes under way describe the old log. The snapshot is on disk already.

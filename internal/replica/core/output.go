@@ -20,10 +20,19 @@ type Output struct {
 	// Certified, if set, is a checkpoint of this node's that a majority signed.
 	Certified *wire.Certificate
 	Alarms    []Alarm
-	// Rebuild asks to set the disk aside and start again from nothing.
-	Rebuild bool
+	// Resume, if set, asks to drop this Core and its machine, and start another with it.
+	Resume *Resume
+	// Undone says that the machine's states after a position may be gone from the log's history.
+	Undone      bool
+	UndoneAfter uint64
 	// WakeAt is when to call Flush again, at the latest.
 	WakeAt time.Duration
+}
+
+// Resume is what a Core that must rebuild its machine leaves for the next.
+type Resume struct {
+	// Discard asks to set the disk aside first, and start again from nothing.
+	Discard bool
 }
 
 // Send is a message for a peer. It may be lost, delayed or repeated.

@@ -35,6 +35,8 @@ type View struct {
 	Roster  *Roster
 	Seats   *Seats
 	Session uint64 // this node's last applied batch
+	// Position is the machine's own count of its state. Whoever runs the machine fills it in.
+	Position uint64
 }
 
 // Outcome is what applying one entry did.

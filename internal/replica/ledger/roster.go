@@ -68,3 +68,7 @@ func (r *Roster) With(seats []Seat) *Roster {
 
 // Majority returns the least count that is more than half of n.
 func Majority(n int) int { return n/2 + 1 }
+
+// Certifying returns the least count that shares two of n with every majority, and
+// so an honest one if at most one lies. It is never more than n.
+func Certifying(n int) int { return min(n, n-Majority(n)+2) }

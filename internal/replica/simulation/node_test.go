@@ -176,7 +176,7 @@ func (n *node) do(event func(*core.Core)) {
 	}
 	w.judge.checkBarriers(n)
 	n.served = n.served || p.core.Ready()
-	if out.Rebuild {
+	if out.Resume != nil {
 		n.later(time.Second, func() {
 			n.crash(false)
 			require.NoError(w.t, disk.Discard(n.fs, "/log"))
