@@ -26,7 +26,7 @@ func TestAWriteOverTheRateIsNeverProposed(t *testing.T) {
 func TestARetryThatFindsNoMajorityIsUnknown(t *testing.T) {
 	r := newRig(t)
 	one, _ := twoRivals(r)
-	one.create(r.intent(spot{minute: 5}))
+	one.create(with(r.intent(spot{minute: 5}), "priority", 0))
 	require.Equal(t, index.Refused, r.reserve(spot{}, 50).Outcome) // It leaves a claim.
 	n := r.nodes["alpha"]
 	before := n.machine.Index().Seq()

@@ -45,7 +45,7 @@ func TestAnIntentsLife(t *testing.T) {
 	one.call(404, http.MethodGet, f.path, nil)
 	one.call(404, http.MethodDelete, moved.next, nil)
 	one.call(400, http.MethodPut, moved.next, r.intent(spot{}))
-	require.EqualValues(t, 1, two.write(201, f.path, r.intent(spot{})).Get("version").Int())
+	require.EqualValues(t, 1, one.write(201, f.path, r.intent(spot{})).Get("version").Int())
 }
 
 func TestAWriteAtARivalsNodeIsSignedByItsOwnProvider(t *testing.T) {
@@ -89,7 +89,7 @@ func TestKeysMatchCoarselyAndConflictsExactly(t *testing.T) {
 	require.Equal(t, []string{f.id}, idsOf(refusal.Get("conflicting_operational_intents")))
 	require.False(t, refusal.Get("missing_operational_intents").Exists())
 	two.refused(403, with(r.intent(spot{}), "key", []string{f.ovn()}, "priority", 101))
-	two.create(with(r.intent(spot{}), "key", []string{f.ovn()}, "priority", 100))
+	two.refused(409, with(r.intent(spot{}), "key", []string{f.ovn()}, "priority", 100))
 }
 
 func TestPlainOverlapSparesNativeAndDeclaredReservations(t *testing.T) {

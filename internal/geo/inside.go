@@ -17,6 +17,11 @@ func (b Box) Holds(c Box) bool {
 		(b.Width == math.MaxUint32 || uint64(c.West-b.West)+uint64(c.Width) <= uint64(b.Width))
 }
 
+// Fits reports whether the box is no more than about metres wide and high.
+func (b Box) Fits(metres float64) bool {
+	return Box{West: b.West, South: b.South, North: b.South}.Grown(metres).Holds(b)
+}
+
 // SameOutline reports whether two outlines were sent alike.
 func SameOutline(a *Plan, i int, b *Plan, j int) bool {
 	v, w := &a.volumes[i], &b.volumes[j]

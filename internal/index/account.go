@@ -17,12 +17,17 @@ type account struct {
 	debt, debtAt int64
 	// forgotten is the Cursor of the last tombstone dropped.
 	forgotten uint64
+	// deeds keep the ids that it has used: those of restrictions in the second, and all others in the first.
+	deeds [2]deeds
+	brand Brand
 
 	// Derived from its entries.
 	usage      Usage
 	claims     int64
 	tombstones []*Entry // by Cursor
 }
+
+func newAccount(id string) *account { return &account{id: id, brand: BrandOf(id)} }
 
 // Usage is what a provider's entries count for against its quotas.
 type Usage struct {

@@ -81,6 +81,8 @@ type Commit struct {
 	EndHash [32]byte
 	// ArchivedThrough is the highest tombstone mark in the proposer's book.
 	ArchivedThrough uint64
+	// LeavesDrone says that the plan does not hold the latest position that the proposer knows.
+	LeavesDrone bool
 	// Authority names who publishes a restriction.
 	Authority string
 	// Standard is set, with Source FromStandard, by the F3548 adapter alone. It is never encoded.
@@ -108,9 +110,12 @@ type Activate struct {
 	IfMatch Token
 	// Nonce goes into the new token. Encode draws one if it is zero.
 	Nonce [16]byte
+	// PassHash lets any provider check the flight's pass, whatever becomes of its owner's keys.
+	PassHash PassHash
 }
 
-// Close takes an entry, and a flight's hazards, out of the sky.
+// Close takes an entry, and a flight's hazards, out of the sky. A drone in the air
+// keeps a hazard if its flight is cancelled, until the flight is ended as well.
 type Close struct {
 	ID    ID
 	Basis uint64
@@ -138,13 +143,15 @@ type Stray struct {
 	State State
 	// Nonce goes into the hazard's token. Encode draws one if it is zero.
 	Nonce [16]byte
-	// Plan is the hazard: see MaxHazardVolumes, HazardReachM and HazardLife.
+	// Plan is the hazard: see MaxHazardVolumes, HazardReachM, HazardLife and ReachM.
 	Plan *geo.Plan
+	// Drawn says that the plan's last volume is round the drone's position, and was not declared.
+	Drawn bool
 }
 
 // Recover marks a flight Activated again. From the owner it withdraws all the
-// flight's hazards. From the custodian it withdraws the custodian's own, and
-// cannot undo Contingent.
+// flight's hazards. From the custodian it withdraws the custodian's own and the
+// index's, and cannot undo Contingent.
 type Recover struct {
 	ID    ID
 	Basis uint64

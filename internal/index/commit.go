@@ -23,6 +23,8 @@ type filing struct {
 	weight      weight
 	barring     []string
 	barredUnder *rules
+	// kept and added are the parts of an off-nominal intent, as split by that cleared plan.
+	kept, added, splitBy *geo.Plan
 }
 
 func (c *Commit) prepare(s *state, party string) step {
@@ -46,10 +48,15 @@ func newFiling(s *state, party string, c *Commit) *filing {
 	switch {
 	case c.Window > 0 && s.rushed(c.Plan):
 		return f // Whatever slot it found now would be gone by its turn.
-	case c.Window > 0:
-		f.consider(s, s.get(c.ID))
+	case c.Kind == Reservation && c.IfMatch == Token{} && c.Standard == nil && c.Window == 0:
+		f.consider(s, nil) // It replaces no plan.
 	case c.Kind == Reservation:
-		f.consider(s, nil) // What it overlaps does not depend on the plan in force.
+		f.consider(s, s.get(c.ID))
+		if f.rivalry.flying != nil {
+			f.rivalry.conflicts(f.survey.shape, f.survey.entries()) // It remembers which overlaps may be kept.
+		}
+	case c.Kind == Hazard:
+		f.parts(s.get(c.ID))
 	}
 	f.derive(s.rules.Load())
 	return f
@@ -90,8 +97,8 @@ func (c *Commit) checkPlan() *Verdict {
 // commit's id, or the charter changes what the window must avoid.
 func (f *filing) consider(s *state, old *Entry) {
 	plain := f.standard.Undeclared && s.rules.Load().charter.Standard.PlainOverlap
-	if changed := f.rivalry.set(f.Priority, plain, old); f.survey == nil || changed && f.Window > 0 {
-		f.survey = s.survey(request{f.ID, f.Plan, f.Window, f.rivalry.blocks, MaxOverlaps})
+	if changed := f.rivalry.set(s, f.Priority, plain, old); f.survey == nil || changed && f.Window > 0 {
+		f.survey = s.survey(request{f.ID, f.Plan, f.rivalry.window(f.Commit), f.rivalry.blocks, MaxOverlaps})
 	}
 }
 
@@ -125,12 +132,21 @@ func (f *filing) refresh(s *state, old *Entry) {
 
 func (f *filing) apply(s *state) *Verdict {
 	old := s.row(f.ID)
+	if old.entry == nil && s.isRivals(f.party, f.ID) {
+		return notYours()
+	}
 	if v := f.admit(s, old.entry); v != nil {
 		return v.about(old.entry)
 	}
+	if f.Kind == Hazard && !s.legacy.Load() {
+		return f.applyOffNominal(s, old)
+	}
 	f.refresh(s, old.entry)
-	v, deferred := f.weighUp(f.Standard == nil)
+	v, deferred := f.weighUp(s, f.Standard == nil)
 	s.settleClaim(f, v)
+	if old.entry == nil && f.Source != FromFlight && (v.Outcome != Done || deferred) {
+		s.deed(f.party, f.ID, f.Kind) // The log shows the id to rivals, and its caller will try again.
+	}
 	if v.Outcome != Done {
 		return v.about(old.entry)
 	} else if deferred {
@@ -140,7 +156,14 @@ func (f *filing) apply(s *state) *Verdict {
 	if over := s.accounts[f.party].afford(s.rules.Load().quotas(f.party), old.entry, e); over != nil {
 		return over.about(old.entry)
 	}
+	// The new plan holds the drone, so the hazards that stood in for the old one can go.
+	var outdated []ID
+	if old.entry != nil && e.State <= Activated && (old.entry.Overdue || f.Standard != nil) {
+		outdated = s.presumedOrStandard(e.ID)
+		_, e.Expires = e.Plan.Span()
+	}
 	s.write(old, e, f.granted)
+	s.withdraw(outdated)
 	if old.entry == nil {
 		v.Outcome = Created
 	}
@@ -158,6 +181,9 @@ func (f *filing) admit(s *state, old *Entry) *Verdict {
 	if v := f.checkTimes(s.clock.now); v != nil {
 		return v
 	}
+	if v := f.checkHoldsDrone(old, s.present()); v != nil {
+		return v
+	}
 	return s.spend(f.party)
 }
 
@@ -169,7 +195,7 @@ func (f *filing) checkVersion(s *state, old *Entry) *Verdict {
 		return notFound()
 	case old == nil:
 		return nil
-	case old.Owner != f.party || old.Source != f.Source || old.Authority != f.Authority ||
+	case old.Owner != f.party || old.Source != f.Source || old.Authority != f.Authority || old.Flight != ID{} && old.Source == FromStandard ||
 		old.Kind != f.Kind && f.Standard == nil:
 		return notYours()
 	case old.State.Closed():
@@ -221,7 +247,7 @@ func (c *Commit) checkTimes(now int64) *Verdict {
 }
 
 // weighUp judges the plan against what it overlaps, and reports whether a claim defers it.
-func (f *filing) weighUp(needsKey bool) (v *Verdict, deferred bool) {
+func (f *filing) weighUp(s *state, needsKey bool) (v *Verdict, deferred bool) {
 	if f.survey == nil {
 		return &Verdict{Outcome: Done}, false
 	}
@@ -229,18 +255,26 @@ func (f *filing) weighUp(needsKey bool) (v *Verdict, deferred bool) {
 		return tooManyOverlaps(), false
 	}
 	overlapped, deferred := withoutClaims(f.survey.entries(), f.Priority)
-	v = &Verdict{
-		Outcome: Done, Delay: f.survey.delay, WindowFull: f.survey.full,
-		ClosedRegions: f.closedRegions(), Standing: standing(f.Priority, overlapped),
-	}
-	for _, e := range overlapped {
-		if f.rivalry.blocks(e) {
-			v.Conflicts = append(v.Conflicts, e)
+	v = &Verdict{Outcome: Done, Delay: f.survey.delay, WindowFull: f.survey.full, Conflicts: f.rivalry.conflicts(f.survey.shape, overlapped)}
+	if now := s.shownNow.Load(); len(v.Conflicts) > 0 && !s.legacy.Load() {
+		// The past blocks nobody. A plan that only it would refuse is granted from now on, so that no two overlap.
+		ahead, _ := withoutClaims(f.survey.entriesAfter(now), f.Priority)
+		if len(ahead) < len(overlapped) {
+			overlapped, v.Conflicts = ahead, f.rivalry.conflicts(f.survey.shape, ahead)
 		}
+		if _, end := f.granted.plan.Span(); len(v.Conflicts) == 0 && end > now {
+			f.granted = newShape(withoutPast(f.survey.shape.plan, now))
+			f.weight = weigh(f.granted.plan)
+		}
+	}
+	v.ClosedRegions, v.Standing = f.closedRegions(), s.standing(f.Priority, overlapped)
+	for _, e := range overlapped {
 		if needsKey && !f.key[e.Token] {
 			v.Missed = append(v.Missed, e)
 		}
 	}
+	// A window steps over all that blocks it, even what is past or may be kept.
+	v.WindowFull = v.WindowFull && (len(v.Conflicts) > 0 || s.legacy.Load())
 	if v.Reason = v.refusal(); v.Reason != "" {
 		v.Outcome = Refused
 	}
@@ -262,7 +296,7 @@ func (f *filing) entry(s *state, old *Entry) *Entry {
 	e := &Entry{
 		ID: f.ID, Kind: f.Kind, Source: f.Source, State: f.standard.State, Undeclared: f.standard.Undeclared,
 		Priority: f.Priority, Owner: owner, Custodian: owner, Token: f.standard.Token, Plan: f.granted.plan,
-		Fingerprint: f.Fingerprint, EndHash: f.EndHash, Authority: f.Authority, StateSince: s.clock.now, weight: f.weight,
+		Fingerprint: f.Fingerprint, EndHash: f.EndHash, Authority: f.Authority, StateSince: s.present(), weight: f.weight,
 	}
 	if e.Token == (Token{}) {
 		e.Token = newToken(f.Nonce, s.seq)
@@ -272,8 +306,11 @@ func (f *filing) entry(s *state, old *Entry) *Entry {
 	}
 	if old != nil {
 		e.Replaced, e.Custodian, e.CustodySince = old.Token, old.Custodian, old.CustodySince
+		e.PassHash, e.Seen = old.PassHash, old.Seen.offPad()
 		if f.Standard == nil || e.State == old.State {
 			e.State, e.StateSince = old.State, old.StateSince
+		} else if min(e.State, old.State) >= Nonconforming && !s.legacy.Load() {
+			e.StateSince = old.StateSince // Its hazard's reach counts from when it strayed.
 		}
 	}
 	e.Expires = s.expiryOf(e)

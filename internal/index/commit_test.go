@@ -129,14 +129,15 @@ func TestTombstonesLastUntilArchived(t *testing.T) {
 	p.file("a", flight(4, pad(0, hour)).with(func(c *Commit) { c.ArchivedThrough = closed[1].Cursor }))
 }
 
-func TestRawIDCanBeUsedAgain(t *testing.T) {
+func TestRawIDCanBeUsedAgainByItsProviderAlone(t *testing.T) {
 	p := newPool(t)
 	raw := flight("r", pad(0, hour)).with(func(c *Commit) { c.Source = FromRaw })
 	p.file("a", raw)
 	p.must(Forbidden, "a", &Close{ID: raw.ID, State: Cancelled, Source: FromFlight})
 	p.must(Done, "a", &Close{ID: raw.ID, State: Cancelled, Source: FromRaw})
-	p.file("b", raw)
 	require.Equal(t, Usage{}, p.Usage("a"))
+	p.must(Forbidden, "b", raw)
+	p.file("a", raw)
 }
 
 func TestLimitsOnACommit(t *testing.T) {

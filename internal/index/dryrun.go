@@ -9,31 +9,39 @@ import (
 )
 
 // Check judges a reservation's plan as a Commit from party would be judged now,
-// with a whole key, and changes nothing. The outcome is Done, Refused, Invalid
-// or Forbidden. Only Priority, Plan and Window are used, and ID if it is not
-// zero, so that a flight does not conflict with its own plan.
+// with a whole key, and changes nothing. The outcome is Done, Refused, WrongState,
+// Invalid or Forbidden. Only Priority, Plan, Window and LeavesDrone are used, and ID
+// if it is party's, so that a flight does not conflict with its own plan.
 func (x *Index) Check(party string, c *Commit) *Verdict {
 	s := x.state.Load()
-	dry := &Commit{ID: c.ID, Priority: c.Priority, Plan: c.Plan, Window: c.Window}
+	id, old := s.own(party, c.ID)
+	dry := &Commit{ID: id, Priority: c.Priority, Plan: c.Plan, Window: c.Window, LeavesDrone: c.LeavesDrone}
 	if v := dry.checkPlan(); v != nil {
 		return v
 	}
 	if v := cmp.Or(dry.checkRights(s.rules.Load(), party), dry.checkTimes(s.shownNow.Load()), s.checkCrowding(dry)); v != nil {
 		return v
 	}
-	f, old := newFiling(s, party, dry), s.get(c.ID)
+	if v := dry.checkHoldsDrone(old, s.shownPresent.Load()); v != nil {
+		return v
+	}
+	f := newFiling(s, party, dry)
 	f.refresh(s, old)
-	v, _ := f.weighUp(false)
+	v, _ := f.weighUp(s, false)
 	return v.about(old)
 }
 
 // EarliestDelay returns the least delay at which nothing would block c's plan,
-// whatever its Window. It returns false if there is none within LongestWindow.
-func (x *Index) EarliestDelay(c *Commit) (int64, bool) {
+// whatever its Window. It returns false if there is none within LongestWindow,
+// or the flight is under way.
+func (x *Index) EarliestDelay(party string, c *Commit) (int64, bool) {
 	s := x.state.Load()
+	id, old := s.own(party, c.ID)
 	var r rivalry
-	r.set(c.Priority, false, s.get(c.ID))
-	v := &survey{s: s, request: request{self: c.ID, asked: c.Plan, window: LongestWindow(c.Plan), blocks: r.blocks}}
+	if r.set(s, c.Priority, false, old); r.underWay {
+		return 0, false
+	}
+	v := &survey{s: s, request: request{self: id, asked: c.Plan, window: LongestWindow(c.Plan), blocks: r.blocks}}
 	s.sky.settle()
 	v.mark = s.sky.mark.Load()
 	q := s.searcher()
@@ -43,12 +51,12 @@ func (x *Index) EarliestDelay(c *Commit) (int64, bool) {
 }
 
 // Key returns the tokens that c needs at any delay in its window: those of the
-// entries that it overlaps and that do not block it. At the lowest priority, on
+// entries that it overlaps and that may not block it. At the lowest priority, on
 // the ground, there can be none, and it does not search.
 func (x *Index) Key(c *Commit) []Token {
 	s := x.state.Load()
 	var r rivalry
-	r.set(c.Priority, false, s.get(c.ID))
+	r.set(s, c.Priority, false, s.get(c.ID))
 	if c.Kind != Reservation || r.priority == 0 && r.flying == nil || c.checkPlan() != nil {
 		return nil
 	}
@@ -57,7 +65,7 @@ func (x *Index) Key(c *Commit) []Token {
 	defer q.release()
 	q.eachOf(c.Plan, c.Window, func(i int, o candidate) bool {
 		e := o.slot.entry.Load()
-		if e.Kind != claim && own.concerns(e) && !r.blocks(e) && geo.OverlapInSpace(c.Plan, i, e.Plan, o.volume) {
+		if e.Kind != claim && own.concerns(e) && (!r.blocks(e) || r.mayKeep(e)) && geo.OverlapInSpace(c.Plan, i, e.Plan, o.volume) {
 			key[e.Token] = true
 			pairs++
 		}

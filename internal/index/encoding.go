@@ -19,7 +19,7 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[*Commit](), reflect.TypeFor[*Activate](), reflect.TypeFor[*Close](), reflect.TypeFor[*Stray](),
 	reflect.TypeFor[*Recover](), reflect.TypeFor[*Handoff](), reflect.TypeFor[*Terms](), reflect.TypeFor[*Clock](),
 	reflect.TypeFor[*Forget](), reflect.TypeFor[*Amend](), reflect.TypeFor[*Update](),
-	reflect.TypeFor[*Revoked](), reflect.TypeFor[*Presuming](),
+	reflect.TypeFor[*Revoked](), reflect.TypeFor[*Presuming](), reflect.TypeFor[*Sight](),
 }
 
 // Encode returns the bytes to propose. It does not change c.
@@ -61,6 +61,9 @@ func (c *Commit) fields(k *codec) {
 	k.array(c.EndHash[:])
 	number(k, &c.ArchivedThrough)
 	k.text(&c.Authority)
+	if !k.legacy {
+		k.flag(&c.LeavesDrone)
+	}
 	list(k, &c.Key, MaxKey, func(t *Token) { k.array(t[:]) })
 	k.plan(&c.Plan)
 }
@@ -70,6 +73,9 @@ func (c *Activate) fields(k *codec) {
 	number(k, &c.Basis)
 	k.array(c.IfMatch[:])
 	k.nonce(&c.Nonce)
+	if !k.legacy {
+		k.array(c.PassHash[:])
+	}
 }
 
 func (c *Close) fields(k *codec) {
@@ -87,6 +93,9 @@ func (c *Stray) fields(k *codec) {
 	number(k, &c.Basis)
 	enum(k, &c.State, Cancelled)
 	k.nonce(&c.Nonce)
+	if !k.legacy {
+		k.flag(&c.Drawn)
+	}
 	k.plan(&c.Plan)
 }
 
@@ -187,10 +196,28 @@ func (e *Entry) fields(k *codec) {
 	number(k, &e.CustodySince)
 	number(k, &e.Expires)
 	number(k, &e.Cursor)
+	if !k.legacy && e.State != Accepted {
+		e.flyingFields(k)
+	}
 	if k.hashing {
 		k.array(e.weight.digest[:])
 	} else {
 		k.plan(&e.Plan)
+	}
+}
+
+// flyingFields are those that only a flight that has been activated, or a hazard, can have.
+func (e *Entry) flyingFields(k *codec) {
+	k.flag(&e.Overdue)
+	enum(k, &e.Drawing, ByIndex)
+	k.array(e.PassHash[:])
+	seen := e.Seen != nil
+	k.flag(&seen)
+	if seen && k.reading {
+		e.Seen = new(Sighting)
+	}
+	if seen {
+		e.Seen.fields(k)
 	}
 }
 

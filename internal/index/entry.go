@@ -84,6 +84,9 @@ type Secret [32]byte
 // Hash is what a Commit publishes of the secret.
 func (s Secret) Hash() [32]byte { return sha256.Sum256(s[:]) }
 
+// PassHash is the start of the SHA-256 of a flight's pass.
+type PassHash [16]byte
+
 // Kind says what an entry means for those that overlap it.
 type Kind uint8
 
@@ -132,6 +135,16 @@ func (s State) Flying() bool { return s >= Activated && s <= Contingent }
 // Closed reports whether the entry has left the sky.
 func (s State) Closed() bool { return s >= Ended }
 
+// Drawing says who chose a hazard's volumes.
+type Drawing uint8
+
+// The ways in which a hazard is drawn.
+const (
+	ByOperator Drawing = iota // all were declared
+	ByNode                    // the last is round a reported position, and the rest were declared
+	ByIndex                   // the drone is overdue, silent or cancelled: see aloft.go
+)
+
 // Entry is one version of a reservation, restriction or hazard. It is
 // immutable: a change makes a new Entry. Times are Unix microseconds.
 type Entry struct {
@@ -141,7 +154,11 @@ type Entry struct {
 	State  State
 	// Undeclared marks a standard reference that declared no priority.
 	Undeclared bool
-	Priority   int
+	// Overdue says that the index has published its hazard for the end of this plan.
+	Overdue bool
+	// Drawing is a hazard's.
+	Drawing  Drawing
+	Priority int
 	// Owner and Custodian are provider ids. Neither is ever empty.
 	Owner, Custodian string
 	// Token changes with the plan and on activation, and at no other time.
@@ -157,11 +174,15 @@ type Entry struct {
 	Replaced Token
 	// EndHash is the hash of the Secret that ends the flight, or zero.
 	EndHash [32]byte
+	// PassHash is the hash of the pass with which positions are reported. Activation sets it.
+	PassHash PassHash
+	// Seen is where the drone last was, or nil if it has never reported from the air.
+	Seen *Sighting
 	// Flight is the flight that a hazard is about.
 	Flight ID
 	// Authority is the id of the authority that published a restriction.
 	Authority string
-	// StateSince is the pool time at which State was set.
+	// StateSince is when State was set.
 	StateSince int64
 	// CustodySince is when custody last passed, or zero. It never goes back.
 	CustodySince int64

@@ -60,7 +60,8 @@ const expiryBudget, entryWork = 2000, 4
 // expire ends a few of the entries whose time is over, oldest first, and drops
 // a few of the tombstones that removed providers will never collect.
 func (s *state) expire() {
-	for work := 0; work < expiryBudget && len(s.expiry) > 0 && s.expiry[0].at <= s.clock.now; {
+	settled := s.ringAlarms()
+	for work := 0; settled && work < expiryBudget && len(s.expiry) > 0 && s.expiry[0].at <= s.clock.now; {
 		work += entryWork + s.close(s.row(s.expiry[0].slot.entry.Load().ID), Ended).Plan.Len()
 	}
 	for id, a := range s.accounts {

@@ -44,16 +44,21 @@ func (c *Activate) prepare(s *state, party string) step {
 			return tooManyOverlaps()
 		}
 		overlapped, deferred := withoutClaims(ahead.entries(), r.entry.Priority)
-		v := &Verdict{Outcome: Done, Standing: standing(r.entry.Priority, overlapped)}
-		if len(v.Flags) > 0 {
-			v.Outcome, v.Conflicts = Refused, v.Flags
+		v := &Verdict{Outcome: Done, Standing: s.standing(r.entry.Priority, overlapped)}
+		v.Conflicts = v.Flags
+		if len(v.Flags) > 0 && !s.legacy.Load() { // The past blocks nobody.
+			overlapped, _ = withoutClaims(ahead.entriesAfter(s.clock.now), r.entry.Priority)
+			v.Conflicts = s.standing(r.entry.Priority, overlapped).Flags
+		}
+		if len(v.Conflicts) > 0 {
+			v.Outcome = Refused
 			v.Reason = "the flight is flagged: move it, or wait for the conflict to go"
 			return v
 		} else if deferred {
 			return deferral()
 		}
 		e := s.restated(r.entry, Activated)
-		e.Token, e.Replaced = newToken(c.Nonce, s.seq), Token{}
+		e.Token, e.Replaced, e.PassHash = newToken(c.Nonce, s.seq), Token{}, c.PassHash
 		s.write(r, e, nil)
 		return v.about(e)
 	})
@@ -77,7 +82,7 @@ func (c *Close) prepare(_ *state, party string) step {
 	if c.State != Ended && c.State != Cancelled || c.Standard != (c.Source == FromStandard) {
 		return answer(because(Invalid, "an entry is closed as ended or cancelled, through its own source"))
 	}
-	return on(c.ID, func(s *state, r row) *Verdict {
+	closing := on(c.ID, func(s *state, r row) *Verdict {
 		e := r.entry
 		bearer := c.State == Ended && c.Secret != Secret{} && c.Secret.Hash() == e.EndHash
 		switch {
@@ -90,8 +95,17 @@ func (c *Close) prepare(_ *state, party string) step {
 		case c.IfMatch != Token{} && c.IfMatch != e.Token:
 			return wrongToken()
 		}
+		if c.State == Cancelled && e.Seen != nil {
+			return &Verdict{Outcome: Done, Entry: s.cancelAloft(r)}
+		}
 		return &Verdict{Outcome: Done, Entry: s.close(r, c.State)}
 	})
+	return func(s *state) *Verdict {
+		if c.State == Ended && c.Source == FromFlight && len(s.hazards[c.ID]) > 0 {
+			s.land(party, c.ID)
+		}
+		return closing(s)
+	}
 }
 
 // checkFlying refuses all but a flight that may be in the air.
@@ -126,17 +140,25 @@ func (c *Stray) prepare(s *state, party string) step {
 			return v
 		}
 		start, end := c.Plan.Span()
-		if now := s.clock.now; end <= now || end > now+HazardLife+ClockLead || start < now-MaxWindow {
+		if now := s.clock.now; end <= now || end > s.latestFor(party)+HazardLife+ClockLead || start < now-MaxWindow {
 			return because(Invalid, "a hazard must end within the next %d s, and have started within a day", HazardLife/second)
 		}
 		if !near(r.entry) {
 			return because(Invalid, "a hazard must stay within %d m of its flight", HazardReachM)
 		}
+		if !s.legacy.Load() {
+			if v := c.checkReach(s, r.entry); v != nil {
+				return v
+			}
+		}
 		old, owner := s.hazardOf(c.ID, party), s.accounts[party]
 		hazard := &Entry{
 			ID: old.id, Kind: Hazard, Source: r.entry.Source, State: max(c.State, r.entry.State), Owner: owner.id,
 			Custodian: owner.id, Token: newToken(c.Nonce, s.seq), Plan: c.Plan, Flight: c.ID,
-			StateSince: s.clock.now, Expires: end, weight: w,
+			StateSince: s.present(), Expires: end, weight: w,
+		}
+		if c.Drawn {
+			hazard.Drawing = ByNode
 		}
 		if v := owner.afford(s.rules.Load().quotas(party), old.entry, hazard); v != nil {
 			return v
@@ -145,6 +167,9 @@ func (c *Stray) prepare(s *state, party string) step {
 			hazard.ID = s.unusedID(hazard.Token)
 		}
 		s.write(old, hazard, sh)
+		if c.Drawn && party == r.entry.Owner { // Its node knows better than the index where the drone is.
+			s.withdraw(s.presumedOrStandard(c.ID))
+		}
 		return &Verdict{Outcome: Done, Entry: s.restate(r, hazard.State)}
 	})
 }
@@ -174,9 +199,19 @@ func byPlan[T any](e *Entry, f func(*geo.Plan) T) func(*Entry) T {
 	return get
 }
 
+// latestFor is the latest that it may be now, by the pool's clocks or by party's own.
+// A provider that doubts the pool's time may keep a hazard for longer, by up to a day.
+func (s *state) latestFor(party string) int64 {
+	if s.legacy.Load() {
+		return s.clock.now
+	}
+	return max(s.present(), min(s.accounts[party].watch.last.Now, s.present()+MaxWindow))
+}
+
+// hazardOf returns the hazard that party has published for a flight.
 func (s *state) hazardOf(flight ID, party string) row {
 	for _, id := range s.hazards[flight] {
-		if r := s.row(id); r.entry.Owner == party {
+		if r := s.row(id); r.entry.Owner == party && r.entry.Drawing != ByIndex {
 			return r
 		}
 	}
@@ -210,9 +245,12 @@ func (c *Recover) prepare(_ *state, party string) step {
 		if r.entry.State == Contingent && party != r.entry.Owner {
 			return because(WrongState, "only its owner can bring back a contingent flight")
 		}
+		if _, end := r.entry.Plan.Span(); r.entry.Seen != nil && (r.entry.Overdue || s.present() >= end-OverdueLead) {
+			return because(WrongState, "the plan is over, and the drone is still in the air: change the plan, or end the flight")
+		}
 		before := s.cursor
 		for _, id := range s.hazards[c.ID] {
-			if hazard := s.row(id); party == r.entry.Owner || party == hazard.entry.Owner {
+			if hazard := s.row(id); party == r.entry.Owner || party == hazard.entry.Owner || hazard.entry.Drawing == ByIndex {
 				s.close(hazard, Ended)
 			}
 		}

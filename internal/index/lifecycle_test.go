@@ -64,13 +64,14 @@ func stray(f *Entry, state State, volumes ...geo.Volume) *Stray {
 func TestHazardIsBounded(t *testing.T) {
 	p := newPool(t)
 	f := p.file("a", flight("f", pad(0, hour)))
-	near := disc(2000, 1000, 3000, 0, HazardLife)
+	near := disc(2000, 1000, 3000, 2*minute, HazardLife)
 	p.must(WrongState, "a", stray(f, Nonconforming, near))
 	p.must(Done, "a", &Activate{ID: f.ID})
 	p.must(Forbidden, "b", stray(f, Nonconforming, near))
 	p.must(Invalid, "a", stray(f, Activated, near))
-	p.must(Invalid, "a", stray(f, Nonconforming, near, disc(4000, 1000, 3000, 0, minute)))
+	p.must(Invalid, "a", stray(f, Nonconforming, near, disc(4000, 1000, 3000, 5*minute, 6*minute)))
 	p.must(Invalid, "a", stray(f, Nonconforming, pad(0, HazardLife+minute)))
+	p.must(Invalid, "a", stray(f, Nonconforming, disc(1000, 1000, 4900, 0, minute))) // further than it could have flown
 	p.must(Done, "a", stray(f, Nonconforming, near))
 }
 

@@ -50,43 +50,76 @@ func (m model) overlapping(id ID, p *geo.Plan, keep func(*Entry) bool) []*Entry 
 	return found
 }
 
-func (m model) conflicts(c *Commit, delay int64) []*Entry {
-	old := m[c.ID]
-	return m.overlapping(c.ID, c.Plan.Shift(delay), func(e *Entry) bool {
-		if e.Kind == Reservation && e.Priority <= c.Priority {
-			return e.Priority == c.Priority
+// blockers are what a plan that keeps no overlap must avoid.
+func (m model) blockers(c *Commit, p *geo.Plan) []*Entry {
+	return m.overlapping(c.ID, p, func(e *Entry) bool { return e.Kind != Reservation || e.Priority >= c.Priority })
+}
+
+// bruteKeeps reports whether next overlaps other only inside old.
+func bruteKeeps(old, next, other *geo.Plan) bool {
+	for i, a := range next.Volumes() {
+		for j, b := range other.Volumes() {
+			var around []int
+			same := false
+			for n, o := range old.Volumes() {
+				if o.Start <= max(a.Start, b.Start) && o.End >= min(a.End, b.End) && o.FloorM <= max(a.FloorM, b.FloorM) && o.CeilingM >= min(a.CeilingM, b.CeilingM) {
+					around, same = append(around, n), same || geo.SameOutline(old, n, next, i)
+				}
+			}
+			if geo.Overlap(next, i, other, j) && !same && !geo.SharedLiesIn(next, i, other, j, old, around, new(1<<30)) {
+				return false
+			}
 		}
-		return old == nil || old.State == Accepted || !bruteOverlap(old.Plan, e.Plan)
+	}
+	return true
+}
+
+// conflicts are the blockers that the part of a plan meets, less those that the whole may keep.
+func (m model) conflicts(c *Commit, whole, part *geo.Plan) []*Entry {
+	old := m[c.ID]
+	return slices.DeleteFunc(m.blockers(c, part), func(e *Entry) bool {
+		return old != nil && old.State != Accepted && (e.Kind != Reservation || e.Priority > c.Priority) && bruteKeeps(old.Plan, whole, e.Plan)
 	})
 }
 
 // expect tries every delay that puts the start of a volume at the end of another.
-func (m model) expect(c *Commit) *Verdict {
-	tries := []int64{0}
+// It returns the plan that would be granted too.
+func (m model) expect(c *Commit, now, present int64) (*Verdict, *geo.Plan) {
+	window, tries := c.Window, []int64{0}
+	if m[c.ID].underWay(present) {
+		window = 0
+	}
 	for _, e := range m {
 		for _, theirs := range e.Plan.Volumes() {
 			for i := range c.Plan.Len() {
-				if start, _ := c.Plan.Times(i); theirs.End > start && theirs.End-start <= c.Window {
+				if start, _ := c.Plan.Times(i); theirs.End > start && theirs.End-start <= window {
 					tries = append(tries, theirs.End-start)
 				}
 			}
 		}
 	}
 	slices.Sort(tries)
-	v := &Verdict{WindowFull: c.Window > 0}
+	v := &Verdict{WindowFull: window > 0}
 	for _, delay := range slices.Compact(tries) {
-		if len(m.conflicts(c, delay)) == 0 {
+		if len(m.blockers(c, c.Plan.Shift(delay))) == 0 {
 			v.Delay, v.WindowFull = delay, false
 			break
 		}
 	}
-	v.Conflicts = m.conflicts(c, v.Delay)
-	v.Missed = m.overlapping(c.ID, c.Plan.Shift(v.Delay), func(e *Entry) bool { return !slices.Contains(c.Key, e.Token) })
-	return v
+	whole := c.Plan.Shift(v.Delay)
+	granted := whole
+	if _, end := whole.Span(); len(m.conflicts(c, whole, whole)) > 0 && end > now {
+		granted = withoutPast(whole, now)
+	}
+	v.Conflicts = m.conflicts(c, whole, granted)
+	v.WindowFull = v.WindowFull && len(v.Conflicts) > 0
+	v.Missed = m.overlapping(c.ID, granted, func(e *Entry) bool { return !slices.Contains(c.Key, e.Token) })
+	return v, granted
 }
 
 func (m model) checkCommit(t require.TestingT, p pool, party string, c *Commit) {
-	want, dry := m.expect(c), p.Check(party, c)
+	want, granted := m.expect(c, p.Now(), p.Present())
+	dry := p.Check(party, c)
 	got := p.send(party, c)
 	if !slices.Contains([]Outcome{Created, Done, Refused, Deferred}, got.Outcome) {
 		return
@@ -96,7 +129,7 @@ func (m model) checkCommit(t require.TestingT, p pool, party string, c *Commit) 
 	require.Equal(t, len(want.Conflicts)+len(want.Missed)+len(got.ClosedRegions) > 0, got.Outcome == Refused)
 	require.Equal(t, []any{want.Delay, want.WindowFull, ids(want.Conflicts...)}, []any{dry.Delay, dry.WindowFull, ids(dry.Conflicts...)})
 	if got.Outcome.OK() {
-		require.Equal(t, c.Plan.Shift(want.Delay).Volumes(), got.Entry.Plan.Volumes())
+		require.Equal(t, granted.Volumes(), got.Entry.Plan.Volumes())
 	}
 }
 
@@ -119,7 +152,7 @@ func (m model) checkQuery(t require.TestingT, p pool, area *geo.Plan) {
 			got = append(got, page.Matches...)
 		}
 		require.True(t, slices.EqualFunc(want, got, func(a, b Match) bool {
-			return a.Entry == b.Entry && slices.Equal(a.Volumes, b.Volumes)
+			return a.Entry.ID == b.Entry.ID && a.Entry.Cursor == b.Entry.Cursor && slices.Equal(a.Volumes, b.Volumes)
 		}), "want %v, got %v", want, got)
 	}
 }
@@ -135,7 +168,7 @@ func TestAgainstBruteForce(t *testing.T) {
 				m.checkCommit(t, p, party, commit)
 			} else if v := p.send(party, c); v.Outcome == Done && v.Entry != nil && v.Entry.State == Activated {
 				if _, ok := c.(*Activate); ok {
-					require.Empty(t, m.overlapping(v.Entry.ID, v.Entry.Plan, func(e *Entry) bool {
+					require.Empty(t, m.overlapping(v.Entry.ID, withoutPast(v.Entry.Plan, p.Now()), func(e *Entry) bool {
 						return e.Kind != Reservation || e.Priority >= v.Entry.Priority
 					}))
 				}

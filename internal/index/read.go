@@ -105,5 +105,5 @@ func (x *Index) Standing(e *Entry) Standing {
 	if e.Kind != Reservation || e.State.Closed() {
 		return Standing{}
 	}
-	return standing(e.Priority, x.Overlapping(e))
+	return x.state.Load().standing(e.Priority, x.Overlapping(e))
 }

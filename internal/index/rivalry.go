@@ -17,52 +17,82 @@ type rivalry struct {
 	// flying is the plan in force, if the drone may be in the air.
 	flying         *geo.Plan
 	flyingPriority int
+	// underWay says that the flight cannot wait for a later slot.
+	underWay bool
+	// legacy is set while an earlier release's log is replayed.
+	legacy *legacyRivalry
 
-	shape *shape // of flying
-	kept  map[*geo.Plan]bool
+	keeper *keeper
 }
 
-// set reports whether any answer of blocks may have changed.
-func (r *rivalry) set(priority int, plain bool, old *Entry) bool {
+// set reports whether any answer of blocks may have changed. old may be nil.
+func (r *rivalry) set(s *state, priority int, plain bool, old *Entry) bool {
 	next := rivalry{priority: priority, plain: plain}
 	if old != nil && old.Kind == Reservation && old.State.Flying() {
 		next.flying, next.flyingPriority = old.Plan, old.Priority
 	}
-	if r.priority == priority && r.plain == plain && r.flying == next.flying && r.flyingPriority == next.flyingPriority {
+	if s.legacy.Load() {
+		next.legacy = new(legacyRivalry)
+	} else {
+		next.underWay = old.underWay(s.shownPresent.Load())
+	}
+	if r.priority == priority && r.plain == plain && r.flying == next.flying && r.flyingPriority == next.flyingPriority &&
+		r.underWay == next.underWay && (r.legacy == nil) == (next.legacy == nil) {
 		return false
 	}
 	*r = next
 	return true
 }
 
+// window is the longest delay that a commit may be granted.
+func (r *rivalry) window(c *Commit) int64 {
+	if r.underWay {
+		return 0
+	}
+	return c.Window
+}
+
+// blocks is whether e stands in the way of a plan that has no overlap with it to keep.
+// Nothing outranks a standard reference whose priority is unknown.
 func (r *rivalry) blocks(e *Entry) bool {
 	switch {
 	case e.Kind == claim, r.plain && e.Undeclared:
 		return false
-	case e.Kind == Reservation && e.Priority <= r.priority:
-		return e.Priority == r.priority
+	case r.legacy != nil:
+		return r.blocksLegacy(e)
 	}
-	return r.flying == nil || !r.keeps(e.Plan)
+	return e.Kind != Reservation || e.Priority >= r.priority || e.Undeclared
 }
 
-// keeps reports whether the flying plan already overlaps p.
-func (r *rivalry) keeps(p *geo.Plan) bool {
-	if r.shape == nil {
-		r.shape, r.kept = newShape(r.flying), map[*geo.Plan]bool{}
+// mayKeep reports whether a flying plan may go on overlapping e, which blocks it.
+func (r *rivalry) mayKeep(e *Entry) bool {
+	return r.flying != nil && r.legacy == nil && (e.Kind != Reservation || e.Priority != r.priority)
+}
+
+// conflicts returns those of the entries, which the plan next overlaps, that refuse it.
+func (r *rivalry) conflicts(next *shape, overlapped []*Entry) (conflicts []*Entry) {
+	spent := 0
+	for _, e := range overlapped {
+		if r.blocks(e) && (!r.mayKeep(e) || !r.keeperOf(next).keeps(e.Plan, &spent)) {
+			conflicts = append(conflicts, e)
+		}
 	}
-	kept, known := r.kept[p]
-	if !known {
-		kept = r.shape.overlaps(newShape(p))
-		r.kept[p] = kept
+	return conflicts
+}
+
+func (r *rivalry) keeperOf(next *shape) *keeper {
+	if r.keeper == nil || r.keeper.next != next {
+		r.keeper = newKeeper(r.flying, next)
 	}
-	return kept
+	return r.keeper
 }
 
 // standing sorts out what overlaps a reservation of the given priority.
-func standing(priority int, overlapped []*Entry) Standing {
+func (s *state) standing(priority int, overlapped []*Entry) Standing {
 	var st Standing
 	for _, e := range overlapped {
-		if e.Kind != Reservation || e.Priority > priority {
+		unknown := e.Undeclared && e.Priority < priority && !s.legacy.Load()
+		if e.Kind != Reservation || e.Priority > priority || unknown {
 			st.Flags = append(st.Flags, e)
 		} else if e.Priority < priority {
 			st.Outranks = append(st.Outranks, e)

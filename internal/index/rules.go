@@ -58,7 +58,7 @@ func (s *state) setRules(r *rules) {
 	defer s.mu.Unlock()
 	for id := range r.members {
 		if s.accounts[id] == nil {
-			s.accounts[id] = &account{id: id}
+			s.accounts[id] = newAccount(id)
 		}
 	}
 	s.rules.Store(r)

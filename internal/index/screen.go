@@ -116,7 +116,7 @@ func (g *Screening) judge(s *state, old *Entry) *Verdict {
 		g.filing = newFiling(s, g.party, c)
 	}
 	g.filing.refresh(s, old)
-	v, _ := g.filing.weighUp(true)
+	v, _ := g.filing.weighUp(s, true)
 	if v.Outcome != Invalid && !v.blocked() {
 		return nil
 	}

@@ -69,7 +69,7 @@ func (s *state) accountFields(k *codec) map[string][]Closure {
 	list(k, &ids, maxAccounts, func(id *string) {
 		var closures []Closure
 		if k.text(id); k.reading {
-			s.accounts[*id] = &account{id: *id}
+			s.accounts[*id] = newAccount(*id)
 		} else {
 			closures = s.rules.Load().terms[*id]
 		}
@@ -78,6 +78,10 @@ func (s *state) accountFields(k *codec) map[string][]Closure {
 		number(k, &a.debt)
 		number(k, &a.debtAt)
 		number(k, &a.forgotten)
+		if !k.legacy {
+			a.deeds[0].fields(k)
+			a.deeds[1].fields(k)
+		}
 		k.closures(&closures)
 		terms[*id] = closures
 	})
@@ -261,8 +265,10 @@ func (s *state) load(entries []*Entry) {
 		}
 		t.Load(r)
 		s.expiry.replace(row{}, r)
+		s.alarms.replace(nil, e)
 		s.count(e, +1)
 	}
+	s.loadDeeds()
 	for _, a := range s.accounts {
 		slices.SortFunc(a.tombstones, func(a, b *Entry) int { return cmp.Compare(a.Cursor, b.Cursor) })
 	}

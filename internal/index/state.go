@@ -25,7 +25,9 @@ type state struct {
 	sum     lattice // of every entry and claim
 	claims  *table  // by scoped(owner, id)
 	expiry  expiry
-	changes []Change // made by the present command
+	alarms  alarms
+	deeded  map[ID]*account // who has the deed to an id
+	changes []Change        // made by the present command
 	// nextHistory is that of the change being written.
 	nextHistory uint64
 
@@ -34,6 +36,7 @@ type state struct {
 	legacy                atomic.Bool // see editions.go
 	shownSeq, shownFloor  atomic.Uint64
 	shownNow, shownSteady atomic.Int64
+	shownPresent          atomic.Int64
 	shownGap              atomic.Int64
 
 	sky        sky
@@ -93,12 +96,13 @@ func newState() *state {
 	byID := func(a, b row) bool { return idLess(a.id, b.id) }
 	return &state{
 		entries: btree.NewBTreeGOptions(byID, options), claims: btree.NewBTreeGOptions(byID, options),
-		hazards: map[ID][]ID{}, accounts: map[string]*account{},
+		hazards: map[ID][]ID{}, accounts: map[string]*account{}, alarms: newAlarms(), deeded: map[ID]*account{},
 	}
 }
 
 func (s *state) publish() {
 	s.shownNow.Store(s.clock.now)
+	s.shownPresent.Store(s.present())
 	s.shownSteady.Store(s.clock.steady)
 	s.shownGap.Store(cmp.Or(s.clock.wanted, s.clock.now) - s.clock.now)
 	s.shownFloor.Store(s.fence.floor)
@@ -182,6 +186,10 @@ func (s *state) swap(t *table, old row, e *Entry, sh *shape, cursor uint64) {
 	}
 	s.mu.Unlock()
 	s.expiry.replace(old, next)
+	s.alarms.replace(old.entry, e)
+	if was := old.entry; e == nil && was.Kind != claim && was.Flight == (ID{}) {
+		s.deed(was.Owner, was.ID, was.Kind)
+	}
 	s.sky.queue(arriving, leaving)
 }
 
@@ -208,9 +216,7 @@ func (s *state) count(e *Entry, sign int64) {
 
 // close takes an open entry out of the sky, and its hazards before it.
 func (s *state) close(r row, final State) *Entry {
-	for _, id := range s.hazards[r.id] {
-		s.close(s.row(id), Ended)
-	}
+	s.withdraw(s.hazards[r.id])
 	e := s.restated(r.entry, final)
 	s.write(r, e, nil)
 	return e
@@ -220,7 +226,7 @@ func (s *state) close(r row, final State) *Entry {
 func (s *state) restated(e *Entry, to State) *Entry {
 	next := *e
 	if e.State != to {
-		next.State, next.StateSince = to, s.clock.now
+		next.State, next.StateSince = to, s.present()
 	}
 	return &next
 }
@@ -229,7 +235,8 @@ func (s *state) restated(e *Entry, to State) *Entry {
 func (s *state) expiryOf(e *Entry) int64 {
 	_, end := e.Plan.Span()
 	for _, id := range s.hazards[e.ID] {
-		end = max(end, s.row(id).entry.Expires)
+		_, ends := s.row(id).entry.Plan.Span()
+		end = max(end, ends)
 	}
 	return end
 }

@@ -39,6 +39,15 @@ type survey struct {
 type hit struct {
 	slot  *slot
 	pairs int
+	// until is when the last of those pairs stops overlapping.
+	until int64
+}
+
+// add counts the overlap of volume i of p with the slot's volume j.
+func (h *hit) add(p *geo.Plan, i, j int) {
+	_, end := p.Times(i)
+	_, ends := h.slot.plan.Times(j)
+	h.pairs, h.until = h.pairs+1, max(h.until, min(end, ends))
 }
 
 func (s *state) survey(r request) *survey {
@@ -77,7 +86,7 @@ func (v *survey) find(q *searcher) {
 			at[c.slot] = len(v.hits)
 			v.hits = append(v.hits, hit{slot: c.slot})
 		}
-		v.hits[at[c.slot]].pairs++
+		v.hits[at[c.slot]].add(plan, i, c.volume)
 		v.pairs++
 		return v.pairs <= v.limit
 	})
@@ -130,8 +139,8 @@ func (v *survey) catchUp() (from int64, holds bool) {
 
 func (v *survey) meet(a arrival) {
 	h := hit{slot: a.slot}
-	stopped := !v.shape.pairs(a.shape, func(int, int) bool {
-		h.pairs++
+	stopped := !v.shape.pairs(a.shape, func(i, j int) bool {
+		h.add(v.shape.plan, i, j)
 		return v.pairs+h.pairs <= v.limit
 	})
 	if h.pairs > 0 {
@@ -144,10 +153,15 @@ func (v *survey) blocked(hits []hit) bool {
 }
 
 // entries returns what the plan overlaps, claims included, sorted by ID.
-func (v *survey) entries() []*Entry {
-	entries := make([]*Entry, len(v.hits))
-	for i, h := range v.hits {
-		entries[i] = h.slot.entry.Load()
+func (v *survey) entries() []*Entry { return v.entriesAfter(geo.Always) }
+
+// entriesAfter leaves out the entries that the plan overlaps only until a time.
+func (v *survey) entriesAfter(time int64) []*Entry {
+	entries := make([]*Entry, 0, len(v.hits))
+	for _, h := range v.hits {
+		if h.until > time {
+			entries = append(entries, h.slot.entry.Load())
+		}
 	}
 	slices.SortFunc(entries, func(a, b *Entry) int { return a.ID.Compare(b.ID) })
 	return entries

@@ -63,6 +63,9 @@ func (g *traffic) commit(party string, id ID, old *Entry) *Commit {
 	if party == "a" && c.Source == FromRaw && r.IntN(3) == 0 {
 		c.Kind, c.Authority, c.Window = Restriction, "fire", 0
 	}
+	if old != nil && old.State.Flying() && old.Plan.Len() < 20 && r.IntN(2) == 0 { // It keeps most of its plan.
+		c.Plan = plan(append(old.Plan.Volumes(), g.volume())[r.IntN(2):]...)
+	}
 	if r.IntN(6) > 0 {
 		c.Key = g.Key(c)
 	}
@@ -80,7 +83,10 @@ func (g *traffic) next() (party string, c Command) {
 	switch n := r.IntN(100); {
 	case n < 45:
 		c = g.commit(party, id, old)
-	case n < 60:
+	case n < 51 && old != nil:
+		v := old.Plan.Volume(0)
+		c = &Sight{[]Sighter{{id, old.Token, Sighted(old.Plan, append(v.Polygon, v.Center)[0], v.FloorM, g.Now()-r.Int64N(minute))}}}
+	case n < 62:
 		c = &Activate{ID: id, Nonce: [16]byte{1}}
 	case n < 68:
 		c = &Close{ID: id, Source: Source(id[0] % 2), State: pick(r, Ended, Cancelled), Secret: Secret{byte(r.IntN(2))}}

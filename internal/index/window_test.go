@@ -58,7 +58,7 @@ func TestDryRunSaysWhereWhenAndHowLong(t *testing.T) {
 	v := p.Check("b", c)
 	require.Equal(t, Refused, v.Outcome)
 	require.Equal(t, []Meeting{{rival, 1, 1, t0 + 2*minute, t0 + 3*minute}}, Meetings(c.Plan, v.Conflicts))
-	delay, ok := p.EarliestDelay(c)
+	delay, ok := p.EarliestDelay("a", c)
 	require.True(t, ok)
 	require.Equal(t, 4*minute, delay)
 	require.Equal(t, Done, p.Check("b", c.window(delay)).Outcome)

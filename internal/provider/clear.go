@@ -50,7 +50,7 @@ func (r *Request) check(c Caller) error {
 // File files or changes a flight, in one round of the pool and one of the book,
 // side by side. created is false for a change and for a repeat.
 func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request) (f *Flight, created bool, err error) {
-	id, err := p.flightID(c, flight)
+	id, err := p.flightID(ctx, c, flight)
 	if err == nil {
 		err = r.check(c)
 	}
@@ -101,7 +101,7 @@ func (a *filing) verdict(ctx context.Context) (*index.Verdict, error) {
 		if err := a.save(ctx, basis, last != nil && last.Outcome == index.Behind); err != nil {
 			return nil, err
 		}
-		a.commit.Key = a.p.index.Key(&a.commit)
+		a.commit.Key, a.commit.LeavesDrone = a.p.index.Key(&a.commit), a.p.leavesDrone(a.commit.ID, a.commit.Plan)
 		return &a.commit, nil
 	}, passingOrMissed)
 	if err == nil && a.saved == nil { // It was judged here alone, so the archive has not been asked.
@@ -154,11 +154,4 @@ func (p *Provider) lookInArchive(id index.ID) (mark uint64, closed *index.Entry,
 		return 0, nil, unavailable(theBook, err)
 	}
 	return mark, closed, nil
-}
-
-func (p *Provider) flightID(c Caller, flight string) (index.ID, error) {
-	if err := CheckName("id", flight); err != nil {
-		return index.ID{}, err
-	}
-	return p.secret.flightID(c.Operator, flight), nil
 }

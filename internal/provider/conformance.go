@@ -16,7 +16,7 @@ const contingentAfter = 60 * second
 
 // Tracking answers a position report.
 type Tracking struct {
-	// Conforming is whether the position lies inside the flight's volumes.
+	// Conforming is whether the position lies inside the flight's volumes, or the drone waits on its pad.
 	Conforming bool
 	// Entry is the flight once the report has been acted on.
 	Entry *index.Entry
@@ -34,7 +34,7 @@ func (p *Provider) Report(ctx context.Context, c Caller, flight string, at Posit
 // ReportWithPass takes a position of a flight that this provider owns or has
 // custody of. It needs neither the home provider nor the book.
 func (p *Provider) ReportWithPass(ctx context.Context, id index.ID, pass string, at Position) (Tracking, error) {
-	e, err := p.admitPass(ctx, id, pass)
+	e, err := p.admitPass(ctx, id, pass, index.Secret{})
 	if err != nil {
 		return Tracking{}, err
 	}
@@ -42,24 +42,6 @@ func (p *Provider) ReportWithPass(ctx context.Context, id index.ID, pass string,
 		return Tracking{}, notCustodian(e)
 	}
 	return p.track(ctx, e, at)
-}
-
-func (p *Provider) admitPass(ctx context.Context, id index.ID, pass string) (*index.Entry, error) {
-	if err := p.Fresh(ctx); err != nil {
-		return nil, err
-	}
-	signer, err := p.passSigner(id, pass)
-	if err != nil {
-		return nil, err
-	}
-	switch e := p.index.Get(id); {
-	case e == nil:
-		return nil, failure(http.StatusGone, "gone", "the flight has ended or been cancelled")
-	case e.Owner != signer:
-		return nil, badPass()
-	default:
-		return e, nil
-	}
 }
 
 func notCustodian(e *index.Entry) *Error {
@@ -80,38 +62,66 @@ func checkFlying(e *index.Entry) error {
 func (p *Provider) track(ctx context.Context, e *index.Entry, at Position) (Tracking, error) {
 	now := p.now()
 	at.Time = cmp.Or(at.Time, now)
-	err := cmp.Or(at.check(now), checkFlying(e))
-	if err != nil {
+	// If the drone and this node agree on a later time than the pool's, either may be
+	// right. The report is then judged by theirs, and a hazard lasts for both.
+	latest, own := now, p.clock().UnixMicro()
+	if at.Time > now+maxReportLead && own > now && own < now+index.MaxWindow {
+		latest = own
+	}
+	if err := cmp.Or(at.check(latest), checkFlying(e)); err != nil {
 		return Tracking{}, err
 	}
-	latest := p.positions.put(e.ID, at)
-	p.sharePosition(e, at)
 	inside := e.Plan.Contains(at.Point, at.AltitudeM, at.Time)
-	// An overtaken report may raise an alarm, but not lift or move one.
-	if e.State == index.Activated && inside || e.State != index.Activated && !latest {
-		return Tracking{Conforming: inside, Entry: e}, nil
+	if latest != now {
+		at.Time = now
 	}
-	state, h := max(e.State, index.Nonconforming), parseHazard(p.ownHazard(e.ID), e.Plan, now)
-	if inside && state == index.Nonconforming && len(h.declared) == 0 {
-		e, err = p.recover(ctx, e)
-	} else if h.follow(e.Plan, state, at, now) || state != e.State {
-		e, err = p.stray(ctx, e.ID, state, h.plan())
+	t := p.positions.put(e.ID, at)
+	p.sharePosition(e, at)
+	if !inside && waitsOnPad(e, at, t.first) {
+		return Tracking{Conforming: true, Entry: e}, nil
 	}
-	return Tracking{Conforming: inside, Entry: e}, err
+	overtaken := t.latest != at
+	after, err := p.conform(ctx, e, at, inside, overtaken, span{now, latest})
+	if err == nil && (!overtaken || e.Seen == nil) {
+		err = p.sight(ctx, after, at, now)
+	}
+	return Tracking{Conforming: inside, Entry: after}, err
 }
 
+// conform gives a flight the state and the hazard that a report calls for. An
+// overtaken report may raise an alarm, but not lift or move one.
+func (p *Provider) conform(ctx context.Context, e *index.Entry, at Position, inside, overtaken bool, now span) (*index.Entry, error) {
+	if e.State == index.Activated && inside || e.State != index.Activated && overtaken {
+		return e, nil
+	}
+	state, h := max(e.State, index.Nonconforming), parseHazard(p.ownHazard(e.ID), e.Plan, now.earliest)
+	if inside && state == index.Nonconforming && len(h.declared) == 0 {
+		return p.recover(ctx, e)
+	}
+	// A contingent drone that has a cylinder keeps it, even over its pad.
+	pad := index.PadAt(e.Plan, at.Point, at.AltitudeM)
+	if state == index.Contingent && h.drawn != nil && !h.isOverPad() {
+		pad = 0
+	}
+	if h.follow(e.Plan, state, at, pad, now) || state != e.State {
+		return p.stray(ctx, e.ID, state, h.plan(), true)
+	}
+	return e, nil
+}
+
+// ownHazard returns the one that this provider has published for a flight, or nil.
 func (p *Provider) ownHazard(flight index.ID) *index.Entry {
 	for _, hazard := range p.index.Hazards(flight) {
-		if hazard.Owner == p.id {
+		if hazard.Owner == p.id && hazard.Drawing != index.ByIndex {
 			return hazard
 		}
 	}
 	return nil
 }
 
-func (p *Provider) stray(ctx context.Context, id index.ID, state index.State, hazard *geo.Plan) (*index.Entry, error) {
+func (p *Provider) stray(ctx context.Context, id index.ID, state index.State, hazard *geo.Plan, drawn bool) (*index.Entry, error) {
 	return p.urgently(ctx, func(basis uint64) index.Command {
-		return &index.Stray{ID: id, Basis: basis, State: state, Plan: hazard}
+		return &index.Stray{ID: id, Basis: basis, State: state, Plan: hazard, Drawn: drawn}
 	})
 }
 
@@ -134,7 +144,8 @@ func (p *Provider) recover(ctx context.Context, e *index.Entry) (*index.Entry, e
 
 // Declare is the operator's own word that a flight in the air is Nonconforming
 // or Contingent, or Activated again. It publishes or renews the hazard: volumes,
-// or if they are nil a cylinder around the drone's last known or expected position.
+// if they are not nil, and a cylinder around the drone's last known position. A drone
+// that has never reported has that cylinder, where it should be, only without volumes.
 func (p *Provider) Declare(ctx context.Context, c Caller, flight string, state index.State, volumes *geo.Plan) (*Flight, error) {
 	switch {
 	case !state.Flying():
@@ -154,10 +165,15 @@ func (p *Provider) Declare(ctx context.Context, c Caller, flight string, state i
 	if state == index.Activated {
 		e, err = p.urgently(ctx, func(basis uint64) index.Command { return &index.Recover{ID: e.ID, Basis: basis} })
 	} else {
-		if volumes == nil {
-			volumes = p.renewed(p.ownHazard(e.ID), e, max(state, e.State))
+		drawn := volumes == nil || e.Seen != nil
+		if drawn {
+			h := parseHazard(p.ownHazard(e.ID), e.Plan, p.now())
+			if volumes != nil {
+				h.declared = volumes.Volumes()
+			}
+			volumes = p.redrawn(h, e, max(state, e.State))
 		}
-		e, err = p.stray(ctx, e.ID, state, volumes)
+		e, err = p.stray(ctx, e.ID, state, volumes, drawn)
 	}
 	if err != nil {
 		return nil, err
@@ -165,20 +181,31 @@ func (p *Provider) Declare(ctx context.Context, c Caller, flight string, state i
 	return p.describe(flight, e, p.index.Standing(e)), nil
 }
 
-// renewed draws a flight's hazard again, with no new report to go by. old may be nil.
-func (p *Provider) renewed(old, e *index.Entry, state index.State) *geo.Plan {
+// redrawn gives a flight's hazard a new cylinder, with no new report to go by.
+func (p *Provider) redrawn(h hazard, e *index.Entry, state index.State) *geo.Plan {
 	now := p.now()
-	h := parseHazard(old, e.Plan, now)
 	at, err := p.positions.get(e.ID)
 	switch {
-	case h.cylinder != nil && (err != nil || at.Time < h.cylinder.Start):
-		at = Position{Point: h.cylinder.Center, AltitudeM: h.cylinder.CeilingM - hazardAboveM}
-	case err != nil || at.Time < now-maxReportAge && e.State == index.Activated:
+	case h.drawn != nil && !h.isOverPad() && (err != nil || at.Time < h.drawn.Start):
+		at = Position{Point: h.drawn.Center, AltitudeM: h.drawn.CeilingM - index.HazardAboveM}
+	case e.Seen != nil && (err != nil || at.Time < e.Seen.Time-maxReportAge):
+		at = Position{Point: e.Seen.Point(), AltitudeM: float64(e.Seen.AltitudeM)}
+	case e.Seen == nil && (err != nil || at.Time < now-maxReportAge && e.State == index.Activated):
 		at = expectedAt(e.Plan, now)
 	}
 	at.Time = now
-	h.follow(e.Plan, state, at, now)
+	h.follow(e.Plan, state, at, 0, span{now, now})
 	return h.plan()
+}
+
+// escalated is the hazard of a flight that has been nonconforming for too long.
+// It grows, unless the drone is at its pad.
+func (p *Provider) escalated(e *index.Entry) *geo.Plan {
+	h := parseHazard(p.newestHazard(e.ID), e.Plan, p.now())
+	if h.drawn != nil && h.isOverPad() {
+		return h.plan()
+	}
+	return p.redrawn(h, e, index.Contingent)
 }
 
 // EndWithSecret ends a flight at any provider, even if its home provider is down.
@@ -187,7 +214,7 @@ func (p *Provider) EndWithSecret(ctx context.Context, id index.ID, pass, secret 
 	if err != nil || len(raw) != len(index.Secret{}) {
 		return nil, invalid("secret", "must be the flight's end_secret")
 	}
-	e, err := p.admitPass(ctx, id, pass)
+	e, err := p.admitPass(ctx, id, pass, index.Secret(raw))
 	if err != nil {
 		return nil, err
 	}

@@ -85,7 +85,11 @@ func TestAStrayDroneIsAHazardUntilItReturns(t *testing.T) {
 		require.Equal(w, index.Activated, w.report(b, at(0.01)).Entry.State)
 		require.Empty(w, a.Index.Hazards(f.Entry.ID))
 		require.Empty(w, w.news(neighbour).Flags)
-		w.wait(2 * time.Minute)
+		for range 4 {
+			w.wait(30 * time.Second)
+			require.Equal(w, index.Activated, w.read(a, "f").Entry.State)
+			w.report(b, at(0.01))
+		}
 		require.Equal(w, index.Activated, w.read(a, "f").Entry.State)
 	})
 }
@@ -140,12 +144,13 @@ func TestDeclaring(t *testing.T) {
 		require.True(w, w.hazardHolds(a, f, 0.01))
 
 		// Neither a report nor the change to contingent takes away what the operator declared.
-		require.NoError(w, declare(index.Nonconforming, w.plan(0, 5*time.Minute, 0.04)))
+		w.fails(400, declare(index.Nonconforming, w.plan(0, 5*time.Minute, 0.04))) // It cannot be 3 km away yet.
+		require.NoError(w, declare(index.Nonconforming, w.plan(0, 5*time.Minute, 0.025)))
 		require.Equal(w, index.Nonconforming, w.report(a, at(0.01)).Entry.State)
 		w.report(a, at(0.07))
 		w.wait(61 * time.Second)
 		require.Equal(w, index.Contingent, w.read(a, "f").Entry.State)
-		require.True(w, w.hazardHolds(a, f, 0.04))
+		require.True(w, w.hazardHolds(a, f, 0.025))
 		require.True(w, w.hazardHolds(a, f, 0.08))
 		require.False(w, w.hazardHolds(a, f, 0.01))
 		require.NoError(w, declare(index.Activated, nil))

@@ -55,7 +55,7 @@ func (p *Provider) afterVerdict(flight string, v *index.Verdict) *Flight {
 func (p *Provider) withPass(f *Flight) *Flight {
 	if e := f.Entry; !e.State.Closed() {
 		secret := p.secret.endSecret(e.ID, e.Fingerprint)
-		f.Pass, f.EndSecret = p.signPass(e.ID), hex.EncodeToString(secret[:])
+		f.Pass, f.EndSecret = p.passFor(e), hex.EncodeToString(secret[:])
 	}
 	return f
 }
@@ -76,8 +76,9 @@ func (p *Provider) legs(e *index.Entry) []geo.Leg {
 	return merged
 }
 
-// Cancel cancels a flight and frees its sky. A flight that has already closed is
-// returned as it is. Cancelling a live flight does not need the book.
+// Cancel cancels a flight and frees its sky, but for a hazard round a drone that is
+// in the air. A flight that has already closed is returned as it is. Cancelling a
+// live flight does not need the book.
 func (p *Provider) Cancel(ctx context.Context, c Caller, flight, token string) (*Flight, error) {
 	return p.close(ctx, c, flight, token, index.Cancelled)
 }
@@ -92,7 +93,7 @@ func (p *Provider) End(ctx context.Context, c Caller, flight, token string) (*Fl
 }
 
 func (p *Provider) close(ctx context.Context, c Caller, flight, token string, state index.State) (*Flight, error) {
-	id, err := p.flightID(c, flight)
+	id, err := p.flightID(ctx, c, flight)
 	if err != nil {
 		return nil, err
 	}
@@ -115,7 +116,7 @@ func (p *Provider) closeByID(ctx context.Context, id index.ID, flight, token str
 // Activate says that a flight is about to take off, and gives it a new token.
 // It is refused while the flight has flags. token, if not "", must be current.
 func (p *Provider) Activate(ctx context.Context, c Caller, flight, token string) (*Flight, error) {
-	id, err := p.flightID(c, flight)
+	id, err := p.flightID(ctx, c, flight)
 	if err == nil {
 		err = p.mayBook(ctx, c, id)
 	}
@@ -131,7 +132,7 @@ func (p *Provider) Activate(ctx context.Context, c Caller, flight, token string)
 		return nil, err
 	}
 	v, err := p.orderFlight(ctx, id, class, func(basis uint64) index.Command {
-		return &index.Activate{ID: id, Basis: basis, IfMatch: ifMatch(token)}
+		return &index.Activate{ID: id, Basis: basis, IfMatch: ifMatch(token), PassHash: hashPass(p.secret.pass(id))}
 	})
 	if err != nil {
 		return nil, err

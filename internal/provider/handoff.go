@@ -102,7 +102,7 @@ func (t *tracker) attendConformance(w *watch, e *index.Entry, basis uint64, now 
 		from += overdueAfter + 4*t.roundTrip()
 	}
 	return t.act(w, from, now, func() index.Command {
-		return &index.Stray{ID: e.ID, Basis: basis, State: index.Contingent, Plan: p.renewed(p.newestHazard(e.ID), e, index.Contingent)}
+		return &index.Stray{ID: e.ID, Basis: basis, State: index.Contingent, Plan: p.escalated(e), Drawn: true}
 	})
 }
 

@@ -2,6 +2,7 @@ package provider
 
 import (
 	"math"
+	"slices"
 
 	"github.com/golang/geo/s2"
 
@@ -9,22 +10,19 @@ import (
 	"github.com/airpact/airpact/internal/index"
 )
 
-// The hazard around a stray drone is a cylinder. It reaches further down than
-// up, because a drone in trouble comes down.
-const (
-	nonconformingRadiusM, contingentRadiusM = 500, 1500
-	hazardBelowM, hazardAboveM              = 500, 100
-	// A hazard is moved once the drone has used half of any margin, and renewed
-	// once half of its life is over. Other reports cost no write.
-	renewWithin = index.HazardLife / 2
-)
+// A hazard is moved once the drone has used half of any margin, and renewed once
+// half of its life is over. Other reports cost no write.
+const renewWithin = index.HazardLife / 2
+
+// span is the present, as far as a node can tell. Its ends differ only while clocks disagree.
+type span struct{ earliest, latest int64 }
 
 // hazard is a flight's hazard in two parts.
 type hazard struct {
 	// declared are the operator's own volumes, which no report takes away.
 	declared []geo.Volume
-	// cylinder, if there is one, is drawn around the drone.
-	cylinder *geo.Volume
+	// drawn, if there is one, is round the drone: its pad if it is there, and else a cylinder.
+	drawn *geo.Volume
 }
 
 // parseHazard keeps the volumes of e, which may be nil, that could be published again now.
@@ -32,8 +30,8 @@ func parseHazard(e *index.Entry, flight *geo.Plan, now int64) (h hazard) {
 	for i := 0; e != nil && i < e.Plan.Len(); i++ {
 		switch v := e.Plan.Volume(i); {
 		case v.End <= now || !geo.StaysWithin(e.Plan, i, flight, index.HazardReachM):
-		case i == e.Plan.Len()-1 && isCylinder(v):
-			h.cylinder = &v
+		case i == e.Plan.Len()-1 && e.Drawing != index.ByOperator:
+			h.drawn = &v
 		default:
 			h.declared = append(h.declared, v)
 		}
@@ -41,38 +39,45 @@ func parseHazard(e *index.Entry, flight *geo.Plan, now int64) (h hazard) {
 	return h
 }
 
-func isCylinder(v geo.Volume) bool {
-	return (v.RadiusM == nonconformingRadiusM || v.RadiusM == contingentRadiusM) &&
-		math.Abs(v.CeilingM-v.FloorM-hazardAboveM-hazardBelowM) < 1e-6
+// isOverPad reports whether the drawn volume is a pad, and not a cylinder.
+func (h *hazard) isOverPad() bool {
+	return h.drawn.RadiusM != index.NonconformingRadiusM && h.drawn.RadiusM != index.ContingentRadiusM
 }
 
-// follow draws the cylinder around a position, and reports whether that is worth publishing.
-func (h *hazard) follow(flight *geo.Plan, state index.State, at Position, now int64) bool {
-	old, next := h.cylinder, cylinderAround(flight, state, at, now)
-	h.cylinder = &next
-	return old == nil || old.End-now < renewWithin || old.RadiusM != next.RadiusM ||
-		metres(pointOf(old.Center), pointOf(next.Center)) >= next.RadiusM/2 || math.Abs(old.CeilingM-next.CeilingM) >= hazardAboveM/2
+// follow draws round a position, and reports whether that is worth publishing. pad is as from index.PadAt.
+func (h *hazard) follow(flight *geo.Plan, state index.State, at Position, pad int, now span) bool {
+	start, end := min(at.Time, now.earliest), now.latest+index.HazardLife
+	old := h.drawn
+	if pad != 0 {
+		h.drawn = new(index.OverPad(flight, pad, start, end))
+	} else {
+		h.drawn = new(cylinderAround(flight, state, at, start, end))
+	}
+	switch next := h.drawn; {
+	case old == nil || old.End-now.latest < renewWithin || old.RadiusM != next.RadiusM:
+		return true
+	case pad != 0:
+		return old.Center != next.Center || old.CeilingM != next.CeilingM || !slices.Equal(old.Polygon, next.Polygon)
+	default:
+		return metres(pointOf(old.Center), pointOf(next.Center)) >= next.RadiusM/2 || math.Abs(old.CeilingM-next.CeilingM) >= index.HazardAboveM/2
+	}
 }
 
-// plan needs a cylinder.
+// plan needs a drawn volume.
 func (h *hazard) plan() *geo.Plan {
-	plan, err := geo.NewPlan(append(h.declared, *h.cylinder))
+	plan, err := geo.NewPlan(append(h.declared, *h.drawn))
 	if err != nil || plan.Len() > index.MaxHazardVolumes { // Only a rival's hazard can leave no room.
-		plan, _ = geo.NewPlan([]geo.Volume{*h.cylinder})
+		plan, _ = geo.NewPlan([]geo.Volume{*h.drawn})
 	}
 	return plan
 }
 
 // cylinderAround is centred on a position. If the drone has gone beyond a
 // hazard's reach, it is the nearest one that the index allows.
-func cylinderAround(flight *geo.Plan, state index.State, at Position, now int64) geo.Volume {
-	ceiling := min(max(at.AltitudeM+hazardAboveM, geo.MinAltitudeM+hazardAboveM+hazardBelowM), geo.MaxAltitudeM)
-	v := geo.Volume{
-		RadiusM: nonconformingRadiusM, FloorM: ceiling - hazardAboveM - hazardBelowM, CeilingM: ceiling,
-		Start: min(at.Time, now), End: now + index.HazardLife,
-	}
+func cylinderAround(flight *geo.Plan, state index.State, at Position, start, end int64) geo.Volume {
+	v := index.Cylinder(at.Point, at.AltitudeM, index.NonconformingRadiusM, start, end)
 	if state == index.Contingent {
-		v.RadiusM = contingentRadiusM
+		v.RadiusM = index.ContingentRadiusM
 	}
 	allowed := func(center geo.LngLat) bool {
 		v.Center = center

@@ -2,48 +2,94 @@ package provider
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
 	"encoding/base64"
 	"net/http"
+	"slices"
 
 	"github.com/airpact/airpact/internal/index"
 )
 
-// A pass is its format, a reservation's id, the start of the signing node's
-// public key, and that node's signature.
+// A pass lets a drone report to a provider that cannot ask its home provider. It is
+// its format, the reservation's id, and an HMAC of that id. Activation puts its
+// hash in the index, so it works until the drone lands, whatever becomes of the
+// home provider's keys.
+//
+// A flight that an earlier release activated has no such hash. Its pass is signed:
+// after the id come the start of a node's public key, and that node's signature.
 const (
-	passFormat   = 1
-	passKeyAt    = 1 + len(index.ID{})
-	passSignedAt = passKeyAt + 4
-	passBytes    = passSignedAt + ed25519.SignatureSize
+	signedPassFormat, passFormat = 1, 2
+
+	passKeyAt       = 1 + len(index.ID{})
+	passBytes       = passKeyAt + sha256.Size
+	passSignedAt    = passKeyAt + 4
+	signedPassBytes = passSignedAt + ed25519.SignatureSize
 )
+
+func (s *secret) pass(id index.ID) []byte {
+	sum := s.sum(usePass, func(b []byte) []byte { return append(b, id[:]...) })
+	return slices.Concat([]byte{passFormat}, id[:], sum[:])
+}
+
+func hashPass(pass []byte) index.PassHash {
+	sum := sha256.Sum256(pass)
+	return index.PassHash(sum[:])
+}
+
+func (p *Provider) passFor(e *index.Entry) string {
+	if e.State.Flying() && e.PassHash == (index.PassHash{}) {
+		return base64.RawURLEncoding.EncodeToString(p.signPass(e.ID))
+	}
+	return base64.RawURLEncoding.EncodeToString(p.secret.pass(e.ID))
+}
+
+// admitPass returns the flight that a pass is for, freshly. Only its owner can
+// check the pass of a flight that was never activated, so there the end secret,
+// if the caller has given one, will do.
+func (p *Provider) admitPass(ctx context.Context, id index.ID, text string, secret index.Secret) (*index.Entry, error) {
+	pass, err := base64.RawURLEncoding.DecodeString(text)
+	if err != nil || len(pass) < passBytes || index.ID(pass[1:]) != id {
+		return nil, badPass()
+	}
+	if err := p.Fresh(ctx); err != nil {
+		return nil, err
+	}
+	switch e := p.index.Get(id); {
+	case e == nil:
+		return nil, failure(http.StatusGone, "gone", "the flight has ended or been cancelled")
+	case hashPass(pass) == e.PassHash, p.passSigner(id, pass) == e.Owner,
+		e.PassHash == index.PassHash{} && (secret.Hash() == e.EndHash || e.Owner == p.id && hmac.Equal(pass, p.secret.pass(id))):
+		return e, nil
+	}
+	return nil, badPass()
+}
 
 func (p *Provider) passMessage(id index.ID) []byte {
 	return append([]byte("airpact pass 1\n"+p.index.Charter().Pool+"\n"), id[:]...)
 }
 
-func (p *Provider) signPass(id index.ID) string {
-	pass := append(append(make([]byte, 0, passBytes), passFormat), id[:]...)
-	pass = append(pass, p.key[ed25519.SeedSize:][:passSignedAt-passKeyAt]...)
-	return base64.RawURLEncoding.EncodeToString(append(pass, ed25519.Sign(p.key, p.passMessage(id))...))
+func (p *Provider) signPass(id index.ID) []byte {
+	return slices.Concat([]byte{signedPassFormat}, id[:], p.key[ed25519.SeedSize:][:passSignedAt-passKeyAt], ed25519.Sign(p.key, p.passMessage(id)))
 }
 
-// passSigner returns the provider whose node signed this pass for this reservation.
-func (p *Provider) passSigner(id index.ID, text string) (string, error) {
-	pass, err := base64.RawURLEncoding.DecodeString(text)
-	if err != nil || len(pass) != passBytes || pass[0] != passFormat || index.ID(pass[1:]) != id {
-		return "", badPass()
+// passSigner returns the provider whose node signed this pass for this reservation, or "".
+func (p *Provider) passSigner(id index.ID, pass []byte) string {
+	if len(pass) != signedPassBytes || pass[0] != signedPassFormat {
+		return ""
 	}
 	for _, member := range p.index.Charter().Providers {
 		for _, node := range member.Nodes {
 			if bytes.HasPrefix(node.Key, pass[passKeyAt:passSignedAt]) && ed25519.Verify(node.Key, p.passMessage(id), pass[passSignedAt:]) {
-				return member.ID, nil
+				return member.ID
 			}
 		}
 	}
-	return "", badPass()
+	return ""
 }
 
 func badPass() *Error {
-	return failure(http.StatusUnauthorized, "unauthorized", "this is no pass for this reservation; read the flight at its home provider for a new one")
+	return failure(http.StatusUnauthorized, "unauthorized", "this is no pass for this reservation, or its flight was never activated")
 }

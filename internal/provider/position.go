@@ -38,37 +38,47 @@ func (at Position) check(now int64) error {
 }
 
 // positions holds the latest report of each flight that this provider follows.
-// Reports stay out of both logs: the next one replaces any that is lost.
+// Reports stay out of both logs: the next one replaces any that is lost. The index
+// has only the rough sightings of sightings.go.
 type positions struct {
 	mu     sync.Mutex
-	latest map[index.ID]Position
+	trails map[index.ID]trail
+	// unsent are the sightings that the index is about to be given.
+	unsent map[index.ID]index.Sighter
 }
 
-// put reports whether at is now the latest.
-func (s *positions) put(id index.ID, at Position) bool {
+// trail is the first report of a flight that this node has had, and the latest.
+type trail struct{ first, latest Position }
+
+// put takes in a report, which is the latest unless it has been overtaken.
+func (s *positions) put(id index.ID, at Position) trail {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.latest[id].Time > at.Time {
-		return false
+	t, known := s.trails[id]
+	if !known {
+		t.first = at
 	}
-	s.latest[id] = at
-	return true
+	if at.Time >= t.latest.Time {
+		t.latest = at
+	}
+	s.trails[id] = t
+	return t
 }
 
 func (s *positions) get(id index.ID) (Position, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	at, ok := s.latest[id]
+	t, ok := s.trails[id]
 	if !ok {
-		return at, failure(http.StatusNotFound, "no_position", "this node has had no position report for the flight")
+		return Position{}, failure(http.StatusNotFound, "no_position", "this node has had no position report for the flight")
 	}
-	return at, nil
+	return t.latest, nil
 }
 
 func (s *positions) keep(wanted func(index.ID) bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.DeleteFunc(s.latest, func(id index.ID, _ Position) bool { return !wanted(id) })
+	maps.DeleteFunc(s.trails, func(id index.ID, _ trail) bool { return !wanted(id) })
 }
 
 // follows reports whether a flight is in the air and this provider answers for it.

@@ -69,6 +69,7 @@ type Config struct {
 // Provider is safe for concurrent use.
 type Provider struct {
 	id        string
+	brand     index.Brand
 	key       ed25519.PrivateKey
 	secret    *secret
 	builtIn   map[[sha256.Size]byte]Caller
@@ -99,7 +100,7 @@ func New(config Config) (*Provider, error) {
 		return nil, fmt.Errorf("provider: the secret has %d bytes and needs %d", len(config.Secret), MinSecretBytes)
 	}
 	p := &Provider{
-		id: config.ID, key: config.Key, secret: newSecret(config.Secret), builtIn: builtInCallers(config.Credentials),
+		id: config.ID, brand: index.BrandOf(config.ID), key: config.Key, secret: newSecret(config.Secret), builtIn: builtInCallers(config.Credentials),
 		index: config.Index, log: config.Log, book: config.Book, records: records.Store{Book: config.Book},
 		network: config.Network, clock: config.Now, logger: config.Logger, retention: config.Retention,
 	}
@@ -107,7 +108,7 @@ func New(config Config) (*Provider, error) {
 		p.retention = DefaultRetention
 	}
 	p.news.standing, p.news.watchers = map[index.ID]story{}, map[string]map[*Watcher]struct{}{}
-	p.positions.latest = map[index.ID]Position{}
+	p.positions.trails, p.positions.unsent = map[index.ID]trail{}, map[index.ID]index.Sighter{}
 	p.tracker = newTracker(p)
 	p.network.Listen(p.receivePosition, nil, nil)
 	_, unobserve := p.index.Observe(&p.tracker.inbox)
@@ -162,9 +163,10 @@ func (p *Provider) freshBook(ctx context.Context) error {
 	return nil
 }
 
-// now is the node's clock while that agrees with pool time, and else pool time.
+// now is the node's clock while that agrees with the pool's, and else the pool's.
+// It runs on while pool time stands still.
 func (p *Provider) now() int64 {
-	pool, own := p.index.Now(), p.clock().UnixMicro()
+	pool, own := p.index.Present(), p.clock().UnixMicro()
 	if own < pool || own > pool+index.ClockLead {
 		return pool
 	}

@@ -36,7 +36,7 @@ func (p *Provider) Flight(ctx context.Context, c Caller, flight string) (*Flight
 
 // freshFlight returns the entry of the caller's flight, live or closed.
 func (p *Provider) freshFlight(ctx context.Context, c Caller, flight string) (*index.Entry, error) {
-	id, err := p.flightID(c, flight)
+	id, err := p.flightID(ctx, c, flight)
 	if err == nil {
 		err = p.Fresh(ctx)
 	}
@@ -135,7 +135,11 @@ func (p *Provider) Flights(ctx context.Context, c Caller, l Listing) (flights []
 
 // listed returns nil for an id whose every plan was refused.
 func (p *Provider) listed(ctx context.Context, c Caller, flight string, live bool) (*Flight, error) {
-	e, err := p.find(ctx, p.secret.flightID(c.Operator, flight))
+	id, err := p.flightID(ctx, c, flight)
+	if err != nil {
+		return nil, err
+	}
+	e, err := p.find(ctx, id)
 	if e == nil || live && e.State.Closed() {
 		return nil, err
 	}

@@ -29,11 +29,12 @@ func (p *Provider) Check(ctx context.Context, c Caller, flight string, r *Reques
 	commit := &index.Commit{Priority: r.Priority, Plan: r.Plan, Window: r.WindowUS}
 	err := r.check(c)
 	if err == nil && flight != "" {
-		commit.ID, err = p.flightID(c, flight)
+		commit.ID, err = p.flightID(ctx, c, flight)
 	}
 	if err != nil {
 		return nil, err
 	}
+	commit.LeavesDrone = p.leavesDrone(commit.ID, commit.Plan)
 	v, err := p.dryRun(ctx, commit)
 	if err != nil {
 		return nil, err
@@ -76,7 +77,7 @@ func (p *Provider) obstacles(v *index.Verdict, commit *index.Commit) *Obstacles 
 	o := &Obstacles{Conflicts: v.Conflicts, Missed: v.Missed, Plan: commit.Plan.Shift(v.Delay), ClosedRegions: v.ClosedRegions}
 	if len(v.Conflicts) == 0 && len(v.ClosedRegions) == 0 && !v.WindowFull {
 		o.EarliestDelayUS = &v.Delay
-	} else if delay, ok := p.index.EarliestDelay(commit); ok && p.admitted(commit, delay) {
+	} else if delay, ok := p.index.EarliestDelay(p.id, commit); ok && p.admitted(commit, delay) {
 		o.EarliestDelayUS = &delay
 	}
 	return o
@@ -96,7 +97,9 @@ func (p *Provider) admitted(commit *index.Commit, delay int64) bool {
 func (p *Provider) refusal(v *index.Verdict, commit *index.Commit) error {
 	err := verdictError(v)
 	e, _ := errors.AsType[*Error](err)
-	if v.Outcome == index.Refused {
+	if v.Outcome == index.WrongState {
+		e.Code, e.Field = "leaves_drone", "volumes"
+	} else if v.Outcome == index.Refused {
 		e.Code, e.Obstacles = refusalCode(v), p.obstacles(v, commit)
 	} else if field, _, named := strings.Cut(v.Reason, ": "); named && !strings.Contains(field, " ") {
 		e.Field = field

@@ -20,6 +20,7 @@ const (
 	useFingerprint
 	useEndSecret
 	useCredential
+	usePass
 )
 
 // secret derives everything that must be the same at all of a provider's nodes

@@ -58,11 +58,6 @@ func (x extent) stretch(v geo.Volume) geo.Volume {
 	return v
 }
 
-func holds(outer, inner geo.Box) bool {
-	return outer.South <= inner.South && inner.North <= outer.North &&
-		(outer.Width == math.MaxUint32 || uint64(inner.West-outer.West)+uint64(inner.Width) <= uint64(outer.Width))
-}
-
 // envelopeOf returns a plan's outlines, each with the altitudes and times of the whole.
 func envelopeOf(p *geo.Plan, x extent) (*geo.Plan, error) {
 	if p.Len() == 1 {

@@ -108,17 +108,23 @@ func (f *filing) apply(s *state) *Result {
 		return refusal
 	}
 	if refusal := f.checkKey(s, sub != nil && sub.Constraints); refusal != nil {
+		f.machine.index.KeepID(f.party, f.id)
 		return refusal
 	}
 	v := f.machine.index.ApplyPrepared(f.party, f.commit)
 	if !v.Outcome.OK() {
-		result := fromVerdict(v)
+		result, conflicts := fromVerdict(v), found{}
 		for _, e := range v.Conflicts {
-			result.Conflicts = append(result.Conflicts, s.resolve(e))
+			conflicts[referenceOf(e)] = s.resolve(e)
 		}
+		result.Conflicts = conflicts.sorted()
 		return result
 	}
-	if f.next.Entry = v.Entry; old != nil {
+	f.next.Entry = f.machine.index.Whole(v.Entry)
+	if f.next.Plan != f.plan { // The index has cut off its past, or taken it apart.
+		_ = f.next.setPlan(f.next.Plan) // It has the outlines that were sent, or fewer.
+	}
+	if old != nil {
 		f.next.Revision = min(old.Revision+1, math.MaxInt32)
 	}
 	if sub != nil {
@@ -147,9 +153,34 @@ func (f *filing) tether(old *Reference) *Result {
 	}
 	f.next.cleared = cmp.Or(old.cleared, old.extent.wire())
 	cleared, x := fromWire(f.next.cleared), f.next.extent
-	if !holds(cleared.box.Grown(index.HazardReachM), x.box) || x.end > max(cleared.end, f.machine.index.Now())+hazardOverrun {
+	if !cleared.box.Grown(index.HazardReachM).Holds(x.box) || x.end > max(cleared.end, f.machine.index.Now())+hazardOverrun {
 		return refuse(Invalid, "extents: off nominal, they must stay within %d m of the box round the last cleared ones, "+
 			"and end within %d minutes of those or of now", index.HazardReachM, hazardOverrun/minute)
+	}
+	if f.legacy {
+		return nil
+	}
+	return f.checkReach(old, cleared.box)
+}
+
+// checkReach keeps a hazard no larger than its drone could reach. One small volume
+// may lie further out, since the drone may have been found there.
+func (f *filing) checkReach(old *Reference, cleared geo.Box) *Result {
+	present := f.machine.index.Present()
+	since, found := present, false
+	if old.State >= index.Nonconforming {
+		since = old.StateSince
+	}
+	for i := range f.plan.Len() {
+		start, _ := f.plan.Times(i)
+		switch reachM := index.ReachM(max(start, present) - since); {
+		case cleared.Grown(reachM).Holds(f.plan.Box(i)):
+		case !found && f.plan.Box(i).Fits(index.DrawnWidthM):
+			found = true
+		default:
+			return refuse(Invalid, "extents: number %d must stay within %.0f m of the box round the last cleared ones, "+
+				"which is all that the drone could reach by then", i, reachM)
+		}
 	}
 	return nil
 }
@@ -200,13 +231,15 @@ func (f *filing) checkKey(s *state, constraints bool) *Result {
 	missing := f.survey.current(f.machine.index, s)
 	// A manager that is Down is waived only beside the plan, and never under it:
 	// with plain overlap, the key is all that guards its airspace.
-	overlapped := sync.OnceValue(func() []*index.Entry { return f.machine.index.Overlapping(&index.Entry{ID: f.id, Plan: f.plan}) })
-	waived := func(r *Reference) bool {
-		if s.availability(r.ManagerName()) != wire.Availability_Down {
-			return false
+	overlapped := sync.OnceValue(func() map[index.ID]bool {
+		under := map[index.ID]bool{}
+		for _, e := range f.machine.index.Overlapping(&index.Entry{ID: f.id, Plan: f.plan}) {
+			under[referenceOf(e)] = true
 		}
-		_, under := slices.BinarySearchFunc(overlapped(), r.ID, func(e *index.Entry, id index.ID) int { return e.ID.Compare(id) })
-		return !under
+		return under
+	})
+	waived := func(r *Reference) bool {
+		return s.availability(r.ManagerName()) == wire.Availability_Down && !overlapped()[r.ID]
 	}
 	maps.DeleteFunc(missing, func(id index.ID, r *Reference) bool {
 		return id == f.id || f.key[r.Token] || r.IsConstraint() && !constraints || !r.IsConstraint() && waived(r)

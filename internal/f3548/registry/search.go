@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -109,9 +110,12 @@ func (v *survey) current(x *index.Index, s *state) found {
 	}
 	for n := v.mark; n < s.recent.count; n++ {
 		e := s.recent.entries[n%recentChanges]
+		if referenceOf(e) != e.ID {
+			continue // Its intent changes with it.
+		}
 		delete(v.found, e.ID)
 		start, end := e.Plan.Span()
-		if e.State.Closed() || end <= v.probe.start || v.probe.end <= start {
+		if e.State.Closed() || e.State < index.Nonconforming && (end <= v.probe.start || v.probe.end <= start) {
 			continue
 		}
 		if r := s.resolve(e); r != nil && v.probe.meets(r.matchPlan()) {
@@ -121,10 +125,19 @@ func (v *survey) current(x *index.Index, s *state) found {
 	return v.found
 }
 
+// referenceOf returns the id under which the standard shows an entry. A standard
+// intent's hazard is a part of that intent.
+func referenceOf(e *index.Entry) index.ID {
+	if e.Source == index.FromStandard {
+		return cmp.Or(e.Flight, e.ID)
+	}
+	return e.ID
+}
+
 // resolve returns an entry as a reference: nil for a standard one that has gone.
 func (s *state) resolve(e *index.Entry) *Reference {
 	if e.Source == index.FromStandard {
-		return s.references.get(e.ID)
+		return s.references.get(referenceOf(e))
 	}
 	return Native(e)
 }

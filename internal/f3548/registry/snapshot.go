@@ -159,7 +159,7 @@ func (s *state) readRecord(in io.Reader) (more bool, err error) {
 // load derives everything from records and an index that the hash has vouched for.
 func (s *state) load(x *index.Index) {
 	s.references.Scan(func(r row[*Reference]) bool {
-		r.value.Entry = x.Get(r.id)
+		r.value.Entry = x.Whole(x.Get(r.id))
 		_ = r.value.setPlan(r.value.Plan) // It succeeded when the reference was filed.
 		s.place(r.value)
 		return true

@@ -37,7 +37,7 @@ func (sub *Subscription) lapse() lapse { return lapse{sub.Extent.End + lateness,
 // covers reports whether the subscription holds an intent's area and what is left
 // of its time, if it may start so much later.
 func (sub *Subscription) covers(x extent, now, late int64) bool {
-	return holds(sub.scope().Box, x.box) && sub.Extent.End >= x.end && sub.Extent.Start <= max(x.start+late, now+index.ClockLead)
+	return sub.scope().Box.Holds(x.box) && sub.Extent.End >= x.end && sub.Extent.Start <= max(x.start+late, now+index.ClockLead)
 }
 
 // newSubscription completes a subscription of the command's manager.

@@ -1,0 +1,383 @@
+package index
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"github.com/airpact/airpact/internal/geo"
+)
+
+// A drone that has reported from the air keeps its sky until it is ended, and the
+// index sees to that by itself, so that it holds while the drone's provider is down.
+//
+// The index knows a rough, recent place of each such drone: its Sighting. Nodes
+// renew those in batches, far less often than drones report. From the sighting and
+// the plan follows one alarm for each activated flight. When it rings, because the
+// plan is about to end or the sighting has grown old, the index publishes a hazard
+// round that place.
+//
+// Alarms go by the present, which runs on while pool time stands still, since an
+// early alarm only reserves more. Hazards lapse by pool time, like all else.
+
+const (
+	// LinkLife is how long after its last sighting an activated flight becomes nonconforming.
+	LinkLife = 60 * second
+	// OverdueLead is how long before a plan ends its drone's hazard is published. The
+	// present trails true time by a reading and a round, and there must be no gap.
+	OverdueLead = second
+	// OverstayLife is how long a standard intent in the air keeps its last volumes past its end.
+	OverstayLife = 300 * second
+	// MaxSightings is the most flights in one Sight.
+	MaxSightings = 256
+
+	// HazardAboveM is how far above a drone the hazard that is drawn round it reaches.
+	HazardAboveM = 100
+	// HazardBelowM is more, because a drone in trouble comes down.
+	HazardBelowM = 500
+	// NonconformingRadiusM is the radius of such a hazard.
+	NonconformingRadiusM = 500
+	// ContingentRadiusM is its radius once the flight is contingent.
+	ContingentRadiusM = 1500
+	// maxPadM is the widest that a plan's first or last volume may be and count as a pad.
+	maxPadM = 2 * NonconformingRadiusM
+
+	// A sighting is rounded to about 100 m across, and 10 m in height.
+	stepsPerDegree, altitudeStepM = 1000, 10
+	// hazardWork is what publishing a hazard costs, in the units of expiryBudget.
+	hazardWork = 16
+)
+
+// present is the best guess at the true time. It belongs to the ordered step.
+func (s *state) present() int64 { return max(s.clock.now, s.clock.present) }
+
+// Present is pool time, or a later time while that stands still. Nothing is freed by it.
+func (x *Index) Present() int64 { return x.state.Load().shownPresent.Load() }
+
+// Sighting is roughly where a drone was in the air. It is immutable.
+type Sighting struct {
+	Time int64
+	// Lng and Lat are in thousandths of a degree.
+	Lng, Lat, AltitudeM int
+	// Pad is what PadAt gave for the exact position.
+	Pad int
+}
+
+// Sighted rounds a valid position of a drone that flies a plan.
+func Sighted(p *geo.Plan, at geo.LngLat, altitudeM float64, time int64) Sighting {
+	return Sighting{
+		Time: time, Lng: int(math.Round(at.Lng * stepsPerDegree)), Lat: int(math.Round(at.Lat * stepsPerDegree)),
+		AltitudeM: altitudeStepM * int(math.Round(altitudeM/altitudeStepM)), Pad: PadAt(p, at, altitudeM),
+	}
+}
+
+// Point returns the sighting's place.
+func (g *Sighting) Point() geo.LngLat {
+	return geo.LngLat{Lng: float64(g.Lng) / stepsPerDegree, Lat: float64(g.Lat) / stepsPerDegree}
+}
+
+// offPad returns the sighting, which may be nil, as it stands under another plan.
+func (g *Sighting) offPad() *Sighting {
+	if g == nil {
+		return nil
+	}
+	next := *g
+	next.Pad = 0
+	return &next
+}
+
+func (g *Sighting) fields(k *codec) {
+	number(k, &g.Time)
+	number(k, &g.Lng)
+	number(k, &g.Lat)
+	number(k, &g.AltitudeM)
+	number(k, &g.Pad)
+}
+
+// PadAt returns one more than the number of the pad that a position is in or
+// under, or zero. A plan's pads are its first and last volumes, if they are small.
+// A drone that is out of its time there closes that pad alone, and not its neighbours.
+func PadAt(p *geo.Plan, at geo.LngLat, altitudeM float64) int {
+	first, last := p.Span()
+	for i := range p.Len() {
+		if start, end := p.Times(i); start != first && end != last {
+			continue
+		}
+		_, ceilingM := p.Altitudes(i)
+		if altitudeM < ceilingM && altitudeM >= ceilingM-HazardAboveM-HazardBelowM && isPad(p, i) && p.OutlineHolds(i, at) {
+			return i + 1
+		}
+	}
+	return 0
+}
+
+func isPad(p *geo.Plan, i int) bool { return i >= 0 && i < p.Len() && p.Box(i).Fits(maxPadM) }
+
+// OverPad returns the hazard of a drone at a pad that PadAt named.
+func OverPad(p *geo.Plan, pad int, start, end int64) geo.Volume {
+	v := p.Volume(pad - 1)
+	v.FloorM, v.Start, v.End = max(v.CeilingM-HazardAboveM-HazardBelowM, geo.MinAltitudeM), start, end
+	return v
+}
+
+// Cylinder returns the hazard of a drone anywhere else.
+func Cylinder(at geo.LngLat, altitudeM, radiusM float64, start, end int64) geo.Volume {
+	ceilingM := min(max(altitudeM+HazardAboveM, geo.MinAltitudeM+HazardAboveM+HazardBelowM), geo.MaxAltitudeM)
+	return geo.Volume{Center: at, RadiusM: radiusM, FloorM: ceilingM - HazardAboveM - HazardBelowM, CeilingM: ceilingM, Start: start, End: end}
+}
+
+// Sight records where drones are. Flights that the sender does not watch are passed
+// over. If there is just one, the verdict is about it. It makes no Change.
+type Sight struct{ Flights []Sighter }
+
+// Sighter is one flight in a Sight.
+type Sighter struct {
+	ID ID
+	// Token names the plan that Pad refers to.
+	Token Token
+	Sighting
+}
+
+func (c *Sight) fields(k *codec) {
+	list(k, &c.Flights, MaxSightings, func(f *Sighter) {
+		k.array(f.ID[:])
+		k.array(f.Token[:])
+		f.fields(k)
+	})
+}
+
+func (c *Sight) prepare(_ *state, party string) step {
+	return func(s *state) *Verdict {
+		v := &Verdict{Outcome: Done}
+		for _, f := range c.Flights {
+			if one := s.sight(party, f); len(c.Flights) == 1 {
+				v = one
+			}
+		}
+		return v
+	}
+}
+
+func (s *state) sight(party string, f Sighter) *Verdict {
+	r, latest := s.row(f.ID), s.present()+ClockLead
+	if r.entry == nil {
+		return notFound()
+	} else if v := r.entry.checkWatcher(party); v != nil {
+		return v.about(r.entry)
+	} else if !f.Point().Valid() || s.legacy.Load() {
+		return because(Invalid, "point: is not a position")
+	}
+	seen, was := f.Sighting, r.entry.Seen
+	seen.Time = min(seen.Time, latest)
+	if was != nil && was.Time > seen.Time && was.Time <= latest {
+		return &Verdict{Outcome: Repeated, Entry: r.entry}
+	}
+	if f.Token != r.entry.Token || !isPad(r.entry.Plan, seen.Pad-1) {
+		seen.Pad = 0
+	}
+	e := *r.entry
+	e.Seen = &seen
+	s.swap(s.entries, r, &e, nil, s.cursor)
+	if e.Overdue && e.State == Activated && (was.Pad != seen.Pad || seen.Pad == 0) {
+		_, end := e.Plan.Span()
+		s.keepSky(&e, end) // It has moved in its last second.
+	}
+	return &Verdict{Outcome: Done, Entry: &e}
+}
+
+// alarm is when the index must act for a flight, unless it hears more.
+type alarm struct {
+	at int64
+	id ID
+}
+
+// alarms holds the alarm of each entry that has one, the earliest first.
+type alarms struct{ *btree.BTreeG[alarm] }
+
+func newAlarms() alarms {
+	return alarms{btree.NewBTreeGOptions(func(a, b alarm) bool {
+		return cmp.Or(cmp.Compare(a.at, b.at), a.id.Compare(b.id)) < 0
+	}, btree.Options{NoLocks: true})}
+}
+
+// replace follows a change of entry. Either may be nil.
+func (a alarms) replace(old, e *Entry) {
+	if at, ok := old.alarm(); ok {
+		a.Delete(alarm{at, old.ID})
+	}
+	if at, ok := e.alarm(); ok {
+		a.Set(alarm{at, e.ID})
+	}
+}
+
+// alarm depends on the entry alone, so a snapshot needs to hold no alarms.
+func (e *Entry) alarm() (at int64, ok bool) {
+	switch {
+	case e == nil || !e.State.Flying() || e.Flight != ID{}:
+		return 0, false
+	case e.Source == FromStandard:
+		return e.Expires - OverdueLead, !e.Overdue
+	case e.Seen == nil || e.State != Activated:
+		return 0, false // An off-nominal flight has its hazard already.
+	}
+	_, at = e.Plan.Span()
+	if !e.Overdue {
+		at -= OverdueLead
+	}
+	return min(at, e.silentFrom()), true
+}
+
+// silentFrom gives an operator who has just declared the flight activated time to report.
+func (e *Entry) silentFrom() int64 { return max(e.Seen.Time, e.StateSince) + LinkLife }
+
+// ringAlarms acts on a few of the alarms that are due, and reports whether none is
+// left. Nothing may expire until then, since it might be a drone's last sky.
+func (s *state) ringAlarms() (done bool) {
+	for work := 0; !s.legacy.Load(); {
+		first, ok := s.alarms.Min()
+		if !ok || first.at > s.present() {
+			break
+		} else if work >= 4*expiryBudget {
+			return false
+		}
+		r := s.row(first.id)
+		work += hazardWork + r.entry.Plan.Len()
+		s.ring(r)
+	}
+	return true
+}
+
+// ring leaves the flight with a later alarm, or none.
+func (s *state) ring(r row) {
+	e, present := *r.entry, s.present()
+	_, end := e.Plan.Span()
+	switch {
+	case e.Source == FromStandard:
+		s.overstay(&e)
+		e.Overdue = true
+	case present < min(end, e.silentFrom()):
+		s.keepSky(&e, end)
+		e.Overdue = true
+	default:
+		if !e.Overdue || present < end {
+			s.keepSky(&e, min(present, end))
+		}
+		e = *s.restated(&e, Nonconforming)
+	}
+	e.Expires = s.expiryOf(&e)
+	s.write(r, &e, nil)
+}
+
+// keepSky publishes a hazard round the place where a flight was last sighted.
+func (s *state) keepSky(e *Entry, from int64) {
+	until := max(from, s.present()) + HazardLife
+	v := Cylinder(e.Seen.Point(), float64(e.Seen.AltitudeM), NonconformingRadiusM, from, until)
+	if e.Seen.Pad != 0 {
+		v = OverPad(e.Plan, e.Seen.Pad, from, until)
+	}
+	if p, err := geo.NewPlan([]geo.Volume{v}); err == nil && withinReach(p, e.Plan) {
+		s.presume(e, p)
+	}
+}
+
+// withinReach keeps a false sighting from closing sky far from its flight.
+func withinReach(hazard, flight *geo.Plan) bool {
+	around := hazard.Box(0).Grown(HazardReachM)
+	for i := range flight.Len() {
+		if around.Meets(flight.Box(i)) {
+			return true
+		}
+	}
+	return false
+}
+
+// presume publishes or replaces the index's own hazard for a flight. No quota stops it.
+func (s *state) presume(flight *Entry, p *geo.Plan) {
+	old, token := s.presumedHazard(flight.ID), newToken(flight.Token, s.cursor)
+	_, end := p.Span()
+	hazard := &Entry{
+		ID: old.id, Kind: Hazard, Source: flight.Source, State: max(Nonconforming, flight.State), Owner: flight.Owner, Custodian: flight.Owner,
+		Token: token, Plan: p, Flight: flight.ID, Drawing: ByIndex, StateSince: s.present(), Expires: end, weight: weigh(p),
+	}
+	if old.entry == nil {
+		hazard.ID = s.unusedID(token)
+	}
+	s.write(old, hazard, newShape(p))
+}
+
+func (s *state) presumedHazard(flight ID) row {
+	for _, id := range s.hazards[flight] {
+		if r := s.row(id); r.entry.Drawing == ByIndex {
+			return r
+		}
+	}
+	return row{}
+}
+
+// presumedOrStandard returns a flight's hazards, less those that a provider published for a native one.
+func (s *state) presumedOrStandard(flight ID) []ID {
+	return slices.DeleteFunc(slices.Clone(s.hazards[flight]), func(id ID) bool {
+		hazard := s.row(id).entry
+		return hazard.Drawing != ByIndex && hazard.Source != FromStandard
+	})
+}
+
+// withdraw closes hazards.
+func (s *state) withdraw(hazards []ID) {
+	for _, id := range hazards {
+		s.close(s.row(id), Ended)
+	}
+}
+
+// cancelAloft closes a flight whose drone is in the air, and leaves the drone its sky.
+func (s *state) cancelAloft(r row) *Entry {
+	s.keepSky(r.entry, s.clock.now)
+	e := s.restated(r.entry, Cancelled)
+	s.write(r, e, nil)
+	return e
+}
+
+// land withdraws the hazards that a cancelled flight left, once its provider says
+// that it is down. The flight's tombstone may have gone by then.
+func (s *state) land(party string, flight ID) {
+	e := s.row(flight).entry
+	if e != nil && !e.State.Closed() {
+		return
+	}
+	s.withdraw(slices.DeleteFunc(slices.Clone(s.hazards[flight]), func(id ID) bool {
+		return s.row(id).entry.Owner != party && (e == nil || e.Owner != party)
+	}))
+}
+
+// underWay reports whether e, which may be nil, is a flight that cannot wait for a later slot.
+func (e *Entry) underWay(present int64) bool {
+	if e == nil || !e.State.Flying() {
+		return false
+	}
+	start, _ := e.Plan.Span()
+	return e.Seen != nil || e.State != Activated || start <= present+ClockLead
+}
+
+// checkHoldsDrone refuses a new plan that leaves out the place where the drone is.
+// The proposer knows that place exactly, and the index roughly. An off-nominal
+// flight may plan anything, since its hazard keeps its place.
+func (c *Commit) checkHoldsDrone(old *Entry, present int64) *Verdict {
+	if old == nil || old.Seen == nil || old.State != Activated {
+		return nil
+	}
+	around := old.Seen.box().Grown(NonconformingRadiusM)
+	for i := 0; i < c.Plan.Len() && !c.LeavesDrone; i++ {
+		if start, end := c.Plan.Times(i); start <= present+2*ClockLead && present < end && around.Meets(c.Plan.Box(i)) {
+			return nil
+		}
+	}
+	return because(WrongState, "volumes: the drone is in the air, so the new plan must hold its last reported position from now on")
+}
+
+func (g *Sighting) box() geo.Box {
+	const turn = 360 * stepsPerDegree
+	lat := int32(int64(g.Lat) << 32 / turn)
+	return geo.Box{West: uint32(int64(g.Lng) << 32 / turn), South: lat, North: lat}
+}

@@ -1,0 +1,127 @@
+package index
+
+import (
+	"crypto/sha256"
+	"slices"
+)
+
+// Ids are pool-wide, so two rules keep a provider from taking a rival's.
+//
+// An id that ends in a provider's Brand is that provider's alone, from before its
+// first use and for ever. Every flight's id does.
+//
+// Other ids are chosen by callers, and belong to the provider that uses them first.
+// Once such an entry has gone, or its commit was refused, a deed keeps the id for
+// that provider. Each keeps only its own latest deeds, so it can push out no rival's.
+
+// maxDeeds is how many deeds a provider has for restrictions, and how many for the rest.
+const maxDeeds = 1 << 16
+
+// Brand is how the ids that are one provider's alone end.
+type Brand [4]byte
+
+// BrandOf returns a provider's brand.
+func BrandOf(provider string) Brand {
+	sum := sha256.Sum256([]byte("airpact brand " + provider))
+	return Brand(sum[:])
+}
+
+// On returns id with its end replaced by the brand.
+func (b Brand) On(id ID) ID {
+	copy(id[len(id)-len(b):], b[:])
+	return id
+}
+
+func (id ID) brand() Brand { return Brand(id[len(id)-len(Brand{}):]) }
+
+// deeds is a queue of ids, the oldest first. It is only ever appended to and
+// resliced, so a snapshot can share it.
+type deeds struct {
+	ids []ID
+	// before is a hash chain over the ids that were dropped, and after goes on over the rest.
+	before, after [32]byte
+}
+
+func chain(sum [32]byte, id ID) [32]byte {
+	var link [48]byte
+	copy(link[copy(link[:], sum[:]):], id[:])
+	return sha256.Sum256(link[:])
+}
+
+func (d *deeds) fields(k *codec) {
+	k.array(d.before[:])
+	if k.hashing {
+		k.array(d.after[:])
+		return
+	}
+	list(k, &d.ids, maxDeeds, func(id *ID) { k.array(id[:]) })
+	if k.reading {
+		d.after = d.before
+		for _, id := range d.ids {
+			d.after = chain(d.after, id)
+		}
+	}
+}
+
+// isRivals reports whether an id that no entry has belongs to a provider other than party.
+func (s *state) isRivals(party string, id ID) bool {
+	if id.brand() == s.accounts[party].brand || s.legacy.Load() {
+		return false
+	}
+	if holder := s.deeded[id]; holder != nil {
+		return holder.id != party
+	}
+	for _, a := range s.accounts {
+		if a.brand == id.brand() {
+			return true
+		}
+	}
+	return false
+}
+
+// deed keeps for party an id that is nobody else's.
+func (s *state) deed(party string, id ID, kind Kind) {
+	a := s.accounts[party]
+	if id.brand() == a.brand || s.legacy.Load() || s.deeded[id] != nil {
+		return
+	}
+	d := &a.deeds[0]
+	if kind == Restriction {
+		d = &a.deeds[1]
+	}
+	if len(d.ids) == maxDeeds {
+		delete(s.deeded, d.ids[0])
+		d.before, d.ids = chain(d.before, d.ids[0]), d.ids[1:]
+	}
+	d.after, d.ids = chain(d.after, id), append(d.ids, id)
+	s.deeded[id] = a
+}
+
+// KeepID gives party the deed to an id whose commit was refused before it came to
+// the index, if that id is free. Only a machine that wraps the index may call it, in its ordered step.
+func (x *Index) KeepID(party string, id ID) {
+	x.ordered.Lock()
+	defer x.ordered.Unlock()
+	if s := x.state.Load(); s.row(id).entry == nil && !s.isRivals(party, id) {
+		s.deed(party, id, Reservation)
+	}
+}
+
+// loadDeeds derives who holds each id from the accounts of a snapshot.
+func (s *state) loadDeeds() {
+	for _, a := range s.accounts {
+		for _, id := range slices.Concat(a.deeds[0].ids, a.deeds[1].ids) {
+			s.deeded[id] = a
+		}
+	}
+}
+
+// own returns the entry with this id if it is party's, and else the zero ID and nil.
+// A dry run passes over the caller's own plan, and must never pass over a rival's.
+func (s *state) own(party string, id ID) (ID, *Entry) {
+	e := s.get(id)
+	if e != nil && e.Owner != party {
+		return ID{}, nil
+	}
+	return id, e
+}

@@ -1,0 +1,100 @@
+package provider
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/airpact/airpact/internal/geo"
+	"github.com/airpact/airpact/internal/index"
+)
+
+// The index keeps the sky of a drone that is overdue or silent by itself, round the
+// drone's last sighting. A report is answered only once that would hold the reported
+// position. So that few reports wait for a write, sightings are renewed in batches
+// when they are half used up.
+
+const (
+	// sightingInterval is how often a node sends the sightings that it has gathered.
+	sightingInterval = 500 * time.Millisecond
+	// A sighting is renewed at this age, or once the drone is this far from it.
+	sightingAge, sightingM, sightingClimbM = index.LinkLife / 4, 200, 50
+	// The hazard round a sighting surely holds a drone that is no further from it than this.
+	heldM, heldAboveM, heldBelowM = index.NonconformingRadiusM - 50, index.HazardAboveM - 10, index.HazardBelowM - 10
+	// landingLead is how long before a plan's end a drone's arrival at its pad is written at once.
+	landingLead = 5 * second
+	// A drone that waits on its pad stays this near its first report.
+	waitingM, waitingClimbM = 30, 15
+)
+
+// sight makes sure that the index knows where the drone of the flight e is.
+func (p *Provider) sight(ctx context.Context, e *index.Entry, at Position, now int64) error {
+	f := index.Sighter{ID: e.ID, Token: e.Token, Sighting: index.Sighted(e.Plan, at.Point, at.AltitudeM, now)}
+	if was := e.Seen; was != nil {
+		_, end := e.Plan.Span()
+		awayM, climbM := metres(pointOf(was.Point()), pointOf(at.Point)), at.AltitudeM-float64(was.AltitudeM)
+		held := was.Pad != 0 || awayM < heldM && climbM < heldAboveM && climbM > -heldBelowM
+		if was.Pad != f.Pad {
+			held = held && was.Pad == 0 && end > now+landingLead
+		}
+		if held {
+			if was.Pad != f.Pad || now-was.Time >= sightingAge || awayM >= sightingM || math.Abs(climbM) >= sightingClimbM {
+				p.positions.gather(f)
+			}
+			return nil
+		}
+	}
+	_, err := p.urgently(ctx, func(uint64) index.Command { return &index.Sight{Flights: []index.Sighter{f}} })
+	return err
+}
+
+func (s *positions) gather(f index.Sighter) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unsent[f.ID] = f
+}
+
+// sendSightings needs no answer: if a batch is lost, the next reports gather it again.
+func (p *Provider) sendSightings() {
+	p.positions.mu.Lock()
+	unsent := slices.Collect(maps.Values(p.positions.unsent))
+	clear(p.positions.unsent)
+	p.positions.mu.Unlock()
+	for batch := range slices.Chunk(unsent, index.MaxSightings) {
+		p.announce(&index.Sight{Flights: batch})
+	}
+}
+
+// waitsOnPad reports whether a drone has yet to take off: its plan has not begun, it
+// is in or under the plan's first volume, and it is where it first reported from.
+func waitsOnPad(e *index.Entry, at, first Position) bool {
+	begins, _ := e.Plan.Span()
+	if e.Seen != nil || e.State != index.Activated || at.Time >= begins ||
+		at.AltitudeM > first.AltitudeM+waitingClimbM || metres(pointOf(first.Point), pointOf(at.Point)) > waitingM {
+		return false
+	}
+	for i := range e.Plan.Len() {
+		start, _ := e.Plan.Times(i)
+		if _, ceilingM := e.Plan.Altitudes(i); start == begins && at.AltitudeM < ceilingM && e.Plan.OutlineHolds(i, at.Point) {
+			return true
+		}
+	}
+	return false
+}
+
+// leavesDrone reports whether a plan would leave out the place from which the
+// flight's drone last reported. It allows for a client's clock that is a little ahead.
+func (p *Provider) leavesDrone(id index.ID, plan *geo.Plan) bool {
+	e := p.index.Get(id)
+	if e == nil || e.Seen == nil {
+		return false
+	}
+	at, err := p.positions.get(id)
+	if err != nil || at.Time < e.Seen.Time-maxReportAge {
+		return false // The index goes by its sighting.
+	}
+	now := p.now()
+	return !plan.Contains(at.Point, at.AltitudeM, now) && !plan.Contains(at.Point, at.AltitudeM, now+index.ClockLead)
+}
