@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -225,7 +224,7 @@ func (f *benchFlags) startPool(cmd *cobra.Command) (*pool.Pool, func(), error) {
 		}
 		options.Dir = temporary
 	}
-	p, err := pool.Create(options)
+	p, err := f.layOut(cmd, options)
 	if err != nil {
 		return nil, nil, errors.Join(err, os.RemoveAll(temporary))
 	}
@@ -237,7 +236,6 @@ func (f *benchFlags) startPool(cmd *cobra.Command) (*pool.Pool, func(), error) {
 			_ = p.Remove()
 		}
 	}
-	p.Binary = cmp.Or(f.binary, p.Binary)
 	if options.RoundTrip > 0 {
 		err = spread(p, links, options.RoundTrip)
 	}
@@ -250,6 +248,17 @@ func (f *benchFlags) startPool(cmd *cobra.Command) (*pool.Pool, func(), error) {
 	}
 	cmd.PrintErrf("started %d nodes in %s\n", len(p.Nodes), p.Dir)
 	return p, stop, nil
+}
+
+// layOut leaves the pool's folders to the build that will run from them.
+func (f *benchFlags) layOut(cmd *cobra.Command, options pool.Options) (*pool.Pool, error) {
+	switch {
+	case f.binary == "":
+		return pool.Create(options)
+	case f.providers > 0:
+		return pool.CreateBy(cmd.Context(), f.binary, options, "--providers", fmt.Sprint(f.providers))
+	}
+	return pool.CreateBy(cmd.Context(), f.binary, options, "--regions", f.local.regionsFile)
 }
 
 // spread routes every link between two providers through a proxy that delays it.

@@ -58,7 +58,12 @@ func startCluster(ctx context.Context, config *Config, j *journal) (_ *cluster, 
 		network: link.New(), journal: j, seed: config.Seed,
 		killed: map[*pool.Node]bool{}, paused: map[*pool.Node]func(){}, lost: map[string]func(){},
 	}
-	if c.pool, err = pool.Create(config.Pool); err != nil {
+	if config.Binary == "" {
+		c.pool, err = pool.Create(config.Pool)
+	} else {
+		c.pool, err = pool.CreateBy(ctx, config.Binary, config.Pool)
+	}
+	if err != nil {
 		return nil, err
 	}
 	defer func() {
@@ -66,9 +71,6 @@ func startCluster(ctx context.Context, config *Config, j *journal) (_ *cluster, 
 			c.stop()
 		}
 	}()
-	if config.Binary != "" {
-		c.pool.Binary = config.Binary
-	}
 	for _, n := range c.pool.Nodes {
 		if !slices.Contains(c.providers, n.Provider) {
 			c.providers = append(c.providers, n.Provider)

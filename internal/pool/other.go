@@ -1,0 +1,31 @@
+package pool
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os/exec"
+)
+
+// CreateBy has another build lay out a local pool, in that build's formats, and returns a pool whose
+// nodes run it. Of o it uses Dir, Port, Nodes and RoundTrip. flags are more flags of 'airpact init test-pool'.
+func CreateBy(ctx context.Context, binary string, o Options, flags ...string) (*Pool, error) {
+	o.Nodes = cmp.Or(o.Nodes, 3)
+	port, err := FreeRange(o.Port, 2*o.Nodes*cmp.Or(len(o.Regions), len(Larkmoor())))
+	if err != nil {
+		return nil, err
+	}
+	args := append([]string{
+		"init", "test-pool", loopback, "--dir", o.Dir, "--port", fmt.Sprint(port), "--nodes", fmt.Sprint(o.Nodes),
+		"--round-trip", cmp.Or(o.RoundTrip, DefaultRoundTrip).String(),
+	}, flags...)
+	if output, err := exec.CommandContext(ctx, binary, args...).CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("%s could not lay out a pool: %w: %s", binary, err, output)
+	}
+	p, err := Open(o.Dir)
+	if err != nil {
+		return nil, err
+	}
+	p.Binary = binary
+	return p, nil
+}
