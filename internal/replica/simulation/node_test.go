@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/ed25519"
+	"errors"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -38,6 +39,7 @@ type node struct {
 	quiet       bool // it is given no writes
 	served      bool // it has been ready
 	*process
+	drive
 
 	pausedUntil, diskUntil, readUntil, skew, slowBy, fetchTakes, syncTakes time.Duration
 	// A dishonest node may drop or rewrite what it hears, says and serves.
@@ -67,7 +69,7 @@ func (n *node) notary() ledger.Notary {
 }
 
 func (n *node) start() {
-	if n.up() {
+	if n.up() || n.mender != nil {
 		return
 	}
 	w := n.w
@@ -78,11 +80,15 @@ func (n *node) start() {
 	p := &process{machine: &machine{Index: x, n: n}}
 	random := rand.New(rand.NewPCG(w.rand.Uint64(), 0))
 	var boot core.Boot
-	p.host, boot, err = host.Open(host.Config{
-		FS: n.fs, Dir: "/log", Disk: disk.Options{SegmentBytes: 16 << 10, KeepBytes: 8 << 10}, Mark: &n.mark, Notary: n.notary(),
+	cfg := host.Config{
+		FS: n.disk(), Dir: "/log", Disk: disk.Options{SegmentBytes: 16 << 10, KeepBytes: 8 << 10}, Mark: &n.mark, Notary: n.notary(),
 		Machine: p.machine, Roster: func() *ledger.Roster { return n.learn(x.Charter()) }, Rand: random, SnapshotBytes: 96 << 10,
-	})
-	require.NoError(w.t, err, n.name)
+	}
+	p.host, boot, err = host.Open(cfg)
+	if err != nil {
+		n.cannotOpen(cfg, err)
+		return
+	}
 	var saved uint64
 	if !w.trusted {
 		saved = n.saved.Version
@@ -106,7 +112,7 @@ func (n *node) crash(powerLoss bool) {
 			}
 		}
 	}
-	n.process, n.fs = nil, n.copyDisk(!powerLoss)
+	n.process, n.mender, n.fs = nil, nil, n.copyDisk(!powerLoss)
 	if powerLoss {
 		n.mark = mark{}
 	}
@@ -154,6 +160,9 @@ func (n *node) do(event func(*core.Core)) {
 	event(p.core.At(w.now))
 	out := p.core.Flush()
 	defer out.Clear()
+	if n.silent() {
+		out.Sends = nil
+	}
 	for _, s := range out.Sends {
 		if n.says != nil {
 			s.Envelope = n.says(w.byName[s.To], s.Envelope)
@@ -207,7 +216,10 @@ func (n *node) writeSoon() {
 	w, p := n.w, n.process
 	n.later(max(0, n.diskUntil-w.now)+n.syncTakes+w.upTo(time.Millisecond), func() {
 		count := len(p.writes)
-		require.NoError(w.t, p.host.Write(p.writes), n.name)
+		if err := p.host.Write(p.writes); err != nil {
+			n.failed(err)
+			return
+		}
 		n.later(w.upTo(200*time.Microsecond), func() {
 			if p.writes = slices.Delete(p.writes, 0, count); len(p.writes) > 0 {
 				n.writeSoon()
@@ -240,7 +252,7 @@ func (n *node) queueTasks(out *core.Output) {
 	if cert := out.Certified; cert != nil {
 		p.tasks = append(p.tasks, func() {
 			if save := p.host.Certified(cert); save != nil {
-				n.later(w.upTo(200*time.Millisecond), func() { require.NoError(w.t, save()) })
+				n.later(w.upTo(200*time.Millisecond), func() { n.excuses(save()) })
 			}
 		})
 	}
@@ -281,14 +293,17 @@ func (n *node) fetch(f core.Fetch) {
 func (n *node) install(f core.Fetch) {
 	var stream bytes.Buffer
 	if source := n.w.byName[f.Peer]; source.up() && !n.w.cut[[2]*node{source, n}] {
-		require.NoError(n.w.t, source.host.SendSnapshot(&stream))
+		source.excuses(source.host.SendSnapshot(&stream))
 		if source.serves != nil {
 			stream = *bytes.NewBuffer(source.serves(stream.Bytes()))
 		}
 	}
 	view, err := n.host.Install(&stream, f)
 	n.w.logf("%s fetched a snapshot from %s: %v", n.name, f.Peer, err)
-	require.NotErrorIs(n.w.t, err, host.ErrUnsaved)
+	if errors.Is(err, host.ErrUnsaved) {
+		n.failed(err)
+		return
+	}
 	if err == nil {
 		n.w.judge.installs++
 	}
