@@ -72,7 +72,7 @@ func findKinds(wanted []string) ([]kind, error) {
 		return nil, fmt.Errorf("there is no fault %q: choose from %s", unknown[0], strings.Join(FaultNames(), ", "))
 	}
 	if len(wanted) == 0 {
-		wanted = without(FaultNames(), "twins", "rot")
+		wanted = without(FaultNames(), "twins")
 	}
 	return slices.DeleteFunc(allKinds(), func(k kind) bool { return !slices.Contains(wanted, k.name) }), nil
 }

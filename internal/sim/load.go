@@ -70,7 +70,8 @@ type stream struct {
 }
 
 // Drive runs a scenario against providers and judges nothing: that is for the
-// recorder's owner. It calls begin once the pool is preloaded, as the load
+// recorder's owner. Some flights go wrong in the air, whatever the scenario.
+// It calls begin once the pool is preloaded, as the load
 // starts. From then on, failed requests are counted and are no error.
 func Drive(ctx context.Context, config Config, providers []client.PoolProvider, recorder *check.Recorder, begin func()) (*Result, error) {
 	l, err := prepare(ctx, config, newTerms(config), providers, recorder)
@@ -78,6 +79,9 @@ func Drive(ctx context.Context, config Config, providers []client.PoolProvider, 
 		return nil, err
 	}
 	defer l.close()
+	if config.Scenario != "aloft" {
+		l.addMishaps()
+	}
 	begin()
 	return summarize(config, providers, l.run(ctx, time.Now())), nil
 }
