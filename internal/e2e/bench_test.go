@@ -13,6 +13,7 @@ import (
 
 	"github.com/airpact/airpact/internal/check"
 	"github.com/airpact/airpact/internal/pool"
+	"github.com/airpact/airpact/internal/sim"
 )
 
 type benchResult struct {
@@ -41,7 +42,7 @@ func TestBenchScenariosRunClean(t *testing.T) {
 	for scenario, row := range map[string]string{
 		"hub": "rush", "contested": "contested", "fanout-connections": "healthy readers: acknowledgement to delivery",
 		"handoff": "custody: falling due to the operator's being told", "failover": "ordinary", "restart": "empty disk to voting",
-		"f3548": "ordinary",
+		"f3548": "ordinary", "aloft": "flown: a rival's try at the drone's place",
 	} {
 		t.Run(scenario, func(t *testing.T) {
 			if os.Getenv("AIRPACT_LONG") == "" && (scenario == "failover" || scenario == "contested") {
@@ -57,6 +58,23 @@ func TestBenchScenariosRunClean(t *testing.T) {
 			}
 			require.Positive(t, counts[row])
 		})
+	}
+}
+
+// TestBenchNeighboursFailNobody runs the cases at a twentieth of their size. It judges answers, and not speed.
+func TestBenchNeighboursFailNobody(t *testing.T) {
+	t.Parallel()
+	cases := []string{"region", "hazard"}
+	if os.Getenv("AIRPACT_LONG") != "" {
+		cases = nil
+		for _, c := range sim.Cases() {
+			cases = append(cases, c.Name)
+		}
+	}
+	for _, name := range cases {
+		output, err := exec.CommandContext(patient(t), binary(t), "bench", "neighbours", "--case", name,
+			"--nodes", "1", "--scale", "0.01", "--duration", "2s", "--warm-up", "0s", "--seed", "1").CombinedOutput()
+		require.NoError(t, err, "%s", output)
 	}
 }
 

@@ -76,3 +76,23 @@ func TestDelayCountsFromTheSend(t *testing.T) {
 		require.Equal(t, 15*time.Millisecond, time.Since(sent))
 	})
 }
+
+func TestADivertedConnectionReachesTheOtherNodePastACut(t *testing.T) {
+	twin, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer twin.Close()
+	n, a, _ := connect(t)
+	n.Add("twin", twin.Addr().String())
+	n.path("a", "b").set(Condition{Cut: true, Divert: "twin"})
+
+	again, err := new(net.Dialer).DialContext(t.Context(), "tcp", a.RemoteAddr().String())
+	require.NoError(t, err)
+	defer again.Close()
+	_, err = again.Write([]byte("x"))
+	require.NoError(t, err)
+	reached, err := twin.Accept()
+	require.NoError(t, err)
+	defer reached.Close()
+	_, err = io.ReadFull(reached, make([]byte, 1))
+	require.NoError(t, err)
+}
