@@ -122,7 +122,7 @@ func pause(ctx context.Context, d time.Duration) {
 
 // IsEmergency reports whether a caller's flight has a priority, as far as this node has heard.
 func (p *Provider) IsEmergency(c Caller, flight string) bool {
-	e := p.index.Get(p.secret.flightID(c.Operator, flight))
+	e := p.index.Get(p.brand.On(p.secret.flightID(c.Operator, flight)))
 	return e != nil && e.Priority > 0
 }
 
