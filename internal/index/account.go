@@ -2,7 +2,6 @@ package index
 
 import (
 	"crypto/sha256"
-	"math"
 	"sync"
 
 	"github.com/airpact/airpact/internal/charter"
@@ -80,17 +79,12 @@ type weight struct {
 var planBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func weigh(p *geo.Plan) weight {
-	const entryBytes, most = 256, 1e16 // most is above any quota, and far from overflow.
+	const entryBytes = 256
 	buf := planBuffers.Get().(*[]byte)
 	defer planBuffers.Put(buf)
 	*buf = p.AppendBinary((*buf)[:0])
-	held := 0.0
-	for i := range p.Len() {
-		start, end := p.Times(i)
-		// Time long past holds nothing. The conversions keep the sum from being fused.
-		held += float64(p.AreaKm2(i) * float64(min(end-start, MaxEndAhead)))
-	}
-	return weight{sha256.Sum256(*buf), entryBytes + int64(len(*buf)), int64(min(math.Ceil(held/3600), most))}
+	m2Hours, _ := Held(p)
+	return weight{sha256.Sum256(*buf), entryBytes + int64(len(*buf)), m2Hours}
 }
 
 // afford refuses to replace old by e if that takes the provider further over a

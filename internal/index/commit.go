@@ -153,7 +153,7 @@ func (f *filing) apply(s *state) *Verdict {
 		return deferral().about(old.entry)
 	}
 	e := f.entry(s, old.entry)
-	if over := s.accounts[f.party].afford(s.rules.Load().quotas(f.party), old.entry, e); over != nil {
+	if over := s.accounts[f.party].afford(s.quotasAt(f.party, e.Priority), old.entry, e); over != nil {
 		return over.about(old.entry)
 	}
 	// The new plan holds the drone, so the hazards that stood in for the old one can go.

@@ -32,7 +32,7 @@ func (f *filing) applyOffNominal(s *state, old row) *Verdict {
 			return over.about(old.entry)
 		}
 	}
-	if over := a.afford(quotas, old.entry, e); over != nil {
+	if over := a.afford(s.quotasAt(f.party, e.Priority), old.entry, e); over != nil {
 		return over.about(old.entry)
 	}
 	was := s.hazards[e.ID]

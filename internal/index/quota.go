@@ -5,6 +5,7 @@ package index
 import (
 	"math"
 
+	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/geo"
 )
 
@@ -32,4 +33,13 @@ func Allowance(limit int64, priority int) int64 {
 		return limit + (limit+3)/4
 	}
 	return limit
+}
+
+// quotasAt returns the quotas that bind a provider's entry of some priority. Earlier releases kept no room for emergencies.
+func (s *state) quotasAt(party string, priority int) charter.Quotas {
+	q := s.rules.Load().quotas(party)
+	if !s.legacy.Load() {
+		q.HeldKm2Hours, q.StoredMiB = Allowance(q.HeldKm2Hours, priority), Allowance(q.StoredMiB, priority)
+	}
+	return q
 }
