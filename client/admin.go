@@ -23,6 +23,8 @@ type Status struct {
 	PlainOverlap bool      `json:"plain_overlap"`
 	Index        LogStatus `json:"index"`
 	Book         LogStatus `json:"book"`
+	// Events is shown only to the provider's own credential.
+	Events []ProviderEvent `json:"events,omitempty"`
 }
 
 // LogStatus is a node's view of one replicated log.

@@ -61,6 +61,9 @@ type Flight struct {
 // FlightList is one page of an operator's flights.
 type FlightList struct {
 	Flights []Flight `json:"flights"`
+	// Unnamed, on the last page, has the reservations of the provider's live flights whose names its
+	// book has lost. Any may be the caller's. Reading such a flight by its id puts it back in the list.
+	Unnamed []string `json:"unnamed,omitempty"`
 	Next    string   `json:"next,omitempty"`
 }
 

@@ -71,10 +71,10 @@ func (f *placeFlags) parse(text string) (pool.Place, error) {
 
 func initProviderCommand() *cobra.Command {
 	var (
-		dir, regionFile string
-		region          pool.Region
-		nodes           []string
-		where           placeFlags
+		dir, regionFile, formerDir string
+		region                     pool.Region
+		nodes                      []string
+		where                      placeFlags
 	)
 	cmd := &cobra.Command{
 		Use:     "provider",
@@ -94,7 +94,13 @@ func initProviderCommand() *cobra.Command {
 					return err
 				}
 			}
-			if _, err := pool.NewMember(dir, region, places); err != nil {
+			var secret []byte
+			if formerDir != "" {
+				if secret, err = pool.ReadSecret(formerDir, region.ID); err != nil {
+					return fmt.Errorf("--secret-from: %w", err)
+				}
+			}
+			if _, err := pool.NewMember(dir, region, places, secret); err != nil {
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "Send %s to the other providers. Everything else in %s is secret.\n", filepath.Join(dir, pool.CardFile), dir)
@@ -106,6 +112,7 @@ func initProviderCommand() *cobra.Command {
 	cmd.Flags().StringVar(&region.Name, "name", "", "its name for people (default: the id)")
 	cmd.Flags().StringVar(&regionFile, "region", "", "a GeoJSON file with its polygon, or with every provider's (default: no region)")
 	cmd.Flags().StringArrayVar(&nodes, "node", nil, "a node, as "+placeSyntax+" (repeat for each)")
+	cmd.Flags().StringVar(&formerDir, "secret-from", "", "after a lost key: the provider's old folder, or an old node's, so that its flights and credentials come back")
 	where.register(cmd)
 	requireFlags(cmd, "id", "node")
 	return cmd

@@ -34,6 +34,7 @@ func rootCommand() *cobra.Command {
 		charterCommand(),
 		operatorsCommand(),
 		tokenCommand(),
+		rotateCredentialCommand(),
 		backupCommand(),
 		restoreCommand(),
 	)

@@ -29,12 +29,13 @@ type nodeReport struct {
 
 func statusCommand() *cobra.Command {
 	var o operator
-	return o.command(&cobra.Command{
+	return o.providerCommand(&cobra.Command{
 		Use:   "status",
 		Short: "Show who leads, who lags, and whether all providers agree on the index",
 		Long: `Ask every node of a local pool, or those that --url names. A provider agrees if it
 has just signed the same state of the index as a majority. The exit status is 1
-unless all agree. It needs no credential.`,
+unless all agree. It needs no credential. With the provider's own, it also lists the
+latest backups, restores, new nodes and rotations.`,
 		Args: cobra.NoArgs,
 	}, func(ctx context.Context, _ []string) error {
 		reports, err := o.askNodes(ctx)
@@ -53,6 +54,7 @@ unless all agree. It needs no credential.`,
 			Nodes []nodeReport `json:"nodes"`
 		}{verdict, reports}, nil, func() {
 			o.showNodes(reports)
+			o.showEvents(accounts)
 			o.showProviders(verdict)
 		})
 		switch {
@@ -77,7 +79,11 @@ func (o *operator) askNodes(ctx context.Context) ([]nodeReport, error) {
 			return nil, err
 		}
 		for _, p := range local.Providers {
-			c, err := client.New(client.Config{URLs: p.URLs(), TLS: p.TLS(), NoRetry: true})
+			config := client.Config{URLs: p.URLs(), TLS: p.TLS(), NoRetry: true}
+			if p.ID == cmp.Or(o.provider, local.Providers[0].ID) && o.role == "provider" {
+				config.Token = p.Credentials.Provider
+			}
+			c, err := client.New(config)
 			if err != nil {
 				return nil, err
 			}
@@ -92,7 +98,7 @@ func (o *operator) askNodes(ctx context.Context) ([]nodeReport, error) {
 	var asking sync.WaitGroup
 	for i, c := range clients {
 		asking.Go(func() {
-			if status, err := c.WithToken("").Status(ctx); err != nil {
+			if status, err := c.Status(ctx); err != nil {
 				reports[i].Error = err.Error()
 			} else {
 				reports[i].Name, reports[i].Status = status.Node, status
@@ -125,6 +131,20 @@ func (o *operator) showNodes(reports []nodeReport) {
 			}
 		}
 	}
+}
+
+// showEvents prints those of the first node that gave any, since siblings share them.
+func (o *operator) showEvents(accounts []client.Status) {
+	i := slices.IndexFunc(accounts, func(s client.Status) bool { return len(s.Events) > 0 })
+	if i < 0 {
+		return
+	}
+	rows := [][]string{{"WHEN", "AT " + accounts[i].Provider, "WHAT"}}
+	for _, e := range accounts[i].Events {
+		rows = append(rows, []string{utc(e.Time), e.Kind, e.What})
+	}
+	o.sayf("")
+	o.table(rows)
 }
 
 func roleIn(log client.LogStatus, node string) string {

@@ -2,13 +2,9 @@ package api
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"net/http"
-	"time"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/book"
 	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/provider"
 )
@@ -77,47 +73,4 @@ func changeCharter[Change any](apply func(context.Context, provider.Caller, *Cha
 		}
 		return c.answerCharter(apply(ctx, c.Caller, change))
 	}
-}
-
-// bookOwner names the book in its backups, so that one is never restored at another provider.
-func (s *Server) bookOwner() string { return s.config.Index.Charter().Pool + "/" + s.provider.ID() }
-
-func (s *Server) backup(ctx context.Context, c *Call) error {
-	c.Writer.Header().Set("Content-Type", "application/octet-stream")
-	return s.config.Book.Backup(ctx, s.bookOwner(), transfer{c})
-}
-
-func (s *Server) restore(_ context.Context, c *Call) error {
-	if err := s.config.Book.Available(); err != nil {
-		return err
-	}
-	done, err := s.config.Book.RestoreBackup(c.Request.Context(), s.bookOwner(), transfer{c})
-	s.config.Logger.Info("restored from a backup", "added", done.Added, "kept", done.Kept, "whole", err == nil)
-	switch {
-	case errors.Is(err, book.ErrBadBackup), errors.Is(err, book.ErrOtherOwner):
-		return invalid("body", fmt.Sprintf("%v (%d records were added before that)", err, done.Added))
-	case err != nil:
-		return errUnknown
-	}
-	return c.JSON(http.StatusOK, client.Restored{Added: done.Added, Kept: done.Kept})
-}
-
-// transfer reads or writes a body of any length, for as long as it keeps moving.
-type transfer struct{ call *Call }
-
-func (t transfer) extend() {
-	control, deadline := http.NewResponseController(t.call.Writer), time.Now().Add(sendWait)
-	// A connection that cannot take a deadline fails its next read or write.
-	_, _ = control.SetReadDeadline(deadline), control.SetWriteDeadline(deadline)
-}
-
-func (t transfer) Read(p []byte) (int, error) {
-	t.extend()
-	return t.call.Request.Body.Read(p)
-}
-
-func (t transfer) Write(p []byte) (int, error) {
-	t.extend()
-	t.call.started = true
-	return t.call.Writer.Write(p)
 }

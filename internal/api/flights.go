@@ -176,9 +176,14 @@ func (s *Server) listFlights(ctx context.Context, c *Call) error {
 		return err
 	}
 	flights, next, err := s.provider.Flights(ctx, c.Caller, provider.Listing{Page: c.Query.Get("page"), Live: live, Limit: limit})
+	var unnamed []index.ID
+	if err == nil && next == "" {
+		unnamed, err = s.provider.Unnamed(ctx)
+	}
 	if err != nil {
 		return err
 	}
 	answerList(c, "flights", flights, appendFlight, next)
+	c.appendUnnamed(unnamed)
 	return nil
 }

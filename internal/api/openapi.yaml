@@ -510,6 +510,27 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/rotations:
+    post:
+      operationId: rotateCredential
+      summary: Replace a built-in credential at every node
+      description: "`airpact rotate-credential` sends this. The provider's key signs it, so it needs no credential."
+      security: []
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [role, hash, signature]
+              properties:
+                role: {type: string, enum: [provider, operator, emergency]}
+                hash: {type: string, description: "`sha256:` and the new token's hash, in hex."}
+                signature: {type: string, format: byte}
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/charter:
     get:
       operationId: getCharter
@@ -548,7 +569,7 @@ paths:
     post:
       operationId: restore
       summary: Add the records of a backup that the book lacks (the provider's credential)
-      description: It has no limit of size or time, overwrites nothing, and is safe to repeat.
+      description: It has no limit of size or time, overwrites nothing, and is safe to repeat. A backup that is damaged, or was made with another secret, gets 400 and adds nothing.
       requestBody:
         required: true
         content: {application/octet-stream: {schema: {type: string, format: binary}}}
@@ -1065,6 +1086,18 @@ components:
         version: {type: string}
         charter: {type: integer, description: The charter's version.}
         plain_overlap: {type: boolean, description: Whether standard references that declare no priority may overlap each other.}
+        events:
+          type: array
+          description: Only with the provider's credential. Every new node, and the last ten events of each other kind, newest first.
+          items:
+            type: object
+            additionalProperties: false
+            required: [time, kind, node, what]
+            properties:
+              time: {$ref: "#/components/schemas/Time"}
+              kind: {type: string, enum: [backup, restore, new_node, rotation]}
+              node: {type: string, description: The node that recorded it.}
+              what: {type: string}
         index: {$ref: "#/components/schemas/LogStatus"}
         book: {$ref: "#/components/schemas/LogStatus"}
     LogStatus:

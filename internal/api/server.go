@@ -97,6 +97,8 @@ type Route struct {
 	Query    []string
 	AnyQuery bool
 	Serve    Handler
+	// WithoutBook marks a route that must work while the book has no majority, in order to bring it back.
+	WithoutBook bool
 	// Lasting marks a stream or a download, whose length is no wait.
 	Lasting bool
 }
@@ -201,7 +203,11 @@ func (c *Call) admit(ctx context.Context) error {
 }
 
 func (c *Call) authenticate(ctx context.Context) (err error) {
-	c.Caller, err = c.server.provider.Authenticate(ctx, c.bearer())
+	check := c.server.provider.Authenticate
+	if c.route.WithoutBook {
+		check = c.server.provider.AuthenticateWithoutBook
+	}
+	c.Caller, err = check(ctx, c.bearer())
 	return err
 }
 

@@ -43,8 +43,10 @@ func logStatus(s replica.Status) client.LogStatus {
 	return status
 }
 
-func (s *Server) getStatus(_ context.Context, c *Call) error {
-	return c.JSON(http.StatusOK, s.Status())
+func (s *Server) getStatus(ctx context.Context, c *Call) error {
+	status := s.Status()
+	status.Events = s.events(ctx, c)
+	return c.JSON(http.StatusOK, status)
 }
 
 // getEvidence needs a credential, since evidence may quote the log.

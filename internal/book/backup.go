@@ -3,9 +3,15 @@ package book
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // restoreBatchBytes keeps each step of a restore short, so that flights being
@@ -20,10 +26,11 @@ var (
 	ErrOtherOwner = errors.New("book: the backup belongs to another pool or provider")
 )
 
-// Backup writes every record as of one moment after the call began. owner
-// names the book (its pool and provider), and RestoreBackup demands the same.
-// The stream is not encrypted. If it is cut short, it fails to verify.
-func (b *Book) Backup(ctx context.Context, owner string, w io.Writer) error {
+// Backup writes every record as of one moment after the call began, and then the
+// extra ones, whose keys must sort after all of the book's. owner names the book
+// (its pool and provider), and OpenBackup demands the same. The stream is not
+// encrypted. If it is cut short, it fails to verify.
+func (b *Book) Backup(ctx context.Context, owner string, extra []Put, w io.Writer) error {
 	if err := b.Barrier(ctx); err != nil {
 		return err
 	}
@@ -32,7 +39,8 @@ func (b *Book) Backup(ctx context.Context, owner string, w io.Writer) error {
 		return err
 	}
 	defer v.close()
-	return v.writeStream(w, backupFormat, []byte(owner))
+	slices.SortFunc(extra, func(a, b Put) int { return strings.Compare(a.Key, b.Key) })
+	return v.writeStream(w, backupFormat, []byte(owner), extra...)
 }
 
 // VerifyBackup reads a whole backup, and returns its owner and record count.
@@ -47,41 +55,92 @@ func VerifyBackup(r io.Reader) (owner string, records int, err error) {
 	return string(in.preamble), records, nil
 }
 
+// Backup is a verified backup in the machine's scratch folder, so that all of it
+// can be judged before any of it is restored.
+type Backup struct {
+	book *Book
+	path string
+	file vfs.File
+}
+
+// OpenBackup takes in a whole backup. The caller closes it.
+func (b *Book) OpenBackup(owner string, r io.Reader) (_ *Backup, err error) {
+	fs := b.machine.options.FS
+	backup := &Backup{book: b, path: fs.PathJoin(b.machine.options.Dir, "restore-"+rand.Text())}
+	if backup.file, err = fs.OpenReadWrite(backup.path, vfs.WriteCategoryUnspecified); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			backup.Close()
+		}
+	}()
+	spool := &spool{file: backup.file}
+	madeBy, _, err := VerifyBackup(io.TeeReader(r, spool))
+	switch {
+	case spool.err != nil:
+		return nil, fmt.Errorf("book: cannot keep a copy of the backup: %w", spool.err)
+	case err != nil:
+		return nil, err
+	case madeBy != owner:
+		return nil, fmt.Errorf("%w: it is from %.200q, and this is %q", ErrOtherOwner, madeBy, owner)
+	}
+	return backup, nil
+}
+
+// spool remembers a failed write, which is no fault of the backup.
+type spool struct {
+	file vfs.File
+	err  error
+}
+
+func (s *spool) Write(p []byte) (n int, err error) {
+	n, s.err = s.file.Write(bytes.Clone(p)) // A vfs.File may change what it is given.
+	return n, s.err
+}
+
+// Close removes the copy. The next start removes one that this could not.
+func (b *Backup) Close() {
+	_, _ = b.file.Close(), b.book.machine.options.FS.Remove(b.path)
+}
+
+// Each visits the records in key order until visit fails. The value is valid only during the call.
+func (b *Backup) Each(visit func(key string, value []byte) error) error {
+	in, err := newRecordReader(io.NewSectionReader(b.file, 0, math.MaxInt64), backupFormat)
+	if err != nil {
+		return err
+	}
+	return in.each(func(key, value []byte) error { return visit(string(key), value) })
+}
+
 // Restored counts the records of a backup.
 type Restored struct {
 	Added int // the book lacked them
 	Kept  int // the book had a record under that key, which stays
 }
 
-// RestoreBackup adds, through the log, each record of a backup whose key the
-// book lacks. So it brings back deleted records: one that must stay dead, such
-// as a revoked credential, has to be overwritten and not deleted.
+// Restore adds, through the log, the records of first and then those of the backup
+// that wanted accepts, each only if the book lacks its key. So it brings back deleted
+// records: one that must stay dead, such as a revoked credential, has to be overwritten.
 //
-// Only verified records are added, but an error can leave some added and not
-// others. It is safe to run again.
-func (b *Book) RestoreBackup(ctx context.Context, owner string, r io.Reader) (Restored, error) {
-	in, err := newRecordReader(r, backupFormat)
-	if err != nil {
-		return Restored{}, fmt.Errorf("%w: %w", ErrBadBackup, err)
-	}
-	if string(in.preamble) != owner {
-		return Restored{}, fmt.Errorf("%w: it is from %.200q, and this is %q", ErrOtherOwner, in.preamble, owner)
-	}
-	s := restorer{book: b}
-	err = in.each(func(key, value []byte) error {
-		if s.batchBytes+len(value) > restoreBatchBytes {
-			s.flush(ctx)
+// An error can leave some added and not others. It is safe to run again.
+func (b *Backup) Restore(ctx context.Context, first []Put, wanted func(key string) bool) (Restored, error) {
+	s := restorer{book: b.book}
+	for _, put := range first {
+		if err := s.add(ctx, put.Key, put.Value); err != nil {
+			return s.done, err
 		}
-		s.batch = append(s.batch, Put{Key: string(key), Value: bytes.Clone(value), IfAbsent: true})
-		s.batchBytes += recordHeadBytes + len(key) + len(value)
-		return s.err
+	}
+	err := b.Each(func(key string, value []byte) error {
+		if !wanted(key) {
+			return nil
+		}
+		return s.add(ctx, key, value)
 	})
 	if err == nil {
-		s.flush(ctx)
-	} else if s.err == nil {
-		s.err = fmt.Errorf("%w: %w", ErrBadBackup, err)
+		err = s.flush(ctx)
 	}
-	return s.done, s.err
+	return s.done, err
 }
 
 type restorer struct {
@@ -89,22 +148,33 @@ type restorer struct {
 	batch      []Put
 	batchBytes int
 	done       Restored
-	err        error // from the log
 }
 
-func (s *restorer) flush(ctx context.Context) {
+func (s *restorer) add(ctx context.Context, key string, value []byte) error {
+	if s.batchBytes+len(value) > restoreBatchBytes {
+		if err := s.flush(ctx); err != nil {
+			return err
+		}
+	}
+	s.batch = append(s.batch, Put{Key: key, Value: bytes.Clone(value), IfAbsent: true})
+	s.batchBytes += recordHeadBytes + len(key) + len(value)
+	return nil
+}
+
+func (s *restorer) flush(ctx context.Context) error {
 	if len(s.batch) == 0 {
-		return
+		return nil
 	}
-	var pending *Pending
-	if pending, s.err = s.book.Submit(Txn{Puts: s.batch}); s.err != nil {
-		return
+	pending, err := s.book.Submit(Txn{Puts: s.batch})
+	if err != nil {
+		return err
 	}
-	var o outcome
-	if o, s.err = pending.outcome(ctx); s.err != nil {
-		return
+	o, err := pending.outcome(ctx)
+	if err != nil {
+		return err
 	}
 	s.done.Added += o.puts
 	s.done.Kept += len(s.batch) - o.puts
 	s.batch, s.batchBytes = s.batch[:0], 0
+	return nil
 }

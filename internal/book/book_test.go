@@ -306,17 +306,17 @@ func TestBackupRestoresOnlyWhatIsMissing(t *testing.T) {
 	}
 	put(t, source, "largest", strings.Repeat("v", book.MaxValueBytes))
 	var backup bytes.Buffer
-	require.NoError(t, source.Backup(t.Context(), "pool/a", &backup))
+	require.NoError(t, source.Backup(t.Context(), "pool/a", nil, &backup))
 	stream := backup.Bytes()
 	owner, count, err := book.VerifyBackup(bytes.NewReader(stream))
 	require.Equal(t, []any{"pool/a", 301, nil}, []any{owner, count, err})
 	sourceLog.Refuse(replica.ErrNoMajority)
-	require.ErrorIs(t, source.Backup(t.Context(), "pool/a", io.Discard), replica.ErrNoMajority)
+	require.ErrorIs(t, source.Backup(t.Context(), "pool/a", nil, io.Discard), replica.ErrNoMajority)
 
 	b, log := booktest.New(t)
 	put(t, b, "7", "newer")
 	try := func(owner string, stream []byte) error {
-		_, err := b.RestoreBackup(t.Context(), owner, bytes.NewReader(stream))
+		_, err := restoreBackup(t, b, owner, stream)
 		return err
 	}
 	require.ErrorIs(t, try("pool/b", stream), book.ErrOtherOwner)
@@ -329,10 +329,20 @@ func TestBackupRestoresOnlyWhatIsMissing(t *testing.T) {
 	require.ErrorIs(t, err, book.ErrBadBackup)
 
 	had := len(records(t, b, book.Range{}))
-	restored, err := b.RestoreBackup(t.Context(), "pool/a", bytes.NewReader(stream))
+	require.Equal(t, 1, had, "a backup that is cut short adds nothing")
+	restored, err := restoreBackup(t, b, "pool/a", stream)
 	require.NoError(t, err)
 	require.Equal(t, book.Restored{Added: 301 - had, Kept: had}, restored)
 	want := records(t, source, book.Range{})
 	want["7"] = "newer"
 	require.True(t, maps.Equal(want, records(t, b, book.Range{})))
+}
+
+func restoreBackup(t *testing.T, b *book.Book, owner string, stream []byte) (book.Restored, error) {
+	backup, err := b.OpenBackup(owner, bytes.NewReader(stream))
+	if err != nil {
+		return book.Restored{}, err
+	}
+	defer backup.Close()
+	return backup.Restore(t.Context(), nil, func(string) bool { return true })
 }

@@ -1,7 +1,6 @@
 package book_test
 
 import (
-	"bytes"
 	"os"
 	"testing"
 
@@ -31,7 +30,7 @@ func TestReadsFormat1(t *testing.T) {
 
 	stream, err = os.ReadFile("testdata/format1.backup")
 	require.NoError(t, err)
-	_, err = b.RestoreBackup(t.Context(), "pool/a", bytes.NewReader(stream))
+	_, err = restoreBackup(t, b, "pool/a", stream)
 	require.NoError(t, err)
 	require.Equal(t, map[string]string{"a": "1", "b": "2", "c": "3", "d": "4"}, records(t, b, book.Range{}))
 }

@@ -21,7 +21,7 @@ var (
 // recordHeadBytes holds the lengths of a key (2 bytes) and a value (4).
 const recordHeadBytes = 6
 
-func (v view) writeStream(w io.Writer, format checked.Format, preamble []byte) error {
+func (v view) writeStream(w io.Writer, format checked.Format, preamble []byte, extra ...Put) error {
 	out := format.NewWriter(w)
 	head := make([]byte, 0, recordHeadBytes+MaxKeyBytes)
 	write := func(key, value []byte) bool {
@@ -34,6 +34,9 @@ func (v view) writeStream(w io.Writer, format checked.Format, preamble []byte) e
 	write(nil, preamble)
 	if err := v.each(write); err != nil {
 		return err
+	}
+	for _, put := range extra {
+		write([]byte(put.Key), put.Value)
 	}
 	return out.Close()
 }

@@ -56,7 +56,8 @@ type Config struct {
 	// roster. The list is the same at all of its nodes, for the life of the book.
 	Founders []string `json:"founders"`
 	// Secret keys the provider's reservation ids and fingerprints. It is the
-	// same at all of a provider's nodes, for life, as are Credentials.
+	// same at all of a provider's nodes, for life. So are Credentials, until they are
+	// rotated, when the node puts the new one's hash here. The book checks both.
 	Secret      []byte                 `json:"secret"`
 	Credentials client.PoolCredentials `json:"credentials"`
 }

@@ -342,7 +342,7 @@ func (n *node) openIndex() (err error) {
 
 func (n *node) openProvider() (err error) {
 	n.provider, err = provider.New(provider.Config{
-		ID: n.config.Provider, Key: n.key, Secret: n.config.Secret, Credentials: n.config.Credentials,
+		ID: n.config.Provider, Node: n.config.Name, Key: n.key, Secret: n.config.Secret, Credentials: n.config.Credentials, Rotated: n.saveCredential,
 		Index: n.index, Log: n.indexLog, Book: n.book, Network: n.mesh.Network(mesh.Positions), Now: n.now, Logger: n.log,
 		Retention: time.Duration(n.config.RetentionDays) * 24 * time.Hour,
 	})
@@ -354,13 +354,13 @@ func (n *node) openProvider() (err error) {
 }
 
 func (n *node) serve(listener net.Listener, secure *tls.Config) error {
-	metrics := meshMetrics(n.mesh)
-	metrics.MustRegister(n.vitals(n.indexLog.Status, n.bookLog.Status), n.syncs)
+	metrics, bookLog := meshMetrics(n.mesh), checkedBook{n.bookLog, n.provider}
+	metrics.MustRegister(n.vitals(n.indexLog.Status, bookLog.Status), n.syncs)
 	var load vitals.Load
 	n.background(load.Run)
 	routes := api.New(api.Config{
 		Node: n.config.Name, Version: Version(), Provider: n.provider, Index: n.index, Feed: n.feed, Book: n.book,
-		IndexLog: n.indexLog, BookLog: n.bookLog, Load: toldLoad(load.Percent), Registry: metrics, Logger: n.log,
+		IndexLog: n.indexLog, BookLog: bookLog, Load: toldLoad(load.Percent), Registry: metrics, Logger: n.log,
 		Receipts: receipt.New(receipt.Config{
 			Node: n.config.Name, Key: n.key, Index: n.index, Barrier: n.indexLog.Barrier, Network: n.mesh.Network(mesh.Receipts),
 		}),

@@ -84,7 +84,7 @@ func Create(o Options) (_ *Pool, err error) {
 		}
 	}()
 	for i, region := range o.Regions {
-		m, err := NewMember(filepath.Join(o.Dir, region.ID), region, places[i*o.Nodes:][:o.Nodes])
+		m, err := NewMember(filepath.Join(o.Dir, region.ID), region, places[i*o.Nodes:][:o.Nodes], nil)
 		if err != nil {
 			return nil, fmt.Errorf("provider %s: %w", region.ID, err)
 		}

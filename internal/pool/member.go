@@ -49,8 +49,9 @@ type Place struct {
 }
 
 // NewMember makes a provider's keys, credentials, card and nodes' folders in dir.
-func NewMember(dir string, region Region, places []Place) (_ *Member, err error) {
-	m := &Member{Format: node.ConfigFormat, Secret: make([]byte, 32)}
+// secret is nil, unless the provider has been in the pool before and wants its flights back.
+func NewMember(dir string, region Region, places []Place, secret []byte) (_ *Member, err error) {
+	m := &Member{Format: node.ConfigFormat, Secret: secret}
 	if m.Dir, err = filepath.Abs(dir); err != nil {
 		return nil, err
 	}
@@ -62,7 +63,10 @@ func NewMember(dir string, region Region, places []Place) (_ *Member, err error)
 			_ = os.RemoveAll(m.Dir) // it held nothing before
 		}
 	}()
-	_, _ = rand.Read(m.Secret)
+	if secret == nil {
+		m.Secret = make([]byte, 32)
+		_, _ = rand.Read(m.Secret)
+	}
 	m.ID, m.Name, m.Region = region.ID, region.Name, region.Polygon
 	m.Credentials = client.PoolCredentials{Operator: rand.Text(), Emergency: rand.Text(), Provider: rand.Text()}
 	card := charter.Provider{ID: m.ID, Name: m.Name, Region: m.Region, MaxPriority: EmergencyPriority}

@@ -151,7 +151,7 @@ func (n *Node) Pause() { n.signal(syscall.SIGSTOP) }
 func (n *Node) Resume() { n.signal(syscall.SIGCONT) }
 
 // Credentials are those of the node's provider.
-func (n *Node) Credentials() client.PoolCredentials { return n.config.Credentials }
+func (n *Node) Credentials() client.PoolCredentials { return n.member.Credentials }
 
 // SetPeerRoutes makes the node, from its next start, dial the named peers at
 // other addresses than the charter's.

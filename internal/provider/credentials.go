@@ -3,17 +3,13 @@ package provider
 import (
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/book"
 )
 
@@ -23,26 +19,10 @@ const (
 	// PageSize is the most flights or credentials in one page.
 	PageSize = 500
 
-	builtInMaxPriority = 100
 	// credentialPrefix ends in the records' format version. A revoked credential
 	// keeps an empty record, so that restoring a backup cannot bring it back.
 	credentialPrefix = "c1"
 )
-
-// Caller is whoever showed a valid credential.
-type Caller struct {
-	// Operator scopes flights and subscriptions. It is stable and has no NUL.
-	// The built-in credentials' names start with "@", which no issued one can.
-	Operator    string
-	MaxPriority int
-	// Provider marks the provider's own credential.
-	Provider bool
-	// Authority is the id of the charter's authority that it speaks for, if any.
-	Authority string
-	// Limits are the operator's. One that is 0 does not bind.
-	Limits    client.Limits
-	Suspended bool
-}
 
 // Credential is an issued credential.
 type Credential struct {
@@ -55,86 +35,10 @@ type Credential struct {
 	Token string `json:"-"`
 }
 
-// builtInCallers is keyed by hash, so that a lookup's time says nothing of a token.
-func builtInCallers(tokens client.PoolCredentials) map[[sha256.Size]byte]Caller {
-	callers := map[[sha256.Size]byte]Caller{}
-	for token, caller := range map[string]Caller{
-		tokens.Operator:  {Operator: builtInOperator},
-		tokens.Emergency: {Operator: builtInEmergency, MaxPriority: builtInMaxPriority},
-		tokens.Provider:  {Operator: builtInProvider, MaxPriority: builtInMaxPriority, Provider: true},
-	} {
-		if token != "" {
-			callers[sha256.Sum256([]byte(token))] = caller
-		}
-	}
-	return callers
-}
-
-// Authenticate checks a bearer token. An issued one is checked behind a book
-// barrier, so a revoked one is refused at every node at once.
-func (p *Provider) Authenticate(ctx context.Context, token string) (Caller, error) {
-	hash := sha256.Sum256([]byte(token))
-	if _, ok := p.builtIn[hash]; ok {
-		return p.localCaller(token, hash)
-	}
-	if _, seen := p.callers.Load().byHash.Load(hash); !seen {
-		if _, err := p.credentialID(token); err != nil {
-			return Caller{}, err
-		}
-	}
-	if err := p.freshBook(ctx); err != nil {
-		return Caller{}, err
-	}
-	return p.localCaller(token, hash)
-}
-
-// maxCallers bounds callers.
-const maxCallers = 1 << 16
-
-// callers remembers what the local book says of tokens. It is replaced whenever that may change.
-type callers struct {
-	byHash sync.Map
-	count  atomic.Int32
-}
-
-// watchCallers keeps callers true to the local book until stop is called.
-func (p *Provider) watchCallers() (stop func()) {
-	forget := func(book.Event) { p.callers.Store(new(callers)) }
-	credentials, operators := p.book.Watch(credentialPrefix, forget), p.book.Watch(operatorPrefix, forget)
-	return func() { credentials(); operators() }
-}
-
-// localCaller says whose a token is according to the local book, which may be stale.
-func (p *Provider) localCaller(token string, hash [sha256.Size]byte) (Caller, error) {
-	known := p.callers.Load()
-	if caller, ok := known.byHash.Load(hash); ok {
-		return caller.(Caller), nil
-	}
-	caller, ok := p.builtIn[hash]
-	if !ok {
-		id, err := p.credentialID(token)
-		if err == nil {
-			caller, err = p.holder(id)
-		}
-		if err != nil {
-			return Caller{}, err
-		}
-	}
-	operator, err := p.localOperator(caller.Operator)
-	if err != nil {
-		return Caller{}, err
-	}
-	caller.Limits, caller.Suspended = operator.Limits, operator.Suspended
-	if known.count.Add(1) <= maxCallers {
-		known.byHash.Store(hash, caller)
-	}
-	return caller, nil
-}
-
 // credentialID returns the id in a token that this provider made.
 func (p *Provider) credentialID(token string) (string, error) {
 	id, _, _ := strings.Cut(token, ".")
-	if subtle.ConstantTimeCompare([]byte(token), []byte(p.tokenOf(id))) != 1 {
+	if subtle.ConstantTimeCompare([]byte(token), []byte(p.secret.token(id))) != 1 {
 		return "", unauthorized()
 	}
 	return id, nil
@@ -153,9 +57,9 @@ func (p *Provider) holder(id string) (Caller, error) {
 	return Caller{Operator: c.Operator, MaxPriority: c.MaxPriority, Authority: c.Authority}, nil
 }
 
-// tokenOf lets a made-up token be refused without asking the book.
-func (p *Provider) tokenOf(id string) string {
-	proof := p.secret.credentialProof(id)
+// token returns the credential with this id. Its form lets a made-up one be refused without asking the book.
+func (s *secret) token(id string) string {
+	proof := s.credentialProof(id)
 	return id + "." + base64.RawURLEncoding.EncodeToString(proof[:])
 }
 
@@ -186,7 +90,7 @@ func (p *Provider) Issue(ctx context.Context, c Caller, want Credential) (*Crede
 	if err := p.putUnlessRevokedSince(ctx, want.Operator, book.Put{Key: credentialPrefix + want.ID, Value: value}); err != nil {
 		return nil, err
 	}
-	want.Token = p.tokenOf(want.ID)
+	want.Token = p.secret.token(want.ID)
 	return &want, nil
 }
 

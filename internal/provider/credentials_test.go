@@ -18,10 +18,12 @@ func TestBuiltInCredentials(t *testing.T) {
 		for token, want := range map[string]provider.Caller{
 			a.Credentials.Operator: operator, a.Credentials.Emergency: emergency, a.Credentials.Provider: admin,
 		} {
-			caller, err := a.Authenticate(w.ctx(), token)
+			caller, err := a.AuthenticateWithoutBook(w.ctx(), token)
 			require.NoError(w, err)
 			require.Equal(w, want, caller)
 		}
+		require.NoError(w, errorOf(a.Authenticate(w.ctx(), a.Credentials.Operator)))
+		w.fails(503, errorOf(a.Authenticate(w.ctx(), a.Credentials.Provider))) // It may have been rotated.
 		for _, token := range []string{"", ".", "junk.junk", w.Node("bravo-1").Credentials.Provider} {
 			w.fails(401, errorOf(a.Authenticate(w.ctx(), token)))
 		}

@@ -12,7 +12,6 @@ package provider
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"net"
@@ -47,13 +46,15 @@ type Network interface {
 
 // Config describes a provider at one of its nodes.
 type Config struct {
-	// ID is the provider's id in the charter.
-	ID string
+	// ID is the provider's id in the charter, and Node this node's name there.
+	ID, Node string
 	// Key is the node's key in the charter. It signs passes.
 	Key ed25519.PrivateKey
-	// Secret and Credentials are the same at all of the provider's nodes.
+	// Secret and Credentials are checked against the book. A credential may be given as HashToken gives it.
 	Secret      []byte
 	Credentials client.PoolCredentials
+	// Rotated, if set, is told the hash that has replaced one of Credentials.
+	Rotated func(role, hash string)
 	// Log feeds Index.
 	Index   *index.Index
 	Log     Log
@@ -72,7 +73,8 @@ type Provider struct {
 	brand     index.Brand
 	key       ed25519.PrivateKey
 	secret    *secret
-	builtIn   map[[sha256.Size]byte]Caller
+	node      string
+	own       settings // as this node was given them
 	index     *index.Index
 	log       Log
 	book      *book.Book
@@ -82,13 +84,15 @@ type Provider struct {
 	logger    *slog.Logger
 	retention time.Duration
 
-	seated    atomic.Bool // this node held the provider's seat at the last reading
-	past      Past
-	positions positions
-	news      newsroom
-	tracker   *tracker
-	holdings  holdings
-	callers   atomic.Pointer[callers]
+	seated       atomic.Bool // this node held the provider's seat at the last reading
+	past         Past
+	positions    positions
+	news         newsroom
+	tracker      *tracker
+	holdings     holdings
+	callers      atomic.Pointer[callers]
+	wrongSetting atomic.Pointer[Error]
+	stated       atomic.Bool // the book has this node's statement
 
 	stop   func()
 	duties sync.WaitGroup
@@ -100,10 +104,11 @@ func New(config Config) (*Provider, error) {
 		return nil, fmt.Errorf("provider: the secret has %d bytes and needs %d", len(config.Secret), MinSecretBytes)
 	}
 	p := &Provider{
-		id: config.ID, brand: index.BrandOf(config.ID), key: config.Key, secret: newSecret(config.Secret), builtIn: builtInCallers(config.Credentials),
+		id: config.ID, brand: index.BrandOf(config.ID), key: config.Key, secret: newSecret(config.Secret), node: config.Node,
 		index: config.Index, log: config.Log, book: config.Book, records: records.Store{Book: config.Book},
 		network: config.Network, clock: config.Now, logger: config.Logger, retention: config.Retention,
 	}
+	p.own = ownSettings(config, p.secret)
 	if p.retention <= 0 {
 		p.retention = DefaultRetention
 	}
@@ -114,7 +119,9 @@ func New(config Config) (*Provider, error) {
 	_, unobserve := p.index.Observe(&p.tracker.inbox)
 	ctx, cancel := context.WithCancel(context.Background())
 	unwatch, stopCounting := p.watchCallers(), p.countHoldings(ctx)
-	p.stop = func() { unobserve(); unwatch(); stopCounting(); cancel() }
+	stopLogging := p.followEvents(ctx)
+	p.followSettings(ctx, config.Rotated)
+	p.stop = func() { unobserve(); unwatch(); stopCounting(); stopLogging(); cancel() }
 	p.duties.Go(func() { p.tracker.run(ctx) })
 	p.startUpkeep(ctx)
 	return p, nil
@@ -136,6 +143,9 @@ func (p *Provider) Ready() error {
 	}
 	if err := p.book.Available(); err != nil {
 		return unavailable(theBook, err)
+	}
+	if why := p.Unsettled(); why != nil {
+		return why
 	}
 	return nil
 }

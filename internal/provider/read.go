@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/provider/records"
 )
 
 // A page ends early once it is this large, or has passed over this many ids.
@@ -26,6 +27,9 @@ func (p *Provider) Flight(ctx context.Context, c Caller, flight string) (*Flight
 		f, err := p.withFreshDetails(ctx, flight, e)
 		if err != nil {
 			return nil, err
+		}
+		if f.DetailsMissing && try == detailsTries {
+			p.rememberName(ctx, e.ID, records.Name{Operator: c.Operator, Flight: flight})
 		}
 		if !f.DetailsMissing || try == detailsTries {
 			return p.withPass(f), nil
@@ -118,7 +122,7 @@ func (p *Provider) Flights(ctx context.Context, c Caller, l Listing) (flights []
 			return false
 		}
 		last, rows = flight, rows+1
-		if closed && l.Live {
+		if closed && l.Live && !p.indexed(c, flight) { // After a restore, a live flight can have only a kept record.
 			return true
 		}
 		var f *Flight
@@ -144,4 +148,10 @@ func (p *Provider) listed(ctx context.Context, c Caller, flight string, live boo
 		return nil, err
 	}
 	return p.withFreshDetails(ctx, flight, e)
+}
+
+// indexed reports whether the local index has an entry under either id that the caller's flight may have.
+func (p *Provider) indexed(c Caller, flight string) bool {
+	plain := p.secret.flightID(c.Operator, flight)
+	return p.index.Get(p.brand.On(plain)) != nil || p.index.Get(plain) != nil
 }

@@ -21,6 +21,7 @@ const (
 	useEndSecret
 	useCredential
 	usePass
+	useCheck
 )
 
 // secret derives everything that must be the same at all of a provider's nodes

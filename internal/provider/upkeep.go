@@ -168,7 +168,7 @@ func (p *Provider) judge(d records.Draft, floor uint64) (records.Fate, error) {
 
 // expire drops the records of flights that closed a retention period ago, by pool time.
 func (p *Provider) expire(ctx context.Context) (bool, error) {
-	txn, err := p.records.Expire(p.index.Now() - p.retention.Microseconds())
+	txn, err := p.records.Expire(p.index.Now() - p.retentionUS())
 	if err != nil || len(txn.Deletes) == 0 {
 		return false, err
 	}

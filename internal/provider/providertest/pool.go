@@ -18,10 +18,10 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/book"
-	"github.com/airpact/airpact/internal/book/booktest"
 	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/replica"
 )
 
 // RegionDegrees is the width of the regions, strips that lie side by side, west to east from longitude 0,
@@ -76,9 +76,12 @@ func New(t testing.TB, options Options) *Pool {
 	pool := &Pool{Charter: newCharter(t, options), nodes: map[string]*Node{}}
 	shared := &group{}
 	for _, member := range pool.Charter.Providers {
-		private := &group{}
+		private, roster := &group{}, &replica.Roster{Version: 1, Parties: []replica.Party{{ID: "0"}}}
+		for _, node := range member.Nodes {
+			roster.Parties[0].Nodes = append(roster.Parties[0].Nodes, replica.Node{Name: node.Name})
+		}
 		for i, node := range member.Nodes {
-			pool.nodes[node.Name] = pool.newNode(t, member.ID, node.Name, i == 0, shared, private)
+			pool.nodes[node.Name] = pool.newNode(t, member.ID, node.Name, i == 0, shared, private, roster)
 			pool.nodes[node.Name].config.Retention = options.Retention
 		}
 		_, err := pool.nodes[member.Nodes[0].Name].IndexLog.Submit(index.Encode(&index.Clock{Now: time.Now().UnixMicro()}), 0)
@@ -88,6 +91,9 @@ func New(t testing.TB, options Options) *Pool {
 		n.IndexLog.Lag(false)
 		n.Restart(t)
 		t.Cleanup(func() { n.Close() })
+	}
+	for _, n := range pool.nodes {
+		require.NoError(t, n.CheckSettings(t.Context()))
 	}
 	return pool
 }
@@ -120,10 +126,10 @@ func newCharter(t testing.TB, options Options) *charter.Charter {
 	return first
 }
 
-func (pool *Pool) newNode(t testing.TB, id, name string, seat bool, shared, private *group) *Node {
+func (pool *Pool) newNode(t testing.TB, id, name string, seat bool, shared, private *group, roster *replica.Roster) *Node {
 	x, err := index.New(pool.Charter)
 	require.NoError(t, err)
-	machine, err := book.OpenMachine(book.Options{Dir: "book", FS: vfs.NewMem(), Roster: booktest.Roster(1)})
+	machine, err := book.OpenMachine(book.Options{Dir: "book", FS: vfs.NewMem(), Roster: roster})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, machine.Close()) })
 	n := &Node{
@@ -133,7 +139,7 @@ func (pool *Pool) newNode(t testing.TB, id, name string, seat bool, shared, priv
 	n.Book = book.New(machine, n.BookLog)
 	secret := sha256.Sum256([]byte("secret of " + id))
 	n.config = provider.Config{
-		ID: id, Key: Key(name), Secret: secret[:], Credentials: n.Credentials,
+		ID: id, Node: name, Key: Key(name), Secret: secret[:], Credentials: n.Credentials,
 		Index: x, Log: n.IndexLog, Book: n.Book, Network: network{pool, n}, Logger: slog.New(slog.DiscardHandler),
 		Now: func() time.Time { return time.Now().Add(time.Duration(n.offset.Load())) },
 	}
@@ -158,6 +164,15 @@ func (n *Node) Restart(t testing.TB) {
 	var err error
 	n.Provider, err = provider.New(n.config)
 	require.NoError(t, err)
+	_ = n.CheckSettings(t.Context()) // So that a node with the right ones is ready at once.
+}
+
+// Reconfigure restarts the node with other settings.
+func (n *Node) Reconfigure(t testing.TB, edit func(*provider.Config)) {
+	t.Helper()
+	n.Kill()
+	edit(&n.config)
+	n.Restart(t)
 }
 
 // SetClock puts the node's clock this far ahead of the true time.

@@ -1,0 +1,86 @@
+package pool
+
+// This file replaces a provider's built-in credentials, and reuses its secret after the loss of its key.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/node"
+	"github.com/airpact/airpact/internal/provider"
+)
+
+// RotateCredential replaces the built-in credential of a role at every node, and in the
+// provider's files. It needs only the provider's key, so after a failure it can be run again.
+func (m *Member) RotateCredential(ctx context.Context, role string) error {
+	saved := m.Credentials.ByRole()[role]
+	if saved == nil {
+		return fmt.Errorf("%q is no built-in credential: they are provider, operator and emergency", role)
+	}
+	first, err := node.ReadCharter(filepath.Join(m.Dir, node.FirstCharterFile))
+	if err != nil {
+		return err
+	}
+	key, err := node.ReadKey(filepath.Join(m.Dir, ProviderKeyFile))
+	if err != nil {
+		return err
+	}
+	c, err := m.Client()
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	token, rotation := provider.NewRotation(first.Pool, m.ID, role, m.Secret, key)
+	if err := c.Rotate(ctx, rotation); err != nil {
+		return fmt.Errorf("ask the nodes of %s: %w", m.ID, err)
+	}
+	*saved = token
+	if err := errors.Join(m.Save(), m.updatePoolFile(m.Dir), m.updatePoolFile(filepath.Dir(m.Dir))); err != nil {
+		return err
+	}
+	m.announce(ctx, token)
+	return nil
+}
+
+// announce shows a new token to each node that answers, which makes it catch up with the book.
+func (m *Member) announce(ctx context.Context, token string) {
+	for _, url := range m.URLs() {
+		if c, err := client.New(client.Config{URLs: []string{url}, Token: token, TLS: m.TLS(), NoRetry: true}); err == nil {
+			_ = c.Do(ctx, client.Request{Method: http.MethodGet, Path: "/v1/charter"}, nil) // One that is down catches up when it returns.
+			c.Close()
+		}
+	}
+}
+
+// updatePoolFile gives the provider's credentials to the pool.json in dir, if one is there and lists its nodes.
+func (m *Member) updatePoolFile(dir string) error {
+	described, err := client.ReadPool(filepath.Join(dir, File))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	for i, p := range described.Providers {
+		if p.ID == m.ID && len(p.Nodes) > 0 && filepath.Dir(p.Nodes[0].Dir) == m.Dir || dir == m.Dir {
+			described.Providers[i].Credentials = m.Credentials
+			return node.WriteJSON(filepath.Join(dir, File), described)
+		}
+	}
+	return nil
+}
+
+// ReadSecret returns the secret in the folder of a provider with this id, or of one of its nodes.
+func ReadSecret(dir, id string) ([]byte, error) {
+	if m, err := OpenMember(dir); err == nil && m.ID == id {
+		return m.Secret, nil
+	}
+	if config, err := node.ReadConfig(dir); err == nil && config.Provider == id {
+		return config.Secret, nil
+	}
+	return nil, fmt.Errorf("%s holds no readable %s or %s of %s", dir, memberFile, node.ConfigFile, id)
+}

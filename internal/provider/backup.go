@@ -1,0 +1,212 @@
+package provider
+
+// This file backs up a provider's book, and restores it beside an index that has moved on.
+//
+// The book holds a flight's name and details, but its plan only once it has closed.
+// So a backup also carries the index's entries for the provider's flights, and a
+// flight that closed between the backup and the loss of the book can still be read.
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"io"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/book"
+	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/provider/records"
+)
+
+// entryPrefix and an id hold an entry of the index, in a backup only. It sorts after every key of the book.
+const entryPrefix = "z1"
+
+// bookOwner names the book in its backups, so that one is never restored at another provider.
+func (p *Provider) bookOwner() string { return p.index.Charter().Pool + "/" + p.id }
+
+// Backup writes every record of the book to w, once it has recorded who asked. While
+// the pool has no majority, it takes the index's entries as this node last saw them.
+func (p *Provider) Backup(ctx context.Context, c Caller, from string, w io.Writer) error {
+	if err := c.mustBeProvider(); err != nil {
+		return err
+	}
+	if err := p.writeBook(ctx, book.Txn{Puts: []book.Put{p.event(client.EventBackup, rand.Text(), "downloaded from "+from)}}); err != nil {
+		return err
+	}
+	briefly, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_ = p.Fresh(briefly)
+	// Live flights come first, so one that closes meanwhile is among the tombstones, or else in the archive.
+	entries := map[string]*index.Entry{}
+	for _, e := range slices.Concat(p.liveFlights(), p.index.Tombstones(p.id, 0, math.MaxInt)) {
+		entries[entryPrefix+string(e.ID[:])] = e
+	}
+	extra := make([]book.Put, 0, len(entries))
+	for key, e := range entries {
+		extra = append(extra, book.Put{Key: key, Value: e.Append(nil)})
+	}
+	return p.book.Backup(ctx, p.bookOwner(), extra, w)
+}
+
+// Restore adds the records of a backup that the book lacks. It adds none unless the
+// whole backup is sound and was made with this provider's secret. It is safe to repeat.
+func (p *Provider) Restore(ctx context.Context, c Caller, from string, r io.Reader) (book.Restored, error) {
+	if err := c.mustBeProvider(); err != nil {
+		return book.Restored{}, err
+	}
+	backup, err := p.book.OpenBackup(p.bookOwner(), r)
+	if errors.Is(err, book.ErrBadBackup) || errors.Is(err, book.ErrOtherOwner) {
+		return book.Restored{}, invalid("body", "%v; nothing was restored", err)
+	} else if err != nil {
+		return book.Restored{}, err
+	}
+	defer backup.Close()
+	contents, err := p.survey(backup)
+	if err != nil {
+		return book.Restored{}, err
+	}
+	if err := p.freshLogs(ctx); err != nil {
+		return book.Restored{}, err
+	}
+	event := p.event(client.EventRestore, rand.Text(), "uploaded from "+from)
+	if err := p.changeSettings(ctx, func(s *settings) error { s.catchUp(contents.settings); return nil }, event); err != nil {
+		return book.Restored{}, err
+	}
+	// These go first, since the sweep drops a draft that neither the index nor the archive accounts for.
+	bridges, err := p.bridge(backup, contents.entries)
+	if err != nil {
+		return book.Restored{}, err
+	}
+	done, err := backup.Restore(ctx, bridges, func(key string) bool {
+		return !strings.HasPrefix(key, settingsPrefix) && !strings.HasPrefix(key, entryPrefix)
+	})
+	if err != nil {
+		return done, unknownOutcome()
+	}
+	return done, nil
+}
+
+// backupContents is what a restore must know before it adds anything.
+type backupContents struct {
+	settings settings
+	// entries are the flights that were in the index, and not yet in the archive.
+	entries map[index.ID]*index.Entry
+}
+
+// survey reads a backup, and refuses one whose flights this provider's secret cannot find.
+func (p *Provider) survey(backup *book.Backup) (backupContents, error) {
+	contents := backupContents{settings: settings{Secret: p.own.Secret}, entries: map[index.ID]*index.Entry{}}
+	err := backup.Each(func(key string, value []byte) error {
+		switch {
+		case key == settingsKey:
+			return json.Unmarshal(value, &contents.settings)
+		case strings.HasPrefix(key, entryPrefix):
+			e, err := index.DecodeEntry(value)
+			if err == nil {
+				contents.entries[e.ID] = e
+			}
+			return err
+		}
+		return nil
+	})
+	if err != nil {
+		return contents, invalid("body", "%v; nothing was restored", err)
+	}
+	matches, err := p.matchesFlights(func(visit func(index.ID, records.Name) bool) error {
+		more := true
+		return backup.Each(func(key string, value []byte) error {
+			if version, ok := records.ParseVersion(key, value); ok && more {
+				more = visit(version.ID, version.Name)
+			}
+			return nil
+		})
+	})
+	if err == nil && (!matches || contents.settings.Secret != p.own.Secret) {
+		err = invalid("secret", "the backup was made with another secret than this provider's, so none of its flights could be found "+
+			"and nothing was restored: copy secret from an old provider.json or node.json into this provider's and its nodes', "+
+			"empty each node's data folder, start the nodes, and run 'airpact charter found-book'")
+	}
+	return contents, err
+}
+
+// bridge returns the records that keep a backup's flights readable, whatever became of them after it was made.
+func (p *Provider) bridge(backup *book.Backup, entries map[index.ID]*index.Entry) (puts []book.Put, err error) {
+	// In a backup the archive sorts before the drafts.
+	err = backup.Each(func(key string, value []byte) error {
+		if id, ok := records.ParseArchived(key); ok {
+			delete(entries, id)
+		}
+		version, ok := records.ParseVersion(key, value)
+		if !ok || version.Kept {
+			return nil
+		}
+		e := p.index.Get(version.ID)
+		if e == nil || !p.owns(e) {
+			if e, err = p.records.Archived(version.ID); err != nil {
+				return err
+			}
+		}
+		switch last := entries[version.ID]; {
+		case e == nil && last != nil:
+			delete(entries, version.ID)
+			puts = append(puts, records.ArchiveLost(closedSince(*last, p.index.Now()), p.index.Now())...)
+			puts = append(puts, records.KeepName(version.ID, version.Name)...)
+		case e != nil && e.Fingerprint != version.Fingerprint:
+			puts = append(puts, records.KeepName(version.ID, version.Name)...)
+		}
+		return nil
+	})
+	return puts, err
+}
+
+// closedSince closes the entry of a flight that has left the index unrecorded. One that
+// was on the ground and has not run out of time counts as cancelled, and any other as ended.
+func closedSince(e index.Entry, now int64) *index.Entry {
+	switch {
+	case e.State == index.Accepted && e.Expires > now:
+		e.State = index.Cancelled
+	case !e.State.Closed():
+		e.State = index.Ended
+	}
+	return &e
+}
+
+// Unnamed returns, in order, the provider's live flights whose names the book has lost.
+func (p *Provider) Unnamed(ctx context.Context) (ids []index.ID, err error) {
+	p.withHoldings(func(h *holdings) {
+		if h.byOperator[""].flights == 0 {
+			return
+		}
+		for id, flight := range h.flights {
+			if flight.operator == "" {
+				ids = append(ids, id)
+			}
+		}
+	})
+	// The name of a flight that is being filed may still be on its way.
+	for try := 0; len(ids) > 0 && try < detailsTries; try++ {
+		if try > 0 {
+			pause(ctx, retryPause)
+		}
+		if err := p.freshBook(ctx); err != nil {
+			return nil, err
+		}
+		p.withHoldings(func(h *holdings) {
+			ids = slices.DeleteFunc(ids, func(id index.ID) bool { return h.flights[id].operator != "" || h.flights[id].live.flights == 0 })
+		})
+	}
+	slices.SortFunc(ids, index.ID.Compare)
+	return ids, nil
+}
+
+// rememberName saves the name under which an operator has found a flight, if the book has lost it.
+func (p *Provider) rememberName(ctx context.Context, id index.ID, name records.Name) {
+	if record, err := p.records.Any(id); record == nil && err == nil {
+		_ = p.book.Do(ctx, book.Txn{Puts: records.KeepName(id, name)}) // The next read tries again.
+	}
+}

@@ -1,0 +1,58 @@
+package records
+
+// This file reads the records of a backup, and makes those that stand in for what a book has lost.
+
+import (
+	"strings"
+
+	"github.com/airpact/airpact/internal/book"
+	"github.com/airpact/airpact/internal/index"
+)
+
+// Version says whose a draft or a kept record is.
+type Version struct {
+	ID          index.ID
+	Fingerprint index.Fingerprint
+	Name        Name
+	Kept        bool
+}
+
+// ParseVersion reads a record, if it is a draft or a kept one.
+func ParseVersion(key string, value []byte) (v Version, ok bool) {
+	v.Kept = strings.HasPrefix(key, keptPrefix)
+	if len(key) < draftBasisAt || !v.Kept && !strings.HasPrefix(key, draftPrefix) {
+		return v, false
+	}
+	raw := []byte(key)
+	v.ID, v.Fingerprint, v.Name = index.ID(raw[len(draftPrefix):]), index.Fingerprint(raw[draftVersionAt:]), decodeRecord(value).Name
+	return v, true
+}
+
+// ParseArchived returns the id in a key, if the key is of the archive.
+func ParseArchived(key string) (index.ID, bool) {
+	id, ok := strings.CutPrefix(key, archivePrefix)
+	if !ok || len(id) != len(index.ID{}) {
+		return index.ID{}, false
+	}
+	return index.ID([]byte(id)), true
+}
+
+// Samples visits the flights of the local book, once for each record, until visit returns false.
+func (s Store) Samples(visit func(index.ID, Name) bool) error {
+	return s.Book.Scan(book.Range{Start: draftPrefix, End: book.Prefix(keptPrefix).End}, func(key string, value []byte) bool {
+		v, ok := ParseVersion(key, value)
+		return !ok || visit(v.ID, v.Name)
+	})
+}
+
+// KeepName returns the records that keep a flight in its operator's list when its
+// details are lost: a kept record with the zero fingerprint, which no version has.
+func KeepName(id index.ID, name Name) []book.Put {
+	var none index.Fingerprint
+	return []book.Put{{Key: keptPrefix + string(id[:]) + string(none[:]), Value: Record{Name: name}.encode()}, {Key: name.listKey()}}
+}
+
+// ArchiveLost returns the records that archive a flight whose tombstone is gone.
+func ArchiveLost(e *index.Entry, now int64) []book.Put {
+	return []book.Put{{Key: archivePrefix + string(e.ID[:]), Value: e.Append(nil)}, {Key: expiryKey(now) + string(e.ID[:])}}
+}

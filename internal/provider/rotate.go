@@ -1,0 +1,107 @@
+package provider
+
+// This file replaces a built-in credential at every node, present and future.
+//
+// The book holds each one's hash, so a node that starts from an old folder takes
+// the new one too. A rotation is signed with the provider's key, and needs no
+// credential: whoever has stolen one can neither rotate it nor keep it alive.
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/book"
+)
+
+const hashPrefix = "sha256:"
+
+// HashToken returns the form in which the book, and node.json after a rotation,
+// hold a built-in credential. It leaves that form as it is, and "" too.
+func HashToken(token string) string {
+	if token == "" || strings.HasPrefix(token, hashPrefix) {
+		return token
+	}
+	return hashText(sha256.Sum256([]byte(token)))
+}
+
+func hashText(hash [sha256.Size]byte) string { return hashPrefix + hex.EncodeToString(hash[:]) }
+
+// NewRotation returns a new token for a role, and the request that puts it in force.
+// The token has the form of an issued one, so a node that has not heard of it asks the book.
+func NewRotation(pool, provider, role string, secret []byte, key ed25519.PrivateKey) (token string, r client.Rotation) {
+	token = newSecret(secret).token(rand.Text())
+	r = client.Rotation{Role: role, Hash: HashToken(token)}
+	r.Signature = ed25519.Sign(key, rotationMessage(pool, provider, r))
+	return token, r
+}
+
+func rotationMessage(pool, provider string, r client.Rotation) []byte {
+	return fmt.Appendf(nil, "airpact credential 1\n%q\n%q\n%q\n%q", pool, provider, r.Role, r.Hash)
+}
+
+// Rotate replaces a built-in credential. from says where the request came from.
+func (p *Provider) Rotate(ctx context.Context, r client.Rotation, from string) error {
+	if _, known := builtInCallers[r.Role]; !known {
+		return invalid("role", "must be provider, operator or emergency")
+	}
+	if err := p.Fresh(ctx); err != nil {
+		return err
+	}
+	pact := p.index.Charter()
+	if self := pact.Provider(p.id); self == nil || !ed25519.Verify(self.Key, rotationMessage(pact.Pool, p.id, r), r.Signature) {
+		return failure(http.StatusUnauthorized, "unauthorized", "signature: is not by the key that the charter lists for %s", p.id)
+	}
+	event := p.event(client.EventRotation, r.Hash, fmt.Sprintf("the %s credential, from %s", r.Role, from))
+	return p.changeSettings(ctx, func(s *settings) error {
+		if slices.Contains(s.Retired, r.Hash) {
+			return failure(http.StatusGone, "gone", "a later rotation has replaced this credential")
+		}
+		s.replace(r.Role, r.Hash)
+		return nil
+	}, event)
+}
+
+func (s *settings) replace(role, hash string) {
+	if old := s.Credentials[role]; old != hash {
+		s.Credentials[role], s.Retired = hash, append(s.Retired, old)
+	}
+}
+
+// catchUp takes the rotations that s has missed from the settings in a backup.
+func (s *settings) catchUp(backup settings) {
+	for role, hash := range backup.Credentials {
+		if slices.Contains(backup.Retired, s.Credentials[role]) && !slices.Contains(s.Retired, hash) {
+			s.replace(role, hash)
+		}
+	}
+	s.Retired = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Retired, backup.Retired))))
+}
+
+// changeSettings edits the agreed settings, and writes more records with them.
+func (p *Provider) changeSettings(ctx context.Context, edit func(*settings) error, more ...book.Put) error {
+	if err := p.freshBook(ctx); err != nil {
+		return err
+	}
+	return p.retryBook(ctx, func() (book.Txn, error) {
+		now := p.callers.Load()
+		if now.stored == nil {
+			return book.Txn{}, errUnagreed
+		}
+		next := now.settings
+		next.Credentials, next.Retired = maps.Clone(next.Credentials), slices.Clone(next.Retired)
+		err := edit(&next)
+		return book.Txn{
+			Conditions: []book.Condition{book.Equals(settingsKey, now.stored)},
+			Puts:       append([]book.Put{{Key: settingsKey, Value: next.encode()}}, more...), Urgent: true,
+		}, err
+	})
+}
