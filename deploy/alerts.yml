@@ -55,11 +55,12 @@ groups:
           summary: "The {{ $labels.log }} at {{ $labels.instance }} is waiting; /v1/status says for what"
 
       - alert: AirpactLagging
-        expr: airpact_log_checkpoint_age_seconds{log="index"} > 10
+        # An idle book makes no checkpoints.
+        expr: airpact_log_stale_seconds > 10 or airpact_log_checkpoint_age_seconds{log="index"} > 10
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} last matched the pool {{ $value | humanizeDuration }} ago"
+          summary: "The {{ $labels.log }} at {{ $labels.instance }} last matched its peers {{ $value | humanizeDuration }} ago"
 
       - alert: AirpactElections
         expr: changes(airpact_log_term[10m]) > 5
@@ -97,6 +98,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} keeps dropping peers' traffic: {{ $labels.reason }}"
+
+      - alert: AirpactSlowDisk
+        expr: histogram_quantile(0.9, rate(airpact_disk_sync_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "One sync in ten of the {{ $labels.log }} takes over {{ $value | humanizeDuration }} at {{ $labels.instance }}"
 
       - alert: AirpactDiskFilling
         expr: airpact_disk_free_bytes < 2 * 2 ^ 30 or predict_linear(airpact_disk_free_bytes[6h], 24 * 3600) < 0

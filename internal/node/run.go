@@ -47,6 +47,8 @@ type Options struct {
 	Logger *slog.Logger
 	// TrustDisk is an administrator's word that the disk has lost nothing.
 	TrustDisk bool
+	// AcceptLoss is an administrator's word to drop damaged records that no peer has.
+	AcceptLoss bool
 	// Blame is an administrator's word that a provider has forked the index.
 	Blame string
 	// PprofAddr, if set, is a loopback address at which to serve profiles.
@@ -129,7 +131,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		case errors.Is(err, errNewKey), errors.Is(err, errNewBook), errors.Is(err, errRoomAgain):
 			log.Info("restarting", "why", err)
 			foundsBook = errors.Is(err, errNewBook) && n.sawBookRaised()
-			options.TrustDisk = false // that word was given for one start
+			options.TrustDisk, options.AcceptLoss = false, false // each word was given for one start
 		case err == nil || errors.Is(err, context.Cause(ctx)):
 			log.Info("stopped")
 			return nil
@@ -291,7 +293,7 @@ func (n *node) openMesh() error {
 // openLog completes config with what both logs share, and opens the replica.
 func (n *node) openLog(name string, config replica.Config) (*replica.Replica, error) {
 	config.Node, config.Key, config.TrustDisk, config.Logger = n.config.Name, n.key, n.options.TrustDisk, n.log.With("log", name)
-	config.FS, config.OnSync = n.fs, n.syncs.Of(name)
+	config.FS, config.OnSync, config.AcceptLoss = n.fs, n.syncs.Of(name), n.options.AcceptLoss
 	r, err := replica.Open(config)
 	if err != nil {
 		return nil, fmt.Errorf("open the %s: %w", name, err)

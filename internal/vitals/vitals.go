@@ -23,8 +23,9 @@ var (
 	waiting        = describe("log_waiting", "Whether /v1/status says that the log waits for something.", "log")
 	alarm          = describe("log_alarm", "1 for each alarm that /v1/status lists.", "log", "kind", "party")
 	checkpointAge  = describe("log_checkpoint_age_seconds", "Time since this node last matched a majority's checkpoint.", "log")
+	stale          = describe("log_stale_seconds", "Time since this node last proved that it holds all that was acknowledged.", "log")
 	seatHeard      = describe("log_seat_heard", "Whether this node hears a seat directly. Only voters hear all.", "log", "party")
-	seatAgrees     = describe("log_seat_agrees", "Whether a seat has just signed the state that this node has.", "log", "party")
+	seatAgrees     = describe("log_seat_agrees", "Whether a seat has just signed the state that this node has or, while none is signed, is heard and votes.", "log", "party")
 	charterVersion = describe("charter_version", "The version of the charter in force.")
 	clockAhead     = describe("clock_ahead_seconds", "The node's clock minus pool time, which trails by about a quarter of a second.")
 	timeGap        = describe("pool_time_gap_seconds", "A majority's clocks minus pool time: above zero while a jump is disputed, below while pool time stands still.")
@@ -99,6 +100,7 @@ func (out gauges) flag(desc *prometheus.Desc, value bool, labels ...string) {
 
 func (out gauges) log(name string, s replica.Status) {
 	out.flag(waiting, s.Waiting != "", name)
+	out.set(stale, s.Stale.Seconds(), name)
 	for _, a := range s.Alarms {
 		out.set(alarm, 1, name, a.Kind, a.Party)
 	}

@@ -62,7 +62,7 @@ func NewMender(cfg Config) (*Mender, error) {
 
 // Report answers a peer from what is left.
 func (m *Mender) Report(q Question) *Report {
-	r := &Report{Snapshot: m.host.snapshotPoint()}
+	r := &Report{Snapshot: m.host.snapshotPoint(), Fate: closed}
 	for back := range min(q.Through, reportEntries) {
 		versions := m.own[q.Through-back]
 		r.Entries = append(r.Entries, versions[max(0, len(versions)-maxVersions):]...)

@@ -5,9 +5,9 @@ package host
 // A panic may leave the machine half changed and its locks held, so the process
 // always ends. But first it notes the entry. The next start applies that entry
 // alone and in its turn, so that a panic of bad timing or bad memory passes. After
-// a second panic the node stops just before the entry, and asks its peers. Once a
-// majority of parties are stopped there too, and nobody has applied it, the entry
-// is void: its commands change nothing, at any node. No node skips an entry alone.
+// a second panic the node stops just before the entry, and asks its peers. Once
+// every party that answers is stopped there too, and they are a majority, and nobody
+// has applied it, the entry is void: its commands change nothing, at any node.
 
 import (
 	"encoding/json"
@@ -32,6 +32,7 @@ const (
 	panicking // it panicked again when it was applied alone
 	voided
 	applied
+	closed // the node's log is being repaired
 )
 
 // panicsSuffix names the notes' file. It lies beside the log's folder, which a rebuild replaces.
@@ -152,11 +153,12 @@ func (h *Host) Doubts(e *ledger.Entry) bool { return h.panics.noted(e.Point) == 
 func (h *Host) Settle(e *ledger.Entry, peers Peers) (bool, error) {
 	p := poll{notary: h.Notary, roster: h.Ledger.View().Roster, reports: peers.Ask(Question{Panicked: e.Point})}
 	p.reports[h.Notary.Node] = &Report{Fate: panicking}
+	stopped := p.parties(func(r *Report) bool { return r.Fate == panicking || r.Fate == voided })
 	switch {
 	case p.believes(func(r *Report) bool { return r.Fate == voided }):
 	case p.parties(func(r *Report) bool { return r.Fate == applied }) > 0:
 		return true, nil
-	case p.parties(func(r *Report) bool { return r.Fate == panicking || r.Fate == voided }) < ledger.Majority(len(p.roster.Parties)):
+	case stopped < max(ledger.Majority(len(p.roster.Parties)), p.parties(func(r *Report) bool { return r.Fate != closed })):
 		return false, nil
 	}
 	return true, h.panics.note(e.Point, voided)
