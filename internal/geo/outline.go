@@ -9,6 +9,8 @@ type outline struct {
 	ring    []vec // a polygon's corners, or a circle's centre
 	tree    *tree // for a large polygon
 	radiusM float64
+	digest  string // of the positions, if they are many
+	meter   *Meter // pays for its tests
 }
 
 // room holds the corners of an outline that its plan does not keep.
@@ -50,6 +52,7 @@ func (o *outline) middle() vec {
 // near reports whether p is in the outline or within metres of it.
 func (o *outline) near(p vec, metres float64) bool {
 	if o.isCircle() {
+		o.meter.Spend(distanceWork)
 		return pointsWithin(o.ring[0], p, o.radiusM+metres)
 	}
 	return o.holds(p) || (metres > 0 && o.borderWithin(p, metres))
@@ -70,12 +73,13 @@ func (o *outline) holds(p vec) (inside bool) {
 	}
 	var ray edge
 	if o.tree == nil {
+		o.meter.Spend(edgeWork * len(o.ring))
 		ray.set(p, p.distantAxis())
 		return ray.crossesOddly(o.ring, 0, len(o.ring))
 	}
 	heading, from := o.tree.grain, o.tree.project(p)
 	ray.set(p, o.tree.along(heading).point())
-	o.tree.find(&probe{from: from, to: xy{from.x + heading.x, from.y + heading.y}}, 1, 0, len(o.ring), func(from, to int) bool {
+	o.tree.find(&probe{from: from, to: xy{from.x + heading.x, from.y + heading.y}, meter: o.meter}, 1, 0, len(o.ring), func(from, to int) bool {
 		inside = inside != ray.crossesOddly(o.ring, from, to)
 		return false
 	})
@@ -88,6 +92,7 @@ func (o *outline) borderWithin(p vec, metres float64) bool {
 		return false
 	}
 	test := func(from, to int) bool {
+		o.meter.Spend(distanceWork * (to - from))
 		for k := from; k < to; k++ {
 			if arcWithin(*before(o.ring, k), o.ring[k], p, metres) {
 				return true
@@ -100,7 +105,7 @@ func (o *outline) borderWithin(p vec, metres float64) bool {
 	}
 	at := o.tree.project(p)
 	stretch := 1 + max(o.tree.reach2, at.dot(at)) // the most that the projection magnifies
-	return o.tree.find(&probe{from: at, to: at, pad: mul(metres/minRadiusM, stretch)}, 1, 0, len(o.ring), test)
+	return o.tree.find(&probe{from: at, to: at, pad: mul(metres/minRadiusM, stretch), meter: o.meter}, 1, 0, len(o.ring), test)
 }
 
 // overlaps reports whether two outlines share a point. It is symmetric.
@@ -111,6 +116,7 @@ func (o *outline) overlaps(other *outline) bool {
 	}
 	switch {
 	case large.isCircle():
+		o.meter.Spend(distanceWork)
 		return pointsWithin(small.ring[0], large.ring[0], (small.radiusM+large.radiusM)+rimM)
 	case small.isCircle():
 		return large.near(small.ring[0], small.radiusM+rimM)
@@ -122,25 +128,53 @@ func (o *outline) overlaps(other *outline) bool {
 
 // borderTouches reports whether some edge of the polygon touches an edge of ring.
 func (o *outline) borderTouches(ring []vec) bool {
+	if o.tree != nil {
+		return o.treeTouches(ring)
+	}
+	o.meter.Spend(edgeWork * len(ring) * len(o.ring))
 	var e edge
-	test := func(from, to int) bool { return e.firstTouch(o.ring, from, to) >= 0 }
-	var p probe
 	for k := range ring {
 		e.set(*before(ring, k), ring[k])
-		if o.tree == nil {
-			if test(0, len(o.ring)) {
-				return true
-			}
-			continue
-		}
-		p.from, p.to = o.tree.project(e.a), o.tree.project(e.b)
-		if o.tree.find(&p, 1, 0, len(o.ring), test) {
+		if e.firstTouch(o.ring, 0, len(o.ring)) >= 0 {
 			return true
 		}
-		// Nested spirals defeat any tree. The sweep gives the same exact answer, and
-		// costs about as much as this many strips.
-		if p.visited > 32*(len(ring)+len(o.ring)) {
-			return sweep(ring, o.ring) >= 0
+	}
+	return false
+}
+
+// treeTouches halves ring, and passes over each run of its edges that the tree shows
+// to be clear. So two long borders that run side by side cost little more than their length.
+func (o *outline) treeTouches(ring []vec) bool {
+	var small [treeCorners + 1]xy
+	flat := append(small[:0], o.tree.project(ring[len(ring)-1])) // edge k is from flat[k] to flat[k+1]
+	for _, corner := range ring {
+		flat = append(flat, o.tree.project(corner))
+	}
+	o.meter.Spend(edgeWork * len(ring))
+	// Nested spirals defeat any tree. The sweep gives the same exact answer, and
+	// costs about as much as this many strips.
+	p, patience := probe{meter: o.meter}, 32*(len(ring)+len(o.ring))
+	if o.runTouches(ring, flat, 0, len(ring), &p, patience) {
+		return true
+	}
+	return p.visited > patience && o.meter.Spend(sweepWork*(len(ring)+len(o.ring))) && sweep(ring, o.ring) >= 0
+}
+
+// runTouches tries ring's edges from <= k < to. It gives up once p has visited more than patience.
+func (o *outline) runTouches(ring []vec, flat []xy, from, to int, p *probe, patience int) bool {
+	if to-from > leafEdges {
+		near := !p.hold(flat[from:to+1]) || o.tree.find(p, 1, 0, len(o.ring), func(int, int) bool { return true })
+		mid := (from + to) / 2
+		return o.meter.Spend(rangeWork*(to-from)) && near && p.visited <= patience &&
+			(o.runTouches(ring, flat, from, mid, p, patience) || o.runTouches(ring, flat, mid, to, p, patience))
+	}
+	var e edge
+	test := func(from, to int) bool { return e.firstTouch(o.ring, from, to) >= 0 }
+	for k := from; k < to && p.visited <= patience; k++ {
+		e.set(*before(ring, k), ring[k])
+		p.from, p.to, p.pad = flat[k], flat[k+1], 0
+		if o.tree.find(p, 1, 0, len(o.ring), test) {
+			return true
 		}
 	}
 	return false

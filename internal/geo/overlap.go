@@ -24,15 +24,20 @@ func OverlapInSpace(a *Plan, i int, b *Plan, j int) bool {
 
 // OutlinesOverlap is Overlap without regard to time or altitude.
 func OutlinesOverlap(a *Plan, i int, b *Plan, j int) bool {
+	return (*Meter)(nil).OutlinesOverlap(a, i, b, j)
+}
+
+// OutlinesOverlap is the function of that name, at m's cost.
+func (m *Meter) OutlinesOverlap(a *Plan, i int, b *Plan, j int) bool {
 	v, w := &a.volumes[i], &b.volumes[j]
 	if !v.box.Meets(w.box) {
 		return false
 	}
 	// Most of what meets a query's area is wholly in it, which one corner shows.
-	if v.kept > 0 && w.kept == 0 && !w.isCircle() && a.kept[v.kept-1].surrounds(b.positions[w.first].point()) {
+	if m == nil && v.kept > 0 && w.kept == 0 && !w.isCircle() && a.kept[v.kept-1].surrounds(b.positions[w.first].point()) {
 		return true
 	}
-	first, second := a.outline(i, new(room)), b.outline(j, new(room))
+	first, second := m.outline(a, i, new(room)), m.outline(b, j, new(room))
 	return first.overlaps(&second)
 }
 

@@ -17,6 +17,7 @@ type Plan struct {
 	volumes    []volume
 	positions  []LngLat // as sent
 	kept       []outline
+	stacks     []stack
 	start, end int64
 }
 
@@ -29,6 +30,7 @@ type volume struct {
 	first            uint16  // offset in positions
 	sent             uint16  // how many positions; one for a circle
 	kept             uint16  // its outline's place in kept, from 1, or zero
+	stack            uint16  // its place in stacks, from 1, or zero
 }
 
 // NewPlan checks and prepares volumes, which it copies. An error is a *FieldError.
@@ -86,10 +88,17 @@ func allocate(volumes, vertices int, area bool) (*Plan, error) {
 // prepare checks what was sent and derives the rest.
 func (p *Plan) prepare(area bool) (*Plan, error) {
 	p.start, p.end = Forever, Always
+	p.findStacks()
 	var r room
 	for i := range p.volumes {
 		v := &p.volumes[i]
-		err := p.prepareOutline(v, &r, area)
+		var err *FieldError
+		if p.Leads(i) {
+			err = p.prepareOutline(v, &r, area)
+		} else {
+			leader := &p.volumes[p.Stack(i)[0]]
+			v.box, v.kept = leader.box, leader.kept
+		}
 		if err == nil {
 			err = v.checkRanges(area)
 		}
@@ -179,6 +188,9 @@ func (p *Plan) Shift(us int64) *Plan {
 // SizeBytes returns roughly how much memory the plan holds.
 func (p *Plan) SizeBytes() int {
 	size := int(unsafe.Sizeof(*p)) + len(p.volumes)*int(unsafe.Sizeof(volume{})) + len(p.positions)*int(unsafe.Sizeof(LngLat{}))
+	for _, s := range p.stacks {
+		size += int(unsafe.Sizeof(s)) + 2*cap(s.members)
+	}
 	for _, o := range p.kept {
 		if size += int(unsafe.Sizeof(o)) + len(o.ring)*int(unsafe.Sizeof(vec{})); o.tree != nil {
 			size += int(unsafe.Sizeof(tree{})) + len(o.tree.strips)*int(unsafe.Sizeof(strip{}))

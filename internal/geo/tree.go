@@ -92,6 +92,25 @@ type probe struct {
 	from, to xy
 	pad      float64
 	visited  int // counts strips tried
+	meter    *Meter
+}
+
+// hold makes the probe hold a run of edges. It returns false if the run's ends are too close for that.
+func (p *probe) hold(run []xy) bool {
+	p.from, p.to = run[0], run[len(run)-1]
+	chord := p.to.minus(p.from)
+	length2 := chord.dot(chord)
+	if length2 < treeSlack*treeSlack {
+		return false
+	}
+	var across, beyond float64
+	for _, point := range run {
+		d := point.minus(p.from)
+		along := chord.dot(d)
+		across, beyond = max(across, math.Abs(chord.cross(d))), max(beyond, -along, along-length2)
+	}
+	p.pad = (across+beyond)/math.Sqrt(length2) + treeSlack
+	return true
 }
 
 func (s *strip) meets(p *probe) bool {
@@ -106,11 +125,11 @@ func (s *strip) meets(p *probe) bool {
 // probe may meet. A search starts at node 1 with the whole ring.
 func (t *tree) find(p *probe, node, from, to int, test func(from, to int) bool) bool {
 	p.visited++
-	if !t.strips[node].meets(p) {
+	if !p.meter.Spend(stripWork) || !t.strips[node].meets(p) {
 		return false
 	}
 	if to-from <= leafEdges {
-		return test(from, to)
+		return p.meter.Spend(edgeWork*(to-from)) && test(from, to)
 	}
 	mid := from + (to-from)/2
 	return t.find(p, 2*node, from, mid, test) || t.find(p, 2*node+1, mid, to, test)

@@ -1,6 +1,7 @@
 package geo
 
 import (
+	"crypto/sha256"
 	"math"
 	"slices"
 )
@@ -35,6 +36,10 @@ func (p *Plan) prepareOutline(v *volume, r *room, keep bool) *FieldError {
 	}
 	if len(o.ring) > treeCorners {
 		o.tree = new(newTree(o.ring))
+	}
+	if len(positions) > treeCorners {
+		digest := sha256.Sum256([]byte(p.nameOf(v).positions))
+		o.digest = string(digest[:])
 	}
 	p.kept = append(p.kept, o)
 	v.kept = uint16(len(p.kept))

@@ -57,36 +57,30 @@ func (q *searcher) each(p *geo.Plan, i int, start, end int64, visit func(candida
 	return q.eachDuring(p, i, start, start, end, gatherBudget, visit)
 }
 
-// gatherVolumes is the most volumes that are searched for at a time.
-const gatherVolumes = 64
-
 // eachOf is each for every volume i of p, during its own time and for longer after.
 func (q *searcher) eachOf(p *geo.Plan, longer int64, visit func(i int, c candidate) bool) bool {
-	for from := 0; from < p.Len(); from += gatherVolumes {
-		to := min(from+gatherVolumes, p.Len())
-		if q.gatherEach(p, from, to, longer) {
-			for k, c := range q.found {
-				start, end := p.Times(q.sought[k])
-				if begins, ends := c.slot.plan.Times(c.volume); begins < end+longer && start < ends && !visit(q.sought[k], c) {
-					return false
-				}
-			}
-			continue
-		}
-		for i := from; i < to; i++ {
-			if start, end := p.Times(i); !q.each(p, i, start, end+longer, func(c candidate) bool { return visit(i, c) }) {
+	if longer == 0 && q.gatherEach(p) {
+		for k, c := range q.found {
+			start, end := p.Times(q.sought[k])
+			if begins, ends := c.slot.plan.Times(c.volume); begins < end && start < ends && !visit(q.sought[k], c) {
 				return false
 			}
+		}
+		return true
+	}
+	for i := range p.Len() {
+		if start, end := p.Times(i); !q.each(p, i, start, end+longer, func(c candidate) bool { return visit(i, c) }) {
+			return false
 		}
 	}
 	return true
 }
 
 // gatherEach fills q.found and q.sought, and returns false if there are too many.
-func (q *searcher) gatherEach(p *geo.Plan, from, to int, longer int64) bool {
+func (q *searcher) gatherEach(p *geo.Plan) bool {
 	clear(q.found)
 	q.found, q.sought = q.found[:0], q.sought[:0]
-	q.s.sky.index.SearchEach(p, from, to, longer, func(i int, t *slot, volume int) bool {
+	q.s.sky.index.SearchEach(p, func(i int, t *slot, volume int) bool {
 		q.found, q.sought = append(q.found, candidate{t, volume}), append(q.sought, i)
 		return len(q.found) <= gatherBudget
 	})

@@ -120,9 +120,8 @@ func (c *cell) drop(n int) {
 func (c *cell) during(b *bounds, visit func(*page) bool) {
 	next := 0 // a page may hold two classes, and must be read once
 	for left := c.lives; left != 0; left &= left - 1 {
-		life := bits.TrailingZeros8(left)
-		earliest, last := uint32(max(0, int64(b.start)-1<<lifeBits(life))), period(life, b.end)|periodMask
-		for next = max(next, c.find(key{order: period(life, earliest)})); next < len(c.lows) && (next == 0 || c.lows[next].order <= last); next++ {
+		first, last := keysDuring(bits.TrailingZeros8(left), b)
+		for next = max(next, c.find(key{order: first})); next < len(c.lows) && (next == 0 || c.lows[next].order <= last); next++ {
 			if !visit(&c.pages[next]) {
 				return
 			}

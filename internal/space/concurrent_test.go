@@ -30,7 +30,7 @@ func TestSearchesDuringChangesFindEachPlanThatStaysOnce(t *testing.T) {
 			}
 			search := func(route *geo.Plan) map[sighting]int {
 				seen := map[sighting]int{}
-				x.SearchEach(route, 0, route.Len(), 0, func(i int, p *geo.Plan, volume int) bool {
+				x.SearchEach(route, func(i int, p *geo.Plan, volume int) bool {
 					// A handle that had passed to another plan would be out of range, or would add to one that stays.
 					if geo.Overlap(route, i, p, volume) && stays[p] {
 						seen[sighting{i, found{p, volume}}]++

@@ -53,20 +53,23 @@ type located struct {
 
 func (l *located) beside(other *located) bool { return l.level == other.level && l.at == other.at }
 
-// locate leaves out the item's band.
-func locate(p *geo.Plan, i int, h Handle) located {
-	level := 0
-	box := p.Box(i)
+func levelOf(box geo.Box) (level int) {
 	for level < globe && max(int64(box.Width), height(box)) >= 1<<sizeBits(level) {
 		level++
 	}
+	return level
+}
+
+// locate leaves out the item's band.
+func locate(p *geo.Plan, i int, h Handle) located {
+	box := p.Box(i)
+	level := levelOf(box)
 	if level == globe {
 		box.West, box.Width = 0, 0
 	}
 	size, south := sizeBits(level), int64(box.South)-southPole
 	x, y, unit := int64(box.West)&(1<<size-1), south&(1<<size-1), size-cellBits
-	start, end := p.Times(i)
-	it := item{bounds: ranges(p, i, start, end), handle: h, volume: uint16(i)}
+	it := item{bounds: ranges(p.StackExtent(i)), handle: h, volume: uint16(i)}
 	it.west, it.east = uint16(x>>unit), uint16((x+int64(box.Width))>>unit)
 	it.south, it.north = uint16(y>>unit), uint16((y+height(box))>>unit)
 	return located{it, level, square{box.West >> size, uint32(south >> size)}}
@@ -86,9 +89,13 @@ func (gs *grids) change(p *geo.Plan, from, count int, h Handle, inserting bool) 
 	var homes [batch]*located
 	var cells [batch]*cell
 	var pages [batch]*page
-	some, n := places[:count], 0
+	some, n := places[:0], 0
+	for i := from; i < from+count; i++ {
+		if p.Leads(i) {
+			some = append(some, locate(p, i, h))
+		}
+	}
 	for k := range some {
-		some[k] = locate(p, from+k, h)
 		if l := &some[k]; k == 0 || !l.beside(&some[k-1]) {
 			if c := gs.find(l); c != nil {
 				cells[n], homes[n] = c, l
@@ -168,7 +175,7 @@ func (gs *grids) remove(items []located) {
 func (gs *grids) search(s *search, r run, to receiver) {
 	for level := range gs {
 		if g := gs[level].Load(); g != nil && !s.stopped {
-			r.enter(g)
+			r.enter(g, s.meter.Replicated())
 			g.search(s, &r, to)
 		}
 	}
@@ -178,11 +185,11 @@ func (gs *grids) search(s *search, r run, to receiver) {
 // through the cells that exist.
 func (g *grid) search(s *search, q *run, to receiver) {
 	west, south := int64(q.box.West), int64(q.box.South)-southPole
-	firstX, lastX := (west-g.width.Load())>>q.size, (west+int64(q.box.Width))>>q.size
-	firstY, lastY := max(0, south-g.height.Load())>>q.size, (south+height(q.box))>>q.size
+	firstX, lastX := (west-q.width)>>q.size, (west+int64(q.box.Width))>>q.size
+	firstY, lastY := max(0, south-q.height)>>q.size, (south+height(q.box))>>q.size
 	if q.everyLongitude() || (lastX-firstX+1)*(lastY-firstY+1) > g.count.Load()+lookUps {
 		g.cells.Range(func(at square, c *cell) bool {
-			if q.moveTo(at, g) {
+			if q.moveTo(at) {
 				s.add(probe{*q, c, g, at}, to)
 			}
 			return !s.stopped
@@ -192,7 +199,7 @@ func (g *grid) search(s *search, q *run, to receiver) {
 	for y := firstY; y <= lastY && !s.stopped; y++ {
 		for x := firstX; x <= lastX; x++ {
 			at := square{uint32(x<<q.size) >> q.size, uint32(y)} // wraps at the prime meridian
-			if !q.moveTo(at, g) {
+			if !q.moveTo(at) {
 				continue
 			}
 			if c, ok := g.cells.Load(at); ok {

@@ -131,24 +131,24 @@ func (s sky) route(t require.TestingT) *geo.Plan {
 	return p
 }
 
-func checkSearchEach(t *rapid.T, x *Index[*geo.Plan], p *geo.Plan, longer int64) {
+func checkSearchEach(t *rapid.T, x *Index[*geo.Plan], p *geo.Plan) {
 	meets := func(i int, other *geo.Plan, j int) bool {
 		start, end := p.Times(i)
 		begins, ends := other.Times(j)
-		return start < ends && begins < end+longer && geo.OverlapInSpace(p, i, other, j)
+		return start < ends && begins < end && geo.OverlapInSpace(p, i, other, j)
 	}
 	want, got := make([]map[found]int, p.Len()), make([]map[found]int, p.Len())
 	for i := range want {
 		want[i], got[i] = map[found]int{}, map[found]int{}
 		start, end := p.Times(i)
-		x.Search(p, i, start, end+longer, func(other *geo.Plan, j int) bool {
+		x.Search(p, i, start, end, func(other *geo.Plan, j int) bool {
 			if meets(i, other, j) {
 				want[i][found{other, j}] = 1
 			}
 			return true
 		})
 	}
-	x.SearchEach(p, 0, p.Len(), longer, func(i int, other *geo.Plan, j int) bool {
+	x.SearchEach(p, func(i int, other *geo.Plan, j int) bool {
 		if meets(i, other, j) {
 			got[i][found{other, j}]++
 		}
@@ -182,7 +182,7 @@ func TestSearchMatchesBruteForce(t *testing.T) {
 				checkSearch(t, x, live, s.plan(t))
 			}
 			if step%100 == 0 {
-				checkSearchEach(t, x, s.route(t), []int64{0, minute, hour}[r.IntN(3)])
+				checkSearchEach(t, x, s.route(t))
 			}
 		}
 		for level := range x.grids {

@@ -21,7 +21,7 @@ type bounds struct {
 	floorM, ceilingM         int16
 }
 
-// item is one volume, in half a cache line.
+// item is one stack of volumes, in half a cache line.
 type item struct {
 	bounds
 	handle            Handle
@@ -33,12 +33,11 @@ type item struct {
 func tick(us int64) uint32 { return uint32(max(0, min(us>>tickBits, math.MaxUint32))) }
 
 // ranges returns bounds with only the times and altitudes set.
-func ranges(p *geo.Plan, i int, start, end int64) bounds {
-	floorM, ceilingM := p.Altitudes(i)
+func ranges(e geo.Extent) bounds {
 	return bounds{
-		start: tick(start), end: tick(max(start+1, end) - 1),
-		floorM:   int16(max(math.MinInt16, min(math.Floor(floorM), math.MaxInt16-1))),
-		ceilingM: int16(max(math.MinInt16+1, min(math.Ceil(ceilingM), math.MaxInt16))),
+		start: tick(e.Start), end: tick(max(e.Start+1, e.End) - 1),
+		floorM:   int16(max(math.MinInt16, min(math.Floor(e.FloorM), math.MaxInt16-1))),
+		ceilingM: int16(max(math.MinInt16+1, min(math.Ceil(e.CeilingM), math.MaxInt16))),
 	}
 }
 
@@ -91,7 +90,14 @@ func (k key) less(l key) bool { return k.order < l.order || (k.order == l.order 
 
 // period is the top of key.order: the class, and the start to a quarter of its life.
 func period(life int, start uint32) uint64 {
-	return uint64(life)<<60 | uint64(start>>(6+3*life))<<32
+	return uint64(life)<<60 | uint64(start>>periodBits(life))<<32
+}
+
+func periodBits(life int) int { return 6 + 3*life }
+
+// keysDuring returns the range of key.order that holds every item of a class at b's time.
+func keysDuring(life int, b *bounds) (low, high uint64) {
+	return period(life, saturate(int64(b.start)-1<<lifeBits(life))), period(life, b.end) | periodMask
 }
 
 // periodMask covers the rest of key.order: the place, in Z order, then the floor.

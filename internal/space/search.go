@@ -18,34 +18,48 @@ const (
 	runUs = 1 << (tickBits + 9)
 	// wideCells is the size from which a volume's outline is tried against each cell.
 	wideCells = 4
+	// gatherItems is about the most candidates that are gathered under one hold of the cells.
+	gatherItems = 1 << 14
 )
 
-// search is the state of one Search or SearchEach.
+// search is the state of one search.
 type search struct {
-	plan    *geo.Plan
-	longer  int64 // is added to the end of each volume
+	plan *geo.Plan
+	// stacked says that only the leaders of the plan's stacks are sought.
+	stacked bool
+	meter   *geo.Meter
 	stopped bool
+	// gathered counts the candidates since no cell was last held.
+	gathered int
 
 	probes []probe
 	leaves []leaf
 	hits   []hit
 
 	// members are the volumes of the run that starts at memberOf, placed in the cell memberIn.
-	members  []query
+	members  []member
 	memberOf int
 	memberIn *cell
 }
 
+type member struct {
+	query
+	volume  int
+	reaches bool
+}
+
 var searches = sync.Pool{New: func() any { return new(search) }}
 
-// receiver is handed candidates, and reports whether to go on. It is passed
-// along, since keeping it in a search would move every caller's closure to the heap.
+// receiver is handed candidates, and reports whether to go on. It is handed none
+// whenever no cell is held. It is passed along,
+// since keeping it in a search would move every caller's closure to the heap.
 type receiver func([]hit) bool
 
 // run is some neighbouring volumes of the plan, [from, to). Pages are scanned once
 // for all of them, and the few items that this leaves are tried against each.
 type run struct {
 	from, to int
+	taken    int // how many of them are sought
 	query
 }
 
@@ -69,29 +83,36 @@ type hit struct {
 	volume, i uint16
 }
 
+func extentOf(p *geo.Plan, i int, stacked bool) geo.Extent {
+	if stacked {
+		return p.StackExtent(i)
+	}
+	return p.Extent(i)
+}
+
 // nextRun takes volumes for as long as, together, they are no larger than the finest cell.
-func nextRun(p *geo.Plan, from, limit int, longer int64) run {
-	start, end := p.Times(from)
-	r := run{from, from + 1, query{bounds: ranges(p, from, start, end+longer), box: p.Box(from)}}
-	for ; r.to < min(limit, from+runVolumes); r.to++ {
-		begins, ends := p.Times(r.to)
-		box := r.box.Union(p.Box(r.to))
-		if start, end = min(start, begins), max(end, ends); end-start > runUs || max(int64(box.Width), height(box)) > 1<<finestBits {
+// If stacked, it takes only leaders, of which from must be one, and ends before another.
+func nextRun(p *geo.Plan, from, limit int, stacked bool) run {
+	all := extentOf(p, from, stacked)
+	r := run{from: from, to: from + 1, taken: 1, query: query{box: p.Box(from)}}
+	for ; r.to < limit; r.to++ {
+		if stacked && !p.Leads(r.to) {
+			continue
+		}
+		e, box := extentOf(p, r.to, stacked), r.box.Union(p.Box(r.to))
+		e = geo.Extent{Start: min(all.Start, e.Start), End: max(all.End, e.End), FloorM: min(all.FloorM, e.FloorM), CeilingM: max(all.CeilingM, e.CeilingM)}
+		if r.taken == runVolumes || e.End-e.Start > runUs || max(int64(box.Width), height(box)) > 1<<finestBits {
 			break
 		}
-		b := ranges(p, r.to, begins, ends+longer)
-		r.box = box
-		r.include(&b)
+		all, r.box, r.taken = e, box, r.taken+1
 	}
-	if r.to == from+1 {
-		r.band = p.Band(from)
-	}
+	r.bounds = ranges(all)
 	return r
 }
 
 func (s *search) add(p probe, to receiver) {
 	// The box of a ring or a river holds many cells that the shape itself is far from.
-	if p.to == p.from+1 && p.grid.level < globe && max(int64(p.box.Width), height(p.box)) > wideCells<<p.size &&
+	if p.taken == 1 && !s.meter.Replicated() && p.grid.level < globe && max(int64(p.box.Width), height(p.box)) > wideCells<<p.size &&
 		!s.plan.MayReach(p.from, p.grid.reach(p.at)) {
 		return
 	}
@@ -100,12 +121,21 @@ func (s *search) add(p probe, to receiver) {
 	}
 }
 
-// openCells holds several cells at once. That cannot deadlock, since the one writer waits for only one.
 func (s *search) openCells(to receiver) {
+	for rest := s.probes; len(rest) > 0 && !s.stopped; {
+		rest = rest[s.openSome(rest, to):]
+		s.stopped, s.gathered = s.stopped || !to(nil) || s.meter.Over(), 0
+	}
+	s.probes = s.probes[:0]
+}
+
+// openSome returns how many of the probes it has made. It holds several cells at
+// once. That cannot deadlock, since the one writer waits for only one.
+func (s *search) openSome(probes []probe, to receiver) (made int) {
 	var held [batch]*cell
 	n := 0
-	for k := range s.probes {
-		if c := s.probes[k].cell; !slices.Contains(held[:n], c) {
+	for k := range probes {
+		if c := probes[k].cell; !slices.Contains(held[:n], c) {
 			c.mu.RLock()
 			held[n] = c
 			n++
@@ -117,9 +147,13 @@ func (s *search) openCells(to receiver) {
 		}
 	}()
 	readKeys(held[:n])
-	for k := 0; k < len(s.probes) && !s.stopped; k++ {
-		p := &s.probes[k]
+	for ; made < len(probes) && !s.stopped && s.gathered < gatherItems; made++ {
+		p, pages := &probes[made], 0
 		p.cell.during(&p.bounds, func(pg *page) bool {
+			if pages++; pages == freeItems/pageItems+1 && s.meter != nil {
+				p.cell.population(&p.bounds, s.meter)
+				s.stopped = s.meter.Over()
+			}
 			if s.leaves = append(s.leaves, leaf{p, pg}); len(s.leaves) == 2*batch {
 				s.openPages(to)
 			}
@@ -127,7 +161,7 @@ func (s *search) openCells(to receiver) {
 		})
 	}
 	s.openPages(to)
-	s.probes = s.probes[:0]
+	return made
 }
 
 func (s *search) openPages(to receiver) {
@@ -144,45 +178,51 @@ func (s *search) openPages(to receiver) {
 	}
 	readItems(pages[:len(met)])
 	for k := 0; k < len(met) && !s.stopped; k++ {
-		if s.scan(met[k].probe, met[k].page.items); len(s.hits) >= batch || k == len(met)-1 {
-			s.stopped, s.hits = !to(s.hits), s.hits[:0]
+		if s.scan(met[k].probe, met[k].page.items); len(s.hits) >= batch || len(s.hits) > 0 && (k == len(met)-1 || s.stopped) {
+			s.stopped, s.hits = s.stopped || !to(s.hits), s.hits[:0]
 		}
 	}
 	s.leaves = s.leaves[:0]
 }
 
 func (s *search) scan(p *probe, items []item) {
+	near, known := 0, len(s.hits)
 	for k := range items {
 		it := &items[k]
 		if !p.meets(&it.bounds) {
 			continue
 		}
-		if p.to == p.from+1 {
+		if near++; p.taken == 1 {
 			s.try(&p.query, p.from, it)
 			continue
 		}
 		for m := range s.membersIn(p) {
-			if q := &s.members[m]; q.meets(&it.bounds) {
-				s.try(q, p.from+m, it)
+			if q := &s.members[m]; q.meets(&it.bounds) && q.reaches {
+				s.try(&q.query, q.volume, it)
 			}
 		}
 	}
+	s.gathered += len(s.hits) - known
+	s.stopped = !s.meter.Spend(nearWork*near + candidateWork*(len(s.hits)-known))
 }
 
 // membersIn is put off until an item needs it, which in most cells none does.
-func (s *search) membersIn(p *probe) []query {
+func (s *search) membersIn(p *probe) []member {
 	if s.memberIn == nil || s.memberOf != p.from {
 		s.members, s.memberOf, s.memberIn = s.members[:0], p.from, nil
-		for i := p.from; i < p.to; i++ {
-			start, end := s.plan.Times(i)
-			s.members = append(s.members, query{bounds: ranges(s.plan, i, start, end+s.longer), box: s.plan.Box(i), band: s.plan.Band(i)})
+		for i := p.from; len(s.members) < p.taken; i++ {
+			if !s.stacked || s.plan.Leads(i) {
+				q := query{bounds: ranges(extentOf(s.plan, i, s.stacked)), box: s.plan.Box(i), band: s.plan.Band(i)}
+				s.members = append(s.members, member{query: q, volume: i})
+			}
 		}
 	}
 	if s.memberIn != p.cell {
 		s.memberIn = p.cell
 		for m := range s.members {
-			s.members[m].enter(p.grid)
-			s.members[m].moveTo(p.at, p.grid)
+			q := &s.members[m]
+			q.enter(p.grid, true)
+			q.reaches = q.moveTo(p.at)
 		}
 	}
 	return s.members
