@@ -43,6 +43,8 @@ const (
 	ContingentRadiusM = 1500
 	// maxPadM is the widest that a plan's first or last volume may be and count as a pad.
 	maxPadM = 2 * NonconformingRadiusM
+	// underPadM is how far below a drone that is under its pad's volume the hazard reaches.
+	underPadM = 40
 
 	// A sighting is rounded to about 100 m across, and 10 m in height.
 	stepsPerDegree, altitudeStepM = 1000, 10
@@ -105,8 +107,8 @@ func PadAt(p *geo.Plan, at geo.LngLat, altitudeM float64) int {
 		if start, end := p.Times(i); start != first && end != last {
 			continue
 		}
-		_, ceilingM := p.Altitudes(i)
-		if altitudeM < ceilingM && altitudeM >= ceilingM-HazardAboveM-HazardBelowM && isPad(p, i) && p.OutlineHolds(i, at) {
+		floorM, ceilingM := p.Altitudes(i)
+		if altitudeM < ceilingM && altitudeM >= floorM-HazardBelowM && isPad(p, i) && p.OutlineHolds(i, at) {
 			return i + 1
 		}
 	}
@@ -115,11 +117,23 @@ func PadAt(p *geo.Plan, at geo.LngLat, altitudeM float64) int {
 
 func isPad(p *geo.Plan, i int) bool { return i >= 0 && i < p.Len() && p.Box(i).Fits(maxPadM) }
 
-// OverPad returns the hazard of a drone at a pad that PadAt named.
-func OverPad(p *geo.Plan, pad int, start, end int64) geo.Volume {
+// OverPad returns the hazard of a drone at a pad that PadAt named. It is the pad's
+// own volume, and reaches lower only for a drone that is at its floor or under it.
+func OverPad(p *geo.Plan, pad int, altitudeM float64, start, end int64) geo.Volume {
 	v := p.Volume(pad - 1)
-	v.FloorM, v.Start, v.End = max(v.CeilingM-HazardAboveM-HazardBelowM, geo.MinAltitudeM), start, end
+	if altitudeM < v.FloorM+altitudeStepM {
+		v.FloorM = max(min(altitudeM, v.FloorM)-underPadM, geo.MinAltitudeM)
+	}
+	v.Start, v.End = start, end
 	return v
+}
+
+// Hazard returns what the index would keep for a drone that was sighted here.
+func (g *Sighting) Hazard(p *geo.Plan, start, end int64) geo.Volume {
+	if g.Pad != 0 {
+		return OverPad(p, g.Pad, float64(g.AltitudeM), start, end)
+	}
+	return Cylinder(g.Point(), float64(g.AltitudeM), NonconformingRadiusM, start, end)
 }
 
 // Cylinder returns the hazard of a drone anywhere else.
@@ -180,7 +194,7 @@ func (s *state) sight(party string, f Sighter) *Verdict {
 	e := *r.entry
 	e.Seen = &seen
 	s.swap(s.entries, r, &e, nil, s.cursor)
-	if e.Overdue && e.State == Activated && (was.Pad != seen.Pad || seen.Pad == 0) {
+	if e.Overdue && e.State == Activated && (was.Pad != seen.Pad || seen.Pad == 0 || was.AltitudeM != seen.AltitudeM) {
 		_, end := e.Plan.Span()
 		s.keepSky(&e, end) // It has moved in its last second.
 	}
@@ -272,11 +286,7 @@ func (s *state) ring(r row) {
 
 // keepSky publishes a hazard round the place where a flight was last sighted.
 func (s *state) keepSky(e *Entry, from int64) {
-	until := max(from, s.present()) + HazardLife
-	v := Cylinder(e.Seen.Point(), float64(e.Seen.AltitudeM), NonconformingRadiusM, from, until)
-	if e.Seen.Pad != 0 {
-		v = OverPad(e.Plan, e.Seen.Pad, from, until)
-	}
+	v := e.Seen.Hazard(e.Plan, from, max(from, s.present())+HazardLife)
 	if p, err := geo.NewPlan([]geo.Volume{v}); err == nil && withinReach(p, e.Plan) {
 		s.presume(e, p)
 	}

@@ -279,3 +279,19 @@ func BenchmarkCostliest(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkSightings is what every node spends on renewing one drone's sighting, in full batches.
+func BenchmarkSightings(b *testing.B) {
+	m := newMetro(b, 100_000)
+	var flights []Sighter
+	for _, e := range m.live {
+		if v := m.send(e.Owner, m.fresh(&Activate{ID: e.ID})); v.Outcome == Done && e.Owner == "a" {
+			flights = append(flights, Sighter{e.ID, v.Entry.Token, Sighted(e.Plan, e.Plan.Volume(0).Polygon[0], 5, t0)})
+		}
+	}
+	for i := 0; b.Loop(); i++ {
+		from := i * MaxSightings % (len(flights) - MaxSightings)
+		m.send("a", &Sight{flights[from : from+MaxSightings]})
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*MaxSightings), "ns/drone")
+}

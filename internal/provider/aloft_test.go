@@ -246,3 +246,40 @@ func TestARivalCannotTakeAFlightsID(t *testing.T) {
 		w.fails(403, err)
 	})
 }
+
+func TestALandedDroneThatIsEndedLateClosesNobodyElsesPad(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a, rival := w.Node("alpha-1"), w.Node("bravo-1")
+		f := w.launch(a, w.plan(0, 5*time.Second, 0.01, 0.02))
+		below := w.plan(0, time.Hour, 0.02).Volume(0)
+		below.FloorM, below.CeilingM = 70, 99
+		plan, err := geo.NewPlan([]geo.Volume{below, w.plan(0, time.Hour, 0.022).Volume(0)})
+		require.NoError(w, err)
+		w.file(rival, operator, "g", &provider.Request{Plan: plan})
+		w.report(a, at(0.01))
+		w.until(9 * time.Second)
+		w.report(a, at(0.02))
+		w.until(13 * time.Second)
+		require.True(w, w.hazardHolds(a, f, 0.02))
+		require.Empty(w, w.read(rival, "g").Flags)
+		w.report(a, at(0.02))
+		require.Empty(w, w.read(rival, "g").Flags)
+
+		descending := at(0.02)
+		descending.AltitudeM = 80
+		w.report(a, descending)
+		require.Len(w, w.read(rival, "g").Flags, 1)
+	})
+}
+
+func TestAFlightActivatedWithNoHashOfItsPassGetsASignedOne(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a, custodian := w.Node("alpha-1"), w.Node("bravo-1")
+		id := w.file(a, operator, "f", w.request(inBravo)).Entry.ID
+		w.order(a, &index.Activate{ID: id, Basis: a.Index.Seq()}) // as an earlier release did
+		w.wait(time.Second)
+		pass := w.read(a, "f").Pass
+		require.NoError(w, errorOf(custodian.ReportWithPass(w.ctx(), id, pass, at(inBravo))))
+		w.fails(401, errorOf(custodian.ReportWithPass(w.ctx(), id, pass[:len(pass)-4], at(inBravo))))
+	})
+}

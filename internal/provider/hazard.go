@@ -49,7 +49,7 @@ func (h *hazard) follow(flight *geo.Plan, state index.State, at Position, pad in
 	start, end := min(at.Time, now.earliest), now.latest+index.HazardLife
 	old := h.drawn
 	if pad != 0 {
-		h.drawn = new(index.OverPad(flight, pad, start, end))
+		h.drawn = new(index.OverPad(flight, pad, at.AltitudeM, start, end))
 	} else {
 		h.drawn = new(cylinderAround(flight, state, at, start, end))
 	}
@@ -57,7 +57,8 @@ func (h *hazard) follow(flight *geo.Plan, state index.State, at Position, pad in
 	case old == nil || old.End-now.latest < renewWithin || old.RadiusM != next.RadiusM:
 		return true
 	case pad != 0:
-		return old.Center != next.Center || old.CeilingM != next.CeilingM || !slices.Equal(old.Polygon, next.Polygon)
+		return old.Center != next.Center || old.CeilingM != next.CeilingM || at.AltitudeM < old.FloorM ||
+			!slices.Equal(old.Polygon, next.Polygon)
 	default:
 		return metres(pointOf(old.Center), pointOf(next.Center)) >= next.RadiusM/2 || math.Abs(old.CeilingM-next.CeilingM) >= index.HazardAboveM/2
 	}

@@ -21,8 +21,8 @@ const (
 	sightingInterval = 500 * time.Millisecond
 	// A sighting is renewed at this age, or once the drone is this far from it.
 	sightingAge, sightingM, sightingClimbM = index.LinkLife / 4, 200, 50
-	// The hazard round a sighting surely holds a drone that is no further from it than this.
-	heldM, heldAboveM, heldBelowM = index.NonconformingRadiusM - 50, index.HazardAboveM - 10, index.HazardBelowM - 10
+	// The cylinder round a sighting surely holds a drone that is no further from it than this.
+	heldM = index.NonconformingRadiusM - 10
 	// landingLead is how long before a plan's end a drone's arrival at its pad is written at once.
 	landingLead = 5 * second
 	// A drone that waits on its pad stays this near its first report.
@@ -35,7 +35,8 @@ func (p *Provider) sight(ctx context.Context, e *index.Entry, at Position, now i
 	if was := e.Seen; was != nil {
 		_, end := e.Plan.Span()
 		awayM, climbM := metres(pointOf(was.Point()), pointOf(at.Point)), at.AltitudeM-float64(was.AltitudeM)
-		held := was.Pad != 0 || awayM < heldM && climbM < heldAboveM && climbM > -heldBelowM
+		hazard := was.Hazard(e.Plan, now, end)
+		held := (was.Pad != 0 || awayM < heldM) && at.AltitudeM >= hazard.FloorM && at.AltitudeM < hazard.CeilingM
 		if was.Pad != f.Pad {
 			held = held && was.Pad == 0 && end > now+landingLead
 		}
