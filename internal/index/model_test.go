@@ -84,9 +84,9 @@ func (m model) conflicts(c *Commit, whole, part *geo.Plan) []*Entry {
 
 // expect tries every delay that puts the start of a volume at the end of another.
 // It returns the plan that would be granted too.
-func (m model) expect(c *Commit, now, present int64) (*Verdict, *geo.Plan) {
-	window, tries := c.Window, []int64{0}
-	if m[c.ID].underWay(present) {
+func (m model) expect(p pool, c *Commit) (*Verdict, *geo.Plan) {
+	now, window, tries := p.Now(), c.Window, []int64{0}
+	if p.Get(c.ID).underWay(p.Present()) { // Observers are not told of sightings.
 		window = 0
 	}
 	for _, e := range m {
@@ -118,7 +118,7 @@ func (m model) expect(c *Commit, now, present int64) (*Verdict, *geo.Plan) {
 }
 
 func (m model) checkCommit(t require.TestingT, p pool, party string, c *Commit) {
-	want, granted := m.expect(c, p.Now(), p.Present())
+	want, granted := m.expect(p, c)
 	dry := p.Check(party, c)
 	got := p.send(party, c)
 	if !slices.Contains([]Outcome{Created, Done, Refused, Deferred}, got.Outcome) {
