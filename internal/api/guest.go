@@ -1,6 +1,7 @@
 package api
 
 import (
+	"github.com/airpact/airpact/internal/admission"
 	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/provider"
 )
@@ -9,6 +10,9 @@ import (
 
 // Body lends the whole body to use, within the API's limits.
 func (c *Call) Body(use func(body []byte) error) error { return c.readBody(use) }
+
+// Scheduler shares out the node, also for work that is no request.
+func (s *Server) Scheduler() *admission.Scheduler { return s.scheduler }
 
 // Bearer returns the request's bearer token, or "".
 func (c *Call) Bearer() string { return c.bearer() }

@@ -24,6 +24,7 @@ var layers = [][]string{
 	{"internal/node"},
 	{"internal/api", "internal/f3548", "internal/console", "internal/vitals"},
 	{"internal/provider", "internal/feed", "internal/receipt"},
+	{"internal/attempts"},
 	{"internal/book"},
 	{"internal/replica"},
 	{"internal/index"},

@@ -16,7 +16,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/airpact/airpact/internal/admission"
 	"github.com/airpact/airpact/internal/api"
+	"github.com/airpact/airpact/internal/attempts"
 	"github.com/airpact/airpact/internal/f3548/registry"
 	"github.com/airpact/airpact/internal/f3548/tally"
 	"github.com/airpact/airpact/internal/f3548/token"
@@ -25,8 +27,12 @@ import (
 const (
 	// maxNews changes wait to be sorted, and maxQueued notifications wait for each URL.
 	maxNews, maxQueued = 4096, 1024
-	// maxQueuedNotices and maxOutboxes bound all URLs' queues together.
-	maxQueuedNotices, maxOutboxes = 1 << 21, 1024
+	// maxQueuedNotices and maxOutboxes bound all the queues of one manager. A letter
+	// takes as much memory as letterNotices, beside its own.
+	maxQueuedNotices, maxOutboxes, letterNotices = 1 << 21, 1024, 16
+	// A post keeps its turn until it is answered, or for postTurn if its host is slower.
+	// That covers the transport's work, which other goroutines do.
+	postTurn = time.Millisecond
 	// staleAfter is the age at which a notification is dropped.
 	staleAfter = 30 * time.Second
 	postWait   = 5 * time.Second
@@ -48,9 +54,15 @@ type notifier struct {
 	outcomes *prometheus.CounterVec
 	sending  sync.WaitGroup
 
+	mu       sync.Mutex
+	managers map[string]*mailroom // those that have an outbox
+}
+
+// mailroom is what waits to be sent to one manager, so that no other's is held up or dropped for it.
+type mailroom struct {
+	manager       string
+	outboxes      map[string]chan *letter // by base URL; each has a goroutine until it is empty
 	queuedNotices atomic.Int64
-	mu            sync.Mutex
-	outboxes      map[string]chan letter // by base URL; each has a goroutine until it is empty
 }
 
 // letter is one change, for the subscriptions at one URL.
@@ -68,7 +80,7 @@ type minted struct {
 }
 
 func newNotifier(s *Server) *notifier {
-	n := &notifier{Server: s, news: make(chan registry.News, maxNews), outboxes: map[string]chan letter{}}
+	n := &notifier{Server: s, news: make(chan registry.News, maxNews), managers: map[string]*mailroom{}}
 	n.tokens, _ = lru.New[tokenKey, minted](maxOutboxes) // Only a size below 1 is an error.
 	n.client = &http.Client{
 		Timeout: postWait, Transport: &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute, ForceAttemptHTTP2: true},
@@ -124,62 +136,82 @@ func (n *notifier) sort(ctx context.Context, news registry.News) {
 			return strings.EqualFold(host, u.Hostname()) || strings.EqualFold(host, u.Host)
 		}) {
 			n.count("host_not_listed")
-		} else if !n.enqueue(ctx, letter{news, notices, time.Now()}) {
+		} else if !n.enqueue(ctx, &letter{news, notices, time.Now()}) {
 			n.count("overflowed")
 		}
 	}
 }
 
-func (n *notifier) enqueue(ctx context.Context, l letter) bool {
+func (n *notifier) enqueue(ctx context.Context, l *letter) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	to := l.notices[0].URL
-	outbox := n.outboxes[to]
-	if len(outbox) == maxQueued || outbox == nil && len(n.outboxes) == maxOutboxes ||
-		len(outbox) > 0 && n.queuedNotices.Load() > maxQueuedNotices { // Slow URLs must not shut out one that keeps up.
+	manager, to := l.notices[0].Manager, l.notices[0].URL
+	room := n.managers[manager]
+	if room == nil {
+		room = &mailroom{manager: manager, outboxes: map[string]chan *letter{}}
+		n.managers[manager] = room
+	}
+	outbox := room.outboxes[to]
+	if len(outbox) == maxQueued || outbox == nil && len(room.outboxes) == maxOutboxes ||
+		len(outbox) > 0 && room.queuedNotices.Load() > maxQueuedNotices { // Slow URLs must not shut out one that keeps up.
 		return false
 	}
 	if outbox == nil {
-		outbox = make(chan letter, maxQueued)
-		n.outboxes[to] = outbox
-		n.sending.Go(func() { n.drain(ctx, to, outbox) })
+		outbox = make(chan *letter, maxQueued)
+		room.outboxes[to] = outbox
+		n.sending.Go(func() { n.drain(ctx, room, to, outbox) })
 	}
-	n.queuedNotices.Add(int64(len(l.notices)))
+	room.queuedNotices.Add(int64(letterNotices + len(l.notices)))
 	outbox <- l
 	return true
 }
 
 // drain sends one URL's letters in order, until it has had none for a while.
-func (n *notifier) drain(ctx context.Context, to string, outbox chan letter) {
+func (n *notifier) drain(ctx context.Context, room *mailroom, to string, outbox chan *letter) {
 	for known := new(roster); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case l := <-outbox:
 			n.count(n.deliver(ctx, to, l, known))
-			n.queuedNotices.Add(-int64(len(l.notices)))
+			room.queuedNotices.Add(-int64(letterNotices + len(l.notices)))
 		case <-time.After(time.Second):
-			if n.retire(to, outbox) {
+			if n.retire(room, to) {
 				return
 			}
 		}
 	}
 }
 
-func (n *notifier) retire(to string, outbox chan letter) bool {
+func (n *notifier) retire(room *mailroom, to string) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if len(outbox) == 0 {
-		delete(n.outboxes, to)
+	if len(room.outboxes[to]) > 0 {
+		return false
 	}
-	return len(outbox) == 0
+	delete(room.outboxes, to)
+	if len(room.outboxes) == 0 {
+		delete(n.managers, room.manager)
+	}
+	return true
+}
+
+// awaitTurn waits for a manager's turn to be sent a letter. It returns nil if the letter goes stale first.
+func (n *notifier) awaitTurn(ctx context.Context, l *letter) *admission.Ticket {
+	caller := admission.Caller{Name: "notifications to " + l.notices[0].Manager}
+	for ctx.Err() == nil && time.Since(l.written) < staleAfter {
+		ticket := &admission.Ticket{Context: ctx}
+		if ticket.Enter(n.api.Scheduler(), caller, admission.Read) == nil && ticket.WorkLong() == nil {
+			return ticket
+		}
+		ticket.Leave()
+		attempts.Pause(ctx, newsPause)
+	}
+	return nil
 }
 
 // deliver returns the outcome.
-func (n *notifier) deliver(ctx context.Context, to string, l letter, known *roster) string {
-	if time.Since(l.written) > staleAfter {
-		return "stale"
-	}
+func (n *notifier) deliver(ctx context.Context, to string, l *letter, known *roster) string {
 	r, k := registry.Native(cmp.Or(l.news.New, l.news.Closed)), intent
 	if r.IsConstraint() {
 		k = constraint
@@ -193,16 +225,21 @@ func (n *notifier) deliver(ctx context.Context, to string, l letter, known *rost
 	}
 	to, _ = url.JoinPath(to, "uss/v1", k.name+"s") // sort has parsed it.
 	for range maxPosts {
-		switch status, err := n.post(ctx, to, r.ManagerName(), k.scope, render); {
+		ticket := n.awaitTurn(ctx, l)
+		if ticket == nil {
+			return "stale"
+		}
+		slow := time.AfterFunc(postTurn, ticket.Rest)
+		status, err := n.post(ctx, to, r.ManagerName(), k.scope, render)
+		slow.Stop()
+		ticket.Leave()
+		switch {
 		case err == nil && status < http.StatusMultipleChoices:
 			return "delivered"
 		case err == nil && status < http.StatusInternalServerError && status != http.StatusTooManyRequests:
 			return "refused"
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(postPause):
-		}
+		attempts.Pause(ctx, postPause)
 	}
 	return "failed"
 }

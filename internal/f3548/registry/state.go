@@ -198,7 +198,7 @@ func (s *state) swapSubscription(old, sub *Subscription) *tally.Audience {
 	s.subscriptions.put(s, sub.ID, sub)
 	s.subscribed[sub.Provider]++
 	s.schedule(sub)
-	s.tally.Watch(tally.Subscriber{ID: sub.ID, Provider: sub.Provider, URL: sub.Url}, sub.scope())
+	s.tally.Watch(tally.Subscriber{ID: sub.ID, Provider: sub.Provider, Manager: sub.Manager, URL: sub.Url}, sub.scope())
 	return nil
 }
 
