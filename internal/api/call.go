@@ -64,6 +64,8 @@ type Call struct {
 	server *Server
 	route  *Route
 	ticket admission.Ticket
+	// unconfirmed is what remains of checking the credential.
+	unconfirmed func(context.Context) error
 	// unclassified is set while the call may or may not be an emergency.
 	unclassified bool
 	bodyRead     bool
@@ -201,7 +203,7 @@ func (c *Call) spill() {
 		return
 	}
 	if !c.started && c.unsent == nil {
-		c.unsent = c.ticket.Reserve(longAnswerBytes)
+		c.unsent = cmp.Or(c.confirm(), c.ticket.Reserve(longAnswerBytes))
 	}
 	if c.unsent != nil {
 		c.sent, c.out = c.written(), c.out[:0]

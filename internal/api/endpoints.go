@@ -19,14 +19,14 @@ func (s *Server) routes() map[string]Route {
 	return map[string]Route{
 		"GET /v1/flights":                {Serve: s.listFlights, Query: []string{"page", "live", "limit"}},
 		"PUT /v1/flights/{id}":           {Serve: fenced(s.putFlight), Class: Write, Prioritised: true, Query: page},
-		"GET /v1/flights/{id}":           {Serve: s.getFlight},
+		"GET /v1/flights/{id}":           {Serve: s.getFlight, ReadsIndex: true},
 		"DELETE /v1/flights/{id}":        {Serve: fenced(s.cancelFlight), Class: Urgent},
 		"POST /v1/flights/{id}/activate": {Serve: fenced(s.activateFlight), Class: Write, Prioritised: true, Query: page},
 		"POST /v1/flights/{id}/end":      {Serve: fenced(s.endFlight), Class: Urgent},
 		"POST /v1/flights/{id}/declare":  {Serve: fenced(s.declare), Class: Urgent},
-		"POST /v1/check":                 {Serve: s.check, Query: []string{"page", "flight"}},
+		"POST /v1/check":                 {Serve: s.check, ReadsIndex: true, Query: []string{"page", "flight"}},
 		"POST /v1/route":                 {Serve: previewRoute},
-		"POST /v1/query":                 {Serve: s.query, Query: page},
+		"POST /v1/query":                 {Serve: s.query, ReadsIndex: true, Query: page},
 
 		"POST /v1/flights/{id}/positions":      {Serve: s.reportPosition, Class: Urgent},
 		"GET /v1/flights/{id}/positions":       {Serve: s.getPosition},
@@ -34,7 +34,7 @@ func (s *Server) routes() map[string]Route {
 		"GET /v1/reservations/{id}/positions":  {Serve: withUUID(s.getReservationPosition), Access: ProviderOnly},
 		"POST /v1/reservations/{id}/end":       {Serve: withPass(s.endWithSecret), Class: Urgent, Access: Public},
 
-		"GET /v1/reservations/{id}":    {Serve: withUUID(s.getReservation)},
+		"GET /v1/reservations/{id}":    {Serve: withUUID(s.getReservation), ReadsIndex: true},
 		"PUT /v1/reservations/{id}":    {Serve: fenced(withUUID(s.putReservation)), Class: Write, Prioritised: true, Access: ProviderOnly, Query: page},
 		"DELETE /v1/reservations/{id}": {Serve: fenced(withUUID(s.deleteReservation)), Class: Urgent, Access: ProviderOnly},
 		"PUT /v1/restrictions/{id}":    {Serve: fenced(withUUID(s.putRestriction)), Class: Urgent},

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -70,4 +71,13 @@ func TestARevokedCredentialIsRefusedAtOnceAtANodeThatLags(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestNoPartOfALongAnswerGoesToARevokedCredential(t *testing.T) {
+	t.Parallel()
+	h := newHolder(t)
+	file(t, h.Client, "long", plan(slices.Repeat([]client.Volume{pad(1)}, 4000)...))
+	h.far.BookLog.Lag(true)
+	require.NoError(t, h.near.owner.RevokeCredential(t.Context(), h.credential))
+	failure(t, 401, errOf(h.QueryPage(t.Context(), client.QueryRequest{Area: pad(1).Area()})))
 }

@@ -97,6 +97,9 @@ type Route struct {
 	Query    []string
 	AnyQuery bool
 	Serve    Handler
+	// ReadsIndex marks a route that changes nothing, and waits for the index's barrier.
+	// Its credential is confirmed meanwhile, before any of its answer is sent.
+	ReadsIndex bool
 	// WithoutBook marks a route that must work while the book has no majority, in order to bring it back.
 	WithoutBook bool
 	// Lasting marks a stream or a download, whose length is no wait.
@@ -179,10 +182,25 @@ func (c *Call) serve(began time.Time) error {
 			return c.trueReason(ctx, err)
 		}
 	}
-	if err := c.parseQuery(c.route); err != nil {
-		return err
+	err := c.parseQuery(c.route)
+	if err == nil {
+		err = c.route.Serve(ctx, c)
 	}
-	return c.trueReason(ctx, c.route.Serve(ctx, c))
+	return c.trueReason(ctx, cmp.Or(c.confirm(), err))
+}
+
+// confirm finishes the check of the credential, on a route that reads the index.
+func (c *Call) confirm() error {
+	check := c.unconfirmed
+	if check == nil {
+		return nil
+	}
+	c.unconfirmed = nil
+	err := check(&c.ticket)
+	if err != nil {
+		c.Writer.Header().Del("Etag")
+	}
+	return err
 }
 
 // admit checks the call's credential, and counts the call against its operator.
@@ -203,11 +221,14 @@ func (c *Call) admit(ctx context.Context) error {
 }
 
 func (c *Call) authenticate(ctx context.Context) (err error) {
-	check := c.server.provider.Authenticate
-	if c.route.WithoutBook {
-		check = c.server.provider.AuthenticateWithoutBook
+	switch p := c.server.provider; {
+	case c.route.ReadsIndex:
+		c.Caller, c.unconfirmed, err = p.AuthenticateMeanwhile(ctx, c.bearer())
+	case c.route.WithoutBook:
+		c.Caller, err = p.AuthenticateWithoutBook(ctx, c.bearer())
+	default:
+		c.Caller, err = p.Authenticate(ctx, c.bearer())
 	}
-	c.Caller, err = check(ctx, c.bearer())
 	return err
 }
 

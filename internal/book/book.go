@@ -20,6 +20,8 @@ type Log interface {
 	Submit(command []byte, class replica.Class) (replica.Pending, error)
 	// Barrier returns once the Machine shows all that was acknowledged before.
 	Barrier(ctx context.Context) error
+	// BeginBarrier starts a Barrier that shares its round with others, and so may be slower.
+	BeginBarrier() (wait func(context.Context) error)
 	// Available reports why a command would be refused now, if it would.
 	Available() error
 	// Status says, among other things, whether this node leads.
@@ -110,6 +112,9 @@ func (b *Book) Roster() *replica.Roster { return b.machine.Roster() }
 // Barrier returns once local reads show every write acknowledged, at any node,
 // before the call.
 func (b *Book) Barrier(ctx context.Context) error { return b.log.Barrier(ctx) }
+
+// BeginBarrier starts a Barrier for a caller that has other things to wait for meanwhile.
+func (b *Book) BeginBarrier() (wait func(context.Context) error) { return b.log.BeginBarrier() }
 
 // Available reports why a write would be refused now, if it would.
 func (b *Book) Available() error { return b.log.Available() }

@@ -77,13 +77,41 @@ func (p *Provider) Authenticate(ctx context.Context, token string) (Caller, erro
 		if _, forged := p.credentialID(token); forged != nil {
 			return Caller{}, err
 		}
-	} else if caller.Operator == builtInOperator || caller.Operator == builtInEmergency {
+	} else if caller.needsNoBarrier() {
 		return caller, nil
 	}
 	if err := p.freshBook(ctx); err != nil {
 		return Caller{}, err
 	}
 	return p.localCaller(token, hash)
+}
+
+func (c Caller) needsNoBarrier() bool {
+	return c.Operator == builtInOperator || c.Operator == builtInEmergency
+}
+
+// AuthenticateMeanwhile is Authenticate for a request that changes nothing, and waits
+// for the index's barrier anyway. The book's barrier then runs beside that one. Show
+// the caller nothing until confirm, unless it is nil, has returned nil.
+func (p *Provider) AuthenticateMeanwhile(ctx context.Context, token string) (_ Caller, confirm func(context.Context) error, _ error) {
+	hash, known := sha256.Sum256([]byte(token)), p.callers.Load()
+	seen, ok := known.byHash.Load(hash)
+	if !ok || known.refusal != nil {
+		caller, err := p.Authenticate(ctx, token)
+		return caller, nil, err
+	}
+	caller := seen.(Caller)
+	if caller.needsNoBarrier() {
+		return caller, nil, nil
+	}
+	wait := p.book.BeginBarrier()
+	return caller, func(ctx context.Context) error {
+		if err := wait(ctx); err != nil {
+			return unavailable(theBook, err)
+		}
+		_, err := p.localCaller(token, hash)
+		return err
+	}, nil
 }
 
 // AuthenticateWithoutBook is Authenticate for the calls that bring back a book that has

@@ -118,7 +118,16 @@ func (r *Replica) Propose(ctx context.Context, command []byte, class Class) (any
 // Barrier returns once the local machine shows all that was acknowledged, at any
 // node, before the call. It fails with ErrNoMajority.
 func (r *Replica) Barrier(ctx context.Context) error {
-	b := r.current.Load().joinBarrier()
+	return r.current.Load().joinBarrier(r.cfg.Trusted).wait(ctx)
+}
+
+// BeginBarrier is Barrier for a caller that has other things to wait for meanwhile.
+// In a trusted log it takes a few milliseconds longer, and costs far less.
+func (r *Replica) BeginBarrier() (wait func(context.Context) error) {
+	return r.current.Load().joinBarrier(false).wait
+}
+
+func (b *barrier) wait(ctx context.Context) error {
 	if b == nil {
 		return ErrNoMajority
 	}
@@ -130,14 +139,17 @@ func (r *Replica) Barrier(ctx context.Context) error {
 	}
 }
 
-// joinBarrier takes no lock, except for the first caller in each round.
-func (u *run) joinBarrier() (b *barrier) {
-	if b = u.joinable.Load(); b != nil {
-		return b
+// joinBarrier takes no lock, except for the first caller in each round and for one in a hurry.
+func (u *run) joinBarrier(hurry bool) (b *barrier) {
+	if joinable := u.joinable.Load(); joinable != nil && !hurry {
+		return joinable
 	}
 	u.with(func(c *core.Core) {
 		if !c.Available() {
 			return
+		}
+		if hurry {
+			c.Hurry()
 		}
 		round := c.WantFresh()
 		if n := len(u.barriers); n == 0 || u.barriers[n-1].round != round {

@@ -69,6 +69,9 @@ func (l *Log) Submit(command []byte, _ replica.Class) (replica.Pending, error) {
 // Barrier implements book.Log.
 func (l *Log) Barrier(context.Context) error { return l.Available() }
 
+// BeginBarrier implements book.Log.
+func (l *Log) BeginBarrier() func(context.Context) error { return l.Barrier }
+
 // Available implements book.Log.
 func (l *Log) Available() error {
 	l.mu.Lock()

@@ -164,6 +164,9 @@ func (l *Log) Barriers() int {
 	return l.barriers
 }
 
+// BeginBarrier implements book.Log.
+func (l *Log) BeginBarrier() func(context.Context) error { return l.Barrier }
+
 // Available implements provider.Log.
 func (l *Log) Available() error {
 	l.group.mu.Lock()

@@ -95,7 +95,7 @@ func (c *Core) tick() bool {
 		}
 	}
 	gap := c.timing.tick
-	if c.Notary.Trusted { // A book's round checks a request's credential, so a clearance waits for it.
+	if c.reads.hurry {
 		gap = 0
 	}
 	due = max(due, c.peers.tickAt+gap)
@@ -151,7 +151,7 @@ func (c *Core) statusFor(p *peer) *wire.Status {
 		Boot: c.boot, Seq: c.peers.seq, Listen: p.contact,
 		Term: c.writer.heldTerm, Held: c.writer.held.Wire(), Commit: commit.Wire(),
 		LeaderTerm: c.election.proof.GetTerm(), Leading: c.leading(), Led: c.led(), Served: c.served(),
-		Ask: c.reads.round, Echo: p.status.GetAsk(), Delegate: p == c.peers.upstream,
+		Ask: c.reads.round, Hurried: c.reads.hurried, Echo: p.status.GetAsk(), Delegate: p == c.peers.upstream,
 		FreshEcho: p.delegate.echo, FreshIndex: p.delegate.index,
 		Genesis: c.holdsGenesis(), WriteMicros: uint64(c.writeTime().Microseconds()),
 	}

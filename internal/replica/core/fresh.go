@@ -28,6 +28,8 @@ type reads struct {
 	wanted    bool
 	startedAt time.Duration
 	own       answers
+	// hurry says that the wanted round must not wait for a tick, and hurried that the newest did not.
+	hurry, hurried bool
 
 	answered   uint64 // the newest round that a plain majority has answered
 	answeredAt time.Duration
@@ -84,6 +86,14 @@ func (c *Core) WantFresh() uint64 {
 	return c.reads.round + 1
 }
 
+// Hurry has the next round begin at once, and be answered at once. That costs four
+// messages which no other reader shares, so only a provider's own nodes heed it.
+func (c *Core) Hurry() {
+	if c.Notary.Trusted {
+		c.reads.wanted, c.reads.hurry = true, true
+	}
+}
+
 // Round returns the newest round that has begun.
 func (c *Core) Round() uint64 { return c.reads.round }
 
@@ -114,6 +124,11 @@ func (c *Core) onRounds(p *peer, old *wire.Status) {
 	if s.Ask != old.GetAsk() || s.Delegate != old.GetDelegate() {
 		if s.Delegate && p.party == c.peers.party {
 			p.delegate.open = bounded(p.delegate.open, delegated{theirs: s.Ask, ours: c.WantFresh()})
+			if s.Hurried {
+				c.Hurry()
+			}
+		} else if s.Hurried && c.Notary.Trusted {
+			p.owe(atOnce)
 		} else if s.Listen {
 			p.owe(soon)
 		}
@@ -138,6 +153,7 @@ func (c *Core) startRound() {
 	if r.wanted {
 		r.round++
 		r.wanted, r.startedAt = false, c.now
+		r.hurry, r.hurried = false, r.hurry
 		if c.counts() {
 			r.own.open = bounded(r.own.open, answer{round: r.round, held: c.writer.held})
 		}

@@ -7,12 +7,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -240,6 +239,7 @@ type Status struct {
 	Sole          bool                   `protobuf:"varint,26,opt,name=sole,proto3" json:"sole,omitempty"`                                  // the log has one seat, so commit goes only as far as the sender has synced
 	Genesis       bool                   `protobuf:"varint,27,opt,name=genesis,proto3" json:"genesis,omitempty"`                            // the sender holds a genesis record, so it has never held an entry
 	WriteMicros   uint64                 `protobuf:"varint,28,opt,name=write_micros,json=writeMicros,proto3" json:"write_micros,omitempty"` // how long the sender's disk now takes over a write
+	Hurried       bool                   `protobuf:"varint,29,opt,name=hurried,proto3" json:"hurried,omitempty"`                            // a clearance waits for the round in ask, so a sibling answers at once
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +468,13 @@ func (x *Status) GetWriteMicros() uint64 {
 		return x.WriteMicros
 	}
 	return 0
+}
+
+func (x *Status) GetHurried() bool {
+	if x != nil {
+		return x.Hurried
+	}
+	return false
 }
 
 type Entry struct {
@@ -1611,7 +1618,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x05Point\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05chain\x18\x03 \x01(\fR\x05chain\"\x8d\x06\n" +
+	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xa7\x06\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x16\n" +
@@ -1648,7 +1655,8 @@ const file_wire_proto_rawDesc = "" +
 	"seat_nodes\x18\x19 \x03(\tR\tseatNodes\x12\x12\n" +
 	"\x04sole\x18\x1a \x01(\bR\x04sole\x12\x18\n" +
 	"\agenesis\x18\x1b \x01(\bR\agenesis\x12!\n" +
-	"\fwrite_micros\x18\x1c \x01(\x04R\vwriteMicros\"u\n" +
+	"\fwrite_micros\x18\x1c \x01(\x04R\vwriteMicros\x12\x18\n" +
+	"\ahurried\x18\x1d \x01(\bR\ahurried\"u\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
