@@ -76,7 +76,7 @@ type Position struct {
 
 // PositionResult answers a position report.
 type PositionResult struct {
-	// Conforming is whether the position lies inside the flight's volumes.
+	// Conforming is whether the position lies inside the flight's volumes, or the drone waits on its pad.
 	Conforming bool   `json:"conforming"`
 	State      string `json:"state"`
 	Custodian  string `json:"custodian"`
@@ -113,7 +113,8 @@ func (c *Client) Flight(ctx context.Context, id string) (*Flight, error) {
 	return call[Flight](ctx, c, Request{Method: http.MethodGet, Path: flightPath(id)})
 }
 
-// Cancel cancels a flight and frees its sky.
+// Cancel cancels a flight and frees its sky. A drone that has reported from the
+// air keeps a hazard until End is called, which then answers 410.
 func (c *Client) Cancel(ctx context.Context, id string) (*Flight, error) {
 	return call[Flight](ctx, c, Request{Method: http.MethodDelete, Path: flightPath(id)})
 }

@@ -30,6 +30,9 @@ paths:
       summary: File a flight, or change its plan
       description: |
         A change needs `If-Match`: without it the answer is 428, and with an old token 412.
+        An activated flight whose plan has begun is never delayed. Once its drone has reported, a plan
+        that does not hold the last position from now on is 409 `leaves_drone`. A plan that conflicts
+        only in the past is granted with that part cut off.
         Repeating the latest successful request answers 200 and changes nothing. A closed flight answers 410.
       parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/refusalPage"]
       requestBody: {$ref: "#/components/requestBodies/Plan"}
@@ -47,6 +50,7 @@ paths:
     delete:
       operationId: cancelFlight
       summary: Cancel a flight
+      description: A drone that has reported from the air keeps a hazard for ten minutes, or until the flight is ended.
       parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/ifMatch"]
       responses:
         "200": {$ref: "#/components/responses/Flight"}
@@ -77,6 +81,7 @@ paths:
     post:
       operationId: declare
       summary: Say that a flight in the air has left its plan, or is back inside it
+      description: Each volume must lie within 2 km of the drone, plus 30 m for each second from its last report to the volume's start.
       parameters: [$ref: "#/components/parameters/basis"]
       requestBody:
         required: true
@@ -104,6 +109,9 @@ paths:
     post:
       operationId: reportPosition
       summary: Report a position to the home provider
+      description: |
+        From its first report in the air, a drone keeps its sky until its flight is ended. The flight
+        becomes nonconforming, with a hazard, if its plan ends or no report comes for 45 to 60 s.
       requestBody: {$ref: "#/components/requestBodies/Position"}
       responses:
         "200": {$ref: "#/components/responses/Conformance"}
@@ -778,7 +786,7 @@ components:
       description: The position.
       content: {application/json: {schema: {$ref: "#/components/schemas/Position"}}}
     Conformance:
-      description: Whether the position is inside the flight's volumes, and how the flight stands.
+      description: Whether the position is inside the flight's volumes or the drone waits on its pad, and how the flight stands.
       content:
         application/json:
           schema:

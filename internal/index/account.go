@@ -52,7 +52,9 @@ func (u *Usage) add(e *Entry, sign int64) {
 	case Reservation:
 		u.HeldM2Hours += sign * e.weight.m2Hours
 	case Hazard:
-		u.Hazards += sign
+		if e.Drawing != ByIndex { // Drones that fall silent together must leave room for one that strays.
+			u.Hazards += sign
+		}
 	}
 }
 

@@ -1,0 +1,47 @@
+# Keeping the sky of a drone in the air
+
+## The problem
+
+v0.3.0 knew a flight only by its plan. Run against it, the tests in `provider/aloft_test.go`, `index/aloft_test.go` and `f3548/aloft_test.go` show a rival cleared at a drone that was late, silent, re-planning or cancelled. Reports stayed in the memory of two providers, so nothing that the index did could depend on them, and nothing happened at all while those providers were down.
+
+Two needs pull against each other. The index must act alone, so it must know where drones are. And a report cannot cost a write, since there are far more reports than clearances.
+
+## What was chosen
+
+The index holds one rough **sighting** for each drone that has reported, and derives one **alarm** from it. The alarm publishes an ordinary hazard. So blocking, flags, events, expiry and the standard's view needed no new code.
+
+A report is answered only once the hazard round the logged sighting would hold the reported position. That one condition decides what is written at once: the first report, leaving the pad, and a jump. Everything else is renewed in batches at 200 m or 15 s. A hovering drone that reports at 1 Hz for 300 s costs at most 21 writes (`TestReportsSeldomCostAWrite`), and batches are shared by all of a node's drones.
+
+A sighting costs each node 10.7 to 13.6 µs (`BenchmarkSightings`, three runs on a machine with a load of about 80 on 32 cores). At one every 13 s, 10,000 drones take about 1% of the ordered step.
+
+## Options that lost
+
+These were reasoned through and not built.
+
+| Option | Why not |
+|---|---|
+| One "airborne" bit, and extend the plan's last volume | One write a flight, but a silent drone is not noticed, and a late one is rarely in its last volume |
+| Log which volume the drone is in, and hold that | It reveals no position. But a volume may be 50 km wide, and an overdue drone would close all of it to emergencies |
+| Treat every activated flight as airborne | Operators who never report and never end would leave a hazard on every pad |
+| Let the providers raise the hazard | It does not hold while they are down |
+| Refuse to cancel a flight in the air | Simpler, but `DELETE` is documented to answer 200. It does, and leaves the hazard |
+
+## Wrong guesses
+
+- **Publishing the hazard when the plan ends leaves a gap.** The pool's time trails by a reading and a round, and a rival that asks in that quarter of a second is cleared. The hazard is now published 1 s early, starting at the plan's end, and the state changes only at the end. The lead is a margin and not a proof: if the log stalls for longer, a clearance can be ordered before the next readings. It is then flagged by the next reading.
+- **A pad's hazard reached 600 m down, like a cylinder.** That closed every pad under an approach when an operator ended a landed flight late. It now has the pad volume's own altitudes, unless the drone is under them.
+- **A drone under its first volume was always "waiting".** That hid a drone that flew 100 m too low from its first report on. It waits only before its plan begins, and only while it stays where it first reported.
+- **A declared hazard was bounded by distance from the plan.** A standard provider that first finds its drone 4 km out would then have been refused, and left with no sky. One volume of a cylinder's size may lie anywhere within 5 km; only the rest must spread at a drone's speed.
+- **The model of the index failed after sightings were added.** It learns from observers, who are not told of sightings. The model was wrong, not the index.
+
+## Overlaps that may be kept
+
+"Never enlarged" needs containment, and the geometry had only overlap. Requiring the same volumes again is simple, but refuses a plan that shrinks. Clipping polygons exactly would have to give the same bits on every processor. `geo.SharedLiesIn` quarters squares down to 1 m with the package's own predicates, under a fixed budget, and says no when that runs out. A volume that is sent again unchanged skips it.
+
+## The past
+
+Ignoring overlaps in the past would leave two reservations overlapping, which an audit must then excuse. Cutting every plan at pool time would change the volumes of every "depart now". So a plan is cut only if the past alone would refuse it. The search already visits each overlapping pair, and now notes when the last one ends.
+
+## Passes
+
+A pass was signed with a node's key, so it died with that key. Remembering former keys would let a leaked key go on making passes. Activation now puts the pass's hash in the entry. That also took an Ed25519 signature off every clearance, and a verification off every report at a custodian. `provider.BenchmarkChange` went from 102–111 µs at d9a5d0e to 67–80 µs with all of this in place (three alternating runs, same busy machine; the build had other changes too).
