@@ -100,7 +100,9 @@ func (out gauges) flag(desc *prometheus.Desc, value bool, labels ...string) {
 
 func (out gauges) log(name string, s replica.Status) {
 	out.flag(waiting, s.Waiting != "", name)
-	out.set(stale, s.Stale.Seconds(), name)
+	if len(s.Peers) > 0 { // A log that is not open knows nothing of that.
+		out.set(stale, s.Stale.Seconds(), name)
+	}
 	for _, a := range s.Alarms {
 		out.set(alarm, 1, name, a.Kind, a.Party)
 	}

@@ -34,6 +34,11 @@ func (h *Host) proveState() (*wire.State, error) {
 	mark, ok := h.Mark.Load()
 	if !ok || len(mark) != 16 || binary.BigEndian.Uint64(mark) != state.Lineage || binary.BigEndian.Uint64(mark[8:]) > state.Serial {
 		h.stamp, state.Member = stamp{lineage: h.Rand.Uint64() | 1}, 0
+		if len(mark) > 0 { // The mark does not merely lack proof: it shows that records are lost.
+			if err := h.store.SetPartial(true); err != nil {
+				return nil, err
+			}
+		}
 	}
 	return state, h.append(state, nil, true)
 }

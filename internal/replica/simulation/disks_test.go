@@ -11,6 +11,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -189,7 +190,7 @@ func (n *node) sound() bool {
 func (n *node) flipBit() (undo func()) {
 	names, err := n.fs.List("/log")
 	require.NoError(n.w.t, err)
-	names = slices.DeleteFunc(names, func(name string) bool { return name == "LOCK" })
+	names = slices.DeleteFunc(names, func(name string) bool { return name == "LOCK" || strings.HasSuffix(name, ".tmp") })
 	slices.Sort(names)
 	name := names[max(n.w.rand.IntN(len(names)), n.w.rand.IntN(len(names)))]
 	file, err := n.fs.OpenReadWrite("/log/"+name, vfs.WriteCategoryUnspecified)
