@@ -22,7 +22,9 @@ Each was run against the nodes of v0.3.0:
 
 ## A rule for drones in the air
 
-The first wording was "nobody is cleared at a drone's last reported point for five minutes". That is false of every drone that flies as planned: three seconds after a report it is elsewhere, and the volume behind it is rightly free. So a place is watched only while none of the drone's own volumes, from the report until the rival's clearance, lies elsewhere, or if the report was outside the plan. That covers the last volume, overdue and silent drones and cancellations, and the load flies just those seconds, with a rival asking for the place twice a second. It does not cover a drone that falls silent in mid-route.
+The first wording was "nobody is cleared at a drone's last reported point for five minutes". That is false of every drone that flies as planned: three seconds after a report it is elsewhere, and the volume behind it is rightly free. So a place is watched only while none of the drone's own volumes, from the report until the rival's clearance, lies elsewhere, or if the report was outside the plan. That covers the last volume, overdue and silent drones and cancellations, and the load flies just those seconds, with a rival asking for the place twice a second. A drone that falls silent in mid-route is watched again after 65 s, by when its link counts as lost.
+
+The rule found a hole in the new code at once, in six runs of six: when the pool was stalled across the end of a drone's plan, a rival was cleared at the drone in the first half second after it came back. No run without faults showed it. The same runs found nodes that panicked when their book's cache met a write error.
 
 A plan may now be granted without the part that has passed. The checker knew a version by a hash of its whole plan, so it now works out the cut from the answer. For a version that was seen only in a query, and whose first volume was not, the cut cannot be known, and the version counts as "may overlap" and never as "must".
 

@@ -42,6 +42,11 @@ var skyFaults = []fault{
 		time.Sleep(time.Minute)
 		s.file(newTrip("b", "rival", cell{0, 1}))
 	}},
+	{"a rival is cleared where a drone lost its link", KeepsSky, func(s *script) {
+		s.takeOff(hovering.moved(hovering.token, cell{0, 0}, cell{1, 1}))
+		time.Sleep(pick(s, 55*time.Second, 70*time.Second))
+		s.file(newTrip("b", "rival", cell{0, 1}))
+	}},
 	{"a new plan leaves its drone", KeepsSky, func(s *script) {
 		s.takeOff(hovering)
 		s.put(hovering.activated().moved("later", cell{0, pick(s, 0, 5)}, cell{1, 6}), "hovering-active", ok)

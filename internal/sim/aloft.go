@@ -34,6 +34,8 @@ const (
 	mishapsPerS = 10
 	// Each flight is flown from a little before its plan ends until a little after.
 	mishapLead, mishapTail = 4 * time.Second, 3 * time.Second
+	// A run that is long enough also has drones that fall silent in mid-route, for this long.
+	longSilence = 76 * time.Second
 )
 
 func setUpMishaps(_ context.Context, l *Load) error {
@@ -48,11 +50,15 @@ func (l *Load) addMishaps() {
 			rng := traffic.Rand(l.config.Seed, "mishaps", 1+i)
 			home := rng.IntN(len(l.operators))
 			route, o := l.metro.Trip(rng, home, rng.IntN(4) == 0), l.operators[home]
-			l.fly(ctx, trip{
+			t := trip{
 				Trip: route, id: l.name(new(flight), home, "m", i).id, home: o, pilot: o.writes,
 				departure: time.Now().Add(mishapLead - route.Length()), reportEvery: 500 * time.Millisecond, landAfter: route.Length() + mishapTail,
 				mishap: 1 + mishap(i)%(mishaps-1), rival: l.operators[(home+1)%len(l.operators)],
-			})
+			}
+			if t.mishap == fallsSilent && rng.IntN(2) == 0 && due[i]+longSilence < l.config.Duration {
+				t.departure, t.reportEvery, t.landAfter = time.Now().Add(-route.Length()/4), 2*time.Second, route.Length()/4+longSilence
+			}
+			l.fly(ctx, t)
 		})
 	})
 }

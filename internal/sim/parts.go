@@ -265,6 +265,7 @@ func (m *meeting) gather(ctx context.Context, own *partResult) error {
 		r, o := own.Report, other.Report
 		r.Writes, r.Unknown, r.Refusals = r.Writes+o.Writes, r.Unknown+o.Unknown, r.Refusals+o.Refusals
 		r.Reads, r.Queries, r.Events = r.Reads+o.Reads, r.Queries+o.Queries, r.Events+o.Events
+		r.Majority += o.Majority
 		r.Violations = append(r.Violations, o.Violations...)
 		for rule, times := range o.Broken {
 			if r.Broken == nil {
