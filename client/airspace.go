@@ -21,6 +21,8 @@ type Volume struct {
 	CeilingM float64   `json:"ceiling_m"`
 	Start    time.Time `json:"start"`
 	End      time.Time `json:"end"`
+	// Datum, unless it is nil, says what the altitudes are above in place of the ellipsoid.
+	*Datum
 }
 
 // Area is a volume whose altitudes and times are optional. A nil altitude or a
@@ -32,11 +34,12 @@ type Area struct {
 	CeilingM *float64  `json:"ceiling_m,omitempty"`
 	Start    time.Time `json:"start,omitzero"`
 	End      time.Time `json:"end,omitzero"`
+	*Datum
 }
 
 // Area returns the area that covers exactly v.
 func (v Volume) Area() Area {
-	return Area{Polygon: v.Polygon, Circle: v.Circle, FloorM: &v.FloorM, CeilingM: &v.CeilingM, Start: v.Start, End: v.End}
+	return Area{Polygon: v.Polygon, Circle: v.Circle, FloorM: &v.FloorM, CeilingM: &v.CeilingM, Start: v.Start, End: v.End, Datum: v.Datum}
 }
 
 // The kinds of a Reservation.

@@ -54,6 +54,7 @@ func (c *Client) Do(ctx context.Context, request Request, out any) error {
 
 // do also reports whether some attempt went unanswered.
 func (c *Client) do(ctx context.Context, request Request, out any) (unanswered bool, err error) {
+	request.Path = c.inView(request.Path)
 	body, ok := request.Body.([]byte)
 	if !ok && request.Body != nil {
 		if body, err = encodeJSON(request.Body); err != nil {

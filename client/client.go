@@ -81,6 +81,7 @@ type Client struct {
 	config        Config
 	streams       http.RoundTripper
 	authorization []string
+	view          string // the query parameters of WithHeights
 	nodes         []*node
 	turn          *atomic.Uint64
 	basis         *basis

@@ -46,6 +46,8 @@ type Flight struct {
 	Custodian   string   `json:"custodian"`
 	Outranks    []string `json:"outranks"`
 	Flags       []Flag   `json:"flags"`
+	// Arrivals is filled in when the flight is filed or changed as a Route.
+	Arrivals []Arrival `json:"arrivals,omitempty"`
 	// HandoffOverdue names a provider that should have taken custody and has not.
 	HandoffOverdue string `json:"handoff_overdue,omitempty"`
 	// Details is filled in when the flight is read or listed.

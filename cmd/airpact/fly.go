@@ -17,10 +17,11 @@ import (
 	"github.com/airpact/airpact/client"
 )
 
-const planHelp = `FILE is a QGroundControl .plan, a Mission Planner .waypoints, KML, GeoJSON, or JSON
-with "volumes" as the API takes it; - is standard input. Altitudes are metres above
-the WGS84 ellipsoid. If a route leaves something unknown, the error lists the flags
-that supply it. The exit status is 1 if the plan is blocked.`
+const planHelp = `FILE is a QGroundControl .plan, a Mission Planner .waypoints, KML, KMZ, GPX, GeoJSON,
+DJI WPML, a Litchi CSV, or JSON as the API takes it; - is standard input. Heights that
+you give are metres above the WGS84 ellipsoid, unless --above says otherwise. If a route
+leaves something unknown, the error lists the flags that supply it. The exit status is 1
+if the plan is blocked.`
 
 var errBlocked = errors.New("the plan is blocked, and nothing was reserved")
 
@@ -34,15 +35,17 @@ func flyCommand() *cobra.Command {
 		Short: "File a flight, from a plan file or waypoints",
 		Long:  "File a flight, and print its clearance or what blocks it.\n\n" + planHelp,
 		Example: `  airpact fly --via=-97.05,38.50,520 --via=-96.95,38.55,520 --speed 20 --depart +5m
-  airpact fly survey.plan --id survey-1 --geoid -28 --climb 3 --delay-up-to 10m`,
+  airpact fly line.gpx --speed 20 --show-above sea_level
+  airpact fly --via=-97.05,38.50,60 --via=-96.95,38.55,60 --above takeoff --takeoff-elevation 420 --speed 20
+  airpact fly survey.plan --id survey-1 --speed 12 --climb 3 --delay-up-to 10m`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	id := cmd.Flags().String("id", "", "your own name for the flight; by default a new one")
 	replace := cmd.Flags().Bool("replace", false, "change the plan of the flight with this --id")
 	_ = cmd.RegisterFlagCompletionFunc("id", o.completeFlights)
-	plan.register(cmd)
+	plan.register(cmd, &o.heights)
 	return o.mapCommand(cmd, func(ctx context.Context, args []string) error {
-		request, err := plan.request(args)
+		request, err := plan.request(ctx, o.client, args)
 		switch {
 		case err != nil:
 			return err
@@ -60,7 +63,7 @@ func flyCommand() *cobra.Command {
 			return fmt.Errorf("%w\nThe flight may be filed. To find out, run the same command with %s", err, repeat)
 		}
 		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusConflict {
-			return errors.Join(o.showObstacles(refusal, &refusal.Obstacles, request, false), fmt.Errorf("%s was not cleared: %w", *id, err))
+			return errors.Join(o.showObstacles(refusal, &refusal.Obstacles, plan.volumes, false), fmt.Errorf("%s was not cleared: %w", *id, err))
 		} else if err != nil {
 			return err
 		}
@@ -94,9 +97,9 @@ func checkCommand() *cobra.Command {
 		Example: `  airpact check --via=-97.05,38.50,520 --via=-96.95,38.55,520 --speed 20 --depart +5m`,
 		Args:    cobra.MaximumNArgs(1),
 	}
-	plan.register(cmd)
+	plan.register(cmd, &o.heights)
 	return o.mapCommand(cmd, func(ctx context.Context, args []string) error {
-		request, err := plan.request(args)
+		request, err := plan.request(ctx, o.client, args)
 		if err != nil {
 			return err
 		}
@@ -106,21 +109,21 @@ func checkCommand() *cobra.Command {
 		}
 		delay := found.EarliestDelayS
 		cleared := len(found.Conflicts) == 0 && len(found.ClosedRegions) == 0 && delay != nil && *delay <= request.DelayUpToS
-		if err := o.showObstacles(found, found, request, cleared); err != nil || cleared {
+		if err := o.showObstacles(found, found, plan.volumes, cleared); err != nil || cleared {
 			return err
 		}
 		return errBlocked
 	})
 }
 
-// showObstacles prints answer, in which found is what stands in the way of request.
-func (o *operator) showObstacles(answer any, found *client.Obstacles, request client.FlightRequest, cleared bool) error {
+// showObstacles prints answer, in which found is what stands in the way of the volumes.
+func (o *operator) showObstacles(answer any, found *client.Obstacles, volumes []client.Volume, cleared bool) error {
 	return o.show(answer, func(f *features) {
-		f.addVolumes(request.Volumes, geojson.Properties{"kind": "plan"})
+		f.addVolumes(volumes, geojson.Properties{"kind": "plan"})
 		f.addReservations(found.Conflicts)
 	}, func() {
-		cells := extentOf(request.Volumes).cells()
-		o.sayf("The plan has %d volumes, from %s until %s, at %s.", len(request.Volumes), cells[0], cells[1], cells[2])
+		cells := extentOf(volumes).cells()
+		o.sayf("The plan has %d volumes, from %s until %s, at %s.", len(volumes), cells[0], cells[1], cells[2])
 		if len(found.Conflicts) > 0 {
 			o.table(conflictRows(found))
 		}

@@ -30,6 +30,7 @@ type operator struct {
 	dir, provider, role string
 	urls                []string
 	tokenFile, caFile   string
+	heights             heightFlags
 	client              *client.Client
 }
 
@@ -55,7 +56,10 @@ func (o *operator) command(cmd *cobra.Command, run func(ctx context.Context, arg
 		err := o.connect()
 		if err == nil {
 			defer o.client.Close()
-			err = run(cmd.Context(), args)
+			if view := o.heights.view(); view != nil {
+				o.client = o.client.WithHeights(*view)
+			}
+			err = inFlags(run(cmd.Context(), args))
 		}
 		return o.explain(err)
 	}
@@ -65,6 +69,7 @@ func (o *operator) command(cmd *cobra.Command, run func(ctx context.Context, arg
 // mapCommand is command for those that can also print GeoJSON.
 func (o *operator) mapCommand(cmd *cobra.Command, run func(ctx context.Context, args []string) error) *cobra.Command {
 	cmd.Flags().BoolVar(&o.asGeoJSON, "geojson", false, "print GeoJSON, with a feature for each volume")
+	o.heights.registerShow(cmd)
 	o.command(cmd, run).MarkFlagsMutuallyExclusive("json", "geojson")
 	return cmd
 }

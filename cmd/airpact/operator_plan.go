@@ -1,84 +1,135 @@
 package main
 
 import (
+	"archive/zip"
 	"bytes"
-	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
+	"net/http"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/route"
+	"github.com/airpact/airpact/internal/route/mission"
 )
 
 // planFlags describe a flight's plan.
 type planFlags struct {
-	route    route.Request
-	via      []string
+	route    client.Route
+	heights  *heightFlags
 	depart   string
 	details  string
 	priority int
 	delay    time.Duration
-	// routeFlags maps each option of a route to its flag.
-	routeFlags map[string]string
-	cmd        *cobra.Command
+	cmd      *cobra.Command
+	// volumes are those of the request that was made, to be printed.
+	volumes []client.Volume
 }
 
-func (f *planFlags) register(cmd *cobra.Command) {
-	f.cmd, f.routeFlags = cmd, map[string]string{"waypoints": "via", "depart": "depart", "home": "home", "ground_m": "ground"}
+// routeFlags maps each option of a route to its flag.
+var routeFlags = map[string]string{
+	"waypoints": "via", "line": "line", "depart": "depart", "stops": "stop", "aircraft": "aircraft", "autopilot": "autopilot", "finish": "finish",
+	"speed_m_s": "speed", "hover_speed_m_s": "hover-speed", "climb_m_s": "climb", "descent_m_s": "descent", "duration_s": "duration",
+	"above": "above", "altitude_m": "altitude", "cruise_heights_m": "cruise", "geoid_m": "geoid", "ground_m": "ground", "ground_elevation_m": "ground-elevation",
+	"home": "home", "home_altitude_m": "home-altitude", "takeoff_elevation_m": "takeoff-elevation",
+	"return_altitude_m": "return-altitude", "loiter_radius_m": "loiter-radius", "margin_m": "margin", "pad_margin_m": "pad-margin",
+	"vertical_margin_m": "vertical-margin", "time_margin_s": "time-margin", "speed_tolerance": "speed-tolerance", "slice_s": "slice",
+}
+
+func (f *planFlags) register(cmd *cobra.Command, heights *heightFlags) {
+	f.cmd, f.heights = cmd, heights
 	flags, r := cmd.Flags(), &f.route
-	flags.StringArrayVar(&f.via, "via", nil, "a waypoint, in place of a file: `LNG,LAT[,ALTITUDE]`; repeat it")
+	flags.Func("via", "a waypoint, in place of a file: `LNG,LAT[,ALTITUDE]`; repeat it", addNumbers(&r.Waypoints, 2, 3))
+	flags.StringVar(&r.Line, "line", "", "which of a file's lines to fly: its `NAME` or its number")
 	flags.StringVar(&f.depart, "depart", "now", "the departure `TIME`: now, +10m or 2027-03-01T17:00:00Z")
 	flags.DurationVar(&f.delay, "delay-up-to", 0, "accept the earliest clear departure within this long")
 	flags.IntVar(&f.priority, "priority", 0, "the flight's priority")
 	flags.StringVar(&f.details, "details", "", "a `JSON` object, which only your provider sees")
-	for _, n := range []struct {
-		option, flag string
-		value        **float64
-		usage        string
-	}{
-		{"speed_m_s", "speed", &r.SpeedMS, "speed over the ground, in `m/s`"},
-		{"climb_m_s", "climb", &r.ClimbMS, "speed of climb, in `m/s`"},
-		{"descent_m_s", "descent", &r.DescentMS, "speed of descent, in `m/s`; by default that of climb"},
-		{"duration_s", "duration", &r.DurationS, "the most `seconds` that a mission with an endless loop lasts"},
-		{"altitude_m", "altitude", &r.AltitudeM, "for waypoints that have none: `metres` above the WGS84 ellipsoid"},
-		{"geoid_m", "geoid", &r.GeoidM, "sea level there, in `metres` above the ellipsoid"},
-		{"home_altitude_m", "home-altitude", &r.HomeAltitudeM, "the take-off point, in `metres` above the ellipsoid"},
-		{"return_altitude_m", "return-altitude", &r.ReturnAltitudeM, "the height of a return to launch, in `metres` above home"},
-		{"loiter_radius_m", "loiter-radius", &r.LoiterRadiusM, "the aircraft's own radius, in `metres`; 0 if it hovers"},
-		{"margin_m", "margin", &r.MarginM, fmt.Sprintf("`metres` to each side (default %v)", route.DefaultMarginM)},
-		{"vertical_margin_m", "vertical-margin", &r.VerticalMarginM, fmt.Sprintf("`metres` above and below (default %v)", route.DefaultVerticalMarginM)},
-		{"time_margin_s", "time-margin", &r.TimeMarginS, fmt.Sprintf("`seconds` early or late (default %v)", route.DefaultTimeMarginS)},
-		{"speed_tolerance", "speed-tolerance", &r.SpeedTolerance, fmt.Sprintf("the `share` by which a speed may differ (default %v)", route.DefaultSpeedTolerance)},
-		{"slice_s", "slice", &r.SliceS, fmt.Sprintf("`seconds` of flight in one volume (default %v)", route.DefaultSliceS)},
-	} {
-		f.routeFlags[n.option] = n.flag
-		flags.Func(n.flag, n.usage, setNumber(n.value))
-	}
+	heights.register(cmd)
+	flags.Func("cruise", "a choice of `HEIGHT[,AFTER_STOP...]` for waypoints that have none; repeat it, the most wanted first", addNumbers(&r.CruiseHeightsM, 1, route.MaxStops+1))
+	flags.Func("stop", "hover at a waypoint, counted from 0, and lower a parcel: `WAYPOINT,SECONDS[,DOWN_TO]`; repeat it", f.addStop)
+	flags.StringVar(&r.Aircraft, "aircraft", "", "copter, aeroplane or vtol; by default the file's, or else any")
+	flags.StringVar(&r.Autopilot, "autopilot", "", "ardupilot or px4; by default the file's, or else either")
+	flags.StringVar(&r.Finish, "finish", "", "what follows a mission that ends in the air: hover, return, land, first_waypoint or reverse")
 	flags.Func("home", "the take-off point: `LNG,LAT`", setNumbers(&r.Home, 2))
-	flags.Func("ground", "the terrain under the route, in metres above the ellipsoid: `LOWEST,HIGHEST`", setNumbers(&r.GroundM, 2))
+	for _, n := range []struct {
+		option string
+		value  **float64
+		usage  string
+	}{
+		{"speed_m_s", &r.SpeedMS, "the aircraft's own speed over the ground, in `m/s`"},
+		{"hover_speed_m_s", &r.HoverSpeedMS, "a VTOL's speed as a copter, in `m/s`"},
+		{"climb_m_s", &r.ClimbMS, "speed of climb, in `m/s`"},
+		{"descent_m_s", &r.DescentMS, "speed of descent, in `m/s`; by default that of climb"},
+		{"duration_s", &r.DurationS, "the most `seconds` that a flight lasts which loops, hovers or circles with no end"},
+		{"altitude_m", &r.AltitudeM, "for waypoints that have none, in `metres`"},
+		{"home_altitude_m", &r.HomeAltitudeM, "the take-off point, in `metres` above the ellipsoid"},
+		{"return_altitude_m", &r.ReturnAltitudeM, "the height of a return to launch, in `metres` above home"},
+		{"loiter_radius_m", &r.LoiterRadiusM, "the aircraft's own radius, in `metres`; 0 for a copter"},
+		{"margin_m", &r.MarginM, fmt.Sprintf("`metres` to each side (default %v)", route.DefaultMarginM)},
+		{"pad_margin_m", &r.PadMarginM, "the same straight above a pad, in `metres`"},
+		{"vertical_margin_m", &r.VerticalMarginM, fmt.Sprintf("`metres` above and below (default %v)", route.DefaultVerticalMarginM)},
+		{"time_margin_s", &r.TimeMarginS, fmt.Sprintf("`seconds` early or late (default %v)", route.DefaultTimeMarginS)},
+		{"speed_tolerance", &r.SpeedTolerance, fmt.Sprintf("the `share` by which a speed may differ (default %v)", route.DefaultSpeedTolerance)},
+		{"slice_s", &r.SliceS, "`seconds` of flight in one volume; by default fewer near pads and in climbs"},
+	} {
+		flags.Func(routeFlags[n.option], n.usage, setNumber(n.value))
+	}
 }
 
-// request makes volumes here, so that a route's errors can name flags.
-func (f *planFlags) request(args []string) (plan client.FlightRequest, err error) {
+func (f *planFlags) addStop(text string) error {
+	numbers, err := parseNumbers(text, 2, 3)
+	if err != nil {
+		return err
+	} else if numbers[0] != float64(int(numbers[0])) {
+		return errors.New("the waypoint must be a whole number")
+	}
+	stop := client.Stop{Waypoint: int(numbers[0]), HoverS: numbers[1]}
+	if len(numbers) == 3 {
+		stop.LowerToM = &numbers[2]
+	}
+	f.route.Stops = append(f.route.Stops, stop)
+	return nil
+}
+
+// request has the node read the file, so that the command line and the API agree on it, and the provider's tiles count.
+func (f *planFlags) request(ctx context.Context, c *client.Client, args []string) (plan client.FlightRequest, err error) {
+	var file []byte
 	switch {
-	case (len(args) == 0) == (len(f.via) == 0):
+	case (len(args) == 0) == (f.route.Waypoints == nil):
 		return plan, fmt.Errorf("give a plan file or --via waypoints, one or the other; see '%s --help'", f.cmd.CommandPath())
 	case len(args) > 0:
-		err = f.readFile(args[0], &plan)
+		file, err = f.readFile(args[0])
 	}
-	if err == nil && plan.Volumes == nil {
-		plan.Volumes, err = f.cover()
+	if body := requestIn(file); body != nil {
+		err = f.takeRequest(ctx, c, args[0], body, &plan)
+	} else if err == nil {
+		plan.Route, err = f.takeRoute(file)
+	}
+	if err != nil {
+		return plan, err
+	}
+	f.volumes = plan.Volumes
+	if plan.Route != nil {
+		made, err := c.RouteVolumes(ctx, plan.Route)
+		if err != nil {
+			return plan, err
+		}
+		f.volumes = made.Volumes
 	}
 	if f.cmd.Flags().Changed("priority") {
 		plan.Priority = f.priority
@@ -87,111 +138,114 @@ func (f *planFlags) request(args []string) (plan client.FlightRequest, err error
 		plan.DelayUpToS = f.delay.Seconds()
 	}
 	if f.details != "" {
-		if plan.Details = json.RawMessage(f.details); !json.Valid(plan.Details) {
+		plan.Details = json.RawMessage(f.details)
+		if !json.Valid(plan.Details) {
 			return plan, errors.New(`--details must be a JSON object, such as '{"payload": "insulin"}'`)
 		}
 	}
-	return plan, err
+	return plan, nil
 }
 
-// readFile takes a route's file, or the body of a request that has volumes already.
-func (f *planFlags) readFile(path string, plan *client.FlightRequest) error {
+func (f *planFlags) readFile(path string) ([]byte, error) {
 	in := f.cmd.InOrStdin()
 	if path != "-" {
 		file, err := os.Open(path)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		defer file.Close()
 		in = file
 	}
-	text, err := io.ReadAll(io.LimitReader(in, route.MaxFileBytes+1))
-	if err != nil {
-		return err
-	} else if len(text) == 0 || len(text) > route.MaxFileBytes {
-		return fmt.Errorf("%s must hold a plan of at most %d MiB", path, route.MaxFileBytes>>20)
+	content, err := io.ReadAll(io.LimitReader(in, mission.MaxBytes+1))
+	switch {
+	case err != nil:
+		return nil, err
+	case len(content) == 0:
+		return nil, fmt.Errorf("%s is empty", path)
+	case len(content) > mission.MaxBytes:
+		return nil, fmt.Errorf("%s is over %d MiB", path, mission.MaxBytes>>20)
 	}
-	var probe struct{ Volumes json.RawMessage }
-	body := bytes.TrimPrefix(text, []byte("\ufeff"))
-	if _ = json.Unmarshal(body, &probe); probe.Volumes == nil {
-		f.route.File = string(text)
+	return content, nil
+}
+
+// requestIn returns a file's text if it is the body of a request, and nil if it is a route's file.
+func requestIn(file []byte) []byte {
+	var probe struct{ Volumes, Route json.RawMessage }
+	body, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), file) // A file that is not text is no request.
+	if json.Unmarshal(body, &probe) != nil || (probe.Volumes == nil && probe.Route == nil) {
 		return nil
 	}
-	for _, flag := range f.routeFlags {
-		if f.cmd.Flags().Changed(flag) {
-			return fmt.Errorf("--%s is for routes, and %s has volumes already", flag, path)
-		}
-	}
-	if err := readVolumes(body, plan); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	return nil
+	return body
 }
 
-// readVolumes refuses what Go's types would quietly turn into zero or drop.
-func readVolumes(body []byte, plan *client.FlightRequest) error {
-	var given struct {
-		Volumes []struct {
-			client.Area
-			Polygon [][]*float64
-			Circle  *struct{ Center []*float64 }
+// takeRequest first sends the body as it is in a dry run, since Go's types would quietly turn a null into zero, or drop a field.
+func (f *planFlags) takeRequest(ctx context.Context, c *client.Client, path string, body []byte, plan *client.FlightRequest) error {
+	placesView := map[string]bool{"geoid": true, "ground": true, "ground-elevation": true, "takeoff-elevation": true}
+	for _, flag := range slices.Sorted(maps.Values(routeFlags)) {
+		if f.cmd.Flags().Changed(flag) && (!placesView[flag] || f.heights.show == "") {
+			return fmt.Errorf("--%s is for routes, and %s has a whole plan already", flag, path)
 		}
 	}
-	strict := json.NewDecoder(bytes.NewReader(body))
-	strict.DisallowUnknownFields()
-	if err := cmp.Or(strict.Decode(plan), json.Unmarshal(body, &given)); err != nil {
+	err := c.Do(ctx, client.Request{Method: http.MethodPost, Path: "/v1/check", Body: body}, nil)
+	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusBadRequest {
+		return fmt.Errorf("%s: %s", path, refusal.Message)
+	} else if err != nil {
 		return err
 	}
-	for i, v := range given.Volumes {
-		if v.Circle != nil {
-			v.Polygon = append(v.Polygon, v.Circle.Center)
-		}
-		malformed := slices.ContainsFunc(v.Polygon, func(at []*float64) bool { return len(at) != 2 || slices.Contains(at, nil) })
-		if malformed || v.FloorM == nil || v.CeilingM == nil || v.Start.IsZero() || v.End.IsZero() {
-			return fmt.Errorf("volumes[%d] needs floor_m, ceiling_m, start, end, and positions as [lng, lat]", i)
-		}
-	}
-	if len(plan.Volumes) == 0 {
-		return errors.New("volumes is empty")
-	}
-	return nil
+	return json.Unmarshal(body, plan)
 }
 
-func (f *planFlags) cover() (volumes []client.Volume, err error) {
-	if f.route.Depart, err = parseMoment(f.depart); err != nil {
+func (f *planFlags) takeRoute(file []byte) (_ *client.Route, err error) {
+	r, given := &f.route, f.heights.given
+	if r.Depart, err = parseMoment(f.depart); err != nil {
 		return nil, fmt.Errorf("--depart %w", err)
 	}
-	for _, text := range f.via {
-		waypoint, err := parseNumbers(text, 2, 3)
-		if err != nil {
-			return nil, fmt.Errorf("--via %s: %w, as in --via=-97.01,38.52,450", text, err)
-		}
-		f.route.Waypoints = append(f.route.Waypoints, waypoint)
+	r.Above, r.GeoidM, r.TakeoffElevationM = given.Above, given.GeoidM, given.TakeoffElevationM
+	r.GroundElevationM, r.GroundM, r.FileBytes = given.GroundElevationM, given.GroundM, file
+	if len(file) > mission.MaxBytes/2 && !bytes.HasPrefix(file, []byte("PK")) { // In base64 it might not fit in a request.
+		var packed bytes.Buffer
+		archive := zip.NewWriter(&packed)
+		entry, _ := archive.Create("route") // Writes to memory do not fail.
+		_, _ = entry.Write(file)
+		err = archive.Close()
+		r.FileBytes = packed.Bytes()
 	}
-	plan, err := route.Plan(&f.route)
-	if err != nil {
-		return nil, f.inFlags(err)
-	}
-	volumes = make([]client.Volume, plan.Len())
-	for i := 0; i < len(volumes) && err == nil; i++ {
-		err = json.Unmarshal(plan.AppendVolumeJSON(nil, i), &volumes[i])
-	}
-	return volumes, err
+	return r, err
 }
 
-// inFlags words a route's error for the command line.
-func (f *planFlags) inFlags(err error) error {
-	if missing, ok := errors.AsType[*route.Missing](err); ok {
+var (
+	// neededOption finds each option in the refusal of a route that lacks some.
+	neededOption = regexp.MustCompile(`set (\w+) \((.*?)\)(?:; |$)`)
+	namedOption  = regexp.MustCompile(`\b[a-z]+(_[a-z]+)+\b|\b(set|unless) above\b`)
+)
+
+// inFlags words a node's refusal of a route's option, or of a datum, for the command line.
+func inFlags(err error) error {
+	refusal, ok := errors.AsType[*client.Error](err)
+	if !ok || refusal.Status != http.StatusBadRequest {
+		return err
+	}
+	problem := strings.TrimPrefix(refusal.Message, refusal.Field+": ")
+	inWords := func(text string) string {
+		return namedOption.ReplaceAllStringFunc(text, func(option string) string {
+			if flag := routeFlags[option]; flag != "" {
+				return "--" + flag
+			}
+			return strings.Replace(option, " above", " --above", 1)
+		})
+	}
+	option := refusal.Field[strings.LastIndex(refusal.Field, ".")+1:]
+	switch needs := neededOption.FindAllStringSubmatch(problem, -1); {
+	case refusal.Field == "route" && needs != nil:
 		text := "this route needs more options:"
-		for _, need := range missing.Needs {
-			text += fmt.Sprintf("\n  --%-16s %s", f.routeFlags[need.Option], need.Why)
+		for _, need := range needs {
+			text += fmt.Sprintf("\n  --%-18s %s", routeFlags[need[1]], inWords(need[2]))
 		}
 		return errors.New(text)
-	}
-	if field, ok := errors.AsType[*geo.FieldError](err); ok {
-		if flag := f.routeFlags[strings.TrimPrefix(field.Field, "route.")]; flag != "" {
-			return fmt.Errorf("--%s %s", flag, field.Problem)
-		}
+	case refusal.Field == "route.file":
+		return errors.New("the file: " + inWords(problem))
+	case routeFlags[option] != "":
+		return fmt.Errorf("--%s %s", routeFlags[option], inWords(problem))
 	}
 	return err
 }
@@ -228,6 +282,15 @@ func parseNumbers(text string, fewest, most int) (numbers []float64, err error) 
 func setNumbers(into *[]float64, count int) func(string) error {
 	return func(text string) (err error) {
 		*into, err = parseNumbers(text, count, count)
+		return err
+	}
+}
+
+// addNumbers adds to a list each time that its flag is given.
+func addNumbers(into *[][]float64, fewest, most int) func(string) error {
+	return func(text string) error {
+		numbers, err := parseNumbers(text, fewest, most)
+		*into = append(*into, numbers)
 		return err
 	}
 }

@@ -95,6 +95,7 @@ func (p *printer) reservations(list []client.Reservation) {
 type extent struct {
 	start, end       time.Time
 	floorM, ceilingM float64
+	above            string
 }
 
 func extentOf(volumes []client.Volume) extent {
@@ -106,13 +107,18 @@ func extentOf(volumes []client.Volume) extent {
 		if v.End.After(e.end) {
 			e.end = v.End
 		}
+		if i == 0 {
+			e.above = aboveWords(v.Datum)
+		} else if e.above != aboveWords(v.Datum) {
+			e.above = " above various surfaces (see --json)"
+		}
 		e.floorM, e.ceilingM = min(e.floorM, v.FloorM), max(e.ceilingM, v.CeilingM)
 	}
 	return e
 }
 
 func (e extent) cells() []string {
-	return []string{utc(e.start), utc(e.end), fmt.Sprintf("%.0f to %.0f m", e.floorM, e.ceilingM)}
+	return []string{utc(e.start), utc(e.end), fmt.Sprintf("%.0f to %.0f m%s", e.floorM, e.ceilingM, e.above)}
 }
 
 func utc(t time.Time) string { return t.UTC().Format(timeLayout) }
@@ -127,6 +133,9 @@ func (f *features) addVolumes(volumes []client.Volume, shared geojson.Properties
 		feature.Properties = shared.Clone()
 		feature.Properties["floor_m"], feature.Properties["ceiling_m"] = v.FloorM, v.CeilingM
 		feature.Properties["start"], feature.Properties["end"] = v.Start, v.End
+		if v.Datum != nil {
+			feature.Properties["above"] = v.Above
+		}
 		if v.Circle != nil {
 			feature.Properties["circle"] = v.Circle
 		}

@@ -17,7 +17,9 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admission"
+	"github.com/airpact/airpact/internal/heights"
 	"github.com/airpact/airpact/internal/provider"
 )
 
@@ -82,6 +84,10 @@ type Call struct {
 	unsent error
 	// after is where the lists of a refusal start.
 	after obstaclesPage
+	// arrivals are those of the route that the request gave.
+	arrivals []client.Arrival
+	// view is what the answer's heights are to be above, if the request says.
+	view *heights.Site
 }
 
 // Decode reads the JSON body into a struct. Unknown, repeated and mistyped
@@ -137,6 +143,9 @@ func (c *Call) parseQuery(route *Route) (err error) {
 	}
 	if c.Query, err = url.ParseQuery(c.Request.URL.RawQuery); err != nil {
 		return invalid("query string", "is malformed or has too many parameters")
+	}
+	if err := c.readView(); err != nil {
+		return err
 	}
 	for name := range c.Query {
 		if !route.AnyQuery && !slices.Contains(route.Query, name) {
@@ -199,7 +208,7 @@ func (c *Call) written() int { return c.sent + len(c.out) }
 
 // spill sends the answer so far, if there is much of it.
 func (c *Call) spill() {
-	if len(c.out) < spillBytes {
+	if len(c.out) < spillBytes || c.view != nil {
 		return
 	}
 	if !c.started && c.unsent == nil {
@@ -235,6 +244,9 @@ func (c *Call) finish() {
 	}
 	if c.unsent != nil {
 		c.fail(c.unsent)
+	}
+	if c.view != nil {
+		c.out = inView(c.out, c.view)
 	}
 	c.out = append(c.out, '\n')
 	if !c.started {

@@ -44,7 +44,7 @@ func (c *Call) readPlan(ctx context.Context) (*provider.Request, error) {
 	}
 	switch {
 	case in.Route == nil:
-		request.Plan, err = in.Volumes.plan()
+		request.Plan, err = in.Volumes.flightPlan(c.server.config.Terrain)
 	case in.Volumes == nil:
 		request.Plan, err = c.planRoute(ctx, in.Route)
 	default:
@@ -89,6 +89,7 @@ func (c *Call) answerFlight(status int, flight *provider.Flight, err error) erro
 	if err == nil {
 		c.beginVersion(status, flight.Entry)
 		c.out = appendFlight(c.out, flight)
+		c.out = append(appendArrivals(c.out[:len(c.out)-1], c.arrivals, flight.Entry.Delay), '}')
 	}
 	return err
 }

@@ -13,6 +13,12 @@ security:
   - credential: []
 paths:
   /v1/flights:
+    parameters:
+      - $ref: "#/components/parameters/above"
+      - $ref: "#/components/parameters/geoid"
+      - $ref: "#/components/parameters/takeoffElevation"
+      - $ref: "#/components/parameters/groundElevation"
+      - $ref: "#/components/parameters/ground"
     get:
       operationId: listFlights
       summary: List the caller's flights
@@ -24,7 +30,13 @@ paths:
         "200": {$ref: "#/components/responses/Flights"}
         default: {$ref: "#/components/responses/Error"}
   /v1/flights/{id}:
-    parameters: [$ref: "#/components/parameters/name"]
+    parameters:
+      - $ref: "#/components/parameters/name"
+      - $ref: "#/components/parameters/above"
+      - $ref: "#/components/parameters/geoid"
+      - $ref: "#/components/parameters/takeoffElevation"
+      - $ref: "#/components/parameters/groundElevation"
+      - $ref: "#/components/parameters/ground"
     put:
       operationId: putFlight
       summary: File a flight, or change its plan
@@ -118,6 +130,12 @@ paths:
         "409": {$ref: "#/components/responses/Refusal"}
         default: {$ref: "#/components/responses/Error"}
   /v1/check:
+    parameters:
+      - $ref: "#/components/parameters/above"
+      - $ref: "#/components/parameters/geoid"
+      - $ref: "#/components/parameters/takeoffElevation"
+      - $ref: "#/components/parameters/groundElevation"
+      - $ref: "#/components/parameters/ground"
     post:
       operationId: check
       summary: Say what would block a plan, and reserve nothing
@@ -131,6 +149,12 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Obstacles"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/route:
+    parameters:
+      - $ref: "#/components/parameters/above"
+      - $ref: "#/components/parameters/geoid"
+      - $ref: "#/components/parameters/takeoffElevation"
+      - $ref: "#/components/parameters/groundElevation"
+      - $ref: "#/components/parameters/ground"
     post:
       operationId: previewRoute
       summary: Turn a route into the volumes that a flight on it would reserve
@@ -155,8 +179,25 @@ paths:
                 required: [volumes]
                 properties:
                   volumes: {$ref: "#/components/schemas/Volumes"}
+                  arrivals: {$ref: "#/components/schemas/Arrivals"}
+                  alternatives:
+                    type: array
+                    description: The same for each cruising height after the first.
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [volumes]
+                      properties:
+                        volumes: {$ref: "#/components/schemas/Volumes"}
+                        arrivals: {$ref: "#/components/schemas/Arrivals"}
         default: {$ref: "#/components/responses/Error"}
   /v1/query:
+    parameters:
+      - $ref: "#/components/parameters/above"
+      - $ref: "#/components/parameters/geoid"
+      - $ref: "#/components/parameters/takeoffElevation"
+      - $ref: "#/components/parameters/groundElevation"
+      - $ref: "#/components/parameters/ground"
     post:
       operationId: query
       summary: List what overlaps an area
@@ -204,7 +245,13 @@ paths:
         "200": {$ref: "#/components/responses/Receipt"}
         default: {$ref: "#/components/responses/Error"}
   /v1/reservations/{id}:
-    parameters: [$ref: "#/components/parameters/uuid"]
+    parameters:
+      - $ref: "#/components/parameters/uuid"
+      - $ref: "#/components/parameters/above"
+      - $ref: "#/components/parameters/geoid"
+      - $ref: "#/components/parameters/takeoffElevation"
+      - $ref: "#/components/parameters/groundElevation"
+      - $ref: "#/components/parameters/ground"
     get:
       operationId: getReservation
       summary: Read any live reservation, restriction or hazard
@@ -661,6 +708,11 @@ components:
     credential: {type: http, scheme: bearer, description: "An operator's credential, or the provider's own."}
     pass: {type: http, scheme: bearer, description: "The flight's `pass`, good at any provider."}
   parameters:
+    above: {name: above, in: query, description: "Show the answer's heights above this. Any call whose answer has volumes takes it, but for events and receipts.", schema: {$ref: "#/components/schemas/Above"}}
+    geoid: {name: geoid_m, in: query, schema: {$ref: "#/components/schemas/Geoid"}}
+    takeoffElevation: {name: takeoff_elevation_m, in: query, schema: {$ref: "#/components/schemas/TakeoffElevation"}}
+    groundElevation: {name: ground_elevation_m, in: query, explode: false, schema: {$ref: "#/components/schemas/GroundElevation"}}
+    ground: {name: ground_m, in: query, explode: false, schema: {$ref: "#/components/schemas/Ground"}}
     name: {name: id, in: path, required: true, description: "Any but . and .. will do.", schema: {type: string, pattern: "^[A-Za-z0-9._~-]{1,128}$"}}
     uuid: {name: id, in: path, required: true, schema: {type: string, format: uuid}}
     ifMatch: {name: If-Match, in: header, description: "The current token, in quotes, or * for any version.", schema: {type: string}}
@@ -847,7 +899,7 @@ components:
       type: object
       additionalProperties: false
       description: |
-        A polygon or a circle. Altitudes are metres above the WGS84 ellipsoid. Both ranges are half-open,
+        A polygon or a circle. Altitudes are metres above the WGS84 ellipsoid, unless `above` says otherwise. Both ranges are half-open,
         and a bound that is left out is no bound.
       oneOf:
         - {required: [polygon], properties: {polygon: {$ref: "#/components/schemas/Polygon"}}}
@@ -859,6 +911,29 @@ components:
         ceiling_m: {type: number}
         start: {$ref: "#/components/schemas/Time"}
         end: {$ref: "#/components/schemas/Time"}
+        above: {$ref: "#/components/schemas/Above"}
+        geoid_m: {$ref: "#/components/schemas/Geoid"}
+        takeoff_elevation_m: {$ref: "#/components/schemas/TakeoffElevation"}
+        ground_elevation_m: {$ref: "#/components/schemas/GroundElevation"}
+        ground_m: {$ref: "#/components/schemas/Ground"}
+    Above: {type: string, enum: [ellipsoid, sea_level, takeoff, ground], description: What heights are measured from. The default is the WGS84 ellipsoid.}
+    Geoid: {type: number, description: The height of sea level above the ellipsoid there. It replaces the built-in EGM96.}
+    TakeoffElevation: {type: number, description: The height of the take-off above sea level.}
+    GroundElevation: {type: array, minItems: 2, maxItems: 2, items: {type: number}, description: "The lowest and highest ground, above sea level. It replaces the provider's tiles."}
+    Ground: {type: array, minItems: 2, maxItems: 2, items: {type: number}, description: "The lowest and highest ground, above the ellipsoid. It replaces the provider's tiles."}
+    Arrivals:
+      type: array
+      description: When a flight that was given as a route reaches each waypoint. The earliest and latest include its margins.
+      items:
+        type: object
+        additionalProperties: false
+        required: [name, point, earliest, latest]
+        properties:
+          name: {type: string, description: 'Its place in the route, such as "waypoint 2" or "line 5".'}
+          point: {$ref: "#/components/schemas/Point"}
+          expected: {$ref: "#/components/schemas/Time"}
+          earliest: {$ref: "#/components/schemas/Time"}
+          latest: {$ref: "#/components/schemas/Time"}
     Volume:
       allOf:
         - $ref: "#/components/schemas/Area"
@@ -875,22 +950,50 @@ components:
       description: Waypoints or a file. Whatever the route needs and lacks is named in a 400, and never guessed.
       properties:
         waypoints: {type: array, items: {type: array, minItems: 2, maxItems: 3, items: {type: number}}, description: "[lng, lat] or [lng, lat, altitude]."}
-        file: {type: string, description: "The text of a .plan, .waypoints, KML or GeoJSON file."}
+        file: {type: string, description: "The text of a .plan, .waypoints, KML, GPX, GeoJSON, DJI WPML or Litchi CSV file."}
+        file_base64: {type: string, format: byte, description: "Any such file as it was saved, or a KMZ."}
+        line: {type: string, description: "Which of a file's lines to fly: its name, or its number from 1."}
+        aircraft: {type: string, enum: [copter, aeroplane, vtol], description: "By default the file's, or else any."}
+        autopilot: {type: string, enum: [ardupilot, px4], description: "By default the file's, or else either."}
+        finish: {type: string, enum: [hover, return, land, first_waypoint, reverse], description: What follows a mission that ends in the air.}
+        stops:
+          type: array
+          maxItems: 100
+          description: The waypoints of a line at which the aircraft hovers.
+          items:
+            type: object
+            additionalProperties: false
+            required: [waypoint, hover_s]
+            properties:
+              waypoint: {type: integer, description: "Its position in the line, from 0."}
+              hover_s: {type: number, description: How long the whole stop lasts.}
+              lower_to_m: {type: number, description: The lowest that the parcel or the aircraft goes meanwhile.}
+        cruise_heights_m:
+          type: array
+          minItems: 1
+          maxItems: 17
+          description: Choices of height for waypoints that have none, the most wanted first. A choice is one height, and optionally another for after each stop.
+          items: {type: array, minItems: 1, items: {type: number}}
+        above: {$ref: "#/components/schemas/Above"}
+        takeoff_elevation_m: {$ref: "#/components/schemas/TakeoffElevation"}
+        ground_elevation_m: {$ref: "#/components/schemas/GroundElevation"}
+        hover_speed_m_s: {type: number, description: A VTOL's speed along the legs that it flies as a copter.}
+        pad_margin_m: {type: number, description: "Replaces margin_m while the aircraft rises from a pad, or comes down on one."}
         depart: {$ref: "#/components/schemas/Time"}
         speed_m_s: {type: number, description: "Over the ground, until the file commands another."}
         climb_m_s: {type: number}
         descent_m_s: {type: number, description: The default is the climb.}
-        duration_s: {type: number, description: The longest that a flight with an endless loop or loiter lasts.}
+        duration_s: {type: number, description: "The longest that a flight lasts which loops, hovers or circles with no end."}
         margin_m: {type: number}
         vertical_margin_m: {type: number}
         time_margin_s: {type: number}
         speed_tolerance: {type: number, description: The share by which any speed may be higher or lower.}
-        slice_s: {type: number, description: About how many seconds of flight one volume covers.}
+        slice_s: {type: number, description: About how many seconds of flight one volume covers. By default volumes are short near pads and in climbs.}
         altitude_m: {type: number, description: For waypoints that have none.}
-        geoid_m: {type: number, description: The altitude of sea level there.}
+        geoid_m: {$ref: "#/components/schemas/Geoid"}
         home: {$ref: "#/components/schemas/Point"}
-        home_altitude_m: {type: number}
-        ground_m: {type: array, minItems: 2, maxItems: 2, items: {type: number}, description: The lowest and highest terrain under the route.}
+        home_altitude_m: {type: number, description: The height of the take-off above the ellipsoid.}
+        ground_m: {$ref: "#/components/schemas/Ground"}
         return_altitude_m: {type: number, description: The height above home of a return to launch.}
         loiter_radius_m: {type: number}
     Reservation:
@@ -929,6 +1032,7 @@ components:
         priority: {type: integer}
         volumes: {$ref: "#/components/schemas/Volumes"}
         delay_s: {type: number, description: How much later than asked the volumes are.}
+        arrivals: {$ref: "#/components/schemas/Arrivals"}
         legs:
           type: array
           items:

@@ -99,7 +99,7 @@ func (s *Server) declare(ctx context.Context, c *Call) error {
 	err := c.Decode(ctx, &in)
 	var hazard *geo.Plan
 	if err == nil && in.Volumes != nil {
-		hazard, err = in.Volumes.plan()
+		hazard, err = in.Volumes.plan(c.server.config.Terrain)
 	}
 	if err != nil {
 		return err

@@ -42,7 +42,7 @@ func (s *Server) query(ctx context.Context, c *Call) error {
 	if err := c.Decode(ctx, &in); err != nil {
 		return err
 	}
-	area, err := in.Area.area()
+	area, err := in.Area.area(c.server.config.Terrain)
 	if err != nil {
 		return err
 	}

@@ -53,7 +53,7 @@ func (s *Server) putReservation(ctx context.Context, c *Call, id index.ID) error
 	}
 	request, err := c.request(in.Priority, in.Page)
 	if err == nil {
-		request.Plan, err = in.Volumes.plan()
+		request.Plan, err = in.Volumes.plan(c.server.config.Terrain)
 	}
 	if err != nil {
 		return err
@@ -76,7 +76,7 @@ func (s *Server) putRestriction(ctx context.Context, c *Call, id index.ID) error
 	if err := c.Decode(ctx, &in); err != nil {
 		return err
 	}
-	plan, err := in.Volumes.plan()
+	plan, err := in.Volumes.plan(c.server.config.Terrain)
 	if err != nil {
 		return err
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/airpact/airpact/internal/admission"
 	"github.com/airpact/airpact/internal/book"
 	"github.com/airpact/airpact/internal/feed"
+	"github.com/airpact/airpact/internal/heights"
 	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/receipt"
@@ -50,6 +51,8 @@ type Config struct {
 	Book              *book.Book
 	Receipts          *receipt.Service
 	IndexLog, BookLog Log
+	// Terrain is the provider's elevation tiles. It may be nil.
+	Terrain *heights.Terrain
 	// Load says how busy the machine is, in percent. It may be nil.
 	Load func() int
 	// Registry is served at /metrics, with the process's and the API's own metrics added.

@@ -26,7 +26,7 @@ func (s *Server) putSubscription(ctx context.Context, c *Call) error {
 	if err != nil {
 		return err
 	}
-	area, err := in.Area.area()
+	area, err := in.Area.area(c.server.config.Terrain)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/airpact/airpact/internal/geo"
+	"github.com/airpact/airpact/internal/heights"
 )
 
 type circleInput struct {
@@ -22,6 +23,7 @@ type volumeInput struct {
 	CeilingM number       `json:"ceiling_m"`
 	Start    instant      `json:"start"`
 	End      instant      `json:"end"`
+	Datum    *datumInput  `json:",embed"`
 }
 
 // volume leaves unbounded whatever is not given.
@@ -94,7 +96,7 @@ func readList[T any](in *jsontext.Decoder, list *[]T, most int) error {
 	return err
 }
 
-func (list volumesInput) plan() (*geo.Plan, error) {
+func (list volumesInput) plan(terrain *heights.Terrain) (*geo.Plan, error) {
 	volumes := make([]geo.Volume, len(list))
 	for i := range list {
 		if field, problem := list[i].fault(true); field != "" {
@@ -102,15 +104,27 @@ func (list volumesInput) plan() (*geo.Plan, error) {
 		}
 		volumes[i] = list[i].volume()
 	}
-	return geo.NewPlan(volumes)
+	sent, err := geo.NewPlan(volumes)
+	if err != nil {
+		return nil, err
+	}
+	return list.onEllipsoid(sent, terrain)
 }
 
-func (in *volumeInput) area() (*geo.Plan, error) {
+func (in *volumeInput) area(terrain *heights.Terrain) (*geo.Plan, error) {
 	if in == nil {
 		return nil, invalid("area", isMissing)
 	}
 	if field, problem := in.fault(false); field != "" {
 		return nil, invalid("area"+field, problem)
 	}
-	return geo.NewArea(in.volume())
+	v := in.volume()
+	sent, err := geo.NewArea(v)
+	if err != nil || in.Datum == nil {
+		return sent, err
+	}
+	if err := in.toEllipsoid(&v, "area", terrain); err != nil {
+		return nil, err
+	}
+	return geo.NewArea(v)
 }

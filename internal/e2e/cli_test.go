@@ -137,8 +137,8 @@ func testCommandsFiles(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, want.Volumes, decoded[client.Flight](t, "fly", saved(t, string(body))).Volumes)
 	refused(t, "is for routes", "fly", saved(t, string(body)), "--depart=+1h")
-	refused(t, "needs floor_m", "fly", saved(t, strings.Replace(string(body), `"floor_m":400,`, "", 1)))
-	refused(t, "unknown field", "fly", saved(t, strings.Replace(string(body), "floor_m", "floor_ft", 1)))
+	refused(t, "volumes[0].floor_m: is missing", "fly", saved(t, strings.Replace(string(body), `"floor_m":400,`, "", 1)))
+	refused(t, "floor_ft: is not a known field", "fly", saved(t, strings.Replace(string(body), "floor_m", "floor_ft", 1)))
 }
 
 func testCommandsWatch(t *testing.T) {

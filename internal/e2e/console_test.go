@@ -187,7 +187,7 @@ func testConsoleDrop(b *browser, own *client.Client) {
 	b.sees("#verdict", "This cannot be checked")
 	b.run(drop, `<kml><Placemark><LineString><altitudeMode>absolute</altitudeMode>
 		<coordinates>-97.2,38.7,600 -97.19,38.7,600</coordinates></LineString></Placemark></kml>`, "line.kml")
-	require.Contains(b.t, b.sees("#verdict", "Sea level"), "Speed", "the last route's speed must not carry over")
+	b.sees("#verdict", "Speed") // The last route's speed must not carry over.
 	b.screenshot("missing")
 	b.set("speed_m_s", "15")
 	b.set("geoid_m", "-28")

@@ -30,6 +30,7 @@ var layers = [][]string{
 	{"internal/index"},
 	{"internal/charter"},
 	{"internal/space", "internal/route"},
+	{"internal/heights"},
 	{"internal/geo"},
 	{"internal/web", "internal/admission"},
 	{"client", "internal/link", "internal/rawtcp", "internal/spin"},

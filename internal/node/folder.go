@@ -52,6 +52,11 @@ type Config struct {
 	PeerRoutes map[string]string `json:"peer_routes,omitempty"`
 	// RetentionDays is how long closed flights' records are kept; by default 30.
 	RetentionDays uint16 `json:"retention_days,omitempty"`
+	// TerrainDir is a folder of elevation tiles, absolute or within the node's
+	// folder, and TerrainErrorM is how far the ground may be from them; by default
+	// 10. Give all of a provider's nodes the same, so that they make the same volumes.
+	TerrainDir    string   `json:"terrain_dir,omitempty"`
+	TerrainErrorM *float64 `json:"terrain_error_m,omitempty"`
 	// Founders are the nodes that the provider started with: its book's first
 	// roster. The list is the same at all of its nodes, for the life of the book.
 	Founders []string `json:"founders"`

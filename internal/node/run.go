@@ -360,8 +360,13 @@ func (n *node) serve(listener net.Listener, secure *tls.Config) error {
 	metrics.MustRegister(n.vitals(n.indexLog.Status, bookLog.Status), n.syncs)
 	var load vitals.Load
 	n.background(load.Run)
+	terrain, err := n.config.terrain(n.options.Dir)
+	if err != nil {
+		return err
+	}
 	routes := api.New(api.Config{
-		Node: n.config.Name, Version: Version(), Provider: n.provider, Index: n.index, Feed: n.feed, Book: n.book,
+		Terrain: terrain,
+		Node:    n.config.Name, Version: Version(), Provider: n.provider, Index: n.index, Feed: n.feed, Book: n.book,
 		IndexLog: n.indexLog, BookLog: bookLog, Load: toldLoad(load.Percent), Registry: metrics, Logger: n.log,
 		Receipts: receipt.New(receipt.Config{
 			Node: n.config.Name, Key: n.key, Index: n.index, Barrier: n.indexLog.Barrier, Network: n.mesh.Network(mesh.Receipts),

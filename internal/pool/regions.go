@@ -7,9 +7,13 @@ import (
 	"os"
 	"regexp"
 	"strings"
+	"unicode"
 
 	"github.com/paulmach/orb"
 	"github.com/paulmach/orb/geojson"
+	"golang.org/x/text/runes"
+	"golang.org/x/text/transform"
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/airpact/airpact/client"
 )
@@ -144,6 +148,15 @@ func soleGeometry(data []byte) orb.Geometry {
 
 var notInID = regexp.MustCompile(`[^a-z0-9]+`)
 
+// unsplit spells out the Latin letters that are not a plain letter with an accent.
+var unsplit = strings.NewReplacer("ß", "ss", "æ", "ae", "œ", "oe", "ø", "o", "đ", "d", "ð", "d", "þ", "th", "ł", "l", "ı", "i")
+
+// plainLetters returns a name in lower case, without its accents.
+func plainLetters(name string) string {
+	bare, _, _ := transform.String(transform.Chain(norm.NFKD, runes.Remove(runes.In(unicode.Mn))), name) // Neither step can fail.
+	return unsplit.Replace(strings.ToLower(bare))
+}
+
 func regionOf(feature *geojson.Feature, ordinal int) (Region, error) {
 	if feature == nil {
 		return Region{}, errors.New("is null")
@@ -153,7 +166,7 @@ func regionOf(feature *geojson.Feature, ordinal int) (Region, error) {
 		return region, errors.New(`needs the property "name", as text`)
 	}
 	if region.ID, _ = feature.Properties["id"].(string); region.ID == "" {
-		id := notInID.ReplaceAllString(strings.ToLower(region.Name), "-")
+		id := notInID.ReplaceAllString(plainLetters(region.Name), "-")
 		region.ID = strings.Trim(id[:min(len(id), 32)], "-")
 	}
 	if region.ID == "" {

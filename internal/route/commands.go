@@ -1,174 +1,224 @@
+// This file decides who may fly a mission, and the order in which its items are carried out.
+
 package route
 
 import (
-	"fmt"
+	"cmp"
 	"math"
 	"slices"
+
+	"github.com/airpact/airpact/internal/route/mission"
 )
 
-// The MAVLink commands that move the aircraft or change its timing.
-const (
-	navWaypoint         = 16
-	navLoiterForever    = 17
-	navLoiterTurns      = 18
-	navLoiterTime       = 19
-	navReturn           = 20
-	navLand             = 21
-	navTakeOff          = 22
-	navLoiterToAltitude = 31
-	navVTOLTakeOff      = 84
-	navVTOLLand         = 85
-	navDelay            = 93
-	doJump              = 177
-	doChangeSpeed       = 178
+var (
+	aircraftNamed  = map[string]mission.Flyers{"copter": mission.Copters, "aeroplane": mission.Planes, "vtol": mission.VTOLs}
+	autopilotNamed = map[string]mission.Flyers{"ardupilot": mission.ArduPilot, "px4": mission.PX4}
 )
 
-// harmless commands leave the path and its timing alone: conditions on other such
-// commands, yaw, relays, servos, markers, gimbals, cameras and payloads. Any
-// command that is in neither list is refused.
-var harmless = []int{
-	0, 112, 114, 115, 181, 182, 183, 184, 187, 188, 189, 195, 196, 197, 198, 200, 201, 202, 203, 204, 205, 206, 207,
-	211, 214, 216, 530, 531, 532, 534, 600, 1000, 1001, 2000, 2001, 2003, 2500, 2501, 3000,
+// harmless commands leave the path and its timing alone. Any command that is neither here nor obeyed is refused.
+var harmless = slices.Concat(
+	[]int{0, 188, 191, 215, 222, mission.DoLandStart, mission.JumpTag, 4501},            // markers and limits
+	[]int{181, 182, 183, 184, 187, 211, 216, 217, 223, 400, 42600},                      // relays, servos, payloads, scripts, the engine and arming
+	[]int{80, 195, 196, 197, 198, 201, 204, 205, 220, 1000, 1001},                       // gimbals, and where they point
+	[]int{200, 202, 203, 206, 214, 260, 525, 526, 529, 530, 531, 532, 533, 534},         // cameras
+	[]int{2000, 2001, 2002, 2003, 2004, 2005, 2010, 2500, 2501, 2502, 2503, 2510, 2511}, // pictures, video and logs
+	[]int{207, 210, 212, 5000, 5001, 5002, 5003, 5004},                                  // fences, inverted flight and tuning
+)
+
+// harmlessFunctions are those of ArduPilot's auxiliary functions that cannot change the flight's mode or course.
+var harmlessFunctions = slices.Concat(
+	[]float64{0, 10, 11, 30, 85, 94, 111, 161, 164, 172, 179},                                 // sensors, fences, sounds, power and logs
+	[]float64{15, 19, 21, 28, 29, 34, 35, 36, 44, 45, 66, 67},                                 // payloads, relays and landing gear
+	[]float64{9, 27, 78, 79, 102, 113, 163, 166, 167, 168, 169, 174, 175, 177, 185, 186},      // cameras and gimbals
+	[]float64{300, 301, 302, 303, 304, 305, 306, 307, 308, 309, 310, 311, 312, 313, 314, 315}, // scripts' own
+)
+
+// loopForever stands in a sequence where a loop with no end begins its second lap.
+var loopForever = &mission.Item{}
+
+func hasPlace(it *mission.Item) bool {
+	switch it.Command {
+	case mission.NavWaypoint, mission.NavSpline, mission.NavLoiterForever, mission.NavLoiterTurns, mission.NavLoiterTime, mission.NavLoiterToAltitude,
+		mission.NavLand, mission.NavVTOLLand, mission.NavTakeOff, mission.NavVTOLTakeOff, mission.NavPayloadPlace:
+		return true
+	}
+	return false
 }
 
-// run carries out the mission's items, following its jumps.
-func (f *flight) run() error {
-	items := f.mission.items
-	byID := map[float64]int{}
-	for k, it := range slices.Backward(items) {
-		byID[float64(it.id)] = k
+func isTakeOff(it *mission.Item) bool {
+	return it.Command == mission.NavTakeOff || it.Command == mission.NavVTOLTakeOff
+}
+
+// nextPlace returns the first of some items that has a place, or nil.
+func nextPlace(items []*mission.Item) *mission.Item {
+	if k := slices.IndexFunc(items, hasPlace); k >= 0 {
+		return items[k]
 	}
-	jumped := map[int]float64{} // how often each jump has been reached
-	for k, count := 0, 0; k < len(items); count++ {
-		if count == MaxMoves {
-			return fmt.Errorf("has over %d waypoints and commands, with its loops unrolled", MaxMoves)
+	return nil
+}
+
+func (f *flight) flyMission() {
+	f.chooseFlyers()
+	for k := range f.mission.Items {
+		if it := &f.mission.Items[k]; hasPlace(it) || it.Command == mission.DoSetHome {
+			if err := it.CheckPlace(); err != nil {
+				f.fail("%v", err)
+			}
+		}
+	}
+	items := f.sequence(0)
+	first := nextPlace(items)
+	if first == nil {
+		f.fail("has no waypoints")
+	}
+	if f.err == nil {
+		f.begin(first)
+		f.follow(items)
+	}
+}
+
+// chooseFlyers keeps those that the operator, the file and its commands leave possible.
+func (f *flight) chooseFlyers() {
+	r, file := f.request, f.mission.Flyers
+	if file == mission.DJI {
+		f.flyers = file
+		return
+	}
+	widened := func(kinds ...mission.Flyers) (all mission.Flyers) {
+		for _, kind := range kinds {
+			if file&kind != 0 {
+				all |= kind
+			}
+		}
+		return all
+	}
+	f.flyers = cmp.Or(aircraftNamed[r.Aircraft], widened(mission.Copters, mission.Planes, mission.VTOLs)) &
+		cmp.Or(autopilotNamed[r.Autopilot], widened(mission.ArduPilot, mission.PX4))
+	narrow := func(to mission.Flyers) { f.flyers = cmp.Or(f.flyers&to, f.flyers) }
+	uses := func(commands ...int) bool {
+		return slices.ContainsFunc(f.mission.Items, func(it mission.Item) bool { return slices.Contains(commands, it.Command) })
+	}
+	if or(r.LoiterRadiusM, 1) == 0 || uses(mission.NavSpline) {
+		narrow(mission.Copters)
+	}
+	if uses(mission.NavSpline, mission.NavPayloadPlace, mission.NavLoiterTurns, mission.DoAuxFunction) {
+		narrow(mission.ArduPilot) // PX4 refuses such a mission.
+	}
+	if uses(mission.NavVTOLTakeOff, mission.NavVTOLLand, mission.DoVTOLTransition) {
+		narrow(mission.Copters | mission.VTOLs)
+	} else {
+		narrow(mission.Copters | mission.Planes) // A VTOL then does nothing that one of these would not.
+	}
+	if uses(mission.NavPayloadPlace) {
+		narrow(mission.Copters | mission.VTOLs)
+	}
+}
+
+// sequence lists the items in the order of their flying from one of them on, with the jumps followed.
+func (f *flight) sequence(k int) (order []*mission.Item) {
+	items := f.mission.Items
+	targets := map[[2]float64]int{} // by the jump's command and its parameter
+	for at, it := range slices.Backward(items) {
+		targets[[2]float64{mission.DoJump, float64(it.ID)}] = at
+		if it.Command == mission.JumpTag {
+			targets[[2]float64{mission.DoJumpTag, it.Params[0]}] = at
+		}
+		f.steps++
+	}
+	isJump := func(it mission.Item) bool { return it.Command == mission.DoJump || it.Command == mission.DoJumpTag }
+	reached := map[int]float64{}
+	for count := 0; k < len(items) && f.err == nil; count++ {
+		f.steps++
+		if count == MaxMoves || f.steps > 4*MaxMoves {
+			f.fail("has over %d waypoints and commands, with its loops unrolled", MaxMoves)
 		}
 		it := &items[k]
-		if it.command != doJump {
-			if err := f.obey(it); err != nil {
-				return err
-			}
+		if !isJump(*it) {
+			order = append(order, it)
 			k++
 			continue
 		}
-		target, found := byID[it.params[0]]
-		repeats, forever := it.params[1], it.params[1] < 0
-		if forever && target <= k {
-			// One more lap covers the way back. The loop is taken to be left at this item.
-			repeats = 1
-			f.wait(0, true)
-		}
-		switch jumped[k]++; {
+		target, found := targets[[2]float64{float64(it.Command), it.Params[0]}]
+		repeats, endless := math.Trunc(it.Params[1]), it.Params[1] < 0
+		reached[k]++
+		switch {
 		case !found:
-			return fmt.Errorf("%s jumps to item %v, which the mission does not fly", it.name, it.params[0])
-		case jumped[k] <= repeats || (forever && target > k):
+			f.fail("%s jumps to item %v, which the mission does not fly", it.Name, it.Params[0])
+		case endless && target > k:
 			k = target
-		case jumped[k] > repeats+1 && target <= k && repeats > 0:
-			return fmt.Errorf("%s is a loop within a loop, which autopilots count differently; unroll one of them", it.name)
+		case endless && reached[k] == 1 && !slices.ContainsFunc(items[target:k], func(it mission.Item) bool { return isJump(it) && it.Params[1] > 0 }):
+			// One more lap covers the way back. The loop is taken to be left at this item.
+			order, k = append(order, loopForever), target
+		case endless && reached[k] == 1, repeats != 0 && reached[k] > max(1, repeats)+1:
+			f.fail("%s makes a loop within a loop, which autopilots count differently; unroll one of them", it.Name)
+		case reached[k] <= repeats:
+			k = target
 		default:
 			k++
 		}
 	}
-	return nil
+	return order
 }
 
-func (f *flight) obey(it *item) error {
-	switch it.command {
-	case doChangeSpeed:
-		return f.changeSpeed(it)
-	case navDelay:
-		f.wait(max(0, it.params[0]), it.params[0] < 0) // negative: until a time of day
-	case navReturn:
-		f.returnHome()
-	case navWaypoint, navLoiterForever, navLoiterTurns, navLoiterTime, navLoiterToAltitude,
-		navLand, navVTOLLand, navTakeOff, navVTOLTakeOff:
-		if it.reference == noPosition {
-			return fmt.Errorf("%s has a frame that is not above sea level (0), home (3) or terrain (10)", it.name)
+// follow carries out items, and then what comes after the last.
+func (f *flight) follow(items []*mission.Item) {
+	for k, it := range items {
+		f.steps++
+		if f.steps > 8*MaxMoves {
+			f.fail("has over %d waypoints and commands, with its loops unrolled", MaxMoves)
 		}
-		if it.reference == sameAsNow && !f.flying {
-			return fmt.Errorf("%s leaves the ground but has no altitude; give it one", it.name)
+		switch {
+		case f.err != nil:
+			return
+		case it == loopForever:
+			f.openEnd()
+		case it.Command == mission.NavReturn && f.flying:
+			f.refuseFinish()
+			f.returnHome(items[k+1:])
+			return
+		case hasPlace(it):
+			f.navigate(it, items[k+1:])
+		default:
+			f.obey(it)
 		}
-		if err := it.checkPlace(); err != nil {
-			return err
+		if it.Pauses && f.may(mission.PX4) && (f.flying || k+1 < len(items)) { // PX4 waits to be told to go on.
+			f.circle()
+			f.openEnd()
+			f.stay(span{}, span{})
 		}
-		f.navigate(it)
+	}
+	f.finish()
+}
+
+// obey carries out a command that has no place.
+func (f *flight) obey(it *mission.Item) {
+	const (
+		releaseParachute = 2
+		toCopter         = 3
+	)
+	switch it.Command {
+	case mission.NavReturn: // It is on the ground.
+	case mission.NavDelay:
+		f.delay(it)
+	case mission.DoChangeSpeed:
+		f.changeSpeed(it)
+	case mission.ConditionDelay, mission.ConditionDistance, mission.ConditionYaw:
+		f.conditional = true
+	case mission.DoSetHome:
+		f.moveHome(it)
+	case mission.DoVTOLTransition:
+		f.transition(it.Params[0] == toCopter)
+	case mission.DoParachute:
+		if it.Params[0] == releaseParachute {
+			f.fail("%s opens a parachute, whose drift the file does not fix; reserve the flight as volumes", it.Name)
+		}
+	case mission.DoAuxFunction:
+		if !slices.Contains(harmlessFunctions, it.Params[0]) {
+			f.fail("%s runs auxiliary function %v, which may change the flight's mode or course; replace it with plain waypoints", it.Name, it.Params[0])
+		}
 	default:
-		if !slices.Contains(harmless, it.command) {
-			return fmt.Errorf("%s has command %d, whose path the file does not fix; replace it with plain waypoints", it.name, it.command)
+		if !slices.Contains(harmless, it.Command) {
+			f.fail("%s has command %d, whose path the file does not fix; replace it with plain waypoints", it.Name, it.Command)
 		}
 	}
-	return nil
-}
-
-func (f *flight) changeSpeed(it *item) error {
-	const noChange, toDefault = -1, -2
-	speed, initial := &f.speeds.ground, f.initial.ground
-	switch it.params[0] {
-	case 2:
-		speed, initial = &f.speeds.climb, f.initial.climb
-	case 3:
-		speed, initial = &f.speeds.descent, f.initial.descent
-	}
-	switch value := it.params[1]; {
-	case value == toDefault:
-		*speed = initial
-	case value >= minSpeedMS && value <= maxSpeedMS:
-		*speed = &value
-	case value != noChange && value != 0:
-		return fmt.Errorf("%s sets a speed of %v m/s, which must be between %v and %v", it.name, value, minSpeedMS, maxSpeedMS)
-	}
-	return nil
-}
-
-// navigate carries out an item that has a place.
-func (f *flight) navigate(it *item) {
-	altitude := f.altitude(it)
-	takeOff := it.command == navTakeOff || it.command == navVTOLTakeOff
-	if takeOff || !f.flying {
-		f.takeOff(it, altitude, takeOff)
-	}
-	to := place{at: f.now.at, altitude: altitude}
-	if it.at != nil {
-		to.at = *it.at
-	}
-	if it.altitudeM == 0 && !f.mission.line { // to ArduPilot, zero means "as now"
-		to.altitude = to.altitude.with(f.now.altitude)
-	}
-	switch it.command {
-	case navWaypoint:
-		to.radiusM = max(it.params[1], math.Abs(it.params[2])) // where it counts as reached, or is passed
-		f.goTo(to)
-		f.wait(max(0, it.params[0]), false)
-	case navLand, navVTOLLand:
-		f.land(to.at, altitude.with(f.ground()))
-	case navLoiterForever, navLoiterTurns, navLoiterTime, navLoiterToAltitude:
-		f.loiter(it, to)
-	}
-}
-
-func (f *flight) loiter(it *item, to place) {
-	to.radiusM = math.Abs(it.params[2])
-	if it.command == navLoiterToAltitude {
-		to.radiusM = math.Abs(it.params[1])
-	}
-	// ArduPilot writes ±1 for a direction alone.
-	if to.radiusM <= 1 && (!f.mission.hovers || it.command == navLoiterTurns) {
-		to.radiusM = f.need("loiter_radius_m", f.request.LoiterRadiusM)
-	}
-	from := f.now.altitude
-	f.goTo(to)
-	if it.command == navLoiterToAltitude { // it may still be changing altitude as it circles
-		f.add(move{to: to, altitude: from.with(to.altitude), moving: span{0, f.verticalS(from, to.altitude).high}})
-	}
-	lapS, turns := 2*math.Pi*to.radiusM/f.need("speed_m_s", f.speeds.ground), 0.0
-	switch it.command {
-	case navLoiterTurns:
-		turns = math.Abs(it.params[0])
-	case navLoiterTime:
-		f.wait(max(0, it.params[0]), false)
-	case navLoiterForever:
-		f.wait(0, true)
-	}
-	// It goes on round until it faces the next waypoint.
-	f.add(move{to: to, altitude: to.altitude, moving: span{turns * lapS, (turns + 1) * lapS}})
 }

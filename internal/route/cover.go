@@ -1,65 +1,88 @@
+// This file cuts moves into volumes, and adds the margins.
+
 package route
 
 import (
 	"math"
+	"slices"
 
 	"github.com/golang/geo/r3"
 	"github.com/golang/geo/s2"
 
 	"github.com/airpact/airpact/internal/geo"
+	"github.com/airpact/airpact/internal/heights"
 )
 
 const (
 	// sliceBudget is how many volumes a route is cut into before its slices lengthen.
 	sliceBudget = 1000
 	// radiusM is under the ellipsoid's least radius of curvature by 0.3%, which
-	// makes up for the projection of the longest leg.
-	radiusM = 6_316_000
+	// makes up for the projection of the longest leg. longRadiusM is over its greatest.
+	radiusM     = 6_316_000
+	longRadiusM = 6_400_000
 	// roundingM covers the rounding of coordinates to seven decimals.
 	roundingM = 0.02
+	// maxPads bounds the search for the nearest pad.
+	maxPads = 16
 )
+
+// slicing says how many seconds of flight a volume covers. Flights crowd together
+// at pads, so that is where short volumes let more of them through.
+type slicing struct {
+	fineS, coarseS float64
+	// growth is a slice's length as a share of its distance from the nearest pad.
+	growth float64
+	// doubt is the shortest slice, as a share of the doubt in the time at which the aircraft is there.
+	doubt float64
+	// layers is the most that a slice climbs, in vertical margins.
+	layers float64
+}
+
+// defaultSlicing was chosen by the experiment in hub_test.go.
+var defaultSlicing = slicing{fineS: 3, coarseS: 30, growth: 0.5, doubt: 0.15, layers: 3}
 
 // coverer turns moves into volumes.
 type coverer struct {
-	marginM, verticalM, marginS float64
-	tolerance, sliceS           float64
-	depart                      int64
-	durationS                   float64
-	endless                     bool // from endlessFromS on, any move may be made at any time
-	endlessFromS                float64
-	clock                       span // seconds after departure at which the next move starts
-	volumes                     []geo.Volume
+	*flight
+	slicing
+	marginM, verticalM float64
+	pads               []geo.LngLat
+	volumes            []geo.Volume
 }
 
-func cover(moves []move, r *Request) (*geo.Plan, error) {
-	c := coverer{
-		marginM: or(r.MarginM, DefaultMarginM) + roundingM, verticalM: or(r.VerticalMarginM, DefaultVerticalMarginM),
-		marginS: or(r.TimeMarginS, DefaultTimeMarginS), tolerance: or(r.SpeedTolerance, DefaultSpeedTolerance),
-		depart: r.Depart.UnixMicro(), durationS: or(r.DurationS, 0),
-	}
+func (f *flight) cover(cut slicing) (*geo.Plan, error) {
+	r := f.request
+	c := coverer{flight: f, slicing: cut, marginM: or(r.MarginM, DefaultMarginM), verticalM: or(r.VerticalMarginM, DefaultVerticalMarginM)}
+	c.pads = []geo.LngLat{f.moves[0].from.at, f.moves[len(f.moves)-1].to.at}
 	totalS := 0.0
-	for _, m := range moves {
-		if geo.DistanceM(m.from.at, m.to.at) > MaxLegM || m.to.radiusM > maxRadiusM {
-			return nil, refuse(r.source(), "has a leg over %d km, or a loiter or take-off over %d km wide, near longitude %v, latitude %v; check that place and home",
+	for _, m := range f.moves {
+		if geo.DistanceM(m.from.at, m.to.at) > MaxLegM || max(m.from.radiusM, m.to.radiusM, m.bulgeM) > maxRadiusM {
+			return nil, refuse(r.source(), "has a leg over %d km, or a loiter, turn or take-off over %d km wide, near longitude %v, latitude %v; check that place and home",
 				MaxLegM/1000, maxRadiusM/1000, m.to.at.Lng, m.to.at.Lat)
 		}
-		totalS += m.moving.high + m.waitS
+		if !(m.start.high+m.seconds.high <= maxSeconds) {
+			return nil, refuse(r.source(), "would take over a year to fly")
+		}
+		if m.atPad && len(c.pads) < maxPads && !slices.Contains(c.pads, m.to.at) {
+			c.pads = append(c.pads, m.to.at)
+		}
+		totalS += m.moving.high
 	}
-	if !(totalS <= maxSeconds) {
-		return nil, refuse(r.source(), "would take over a year to fly")
+	if r.SliceS != nil {
+		c.fineS, c.coarseS = *r.SliceS, *r.SliceS
 	}
-	c.sliceS = max(or(r.SliceS, DefaultSliceS), totalS/sliceBudget)
-	for k := range moves {
-		// The start is covered by what follows it, if anything does.
-		if k > 0 || len(moves) == 1 {
-			c.move(&moves[k])
+	c.fineS, c.coarseS = max(c.fineS, totalS/sliceBudget), max(c.coarseS, totalS/sliceBudget)
+	for k := range f.moves {
+		c.move(&f.moves[k])
+		if len(c.volumes) > geo.MaxVolumes {
+			return nil, refuse(r.source(), "needs over %d volumes; use fewer waypoints, or split the flight", geo.MaxVolumes)
 		}
 	}
-	if c.endless && c.clock.low > c.durationS {
-		return nil, refuse("duration_s", "is less than the %.0f s that the route takes at the least", math.Ceil(c.clock.low))
+	if f.Needs != nil { // The ground was known at the waypoints, but not between them.
+		return nil, &f.Missing
 	}
-	if len(c.volumes) > geo.MaxVolumes {
-		return nil, refuse(r.source(), "needs %d volumes, and the limit is %d; use fewer waypoints, or split the flight", len(c.volumes), geo.MaxVolumes)
+	if !slices.ContainsFunc(c.volumes, func(v geo.Volume) bool { return !f.site.Buried(&v) }) {
+		return nil, refuse(r.source(), heights.Underground)
 	}
 	plan, err := geo.NewPlan(c.volumes)
 	if err != nil {
@@ -68,59 +91,122 @@ func cover(moves []move, r *Request) (*geo.Plan, error) {
 	return plan, nil
 }
 
-func (r *Request) source() string {
-	if r.File != "" {
-		return "file"
-	}
-	return "waypoints"
-}
-
 func (c *coverer) move(m *move) {
-	if m.endless && !c.endless {
-		c.endless, c.endlessFromS = true, c.clock.low
+	marginM := c.marginM
+	if m.atPad {
+		marginM = or(c.request.PadMarginM, marginM)
 	}
-	seconds := span{m.moving.low/(1+c.tolerance) + m.waitS, m.moving.high/(1-c.tolerance) + m.waitS}
-	clockAt := func(share float64) span { return c.clock.plus(span{share * seconds.low, share * seconds.high}) }
-	reachM, lengthM := c.marginM+max(m.from.radiusM, m.to.radiusM), geo.DistanceM(m.from.at, m.to.at)
-	if lengthM < 1 {
-		c.add(geo.Volume{Center: m.to.at, RadiusM: math.Ceil((reachM+lengthM)*100) / 100}, m.altitude, c.clock.with(clockAt(1)))
-		c.clock = clockAt(1)
-		return
-	}
-	// A slice shorter than it is wide would be no tighter.
-	slices := max(1, min(math.Ceil(m.moving.high/c.sliceS), math.Floor(lengthM/max(1, 2*reachM))))
-	from, to := point(m.from.at), point(m.to.at)
-	last, lastShare := from, 0.0
-	for k := 1.0; k <= slices; k++ {
-		next := s2.Interpolate(k/slices, from, to)
-		share, altitude := geo.DistanceM(m.from.at, position(next.Vector))/lengthM, m.altitude
-		if k == slices {
-			share = 1
+	marginM += roundingM + m.bulgeM
+	way := path{m.from.at, m.to.at, point(m.from.at), point(m.to.at), geo.DistanceM(m.from.at, m.to.at), c.mission.Unprojected}
+	for from := 0.0; from < 1; {
+		to := 1.0
+		if count := c.slicesLeft(m, &way, from, marginM); count > 1 {
+			to = from + (1-from)/count
 		}
-		if m.straight {
-			altitude = m.altitudeAt(lastShare).with(m.altitudeAt(share))
-		}
-		c.add(geo.Volume{Polygon: rectangle(last, next, reachM)}, altitude, clockAt(lastShare).with(clockAt(share)))
-		last, lastShare = next, share
+		first, last := way.share(from), way.share(to)
+		widening := m.to.radiusM - m.from.radiusM
+		reachM := marginM + m.from.radiusM + max(first*widening, last*widening)
+		c.add(way.outline(from, to, reachM), m, first, last)
+		from = to
 	}
-	c.clock = clockAt(1)
 }
 
-func (m *move) altitudeAt(share float64) span {
-	from, to := m.from.altitude, m.to.altitude
-	return span{from.low + share*(to.low-from.low), from.high + share*(to.high-from.high)}
+// slicesLeft returns how many slices the rest of a move would take, if all were like the next.
+func (c *coverer) slicesLeft(m *move, way *path, from, marginM float64) float64 {
+	rest, riseM := 1-from, math.Abs(m.to.altitude.middle()-m.from.altitude.middle())
+	// A slice that is shorter than it is wide, or less tall than its margins, would be no tighter.
+	useful := way.lengthM / max(1, 2*(marginM+min(m.from.radiusM, m.to.radiusM)))
+	if m.straight {
+		useful = max(useful, riseM/max(1, 2*c.verticalM))
+	}
+	if useful*rest < 2 || m.bulgeM > 0 {
+		return 1
+	}
+	padM := math.Inf(1)
+	for _, pad := range c.pads {
+		padM = min(padM, longRadiusM*point(pad).Sub(s2.Interpolate(from, way.a, way.b).Vector).Norm())
+	}
+	sliceS := c.growth * padM / max(1, way.lengthM) * m.moving.high
+	if m.straight && riseM > 0 {
+		sliceS = min(sliceS, c.layers*c.verticalM/riseM*m.moving.high)
+	}
+	when := c.when(m, from, from)
+	sliceS = min(c.coarseS, max(sliceS, c.fineS, c.doubt*(when.high-when.low)))
+	const slack = 1e-9 // keeps rounding from adding or dropping a slice
+	return min(math.Ceil(rest*m.moving.high/sliceS-slack), math.Floor(useful*rest+slack))
+}
+
+// when returns the seconds after departure in which the aircraft may be between two shares of a move.
+func (c *coverer) when(m *move, first, last float64) span {
+	seconds := span{m.start.low + first*m.seconds.low, m.start.high + last*m.seconds.high}
+	if m.open != nil {
+		seconds = *m.open
+	}
+	return seconds.plus(span{-c.marginS, c.marginS})
 }
 
 // add gives an outline its altitudes and times, with margins. They are rounded
 // outward to 10 cm and to seconds, and past the top, since ranges are half-open.
-func (c *coverer) add(v geo.Volume, altitude, seconds span) {
-	if c.endless {
-		seconds = span{c.endlessFromS, c.durationS}
+func (c *coverer) add(v geo.Volume, m *move, first, last float64) {
+	altitude, height := m.altitude, m.fromHeight.with(m.to.height)
+	if m.straight {
+		altitude = m.from.altitude.towards(m.to.altitude, first).with(m.from.altitude.towards(m.to.altitude, last))
+		height = m.fromHeight.towards(m.to.height, first).with(m.fromHeight.towards(m.to.height, last))
 	}
-	v.FloorM, v.CeilingM = math.Floor((altitude.low-c.verticalM)*10)/10, math.Floor((altitude.high+c.verticalM)*10+1)/10
-	v.Start = c.depart + int64(math.Floor(seconds.low-c.marginS))*1e6
-	v.End = c.depart + int64(math.Floor(seconds.high+c.marginS)+1)*1e6
+	// Some autopilots follow the surface between waypoints, and some fly straight.
+	if m.to.follows != "" && (m.from.at != m.to.at || m.to.radiusM > 0) {
+		altitude = altitude.with(height.plus(c.neededLevel(m.to.follows, &v)))
+	}
+	verticalM, seconds, depart := c.verticalM+c.seaErrorM, c.when(m, first, last), c.request.Depart.UnixMicro()
+	v.FloorM, v.CeilingM = math.Floor((altitude.low-verticalM)*10)/10, math.Floor((altitude.high+verticalM)*10+1)/10
+	v.Start, v.End = depart+int64(math.Floor(seconds.low))*1e6, depart+int64(math.Floor(seconds.high)+1)*1e6
 	c.volumes = append(c.volumes, v)
+}
+
+// path is the way from one position to another: a great circle and, if unprojected,
+// also the line that is straight in longitude and latitude. A fraction from 0 to 1 names a point on it.
+type path struct {
+	from, to    geo.LngLat
+	a, b        s2.Point
+	lengthM     float64
+	unprojected bool
+}
+
+// share returns how much of the length lies before a fraction, which differs from it on the ellipsoid.
+func (p *path) share(fraction float64) float64 {
+	if p.lengthM < 1 || fraction == 0 || fraction == 1 {
+		return fraction
+	}
+	return geo.DistanceM(p.from, position(s2.Interpolate(fraction, p.a, p.b).Vector)) / p.lengthM
+}
+
+// sides returns the point at a fraction of each of the two ways.
+func (p *path) sides(fraction float64) (arc, flat s2.Point) {
+	arc = s2.Interpolate(fraction, p.a, p.b)
+	if !p.unprojected {
+		return arc, arc
+	}
+	eastward := math.Remainder(p.to.Lng-p.from.Lng, 360)
+	return arc, point(geo.LngLat{Lng: p.from.Lng + fraction*eastward, Lat: p.from.Lat + fraction*(p.to.Lat-p.from.Lat)})
+}
+
+// outline holds everything within reachM of the path between two fractions.
+func (p *path) outline(from, to, reachM float64) geo.Volume {
+	if p.lengthM < 1 {
+		return geo.Volume{Center: p.to, RadiusM: math.Ceil((reachM+p.lengthM)*100) / 100}
+	}
+	middle := func(fraction float64) s2.Point {
+		arc, flat := p.sides(fraction)
+		return s2.Interpolate(0.5, arc, flat)
+	}
+	a, b, apartM := middle(from), middle(to), 0.0
+	const samples = 8
+	for k := 0.0; p.unprojected && k <= samples; k++ {
+		arc, flat := p.sides(from + (to-from)*k/samples)
+		between := s2.Interpolate(k/samples, a, b)
+		apartM = max(apartM, longRadiusM*max(arc.Distance(between), flat.Distance(between)).Radians())
+	}
+	return geo.Volume{Polygon: rectangle(a, b, reachM+1.05*apartM)} // A little more may lie between the samples.
 }
 
 func point(at geo.LngLat) s2.Point { return s2.PointFromLatLng(s2.LatLngFromDegrees(at.Lat, at.Lng)) }

@@ -18,6 +18,14 @@ var depart = time.Date(2027, 3, 1, 17, 0, 0, 0, time.UTC)
 
 func after(seconds float64) int64 { return depart.UnixMicro() + int64(seconds*1e6) }
 
+func planOf(r *Request) (*geo.Plan, error) {
+	flights, err := Fly(r, nil)
+	if err != nil {
+		return nil, err
+	}
+	return flights[0].Plan, nil
+}
+
 func exactPosition(p s2.Point) geo.LngLat {
 	at := s2.LatLngFromPoint(p)
 	return geo.LngLat{Lng: max(-180, min(180, at.Lng.Degrees())), Lat: at.Lat.Degrees()}
@@ -49,7 +57,11 @@ func TestVolumesContainTheFlight(t *testing.T) {
 			altitudeM += either() * *some(200)
 			q.Waypoints = append(q.Waypoints, []float64{at.Lng, at.Lat, altitudeM})
 		}
-		plan, err := Plan(&q)
+		q.Waypoints[0][2]++ // Heights that are all zero count as none.
+		if r.IntN(2) == 0 {
+			q.SliceS = nil
+		}
+		plan, err := planOf(&q)
 		require.NoError(t, err)
 		clockS := 0.0
 		for k, to := range q.Waypoints[1:] {
@@ -75,7 +87,7 @@ func TestVolumesContainTheFlight(t *testing.T) {
 
 func TestVolumesAreTight(t *testing.T) {
 	// 5,993 m north at 20 m/s, climbing 100 m.
-	plan, err := Plan(&Request{Waypoints: [][]float64{{0, 0, 100}, {0, 0.0542, 200}}, Depart: depart, SpeedMS: new(20.0), SpeedTolerance: new(0.0)})
+	plan, err := planOf(&Request{Waypoints: [][]float64{{0, 0, 100}, {0, 0.0542, 200}}, Depart: depart, SpeedMS: new(20.0), SpeedTolerance: new(0.0), SliceS: new(30.0)})
 	require.NoError(t, err)
 	require.Equal(t, 10, plan.Len())
 	for i, v := range plan.Volumes() {
@@ -88,7 +100,7 @@ func TestVolumesAreTight(t *testing.T) {
 }
 
 func TestLongRoutesGetLongerSlices(t *testing.T) {
-	plan, err := Plan(&Request{Waypoints: [][]float64{{0, 0}, {4, 0}}, AltitudeM: new(100.0), Depart: depart, SpeedMS: new(1.0)})
+	plan, err := planOf(&Request{Waypoints: [][]float64{{0, 0}, {4, 0}}, AltitudeM: new(100.0), Depart: depart, SpeedMS: new(1.0)})
 	require.NoError(t, err)
 	require.InDelta(t, sliceBudget, plan.Len(), 1)
 }

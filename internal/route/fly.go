@@ -1,250 +1,215 @@
+// This file keeps track of a flight: where the aircraft may be, and when.
+//
+// The invariant is that, for every flyer still thought possible, the aircraft
+// reaches the end of the last move at a time within the clock, at a point within
+// the place called now. Each move holds everything between two such states.
+
 package route
 
 import (
 	"cmp"
+	"math"
 	"slices"
+	"time"
 
+	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/geo"
-)
-
-const (
-	minSpeedMS = 0.01
-	maxSpeedMS = 400
-	maxRadiusM = 20_000
-	// gentleSlope is the steepest climb whose duration the ground speed alone gives.
-	gentleSlope = 0.2
+	"github.com/airpact/airpact/internal/heights"
+	"github.com/airpact/airpact/internal/route/mission"
 )
 
 // span is a quantity known only to lie in a range.
 type span struct{ low, high float64 }
 
-func exactly(x float64) span    { return span{x, x} }
-func (s span) with(t span) span { return span{min(s.low, t.low), max(s.high, t.high)} }
-func (s span) plus(t span) span { return span{s.low + t.low, s.high + t.high} }
+func exactly(x float64) span     { return span{x, x} }
+func upTo(x float64) span        { return span{0, x} }
+func (s span) with(t span) span  { return span{min(s.low, t.low), max(s.high, t.high)} }
+func (s span) plus(t span) span  { return span{s.low + t.low, s.high + t.high} }
+func (s span) minus(t span) span { return span{s.low - t.high, s.high - t.low} }
+func (s span) middle() float64   { return (s.low + s.high) / 2 }
+func (s span) farthest() float64 { return max(-s.low, s.high) }
+
+func (s span) towards(t span, share float64) span {
+	return span{s.low + share*(t.low-s.low), s.high + share*(t.high-s.high)}
+}
 
 // place is where the aircraft is: within radiusM of a position.
 type place struct {
 	at       geo.LngLat
 	radiusM  float64
-	altitude span
+	altitude span // above the ellipsoid
+	// follows is the sea or the ground, if the aircraft keeps height above that on its way here.
+	follows mission.Reference
+	height  span
 }
 
 // move is a steady flight from one place to another, or a stay at one.
 type move struct {
 	from, to place
-	altitude span    // throughout, unless straight
-	straight bool    // the altitude changes in step with the distance
-	moving   span    // seconds, at the stated speeds
-	waitS    float64 // seconds that do not depend on speed
-	endless  bool    // from here on, only the flight's duration bounds the time
+	altitude span // throughout, unless straight
+	straight bool // the altitude changes in step with the time
+	// bulgeM is how far a curve strays from the straight line. It is not flown steadily, so it is never sliced.
+	bulgeM  float64
+	atPad   bool
+	moving  span // seconds, at the stated speeds
+	waiting span // seconds that do not depend on speed
+
+	// The rest is filled in by add.
+	fromHeight     span // above what the move follows
+	start, seconds span
+	// open is the time during which the move may be made, if a wait with no end came before it.
+	open *span
 }
 
-// speeds are nil where unknown.
-type speeds struct{ ground, climb, descent *float64 }
+// state is the part of a flight that differs between its branches.
+type state struct {
+	flyers mission.Flyers
+	speeds [flyerCount]speeds
+	now    place
+	// before is where the last leg began. If underWay, the aircraft still has that
+	// leg's heading, to within headingDoubt radians.
+	before       place
+	underWay     bool
+	headingDoubt float64
+	clock        span // seconds after departure
+	expectedS    float64
+	open         *span
+	// homes holds the take-off point, once a command has moved home, and the new homes.
+	homes []place
+
+	flying      bool
+	asCopter    bool // a VTOL is flying as a copter
+	conditional bool // a condition holds up the commands before the next waypoint
+	returning   bool // it is flying a landing sequence as part of a return
+	branched    bool
+}
 
 // flight follows a mission, and lists its moves.
 type flight struct {
 	Missing
-	mission         *mission
-	request         *Request
-	speeds, initial speeds
-	home            *geo.LngLat
-	flying          bool
-	now             place
-	moves           []move
-	waits           []move // before the first take-off, when the place is not yet known
+	state
+	request *Request
+	mission *mission.Mission
+	site    heights.Site
+	cruiseM []float64 // for waypoints with no altitude: the first now, and the next after a stop
+
+	tolerance, marginS float64
+	// seaErrorM is the geoid's error, if it was used. It is the same all along the route, so it is kept out of the climbs.
+	seaErrorM float64
+	steps     int
+	moves     []move
+	arrivals  []client.Arrival
+	wasOpen   bool
+	err       error // the first refusal, after which nothing else is flown
 }
 
-func fly(m *mission, r *Request) ([]move, error) {
-	f := flight{mission: m, request: r, home: m.home}
-	f.initial = speeds{cmp.Or(r.SpeedMS, m.speedMS), r.ClimbMS, cmp.Or(r.DescentMS, r.ClimbMS)}
-	f.speeds = f.initial
-	if r.Home != nil {
-		f.home = &geo.LngLat{Lng: r.Home[0], Lat: r.Home[1]}
-	}
+func (f *flight) plan(cut slicing) (Flight, error) {
+	r := f.request
+	f.tolerance, f.marginS = or(r.SpeedTolerance, DefaultSpeedTolerance), or(r.TimeMarginS, DefaultTimeMarginS)
 	if r.Depart.IsZero() {
 		f.need("depart", nil)
 	}
-	if err := f.run(); err != nil {
-		return nil, refuse("file", "%v", err)
+	f.resetSpeeds(^mission.Flyers(0))
+	if f.mission.Flyers == 0 {
+		f.flyLine()
+	} else {
+		f.flyMission()
 	}
 	switch {
-	case len(f.moves) == 0:
-		return nil, refuse("file", "has no waypoints")
-	case r.AltitudeM != nil && !slices.ContainsFunc(m.items, func(it item) bool { return it.reference == notGiven }):
-		return nil, refuse("altitude_m", "is for waypoints with no altitude, and these all have one; leave it out")
-	case r.DurationS != nil && !slices.ContainsFunc(f.moves, func(m move) bool { return m.endless }):
-		return nil, refuse("duration_s", "is for a route with no end, and this one ends; leave it out, or raise time_margin_s")
-	case r.Home != nil && m.line:
-		return nil, refuse("home", "is for a ground station's mission; make it this route's first waypoint")
+	case f.err != nil:
+		return Flight{}, f.err
 	case f.Needs != nil:
-		return nil, &f.Missing
+		return Flight{}, &f.Missing
+	case r.DurationS != nil && !f.wasOpen:
+		return Flight{}, refuse("duration_s", "is for a route with no end, and this one ends; leave it out, or raise time_margin_s")
+	case r.PadMarginM != nil && !slices.ContainsFunc(f.moves, func(m move) bool { return m.atPad }):
+		return Flight{}, refuse("pad_margin_m", "is for a route that rises straight up from a pad or comes straight down on one, and this one may not")
 	}
-	return f.moves, nil
+	plan, err := f.cover(cut)
+	return Flight{plan, f.arrivals}, err
 }
 
-// altitude returns an item's altitude above the ellipsoid.
-func (f *flight) altitude(it *item) span {
-	switch given := exactly(it.altitudeM); it.reference {
-	case notGiven:
-		return exactly(f.need("altitude_m", f.request.AltitudeM))
-	case aboveSea:
-		return given.plus(exactly(f.need("geoid_m", f.request.GeoidM)))
-	case aboveHome:
-		return given.plus(f.homeAltitude())
-	case aboveGround:
-		if f.request.GroundM == nil {
-			return exactly(f.need("ground_m", nil))
-		}
-		return given.plus(f.ground())
-	case sameAsNow:
-		return f.now.altitude
-	default:
-		return given
-	}
+// fail refuses the route's file or waypoints.
+func (f *flight) fail(format string, args ...any) {
+	f.err = cmp.Or(f.err, refuse(f.request.source(), format, args...))
 }
 
-func (f *flight) homeAltitude() span {
-	// The file's altitude is that of the file's home.
-	if f.request.HomeAltitudeM == nil && f.request.Home == nil && f.mission.homeAboveM != nil {
-		return exactly(*f.mission.homeAboveM + f.need("geoid_m", f.request.GeoidM))
-	}
-	return exactly(f.need("home_altitude_m", f.request.HomeAltitudeM))
-}
+// may reports whether any of some flyers might be the one.
+func (f *flight) may(some mission.Flyers) bool { return f.flyers&some != 0 }
 
-// ground is the terrain if it was given, and otherwise level with home.
-func (f *flight) ground() span {
-	if g := f.request.GroundM; g != nil {
-		return span{g[0], g[1]}
+// branch follows one thing that some flyers may do from here, and then comes back.
+func (f *flight) branch(only mission.Flyers, fly func()) {
+	if !f.may(only) || f.err != nil {
+		return
 	}
-	return f.homeAltitude()
+	saved := f.state
+	f.flyers, f.branched = f.flyers&only, true
+	fly()
+	f.state = saved
 }
 
 // add appends a move from where the aircraft is.
 func (f *flight) add(m move) {
-	m.from, f.now = f.now, m.to
+	m.from, m.start, m.open = f.now, f.clock, f.open
+	m.seconds = f.tolerated(m.moving).plus(m.waiting)
+	if m.to.follows != "" {
+		m.fromHeight = f.heightOf(m.from, m.to.follows)
+	}
+	f.now, f.clock = m.to, f.clock.plus(m.seconds)
+	f.expectedS += m.moving.middle() + m.waiting.middle()
 	f.moves = append(f.moves, m)
-}
-
-func (f *flight) wait(seconds float64, endless bool) {
-	if endless {
-		f.need("duration_s", f.request.DurationS)
-	}
-	switch m := (move{to: f.now, altitude: f.now.altitude, waitS: seconds, endless: endless}); {
-	case seconds == 0 && !endless:
-	case len(f.moves) == 0:
-		f.waits = append(f.waits, m)
-	default:
-		f.add(m)
+	if len(f.moves) > MaxMoves {
+		f.fail("has over %d waypoints and commands, with its loops unrolled", MaxMoves)
 	}
 }
 
-func (f *flight) start(at place) {
-	f.now = at
-	f.add(move{to: at, altitude: at.altitude})
-	for _, m := range f.waits {
-		f.wait(m.waitS, m.endless)
+// tolerated widens a time that depends on speed.
+func (f *flight) tolerated(seconds span) span {
+	return span{seconds.low / (1 + f.tolerance), seconds.high / (1 - f.tolerance)}
+}
+
+// stay keeps the aircraft where it is. An aeroplane must be circling.
+func (f *flight) stay(moving, waiting span) {
+	f.add(move{to: f.now, altitude: f.now.altitude, moving: moving, waiting: waiting})
+	f.underWay = false
+}
+
+// lose lets the aircraft be up to this much later. The next move's first volume covers the wait.
+func (f *flight) lose(seconds float64) {
+	f.clock.high += seconds
+	f.expectedS += seconds / 2
+}
+
+// openEnd says that from now on only the flight's duration bounds the time.
+func (f *flight) openEnd() {
+	durationS := f.need("duration_s", f.request.DurationS)
+	if f.open == nil {
+		f.open, f.wasOpen = &span{f.clock.low, durationS}, true
+	}
+	f.checkDuration()
+}
+
+func (f *flight) checkDuration() {
+	if f.open != nil && f.Needs == nil && f.clock.low > f.open.high {
+		f.err = cmp.Or(f.err, refuse("duration_s", "is less than the %.0f s that the route takes at the least", math.Ceil(f.clock.low)))
 	}
 }
 
-// takeOff gets the aircraft into the air for an item, which is or is not a take-off.
-func (f *flight) takeOff(it *item, altitude span, commanded bool) {
-	f.flying = true
-	switch {
-	case len(f.moves) > 0:
-	case f.home != nil || it.at == nil:
-		f.start(place{at: f.homePosition(), altitude: f.homeAltitude()})
-	case commanded:
-		f.start(place{at: *it.at, altitude: f.homeAltitude()})
-	default: // the route begins in the air
-		f.start(place{at: *it.at, altitude: altitude})
+// arrive notes when the aircraft reaches an item. What may or may not follow the mission is not noted.
+func (f *flight) arrive(it *mission.Item) {
+	if f.branched || it.Name == "" || it.At == nil {
 		return
 	}
-	// Some autopilots climb where they stand, and others on the way to the item's position.
-	to, climb := place{at: f.now.at, altitude: altitude}, f.verticalS(f.now.altitude, altitude)
-	if commanded && it.at != nil {
-		to.radiusM = geo.DistanceM(to.at, *it.at)
-		climb.high += to.radiusM / f.need("speed_m_s", f.speeds.ground)
+	after := func(seconds float64) time.Time {
+		return f.request.Depart.UTC().Add(time.Duration(min(seconds, maxSeconds)) * time.Second)
 	}
-	low := f.now.altitude
-	if !commanded { // it may as well climb on the way
-		climb.low, to.altitude = 0, altitude.with(low)
+	arrival := client.Arrival{
+		Name: it.Name, Point: client.LngLat{it.At.Lng, it.At.Lat}, Expected: after(math.Round(f.expectedS)),
+		Earliest: after(math.Floor(f.clock.low - f.marginS)), Latest: after(math.Ceil(f.clock.high + f.marginS)),
 	}
-	f.add(move{to: to, altitude: low.with(altitude), moving: climb})
-}
-
-func (f *flight) homePosition() geo.LngLat {
-	if f.home == nil {
-		f.need("home", nil)
-		return f.now.at
+	if f.open != nil {
+		arrival.Expected, arrival.Earliest = time.Time{}, after(math.Floor(f.open.low-f.marginS))
+		arrival.Latest = after(math.Ceil(f.open.high + f.marginS))
 	}
-	return *f.home
-}
-
-// verticalS returns how long a change of altitude takes.
-func (f *flight) verticalS(from, to span) span {
-	seconds := func(riseM float64) float64 {
-		switch {
-		case riseM > 0:
-			return riseM / f.need("climb_m_s", f.speeds.climb)
-		case riseM < 0:
-			return -riseM / f.need("climb_m_s", f.speeds.descent)
-		}
-		return 0
-	}
-	least, most := to.low-from.high, to.high-from.low
-	s := exactly(seconds(least)).with(exactly(seconds(most)))
-	if least < 0 && most > 0 {
-		s.low = 0
-	}
-	return s
-}
-
-func (f *flight) goTo(to place) {
-	from := f.now
-	if from == to {
-		return
-	}
-	m := move{to: to, altitude: from.altitude.with(to.altitude), straight: f.mission.line}
-	lengthM, slackM := geo.DistanceM(from.at, to.at), from.radiusM+to.radiusM
-	if lengthM+slackM > 0 {
-		speed := f.need("speed_m_s", f.speeds.ground)
-		m.moving = span{max(0, lengthM-slackM) / speed, (lengthM + slackM) / speed}
-	}
-	riseM := (to.altitude.low + to.altitude.high - from.altitude.low - from.altitude.high) / 2
-	if known := f.speeds.climb != nil && f.speeds.descent != nil; known || max(riseM, -riseM) > gentleSlope*lengthM {
-		vertical := f.verticalS(from.altitude, to.altitude)
-		if m.straight || f.mission.hovers || lengthM == 0 {
-			m.moving.low = max(m.moving.low, vertical.low)
-		} else if vertical.low > m.moving.low { // an aeroplane goes on before it has climbed
-			m.to.altitude = m.altitude
-		}
-		m.moving.high = max(m.moving.high, vertical.high)
-	}
-	f.add(m)
-}
-
-// land flies to a position and comes down, on the way or once there.
-func (f *flight) land(at geo.LngLat, ground span) {
-	above, mayGlide := f.now.altitude, f.now.at != at && !f.mission.hovers
-	f.goTo(place{at: at, altitude: above})
-	if approach := &f.moves[len(f.moves)-1]; mayGlide {
-		approach.altitude = approach.altitude.with(ground)
-	}
-	f.add(move{to: place{at: at, altitude: ground}, altitude: above.with(ground), moving: span{0, f.verticalS(above, ground).high}})
-	f.flying = false
-}
-
-// returnHome rises to the return altitude if it is below it, flies home and lands.
-func (f *flight) returnHome() {
-	if len(f.moves) == 0 {
-		return
-	}
-	ground := f.homeAltitude()
-	cruise := ground.plus(exactly(f.need("return_altitude_m", f.request.ReturnAltitudeM)))
-	if cruise.high > f.now.altitude.low {
-		up := place{f.now.at, f.now.radiusM, f.now.altitude.with(cruise)}
-		f.add(move{to: up, altitude: up.altitude, moving: span{0, f.verticalS(f.now.altitude, cruise).high}})
-	}
-	f.land(f.homePosition(), ground)
+	f.arrivals = append(f.arrivals, arrival)
 }

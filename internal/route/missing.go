@@ -1,3 +1,5 @@
+// This file gathers the options that a route needs and lacks.
+
 package route
 
 import (
@@ -5,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/airpact/airpact/internal/geo"
+	"github.com/airpact/airpact/internal/heights"
 )
 
 // Need is an option that a route cannot be flown without.
@@ -29,16 +32,17 @@ func (m *Missing) Unwrap() error {
 
 var whyNeeded = map[string]string{
 	"depart":            "the time of departure",
-	"speed_m_s":         "the route gives no speed, so its duration is unknown",
+	"speed_m_s":         "the aircraft flies some of the route at its own cruising speed, which no file holds",
+	"hover_speed_m_s":   "a VTOL flies some legs as a copter; give its speed then",
 	"climb_m_s":         "the route climbs or descends steeply, and gives no vertical speed",
-	"duration_s":        "the route loops or waits with no end; give the longest that the whole flight may last",
-	"altitude_m":        "some waypoints have no altitude, or KML's altitudeMode ignores it; give one above the WGS84 ellipsoid",
-	"geoid_m":           "the file has altitudes above sea level; give the height of sea level above the WGS84 ellipsoid there",
-	"home":              "the route starts from or returns to a home that the file does not place; give its longitude and latitude",
-	"home_altitude_m":   "the file does not say how high home is; give its height above the WGS84 ellipsoid",
-	"ground_m":          "the file has altitudes above terrain; give the lowest and highest ground under the route, above the WGS84 ellipsoid",
-	"return_altitude_m": "the route returns to launch at a height that is set in the aircraft; give it, above home",
-	"loiter_radius_m":   "a loiter leaves its radius to the aircraft; give it, or 0 if the aircraft hovers",
+	"duration_s":        "the aircraft loops, hovers or circles with no end, as it does after a mission that ends in the air; give the longest that the whole flight may last",
+	"altitude_m":        "some waypoints have no altitude, or all are 0, or KML's altitudeMode ignores them; give one, which is above the WGS84 ellipsoid unless you say what it is above",
+	"home":              "the route starts from or returns to a take-off point that the file does not place; give its longitude and latitude",
+	"return_altitude_m": "the aircraft returns to launch at a height that is set in it; give that, above the take-off",
+	"loiter_radius_m":   "an aeroplane would circle at a radius that is set in it; give that, or 0 for a copter",
+
+	string(heights.NoTakeoff): heights.NoTakeoff.Why() + ", or give home_altitude_m above the WGS84 ellipsoid",
+	string(heights.NoGround):  heights.NoGround.Why() + ", or give ground_m above the WGS84 ellipsoid",
 }
 
 // need returns an option's value. If there is none, it notes the need, and returns

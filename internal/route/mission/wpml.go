@@ -1,0 +1,156 @@
+// This file reads DJI's WPML: the waylines.wpml that the aircraft flies.
+
+package mission
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+)
+
+// DJI does not say how long its actions take, so these are allowed for them.
+const (
+	actionS   = 5
+	panoramaS = 120
+)
+
+// liftOffM is the height to which a DJI aircraft takes off, unless the file gives a safe height.
+const liftOffM = 1.2
+
+var wpmlFinishes = map[string]Finish{"goHome": Return, "noAction": Hover, "autoLand": Land, "gotoFirstWaypoint": FirstWaypoint}
+
+func readWPML(document *element, pick string) (*Mission, error) {
+	var waylines []line
+	for _, folder := range document.all("Folder") {
+		name := "wayline " + folder.text("waylineId")
+		waylines = append(waylines, line{strings.TrimSpace(name), func(m *Mission) error { return m.addWayline(document.find("missionConfig"), folder) }})
+	}
+	if document.find("Folder", "executeHeightMode") == nil {
+		return nil, errors.New("is a DJI template, which is not what the aircraft flies; use the whole KMZ, or the waylines.wpml in it")
+	}
+	chosen, err := choose(waylines, pick)
+	if err != nil {
+		return nil, err
+	}
+	m := &Mission{Flyers: DJI}
+	return m, chosen.read(m)
+}
+
+func (m *Mission) addWayline(config, folder *element) error {
+	finish, known := wpmlFinishes[config.text("finishAction")]
+	if !known {
+		return fmt.Errorf("has finishAction %.40q; use goHome, noAction, autoLand or gotoFirstWaypoint", config.text("finishAction"))
+	}
+	mode := folder.text("executeHeightMode")
+	reference, known := map[string]Reference{"WGS84": Ellipsoid, "relativeToStartPoint": Takeoff, "realTimeFollowSurface": Ground}[mode]
+	if !known {
+		return fmt.Errorf("has executeHeightMode %.40q; use WGS84, relativeToStartPoint or realTimeFollowSurface", mode)
+	}
+	safeM, errSafe := config.number("takeOffSecurityHeight")
+	returnM, errReturn := config.number("globalRTHHeight")
+	transitMS, errTransit := config.number("globalTransitionalSpeed")
+	speedMS, errSpeed := folder.number("autoFlightSpeed")
+	startS, errStart := lingerS(folder.all("startActionGroup"))
+	if err := cmp.Or(errSafe, errReturn, errTransit, errSpeed, errStart); err != nil {
+		return err
+	}
+	m.Finishes, m.ReturnAltitudeM = []Finish{finish}, returnM
+	speedMS = cmp.Or(speedMS, new(float64(DefaultSpeed)))
+	var points Mission
+	var speedsMS []float64
+	for k, placemark := range folder.all("Placemark") {
+		if index := placemark.text("index"); index != "" && index != fmt.Sprint(k) {
+			return fmt.Errorf("%s has index %.40q, which is out of order", points.nextName(), index)
+		}
+		name := points.nextName()
+		ownMS, err := placemark.number("waypointSpeed")
+		if err == nil {
+			err = points.addWPMLPoint(placemark, reference)
+		}
+		if err != nil {
+			return fmt.Errorf("%s %s", name, strings.TrimPrefix(err.Error(), name+" "))
+		}
+		speedsMS = append(speedsMS, *cmp.Or(ownMS, speedMS))
+	}
+	if len(points.Items) > 0 {
+		points.Items[0].LingerS += startS
+	}
+	return m.addDJIFlight(points.Items, speedsMS, *cmp.Or(safeM, new(liftOffM)), *cmp.Or(transitMS, speedMS))
+}
+
+func (m *Mission) addWPMLPoint(placemark *element, reference Reference) error {
+	heightM, errHeight := placemark.number("executeHeight")
+	dampingM, errDamping := placemark.number("waypointTurnParam", "waypointTurnDampingDist")
+	stayS, errStay := lingerS(placemark.all("actionGroup"))
+	before := len(m.Items)
+	if err := cmp.Or(errHeight, errDamping, errStay, m.addKMLGeometry(placemark.find("Point"), "")); err != nil {
+		return err
+	} else if heightM == nil || len(m.Items) != before+1 {
+		return errors.New("needs one Point and an executeHeight")
+	}
+	it := &m.Items[before]
+	it.Reference, it.AltitudeM, it.LingerS, it.Params[1] = reference, *heightM, stayS, *cmp.Or(dampingM, new(0.0))
+	curved := strings.HasSuffix(placemark.text("waypointTurnParam", "waypointTurnMode"), "WithContinuityCurvature")
+	if curved && placemark.text("useStraightLine") != "1" {
+		it.Command = NavSpline
+	}
+	return nil
+}
+
+// lingerS is the longest that groups of actions hold the aircraft. Those that run along a leg do not.
+func lingerS(groups []*element) (seconds float64, _ error) {
+	for _, group := range groups {
+		if trigger := group.text("actionTrigger", "actionTriggerType"); trigger != "" && trigger != "reachPoint" {
+			continue
+		}
+		first, errFirst := group.number("actionGroupStartIndex")
+		last, errLast := group.number("actionGroupEndIndex")
+		if err := cmp.Or(errFirst, errLast); err != nil {
+			return 0, err
+		}
+		repeats := 1.0 // A group is repeated at every waypoint in its range.
+		if first != nil && last != nil {
+			repeats += max(0, *last-*first)
+		}
+		for _, action := range group.all("action") {
+			hoverS, err := action.number("actionActuatorFuncParam", "hoverTime")
+			switch {
+			case err != nil:
+				return 0, err
+			case hoverS != nil:
+				seconds += repeats * max(0, *hoverS)
+			case action.text("actionActuatorFunc") == "panoShot":
+				seconds += repeats * panoramaS
+			default:
+				seconds += repeats * actionS
+			}
+		}
+	}
+	return seconds, nil
+}
+
+// addDJIFlight adds waypoints, each with its speed to the next, and the way to the
+// first. The aircraft lifts off to a safe height. It then climbs to the first
+// waypoint's height, before it sets out or on the way, or comes down once it is there.
+func (m *Mission) addDJIFlight(points []Item, speedsMS []float64, safeM, transitMS float64) error {
+	if len(points) == 0 {
+		return errors.New("has no waypoints")
+	}
+	first := points[0]
+	m.Items = []Item{
+		{Name: "the take-off", Command: NavTakeOff, Reference: Takeoff, AltitudeM: safeM},
+		{Name: first.Name, Command: NavTakeOff, Reference: first.Reference, AltitudeM: first.AltitudeM},
+		speedItem("the way to the first waypoint", transitMS),
+		{Command: NavWaypoint, Reference: SameAsNow, At: first.At},
+	}
+	for k, it := range points {
+		if k > 0 && points[k-1].Command == NavSpline { // A curve through a waypoint bends the legs on both sides.
+			it.Command = NavSpline
+		}
+		if err := cmp.Or(it.CheckPlace(), m.add(it, speedItem(it.Name, speedsMS[k]))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
