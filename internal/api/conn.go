@@ -10,7 +10,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/web"
 )
 
@@ -57,7 +56,7 @@ type connKey struct{}
 
 // withConn lets requests find the socket beneath their connection.
 func withConn(ctx context.Context, conn net.Conn) context.Context {
-	return provider.WithHangUp(context.WithValue(ctx, connKey{}, conn), func() bool { return hungUp(conn) })
+	return context.WithValue(ctx, connKey{}, conn)
 }
 
 // WatchClient returns a context that also ends when the client hangs up, which a

@@ -12,7 +12,6 @@ import (
 	"github.com/airpact/airpact/internal/feed"
 	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/provider"
-	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/web"
 )
 
@@ -28,10 +27,6 @@ func invalid(field, problem string) *provider.Error {
 }
 
 var (
-	errNoMajority = Fail(http.StatusServiceUnavailable, "no_majority",
-		"this node cannot reach a majority; nothing was proposed, so try again or use another node")
-	errUnknown = Fail(http.StatusGatewayTimeout, "outcome_unknown",
-		"the request was proposed and its outcome is unknown; repeat it to learn the outcome")
 	errNoCredential = Fail(http.StatusUnauthorized, "unauthorized",
 		`send a credential, as "Authorization: Bearer TOKEN"`)
 	errNotProvider = Fail(http.StatusForbidden, "forbidden", "this needs the provider's own credential")
@@ -43,30 +38,19 @@ var (
 		"the node failed, and its log says why; the outcome is unknown, so repeat the request at another node")
 	errSlowBody = Fail(http.StatusTooManyRequests, "slow_body",
 		"body: did not arrive in time; nothing was proposed, so try again")
-	errClosed = Fail(http.StatusBadRequest, "connection_closed",
-		"the client closed its side of the connection, as one does that has given up; nothing was proposed, so send the request again and keep the connection open")
 	errDots    = invalid("id", `must not be "." or "..", which clients remove from an address`)
 	errBadPage = invalid("page", `must be the "next" of the previous answer to this request`)
 )
 
 // problemOf turns an error into an answer. It is errInternal for one that nobody foresaw.
 func problemOf(err error) *provider.Error {
-	if problem, ok := errors.AsType[*provider.Error](err); ok {
+	if problem, ok := errors.AsType[*provider.Error](provider.Explain(err)); ok {
 		return problem
-	}
-	if refusal, ok := errors.AsType[*admission.Refusal](err); ok {
-		return Fail(http.StatusTooManyRequests, refusal.Code, "%s", refusal.Message)
 	}
 	if field, ok := errors.AsType[*geo.FieldError](err); ok {
 		return invalid(field.Field, field.Problem)
 	}
 	switch {
-	case errors.Is(err, replica.ErrUnknown):
-		return errUnknown
-	case errors.Is(err, replica.ErrOverloaded):
-		return problemOf(admission.ErrOverloaded)
-	case errors.Is(err, replica.ErrNoMajority), errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
-		return errNoMajority // Only a wait that has proposed nothing ends in its context's error.
 	case errors.Is(err, feed.ErrNotFound):
 		return Fail(http.StatusNotFound, "not_found", "%v", err)
 	case errors.Is(err, feed.ErrBadCursor):
@@ -79,22 +63,20 @@ func problemOf(err error) *provider.Error {
 	return errInternal
 }
 
-// trueReason names the cause when a request gives up a wait. It is a lost majority if and only
-// if a log is unavailable, and otherwise the client's close or the node's load.
+// trueReason names the cause when a request has given up a wait. That is a lost
+// majority if a log is unavailable, and otherwise the load on the node.
 func (c *Call) trueReason(ctx context.Context, err error) error {
 	if err == nil {
 		return nil
 	}
-	if _, waited := errors.AsType[*admission.Refusal](err); waited {
+	deadline, _ := ctx.Deadline()
+	switch code := problemOf(err).Code; {
+	case code == "over_share", code == admission.ErrOverloaded.Code:
 		return cmp.Or(c.server.provider.Ready(), err)
+	case code == "no_majority" && time.Until(deadline) <= 0 && c.server.provider.Ready() == nil:
+		return admission.ErrOverloaded
 	}
-	if problemOf(err).Code != errNoMajority.Code || !provider.Expired(ctx) || c.server.provider.Ready() != nil {
-		return err
-	}
-	if deadline, _ := ctx.Deadline(); time.Until(deadline) > 0 {
-		return errClosed
-	}
-	return admission.ErrOverloaded
+	return err
 }
 
 // fail answers with an error.

@@ -25,9 +25,8 @@ import (
 const (
 	// Limit bounds one request's commands. Its deadline usually comes first.
 	Limit = 100
-	// The first eagerAttempts follow each other at once. Later ones, and deferred ones, wait retryPause.
-	eagerAttempts = 8
-	retryPause    = 50 * time.Millisecond
+	// RetryPause comes before an attempt that was deferred, and before any after the first eagerAttempts.
+	RetryPause, eagerAttempts = 50 * time.Millisecond, 8
 	// ratePause is how often a request that waits for its provider's rate looks again.
 	ratePause = 20 * time.Millisecond
 )
@@ -104,7 +103,7 @@ func (w Write[R]) Decide(ctx context.Context, p *Proposer) (result *R, proposed 
 		case count == Limit:
 			return nil, true, replica.ErrUnknown
 		case count >= eagerAttempts || ruling.Outcome == index.Deferred:
-			Pause(ctx, retryPause)
+			Pause(ctx, RetryPause)
 		}
 		for ruling.Outcome == index.TooFast && p.Index.WritesLeft(p.Provider) == 0 && ctx.Err() == nil {
 			Pause(ctx, ratePause)
@@ -137,7 +136,7 @@ func (w Write[R]) propose(ctx context.Context, p *Proposer, o *Origin, last *R, 
 	if err != nil {
 		return nil, err
 	}
-	return Submit[R](ctx, p, command, w.Class)
+	return submit[R](ctx, p, command, w.Class)
 }
 
 // awaitShare waits for the request's place in the log, and then for a turn to build its command.
@@ -149,8 +148,8 @@ func awaitShare(ctx context.Context) error {
 	return ticket.Work()
 }
 
-// Submit proposes one command that no client waits to repeat, and returns its result.
-func Submit[R any](ctx context.Context, p *Proposer, command []byte, class replica.Class) (*R, error) {
+// submit proposes one command, and returns its result.
+func submit[R any](ctx context.Context, p *Proposer, command []byte, class replica.Class) (*R, error) {
 	pending, err := p.Log.Submit(command, class)
 	if err != nil {
 		return nil, err

@@ -17,6 +17,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/airpact/airpact/internal/api"
+	"github.com/airpact/airpact/internal/attempts"
 	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/replica"
 )
@@ -24,6 +25,7 @@ import (
 const (
 	relayDialWait  = time.Second
 	maxAnswerBytes = 64 << 20
+	basisHeader    = "Airpact-Basis"
 )
 
 // relay carries a write to a node of its manager's own provider, as HTTP/2 over
@@ -97,9 +99,8 @@ func (r *relay) serve(ctx context.Context, server *http.Server) {
 }
 
 // forward answers a call with the answer of one of a provider's nodes. It tries
-// another only while it knows that nothing was proposed. rebase returns the
-// next basis to state, given the newest that the other node has offered.
-func (r *relay) forward(ctx context.Context, c *call, to *charter.Provider, rebase func(uint64) (uint64, error)) error {
+// another only while it knows that nothing was proposed.
+func (r *relay) forward(ctx context.Context, c *call, to *charter.Provider, proposer *attempts.Proposer) error {
 	if to == nil || ctx.Value(relayedKey{}) != nil {
 		return refuse(http.StatusServiceUnavailable, "the charter is changing; nothing was proposed, so try again")
 	}
@@ -109,7 +110,7 @@ func (r *relay) forward(ctx context.Context, c *call, to *charter.Provider, reba
 	}
 	ctx, stop := api.WatchClient(ctx) // The other node must not go on for a client that has gone.
 	defer stop()
-	basis, err := rebase(0)
+	basis, err := proposer.Rebase(ctx, 0)
 	if err != nil {
 		return err
 	}
@@ -118,7 +119,7 @@ func (r *relay) forward(ctx context.Context, c *call, to *charter.Provider, reba
 		node, offered := to.Nodes[(first+i)%uint32(len(to.Nodes))].Name, basis
 		status, answer, err := r.send(ctx, c, node, body, &offered)
 		for err == nil && status == http.StatusTooEarly {
-			if basis, err = rebase(offered); err != nil {
+			if basis, err = proposer.Rebase(ctx, offered); err != nil {
 				return replica.ErrUnknown
 			}
 			offered = basis

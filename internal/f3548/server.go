@@ -11,7 +11,6 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -21,6 +20,7 @@ import (
 
 	"github.com/airpact/airpact/internal/admission"
 	"github.com/airpact/airpact/internal/api"
+	"github.com/airpact/airpact/internal/attempts"
 	"github.com/airpact/airpact/internal/f3548/registry"
 	"github.com/airpact/airpact/internal/f3548/token"
 	"github.com/airpact/airpact/internal/provider"
@@ -54,14 +54,13 @@ type Server struct {
 	verifier atomic.Pointer[token.Verifier]
 	relay    *relay
 	notifier *notifier
-	past     provider.Past
+	proposer *attempts.Proposer
 }
 
 // call is a request whose token has been checked.
 type call struct {
 	*api.Call
 	caller *token.Caller
-	origin provider.Origin // of a write
 }
 
 type route struct {
@@ -76,6 +75,7 @@ type route struct {
 func New(config Config, to *api.Server) *Server {
 	s := &Server{Config: config, api: to}
 	s.Logger = cmp.Or(s.Logger, slog.Default())
+	s.proposer = &attempts.Proposer{Provider: s.Provider, Index: s.Registry.Index(), Log: s.Log}
 	s.relay, s.notifier = newRelay(config.Network), newNotifier(s)
 	for pattern, r := range s.routes() {
 		to.Handle(pattern, api.Route{Access: api.Public, Class: r.class, AnyQuery: true, Serve: func(ctx context.Context, c *api.Call) error {
@@ -93,7 +93,7 @@ func (s *Server) Run(ctx context.Context) {
 	var parts sync.WaitGroup
 	parts.Go(func() { s.relay.serve(ctx, s.api.HTTPServer()) })
 	parts.Go(func() { s.notifier.run(ctx) })
-	parts.Go(func() { s.keepPast(ctx) })
+	parts.Go(func() { s.proposer.Run(ctx) })
 	parts.Wait()
 }
 
@@ -171,11 +171,16 @@ func (s *Server) serve(ctx context.Context, c *call, r *route) (err error) {
 	if r.class == api.Read {
 		return r.serve(ctx, c)
 	}
-	if c.date(ctx); c.caller.Provider != s.Provider {
-		x := s.Registry.Index()
-		return s.relay.forward(ctx, c, x.Charter().Provider(c.caller.Provider), func(offered uint64) (uint64, error) {
-			return c.origin.Next(&s.past, 0, max(x.Seq(), offered))
-		})
+	// The standard has no header for a basis, but a node that relays a write states one for its client.
+	relayed := ctx.Value(relayedKey{}) != nil
+	origin, err := c.Origin(relayed)
+	if err != nil {
+		return err
+	}
+	origin.Relayed = relayed
+	ctx = attempts.WithOrigin(ctx, origin)
+	if c.caller.Provider != s.Provider {
+		return s.relay.forward(ctx, c, s.Registry.Index().Charter().Provider(c.caller.Provider), s.proposer)
 	}
 	return r.serve(ctx, c)
 }
@@ -241,11 +246,14 @@ func (s *Server) fail(c *api.Call, err error) {
 	if refused {
 		status, message = int(r.Outcome), r.Reason
 	}
+	if errors.Is(err, attempts.ErrClosed) { // The standard's clients take 400 for a verdict on the plan.
+		status = http.StatusServiceUnavailable
+	}
 	switch status {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		c.Writer.Header().Set("Retry-After", "1")
 	case http.StatusTooEarly:
-		c.Writer.Header().Set(basisHeader, strconv.FormatUint(s.Registry.Index().Seq(), 10))
+		c.OfferBasis()
 	case http.StatusUnauthorized:
 		c.Writer.Header().Set("WWW-Authenticate", "Bearer")
 	case http.StatusGatewayTimeout:

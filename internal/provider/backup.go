@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/attempts"
 	"github.com/airpact/airpact/internal/book"
 	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/provider/records"
@@ -191,7 +192,7 @@ func (p *Provider) Unnamed(ctx context.Context) (ids []index.ID, err error) {
 	// The name of a flight that is being filed may still be on its way.
 	for try := 0; len(ids) > 0 && try < detailsTries; try++ {
 		if try > 0 {
-			pause(ctx, retryPause)
+			attempts.Pause(ctx, attempts.RetryPause)
 		}
 		if err := p.freshBook(ctx); err != nil {
 			return nil, err

@@ -133,9 +133,9 @@ func (p *Provider) recover(ctx context.Context, e *index.Entry) (*index.Entry, e
 		return cmp.Or(latest, e), nil
 	}
 	// One attempt is enough: the next report makes another.
-	v, err := p.propose(ctx, replica.Urgent, func(uint64, *index.Verdict) (index.Command, error) {
+	v, err := p.decide(ctx, replica.Urgent, func(uint64, *index.Verdict) (index.Command, error) {
 		return &index.Recover{ID: e.ID, Basis: basis}, nil
-	}, nil)
+	}, func(*index.Verdict) bool { return false })
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/attempts"
 	"github.com/airpact/airpact/internal/book"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/providertest"
@@ -119,7 +120,7 @@ func TestRevocationsDoNotHoldUpAnotherOperatorsCredential(t *testing.T) {
 func TestARevocationAtANodeThatLagsFencesALateIssue(t *testing.T) {
 	inPool(t, options{Nodes: 2}, func(w world) {
 		a, stale := w.Node("alpha-1"), w.Node("alpha-2")
-		late := provider.WithOrigin(w.ctx(), &provider.Origin{Basis: a.Index.Seq(), Stated: true})
+		late := attempts.WithOrigin(w.ctx(), attempts.Origin{Basis: a.Index.Seq(), Stated: true})
 		stale.BookLog.Lag(true)
 		issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
 		require.NoError(w, err)

@@ -2,82 +2,57 @@ package provider
 
 import (
 	"context"
-	"time"
 
 	"github.com/airpact/airpact/internal/admission"
+	"github.com/airpact/airpact/internal/attempts"
 	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/replica"
-)
-
-const (
-	// maxAttempts bounds one request's commands. Its deadline usually comes first.
-	maxAttempts = 100
-	// eagerAttempts follow each other at once; later ones, and deferred ones, after retryPause.
-	eagerAttempts = 8
-	retryPause    = 50 * time.Millisecond
 )
 
 // attempt builds a command on a basis. last is the verdict on the attempt before, or nil.
 type attempt func(basis uint64, last *index.Verdict) (index.Command, error)
 
 // decide proposes commands until one gets a verdict that again does not reject.
-// It proposes nothing once the client has stopped waiting, since the client may
-// by then have had another answer from another node.
 func (p *Provider) decide(ctx context.Context, class replica.Class, build attempt, again func(*index.Verdict) bool) (*index.Verdict, error) {
-	v, err := p.propose(ctx, class, build, nil)
-	for tries := 1; err == nil && again(v); tries++ {
-		if tries == maxAttempts {
-			return nil, unknownOutcome()
-		}
-		if tries >= eagerAttempts || v.Outcome == index.Deferred {
-			pause(ctx, retryPause)
-		}
-		if v.Outcome == index.TooFast {
-			p.awaitRate(ctx)
-		}
-		v, err = p.propose(ctx, class, build, v)
-		err = afterProposal(err)
+	v, proposed, err := attempts.Write[index.Verdict]{
+		Class: class,
+		Build: func(basis uint64, last *index.Verdict) (attempts.Try, error) {
+			command, err := build(basis, last)
+			if err != nil {
+				return attempts.Try{}, err
+			}
+			return attempts.Try{
+				Command: index.Encode(command),
+				Undoes:  func() index.Undoing { return p.index.Undoes(p.id, command) },
+			}, nil
+		},
+		Judge: func(v *index.Verdict) attempts.Ruling {
+			return attempts.Ruling{Again: again(v), Outcome: v.Outcome, Seq: v.Seq}
+		},
+	}.Decide(ctx, p.proposer)
+	switch {
+	case err != nil && proposed:
+		return nil, afterProposal(err)
+	case err == nil && v.Outcome == index.Refused: // Explaining a refusal can be as costly as a dry run.
+		err = admission.Of(ctx).Work()
 	}
-	return v, err
-}
-
-func (p *Provider) propose(ctx context.Context, class replica.Class, build attempt, last *index.Verdict) (*index.Verdict, error) {
-	if err := p.poolReady(); err != nil {
-		return nil, err
-	}
-	if err := admission.Of(ctx).Place(); err != nil {
-		return nil, err
-	}
-	// The basis comes before the look at the deadline. A node that was paused in
-	// between would otherwise take a basis that is past its client's retry.
-	basis, err := p.basis(ctx, last)
 	if err != nil {
-		return nil, err
-	}
-	if Expired(ctx) {
-		return nil, unavailable(thePool, ctx.Err())
-	}
-	command, err := build(basis, last)
-	if err != nil {
-		return nil, err
-	}
-	if !p.stillMeant(ctx, command) {
-		return nil, errTooLate
-	}
-	return p.submit(ctx, class, command)
-}
-
-func (p *Provider) submit(ctx context.Context, class replica.Class, command index.Command) (*index.Verdict, error) {
-	pending, err := p.log.Submit(index.Encode(command), class)
-	if err != nil {
-		return nil, unavailable(thePool, err)
-	}
-	result, err := pending.Wait(ctx)
-	v, ok := result.(*index.Verdict)
-	if err != nil || !ok {
-		return nil, unknownOutcome()
+		return nil, Explain(err)
 	}
 	return v, nil
+}
+
+// beginWrite counts a commit or an activation against the provider's rate, until
+// index.EndWrite, which must follow even an error. A repeat costs nothing.
+func (p *Provider) beginWrite(class replica.Class, id index.ID, repeats func(*index.Entry) bool) error {
+	err := p.proposer.BeginWrite(class)
+	if err == nil {
+		return nil
+	}
+	if e := p.index.Get(id); e != nil && repeats(e) {
+		return nil
+	}
+	return Explain(err)
 }
 
 // order is decide for a command that depends on nothing but its basis.
@@ -94,30 +69,6 @@ func passing(v *index.Verdict) bool {
 // missed token is then no answer for the operator.
 func passingOrMissed(v *index.Verdict) bool {
 	return passing(v) || v.Outcome == index.Refused && len(v.Conflicts) == 0 && len(v.ClosedRegions) == 0 && !v.WindowFull
-}
-
-// Expired reports whether a request's client has gone. It reads the clock as well,
-// because a context's timer may not have run yet in a process that has just been resumed.
-func Expired(ctx context.Context) bool {
-	deadline, ok := ctx.Deadline()
-	hungUp, _ := ctx.Value(hangUpKey{}).(func() bool)
-	return ctx.Err() != nil || ok && time.Until(deadline) <= 0 || hungUp != nil && hungUp()
-}
-
-type hangUpKey struct{}
-
-// WithHangUp gives requests a way to tell at once that their client has gone.
-// A request can wait unread while its client gives up and cancels the flight at
-// another node, and its context ends only some time after it is read.
-func WithHangUp(ctx context.Context, hungUp func() bool) context.Context {
-	return context.WithValue(ctx, hangUpKey{}, hungUp)
-}
-
-func pause(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }
 
 // IsEmergency reports whether a caller's flight has a priority, as far as this node has heard.

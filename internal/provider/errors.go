@@ -1,11 +1,13 @@
 package provider
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 
 	"github.com/airpact/airpact/internal/admission"
+	"github.com/airpact/airpact/internal/attempts"
 	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/replica"
 )
@@ -72,15 +74,36 @@ const (
 	theBook = "the provider's book"
 )
 
-// afterProposal turns "nothing was proposed" into "outcome unknown".
-func afterProposal(err error) error {
-	if _, ok := errors.AsType[*admission.Refusal](err); ok {
-		return unknownOutcome()
+// Explain turns an error of packages admission, attempts or replica, or of a request's
+// context, into an *Error. It returns any other as it is.
+func Explain(err error) error {
+	if refusal, ok := errors.AsType[*admission.Refusal](err); ok {
+		return failure(http.StatusTooManyRequests, refusal.Code, "%v", err)
 	}
-	if e, ok := errors.AsType[*Error](err); ok && (e.Status == http.StatusServiceUnavailable || e.Status == http.StatusTooManyRequests) {
+	switch {
+	case errors.Is(err, attempts.ErrNeedsBasis):
+		return failure(http.StatusTooEarly, "needs_basis", "%v", err)
+	case errors.Is(err, attempts.ErrTooLate):
+		return failure(http.StatusServiceUnavailable, "too_late", "%v", err)
+	case errors.Is(err, attempts.ErrTooFast):
+		return failure(http.StatusTooManyRequests, "too_fast", "%v", err)
+	case errors.Is(err, attempts.ErrClosed):
+		return failure(http.StatusBadRequest, "connection_closed", "%v", err)
+	case errors.Is(err, replica.ErrUnknown):
 		return unknownOutcome()
+	case errors.Is(err, replica.ErrOverloaded), errors.Is(err, replica.ErrNoMajority),
+		errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
+		return unavailable(thePool, err) // Only a wait that has proposed nothing ends in its context's error.
 	}
 	return err
+}
+
+// afterProposal turns "nothing was proposed" into "outcome unknown".
+func afterProposal(err error) error {
+	if e, ok := errors.AsType[*Error](Explain(err)); ok && (errors.Is(err, attempts.ErrClosed) || e.Status == http.StatusServiceUnavailable || e.Status == http.StatusTooManyRequests) {
+		return unknownOutcome()
+	}
+	return Explain(err)
 }
 
 var outcomeStatus = map[index.Outcome]int{

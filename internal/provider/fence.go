@@ -3,16 +3,12 @@ package provider
 import (
 	"context"
 	"errors"
-	"time"
 
-	"github.com/airpact/airpact/internal/admission"
+	"github.com/airpact/airpact/internal/attempts"
 	"github.com/airpact/airpact/internal/book"
 	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/provider/records"
 )
-
-// seqPause is how often a request looks whether the index has moved on.
-const seqPause = 5 * time.Millisecond
 
 // WriteRecord puts a record that only the book holds, or deletes it if value is
 // nil, unless a request that was sent later has written it.
@@ -76,30 +72,13 @@ func (p *Provider) nextStamp(ctx context.Context) (uint64, error) {
 
 // admit refuses a request that may have been sent before the write that left stamp.
 func (p *Provider) admit(ctx context.Context, stamp uint64, undoes index.Undoing) error {
-	if o, ok := ctx.Value(originKey{}).(*Origin); ok {
-		if limit, refusal := o.limit(&p.past); limit < stamp {
-			for o.Stated && p.index.Seq() < stamp && ctx.Err() == nil { // So that the answer's basis will do.
-				admission.Of(ctx).StepAside()
-				pause(ctx, seqPause)
-			}
-			return refusal
-		}
-		if !o.Stated && undoes != index.UndoesNothing {
-			if err := o.Hold(ctx, undoes); err != nil {
-				return err
-			}
-		}
-	}
-	if Expired(ctx) {
-		return errTooLate
-	}
-	return nil
+	return Explain(p.proposer.Admit(ctx, stamp, undoes))
 }
 
 // retryBook builds and proposes transactions until one's conditions hold. Each
 // failure leaves the local book showing why.
 func (p *Provider) retryBook(ctx context.Context, build func() (book.Txn, error)) error {
-	for tries := range maxAttempts {
+	for tries := range attempts.Limit {
 		txn, err := build()
 		if err == nil {
 			err = p.writeBook(ctx, txn)

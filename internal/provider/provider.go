@@ -21,6 +21,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admission"
+	"github.com/airpact/airpact/internal/attempts"
 	"github.com/airpact/airpact/internal/book"
 	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/provider/records"
@@ -85,7 +86,7 @@ type Provider struct {
 	retention time.Duration
 
 	seated       atomic.Bool // this node held the provider's seat at the last reading
-	past         Past
+	proposer     *attempts.Proposer
 	positions    positions
 	news         newsroom
 	tracker      *tracker
@@ -114,6 +115,7 @@ func New(config Config) (*Provider, error) {
 	}
 	p.news.standing, p.news.watchers = map[index.ID]story{}, map[string]map[*Watcher]struct{}{}
 	p.positions.trails, p.positions.unsent = map[index.ID]trail{}, map[index.ID]index.Sighter{}
+	p.proposer = &attempts.Proposer{Provider: p.id, Index: p.index, Log: p.log}
 	p.tracker = newTracker(p)
 	p.network.Listen(p.receivePosition, nil, nil)
 	_, unobserve := p.index.Observe(&p.tracker.inbox)
@@ -123,6 +125,7 @@ func New(config Config) (*Provider, error) {
 	p.followSettings(ctx, config.Rotated)
 	p.stop = func() { unobserve(); unwatch(); stopCounting(); stopLogging(); cancel() }
 	p.duties.Go(func() { p.tracker.run(ctx) })
+	p.duties.Go(func() { p.proposer.Run(ctx) })
 	p.startUpkeep(ctx)
 	return p, nil
 }
@@ -150,20 +153,14 @@ func (p *Provider) Ready() error {
 	return nil
 }
 
-// poolReady also waits out a new pool's first moments, when it has no time to judge plans by.
-func (p *Provider) poolReady() error {
-	if err := p.log.Available(); err != nil || p.index.Now() == 0 {
-		return unavailable(thePool, err)
-	}
-	return nil
-}
+func (p *Provider) poolReady() error { return Explain(p.proposer.Ready()) }
 
 // Fresh returns once the local index shows all that was acknowledged before.
 func (p *Provider) Fresh(ctx context.Context) error {
 	if err := p.log.Barrier(ctx); err != nil {
 		return unavailable(thePool, err)
 	}
-	return admission.Of(ctx).Work()
+	return Explain(admission.Of(ctx).Work())
 }
 
 func (p *Provider) freshBook(ctx context.Context) error {

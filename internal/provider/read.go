@@ -3,6 +3,7 @@ package provider
 import (
 	"context"
 
+	"github.com/airpact/airpact/internal/attempts"
 	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/provider/records"
 )
@@ -34,7 +35,7 @@ func (p *Provider) Flight(ctx context.Context, c Caller, flight string) (*Flight
 		if !f.DetailsMissing || try == detailsTries {
 			return p.withPass(f), nil
 		}
-		pause(ctx, retryPause)
+		attempts.Pause(ctx, attempts.RetryPause)
 	}
 }
 

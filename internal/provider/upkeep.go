@@ -21,7 +21,7 @@ const (
 
 func (p *Provider) startUpkeep(ctx context.Context) {
 	watch := newStopwatch()
-	p.every(ctx, readingInterval, func() { p.past.Note(p.index.Seq()); p.sendReading(watch) })
+	p.every(ctx, readingInterval, func() { p.sendReading(watch) })
 	p.every(ctx, sightingInterval, p.sendSightings)
 	p.every(ctx, sweepInterval, func() { p.positions.keep(p.follows) })
 	p.every(ctx, archiveInterval, func() { p.lead(ctx, p.forget, p.archive) })
