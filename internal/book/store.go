@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -55,10 +56,34 @@ func (m *Machine) openStore() (err error) {
 	return err
 }
 
-// gentleFS keeps the removal of compacted tables from delaying the logs' syncs.
+// gentleFS keeps the removal of compacted tables from delaying the logs' syncs. It also
+// drops what Pebble writes only in order to open the store again, which never happens:
+// Pebble would end the process over a failure to write that.
 type gentleFS struct{ vfs.FS }
 
 func (fs gentleFS) Remove(path string) error { return disk.RemoveGently(fs.FS, path) }
+
+func (fs gentleFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(path, category)
+	if name := fs.PathBase(path); err == nil && (strings.HasPrefix(name, "MANIFEST-") || strings.HasPrefix(name, "marker.")) {
+		file = needlessFile{file}
+	}
+	return file, err
+}
+
+func (fs gentleFS) OpenDir(path string) (vfs.File, error) {
+	dir, err := fs.FS.OpenDir(path)
+	if err != nil {
+		return nil, err
+	}
+	return needlessFile{dir}, nil
+}
+
+// needlessFile is never read, so it is never written or synced.
+type needlessFile struct{ vfs.File }
+
+func (needlessFile) Write(p []byte) (int, error) { return len(p), nil }
+func (needlessFile) Sync() error                 { return nil }
 
 // storeLogger drops Pebble's chatter, which may quote keys.
 type storeLogger struct{ m *Machine }
