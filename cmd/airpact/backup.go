@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net/http"
 	"os"
 	"path/filepath"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
+	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/book"
 	"github.com/airpact/airpact/internal/pool"
 )
@@ -70,7 +72,13 @@ lacks. Records that the book has stay as they are. It is safe to run again.`,
 		if _, err := verifyBackup(file); err != nil {
 			return err
 		}
-		done, err := c.Restore(cmd.Context(), wholeOf(file))
+		var done *client.Restored
+		for i := range m.Nodes { // Any answer but 503 would be the same at the next node.
+			done, err = c.At(i).Restore(cmd.Context(), wholeOf(file))
+			if status := client.StatusOf(err); err == nil || status != 0 && status != http.StatusServiceUnavailable {
+				break
+			}
+		}
 		if err != nil {
 			return err
 		}

@@ -30,11 +30,16 @@ func flightsCommand() *cobra.Command {
 			}
 			return o.showFlight(flight)
 		}
-		flights, err := o.listFlights(ctx, !*all)
+		list, err := o.listFlights(ctx, !*all)
 		if err != nil {
 			return err
 		}
-		return o.show(client.FlightList{Flights: flights}, func(f *features) { f.addFlights(flights...) }, func() { o.flightTable(flights) })
+		return o.show(list, func(f *features) { f.addFlights(list.Flights...) }, func() {
+			o.flightTable(list.Flights)
+			if len(list.Unnamed) > 0 {
+				o.sayf("The provider has lost the names of %d live flights, which may be yours. 'airpact flights ID' puts one back in this list.", len(list.Unnamed))
+			}
+		})
 	})
 }
 

@@ -160,13 +160,14 @@ func conflictRows(found *client.Obstacles) [][]string {
 	return rows
 }
 
-func (o *operator) listFlights(ctx context.Context, live bool) ([]client.Flight, error) {
+func (o *operator) listFlights(ctx context.Context, live bool) (client.FlightList, error) {
 	flights := []client.Flight{}
 	for query := (url.Values{"live": {fmt.Sprint(live)}}); ; {
 		var page client.FlightList
 		err := o.client.Do(ctx, client.Request{Method: http.MethodGet, Path: "/v1/flights?" + query.Encode()}, &page)
-		if flights = append(flights, page.Flights...); err != nil || page.Next == "" {
-			return flights, err
+		flights = append(flights, page.Flights...)
+		if err != nil || page.Next == "" {
+			return client.FlightList{Flights: flights, Unnamed: page.Unnamed}, err
 		}
 		query.Set("page", page.Next)
 	}

@@ -133,3 +133,34 @@ func TestAProviderOverseesItsOperatorsFromTheCommandLine(t *testing.T) {
 	require.Regexp(t, `acme +active +0 of 7 `, run("list"))
 	refused(t, "needs the provider's own credential", "operators", "list", "--dir", p.Dir, "--as", "operator")
 }
+
+func TestARestoreAfterTheLossOfTheBookSaysWhatItCannotName(t *testing.T) {
+	p := startPool(t, pool.Options{Regions: pool.Larkmoor()[:3]})
+	sky, backup := filepath.Join(p.Dir, "skyledger"), filepath.Join(t.TempDir(), "book.backup")
+	c := operator(t, memberOf(t, sky))
+	cancelled := file(t, c, 1)
+	airpact(t, "backup", "--dir", sky, backup)
+	later := file(t, c, 2)
+	_, err := c.Cancel(patient(t), cancelled.ID)
+	require.NoError(t, err)
+
+	for _, n := range p.NodesOf("skyledger") {
+		n.Kill()
+	}
+	for _, n := range p.NodesOf("skyledger") {
+		emptyData(t, n)
+		require.NoError(t, n.Start())
+	}
+	for i := range 2 {
+		awaitStatus(t, c.At(i), "the index is ready", func(s *client.Status) bool { return s.Index.Ready })
+	}
+	foundBook(t, sky, c.At(2))
+	p.Node("skyledger-1").Stop() // The restore goes to another node.
+	awaitStatus(t, c.At(1), "the rest carry on", func(s *client.Status) bool { return s.Ready && s.Book.Leader != "" })
+	airpact(t, "restore", "--dir", sky, backup)
+
+	require.Contains(t, airpact(t, "flights", "--dir", p.Dir, cancelled.ID), "cancelled")
+	require.Contains(t, airpact(t, "flights", "--dir", p.Dir), "lost the names of 1 live flights")
+	airpact(t, "flights", "--dir", p.Dir, later.ID)
+	require.Contains(t, airpact(t, "flights", "--dir", p.Dir), later.ID)
+}

@@ -16,6 +16,13 @@ import (
 // BenchmarkChange is one node's whole work for a changed plan of ten volumes,
 // the index's and the book's included, with no HTTP, network or disk.
 func BenchmarkChange(b *testing.B) {
+	b.Run("unlimited", func(b *testing.B) { benchmarkChange(b, operator) })
+	b.Run("limited", func(b *testing.B) {
+		benchmarkChange(b, provider.Caller{Operator: "acme", Limits: provider.DefaultLimits})
+	})
+}
+
+func benchmarkChange(b *testing.B, caller provider.Caller) {
 	const flights = 1000
 	n := providertest.New(b, options{Providers: 1}).Node("alpha-1")
 	ids, requests, start := make([]string, flights), make([]provider.Request, flights), time.Now().Add(time.Hour)
@@ -34,7 +41,7 @@ func BenchmarkChange(b *testing.B) {
 	}
 	b.ReportAllocs()
 	for i := 0; b.Loop(); i = (i + 1) % flights {
-		f, _, err := n.File(b.Context(), operator, ids[i], &requests[i])
+		f, _, err := n.File(b.Context(), caller, ids[i], &requests[i])
 		if err != nil {
 			b.Fatal(err)
 		}
