@@ -45,7 +45,7 @@ func (s *Store) writeDraft(name string, index uint64, meta []byte, write func(io
 		return s.fail(err)
 	}
 	paced, written := &pacedFile{store: s, file: file}, &parity{}
-	out := snapshotFormat.NewWriter(io.MultiWriter(paced, written))
+	out := snapshotFormat.NewWriter(io.MultiWriter(written, paced)) // A vfs.File may change what it is given.
 	head := le.AppendUint32(le.AppendUint64(nil, index), uint32(len(meta)))
 	if _, err = out.Write(append(head, meta...)); err == nil {
 		err = write(out)

@@ -46,7 +46,7 @@ func contentsOf(t testing.TB, fs vfs.FS, name string) []byte {
 }
 
 func overwrite(t testing.TB, fs vfs.FS, name string, data []byte) {
-	require.NoError(t, folder{fs, testDir}.writeFile(name, data))
+	require.NoError(t, folder{fs, testDir}.writeFile(name, slices.Clone(data)))
 }
 
 // In a closed store every flipped bit is reported, or is in bytes that hold nothing.
