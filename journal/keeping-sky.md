@@ -28,7 +28,8 @@ These were reasoned through and not built.
 
 ## Wrong guesses
 
-- **Publishing the hazard when the plan ends leaves a gap.** The pool's time trails by a reading and a round, and a rival that asks in that quarter of a second is cleared. The hazard is now published 1 s early, starting at the plan's end, and the state changes only at the end. The lead is a margin and not a proof: if the log stalls for longer, a clearance can be ordered before the next readings. It is then flagged by the next reading.
+- **Publishing the hazard when the plan ends leaves a gap.** The pool's time trails by a reading and a round, and a rival that asks in that quarter of a second is cleared. The hazard is now published 1 s early, starting at the plan's end, and the state changes only at the end.
+- **A second's lead was taken to be enough.** Four of four fault runs found a rival cleared at a drone in the first half second after a stall, before any new reading was ordered. Letting the commit's own time ring alarms would let one fast clock make every drone overdue. Instead the proposer waits, and only if its stopwatch shows the present to be stale and an alarm may be due (`attempts/present.go`).
 - **A pad's hazard reached 600 m down, like a cylinder.** That closed every pad under an approach when an operator ended a landed flight late. It now has the pad volume's own altitudes, unless the drone is under them.
 - **A drone under its first volume was always "waiting".** That hid a drone that flew 100 m too low from its first report on. It waits only before its plan begins, and only while it stays where it first reported.
 - **A declared hazard was bounded by distance from the plan.** A standard provider that first finds its drone 4 km out would then have been refused, and left with no sky. One volume of a cylinder's size may lie anywhere within 5 km; only the rest must spread at a drone's speed.

@@ -132,7 +132,7 @@ func TestOffNominalIsAHazardAndComingBackIsACommit(t *testing.T) {
 		return with(r.intent(at), "state", name, "new_subscription", implicit)
 	}
 	one.refused(400, state("Activated", spot{}))
-	f, other := one.create(r.intent(spot{})), two.create(r.intent(spot{eastM: 1000}))
+	f, other := one.create(r.intent(spot{})), two.create(with(r.intent(spot{eastM: 1000}), "priority", 0))
 	one.call(400, http.MethodPut, f.next, with(r.intent(spot{}), "state", "Activated"))
 	r.client("alpha", "one", token.StrategicCoordination).call(403, http.MethodPut, f.next, state("Nonconforming", spot{}))
 

@@ -75,7 +75,7 @@ type route struct {
 func New(config Config, to *api.Server) *Server {
 	s := &Server{Config: config, api: to}
 	s.Logger = cmp.Or(s.Logger, slog.Default())
-	s.proposer = &attempts.Proposer{Provider: s.Provider, Index: s.Registry.Index(), Log: s.Log}
+	s.proposer = &attempts.Proposer{Provider: s.Provider, Index: s.Registry.Index(), Log: s.Log, Now: s.Now}
 	s.relay, s.notifier = newRelay(config.Network), newNotifier(s)
 	for pattern, r := range s.routes() {
 		to.Handle(pattern, api.Route{Access: api.Public, Class: r.class, AnyQuery: true, Serve: func(ctx context.Context, c *api.Call) error {

@@ -283,3 +283,39 @@ func TestAFlightActivatedWithNoHashOfItsPassGetsASignedOne(t *testing.T) {
 		w.fails(401, errorOf(custodian.ReportWithPass(w.ctx(), id, pass[:len(pass)-4], at(inBravo))))
 	})
 }
+
+func TestADroneWhosePlanEndedWhileThePoolStalledKeepsItsSky(t *testing.T) {
+	stall := func(w world, edit func(*node)) {
+		for _, name := range []string{"alpha-1", "bravo-1", "charlie-1"} {
+			edit(w.Node(name))
+		}
+	}
+	for name, c := range map[string]struct {
+		stop, resume func(world, *node)
+		rivalsClock  time.Duration
+	}{
+		"no majority":    {func(_ world, n *node) { n.IndexLog.Cut(true) }, func(_ world, n *node) { n.IndexLog.Cut(false) }, 0},
+		"a slow clock":   {func(_ world, n *node) { n.IndexLog.Cut(true) }, func(_ world, n *node) { n.IndexLog.Cut(false) }, -3 * time.Second},
+		"power cut":      {func(_ world, n *node) { n.Kill() }, func(w world, n *node) { n.Restart(w) }, 0},
+		"cut, then fast": {func(_ world, n *node) { n.Kill() }, func(w world, n *node) { n.Restart(w) }, time.Hour},
+	} {
+		for _, reports := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				inPool(t, options{}, func(w world) {
+					a, rival := w.Node("alpha-1"), w.Node("bravo-1")
+					rival.SetClock(c.rivalsClock)
+					w.launch(a, w.plan(0, 5*time.Second, 0.01))
+					w.report(a, at(0.01))
+					w.until(3100 * time.Millisecond)
+					stall(w, func(n *node) { c.stop(w, n) })
+					w.until(6100 * time.Millisecond)
+					stall(w, func(n *node) { c.resume(w, n) })
+					if reports {
+						require.False(w, w.report(a, at(0.01)).Conforming)
+					}
+					w.staysClosed(rival, 0.01, 2*time.Second, nil)
+				})
+			})
+		}
+	}
+}

@@ -60,6 +60,13 @@ func checkFlying(e *index.Entry) error {
 
 // track acts on a report. e is fresh. Most reports change nothing in the index.
 func (p *Provider) track(ctx context.Context, e *index.Entry, at Position) (Tracking, error) {
+	seq := p.index.Seq()
+	if err := p.proposer.AwaitPresent(ctx); err != nil {
+		return Tracking{}, Explain(err)
+	}
+	if p.index.Seq() != seq { // An alarm may have rung meanwhile.
+		e = cmp.Or(p.index.Get(e.ID), e)
+	}
 	now := p.now()
 	at.Time = cmp.Or(at.Time, now)
 	// If the drone and this node agree on a later time than the pool's, either may be

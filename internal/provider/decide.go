@@ -22,8 +22,8 @@ func (p *Provider) decide(ctx context.Context, class replica.Class, build attemp
 				return attempts.Try{}, err
 			}
 			return attempts.Try{
-				Command: index.Encode(command),
-				Undoes:  func() index.Undoing { return p.index.Undoes(p.id, command) },
+				Command: index.Encode(command), Clears: clears(command),
+				Undoes: func() index.Undoing { return p.index.Undoes(p.id, command) },
 			}, nil
 		},
 		Judge: func(v *index.Verdict) attempts.Ruling {
@@ -40,6 +40,17 @@ func (p *Provider) decide(ctx context.Context, class replica.Class, build attemp
 		return nil, Explain(err)
 	}
 	return v, nil
+}
+
+// clears reports whether a command may let a drone into some sky.
+func clears(command index.Command) bool {
+	switch c := command.(type) {
+	case *index.Commit:
+		return c.Kind == index.Reservation
+	case *index.Activate:
+		return true
+	}
+	return false
 }
 
 // beginWrite counts a commit or an activation against the provider's rate, until

@@ -115,7 +115,7 @@ func New(config Config) (*Provider, error) {
 	}
 	p.news.standing, p.news.watchers = map[index.ID]story{}, map[string]map[*Watcher]struct{}{}
 	p.positions.trails, p.positions.unsent = map[index.ID]trail{}, map[index.ID]index.Sighter{}
-	p.proposer = &attempts.Proposer{Provider: p.id, Index: p.index, Log: p.log}
+	p.proposer = &attempts.Proposer{Provider: p.id, Index: p.index, Log: p.log, Now: p.clock}
 	p.tracker = newTracker(p)
 	p.network.Listen(p.receivePosition, nil, nil)
 	_, unobserve := p.index.Observe(&p.tracker.inbox)
