@@ -28,8 +28,9 @@ const (
 	memoryBytes = 128 << 20
 	// requestBytes stands for a request's goroutine and state, apart from its body and answer.
 	requestBytes = 8 << 10
-	// logPlaces lets one operator write 4,000 times a second at a node whose writes take 60 ms.
-	logPlaces = 512
+	// logPlaces for each processor let one operator write 1,000 times a second with it, if a write
+	// takes 60 ms. They are few enough that an emergency finds little ahead of it in the log.
+	logPlaces = 128
 	// burstSeconds is how much of its rate an operator may save up.
 	burstSeconds = 2
 )
@@ -107,7 +108,7 @@ func New(processors int) *Scheduler {
 	s := &Scheduler{operators: map[string]*operator{}, free: memoryBytes}
 	s.gates[shortTurns] = gate{free: 2 * max(1, processors-1), own: overShare("processors")}
 	s.gates[longTurns] = gate{free: 2 * max(1, processors/4), own: overShare("processors, with costly requests")}
-	s.gates[logPlace] = gate{free: logPlaces, own: overShare("writes in progress")}
+	s.gates[logPlace] = gate{free: logPlaces * processors, own: overShare("writes in progress")}
 	return s
 }
 

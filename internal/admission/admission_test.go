@@ -192,7 +192,7 @@ func TestOrdinaryWritesHoldAtMostHalfOfTheLogsPlaces(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, one := New(2), Caller{Name: "one"}
 		var last *Ticket
-		for range logPlaces / 2 {
+		for range logPlaces { // Two processors have twice as many.
 			last = enter(t, s, one, Write)
 			require.NoError(t, last.Place())
 		}

@@ -46,9 +46,3 @@ func (c *Call) Origin(mayState bool) (attempts.Origin, error) {
 func (c *Call) OfferBasis() {
 	c.Writer.Header()[client.BasisHeader] = []string{strconv.FormatUint(c.server.config.Index.Seq(), 10)}
 }
-
-// Arrival is when the last bytes so far of a request reached this machine.
-func Arrival(ctx context.Context) time.Time {
-	conn, _ := ctx.Value(connKey{}).(net.Conn)
-	return time.Now().Add(-silentFor(conn))
-}

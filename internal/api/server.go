@@ -114,7 +114,7 @@ func New(config Config) *Server {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Registry = cmp.Or(config.Registry, prometheus.NewRegistry())
 	s := &Server{
-		config: config, provider: config.Provider, mux: http.NewServeMux(), scheduler: admission.New(runtime.GOMAXPROCS(0)),
+		config: config, provider: config.Provider, mux: http.NewServeMux(), scheduler: admission.New(min(runtime.GOMAXPROCS(0), runtime.NumCPU())),
 	}
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.metrics = s.newMetrics()

@@ -19,9 +19,6 @@ func (s *Server) putSubscription(ctx context.Context, c *Call) error {
 	if err := cmp.Or(provider.CheckName("id", c.id()), c.Decode(ctx, &in)); err != nil {
 		return err
 	}
-	if err := provider.Timely(ctx, Arrival(ctx)); err != nil {
-		return err
-	}
 	lifetime, err := in.LifetimeS.seconds("lifetime_s", feed.MaxLifetime)
 	if err != nil {
 		return err
@@ -59,7 +56,7 @@ func (s *Server) getSubscription(ctx context.Context, c *Call) error {
 }
 
 func (s *Server) deleteSubscription(ctx context.Context, c *Call) error {
-	if err := cmp.Or(provider.CheckName("id", c.id()), provider.Timely(ctx, Arrival(ctx))); err != nil {
+	if err := provider.CheckName("id", c.id()); err != nil {
 		return err
 	}
 	if err := s.config.Feed.Delete(ctx, s.provider.WriteRecord, c.Caller.Operator, c.id()); err != nil {
