@@ -6,7 +6,7 @@ info:
   description: |
     The HTTP interface of an Airpact node. Any node of your provider serves any call.
 
-    Every request is answered within 5 s. After 429 or 503 nothing was proposed. After 504 or a
+    Every request is answered within 5 s. After 429 or 503 nothing has changed. After 504 or a
     broken connection, repeat the same request, at any node, to learn its outcome.
     Unknown fields and parameters are refused. A long answer carries `next`, which is sent back as `page`.
 security:
@@ -864,7 +864,8 @@ components:
       description: |
         400, 413: bad or oversized input. 401, 403: no valid credential; not allowed. 404: unknown.
         410: closed. 412, 428: an old token; none. 425: needs a newer `Airpact-Basis`.
-        429: overloaded, or a slow body. 503: no majority, or the request waited too long. 504: outcome unknown.
+        429: `over_share`, `over_limit`, `too_fast`, `overloaded` or `slow_body`.
+        503: no majority, or the request waited too long. 504: outcome unknown.
       headers:
         Retry-After: {description: "Seconds, with 429 and 503.", schema: {type: integer}}
       content:
