@@ -1,4 +1,6 @@
-# Checking a credential without a round of the book
+# Checking a credential
+
+The first part of this file is the design of v0.3.0, which presumed a credential and had the index confirm it. [The last part](#back-to-a-round-of-the-book) says why it was deleted, and what replaced it.
 
 ## The problem
 
@@ -61,3 +63,23 @@ Every [fault run](../docs/chaos.md#load) issues and revokes credentials. Eight r
 | Refuses a token that the local book lacks | 30 s | 121 uses of new credentials got 401 |
 
 The first three show only at a node whose book lags while it reaches the pool, so a short run may miss them.
+
+## Back to a round of the book
+
+Presuming showed rivals when a provider revoked a credential, made a revocation wait for the pool, and tied the two logs together. The 3 to 4 ms that it saved were not the cost of a round between siblings, but the book's pacing tick. So it was deleted, and the index keeps its two commands for replay alone.
+
+| Option | Result |
+|---|---|
+| Every request gets a round at once (f59a7fc) | Simple, and no tick. But a round is four messages, and queries are 93% of requests |
+| **A read shares the paced round, beside the index's; any other request gets one at once** (8e99bf2) | A read waits a tick for the index anyway. Its credential is confirmed before the first byte of its answer leaves |
+| Trust the local book for a moment after each round, and hold each revocation as long | Not built. It would cost nothing, but a machine whose clock stops while it is paused would take a revoked credential |
+
+`airpact bench peak --scale 0.3 --duration 5s`, seeds 81 and 82, with a counter added to the book's sends. Every answer was checked, and none was wrong.
+
+| Credential | The books' messages a second, at all 15 nodes |
+|---|---|
+| Built in, which takes no round | 3,400 to 3,800 |
+| Issued, a round at once for all | 27,400 to 29,300 |
+| Issued, reads sharing the paced round | 8,400 to 11,600 |
+
+The machine was shared, with a load of 42 to 167 on 32 cores, so waits and processor time were mostly noise, and messages were counted instead. The two least disturbed pairs of runs with a round for all (seeds 71 and 72) used 11.3 and 12.4 cores, against 9.0 and 8.3 with built-in credentials. That was the wrong guess: a round between idle siblings had seemed too cheap to matter. The best medians of an ordinary clearance were 4.5 ms with a round at once and 4.0 ms without one, in different runs. What the round adds on a quiet machine has not been measured. Where siblings are far apart, a write with an issued credential now waits one round trip between them, which presuming hid.

@@ -190,7 +190,11 @@ func (p *Provider) Unnamed(ctx context.Context) (ids []index.ID, err error) {
 		}
 	})
 	// The name of a flight that is being filed may still be on its way.
-	for try := 0; len(ids) > 0 && try < detailsTries; try++ {
+	recent := func(id index.ID) bool {
+		e := p.index.Get(id)
+		return e != nil && e.StateSince > p.index.Now()-stepTimeout.Microseconds()
+	}
+	for try := 0; try < detailsTries && len(ids) > 0 && (try == 0 || slices.ContainsFunc(ids, recent)); try++ {
 		if try > 0 {
 			attempts.Pause(ctx, attempts.RetryPause)
 		}
