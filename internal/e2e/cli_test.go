@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -131,6 +132,13 @@ func testCommandsFiles(t *testing.T) {
 	refused(t, "--altitude", "check", line)
 	refused(t, "--speed must be between", "check", line, "--speed=-1", "--altitude=500")
 	require.Contains(t, airpact(t, "check", line, "--speed=15", "--altitude=500"), "490 to 510 m")
+	pilots := []string{"check", line, "--speed=15", "--altitude=60", "--takeoff-elevation=420"}
+	refused(t, "set --above to takeoff", pilots...)
+	require.Contains(t, airpact(t, append(pilots, "--above=takeoff")...), "48 to 72 m above take-off")
+	require.Contains(t, airpact(t, append(pilots, "--above=takeoff", "--show-above=sea_level")...), "468 to 492 m above sea level")
+	largest := `{"type": "LineString", "coordinates": [[-97.2, 38.3, 500], [-97.2, 38.31, 500]]}`
+	require.Contains(t, airpact(t, "check", saved(t, largest+strings.Repeat("\n", 4<<20-len(largest))), "--speed=15"), "490 to 510 m")
+	refused(t, "is empty", "check", saved(t, ""))
 
 	want := plan(7)
 	body, err := json.Marshal(want)
@@ -139,6 +147,9 @@ func testCommandsFiles(t *testing.T) {
 	refused(t, "is for routes", "fly", saved(t, string(body)), "--depart=+1h")
 	refused(t, "volumes[0].floor_m: is missing", "fly", saved(t, strings.Replace(string(body), `"floor_m":400,`, "", 1)))
 	refused(t, "floor_ft: is not a known field", "fly", saved(t, strings.Replace(string(body), "floor_m", "floor_ft", 1)))
+	const circle = `{"volumes": [{"circle": {"center": [%s, 38.5], "radius_m": 30}, "floor_m": 480, "ceiling_m": 510, "start": %q, "end": "2099-01-01T00:00:00Z"}]}`
+	refused(t, "volumes[0].circle.center: must be two numbers", "fly", saved(t, fmt.Sprintf(circle, "null", "2098-12-31T23:00:00Z")))
+	refused(t, "volumes[0].start: must be an RFC 3339 time", "fly", saved(t, fmt.Sprintf(circle, "-97", "2098-12-31 23:00:00Z")))
 }
 
 func testCommandsWatch(t *testing.T) {

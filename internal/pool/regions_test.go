@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/paulmach/orb"
+	"github.com/paulmach/orb/geojson"
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
@@ -44,5 +46,17 @@ func TestAProvidersOwnRegionNeedsNoName(t *testing.T) {
 	} {
 		_, err := read(text)
 		require.ErrorContains(t, err, why, text)
+	}
+}
+
+func TestAnIDKeepsAccentedLetters(t *testing.T) {
+	for name, want := range map[string]string{
+		"Bâle": "bale", "Bôle": "bole", "Ba\u0302le": "bale", "Zürich Süd": "zurich-sud", "Łódź": "lodz", "Großhøj": "grosshoj", "東京": "provider1",
+	} {
+		feature := geojson.NewFeature(orb.Polygon{{{1, 2}, {3, 2}, {3, 4}, {1, 2}}})
+		feature.Properties["name"] = name
+		region, err := regionOf(feature, 0)
+		require.NoError(t, err)
+		require.Equal(t, want, region.ID)
 	}
 }

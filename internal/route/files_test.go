@@ -179,12 +179,15 @@ func TestLitchi(t *testing.T) {
 		require.NoError(t, err, saved)
 		require.Equal(t, want, got, saved)
 	}
+	r.File = strings.Replace(file, "20000", `"20,000"`, 1)
+	requireRefusal(t, r, `line 3 has actionparam1 "20,000", which has another decimal mark`)
 	r.File = strings.ReplaceAll(file, ".", ",")
 	requireRefusal(t, r, "line 2 has 16 cells under 13 headings")
 }
 
 func TestSeparatorsInAWaypointsFile(t *testing.T) {
 	file := fixture(t, "delivery.waypoints")
+	requireRefusal(t, request(strings.Replace(file, "60.000000", "1,200", 1)), `line 6, column 11: "1,200" has another decimal mark`)
 	want, err := planOf(request(file))
 	require.NoError(t, err)
 	for _, saved := range []string{

@@ -23,7 +23,9 @@ func (f *flight) flyLine() {
 		f.stay(span{}, span{})
 	}
 	// The pads are where the line begins by going straight up, and ends by coming straight down.
-	isVertical := func(k int) bool { return k >= 0 && k < len(f.moves) && f.moves[k].from.at == f.moves[k].to.at }
+	isVertical := func(k int) bool {
+		return k >= 0 && k < len(f.moves) && f.moves[k].from.at == f.moves[k].to.at && f.moves[k].moving.high > 0
+	}
 	for k := 0; isVertical(k); k++ {
 		f.moves[k].atPad = true
 	}

@@ -116,8 +116,12 @@ func TestVolumesContainWhatEachAutopilotFlies(t *testing.T) {
 		}
 		flights, err := route.Fly(q, nil)
 		if _, open := errors.AsType[*route.Missing](err); open {
-			q.DurationS, a.untilS = new(9000.0), 9000
-			flights, err = route.Fly(q, nil)
+			for q.DurationS, a.untilS = &a.untilS, 2000; a.untilS < 1e5; a.untilS *= 2 { // until it is long enough
+				flights, err = route.Fly(q, nil)
+				if err == nil {
+					break
+				}
+			}
 		}
 		require.NoError(t, err, "seed %d", seed)
 		steps := 0

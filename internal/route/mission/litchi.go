@@ -26,6 +26,7 @@ var litchiUnits = map[string]float64{"m": 1, "ft": 0.3048, "m/s": 1, "mph": 0.44
 type litchiRow struct {
 	headings, cells []string
 	name            string
+	mark            decimalMark
 	err             error
 }
 
@@ -143,10 +144,14 @@ func (r *litchiRow) cell(heading string) (_ float64, given bool) {
 	if unit := strings.Trim(r.headings[k][len(heading):], "()"); unit != "" {
 		scale = litchiUnits[unit]
 	}
-	v, ok := number(strings.Replace(r.cells[k], ",", ".", 1))
-	if scale == 0 {
+	text, sameMark := r.mark.plain(r.cells[k])
+	v, ok := number(text)
+	switch {
+	case scale == 0:
 		r.err = cmp.Or(r.err, fmt.Errorf("has the heading %.40q, whose unit is not m, ft, m/s, mph or km/h", r.headings[k]))
-	} else if !ok {
+	case !sameMark:
+		r.err = cmp.Or(r.err, fmt.Errorf("%s has %s %.40q, which %s", r.name, heading, r.cells[k], mixedMarks))
+	case !ok:
 		r.err = cmp.Or(r.err, fmt.Errorf("%s has %s %.40q, which is not a number written like 12.5", r.name, heading, r.cells[k]))
 	}
 	return v * scale, true

@@ -100,6 +100,25 @@ func number(text string) (float64, bool) {
 	return v, err == nil && !math.IsNaN(v) && !math.IsInf(v, 0)
 }
 
+// decimalMark is the point or the comma that a table's numbers have shown so far.
+type decimalMark string
+
+// plain rewrites a number with a point. It refuses one with the other mark, which may well group its thousands.
+func (d *decimalMark) plain(number string) (_ string, ok bool) {
+	for _, mark := range []string{".", ","} {
+		if !strings.Contains(number, mark) {
+			continue
+		} else if *d != "" && string(*d) != mark {
+			return "", false
+		}
+		*d = decimalMark(mark)
+	}
+	return strings.Replace(number, ",", ".", 1), true
+}
+
+// mixedMarks ends the error for a number that plain refuses.
+const mixedMarks = "has another decimal mark than the numbers before it; write all of them like 1234.5"
+
 // maxRowBytes bounds a row of a table, since every column takes far more memory than its separator.
 const maxRowBytes = 8192
 

@@ -16,6 +16,7 @@ func readWaypoints(text string) (*Mission, error) {
 		return nil, err
 	}
 	m := &Mission{Flyers: ArduPilot | PX4, Unprojected: true}
+	var mark decimalMark
 	version, lines, lastID := "", 0, -1
 	for row := range strings.Lines(text) {
 		lines++
@@ -29,7 +30,7 @@ func readWaypoints(text string) (*Mission, error) {
 			}
 			continue
 		}
-		it, err := readRow(name, columns)
+		it, err := readRow(name, columns, &mark)
 		switch {
 		case err != nil:
 		case it.ID <= lastID:
@@ -59,13 +60,17 @@ func columnsOf(row string) []string {
 	return split(" \t\n;\",")
 }
 
-func readRow(name string, columns []string) (Item, error) {
+func readRow(name string, columns []string, mark *decimalMark) (Item, error) {
 	var values [12]float64
 	if len(columns) != len(values) {
 		return Item{}, fmt.Errorf("%s has %d columns; it needs 12, separated by tabs", name, len(columns))
 	}
 	for c, column := range columns {
-		v, err := strconv.ParseFloat(strings.Replace(strings.TrimSuffix(column, ","), ",", ".", 1), 64)
+		text, ok := mark.plain(strings.TrimSuffix(column, ","))
+		if !ok {
+			return Item{}, fmt.Errorf("%s, column %d: %.40q %s", name, c+1, column, mixedMarks)
+		}
+		v, err := strconv.ParseFloat(text, 64)
 		if err != nil || math.IsInf(v, 0) {
 			return Item{}, fmt.Errorf("%s, column %d: %.40q is not a number written like 12.5", name, c+1, column)
 		}
