@@ -109,12 +109,14 @@ func (c *Call) writeMeetings(plan *geo.Plan, conflicts []*index.Entry) {
 	c.out = append(c.out, `,"meetings":[`...)
 	count := 0
 	for some := range slices.Chunk(conflicts, max(1, meetingVolumes/plan.Len())) {
-		for meetings := index.Meetings(plan, some); len(meetings) > 0; count++ {
-			m := meetings[0]
-			for ; len(meetings) > 0 && meetings[0].Entry == m.Entry && meetings[0].Volume == m.Volume; meetings = meetings[1:] {
-				m.Start, m.End = min(m.Start, meetings[0].Start), max(m.End, meetings[0].End)
-			}
+		meetings, err := index.Meetings(&c.ticket, plan, some)
+		if err != nil {
+			c.unsent = cmp.Or(c.unsent, err)
+			break
+		}
+		for _, m := range meetings {
 			c.item(count)
+			count++
 			c.out = strconv.AppendInt(append(c.out, `{"volume":`...), int64(m.Volume), 10)
 			c.out = appendID(append(c.out, `,"reservation":`...), m.Entry.ID)
 			c.out = append(appendTimes(c.out, m.Start, m.End), '}')

@@ -38,14 +38,14 @@ func (p *Plan) OutlineHolds(i int, at LngLat) bool {
 // outline j of b lies in some outlines of c. A part that reaches 2 m beyond them
 // always makes the answer no. Each test of a square against an outline takes one
 // from budget, and the answer is no once that is spent.
-func SharedLiesIn(a *Plan, i int, b *Plan, j int, c *Plan, outlines []int, budget *int) bool {
-	s := sharing{a: a.outline(i, new(room)), b: b.outline(j, new(room)), budget: budget}
+func (m *Meter) SharedLiesIn(a *Plan, i int, b *Plan, j int, c *Plan, outlines []int, budget *int) bool {
+	s := sharing{a: m.outline(a, i, new(room)), b: m.outline(b, j, new(room)), budget: budget}
 	if *budget -= len(outlines); *budget < 0 {
 		return false
 	}
 	outer := make([]*outline, len(outlines))
 	for n, k := range outlines {
-		outer[n] = new(c.outline(k, new(room)))
+		outer[n] = new(m.outline(c, k, new(room)))
 	}
 	var half float64
 	s.frame, half = squareRound(&s.a)
@@ -80,7 +80,7 @@ func (s *sharing) liesIn(center xy, half float64, outer []*outline) bool {
 	}
 	half = div(half, 2)
 	for _, d := range [4]xy{{-half, -half}, {-half, half}, {half, -half}, {half, half}} {
-		if *s.budget < 0 || !s.liesIn(center.minus(d), half, outer) {
+		if *s.budget < 0 || s.a.meter.Over() || !s.liesIn(center.minus(d), half, outer) {
 			return false
 		}
 	}

@@ -25,7 +25,7 @@ func TestSharedGroundLiesInOtherOutlines(t *testing.T) {
 			"across a gap between two": {box(-50, -20, 300, 20), []Volume{box(-100, -30, 150, 30), box(160, -30, 400, 30)}, false},
 		} {
 			budget := 1 << 15
-			got := SharedLiesIn(mustPlan(t, c.next), 0, mustPlan(t, closed), 0, mustPlan(t, c.old...), []int{0, 1}[:len(c.old)], &budget)
+			got := (*Meter)(nil).SharedLiesIn(mustPlan(t, c.next), 0, mustPlan(t, closed), 0, mustPlan(t, c.old...), []int{0, 1}[:len(c.old)], &budget)
 			require.Equal(t, c.want, got, "%s at %v", name, origin)
 			require.Positive(t, budget, name)
 		}
@@ -34,6 +34,6 @@ func TestSharedGroundLiesInOtherOutlines(t *testing.T) {
 
 func TestSharedGroundIsNotGuessedOnceTheBudgetIsSpent(t *testing.T) {
 	disc, budget := mustPlan(t, circle(metro, 20_000)), 1000
-	require.False(t, SharedLiesIn(disc, 0, disc, 0, disc, []int{0}, &budget))
+	require.False(t, (*Meter)(nil).SharedLiesIn(disc, 0, disc, 0, disc, []int{0}, &budget))
 	require.Greater(t, budget, -10)
 }

@@ -4,13 +4,13 @@ import "context"
 
 // Work is counted in units of about a nanosecond. These are the prices of geometry.
 const (
-	cornerWork   = 40 // working out a corner from its position
-	stripWork    = 10 // trying one node of an outline's tree
-	edgeWork     = 8  // trying one edge against another, or against a ray
-	distanceWork = 40 // measuring from a point to an edge or a point
+	cornerWork   = 40  // working out a corner from its position
+	stripWork    = 10  // trying one node of an outline's tree
+	edgeWork     = 8   // trying one edge against another, or against a ray
+	distanceWork = 40  // measuring from a point to an edge or a point
 	sweepWork    = 800 // for each corner
-	recallWork   = 40 // looking up an earlier answer
-	rangeWork    = 2  // comparing two volumes' times and altitudes
+	recallWork   = 40  // looking up an earlier answer
+	rangeWork    = 2   // comparing two volumes' times and altitudes
 	// lookEvery is how much work a local meter lets pass between looks at its context.
 	lookEvery = 200_000
 )

@@ -44,12 +44,17 @@ func NewRegions(regions []Region) (*Regions, error) {
 // Touched returns the ordinals of the regions that outline i overlaps, in order.
 func (r *Regions) Touched(p *Plan, i int) []int {
 	var touched []int
-	for k, area := range r.areas {
-		if area != nil && OutlinesOverlap(p, i, area, 0) {
+	for k := range r.areas {
+		if r.Touches(k, p, i) {
 			touched = append(touched, k)
 		}
 	}
 	return touched
+}
+
+// Touches reports whether outline i overlaps the region with this ordinal.
+func (r *Regions) Touches(ordinal int, p *Plan, i int) bool {
+	return r.areas[ordinal] != nil && OutlinesOverlap(p, i, r.areas[ordinal], 0)
 }
 
 // At returns the id of the region that holds a position, or "".

@@ -10,7 +10,13 @@ import "math"
 // It is meant for distances of kilometres: the work grows with the length of the
 // outline over metres, and the answer is no if that passes several hundred.
 func StaysWithin(a *Plan, i int, b *Plan, metres float64) bool {
-	c := coverage{inner: a.outline(i, new(room)), outer: b, metres: max(1, min(metres, MaxDistanceM)), budget: 1 << 20}
+	return (*Meter)(nil).StaysWithin(a, i, b, metres)
+}
+
+// StaysWithin is the function of that name, at m's cost. Once m is over, it says
+// only whether the box of outline i comes within metres of one of b's.
+func (m *Meter) StaysWithin(a *Plan, i int, b *Plan, metres float64) bool {
+	c := coverage{inner: m.outline(a, i, new(room)), outer: b, metres: max(1, min(metres, MaxDistanceM)), budget: 1 << 20}
 	var reach float64
 	c.frame, reach = squareRound(&c.inner)
 	around := a.Box(i).Grown(c.metres)
@@ -20,7 +26,11 @@ func StaysWithin(a *Plan, i int, b *Plan, metres float64) bool {
 			nearby = append(nearby, uint16(j))
 		}
 	}
-	return c.covers(xy{}, reach, nearby)
+	covered := c.covers(xy{}, reach, nearby)
+	if m.Over() {
+		return len(nearby) > 0
+	}
+	return covered
 }
 
 // squareRound returns a frame in the middle of an outline, and half the side of a square in it that holds the outline.
@@ -50,7 +60,7 @@ func (c *coverage) covers(center xy, half float64, nearby []uint16) bool {
 	if cornerM < MaxDistanceM && !c.inner.near(p, cornerM) {
 		return true
 	}
-	if c.budget -= 1 + len(nearby); c.budget < 0 {
+	if c.budget -= 1 + len(nearby); c.budget < 0 || c.inner.meter.Over() {
 		return false
 	}
 	// A point of the inner outline is within cornerM of p, so with this slack a
@@ -58,7 +68,10 @@ func (c *coverage) covers(center xy, half float64, nearby []uint16) bool {
 	sureM := mul(c.metres, 1.03) - cornerM
 	var still []uint16
 	for _, j := range nearby {
-		o := c.outer.outline(int(j), new(room))
+		if c.inner.meter.Over() {
+			return false
+		}
+		o := c.inner.meter.outline(c.outer, int(j), new(room))
 		if cornerM < MaxDistanceM && !o.near(p, c.metres+cornerM) {
 			continue
 		}

@@ -10,8 +10,9 @@ import (
 
 // account is what the index knows of one provider.
 type account struct {
-	id    string
-	watch watch
+	id     string
+	watch  watch
+	budget budget
 	// debt is its recent writes, in millionths, as of the steady time debtAt.
 	debt, debtAt int64
 	// forgotten is the Cursor of the last tombstone dropped.

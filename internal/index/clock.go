@@ -97,7 +97,7 @@ func (c *Clock) prepare(_ *state, party string) step {
 		}
 		s.endRound()
 		s.fence.age(s.seq, s.clock.steady)
-		s.timetables.age(s.clock.steady)
+		s.lapseTickets()
 		s.lapseClaims()
 		s.expire()
 		s.sky.settleSoon()

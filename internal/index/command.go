@@ -29,10 +29,10 @@ const (
 
 // Other limits on commands.
 const (
-	// MaxOverlaps is the most pairs of volumes in which one plan may overlap others.
-	MaxOverlaps = 1 << 18
+	// MaxOverlaps is the most entries that one reservation may overlap.
+	MaxOverlaps = 1 << 16
 	// MaxKey is the most tokens in a key.
-	MaxKey = MaxOverlaps
+	MaxKey = 1 << 18
 	// MaxHazardVolumes is the most volumes in a flight's hazard.
 	MaxHazardVolumes = 16
 	// HazardReachM is how far a hazard may reach from its flight's outlines.
@@ -75,7 +75,13 @@ type Commit struct {
 	Plan     *geo.Plan
 	// Window is the longest acceptable delay, in microseconds.
 	Window int64
-	// Key holds the tokens of the entries overlapped: see Index.Key.
+	// From is the shortest. A node sets it once it has found that no shorter one is clear.
+	From int64
+	// OutOfLine asks for a ticket, for a commit that was Costly. It is then judged at the delay From alone.
+	OutOfLine bool
+	// Resumed says that the only recent verdict on the request is its own Costly: see Undoes. It is never encoded.
+	Resumed bool
+	// Key holds the tokens of the entries overlapped: see Reader.Key.
 	Key []Token
 	// EndHash is a Secret's Hash, or zero if only the owner may end the flight.
 	EndHash [32]byte
@@ -104,8 +110,10 @@ type Standard struct {
 // Activate marks the owner's reservation as flying and gives it a new token. It
 // is Refused while the reservation has flags.
 type Activate struct {
-	ID    ID
-	Basis uint64
+	// OutOfLine is as in Commit.
+	OutOfLine bool
+	ID        ID
+	Basis     uint64
 	// IfMatch, if not zero, must be the present token.
 	IfMatch Token
 	// Nonce goes into the new token. Encode draws one if it is zero.

@@ -15,9 +15,8 @@ type filing struct {
 	party    string
 	standard Standard // zero for a native commit
 	key      map[Token]bool
-	// survey is a reservation's, from refresh at the latest. Its window was swept for the present rivalry.
-	survey  *survey
-	rivalry rivalry
+	// survey is a reservation's.
+	survey *survey
 	// granted is the plan at the delay last found, and the rest are derived from it.
 	granted     *shape
 	weight      weight
@@ -45,17 +44,20 @@ func newFiling(s *state, party string, c *Commit) *filing {
 			f.key[t] = true
 		}
 	}
-	switch {
-	case c.Window > 0 && s.rushed(c.Plan):
-		return f // Whatever slot it found now would be gone by its turn.
-	case c.Kind == Reservation && c.IfMatch == Token{} && c.Standard == nil && c.Window == 0:
-		f.consider(s, nil) // It replaces no plan.
-	case c.Kind == Reservation:
-		f.consider(s, s.get(c.ID))
-		if f.rivalry.flying != nil {
-			f.rivalry.conflicts(f.survey.shape, f.survey.entries()) // It remembers which overlaps may be kept.
+	switch c.Kind {
+	case Reservation:
+		var old *Entry
+		if c.IfMatch != (Token{}) || c.Standard != nil {
+			old = s.get(c.ID)
 		}
-	case c.Kind == Hazard:
+		f.consider(s, old)
+		if sh := f.survey.firstShape(); c.OutOfLine || c.Window > 0 && s.rushed(sh.Bounds().Longer(c.Window)) {
+			return f // Whatever it found now would be of no use at its turn.
+		}
+		if f.survey.begin(s, freeWork(c.Plan)); f.survey.meter.Over() {
+			return f
+		}
+	case Hazard:
 		f.parts(s.get(c.ID))
 	}
 	f.derive(s.rules.Load())
@@ -83,6 +85,8 @@ func (c *Commit) checkPlan() *Verdict {
 		return because(Invalid, "priority: must be 0 to %d", charter.MaxPriority)
 	case c.Window != 0 && c.Kind != Reservation:
 		return because(Invalid, "delay_up_to_s: only a reservation can be delayed")
+	case c.From < 0 || c.From > max(0, c.Window):
+		return because(Invalid, "the least delay is not in the window")
 	case c.Window != 0 && (c.Window < 0 || c.Window > LongestWindow(c.Plan)):
 		return because(Invalid, "delay_up_to_s: must be 0 to %d for this plan; fewer or longer volumes allow up to %d",
 			LongestWindow(c.Plan)/second, MaxWindow/second)
@@ -93,12 +97,20 @@ func (c *Commit) checkPlan() *Verdict {
 	return nil
 }
 
-// consider starts the survey, and starts again if old, the entry with the
-// commit's id, or the charter changes what the window must avoid.
+// consider sets the survey's question, and starts again if old, the entry with the
+// commit's id, or the charter has changed what the plan must avoid.
 func (f *filing) consider(s *state, old *Entry) {
+	r := request{self: f.ID, asked: f.Plan}
+	if f.survey != nil {
+		r = f.survey.request
+	}
 	plain := f.standard.Undeclared && s.rules.Load().charter.Standard.PlainOverlap
-	if changed := f.rivalry.set(s, f.Priority, plain, old); f.survey == nil || changed && f.Window > 0 {
-		f.survey = s.survey(request{f.ID, f.Plan, f.rivalry.window(f.Commit), f.rivalry.blocks, MaxOverlaps})
+	if changed := r.rivalry.set(s, f.Priority, plain, old); changed || f.survey == nil {
+		r.from, r.window = f.From, f.Window
+		if r.rivalry.underWay {
+			r.from, r.window = 0, 0
+		}
+		f.survey = &survey{request: r}
 	}
 }
 
@@ -111,23 +123,28 @@ func (f *filing) derive(r *rules) {
 		granted = newShape(f.Plan)
 	}
 	if granted != f.granted {
-		f.granted, f.weight, f.barredUnder = granted, weigh(granted.plan), nil
+		f.granted, f.weight, f.barredUnder = granted, weigh(granted.Plan), nil
 	}
 	if f.survey != nil && f.barredUnder != r {
-		f.barring, f.barredUnder = r.barring(f.party, f.Priority, granted.plan), r
+		f.barring, f.barredUnder = r.barring(f.party, f.Priority, granted.Plan), r
 	}
 }
 
-// refresh brings the work done ahead up to date.
-func (f *filing) refresh(s *state, old *Entry) {
-	if f.Kind == Reservation {
-		if f.survey == nil {
-			s.sky.settle()
-		}
-		f.consider(s, old)
-		f.survey.refresh(s)
+// conclude brings the work done ahead up to date. It returns nil, or the commit's verdict.
+func (f *filing) conclude(s *state, old *Entry) *Verdict {
+	if f.Kind != Reservation {
+		return nil
+	}
+	where := laneOf(f.OutOfLine)
+	if f.Standard != nil {
+		where = eitherLane
+	}
+	f.consider(s, old)
+	v := f.survey.conclude(s, f.party, freeWork(f.Plan), where)
+	if v == nil {
 		f.derive(s.rules.Load())
 	}
+	return v
 }
 
 func (f *filing) apply(s *state) *Verdict {
@@ -141,9 +158,13 @@ func (f *filing) apply(s *state) *Verdict {
 	if f.Kind == Hazard && !s.legacy.Load() {
 		return f.applyOffNominal(s, old)
 	}
-	f.refresh(s, old.entry)
-	v, deferred := f.weighUp(s, f.Standard == nil)
-	s.settleClaim(f, v)
+	v, deferred := f.conclude(s, old.entry), false
+	if v == nil {
+		v, deferred = f.weighUp(s, f.Standard == nil)
+	}
+	if v.Outcome != Costly {
+		s.settleClaim(f, v)
+	}
 	if old.entry == nil && f.Source != FromFlight && (v.Outcome != Done || deferred) {
 		s.deed(f.party, f.ID, f.Kind) // The log shows the id to rivals, and its caller will try again.
 	}
@@ -251,22 +272,19 @@ func (f *filing) weighUp(s *state, needsKey bool) (v *Verdict, deferred bool) {
 	if f.survey == nil {
 		return &Verdict{Outcome: Done}, false
 	}
-	if f.survey.pairs > MaxOverlaps {
-		return tooManyOverlaps(), false
-	}
-	overlapped, deferred := withoutClaims(f.survey.entries(), f.Priority)
-	v = &Verdict{Outcome: Done, Delay: f.survey.delay, WindowFull: f.survey.full, Conflicts: f.rivalry.conflicts(f.survey.shape, overlapped)}
+	hits, deferred := f.survey.overlapped(geo.Always)
+	v = &Verdict{Outcome: Done, Delay: f.survey.delay, WindowFull: f.survey.full, Conflicts: f.survey.rivalry.conflicts(hits)}
 	if now := s.shownNow.Load(); len(v.Conflicts) > 0 && !s.legacy.Load() {
 		// The past blocks nobody. A plan that only it would refuse is granted from now on, so that no two overlap.
-		ahead, _ := withoutClaims(f.survey.entriesAfter(now), f.Priority)
-		if len(ahead) < len(overlapped) {
-			overlapped, v.Conflicts = ahead, f.rivalry.conflicts(f.survey.shape, ahead)
+		if ahead, _ := f.survey.overlapped(now); len(ahead) < len(hits) {
+			hits, v.Conflicts = ahead, f.survey.rivalry.conflicts(ahead)
 		}
-		if _, end := f.granted.plan.Span(); len(v.Conflicts) == 0 && end > now {
-			f.granted = newShape(withoutPast(f.survey.shape.plan, now))
-			f.weight = weigh(f.granted.plan)
+		if _, end := f.granted.Plan.Span(); len(v.Conflicts) == 0 && end > now {
+			f.granted = newShape(withoutPast(f.survey.shape.Plan, now))
+			f.weight = weigh(f.granted.Plan)
 		}
 	}
+	overlapped := entriesOf(hits)
 	v.ClosedRegions, v.Standing = f.closedRegions(), s.standing(f.Priority, overlapped)
 	for _, e := range overlapped {
 		if needsKey && !f.key[e.Token] {
@@ -283,11 +301,13 @@ func (f *filing) weighUp(s *state, needsKey bool) (v *Verdict, deferred bool) {
 
 // closedRegions lets a flying drone stay in a region that closed around it.
 func (f *filing) closedRegions() []string {
-	if len(f.barring) == 0 || f.rivalry.flying == nil {
+	r := &f.survey.rivalry
+	if len(f.barring) == 0 || r.flying == nil {
 		return f.barring
 	}
-	already := f.barredUnder.barring(f.party, f.rivalry.flyingPriority, f.rivalry.flying)
-	return slices.DeleteFunc(slices.Clone(f.barring), func(id string) bool { return slices.Contains(already, id) })
+	return slices.DeleteFunc(slices.Clone(f.barring), func(id string) bool {
+		return f.barredUnder.bars(slices.Index(f.barredUnder.regionIDs, id), r.flyingPriority, r.flying)
+	})
 }
 
 // entry makes the version that an accepted commit puts in force.
@@ -295,7 +315,7 @@ func (f *filing) entry(s *state, old *Entry) *Entry {
 	owner := s.accounts[f.party].id
 	e := &Entry{
 		ID: f.ID, Kind: f.Kind, Source: f.Source, State: f.standard.State, Undeclared: f.standard.Undeclared,
-		Priority: f.Priority, Owner: owner, Custodian: owner, Token: f.standard.Token, Plan: f.granted.plan,
+		Priority: f.Priority, Owner: owner, Custodian: owner, Token: f.standard.Token, Plan: f.granted.Plan,
 		Fingerprint: f.Fingerprint, EndHash: f.EndHash, Authority: f.Authority, StateSince: s.present(), weight: f.weight,
 	}
 	if e.Token == (Token{}) {

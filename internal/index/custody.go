@@ -22,8 +22,12 @@ func DueCustodian(owner string, legs []geo.Leg, at int64) string {
 // custodian whatever crashes. CustodySince only rises, so the provider that a
 // flight is leaving cannot take it back from one that accepted a moment early.
 func (c *Handoff) prepare(s *state, party string) step {
-	regions := s.rules.Load().regions
-	legs := byPlan(s.get(c.ID), regions.Legs)
+	s.mu.RLock()
+	ahead := s.row(c.ID)
+	s.mu.RUnlock()
+	if ahead.entry != nil && ahead.entry.checkFlying() == nil {
+		ahead.slot.legsIn(s.rules.Load().regions)
+	}
 	return on(c.ID, func(s *state, r row) *Verdict {
 		if v := r.entry.checkFlying(); v != nil {
 			return v
@@ -31,11 +35,8 @@ func (c *Handoff) prepare(s *state, party string) step {
 		if r.entry.Custodian == party {
 			return &Verdict{Outcome: Repeated}
 		}
-		if present := s.rules.Load().regions; present != regions {
-			legs = byPlan(nil, present.Legs)
-		}
 		at := max(c.At, s.clock.now, r.entry.CustodySince)
-		if at > s.clock.now+ClockLead || DueCustodian(r.entry.Owner, legs(r.entry), at) != party {
+		if at > s.clock.now+ClockLead || DueCustodian(r.entry.Owner, r.slot.legsIn(s.rules.Load().regions), at) != party {
 			return because(WrongState, "custody is not due to pass to %s", party)
 		}
 		e := *r.entry
@@ -43,4 +44,19 @@ func (c *Handoff) prepare(s *state, party string) step {
 		s.write(r, &e, nil)
 		return &Verdict{Outcome: Done, Entry: &e}
 	})
+}
+
+type itinerary struct {
+	regions *geo.Regions
+	legs    []geo.Leg
+}
+
+// legsIn works out a plan's legs once, so that a small command cannot make it do so again and again.
+func (t *slot) legsIn(regions *geo.Regions) []geo.Leg {
+	known := t.itinerary.Load()
+	if known == nil || known.regions != regions {
+		known = &itinerary{regions, regions.Legs(t.plan)}
+		t.itinerary.Store(known)
+	}
+	return known.legs
 }

@@ -24,7 +24,7 @@ func (r *rivalry) blocksLegacy(e *Entry) bool {
 	}
 	kept, known := l.kept[e.Plan]
 	if !known {
-		kept = l.shape.overlaps(newShape(e.Plan))
+		kept = !eachOverlap(l.shape, e.Plan, unmetered(), func(int, int) bool { return false })
 		l.kept[e.Plan] = kept
 	}
 	return !kept

@@ -20,6 +20,7 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[*Recover](), reflect.TypeFor[*Handoff](), reflect.TypeFor[*Terms](), reflect.TypeFor[*Clock](),
 	reflect.TypeFor[*Forget](), reflect.TypeFor[*Amend](), reflect.TypeFor[*Update](),
 	reflect.TypeFor[*Revoked](), reflect.TypeFor[*Presuming](), reflect.TypeFor[*Sight](),
+	reflect.TypeFor[*Surveyed](),
 }
 
 // Encode returns the bytes to propose. It does not change c.
@@ -58,6 +59,10 @@ func (c *Commit) fields(k *codec) {
 	k.nonce(&c.Nonce)
 	number(k, &c.Priority)
 	number(k, &c.Window)
+	if !k.legacy {
+		number(k, &c.From)
+		k.flag(&c.OutOfLine)
+	}
 	k.array(c.EndHash[:])
 	number(k, &c.ArchivedThrough)
 	k.text(&c.Authority)
@@ -74,6 +79,7 @@ func (c *Activate) fields(k *codec) {
 	k.array(c.IfMatch[:])
 	k.nonce(&c.Nonce)
 	if !k.legacy {
+		k.flag(&c.OutOfLine)
 		k.array(c.PassHash[:])
 	}
 }

@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
@@ -172,6 +173,42 @@ func (p pool) must(want Outcome, party string, c Command) *Verdict {
 	v := p.send(party, p.fresh(c))
 	require.Equal(p.t, want.String(), v.Outcome.String(), v.Reason)
 	return v
+}
+
+// see is must for a commit that takes a ticket.
+func (p pool) see(want Outcome, party string, c *Commit) *Verdict {
+	c = c.with(func(c *Commit) { c.OutOfLine = true })
+	v := p.send(party, p.fresh(c))
+	if v.Outcome == Costly {
+		p.vouch(parties...)
+		p.tick(p.Now() - t0 + second/4)
+		v = p.send(party, p.fresh(c))
+	}
+	require.Equal(p.t, want.String(), v.Outcome.String(), v.Reason)
+	return v
+}
+
+// vouch sends Surveyed for every open ticket.
+func (p pool) vouch(parties ...string) {
+	for _, t := range p.state.Load().tickets {
+		for _, party := range parties {
+			p.send(party, &Surveyed{t.number})
+		}
+	}
+}
+
+func (p pool) Check(party string, c *Commit) *Verdict {
+	v, _ := p.Reader(context.Background()).Check(party, c)
+	return v
+}
+
+func (p pool) Key(c *Commit) []Token {
+	key, _ := p.Reader(context.Background()).Key(c)
+	return key
+}
+
+func (p pool) EarliestDelay(party string, c *Commit) (int64, bool) {
+	return p.Reader(context.Background()).EarliestDelay(party, c)
 }
 
 func (p pool) file(party string, c *Commit) *Entry { return p.must(Created, party, c).Entry }

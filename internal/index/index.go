@@ -27,6 +27,7 @@ type Index struct {
 	// ordered is held by whatever changes the state, and guards observers.
 	ordered   sync.Mutex
 	observers []*Observer
+	surveyed  atomic.Pointer[func(*Surveyed)]
 	echoes    sync.Map // of *echoes, by provider
 	// writing counts this node's own writes that are under way.
 	writing atomic.Int64
@@ -149,7 +150,15 @@ func (x *Index) install(s *state) {
 	x.ordered.Lock()
 	defer x.ordered.Unlock()
 	s.publish()
-	x.state.Store(s)
+	s.surveyed = &x.surveyed
+	for _, t := range s.tickets {
+		t.start(s, newShape(t.plan))
+	}
+	if old := x.state.Swap(s); old != nil {
+		for _, t := range old.tickets {
+			t.cancel()
+		}
+	}
 	for _, o := range x.observers {
 		(*o).Reset(s.cursor)
 	}

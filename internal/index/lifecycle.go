@@ -24,31 +24,27 @@ func on(id ID, rule func(*state, row) *Verdict) step {
 // isFlight reports whether e has a life of activation, custody and hazards.
 func (e *Entry) isFlight() bool { return e.Kind == Reservation && e.Source != FromStandard }
 
-func (s *state) surveyOf(e *Entry, limit int) *survey {
-	return s.survey(request{self: e.ID, asked: e.Plan, limit: limit})
-}
-
 func (c *Activate) prepare(s *state, party string) step {
-	var ahead *survey
-	if e := s.get(c.ID); e != nil && e.Owner == party && e.State == Accepted {
-		ahead = s.surveyOf(e, MaxOverlaps)
+	var survey *survey
+	if e := s.get(c.ID); e != nil && e.Owner == party && e.State == Accepted && !c.OutOfLine {
+		survey = s.activationOf(e)
+		survey.begin(s, baseWork)
 	}
 	return on(c.ID, func(s *state, r row) *Verdict {
 		if v := c.admit(s, party, r.entry); v != nil {
 			return v
 		}
-		if ahead == nil || ahead.asked != r.entry.Plan {
-			ahead = s.surveyOf(r.entry, MaxOverlaps)
+		if survey == nil || survey.asked != r.entry.Plan || survey.rivalry.priority != r.entry.Priority {
+			survey = s.activationOf(r.entry)
 		}
-		if ahead.refresh(s); ahead.pairs > MaxOverlaps {
-			return tooManyOverlaps()
+		if v := survey.conclude(s, party, baseWork, laneOf(c.OutOfLine)); v != nil {
+			return v
 		}
-		overlapped, deferred := withoutClaims(ahead.entries(), r.entry.Priority)
-		v := &Verdict{Outcome: Done, Standing: s.standing(r.entry.Priority, overlapped)}
+		hits, deferred := survey.overlapped(geo.Always)
+		v := &Verdict{Outcome: Done, Standing: s.standing(r.entry.Priority, entriesOf(hits))}
 		v.Conflicts = v.Flags
 		if len(v.Flags) > 0 && !s.legacy.Load() { // The past blocks nobody.
-			overlapped, _ = withoutClaims(ahead.entriesAfter(s.clock.now), r.entry.Priority)
-			v.Conflicts = s.standing(r.entry.Priority, overlapped).Flags
+			v.Conflicts = s.standing(r.entry.Priority, survey.entries(s.clock.now)).Flags
 		}
 		if len(v.Conflicts) > 0 {
 			v.Outcome = Refused
@@ -62,6 +58,12 @@ func (c *Activate) prepare(s *state, party string) step {
 		s.write(r, e, nil)
 		return v.about(e)
 	})
+}
+
+func (s *state) activationOf(e *Entry) *survey {
+	v := standingOf(e)
+	v.rivalry.set(s, e.Priority, false, nil)
+	return v
 }
 
 func (c *Activate) admit(s *state, party string, e *Entry) *Verdict {
@@ -134,7 +136,7 @@ func (c *Stray) prepare(s *state, party string) step {
 		return answer(because(Invalid, "a hazard has 1 to %d volumes, and makes its flight nonconforming or contingent", MaxHazardVolumes))
 	}
 	sh, w := newShape(c.Plan), weigh(c.Plan)
-	near := byPlan(s.get(c.ID), c.staysNear)
+	near := byPlan(s.get(c.ID), func(flight *geo.Plan) bool { return c.staysNear(flight, s.legacy.Load()) })
 	return on(c.ID, func(s *state, r row) *Verdict {
 		if v := r.entry.checkWatcher(party); v != nil {
 			return v
@@ -174,9 +176,14 @@ func (c *Stray) prepare(s *state, party string) step {
 	})
 }
 
-func (c *Stray) staysNear(flight *geo.Plan) bool {
+// staysNear gives the benefit of the doubt to a hazard that is near its flight's boxes, and too costly to place better.
+func (c *Stray) staysNear(flight *geo.Plan, legacy bool) bool {
+	m := geo.NewMeter(2 * baseWork)
+	if legacy {
+		m = nil
+	}
 	for i := range c.Plan.Len() {
-		if !geo.StaysWithin(c.Plan, i, flight, HazardReachM) {
+		if !m.StaysWithin(c.Plan, i, flight, HazardReachM) {
 			return false
 		}
 	}

@@ -66,7 +66,7 @@ func bruteKeeps(old, next, other *geo.Plan) bool {
 					around, same = append(around, n), same || geo.SameOutline(old, n, next, i)
 				}
 			}
-			if geo.Overlap(next, i, other, j) && !same && !geo.SharedLiesIn(next, i, other, j, old, around, new(1<<30)) {
+			if geo.Overlap(next, i, other, j) && !same && !unmetered().SharedLiesIn(next, i, other, j, old, around, new(1<<30)) {
 				return false
 			}
 		}
@@ -200,20 +200,7 @@ func TestVerdictsDoNotDependOnWhenPrepareRan(t *testing.T) {
 		seed := rapid.Uint64().Draw(t, "seed")
 		log, want := newTraffic(first, seed).record(300)
 		r, lead := rand.New(rand.NewPCG(seed, 2)), rapid.SampledFrom([]int{3, 20, 300}).Draw(t, "lead")
-		due, prepared := make([][]int, len(log)), make([]any, len(log))
-		for i := range log {
-			at := max(0, i-r.IntN(lead))
-			due[at] = append(due[at], i)
-		}
-		for i, c := range log {
-			for _, j := range due[i] {
-				prepared[j] = second.Prepare(log[j].Party, log[j].Command)
-			}
-			if r.IntN(100) == 0 {
-				second.reload()
-			}
-			require.Equal(t, told(want[i]), told(second.Apply(c.Party, prepared[i]).(*Verdict)), "command %d", i)
-		}
+		requireSameVerdicts(t, second, log, want, r, lead)
 		require.Equal(t, first.Hash(), second.Hash())
 		require.Equal(t, first.snapshot(), second.snapshot())
 		for _, party := range parties {
@@ -267,7 +254,7 @@ func TestShapesWrapAroundTheAntimeridianAndThePoles(t *testing.T) {
 			return v
 		})
 		a, b := plan(rapid.SliceOfN(place, 1, 40).Draw(t, "a")...), plan(place.Draw(t, "b"))
-		require.Equal(t, bruteOverlap(a, b), newShape(a).overlaps(newShape(b)))
+		require.Equal(t, bruteOverlap(a, b), !eachOverlap(newShape(a), b, unmetered(), func(int, int) bool { return false }))
 	})
 }
 

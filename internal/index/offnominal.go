@@ -57,8 +57,8 @@ func splitOffNominal(p, cleared *geo.Plan) (kept, added *geo.Plan) {
 			return nil, nil
 		}
 		at := slices.IndexFunc(candidates, func(n int) bool {
-			o := boundsOf(cleared, n)
-			return o.start < v.End && v.Start < o.end && o.floorM <= v.FloorM && v.CeilingM <= o.ceilingM && geo.SameOutline(cleared, n, p, i)
+			o := cleared.Extent(n)
+			return o.Start < v.End && v.Start < o.End && o.FloorM <= v.FloorM && v.CeilingM <= o.CeilingM && geo.SameOutline(cleared, n, p, i)
 		})
 		if at < 0 {
 			extra = append(extra, v)

@@ -16,7 +16,6 @@ type keeper struct {
 	next *shape
 	// alike lists the old volumes by their boxes.
 	alike map[geo.Box][]int
-	known map[*geo.Plan]keeping
 }
 
 // keeping is what was found about one other plan, whatever had been spent on the rest.
@@ -26,7 +25,7 @@ type keeping struct {
 }
 
 func newKeeper(old *geo.Plan, next *shape) *keeper {
-	return &keeper{old: old, next: next, alike: byBox(old), known: map[*geo.Plan]keeping{}}
+	return &keeper{old: old, next: next, alike: byBox(old)}
 }
 
 func byBox(p *geo.Plan) map[geo.Box][]int {
@@ -37,33 +36,23 @@ func byBox(p *geo.Plan) map[geo.Box][]int {
 	return volumes
 }
 
-// keeps reports whether the new plan overlaps other only where the old one does.
-// It adds its cost to spent, and says no once that has passed keepBudget.
-func (k *keeper) keeps(other *geo.Plan, spent *int) bool {
-	if *spent > keepBudget {
-		return false
-	}
-	found, ok := k.known[other]
-	if !ok {
-		budget := keepBudget
-		found.kept = k.next.pairs(newShape(other), func(i, j int) bool { return k.holds(i, other, j, &budget) })
-		found.cost = keepBudget - budget
-		k.known[other] = found
-	}
-	*spent += found.cost
-	return found.kept
+// keeps finds out whether the new plan overlaps other only where the old one does.
+func (k *keeper) keeps(other *geo.Plan, m *geo.Meter) keeping {
+	budget := keepBudget
+	kept := eachOverlap(k.next, other, m, func(i, j int) bool { return k.holds(i, other, j, &budget, m) })
+	return keeping{kept, keepBudget - budget}
 }
 
 // holds reports whether the old plan holds all that new volume i shares with volume j of other.
-func (k *keeper) holds(i int, other *geo.Plan, j int, budget *int) bool {
-	old, next := k.old, k.next.plan
-	a, b := boundsOf(next, i), boundsOf(other, j)
+func (k *keeper) holds(i int, other *geo.Plan, j int, budget *int, m *geo.Meter) bool {
+	old, next := k.old, k.next.Plan
+	a, b, box := next.Extent(i), other.Extent(j), next.Box(i)
 	spans := func(n int) bool {
-		o := boundsOf(old, n)
-		return o.start <= max(a.start, b.start) && o.end >= min(a.end, b.end) &&
-			o.floorM <= max(a.floorM, b.floorM) && o.ceilingM >= min(a.ceilingM, b.ceilingM) && o.box.Meets(a.box)
+		o := old.Extent(n)
+		return m.Spend(2*pairWork) && o.Start <= max(a.Start, b.Start) && o.End >= min(a.End, b.End) &&
+			o.FloorM <= max(a.FloorM, b.FloorM) && o.CeilingM >= min(a.CeilingM, b.CeilingM) && old.Box(n).Meets(box)
 	}
-	alike := k.alike[a.box]
+	alike := k.alike[box]
 	*budget -= len(alike) / 16
 	for _, n := range alike {
 		if spans(n) && geo.SameOutline(old, n, next, i) {
@@ -77,7 +66,7 @@ func (k *keeper) holds(i int, other *geo.Plan, j int, budget *int) bool {
 		}
 	}
 	*budget -= old.Len() / 16
-	return len(around) > 0 && geo.SharedLiesIn(next, i, other, j, old, around, budget)
+	return len(around) > 0 && m.SharedLiesIn(next, i, other, j, old, around, budget)
 }
 
 // withoutPast returns the part of a plan from now on, of which there must be some.

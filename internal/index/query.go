@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/airpact/airpact/internal/geo"
+	"github.com/airpact/airpact/internal/space"
 )
 
 // Match is an entry, and which of its volumes overlap an area, in order.
@@ -70,8 +71,8 @@ type sighting struct {
 // within fills q.seen with the volumes that overlap an area at one moment, unless the area is too busy.
 func (q *searcher) within(area *geo.Plan) (at Position, ok bool) {
 	s := q.s
-	b, mark := boundsOf(area, 0), s.sky.mark.Load()
-	if !q.gather(area, 0, b.start, b.end, gatherBudget) {
+	b, mark := space.BoundsOf(area, 0), s.sky.mark.Load()
+	if !q.gather(area) {
 		return at, false
 	}
 	readAhead(q.found)
@@ -80,7 +81,7 @@ func (q *searcher) within(area *geo.Plan) (at Position, ok bool) {
 	})
 	for range 3 {
 		var room [16]arrival
-		arrivals, now, known := s.since(room[:0], mark, &b)
+		arrivals, now, known := s.since(room[:0], mark, b, false)
 		if !known {
 			break
 		}
@@ -97,6 +98,17 @@ func (q *searcher) within(area *geo.Plan) (at Position, ok bool) {
 		mark = now.mark
 	}
 	return at, false
+}
+
+// gather fills q.found with the candidates for an area, and returns false if there are too many.
+func (q *searcher) gather(area *geo.Plan) bool {
+	const most = 1 << 14
+	start, end := area.Times(0)
+	q.s.sky.index.Search(area, 0, start, end, func(t *slot, volume int) bool {
+		q.found = append(q.found, candidate{t, volume})
+		return len(q.found) <= most
+	})
+	return len(q.found) <= most
 }
 
 // readAhead waits for the cache misses of many candidates together. Its result means nothing.

@@ -2,7 +2,6 @@ package index
 
 import (
 	"iter"
-	"math"
 	"slices"
 	"sort"
 
@@ -88,22 +87,4 @@ func (x *Index) Tombstones(owner string, after uint64, limit int) []*Entry {
 		rest := a.tombstones[sort.Search(len(a.tombstones), func(i int) bool { return a.tombstones[i].Cursor > after }):]
 		return slices.Clone(rest[:min(limit, len(rest))])
 	})
-}
-
-// Overlapping returns, by ID, the open entries that overlap e, other than e and
-// its own hazards. Only e's ID, which may be zero, and Plan are used.
-func (x *Index) Overlapping(e *Entry) []*Entry {
-	s := x.state.Load()
-	v := s.surveyOf(e, math.MaxInt)
-	v.refresh(s)
-	entries, _ := withoutClaims(v.entries(), 0)
-	return entries
-}
-
-// Standing returns a reservation's flags and what it outranks. Others have none.
-func (x *Index) Standing(e *Entry) Standing {
-	if e.Kind != Reservation || e.State.Closed() {
-		return Standing{}
-	}
-	return x.state.Load().standing(e.Priority, x.Overlapping(e))
 }

@@ -1,6 +1,6 @@
 package index
 
-import "github.com/airpact/airpact/internal/geo"
+import "github.com/airpact/airpact/internal/space"
 
 // recentMarks covers a fifth of a second at 15,000 writes a second.
 const recentMarks = 4096
@@ -9,9 +9,9 @@ const recentMarks = 4096
 // an earlier mark can be brought up to date without being repeated.
 type recent struct {
 	// mark counts arrivals and departures. The plan born at m is at m % recentMarks.
-	mark     uint64
-	roots    [recentMarks]bounds
-	arrivals [recentMarks]arrival
+	mark         uint64
+	roots, halos [recentMarks]space.Bounds
+	arrivals     [recentMarks]arrival
 }
 
 type arrival struct {
@@ -22,7 +22,8 @@ type arrival struct {
 func (r *recent) add(t *slot, sh *shape) {
 	r.mark++
 	t.born = r.mark
-	r.roots[r.mark%recentMarks], r.arrivals[r.mark%recentMarks] = sh.nodes[1], arrival{t, sh}
+	at := r.mark % recentMarks
+	r.roots[at], r.halos[at], r.arrivals[at] = sh.Bounds(), sh.Halo(), arrival{t, sh}
 }
 
 // drop notes that t has left. That takes a mark too, so that a mark says exactly who is there.
@@ -36,7 +37,8 @@ func (r *recent) drop(t *slot) {
 }
 
 func (r *recent) blank(mark uint64) {
-	r.roots[mark%recentMarks], r.arrivals[mark%recentMarks] = bounds{start: geo.Forever}, arrival{}
+	at := mark % recentMarks
+	r.roots[at], r.halos[at], r.arrivals[at] = space.Bounds{}, space.Bounds{}, arrival{}
 }
 
 // moment is a state of the sky.
@@ -45,19 +47,38 @@ type moment struct {
 	Position
 }
 
-// since appends the plans now in the sky that entered after mark and may meet b.
+// since appends the plans now in the sky that entered after mark and may meet b,
+// or with halo, may add to the cost of a search of it.
 // It returns false if it no longer knows them all.
-func (s *state) since(dst []arrival, mark uint64, b *bounds) ([]arrival, moment, bool) {
+func (s *state) since(dst []arrival, mark uint64, b space.Bounds, halo bool) ([]arrival, moment, bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	r, now := &s.recent, moment{s.recent.mark, s.position()}
 	if r.mark-mark > recentMarks {
 		return dst, now, false
 	}
+	roots := &r.roots
+	if halo {
+		roots = &r.halos
+	}
 	for m := mark + 1; m <= r.mark; m++ {
-		if r.roots[m%recentMarks].meets(b) {
+		if roots[m%recentMarks].Meets(&b) {
 			dst = append(dst, r.arrivals[m%recentMarks])
 		}
 	}
 	return dst, now, true
+}
+
+// rushed reports whether one of the last few plans to come was delayed to a slot within b.
+func (s *state) rushed(b space.Bounds) bool {
+	const rushMarks = 8
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	r := &s.recent
+	for m := r.mark; m > 0 && m+rushMarks > r.mark; m-- {
+		if r.roots[m%recentMarks].Meets(&b) && r.arrivals[m%recentMarks].slot.entry.Load().Delay > 0 {
+			return true
+		}
+	}
+	return false
 }

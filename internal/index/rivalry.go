@@ -1,8 +1,6 @@
 package index
 
 import (
-	"slices"
-
 	"github.com/airpact/airpact/internal/geo"
 )
 
@@ -21,8 +19,6 @@ type rivalry struct {
 	underWay bool
 	// legacy is set while an earlier release's log is replayed.
 	legacy *legacyRivalry
-
-	keeper *keeper
 }
 
 // set reports whether any answer of blocks may have changed. old may be nil.
@@ -44,14 +40,6 @@ func (r *rivalry) set(s *state, priority int, plain bool, old *Entry) bool {
 	return true
 }
 
-// window is the longest delay that a commit may be granted.
-func (r *rivalry) window(c *Commit) int64 {
-	if r.underWay {
-		return 0
-	}
-	return c.Window
-}
-
 // blocks is whether e stands in the way of a plan that has no overlap with it to keep.
 // Nothing outranks a standard reference whose priority is unknown.
 func (r *rivalry) blocks(e *Entry) bool {
@@ -69,22 +57,17 @@ func (r *rivalry) mayKeep(e *Entry) bool {
 	return r.flying != nil && r.legacy == nil && (e.Kind != Reservation || e.Priority != r.priority)
 }
 
-// conflicts returns those of the entries, which the plan next overlaps, that refuse it.
-func (r *rivalry) conflicts(next *shape, overlapped []*Entry) (conflicts []*Entry) {
+// conflicts returns the entries of those hits that refuse the plan.
+func (r *rivalry) conflicts(hits []hit) (conflicts []*Entry) {
 	spent := 0
-	for _, e := range overlapped {
-		if r.blocks(e) && (!r.mayKeep(e) || !r.keeperOf(next).keeps(e.Plan, &spent)) {
+	for _, h := range hits {
+		kept := h.keeping.kept && spent <= keepBudget
+		spent += h.keeping.cost
+		if e := h.slot.entry.Load(); r.blocks(e) && !kept {
 			conflicts = append(conflicts, e)
 		}
 	}
 	return conflicts
-}
-
-func (r *rivalry) keeperOf(next *shape) *keeper {
-	if r.keeper == nil || r.keeper.next != next {
-		r.keeper = newKeeper(r.flying, next)
-	}
-	return r.keeper
 }
 
 // standing sorts out what overlaps a reservation of the given priority.
@@ -101,15 +84,6 @@ func (s *state) standing(priority int, overlapped []*Entry) Standing {
 	return st
 }
 
-// withoutClaims drops the claims, and reports whether one defers the priority.
-func withoutClaims(entries []*Entry, priority int) (rest []*Entry, deferred bool) {
-	rest = slices.DeleteFunc(entries, func(e *Entry) bool {
-		deferred = deferred || e.Kind == claim && e.Priority > priority
-		return e.Kind == claim
-	})
-	return rest, deferred
-}
-
 // settleClaim ends the filing's claim, and makes a new one if v refuses it only
 // for missed tokens. Lower priorities then cannot change their tokens under it,
 // so its next try, with the tokens that v lists, gets through.
@@ -122,7 +96,7 @@ func (s *state) settleClaim(f *filing, v *Verdict) {
 	old, had := s.claims.Get(row{id: id})
 	if earned && (had || a.claims < maxClaims) {
 		s.swap(s.claims, old, &Entry{
-			ID: id, Kind: claim, Priority: f.Priority, Owner: a.id, Plan: f.granted.plan,
+			ID: id, Kind: claim, Priority: f.Priority, Owner: a.id, Plan: f.granted.Plan,
 			Expires: s.clock.steady + ClaimLife, weight: f.weight,
 		}, f.granted, s.cursor)
 	} else if had {

@@ -83,7 +83,7 @@ func (r *rules) bars(ordinal, priority int, p *geo.Plan) bool {
 		closed := slices.ContainsFunc(closures, func(c Closure) bool {
 			return priority < c.BelowPriority && c.Start < end && start < c.End
 		})
-		if closed && slices.Contains(r.regions.Touched(p, i), ordinal) {
+		if closed && r.regions.Touches(ordinal, p, i) {
 			return true
 		}
 	}

@@ -45,15 +45,14 @@ func TestCrowd(t *testing.T) {
 	t.Run("a commit is checked against all", func(t *testing.T) {
 		urgent := flight("urgent", all).priority(100)
 		urgent.Key = p.Key(urgent)[1:]
-		v := p.must(Refused, "a", urgent)
+		v := p.see(Refused, "a", urgent)
 		require.Len(t, v.Missed, 1)
 		urgent.Key = append(urgent.Key, v.Missed[0].Token)
-		require.Len(t, p.must(Created, "a", urgent).Outranks, crowd)
+		require.Len(t, p.see(Created, "a", urgent).Outranks, crowd)
 		p.must(Done, "a", &Close{ID: urgent.ID, State: Cancelled})
 	})
-	t.Run("too many overlaps are plainly refused", func(t *testing.T) {
-		v := p.must(Invalid, "a", flight("huge", slices.Repeat([]geo.Volume{all}, geo.MaxVolumes)...))
-		require.Contains(t, v.Reason, "ask for less")
+	t.Run("thousands of layers are one search", func(t *testing.T) {
+		require.Len(t, p.see(Refused, "a", flight("huge", slices.Repeat([]geo.Volume{all}, geo.MaxVolumes)...)).Conflicts, crowd)
 	})
 	t.Run("they expire together, a few at a time", func(t *testing.T) {
 		for left := int64(crowd); left > 0; {
@@ -67,22 +66,6 @@ func TestCrowd(t *testing.T) {
 		require.Empty(t, p.Query(everywhere(t), ID{}, 1).Matches)
 		require.NoError(t, p.Verify())
 	})
-}
-
-func TestOverlapLimitIsJudgedInOrder(t *testing.T) {
-	stack := func(name string, volumes int, start int64) *Commit {
-		return flight(name, slices.Repeat([]geo.Volume{pad(start, start+minute)}, volumes)...)
-	}
-	p := newPool(t)
-	wide := flight("wide", slices.Repeat([]geo.Volume{pad(0, hour)}, 512)...)
-	early := p.Prepare("b", Encode(wide))
-	p.file("a", stack("most", MaxOverlaps/512, 0))
-	p.file("a", stack("more", 1, minute))
-	require.Equal(t, Invalid, p.Apply("b", early).(*Verdict).Outcome)
-
-	late := p.Prepare("b", Encode(p.fresh(wide)))
-	p.must(Done, "a", &Close{ID: idOf("more"), State: Cancelled})
-	require.Equal(t, []ID{idOf("most")}, ids(p.Apply("b", late).(*Verdict).Conflicts...))
 }
 
 func TestPrepareFromLongAgo(t *testing.T) {
@@ -106,19 +89,6 @@ func TestCorridorConflictInTheLastVolume(t *testing.T) {
 	last := p.file("e", flight("last", disc(90_003, 1020, 1, 0, 2*hour)))
 	require.Equal(t, []*Entry{last}, p.Apply("a", prepared).(*Verdict).Conflicts)
 	require.Equal(t, Usage{}, p.Usage("a"))
-}
-
-func TestScreenKeepsOutAPlanOfNearMisses(t *testing.T) {
-	p := newPool(t)
-	held := flight("held", slices.Repeat([]geo.Volume{pad(0, hour)}, 2000)...)
-	p.file("a", held)
-	beside := func(volumes int) *Commit {
-		return flight("beside", slices.Repeat([]geo.Volume{disc(1043, 1043, 30, 0, hour)}, volumes)...)
-	}
-	require.Nil(t, p.Screen("a", held.over(p.Get(held.ID))))
-	require.Nil(t, p.Screen("b", beside(100)))
-	require.Equal(t, Invalid, p.Screen("b", beside(2000)).Verdict().Outcome)
-	require.Equal(t, Invalid, p.Check("b", beside(2000)).Outcome)
 }
 
 // A corridor enters and leaves the spatial index a part at a time.

@@ -43,6 +43,7 @@ func (s *state) fields(k *codec) {
 	}
 	s.clock.fields(k)
 	s.fence.fields(k)
+	s.ticketFields(k)
 	terms := s.accountFields(k)
 	switch {
 	case k.hashing:
@@ -75,6 +76,7 @@ func (s *state) accountFields(k *codec) map[string][]Closure {
 		}
 		a := s.accounts[*id]
 		a.watch.fields(k)
+		a.budget.fields(k)
 		number(k, &a.debt)
 		number(k, &a.debtAt)
 		number(k, &a.forgotten)
@@ -99,6 +101,9 @@ func (x *Index) Snapshot() (write func(io.Writer) error, release func()) {
 	head.legacy.Store(s.legacy.Load())
 	for id, a := range s.accounts {
 		head.accounts[id] = new(*a)
+	}
+	for _, t := range s.tickets {
+		head.tickets = append(head.tickets, new(*t))
 	}
 	entries, _ := s.frozen()
 	claims := s.claims.IsoCopy()

@@ -39,8 +39,10 @@ type state struct {
 	shownPresent          atomic.Int64
 	shownGap              atomic.Int64
 
-	sky        sky
-	timetables timetables
+	sky sky
+	// surveyed is told of each ticket's survey, and queues holds each provider's turn to have one made.
+	surveyed *atomic.Pointer[func(*Surveyed)]
+	queues   sync.Map
 
 	// mu guards the rest. It is held for one change or one look-up, and never for a search.
 	mu       spin.RWMutex
@@ -49,6 +51,7 @@ type state struct {
 	history  uint64 // see Position
 	entries  *table // open entries and tombstones
 	recent   recent
+	tickets  []*ticket           // oldest first
 	hazards  map[ID][]ID         // by flight, sorted
 	accounts map[string]*account // of everyone who is or was a member
 }
@@ -71,8 +74,9 @@ type slot struct {
 	handle space.Handle // guarded by sky.changing
 	due    int32        // its place in expiry
 	// born and died are marks: the slot is in the sky at mark m if born <= m < died.
-	born uint64
-	died atomic.Uint64
+	born      uint64
+	died      atomic.Uint64
+	itinerary atomic.Pointer[itinerary]
 }
 
 func newSlot(e *Entry) *slot {
@@ -191,6 +195,7 @@ func (s *state) swap(t *table, old row, e *Entry, sh *shape, cursor uint64) {
 		s.deed(was.Owner, was.ID, was.Kind)
 	}
 	s.sky.queue(arriving, leaving)
+	s.tellTickets(old.entry, e, arrival{arriving, sh})
 }
 
 // count adds e to its owner's account and its flight's hazards, or takes it off.

@@ -4,165 +4,227 @@ import (
 	"slices"
 
 	"github.com/airpact/airpact/internal/geo"
+	"github.com/airpact/airpact/internal/space"
+)
+
+// A survey finds what a plan overlaps, at its earliest clear delay. It is made
+// without stopping the index, and then brought up to date with the plans that have
+// come since. A meter pays for all of it: see budget.go.
+//
+// Under a replicated meter, a survey that is up to date has spent at least what a
+// fresh search of the settled sky would. Only that search's cost is the same at every node.
+
+// hitWork is what an overlapped entry costs to list and judge.
+const hitWork = 300
+
+// purpose says which entries a survey looks for.
+type purpose uint8
+
+const (
+	forFiling   purpose = iota // all that may refuse the plan, or whose token it needs
+	forStanding                // the same, less its own priority, which a plan in force never overlaps
+	forListing                 // every entry, and no claim
 )
 
 // request is what a survey is asked.
 type request struct {
+	purpose purpose
 	// self is the entry that the plan belongs to. It and its hazards are passed over.
-	self   ID
-	asked  *geo.Plan
-	window int64
-	// blocks is needed only with a window. Its answer for a slot must never change.
-	blocks func(*Entry) bool
-	// limit is the number of overlapping pairs past which the search may stop.
-	limit int
+	self    ID
+	asked   *geo.Plan
+	rivalry rivalry
+	// from and window are the least and the greatest delay. With no greater window, it is from.
+	from, window int64
 }
 
-// survey is what a plan overlaps, at its earliest clear delay, as of a mark.
-// It is made without stopping the index, and made exact by refresh.
+// concerns gives the same answer for as long as an entry keeps its slot.
+func (r *request) concerns(e *Entry) bool {
+	switch {
+	case e.Kind == claim:
+		return r.purpose != forListing && (e.Priority > r.rivalry.priority || r.rivalry.legacy != nil)
+	case r.purpose == forStanding && e.Kind == Reservation && e.Priority == r.rivalry.priority:
+		return false
+	}
+	return r.self == ID{} || e.ID != r.self && e.Flight != r.self
+}
+
 type survey struct {
 	request
-	s    *state
-	mark uint64
-	// delay is zero if full. Every earlier delay, or if full every one, is blocked by a witness.
-	delay     int64
-	full      bool
-	witnesses []witness
-	shape     *shape // of the plan at that delay
-	// hits are the slots born by mark that overlap the plan, in pairs pairs of
-	// volumes. There may be others only if partial.
-	hits    []hit
-	pairs   int
-	partial bool
+	// s, mark and meter are those of the last search. Nothing below holds once the meter is over.
+	s     *state
+	mark  uint64
+	meter *geo.Meter
+	// first is the plan at the delay from, and shape is the plan at delay.
+	first, shape *shape
+	delay        int64
+	// full says that no delay is clear. The delay is then from.
+	full  bool
+	swept sweep
+	// hits are the slots born by mark that overlap shape. at says where the latest are.
+	hits   []hit
+	at     map[*slot]int
+	keeper *keeper
 }
 
 type hit struct {
-	slot  *slot
-	pairs int
-	// until is when the last of those pairs stops overlapping.
+	id   ID
+	slot *slot
+	// until is when the plan stops overlapping it.
 	until int64
+	// keeping is set if the plan in force may already overlap it.
+	keeping keeping
 }
 
-// add counts the overlap of volume i of p with the slot's volume j.
-func (h *hit) add(p *geo.Plan, i, j int) {
-	_, end := p.Times(i)
-	_, ends := h.slot.plan.Times(j)
-	h.pairs, h.until = h.pairs+1, max(h.until, min(end, ends))
-}
-
-func (s *state) survey(r request) *survey {
-	v := &survey{request: r, s: s}
-	v.search(0)
+// search looks at the whole sky.
+func (v *survey) search(s *state, m *geo.Meter) *survey {
+	v.s, v.mark, v.meter, v.full, v.swept = s, s.sky.mark.Load(), m, false, sweep{}
+	if !m.Spend(space.ShapeWork * v.asked.Len()) {
+		return v
+	}
+	q := s.searcher()
+	defer q.release()
+	v.find(q, v.from, v.firstShape())
+	if v.window <= v.from || m.Over() || !v.blocked(v.hits) {
+		return v
+	}
+	delay, clear := v.sweep(q)
+	if v.full = !clear; clear && m.Spend(space.ShapeWork*v.asked.Len()) {
+		v.find(q, delay, newShape(v.asked.Shift(delay)))
+	}
 	return v
 }
 
-func (r *request) concerns(e *Entry) bool {
-	return r.self == ID{} || e.Kind == claim || e.ID != r.self && e.Flight != r.self
+func (v *survey) firstShape() *shape {
+	if v.first == nil {
+		v.first = newShape(v.asked.Shift(v.from))
+	}
+	return v.first
 }
 
-// search looks at the whole sky, given that every delay before from is blocked.
-func (v *survey) search(from int64) {
-	v.mark = v.s.sky.mark.Load()
-	q := v.s.searcher()
-	defer q.release()
-	before := v.delay
-	if v.window > 0 {
-		v.sweep(q, from)
-	}
-	if v.shape == nil || v.delay != before {
-		v.shape = newShape(v.asked.Shift(v.delay))
-	}
-	v.find(q)
-}
-
-func (v *survey) find(q *searcher) {
-	v.hits, v.pairs, v.partial = nil, 0, false
-	plan, at := v.shape.plan, map[*slot]int{}
-	v.partial = !q.eachOf(plan, 0, func(i int, c candidate) bool {
-		if c.slot.born > v.mark || !v.concerns(c.slot.entry.Load()) || !geo.Overlap(plan, i, c.slot.plan, c.volume) {
-			return true
+func (v *survey) find(q *searcher, delay int64, sh *shape) {
+	v.delay, v.shape, v.hits, v.at, v.keeper = delay, sh, nil, nil, nil
+	q.Seek(&v.s.sky.index, sh.Plan, v.meter, func(c space.Candidate[*slot]) {
+		if c.Value.born <= v.mark {
+			v.meet(c.Value, int(c.Sought), int(c.Leader))
 		}
-		if _, ok := at[c.slot]; !ok {
-			at[c.slot] = len(v.hits)
-			v.hits = append(v.hits, hit{slot: c.slot})
-		}
-		v.hits[at[c.slot]].add(plan, i, c.volume)
-		v.pairs++
-		return v.pairs <= v.limit
 	})
 }
 
-// refresh brings the survey up to the present state s. In the ordered step
-// nothing moves meanwhile, so it searches again at most twice and is then exact.
-// Elsewhere it settles for the last search if the sky keeps changing.
-func (v *survey) refresh(s *state) {
-	if v.s != s {
-		v.s, v.witnesses = s, nil
-		v.search(0)
+// meet tests the stacks that volume i of the plan and volume j of the slot lead.
+func (v *survey) meet(t *slot, i, j int) {
+	e, plan := t.entry.Load(), v.shape.Plan
+	if !v.concerns(e) {
+		return
 	}
-	for range 4 {
-		from, holds := v.catchUp()
-		if holds {
+	if !v.meter.Replicated() { // What this saves depends on the order of the candidates.
+		if k, seen := v.at[t]; seen && min(plan.StackExtent(i).End, t.plan.StackExtent(j).End) <= v.hits[k].until {
 			return
 		}
-		s.sky.settle()
-		v.search(from)
 	}
+	until, overlap := v.meter.StacksOverlap(plan, i, t.plan, j)
+	if !overlap {
+		return
+	}
+	if k, seen := v.at[t]; seen {
+		v.hits[k].until = max(v.hits[k].until, until)
+		return
+	}
+	h := hit{id: e.ID, slot: t, until: until}
+	if v.meter.Spend(hitWork) && v.rivalry.blocks(e) && v.rivalry.mayKeep(e) {
+		if v.keeper == nil {
+			v.keeper = newKeeper(v.rivalry.flying, v.shape)
+		}
+		h.keeping = v.keeper.keeps(t.plan, v.meter)
+	}
+	if v.at == nil {
+		v.at = map[*slot]int{}
+	}
+	v.at[t], v.hits = len(v.hits), append(v.hits, h)
 }
 
-// catchUp moves the survey to the present mark. If it no longer holds there,
-// it returns the delay from which to search again.
-func (v *survey) catchUp() (from int64, holds bool) {
-	var room [32]arrival
-	arrivals, now, known := v.s.since(room[:0], v.mark, &v.shape.nodes[1])
-	v.mark = now.mark
-
-	if from, holds = v.recallWitnesses(); !holds || !known {
-		return from, false
-	}
-	v.hits = slices.DeleteFunc(v.hits, func(h hit) bool {
-		if h.slot.liveAt(v.mark) {
-			return false
-		}
-		v.pairs -= h.pairs
+// meetWhole tests a plan that is not among the hits.
+func (v *survey) meetWhole(a arrival) {
+	v.at = nil
+	v.shape.Pairs(a.shape, 0, v.meter, func(i, j int) bool {
+		v.meet(a.slot, i, j)
 		return true
 	})
-	taken := v.window > 0 && !v.full && v.blocked(v.hits)
-	for k := 0; k < len(arrivals) && !taken; k++ {
-		if a, known := arrivals[k], len(v.hits); v.concerns(a.slot.entry.Load()) {
-			v.meet(a)
-			taken = v.window > 0 && !v.full && v.blocked(v.hits[known:])
-		}
-	}
-	return from, !taken && (!v.partial || v.pairs > v.limit)
 }
 
-func (v *survey) meet(a arrival) {
-	h := hit{slot: a.slot}
-	stopped := !v.shape.pairs(a.shape, func(i, j int) bool {
-		h.add(v.shape.plan, i, j)
-		return v.pairs+h.pairs <= v.limit
-	})
-	if h.pairs > 0 {
-		v.hits, v.pairs, v.partial = append(v.hits, h), v.pairs+h.pairs, v.partial || stopped
+// catchUp moves the survey to the present mark, and reports whether it holds there.
+func (v *survey) catchUp() bool {
+	if v.meter.Over() {
+		return false
 	}
+	var room [32]arrival
+	longer := max(0, v.swept.to-v.from)
+	arrivals, now, known := v.s.since(room[:0], v.mark, v.first.Bounds().Longer(longer), v.meter.Replicated())
+	v.mark = now.mark
+	if !known || slices.ContainsFunc(v.swept.witnesses, func(t *slot) bool { return !t.liveAt(v.mark) }) {
+		return false
+	}
+	v.dropDeparted()
+	for _, a := range arrivals {
+		if longer > 0 && v.meter.Replicated() {
+			// A plan that the sweep might have met may change its course, and so its cost.
+			v.meter.Spend((v.swept.searches + 2*v.first.Runs()) * a.shape.Stacks * space.VolumeWork)
+			if !v.first.Pairs(a.shape, longer, v.meter, func(int, int) bool { return false }) {
+				return false
+			}
+			continue
+		}
+		before := len(v.hits)
+		if v.meetWhole(a); v.window > v.from && !v.full && v.blocked(v.hits[before:]) {
+			return false
+		}
+	}
+	return !v.meter.Over()
+}
+
+func (v *survey) dropDeparted() {
+	v.hits = slices.DeleteFunc(v.hits, func(h hit) bool { return !h.slot.liveAt(v.mark) })
+}
+
+// read makes the survey under a local meter. In the ordered step nothing moves
+// meanwhile, so it is exact. Elsewhere it settles for the last search if the sky keeps changing.
+func (v *survey) read(s *state, m *geo.Meter) *survey {
+	for tries := 1; !v.search(s, m).catchUp() && tries < 4 && !m.Over(); tries++ {
+		s.sky.settle()
+	}
+	return v
 }
 
 func (v *survey) blocked(hits []hit) bool {
-	return slices.ContainsFunc(hits, func(h hit) bool { return v.blocks(h.slot.entry.Load()) })
+	return slices.ContainsFunc(hits, func(h hit) bool { return v.rivalry.blocks(h.slot.entry.Load()) })
 }
 
-// entries returns what the plan overlaps, claims included, sorted by ID.
-func (v *survey) entries() []*Entry { return v.entriesAfter(geo.Always) }
+func byID(a, b hit) int { return a.id.Compare(b.id) }
 
-// entriesAfter leaves out the entries that the plan overlaps only until a time.
-func (v *survey) entriesAfter(time int64) []*Entry {
-	entries := make([]*Entry, 0, len(v.hits))
+// overlapped returns the hits that last beyond a time, by ID, less the claims. It
+// reports whether one of those defers the plan.
+func (v *survey) overlapped(after int64) (hits []hit, deferred bool) {
+	slices.SortFunc(v.hits, byID)
+	hits = slices.Grow(hits, len(v.hits))
 	for _, h := range v.hits {
-		if h.until > time {
-			entries = append(entries, h.slot.entry.Load())
+		if e := h.slot.entry.Load(); e.Kind == claim {
+			deferred = deferred || e.Priority > v.rivalry.priority
+		} else if h.until > after {
+			hits = append(hits, h)
 		}
 	}
-	slices.SortFunc(entries, func(a, b *Entry) int { return a.ID.Compare(b.ID) })
+	return hits, deferred
+}
+
+// entries returns those of overlapped.
+func (v *survey) entries(after int64) []*Entry {
+	hits, _ := v.overlapped(after)
+	return entriesOf(hits)
+}
+
+func entriesOf(hits []hit) []*Entry {
+	entries := make([]*Entry, len(hits))
+	for i, h := range hits {
+		entries[i] = h.slot.entry.Load()
+	}
 	return entries
 }

@@ -71,7 +71,8 @@ func (m *echoes) get(e echo) Undoing {
 func (m *echoes) note(key ID, command Command, v *Verdict) {
 	switch c := command.(type) {
 	case *Commit:
-		if (v.blocked() || c.Priority == standInPriority && v.Outcome == Invalid) && c.Standard == nil {
+		// A node may refuse a Costly commit on its own.
+		if (v.blocked() || v.Outcome == Costly) && c.Standard == nil {
 			m.add(echo{key, echoCommit, c.Fingerprint, c.IfMatch}, UndoesRefusal)
 		}
 	case *Activate:
@@ -94,6 +95,9 @@ func (x *Index) Undoes(party string, command Command) Undoing {
 		key := scoped(party, c.ID)
 		if c.IfMatch == (Token{}) && m.get(echo{key: key, verb: echoCommit}) != UndoesNothing && x.Get(c.ID) == nil {
 			return UndoesWithdrawal
+		}
+		if c.Resumed {
+			return UndoesNothing
 		}
 		return m.get(echo{key, echoCommit, c.Fingerprint, c.IfMatch})
 	case *Activate:

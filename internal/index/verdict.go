@@ -2,6 +2,7 @@ package index
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -26,13 +27,14 @@ const (
 	Forbidden                 // 403
 	OverQuota                 // 403: the provider holds too much
 	TooFast                   // the provider writes too fast: try again once it has WritesLeft
+	Costly                    // too much work to judge now: see Commit.From, Commit.OutOfLine and Index.AwaitTicket
 )
 
 // String names the outcome, in a form fit for an error code or a metric's label.
 func (o Outcome) String() string {
 	return [...]string{
 		"invalid", "created", "done", "repeated", "refused", "deferred", "superseded", "behind", "needs_token",
-		"wrong_token", "not_found", "gone", "wrong_state", "forbidden", "over_quota", "too_fast",
+		"wrong_token", "not_found", "gone", "wrong_state", "forbidden", "over_quota", "too_fast", "costly",
 	}[o]
 }
 
@@ -79,6 +81,17 @@ func (v *Verdict) about(e *Entry) *Verdict {
 	return v
 }
 
+// MissedBy returns, by ID, those of a dry run's overlapped entries whose tokens a key lacks.
+func (v *Verdict) MissedBy(key []Token) []*Entry {
+	has := make(map[Token]bool, len(key))
+	for _, token := range key {
+		has[token] = true
+	}
+	overlapped := slices.Concat(v.Conflicts, v.Flags, v.Outranks)
+	slices.SortFunc(overlapped, func(a, b *Entry) int { return a.ID.Compare(b.ID) })
+	return slices.DeleteFunc(slices.Compact(overlapped), func(e *Entry) bool { return has[e.Token] })
+}
+
 // blocked reports a refusal that no key would cure.
 func (v *Verdict) blocked() bool {
 	return v.Outcome == Refused && (len(v.Conflicts) > 0 || len(v.ClosedRegions) > 0 || v.WindowFull)
@@ -115,5 +128,9 @@ func deferral() *Verdict {
 }
 
 func tooManyOverlaps() *Verdict {
-	return because(Invalid, "volumes: they overlap others in more than %d places: ask for less", MaxOverlaps)
+	return because(Invalid, "volumes: they overlap more than %d others: ask for less", MaxOverlaps)
+}
+
+func costly() *Verdict {
+	return because(Costly, "the plan takes too long to judge in line: try again shortly")
 }

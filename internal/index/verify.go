@@ -4,10 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"runtime"
 	"slices"
 	"sync"
+
+	"github.com/airpact/airpact/internal/geo"
 )
 
 // Verify checks the whole state, for an audit: that no two reservations of one
@@ -52,7 +53,8 @@ func (s *state) checkExclusive(e *Entry) error {
 	if e.Kind != Reservation || e.State.Closed() {
 		return nil
 	}
-	for _, other := range s.surveyOf(e, math.MaxInt).entries() {
+	v := &survey{request: request{purpose: forListing, self: e.ID, asked: e.Plan}}
+	for _, other := range v.search(s, unmetered()).entries(geo.Always) {
 		if other.Kind == Reservation && other.Priority == e.Priority && (!other.Undeclared || !e.Undeclared) {
 			return fmt.Errorf("index: reservations %s of %s and %s of %s overlap at priority %d",
 				e.ID, e.Owner, other.ID, other.Owner, e.Priority)

@@ -5,13 +5,21 @@ import (
 	"slices"
 
 	"github.com/airpact/airpact/internal/geo"
+	"github.com/airpact/airpact/internal/space"
 )
 
-// maxWindowSearches bounds the searches that one window can cost. Whatever
-// blocks a volume does so for at least that volume's own duration, so a window
-// falls into at most window / shortest duration gaps, and each gap is searched
-// once for each volume.
-const maxWindowSearches = 1 << 21
+// A sweep finds the earliest clear delay in a window. Its course, and so its cost,
+// depends only on the plans in the sky: obstacles are taken in an order of their own.
+
+const (
+	// maxWindowSearches bounds the searches that one window can cost. Whatever
+	// blocks a volume does so for at least that volume's own duration, so a window
+	// falls into at most window / shortest duration gaps, and each gap is searched
+	// once for each volume.
+	maxWindowSearches = 1 << 21
+	// obstacleWork is what an obstacle costs to sort, and pairWork what two volumes cost to compare.
+	obstacleWork, pairWork = 30, 2
+)
 
 func shortest(p *geo.Plan) int64 {
 	least := geo.Forever
@@ -27,149 +35,152 @@ func LongestWindow(p *geo.Plan) int64 {
 	return min(MaxWindow, min(shortest(p), MaxWindow)*int64(maxWindowSearches/p.Len()))
 }
 
+// sweep is what a survey must remember of one, to tell whether it still holds.
+type sweep struct {
+	// to is the delay up to which it looked, or zero if there was none.
+	to       int64
+	searches int
+	// witnesses are the slots that blocked some delay.
+	witnesses []*slot
+}
+
 // delays is a half-open range of delays.
 type delays struct{ from, to int64 }
 
-// witness is a slot that blocks some delays, none of them before from.
-type witness struct {
-	slot *slot
-	from int64
-}
-
-// obstacle is a candidate, and the delays that it blocks if it overlaps in space.
+// obstacle is a candidate, and the delays that it blocks if the outlines overlap.
 type obstacle struct {
-	candidate
 	delays
+	candidate
 }
 
-// sweeper is one sweep of a survey's window.
-type sweeper struct {
-	*survey
-	q *searcher
-	// bookings are those of the fullest timetable on the way, which volume booked holds.
-	bookings []booking
-	booked   int
-
-	obstacles []obstacle
-	found     map[int][]candidate // the witnesses that searches gave, by the volume that they block
-}
-
-// sweep finds the earliest clear delay that is not before from. It takes ever
-// longer stretches of what a timetable leaves of the window, and lets each volume
-// cut what it must out of what the others left. At a busy pad one volume cuts
-// everything, and the others are never searched.
-func (v *survey) sweep(q *searcher, from int64) {
-	w := sweeper{survey: v, q: q, found: map[int][]candidate{}}
-	w.consult()
-	v.delay, v.full = w.earliest(from)
-	for i, found := range w.found {
-		v.s.note(v.asked, i, found, v.mark)
+func inTurn(a, b obstacle) int {
+	if a.from != b.from {
+		return cmp.Compare(a.from, b.from)
 	}
+	return cmp.Or(cmp.Compare(b.to, a.to), a.slot.entry.Load().ID.Compare(b.slot.entry.Load().ID), a.volume-b.volume)
 }
 
-func (w *sweeper) consult() {
-	tables := w.s.timetables.read()
-	for i := 0; i < w.asked.Len() && len(tables) > 0; i++ {
-		if t, bookings := timetableOf(tables, w.asked, i); len(bookings) > len(w.bookings) {
-			t.usedAt.Store(w.s.shownSteady.Load())
-			w.bookings, w.booked = bookings, i
-		}
-	}
-}
-
-func (w *sweeper) earliest(from int64) (delay int64, full bool) {
-	var gaps, left []delays
-	n, first := w.asked.Len(), w.booked
-	for stretch := min(shortest(w.asked), MaxWindow); from <= w.window; stretch *= 4 {
-		gaps, from = w.unbooked(gaps[:0], from, stretch)
-		for k := 0; k < n && len(gaps) > 0; k++ {
-			i := (first + k) % n
-			left = w.cut(left[:0], i, gaps)
-			if gaps, left = left, gaps; len(gaps) == 0 {
-				first = i
+// sweep takes ever longer stretches of the window. The volume that last closed one
+// cuts what it must out of the next, and the others then try ever longer portions of
+// what is left. At a busy pad one volume cuts everything, and the others are searched once.
+func (v *survey) sweep(q *searcher) (delay int64, clear bool) {
+	stretch := min(shortest(v.asked), MaxWindow)
+	portion, lead := stretch, 0
+	for from := v.from; from <= v.window && !v.meter.Over(); from, stretch = v.swept.to, 4*stretch {
+		v.swept.to = min(from+stretch, v.window+1)
+		gaps, done := v.cut(q, lead, []delays{{from, v.swept.to}}), lead
+		for len(gaps) > 0 && !v.meter.Over() {
+			var some []delays
+			some, gaps = take(gaps, portion)
+			for k, first := 0, lead; k < v.asked.Len() && len(some) > 0; k++ {
+				if i := (first + k) % v.asked.Len(); i != done && v.asked.Leads(i) {
+					some, lead = v.cut(q, i, some), i
+				}
 			}
-		}
-		if len(gaps) > 0 {
-			return gaps[0].from, false
+			if len(some) > 0 {
+				return some[0].from, true
+			}
+			portion = min(4*portion, MaxWindow)
 		}
 	}
-	return 0, true
+	return 0, false
 }
 
-// unbooked appends the first delays, stretch of them in all, that are not before
-// from and that no booking blocks. It returns the delay at which it stopped.
-func (w *sweeper) unbooked(dst []delays, from, stretch int64) ([]delays, int64) {
-	start, end := w.asked.Times(w.booked)
-	floorM, ceilingM := w.asked.Altitudes(w.booked)
-	at, _ := slices.BinarySearchFunc(w.bookings, booking{start: start + from + 1}, byStart)
-	ahead := w.bookings[max(0, at-1):]
-	for k := range ahead {
-		b := &ahead[k]
-		blocked := delays{max(from, b.start-end+1), b.end - start}
-		if blocked.from > w.window || blocked.from-from >= stretch {
-			break
+// take splits gaps after the first length of delays.
+func take(gaps []delays, length int64) (some, rest []delays) {
+	for ; len(gaps) > 0 && length > 0; gaps = gaps[1:] {
+		gap := gaps[0]
+		if gap.to-gap.from > length {
+			gaps[0].from += length
+			return append(some, delays{gap.from, gap.from + length}), gaps
 		}
-		if blocked.to <= from || b.floorM >= ceilingM || floorM >= b.ceilingM || !b.slot.liveAt(w.mark) || !w.blockedBy(b.slot) {
-			continue
-		}
-		if blocked.from > from {
-			dst, stretch = append(dst, delays{from, blocked.from}), stretch-(blocked.from-from)
-		}
-		if len(w.witnesses) == cap(w.witnesses) {
-			w.witnesses = slices.Grow(w.witnesses, min(len(ahead)-k, 4*len(w.witnesses)+256))
-		}
-		w.witnesses, from = append(w.witnesses, witness{b.slot, blocked.from}), blocked.to
+		some, length = append(some, gap), length-(gap.to-gap.from)
 	}
-	if from > w.window {
-		return dst, from
-	}
-	to := min(from+stretch, w.window+1)
-	return append(dst, delays{from, to}), to
+	return some, gaps
 }
 
-func (r *request) blockedBy(t *slot) bool {
-	e := t.entry.Load()
-	return r.concerns(e) && r.blocks(e)
-}
-
-// cut appends the parts of gaps in which volume i is clear. Gaps so close that
-// the volume would span them share one search.
-func (w *sweeper) cut(dst []delays, i int, gaps []delays) []delays {
-	start, end := w.asked.Times(i)
-	for len(gaps) > 0 {
+// cut returns the parts of gaps, which it uses up, in which the stack that volume i
+// leads is clear. Gaps so close that the stack would span them share one search.
+func (v *survey) cut(q *searcher, i int, gaps []delays) (left []delays) {
+	whole := v.asked.StackExtent(i)
+	for len(gaps) > 0 && !v.meter.Over() {
 		n := 1
-		for n < len(gaps) && gaps[n].from-gaps[n-1].to <= 2*(end-start) {
+		for n < len(gaps) && gaps[n].from-gaps[n-1].to <= 2*(whole.End-whole.Start) {
 			n++
 		}
-		w.obstacles = w.obstacles[:0]
-		w.q.each(w.asked, i, start+gaps[0].from, end+gaps[n-1].to-1, func(c candidate) bool {
-			begins, ends := c.slot.plan.Times(c.volume)
-			w.obstacles = append(w.obstacles, obstacle{c, delays{begins - end + 1, ends - start}})
-			return true
-		})
-		slices.SortFunc(w.obstacles, func(a, b obstacle) int { return cmp.Compare(a.from, b.from) })
-		dst, gaps = w.cutObstacles(dst, i, gaps[:n]), gaps[n:]
+		some := gaps[:n]
+		v.gather(q, i, during(whole, some))
+		for _, k := range v.asked.Stack(i) {
+			if len(some) == 0 || len(q.found) == 0 || v.meter.Over() {
+				break
+			}
+			v.listObstacles(q, v.asked.Extent(int(k)), some)
+			some = v.cutObstacles(i, q.obstacles, some)
+		}
+		left, gaps = append(left, some...), gaps[n:]
 	}
-	return dst
+	return left
 }
 
-// cutObstacles uses up gaps.
-func (w *sweeper) cutObstacles(dst []delays, i int, gaps []delays) []delays {
-	found := w.found[i]
-	for _, o := range w.obstacles {
-		for len(gaps) > 0 && gaps[0].to <= o.from {
-			dst, gaps = append(dst, gaps[0]), gaps[1:]
+// during returns all that e covers at the delays from the first gap to the last.
+func during(e geo.Extent, gaps []delays) geo.Extent {
+	e.Start, e.End = e.Start+gaps[0].from, e.End+gaps[len(gaps)-1].to-1
+	return e
+}
+
+// gather fills q.found with the stacks within e that may block the one that volume i leads.
+func (v *survey) gather(q *searcher, i int, e geo.Extent) {
+	clear(q.found)
+	q.found = q.found[:0]
+	v.swept.searches++
+	q.SeekOne(&v.s.sky.index, v.asked, i, e, v.meter, func(c space.Candidate[*slot]) {
+		t, j := c.Value, int(c.Leader)
+		if other := t.entry.Load(); t.born > v.mark || !v.concerns(other) || !v.rivalry.blocks(other) || !e.Meets(t.plan.StackExtent(j)) {
+			return
 		}
-		if len(gaps) == 0 {
+		// Two lone volumes are tested only if that comes to matter.
+		if len(v.asked.Stack(i))+len(t.plan.Stack(j)) == 2 || v.meter.RecallOverlap(v.asked, i, t.plan, j) {
+			q.found = append(q.found, candidate{t, j})
+		}
+	})
+}
+
+// listObstacles fills q.obstacles with the volumes of q.found that one with this extent may meet in the gaps.
+func (v *survey) listObstacles(q *searcher, mine geo.Extent, gaps []delays) {
+	clear(q.obstacles)
+	q.obstacles = q.obstacles[:0]
+	reach := during(mine, gaps)
+	for _, c := range q.found {
+		stack, before := c.slot.plan.Stack(c.volume), len(q.obstacles)
+		for _, j := range stack {
+			if e := c.slot.plan.Extent(int(j)); e.Meets(reach) {
+				q.obstacles = append(q.obstacles, obstacle{delays{e.Start - mine.End + 1, e.End - mine.Start}, c})
+			}
+		}
+		if !v.meter.Spend(pairWork*len(stack) + obstacleWork*(len(q.obstacles)-before)) {
+			return
+		}
+	}
+	slices.SortFunc(q.obstacles, inTurn)
+}
+
+// cutObstacles returns what the obstacles of outline i leave of gaps, which it uses up.
+func (v *survey) cutObstacles(i int, obstacles []obstacle, gaps []delays) (left []delays) {
+	v.meter.Spend(pairWork * len(gaps))
+	for _, o := range obstacles {
+		for len(gaps) > 0 && gaps[0].to <= o.from {
+			left, gaps = append(left, gaps[0]), gaps[1:]
+		}
+		if len(gaps) == 0 || v.meter.Over() {
 			break
 		}
 		from := gaps[0].from
-		if o.to <= from || !w.blockedBy(o.slot) || !geo.OverlapInSpace(w.asked, i, o.slot.plan, o.volume) {
+		if o.to <= from || !v.meter.RecallOverlap(v.asked, i, o.slot.plan, o.volume) {
 			continue
 		}
-		w.witnesses, found = append(w.witnesses, witness{o.slot, max(o.from, from)}), append(found, o.candidate)
+		v.swept.witnesses = append(v.swept.witnesses, o.slot)
 		if o.from > from {
-			dst = append(dst, delays{from, o.from})
+			left = append(left, delays{from, o.from})
 		}
 		for len(gaps) > 0 && gaps[0].to <= o.to {
 			gaps = gaps[1:]
@@ -178,26 +189,5 @@ func (w *sweeper) cutObstacles(dst []delays, i int, gaps []delays) []delays {
 			gaps[0].from = max(gaps[0].from, o.to)
 		}
 	}
-	if len(found) > 0 {
-		w.found[i] = found
-	}
-	return append(dst, gaps...)
-}
-
-// recallWitnesses drops those that have left. It returns the delay before which
-// the rest still block everything, and whether that is as far as it was.
-func (v *survey) recallWitnesses() (proved int64, holds bool) {
-	needed := v.delay
-	if v.full {
-		needed = v.window + 1
-	}
-	proved = needed
-	v.witnesses = slices.DeleteFunc(v.witnesses, func(w witness) bool {
-		if w.slot.liveAt(v.mark) {
-			return false
-		}
-		proved = min(proved, w.from)
-		return true
-	})
-	return proved, proved == needed
+	return append(left, gaps...)
 }

@@ -75,7 +75,7 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 		return nil, false, err
 	}
 	if !v.Outcome.OK() {
-		return nil, false, p.refusal(v, &a.commit)
+		return nil, false, p.refusal(ctx, v, &a.commit)
 	}
 	if a.saved.Wait(ctx) != nil {
 		return nil, false, unknownOutcome()
@@ -97,17 +97,17 @@ func (a *filing) verdict(ctx context.Context) (*index.Verdict, error) {
 	if err := a.p.beginWrite(classOf(a.commit.Priority), a.commit.ID, a.commit.Repeats); err != nil {
 		return nil, err
 	}
-	v, err := a.p.decideCommit(ctx, classOf(a.commit.Priority), &a.commit, func(basis uint64, last *index.Verdict) (index.Command, error) {
+	return a.p.decideCommit(ctx, classOf(a.commit.Priority), &a.commit, func(basis uint64, last *index.Verdict) (index.Command, error) {
 		if err := a.save(ctx, basis, last != nil && last.Outcome == index.Behind); err != nil {
 			return nil, err
 		}
-		a.commit.Key, a.commit.LeavesDrone = a.p.index.Key(&a.commit), a.p.leavesDrone(a.commit.ID, a.commit.Plan)
+		key, err := a.p.index.Reader(ctx).Key(&a.commit)
+		if err != nil {
+			return nil, errTooLong
+		}
+		a.commit.Key, a.commit.LeavesDrone = key, a.p.leavesDrone(a.commit.ID, a.commit.Plan)
 		return &a.commit, nil
 	}, passingOrMissed)
-	if err == nil && a.saved == nil { // It was judged here alone, so the archive has not been asked.
-		err = afterProposal(a.save(ctx, v.Seq, v.Entry == nil))
-	}
-	return v, err
 }
 
 // save starts saving an attempt's draft, and puts the commit on the same basis.

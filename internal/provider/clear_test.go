@@ -3,7 +3,6 @@ package provider_test
 import (
 	"bytes"
 	"context"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/providertest"
@@ -111,7 +109,8 @@ func TestRefusalExplainsAndLeavesTheOldPlan(t *testing.T) {
 		require.NoError(w, err)
 		for _, o := range []*provider.Obstacles{dry, w.refused(409, a, operator, "f", wanted).Obstacles} {
 			require.Equal(w, []index.ID{rival.Entry.ID}, ids(o.Conflicts))
-			meetings := index.Meetings(o.Plan, o.Conflicts)
+			meetings, err := index.Meetings(w.ctx(), o.Plan, o.Conflicts)
+			require.NoError(w, err)
 			require.Len(w, meetings, 1)
 			require.Equal(w, 1, meetings[0].Volume)
 			require.Equal(w, (9 * time.Minute).Microseconds(), *o.EarliestDelayUS)
@@ -349,30 +348,6 @@ func TestAClaimDelaysALowerPriorityButDoesNotRefuseIt(t *testing.T) {
 		require.Equal(w, "missed_tokens", w.fails(409, err).Code)
 		w.file(a, operator, "f", w.request(0.02))
 		require.GreaterOrEqual(w, time.Since(w.start), 500*time.Millisecond)
-	})
-}
-
-func TestAPlanOfNearMissesStaysOutOfTheLog(t *testing.T) {
-	inPool(t, options{Providers: 1, Nodes: 2}, func(w world) {
-		a, stale := w.Node("alpha-1"), w.Node("alpha-2")
-		// A plan comes near all that lies in its departure window.
-		stack := func(from time.Duration) *provider.Request {
-			plan, err := geo.NewPlan(slices.Repeat(w.plan(from, time.Hour, 0.01).Volumes(), 750))
-			require.NoError(w, err)
-			return &provider.Request{Plan: plan, WindowUS: time.Minute.Microseconds()}
-		}
-		first := w.file(a, operator, "first", stack(0))
-		w.file(a, operator, "later", stack(time.Hour))
-		proposed := costly(a)
-		require.Equal(w, "volumes", w.refused(400, a, operator, "earlier", stack(-time.Hour+time.Second)).Field)
-		_, _, err := a.Commit(w.ctx(), admin, index.ID{1}, stack(0))
-		w.fails(400, err)
-		require.Equal(w, first.Entry.Token, w.file(a, operator, "first", stack(0)).Entry.Token)
-		require.Zero(w, *proposed)
-
-		stale.IndexLog.Lag(true)
-		w.cancel(a, operator, "later")
-		w.file(stale, operator, "next", stack(time.Hour))
 	})
 }
 

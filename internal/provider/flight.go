@@ -131,14 +131,14 @@ func (p *Provider) Activate(ctx context.Context, c Caller, flight, token string)
 	if err := p.beginWrite(class, id, func(e *index.Entry) bool { return e.State != index.Accepted }); err != nil {
 		return nil, err
 	}
-	v, err := p.orderFlight(ctx, id, class, func(basis uint64) index.Command {
-		return &index.Activate{ID: id, Basis: basis, IfMatch: ifMatch(token), PassHash: hashPass(p.secret.pass(id))}
-	})
+	command := &index.Activate{ID: id, IfMatch: ifMatch(token), PassHash: hashPass(p.secret.pass(id))}
+	v, err := p.decideActivation(ctx, class, command)
+	v, err = p.aboutFlight(ctx, id, v, err)
 	if err != nil {
 		return nil, err
 	}
 	if !v.Outcome.OK() {
-		return nil, p.activationRefusal(v)
+		return nil, p.activationRefusal(ctx, v)
 	}
 	return p.withPass(p.afterVerdict(flight, v)), nil
 }
@@ -147,6 +147,11 @@ func (p *Provider) Activate(ctx context.Context, c Caller, flight, token string)
 // and the archive holds is Gone, just as its tombstone was.
 func (p *Provider) orderFlight(ctx context.Context, id index.ID, class replica.Class, build func(basis uint64) index.Command) (*index.Verdict, error) {
 	v, err := p.order(ctx, class, build)
+	return p.aboutFlight(ctx, id, v, err)
+}
+
+// aboutFlight looks in the archive for a flight that the index did not know.
+func (p *Provider) aboutFlight(ctx context.Context, id index.ID, v *index.Verdict, err error) (*index.Verdict, error) {
 	if err != nil || v.Entry != nil && p.owns(v.Entry) {
 		return v, err
 	}

@@ -6,11 +6,17 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/index"
 )
+
+// adviceTime is the longest that a refusal waits for its earliest delay, which it can do without.
+const adviceTime = time.Second
+
+var errTooLong = failure(http.StatusTooManyRequests, "overloaded", "the search did not finish in time: try again, or ask for less")
 
 // Obstacles is what stands in a plan's way. Its lists are whole.
 type Obstacles struct {
@@ -39,7 +45,7 @@ func (p *Provider) Check(ctx context.Context, c Caller, flight string, r *Reques
 	if err != nil {
 		return nil, err
 	}
-	return p.obstacles(v, commit), nil
+	return p.obstacles(ctx, v, commit), nil
 }
 
 // CheckCommit is a dry run of Commit.
@@ -52,67 +58,67 @@ func (p *Provider) CheckCommit(ctx context.Context, c Caller, id index.ID, r *Re
 	if err != nil {
 		return nil, err
 	}
-	key := make(map[index.Token]bool, len(commit.Key))
-	for _, token := range commit.Key {
-		key[token] = true
-	}
-	overlapped := slices.Concat(v.Conflicts, v.Flags, v.Outranks)
-	slices.SortFunc(overlapped, func(a, b *index.Entry) int { return a.ID.Compare(b.ID) })
-	v.Missed = slices.DeleteFunc(slices.Compact(overlapped), func(e *index.Entry) bool { return key[e.Token] })
-	return p.obstacles(v, commit), nil
+	v.Missed = v.MissedBy(commit.Key)
+	return p.obstacles(ctx, v, commit), nil
 }
 
 func (p *Provider) dryRun(ctx context.Context, commit *index.Commit) (*index.Verdict, error) {
 	if err := p.Fresh(ctx); err != nil {
 		return nil, err
 	}
-	v := p.index.Check(p.id, commit)
+	v, err := p.index.Reader(ctx).Check(p.id, commit)
+	if err != nil {
+		return nil, errTooLong
+	}
 	if v.Outcome != index.Done && v.Outcome != index.Refused {
-		return nil, p.refusal(v, commit)
+		return nil, p.refusal(ctx, v, commit)
 	}
 	return v, nil
 }
 
-func (p *Provider) obstacles(v *index.Verdict, commit *index.Commit) *Obstacles {
+func (p *Provider) obstacles(ctx context.Context, v *index.Verdict, commit *index.Commit) *Obstacles {
 	o := &Obstacles{Conflicts: v.Conflicts, Missed: v.Missed, Plan: commit.Plan.Shift(v.Delay), ClosedRegions: v.ClosedRegions}
-	if len(v.Conflicts) == 0 && len(v.ClosedRegions) == 0 && !v.WindowFull {
+	ctx, cancel := context.WithTimeout(ctx, adviceTime)
+	defer cancel()
+	if r := p.index.Reader(ctx); len(v.Conflicts) == 0 && len(v.ClosedRegions) == 0 && !v.WindowFull {
 		o.EarliestDelayUS = &v.Delay
-	} else if delay, ok := p.index.EarliestDelay(p.id, commit); ok && p.admitted(commit, delay) {
+	} else if delay, ok := r.EarliestDelay(p.id, commit); ok && p.admitted(r, commit, delay) {
 		o.EarliestDelayUS = &delay
 	}
 	return o
 }
 
 // admitted reports whether every region's terms let the plan in at a delay.
-func (p *Provider) admitted(commit *index.Commit, delay int64) bool {
+func (p *Provider) admitted(r *index.Reader, commit *index.Commit, delay int64) bool {
 	hasTerms := func(member charter.Provider) bool { return len(p.index.Terms(member.ID)) > 0 }
 	if !slices.ContainsFunc(p.index.Charter().Providers, hasTerms) {
 		return true
 	}
 	later := &index.Commit{ID: commit.ID, Priority: commit.Priority, Plan: commit.Plan.Shift(delay)}
-	return p.index.Check(p.id, later).Outcome == index.Done
+	v, err := r.Check(p.id, later)
+	return err == nil && v.Outcome == index.Done
 }
 
 // refusal explains a verdict on a commit that is not OK.
-func (p *Provider) refusal(v *index.Verdict, commit *index.Commit) error {
+func (p *Provider) refusal(ctx context.Context, v *index.Verdict, commit *index.Commit) error {
 	err := verdictError(v)
 	e, _ := errors.AsType[*Error](err)
 	if v.Outcome == index.WrongState {
 		e.Code, e.Field = "leaves_drone", "volumes"
 	} else if v.Outcome == index.Refused {
-		e.Code, e.Obstacles = refusalCode(v), p.obstacles(v, commit)
+		e.Code, e.Obstacles = refusalCode(v), p.obstacles(ctx, v, commit)
 	} else if field, _, named := strings.Cut(v.Reason, ": "); named && !strings.Contains(field, " ") {
 		e.Field = field
 	}
 	return e
 }
 
-func (p *Provider) activationRefusal(v *index.Verdict) error {
+func (p *Provider) activationRefusal(ctx context.Context, v *index.Verdict) error {
 	if v.Outcome != index.Refused {
 		return verdictError(v)
 	}
 	e := failure(http.StatusConflict, "flagged", "%s", v.Reason)
-	e.Obstacles = p.obstacles(v, &index.Commit{ID: v.Entry.ID, Priority: v.Entry.Priority, Plan: v.Entry.Plan})
+	e.Obstacles = p.obstacles(ctx, v, &index.Commit{ID: v.Entry.ID, Priority: v.Entry.Priority, Plan: v.Entry.Plan})
 	return e
 }
 

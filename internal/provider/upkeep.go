@@ -20,6 +20,7 @@ const (
 )
 
 func (p *Provider) startUpkeep(ctx context.Context) {
+	p.index.OnSurveyed(p.sendSurveyed)
 	watch := newStopwatch()
 	p.every(ctx, readingInterval, func() { p.sendReading(watch) })
 	p.every(ctx, sightingInterval, p.sendSightings)

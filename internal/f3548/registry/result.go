@@ -84,7 +84,7 @@ func fromVerdict(v *index.Verdict) *Result {
 		outcome = Invalid
 	case index.Forbidden, index.OverQuota:
 		outcome = Forbidden
-	case index.Deferred, index.Superseded, index.TooFast:
+	case index.Deferred, index.Superseded, index.TooFast, index.Costly:
 		outcome = Again
 	}
 	return &Result{Outcome: outcome, Reason: strings.Replace(v.Reason, "volumes:", "extents:", 1)}

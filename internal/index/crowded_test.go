@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/airpact/airpact/internal/geo"
 )
 
 // jostler draws a window for one of several outlines that share a place, or just fail to.
@@ -18,11 +20,15 @@ func jostler(r *rand.Rand, id int) *Commit {
 		v.FloorM, v.CeilingM = pick(r, 50.0, 100), 200
 	}
 	lane := rectangle(1100, 1000+100*float64(r.IntN(4)), 500, 20, end, end+r.Int64N(40)*second+1)
-	return flight(id, v, lane).window(pick(r, 5*minute, hour)).priority(pick(r, 0, 0, 0, 0, 0, 1))
+	volumes := []geo.Volume{v, lane}
+	for k := range r.Int64N(4) / 3 * 16 { // a stack, whose members come and go
+		v.Start, v.End, v.FloorM = v.Start+k*second, v.End+k*second, pick(r, 0.0, 20, 49)
+		volumes = append(volumes, v)
+	}
+	return flight(id, volumes...).window(pick(r, 5*minute, hour)).priority(pick(r, 0, 0, 0, 0, 0, 1))
 }
 
 func TestACrowdedPadAgainstBruteForce(t *testing.T) {
-	booked := 0
 	rapid.Check(t, func(t *rapid.T) {
 		p, m := newPool(t), model{}
 		p.Observe(m)
@@ -49,21 +55,5 @@ func TestACrowdedPadAgainstBruteForce(t *testing.T) {
 				}
 			}
 		}
-		for _, table := range p.state.Load().timetables.read() {
-			booked += len(table.read())
-		}
 	})
-	require.Positive(t, booked, "no timetable was ever used")
-}
-
-func TestAnIdleTimetableIsDropped(t *testing.T) {
-	p := newPool(t)
-	for i := range 2 * busyCuts {
-		p.file("a", flight(i, pad(hour, hour+minute)).window(hour))
-	}
-	tables := p.state.Load().timetables.read()
-	require.Len(t, tables, 1)
-	require.Len(t, tables[0].read(), 2*busyCuts-1)
-	p.tick(timetableLife + second)
-	require.Empty(t, p.state.Load().timetables.read())
 }
