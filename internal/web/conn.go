@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"io"
 	"net"
 	"net/http"
 	"sync/atomic"
@@ -33,14 +32,14 @@ type conn struct {
 	dropped  bool
 }
 
-// A refused client has lingerWait to read why, and what it sends meanwhile is dropped.
-const lingerWait, lingerBytes = 500 * time.Millisecond, 1 << 20
+// lingerWait is how long a refused client has to read why.
+const lingerWait = 500 * time.Millisecond
 
 // Close lingers after a refusal, since closing with bytes unread would reset the connection and lose the answer.
 func (c *conn) Close() error {
 	defer c.crowd.remove(c)
-	if c.refused.Swap(false) && c.socket.CloseWrite() == nil && c.socket.SetReadDeadline(time.Now().Add(lingerWait)) == nil {
-		_, _ = io.CopyN(io.Discard, c.socket, lingerBytes)
+	if c.refused.Swap(false) && c.socket.CloseWrite() == nil {
+		time.Sleep(lingerWait)
 	}
 	return c.Conn.Close()
 }
