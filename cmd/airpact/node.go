@@ -43,6 +43,8 @@ SIGINT or SIGTERM makes it finish its requests, hand over any lead, and stop.`,
 		"vote without proof that the disk is current; if it has lost writes, acknowledged reservations can be lost too")
 	flags.BoolVar(&options.AcceptLoss, "accept-loss", false,
 		"cut a damaged log short where no peer can repair it; acknowledged reservations after that point can be lost")
+	flags.StringVar(&options.Blame, "blame", "",
+		"end a fork whose proof is lost, by naming the provider that caused it; naming an honest one can lose certified reservations")
 	flags.StringVar(&options.ClockOffsetFile, "clock-offset-file", "", "for fault runs: add the duration in this file, such as -24h, to the clock")
 	flags.StringVar(&options.DiskFaultFile, "disk-fault-file", "",
 		"for fault runs: give the disk the fault in this file: read-error, write-error, sync-error, hang, or slow and a duration")

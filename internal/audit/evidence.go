@@ -16,9 +16,9 @@ import (
 	"github.com/airpact/airpact/internal/replica/wire"
 )
 
-// Limits on a file of evidence. A node writes two or three statements.
+// Limits on a file of evidence. A node writes two or three statements, or a fork with the entries of one message.
 const (
-	maxEvidenceBytes = 1 << 20
+	maxEvidenceBytes = 16 << 20
 	maxStatements    = 16
 )
 
@@ -87,6 +87,12 @@ func ReadEvidence(path string, charters ...*charter.Charter) (Evidence, error) {
 		e.Statements = append(e.Statements, s)
 	}
 	e.judge()
+	for _, c := range charters {
+		if liar := notary.Convicts(node.IndexRoster(c), proof.Fork); liar != "" {
+			e.Proved, e.Culprits = true, []string{liar}
+			e.Meaning = fmt.Sprintf("%s, as leader, signed two different histories at entry %d, which no honest provider does.", liar, proof.Fork.Low.Point.GetIndex())
+		}
+	}
 	return e, nil
 }
 

@@ -80,7 +80,7 @@ func newHistory(t *testing.T, k keys) *history {
 	var err error
 	h.machine, err = node.NewIndexMachine(h.first, "")
 	require.NoError(t, err)
-	h.ledger = ledger.New(k.notary("a"), h.machine, node.RosterOf(h.machine.Index().Charter, nil))
+	h.ledger = ledger.New(k.notary("a"), h.machine, node.RosterOf(h.machine.Index(), nil))
 	for _, id := range providers {
 		h.propose(id, &index.Clock{Now: firstMicros})
 	}

@@ -54,7 +54,7 @@ func newReplay(charters node.Charters, trusted *charter.Charter) (*replay, error
 		first: charters.First, trusted: trusted, charters: []*charter.Charter{cmp.Or(trusted, charters.Present)},
 		statements: map[uint64]*wire.Certificate{}, report: Report{Pool: charters.First.Pool},
 	}
-	r.ledger = ledger.New(r.notary, machine, node.RosterOf(r.index.Charter, nil))
+	r.ledger = ledger.New(r.notary, machine, node.RosterOf(r.index, nil))
 	r.sky = watchExclusion(r.index)
 	return r, nil
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/internal/charter"
+	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/replica/mesh"
 )
@@ -27,7 +28,7 @@ const (
 
 // IndexRoster makes each provider a party.
 func IndexRoster(c *charter.Charter) *replica.Roster {
-	roster := &replica.Roster{Version: c.Version, RoundTrip: c.RoundTrip(), Renumber: c.Edition >= charter.SecondEdition}
+	roster := &replica.Roster{Version: c.Version, RoundTrip: c.RoundTrip(), CertifiedOnly: c.CertifiedOnly}
 	for _, p := range c.Providers {
 		party := replica.Party{ID: p.ID}
 		for _, n := range p.Nodes {
@@ -40,18 +41,19 @@ func IndexRoster(c *charter.Charter) *replica.Roster {
 
 // RosterOf adapts the index's charter for replica.Config.Roster, and signals
 // changed, which may be nil, whenever it finds a new one.
-func RosterOf(present func() *charter.Charter, changed chan<- struct{}) func() *replica.Roster {
+func RosterOf(x *index.Index, changed chan<- struct{}) func() *replica.Roster {
 	type pair struct {
 		charter *charter.Charter
 		roster  *replica.Roster
 	}
 	var last atomic.Pointer[pair]
 	return func() *replica.Roster {
-		c := present()
+		c := x.Charter()
 		if p := last.Load(); p != nil && p.charter == c {
 			return p.roster
 		}
 		p := &pair{c, IndexRoster(c)}
+		p.roster.Renumber = !x.BeforeSecondEdition()
 		last.Store(p)
 		select {
 		case changed <- struct{}{}:

@@ -237,6 +237,9 @@ func (n *node) identify() (err error) {
 		return fmt.Errorf("the charter (version %d) lists no node %s of %s: it was retired, or its provider removed",
 			n.charters.Present.Version, n.config.Name, n.config.Provider)
 	}
+	if blamed := n.options.Blame; blamed != "" && n.charters.Present.Provider(blamed) == nil {
+		return fmt.Errorf("--blame: the charter lists no provider %q", blamed)
+	}
 	if n.key, err = ListedKey(n.path(KeyFile), listed.Key); err != nil {
 		return err
 	}
@@ -335,7 +338,7 @@ func (n *node) openIndex() (err error) {
 	n.feed.Follow(n.index)
 	n.indexLog, err = n.openLog("index", replica.Config{
 		Group: IndexGroup(n.charters.First.Pool), Dir: n.path(IndexDir), Network: n.mesh.Network(mesh.Index),
-		Machine: n.registry, Roster: RosterOf(n.index.Charter, n.charterChanged), Contacts: IndexRoster(n.charters.Present),
+		Machine: n.registry, Roster: RosterOf(n.index, n.charterChanged), Contacts: IndexRoster(n.charters.Present),
 		SavedRoster: n.charters.Present.Version, Position: n.index.Seq, Blame: n.options.Blame,
 	})
 	log.Replica = n.indexLog

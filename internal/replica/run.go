@@ -15,7 +15,7 @@ import (
 	"github.com/airpact/airpact/internal/replica/wire"
 )
 
-var errDiverged = errors.New("this node has diverged from the majority")
+var errRebuilding = errors.New("this node must rebuild its machine")
 
 // run is one opening of the disk: a core, and the goroutines that work for it.
 //
@@ -160,7 +160,7 @@ func (u *run) dispatch(out *core.Output, t time.Duration, peers []string) []stri
 	}
 	if out.Resume != nil {
 		u.r.resume.Store(out.Resume)
-		u.cancel(errDiverged)
+		u.cancel(errRebuilding)
 	}
 	u.releaseBarriers()
 	if u.wakeAt == 0 || out.WakeAt < u.wakeAt {

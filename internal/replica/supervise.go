@@ -116,8 +116,8 @@ func (r *Replica) supervise() error {
 		}
 		cause := context.Cause(u.ctx)
 		alarm := Alarm{Kind: core.AlarmDisk, Message: cause.Error()}
-		if errors.Is(cause, errDiverged) {
-			alarm.Kind = core.AlarmDiverged
+		if resume := r.resume.Load(); resume != nil {
+			alarm = resume.Cause
 		}
 		r.trouble.Store(&alarm)
 		r.cfg.Logger.Error("stopped taking part", "cause", cause, "closing", u.stop())
@@ -129,7 +129,8 @@ func (r *Replica) supervise() error {
 
 // reopen tries to start a run until it can, and returns false if the replica closes first.
 func (r *Replica) reopen(alarm Alarm, wait time.Duration) bool {
-	discard := alarm.Kind == core.AlarmDiverged && r.resume.Load().Discard
+	resume := r.resume.Load()
+	discard := resume != nil && resume.Discard
 	for ; r.pause(wait); wait = reopenEvery {
 		var err error
 		if discard {

@@ -54,7 +54,7 @@ const (
 
 func (c *Core) beatCheckpoint() {
 	k := &c.checkpoint
-	if c.Notary.Trusted || c.leading() || !c.led() || c.behind() || !c.caughtUp() {
+	if c.Notary.Trusted || c.leading() || !c.led() || c.replaying() || !c.caughtUp() {
 		k.seenAt, k.uncertified = c.now, 0
 	} else if c.now-k.seenAt > uncertifiedFor-checkpointEvery {
 		// Without checkpoints, nothing holds it to one history. It can make seats see
@@ -71,8 +71,8 @@ func (c *Core) beatCheckpoint() {
 	k.proposedIndex = c.log.last().Index + uint64(len(c.intake.queue))
 }
 
-// behind reports whether the machine has a long way to go through the log.
-func (c *Core) behind() bool { return c.commit-c.view.Applied.Index > 1<<14 }
+// replaying reports whether the machine has a long way to go through the log.
+func (c *Core) replaying() bool { return c.commit-c.view.Applied.Index > 1<<14 }
 
 func signedBy(cert *wire.Certificate, signatures ...*wire.Signature) *wire.Certificate {
 	return &wire.Certificate{Point: cert.Point, MachineHash: cert.MachineHash, LedgerHash: cert.LedgerHash, Signatures: signatures}
@@ -90,13 +90,13 @@ func (c *Core) onCheckpoint(own, previous *wire.Certificate) {
 		c.certify(own, nil)
 		return
 	}
-	if previous != nil && previous.GetPoint().GetIndex() >= k.certified.GetPoint().GetIndex() && !c.behind() {
+	if previous != nil && previous.GetPoint().GetIndex() >= k.certified.GetPoint().GetIndex() && !c.replaying() {
 		c.tallyAll(previous)
 	}
 	for _, t := range k.tallies {
 		c.judge(t)
 	}
-	if !c.counts() || c.behind() { // a node that is replaying its log has nothing new to say
+	if !c.counts() || c.replaying() { // a node that is replaying its log has nothing new to say
 		return
 	}
 	signed := signedBy(own, c.Notary.Sign(c.Notary.Checkpoint(own)))
@@ -158,17 +158,15 @@ func (c *Core) tallyAll(cert *wire.Certificate) {
 }
 
 // compare says whether a statement matches this node's, or contradicts it.
-// Neither holds for an entry that is not applied yet or long forgotten.
+// Neither holds for an entry that is not applied yet, long forgotten, or on another branch.
 func (c *Core) compare(cert *wire.Certificate) (match, conflict bool) {
-	point := ledger.PointOf(cert.GetPoint())
 	for _, own := range c.checkpoint.own {
-		if own.Point.Index == point.Index {
+		if ledger.PointOf(own.Point) == ledger.PointOf(cert.GetPoint()) {
 			match = c.Notary.Checkpoint(own) == c.Notary.Checkpoint(cert)
 			return match, !match
 		}
 	}
-	mine, ok := c.log.point(point.Index)
-	return false, ok && point.Index <= c.view.Applied.Index && mine != point
+	return false, false
 }
 
 func (c *Core) judge(t *tally) {
@@ -186,7 +184,7 @@ func (c *Core) judge(t *tally) {
 	case conflict:
 		for _, party := range t.parties {
 			c.alarm(Alarm{Kind: AlarmConflict, Party: party, Evidence: c.evidence(t.cert),
-				Message: fmt.Sprintf("%s signed a different history or state at entry %d", party, t.cert.Point.Index)})
+				Message: fmt.Sprintf("%s signed a different state at entry %d", party, t.cert.Point.Index)})
 		}
 	case majority && k.pending == nil && t.cert.Point.Index > c.view.Applied.Index:
 		k.pending = t.cert

@@ -30,12 +30,12 @@ func (c *Core) release() {
 	if c.copying() {
 		through = 0
 		for _, index := range c.log.seatsAt { // it takes two seats to end a move
-			if index <= c.commit && len(c.log.between(index-1, index)[0].Data) == 0 {
+			if index <= c.commit && len(c.log.at(index).Data) == 0 {
 				through = index
 			}
 		}
 		for _, p := range c.peers.list {
-			through = max(through, min(p.status.GetCommit().GetIndex(), c.synced()))
+			through = max(through, min(p.commit.Index, c.synced()))
 		}
 	}
 	if k := &c.copies; through > k.released && !c.follower.fetching {

@@ -2,20 +2,23 @@
 // no clock and no goroutines. The caller reports events, then calls Flush and
 // carries out its Output.
 //
-// The Raft library orders the log. Around it:
+// The Raft library elects a leader and carries its entries. Each part around it opens
+// with its invariants:
 //
-//   - Seats tell each other directly what they hold, so each learns of a commit
-//     as soon as the leader does (commit.go), and proves a read fresh without
-//     the leader (fresh.go).
-//   - A node without a seat, or far behind, takes committed entries from a
-//     peer (follow.go, feed.go).
-//   - Where there is one seat, an entry also waits for a mirror's disk (copies.go).
-//   - A node votes only if its disk is proved to hold all that it promised.
-//     Otherwise it takes the seat under a new member id (seat.go) or, with no
-//     leader, hears from every other seat (recover.go).
-//   - No message reaches the library unchecked (guard.go), a leader needs
-//     signed votes (election.go) and is watched for censorship (relay.go), and
-//     seats cosign checkpoints (checkpoint.go).
+//   - Ordering: a seat takes entries only under their leader's signature (order.go),
+//     and no message reaches the library unchecked (guard.go). Batches get to the
+//     leader (propose.go, intake.go), which is watched for censorship (relay.go).
+//   - The commit rule: seats count acknowledgements for themselves, and four of five
+//     certify an entry (commit.go, quorum.go, excuse.go, tiers.go). Where there is one
+//     seat, an entry also waits for a mirror's disk (copies.go).
+//   - Elections: when to hold one (election.go), how it proves itself (opening.go), and
+//     how a fork ends (fork.go, undo.go).
+//   - Reads are proved fresh without the leader (fresh.go).
+//   - Catching up: a node without a seat, or far behind, takes entries or a cosigned
+//     snapshot from a peer (follow.go, feed.go, fetch.go, checkpoint.go).
+//   - Seats: a node votes only if its disk is proved to hold all that it promised.
+//     Otherwise it takes the seat under a new member id (seat.go) or, with no leader,
+//     hears from every node (recover.go). A log is founded once (founding.go).
 //
 // Time decides only when to act. No answer's safety depends on it.
 package core
@@ -71,7 +74,11 @@ type Core struct {
 	commit uint64 // view.Applied.Index <= commit <= log.last().Index
 	// certified is the part of commit that no one liar can undo.
 	certified uint64
+	restored  uint64       // the snapshot that the machine started from
+	leftFor   ledger.Point // the commit for which this node last undid entries
 	tiers     tiers
+	excuses   excuses
+	forks     forks
 	writer    writer
 	copies    copies
 
@@ -92,7 +99,7 @@ type Core struct {
 	follower   follower
 	checkpoint checkpoints
 	alarms     []Alarm
-	halt       halt
+	haltedFor  string // why this Core takes no more part; empty while it does
 
 	beatAt time.Duration
 }
@@ -103,27 +110,42 @@ const Epoch = time.Hour
 // New starts a Core.
 func New(cfg Config, boot Boot, now time.Duration) *Core {
 	c := &Core{Config: cfg, now: now, boot: cfg.Rand.Uint64(), view: boot.View}
+	state, storedTerm := boot.State, boot.State.Term
+	if state.Version < wire.Version {
+		state.Certified = state.Commit // An earlier release had one tier.
+	}
+	c.resume(state)
 	c.log.reset(boot.View.Applied)
 	c.log.append(boot.Entries)
+	c.log.keepHead(state.Head)
 	last := c.log.last()
-	c.writer = writer{written: last.Index, held: last, heldTerm: boot.State.Term}
-	c.term, c.vote, c.member = boot.State.Term, boot.State.Vote, boot.State.Member
+	c.term, c.vote, c.member = state.Term, state.Vote, state.Member
+	c.writer = writer{written: last.Index, held: last, heldTerm: storedTerm}
 	if c.term < last.Term {
 		c.term, c.vote = last.Term, 0
 	}
-	c.commit = boot.View.Applied.Index
-	c.certified = c.commit
-	c.copies = copies{required: boot.State.Copied, released: c.commit}
+	c.commit, c.restored = boot.View.Applied.Index, boot.View.Applied.Index
+	c.copies = copies{required: state.Copied, released: c.commit}
+	c.tiers.position = state.CertifiedPosition
+	c.excuses.until, c.forks.barred = map[uint64]uint64{}, map[string]time.Duration{cfg.Blame: now + barredFor}
 	c.reads.start(cfg.Rand, now)
 	c.follower.epoch = c.boot >> 44 // so that what was fed to the last start is not taken
 	c.seat.nonce = cfg.Rand.Uint64() | 1
 	c.election.patience = 1
 	c.recovery.impatientAt = now + unavailableAfter
 	c.rosterChanged()
-	if !c.checkOrigin(boot.State) {
+	if !c.checkOrigin(state) {
 		return c
 	}
-	c.commitTo(min(boot.State.Commit, last.Index))
+	c.commitTo(min(state.Commit, last.Index))
+	c.certified = min(state.Certified, c.commit)
+	if c.Notary.Trusted {
+		c.certified = c.commit
+	}
+	c.notePosition()
+	if c.Resume != nil {
+		c.write(Write{Sync: true})
+	}
 	c.seatsChanged()
 	c.election.campaignAt = now + c.timing.timeout/2
 	c.restartRaft()
@@ -143,14 +165,11 @@ func (c *Core) At(now time.Duration) *Core {
 // Receive takes a message from an authenticated node.
 func (c *Core) Receive(from string, env *wire.Envelope) {
 	p := c.peers.byName[from]
-	if p == nil || !c.sameLog(p, env) {
+	if p == nil || c.halted() || !c.sameLog(p, env) {
 		return
 	}
 	for _, cert := range env.Certificates {
 		c.onPeerCertificate(p, cert)
-	}
-	if c.halted() {
-		return
 	}
 	if !c.alive(p) {
 		p.owe(soon)
@@ -159,11 +178,17 @@ func (c *Core) Receive(from string, env *wire.Envelope) {
 	if env.Election != nil {
 		c.onElection(p, env.Election)
 	}
+	if env.Fork != nil {
+		c.onFork(p, env.Fork)
+	}
 	if env.Feed != nil {
 		c.onFeed(p, env.Feed)
 	}
 	if env.Status != nil {
 		c.onStatus(p, env.Status)
+	}
+	if c.halted() {
+		return
 	}
 	for _, m := range env.Raft {
 		c.onRaft(p, m)
@@ -260,7 +285,7 @@ func (c *Core) rosterChanged() {
 func (c *Core) Flush() *Output {
 	c.out.wake(c.beatAt)
 	if c.halted() {
-		c.flushHalted()
+		c.out.WakeAt = c.now + time.Second
 		return &c.out
 	}
 	if c.now >= c.beatAt {
@@ -270,14 +295,40 @@ func (c *Core) Flush() *Output {
 	if c.peers.stale {
 		c.chooseContacts()
 	}
-	c.commitByAcks()
+	c.advanceCommit()
 	c.advanceCopies()
 	tick := c.tick()
 	c.advanceReads()
 	c.seal()
 	c.lead()
-	c.sendAll(tick)
+	if !c.halted() {
+		c.sendAll(tick)
+	}
+	c.checkInvariants()
 	return &c.out
+}
+
+// committed returns the point of the last committed entry.
+func (c *Core) committed() ledger.Point {
+	point, _ := c.log.point(c.commit)
+	return point
+}
+
+func (c *Core) checkInvariants() {
+	last := c.log.last()
+	assert(c.certified <= c.commit && c.commit <= last.Index, "certified <= commit <= last")
+	assert(c.log.base.Index <= c.view.Applied.Index && c.view.Applied.Index <= c.commit, "base <= applied <= commit")
+	assert(c.writer.held.Index <= last.Index && c.writer.written <= last.Index, "the disk holds no more than the log")
+	assert(last.Term <= c.term, "no entry is of a later term than the node")
+	assert((c.raft != nil) == (c.member != 0), "the library runs exactly while the node has a member id")
+	assert(!c.leading() || last.Term == c.term, "a leader's log ends in its own term")
+}
+
+// assert stops the process when an invariant is broken, since a wrong answer is worse than none.
+func assert(holds bool, invariant string) {
+	if !holds {
+		panic("replica: broken invariant: " + invariant)
+	}
 }
 
 // beat does the periodic work.
@@ -301,6 +352,7 @@ func (c *Core) beat() {
 	c.beatProposer()
 	c.beatIntake()
 	c.beatWatches()
+	c.beatExcuses()
 	c.beatCommit()
 	c.beatCheckpoint()
 }

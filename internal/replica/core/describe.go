@@ -16,8 +16,9 @@ func (c *Core) Status() Status {
 	k := &c.checkpoint
 	s := Status{
 		Ready: c.Ready(), Voter: c.counts() && !c.incoming(), Moving: c.seatsMoving(), IsLeader: c.leading(), Term: c.term,
-		Commit: c.commit, Applied: c.view.Applied.Index, Fetching: c.follower.fetching, Waiting: c.waiting(), Alarms: slices.Clone(c.alarms),
+		Commit: c.commit, Certified: c.certified, Overdue: c.overdue(), Applied: c.view.Applied.Index, Fetching: c.follower.fetching, Waiting: c.waiting(), Alarms: slices.Clone(c.alarms),
 	}
+	s.MemoryBytes = c.log.bytesAfter(0)
 	s.Stale = c.now - max(c.reads.freshAt, c.reads.begunAt)
 	if c.leaderAlive() {
 		s.Leader = c.election.proof.GetNode()
@@ -45,7 +46,7 @@ func (c *Core) describeSeats(seats []ledger.Seat) (rows []Peer) {
 		if seat.Node != c.Notary.Node {
 			p := c.peers.byName[seat.Node]
 			if row.Heard, row.Commit = p != nil && c.alive(p), 0; p != nil {
-				row.Commit = p.status.GetCommit().GetIndex()
+				row.Commit = p.commit.Index
 			}
 			row.Votes = row.Heard && c.voter(seat) != nil
 		}
@@ -76,7 +77,7 @@ func (c *Core) waiting() string {
 	}
 	switch {
 	case c.halted():
-		return "an administrator or a rebuild: " + c.halt.reason
+		return "an administrator or a rebuild: " + c.haltedFor
 	case c.diskStalled():
 		return "the disk, which has not finished a write"
 	case c.follower.fetching:
@@ -89,6 +90,10 @@ func (c *Core) waiting() string {
 		return c.recovery.lacks
 	case c.awaitsCopy():
 		return "another node, to keep a second copy of the log"
+	case c.view.Roster.CertifiedOnly && !c.served() && c.quorum(ledger.Majority, 1, func(p *peer) uint64 { return one(c.alive(p)) }) == 1:
+		return "enough seats to certify, since the charter forbids a bare majority" + c.silentSeats()
+	case !c.leaderAlive() && c.seesFork():
+		return "the end of a fork. If no fork alarm names its author, restart the other providers' seats with --blame and the provider that led last"
 	case !c.served() && !c.caughtUp():
 		return "a majority of seats" + c.silentSeats()
 	case !c.leaderAlive():
@@ -116,7 +121,7 @@ func (c *Core) silentSeats() (text string) {
 // A node that is behind knows only seats that may be long gone, and gives no advice.
 func (c *Core) nameAwaited(node string) string {
 	behind := c.commit == 0 || c.view.Applied.Index < c.commit || c.view.Seats.OfNode(c.Notary.Node).Member == 0 ||
-		slices.ContainsFunc(c.peers.list, func(p *peer) bool { return p.status.GetCommit().GetIndex() > c.commit })
+		slices.ContainsFunc(c.peers.list, func(p *peer) bool { return p.commit.Index > c.commit })
 	if party, _ := c.newestRoster().Find(node); party == nil && c.Notary.Trusted && !behind {
 		return node + " (retired: add a node of that name)"
 	}

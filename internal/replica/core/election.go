@@ -12,10 +12,11 @@ import (
 
 // election decides who leads, and when to replace them.
 type election struct {
-	proof  *wire.Election // the newest verified; nil until there is one
-	leader *peer          // the node that proof names; nil for this node
-	votes  []*wire.Signature
-	wasLed bool
+	proof     *wire.Election // the newest verified; nil until there is one
+	leader    *peer          // the node that proof names; nil for this node
+	votes     []*wire.Signature
+	wasLed    bool
+	candidacy candidacy
 
 	campaignAt    time.Duration
 	attempts      int
@@ -36,6 +37,7 @@ type election struct {
 }
 
 const (
+	maxAttempts    = 8 // each waits longer than the last, up to this many
 	maxPatience    = 8
 	patienceDecays = 20 * time.Second
 )
@@ -54,7 +56,7 @@ func (c *Core) ledWithin(silence time.Duration) bool {
 	if c.leading() {
 		return true
 	}
-	if e.leader == nil || c.now < e.distrustUntil || e.leader.heardAt == 0 {
+	if e.leader == nil || c.now < e.distrustUntil || e.leader.heardAt == 0 || c.barred(e.leader.party) {
 		return false
 	}
 	heard := c.now-e.leader.heardAt < c.patient(silence) || (e.wasLed && c.now < e.quietUntil)
@@ -93,7 +95,7 @@ func (c *Core) proves(proof *wire.Election) bool {
 	if len(c.known.Parties) > 2 && c.known.Version > c.view.Roster.Version {
 		need = max(need, 2) // the seats that this node knows may date from a pool of one
 	}
-	return len(c.Notary.Signers(c.known, c.Notary.Vote(proof.Term, proof.Node), proof.Votes)) >= need
+	return ledger.Owns(proof.Node, proof.Term) && len(c.Notary.Signers(c.known, c.Notary.Vote(proof.Term, proof.Node), proof.Votes)) >= need
 }
 
 func (c *Core) setLeader(proof *wire.Election, leader *peer) {
@@ -136,6 +138,7 @@ func (c *Core) roleChanged() {
 	switch c.library.role {
 	case raft.StateCandidate:
 		e.votes = []*wire.Signature{c.Notary.Sign(c.Notary.Vote(c.term, c.Notary.Node))}
+		e.candidacy = candidacy{promises: []*wire.Promise{c.promise(c.term)}}
 		e.campaignAt = c.now + c.patientTimeout()/2 + c.jitter(c.patientTimeout())
 	case raft.StateLeader:
 		c.setLeader(&wire.Election{Term: c.term, Node: c.Notary.Node, Votes: e.votes}, nil)
@@ -172,7 +175,7 @@ func (c *Core) watchLeader() {
 		return
 	}
 	if c.now >= e.campaignAt {
-		e.attempts = min(e.attempts+1, 8)
+		e.attempts = min(e.attempts+1, maxAttempts)
 		e.campaignAt = c.now + time.Duration(1+e.attempts)*c.timing.trip + c.jitter(2*c.timing.trip)
 		_ = c.raft.Campaign() // the library declines while seats are moving; the timer tries again
 		c.drainRaft()
@@ -198,7 +201,7 @@ func (c *Core) lostLeader() {
 // load every one would think itself first, and the vote would split.
 func (c *Core) rank() (ahead int) {
 	for _, p := range c.peers.contacts {
-		if member := p.status.GetMember(); p != c.election.leader && c.alive(p) && member != 0 && member < c.member {
+		if member := p.status.GetMember(); p != c.election.leader && c.alive(p) && member != 0 && member < c.member && !c.barred(p.party) {
 			ahead++
 		}
 	}
@@ -206,7 +209,10 @@ func (c *Core) rank() (ahead int) {
 }
 
 func (c *Core) canStand() bool {
-	return c.counts() && !c.follower.fetching && c.now >= c.election.abstainUntil && !c.diskStalled()
+	// The library counts votes by the applied seats, and the opening by the log's last. That spans three changes.
+	const maxUncommittedChanges = 3
+	return c.counts() && !c.follower.fetching && c.now >= c.election.abstainUntil && !c.diskStalled() &&
+		!c.barred(c.peers.party) && len(c.log.seatChangesAfter(c.commit)) <= maxUncommittedChanges
 }
 
 func (c *Core) jitter(d time.Duration) time.Duration {

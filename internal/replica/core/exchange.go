@@ -52,7 +52,7 @@ func (c *Core) spares(p *peer, entries []*raftpb.Entry) bool {
 	if other == nil || !c.alive(other) {
 		return false
 	}
-	ahead := other.acked.Index > p.acked.Index || other.acked.Index == p.acked.Index && other.name < p.name
+	ahead := other.acks.latest.Index > p.acks.latest.Index || other.acks.latest.Index == p.acks.latest.Index && other.name < p.name
 	return !slices.ContainsFunc(entries, func(e *raftpb.Entry) bool {
 		sender := c.peers.byName[string(senderOf(e.Data))]
 		return sender == nil && !ahead || sender != nil && sender.party != other.party
@@ -142,22 +142,27 @@ func (c *Core) post(p *peer) {
 	}
 	c.out.Sends = append(c.out.Sends, Send{To: p.name, Envelope: p.out})
 	p.out, p.outBytes, p.owed = nil, 0, never
+	c.spreadProof(p)
 }
 
 func (c *Core) statusFor(p *peer) *wire.Status {
 	c.peers.seq++
-	commit, _ := c.log.point(c.commit)
 	s := &wire.Status{
 		Boot: c.boot, Seq: c.peers.seq, Listen: p.contact,
-		Term: c.writer.heldTerm, Held: c.writer.held.Wire(), Commit: commit.Wire(),
+		Term: c.writer.heldTerm, Held: c.writer.held.Wire(), Commit: c.committed().Wire(), Certified: c.certified,
 		LeaderTerm: c.election.proof.GetTerm(), Leading: c.leading(), Led: c.led(), Served: c.served(),
 		Ask: c.reads.round, Hurried: c.reads.hurried, Echo: p.status.GetAsk(), Delegate: p == c.peers.upstream,
-		FreshEcho: p.delegate.echo, FreshIndex: p.delegate.index,
+		FreshEcho: p.delegate.echo, FreshIndex: p.delegate.point.Index,
 		Genesis: c.holdsGenesis(), WriteMicros: uint64(c.writeTime().Microseconds()),
 	}
 	if c.counts() {
 		s.Member, s.Acked = c.member, c.writer.held.Term == c.term
+		s.Unsettled = c.unsettled()
 	}
+	if s.FreshEcho != 0 && !c.Notary.Trusted {
+		s.FreshChain = p.delegate.point.Wire().Chain
+	}
+	c.describeFork(p, s)
 	c.describeFollowing(p, s)
 	c.describeRecovery(p, s)
 	return s
@@ -169,21 +174,26 @@ func (c *Core) onStatus(p *peer, s *wire.Status) {
 		return
 	}
 	if s.Boot != old.GetBoot() {
-		p.delegate, p.feed, p.acked = delegate{}, feed{}, ledger.Point{}
+		p.delegate, p.feed, p.acks, p.clash = delegate{}, feed{}, sightings{}, clash{}
 		p.owe(soon)
 	}
 	if s.Served != old.GetServed() || s.Member != old.GetMember() {
 		c.peers.stale = true
 	}
-	p.status, p.held = s, ledger.PointOf(s.Held)
+	p.status, p.held, p.commit = s, ledger.PointOf(s.Held), ledger.PointOf(s.Commit)
 	if s.Listen {
 		p.listenUntil = c.now + listenFor
 	}
 	if s.Acked {
-		p.acked, p.ackedBy = p.held, s.Member
+		if p.ackedAs != s.Member {
+			p.acks, p.ackedAs = sightings{}, s.Member
+		}
+		p.acks.latest = vouch{Point: p.held}
 	}
 	c.onRounds(p, old)
 	c.onFollowRequest(p)
-	c.onVouch(p, ledger.PointOf(s.Commit))
+	c.onVouch(p, vouch{p.commit, s.Certified})
+	c.onForkStatus(p, old)
+	c.compareStatus(p)
 	c.onRecoveryStatus(p)
 }

@@ -20,6 +20,7 @@ type feed struct {
 	next      uint64
 	sentBytes uint64
 	reading   bool
+	begun     bool // entries have been sent in this epoch
 }
 
 // onFollowRequest starts a feed. Each start can cost a window of entries, so it
@@ -46,6 +47,13 @@ func (c *Core) feedPeer(p *peer, due bool) {
 				c.out.Reads = append(c.out.Reads, Read{Peer: p.name, Epoch: f.epoch, From: f.next, MaxBytes: maxMessageBytes, through: c.log.base.Index})
 			}
 			return
+		}
+		if p.status.FollowAll { // A seat takes uncommitted entries from anyone, under their leader's signature.
+			entries := firstBytes(c.log.between(f.next-1, last), maxMessageBytes)
+			end := entries[len(entries)-1].Index
+			c.sendEntries(p, entries, min(c.commit, end))
+			p.out.Feed.Head = c.headAt(end)
+			continue
 		}
 		if (!due || f.next > c.commit) && c.log.lastLarge < f.next && c.commit < f.next+manyEntries {
 			return
@@ -75,7 +83,10 @@ func (c *Core) ReadDone(r Read, entries []*ledger.Entry) {
 }
 
 func (c *Core) sendEntries(p *peer, entries []*ledger.Entry, committed uint64) {
-	w := &wire.Feed{Epoch: p.feed.epoch, Entries: make([]*wire.Entry, len(entries))}
+	w := &wire.Feed{Epoch: p.feed.epoch, Entries: make([]*wire.Entry, len(entries)), Certified: c.certified}
+	if !p.feed.begun {
+		w.First, w.Commit, p.feed.begun = entries[0].Point.Wire(), c.committed().Wire(), true
+	}
 	for i, e := range entries {
 		w.Entries[i] = e.Wire()
 		if e.Index == committed && committed < c.commit {

@@ -93,7 +93,7 @@ func (c *Core) fetchSnapshot(from *peer) {
 // than this node, so that they cannot have signed a later snapshot.
 func (c *Core) levelWithMajority() bool {
 	return c.quorum(ledger.Majority, 1, func(p *peer) uint64 {
-		if c.alive(p) && p.status.GetCommit().GetIndex() <= c.commit {
+		if c.alive(p) && p.commit.Index <= c.commit {
 			return 1
 		}
 		return 0
@@ -136,8 +136,22 @@ func (c *Core) Fetched(view *ledger.View, err error) {
 	if at.Term > c.term {
 		c.term, c.vote = at.Term, 0
 	}
+	if last := c.log.last(); !c.log.has(at) && !c.Notary.Trusted {
+		// Nothing shows whether the snapshot follows from this log, or is of another branch.
+		c.out.Undone, c.out.UndoneAfter = c.certified < c.commit, c.tiers.position
+		if at.Term < last.Term && c.recovery.floor.Before(last) {
+			c.recovery.floor, c.recovery.gaveUp = last, last.Term
+		}
+	}
+	for _, p := range c.peers.list {
+		p.clash = clash{}
+	}
+	c.restored = at.Index
 	c.commit, c.copies.released, f.advancedAt, c.intake.blindAt = at.Index, at.Index, c.now, c.now
-	c.certified = at.Index
+	if c.Notary.Trusted {
+		c.certified = at.Index
+	}
+	c.tiers.waiting = nil
 	if !c.log.has(at) {
 		c.log.reset(at)
 		// Writes under way describe the old log. The snapshot is on disk already.
@@ -149,6 +163,7 @@ func (c *Core) Fetched(view *ledger.View, err error) {
 	}
 	c.raft = nil
 	c.setView(*view)
+	c.notePosition()
 	c.restartRaft()
 	for _, cmd := range c.takeOvertaken() {
 		c.finish(cmd, nil, ErrUnknown)

@@ -44,7 +44,7 @@ type vouches struct {
 
 func (p *peer) vouched() uint64 {
 	if p.status.GetSole() {
-		return min(p.vouches.through, p.status.Commit.GetIndex())
+		return min(p.vouches.through, p.commit.Index)
 	}
 	return p.vouches.through
 }
@@ -56,7 +56,7 @@ func (c *Core) chooseSource() {
 		return
 	}
 	ahead := slices.DeleteFunc(slices.Clone(c.peers.contacts), func(p *peer) bool {
-		return !c.alive(p) || p.status.GetCommit().GetIndex() <= c.commit
+		return !c.alive(p) || !c.canLearnFrom(p)
 	})
 	if len(ahead) == 0 || f.behindAt == 0 || c.backlogged() {
 		f.behindAt = c.now
@@ -74,6 +74,15 @@ func (c *Core) chooseSource() {
 		c.follow(ahead[own])
 	}
 }
+
+// canLearnFrom reports whether a peer has committed more than this node, or holds
+// entries of the present term that this seat lacks.
+func (c *Core) canLearnFrom(p *peer) bool {
+	starved := c.takesUncommitted() && p.held.Term == c.term && c.log.last().Before(p.held)
+	return starved || (p.commit.Index > c.commit && c.heeds(p))
+}
+
+func (c *Core) takesUncommitted() bool { return c.member != 0 && !c.Notary.Trusted }
 
 func (c *Core) follow(source *peer) {
 	f := &c.follower
@@ -119,6 +128,7 @@ func (c *Core) describeFollowing(p *peer, s *wire.Status) {
 			f.toldBytes = f.takenBytes
 		}
 		s.FollowEpoch, s.FollowFrom, s.FollowBytes = f.epoch, c.commit+1, f.toldBytes
+		s.FollowAll = c.takesUncommitted()
 	}
 }
 
@@ -129,6 +139,9 @@ func (c *Core) onFeed(p *peer, w *wire.Feed) {
 	}
 	if w.Gone {
 		c.fetchSnapshot(p)
+		return
+	}
+	if !c.compareFeed(p, w) {
 		return
 	}
 	if !c.takeOffer(w.Entries) {
@@ -144,9 +157,13 @@ func (c *Core) onFeed(p *peer, w *wire.Feed) {
 		f.chosenAt, f.steadyBytes, f.steadyIndex = c.now, f.takenBytes, f.offered[n-1].Index
 	}
 	if w.Committed != nil {
-		c.onVouch(p, ledger.PointOf(w.Committed))
+		c.onVouch(p, vouch{ledger.PointOf(w.Committed), w.Certified})
 	}
 	c.confirm()
+	p.word.within(&c.log) // before the status that comes with this names a later point
+	if head := ledger.PointOf(w.Head.GetPoint()); c.takesUncommitted() && c.isOffered(head) {
+		c.takeRun(f.offered[:head.Index-c.commit], w.Head)
+	}
 }
 
 // takeOffer adds entries to those offered, and reports whether they fit.
@@ -166,7 +183,7 @@ func (c *Core) takeOffer(entries []*wire.Entry) bool {
 	if keep > uint64(len(f.offered)) || sizeBytes(f.offered) > maxBacklogBytes {
 		return false
 	}
-	previous, _ := c.log.point(c.commit)
+	previous := c.committed()
 	if keep > 0 {
 		previous = f.offered[keep-1].Point
 	}
@@ -211,7 +228,7 @@ func (c *Core) isOffered(p ledger.Point) bool {
 
 // vouchByCheckpoint counts the signers of a certificate in the log as having vouched.
 func (c *Core) vouchByCheckpoint(e *ledger.Entry) {
-	if c.believes(c.follower.source, e.Term) || e.Kind != ledger.KindPayload || senderOf(e.Data) != nil {
+	if c.believes(c.follower.source) || e.Kind != ledger.KindPayload || senderOf(e.Data) != nil {
 		return
 	}
 	var payload wire.Payload
@@ -231,11 +248,8 @@ func (c *Core) vouchByCheckpoint(e *ledger.Entry) {
 	}
 }
 
-// believes reports whether one peer's word is enough for an entry of some term.
-// A seat already takes the elected leader's, through Raft, up to that leader's term.
-func (c *Core) believes(p *peer, term uint64) bool {
-	return c.trusts(p) || c.onlyWitness(p) || (c.member != 0 && p == c.election.leader && term <= c.election.proof.Term)
-}
+// believes reports whether one peer's word is enough.
+func (c *Core) believes(p *peer) bool { return c.trusts(p) || c.onlyWitness(p) }
 
 // onlyWitness reports whether a peer is still the only rival that has ever had
 // a seat, as far as this node's log and every node of the other rivals can tell.
@@ -246,7 +260,7 @@ func (c *Core) onlyWitness(p *peer) bool {
 	}
 	heard := map[string]bool{p.party: true, c.peers.party: true}
 	for _, q := range c.peers.list {
-		ahead := q.status.GetCommit().GetIndex() > c.commit
+		ahead := q.commit.Index > c.commit
 		switch {
 		case q.party == p.party:
 		case q.party != c.peers.party && (q.status == nil || ahead): // Any of its nodes may have had a seat.
@@ -265,8 +279,12 @@ func (c *Core) trusts(p *peer) bool {
 	return c.Notary.Trusted || p.party == c.peers.party || len(c.known.Parties) <= 2
 }
 
-func (c *Core) onVouch(p *peer, commit ledger.Point) {
-	open := p.vouches.open
+func (c *Core) onVouch(p *peer, word vouch) {
+	if !c.heeds(p) {
+		return
+	}
+	p.word.latest = word
+	open, commit := p.vouches.open, word.Point
 	if commit.Index <= c.commit || (len(open) > 0 && open[len(open)-1] == commit) {
 		return
 	}
@@ -281,10 +299,10 @@ func (c *Core) onVouch(p *peer, commit ledger.Point) {
 // confirm commits the offered entries that are sufficiently vouched for.
 func (c *Core) confirm() {
 	f := &c.follower
-	if c.trimOffered(); len(f.offered) == 0 || f.fetching {
+	c.trimOffered()
+	if len(f.offered) == 0 || f.fetching {
 		return
 	}
-	var through uint64
 	for _, p := range c.peers.list {
 		v := &p.vouches
 		v.open = slices.DeleteFunc(v.open, func(commit ledger.Point) bool {
@@ -295,37 +313,31 @@ func (c *Core) confirm() {
 			return commit.Index <= c.commit
 		})
 	}
-	for _, p := range c.peers.list {
-		vouched := p.vouched()
-		if vouched <= max(through, c.commit) {
-			continue
-		}
-		if c.believes(p, f.offered[vouched-c.commit-1].Term) || slices.ContainsFunc(c.peers.list, func(q *peer) bool {
-			return q.party != p.party && q.vouched() >= vouched
-		}) {
-			through = vouched
-		}
-	}
-	if through > c.commit {
-		n := through - c.commit
-		c.adopt(f.offered[:n])
-		f.offered = f.offered[min(n, uint64(len(f.offered))):]
+	if through := c.believed((*peer).vouched); through > c.commit {
+		c.adopt(f.offered[:through-c.commit])
+		c.trimOffered()
 	}
 }
 
-// adopt puts committed entries into the log.
+// adopt puts committed entries into the log. They replace only entries of their own
+// term or an earlier one: a later term may have undone them (undo.go).
 func (c *Core) adopt(entries []*ledger.Entry) {
-	last := entries[len(entries)-1].Point
-	for len(entries) > 0 && c.log.has(entries[0].Point) {
-		entries = entries[1:]
+	end, last := entries[len(entries)-1].Point, c.log.last()
+	entries = c.log.lacking(entries)
+	replaces := len(entries) > 0 && entries[0].Index <= last.Index
+	if replaces && end.Term < last.Term && !c.Notary.Trusted {
+		return
 	}
-	if last.Term > c.term {
-		c.term, c.vote = last.Term, 0
+	if replaces && end.Term == last.Term {
+		c.leaveTerm(last.Term)
+	}
+	if end.Term > c.term {
+		c.term, c.vote = end.Term, 0
 	}
 	if len(entries) > 0 {
-		c.appendEntries(slices.Clone(entries), last.Index)
+		c.appendEntries(slices.Clone(entries), nil, end.Index)
 	}
-	c.commitTo(last.Index)
+	c.commitTo(end.Index)
 	if c.raft != nil {
 		c.restartRaft()
 	}

@@ -43,7 +43,10 @@ type reads struct {
 	freshAt  time.Duration
 }
 
-type proof struct{ round, index uint64 }
+type proof struct {
+	round uint64
+	point ledger.Point // its term is not used
+}
 
 // answers are one seat's answers to rounds.
 type answers struct {
@@ -58,8 +61,9 @@ type answer struct {
 
 // delegate is the rounds that a mirror has asked this node to run.
 type delegate struct {
-	open        []delegated
-	echo, index uint64
+	open  []delegated
+	echo  uint64
+	point ledger.Point
 }
 
 type delegated struct{ theirs, ours uint64 }
@@ -122,14 +126,15 @@ func (c *Core) beatReads() {
 func (c *Core) onRounds(p *peer, old *wire.Status) {
 	r, s := &c.reads, p.status
 	if s.Ask != old.GetAsk() || s.Delegate != old.GetDelegate() {
-		if s.Delegate && p.party == c.peers.party {
+		switch {
+		case s.Delegate && p.party == c.peers.party:
 			p.delegate.open = bounded(p.delegate.open, delegated{theirs: s.Ask, ours: c.WantFresh()})
 			if s.Hurried {
 				c.Hurry()
 			}
-		} else if s.Hurried && c.Notary.Trusted {
+		case s.Hurried && c.Notary.Trusted:
 			p.owe(atOnce)
-		} else if s.Listen {
+		case s.Listen:
 			p.owe(soon)
 		}
 	}
@@ -144,7 +149,7 @@ func (c *Core) onRounds(p *peer, old *wire.Status) {
 		}
 	}
 	if r.valid(s.FreshEcho) && p.party == c.peers.party {
-		c.prove(s.FreshEcho, s.FreshIndex)
+		c.prove(s.FreshEcho, ledger.PointOf(&wire.Point{Index: s.FreshIndex, Chain: s.FreshChain}))
 	}
 }
 
@@ -170,11 +175,15 @@ func (c *Core) advanceReads() {
 	if r.proved < r.round && c.peers.upstream == nil && !unsettled {
 		c.countAnswers()
 	}
-	for len(r.waiting) > 0 && r.waiting[0].index <= c.view.Applied.Index {
+	for len(r.waiting) > 0 && r.waiting[0].point.Index <= c.view.Applied.Index {
 		if !c.checkRoster() {
 			return
 		}
-		r.fresh, r.freshAt = r.waiting[0].round, c.now
+		// A mirror may be on a branch that its seat has left.
+		proved := r.waiting[0]
+		if mine, inMemory := c.log.point(proved.point.Index); !inMemory || c.Notary.Trusted || mine.Chain == proved.point.Chain {
+			r.fresh, r.freshAt = proved.round, c.now
+		}
 		r.waiting = slices.Delete(r.waiting, 0, 1)
 	}
 }
@@ -189,16 +198,16 @@ func (c *Core) countAnswers() {
 		r.answered, r.answeredAt = round, c.now
 	}
 	if c.Notary.Trusted {
-		c.prove(r.answered, c.commit)
+		c.prove(r.answered, c.committed())
 		return
 	}
 	if r.answered <= r.proved {
 		return
 	}
 	spare := func(n int) int { return ledger.Majority(n) + 1 }
-	if round := c.quorum(spare, own, covered); round > r.proved {
+	if round := c.settledQuorum(spare, own, covered); round > r.proved {
 		r.sparedAt = c.now
-		c.prove(round, c.commit)
+		c.prove(round, c.committed())
 	}
 	r.throughLog = c.now-r.sparedAt > 2*c.timing.heartbeat+c.timing.trip
 }
@@ -214,22 +223,19 @@ func (c *Core) wantsBatch() bool {
 }
 
 // proveByBatch takes an applied batch of this node's, sealed after a round began.
-func (c *Core) proveByBatch(round, index uint64) {
+func (c *Core) proveByBatch(round uint64, point ledger.Point) {
 	if c.reads.throughLog && c.caughtUp() && c.now-max(c.checkpoint.agreedAt, c.reads.sparedAt) < uncertifiedFor {
-		c.prove(round, index)
+		c.prove(round, point)
 	}
 }
 
-// cover returns the newest round for which a seat held nothing committed that
-// this node has not. An entry of an earlier term that lies past the commit point
-// never will be committed. An entry that differs from this node's in the same
-// term is from another history, and such an answer never counts.
+// cover returns the newest round that a seat answered with a log which this node's
+// committed entries cover. An answer from another branch of the same term never counts.
 func (c *Core) cover(a *answers) uint64 {
-	commit, _ := c.log.point(c.commit)
+	commit := c.committed()
 	n := 0
-	for ; n < len(a.open) && (a.open[n].held.Index <= commit.Index || a.open[n].held.Term < commit.Term); n++ {
-		held := a.open[n].held
-		if mine, ok := c.log.point(held.Index); !ok || mine.Term != held.Term || mine == held {
+	for ; n < len(a.open) && !commit.Before(a.open[n].held); n++ {
+		if c.log.covers(commit, c.log.base, a.open[n].held) {
 			a.covered = max(a.covered, a.open[n].round)
 		}
 	}
@@ -237,7 +243,7 @@ func (c *Core) cover(a *answers) uint64 {
 	return a.covered
 }
 
-func (c *Core) prove(round, index uint64) {
+func (c *Core) prove(round uint64, point ledger.Point) {
 	r := &c.reads
 	if round <= r.proved {
 		return
@@ -246,11 +252,11 @@ func (c *Core) prove(round, index uint64) {
 		c.oweEveryone()
 	}
 	r.proved, r.provedAt = round, c.now
-	r.waiting = bounded(r.waiting, proof{round: round, index: index})
+	r.waiting = bounded(r.waiting, proof{round: round, point: point})
 	for _, p := range c.peers.list {
 		d := &p.delegate
 		for len(d.open) > 0 && d.open[0].ours <= round {
-			d.echo, d.index = d.open[0].theirs, index
+			d.echo, d.point = d.open[0].theirs, point
 			p.owe(atOnce)
 			d.open = slices.Delete(d.open, 0, 1)
 		}

@@ -12,7 +12,7 @@ import (
 
 // maxTermJump bounds how far one peer's word can raise the term, so that none
 // can use the terms up. A larger gap is crossed in several steps.
-const maxTermJump = 1024
+const maxTermJump = 1024 * ledger.TermStep
 
 // maxProbes is how often in a heartbeat a party may have the leader send it entries again.
 const maxProbes = 8
@@ -66,13 +66,19 @@ func (c *Core) onRaft(p *peer, w *wire.Raft) {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		admitted = c.admitCandidate(p, w)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
-		admitted = c.admitBallot(p, w)
+		if c.admitBallot(p, w) {
+			c.onBallot(p, w)
+		}
 	default:
 		c.alarm(Alarm{Kind: AlarmBadMessage, Party: p.party, Message: p.name + " sent a kind of Raft message that no node sends"})
 	}
-	if !admitted {
-		return
+	if admitted {
+		c.stepWire(w)
 	}
+}
+
+func (c *Core) stepWire(w *wire.Raft) {
+	kind := raftpb.MessageType(w.Type)
 	m := &raftpb.Message{
 		Type: &kind, To: &w.To, From: &w.From, Term: &w.Term, LogTerm: &w.LogTerm,
 		Index: &w.Index, Commit: &w.Commit, Reject: &w.Reject, RejectHint: &w.RejectHint,
@@ -91,7 +97,7 @@ func (c *Core) onRaft(p *peer, w *wire.Raft) {
 }
 
 // admitFromLeader accepts only the elected leader, and rewrites its message so
-// that it can neither touch a committed entry nor commit a missing one.
+// that it can neither touch a committed entry nor commit any.
 func (c *Core) admitFromLeader(p *peer, w *wire.Raft) bool {
 	e := &c.election
 	if p != e.leader || w.Term != e.proof.GetTerm() || w.Term != c.term {
@@ -100,19 +106,15 @@ func (c *Core) admitFromLeader(p *peer, w *wire.Raft) bool {
 	if c.now < e.distrustUntil && c.library.role != raft.StateFollower {
 		return false // hearing it would end this node's campaign against it
 	}
-	commit, _ := c.log.point(c.commit)
+	commit := c.committed()
 	if raftpb.MessageType(w.Type) == raftpb.MsgHeartbeat {
-		if w.Commit > c.log.last().Index {
-			c.alarm(Alarm{Kind: AlarmBadMessage, Party: p.party, Message: p.name + " announced a commit past the end of this node's log"})
-			return false
-		}
 		if w.Commit < commit.Index {
 			// The leader may not know of entries that came from elsewhere, and may
 			// no longer hold those that it would probe with. An empty append at
 			// the commit point makes the library report them.
 			c.step(&raftpb.Message{Type: raftpb.MsgApp.Enum(), From: &w.From, Term: &w.Term, Index: &commit.Index, LogTerm: &commit.Term})
 		}
-		w.Commit = max(w.Commit, commit.Index)
+		w.Commit = commit.Index
 		return true
 	}
 	if !wellFormed(w.Entries, w.Index, w.LogTerm, w.Term) {
@@ -123,9 +125,9 @@ func (c *Core) admitFromLeader(p *peer, w *wire.Raft) bool {
 		w.Entries = w.Entries[min(commit.Index-w.Index, uint64(len(w.Entries))):]
 		w.Index, w.LogTerm = commit.Index, commit.Term
 	}
-	w.Commit = max(w.Commit, commit.Index)
+	w.Commit = commit.Index
 	// The library takes term zero to match an entry that it does not have.
-	return !c.backlogged() && (w.LogTerm != 0 || w.Index == 0) && wellFormed(w.Entries, w.Index, w.LogTerm, w.Term)
+	return !c.backlogged() && (w.LogTerm != 0 || w.Index == 0) && wellFormed(w.Entries, w.Index, w.LogTerm, w.Term) && c.admitAppend(w)
 }
 
 // wellFormed reports whether entries can follow an index and term in a log
@@ -145,11 +147,17 @@ func wellFormed(entries []*wire.Entry, index, term, maxTerm uint64) bool {
 // can force an election alone.
 func (c *Core) admitCandidate(p *peer, w *wire.Raft) bool {
 	log := ledger.Point{Term: w.LogTerm, Index: w.Index}
-	if c.ledWithin(c.timing.timeout/2) || c.now < p.limits.shunnedUntil || log.Before(c.recovery.floor) {
+	led := c.ledWithin(c.timing.timeout/2) && c.election.proof.Term >= c.term
+	if led || c.now < p.limits.shunnedUntil || c.barred(p.party) || log.Before(c.recovery.floor) {
 		return false
 	}
-	if raftpb.MessageType(w.Type) == raftpb.MsgVote && !c.admitTerm(p, w.Term) {
+	if raftpb.MessageType(w.Type) == raftpb.MsgVote && (!c.ownsTerm(p.name, w.Term) || !c.admitTerm(p, w.Term)) {
 		return false
+	}
+	// After a fork the longest branch gets its turns first. If it cannot win, any log
+	// will do that is as long as this node's promise, which the library must be told is enough.
+	if last := c.log.last(); c.election.attempts >= maxAttempts/2 && log.Before(last) && !log.Before(c.promised()) {
+		log, w.LogTerm, w.Index = last, last.Term, last.Index
 	}
 	// A pre-vote promises a vote, or a candidate could use up its turns at different seats at different times.
 	if w.Term > c.term && raftpb.MessageType(w.Type) == raftpb.MsgPreVote && p.limits.raises > freeRaises && c.now-p.limits.raisedAt < c.raiseGap(p) {

@@ -25,6 +25,10 @@ type libraryState struct {
 	// probing keeps appends without entries, which the library otherwise sends
 	// only to announce a commit that the seats have already seen for themselves.
 	probing bool
+	commit  uint64 // its own, which the Core does not take
+	// run and head are the checked entries of the append that it is being given.
+	run  []*ledger.Entry
+	head *wire.Head
 }
 
 var silent = &raft.DefaultLogger{Logger: stdlog.New(io.Discard, "", 0)}
@@ -80,18 +84,20 @@ func (c *Core) step(m *raftpb.Message) {
 func (c *Core) drainRaft() {
 	for c.raft != nil && c.raft.HasReady() {
 		rd := c.raft.Ready()
+		if rd.SoftState != nil && !c.Notary.Trusted && !c.enterRole(&rd) {
+			continue
+		}
 		changed := false
 		if hs := rd.HardState; !raft.IsEmptyHardState(hs) {
 			changed = hs.GetTerm() != c.term || hs.GetVote() != c.vote
-			c.term, c.vote = hs.GetTerm(), hs.GetVote()
+			c.term, c.vote, c.library.commit = hs.GetTerm(), hs.GetVote(), hs.GetCommit()
 		}
 		if entries := c.chain(rd.Entries); len(entries) > 0 {
-			c.appendEntries(entries, rd.GetCommit())
+			c.appendEntries(entries, c.library.head, c.commit)
 			c.prepare(entries...)
 		} else if changed {
 			c.write(Write{})
 		}
-		c.commitTo(rd.GetCommit())
 		if rd.SoftState != nil && rd.RaftState != c.library.role {
 			c.library.role = rd.RaftState
 			c.roleChanged()
@@ -100,13 +106,43 @@ func (c *Core) drainRaft() {
 			c.route(m)
 		}
 	}
-	c.library.probing = false
+	c.library.probing, c.library.run, c.library.head = false, nil, nil
+	if !c.leading() && c.library.commit > c.commit { // It has led, and counted to a bare majority.
+		c.restartRaft()
+	}
+}
+
+// enterRole adds to an election what the library knows nothing of. It reports
+// whether the library's output stands, or the library has been restarted.
+func (c *Core) enterRole(rd *raft.Ready) bool {
+	switch {
+	case rd.RaftState == raft.StateCandidate && !ledger.Owns(c.Notary.Node, rd.GetTerm()):
+		// The library can only add one to a term. So it starts again just below this
+		// node's next, and is told to skip the pre-vote, which it has already won.
+		c.term, c.vote = ledger.NextTerm(c.Notary.Node, c.term)-1, 0
+		c.restartRaft()
+		c.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})
+		return false
+	case rd.RaftState == raft.StateLeader && !c.leading():
+		if !c.mayOpen() {
+			c.restartRaft()
+			return false
+		}
+		// The library starts a term with an empty entry, which its log and its messages share.
+		rd.Entries[0].Data = ledger.Encode(&wire.Payload{Opening: c.opening()})
+	}
+	return true
 }
 
 func (c *Core) chain(entries []*raftpb.Entry) []*ledger.Entry {
 	if len(entries) == 0 {
 		return nil
 	}
+	if run := c.library.run; run != nil {
+		assert(len(run) == len(entries) && run[0].Index == entries[0].GetIndex(), "the library takes exactly the entries that were checked")
+		return run
+	}
+	assert(c.Notary.Trusted || entries[0].GetTerm() == c.term && ledger.Owns(c.Notary.Node, c.term), "unchecked entries are this node's own")
 	out := make([]*ledger.Entry, len(entries))
 	previous, _ := c.log.point(entries[0].GetIndex() - 1)
 	for i, e := range entries {
@@ -204,6 +240,10 @@ func (c *Core) sendRaft(m *raftpb.Message) {
 	}
 	if m.GetType() == raftpb.MsgVoteResp && !m.GetReject() {
 		w.Signature = c.Notary.Sign(c.Notary.Vote(m.GetTerm(), p.name)).Signature
+		w.Promise = c.promise(m.GetTerm())
+	}
+	if n := len(w.Entries); n > 0 {
+		w.Head = c.headAt(w.Entries[n-1].Index)
 	}
 	env := c.draft(p, w.SizeVT())
 	owed := c.urgencyOf(p, m)

@@ -15,6 +15,7 @@ type log struct {
 	baseEnd   int
 	lastLarge uint64   // the last entry of earlyBytes or more
 	seatsAt   []uint64 // the indexes of its KindSeats entries
+	heads     heads
 }
 
 func (l *log) reset(base ledger.Point) { *l = log{base: base} }
@@ -42,6 +43,26 @@ func (l *log) has(p ledger.Point) bool {
 	return ok && q == p
 }
 
+// covers reports whether this log, up to end, holds every certified entry that a log
+// ending in head may hold. An earlier term is covered by the opening of a later one. And
+// no certified entry conflicts with a committed one of its own term, such as sure.
+func (l *log) covers(end, sure, head ledger.Point) bool {
+	if head.Term != end.Term || head.Index > end.Index {
+		return head.Term < end.Term
+	}
+	return l.has(head) || (head.Index < sure.Index && head.Term == sure.Term)
+}
+
+// lacking returns a run from its first entry that this log does not have.
+func (l *log) lacking(run []*ledger.Entry) []*ledger.Entry {
+	for len(run) > 0 && l.has(run[0].Point) {
+		run = run[1:]
+	}
+	return run
+}
+
+func (l *log) at(index uint64) *ledger.Entry { return l.entries[index-l.base.Index-1] }
+
 // between returns the entries after one index, through another.
 func (l *log) between(after, through uint64) []*ledger.Entry {
 	return l.entries[after-l.base.Index : through-l.base.Index]
@@ -56,6 +77,7 @@ func (l *log) append(entries []*ledger.Entry) {
 		l.ends = l.ends[:keep]
 		l.entries = slices.Clip(l.entries[:keep])
 		l.seatsAt = slices.DeleteFunc(l.seatsAt, func(i uint64) bool { return i >= entries[0].Index })
+		l.heads = slices.Clip(l.heads[:l.heads.from(entries[0].Index)])
 	}
 	l.entries = append(l.entries, entries...)
 	for _, e := range entries {
@@ -86,6 +108,12 @@ func (l *log) lastSeatChange() uint64 {
 	return l.seatsAt[len(l.seatsAt)-1]
 }
 
+// seatChangesAfter returns the indexes of the KindSeats entries after an index.
+func (l *log) seatChangesAfter(index uint64) []uint64 {
+	i, _ := slices.BinarySearch(l.seatsAt, index+1)
+	return l.seatsAt[i:]
+}
+
 // compact drops entries up to an index, while more than keepBytes are held.
 func (l *log) compact(through uint64, keepBytes int) {
 	for l.bytesAfter(l.base.Index) > keepBytes && l.base.Index < through {
@@ -95,6 +123,9 @@ func (l *log) compact(through uint64, keepBytes int) {
 	}
 	for len(l.seatsAt) > 0 && l.seatsAt[0] <= l.base.Index {
 		l.seatsAt = l.seatsAt[1:]
+	}
+	for len(l.heads) > 0 && l.heads[0].Point.Index < l.base.Index {
+		l.heads[0], l.heads = nil, l.heads[1:]
 	}
 }
 

@@ -29,12 +29,6 @@ type Output struct {
 	WakeAt time.Duration
 }
 
-// Resume is what a Core that must rebuild its machine leaves for the next.
-type Resume struct {
-	// Discard asks to set the disk aside first, and start again from nothing.
-	Discard bool
-}
-
 // Send is a message for a peer. It may be lost, delayed or repeated.
 type Send struct {
 	To       string

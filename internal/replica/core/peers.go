@@ -22,9 +22,13 @@ type peer struct {
 	echoAt  time.Duration // when it last answered a new round
 	status  *wire.Status  // its latest; nil until there is one
 	held    ledger.Point  // from status
-	// acked is the last entry that it stored in that entry's own term, as ackedBy.
-	acked   ledger.Point
-	ackedBy uint64
+	commit  ledger.Point  // from status
+	// acks are the entries that it stored in their own term, under the id ackedAs.
+	acks    sightings
+	ackedAs uint64
+	word    sightings // what it has called committed
+	clash   clash
+	parting parting
 
 	contact     bool          // this node wants its statuses
 	listenUntil time.Duration // it wants this node's
@@ -32,6 +36,7 @@ type peer struct {
 	batches     []uint64      // its uncommitted batches, if it follows this node
 	sentAt      time.Duration
 	proofSentAt time.Duration
+	forkSentAt  time.Duration
 	fedAt       time.Duration // when its feed last started
 	out         *wire.Envelope
 	outBytes    int
@@ -46,16 +51,16 @@ type peer struct {
 
 // limits keep one party from taking more than its share of anything.
 type limits struct {
-	shunnedUntil, fetchAfter                time.Duration
-	raisedAt, fencedAt, yieldedAt           time.Duration
-	raises                                  int // of the term, since there was last a leader
-	probes                                  int // answers to the leader that ask for entries again, in this heartbeat
-	badProofAt, endorsedAt, claimedAt       time.Duration
-	certificatesAt, conflictAt, seatMovedAt time.Duration
-	certificates                            int
-	lastBatch                               uint64 // the index of the party's latest batch
-	snapshots                               int    // being sent to it
-	relayed                                 budget
+	shunnedUntil, fetchAfter                     time.Duration
+	raisedAt, fencedAt, yieldedAt                time.Duration
+	raises                                       int // of the term, since there was last a leader
+	probes                                       int // answers to the leader that ask for entries again, in this heartbeat
+	badProofAt, badForkAt, endorsedAt, claimedAt time.Duration
+	certificatesAt, conflictAt, seatMovedAt      time.Duration
+	certificates                                 int
+	lastBatch                                    uint64 // the index of the party's latest batch
+	snapshots                                    int    // being sent to it
+	relayed                                      budget
 }
 
 type peers struct {
@@ -117,56 +122,6 @@ func (c *Core) peerOf(member uint64) *peer {
 	return nil
 }
 
-// voter returns the peer that holds a seat, if it says that it counts under that id or a later one.
-// A rival that has since taken the holder's name is not it.
-func (c *Core) voter(seat ledger.Seat) *peer {
-	if p := c.peers.byName[seat.Node]; p != nil && p.status.GetMember() >= seat.Member && (c.Notary.Trusted || p.party == seat.Party) {
-		return p
-	}
-	return nil
-}
-
-// usurps reports whether a seat that a peer speaks for is a rival's, as when it has taken a retired holder's name.
-func (c *Core) usurps(p *peer, speaksFor func(ledger.Seat) bool) bool {
-	return !c.Notary.Trusted && c.view.Seats.Find(func(s ledger.Seat) bool { return speaksFor(s) && s.Party != p.party }).Member != 0
-}
-
-// counts reports whether this node counts toward quorums.
-func (c *Core) counts() bool {
-	return c.member != 0 && c.view.Seats.Has(c.member) && !c.writer.held.Before(c.recovery.floor)
-}
-
-// quorum returns the highest value that need(n) of n seats have reached, in both
-// sets of seats during a move. A seat that does not count has reached zero.
-func (c *Core) quorum(need func(n int) int, own uint64, value func(*peer) uint64) uint64 {
-	reached := func(seats []ledger.Seat) uint64 {
-		values := make([]uint64, 0, 32)
-		for _, seat := range seats {
-			var v uint64
-			if seat.Node == c.Notary.Node && seat.Member <= c.member && c.counts() {
-				v = own
-			} else if p := c.voter(seat); p != nil {
-				v = value(p)
-			}
-			values = append(values, v)
-		}
-		slices.Sort(values)
-		return values[len(values)-min(need(len(values)), len(values))]
-	}
-	if s := c.view.Seats; len(s.Outgoing) > 0 {
-		return min(reached(s.Current), reached(s.Outgoing))
-	}
-	return reached(c.view.Seats.Current)
-}
-
-// one is a seat's value in a quorum of those that meet a condition.
-func one(meets bool) uint64 {
-	if meets {
-		return 1
-	}
-	return 0
-}
-
 // chooseContacts decides whom to exchange statuses with. A mirror that its own
 // seat serves talks to no one else, so traffic between parties grows with
 // parties and not with nodes.
@@ -196,7 +151,7 @@ func (c *Core) worthAsking(p *peer) bool {
 	case c.view.Seats.OfNode(p.name).Member != 0, p == c.election.leader, p == c.follower.source:
 		return true
 	case p.party == c.peers.party:
-		return !c.counts()
+		return !c.counts() || c.unsettled()
 	case slices.Contains(c.recovery.asking, p.name):
 		return true
 	case c.served():

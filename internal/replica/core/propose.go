@@ -177,7 +177,7 @@ func (c *Core) resolve(o *ledger.Outcome) {
 	for j, cmd := range p.batches[i].commands {
 		c.finish(cmd, o.Results[j], nil)
 	}
-	c.proveByBatch(p.batches[i].round, o.Applied.Index)
+	c.proveByBatch(p.batches[i].round, o.Applied)
 	p.batches = slices.Delete(p.batches, i, i+1)
 }
 

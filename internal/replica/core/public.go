@@ -32,11 +32,17 @@ type Status struct {
 	IsLeader bool
 	Term     uint64
 	Commit   uint64
-	Applied  uint64
-	Stale    time.Duration // since it last proved itself fresh, or started
-	Waiting  string        // what it is waiting for, if it is not ready or its seat cannot vote
-	Peers    []Peer        // one for each seat
-	Outgoing []Peer        // the seats from before a move, which decide too until it ends
+	// Certified is the part of Commit that no one liar can undo. While it lags, a
+	// seat lists in Overdue the parties whose votes are missing.
+	Certified uint64
+	Overdue   []string
+	// MemoryBytes is the size of the part of the log that is in memory.
+	MemoryBytes int
+	Applied     uint64
+	Stale       time.Duration // since it last proved itself fresh, or started
+	Waiting     string        // what it is waiting for, if it is not ready or its seat cannot vote
+	Peers       []Peer        // one for each seat
+	Outgoing    []Peer        // the seats from before a move, which decide too until it ends
 	// Silent names the nodes not heard of late. A seat hears from every node that runs.
 	Silent []string
 	// Checkpoint is the newest one that a majority signed and this node matches.
@@ -99,9 +105,10 @@ const (
 	AlarmBadMessage  = "bad_message"  // a peer sent what no honest node sends
 	AlarmBadSnapshot = "bad_snapshot" // a peer served a snapshot that a majority did not sign
 	AlarmCensorship  = "censorship"   // the leader left out a party's batches
-	AlarmConflict    = "conflict"     // a peer signed a history or state that differs from this node's
+	AlarmConflict    = "conflict"     // a peer signed a state that differs from this node's
 	AlarmDiverged    = "diverged"     // a majority did so; this node rebuilds
-	AlarmFork        = "fork"         // majorities signed two histories; this node stops answering
+	AlarmFork        = "fork"         // a leader signed two histories, and may not lead again for a while
+	AlarmUndone      = "undone"       // this node had applied uncertified entries that the pool dropped; it rebuilds
 	AlarmHistory     = "history"      // this node's data, or a peer's, is from another history of the log
 	AlarmRelease     = "release"      // a peer runs a release that cannot work with this one
 	AlarmDisk        = "disk"         // the disk is damaged or cannot be written

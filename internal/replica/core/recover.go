@@ -29,7 +29,9 @@ type recovery struct {
 	lacks  string // why it may not vote although all have answered
 	// floor is the most that anyone held. Until its own log has as much, the
 	// node counts toward no read, and its disk still counts as unproved.
-	floor     ledger.Point
+	floor ledger.Point
+	// gaveUp is the last term of a log that it gave up, as it waits to reach the floor.
+	gaveUp    uint64
 	waitingAt time.Duration
 	// impatientAt is when TrustDisk stops waiting for the seats that are silent.
 	impatientAt time.Duration
@@ -62,11 +64,9 @@ func (c *Core) seatNodes() (nodes []string) {
 	for _, seat := range c.view.Seats.All() {
 		nodes = append(nodes, seat.Node)
 	}
-	for _, index := range c.log.seatsAt {
-		if index > c.view.Applied.Index {
-			if claim := ledger.ClaimIn(c.log.between(index-1, index)[0]); claim != nil {
-				nodes = append(nodes, claim.Node)
-			}
+	for _, index := range c.log.seatChangesAfter(c.view.Applied.Index) {
+		if claim := ledger.ClaimIn(c.log.at(index)); claim != nil {
+			nodes = append(nodes, claim.Node)
 		}
 	}
 	return nodes

@@ -56,6 +56,23 @@ func (c *Core) unseated() bool {
 	return c.member != 0 && !c.view.Seats.Has(c.member) && ledger.MadeBy(c.member, c.view.Applied.Index)
 }
 
+// unsettled reports whether this node's seat may have a second holder. A bare majority
+// can move a seat on one branch while the old holder still votes on another. That is ruled
+// out once the move is certified, or every other node of this party has committed it.
+func (c *Core) unsettled() bool {
+	if c.member == 0 || ledger.MadeBy(c.member, c.certified) {
+		return false
+	}
+	return slices.ContainsFunc(c.peers.list, func(p *peer) bool {
+		return p.party == c.peers.party && !ledger.MadeBy(c.member, p.word.within(&c.log).Index)
+	})
+}
+
+// seatsMoving reports whether a change of seats is in the log and not yet complete here.
+func (c *Core) seatsMoving() bool {
+	return c.log.lastSeatChange() > c.view.Applied.Index || len(c.view.Seats.Outgoing) > 0
+}
+
 // succeeds reports whether an id is an earlier one of this node's.
 func (c *Core) succeeds(member uint64) bool {
 	return member < c.member && ledger.Owns(c.Notary.Node, member)
@@ -82,6 +99,9 @@ func (c *Core) becomeMember(member, vote uint64, floor ledger.Point) {
 }
 
 func (c *Core) beatSeat() {
+	if c.unseated() { // Its id was made on a branch that lost.
+		c.seatsChanged()
+	}
 	s := &c.seat
 	if c.leading() {
 		if !c.seatsMoving() && slices.ContainsFunc(c.view.Seats.Current, func(s ledger.Seat) bool { return !c.view.Roster.Has(s.Party) }) {

@@ -43,7 +43,7 @@ func (c *Core) notePosition() {
 // CertifiedThrough returns the machine's last certified position, or the largest
 // number if every entry that has been handed to the machine is certified.
 func (c *Core) CertifiedThrough() uint64 {
-	if c.certified >= c.commit && !c.follower.fetching {
+	if c.certified >= c.commit && !c.follower.fetching && !c.halted() {
 		return math.MaxUint64
 	}
 	return c.tiers.position

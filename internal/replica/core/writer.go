@@ -30,10 +30,10 @@ type pendingWrite struct {
 	responses []*raftpb.Message
 }
 
-// appendEntries adds entries to the log and asks for them to be written, along
-// with the commit index that came with them: Raft relies on a node that holds
-// one change of seats knowing that the one before is committed.
-func (c *Core) appendEntries(entries []*ledger.Entry, commit uint64) {
+// appendEntries adds entries to the log, with their head if they have one, and asks for them to be
+// written, together with the commit index that they bring.
+func (c *Core) appendEntries(entries []*ledger.Entry, head *wire.Head, commit uint64) {
+	assert(entries[0].Index > c.commit, "a committed entry is never replaced in place")
 	if previous, _ := c.log.point(entries[0].Index - 1); previous.Index < c.log.last().Index {
 		c.writer.truncate(previous)
 		for _, p := range c.peers.list {
@@ -41,6 +41,7 @@ func (c *Core) appendEntries(entries []*ledger.Entry, commit uint64) {
 		}
 	}
 	c.log.append(entries)
+	c.log.keepHead(head)
 	c.noteLanded(entries)
 	c.commitTo(commit)
 	c.write(Write{Entries: entries})
@@ -66,13 +67,21 @@ func (w *writer) restarting() bool {
 // write queues a write with the present state. A voter syncs every write; a
 // mirror can fetch its log again, so it does not, unless it keeps the second copy.
 func (c *Core) write(w Write) {
-	w.State = &wire.State{Term: c.term, Vote: c.vote, Commit: c.commit, Copied: c.copies.required, Origin: c.view.Origin, Genesis: c.holdsGenesis()}
-	if !c.log.last().Before(c.recovery.floor) {
-		w.State.Member = c.member
-	}
+	w.State = c.state()
 	w.Sync = w.Sync || c.member != 0 || c.copying()
 	c.out.Writes = append(c.out.Writes, w)
 	c.writer.pending = append(c.writer.pending, pendingWrite{last: c.log.last(), term: c.term, sync: w.Sync, restart: w.Restart, since: c.now})
+}
+
+func (c *Core) state() *wire.State {
+	s := &wire.State{
+		Term: c.term, Vote: c.vote, Commit: c.commit, Certified: c.certified, CertifiedPosition: c.tiers.position,
+		Head: c.log.heads.newestOf(c.term), Copied: c.copies.required, Origin: c.view.Origin, Genesis: c.holdsGenesis(),
+	}
+	if !c.log.last().Before(c.recovery.floor) {
+		s.Member = c.member
+	}
+	return s
 }
 
 // afterWrites delivers Raft's responses once all that is queued is on disk.
@@ -108,7 +117,7 @@ func (c *Core) Written(n int) {
 func (c *Core) acknowledge(after uint64) {
 	for _, p := range c.peers.list {
 		switch {
-		case p.status.GetMember() != 0 && p.limits.lastBatch > after:
+		case p.status.GetMember() != 0 && (p.limits.lastBatch > after || c.seatsMoving()):
 			p.owe(atOnce)
 		case p.status.GetMember() != 0:
 			p.owe(eventually)

@@ -33,6 +33,7 @@ type View struct {
 	Origin  uint64 // names the log's founding; see Origin
 	Applied Point
 	Roster  *Roster
+	Former  []*Roster // the last few before Roster, oldest first
 	Seats   *Seats
 	Session uint64 // this node's last applied batch
 	// Position is the machine's own count of its state. Whoever runs the machine fills it in.
@@ -66,7 +67,7 @@ func New(notary Notary, machine Machine, roster func() *Roster) *Ledger {
 
 // View returns the present view.
 func (l *Ledger) View() View {
-	return View{Origin: l.origin, Applied: l.applied, Roster: l.roster.Load(), Seats: l.seats, Session: l.sessions[l.notary.Node]}
+	return View{Origin: l.origin, Applied: l.applied, Roster: l.roster.Load(), Former: l.former, Seats: l.seats, Session: l.sessions[l.notary.Node]}
 }
 
 // prepared is an entry decoded, verified against one roster and readied by the machine.
@@ -121,14 +122,14 @@ func (l *Ledger) Apply(e *Entry) Outcome {
 	var o Outcome
 	switch {
 	case e.Kind == KindSeats:
-		o.Forged = l.moveSeats(e, p.roster)
+		l.seats, o.Forged = l.seats.After(e, p.roster, l.notary)
 	case p.party != "":
 		l.applyBatch(p, e.Void, &o)
 	case p.payload.Batch == nil && p.payload.Checkpoint != nil:
 		l.unsure = max(l.unsure-1, 0)
 		o.Checkpoint, o.Previous = l.statement(), p.payload.Checkpoint.Previous
 	default:
-		o.Forged = len(e.Data) > 0
+		o.Forged = len(e.Data) > 0 && (p.payload.Opening == nil || p.payload.Batch != nil)
 	}
 	o.View, o.Lapsed = l.View(), o.Forged && l.lapsed(e, p.payload.Batch)
 	return o
@@ -142,7 +143,7 @@ const (
 
 func (l *Ledger) updateRoster() {
 	if old := l.roster.Swap(l.rosterOf()); old != l.roster.Load() {
-		l.former = append(l.former[max(0, len(l.former)+1-keptRosters):], old)
+		l.former = slices.Concat(l.former[max(0, len(l.former)+1-keptRosters):], []*Roster{old})
 	}
 }
 

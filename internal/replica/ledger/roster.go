@@ -13,6 +13,8 @@ type Roster struct {
 	Parties   []Party
 	// Renumber makes a node's batch numbers end with its listing, so that its name can be used again.
 	Renumber bool
+	// CertifiedOnly forbids committing an entry that only a bare majority holds.
+	CertifiedOnly bool
 }
 
 // Party is a group of nodes that trust each other and share one seat, which

@@ -152,24 +152,26 @@ func ClaimIn(e *Entry) *wire.Claim {
 	return claim
 }
 
-// moveSeats applies a KindSeats entry, and reports whether its claim was forged.
-func (l *Ledger) moveSeats(e *Entry, r *Roster) (forged bool) {
-	if joint := len(l.seats.Outgoing) > 0; joint || len(e.Data) == 0 {
-		if joint && len(e.Data) == 0 {
-			l.seats = &Seats{Current: l.seats.Current, At: e.Index}
-		}
-		return false
+// After returns the seats after a KindSeats entry, and whether its claim was forged.
+func (s *Seats) After(e *Entry, r *Roster, n Notary) (_ *Seats, forged bool) {
+	moving, ends := len(s.Outgoing) > 0, len(e.Data) == 0
+	if moving && ends {
+		return &Seats{Current: s.Current, At: e.Index}, false
 	}
-	next := slices.DeleteFunc(slices.Clone(l.seats.Current), func(s Seat) bool { return !r.Has(s.Party) })
-	if c := ClaimIn(e); c != nil && c.SeatsAt == l.seats.At {
-		party := l.notary.Signer(r, l.notary.Claim(c), c.Node, c.Signature)
-		if forged = party == ""; !forged {
-			next = slices.DeleteFunc(next, func(s Seat) bool { return s.Party == party })
+	if moving || ends {
+		return s, false
+	}
+	next := slices.DeleteFunc(slices.Clone(s.Current), func(seat Seat) bool { return !r.Has(seat.Party) })
+	if c := ClaimIn(e); c != nil && c.SeatsAt == s.At {
+		party := n.Signer(r, n.Claim(c), c.Node, c.Signature)
+		forged = party == ""
+		if !forged {
+			next = slices.DeleteFunc(next, func(seat Seat) bool { return seat.Party == party })
 			next = append(next, Seat{Party: party, Node: c.Node, Member: memberID(maxFirstSeats+e.Index, c.Node), Nonce: c.Nonce})
 		}
 	}
-	if len(next) > 0 && !slices.Equal(next, l.seats.Current) {
-		l.seats = &Seats{Current: next, Outgoing: l.seats.Current, At: e.Index}
+	if len(next) == 0 || slices.Equal(next, s.Current) {
+		return s, forged
 	}
-	return forged
+	return &Seats{Current: next, Outgoing: s.Current, At: e.Index}, forged
 }

@@ -42,7 +42,7 @@ func newPlot(t *testing.T, nodes int, asLeader bool) *plot {
 			p.honest = append(p.honest, n)
 		}
 	}
-	p.judge.dishonest = true
+	p.judge.dishonest, p.judge.liar = true, p.liar.party
 	return p
 }
 
@@ -175,7 +175,7 @@ func TestALeaderThatCensorsAPartyIsReplaced(t *testing.T) {
 func TestAnUnelectedLeaderIsIgnored(t *testing.T) {
 	p := newPlot(t, 1, false)
 	was := p.leader().status()
-	term := was.Term + 1
+	term := ledger.NextTerm(p.liar.name, was.Term)
 	vote := p.liar.notary().Sign(p.liar.notary().Vote(term, p.liar.name))
 	for _, n := range p.honest {
 		at := p.judge.history[was.Commit-1]
@@ -205,15 +205,14 @@ func TestALeaderCannotCommitPastTheLogOrReplaceACommittedEntry(t *testing.T) {
 			{Type: int32(raftpb.MsgApp), From: memberOf(p.liar), To: memberOf(n), Term: was.Term, Index: at.Index, LogTerm: at.Term, Entries: []*wire.Entry{{Index: at.Index + 1, Term: was.Term, Data: []byte("other")}}},
 		}})
 	}
-	p.requireProgress(5*time.Second, p.honest)
-	require.Len(t, p.alarms(core.AlarmBadMessage), 4)
+	p.requireProgress(5*time.Second, p.honest) // The judge would see another entry committed.
 }
 
 func TestOnePartyCannotForceElections(t *testing.T) {
 	p := newPlot(t, 1, false)
 	was := p.leader().status()
 	for round := range uint64(200) {
-		term := was.Term + 1 + round
+		term := ledger.NextTerm(p.liar.name, was.Term+round*ledger.TermStep)
 		for _, n := range p.honest {
 			env := &wire.Envelope{Status: &wire.Status{Boot: round, Term: term, Recovering: true, Fence: term}}
 			for _, kind := range []raftpb.MessageType{raftpb.MsgPreVote, raftpb.MsgVote, raftpb.MsgAppResp, raftpb.MsgPreVoteResp, raftpb.MsgTimeoutNow} {
@@ -313,92 +312,26 @@ func TestOneLiarCannotServeAStaleRead(t *testing.T) {
 	require.Greater(t, p.judge.reads, before)
 }
 
-// tellTwoHistories makes the leader give its victims an empty entry in place of
-// the next one, and back each side's checkpoints.
-func (p *plot) tellTwoHistories(victims []*node) {
+func TestANodeWhoseStateDiffersFromTheMajoritysRebuilds(t *testing.T) {
+	p := newPlot(t, 1, false)
+	faulty := p.liar
 	p.judge.mayFork = true
-	from := p.liar.status().Commit + 10
-	p.liar.says = func(to *node, env *wire.Envelope) *wire.Envelope {
-		for _, m := range env.Raft {
-			for _, e := range m.Entries {
-				if slices.Contains(victims, to) && e.Index >= from && e.Index < from+3 && batchOf(e.Data) != nil {
-					e.Data = nil
-				}
-			}
-		}
-		return env
-	}
-	p.liar.hears = func(n *node, env *wire.Envelope) bool {
-		if slices.Contains(victims, n) {
-			for _, cert := range env.Certificates {
-				cert.Signatures = []*wire.Signature{p.liar.notary().Sign(p.liar.notary().Checkpoint(cert))}
-				p.tell(n, &wire.Envelope{Certificates: []*wire.Certificate{cert}})
-			}
-			env.Certificates = nil
-		}
-		return true
-	}
-}
-
-// requireProof checks that evidence holds two signed statements about one entry that differ.
-func (p *plot) requireProof(a raised) {
+	faulty.machine.Index.Apply(faulty.party, faulty.machine.Index.Prepare(faulty.party, index.Encode(&index.Clock{Now: 1})))
+	require.True(t, p.runUntil(3*time.Second, func() bool { return !faulty.status().Ready }))
+	a := p.judge.alarms[slices.IndexFunc(p.judge.alarms, func(a raised) bool { return a.Kind == core.AlarmDiverged })]
+	require.Same(t, faulty, a.by)
 	var evidence wire.Evidence
-	require.NoError(p.t, evidence.UnmarshalVT(a.Evidence))
-	theirs, mine, notary := evidence.Certificates[0], evidence.Certificates[1], a.by.notary()
-	require.True(p.t, notary.Certified(p.roster, theirs))
-	require.Equal(p.t, []string{a.by.party}, notary.Signers(p.roster, notary.Checkpoint(mine), mine.Signatures))
-	require.Equal(p.t, theirs.Point.Index, mine.Point.Index)
-	require.NotEqual(p.t, theirs.Point.Chain, mine.Point.Chain)
-}
+	require.NoError(t, evidence.UnmarshalVT(a.Evidence))
+	theirs, mine, notary := evidence.Certificates[0], evidence.Certificates[1], faulty.notary()
+	require.True(t, notary.Certified(p.roster, theirs))
+	require.Equal(t, []string{faulty.party}, notary.Signers(p.roster, notary.Checkpoint(mine), mine.Signatures))
+	require.NotEqual(t, theirs.MachineHash, mine.MachineHash)
 
-func TestASeatToldAnotherHistoryRebuilds(t *testing.T) {
-	p := newPlot(t, 1, true)
-	victim := p.honest[0]
-	p.tellTwoHistories([]*node{victim})
-	require.True(t, p.runUntil(3*time.Second, func() bool { return !victim.status().Ready }))
-	require.True(t, p.runUntil(3*time.Second, func() bool { return len(p.alarms(core.AlarmDiverged)) > 0 }))
-	p.requireProof(p.alarms(core.AlarmDiverged)[0])
-
-	p.liar.says, p.liar.hears = nil, nil
 	p.run(2 * time.Second)
 	p.requireSeated(10 * time.Second)
 	p.run(2 * time.Second)
 	for _, seat := range p.honest[1].status().Peers {
 		require.True(t, seat.Agrees, seat.Node)
-	}
-}
-
-func TestTwoHistoriesWithTwoMajoritiesLeaveProof(t *testing.T) {
-	p := newPlot(t, 1, true)
-	p.tellTwoHistories(p.honest[:2])
-	p.split() // each side certifies its own before it hears of the other
-	tell := p.liar.says
-	p.liar.says = func(to *node, env *wire.Envelope) *wire.Envelope {
-		if slices.Contains(p.honest[:2], to) {
-			env.Certificates = nil
-			for _, m := range env.Raft {
-				for _, e := range m.Entries {
-					if len(e.Data) > 0 && batchOf(e.Data) == nil {
-						e.Data = ledger.Encode(&wire.Payload{Checkpoint: &wire.Checkpoint{}})
-					}
-				}
-			}
-		}
-		return tell(to, env)
-	}
-	p.run(3 * time.Second)
-	require.Empty(t, p.alarms(core.AlarmFork))
-	clear(p.cut)
-	p.run(3 * time.Second)
-	for _, n := range p.honest {
-		require.False(t, n.status().Ready, "%s still answers", n.name)
-	}
-	require.Empty(t, p.alarms(core.AlarmDiverged), "no side's data is thrown away")
-	forks := p.alarms(core.AlarmFork)
-	require.Len(t, forks, 4)
-	for _, a := range forks {
-		require.Equal(t, p.liar.party, a.Party)
-		p.requireProof(a)
 	}
 }
 
@@ -454,8 +387,7 @@ func TestALiarInABareMajorityCannotServeAStaleRead(t *testing.T) {
 
 func TestASideOfAForkThatTheLiarWillNotSignStops(t *testing.T) {
 	p := newPlot(t, 1, true)
-	p.tellTwoHistories(p.honest[:2])
-	p.liar.hears = nil
+	p.branches(func(seat int) int { return 1 - seat/2 })
 	p.split()
 	p.run(9 * time.Second)
 	for _, n := range p.honest[:2] {
@@ -465,19 +397,15 @@ func TestASideOfAForkThatTheLiarWillNotSignStops(t *testing.T) {
 
 func TestALeaderThatLogsNoCheckpointsIsReplaced(t *testing.T) {
 	p := newPlot(t, 1, true)
-	p.judge.mayFork = true // the liar's own log differs
-	p.liar.says = func(_ *node, env *wire.Envelope) *wire.Envelope {
-		env.Certificates = nil
-		for _, m := range env.Raft {
-			for _, e := range m.Entries {
-				if batchOf(e.Data) == nil {
-					e.Data = nil
-				}
+	p.forge(func(*node) func(*wire.Entry) {
+		return func(e *wire.Entry) {
+			if batchOf(e.Data) == nil {
+				e.Data = nil
 			}
 		}
-		return env
-	}
+	})
 	p.liar.hears = func(_ *node, env *wire.Envelope) bool { env.Certificates = nil; return true }
-	require.True(t, p.runUntil(8*time.Second, func() bool { return slices.Contains(p.honest, p.leader()) }))
-	p.requireProgress(5*time.Second, p.honest)
+	p.run(2 * time.Second)
+	require.Same(t, p.liar, p.leader())
+	p.requireDeposed(6 * time.Second)
 }

@@ -85,7 +85,7 @@ func TestDisksFromBeforeTheSavedCharterServeNothing(t *testing.T) {
 	}
 	w.rotate(w.leader(), w.followers()[0])
 	w.requireWhole()
-	w.judge.dishonest, w.judge.mayFork = true, true // this is beyond the budget
+	w.judge.dishonest, w.judge.mayFork, w.judge.beyondBudget = true, true, true
 	for i, n := range w.all {
 		n.crash(true)
 		n.fs = disks[i]

@@ -45,15 +45,23 @@ type judge struct {
 	alarms                   []raised
 	// dishonest says that a node lies: alarms are expected, and histories may split.
 	dishonest, mayFork bool
+	// certified is the command at each position that an honest node has called certified.
+	// That never changes, whatever liar does, unless the test goes beyondBudget.
+	certified        map[uint64]*fate
+	certifiedThrough uint64
+	majorityAnswers  int
+	liar             string
+	beyondBudget     bool
 }
 
 type fate struct {
-	party   string
-	seq     uint64
-	outcome index.Outcome
-	took    time.Duration
-	sentAt  time.Duration
-	err     error
+	party     string
+	seq       uint64
+	outcome   index.Outcome
+	took      time.Duration
+	sentAt    time.Duration
+	err       error
+	certified bool // when it was answered
 }
 
 type raised struct {
@@ -61,9 +69,17 @@ type raised struct {
 	by *node
 }
 
-type barrier struct{ round, acknowledged uint64 }
+type barrier struct{ round, acknowledged, certified uint64 }
 
-func newJudge() judge { return judge{history: map[uint64]ledger.Point{}} }
+// shown is a command as one node applied it.
+type shown struct {
+	seq uint64
+	*fate
+}
+
+func newJudge() judge {
+	return judge{history: map[uint64]ledger.Point{}, certified: map[uint64]*fate{}}
+}
 
 // committed checks that every node commits the same entries, for ever.
 func (j *judge) committed(n *node, e *ledger.Entry) {
@@ -83,6 +99,22 @@ func (j *judge) applied(n *node, party string, number uint64, v *index.Verdict) 
 		require.FailNow(n.w.t, "a command was applied twice or differently", "command %d at %s: %d %v, but first %d %v", number, n.name, v.Seq, v.Outcome, f.seq, f.outcome)
 	}
 	f.seq, f.outcome = v.Seq, v.Outcome
+	if n.up() {
+		n.uncertified = append(n.uncertified, shown{v.Seq, f})
+	}
+}
+
+func (j *judge) binds(n *node) bool { return n.party != j.liar && !j.beyondBudget }
+
+// checkCertified checks that honest nodes never certify two commands in one place.
+func (j *judge) checkCertified(n *node) {
+	for through := n.core.CertifiedThrough(); len(n.uncertified) > 0 && n.uncertified[0].seq <= through && j.binds(n); {
+		s := n.uncertified[0]
+		if first := j.certified[s.seq]; first != nil && first != s.fate {
+			require.FailNow(n.w.t, "two certified histories", "%s at command %d", n.name, s.seq)
+		}
+		j.certified[s.seq], j.certifiedThrough, n.uncertified = s.fate, max(j.certifiedThrough, s.seq), n.uncertified[1:]
+	}
 }
 
 func (j *judge) answered(n *node, r core.Result) {
@@ -94,7 +126,10 @@ func (j *judge) answered(n *node, r core.Result) {
 	if f.seq != seq && !j.mayFork {
 		require.FailNow(n.w.t, "a proposer got another command's verdict", n.name)
 	}
-	f.took = n.w.now - f.sentAt
+	f.took, f.certified = n.w.now-f.sentAt, seq <= n.core.CertifiedThrough()
+	if !f.certified && j.binds(n) {
+		j.majorityAnswers++
+	}
 	j.acknowledged = max(j.acknowledged, seq)
 	j.answers++
 }
@@ -119,14 +154,17 @@ func (j *judge) checkBarriers(n *node) {
 		if seq := n.machine.Seq(); seq < b.acknowledged && !j.mayFork {
 			require.FailNow(n.w.t, "a stale read", "%s shows %d commands, but %d were acknowledged", n.name, seq, b.acknowledged)
 		}
+		if seq := n.machine.Seq(); seq < b.certified && seq <= n.core.CertifiedThrough() && j.binds(n) {
+			require.FailNow(n.w.t, "a stale certified read", "%s shows %d commands, but %d were certified", n.name, seq, b.certified)
+		}
 		j.reads++
 		return true
 	})
 }
 
 func (n *node) read() {
-	acknowledged := n.w.judge.acknowledged
-	n.do(func(c *core.Core) { n.barriers = append(n.barriers, barrier{c.WantFresh(), acknowledged}) })
+	acknowledged, certified := n.w.judge.acknowledged, n.w.judge.certifiedThrough
+	n.do(func(c *core.Core) { n.barriers = append(n.barriers, barrier{c.WantFresh(), acknowledged, certified}) })
 }
 
 const firstMicros = 1_800_000_000_000_000

@@ -36,8 +36,13 @@ type node struct {
 	key         ed25519.PrivateKey
 	saved       *charter.Charter // the newest that it knows, kept apart from its disk
 	trustDisk   bool
-	quiet       bool // it is given no writes
-	served      bool // it has been ready
+	quiet       bool  // it is given no writes
+	served      bool  // it has been ready
+	twin        *node // a copy, which gets what cannot reach this node
+	blame       string
+	resume      *core.Resume
+	undos       int
+	undoneAfter uint64 // the lowest that it was told
 	*process
 	drive
 
@@ -51,14 +56,15 @@ type node struct {
 
 // process stands in for the goroutines of package replica.
 type process struct {
-	core     *core.Core
-	host     *host.Host
-	machine  *machine
-	writes   []core.Write
-	tasks    []func()
-	wakeAt   time.Duration
-	barriers []barrier
-	trail    *charter.Charter // a newer one than saved, on a peer's word
+	core        *core.Core
+	host        *host.Host
+	machine     *machine
+	writes      []core.Write
+	tasks       []func()
+	wakeAt      time.Duration
+	barriers    []barrier
+	uncertified []shown          // what its machine has applied, and it does not yet call certified
+	trail       *charter.Charter // a newer one than saved, on a peer's word
 }
 
 func (n *node) up() bool            { return n.process != nil }
@@ -93,11 +99,12 @@ func (n *node) start() {
 	if !w.trusted {
 		saved = n.saved.Version
 	}
+	boot.View.Position = x.Seq()
 	p.core = core.New(core.Config{
-		SavedRoster: saved,
-		Notary:      n.notary(), Contacts: w.rosterOf(n.saved), Rand: random, Logger: w.logger(n.name), KeepBytes: 16 << 10, TrustDisk: n.trustDisk,
+		SavedRoster: saved, Blame: n.blame, Resume: n.resume,
+		Notary: n.notary(), Contacts: w.rosterOf(n.saved), Rand: random, Logger: w.logger(n.name), KeepBytes: 16 << 10, TrustDisk: n.trustDisk,
 	}, boot, w.now)
-	n.process, n.pausedUntil, n.trustDisk = p, 0, false
+	n.process, n.pausedUntil, n.trustDisk, n.resume = p, 0, false, nil
 	n.do(func(*core.Core) {})
 	n.later(time.Second, n.survey)
 }
@@ -177,6 +184,12 @@ func (n *node) do(event func(*core.Core)) {
 			n.later(max(0, n.readUntil-w.now), func() { n.do(func(c *core.Core) { c.ReadDone(r, entries) }) })
 		})
 	}
+	if out.Undone {
+		if n.undos++; n.undos == 1 || out.UndoneAfter < n.undoneAfter {
+			n.undoneAfter = out.UndoneAfter
+		}
+	}
+	w.judge.checkCertified(n)
 	for _, r := range out.Results {
 		w.judge.answered(n, r)
 	}
@@ -185,10 +198,13 @@ func (n *node) do(event func(*core.Core)) {
 	}
 	w.judge.checkBarriers(n)
 	n.served = n.served || p.core.Ready()
-	if out.Resume != nil {
+	if resume := out.Resume; resume != nil {
 		n.later(time.Second, func() {
 			n.crash(false)
-			require.NoError(w.t, disk.Discard(n.fs, "/log"))
+			if resume.Discard {
+				require.NoError(w.t, disk.Discard(n.fs, "/log"))
+			}
+			n.resume = resume
 			n.start()
 		})
 	}
@@ -244,7 +260,9 @@ func (n *node) queueTasks(out *core.Output) {
 		p.tasks = append(p.tasks, func() {
 			var outcomes []ledger.Outcome
 			for _, e := range entries {
-				outcomes = append(outcomes, p.host.Apply(e))
+				o := p.host.Apply(e)
+				o.Position = p.machine.Seq()
+				outcomes = append(outcomes, o)
 			}
 			n.do(func(c *core.Core) { c.Applied(outcomes) })
 		})
@@ -292,7 +310,11 @@ func (n *node) fetch(f core.Fetch) {
 
 func (n *node) install(f core.Fetch) {
 	var stream bytes.Buffer
-	if source := n.w.byName[f.Peer]; source.up() && !n.w.cut[[2]*node{source, n}] {
+	source := n.w.byName[f.Peer]
+	for source.twin != nil && n.w.cut[[2]*node{source, n}] {
+		source = source.twin
+	}
+	if source.up() && !n.w.cut[[2]*node{source, n}] {
 		source.excuses(source.host.SendSnapshot(&stream))
 		if source.serves != nil {
 			stream = *bytes.NewBuffer(source.serves(stream.Bytes()))
@@ -306,6 +328,7 @@ func (n *node) install(f core.Fetch) {
 	}
 	if err == nil {
 		n.w.judge.installs++
+		view.Position, n.uncertified = n.machine.Seq(), nil
 	}
 	n.later(n.w.upTo(100*time.Millisecond), func() {
 		n.do(func(c *core.Core) { c.Fetched(view, err) })

@@ -41,8 +41,11 @@ func (f forgetting) withhold(from ...*node) {
 	}
 }
 
-func (f forgetting) requireAnswered(write *fate) {
-	require.True(f.t, f.runUntil(2*time.Second, func() bool { return write.took > 0 }), f.describe())
+func (f forgetting) writeWithoutOutsider() {
+	f.outsider.crash(false)
+	f.requireAnswer(f.holder)
+	f.withhold(f.outsider)
+	f.outsider.start()
 }
 
 // requireWaiting demands that the two without the write serve nothing until they have it.
@@ -68,8 +71,7 @@ func TestTheMarkKeepsARolledBackDiskFromVoting(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newForgetting(t)
 			backup := f.forgetter.copyDisk(true)
-			f.withhold(f.outsider)
-			f.requireAnswered(f.holder.write())
+			f.writeWithoutOutsider()
 			f.holder.crash(false)
 			f.forgetter.crash(reboot)
 			f.forgetter.fs = backup
@@ -81,8 +83,7 @@ func TestTheMarkKeepsARolledBackDiskFromVoting(t *testing.T) {
 
 func TestTheFloorKeepsAReturnedSeatFromElectingAShorterLog(t *testing.T) {
 	f := newForgetting(t)
-	f.withhold(f.outsider)
-	f.requireAnswered(f.holder.write())
+	f.writeWithoutOutsider()
 	f.withhold(f.outsider, f.forgetter)
 	f.holder.crash(false)
 	f.forgetter.wipe()
@@ -91,9 +92,9 @@ func TestTheFloorKeepsAReturnedSeatFromElectingAShorterLog(t *testing.T) {
 	f.requireWaiting()
 }
 
-// The leader counts an acknowledgement from before the wipe, for an entry that
+// The leader has an acknowledgement from before the wipe, for an entry that
 // was on no disk when the returning seat asked.
-func TestTheFenceVoidsAnAcknowledgementThatWasForgotten(t *testing.T) {
+func TestAnAcknowledgementThatWasForgottenDoesNotCount(t *testing.T) {
 	f := newForgetting(t)
 	f.withhold(f.outsider)
 	f.holder.diskUntil = f.now + 800*time.Millisecond
@@ -102,7 +103,8 @@ func TestTheFenceVoidsAnAcknowledgementThatWasForgotten(t *testing.T) {
 	f.withhold(f.outsider, f.forgetter)
 	f.forgetter.wipe()
 	f.forgetter.start()
-	f.requireAnswered(write)
+	f.run(2 * time.Second)
+	require.Zero(t, write.took)
 	f.holder.crash(false)
 	f.requireWaiting()
 }

@@ -16,14 +16,16 @@ import (
 // newPool returns a healthy pool under load.
 func newPool(t *testing.T, seed uint64, s shape) *world {
 	t.Helper()
-	t.Parallel()
 	w := newWorld(t, seed, s)
-	for _, n := range w.all {
-		n.start()
-	}
+	w.begin()
+	return w
+}
+
+func (w *world) begin() {
+	w.t.Parallel()
+	w.startAll()
 	w.requireSeated(10 * time.Second)
 	w.startLoad(40 * time.Millisecond)
-	return w
 }
 
 func (w *world) followers() []*node {

@@ -28,8 +28,12 @@ func (p *plot) requireDeposed(within time.Duration) {
 }
 
 // Two seats hold every batch, so they see no censorship, and the other two are too few to elect.
+// They cannot pass the entries on either, since their links carry no feed.
 func TestALeaderThatCommitsNothingIsReplaced(t *testing.T) {
 	p := newPlot(t, 1, true)
+	for _, n := range p.honest {
+		n.says = withoutFeeds
+	}
 	at := p.judge.history[p.liar.status().Commit]
 	p.liar.says = func(to *node, env *wire.Envelope) *wire.Envelope {
 		if slices.Contains(p.honest[:2], to) {
@@ -46,6 +50,11 @@ func TestALeaderThatCommitsNothingIsReplaced(t *testing.T) {
 	p.requireDeposed(4 * time.Second)
 }
 
+func withoutFeeds(_ *node, env *wire.Envelope) *wire.Envelope {
+	env.Feed = nil
+	return env
+}
+
 func TestALeaderThatLogsTooManyCheckpointsToSignIsReplaced(t *testing.T) {
 	p := newPlot(t, 1, true)
 	// Its own log takes any batch, so it logs stand-ins and sends checkpoints in their place.
@@ -54,17 +63,13 @@ func TestALeaderThatLogsTooManyCheckpointsToSignIsReplaced(t *testing.T) {
 	}
 	count := 0
 	p.liar.hears = func(_ *node, env *wire.Envelope) bool { env.Certificates = nil; return true }
-	p.liar.says = func(_ *node, env *wire.Envelope) *wire.Envelope {
-		env.Certificates, env.Feed = nil, nil
-		for _, m := range env.Raft {
-			for _, e := range m.Entries {
-				if b := batchOf(e.Data); b == nil || b.Boot == 1 {
-					e.Data = ledger.Encode(&wire.Payload{Checkpoint: &wire.Checkpoint{}})
-				}
+	p.forge(func(*node) func(*wire.Entry) {
+		return func(e *wire.Entry) {
+			if b := batchOf(e.Data); b == nil || b.Boot == 1 {
+				e.Data = ledger.Encode(&wire.Payload{Checkpoint: &wire.Checkpoint{}})
 			}
 		}
-		return env
-	}
+	})
 	var flood func()
 	flood = func() {
 		env := &wire.Envelope{Version: wire.Version}
@@ -157,7 +162,7 @@ func TestALiarCannotSpoilEveryElection(t *testing.T) {
 				if spoiled%2 == 0 {
 					p.tell(n, &wire.Envelope{Status: &wire.Status{Boot: m.Term, Fence: m.Term + 1}})
 				} else if n.up() {
-					p.tell(n, &wire.Envelope{Raft: []*wire.Raft{{Type: m.Type, From: m.To, To: memberOf(n), Term: m.Term + 1}}})
+					p.tell(n, &wire.Envelope{Raft: []*wire.Raft{{Type: m.Type, From: m.To, To: memberOf(n), Term: ledger.NextTerm(p.liar.name, m.Term)}}})
 				}
 			}
 		}

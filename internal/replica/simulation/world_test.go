@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"testing"
 	"time"
 
@@ -46,6 +47,7 @@ type shape struct {
 	parties, nodes int
 	roundTrip      time.Duration
 	trusted        bool
+	certifiedOnly  bool
 }
 
 // world is a pool, its network and its clock.
@@ -78,6 +80,7 @@ func newWorld(t *testing.T, seed uint64, s shape) *world {
 		rosters: map[uint64]*ledger.Roster{},
 		cut:     map[[2]*node]bool{}, arrival: map[[2]*node]time.Duration{}, judge: newJudge(),
 	}
+	w.verbose = os.Getenv("AIRPACT_SEED") != ""
 	var providers []charter.Provider
 	for i := range s.parties {
 		providers = append(providers, w.newProvider(string(rune('a'+i))))
@@ -116,7 +119,7 @@ func (w *world) newNode(party, name string) charter.Node {
 
 func (w *world) rosterOf(c *charter.Charter) *ledger.Roster {
 	if w.rosters[c.Version] == nil {
-		r := &ledger.Roster{Version: c.Version, RoundTrip: w.roundTrip, Renumber: !w.trusted}
+		r := &ledger.Roster{Version: c.Version, RoundTrip: w.roundTrip, Renumber: !w.trusted, CertifiedOnly: w.certifiedOnly}
 		for _, p := range c.Providers {
 			party := ledger.Party{ID: p.ID}
 			for _, n := range p.Nodes {
@@ -184,6 +187,9 @@ func (w *world) logger(name string) *slog.Logger {
 
 // send carries a message. A link keeps order, except for what it holds back.
 func (w *world) send(from, to *node, env *wire.Envelope) {
+	for to.twin != nil && w.cut[[2]*node{from, to}] {
+		to = to.twin
+	}
 	link := [2]*node{from, to}
 	if w.cut[link] || w.percent(w.lossPercent) {
 		return
@@ -226,7 +232,7 @@ func (w *world) describe() (text string) {
 	for _, n := range w.all {
 		if n.up() {
 			s := n.status()
-			s.Peers, s.Checkpoint = nil, core.Checkpoint{}
+			s.Peers, s.Checkpoint, s.Alarms = nil, core.Checkpoint{}, nil
 			text += fmt.Sprintf("\n%s %+v", n.name, s)
 		}
 	}

@@ -35,6 +35,7 @@ type Envelope struct {
 	Claim         []byte                 `protobuf:"bytes,9,opt,name=claim,proto3" json:"claim,omitempty"`               // an encoded Claim, for the leader
 	Endorsement   *Signature             `protobuf:"bytes,10,opt,name=endorsement,proto3" json:"endorsement,omitempty"`  // a fresh vote for the sitting leader
 	Origin        uint64                 `protobuf:"fixed64,11,opt,name=origin,proto3" json:"origin,omitempty"`          // names the founding that the sender belongs to
+	Fork          *Fork                  `protobuf:"bytes,12,opt,name=fork,proto3" json:"fork,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -146,6 +147,13 @@ func (x *Envelope) GetOrigin() uint64 {
 	return 0
 }
 
+func (x *Envelope) GetFork() *Fork {
+	if x != nil {
+		return x.Fork
+	}
+	return nil
+}
+
 // Point names a log entry and, through the chain hash, all before it.
 type Point struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -239,6 +247,15 @@ type Status struct {
 	Sole          bool                   `protobuf:"varint,26,opt,name=sole,proto3" json:"sole,omitempty"`                                  // the log has one seat, so commit goes only as far as the sender has synced
 	Genesis       bool                   `protobuf:"varint,27,opt,name=genesis,proto3" json:"genesis,omitempty"`                            // the sender holds a genesis record, so it has never held an entry
 	WriteMicros   uint64                 `protobuf:"varint,28,opt,name=write_micros,json=writeMicros,proto3" json:"write_micros,omitempty"` // how long the sender's disk now takes over a write
+	Certified     uint64                 `protobuf:"varint,38,opt,name=certified,proto3" json:"certified,omitempty"`                        // how much of commit no one liar can undo
+	Unsettled     bool                   `protobuf:"varint,30,opt,name=unsettled,proto3" json:"unsettled,omitempty"`                        // the sender's seat may have a second holder, on another branch
+	FreshChain    []byte                 `protobuf:"bytes,31,opt,name=fresh_chain,json=freshChain,proto3" json:"fresh_chain,omitempty"`     // the chain at fresh_index
+	FollowAll     bool                   `protobuf:"varint,32,opt,name=follow_all,json=followAll,proto3" json:"follow_all,omitempty"`       // the sender votes, so it wants uncommitted entries too
+	Head          *Head                  `protobuf:"bytes,33,opt,name=head,proto3" json:"head,omitempty"`                                   // of the sender's log, if that lacks what the receiver holds
+	ForkTerm      uint64                 `protobuf:"varint,34,opt,name=fork_term,json=forkTerm,proto3" json:"fork_term,omitempty"`          // of the newest Fork that the sender has checked
+	Probe         *Point                 `protobuf:"bytes,35,opt,name=probe,proto3" json:"probe,omitempty"`                                 // after a fork: does the receiver's log have this?
+	ProbeEcho     *Point                 `protobuf:"bytes,36,opt,name=probe_echo,json=probeEcho,proto3" json:"probe_echo,omitempty"`        // the receiver's probe...
+	Lacks         bool                   `protobuf:"varint,37,opt,name=lacks,proto3" json:"lacks,omitempty"`                                // ...and the answer
 	Hurried       bool                   `protobuf:"varint,29,opt,name=hurried,proto3" json:"hurried,omitempty"`                            // a clearance waits for the round in ask, so a sibling answers at once
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -470,6 +487,69 @@ func (x *Status) GetWriteMicros() uint64 {
 	return 0
 }
 
+func (x *Status) GetCertified() uint64 {
+	if x != nil {
+		return x.Certified
+	}
+	return 0
+}
+
+func (x *Status) GetUnsettled() bool {
+	if x != nil {
+		return x.Unsettled
+	}
+	return false
+}
+
+func (x *Status) GetFreshChain() []byte {
+	if x != nil {
+		return x.FreshChain
+	}
+	return nil
+}
+
+func (x *Status) GetFollowAll() bool {
+	if x != nil {
+		return x.FollowAll
+	}
+	return false
+}
+
+func (x *Status) GetHead() *Head {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *Status) GetForkTerm() uint64 {
+	if x != nil {
+		return x.ForkTerm
+	}
+	return 0
+}
+
+func (x *Status) GetProbe() *Point {
+	if x != nil {
+		return x.Probe
+	}
+	return nil
+}
+
+func (x *Status) GetProbeEcho() *Point {
+	if x != nil {
+		return x.ProbeEcho
+	}
+	return nil
+}
+
+func (x *Status) GetLacks() bool {
+	if x != nil {
+		return x.Lacks
+	}
+	return false
+}
+
 func (x *Status) GetHurried() bool {
 	if x != nil {
 		return x.Hurried
@@ -569,6 +649,8 @@ type Raft struct {
 	Reject        bool                   `protobuf:"varint,9,opt,name=reject,proto3" json:"reject,omitempty"`
 	RejectHint    uint64                 `protobuf:"varint,10,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
 	Signature     []byte                 `protobuf:"bytes,11,opt,name=signature,proto3" json:"signature,omitempty"` // on a granted vote
+	Promise       *Promise               `protobuf:"bytes,12,opt,name=promise,proto3" json:"promise,omitempty"`     // on a granted vote
+	Head          *Head                  `protobuf:"bytes,13,opt,name=head,proto3" json:"head,omitempty"`           // on an append that ends in the leader's term
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -680,13 +762,32 @@ func (x *Raft) GetSignature() []byte {
 	return nil
 }
 
+func (x *Raft) GetPromise() *Promise {
+	if x != nil {
+		return x.Promise
+	}
+	return nil
+}
+
+func (x *Raft) GetHead() *Head {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
 // Feed carries log entries to a node that is outside Raft or has fallen behind.
 type Feed struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Entries       []*Entry               `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
-	Committed     *Point                 `protobuf:"bytes,3,opt,name=committed,proto3" json:"committed,omitempty"` // set for entries from before the sender's status
-	Gone          bool                   `protobuf:"varint,4,opt,name=gone,proto3" json:"gone,omitempty"`          // the entries asked for are compacted: fetch a snapshot
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Epoch     uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Entries   []*Entry               `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	Committed *Point                 `protobuf:"bytes,3,opt,name=committed,proto3" json:"committed,omitempty"`  // set for entries from before the sender's status
+	Gone      bool                   `protobuf:"varint,4,opt,name=gone,proto3" json:"gone,omitempty"`           // the entries asked for are compacted: fetch a snapshot
+	Certified uint64                 `protobuf:"varint,5,opt,name=certified,proto3" json:"certified,omitempty"` // as in the sender's status
+	Head      *Head                  `protobuf:"bytes,6,opt,name=head,proto3" json:"head,omitempty"`            // of the last entry, for a seat
+	// An epoch's first entries come with these, which show if the receiver's history differs.
+	First         *Point `protobuf:"bytes,7,opt,name=first,proto3" json:"first,omitempty"`
+	Commit        *Point `protobuf:"bytes,8,opt,name=commit,proto3" json:"commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -747,6 +848,34 @@ func (x *Feed) GetGone() bool {
 		return x.Gone
 	}
 	return false
+}
+
+func (x *Feed) GetCertified() uint64 {
+	if x != nil {
+		return x.Certified
+	}
+	return 0
+}
+
+func (x *Feed) GetHead() *Head {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *Feed) GetFirst() *Point {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
+func (x *Feed) GetCommit() *Point {
+	if x != nil {
+		return x.Commit
+	}
+	return nil
 }
 
 type Signature struct {
@@ -862,18 +991,271 @@ func (x *Election) GetVotes() []*Signature {
 	return nil
 }
 
+// Head is a leader's signed word of its log in its own term.
+type Head struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Point         *Point                 `protobuf:"bytes,1,opt,name=point,proto3" json:"point,omitempty"`
+	Node          string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Head) Reset() {
+	*x = Head{}
+	mi := &file_wire_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Head) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Head) ProtoMessage() {}
+
+func (x *Head) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Head.ProtoReflect.Descriptor instead.
+func (*Head) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Head) GetPoint() *Point {
+	if x != nil {
+		return x.Point
+	}
+	return nil
+}
+
+func (x *Head) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Head) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+// Promise is a vote, signed together with the end of the voter's log.
+type Promise struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Node          string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	Member        uint64                 `protobuf:"varint,3,opt,name=member,proto3" json:"member,omitempty"` // a new id voids the promises of the old
+	Head          *Point                 `protobuf:"bytes,4,opt,name=head,proto3" json:"head,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Promise) Reset() {
+	*x = Promise{}
+	mi := &file_wire_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Promise) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Promise) ProtoMessage() {}
+
+func (x *Promise) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Promise.ProtoReflect.Descriptor instead.
+func (*Promise) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Promise) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Promise) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Promise) GetMember() uint64 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *Promise) GetHead() *Point {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *Promise) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+// Opening is a term's first entry. It shows that the log before it lacks no certified entry.
+type Opening struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Promises      []*Promise             `protobuf:"bytes,1,rep,name=promises,proto3" json:"promises,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Opening) Reset() {
+	*x = Opening{}
+	mi := &file_wire_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Opening) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Opening) ProtoMessage() {}
+
+func (x *Opening) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Opening.ProtoReflect.Descriptor instead.
+func (*Opening) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Opening) GetPromises() []*Promise {
+	if x != nil {
+		return x.Promises
+	}
+	return nil
+}
+
+// Fork proves that a node signed two histories in one term.
+type Fork struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Low           *Head                  `protobuf:"bytes,1,opt,name=low,proto3" json:"low,omitempty"`
+	High          *Head                  `protobuf:"bytes,2,opt,name=high,proto3" json:"high,omitempty"`
+	Chain         []byte                 `protobuf:"bytes,3,opt,name=chain,proto3" json:"chain,omitempty"`     // of the log under high, at low's index
+	Entries       []*Entry               `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"` // from there to high
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fork) Reset() {
+	*x = Fork{}
+	mi := &file_wire_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fork) ProtoMessage() {}
+
+func (x *Fork) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fork.ProtoReflect.Descriptor instead.
+func (*Fork) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Fork) GetLow() *Head {
+	if x != nil {
+		return x.Low
+	}
+	return nil
+}
+
+func (x *Fork) GetHigh() *Head {
+	if x != nil {
+		return x.High
+	}
+	return nil
+}
+
+func (x *Fork) GetChain() []byte {
+	if x != nil {
+		return x.Chain
+	}
+	return nil
+}
+
+func (x *Fork) GetEntries() []*Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 // Payload is the data of an ordinary log entry.
 type Payload struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Batch         *Batch                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
 	Checkpoint    *Checkpoint            `protobuf:"bytes,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Opening       *Opening               `protobuf:"bytes,3,opt,name=opening,proto3" json:"opening,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_wire_proto_msgTypes[8]
+	mi := &file_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +1267,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[8]
+	mi := &file_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +1280,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{8}
+	return file_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Payload) GetBatch() *Batch {
@@ -911,6 +1293,13 @@ func (x *Payload) GetBatch() *Batch {
 func (x *Payload) GetCheckpoint() *Checkpoint {
 	if x != nil {
 		return x.Checkpoint
+	}
+	return nil
+}
+
+func (x *Payload) GetOpening() *Opening {
+	if x != nil {
+		return x.Opening
 	}
 	return nil
 }
@@ -929,7 +1318,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_wire_proto_msgTypes[9]
+	mi := &file_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1330,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[9]
+	mi := &file_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1343,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{9}
+	return file_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Batch) GetNode() string {
@@ -1003,7 +1392,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_wire_proto_msgTypes[10]
+	mi := &file_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1404,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[10]
+	mi := &file_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1417,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{10}
+	return file_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Checkpoint) GetPrevious() *Certificate {
@@ -1051,7 +1440,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_wire_proto_msgTypes[11]
+	mi := &file_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1452,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[11]
+	mi := &file_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1465,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{11}
+	return file_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Certificate) GetPoint() *Point {
@@ -1120,7 +1509,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_wire_proto_msgTypes[12]
+	mi := &file_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1521,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[12]
+	mi := &file_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1534,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{12}
+	return file_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Claim) GetNode() string {
@@ -1188,7 +1577,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_wire_proto_msgTypes[13]
+	mi := &file_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1589,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[13]
+	mi := &file_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1602,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{13}
+	return file_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Seat) GetParty() string {
@@ -1254,7 +1643,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_wire_proto_msgTypes[14]
+	mi := &file_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1655,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[14]
+	mi := &file_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1668,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{14}
+	return file_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Session) GetNode() string {
@@ -1309,7 +1698,7 @@ type Ledger struct {
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1710,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1723,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{15}
+	return file_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Ledger) GetSeats() []*Seat {
@@ -1377,7 +1766,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_wire_proto_msgTypes[16]
+	mi := &file_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1778,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[16]
+	mi := &file_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1791,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{16}
+	return file_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Snapshot) GetVersion() uint32 {
@@ -1428,24 +1817,27 @@ func (x *Snapshot) GetLedger() *Ledger {
 
 // State is stored with every append.
 type State struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Member        uint64                 `protobuf:"varint,2,opt,name=member,proto3" json:"member,omitempty"` // zero unless this disk holds all that the member promised
-	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	Vote          uint64                 `protobuf:"varint,4,opt,name=vote,proto3" json:"vote,omitempty"`
-	Commit        uint64                 `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
-	Lineage       uint64                 `protobuf:"fixed64,6,opt,name=lineage,proto3" json:"lineage,omitempty"` // with serial, compared against the mark
-	Serial        uint64                 `protobuf:"varint,7,opt,name=serial,proto3" json:"serial,omitempty"`
-	Copied        bool                   `protobuf:"varint,8,opt,name=copied,proto3" json:"copied,omitempty"`    // with one seat, entries wait for a second disk
-	Origin        uint64                 `protobuf:"fixed64,9,opt,name=origin,proto3" json:"origin,omitempty"`   // names the founding that this log belongs to
-	Genesis       bool                   `protobuf:"varint,10,opt,name=genesis,proto3" json:"genesis,omitempty"` // this node may help to found the log; its first entry ends that
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Version           uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Member            uint64                 `protobuf:"varint,2,opt,name=member,proto3" json:"member,omitempty"` // zero unless this disk holds all that the member promised
+	Term              uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Vote              uint64                 `protobuf:"varint,4,opt,name=vote,proto3" json:"vote,omitempty"`
+	Commit            uint64                 `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
+	Lineage           uint64                 `protobuf:"fixed64,6,opt,name=lineage,proto3" json:"lineage,omitempty"` // with serial, compared against the mark
+	Serial            uint64                 `protobuf:"varint,7,opt,name=serial,proto3" json:"serial,omitempty"`
+	Copied            bool                   `protobuf:"varint,8,opt,name=copied,proto3" json:"copied,omitempty"`    // with one seat, entries wait for a second disk
+	Origin            uint64                 `protobuf:"fixed64,9,opt,name=origin,proto3" json:"origin,omitempty"`   // names the founding that this log belongs to
+	Genesis           bool                   `protobuf:"varint,10,opt,name=genesis,proto3" json:"genesis,omitempty"` // this node may help to found the log; its first entry ends that
+	Certified         uint64                 `protobuf:"varint,11,opt,name=certified,proto3" json:"certified,omitempty"`
+	CertifiedPosition uint64                 `protobuf:"varint,12,opt,name=certified_position,json=certifiedPosition,proto3" json:"certified_position,omitempty"` // the machine's own, at or before that entry
+	Head              *Head                  `protobuf:"bytes,13,opt,name=head,proto3" json:"head,omitempty"`                                                     // the newest in the log
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1849,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1862,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{17}
+	return file_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *State) GetVersion() uint32 {
@@ -1543,18 +1935,40 @@ func (x *State) GetGenesis() bool {
 	return false
 }
 
+func (x *State) GetCertified() uint64 {
+	if x != nil {
+		return x.Certified
+	}
+	return 0
+}
+
+func (x *State) GetCertifiedPosition() uint64 {
+	if x != nil {
+		return x.CertifiedPosition
+	}
+	return 0
+}
+
+func (x *State) GetHead() *Head {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
 // Evidence holds signed statements that cannot all be true.
 type Evidence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
 	Certificates  []*Certificate         `protobuf:"bytes,2,rep,name=certificates,proto3" json:"certificates,omitempty"`
+	Fork          *Fork                  `protobuf:"bytes,3,opt,name=fork,proto3" json:"fork,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_wire_proto_msgTypes[18]
+	mi := &file_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1980,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[18]
+	mi := &file_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1993,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{18}
+	return file_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Evidence) GetGroup() string {
@@ -1596,12 +2010,19 @@ func (x *Evidence) GetCertificates() []*Certificate {
 	return nil
 }
 
+func (x *Evidence) GetFork() *Fork {
+	if x != nil {
+		return x.Fork
+	}
+	return nil
+}
+
 var File_wire_proto protoreflect.FileDescriptor
 
 const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"wire.proto\x12\x0fairpact.replica\"\xc6\x03\n" +
+	"wire.proto\x12\x0fairpact.replica\"\xf1\x03\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12/\n" +
 	"\x06status\x18\x02 \x01(\v2\x17.airpact.replica.StatusR\x06status\x125\n" +
@@ -1614,11 +2035,12 @@ const file_wire_proto_rawDesc = "" +
 	"\x05claim\x18\t \x01(\fR\x05claim\x12<\n" +
 	"\vendorsement\x18\n" +
 	" \x01(\v2\x1a.airpact.replica.SignatureR\vendorsement\x12\x16\n" +
-	"\x06origin\x18\v \x01(\x06R\x06origin\"G\n" +
+	"\x06origin\x18\v \x01(\x06R\x06origin\x12)\n" +
+	"\x04fork\x18\f \x01(\v2\x15.airpact.replica.ForkR\x04fork\"G\n" +
 	"\x05Point\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xa7\x06\n" +
+	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xe6\b\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x16\n" +
@@ -1655,14 +2077,26 @@ const file_wire_proto_rawDesc = "" +
 	"seat_nodes\x18\x19 \x03(\tR\tseatNodes\x12\x12\n" +
 	"\x04sole\x18\x1a \x01(\bR\x04sole\x12\x18\n" +
 	"\agenesis\x18\x1b \x01(\bR\agenesis\x12!\n" +
-	"\fwrite_micros\x18\x1c \x01(\x04R\vwriteMicros\x12\x18\n" +
+	"\fwrite_micros\x18\x1c \x01(\x04R\vwriteMicros\x12\x1c\n" +
+	"\tcertified\x18& \x01(\x04R\tcertified\x12\x1c\n" +
+	"\tunsettled\x18\x1e \x01(\bR\tunsettled\x12\x1f\n" +
+	"\vfresh_chain\x18\x1f \x01(\fR\n" +
+	"freshChain\x12\x1d\n" +
+	"\n" +
+	"follow_all\x18  \x01(\bR\tfollowAll\x12)\n" +
+	"\x04head\x18! \x01(\v2\x15.airpact.replica.HeadR\x04head\x12\x1b\n" +
+	"\tfork_term\x18\" \x01(\x04R\bforkTerm\x12,\n" +
+	"\x05probe\x18# \x01(\v2\x16.airpact.replica.PointR\x05probe\x125\n" +
+	"\n" +
+	"probe_echo\x18$ \x01(\v2\x16.airpact.replica.PointR\tprobeEcho\x12\x14\n" +
+	"\x05lacks\x18% \x01(\bR\x05lacks\x12\x18\n" +
 	"\ahurried\x18\x1d \x01(\bR\ahurried\"u\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04kind\x18\x03 \x01(\rR\x04kind\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x1a\n" +
-	"\bverified\x18\x05 \x01(\x04R\bverified\"\xa4\x02\n" +
+	"\bverified\x18\x05 \x01(\x04R\bverified\"\x83\x03\n" +
 	"\x04Raft\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1676,24 +2110,48 @@ const file_wire_proto_rawDesc = "" +
 	"\vreject_hint\x18\n" +
 	" \x01(\x04R\n" +
 	"rejectHint\x12\x1c\n" +
-	"\tsignature\x18\v \x01(\fR\tsignature\"\x98\x01\n" +
+	"\tsignature\x18\v \x01(\fR\tsignature\x122\n" +
+	"\apromise\x18\f \x01(\v2\x18.airpact.replica.PromiseR\apromise\x12)\n" +
+	"\x04head\x18\r \x01(\v2\x15.airpact.replica.HeadR\x04head\"\xbf\x02\n" +
 	"\x04Feed\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
 	"\aentries\x18\x02 \x03(\v2\x16.airpact.replica.EntryR\aentries\x124\n" +
 	"\tcommitted\x18\x03 \x01(\v2\x16.airpact.replica.PointR\tcommitted\x12\x12\n" +
-	"\x04gone\x18\x04 \x01(\bR\x04gone\"=\n" +
+	"\x04gone\x18\x04 \x01(\bR\x04gone\x12\x1c\n" +
+	"\tcertified\x18\x05 \x01(\x04R\tcertified\x12)\n" +
+	"\x04head\x18\x06 \x01(\v2\x15.airpact.replica.HeadR\x04head\x12,\n" +
+	"\x05first\x18\a \x01(\v2\x16.airpact.replica.PointR\x05first\x12.\n" +
+	"\x06commit\x18\b \x01(\v2\x16.airpact.replica.PointR\x06commit\"=\n" +
 	"\tSignature\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"d\n" +
 	"\bElection\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x120\n" +
-	"\x05votes\x18\x03 \x03(\v2\x1a.airpact.replica.SignatureR\x05votes\"t\n" +
+	"\x05votes\x18\x03 \x03(\v2\x1a.airpact.replica.SignatureR\x05votes\"f\n" +
+	"\x04Head\x12,\n" +
+	"\x05point\x18\x01 \x01(\v2\x16.airpact.replica.PointR\x05point\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x93\x01\n" +
+	"\aPromise\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
+	"\x06member\x18\x03 \x01(\x04R\x06member\x12*\n" +
+	"\x04head\x18\x04 \x01(\v2\x16.airpact.replica.PointR\x04head\x12\x1c\n" +
+	"\tsignature\x18\x05 \x01(\fR\tsignature\"?\n" +
+	"\aOpening\x124\n" +
+	"\bpromises\x18\x01 \x03(\v2\x18.airpact.replica.PromiseR\bpromises\"\xa2\x01\n" +
+	"\x04Fork\x12'\n" +
+	"\x03low\x18\x01 \x01(\v2\x15.airpact.replica.HeadR\x03low\x12)\n" +
+	"\x04high\x18\x02 \x01(\v2\x15.airpact.replica.HeadR\x04high\x12\x14\n" +
+	"\x05chain\x18\x03 \x01(\fR\x05chain\x120\n" +
+	"\aentries\x18\x04 \x03(\v2\x16.airpact.replica.EntryR\aentries\"\xa8\x01\n" +
 	"\aPayload\x12,\n" +
 	"\x05batch\x18\x01 \x01(\v2\x16.airpact.replica.BatchR\x05batch\x12;\n" +
 	"\n" +
 	"checkpoint\x18\x02 \x01(\v2\x1b.airpact.replica.CheckpointR\n" +
-	"checkpoint\"{\n" +
+	"checkpoint\x122\n" +
+	"\aopening\x18\x03 \x01(\v2\x18.airpact.replica.OpeningR\aopening\"{\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x12\n" +
@@ -1732,7 +2190,7 @@ const file_wire_proto_rawDesc = "" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12>\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1c.airpact.replica.CertificateR\vcertificate\x12/\n" +
-	"\x06ledger\x18\x03 \x01(\v2\x17.airpact.replica.LedgerR\x06ledger\"\xf5\x01\n" +
+	"\x06ledger\x18\x03 \x01(\v2\x17.airpact.replica.LedgerR\x06ledger\"\xed\x02\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\x04R\x06member\x12\x12\n" +
@@ -1744,10 +2202,14 @@ const file_wire_proto_rawDesc = "" +
 	"\x06copied\x18\b \x01(\bR\x06copied\x12\x16\n" +
 	"\x06origin\x18\t \x01(\x06R\x06origin\x12\x18\n" +
 	"\agenesis\x18\n" +
-	" \x01(\bR\agenesis\"b\n" +
+	" \x01(\bR\agenesis\x12\x1c\n" +
+	"\tcertified\x18\v \x01(\x04R\tcertified\x12-\n" +
+	"\x12certified_position\x18\f \x01(\x04R\x11certifiedPosition\x12)\n" +
+	"\x04head\x18\r \x01(\v2\x15.airpact.replica.HeadR\x04head\"\x8d\x01\n" +
 	"\bEvidence\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12@\n" +
-	"\fcertificates\x18\x02 \x03(\v2\x1c.airpact.replica.CertificateR\fcertificatesB2Z0github.com/airpact/airpact/internal/replica/wireb\x06proto3"
+	"\fcertificates\x18\x02 \x03(\v2\x1c.airpact.replica.CertificateR\fcertificates\x12)\n" +
+	"\x04fork\x18\x03 \x01(\v2\x15.airpact.replica.ForkR\x04forkB2Z0github.com/airpact/airpact/internal/replica/wireb\x06proto3"
 
 var (
 	file_wire_proto_rawDescOnce sync.Once
@@ -1761,7 +2223,7 @@ func file_wire_proto_rawDescGZIP() []byte {
 	return file_wire_proto_rawDescData
 }
 
-var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_wire_proto_goTypes = []any{
 	(*Envelope)(nil),    // 0: airpact.replica.Envelope
 	(*Point)(nil),       // 1: airpact.replica.Point
@@ -1771,47 +2233,69 @@ var file_wire_proto_goTypes = []any{
 	(*Feed)(nil),        // 5: airpact.replica.Feed
 	(*Signature)(nil),   // 6: airpact.replica.Signature
 	(*Election)(nil),    // 7: airpact.replica.Election
-	(*Payload)(nil),     // 8: airpact.replica.Payload
-	(*Batch)(nil),       // 9: airpact.replica.Batch
-	(*Checkpoint)(nil),  // 10: airpact.replica.Checkpoint
-	(*Certificate)(nil), // 11: airpact.replica.Certificate
-	(*Claim)(nil),       // 12: airpact.replica.Claim
-	(*Seat)(nil),        // 13: airpact.replica.Seat
-	(*Session)(nil),     // 14: airpact.replica.Session
-	(*Ledger)(nil),      // 15: airpact.replica.Ledger
-	(*Snapshot)(nil),    // 16: airpact.replica.Snapshot
-	(*State)(nil),       // 17: airpact.replica.State
-	(*Evidence)(nil),    // 18: airpact.replica.Evidence
+	(*Head)(nil),        // 8: airpact.replica.Head
+	(*Promise)(nil),     // 9: airpact.replica.Promise
+	(*Opening)(nil),     // 10: airpact.replica.Opening
+	(*Fork)(nil),        // 11: airpact.replica.Fork
+	(*Payload)(nil),     // 12: airpact.replica.Payload
+	(*Batch)(nil),       // 13: airpact.replica.Batch
+	(*Checkpoint)(nil),  // 14: airpact.replica.Checkpoint
+	(*Certificate)(nil), // 15: airpact.replica.Certificate
+	(*Claim)(nil),       // 16: airpact.replica.Claim
+	(*Seat)(nil),        // 17: airpact.replica.Seat
+	(*Session)(nil),     // 18: airpact.replica.Session
+	(*Ledger)(nil),      // 19: airpact.replica.Ledger
+	(*Snapshot)(nil),    // 20: airpact.replica.Snapshot
+	(*State)(nil),       // 21: airpact.replica.State
+	(*Evidence)(nil),    // 22: airpact.replica.Evidence
 }
 var file_wire_proto_depIdxs = []int32{
 	2,  // 0: airpact.replica.Envelope.status:type_name -> airpact.replica.Status
 	7,  // 1: airpact.replica.Envelope.election:type_name -> airpact.replica.Election
 	4,  // 2: airpact.replica.Envelope.raft:type_name -> airpact.replica.Raft
 	5,  // 3: airpact.replica.Envelope.feed:type_name -> airpact.replica.Feed
-	11, // 4: airpact.replica.Envelope.certificates:type_name -> airpact.replica.Certificate
+	15, // 4: airpact.replica.Envelope.certificates:type_name -> airpact.replica.Certificate
 	6,  // 5: airpact.replica.Envelope.endorsement:type_name -> airpact.replica.Signature
-	1,  // 6: airpact.replica.Status.held:type_name -> airpact.replica.Point
-	1,  // 7: airpact.replica.Status.commit:type_name -> airpact.replica.Point
-	3,  // 8: airpact.replica.Raft.entries:type_name -> airpact.replica.Entry
-	3,  // 9: airpact.replica.Feed.entries:type_name -> airpact.replica.Entry
-	1,  // 10: airpact.replica.Feed.committed:type_name -> airpact.replica.Point
-	6,  // 11: airpact.replica.Election.votes:type_name -> airpact.replica.Signature
-	9,  // 12: airpact.replica.Payload.batch:type_name -> airpact.replica.Batch
-	10, // 13: airpact.replica.Payload.checkpoint:type_name -> airpact.replica.Checkpoint
-	11, // 14: airpact.replica.Checkpoint.previous:type_name -> airpact.replica.Certificate
-	1,  // 15: airpact.replica.Certificate.point:type_name -> airpact.replica.Point
-	6,  // 16: airpact.replica.Certificate.signatures:type_name -> airpact.replica.Signature
-	13, // 17: airpact.replica.Ledger.seats:type_name -> airpact.replica.Seat
-	13, // 18: airpact.replica.Ledger.outgoing:type_name -> airpact.replica.Seat
-	14, // 19: airpact.replica.Ledger.sessions:type_name -> airpact.replica.Session
-	11, // 20: airpact.replica.Snapshot.certificate:type_name -> airpact.replica.Certificate
-	15, // 21: airpact.replica.Snapshot.ledger:type_name -> airpact.replica.Ledger
-	11, // 22: airpact.replica.Evidence.certificates:type_name -> airpact.replica.Certificate
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	11, // 6: airpact.replica.Envelope.fork:type_name -> airpact.replica.Fork
+	1,  // 7: airpact.replica.Status.held:type_name -> airpact.replica.Point
+	1,  // 8: airpact.replica.Status.commit:type_name -> airpact.replica.Point
+	8,  // 9: airpact.replica.Status.head:type_name -> airpact.replica.Head
+	1,  // 10: airpact.replica.Status.probe:type_name -> airpact.replica.Point
+	1,  // 11: airpact.replica.Status.probe_echo:type_name -> airpact.replica.Point
+	3,  // 12: airpact.replica.Raft.entries:type_name -> airpact.replica.Entry
+	9,  // 13: airpact.replica.Raft.promise:type_name -> airpact.replica.Promise
+	8,  // 14: airpact.replica.Raft.head:type_name -> airpact.replica.Head
+	3,  // 15: airpact.replica.Feed.entries:type_name -> airpact.replica.Entry
+	1,  // 16: airpact.replica.Feed.committed:type_name -> airpact.replica.Point
+	8,  // 17: airpact.replica.Feed.head:type_name -> airpact.replica.Head
+	1,  // 18: airpact.replica.Feed.first:type_name -> airpact.replica.Point
+	1,  // 19: airpact.replica.Feed.commit:type_name -> airpact.replica.Point
+	6,  // 20: airpact.replica.Election.votes:type_name -> airpact.replica.Signature
+	1,  // 21: airpact.replica.Head.point:type_name -> airpact.replica.Point
+	1,  // 22: airpact.replica.Promise.head:type_name -> airpact.replica.Point
+	9,  // 23: airpact.replica.Opening.promises:type_name -> airpact.replica.Promise
+	8,  // 24: airpact.replica.Fork.low:type_name -> airpact.replica.Head
+	8,  // 25: airpact.replica.Fork.high:type_name -> airpact.replica.Head
+	3,  // 26: airpact.replica.Fork.entries:type_name -> airpact.replica.Entry
+	13, // 27: airpact.replica.Payload.batch:type_name -> airpact.replica.Batch
+	14, // 28: airpact.replica.Payload.checkpoint:type_name -> airpact.replica.Checkpoint
+	10, // 29: airpact.replica.Payload.opening:type_name -> airpact.replica.Opening
+	15, // 30: airpact.replica.Checkpoint.previous:type_name -> airpact.replica.Certificate
+	1,  // 31: airpact.replica.Certificate.point:type_name -> airpact.replica.Point
+	6,  // 32: airpact.replica.Certificate.signatures:type_name -> airpact.replica.Signature
+	17, // 33: airpact.replica.Ledger.seats:type_name -> airpact.replica.Seat
+	17, // 34: airpact.replica.Ledger.outgoing:type_name -> airpact.replica.Seat
+	18, // 35: airpact.replica.Ledger.sessions:type_name -> airpact.replica.Session
+	15, // 36: airpact.replica.Snapshot.certificate:type_name -> airpact.replica.Certificate
+	19, // 37: airpact.replica.Snapshot.ledger:type_name -> airpact.replica.Ledger
+	8,  // 38: airpact.replica.State.head:type_name -> airpact.replica.Head
+	15, // 39: airpact.replica.Evidence.certificates:type_name -> airpact.replica.Certificate
+	11, // 40: airpact.replica.Evidence.fork:type_name -> airpact.replica.Fork
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
@@ -1825,7 +2309,7 @@ func file_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_proto_rawDesc), len(file_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,162 @@
+package core
+
+// This file makes an election prove itself.
+//
+// Raft's voters check a candidate's log on its own word. Among rivals a vote is also a
+// promise, signed together with the end of the voter's log. A term's first entry, its
+// opening, holds a majority's promises. Every seat checks that the log before the
+// opening covers each of them, and any majority includes an honest holder of every
+// certified entry.
+//
+// A term also has one owner, so that a double vote cannot give it two honest leaders.
+// Two histories in one term are then always their leader's doing (fork.go).
+//
+// Invariants:
+//
+//   - A promise names a point at or after every entry of the voter's that may be certified.
+//   - A seat takes an uncommitted entry of a new term only behind an opening that it has checked.
+//   - So the log before any term's opening holds all that was certified in earlier terms.
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+// candidacy is what this node has gathered to open its present term.
+type candidacy struct {
+	promises []*wire.Promise
+	ballots  []*wire.Raft // granted, and kept from the library, which would win on any majority
+}
+
+// ownsTerm reports whether a node may lead in a term. A name can be picked to share
+// another's terms, and they then belong to the older seat.
+func (c *Core) ownsTerm(node string, term uint64) bool {
+	own := c.view.Seats.OfNode(node).Member
+	older := c.view.Seats.Find(func(s ledger.Seat) bool { return s.Node != node && s.Member < own && ledger.Owns(s.Node, term) })
+	return c.Notary.Trusted || (ledger.Owns(node, term) && older.Member == 0)
+}
+
+// promised returns the end of what this node stands for: its log, less what it has
+// released after a fork, and never less than it may have forgotten.
+func (c *Core) promised() ledger.Point {
+	if c.log.last().Before(c.recovery.floor) {
+		return c.recovery.floor
+	}
+	head, _ := c.log.point(c.log.last().Index - c.released())
+	return head
+}
+
+func (c *Core) promise(term uint64) *wire.Promise {
+	if c.Notary.Trusted {
+		return nil
+	}
+	p := &wire.Promise{Term: term, Node: c.Notary.Node, Member: c.member, Head: c.promised().Wire()}
+	p.Signature = c.Notary.Sign(c.Notary.Promise(p)).Signature
+	return p
+}
+
+// onBallot passes a peer's answer to the library, but a granted vote only once the term can be opened.
+func (c *Core) onBallot(p *peer, w *wire.Raft) {
+	k := &c.election.candidacy
+	if c.Notary.Trusted || w.Reject || raftpb.MessageType(w.Type) != raftpb.MsgVoteResp {
+		c.stepWire(w)
+		return
+	}
+	const idsOfANode = 2 // it also answers for an id that it has replaced
+	answers := 0
+	for _, ballot := range k.ballots {
+		answers += int(one(ballot.Promise.Node == p.name))
+	}
+	if w.Promise.GetNode() != p.name || answers == idsOfANode {
+		return
+	}
+	k.ballots = append(k.ballots, w)
+	if !slices.ContainsFunc(k.promises, func(q *wire.Promise) bool { return q.Node == p.name }) && c.signedPromise(w.Promise) != "" {
+		k.promises = append(k.promises, ledger.TrimPromise(w.Promise))
+	}
+	if c.mayOpen() {
+		ballots := k.ballots
+		k.ballots = nil
+		for _, ballot := range ballots {
+			c.stepWire(ballot)
+		}
+	}
+}
+
+func (c *Core) opening() *wire.Opening { return &wire.Opening{Promises: c.election.candidacy.promises} }
+
+// mayOpen relies on as little as it can of what this node has committed, since others may not know of it.
+func (c *Core) mayOpen() bool { return c.opens(c.opening(), c.term, c.log.base, c.log.last(), nil) }
+
+// opens reports whether a term may start after parent, which is in this log or ends a run
+// that follows from it. The entry sure is committed.
+func (c *Core) opens(o *wire.Opening, term uint64, sure, parent ledger.Point, run []*ledger.Entry) bool {
+	if len(o.GetPromises()) > maxSeatNodes {
+		return false
+	}
+	covers := func(head ledger.Point) bool {
+		if head.Term == parent.Term && len(run) > 0 && head.Index >= run[0].Index {
+			return head.Index <= parent.Index && run[head.Index-run[0].Index].Point == head
+		}
+		return c.log.covers(parent, sure, head)
+	}
+	promised := func(seat ledger.Seat) uint64 {
+		i := slices.IndexFunc(o.GetPromises(), func(p *wire.Promise) bool { return p.GetNode() == seat.Node })
+		if i < 0 {
+			return 0
+		}
+		p := o.Promises[i]
+		return one(p.Term == term && p.Member >= seat.Member && covers(ledger.PointOf(p.Head)) && c.signedPromise(p) == seat.Party)
+	}
+	// What a change of seats does depends on the roster at that entry, which may be newer than the applied one.
+	return slices.ContainsFunc(slices.Compact([]*ledger.Roster{c.view.Roster, c.known}), func(r *ledger.Roster) bool {
+		return reached(c.electorate(r, parent, run), ledger.Majority, promised) == 1
+	})
+}
+
+// electorate returns the seats whose majority every candidate with a log needs. The
+// last change in that log may or may not be committed, so the candidate counts by the
+// seats before it or those after. One of the two is a move, which includes the other.
+func (c *Core) electorate(r *ledger.Roster, parent ledger.Point, run []*ledger.Entry) *ledger.Seats {
+	seats, inLog := c.view.Seats, parent.Index-uint64(len(run))
+	for _, index := range c.log.seatChangesAfter(c.view.Applied.Index) {
+		if index <= inLog {
+			seats, _ = seats.After(c.log.at(index), r, c.Notary)
+		}
+	}
+	for _, e := range run {
+		if e.Kind == ledger.KindSeats {
+			seats, _ = seats.After(e, r, c.Notary)
+		}
+	}
+	if len(seats.Outgoing) > 0 {
+		return &ledger.Seats{Current: seats.Outgoing}
+	}
+	return seats
+}
+
+func (c *Core) signedPromise(p *wire.Promise) (party string) {
+	return c.signer(c.Notary.Promise(p), p.Node, p.Signature)
+}
+
+// signer returns the party of a node that signed, or "". It tries recent keys too,
+// because a term may have opened before this node saw them replaced.
+func (c *Core) signer(s ledger.Statement, node string, signature []byte) string {
+	if party := c.Notary.Signer(c.known, s, node, signature); party != "" {
+		return party
+	}
+	_, tried := c.known.Find(node)
+	for _, r := range slices.Backward(slices.Concat(c.view.Former, []*ledger.Roster{c.view.Roster})) {
+		if _, key := r.Find(node); key != nil && !key.Equal(tried) {
+			if party := c.Notary.Signer(r, s, node, signature); party != "" {
+				return party
+			}
+			tried = key
+		}
+	}
+	return ""
+}

@@ -1,0 +1,212 @@
+package core
+
+// This file is what a node does when its machine may be wrong.
+//
+// A liar can get two branches committed by bare majorities. The branch with the later
+// commit wins, or the one that a later term builds on. Nothing is undone in place: a
+// node on the other branch starts again from its certified point, and keeps its log,
+// its vote and its id until the winning entries replace them in the ordinary way.
+//
+// Invariants:
+//
+//   - A committed entry has two honest holders from its own term. So a conflicting
+//     entry of that term or an earlier one is not certified, and may give way to it.
+//   - A seat whose entries gave way within their own term has left that term.
+//   - A seat that gives up its whole disk counts for nothing until it has caught up.
+//   - No machine can choose between two certified histories. A node that meets them stops.
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+// Resume is what a Core that must rebuild its machine leaves for the next. If it is
+// lost, the next finds the same cause, or returns as a seat with an unproved disk.
+type Resume struct {
+	// Discard asks to set the disk aside first, and start again from nothing.
+	Discard bool
+	Cause   Alarm
+
+	state   *wire.State  // what the node had promised, if its entries were undone
+	leftFor ledger.Point // the commit that it gave way to
+	gaveUp  uint64       // the term of its last entry
+}
+
+// clash is what a node has seen of a peer's log that contradicts its own committed entries.
+type clash struct {
+	seen bool
+	// commit is the peer's, if it had committed the contradiction, and certified says that both had certified it.
+	commit    ledger.Point
+	certified bool
+}
+
+func (c *Core) halted() bool { return c.haltedFor != "" }
+
+// halt ends this Core's part: it answers no one, and sends nothing more.
+func (c *Core) halt(a Alarm) {
+	if !c.halted() {
+		c.haltedFor = a.Message
+		c.alarm(a)
+		c.Abandon()
+	}
+}
+
+// stop halts this node until an administrator has dealt with it.
+func (c *Core) stop(reason string) { c.halt(Alarm{Kind: AlarmHistory, Message: reason}) }
+
+// behind orders commits as Raft orders logs, and breaks a tie in a way that both sides agree on.
+func behind(p, q ledger.Point) bool {
+	return p.Before(q) || (!q.Before(p) && bytes.Compare(p.Chain[:], q.Chain[:]) < 0)
+}
+
+// heeds reports whether a peer's word may be taken. It may not while the peer is on a branch that this node has left.
+func (c *Core) heeds(p *peer) bool { return !behind(p.commit, c.leftFor) }
+
+// contradicts reports whether a point cannot be in the same log as this node's committed entries.
+func (c *Core) contradicts(theirs ledger.Point) bool {
+	mine, inMemory := c.log.point(theirs.Index)
+	return theirs.Index > 0 && theirs.Index <= c.commit && ((inMemory && mine != theirs) || theirs.Term > c.committed().Term)
+}
+
+// compareStatus looks for a contradiction in what a peer says of its log.
+func (c *Core) compareStatus(p *peer) {
+	if c.contradicts(p.commit) {
+		c.onClash(p, p.commit.Index, vouch{p.commit, p.status.Certified})
+	} else if p == c.election.leader && c.contradicts(p.held) {
+		c.onClash(p, p.held.Index, vouch{})
+	}
+}
+
+// compareFeed checks that a feed's first entry follows from this node's commit point.
+func (c *Core) compareFeed(p *peer, w *wire.Feed) (follows bool) {
+	first := ledger.PointOf(w.First)
+	if len(w.Entries) == 0 || first.Index != c.commit+1 {
+		return true
+	}
+	e := w.Entries[0]
+	if ledger.NewEntry(c.committed(), e.GetTerm(), uint8(e.GetKind()), e.GetData()).Point == first {
+		return true
+	}
+	c.onClash(p, c.commit, vouch{ledger.PointOf(w.Commit), w.Certified})
+	return false
+}
+
+// onClash takes a peer whose log differs from this node's at a committed index.
+func (c *Core) onClash(p *peer, at uint64, theirs vouch) {
+	if p.status.GetSole() || c.sole() {
+		return // What one seat commits can be lost until it is copied, and is not applied before.
+	}
+	p.clash = clash{seen: true}
+	if at <= theirs.Index {
+		p.clash.commit, p.clash.certified = theirs.Point, at <= min(theirs.certified, c.certified)
+	}
+	if c.follower.fetching {
+		return
+	}
+	if p.clash.certified {
+		c.onOtherHistory(p, at)
+	}
+	if c.certified < c.commit {
+		c.giveWay(p)
+	}
+}
+
+// onOtherHistory stops this node, unless the odd one out is plainly a single peer.
+func (c *Core) onOtherHistory(p *peer, at uint64) {
+	reason := fmt.Sprintf("%s holds another certified history than this node, at entry %d or before", p.name, at)
+	others := slices.ContainsFunc(c.peers.list, func(q *peer) bool { return q.party != p.party && q.clash.certified })
+	switch {
+	case others, c.trusts(p) && !c.served():
+		c.stop(reason + ", and only an administrator can choose between them")
+	case c.trusts(p):
+		c.alarm(Alarm{Kind: AlarmHistory, Message: reason})
+	}
+}
+
+// giveWay undoes this node's uncertified entries, if another branch has won.
+func (c *Core) giveWay(p *peer) {
+	mine, leader := c.committed(), c.election.leader
+	var winner ledger.Point // the least of the commits that beat this node's, since one may be made up
+	beaten := c.believed(func(q *peer) uint64 {
+		theirs := q.clash.commit
+		if !behind(mine, theirs) || theirs.Term < c.log.last().Term {
+			return 0
+		}
+		if winner.Index == 0 || behind(theirs, winner) {
+			winner = theirs
+		}
+		return 1
+	})
+	laterLeader := leader != nil && c.term == c.election.proof.Term && c.term > mine.Term && leader.held.Term == c.term && !c.barred(leader.party)
+	switch {
+	case beaten == 1:
+		// A node can go back only as far as its snapshot. If it is there already, that must go too.
+		c.undo(winner, c.commit <= c.restored)
+	case !laterLeader || c.commit <= c.restored:
+	case leader.clash.seen:
+		c.undo(ledger.Point{Term: c.term}, false)
+	case p == c.follower.source && c.alive(leader):
+		c.follow(leader)
+	}
+}
+
+func (c *Core) undo(leftFor ledger.Point, discard bool) {
+	if c.halted() {
+		return
+	}
+	c.out.Undone, c.out.UndoneAfter = true, c.tiers.position
+	cause := Alarm{Kind: AlarmUndone, Message: fmt.Sprintf(
+		"the pool has dropped entries after %d that only a bare majority held; this node had applied them, and rebuilds", c.certified)}
+	c.out.Resume = &Resume{Discard: discard, Cause: cause, state: c.state(), leftFor: leftFor, gaveUp: c.log.last().Term}
+	c.halt(cause)
+}
+
+// resume changes the state that a Core starts with, after the one before undid entries.
+func (c *Core) resume(stored *wire.State) {
+	r := c.Resume
+	if r == nil || r.state == nil {
+		return
+	}
+	c.leftFor = r.leftFor
+	stored.Commit, stored.Certified, stored.CertifiedPosition = r.state.Certified, r.state.Certified, r.state.CertifiedPosition
+	if r.Discard {
+		stored.Member, stored.Term, stored.Vote, stored.CertifiedPosition = r.state.Member, r.state.Term, r.state.Vote, 0
+		c.recovery.floor, c.recovery.gaveUp = r.leftFor, r.gaveUp
+	}
+	if stored.Member != 0 && stored.Term <= r.gaveUp {
+		stored.Term, stored.Vote = r.gaveUp+1, 0
+	}
+}
+
+// diverged takes a majority's statement that the same entries lead to another state than this node's.
+func (c *Core) diverged(theirs *wire.Certificate) {
+	reason := fmt.Sprintf("a majority signed a different state at entry %d", theirs.Point.Index)
+	if c.halted() {
+		return
+	}
+	if c.checkpoint.certified.GetPoint().GetIndex() >= theirs.Point.Index {
+		c.halt(Alarm{Kind: AlarmHistory, Message: reason + ", and another signed this node's", Evidence: c.evidence(theirs)})
+		return
+	}
+	c.out.Resume = &Resume{Discard: true, Cause: Alarm{Kind: AlarmDiverged, Message: reason + "; this node rebuilds"}}
+	c.halt(Alarm{Kind: AlarmDiverged, Message: c.out.Resume.Cause.Message, Evidence: c.evidence(theirs)})
+}
+
+// evidence sets a statement beside this node's own for the same entry, and the
+// newest that a majority signed with this node.
+func (c *Core) evidence(theirs *wire.Certificate) []byte {
+	certs := []*wire.Certificate{theirs}
+	for _, own := range c.checkpoint.own {
+		if own.Point.Index == theirs.Point.Index {
+			certs = append(certs, signedBy(own, c.Notary.Sign(c.Notary.Checkpoint(own))))
+		}
+	}
+	if c.checkpoint.certified != nil {
+		certs = append(certs, c.checkpoint.certified)
+	}
+	return ledger.Encode(&wire.Evidence{Group: c.Notary.Group, Certificates: certs})
+}
