@@ -31,4 +31,4 @@ A replaced index used to be patched over inside each open reader. Now it ends ev
 | A `resync` when one of several expires | The same cost, for something that the operator already knows. It gets an `unsubscribed` event, which older clients ignore |
 | 404 for any stream with no subscription | The manual lets a stream open first and subscribe later |
 
-**Left.** A subscription that is made and then lost in a restore, all between two ids of a quiet stream (5 s), is not in the cursor. A node that has restarted remembers only the present set, so an edit made while the reader was away then costs a needless `resync`.
+**Left.** A stream sends a new id as soon as its subscriptions change, but one that is made while the reader is away, and lost before it returns, is in no cursor. A node that has restarted remembers only the present set, so an edit made while the reader was away then costs a needless `resync`.

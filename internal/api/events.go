@@ -112,8 +112,8 @@ func (s *stream) write(text []byte) error {
 
 // sendChanges sends one chunk. If there may be more, the reader is left ready,
 // so that a stream that is always busy still takes its other turns.
-// With mark, it ends by saying how far the stream has come. That is an id with no
-// data, from which any client resumes, although it sees no event.
+// With mark, or if its subscriptions have changed, it ends by saying how far the stream
+// has come. That is an id with no data, from which any client resumes, although it sees no event.
 func (s *stream) sendChanges(mark bool) error {
 	for s.call.ticket.Work() != nil { // A stream is never refused. Its operator's overload makes it late.
 		if err := cmp.Or(s.call.Request.Context().Err(), s.call.server.stopping.Err()); err != nil {
@@ -121,7 +121,7 @@ func (s *stream) sendChanges(mark bool) error {
 		}
 	}
 	buffer := takeBuffer()
-	out, events := *buffer, 0
+	out, events, before := *buffer, 0, s.reader.Cursor()
 	defer func() { returnBuffer(buffer, out) }()
 	err := s.reader.Read(func(event feed.Event) bool {
 		out = appendEvent(out, event)
@@ -130,7 +130,7 @@ func (s *stream) sendChanges(mark bool) error {
 	})
 	s.call.ticket.Rest()
 	s.call.server.metrics.events.Add(float64(events))
-	if cursor := s.reader.Cursor(); mark && err == nil {
+	if cursor := s.reader.Cursor(); err == nil && (mark || !cursor.FollowsTheSame(before)) {
 		out = append(cursor.Append(append(cursor.Append(append(out, ": cursor "...)), "\nid: "...)), "\n\n"...)
 	}
 	return cmp.Or(s.write(out), err)

@@ -49,6 +49,9 @@ func (c Cursor) Append(dst []byte) []byte {
 	return dst
 }
 
+// FollowsTheSame reports whether two cursors name the same subscriptions.
+func (c Cursor) FollowsTheSame(other Cursor) bool { return c.following == other.following }
+
 // position returns the change that the place belongs to.
 func (c Cursor) position() index.Position {
 	return index.Position{Cursor: c.place/2 + c.place%2, History: c.history}
