@@ -22,8 +22,9 @@ const (
 // site is an area, and all of a reader's subscriptions to exactly that area. A
 // crowd that watches one airport costs a single test.
 type site struct {
-	area *geo.Plan
-	ids  []string // never empty
+	rough geo.Rough
+	area  *geo.Plan
+	ids   []string // never empty
 	// number is small, and no other site of the matcher has it.
 	number int32
 }
@@ -75,7 +76,7 @@ func (m *matcher) add(id string, area *geo.Plan) {
 	key := string(area.AppendBinary(nil))
 	s := m.byArea[key]
 	if s == nil {
-		s = &site{area: area, number: int32(len(m.byArea))}
+		s = &site{rough: geo.NewRough(area), area: area, number: int32(len(m.byArea))}
 		if n := len(m.numbers); n > 0 {
 			s.number, m.numbers = m.numbers[n-1], m.numbers[:n-1]
 		}
@@ -233,7 +234,7 @@ func (f *finder) search(listed []listing, sites []*site, plan *geo.Plan, from, t
 	for k := range listed {
 		l := &listed[k]
 		for i := from; i < to && f.found[l.number] != f.round; i++ {
-			if l.box.Meets(plan.Box(i)) && geo.Overlap(l.site.area, 0, plan, i) {
+			if l.box.Meets(plan.Box(i)) && l.site.rough.Overlaps(plan, i) {
 				f.found[l.number] = f.round
 				sites = append(sites, l.site)
 			}
