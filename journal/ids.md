@@ -21,6 +21,6 @@ A raw or standard id is the caller's choice, so the first provider to use it kee
 
 ## What it costs
 
-Flights of earlier releases have no brand, so a name that the index lacks is also looked up under its old id, in the index and in the local book. That is two more local reads for a new flight, and none for a change.
+Flights of earlier releases have no brand, so a name that the index lacks is also looked up under its old id, in the index and in the local book. That is two more local reads for a new flight, and none for a change. Naming a new flight took 2.0 and 3.0 µs, against 0.5 µs without the look-up, with a book in memory on a busy machine.
 
 The first version noted a deed before checking the commit's rights. A rival's forbidden restriction then took the authority's id, which `TestRestriction` caught.

@@ -207,10 +207,10 @@ func (e *Entry) underWay(present int64) bool {
 }
 
 // checkHoldsDrone refuses a new plan that leaves out the place where the drone is.
-// The proposer knows that place exactly, and the index roughly. An off-nominal
-// flight may plan anything, since its hazard keeps its place.
+// The proposer knows that place exactly, and the index roughly. That holds off nominal
+// too, since a hazard can follow its drone only near the plan.
 func (c *Commit) checkHoldsDrone(old *Entry, present int64) *Verdict {
-	if old == nil || old.Seen == nil || old.State != Activated {
+	if old == nil || old.Seen == nil {
 		return nil
 	}
 	around := old.Seen.box().Grown(NonconformingRadiusM)
@@ -219,7 +219,8 @@ func (c *Commit) checkHoldsDrone(old *Entry, present int64) *Verdict {
 			return nil
 		}
 	}
-	return because(WrongState, "volumes: the drone is in the air, so the new plan must hold its last reported position from now on")
+	return because(WrongState, "volumes: the drone is in the air, so the new plan must hold its last reported position "+
+		"from now on; if it does, report the position again first")
 }
 
 func (g *Sighting) box() geo.Box {

@@ -166,6 +166,14 @@ func TestNoChangeOfPlanTakesAwayTheDronesPlace(t *testing.T) {
 			require.Equal(w, "leaves_drone", w.refused(409, a, operator, "f", replacing(f, &provider.Request{Plan: plan})).Code)
 		}
 		w.refused(409, rival, operator, "rival", w.here(0.01))
+
+		// Nor may it once it is off nominal, or at a node that has forgotten where it is.
+		require.NoError(w, errorOf(a.Declare(w.ctx(), operator, "f", index.Nonconforming, nil)))
+		w.refused(409, a, operator, "f", replacing(f, &provider.Request{Plan: w.plan(0, time.Hour, 0.09)}))
+		a.Kill()
+		a.Restart(w)
+		w.refused(409, a, operator, "f", replacing(f, &provider.Request{Plan: w.plan(0, time.Hour, 0.012)}))
+		w.report(a, at(0.01))
 		w.file(a, operator, "f", replacing(f, &provider.Request{Plan: w.plan(0, time.Minute, 0.0105, 0.03)}))
 	})
 }

@@ -23,6 +23,8 @@ const (
 	sightingAge, sightingM, sightingClimbM = index.LinkLife / 4, 200, 50
 	// The cylinder round a sighting surely holds a drone that is no further from it than this.
 	heldM = index.NonconformingRadiusM - 10
+	// roundedM is more than a sighting can be from the position that it was made from.
+	roundedM = 100
 	// landingLead is how long before a plan's end a drone's arrival at its pad is written at once.
 	landingLead = 5 * second
 	// A drone that waits on its pad stays this near its first report.
@@ -93,8 +95,8 @@ func (p *Provider) leavesDrone(id index.ID, plan *geo.Plan) bool {
 		return false
 	}
 	at, err := p.positions.get(id)
-	if err != nil || at.Time < e.Seen.Time-maxReportAge {
-		return false // The index goes by its sighting.
+	if err != nil || at.Time < e.Seen.Time-index.ClockLead && metres(pointOf(at.Point), pointOf(e.Seen.Point())) > roundedM {
+		return true // This node has missed the last report, and does not guess.
 	}
 	now := p.now()
 	return !plan.Contains(at.Point, at.AltitudeM, now) && !plan.Contains(at.Point, at.AltitudeM, now+index.ClockLead)
