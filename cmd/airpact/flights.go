@@ -82,6 +82,12 @@ func (o *operator) showFlight(flight *client.Flight) error {
 		for _, leg := range flight.Legs {
 			rows = append(rows, []string{"Leg", leg.Region + " from " + utc(leg.Start)})
 		}
+		const mostArrivals = 20 // A survey has hundreds, which --json gives.
+		for k, at := range flight.Arrivals {
+			if !at.Expected.IsZero() && (len(flight.Arrivals) <= mostArrivals || k == len(flight.Arrivals)-1) {
+				rows = append(rows, []string{"Reaches", at.Name + " at " + utc(at.Expected)})
+			}
+		}
 		for _, id := range flight.Outranks {
 			rows = append(rows, []string{"Outranks", id})
 		}

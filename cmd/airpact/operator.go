@@ -53,6 +53,9 @@ func (o *operator) command(cmd *cobra.Command, run func(ctx context.Context, arg
 		if len(o.urls) > 0 && slices.ContainsFunc([]string{"dir", "provider", "as"}, flags.Changed) {
 			return errors.New("--dir, --provider and --as are for a local pool, but --url or AIRPACT_URL names other nodes")
 		}
+		if err := o.heights.check(); err != nil {
+			return err
+		}
 		err := o.connect()
 		if err == nil {
 			defer o.client.Close()

@@ -4,6 +4,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +17,8 @@ var surfaces = []string{client.AboveTakeoff, client.AboveGround, client.AboveSea
 type heightFlags struct {
 	given client.Datum
 	show  string
+	// forRoute leaves it to the node to say whether a flag has an effect.
+	forRoute bool
 }
 
 // register adds the flags of a command that takes heights.
@@ -57,6 +60,15 @@ func (f *heightFlags) view() *client.Datum {
 		}
 	}
 	return &view
+}
+
+// check refuses flags that place a surface which nothing is measured from.
+func (f *heightFlags) check() error {
+	g := f.given
+	if !f.forRoute && f.view() == nil && (g.GeoidM != nil || g.TakeoffElevationM != nil || g.GroundM != nil || g.GroundElevationM != nil) && g.Above == "" {
+		return errors.New("--takeoff-elevation, --ground-elevation, --ground and --geoid have no effect without --above or --show-above")
+	}
+	return nil
 }
 
 // aboveWords names what a volume's heights are above. The ellipsoid is named only if something else was asked for.

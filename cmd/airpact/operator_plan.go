@@ -51,7 +51,7 @@ var routeFlags = map[string]string{
 }
 
 func (f *planFlags) register(cmd *cobra.Command, heights *heightFlags) {
-	f.cmd, f.heights = cmd, heights
+	f.cmd, f.heights, heights.forRoute = cmd, heights, true
 	flags, r := cmd.Flags(), &f.route
 	flags.Func("via", "a waypoint, in place of a file: `LNG,LAT[,ALTITUDE]`; repeat it", addNumbers(&r.Waypoints, 2, 3))
 	flags.StringVar(&r.Line, "line", "", "which of a file's lines to fly: its `NAME` or its number")

@@ -135,6 +135,9 @@ func (o *operator) showEvent(event client.Event) error {
 		text := "resync   events were missed; 'airpact query' shows the sky as it now is"
 		if c := event.Change; c != nil {
 			r, cells := c.Reservation, extentOf(c.Reservation.Volumes).cells()
+			if o.heights.view() != nil { // Events are never converted.
+				cells[2] += aboveWords(&client.Datum{Above: client.AboveEllipsoid})
+			}
 			text = fmt.Sprintf("%-8s %s  %-11s  %-10s  %-13s  %s until %s  %s", c.Change, r.ID, r.Kind, r.Provider, r.State, cells[0], cells[1], cells[2])
 		} else if f := event.Flight; f != nil {
 			text = fmt.Sprintf("flight   %s is %s, with %s  %s", f.ID, f.State, f.Custodian, flagReasons(f.Flags, f.HandoffOverdue))

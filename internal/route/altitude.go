@@ -115,7 +115,7 @@ func (f *flight) homeAltitude() span {
 	if r.HomeAltitudeM != nil || elevationM == nil {
 		return exactly(f.need(string(heights.NoTakeoff), r.HomeAltitudeM))
 	}
-	at := cmp.Or(f.homePosition(), f.firstPosition(), &f.now.at)
+	at := cmp.Or(f.homePosition(), f.firstAt, &f.now.at)
 	return f.neededLevel(mission.Sea, &geo.Volume{Center: *at}).plus(exactly(*elevationM))
 }
 

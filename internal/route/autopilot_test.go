@@ -24,6 +24,7 @@ type settings struct{ speed, climb, descent, returnM, loiterM float64 }
 type aircraft struct {
 	settings
 	px4, plane bool
+	vtol       bool // an aeroplane that takes off and lands as a copter
 	rally      []command
 	// pace scales every speed, as wind and tuning do.
 	pace, bankDegrees, untilS float64
@@ -135,6 +136,11 @@ func (a *aircraft) goHome() {
 		a.orbit(a.at, to.heightM, a.loiterM, func() bool { return a.heightM > to.heightM-1 })
 		a.orbit(to.at, to.heightM, a.loiterM, func() bool { return cmplx.Abs(a.at-to.at) < a.loiterM+20 })
 		to.heightM = 30
+		if a.vtol {
+			a.orbit(to.at, to.heightM, a.loiterM, func() bool { return a.heightM < 31 })
+			a.planeDoes(command{id: 85, at: to.at})
+			return
+		}
 	}
 	a.orbit(to.at, to.heightM, a.loiterM, func() bool { return false })
 }
@@ -270,6 +276,19 @@ func (a *aircraft) planeDoes(c command) {
 		if end := a.clockS + c.p[0]; a.px4 {
 			a.orbit(a.at, a.heightM, a.loiterM, func() bool { return a.clockS > end })
 		}
+	case 84:
+		a.landed = false
+		a.line(a.at, c.heightM)
+		a.hover(8)
+		if a.px4 && c.at != a.at {
+			a.heading = unit(c.at - a.at)
+			a.passThrough(c.at, c.heightM, 0)
+		}
+	case 85:
+		a.passThrough(c.at, a.heightM, 40)
+		a.speed = 5
+		a.line(c.at, a.heightM)
+		a.descend(0)
 	case 21:
 		a.passThrough(c.at, 0, 0)
 		a.landed = true

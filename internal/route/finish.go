@@ -16,7 +16,7 @@ const overHomeS = 5
 
 // refuseFinish is called when the mission itself says how the flight ends.
 func (f *flight) refuseFinish() {
-	if f.request.Finish != "" && !f.branched {
+	if f.request.Finish != "" && f.branches == 0 {
 		f.err = cmp.Or(f.err, refuse("finish", "is for a mission that ends in the air, and this one lands or returns; leave it out"))
 	}
 }

@@ -81,7 +81,7 @@ type state struct {
 	asCopter    bool // a VTOL is flying as a copter
 	conditional bool // a condition holds up the commands before the next waypoint
 	returning   bool // it is flying a landing sequence as part of a return
-	branched    bool
+	branches    int  // how many branches deep it is
 }
 
 // flight follows a mission, and lists its moves.
@@ -96,11 +96,13 @@ type flight struct {
 	tolerance, marginS float64
 	// seaErrorM is the geoid's error, if it was used. It is the same all along the route, so it is kept out of the climbs.
 	seaErrorM float64
-	steps     int
-	moves     []move
-	arrivals  []client.Arrival
-	wasOpen   bool
-	err       error // the first refusal, after which nothing else is flown
+	// firstAt is the first position in the mission, or nil.
+	firstAt  *geo.LngLat
+	steps    int
+	moves    []move
+	arrivals []client.Arrival
+	wasOpen  bool
+	err      error // the first refusal, after which nothing else is flown
 }
 
 func (f *flight) plan(cut slicing) (Flight, error) {
@@ -109,6 +111,7 @@ func (f *flight) plan(cut slicing) (Flight, error) {
 	if r.Depart.IsZero() {
 		f.need("depart", nil)
 	}
+	f.firstAt = f.firstPosition()
 	f.resetSpeeds(^mission.Flyers(0))
 	if f.mission.Flyers == 0 {
 		f.flyLine()
@@ -143,7 +146,10 @@ func (f *flight) branch(only mission.Flyers, fly func()) {
 		return
 	}
 	saved := f.state
-	f.flyers, f.branched = f.flyers&only, true
+	f.flyers, f.branches = f.flyers&only, f.branches+1
+	if f.branches > maxBranches {
+		f.fail("returns to launch and takes off again over %d times; split the flight", maxBranches)
+	}
 	fly()
 	f.state = saved
 }
@@ -197,7 +203,7 @@ func (f *flight) checkDuration() {
 
 // arrive notes when the aircraft reaches an item. What may or may not follow the mission is not noted.
 func (f *flight) arrive(it *mission.Item) {
-	if f.branched || it.Name == "" || it.At == nil {
+	if f.branches > 0 || it.Name == "" || it.At == nil {
 		return
 	}
 	after := func(seconds float64) time.Time {

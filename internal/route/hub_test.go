@@ -174,3 +174,13 @@ func TestCompareSlicings(t *testing.T) {
 func (r hubResult) String() string {
 	return fmt.Sprintf("(%d of %d, median %.0f s, worst %.0f s, %.0f volumes)", r.cleared, r.orders, r.medianS, r.worstS, r.volumes)
 }
+
+func BenchmarkADeliveryAtThreeHeights(b *testing.B) {
+	r := delivery([]float64{-93, 45}, []float64{-93, 45.027})
+	b.ReportAllocs()
+	for b.Loop() {
+		if _, err := Fly(r, nil); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

@@ -8,7 +8,6 @@ import (
 	"math/cmplx"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -27,7 +26,7 @@ func onEarth(at complex128) geo.LngLat {
 	return geo.LngLat{Lng: 10 + real(at)/111_319.49, Lat: imag(at) / 110_574.28}
 }
 
-func randomMission(r *rand.Rand, px4, plane bool) (mission []command) {
+func randomMission(r *rand.Rand, px4, plane, vtol bool) (mission []command) {
 	between := func(low, high float64) float64 { return math.Round(low + (high-low)*r.Float64()) }
 	maybe := func(low, high float64) float64 { return between(low, high) * float64(r.IntN(2)) }
 	var last complex128
@@ -53,15 +52,17 @@ func randomMission(r *rand.Rand, px4, plane bool) (mission []command) {
 		if !px4 && !plane {
 			choices = append(choices, placed(82), placed(82), placed(82, maybe(1, 9)), placed(94, between(5, 60)))
 		}
-		next := choices[r.IntN(len(choices))]
-		mission = append(mission, next)
-		last = mission[slices.IndexFunc(mission, func(c command) bool { return c.id == 16 })].at
+		mission = append(mission, choices[r.IntN(len(choices))])
+		last = mission[1].at
 	}
 	if r.IntN(4) == 0 {
 		mission = append(mission, placed(16), command{id: 177, p: [3]float64{2, []float64{1, 2, -1}[r.IntN(3)]}})
 	}
 	landing := placed(21)
 	landing.heightM = 0
+	if vtol {
+		mission[0].id, landing.id = 84, 85
+	}
 	return append(mission, []command{landing, {id: 20}, placed(16), placed(17, 0, 0, maybe(90, 200))}[r.IntN(4)])
 }
 
@@ -83,8 +84,12 @@ func saved(t *testing.T, mission []command, a *aircraft, asPlan bool) string {
 	for _, c := range a.rally {
 		rally = append(rally, []float64{onEarth(c.at).Lat, onEarth(c.at).Lng, c.heightM})
 	}
+	vehicle := map[bool]int{false: 2, true: 1}[a.plane]
+	if a.vtol {
+		vehicle = 20
+	}
 	file, err := json.Marshal(map[string]any{"fileType": "Plan", "rallyPoints": map[string]any{"points": rally}, "mission": map[string]any{
-		"firmwareType": map[bool]int{false: 3, true: 12}[a.px4], "vehicleType": map[bool]int{false: 2, true: 1}[a.plane],
+		"firmwareType": map[bool]int{false: 3, true: 12}[a.px4], "vehicleType": vehicle,
 		"plannedHomePosition": []float64{0, 10, 100}, "items": items,
 	}})
 	require.NoError(t, err)
@@ -101,14 +106,14 @@ func TestVolumesContainWhatEachAutopilotFlies(t *testing.T) {
 		r := rand.New(rand.NewPCG(seed, 1))
 		a := &aircraft{
 			settings: settings{12 + 8*r.Float64(), 2 + 2*r.Float64(), 1.5 + 2*r.Float64(), 30 + 100*r.Float64(), 90 + 60*r.Float64()},
-			px4:      seed&1 != 0, plane: seed&2 != 0, heading: cmplx.Rect(1, 7*r.Float64()),
+			px4:      seed&1 != 0, plane: seed&2 != 0, vtol: seed&10 == 10, heading: cmplx.Rect(1, 7*r.Float64()),
 			pace: 0.95 + 0.1*float64(r.IntN(2)), bankDegrees: 30 + 15*r.Float64(), untilS: math.Inf(1),
 		}
 		asPlan := seed&4 != 0
 		for k := r.IntN(4); asPlan && k > 0; k-- {
 			a.rally = append(a.rally, command{at: cmplx.Rect(2000*r.Float64(), 7*r.Float64()), heightM: 20 + 100*r.Float64()})
 		}
-		mission := randomMission(r, a.px4, a.plane)
+		mission := randomMission(r, a.px4, a.plane, a.vtol)
 		q := &route.Request{
 			File: saved(t, mission, a, asPlan), Depart: depart, GeoidM: new(0.0),
 			SpeedMS: &a.settings.speed, ClimbMS: &a.climb, DescentMS: &a.descent, ReturnAltitudeM: &a.returnM, LoiterRadiusM: &a.loiterM,

@@ -29,14 +29,15 @@ const (
 
 // Limits on a route.
 const (
-	MaxMoves   = mission.MaxItems // waypoints and commands, with loops unrolled
-	MaxLegM    = 500_000
-	MaxStops   = 100
-	MaxChoices = 17 // of cruising heights: a plan and its alternatives
-	maxSeconds = 366 * 24 * 3600
-	minSpeedMS = 0.01
-	maxSpeedMS = 400
-	maxRadiusM = 20_000
+	MaxMoves    = mission.MaxItems // waypoints and commands, with loops unrolled
+	MaxLegM     = 500_000
+	MaxStops    = 100
+	MaxChoices  = 17 // of cruising heights: a plan and its alternatives
+	maxBranches = 64
+	maxSeconds  = 366 * 24 * 3600
+	minSpeedMS  = 0.01
+	maxSpeedMS  = 400
+	maxRadiusM  = 20_000
 )
 
 // Request is a route and what must be known to fly it.
