@@ -24,7 +24,7 @@ The cost of the third is that an unnamed aircraft gets an aeroplane's turns and 
 - A circle that starts from the rim of another was given the larger radius, and not their sum (seed 163).
 - An aeroplane that joins a circle from its centre overshoots it (seed 471).
 
-After those, 20,000 missions passed. The model is my own reading of the same sources, so it checks the volumes against that reading, and not the reading against an aircraft. It has no terrain and no DJI.
+After those, 20,000 missions passed, for copters, aeroplanes and VTOLs. The model is my own reading of the same sources, so it checks the volumes against that reading, and not the reading against an aircraft. It has no terrain and no DJI.
 
 **Memory.** Four 4 MB plans of zeros took 4.8 GB, because each zero became a struct before anything was checked. A JSON file's tokens are now counted before it is decoded, and XML goes into a tree with a limit. Seventeen kinds of malformed 4 MiB file allocate 7 to 54 MiB each, garbage included.
 
