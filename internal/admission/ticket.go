@@ -12,6 +12,8 @@ const (
 	// An operator whose short turns take over costlyTurn on average gets long ones instead,
 	// until its requests are cheap again. The mean is of about the last usualTurns.
 	costlyTurn, usualTurns = 2 * time.Millisecond, 16
+	// longestSample keeps one stall of the machine from making an operator's turns seem costly.
+	longestSample = 4 * costlyTurn
 )
 
 // Ticket is one request's claim on the node, and the request's context. Until Enter, and
@@ -197,7 +199,7 @@ func (t *Ticket) Rest() {
 	o, took := t.operator, time.Since(t.began)
 	o.used += took
 	if !t.costly {
-		o.usual += (took - o.usual) / usualTurns
+		o.usual += (min(took, longestSample) - o.usual) / usualTurns
 	}
 	t.scheduler.release(t.kind, o)
 	t.working.Store(false)

@@ -4,18 +4,21 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"encoding/json"
 	"io"
 	"maps"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/feed"
 	"github.com/airpact/airpact/internal/provider/providertest"
 )
 
@@ -249,4 +252,33 @@ func TestAPlainClientMayMeanWhatLooksLate(t *testing.T) {
 		require.NoError(t, lost(t.Context(), c))
 		require.NotEqual(t, before, n.held(t))
 	}
+}
+
+func TestARepeatIsHeldOnlyIfItWouldNowSucceed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := providertest.New(t, providertest.Options{}).Node("alpha-1")
+		server := New(Config{Provider: n.Provider, Index: n.Index, Feed: feed.New(feed.Config{}), IndexLog: n.IndexLog, BookLog: n.BookLog})
+		volume := pad(0)
+		volume.Start, volume.End = time.Now().Add(time.Minute), time.Now().Add(time.Hour)
+		send := func(status int, wait time.Duration, method, path string, priority int) {
+			t.Helper()
+			var body []byte
+			if method == http.MethodPut {
+				body, _ = json.Marshal(client.FlightRequest{Volumes: []client.Volume{volume}, Priority: priority})
+			}
+			r, w, began := httptest.NewRequest(method, "/v1/flights/"+path, bytes.NewReader(body)), httptest.NewRecorder(), time.Now()
+			r.Header.Set("Authorization", "Bearer "+n.Credentials.Emergency)
+			server.ServeHTTP(w, r)
+			require.Equal(t, []any{status, wait}, []any{w.Code, time.Since(began)}, w.Body.String())
+		}
+		send(201, 0, "PUT", "outranked", 0)
+		send(201, 0, "PUT", "in-the-way", 50)
+		for range 3 {
+			send(409, 0, "PUT", "refused", 1)
+			send(409, 0, "POST", "outranked/activate", 0)
+		}
+		send(200, 0, "DELETE", "in-the-way", 0)
+		send(200, 250*time.Millisecond, "POST", "outranked/activate", 0)
+		send(201, 250*time.Millisecond, "PUT", "refused", 1)
+	})
 }

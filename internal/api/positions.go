@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/admission"
 	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/provider"
@@ -20,6 +21,12 @@ func withPass(serve func(ctx context.Context, c *Call, id index.ID) error) Handl
 		c.Request.Body = http.MaxBytesReader(c.Writer, c.Request.Body, passBodyBytes)
 		if c.Request.ContentLength > passBodyBytes {
 			return Fail(http.StatusRequestEntityTooLarge, "too_large", "body: is over the limit of %d bytes", passBodyBytes)
+		}
+		// Only its home knows a drone's operator, so each provider's drones have one share of the node.
+		if owner, good := c.server.provider.PassOwner(id, c.bearer()); good {
+			if err := c.Enter(admission.Caller{Name: "passes of " + owner}, false); err != nil {
+				return err
+			}
 		}
 		return serve(ctx, c, id)
 	})

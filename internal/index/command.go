@@ -89,6 +89,8 @@ type Commit struct {
 	ArchivedThrough uint64
 	// LeavesDrone says that the plan does not hold the latest position that the proposer knows.
 	LeavesDrone bool
+	// Trial defers a commit that would be accepted, so it can be refused but changes no entry.
+	Trial bool
 	// Authority names who publishes a restriction.
 	Authority string
 	// Standard is set, with Source FromStandard, by the F3548 adapter alone. It is never encoded.
@@ -118,6 +120,8 @@ type Activate struct {
 	IfMatch Token
 	// Nonce goes into the new token. Encode draws one if it is zero.
 	Nonce [16]byte
+	// Trial is as for a Commit.
+	Trial bool
 	// PassHash lets any provider check the flight's pass, whatever becomes of its owner's keys.
 	PassHash PassHash
 }

@@ -162,7 +162,9 @@ func (f *filing) apply(s *state) *Verdict {
 	if v == nil {
 		v, deferred = f.weighUp(s, f.Standard == nil)
 	}
-	if v.Outcome != Costly {
+	if f.Trial && v.Outcome == Done {
+		deferred = true
+	} else if v.Outcome != Costly {
 		s.settleClaim(f, v)
 	}
 	if old.entry == nil && f.Source != FromFlight && (v.Outcome != Done || deferred) {

@@ -68,6 +68,7 @@ func (c *Commit) fields(k *codec) {
 	k.text(&c.Authority)
 	if !k.legacy {
 		k.flag(&c.LeavesDrone)
+		k.flag(&c.Trial)
 	}
 	list(k, &c.Key, MaxKey, func(t *Token) { k.array(t[:]) })
 	k.plan(&c.Plan)
@@ -80,6 +81,7 @@ func (c *Activate) fields(k *codec) {
 	k.nonce(&c.Nonce)
 	if !k.legacy {
 		k.flag(&c.OutOfLine)
+		k.flag(&c.Trial)
 		k.array(c.PassHash[:])
 	}
 }

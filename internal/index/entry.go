@@ -59,7 +59,7 @@ func ParseToken(text string) Token {
 	return Token{15: 1}
 }
 
-// AnyToken, as a commit's IfMatch, replaces whichever version is in force.
+// AnyToken is the IfMatch of a commit that replaces whichever version is in force.
 var AnyToken = Token{0: '*', 15: 1}
 
 // String gives the token as 32 hex digits.

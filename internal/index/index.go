@@ -113,7 +113,7 @@ func (x *Index) ApplyPrepared(party string, p *Prepared) *Verdict {
 	s.seq++
 	v := s.judge(party, p)
 	v.Seq = s.seq
-	x.echoesOf(party).note(p.key, p.command, v)
+	x.noteEchoes(party, p.key, p.command, v)
 	s.publish()
 	for _, change := range s.changes {
 		for _, o := range x.observers {

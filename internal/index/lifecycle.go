@@ -50,7 +50,7 @@ func (c *Activate) prepare(s *state, party string) step {
 			v.Outcome = Refused
 			v.Reason = "the flight is flagged: move it, or wait for the conflict to go"
 			return v
-		} else if deferred {
+		} else if deferred || c.Trial {
 			return deferral()
 		}
 		e := s.restated(r.entry, Activated)

@@ -16,14 +16,17 @@ const (
 	UndoesWithdrawal         // it makes an entry whose id was closed, and left no tombstone
 )
 
-// maxEchoes is the size of each of two generations.
-const maxEchoes = 1 << 15
+// Echoes are kept in two generations. One is full at leastEchoes once it has lasted for
+// echoLife, so that one operator's flood cannot soon push out another's, and at mostEchoes anyway.
+const leastEchoes, mostEchoes, echoLife = 1 << 15, 1 << 19, 60 * second
 
-// echoes remembers one provider's requests whose late copies would undo a verdict. It is
+// echoes remembers one provider's verdicts that a late try could undo, native and standard. It is
 // advice for this node's own proposals: no verdict depends on it, and no snapshot holds it.
 type echoes struct {
-	mu           sync.Mutex
-	newer, older map[uint64]Undoing
+	mu sync.Mutex
+	// newer and older map an Echo's hash to the Seq of its latest verdict.
+	newer, older map[uint64]uint64
+	opened       int64
 }
 
 // echoesOf gives each provider its own, so that none can push out a rival's.
@@ -35,77 +38,97 @@ func (x *Index) echoesOf(party string) *echoes {
 	return m.(*echoes)
 }
 
-// echo names a request, apart from all that differs between its tries.
-type echo struct {
-	key         ID
-	verb        byte
-	fingerprint Fingerprint
-	ifMatch     Token
+// Echo names a request on an id, apart from all that differs between its tries.
+type Echo struct {
+	ID     ID
+	Undoes Undoing
+	// Request tells one refused request from another. Its meaning is the caller's.
+	Request uint64
 }
 
-const (
-	echoCommit = iota
-	echoActivate
-	echoClose
-)
+// echoActivate is the Request of any activation.
+const echoActivate = 1
 
 var echoSeed = maphash.MakeSeed()
 
-func (m *echoes) add(e echo, undoes Undoing) {
+// NoteEcho remembers a verdict that party had at seq.
+func (x *Index) NoteEcho(party string, e Echo, seq uint64) {
+	m, now := x.echoesOf(party), x.Now()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.newer == nil || len(m.newer) >= maxEchoes {
-		m.newer, m.older = map[uint64]Undoing{}, m.newer
+	if n := len(m.newer); n == 0 || n >= mostEchoes || n >= leastEchoes && now-m.opened >= echoLife {
+		m.newer, m.older, m.opened = map[uint64]uint64{}, m.newer, now
 	}
-	m.newer[maphash.Comparable(echoSeed, e)] = undoes
+	m.newer[maphash.Comparable(echoSeed, e)] = seq
 }
 
-func (m *echoes) get(e echo) Undoing {
-	hash := maphash.Comparable(echoSeed, e)
+// Echoed returns the Seq of party's latest such verdict, or 0 if this node remembers none.
+func (x *Index) Echoed(party string, e Echo) uint64 {
+	m, hash := x.echoesOf(party), maphash.Comparable(echoSeed, e)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return max(m.newer[hash], m.older[hash])
 }
 
-// note takes in a verdict on a command whose fence has this key.
-func (m *echoes) note(key ID, command Command, v *Verdict) {
+func (c *Commit) echo(key ID) Echo {
+	type request struct {
+		Fingerprint
+		Token
+	}
+	return Echo{key, UndoesRefusal, maphash.Comparable(echoSeed, request{c.Fingerprint, c.IfMatch})}
+}
+
+// noteEchoes takes in a verdict on a command whose fence has this key.
+func (x *Index) noteEchoes(party string, key ID, command Command, v *Verdict) {
 	switch c := command.(type) {
 	case *Commit:
 		// A node may refuse a Costly commit on its own.
 		if (v.blocked() || v.Outcome == Costly) && c.Standard == nil {
-			m.add(echo{key, echoCommit, c.Fingerprint, c.IfMatch}, UndoesRefusal)
+			x.NoteEcho(party, c.echo(key), v.Seq)
 		}
 	case *Activate:
 		if v.blocked() || v.Outcome == NotFound {
-			m.add(echo{key: key, verb: echoActivate}, UndoesRefusal)
+			x.NoteEcho(party, Echo{key, UndoesRefusal, echoActivate}, v.Seq)
 		}
 	case *Close:
 		if v.Outcome == NotFound || v.Outcome == Done && c.Source == FromRaw {
-			m.add(echo{key: key, verb: echoCommit}, UndoesWithdrawal)
-			m.add(echo{key: key, verb: echoClose}, UndoesRefusal)
+			x.NoteEcho(party, Echo{ID: key, Undoes: UndoesWithdrawal}, v.Seq)
 		}
 	}
 }
 
 // Undoes says what party's command might undo, by the verdicts that this node has lately applied.
 func (x *Index) Undoes(party string, command Command) Undoing {
-	m := x.echoesOf(party)
+	withdrawn := func(id ID) bool { return x.Echoed(party, Echo{ID: scoped(party, id), Undoes: UndoesWithdrawal}) > 0 }
+	refused := false
 	switch c := command.(type) {
 	case *Commit:
-		key := scoped(party, c.ID)
-		if c.IfMatch == (Token{}) && m.get(echo{key: key, verb: echoCommit}) != UndoesNothing && x.Get(c.ID) == nil {
+		if c.IfMatch == (Token{}) && withdrawn(c.ID) && x.Get(c.ID) == nil {
 			return UndoesWithdrawal
 		}
-		if c.Resumed {
-			return UndoesNothing
-		}
-		return m.get(echo{key, echoCommit, c.Fingerprint, c.IfMatch})
+		refused = !c.Resumed && x.Echoed(party, c.echo(scoped(party, c.ID))) > 0
 	case *Activate:
-		return m.get(echo{key: scoped(party, c.ID), verb: echoActivate})
+		refused = x.Echoed(party, Echo{scoped(party, c.ID), UndoesRefusal, echoActivate}) > 0
 	case *Close:
-		if c.IfMatch == (Token{}) && x.Get(c.ID) != nil {
-			return m.get(echo{key: scoped(party, c.ID), verb: echoClose})
-		}
+		refused = c.IfMatch == (Token{}) && withdrawn(c.ID) && x.Get(c.ID) != nil
+	}
+	if refused {
+		return UndoesRefusal
 	}
 	return UndoesNothing
+}
+
+// EncodeTrial returns a command in a form that changes no entry, or nil if it has none.
+func EncodeTrial(command Command) []byte {
+	switch c := command.(type) {
+	case *Commit:
+		trial := *c
+		trial.Trial = true
+		return Encode(&trial)
+	case *Activate:
+		trial := *c
+		trial.Trial = true
+		return Encode(&trial)
+	}
+	return nil
 }

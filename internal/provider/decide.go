@@ -24,6 +24,7 @@ func (p *Provider) decide(ctx context.Context, class replica.Class, build attemp
 			return attempts.Try{
 				Command: index.Encode(command), Clears: clears(command),
 				Undoes: func() index.Undoing { return p.index.Undoes(p.id, command) },
+				Trial:  func() []byte { return index.EncodeTrial(command) },
 			}, nil
 		},
 		Judge: func(v *index.Verdict) attempts.Ruling {

@@ -93,3 +93,13 @@ func (p *Provider) passSigner(id index.ID, pass []byte) string {
 func badPass() *Error {
 	return failure(http.StatusUnauthorized, "unauthorized", "this is no pass for this reservation, or its flight was never activated")
 }
+
+// PassOwner names the provider whose flight a pass is for, if this node can tell at once that it is good.
+func (p *Provider) PassOwner(id index.ID, text string) (owner string, good bool) {
+	pass, err := base64.RawURLEncoding.DecodeString(text)
+	e := p.index.Get(id)
+	if err != nil || e == nil || hashPass(pass) != e.PassHash {
+		return "", false
+	}
+	return e.Owner, true
+}

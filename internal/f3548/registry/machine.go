@@ -11,8 +11,6 @@ import (
 	"crypto/sha256"
 	"sync/atomic"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"github.com/airpact/airpact/internal/f3548/tally"
 	"github.com/airpact/airpact/internal/f3548/wire"
 	"github.com/airpact/airpact/internal/index"
@@ -29,8 +27,6 @@ type Machine struct {
 	provider string
 	state    atomic.Pointer[state]
 	listener atomic.Pointer[func(News)]
-	// echoes has the Seq of each. It is no part of the state.
-	echoes *lru.Cache[echo, uint64]
 }
 
 // News is a change that was not made through the standard's API, and those of
@@ -44,7 +40,6 @@ type News struct {
 // Machine. provider is the node's own, or "" for a copy that answers nobody.
 func New(x *index.Index, provider string) *Machine {
 	m := &Machine{index: x, provider: provider}
-	m.echoes, _ = lru.New[echo, uint64](maxEchoes) // Only a size below 1 is an error.
 	m.state.Store(newState())
 	x.Observe(observer{m})
 	return m
