@@ -72,6 +72,9 @@ func (c *Core) fetchSnapshot(from *peer) {
 	if c.now-c.follower.failedAt < c.timing.timeout || len(c.writer.pending) > 0 {
 		return
 	}
+	if !c.Notary.Trusted && max(from.commit.Term, from.held.Term) < c.log.last().Term {
+		return // This node's later term may have undone it.
+	}
 	if !c.trusts(from) && (c.now < from.limits.fetchAfter || c.levelWithMajority()) {
 		return
 	}

@@ -58,13 +58,18 @@ func (c *Core) unseated() bool {
 
 // unsettled reports whether this node's seat may have a second holder. A bare majority
 // can move a seat on one branch while the old holder still votes on another. That is ruled
-// out once the move is certified, or every other node of this party has committed it.
+// out once the move is certified to its end, or every other node of this party has committed it.
 func (c *Core) unsettled() bool {
-	if c.member == 0 || ledger.MadeBy(c.member, c.certified) {
+	seats := c.view.Seats
+	movedBy := func(index uint64) bool {
+		latest := !ledger.MadeBy(c.member, 0) && seats.Find(func(s ledger.Seat) bool { return s.Member > c.member }).Member == 0
+		return ledger.MadeBy(c.member, index) && (!latest || index >= seats.At)
+	}
+	if c.member == 0 || movedBy(c.certified) {
 		return false
 	}
 	return slices.ContainsFunc(c.peers.list, func(p *peer) bool {
-		return p.party == c.peers.party && !ledger.MadeBy(c.member, p.word.within(&c.log).Index)
+		return p.party == c.peers.party && !movedBy(p.word.within(&c.log).Index)
 	})
 }
 

@@ -11,6 +11,7 @@ package core
 //
 //   - A committed entry has two honest holders from its own term. So a conflicting
 //     entry of that term or an earlier one is not certified, and may give way to it.
+//   - So may one that a later term's log lacks, once an honest node has checked its opening.
 //   - A seat whose entries gave way within their own term has left that term.
 //   - A seat that gives up its whole disk counts for nothing until it has caught up.
 //   - No machine can choose between two certified histories. A node that meets them stops.
@@ -32,8 +33,9 @@ type Resume struct {
 	Cause   Alarm
 
 	state   *wire.State  // what the node had promised, if its entries were undone
-	leftFor ledger.Point // the commit that it gave way to
+	leftFor ledger.Point // the commit that it gave way to, or only the term
 	gaveUp  uint64       // the term of its last entry
+	floor   ledger.Point // set if its disk will not hold all that it promised
 }
 
 // clash is what a node has seen of a peer's log that contradicts its own committed entries.
@@ -64,7 +66,12 @@ func behind(p, q ledger.Point) bool {
 }
 
 // heeds reports whether a peer's word may be taken. It may not while the peer is on a branch that this node has left.
-func (c *Core) heeds(p *peer) bool { return !behind(p.commit, c.leftFor) }
+func (c *Core) heeds(p *peer) bool {
+	if c.leftFor.Index == 0 {
+		return p.held.Term >= c.leftFor.Term || p.commit.Term >= c.leftFor.Term
+	}
+	return !behind(p.commit, c.leftFor)
+}
 
 // contradicts reports whether a point cannot be in the same log as this node's committed entries.
 func (c *Core) contradicts(theirs ledger.Point) bool {
@@ -129,29 +136,41 @@ func (c *Core) onOtherHistory(p *peer, at uint64) {
 
 // giveWay undoes this node's uncertified entries, if another branch has won.
 func (c *Core) giveWay(p *peer) {
-	mine, leader := c.committed(), c.election.leader
-	var winner ledger.Point // the least of the commits that beat this node's, since one may be made up
-	beaten := c.believed(func(q *peer) uint64 {
-		theirs := q.clash.commit
-		if !behind(mine, theirs) || theirs.Term < c.log.last().Term {
-			return 0
-		}
-		if winner.Index == 0 || behind(theirs, winner) {
-			winner = theirs
-		}
-		return 1
-	})
-	laterLeader := leader != nil && c.term == c.election.proof.Term && c.term > mine.Term && leader.held.Term == c.term && !c.barred(leader.party)
-	switch {
-	case beaten == 1:
-		// A node can go back only as far as its snapshot. If it is there already, that must go too.
-		c.undo(winner, c.commit <= c.restored)
-	case !laterLeader || c.commit <= c.restored:
-	case leader.clash.seen:
+	// A node can go back only as far as its snapshot. If it is there already, that must go too.
+	atSnapshot, leader := c.commit <= c.restored, c.election.leader
+	if winner, found := c.winner(); found {
+		c.undo(winner, atSnapshot)
+		return
+	}
+	// Going back loses nothing, so for that a later term's leader is believed alone.
+	if atSnapshot || leader == nil || c.barred(leader.party) || leader.held.Term != c.term || c.term <= c.committed().Term {
+		return
+	}
+	if leader.clash.seen {
 		c.undo(ledger.Point{Term: c.term}, false)
-	case p == c.follower.source && c.alive(leader):
+	} else if p == c.follower.source && c.alive(leader) {
 		c.follow(leader)
 	}
+}
+
+// winner looks for enough peers that contradict this node with a later commit, or with
+// the log of a later term. It returns the least that they name, since one may be made up.
+func (c *Core) winner() (least ledger.Point, found bool) {
+	last := c.log.last()
+	found = c.believed(func(p *peer) uint64 {
+		theirs := p.clash.commit
+		if !behind(c.committed(), theirs) || theirs.Term < last.Term {
+			if !p.clash.seen || p.held.Term <= last.Term {
+				return 0
+			}
+			theirs = ledger.Point{Term: p.held.Term}
+		}
+		if least.Term == 0 || behind(theirs, least) {
+			least = theirs
+		}
+		return 1
+	}) == 1
+	return least, found
 }
 
 func (c *Core) undo(leftFor ledger.Point, discard bool) {
@@ -161,7 +180,15 @@ func (c *Core) undo(leftFor ledger.Point, discard bool) {
 	c.out.Undone, c.out.UndoneAfter = true, c.tiers.position
 	cause := Alarm{Kind: AlarmUndone, Message: fmt.Sprintf(
 		"the pool has dropped entries after %d that only a bare majority held; this node had applied them, and rebuilds", c.certified)}
-	c.out.Resume = &Resume{Discard: discard, Cause: cause, state: c.state(), leftFor: leftFor, gaveUp: c.log.last().Term}
+	r := &Resume{Discard: discard, Cause: cause, state: c.state(), leftFor: leftFor, gaveUp: max(c.log.last().Term, c.recovery.gaveUp)}
+	r.state.Member = c.member
+	if c.log.last().Before(c.recovery.floor) {
+		r.floor = c.recovery.floor
+	}
+	if discard && r.floor.Before(leftFor) {
+		r.floor = leftFor
+	}
+	c.out.Resume = r
 	c.halt(cause)
 }
 
@@ -174,8 +201,11 @@ func (c *Core) resume(stored *wire.State) {
 	c.leftFor = r.leftFor
 	stored.Commit, stored.Certified, stored.CertifiedPosition = r.state.Certified, r.state.Certified, r.state.CertifiedPosition
 	if r.Discard {
-		stored.Member, stored.Term, stored.Vote, stored.CertifiedPosition = r.state.Member, r.state.Term, r.state.Vote, 0
-		c.recovery.floor, c.recovery.gaveUp = r.leftFor, r.gaveUp
+		stored.CertifiedPosition = 0
+	}
+	if r.floor.Term != 0 {
+		stored.Member, stored.Term, stored.Vote = r.state.Member, r.state.Term, r.state.Vote
+		c.recovery.floor, c.recovery.gaveUp = r.floor, r.gaveUp
 	}
 	if stored.Member != 0 && stored.Term <= r.gaveUp {
 		stored.Term, stored.Vote = r.gaveUp+1, 0

@@ -119,6 +119,7 @@ func (w *world) requireCertified(within time.Duration, nodes []*node) {
 
 func TestTwins(t *testing.T) {
 	first, count, _ := seeds(t)
+	count = (count + 2) / 3 // Each takes several times as long as a schedule.
 	for seed := first; seed < first+count; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			w := newWorld(t, seed, shape{parties: 5, nodes: 1 + int(seed%2), roundTrip: 30 * time.Millisecond})

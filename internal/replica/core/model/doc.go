@@ -1,3 +1,4 @@
-// Package model holds return.pml, a model of the safe-return rule for the spin
-// model checker, and the test that runs it. It has no Go code of its own.
+// Package model holds two models for the spin model checker, and the test that runs
+// them: return.pml for safe return, and founding.pml for whom a returning seat must
+// ask. It has no Go code of its own. The folder rivals models a lying provider.
 package model

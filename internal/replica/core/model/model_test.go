@@ -13,17 +13,17 @@ import (
 var long = os.Getenv("AIRPACT_LONG") != ""
 
 // search explores every state of the model under some definitions, and returns spin's report.
-func search(t *testing.T, definitions string) string {
+func search(t *testing.T, file, definitions string) string {
 	if _, err := exec.LookPath("spin"); err != nil {
 		t.Skip("needs the spin model checker and a C compiler: apt-get install spin gcc")
 	} else if testing.Short() {
 		t.Skip("compiles and runs a model")
 	}
 	t.Parallel()
-	model, err := os.ReadFile("return.pml")
+	model, err := os.ReadFile(file)
 	require.NoError(t, err)
 	dir := t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(dir, "return.pml"), model, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, file), model, 0o600))
 	run := func(command string) string {
 		words := strings.Fields(command)
 		cmd := exec.CommandContext(t.Context(), words[0], words[1:]...)
@@ -36,7 +36,7 @@ func search(t *testing.T, definitions string) string {
 	if long {
 		optimize, tableBits = "-O2", "-w24"
 	}
-	run("spin -D" + strings.ReplaceAll(definitions, " ", " -D") + " -a return.pml")
+	run("spin -D" + strings.ReplaceAll(definitions, " ", " -D") + " -a " + file)
 	run("cc -w -DSAFETY -DNOREDUCE -o pan pan.c " + optimize)
 	return run("./pan -n -m1000 " + tableBits)
 }
@@ -48,7 +48,7 @@ func TestTheRuleIsSafe(t *testing.T) {
 	}
 	for _, size := range sizes {
 		t.Run(size, func(t *testing.T) {
-			report := search(t, size)
+			report := search(t, "return.pml", size)
 			require.Contains(t, report, "errors: 0")
 			require.NotContains(t, report, "Search not completed")
 			require.NotContains(t, report, "depth too small")
@@ -65,7 +65,19 @@ func TestEachPartOfTheRuleIsNeeded(t *testing.T) {
 	}
 	for _, rule := range broken {
 		t.Run(rule, func(t *testing.T) {
-			require.Contains(t, search(t, rule+" REBOOTS=1"), "pan:1: assertion violated")
+			require.Contains(t, search(t, "return.pml", rule+" REBOOTS=1"), "pan:1: assertion violated")
+		})
+	}
+}
+
+func TestAPoolHasOneHistory(t *testing.T) {
+	for definitions, want := range map[string]string{
+		"SOME": "errors: 0", "TOTAL": "errors: 0", "SEATS_ONLY": "pan:1: assertion violated", "TOTAL NO_GENESIS": "pan:1: assertion violated",
+	} {
+		t.Run(definitions, func(t *testing.T) {
+			report := search(t, "founding.pml", definitions)
+			require.Contains(t, report, want)
+			require.NotContains(t, report, "depth too small")
 		})
 	}
 }

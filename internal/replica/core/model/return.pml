@@ -12,6 +12,8 @@
  * repeated or overtaken. One order is assumed, which the mesh provides: once a
  * node has heard from a peer's new process, nothing from the old one arrives.
  *
+ * Seats keep their nodes here. founding.pml checks whom to ask once they have moved.
+ *
  * Simplified: an append brings the leader's whole log up to one entry. There
  * are no pre-votes or timeouts, which only withhold steps. A claimed seat keeps
  * its id, so the votes and acknowledgements that it gave before still count, as
