@@ -69,6 +69,8 @@ type Reservation struct {
 	Token     string   `json:"token"`
 	Custodian string   `json:"custodian,omitempty"`
 	Volumes   []Volume `json:"volumes"`
+	// Assurance is Certified or Majority when the reservation is a whole answer, and empty in lists and events.
+	Assurance string `json:"assurance,omitempty"`
 }
 
 // ReservationRequest is a raw commit, for providers that do their own planning.

@@ -82,6 +82,7 @@ type Client struct {
 	streams       http.RoundTripper
 	authorization []string
 	view          string // the query parameters of WithHeights
+	demand        string // the query string of WithCertified
 	nodes         []*node
 	turn          *atomic.Uint64
 	basis         *basis

@@ -27,7 +27,7 @@ type Leg struct {
 	End    time.Time `json:"end"`
 }
 
-// Flag names something that now conflicts with a flight.
+// Flag names something that now conflicts with a flight, or has the reason FlagUndone.
 type Flag struct {
 	Reason      string `json:"reason"`
 	Reservation string `json:"reservation"`
@@ -46,6 +46,8 @@ type Flight struct {
 	Custodian   string   `json:"custodian"`
 	Outranks    []string `json:"outranks"`
 	Flags       []Flag   `json:"flags"`
+	// Assurance is Certified or Majority.
+	Assurance string `json:"assurance"`
 	// Arrivals is filled in when the flight is filed or changed as a Route.
 	Arrivals []Arrival `json:"arrivals,omitempty"`
 	// HandoffOverdue names a provider that should have taken custody and has not.
@@ -107,7 +109,7 @@ func (c *Client) File(ctx context.Context, id string, plan FlightRequest) (*Flig
 // Change replaces the plan of the flight whose current token is token. A
 // refusal leaves the old plan in force.
 func (c *Client) Change(ctx context.Context, id, token string, plan FlightRequest) (*Flight, error) {
-	return call[Flight](ctx, c, Request{Method: http.MethodPut, Path: flightPath(id), IfMatch: token, Body: &plan})
+	return call[Flight](ctx, c, Request{Method: http.MethodPut, Path: flightPath(id) + c.demand, IfMatch: token, Body: &plan})
 }
 
 // Flight reads a flight, with its details.
@@ -123,7 +125,12 @@ func (c *Client) Cancel(ctx context.Context, id string) (*Flight, error) {
 
 // Activate says that the flight is about to take off. It gets a new token.
 func (c *Client) Activate(ctx context.Context, id string) (*Flight, error) {
-	return call[Flight](ctx, c, Request{Method: http.MethodPost, Path: flightPath(id) + "/activate"})
+	return c.ActivateVersion(ctx, id, "")
+}
+
+// ActivateVersion is Activate for the flight whose current token is token. A flight with FlagUndone needs it.
+func (c *Client) ActivateVersion(ctx context.Context, id, token string) (*Flight, error) {
+	return call[Flight](ctx, c, Request{Method: http.MethodPost, Path: flightPath(id) + "/activate" + c.demand, IfMatch: token})
 }
 
 // End ends a flight and frees the rest of its sky.

@@ -66,6 +66,8 @@ type Call struct {
 	server *Server
 	route  *Route
 	ticket admission.Ticket
+	// history is the index's, from before the call looked at it.
+	history provider.History
 	// unconfirmed is what remains of checking the credential.
 	unconfirmed func(context.Context) error
 	// unclassified is set while the call may or may not be an emergency.

@@ -96,7 +96,8 @@ func appendTimes(dst []byte, start, end int64) []byte {
 
 func appendFlight(dst []byte, f *provider.Flight) []byte {
 	e := f.Entry
-	dst = appendFlightHead(dst, f.ID, e, f.Flags, f.HandoffOverdue)
+	dst = appendFlightHead(dst, provider.News{Flight: f.ID, Entry: e, Flags: f.Flags, Undone: f.Undone, HandoffOverdue: f.HandoffOverdue})
+	dst = appendAssurance(dst, f.Certified)
 	dst = strconv.AppendInt(append(dst, `,"priority":`...), int64(e.Priority), 10)
 	dst = appendSeconds(append(dst, `,"delay_s":`...), e.Delay)
 	dst = append(dst, `,"outranks":[`...)
@@ -120,11 +121,15 @@ func appendFlight(dst []byte, f *provider.Flight) []byte {
 }
 
 // appendFlightHead opens an object with all that news of a flight carries.
-func appendFlightHead(dst []byte, id string, e *index.Entry, flags []*index.Entry, handoffOverdue string) []byte {
-	dst = appendString(append(dst, `{"id":`...), id)
+func appendFlightHead(dst []byte, news provider.News) []byte {
+	e := news.Entry
+	dst = appendString(append(dst, `{"id":`...), news.Flight)
 	dst = appendStanding(appendID(append(dst, `,"reservation":`...), e.ID), e)
-	dst = append(appendOptional(dst, `,"handoff_overdue":`, handoffOverdue), `,"flags":[`...)
-	for _, flag := range flags {
+	dst = append(appendOptional(dst, `,"handoff_overdue":`, news.HandoffOverdue), `,"flags":[`...)
+	if news.Undone {
+		dst = append(appendID(append(dst, `{"reason":"undone","reservation":`...), e.ID), "},"...)
+	}
+	for _, flag := range news.Flags {
 		dst = appendName(append(dst, `{"reason":`...), provider.FlagReason(flag))
 		dst = append(appendID(append(dst, `,"reservation":`...), flag.ID), "},"...)
 	}

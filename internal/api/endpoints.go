@@ -14,14 +14,14 @@ var openAPI []byte
 
 // routes lists every endpoint. A test holds the list to openapi.yaml.
 func (s *Server) routes() map[string]Route {
-	page := []string{"page"}
+	page, clearing := []string{"page"}, []string{"page", "assurance"}
 	metrics := promhttp.HandlerFor(s.config.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4, DisableCompression: true})
 	return map[string]Route{
 		"GET /v1/flights":                {Serve: s.listFlights, Query: []string{"page", "live", "limit"}},
-		"PUT /v1/flights/{id}":           {Serve: fenced(s.putFlight), Class: Write, Prioritised: true, Query: page},
+		"PUT /v1/flights/{id}":           {Serve: fenced(demanding(s.putFlight)), Class: Write, Prioritised: true, Query: clearing},
 		"GET /v1/flights/{id}":           {Serve: s.getFlight, ReadsIndex: true},
 		"DELETE /v1/flights/{id}":        {Serve: fenced(s.cancelFlight), Class: Urgent},
-		"POST /v1/flights/{id}/activate": {Serve: fenced(s.activateFlight), Class: Write, Prioritised: true, Query: page},
+		"POST /v1/flights/{id}/activate": {Serve: fenced(demanding(s.activateFlight)), Class: Write, Prioritised: true, Query: clearing},
 		"POST /v1/flights/{id}/end":      {Serve: fenced(s.endFlight), Class: Urgent},
 		"POST /v1/flights/{id}/declare":  {Serve: fenced(s.declare), Class: Urgent},
 		"POST /v1/check":                 {Serve: s.check, ReadsIndex: true, Query: []string{"page", "flight"}},
@@ -35,7 +35,7 @@ func (s *Server) routes() map[string]Route {
 		"POST /v1/reservations/{id}/end":       {Serve: withPass(s.endWithSecret), Class: Urgent, Access: Public},
 
 		"GET /v1/reservations/{id}":    {Serve: withUUID(s.getReservation), ReadsIndex: true},
-		"PUT /v1/reservations/{id}":    {Serve: fenced(withUUID(s.putReservation)), Class: Write, Prioritised: true, Access: ProviderOnly, Query: page},
+		"PUT /v1/reservations/{id}":    {Serve: fenced(demanding(withUUID(s.putReservation))), Class: Write, Prioritised: true, Access: ProviderOnly, Query: clearing},
 		"DELETE /v1/reservations/{id}": {Serve: fenced(withUUID(s.deleteReservation)), Class: Urgent, Access: ProviderOnly},
 		"PUT /v1/restrictions/{id}":    {Serve: fenced(withUUID(s.putRestriction)), Class: Urgent},
 		"DELETE /v1/restrictions/{id}": {Serve: fenced(withUUID(s.deleteRestriction)), Class: Urgent},

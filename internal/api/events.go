@@ -161,7 +161,7 @@ func (s *stream) sendNews() error {
 	var out []byte
 	for _, news := range s.flights.Take() {
 		out = append(out, "event: flight\ndata: "...)
-		out = append(appendFlightHead(out, news.Flight, news.Entry, news.Flags, news.HandoffOverdue), "}\n\n"...)
+		out = append(appendFlightHead(out, news), "}\n\n"...)
 	}
 	return s.write(out)
 }

@@ -46,7 +46,7 @@ paths:
         that does not hold the last position from now on is 409 `leaves_drone`. A plan that conflicts
         only in the past is granted with that part cut off.
         Repeating the latest successful request answers 200 and changes nothing. A closed flight answers 410.
-      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/refusalPage"]
+      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/refusalPage", $ref: "#/components/parameters/assurance"]
       requestBody: {$ref: "#/components/requestBodies/Plan"}
       responses:
         "200": {$ref: "#/components/responses/Flight"}
@@ -73,7 +73,8 @@ paths:
     post:
       operationId: activateFlight
       summary: Activate a flight, which gives it a new token
-      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/refusalPage"]
+      description: A flight that is flagged `undone` needs its present token in `If-Match`, or the answer is 409 `undone`.
+      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/refusalPage", $ref: "#/components/parameters/assurance"]
       responses:
         "200": {$ref: "#/components/responses/Flight"}
         "409": {$ref: "#/components/responses/Refusal"}
@@ -261,7 +262,7 @@ paths:
     put:
       operationId: putReservation
       summary: Commit with a key of your own (the provider's credential)
-      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/refusalPage"]
+      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/refusalPage", $ref: "#/components/parameters/assurance"]
       requestBody:
         required: true
         content:
@@ -715,6 +716,13 @@ components:
     ground: {name: ground_m, in: query, explode: false, schema: {$ref: "#/components/schemas/Ground"}}
     name: {name: id, in: path, required: true, description: "Any but . and .. will do.", schema: {type: string, pattern: "^[A-Za-z0-9._~-]{1,128}$"}}
     uuid: {name: id, in: path, required: true, schema: {type: string, format: uuid}}
+    assurance:
+      name: assurance
+      in: query
+      description: |
+        With `certified`, success is answered only once it is certified. While the pool cannot certify,
+        the answer is 503 `not_certified`, and nothing is proposed.
+      schema: {$ref: "#/components/schemas/Assurance"}
     ifMatch: {name: If-Match, in: header, description: "The current token, in quotes, or * for any version.", schema: {type: string}}
     basis:
       name: Airpact-Basis
@@ -865,7 +873,7 @@ components:
         400, 413: bad or oversized input. 401, 403: no valid credential; not allowed. 404: unknown.
         410: closed. 412, 428: an old token; none. 425: needs a newer `Airpact-Basis`.
         429: `over_share`, `over_limit`, `too_fast`, `overloaded` or `slow_body`.
-        503: no majority, or the request waited too long. 504: outcome unknown.
+        503: no majority, `not_certified`, or the request waited too long. 504: outcome unknown.
       headers:
         Retry-After: {description: "Seconds, with 429 and 503.", schema: {type: integer}}
       content:
@@ -1010,22 +1018,30 @@ components:
         token: {type: string}
         custodian: {type: string}
         volumes: {$ref: "#/components/schemas/Volumes"}
+        assurance: {$ref: "#/components/schemas/Assurance"}
+    Assurance:
+      type: string
+      enum: [certified, majority]
+      description: |
+        No one provider can undo what is `certified`. It is `majority` while too few providers have voted for that.
+        A reservation has it when it is the whole answer, and not in lists or events.
     Reservations: {type: array, items: {$ref: "#/components/schemas/Reservation"}}
     Flags:
       type: array
-      description: What now conflicts with the flight.
+      description: What now conflicts with the flight. `undone` names its own reservation, and says that the pool has undone a `majority` answer about it.
       items:
         type: object
         additionalProperties: false
         required: [reason, reservation]
         properties:
-          reason: {type: string, enum: [outranked, restriction, hazard]}
+          reason: {type: string, enum: [outranked, restriction, hazard, undone]}
           reservation: {type: string, format: uuid}
     Flight:
       type: object
       additionalProperties: false
-      required: [id, state, reservation, token, priority, volumes, delay_s, legs, custodian, outranks, flags]
+      required: [id, state, reservation, token, priority, volumes, delay_s, legs, custodian, outranks, flags, assurance]
       properties:
+        assurance: {$ref: "#/components/schemas/Assurance"}
         id: {type: string}
         state: {$ref: "#/components/schemas/State"}
         reservation: {type: string, format: uuid}

@@ -95,7 +95,11 @@ func (s *Server) endWithSecret(ctx context.Context, c *Call, id index.ID) error 
 	if err := c.Decode(ctx, &in); err != nil {
 		return err
 	}
-	return c.answerEntry(s.provider.EndWithSecret(ctx, id, c.bearer(), in.Secret))
+	e, err := s.provider.EndWithSecret(ctx, id, c.bearer(), in.Secret)
+	if err != nil {
+		return err
+	}
+	return c.answerReservation(ctx, http.StatusOK, e)
 }
 
 func (s *Server) declare(ctx context.Context, c *Call) error {

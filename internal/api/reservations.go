@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"net/http"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -20,16 +21,6 @@ func withUUID(serve func(ctx context.Context, c *Call, id index.ID) error) Handl
 	}
 }
 
-func (c *Call) answerEntry(e *index.Entry, err error) error { return c.answerCommit(e, false, err) }
-
-func (c *Call) answerCommit(e *index.Entry, created bool, err error) error {
-	if err == nil {
-		c.beginVersion(createdOrOK(created), e)
-		c.out = AppendReservation(c.out, e)
-	}
-	return err
-}
-
 type keyInput []string
 
 // UnmarshalJSONFrom implements json.UnmarshalerFrom.
@@ -38,7 +29,11 @@ func (key *keyInput) UnmarshalJSONFrom(in *jsontext.Decoder) error {
 }
 
 func (s *Server) getReservation(ctx context.Context, c *Call, id index.ID) error {
-	return c.answerEntry(s.provider.Reservation(ctx, id))
+	e, err := s.provider.Reservation(ctx, id)
+	if err != nil {
+		return err
+	}
+	return c.answerReservation(ctx, http.StatusOK, e)
 }
 
 func (s *Server) putReservation(ctx context.Context, c *Call, id index.ID) error {
@@ -62,11 +57,19 @@ func (s *Server) putReservation(ctx context.Context, c *Call, id index.ID) error
 	if c.after.given {
 		return moreObstacles(s.provider.CheckCommit(ctx, c.Caller, id, request))
 	}
-	return c.answerCommit(s.provider.Commit(ctx, c.Caller, id, request))
+	e, created, err := s.provider.Commit(ctx, c.Caller, id, request)
+	if err != nil {
+		return err
+	}
+	return c.answerReservation(ctx, createdOrOK(created), e)
 }
 
 func (s *Server) deleteReservation(ctx context.Context, c *Call, id index.ID) error {
-	return c.answerEntry(s.provider.Remove(ctx, c.Caller, id, c.ifMatch()))
+	e, err := s.provider.Remove(ctx, c.Caller, id, c.ifMatch())
+	if err != nil {
+		return err
+	}
+	return c.answerReservation(ctx, http.StatusOK, e)
 }
 
 func (s *Server) putRestriction(ctx context.Context, c *Call, id index.ID) error {
@@ -80,9 +83,17 @@ func (s *Server) putRestriction(ctx context.Context, c *Call, id index.ID) error
 	if err != nil {
 		return err
 	}
-	return c.answerCommit(s.provider.Restrict(ctx, c.Caller, id, &provider.Request{Plan: plan, IfMatch: c.ifMatch()}))
+	e, created, err := s.provider.Restrict(ctx, c.Caller, id, &provider.Request{Plan: plan, IfMatch: c.ifMatch()})
+	if err != nil {
+		return err
+	}
+	return c.answerReservation(ctx, createdOrOK(created), e)
 }
 
 func (s *Server) deleteRestriction(ctx context.Context, c *Call, id index.ID) error {
-	return c.answerEntry(s.provider.Lift(ctx, c.Caller, id, c.ifMatch()))
+	e, err := s.provider.Lift(ctx, c.Caller, id, c.ifMatch())
+	if err != nil {
+		return err
+	}
+	return c.answerReservation(ctx, http.StatusOK, e)
 }

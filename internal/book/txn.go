@@ -50,6 +50,9 @@ type Condition struct {
 	value []byte
 }
 
+// SizeBytes is about what the condition adds to its transaction.
+func (c Condition) SizeBytes() int { return len(c.key) + len(c.value) }
+
 // Absent holds if key has no record.
 func Absent(key string) Condition { return Condition{test: opAbsent, key: key} }
 

@@ -356,3 +356,6 @@ func (f filed) notified() (all []string) {
 	}
 	return all
 }
+
+func (*testNode) IsCertified(uint64) bool                      { return true }
+func (*testNode) AwaitCertified(context.Context, uint64) error { return nil }

@@ -204,6 +204,9 @@ func (e *Entry) fields(k *codec) {
 	number(k, &e.CustodySince)
 	number(k, &e.Expires)
 	number(k, &e.Cursor)
+	if !k.legacy {
+		number(k, &e.Granted)
+	}
 	if !k.legacy && e.State != Accepted {
 		e.flyingFields(k)
 	}

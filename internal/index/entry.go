@@ -191,6 +191,8 @@ type Entry struct {
 	// Cursor is that of the Change that made this version. On a tombstone it is
 	// the mark that Forget and Commit.ArchivedThrough refer to.
 	Cursor uint64
+	// Granted is the Cursor of the Change that set Token, or zero if an earlier release set it.
+	Granted uint64
 
 	weight weight
 	// legacy is set if an earlier release wrote this version: see editions.go.

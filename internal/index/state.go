@@ -143,6 +143,11 @@ func (s *state) write(old row, e *Entry, sh *shape) {
 	} else if was != nil {
 		e.Version = was.Version + 1
 	}
+	if was := old.entry; was != nil && was.Token == e.Token {
+		e.Granted = was.Granted
+	} else if !s.legacy.Load() {
+		e.Granted = e.Cursor
+	}
 	change, kept := Change{Cursor: e.Cursor, Old: old.entry, New: e}, e
 	if e.State.Closed() {
 		change.New, change.Closed = nil, e

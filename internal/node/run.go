@@ -339,7 +339,7 @@ func (n *node) openIndex() (err error) {
 	n.indexLog, err = n.openLog("index", replica.Config{
 		Group: IndexGroup(n.charters.First.Pool), Dir: n.path(IndexDir), Network: n.mesh.Network(mesh.Index),
 		Machine: n.registry, Roster: RosterOf(n.index, n.charterChanged), Contacts: IndexRoster(n.charters.Present),
-		SavedRoster: n.charters.Present.Version, Position: n.index.Seq, Blame: n.options.Blame,
+		SavedRoster: n.charters.Present.Version, Position: n.index.Cursor, Blame: n.options.Blame,
 	})
 	log.Replica = n.indexLog
 	return err

@@ -50,7 +50,7 @@ func (p *Provider) rawCommit(c Caller, id index.ID, r *Request) (*index.Commit, 
 
 func (p *Provider) commitRaw(ctx context.Context, class replica.Class, commit *index.Commit) (*index.Entry, bool, error) {
 	defer p.index.EndWrite()
-	if err := p.beginWrite(class, commit.ID, commit.Repeats); err != nil {
+	if err := p.beginWrite(ctx, class, commit.ID, commit.Repeats); err != nil {
 		return nil, false, err
 	}
 	v, err := p.decideCommit(ctx, class, commit, func(basis uint64, _ *index.Verdict) (index.Command, error) {

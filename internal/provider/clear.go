@@ -57,6 +57,13 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 	if err != nil {
 		return nil, false, err
 	}
+	t, err := p.beginTelling(ctx, id)
+	if err == nil {
+		err = t.refuseLost()
+	}
+	if err != nil {
+		return nil, false, err
+	}
 	release, err := p.hold(ctx, c, id, r.Priority, r.Plan)
 	if err != nil {
 		return nil, false, err
@@ -80,7 +87,8 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 	if a.saved.Wait(ctx) != nil {
 		return nil, false, unknownOutcome()
 	}
-	return p.withPass(p.afterVerdict(flight, v)), v.Outcome == index.Created, nil
+	f, err = t.tell(ctx, p.withPass(p.afterVerdict(flight, v)))
+	return f, v.Outcome == index.Created, err
 }
 
 // filing is the state of one File across its attempts.
@@ -94,7 +102,7 @@ type filing struct {
 // verdict leaves a draft on its way to the book whenever it is OK.
 func (a *filing) verdict(ctx context.Context) (*index.Verdict, error) {
 	defer a.p.index.EndWrite()
-	if err := a.p.beginWrite(classOf(a.commit.Priority), a.commit.ID, a.commit.Repeats); err != nil {
+	if err := a.p.beginWrite(ctx, classOf(a.commit.Priority), a.commit.ID, a.commit.Repeats); err != nil {
 		return nil, err
 	}
 	return a.p.decideCommit(ctx, classOf(a.commit.Priority), &a.commit, func(basis uint64, last *index.Verdict) (index.Command, error) {
@@ -140,10 +148,19 @@ func (p *Provider) notArchived(ctx context.Context, id index.ID, barrier bool) (
 		return 0, err
 	case closed == nil:
 		return mark, nil
-	case barrier:
-		return 0, gone(closed)
+	case !barrier:
+		return p.notArchived(ctx, id, true)
+	case p.isLive(id): // Either this node lags, or the closing was undone after it was archived.
+		if err := p.Fresh(ctx); err != nil || p.isLive(id) {
+			return mark, err
+		}
 	}
-	return p.notArchived(ctx, id, true)
+	return 0, gone(closed)
+}
+
+func (p *Provider) isLive(id index.ID) bool {
+	e := p.index.Get(id)
+	return e != nil && !e.State.Closed()
 }
 
 func (p *Provider) lookInArchive(id index.ID) (mark uint64, closed *index.Entry, err error) {

@@ -162,6 +162,7 @@ func (p *Provider) Declare(ctx context.Context, c Caller, flight string, state i
 	case volumes != nil && (volumes.Len() >= index.MaxHazardVolumes || volumes.Vertices() >= geo.MaxVertices):
 		return nil, invalid("volumes", "a hazard may have %d volumes and %d vertices", index.MaxHazardVolumes-1, geo.MaxVertices-1)
 	}
+	history := p.History()
 	e, err := p.freshFlight(ctx, c, flight)
 	if err == nil {
 		err = checkFlying(e)
@@ -185,7 +186,8 @@ func (p *Provider) Declare(ctx context.Context, c Caller, flight string, state i
 	if err != nil {
 		return nil, err
 	}
-	return p.describe(flight, e, p.index.Standing(e)), nil
+	f := p.describe(flight, e, p.index.Standing(e))
+	return f, telling{history, p.undoneNews(e.ID)}.assure(ctx, f)
 }
 
 // redrawn gives a flight's hazard a new cylinder, with no new report to go by.

@@ -56,10 +56,10 @@ func clears(command index.Command) bool {
 
 // beginWrite counts a commit or an activation against the provider's rate, until
 // index.EndWrite, which must follow even an error. A repeat costs nothing.
-func (p *Provider) beginWrite(class replica.Class, id index.ID, repeats func(*index.Entry) bool) error {
+func (p *Provider) beginWrite(ctx context.Context, class replica.Class, id index.ID, repeats func(*index.Entry) bool) error {
 	err := p.proposer.BeginWrite(class)
 	if err == nil {
-		return nil
+		return p.mayCertify(ctx, id, repeats)
 	}
 	if e := p.index.Get(id); e != nil && repeats(e) {
 		return nil

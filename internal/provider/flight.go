@@ -18,6 +18,10 @@ type Flight struct {
 	Legs []geo.Leg
 	// Standing is empty once the flight is closed. See FlagReason.
 	index.Standing
+	// Certified says that no one provider can undo this version.
+	Certified bool
+	// Undone says that the pool has undone the version that the operator was last told of.
+	Undone bool
 	// HandoffOverdue names a provider that should have taken custody and has not.
 	HandoffOverdue string
 	// Details is set by Flight and Flights.
@@ -101,6 +105,7 @@ func (p *Provider) close(ctx context.Context, c Caller, flight, token string, st
 }
 
 func (p *Provider) closeByID(ctx context.Context, id index.ID, flight, token string, state index.State) (*Flight, error) {
+	t, _ := p.beginTelling(ctx, id) // Closing does not need the book.
 	v, err := p.orderFlight(ctx, id, replica.Urgent, func(basis uint64) index.Command {
 		return &index.Close{ID: id, Basis: basis, State: state, Source: index.FromFlight, IfMatch: ifMatch(token)}
 	})
@@ -110,7 +115,7 @@ func (p *Provider) closeByID(ctx context.Context, id index.ID, flight, token str
 	if err != nil {
 		return nil, err
 	}
-	return p.describe(flight, v.Entry, index.Standing{}), nil
+	return t.tellClosed(ctx, p.describe(flight, v.Entry, index.Standing{}))
 }
 
 // Activate says that a flight is about to take off, and gives it a new token.
@@ -123,12 +128,19 @@ func (p *Provider) Activate(ctx context.Context, c Caller, flight, token string)
 	if err != nil {
 		return nil, err
 	}
+	t, err := p.beginTelling(ctx, id)
+	if err == nil {
+		err = t.refuseActivation(ctx, id, token)
+	}
+	if err != nil {
+		return nil, err
+	}
 	class := replica.Ordinary
 	if e := p.index.Get(id); e != nil {
 		class = classOf(e.Priority)
 	}
 	defer p.index.EndWrite()
-	if err := p.beginWrite(class, id, func(e *index.Entry) bool { return e.State != index.Accepted }); err != nil {
+	if err := p.beginWrite(ctx, class, id, func(e *index.Entry) bool { return e.State != index.Accepted }); err != nil {
 		return nil, err
 	}
 	command := &index.Activate{ID: id, IfMatch: ifMatch(token), PassHash: hashPass(p.secret.pass(id))}
@@ -140,7 +152,7 @@ func (p *Provider) Activate(ctx context.Context, c Caller, flight, token string)
 	if !v.Outcome.OK() {
 		return nil, p.activationRefusal(ctx, v)
 	}
-	return p.withPass(p.afterVerdict(flight, v)), nil
+	return t.tell(ctx, p.withPass(p.afterVerdict(flight, v)))
 }
 
 // orderFlight is order for one's own flight. One that the index has forgotten

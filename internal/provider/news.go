@@ -13,25 +13,26 @@ import (
 const maxUnread = 10_000
 
 // News is where one of an operator's flights now stands. It is sent when the
-// flight is flagged, off nominal, in a rival's custody or overdue for a handoff,
+// flight is flagged, undone, off nominal, in a rival's custody or overdue for a handoff,
 // when any of that changes, and once more when none of it holds.
 type News struct {
 	// Flight is the operator's own id.
 	Flight string
 	Entry  *index.Entry
-	// Flags and HandoffOverdue are as in Flight.
+	// Flags, Undone and HandoffOverdue are as in Flight.
+	Undone         bool
 	Flags          []*index.Entry
 	HandoffOverdue string
 }
 
 func (n News) notable() bool {
 	e := n.Entry
-	return !e.State.Closed() && (len(n.Flags) > 0 || n.HandoffOverdue != "" || e.State > index.Activated || e.Custodian != e.Owner)
+	return n.Undone || !e.State.Closed() && (len(n.Flags) > 0 || n.HandoffOverdue != "" || e.State > index.Activated || e.Custodian != e.Owner)
 }
 
 func (n News) equal(m News) bool {
 	return n.Entry.Token == m.Entry.Token && n.Entry.State == m.Entry.State && n.Entry.Custodian == m.Entry.Custodian &&
-		n.HandoffOverdue == m.HandoffOverdue &&
+		n.HandoffOverdue == m.HandoffOverdue && n.Undone == m.Undone &&
 		slices.EqualFunc(n.Flags, m.Flags, func(a, b *index.Entry) bool { return a.ID == b.ID })
 }
 
@@ -78,6 +79,13 @@ func (r *newsroom) publish(s story) {
 	for w := range r.watchers[s.operator] {
 		w.add(s.News)
 	}
+}
+
+// drop forgets a flight's news, and tells nobody.
+func (r *newsroom) drop(id index.ID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.standing, id)
 }
 
 // Watcher receives news of one operator's flights. A reader that falls behind

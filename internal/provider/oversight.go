@@ -27,10 +27,11 @@ func (p *Provider) Whose(ctx context.Context, c Caller, id index.ID) (*Owned, er
 	if err := c.mustBeProvider(); err != nil {
 		return nil, err
 	}
+	history := p.History()
 	if err := p.freshLogs(ctx); err != nil {
 		return nil, err
 	}
-	e, err := p.find(ctx, id)
+	t, e, err := p.findTold(ctx, history, id)
 	if err != nil {
 		return nil, err
 	}
@@ -43,6 +44,9 @@ func (p *Provider) Whose(ctx context.Context, c Caller, id index.ID) (*Owned, er
 	}
 	record = cmp.Or(record, &records.Record{})
 	flight, err := p.withDetails(record.Flight, e)
+	if err == nil {
+		flight, err = t.tellRead(ctx, flight)
+	}
 	return &Owned{record.Operator, flight}, err
 }
 

@@ -37,6 +37,9 @@ type Log interface {
 	Barrier(ctx context.Context) error
 	Available() error
 	Status() replica.Status
+	// IsCertified and AwaitCertified take a cursor of the index.
+	IsCertified(cursor uint64) bool
+	AwaitCertified(ctx context.Context, cursor uint64) error
 }
 
 // Network carries position reports between nodes, and may drop them.
@@ -91,6 +94,7 @@ type Provider struct {
 	news         newsroom
 	tracker      *tracker
 	holdings     holdings
+	reviewer     reviewer
 	callers      atomic.Pointer[callers]
 	wrongSetting atomic.Pointer[Error]
 	stated       atomic.Bool // the book has this node's statement
@@ -121,9 +125,16 @@ func New(config Config) (*Provider, error) {
 	_, unobserve := p.index.Observe(&p.tracker.inbox)
 	ctx, cancel := context.WithCancel(context.Background())
 	unwatch, stopCounting := p.watchCallers(), p.countHoldings(ctx)
-	stopLogging := p.followEvents(ctx)
+	stopLogging, stopReview := p.followEvents(ctx), p.startReview(ctx)
 	p.followSettings(ctx, config.Rotated)
-	p.stop = func() { unobserve(); unwatch(); stopCounting(); stopLogging(); cancel() }
+	p.stop = func() {
+		unobserve()
+		unwatch()
+		stopCounting()
+		stopLogging()
+		stopReview()
+		cancel()
+	}
 	p.duties.Go(func() { p.tracker.run(ctx) })
 	p.duties.Go(func() { p.proposer.Run(ctx) })
 	p.startUpkeep(ctx)

@@ -21,7 +21,7 @@ const detailsTries = 8
 func (p *Provider) Flight(ctx context.Context, c Caller, flight string) (*Flight, error) {
 	for try := 1; ; try++ {
 		// The entry is read afresh each time, since its plan may have been replaced and swept.
-		e, err := p.freshFlight(ctx, c, flight)
+		t, e, err := p.readFlight(ctx, c, flight)
 		if err != nil {
 			return nil, err
 		}
@@ -33,10 +33,42 @@ func (p *Provider) Flight(ctx context.Context, c Caller, flight string) (*Flight
 			p.rememberName(ctx, e.ID, records.Name{Operator: c.Operator, Flight: flight})
 		}
 		if !f.DetailsMissing || try == detailsTries {
-			return p.withPass(f), nil
+			return t.tellRead(ctx, p.withPass(f))
 		}
 		attempts.Pause(ctx, attempts.RetryPause)
 	}
+}
+
+// readFlight is freshFlight for an answer that shows the flight.
+func (p *Provider) readFlight(ctx context.Context, c Caller, flight string) (telling, *index.Entry, error) {
+	id, err := p.flightID(ctx, c, flight)
+	if err != nil {
+		return telling{}, nil, err
+	}
+	history := p.History()
+	if err := p.Fresh(ctx); err != nil {
+		return telling{}, nil, err
+	}
+	t, e, err := p.findTold(ctx, history, id)
+	if e == nil && err == nil { // It may have been undone, and only a fresh book can deny that.
+		if err = p.freshBook(ctx); err == nil {
+			t, e, err = p.findTold(ctx, history, id)
+		}
+	}
+	if e == nil && err == nil {
+		err = notFound("flight")
+	}
+	return t, e, err
+}
+
+// findTold is find for an answer that shows the flight. history is from before the index's barrier.
+func (p *Provider) findTold(ctx context.Context, history History, id index.ID) (telling, *index.Entry, error) {
+	told, err := p.checkTold(ctx, id)
+	if err != nil {
+		return telling{}, nil, err
+	}
+	e, err := p.find(ctx, id)
+	return telling{history, told}, e, err
 }
 
 // freshFlight returns the entry of the caller's flight, live or closed.
@@ -110,6 +142,7 @@ func (p *Provider) Flights(ctx context.Context, c Caller, l Listing) (flights []
 	if l.Limit <= 0 || l.Limit > PageSize {
 		l.Limit = PageSize
 	}
+	history := p.History()
 	if err = p.Fresh(ctx); err == nil {
 		err = p.freshBook(ctx)
 	}
@@ -127,7 +160,7 @@ func (p *Provider) Flights(ctx context.Context, c Caller, l Listing) (flights []
 			return true
 		}
 		var f *Flight
-		if f, err = p.listed(ctx, c, flight, l.Live); f != nil {
+		if f, err = p.listed(ctx, history, c, flight, l.Live); f != nil {
 			flights, size = append(flights, f), size+len(f.Details)+f.Entry.Plan.SizeBytes()
 		}
 		return err == nil
@@ -138,21 +171,26 @@ func (p *Provider) Flights(ctx context.Context, c Caller, l Listing) (flights []
 	return flights, next, err
 }
 
-// listed returns nil for an id whose every plan was refused.
-func (p *Provider) listed(ctx context.Context, c Caller, flight string, live bool) (*Flight, error) {
+// listed returns nil for an id whose every plan was refused. An undone flight counts as live while it is news.
+func (p *Provider) listed(ctx context.Context, history History, c Caller, flight string, live bool) (*Flight, error) {
 	id, err := p.flightID(ctx, c, flight)
 	if err != nil {
 		return nil, err
 	}
-	e, err := p.find(ctx, id)
-	if e == nil || live && e.State.Closed() {
+	t, e, err := p.findTold(ctx, history, id)
+	if e == nil || live && e.State.Closed() && (!flags(t.told, e) || !p.isNews(t.told)) {
 		return nil, err
 	}
-	return p.withFreshDetails(ctx, flight, e)
+	f, err := p.withFreshDetails(ctx, flight, e)
+	if err != nil {
+		return nil, err
+	}
+	return t.tellRead(ctx, f)
 }
 
-// indexed reports whether the local index has an entry under either id that the caller's flight may have.
+// indexed reports whether either id that the caller's flight may have is in the local index, or has just been undone there.
 func (p *Provider) indexed(c Caller, flight string) bool {
 	plain := p.secret.flightID(c.Operator, flight)
-	return p.index.Get(p.brand.On(plain)) != nil || p.index.Get(plain) != nil
+	branded := p.brand.On(plain)
+	return p.index.Get(branded) != nil || p.index.Get(plain) != nil || p.undoneNews(branded) != nil
 }

@@ -25,6 +25,8 @@ type inbox struct {
 	mu      sync.Mutex
 	changes []index.Change
 	lost    bool
+	// undone holds flights that have become news for being undone, or have ceased to be.
+	undone staleFlights
 }
 
 // mayFlag reports whether an entry can conflict with a reservation that is in force.
@@ -59,6 +61,11 @@ func (in *inbox) Reset(uint64) {
 	in.mu.Lock()
 	in.changes, in.lost = nil, true
 	in.mu.Unlock()
+	signal(in.wake)
+}
+
+func (in *inbox) lookAt(id index.ID) {
+	in.undone.add(id)
 	signal(in.wake)
 }
 
@@ -112,6 +119,10 @@ func (t *tracker) run(ctx context.Context) {
 		for _, c := range changes {
 			t.notice(c)
 		}
+		undone, _ := t.inbox.undone.take()
+		for _, id := range undone {
+			t.stale[id] = struct{}{}
+		}
 		for len(t.timers) > 0 && t.timers[0].at <= t.p.now() {
 			t.attend(t.timers[0].id)
 		}
@@ -125,6 +136,10 @@ func (t *tracker) run(ctx context.Context) {
 }
 
 func (t *tracker) startOver() {
+	clear(t.closed) // They may be from a history that was undone.
+	for id := range t.p.reviewer.flagged.Range {
+		t.stale[id.(index.ID)] = struct{}{}
+	}
 	for id, w := range t.watches {
 		w.plan = nil
 		t.attend(id)
@@ -188,20 +203,22 @@ func (t *tracker) tell() {
 func (t *tracker) tellOf(id index.ID) bool {
 	p := t.p
 	s, told := p.news.latest(id)
+	undone := p.undoneNews(id)
 	news := News{Flight: s.Flight, Entry: p.index.Get(id)}
 	switch {
 	case news.Entry != nil && p.owns(news.Entry):
 		news.Flags = p.index.Standing(news.Entry).Flags
-	case told:
+	case told || undone != nil:
 		if news.Entry = t.closed[id]; news.Entry == nil {
 			news.Entry, _ = p.records.Archived(id) // A book that cannot be read is asked again.
 		}
 		if news.Entry == nil {
-			return false
+			return t.dropIfLost(id)
 		}
 	default:
 		return true
 	}
+	news.Undone = flags(undone, news.Entry)
 	if w := t.watches[id]; w != nil && w.overdue && w.due != news.Entry.Custodian && news.Entry.State.Flying() {
 		news.HandoffOverdue = w.due
 	}
@@ -217,4 +234,16 @@ func (t *tracker) tellOf(id index.ID) bool {
 	}
 	p.news.publish(story{news, s.operator})
 	return true
+}
+
+// dropIfLost forgets the news of a flight that is in neither the index nor an up-to-date
+// archive. If its operator had been told of it, the review makes it news again.
+func (t *tracker) dropIfLost(id index.ID) bool {
+	forgotten := t.p.index.Forgotten(t.p.id)
+	mark, closed, err := t.p.lookInArchive(id)
+	lost := err == nil && closed == nil && mark >= forgotten
+	if lost {
+		t.p.news.drop(id)
+	}
+	return lost
 }

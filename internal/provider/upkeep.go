@@ -3,6 +3,7 @@ package provider
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/airpact/airpact/internal/book"
@@ -15,6 +16,9 @@ const (
 	readingInterval = 250 * time.Millisecond
 	archiveInterval = time.Second
 	sweepInterval   = 10 * time.Second
+	// tombstonePatience is how long a tombstone waits to be certified. The index must not
+	// fill with them while the pool runs on a bare majority, so it is then archived early.
+	tombstonePatience = 60 * second
 	// stepTimeout bounds one step of a background duty.
 	stepTimeout = 5 * time.Second
 )
@@ -26,7 +30,7 @@ func (p *Provider) startUpkeep(ctx context.Context) {
 	p.every(ctx, sightingInterval, p.sendSightings)
 	p.every(ctx, sweepInterval, func() { p.positions.keep(p.follows) })
 	p.every(ctx, archiveInterval, func() { p.lead(ctx, p.forget, p.archive) })
-	p.every(ctx, sweepInterval, func() { p.lead(ctx, p.sweeper(), p.expire) })
+	p.every(ctx, sweepInterval, func() { p.lead(ctx, p.settler(), p.sweeper(), p.expire) })
 }
 
 func (p *Provider) every(ctx context.Context, interval time.Duration, duty func()) {
@@ -71,7 +75,7 @@ func (p *Provider) announce(command index.Command) {
 
 // archive copies tombstones into the book.
 func (p *Provider) archive(ctx context.Context) (bool, error) {
-	forgotten := p.index.Forgotten(p.id)
+	history, forgotten := p.History(), p.index.Forgotten(p.id)
 	mark, err := p.records.Mark()
 	if err != nil {
 		return false, err
@@ -80,11 +84,26 @@ func (p *Provider) archive(ctx context.Context) (bool, error) {
 		return true, p.catchUpMark(ctx, forgotten)
 	}
 	tombstones := p.index.Tombstones(p.id, mark, index.MaxForget)
+	now := p.index.Now()
+	if i := slices.IndexFunc(tombstones, func(e *index.Entry) bool { return !p.certified(e) && now < e.StateSince+tombstonePatience }); i >= 0 {
+		tombstones = tombstones[:i]
+	}
 	if len(tombstones) == 0 {
 		return false, nil
 	}
+	txn := records.Archive(mark, tombstones, now)
+	if last := tombstones[len(tombstones)-1]; !p.certified(last) {
+		early, err := p.records.Early()
+		if err != nil {
+			return false, err
+		}
+		txn.Puts = append(txn.Puts, records.NoteEarly(max(early, last.Cursor)))
+	}
+	if history.ended() {
+		return false, errIndexReplaced
+	}
 	// Under steady load there is always a new tombstone, so a few wait for the next turn.
-	return len(tombstones) > records.BatchRecords, p.book.Do(ctx, records.Archive(mark, tombstones, p.index.Now()))
+	return len(tombstones) > records.BatchRecords, p.book.Do(ctx, txn)
 }
 
 // catchUpMark deals with a book that is behind what the index has forgotten. If
@@ -109,10 +128,30 @@ func (p *Provider) forget(ctx context.Context) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	if oldest := p.index.Tombstones(p.id, 0, 1); len(oldest) == 0 || oldest[0].Cursor > mark {
+	early, err := p.records.Early()
+	if err != nil {
+		return false, err
+	}
+	var through uint64
+	for _, e := range p.index.Tombstones(p.id, 0, index.MaxForget) {
+		if e.Cursor > mark {
+			break
+		}
+		if e.Cursor <= early { // The mark may be from another history, so the archive itself must show it.
+			closed, err := p.records.Archived(e.ID)
+			if err != nil || !p.reviewed() {
+				return false, err
+			}
+			if closed == nil || closed.Cursor != e.Cursor || closed.Token != e.Token || closed.State != e.State {
+				return false, p.book.Do(ctx, records.MoveMark(mark, e.Cursor-1))
+			}
+		}
+		through = e.Cursor
+	}
+	if through == 0 {
 		return false, nil
 	}
-	v, err := p.order(ctx, replica.Ordinary, func(uint64) index.Command { return &index.Forget{Through: mark} })
+	v, err := p.order(ctx, replica.Ordinary, func(uint64) index.Command { return &index.Forget{Through: through} })
 	return err == nil && v.Outcome.OK(), err
 }
 
@@ -128,12 +167,12 @@ func (p *Provider) sweeper() step {
 	}
 }
 
-var errIndexReplaced = errors.New("the index was replaced during a sweep")
+var errIndexReplaced = errors.New("the index was replaced during a duty")
 
 // planSweep builds a transaction that stays harmless however late it is applied.
 func (p *Provider) planSweep(ctx context.Context, from string) (book.Txn, string, error) {
 	// No attempt below this floor can land after the entries are read.
-	resets, floor := p.tracker.inbox.resets.Load(), p.index.Floor()
+	history, floor := p.History(), p.index.Floor()
 	txn, next, err := p.records.Sweep(from, func(d records.Draft) (records.Fate, error) { return p.judge(d, floor) })
 	if err != nil || len(txn.Deletes) == 0 {
 		return txn, next, err
@@ -142,7 +181,7 @@ func (p *Provider) planSweep(ctx context.Context, from string) (book.Txn, string
 	if err := p.log.Barrier(ctx); err != nil {
 		return book.Txn{}, "", err
 	}
-	if p.index.Floor() < floor || p.tracker.inbox.resets.Load() != resets {
+	if p.index.Floor() < floor || history.ended() {
 		return book.Txn{}, "", errIndexReplaced
 	}
 	return txn, next, nil
@@ -161,15 +200,25 @@ func (p *Provider) judge(d records.Draft, floor uint64) (records.Fate, error) {
 	switch {
 	case e != nil && e.Fingerprint == d.Fingerprint:
 		return match, nil
-	case d.Basis < floor:
+	case d.Basis >= floor:
+		return records.Undecided, nil
+	}
+	// An undo could bring back any version of a flight that is not certified, or show the one that was told.
+	told, err := p.records.Told(d.ID)
+	switch {
+	case err != nil:
+		return records.Undecided, err
+	case told == nil && (e == nil || p.certified(e)):
 		return records.Dead, nil
+	case e != nil && match == records.Final:
+		return records.Final, nil
 	}
 	return records.Undecided, nil
 }
 
 // expire drops the records of flights that closed a retention period ago, by pool time.
 func (p *Provider) expire(ctx context.Context) (bool, error) {
-	txn, err := p.records.Expire(p.index.Now() - p.retentionUS())
+	txn, err := p.records.Expire(p.index.Now()-p.retentionUS(), p.isLive)
 	if err != nil || len(txn.Deletes) == 0 {
 		return false, err
 	}

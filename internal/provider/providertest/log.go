@@ -11,6 +11,7 @@ import (
 type machine interface {
 	Prepare(party string, command []byte) any
 	Apply(party string, prepared any) any
+	Reset()
 }
 
 // group is one log. Its lock guards the logs of all its members.
@@ -18,6 +19,10 @@ type group struct {
 	mu      sync.Mutex
 	entries []*entry
 	members []*Log
+	// While weak, only so many entries, and the index up to that cursor, are certified.
+	weak             bool
+	certifiedEntries int
+	certifiedCursor  uint64
 }
 
 type entry struct {

@@ -10,8 +10,10 @@ import (
 
 // Mark returns the cursor of the last tombstone archived. Read it before
 // Archived: that then shows every flight that closed up to the mark.
-func (s Store) Mark() (uint64, error) {
-	value, found, err := s.Book.Get(markKey)
+func (s Store) Mark() (uint64, error) { return s.number(markKey) }
+
+func (s Store) number(key string) (uint64, error) {
+	value, found, err := s.Book.Get(key)
 	switch {
 	case !found:
 		return 0, err
@@ -81,8 +83,9 @@ func Archive(mark uint64, tombstones []*index.Entry, now int64) book.Txn {
 func expiryKey(archived int64) string { return expiryPrefix + string(number(uint64(max(archived, 0)))) }
 
 // Expire returns a transaction that drops some of what was archived or noted before a
-// time. It has no Deletes if there are none.
-func (s Store) Expire(before int64) (txn book.Txn, err error) {
+// time. It has no Deletes if there are none. A flight that is live, because its
+// closing was undone, keeps its records.
+func (s Store) Expire(before int64, live func(index.ID) bool) (txn book.Txn, err error) {
 	var failure error
 	end := expiryKey(before)
 	err = s.Book.Scan(book.Range{Start: expiryPrefix, End: end}, func(key string, note []byte) bool {
@@ -94,6 +97,10 @@ func (s Store) Expire(before int64) (txn book.Txn, err error) {
 			return len(txn.Conditions) < BatchRecords
 		}
 		txn.Deletes = append(txn.Deletes, key, archivePrefix+id)
+		if live(index.ID([]byte(id))) {
+			return len(txn.Conditions) < BatchRecords
+		}
+		txn.Deletes = append(txn.Deletes, toldPrefix+id)
 		failure = s.Book.Scan(book.Prefix(keptPrefix+id), func(kept string, value []byte) bool {
 			txn.Deletes = append(txn.Deletes, kept, decodeRecord(value).listKey())
 			return true

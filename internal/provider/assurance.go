@@ -1,0 +1,91 @@
+package provider
+
+// This file says how far an answer can be relied on.
+//
+// A version of an entry is certified once the change that gave it its token is, or the
+// change that closed it. So an old flight stays certified however few providers vote now.
+// The log names its certified prefix by the index's cursors, which mean something only
+// within one history: a request notes the history before it looks at the index.
+
+import (
+	"context"
+	"math"
+	"net/http"
+	"time"
+
+	"github.com/airpact/airpact/internal/admission"
+	"github.com/airpact/airpact/internal/index"
+)
+
+// certifyWait is how long a request that demands certification waits for the pool to be able to give it.
+const certifyWait = 500 * time.Millisecond
+
+type demandKey struct{}
+
+// DemandCertified returns the context for a write that is to be answered only once it is certified.
+func DemandCertified(ctx context.Context) context.Context {
+	return context.WithValue(ctx, demandKey{}, true)
+}
+
+func demandsCertified(ctx context.Context) bool { return ctx.Value(demandKey{}) != nil }
+
+// History names the history that the local index follows. It ends when the index is rebuilt.
+type History struct {
+	p      *Provider
+	resets uint64
+}
+
+// History returns the present one.
+func (p *Provider) History() History { return History{p, p.tracker.inbox.resets.Load()} }
+
+func (h History) ended() bool { return h.p.tracker.inbox.resets.Load() != h.resets }
+
+// Certified reports whether an entry that was seen in this history is certified. If ctx
+// demands that, it waits. Every error leaves the outcome of a write unknown.
+func (h History) Certified(ctx context.Context, e *index.Entry) (bool, error) {
+	certified := h.p.certified(e)
+	if !certified && demandsCertified(ctx) {
+		admission.Of(ctx).StepAside()
+		if h.p.log.AwaitCertified(ctx, decidedAt(e)) != nil {
+			return false, failure(http.StatusGatewayTimeout, "outcome_unknown",
+				"only a bare majority holds this so far; repeat the request to learn whether it has been certified")
+		}
+		certified = true
+	}
+	if h.ended() {
+		return false, unknownOutcome()
+	}
+	return certified, nil
+}
+
+func (p *Provider) certified(e *index.Entry) bool { return p.log.IsCertified(decidedAt(e)) }
+
+// decidedAt passes over handoffs and changes of conformance, which grant nothing.
+func decidedAt(e *index.Entry) uint64 {
+	if e.State.Closed() {
+		return e.Cursor
+	}
+	return e.Granted
+}
+
+// mayCertify refuses a write that demands what the pool cannot now give, before anything is proposed.
+func (p *Provider) mayCertify(ctx context.Context, id index.ID, repeats func(*index.Entry) bool) error {
+	const everything = math.MaxUint64
+	if p.log.IsCertified(everything) || !demandsCertified(ctx) {
+		return nil
+	}
+	if err := p.Fresh(ctx); err != nil {
+		return err
+	}
+	if e := p.index.Get(id); e != nil && repeats(e) && p.certified(e) {
+		return nil
+	}
+	admission.Of(ctx).StepAside()
+	briefly, cancel := context.WithTimeout(ctx, certifyWait)
+	defer cancel()
+	if p.log.AwaitCertified(briefly, everything) == nil {
+		return nil
+	}
+	return failure(http.StatusServiceUnavailable, "not_certified",
+		"too few providers are voting to certify anything; nothing was proposed, so try again later, or do without assurance=certified")
+}

@@ -1,0 +1,58 @@
+package providertest
+
+// This file lets a pool run on a bare majority, and undoes what it did then.
+
+import (
+	"context"
+	"time"
+)
+
+func (pool *Pool) anyLog() *Log { return pool.nodes["alpha-1"].IndexLog }
+
+// Weaken stops certifying. Node alpha-1 must have applied the whole log.
+func (pool *Pool) Weaken() {
+	l := pool.anyLog()
+	l.change(func() {
+		l.group.weak, l.group.certifiedEntries, l.group.certifiedCursor = true, len(l.group.entries), pool.nodes["alpha-1"].Index.Cursor()
+	})
+}
+
+// Certify certifies the whole log, and all that follows.
+func (pool *Pool) Certify() {
+	l := pool.anyLog()
+	l.change(func() { l.group.weak = false })
+}
+
+// Undo drops all that came after Weaken, rebuilds every index, and certifies again.
+func (pool *Pool) Undo() {
+	g := pool.anyLog().group
+	pool.anyLog().change(func() {
+		g.weak, g.entries = false, g.entries[:g.certifiedEntries]
+		for i, e := range g.entries {
+			g.entries[i] = &entry{from: &Log{party: e.from.party}, command: e.command} // Nobody waits for it again.
+		}
+		for _, l := range g.members {
+			l.applied = 0
+			l.machine.Reset()
+		}
+	})
+}
+
+// IsCertified implements provider.Log.
+func (l *Log) IsCertified(cursor uint64) bool {
+	l.group.mu.Lock()
+	defer l.group.mu.Unlock()
+	return !l.group.weak || cursor <= l.group.certifiedCursor
+}
+
+// AwaitCertified implements provider.Log.
+func (l *Log) AwaitCertified(ctx context.Context, cursor uint64) error {
+	for !l.IsCertified(cursor) {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+	return nil
+}

@@ -1,0 +1,99 @@
+package records
+
+// This file keeps what operators have been told of flights on the word of a bare
+// majority. The index may lose such a version, and the book must then know that it did.
+// A healthy pool writes none of these records.
+
+import (
+	"strings"
+
+	"github.com/airpact/airpact/internal/book"
+	"github.com/airpact/airpact/internal/index"
+)
+
+const (
+	toldPrefix = "f1t" // id: a Loss in one byte, and an entry
+	earlyKey   = "f1u" // the highest cursor that was archived before it was certified
+)
+
+// Loss says what the index has lost of a flight that its operator was told of.
+type Loss uint8
+
+// The losses.
+const (
+	NothingLost Loss = iota
+	VersionLost      // the flight has another version in its place
+	FlightLost       // the index knows nothing of the flight
+)
+
+// Told is the version of a flight that its operator goes by. After a VersionLost
+// it is the version that was then in force, and after a FlightLost it is closed.
+type Told struct {
+	Loss  Loss
+	Entry *index.Entry
+	// stored is the record as it was read, so that no transaction replaces a later one.
+	stored []byte
+}
+
+func toldKey(id index.ID) string { return toldPrefix + string(id[:]) }
+
+// Told returns a flight's record, or nil.
+func (s Store) Told(id index.ID) (*Told, error) {
+	value, found, err := s.Book.Get(toldKey(id))
+	switch {
+	case !found:
+		return nil, err
+	case len(value) == 0 || Loss(value[0]) > FlightLost:
+		return nil, ErrDamaged
+	}
+	e, err := index.DecodeEntry(value[1:])
+	return &Told{Loss(value[0]), e, value}, err
+}
+
+// Replace returns the transaction that puts a record in the place of t, which may be nil.
+func (t *Told) Replace(loss Loss, e *index.Entry) book.Txn {
+	var stored []byte
+	if t != nil {
+		stored = t.stored
+	}
+	return book.Txn{
+		Urgent: true, Conditions: []book.Condition{book.Unchanged(toldKey(e.ID), stored)},
+		Puts: []book.Put{{Key: toldKey(e.ID), Value: e.Append([]byte{byte(loss)})}},
+	}
+}
+
+// Drop adds the deletion of t to a transaction, and reports whether that has room for more.
+func (t *Told) Drop(txn *book.Txn) bool {
+	key, size := toldKey(t.Entry.ID), 0
+	txn.Conditions, txn.Deletes = append(txn.Conditions, book.Equals(key, t.stored)), append(txn.Deletes, key)
+	for _, condition := range txn.Conditions {
+		size += condition.SizeBytes()
+	}
+	return len(txn.Deletes) < BatchRecords && size < batchBytes
+}
+
+// ToldAfter returns, in order, up to BatchRecords of the flights above after that have a record.
+func (s Store) ToldAfter(after index.ID) (ids []index.ID, err error) {
+	err = s.Book.Scan(book.Prefix(toldPrefix).After(toldKey(after)), func(key string, _ []byte) bool {
+		ids = append(ids, index.ID([]byte(key[len(toldPrefix):])))
+		return len(ids) < BatchRecords
+	})
+	return ids, err
+}
+
+// WatchTold calls changed whenever a flight's record changes, and reset when any may have. Both must be brief.
+func (s Store) WatchTold(changed func(index.ID), reset func()) (stop func()) {
+	return s.Book.Watch(toldPrefix, func(e book.Event) {
+		if e.Reset {
+			reset()
+		} else {
+			changed(index.ID([]byte(strings.TrimPrefix(e.Key, toldPrefix))))
+		}
+	})
+}
+
+// Early returns the cursor up to which the mark may be from a history that was undone.
+func (s Store) Early() (uint64, error) { return s.number(earlyKey) }
+
+// NoteEarly returns the record that sets Early.
+func NoteEarly(cursor uint64) book.Put { return book.Put{Key: earlyKey, Value: number(cursor)} }

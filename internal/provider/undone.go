@@ -1,0 +1,200 @@
+package provider
+
+// This file makes sure that an operator learns when the pool undoes what it was told.
+//
+// Before any answer shows a version of a flight that is not certified, the book records
+// that version. A refused plan leaves no such record. Whoever finds that a fresh index
+// neither holds the recorded version nor one that followed from it records the loss, and
+// the flight is flagged from then on:
+//
+//   - A flight that the index has lost is archived as cancelled, so nothing can refile it.
+//   - A flight with another version in force is flagged until its operator gives it a new
+//     token or closes it.
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/airpact/airpact/internal/book"
+	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/provider/records"
+)
+
+// follows reports whether e is the version was, or can have followed from it in one history.
+func follows(e, was *index.Entry) bool {
+	if e.Token == was.Token {
+		return e.State.Closed() || !was.State.Closed()
+	}
+	return !was.State.Closed() && e.Version > was.Version && e.Granted > was.Granted
+}
+
+// flags reports whether a record, which may be nil, flags this version of its flight as undone.
+func flags(told *records.Told, e *index.Entry) bool {
+	return told != nil && told.Loss != records.NothingLost && told.Entry.Token == e.Token
+}
+
+// checkTold returns a flight's record, if it has one, once that shows any loss. It takes
+// a barrier only if the local index disagrees with the record. It changes nothing in the pool.
+func (p *Provider) checkTold(ctx context.Context, id index.ID) (*records.Told, error) {
+	for suspect := false; ; suspect = true {
+		history := p.History()
+		told, err := p.records.Told(id)
+		if err != nil {
+			return nil, unavailable(theBook, err)
+		}
+		if told == nil {
+			return nil, nil
+		}
+		if suspect {
+			if err := p.Fresh(ctx); err != nil {
+				return nil, err
+			}
+		}
+		e, err := p.inHistory(ctx, told)
+		switch {
+		case err != nil:
+			return nil, err
+		case e == nil && told.Loss == records.FlightLost, e != nil && told.Loss != records.FlightLost && follows(e, told.Entry):
+			return told, nil
+		case !suspect || history.ended():
+			continue
+		}
+		err = p.book.Do(ctx, p.loss(told, e))
+		if err != nil && !errors.Is(err, book.ErrCondition) {
+			return nil, unavailable(theBook, err)
+		}
+	}
+}
+
+// inHistory returns what the local index has made of a flight, or nil. The archive
+// speaks for it only as far as it has forgotten: the rest is from another history.
+func (p *Provider) inHistory(ctx context.Context, told *records.Told) (*index.Entry, error) {
+	id := told.Entry.ID
+	if e := p.index.Get(id); e != nil && p.owns(e) {
+		return e, nil
+	}
+	if told.Loss == records.FlightLost {
+		return nil, nil
+	}
+	closed, err := p.archived(ctx, id)
+	if closed == nil || closed.Cursor > p.index.Forgotten(p.id) {
+		return nil, err
+	}
+	return closed, nil
+}
+
+// loss returns the transaction that records that the index holds e, or nothing, in place of what was told.
+func (p *Provider) loss(told *records.Told, e *index.Entry) book.Txn {
+	p.logger.Warn("the pool has undone what an operator was told of a flight", "reservation", told.Entry.ID, "whole_flight", e == nil)
+	if e != nil {
+		instead := *e
+		instead.Expires = max(e.Expires, told.Entry.Expires) // Its drone may fly either plan.
+		return told.Replace(records.VersionLost, &instead)
+	}
+	lost := *told.Entry
+	if !lost.State.Closed() {
+		lost.State = index.Cancelled
+	}
+	txn := told.Replace(records.FlightLost, &lost)
+	txn.Puts = append(txn.Puts, records.ArchiveLost(&lost, p.index.Now())...)
+	return txn
+}
+
+// telling is one request's answer about a flight, from before the request looks at the index.
+type telling struct {
+	History
+	told *records.Told
+}
+
+// beginTelling returns a usable telling even with an error.
+func (p *Provider) beginTelling(ctx context.Context, id index.ID) (telling, error) {
+	history := p.History()
+	told, err := p.checkTold(ctx, id)
+	return telling{history, told}, err
+}
+
+// refuseLost refuses to file or activate a flight that the pool has lost.
+func (t telling) refuseLost() error {
+	if t.told == nil || t.told.Loss != records.FlightLost {
+		return nil
+	}
+	return failure(http.StatusGone, "gone", "the pool has undone this flight, which only a bare majority had cleared; file a new one under another id")
+}
+
+// refuseActivation wants the token of a flagged flight, which shows that its operator has read what is in force.
+func (t telling) refuseActivation(ctx context.Context, id index.ID, token string) error {
+	if t.told == nil || t.told.Loss != records.VersionLost {
+		return t.refuseLost()
+	}
+	if err := t.p.Fresh(ctx); err != nil {
+		return err
+	}
+	if e := t.p.index.Get(id); e != nil && !e.State.Closed() && flags(t.told, e) && ifMatch(token) != e.Token {
+		return failure(http.StatusConflict, "undone",
+			"the pool has undone the last change to this flight: read it, and activate it with its token in If-Match if its plan will do")
+	}
+	return nil
+}
+
+// assure gives a flight its assurance and any flag.
+func (t telling) assure(ctx context.Context, f *Flight) error {
+	certified, err := t.Certified(ctx, f.Entry)
+	f.Undone = flags(t.told, f.Entry)
+	f.Certified = certified && (!f.Undone || t.told.Loss != records.FlightLost)
+	return err
+}
+
+// tell completes the answer to a write that has taken effect.
+func (t telling) tell(ctx context.Context, f *Flight) (*Flight, error) {
+	if err := t.assure(ctx, f); err != nil {
+		return nil, err
+	}
+	// Most flights end by expiry, which is no news, and which any other history has too.
+	if !f.Certified && f.Entry.State != index.Ended && t.p.recordTold(ctx, f.Entry) != nil {
+		return nil, unknownOutcome()
+	}
+	return f, nil
+}
+
+// tellRead completes the answer to a read. It may be how an operator learns the outcome of a write.
+func (t telling) tellRead(ctx context.Context, f *Flight) (*Flight, error) {
+	f, err := t.tell(ctx, f)
+	switch {
+	case err == nil:
+		return f, nil
+	case t.ended():
+		return nil, unavailable(thePool, err)
+	}
+	return nil, unavailable(theBook, err)
+}
+
+// tellClosed completes the answer to a cancellation or an end, which also lifts a flag.
+// It can do without the book, since to undo either only holds more sky.
+func (t telling) tellClosed(ctx context.Context, f *Flight) (*Flight, error) {
+	if err := t.assure(ctx, f); err != nil || f.Certified && !f.Undone {
+		return f, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, noteTimeout)
+	defer cancel()
+	if t.p.recordTold(ctx, f.Entry) == nil && f.Undone {
+		f.Undone = t.told.Entry.State.Closed()
+	}
+	return f, nil
+}
+
+// recordTold records a version, unless the book has that one, a later one, or one of another history.
+func (p *Provider) recordTold(ctx context.Context, e *index.Entry) error {
+	for {
+		told, err := p.checkTold(ctx, e.ID)
+		if err != nil {
+			return err
+		}
+		if told != nil && (!follows(e, told.Entry) || follows(told.Entry, e)) {
+			return nil
+		}
+		if err := p.book.Do(ctx, told.Replace(records.NothingLost, e)); !errors.Is(err, book.ErrCondition) {
+			return err
+		}
+	}
+}
