@@ -118,10 +118,9 @@ func (w *worker) judgeIntruders(f *flight, r *report, known span) {
 }
 
 // judgeReplans checks that a plan made in the air holds the place of a drone that was inside the last one.
-// A flight that is off nominal has a hazard to hold it instead, and judgeIntruders checks that.
 func (w *worker) judgeReplans(f *flight, r *report, known span) {
 	for _, c := range f.calls {
-		if c.Verb != verbPut || c.Got == nil || c.Got.State != stateActivated || !r.Conforming {
+		if c.Verb != verbPut || c.Got == nil || c.Got.closed() || !r.Conforming {
 			continue
 		}
 		s := w.byToken[c.Got.Token]

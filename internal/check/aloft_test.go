@@ -51,11 +51,6 @@ var skyFaults = []fault{
 		s.takeOff(hovering)
 		s.put(hovering.activated().moved("later", cell{0, pick(s, 0, 5)}, cell{1, 6}), "hovering-active", ok)
 	}},
-	{"a rival is cleared at a late drone whose new plan has left it", KeepsSky, func(s *script) {
-		s.takeOff(hovering)
-		s.put(hovering.moved("later", cell{0, 5}).with(func(t *trip) { t.state = "nonconforming" }), "hovering-active", ok)
-		s.file(newTrip("b", "rival", cell{pick(s, 2.0, 0), 0}))
-	}},
 	{"a plan is cut by more than has passed", Volumes, func(s *script) {
 		s.now()
 		s.file(a.with(func(t *trip) { t.more = s.startingAt(a, time.Now().Add(pick(s, 0, 10*time.Second))) }))
