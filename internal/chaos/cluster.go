@@ -360,7 +360,8 @@ func (c *cluster) inspect(ctx context.Context) {
 	c.noteCrashes()
 	for n, s := range c.statuses(ctx) {
 		for _, alarm := range slices.Concat(s.Index.Alarms, s.Book.Alarms) {
-			if alarm.Kind != "disk" && alarm.Kind != "clock" && (c.liar == "" || alarm.Party != c.liar) {
+			liars := c.liar != "" && (alarm.Party == c.liar || alarm.Kind == "undone")
+			if alarm.Kind != "disk" && alarm.Kind != "clock" && !liars {
 				c.journal.fail("alarm", "%s: %s of %s: %s", n.Name, alarm.Kind, alarm.Party, alarm.Message)
 			}
 		}

@@ -28,6 +28,9 @@ func (w *worker) judgeCall(f *flight, c *call) {
 	if c.Obstacles != nil && !c.closes() {
 		w.judgeObstacles(f, c)
 	}
+	if c.Got != nil {
+		w.judgeUndone(f, c)
+	}
 	if c.Verb == verbGet && c.Got != nil && !f.raw {
 		w.judgeDetails(f, c)
 	}
@@ -136,7 +139,7 @@ func (w *worker) judgeObstacles(f *flight, c *call) {
 		}
 		return c.String() + " of " + f.story(c.Done)
 	})
-	if f != nil && o.Code == "leaves_drone" && len(f.reports) > 0 {
+	if f != nil && o.Code == "leaves_drone" && len(f.reports) > 0 || o.Code == "undone" && f.mayBeUndone(c.Done) {
 		return
 	}
 	if f != nil && len(o.Conflicts) == 0 && (len(o.Missed) == 0 || !f.raw) && (!o.ClosedRegions || !w.Obstructed && !w.options.Shared) {

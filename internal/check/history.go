@@ -62,7 +62,8 @@ type call struct {
 	Got        *shown     // for a success that showed the flight
 	Obstacles  *obstacles // for a 409 or a dry run
 
-	foreign bool // from another load machine, which judges it
+	undoable bool // it was made beside a liar, and not certified
+	foreign  bool // from another load machine, which judges it
 }
 
 func (c *call) span() span    { return span{c.Sent, c.Done} }
@@ -98,6 +99,7 @@ type shown struct {
 	Details           uint64
 	Legs              []leg
 	Outranks, Flags   []string
+	Undone            bool // it bears the flag that says that an answer about it was undone
 }
 
 func (s *shown) closed() bool { return s.State == stateEnded || s.State == stateCancelled }

@@ -119,6 +119,9 @@ func (m model) step(before life, input any) (after []any) {
 		if c, after = op.call, []any{before}; op.fence != nil && op.fence == fence {
 			return after
 		}
+		if c.undoable && c.Verb == verbPut && before.phase == "" { // A filing that is undone leaves its id cancelled.
+			after = append(after, m.closed(stateCancelled))
+		}
 	case *call:
 		if c = op; slices.ContainsFunc(m.doubts, func(d doubt) bool { return d.fence == c }) {
 			fence = c

@@ -91,7 +91,8 @@ func parseShown(answer gjson.Result, raw bool) *shown {
 		case "outranks":
 			s.Outranks = texts(value)
 		case "flags":
-			s.Flags = texts(value.Get("#.reservation"))
+			s.Flags = texts(value.Get(`#(reason!="undone")#.reservation`))
+			s.Undone = len(s.Flags) < len(value.Array())
 		case "legs":
 			for _, l := range value.Array() {
 				s.Legs = append(s.Legs, leg{text(l.Get("region")), parseTime(l.Get("start")), parseTime(l.Get("end"))})

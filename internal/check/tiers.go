@@ -47,6 +47,21 @@ func (j *judge) judgeTiers() {
 	}
 }
 
+func (f *flight) mayBeUndone(by int64) bool {
+	return f != nil && slices.ContainsFunc(f.calls, func(c *call) bool { return c.undoable && c.Sent <= by })
+}
+
+// judgeUndone checks that only what a liar can have undone is called so, and that a flight that nobody closed says why it is gone.
+func (w *worker) judgeUndone(f *flight, c *call) {
+	closed := slices.ContainsFunc(f.calls, func(o *call) bool { return o.closes() && o.Sent <= c.Done })
+	switch {
+	case c.Got.Undone && !f.mayBeUndone(c.Done):
+		w.broke(Assurance, "%v says that an answer was undone, but all were final, of %v", c, f.later(c.Done))
+	case c.Got.State == stateCancelled && !closed && !c.Got.Undone:
+		w.broke(Assurance, "%v does not say why it is cancelled, of %v", c, f.later(c.Done))
+	}
+}
+
 // certifier names the node whose answer at that time called a token certified. Another may learn of it later.
 func (j *judge) certifier(token string, at int64) string {
 	return j.Calls[slices.IndexFunc(j.Calls, func(c *call) bool { return c.Done == at && c.Got != nil && c.Got.Token == token })].Node
@@ -74,7 +89,7 @@ func (j *judge) setAsideUncertified() {
 			calls = append(calls, c)
 		case c.Verb != verbGet && c.Verb != verbCheck:
 			doubtful := *c
-			doubtful.Status, doubtful.Got, doubtful.Obstacles = 0, nil, nil
+			doubtful.Status, doubtful.Got, doubtful.Obstacles, doubtful.undoable = 0, nil, nil, true
 			calls = append(calls, &doubtful)
 		}
 	}

@@ -1,8 +1,22 @@
 package check
 
+import "time"
+
 func (t trip) assured(tier string) trip {
 	t.more = object{"assurance": tier}
 	return t
+}
+
+var undone = a.with(func(t *trip) {
+	t.state, t.more = stateCancelled, object{"assurance": majority, "flags": []object{{"reason": "undone", "reservation": "r-a"}}}
+})
+
+// undo files a flight beside a liar, and ends the lie.
+func (s *script) undo(tier string) {
+	s.options.Lying = outage("c")
+	s.file(a.assured(tier))
+	s.options.Lying[0].To = time.Now()
+	time.Sleep(time.Millisecond)
 }
 
 var tierFaults = []fault{
@@ -23,6 +37,14 @@ var tierFaults = []fault{
 		s.options.Lying = outage("c")
 		s.file(a.assured(majority))
 		s.get(a.assured(majority), pick(s, ok, notFound))
+	}},
+	{"an undone flight does not say so", Assurance, func(s *script) {
+		s.undo(majority)
+		s.get(undone.with(func(t *trip) { t.more = pick(s, t.more, nil) }), ok)
+	}},
+	{"a certified flight is undone", Assurance, func(s *script) {
+		s.undo(pick(s, majority, certified))
+		s.get(undone, ok)
 	}},
 	{"a certified flight goes back to a majority", Assurance, func(s *script) {
 		s.file(a.assured(pick(s, majority, certified)))
