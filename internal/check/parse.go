@@ -91,8 +91,13 @@ func parseShown(answer gjson.Result, raw bool) *shown {
 		case "outranks":
 			s.Outranks = texts(value)
 		case "flags":
-			s.Flags = texts(value.Get(`#(reason!="undone")#.reservation`))
-			s.Undone = len(s.Flags) < len(value.Array())
+			for _, flag := range value.Array() {
+				if flag.Get("reason").Str == "undone" {
+					s.Undone = true
+				} else {
+					s.Flags = append(s.Flags, text(flag.Get("reservation")))
+				}
+			}
 		case "legs":
 			for _, l := range value.Array() {
 				s.Legs = append(s.Legs, leg{text(l.Get("region")), parseTime(l.Get("start")), parseTime(l.Get("end"))})
