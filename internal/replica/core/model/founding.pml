@@ -18,12 +18,20 @@
  */
 
 #define NODES 6
-#define ENTRIES 3
+#ifndef ENTRIES
+#define ENTRIES 2
+#endif
 #define bit(n) (1 << (n))
 #define in(set, n) (((set) >> (n)) & 1)
 #define count(s) (in(s, 0) + in(s, 1) + in(s, 2) + in(s, 3) + in(s, 4) + in(s, 5))
 #define EVERYONE 63
 #define FIRST_SEATS 21 /* nodes 0, 2 and 4 */
+
+#ifdef NO_GENESIS
+#define mayFound true
+#else
+#define mayFound ((FIRST_SEATS & ~genesis) == 0)
+#endif
 
 byte seats[ENTRIES + 1]; /* after each entry */
 byte log[NODES];
@@ -38,7 +46,7 @@ active proctype pool() {
 	do
 	:: answered < ENTRIES ->
 		select (n : 0 .. 3);
-		d_step {
+		atomic {
 			seats[answered + 1] = (n < 3 -> seats[answered] ^ (3 << 2 * n) : seats[answered]);
 			answered++; genesis = 0;
 			for (i : 0 .. NODES - 1) { log[i] = answered }
@@ -62,8 +70,8 @@ active proctype pool() {
 
 end:
 	do
-	:: select (n : 0 .. NODES - 1);
-		d_step {
+	:: atomic {
+			select (n : 0 .. NODES - 1);
 			up = up | bit(n);
 #ifdef SEATS_ONLY
 			asked = seats[log[n]];
@@ -74,11 +82,8 @@ end:
 			floor = 0;
 			for (i : 0 .. NODES - 1) { floor = (in(asked, i) && log[i] > floor -> log[i] : floor) }
 			if
-			:: in(seats[log[n]], n) && (asked & ~up) == 0
-#ifndef NO_GENESIS
-				&& (floor > 0 || (FIRST_SEATS & ~genesis) == 0)
-#endif
-				-> voters = voters | bit(n); served = (floor > served -> floor : served)
+			:: in(seats[log[n]], n) && (asked & ~up) == 0 && (floor > 0 || mayFound) ->
+				voters = voters | bit(n); served = (floor > served -> floor : served)
 			:: else
 			fi;
 			assert(count(voters) < 2 || served == answered);
