@@ -18,9 +18,7 @@
  */
 
 #define NODES 6
-#ifndef ENTRIES
-#define ENTRIES 2
-#endif
+#define ENTRIES 3
 #define bit(n) (1 << (n))
 #define in(set, n) (((set) >> (n)) & 1)
 #define count(s) (in(s, 0) + in(s, 1) + in(s, 2) + in(s, 3) + in(s, 4) + in(s, 5))
@@ -45,7 +43,10 @@ active proctype pool() {
 
 	do
 	:: answered < ENTRIES ->
-		select (n : 0 .. 3);
+		if /* providers are alike, so their seats move in order */
+		:: n = answered
+		:: n = 3 /* none */
+		fi;
 		atomic {
 			seats[answered + 1] = (n < 3 -> seats[answered] ^ (3 << 2 * n) : seats[answered]);
 			answered++; genesis = 0;
