@@ -59,6 +59,17 @@ func (t *Ticket) Done() <-chan struct{} {
 	return t.Context.Done()
 }
 
+// Computing returns a context for work that never waits, such as a search with a time limit of
+// its own. It takes a turn for the request, which asking this context for Done does not end.
+func Computing(ctx context.Context) context.Context {
+	t := Of(ctx)
+	if t == nil {
+		return ctx
+	}
+	t.Continue()
+	return t.Context
+}
+
 // Entered reports whether the request counts against a caller.
 func (t *Ticket) Entered() bool { return t != nil && t.operator != nil }
 
@@ -136,11 +147,13 @@ func (t *Ticket) Work() error {
 	return t.work(t.class)
 }
 
-// Continue is Work for an answer that has begun, and so cannot be refused. It goes before
-// its operator's reads that have not, and goes on without a turn if it has waited too long.
+// Continue is Work for an answer that has begun, and so cannot be refused. It goes before its
+// operator's reads that have not. It goes on without a turn only when its deadline is near.
 func (t *Ticket) Continue() {
-	if t.Entered() {
-		_ = t.work(max(t.class, Write))
+	for t.Entered() && t.work(max(t.class, Write)) != nil {
+		if deadline, _ := t.Deadline(); time.Until(deadline) <= leastTimeLeft {
+			return
+		}
 	}
 }
 

@@ -245,7 +245,7 @@ func (c *Call) finish() {
 		return
 	}
 	if c.unsent != nil {
-		c.fail(c.unsent)
+		c.fail(c.trueReason(&c.ticket, c.unsent))
 	}
 	if c.view != nil {
 		c.out = inView(c.out, c.view)

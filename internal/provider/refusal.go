@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/airpact/airpact/internal/admission"
 	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/index"
@@ -78,7 +79,7 @@ func (p *Provider) dryRun(ctx context.Context, commit *index.Commit) (*index.Ver
 
 func (p *Provider) obstacles(ctx context.Context, v *index.Verdict, commit *index.Commit) *Obstacles {
 	o := &Obstacles{Conflicts: v.Conflicts, Missed: v.Missed, Plan: commit.Plan.Shift(v.Delay), ClosedRegions: v.ClosedRegions}
-	ctx, cancel := context.WithTimeout(ctx, adviceTime)
+	ctx, cancel := context.WithTimeout(admission.Computing(ctx), adviceTime)
 	defer cancel()
 	if r := p.index.Reader(ctx); len(v.Conflicts) == 0 && len(v.ClosedRegions) == 0 && !v.WindowFull {
 		o.EarliestDelayUS = &v.Delay
