@@ -176,7 +176,7 @@ type moment struct {
 func (p *Proposer) Run(ctx context.Context) {
 	var following sync.WaitGroup
 	defer following.Wait()
-	following.Go(func() { p.pace.follow(ctx, p.Index) })
+	following.Go(func() { p.followPresent(ctx) })
 	for h := &p.past; ctx.Err() == nil; Pause(ctx, noteInterval) {
 		now := moment{p.Index.Seq(), time.Now()}
 		h.mu.Lock()

@@ -16,36 +16,33 @@ import (
 // drone whose plan ended meanwhile has no hazard yet. So while the present is behind,
 // a node judges no report, and clears nothing if any drone's alarm may be due.
 //
-// The node's own clock may be wrong, so it tells that by its stopwatch: it notes where
-// the present stood while that kept pace, and counts on from there. Until the present
-// has kept pace for a second, the node's clock is all that it has.
+// The node's own clock may be wrong, so it tells that by its stopwatch. It counts on
+// from its clock at the start, or from the furthest ahead that it has seen the present.
+// Counting too far only makes it wait. So it goes back only once the log has moved for
+// three seconds and the present has stayed behind, which no stall looks like.
 
 const (
 	// staleAfter is how far the present may be behind. It is within index.OverdueLead,
 	// and well over the time between two readings.
 	staleAfter = 7 * index.OverdueLead / 10
-	// paceSamples, paceInterval apart, span the second over which the pace is judged.
-	paceSamples, paceInterval = 5, 250 * time.Millisecond
-	// stuckSamples is how often the log may move while the present does not keep pace.
-	// After that the present is not stale but stuck, and waiting would not help.
-	stuckSamples = 12
+	// paceInterval is the time between samples of the present, in microseconds.
+	paceInterval = 250_000
+	// drift is how much a stopwatch may gain in that time, in microseconds.
+	drift = 100
+	// patientSamples is how often the log may move and leave the present behind, before that is believed.
+	patientSamples = 12
+	// settledSamples is how often the present must gain, before a node with a slow clock believes it.
+	settledSamples = 4
 	// presentPause is how often a waiting request looks again.
 	presentPause = 10 * time.Millisecond
 )
 
 // pace follows the index's present with a stopwatch.
 type pace struct {
-	// origin is what the present would have read at the stopwatch's start, or zero if that is not known yet.
+	// origin plus the stopwatch is what the present should be. It is zero until the first sample.
 	origin atomic.Int64
-	stuck  atomic.Int64
-
-	// samples belongs to the goroutine that takes them.
-	samples []paceSample
-}
-
-type paceSample struct {
-	elapsed, present int64
-	seq              uint64
+	// gains counts the samples in which the present had moved.
+	gains atomic.Int64
 }
 
 // stopwatch reads the monotonic clock, which setting the time does not move.
@@ -53,30 +50,27 @@ func stopwatch() int64 { return time.Since(stopwatchStart).Microseconds() }
 
 var stopwatchStart = time.Now()
 
-// follow samples the present until ctx ends.
-func (c *pace) follow(ctx context.Context, x *index.Index) {
-	for ; ctx.Err() == nil; Pause(ctx, paceInterval) {
-		c.sample(x)
-	}
-}
-
-func (c *pace) sample(x *index.Index) {
-	c.samples = append(c.samples[max(0, len(c.samples)+1-paceSamples):], paceSample{stopwatch(), x.Present(), x.Seq()})
-	if len(c.samples) < paceSamples {
-		return
-	}
-	first, last := c.samples[0], c.samples[paceSamples-1]
-	passed, gained := last.elapsed-first.elapsed, last.present-first.present
-	switch {
-	case 2*gained >= passed && 2*gained <= 3*passed && last.present > c.samples[paceSamples-3].present && passed < (2*time.Second).Microseconds():
-		origin := first.present - first.elapsed
-		for _, s := range c.samples {
-			origin = max(origin, s.present-s.elapsed)
+// followPresent samples the present until ctx ends.
+func (p *Proposer) followPresent(ctx context.Context) {
+	origin, lagging := p.Now().UnixMicro()-stopwatch(), 0
+	for was, seq := p.Index.Present(), p.Index.Seq(); ctx.Err() == nil; Pause(ctx, paceInterval*time.Microsecond) {
+		present, moved := p.Index.Present(), p.Index.Seq() != seq
+		shown := present - stopwatch()
+		origin = max(origin-drift, shown)
+		switch gained := present - was; {
+		case gained > 0 && origin-shown <= staleAfter:
+			lagging = 0
+		case moved && gained <= 2*paceInterval: // One that gains more is catching up.
+			lagging++
 		}
-		c.origin.Store(origin)
-		c.stuck.Store(0)
-	case last.seq > c.samples[paceSamples-2].seq:
-		c.stuck.Add(1)
+		if moved && lagging >= patientSamples {
+			origin = shown
+		}
+		if present > was {
+			p.pace.gains.Add(1)
+		}
+		p.pace.origin.Store(origin)
+		was, seq = present, p.Index.Seq()
 	}
 }
 
@@ -115,12 +109,10 @@ func (p *Proposer) staleUntil(elapsed int64) int64 {
 		now = p.Now().UnixMicro()
 	}
 	switch {
-	case p.pace.stuck.Load() >= stuckSamples:
-		return 0
 	case now > present+staleAfter:
 		return now + index.OverdueLead
-	case origin == 0 && now < present-staleAfter:
-		return geo.Forever - 1 // The node's clock is slow, so it says nothing.
+	case p.pace.gains.Load() < settledSamples && p.Now().UnixMicro() < present-staleAfter:
+		return geo.Forever - 1 // The node has just started, and its clock is slow.
 	}
 	return 0
 }

@@ -327,3 +327,39 @@ func TestADroneWhosePlanEndedWhileThePoolStalledKeepsItsSky(t *testing.T) {
 		}
 	}
 }
+
+// A node that catches up on the last second before a stall must not take that for the present.
+func TestANodeThatWasCutOffBeforeAStallStillWaitsForThePresent(t *testing.T) {
+	inPool(t, options{Nodes: 2}, func(w world) {
+		a, rival := w.Node("alpha-1"), w.Node("bravo-2")
+		cut := func(cut bool) {
+			for _, name := range []string{"alpha-1", "bravo-1", "charlie-1"} {
+				w.Node(name).IndexLog.Cut(cut)
+			}
+		}
+		w.launch(a, w.plan(0, 5*time.Second, 0.01))
+		w.report(a, at(0.01))
+		w.until(2100 * time.Millisecond)
+		rival.IndexLog.Cut(true)
+		w.until(3100 * time.Millisecond)
+		cut(true)
+		w.until(8100 * time.Millisecond)
+		rival.IndexLog.Cut(false)
+		w.until(8600 * time.Millisecond)
+		cut(false)
+		w.staysClosed(rival, 0.01, time.Second, nil)
+	})
+}
+
+func TestAReportThatWasHeldUpPastThePlansEndMovesTheHazard(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		w.launch(a, w.plan(0, 5*time.Second, 0.01, 0.02))
+		w.report(a, at(0.01))
+		w.until(12 * time.Second)
+		late := at(0.02)
+		late.Time = w.start.Add(7 * time.Second).UnixMicro()
+		w.report(a, late)
+		w.refused(409, w.Node("bravo-1"), operator, "rival", w.here(0.02))
+	})
+}

@@ -102,7 +102,8 @@ func (p *Provider) conform(ctx context.Context, e *index.Entry, at Position, ins
 		return e, nil
 	}
 	state, h := max(e.State, index.Nonconforming), parseHazard(p.ownHazard(e.ID), e.Plan, now.earliest)
-	if inside && state == index.Nonconforming && len(h.declared) == 0 {
+	_, end := e.Plan.Span()
+	if inside && state == index.Nonconforming && len(h.declared) == 0 && now.earliest < end-index.OverdueLead {
 		return p.recover(ctx, e)
 	}
 	// A contingent drone that has a cylinder keeps it, even over its pad.
