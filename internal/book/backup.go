@@ -40,7 +40,7 @@ func (b *Book) Backup(ctx context.Context, owner string, extra []Put, w io.Write
 	}
 	defer v.close()
 	slices.SortFunc(extra, func(a, b Put) int { return strings.Compare(a.Key, b.Key) })
-	return v.writeStream(w, backupFormat, []byte(owner), extra...)
+	return v.writeBackup(w, []byte(owner), extra)
 }
 
 // VerifyBackup reads a whole backup, and returns its owner and record count.
@@ -88,9 +88,9 @@ func (b *Book) OpenBackup(owner string, r io.Reader) (_ *Backup, err error) {
 	return backup, nil
 }
 
-// spool remembers a failed write, which is no fault of the backup.
+// spool remembers a failed write, which is no fault of the stream that is being copied.
 type spool struct {
-	file vfs.File
+	file io.Writer
 	err  error
 }
 

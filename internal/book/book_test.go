@@ -228,7 +228,12 @@ func TestReadersSeeOneWholeBookDuringRestores(t *testing.T) {
 	}
 	var late bytes.Buffer
 	require.NoError(t, write(&late))
-	require.True(t, bytes.Equal(streams[1], late.Bytes()), "a snapshot keeps the moment of its capture")
+	require.NoError(t, restore(log.Machine, late.Bytes()))
+	kept := records(t, b, book.Range{})
+	require.Len(t, kept, count)
+	for _, value := range kept {
+		require.True(t, value == strings.Repeat("y", 100<<10), "a snapshot keeps the moment of its capture")
+	}
 }
 
 func TestARecordIsNeverMissingWhileTheTablesAreSwapped(t *testing.T) {
@@ -258,9 +263,18 @@ func TestARecordIsNeverMissingWhileTheTablesAreSwapped(t *testing.T) {
 }
 
 func TestFailureStopsTheMachine(t *testing.T) {
+	source, sourceLog := booktest.New(t)
+	put(t, source, "a", "1")
+	stream := snapshot(t, sourceLog.Machine)
 	for name, cause := range map[string]func(*book.Book, *book.Machine){
 		"newer command": func(_ *book.Book, m *book.Machine) { m.Apply("0", m.Prepare("0", []byte{2, 1})) },
-		"restore":       func(_ *book.Book, m *book.Machine) { require.Error(t, restore(m, snapshot(t, m))) },
+		"restore":       func(_ *book.Book, m *book.Machine) { require.Error(t, restore(m, stream)) },
+		"snapshot": func(_ *book.Book, m *book.Machine) {
+			take, release := m.SnapshotFiles()
+			defer release()
+			_, _, err := take()
+			require.Error(t, err)
+		},
 		"flush": func(b *book.Book, _ *book.Machine) {
 			for b.Do(t.Context(), book.Txn{Puts: []book.Put{{Key: "a", Value: make([]byte, 100<<10)}}}) == nil {
 				continue

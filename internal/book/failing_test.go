@@ -2,6 +2,7 @@ package book_test
 
 import (
 	"fmt"
+	"io"
 	"log/slog"
 	"syscall"
 	"testing"
@@ -15,7 +16,7 @@ import (
 )
 
 func TestAFailedWriteOrSyncOfTheCacheIsAnErrorAndNoPanic(t *testing.T) {
-	for _, kind := range []errorfs.OpKind{errorfs.OpFileWrite, errorfs.OpFileSync} {
+	for _, kind := range []errorfs.OpKind{errorfs.OpFileWrite, errorfs.OpFileSyncData} {
 		t.Run(fmt.Sprint(int(kind)), func(t *testing.T) {
 			fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if op.Kind == kind {
@@ -23,8 +24,13 @@ func TestAFailedWriteOrSyncOfTheCacheIsAnErrorAndNoPanic(t *testing.T) {
 				}
 				return nil
 			}))
-			_, err := book.OpenMachine(book.Options{Dir: "cache", FS: fs, Roster: booktest.Roster(1), Logger: slog.New(slog.DiscardHandler), OnFailure: func(error) {}})
-			require.ErrorIs(t, err, syscall.EIO)
+			m, err := book.OpenMachine(book.Options{Dir: "cache", FS: fs, Roster: booktest.Roster(1), Logger: slog.New(slog.DiscardHandler), OnFailure: func(error) {}})
+			require.NoError(t, err)
+			defer m.Close()
+			put(t, book.New(m, &booktest.Log{Machine: m}), "a", "1")
+			write, release := m.Snapshot()
+			defer release()
+			require.ErrorIs(t, write(io.Discard), syscall.EIO)
 		})
 	}
 }

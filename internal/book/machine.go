@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/airpact/airpact/internal/replica"
@@ -17,7 +16,8 @@ import (
 
 // Options configures a Machine.
 type Options struct {
-	// Dir is scratch space for this machine alone. OpenMachine empties it.
+	// Dir is scratch space for this machine alone. OpenMachine empties it. It should
+	// be on the log's file system, or else each snapshot and start copies the tables.
 	Dir string
 	// FS defaults to the operating system's.
 	FS vfs.FS
@@ -27,35 +27,40 @@ type Options struct {
 	Logger *slog.Logger
 	// OnFailure is called once, on any goroutine, when local storage fails or
 	// the log holds a command from a newer release. The machine answers only
-	// with errors from then on. It must end the process without waiting long for
+	// with errors from then on. It must not wait long for
 	// Close, which a write stuck on a full disk can hold up. The default panics.
 	OnFailure func(error)
 }
 
-// Machine is the book's replica.Machine. Its records are on disk to keep them
-// out of memory, but only as a cache: the replica's snapshot and log are the
-// durable copy, and rebuild it at each start.
+// Machine is the book's replica.Machine. Its records are in tables on disk, which it
+// shares with the replica's snapshot. That snapshot and the log are the durable copy:
+// each start begins from the snapshot's tables, and applies the log since.
 type Machine struct {
 	options Options
-	db      *pebble.DB
-	store   *pebble.Options
+	fs      *tableFS
+	dirs    atomic.Int64 // counts the folders made
 	roster  atomic.Pointer[replica.Roster]
 
 	// order is held from a change until its watchers have been told.
 	order    sync.Mutex
 	watchers []*watcher
+	captures []*capture
 
-	// swapping keeps readers out while the tables are replaced. Pebble drops the old
-	// ones a moment before the new ones' records are visible.
-	swapping sync.RWMutex
-
-	mu      sync.Mutex
-	stopped error          // once set, enter admits no one
-	users   sync.WaitGroup // callers between enter and leave
-	closing sync.Once
+	mu       sync.Mutex
+	store    *store        // it is replaced under both order and mu
+	stopped  error         // once set, enter admits no one
+	halted   chan struct{} // closed when stopped is set
+	retiring sync.WaitGroup
+	closing  sync.Once
 }
 
-var _ replica.Machine = (*Machine)(nil)
+var (
+	_ replica.Machine = (*Machine)(nil)
+	_ replica.Filer   = (*Machine)(nil)
+)
+
+// ErrStoreFailed marks a failure of this node's tables, which may be damaged.
+var ErrStoreFailed = errors.New("this node's copy of the book failed")
 
 // outcome is the result of Apply.
 type outcome struct {
@@ -80,49 +85,62 @@ func OpenMachine(o Options) (*Machine, error) {
 	if o.OnFailure == nil {
 		o.OnFailure = func(err error) { panic(err) }
 	}
-	m := &Machine{options: o}
+	m := &Machine{options: o, fs: &tableFS{FS: vfs.NewMem(), disk: o.FS}, halted: make(chan struct{})}
 	m.roster.Store(o.Roster)
-	if err := m.openStore(); err != nil {
+	err := o.FS.RemoveAll(o.Dir)
+	if err == nil {
+		m.store, err = m.openStore(m.newDir("store"))
+	}
+	if err != nil {
 		return nil, fmt.Errorf("book: open %s: %w", o.Dir, err)
 	}
 	return m, nil
 }
 
 // Close waits for running reads and snapshots, and releases the store.
-func (m *Machine) Close() (err error) {
+func (m *Machine) Close() error {
 	m.closing.Do(func() {
 		m.stop(ErrClosed)
-		m.users.Wait()
-		err = m.db.Close()
+		for closed := (*store)(nil); closed != m.current(); { // A Restore that is under way may replace it.
+			closed = m.current()
+			closed.users.Wait()
+		}
+		m.retire(m.current())
+		m.retiring.Wait()
 	})
-	return err
+	return nil
 }
 
-// enter keeps the store open until leave.
-func (m *Machine) enter() error {
+func (m *Machine) current() *store {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.stopped == nil {
-		m.users.Add(1)
-	}
-	return m.stopped
+	return m.store
 }
 
-func (m *Machine) leave() { m.users.Done() }
+// enter returns the store, and keeps it open until its leave is called.
+func (m *Machine) enter() (*store, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.stopped != nil {
+		return nil, m.stopped
+	}
+	m.store.users.Add(1)
+	return m.store, nil
+}
 
 func (m *Machine) stop(why error) (first bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if first = m.stopped == nil; first {
 		m.stopped = why
+		close(m.halted)
 	}
 	return first
 }
 
 // fail stops the machine for good: it may no longer match the other nodes.
 func (m *Machine) fail(cause error) error {
-	err := fmt.Errorf("book: this node's copy in %s failed, and is rebuilt when the node next starts: %w",
-		m.options.Dir, cause)
+	err := fmt.Errorf("%w in %s: %w", ErrStoreFailed, m.options.Dir, cause)
 	if m.stop(err) {
 		m.options.Logger.Error("book stopped", "error", err)
 		m.options.OnFailure(err)
@@ -155,14 +173,15 @@ func (m *Machine) Apply(_ string, prepared any) any {
 		}
 		return outcome{err: err}
 	}
-	if err := m.enter(); err != nil {
-		return outcome{err: err}
-	}
-	defer m.leave()
 	m.order.Lock()
 	defer m.order.Unlock()
+	s, err := m.enter()
+	if err != nil {
+		return outcome{err: err}
+	}
+	defer s.leave()
 	if c.roster == nil {
-		return m.transact(c.ops)
+		return m.transact(s, c.ops)
 	}
 	if c.roster.Version > m.Roster().Version {
 		m.roster.Store(c.roster)
@@ -170,12 +189,12 @@ func (m *Machine) Apply(_ string, prepared any) any {
 	return outcome{}
 }
 
-func (m *Machine) transact(ops []op) outcome {
-	writes, err := m.decide(ops)
+func (m *Machine) transact(s *store, ops []op) outcome {
+	writes, err := m.decide(s, ops)
 	if err != nil {
 		return outcome{err: err}
 	}
-	batch := m.db.NewBatch()
+	batch := s.db.NewBatch()
 	puts := 0
 	for _, o := range writes {
 		switch o.kind {
@@ -188,25 +207,28 @@ func (m *Machine) transact(ops []op) outcome {
 			puts++
 		}
 	}
-	if err == nil {
-		err = batch.Commit(pebble.NoSync)
-	}
-	if err = errors.Join(err, batch.Close()); err != nil {
+	if err != nil {
 		return outcome{err: m.fail(err)}
+	}
+	if err := m.commit(batch); err != nil {
+		return outcome{err: err}
+	}
+	for _, c := range m.captures {
+		c.changed = append(c.changed, writes...)
 	}
 	m.announce(writes)
 	return outcome{puts: puts}
 }
 
 // decide tests the conditions and returns the writes that take effect.
-func (m *Machine) decide(ops []op) ([]op, error) {
+func (m *Machine) decide(s *store, ops []op) ([]op, error) {
 	writes := make([]op, 0, len(ops))
 	for i, o := range ops {
 		if o.kind == opPut || o.kind == opDelete || o.kind == opDeleteRange {
 			writes = append(writes, o)
 			continue
 		}
-		current, found, err := m.lookUp(o.key)
+		current, found, err := m.lookUp(s, o.key)
 		switch {
 		case err != nil:
 			return nil, err

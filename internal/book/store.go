@@ -4,86 +4,88 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"strings"
+	"path/filepath"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/airpact/airpact/internal/replica/disk"
 )
 
 const (
 	memTableBytes = 4 << 20
 	// cacheBytes includes the memtables, which Pebble charges to the cache.
-	cacheBytes = 12 << 20
-	tableBytes = 8 << 20
+	cacheBytes = 24 << 20
+	// manifestBytes bounds the history in the manifest, which every snapshot copies.
+	manifestBytes  = 256 << 10
+	writeBackBytes = 512 << 10
 )
 
-func (m *Machine) openStore() (err error) {
-	fs, dir := m.options.FS, m.options.Dir
-	if err := fs.RemoveAll(dir); err != nil {
-		return err
-	}
-	if err := fs.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	m.store = &pebble.Options{
-		FS:                 gentleFS{fs},
-		DisableWAL:         true,
-		FormatMajorVersion: pebble.FormatNewest,
-		MemTableSize:       memTableBytes,
-		CacheSize:          cacheBytes,
-		MaxOpenFiles:       256,
-		Logger:             storeLogger{m},
+// store is one Pebble database. A machine has a new one after each Restore and Reset.
+type store struct {
+	db    *pebble.DB
+	dir   string
+	users sync.WaitGroup // callers between Machine.enter and leave
+}
+
+func (s *store) leave() { s.users.Done() }
+
+// newDir returns the path of a folder that this machine has not used.
+func (m *Machine) newDir(purpose string) string {
+	return filepath.Join(m.options.Dir, fmt.Sprint(purpose, "-", m.dirs.Add(1)))
+}
+
+func (m *Machine) openStore(dir string) (*store, error) {
+	options := &pebble.Options{
+		FS:                  m.fs,
+		DisableWAL:          true,
+		FormatMajorVersion:  pebble.FormatValueSeparation, // Snapshots store this format.
+		MemTableSize:        memTableBytes,
+		CacheSize:           cacheBytes,
+		MaxManifestFileSize: manifestBytes,
+		BytesPerSync:        writeBackBytes,
+		MaxOpenFiles:        256,
+		Logger:              storeLogger{m},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { _ = m.fail(err) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = m.fail(info.Details) },
 		},
 	}
-	m.store.Levels[0] = pebble.LevelOptions{
+	options.Levels[0] = pebble.LevelOptions{
 		BlockSize:    16 << 10,
 		FilterPolicy: bloom.FilterPolicy(10),
 		Compression:  func() *sstable.CompressionProfile { return sstable.NoCompression },
 	}
 	// Keys are random, so compaction would otherwise rewrite each value many times.
-	m.store.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: 100, TargetGarbageRatio: 0.3}
 	}
-	m.store.EnsureDefaults()
-	m.db, err = pebble.Open(dir, m.store)
-	return err
+	db, err := pebble.Open(dir, options)
+	return &store{db: db, dir: dir}, err
 }
 
-// gentleFS keeps the removal of compacted tables from delaying the logs' syncs. It also
-// drops what Pebble writes only in order to open the store again, which never happens:
-// Pebble would end the process over a failure to write that.
-type gentleFS struct{ vfs.FS }
+// retire closes and removes a store that nobody can enter, once its users have left.
+func (m *Machine) retire(s *store) {
+	m.retiring.Go(func() {
+		s.users.Wait()
+		m.discard(s.dir, s.db.Close())
+	})
+}
 
-func (fs gentleFS) Remove(path string) error { return disk.RemoveGently(fs.FS, path) }
-
-func (fs gentleFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := fs.FS.Create(path, category)
-	if name := fs.PathBase(path); err == nil && (strings.HasPrefix(name, "MANIFEST-") || strings.HasPrefix(name, "marker.")) {
-		file = needlessFile{file}
+// discard removes a folder, given the error from closing what used it.
+func (m *Machine) discard(dir string, closing error) {
+	if err := errors.Join(closing, m.fs.RemoveAll(dir)); err != nil {
+		m.options.Logger.Warn("book: scratch files may stay until the next start", "error", err)
 	}
-	return file, err
 }
 
-func (fs gentleFS) OpenDir(path string) (vfs.File, error) {
-	dir, err := fs.FS.OpenDir(path)
-	if err != nil {
-		return nil, err
+// commit applies a batch and closes it.
+func (m *Machine) commit(batch *pebble.Batch) error {
+	if err := errors.Join(batch.Commit(pebble.NoSync), batch.Close()); err != nil {
+		return m.fail(err)
 	}
-	return needlessFile{dir}, nil
+	return nil
 }
-
-// needlessFile is never read, so it is never written or synced.
-type needlessFile struct{ vfs.File }
-
-func (needlessFile) Write(p []byte) (int, error) { return len(p), nil }
-func (needlessFile) Sync() error                 { return nil }
 
 // storeLogger drops Pebble's chatter, which may quote keys.
 type storeLogger struct{ m *Machine }
@@ -97,17 +99,16 @@ func (l storeLogger) Fatalf(format string, args ...any) {
 }
 
 func (m *Machine) get(key string) ([]byte, bool, error) {
-	if err := m.enter(); err != nil {
+	s, err := m.enter()
+	if err != nil {
 		return nil, false, err
 	}
-	defer m.leave()
-	m.swapping.RLock()
-	defer m.swapping.RUnlock()
-	return m.lookUp([]byte(key))
+	defer s.leave()
+	return m.lookUp(s, []byte(key))
 }
 
-func (m *Machine) lookUp(key []byte) ([]byte, bool, error) {
-	value, closer, err := m.db.Get(key)
+func (m *Machine) lookUp(s *store, key []byte) ([]byte, bool, error) {
+	value, closer, err := s.db.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, false, nil
 	}
@@ -133,23 +134,23 @@ func (m *Machine) scan(r Range, visit func(key string, value []byte) bool) error
 // view is a range of records as of one moment, whatever is applied or restored
 // later.
 type view struct {
-	m    *Machine
-	iter *pebble.Iterator
+	m     *Machine
+	store *store
+	iter  *pebble.Iterator
 }
 
 func (m *Machine) view(r Range) (view, error) {
-	if err := m.enter(); err != nil {
+	s, err := m.enter()
+	if err != nil {
 		return view{}, err
 	}
 	start, end := r.bounds()
-	m.swapping.RLock()
-	iter, err := m.db.NewIter(&pebble.IterOptions{LowerBound: []byte(start), UpperBound: []byte(end)})
-	m.swapping.RUnlock()
+	iter, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte(start), UpperBound: []byte(end)})
 	if err != nil {
-		m.leave()
+		s.leave()
 		return view{}, m.fail(err)
 	}
-	return view{m, iter}, nil
+	return view{m, s, iter}, nil
 }
 
 func (v view) each(visit func(key, value []byte) bool) error {
@@ -170,5 +171,5 @@ func (v view) each(visit func(key, value []byte) bool) error {
 
 func (v view) close() {
 	_ = v.iter.Close() // it repeats the error that each has reported
-	v.m.leave()
+	v.store.leave()
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/airpact/airpact/internal/replica/disk/checked"
 )
 
-// Snapshots and backups are both a checked stream of a preamble and then the
+// A backup, like a snapshot of an earlier release, is a checked stream of a preamble and then the
 // records in key order. The preamble is a record with an empty key.
 var (
 	snapshotFormat = checked.Format{Magic: "APBOOKSN", Version: 1}
@@ -21,8 +21,8 @@ var (
 // recordHeadBytes holds the lengths of a key (2 bytes) and a value (4).
 const recordHeadBytes = 6
 
-func (v view) writeStream(w io.Writer, format checked.Format, preamble []byte, extra ...Put) error {
-	out := format.NewWriter(w)
+func (v view) writeBackup(w io.Writer, preamble []byte, extra []Put) error {
+	out := backupFormat.NewWriter(w)
 	head := make([]byte, 0, recordHeadBytes+MaxKeyBytes)
 	write := func(key, value []byte) bool {
 		head = binary.LittleEndian.AppendUint16(head[:0], uint16(len(key)))
@@ -41,7 +41,7 @@ func (v view) writeStream(w io.Writer, format checked.Format, preamble []byte, e
 	return out.Close()
 }
 
-// recordReader reads what writeStream wrote.
+// recordReader reads such a stream.
 type recordReader struct {
 	in       io.Reader
 	preamble []byte

@@ -36,7 +36,7 @@ var build = sync.OnceValues(func() ([]byte, error) {
 	return exec.Command("go", "build", "-o", binaryDir, module+"cmd/airpact").CombinedOutput()
 })
 
-func binary(t *testing.T) string {
+func binary(t testing.TB) string {
 	if testing.Short() {
 		t.Skip("runs real processes")
 	}
@@ -45,7 +45,7 @@ func binary(t *testing.T) string {
 	return filepath.Join(binaryDir, "airpact")
 }
 
-func patient(t *testing.T) context.Context {
+func patient(t testing.TB) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
 	return ctx
@@ -103,7 +103,7 @@ func (p *process) interrupt() error {
 }
 
 // checkLog fails the test on a panic or a data race, and shows the log of a failed test.
-func checkLog(t *testing.T, path string) {
+func checkLog(t testing.TB, path string) {
 	text, _ := os.ReadFile(path)
 	if at := regexp.MustCompile(`WARNING: DATA RACE|panic: |panic serving|fatal error: `).FindIndex(text); at != nil {
 		t.Errorf("%s:\n%s", path, text[at[0]:min(len(text), at[0]+5000)])
@@ -123,7 +123,7 @@ func newPool(t *testing.T, options pool.Options) *pool.Pool {
 }
 
 // adopt gives a pool its program, and removes the pool when the test ends.
-func adopt(t *testing.T, p *pool.Pool, program string) {
+func adopt(t testing.TB, p *pool.Pool, program string) {
 	p.Binary = program
 	t.Cleanup(func() {
 		for _, n := range p.Nodes {

@@ -15,12 +15,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/book"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/replica/disk"
 	"github.com/airpact/airpact/internal/vitals"
 )
 
-// Each log outlasts a full or failing disk by itself. The book's cache cannot, and
+// Each log outlasts a full or failing disk by itself. The book's store cannot, and
 // neither can a start, so then the node closes, says why, and waits to open again.
 const (
 	startRoomBytes  = 1 << 20
@@ -31,9 +33,9 @@ const (
 
 var errRoomAgain = errors.New("the disk takes writes again")
 
-// mayPass reports whether an error is that of a full or failing disk, or of too many open files.
+// mayPass reports whether an error is that of a full or failing disk, of too many open files, or of damaged tables.
 func mayPass(err error) bool {
-	return isFull(err) || replica.Passing(err)
+	return isFull(err) || replica.Passing(err) || errors.Is(err, book.ErrStoreFailed) && !errors.Is(err, disk.ErrNewerFormat)
 }
 
 func isFull(err error) bool {

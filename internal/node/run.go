@@ -72,6 +72,7 @@ type node struct {
 	closers []func() // run last to first
 
 	foundsBook     bool   // the life before this one saw the book's generation rise
+	diskFailed     bool   // the life before this one ended for its disk
 	bookGeneration uint64 // of the book that is open
 	freshCharter   atomic.Pointer[charter.Charter]
 
@@ -125,12 +126,13 @@ func Run(ctx context.Context, options Options) (err error) {
 		fs = faultyDisk(ctx, options.DiskFaultFile)
 	}
 	log := cmp.Or(options.Logger, slog.Default()).With("node", config.Name)
-	for foundsBook := false; ; {
-		n := &node{foundsBook: foundsBook, options: options, config: config, log: log, now: now, fs: fs, syncs: vitals.NewSyncs(), charterChanged: make(chan struct{}, 1)}
+	for foundsBook, diskFailed := false, false; ; {
+		n := &node{foundsBook: foundsBook, diskFailed: diskFailed, options: options, config: config, log: log, now: now, fs: fs, syncs: vitals.NewSyncs(), charterChanged: make(chan struct{}, 1)}
 		switch err := n.live(ctx); {
 		case errors.Is(err, errNewKey), errors.Is(err, errNewBook), errors.Is(err, errRoomAgain):
 			log.Info("restarting", "why", err)
 			foundsBook = errors.Is(err, errNewBook) && n.sawBookRaised()
+			diskFailed = errors.Is(err, errRoomAgain)
 			options.TrustDisk, options.AcceptLoss = false, false // each word was given for one start
 		case err == nil || errors.Is(err, context.Cause(ctx)):
 			log.Info("stopped")
@@ -317,7 +319,7 @@ func (n *node) openBook() error {
 	n.onClose("book's cache", machine.Close)
 	n.bookLog, err = n.openLog("book", replica.Config{
 		Group: group, Dir: n.path(BookDir), Network: n.mesh.Network(mesh.Book),
-		Machine: machine, Roster: machine.Roster, Trusted: true,
+		Machine: machine, Roster: machine.Roster, Trusted: true, ReadFiles: n.diskFailed,
 		Contacts: bookRosterFor(first, n.charters.Present.Provider(n.config.Provider)),
 	})
 	if err != nil {

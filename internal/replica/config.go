@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/replica/host"
 	"github.com/airpact/airpact/internal/replica/ledger"
 )
 
@@ -24,6 +25,10 @@ import (
 type (
 	// Machine is the replicated state.
 	Machine = ledger.Machine
+	// Filer is a Machine whose snapshots name the files that it already has.
+	Filer = host.Filer
+	// Stored is such a snapshot, on this node's own disk.
+	Stored = host.Stored
 	// Roster lists who may take part.
 	Roster = ledger.Roster
 	// Party is a group of nodes with one seat.
@@ -105,7 +110,9 @@ type Config struct {
 	TrustDisk bool
 	// AcceptLoss is an administrator's word to drop damaged records that no peer has, committed or not.
 	AcceptLoss bool
-	Logger     *slog.Logger
+	// ReadFiles says that a Filer has failed, so its snapshot's files must be checked before they are used.
+	ReadFiles bool
+	Logger    *slog.Logger
 	// FS holds Dir, and defaults to the operating system's.
 	FS vfs.FS
 	// OnSync, if set, is told how long each sync of the disk took.

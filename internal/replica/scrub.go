@@ -5,10 +5,12 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/replica/disk"
 	"github.com/airpact/airpact/internal/replica/ledger"
 )
 
@@ -51,6 +53,8 @@ func (u *run) scrubOnce() (rest time.Duration) {
 		return nil
 	})
 	switch {
+	case errors.Is(err, disk.ErrCorrupt):
+		u.cancel(err)
 	case err != nil:
 		u.raise("the stored files could not be checked, and will be again: " + err.Error())
 		return scrubRest

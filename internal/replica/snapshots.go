@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/replica/disk"
 	"github.com/airpact/airpact/internal/replica/host"
 	"github.com/airpact/airpact/internal/replica/ledger"
 )
@@ -27,7 +28,9 @@ func (u *run) keep(t task) error {
 	}
 	if save != nil {
 		u.tasks.Go(func() {
-			if err := save(); err != nil {
+			if err := save(); errors.Is(err, disk.ErrCorrupt) { // The machine's own files are, so it is rebuilt.
+				u.cancel(err)
+			} else if err != nil {
 				u.raise("a snapshot could not be saved: " + err.Error())
 			}
 		})

@@ -70,12 +70,16 @@ func (r *Replica) openFirst() (err error) {
 }
 
 func (r *Replica) hostConfig() host.Config {
-	return host.Config{
+	cfg := host.Config{
 		FS: r.cfg.FS, Dir: r.cfg.Dir, Mark: r.mark, Machine: r.cfg.Machine, Roster: r.cfg.Roster, SnapshotBytes: r.snapshotBytes,
 		Notary: ledger.Notary{Group: r.cfg.Group, Node: r.cfg.Node, Key: r.cfg.Key, Trusted: r.cfg.Trusted},
 		Rand:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), //nolint:gosec // seeded by the runtime's secure generator
-		Disk:   disk.Options{SegmentBytes: r.snapshotBytes / 4, KeepBytes: r.snapshotBytes / 2},
+		Disk:   disk.Options{SegmentBytes: r.snapshotBytes / 4, KeepBytes: r.snapshotBytes / 2, ReadFiles: r.cfg.ReadFiles},
 	}
+	if _, ok := r.cfg.Machine.(Filer); ok { // Its snapshots are cheap to save, and costly to send.
+		cfg.SnapshotBytes, cfg.Disk.KeepBytes = r.snapshotBytes/2, 2*r.snapshotBytes
+	}
+	return cfg
 }
 
 // open starts a run.
@@ -95,6 +99,7 @@ func (r *Replica) open(alarm *Alarm) error {
 		c.Raise(*alarm)
 	}
 	r.cfg.TrustDisk, r.cfg.AcceptLoss = false, false // Each word was given for one start.
+	r.cfg.ReadFiles = true                           // If this run ends, they may be why.
 	r.current.Store(startRun(r, h, c))
 	r.applyContacts() // they may have changed meanwhile
 	return nil

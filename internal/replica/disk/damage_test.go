@@ -14,8 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func unpaced(int) error { return nil }
-
 func TestNoFailedReadIsTakenForDamage(t *testing.T) {
 	fs := vfs.NewMem()
 	s := open(t, fs, Options{SegmentBytes: 300})

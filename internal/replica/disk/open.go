@@ -32,6 +32,12 @@ func (o Options) Open(fs vfs.FS, dir string) (*Store, error) {
 	}
 	l := loader{Store: s}
 	if err = l.load(); err == nil {
+		err = s.findFiles()
+	}
+	if err == nil && o.ReadFiles {
+		s.mended, err = s.ScrubFiles(unpaced)
+	}
+	if err == nil {
 		err = l.settle()
 	}
 	if err != nil {
@@ -67,7 +73,7 @@ func (l *loader) load() error {
 	l.first = 1
 	index, _, body, err := l.OpenSnapshot()
 	if err == nil {
-		l.snapshotIndex, err = index, body.Close()
+		l.snapshotIndex, l.files, err = index, body.Files, body.Close()
 	}
 	if err != nil && !errors.Is(err, ErrNoSnapshot) {
 		return err

@@ -65,21 +65,26 @@ func mend(file io.ReaderAt, fileBytes int64) (io.Reader, error) {
 	sizeBytes := int64(sort.Search(int(fileBytes), func(n int) bool {
 		return int64(n+min(n, stripeBytes)+(n+pageBytes-1)/pageBytes*4) >= fileBytes
 	}))
+	m, err := mendBy(file, sizeBytes, io.NewSectionReader(file, sizeBytes, fileBytes))
+	return io.NewSectionReader(m, 0, sizeBytes), err
+}
+
+// mendBy is mend for a trailer that is kept apart.
+func mendBy(file io.ReaderAt, sizeBytes int64, stored io.Reader) (mended, error) {
 	var found parity
-	whole := io.NewSectionReader(file, 0, fileBytes)
-	if _, err := io.CopyN(&found, whole, sizeBytes); err != nil {
-		return nil, err
+	if _, err := io.CopyN(&found, io.NewSectionReader(file, 0, sizeBytes), sizeBytes); err != nil {
+		return mended{}, err
 	}
 	trailer := make([]byte, len(found.stripe)+4*len(found.sums))
-	if err := checked.Fill(whole, trailer); err != nil {
-		return nil, err
+	if err := checked.Fill(stored, trailer); err != nil {
+		return mended{}, err
 	}
 	m := mended{file: file, difference: found.stripe}
 	subtle.XORBytes(m.difference, found.stripe, trailer)
 	for page, sum := range found.sums {
 		m.wrong = append(m.wrong, sum != le.Uint32(trailer[len(found.stripe)+4*page:]))
 	}
-	return io.NewSectionReader(m, 0, sizeBytes), nil
+	return m, nil
 }
 
 func (m mended) ReadAt(b []byte, offset int64) (int, error) {

@@ -1,7 +1,8 @@
 package disk
 
 // This file reads what is left in a folder that does not open, and swaps in a
-// folder that was built from that. It changes and deletes nothing that is damaged.
+// folder that was built from that. It deletes nothing, and changes only a file that
+// its parity mends.
 
 import (
 	"errors"
@@ -119,12 +120,12 @@ func (s *Store) copySnapshot(to *Store) error {
 	if err != nil {
 		return err
 	}
-	err = to.saveFrom(io.NewSectionReader(file, 0, info.Size()))
+	err = s.copyFrom(io.NewSectionReader(file, 0, info.Size()), to)
 	if errors.Is(err, ErrCorrupt) {
 		var whole io.Reader
 		whole, err = mend(file, info.Size())
 		if err == nil {
-			err = to.saveFrom(whole)
+			err = s.copyFrom(whole, to)
 		}
 	}
 	if errors.Is(err, ErrCorrupt) {
@@ -133,15 +134,19 @@ func (s *Store) copySnapshot(to *Store) error {
 	return err
 }
 
-func (s *Store) saveFrom(file io.Reader) error {
+func (s *Store) copyFrom(file io.Reader, to *Store) error {
 	index, meta, body, err := readSnapshot(file)
 	if err != nil {
 		return err
 	}
-	return s.SaveSnapshot(index, meta, func(w io.Writer) error {
+	s.files = s.located(body.Files)
+	if _, err := s.ScrubFiles(unpaced); err != nil {
+		return err
+	}
+	return to.SaveSnapshot(index, meta, func(w io.Writer) error {
 		_, err := io.Copy(w, body)
 		return err
-	})
+	}, s.files...)
 }
 
 // Replace sets a damaged folder aside, and gives its name to the closed store

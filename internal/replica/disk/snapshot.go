@@ -16,12 +16,22 @@ var snapshotFormat = checked.Format{Magic: "APSNAPSH", Version: 2}
 const (
 	snapshotHeadBytes = 12 // the index, then the length of the meta
 	maxMetaBytes      = 16 << 20
+	// namesFiles is added to the meta's length if a list of files follows the meta.
+	namesFiles = 1 << 31
 )
 
 // SaveSnapshot atomically replaces the snapshot with meta and the body that
 // write gives, then removes the log well before index. An error from write
-// changes nothing, and nor does an index below the saved snapshot's.
-func (s *Store) SaveSnapshot(index uint64, meta []byte, write func(io.Writer) error) error {
+// changes nothing, and nor does an index below the saved snapshot's. The snapshot
+// names the files, if any, and fails with ErrCorrupt if a new one is damaged.
+func (s *Store) SaveSnapshot(index uint64, meta []byte, write func(io.Writer) error, files ...File) error {
+	if err := s.saveSnapshot(index, meta, write, files); err != nil {
+		return err
+	}
+	return s.fail(s.removeUnnamed())
+}
+
+func (s *Store) saveSnapshot(index uint64, meta []byte, write func(io.Writer) error, files []File) error {
 	if len(meta) > maxMetaBytes {
 		return fmt.Errorf("disk: a snapshot's meta of %d bytes is over the limit of %d", len(meta), maxMetaBytes)
 	}
@@ -32,22 +42,32 @@ func (s *Store) SaveSnapshot(index uint64, meta []byte, write func(io.Writer) er
 	if err != nil {
 		return err
 	}
+	head := le.AppendUint64(nil, index)
+	if len(files) == 0 {
+		head = append(le.AppendUint32(head, uint32(len(meta))), meta...)
+	} else {
+		head = appendFileList(append(le.AppendUint32(head, uint32(len(meta))|namesFiles), meta...), files)
+		s.linking.Lock()
+		defer s.linking.Unlock()
+		if err := s.link(files); err != nil {
+			return err
+		}
+	}
 	defer func() { _ = RemoveGently(s.fs, s.path(draft)) }() // if it is still there
-	if err := s.writeDraft(draft, index, meta, write); err != nil {
+	if err := s.writeDraft(draft, head, write); err != nil {
 		return err
 	}
-	return s.publish(draft, index)
+	return s.publish(draft, index, s.located(files))
 }
 
-func (s *Store) writeDraft(name string, index uint64, meta []byte, write func(io.Writer) error) error {
+func (s *Store) writeDraft(name string, head []byte, write func(io.Writer) error) error {
 	file, err := s.fs.Create(s.path(name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return s.fail(err)
 	}
 	paced, written := &pacedFile{store: s, file: file}, &parity{}
 	out := snapshotFormat.NewWriter(io.MultiWriter(written, paced)) // A vfs.File may change what it is given.
-	head := le.AppendUint32(le.AppendUint64(nil, index), uint32(len(meta)))
-	if _, err = out.Write(append(head, meta...)); err == nil {
+	if _, err = out.Write(head); err == nil {
 		err = write(out)
 	}
 	if err == nil {
@@ -82,7 +102,7 @@ func (f *pacedFile) Write(p []byte) (int, error) {
 	return n, f.store.fail(err)
 }
 
-func (s *Store) publish(draft string, index uint64) error {
+func (s *Store) publish(draft string, index uint64, files []File) error {
 	s.publishing.Lock()
 	defer s.publishing.Unlock()
 	s.mu.Lock()
@@ -102,16 +122,23 @@ func (s *Store) publish(draft string, index uint64) error {
 		return s.fail(err)
 	}
 	s.mu.Lock()
-	s.snapshotIndex = index
+	s.snapshotIndex, s.files = index, files
 	needless := append(s.compact(index, s.options.KeepBytes), s.dropCondemned(index)...)
 	s.mu.Unlock()
 	return s.fail(s.removeSegments(needless))
 }
 
+// Body is a snapshot's body, and the files that the snapshot names.
+type Body struct {
+	io.Reader
+	io.Closer
+	Files []File
+}
+
 // OpenSnapshot opens the newest snapshot, or returns ErrNoSnapshot. The body
 // gives only verified bytes, fails with ErrCorrupt, and stays readable after a
 // newer snapshot is saved. The caller closes it.
-func (s *Store) OpenSnapshot() (index uint64, meta []byte, body io.ReadCloser, err error) {
+func (s *Store) OpenSnapshot() (index uint64, meta []byte, body *Body, err error) {
 	file, err := s.openSnapshotFile()
 	if errors.Is(err, iofs.ErrNotExist) {
 		return 0, nil, nil, ErrNoSnapshot
@@ -119,14 +146,12 @@ func (s *Store) OpenSnapshot() (index uint64, meta []byte, body io.ReadCloser, e
 	if err != nil {
 		return 0, nil, nil, err
 	}
-	index, meta, in, err := readSnapshot(file)
+	index, meta, body, err = readSnapshot(file)
 	if err != nil {
 		return 0, nil, nil, errors.Join(fmt.Errorf("%s: %w", s.path(snapshotName), err), file.Close())
 	}
-	return index, meta, struct {
-		io.Reader
-		io.Closer
-	}{in, file}, nil
+	body.Closer, body.Files = file, s.located(body.Files)
+	return index, meta, body, nil
 }
 
 func (s *Store) openSnapshotFile() (vfs.File, error) {
@@ -135,7 +160,7 @@ func (s *Store) openSnapshotFile() (vfs.File, error) {
 	return s.fs.Open(s.path(snapshotName))
 }
 
-func readSnapshot(file io.Reader) (index uint64, meta []byte, body io.Reader, err error) {
+func readSnapshot(file io.Reader) (index uint64, meta []byte, body *Body, err error) {
 	in, err := snapshotFormat.NewReader(file)
 	if err != nil {
 		return 0, nil, nil, err
@@ -144,9 +169,13 @@ func readSnapshot(file io.Reader) (index uint64, meta []byte, body io.Reader, er
 	if err := checked.Fill(in, head[:]); err != nil {
 		return 0, nil, nil, err
 	}
-	if le.Uint32(head[8:]) > maxMetaBytes {
+	sizeBytes := le.Uint32(head[8:])
+	if sizeBytes&^namesFiles > maxMetaBytes {
 		return 0, nil, nil, ErrCorrupt
 	}
-	meta = make([]byte, le.Uint32(head[8:]))
-	return le.Uint64(head[:]), meta, in, checked.Fill(in, meta)
+	meta, body = make([]byte, sizeBytes&^namesFiles), &Body{Reader: in}
+	if err = checked.Fill(in, meta); err == nil && sizeBytes&namesFiles != 0 {
+		body.Files, err = readFileList(in)
+	}
+	return le.Uint64(head[:]), meta, body, err
 }

@@ -16,6 +16,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -55,12 +56,15 @@ type Options struct {
 	// KeepBytes is how much log stays before a snapshot, so that a peer that is
 	// a little behind needs no snapshot. The default is 32 MiB.
 	KeepBytes int
+	// ReadFiles has Open check and mend the content of the files that the snapshot names.
+	ReadFiles bool
 }
 
 func (o Options) withDefaults() Options {
 	return Options{
 		SegmentBytes: min(cmp.Or(o.SegmentBytes, 16<<20), maxRecordBytes),
 		KeepBytes:    cmp.Or(o.KeepBytes, 32<<20),
+		ReadFiles:    o.ReadFiles,
 	}
 }
 
@@ -79,13 +83,18 @@ type Store struct {
 	// naming keeps an open of the snapshot from straddling its replacement, so
 	// that holdSpace sees every reader of the old one.
 	naming sync.Mutex
+	// linking is held from when a snapshot's files are taken in until it is published, and while others are removed.
+	linking sync.Mutex
+	holders atomic.Int32 // see HoldFiles
 
 	// mu guards the rest, and is never held during I/O.
 	mu sync.Mutex
 	contents
-	snapshotIndex uint64 // 0 if none; at least first-1
-	drafts        int    // snapshots begun, to name their files
-	failure       error  // why writes are refused
+	snapshotIndex uint64   // 0 if none; at least first-1
+	files         []File   // that the snapshot names
+	mended        []string // by Open, and not yet reported
+	drafts        int      // snapshots begun, to name their files
+	failure       error    // why writes are refused
 }
 
 // State returns the state last appended, or nil. The caller must not change it.

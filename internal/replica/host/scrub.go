@@ -11,14 +11,18 @@ import (
 
 // Scrub checks the stored files, and describes any damage. It keeps the damaged
 // files, and has them replaced at the next checkpoint. It tells pace of each read.
+// An error that wraps disk.ErrCorrupt means that the host must be opened again, to be repaired.
 func (h *Host) Scrub(pace func(bytes int) error) (damage string, err error) {
 	if h.store.Condemned() {
 		return "", nil
 	}
 	h.saver.suspect.Store(false)
 	names, err := h.store.Scrub(pace)
-	if err != nil || len(names) == 0 {
+	if err != nil {
 		return "", err
+	}
+	if len(names) == 0 {
+		return h.scrubFiles(pace)
 	}
 	kept, err := h.store.Keep(names)
 	if err == nil {

@@ -32,6 +32,7 @@ type capture struct {
 	index   uint64
 	ledger  *wire.Ledger
 	write   func(io.Writer) error
+	take    func() ([]byte, []disk.File, error) // in place of write, for a Filer
 	release func()
 }
 
@@ -56,6 +57,12 @@ func (h *Host) Apply(e *ledger.Entry) ledger.Outcome {
 	o := h.applyWatched(e)
 	s := &h.saver
 	s.checkpoint = o.Checkpoint
+	if h.store.FilesHeld() {
+		// The peer that is taking the files will then need the log since. So the next
+		// snapshot, which lets that log go, is put off for as long again as they take.
+		s.sinceBytes -= len(e.Data) + entryCostBytes
+		return o
+	}
 	s.sinceBytes += len(e.Data) + entryCostBytes
 	if o.Checkpoint == nil || s.captured != nil || s.saving.Load() {
 		return o
@@ -70,7 +77,11 @@ func (h *Host) Apply(e *ledger.Entry) ledger.Outcome {
 
 func (h *Host) capture() *capture {
 	c := &capture{index: h.Ledger.View().Applied.Index, ledger: h.Ledger.State()}
-	c.write, c.release = h.Machine.Snapshot()
+	if filer, ok := h.filer(); ok {
+		c.take, c.release = filer.SnapshotFiles()
+	} else {
+		c.write, c.release = h.Machine.Snapshot()
+	}
 	return c
 }
 
@@ -97,6 +108,11 @@ func (h *Host) Certified(cert *wire.Certificate) (save func() error) {
 func (h *Host) save(c *capture, cert *wire.Certificate) error {
 	defer c.release()
 	head := ledger.Encode(&wire.Snapshot{Version: wire.Version, Certificate: cert, Ledger: c.ledger})
+	if c.take != nil {
+		err := h.saveFiles(c, head)
+		h.saver.needed.Store(err != nil)
+		return err
+	}
 	var size counter
 	err := h.store.SaveSnapshot(c.index, head, func(w io.Writer) error { return c.write(io.MultiWriter(w, &size)) })
 	h.saver.needed.Store(err != nil)
@@ -128,7 +144,7 @@ func RestoreStored(store *disk.Store, l *ledger.Ledger) (*wire.Certificate, erro
 	// Only the checksums can say that it is damaged. Any other failure, such as
 	// a later format or a full disk, must not cost the node its data.
 	source := &watchedReader{Reader: body}
-	if err := l.Restore(&head, source); err != nil {
+	if err := l.Restore(&head, &Stored{Reader: source, Files: body.Files}); err != nil {
 		return nil, cmp.Or(source.err, err) // A machine may call a failed read damage.
 	}
 	return head.Certificate, nil

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/replica/disk"
 	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/replica/wire"
 )
@@ -25,10 +26,13 @@ const (
 	maxHeadBytes     = 1 << 20 // room for the largest charter's seats and sessions
 )
 
-// SendSnapshot streams the stored snapshot: its header, then its body in
+// SendSnapshot streams the stored snapshot: its header, then its body and files in
 // chunks, so that the receiver can tell a broken stream from a false one.
 func (h *Host) SendSnapshot(w io.Writer) (err error) {
 	defer func() { h.saver.noteDamage(err) }()
+	if _, ok := h.filer(); ok {
+		defer h.store.HoldFiles()()
+	}
 	_, meta, body, err := h.store.OpenSnapshot()
 	if err != nil {
 		return err
@@ -43,6 +47,9 @@ func (h *Host) SendSnapshot(w io.Writer) (err error) {
 	}
 	chunks := httputil.NewChunkedWriter(w)
 	if _, err := io.Copy(chunks, body); err != nil {
+		return err
+	}
+	if err := disk.WriteFiles(chunks, h.FS, body.Files); err != nil {
 		return err
 	}
 	return chunks.Close()
