@@ -32,6 +32,8 @@ A plan may now be granted without the part that has passed. The checker knew a v
 
 Judging a fork exactly would mean finding which answers belong to which branch, and queries do not say. Instead, while twins run and any answer admits to `majority`, only certified answers keep their outcome. The price is that reads in those seconds are not judged, and the report says how many. If no answer says `majority`, as when the honest providers can all hear each other, nothing is set aside. An old build, which names no tier, is therefore judged in full.
 
+A run with nothing but twins, back to back, judged 214 queries and set 2,214 reads aside. So by default twins wait for the last third of a run, and each is preceded by two quiet seconds of certified answers for it to threaten.
+
 ## What is not drawn
 
 Providers are not admitted or removed during a run, and a retired node is replaced only from a whole pool, as the manual asks. Power is not cut in the moment of a retirement.

@@ -26,6 +26,9 @@ import (
 // recoveryLimit is how long a healed pool may take to serve at every node.
 const recoveryLimit = 45 * time.Second
 
+// honestFor is the least time for which a run with every kind of fault has no liar.
+const honestFor = 30 * time.Second
+
 // The files that a failed run leaves beside the nodes' folders.
 const (
 	HistoryFile = "history.gob"
@@ -39,7 +42,7 @@ type Config struct {
 	// Scenario and Scale choose the load that runs beside the contended flights. A scale of 0 is none.
 	Scenario string
 	Scale    float64
-	// Faults names the kinds to draw from; by default all but twins.
+	// Faults names the kinds to draw from; by default all.
 	Faults []string
 	// Pool describes the pool to start. An empty Dir means a temporary one, removed if the run passes.
 	Pool pool.Options
@@ -235,13 +238,23 @@ func (r *run) underLoad(ctx context.Context, described []client.PoolProvider, s 
 		return nil
 	}
 	traffic.Go(func() { s.overtake(ctx, stop, r.journal) })
-	if !r.draws("twins") { // These two take every verdict for final, and a liar can undo a bare majority's.
-		traffic.Go(func() { s.churn(ctx, stop, r.journal) })
-		if len(r.providers) > 1 {
-			traffic.Go(func() { s.obstruct(ctx, stop, r.journal) })
-		}
+	// These two take every verdict for final, and a liar can undo a bare majority's.
+	var trusting sync.WaitGroup
+	honest := make(chan struct{})
+	trusting.Go(func() { s.churn(ctx, honest, r.journal) })
+	if len(r.providers) > 1 {
+		trusting.Go(func() { s.obstruct(ctx, honest, r.journal) })
 	}
-	r.cluster.torment(ctx, kinds, time.Now().Add(r.Duration))
+	r.cluster.beforeLie = sync.OnceFunc(func() {
+		close(honest)
+		trusting.Wait()
+	})
+	defer r.cluster.beforeLie()
+	liesFrom := time.Now()
+	if len(r.Faults) == 0 { // Less is judged beside a liar, so by default it comes late.
+		liesFrom = liesFrom.Add(max(honestFor, r.Duration*2/3))
+	}
+	r.cluster.torment(ctx, kinds, liesFrom, time.Now().Add(r.Duration))
 	return nil
 }
 

@@ -45,9 +45,10 @@ type cluster struct {
 	retired *pool.Node
 
 	// liar is the one provider that has had twins, if any. endLie is set from then until the pool is whole again.
-	liar   string
-	twin   *twin
-	endLie func()
+	liar      string
+	beforeLie func() // ends the traffic that cannot be judged beside a liar
+	twin      *twin
+	endLie    func()
 }
 
 // rule is one fault's effect on the links.

@@ -71,18 +71,23 @@ func findKinds(wanted []string) ([]kind, error) {
 	if unknown := without(wanted, FaultNames()...); len(unknown) > 0 {
 		return nil, fmt.Errorf("there is no fault %q: choose from %s", unknown[0], strings.Join(FaultNames(), ", "))
 	}
-	if len(wanted) == 0 {
-		wanted = without(FaultNames(), "twins")
-	}
-	return slices.DeleteFunc(allKinds(), func(k kind) bool { return !slices.Contains(wanted, k.name) }), nil
+	return slices.DeleteFunc(allKinds(), func(k kind) bool { return len(wanted) > 0 && !slices.Contains(wanted, k.name) }), nil
 }
 
 // torment makes rounds of one to three faults at once until the deadline, and leaves the pool healed.
 // It deals the kinds like cards, so that even a short run meets many.
-func (c *cluster) torment(ctx context.Context, kinds []kind, deadline time.Time) {
+// Twins come no sooner than liesFrom, and are then dealt next.
+func (c *cluster) torment(ctx context.Context, kinds []kind, liesFrom, deadline time.Time) {
+	var twins []kind
+	if i := slices.IndexFunc(kinds, func(k kind) bool { return k.name == "twins" }); i >= 0 {
+		twins, kinds = kinds[i:i+1], slices.Concat(kinds[:i], kinds[i+1:])
+	}
 	dealer := rand.New(rand.NewPCG(c.seed, 0))
 	var deck []kind
 	for round := uint64(1); time.Now().Before(deadline) && pause(ctx, time.Duration(dealer.Int64N(int64(1500*time.Millisecond)))); round++ {
+		if twins != nil && !time.Now().Before(liesFrom) {
+			deck, kinds, twins = slices.Concat(twins, deck), slices.Concat(kinds, twins), nil
+		}
 		if len(deck) == 0 {
 			deck = shuffled(dealer, kinds)
 		}

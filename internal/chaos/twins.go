@@ -25,7 +25,13 @@ const twinName = "the twin"
 // runTwins copies a seat with its marks, and shows the copy to half of the rivals. Half the time
 // those are also cut off from the others, so that each side is a bare majority.
 func (c *cluster) runTwins(ctx context.Context) {
-	if c.liar == "" { // The pool plans for one liar, so a run has the same one throughout.
+	if len(c.providers) < 4 { // No answer of a smaller pool is safe from a liar.
+		return
+	}
+	pause(ctx, 2*time.Second) // so that there are certified answers for the lie to threaten
+	if c.liar == "" {
+		c.beforeLie()
+		// The pool plans for one liar, so a run has the same one throughout.
 		c.liar = c.playing(ctx, oneOf(c.random, leads, leads, anything), c.pool.Nodes).Provider
 	}
 	seat, rivals := c.playing(ctx, votes, c.pool.NodesOf(c.liar)), shuffled(c.random, without(c.providers, c.liar))

@@ -95,7 +95,12 @@ func (j *judge) setAsideUncertified() {
 	}
 	j.report.SetAside = len(j.Calls) - len(calls)
 	j.Calls = calls
-	j.Reports = slices.DeleteFunc(slices.Clone(j.Reports), func(r *report) bool { return r.Done > forks[0].from })
+	j.Reports = slices.Clone(j.Reports)
+	for i, r := range j.Reports {
+		doubtful := *r
+		doubtful.Answered = r.Answered && r.Done < forks[0].from
+		j.Reports[i] = &doubtful
+	}
 
 	queries := make([][]byte, len(j.Queries))
 	for i, chunk := range j.Queries {

@@ -28,8 +28,8 @@ type Case struct {
 
 // Cases lists what the scenario neighbours runs.
 func Cases() []Case {
-	layers := wedge{vertices: 4, layers: 4000, slots: 10_000, sideM: 60, gapM: 3}
-	border := wedge{vertices: 600, layers: 31, slots: 250, sideM: 3000, gapM: 3}
+	layers := wedge{vertices: 4, layers: 4000, slots: 10_000, sideM: 60, gapM: 3, slot: 4 * time.Minute}
+	border := wedge{vertices: 600, layers: 31, slots: 250, sideM: 3000, gapM: 3, slot: time.Minute}
 	return []Case{
 		{"none", "nothing, for comparison", func(context.Context, *neighbour) error { return nil }, false},
 		{"layers", "4,000 month-long layers, 3 m from a pad with 10,000 bookings", layers.setUp, false},

@@ -15,12 +15,12 @@ import (
 )
 
 // wedge is a square at the pad, cut along a wavy diagonal. The neighbour holds one half in thin
-// layers for a month, and ordinary flights hold the other, at all those heights, in short slots.
+// layers, and ordinary flights hold the other, at all those heights, in short slots.
 // The halves have the same bounding box.
 type wedge struct {
 	vertices, layers, slots int
 	sideM, gapM             float64
-	window                  time.Duration
+	slot, window            time.Duration
 }
 
 func (w wedge) half(pad geo.LngLat, side float64) []geo.LngLat {
@@ -39,7 +39,7 @@ func (w wedge) plan(n *neighbour, extra time.Duration) (volumes []geo.Volume) {
 		floorM := highFloorM + float64(i)*thicknessM
 		volumes = append(volumes, geo.Volume{
 			Polygon: outline, FloorM: floorM, CeilingM: floorM + thicknessM/2,
-			Start: n.terms.First.UnixMicro(), End: n.terms.First.Add(month - 24*time.Hour + extra).UnixMicro(),
+			Start: n.terms.First.UnixMicro(), End: n.terms.First.Add(time.Duration(w.slots)*w.slot + extra).UnixMicro(),
 		})
 	}
 	return volumes
@@ -48,7 +48,7 @@ func (w wedge) plan(n *neighbour, extra time.Duration) (volumes []geo.Volume) {
 func (w wedge) bookSlots(ctx context.Context, n *neighbour) error {
 	outline := w.half(n.pad, -1)
 	return n.bookAround(ctx, "slot", n.size(w.slots), func(i int) geo.Volume {
-		v := column(geo.LngLat{}, 0, n.terms.First.Add(time.Duration(i)*time.Minute), time.Minute)
+		v := column(geo.LngLat{}, 0, n.terms.First.Add(time.Duration(i)*w.slot), w.slot)
 		v.Polygon = outline
 		return v
 	})
@@ -64,7 +64,11 @@ func (w wedge) setUp(ctx context.Context, n *neighbour) error {
 			token = string(quotedAfter(head, `"token":"`))
 		}
 	}
-	learn(n.put(ctx, id, "", planBody(w.window, w.plan(n, 0)...)))
+	status, head := n.put(ctx, id, "", planBody(w.window, w.plan(n, 0)...))
+	if status != http.StatusCreated {
+		return fmt.Errorf("the case tests nothing, since its plan was not cleared in an empty sky: %w", unexpected(status, head))
+	}
+	learn(status, head)
 	n.keepUp(1, time.Second, func(ctx context.Context, _, round int) {
 		body := planBody(w.window, w.plan(n, time.Duration(1+round)*time.Second)...)
 		switch round % 4 {
@@ -108,7 +112,7 @@ func (w wedge) setUpStandard(ctx context.Context, n *neighbour) error {
 func randomWedge(ctx context.Context, n *neighbour) error {
 	rng := traffic.Rand(n.config.Seed, "wedge", 0)
 	between := func(least, most float64) float64 { return least * math.Pow(most/least, rng.Float64()) }
-	w := wedge{vertices: int(between(3, 2000)), sideM: between(200, 5000), gapM: between(0.2, 20)}
+	w := wedge{vertices: int(between(3, 2000)), sideM: between(100, 800), gapM: between(0.2, 10), slot: time.Second}
 	mostLayers, mostSlots := float64(min(4000, 20_000/w.vertices)), float64(min(10_000, 200_000/w.vertices))
 	w.layers, w.slots = int(between(mostLayers/4, mostLayers)), int(between(mostSlots/4, mostSlots))
 	if rng.IntN(2) == 0 {
