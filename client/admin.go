@@ -16,6 +16,8 @@ type Status struct {
 	Voter    bool   `json:"voter"`
 	Leader   string `json:"leader"`
 	Pool     string `json:"pool,omitempty"`
+	// Assurance is what a clearance would now get: Certified or Majority. It is empty while the index is not ready.
+	Assurance string `json:"assurance,omitempty"`
 	// Version is the program's, and Charter the charter's.
 	Version string `json:"version,omitempty"`
 	Charter uint64 `json:"charter"`
@@ -35,6 +37,10 @@ type LogStatus struct {
 	Term    uint64 `json:"term"`
 	Commit  uint64 `json:"commit"`
 	Applied uint64 `json:"applied"`
+	// Certified is the part of Commit that no one provider can undo.
+	Certified uint64 `json:"certified"`
+	// Overdue names the providers whose votes a seat has stopped waiting for.
+	Overdue []string `json:"overdue,omitempty"`
 	// Waiting says what a node that is not ready is waiting for.
 	Waiting string `json:"waiting,omitempty"`
 	// Peers has one entry for each seat.

@@ -19,6 +19,8 @@ type Receipt struct {
 	Priority int      `json:"priority"`
 	Token    string   `json:"token"`
 	Volumes  []Volume `json:"volumes"`
+	// Assurance is Certified or Majority. Receipts of format 1 have none.
+	Assurance string `json:"assurance,omitempty"`
 	// CharterVersion says which charter lists the witnesses' keys. It is not signed.
 	CharterVersion uint64    `json:"charter_version"`
 	Witnesses      []Witness `json:"witnesses"`

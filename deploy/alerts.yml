@@ -7,7 +7,7 @@ groups:
         expr: airpact_log_alarm{kind="fork"} == 1
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} has proof of two histories of the {{ $labels.log }}, and has stopped answering"
+          summary: "{{ $labels.instance }} has proof that {{ $labels.party }} signed two histories of the {{ $labels.log }}"
 
       - alert: AirpactAlarm
         expr: airpact_log_alarm{kind!="fork"} == 1
@@ -32,6 +32,13 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The loss of one more provider would stop the pool"
+
+      - alert: AirpactNotCertified
+        expr: min by (job) (airpact_log_uncertified_entries{log="index"}) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Clearances have only a bare majority, so one dishonest provider could undo them"
 
       - alert: AirpactSeatMissing
         expr: max by (job, party) (airpact_log_seat_agrees{log="index"}) == 0

@@ -11,6 +11,7 @@ tests:
       - {series: 'airpact_log_seat_agrees{job="airpact",instance="n1",log="index",party="c"}', values: 1+0x20}
       - {series: 'airpact_log_seat_agrees{job="airpact",instance="n1",log="index",party="d"}', values: 1+0x14 0+0x5}
       - {series: 'airpact_log_seat_agrees{job="airpact",instance="n1",log="index",party="e"}', values: 1+0x4 0+0x15}
+      - {series: 'airpact_log_uncertified_entries{job="airpact",instance="n1",log="index"}', values: 0+0x14 100+100x5}
     promql_expr_test:
       - {eval_time: 4m, expr: ALERTS, exp_samples: []}
       - eval_time: 14m
@@ -22,6 +23,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="AirpactSeatMissing"}', value: 1}
           - {labels: '{alertname="AirpactNoSpareSeat"}', value: 1}
+          - {labels: '{alertname="AirpactNotCertified"}', value: 1}
 
   - name: a node on which everything goes wrong
     interval: 1m

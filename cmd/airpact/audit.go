@@ -101,6 +101,7 @@ func (p *printer) auditReport(r *audit.Report) {
 		cosigned = fmt.Sprintf("%d checkpoints; the last at entry %d, by %s", r.Checkpoints, r.Cosigned, strings.Join(r.Signers, ", "))
 	}
 	rows = append(rows, []string{"Cosigned", cosigned})
+	rows = append(rows, []string{"Certified", fmt.Sprintf("through entry %d, as the node last saved it; %d later entries may yet be undone", r.Certified, r.Last-r.Certified)})
 	if !r.PoolTime.IsZero() {
 		rows = append(rows, []string{"Index", fmt.Sprintf("%d reservations at %s", r.Reservations, utc(r.PoolTime))})
 	}

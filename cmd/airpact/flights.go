@@ -49,10 +49,10 @@ func (o *operator) flightTable(flights []client.Flight) {
 		return
 	}
 	slices.SortStableFunc(flights, func(a, b client.Flight) int { return extentOf(a.Volumes).start.Compare(extentOf(b.Volumes).start) })
-	rows := [][]string{{"FLIGHT", "STATE", "PRIORITY", "FROM", "UNTIL", "ALTITUDE", "CUSTODIAN", "FLAGS"}}
+	rows := [][]string{{"FLIGHT", "STATE", "PRIORITY", "FROM", "UNTIL", "ALTITUDE", "CUSTODIAN", "ASSURANCE", "FLAGS"}}
 	for _, f := range flights {
 		rows = append(rows, slices.Concat([]string{f.ID, f.State, strconv.Itoa(f.Priority)}, extentOf(f.Volumes).cells(),
-			[]string{f.Custodian, flagReasons(f.Flags, f.HandoffOverdue)}))
+			[]string{f.Custodian, f.Assurance, flagReasons(f.Flags, f.HandoffOverdue)}))
 	}
 	o.table(rows)
 }
@@ -76,6 +76,11 @@ func (o *operator) showFlight(flight *client.Flight) error {
 			{"Flight", flight.ID}, {"State", flight.State}, {"Reservation", flight.Reservation}, {"Priority", strconv.Itoa(flight.Priority)},
 			{"From", cells[0]}, {"Until", cells[1]}, {"Altitude", cells[2]}, {"Volumes", strconv.Itoa(len(flight.Volumes))}, {"Custodian", flight.Custodian},
 		}
+		if flight.Assurance == client.Majority {
+			rows = append(rows, []string{"Assurance", "majority: not certified, so a dishonest provider could undo it"})
+		} else {
+			rows = append(rows, []string{"Assurance", flight.Assurance})
+		}
 		if flight.DelayS > 0 {
 			rows = append(rows, []string{"Delayed", fmt.Sprintf("depart %v later than you asked", inSeconds(flight.DelayS))})
 		}
@@ -92,6 +97,9 @@ func (o *operator) showFlight(flight *client.Flight) error {
 			rows = append(rows, []string{"Outranks", id})
 		}
 		for _, flag := range flight.Flags {
+			if flag.Reason == client.FlagUndone {
+				flag.Reservation = "the pool has undone what you were last told; only what is shown here holds"
+			}
 			rows = append(rows, []string{"Flag", flag.Reason + ": " + flag.Reservation})
 		}
 		if flight.HandoffOverdue != "" {

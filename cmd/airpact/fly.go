@@ -42,6 +42,7 @@ func flyCommand() *cobra.Command {
 	}
 	id := cmd.Flags().String("id", "", "your own name for the flight; by default a new one")
 	replace := cmd.Flags().Bool("replace", false, "change the plan of the flight with this --id")
+	certified := cmd.Flags().Bool("certified", false, "take no clearance that only a bare majority of providers holds")
 	_ = cmd.RegisterFlagCompletionFunc("id", o.completeFlights)
 	plan.register(cmd, &o.heights)
 	return o.mapCommand(cmd, func(ctx context.Context, args []string) error {
@@ -53,6 +54,9 @@ func flyCommand() *cobra.Command {
 			return errors.New("--replace needs the flight's --id")
 		case *id == "":
 			*id = "flight-" + strings.ToLower(rand.Text()[:10])
+		}
+		if *certified {
+			o.client = o.client.WithCertified()
 		}
 		flight, err := o.file(ctx, *id, *replace, request)
 		if errors.Is(err, client.ErrOutcomeUnknown) {

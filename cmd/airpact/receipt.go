@@ -80,6 +80,11 @@ func (p *printer) verifyReceipt(path, charterFile string) error {
 	}
 	return p.show(proof, nil, func() {
 		p.sayf("Valid: %d of %d providers held this %s at %s.", len(proof.Providers), len(c.Providers), r.Kind, utc(proof.At))
+		if proof.Certified {
+			p.sayf("It was certified, so no one provider could undo it.")
+		} else {
+			p.sayf("It is NOT certified: a dishonest provider may have undone it, and a receipt that conflicts with it convicts no signer.")
+		}
 		cells := extentOf(r.Volumes).cells()
 		p.table([][]string{
 			{"Signed by", strings.Join(proof.Providers, ", ")}, {"Charter", fmt.Sprintf("%s, version %d, digest %s", c.Pool, c.Version, digest(c))},

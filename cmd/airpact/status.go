@@ -34,7 +34,7 @@ func statusCommand() *cobra.Command {
 		Short: "Show who leads, who lags, and whether all providers agree on the index",
 		Long: `Ask every node of a local pool, or those that --url names. A provider agrees if it
 has just signed the same state of the index as a majority. The exit status is 1
-unless all agree. It needs no credential. With the provider's own, it also lists the
+unless all agree and clearances are certified. It needs no credential. With the provider's own, it also lists the
 latest backups, restores, new nodes and rotations.`,
 		Args: cobra.NoArgs,
 	}, func(ctx context.Context, _ []string) error {
@@ -62,6 +62,8 @@ latest backups, restores, new nodes and rotations.`,
 			return fmt.Errorf("no node answers: %s\nA local pool starts with 'airpact up' or 'airpact demo'", reports[0].Error)
 		case !verdict.Agreed:
 			return errors.New("not every provider has signed the latest state of the index")
+		case verdict.Assurance == client.Majority:
+			return errors.New("the pool is not certifying clearances")
 		}
 		return err
 	})
@@ -178,6 +180,12 @@ func (o *operator) showProviders(verdict health.Pool) {
 	o.sayf("")
 	o.table(rows)
 	o.sayf("")
+	switch verdict.Assurance {
+	case client.Certified:
+		o.sayf("New clearances are certified.")
+	case client.Majority:
+		o.sayf("New clearances have ONLY A MAJORITY: too few providers are voting to certify them.")
+	}
 	switch c := verdict.Checkpoint; {
 	case c == nil:
 		o.sayf("There is no checkpoint yet.")

@@ -815,9 +815,10 @@ components:
           schema:
             type: object
             additionalProperties: false
-            required: [format, pool, reservation, kind, provider, priority, token, volumes, charter_version, witnesses]
+            required: [format, pool, reservation, kind, provider, priority, token, volumes, assurance, charter_version, witnesses]
             properties:
-              format: {type: integer, enum: [1]}
+              format: {type: integer, enum: [2]}
+              assurance: {$ref: "#/components/schemas/Assurance"}
               pool: {type: string}
               reservation: {type: string, format: uuid}
               kind: {type: string, enum: [reservation, restriction, hazard]}
@@ -1214,6 +1215,7 @@ components:
         pool: {type: string}
         version: {type: string}
         charter: {type: integer, description: The charter's version.}
+        assurance: {$ref: "#/components/schemas/Assurance"}
         plain_overlap: {type: boolean, description: Whether standard references that declare no priority may overlap each other.}
         events:
           type: array
@@ -1239,6 +1241,8 @@ components:
         leader: {type: string}
         term: {type: integer}
         commit: {type: integer}
+        certified: {type: integer, description: The part of `commit` that no one provider can undo.}
+        overdue: {type: array, items: {type: string}, description: The providers whose votes a seat has stopped waiting for.}
         applied: {type: integer}
         waiting: {type: string, description: "What it waits for, if it is not ready or cannot vote."}
         peers:

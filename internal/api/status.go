@@ -16,16 +16,21 @@ func (s *Server) Status() client.Status {
 		index.Alarms = append(index.Alarms, client.Alarm{Kind: "clock", Message: message})
 	}
 	pact := s.config.Index.Charter()
+	assurance := ""
+	if index.Ready {
+		assurance = client.AssuranceOf(index.Certified >= index.Commit)
+	}
 	return client.Status{
 		Node: s.config.Node, Provider: s.provider.ID(), Version: s.config.Version, Pool: pact.Pool, Charter: pact.Version,
 		Ready: index.Ready && book.Ready && s.provider.Ready() == nil && s.stopping.Err() == nil, Voter: index.Voter, Leader: index.Leader,
-		PlainOverlap: pact.Standard.PlainOverlap, Index: index, Book: book,
+		Assurance: assurance, PlainOverlap: pact.Standard.PlainOverlap, Index: index, Book: book,
 	}
 }
 
 func logStatus(s replica.Status) client.LogStatus {
 	status := client.LogStatus{
 		Ready: s.Ready, Voter: s.Voter, Leader: s.Leader, Term: s.Term, Commit: s.Commit, Applied: s.Applied, Waiting: s.Waiting,
+		Certified: s.Certified, Overdue: s.Overdue,
 	}
 	for _, peer := range s.Peers {
 		status.Peers = append(status.Peers, client.Peer{

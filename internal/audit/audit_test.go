@@ -190,10 +190,10 @@ func TestEvidenceIsExplained(t *testing.T) {
 		culprits []string
 		meaning  string
 	}{
-		"one provider on both sides": {k.sign(statement(9, 2, "y"), "b", "c"), true, []string{"b"}, "b signed two different histories at entry 9"},
-		"two sides":                  {k.sign(statement(9, 2, ""), "c"), true, nil, "a, b on one side, c on the other"},
-		"two states":                 {k.sign(statement(9, 1, "y"), "c"), true, nil, "states for one history"},
-		"a forged accusation":        {keys("forger").sign(statement(9, 2, "y"), "b"), false, nil, "proves nothing"},
+		"one provider on both sides": {k.sign(statement(9, 1, "y"), "b", "c"), true, []string{"b"}, "b signed two different states for one history at entry 9"},
+		"a branch that was undone":   {k.sign(statement(9, 2, "y"), "b", "c"), false, nil, "proves nothing"},
+		"two states":                 {k.sign(statement(9, 1, "y"), "c"), true, nil, "a, b on one side, c on the other"},
+		"a forged accusation":        {keys("forger").sign(statement(9, 1, "y"), "b"), false, nil, "proves nothing"},
 		"another entry":              {k.sign(statement(10, 2, "y"), "b"), false, nil, "proves nothing"},
 		"the same, without a state":  {k.sign(statement(9, 1, ""), "b"), false, nil, "proves nothing"},
 	} {

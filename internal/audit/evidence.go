@@ -96,11 +96,13 @@ func ReadEvidence(path string, charters ...*charter.Charter) (Evidence, error) {
 	return e, nil
 }
 
+// contradicts needs one history. A checkpoint does not say that it is certified, so an honest
+// provider may sign one on a branch that is then undone, and another in its place.
 func (a Statement) contradicts(b Statement) bool {
 	if a.Entry != b.Entry || len(a.Signers) == 0 || len(b.Signers) == 0 {
 		return false
 	}
-	return a.History != b.History || (a.State != "" && b.State != "" && a.State != b.State)
+	return a.History == b.History && a.State != "" && b.State != "" && a.State != b.State
 }
 
 // judge explains the contradiction that says the most: one that names a culprit, if any does.
@@ -119,13 +121,9 @@ func (e *Evidence) judge() {
 }
 
 func explain(a, b Statement, culprits []string) string {
-	what, cause := "histories", "Either side may be honest and misled by the leader of the time."
-	if a.History == b.History {
-		what, cause = "states for one history", "One side has faulty software or memory, or lies."
-	}
 	if len(culprits) > 0 {
-		return fmt.Sprintf("%s signed two different %s at entry %d, which no honest provider does.", strings.Join(culprits, " and "), what, a.Entry)
+		return fmt.Sprintf("%s signed two different states for one history at entry %d, which no honest provider does.", strings.Join(culprits, " and "), a.Entry)
 	}
-	return fmt.Sprintf("Providers signed different %s at entry %d: %s on one side, %s on the other. No one signed both. %s",
-		what, a.Entry, strings.Join(a.Signers, ", "), strings.Join(b.Signers, ", "), cause)
+	return fmt.Sprintf("Providers signed different states for one history at entry %d: %s on one side, %s on the other. No one signed both. "+
+		"One side has faulty software or memory, or lies.", a.Entry, strings.Join(a.Signers, ", "), strings.Join(b.Signers, ", "))
 }

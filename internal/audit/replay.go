@@ -66,6 +66,11 @@ func (r *replay) run(store *disk.Store) error {
 	if err := r.follow(store); err != nil {
 		return err
 	}
+	var state wire.State
+	if err := state.UnmarshalVT(store.State()); err != nil {
+		return faultAt(0, "the node's saved state is damaged: %v", err)
+	}
+	r.report.Certified = min(state.Certified, r.report.Last)
 	if err := r.index.Verify(); err != nil {
 		return faultAt(r.report.Last, "%v", err)
 	}

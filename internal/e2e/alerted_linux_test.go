@@ -131,6 +131,16 @@ func TestAlertsOfLostProviders(t *testing.T) {
 	watcher{t, p.Nodes[4]}.require(func() {}, "AirpactNodeDown")
 }
 
+func TestAlertOfABareMajority(t *testing.T) {
+	p := newWatched(t, 5, 1)
+	require.NoError(t, p.Start(patient(t)))
+	w := watcher{t, p.Nodes[0]}
+	w.requireQuiet()
+	p.Nodes[3].Kill()
+	p.Nodes[4].Kill()
+	w.require(wait, "AirpactNotCertified")
+}
+
 func TestAlertOfABookThatLags(t *testing.T) {
 	p := newWatched(t, 1, 3)
 	require.NoError(t, p.Start(patient(t)))

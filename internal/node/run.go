@@ -375,6 +375,7 @@ func (n *node) serve(listener net.Listener, secure *tls.Config) error {
 		IndexLog: n.indexLog, BookLog: bookLog, Load: toldLoad(load.Percent), Registry: metrics, Logger: n.log,
 		Receipts: receipt.New(receipt.Config{
 			Node: n.config.Name, Key: n.key, Index: n.index, Barrier: n.indexLog.Barrier, Network: n.mesh.Network(mesh.Receipts),
+			IsCertified: n.indexLog.IsCertified, AwaitCertified: n.indexLog.AwaitCertified,
 		}),
 	})
 	if err := n.serveStandard(routes, metrics); err != nil {

@@ -46,6 +46,10 @@ func (s *Service) Gather(ctx context.Context, id index.ID) (*client.Receipt, err
 		if g.entry, g.at = s.held(id, own.ID); g.entry == nil {
 			return nil, ErrNotHeld
 		}
+		g.certifies = s.config.IsCertified(g.entry.Granted)
+		if g.certifies && !s.certified(g.entry) {
+			continue // It has just been replaced.
+		}
 		if !s.spend(own.ID, 1+g.entry.Plan.SizeBytes()/signatureBytes) {
 			return nil, ErrBusy
 		}
@@ -63,14 +67,16 @@ type gathering struct {
 	charter *charter.Charter
 	entry   *index.Entry
 	at      time.Time
-	sum     [32]byte
-	signed  map[string]client.Witness // by provider
-	answers chan client.Witness
-	open    []question
+	// certifies says that the receipt is for the higher tier.
+	certifies bool
+	sum       [32]byte
+	signed    map[string]client.Witness // by provider
+	answers   chan client.Witness
+	open      []question
 }
 
 func (g *gathering) run(ctx context.Context) (*client.Receipt, error) {
-	r := unsigned(g.charter, g.entry)
+	r := unsigned(g.charter, g.entry, g.certifies)
 	g.sum = digest(r)
 	g.take(g.sign(g.sum, g.at))
 	g.answers = make(chan client.Witness, 4*len(g.charter.Providers))
@@ -103,7 +109,7 @@ func (g *gathering) run(ctx context.Context) (*client.Receipt, error) {
 func (g *gathering) enough() bool { return len(g.signed) >= g.charter.Majority() }
 
 func (g *gathering) take(w client.Witness) {
-	if provider := witnessOf(g.charter, g.sum, w); provider != "" && w.At.Sub(g.at).Abs() < maxSkew {
+	if provider := witnessOf(g.charter, Format, g.sum, w); provider != "" && w.At.Sub(g.at).Abs() < maxSkew {
 		g.signed[provider] = w
 	}
 }
@@ -119,7 +125,7 @@ func (g *gathering) ask(turn int) {
 		g.mu.Lock()
 		g.asked[q] = g.answers
 		g.mu.Unlock()
-		g.config.Network.Send(q.node, encode(request{Format, q.nonce, g.entry.ID, g.entry.Token}))
+		g.config.Network.Send(q.node, encode(request{Format, q.nonce, g.entry.ID, g.entry.Token, g.certifies}))
 	}
 }
 

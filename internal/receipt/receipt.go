@@ -1,5 +1,8 @@
 // Package receipt gathers and verifies receipts: a majority of providers'
-// signatures on one version of a reservation.
+// signatures on one version of a reservation, and on its tier of assurance.
+//
+// A majority has an honest provider in it, so a receipt that says "certified" is right.
+// One that says "majority" may have been undone since, and then nobody who signed it lied.
 //
 // Nothing is signed until an operator asks, so clearing a flight pays nothing.
 // docs/trust.md gives the signed bytes.
@@ -22,7 +25,10 @@ import (
 )
 
 // Format is the version of receipts, and of the messages that gather them.
-const Format = 1
+const Format = 2
+
+// untieredFormat is that of earlier releases, whose receipts have no assurance. They still verify.
+const untieredFormat = 1
 
 // MaxBytes is more than the longest receipt, however it is indented.
 const MaxBytes = 16 << 20
@@ -31,10 +37,10 @@ var be = binary.BigEndian
 
 // unsigned describes an entry. It leaves out state and custodian, which can
 // change between one witness and the next.
-func unsigned(c *charter.Charter, e *index.Entry) *client.Receipt {
+func unsigned(c *charter.Charter, e *index.Entry, certified bool) *client.Receipt {
 	r := &client.Receipt{
 		Format: Format, Pool: c.Pool, Reservation: e.ID.String(), Kind: e.Kind.String(), Provider: e.Owner,
-		Priority: e.Priority, Token: e.Token.String(), CharterVersion: c.Version,
+		Priority: e.Priority, Token: e.Token.String(), Assurance: client.AssuranceOf(certified), CharterVersion: c.Version,
 	}
 	for _, v := range e.Plan.Volumes() {
 		out := client.Volume{FloorM: v.FloorM, CeilingM: v.CeilingM, Start: time.UnixMicro(v.Start).UTC(), End: time.UnixMicro(v.End).UTC()}
@@ -53,7 +59,11 @@ func unsigned(c *charter.Charter, e *index.Entry) *client.Receipt {
 // length before it, so no two receipts give the same bytes.
 func digest(r *client.Receipt) [32]byte {
 	var b []byte
-	for _, text := range []string{r.Pool, r.Reservation, r.Kind, r.Provider, r.Token} {
+	texts := []string{r.Pool, r.Reservation, r.Kind, r.Provider, r.Token}
+	if r.Format != untieredFormat {
+		texts = append(texts, r.Assurance)
+	}
+	for _, text := range texts {
 		b = append(be.AppendUint64(b, uint64(len(text))), text...)
 	}
 	b = be.AppendUint64(be.AppendUint64(b, uint64(r.Priority)), uint64(len(r.Volumes)))
@@ -89,13 +99,13 @@ func appendTime(b []byte, t time.Time) []byte {
 
 // statement is what a witness signs. Its length sets it apart from the digests
 // that a node's key signs for the log.
-func statement(sum [32]byte, at time.Time) []byte {
-	return appendTime(append([]byte("airpact receipt 1\n"), sum[:]...), at)
+func statement(format int, sum [32]byte, at time.Time) []byte {
+	return appendTime(append(fmt.Appendf(nil, "airpact receipt %d\n", format), sum[:]...), at)
 }
 
 // witnessOf returns the provider of a valid signature, or "".
-func witnessOf(c *charter.Charter, sum [32]byte, w client.Witness) string {
-	if n, p := c.Node(w.Node); n != nil && ed25519.Verify(n.Key, statement(sum, w.At), w.Signature) {
+func witnessOf(c *charter.Charter, format int, sum [32]byte, w client.Witness) string {
+	if n, p := c.Node(w.Node); n != nil && ed25519.Verify(n.Key, statement(format, sum, w.At), w.Signature) {
 		return p.ID
 	}
 	return ""
@@ -118,6 +128,8 @@ func Parse(text []byte) (*client.Receipt, error) {
 type Proof struct {
 	// Providers signed it.
 	Providers []string `json:"providers"`
+	// Certified says that they signed it as certified, so no one provider could undo it.
+	Certified bool `json:"certified"`
 	// At is the median of their times. Among three or more, one liar cannot move it past the others'.
 	At time.Time `json:"at"`
 }
@@ -125,18 +137,20 @@ type Proof struct {
 // Verify checks that a majority of the charter's providers signed the receipt.
 func Verify(r *client.Receipt, c *charter.Charter) (Proof, error) {
 	switch {
-	case r.Format != Format:
-		return Proof{}, fmt.Errorf("the receipt has format %d; this release reads format %d", r.Format, Format)
+	case r.Format != Format && r.Format != untieredFormat:
+		return Proof{}, fmt.Errorf("the receipt has format %d; this release reads formats up to %d", r.Format, Format)
+	case r.Format == untieredFormat && r.Assurance != "":
+		return Proof{}, fmt.Errorf("the receipt has an assurance, which format %d does not sign", r.Format)
 	case r.Pool != c.Pool:
 		return Proof{}, fmt.Errorf("the receipt is from pool %q, and the charter from pool %q", r.Pool, c.Pool)
 	case len(r.Witnesses) > maxWitnesses:
 		return Proof{}, fmt.Errorf("the receipt has more than %d witnesses", maxWitnesses)
 	}
-	var proof Proof
+	proof := Proof{Certified: r.Assurance == client.Certified}
 	var times []time.Time
 	sum := digest(r)
 	for _, w := range r.Witnesses {
-		if id := witnessOf(c, sum, w); id != "" && !slices.Contains(proof.Providers, id) {
+		if id := witnessOf(c, r.Format, sum, w); id != "" && !slices.Contains(proof.Providers, id) {
 			proof.Providers, times = append(proof.Providers, id), append(times, w.At)
 		}
 	}

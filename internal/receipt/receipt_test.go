@@ -47,6 +47,7 @@ type testNode struct {
 	index     *index.Index
 	onMessage func(from, provider string, message []byte)
 	stale     error
+	weak      bool                        // nothing is certified
 	says      func(message []byte) []byte // nil for the truth
 	sent      atomic.Int64
 }
@@ -101,7 +102,10 @@ func (p *pool) start(t *testing.T, name string) {
 	x, err := index.New(p.charter)
 	require.NoError(t, err)
 	n := &testNode{pool: p, name: name, index: x}
-	n.Service = New(Config{Node: name, Key: keyOf(name), Index: x, Barrier: func(context.Context) error { return n.stale }, Network: n})
+	n.Service = New(Config{
+		Node: name, Key: keyOf(name), Index: x, Barrier: func(context.Context) error { return n.stale }, Network: n,
+		IsCertified: func(uint64) bool { return !n.weak }, AwaitCertified: func(context.Context, uint64) error { return nil },
+	})
 	for _, id := range providers {
 		n.apply(id, &index.Clock{Now: firstMicros})
 	}
@@ -136,7 +140,7 @@ func (p *pool) requireSigners(t *testing.T, want ...string) *client.Receipt {
 	require.NoError(t, err)
 	proof, err := Verify(r, p.charter)
 	require.NoError(t, err)
-	require.Equal(t, Proof{Providers: want, At: time.UnixMicro(firstMicros).UTC()}, proof)
+	require.Equal(t, Proof{Providers: want, Certified: !p.nodes["a-2"].weak, At: time.UnixMicro(firstMicros).UTC()}, proof)
 	require.Empty(t, p.nodes["a-2"].asked)
 	return r
 }
@@ -149,6 +153,41 @@ func TestAReceiptNeedsAMajorityThatIsFresh(t *testing.T) {
 		p.at(cutOff, "b")
 		_, err := p.gather(t, "a-2")
 		require.ErrorIs(t, err, ErrTooFew)
+	})
+}
+
+func TestAReceiptSignsItsTier(t *testing.T) {
+	inPool(t, func(t *testing.T, p *pool) {
+		weaken := func(n *testNode) { n.weak = true }
+		p.at(weaken, "d", "e")
+		p.requireSigners(t, "a", "b", "c")
+		p.at(weaken, "c")
+		_, err := p.gather(t, "a-2")
+		require.ErrorIs(t, err, ErrTooFew, "nobody signs for a higher tier than it sees")
+
+		p.at(weaken, "a")
+		r := p.requireSigners(t, providers...)
+		require.Equal(t, client.Majority, r.Assurance)
+		r.Assurance = client.Certified
+		_, err = Verify(r, p.charter)
+		require.Error(t, err)
+	})
+}
+
+func TestAReceiptOfAnEarlierReleaseVerifiesButIsNotCertified(t *testing.T) {
+	inPool(t, func(t *testing.T, p *pool) {
+		r := p.requireSigners(t, providers...)
+		r.Format, r.Assurance = 1, ""
+		sum := digest(r)
+		for i, w := range r.Witnesses {
+			r.Witnesses[i].Signature = ed25519.Sign(keyOf(w.Node), appendTime(append([]byte("airpact receipt 1\n"), sum[:]...), w.At))
+		}
+		proof, err := Verify(r, p.charter)
+		require.NoError(t, err)
+		require.False(t, proof.Certified)
+		r.Assurance = client.Certified
+		_, err = Verify(r, p.charter)
+		require.ErrorContains(t, err, "does not sign")
 	})
 }
 
@@ -208,7 +247,7 @@ func TestAPlanThatChangesMeanwhileGetsItsOwnReceipt(t *testing.T) {
 func TestOneRivalGetsOnlySoMuchWork(t *testing.T) {
 	inPool(t, func(t *testing.T, p *pool) {
 		witness := p.nodes["b-1"]
-		ask := encode(request{Format, 1, flightID, witness.index.Get(flightID).Token})
+		ask := encode(request{Format, 1, flightID, witness.index.Get(flightID).Token, true})
 		for _, junk := range [][]byte{nil, ask[:len(ask)-1], append(ask[:len(ask):len(ask)], 0), encode(answer{Format: Format})} {
 			witness.onMessage("a-1", "", junk)
 		}

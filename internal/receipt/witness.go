@@ -35,7 +35,10 @@ type Config struct {
 	Index *index.Index
 	// Barrier returns once Index is fresh.
 	Barrier func(context.Context) error
-	Network Network
+	// IsCertified and AwaitCertified are those of Index's log.
+	IsCertified    func(cursor uint64) bool
+	AwaitCertified func(ctx context.Context, cursor uint64) error
+	Network        Network
 }
 
 // Service gathers receipts for its own provider, and witnesses those of rivals.
@@ -61,6 +64,8 @@ type (
 		Nonce  uint64
 		ID     index.ID
 		Token  index.Token
+		// Certified asks the witness to sign for that tier.
+		Certified bool
 	}
 	answer struct {
 		Format    uint8
@@ -107,7 +112,7 @@ func (s *Service) spend(provider string, signatures int) bool {
 }
 
 // witness signs what this node's own fresh index holds. It takes nothing but the
-// id and the token from the request.
+// id, the token and the tier from the request, and signs for no higher tier than it sees.
 func (s *Service) witness(to, provider string, r *request) {
 	ctx, cancel := context.WithTimeout(context.Background(), witnessWait)
 	defer cancel()
@@ -118,7 +123,10 @@ func (s *Service) witness(to, provider string, r *request) {
 	if e == nil || e.Token != r.Token || !s.spend(provider, e.Plan.SizeBytes()/signatureBytes) {
 		return
 	}
-	w := s.sign(digest(unsigned(s.config.Index.Charter(), e)), at)
+	if r.Certified && (s.config.AwaitCertified(ctx, e.Granted) != nil || !s.certified(e)) {
+		return
+	}
+	w := s.sign(digest(unsigned(s.config.Index.Charter(), e, r.Certified)), at)
 	s.config.Network.Send(to, encode(answer{Format, r.Nonce, at.UnixMicro(), [ed25519.SignatureSize]byte(w.Signature)}))
 }
 
@@ -131,6 +139,15 @@ func (s *Service) held(id index.ID, owner string) (*index.Entry, time.Time) {
 	return nil, at
 }
 
+// certified looks at the index afterwards, since the entry may be from a history that has just been undone.
+func (s *Service) certified(e *index.Entry) bool {
+	if !s.config.IsCertified(e.Granted) {
+		return false
+	}
+	present := s.config.Index.Get(e.ID)
+	return present != nil && present.Token == e.Token && present.Granted == e.Granted
+}
+
 func (s *Service) sign(sum [32]byte, at time.Time) client.Witness {
-	return client.Witness{Node: s.config.Node, At: at, Signature: ed25519.Sign(s.config.Key, statement(sum, at))}
+	return client.Witness{Node: s.config.Node, At: at, Signature: ed25519.Sign(s.config.Key, statement(Format, sum, at))}
 }

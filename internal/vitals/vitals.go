@@ -24,6 +24,7 @@ var (
 	alarm          = describe("log_alarm", "1 for each alarm that /v1/status lists.", "log", "kind", "party")
 	checkpointAge  = describe("log_checkpoint_age_seconds", "Time since this node last matched a majority's checkpoint.", "log")
 	stale          = describe("log_stale_seconds", "Time since this node last proved that it holds all that was acknowledged.", "log")
+	uncertified    = describe("log_uncertified_entries", "Committed entries that only a bare majority holds.", "log")
 	seatHeard      = describe("log_seat_heard", "Whether this node hears a seat directly. Only voters hear all.", "log", "party")
 	seatAgrees     = describe("log_seat_agrees", "Whether a seat has just signed the state that this node has or, while none is signed, is heard and votes.", "log", "party")
 	charterVersion = describe("charter_version", "The version of the charter in force.")
@@ -102,6 +103,7 @@ func (out gauges) log(name string, s replica.Status) {
 	out.flag(waiting, s.Waiting != "", name)
 	if len(s.Peers) > 0 { // A log that is not open knows nothing of that.
 		out.set(stale, s.Stale.Seconds(), name)
+		out.set(uncertified, float64(s.Commit-min(s.Certified, s.Commit)), name)
 	}
 	for _, a := range s.Alarms {
 		out.set(alarm, 1, name, a.Kind, a.Party)

@@ -21,7 +21,7 @@ const (
 	Lagging = "lagging"
 	// Silent means that no node that answered hears it.
 	Silent = "silent"
-	// Disagrees means that it signed another state.
+	// Disagrees means that it signed another state, or two histories.
 	Disagrees = "disagrees"
 )
 
@@ -39,6 +39,8 @@ type Provider struct {
 type Pool struct {
 	// Agreed is whether every provider's state is Agrees.
 	Agreed bool `json:"agreed"`
+	// Assurance is the weakest that any of the nodes would give a clearance now, or "" if none is ready.
+	Assurance string `json:"assurance"`
 	// Checkpoint is the newest that any of the nodes matches, or nil.
 	Checkpoint *client.Checkpoint `json:"checkpoint"`
 	Providers  []Provider         `json:"providers"`
@@ -52,6 +54,9 @@ func Judge(nodes ...client.Status) Pool {
 	}
 	latest := slices.MaxFunc(nodes, func(a, b client.Status) int { return cmp.Compare(a.Index.Commit, b.Index.Commit) })
 	for _, n := range nodes {
+		if n.Assurance != "" && pool.Assurance != client.Majority {
+			pool.Assurance = n.Assurance
+		}
 		if c := n.Index.Checkpoint; c != nil && (pool.Checkpoint == nil || c.Index > pool.Checkpoint.Index) {
 			pool.Checkpoint = c
 		}
@@ -79,10 +84,10 @@ func (p *Provider) judge(nodes []client.Status) {
 		}
 		own := n.Provider == p.ID
 		for _, alarm := range n.Index.Alarms {
-			accused = accused || alarm.Kind == core.AlarmConflict && alarm.Party == p.ID || alarm.Kind == core.AlarmDiverged && own
-			split = split || alarm.Kind == core.AlarmFork && own
+			accused = accused || (alarm.Kind == core.AlarmConflict || alarm.Kind == core.AlarmFork) && alarm.Party == p.ID || alarm.Kind == core.AlarmDiverged && own
+			split = split || alarm.Kind == core.AlarmHistory && alarm.Party == "" && own && !n.Index.Ready
 		}
-		split = split || own && contradicted(n.Index.Checkpoint, nodes)
+		split = split || own && contradicted(n.Index, nodes)
 	}
 	switch {
 	case split, accused && !signed: // An alarm outlasts a repair, which a fresh signature shows.
@@ -96,10 +101,12 @@ func (p *Provider) judge(nodes []client.Status) {
 	}
 }
 
-// contradicted is whether some node has another hash at the same place in the log.
-func contradicted(c *client.Checkpoint, nodes []client.Status) bool {
-	return c != nil && slices.ContainsFunc(nodes, func(n client.Status) bool {
+// contradicted is whether some node has another hash at the same place in the log. An honest
+// node can be on a branch that will be undone, so only a certified place counts against it.
+func contradicted(log client.LogStatus, nodes []client.Status) bool {
+	c := log.Checkpoint
+	return c != nil && c.Index <= log.Certified && slices.ContainsFunc(nodes, func(n client.Status) bool {
 		other := n.Index.Checkpoint
-		return other != nil && other.Index == c.Index && other.Hash != c.Hash
+		return other != nil && other.Index == c.Index && other.Index <= n.Index.Certified && other.Hash != c.Hash
 	})
 }

@@ -12,7 +12,7 @@ import (
 // account is that of a provider's seat in a healthy pool of a, b and c, which a leads.
 func account(provider string) client.Status {
 	s := client.Status{Provider: provider, Leader: "a-1"}
-	s.Index = client.LogStatus{Commit: 100, Checkpoint: &client.Checkpoint{Index: 90, Hash: "same", AgeS: 1}}
+	s.Index = client.LogStatus{Commit: 100, Certified: 100, Checkpoint: &client.Checkpoint{Index: 90, Hash: "same", AgeS: 1}}
 	for _, party := range []string{"a", "b", "c"} {
 		s.Index.Peers = append(s.Index.Peers, client.Peer{Party: party, Node: party + "-1", Heard: true, Agrees: true, Commit: 100})
 	}
@@ -36,7 +36,11 @@ func TestJudge(t *testing.T) {
 		}, [3]string{Agrees, Agrees, Disagrees}},
 		"repaired":   {func(a, _ *client.LogStatus) { a.Alarms = conflict }, [3]string{Agrees, Agrees, Agrees}},
 		"two hashes": {func(a, _ *client.LogStatus) { a.Checkpoint.Hash = "other" }, [3]string{Disagrees, Disagrees, Agrees}},
-		"fork":       {func(_, b *client.LogStatus) { b.Alarms = []client.Alarm{{Kind: core.AlarmFork}} }, [3]string{Agrees, Disagrees, Agrees}},
+		"stopped":    {func(_, b *client.LogStatus) { b.Alarms = []client.Alarm{{Kind: core.AlarmHistory}} }, [3]string{Agrees, Disagrees, Agrees}},
+		"a fork names only its author": {func(a, b *client.LogStatus) {
+			b.Alarms, a.Peers[2].Agrees, b.Peers[2].Agrees = []client.Alarm{{Kind: core.AlarmFork, Party: "c"}}, false, false
+		}, [3]string{Agrees, Agrees, Disagrees}},
+		"an uncertified branch": {func(a, _ *client.LogStatus) { a.Checkpoint.Hash, a.Certified = "other", 80 }, [3]string{Agrees, Agrees, Agrees}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			a, b := account("a"), account("b")
@@ -62,4 +66,11 @@ func TestLagIsKnownOnlyOfSeatsThatAreHeard(t *testing.T) {
 func TestNoAccountIsNoAgreement(t *testing.T) {
 	require.False(t, Judge().Agreed)
 	require.False(t, Judge(client.Status{}).Agreed)
+}
+
+func TestAssuranceIsTheWeakestOnOffer(t *testing.T) {
+	certified, majority := client.Status{Assurance: client.Certified}, client.Status{Assurance: client.Majority}
+	require.Empty(t, Judge(client.Status{}).Assurance)
+	require.Equal(t, client.Certified, Judge(certified, client.Status{}).Assurance)
+	require.Equal(t, client.Majority, Judge(certified, majority, certified).Assurance)
 }

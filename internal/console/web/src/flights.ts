@@ -38,7 +38,7 @@ export function reservationRow(r: Reservation, onClick: () => void, when?: strin
 }
 
 function warnings(flight: News): HTMLElement[] {
-  const reasons = new Set(flight.flags.map((flag) => `Flagged: ${flag.reason.replaceAll("_", " ")}`));
+  const reasons = new Set(flight.flags.map((flag) => (flag.reason === "undone" ? "The pool has undone the last answer about this flight. Only what is shown here holds" : `Flagged: ${flag.reason.replaceAll("_", " ")}`)));
   if (flight.handoff_overdue) reasons.add(`The handoff to ${nameOf(flight.handoff_overdue)} is overdue`);
   return [...reasons].map((text) => make("div", "warn", text));
 }
@@ -73,6 +73,7 @@ function showOwn(flight: Flight): void {
       flight.delay_s > 0 && ["Delayed by", duration(flight.delay_s)],
       ["Altitude", altitudes(flight.volumes)],
       ["Priority", String(flight.priority)],
+      ["Assurance", flight.assurance === "certified" ? "certified" : make("span", "warn", "majority only")],
       ["Custodian", providerLabel(flight.custodian)],
       ...flight.legs.slice(1).map((leg): Fact => ["Handoff", `${clock(Date.parse(leg.start))} to ${nameOf(leg.region)}`]),
       ["Reservation", flight.reservation],

@@ -15,17 +15,18 @@ function announce(tone: string, summary: string, alert: string): void {
   update("alert", alert);
 }
 
-function announceHealth({ status, pool: { agreed, providers } }: Health): void {
+function announceHealth({ status, pool: { agreed, assurance, providers } }: Health): void {
   const agreeing = providers.filter((p) => p.state === "agrees").length;
   const alarms = status.index.alarms.length + status.book.alarms.length;
   const alerts = providers.filter((p) => troubleOf(p.id)).map((p) => `${nameOf(p.id)} ${p.state === "silent" ? "is silent" : "signed a different index"}.`);
   if (!status.ready) alerts.push(`This node cannot clear flights, and its map may be out of date. It is waiting for ${status.index.waiting ?? status.book.waiting ?? "its start"}.`);
+  else if (assurance === "majority") alerts.push("The pool is still clearing flights, but with only a majority: too few providers are voting to certify them.");
   else if (alerts.length > 0) alerts.push("The pool is still clearing flights.");
   const summary = agreed ? `All ${providers.length} providers agree` : `${agreeing} of ${providers.length} providers agree`;
   announce(alerts.length > 0 ? "bad" : agreed && alarms === 0 ? "good" : "warn", summary + (alarms > 0 ? " · alarms" : ""), alerts.join(" "));
 }
 
-function showProviders({ pool: { providers, checkpoint }, status }: Health): void {
+function showProviders({ pool: { providers, checkpoint, assurance }, status }: Health): void {
   const rows = providers.map((p) =>
     make("tr", troubleOf(p.id) ? "down" : "",
       make("td", "", providerLabel(p.id), make("small", "", p.seat, p.leads && make("b", "good", " · leads"))),
@@ -39,6 +40,8 @@ function showProviders({ pool: { providers, checkpoint }, status }: Health): voi
     make("h2", "", "Providers"),
     make("table", "", make("tr", "", ...["Provider and seat", "Entries behind", "Checkpoint"].map((title) => make("th", "", title))), ...rows),
     make("p", "quiet", checkpoint ? `Last checkpoint: entry ${count(checkpoint.index)}, hash ${checkpoint.hash.slice(0, 8)}, ${Math.round(checkpoint.age_s)} s ago.` : "There is no checkpoint yet."),
+    assurance === "certified" && make("p", "quiet", "New clearances are certified."),
+    assurance === "majority" && make("p", "warn", `New clearances have only a majority. ${count(status.index.commit - status.index.certified)} entries wait to be certified.`),
     !status.index.voter && make("p", "quiet", "This node is a mirror, so it cannot see how far behind most seats are."),
   );
 }

@@ -32,6 +32,7 @@ export interface Flight {
   delay_s: number;
   legs: { region: string; start: string }[];
   custodian: string;
+  assurance: "certified" | "majority";
   flags: { reason: string; reservation: string }[];
   handoff_overdue?: string;
   details?: Record<string, unknown>;
@@ -52,6 +53,7 @@ export interface LogStatus {
   voter: boolean;
   term: number;
   commit: number;
+  certified: number;
   applied: number;
   waiting?: string;
   peers: { node: string; heard: boolean }[];
@@ -68,7 +70,7 @@ export interface Standing {
 
 export interface Health {
   status: { node: string; provider: string; ready: boolean; version: string; index: LogStatus; book: LogStatus };
-  pool: { agreed: boolean; checkpoint: { index: number; hash: string; age_s: number } | null; providers: Standing[] };
+  pool: { agreed: boolean; assurance: string; checkpoint: { index: number; hash: string; age_s: number } | null; providers: Standing[] };
   now_ms: number;
 }
 
