@@ -10,7 +10,8 @@ const (
 	distanceWork = 40  // measuring from a point to an edge or a point
 	sweepWork    = 800 // for each corner
 	recallWork   = 40  // looking up an earlier answer
-	rangeWork    = 2   // comparing two volumes' times and altitudes
+	deepWork     = 30
+	rangeWork    = 2 // comparing two volumes' times and altitudes
 	// lookEvery is how much work a local meter lets pass between looks at its context.
 	lookEvery = 200_000
 )
@@ -68,9 +69,17 @@ func (m *Meter) outline(p *Plan, i int, r *room) outline {
 	return o
 }
 
-// RecallOverlap is OutlinesOverlap, but tests each pair of outlines only once,
-// in whatever plans it comes. m must not be nil.
-func (m *Meter) RecallOverlap(a *Plan, i int, b *Plan, j int) bool {
+// LikelyOverlap is OutlinesOverlap for outlines that may well share a pad. m must not be nil.
+func (m *Meter) LikelyOverlap(a *Plan, i int, b *Plan, j int) bool {
+	return m.Spend(deepWork) && deeplyOverlap(a, i, b, j) || m.recallOverlap(a, i, b, j)
+}
+
+// recallOverlap is OutlinesOverlap, but tests a large outline or a stack's against
+// another only once, in whatever plans they come.
+func (m *Meter) recallOverlap(a *Plan, i int, b *Plan, j int) bool {
+	if v, w := &a.volumes[i], &b.volumes[j]; max(v.sent, w.sent) <= treeCorners && v.stack == 0 && w.stack == 0 {
+		return m.OutlinesOverlap(a, i, b, j)
+	}
 	if !a.Box(i).Meets(b.Box(j)) || !m.Spend(recallWork) {
 		return false
 	}
@@ -80,6 +89,7 @@ func (m *Meter) RecallOverlap(a *Plan, i int, b *Plan, j int) bool {
 		if m.answers == nil {
 			m.answers = map[[2]outlineName]bool{}
 		}
+		m.Spend(2 * recallWork)
 		answer = m.OutlinesOverlap(a, i, b, j)
 		m.answers[pair] = answer
 	}
@@ -100,14 +110,7 @@ func (p *Plan) shortNameOf(i int) outlineName {
 func (m *Meter) StacksOverlap(a *Plan, i int, b *Plan, j int) (until int64, overlap bool) {
 	v, w := &a.volumes[i], &b.volumes[j]
 	theirs := b.StackExtent(j)
-	switch {
-	case !a.StackExtent(i).Meets(theirs):
-		return 0, false
-	case max(v.sent, w.sent) > treeCorners:
-		overlap = m.RecallOverlap(a, i, b, j)
-	default:
-		overlap = m.OutlinesOverlap(a, i, b, j)
-	}
+	overlap = a.StackExtent(i).Meets(theirs) && m.recallOverlap(a, i, b, j)
 	if !overlap || v.stack == 0 && w.stack == 0 {
 		return min(v.end, w.end), overlap
 	}

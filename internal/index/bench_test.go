@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/geo"
 )
 
@@ -250,32 +251,51 @@ func BenchmarkBurst(b *testing.B) {
 	}
 }
 
-// BenchmarkCostliest times one command, Prepare and Apply, against a sky built to make it slow.
+// BenchmarkCostliest times what a plan holds every node up for, Prepare and Apply, with a full
+// budget, and then what its own node takes to judge it alone. The sky is built to make both slow.
 func BenchmarkCostliest(b *testing.B) {
-	most := func(v geo.Volume) []geo.Volume { return slices.Repeat([]geo.Volume{v}, geo.MaxVolumes) }
-	slots := make([]geo.Volume, geo.MaxVolumes)
-	for i := range int64(len(slots)) {
-		slots[i] = pad(i*second, (i+1)*second)
+	slots := func(n int64, outline func(start, end int64) geo.Volume) func(pool) {
+		return func(p pool) {
+			for i := range n {
+				p.file("a", flight(i, outline(i*minute, (i+1)*minute)))
+			}
+		}
+	}
+	shore := func(start, end int64) geo.Volume { return border(600, -1, start, end) }
+	crowd := func(p pool) {
+		for i := range int64(20_000) {
+			p.file("a", flight(i, disc(float64(i%140)*700, float64(i/140)*700, 30, i*4*second, i*4*second+2*hour)))
+		}
 	}
 	for _, c := range []struct {
 		name string
-		held []geo.Volume
+		fill func(pool)
 		ask  *Commit
 	}{
-		{"all-overlap", most(pad(0, hour)), flight(1, most(pad(0, hour))...)},
-		{"all-nearly-overlap", most(pad(0, hour)), flight(1, most(disc(1043, 1043, 30, 0, hour))...)},
-		{"full-window", slots, flight(1, most(pad(0, 2*second))...).window(1000 * second)},
+		{"layers", slots(10_000, pad), flight(-1, layers(geo.MaxVolumes, false)...)},
+		{"ragged-layers", slots(10_000, pad), flight(-1, layers(geo.MaxVolumes, true)...)},
+		{"border", slots(250, shore), flight(-1, slices.Repeat([]geo.Volume{border(600, 1, 0, 24*hour)}, 31)...)},
+		{"wide-window", crowd, flight(-1, disc(50_000, 50_000, 71_000, 0, minute)).window(23 * hour)},
+		{"thicket", pool.thicket, flight(-100, pad(0, 8*hour))},
 	} {
 		b.Run(c.name, func(b *testing.B) {
-			p := newPool(b)
-			p.file("a", flight(0, c.held...))
+			p := newPool(b, func(c *charter.Charter) { c.Quotas.HeldKm2Hours = 1_000_000 })
+			c.fill(p)
+			c.ask.Source = FromRaw
+			var held, alone time.Duration
 			for b.Loop() {
-				if p.send("b", p.fresh(c.ask)).Outcome == Created {
-					c.ask.ID = idOf(p.Seq())
-					p.Reset()
-					p.file("a", flight(0, c.held...))
+				p.tick(p.Now() - t0 + second/4)
+				command, began := Encode(p.fresh(c.ask)), time.Now()
+				v := p.Apply("b", p.Prepare("b", command)).(*Verdict)
+				held, began = held+time.Since(began), time.Now()
+				if v.Outcome == Costly {
+					p.Check("b", c.ask)
+					alone += time.Since(began)
 				}
+				p.send("b", p.fresh(&Close{ID: c.ask.ID, Source: FromRaw, State: Cancelled}))
 			}
+			b.ReportMetric(held.Seconds()*1000/float64(b.N), "held-ms")
+			b.ReportMetric(alone.Seconds()*1000/float64(b.N), "alone-ms")
 		})
 	}
 }

@@ -1,6 +1,9 @@
 package index
 
-import "github.com/airpact/airpact/internal/geo"
+import (
+	"github.com/airpact/airpact/internal/geo"
+	"github.com/airpact/airpact/internal/space"
+)
 
 // Every node applies every command, and later commands wait for it. So the work that
 // a command may do in line has a limit, whatever is in the sky and whoever sent it.
@@ -66,6 +69,41 @@ func (s *state) metered(party string, priority int, free int64, job func(*geo.Me
 	job(m)
 	s.draw(party, min(m.Spent(), limit)-free)
 	return !m.Over()
+}
+
+// Sky is the index's entries, as a job that Metered runs may search them.
+type Sky struct {
+	q     *searcher
+	meter *geo.Meter
+}
+
+// Overlapping visits the open entries that overlap p and are wanted, in no order, and some more than once.
+func (k Sky) Overlapping(p *geo.Plan, wanted func(*Entry) bool, visit func(*Entry)) {
+	k.q.Seek(&k.q.s.sky.index, p, k.meter, func(c space.Candidate[*slot]) {
+		if e := c.Value.entry.Load(); e.Kind != claim && wanted(e) {
+			if _, overlap := k.meter.StacksOverlap(p, int(c.Sought), e.Plan, int(c.Leader)); overlap {
+				visit(e)
+			}
+		}
+	})
+}
+
+// Metered lets a machine that wraps the index search it in the ordered step, for a command
+// of a member's that carries p. It reports whether the work that the command may do was
+// enough. What job spends must depend only on the state, and not on the order of any visits.
+func (x *Index) Metered(party string, priority int, p *geo.Plan, job func(*geo.Meter, Sky)) bool {
+	x.ordered.Lock()
+	defer x.ordered.Unlock()
+	s := x.state.Load()
+	s.sky.settle()
+	q := s.searcher()
+	defer q.release()
+	if s.legacy.Load() {
+		m := unmetered()
+		job(m, Sky{q, m})
+		return true
+	}
+	return s.metered(party, priority, freeWork(p), func(m *geo.Meter) { job(m, Sky{q, m}) })
 }
 
 // begin starts a survey ahead of its command's turn.

@@ -107,6 +107,8 @@ type Standard struct {
 	State State
 	// Undeclared lets it overlap other such entries, if the charter allows.
 	Undeclared bool
+	// Lacks is set, in the ordered step, if the adapter could not check the key. It says whose tokens are missed.
+	Lacks func(*Entry) bool
 }
 
 // Activate marks the owner's reservation as flying and gives it a new token. It

@@ -289,7 +289,7 @@ func (f *filing) weighUp(s *state, needsKey bool) (v *Verdict, deferred bool) {
 	overlapped := entriesOf(hits)
 	v.ClosedRegions, v.Standing = f.closedRegions(), s.standing(f.Priority, overlapped)
 	for _, e := range overlapped {
-		if needsKey && !f.key[e.Token] {
+		if needsKey && !f.key[e.Token] || f.Standard != nil && f.Standard.Lacks != nil && f.Standard.Lacks(e) {
 			v.Missed = append(v.Missed, e)
 		}
 	}

@@ -139,7 +139,7 @@ func (v *survey) gather(q *searcher, i int, e geo.Extent) {
 			return
 		}
 		// Two lone volumes are tested only if that comes to matter.
-		if len(v.asked.Stack(i))+len(t.plan.Stack(j)) == 2 || v.meter.RecallOverlap(v.asked, i, t.plan, j) {
+		if len(v.asked.Stack(i))+len(t.plan.Stack(j)) == 2 || v.meter.LikelyOverlap(v.asked, i, t.plan, j) {
 			q.found = append(q.found, candidate{t, j})
 		}
 	})
@@ -175,7 +175,7 @@ func (v *survey) cutObstacles(i int, obstacles []obstacle, gaps []delays) (left 
 			break
 		}
 		from := gaps[0].from
-		if o.to <= from || !v.meter.RecallOverlap(v.asked, i, o.slot.plan, o.volume) {
+		if o.to <= from || !v.meter.LikelyOverlap(v.asked, i, o.slot.plan, o.volume) {
 			continue
 		}
 		v.swept.witnesses = append(v.swept.witnesses, o.slot)

@@ -2,10 +2,8 @@ package registry
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/f3548/wire"
@@ -16,13 +14,14 @@ import (
 // filing is the creation or update of a reference, with the work done on it ahead.
 type filing struct {
 	*command
-	put    *wire.PutReference
-	plan   *geo.Plan
-	next   *Reference // without its entry
-	commit *index.Prepared
-	// survey is nil if it needs no key.
-	survey *survey
-	key    map[index.Token]bool
+	put      *wire.PutReference
+	plan     *geo.Plan
+	next     *Reference // without its entry
+	commit   *index.Prepared
+	standard *index.Standard // the commit's
+	// probe is nil if it needs no key.
+	probe *Probe
+	key   map[index.Token]bool
 }
 
 func (c *command) putReference(put *wire.PutReference) step {
@@ -60,7 +59,7 @@ func (f *filing) check() *Result {
 }
 
 func (f *filing) prepare() (err error) {
-	put, x := f.put, f.machine.index
+	put := f.put
 	if f.plan, err = geo.DecodePlan(put.Plan); err != nil {
 		return err
 	}
@@ -85,12 +84,12 @@ func (f *filing) prepare() (err error) {
 		if err != nil {
 			return err
 		}
-		f.survey, f.key = f.machine.state.Load().survey(x, probe), make(map[index.Token]bool, len(put.Key)/len(index.Token{}))
+		f.probe, f.key = probe, make(map[index.Token]bool, len(put.Key)/len(index.Token{}))
 		for token := range slices.Chunk(put.Key, len(index.Token{})) {
 			f.key[index.Token(token)] = true
 		}
 	}
-	f.commit = f.prepareInIndex(commit)
+	f.commit, f.standard = f.prepareInIndex(commit), commit.Standard
 	return nil
 }
 
@@ -112,6 +111,13 @@ func (f *filing) apply(s *state) *Result {
 		return refusal
 	}
 	v := f.machine.index.ApplyPrepared(f.party, f.commit)
+	if len(v.Missed) > 0 {
+		missing := found{}
+		for _, e := range v.Missed {
+			missing[referenceOf(e)] = s.resolve(e)
+		}
+		return lacking(missing)
+	}
 	if !v.Outcome.OK() {
 		result, conflicts := fromVerdict(v), found{}
 		for _, e := range v.Conflicts {
@@ -220,35 +226,4 @@ func (f *filing) implicitSubscription(s *state, old *Reference, implicit *wire.I
 	return nil, f.newSubscription(id, f.next.extent, &wire.Subscription{
 		Url: implicit.Url, Intents: true, Constraints: implicit.Constraints, Implicit: true,
 	}), nil
-}
-
-// checkKey needs the OVN of all that the probe meets. The probe holds the plan,
-// so that includes all that the plan overlaps.
-func (f *filing) checkKey(s *state, constraints bool) *Result {
-	if f.survey == nil {
-		return nil
-	}
-	missing := f.survey.current(f.machine.index, s)
-	// A manager that is Down is waived only beside the plan, and never under it:
-	// with plain overlap, the key is all that guards its airspace.
-	overlapped := sync.OnceValue(func() map[index.ID]bool {
-		under := map[index.ID]bool{}
-		for _, e := range f.machine.index.Overlapping(&index.Entry{ID: f.id, Plan: f.plan}) {
-			under[referenceOf(e)] = true
-		}
-		return under
-	})
-	waived := func(r *Reference) bool {
-		return s.availability(r.ManagerName()) == wire.Availability_Down && !overlapped()[r.ID]
-	}
-	maps.DeleteFunc(missing, func(id index.ID, r *Reference) bool {
-		return id == f.id || f.key[r.Token] || r.IsConstraint() && !constraints || !r.IsConstraint() && waived(r)
-	})
-	switch {
-	case len(missing) > MaxResults:
-		return refuse(TooLarge, "extents: over %d references are near them: ask for less", MaxResults)
-	case len(missing) > 0:
-		return &Result{Outcome: Conflict, Reason: "the key lacks the present OVNs of the references listed", Missing: missing.sorted()}
-	}
-	return nil
 }

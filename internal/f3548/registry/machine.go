@@ -95,7 +95,6 @@ func (m *Machine) Apply(party string, prepared any) (result any) {
 	}
 	s.lapse(m.index.Now())
 	s.forget(m.index.Now())
-	s.recent.publish()
 	return result
 }
 
@@ -183,7 +182,6 @@ func (o observer) Changed(change index.Change) {
 	if e == nil {
 		e = change.Closed
 	}
-	s.recent.add(e)
 	switch old := change.Old; {
 	case e.Source == index.FromStandard:
 		if r := s.references.get(e.ID); change.New == nil && e.State == index.Ended && r != nil {

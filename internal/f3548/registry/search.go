@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"sync/atomic"
 
 	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/index"
@@ -14,8 +13,6 @@ import (
 const (
 	// lockBudget is the most candidates that are gathered under one hold of the read lock.
 	lockBudget = 1 << 14
-	// recentChanges covers a quarter of a second at 15,000 writes a second.
-	recentChanges = 4096
 )
 
 // found is a set of references by id.
@@ -72,57 +69,6 @@ func (s *state) searchEnvelopes(a *geo.Plan, f found) bool {
 		}
 	}
 	return true
-}
-
-// recent remembers the last entries to change, so that a search made ahead of
-// the ordered step can be brought up to date without being repeated.
-type recent struct {
-	entries [recentChanges]*index.Entry
-	count   uint64
-	// shown is count after the last whole command. Any goroutine may read it.
-	shown atomic.Uint64
-}
-
-func (r *recent) add(e *index.Entry) {
-	r.entries[r.count%recentChanges] = e
-	r.count++
-}
-
-func (r *recent) publish() { r.shown.Store(r.count) }
-
-// survey is a search, and the moment from which it may be out of date.
-type survey struct {
-	probe *Probe
-	state *state
-	mark  uint64
-	found found
-}
-
-func (s *state) survey(x *index.Index, q *Probe) *survey {
-	mark := s.recent.shown.Load()
-	return &survey{probe: q, state: s, mark: mark, found: s.search(x, q)}
-}
-
-// current returns exactly what meets the probe now. It belongs to the ordered step.
-func (v *survey) current(x *index.Index, s *state) found {
-	if v.state != s || s.recent.count-v.mark > recentChanges {
-		return s.search(x, v.probe)
-	}
-	for n := v.mark; n < s.recent.count; n++ {
-		e := s.recent.entries[n%recentChanges]
-		if referenceOf(e) != e.ID {
-			continue // Its intent changes with it.
-		}
-		delete(v.found, e.ID)
-		start, end := e.Plan.Span()
-		if e.State.Closed() || e.State < index.Nonconforming && (end <= v.probe.start || v.probe.end <= start) {
-			continue
-		}
-		if r := s.resolve(e); r != nil && v.probe.meets(r.matchPlan()) {
-			v.found[e.ID] = r
-		}
-	}
-	return v.found
 }
 
 // referenceOf returns the id under which the standard shows an entry. A standard

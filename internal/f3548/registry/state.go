@@ -31,7 +31,6 @@ type state struct {
 	nextLapse int64
 	// subscribed and reported count each provider's subscriptions and statuses.
 	subscribed, reported map[string]int
-	recent               recent
 
 	tally *tally.Tally // nil until there has been a subscription
 
