@@ -6,26 +6,34 @@ import "math"
 // positions can show in a tenth of the time of the exact test. It says yes only where that would.
 
 const (
-	// deepSteps, about 600 m, is the largest box that is treated as flat. Short of 75° of
-	// latitude its great circles stray from straight lines by under a quarter of deepDegrees.
-	deepSteps   = 1 << 16
+	// deepSteps, about 10 km, is the largest box that is treated as flat. Short of 75° of latitude, a
+	// great circle strays from a straight line by under deepBow degrees for each square degree of its box.
+	deepSteps = 1 << 20
+	deepBow   = 0.05
+	// deepDegrees is a further margin, of about a metre.
 	deepDegrees = 1e-5
 	// degreeM is more than the length of any degree.
 	degreeM = 112_000
 )
 
-// deeplyOverlap reports whether the middle of the box of volume i is well inside both outlines.
+// deeplyOverlap reports whether the middle of a's first volume, or of volume i, is well inside both outlines.
 func deeplyOverlap(a *Plan, i int, b *Plan, j int) bool {
-	box := a.Box(i)
-	middle := LngLat{div(float64(int32(box.West+box.Width/2)), stepsPerDegree), div(float64(box.South/2+box.North/2), stepsPerDegree)}
-	return math.Abs(middle.Lat) < 75 && math.Abs(middle.Lng) < 179 && b.holdsDeeply(j, middle) && a.holdsDeeply(i, middle)
+	holdMiddleOf := func(box Box) bool {
+		lng, lat := box.West+box.Width/2, box.South/2+box.North/2
+		middle := LngLat{div(float64(int32(lng)), stepsPerDegree), div(float64(lat), stepsPerDegree)}
+		return math.Abs(middle.Lat) < 75 && math.Abs(middle.Lng) < 179 && a.Box(i).Meets(Box{lng, 0, lat, lat}) &&
+			b.holdsDeeply(j, middle) && a.holdsDeeply(i, middle)
+	}
+	return holdMiddleOf(a.Box(0)) || i > 0 && holdMiddleOf(a.Box(i))
 }
 
 func (p *Plan) holdsDeeply(i int, at LngLat) bool {
 	v := &p.volumes[i]
-	if v.sent > treeCorners || v.box.Width > deepSteps || int64(v.box.North)-int64(v.box.South) > deepSteps {
+	size := max(int64(v.box.Width), int64(v.box.North)-int64(v.box.South))
+	if v.sent > treeCorners || size > deepSteps {
 		return false
 	}
+	margin := deepDegrees + mul(float64(size*size), deepBow/(stepsPerDegree*stepsPerDegree))
 	positions := p.positionsOf(v)
 	from := xy{positions[len(positions)-1].Lng - at.Lng, positions[len(positions)-1].Lat - at.Lat}
 	if v.isCircle() {
@@ -35,7 +43,7 @@ func (p *Plan) holdsDeeply(i int, at LngLat) bool {
 	var left, right bool
 	for _, position := range positions {
 		to := xy{position.Lng - at.Lng, position.Lat - at.Lat}
-		side, least := from.cross(to), mul(math.Abs(to.x-from.x)+math.Abs(to.y-from.y), deepDegrees)
+		side, least := from.cross(to), mul(math.Abs(to.x-from.x)+math.Abs(to.y-from.y), margin)
 		left, right, from = left || side > -least, right || side < least, to
 	}
 	return left != right

@@ -25,7 +25,7 @@ func drawOutline(r *rand.Rand, at LngLat, size float64) Volume {
 func TestAMetersShortCutsGiveTheExactAnswer(t *testing.T) {
 	r, deep := rand.New(rand.NewPCG(15, 1)), 0
 	for range 20_000 {
-		at, size := LngLat{358*r.Float64() - 179, 160*r.Float64() - 80}, 1e-5*math.Pow(500, r.Float64())
+		at, size := LngLat{358*r.Float64() - 179, 160*r.Float64() - 80}, 1e-5*math.Pow(5000, r.Float64())
 		p := mustPlan(t, drawOutline(r, at, size), drawOutline(r, at, size))
 		if deeplyOverlap(p, 0, p, 1) {
 			deep++

@@ -76,8 +76,8 @@ func (r *Reader) EarliestDelay(party string, c *Commit) (int64, bool) {
 	v.mark = s.sky.mark.Load()
 	q := s.searcher()
 	defer q.release()
-	delay, clear := v.sweep(q)
-	return delay, clear && !r.meter.Over()
+	delay, found := v.sweep(q)
+	return delay, found && !r.meter.Over()
 }
 
 // Key returns the tokens that c needs at any delay in its window: those of the

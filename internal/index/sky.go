@@ -23,6 +23,8 @@ type sky struct {
 	// changing is held for a whole settling. Searches go on meanwhile.
 	changing sync.Mutex
 	index    space.Index[*slot]
+	// ranked holds again all but the reservations of priority 0. Only these can flag one of those.
+	ranked space.Index[*slot]
 	// mark is that of the last move made.
 	mark atomic.Uint64
 
@@ -69,6 +71,20 @@ func (k *sky) settleSoon() {
 	}
 }
 
+func (k *sky) insert(t *slot) {
+	t.handle = k.index.Insert(t.plan, t)
+	if e := t.entry.Load(); e.Kind != Reservation || e.Priority > 0 {
+		t.rankedHandle = k.ranked.Insert(t.plan, t)
+	}
+}
+
+func (k *sky) remove(t *slot) {
+	k.index.Remove(t.handle)
+	if t.rankedHandle != 0 {
+		k.ranked.Remove(t.rankedHandle)
+	}
+}
+
 // settle makes every move queued so far. Any goroutine may call it.
 func (k *sky) settle() {
 	if !k.behind() {
@@ -81,10 +97,10 @@ func (k *sky) settle() {
 	k.backlogMu.Unlock()
 	for _, m := range moves {
 		if m.arrives {
-			m.slot.handle = k.index.Insert(m.slot.plan, m.slot)
+			k.insert(m.slot)
 			k.mark.Store(m.slot.born)
 		} else {
-			k.index.Remove(m.slot.handle)
+			k.remove(m.slot)
 			k.mark.Store(m.slot.died.Load())
 		}
 	}

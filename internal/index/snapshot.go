@@ -266,7 +266,7 @@ func (s *state) load(entries []*Entry) {
 		}
 		if !e.State.Closed() {
 			r.slot = newSlot(e)
-			r.slot.handle = s.sky.index.Insert(e.Plan, r.slot)
+			s.sky.insert(r.slot)
 		}
 		t.Load(r)
 		s.expiry.replace(row{}, r)

@@ -69,10 +69,10 @@ type row struct {
 // slot is one plan's stay in the sky. Its entry may be replaced, but only by
 // one that differs in nothing that decides whether it blocks another.
 type slot struct {
-	entry  atomic.Pointer[Entry]
-	plan   *geo.Plan
-	handle space.Handle // guarded by sky.changing
-	due    int32        // its place in expiry
+	entry                atomic.Pointer[Entry]
+	plan                 *geo.Plan
+	handle, rankedHandle space.Handle // guarded by sky.changing
+	due                  int32        // its place in expiry
 	// born and died are marks: the slot is in the sky at mark m if born <= m < died.
 	born      uint64
 	died      atomic.Uint64

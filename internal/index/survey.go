@@ -87,8 +87,8 @@ func (v *survey) search(s *state, m *geo.Meter) *survey {
 	if v.window <= v.from || m.Over() || !v.blocked(v.hits) {
 		return v
 	}
-	delay, clear := v.sweep(q)
-	if v.full = !clear; clear && m.Spend(space.ShapeWork*v.asked.Len()) {
+	delay, found := v.sweep(q)
+	if v.full = !found; found && m.Spend(space.ShapeWork*v.asked.Len()) {
 		v.find(q, delay, newShape(v.asked.Shift(delay)))
 	}
 	return v
@@ -103,7 +103,11 @@ func (v *survey) firstShape() *shape {
 
 func (v *survey) find(q *searcher, delay int64, sh *shape) {
 	v.delay, v.shape, v.hits, v.at, v.keeper = delay, sh, nil, nil, nil
-	q.Seek(&v.s.sky.index, sh.Plan, v.meter, func(c space.Candidate[*slot]) {
+	among := &v.s.sky.index
+	if v.purpose == forStanding && v.rivalry.priority == 0 {
+		among = &v.s.sky.ranked
+	}
+	q.Seek(among, sh.Plan, v.meter, func(c space.Candidate[*slot]) {
 		if c.Value.born <= v.mark {
 			v.meet(c.Value, int(c.Sought), int(c.Leader))
 		}

@@ -63,7 +63,7 @@ func inTurn(a, b obstacle) int {
 // sweep takes ever longer stretches of the window. The volume that last closed one
 // cuts what it must out of the next, and the others then try ever longer portions of
 // what is left. At a busy pad one volume cuts everything, and the others are searched once.
-func (v *survey) sweep(q *searcher) (delay int64, clear bool) {
+func (v *survey) sweep(q *searcher) (delay int64, found bool) {
 	stretch := min(shortest(v.asked), MaxWindow)
 	portion, lead := stretch, 0
 	for from := v.from; from <= v.window && !v.meter.Over(); from, stretch = v.swept.to, 4*stretch {

@@ -19,10 +19,10 @@ import (
 // least what it adds. So a search that was made while plans came and went, plus
 // Pairs with each that has come since, costs no less than a search made now.
 const (
-	runWork, squareWork = 200, 40
+	runWork, squareWork = 200, 100
 	keptWork            = 2
 	nearWork            = 12
-	candidateWork       = 40
+	candidateWork       = 100
 	// freeItems is how many of a cell's items cost a run nothing, so that few need counting.
 	freeItems = 4 * pageItems
 

@@ -11,7 +11,6 @@ import (
 	"github.com/airpact/airpact/internal/f3548/boxes"
 	"github.com/airpact/airpact/internal/f3548/tally"
 	"github.com/airpact/airpact/internal/f3548/wire"
-	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/space"
 )
@@ -234,7 +233,3 @@ func (s *state) count(old, e *index.Entry, now int64, audience *tally.Audience) 
 		s.tally.Change(scope, other, audience)
 	}
 }
-
-// matchPlan is the plan by which an entry is matched: a standard reference's
-// envelope, or a native entry's own volumes.
-func (r *Reference) matchPlan() *geo.Plan { return cmp.Or(r.envelope, r.Plan) }
