@@ -30,6 +30,7 @@ var charterEdits = []struct {
 	{"authority", "name an authority and the provider through which it publishes (`ID=PROVIDER[:NAME]`)", editAuthority},
 	{"quota", "set held_km2_hours, stored_mib, hazards or writes_per_second, for the pool or one provider (`[ID:]QUOTA=N`)", editQuota},
 	{"round-trip", "set the expected round trip between providers (`DURATION`)", editRoundTrip},
+	{"certified-only", "forbid or allow answers that only a bare majority holds (`true` or false)", editCertifiedOnly},
 	{"set-time-back", "set pool time back, after wrong clocks have run it ahead, to 'now' or an RFC 3339 `TIME`", editTimeBack},
 }
 
@@ -70,6 +71,11 @@ func charterProposeCommand() *cobra.Command {
 		fmt.Fprintf(cmd.OutOrStdout(), "Each provider that agrees runs: airpact charter sign --dir ITS_FOLDER %s\n", *out)
 		return nil
 	})
+}
+
+func editCertifiedOnly(c *charter.Charter, value string) (err error) {
+	c.CertifiedOnly, err = strconv.ParseBool(value)
+	return err
 }
 
 func memberOf(c *charter.Charter, id string) (*charter.Provider, error) {
