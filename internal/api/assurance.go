@@ -8,6 +8,7 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/replica"
 )
 
 func appendAssurance(dst []byte, certified bool) []byte {
@@ -30,7 +31,9 @@ func demanding(serve Handler) Handler {
 // answerReservation answers with an entry that the call has seen in the index.
 func (c *Call) answerReservation(ctx context.Context, status int, e *index.Entry) error {
 	certified, err := c.history.Certified(ctx, e)
-	if err != nil {
+	if err != nil && c.route.ReadsIndex { // A read has no outcome to be unknown.
+		return replica.ErrNoMajority
+	} else if err != nil {
 		return err
 	}
 	c.beginVersion(status, e)

@@ -17,6 +17,7 @@ func withUUID(serve func(ctx context.Context, c *Call, id index.ID) error) Handl
 		if err != nil {
 			return invalid("id", "is "+err.Error())
 		}
+		c.history = c.server.provider.History()
 		return serve(ctx, c, id)
 	}
 }

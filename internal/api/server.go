@@ -185,7 +185,6 @@ func (c *Call) serve(began time.Time) error {
 			return c.trueReason(ctx, err)
 		}
 	}
-	c.history = c.server.provider.History()
 	err := c.parseQuery(c.route)
 	if err == nil {
 		err = c.route.Serve(ctx, c)
