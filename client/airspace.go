@@ -90,6 +90,8 @@ type RestrictionRequest struct {
 // QueryRequest asks what overlaps an area.
 type QueryRequest struct {
 	Area Area `json:"area"`
+	// AtLeast is a cursor. With one, the answer need show only what came up to it.
+	AtLeast string `json:"at_least,omitempty"`
 	// Page is the Next of the previous page.
 	Page string `json:"page,omitempty"`
 }

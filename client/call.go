@@ -13,6 +13,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/airpact/airpact/internal/compact"
 )
 
 const (
@@ -24,8 +26,9 @@ const (
 )
 
 var (
-	buffers     = sync.Pool{New: func() any { return new(bytes.Buffer) }}
-	contentJSON = []string{"application/json"}
+	buffers        = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+	contentJSON    = []string{"application/json"}
+	contentCompact = []string{compact.MediaType}
 
 	errMalformed = errors.New("client: the request is malformed")
 )
@@ -42,6 +45,8 @@ type Request struct {
 
 	lastEventID string
 	isStream    bool
+	// isCompact is set if Body is in the compact encoding, and takesCompact if the answer may be.
+	isCompact, takesCompact bool
 }
 
 // Do sends a request, repeating it at other nodes as needed, and decodes a
@@ -188,8 +193,13 @@ func (c *Client) open(ctx context.Context, at *node, request Request, body io.Re
 		return nil, fmt.Errorf("%w: %w", errMalformed, err)
 	}
 	r.Header["Authorization"] = c.authorization
-	if request.Body != nil {
+	if request.isCompact {
+		r.Header["Content-Type"] = contentCompact
+	} else if request.Body != nil {
 		r.Header["Content-Type"] = contentJSON
+	}
+	if request.takesCompact {
+		r.Header["Accept"] = contentCompact
 	}
 	if request.IfMatch != "" {
 		r.Header["If-Match"] = []string{`"` + request.IfMatch + `"`}

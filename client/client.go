@@ -104,7 +104,7 @@ func New(config Config) (*Client, error) {
 		if err := checkURL(address); err != nil {
 			return nil, err
 		}
-		c.nodes = append(c.nodes, &node{url: strings.TrimRight(address, "/")})
+		c.nodes = append(c.nodes, &node{url: strings.TrimRight(address, "/"), batches: batches{latest: map[string]*batch{}}})
 	}
 	return c.WithToken(config.Token), nil
 }

@@ -119,7 +119,8 @@ func TestAnAreaLeavesOutWhatIsUnbounded(t *testing.T) {
 		sent <- string(body)
 		_, _ = io.WriteString(w, "{}")
 	})
-	_, err := c.Query(t.Context(), client.Area{Circle: &client.Circle{RadiusM: 5}, FloorM: new(0.0), Start: time.Unix(0, 1000).UTC()})
+	area := client.Area{Circle: &client.Circle{RadiusM: 5}, FloorM: new(0.0), Start: time.Unix(0, 1000).UTC()}
+	_, err := c.Subscribe(t.Context(), "s", client.SubscriptionRequest{Area: area})
 	require.NoError(t, err)
 	require.JSONEq(t, `{"area":{"circle":{"center":[0,0],"radius_m":5},"floor_m":0,"start":"1970-01-01T00:00:00.000001Z"}}`, <-sent)
 }

@@ -19,7 +19,8 @@ type node struct {
 	// busy counts the calls in progress, but no open stream.
 	busy atomic.Int32
 	// load is from its latest answer.
-	load atomic.Int32
+	load    atomic.Int32
+	batches batches
 }
 
 func (n *node) learnLoad(header http.Header) {

@@ -9,24 +9,6 @@ import (
 func reservationPath(id string) string { return "/v1/reservations/" + url.PathEscape(id) }
 func restrictionPath(id string) string { return "/v1/restrictions/" + url.PathEscape(id) }
 
-// Query returns everything that overlaps the area, following pages to the end.
-func (c *Client) Query(ctx context.Context, area Area) (*QueryResult, error) {
-	all, err := c.QueryPage(ctx, QueryRequest{Area: area})
-	for err == nil && all.Next != "" {
-		var more *QueryResult
-		if more, err = c.QueryPage(ctx, QueryRequest{Area: area, Page: all.Next}); err != nil {
-			return nil, err
-		}
-		all.Reservations, all.Next = append(all.Reservations, more.Reservations...), more.Next
-	}
-	return all, err
-}
-
-// QueryPage returns one page of a query.
-func (c *Client) QueryPage(ctx context.Context, query QueryRequest) (*QueryResult, error) {
-	return call[QueryResult](ctx, c, Request{Method: http.MethodPost, Path: "/v1/query", Body: &query})
-}
-
 // Reservation reads one live entry of the index.
 func (c *Client) Reservation(ctx context.Context, id string) (*Reservation, error) {
 	return call[Reservation](ctx, c, Request{Method: http.MethodGet, Path: reservationPath(id)})

@@ -103,6 +103,9 @@ func (t *Ticket) Classify(class Class) error {
 	return t.operator.spend(class, t.caller.RequestsPerSecond)
 }
 
+// Repeat counts the request against its operator's rate once more, for a further call that it carries.
+func (t *Ticket) Repeat() error { return t.Classify(t.class) }
+
 // Reserve takes memory for what the request is about to read or make.
 func (t *Ticket) Reserve(bytes int) error {
 	if !t.Entered() {

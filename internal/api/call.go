@@ -82,6 +82,8 @@ type Call struct {
 	out     []byte
 	sent    int
 	started bool
+	// isCompact is set if the answer is not JSON.
+	isCompact bool
 	// unsent is why a long answer was given up before any of it was sent.
 	unsent error
 	// after is where the lists of a refusal start.
@@ -202,7 +204,7 @@ func (c *Call) begin(status int) {
 	if c.buffer == nil {
 		c.buffer = takeBuffer()
 	}
-	c.status, c.out = status, (*c.buffer)[:0]
+	c.status, c.out, c.isCompact = status, (*c.buffer)[:0], false
 }
 
 // written is the size of the answer so far.
@@ -229,6 +231,9 @@ func (c *Call) send() {
 	if !c.started {
 		header := c.Writer.Header()
 		header["Content-Type"], header["X-Content-Type-Options"] = contentJSON, noSniff
+		if c.isCompact {
+			header["Content-Type"] = contentCompact
+		}
 		c.Writer.WriteHeader(c.status)
 		c.started = true
 	}
@@ -250,7 +255,9 @@ func (c *Call) finish() {
 	if c.view != nil {
 		c.out = inView(c.out, c.view)
 	}
-	c.out = append(c.out, '\n')
+	if !c.isCompact {
+		c.out = append(c.out, '\n')
+	}
 	if !c.started {
 		c.Writer.Header()["Content-Length"] = []string{strconv.Itoa(len(c.out))}
 	}

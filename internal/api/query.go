@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/airpact/airpact/internal/feed"
+	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/index"
 )
 
@@ -35,9 +36,13 @@ func parseQueryPage(text string) (page queryPage, err error) {
 }
 
 func (s *Server) query(ctx context.Context, c *Call) error {
+	if c.namesCompact("Content-Type") {
+		return s.queryMany(ctx, c)
+	}
 	var in struct {
-		Area *volumeInput `json:"area"`
-		Page string       `json:"page"`
+		Area    *volumeInput `json:"area"`
+		AtLeast string       `json:"at_least"`
+		Page    string       `json:"page"`
 	}
 	if err := c.Decode(ctx, &in); err != nil {
 		return err
@@ -51,20 +56,53 @@ func (s *Server) query(ctx context.Context, c *Call) error {
 		return err
 	}
 	first := page.after == index.ID{}
-	if !first || area.AreaKm2(0) > smallAreaKm2 || area.Vertices() > smallAreaVertices {
+	if !first || isCostly(area) {
 		if err := c.Costly(); err != nil {
 			return err
 		}
 	}
-	if err := s.provider.Fresh(ctx); err != nil {
+	if err := s.catchUp(ctx, in.AtLeast); err != nil {
 		return err
 	}
 	found := s.config.Index.Query(area, page.after, pageVolumes)
 	if first {
 		page.cursor = feed.After(found.Position)
 	}
-	c.writeMatches(page.cursor, found)
+	if c.view == nil && c.namesCompact("Accept") {
+		c.beginCompact()
+		c.writeCompactPage(page.cursor, found)
+	} else {
+		c.writeMatches(page.cursor, found)
+	}
 	return nil
+}
+
+func isCostly(area *geo.Plan) bool {
+	return area.AreaKm2(0) > smallAreaKm2 || area.Vertices() > smallAreaVertices
+}
+
+// catchUp returns once the local index shows all up to a cursor or, with none, all that
+// has been acknowledged. The second always does for the first, but takes a round of the pool.
+func (s *Server) catchUp(ctx context.Context, atLeast string) error {
+	if atLeast == "" {
+		return s.provider.Fresh(ctx)
+	}
+	cursor, err := feed.ParseCursor(atLeast)
+	if err != nil {
+		return invalid("at_least", "must be the cursor of a query, or the id of an event")
+	}
+	if s.config.IndexLog.Available() == nil && s.config.Feed.Reached(cursor) {
+		return nil
+	}
+	return s.provider.Fresh(ctx)
+}
+
+// nextPage returns what asks for the page after found, or "".
+func nextPage(cursor feed.Cursor, found index.Page) string {
+	if found.Next == (index.ID{}) {
+		return ""
+	}
+	return string(cursor.Append(nil)) + "." + found.Next.String()
 }
 
 func (c *Call) writeMatches(cursor feed.Cursor, found index.Page) {
@@ -78,9 +116,5 @@ func (c *Call) writeMatches(cursor feed.Cursor, found index.Page) {
 		c.item(i)
 		c.out = appendReservation(c.out, match.Entry, match.Volumes)
 	}
-	next := ""
-	if found.Next != (index.ID{}) {
-		next = string(cursor.Append(nil)) + "." + found.Next.String()
-	}
-	c.closePage(next)
+	c.closePage(nextPage(cursor, found))
 }

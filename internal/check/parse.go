@@ -181,19 +181,23 @@ func (r *Recorder) sight(reservation gjson.Result) uint32 {
 			}
 			return true
 		})
-		s := &sighting{Pieces: make([]piece, len(p.Volumes))}
-		for i := range p.Volumes {
-			s.Pieces[i] = piece{p.Volumes[i].place(), p.Volumes[i].Start, p.Volumes[i].End}
-		}
-		if cmp.Or(e.Kind, kindReservation) != kindReservation {
-			s.Plan = p
-		}
-		s.Entry = r.entries.intern(mix(hashStrings(e.ID, e.Token, e.Kind, e.Provider, e.State), uint64(e.Priority)), func() entry {
-			c := strings.Clone
-			return entry{c(e.ID), c(e.Token), c(e.Kind), c(e.Provider), c(e.State), e.Priority}
-		})
-		return s
+		return r.newSighting(e, p)
 	})
+}
+
+func (r *Recorder) newSighting(e entry, p *plan) *sighting {
+	s := &sighting{Pieces: make([]piece, len(p.Volumes))}
+	for i := range p.Volumes {
+		s.Pieces[i] = piece{p.Volumes[i].place(), p.Volumes[i].Start, p.Volumes[i].End}
+	}
+	if cmp.Or(e.Kind, kindReservation) != kindReservation {
+		s.Plan = p
+	}
+	s.Entry = r.entries.intern(mix(hashStrings(e.ID, e.Token, e.Kind, e.Provider, e.State), uint64(e.Priority)), func() entry {
+		c := strings.Clone
+		return entry{c(e.ID), c(e.Token), c(e.Kind), c(e.Provider), c(e.State), e.Priority}
+	})
+	return s
 }
 
 func text(json gjson.Result) string { return strings.Clone(json.Str) }

@@ -46,6 +46,10 @@ func NewRecorder() *Recorder { return &Recorder{paging: map[uint64][]*query{}} }
 
 // Record notes an exchange. It keeps no reference to the bodies.
 func (r *Recorder) Record(x Exchange) {
+	if x.Path == "/v1/query" && x.Status == http.StatusOK && isCompact(x.Answer) {
+		r.recordCompactQueries(&x)
+		return
+	}
 	r.scanForMarkers(x.Caller, x.Path, x.Answer)
 	switch x.Status {
 	case 0, http.StatusGatewayTimeout, http.StatusOK, http.StatusCreated, http.StatusNotFound, http.StatusConflict,
@@ -167,10 +171,8 @@ func (r *Recorder) recordQuery(x *Exchange) {
 	if x.Status != http.StatusOK {
 		return
 	}
-	request := view(x.Request)
-	area := gjson.Get(request, "area")
-	q := &query{sent: micros(x.Sent), done: micros(x.Done) + 1, area: parseVolume(area), seen: make([]uint32, 0, 16)}
-	q.caller = r.callers.intern(hashStrings(x.Provider, x.Operator, x.Node), func() Caller { return x.Caller })
+	area, page := parseQuery(x.Request)
+	q := r.newQuery(x, area)
 	before, list, found := strings.Cut(view(x.Answer), `"reservations":`)
 	var after string
 	if q.seen, after = r.parseSightings(list, q.seen); !found || !strings.HasSuffix(strings.TrimSpace(after), "}") {
@@ -178,19 +180,34 @@ func (r *Recorder) recordQuery(x *Exchange) {
 		return
 	}
 	others := before + `"reservations":0` + after
-	q.cursor = hashCursor(gjson.Get(others, "cursor").Str)
-	page, next := gjson.Get(request, "page").Str, gjson.Get(others, "next").Str
-	if page == "" && next == "" || r.joinPages(q, area.Raw, page, next) {
+	r.keepPage(q, gjson.Get(others, "cursor").Str, page, gjson.Get(others, "next").Str)
+}
+
+func parseQuery(request []byte) (area volume, page string) {
+	return parseVolume(gjson.Get(view(request), "area")), gjson.Get(view(request), "page").Str
+}
+
+func (r *Recorder) newQuery(x *Exchange, area volume) *query {
+	q := &query{sent: micros(x.Sent), done: micros(x.Done) + 1, area: area, seen: make([]uint32, 0, 16)}
+	q.caller = r.callers.intern(hashStrings(x.Provider, x.Operator, x.Node), func() Caller { return x.Caller })
+	return q
+}
+
+// keepPage keeps a query once its last page has come.
+func (r *Recorder) keepPage(q *query, cursor, page, next string) {
+	q.cursor = hashCursor(cursor)
+	if page == "" && next == "" || r.joinPages(q, page, next) {
 		r.keep(q)
 	}
 }
 
 // joinPages adds the earlier pages to q, and reports whether q is the last.
-func (r *Recorder) joinPages(q *query, area, page, next string) bool {
+func (r *Recorder) joinPages(q *query, page, next string) bool {
+	area := mix(q.area.shape(), uint64(q.area.Start))
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if page != "" {
-		key := hashStrings(area, page)
+		key := mix(area, hashStrings(page))
 		if waiting := r.paging[key]; len(waiting) == 0 {
 			q.partial = true
 		} else {
@@ -201,7 +218,7 @@ func (r *Recorder) joinPages(q *query, area, page, next string) bool {
 		}
 	}
 	if next != "" {
-		key := hashStrings(area, next)
+		key := mix(area, hashStrings(next))
 		r.paging[key] = append(r.paging[key], q)
 	}
 	return next == ""

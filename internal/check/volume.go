@@ -67,12 +67,22 @@ func parseVolume(json gjson.Result) volume {
 func parseRing(json gjson.Result) []float64 {
 	ring := make([]float64, 0, 8)
 	json.ForEach(func(_, vertex gjson.Result) bool {
-		ring = appendNumbers(ring, vertex)
-		if n := len(ring); n >= 4 && ring[n-2] == ring[n-4] && ring[n-1] == ring[n-3] {
-			ring = ring[:n-2]
-		}
+		ring = withoutRepeat(appendNumbers(ring, vertex))
 		return true
 	})
+	return withoutClosing(ring)
+}
+
+// withoutRepeat drops the last vertex if it is the one before.
+func withoutRepeat(ring []float64) []float64 {
+	if n := len(ring); n >= 4 && ring[n-2] == ring[n-4] && ring[n-1] == ring[n-3] {
+		return ring[:n-2]
+	}
+	return ring
+}
+
+// withoutClosing drops the last vertex if it is the first.
+func withoutClosing(ring []float64) []float64 {
 	if n := len(ring); n >= 4 && ring[n-2] == ring[0] && ring[n-1] == ring[1] {
 		ring = ring[:n-2]
 	}

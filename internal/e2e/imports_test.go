@@ -34,6 +34,7 @@ var layers = [][]string{
 	{"internal/geo"},
 	{"internal/web", "internal/admission"},
 	{"client", "internal/link", "internal/rawtcp", "internal/spin"},
+	{"internal/compact"},
 }
 
 func layerOf(t *testing.T, path string) int {

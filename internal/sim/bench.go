@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"runtime"
 	"time"
 
@@ -110,8 +111,9 @@ func requireEmpty(ctx context.Context, config Config, providers []client.PoolPro
 	}
 	defer c.Close()
 	for _, provider := range providers {
-		found, err := c.QueryPage(ctx, client.QueryRequest{Area: client.Area{Polygon: provider.Region}})
-		if err != nil {
+		var found client.QueryResult // It comes as JSON, which the nodes of any release can give.
+		query := client.Request{Method: http.MethodPost, Path: "/v1/query", Body: client.QueryRequest{Area: client.Area{Polygon: provider.Region}}}
+		if err := c.Do(ctx, query, &found); err != nil {
 			return fmt.Errorf("query the region of %s: %w", provider.ID, err)
 		}
 		if len(found.Reservations) > 0 {

@@ -32,6 +32,8 @@ type Config struct {
 	Subscriptions int     `json:"subscriptions"`
 	// Issued sends the operators' load with issued credentials, and not the configured ones.
 	Issued bool `json:"issued_credentials"`
+	// Client is GoClient or PlainClient.
+	Client string `json:"client"`
 	// Part is this load machine's number, from 0, among Parts.
 	Part  int `json:"-"`
 	Parts int `json:"parts"`
@@ -44,7 +46,7 @@ func NewConfig(scenario string, scale float64, seed uint64, duration time.Durati
 	return Config{
 		Scenario: scenario, Seed: seed, Duration: duration, WarmUp: DefaultWarmUp, Scale: scale,
 		WritesPerS: 1500 * scale, QueriesPerS: 20_000 * scale, Subscriptions: int(math.Round(10_000 * scale)),
-		Parts: 1, Progress: io.Discard,
+		Client: GoClient, Parts: 1, Progress: io.Discard,
 	}
 }
 
@@ -61,6 +63,8 @@ func (c Config) validate() (Scenario, error) {
 		err = errors.New("the warm-up must be from 0 to 1m")
 	case !(c.WritesPerS >= 0 && c.QueriesPerS >= 0) || c.Subscriptions < 0:
 		err = errors.New("writes, queries and subscriptions cannot be negative")
+	case c.Client != GoClient && c.Client != PlainClient:
+		err = fmt.Errorf("the client must be %s or %s", GoClient, PlainClient)
 	case c.Part < 0 || c.Part >= c.Parts:
 		err = errors.New("a part is written I/N, with I from 1 to N")
 	case (c.WritesPerS+c.QueriesPerS)*c.Duration.Seconds() > mostRequests:

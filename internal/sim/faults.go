@@ -111,6 +111,6 @@ func answers(ctx context.Context, n *pool.Node, area client.Area) bool {
 		return false
 	}
 	defer c.Close()
-	_, err = c.Query(ctx, area)
+	_, _, err = readPlainPage(ctx, c, client.QueryRequest{Area: area})
 	return err == nil
 }

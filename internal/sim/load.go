@@ -132,7 +132,7 @@ func newLoad(ctx context.Context, config Config, t terms, providers []client.Poo
 				return nil, fmt.Errorf("issue a credential at %s: %w", provider.ID, err)
 			}
 		}
-		o, err := newOperator(provider, recorder, min(3000, mostConnections/max(1, nodes)))
+		o, err := newOperator(provider, recorder, min(3000, mostConnections/max(1, nodes)), config.Client == PlainClient)
 		if err != nil {
 			return nil, err
 		}

@@ -35,17 +35,19 @@ type operator struct {
 }
 
 // newOperator allows each node the given number of connections for writes and queries.
-func newOperator(provider client.PoolProvider, recorder *check.Recorder, connections int) (*operator, error) {
+func newOperator(provider client.PoolProvider, recorder *check.Recorder, connections int, plain bool) (*operator, error) {
 	var marker string
 	if recorder != nil {
 		marker = check.Marker(provider.ID)
 	}
 	var errs []error
 	connect := func(name, token string, connections int) *client.Client {
-		c, err := client.New(client.Config{
-			URLs: provider.URLs(), Token: token, RetryFor: giveUpAfter, OnAttempt: countAttempt,
-			Transport: newTransport(provider, name, recorder, connections),
-		})
+		recorded := newTransport(provider, name, recorder, connections)
+		config := client.Config{URLs: provider.URLs(), Token: token, RetryFor: giveUpAfter, OnAttempt: countAttempt, Transport: recorded}
+		if plain {
+			config.Transport = newPlainTransport(provider, recorded)
+		}
+		c, err := client.New(config)
 		errs = append(errs, err)
 		return c
 	}
@@ -115,6 +117,14 @@ type host struct {
 	refusal atomic.Pointer[refusal]
 }
 
+// refusedLately returns the error of a dial that has just failed, or nil.
+func (h *host) refusedLately() error {
+	if last := h.refusal.Load(); last != nil && time.Since(last.at) < redialAfter {
+		return last.err
+	}
+	return nil
+}
+
 type refusal struct {
 	at  time.Time
 	err error
@@ -143,8 +153,8 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if h == nil {
 		return nil, errors.New("a node's URL must have no path")
 	}
-	if last := h.refusal.Load(); last != nil && time.Since(last.at) < redialAfter {
-		return nil, last.err
+	if err := h.refusedLately(); err != nil {
+		return nil, err
 	}
 	response, err := t.recorded.RoundTrip(r)
 	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {

@@ -1,11 +1,8 @@
 package sim
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
@@ -73,36 +70,30 @@ func (l *Load) addQueries() {
 		if s.Class, s.Provider = query, uint8(provider); atHub {
 			s.Class = hubQuery
 		}
-		size, err := readArea(ctx, l.operators[provider].queries, wireArea(area))
-		s.Size = uint16(min(size/answerUnitBytes, 1<<16-1))
+		size, err := l.readArea(ctx, l.operators[provider].queries, wireArea(area))
+		s.Size = uint16(min((size+answerUnitBytes/2)/answerUnitBytes, 1<<16-1))
 		return err
 	})
 }
 
-// readArea fetches every page of a query and returns their size.
-func readArea(ctx context.Context, c *client.Client, area client.Area) (size int, err error) {
-	var pages skimmer
-	for request := (client.QueryRequest{Area: area}); ; request.Page = pages.Next {
-		err := c.Do(ctx, client.Request{Method: http.MethodPost, Path: "/v1/query", Body: &request}, &pages)
-		if err != nil || pages.Next == "" {
-			return pages.size, err
+// readArea fetches every page of a query and returns their size. It leaves
+// their reservations undecoded: check has recorded them, and judges them later.
+func (l *Load) readArea(ctx context.Context, c *client.Client, area client.Area) (total int, err error) {
+	for query := (client.QueryRequest{Area: area}); ; {
+		var size int
+		var next string
+		if l.config.Client == PlainClient {
+			size, next, err = readPlainPage(ctx, c, query)
+		} else {
+			err = c.QueryRaw(ctx, query, func(page client.RawPage) error {
+				size, next = len(page.Bytes), page.Next()
+				return nil
+			})
+		}
+		if total, query.Page = total+size, next; err != nil || next == "" {
+			return total, err
 		}
 	}
-}
-
-// skimmer takes a query's pages, one a Write, and leaves their reservations
-// undecoded: check has recorded them, and judges them later.
-type skimmer struct {
-	Next string
-	size int
-}
-
-func (s *skimmer) Write(page []byte) (int, error) {
-	s.Next, s.size = "", s.size+len(page)
-	if bytes.Contains(page[bytes.LastIndexByte(page, ']')+1:], []byte(`"next"`)) {
-		return len(page), json.Unmarshal(page, s)
-	}
-	return len(page), nil
 }
 
 // addStandingSubscriptions spreads subscriptions as queries are spread, with

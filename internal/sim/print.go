@@ -12,7 +12,7 @@ import (
 // Print writes the result for people. JSON has more: each node, and each second.
 func (r *Result) Print(w io.Writer) {
 	sayf := func(format string, args ...any) { _, _ = fmt.Fprintf(w, format+"\n", args...) }
-	sayf("%s at scale %g, seed %d, %v\n", r.Scenario, r.Scale, r.Seed, r.Duration)
+	sayf("%s at scale %g, seed %d, %v, with the %s client\n", r.Scenario, r.Scale, r.Seed, r.Duration, r.Client)
 	printGroups(w, "class", r.Classes)
 	printGroups(w, "provider", r.Providers)
 	timings := []string{"timing\t" + meter.Columns}

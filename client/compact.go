@@ -1,0 +1,142 @@
+package client
+
+// This file writes areas and reads reservations in the compact encoding, which docs/compact.md describes.
+
+import (
+	"bytes"
+	"encoding/hex"
+	"math"
+	"time"
+	"unique"
+
+	"github.com/airpact/airpact/internal/compact"
+)
+
+const uuidBytes, tokenBytes = 16, 16
+
+// appendArea returns false for an area that only JSON can carry, or whose fault only JSON would name.
+func appendArea(dst []byte, a *Area) (_ []byte, ok bool) {
+	head := compact.Head{FloorM: math.Inf(-1), CeilingM: math.Inf(1), Start: compact.Always, End: compact.Forever}
+	positions := a.Polygon
+	if a.Circle != nil {
+		positions, head.RadiusM = []LngLat{a.Circle.Center}, a.Circle.RadiusM
+		ok = a.Polygon == nil
+	} else {
+		ok = len(positions) >= 3 && len(positions) <= compact.MaxVertices
+	}
+	for _, side := range [...]struct{ given, into *float64 }{{a.FloorM, &head.FloorM}, {a.CeilingM, &head.CeilingM}} {
+		if side.given != nil {
+			*side.into, ok = *side.given, ok && !math.IsInf(*side.given, 0)
+		}
+	}
+	for _, side := range [...]struct {
+		given time.Time
+		into  *int64
+	}{{a.Start, &head.Start}, {a.End, &head.End}} {
+		if !side.given.IsZero() {
+			year := side.given.Year()
+			*side.into, ok = side.given.UnixMicro(), ok && year >= 1 && year <= 9999
+		}
+	}
+	if !ok || a.Datum != nil {
+		return dst, false
+	}
+	var pen compact.Pen
+	head.Positions = len(positions)
+	dst = pen.AppendHead(dst, head)
+	for _, at := range positions {
+		dst = pen.AppendPosition(dst, at[0], at[1])
+	}
+	return dst, true
+}
+
+// RawPage is a page of a query in the compact encoding, not yet decoded.
+type RawPage struct {
+	// Bytes is the whole page. It is empty for an area that the node handed back.
+	Bytes              []byte
+	cursor, list, next []byte
+	count              int
+}
+
+func readPage(in *compact.Reader) (page RawPage) {
+	whole := in.Rest
+	if page.cursor = in.Text(); len(page.cursor) == 0 {
+		return RawPage{}
+	}
+	for page.list = in.Rest; len(in.Reservation()) > 0; {
+		page.count++
+	}
+	page.next = in.Text()
+	page.Bytes = whole[:len(whole)-len(in.Rest)]
+	return page
+}
+
+// Next is the Page of the request for what follows, or "" if this page is the last.
+func (p RawPage) Next() string { return string(p.next) }
+
+// Decode returns the page, which then shares no memory with Bytes.
+func (p RawPage) Decode() (*QueryResult, error) {
+	result := &QueryResult{Cursor: string(p.cursor), Reservations: make([]Reservation, p.count), Next: p.Next()}
+	in := compact.Reader{Rest: p.list}
+	for i := range result.Reservations {
+		if err := result.Reservations[i].decode(in.Reservation()); err != nil {
+			return nil, err
+		}
+	}
+	return result, nil
+}
+
+func (r *Reservation) decode(record []byte) error {
+	in := compact.Reader{Rest: record}
+	id, token, codes := in.Bytes(uuidBytes), in.Bytes(tokenBytes), in.Bytes(2)
+	if codes == nil || int(codes[0]) >= len(compact.Kinds) || int(codes[1]) >= len(compact.States) {
+		return compact.ErrMalformed
+	}
+	text := make([]byte, 0, 80)
+	for _, part := range [...][]byte{id[:4], id[4:6], id[6:8], id[8:10], id[10:]} {
+		text = append(hex.AppendEncode(text, part), '-')
+	}
+	both, idSize := string(hex.AppendEncode(text, token)), len(text)
+	r.ID, r.Token, r.Kind, r.State = both[:idSize-1], both[idSize:], compact.Kinds[codes[0]], compact.States[codes[1]]
+	r.Priority, r.Provider = int(in.Uint()), providerName(in.Text())
+	if r.Custodian = r.Provider; in.Uint() != 0 {
+		r.Custodian = providerName(in.Text())
+	}
+	var pen compact.Pen
+	volumes := make([]Volume, 0, 8)
+	for len(in.Rest) > 0 {
+		volumes = append(volumes, readVolume(&in, &pen))
+	}
+	r.Volumes = append(make([]Volume, 0, len(volumes)), volumes...)
+	return in.Err()
+}
+
+// providerName keeps one copy of each of the pool's few names.
+func providerName(text []byte) string { return unique.Make(string(text)).Value() }
+
+func readVolume(in *compact.Reader, pen *compact.Pen) Volume {
+	head := in.Head(pen)
+	v := Volume{FloorM: head.FloorM, CeilingM: head.CeilingM, Start: time.UnixMicro(head.Start).UTC(), End: time.UnixMicro(head.End).UTC()}
+	if head.Positions == 1 {
+		v.Circle = &Circle{RadiusM: head.RadiusM}
+		v.Circle.Center[0], v.Circle.Center[1] = in.Position(pen)
+		return v
+	}
+	v.Polygon = make([]LngLat, head.Positions)
+	for i := range v.Polygon {
+		v.Polygon[i][0], v.Polygon[i][1] = in.Position(pen)
+	}
+	return v
+}
+
+// readPages splits an answer into the pages that it must hold.
+func readPages(answer *bytes.Buffer, pages []RawPage) error {
+	in := compact.Open(answer.Bytes())
+	for i := range pages {
+		pages[i] = readPage(&in)
+	}
+	if len(in.Rest) > 0 {
+		in.Fail()
+	}
+	return in.Err()
+}

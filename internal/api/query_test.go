@@ -1,0 +1,43 @@
+package api
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/provider/providertest"
+)
+
+func TestAQueryWithACursorTakesARoundOnlyIfTheNodeMayLackIt(t *testing.T) {
+	pool := providertest.New(t, providertest.Options{Nodes: 2})
+	near, far := serve(t, pool, "alpha-1"), serve(t, pool, "alpha-2")
+	area := pad(0).Area()
+	atLeast := func(cursor string) (reservations []string, rounds int) {
+		before := far.IndexLog.Barriers()
+		found, err := far.operator.QueryAtLeast(t.Context(), area, cursor)
+		require.NoError(t, err)
+		return ids(found.Reservations), far.IndexLog.Barriers() - before
+	}
+	far.IndexLog.Lag(true)
+	filed := []string{file(t, near.operator, "f", plan(pad(0))).Reservation}
+	seen, err := near.operator.Query(t.Context(), area)
+	require.NoError(t, err)
+
+	shown, rounds := atLeast(seen.Cursor)
+	require.Equal(t, filed, shown)
+	require.Positive(t, rounds, "the node was behind")
+
+	shown, rounds = atLeast(seen.Cursor)
+	require.Equal(t, filed, shown)
+	require.Zero(t, rounds)
+
+	place, _, _ := strings.Cut(seen.Cursor, "-")
+	_, rounds = atLeast(place + "-1234")
+	require.Positive(t, rounds, "the cursor is of another history")
+
+	require.Equal(t, "at_least", failure(t, http.StatusBadRequest, errOf(far.operator.QueryAtLeast(t.Context(), area, "yesterday"))).Field)
+	far.IndexLog.Cut(true)
+	failure(t, http.StatusServiceUnavailable, errOf(far.operator.QueryAtLeast(t.Context(), area, seen.Cursor)))
+}
