@@ -2,10 +2,9 @@ package provider
 
 // This file says whose a bearer token is.
 //
-// An issued credential and the provider's own are checked behind a barrier of the
-// book, so once a revocation or a rotation is answered, no node takes the old one.
-// The two built-in operators' are checked in the local book alone, and so still
-// work at a node that has lost its siblings.
+// Every credential is checked behind a barrier of the book, so once a revocation or
+// a rotation is answered, no node takes the old one. A node that has lost its siblings
+// therefore serves no credential. A flight can still be ended there by its end secret.
 
 import (
 	"context"
@@ -72,22 +71,15 @@ func (p *Provider) Authenticate(ctx context.Context, token string) (Caller, erro
 		}
 	}
 	hash := sha256.Sum256([]byte(token))
-	caller, err := p.localCaller(token, hash)
-	if err != nil {
+	if _, err := p.localCaller(token, hash); err != nil {
 		if _, forged := p.credentialID(token); forged != nil {
 			return Caller{}, err
 		}
-	} else if caller.needsNoBarrier() {
-		return caller, nil
 	}
 	if err := p.freshBook(ctx); err != nil {
 		return Caller{}, err
 	}
 	return p.localCaller(token, hash)
-}
-
-func (c Caller) needsNoBarrier() bool {
-	return c.Operator == builtInOperator || c.Operator == builtInEmergency
 }
 
 // AuthenticateMeanwhile is Authenticate for a request that changes nothing, and waits
@@ -100,12 +92,8 @@ func (p *Provider) AuthenticateMeanwhile(ctx context.Context, token string) (_ C
 		caller, err := p.Authenticate(ctx, token)
 		return caller, nil, err
 	}
-	caller := seen.(Caller)
-	if caller.needsNoBarrier() {
-		return caller, nil, nil
-	}
 	wait := p.book.BeginBarrier()
-	return caller, func(ctx context.Context) error {
+	return seen.(Caller), func(ctx context.Context) error {
 		if err := wait(ctx); err != nil {
 			return unavailable(theBook, err)
 		}
@@ -115,12 +103,15 @@ func (p *Provider) AuthenticateMeanwhile(ctx context.Context, token string) (_ C
 }
 
 // AuthenticateWithoutBook is Authenticate for the calls that bring back a book that has
-// stopped. It falls back on what this node last knew, so use it only for a call that
-// shows nothing of flights and changes nothing without the provider's signature.
+// stopped. For the provider's own credential it falls back on what this node last knew,
+// so use it only for a call that shows nothing of flights and changes nothing without
+// the provider's signature.
 func (p *Provider) AuthenticateWithoutBook(ctx context.Context, token string) (Caller, error) {
 	caller, err := p.Authenticate(ctx, token)
 	if err != nil && p.book.Available() != nil {
-		return p.localCaller(token, sha256.Sum256([]byte(token)))
+		if known, _ := p.localCaller(token, sha256.Sum256([]byte(token))); known.Provider {
+			return known, nil
+		}
 	}
 	return caller, err
 }

@@ -15,16 +15,22 @@ import (
 func TestBuiltInCredentials(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		a := w.Node("alpha-1")
-		a.BookLog.Cut(true)
 		for token, want := range map[string]provider.Caller{
 			a.Credentials.Operator: operator, a.Credentials.Emergency: emergency, a.Credentials.Provider: admin,
 		} {
-			caller, err := a.AuthenticateWithoutBook(w.ctx(), token)
+			a.BookLog.Cut(false)
+			caller, err := a.Authenticate(w.ctx(), token)
 			require.NoError(w, err)
 			require.Equal(w, want, caller)
+
+			a.BookLog.Cut(true) // Its siblings may now rotate the credential.
+			w.fails(503, errorOf(a.Authenticate(w.ctx(), token)))
+			_, confirm, err := a.AuthenticateMeanwhile(w.ctx(), token)
+			require.NoError(w, err)
+			w.fails(503, confirm(w.ctx()))
+			caller, err = a.AuthenticateWithoutBook(w.ctx(), token)
+			require.Equal(w, want.Provider, err == nil && caller == want)
 		}
-		require.NoError(w, errorOf(a.Authenticate(w.ctx(), a.Credentials.Operator)))
-		w.fails(503, errorOf(a.Authenticate(w.ctx(), a.Credentials.Provider))) // It may have been rotated.
 		for _, token := range []string{"", ".", "junk.junk", w.Node("bravo-1").Credentials.Provider} {
 			w.fails(401, errorOf(a.Authenticate(w.ctx(), token)))
 		}

@@ -81,8 +81,7 @@ func (p *Provider) legs(e *index.Entry) []geo.Leg {
 }
 
 // Cancel cancels a flight and frees its sky, but for a hazard round a drone that is
-// in the air. A flight that has already closed is returned as it is. Cancelling a
-// live flight does not need the book.
+// in the air. A flight that has already closed is returned as it is.
 func (p *Provider) Cancel(ctx context.Context, c Caller, flight, token string) (*Flight, error) {
 	return p.close(ctx, c, flight, token, index.Cancelled)
 }
