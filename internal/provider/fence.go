@@ -16,20 +16,30 @@ import (
 // Each write leaves a stamp, above any basis that a client had heard before it.
 // A request from below the stamp is refused here, and one that is held up in the
 // book's log fails its condition there.
-func (p *Provider) WriteRecord(ctx context.Context, key string, value []byte) (existed bool, err error) {
+//
+// request is the same for every try of one request. A put that replaces a record
+// is held only if that request was answered before, and has since been replaced.
+func (p *Provider) WriteRecord(ctx context.Context, key string, value, request []byte) (existed bool, err error) {
 	err = p.retryBook(ctx, func() (txn book.Txn, err error) {
-		txn, existed, err = p.stamped(ctx, key, value)
+		txn, existed, err = p.stamped(ctx, key, value, request)
 		return txn, err
 	})
 	return existed, err
 }
 
-func (p *Provider) stamped(ctx context.Context, key string, value []byte) (txn book.Txn, exists bool, err error) {
+func (p *Provider) stamped(ctx context.Context, key string, value, request []byte) (txn book.Txn, exists bool, err error) {
 	shelfKey, name := records.ShelfOf(key)
 	seen, _, shelfErr := p.book.Get(shelfKey)
 	_, exists, err = p.book.Get(key)
 	if err := errors.Join(shelfErr, err); err != nil {
 		return txn, false, unavailable(theBook, err)
+	}
+	// A basis that is too old is refused before the round of the pool, which its retry will take.
+	if shelf, err := records.DecodeShelf(seen, p.index.Seq()+1); err == nil {
+		stamp, _ := shelf.Get(name)
+		if err := p.admit(ctx, stamp.Basis, index.UndoesNothing); err != nil {
+			return txn, false, err
+		}
 	}
 	next, err := p.nextStamp(ctx)
 	if err != nil {
@@ -39,12 +49,13 @@ func (p *Provider) stamped(ctx context.Context, key string, value []byte) (txn b
 	if err != nil {
 		return txn, false, unavailable(theBook, err)
 	}
-	stamp, known := shelf.Get(name)
+	stamp, _ := shelf.Get(name)
+	requestName := records.RequestName(name, request)
 	deletes, undoes := value == nil, index.UndoesNothing
 	switch {
 	case !exists && !deletes && stamp.Deleted:
 		undoes = index.UndoesWithdrawal
-	case exists && deletes && stamp.Deleted, exists && !deletes && known && stamp.Basis > p.index.Floor():
+	case exists && deletes && stamp.Deleted, exists && !deletes && shelf.Replaced(requestName, name) && stamp.Basis > p.index.Floor():
 		undoes = index.UndoesRefusal
 	}
 	if err := p.admit(ctx, stamp.Basis, undoes); err != nil {
@@ -55,11 +66,10 @@ func (p *Provider) stamped(ctx context.Context, key string, value []byte) (txn b
 	if exists {
 		txn.Conditions[1] = book.Present(key)
 	}
-	txn.Puts = []book.Put{{Key: shelfKey, Value: shelf.With(stamp)}}
 	if deletes {
-		txn.Deletes = []string{key}
+		txn.Puts, txn.Deletes = []book.Put{{Key: shelfKey, Value: shelf.With(stamp)}}, []string{key}
 	} else {
-		txn.Puts = append(txn.Puts, book.Put{Key: key, Value: value})
+		txn.Puts = []book.Put{{Key: shelfKey, Value: shelf.With(records.Stamp{Name: requestName, Basis: next}, stamp)}, {Key: key, Value: value}}
 	}
 	return txn, exists, nil
 }
