@@ -42,3 +42,5 @@ Five nodes, scale 0.2, 10 s, one run each, on 32 cores that were busy with other
 - `window` began as a circle of one minute, and cost the others nothing (6.5 ms): the sweep leaves a short plan's obstacles behind quickly. A circle of a day, down to the ground, meets every flight at every delay.
 - `ocean` began by filling the quota once, and nothing failed, presumably because the peak's own cancellations made room. It now takes whatever is freed, ten times a second.
 - `uploads` and `many-subscriptions` barely move the others' writes. They show only in the emergency's route and in events, which is why those have columns.
+- `border` and `shapes` were measured above with plans of a month. Once a provider's quota followed from the pool's area, such a plan got 403, and the case passed while testing nothing. A plan now lasts only as long as the slots beside it, and the case fails if it is refused at the door.
+- Once the pool accepted every change of the `layers` flight, judging that case took 30 s: the checker visits 40 million pairs of volumes for each.
