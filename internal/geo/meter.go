@@ -69,14 +69,14 @@ func (m *Meter) outline(p *Plan, i int, r *room) outline {
 	return o
 }
 
-// LikelyOverlap is OutlinesOverlap for outlines that may well share a pad. m must not be nil.
-func (m *Meter) LikelyOverlap(a *Plan, i int, b *Plan, j int) bool {
-	return m.Spend(deepWork) && deeplyOverlap(a, i, b, j) || m.recallOverlap(a, i, b, j)
+// PlainlyOverlap says yes, at little cost, for most outlines that share a pad, and never for two that do not overlap.
+func (m *Meter) PlainlyOverlap(a *Plan, i int, b *Plan, j int) bool {
+	return m.Spend(deepWork) && deeplyOverlap(a, i, b, j)
 }
 
-// recallOverlap is OutlinesOverlap, but tests a large outline or a stack's against
-// another only once, in whatever plans they come.
-func (m *Meter) recallOverlap(a *Plan, i int, b *Plan, j int) bool {
+// RecallOverlap is OutlinesOverlap, but tests a large outline or a stack's against
+// another only once, in whatever plans they come. m must not be nil.
+func (m *Meter) RecallOverlap(a *Plan, i int, b *Plan, j int) bool {
 	if v, w := &a.volumes[i], &b.volumes[j]; max(v.sent, w.sent) <= treeCorners && v.stack == 0 && w.stack == 0 {
 		return m.OutlinesOverlap(a, i, b, j)
 	}
@@ -110,7 +110,7 @@ func (p *Plan) shortNameOf(i int) outlineName {
 func (m *Meter) StacksOverlap(a *Plan, i int, b *Plan, j int) (until int64, overlap bool) {
 	v, w := &a.volumes[i], &b.volumes[j]
 	theirs := b.StackExtent(j)
-	overlap = a.StackExtent(i).Meets(theirs) && m.recallOverlap(a, i, b, j)
+	overlap = a.StackExtent(i).Meets(theirs) && m.RecallOverlap(a, i, b, j)
 	if !overlap || v.stack == 0 && w.stack == 0 {
 		return min(v.end, w.end), overlap
 	}

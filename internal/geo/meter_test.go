@@ -28,9 +28,10 @@ func TestAMetersShortCutsGiveTheExactAnswer(t *testing.T) {
 		at, size := LngLat{358*r.Float64() - 179, 160*r.Float64() - 80}, 1e-5*math.Pow(5000, r.Float64())
 		p := mustPlan(t, drawOutline(r, at, size), drawOutline(r, at, size))
 		if deeplyOverlap(p, 0, p, 1) {
+			require.True(t, OutlinesOverlap(p, 0, p, 1))
 			deep++
 		}
-		require.Equal(t, OutlinesOverlap(p, 0, p, 1), NewMeter(math.MaxInt64).LikelyOverlap(p, 0, p, 1))
+		require.Equal(t, OutlinesOverlap(p, 0, p, 1), NewMeter(math.MaxInt64).RecallOverlap(p, 0, p, 1))
 	}
 	require.Greater(t, deep, 200)
 }

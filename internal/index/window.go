@@ -3,6 +3,7 @@ package index
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/space"
@@ -60,27 +61,34 @@ func inTurn(a, b obstacle) int {
 	return cmp.Or(cmp.Compare(b.to, a.to), a.slot.entry.Load().ID.Compare(b.slot.entry.Load().ID), a.volume-b.volume)
 }
 
-// sweep takes ever longer stretches of the window. The volume that last closed one
-// cuts what it must out of the next, and the others then try ever longer portions of
-// what is left. At a busy pad one volume cuts everything, and the others are searched once.
+// sweep takes ever longer stretches of the window. One volume, the lead, cuts what it
+// must out of each, and the others then try ever longer portions of what is left. A lead
+// that leaves over half gives way to the volume that closed the last portion. So at a
+// busy pad the pad's own volume cuts nearly everything, and the others search only its gaps.
 func (v *survey) sweep(q *searcher) (delay int64, found bool) {
 	stretch := min(shortest(v.asked), MaxWindow)
-	portion, lead := stretch, 0
+	portion, lead, closer := stretch, 0, 0
 	for from := v.from; from <= v.window && !v.meter.Over(); from, stretch = v.swept.to, 4*stretch {
 		v.swept.to = min(from+stretch, v.window+1)
-		gaps, done := v.cut(q, lead, []delays{{from, v.swept.to}}), lead
+		gaps, left := v.cut(q, lead, []delays{{from, v.swept.to}}), int64(0)
+		for _, gap := range gaps {
+			left += gap.to - gap.from
+		}
 		for len(gaps) > 0 && !v.meter.Over() {
 			var some []delays
 			some, gaps = take(gaps, portion)
-			for k, first := 0, lead; k < v.asked.Len() && len(some) > 0; k++ {
-				if i := (first + k) % v.asked.Len(); i != done && v.asked.Leads(i) {
-					some, lead = v.cut(q, i, some), i
+			for k, first := 0, closer; k < v.asked.Len() && len(some) > 0; k++ {
+				if i := (first + k) % v.asked.Len(); i != lead && v.asked.Leads(i) {
+					some, closer = v.cut(q, i, some), i
 				}
 			}
 			if len(some) > 0 {
 				return some[0].from, true
 			}
 			portion = min(4*portion, MaxWindow)
+		}
+		if left > stretch/2 {
+			lead = closer
 		}
 	}
 	return 0, false
@@ -115,7 +123,11 @@ func (v *survey) cut(q *searcher, i int, gaps []delays) (left []delays) {
 				break
 			}
 			v.listObstacles(q, v.asked.Extent(int(k)), some)
-			some = v.cutObstacles(i, q.obstacles, some)
+			// Those that plainly overlap go first. At a pad they leave few gaps in which to test the rest.
+			plain, rest := v.partPlain(i, q.obstacles)
+			some = v.cutObstacles(plain, some, func(obstacle) bool { return true })
+			rest = slices.DeleteFunc(rest, func(o obstacle) bool { return !o.meetsAny(some) })
+			some = v.cutObstacles(rest, some, func(o obstacle) bool { return v.meter.RecallOverlap(v.asked, i, o.slot.plan, o.volume) })
 		}
 		left, gaps = append(left, some...), gaps[n:]
 	}
@@ -139,7 +151,7 @@ func (v *survey) gather(q *searcher, i int, e geo.Extent) {
 			return
 		}
 		// Two lone volumes are tested only if that comes to matter.
-		if len(v.asked.Stack(i))+len(t.plan.Stack(j)) == 2 || v.meter.LikelyOverlap(v.asked, i, t.plan, j) {
+		if len(v.asked.Stack(i))+len(t.plan.Stack(j)) == 2 || v.meter.RecallOverlap(v.asked, i, t.plan, j) {
 			q.found = append(q.found, candidate{t, j})
 		}
 	})
@@ -161,12 +173,31 @@ func (v *survey) listObstacles(q *searcher, mine geo.Extent, gaps []delays) {
 			return
 		}
 	}
-	slices.SortFunc(q.obstacles, inTurn)
 }
 
-// cutObstacles returns what the obstacles of outline i leave of gaps, which it uses up.
-func (v *survey) cutObstacles(i int, obstacles []obstacle, gaps []delays) (left []delays) {
-	v.meter.Spend(pairWork * len(gaps))
+// partPlain puts first the obstacles that plainly overlap outline i.
+func (v *survey) partPlain(i int, obstacles []obstacle) (plain, rest []obstacle) {
+	n := 0
+	for k, o := range obstacles {
+		if v.meter.PlainlyOverlap(v.asked, i, o.slot.plan, o.volume) {
+			obstacles[n], obstacles[k] = o, obstacles[n]
+			n++
+		}
+	}
+	return obstacles[:n], obstacles[n:]
+}
+
+func (d delays) meetsAny(gaps []delays) bool {
+	at := sort.Search(len(gaps), func(k int) bool { return gaps[k].to > d.from })
+	return at < len(gaps) && gaps[at].from < d.to
+}
+
+// cutObstacles returns what those of the obstacles that overlap leave of gaps, which it uses up.
+func (v *survey) cutObstacles(obstacles []obstacle, gaps []delays, overlaps func(obstacle) bool) (left []delays) {
+	if !v.meter.Spend(pairWork * len(gaps)) {
+		return nil
+	}
+	slices.SortFunc(obstacles, inTurn)
 	for _, o := range obstacles {
 		for len(gaps) > 0 && gaps[0].to <= o.from {
 			left, gaps = append(left, gaps[0]), gaps[1:]
@@ -175,7 +206,7 @@ func (v *survey) cutObstacles(i int, obstacles []obstacle, gaps []delays) (left 
 			break
 		}
 		from := gaps[0].from
-		if o.to <= from || !v.meter.LikelyOverlap(v.asked, i, o.slot.plan, o.volume) {
+		if o.to <= from || !overlaps(o) {
 			continue
 		}
 		v.swept.witnesses = append(v.swept.witnesses, o.slot)
