@@ -33,6 +33,7 @@ One rule was new: a log gives way to a conflicting committed entry, with no proo
 
 - A candidate accepted a promise as covered because it lay below its own memory, and seats with longer memories refused the opening. Every later term failed the same way. A seat now accepts a promise that lies below its commit point, and the candidate keeps the stricter test.
 - Twins stalled 3 seeds of the first 600 or so. In each, seats had saved a snapshot of a branch that a later term dropped, and that term could commit nothing without them. Two holders of the later term are now enough for them to give way.
+- With that mended, 1 of 900 seeds stalled. A node refused to fetch a snapshot while a majority said that they had no more than it, and one of them was the liar. Two rivals that are ahead now outweigh that.
 - In a pool of one, a stale status from before a wipe looked like another history. What one seat commits can be lost until it is copied, so such logs are not compared.
 - Reading the model's story for `both-seats` showed that a move must be certified to its end, and not only its claim, before the new seat may certify.
 

@@ -94,10 +94,6 @@ type Config struct {
 	// Position, if set, reads how far the machine has got, in its own terms. It never
 	// falls while entries are applied, and is safe on any goroutine.
 	Position func() uint64
-	// OnUndo, if set, is told that the states after a position may be gone from the
-	// log's history. The machine is being rebuilt, and is whole again once a barrier
-	// passes. It must not block or call the replica. A process that dies meanwhile is not told again.
-	OnUndo func(after uint64)
 	// Blame is an administrator's word that a party has forked the log.
 	Blame string
 	// SavedRoster is the newest roster version that this node has seen in force. It

@@ -129,7 +129,7 @@ func (u *run) dispatch(out *core.Output, t time.Duration, peers []string) []stri
 		u.availableUntil.Store(int64(u.core.AvailableUntil()))
 	}
 	if out.Undone {
-		u.r.undone(out.UndoneAfter)
+		u.r.tiers.announce(1)
 	}
 	u.r.tiers.set(u.core.CertifiedThrough()) // before the machine is given anything
 	u.dispatchWrites(out.Writes, t)

@@ -62,14 +62,6 @@ func (r *Replica) position() uint64 {
 	return r.cfg.Position()
 }
 
-// undone tells everyone that the states after a position may be gone.
-func (r *Replica) undone(after uint64) {
-	r.tiers.announce(1)
-	if r.cfg.OnUndo != nil {
-		r.cfg.OnUndo(after)
-	}
-}
-
 // IsCertified reports whether a position that the caller has already seen, in the
 // machine or in a result, is certified. It costs one atomic load.
 func (r *Replica) IsCertified(position uint64) bool { return position <= r.tiers.through.Load() }

@@ -111,9 +111,6 @@ const Epoch = time.Hour
 func New(cfg Config, boot Boot, now time.Duration) *Core {
 	c := &Core{Config: cfg, now: now, boot: cfg.Rand.Uint64(), view: boot.View}
 	state, storedTerm := boot.State, boot.State.Term
-	if state.Version < wire.Version {
-		state.Certified = state.Commit // An earlier release had one tier.
-	}
 	c.resume(state)
 	c.log.reset(boot.View.Applied)
 	c.log.append(boot.Entries)

@@ -93,8 +93,12 @@ func (c *Core) fetchSnapshot(from *peer) {
 }
 
 // levelWithMajority reports whether a majority of seats have committed no more
-// than this node, so that they cannot have signed a later snapshot.
+// than this node, so that they cannot have signed a later snapshot. One of them may
+// be lying, so two rivals that are ahead outweigh them.
 func (c *Core) levelWithMajority() bool {
+	if c.believed(func(p *peer) uint64 { return one(!c.trusts(p) && p.commit.Index > c.commit) }) == 1 {
+		return false
+	}
 	return c.quorum(ledger.Majority, 1, func(p *peer) uint64 {
 		if c.alive(p) && p.commit.Index <= c.commit {
 			return 1
@@ -141,7 +145,7 @@ func (c *Core) Fetched(view *ledger.View, err error) {
 	}
 	if last := c.log.last(); !c.log.has(at) && !c.Notary.Trusted {
 		// Nothing shows whether the snapshot follows from this log, or is of another branch.
-		c.out.Undone, c.out.UndoneAfter = c.certified < c.commit, c.tiers.position
+		c.out.Undone = c.certified < c.commit
 		if at.Term < last.Term && c.recovery.floor.Before(last) {
 			c.recovery.floor, c.recovery.gaveUp = last, last.Term
 		}

@@ -22,9 +22,8 @@ type Output struct {
 	Alarms    []Alarm
 	// Resume, if set, asks to drop this Core and its machine, and start another with it.
 	Resume *Resume
-	// Undone says that the machine's states after a position may be gone from the log's history.
-	Undone      bool
-	UndoneAfter uint64
+	// Undone says that the machine's uncertified states may be gone from the log's history.
+	Undone bool
 	// WakeAt is when to call Flush again, at the latest.
 	WakeAt time.Duration
 }

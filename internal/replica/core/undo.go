@@ -177,7 +177,7 @@ func (c *Core) undo(leftFor ledger.Point, discard bool) {
 	if c.halted() {
 		return
 	}
-	c.out.Undone, c.out.UndoneAfter = true, c.tiers.position
+	c.out.Undone = true
 	cause := Alarm{Kind: AlarmUndone, Message: fmt.Sprintf(
 		"the pool has dropped entries after %d that only a bare majority held; this node had applied them, and rebuilds", c.certified)}
 	r := &Resume{Discard: discard, Cause: cause, state: c.state(), leftFor: leftFor, gaveUp: max(c.log.last().Term, c.recovery.gaveUp)}

@@ -175,5 +175,8 @@ func decodeState(data []byte) (*wire.State, error) {
 	if state.Version > wire.Version {
 		return nil, disk.ErrNewerFormat
 	}
+	if state.Version < wire.Version {
+		state.Certified = state.Commit // Earlier releases had one tier.
+	}
 	return state, nil
 }

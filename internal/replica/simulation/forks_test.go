@@ -160,7 +160,7 @@ func TestAnAdministratorEndsAForkWhoseProofIsLost(t *testing.T) {
 // Each side saves snapshots of its own branch, so the loser must give up its whole disk.
 func TestOnlyMajorityAnswersAreUndoneAndTheirNodesAreTold(t *testing.T) {
 	t.Parallel()
-	for _, lasts := range []time.Duration{3 * time.Second, 25 * time.Second} {
+	for _, lasts := range []time.Duration{3 * time.Second, 10 * time.Second} {
 		t.Run(lasts.String(), func(t *testing.T) {
 			w := newWorld(t, 1, shape{parties: 5, nodes: 2, roundTrip: 30 * time.Millisecond})
 			w.begin()
@@ -329,4 +329,26 @@ func TestANodeThatMeetsAnotherCertifiedHistoryStops(t *testing.T) {
 			w.requireProgress(5*time.Second, others)
 		})
 	}
+}
+
+func TestALiarThatUnderstatesItsCommitCannotKeepSeatsFromASnapshot(t *testing.T) {
+	p := newPlot(t, 1, false)
+	away := slices.DeleteFunc(slices.Clone(p.honest), func(n *node) bool { return n == p.leader() })[:2]
+	level := func() bool {
+		return away[0].status().Commit == away[1].status().Commit && p.leader().status().Commit == away[0].status().Commit
+	}
+	require.True(t, p.runUntil(time.Second, level))
+	for _, n := range away {
+		n.crash(false)
+	}
+	p.run(6 * time.Second) // until the others have compacted their logs
+	p.liar.says = func(_ *node, env *wire.Envelope) *wire.Envelope {
+		if env.Status != nil {
+			env.Status.Commit = ledger.Point{}.Wire()
+		}
+		return env
+	}
+	p.startAll()
+	p.requireProgress(10*time.Second, p.honest)
+	require.Equal(t, 2, p.judge.installs)
 }

@@ -19,6 +19,8 @@ func FuzzPeerMessages(f *testing.F) {
 		{Raft: []*wire.Raft{{Type: 3, Index: 5, LogTerm: 3, Entries: []*wire.Entry{{Index: 6, Term: 3, Kind: 2, Data: []byte{1}}}}, {Type: 4, Index: 9, Reject: true, RejectHint: 1 << 50}}},
 		{Feed: &wire.Feed{Epoch: 1, Entries: []*wire.Entry{{}}, Gone: true}, Claim: []byte{10, 2, 'a', '0'}, Endorsement: &wire.Signature{}},
 		{Proposals: [][]byte{{10, 4, 10, 2, 'a', '0'}, {}}, Relays: [][]byte{{10, 4, 10, 2, 'a', '0'}}},
+		{Fork: &wire.Fork{Low: &wire.Head{}, High: &wire.Head{Point: point}, Entries: []*wire.Entry{{}}}, Status: &wire.Status{Boot: 1, Member: 1, Head: &wire.Head{}, Probe: point, ProbeEcho: point, FollowAll: true, FollowEpoch: 3, Certified: math.MaxUint64}},
+		{Raft: []*wire.Raft{{Type: 6, Promise: &wire.Promise{}}, {Type: 3, Entries: []*wire.Entry{{Index: 1, Term: 1}}, Head: &wire.Head{}}}, Feed: &wire.Feed{Epoch: 1, First: point, Head: &wire.Head{Point: point}}},
 		{Certificates: []*wire.Certificate{{}, {Point: point, Signatures: []*wire.Signature{{}}}}, Election: &wire.Election{Term: 99, Votes: []*wire.Signature{{}}}},
 	} {
 		f.Add(ledger.Encode(env), true)

@@ -42,7 +42,7 @@ type node struct {
 	blame       string
 	resume      *core.Resume
 	undos       int
-	undoneAfter uint64 // the lowest that it was told
+	undoneAfter uint64 // the most that it called certified at an undo
 	*process
 	drive
 
@@ -185,9 +185,8 @@ func (n *node) do(event func(*core.Core)) {
 		})
 	}
 	if out.Undone {
-		if n.undos++; n.undos == 1 || out.UndoneAfter < n.undoneAfter {
-			n.undoneAfter = out.UndoneAfter
-		}
+		n.undos++
+		n.undoneAfter = max(n.undoneAfter, p.core.CertifiedThrough())
 	}
 	w.judge.checkCertified(n)
 	for _, r := range out.Results {

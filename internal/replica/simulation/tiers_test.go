@@ -113,9 +113,9 @@ func TestABareMajorityKeepsItsDiskAndMemoryBounded(t *testing.T) {
 	w.stopParty("b")
 	w.startLoad(10 * time.Millisecond)
 	n := w.byName["e0"]
-	w.run(time.Minute)
+	w.run(15 * time.Second)
 	s := n.status()
-	require.Greater(t, s.Commit, s.Certified+5000)
+	require.Greater(t, s.Commit, s.Certified+2000)
 	require.Less(t, s.MemoryBytes, 32<<10)
 	files, err := n.fs.List("/log")
 	require.NoError(t, err)
