@@ -12,13 +12,22 @@ import (
 // LoadHeader says how busy a node's machine is, in percent. It is absent under 40.
 const LoadHeader = "Airpact-Load"
 
+// SeatHeader is in the answers of the node that holds its provider's seat.
+const SeatHeader = "Airpact-Seat"
+
+// A seat is a trip nearer to the pool than its mirrors, and one busy node costs less than several
+// that keep waking. So its first seatCalls in progress count as none, while its load is under
+// seatLoad. They are few, since they are held up if it freezes.
+const seatCalls, seatLoad = 64, 70
+
 type node struct {
 	url string
 	// shunnedUntil is in Unix nanoseconds.
 	shunnedUntil atomic.Int64
 	// busy counts the calls in progress, but no open stream.
 	busy atomic.Int32
-	// load is from its latest answer.
+	// load and seated are from its latest answer.
+	seated  atomic.Bool
 	load    atomic.Int32
 	batches batches
 }
@@ -28,14 +37,19 @@ func (n *node) learnLoad(header http.Header) {
 	if values := header[LoadHeader]; len(values) > 0 {
 		load, _ = strconv.Atoi(values[0]) // Nonsense counts as no load.
 	}
+	n.seated.Store(len(header[SeatHeader]) > 0)
 	n.load.Store(int32(min(max(load, 0), 100)))
 }
 
 // strain weighs the calls in progress by the square of the machine's spare time. It is
-// zero with none, so that a node which was busy is still asked, and can say that it is no longer.
+// at most zero with none, so that a node which was busy is still asked, and can say that it is no longer.
 func (n *node) strain() float64 {
-	spare := float64(min(max(100-n.load.Load(), 10), 60))
-	return float64(n.busy.Load()) / (spare * spare)
+	load, busy := n.load.Load(), n.busy.Load()
+	if load < seatLoad && n.seated.Load() {
+		busy -= seatCalls
+	}
+	spare := float64(min(max(100-load, 10), 60))
+	return float64(busy) / (spare * spare)
 }
 
 // pick takes the node under the least strain, so that one which has slowed down is

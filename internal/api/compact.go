@@ -65,20 +65,22 @@ func (s *Server) queryMany(ctx context.Context, c *Call) error {
 			return err
 		}
 	}
+	found := foundPages.Get().(*index.Page)
+	defer returnPage(found)
 	c.beginCompact()
 	for _, area := range areas {
 		if area == nil || c.written() >= spillBytes || c.ticket.Work() != nil {
 			c.out = compact.AppendText(c.out, "")
 			continue
 		}
-		found := s.config.Index.Query(area, index.ID{}, pageVolumes)
+		s.config.Index.QueryInto(found, area, index.ID{}, pageVolumes)
 		c.writeCompactPage(feed.After(found.Position), found)
 		c.ticket.Rest()
 	}
 	return nil
 }
 
-func (c *Call) writeCompactPage(cursor feed.Cursor, found index.Page) {
+func (c *Call) writeCompactPage(cursor feed.Cursor, found *index.Page) {
 	var room [64]byte
 	c.out = compact.AppendText(c.out, string(cursor.Append(room[:0])))
 	for i, match := range found.Matches {

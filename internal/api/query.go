@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"strings"
+	"sync"
 
 	"github.com/airpact/airpact/internal/feed"
 	"github.com/airpact/airpact/internal/geo"
@@ -13,6 +14,13 @@ import (
 
 // pageVolumes is the most volumes that are gathered for one page of a query.
 const pageVolumes = 20_000
+
+var foundPages = sync.Pool{New: func() any { return new(index.Page) }}
+
+func returnPage(found *index.Page) {
+	found.Clear()
+	foundPages.Put(found)
+}
 
 // queryPage carries the first page's cursor, since a stream from there makes up
 // for whatever changes while the later pages are read.
@@ -64,7 +72,9 @@ func (s *Server) query(ctx context.Context, c *Call) error {
 	if err := s.catchUp(ctx, in.AtLeast); err != nil {
 		return err
 	}
-	found := s.config.Index.Query(area, page.after, pageVolumes)
+	found := foundPages.Get().(*index.Page)
+	defer returnPage(found)
+	s.config.Index.QueryInto(found, area, page.after, pageVolumes)
 	if first {
 		page.cursor = feed.After(found.Position)
 	}
@@ -98,14 +108,14 @@ func (s *Server) catchUp(ctx context.Context, atLeast string) error {
 }
 
 // nextPage returns what asks for the page after found, or "".
-func nextPage(cursor feed.Cursor, found index.Page) string {
+func nextPage(cursor feed.Cursor, found *index.Page) string {
 	if found.Next == (index.ID{}) {
 		return ""
 	}
 	return string(cursor.Append(nil)) + "." + found.Next.String()
 }
 
-func (c *Call) writeMatches(cursor feed.Cursor, found index.Page) {
+func (c *Call) writeMatches(cursor feed.Cursor, found *index.Page) {
 	c.begin(http.StatusOK)
 	c.out = append(cursor.Append(append(c.out, `{"cursor":"`...)), `","reservations":[`...)
 	for i, match := range found.Matches {

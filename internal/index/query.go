@@ -24,18 +24,35 @@ type Page struct {
 	Matches []Match
 	// Next is zero on the last page, and otherwise the after for the next one.
 	Next ID
+
+	// volumes holds the Volumes of all the matches.
+	volumes []int
 }
 
 // Query returns the open entries with IDs above after that overlap the first
 // volume of area. A page ends once it holds maxVolumes. An entry that overlaps
 // the area for as long as the pages are being read is on exactly one of them.
-func (x *Index) Query(area *geo.Plan, after ID, maxVolumes int) Page {
+func (x *Index) Query(area *geo.Plan, after ID, maxVolumes int) (page Page) {
+	x.QueryInto(&page, area, after, maxVolumes)
+	return page
+}
+
+// Clear empties a page, so that it keeps no entry alive, and leaves it its memory.
+func (p *Page) Clear() {
+	clear(p.Matches)
+	*p = Page{Matches: p.Matches[:0], volumes: p.volumes[:0]}
+}
+
+// QueryInto is Query in the memory of an earlier page, which it overwrites.
+func (x *Index) QueryInto(page *Page, area *geo.Plan, after ID, maxVolumes int) {
+	page.Clear()
 	s := x.state.Load()
 	q := s.searcher()
 	defer q.release()
 	at, ok := q.within(area)
 	if !ok {
-		return s.scan(area, after, maxVolumes)
+		*page = s.scan(area, after, maxVolumes)
+		return
 	}
 	found := slices.DeleteFunc(q.seen, func(f sighting) bool { return f.entry.Kind == claim || !idLess(after, f.entry.ID) })
 	slices.SortFunc(found, func(a, b sighting) int {
@@ -47,19 +64,12 @@ func (x *Index) Query(area *geo.Plan, after ID, maxVolumes int) Page {
 		}
 		return a.entry.ID.Compare(b.entry.ID)
 	})
-	entries := 0
-	for k := range found {
-		if k == 0 || found[k].entry != found[k-1].entry {
-			entries++
-		}
-	}
-	p := pager{Page: Page{Position: at, Matches: slices.Grow([]Match(nil), entries)}, limit: maxVolumes, volumes: make([]int, 0, len(found))}
+	page.Position, page.volumes = at, slices.Grow(page.volumes, len(found))
 	for _, f := range found {
-		if !p.add(f.entry, f.volume) {
+		if !page.add(f.entry, f.volume, maxVolumes) {
 			break
 		}
 	}
-	return p.Page
 }
 
 type sighting struct {
@@ -76,9 +86,10 @@ func (q *searcher) within(area *geo.Plan) (at Position, ok bool) {
 		return at, false
 	}
 	readAhead(q.found)
-	q.found = slices.DeleteFunc(q.found, func(c candidate) bool {
-		return c.slot.born > mark || !geo.Overlap(area, 0, c.slot.plan, c.volume)
-	})
+	if len(q.found) > 0 {
+		rough := geo.NewRough(area)
+		q.found = slices.DeleteFunc(q.found, func(c candidate) bool { return c.slot.born > mark || !rough.Overlaps(c.slot.plan, c.volume) })
+	}
 	for range 3 {
 		var room [16]arrival
 		arrivals, now, known := s.since(room[:0], mark, b, false)
@@ -144,9 +155,9 @@ func (q *searcher) sight(then moment) bool {
 }
 
 // scan answers a wide query from a frozen copy, in the order of the page, with no lock.
-func (s *state) scan(area *geo.Plan, after ID, maxVolumes int) Page {
+func (s *state) scan(area *geo.Plan, after ID, maxVolumes int) (page Page) {
 	frozen, at := s.frozen()
-	p := pager{Page: Page{Position: at}, limit: maxVolumes}
+	page.Position = at
 	start, end := area.Times(0)
 	frozen.Ascend(row{id: after}, func(r row) bool {
 		if r.slot == nil || r.id == after {
@@ -157,26 +168,19 @@ func (s *state) scan(area *geo.Plan, after ID, maxVolumes int) Page {
 			return true
 		}
 		for i := range plan.Len() {
-			if geo.Overlap(area, 0, plan, i) && !p.add(r.entry, i) {
+			if geo.Overlap(area, 0, plan, i) && !page.add(r.entry, i, maxVolumes) {
 				return false
 			}
 		}
 		return true
 	})
-	return p.Page
+	return page
 }
 
-// pager fills a page from volumes that come in order.
-type pager struct {
-	Page
-	limit   int
-	volumes []int
-}
-
-// add returns false if the page was full.
-func (p *pager) add(e *Entry, volume int) bool {
+// add takes volumes that come in order. It returns false if the page was full.
+func (p *Page) add(e *Entry, volume, maxVolumes int) bool {
 	if n := len(p.Matches); n == 0 || p.Matches[n-1].Entry != e {
-		if n > 0 && len(p.volumes) >= p.limit {
+		if n > 0 && len(p.volumes) >= maxVolumes {
 			p.Next = p.Matches[n-1].Entry.ID
 			return false
 		}

@@ -24,3 +24,6 @@ func (p *Provider) sendReading(w stopwatch) {
 		p.announce(&index.Clock{Now: p.clock().UnixMicro(), Stopwatch: w.name, Elapsed: time.Since(w.started).Microseconds()})
 	}
 }
+
+// Seated reports whether this node held its provider's seat a moment ago.
+func (p *Provider) Seated() bool { return p.seated.Load() }
