@@ -37,15 +37,18 @@ func (m *Machine) newDir(purpose string) string {
 
 func (m *Machine) openStore(dir string) (*store, error) {
 	options := &pebble.Options{
-		FS:                  m.fs,
-		DisableWAL:          true,
-		FormatMajorVersion:  pebble.FormatValueSeparation, // Snapshots store this format.
-		MemTableSize:        memTableBytes,
-		CacheSize:           cacheBytes,
-		MaxManifestFileSize: manifestBytes,
-		BytesPerSync:        writeBackBytes,
-		MaxOpenFiles:        256,
-		Logger:              storeLogger{m},
+		FS:                 m.fs,
+		DisableWAL:         true,
+		FormatMajorVersion: pebble.FormatValueSeparation, // Snapshots store this format.
+		MemTableSize:       memTableBytes,
+		// Applying a command never waits for compaction, and for a flush only when the disk is far behind.
+		MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold:       1000,
+		CacheSize:                   cacheBytes,
+		MaxManifestFileSize:         manifestBytes,
+		BytesPerSync:                writeBackBytes,
+		MaxOpenFiles:                256,
+		Logger:                      storeLogger{m},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { _ = m.fail(err) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = m.fail(info.Details) },

@@ -59,8 +59,12 @@ func addClosedFlights(t testing.TB, n *pool.Node, owner string, count int) {
 			if err := empty.Backup(t.Context(), owner, records, &backup); err != nil {
 				return err
 			}
-			_, err := c.Restore(t.Context(), &backup)
-			return err
+			// At full speed the disk may stall, and a restore is safe to repeat.
+			for began := time.Now(); ; time.Sleep(time.Second) {
+				if _, err := c.Restore(t.Context(), bytes.NewReader(backup.Bytes())); err == nil || time.Since(began) > patience {
+					return err
+				}
+			}
 		})
 	}
 	require.NoError(t, all.Wait())

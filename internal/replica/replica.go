@@ -122,9 +122,21 @@ func (r *Replica) Barrier(ctx context.Context) error {
 }
 
 // BeginBarrier is Barrier for a caller that has other things to wait for meanwhile.
-// In a trusted log it takes a few milliseconds longer, and costs far less.
+// In a trusted log it shares the next round that begins, and hurries one only if
+// none has by the time that the caller waits.
 func (r *Replica) BeginBarrier() (wait func(context.Context) error) {
-	return r.current.Load().joinBarrier(false).wait
+	u := r.current.Load()
+	b := u.joinBarrier(false)
+	return func(ctx context.Context) error {
+		if b != nil && u.joinable.Load() == b {
+			u.with(func(c *core.Core) {
+				if c.Round() < b.round {
+					c.Hurry()
+				}
+			})
+		}
+		return b.wait(ctx)
+	}
 }
 
 func (b *barrier) wait(ctx context.Context) error {

@@ -82,10 +82,7 @@ func (c *Core) draft(p *peer, bytes int) *wire.Envelope {
 // tick reports whether what can wait should go now, and if so starts any read
 // round that is wanted. After a quiet spell, that is at once.
 func (c *Core) tick() bool {
-	due := c.now + time.Hour
-	if c.reads.wanted {
-		due = 0
-	}
+	due := c.roundDue()
 	for _, p := range c.peers.list {
 		if p.owed != never && p.out == nil && !c.talksTo(p) {
 			p.owed = never
@@ -105,6 +102,7 @@ func (c *Core) tick() bool {
 	}
 	c.peers.tickAt = c.now
 	c.startRound()
+	c.out.wake(c.roundDue())
 	return true
 }
 
@@ -118,6 +116,7 @@ func (c *Core) dueAt(p *peer) time.Duration {
 // sendAll sends the envelopes that are due. A status rides on each.
 func (c *Core) sendAll(tick bool) {
 	for _, p := range c.peers.list {
+		c.answerAgain(p)
 		due := p.owed == atOnce || (tick && p.owed != never && c.now >= c.dueAt(p))
 		if c.feedPeer(p, due); due || p.owed == atOnce {
 			c.draft(p, 0)
@@ -151,7 +150,7 @@ func (c *Core) statusFor(p *peer) *wire.Status {
 		Boot: c.boot, Seq: c.peers.seq, Listen: p.contact,
 		Term: c.writer.heldTerm, Held: c.writer.held.Wire(), Commit: c.committed().Wire(), Certified: c.certified,
 		LeaderTerm: c.election.proof.GetTerm(), Leading: c.leading(), Led: c.led(), Served: c.served(),
-		Ask: c.reads.round, Hurried: c.reads.hurried, Echo: p.status.GetAsk(), Delegate: p == c.peers.upstream,
+		Ask: c.askOf(p), Echo: p.status.GetAsk(), Delegate: p == c.peers.upstream,
 		FreshEcho: p.delegate.echo, FreshIndex: p.delegate.point.Index,
 		Genesis: c.holdsGenesis(), WriteMicros: uint64(c.writeTime().Microseconds()),
 	}

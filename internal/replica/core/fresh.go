@@ -28,8 +28,8 @@ type reads struct {
 	wanted    bool
 	startedAt time.Duration
 	own       answers
-	// hurry says that the wanted round must not wait for a tick, and hurried that the newest did not.
-	hurry, hurried bool
+	narrow    bool // the newest asked only one peer
+	hurry     bool // the wanted round must begin at once
 
 	answered   uint64 // the newest round that a plain majority has answered
 	answeredAt time.Duration
@@ -90,8 +90,7 @@ func (c *Core) WantFresh() uint64 {
 	return c.reads.round + 1
 }
 
-// Hurry has the next round begin at once, and be answered at once. That costs four
-// messages which no other reader shares, so only a provider's own nodes heed it.
+// Hurry has the next round begin at once. Only a provider's own nodes heed it.
 func (c *Core) Hurry() {
 	if c.Notary.Trusted {
 		c.reads.wanted, c.reads.hurry = true, true
@@ -129,11 +128,9 @@ func (c *Core) onRounds(p *peer, old *wire.Status) {
 		switch {
 		case s.Delegate && p.party == c.peers.party:
 			p.delegate.open = bounded(p.delegate.open, delegated{theirs: s.Ask, ours: c.WantFresh()})
-			if s.Hurried {
-				c.Hurry()
-			}
-		case s.Hurried && c.Notary.Trusted:
-			p.owe(atOnce)
+			c.Hurry()
+		case c.Notary.Trusted:
+			c.answerSibling(p)
 		case s.Listen:
 			p.owe(soon)
 		}
@@ -155,15 +152,19 @@ func (c *Core) onRounds(p *peer, old *wire.Status) {
 
 func (c *Core) startRound() {
 	r := &c.reads
-	if r.wanted {
+	if c.now >= c.roundDue() {
+		partner := c.partner()
 		r.round++
 		r.wanted, r.startedAt = false, c.now
-		r.hurry, r.hurried = false, r.hurry
+		r.hurry, r.narrow = false, partner != nil
 		if c.counts() {
 			r.own.open = bounded(r.own.open, answer{round: r.round, held: c.writer.held})
 		}
 		for _, p := range c.peers.contacts {
-			p.owe(soon)
+			if partner == nil || p == partner || p.probe.round == r.round {
+				p.asked = r.round
+				p.owe(soon)
+			}
 		}
 	}
 }

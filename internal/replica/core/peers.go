@@ -41,6 +41,8 @@ type peer struct {
 	out         *wire.Envelope
 	outBytes    int
 
+	asked    uint64 // the newest round in which it was asked
+	awaits   uint64 // an entry that it held when it asked, and this node did not
 	probe    probe
 	answers  answers
 	delegate delegate

@@ -256,7 +256,6 @@ type Status struct {
 	Probe         *Point                 `protobuf:"bytes,35,opt,name=probe,proto3" json:"probe,omitempty"`                                 // after a fork: does the receiver's log have this?
 	ProbeEcho     *Point                 `protobuf:"bytes,36,opt,name=probe_echo,json=probeEcho,proto3" json:"probe_echo,omitempty"`        // the receiver's probe...
 	Lacks         bool                   `protobuf:"varint,37,opt,name=lacks,proto3" json:"lacks,omitempty"`                                // ...and the answer
-	Hurried       bool                   `protobuf:"varint,29,opt,name=hurried,proto3" json:"hurried,omitempty"`                            // a clearance waits for the round in ask, so a sibling answers at once
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -546,13 +545,6 @@ func (x *Status) GetProbeEcho() *Point {
 func (x *Status) GetLacks() bool {
 	if x != nil {
 		return x.Lacks
-	}
-	return false
-}
-
-func (x *Status) GetHurried() bool {
-	if x != nil {
-		return x.Hurried
 	}
 	return false
 }
@@ -2040,7 +2032,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x05Point\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xe6\b\n" +
+	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xcc\b\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x16\n" +
@@ -2089,8 +2081,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x05probe\x18# \x01(\v2\x16.airpact.replica.PointR\x05probe\x125\n" +
 	"\n" +
 	"probe_echo\x18$ \x01(\v2\x16.airpact.replica.PointR\tprobeEcho\x12\x14\n" +
-	"\x05lacks\x18% \x01(\bR\x05lacks\x12\x18\n" +
-	"\ahurried\x18\x1d \x01(\bR\ahurried\"u\n" +
+	"\x05lacks\x18% \x01(\bR\x05lacks\"u\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +

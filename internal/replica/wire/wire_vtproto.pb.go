@@ -337,18 +337,6 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
-	if m.Hurried {
-		i--
-		if m.Hurried {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xe8
-	}
 	if m.WriteMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteMicros))
 		i--
@@ -2109,9 +2097,6 @@ func (m *Status) SizeVT() (n int) {
 	if m.WriteMicros != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WriteMicros))
 	}
-	if m.Hurried {
-		n += 3
-	}
 	if m.Unsettled {
 		n += 3
 	}
@@ -3820,26 +3805,6 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 29:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Hurried", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Hurried = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unsettled", wireType)
