@@ -31,6 +31,10 @@ const (
 	// logPlaces for each processor let one operator write 1,000 times a second with it, if a write
 	// takes 60 ms. They are few enough that an emergency finds little ahead of it in the log.
 	logPlaces = 128
+	// An operator's short turns prove costly if their mean is over costlyTurn. The mean is weighted by
+	// time, over about usualSpan of work, so a run of cheap turns cannot hide the costly ones. No turn
+	// counts for more than longestSample, so one stall of the machine does not make them seem costly.
+	costlyTurn, usualSpan, longestSample = 2 * time.Millisecond, 64 * time.Millisecond, 8 * time.Millisecond
 	// burstSeconds is how much of its rate an operator may save up.
 	burstSeconds = 2
 )
@@ -92,7 +96,7 @@ type Scheduler struct {
 // operator is one caller's use of the node.
 type operator struct {
 	tickets, streams, bytes int
-	// used is the time that its turns have taken, and usual is the mean of its latest short ones.
+	// used is the time that its turns have taken, and usual is the mean length of its latest short ones.
 	used, usual time.Duration
 	lines       [gateKinds]line
 	// Urgent requests have a rate of their own, so that other requests cannot use it up.
@@ -100,13 +104,22 @@ type operator struct {
 	lastLeft              time.Time
 }
 
+// measure takes in the length of a short turn.
+func (o *operator) measure(took time.Duration) {
+	took = min(took, longestSample)
+	o.usual += (took - o.usual) * took / usualSpan
+}
+
+func (o *operator) costly() bool { return o.usual > costlyTurn }
+
 // New returns the scheduler of a node that runs on so many processors.
 //
 // One operator's short turns leave a processor free, since Go looks at the network
-// only every 10 ms while all are busy. Its long turns take at most a quarter of them.
+// only every 10 ms while all are busy. Its long turns take at most a quarter of them,
+// and so do its short ones while they prove costly.
 func New(processors int) *Scheduler {
 	s := &Scheduler{operators: map[string]*operator{}, free: memoryBytes}
-	s.gates[shortTurns] = gate{free: 2 * max(1, processors-1), own: overShare("processors")}
+	s.gates[shortTurns] = gate{free: 2 * max(1, processors-1), narrow: max(1, processors/4), own: overShare("processors")}
 	s.gates[longTurns] = gate{free: 2 * max(1, processors/4), own: overShare("processors, with costly requests")}
 	s.gates[logPlace] = gate{free: logPlaces * processors, own: overShare("writes in progress")}
 	return s

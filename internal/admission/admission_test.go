@@ -141,9 +141,11 @@ func TestAnOperatorWhoseTurnsProveCostlyGetsFewerAtOnce(t *testing.T) {
 			requests.all.Wait()
 			return time.Since(began)
 		}
-		require.Equal(t, 100*time.Millisecond, served(100*time.Millisecond, 7), "seven at once")
+		require.Equal(t, 500*time.Millisecond, served(100*time.Millisecond, 15), "seven at once, and then two for those that waited")
 		require.Equal(t, 400*time.Millisecond, served(100*time.Millisecond, 8), "two at once")
-		served(time.Microsecond, 100)
+		served(30*time.Microsecond, 100)
+		require.Equal(t, 400*time.Millisecond, served(100*time.Millisecond, 8), "a few cheap turns change nothing")
+		served(100*time.Microsecond, 2000)
 		require.Equal(t, time.Millisecond, served(time.Millisecond, 7), "seven again")
 	})
 }

@@ -33,6 +33,8 @@ const (
 // gate lets a fixed number of requests through at a time. No operator in waiting may take a free slot.
 type gate struct {
 	free int
+	// narrow, unless it is 0, is the most that an operator may hold while its turns prove costly.
+	narrow int
 	// waiting lists the operators whose line here is not empty.
 	waiting []*operator
 	// level is the time used by the operator that was last served from a line. One that starts to
@@ -67,10 +69,16 @@ func (l *line) first() Class {
 
 func (l *line) empty() bool { return len(l.waiters[l.first()]) == 0 }
 
+// admits reports whether an operator may take a slot now.
+func (g *gate) admits(kind gateKind, o *operator) bool {
+	held := o.lines[kind].held
+	return held < g.free && (g.narrow == 0 || held < g.narrow || !o.costly())
+}
+
 // take gives an operator a slot, or returns the waiter that it has put in line.
 func (s *Scheduler) take(kind gateKind, o *operator, class Class, deadline time.Time) *waiter {
 	g, l := &s.gates[kind], &o.lines[kind]
-	if l.held < g.free {
+	if g.admits(kind, o) {
 		l.held++
 		g.free--
 		return nil
@@ -80,8 +88,8 @@ func (s *Scheduler) take(kind gateKind, o *operator, class Class, deadline time.
 	if class != Urgent && !l.servedSince.IsZero() && now.Sub(l.servedSince) > standsAfter {
 		w.until = now.Add(shortPatience)
 	}
-	if last := deadline.Add(-leastTimeLeft); !deadline.IsZero() && last.Before(w.until) {
-		w.until = last
+	if !deadline.IsZero() && deadline.Before(w.until) {
+		w.until = deadline
 	}
 	if l.empty() {
 		o.used = max(o.used, g.level)
@@ -120,7 +128,7 @@ func (s *Scheduler) release(kind gateKind, from *operator) {
 func (g *gate) next(kind gateKind) (best *operator) {
 	rank := func(o *operator) int { return int(max(o.lines[kind].first(), Write)) } // Urgent or not.
 	for _, o := range g.waiting {
-		if o.lines[kind].held < g.free && (best == nil || cmp.Or(rank(best)-rank(o), cmp.Compare(o.used, best.used)) < 0) {
+		if g.admits(kind, o) && (best == nil || cmp.Or(rank(best)-rank(o), cmp.Compare(o.used, best.used)) < 0) {
 			best = o
 		}
 	}

@@ -8,13 +8,8 @@ import (
 	"time"
 )
 
-const (
-	// An operator whose short turns take over costlyTurn on average gets long ones instead,
-	// until its requests are cheap again. The mean is of about the last usualTurns.
-	costlyTurn, usualTurns = 2 * time.Millisecond, 16
-	// longestSample keeps one stall of the machine from making an operator's turns seem costly.
-	longestSample = 4 * costlyTurn
-)
+// Costly work does not wait past longTimeLeft before its deadline, so that it can finish.
+const longTimeLeft = 1500 * time.Millisecond
 
 // Ticket is one request's claim on the node, and the request's context. Until Enter, and
 // after Leave, it holds nothing and its other methods do nothing. So do those of a nil Ticket.
@@ -147,30 +142,36 @@ func (t *Ticket) Work() error {
 	if !t.Entered() {
 		return nil
 	}
-	return t.work(t.class)
+	return t.work(false)
 }
 
 // Continue is Work for an answer that has begun, and so cannot be refused. It goes before its
 // operator's reads that have not. It goes on without a turn only when its deadline is near.
 func (t *Ticket) Continue() {
-	for t.Entered() && t.work(max(t.class, Write)) != nil {
+	for t.Entered() && t.work(true) != nil {
 		if deadline, _ := t.Deadline(); time.Until(deadline) <= leastTimeLeft {
 			return
 		}
 	}
 }
 
-func (t *Ticket) work(class Class) error {
+func (t *Ticket) work(begun bool) error {
 	if t.working.Load() {
 		return nil
 	}
 	s := t.scheduler
 	s.mu.Lock()
 	t.kind = shortTurns
-	if t.costly || t.operator.usual > costlyTurn {
+	if t.costly {
 		t.kind = longTurns
 	}
-	if err := t.pass(t.kind, class); err != nil {
+	class, timeLeft := t.class, leastTimeLeft
+	if begun {
+		class = max(class, Write)
+	} else if t.costly || t.operator.costly() {
+		timeLeft = longTimeLeft
+	}
+	if err := t.pass(t.kind, class, timeLeft); err != nil {
 		return err
 	}
 	t.began = time.Now()
@@ -191,9 +192,13 @@ func (t *Ticket) WorkLong() error {
 	return t.Work()
 }
 
-// pass takes a slot of a gate, and waits for it if need be. The caller holds the scheduler's lock, which pass releases.
-func (t *Ticket) pass(kind gateKind, class Class) error {
-	deadline, _ := t.Deadline()
+// pass takes a slot of a gate, and waits for it until timeLeft before the request's deadline.
+// The caller holds the scheduler's lock, which pass releases.
+func (t *Ticket) pass(kind gateKind, class Class, timeLeft time.Duration) error {
+	deadline, ok := t.Deadline()
+	if ok {
+		deadline = deadline.Add(-timeLeft)
+	}
 	w := t.scheduler.take(kind, t.operator, class, deadline)
 	t.scheduler.mu.Unlock()
 	if w == nil {
@@ -215,7 +220,7 @@ func (t *Ticket) Rest() {
 	o, took := t.operator, time.Since(t.began)
 	o.used += took
 	if !t.costly {
-		o.usual += (min(took, longestSample) - o.usual) / usualTurns
+		o.measure(took)
 	}
 	t.scheduler.release(t.kind, o)
 	t.working.Store(false)
@@ -228,7 +233,7 @@ func (t *Ticket) Place() error {
 	}
 	t.Rest()
 	t.scheduler.mu.Lock()
-	err := t.pass(logPlace, t.class)
+	err := t.pass(logPlace, t.class, leastTimeLeft)
 	t.placed = err == nil
 	return err
 }
