@@ -35,3 +35,7 @@ The estimate was 12 to 15%. And the first adapter made a request, a URL and two 
 Huge pages were expected to matter under nested paging, and gave 2%, which is within the noise.
 
 Two wrong answers came from the adapter, and outside checks found both before a release. A stream could overtake the answer to the pipelined request before it (b9f32e8). And the first way of reading a long head took the rest of an unread body for its start, so a body could be run as a request with the next one's credential. It now parses only the last 16 KiB read, which is exactly what the library's full buffer holds. These are the price of the 8%.
+
+## One parser
+
+The second parser is gone (f7ae5ca), and a head may have 16 KiB again. With it, 3,000 unfinished heads from a client with no credential took 1.5 GB. Without it, the largest node held 233 to 244 MB in that case, against 209 with no neighbour. The price is that a stream can name only about 330 subscriptions. One that names none still gets them all.

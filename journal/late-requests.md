@@ -76,3 +76,19 @@ Of the book's other writes, one could land late: the note that lets a repeated `
 ## Do the tests notice?
 
 Fault runs now deliver some abandoned requests late, and send a quarter of the street's with no basis. With the guards off, a run of 5 s (seed 302) broke the rule *fenced* 51 times. They overtake writes to subscriptions too: with stamps ignored, 31 of 75 landed in a run of 15 s (seed 9103).
+
+## One path, and fewer holds
+
+Native and standard writes now share package `attempts` and one memory of verdicts (7f7bd13, 44bdfb1).
+
+A few writes in a healthy pool had waited about 300 ms, and the hold was suspected. It was probably not the cause: with the old code made to log each write that it would hold for a plain client, 20 s of the peak logged none.
+
+What a healthy client did meet was a wait of 250 ms at each repeat of a refused plan. A repeat that is refused again undoes nothing, so it now goes to the log first as a trial, which can be refused but not accepted. Only one that would succeed is held.
+
+| Not built | Why |
+|---|---|
+| Judge the repeat locally, and skip the hold if it looks refused | The obstacle may go before the command is ordered |
+| Take a connection's last answer as the next request's basis | A proxy sends a late try down a pooled connection that has just carried the verdict |
+| Serve a half-closed connection's write | It cannot be told from a closed one. It gets 400 and the true reason |
+
+A plain client that moves one subscription twice in 10 s still waits 250 ms, since nothing tells its second write from a late one.

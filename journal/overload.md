@@ -31,3 +31,5 @@ Letting only three quarters of the processors search and encode moves the queue 
 (3). Its price is goodput under overload, about half of (1) on two processors: one of the two is kept for the logs and for refusals. The share kept falls to a quarter on larger machines.
 
 The turns remain, but the rules for refusing are now [those found for writes](write-overload.md#the-choice). With that test's flood made of queries, at 9,500 a second on one core, cancellations took 83 ms at the median and 371 ms at p99, in one run of 8 s.
+
+The lanes described here were replaced by [sharing between operators](admission.md).

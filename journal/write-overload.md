@@ -98,3 +98,5 @@ Nothing was refused in `bench hub`, `contested` or `failover`, nor with a 30 ms 
 ## What is left
 
 A refusal costs about 25 µs, over half of it in the kernel, against about 140 µs for a plan. At three times the capacity, refusals take half of the core. Near a capacity of 13,000 plans a second for one core they would take all of it, and the queue would be in the sockets after all.
+
+The lanes described here were replaced by [sharing between operators](admission.md).
