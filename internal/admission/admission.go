@@ -107,7 +107,7 @@ type operator struct {
 // measure takes in the length of a short turn.
 func (o *operator) measure(took time.Duration) {
 	took = min(took, longestSample)
-	o.usual += (took - o.usual) * took / usualSpan
+	o.usual += time.Duration(float64(took-o.usual) * took.Seconds() / usualSpan.Seconds())
 }
 
 func (o *operator) costly() bool { return o.usual > costlyTurn }
