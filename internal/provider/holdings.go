@@ -9,6 +9,7 @@ package provider
 // can pass a limit together, but none is refused on the word of a stale count.
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -74,6 +75,27 @@ type staleFlights struct {
 	mu  sync.Mutex
 	ids []index.ID
 	all bool
+	// named has the operators of the flights that last gained records, the newer ones
+	// first. It spares every node a search of the book for each new flight.
+	named [2]map[index.ID]string
+}
+
+// keptNames is how many flights each of staleFlights.named holds.
+const keptNames = 4096
+
+func (s *staleFlights) name(id index.ID, operator string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.named[0] == nil || len(s.named[0]) == keptNames {
+		s.named = [2]map[index.ID]string{{}, s.named[0]}
+	}
+	s.named[0][id], s.ids = operator, append(s.ids, id)
+}
+
+func (s *staleFlights) operatorOf(id index.ID) string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return cmp.Or(s.named[0][id], s.named[1][id])
 }
 
 // Changed implements index.Observer.
@@ -114,7 +136,7 @@ func (p *Provider) countHoldings(ctx context.Context) (stop func()) {
 	h := &p.holdings
 	h.flights, h.byOperator, h.stale.owns = map[index.ID]holding{}, map[string]share{}, p.owns
 	_, unobserve := p.index.Observe(&h.stale)
-	unwatch := p.records.WatchNames(h.stale.add, h.stale.addAll)
+	unwatch := p.records.WatchNames(h.stale.name, h.stale.addAll)
 	p.every(ctx, recountInterval, func() { p.withHoldings(func(*holdings) {}) })
 	return func() { unobserve(); unwatch() }
 }
@@ -136,6 +158,9 @@ func (p *Provider) withHoldings(use func(*holdings)) {
 		flight.live = share{}
 		if e := p.index.Get(id); e != nil && p.owns(e) && !e.State.Closed() {
 			flight.live = share{1, e.HeldM2Hours()}
+		}
+		if flight.operator == "" {
+			flight.operator = h.stale.operatorOf(id)
 		}
 		if flight.operator == "" && flight.live.flights > 0 {
 			if record, _ := p.records.Any(id); record != nil { // A book that cannot be read stops the node.

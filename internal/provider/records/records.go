@@ -106,13 +106,13 @@ func (s Store) Version(id index.ID, version index.Fingerprint) (*Record, error) 
 func (s Store) Any(id index.ID) (*Record, error) { return s.first(string(id[:])) }
 
 // WatchNames calls named whenever a flight gains a record, and reset when any may have. Both must be brief.
-func (s Store) WatchNames(named func(index.ID), reset func()) (stop func()) {
+func (s Store) WatchNames(named func(id index.ID, operator string), reset func()) (stop func()) {
 	notify := func(e book.Event) {
 		switch {
 		case e.Reset:
 			reset()
 		case !e.Deleted && len(e.Key) >= draftVersionAt:
-			named(index.ID([]byte(e.Key[len(draftPrefix):draftVersionAt])))
+			named(index.ID([]byte(e.Key[len(draftPrefix):draftVersionAt])), decodeRecord(e.Value).Operator)
 		}
 	}
 	drafts, kept := s.Book.Watch(draftPrefix, notify), s.Book.Watch(keptPrefix, notify)
