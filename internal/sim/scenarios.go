@@ -22,7 +22,7 @@ type Scenario struct {
 func Scenarios() []Scenario {
 	const usual = traffic.PeakCorridorShare
 	return []Scenario{
-		{"peak", "Larkmoor's peak alone", usual, nil, nil},
+		{"peak", "Larkmoor's peak alone", usual, setUpMoves, nil},
 		{"hub", "600 flights ask for one pad at once, with departure windows", usual, setUpRush, []class{rush}},
 		{"contested", "five providers write to one cell 5,500 times a second", usual, setUpContested, []class{contested}},
 		{"corridor", "corridors are 5% of writes, some of 2,000 volumes", 0.05, nil, nil},
