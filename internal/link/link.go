@@ -1,5 +1,5 @@
 // Package link puts a TCP proxy on each directed pair of a local pool's nodes,
-// so that a run can delay and cut the network without root.
+// so that a run can delay, thin and cut the network without root.
 //
 // A cut is silent, as a real one is: bytes, new connections and closes all
 // wait, and arrive late and in order when it heals. A new connection that its
@@ -20,7 +20,13 @@ import (
 // whichever of them dialled. The zero value is a healthy link.
 type Condition struct {
 	Delay time.Duration // one way
-	Cut   bool
+	// Jitter is the most that is added to the delay, at random. Bytes stay in order.
+	Jitter time.Duration
+	Loss   float64 // the share of packets that TCP must send again
+	// MbitPerS, if set, limits the rate. Directions that name the same Line share it.
+	MbitPerS float64
+	Line     string
+	Cut      bool
 	// Divert names a node that gets the sender's new connections instead, on the sender's links with it.
 	Divert string
 }
@@ -34,12 +40,13 @@ type Network struct {
 	mu        sync.Mutex
 	paths     map[[2]string]*path
 	addresses map[string]string // by node
+	lines     map[string]*line
 }
 
 // New returns a network with no routes.
 func New() *Network {
 	ctx, stop := context.WithCancel(context.Background())
-	return &Network{ctx: ctx, stop: stop, paths: map[[2]string]*path{}, addresses: map[string]string{}}
+	return &Network{ctx: ctx, stop: stop, paths: map[[2]string]*path{}, addresses: map[string]string{}, lines: map[string]*line{}}
 }
 
 // Route starts a proxy to target, the peer address of node to, and returns the
@@ -88,7 +95,12 @@ func (n *Network) SetAll(choose func(from, to string) Condition) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for pair, p := range n.paths {
-		p.set(choose(pair[0], pair[1]))
+		condition := choose(pair[0], pair[1])
+		name := cmp.Or(condition.Line, pair[0]+" to "+pair[1])
+		if n.lines[name] == nil {
+			n.lines[name] = new(line)
+		}
+		p.set(condition, n.lines[name])
 	}
 }
 
@@ -112,13 +124,14 @@ func (n *Network) path(from, to string) *path {
 type path struct {
 	mu        sync.Mutex
 	condition Condition
+	line      *line
 	changed   chan struct{} // closed and replaced whenever condition is set
 }
 
-func (p *path) set(c Condition) {
+func (p *path) set(c Condition, l *line) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.condition = c
+	p.condition, p.line = c, l
 	close(p.changed)
 	p.changed = make(chan struct{})
 }

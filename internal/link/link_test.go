@@ -32,7 +32,7 @@ func connect(t *testing.T) (n *Network, a, b net.Conn) {
 
 func TestOneWayCutIsSilentUntilHealed(t *testing.T) {
 	n, a, b := connect(t)
-	n.path("a", "b").set(Condition{Cut: true})
+	n.path("a", "b").set(Condition{Cut: true}, nil)
 
 	_, err := b.Write([]byte("x"))
 	require.NoError(t, err)
@@ -55,7 +55,7 @@ func TestOneWayCutIsSilentUntilHealed(t *testing.T) {
 
 func TestADialGivenUpDuringACutHoldsNothing(t *testing.T) {
 	n := New()
-	n.path("a", "b").set(Condition{Cut: true})
+	n.path("a", "b").set(Condition{Cut: true}, nil)
 	caller, accepted := net.Pipe()
 	go func() {
 		_, _ = caller.Write([]byte("hello"))
@@ -68,7 +68,7 @@ func TestADialGivenUpDuringACutHoldsNothing(t *testing.T) {
 func TestDelayCountsFromTheSend(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := New().path("a", "b")
-		p.set(Condition{Delay: 15 * time.Millisecond})
+		p.set(Condition{Delay: 15 * time.Millisecond}, nil)
 		sent := time.Now()
 		for range 3 {
 			require.True(t, p.await(context.Background(), sent))
@@ -83,7 +83,7 @@ func TestADivertedConnectionReachesTheOtherNodePastACut(t *testing.T) {
 	defer twin.Close()
 	n, a, _ := connect(t)
 	n.Add("twin", twin.Addr().String())
-	n.path("a", "b").set(Condition{Cut: true, Divert: "twin"})
+	n.path("a", "b").set(Condition{Cut: true, Divert: "twin"}, nil)
 
 	again, err := new(net.Dialer).DialContext(t.Context(), "tcp", a.RemoteAddr().String())
 	require.NoError(t, err)

@@ -17,7 +17,8 @@ const (
 // chunk is one read. Empty data stands for the sender's close.
 type chunk struct {
 	data []byte
-	sent time.Time
+	sent time.Time // when it left the sender's line, with its jitter
+	lost bool
 }
 
 // relay joins a caller to target until either closes.
@@ -32,7 +33,7 @@ func relay(ctx context.Context, caller net.Conn, target string, out, back *path)
 	dialling, giveUp := context.WithCancel(ctx)
 	running.Go(func() {
 		defer giveUp()
-		read(ctx, caller, outward)
+		read(ctx, caller, out, outward)
 	})
 	if !out.await(dialling, time.Time{}) || !back.await(dialling, time.Time{}) {
 		return
@@ -42,7 +43,7 @@ func relay(ctx context.Context, caller net.Conn, target string, out, back *path)
 		return
 	}
 	context.AfterFunc(ctx, func() { _ = callee.Close() })
-	running.Go(func() { read(ctx, callee, backward) })
+	running.Go(func() { read(ctx, callee, back, backward) })
 	running.Go(func() {
 		defer stop()
 		deliver(ctx, caller, back, backward)
@@ -50,12 +51,12 @@ func relay(ctx context.Context, caller net.Conn, target string, out, back *path)
 	deliver(ctx, callee, out, outward)
 }
 
-func read(ctx context.Context, from net.Conn, chunks chan<- chunk) {
+func read(ctx context.Context, from net.Conn, p *path, chunks chan<- chunk) {
 	buffer := make([]byte, chunkBytes)
 	for {
 		n, _ := from.Read(buffer) // TCP returns bytes or an error, never both
 		select {
-		case chunks <- chunk{bytes.Clone(buffer[:n]), time.Now()}:
+		case chunks <- p.send(ctx, bytes.Clone(buffer[:n])):
 		case <-ctx.Done():
 			return
 		}
@@ -69,15 +70,24 @@ func read(ctx context.Context, from net.Conn, chunks chan<- chunk) {
 // end it: the sender must learn of that through the other direction, which may
 // be cut or still hold bytes.
 func deliver(ctx context.Context, to net.Conn, p *path, chunks <-chan chunk) {
+	var next *chunk // read already
 	for {
-		select {
-		case c := <-chunks:
-			if !p.await(ctx, c.sent) || len(c.data) == 0 {
+		var c chunk
+		if next != nil {
+			c, next = *next, nil
+		} else {
+			select {
+			case c = <-chunks:
+			case <-ctx.Done():
 				return
 			}
-			_, _ = to.Write(c.data)
-		case <-ctx.Done():
+		}
+		if c.lost {
+			c.sent, next = p.resend(ctx, c, chunks)
+		}
+		if !p.await(ctx, c.sent) || len(c.data) == 0 {
 			return
 		}
+		_, _ = to.Write(c.data)
 	}
 }
