@@ -22,9 +22,15 @@ func TestAmongAwkwardPlansAKeyNeedsOnlyWhatTheIntentOverlaps(t *testing.T) {
 		}
 		plan, err := geo.NewPlan(volumes)
 		require.NoError(t, err)
-		require.Equal(t, index.Created, r.native(func(basis uint64) index.Command {
-			return &index.Commit{ID: index.ID(uuid.New()), Basis: basis, Source: index.FromRaw, Plan: plan}
-		}).Outcome)
+		id := index.ID(uuid.New())
+		commit := func(basis uint64) index.Command {
+			return &index.Commit{ID: id, Basis: basis, Source: index.FromRaw, Plan: plan, OutOfLine: true}
+		}
+		ticket := r.native(commit).Seq
+		for _, provider := range providers {
+			r.apply(provider, index.Encode(&index.Surveyed{Ticket: ticket}))
+		}
+		require.Equal(t, index.Created, r.native(commit).Outcome)
 	}
 	require.Equal(t, []string{under.id}, idsOf(two.refused(409, r.intent(spot{})).Get("missing_operational_intents")))
 	two.create(with(r.intent(spot{}), "key", []string{under.ovn()}))
