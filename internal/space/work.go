@@ -33,7 +33,9 @@ const (
 // work is what a run costs in an empty index.
 func (r *run) work() int {
 	squares := (int64(r.box.Width)>>finestBits + 2) * (height(r.box)>>finestBits + 2)
-	return runWork + squareWork*int(squares)
+	// Past the size of a metro, as round a pole, most squares are empty, and cost only a look-up.
+	const metroSquares, lookUpWork = 4096, 20
+	return runWork + int(squareWork*min(squares, metroSquares)+lookUpWork*max(0, squares-metroSquares))
 }
 
 // population pays for the items whose keys allow the time of b.
