@@ -34,6 +34,7 @@ One rule was new: a log gives way to a conflicting committed entry, with no proo
 - A candidate accepted a promise as covered because it lay below its own memory, and seats with longer memories refused the opening. Every later term failed the same way. A seat now accepts a promise that lies below its commit point, and the candidate keeps the stricter test.
 - Twins stalled 3 seeds of the first 600 or so. In each, seats had saved a snapshot of a branch that a later term dropped, and that term could commit nothing without them. Two holders of the later term are now enough for them to give way.
 - With that mended, 1 of 900 seeds stalled. A node refused to fetch a snapshot while a majority said that they had no more than it, and one of them was the liar. Two rivals that are ahead now outweigh that.
+- Of the next 600 seeds, 1 stalled. Only the leader held its term, and the others, each with a snapshot of another branch, neither followed it nor gave it up. They now give it up.
 - In a pool of one, a stale status from before a wipe looked like another history. What one seat commits can be lost until it is copied, so such logs are not compared.
 - Reading the model's story for `both-seats` showed that a move must be certified to its end, and not only its claim, before the new seat may certify.
 
@@ -63,8 +64,9 @@ Median clearance in ms, at 6d9353d and the commit before it. The real runs were 
 | Simulation, 30 ms round trip, two seeds | 47.88 | 48.46 |
 | Real, scale 0.1, seeds 1 and 2 | 8.95, 10.61 | 13.23, 12.70 |
 | Real, scale 0.05, 30 ms round trip, seeds 3 and 4 | 51.49, 50.98 | 54.10, 55.53 |
+| Real, 5 nodes, scale 0.1, 30 ms round trip, seeds 5 to 7, load rising from 49 to 84 | 51.35, 50.64, 54.18 | 51.61, 57.84, 57.11 |
 
-The simulation counts trips, pacing and disks, and no processor time. The real runs miss the aim of 2 ms. A seat now waits for the second fastest of three rivals and not the fastest, so a machine that keeps every process waiting for a core is the worst case. That is a guess until it is measured on a quiet one.
+The simulation counts trips, pacing and disks, and no processor time. Only the quietest pair of real runs met the aim of 2 ms. A seat now waits for the second fastest of three rivals and not the fastest, so a machine that keeps every process waiting for a core is the worst case. That is a guess until it is measured on a quiet one.
 
 ## Left open
 

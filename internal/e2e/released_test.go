@@ -58,7 +58,9 @@ func requireAnswers(t *testing.T, p *pool.Pool, was answers) {
 		got, err := c.Flight(patient(t), want.ID)
 		require.NoError(t, err)
 		require.JSONEq(t, string(want.Details), string(got.Details))
-		got.Details = want.Details
+		require.EqualValues(t, "certified", got.Assurance)
+		require.Equal(t, want.Pass == "", got.Pass == "") // A pass is made afresh, in the present format.
+		got.Details, got.Assurance, got.Pass = want.Details, want.Assurance, want.Pass
 		require.Equal(t, want, got)
 	}
 	for _, flight := range was.Flights {

@@ -143,12 +143,15 @@ func (c *Core) giveWay(p *peer) {
 		return
 	}
 	// Going back loses nothing, so for that a later term's leader is believed alone.
-	if atSnapshot || leader == nil || c.barred(leader.party) || leader.held.Term != c.term || c.term <= c.committed().Term {
+	if leader == nil || c.barred(leader.party) || leader.held.Term != c.term || c.term <= c.committed().Term {
 		return
 	}
-	if leader.clash.seen {
+	switch {
+	case leader.clash.seen && atSnapshot:
+		c.distrustLeader() // This node cannot follow it, and may be one of a majority that cannot.
+	case leader.clash.seen:
 		c.undo(ledger.Point{Term: c.term}, false)
-	} else if p == c.follower.source && c.alive(leader) {
+	case p == c.follower.source && c.alive(leader):
 		c.follow(leader)
 	}
 }
