@@ -131,14 +131,24 @@ func TestLostFlightIsFlaggedAndNeverRefiled(t *testing.T) {
 					}
 					w.wait(time.Minute)
 				}
-
-				w.wait(2 * time.Hour)
-				require.Empty(t, w.undoneNews(two))
-				require.Empty(t, w.undoneListed(two, true))
-				require.Equal(t, []string{"lost"}, w.undoneListed(two, false))
 			})
 		})
 	}
+}
+
+func TestLostFlightIsNewsForAnHourAfterItsPlan(t *testing.T) {
+	inPool(t, options{Providers: 1}, func(w world) {
+		n := w.Node("alpha-1")
+		w.Weaken()
+		w.file(n, operator, "lost", &provider.Request{Plan: w.plan(0, time.Minute, inAlpha)})
+		w.Undo()
+		w.until(time.Hour)
+		require.Equal(t, []string{"lost"}, w.undoneNews(n))
+		w.wait(2 * time.Minute)
+		require.Empty(t, w.undoneNews(n))
+		require.Empty(t, w.undoneListed(n, true))
+		require.Equal(t, []string{"lost"}, w.undoneListed(n, false))
+	})
 }
 
 func TestRequestFindsALossBeforeTheReview(t *testing.T) {

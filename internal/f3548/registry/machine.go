@@ -100,6 +100,7 @@ func (m *Machine) Apply(party string, prepared any) (result any) {
 
 // Reset implements replica.Machine.
 func (m *Machine) Reset() {
+	m.Listen(nil) // What is replayed next is no news.
 	m.index.Reset()
 	m.state.Store(newState())
 }
