@@ -86,6 +86,18 @@ func (p RawPage) Decode() (*QueryResult, error) {
 	return result, nil
 }
 
+// decodeCompact reads a change whose reservation is a string of base64.
+func (c *Change) decodeCompact(data []byte) error {
+	sent := struct {
+		*Change
+		Reservation []byte `json:"reservation"`
+	}{Change: c}
+	if err := decodeJSON(data, &sent); err != nil {
+		return err
+	}
+	return c.Reservation.decode(sent.Reservation)
+}
+
 func (r *Reservation) decode(record []byte) error {
 	in := compact.Reader{Rest: record}
 	id, token, codes := in.Bytes(uuidBytes), in.Bytes(tokenBytes), in.Bytes(2)

@@ -73,6 +73,9 @@ type EventOptions struct {
 	Flights bool
 	// Raw leaves events undecoded.
 	Raw bool
+	// Compact has each change's reservation sent in the compact encoding, which is about a fifth of
+	// the size. Change is the same either way, but in Data the reservation is then a string.
+	Compact bool
 }
 
 // Stream reads events in order. When its connection breaks it resumes at
@@ -99,7 +102,7 @@ func (c *Client) Events(ctx context.Context, options EventOptions) (*Stream, err
 	}
 	s := &Stream{
 		ctx: ctx, client: c, raw: options.Raw, cursor: options.After,
-		request: Request{Method: http.MethodGet, Path: "/v1/events?" + query.Encode()},
+		request: Request{Method: http.MethodGet, Path: "/v1/events?" + query.Encode(), takesCompact: options.Compact},
 	}
 	if err := s.connect(); err != nil {
 		return nil, err
@@ -202,6 +205,9 @@ func parseEvent(block []byte) (event Event) {
 func (s *Stream) decode(event *Event) error {
 	switch {
 	case s.raw:
+	case event.Type == EventChange && s.request.takesCompact:
+		event.Change = new(Change)
+		return event.Change.decodeCompact(event.Data)
 	case event.Type == EventChange:
 		return decodeJSON(event.Data, &event.Change)
 	case event.Type == EventFlight:

@@ -1,6 +1,6 @@
 package api
 
-// This file answers queries in the compact encoding, which docs/compact.md describes.
+// This file answers queries, and shows events' reservations, in the compact encoding, which docs/compact.md describes.
 //
 // A compact request holds several areas. They share one check of the credential, one
 // round of the pool and one answer, but each counts against its operator's rate and
@@ -9,6 +9,7 @@ package api
 
 import (
 	"context"
+	"encoding/base64"
 	"encoding/binary"
 	"net/http"
 	"slices"
@@ -113,4 +114,12 @@ func appendCompact(dst []byte, e *index.Entry, volumes []int) []byte {
 		dst = e.Plan.AppendVolumeCompact(dst, i, &pen)
 	}
 	return dst
+}
+
+// appendCompactString appends a whole reservation as an event carries it: in base64, as a JSON string.
+func appendCompactString(dst []byte, e *index.Entry) []byte {
+	buffer := takeBuffer()
+	record := appendCompact(*buffer, e, nil)
+	defer returnBuffer(buffer, record)
+	return append(base64.StdEncoding.AppendEncode(append(dst, '"'), record), '"')
 }

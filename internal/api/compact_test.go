@@ -139,3 +139,27 @@ func TestAMalformedCompactRequestIsRefused(t *testing.T) {
 	status, _ := postCompact(t, n, "nobody", "\x01"+area)
 	require.Equal(t, http.StatusUnauthorized, status)
 }
+
+func TestCompactEventsEqualThoseInJSON(t *testing.T) {
+	n := serveOne(t)
+	area := client.Area{Circle: &client.Circle{Center: client.LngLat{0.05, 0.2}, RadiusM: 500}}
+	require.NoError(t, errOf(n.operator.Subscribe(t.Context(), "s", client.SubscriptionRequest{Area: area})))
+	var streams [2]*client.Stream
+	for i := range streams {
+		stream, err := n.operator.Events(t.Context(), client.EventOptions{Compact: i == 1})
+		require.NoError(t, err)
+		defer stream.Close()
+		streams[i] = stream
+	}
+	file(t, n.operator, "f", plan(append(boxes(0, 5), pad(0))...))
+	require.NoError(t, errOf(n.operator.Cancel(t.Context(), "f")))
+	for range 2 {
+		want, err := streams[0].Next()
+		require.NoError(t, err)
+		got, err := streams[1].Next()
+		require.NoError(t, err)
+		require.Len(t, want.Change.Reservation.Volumes, 6)
+		require.Equal(t, []any{want.ID, want.Change}, []any{got.ID, got.Change})
+		require.Less(t, len(got.Data), len(want.Data)/2)
+	}
+}

@@ -44,6 +44,9 @@ func (s *Server) getEvents(ctx context.Context, c *Call) error {
 		return err
 	}
 	options.MayBeEmpty = withFlights
+	if c.namesCompact("Accept") {
+		options.Render = appendCompactString
+	}
 	reader, err := s.config.Feed.Open(ctx, options)
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package check
 
 import (
 	"bytes"
+	"encoding/base64"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -245,6 +246,13 @@ func (r *Recorder) parseChange(data string, e *event) bool {
 			e.Kind = eventPut
 		case key.Str == "change" && value.Str == "removed":
 			e.Kind = eventRemoved
+		case key.Str == "reservation" && value.Type == gjson.String:
+			record, err := base64.StdEncoding.DecodeString(value.Str)
+			n, ok := r.sightCompact(Caller{}, record)
+			if err != nil || !ok {
+				return false
+			}
+			e.Sighting = n
 		case key.Str == "reservation":
 			e.Sighting = r.sight(value)
 		case key.Str == "subscriptions":

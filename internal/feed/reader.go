@@ -27,6 +27,8 @@ type Options struct {
 	After *Cursor
 	// MayBeEmpty keeps a reader of all subscriptions open when the last one lapses.
 	MayBeEmpty bool
+	// Render, unless it is nil, replaces Config.Render. What it makes is not shared between readers.
+	Render func(dst []byte, e *index.Entry) []byte
 }
 
 // Kind is what an Event reports.
@@ -310,10 +312,14 @@ const keptEncoding = 8 << 10
 // encode keeps a change's encoding in the ring only once a second reader wants
 // it, since it takes twice the room of the history there.
 func (r *Reader) encode(change *record) []byte {
-	if change.wanted.Load() || change.wanted.Swap(true) {
-		return r.ring.encode(change, r.feed.config.Render)
+	render := r.options.Render
+	if render == nil {
+		render = r.feed.config.Render
+		if change.wanted.Load() || change.wanted.Swap(true) {
+			return r.ring.encode(change, render)
+		}
 	}
-	r.encoded = change.render(r.encoded[:0], r.feed.config.Render)
+	r.encoded = change.render(r.encoded[:0], render)
 	return r.encoded
 }
 

@@ -3,6 +3,8 @@ package sim
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
+	"encoding/hex"
 	"fmt"
 	"hash/maphash"
 	"slices"
@@ -62,16 +64,28 @@ type delivery struct {
 
 // listen opens a stream of some or, if ids is nil, all of a client's subscriptions.
 func (l *Load) listen(r *reader, c *client.Client, ids []string) error {
-	return l.listeners.follow(c, client.EventOptions{Subscriptions: ids, Raw: true}, func(event client.Event) {
+	return l.listeners.follow(c, client.EventOptions{Subscriptions: ids, Raw: true, Compact: l.config.Client == GoClient}, func(event client.Event) {
 		if r.last.Store(maphash.String(tokenSeed, event.ID)); event.Type == client.EventResync {
 			r.resyncs.Add(1)
 		} else if bytes.HasPrefix(textAfter(event.Data, `"change":`), []byte(`"put"`)) {
-			r.heard = append(r.heard, delivery{maphash.Bytes(tokenSeed, quotedAfter(event.Data, `"token":"`)), time.Since(epoch)})
+			r.heard = append(r.heard, delivery{maphash.Bytes(tokenSeed, tokenOf(event.Data, new([32]byte))), time.Since(epoch)})
 		}
 		if r.dawdle > 0 {
 			pause(l.listeners.dawdling, r.dawdle)
 		}
 	})
+}
+
+// tokenOf finds the token in a change, without decoding the rest.
+func tokenOf(change []byte, room *[32]byte) []byte {
+	const idBytes, tokenBytes, theirCharacters = 16, 16, 44
+	_, reservation, _ := bytes.Cut(change, []byte(`"reservation":`))
+	if len(reservation) <= theirCharacters || reservation[0] != '"' {
+		return quotedAfter(reservation, `"token":"`)
+	}
+	var start [idBytes + tokenBytes + 1]byte
+	_, _ = base64.StdEncoding.Decode(start[:], reservation[1:][:theirCharacters]) // It is for check to notice a malformed one.
+	return hex.AppendEncode(room[:0], start[idBytes:][:tokenBytes])
 }
 
 // listeners are a load's open event streams.
