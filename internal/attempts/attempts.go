@@ -62,8 +62,6 @@ type Proposer struct {
 // Try is one command of a request.
 type Try struct {
 	Command []byte
-	// Clears says that the command may clear a flight into some sky.
-	Clears bool
 	// Undoes says what the command would undo if it were a late try.
 	Undoes func() index.Undoing
 	// Trial, which may be nil, returns the command in a form that is refused as it would
@@ -136,11 +134,6 @@ func (w Write[R]) propose(ctx context.Context, p *Proposer, o *Origin, last *R, 
 	try, err := w.Build(basis, last)
 	if err != nil {
 		return nil, err
-	}
-	if try.Clears {
-		if err := p.awaitAlarms(ctx); err != nil {
-			return nil, err
-		}
 	}
 	command, err := p.guard(ctx, o, try)
 	if err != nil {

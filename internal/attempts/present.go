@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/airpact/airpact/internal/admission"
 	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/replica"
@@ -14,7 +13,7 @@ import (
 // The index learns the time from readings in the log. After the log has stalled, or
 // the pool has been off, its present is stale until new readings are ordered, and a
 // drone whose plan ended meanwhile has no hazard yet. So while the present is behind,
-// a node judges no report, and clears nothing if any drone's alarm may be due.
+// a node judges no report. And it tells the index how late each clearance may be answered.
 //
 // The node's own clock may be wrong, so it tells that by its stopwatch. It counts on
 // from its clock at the start, or from the furthest ahead that it has seen the present.
@@ -25,6 +24,11 @@ const (
 	// staleAfter is how far the present may be behind. It is within index.OverdueLead,
 	// and well over the time between two readings.
 	staleAfter = 7 * index.OverdueLead / 10
+	// answerTime is how soon every request is answered, if only with "unknown", in microseconds.
+	answerTime = 5_000_000
+	// longestLag is over a reading and a round of the slowest pool that can keep a leader.
+	// With answerTime, it is within index.MaxForesight.
+	longestLag = 4_000_000
 	// paceInterval is the time between samples of the present, in microseconds.
 	paceInterval = 250_000
 	// drift is how much a stopwatch may gain in that time, in microseconds.
@@ -77,7 +81,7 @@ func (p *Proposer) followPresent(ctx context.Context) {
 // AwaitPresent returns once the index knows that it is as late as it was at the call.
 // That is at once, unless the log has just stalled. It fails if the pool has no majority.
 func (p *Proposer) AwaitPresent(ctx context.Context) error {
-	for called := stopwatch(); p.staleUntil(called) != 0; Pause(ctx, presentPause) {
+	for called := stopwatch(); p.counted(called) > p.Index.Present()+staleAfter; Pause(ctx, presentPause) {
 		if p.Ready() != nil || ctx.Err() != nil {
 			return replica.ErrNoMajority
 		}
@@ -85,34 +89,21 @@ func (p *Proposer) AwaitPresent(ctx context.Context) error {
 	return nil
 }
 
-// awaitAlarms is AwaitPresent for a clearance, which need not wait unless some drone's alarm may be due.
-func (p *Proposer) awaitAlarms(ctx context.Context) error {
-	latest := p.staleUntil(stopwatch())
-	if latest == 0 {
-		return nil
-	}
-	admission.Of(ctx).StepAside()
-	if p.Log.Barrier(ctx) != nil { // This copy may not have heard of every drone.
-		return replica.ErrNoMajority
-	}
-	if p.Index.NextAlarm() > latest {
-		return nil
-	}
-	return p.AwaitPresent(ctx)
+// AnswerBy returns the latest time at which a clearance that is proposed now can be answered.
+// The count trails true time by as much as the present ever does, and the node's clock may make that up.
+func (p *Proposer) AnswerBy() int64 {
+	counted := max(p.counted(stopwatch()), p.Index.Present())
+	return max(counted, min(p.Now().UnixMicro(), counted+longestLag)) + answerTime
 }
 
-// staleUntil returns the latest that the time may be at a reading of the stopwatch, or zero if the present is not behind.
-func (p *Proposer) staleUntil(elapsed int64) int64 {
-	present, origin := p.Index.Present(), p.pace.origin.Load()
-	now := origin + elapsed
-	if origin == 0 {
-		now = p.Now().UnixMicro()
-	}
+// counted returns what the present should be at a reading of the stopwatch.
+func (p *Proposer) counted(elapsed int64) int64 {
+	origin := p.pace.origin.Load()
 	switch {
-	case now > present+staleAfter:
-		return now + index.OverdueLead
-	case p.pace.gains.Load() < settledSamples && p.Now().UnixMicro() < present-staleAfter:
-		return geo.Forever - 1 // The node has just started, and its clock is slow.
+	case p.pace.gains.Load() < settledSamples && p.Now().UnixMicro() < p.Index.Present()-staleAfter:
+		return geo.Forever / 2 // The node has just started, and its clock is slow. It may be any time.
+	case origin == 0:
+		return p.Now().UnixMicro()
 	}
-	return 0
+	return origin + elapsed
 }

@@ -30,10 +30,10 @@ func (s *Server) decide(ctx context.Context, c *call, id index.ID, command *wire
 	result, proposed, err := attempts.Write[registry.Result]{
 		Class: class, Judge: ruling,
 		Build: func(basis uint64, _ *registry.Result) (attempts.Try, error) {
-			command.Basis = basis
+			command.Basis, command.AnswerBy = basis, s.proposer.AnswerBy()
 			return attempts.Try{
-				Command: registry.Encode(command), Clears: command.GetPutReference() != nil,
-				Undoes: func() index.Undoing { return s.Registry.Undoes(command) },
+				Command: registry.Encode(command),
+				Undoes:  func() index.Undoing { return s.Registry.Undoes(command) },
 			}, nil
 		},
 	}.Decide(ctx, s.proposer)

@@ -17,6 +17,9 @@ import (
 type alarm struct {
 	at int64
 	id ID
+	// ends and place are what Entry.overdue gives.
+	ends  int64
+	place geo.Box
 }
 
 // alarms holds the alarm of each entry that has one, the earliest first.
@@ -34,9 +37,6 @@ func newAlarms() alarms {
 	return a
 }
 
-// NextAlarm is when the index must next act for a drone in the air, or geo.Forever.
-func (x *Index) NextAlarm() int64 { return x.state.Load().alarms.next.Load() }
-
 // replace follows a change of entry. Either may be nil.
 func (a alarms) replace(old, e *Entry) {
 	was, had := old.alarm()
@@ -45,10 +45,11 @@ func (a alarms) replace(old, e *Entry) {
 		return
 	}
 	if had {
-		a.Delete(alarm{was, old.ID})
+		a.Delete(alarm{at: was, id: old.ID})
 	}
 	if has {
-		a.Set(alarm{at, e.ID})
+		ends, place := e.overdue()
+		a.Set(alarm{at, e.ID, ends, place})
 	}
 	if first, ok := a.Min(); ok {
 		a.next.Store(first.at)

@@ -21,8 +21,8 @@ import (
 const (
 	// LinkLife is how long after its last sighting an activated flight becomes nonconforming.
 	LinkLife = 60 * second
-	// OverdueLead is how long before a plan ends its drone's hazard is published. The
-	// present trails true time by a reading and a round, and there must be no gap.
+	// OverdueLead is how long before a plan ends its drone's hazard is published, so that
+	// those who have booked its place hear in time. A new clearance does not rely on it: see foresight.go.
 	OverdueLead = second
 	// OverstayLife is how long a standard intent in the air keeps its last volumes past its end.
 	OverstayLife = 300 * second
@@ -206,19 +206,31 @@ func (e *Entry) underWay(present int64) bool {
 	return e.Seen != nil || e.State != Activated || start <= present+ClockLead
 }
 
-// checkHoldsDrone refuses a new plan that leaves out the place where the drone is.
-// The proposer knows that place exactly, and the index roughly. That holds off nominal
+// holdsDrone reports whether a new plan holds the place where old's drone is, if that is in the air.
+// The proposer knows that place exactly, and the index roughly. It is asked off nominal
 // too, since a hazard can follow its drone only near the plan.
-func (c *Commit) checkHoldsDrone(old *Entry, present int64) *Verdict {
+func (a Alternative) holdsDrone(old *Entry, present int64) bool {
 	if old == nil || old.Seen == nil {
-		return nil
+		return true
 	}
 	around := old.Seen.box().Grown(NonconformingRadiusM)
-	for i := 0; i < c.Plan.Len() && !c.LeavesDrone; i++ {
-		if start, end := c.Plan.Times(i); start <= present+2*ClockLead && present < end && around.Meets(c.Plan.Box(i)) {
-			return nil
+	for i := 0; i < a.Plan.Len() && !a.LeavesDrone; i++ {
+		if start, end := a.Plan.Times(i); start <= present+2*ClockLead && present < end && around.Meets(a.Plan.Box(i)) {
+			return true
 		}
 	}
+	return false
+}
+
+// checkHoldsDrone refuses a commit that has no plan which holds its drone.
+func (c *Commit) checkHoldsDrone(old *Entry, present int64) *Verdict {
+	if c.eligible(old, present) == 0 {
+		return leavesDrone()
+	}
+	return nil
+}
+
+func leavesDrone() *Verdict {
 	return because(WrongState, "volumes: the drone is in the air, so the new plan must hold its last reported position "+
 		"from now on; if it does, report the position again first")
 }

@@ -73,12 +73,18 @@ type Commit struct {
 	Nonce    [16]byte
 	Priority int
 	Plan     *geo.Plan
+	// Alternatives are more plans, in order of preference: see choice.go.
+	Alternatives []Alternative
+	// AnswerBy is the latest time at which the proposer will give the answer: see foresight.go.
+	AnswerBy int64
 	// Window is the longest acceptable delay, in microseconds.
 	Window int64
 	// From is the shortest. A node sets it once it has found that no shorter one is clear.
 	From int64
 	// OutOfLine asks for a ticket, for a commit that was Costly. It is then judged at the delay From alone.
 	OutOfLine bool
+	// Only is the number of the plan that is judged out of line, as in Offered.
+	Only int
 	// Resumed says that the only recent verdict on the request is its own Costly: see Undoes. It is never encoded.
 	Resumed bool
 	// Key holds the tokens of the entries overlapped: see Reader.Key.
@@ -114,8 +120,9 @@ type Standard struct {
 // Activate marks the owner's reservation as flying and gives it a new token. It
 // is Refused while the reservation has flags.
 type Activate struct {
-	// OutOfLine is as in Commit.
+	// OutOfLine and AnswerBy are as in Commit.
 	OutOfLine bool
+	AnswerBy  int64
 	ID        ID
 	Basis     uint64
 	// IfMatch, if not zero, must be the present token.

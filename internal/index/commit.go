@@ -17,6 +17,9 @@ type filing struct {
 	key      map[Token]bool
 	// survey is a reservation's.
 	survey *survey
+	// choice is set if there are alternatives. The survey is then that of the plan with this number.
+	choice      *choice
+	alternative int
 	// granted is the plan at the delay last found, and the rest are derived from it.
 	granted     *shape
 	weight      weight
@@ -50,9 +53,13 @@ func newFiling(s *state, party string, c *Commit) *filing {
 		if c.IfMatch != (Token{}) || c.Standard != nil {
 			old = s.get(c.ID)
 		}
-		f.consider(s, old)
+		f.consider(s, old, s.shownPresent.Load())
 		if sh := f.survey.firstShape(); c.OutOfLine || c.Window > 0 && s.rushed(sh.Bounds().Longer(c.Window)) {
 			return f // Whatever it found now would be of no use at its turn.
+		}
+		if f.choice != nil {
+			f.choice.search(s, geo.NewMeter(c.freeWork()))
+			return f
 		}
 		if f.survey.begin(s, freeWork(c.Plan)); f.survey.meter.Over() {
 			return f
@@ -87,19 +94,31 @@ func (c *Commit) checkPlan() *Verdict {
 		return because(Invalid, "delay_up_to_s: only a reservation can be delayed")
 	case c.From < 0 || c.From > max(0, c.Window):
 		return because(Invalid, "the least delay is not in the window")
-	case c.Window != 0 && (c.Window < 0 || c.Window > LongestWindow(c.Plan)):
-		return because(Invalid, "delay_up_to_s: must be 0 to %d for this plan; fewer or longer volumes allow up to %d",
-			LongestWindow(c.Plan)/second, MaxWindow/second)
 	}
-	if start, end := c.Plan.Span(); start <= geo.Always || end > lastTime {
-		return because(Invalid, "volumes: the times are out of range")
+	for n := range 1 + len(c.Alternatives) {
+		p := c.Offered(n).Plan
+		if c.Window != 0 && (c.Window < 0 || c.Window > LongestWindow(p)) {
+			return because(Invalid, "delay_up_to_s: must be 0 to %d for this plan; fewer or longer volumes allow up to %d",
+				LongestWindow(p)/second, MaxWindow/second)
+		}
+		if start, end := p.Span(); start <= geo.Always || end > lastTime {
+			return because(Invalid, "%s: the times are out of range", fieldOf(n))
+		}
 	}
-	return nil
+	return c.checkAlternatives()
+}
+
+// fieldOf names plan n of a commit as its operator sent it.
+func fieldOf(n int) string {
+	if n == 0 {
+		return "volumes"
+	}
+	return "alternatives"
 }
 
 // consider sets the survey's question, and starts again if old, the entry with the
 // commit's id, or the charter has changed what the plan must avoid.
-func (f *filing) consider(s *state, old *Entry) {
+func (f *filing) consider(s *state, old *Entry, present int64) {
 	r := request{self: f.ID, asked: f.Plan}
 	if f.survey != nil {
 		r = f.survey.request
@@ -110,7 +129,13 @@ func (f *filing) consider(s *state, old *Entry) {
 		if r.rivalry.underWay {
 			r.from, r.window = 0, 0
 		}
-		f.survey = &survey{request: r}
+		f.survey, f.choice = &survey{request: r}, nil
+	}
+	if len(f.Alternatives) == 0 {
+		return
+	}
+	if eligible := f.eligible(old, present); f.choice == nil || f.choice.eligible != eligible {
+		f.choice = newChoice(f.Commit, f.party, eligible, f.survey.request)
 	}
 }
 
@@ -139,7 +164,10 @@ func (f *filing) conclude(s *state, old *Entry) *Verdict {
 	if f.Standard != nil {
 		where = eitherLane
 	}
-	f.consider(s, old)
+	f.consider(s, old, s.present())
+	if f.choice != nil {
+		return f.concludeChoice(s)
+	}
 	v := f.survey.conclude(s, f.party, freeWork(f.Plan), where)
 	if v == nil {
 		f.derive(s.rules.Load())
@@ -151,6 +179,11 @@ func (f *filing) apply(s *state) *Verdict {
 	old := s.row(f.ID)
 	if old.entry == nil && s.isRivals(f.party, f.ID) {
 		return notYours()
+	}
+	if f.Kind == Reservation {
+		if v := s.foresee(f.AnswerBy, f.Window, f.ID, f.appendPlans(make([]*geo.Plan, 0, 1))...); v != nil {
+			return v.about(old.entry)
+		}
 	}
 	if v := f.admit(s, old.entry); v != nil {
 		return v.about(old.entry)
@@ -259,12 +292,13 @@ func (c *Commit) checkRights(r *rules, party string) *Verdict {
 }
 
 func (c *Commit) checkTimes(now int64) *Verdict {
-	switch start, end := c.Plan.Span(); {
-	case now == 0:
-	case end <= now:
-		return because(Invalid, "volumes: the plan is wholly in the past")
-	case c.Standard == nil && (start > now+MaxAhead || end > now+MaxEndAhead):
-		return because(Invalid, "volumes: a plan must start within %d days and end within %d", MaxAhead/hour/24, MaxEndAhead/hour/24)
+	for n := 0; n <= len(c.Alternatives) && now != 0; n++ {
+		switch start, end := c.Offered(n).Plan.Span(); {
+		case end <= now:
+			return because(Invalid, "%s: the plan is wholly in the past", fieldOf(n))
+		case c.Standard == nil && (start > now+MaxAhead || end > now+MaxEndAhead):
+			return because(Invalid, "%s: a plan must start within %d days and end within %d", fieldOf(n), MaxAhead/hour/24, MaxEndAhead/hour/24)
+		}
 	}
 	return nil
 }
@@ -275,7 +309,7 @@ func (f *filing) weighUp(s *state, needsKey bool) (v *Verdict, deferred bool) {
 		return &Verdict{Outcome: Done}, false
 	}
 	hits, deferred := f.survey.overlapped(geo.Always)
-	v = &Verdict{Outcome: Done, Delay: f.survey.delay, WindowFull: f.survey.full, Conflicts: f.survey.rivalry.conflicts(hits)}
+	v = &Verdict{Outcome: Done, Delay: f.survey.delay, Alternative: f.alternative, WindowFull: f.survey.full, Conflicts: f.survey.rivalry.conflicts(hits)}
 	if now := s.shownNow.Load(); len(v.Conflicts) > 0 && !s.legacy.Load() {
 		// The past blocks nobody. A plan that only it would refuse is granted from now on, so that no two overlap.
 		if ahead, _ := f.survey.overlapped(now); len(ahead) < len(hits) {
@@ -324,7 +358,7 @@ func (f *filing) entry(s *state, old *Entry) *Entry {
 		e.Token = newToken(f.Nonce, s.seq)
 	}
 	if f.survey != nil {
-		e.Delay = f.survey.delay
+		e.Delay, e.Alternative = f.survey.delay, uint8(f.alternative)
 	}
 	if old != nil {
 		e.Replaced, e.Custodian, e.CustodySince = old.Token, old.Custodian, old.CustodySince

@@ -20,7 +20,7 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[*Recover](), reflect.TypeFor[*Handoff](), reflect.TypeFor[*Terms](), reflect.TypeFor[*Clock](),
 	reflect.TypeFor[*Forget](), reflect.TypeFor[*Amend](), reflect.TypeFor[*Update](),
 	reflect.TypeFor[*Revoked](), reflect.TypeFor[*Presuming](), reflect.TypeFor[*Sight](),
-	reflect.TypeFor[*Surveyed](),
+	reflect.TypeFor[*Surveyed](), reflect.TypeFor[*GiveBack](),
 }
 
 // Encode returns the bytes to propose. It does not change c.
@@ -72,6 +72,10 @@ func (c *Commit) fields(k *codec) {
 	}
 	list(k, &c.Key, MaxKey, func(t *Token) { k.array(t[:]) })
 	k.plan(&c.Plan)
+	if !k.legacy {
+		number(k, &c.AnswerBy)
+		c.alternativeFields(k)
+	}
 }
 
 func (c *Activate) fields(k *codec) {
@@ -83,6 +87,7 @@ func (c *Activate) fields(k *codec) {
 		k.flag(&c.OutOfLine)
 		k.flag(&c.Trial)
 		k.array(c.PassHash[:])
+		number(k, &c.AnswerBy)
 	}
 }
 
@@ -206,6 +211,7 @@ func (e *Entry) fields(k *codec) {
 	number(k, &e.Cursor)
 	if !k.legacy {
 		number(k, &e.Granted)
+		enum(k, &e.Alternative, MaxAlternatives)
 	}
 	if !k.legacy && e.State != Accepted {
 		e.flyingFields(k)

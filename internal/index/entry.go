@@ -157,8 +157,10 @@ type Entry struct {
 	// Overdue says that the index has published its hazard for the end of this plan.
 	Overdue bool
 	// Drawing is a hazard's.
-	Drawing  Drawing
-	Priority int
+	Drawing Drawing
+	// Alternative is which of its commit's plans was granted, as in Commit.Offered.
+	Alternative uint8
+	Priority    int
 	// Owner and Custodian are provider ids. Neither is ever empty.
 	Owner, Custodian string
 	// Token changes with the plan and on activation, and at no other time.

@@ -31,6 +31,9 @@ func (c *Activate) prepare(s *state, party string) step {
 		survey.begin(s, baseWork)
 	}
 	return on(c.ID, func(s *state, r row) *Verdict {
+		if v := s.foresee(c.AnswerBy, 0, c.ID, r.entry.Plan); v != nil {
+			return v
+		}
 		if v := c.admit(s, party, r.entry); v != nil {
 			return v
 		}

@@ -37,22 +37,30 @@ func result[T any](r *Reader, value T) (T, error) {
 
 // Check judges a reservation's plan as a Commit from party would be judged now,
 // with a whole key, and changes nothing. The outcome is Done, Refused, WrongState,
-// Invalid or Forbidden. Only Priority, Plan, Window and LeavesDrone are used, and ID
+// Invalid or Forbidden. Only Priority, the plans, Window and LeavesDrone are used, and ID
 // if it is party's, so that a flight does not conflict with its own plan.
 func (r *Reader) Check(party string, c *Commit) (*Verdict, error) {
-	s := r.s
+	s, present := r.s, r.s.shownPresent.Load()
 	id, old := s.own(party, c.ID)
-	dry := &Commit{ID: id, Priority: c.Priority, Plan: c.Plan, Window: c.Window, LeavesDrone: c.LeavesDrone}
+	dry := &Commit{ID: id, Priority: c.Priority, Plan: c.Plan, Alternatives: c.Alternatives, Window: c.Window, LeavesDrone: c.LeavesDrone}
 	if v := dry.checkPlan(); v != nil {
 		return v, nil
 	}
-	if v := cmp.Or(dry.checkRights(s.rules.Load(), party), dry.checkTimes(s.shownNow.Load()), dry.checkHoldsDrone(old, s.shownPresent.Load())); v != nil {
+	if v := cmp.Or(dry.checkRights(s.rules.Load(), party), dry.checkTimes(s.shownNow.Load()), dry.checkHoldsDrone(old, present)); v != nil {
 		return v, nil
 	}
 	f := &filing{Commit: dry, party: party}
-	f.consider(s, old)
-	if f.survey.read(s, r.meter); r.meter.Over() {
+	f.consider(s, old, present)
+	if f.choice == nil {
+		f.survey.read(s, r.meter)
+	} else {
+		f.choice.read(s, r.meter)
+	}
+	if r.meter.Over() {
 		return nil, r.ctx.Err()
+	}
+	if f.choice != nil {
+		f.choose(s)
 	}
 	if len(f.survey.hits) > MaxOverlaps {
 		return tooManyOverlaps(), nil
@@ -62,13 +70,13 @@ func (r *Reader) Check(party string, c *Commit) (*Verdict, error) {
 	return v.about(old), nil
 }
 
-// EarliestDelay returns the least delay at which nothing would block c's plan,
+// EarliestDelay returns the least delay at which nothing would block one of c's plans,
 // whatever its Window. It returns false if there is none within LongestWindow,
 // if the flight is under way, or if the context ends first.
 func (r *Reader) EarliestDelay(party string, c *Commit) (int64, bool) {
 	s := r.s
 	id, old := s.own(party, c.ID)
-	v := &survey{s: s, meter: r.meter, request: request{self: id, asked: c.Plan, window: LongestWindow(c.Plan)}}
+	v := &survey{s: s, meter: r.meter, request: request{self: id}}
 	if v.rivalry.set(s, c.Priority, false, old); v.rivalry.underWay {
 		return 0, false
 	}
@@ -76,8 +84,14 @@ func (r *Reader) EarliestDelay(party string, c *Commit) (int64, bool) {
 	v.mark = s.sky.mark.Load()
 	q := s.searcher()
 	defer q.release()
-	delay, found := v.sweep(q)
-	return delay, found && !r.meter.Over()
+	least := geo.Forever
+	for _, v.asked = range c.Plans() {
+		v.window = min(least-1, LongestWindow(v.asked))
+		if delay, found := v.sweep(q); found {
+			least = delay
+		}
+	}
+	return least, least != geo.Forever && !r.meter.Over()
 }
 
 // Key returns the tokens that c needs at any delay in its window: those of the
@@ -92,23 +106,25 @@ func (r *Reader) Key(c *Commit) ([]Token, error) {
 	s.sky.settle()
 	q, key := s.searcher(), map[Token]bool{}
 	defer q.release()
-	visit := func(o space.Candidate[*slot]) {
-		e := o.Value.entry.Load()
-		needed := own.concerns(e) && (!own.rivalry.blocks(e) || own.rivalry.mayKeep(e))
-		if needed && len(key) < MaxKey && !key[e.Token] && r.meter.OutlinesOverlap(c.Plan, int(o.Sought), e.Plan, int(o.Leader)) {
-			key[e.Token] = true
-		}
-	}
-	if c.Window == 0 {
-		q.Seek(&s.sky.index, c.Plan, r.meter, visit)
-	}
 	window := []delays{{c.From, c.Window + 1}}
 	if c.OutOfLine {
 		window[0].to = c.From + 1
 	}
-	for i := 0; i < c.Plan.Len() && c.Window > 0; i++ {
-		if c.Plan.Leads(i) {
-			q.SeekOne(&s.sky.index, c.Plan, i, during(c.Plan.StackExtent(i), window), r.meter, visit)
+	for _, p := range c.Plans() {
+		visit := func(o space.Candidate[*slot]) {
+			e := o.Value.entry.Load()
+			needed := own.concerns(e) && (!own.rivalry.blocks(e) || own.rivalry.mayKeep(e))
+			if needed && len(key) < MaxKey && !key[e.Token] && r.meter.OutlinesOverlap(p, int(o.Sought), e.Plan, int(o.Leader)) {
+				key[e.Token] = true
+			}
+		}
+		if c.Window == 0 {
+			q.Seek(&s.sky.index, p, r.meter, visit)
+		}
+		for i := 0; i < p.Len() && c.Window > 0; i++ {
+			if p.Leads(i) {
+				q.SeekOne(&s.sky.index, p, i, during(p.StackExtent(i), window), r.meter, visit)
+			}
 		}
 	}
 	return result(r, slices.Collect(maps.Keys(key)))

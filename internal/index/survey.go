@@ -82,16 +82,24 @@ func (v *survey) search(s *state, m *geo.Meter) *survey {
 		return v
 	}
 	q := s.searcher()
-	defer q.release()
 	v.find(q, v.from, v.firstShape())
-	if v.window <= v.from || m.Over() || !v.blocked(v.hits) {
-		return v
+	q.release()
+	v.postpone()
+	return v
+}
+
+// postpone moves a survey that is blocked at its least delay to the earliest that is clear, and reports whether it did.
+func (v *survey) postpone() bool {
+	if v.window <= v.from || v.meter.Over() || !v.blocked(v.hits) {
+		return false
 	}
+	q := v.s.searcher()
+	defer q.release()
 	delay, found := v.sweep(q)
-	if v.full = !found; found && m.Spend(space.ShapeWork*v.asked.Len()) {
+	if v.full = !found; found && v.meter.Spend(space.ShapeWork*v.asked.Len()) {
 		v.find(q, delay, newShape(v.asked.Shift(delay)))
 	}
-	return v
+	return found
 }
 
 func (v *survey) firstShape() *shape {

@@ -60,6 +60,8 @@ type Verdict struct {
 	WindowFull bool
 	// Delay is the delay at which the lists were taken.
 	Delay int64
+	// Alternative is the plan that they are about, as in Commit.Offered.
+	Alternative int
 	// Standing is set whenever the plan was compared with the sky, so not when Repeated.
 	Standing
 }

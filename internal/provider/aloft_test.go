@@ -2,6 +2,7 @@ package provider_test
 
 import (
 	"crypto/ed25519"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -361,5 +362,49 @@ func TestAReportThatWasHeldUpPastThePlansEndMovesTheHazard(t *testing.T) {
 		late.Time = w.start.Add(7 * time.Second).UnixMicro()
 		w.report(a, late)
 		w.refused(409, w.Node("bravo-1"), operator, "rival", w.here(0.02))
+	})
+}
+
+// stallReadings keeps every clock reading out of the log, as a slow or stalled pool does.
+func (w world) stallReadings() {
+	for _, name := range []string{"alpha-1", "bravo-1", "charlie-1"} {
+		w.Node(name).IndexLog.Intercept(on(always[*index.Clock](providertest.Hold)))
+	}
+}
+
+func TestAClearanceThatIsOrderedAfterAStallKeepsOffAnOverdueDrone(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a, rival := w.Node("alpha-1"), w.Node("bravo-1")
+		w.launch(a, w.plan(0, 5*time.Second, 0.01))
+		w.report(a, at(0.01))
+		w.until(2100 * time.Millisecond)
+		w.stallReadings()
+		rival.IndexLog.Intercept(always[[]byte](providertest.Hold))
+		time.AfterFunc(4*time.Second, rival.IndexLog.Release)
+		w.refused(409, rival, operator, "rival", &provider.Request{Plan: w.plan(5*time.Second, time.Minute, 0.01)})
+	})
+}
+
+func TestAnOverdueDroneKeepsItsSkyWhenReadingsAreSlowToBeOrdered(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a, rival := w.Node("alpha-1"), w.Node("bravo-1")
+		for _, name := range []string{"alpha-1", "bravo-1", "charlie-1"} {
+			log, late := w.Node(name).IndexLog, sync.Map{}
+			log.Intercept(func(command []byte) providertest.Fate {
+				c, _ := index.Decode(command)
+				if _, reading := c.(*index.Clock); !reading {
+					return providertest.Deliver
+				} else if _, due := late.LoadOrStore(string(command), true); due {
+					return providertest.Deliver
+				}
+				time.AfterFunc(2*time.Second, func() { _, _ = log.Submit(command, 0) })
+				return providertest.Shed
+			})
+		}
+		w.launch(a, w.plan(0, 20*time.Second, 0.01))
+		w.until(12 * time.Second)
+		w.report(a, at(0.01))
+		w.until(20100 * time.Millisecond)
+		w.staysClosed(rival, 0.01, 3*time.Second, nil)
 	})
 }

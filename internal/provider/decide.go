@@ -21,10 +21,11 @@ func (p *Provider) decide(ctx context.Context, class replica.Class, build attemp
 			if err != nil {
 				return attempts.Try{}, err
 			}
+			p.date(command)
 			return attempts.Try{
-				Command: index.Encode(command), Clears: clears(command),
-				Undoes: func() index.Undoing { return p.index.Undoes(p.id, command) },
-				Trial:  func() []byte { return index.EncodeTrial(command) },
+				Command: index.Encode(command),
+				Undoes:  func() index.Undoing { return p.index.Undoes(p.id, command) },
+				Trial:   func() []byte { return index.EncodeTrial(command) },
 			}, nil
 		},
 		Judge: func(v *index.Verdict) attempts.Ruling {
@@ -43,15 +44,14 @@ func (p *Provider) decide(ctx context.Context, class replica.Class, build attemp
 	return v, nil
 }
 
-// clears reports whether a command may let a drone into some sky.
-func clears(command index.Command) bool {
+// date says how late it may be answered, if a command may let a drone into some sky.
+func (p *Provider) date(command index.Command) {
 	switch c := command.(type) {
 	case *index.Commit:
-		return c.Kind == index.Reservation
+		c.AnswerBy = p.proposer.AnswerBy()
 	case *index.Activate:
-		return true
+		c.AnswerBy = p.proposer.AnswerBy()
 	}
-	return false
 }
 
 // beginWrite counts a commit or an activation against the provider's rate, until

@@ -69,7 +69,7 @@ func (f *filing) prepare() (err error) {
 	}
 	commit := &index.Commit{
 		ID: f.id, Source: index.FromStandard, Nonce: [nonceBytes]byte(f.Nonce), Priority: int(put.GetPriority()), Plan: f.plan,
-		Standard: &index.Standard{State: index.State(put.State), Undeclared: put.Priority == nil},
+		AnswerBy: f.AnswerBy, Standard: &index.Standard{State: index.State(put.State), Undeclared: put.Priority == nil},
 	}
 	if put.OvnSuffix != "" {
 		commit.Standard.Token = TokenOf(f.id.String() + "_" + put.OvnSuffix)

@@ -81,6 +81,8 @@ type Command struct {
 	Version string `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
 	// nonce is 16 random bytes, from which the new version is made.
 	Nonce []byte `protobuf:"bytes,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// answer_by is as in index.Commit.
+	AnswerBy int64 `protobuf:"varint,11,opt,name=answer_by,json=answerBy,proto3" json:"answer_by,omitempty"`
 	// Types that are valid to be assigned to Action:
 	//
 	//	*Command_PutReference
@@ -156,6 +158,13 @@ func (x *Command) GetNonce() []byte {
 		return x.Nonce
 	}
 	return nil
+}
+
+func (x *Command) GetAnswerBy() int64 {
+	if x != nil {
+		return x.AnswerBy
+	}
+	return 0
 }
 
 func (x *Command) GetAction() isCommand_Action {
@@ -1092,13 +1101,14 @@ var File_standard_proto protoreflect.FileDescriptor
 
 const file_standard_proto_rawDesc = "" +
 	"\n" +
-	"\x0estandard.proto\x12\rairpact.f3548\"\x84\x04\n" +
+	"\x0estandard.proto\x12\rairpact.f3548\"\xa1\x04\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05basis\x18\x01 \x01(\x04R\x05basis\x12\x18\n" +
 	"\amanager\x18\x02 \x01(\tR\amanager\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\fR\x02id\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\tR\aversion\x12\x14\n" +
-	"\x05nonce\x18\x05 \x01(\fR\x05nonce\x12B\n" +
+	"\x05nonce\x18\x05 \x01(\fR\x05nonce\x12\x1b\n" +
+	"\tanswer_by\x18\v \x01(\x03R\banswerBy\x12B\n" +
 	"\rput_reference\x18\x06 \x01(\v2\x1b.airpact.f3548.PutReferenceH\x00R\fputReference\x12K\n" +
 	"\x10delete_reference\x18\a \x01(\v2\x1e.airpact.f3548.DeleteReferenceH\x00R\x0fdeleteReference\x12K\n" +
 	"\x10put_subscription\x18\b \x01(\v2\x1e.airpact.f3548.PutSubscriptionH\x00R\x0fputSubscription\x12T\n" +

@@ -59,6 +59,11 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.AnswerBy != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AnswerBy))
+		i--
+		dAtA[i] = 0x58
+	}
 	if len(m.Nonce) > 0 {
 		i -= len(m.Nonce)
 		copy(dAtA[i:], m.Nonce)
@@ -987,6 +992,9 @@ func (m *Command) SizeVT() (n int) {
 	if vtmsg, ok := m.Action.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if m.AnswerBy != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AnswerBy))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1751,6 +1759,25 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Action = &Command_SetAvailability{SetAvailability: v}
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnswerBy", wireType)
+			}
+			m.AnswerBy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AnswerBy |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
