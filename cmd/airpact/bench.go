@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -15,6 +17,7 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/link"
 	"github.com/airpact/airpact/internal/pool"
+	"github.com/airpact/airpact/internal/replica/disk/faults"
 	"github.com/airpact/airpact/internal/sim"
 )
 
@@ -29,10 +32,12 @@ type benchFlags struct {
 	local     poolFlags
 	providers int
 	binary    string
+	network   sim.Conditions
+	syncTakes time.Duration
 }
 
 // localFlags describe a pool that bench starts, and mean nothing with --pool.
-var localFlags = []string{"dir", "port", "nodes", "regions", "providers", "round-trip", "binary"}
+var localFlags = []string{"dir", "port", "nodes", "regions", "providers", "round-trip", "unequal", "jitter", "loss", "mbit", "sync", "binary"}
 
 func benchCommand() *cobra.Command {
 	var f benchFlags
@@ -81,7 +86,12 @@ Exit with 1 if any answer is wrong or any request fails. Each scenario runs on t
 	flags.IntVar(&f.local.options.Nodes, "nodes", 3, "nodes for each provider")
 	flags.StringVar(&f.local.regionsFile, "regions", "", "a GeoJSON file of regions, as for 'up'")
 	flags.IntVar(&f.providers, "providers", 0, "this many providers in a grid (default: Larkmoor's five)")
-	flags.DurationVar(&f.local.options.RoundTrip, "round-trip", 0, "add this round trip between providers, through proxies")
+	flags.DurationVar(&f.network.RoundTrip, "round-trip", 0, "add this round trip between providers, through proxies")
+	flags.DurationVar(&f.network.Unequal, "unequal", 0, "add up to this much more, the further apart two providers are listed")
+	flags.DurationVar(&f.network.Jitter, "jitter", 0, "add up to this much to each round trip, at random")
+	flags.Float64Var(&f.network.LossPercent, "loss", 0, "delay this percentage of packets between providers as TCP does a lost one")
+	flags.Float64Var(&f.network.MbitPerS, "mbit", 0, "limit what each node takes in from rivals, in Mbit/s")
+	flags.DurationVar(&f.syncTakes, "sync", 0, "add this to each sync of every node's disk")
 	flags.StringVar(&f.binary, "binary", "", "the airpact program that the nodes run (default: this one)")
 	cmd.MarkFlagsMutuallyExclusive("regions", "providers")
 	for _, name := range localFlags {
@@ -161,12 +171,11 @@ func (f *benchFlags) bench(cmd *cobra.Command, config sim.Config) (*sim.Result, 
 			config.Issued = false
 		}
 	} else {
-		local, stop, err := f.startPool(cmd)
+		stop, err := f.startPool(cmd, config, &target)
 		if err != nil {
 			return nil, err
 		}
 		defer stop()
-		target.Local, target.Providers = local, local.Describe().Providers
 	}
 	result, err := sim.Bench(cmd.Context(), config, target)
 	if cmd.Context().Err() != nil {
@@ -203,31 +212,30 @@ func (f *benchFlags) resolve(cmd *cobra.Command, scenario, neighbour string) (si
 		return config, errors.New("--case names one of the cases of the scenario neighbours")
 	case given("providers") && (f.providers < 1 || f.providers > 100):
 		return config, errors.New("--providers must be from 1 to 100")
-	case f.local.options.RoundTrip < 0:
-		return config, errors.New("--round-trip cannot be negative")
 	}
-	return config, config.Validate()
+	return config, cmp.Or(f.network.Validate(), config.Validate())
 }
 
-// startPool starts a fresh pool, and returns what stops it and clears up.
-func (f *benchFlags) startPool(cmd *cobra.Command) (*pool.Pool, func(), error) {
+// startPool starts a fresh pool as the target, and returns what stops it and clears up.
+func (f *benchFlags) startPool(cmd *cobra.Command, config sim.Config, target *sim.Target) (func(), error) {
 	options, err := f.local.resolve()
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
+	options.RoundTrip = f.network.RoundTrip
 	if f.providers > 0 {
 		options.Regions = pool.Grid(f.providers)
 	}
 	temporary := ""
 	if options.Dir == "" {
 		if temporary, err = os.MkdirTemp("", "airpact-bench-"); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		options.Dir = temporary
 	}
 	p, err := f.layOut(cmd, options)
 	if err != nil {
-		return nil, nil, errors.Join(err, os.RemoveAll(temporary))
+		return nil, errors.Join(err, os.RemoveAll(temporary))
 	}
 	links := link.New()
 	stop := func() {
@@ -237,18 +245,22 @@ func (f *benchFlags) startPool(cmd *cobra.Command) (*pool.Pool, func(), error) {
 			_ = p.Remove()
 		}
 	}
-	if options.RoundTrip > 0 {
-		err = spread(p, links, options.RoundTrip)
+	if f.network != (sim.Conditions{}) || config.Scenario == "slow" {
+		target.Network, err = sim.Spread(p, links, f.network)
+	}
+	if err == nil && f.syncTakes > 0 {
+		err = slowDisks(p, f.syncTakes)
 	}
 	if err == nil {
 		err = p.Start(cmd.Context())
 	}
 	if err != nil {
 		stop()
-		return nil, nil, err
+		return nil, err
 	}
 	cmd.PrintErrf("started %d nodes in %s\n", len(p.Nodes), p.Dir)
-	return p, stop, nil
+	target.Local, target.Providers = p, p.Describe().Providers
+	return stop, nil
 }
 
 // layOut leaves the pool's folders to the build that will run from them.
@@ -262,22 +274,10 @@ func (f *benchFlags) layOut(cmd *cobra.Command, options pool.Options) (*pool.Poo
 	return pool.CreateBy(cmd.Context(), f.binary, options, "--regions", f.local.regionsFile)
 }
 
-// spread routes every link between two providers through a proxy that delays it.
-func spread(p *pool.Pool, links *link.Network, roundTrip time.Duration) (err error) {
-	for _, from := range p.Nodes {
-		routes := map[string]string{}
-		for _, to := range p.Nodes {
-			if to.Provider == from.Provider {
-				continue
-			}
-			if routes[to.Name], err = links.Route(from.Name, to.Name, to.PeerAddr); err != nil {
-				return err
-			}
-		}
-		if err := from.SetPeerRoutes(routes); err != nil {
-			return err
-		}
+func slowDisks(p *pool.Pool, syncTakes time.Duration) error {
+	file := filepath.Join(p.Dir, "disk-fault")
+	for _, n := range p.Nodes {
+		n.Args = append(n.Args, "--disk-fault-file", file)
 	}
-	links.SetAll(func(_, _ string) link.Condition { return link.Condition{Delay: roundTrip / 2} })
-	return nil
+	return os.WriteFile(file, []byte(faults.Slow+syncTakes.String()), 0o600)
 }

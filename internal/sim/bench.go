@@ -21,6 +21,8 @@ type Target struct {
 	Providers []client.PoolProvider
 	// Local is set if this process runs the pool, and may kill its nodes.
 	Local *pool.Pool
+	// Network is set if the local pool's links go through proxies.
+	Network *Network
 	// Meet is the address at which the first part listens for the others, if there are any.
 	Meet string
 	// Keep leaves the run's flights and subscriptions in an outside pool.
@@ -36,8 +38,8 @@ func (c Config) Validate() error {
 // Bench runs a scenario and judges every answer. The first part's result
 // covers the whole run, and another's only its own share.
 func Bench(ctx context.Context, config Config, target Target) (*Result, error) {
-	if config.Scenario == "restart" && target.Local == nil {
-		return nil, errors.New("restart kills nodes, so it needs a pool of its own")
+	if troubles[config.Scenario] != nil && target.Local == nil {
+		return nil, fmt.Errorf("%s disturbs nodes, so it needs a pool of its own", config.Scenario)
 	}
 	if config.Scenario == "neighbours" && target.Local == nil {
 		return nil, errors.New("neighbours may stall a pool, so it needs one of its own")
@@ -63,11 +65,10 @@ func Bench(ctx context.Context, config Config, target Target) (*Result, error) {
 		return nil, err
 	}
 	defer l.close()
-	switch config.Scenario {
-	case "failover":
+	if config.Scenario == "failover" {
 		l.addFailover(ctx, target.Local)
-	case "restart":
-		l.addRestarts(target.Local)
+	} else if add := troubles[config.Scenario]; add != nil {
+		add(l, target)
 	}
 
 	procs := runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), l.procsNeeded())) // idle ones would spin against the nodes

@@ -40,12 +40,19 @@ func (r *Result) Print(w io.Writer) {
 	for _, provider := range slices.Sorted(maps.Keys(r.Errors)) {
 		sayf("first failure at %s: %s", provider, r.Errors[provider])
 	}
+	if troubles[r.Scenario] != nil {
+		var medians, longest []meter.Wait
+		for _, s := range r.Seconds {
+			medians, longest = append(medians, s.Writes.P50), append(longest, max(s.Writes.Max, s.Queries.Max))
+		}
+		sayf("median write in each second: %v\nlongest wait in each second: %v", medians, longest)
+	}
 	if len(r.Lost) > 0 {
 		var longest meter.Wait
 		for _, g := range r.Classes {
 			longest = max(longest, g.Max)
 		}
-		sayf("lost %v; at the other providers, the longest wait was %v ms and %d requests failed", r.Lost, longest, r.Failed)
+		sayf("lost or slowed %v; at the other providers, the longest wait was %v ms and %d requests failed", r.Lost, longest, r.Failed)
 	}
 	if r.Check != nil {
 		sayf("%v", r.Check)

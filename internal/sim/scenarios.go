@@ -21,6 +21,7 @@ type Scenario struct {
 // Scenarios lists what can be run.
 func Scenarios() []Scenario {
 	const usual = traffic.PeakCorridorShare
+	peakClasses := []class{ordinary, hub, corridor, query, hubQuery}
 	return []Scenario{
 		{"peak", "Larkmoor's peak alone", usual, setUpMoves, nil},
 		{"hub", "600 flights ask for one pad at once, with departure windows", usual, setUpRush, []class{rush}},
@@ -30,7 +31,11 @@ func Scenarios() []Scenario {
 		{"fanout-connections", "10,000 subscriptions on one area, a stream each", usual, fanout{1, 10}.setUp, nil},
 		{"handoff", "flights are flown across boundaries", usual, setUpHandoff, nil},
 		{"aloft", "drones fly late, fall silent and re-plan, while rivals ask for their places", usual, setUpMishaps, nil},
-		{"failover", "the leader's whole provider is killed", usual, nil, []class{ordinary, hub, corridor, query, hubQuery}},
+		{"failover", "the leader's whole provider is killed", usual, nil, peakClasses},
+		{"frozen", "the leader's provider freezes, and then the next leader's", usual, nil, peakClasses},
+		{"slow", "the leader's provider slows to a round trip of 160 ms", usual, nil, peakClasses},
+		{"starved", "the leader's provider runs for a tenth of the time", usual, nil, peakClasses},
+		{"rolling", "every node is stopped and started in turn", usual, nil, peakClasses},
 		{"restart", "a node is restarted, then restarted with an empty disk", usual, nil, nil},
 		{"neighbours", "one operator is as costly as it can be, in a run for each --case", usual, setUpNeighbour, []class{ordinary, hub, corridor}},
 		{"f3548", "the peak through the ASTM F3548 API", usual, nil, nil},
