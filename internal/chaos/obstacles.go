@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -193,7 +194,10 @@ func (o obstacle) views(ctx context.Context, c *client.Client) (reads []view, fi
 		return reads, filing, func() {}
 	}
 	reads = append(reads, view{"a query", func(ctx context.Context) (bool, error) {
-		found, err := c.Query(ctx, client.Area{Polygon: lower.Polygon, FloorM: &lower.FloorM, CeilingM: &lower.CeilingM})
+		// It asks in JSON, as a plain client does. The rest of the load uses the compact encoding.
+		var found struct{ Reservations []client.Reservation }
+		area := client.Area{Polygon: lower.Polygon, FloorM: &lower.FloorM, CeilingM: &lower.CeilingM}
+		err := c.Do(ctx, client.Request{Method: http.MethodPost, Path: "/v1/query", Body: client.QueryRequest{Area: area}}, &found)
 		return err == nil && among(found.Reservations), err
 	}})
 	if o.id != "" {

@@ -61,7 +61,7 @@ func TestConsole(t *testing.T) {
 		b.sees("#pool-providers", "leads")
 		b.sees("#pool-rates", "Filings")
 		p.Nodes[1].Kill()
-		b.sees("#alert", "<i>Corvid</i> is silent. The pool is still clearing flights.")
+		b.sees("#alert", "<i>Corvid</i> is silent. The pool is still clearing flights, but with only a majority")
 		b.sees("#pool-summary", "2 of 3")
 		b.screenshot("killed")
 		p.Nodes[2].Kill()
