@@ -71,16 +71,33 @@ func (p *Pen) AppendPosition(dst []byte, lng, lat float64) []byte {
 	return appendNumber(appendNumber(dst, lng, stepsPerDegree, &p.lng), lat, stepsPerDegree, &p.lat)
 }
 
+// AppendSteps is AppendPosition for the results of DegreeSteps.
+func (p *Pen) AppendSteps(dst []byte, lng, lat int64) []byte {
+	return appendSteps(appendSteps(dst, lng, &p.lng), lat, &p.lat)
+}
+
+// DegreeSteps returns a coordinate in steps, and reports whether Degrees gives back the same bits.
+func DegreeSteps(degrees float64) (steps int64, exact bool) { return stepsOf(degrees, stepsPerDegree) }
+
+// Degrees returns a coordinate that is given in steps.
+func Degrees(steps int64) float64 { return float64(steps) / stepsPerDegree }
+
+func stepsOf(x, stepsPerUnit float64) (steps int64, exact bool) {
+	steps = int64(math.RoundToEven(x * stepsPerUnit))
+	return steps, math.Abs(x) < 1e6 && math.Float64bits(float64(steps)/stepsPerUnit) == math.Float64bits(x)
+}
+
 func appendNumber(dst []byte, x, stepsPerUnit float64, last *int64) []byte {
-	if math.Abs(x) < 1e6 {
-		steps := int64(math.RoundToEven(x * stepsPerUnit))
-		if math.Float64bits(float64(steps)/stepsPerUnit) == math.Float64bits(x) {
-			distance := steps - *last
-			*last = steps
-			return binary.AppendUvarint(dst, uint64(distance<<1^distance>>63)<<1)
-		}
+	if steps, exact := stepsOf(x, stepsPerUnit); exact {
+		return appendSteps(dst, steps, last)
 	}
 	return binary.LittleEndian.AppendUint64(append(dst, inFull), math.Float64bits(x))
+}
+
+func appendSteps(dst []byte, steps int64, last *int64) []byte {
+	distance := steps - *last
+	*last = steps
+	return binary.AppendUvarint(dst, uint64(distance<<1^distance>>63)<<1)
 }
 
 // AppendText appends a text after its length.

@@ -27,9 +27,9 @@ var le = binary.LittleEndian
 
 // AppendBinary appends the plan's binary form, which holds only what was sent.
 func (p *Plan) AppendBinary(dst []byte) []byte {
-	dst = slices.Grow(dst, planHeaderBytes+len(p.volumes)*(volumeHeaderBytes+radiusBytes)+len(p.positions)*positionBytes)
+	dst = slices.Grow(dst, planHeaderBytes+len(p.volumes)*(volumeHeaderBytes+radiusBytes)+p.vertices*positionBytes)
 	dst = append(dst, binaryFormat)
-	dst = le.AppendUint16(le.AppendUint16(dst, uint16(len(p.volumes))), uint16(len(p.positions)))
+	dst = le.AppendUint16(le.AppendUint16(dst, uint16(len(p.volumes))), uint16(p.vertices))
 	for i := range p.volumes {
 		v := &p.volumes[i]
 		dst = le.AppendUint16(dst, v.sent)
@@ -95,7 +95,7 @@ func (p *Plan) decodeVolume(v *volume, data []byte) int {
 	if v.isCircle() {
 		size += radiusBytes
 	}
-	if v.sent == 0 || len(data) < size || len(p.positions)+int(v.sent) > cap(p.positions) {
+	if v.sent == 0 || len(data) < size || len(p.positions)+int(v.sent) > p.vertices {
 		return 0
 	}
 	for b := data[volumeHeaderBytes:positionsEnd]; len(b) >= positionBytes; b = b[positionBytes:] {

@@ -10,6 +10,12 @@ func (p *Plan) AppendVolumeCompact(dst []byte, i int, pen *compact.Pen) []byte {
 	dst = pen.AppendHead(dst, compact.Head{
 		Positions: int(v.sent), Start: v.start, End: v.end, FloorM: v.floorM, CeilingM: v.ceilingM, RadiusM: v.radiusM,
 	})
+	if p.isPlain() {
+		for _, at := range p.shortPositions()[v.first:][:v.sent] {
+			dst = pen.AppendSteps(dst, int64(at.lng), int64(at.lat))
+		}
+		return dst
+	}
 	for _, at := range p.positionsOf(v) {
 		dst = pen.AppendPosition(dst, at.Lng, at.Lat)
 	}

@@ -7,7 +7,7 @@ import "math"
 func (p *Plan) AppendVolumeJSON(dst []byte, i int) []byte {
 	v := &p.volumes[i]
 	if v.isCircle() {
-		dst = appendPosition(append(dst, `{"circle":{"center":`...), p.positions[v.first])
+		dst = appendPosition(append(dst, `{"circle":{"center":`...), p.firstPosition(v))
 		dst = append(appendNumber(append(dst, `,"radius_m":`...), v.radiusM), '}')
 	} else {
 		dst = append(dst, `{"polygon":[`...)

@@ -34,7 +34,7 @@ func (m *Meter) OutlinesOverlap(a *Plan, i int, b *Plan, j int) bool {
 		return false
 	}
 	// Most of what meets a query's area is wholly in it, which one corner shows.
-	if m == nil && v.kept > 0 && w.kept == 0 && !w.isCircle() && a.kept[v.kept-1].surrounds(b.positions[w.first].point()) {
+	if m == nil && v.kept > 0 && w.kept == 0 && !w.isCircle() && a.kept[v.kept-1].surrounds(b.firstPosition(w).point()) {
 		return true
 	}
 	first, second := m.outline(a, i, new(room)), m.outline(b, j, new(room))

@@ -3,21 +3,19 @@ package geo
 import (
 	"fmt"
 	"slices"
-	"unsafe"
 )
 
 // Plan is a valid list of volumes, ready for overlap tests. It is immutable and
-// safe for concurrent use. Its bulk is in slices that hold no pointers, which
-// the garbage collector skips.
+// safe for concurrent use. store.go says how it lies in memory.
 //
 // It keeps the outlines only of an area, which is tested often, and of large
 // polygons. The rest would nearly double its size, and are worked out again
 // from their positions in less time than a cache miss takes.
 type Plan struct {
-	volumes    []volume
-	positions  []LngLat // as sent
-	kept       []outline
-	stacks     []stack
+	volumes  []volume
+	short    *shortPosition // the first of a plain plan's positions; nil in any other
+	vertices int
+	*extras
 	start, end int64
 }
 
@@ -70,8 +68,8 @@ func fromVolumes(volumes []Volume, area bool) (*Plan, error) {
 	return p.prepare(area)
 }
 
-// allocate returns a plan with room for its volumes, if they are within limits.
-func allocate(volumes, vertices int, area bool) (*Plan, error) {
+// allocate returns a draft with room for its volumes, if they are within limits.
+func allocate(volumes, vertices int, area bool) (*draft, error) {
 	switch {
 	case volumes == 0:
 		return nil, fieldError("volumes", "needs at least one volume")
@@ -82,11 +80,12 @@ func allocate(volumes, vertices int, area bool) (*Plan, error) {
 	case vertices > MaxVertices:
 		return nil, fieldError("volumes", "has %d vertices in all; the limit is %d", vertices, MaxVertices)
 	}
-	return &Plan{volumes: make([]volume, volumes), positions: make([]LngLat, 0, vertices)}, nil
+	return newDraft(volumes, vertices), nil
 }
 
 // prepare checks what was sent and derives the rest.
-func (p *Plan) prepare(area bool) (*Plan, error) {
+func (d *draft) prepare(area bool) (*Plan, error) {
+	p := &d.Plan
 	p.start, p.end = Forever, Always
 	p.findStacks()
 	var r room
@@ -107,7 +106,7 @@ func (p *Plan) prepare(area bool) (*Plan, error) {
 		}
 		p.start, p.end = min(p.start, v.start), max(p.end, v.end)
 	}
-	return p, nil
+	return d.finish(), nil
 }
 
 func inVolume(i int, area bool, err *FieldError) *FieldError {
@@ -121,20 +120,18 @@ func inVolume(i int, area bool, err *FieldError) *FieldError {
 
 func (v *volume) isCircle() bool { return v.sent == 1 }
 
-func (p *Plan) positionsOf(v *volume) []LngLat { return p.positions[v.first:][:v.sent] }
-
 // Len returns the number of volumes.
 func (p *Plan) Len() int { return len(p.volumes) }
 
 // Vertices returns the number of vertices, counted as for MaxVertices.
-func (p *Plan) Vertices() int { return len(p.positions) }
+func (p *Plan) Vertices() int { return p.vertices }
 
 // Volume returns a copy of volume i, exactly as it was sent.
 func (p *Plan) Volume(i int) Volume {
 	v := &p.volumes[i]
 	out := Volume{RadiusM: v.radiusM, FloorM: v.floorM, CeilingM: v.ceilingM, Start: v.start, End: v.end}
 	if v.isCircle() {
-		out.Center = p.positions[v.first]
+		out.Center = p.firstPosition(v)
 	} else {
 		out.Polygon = slices.Clone(p.positionsOf(v))
 	}
@@ -164,8 +161,7 @@ func (p *Plan) Altitudes(i int) (floorM, ceilingM float64) {
 // Box returns a box that holds the outline of volume i.
 func (p *Plan) Box(i int) Box { return p.volumes[i].box }
 
-// Shift returns the plan moved later by us microseconds. The two share their
-// outlines. An unbounded time stays unbounded.
+// Shift returns the plan moved later by us microseconds. An unbounded time stays unbounded.
 func (p *Plan) Shift(us int64) *Plan {
 	if us == 0 {
 		return p
@@ -176,25 +172,11 @@ func (p *Plan) Shift(us int64) *Plan {
 		}
 		return t + us
 	}
-	q := *p
-	q.start, q.end, q.volumes = shift(p.start), shift(p.end), slices.Clone(p.volumes)
+	q := p.withOwnVolumes()
+	q.start, q.end = shift(p.start), shift(p.end)
 	for i := range q.volumes {
 		v := &q.volumes[i]
 		v.start, v.end = shift(v.start), shift(v.end)
 	}
-	return &q
-}
-
-// SizeBytes returns roughly how much memory the plan holds.
-func (p *Plan) SizeBytes() int {
-	size := int(unsafe.Sizeof(*p)) + len(p.volumes)*int(unsafe.Sizeof(volume{})) + len(p.positions)*int(unsafe.Sizeof(LngLat{}))
-	for _, s := range p.stacks {
-		size += int(unsafe.Sizeof(s)) + 2*cap(s.members)
-	}
-	for _, o := range p.kept {
-		if size += int(unsafe.Sizeof(o)) + len(o.ring)*int(unsafe.Sizeof(vec{})); o.tree != nil {
-			size += int(unsafe.Sizeof(tree{})) + len(o.tree.strips)*int(unsafe.Sizeof(strip{}))
-		}
-	}
-	return size
+	return q
 }

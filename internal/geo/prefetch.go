@@ -16,9 +16,13 @@ func Prefetch(refs []Ref) (sum float64) {
 		sum += r.Plan.volumes[r.Volume].floorM
 	}
 	for _, r := range refs {
-		v := &r.Plan.volumes[r.Volume]
+		p, v := r.Plan, &r.Plan.volumes[r.Volume]
 		last := v.first + v.sent - 1
-		sum += r.Plan.positions[v.first].Lng + r.Plan.positions[last].Lat
+		if p.isPlain() {
+			sum += float64(p.shortPositions()[v.first].lng ^ p.shortPositions()[last].lat)
+		} else {
+			sum += p.positions[v.first].Lng + p.positions[last].Lat
+		}
 	}
 	return sum
 }

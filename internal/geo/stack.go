@@ -2,6 +2,7 @@ package geo
 
 import (
 	"math"
+	"slices"
 	"unsafe"
 )
 
@@ -37,7 +38,12 @@ type outlineName struct {
 }
 
 func (p *Plan) nameOf(v *volume) outlineName {
-	positions := p.positionsOf(v) // They never change, so a string may share them.
+	var positions []LngLat // They never change, so a string may share them.
+	if p.isPlain() {
+		positions = slices.Clone(p.positionsOf(v))
+	} else {
+		positions = p.positions[v.first:][:v.sent]
+	}
 	return outlineName{unsafe.String((*byte)(unsafe.Pointer(&positions[0])), len(positions)*positionBytes), math.Float64bits(v.radiusM)}
 }
 
