@@ -173,16 +173,20 @@ func document[T any](k *codec, v **T, maxBytes int) {
 
 // plan has a length of fixed width, so that it can be written in place.
 func (k *codec) plan(v **geo.Plan) {
+	read, write := geo.UnpackPlan, (*geo.Plan).AppendPacked
+	if k.legacy {
+		read, write = geo.DecodePlan, (*geo.Plan).AppendBinary
+	}
 	var size [4]byte
 	k.array(size[:])
 	if k.reading {
 		var err error
-		if *v, err = geo.DecodePlan(k.take(int(binary.LittleEndian.Uint32(size[:])))); err != nil {
+		if *v, err = read(k.take(int(binary.LittleEndian.Uint32(size[:])))); err != nil {
 			k.fail(err)
 		}
 	} else if *v != nil {
 		at := len(k.buf)
-		k.buf = (*v).AppendBinary(k.buf)
+		k.buf = write(*v, k.buf)
 		binary.LittleEndian.PutUint32(k.buf[at-len(size):], uint32(len(k.buf)-at))
 	}
 }
