@@ -13,6 +13,7 @@ import (
 	"math"
 )
 
+// The encoding's names and limits.
 const (
 	// MediaType names the encoding in Accept and Content-Type.
 	MediaType = "application/vnd.airpact.compact"
