@@ -168,10 +168,6 @@ func (c *Core) commitTo(index uint64) {
 	c.release()
 	c.follower.advancedAt = c.now
 	for _, p := range c.peers.list {
-		for len(p.batches) > 0 && p.batches[0] <= index {
-			p.batches = p.batches[1:]
-			p.owe(atOnce)
-		}
 		if p.status.GetWitness() && p.party == c.peers.party {
 			p.owe(eventually)
 		} else if p.status.GetWitness() {

@@ -97,6 +97,7 @@ type Core struct {
 	proposer   proposer
 	intake     intake
 	follower   follower
+	hintWait   hintWait
 	checkpoint checkpoints
 	alarms     []Alarm
 	haltedFor  string // why this Core takes no more part; empty while it does

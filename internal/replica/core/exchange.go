@@ -117,6 +117,7 @@ func (c *Core) dueAt(p *peer) time.Duration {
 func (c *Core) sendAll(tick bool) {
 	for _, p := range c.peers.list {
 		c.answerAgain(p)
+		c.hurryAwaited(p)
 		due := p.owed == atOnce || (tick && p.owed != never && c.now >= c.dueAt(p))
 		if c.feedPeer(p, due); due || p.owed == atOnce {
 			c.draft(p, 0)

@@ -9,8 +9,8 @@ const (
 	// feedWindowBytes bounds what is on its way to one follower.
 	feedWindowBytes = 8 << 20
 	// earlyBytes is the size from which an entry is fed before it is committed,
-	// so that the follower prepares it while the seats agree.
-	earlyBytes  = 8 << 10
+	// so that the follower prepares it while the seats agree. Those before it then have no hints.
+	earlyBytes  = 32 << 10
 	manyEntries = 64
 )
 
@@ -21,6 +21,7 @@ type feed struct {
 	sentBytes uint64
 	reading   bool
 	begun     bool // entries have been sent in this epoch
+	heldBack  bool // the last message went without some committed entries
 }
 
 // onFollowRequest starts a feed. Each start can cost a window of entries, so it
@@ -37,7 +38,7 @@ func (c *Core) onFollowRequest(p *peer) {
 	p.owe(soon)
 }
 
-// feedPeer sends a follower its entries: those that are committed if a message is
+// feedPeer sends a follower its entries: those that are feedable if a message is
 // due anyway, and any if there are many.
 func (c *Core) feedPeer(p *peer, due bool) {
 	f, last := &p.feed, c.log.last().Index
@@ -55,10 +56,14 @@ func (c *Core) feedPeer(p *peer, due bool) {
 			p.out.Feed.Head = c.headAt(end)
 			continue
 		}
-		if (!due || f.next > c.commit) && c.log.lastLarge < f.next && c.commit < f.next+manyEntries {
+		ready := c.feedable(p)
+		if due {
+			f.heldBack = ready < c.commit
+		}
+		if (!due || f.next > ready) && c.log.lastLarge < f.next && ready < f.next+manyEntries {
 			return
 		}
-		through := max(c.commit, min(c.log.lastLarge, last))
+		through := max(ready, min(c.log.lastLarge, last))
 		if through < f.next {
 			return
 		}

@@ -197,6 +197,7 @@ func (c *Core) takeOffer(entries []*wire.Entry) bool {
 		e := ledger.NewEntry(previous, w.Term, uint8(w.Kind), w.Data)
 		if f.source.party == c.peers.party {
 			e.Verified.Store(w.Verified)
+			e.Hints.Store(w.Hints)
 		}
 		previous = e.Point
 		f.offered = append(f.offered, e)

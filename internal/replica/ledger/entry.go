@@ -56,6 +56,9 @@ type Entry struct {
 	// Verified is the roster version under which this party has found the
 	// batch's signature valid, or zero.
 	Verified atomic.Uint64
+	// Hints has bit i set if a node of this party has applied the entry, and was
+	// given a hint about command i: see Hinter. It is never stored.
+	Hints atomic.Uint64
 
 	begun    atomic.Bool
 	prepared *prepared // set by Prepare, dropped by Apply
@@ -77,7 +80,7 @@ func NewEntry(previous Point, term uint64, kind uint8, data []byte) *Entry {
 
 // Wire encodes the entry. Receivers compute the chain themselves.
 func (e *Entry) Wire() *wire.Entry {
-	return &wire.Entry{Index: e.Index, Term: e.Term, Kind: uint32(e.Kind), Data: e.Data, Verified: e.Verified.Load()}
+	return &wire.Entry{Index: e.Index, Term: e.Term, Kind: uint32(e.Kind), Data: e.Data, Verified: e.Verified.Load(), Hints: e.Hints.Load()}
 }
 
 // Prepared reports whether preparing the entry has begun.

@@ -15,6 +15,7 @@ const MaxBatchCommands = 1024
 type Ledger struct {
 	notary   Notary
 	machine  Machine
+	hinter   Hinter // the machine, or nil
 	rosterOf func() *Roster
 	roster   atomic.Pointer[Roster]
 
@@ -60,6 +61,7 @@ type Outcome struct {
 func New(notary Notary, machine Machine, roster func() *Roster) *Ledger {
 	machine.Reset()
 	l := &Ledger{notary: notary, machine: machine, rosterOf: roster, sessions: map[string]uint64{}}
+	l.hinter, _ = machine.(Hinter)
 	l.roster.Store(roster())
 	l.seats, l.origin = firstSeats(roster()), Origin(notary.Group, roster())
 	return l
@@ -101,8 +103,16 @@ func (l *Ledger) prepare(e *Entry) *prepared {
 	}
 	e.Verified.Store(p.roster.Version)
 	p.commands = make([]any, len(b.Commands))
+	hints := e.Hints.Load()
+	if l.hinter == nil || b.Node == l.notary.Node { // A node answers its own callers from its own work.
+		hints = 0
+	}
 	for i, command := range b.Commands {
-		if !e.Void {
+		switch {
+		case e.Void:
+		case hints>>i&1 != 0:
+			p.commands[i] = l.hinter.PrepareHinted(p.party, command)
+		default:
 			p.commands[i] = l.machine.Prepare(p.party, command)
 		}
 	}
@@ -124,7 +134,7 @@ func (l *Ledger) Apply(e *Entry) Outcome {
 	case e.Kind == KindSeats:
 		l.seats, o.Forged = l.seats.After(e, p.roster, l.notary)
 	case p.party != "":
-		l.applyBatch(p, e.Void, &o)
+		l.applyBatch(e, p, &o)
 	case p.payload.Batch == nil && p.payload.Checkpoint != nil:
 		l.unsure = max(l.unsure-1, 0)
 		o.Checkpoint, o.Previous = l.statement(), p.payload.Checkpoint.Previous
@@ -167,18 +177,24 @@ func (l *Ledger) lapsed(e *Entry, b *wire.Batch) bool {
 
 // applyBatch skips a batch unless it is its node's newest, which makes resent,
 // replayed and reordered batches harmless.
-func (l *Ledger) applyBatch(p *prepared, void bool, o *Outcome) {
+func (l *Ledger) applyBatch(e *Entry, p *prepared, o *Outcome) {
 	b := p.payload.Batch
 	if b.Seq <= l.sessions[b.Node] {
 		return
 	}
 	l.sessions[b.Node] = b.Seq
+	var hints uint64
 	for i, command := range p.commands {
-		p.commands[i] = ErrVoid
-		if !void {
-			p.commands[i] = l.machine.Apply(p.party, command)
+		if e.Void {
+			p.commands[i] = ErrVoid
+			continue
+		}
+		p.commands[i] = l.machine.Apply(p.party, command)
+		if l.hinter != nil && l.hinter.Hint(p.commands[i]) {
+			hints |= 1 << i
 		}
 	}
+	e.Hints.Store(hints)
 	if b.Node == l.notary.Node {
 		o.Own, o.Results = b, p.commands
 	}

@@ -557,7 +557,10 @@ type Entry struct {
 	Data  []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
 	// In a Feed: the sender found the batch validly signed under this roster
 	// version. Only its own party takes its word.
-	Verified      uint64 `protobuf:"varint,5,opt,name=verified,proto3" json:"verified,omitempty"`
+	Verified uint64 `protobuf:"varint,5,opt,name=verified,proto3" json:"verified,omitempty"`
+	// In a Feed: a bit for each of the batch's first commands that the sender has
+	// applied, and has a hint about. Only its own party takes its word.
+	Hints         uint64 `protobuf:"varint,6,opt,name=hints,proto3" json:"hints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -623,6 +626,13 @@ func (x *Entry) GetData() []byte {
 func (x *Entry) GetVerified() uint64 {
 	if x != nil {
 		return x.Verified
+	}
+	return 0
+}
+
+func (x *Entry) GetHints() uint64 {
+	if x != nil {
+		return x.Hints
 	}
 	return 0
 }
@@ -2081,13 +2091,14 @@ const file_wire_proto_rawDesc = "" +
 	"\x05probe\x18# \x01(\v2\x16.airpact.replica.PointR\x05probe\x125\n" +
 	"\n" +
 	"probe_echo\x18$ \x01(\v2\x16.airpact.replica.PointR\tprobeEcho\x12\x14\n" +
-	"\x05lacks\x18% \x01(\bR\x05lacks\"u\n" +
+	"\x05lacks\x18% \x01(\bR\x05lacks\"\x8b\x01\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04kind\x18\x03 \x01(\rR\x04kind\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x1a\n" +
-	"\bverified\x18\x05 \x01(\x04R\bverified\"\x83\x03\n" +
+	"\bverified\x18\x05 \x01(\x04R\bverified\x12\x14\n" +
+	"\x05hints\x18\x06 \x01(\x04R\x05hints\"\x83\x03\n" +
 	"\x04Raft\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
