@@ -131,11 +131,16 @@ func (v *survey) conclude(s *state, party string, free int64, where lane) *Verdi
 	}
 	t := s.ticketFor(party, v)
 	if t == nil && where != outOfLine {
+		if v.alone {
+			return nil
+		}
 		if v.s == s && v.catchUp() {
+			v.noteAlone(free)
 			return nil
 		}
 		s.sky.settle()
 		if s.metered(party, v.rivalry.priority, free, func(m *geo.Meter) { v.search(s, m) }) {
+			v.noteAlone(free)
 			return nil
 		}
 	}

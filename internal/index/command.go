@@ -101,6 +101,9 @@ type Commit struct {
 	Authority string
 	// Standard is set, with Source FromStandard, by the F3548 adapter alone. It is never encoded.
 	Standard *Standard
+
+	// alone is set if a sibling found it so: see hints.go. It is never encoded.
+	alone bool
 }
 
 // Standard marks a Commit whose version, key and scope the F3548 adapter has

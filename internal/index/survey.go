@@ -64,6 +64,8 @@ type survey struct {
 	hits   []hit
 	at     map[*slot]int
 	keeper *keeper
+	// alone is set in the ordered step: see hints.go.
+	alone bool
 }
 
 type hit struct {

@@ -64,6 +64,8 @@ type Verdict struct {
 	Alternative int
 	// Standing is set whenever the plan was compared with the sky, so not when Repeated.
 	Standing
+
+	alone bool // see hints.go
 }
 
 // Standing is what overlaps a reservation that is in force.

@@ -4,7 +4,10 @@ import (
 	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/f3548/registry"
 	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/replica/ledger"
 )
+
+var _ ledger.Hinter = (*registry.Machine)(nil)
 
 // NewIndexMachine returns the machine that a pool's shared log is applied to, in
 // its first state. provider is the one whose requests it answers, or "" for none.

@@ -168,6 +168,7 @@ func (c *Core) commitTo(index uint64) {
 	c.release()
 	c.follower.advancedAt = c.now
 	for _, p := range c.peers.list {
+		c.hurryAwaited(p)
 		if p.status.GetWitness() && p.party == c.peers.party {
 			p.owe(eventually)
 		} else if p.status.GetWitness() {

@@ -2,12 +2,14 @@ package traffic
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"runtime/pprof"
 	"slices"
 	"testing"
 	"time"
@@ -23,18 +25,26 @@ import (
 var (
 	benchSeed  = flag.Uint64("seed", rand.Uint64(), "the traffic of BenchmarkIndex; two builds must print the same hash for one seed")
 	benchScale = flag.Float64("scale", 1, "the size of its sky")
+	benchHints = flag.Bool("hints", false, "time a mirror, which takes its seat's hints")
 )
 
 // author writes a log, by applying it to an index of its own.
 type author struct {
 	*index.Index
-	log    [][]byte
+	log    []written
 	tokens map[index.ID]index.Token
 }
 
+type written struct {
+	command []byte
+	alone   bool
+}
+
 func (a *author) send(c index.Command) *index.Verdict {
-	a.log = append(a.log, index.Encode(c))
-	return a.Apply("a", a.Prepare("a", a.log[len(a.log)-1])).(*index.Verdict)
+	command := index.Encode(c)
+	v := a.Apply("a", a.Prepare("a", command)).(*index.Verdict)
+	a.log = append(a.log, written{command, v.Alone()})
+	return v
 }
 
 // write files, changes or, with no plan, cancels a flight.
@@ -110,7 +120,7 @@ func BenchmarkIndex(b *testing.B) {
 				}
 			}
 			b.ResetTimer()
-			replay(b, copies, a.log, together)
+			pprof.Do(b.Context(), pprof.Labels("timed", name), func(context.Context) { replay(b, copies, a.log, together) })
 			for _, x := range copies {
 				require.Equal(b, a.Hash(), x.Hash())
 			}
@@ -138,13 +148,16 @@ func copiesOf(b *testing.B, x *index.Index) []*index.Index {
 		copies[i] = emptyIndex(b)
 		require.NoError(b, copies[i].Restore(bytes.NewReader(snapshot.Bytes()), x.Hash()))
 	}
-	b.Logf("%.0f MB a copy", (liveBytes()-before)/1e6/float64(len(copies)))
+	megabytes, began := (liveBytes()-before)/1e6, time.Now()
+	runtime.GC()
+	b.Logf("a copy: %.0f MB, collected in %v, from a snapshot of %.1f MB",
+		megabytes/float64(len(copies)), time.Since(began)/time.Duration(len(copies)), float64(snapshot.Len())/1e6)
 	runtime.KeepAlive(&snapshot)
 	return copies
 }
 
 // replay prepares so many commands together, and then applies them.
-func replay(b *testing.B, copies []*index.Index, log [][]byte, together int) {
+func replay(b *testing.B, copies []*index.Index, log []written, together int) {
 	var preparing, applying, rest time.Duration
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
@@ -154,7 +167,11 @@ func replay(b *testing.B, copies []*index.Index, log [][]byte, together int) {
 		for _, x := range copies {
 			t0 := time.Now()
 			for i, c := range commands {
-				prepared[i] = x.Prepare("a", c)
+				if c.alone && *benchHints {
+					prepared[i] = x.PrepareAlone("a", c.command)
+				} else {
+					prepared[i] = x.Prepare("a", c.command)
+				}
 			}
 			t1 := time.Now()
 			for i := range commands {

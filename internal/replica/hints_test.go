@@ -1,0 +1,45 @@
+package replica_test
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/replica"
+)
+
+// hinting gives a hint about every second command, and notes those that its node was given.
+type hinting struct {
+	replica.Machine
+	node  string
+	given *sync.Map // of [2]string{node, command}
+}
+
+func (h hinting) Hint(result any) bool { return result.(int)%2 == 0 }
+
+func (h hinting) PrepareHinted(party string, command []byte) any {
+	h.given.Store([2]string{h.node, string(command)}, true)
+	return h.Prepare(party, command)
+}
+
+func TestAMirrorGetsItsSeatsHintsButNotAboutItsOwnCommands(t *testing.T) {
+	var given sync.Map
+	g := newGroup(t, 3, 2, func(c *replica.Config) { c.Machine = hinting{c.Machine, c.Node, &given} })
+	g.members["a0"].await("votes", votes)
+	for n := range 30 {
+		command := fmt.Sprint([]string{"a1", "a0", "b0"}[n%3], " ", n)
+		g.members[command[:2]].write([]byte(command))
+		g.members["a1"].requireSees(command)
+	}
+	hinted := 0
+	for place, command := range g.members["a1"].list.all() {
+		if _, ok := given.Load([2]string{"a1", command}); ok {
+			require.Equal(t, 1, place%2, command)
+			require.NotEqual(t, "a1", command[:2])
+			hinted++
+		}
+	}
+	require.NotZero(t, hinted)
+}
