@@ -124,7 +124,12 @@ type Obstacles struct {
 	ClosedRegions []string `json:"closed_regions,omitempty"`
 	// EarliestDelayS is the least delay that would clear the plan, if one was found.
 	EarliestDelayS *float64 `json:"earliest_delay_s,omitempty"`
-	Next           string   `json:"next,omitempty"`
+	// ClearHigherM and ClearLowerM are how far up, and down, the main plan would be clear with no delay, if that was found.
+	ClearHigherM float64 `json:"clear_higher_m,omitzero"`
+	ClearLowerM  float64 `json:"clear_lower_m,omitzero"`
+	// Alternative is the plan that a dry run would be granted, as in Flight.
+	Alternative int    `json:"alternative,omitempty"`
+	Next        string `json:"next,omitempty"`
 }
 
 // Closure closes a region to inbound flights under a priority. A zero time is unbounded.

@@ -11,13 +11,22 @@ import (
 
 // FlightRequest is a whole plan, as Volumes or as a Route.
 type FlightRequest struct {
-	Volumes  []Volume `json:"volumes,omitempty"`
-	Route    *Route   `json:"route,omitempty"`
-	Priority int      `json:"priority,omitempty"`
+	Volumes []Volume `json:"volumes,omitempty"`
+	Route   *Route   `json:"route,omitempty"`
+	// Alternatives are up to 16 more plans, the most wanted first. Of them all, the one that
+	// clears with the least delay is granted. Each further cruising height of a Route counts as one.
+	Alternatives []Alternative `json:"alternatives,omitempty"`
+	Priority     int           `json:"priority,omitempty"`
 	// Details is any JSON object. It never leaves the provider.
 	Details json.RawMessage `json:"details,omitempty"`
 	// DelayUpToS lets the pool grant the earliest clear departure within this many seconds.
 	DelayUpToS float64 `json:"delay_up_to_s,omitempty"`
+}
+
+// Alternative is another plan, as Volumes or as a Route.
+type Alternative struct {
+	Volumes []Volume `json:"volumes,omitempty"`
+	Route   *Route   `json:"route,omitempty"`
 }
 
 // Leg is a stretch of a flight in one region. Region is a provider's id.
@@ -46,6 +55,8 @@ type Flight struct {
 	Custodian   string   `json:"custodian"`
 	Outranks    []string `json:"outranks"`
 	Flags       []Flag   `json:"flags"`
+	// Alternative is the plan that was granted: 0 for the main one, 1 for the next, and so on.
+	Alternative int `json:"alternative"`
 	// Assurance is Certified or Majority.
 	Assurance string `json:"assurance"`
 	// Arrivals is filled in when the flight is filed or changed as a Route.
@@ -76,6 +87,10 @@ type Position struct {
 	Point     LngLat    `json:"point"`
 	AltitudeM float64   `json:"altitude_m"`
 	Time      time.Time `json:"time,omitzero"`
+	// GiveBack, in a report to the flight's home, frees the volumes that are behind the drone.
+	// With TimeMarginS, those ahead allow it to be only that early or late from here on.
+	GiveBack    bool    `json:"give_back,omitzero"`
+	TimeMarginS float64 `json:"time_margin_s,omitzero"`
 }
 
 // PositionResult answers a position report.
@@ -84,6 +99,8 @@ type PositionResult struct {
 	Conforming bool   `json:"conforming"`
 	State      string `json:"state"`
 	Custodian  string `json:"custodian"`
+	// Token is the flight's. It comes after a report with GiveBack, which may change it.
+	Token string `json:"token,omitempty"`
 }
 
 // Declaration is an operator's word that a flight in the air has left its plan, or is back inside it.

@@ -81,6 +81,9 @@ func (o *operator) showFlight(flight *client.Flight) error {
 		} else {
 			rows = append(rows, []string{"Assurance", flight.Assurance})
 		}
+		if flight.Alternative > 0 {
+			rows = append(rows, []string{"Alternative", strconv.Itoa(flight.Alternative)})
+		}
 		if flight.DelayS > 0 {
 			rows = append(rows, []string{"Delayed", fmt.Sprintf("depart %v later than you asked", inSeconds(flight.DelayS))})
 		}

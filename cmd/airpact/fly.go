@@ -134,6 +134,15 @@ func (o *operator) showObstacles(answer any, found *client.Obstacles, volumes []
 		for _, region := range found.ClosedRegions {
 			o.sayf("The region of %s is closed to it.", region)
 		}
+		if found.Alternative > 0 {
+			o.sayf("Alternative %d would be granted.", found.Alternative)
+		}
+		if found.ClearHigherM > 0 {
+			o.sayf("It is clear %g m higher.", found.ClearHigherM)
+		}
+		if found.ClearLowerM > 0 {
+			o.sayf("It is clear %g m lower, if the ground allows.", found.ClearLowerM)
+		}
 		switch delay := found.EarliestDelayS; {
 		case cleared && *delay == 0:
 			o.sayf("It is clear.")

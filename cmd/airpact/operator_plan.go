@@ -31,6 +31,7 @@ import (
 type planFlags struct {
 	route    client.Route
 	heights  *heightFlags
+	pads     [][]float64
 	depart   string
 	details  string
 	priority int
@@ -61,6 +62,7 @@ func (f *planFlags) register(cmd *cobra.Command, heights *heightFlags) {
 	flags.StringVar(&f.details, "details", "", "a `JSON` object, which only your provider sees")
 	heights.register(cmd)
 	flags.Func("cruise", "a choice of `HEIGHT[,AFTER_STOP...]` for waypoints that have none; repeat it, the most wanted first", addNumbers(&r.CruiseHeightsM, 1, route.MaxStops+1))
+	flags.Func("or-pad", "another pad to fly from and back to, in place of the first waypoint's: `LNG,LAT`; repeat it", addNumbers(&f.pads, 2, 2))
 	flags.Func("stop", "hover at a waypoint, counted from 0, and lower a parcel: `WAYPOINT,SECONDS[,DOWN_TO]`; repeat it", f.addStop)
 	flags.StringVar(&r.Aircraft, "aircraft", "", "copter, aeroplane or vtol; by default the file's, or else any")
 	flags.StringVar(&r.Autopilot, "autopilot", "", "ardupilot or px4; by default the file's, or else either")
@@ -123,6 +125,12 @@ func (f *planFlags) request(ctx context.Context, c *client.Client, args []string
 	if err != nil {
 		return plan, err
 	}
+	if f.pads != nil && f.route.Waypoints == nil {
+		return plan, errors.New("--or-pad is for a route of --via waypoints; in JSON, give alternatives")
+	}
+	for _, pad := range f.pads {
+		plan.Alternatives = append(plan.Alternatives, client.Alternative{Route: fromPad(*plan.Route, pad)})
+	}
 	f.volumes = plan.Volumes
 	if plan.Route != nil {
 		made, err := c.RouteVolumes(ctx, plan.Route)
@@ -144,6 +152,18 @@ func (f *planFlags) request(ctx context.Context, c *client.Client, args []string
 		}
 	}
 	return plan, nil
+}
+
+// fromPad moves to a pad every waypoint that is over the route's first.
+func fromPad(r client.Route, pad []float64) *client.Route {
+	first := r.Waypoints[0][:2]
+	r.Waypoints = slices.Clone(r.Waypoints)
+	for i, at := range r.Waypoints {
+		if slices.Equal(at[:2], first) {
+			r.Waypoints[i] = slices.Concat(pad, at[2:])
+		}
+	}
+	return &r
 }
 
 func (f *planFlags) readFile(path string) ([]byte, error) {

@@ -88,8 +88,8 @@ type Call struct {
 	unsent error
 	// after is where the lists of a refusal start.
 	after obstaclesPage
-	// arrivals are those of the route that the request gave.
-	arrivals []client.Arrival
+	// arrivals are those of the routes that the request gave, by the numbers of their plans.
+	arrivals map[int][]client.Arrival
 	// view is what the answer's heights are to be above, if the request says.
 	view *heights.Site
 }

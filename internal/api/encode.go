@@ -100,6 +100,7 @@ func appendFlight(dst []byte, f *provider.Flight) []byte {
 	dst = appendAssurance(dst, f.Certified)
 	dst = strconv.AppendInt(append(dst, `,"priority":`...), int64(e.Priority), 10)
 	dst = appendSeconds(append(dst, `,"delay_s":`...), e.Delay)
+	dst = strconv.AppendInt(append(dst, `,"alternative":`...), int64(e.Alternative), 10)
 	dst = append(dst, `,"outranks":[`...)
 	for _, other := range f.Outranks {
 		dst = append(appendID(dst, other.ID), ',')

@@ -17,12 +17,13 @@ import (
 
 // planInput is the body of a flight and of a dry run.
 type planInput struct {
-	Volumes    volumesInput   `json:"volumes"`
-	Route      *routeInput    `json:"route"`
-	Priority   number         `json:"priority"`
-	Details    jsontext.Value `json:"details"`
-	DelayUpToS number         `json:"delay_up_to_s"`
-	Page       string         `json:"page"`
+	Volumes      volumesInput      `json:"volumes"`
+	Route        *routeInput       `json:"route"`
+	Alternatives alternativesInput `json:"alternatives"`
+	Priority     number            `json:"priority"`
+	Details      jsontext.Value    `json:"details"`
+	DelayUpToS   number            `json:"delay_up_to_s"`
+	Page         string            `json:"page"`
 }
 
 func (c *Call) readPlan(ctx context.Context) (*provider.Request, error) {
@@ -42,15 +43,7 @@ func (c *Call) readPlan(ctx context.Context) (*provider.Request, error) {
 	if request.Details, err = detailsOf(in.Details); err != nil {
 		return nil, err
 	}
-	switch {
-	case in.Route == nil:
-		request.Plan, err = in.Volumes.flightPlan(c.server.config.Terrain)
-	case in.Volumes == nil:
-		request.Plan, err = c.planRoute(ctx, in.Route)
-	default:
-		err = invalid("route", "cannot stand beside volumes; give one of them")
-	}
-	return request, err
+	return request, c.readOffers(request, offerInput{in.Volumes, in.Route}, in.Alternatives)
 }
 
 // request reads what flights and raw commits have in common.
@@ -89,7 +82,7 @@ func (c *Call) answerFlight(status int, flight *provider.Flight, err error) erro
 	if err == nil {
 		c.beginVersion(status, flight.Entry)
 		c.out = appendFlight(c.out, flight)
-		c.out = append(appendArrivals(c.out[:len(c.out)-1], c.arrivals, flight.Entry.Delay), '}')
+		c.out = append(appendArrivals(c.out[:len(c.out)-1], c.arrivals[int(flight.Entry.Alternative)], flight.Entry.Delay), '}')
 	}
 	return err
 }

@@ -82,6 +82,15 @@ func (c *Call) writeObstacles(o *provider.Obstacles) {
 	if o.EarliestDelayUS != nil {
 		c.out = appendSeconds(append(c.out, `,"earliest_delay_s":`...), *o.EarliestDelayUS)
 	}
+	if o.ClearHigherM > 0 {
+		c.out = strconv.AppendFloat(append(c.out, `,"clear_higher_m":`...), o.ClearHigherM, 'f', -1, 64)
+	}
+	if o.ClearLowerM > 0 {
+		c.out = strconv.AppendFloat(append(c.out, `,"clear_lower_m":`...), o.ClearLowerM, 'f', -1, 64)
+	}
+	if o.Alternative != nil {
+		c.out = strconv.AppendInt(append(c.out, `,"alternative":`...), int64(*o.Alternative), 10)
+	}
 	if conflictsAt != lastID || missedAt != lastID {
 		c.out = appendOptional(c.out, `,"next":`, conflictsAt.String()+"."+missedAt.String())
 	}

@@ -759,6 +759,21 @@ components:
             properties:
               volumes: {$ref: "#/components/schemas/Volumes"}
               route: {$ref: "#/components/schemas/Route"}
+              alternatives:
+                type: array
+                maxItems: 16
+                description: |
+                  More plans, the most wanted first. Of all the plans, the one that clears with the least delay is
+                  granted, and the earlier on a tie. Each further cruising height of a route counts as one.
+                items:
+                  type: object
+                  additionalProperties: false
+                  oneOf:
+                    - {required: [volumes], properties: {volumes: {$ref: "#/components/schemas/Volumes"}}}
+                    - {required: [route], properties: {route: {$ref: "#/components/schemas/Route"}}}
+                  properties:
+                    volumes: {$ref: "#/components/schemas/Volumes"}
+                    route: {$ref: "#/components/schemas/Route"}
               priority: {type: integer, minimum: 0}
               details: {type: object, additionalProperties: true, description: "Up to 64 KiB, nested up to 32 deep. It never leaves the provider."}
               delay_up_to_s: {type: number, minimum: 0, description: Grant the earliest clear departure within this many seconds.}
@@ -856,6 +871,7 @@ components:
             required: [conforming, state, custodian]
             properties:
               conforming: {type: boolean}
+              token: {type: string, description: "The flight's, after a report with give_back, which may change it."}
               state: {$ref: "#/components/schemas/State"}
               custodian: {type: string}
     Empty:
@@ -1040,7 +1056,7 @@ components:
     Flight:
       type: object
       additionalProperties: false
-      required: [id, state, reservation, token, priority, volumes, delay_s, legs, custodian, outranks, flags, assurance]
+      required: [id, state, reservation, token, priority, volumes, delay_s, alternative, legs, custodian, outranks, flags, assurance]
       properties:
         assurance: {$ref: "#/components/schemas/Assurance"}
         id: {type: string}
@@ -1050,6 +1066,7 @@ components:
         priority: {type: integer}
         volumes: {$ref: "#/components/schemas/Volumes"}
         delay_s: {type: number, description: How much later than asked the volumes are.}
+        alternative: {type: integer, description: "The plan that was granted: 0 for the main one, 1 for the next, and so on."}
         arrivals: {$ref: "#/components/schemas/Arrivals"}
         legs:
           type: array
@@ -1078,6 +1095,8 @@ components:
         point: {$ref: "#/components/schemas/Point"}
         altitude_m: {type: number}
         time: {$ref: "#/components/schemas/Time"}
+        give_back: {type: boolean, description: "In a report to the flight's home, frees the volumes that are behind the drone."}
+        time_margin_s: {type: number, minimum: 2, description: "With give_back, the volumes ahead allow the drone to be only this early or late from here on."}
     Problem:
       type: object
       additionalProperties: false
@@ -1108,6 +1127,9 @@ components:
               end: {$ref: "#/components/schemas/Time"}
         closed_regions: {type: array, items: {type: string}, description: Regions whose terms refuse the plan.}
         earliest_delay_s: {type: number, description: "The least delay that would clear the plan, if one was found."}
+        clear_higher_m: {type: number, description: "How much higher the main plan would be clear with no delay, if that was found."}
+        clear_lower_m: {type: number, description: "The same, lower. The ground is not looked at."}
+        alternative: {type: integer, description: The plan that a dry run would be granted.}
         next: {type: string}
     Terms:
       type: object

@@ -34,29 +34,43 @@ func withPass(serve func(ctx context.Context, c *Call, id index.ID) error) Handl
 
 const passBodyBytes = 4 << 10
 
-func (c *Call) readPosition(ctx context.Context) (provider.Position, error) {
-	var in struct {
-		Point     *point  `json:"point"`
-		AltitudeM number  `json:"altitude_m"`
-		Time      instant `json:"time"`
-	}
-	switch err := c.Decode(ctx, &in); {
-	case err != nil:
-		return provider.Position{}, err
-	case in.Point == nil:
-		return provider.Position{}, invalid("point", isMissing)
-	case !in.AltitudeM.given:
-		return provider.Position{}, invalid("altitude_m", isMissing)
-	}
-	return provider.Position{Point: geo.LngLat(*in.Point), AltitudeM: in.AltitudeM.value, Time: in.Time.us}, nil
+// positionInput is a report. Only the flight's own operator may give anything back.
+type positionInput struct {
+	Point       *point  `json:"point"`
+	AltitudeM   number  `json:"altitude_m"`
+	Time        instant `json:"time"`
+	GiveBack    bool    `json:"give_back"`
+	TimeMarginS number  `json:"time_margin_s"`
 }
 
-func (c *Call) answerTracking(tracking provider.Tracking, err error) error {
+// leastMarginS allows for a report that is timed by the pool, whose time trails a little.
+const leastMarginS = 2
+
+func (c *Call) readPosition(ctx context.Context) (at provider.Position, in positionInput, err error) {
+	switch err = c.Decode(ctx, &in); {
+	case err != nil:
+	case in.Point == nil:
+		err = invalid("point", isMissing)
+	case !in.AltitudeM.given:
+		err = invalid("altitude_m", isMissing)
+	case in.TimeMarginS.given && (!in.GiveBack || in.TimeMarginS.value < leastMarginS || in.TimeMarginS.value > 86_400):
+		err = invalid("time_margin_s", "goes with give_back, and must be from 2 to 86400 seconds")
+	default:
+		at = provider.Position{Point: geo.LngLat(*in.Point), AltitudeM: in.AltitudeM.value, Time: in.Time.us}
+	}
+	return at, in, err
+}
+
+func (c *Call) answerTracking(tracking provider.Tracking, withToken bool, err error) error {
 	if err != nil {
 		return err
 	}
 	e := tracking.Entry
-	return c.JSON(http.StatusOK, client.PositionResult{Conforming: tracking.Conforming, State: e.State.String(), Custodian: e.Custodian})
+	result := client.PositionResult{Conforming: tracking.Conforming, State: e.State.String(), Custodian: e.Custodian}
+	if withToken {
+		result.Token = e.Token.String()
+	}
+	return c.JSON(http.StatusOK, result)
 }
 
 func (c *Call) answerPosition(at provider.Position, err error) error {
@@ -67,19 +81,27 @@ func (c *Call) answerPosition(at provider.Position, err error) error {
 }
 
 func (s *Server) reportPosition(ctx context.Context, c *Call) error {
-	at, err := c.readPosition(ctx)
+	at, in, err := c.readPosition(ctx)
 	if err != nil {
 		return err
 	}
-	return c.answerTracking(s.provider.Report(ctx, c.Caller, c.id(), at))
+	tracking, err := s.provider.Report(ctx, c.Caller, c.id(), at)
+	if err == nil && in.GiveBack {
+		tracking.Entry, err = s.provider.GiveBack(ctx, tracking.Entry, int64(in.TimeMarginS.value*1e6))
+	}
+	return c.answerTracking(tracking, in.GiveBack, err)
 }
 
 func (s *Server) reportWithPass(ctx context.Context, c *Call, id index.ID) error {
-	at, err := c.readPosition(ctx)
+	at, in, err := c.readPosition(ctx)
 	if err != nil {
 		return err
 	}
-	return c.answerTracking(s.provider.ReportWithPass(ctx, id, c.bearer(), at))
+	if in.GiveBack {
+		return invalid("give_back", "needs the operator's own credential, at POST /v1/flights/{id}/positions")
+	}
+	tracking, err := s.provider.ReportWithPass(ctx, id, c.bearer(), at)
+	return c.answerTracking(tracking, false, err)
 }
 
 func (s *Server) getPosition(ctx context.Context, c *Call) error {

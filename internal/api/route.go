@@ -12,7 +12,6 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/route"
 )
 
@@ -62,19 +61,6 @@ func (c *Call) flyRoute(in *routeInput) ([]route.Flight, error) {
 		return nil, err
 	}
 	return route.Fly((*route.Request)(in), c.server.config.Terrain)
-}
-
-// planRoute returns the plan of a flight or a dry run, and keeps its arrivals for the answer.
-func (c *Call) planRoute(_ context.Context, in *routeInput) (*geo.Plan, error) {
-	flights, err := c.flyRoute(in)
-	if err != nil {
-		return nil, err
-	}
-	if len(flights) > 1 {
-		return nil, invalid("route.cruise_heights_m", "must have one choice here; POST /v1/route gives the volumes of each")
-	}
-	c.arrivals = flights[0].Arrivals
-	return flights[0].Plan, nil
 }
 
 func previewRoute(ctx context.Context, c *Call) error {

@@ -2,6 +2,7 @@ package index
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/airpact/airpact/internal/geo"
@@ -15,14 +16,8 @@ import (
 // at the least delay, which mostly ends the matter. Only then are windows swept, each no
 // further than would beat the best so far.
 
-const (
-	// MaxAlternatives is the most plans that a commit may offer after its first.
-	MaxAlternatives = 16
-	// MaxOfferedVolumes bounds all of a commit's plans together.
-	MaxOfferedVolumes = geo.MaxVolumes
-	// MaxOfferedVertices does too.
-	MaxOfferedVertices = geo.MaxVertices
-)
+// MaxAlternatives is the most plans that a commit may offer after its first. Together they have the limits of one.
+const MaxAlternatives = 16
 
 // Alternative is a plan that a commit would also accept.
 type Alternative struct {
@@ -59,12 +54,23 @@ func (c *Commit) freeWork() int64 {
 	return free
 }
 
-// checkAlternatives finds what is wrong with them in any state.
-func (c *Commit) checkAlternatives() *Verdict {
+// TooMany says which limit a commit's plans pass together, or returns "".
+func (c *Commit) TooMany() string {
 	volumes, vertices := c.Plan.Len(), c.Plan.Vertices()
 	for _, a := range c.Alternatives {
 		volumes, vertices = volumes+a.Plan.Len(), vertices+a.Plan.Vertices()
 	}
+	switch {
+	case len(c.Alternatives) > MaxAlternatives:
+		return fmt.Sprintf("may be at most %d, and each further cruising height counts as one", MaxAlternatives)
+	case volumes > geo.MaxVolumes || vertices > geo.MaxVertices:
+		return fmt.Sprintf("the plans have %d volumes and %d vertices in all; the limits are %d and %d", volumes, vertices, geo.MaxVolumes, geo.MaxVertices)
+	}
+	return ""
+}
+
+// checkAlternatives finds what is wrong with them in any state.
+func (c *Commit) checkAlternatives() *Verdict {
 	switch {
 	case c.Only < 0 || c.Only > len(c.Alternatives):
 		return because(Invalid, "the plan to judge out of line is not among those offered")
@@ -72,11 +78,8 @@ func (c *Commit) checkAlternatives() *Verdict {
 		return nil
 	case c.Kind != Reservation || c.Standard != nil:
 		return because(Invalid, "alternatives: only a reservation can have them")
-	case len(c.Alternatives) > MaxAlternatives:
-		return because(Invalid, "alternatives: there are %d, with each cruising height counted; the limit is %d", len(c.Alternatives), MaxAlternatives)
-	case volumes > MaxOfferedVolumes || vertices > MaxOfferedVertices:
-		return because(Invalid, "alternatives: the plans have %d volumes and %d vertices in all; the limits are %d and %d",
-			volumes, vertices, MaxOfferedVolumes, MaxOfferedVertices)
+	case c.TooMany() != "":
+		return because(Invalid, "alternatives: %s", c.TooMany())
 	}
 	return nil
 }
@@ -89,7 +92,7 @@ func (c *Commit) alternativeFields(k *codec) {
 	case !k.reading:
 		k.blob(geo.AppendVariants(nil, c.Plans()))
 	default:
-		plans, err := geo.DecodeVariants(k.blob(nil), c.Plan, len(c.Alternatives), MaxOfferedVolumes, MaxOfferedVertices)
+		plans, err := geo.DecodeVariants(k.blob(nil), c.Plan, len(c.Alternatives), geo.MaxVolumes, geo.MaxVertices)
 		if err != nil {
 			k.fail(err)
 		}

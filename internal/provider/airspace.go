@@ -61,7 +61,7 @@ func (p *Provider) commitRaw(ctx context.Context, class replica.Class, commit *i
 		return nil, false, err
 	}
 	if !v.Outcome.OK() {
-		return nil, false, p.refusal(ctx, v, commit)
+		return nil, false, p.refusal(ctx, v, commit, nil)
 	}
 	return v.Entry, v.Outcome == index.Created, nil
 }

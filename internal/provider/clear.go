@@ -15,7 +15,11 @@ const MaxDetailsBytes = 64 << 10
 
 // Request is a whole plan: for a flight, a raw commit or a restriction.
 type Request struct {
-	Plan     *geo.Plan
+	Plan *geo.Plan
+	// Alternatives are a flight's other plans, in order of preference.
+	Alternatives []*geo.Plan
+	// AtHeight, if set, returns Plan with its cruise so much higher, or nil. It is for a refusal's advice.
+	AtHeight func(byM float64) *geo.Plan
 	Priority int
 	// WindowUS is the longest acceptable delay.
 	WindowUS int64
@@ -25,6 +29,32 @@ type Request struct {
 	IfMatch string
 	// Key is a raw commit's tokens. A flight's key is taken from the index.
 	Key []string
+}
+
+// Offer adds a plan, after those that the request has.
+func (r *Request) Offer(plan *geo.Plan) {
+	if r.Plan == nil {
+		r.Plan = plan
+	} else {
+		r.Alternatives = append(r.Alternatives, plan)
+	}
+}
+
+// CheckSize refuses more alternatives than a commit can carry.
+func (r *Request) CheckSize() error {
+	if problem := r.commit().TooMany(); problem != "" {
+		return invalid("alternatives", "%s", problem)
+	}
+	return nil
+}
+
+// commit returns the part of a commit that says what is asked for.
+func (r *Request) commit() *index.Commit {
+	c := &index.Commit{Priority: r.Priority, Plan: r.Plan, Window: r.WindowUS}
+	for _, plan := range r.Alternatives {
+		c.Alternatives = append(c.Alternatives, index.Alternative{Plan: plan})
+	}
+	return c
 }
 
 func (r *Request) check(c Caller) error {
@@ -43,6 +73,8 @@ func (r *Request) check(c Caller) error {
 		e := forbidden("priority: this credential may use priorities up to %d", c.MaxPriority)
 		e.Field = "priority"
 		return e
+	case r.Alternatives != nil:
+		return r.CheckSize()
 	}
 	return nil
 }
@@ -64,25 +96,20 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 	if err != nil {
 		return nil, false, err
 	}
-	release, err := p.hold(ctx, c, id, r.Priority, r.Plan)
+	a := &filing{p: p, record: records.Record{Name: records.Name{Operator: c.Operator, Flight: flight}, Details: r.Details}, commit: *r.commit()}
+	release, err := p.hold(ctx, c, id, r.Priority, a.commit.Plans()...)
 	if err != nil {
 		return nil, false, err
 	}
 	defer release()
-	fingerprint := p.secret.fingerprint(id, r)
-	a := &filing{
-		p: p, record: records.Record{Name: records.Name{Operator: c.Operator, Flight: flight}, Details: r.Details},
-		commit: index.Commit{
-			ID: id, Source: index.FromFlight, IfMatch: ifMatch(r.IfMatch), Fingerprint: fingerprint,
-			Priority: r.Priority, Plan: r.Plan, Window: r.WindowUS, EndHash: p.secret.endSecret(id, fingerprint).Hash(),
-		},
-	}
+	a.commit.ID, a.commit.Source, a.commit.IfMatch, a.commit.Fingerprint = id, index.FromFlight, ifMatch(r.IfMatch), p.secret.fingerprint(id, r)
+	a.commit.EndHash = p.secret.endSecret(id, a.commit.Fingerprint).Hash()
 	v, err := a.verdict(ctx)
 	if err != nil {
 		return nil, false, err
 	}
 	if !v.Outcome.OK() {
-		return nil, false, p.refusal(ctx, v, &a.commit)
+		return nil, false, p.refusal(ctx, v, &a.commit, r)
 	}
 	if a.saved.Wait(ctx) != nil {
 		return nil, false, unknownOutcome()
@@ -113,7 +140,8 @@ func (a *filing) verdict(ctx context.Context) (*index.Verdict, error) {
 		if err != nil {
 			return nil, errTooLong
 		}
-		a.commit.Key, a.commit.LeavesDrone = key, a.p.leavesDrone(a.commit.ID, a.commit.Plan)
+		a.commit.Key = key
+		a.p.markLeaving(&a.commit)
 		return &a.commit, nil
 	}, passingOrMissed)
 }

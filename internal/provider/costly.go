@@ -51,7 +51,7 @@ func (p *Provider) judgeAlone(ctx context.Context, c *index.Commit) (*index.Verd
 		return nil, err
 	}
 	if v.Outcome == index.Done {
-		c.OutOfLine, c.From = v.Delay == c.From, v.Delay
+		c.OutOfLine, c.From, c.Only = v.Delay == c.From, v.Delay, v.Alternative
 		return nil, nil
 	}
 	v.Missed = v.MissedBy(c.Key)

@@ -28,12 +28,16 @@ type Obstacles struct {
 	ClosedRegions []string
 	// EarliestDelayUS is the least delay of the plan as asked that would clear it, if one was found.
 	EarliestDelayUS *int64
+	// ClearHigherM and ClearLowerM are how far up, and down, the first plan would be clear. Zero says that none was found.
+	ClearHigherM, ClearLowerM float64
+	// Alternative is the plan that a dry run would be granted, or nil.
+	Alternative *int
 }
 
 // Check is a dry run of File. flight may be "", or names the flight whose own
-// plan is not in the way. A plan that would be cleared has only EarliestDelayUS.
+// plan is not in the way. A plan that would be cleared has only EarliestDelayUS and Alternative.
 func (p *Provider) Check(ctx context.Context, c Caller, flight string, r *Request) (*Obstacles, error) {
-	commit := &index.Commit{Priority: r.Priority, Plan: r.Plan, Window: r.WindowUS}
+	commit := r.commit()
 	err := r.check(c)
 	if err == nil && flight != "" {
 		commit.ID, err = p.flightID(ctx, c, flight)
@@ -41,12 +45,12 @@ func (p *Provider) Check(ctx context.Context, c Caller, flight string, r *Reques
 	if err != nil {
 		return nil, err
 	}
-	commit.LeavesDrone = p.leavesDrone(commit.ID, commit.Plan)
+	p.markLeaving(commit)
 	v, err := p.dryRun(ctx, commit)
 	if err != nil {
 		return nil, err
 	}
-	return p.obstacles(ctx, v, commit), nil
+	return p.obstacles(ctx, v, commit, r), nil
 }
 
 // CheckCommit is a dry run of Commit.
@@ -60,7 +64,7 @@ func (p *Provider) CheckCommit(ctx context.Context, c Caller, id index.ID, r *Re
 		return nil, err
 	}
 	v.Missed = v.MissedBy(commit.Key)
-	return p.obstacles(ctx, v, commit), nil
+	return p.obstacles(ctx, v, commit, nil), nil
 }
 
 func (p *Provider) dryRun(ctx context.Context, commit *index.Commit) (*index.Verdict, error) {
@@ -72,13 +76,14 @@ func (p *Provider) dryRun(ctx context.Context, commit *index.Commit) (*index.Ver
 		return nil, errTooLong
 	}
 	if v.Outcome != index.Done && v.Outcome != index.Refused {
-		return nil, p.refusal(ctx, v, commit)
+		return nil, p.refusal(ctx, v, commit, nil)
 	}
 	return v, nil
 }
 
-func (p *Provider) obstacles(ctx context.Context, v *index.Verdict, commit *index.Commit) *Obstacles {
-	o := &Obstacles{Conflicts: v.Conflicts, Missed: v.Missed, Plan: commit.Plan.Shift(v.Delay), ClosedRegions: v.ClosedRegions}
+// obstacles advises on heights only if it is given a flight's request.
+func (p *Provider) obstacles(ctx context.Context, v *index.Verdict, commit *index.Commit, request *Request) *Obstacles {
+	o := &Obstacles{Conflicts: v.Conflicts, Missed: v.Missed, Plan: commit.Offered(v.Alternative).Plan.Shift(v.Delay), ClosedRegions: v.ClosedRegions}
 	ctx, cancel := context.WithTimeout(admission.Computing(ctx), adviceTime)
 	defer cancel()
 	if r := p.index.Reader(ctx); len(v.Conflicts) == 0 && len(v.ClosedRegions) == 0 && !v.WindowFull {
@@ -86,28 +91,34 @@ func (p *Provider) obstacles(ctx context.Context, v *index.Verdict, commit *inde
 	} else if delay, ok := r.EarliestDelay(p.id, commit); ok && p.admitted(r, commit, delay) {
 		o.EarliestDelayUS = &delay
 	}
+	if request != nil && v.Outcome == index.Done {
+		o.Alternative = &v.Alternative
+	} else if request != nil && v.Delay == 0 {
+		p.adviseHeights(ctx, o, commit, request)
+	}
 	return o
 }
 
-// admitted reports whether every region's terms let the plan in at a delay.
+// admitted reports whether every region's terms let some plan in at a delay.
 func (p *Provider) admitted(r *index.Reader, commit *index.Commit, delay int64) bool {
 	hasTerms := func(member charter.Provider) bool { return len(p.index.Terms(member.ID)) > 0 }
 	if !slices.ContainsFunc(p.index.Charter().Providers, hasTerms) {
 		return true
 	}
-	later := &index.Commit{ID: commit.ID, Priority: commit.Priority, Plan: commit.Plan.Shift(delay)}
-	v, err := r.Check(p.id, later)
-	return err == nil && v.Outcome == index.Done
+	return slices.ContainsFunc(commit.Plans(), func(plan *geo.Plan) bool {
+		v, err := r.Check(p.id, &index.Commit{ID: commit.ID, Priority: commit.Priority, Plan: plan.Shift(delay)})
+		return err == nil && v.Outcome == index.Done
+	})
 }
 
 // refusal explains a verdict on a commit that is not OK.
-func (p *Provider) refusal(ctx context.Context, v *index.Verdict, commit *index.Commit) error {
+func (p *Provider) refusal(ctx context.Context, v *index.Verdict, commit *index.Commit, request *Request) error {
 	err := verdictError(v)
 	e, _ := errors.AsType[*Error](err)
 	if v.Outcome == index.WrongState {
 		e.Code, e.Field = "leaves_drone", "volumes"
 	} else if v.Outcome == index.Refused {
-		e.Code, e.Obstacles = refusalCode(v), p.obstacles(ctx, v, commit)
+		e.Code, e.Obstacles = refusalCode(v), p.obstacles(ctx, v, commit, request)
 	} else if field, _, named := strings.Cut(v.Reason, ": "); named && !strings.Contains(field, " ") {
 		e.Field = field
 	}
@@ -119,7 +130,7 @@ func (p *Provider) activationRefusal(ctx context.Context, v *index.Verdict) erro
 		return verdictError(v)
 	}
 	e := failure(http.StatusConflict, "flagged", "%s", v.Reason)
-	e.Obstacles = p.obstacles(ctx, v, &index.Commit{ID: v.Entry.ID, Priority: v.Entry.Priority, Plan: v.Entry.Plan})
+	e.Obstacles = p.obstacles(ctx, v, &index.Commit{ID: v.Entry.ID, Priority: v.Entry.Priority, Plan: v.Entry.Plan}, nil)
 	return e
 }
 

@@ -58,7 +58,11 @@ func (s *secret) flightID(operator, flight string) index.ID {
 func (s *secret) fingerprint(id index.ID, r *Request) index.Fingerprint {
 	sum := s.sum(useFingerprint, func(b []byte) []byte {
 		b = binary.AppendVarint(binary.AppendVarint(append(b, id[:]...), int64(r.Priority)), r.WindowUS)
-		return append(r.Plan.AppendBinary(b), r.Details...)
+		b = r.Plan.AppendBinary(b)
+		for _, plan := range r.Alternatives { // A plan's first byte is never that of details.
+			b = plan.AppendBinary(b)
+		}
+		return append(b, r.Details...)
 	})
 	return index.Fingerprint(sum[:])
 }

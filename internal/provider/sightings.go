@@ -87,6 +87,14 @@ func waitsOnPad(e *index.Entry, at, first Position) bool {
 	return false
 }
 
+// markLeaving tells the index which of a commit's plans leave its drone.
+func (p *Provider) markLeaving(c *index.Commit) {
+	c.LeavesDrone = p.leavesDrone(c.ID, c.Plan)
+	for i, a := range c.Alternatives {
+		c.Alternatives[i].LeavesDrone = p.leavesDrone(c.ID, a.Plan)
+	}
+}
+
 // leavesDrone reports whether a plan would leave out the place from which the
 // flight's drone last reported. It allows for a client's clock that is a little ahead.
 func (p *Provider) leavesDrone(id index.ID, plan *geo.Plan) bool {

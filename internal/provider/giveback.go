@@ -1,0 +1,94 @@
+package provider
+
+// This file shortens a plan as its drone flies it, for an operator who asks.
+//
+// The volumes must be listed in the order in which they are flown, as a route's are. A
+// position then says which are behind the drone, and those end at once. It also settles
+// how early or late the drone has been so far. From there on it can gain or lose only what
+// the plan allows between one volume and the next, and the operator's own margin.
+//
+// Volumes overlap, so a position may lie in several. The first of them bounds how late
+// the drone may be, and the last how early.
+
+import (
+	"context"
+	"slices"
+
+	"github.com/airpact/airpact/internal/geo"
+	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/replica"
+)
+
+// worthGivingBack is the least cut to some volume that is worth a write and a new token.
+const worthGivingBack = 5 * second
+
+// GiveBack acts on the latest position of a flight that Report has just returned, and returns
+// the flight. With a margin above zero, it also tightens the times of what lies ahead.
+func (p *Provider) GiveBack(ctx context.Context, e *index.Entry, marginUS int64) (*index.Entry, error) {
+	at, err := p.positions.get(e.ID)
+	if err != nil || e.State != index.Activated {
+		return e, nil //nolint:nilerr // With no position, there is nothing to give back.
+	}
+	cuts := cutsAt(e.Plan, at, marginUS)
+	if !slices.ContainsFunc(cuts, func(c index.Cut) bool { return c.Later+c.Sooner >= worthGivingBack }) {
+		return e, nil
+	}
+	// One attempt is enough, since the next report makes another.
+	v, err := p.decide(ctx, replica.Ordinary, func(uint64, *index.Verdict) (index.Command, error) {
+		return &index.GiveBack{ID: e.ID, IfMatch: e.Token, Cuts: cuts}, nil
+	}, func(*index.Verdict) bool { return false })
+	if err != nil || v.Entry == nil {
+		return e, err
+	}
+	return v.Entry, nil
+}
+
+// cutsAt returns nil if the position is outside the plan, or the volumes are not in order.
+func cutsAt(plan *geo.Plan, at Position, marginUS int64) []index.Cut {
+	first, last := -1, -1
+	for i := range plan.Len() {
+		v := plan.Extent(i)
+		if before := plan.Extent(max(0, i-1)); v.Start < before.Start || v.End < before.End {
+			return nil
+		}
+		if v.Start <= at.Time && at.Time < v.End && v.FloorM <= at.AltitudeM && at.AltitudeM < v.CeilingM && plan.OutlineHolds(i, at.Point) {
+			last = i
+			if first < 0 {
+				first = i
+			}
+		}
+	}
+	if first < 0 {
+		return nil
+	}
+	// Volumes that start or end together are one stage, such as a stop and the column under it.
+	together := func(i int) bool {
+		a, b := plan.Extent(i-1), plan.Extent(i)
+		return a.Start == b.Start || a.End == b.End
+	}
+	for first > 0 && together(first) {
+		first--
+	}
+	for last+1 < plan.Len() && together(last+1) {
+		last++
+	}
+	var ahead index.Cut
+	if marginUS > 0 && first > 0 {
+		ahead.Sooner = max(0, plan.Extent(first-1).End-at.Time-marginUS)
+	}
+	if marginUS > 0 && last+1 < plan.Len() {
+		ahead.Later = max(0, at.Time-plan.Extent(last+1).Start-marginUS)
+	}
+	cuts := make([]index.Cut, plan.Len())
+	for i := range cuts {
+		switch start, end := plan.Times(i); {
+		case i < first:
+			cuts[i].Sooner = max(0, end-max(at.Time, start+1))
+		case i <= last:
+			cuts[i].Sooner = ahead.Sooner
+		default:
+			cuts[i] = ahead
+		}
+	}
+	return cuts
+}
