@@ -70,10 +70,11 @@ func (s *Server) queryMany(ctx context.Context, c *Call) error {
 	defer returnPage(found)
 	c.beginCompact()
 	for _, area := range areas {
-		if area == nil || c.written() >= spillBytes || c.ticket.Work() != nil {
+		if area == nil || c.written() >= spillBytes {
 			c.out = compact.AppendText(c.out, "")
 			continue
 		}
+		c.ticket.Continue()
 		s.config.Index.QueryInto(found, area, index.ID{}, pageVolumes)
 		c.writeCompactPage(feed.After(found.Position), found)
 		c.ticket.Rest()

@@ -202,11 +202,13 @@ paths:
     post:
       operationId: query
       summary: List what overlaps an area
-      description: The answer shows every commit acknowledged before the request, at any node of the pool.
+      description: Without `at_least`, the answer shows every commit acknowledged before the request, at any node of the pool.
       parameters: [$ref: "#/components/parameters/page"]
       requestBody:
         required: true
         content:
+          application/vnd.airpact.compact:
+            schema: {type: string, format: binary, description: "Up to 32 areas, as docs/compact.md describes."}
           application/json:
             schema:
               type: object
@@ -214,11 +216,14 @@ paths:
               required: [area]
               properties:
                 area: {$ref: "#/components/schemas/Area"}
+                at_least: {type: string, description: "A cursor. The answer need show only what came up to it, which saves a round trip."}
                 page: {type: string}
       responses:
         "200":
           description: Each reservation has only its volumes that overlap the area. Every page has the first page's cursor.
           content:
+            application/vnd.airpact.compact:
+              schema: {type: string, format: binary, description: "A page for each area, if the request is of this type or accepts it."}
             application/json:
               schema:
                 type: object
@@ -442,7 +447,7 @@ paths:
         - {name: after, in: query, description: "The same, for a client that cannot set the header.", schema: {type: string}}
       responses:
         "200":
-          description: Server-sent events. The data of `change` is a Change, of `resync` a Resync, of `unsubscribed` an Unsubscribed, and of `flight` a FlightNews.
+          description: Server-sent events. The data of `change` is a Change, of `resync` a Resync, of `unsubscribed` an Unsubscribed, and of `flight` a FlightNews. If the request accepts `application/vnd.airpact.compact`, a Change's `reservation` is a string, as docs/compact.md describes.
           headers:
             Airpact-Cursor: {description: Where the stream starts., schema: {type: string}}
           content: {text/event-stream: {schema: {type: string}}}

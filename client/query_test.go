@@ -1,0 +1,140 @@
+package client_test
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/compact"
+)
+
+const roundTrip = 30 * time.Millisecond
+
+var somewhere = client.Area{Circle: &client.Circle{RadiusM: 5}}
+
+// emptySky answers compact queries after a round trip. The cursor names the node, and the node "seat" says that it is one.
+type emptySky struct {
+	requests atomic.Int32
+	down     string
+}
+
+func (s *emptySky) RoundTrip(r *http.Request) (*http.Response, error) {
+	s.requests.Add(1)
+	body, _ := io.ReadAll(r.Body)
+	select {
+	case <-time.After(roundTrip):
+	case <-r.Context().Done():
+		return nil, r.Context().Err()
+	}
+	if r.Host == s.down {
+		return nil, io.ErrUnexpectedEOF
+	}
+	answer := []byte{compact.Format}
+	for in := compact.Open(body); len(in.Rest) > 0; {
+		var pen compact.Pen
+		in.Head(&pen)
+		in.Position(&pen)
+		answer = append(compact.AppendText(answer, r.Host+r.Header.Get("Authorization")), 0, 0, 0, 0, 0)
+	}
+	header := http.Header{}
+	if r.Host == "seat" {
+		header.Set(client.SeatHeader, "1")
+	}
+	return &http.Response{StatusCode: http.StatusOK, Header: header, Body: io.NopCloser(strings.NewReader(string(answer)))}, nil
+}
+
+func (s *emptySky) client(t *testing.T, nodes ...string) *client.Client {
+	config := client.Config{Transport: s}
+	for _, node := range nodes {
+		config.URLs = append(config.URLs, "https://"+node)
+	}
+	c, err := client.New(config)
+	require.NoError(t, err)
+	return c
+}
+
+// ask makes a query, and returns its cursor and how long it took.
+func ask(t *testing.T, c *client.Client) (string, time.Duration) {
+	began := time.Now()
+	found, err := c.Query(t.Context(), somewhere)
+	if !assert.NoError(t, err) {
+		return "", 0
+	}
+	return found.Cursor, time.Since(began)
+}
+
+func TestALoneQueryNeverWaitsAndOthersAMillisecondAtMost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sky := new(emptySky)
+		c := sky.client(t, "a")
+		for range 3 {
+			_, took := ask(t, c)
+			require.Equal(t, roundTrip, took)
+		}
+		var all sync.WaitGroup
+		for range 1000 {
+			all.Go(func() {
+				_, took := ask(t, c)
+				assert.LessOrEqual(t, took, roundTrip+time.Millisecond)
+			})
+			time.Sleep(10 * time.Microsecond)
+		}
+		all.Wait()
+		require.Less(t, sky.requests.Load(), int32(60))
+	})
+}
+
+func TestQueriesShareNeitherCredentialsNorFates(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := (&emptySky{down: "b"}).client(t, "a", "b")
+		var all sync.WaitGroup
+		for i := range 200 {
+			token := []string{"x", "y"}[i/2%2]
+			all.Go(func() {
+				if i%7 == 2 {
+					ctx, cancel := context.WithTimeout(t.Context(), roundTrip/2)
+					defer cancel()
+					_, err := c.WithToken(token).Query(ctx, somewhere)
+					assert.ErrorIs(t, err, context.DeadlineExceeded)
+					return
+				}
+				cursor, _ := ask(t, c.WithToken(token))
+				assert.Equal(t, "aBearer "+token, cursor)
+			})
+			time.Sleep(50 * time.Microsecond)
+		}
+		all.Wait()
+	})
+}
+
+func TestTheSeatIsFilledFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := new(emptySky).client(t, "mirror", "seat")
+		ask(t, c)
+		ask(t, c)
+		for calls, want := range map[int]int32{60: 0, 164: 50} {
+			var atMirror atomic.Int32
+			var all sync.WaitGroup
+			for range calls {
+				all.Go(func() {
+					if node, _ := ask(t, c); node == "mirror" {
+						atMirror.Add(1)
+					}
+				})
+				synctest.Wait()
+			}
+			all.Wait()
+			require.Equal(t, want, atMirror.Load())
+		}
+	})
+}
