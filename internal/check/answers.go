@@ -16,8 +16,8 @@ func (w *worker) judgeAnswer(s *state, c *call) {
 			w.broke(Volumes, "the plan or delay granted is not the one asked for by %v of %v", c, f.later(c.Done))
 		case f.raw:
 			w.judgeKey(s, c)
-		case delay > 0 && s.phase == stateAccepted:
-			w.judgeWindow(f, c, delay, s.birth())
+		case s.phase == stateAccepted:
+			w.judgeChoice(f, c, got.Alternative, delay, s.birth())
 		}
 	}
 	if !f.raw {

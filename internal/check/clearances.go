@@ -154,17 +154,21 @@ func (w *worker) judgeObstacles(f *flight, c *call) {
 	switch {
 	case c.Ask == nil:
 		w.judgeRefusedActivation(f, c, what)
+	case c.Ask.Others != nil && f != nil && len(f.reports) > 0: // Which of its plans hold the drone is not judged.
 	case c.Ask.Window == 0:
 		w.judgeLists(f, c, what)
+		if c.Ask.Others != nil && f != nil && !o.ClosedRegions {
+			w.judgeChoice(f, c, len(c.Ask.plans()), 0, during)
+		}
 	case f.mayHaveLeft(c): // A flight that has left cannot be delayed, so its window does not count.
 	case f != nil && !o.ClosedRegions:
-		w.judgeWindow(f, c, c.Ask.Window+1, during)
+		w.judgeChoice(f, c, len(c.Ask.plans()), c.Ask.Window, during)
 	}
 }
 
 // judgeLists checks that the conflicts and the missed are all real, and that none is left out.
 func (w *worker) judgeLists(f *flight, c *call, what lazy) {
-	o, p := c.Obstacles, prepare(c.Ask.Plan)
+	o, p := c.Obstacles, prepare(c.Ask.offered(c.Obstacles.Alternative))
 	met := w.contacts(w.all, f, p, 0, c.span())
 	for _, n := range o.Conflicts {
 		if !w.blocks(n, p, 0, met, c.Ask.Priority) {
@@ -222,9 +226,9 @@ func (j *judge) lists(sightings []uint32, f *flight) bool {
 	return slices.ContainsFunc(sightings, func(n uint32) bool { return j.Entries[j.sights[n].entry].ID == f.reservation })
 }
 
-// judgeWindow checks that every delay under granted was blocked.
-func (w *worker) judgeWindow(f *flight, c *call, granted int64, during span) {
-	p := prepare(c.Ask.Plan)
+// judgeWindow checks that one of c's plans was blocked at every delay under granted.
+func (w *worker) judgeWindow(f *flight, c *call, asked *plan, granted int64, during span) {
+	p := prepare(asked)
 	clearAt := w.firstClear(f, p, c.Ask.Priority, granted, during)
 	switch {
 	case clearAt >= granted:
@@ -233,7 +237,8 @@ func (w *worker) judgeWindow(f *flight, c *call, granted int64, during span) {
 	case w.firstClear(f, p, c.Ask.Priority, granted, span{during.from, forever}) >= granted:
 		w.broke(FirstCome, "a later request got the slot at %d µs that was clear for %v of %v", clearAt, c, f.later(c.Done))
 	case c.success():
-		w.broke(EarliestSlot, "a delay of %d µs was clear, but %d µs was granted to %v of %v", clearAt, granted, c, f.later(c.Done))
+		w.broke(EarliestSlot, "plan %d was clear at a delay of %d µs, but plan %d was granted at %d µs to %v of %v",
+			slices.Index(c.Ask.plans(), asked), clearAt, c.Got.Alternative, c.Got.Delay, c, f.later(c.Done))
 	default:
 		w.broke(TrueRefusal, "a delay of %d µs was clear for %v of %v", clearAt, c, f.later(c.Done))
 	}

@@ -206,6 +206,10 @@ func (f *flight) addDoubt(c *call) {
 	ghost.gone = f.goneAfter(ghost)
 	if c.Ask != nil {
 		ghost.plan, ghost.priority, ghost.window = prepare(c.Ask.Plan), c.Ask.Priority, c.Ask.Window
+		for _, p := range c.Ask.Others {
+			other := *ghost
+			f.add(&other).plan = prepare(p)
+		}
 	}
 }
 

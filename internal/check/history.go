@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"slices"
 )
 
 // History is what one load machine's clients sent and got.
@@ -74,6 +75,7 @@ func (c *call) closes() bool  { return c.Verb == verbEnd || c.Verb == verbCancel
 // ask is a requested plan.
 type ask struct {
 	Plan     *plan
+	Others   []*plan // its alternatives
 	Priority int
 	Window   int64    // the longest delay allowed
 	Details  uint64   // a hash; zero for none
@@ -83,7 +85,7 @@ type ask struct {
 
 // same reports whether two requests ask for the same thing, whatever their bytes and keys.
 func (a *ask) same(b *ask) bool {
-	return a.Plan.Shape == b.Plan.Shape && a.Plan.first() == b.Plan.first() &&
+	return samePlan(a.Plan, b.Plan) && slices.EqualFunc(a.Others, b.Others, samePlan) &&
 		a.Priority == b.Priority && a.Window == b.Window && a.Details == b.Details
 }
 
@@ -96,6 +98,7 @@ type shown struct {
 	First, Start, End int64
 	Count             int // of volumes
 	Delay             int64
+	Alternative       int
 	Details           uint64
 	Legs              []leg
 	Outranks, Flags   []string
@@ -128,6 +131,7 @@ type obstacles struct {
 	Code              string
 	Conflicts, Missed []uint32 // sightings
 	ClosedRegions     bool
+	Alternative       int  // what a dry run would be granted
 	Partial           bool // one page of several
 }
 

@@ -219,7 +219,7 @@ func (m model) made(status int, next, before life, c *call) (list []outcome) {
 		tokens[0] = c.Got.Token
 	}
 	for _, s := range m.states {
-		if c.unknown() && s.version() && s.phase == next.phase && s.firstSeen >= c.Sent && (s.plan == nil || s.plan.Asked == next.ask.Plan.Shape) {
+		if c.unknown() && s.version() && s.phase == next.phase && s.firstSeen >= c.Sent && (s.plan == nil || next.ask.mayMake(s.plan.plan)) {
 			tokens = append(tokens, s.token)
 		}
 	}

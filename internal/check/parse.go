@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -25,7 +26,7 @@ func (r *Recorder) recordCall(x *Exchange, c *call) {
 		return
 	}
 	if c.Verb == verbPut || c.Verb == verbCheck {
-		c.Ask = parseAsk(x.Request)
+		c.Ask = r.parseAsk(x.Request)
 	}
 	switch {
 	case c.Status == http.StatusConflict || c.success() && c.Verb == verbCheck:
@@ -40,12 +41,15 @@ func (r *Recorder) recordCall(x *Exchange, c *call) {
 	r.update(func(d *records) { d.Calls = append(d.Calls, c) })
 }
 
-func parseAsk(body []byte) *ask {
+func (r *Recorder) parseAsk(body []byte) *ask {
 	a := &ask{Body: xxhash.Sum64(body), Plan: &plan{}}
 	gjson.Parse(view(body)).ForEach(func(key, value gjson.Result) bool {
 		switch key.Str {
-		case "volumes":
-			a.Plan = parsePlan(value)
+		case "volumes", "route":
+			plans := r.parseOffer(key.Str, value)
+			a.Plan, a.Others = plans[0], slices.Concat(plans[1:], a.Others)
+		case "alternatives":
+			a.Others = append(a.Others, r.parseAlternatives(value)...)
 		case "priority":
 			a.Priority = int(value.Int())
 		case "delay_up_to_s":
@@ -82,6 +86,8 @@ func parseShown(answer gjson.Result, raw bool) *shown {
 			p := parsePlan(value)
 			s.Shape, s.First, s.Count = p.Shape, p.first(), len(p.Volumes)
 			s.Start, s.End = p.start(), p.end()
+		case "alternative":
+			s.Alternative = int(value.Int())
 		case "assurance":
 			s.Assurance = text(value)
 		case "delay_s":
@@ -118,6 +124,8 @@ func (r *Recorder) parseObstacles(answer gjson.Result) *obstacles {
 			o.Conflicts, _ = r.parseSightings(value.Raw, nil)
 		case "missed":
 			o.Missed, _ = r.parseSightings(value.Raw, nil)
+		case "alternative":
+			o.Alternative = int(value.Int())
 		case "closed_regions":
 			o.ClosedRegions = len(value.Array()) > 0
 		case "next":

@@ -28,8 +28,9 @@ func (p *plan) cut() bool { return p.Shape != p.Asked }
 
 // granted finds the plan and the delay with which an answer shows what was asked for.
 func (a *ask) granted(got *shown) (p *plan, delay int64, ok bool) {
-	delay = got.End - a.Plan.end()
-	p = a.Plan.from(got.Start - delay)
+	asked := a.offered(got.Alternative)
+	delay = got.End - asked.end()
+	p = asked.from(got.Start - delay)
 	return p, delay, got.Shape == p.Shape && got.First == p.first()+delay && got.Priority == a.Priority && 0 <= delay && delay <= a.Window
 }
 
@@ -58,8 +59,8 @@ func fits(puts []*call, priority int, seen []*sighting, by int64) (found []fit) 
 			start = min(start, piece.Start)
 		}
 	}
-	for _, c := range puts {
-		for _, v := range c.Ask.Plan.Volumes {
+	try := func(c *call, whole *plan) {
+		for _, v := range whole.Volumes {
 			delay := mark.End - v.End
 			if c.Ask.Priority != priority || delay < 0 || delay > c.Ask.Window || v.place() != mark.Place {
 				continue
@@ -68,12 +69,16 @@ func fits(puts []*call, priority int, seen []*sighting, by int64) (found []fit) 
 				solids := prepare(p)
 				return !slices.ContainsFunc(seen, func(s *sighting) bool { _, ok := solids.locate(s.Pieces, delay); return !ok })
 			}
-			whole := c.Ask.Plan
 			if holdsAll(whole) {
 				found = append(found, fit{c, whole, delay, whole.start()+delay < min(start, by+expirySlack)})
 			} else if rest := whole.from(start - delay); holdsAll(rest) {
 				found = append(found, fit{c, rest, delay, false})
 			}
+		}
+	}
+	for _, c := range puts {
+		for _, p := range c.Ask.plans() {
+			try(c, p)
 		}
 	}
 	return found

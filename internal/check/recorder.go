@@ -29,6 +29,8 @@ type Recorder struct {
 	logs      [queryLogs]queryLog
 	// heads and tails hold the two parts of change events, by their hashes.
 	heads, tails sync.Map
+	// routes holds the plans of each route that has been seen, by its hash.
+	routes sync.Map
 
 	mu      sync.Mutex
 	data    records
@@ -68,6 +70,10 @@ func (r *Recorder) Record(x Exchange) {
 	switch collection {
 	case "query":
 		r.recordQuery(&x)
+	case "route":
+		if x.Status == http.StatusOK {
+			r.recordRoute(&x)
+		}
 	case "check":
 		r.recordCall(&x, &call{Verb: verbCheck})
 	case "flights", "reservations":

@@ -33,7 +33,7 @@ const (
 	Linearizable Rule = "linearizable"          // each flight's answers fit one order of its requests
 	Details      Rule = "details"               // acknowledged details come back as they were filed
 	UniqueTokens Rule = "unique tokens"         // a token stands for one version of one reservation
-	EarliestSlot Rule = "earliest slot"         // a window grants the least clear delay
+	EarliestSlot Rule = "earliest slot"         // the least clear delay is granted, to the first plan that has it
 	FirstCome    Rule = "first come"            // a slot is not kept for a later request
 	EventOrder   Rule = "event order"           // events come in the order of the changes
 	EventOnce    Rule = "event once"            // no event comes twice

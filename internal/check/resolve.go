@@ -232,10 +232,12 @@ func (j *judge) unansweredFilings() map[uint64][]*flight {
 			continue
 		}
 		for _, c := range f.puts() {
-			for i := range c.Ask.Plan.Volumes {
-				place := c.Ask.Plan.Volumes[i].place()
-				if list := byPlace[place]; len(list) == 0 || list[len(list)-1] != f {
-					byPlace[place] = append(list, f)
+			for _, p := range c.Ask.plans() {
+				for i := range p.Volumes {
+					place := p.Volumes[i].place()
+					if list := byPlace[place]; len(list) == 0 || list[len(list)-1] != f {
+						byPlace[place] = append(list, f)
+					}
 				}
 			}
 		}
@@ -344,7 +346,7 @@ func (j *judge) unexplained(s *state, planKnown bool, puts []*call) {
 	switch {
 	case planKnown || got == nil && !slices.ContainsFunc(puts, (*call).unknown):
 		j.broke(Phantom, "no request can have made token %s, seen by %s, of %v", s.token, clock(s.firstSeen), story)
-	case got != nil && !slices.ContainsFunc(puts, func(c *call) bool { return len(c.Ask.Plan.Volumes) <= got.Count }):
+	case got != nil && !slices.ContainsFunc(puts, func(c *call) bool { return len(c.Ask.offered(got.Alternative).Volumes) <= got.Count }):
 		j.broke(AllOrNone, "token %s has only %d of the volumes of %v", s.token, got.Count, story)
 	default:
 		j.broke(Volumes, "token %s has volumes, a priority or a delay that nobody asked for, of %v", s.token, story)

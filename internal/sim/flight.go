@@ -39,16 +39,22 @@ func (o *operator) request(id string, volumes []geo.Volume) client.FlightRequest
 
 // put files or changes a flight. A refusal is an answer, not an error.
 func (l *Load) put(ctx context.Context, f *flight, volumes []geo.Volume, window time.Duration, s *sample) error {
-	o := l.operators[f.provider]
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	request := o.request(f.id, volumes)
+	request := l.operators[f.provider].request(f.id, volumes)
 	request.DelayUpToS = window.Seconds()
-	s.Provider, s.Verb, s.Size = uint8(f.provider), filed, uint16(len(volumes))
+	_, err := l.send(ctx, f, request, s)
+	return err
+}
+
+// send is put for a whole request. It needs f.mu, and returns nil for a refusal.
+func (l *Load) send(ctx context.Context, f *flight, request client.FlightRequest, s *sample) (*client.Flight, error) {
+	o := l.operators[f.provider]
+	s.Provider, s.Verb, s.Size = uint8(f.provider), filed, uint16(len(request.Volumes))
 	if f.unsure {
 		known, err := o.writes.Flight(ctx, f.id)
 		if err != nil && client.StatusOf(err) != http.StatusNotFound {
-			return err
+			return nil, err
 		}
 		l.hold(f, known)
 	}
@@ -61,13 +67,13 @@ func (l *Load) put(ctx context.Context, f *flight, volumes []geo.Volume, window 
 		l.acknowledged.note(cleared.Token, s.Class)
 		l.hold(f, cleared)
 		s.Crosses = len(cleared.Legs) > 1
+		return cleared, nil
 	case client.Refusal(err) != nil:
 		s.Refused = true
-	default:
-		f.unsure = true
-		return err
+		return nil, nil
 	}
-	return nil
+	f.unsure = true
+	return nil, err
 }
 
 // cancel cancels a flight, even one whose plan the pool unexpectedly refused.

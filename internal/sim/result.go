@@ -23,10 +23,11 @@ const (
 	contested
 	watched
 	emergency
+	roundTrip
 	classes
 )
 
-var classNames = [classes]string{"", "ordinary", "hub", "corridor", "query", "hub query", "rush", "contested", "watched", "emergency"}
+var classNames = [classes]string{"", "ordinary", "hub", "corridor", "query", "hub query", "rush", "contested", "watched", "emergency", "delivery"}
 
 type verb uint8
 

@@ -66,7 +66,7 @@ func (a *author) write(flight any, plan *geo.Plan, window time.Duration) {
 	}
 }
 
-func emptyIndex(b *testing.B) *index.Index {
+func emptyIndex(b testing.TB) *index.Index {
 	key := func(n byte) ed25519.PublicKey {
 		return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{n}, ed25519.SeedSize)).Public().(ed25519.PublicKey)
 	}
