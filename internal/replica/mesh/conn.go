@@ -18,12 +18,13 @@ import (
 // Protocol is the version of the wire format, agreed in the TLS handshake (ALPN).
 //
 // After the handshake the dialler sends one byte: a channel's number to open a
-// stream, or purposeMessages. Each message is then a header of one byte for the
+// stream, purposeMessages or purposeCopies. Each message is then a header of one byte for the
 // channel and four for the length, big-endian, followed by the body.
 const Protocol = "airpact/1"
 
 const (
 	purposeMessages = 0xff
+	purposeCopies   = 0xfe
 	headerBytes     = 5
 )
 
@@ -71,6 +72,7 @@ type conn struct {
 	socket  *socket
 	buffer  *bufio.Writer // it keeps its first error
 	writing bool          // someone is using buffer; guarded by the link's mu
+	spares  spares
 
 	unbind  func() bool
 	onClose func() // may be nil; must bear being called twice
@@ -78,6 +80,13 @@ type conn struct {
 
 func (l *link) bind(c *tls.Conn) *conn {
 	return &conn{Conn: c, unbind: context.AfterFunc(l.ctx, func() { _ = c.NetConn().Close() })}
+}
+
+// begin makes a dialled connection one on which messages are sent.
+func (c *conn) begin(purpose byte) {
+	c.socket.makeEager()
+	c.buffer = bufio.NewWriterSize(c, bufferBytes)
+	_ = c.buffer.WriteByte(purpose)
 }
 
 // Close says goodbye to the peer, which can take seconds on a stalled connection.

@@ -1,7 +1,6 @@
 package mesh
 
 import (
-	"bufio"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
@@ -49,6 +48,8 @@ func (m *Mesh) accept() {
 			case l == nil:
 			case purpose == purposeMessages:
 				l.receive(c, order)
+			case purpose == purposeCopies:
+				l.deliverCopies(c)
 			default:
 				l.openStream(c, Channel(purpose))
 			}
@@ -113,6 +114,8 @@ type inbound struct {
 	order uint64        // its place among the accepted connections
 	done  chan struct{} // closed after its last message was delivered
 
+	sequence sequence
+
 	idle  atomic.Bool // the reader is waiting for the network
 	armed atomic.Bool // timer is set
 	timer *time.Timer
@@ -137,7 +140,7 @@ func (in *inbound) arm() {
 func (in *inbound) beat() {
 	in.armed.Store(false)
 	_ = in.conn.SetWriteDeadline(time.Now().Add(abandonAfter))
-	if _, err := in.conn.Write([]byte{0}); err != nil {
+	if _, err := in.conn.Write([]byte{in.sequence.beat()}); err != nil {
 		in.conn.abort()
 	} else if !in.idle.Load() {
 		in.arm()
@@ -166,7 +169,8 @@ func (l *link) receive(c *conn, order uint64) {
 		<-old.done
 	}
 
-	err := l.deliver(bufio.NewReaderSize(in, bufferBytes))
+	err := l.deliverMain(in, &in.sequence)
+	in.sequence.end()
 	l.mu.Lock()
 	current := l.in == in
 	l.mu.Unlock()
@@ -176,8 +180,8 @@ func (l *link) receive(c *conn, order uint64) {
 	}
 }
 
-// deliver hands messages to their channels until r fails.
-func (l *link) deliver(r io.Reader) error {
+// read hands over each message until r fails.
+func (l *link) read(r io.Reader, maxBytes uint32, take func(Channel, []byte)) error {
 	var header [headerBytes]byte
 	var reused []byte
 	for {
@@ -185,7 +189,7 @@ func (l *link) deliver(r io.Reader) error {
 			return err
 		}
 		size := binary.BigEndian.Uint32(header[1:])
-		if size > MaxMessageBytes {
+		if size > maxBytes {
 			l.mesh.drops[dropTooLarge].Add(1)
 			return errTooLarge
 		}
@@ -196,8 +200,12 @@ func (l *link) deliver(r io.Reader) error {
 		if _, err := io.ReadFull(r, message); err != nil {
 			return err
 		}
-		if h := l.handlersFor(Channel(header[0])); h != nil && h.onMessage != nil {
-			h.onMessage(l.peer.Name, l.peer.Provider, message)
-		}
+		take(Channel(header[0]), message)
+	}
+}
+
+func (l *link) deliver(channel Channel, message []byte) {
+	if h := l.handlersFor(channel); h != nil && h.onMessage != nil {
+		h.onMessage(l.peer.Name, l.peer.Provider, message)
 	}
 }

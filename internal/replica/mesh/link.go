@@ -118,19 +118,26 @@ func (l *link) push() {
 
 // writeQueue needs l.mu, and lets go of it meanwhile. It calls drain after each turn's worth of bytes.
 func (l *link) writeQueue(c *conn, drain func() error) {
-	batch := l.queue
+	batch, small := l.queue, l.queuedBytes <= turnBytes
 	l.queue, l.spare, l.queuedBytes, c.writing = l.spare, nil, 0, true
 	l.mu.Unlock()
-	if c.writeFrames(batch, drain) != nil {
+	mark := l.mark(c, len(batch))
+	if c.writeFrames(mark, batch, drain) != nil {
 		l.mesh.drops[dropBroken].Add(uint64(len(batch)))
 		c.abort()
+	} else if mark != nil && small {
+		c.spares.copy(mark, batch)
+	}
+	for _, f := range batch {
+		f.release()
 	}
 	clear(batch)
 	l.mu.Lock()
 	l.spare, c.writing = batch[:0], false
 }
 
-func (c *conn) writeFrames(batch []*frame, drain func() error) error {
+func (c *conn) writeFrames(mark []byte, batch []*frame, drain func() error) error {
+	_, _ = c.buffer.Write(mark)
 	for _, f := range batch {
 		for part := range slices.Chunk(f.bytes, turnBytes) {
 			_, _ = c.buffer.Write(part)
@@ -138,7 +145,6 @@ func (c *conn) writeFrames(batch []*frame, drain func() error) error {
 				return err
 			}
 		}
-		f.release()
 	}
 	return cmp.Or(c.buffer.Flush(), drain())
 }
@@ -194,7 +200,9 @@ func (l *link) hearBeats(c *conn) {
 	var beats [16]byte
 	var err error
 	for err == nil {
-		_, err = c.Read(beats[:])
+		var n int
+		n, err = c.Read(beats[:])
+		l.wantCopies(&c.spares, err == nil && n > 0 && beats[n-1] == beatWantsCopies)
 		l.mu.Lock()
 		current := l.out == c
 		if current {

@@ -1,8 +1,9 @@
 // Package mesh connects the nodes of a pool with mutual TLS 1.3, pinned to the
 // node keys in the charter. There is no certificate authority: a peer is its key.
 //
-// Each ordered pair of nodes has at most one connection for messages, dialled by
-// the sender when it first has something to say. Messages arrive in the order
+// Each ordered pair of nodes has one main connection for messages, dialled by
+// the sender when it first has something to say, and spares while that loses
+// packets (copies.go). Messages arrive in the order
 // sent and never twice, but may be dropped; every drop is counted by its reason.
 //
 // A receiver answers traffic with a one-byte beat. A sender that hears none

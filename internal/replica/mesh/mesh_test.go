@@ -277,7 +277,7 @@ func FuzzDeliver(f *testing.F) {
 		delivered := 0
 		l.mesh.Network(Index).Listen(func(_, _ string, message []byte) { delivered += headerBytes + len(message) }, nil, nil)
 		l.mesh.Network(Book).Listen(func(string, string, []byte) { t.Error("a rival reached the book") }, nil, nil)
-		require.Error(t, l.deliver(bytes.NewReader(stream)))
+		require.Error(t, l.deliverMain(bytes.NewReader(stream), new(sequence)))
 		require.LessOrEqual(t, delivered, len(stream))
 	})
 }

@@ -1,9 +1,9 @@
 package mesh
 
 import (
-	"bufio"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"time"
 )
 
@@ -137,9 +137,8 @@ func (l *link) dropThrough(n uint64) {
 // use makes c the link's connection. The peer closes the one that it replaces;
 // closing that here first would look to the peer like a crash.
 func (l *link) use(c *conn) {
-	c.socket.makeEager()
-	c.buffer = bufio.NewWriterSize(c, bufferBytes)
-	_ = c.buffer.WriteByte(purposeMessages)
+	c.begin(purposeMessages)
+	c.spares.number = rand.Uint64() >> 2
 	l.mu.Lock()
 	old := l.out
 	l.out = c

@@ -52,6 +52,16 @@ func (s *socket) kept() []byte {
 	return s.unsent
 }
 
+// offerKept gives the kernel what it will take, and reports whether nothing is left.
+func (s *socket) offerKept() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.unsent) > 0 {
+		s.unsent = s.unsent[s.Offer(s.unsent):]
+	}
+	return len(s.unsent) == 0
+}
+
 // drain waits until the kernel has taken everything.
 func (s *socket) drain() error {
 	for kept := s.kept(); len(kept) > 0; kept = s.kept() {
