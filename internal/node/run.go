@@ -167,16 +167,17 @@ func (n *node) work(ctx context.Context) error {
 	if err := n.checkRoom(startRoomBytes); err != nil {
 		return err
 	}
-	listener, secure, err := n.listenAPI()
-	if err != nil {
-		return err
-	}
-	defer listener.Close()
 	for _, open := range []func() error{n.openMesh, n.renewBook, n.openBook, n.openIndex, n.openProvider} {
 		if err := open(); err != nil {
 			return err
 		}
 	}
+	// Until now callers are refused at once and try another node, where a listener would keep them waiting.
+	listener, secure, err := n.listenAPI()
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
 	n.serveHistory()
 	n.background(n.noteFreshCharter)
 	n.background(n.followCharter)
@@ -389,5 +390,7 @@ func (n *node) serve(listener net.Listener, secure *tls.Config) error {
 		defer cancel()
 		return server.Shutdown(ctx)
 	})
+	// This runs first, so that callers move to the next seat while this node still answers.
+	n.closers = append(n.closers, n.indexLog.HandOver)
 	return nil
 }

@@ -30,6 +30,7 @@ type Replica struct {
 	cancel        context.CancelFunc
 	closed        chan error
 	close         func() error
+	handingOver   sync.Once
 }
 
 var started = time.Now()
@@ -209,24 +210,28 @@ func (r *Replica) Status() Status {
 	return Status{Waiting: "nothing: it has stopped"}
 }
 
-// Close hands over the lead, if it has it, and stops.
+// Close hands over, unless that has been done, and stops.
 func (r *Replica) Close() error { return r.close() }
 
-// handoverWait bounds how long a stopping node stays to finish a seat's move, or to help elect the next leader.
-const handoverWait = 500 * time.Millisecond
+// HandOver gives this node's lead and seat to others, because it is about to stop. It goes on serving.
+func (r *Replica) HandOver() { r.handingOver.Do(r.handOver) }
 
-func (r *Replica) shutDown() error {
-	r.await(func(s Status) bool { return !s.Moving || !s.Voter })
-	if s := r.Status(); s.IsLeader && len(s.Peers) > 1 {
-		r.current.Load().with(func(c *core.Core) { c.Resign("the node is stopping") })
-		r.await(func(s Status) bool { return s.Leader != "" })
+// handoverWait bounds how long a stopping node stays to help elect the next leader, and to see its seat move.
+const handoverWait = time.Second
+
+func (r *Replica) handOver() {
+	r.current.Load().with((*core.Core).Leave)
+	for deadline := now() + handoverWait; now() < deadline; time.Sleep(5 * time.Millisecond) {
+		left := true
+		r.current.Load().with(func(c *core.Core) { left = c.HasLeft() })
+		if left {
+			return
+		}
 	}
-	r.cancel()
-	return <-r.closed
 }
 
-func (r *Replica) await(done func(Status) bool) {
-	for deadline := now() + handoverWait; now() < deadline && !done(r.Status()); {
-		time.Sleep(5 * time.Millisecond)
-	}
+func (r *Replica) shutDown() error {
+	r.HandOver()
+	r.cancel()
+	return <-r.closed
 }

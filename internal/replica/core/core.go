@@ -11,7 +11,7 @@
 //   - The commit rule: seats count acknowledgements for themselves, and four of five
 //     certify an entry (commit.go, quorum.go, excuse.go, tiers.go). Where there is one
 //     seat, an entry also waits for a mirror's disk (copies.go).
-//   - Elections: when to hold one (election.go), how it proves itself (opening.go), and
+//   - Elections: when to hold one (election.go, slow.go, leave.go), how it proves itself (opening.go), and
 //     how a fork ends (fork.go, undo.go).
 //   - Reads are proved fresh without the leader (fresh.go).
 //   - Catching up: a node without a seat, or far behind, takes entries or a cosigned
@@ -90,6 +90,8 @@ type Core struct {
 
 	peers      peers
 	election   election
+	slowness   slowness
+	leaving    bool
 	seat       seatState
 	recovery   recovery
 	genesis    bool // the disk held a genesis record at this start
@@ -293,6 +295,7 @@ func (c *Core) Flush() *Output {
 	if c.peers.stale {
 		c.chooseContacts()
 	}
+	c.releaseWithheld()
 	c.advanceCommit()
 	c.advanceCopies()
 	tick := c.tick()
@@ -344,6 +347,7 @@ func (c *Core) beat() {
 	c.beatLinks()
 	c.beatTiming()
 	c.beatReads()
+	c.beatSlowness()
 	c.beatElection()
 	c.beatSeat()
 	c.beatRecovery()

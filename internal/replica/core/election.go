@@ -16,10 +16,12 @@ type election struct {
 	leader    *peer          // the node that proof names; nil for this node
 	votes     []*wire.Signature
 	wasLed    bool
+	lostAt    time.Duration // when wasLed last became false
 	candidacy candidacy
 
 	campaignAt    time.Duration
 	attempts      int
+	stoodAt       time.Duration // when this node began to ask for pre-votes
 	roleAt        time.Duration // when this node's role last changed
 	abstainUntil  time.Duration
 	distrustUntil time.Duration // the leader is alive but censors
@@ -49,7 +51,11 @@ func (c *Core) patient(d time.Duration) time.Duration { return d * time.Duration
 func (c *Core) leading() bool { return c.library.role == raft.StateLeader }
 
 // led reports whether this node leads, or hears a leader that it trusts.
-func (c *Core) led() bool { return c.ledWithin(c.timing.timeout) }
+func (c *Core) led() bool { return c.ledWithin(c.leaderSilence()) }
+
+// leaderSilence is how long a leader may be silent. An election starts with a round trip
+// of pre-votes that disturb nobody, so it can start that much before the timeout.
+func (c *Core) leaderSilence() time.Duration { return c.timing.timeout - c.timing.trip }
 
 func (c *Core) ledWithin(silence time.Duration) bool {
 	e := &c.election
@@ -136,10 +142,13 @@ func (c *Core) roleChanged() {
 	e := &c.election
 	e.roleAt = c.now
 	switch c.library.role {
+	case raft.StatePreCandidate:
+		e.stoodAt = c.now
 	case raft.StateCandidate:
 		e.votes = []*wire.Signature{c.Notary.Sign(c.Notary.Vote(c.term, c.Notary.Node))}
 		e.candidacy = candidacy{promises: []*wire.Promise{c.promise(c.term)}}
-		e.campaignAt = c.now + c.patientTimeout()/2 + c.jitter(c.patientTimeout())
+		// The votes will take as long as the pre-votes did, even if the timeout has yet to stretch.
+		e.campaignAt = c.now + max(c.patientTimeout()/2, min(c.now-e.stoodAt, maxRoundTrip)) + c.jitter(c.patientTimeout())
 	case raft.StateLeader:
 		c.setLeader(&wire.Election{Term: c.term, Node: c.Notary.Node, Votes: e.votes}, nil)
 		c.stopFollowing()
@@ -188,12 +197,12 @@ func (c *Core) lostLeader() {
 	if e.leader != nil {
 		// A party cannot win, resign and win again to keep elections going.
 		e.leader.limits.shunnedUntil = c.now + 2*c.timing.timeout
-		if e.leader.heardAt != 0 && !c.alive(e.leader) {
+		if e.leader.heardAt != 0 && c.now-e.leader.heardAt >= c.leaderSilence() {
 			e.givenUp, e.givenUpAt = e.leader, c.now
 			e.leader.heardAt = 0 // or a timeout that then stretches would bring it back to life
 		}
 	}
-	e.campaignAt = c.now + time.Duration(c.rank())*2*c.timing.trip
+	e.lostAt, e.campaignAt = c.now, c.now+time.Duration(c.rank())*2*c.timing.trip
 }
 
 // rank counts the live seats that should stand before this one. It ignores the
@@ -201,7 +210,9 @@ func (c *Core) lostLeader() {
 // load every one would think itself first, and the vote would split.
 func (c *Core) rank() (ahead int) {
 	for _, p := range c.peers.contacts {
-		if member := p.status.GetMember(); p != c.election.leader && c.alive(p) && member != 0 && member < c.member && !c.barred(p.party) {
+		heard := c.now-p.heardAt < c.timing.timeout/2 // One that died with the leader still counts as alive.
+		stands := heard && p != c.election.leader && !p.status.GetLeaving() && !c.barred(p.party) && !c.slow(p)
+		if member := p.status.GetMember(); stands && member != 0 && member < c.member {
 			ahead++
 		}
 	}
@@ -211,7 +222,7 @@ func (c *Core) rank() (ahead int) {
 func (c *Core) canStand() bool {
 	// The library counts votes by the applied seats, and the opening by the log's last. That spans three changes.
 	const maxUncommittedChanges = 3
-	return c.counts() && !c.follower.fetching && c.now >= c.election.abstainUntil && !c.diskStalled() &&
+	return c.counts() && !c.leaving && !c.follower.fetching && c.now >= c.election.abstainUntil && !c.diskStalled() &&
 		!c.barred(c.peers.party) && len(c.log.seatChangesAfter(c.commit)) <= maxUncommittedChanges
 }
 

@@ -149,8 +149,9 @@ func (c *Core) statusFor(p *peer) *wire.Status {
 	c.peers.seq++
 	s := &wire.Status{
 		Boot: c.boot, Seq: c.peers.seq, Listen: p.contact,
-		Term: c.writer.heldTerm, Held: c.writer.held.Wire(), Commit: c.committed().Wire(), Certified: c.certified,
+		Term: c.writer.heldTerm, Held: c.reported().Wire(), Commit: c.committed().Wire(), Certified: c.certified,
 		LeaderTerm: c.election.proof.GetTerm(), Leading: c.leading(), Led: c.led(), Served: c.served(),
+		LeaderIsSlow: c.slowness.complains && c.slowness.term == c.election.proof.GetTerm(), Leaving: c.leaving,
 		Ask: c.askOf(p), Echo: p.status.GetAsk(), Delegate: p == c.peers.upstream,
 		FreshEcho: p.delegate.echo, FreshIndex: p.delegate.point.Index,
 		Genesis: c.holdsGenesis(), WriteMicros: uint64(c.writeTime().Microseconds()),

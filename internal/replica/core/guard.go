@@ -148,7 +148,7 @@ func wellFormed(entries []*wire.Entry, index, term, maxTerm uint64) bool {
 func (c *Core) admitCandidate(p *peer, w *wire.Raft) bool {
 	log := ledger.Point{Term: w.LogTerm, Index: w.Index}
 	led := c.ledWithin(c.timing.timeout/2) && c.election.proof.Term >= c.term
-	if led || c.now < p.limits.shunnedUntil || c.barred(p.party) || log.Before(c.recovery.floor) {
+	if led || c.now < p.limits.shunnedUntil || c.barred(p.party) || c.passesOver(p) || log.Before(c.recovery.floor) {
 		return false
 	}
 	if raftpb.MessageType(w.Type) == raftpb.MsgVote && (!c.ownsTerm(p.name, w.Term) || !c.admitTerm(p, w.Term)) {

@@ -118,10 +118,10 @@ func (c *Core) beatSeat() {
 	seat := c.view.Seats.OfParty(c.peers.party)
 	wait := time.Duration(0)
 	switch holder := c.peers.byName[seat.Node]; {
-	case seat.Node == c.Notary.Node && c.member != 0 && !s.stranded, c.inService(holder, seat) && holder.status.GetServed(), !c.mayClaim():
+	case seat.Node == c.Notary.Node && c.member != 0 && !s.stranded, c.inService(holder, seat) && holder.status.GetServed(), !c.mayClaim(), c.leaving:
 		s.vacantSince = c.now
 		return
-	case seat.Node != c.Notary.Node:
+	case seat.Node != c.Notary.Node && (holder == nil || !c.alive(holder) || !holder.status.GetLeaving()):
 		// Give a restart the time to come back, and siblings their turn.
 		wait = c.patientTimeout() * time.Duration(3+min(c.peers.ordinal, 4))
 	}
@@ -153,7 +153,7 @@ func (c *Core) mayClaim() bool {
 }
 
 func (c *Core) inService(holder *peer, seat ledger.Seat) bool {
-	return holder != nil && c.alive(holder) && c.listed(holder.name) && holder.party == seat.Party
+	return holder != nil && c.alive(holder) && !holder.status.GetLeaving() && c.listed(holder.name) && holder.party == seat.Party
 }
 
 // canSpare reports whether a majority answers without a node, as its claim needs.

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/airpact/airpact/internal/replica/ledger"
@@ -50,6 +51,7 @@ type probe struct {
 	round  uint64
 	sentAt time.Duration
 	took   time.Duration
+	mean   time.Duration // of about the last eight
 }
 
 const maxRoundTrip = 1500 * time.Millisecond
@@ -61,24 +63,26 @@ func (c *Core) beatTiming() {
 		}
 	}
 	// An answer that matters waits for a disk too, so a slow disk counts as a slow link.
-	left := func(took time.Duration) uint64 { return uint64(maxRoundTrip - min(took, maxRoundTrip-1)) }
-	var measured time.Duration
-	spare := c.quorum(ledger.Majority, left(c.writeTime()), func(p *peer) uint64 {
-		if !c.alive(p) {
-			return 0
-		}
+	c.timing = newTiming(c.known, c.majorityWithin(c.writeTime(), func(p *peer) time.Duration {
 		writeMicros := min(p.status.WriteMicros, uint64(maxRoundTrip.Microseconds()))
-		return left(p.probe.took + time.Duration(writeMicros)*time.Microsecond)
-	})
-	if spare > 0 {
-		measured = maxRoundTrip - time.Duration(spare)
+		return p.probe.took + time.Duration(writeMicros)*time.Microsecond
+	}))
+}
+
+// majorityWithin returns the time within which a majority of seats do something, or zero if too few are heard.
+func (c *Core) majorityWithin(own time.Duration, took func(*peer) time.Duration) time.Duration {
+	left := func(took time.Duration) uint64 { return uint64(maxRoundTrip - min(took, maxRoundTrip-1)) }
+	spare := c.quorum(ledger.Majority, left(own), func(p *peer) uint64 { return one(c.alive(p)) * left(took(p)) })
+	if spare == 0 {
+		return 0
 	}
-	c.timing = newTiming(c.known, measured)
+	return maxRoundTrip - time.Duration(spare)
 }
 
 func (p *probe) answered(now time.Duration, round uint64) {
 	if p.round != 0 && round >= p.round {
 		p.round, p.took = 0, min(now-p.sentAt, maxRoundTrip-1)
+		p.mean = (7*cmp.Or(p.mean, p.took) + p.took) / 8
 	}
 }
 

@@ -18,6 +18,7 @@ type writer struct {
 	heldTerm uint64
 	// took is how long the last synced write waited, and tookAt when it ended.
 	took, tookAt time.Duration
+	withheld     []withheld // oldest first
 }
 
 type pendingWrite struct {
@@ -100,7 +101,7 @@ func (c *Core) Written(n int) {
 	for _, done := range w.pending[:n] {
 		w.written = done.last.Index
 		if done.sync {
-			c.acknowledge(w.held.Index)
+			c.report()
 			w.held, w.heldTerm = done.last, done.term
 			w.took, w.tookAt = c.now-done.since, c.now
 		}

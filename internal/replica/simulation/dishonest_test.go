@@ -81,6 +81,9 @@ func (p *plot) overhear() (batches [][]byte) {
 		}
 		return true
 	}
+	for _, n := range p.all { // The load alone may leave one out.
+		n.write()
+	}
 	p.run(time.Second)
 	p.liar.hears = nil
 	batches = slices.DeleteFunc(batches, func(data []byte) bool { // a leader takes its own batches from no one

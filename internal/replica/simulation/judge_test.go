@@ -43,6 +43,7 @@ type judge struct {
 	acknowledged             uint64
 	answers, reads, installs int
 	alarms                   []raised
+	waits                    []wait
 	// dishonest says that a node lies: alarms are expected, and histories may split.
 	dishonest, mayFork bool
 	// certified is the command at each position that an honest node has called certified.
@@ -69,7 +70,10 @@ type raised struct {
 	by *node
 }
 
-type barrier struct{ round, acknowledged, certified uint64 }
+type barrier struct {
+	round, acknowledged, certified uint64
+	began                          time.Duration
+}
 
 // shown is a command as one node applied it.
 type shown struct {
@@ -132,6 +136,7 @@ func (j *judge) answered(n *node, r core.Result) {
 	}
 	j.acknowledged = max(j.acknowledged, seq)
 	j.answers++
+	j.waits = append(j.waits, wait{n.party, f.sentAt, f.took, false, false})
 }
 
 func (j *judge) alarmed(n *node, a core.Alarm) {
@@ -158,13 +163,16 @@ func (j *judge) checkBarriers(n *node) {
 			require.FailNow(n.w.t, "a stale certified read", "%s shows %d commands, but %d were certified", n.name, seq, b.certified)
 		}
 		j.reads++
+		j.waits = append(j.waits, wait{n.party, b.began, n.w.now - b.began, true, n.quiet})
 		return true
 	})
 }
 
 func (n *node) read() {
 	acknowledged, certified := n.w.judge.acknowledged, n.w.judge.certifiedThrough
-	n.do(func(c *core.Core) { n.barriers = append(n.barriers, barrier{c.WantFresh(), acknowledged, certified}) })
+	n.do(func(c *core.Core) {
+		n.barriers = append(n.barriers, barrier{c.WantFresh(), acknowledged, certified, n.w.now})
+	})
 }
 
 const firstMicros = 1_800_000_000_000_000

@@ -241,21 +241,24 @@ type Status struct {
 	FollowFrom    uint64                 `protobuf:"varint,20,opt,name=follow_from,json=followFrom,proto3" json:"follow_from,omitempty"`
 	FollowBytes   uint64                 `protobuf:"varint,21,opt,name=follow_bytes,json=followBytes,proto3" json:"follow_bytes,omitempty"` // taken so far in this epoch
 	Recovering    bool                   `protobuf:"varint,22,opt,name=recovering,proto3" json:"recovering,omitempty"`
-	Fence         uint64                 `protobuf:"varint,23,opt,name=fence,proto3" json:"fence,omitempty"`                                // a term that a recovering sender needs everyone to reach
-	SeatsAt       uint64                 `protobuf:"varint,24,opt,name=seats_at,json=seatsAt,proto3" json:"seats_at,omitempty"`             // the last seat change in the sender's log
-	SeatNodes     []string               `protobuf:"bytes,25,rep,name=seat_nodes,json=seatNodes,proto3" json:"seat_nodes,omitempty"`        // for a recovering receiver: who holds or may hold a seat
-	Sole          bool                   `protobuf:"varint,26,opt,name=sole,proto3" json:"sole,omitempty"`                                  // the log has one seat, so commit goes only as far as the sender has synced
-	Genesis       bool                   `protobuf:"varint,27,opt,name=genesis,proto3" json:"genesis,omitempty"`                            // the sender holds a genesis record, so it has never held an entry
-	WriteMicros   uint64                 `protobuf:"varint,28,opt,name=write_micros,json=writeMicros,proto3" json:"write_micros,omitempty"` // how long the sender's disk now takes over a write
-	Certified     uint64                 `protobuf:"varint,38,opt,name=certified,proto3" json:"certified,omitempty"`                        // how much of commit no one liar can undo
-	Unsettled     bool                   `protobuf:"varint,30,opt,name=unsettled,proto3" json:"unsettled,omitempty"`                        // the sender's seat may have a second holder, on another branch
-	FreshChain    []byte                 `protobuf:"bytes,31,opt,name=fresh_chain,json=freshChain,proto3" json:"fresh_chain,omitempty"`     // the chain at fresh_index
-	FollowAll     bool                   `protobuf:"varint,32,opt,name=follow_all,json=followAll,proto3" json:"follow_all,omitempty"`       // the sender votes, so it wants uncommitted entries too
-	Head          *Head                  `protobuf:"bytes,33,opt,name=head,proto3" json:"head,omitempty"`                                   // of the sender's log, if that lacks what the receiver holds
-	ForkTerm      uint64                 `protobuf:"varint,34,opt,name=fork_term,json=forkTerm,proto3" json:"fork_term,omitempty"`          // of the newest Fork that the sender has checked
-	Probe         *Point                 `protobuf:"bytes,35,opt,name=probe,proto3" json:"probe,omitempty"`                                 // after a fork: does the receiver's log have this?
-	ProbeEcho     *Point                 `protobuf:"bytes,36,opt,name=probe_echo,json=probeEcho,proto3" json:"probe_echo,omitempty"`        // the receiver's probe...
-	Lacks         bool                   `protobuf:"varint,37,opt,name=lacks,proto3" json:"lacks,omitempty"`                                // ...and the answer
+	Fence         uint64                 `protobuf:"varint,23,opt,name=fence,proto3" json:"fence,omitempty"`                                     // a term that a recovering sender needs everyone to reach
+	SeatsAt       uint64                 `protobuf:"varint,24,opt,name=seats_at,json=seatsAt,proto3" json:"seats_at,omitempty"`                  // the last seat change in the sender's log
+	SeatNodes     []string               `protobuf:"bytes,25,rep,name=seat_nodes,json=seatNodes,proto3" json:"seat_nodes,omitempty"`             // for a recovering receiver: who holds or may hold a seat
+	Sole          bool                   `protobuf:"varint,26,opt,name=sole,proto3" json:"sole,omitempty"`                                       // the log has one seat, so commit goes only as far as the sender has synced
+	Genesis       bool                   `protobuf:"varint,27,opt,name=genesis,proto3" json:"genesis,omitempty"`                                 // the sender holds a genesis record, so it has never held an entry
+	WriteMicros   uint64                 `protobuf:"varint,28,opt,name=write_micros,json=writeMicros,proto3" json:"write_micros,omitempty"`      // how long the sender's disk now takes over a write
+	Certified     uint64                 `protobuf:"varint,38,opt,name=certified,proto3" json:"certified,omitempty"`                             // how much of commit no one liar can undo
+	Unsettled     bool                   `protobuf:"varint,30,opt,name=unsettled,proto3" json:"unsettled,omitempty"`                             // the sender's seat may have a second holder, on another branch
+	FreshChain    []byte                 `protobuf:"bytes,31,opt,name=fresh_chain,json=freshChain,proto3" json:"fresh_chain,omitempty"`          // the chain at fresh_index
+	FollowAll     bool                   `protobuf:"varint,32,opt,name=follow_all,json=followAll,proto3" json:"follow_all,omitempty"`            // the sender votes, so it wants uncommitted entries too
+	Head          *Head                  `protobuf:"bytes,33,opt,name=head,proto3" json:"head,omitempty"`                                        // of the sender's log, if that lacks what the receiver holds
+	ForkTerm      uint64                 `protobuf:"varint,34,opt,name=fork_term,json=forkTerm,proto3" json:"fork_term,omitempty"`               // of the newest Fork that the sender has checked
+	Probe         *Point                 `protobuf:"bytes,35,opt,name=probe,proto3" json:"probe,omitempty"`                                      // after a fork: does the receiver's log have this?
+	ProbeEcho     *Point                 `protobuf:"bytes,36,opt,name=probe_echo,json=probeEcho,proto3" json:"probe_echo,omitempty"`             // the receiver's probe...
+	Lacks         bool                   `protobuf:"varint,37,opt,name=lacks,proto3" json:"lacks,omitempty"`                                     // ...and the answer
+	Drawing       bool                   `protobuf:"varint,45,opt,name=drawing,proto3" json:"drawing,omitempty"`                                 // the sender is catching up from a rival, so its siblings need not
+	LeaderIsSlow  bool                   `protobuf:"varint,50,opt,name=leader_is_slow,json=leaderIsSlow,proto3" json:"leader_is_slow,omitempty"` // the leader of leader_term answers the sender much later than a majority does
+	Leaving       bool                   `protobuf:"varint,51,opt,name=leaving,proto3" json:"leaving,omitempty"`                                 // the sender is about to stop, so a sibling should claim its seat
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -545,6 +548,27 @@ func (x *Status) GetProbeEcho() *Point {
 func (x *Status) GetLacks() bool {
 	if x != nil {
 		return x.Lacks
+	}
+	return false
+}
+
+func (x *Status) GetDrawing() bool {
+	if x != nil {
+		return x.Drawing
+	}
+	return false
+}
+
+func (x *Status) GetLeaderIsSlow() bool {
+	if x != nil {
+		return x.LeaderIsSlow
+	}
+	return false
+}
+
+func (x *Status) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
 	}
 	return false
 }
@@ -2042,7 +2066,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x05Point\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xcc\b\n" +
+	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xa6\t\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x16\n" +
@@ -2091,7 +2115,10 @@ const file_wire_proto_rawDesc = "" +
 	"\x05probe\x18# \x01(\v2\x16.airpact.replica.PointR\x05probe\x125\n" +
 	"\n" +
 	"probe_echo\x18$ \x01(\v2\x16.airpact.replica.PointR\tprobeEcho\x12\x14\n" +
-	"\x05lacks\x18% \x01(\bR\x05lacks\"\x8b\x01\n" +
+	"\x05lacks\x18% \x01(\bR\x05lacks\x12\x18\n" +
+	"\adrawing\x18- \x01(\bR\adrawing\x12$\n" +
+	"\x0eleader_is_slow\x182 \x01(\bR\fleaderIsSlow\x12\x18\n" +
+	"\aleaving\x183 \x01(\bR\aleaving\"\x8b\x01\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +

@@ -1,0 +1,80 @@
+package core
+
+// This file takes the lead from a party whose links or processors are slow.
+//
+// Each seat times its own read rounds. It complains while the leader answers much later
+// than a majority does, and the leader gives way once a majority of seats complain.
+// No seat says how fast it is, or who should lead: each ranks and admits the next
+// candidates by its own timings. So a liar has one complaint, and can win nothing with it.
+
+import (
+	"time"
+
+	"github.com/airpact/airpact/internal/replica/ledger"
+)
+
+const (
+	// complainAfter is how long the leader must have been slow.
+	complainAfter = 1500 * time.Millisecond
+	// After a change of leader for slowness a seat rests from complaining. Each rest is
+	// twice the last, since a change may not help, until the longest has passed with none.
+	firstRest, longestRest = 10 * time.Second, 10 * time.Minute
+)
+
+type slowness struct {
+	usual     time.Duration // the round trip within which a majority answers
+	promptAt  time.Duration // when the leader last was not slow
+	complains bool
+	upheldAt  time.Duration // since when a majority has complained, or zero
+	term      uint64        // of the leader that all this is about
+	rest      time.Duration
+	restUntil time.Duration
+}
+
+// slow reports whether a peer's answers have lately taken much longer than is usual.
+func (c *Core) slow(p *peer) bool {
+	return p.probe.mean > c.slowness.usual*5/4+10*time.Millisecond
+}
+
+func (c *Core) beatSlowness() {
+	s, leader := &c.slowness, c.election.leader
+	s.usual = c.majorityWithin(0, func(p *peer) time.Duration { return p.probe.mean })
+	if s.usual == 0 {
+		s.usual = maxRoundTrip
+	}
+	if term := c.election.proof.GetTerm(); term != s.term {
+		if s.upheldAt != 0 {
+			s.restAfterChange(c.now)
+		}
+		s.term, s.promptAt, s.upheldAt = term, c.now, 0
+	}
+	if leader == nil || !c.counts() || !c.slow(leader) || c.now < s.restUntil {
+		s.promptAt = c.now
+	}
+	s.complains = c.now-s.promptAt > complainAfter
+	upheld := c.quorum(ledger.Majority, one(s.complains), func(p *peer) uint64 {
+		return one(c.alive(p) && p.status.LeaderIsSlow && p.status.LeaderTerm == s.term)
+	}) == 1
+	switch {
+	case !upheld:
+		s.upheldAt = 0
+	case s.upheldAt == 0:
+		s.upheldAt = c.now
+		c.Resign("a majority of seats find it slow")
+	case c.now-s.upheldAt > 4*c.timing.timeout: // It has not given way.
+		c.distrustLeader()
+	}
+}
+
+func (s *slowness) restAfterChange(now time.Duration) {
+	if now-s.restUntil > longestRest {
+		s.rest = 0
+	}
+	s.rest = min(max(2*s.rest, firstRest), longestRest)
+	s.restUntil = now + s.rest
+}
+
+// passesOver reports whether a slow candidate must wait. That is only while quicker ones have their turns.
+func (c *Core) passesOver(p *peer) bool {
+	return c.slow(p) && (c.election.wasLed || c.now-c.election.lostAt < c.timing.timeout)
+}
