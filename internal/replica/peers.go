@@ -54,10 +54,14 @@ func (p peers) dial(peer string, q host.Question) (*stream, error) {
 	return s, nil
 }
 
-func (p peers) Snapshot(peer string) (io.ReadCloser, error) {
-	s, err := p.dial(peer, host.Question{Snapshot: true})
+func (p peers) Snapshot(f core.Fetch, q host.Question) (io.ReadCloser, error) {
+	s, err := p.dial(f.Peer, q)
 	if err != nil {
 		return nil, err
+	}
+	if f.Within != 0 {
+		s.end = time.Now().Add(f.Within)
+		s.allow(refreshPatience + streamPatience)
 	}
 	return s, nil
 }
@@ -91,7 +95,8 @@ func (p peers) askOne(peer string, q host.Question) *host.Report {
 		return nil
 	}
 	defer s.Close()
-	s.endBy(time.Now().Add(4 * streamPatience))
+	s.end = time.Now().Add(4 * streamPatience)
+	s.allow(streamPatience)
 	report, _ := host.ReadReport(s)
 	return report
 }
@@ -106,11 +111,11 @@ func (r *Replica) onStream(from string, conn net.Conn) {
 	}
 	switch mender, u := r.mender.Load(), r.current.Load(); {
 	case mender != nil && q.Snapshot:
-		err = mender.SendSnapshot(s)
+		err = mender.SendSnapshot(s, q)
 	case mender != nil:
 		err = sendReport(s, mender.Report(q))
 	case q.Snapshot:
-		err = u.serveSnapshot(from, s)
+		err = u.serveSnapshot(from, q, s)
 	case u.with(func(*core.Core) {}) && !u.hung.Load():
 		ctx, cancel := context.WithTimeout(r.ctx, freshPatience)
 		defer cancel()

@@ -16,6 +16,8 @@ import (
 const (
 	streamPatience  = 3 * time.Second
 	streamStepBytes = 256 << 10
+	// refreshPatience is how long a sender first waits for a new snapshot, which takes two checkpoints and a save.
+	refreshPatience = 4 * time.Second
 )
 
 // keep saves or installs a snapshot, on the goroutine that owns the machine.
@@ -51,26 +53,30 @@ func (u *run) keep(t task) error {
 }
 
 func (u *run) fetch(f core.Fetch) (*ledger.View, error) {
-	s, err := u.r.peers(u.ctx).dial(f.Peer, host.Question{Snapshot: true})
+	s, err := u.r.peers(u.ctx).Snapshot(f, u.host.Question(f))
 	if err != nil {
 		return nil, err
 	}
 	defer s.Close()
-	if f.Within != 0 {
-		s.endBy(time.Now().Add(f.Within))
-	}
 	return u.host.Install(s, f)
 }
 
-func (u *run) serveSnapshot(to string, s *stream) error {
+func (u *run) serveSnapshot(to string, q host.Question, s *stream) error {
+	var rival string
 	var done func()
-	u.with(func(c *core.Core) { done = c.ServeSnapshot(to) })
+	u.with(func(c *core.Core) { rival, done = c.ServeSnapshot(to) })
 	if done == nil {
 		return nil // the peer tries another
 	}
 	defer u.with(func(*core.Core) { done() })
 	defer context.AfterFunc(u.ctx, func() { _ = s.Close() })()
-	return u.host.SendSnapshot(s)
+	if q.Recent && q.SkipBytes == 0 {
+		pending, began := u.host.Refresh(), now()
+		for pending() && now()-began < refreshPatience && u.r.pause(20*time.Millisecond) { //nolint:revive // It only waits.
+		}
+		s.allow(streamPatience)
+	}
+	return u.host.SendSnapshot(s, rival, q)
 }
 
 // stream is a connection that must keep moving.
@@ -91,18 +97,19 @@ func (s *stream) Close() error {
 	return s.Conn.Close()
 }
 
-func (s *stream) endBy(end time.Time) { s.end, s.leftBytes = end, 0 }
+// allow gives the next step some time, and never past the end.
+func (s *stream) allow(patience time.Duration) {
+	s.leftBytes = streamStepBytes
+	deadline := time.Now().Add(patience)
+	if !s.end.IsZero() && s.end.Before(deadline) {
+		deadline = s.end
+	}
+	_ = s.SetDeadline(deadline) // It fails only once the connection is closed, as the next move then does.
+}
 
 func (s *stream) move(p []byte, do func([]byte) (int, error)) (int, error) {
 	if s.leftBytes <= 0 {
-		s.leftBytes = streamStepBytes
-		deadline := time.Now().Add(streamPatience)
-		if !s.end.IsZero() && s.end.Before(deadline) {
-			deadline = s.end
-		}
-		if err := s.SetDeadline(deadline); err != nil {
-			return 0, err
-		}
+		s.allow(streamPatience)
 	}
 	n, err := do(p)
 	s.leftBytes -= n

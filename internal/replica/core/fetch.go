@@ -1,5 +1,12 @@
 package core
 
+// This file takes a snapshot in place of entries that a peer no longer has.
+//
+// A rival's snapshot cannot be checked until its end, and meanwhile this node neither
+// votes nor applies. So rivals send in turns. What a turn brought is kept for that party's
+// next, and the party sits out for as long as it took. A snapshot that needs several
+// turns alternates between two parties, of which at most one is lying.
+
 import (
 	"errors"
 	"slices"
@@ -8,68 +15,52 @@ import (
 	"github.com/airpact/airpact/internal/replica/ledger"
 )
 
-// A rival's snapshot cannot be checked until its end, and meanwhile this node
-// neither votes nor applies. So each attempt has an allowance, which doubles
-// when one is used up, and a party that fails sits out for as long as it took.
-const (
-	firstFetchTime  = 10 * time.Second
-	firstFetchBytes = 512 << 20
-	maxFetchDoubles = 7
-)
+// Turn returns one turn at a rival's snapshot.
+func Turn(peer, party string) Fetch {
+	return Fetch{Peer: peer, Party: party, Within: 10 * time.Second, MaxBytes: 512 << 20}
+}
 
 // fetches is the record of attempts since the last that succeeded.
 type fetches struct {
 	startedAt time.Duration
-	within    time.Duration
-	overruns  int
-	failures  map[string]int // by party
+	paused    *peer // the last whose turn ended part of the way through
 	// known is the roster version under which the last began, and unsigned the newest under which one lacked signatures.
 	known, unsigned uint64
 }
 
-// doublings counts only as many overruns as other parties have failed, so that none earns more by itself.
-func (f *fetches) doublings(party string) int {
-	others := -f.failures[party]
-	for _, n := range f.failures {
-		others += n
-	}
-	return min(f.overruns, others, maxFetchDoubles)
-}
-
 func (c *Core) fetchFailed(from *peer, err error) {
 	f := &c.follower.fetches
-	if f.within == 0 {
-		return
+	from.limits.fetchAfter = c.now + (c.now - f.startedAt)
+	if next := f.paused; next != nil && next.party != from.party && c.now >= next.limits.fetchAfter {
+		c.follow(next)
 	}
-	took := c.now - f.startedAt
-	if took >= f.within || errors.Is(err, ErrOversized) {
-		f.overruns++
+	if errors.Is(err, ErrUnfinished) {
+		f.paused = from
 	}
-	if f.failures == nil {
-		f.failures = map[string]int{}
-	}
-	f.failures[from.party]++
-	from.limits.fetchAfter = c.now + took
 }
 
-// ServeSnapshot takes one of a party's turns to be sent a snapshot, and returns
+// ServeSnapshot takes one of a party's streams to be sent a snapshot, and returns
 // how to give it back, which is a call to the Core. It returns nil if there is
 // none free. Each party has its own, so that none can keep another out.
-func (c *Core) ServeSnapshot(to string) (done func()) {
-	const ownTurns = 4
+// rival is the party, unless this node trusts it.
+func (c *Core) ServeSnapshot(to string) (rival string, done func()) {
+	const ownStreams = 4
 	p := c.peers.byName[to]
-	if p == nil || p.limits.snapshots >= ownTurns || (p.limits.snapshots > 0 && p.party != c.peers.party) {
-		return nil
+	if p == nil || p.limits.snapshots >= ownStreams || (p.limits.snapshots > 0 && p.party != c.peers.party) {
+		return "", nil
+	}
+	if !c.trusts(p) {
+		rival = p.party
 	}
 	l := p.limits
 	l.snapshots++
-	return func() { l.snapshots-- }
+	return rival, func() { l.snapshots-- }
 }
 
 // fetchSnapshot asks for a snapshot in place of entries that a peer no longer has.
 func (c *Core) fetchSnapshot(from *peer) {
 	// A snapshot must not overtake a write. Left stuck, this node soon asks again.
-	if c.now-c.follower.failedAt < c.timing.timeout || len(c.writer.pending) > 0 {
+	if c.now-c.follower.fetches.startedAt < c.timing.timeout || len(c.writer.pending) > 0 {
 		return
 	}
 	if !c.Notary.Trusted && max(from.commit.Term, from.held.Term) < c.log.last().Term {
@@ -79,16 +70,15 @@ func (c *Core) fetchSnapshot(from *peer) {
 		return
 	}
 	c.follower.fetching = true
-	c.out.Fetch = &Fetch{Peer: from.name, After: c.commit}
-	tries := &c.follower.fetches
+	fetch := Fetch{Peer: from.name}
 	if !c.trusts(from) {
-		n := tries.doublings(from.party)
-		c.out.Fetch.Within, c.out.Fetch.MaxBytes = firstFetchTime<<n, firstFetchBytes<<n
+		fetch = Turn(from.name, from.party)
 		if !c.onlyWitness(from) {
-			c.out.Fetch.Signers = c.known
+			fetch.Signers = c.known
 		}
 	}
-	tries.startedAt, tries.within, tries.known = c.now, c.out.Fetch.Within, c.known.Version
+	fetch.After, c.out.Fetch = c.commit, &fetch
+	c.follower.fetches.startedAt, c.follower.fetches.known = c.now, c.known.Version
 	c.restartRaft()
 }
 
@@ -114,8 +104,8 @@ var (
 	// ErrUnsigned means that a majority did not sign it with the keys that this
 	// node knows. An honest peer's can be from before or after a change of roster.
 	ErrUnsigned = errors.New("the snapshot lacks a majority's signatures")
-	// ErrOversized means that it went on past the Fetch's MaxBytes.
-	ErrOversized = errors.New("the snapshot is larger than this attempt allows")
+	// ErrUnfinished means that a turn ended before it did.
+	ErrUnfinished = errors.New("the snapshot's transfer is unfinished")
 )
 
 // Fetched reports the end of a Fetch: the view after the snapshot was restored
@@ -131,7 +121,6 @@ func (c *Core) Fetched(view *ledger.View, err error) {
 			c.alarm(Alarm{Kind: AlarmBadSnapshot, Message: "a snapshot from " + f.source.name +
 				" is forged or signed under another charter; if this lasts, give this node the newest charter.json"})
 		}
-		f.failedAt = c.now
 		c.fetchFailed(f.source, err)
 		return
 	}
@@ -148,6 +137,9 @@ func (c *Core) Fetched(view *ledger.View, err error) {
 		c.out.Undone = c.certified < c.commit
 		if at.Term < last.Term && c.recovery.floor.Before(last) {
 			c.recovery.floor, c.recovery.gaveUp = last, last.Term
+		}
+		if at.Term == last.Term && c.certified < last.Index && c.member != 0 && c.term == at.Term {
+			c.term, c.vote = at.Term+1, 0 // It must not acknowledge two branches of one term.
 		}
 	}
 	for _, p := range c.peers.list {

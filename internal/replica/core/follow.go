@@ -29,7 +29,6 @@ type follower struct {
 	behindAt                 time.Duration // since when a peer has been known to be ahead
 	fetching                 bool
 	fetches                  fetches
-	failedAt                 time.Duration // when a fetch last failed
 }
 
 // steadyBytes is what a source must deliver in each timeout to be kept while

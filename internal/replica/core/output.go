@@ -58,7 +58,9 @@ type Fetch struct {
 	After uint64 // the snapshot must be later than this index
 	// Signers, if set, is the roster of which a majority must have signed it.
 	Signers *ledger.Roster
-	// Within and MaxBytes, if set, bound the transfer.
+	// Party is set if the peer is a rival, which gets only a turn. That ends after
+	// Within, or once the party has sent MaxBytes more than any other.
+	Party    string
 	Within   time.Duration
 	MaxBytes int64
 }

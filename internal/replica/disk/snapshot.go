@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	iofs "io/fs"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -133,6 +134,16 @@ type Body struct {
 	io.Reader
 	io.Closer
 	Files []File
+	file  io.ReaderAt
+}
+
+// Rewind goes back to the start of the body.
+func (b *Body) Rewind() error {
+	_, _, again, err := readSnapshot(io.NewSectionReader(b.file, 0, math.MaxInt64))
+	if err == nil {
+		b.Reader = again.Reader
+	}
+	return err
 }
 
 // OpenSnapshot opens the newest snapshot, or returns ErrNoSnapshot. The body
@@ -150,7 +161,7 @@ func (s *Store) OpenSnapshot() (index uint64, meta []byte, body *Body, err error
 	if err != nil {
 		return 0, nil, nil, errors.Join(fmt.Errorf("%s: %w", s.path(snapshotName), err), file.Close())
 	}
-	body.Closer, body.Files = file, s.located(body.Files)
+	body.Closer, body.file, body.Files = file, file, s.located(body.Files)
 	return index, meta, body, nil
 }
 

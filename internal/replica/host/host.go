@@ -38,6 +38,13 @@ type Host struct {
 	stamp  stamp
 	saver  saver
 	panics panics
+
+	downloads downloads
+	loans     loans
+}
+
+func newHost(cfg Config, store *disk.Store) *Host {
+	return &Host{Config: cfg, store: store, downloads: downloads{}, loans: loans{byParty: map[string]*loan{}}}
 }
 
 // Open rebuilds the machine from the disk. If the disk is damaged, the error
@@ -47,7 +54,7 @@ func Open(cfg Config) (*Host, core.Boot, error) {
 	if err != nil {
 		return nil, core.Boot{}, err
 	}
-	h := &Host{Config: cfg, store: store}
+	h := newHost(cfg, store)
 	h.saver.stretch = 1 + cfg.Rand.Float64()/2
 	boot, err := h.boot()
 	if err != nil {
@@ -76,8 +83,13 @@ func (h *Host) boot() (boot core.Boot, err error) {
 	h.saver.rosterVersion = boot.View.Roster.Version
 	at := boot.View.Applied
 	h.panics.applied.Store(at.Index)
-	// A crash while installing a snapshot can leave an older history beside it.
-	if stored, err := h.store.Read(at.Index, 0); err == nil && len(stored) > 0 && stored[0].Chain != at.Chain {
+	// A crash while installing a snapshot can leave an older history beside it. If a rival
+	// sent it, the core has yet to judge what this seat gave up for it, so the disk is unproved.
+	stored, _ := h.store.Read(at.Index, 0)
+	if (len(stored) == 0 || stored[0].Chain != at.Chain) && boot.State.Commit < at.Index && !h.Notary.Trusted {
+		boot.State.Member = 0
+	}
+	if len(stored) > 0 && stored[0].Chain != at.Chain {
 		return boot, h.store.Restart(at.Index)
 	}
 	err = Replay(h.store, at, func(e *ledger.Entry) error {
@@ -164,6 +176,7 @@ func (h *Host) Read(r core.Read) []*ledger.Entry {
 // Close releases the disk, once nothing else is running.
 func (h *Host) Close() error {
 	h.saver.drop()
+	h.loans.age(loanCheckpoints)
 	return h.store.Close()
 }
 

@@ -9,6 +9,10 @@ package host
 // whoever has it, itself or any peer, damaged or not, until it reaches a snapshot
 // or the first entry. The result is the very log that was lost.
 //
+// A majority's signatures do not make a snapshot final, since a liar can get a branch
+// signed that later loses. So a snapshot must be on that chain, or else of a term no earlier
+// than the log's, and then the node does not keep its vote.
+//
 // If the end is lost, or nobody has an entry, the node keeps what precedes the
 // damage and drops the rest, but only once its peers prove that they hold
 // everything that was ever committed. Otherwise it waits.
@@ -49,7 +53,7 @@ func NewMender(cfg Config) (*Mender, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Mender{host: &Host{Config: cfg, store: store}, remains: remains, own: map[uint64][]disk.Entry{}}
+	m := &Mender{host: newHost(cfg, store), remains: remains, own: map[uint64][]disk.Entry{}}
 	m.host.Ledger = ledger.New(cfg.Notary, cfg.Machine, cfg.Roster)
 	for _, e := range remains.Entries {
 		m.own[e.Index] = append(m.own[e.Index], e)
@@ -71,7 +75,7 @@ func (m *Mender) Report(q Question) *Report {
 }
 
 // SendSnapshot is as for a Host.
-func (m *Mender) SendSnapshot(w io.Writer) error { return m.host.SendSnapshot(w) }
+func (m *Mender) SendSnapshot(w io.Writer, q Question) error { return m.host.SendSnapshot(w, "", q) }
 
 // Close gives up, and leaves the damaged folder as it was.
 func (m *Mender) Close() error { return m.host.Close() }
@@ -154,27 +158,51 @@ func follows(e disk.Entry, previous disk.Head) bool {
 	return ledger.NewEntry(ledger.Point{Index: previous.Index, Chain: previous.Chain}, e.Term, e.Kind, e.Data).Chain == e.Chain
 }
 
-// takeSnapshot looks for a peer's snapshot that covers all that is still wanted.
+// takeSnapshot looks for a peer's snapshot that covers all that is still wanted. It gives each rival one turn.
 func (m *Mender) takeSnapshot(p poll, peers Peers) error {
+	tried := map[string]bool{}
 	for _, peer := range slices.Sorted(maps.Keys(p.reports)) {
-		if p.reports[peer].Snapshot.Index < m.wanted.Index {
+		party, _ := p.roster.Find(peer)
+		if party == nil || tried[party.ID] || !m.serves(p.reports[peer].Snapshot) {
 			continue
 		}
-		stream, err := peers.Snapshot(peer)
+		fetch := core.Fetch{Peer: peer}
+		if !p.trusts(peer) {
+			fetch, tried[party.ID] = core.Turn(peer, party.ID), true
+			fetch.Signers = p.roster
+		}
+		stream, err := peers.Snapshot(fetch, m.host.Question(fetch))
 		if err != nil {
 			continue
 		}
-		fetch := core.Fetch{Peer: peer, After: m.wanted.Index - 1}
-		if !p.trusts(peer) {
-			fetch.Signers = p.roster
-		}
-		_, err = m.host.Install(stream, fetch)
+		_, err = m.host.install(stream, fetch, m.serves)
 		_ = stream.Close() // It was only read.
 		if err == nil || errors.Is(err, ErrUnsaved) {
 			return err
 		}
 	}
 	return nil
+}
+
+// onChain reports whether a point is known to be one of the lost log's.
+func (m *Mender) onChain(at ledger.Point) bool {
+	return m.wanted == disk.Head{Index: at.Index, Chain: at.Chain} ||
+		slices.ContainsFunc(m.checked, func(e disk.Entry) bool { return e.Index == at.Index && e.Chain == at.Chain })
+}
+
+// serves reports whether a snapshot covers all that is wanted, and every certified entry
+// that it would replace. No such entry conflicts with a commit of its own term or a later one.
+func (m *Mender) serves(at ledger.Point) bool {
+	switch {
+	case at.Index < m.wanted.Index:
+		return false
+	case m.host.Notary.Trusted || m.onChain(at):
+		return true
+	case len(m.checked) > 0:
+		return at.Term >= m.checked[0].Term
+	}
+	state, err := decodeState(m.remains.State) // No entry is of a later term than the node.
+	return err == nil && at.Term >= state.Term
 }
 
 // othersHoldAll reports whether everything that was ever committed is on undamaged
@@ -196,16 +224,24 @@ func (p poll) othersHoldAll() bool {
 	return whole > parties-ledger.Majority(parties) || p.believes(func(r *Report) bool { return r.Fresh })
 }
 
-// saveChecked stores the repaired log. A snapshot is of committed entries, so if
-// the log disagrees with it, the rest of the log can never be committed.
+// saveChecked stores the repaired log. If the snapshot may be of another branch, it stands
+// in for the whole log. The seat may then have acknowledged both, so it gives up its id.
 func (m *Mender) saveChecked() error {
 	base := m.host.snapshotPoint()
-	entries := slices.DeleteFunc(slices.Clone(m.checked), func(e disk.Entry) bool { return e.Index <= base.Index })
-	slices.Reverse(entries)
-	if len(entries) > 0 && !follows(entries[0], disk.Head{Index: base.Index, Chain: base.Chain}) {
-		entries = nil
+	if m.onChain(base) {
+		entries := slices.DeleteFunc(slices.Clone(m.checked), func(e disk.Entry) bool { return e.Index <= base.Index })
+		slices.Reverse(entries)
+		return m.save(base.Index, entries, m.remains.State)
 	}
-	return m.save(base.Index, entries, m.remains.State)
+	state, err := decodeState(m.remains.State)
+	if err != nil {
+		return err
+	}
+	if m.host.Notary.Trusted {
+		return m.save(base.Index, nil, m.remains.State)
+	}
+	state.Member = 0
+	return m.save(base.Index, nil, ledger.Encode(state))
 }
 
 // savePrefix stores the log as it was at some time before the damage. Like any old

@@ -9,9 +9,9 @@ import (
 	"encoding/json"
 	"io"
 
+	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/disk"
 	"github.com/airpact/airpact/internal/replica/ledger"
-	"github.com/airpact/airpact/internal/replica/wire"
 )
 
 const (
@@ -24,6 +24,11 @@ const (
 // Question asks for a Report, or else for a snapshot.
 type Question struct {
 	Snapshot bool
+	// Recent asks for a new snapshot, if the stored one is far behind the log.
+	Recent bool
+	// Begun is a snapshot of which the asker has the first SkipBytes of the body.
+	Begun     ledger.Point
+	SkipBytes int64
 	// Through asks for the entries that end at this index.
 	Through uint64
 	// Panicked asks what became of this entry.
@@ -46,8 +51,8 @@ type Report struct {
 type Peers interface {
 	// Ask puts a question to every other node, and returns the reports that came, by node.
 	Ask(Question) map[string]*Report
-	// Snapshot opens the stream that SendSnapshot writes at a peer.
-	Snapshot(peer string) (io.ReadCloser, error)
+	// Snapshot opens the stream that SendSnapshot writes at a peer. It breaks after f.Within, if that is set.
+	Snapshot(f core.Fetch, q Question) (io.ReadCloser, error)
 }
 
 // Report answers a question, but for Fresh, which only the core can know.
@@ -59,16 +64,12 @@ func (h *Host) Report(q Question) *Report {
 }
 
 func (h *Host) snapshotPoint() ledger.Point {
-	_, meta, body, err := h.store.OpenSnapshot()
+	l, err := h.openStored()
 	if err != nil {
 		return ledger.Point{}
 	}
-	defer body.Close()
-	var head wire.Snapshot
-	if head.UnmarshalVT(meta) != nil {
-		return ledger.Point{}
-	}
-	return ledger.PointOf(head.GetCertificate().GetPoint())
+	defer l.close()
+	return l.point()
 }
 
 // Send writes the report for ReadReport.

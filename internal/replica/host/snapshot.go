@@ -16,13 +16,14 @@ import (
 // saved once a majority has signed that checkpoint, so every stored snapshot
 // carries its own proof.
 type saver struct {
-	stretch       float64 // lengthens the gap between snapshots, so that nodes take turns
-	sinceBytes    int     // of log since the last capture
-	rosterVersion uint64  // a snapshot signed with retired keys is no use to others
+	stretch       float64      // lengthens the gap between snapshots, so that nodes take turns
+	sinceBytes    atomic.Int64 // of log since the last save began
+	rosterVersion uint64       // a snapshot signed with retired keys is no use to others
 	captured      *capture
 	saving        atomic.Bool
 	lastBytes     atomic.Int64
 	needed        atomic.Bool // the last save failed, or does not prove itself
+	asked         atomic.Bool // a rival waits for a new one
 	suspect       atomic.Bool // a read met damage
 	// checkpoint is this node's statement, if the last applied entry asked for one.
 	checkpoint *wire.Certificate
@@ -38,6 +39,21 @@ type capture struct {
 
 // entryCostBytes stands for the time that replaying any entry takes, however small.
 const entryCostBytes = 1 << 10
+
+// logPerSnapshot is how many times a snapshot's size the log grows before the next.
+// That keeps the cost of snapshots for each entry constant, however large the state.
+const logPerSnapshot = 4
+
+// Refresh asks for a snapshot at the next checkpoint, if that would be less to send than
+// the log since the stored one. So no rival can make this node write more snapshot than log.
+// It returns a function that reports whether the snapshot is still to come.
+func (h *Host) Refresh() (pending func() bool) {
+	s := &h.saver
+	if s.sinceBytes.Load() > max(int64(h.SnapshotBytes)/4, s.lastBytes.Load()) {
+		s.asked.Store(true)
+	}
+	return func() bool { return s.asked.Load() || s.saving.Load() }
+}
 
 func (s *saver) drop() {
 	if s.captured != nil {
@@ -57,19 +73,23 @@ func (h *Host) Apply(e *ledger.Entry) ledger.Outcome {
 	o := h.applyWatched(e)
 	s := &h.saver
 	s.checkpoint = o.Checkpoint
+	if o.Checkpoint != nil {
+		h.loans.age(1)
+		clear(h.downloads) // The log has served instead.
+	}
+	costBytes := int64(len(e.Data) + entryCostBytes)
 	if h.store.FilesHeld() {
 		// The peer that is taking the files will then need the log since. So the next
 		// snapshot, which lets that log go, is put off for as long again as they take.
-		s.sinceBytes -= len(e.Data) + entryCostBytes
+		s.sinceBytes.Add(-costBytes)
 		return o
 	}
-	s.sinceBytes += len(e.Data) + entryCostBytes
+	sinceBytes := s.sinceBytes.Add(costBytes)
 	if o.Checkpoint == nil || s.captured != nil || s.saving.Load() {
 		return o
 	}
-	// Writing no more snapshot than log keeps the cost for each entry constant.
-	gapBytes := s.stretch * float64(max(h.SnapshotBytes, int(s.lastBytes.Load())))
-	if float64(s.sinceBytes) >= gapBytes || s.rosterVersion != o.Roster.Version || s.needed.Load() || h.store.Condemned() {
+	gapBytes := s.stretch * float64(max(int64(h.SnapshotBytes), logPerSnapshot*s.lastBytes.Load()))
+	if float64(sinceBytes) >= gapBytes || s.rosterVersion != o.Roster.Version || s.needed.Load() || s.asked.Load() || h.store.Condemned() {
 		s.captured = h.capture()
 	}
 	return o
@@ -97,8 +117,10 @@ func (h *Host) Certified(cert *wire.Certificate) (save func() error) {
 		s.drop()
 		return nil
 	}
-	s.captured, s.sinceBytes, s.rosterVersion = nil, 0, h.Ledger.View().Roster.Version
+	s.captured, s.rosterVersion = nil, h.Ledger.View().Roster.Version
 	s.saving.Store(true)
+	s.sinceBytes.Store(0)
+	s.asked.Store(false)
 	return func() error {
 		defer s.saving.Store(false)
 		return h.save(c, cert)

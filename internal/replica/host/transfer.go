@@ -2,7 +2,6 @@ package host
 
 import (
 	"bufio"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -12,7 +11,6 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/airpact/airpact/internal/replica/core"
-	"github.com/airpact/airpact/internal/replica/disk"
 	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/replica/wire"
 )
@@ -21,39 +19,7 @@ import (
 // does not. The host must be opened again.
 var ErrUnsaved = errors.New("the snapshot could not be saved")
 
-const (
-	maxSnapshotBytes = 64 << 30
-	maxHeadBytes     = 1 << 20 // room for the largest charter's seats and sessions
-)
-
-// SendSnapshot streams the stored snapshot: its header, then its body and files in
-// chunks, so that the receiver can tell a broken stream from a false one.
-func (h *Host) SendSnapshot(w io.Writer) (err error) {
-	defer func() { h.saver.noteDamage(err) }()
-	if _, ok := h.filer(); ok {
-		defer h.store.HoldFiles()()
-	}
-	_, meta, body, err := h.store.OpenSnapshot()
-	if err != nil {
-		return err
-	}
-	defer body.Close()
-	var head wire.Snapshot
-	if err := head.UnmarshalVT(meta); err != nil {
-		return err
-	}
-	if _, err := protodelim.MarshalTo(w, &head); err != nil {
-		return err
-	}
-	chunks := httputil.NewChunkedWriter(w)
-	if _, err := io.Copy(chunks, body); err != nil {
-		return err
-	}
-	if err := disk.WriteFiles(chunks, h.FS, body.Files); err != nil {
-		return err
-	}
-	return chunks.Close()
-}
+const maxHeadBytes = 1 << 20 // room for the largest charter's seats and sessions
 
 // signed reports whether a majority signed a snapshot. One party without a seat
 // in it is not counted, or an admission would void every snapshot until the
@@ -72,36 +38,47 @@ func (h *Host) signed(r *ledger.Roster, head *wire.Snapshot, sender string) bool
 }
 
 // Install checks a streamed snapshot, restores the machine from it and saves it.
+// The stream answers Question(f).
 func (h *Host) Install(stream io.Reader, f core.Fetch) (*ledger.View, error) {
-	limited := &io.LimitedReader{R: stream, N: cmp.Or(f.MaxBytes, maxSnapshotBytes)}
-	r := bufio.NewReaderSize(limited, 256<<10)
+	return h.install(stream, f, func(at ledger.Point) bool { return at.Index > f.After })
+}
+
+func (h *Host) install(stream io.Reader, f core.Fetch, serves func(ledger.Point) bool) (*ledger.View, error) {
+	r := bufio.NewReaderSize(stream, pieceBytes)
 	var head wire.Snapshot
 	if err := (protodelim.UnmarshalOptions{MaxSize: maxHeadBytes}).UnmarshalFrom(r, &head); err != nil {
 		return nil, fmt.Errorf("read the snapshot's header: %w", err)
 	}
 	cert := head.GetCertificate()
+	at := ledger.PointOf(cert.GetPoint())
 	switch {
 	case head.Version > wire.Version:
 		return nil, ledger.ErrSnapshotFormat
-	case cert.GetPoint().GetIndex() <= f.After:
+	case !serves(at):
 		return nil, errors.New("the snapshot is no newer than this node's log")
 	case f.Signers != nil && !h.signed(f.Signers, &head, f.Peer):
 		return nil, core.ErrUnsigned
 	}
 	body := &watchedReader{Reader: httputil.NewChunkedReader(r)}
+	if f.Party != "" {
+		var err error
+		if body.Reader, err = h.downloads.take(f, at, body.Reader); err != nil {
+			return nil, err
+		}
+	}
 	switch err := h.Ledger.Restore(&head, body); {
-	case err != nil && limited.N == 0:
-		return nil, core.ErrOversized
 	case err != nil && body.err != nil:
 		return nil, fmt.Errorf("read the snapshot: %w", body.err)
 	case err != nil:
 		return nil, fmt.Errorf("%w: %w", core.ErrDoctored, err)
 	}
+	clear(h.downloads)
 	view := h.Ledger.View()
 	h.panics.applied.Store(view.Applied.Index)
 	h.saver.drop()
 	h.saver.checkpoint = nil
-	h.saver.sinceBytes, h.saver.rosterVersion = 0, view.Roster.Version
+	h.saver.sinceBytes.Store(0)
+	h.saver.rosterVersion = view.Roster.Version
 	if err := h.save(h.capture(), cert); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnsaved, err)
 	}

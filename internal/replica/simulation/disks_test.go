@@ -130,6 +130,9 @@ func (r reach) Ask(q host.Question) map[string]*host.Report {
 		default:
 			continue
 		}
+		if peer.reports != nil {
+			peer.reports(report)
+		}
 		var stream bytes.Buffer
 		require.NoError(r.w.t, report.Send(&stream))
 		var err error
@@ -139,14 +142,10 @@ func (r reach) Ask(q host.Question) map[string]*host.Report {
 	return reports
 }
 
-func (r reach) Snapshot(name string) (io.ReadCloser, error) {
-	var stream bytes.Buffer
-	if peer := r.w.byName[name]; peer.mender != nil {
-		peer.excuses(peer.mender.SendSnapshot(&stream))
-	} else {
-		peer.excuses(peer.host.SendSnapshot(&stream))
-	}
-	return io.NopCloser(&stream), nil
+func (r reach) Snapshot(f core.Fetch, q host.Question) (io.ReadCloser, error) {
+	peer := r.w.byName[f.Peer]
+	require.False(r.w.t, peer.drips && f.Within == 0, "%s would wait for ever for %s", r.name, f.Peer)
+	return io.NopCloser(bytes.NewReader(peer.sendSnapshot(f, q, r.node))), nil
 }
 
 // upkeep scrubs the disk, and notes when the node is whole, for ever.

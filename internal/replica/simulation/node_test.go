@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/ed25519"
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"time"
 
@@ -48,10 +48,11 @@ type node struct {
 
 	pausedUntil, diskUntil, readUntil, skew, slowBy, fetchTakes, syncTakes time.Duration
 	// A dishonest node may drop or rewrite what it hears, says and serves.
-	hears  func(from *node, env *wire.Envelope) bool
-	says   func(to *node, env *wire.Envelope) *wire.Envelope
-	serves func(snapshot []byte) []byte
-	drips  bool // its snapshots never end
+	hears   func(from *node, env *wire.Envelope) bool
+	says    func(to *node, env *wire.Envelope) *wire.Envelope
+	serves  func(snapshot []byte) []byte
+	reports func(*host.Report)
+	drips   bool // its snapshots never end
 }
 
 // process stands in for the goroutines of package replica.
@@ -296,30 +297,49 @@ func (n *node) workSoon() {
 }
 
 func (n *node) fetch(f core.Fetch) {
-	takes := n.fetchTakes
-	if n.w.byName[f.Peer].drips {
-		takes = time.Hour
-	}
-	if f.Within != 0 && takes > f.Within {
-		n.later(f.Within, func() { n.do(func(c *core.Core) { c.Fetched(nil, os.ErrDeadlineExceeded) }) })
-		return
-	}
-	n.later(takes, func() { n.install(f) })
-}
-
-func (n *node) install(f core.Fetch) {
-	var stream bytes.Buffer
 	source := n.w.byName[f.Peer]
 	for source.twin != nil && n.w.cut[[2]*node{source, n}] {
 		source = source.twin
 	}
-	if source.up() && !n.w.cut[[2]*node{source, n}] {
-		source.excuses(source.host.SendSnapshot(&stream))
-		if source.serves != nil {
-			stream = *bytes.NewBuffer(source.serves(stream.Bytes()))
-		}
+	q, takes := n.host.Question(f), n.fetchTakes
+	if source.drips {
+		takes = time.Hour
 	}
-	view, err := n.host.Install(&stream, f)
+	if q.Recent && source.up() {
+		source.host.Refresh()
+	}
+	n.later(min(takes, cmp.Or(f.Within, takes)), func() { n.install(f, source.sendSnapshot(f, q, n)) })
+}
+
+// sendSnapshot returns as much of a snapshot as reaches a node in one turn.
+func (n *node) sendSnapshot(f core.Fetch, q host.Question, to *node) []byte {
+	var out bytes.Buffer
+	switch {
+	case n.w.cut[[2]*node{n, to}]:
+	case n.mender != nil:
+		n.excuses(n.mender.SendSnapshot(&out, q))
+	case n.up() && f.Party != "":
+		n.excuses(n.host.SendSnapshot(&out, to.party, q))
+	case n.up():
+		n.excuses(n.host.SendSnapshot(&out, "", q))
+	}
+	stream := out.Bytes()
+	if n.serves != nil && len(stream) > 0 {
+		stream = n.serves(stream)
+	}
+	headBytes, prefix := binary.Uvarint(stream)
+	switch head := prefix + int(headBytes); {
+	case n.drips && f.Within != 0:
+		return stream[:min(len(stream), head+10)]
+	case f.Within != 0 && to.fetchTakes > f.Within:
+		bodyBytes := float64(len(stream) - head + int(q.SkipBytes))
+		return stream[:min(len(stream), head+int(bodyBytes*f.Within.Seconds()/to.fetchTakes.Seconds()))]
+	}
+	return stream
+}
+
+func (n *node) install(f core.Fetch, stream []byte) {
+	view, err := n.host.Install(bytes.NewReader(stream), f)
 	n.w.logf("%s fetched a snapshot from %s: %v", n.name, f.Peer, err)
 	if errors.Is(err, host.ErrUnsaved) {
 		n.failed(err)

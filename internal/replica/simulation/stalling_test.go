@@ -13,6 +13,7 @@ import (
 
 	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/replica/host"
 	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/replica/wire"
 )
@@ -291,9 +292,18 @@ func TestASnapshotIsCutOffAtItsAllowance(t *testing.T) {
 	w := newPool(t, 1, shape{parties: 3, nodes: 1, roundTrip: time.Millisecond})
 	w.compacting()
 	var stream bytes.Buffer
-	require.NoError(t, w.all[0].host.SendSnapshot(&stream))
-	_, err := w.all[1].host.Install(&stream, core.Fetch{MaxBytes: int64(stream.Len()) - 20})
-	require.ErrorIs(t, err, core.ErrOversized)
+	source, taker := w.all[0], w.all[1].host
+	require.NoError(t, source.host.SendSnapshot(&stream, "", host.Question{}))
+	turn := core.Turn(source.name, source.party)
+	turn.MaxBytes = 100
+	for range 3 { // Alone, a party earns no more.
+		_, err := taker.Install(bytes.NewReader(source.sendSnapshot(turn, taker.Question(turn), w.all[1])), turn)
+		require.ErrorIs(t, err, core.ErrUnfinished)
+	}
+	other := core.Turn(w.all[2].name, w.all[2].party)
+	other.MaxBytes = 100
+	_, err := taker.Install(&stream, other)
+	require.NoError(t, err, "another party may send as much, and its allowance more")
 }
 
 func TestAnEntryThatWouldSwellInMemoryIsNotLogged(t *testing.T) {
