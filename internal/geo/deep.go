@@ -18,10 +18,15 @@ const (
 
 // deeplyOverlap reports whether the middle of a's first volume, or of volume i, is well inside both outlines.
 func deeplyOverlap(a *Plan, i int, b *Plan, j int) bool {
+	// Small circles with one box have centres a few centimetres apart at most.
+	if v, w := &a.volumes[i], &b.volumes[j]; v.box == w.box && v.box.Width <= deepSteps && min(v.radiusM, w.radiusM) >= 1 {
+		return true
+	}
 	holdMiddleOf := func(box Box) bool {
 		lng, lat := box.West+box.Width/2, box.South/2+box.North/2
 		middle := LngLat{div(float64(int32(lng)), stepsPerDegree), div(float64(lat), stepsPerDegree)}
 		return math.Abs(middle.Lat) < 75 && math.Abs(middle.Lng) < 179 && a.Box(i).Meets(Box{lng, 0, lat, lat}) &&
+			b.Box(j).Meets(Box{lng, 0, lat, lat}) &&
 			b.holdsDeeply(j, middle) && a.holdsDeeply(i, middle)
 	}
 	return holdMiddleOf(a.Box(0)) || i > 0 && holdMiddleOf(a.Box(i))

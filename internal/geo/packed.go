@@ -28,7 +28,12 @@ func (p *Plan) AppendPacked(dst []byte) []byte {
 
 // UnpackPlan reads what AppendPacked wrote and checks it as NewPlan does. It keeps
 // no reference to data. An error is ErrEncoding or a *FieldError.
-func UnpackPlan(data []byte) (*Plan, error) {
+func UnpackPlan(data []byte) (*Plan, error) { return unpack(data, false) }
+
+// UnpackValidPlan is UnpackPlan for bytes that it is known to accept. It does not check small polygons again.
+func UnpackValidPlan(data []byte) (*Plan, error) { return unpack(data, true) }
+
+func unpack(data []byte, valid bool) (*Plan, error) {
 	r := compact.Reader{Rest: data}
 	volumes, vertices := r.Uint(), r.Uint()
 	if r.Err() != nil || volumes > uint64(len(data)/leastVolumeBytes) || vertices > uint64(len(data)/2) {
@@ -38,6 +43,7 @@ func UnpackPlan(data []byte) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	p.valid = valid
 	var pen compact.Pen
 	for i := range p.volumes {
 		h := r.Head(&pen)

@@ -30,6 +30,9 @@ func TestAPackedPlanReadsBackAsTheSameBits(t *testing.T) {
 		q, err := UnpackPlan(data)
 		require.NoError(t, err)
 		require.Equal(t, p.AppendBinary(nil), q.AppendBinary(nil))
+		unchecked, err := UnpackValidPlan(data)
+		require.NoError(t, err)
+		require.Equal(t, q, unchecked)
 		for n := range data {
 			_, err = UnpackPlan(data[:n])
 			require.ErrorIs(t, err, ErrEncoding)

@@ -93,7 +93,7 @@ func (d *draft) prepare(area bool) (*Plan, error) {
 		v := &p.volumes[i]
 		var err *FieldError
 		if p.Leads(i) {
-			err = p.prepareOutline(v, &r, area)
+			err = d.prepareOutline(v, &r, area)
 		} else {
 			leader := &p.volumes[p.Stack(i)[0]]
 			v.box, v.kept = leader.box, leader.kept

@@ -37,6 +37,8 @@ type draft struct {
 	Plan
 	own    extras
 	shorts []shortPosition
+	// valid says that another node has checked it.
+	valid bool
 }
 
 var drafts = sync.Pool{New: func() any { return new(draft) }}
@@ -46,6 +48,7 @@ func newDraft(volumes, vertices int) *draft {
 	d := drafts.Get().(*draft)
 	d.own = extras{positions: slices.Grow(d.own.positions[:0], vertices)}
 	d.Plan = Plan{volumes: slices.Grow(d.volumes[:0], volumes)[:volumes], vertices: vertices, extras: &d.own}
+	d.valid = false
 	clear(d.volumes)
 	return d
 }

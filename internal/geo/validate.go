@@ -14,7 +14,8 @@ const (
 )
 
 // prepareOutline checks v's positions and derives its box, and its outline if that is kept.
-func (p *Plan) prepareOutline(v *volume, r *room, keep bool) *FieldError {
+func (d *draft) prepareOutline(v *volume, r *room, keep bool) *FieldError {
+	p := &d.Plan
 	positions := p.positionsOf(v)
 	if err := v.checkPositions(positions); err != nil {
 		return err
@@ -23,7 +24,7 @@ func (p *Plan) prepareOutline(v *volume, r *room, keep bool) *FieldError {
 		v.box = v.box.Grown(v.radiusM + rimM)
 	}
 	if !keep && len(positions) <= len(r) {
-		if v.isCircle() {
+		if v.isCircle() || d.valid {
 			return nil
 		}
 		return checkRing(appendCorners(r[:0], positions), positions)

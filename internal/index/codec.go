@@ -17,7 +17,9 @@ type codec struct {
 	hashing bool
 	// legacy is set for the layout of an earlier release: see editions.go.
 	legacy bool
-	err    error
+	// valid is set for reading a command that a sibling has applied: see hints.go.
+	valid bool
+	err   error
 }
 
 func reader(data []byte) *codec { return &codec{buf: data, reading: true} }

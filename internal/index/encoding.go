@@ -31,13 +31,15 @@ func Encode(c Command) []byte {
 }
 
 // Decode reads what Encode wrote, and keeps no reference to data.
-func Decode(data []byte) (Command, error) {
+func Decode(data []byte) (Command, error) { return decode(data, false) }
+
+func decode(data []byte, valid bool) (Command, error) {
 	if len(data) < 2 || (data[0] != Format && data[0] != legacyFormat) || int(data[1]) >= len(commandTypes) {
 		return nil, errEncoding
 	}
 	c := newCommand(int(data[1]))
 	k := reader(data[2:])
-	k.legacy = data[0] == legacyFormat
+	k.legacy, k.valid = data[0] == legacyFormat, valid
 	c.fields(k)
 	if err := k.finish(); err != nil {
 		return nil, err
@@ -176,6 +178,8 @@ func (k *codec) plan(v **geo.Plan) {
 	read, write := geo.UnpackPlan, (*geo.Plan).AppendPacked
 	if k.legacy {
 		read, write = geo.DecodePlan, (*geo.Plan).AppendBinary
+	} else if k.valid {
+		read = geo.UnpackValidPlan
 	}
 	var size [4]byte
 	k.array(size[:])

@@ -3,7 +3,8 @@ package index
 // Most plans overlap nothing, and finding that out is the costliest part of a write.
 // So a node that has applied a commit tells its own provider's other nodes if it was
 // alone: at its place in the log, the plan overlapped no entry and no claim at its least
-// delay, and the search took no ticket and only its free work. They then search for nothing.
+// delay, and the search took no ticket and only its free work. They then search
+// for nothing, and do not check its outlines again.
 //
 // That is a fact about the log, and the same at every node. A node that is told so
 // wrongly accepts a plan that the others refuse, and fails the next checkpoint.
@@ -13,7 +14,7 @@ func (v *Verdict) Alone() bool { return v.alone }
 
 // PrepareAlone is Prepare for a command whose verdict was Alone at another node.
 func (x *Index) PrepareAlone(party string, command []byte) any {
-	c, err := Decode(command)
+	c, err := decode(command, true)
 	commit, ok := c.(*Commit)
 	if err != nil || !ok || command[0] != Format {
 		return x.Prepare(party, command)
