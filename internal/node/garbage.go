@@ -22,7 +22,7 @@ const (
 	collectionPercent = 25
 )
 
-// tuneGC collects garbage once there is 96 MiB of it, plus four fifths of any live heap past 160 MiB.
+// tuneGC collects garbage once there is 96 MiB of it, plus two fifths of any live heap past 160 MiB.
 //
 // The runtime starts a collection as late as it dares, and when it runs short of room
 // it makes whoever allocates do the marking, the ordered step included. So the node
@@ -53,7 +53,7 @@ func collectEarly() {
 	for set := 0; ; time.Sleep(heapInterval) {
 		metrics.Read(heap)
 		live := max(heap[0].Value.Uint64(), leastLiveBytes)
-		garbage := leastGarbageBytes + (max(live, smallLiveBytes)-smallLiveBytes)/5*4
+		garbage := leastGarbageBytes + (max(live, smallLiveBytes)-smallLiveBytes)/5*2
 		if percent := int(150 * garbage / live); percent != set {
 			set = percent
 			debug.SetGCPercent(percent)
