@@ -58,7 +58,9 @@ func (c *Commit) freeWork() int64 {
 func (c *Commit) TooMany() string {
 	volumes, vertices := c.Plan.Len(), c.Plan.Vertices()
 	for _, a := range c.Alternatives {
-		volumes, vertices = volumes+a.Plan.Len(), vertices+a.Plan.Vertices()
+		if a.Plan != nil { // It may be still to be decoded.
+			volumes, vertices = volumes+a.Plan.Len(), vertices+a.Plan.Vertices()
+		}
 	}
 	switch {
 	case len(c.Alternatives) > MaxAlternatives:
@@ -86,20 +88,13 @@ func (c *Commit) checkAlternatives() *Verdict {
 
 func (c *Commit) alternativeFields(k *codec) {
 	number(k, &c.Only)
-	list(k, &c.Alternatives, MaxAlternatives, func(a *Alternative) { k.flag(&a.LeavesDrone) })
-	switch {
-	case len(c.Alternatives) == 0 || k.err != nil:
-	case !k.reading:
-		k.blob(geo.AppendVariants(nil, c.Plans()))
-	default:
-		plans, err := geo.DecodeVariants(k.blob(nil), c.Plan, len(c.Alternatives), geo.MaxVolumes, geo.MaxVertices)
-		if err != nil {
-			k.fail(err)
+	list(k, &c.Alternatives, MaxAlternatives, func(a *Alternative) {
+		k.flag(&a.LeavesDrone)
+		k.plan(&a.Plan)
+		if k.reading && k.err == nil && c.TooMany() != "" { // The rest is not worth decoding.
+			k.fail(errEncoding)
 		}
-		for i, p := range plans {
-			c.Alternatives[i].Plan = p
-		}
-	}
+	})
 }
 
 // eligible returns a bit for each plan that may replace old, which may be nil.
