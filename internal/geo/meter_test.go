@@ -36,6 +36,16 @@ func TestAMetersShortCutsGiveTheExactAnswer(t *testing.T) {
 	require.Greater(t, deep, 200)
 }
 
+func TestCirclesWithOneBoxPlainlyOverlapOnlyIfTheyDo(t *testing.T) {
+	pad := mustPlan(t, circle(metro, 1), circle(metro, 1))
+	require.True(t, deeplyOverlap(pad, 0, pad, 1))
+	// Every longitude is in the box of a circle this near the pole.
+	polar := mustPlan(t, circle(LngLat{0, 89.999}, 90), circle(LngLat{180, 89.999}, 90))
+	require.Equal(t, polar.Box(0), polar.Box(1))
+	require.False(t, OutlinesOverlap(polar, 0, polar, 1))
+	require.False(t, deeplyOverlap(polar, 0, polar, 1))
+}
+
 func TestStacksOverlapAsTheirVolumesDo(t *testing.T) {
 	r := rand.New(rand.NewPCG(15, 2))
 	draw := func() *Plan {
