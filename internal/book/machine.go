@@ -105,6 +105,7 @@ func (m *Machine) Close() error {
 			closed = m.current()
 			closed.users.Wait()
 		}
+		m.fs.halted.Store(true)
 		m.retire(m.current())
 		m.retiring.Wait()
 	})

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -36,24 +38,34 @@ func (m *Machine) newDir(purpose string) string {
 }
 
 func (m *Machine) openStore(dir string) (*store, error) {
+	var opened atomic.Bool
+	defer opened.Store(true)
 	options := &pebble.Options{
 		FS:                 m.fs,
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatValueSeparation, // Snapshots store this format.
 		MemTableSize:       memTableBytes,
-		// Applying a command never waits for compaction, and for a flush only when the disk is far behind.
+		// Applying a command waits for a flush or a compaction only when they are far behind.
 		MemTableStopWritesThreshold: 4,
-		L0StopWritesThreshold:       1000,
+		L0StopWritesThreshold:       48,
 		CacheSize:                   cacheBytes,
 		MaxManifestFileSize:         manifestBytes,
 		BytesPerSync:                writeBackBytes,
 		MaxOpenFiles:                256,
 		Logger:                      storeLogger{m},
+		CompactionConcurrencyRange: func() (int, int) {
+			if !opened.Load() { // Open would wait for any compaction that had begun.
+				return 0, 1
+			}
+			return 2, 2
+		},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { _ = m.fail(err) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = m.fail(info.Details) },
 		},
 	}
+	// A backlog must not raise the number of compactions above the lower of those bounds.
+	options.Experimental.L0CompactionConcurrency, options.Experimental.CompactionDebtConcurrency = math.MaxInt32, math.MaxInt64
 	options.Levels[0] = pebble.LevelOptions{
 		BlockSize:    16 << 10,
 		FilterPolicy: bloom.FilterPolicy(10),

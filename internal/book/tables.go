@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -28,6 +29,8 @@ type tableFS struct {
 	disk   vfs.FS
 	// tables has a disk.File for each table that is complete, by its path.
 	tables sync.Map
+	// halted fails every write of a table, so that closing need not wait for a long compaction.
+	halted atomic.Bool
 }
 
 func isTable(path string) bool {
@@ -132,6 +135,9 @@ type newTable struct {
 }
 
 func (t *newTable) Write(p []byte) (int, error) {
+	if t.fs.halted.Load() {
+		return 0, ErrClosed
+	}
 	_, _ = t.sum.Write(p) // It cannot fail.
 	t.sizeBytes += int64(len(p))
 	return t.File.Write(p)

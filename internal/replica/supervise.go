@@ -77,7 +77,7 @@ func (r *Replica) hostConfig() host.Config {
 		Disk:   disk.Options{SegmentBytes: r.snapshotBytes / 4, KeepBytes: r.snapshotBytes / 2, ReadFiles: r.cfg.ReadFiles},
 	}
 	if _, ok := r.cfg.Machine.(Filer); ok { // Its snapshots are cheap to save, and costly to send.
-		cfg.SnapshotBytes, cfg.Disk.KeepBytes = r.snapshotBytes/2, 2*r.snapshotBytes
+		cfg.SnapshotBytes, cfg.Disk.KeepBytes = r.snapshotBytes/4, 2*r.snapshotBytes
 	}
 	return cfg
 }
