@@ -1,5 +1,7 @@
 # The book's records: Pebble as a cache, with values kept out of compaction
 
+A start no longer rebuilds the store: see [book-growth.md](book-growth.md).
+
 Thirty days of a provider's records run to hundreds of megabytes, and a node has 400 MB for everything, so they cannot be in memory. The replica's log and snapshot are already durable. Pebble is therefore only a cache: no write-ahead log, emptied at each start, and filled from the snapshot by writing sorted tables and swapping them in with one `IngestAndExcise`. That leaves one recovery path, and a rolled-back disk cannot disagree with its own cache. The price is that a restart takes time in proportion to the book.
 
 A small memtable (4 MiB) with random keys means much compaction, on the disk that the logs sync to.

@@ -1,6 +1,6 @@
 # Checking a credential
 
-The first part of this file is the design of v0.3.0, which presumed a credential and had the index confirm it. [The last part](#back-to-a-round-of-the-book) says why it was deleted, and what replaced it.
+The first part of this file is the design of v0.3.0, which presumed a credential and had the index confirm it. [A later part](#back-to-a-round-of-the-book) says why it was deleted, and what replaced it.
 
 ## The problem
 
@@ -83,3 +83,31 @@ Presuming showed rivals when a provider revoked a credential, made a revocation 
 | Issued, reads sharing the paced round | 8,400 to 11,600 |
 
 The machine was shared, with a load of 42 to 167 on 32 cores, so waits and processor time were mostly noise, and messages were counted instead. The two least disturbed pairs of runs with a round for all (seeds 71 and 72) used 11.3 and 12.4 cores, against 9.0 and 8.3 with built-in credentials. That was the wrong guess: a round between idle siblings had seemed too cheap to matter. The best medians of an ordinary clearance were 4.5 ms with a round at once and 4.0 ms without one, in different runs. What the round adds on a quiet machine has not been measured. Where siblings are far apart, a write with an issued credential now waits one round trip between them, which presuming hid.
+
+## One rule for every credential
+
+The built-in `operator` and `emergency` took no round, so that they could query and cancel at a node that had lost its siblings. Once they could be rotated, such a node went on taking the old token. It can learn of a rotation only from a sibling or from the pool.
+
+| Option | Why not |
+|---|---|
+| A rotation waits for every node | A dead node blocks it, just when a token has leaked |
+| Log a withdrawal in the index when some sibling does not confirm it | It keeps cancellations, but couples the logs again, and shows rivals some withdrawals |
+| Let a stale token cancel, and nothing else | To cancel is the worst that a thief can do |
+| **Every credential takes a round** | |
+
+A node with no majority of its book now serves no operator. A flight's pass and end secret still free its sky there, or at any provider. One exception remains: the provider's last known credential can read the charter and the evidence, and submit changes that the provider's key has signed, since that is how a lost book is founded again.
+
+## Fewer messages
+
+A round asked both siblings, every 3 ms while there were readers, and at once for each write. Now it asks one, which is a majority with the asker. A follower asks the leader, because the other follower may hold entries that the leader is keeping back from the asker. If no answer comes in 6 ms, the next round asks both. A read starts no round unless none has begun for 15 ms. It takes any round that begins while it waits for the index, and hurries one only if none did.
+
+| `airpact bench peak` | Before (7194a77) | After (dd0e32f) |
+|---|---|---|
+| The books' messages a second, at scale 0.3 on a busy machine, one run each | 9,969 | 5,891 |
+| Cores of all nodes, at scale 1 on a quiet machine, three runs of 6 s each | 11.2 to 11.6 | 10.6 to 10.8 |
+| Ordinary clearance in those runs, p50; p99 in ms | 5.0 to 5.6; 16 to 23 | 5.2 to 5.4; 17 to 22 |
+| Query, likewise | 6.5 to 6.7; 15 to 19 | 6.4 to 6.6; 13 to 19 |
+
+The messages' "before" is the commit just before this change was rebased. A write still waits for one trip to a sibling before it is proposed, and a read sometimes does after the index has answered.
+
+A book has at most three seats, so a provider's further nodes do not vote. With one provider of six nodes and 3,000 writes a second, on a busy machine, each of the other three sent about 450 messages a second and wrote its log 22 times, against 2,500 to 5,500 and 280 to 590 at a seat. But each still applies every record: that, its lookups, Pebble's background work and counting holdings took about 0.1 of a core, or 35 µs a write, which was 15% of that node's work. A node that held no book and asked a sibling for each record would save that, and was not built.

@@ -91,4 +91,8 @@ What a healthy client did meet was a wait of 250 ms at each repeat of a refused 
 | Take a connection's last answer as the next request's basis | A proxy sends a late try down a pooled connection that has just carried the verdict |
 | Serve a half-closed connection's write | It cannot be told from a closed one. It gets 400 and the true reason |
 
-A plain client that moves one subscription twice in 10 s still waits 250 ms, since nothing tells its second write from a late one.
+## Changing a subscription
+
+A plain client that moved one subscription twice in 10 s waited 250 ms, which was nearly all of the 290 ms that a change took between distant providers. Now each put also stamps its own request, and one is held only if the same request was answered and then replaced, as for flights. That gives up one case: a try that was abandoned and never repeated is no longer held. It is still dropped if its connection has closed by the end of the pool's round, and never lands if it states a basis. A client that goes back to an area of the last few changes still waits. The Go client also paid for two rounds of the pool when its basis was too old, and now learns that before the first.
+
+`airpact bench peak --scale 0.1 --round-trip 30ms` timed 120 changes by the Go client at a median of 45 ms and a p99 of 67, on a busy machine where queries had 41 and 66. So a change now costs what a query does, and a few milliseconds of the book.
