@@ -29,7 +29,7 @@ These were reasoned through and not built.
 ## Wrong guesses
 
 - **Publishing the hazard when the plan ends leaves a gap.** The pool's time trails by a reading and a round, and a rival that asks in that quarter of a second is cleared. The hazard is now published 1 s early, starting at the plan's end, and the state changes only at the end.
-- **A second's lead was taken to be enough.** Four of four fault runs found a rival cleared at a drone in the first half second after a stall, before any new reading was ordered. Letting the commit's own time ring alarms would let one fast clock make every drone overdue. Instead the proposer waits, and only if its stopwatch shows the present to be stale and an alarm may be due (`attempts/present.go`).
+- **A second's lead was taken to be enough.** Four of four fault runs found a rival cleared at a drone in the first half second after a stall, before any new reading was ordered. Letting the commit's own time ring alarms would let one fast clock make every drone overdue. Instead the proposer waited, and only if its stopwatch showed the present to be stale and an alarm might be due. That still left two gaps, which [judged-as-of-the-answer.md](judged-as-of-the-answer.md) closes.
 - **The node took a present that had gained about a second in a second to be fresh.** One fault run in six then cleared a rival at a drone. Its logs had been compacted, but two causes fitted, and each now has a test that failed. A node that had been cut off caught up on the last second before a stall, which looked like a second's pace; the estimate now goes back only after three seconds of a moving log. And a report that was held up past the plan's end was inside the plan, so it tried to recover the flight and left the hazard where it was.
 - **An off-nominal flight could plan anything, since its hazard held its place.** A fault run objected. A hazard stays within 5 km of the plan, so the next report would have dragged it away from the drone. Every new plan must now hold the drone, and a node that has missed the last report refuses.
 - **A pad's hazard reached 600 m down, like a cylinder.** That closed every pad under an approach when an operator ended a landed flight late. It now has the pad volume's own altitudes, unless the drone is under them.

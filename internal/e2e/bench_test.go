@@ -40,7 +40,7 @@ func TestBenchScenariosRunClean(t *testing.T) {
 	t.Parallel()
 	binary(t)
 	for scenario, row := range map[string]string{
-		"hub": "rush", "contested": "contested", "fanout-connections": "healthy readers: acknowledgement to delivery",
+		"hub": "rush", "deliveries": "delivery", "contested": "contested", "fanout-connections": "healthy readers: acknowledgement to delivery",
 		"handoff": "custody: falling due to the operator's being told", "failover": "ordinary", "restart": "empty disk to voting",
 		"f3548": "ordinary", "aloft": "flown: a rival's try at the drone's place",
 	} {
