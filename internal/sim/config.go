@@ -69,7 +69,7 @@ func (c Config) validate() (Scenario, error) {
 		err = errors.New("a part is written I/N, with I from 1 to N")
 	case (c.WritesPerS+c.QueriesPerS)*c.Duration.Seconds() > mostRequests:
 		err = errors.New("over 500 million requests are too many to record: lower the rates or the duration")
-	case c.Parts > 1 && scenario.setUp != nil:
+	case c.Parts > 1 && scenario.setUp != nil && c.Scenario != "peak":
 		err = fmt.Errorf("%s runs from one load machine; only peak, corridor and failover can be split", c.Scenario)
 	case c.Scenario == "neighbours":
 		_, err = findCase(c.Case)
