@@ -105,6 +105,8 @@ type Route struct {
 	ReadsIndex bool
 	// WithoutBook marks a route that must work while the book has no majority, in order to bring it back.
 	WithoutBook bool
+	// WithoutPool marks a route that needs only the book, and so waits for it even while the pool has no majority.
+	WithoutPool bool
 	// Lasting marks a stream or a download, whose length is no wait.
 	Lasting bool
 }
@@ -199,7 +201,9 @@ func (c *Call) confirm() error {
 		return nil
 	}
 	c.unconfirmed = nil
-	err := check(&c.ticket)
+	ctx, cancel := c.patienceForBook(&c.ticket)
+	defer cancel()
+	err := check(ctx)
 	if err != nil {
 		c.Writer.Header().Del("Etag")
 	}
@@ -224,6 +228,8 @@ func (c *Call) admit(ctx context.Context) error {
 }
 
 func (c *Call) authenticate(ctx context.Context) (err error) {
+	ctx, cancel := c.patienceForBook(ctx)
+	defer cancel()
 	switch p := c.server.provider; {
 	case c.route.ReadsIndex:
 		c.Caller, c.unconfirmed, err = p.AuthenticateMeanwhile(ctx, c.bearer())
@@ -233,6 +239,16 @@ func (c *Call) authenticate(ctx context.Context) (err error) {
 		c.Caller, err = p.Authenticate(ctx, c.bearer())
 	}
 	return err
+}
+
+// patienceForBook cuts short the check of a credential at a node that has lost the pool's majority.
+// Such a node refuses at once, even if its book has only just lost its own and is still hopeful.
+func (c *Call) patienceForBook(ctx context.Context) (context.Context, context.CancelFunc) {
+	const patience = 200 * time.Millisecond
+	if c.route.WithoutPool || c.route.WithoutBook || c.server.config.IndexLog.Available() == nil {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, patience)
 }
 
 // noSuchRoute answers in JSON what the mux would answer in plain text.

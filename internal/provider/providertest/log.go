@@ -4,6 +4,8 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/airpact/airpact/internal/replica"
 )
@@ -47,6 +49,8 @@ func (e *entry) Wait(ctx context.Context) (any, error) {
 // Log is one node's view of a log. With no fault set, a command is applied at
 // every node before Submit returns.
 type Log struct {
+	barrierTakes atomic.Int64
+
 	group   *group
 	party   string
 	machine machine
@@ -152,7 +156,14 @@ func (l *Log) Submit(command []byte, _ replica.Class) (replica.Pending, error) {
 }
 
 // Barrier implements provider.Log.
-func (l *Log) Barrier(context.Context) error {
+func (l *Log) Barrier(ctx context.Context) error {
+	if takes := time.Duration(l.barrierTakes.Load()); takes > 0 {
+		select {
+		case <-time.After(takes):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 	l.group.mu.Lock()
 	defer l.group.mu.Unlock()
 	if l.barriers++; l.cut || l.deposed {
@@ -161,6 +172,9 @@ func (l *Log) Barrier(context.Context) error {
 	l.catchUp()
 	return nil
 }
+
+// SlowBarriers makes each barrier take so long, as it does while a log elects a leader.
+func (l *Log) SlowBarriers(takes time.Duration) { l.barrierTakes.Store(int64(takes)) }
 
 // Barriers counts the calls of Barrier.
 func (l *Log) Barriers() int {
