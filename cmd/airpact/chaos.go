@@ -78,7 +78,7 @@ func judgeAgain(out io.Writer, path string) error {
 	if err != nil {
 		return err
 	}
-	report := check.Judge(history, check.Options{})
+	report := check.Judge(history, check.Options{Faults: history.Faults()})
 	if fmt.Fprintln(out, report); !report.OK() {
 		return errBrokenPromise
 	}

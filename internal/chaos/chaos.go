@@ -69,6 +69,8 @@ type Result struct {
 	ObstacleAnswers int
 	// RevokedUses counts the 401s after a revocation was answered, and LateWrites the overtaken writes to subscriptions that did not land.
 	RevokedUses, LateWrites int
+	// SharedQueries counts the queries that were made together, and judged as the Go client returned them.
+	SharedQueries int
 	// Failures are what went wrong outside the history: a missed obstacle, a crash, a slow answer, no progress.
 	Failures []string
 	// Kept is the folder with the nodes' disks and logs, if it was kept.
@@ -81,7 +83,7 @@ func (r *Result) OK() bool { return len(r.Failures) == 0 && r.Check.OK() }
 func (r *Result) String() string {
 	lines := append([]string{
 		r.Check.String(),
-		fmt.Sprintf("judged %d answers about restrictions, hazards, closures and standard intents", r.ObstacleAnswers),
+		fmt.Sprintf("judged %d answers about restrictions, hazards, closures and standard intents, and %d shared queries", r.ObstacleAnswers, r.SharedQueries),
 		fmt.Sprintf("%d uses of revoked credentials were refused, and %d late writes to subscriptions did not land", r.RevokedUses, r.LateWrites),
 	}, r.Failures...)
 	lines = append(lines, "longest stall with a majority: "+r.Stall.String())
@@ -130,7 +132,8 @@ func Run(ctx context.Context, config Config) (result *Result, err error) {
 	}
 	history := r.recorder.History()
 	result = r.journal.result(config.Seed)
-	result.Check = check.Judge(history, check.Options{Shared: r.shared, Isolated: r.journal.isolated, Down: r.journal.down, Lying: r.journal.lying})
+	history.SetFaults(check.Faults{Isolated: r.journal.isolated, Down: r.journal.down, Lying: r.journal.lying, Certifying: r.journal.certifying})
+	result.Check = check.Judge(history, check.Options{Shared: r.shared, Faults: history.Faults()})
 	if result.OK() && temporary {
 		return result, os.RemoveAll(config.Pool.Dir)
 	}
@@ -238,10 +241,11 @@ func (r *run) underLoad(ctx context.Context, described []client.PoolProvider, s 
 		return nil
 	}
 	traffic.Go(func() { s.overtake(ctx, stop, r.journal) })
-	// These two take every verdict for final, and a liar can undo a bare majority's.
+	// These take every verdict for final, and a liar can undo a bare majority's.
 	var trusting sync.WaitGroup
 	honest := make(chan struct{})
 	trusting.Go(func() { s.churn(ctx, honest, r.journal) })
+	trusting.Go(func() { s.share(ctx, honest, r.journal) })
 	if len(r.providers) > 1 {
 		trusting.Go(func() { s.obstruct(ctx, honest, r.journal) })
 	}

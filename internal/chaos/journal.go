@@ -40,10 +40,11 @@ type journal struct {
 	paused     []check.Outage // by node
 	down       []check.Outage // by provider
 	lying      []check.Outage // by provider
+	certifying []check.Outage
 	cleared    []time.Time
 	slow       []client.Attempt // longer than refusalLimit; Node is a name
 
-	obstacleAnswers, revokedUses, lateWrites int
+	obstacleAnswers, revokedUses, lateWrites, sharedQueries int
 }
 
 // Stall is a time in which no flight was cleared anywhere.
@@ -173,7 +174,7 @@ func (j *journal) result(seed uint64) *Result {
 	j.judgeWaits()
 	r := &Result{
 		Seed: seed, Faults: len(j.faults), Failures: j.failures, Hiccup: j.hiccup,
-		ObstacleAnswers: j.obstacleAnswers, RevokedUses: j.revokedUses, LateWrites: j.lateWrites,
+		ObstacleAnswers: j.obstacleAnswers, RevokedUses: j.revokedUses, LateWrites: j.lateWrites, SharedQueries: j.sharedQueries,
 	}
 	for kind, count := range j.counts {
 		if count > failuresPerKind {

@@ -102,7 +102,9 @@ func (w *worker) judgeClearance(s *state) {
 		met = w.contactsAhead(s.flight, s.plan, s.delay, s.birth(), met)
 	}
 	for _, other := range inTheWay(met, s.birth(), func(o *state) bool { return o.priority > s.priority }) {
-		if !w.alreadyFlyingIn(s, other) {
+		if w.alreadyFlyingIn(s, other) {
+			w.judgeKept(s, other)
+		} else {
 			w.broke(Yields, "token %s of %v\nwas cleared into the higher priority of %v", s.token, s.flight.later(s.firstSeen), other.later(s.firstSeen))
 		}
 	}

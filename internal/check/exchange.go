@@ -56,12 +56,19 @@ type Options struct {
 	// Shared says that clients outside the histories also use the pool, so a
 	// reservation that nobody here filed is not a phantom.
 	Shared bool
+	Faults
+}
+
+// Faults says what was done to the pool, and when.
+type Faults struct {
 	// Isolated lists when nodes could reach no majority.
 	Isolated []Outage
 	// Down lists when providers had no node running.
 	Down []Outage
 	// Lying lists when a provider may have told two histories, until the pool had one again.
 	Lying []Outage
+	// Certifying lists, under no name, when at most one provider of a whole pool had any fault.
+	Certifying []Outage
 }
 
 // Outage is a time throughout which a node or a provider had a fault.

@@ -62,6 +62,8 @@ type doubt struct {
 	*call
 	fence *call // the first later verdict that rules it out, or nil
 	moot  int64 // when the flight had certainly left the state that it applies to
+	// forked says that it can have landed beside a liar, however long before that it was sent.
+	forked bool
 }
 
 // deadline is the latest time at which the request can have taken effect.

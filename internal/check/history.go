@@ -24,6 +24,8 @@ type records struct {
 	// Obstructed says that the run made obstacles that the checker does not
 	// follow: hazards, restrictions or closed regions.
 	Obstructed bool
+	// Faults is kept only so that the history can be judged again.
+	Faults Faults
 
 	Queries   [][]byte // chunks of encoded queries
 	Streams   []*connection
@@ -246,6 +248,12 @@ func eachQuery(b []byte, visit func(*query)) {
 		visit(&q)
 	}
 }
+
+// SetFaults notes a run's faults, to be saved with its history.
+func (h *History) SetFaults(faults Faults) { h.data.Faults = faults }
+
+// Faults returns what SetFaults noted.
+func (h *History) Faults() Faults { return h.data.Faults }
 
 // Save writes the whole history.
 func (h *History) Save(w io.Writer) error { return gob.NewEncoder(w).Encode(&h.data) }

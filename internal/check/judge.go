@@ -25,6 +25,7 @@ type judge struct {
 	sightedAs     map[*state][]*sighting
 	orphanPuts    map[*flight][]*call
 
+	forks   []span // the lies in which some answer had only a majority
 	epoch   int64
 	run     span
 	volumes int32 // of all states

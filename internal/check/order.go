@@ -45,7 +45,7 @@ func (w *worker) judgeOrder(f *flight) {
 	switch result := (model{flight: f}).check(); {
 	case result == porcupine.Ok:
 	case result == porcupine.Unknown:
-		w.broke(Linearizable, "no order was found within %v for %v", orderTimeout, f.later(forever))
+		w.broke(Linearizable, "the search gave up without finding an order for %v", f.later(forever))
 	case model{flight: f, unfenced: true}.check() == porcupine.Ok:
 		w.broke(Fenced, "a request with no outcome landed after a later verdict, of %v", f.later(forever))
 	case model{flight: f, twice: true}.check() == porcupine.Ok:
@@ -63,36 +63,27 @@ func (f *flight) forgotten() bool {
 	})
 }
 
+// check widens the search until it finds an order, or has left nothing out.
 func (m model) check() porcupine.CheckResult {
-	rules := porcupine.NondeterministicModel{
-		Init: func() []any { return []any{life{}} },
-		Step: func(before, input, _ any) []any { return m.step(before.(life), input) },
+	ops, deadline := m.operations(), time.Now().Add(orderTimeout)
+	for i, op := range ops {
+		ops[i].Output = span{op.Call, op.Return}
 	}
-	return porcupine.CheckOperationsTimeout(rules.ToModel(), m.operations(), orderTimeout)
+	for width := 1; width <= widestSearch && time.Now().Before(deadline); width *= 4 {
+		s := &search{model: m, chances: m.chances(), width: width}
+		result := porcupine.CheckOperationsTimeout(s.rules(), ops, max(time.Millisecond, time.Until(deadline)))
+		if result != porcupine.Illegal || !s.narrowed.Load() {
+			return result
+		}
+	}
+	return porcupine.Unknown
 }
 
-// operations lists answered calls, doubts, and the first and last sighting of each version.
+// operations lists answered calls, and the first and last sighting of each version.
 func (m model) operations() (ops []porcupine.Operation) {
 	for _, c := range m.calls {
 		if !c.unknown() {
 			ops = append(ops, porcupine.Operation{Input: c, Call: c.Sent, Return: c.Done})
-		}
-	}
-	answered := len(ops)
-	for _, d := range m.doubts {
-		if m.unfenced {
-			d.fence = nil
-		}
-		until := max(d.Sent, d.deadline())
-		// Of a run of repeats only one can take effect, so one operation stands for all.
-		same := slices.IndexFunc(ops[answered:], func(op porcupine.Operation) bool {
-			c := op.Input.(doubt)
-			return !m.raw && !m.twice && op.Return >= d.Sent && c.Verb == d.Verb && c.IfMatch == d.IfMatch && (c.Ask == nil || c.Ask.Body == d.Ask.Body)
-		})
-		if same < 0 {
-			ops = append(ops, porcupine.Operation{Input: d, Call: d.Sent, Return: until})
-		} else if op := &ops[answered+same]; until > op.Return {
-			op.Input, op.Return = d, until
 		}
 	}
 	for _, s := range m.states {
@@ -106,20 +97,21 @@ func (m model) operations() (ops []porcupine.Operation) {
 	return ops
 }
 
-func (m model) step(before life, input any) (after []any) {
+func (m model) step(before life, input any) (after []life) {
 	var c *call
 	fence := before.fence
 	switch op := input.(type) {
 	case *state:
 		if before.live() && before.token == op.token {
-			return []any{before}
+			return []life{before}
 		}
 		return nil
 	case doubt:
-		if c, after = op.call, []any{before}; op.fence != nil && op.fence == fence {
-			return after
+		if op.fence != nil && op.fence == fence {
+			return nil
 		}
-		if c.undoable && c.Verb == verbPut && before.phase == "" { // A filing that is undone leaves its id cancelled.
+		c = op.call
+		if op.forked && c.Verb == verbPut && before.phase == "" { // A filing that is undone leaves its id cancelled.
 			after = append(after, m.closed(stateCancelled))
 		}
 	case *call:

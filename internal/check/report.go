@@ -25,7 +25,7 @@ const (
 	Outlives     Rule = "outlives its provider" // a dead provider's reservations still show and block
 	NoGuessing   Rule = "no guessing"           // a node with no majority gives no verdict
 	KeepsSky     Rule = "keeps its sky"         // nobody is cleared at a drone in the air, and no new plan leaves it
-	Assurance    Rule = "assurance"             // a certified answer stays so, and a majority's is not undone in silence
+	Assurance    Rule = "assurance"             // a certified answer stays so, and a majority's has a cause and is not undone in silence
 	Private      Rule = "private"               // no marker or subscription reaches a rival
 	TrueRefusal  Rule = "true refusal"          // every refusal has a real obstacle, and lists only real ones
 	AppliedOnce  Rule = "applied once"          // a repeat changes nothing
@@ -61,6 +61,8 @@ type Report struct {
 	Events   int `json:"events"`   // events judged
 	// Positions counts the reports from the air whose place was watched for intruders.
 	Positions int `json:"positions,omitempty"`
+	// KeptOverlaps counts the overlaps with a higher priority that a plan made in the air kept.
+	KeptOverlaps int `json:"kept_overlaps,omitempty"`
 	// Majority counts the answers of the weaker tier, and SetAside the reads beside a liar that were not judged.
 	Majority int `json:"majority,omitempty"`
 	SetAside int `json:"set_aside,omitempty"`
@@ -86,6 +88,7 @@ func (r *Report) String() string {
 		}
 	}
 	note(r.Positions, "drones' positions watched")
+	note(r.KeptOverlaps, "overlaps kept in the air")
 	note(r.Majority, "answers with only a majority")
 	note(r.SetAside, "reads beside a liar not judged")
 	note(r.UnjudgedWindows, "windows not judged")

@@ -302,6 +302,7 @@ func (j *judge) resolve(f *flight) {
 	}
 	f.addAbsences()
 	f.bound()
+	j.markForked(f)
 	for s, found := range ambiguous {
 		for _, possible := range found {
 			ghost := *s

@@ -41,6 +41,8 @@ func (j *judge) judgeTiers() {
 		j.report.Majority++
 		if c.Got.Assurance != majority {
 			j.broke(WellFormed, "%v, for %q, has the assurance %q", c, c.ID, c.Got.Assurance)
+		} else if within(j.options.Certifying, "", c.span()) {
+			j.broke(Assurance, "%v, for %q, has only a majority, though at most one provider had a fault", c, c.ID)
 		} else if by, ok := certifiedBy[c.Got.Token]; ok && by < c.Sent && c.Got.State == stateAccepted && c.Node == j.certifier(c.Got.Token, by) {
 			j.broke(Assurance, "%v, for %q, has only a majority, but its node had called that certified by %s", c, c.ID, clock(by))
 		}
@@ -48,8 +50,19 @@ func (j *judge) judgeTiers() {
 }
 
 func (f *flight) mayBeUndone(by int64) bool {
-	return f != nil && slices.ContainsFunc(f.calls, func(c *call) bool { return c.undoable && c.Sent <= by })
+	return f != nil && slices.ContainsFunc(f.calls, func(c *call) bool { return c.undoable && c.Sent <= by }) ||
+		f != nil && slices.ContainsFunc(f.doubts, func(d doubt) bool { return d.forked && d.Sent <= by })
 }
+
+func (j *judge) markForked(f *flight) {
+	for i, d := range f.doubts {
+		f.doubts[i].forked = d.undoable || j.forked(span{d.Sent, d.deadline()})
+	}
+}
+
+func (s span) meets(other span) bool { return s.from <= other.to && other.from <= s.to }
+
+func (j *judge) forked(s span) bool { return slices.ContainsFunc(j.forks, s.meets) }
 
 // judgeUndone checks that only what a liar can have undone is called so, and that a flight that nobody closed says why it is gone.
 func (w *worker) judgeUndone(f *flight, c *call) {
@@ -69,23 +82,20 @@ func (j *judge) certifier(token string, at int64) string {
 
 // setAsideUncertified leaves the history's own lists as they were.
 func (j *judge) setAsideUncertified() {
-	var forks []span
-	meets := func(a, b span) bool { return a.from <= b.to && b.from <= a.to }
 	for _, lie := range j.options.Lying {
 		during := span{micros(lie.From), micros(lie.To)}
-		if slices.ContainsFunc(j.Calls, func(c *call) bool { return c.Got != nil && c.Got.Assurance == majority && meets(c.span(), during) }) {
-			forks = append(forks, during)
+		if slices.ContainsFunc(j.Calls, func(c *call) bool { return c.Got != nil && c.Got.Assurance == majority && during.meets(c.span()) }) {
+			j.forks = append(j.forks, during)
 		}
 	}
-	if len(forks) == 0 {
+	if len(j.forks) == 0 {
 		return
 	}
-	forked := func(s span) bool { return slices.ContainsFunc(forks, func(fork span) bool { return meets(s, fork) }) }
 
 	var calls []*call
 	for _, c := range j.Calls {
 		switch {
-		case !forked(c.span()) || c.Got != nil && c.Got.Assurance == certified && c.Verb != verbGet:
+		case !j.forked(c.span()) || c.Got != nil && c.Got.Assurance == certified && c.Verb != verbGet:
 			calls = append(calls, c)
 		case c.Verb != verbGet && c.Verb != verbCheck:
 			doubtful := *c
@@ -98,14 +108,14 @@ func (j *judge) setAsideUncertified() {
 	j.Reports = slices.Clone(j.Reports)
 	for i, r := range j.Reports {
 		doubtful := *r
-		doubtful.Answered = r.Answered && r.Done < forks[0].from
+		doubtful.Answered = r.Answered && r.Done < j.forks[0].from
 		j.Reports[i] = &doubtful
 	}
 
 	queries := make([][]byte, len(j.Queries))
 	for i, chunk := range j.Queries {
 		eachQuery(chunk, func(q *query) {
-			if forked(span{q.sent, q.done}) {
+			if j.forked(span{q.sent, q.done}) {
 				j.report.SetAside++
 			} else {
 				queries[i] = q.appendTo(queries[i])
@@ -118,7 +128,7 @@ func (j *judge) setAsideUncertified() {
 	var streams []*connection
 	for _, c := range j.Streams {
 		before := *c
-		before.Events = slices.DeleteFunc(slices.Clone(c.Events), func(e event) bool { return e.At >= forks[0].from })
+		before.Events = slices.DeleteFunc(slices.Clone(c.Events), func(e event) bool { return e.At >= j.forks[0].from })
 		streams = append(streams, &before)
 	}
 	j.Streams = streams

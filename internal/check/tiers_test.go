@@ -1,6 +1,9 @@
 package check
 
-import "time"
+import (
+	"net/http"
+	"time"
+)
 
 func (t trip) assured(tier string) trip {
 	t.more = object{"assurance": tier}
@@ -45,6 +48,22 @@ var tierFaults = []fault{
 	{"a certified flight is undone", Assurance, func(s *script) {
 		s.undo(pick(s, majority, certified))
 		s.get(undone, ok)
+	}},
+	{"a filing with no outcome is undone, though it was fenced before the lie", Assurance, func(s *script) {
+		s.put(a, "", http.StatusGatewayTimeout)
+		if s.planted {
+			s.file(a.assured(certified))
+		}
+		s.options.Lying = outage("c")
+		s.file(far.assured(majority))
+		s.options.Lying[0].To = time.Now()
+		time.Sleep(time.Millisecond)
+		s.get(undone, ok)
+	}},
+	{"an answer has only a majority while one provider is down", Assurance, func(s *script) {
+		s.options.Certifying = outage("")
+		time.Sleep(time.Millisecond)
+		s.file(a.assured(pick(s, certified, majority)))
 	}},
 	{"a certified flight goes back to a majority", Assurance, func(s *script) {
 		s.file(a.assured(pick(s, majority, certified)))
