@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/geo"
@@ -103,4 +104,39 @@ func TestAnIDThatWasRefusedOrDeletedStaysItsProviders(t *testing.T) {
 	one.call(403, http.MethodPut, refused, r.intent(spot{eastM: 5000}))
 	two.call(403, http.MethodPut, f.path, r.intent(spot{eastM: 5000}))
 	two.write(201, refused, r.intent(spot{}))
+}
+
+func TestANativeFlightChoosesAndGivesBackAmongStandardIntents(t *testing.T) {
+	r := newRig(t)
+	one, _ := twoRivals(r)
+	one.create(r.intent(spot{}))
+	x, id := r.nodes["bravo"].machine.Index(), index.ID{1}
+	planOf := func(volumes ...geo.Volume) *geo.Plan {
+		p, err := geo.NewPlan(volumes)
+		require.NoError(t, err)
+		return p
+	}
+	pad, lane := r.geo(spot{eastM: 5000}), r.geo(spot{eastM: 10_000})
+	v := r.native(func(basis uint64) index.Command {
+		return &index.Commit{ID: id, Basis: basis, Plan: planOf(r.geo(spot{})), Alternatives: []index.Alternative{{Plan: planOf(pad, lane)}}}
+	})
+	require.Equal(t, 1, v.Alternative)
+	f := r.native(func(basis uint64) index.Command { return &index.Activate{ID: id, Basis: basis} }).Entry
+
+	r.setClock(time.UnixMicro(pad.Start).Add(time.Second))
+	r.nodes["alpha"].ahead.Store(int64(time.Until(time.UnixMicro(x.Now()))))
+	one, _ = twoRivals(r)
+	pad.Start += (2 * time.Second).Microseconds()
+	one.call(409, http.MethodPut, intents+uuid.NewString(), r.intentIn("Accepted", pad))
+	at := lane.Center
+	if lane.Polygon != nil {
+		at = lane.Polygon[0]
+	}
+	for _, c := range []index.Command{
+		&index.Sight{Flights: []index.Sighter{{ID: id, Token: f.Token, Sighting: index.Sighted(f.Plan, at, lane.FloorM, x.Present())}}},
+		&index.GiveBack{ID: id, IfMatch: f.Token, Cuts: []index.Cut{{Sooner: pad.End - pad.Start}, {}}},
+	} {
+		require.Equal(t, index.Done, r.native(func(uint64) index.Command { return c }).Outcome)
+	}
+	one.create(r.intentIn("Accepted", pad))
 }

@@ -101,3 +101,19 @@ func TestACostlyPlanIsClearedAndActivatedOutOfLine(t *testing.T) {
 		require.Equal(t, ids(held), ids(flying.Outranks))
 	})
 }
+
+func TestACostlyChoiceIsSeenThrough(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		held, blanket := w.fill(w.Node("bravo-1"))
+		a, hour := w.Node("alpha-1"), time.Hour.Microseconds()
+		twice := []*geo.Plan{blanket.Plan.Shift(hour / 2)}
+		refusal := w.refused(http.StatusConflict, a, operator, "none", &provider.Request{Plan: blanket.Plan, Alternatives: twice})
+		require.Equal(t, ids(held), ids(refusal.Obstacles.Conflicts))
+		later := w.file(a, operator, "later", &provider.Request{Plan: blanket.Plan, Alternatives: twice, WindowUS: 2 * hour}).Entry
+		require.Equal(t, [2]int64{1, hour / 2}, [2]int64{int64(later.Alternative), later.Delay})
+		away := w.file(a, operator, "away", &provider.Request{Plan: blanket.Plan, Alternatives: []*geo.Plan{w.request(inCharlie).Plan}})
+		require.EqualValues(t, 1, away.Entry.Alternative)
+		urgent := w.file(a, emergency, "urgent", &provider.Request{Plan: blanket.Plan, Alternatives: twice, Priority: 100})
+		require.Equal(t, ids(held), ids(urgent.Outranks))
+	})
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/providertest"
@@ -288,5 +289,23 @@ func TestMarkOfAnUndoneHistoryForgetsNothingUnarchived(t *testing.T) {
 		require.Empty(t, n.Index.Tombstones("alpha", 0, 10))
 		require.Equal(t, index.Cancelled, w.read(n, "old").Entry.State)
 		require.Equal(t, []string{"a", "b", "c"}, w.undoneListed(n, false))
+	})
+}
+
+func TestGivingBackLiftsNoFlagOfAnUndoneFlight(t *testing.T) {
+	inPool(t, twoNodes, func(w world) {
+		a := w.Node("alpha-1")
+		volumes := w.plan(0, time.Minute, 0.01, 0.02).Volumes()
+		volumes[1].Start = volumes[0].Start + 1
+		plan, err := geo.NewPlan(volumes)
+		require.NoError(t, err)
+		f := w.launch(a, plan)
+		w.Weaken()
+		w.file(a, operator, "f", replacing(f, &provider.Request{Plan: w.plan(0, time.Hour, 0.02)}))
+		w.Undo()
+		w.wait(5 * time.Second)
+		_, err = a.GiveBack(w.ctx(), w.report(a, at(0.02)).Entry, 0)
+		require.NoError(t, err)
+		require.True(t, w.read(a, "f").Undone)
 	})
 }
