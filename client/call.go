@@ -100,7 +100,9 @@ func (c *Client) retry(ctx context.Context, request Request, try func(*node) (in
 	for number, now := 1, began; ; number, now = number+1, time.Now() {
 		at := c.pick(now)
 		var status int
-		at.busy.Add(1)
+		if at.busy.Add(1) == 1 {
+			at.silentSince.Store(now.UnixNano())
+		}
 		status, err = try(at)
 		at.busy.Add(-1)
 		unknown := (status >= http.StatusInternalServerError && status != http.StatusServiceUnavailable) || (status == 0 && !neverSent(err))
@@ -117,6 +119,7 @@ func (c *Client) retry(ctx context.Context, request Request, try func(*node) (in
 		if !worthRepeating(status) || ctx.Err() != nil {
 			break
 		}
+		at.seated.Store(false)
 		at.shunnedUntil.Store(time.Now().Add(shunFor).UnixNano())
 		if c.config.NoRetry || time.Since(began) >= c.config.RetryFor {
 			break

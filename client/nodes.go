@@ -17,8 +17,8 @@ const SeatHeader = "Airpact-Seat"
 
 // A seat is a trip nearer to the pool than its mirrors, and one busy node costs less than several
 // that keep waking. So its first seatCalls in progress count as none, while its load is under
-// seatLoad. They are few, since they are held up if it freezes.
-const seatCalls, seatLoad = 64, 70
+// seatLoad and it has kept none waiting in silence for seatSilence. So few are held up if it freezes.
+const seatCalls, seatLoad, seatSilence = 64, 70, 100 * time.Millisecond
 
 type node struct {
 	url string
@@ -26,6 +26,8 @@ type node struct {
 	shunnedUntil atomic.Int64
 	// busy counts the calls in progress, but no open stream.
 	busy atomic.Int32
+	// silentSince is when it last answered, or was called while idle, in Unix nanoseconds.
+	silentSince atomic.Int64
 	// load and seated are from its latest answer.
 	seated  atomic.Bool
 	load    atomic.Int32
@@ -37,15 +39,17 @@ func (n *node) learnLoad(header http.Header) {
 	if values := header[LoadHeader]; len(values) > 0 {
 		load, _ = strconv.Atoi(values[0]) // Nonsense counts as no load.
 	}
+	n.silentSince.Store(time.Now().UnixNano())
 	n.seated.Store(len(header[SeatHeader]) > 0)
 	n.load.Store(int32(min(max(load, 0), 100)))
 }
 
 // strain weighs the calls in progress by the square of the machine's spare time. It is
 // at most zero with none, so that a node which was busy is still asked, and can say that it is no longer.
-func (n *node) strain() float64 {
+func (n *node) strain(now time.Time) float64 {
 	load, busy := n.load.Load(), n.busy.Load()
-	if load < seatLoad && n.seated.Load() {
+	silent := busy > 0 && now.UnixNano()-n.silentSince.Load() > int64(seatSilence)
+	if n.seated.Load() && load < seatLoad && !silent {
 		busy -= seatCalls
 	}
 	spare := float64(min(max(100-load, 10), 60))
@@ -61,7 +65,7 @@ func (c *Client) pick(now time.Time) *node {
 	best := c.nodes[first%count]
 	for i := uint64(1); i < count; i++ {
 		next := c.nodes[(first+i)%count]
-		if cmp.Or(cmp.Compare(shunned(next), shunned(best)), cmp.Compare(next.strain(), best.strain())) < 0 {
+		if cmp.Or(cmp.Compare(shunned(next), shunned(best)), cmp.Compare(next.strain(now), best.strain(now))) < 0 {
 			best = next
 		}
 	}

@@ -26,13 +26,18 @@ var somewhere = client.Area{Circle: &client.Circle{RadiusM: 5}}
 type emptySky struct {
 	requests atomic.Int32
 	down     string
+	frozen   atomic.Bool
 }
 
 func (s *emptySky) RoundTrip(r *http.Request) (*http.Response, error) {
 	s.requests.Add(1)
 	body, _ := io.ReadAll(r.Body)
+	wait := roundTrip
+	if r.Host == "seat" && s.frozen.Load() {
+		wait = time.Hour
+	}
 	select {
-	case <-time.After(roundTrip):
+	case <-time.After(wait):
 	case <-r.Context().Done():
 		return nil, r.Context().Err()
 	}
@@ -136,5 +141,27 @@ func TestTheSeatIsFilledFirst(t *testing.T) {
 			all.Wait()
 			require.Equal(t, want, atMirror.Load())
 		}
+	})
+}
+
+func TestAFrozenSeatSoonLosesItsPreference(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sky := new(emptySky)
+		c := sky.client(t, "mirror", "seat")
+		ask(t, c)
+		ask(t, c)
+		sky.frozen.Store(true)
+		var heldUp atomic.Int32
+		var all sync.WaitGroup
+		for range 200 {
+			all.Go(func() {
+				if _, took := ask(t, c); took > time.Second {
+					heldUp.Add(1)
+				}
+			})
+			time.Sleep(60 * time.Millisecond)
+		}
+		all.Wait()
+		require.LessOrEqual(t, heldUp.Load(), int32(3), "two at first, and one that tries it again")
 	})
 }

@@ -19,6 +19,8 @@ The stalled run was the first on a fresh machine, and had a query median of 1.1 
 
 **The wrong guess** was that the encoding would be most of the gain. It is within the noise for CPU, and earns its place by bytes alone. The largest gain came from the smallest change: a mirror that is asked nothing joins no read rounds, and sleeps.
 
+That preference at first went by the count of calls alone, so a client with little to send gave every call to a seat that had frozen, until the first timed out. It now ends after 100 ms with no answer, and at any failure. The figures above are from before that rule.
+
 ## The encoding
 
 | Answer | JSON | Fixed-width binary (an earlier prototype) | Distances as varints |
