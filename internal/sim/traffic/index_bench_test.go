@@ -25,6 +25,7 @@ import (
 var (
 	benchSeed  = flag.Uint64("seed", rand.Uint64(), "the traffic of BenchmarkIndex; two builds must print the same hash for one seed")
 	benchScale = flag.Float64("scale", 1, "the size of its sky")
+	benchAhead = flag.Int("together", 2, "how many commands are prepared before any is applied: twice what a seat has in flight")
 	benchHints = flag.Bool("hints", false, "time a mirror, which takes its seat's hints")
 )
 
@@ -99,7 +100,7 @@ func BenchmarkIndex(b *testing.B) {
 			}
 			s, err := m.Schedule(b.Context(), mix)
 			require.NoError(b, err)
-			a, together := &author{Index: emptyIndex(b), tokens: map[index.ID]index.Token{}}, 2
+			a, together := &author{Index: emptyIndex(b), tokens: map[index.ID]index.Token{}}, *benchAhead
 			a.send(&index.Clock{Now: first.Add(-time.Hour).UnixMicro()})
 			for _, w := range s.Preload {
 				a.write(w.Flight, w.Plan, 0)
