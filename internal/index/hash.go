@@ -47,6 +47,45 @@ func (l *lattice) replace(old, e *Entry) {
 	}
 }
 
+// laggingSum is a lattice that the ordered step does not wait for: changes
+// are mixed in on another goroutine, a few dozen at a time. Entries never change, so it may read them late.
+type laggingSum struct {
+	sum lattice
+	// sum and mixing are the other goroutine's until working is done.
+	working        sync.WaitGroup
+	queued, mixing []replacement
+}
+
+type replacement struct{ old, next *Entry }
+
+func (l *laggingSum) replace(old, next *Entry) {
+	const together = 64
+	l.queued = append(l.queued, replacement{old, next})
+	if len(l.queued) == together {
+		l.takeQueued()
+		l.working.Go(l.mix)
+	}
+}
+
+func (l *laggingSum) takeQueued() {
+	l.working.Wait()
+	l.queued, l.mixing = l.mixing[:0], l.queued
+}
+
+func (l *laggingSum) mix() {
+	for _, r := range l.mixing {
+		l.sum.replace(r.old, r.next)
+	}
+	clear(l.mixing)
+}
+
+// exact returns the sum with every change in it.
+func (l *laggingSum) exact() *lattice {
+	l.takeQueued()
+	l.mix()
+	return &l.sum
+}
+
 func (l *lattice) merge(other *lattice) {
 	for i := range l {
 		l[i] = addLanes(l[i], other[i])
@@ -72,7 +111,7 @@ func (x *Index) Hash() [32]byte {
 func (s *state) hash() [32]byte {
 	k := &codec{hashing: true}
 	s.fields(k)
-	for _, word := range s.sum {
+	for _, word := range s.sum.exact() {
 		k.buf = binary.LittleEndian.AppendUint64(k.buf, word)
 	}
 	return sha256.Sum256(k.buf)

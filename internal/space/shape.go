@@ -17,7 +17,10 @@ type Bounds struct {
 
 // Meets reports whether a volume in one may be a candidate for a volume in the other.
 func (a *Bounds) Meets(b *Bounds) bool {
-	return a.start <= b.end && b.start <= a.end && a.box.Meets(b.box) && a.floorM < b.ceilingM && b.floorM < a.ceilingM && a.floorM < a.ceilingM && b.floorM < b.ceilingM
+	// A difference is negative where they are apart. Each alone is a toss-up, so together they take one branch.
+	apart := (int64(b.end) - int64(a.start)) | (int64(a.end) - int64(b.start)) |
+		(int64(b.box.North) - int64(a.box.South)) | (int64(a.box.North) - int64(b.box.South))
+	return apart >= 0 && a.box.Meets(b.box) && a.floorM < b.ceilingM && b.floorM < a.ceilingM && a.floorM < a.ceilingM && b.floorM < b.ceilingM
 }
 
 func (a Bounds) union(b Bounds) Bounds {
