@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 )
 
 // lattice is LtHash, a collision-resistant hash of a set that is updated one
@@ -53,16 +54,18 @@ type laggingSum struct {
 	sum lattice
 	// sum and mixing are the other goroutine's until working is done.
 	working        sync.WaitGroup
+	busy           atomic.Bool
 	queued, mixing []replacement
 }
 
 type replacement struct{ old, next *Entry }
 
 func (l *laggingSum) replace(old, next *Entry) {
-	const together = 64
+	const together, most = 64, 1024
 	l.queued = append(l.queued, replacement{old, next})
-	if len(l.queued) == together {
+	if len(l.queued) >= most || len(l.queued) >= together && !l.busy.Load() {
 		l.takeQueued()
+		l.busy.Store(true)
 		l.working.Go(l.mix)
 	}
 }
@@ -77,6 +80,7 @@ func (l *laggingSum) mix() {
 		l.sum.replace(r.old, r.next)
 	}
 	clear(l.mixing)
+	l.busy.Store(false)
 }
 
 // exact returns the sum with every change in it.
