@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 )
 
 // lattice is LtHash, a collision-resistant hash of a set that is updated one
@@ -48,48 +47,6 @@ func (l *lattice) replace(old, e *Entry) {
 	}
 }
 
-// laggingSum is a lattice that the ordered step does not wait for: changes
-// are mixed in on another goroutine, a few dozen at a time. Entries never change, so it may read them late.
-type laggingSum struct {
-	sum lattice
-	// sum and mixing are the other goroutine's until working is done.
-	working        sync.WaitGroup
-	busy           atomic.Bool
-	queued, mixing []replacement
-}
-
-type replacement struct{ old, next *Entry }
-
-func (l *laggingSum) replace(old, next *Entry) {
-	const together, most = 64, 1024
-	l.queued = append(l.queued, replacement{old, next})
-	if len(l.queued) >= most || len(l.queued) >= together && !l.busy.Load() {
-		l.takeQueued()
-		l.busy.Store(true)
-		l.working.Go(l.mix)
-	}
-}
-
-func (l *laggingSum) takeQueued() {
-	l.working.Wait()
-	l.queued, l.mixing = l.mixing[:0], l.queued
-}
-
-func (l *laggingSum) mix() {
-	for _, r := range l.mixing {
-		l.sum.replace(r.old, r.next)
-	}
-	clear(l.mixing)
-	l.busy.Store(false)
-}
-
-// exact returns the sum with every change in it.
-func (l *laggingSum) exact() *lattice {
-	l.takeQueued()
-	l.mix()
-	return &l.sum
-}
-
 func (l *lattice) merge(other *lattice) {
 	for i := range l {
 		l[i] = addLanes(l[i], other[i])
@@ -115,7 +72,7 @@ func (x *Index) Hash() [32]byte {
 func (s *state) hash() [32]byte {
 	k := &codec{hashing: true}
 	s.fields(k)
-	for _, word := range s.sum.exact() {
+	for _, word := range s.sum {
 		k.buf = binary.LittleEndian.AppendUint64(k.buf, word)
 	}
 	return sha256.Sum256(k.buf)

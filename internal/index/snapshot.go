@@ -230,7 +230,7 @@ func readSnapshot(r io.Reader) (*state, []*Entry, error) {
 	}
 	var entries []*Entry
 	for _, b := range batches {
-		s.sum.exact().merge(&b.sum)
+		s.sum.merge(&b.sum)
 		entries = append(entries, b.entries...)
 	}
 	for i := 1; i < len(entries); i++ { // Strict order also rules out repeats, which the lattice could miss.

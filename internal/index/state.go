@@ -22,8 +22,8 @@ type state struct {
 	seq     uint64
 	clock   clock
 	fence   fence
-	sum     laggingSum // of every entry and claim
-	claims  *table     // by scoped(owner, id)
+	sum     lattice // of every entry and claim
+	claims  *table  // by scoped(owner, id)
 	expiry  expiry
 	alarms  alarms
 	deeded  map[ID]*account // who has the deed to an id

@@ -43,7 +43,7 @@ func (x *Index) Verify() error {
 	for i := range sums {
 		sum.merge(&sums[i])
 	}
-	if sum != *s.sum.exact() {
+	if sum != s.sum {
 		return errors.New("index: the running hash is not that of the entries")
 	}
 	return nil
