@@ -245,7 +245,7 @@ func (f *benchFlags) startPool(cmd *cobra.Command, config sim.Config, target *si
 			_ = p.Remove()
 		}
 	}
-	if f.network != (sim.Conditions{}) || config.Scenario == "slow" {
+	if f.network != (sim.Conditions{}) || config.Scenario == "slow" || config.Scenario == "empty" {
 		target.Network, err = sim.Spread(p, links, f.network)
 	}
 	if err == nil && f.syncTakes > 0 {

@@ -88,6 +88,10 @@ func startUntil(ctx context.Context, n *pool.Node, done func() bool) error {
 	if err := n.Start(); err != nil {
 		return err
 	}
+	return awaitNode(ctx, n, done)
+}
+
+func awaitNode(ctx context.Context, n *pool.Node, done func() bool) error {
 	for began := time.Now(); !done(); {
 		if !pause(ctx, 10*time.Millisecond) || time.Since(began) > time.Minute {
 			return errors.New(n.Name + " did not get there in a minute; its log ends: " + n.LastWords())

@@ -64,6 +64,20 @@ func Spread(p *pool.Pool, links *link.Network, c Conditions) (n *Network, err er
 
 // slow sets the conditions, with another round trip for one provider.
 func (n *Network) slow(provider string, roundTrip time.Duration) {
+	n.set(provider, func(c *link.Condition, _ bool) { c.Delay = roundTrip / 2 })
+}
+
+// thin sets the conditions, with one line in each direction for all of one provider's links.
+func (n *Network) thin(provider string, mbitPerS float64) {
+	n.set(provider, func(c *link.Condition, inward bool) {
+		c.MbitPerS, c.Line = mbitPerS, "from "+provider
+		if inward {
+			c.Line = "to " + provider
+		}
+	})
+}
+
+func (n *Network) set(provider string, change func(c *link.Condition, inward bool)) {
 	var providers []string
 	for _, p := range n.pool.Charter.Providers {
 		providers = append(providers, p.ID)
@@ -72,9 +86,10 @@ func (n *Network) slow(provider string, roundTrip time.Duration) {
 		a, b := n.pool.Node(from).Provider, n.pool.Node(to).Provider
 		apart := slices.Index(providers, a) - slices.Index(providers, b)
 		trip := n.RoundTrip + n.Unequal*time.Duration(max(apart, -apart))/time.Duration(len(providers)-1)
+		c := link.Condition{Delay: trip / 2, Jitter: n.Jitter / 2, Loss: n.LossPercent / 100, MbitPerS: n.MbitPerS, Line: to}
 		if a == provider || b == provider {
-			trip = roundTrip
+			change(&c, b == provider)
 		}
-		return link.Condition{Delay: trip / 2, Jitter: n.Jitter / 2, Loss: n.LossPercent / 100, MbitPerS: n.MbitPerS, Line: to}
+		return c
 	})
 }

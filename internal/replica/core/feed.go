@@ -8,6 +8,10 @@ import (
 const (
 	// feedWindowBytes bounds what is on its way to one follower.
 	feedWindowBytes = 8 << 20
+	// feedMessageBytes is small, so that on a thin link the follower hears its source
+	// often. A feed's window starts at two messages, and grows by what has arrived,
+	// so that a source that the follower soon leaves has not filled the link.
+	feedMessageBytes = 128 << 10
 	// earlyBytes is the size from which an entry is fed before it is committed,
 	// so that the follower prepares it while the seats agree. Those before it then have no hints.
 	earlyBytes  = 32 << 10
@@ -42,15 +46,15 @@ func (c *Core) onFollowRequest(p *peer) {
 // due anyway, and any if there are many.
 func (c *Core) feedPeer(p *peer, due bool) {
 	f, last := &p.feed, c.log.last().Index
-	for f.epoch != 0 && !f.reading && f.next <= last && c.alive(p) && f.sentBytes < p.status.FollowBytes+feedWindowBytes {
+	for f.epoch != 0 && !f.reading && f.next <= last && c.alive(p) && f.sentBytes < windowEnd(p.status.FollowBytes) {
 		if f.next <= c.log.base.Index {
 			if f.reading = !c.writer.restarting(); f.reading {
-				c.out.Reads = append(c.out.Reads, Read{Peer: p.name, Epoch: f.epoch, From: f.next, MaxBytes: maxMessageBytes, through: c.log.base.Index})
+				c.out.Reads = append(c.out.Reads, Read{Peer: p.name, Epoch: f.epoch, From: f.next, MaxBytes: feedMessageBytes, through: c.log.base.Index})
 			}
 			return
 		}
 		if p.status.FollowAll { // A seat takes uncommitted entries from anyone, under their leader's signature.
-			entries := firstBytes(c.log.between(f.next-1, last), maxMessageBytes)
+			entries := firstBytes(c.log.between(f.next-1, last), feedMessageBytes)
 			end := entries[len(entries)-1].Index
 			c.sendEntries(p, entries, min(c.commit, end))
 			p.out.Feed.Head = c.headAt(end)
@@ -67,9 +71,13 @@ func (c *Core) feedPeer(p *peer, due bool) {
 		if through < f.next {
 			return
 		}
-		entries := firstBytes(c.log.between(f.next-1, through), maxMessageBytes)
+		entries := firstBytes(c.log.between(f.next-1, through), feedMessageBytes)
 		c.sendEntries(p, entries, min(c.commit, entries[len(entries)-1].Index))
 	}
+}
+
+func windowEnd(arrivedBytes uint64) uint64 {
+	return arrivedBytes + min(2*feedMessageBytes+arrivedBytes, feedWindowBytes)
 }
 
 // ReadDone reports the entries that a Read found: none if they are compacted.

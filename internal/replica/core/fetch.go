@@ -31,12 +31,14 @@ type fetches struct {
 func (c *Core) fetchFailed(from *peer, err error) {
 	f := &c.follower.fetches
 	from.limits.fetchAfter = c.now + (c.now - f.startedAt)
-	if next := f.paused; next != nil && next.party != from.party && c.now >= next.limits.fetchAfter {
+	if !errors.Is(err, ErrUnfinished) {
+		return
+	}
+	if next := f.paused; next != nil && next.party != from.party {
+		next.limits.fetchAfter = 0
 		c.follow(next)
 	}
-	if errors.Is(err, ErrUnfinished) {
-		f.paused = from
-	}
+	f.paused = from
 }
 
 // ServeSnapshot takes one of a party's streams to be sent a snapshot, and returns
@@ -67,6 +69,9 @@ func (c *Core) fetchSnapshot(from *peer) {
 		return // This node's later term may have undone it.
 	}
 	if !c.trusts(from) && (c.now < from.limits.fetchAfter || c.levelWithMajority()) {
+		return
+	}
+	if from.party != c.peers.party && !c.Notary.Trusted && c.leavesFetchToSibling() {
 		return
 	}
 	c.follower.fetching = true

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -61,7 +62,7 @@ func (c *Core) chooseSource() {
 		f.behindAt = c.now
 	}
 	stuck := c.now-max(f.behindAt, f.advancedAt, f.chosenAt) > c.timing.timeout
-	switch up := c.peers.upstream; {
+	switch up := cmp.Or(c.peers.upstream, c.siblingToFollow()); {
 	case up != nil && (f.source != up || stuck):
 		c.follow(up)
 	case up != nil, len(ahead) == 0:
@@ -117,6 +118,7 @@ func (c *Core) describeFollowing(p *peer, s *wire.Status) {
 		synced, _ := c.log.point(c.synced())
 		s.Commit = synced.Wire()
 	}
+	s.Drawing = p.party == c.peers.party && c.drawing()
 	f := &c.follower
 	if f.source == nil || f.fetching {
 		return
@@ -149,7 +151,7 @@ func (c *Core) onFeed(p *peer, w *wire.Feed) {
 		}
 		return
 	}
-	if f.takenBytes-f.toldBytes > feedWindowBytes/8 {
+	if f.takenBytes-f.toldBytes > (windowEnd(f.toldBytes)-f.toldBytes)/8 {
 		p.owe(soon)
 	}
 	if n := len(f.offered); n > 0 && f.takenBytes-f.steadyBytes >= steadyBytes && f.offered[n-1].Index > f.steadyIndex {
