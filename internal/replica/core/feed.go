@@ -49,7 +49,9 @@ func (c *Core) feedPeer(p *peer, due bool) {
 	for f.epoch != 0 && !f.reading && f.next <= last && c.alive(p) && f.sentBytes < windowEnd(p.status.FollowBytes) {
 		if f.next <= c.log.base.Index {
 			if f.reading = !c.writer.restarting(); f.reading {
-				c.out.Reads = append(c.out.Reads, Read{Peer: p.name, Epoch: f.epoch, From: f.next, MaxBytes: feedMessageBytes, through: c.log.base.Index})
+				c.out.Reads = append(c.out.Reads, Read{
+					Peer: p.name, Epoch: f.epoch, From: f.next, MaxBytes: feedMessageBytes, Choose: !f.begun && !c.trusts(p), through: c.log.base.Index,
+				})
 			}
 			return
 		}

@@ -49,7 +49,9 @@ type Read struct {
 	Peer        string
 	Epoch, From uint64
 	MaxBytes    int
-	through     uint64 // later entries on the disk may never be committed
+	// Choose lets the host find none, if a snapshot is much less to send.
+	Choose  bool
+	through uint64 // later entries on the disk may never be committed
 }
 
 // Fetch names a peer to take a snapshot from.

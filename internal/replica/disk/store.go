@@ -162,6 +162,16 @@ func (s *Store) Read(from uint64, maxBytes int) ([]Entry, error) {
 	return entries, nil
 }
 
+// Outweighs reports whether the snapshot covers an entry, and the log from there on is larger than some size.
+func (s *Store) Outweighs(from uint64, sizeBytes int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := len(s.runs) - 1; i >= 0 && s.runs[i].first >= from && sizeBytes >= 0; i-- {
+		sizeBytes -= int64(s.runs[i].sizeBytes)
+	}
+	return from <= s.snapshotIndex && sizeBytes < 0
+}
+
 // ReadBack returns entries that end at through, newest first, until it has more
 // than maxBytes. It leaves out those that it cannot read.
 func (s *Store) ReadBack(through uint64, maxBytes int) (entries []Entry) {

@@ -161,9 +161,12 @@ func (h *Host) write(writes []core.Write) error {
 
 const maxRecordEntries = 4096
 
-// Read returns stored entries for a follower, or none if they are gone or
-// damaged, in which case the follower takes a snapshot instead.
+// Read returns stored entries for a follower, or none if they are gone, damaged
+// or too many, in which case the follower takes a snapshot instead.
 func (h *Host) Read(r core.Read) []*ledger.Entry {
+	if r.Choose && h.store.Outweighs(r.From, max(int64(h.SnapshotBytes)/2, 2*h.saver.lastBytes.Load())) {
+		return nil
+	}
 	stored, err := h.store.Read(r.From, r.MaxBytes)
 	h.saver.noteDamage(err)
 	entries := make([]*ledger.Entry, len(stored))
