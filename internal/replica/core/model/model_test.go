@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -71,13 +72,36 @@ func TestEachPartOfTheRuleIsNeeded(t *testing.T) {
 }
 
 func TestAPoolHasOneHistory(t *testing.T) {
-	for definitions, want := range map[string]string{
-		"SOME": "errors: 0", "TOTAL": "errors: 0", "SEATS_ONLY": "pan:1: assertion violated", "TOTAL NO_GENESIS": "pan:1: assertion violated",
-	} {
+	requireVerdicts(t, "founding.pml", []string{"SOME", "TOTAL"}, []string{"SEATS_ONLY", "TOTAL NO_GENESIS"})
+}
+
+// requireVerdicts demands a whole search with no error under some definitions, and an error under others.
+func requireVerdicts(t *testing.T, file string, safe, broken []string) {
+	for _, definitions := range slices.Concat(safe, broken) {
 		t.Run(definitions, func(t *testing.T) {
-			report := search(t, "founding.pml", definitions)
+			want := "pan:1: assertion violated"
+			if slices.Contains(safe, definitions) {
+				want = "errors: 0"
+			}
+			report := search(t, file, definitions)
 			require.Contains(t, report, want)
 			require.NotContains(t, report, "depth too small")
 		})
 	}
+}
+
+func TestARecoveryMayGoWithoutOneProvidersMirrors(t *testing.T) {
+	safe := []string{"ENTRIES=3", "WITNESS COUNT_WITNESSES"}
+	if long {
+		safe = append(safe, "ENTRIES=4")
+	}
+	requireVerdicts(t, "absent.pml", safe, []string{"OWN_MOVE", "BARE_VACANCY ENTRIES=3", "TWO_PROVIDERS ENTRIES=3", "ANY_NODE", "WITNESS"})
+}
+
+func TestSiblingsMayVouchForACleanStop(t *testing.T) {
+	safe := []string{"STARTS=3"}
+	if long {
+		safe = append(safe, "STARTS=5")
+	}
+	requireVerdicts(t, "farewell.pml", safe, []string{"KEEP_NOTE", "ANY_ROUND", "ONE_VOUCHES", "MARK_ALONE", "CLAIM_ALONE"})
 }

@@ -1,0 +1,119 @@
+/*
+ * Whom a recovery may go without (absent.go), and whether a sibling could stand in for a seat.
+ *
+ * Checked: no seat votes again with a floor below the last answer.
+ *
+ * Five providers have two nodes each. A log is its length. Each entry is an answer that a
+ * bare majority of seats holds. It may also give one provider's seat to its other node, or
+ * to no node, which is a vacancy. The power then fails. Any two seats, and any mirrors,
+ * former seats too, may come back with an older disk or an empty one. Any nodes may stay away.
+ *
+ * Terms, votes and the fence are left to return.pml. A liar is left out: with sound disks
+ * a floor only withholds votes, and disks that go back beside a liar are outside the budget.
+ *
+ * Each of these definitions breaks the rule, and spin must then find an error:
+ *   OWN_MOVE       a seat helps to commit the entry that gives it away
+ *   BARE_VACANCY   a seat is vacated on the word of seats that need not hold the move before
+ *   TWO_PROVIDERS  a recovery goes without mirrors of two providers
+ *   ANY_NODE       it goes without one provider even if that has a seat
+ *   WITNESS        a sibling syncs all that a seat acknowledges, and is heard in its place
+ * WITNESS is safe together with COUNT_WITNESSES, under which a provider with any older disk
+ * is one of the two that may be harmed. That is a smaller budget than the pool promises.
+ */
+
+#ifndef ENTRIES
+#define ENTRIES 2
+#endif
+#define bit(n) (1 << (n))
+#define in(set, n) (((set) >> (n)) & 1)
+#define count(s) (in(s, 0) + in(s, 1) + in(s, 2) + in(s, 3) + in(s, 4))
+#define nodesOf(p) (3 << 2 * (p))
+#define providers(s) (((s) & 3 -> 1 : 0) + ((s) & 12 -> 1 : 0) + ((s) & 48 -> 1 : 0) + ((s) & 192 -> 1 : 0) + ((s) & 768 -> 1 : 0))
+
+short seats[ENTRIES + 1]; /* the nodes with a seat, after each entry */
+byte log[10], answered, moved;
+
+inline oneOf(v, last) {
+	v = 0;
+	do
+	:: v < last -> v++
+	:: break
+	od
+}
+
+active proctype pool() {
+	byte mover, to, holders, n, back, floor;
+	short seated, harmed, away, needed;
+	seats[0] = 341; /* the even nodes */
+
+	do
+	:: answered < ENTRIES -> atomic {
+			oneOf(mover, 5); /* 5 is nobody */
+			mover = (mover > answered -> 5 : mover); /* providers are alike, so they first move in order */
+			oneOf(to, 2);
+			oneOf(holders, 31);
+			seated = 0;
+			for (n : 0 .. 4) { seated = seated | (in(holders, n) -> seats[answered] & nodesOf(n) : 0) }
+#ifndef OWN_MOVE
+			seated = (mover < 5 -> seated & ~nodesOf(mover) : seated);
+#endif
+			if
+			:: providers(seated) == 3 && (mover == 5 || to < 2 || providers(seats[answered]) == 5) ->
+				seats[answered + 1] = seats[answered];
+				if
+				:: mover < 5 ->
+					seats[answered + 1] = seats[answered] & ~nodesOf(mover) | (to < 2 -> bit(2 * mover + to) : 0);
+					seated = seated | seats[answered + 1] & nodesOf(mover) /* a new holder has its own claim */
+				:: else
+				fi;
+#ifndef BARE_VACANCY
+				/* The four that sign for a vacancy hold the last move. */
+				for (n : 0 .. 9) {
+					log[n] = (mover < 5 && to == 2 && n / 2 != mover && in(seats[answered], n) && log[n] < moved -> moved : log[n])
+				}
+#endif
+				answered++;
+				moved = (mover < 5 -> answered : moved);
+#ifdef WITNESS
+				for (n : 0 .. 4) { seated = seated | (seated & nodesOf(n) -> nodesOf(n) : 0) }
+#endif
+				for (n : 0 .. 9) { log[n] = (in(seated, n) -> answered : log[n]) }
+			:: else
+			fi;
+			mover = 0; to = 0; holders = 0; seated = 0; n = 0
+		}
+	:: answered > 0 -> break
+	od;
+
+	/*
+	 * A loss needs a floor, here called back, that is below the last answer. So each node that holds
+	 * more is harmed or away. No other node needs to be either, and the recovering seat holds at most back.
+	 */
+	atomic {
+		oneOf(back, answered - 1);
+		for (n : 0 .. 9) {
+			if
+			:: log[n] > back -> harmed = harmed | bit(n); log[n] = back
+			:: log[n] > back -> away = away | bit(n)
+			:: else
+			fi
+		}
+		/* It needs the seats of its own log, and of each later one that it hears of. */
+		for (n : 0 .. 9) { floor = (!in(away, n) && log[n] > floor -> log[n] : floor) }
+		needed = seats[floor];
+#ifdef ANY_NODE
+		needed = 0;
+#endif
+#ifdef WITNESS
+		for (n : 0 .. 4) { needed = ((away & nodesOf(n)) == nodesOf(n) -> needed : needed & ~nodesOf(n)) }
+#endif
+#ifndef COUNT_WITNESSES
+		harmed = harmed & seats[answered];
+#endif
+#ifdef TWO_PROVIDERS
+		assert(providers(harmed) > 2 || providers(away) > 2 || (away & needed) != 0)
+#else
+		assert(providers(harmed) > 2 || providers(away) > 1 || (away & needed) != 0)
+#endif
+	}
+}
