@@ -175,7 +175,7 @@ func (o *operator) showProviders(verdict health.Pool) {
 		if p.State == health.Agrees {
 			agreeing++
 		}
-		rows = append(rows, []string{p.ID, p.Seat, behind, p.State})
+		rows = append(rows, []string{p.ID, cmp.Or(p.Seat, "(vacant)"), behind, p.State})
 	}
 	o.sayf("")
 	o.table(rows)

@@ -34,6 +34,9 @@ func changeSeats[Change any](
 					return nil, err
 				}
 			}
+			for _, name := range retiring {
+				s.config.IndexLog.Relieve(name)
+			}
 			next, err := apply(ctx, c, change, present.Version)
 			if err == nil {
 				s.awaitHandover(ctx, retiring)

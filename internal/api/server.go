@@ -39,6 +39,8 @@ type Log interface {
 	Barrier(ctx context.Context) error
 	Available() error
 	Status() replica.Status
+	// Relieve moves any seat off a node that is about to be retired, or gives up after a moment.
+	Relieve(node string)
 }
 
 // Config is what a Server is made from.

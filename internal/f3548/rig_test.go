@@ -180,6 +180,8 @@ func (n *testNode) Submit(command []byte, _ replica.Class) (replica.Pending, err
 	return applied{n.rig.apply(n.provider, command)}, nil
 }
 
+func (n *testNode) Relieve(string) {}
+
 func (n *testNode) Available() error {
 	n.rig.mu.Lock()
 	defer n.rig.mu.Unlock()

@@ -221,10 +221,20 @@ const handoverWait = time.Second
 
 func (r *Replica) handOver() {
 	r.current.Load().with((*core.Core).Leave)
+	r.await((*core.Core).HasLeft)
+}
+
+// Relieve has a node of this party hand over its seat, and take none for a few seconds, because it is about to be retired.
+func (r *Replica) Relieve(node string) {
+	r.current.Load().with(func(c *core.Core) { c.Relieve(node) })
+	r.await(func(c *core.Core) bool { return !c.Status().Seated(node) })
+}
+
+func (r *Replica) await(condition func(*core.Core) bool) {
 	for deadline := now() + handoverWait; now() < deadline; time.Sleep(5 * time.Millisecond) {
-		left := true
-		r.current.Load().with(func(c *core.Core) { left = c.HasLeft() })
-		if left {
+		done := true
+		r.current.Load().with(func(c *core.Core) { done = condition(c) })
+		if done {
 			return
 		}
 	}
@@ -232,6 +242,8 @@ func (r *Replica) handOver() {
 
 func (r *Replica) shutDown() error {
 	r.HandOver()
+	r.current.Load().with((*core.Core).SayFarewell)
+	r.await((*core.Core).FarewellIsKept)
 	r.cancel()
 	return <-r.closed
 }

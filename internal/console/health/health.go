@@ -63,7 +63,7 @@ func Judge(nodes ...client.Status) Pool {
 	}
 	pool.Agreed = len(latest.Index.Peers) > 0
 	for _, seat := range latest.Index.Peers {
-		p := Provider{ID: seat.Party, Seat: seat.Node, Leads: seat.Node == latest.Leader}
+		p := Provider{ID: seat.Party, Seat: seat.Node, Leads: seat.Node != "" && seat.Node == latest.Leader}
 		p.judge(nodes)
 		pool.Providers, pool.Agreed = append(pool.Providers, p), pool.Agreed && p.State == Agrees
 	}

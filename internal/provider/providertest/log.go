@@ -173,6 +173,9 @@ func (l *Log) Barrier(ctx context.Context) error {
 	return nil
 }
 
+// Relieve does nothing, since this log has no seats.
+func (l *Log) Relieve(string) {}
+
 // SlowBarriers makes each barrier take so long, as it does while a log elects a leader.
 func (l *Log) SlowBarriers(takes time.Duration) { l.barrierTakes.Store(int64(takes)) }
 

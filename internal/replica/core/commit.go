@@ -10,7 +10,7 @@ package core
 //   - certified once so many seats hold it that every majority includes two of
 //     them, and so an honest one: four of five;
 //   - committed without that once a majority holds it, and each of the other seats
-//     is excused (excuse.go).
+//     is excused (excuse.go). A seat's move must not rest on its old holder (absent.go).
 //
 // A node that has not seen the acknowledgements takes the word of a node that it
 // trusts, or of two rivals, for either. One owner's nodes certify by majority.
@@ -93,7 +93,7 @@ func (c *Core) countAcknowledgements() {
 			held = min(held, c.acknowledgedAt(seat))
 		}
 	}
-	c.commitTo(held)
+	c.commitTo(c.witnessed(held))
 }
 
 func (c *Core) heldByMajority() uint64 {

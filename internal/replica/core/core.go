@@ -18,7 +18,9 @@
 //     snapshot from a peer (follow.go, feed.go, fetch.go, checkpoint.go).
 //   - Seats: a node votes only if its disk is proved to hold all that it promised.
 //     Otherwise it takes the seat under a new member id (seat.go) or, with no leader,
-//     hears from every node (recover.go). A log is founded once (founding.go).
+//     hears from every node that may matter (recover.go, absent.go), or has its siblings
+//     vouch for it (farewell.go). A silent party loses its seat (vacate.go). A log is
+//     founded once (founding.go).
 //
 // Time decides only when to act. No answer's safety depends on it.
 package core
@@ -92,6 +94,9 @@ type Core struct {
 	election   election
 	slowness   slowness
 	leaving    bool
+	reliefEnds time.Duration // when it stays after all; zero if it is really stopping
+	farewell   farewell
+	vacancy    vacancy
 	seat       seatState
 	recovery   recovery
 	genesis    bool // the disk held a genesis record at this start
@@ -120,6 +125,7 @@ func New(cfg Config, boot Boot, now time.Duration) *Core {
 	c.log.keepHead(state.Head)
 	last := c.log.last()
 	c.term, c.vote, c.member = state.Term, state.Vote, state.Member
+	c.loadFarewell(state)
 	c.writer = writer{written: last.Index, held: last, heldTerm: storedTerm}
 	if c.term < last.Term {
 		c.term, c.vote = last.Term, 0
@@ -174,7 +180,7 @@ func (c *Core) Receive(from string, env *wire.Envelope) {
 	if !c.alive(p) {
 		p.owe(soon)
 	}
-	p.heardAt = c.now
+	p.heardAt, p.spokeAt = c.now, c.now
 	if env.Election != nil {
 		c.onElection(p, env.Election)
 	}
@@ -203,6 +209,12 @@ func (c *Core) Receive(from string, env *wire.Envelope) {
 	}
 	if env.Claim != nil {
 		c.onClaim(p, env.Claim)
+	}
+	if env.Absence != nil {
+		c.onAbsence(p, env.Absence)
+	}
+	if env.Relieve && p.party == c.peers.party {
+		c.relieved()
 	}
 	if env.Endorsement != nil {
 		c.onEndorsement(p, env.Endorsement)
@@ -349,7 +361,10 @@ func (c *Core) beat() {
 	c.beatReads()
 	c.beatSlowness()
 	c.beatElection()
+	c.beatRelief()
+	c.beatFarewell()
 	c.beatSeat()
+	c.beatVacancy()
 	c.beatRecovery()
 	c.beatProposer()
 	c.beatIntake()

@@ -82,6 +82,8 @@ func (c *Core) waiting() string {
 		return "the disk, which has not finished a write"
 	case c.follower.fetching:
 		return "a snapshot from " + c.follower.source.name
+	case c.recovery.after != 0 && !c.notesAreSpent() && (c.leaderAlive() || c.farewell.proved):
+		return "another node of its provider, as witness to its return"
 	case c.recovery.after != 0 && c.leaderAlive():
 		return "a new member id, because this disk may have lost writes"
 	case len(silent) > 0:
@@ -110,7 +112,7 @@ func (c *Core) waiting() string {
 func (c *Core) silentSeats() (text string) {
 	separator := "; it does not hear "
 	for _, seat := range c.view.Seats.All() {
-		if p := c.peers.byName[seat.Node]; seat.Node != c.Notary.Node && (p == nil || !c.alive(p)) {
+		if p := c.peers.byName[seat.Node]; seat.Node != "" && seat.Node != c.Notary.Node && (p == nil || !c.alive(p)) {
 			text, separator = text+separator+c.nameAwaited(seat.Node), ", "
 		}
 	}

@@ -223,7 +223,7 @@ func (c *Core) canStand() bool {
 	// The library counts votes by the applied seats, and the opening by the log's last. That spans three changes.
 	const maxUncommittedChanges = 3
 	return c.counts() && !c.leaving && !c.follower.fetching && c.now >= c.election.abstainUntil && !c.diskStalled() &&
-		!c.barred(c.peers.party) && len(c.log.seatChangesAfter(c.commit)) <= maxUncommittedChanges
+		!c.barred(c.peers.party) && len(c.log.seatChangesAfter(c.commit)) <= maxUncommittedChanges && !c.superseded()
 }
 
 func (c *Core) jitter(d time.Duration) time.Duration {

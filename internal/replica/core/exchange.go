@@ -166,6 +166,7 @@ func (c *Core) statusFor(p *peer) *wire.Status {
 	c.describeFork(p, s)
 	c.describeFollowing(p, s)
 	c.describeRecovery(p, s)
+	c.describeFarewell(p, s)
 	return s
 }
 
@@ -190,6 +191,9 @@ func (c *Core) onStatus(p *peer, s *wire.Status) {
 			p.acks, p.ackedAs = sightings{}, s.Member
 		}
 		p.acks.latest = vouch{Point: p.held}
+	}
+	if p.party == c.peers.party {
+		c.keepNote(p, old)
 	}
 	c.onRounds(p, old)
 	c.onFollowRequest(p)

@@ -19,6 +19,7 @@ type peer struct {
 	calledAt time.Duration
 
 	heardAt time.Duration // zero once its connection breaks
+	spokeAt time.Duration // the same, whatever has happened since
 	echoAt  time.Duration // when it last answered a new round
 	status  *wire.Status  // its latest; nil until there is one
 	held    ledger.Point  // from status
@@ -48,6 +49,7 @@ type peer struct {
 	delegate delegate
 	feed     feed
 	vouches  vouches
+	keeping  keeping
 	budgets  map[string]*budget // for the batches that it sends, by their party
 }
 

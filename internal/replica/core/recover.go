@@ -13,7 +13,8 @@ import (
 //
 // It may have forgotten votes and acknowledgements. Each of those that mattered
 // is on a majority of seats' disks, and only a minority are damaged. Its own disk
-// may be too old to say who the seats are, so it hears from every listed node:
+// may be too old to say who the seats are, so it hears from every listed node, but
+// for those that absent.go spares:
 //
 //  1. It asks each for its term, and picks a fence above them all.
 //  2. Each moves to the fence, which voids anything still under way from older
@@ -33,7 +34,7 @@ type recovery struct {
 	// gaveUp is the last term of a log that it gave up, as it waits to reach the floor.
 	gaveUp    uint64
 	waitingAt time.Duration
-	// impatientAt is when TrustDisk stops waiting for the seats that are silent.
+	// impatientAt is when it stops waiting for silent nodes that it may go without.
 	impatientAt time.Duration
 }
 
@@ -49,7 +50,7 @@ func (c *Core) beatRecovery() {
 	}
 	// If whoever held the floor has lost it since, no candidate can reach it: look again.
 	unreachable := c.now-r.waitingAt > 10*c.timing.timeout
-	if c.view.Seats.OfNode(c.Notary.Node).Member == 0 || (c.member != 0 && !unreachable) || c.view.Applied.Index < c.commit {
+	if c.farewell.said || c.view.Seats.OfNode(c.Notary.Node).Member == 0 || (c.member != 0 && !unreachable) || c.view.Applied.Index < c.commit {
 		r.restart()
 		return
 	}
@@ -69,7 +70,7 @@ func (c *Core) seatNodes() (nodes []string) {
 			nodes = append(nodes, claim.Node)
 		}
 	}
-	return nodes
+	return slices.DeleteFunc(nodes, func(node string) bool { return node == "" }) // a vacant seat
 }
 
 func (c *Core) answered(name string) *peer {
@@ -91,19 +92,22 @@ func (c *Core) advanceRecovery() {
 			}
 		}
 	}
-	add(c.seatNodes())
+	seated := c.seatNodes()
+	add(seated)
 	for _, p := range c.peers.list {
 		add([]string{p.name})
 	}
 	term, lowest, floor, complete := c.term, r.fence, c.log.last(), true
+	var silent []string
 	for i := 0; i < len(r.asking); i++ {
 		p := c.answered(r.asking[i])
-		if p == nil {
-			complete = complete && c.TrustDisk && c.now >= r.impatientAt && !c.leaderAlive()
+		if p == nil || p.status.Term < r.fence && !c.alive(p) {
+			silent = append(silent, r.asking[i])
 			continue
 		}
 		if p.status.SeatsAt > c.view.Seats.At { // seats may have moved without this node's knowing
 			add(p.status.SeatNodes)
+			seated = append(seated, p.status.SeatNodes[:min(len(p.status.SeatNodes), maxSeatNodes)]...)
 		}
 		if p.status.Sole && p.status.Commit.GetIndex() > c.commit {
 			complete = false // what it has yet to apply may list more mirrors
@@ -112,6 +116,9 @@ func (c *Core) advanceRecovery() {
 		if floor.Before(p.held) {
 			floor = p.held
 		}
+	}
+	if len(silent) > 0 {
+		complete = complete && c.now >= r.impatientAt && !c.leaderAlive() && (c.TrustDisk || c.mayGoWithout(silent, seated))
 	}
 	if complete {
 		r.lacks = c.lacksHistory(floor)
@@ -123,7 +130,7 @@ func (c *Core) advanceRecovery() {
 		c.oweEveryone()
 	case lowest >= r.fence:
 		member := c.view.Seats.OfNode(c.Notary.Node).Member
-		c.Logger.Info("every node has answered; voting again", "member", member)
+		c.Logger.Info("every node that it needs has answered; voting again", "member", member, "silent", silent)
 		c.term = max(c.term, r.fence)
 		r.restart()
 		r.waitingAt = c.now

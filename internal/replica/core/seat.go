@@ -34,8 +34,10 @@ func (c *Core) seatsChanged() {
 	c.peers.stale = true
 	c.recovery.restart()
 	seat := c.view.Seats.OfNode(c.Notary.Node)
+	// Among rivals, an id from after a sibling held the seat may be one that this disk has forgotten.
+	succeeds := c.member != 0 && (c.Notary.Trusted || c.view.Seats.Has(c.member))
 	switch {
-	case seat.Member > c.member && (c.member != 0 || seat.Nonce == c.seat.nonce):
+	case seat.Member > c.member && (succeeds || seat.Nonce == c.seat.nonce):
 		c.Logger.Info("taking the seat", "member", seat.Member)
 		if c.seat.stranded && seat.Nonce == c.seat.nonce && c.seat.ballot == (ballot{c.term, c.vote}) {
 			c.term, c.vote, c.recovery.floor = max(c.log.last().Term, c.election.proof.GetTerm()), 0, ledger.Point{}
@@ -96,6 +98,9 @@ func (c *Core) formerID(p *peer) uint64 {
 
 func (c *Core) becomeMember(member, vote uint64, floor ledger.Point) {
 	c.member, c.vote, c.recovery.floor = member, vote, floor
+	if member != 0 {
+		c.farewell = farewell{}
+	}
 	c.reads.own, c.TrustDisk = answers{}, c.TrustDisk && member == 0
 	c.write(Write{Sync: true})
 	c.restartRaft()
@@ -121,6 +126,10 @@ func (c *Core) beatSeat() {
 	case seat.Node == c.Notary.Node && c.member != 0 && !s.stranded, c.inService(holder, seat) && holder.status.GetServed(), !c.mayClaim(), c.leaving:
 		s.vacantSince = c.now
 		return
+	case seat.Node == c.Notary.Node && c.member == 0 && !c.notesAreSpent():
+		return
+	case seat.Node == "" && seat.Member != 0:
+		wait = c.timing.timeout * time.Duration(min(c.peers.ordinal, 4))
 	case seat.Node != c.Notary.Node && (holder == nil || !c.alive(holder) || !holder.status.GetLeaving()):
 		// Give a restart the time to come back, and siblings their turn.
 		wait = c.patientTimeout() * time.Duration(3+min(c.peers.ordinal, 4))
@@ -156,14 +165,14 @@ func (c *Core) inService(holder *peer, seat ledger.Seat) bool {
 	return holder != nil && c.alive(holder) && !holder.status.GetLeaving() && c.listed(holder.name) && holder.party == seat.Party
 }
 
-// canSpare reports whether a majority answers without a node, as its claim needs.
-func (c *Core) canSpare(claimant *peer) bool {
-	return c.quorum(ledger.Majority, 1, func(p *peer) uint64 {
-		if p != claimant && c.alive(p) && c.now-p.echoAt < 2*c.timing.heartbeat+c.timing.trip && p.status.Term <= c.term {
-			return 1
-		}
-		return 0
-	}) == 1
+// canSpare reports whether enough seats answer to commit a move of a party's seat to a claimant, or to nobody.
+func (c *Core) canSpare(claimant *peer, party string) bool {
+	answers := func(seat ledger.Seat) uint64 {
+		return c.valueAt(seat, 1, func(p *peer) uint64 {
+			return one(p != claimant && c.alive(p) && c.now-p.echoAt < 2*c.timing.heartbeat+c.timing.trip && p.status.Term <= c.term)
+		})
+	}
+	return reached(c.view.Seats, ledger.Majority, answers) == 1 && (!c.witnessesMoves() || c.othersReach(party, answers) == 1)
 }
 
 // onClaim proposes a claim, unless the seat's present holder is well.
@@ -173,7 +182,7 @@ func (c *Core) onClaim(p *peer, data []byte) {
 		return
 	}
 	seat := c.view.Seats.OfParty(p.party)
-	if holder := c.voter(seat); (holder != p && c.inService(holder, seat)) || !c.canSpare(p) {
+	if holder := c.voter(seat); (holder != p && c.inService(holder, seat)) || !c.canSpare(p, p.party) {
 		return
 	}
 	if !c.every(&p.limits.claimedAt, c.timing.heartbeat) || claim.UnmarshalVT(data) != nil || claim.SeatsAt != c.view.Seats.At {

@@ -82,6 +82,7 @@ func (c *Core) state() *wire.State {
 	if !c.log.last().Before(c.recovery.floor) {
 		s.Member = c.member
 	}
+	c.storeFarewell(s)
 	return s
 }
 

@@ -12,6 +12,7 @@ import (
 )
 
 // Seat is one party's vote. Member is its Raft id, which is never reused.
+// A vacant seat has no Node, and counts as one that is down.
 type Seat struct {
 	Party, Node string
 	Member      uint64
@@ -152,6 +153,20 @@ func ClaimIn(e *Entry) *wire.Claim {
 	return claim
 }
 
+// MayVacate reports whether a seat may be vacated: one at a time, and only where a
+// majority would be left if another failed, or were retired in the same moment.
+func (s *Seats) MayVacate() bool {
+	const fewest = 5
+	return len(s.Current) >= fewest && len(s.Outgoing) == 0 && s.OfNode("").Member == 0
+}
+
+// Vacates reports whether enough parties have signed that the one which a claim names is silent.
+func (s *Seats) Vacates(c *wire.Claim, r *Roster, n Notary) bool {
+	need := Certifying(len(s.Current))
+	return !n.Trusted && s.MayVacate() && s.OfParty(c.Vacates).Member != 0 && r.Has(c.Vacates) &&
+		len(c.Witnesses) >= need && len(n.Signers(r, n.Vacancy(c), c.Witnesses)) >= need
+}
+
 // After returns the seats after a KindSeats entry, and whether its claim was forged.
 func (s *Seats) After(e *Entry, r *Roster, n Notary) (_ *Seats, forged bool) {
 	moving, ends := len(s.Outgoing) > 0, len(e.Data) == 0
@@ -164,8 +179,11 @@ func (s *Seats) After(e *Entry, r *Roster, n Notary) (_ *Seats, forged bool) {
 	next := slices.DeleteFunc(slices.Clone(s.Current), func(seat Seat) bool { return !r.Has(seat.Party) })
 	if c := ClaimIn(e); c != nil && c.SeatsAt == s.At {
 		party := n.Signer(r, n.Claim(c), c.Node, c.Signature)
-		forged = party == ""
-		if !forged {
+		if c.Node == "" && s.Vacates(c, r, n) {
+			party = c.Vacates
+		}
+		forged = party == "" && c.Vacates == "" // A vacancy fails honestly if a signer's key has just changed.
+		if party != "" {
 			next = slices.DeleteFunc(next, func(seat Seat) bool { return seat.Party == party })
 			next = append(next, Seat{Party: party, Node: c.Node, Member: memberID(maxFirstSeats+e.Index, c.Node), Nonce: c.Nonce})
 		}

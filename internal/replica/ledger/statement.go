@@ -59,6 +59,11 @@ func (n Notary) Claim(c *wire.Claim) Statement {
 	return n.statement("claim", []uint64{c.Nonce, c.SeatsAt}, []byte(c.Node))
 }
 
+// Vacancy states that a node has long heard nothing of a party.
+func (n Notary) Vacancy(c *wire.Claim) Statement {
+	return n.statement("vacancy", []uint64{c.SeatsAt}, []byte(c.Vacates))
+}
+
 // Checkpoint states what the log and the state were at one entry.
 func (n Notary) Checkpoint(c *wire.Certificate) Statement {
 	p := c.GetPoint()

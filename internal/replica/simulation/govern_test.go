@@ -208,7 +208,7 @@ func (w *world) retire(through, n *node) {
 func (n *node) seatedAsListed() bool {
 	c, view := n.w.newest, n.host.Ledger.View()
 	return view.Roster.Version == c.Version && len(view.Seats.Outgoing) == 0 && len(view.Seats.Current) == len(c.Providers) &&
-		!slices.ContainsFunc(view.Seats.Current, func(s ledger.Seat) bool { return !n.w.byName[s.Node].listedIn(c) })
+		!slices.ContainsFunc(view.Seats.Current, func(s ledger.Seat) bool { return !c.Lists(s.Node) })
 }
 
 func (w *world) servedBesides(n *node) bool {
@@ -243,7 +243,7 @@ func (x *nemesis) govern() {
 	}
 	view := through.host.Ledger.View()
 	leaving := !x.trusted && view.Roster.Version == x.newest.Version && len(view.Seats.Outgoing) == 0 &&
-		slices.ContainsFunc(view.Seats.Current, func(s ledger.Seat) bool { return !x.byName[s.Node].listedIn(x.newest) })
+		slices.ContainsFunc(view.Seats.Current, func(s ledger.Seat) bool { return !x.newest.Lists(s.Node) })
 	if !leaving && !through.seatedAsListed() {
 		return
 	}

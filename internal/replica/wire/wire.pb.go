@@ -36,6 +36,8 @@ type Envelope struct {
 	Endorsement   *Signature             `protobuf:"bytes,10,opt,name=endorsement,proto3" json:"endorsement,omitempty"`  // a fresh vote for the sitting leader
 	Origin        uint64                 `protobuf:"fixed64,11,opt,name=origin,proto3" json:"origin,omitempty"`          // names the founding that the sender belongs to
 	Fork          *Fork                  `protobuf:"bytes,12,opt,name=fork,proto3" json:"fork,omitempty"`
+	Absence       *Claim                 `protobuf:"bytes,52,opt,name=absence,proto3" json:"absence,omitempty"`  // for the leader: the sender's signed word that a party is silent
+	Relieve       bool                   `protobuf:"varint,53,opt,name=relieve,proto3" json:"relieve,omitempty"` // the receiver is about to be retired, so it should hand over
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +156,20 @@ func (x *Envelope) GetFork() *Fork {
 	return nil
 }
 
+func (x *Envelope) GetAbsence() *Claim {
+	if x != nil {
+		return x.Absence
+	}
+	return nil
+}
+
+func (x *Envelope) GetRelieve() bool {
+	if x != nil {
+		return x.Relieve
+	}
+	return false
+}
+
 // Point names a log entry and, through the chain hash, all before it.
 type Point struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -259,6 +275,9 @@ type Status struct {
 	Drawing       bool                   `protobuf:"varint,45,opt,name=drawing,proto3" json:"drawing,omitempty"`                                 // the sender is catching up from a rival, so its siblings need not
 	LeaderIsSlow  bool                   `protobuf:"varint,50,opt,name=leader_is_slow,json=leaderIsSlow,proto3" json:"leader_is_slow,omitempty"` // the leader of leader_term answers the sender much later than a majority does
 	Leaving       bool                   `protobuf:"varint,51,opt,name=leaving,proto3" json:"leaving,omitempty"`                                 // the sender is about to stop, so a sibling should claim its seat
+	Farewell      uint64                 `protobuf:"fixed64,60,opt,name=farewell,proto3" json:"farewell,omitempty"`                              // the note with which the sender has stopped voting
+	Keeps         uint64                 `protobuf:"fixed64,61,opt,name=keeps,proto3" json:"keeps,omitempty"`                                    // the note that the receiver's present start has left with the sender
+	Vouches       uint64                 `protobuf:"fixed64,62,opt,name=vouches,proto3" json:"vouches,omitempty"`                                // the note that its start before that one left
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -571,6 +590,27 @@ func (x *Status) GetLeaving() bool {
 		return x.Leaving
 	}
 	return false
+}
+
+func (x *Status) GetFarewell() uint64 {
+	if x != nil {
+		return x.Farewell
+	}
+	return 0
+}
+
+func (x *Status) GetKeeps() uint64 {
+	if x != nil {
+		return x.Keeps
+	}
+	return 0
+}
+
+func (x *Status) GetVouches() uint64 {
+	if x != nil {
+		return x.Vouches
+	}
+	return 0
 }
 
 type Entry struct {
@@ -1524,11 +1564,14 @@ func (x *Certificate) GetSignatures() []*Signature {
 
 // Claim asks for a party's seat on behalf of one of its nodes.
 type Claim struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	SeatsAt       uint64                 `protobuf:"varint,3,opt,name=seats_at,json=seatsAt,proto3" json:"seats_at,omitempty"` // the seat change that the claim follows
-	Signature     []byte                 `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Node      string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Nonce     uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	SeatsAt   uint64                 `protobuf:"varint,3,opt,name=seats_at,json=seatsAt,proto3" json:"seats_at,omitempty"` // the seat change that the claim follows
+	Signature []byte                 `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	// With no node, it asks instead to take a silent party's seat away, on the word of enough others.
+	Vacates       string       `protobuf:"bytes,5,opt,name=vacates,proto3" json:"vacates,omitempty"`
+	Witnesses     []*Signature `protobuf:"bytes,6,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1591,6 +1634,89 @@ func (x *Claim) GetSignature() []byte {
 	return nil
 }
 
+func (x *Claim) GetVacates() string {
+	if x != nil {
+		return x.Vacates
+	}
+	return ""
+}
+
+func (x *Claim) GetWitnesses() []*Signature {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+// Farewell is a seat's last word before a clean stop.
+type Farewell struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Note          uint64                 `protobuf:"fixed64,1,opt,name=note,proto3" json:"note,omitempty"`
+	Member        uint64                 `protobuf:"varint,2,opt,name=member,proto3" json:"member,omitempty"`
+	Last          *Point                 `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
+	Roster        uint64                 `protobuf:"varint,4,opt,name=roster,proto3" json:"roster,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Farewell) Reset() {
+	*x = Farewell{}
+	mi := &file_wire_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Farewell) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Farewell) ProtoMessage() {}
+
+func (x *Farewell) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Farewell.ProtoReflect.Descriptor instead.
+func (*Farewell) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Farewell) GetNote() uint64 {
+	if x != nil {
+		return x.Note
+	}
+	return 0
+}
+
+func (x *Farewell) GetMember() uint64 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *Farewell) GetLast() *Point {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *Farewell) GetRoster() uint64 {
+	if x != nil {
+		return x.Roster
+	}
+	return 0
+}
+
 type Seat struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Party         string                 `protobuf:"bytes,1,opt,name=party,proto3" json:"party,omitempty"`
@@ -1603,7 +1729,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1741,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1754,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{17}
+	return file_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Seat) GetParty() string {
@@ -1669,7 +1795,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_wire_proto_msgTypes[18]
+	mi := &file_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +1807,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[18]
+	mi := &file_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +1820,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{18}
+	return file_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Session) GetNode() string {
@@ -1724,7 +1850,7 @@ type Ledger struct {
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_wire_proto_msgTypes[19]
+	mi := &file_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1862,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[19]
+	mi := &file_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1875,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{19}
+	return file_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Ledger) GetSeats() []*Seat {
@@ -1792,7 +1918,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_wire_proto_msgTypes[20]
+	mi := &file_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1930,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[20]
+	mi := &file_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +1943,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{20}
+	return file_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Snapshot) GetVersion() uint32 {
@@ -1857,13 +1983,14 @@ type State struct {
 	Certified         uint64                 `protobuf:"varint,11,opt,name=certified,proto3" json:"certified,omitempty"`
 	CertifiedPosition uint64                 `protobuf:"varint,12,opt,name=certified_position,json=certifiedPosition,proto3" json:"certified_position,omitempty"` // the machine's own, at or before that entry
 	Head              *Head                  `protobuf:"bytes,13,opt,name=head,proto3" json:"head,omitempty"`                                                     // the newest in the log
+	Farewell          *Farewell              `protobuf:"bytes,20,opt,name=farewell,proto3" json:"farewell,omitempty"`                                             // set from a clean stop until the node votes again
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_wire_proto_msgTypes[21]
+	mi := &file_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +2002,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[21]
+	mi := &file_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +2015,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{21}
+	return file_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *State) GetVersion() uint32 {
@@ -1982,6 +2109,13 @@ func (x *State) GetHead() *Head {
 	return nil
 }
 
+func (x *State) GetFarewell() *Farewell {
+	if x != nil {
+		return x.Farewell
+	}
+	return nil
+}
+
 // Evidence holds signed statements that cannot all be true.
 type Evidence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1994,7 +2128,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_wire_proto_msgTypes[22]
+	mi := &file_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2140,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[22]
+	mi := &file_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2153,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{22}
+	return file_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Evidence) GetGroup() string {
@@ -2048,7 +2182,7 @@ var File_wire_proto protoreflect.FileDescriptor
 const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"wire.proto\x12\x0fairpact.replica\"\xf1\x03\n" +
+	"wire.proto\x12\x0fairpact.replica\"\xbd\x04\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12/\n" +
 	"\x06status\x18\x02 \x01(\v2\x17.airpact.replica.StatusR\x06status\x125\n" +
@@ -2062,11 +2196,13 @@ const file_wire_proto_rawDesc = "" +
 	"\vendorsement\x18\n" +
 	" \x01(\v2\x1a.airpact.replica.SignatureR\vendorsement\x12\x16\n" +
 	"\x06origin\x18\v \x01(\x06R\x06origin\x12)\n" +
-	"\x04fork\x18\f \x01(\v2\x15.airpact.replica.ForkR\x04fork\"G\n" +
+	"\x04fork\x18\f \x01(\v2\x15.airpact.replica.ForkR\x04fork\x120\n" +
+	"\aabsence\x184 \x01(\v2\x16.airpact.replica.ClaimR\aabsence\x12\x18\n" +
+	"\arelieve\x185 \x01(\bR\arelieve\"G\n" +
 	"\x05Point\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xa6\t\n" +
+	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xf2\t\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x16\n" +
@@ -2118,7 +2254,10 @@ const file_wire_proto_rawDesc = "" +
 	"\x05lacks\x18% \x01(\bR\x05lacks\x12\x18\n" +
 	"\adrawing\x18- \x01(\bR\adrawing\x12$\n" +
 	"\x0eleader_is_slow\x182 \x01(\bR\fleaderIsSlow\x12\x18\n" +
-	"\aleaving\x183 \x01(\bR\aleaving\"\x8b\x01\n" +
+	"\aleaving\x183 \x01(\bR\aleaving\x12\x1a\n" +
+	"\bfarewell\x18< \x01(\x06R\bfarewell\x12\x14\n" +
+	"\x05keeps\x18= \x01(\x06R\x05keeps\x12\x18\n" +
+	"\avouches\x18> \x01(\x06R\avouches\"\x8b\x01\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -2197,12 +2336,19 @@ const file_wire_proto_rawDesc = "" +
 	"ledgerHash\x12:\n" +
 	"\n" +
 	"signatures\x18\x04 \x03(\v2\x1a.airpact.replica.SignatureR\n" +
-	"signatures\"j\n" +
+	"signatures\"\xbe\x01\n" +
 	"\x05Claim\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x19\n" +
 	"\bseats_at\x18\x03 \x01(\x04R\aseatsAt\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"^\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\x12\x18\n" +
+	"\avacates\x18\x05 \x01(\tR\avacates\x128\n" +
+	"\twitnesses\x18\x06 \x03(\v2\x1a.airpact.replica.SignatureR\twitnesses\"z\n" +
+	"\bFarewell\x12\x12\n" +
+	"\x04note\x18\x01 \x01(\x06R\x04note\x12\x16\n" +
+	"\x06member\x18\x02 \x01(\x04R\x06member\x12*\n" +
+	"\x04last\x18\x03 \x01(\v2\x16.airpact.replica.PointR\x04last\x12\x16\n" +
+	"\x06roster\x18\x04 \x01(\x04R\x06roster\"^\n" +
 	"\x04Seat\x12\x14\n" +
 	"\x05party\x18\x01 \x01(\tR\x05party\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
@@ -2219,7 +2365,7 @@ const file_wire_proto_rawDesc = "" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12>\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1c.airpact.replica.CertificateR\vcertificate\x12/\n" +
-	"\x06ledger\x18\x03 \x01(\v2\x17.airpact.replica.LedgerR\x06ledger\"\xed\x02\n" +
+	"\x06ledger\x18\x03 \x01(\v2\x17.airpact.replica.LedgerR\x06ledger\"\xa4\x03\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\x04R\x06member\x12\x12\n" +
@@ -2234,7 +2380,8 @@ const file_wire_proto_rawDesc = "" +
 	" \x01(\bR\agenesis\x12\x1c\n" +
 	"\tcertified\x18\v \x01(\x04R\tcertified\x12-\n" +
 	"\x12certified_position\x18\f \x01(\x04R\x11certifiedPosition\x12)\n" +
-	"\x04head\x18\r \x01(\v2\x15.airpact.replica.HeadR\x04head\"\x8d\x01\n" +
+	"\x04head\x18\r \x01(\v2\x15.airpact.replica.HeadR\x04head\x125\n" +
+	"\bfarewell\x18\x14 \x01(\v2\x19.airpact.replica.FarewellR\bfarewell\"\x8d\x01\n" +
 	"\bEvidence\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12@\n" +
 	"\fcertificates\x18\x02 \x03(\v2\x1c.airpact.replica.CertificateR\fcertificates\x12)\n" +
@@ -2252,7 +2399,7 @@ func file_wire_proto_rawDescGZIP() []byte {
 	return file_wire_proto_rawDescData
 }
 
-var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_wire_proto_goTypes = []any{
 	(*Envelope)(nil),    // 0: airpact.replica.Envelope
 	(*Point)(nil),       // 1: airpact.replica.Point
@@ -2271,12 +2418,13 @@ var file_wire_proto_goTypes = []any{
 	(*Checkpoint)(nil),  // 14: airpact.replica.Checkpoint
 	(*Certificate)(nil), // 15: airpact.replica.Certificate
 	(*Claim)(nil),       // 16: airpact.replica.Claim
-	(*Seat)(nil),        // 17: airpact.replica.Seat
-	(*Session)(nil),     // 18: airpact.replica.Session
-	(*Ledger)(nil),      // 19: airpact.replica.Ledger
-	(*Snapshot)(nil),    // 20: airpact.replica.Snapshot
-	(*State)(nil),       // 21: airpact.replica.State
-	(*Evidence)(nil),    // 22: airpact.replica.Evidence
+	(*Farewell)(nil),    // 17: airpact.replica.Farewell
+	(*Seat)(nil),        // 18: airpact.replica.Seat
+	(*Session)(nil),     // 19: airpact.replica.Session
+	(*Ledger)(nil),      // 20: airpact.replica.Ledger
+	(*Snapshot)(nil),    // 21: airpact.replica.Snapshot
+	(*State)(nil),       // 22: airpact.replica.State
+	(*Evidence)(nil),    // 23: airpact.replica.Evidence
 }
 var file_wire_proto_depIdxs = []int32{
 	2,  // 0: airpact.replica.Envelope.status:type_name -> airpact.replica.Status
@@ -2286,45 +2434,49 @@ var file_wire_proto_depIdxs = []int32{
 	15, // 4: airpact.replica.Envelope.certificates:type_name -> airpact.replica.Certificate
 	6,  // 5: airpact.replica.Envelope.endorsement:type_name -> airpact.replica.Signature
 	11, // 6: airpact.replica.Envelope.fork:type_name -> airpact.replica.Fork
-	1,  // 7: airpact.replica.Status.held:type_name -> airpact.replica.Point
-	1,  // 8: airpact.replica.Status.commit:type_name -> airpact.replica.Point
-	8,  // 9: airpact.replica.Status.head:type_name -> airpact.replica.Head
-	1,  // 10: airpact.replica.Status.probe:type_name -> airpact.replica.Point
-	1,  // 11: airpact.replica.Status.probe_echo:type_name -> airpact.replica.Point
-	3,  // 12: airpact.replica.Raft.entries:type_name -> airpact.replica.Entry
-	9,  // 13: airpact.replica.Raft.promise:type_name -> airpact.replica.Promise
-	8,  // 14: airpact.replica.Raft.head:type_name -> airpact.replica.Head
-	3,  // 15: airpact.replica.Feed.entries:type_name -> airpact.replica.Entry
-	1,  // 16: airpact.replica.Feed.committed:type_name -> airpact.replica.Point
-	8,  // 17: airpact.replica.Feed.head:type_name -> airpact.replica.Head
-	1,  // 18: airpact.replica.Feed.first:type_name -> airpact.replica.Point
-	1,  // 19: airpact.replica.Feed.commit:type_name -> airpact.replica.Point
-	6,  // 20: airpact.replica.Election.votes:type_name -> airpact.replica.Signature
-	1,  // 21: airpact.replica.Head.point:type_name -> airpact.replica.Point
-	1,  // 22: airpact.replica.Promise.head:type_name -> airpact.replica.Point
-	9,  // 23: airpact.replica.Opening.promises:type_name -> airpact.replica.Promise
-	8,  // 24: airpact.replica.Fork.low:type_name -> airpact.replica.Head
-	8,  // 25: airpact.replica.Fork.high:type_name -> airpact.replica.Head
-	3,  // 26: airpact.replica.Fork.entries:type_name -> airpact.replica.Entry
-	13, // 27: airpact.replica.Payload.batch:type_name -> airpact.replica.Batch
-	14, // 28: airpact.replica.Payload.checkpoint:type_name -> airpact.replica.Checkpoint
-	10, // 29: airpact.replica.Payload.opening:type_name -> airpact.replica.Opening
-	15, // 30: airpact.replica.Checkpoint.previous:type_name -> airpact.replica.Certificate
-	1,  // 31: airpact.replica.Certificate.point:type_name -> airpact.replica.Point
-	6,  // 32: airpact.replica.Certificate.signatures:type_name -> airpact.replica.Signature
-	17, // 33: airpact.replica.Ledger.seats:type_name -> airpact.replica.Seat
-	17, // 34: airpact.replica.Ledger.outgoing:type_name -> airpact.replica.Seat
-	18, // 35: airpact.replica.Ledger.sessions:type_name -> airpact.replica.Session
-	15, // 36: airpact.replica.Snapshot.certificate:type_name -> airpact.replica.Certificate
-	19, // 37: airpact.replica.Snapshot.ledger:type_name -> airpact.replica.Ledger
-	8,  // 38: airpact.replica.State.head:type_name -> airpact.replica.Head
-	15, // 39: airpact.replica.Evidence.certificates:type_name -> airpact.replica.Certificate
-	11, // 40: airpact.replica.Evidence.fork:type_name -> airpact.replica.Fork
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	16, // 7: airpact.replica.Envelope.absence:type_name -> airpact.replica.Claim
+	1,  // 8: airpact.replica.Status.held:type_name -> airpact.replica.Point
+	1,  // 9: airpact.replica.Status.commit:type_name -> airpact.replica.Point
+	8,  // 10: airpact.replica.Status.head:type_name -> airpact.replica.Head
+	1,  // 11: airpact.replica.Status.probe:type_name -> airpact.replica.Point
+	1,  // 12: airpact.replica.Status.probe_echo:type_name -> airpact.replica.Point
+	3,  // 13: airpact.replica.Raft.entries:type_name -> airpact.replica.Entry
+	9,  // 14: airpact.replica.Raft.promise:type_name -> airpact.replica.Promise
+	8,  // 15: airpact.replica.Raft.head:type_name -> airpact.replica.Head
+	3,  // 16: airpact.replica.Feed.entries:type_name -> airpact.replica.Entry
+	1,  // 17: airpact.replica.Feed.committed:type_name -> airpact.replica.Point
+	8,  // 18: airpact.replica.Feed.head:type_name -> airpact.replica.Head
+	1,  // 19: airpact.replica.Feed.first:type_name -> airpact.replica.Point
+	1,  // 20: airpact.replica.Feed.commit:type_name -> airpact.replica.Point
+	6,  // 21: airpact.replica.Election.votes:type_name -> airpact.replica.Signature
+	1,  // 22: airpact.replica.Head.point:type_name -> airpact.replica.Point
+	1,  // 23: airpact.replica.Promise.head:type_name -> airpact.replica.Point
+	9,  // 24: airpact.replica.Opening.promises:type_name -> airpact.replica.Promise
+	8,  // 25: airpact.replica.Fork.low:type_name -> airpact.replica.Head
+	8,  // 26: airpact.replica.Fork.high:type_name -> airpact.replica.Head
+	3,  // 27: airpact.replica.Fork.entries:type_name -> airpact.replica.Entry
+	13, // 28: airpact.replica.Payload.batch:type_name -> airpact.replica.Batch
+	14, // 29: airpact.replica.Payload.checkpoint:type_name -> airpact.replica.Checkpoint
+	10, // 30: airpact.replica.Payload.opening:type_name -> airpact.replica.Opening
+	15, // 31: airpact.replica.Checkpoint.previous:type_name -> airpact.replica.Certificate
+	1,  // 32: airpact.replica.Certificate.point:type_name -> airpact.replica.Point
+	6,  // 33: airpact.replica.Certificate.signatures:type_name -> airpact.replica.Signature
+	6,  // 34: airpact.replica.Claim.witnesses:type_name -> airpact.replica.Signature
+	1,  // 35: airpact.replica.Farewell.last:type_name -> airpact.replica.Point
+	18, // 36: airpact.replica.Ledger.seats:type_name -> airpact.replica.Seat
+	18, // 37: airpact.replica.Ledger.outgoing:type_name -> airpact.replica.Seat
+	19, // 38: airpact.replica.Ledger.sessions:type_name -> airpact.replica.Session
+	15, // 39: airpact.replica.Snapshot.certificate:type_name -> airpact.replica.Certificate
+	20, // 40: airpact.replica.Snapshot.ledger:type_name -> airpact.replica.Ledger
+	8,  // 41: airpact.replica.State.head:type_name -> airpact.replica.Head
+	17, // 42: airpact.replica.State.farewell:type_name -> airpact.replica.Farewell
+	15, // 43: airpact.replica.Evidence.certificates:type_name -> airpact.replica.Certificate
+	11, // 44: airpact.replica.Evidence.fork:type_name -> airpact.replica.Fork
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
@@ -2338,7 +2490,7 @@ func file_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_proto_rawDesc), len(file_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
