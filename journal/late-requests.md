@@ -93,6 +93,6 @@ What a healthy client did meet was a wait of 250 ms at each repeat of a refused 
 
 ## Changing a subscription
 
-A plain client that moved one subscription twice in 10 s waited 250 ms, which was nearly all of the 290 ms that a change took between distant providers. Now each put also stamps its own request, and one is held only if the same request was answered and then replaced, as for flights. That gives up one case: a try that was abandoned and never repeated is no longer held. It is still dropped if its connection has closed by the end of the pool's round, and never lands if it states a basis. A client that goes back to an area of the last few changes still waits. The Go client also paid for two rounds of the pool when its basis was too old, and now learns that before the first.
+A plain client that moved one subscription twice in 10 s waited 250 ms, which was nearly all of the 290 ms that a change took between distant providers. In 12b6fd5 each put also stamped its own request, and one was held only if the same request had been answered and then replaced, as for flights. That gave up one case: a try that was abandoned and never repeated, whose close came 20 ms behind it, moved the subscription back over an acknowledged change. Flights have `If-Match` against that, and subscriptions have nothing else, so it was taken out again. A plain client that moves one subscription twice in 10 s still waits 250 ms, and one that states a basis does not. The Go client paid for two rounds of the pool when its basis was too old, and now learns that before the first.
 
 `airpact bench peak --scale 0.1 --round-trip 30ms` timed 120 changes by the Go client at a median of 45 ms and a p99 of 67, on a busy machine where queries had 41 and 66. So a change now costs what a query does, and a few milliseconds of the book.

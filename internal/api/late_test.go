@@ -91,6 +91,10 @@ var lateBookOrders = map[string]lateOrder{
 		require.NoError(t, subscribeAt(0)(t.Context(), c))
 		require.NoError(t, subscribeAt(1)(t.Context(), c))
 	},
+	"a subscription that is never tried again, after a move": func(t *testing.T, c *client.Client, lose func(try)) {
+		lose(subscribeAt(0))
+		require.NoError(t, subscribeAt(1)(t.Context(), c))
+	},
 	"a subscription's deletion, after its retry and a new subscription": func(t *testing.T, c *client.Client, lose func(try)) {
 		require.NoError(t, subscribeAt(0)(t.Context(), c))
 		lose(unsubscribe)
@@ -280,24 +284,5 @@ func TestARepeatIsHeldOnlyIfItWouldNowSucceed(t *testing.T) {
 		send(200, 0, "DELETE", "in-the-way", 0)
 		send(200, 250*time.Millisecond, "POST", "outranked/activate", 0)
 		send(201, 250*time.Millisecond, "PUT", "refused", 1)
-	})
-}
-
-func TestAChangeOfASubscriptionIsHeldOnlyIfItBringsBackAnEarlierOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		n := providertest.New(t, providertest.Options{}).Node("alpha-1")
-		events := feed.New(feed.Config{Index: n.IndexLog, Book: n.Book, Now: n.Index.Now})
-		server := New(Config{Provider: n.Provider, Index: n.Index, Feed: events, IndexLog: n.IndexLog, BookLog: n.BookLog})
-		for _, step := range []struct {
-			pad  int
-			wait time.Duration
-		}{{0, 0}, {1, 0}, {1, 0}, {2, 0}, {1, 250 * time.Millisecond}, {1, 0}} {
-			body, _ := json.Marshal(client.SubscriptionRequest{Area: client.Area{Circle: pad(step.pad).Circle}})
-			r, w, began := httptest.NewRequest(http.MethodPut, "/v1/subscriptions/s", bytes.NewReader(body)), httptest.NewRecorder(), time.Now()
-			r.Header.Set("Authorization", "Bearer "+n.Credentials.Operator)
-			server.ServeHTTP(w, r)
-			require.Less(t, w.Code, 300, w.Body.String())
-			require.Equal(t, step.wait, time.Since(began))
-		}
 	})
 }

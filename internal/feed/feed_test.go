@@ -62,7 +62,7 @@ func spot(place, reach int) geo.Volume {
 	return geo.Volume{Center: geo.LngLat{Lng: float64(place) * 0.009}, RadiusM: 100 + 1000*float64(reach), CeilingM: 100, End: 1e9}
 }
 
-func (r *rig) write(ctx context.Context, key string, value, _ []byte) (bool, error) {
+func (r *rig) write(ctx context.Context, key string, value []byte) (bool, error) {
 	_, existed, err := r.config.Book.Get(key)
 	require.NoError(r.t, err)
 	if value == nil {

@@ -70,8 +70,8 @@ func decode(key string, value []byte) (*Subscription, error) {
 	return &Subscription{Operator: operator, ID: id, Area: area, Expires: int64(binary.BigEndian.Uint64(value[1:]))}, nil
 }
 
-// Writer puts a record in the book, or deletes it if value is nil. request is the same for every try of one request.
-type Writer func(ctx context.Context, key string, value, request []byte) (existed bool, err error)
+// Writer puts a record in the book, or deletes it if value is nil.
+type Writer func(ctx context.Context, key string, value []byte) (existed bool, err error)
 
 // Full reports whether a Put of id would give an operator more than limit subscriptions.
 // A limit of 0 is none. Puts that are under way are not counted.
@@ -100,7 +100,7 @@ func (f *Feed) Put(ctx context.Context, write Writer, operator, id string, area 
 	if len(value) > len(existing) && f.areaBytes.Load() > maxProviderBytes {
 		return nil, false, ErrTooMany
 	}
-	existed, err := write(ctx, key, value, append([]byte(lifetime.String()), value[recordHead:]...))
+	existed, err := write(ctx, key, value)
 	return s, !existed, err
 }
 
@@ -109,7 +109,7 @@ func (f *Feed) Delete(ctx context.Context, write Writer, operator, id string) er
 	if err := f.config.Index.Available(); err != nil {
 		return err
 	}
-	_, err := write(ctx, keyOf(operator, id), nil, nil)
+	_, err := write(ctx, keyOf(operator, id), nil)
 	return err
 }
 

@@ -16,18 +16,15 @@ import (
 // Each write leaves a stamp, above any basis that a client had heard before it.
 // A request from below the stamp is refused here, and one that is held up in the
 // book's log fails its condition there.
-//
-// request is the same for every try of one request. A put that replaces a record
-// is held only if that request was answered before, and has since been replaced.
-func (p *Provider) WriteRecord(ctx context.Context, key string, value, request []byte) (existed bool, err error) {
+func (p *Provider) WriteRecord(ctx context.Context, key string, value []byte) (existed bool, err error) {
 	err = p.retryBook(ctx, func() (txn book.Txn, err error) {
-		txn, existed, err = p.stamped(ctx, key, value, request)
+		txn, existed, err = p.stamped(ctx, key, value)
 		return txn, err
 	})
 	return existed, err
 }
 
-func (p *Provider) stamped(ctx context.Context, key string, value, request []byte) (txn book.Txn, exists bool, err error) {
+func (p *Provider) stamped(ctx context.Context, key string, value []byte) (txn book.Txn, exists bool, err error) {
 	shelfKey, name := records.ShelfOf(key)
 	seen, _, shelfErr := p.book.Get(shelfKey)
 	_, exists, err = p.book.Get(key)
@@ -49,13 +46,12 @@ func (p *Provider) stamped(ctx context.Context, key string, value, request []byt
 	if err != nil {
 		return txn, false, unavailable(theBook, err)
 	}
-	stamp, _ := shelf.Get(name)
-	requestName := records.RequestName(name, request)
+	stamp, known := shelf.Get(name)
 	deletes, undoes := value == nil, index.UndoesNothing
 	switch {
 	case !exists && !deletes && stamp.Deleted:
 		undoes = index.UndoesWithdrawal
-	case exists && deletes && stamp.Deleted, exists && !deletes && shelf.Replaced(requestName, name) && stamp.Basis > p.index.Floor():
+	case exists && deletes && stamp.Deleted, exists && !deletes && known && stamp.Basis > p.index.Floor():
 		undoes = index.UndoesRefusal
 	}
 	if err := p.admit(ctx, stamp.Basis, undoes); err != nil {
@@ -66,10 +62,11 @@ func (p *Provider) stamped(ctx context.Context, key string, value, request []byt
 	if exists {
 		txn.Conditions[1] = book.Present(key)
 	}
+	txn.Puts = []book.Put{{Key: shelfKey, Value: shelf.With(stamp)}}
 	if deletes {
-		txn.Puts, txn.Deletes = []book.Put{{Key: shelfKey, Value: shelf.With(stamp)}}, []string{key}
+		txn.Deletes = []string{key}
 	} else {
-		txn.Puts = []book.Put{{Key: shelfKey, Value: shelf.With(records.Stamp{Name: requestName, Basis: next}, stamp)}, {Key: key, Value: value}}
+		txn.Puts = append(txn.Puts, book.Put{Key: key, Value: value})
 	}
 	return txn, exists, nil
 }

@@ -70,7 +70,7 @@ func (p *Provider) SetOperator(ctx context.Context, c Caller, name string, set c
 		return nil, invalid("limits", "must each be from 1 to %d, or be left out for the default", client.MaxLimit)
 	}
 	value, _ := json.Marshal(set) // It holds only numbers and a flag.
-	if _, err := p.WriteRecord(ctx, operatorPrefix+name, value, value); err != nil {
+	if _, err := p.WriteRecord(ctx, operatorPrefix+name, value); err != nil {
 		return nil, err
 	}
 	described, err := p.describeOperators([]string{name})

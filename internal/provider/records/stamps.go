@@ -73,26 +73,11 @@ func (s Shelf) Get(name uint64) (Stamp, bool) {
 	return Stamp{Name: name, Basis: s.Floor}, false
 }
 
-// RequestName returns the name for the stamp of a request to put a record. That stamp goes just before the record's own.
-func RequestName(record uint64, request []byte) uint64 {
-	sum := sha256.Sum256(append(number(record), request...))
-	return binary.BigEndian.Uint64(sum[:])
-}
-
-// Replaced reports whether a request has put a record, and another has written it since.
-func (s Shelf) Replaced(request, record uint64) bool {
-	i := slices.IndexFunc(s.stamps, func(stamp Stamp) bool { return stamp.Name == request })
-	return i >= 0 && (i+1 == len(s.stamps) || s.stamps[i+1].Name != record)
-}
-
 // With returns the shelf's value after a write.
-func (s Shelf) With(written ...Stamp) []byte {
-	stamps := slices.Clone(s.stamps)
-	for _, stamp := range written {
-		stamps = append(slices.DeleteFunc(stamps, func(old Stamp) bool { return old.Name == stamp.Name }), stamp)
-	}
-	for s.Writes++; len(stamps) > shelfStamps; stamps = stamps[1:] {
-		s.Floor = max(s.Floor, stamps[0].Basis)
+func (s Shelf) With(stamp Stamp) []byte {
+	stamps := append(slices.DeleteFunc(slices.Clone(s.stamps), func(old Stamp) bool { return old.Name == stamp.Name }), stamp)
+	if s.Writes++; len(stamps) > shelfStamps {
+		s.Floor, stamps = max(s.Floor, stamps[0].Basis), stamps[1:]
 	}
 	value, _ := binary.Append(nil, binary.BigEndian, s.shelfHead) // Both are of fixed size.
 	value, _ = binary.Append(value, binary.BigEndian, stamps)
