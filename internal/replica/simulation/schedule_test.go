@@ -175,7 +175,8 @@ var shapes = []shape{
 
 var smallShapes = []shape{{parties: 1, nodes: 1}, {parties: 1, nodes: 2}, {parties: 1, nodes: 3}, {parties: 2, nodes: 1}, {parties: 2, nodes: 2}}
 
-func runSchedule(t *testing.T, seed uint64, verbose bool) *world {
+// runSchedule also does each of more before every fault.
+func runSchedule(t *testing.T, seed uint64, verbose bool, more ...func(*nemesis)) *world {
 	pick := rand.New(rand.NewPCG(seed, 1))
 	s := shapes[pick.IntN(len(shapes))]
 	s.roundTrip = []time.Duration{time.Millisecond, 30 * time.Millisecond}[pick.IntN(2)]
@@ -198,6 +199,9 @@ func runSchedule(t *testing.T, seed uint64, verbose bool) *world {
 		if governed && x.percent(50) {
 			x.govern()
 			x.run(x.upTo(8 * s.roundTrip))
+		}
+		for _, do := range more {
+			do(x)
 		}
 		x.strike()
 	}
