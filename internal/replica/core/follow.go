@@ -38,8 +38,9 @@ const steadyBytes = 128 << 10
 
 // vouches is what one peer has said is committed.
 type vouches struct {
-	open    []ledger.Point // not yet comparable with what is offered
-	through uint64         // the last offered entry that it vouched for
+	open    []vouch // not yet comparable with what is offered
+	through uint64  // the last offered entry that it vouched for
+	latest  vouch   // the last that named an offered entry, which may since have been dropped
 }
 
 func (p *peer) vouched() uint64 {
@@ -286,15 +287,15 @@ func (c *Core) onVouch(p *peer, word vouch) {
 		return
 	}
 	p.word.latest = word
-	open, commit := p.vouches.open, word.Point
-	if commit.Index <= c.commit || (len(open) > 0 && open[len(open)-1] == commit) {
+	open := p.vouches.open
+	if word.Index <= c.commit || (len(open) > 0 && open[len(open)-1] == word) {
 		return
 	}
 	if c.follower.source == nil {
 		open = open[:0]
 		c.peers.stale = c.peers.stale || c.member == 0
 	}
-	p.vouches.open = bounded(open, commit)
+	p.vouches.open = bounded(open, word)
 	c.confirm()
 }
 
@@ -307,18 +308,30 @@ func (c *Core) confirm() {
 	}
 	for _, p := range c.peers.list {
 		v := &p.vouches
-		v.open = slices.DeleteFunc(v.open, func(commit ledger.Point) bool {
-			if c.isOffered(commit) {
-				v.through = max(v.through, commit.Index)
+		v.open = slices.DeleteFunc(v.open, func(word vouch) bool {
+			if c.isOffered(word.Point) {
+				if word.Index >= v.through {
+					v.through, v.latest = word.Index, word
+				}
 				return true
 			}
-			return commit.Index <= c.commit
+			return word.Index <= c.commit
 		})
 	}
 	if through := c.believed((*peer).vouched); through > c.commit {
+		certified := c.believed(c.vouchedCertified)
 		c.adopt(f.offered[:through-c.commit])
+		c.certifyTo(min(certified, c.commit))
 		c.trimOffered()
 	}
+}
+
+// vouchedCertified returns how many of the committed and offered entries a peer calls certified.
+func (c *Core) vouchedCertified(p *peer) uint64 {
+	if word := p.vouches.latest; c.isOffered(word.Point) {
+		return min(word.Index, word.certified)
+	}
+	return 0
 }
 
 // adopt puts committed entries into the log. They replace only entries of their own
