@@ -1280,7 +1280,7 @@ components:
             required: [party, node, heard, commit, agrees]
             properties:
               party: {type: string}
-              node: {type: string}
+              node: {type: string, description: Empty while the seat is vacant.}
               heard: {type: boolean}
               commit: {type: integer}
               agrees: {type: boolean, description: It signed this node's checkpoint.}
