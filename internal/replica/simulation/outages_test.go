@@ -10,7 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/replica/wire"
@@ -238,6 +240,39 @@ func TestABareMajorityDoesNotMoveASeatOnItsOldHoldersVote(t *testing.T) {
 	require.False(t, holder.status().Voter)
 }
 
+// A recovery may go without it, and so would not learn of its terms.
+func TestAFormerSeatThatHasNotSeenItsMoveCommittedDoesNotStand(t *testing.T) {
+	w := newPool(t, 1, fifteen)
+	holder, stood := w.followers()[0], false
+	holder.hears = func(_ *node, env *wire.Envelope) bool {
+		env.Status = nil
+		return true
+	}
+	holder.do((*core.Core).Leave)
+	w.run(time.Second)
+	require.False(t, w.leader().status().Seated(holder.name))
+	holder.crash(false)
+	holder.says = func(_ *node, env *wire.Envelope) *wire.Envelope {
+		stood = stood || slices.ContainsFunc(env.Raft, func(m *wire.Raft) bool { return m.Type == int32(raftpb.MsgPreVote) })
+		return env
+	}
+	holder.start()
+	w.run(3 * time.Second)
+	require.True(t, holder.status().Voter)
+	require.False(t, stood)
+}
+
+func TestAProviderWhoseSeatIsVacantIsRemoved(t *testing.T) {
+	w := newPool(t, 1, five)
+	w.stopParty("e")
+	w.run(longSilence)
+	require.True(t, w.leader().mayLeave(func(p charter.Provider, _ charter.Node) bool { return p.ID == "e" }))
+	w.remove(w.leader(), "e")
+	w.run(time.Second)
+	start(w.cutPower())
+	w.requireWhole()
+}
+
 func TestThreeProvidersWordDoesNotVacateASeat(t *testing.T) {
 	w := newPool(t, 1, five)
 	others := w.followers()
@@ -313,16 +348,27 @@ func TestOutageSchedules(t *testing.T) {
 	for seed := first; seed < first+max(1, count/6); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			x := &nemesis{world: newWorld(t, seed, fifteen), backups: map[*node]*vfs.MemFS{}, damaged: map[string]bool{}}
+			s := fifteen
+			if seed%2 == 0 {
+				s.parties = 1 + int(seed/2%7)
+			}
+			x := &nemesis{world: newWorld(t, seed, s), backups: map[*node]*vfs.MemFS{}, damaged: map[string]bool{}}
 			x.verbose = replay
 			x.startAll()
 			x.requireSeated(10 * time.Second)
 			x.startLoad(100 * time.Millisecond)
 			for end := x.now + 40*time.Second; x.now < end; x.run(x.upTo(2 * time.Second)) {
+				if seed%3 == 0 && x.percent(50) {
+					x.govern()
+					x.run(x.upTo(8 * s.roundTrip))
+				}
 				x.outage()
 			}
 			x.heal()
 			x.startAll()
+			if x.changes > 0 {
+				x.mend()
+			}
 			x.requireWhole()
 		})
 	}
