@@ -32,6 +32,8 @@ type operator struct {
 	configured string
 	// marker starts all that is private to the provider, if check is to look for leaks.
 	marker string
+	// frozen is set once the benchmark has frozen the provider.
+	frozen atomic.Bool
 }
 
 // newOperator allows each node the given number of connections for writes and queries.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -69,6 +70,9 @@ func (l *Load) addQueries() {
 		provider := l.served[rng.IntN(len(l.served))]
 		if s.Class, s.Provider = query, uint8(provider); atHub {
 			s.Class = hubQuery
+		}
+		if l.operators[provider].frozen.Load() { // Their retries would starve the proxies, which run in this process.
+			return errors.New("the provider is frozen")
 		}
 		size, err := l.readArea(ctx, l.operators[provider].queries, wireArea(area))
 		s.Size = uint16(min((size+answerUnitBytes/2)/answerUnitBytes, 1<<16-1))

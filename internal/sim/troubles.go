@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/pool"
 )
 
@@ -21,10 +20,14 @@ func (l *Load) atLeader(local *pool.Pool, share float64, what string, do func(ct
 		if leader == nil {
 			return
 		}
-		struck = append(struck, slices.IndexFunc(local.Describe().Providers, func(p client.PoolProvider) bool { return p.ID == leader.Provider }))
+		struck = append(struck, l.providerOf(leader))
 		l.config.sayf("%s %s, whose node %s led the index, at %.1f s", what, leader.Provider, leader.Name, time.Since(start).Seconds())
 		do(ctx, local.NodesOf(leader.Provider), start.Add(l.config.Duration))
 	})
+}
+
+func (l *Load) providerOf(n *pool.Node) int {
+	return slices.IndexFunc(l.operators, func(o *operator) bool { return o.ID == n.Provider })
 }
 
 func each(nodes []*pool.Node, do func(*pool.Node)) {
@@ -51,10 +54,11 @@ func addStarving(l *Load, t Target) {
 }
 
 // addFreezes freezes the leader's provider, and later the next leader's. Each is
-// killed 2 s on, so that its own requests fail at once and do not pile up in the generator.
+// killed 2 s on, and is sent no queries from the freeze on.
 func addFreezes(l *Load, t Target) {
 	for _, share := range []float64{1. / 3, 2. / 3} {
 		l.atLeader(t.Local, share, "froze", func(ctx context.Context, nodes []*pool.Node, _ time.Time) {
+			l.operators[l.providerOf(nodes[0])].frozen.Store(true)
 			each(nodes, (*pool.Node).Pause)
 			pause(ctx, 2*time.Second)
 			each(nodes, (*pool.Node).Kill)

@@ -8,6 +8,8 @@ package mesh
 // arrive is delivered. A clean link, and one that is merely full, carry no copies.
 //
 // Each batch starts with a mark, which numbers its first message and says when it left.
+// It also says how late the last beat came. The two clocks' difference cancels in the sum
+// of both delays, so the receiver learns the round trip.
 //
 // Invariants:
 //
@@ -28,9 +30,9 @@ import (
 
 const (
 	spareCount = 2
-	// markChannel carries marks. Their body is a message's number and the sender's clock.
+	// markChannel carries marks. Their body is a message's number, the sender's clock and a beat's delay.
 	markChannel   = 0xfe
-	markBodyBytes = 16
+	markBodyBytes = 24
 	// leastCopiedTrip is the round trip under which a loss costs too little to matter.
 	leastCopiedTrip = 5 * time.Millisecond
 
@@ -44,11 +46,8 @@ const (
 	usualFor = 30 * time.Second
 )
 
-// The beats.
-const (
-	beatPlain byte = iota
-	beatWantsCopies
-)
+// A beat is one byte, which is 1 to ask for copies, and the receiver's clock.
+type beat [9]byte
 
 var started = time.Now()
 
@@ -57,17 +56,19 @@ func clock() time.Duration { return time.Hour + time.Since(started) }
 
 // spares is the sending side. It belongs to one main connection.
 type spares struct {
-	number uint64 // of the next message; it starts at random, so that no other connection's copies fit
-	conns  [spareCount]atomic.Pointer[conn]
-	stop   context.CancelFunc // nil while no copies are wanted; only hearBeats uses it
+	number    uint64       // of the next message; it starts at random, so that no other connection's copies fit
+	beatDelay atomic.Int64 // zero before the first beat
+	conns     [spareCount]atomic.Pointer[conn]
+	stop      context.CancelFunc // nil while no copies are wanted; only hearBeats uses it
 }
 
-// mark returns what goes before a batch, which is nothing on a short link.
+// mark returns what goes before a batch, which is nothing within a provider.
 func (l *link) mark(c *conn, messages int) (mark []byte) {
-	if l.peer.Provider != l.mesh.config.Provider && l.mesh.allowing(0, 1) >= leastCopiedTrip && messages > 0 {
+	if back := c.spares.beatDelay.Load(); l.peer.Provider != l.mesh.config.Provider && back != 0 && messages > 0 {
 		mark = append(make([]byte, 0, headerBytes+markBodyBytes), markChannel, 0, 0, 0, markBodyBytes)
 		mark = binary.BigEndian.AppendUint64(mark, c.spares.number)
 		mark = binary.BigEndian.AppendUint64(mark, uint64(clock()))
+		mark = binary.BigEndian.AppendUint64(mark, uint64(back))
 	}
 	c.spares.number += uint64(messages)
 	return mark
@@ -84,13 +85,14 @@ func (s *spares) copy(mark []byte, batch []*frame) {
 	}
 }
 
-// wantCopies opens or closes the spares.
-func (l *link) wantCopies(s *spares, wanted bool) {
-	switch {
+// onBeat opens or closes the spares. An empty beat stands for the main connection's end.
+func (l *link) onBeat(s *spares, b beat) {
+	s.beatDelay.Store(int64(clock()) - int64(binary.BigEndian.Uint64(b[1:])))
+	switch wanted := b[0] == 1; {
 	case wanted && s.stop == nil:
 		var ctx context.Context
 		ctx, s.stop = context.WithCancel(l.ctx)
-		l.mesh.config.Logger.Info("the link to a peer loses packets, so small messages also go as copies", "peer", l.peer.Name)
+		l.mesh.config.Logger.Debug("a peer asks for copies", "peer", l.peer.Name)
 		for i := range s.conns {
 			l.mesh.tasks.Go(func() { l.keepSpare(ctx, &s.conns[i]) })
 		}
@@ -128,37 +130,41 @@ type sequence struct {
 	// usual is the least delay seen, with the difference between the two clocks.
 	usual, usualAt time.Duration
 	lateAt         time.Duration // since when every batch has taken much longer, or zero
+	roundTrip      time.Duration // the least seen
 	restUntil      time.Duration
 	copiesUntil    atomic.Int64
 }
 
-func (s *sequence) beat() byte {
-	if clock() < time.Duration(s.copiesUntil.Load()) {
-		return beatWantsCopies
+func (s *sequence) beat() (b beat) {
+	now := clock()
+	if now < time.Duration(s.copiesUntil.Load()) {
+		b[0] = 1
 	}
-	return beatPlain
+	binary.BigEndian.PutUint64(b[1:], uint64(now))
+	return b
 }
 
 // observe judges the link by a batch on the main connection. It needs s.mu.
-func (s *sequence) observe(sent, now, roundTrip time.Duration) {
-	delay := now - sent
+func (s *sequence) observe(m mark, now time.Duration) {
+	delay := now - m.sent
+	s.roundTrip = min(cmp.Or(s.roundTrip, time.Hour), max(delay+m.beatDelay, 1))
 	if delay <= s.usual || now-s.usualAt > usualFor {
 		s.usual, s.usualAt = delay, now
 	}
 	late := delay - s.usual
-	if late < roundTrip/2 {
+	if late < s.roundTrip/2 {
 		s.lateAt = 0
 	} else if s.lateAt == 0 {
 		s.lateAt = now
 	}
 	copying := now < time.Duration(s.copiesUntil.Load())
 	switch {
-	case s.lateAt != 0 && now-s.lateAt > fullAfter:
+	case s.roundTrip < leastCopiedTrip, s.lateAt != 0 && now-s.lateAt > fullAfter:
 		s.copiesUntil.Store(0)
 		s.restUntil = now + restFor
-	case copying && s.aheadAt != 0 && now-s.aheadAt > roundTrip/2:
+	case copying && s.aheadAt != 0 && now-s.aheadAt > s.roundTrip/2:
 		s.copiesUntil.Store(int64(now + copyFor))
-	case !copying && late > roundTrip && now >= s.restUntil:
+	case !copying && late > s.roundTrip && now >= s.restUntil:
 		s.copiesUntil.Store(int64(now + trialFor))
 		s.restUntil = now + trialFor + restFor
 	}
@@ -172,11 +178,17 @@ func (s *sequence) end() {
 	s.next = math.MaxUint64
 }
 
-func readMark(channel Channel, message []byte) (number uint64, sent time.Duration, ok bool) {
+type mark struct {
+	number          uint64
+	sent, beatDelay time.Duration
+}
+
+func readMark(channel Channel, message []byte) (mark, bool) {
 	if channel != markChannel || len(message) != markBodyBytes {
-		return 0, 0, false
+		return mark{}, false
 	}
-	return binary.BigEndian.Uint64(message), time.Duration(binary.BigEndian.Uint64(message[8:])), true
+	field := func(i int) uint64 { return binary.BigEndian.Uint64(message[8*i:]) }
+	return mark{field(0), time.Duration(field(1)), time.Duration(field(2))}, true
 }
 
 // deliverMain delivers the main connection's messages, but for those that a copy has brought.
@@ -185,9 +197,9 @@ func (l *link) deliverMain(r io.Reader, s *sequence) error {
 	return l.read(bufio.NewReaderSize(r, bufferBytes), MaxMessageBytes, func(channel Channel, message []byte) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if first, sent, ok := readMark(channel, message); ok {
-			number = first
-			s.observe(sent, clock(), l.mesh.allowing(0, 1))
+		if m, ok := readMark(channel, message); ok {
+			number = m.number
+			s.observe(m, clock())
 			return
 		}
 		number++
@@ -209,9 +221,9 @@ func (l *link) deliverCopies(c *conn) {
 	var number uint64
 	var in *inbound
 	_ = l.read(bufio.NewReaderSize(c, bufferBytes), turnBytes, func(channel Channel, message []byte) {
-		if first, _, ok := readMark(channel, message); ok {
+		if m, ok := readMark(channel, message); ok {
 			l.mu.Lock()
-			number, in = first, l.in
+			number, in = m.number, l.in
 			l.mu.Unlock()
 			return
 		}

@@ -45,13 +45,14 @@ func TestCopiesOvertakeLostPacketsAndEachMessageComesOnceInOrder(t *testing.T) {
 }
 
 func TestOnlyALinkThatIsSometimesLateCarriesCopies(t *testing.T) {
-	const roundTrip, gap = 30 * time.Millisecond, 10 * time.Millisecond
+	const gap = 10 * time.Millisecond
+	roundTrip := 30 * time.Millisecond
 	var s sequence
 	now := time.Hour
 	// copies sends batches that are each so late, and reports whether copies are wanted after them.
 	copies := func(d, late time.Duration) bool {
 		for end := now + d; now < end; now += gap {
-			s.observe(now-time.Minute-late, now, roundTrip)
+			s.observe(mark{sent: now - time.Minute - late, beatDelay: roundTrip - time.Minute}, now) // The clocks differ.
 		}
 		return now < time.Duration(s.copiesUntil.Load())
 	}
@@ -66,4 +67,8 @@ func TestOnlyALinkThatIsSometimesLateCarriesCopies(t *testing.T) {
 	s.aheadAt = now - roundTrip
 	require.True(t, copies(2*trialFor, 0), "a copy was far ahead")
 	require.False(t, copies(2*fullAfter, roundTrip), "the link is full")
+
+	roundTrip = time.Millisecond
+	copies(2*restFor, 0)
+	require.False(t, copies(gap, 50*roundTrip), "on a short link, that is a busy processor")
 }

@@ -140,7 +140,8 @@ func (in *inbound) arm() {
 func (in *inbound) beat() {
 	in.armed.Store(false)
 	_ = in.conn.SetWriteDeadline(time.Now().Add(abandonAfter))
-	if _, err := in.conn.Write([]byte{in.sequence.beat()}); err != nil {
+	b := in.sequence.beat()
+	if _, err := in.conn.Write(b[:]); err != nil {
 		in.conn.abort()
 	} else if !in.idle.Load() {
 		in.arm()

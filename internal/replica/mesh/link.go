@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -197,12 +198,12 @@ func (l *link) write(c *conn, done <-chan struct{}) {
 
 // hearBeats returns when c breaks, and reports that unless c had been replaced.
 func (l *link) hearBeats(c *conn) {
-	var beats [16]byte
+	defer l.onBeat(&c.spares, beat{})
 	var err error
 	for err == nil {
-		var n int
-		n, err = c.Read(beats[:])
-		l.wantCopies(&c.spares, err == nil && n > 0 && beats[n-1] == beatWantsCopies)
+		var b beat
+		_, err = io.ReadFull(c, b[:])
+		l.onBeat(&c.spares, b)
 		l.mu.Lock()
 		current := l.out == c
 		if current {
