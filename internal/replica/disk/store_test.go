@@ -290,3 +290,14 @@ func TestReplacedSnapshotStaysWholeForAReaderOrALink(t *testing.T) {
 	require.NoError(t, err)
 	require.Greater(t, info.Size(), int64(len(want)))
 }
+
+func TestOnlyALongLogThatTheSnapshotCoversOutweighsIt(t *testing.T) {
+	s := open(t, vfs.NewMem(), Options{})
+	fill(t, s, 20)
+	require.False(t, s.Outweighs(1, 100), "there is no snapshot")
+	require.NoError(t, save(s, 10))
+	require.True(t, s.Outweighs(1, 100))
+	require.True(t, s.Outweighs(10, 100))
+	require.False(t, s.Outweighs(11, 100), "the reader has passed the snapshot")
+	require.False(t, s.Outweighs(1, 1<<20))
+}
