@@ -55,8 +55,9 @@ func (n *node) silent() bool {
 }
 
 // excuses fails the test on any error that the node's disk does not explain.
+// A node that cannot read an entry is asked for a snapshot, which it may not have.
 func (n *node) excuses(err error) {
-	if !n.bad || (!errors.Is(err, syscall.EIO) && !errors.Is(err, disk.ErrCorrupt)) {
+	if !n.bad || (!errors.Is(err, syscall.EIO) && !errors.Is(err, disk.ErrCorrupt) && !errors.Is(err, disk.ErrNoSnapshot)) {
 		require.NoError(n.w.t, err, n.name)
 	}
 }
