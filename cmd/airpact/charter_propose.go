@@ -22,6 +22,7 @@ var charterEdits = []struct {
 	apply       func(c *charter.Charter, value string) error
 }{
 	{"from", "start from this edited copy of 'charter show --json' (`FILE`)", editFrom},
+	{"free", "lift the restrictions of a provider that was removed, and end its reservations that no drone can be using (`ID`)", editFree},
 	{"remove", "remove a provider, and the authorities and issuers that act through it (`ID`)", editRemove},
 	{"admit", "admit the provider of this card (`FILE`)", editAdmit},
 	{"regions", "redraw the regions of the providers in this GeoJSON FeatureCollection (`FILE`)", editRegions},
@@ -108,6 +109,14 @@ func editRemove(c *charter.Charter, id string) error {
 	return nil
 }
 
+func editFree(c *charter.Charter, id string) error {
+	if c.Provider(id) != nil {
+		return fmt.Errorf("%s is a member: remove it first, by an amendment of its own", id)
+	}
+	c.Freed = append(c.Freed, id)
+	return nil
+}
+
 func editAdmit(c *charter.Charter, path string) error {
 	var card charter.Provider
 	if err := node.ReadJSON(path, &card); err != nil {
@@ -117,6 +126,7 @@ func editAdmit(c *charter.Charter, path string) error {
 		return fmt.Errorf("%s is a member already", card.ID)
 	}
 	c.Providers = append(c.Providers, card)
+	c.Freed = slices.DeleteFunc(c.Freed, func(id string) bool { return id == card.ID })
 	return nil
 }
 

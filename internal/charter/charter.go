@@ -56,6 +56,9 @@ type Charter struct {
 	// TimeSetBackTo is the way back for a pool whose time has run ahead. An amendment
 	// that changes it makes pool time no later than this, once.
 	TimeSetBackTo time.Time `json:"time_set_back_to,omitzero"`
+	// Freed lists providers that were removed. The amendment that adds one here lifts its
+	// restrictions, and ends those of its reservations that no drone can be using.
+	Freed []string `json:"freed,omitempty"`
 
 	recent []Change
 }

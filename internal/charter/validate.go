@@ -143,6 +143,14 @@ func (c *Charter) checkGuests() error {
 			return fmt.Errorf("standard.issuers[%d]: needs a name, a key and a provider that is a member", i)
 		}
 	}
+	for i, id := range c.Freed {
+		if err := seen.id("freed", id); err != nil {
+			return err
+		}
+		if c.Provider(id) != nil {
+			return fmt.Errorf("freed[%d]: %s is a member: remove it first, by an amendment of its own", i, id)
+		}
+	}
 	for id := range c.Standard.NotificationHosts {
 		if c.Provider(id) == nil {
 			return errors.New("standard.notification_hosts: lists a provider that is not a member")

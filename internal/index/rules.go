@@ -147,7 +147,12 @@ func (s *state) recharter(judgedOn uint64, change func(*charter.Charter) (*chart
 		if counted && judgedOn != old.charter.Version && old.charter.Loses(next.charter) {
 			return because(WrongState, "the charter has changed since the seats were counted: send this again")
 		}
+		freed := newlyFreed(old.charter, next.charter)
+		if v := s.checkFreed(old, freed); v != nil {
+			return v
+		}
 		s.setRules(next.withTerms(old.terms))
+		s.free(freed)
 		if to := next.charter.TimeSetBackTo; !to.IsZero() && !to.Equal(old.charter.TimeSetBackTo) {
 			s.setTimeBack(to)
 		}
