@@ -1,11 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
 	"fmt"
 	"os"
+	"strings"
 )
 
 // Pool is the pool.json that `airpact up` writes.
@@ -20,6 +22,8 @@ type PoolProvider struct {
 	Region      []LngLat        `json:"region"`
 	Credentials PoolCredentials `json:"credentials"`
 	Nodes       []PoolNode      `json:"nodes"`
+	// CA is the PEM of a private authority that signs its nodes' certificates, if it has one.
+	CA string `json:"ca,omitempty"`
 }
 
 // PoolCredentials are bearer tokens, good at any node of one provider.
@@ -64,13 +68,20 @@ func (p PoolProvider) URLs() []string {
 	return urls
 }
 
-// TLS returns a Config.TLS that trusts only the nodes' own certificates, or nil if they have none.
+// TLS returns a Config.TLS that trusts the provider's CA and its nodes' own certificates, or nil if it
+// has neither. The system's authorities are trusted too only if nothing else vouches for some node.
 func (p PoolProvider) TLS() *tls.Config {
-	roots, found := x509.NewCertPool(), false
+	trusted, needsSystem := p.CA, false
 	for _, node := range p.Nodes {
-		found = roots.AppendCertsFromPEM([]byte(node.Certificate)) || found
+		trusted += "\n" + node.Certificate
+		needsSystem = needsSystem || p.CA == "" && node.Certificate == "" && strings.HasPrefix(node.URL, "https:")
 	}
-	if !found {
+	roots := x509.NewCertPool()
+	if needsSystem {
+		system, _ := x509.SystemCertPool() // Without it, the handshake says what is not trusted.
+		roots = cmp.Or(system, roots)
+	}
+	if !roots.AppendCertsFromPEM([]byte(trusted)) {
 		return nil
 	}
 	return &tls.Config{RootCAs: roots}

@@ -140,3 +140,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value | humanizePercentage }} of the quota {{ $labels.quota }} is in use"
+
+      - alert: AirpactCertificate
+        # The second test spares short-lived certificates that are renewed on time.
+        expr: >
+          airpact_certificate_remaining_seconds < 14 * 24 * 3600
+          and airpact_certificate_remaining_seconds < airpact_certificate_lifetime_seconds / 5
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} has {{ $value | humanizeDuration }} left"

@@ -32,11 +32,15 @@ and any provider applies it. A provider changes its own keys and nodes alone.`
 
 // memberCommand completes a command that acts for the provider whose folder --dir names.
 func memberCommand(cmd *cobra.Command, run func(m *pool.Member, args []string) error) *cobra.Command {
-	var dir string
+	var dir, caFile string
 	memberDirFlag(cmd, &dir)
+	caFlag(cmd, &caFile)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		m, err := pool.OpenMember(dir)
 		if err != nil {
+			return err
+		}
+		if err := trust(&m.PoolProvider, caFile); err != nil {
 			return err
 		}
 		return run(m, args)
@@ -239,7 +243,7 @@ func addNodeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(m.EnrolNode(cmd.Context(), place), m.WriteFile()); err != nil {
+		if err := m.EnrolNode(cmd.Context(), place); err != nil {
 			return err
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Move the node's folder to its machine, and there run:\n  airpact node --dir %s\n", m.NodeDir(place.Name))
@@ -250,7 +254,7 @@ func addNodeCommand() *cobra.Command {
 func retireNodeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "retire-node NAME", Short: "Take one of this provider's nodes out of the pool", Args: cobra.ExactArgs(1)}
 	return memberCommand(cmd, func(m *pool.Member, names []string) error {
-		if err := errors.Join(m.RetireNode(cmd.Context(), names[0]), m.WriteFile()); err != nil {
+		if err := m.RetireNode(cmd.Context(), names[0]); err != nil {
 			return err
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "%s is retired. Once 'airpact status' shows another of your nodes in the seat, stop it.\n"+

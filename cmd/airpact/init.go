@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/node"
 	"github.com/airpact/airpact/internal/pool"
@@ -71,10 +72,10 @@ func (f *placeFlags) parse(text string) (pool.Place, error) {
 
 func initProviderCommand() *cobra.Command {
 	var (
-		dir, regionFile, formerDir string
-		region                     pool.Region
-		nodes                      []string
-		where                      placeFlags
+		dir, regionFile, formerDir, caFile string
+		region                             pool.Region
+		nodes                              []string
+		where                              placeFlags
 	)
 	cmd := &cobra.Command{
 		Use:     "provider",
@@ -100,7 +101,16 @@ func initProviderCommand() *cobra.Command {
 					return fmt.Errorf("--secret-from: %w", err)
 				}
 			}
-			if _, err := pool.NewMember(dir, region, places, secret); err != nil {
+			var trusting client.PoolProvider
+			if err := trust(&trusting, caFile); err != nil {
+				return err
+			}
+			m, err := pool.NewMember(dir, region, places, secret)
+			if err != nil {
+				return err
+			}
+			m.CA = trusting.CA
+			if err := m.Save(); err != nil {
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "Send %s to the other providers. Everything else in %s is secret.\n", filepath.Join(dir, pool.CardFile), dir)
@@ -114,6 +124,7 @@ func initProviderCommand() *cobra.Command {
 	cmd.Flags().StringArrayVar(&nodes, "node", nil, "a node, as "+placeSyntax+" (repeat for each)")
 	cmd.Flags().StringVar(&formerDir, "secret-from", "", "after a lost key: the provider's old folder, or an old node's, so that its flights and credentials come back")
 	where.register(cmd)
+	caFlag(cmd, &caFile)
 	requireFlags(cmd, "id", "node")
 	return cmd
 }

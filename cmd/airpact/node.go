@@ -21,14 +21,16 @@ func nodeCommand() *cobra.Command {
 		Use:   "node",
 		Short: "Run one node, in the foreground",
 		Long: `Run the node whose folder is given. It logs JSON lines to standard error.
-SIGINT or SIGTERM makes it finish its requests, hand over any lead, and stop.`,
+SIGINT or SIGTERM makes it finish its requests, hand over any lead, and stop.
+It takes a renewed certificate by itself, and ignores SIGHUP.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			var level slog.Level
 			if err := level.UnmarshalText([]byte(levelName)); err != nil {
 				return fmt.Errorf("--log-level %q: choose debug, info, warn or error", levelName)
 			}
-			signal.Ignore(syscall.SIGPIPE) // The node outlives the reader of its logs.
+			// The node outlives the reader of its logs, and the SIGHUP that many tools send after a renewal.
+			signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP)
 			logs := vitals.NewLogWriter(cmd.ErrOrStderr())
 			defer logs.Flush()
 			options.Logger = slog.New(slog.NewJSONHandler(logs, &slog.HandlerOptions{Level: level}))

@@ -3,8 +3,8 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"net"
@@ -44,7 +44,7 @@ func (o *operator) command(cmd *cobra.Command, run func(ctx context.Context, arg
 	flags.StringVar(&o.role, "as", "operator", "which of its credentials to use: operator, emergency or provider")
 	flags.StringSliceVar(&o.urls, "url", strings.FieldsFunc(os.Getenv("AIRPACT_URL"), isComma), "nodes of your provider, in place of a local pool ($AIRPACT_URL)")
 	flags.StringVar(&o.tokenFile, "token-file", "", "a file with your credential (or set $AIRPACT_TOKEN)")
-	flags.StringVar(&o.caFile, "ca", "", "a PEM file of certificates to trust in place of the system's")
+	caFlag(cmd, &o.caFile)
 	_ = cmd.MarkFlagDirname("dir")
 	_ = cmd.RegisterFlagCompletionFunc("provider", o.completeProviders)
 	_ = cmd.RegisterFlagCompletionFunc("as", cobra.FixedCompletions([]string{"operator", "emergency", "provider"}, cobra.ShellCompDirectiveNoFileComp))
@@ -98,7 +98,9 @@ func (o *operator) config() (config client.Config, err error) {
 		}
 	}
 	if len(o.urls) > 0 {
-		config.TLS, err = trustOnly(o.caFile)
+		var named client.PoolProvider
+		err = trust(&named, o.caFile)
+		config.TLS = named.TLS()
 		return config, err
 	}
 	local, err := o.localPool()
@@ -117,21 +119,38 @@ func (o *operator) config() (config client.Config, err error) {
 	return client.Config{URLs: p.URLs(), Token: cmp.Or(config.Token, token), TLS: p.TLS()}, nil
 }
 
-func trustOnly(caFile string) (*tls.Config, error) {
+func caFlag(cmd *cobra.Command, file *string) {
+	cmd.Flags().StringVar(file, "ca", "", "a PEM file of certificates to trust in place of the system's")
+}
+
+// trust gives a provider the authority that --ca names, if it names one.
+func trust(p *client.PoolProvider, caFile string) error {
 	if caFile == "" {
-		return nil, nil
+		return nil
 	}
-	roots := x509.NewCertPool()
-	if pem, err := os.ReadFile(caFile); err != nil || !roots.AppendCertsFromPEM(pem) {
-		return nil, fmt.Errorf("--ca: %w", cmp.Or(err, errors.New("it holds no PEM certificate")))
+	text, err := os.ReadFile(caFile)
+	if err != nil {
+		return fmt.Errorf("--ca: %w", err)
 	}
-	return &tls.Config{RootCAs: roots}, nil
+	p.CA = ""
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		if _, err := x509.ParseCertificate(block.Bytes); err == nil { // A key in the same file must not be saved with it.
+			p.CA += string(pem.EncodeToMemory(block))
+		}
+	}
+	if p.CA == "" {
+		return errors.New("--ca: it holds no PEM certificate")
+	}
+	return nil
 }
 
 func (o *operator) localPool() (*client.Pool, error) {
 	local, err := client.ReadPool(filepath.Join(o.dir, pool.File))
 	if errors.Is(err, os.ErrNotExist) {
 		err = fmt.Errorf("no pool is in %s: start one with 'airpact demo' or 'airpact up', name its folder with --dir, or name your provider's nodes with --url", o.dir)
+	}
+	for i := 0; err == nil && i < len(local.Providers); i++ {
+		err = trust(&local.Providers[i], o.caFile)
 	}
 	return local, err
 }

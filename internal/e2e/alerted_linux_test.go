@@ -81,10 +81,14 @@ type watcher struct {
 	node *pool.Node
 }
 
-func newWatched(t *testing.T, providers, nodes int) *pool.Pool {
-	if _, err := exec.LookPath("promtool"); err != nil {
-		t.Skip("needs promtool")
+func needProgram(t *testing.T, name string) {
+	if _, err := exec.LookPath(name); err != nil {
+		t.Skip("needs " + name)
 	}
+}
+
+func newWatched(t *testing.T, providers, nodes int) *pool.Pool {
+	needProgram(t, "promtool")
 	t.Parallel()
 	return newPool(t, pool.Options{Nodes: nodes, Regions: pool.Larkmoor()[:providers]})
 }
@@ -237,6 +241,17 @@ func TestAlertsOfGreedyClients(t *testing.T) {
 		}
 	}
 	w.require(func() {}, "AirpactQuota")
+}
+
+func TestAlertOfACertificateThatRunsOut(t *testing.T) {
+	needProgram(t, "promtool")
+	t.Parallel()
+	a := newAuthority(t)
+	p, _ := a.start(1)
+	w := watcher{t, p.Nodes[0]}
+	w.requireQuiet()
+	a.renew(10)
+	w.require(wait, "AirpactCertificate")
 }
 
 func TestEveryAlertIsCaused(t *testing.T) {

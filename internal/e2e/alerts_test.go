@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"io"
 	"net/http"
 	"os"
 	"regexp"
@@ -10,16 +9,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/pool"
 )
 
 func scrape(t *testing.T, n *pool.Node) string {
-	answer, err := http.Get(n.URL + "/metrics")
-	require.NoError(t, err)
-	defer answer.Body.Close()
-	text, err := io.ReadAll(answer.Body)
-	require.NoError(t, err)
-	require.Equal(t, http.StatusOK, answer.StatusCode, "%s", text)
+	var text []byte
+	require.NoError(t, oneTry(t, n, "").Do(patient(t), client.Request{Method: http.MethodGet, Path: "/metrics"}, &text))
 	return string(text)
 }
 
@@ -41,9 +37,9 @@ const (
 
 func TestAlertsAndTheRunbookNameRealMetrics(t *testing.T) {
 	t.Parallel()
-	p := startPool(t, pool.Options{Nodes: 1, Regions: pool.Larkmoor()[:3]})
+	p, _ := newAuthority(t).start(1) // A node has metrics of its certificate only if it serves one.
 	n := p.Nodes[0]
-	file(t, nodeClient(t, n), 1)
+	file(t, oneTry(t, n, n.Credentials().Operator), 1)
 	requireHealthy(t, n)
 	metrics := scrape(t, n)
 	for _, path := range []string{alertRules, runbook} {

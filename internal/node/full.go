@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -51,18 +52,28 @@ func (n *node) checkRoom(sizeBytes int) error {
 // awaitRoom answers for the node until its disk has room, or ctx ends.
 func (n *node) awaitRoom(ctx context.Context, cause error) error {
 	n.log.Error("the disk is full or failing; waiting for it", "cause", cause)
-	listener, secure, err := n.listenAPI()
-	if err != nil {
-		return errors.Join(cause, err)
-	}
-	if secure != nil {
-		listener = tls.NewListener(listener, secure)
-	}
 	why := fmt.Sprintf("%d MiB of room on the disk, which is full: %v", returnRoomBytes>>20, cause)
 	if !isFull(cause) {
 		why = "the disk, which fails: " + cause.Error()
 	}
-	server := &http.Server{Handler: n.standIn(why), ReadTimeout: 5 * time.Second, WriteTimeout: 5 * time.Second}
+	return n.standBy(ctx, why, []replica.Alarm{{Kind: core.AlarmDisk}}, func() error {
+		if err := n.checkRoom(returnRoomBytes); !mayPass(err) {
+			return cmp.Or(err, errRoomAgain)
+		}
+		return nil
+	})
+}
+
+// standBy answers that the node waits for something, until ctx ends or over gives a reason to stop waiting.
+func (n *node) standBy(ctx context.Context, why string, alarms []replica.Alarm, over func() error) error {
+	listener, secure, err := n.listenAPI()
+	if err != nil {
+		return fmt.Errorf("cannot wait for %s: %w", why, err)
+	}
+	if secure != nil {
+		listener = tls.NewListener(listener, secure)
+	}
+	server := &http.Server{Handler: n.standIn(why, alarms), ReadTimeout: 5 * time.Second, WriteTimeout: 5 * time.Second}
 	defer server.Close()
 	go func() { _ = server.Serve(listener) }()
 	for {
@@ -71,16 +82,14 @@ func (n *node) awaitRoom(ctx context.Context, cause error) error {
 			return context.Cause(ctx)
 		case <-time.After(roomInterval):
 		}
-		if err := n.checkRoom(returnRoomBytes); err == nil {
-			return errRoomAgain
-		} else if !mayPass(err) {
+		if err := over(); err != nil {
 			return err
 		}
 	}
 }
 
 // standIn is the API of a node that has closed its logs.
-func (n *node) standIn(why string) http.Handler {
+func (n *node) standIn(why string, alarms []replica.Alarm) http.Handler {
 	answer := func(status int, body any) http.HandlerFunc {
 		return func(w http.ResponseWriter, _ *http.Request) {
 			w.Header().Set("Content-Type", "application/json")
@@ -92,11 +101,15 @@ func (n *node) standIn(why string) http.Handler {
 		}
 	}
 	stopped := func() replica.Status {
-		return replica.Status{Waiting: why, Alarms: []replica.Alarm{{Kind: core.AlarmDisk}}}
+		return replica.Status{Waiting: why, Alarms: alarms}
 	}
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(n.vitals(stopped, stopped))
-	log := client.LogStatus{Waiting: why, Alarms: []client.Alarm{{Kind: core.AlarmDisk, Message: why}}}
+	log := client.LogStatus{Waiting: why}
+	refusal := "this node waits for its new key"
+	for _, alarm := range alarms {
+		log.Alarms, refusal = append(log.Alarms, client.Alarm{Kind: alarm.Kind, Message: why}), "this node's disk is full or failing"
+	}
 
 	routes := http.NewServeMux()
 	routes.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
@@ -105,7 +118,7 @@ func (n *node) standIn(why string) http.Handler {
 		Node: n.config.Name, Provider: n.config.Provider, Version: Version(), Index: log, Book: log,
 	}))
 	routes.Handle("/", answer(http.StatusServiceUnavailable, map[string]client.Problem{
-		"error": {Code: "not_ready", Message: "this node's disk is full or failing; nothing was proposed, so use another node"},
+		"error": {Code: "not_ready", Message: refusal + "; nothing was proposed, so use another node"},
 	}))
 	return routes
 }

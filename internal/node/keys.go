@@ -12,6 +12,8 @@ import (
 // NextSuffix marks a key file that waits for the charter to list it.
 const NextSuffix = ".next"
 
+var errUnlistedKey = errors.New("is not the key that the charter lists")
+
 // NewKey saves a new private key, in PEM, and returns its public half.
 func NewKey(path string) (ed25519.PublicKey, error) {
 	public, key, err := ed25519.GenerateKey(nil)
@@ -64,7 +66,7 @@ func ListedKey(path string, listed ed25519.PublicKey) (ed25519.PrivateKey, error
 	}
 	key, err := ReadKey(path)
 	if err == nil && !listed.Equal(key.Public()) {
-		return nil, fmt.Errorf("%s is not the key that the charter lists: put the listed one there, or at %[1]s%s", path, NextSuffix)
+		return nil, fmt.Errorf("%s %w: put the listed one there, or at %[1]s%[3]s", path, errUnlistedKey, NextSuffix)
 	}
 	return key, err
 }

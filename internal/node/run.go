@@ -71,6 +71,8 @@ type node struct {
 	stop    context.CancelCauseFunc
 	closers []func() // run last to first
 
+	certificate *servedCertificate // nil for plain HTTP; it outlasts this life
+
 	foundsBook     bool   // the life before this one saw the book's generation rise
 	diskFailed     bool   // the life before this one ended for its disk
 	bookGeneration uint64 // of the book that is open
@@ -126,8 +128,19 @@ func Run(ctx context.Context, options Options) (err error) {
 		fs = faultyDisk(ctx, options.DiskFaultFile)
 	}
 	log := cmp.Or(options.Logger, slog.Default()).With("node", config.Name)
+	var certificate *servedCertificate
+	if config.TLSCert != "" {
+		certificate = &servedCertificate{certFile: within(options.Dir, config.TLSCert), keyFile: within(options.Dir, config.TLSKey)}
+		if _, err := certificate.read(); err != nil {
+			return err
+		}
+		go certificate.follow(ctx, log)
+	}
 	for foundsBook, diskFailed := false, false; ; {
-		n := &node{foundsBook: foundsBook, diskFailed: diskFailed, options: options, config: config, log: log, now: now, fs: fs, syncs: vitals.NewSyncs(), charterChanged: make(chan struct{}, 1)}
+		n := &node{
+			foundsBook: foundsBook, diskFailed: diskFailed, options: options, config: config, log: log, now: now, fs: fs,
+			certificate: certificate, syncs: vitals.NewSyncs(), charterChanged: make(chan struct{}, 1),
+		}
 		switch err := n.live(ctx); {
 		case errors.Is(err, errNewKey), errors.Is(err, errNewBook), errors.Is(err, errRoomAgain):
 			log.Info("restarting", "why", err)
@@ -152,6 +165,9 @@ func (n *node) live(ctx context.Context) error {
 	}
 	select {
 	case <-closed:
+		if errors.Is(err, errNewKey) {
+			return n.awaitKey(ctx)
+		}
 		return err
 	case <-time.After(closeTimeout): // on a failing disk a part may never close
 		return fmt.Errorf("gave up on stopping cleanly after %v (the reason to stop was: %v)", closeTimeout, err) //nolint:errorlint // The reason must not pass for a clean stop.
@@ -221,11 +237,13 @@ func (n *node) background(task func(context.Context)) {
 	})
 }
 
-func (n *node) path(name string) string {
+func (n *node) path(name string) string { return within(n.options.Dir, name) }
+
+func within(dir, name string) string {
 	if filepath.IsAbs(name) {
 		return name
 	}
-	return filepath.Join(n.options.Dir, name)
+	return filepath.Join(dir, name)
 }
 
 // identify reads the charters, and the key that they list for this node.
@@ -257,29 +275,15 @@ func listen(what, addr string) (net.Listener, error) {
 	return listener, nil
 }
 
+// listenAPI returns a nil configuration for plain HTTP.
 func (n *node) listenAPI() (listener net.Listener, secure *tls.Config, err error) {
-	if secure, err = n.apiTLS(); err == nil {
-		listener, err = listen("the API", n.config.ListenAPI)
+	if n.certificate != nil {
+		secure = n.certificate.config()
+	} else if host, _, _ := net.SplitHostPort(n.config.ListenAPI); !IsLoopback(host) {
+		return nil, nil, fmt.Errorf("%s: listen_api %q is not on loopback, so it needs tls_cert and tls_key", ConfigFile, n.config.ListenAPI)
 	}
+	listener, err = listen("the API", n.config.ListenAPI)
 	return listener, secure, err
-}
-
-// apiTLS returns nil for plain HTTP.
-func (n *node) apiTLS() (*tls.Config, error) {
-	if n.config.TLSCert == "" {
-		if host, _, _ := net.SplitHostPort(n.config.ListenAPI); !IsLoopback(host) {
-			return nil, fmt.Errorf("%s: listen_api %q is not on loopback, so it needs tls_cert and tls_key", ConfigFile, n.config.ListenAPI)
-		}
-		return nil, nil
-	}
-	certificate, err := tls.LoadX509KeyPair(n.path(n.config.TLSCert), n.path(n.config.TLSKey))
-	if err != nil {
-		return nil, fmt.Errorf("%s: tls_cert and tls_key: %w", ConfigFile, err)
-	}
-	return &tls.Config{
-		Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12,
-		DynamicRecordSizingDisabled: true, // An answer is no use until it is whole.
-	}, nil
 }
 
 func (n *node) openMesh() error {
@@ -364,6 +368,9 @@ func (n *node) openProvider() (err error) {
 func (n *node) serve(listener net.Listener, secure *tls.Config) error {
 	metrics, bookLog := meshMetrics(n.mesh), checkedBook{n.bookLog, n.provider}
 	metrics.MustRegister(n.vitals(n.indexLog.Status, bookLog.Status), n.syncs)
+	if n.certificate != nil {
+		n.certificate.measure(metrics)
+	}
 	var load vitals.Load
 	n.background(load.Run)
 	terrain, err := n.config.terrain(n.options.Dir)

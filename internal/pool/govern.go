@@ -48,7 +48,10 @@ func (m *Member) callCharter(ctx context.Context, request client.Request) (*char
 func (m *Member) change(ctx context.Context, path string, body any, shows func(*charter.Charter) bool) (*charter.Charter, error) {
 	next, err := m.callCharter(ctx, client.Request{Method: http.MethodPost, Path: path, Body: body})
 	if client.StatusOf(err) != 0 {
-		if present, askErr := m.Charter(ctx); askErr == nil && shows(present) {
+		present, askErr := m.Charter(ctx)
+		if askErr != nil && client.StatusOf(err) == http.StatusConflict {
+			return nil, fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err)
+		} else if askErr == nil && shows(present) {
 			return present, nil
 		}
 	}
@@ -99,15 +102,34 @@ func (m *Member) update(ctx context.Context, edit func(*charter.Charter, *charte
 
 var errNotSent = errors.New("nothing was changed")
 
+// tidy returns a function to call with a change's outcome. If the change has certainly failed, that removes
+// those of the paths that do not exist now. Otherwise they stay, since they hold keys that the charter may list.
+func tidy(paths ...string) func(outcome error) error {
+	paths = slices.DeleteFunc(paths, func(path string) bool {
+		_, err := os.Lstat(path)
+		return !errors.Is(err, os.ErrNotExist)
+	})
+	return func(outcome error) error {
+		if outcome != nil && !errors.Is(outcome, client.ErrOutcomeUnknown) {
+			for _, path := range paths {
+				outcome = errors.Join(outcome, os.RemoveAll(path))
+			}
+		}
+		return outcome
+	}
+}
+
 // RotateKey replaces the provider's key.
 func (m *Member) RotateKey(ctx context.Context) error {
+	settle := tidy(filepath.Join(m.Dir, ProviderKeyFile+node.NextSuffix))
 	charters, err := m.update(ctx, func(_ *charter.Charter, u *charter.Update) (err error) {
 		u.Key, err = node.NextKey(filepath.Join(m.Dir, ProviderKeyFile))
 		return err
 	})
-	if err == nil {
-		_, err = m.Key(charters.Present)
+	if err != nil {
+		return settle(err)
 	}
+	_, err = m.Key(charters.Present)
 	return err
 }
 
@@ -115,6 +137,7 @@ func (m *Member) RotateKey(ctx context.Context) error {
 // in the node's folder here, where a node running from that folder finds them.
 func (m *Member) RotateNodeKey(ctx context.Context, name string) error {
 	dir := m.NodeDir(name)
+	settle := tidy(dir, filepath.Join(dir, node.KeyFile+node.NextSuffix))
 	charters, err := m.update(ctx, func(_ *charter.Charter, u *charter.Update) error {
 		i, err := m.findNode(u, name)
 		if err == nil {
@@ -129,7 +152,7 @@ func (m *Member) RotateNodeKey(ctx context.Context, name string) error {
 		return err
 	})
 	if err != nil {
-		return err
+		return settle(err)
 	}
 	return charters.Write(dir)
 }
@@ -138,9 +161,10 @@ func (m *Member) RotateNodeKey(ctx context.Context, name string) error {
 // outcome is unknown, calling it again finishes the job.
 func (m *Member) EnrolNode(ctx context.Context, place Place) error {
 	dir := m.NodeDir(place.Name)
+	settle := tidy(dir)
 	entryFile := filepath.Join(dir, "entry.json") // there until the charter lists the node
+	var entry charter.Node
 	charters, err := m.update(ctx, func(c *charter.Charter, u *charter.Update) (err error) {
-		var entry charter.Node
 		resumed := node.ReadJSON(entryFile, &entry) == nil
 		if listed, _ := c.Node(place.Name); listed != nil {
 			if resumed && listed.Key.Equal(entry.Key) {
@@ -152,17 +176,18 @@ func (m *Member) EnrolNode(ctx context.Context, place Place) error {
 			if entry, err = m.AddNode(place); err != nil {
 				return err
 			}
+			m.DropNode(place.Name) // It does not run yet, so it is not to be asked.
 		}
 		u.Nodes = append(u.Nodes, entry)
-		return errors.Join(node.WriteJSON(entryFile, entry), m.Save())
+		return node.WriteJSON(entryFile, entry)
 	})
-	if errors.Is(err, errNotSent) {
-		m.DropNode(place.Name)
-		return errors.Join(err, os.RemoveAll(dir), m.Save())
-	} else if err != nil {
-		return err
+	if err != nil {
+		return settle(err)
 	}
-	if err := charters.Write(dir); err != nil {
+	generated, _ := os.ReadFile(filepath.Join(dir, node.CertFile)) // Most nodes with a certificate of their own have none.
+	m.DropNode(entry.Name)
+	m.Nodes = append(m.Nodes, client.PoolNode{Name: entry.Name, URL: entry.URL, Certificate: string(generated)})
+	if err := errors.Join(charters.Write(dir), m.Save(), m.WriteFile()); err != nil {
 		return err
 	}
 	return os.Remove(entryFile)
@@ -185,7 +210,7 @@ func (m *Member) RetireNode(ctx context.Context, name string) error {
 		return err
 	}
 	m.DropNode(name)
-	return m.Save()
+	return errors.Join(m.Save(), m.WriteFile())
 }
 
 func (m *Member) findNode(u *charter.Update, name string) (int, error) {
