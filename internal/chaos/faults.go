@@ -55,6 +55,7 @@ func allKinds() []kind {
 		{"rot", (*cluster).rot, untouchedPool},
 		{"mirrors", (*cluster).harmMirrors, untouchedPool},
 		{"replace", (*cluster).replaceNode, untouchedPool},
+		{"one-provider", (*cluster).harmOneProvider, untouchedPool},
 		{"twins", (*cluster).runTwins, untouchedPool},
 	}
 }

@@ -56,10 +56,13 @@ func (s *street) share(ctx context.Context, stop <-chan struct{}, j *journal) {
 			calls.Go(func() {
 				want := i % 2
 				found, err := asker.Query(ctx, []client.Area{empty, filed}[want])
+				if err == nil && i == 1 && len(found.Reservations) == want { // Any node must show as much from that cursor on.
+					found, err = filer.once.WithToken(filer.witnessToken).At(rand.N(len(filer.Nodes))).QueryAtLeast(ctx, filed, found.Cursor)
+				}
 				switch {
 				case err != nil:
 				case len(found.Reservations) != want || want == 1 && found.Reservations[0].Token != flight.Token:
-					j.fail("shared query", "by %s, %s showed %+v where there are %d of %s", time.Now().UTC().Format(timeLayout), rival.ID, found.Reservations, want, flight.Reservation)
+					j.fail("shared query", "by %s, one showed %+v where there are %d of %s", time.Now().UTC().Format(timeLayout), found.Reservations, want, flight.Reservation)
 				default:
 					j.locked(func() { j.sharedQueries++ })
 				}

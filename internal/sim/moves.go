@@ -36,6 +36,9 @@ func setUpMoves(ctx context.Context, l *Load) error {
 			for ; due.Before(l.ends) && pause(ctx, time.Until(due)); due = due.Add(moveEvery) {
 				_, err := o.writes.Subscribe(ctx, id, client.SubscriptionRequest{Area: nextArea()})
 				l.notes.time(moveTiming, due, o.ID, err)
+				if err != nil && time.Now().After(l.ends) { // Each overdue one would wait as long for a pool that has stopped.
+					return
+				}
 			}
 		})
 	}
