@@ -35,7 +35,7 @@ func (w *exclusion) check() error {
 	defer clear(w.changed)
 	for _, e := range w.changed {
 		for _, other := range w.index.Overlapping(e) {
-			if other.Kind == index.Reservation && other.Priority == e.Priority && (!other.Undeclared || !e.Undeclared) {
+			if e.Excludes(other) {
 				return fmt.Errorf("it lets reservation %s of %s overlap %s of %s at priority %d", e.ID, e.Owner, other.ID, other.Owner, e.Priority)
 			}
 		}

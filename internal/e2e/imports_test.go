@@ -32,7 +32,7 @@ var layers = [][]string{
 	{"internal/space", "internal/route"},
 	{"internal/heights"},
 	{"internal/geo"},
-	{"internal/web", "internal/admission"},
+	{"internal/web", "internal/admission", "internal/issuers"},
 	{"client", "internal/link", "internal/rawtcp", "internal/spin"},
 	{"internal/compact"},
 }

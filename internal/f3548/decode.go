@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"net"
-	"net/url"
 	"strings"
 	"time"
 
@@ -15,6 +13,7 @@ import (
 
 	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/issuers"
 )
 
 // The largest outlines.
@@ -78,12 +77,8 @@ func (c *call) id() (index.ID, error) { return parseID("id", c.Request.PathValue
 func (c *call) version() string { return c.Request.PathValue("version") }
 
 func checkURL(field, text string) error {
-	u, err := url.Parse(text)
-	if err != nil || u.Hostname() == "" || u.User != nil {
-		return invalid(field, "must be a URL with a host, and no user or password")
-	}
-	if u.Scheme != "https" && u.Hostname() != "localhost" && !net.ParseIP(u.Hostname()).IsLoopback() {
-		return invalid(field, "must be https, unless it is on loopback")
+	if err := issuers.CheckURL(text); err != nil {
+		return invalid(field, err.Error())
 	}
 	return nil
 }

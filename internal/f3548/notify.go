@@ -6,22 +6,17 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/airpact/airpact/internal/admission"
 	"github.com/airpact/airpact/internal/api"
 	"github.com/airpact/airpact/internal/attempts"
 	"github.com/airpact/airpact/internal/f3548/registry"
 	"github.com/airpact/airpact/internal/f3548/tally"
-	"github.com/airpact/airpact/internal/f3548/token"
 )
 
 const (
@@ -35,7 +30,6 @@ const (
 	postTurn = time.Millisecond
 	// staleAfter is the age at which a notification is dropped.
 	staleAfter = 30 * time.Second
-	postWait   = 5 * time.Second
 	// A notification is tried maxPosts times, postPause apart.
 	maxPosts, postPause = 3, 500 * time.Millisecond
 	// newsPause lets changes share a wake-up, since most concern nobody.
@@ -49,8 +43,6 @@ const (
 type notifier struct {
 	*Server
 	news     chan registry.News
-	client   *http.Client
-	tokens   *lru.Cache[tokenKey, minted]
 	outcomes *prometheus.CounterVec
 	sending  sync.WaitGroup
 
@@ -72,31 +64,20 @@ type letter struct {
 	written time.Time
 }
 
-type tokenKey struct{ subject, host, scope string }
-
-type minted struct {
-	token   string
-	renewAt time.Time
-}
-
 func newNotifier(s *Server) *notifier {
 	n := &notifier{Server: s, news: make(chan registry.News, maxNews), managers: map[string]*mailroom{}}
-	n.tokens, _ = lru.New[tokenKey, minted](maxOutboxes) // Only a size below 1 is an error.
-	n.client = &http.Client{
-		Timeout: postWait, Transport: &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute, ForceAttemptHTTP2: true},
-		// A redirect could lead to a host that the charter does not list.
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}
 	n.outcomes = promauto.With(s.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "airpact_f3548_notifications_total", Help: "Notifications of native changes to standard subscribers, by outcome.",
 	}, []string{"outcome"})
+	for _, outcome := range []string{"delivered", "refused", "failed", "stale", "overflowed"} {
+		n.outcomes.WithLabelValues(outcome) // A rate misses the first count of a series that did not exist.
+	}
 	return n
 }
 
 func (n *notifier) count(outcome string) { n.outcomes.WithLabelValues(outcome).Inc() }
 
 func (n *notifier) run(ctx context.Context) {
-	defer n.client.CloseIdleConnections()
 	defer n.sending.Wait()
 	defer n.Registry.Listen(nil)
 	for tick := time.Tick(dutyInterval); ; {
@@ -129,12 +110,8 @@ func (n *notifier) hear(news registry.News) {
 }
 
 func (n *notifier) sort(ctx context.Context, news registry.News) {
-	hosts := n.Registry.Index().Charter().Standard.NotificationHosts[n.Provider]
 	for _, notices := range byURL(news.Audience.Notices()) {
-		u, err := url.Parse(notices[0].URL)
-		if err != nil || !slices.ContainsFunc(hosts, func(host string) bool {
-			return strings.EqualFold(host, u.Hostname()) || strings.EqualFold(host, u.Host)
-		}) {
+		if !n.usses.listed(notices[0].URL) {
 			n.count("host_not_listed")
 		} else if !n.enqueue(ctx, &letter{news, notices, time.Now()}) {
 			n.count("overflowed")
@@ -196,20 +173,6 @@ func (n *notifier) retire(room *mailroom, to string) bool {
 	return true
 }
 
-// awaitTurn waits for a manager's turn to be sent a letter. It returns nil if the letter goes stale first.
-func (n *notifier) awaitTurn(ctx context.Context, l *letter) *admission.Ticket {
-	caller := admission.Caller{Name: "notifications to " + l.notices[0].Manager}
-	for ctx.Err() == nil && time.Since(l.written) < staleAfter {
-		ticket := &admission.Ticket{Context: ctx}
-		if ticket.Enter(n.api.Scheduler(), caller, admission.Read) == nil && ticket.WorkLong() == nil {
-			return ticket
-		}
-		ticket.Leave()
-		attempts.Pause(ctx, newsPause)
-	}
-	return nil
-}
-
 // deliver returns the outcome.
 func (n *notifier) deliver(ctx context.Context, to string, l *letter, known *roster) string {
 	r, k := registry.Native(cmp.Or(l.news.New, l.news.Closed)), intent
@@ -225,7 +188,7 @@ func (n *notifier) deliver(ctx context.Context, to string, l *letter, known *ros
 	}
 	to, _ = url.JoinPath(to, "uss/v1", k.name+"s") // sort has parsed it.
 	for range maxPosts {
-		ticket := n.awaitTurn(ctx, l)
+		ticket := n.usses.awaitTurn(ctx, l.notices[0].Manager, l.written.Add(staleAfter))
 		if ticket == nil {
 			return "stale"
 		}
@@ -245,38 +208,19 @@ func (n *notifier) deliver(ctx context.Context, to string, l *letter, known *ros
 }
 
 func (n *notifier) post(ctx context.Context, to, manager, scope string, render func([]byte) []byte) (status int, err error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, to, nil)
+	request, err := n.usses.request(ctx, http.MethodPost, to, manager, scope)
 	if err != nil {
 		return 0, err
 	}
 	request.Header.Set("Content-Type", "application/json")
-	if n.Signer != nil {
-		bearer, err := n.token(tokenKey{manager, request.URL.Hostname(), scope})
-		if err != nil {
-			return 0, err
-		}
-		request.Header.Set("Authorization", "Bearer "+bearer)
-	}
 	body := newBody(render)
 	request.Body, request.ContentLength = body, body.text.Size()
 	request.GetBody = func() (io.ReadCloser, error) { return newBody(render), nil }
-	response, err := n.client.Do(request)
+	response, err := n.usses.client.Do(request)
 	if err != nil {
 		return 0, err
 	}
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, 4<<10) // So that the connection can be used again.
 	return response.StatusCode, nil
-}
-
-func (n *notifier) token(key tokenKey) (string, error) {
-	now := n.now()
-	if m, ok := n.tokens.Get(key); ok && now.Before(m.renewAt) {
-		return m.token, nil
-	}
-	bearer, err := n.Signer.Mint(key.subject, key.host, key.scope, now.Add(token.MaxLife/2))
-	if err == nil {
-		n.tokens.Add(key, minted{bearer, now.Add(token.MaxLife / 4)})
-	}
-	return bearer, err
 }

@@ -40,14 +40,14 @@ type handler = func(context.Context, *call) error
 
 // find returns the reference that the path names, freshly.
 func (s *Server) find(ctx context.Context, c *call, k kind) (*registry.Reference, error) {
-	id, err := c.id()
-	if err != nil {
-		return nil, err
-	} else if err := s.Log.Barrier(ctx); err != nil {
+	id, _ := index.ParseID(c.Request.PathValue("id")) // A native entry's may be of any version.
+	if err := s.Log.Barrier(ctx); err != nil {
 		return nil, err
 	}
 	if r := s.Registry.Reference(id); r != nil && r.IsConstraint() == k.constraint {
 		return r, nil
+	} else if _, err := c.id(); err != nil {
+		return nil, err
 	}
 	return nil, refuse(http.StatusNotFound, "there is no %s with this id", k.name)
 }
@@ -198,6 +198,9 @@ func (s *Server) change(ctx context.Context, c *call, k kind, id index.ID, comma
 	result, err := s.decide(ctx, c, id, command, class)
 	if err != nil {
 		return err
+	}
+	if r := result.Reference; command.GetPutReference() != nil && !k.constraint && r.Unranked() && r.Kind == index.Reservation {
+		s.learner.learn(r)
 	}
 	status := http.StatusOK
 	if command.Version == "" {

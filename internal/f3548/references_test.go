@@ -92,7 +92,7 @@ func TestKeysMatchCoarselyAndConflictsExactly(t *testing.T) {
 	two.refused(409, with(r.intent(spot{}), "key", []string{f.ovn()}, "priority", 100))
 }
 
-func TestPlainOverlapSparesNativeAndDeclaredReservations(t *testing.T) {
+func TestPlainOverlapNeedsACompleteKeyAndNoDeclaredPriority(t *testing.T) {
 	r := newRig(t, plainOverlap)
 	one, two := twoRivals(r)
 	f := one.create(r.intent(spot{}))
@@ -103,7 +103,10 @@ func TestPlainOverlapSparesNativeAndDeclaredReservations(t *testing.T) {
 
 	declared, native := one.create(with(r.intent(spot{eastM: 1000}), "priority", 0)), r.reserve(spot{eastM: 2000}, 0).Entry
 	for eastM, ovn := range map[float64]string{1000: declared.ovn(), 2000: native.Token.String()} {
-		require.Len(t, two.refused(409, with(r.intent(spot{eastM: eastM}), "key", []string{ovn})).Get("conflicting_operational_intents").Array(), 1)
+		require.Len(t, two.refused(409, r.intent(spot{eastM: eastM})).Get("missing_operational_intents").Array(), 1)
+		keyed := with(r.intent(spot{eastM: eastM}), "key", []string{ovn}, "priority", 0)
+		require.Len(t, two.refused(409, keyed).Get("conflicting_operational_intents").Array(), 1)
+		two.create(with(keyed, "priority", nil))
 	}
 }
 

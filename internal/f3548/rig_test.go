@@ -90,6 +90,7 @@ type testNode struct {
 	provider string
 	machine  *registry.Machine
 	api      *api.Server
+	server   *Server
 	onStream func(string, net.Conn)
 	cut      bool
 	// dialing, if set, runs before each dial.
@@ -124,8 +125,9 @@ func newRig(t *testing.T, edits ...func(*charter.Charter)) *rig {
 		n.api, r.nodes[id] = api.New(api.Config{Index: x, IndexLog: n, BookLog: n, Logger: logger}), n
 		s := New(Config{
 			Node: id, Provider: id, Version: "v1", Registry: n.machine, Log: n, Network: n, Notifies: func() bool { return true },
-			Signer: issuerKeys()[id].Signer, Now: func() time.Time { return time.Now().Add(time.Duration(n.ahead.Load())) }, Logger: logger,
+			Tokens: issuerKeys()[id].Signer, Now: func() time.Time { return time.Now().Add(time.Duration(n.ahead.Load())) }, Logger: logger,
 		}, n.api)
+		n.server = s
 		n.machine.Listen(s.notifier.hear)
 		var running sync.WaitGroup
 		running.Go(func() { s.Run(t.Context()) })

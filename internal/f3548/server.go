@@ -40,8 +40,8 @@ type Config struct {
 	Network replica.Network
 	// Notifies reports whether this is the one node of its provider that sends notifications.
 	Notifies func() bool
-	// Signer makes the notifications' tokens. Without one they carry none.
-	Signer  *token.Signer
+	// Tokens gives the tokens for calls to this provider's USSs. Without it they carry none.
+	Tokens  token.Source
 	Now     func() time.Time
 	Metrics prometheus.Registerer
 	Logger  *slog.Logger
@@ -53,7 +53,9 @@ type Server struct {
 	api      *api.Server
 	verifier atomic.Pointer[token.Verifier]
 	relay    *relay
+	usses    *usses
 	notifier *notifier
+	learner  *learner
 	proposer *attempts.Proposer
 }
 
@@ -76,7 +78,7 @@ func New(config Config, to *api.Server) *Server {
 	s := &Server{Config: config, api: to}
 	s.Logger = cmp.Or(s.Logger, slog.Default())
 	s.proposer = &attempts.Proposer{Provider: s.Provider, Index: s.Registry.Index(), Log: s.Log, Now: s.Now}
-	s.relay, s.notifier = newRelay(config.Network), newNotifier(s)
+	s.relay, s.usses, s.notifier, s.learner = newRelay(config.Network), newUSSes(s), newNotifier(s), newLearner(s)
 	for pattern, r := range s.routes() {
 		to.Handle(pattern, api.Route{Access: api.Public, Class: r.class, AnyQuery: true, Serve: func(ctx context.Context, c *api.Call) error {
 			if err := s.serve(ctx, &call{Call: c}, &r); err != nil {
@@ -88,13 +90,15 @@ func New(config Config, to *api.Server) *Server {
 	return s
 }
 
-// Run takes relayed writes and sends notifications until ctx ends.
+// Run takes relayed writes, sends notifications and learns priorities until ctx ends.
 func (s *Server) Run(ctx context.Context) {
 	var parts sync.WaitGroup
 	parts.Go(func() { s.relay.serve(ctx, s.api.HTTPServer()) })
 	parts.Go(func() { s.notifier.run(ctx) })
 	parts.Go(func() { s.proposer.Run(ctx) })
+	parts.Go(func() { s.learner.run(ctx) })
 	parts.Wait()
+	s.usses.client.CloseIdleConnections()
 }
 
 func (s *Server) routes() map[string]route {

@@ -25,6 +25,8 @@ type filing struct {
 	weight      weight
 	barring     []string
 	barredUnder *rules
+	// shared is the new entry's Shared.
+	shared bool
 	// kept and added are the parts of an off-nominal intent, as split by that cleared plan.
 	kept, added, splitBy *geo.Plan
 }
@@ -328,6 +330,8 @@ func (f *filing) weighUp(s *state, needsKey bool) (v *Verdict, deferred bool) {
 		}
 	}
 	overlapped := entriesOf(hits)
+	f.shared = f.standard.Undeclared && !s.legacy.Load() &&
+		slices.ContainsFunc(overlapped, func(e *Entry) bool { return e.Kind == Reservation && !e.Undeclared })
 	v.ClosedRegions, v.Standing = f.closedRegions(), s.standing(f.Priority, overlapped)
 	for _, e := range overlapped {
 		if needsKey && !f.key[e.Token] || f.Standard != nil && f.Standard.Lacks != nil && f.Standard.Lacks(e) {
@@ -357,7 +361,7 @@ func (f *filing) closedRegions() []string {
 func (f *filing) entry(s *state, old *Entry) *Entry {
 	owner := s.accounts[f.party].id
 	e := &Entry{
-		ID: f.ID, Kind: f.Kind, Source: f.Source, State: f.standard.State, Undeclared: f.standard.Undeclared,
+		ID: f.ID, Kind: f.Kind, Source: f.Source, State: f.standard.State, Undeclared: f.standard.Undeclared, Shared: f.shared,
 		Priority: f.Priority, Owner: owner, Custodian: owner, Token: f.standard.Token, Plan: f.granted.Plan,
 		Fingerprint: f.Fingerprint, EndHash: f.EndHash, Authority: f.Authority, StateSince: s.present(), weight: f.weight,
 	}

@@ -202,6 +202,10 @@ func (e *Entry) fields(k *codec) {
 	enum(k, &e.Source, FromStandard)
 	enum(k, &e.State, Cancelled)
 	k.flag(&e.Undeclared)
+	if e.Undeclared && !k.legacy {
+		k.flag(&e.Learned)
+		k.flag(&e.Shared)
+	}
 	number(k, &e.Priority)
 	k.text(&e.Owner)
 	k.text(&e.Custodian)

@@ -154,6 +154,8 @@ type Entry struct {
 	State  State
 	// Undeclared marks a standard reference that declared no priority.
 	Undeclared bool
+	// Learned says that its Priority has since been read from its details: see learn.go.
+	Learned bool
 	// Overdue says that the index has published its hazard for the end of this plan.
 	Overdue bool
 	// Drawing is a hazard's.
@@ -197,6 +199,8 @@ type Entry struct {
 	Granted uint64
 
 	weight weight
+	// Shared marks an Undeclared one that was granted although it overlaps a reservation of declared priority.
+	Shared bool
 	// legacy is set if an earlier release wrote this version: see editions.go.
 	legacy bool
 }

@@ -21,7 +21,7 @@ func (f *filing) applyOffNominal(s *state, old row) *Verdict {
 	if kept != nil {
 		sh = newShape(kept)
 		e.Kind, e.Plan, e.weight = Reservation, kept, weigh(kept)
-		e.Priority, e.Undeclared = old.entry.Priority, old.entry.Undeclared
+		e.Priority, e.Undeclared, e.Learned, e.Shared = old.entry.Priority, old.entry.Undeclared, old.entry.Learned, old.entry.Shared
 	}
 	if added != nil {
 		hazard = &Entry{

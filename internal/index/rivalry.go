@@ -10,7 +10,7 @@ const maxClaims = 256
 // rivalry decides which entries block a reservation that overlaps them.
 type rivalry struct {
 	priority int
-	// plain lets it overlap other entries that declare no priority.
+	// plain lets it overlap any reservation, and other entries that declare no priority.
 	plain bool
 	// flying is the plan in force, if the drone may be in the air.
 	flying         *geo.Plan
@@ -49,12 +49,12 @@ func (r *rivalry) blocks(e *Entry) bool {
 	case r.legacy != nil:
 		return r.blocksLegacy(e)
 	}
-	return e.Kind != Reservation || e.Priority >= r.priority || e.Undeclared
+	return e.Kind != Reservation || !r.plain && (e.Priority >= r.priority || e.Unranked())
 }
 
 // mayKeep reports whether a flying plan may go on overlapping e, which blocks it.
 func (r *rivalry) mayKeep(e *Entry) bool {
-	return r.flying != nil && r.legacy == nil && (e.Kind != Reservation || e.Priority != r.priority)
+	return r.flying != nil && r.legacy == nil && (e.Kind != Reservation || e.Priority != r.priority || e.Shared)
 }
 
 // conflicts returns the entries of those hits that refuse the plan.
@@ -74,8 +74,8 @@ func (r *rivalry) conflicts(hits []hit) (conflicts []*Entry) {
 func (s *state) standing(priority int, overlapped []*Entry) Standing {
 	var st Standing
 	for _, e := range overlapped {
-		unknown := e.Undeclared && e.Priority < priority && !s.legacy.Load()
-		if e.Kind != Reservation || e.Priority > priority || unknown {
+		unknown := e.Unranked() && e.Priority < priority && !s.legacy.Load()
+		if e.Kind != Reservation || e.Priority > priority || unknown || e.Shared && e.Priority == priority {
 			st.Flags = append(st.Flags, e)
 		} else if e.Priority < priority {
 			st.Outranks = append(st.Outranks, e)

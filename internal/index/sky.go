@@ -23,7 +23,7 @@ type sky struct {
 	// changing is held for a whole settling. Searches go on meanwhile.
 	changing sync.Mutex
 	index    space.Index[*slot]
-	// ranked holds again all but the reservations of priority 0. Only these can flag one of those.
+	// ranked holds again all but the reservations of priority 0 that are not Shared. Only these can flag one of those.
 	ranked space.Index[*slot]
 	// mark is that of the last move made.
 	mark atomic.Uint64
@@ -73,7 +73,7 @@ func (k *sky) settleSoon() {
 
 func (k *sky) insert(t *slot) {
 	t.handle = k.index.Insert(t.plan, t)
-	if e := t.entry.Load(); e.Kind != Reservation || e.Priority > 0 {
+	if e := t.entry.Load(); e.Kind != Reservation || e.Priority > 0 || e.Shared {
 		t.rankedHandle = k.ranked.Insert(t.plan, t)
 	}
 }

@@ -22,7 +22,7 @@ type purpose uint8
 
 const (
 	forFiling   purpose = iota // all that may refuse the plan, or whose token it needs
-	forStanding                // the same, less its own priority, which a plan in force never overlaps
+	forStanding                // the same, less its own priority, which a plan in force overlaps only if that is Shared
 	forListing                 // every entry, and no claim
 )
 
@@ -42,7 +42,7 @@ func (r *request) concerns(e *Entry) bool {
 	switch {
 	case e.Kind == claim:
 		return r.purpose != forListing && (e.Priority > r.rivalry.priority || r.rivalry.legacy != nil)
-	case r.purpose == forStanding && e.Kind == Reservation && e.Priority == r.rivalry.priority:
+	case r.purpose == forStanding && e.Kind == Reservation && e.Priority == r.rivalry.priority && !e.Shared:
 		return false
 	}
 	return r.self == ID{} || e.ID != r.self && e.Flight != r.self

@@ -11,9 +11,8 @@ import (
 	"github.com/airpact/airpact/internal/geo"
 )
 
-// Verify checks the whole state, for an audit: that no two reservations of one
-// priority overlap, unless both are standard references that declare none, and
-// that Hash covers exactly the entries there are. Commands wait while it runs.
+// Verify checks the whole state, for an audit: that no two reservations which
+// exclude each other overlap, and that Hash covers exactly the entries there are. Commands wait while it runs.
 func (x *Index) Verify() error {
 	x.ordered.Lock()
 	defer x.ordered.Unlock()
@@ -55,7 +54,7 @@ func (s *state) checkExclusive(e *Entry) error {
 	}
 	v := &survey{request: request{purpose: forListing, self: e.ID, asked: e.Plan}}
 	for _, other := range v.search(s, unmetered()).entries(geo.Always) {
-		if other.Kind == Reservation && other.Priority == e.Priority && (!other.Undeclared || !e.Undeclared) {
+		if e.Excludes(other) {
 			return fmt.Errorf("index: reservations %s of %s and %s of %s overlap at priority %d",
 				e.ID, e.Owner, other.ID, other.Owner, e.Priority)
 		}

@@ -1,9 +1,6 @@
 package node
 
 import (
-	"errors"
-	"os"
-
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/airpact/airpact/internal/api"
@@ -14,13 +11,13 @@ import (
 
 // serveStandard adds the ASTM F3548 API to routes.
 func (n *node) serveStandard(routes *api.Server, metrics prometheus.Registerer) error {
-	signer, err := token.ReadSigner(n.config.Provider, n.path(token.KeyFile))
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+	tokens, err := token.ReadSource(n.config.Provider, n.path(token.ServerFile), n.path(token.KeyFile))
+	if err != nil {
 		return err
 	}
 	n.background(f3548.New(f3548.Config{
 		Node: n.config.Name, Provider: n.config.Provider, Version: Version(), Registry: n.registry, Log: n.indexLog,
-		Network: n.mesh.Network(mesh.Standard), Notifies: n.book.IsLeader, Signer: signer, Now: n.now, Metrics: metrics, Logger: n.log,
+		Network: n.mesh.Network(mesh.Standard), Notifies: n.book.IsLeader, Tokens: tokens, Now: n.now, Metrics: metrics, Logger: n.log,
 	}, routes).Run)
 	return nil
 }

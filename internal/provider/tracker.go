@@ -31,7 +31,7 @@ type inbox struct {
 
 // mayFlag reports whether an entry can conflict with a reservation that is in force.
 func mayFlag(e *index.Entry) bool {
-	return e != nil && (e.Kind != index.Reservation || e.Priority > 0)
+	return e != nil && (e.Kind != index.Reservation || e.Priority > 0 || e.Shared)
 }
 
 func flying(e *index.Entry) bool {
@@ -158,7 +158,8 @@ func (t *tracker) notice(c index.Change) {
 	if e == nil {
 		e = c.Closed
 	}
-	if c.Old == nil || c.New == nil || c.Old.Plan != c.New.Plan || c.Old.Priority != c.New.Priority || c.Old.Kind != c.New.Kind {
+	if c.Old == nil || c.New == nil || c.Old.Plan != c.New.Plan || c.Old.Priority != c.New.Priority || c.Old.Kind != c.New.Kind ||
+		c.Old.Learned != c.New.Learned {
 		t.underneath(c.Old)
 		t.underneath(c.New)
 	}

@@ -140,6 +140,9 @@ func (f *filing) apply(s *state) *Result {
 		s.replaceSubscription(was, sub)
 	}
 	s.replaceReference(old, f.next)
+	if old != nil && old.Subscription != f.next.Subscription {
+		defer f.machine.shrink(s, old.Subscription) // It hears of the change first.
+	}
 	return f.announce(s, old, f.next)
 }
 

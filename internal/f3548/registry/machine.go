@@ -82,6 +82,9 @@ func (m *Machine) Prepare(party string, data []byte) any {
 	if c.id == (index.ID{}) || !isText(c.Manager, MaxNameBytes) {
 		return answer(refuse(Invalid, "it needs an id, and a manager of 1 to %d bytes", MaxNameBytes))
 	}
+	if learn := c.GetLearnPriority(); learn != nil && !c.legacy {
+		return c.learnPriority(learn)
+	}
 	return c.fenced(c.prepare())
 }
 

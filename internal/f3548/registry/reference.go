@@ -127,6 +127,23 @@ func (c *command) announce(s *state, old, r *Reference) *Result {
 	return result
 }
 
+// learnPriority passes no fence. It names one version, so a late try does no harm,
+// and it must not supersede a write that the manager has under way.
+func (c *command) learnPriority(learn *wire.LearnPriority) step {
+	learning := c.prepareInIndex(&index.Learn{ID: c.id, Token: TokenOf(c.Version), Priority: int(learn.Priority)})
+	return func(s *state) *Result {
+		x := c.machine.index
+		v, old := x.ApplyPrepared(c.party, learning), s.references.get(c.id)
+		if !v.Outcome.OK() {
+			return fromVerdict(v)
+		}
+		next := *old
+		next.Entry = x.Whole(v.Entry)
+		s.replaceReference(old, &next)
+		return &Result{Outcome: Done, Reference: &next}
+	}
+}
+
 func (c *command) deleteReference(constraint bool) step {
 	if c.Version == "" {
 		return answer(refuse(Invalid, "a deletion needs the OVN in the path"))

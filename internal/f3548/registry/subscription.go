@@ -59,6 +59,34 @@ func (c *command) grown(sub *Subscription, x extent) *Subscription {
 	return c.newSubscription(sub.ID, x, &wire.Subscription{Url: sub.Url, Intents: sub.Intents, Constraints: sub.Constraints, Implicit: true})
 }
 
+// maxShrunk is the most intents that a subscription may have and still shrink, since each is looked at.
+const maxShrunk = 256
+
+// shrink fits a subscription that an intent has left, if it is implicit, to the intents that remain.
+func (m *Machine) shrink(s *state, id index.ID) {
+	old := s.subscriptions.get(id)
+	if old == nil || !old.Implicit || m.index.Legacy() {
+		return
+	}
+	var x extent
+	count := 0
+	s.eachDependent(id, func(intent index.ID) bool {
+		if own := s.references.get(intent).extent; count == 0 {
+			x = own
+		} else {
+			x = x.union(own)
+		}
+		count++
+		return count <= maxShrunk
+	})
+	if count <= maxShrunk && x != old.extent() {
+		s.replaceSubscription(old, &Subscription{id, &wire.Subscription{
+			Provider: old.Provider, Manager: old.Manager, Url: old.Url, Version: old.Version,
+			Intents: old.Intents, Constraints: old.Constraints, Implicit: true, Extent: x.wire(),
+		}})
+	}
+}
+
 func tooManySubscriptions(provider string) *Result {
 	return refuse(Forbidden, "%s may have %d standard subscriptions: delete some, or let intents share one", provider, MaxSubscriptions)
 }

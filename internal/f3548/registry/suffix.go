@@ -74,6 +74,7 @@ func (f *filing) checkSuffix(s *state, old *Reference) *Result {
 // remove drops a reference, and remembers its last suffix.
 func (m *Machine) remove(s *state, r *Reference) {
 	s.replaceReference(r, nil)
+	m.shrink(s, r.Subscription)
 	t := &tombstone{r.ID, r.lastSuffix()}
 	if t.suffix != "" && m.keepsTombstones() && t.lapse().at > m.index.Now() {
 		s.bury(t.id, t)

@@ -90,6 +90,7 @@ type Command struct {
 	//	*Command_PutSubscription
 	//	*Command_DeleteSubscription
 	//	*Command_SetAvailability
+	//	*Command_LearnPriority
 	Action        isCommand_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -219,6 +220,15 @@ func (x *Command) GetSetAvailability() *SetAvailability {
 	return nil
 }
 
+func (x *Command) GetLearnPriority() *LearnPriority {
+	if x != nil {
+		if x, ok := x.Action.(*Command_LearnPriority); ok {
+			return x.LearnPriority
+		}
+	}
+	return nil
+}
+
 type isCommand_Action interface {
 	isCommand_Action()
 }
@@ -243,6 +253,10 @@ type Command_SetAvailability struct {
 	SetAvailability *SetAvailability `protobuf:"bytes,10,opt,name=set_availability,json=setAvailability,proto3,oneof"`
 }
 
+type Command_LearnPriority struct {
+	LearnPriority *LearnPriority `protobuf:"bytes,12,opt,name=learn_priority,json=learnPriority,proto3,oneof"`
+}
+
 func (*Command_PutReference) isCommand_Action() {}
 
 func (*Command_DeleteReference) isCommand_Action() {}
@@ -252,6 +266,8 @@ func (*Command_PutSubscription) isCommand_Action() {}
 func (*Command_DeleteSubscription) isCommand_Action() {}
 
 func (*Command_SetAvailability) isCommand_Action() {}
+
+func (*Command_LearnPriority) isCommand_Action() {}
 
 type PutReference struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -363,6 +379,51 @@ func (x *PutReference) GetNewSubscription() *ImplicitSubscription {
 	return nil
 }
 
+// LearnPriority gives the priority that the details of the command's version state.
+type LearnPriority struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Priority      uint32                 `protobuf:"varint,1,opt,name=priority,proto3" json:"priority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LearnPriority) Reset() {
+	*x = LearnPriority{}
+	mi := &file_standard_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LearnPriority) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LearnPriority) ProtoMessage() {}
+
+func (x *LearnPriority) ProtoReflect() protoreflect.Message {
+	mi := &file_standard_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LearnPriority.ProtoReflect.Descriptor instead.
+func (*LearnPriority) Descriptor() ([]byte, []int) {
+	return file_standard_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LearnPriority) GetPriority() uint32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
 type ImplicitSubscription struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
@@ -373,7 +434,7 @@ type ImplicitSubscription struct {
 
 func (x *ImplicitSubscription) Reset() {
 	*x = ImplicitSubscription{}
-	mi := &file_standard_proto_msgTypes[2]
+	mi := &file_standard_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +446,7 @@ func (x *ImplicitSubscription) String() string {
 func (*ImplicitSubscription) ProtoMessage() {}
 
 func (x *ImplicitSubscription) ProtoReflect() protoreflect.Message {
-	mi := &file_standard_proto_msgTypes[2]
+	mi := &file_standard_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +459,7 @@ func (x *ImplicitSubscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImplicitSubscription.ProtoReflect.Descriptor instead.
 func (*ImplicitSubscription) Descriptor() ([]byte, []int) {
-	return file_standard_proto_rawDescGZIP(), []int{2}
+	return file_standard_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ImplicitSubscription) GetUrl() string {
@@ -424,7 +485,7 @@ type DeleteReference struct {
 
 func (x *DeleteReference) Reset() {
 	*x = DeleteReference{}
-	mi := &file_standard_proto_msgTypes[3]
+	mi := &file_standard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +497,7 @@ func (x *DeleteReference) String() string {
 func (*DeleteReference) ProtoMessage() {}
 
 func (x *DeleteReference) ProtoReflect() protoreflect.Message {
-	mi := &file_standard_proto_msgTypes[3]
+	mi := &file_standard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +510,7 @@ func (x *DeleteReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteReference.ProtoReflect.Descriptor instead.
 func (*DeleteReference) Descriptor() ([]byte, []int) {
-	return file_standard_proto_rawDescGZIP(), []int{3}
+	return file_standard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DeleteReference) GetConstraint() bool {
@@ -474,7 +535,7 @@ type PutSubscription struct {
 
 func (x *PutSubscription) Reset() {
 	*x = PutSubscription{}
-	mi := &file_standard_proto_msgTypes[4]
+	mi := &file_standard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +547,7 @@ func (x *PutSubscription) String() string {
 func (*PutSubscription) ProtoMessage() {}
 
 func (x *PutSubscription) ProtoReflect() protoreflect.Message {
-	mi := &file_standard_proto_msgTypes[4]
+	mi := &file_standard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +560,7 @@ func (x *PutSubscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSubscription.ProtoReflect.Descriptor instead.
 func (*PutSubscription) Descriptor() ([]byte, []int) {
-	return file_standard_proto_rawDescGZIP(), []int{4}
+	return file_standard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PutSubscription) GetArea() []byte {
@@ -545,7 +606,7 @@ type DeleteSubscription struct {
 
 func (x *DeleteSubscription) Reset() {
 	*x = DeleteSubscription{}
-	mi := &file_standard_proto_msgTypes[5]
+	mi := &file_standard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +618,7 @@ func (x *DeleteSubscription) String() string {
 func (*DeleteSubscription) ProtoMessage() {}
 
 func (x *DeleteSubscription) ProtoReflect() protoreflect.Message {
-	mi := &file_standard_proto_msgTypes[5]
+	mi := &file_standard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +631,7 @@ func (x *DeleteSubscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSubscription.ProtoReflect.Descriptor instead.
 func (*DeleteSubscription) Descriptor() ([]byte, []int) {
-	return file_standard_proto_rawDescGZIP(), []int{5}
+	return file_standard_proto_rawDescGZIP(), []int{6}
 }
 
 type SetAvailability struct {
@@ -583,7 +644,7 @@ type SetAvailability struct {
 
 func (x *SetAvailability) Reset() {
 	*x = SetAvailability{}
-	mi := &file_standard_proto_msgTypes[6]
+	mi := &file_standard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +656,7 @@ func (x *SetAvailability) String() string {
 func (*SetAvailability) ProtoMessage() {}
 
 func (x *SetAvailability) ProtoReflect() protoreflect.Message {
-	mi := &file_standard_proto_msgTypes[6]
+	mi := &file_standard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +669,7 @@ func (x *SetAvailability) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAvailability.ProtoReflect.Descriptor instead.
 func (*SetAvailability) Descriptor() ([]byte, []int) {
-	return file_standard_proto_rawDescGZIP(), []int{6}
+	return file_standard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SetAvailability) GetUss() string {
@@ -641,7 +702,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_standard_proto_msgTypes[7]
+	mi := &file_standard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +714,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_standard_proto_msgTypes[7]
+	mi := &file_standard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +727,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_standard_proto_rawDescGZIP(), []int{7}
+	return file_standard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Record) GetId() []byte {
@@ -750,7 +811,7 @@ type Reference struct {
 
 func (x *Reference) Reset() {
 	*x = Reference{}
-	mi := &file_standard_proto_msgTypes[8]
+	mi := &file_standard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +823,7 @@ func (x *Reference) String() string {
 func (*Reference) ProtoMessage() {}
 
 func (x *Reference) ProtoReflect() protoreflect.Message {
-	mi := &file_standard_proto_msgTypes[8]
+	mi := &file_standard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +836,7 @@ func (x *Reference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reference.ProtoReflect.Descriptor instead.
 func (*Reference) Descriptor() ([]byte, []int) {
-	return file_standard_proto_rawDescGZIP(), []int{8}
+	return file_standard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Reference) GetManager() string {
@@ -844,7 +905,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_standard_proto_msgTypes[9]
+	mi := &file_standard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +917,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_standard_proto_msgTypes[9]
+	mi := &file_standard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +930,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_standard_proto_rawDescGZIP(), []int{9}
+	return file_standard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Extent) GetWest() uint32 {
@@ -944,7 +1005,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_standard_proto_msgTypes[10]
+	mi := &file_standard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1017,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_standard_proto_msgTypes[10]
+	mi := &file_standard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1030,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_standard_proto_rawDescGZIP(), []int{10}
+	return file_standard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Subscription) GetProvider() string {
@@ -1041,7 +1102,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_standard_proto_msgTypes[11]
+	mi := &file_standard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1114,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_standard_proto_msgTypes[11]
+	mi := &file_standard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1127,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_standard_proto_rawDescGZIP(), []int{11}
+	return file_standard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Status) GetUss() string {
@@ -1101,7 +1162,7 @@ var File_standard_proto protoreflect.FileDescriptor
 
 const file_standard_proto_rawDesc = "" +
 	"\n" +
-	"\x0estandard.proto\x12\rairpact.f3548\"\xa1\x04\n" +
+	"\x0estandard.proto\x12\rairpact.f3548\"\xe8\x04\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05basis\x18\x01 \x01(\x04R\x05basis\x12\x18\n" +
 	"\amanager\x18\x02 \x01(\tR\amanager\x12\x0e\n" +
@@ -1114,7 +1175,8 @@ const file_standard_proto_rawDesc = "" +
 	"\x10put_subscription\x18\b \x01(\v2\x1e.airpact.f3548.PutSubscriptionH\x00R\x0fputSubscription\x12T\n" +
 	"\x13delete_subscription\x18\t \x01(\v2!.airpact.f3548.DeleteSubscriptionH\x00R\x12deleteSubscription\x12K\n" +
 	"\x10set_availability\x18\n" +
-	" \x01(\v2\x1e.airpact.f3548.SetAvailabilityH\x00R\x0fsetAvailabilityB\b\n" +
+	" \x01(\v2\x1e.airpact.f3548.SetAvailabilityH\x00R\x0fsetAvailability\x12E\n" +
+	"\x0elearn_priority\x18\f \x01(\v2\x1c.airpact.f3548.LearnPriorityH\x00R\rlearnPriorityB\b\n" +
 	"\x06action\"\xbd\x02\n" +
 	"\fPutReference\x12\x1e\n" +
 	"\n" +
@@ -1129,7 +1191,9 @@ const file_standard_proto_rawDesc = "" +
 	"ovn_suffix\x18\a \x01(\tR\tovnSuffix\x12\"\n" +
 	"\fsubscription\x18\b \x01(\fR\fsubscription\x12N\n" +
 	"\x10new_subscription\x18\t \x01(\v2#.airpact.f3548.ImplicitSubscriptionR\x0fnewSubscriptionB\v\n" +
-	"\t_priority\"J\n" +
+	"\t_priority\"+\n" +
+	"\rLearnPriority\x12\x1a\n" +
+	"\bpriority\x18\x01 \x01(\rR\bpriority\"J\n" +
 	"\x14ImplicitSubscription\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12 \n" +
 	"\vconstraints\x18\x02 \x01(\bR\vconstraints\"1\n" +
@@ -1204,41 +1268,43 @@ func file_standard_proto_rawDescGZIP() []byte {
 }
 
 var file_standard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_standard_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_standard_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_standard_proto_goTypes = []any{
 	(Availability)(0),            // 0: airpact.f3548.Availability
 	(*Command)(nil),              // 1: airpact.f3548.Command
 	(*PutReference)(nil),         // 2: airpact.f3548.PutReference
-	(*ImplicitSubscription)(nil), // 3: airpact.f3548.ImplicitSubscription
-	(*DeleteReference)(nil),      // 4: airpact.f3548.DeleteReference
-	(*PutSubscription)(nil),      // 5: airpact.f3548.PutSubscription
-	(*DeleteSubscription)(nil),   // 6: airpact.f3548.DeleteSubscription
-	(*SetAvailability)(nil),      // 7: airpact.f3548.SetAvailability
-	(*Record)(nil),               // 8: airpact.f3548.Record
-	(*Reference)(nil),            // 9: airpact.f3548.Reference
-	(*Extent)(nil),               // 10: airpact.f3548.Extent
-	(*Subscription)(nil),         // 11: airpact.f3548.Subscription
-	(*Status)(nil),               // 12: airpact.f3548.Status
+	(*LearnPriority)(nil),        // 3: airpact.f3548.LearnPriority
+	(*ImplicitSubscription)(nil), // 4: airpact.f3548.ImplicitSubscription
+	(*DeleteReference)(nil),      // 5: airpact.f3548.DeleteReference
+	(*PutSubscription)(nil),      // 6: airpact.f3548.PutSubscription
+	(*DeleteSubscription)(nil),   // 7: airpact.f3548.DeleteSubscription
+	(*SetAvailability)(nil),      // 8: airpact.f3548.SetAvailability
+	(*Record)(nil),               // 9: airpact.f3548.Record
+	(*Reference)(nil),            // 10: airpact.f3548.Reference
+	(*Extent)(nil),               // 11: airpact.f3548.Extent
+	(*Subscription)(nil),         // 12: airpact.f3548.Subscription
+	(*Status)(nil),               // 13: airpact.f3548.Status
 }
 var file_standard_proto_depIdxs = []int32{
 	2,  // 0: airpact.f3548.Command.put_reference:type_name -> airpact.f3548.PutReference
-	4,  // 1: airpact.f3548.Command.delete_reference:type_name -> airpact.f3548.DeleteReference
-	5,  // 2: airpact.f3548.Command.put_subscription:type_name -> airpact.f3548.PutSubscription
-	6,  // 3: airpact.f3548.Command.delete_subscription:type_name -> airpact.f3548.DeleteSubscription
-	7,  // 4: airpact.f3548.Command.set_availability:type_name -> airpact.f3548.SetAvailability
-	3,  // 5: airpact.f3548.PutReference.new_subscription:type_name -> airpact.f3548.ImplicitSubscription
-	0,  // 6: airpact.f3548.SetAvailability.availability:type_name -> airpact.f3548.Availability
-	9,  // 7: airpact.f3548.Record.reference:type_name -> airpact.f3548.Reference
-	11, // 8: airpact.f3548.Record.subscription:type_name -> airpact.f3548.Subscription
-	12, // 9: airpact.f3548.Record.status:type_name -> airpact.f3548.Status
-	10, // 10: airpact.f3548.Reference.cleared:type_name -> airpact.f3548.Extent
-	10, // 11: airpact.f3548.Subscription.extent:type_name -> airpact.f3548.Extent
-	0,  // 12: airpact.f3548.Status.availability:type_name -> airpact.f3548.Availability
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	5,  // 1: airpact.f3548.Command.delete_reference:type_name -> airpact.f3548.DeleteReference
+	6,  // 2: airpact.f3548.Command.put_subscription:type_name -> airpact.f3548.PutSubscription
+	7,  // 3: airpact.f3548.Command.delete_subscription:type_name -> airpact.f3548.DeleteSubscription
+	8,  // 4: airpact.f3548.Command.set_availability:type_name -> airpact.f3548.SetAvailability
+	3,  // 5: airpact.f3548.Command.learn_priority:type_name -> airpact.f3548.LearnPriority
+	4,  // 6: airpact.f3548.PutReference.new_subscription:type_name -> airpact.f3548.ImplicitSubscription
+	0,  // 7: airpact.f3548.SetAvailability.availability:type_name -> airpact.f3548.Availability
+	10, // 8: airpact.f3548.Record.reference:type_name -> airpact.f3548.Reference
+	12, // 9: airpact.f3548.Record.subscription:type_name -> airpact.f3548.Subscription
+	13, // 10: airpact.f3548.Record.status:type_name -> airpact.f3548.Status
+	11, // 11: airpact.f3548.Reference.cleared:type_name -> airpact.f3548.Extent
+	11, // 12: airpact.f3548.Subscription.extent:type_name -> airpact.f3548.Extent
+	0,  // 13: airpact.f3548.Status.availability:type_name -> airpact.f3548.Availability
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_standard_proto_init() }
@@ -1252,9 +1318,10 @@ func file_standard_proto_init() {
 		(*Command_PutSubscription)(nil),
 		(*Command_DeleteSubscription)(nil),
 		(*Command_SetAvailability)(nil),
+		(*Command_LearnPriority)(nil),
 	}
 	file_standard_proto_msgTypes[1].OneofWrappers = []any{}
-	file_standard_proto_msgTypes[7].OneofWrappers = []any{
+	file_standard_proto_msgTypes[8].OneofWrappers = []any{
 		(*Record_Reference)(nil),
 		(*Record_Subscription)(nil),
 		(*Record_Status)(nil),
@@ -1265,7 +1332,7 @@ func file_standard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_standard_proto_rawDesc), len(file_standard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
