@@ -183,6 +183,10 @@ func (c *Core) watchLeader() {
 	if e.wasLed || !c.canStand() {
 		return
 	}
+	// A vote, or a request for votes, leaves only once its term is on the disk, and then needs time to count.
+	if c.writer.heldTerm < c.term {
+		e.campaignAt = max(e.campaignAt, c.now+2*c.timing.trip)
+	}
 	if c.now >= e.campaignAt {
 		e.attempts = min(e.attempts+1, maxAttempts)
 		e.campaignAt = c.now + time.Duration(1+e.attempts)*c.timing.trip + c.jitter(2*c.timing.trip)

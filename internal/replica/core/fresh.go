@@ -132,6 +132,7 @@ func (c *Core) onRounds(p *peer, old *wire.Status) {
 		case c.Notary.Trusted:
 			c.answerSibling(p)
 		case s.Listen:
+			p.questionAt = c.now
 			p.owe(soon)
 		}
 	}

@@ -42,15 +42,16 @@ type peer struct {
 	out         *wire.Envelope
 	outBytes    int
 
-	asked    uint64 // the newest round in which it was asked
-	awaits   uint64 // an entry that it held when it asked, and this node did not
-	probe    probe
-	answers  answers
-	delegate delegate
-	feed     feed
-	vouches  vouches
-	keeping  keeping
-	budgets  map[string]*budget // for the batches that it sends, by their party
+	questionAt time.Duration // when it last began a round
+	asked      uint64        // the newest round in which it was asked
+	awaits     uint64        // an entry that it held when it asked, and this node did not
+	probe      probe
+	answers    answers
+	delegate   delegate
+	feed       feed
+	vouches    vouches
+	keeping    keeping
+	budgets    map[string]*budget // for the batches that it sends, by their party
 }
 
 // limits keep one party from taking more than its share of anything.

@@ -115,12 +115,14 @@ func (c *Core) Written(n int) {
 }
 
 // acknowledge tells the seats that the log past an index is on disk. Only those
-// whose party has a batch in that part are waiting for the news.
+// whose party has a batch in that part, or that have just begun a round, are waiting for the news.
 func (c *Core) acknowledge(after uint64) {
 	for _, p := range c.peers.list {
 		switch {
 		case p.status.GetMember() != 0 && (p.limits.lastBatch > after || c.seatsMoving()):
 			p.owe(atOnce)
+		case p.status.GetMember() != 0 && c.now-p.questionAt < 3*c.timing.tick:
+			p.owe(soon) // Another seat's answer to its round may name these entries.
 		case p.status.GetMember() != 0:
 			p.owe(eventually)
 		case p.status.GetRecovering():

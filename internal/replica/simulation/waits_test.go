@@ -94,7 +94,7 @@ func TestWaitsWhileAProviderIsDown(t *testing.T) {
 		w.run(2 * time.Second)
 		writes, reads := w.waitsSince(since)
 		require.Less(t, writes.longest, 60*ms)
-		require.Less(t, reads.median, 42*ms)
+		require.Less(t, reads.p99, 45*ms)
 	})
 }
 
@@ -152,7 +152,7 @@ func TestASlowSeatDoesNotSucceedALeaderThatDies(t *testing.T) {
 	busyPool(t, func(t *testing.T, w *world) {
 		first := w.followers()[0]
 		first.slowBy = 25 * ms
-		w.run(time.Second)
+		w.run(3 * time.Second) // until the mean of its probes has risen
 		w.stopParty(w.leader().party)
 		require.True(t, w.runUntil(time.Second, func() bool { return w.leader() != nil }))
 		require.NotEqual(t, first.name, w.leader().name)
