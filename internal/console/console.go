@@ -32,8 +32,6 @@ import (
 const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
-const maxTroubles = 50
-
 //go:embed dist
 var dist embed.FS
 
@@ -61,6 +59,7 @@ func Mount(server *api.Server, config Config) {
 	server.Handle("GET /console/health", api.Route{Serve: c.health, Access: api.Public})
 	server.Handle("GET /console/session", api.Route{Serve: c.session})
 	server.Handle("GET /console/flight/{reservation}", api.Route{Serve: c.flight})
+	server.Handle("POST /console/sketch", api.Route{Serve: sketchFile})
 	server.Handle("POST /console/sky", api.Route{Serve: c.sky})
 }
 
@@ -111,33 +110,6 @@ func (c *console) session(_ context.Context, call *api.Call) error {
 	}{call.Caller.Operator, call.Caller.MaxPriority, members, c.Index.Cursor(), c.troubles(call.Caller)})
 }
 
-// troubles are an operator's flights that are flagged, off nominal or overdue for a handoff.
-type troubles struct {
-	Count int `json:"count"`
-	// First holds at most maxTroubles of them.
-	First []client.FlightNews `json:"first"`
-}
-
-func (c *console) troubles(caller provider.Caller) (found troubles) {
-	watcher := c.Provider.Watch(caller)
-	defer watcher.Close()
-	for _, n := range watcher.Take() {
-		state := n.Entry.State
-		if state.Closed() || state <= index.Activated && len(n.Flags) == 0 && n.HandoffOverdue == "" {
-			continue
-		}
-		if found.Count++; found.Count > maxTroubles {
-			continue
-		}
-		news := client.FlightNews{ID: n.Flight, Reservation: n.Entry.ID.String(), State: state.String(), HandoffOverdue: n.HandoffOverdue}
-		for _, flag := range n.Flags[:min(len(n.Flags), maxTroubles)] {
-			news.Flags = append(news.Flags, client.Flag{Reason: provider.FlagReason(flag), Reservation: flag.ID.String()})
-		}
-		found.First = append(found.First, news)
-	}
-	return found
-}
-
 // flight gives the caller's own id for a reservation. For anyone else's it gives "".
 func (c *console) flight(_ context.Context, call *api.Call) error {
 	id, err := index.ParseID(call.Request.PathValue("reservation"))
@@ -167,6 +139,7 @@ func (c *console) sky(ctx context.Context, call *api.Call) error {
 	if err := call.Costly(); err != nil {
 		return err
 	}
+	v.toEllipsoid()
 	entries, _ := c.Index.All()
 	return call.JSON(http.StatusOK, draw(entries, c.Index.Charter(), c.Index.Regions(), &v))
 }

@@ -6,8 +6,10 @@ import (
 	"math"
 	"slices"
 
+	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/geo"
+	"github.com/airpact/airpact/internal/heights"
 	"github.com/airpact/airpact/internal/index"
 )
 
@@ -56,6 +58,13 @@ func (v *view) check() error {
 		return errors.New("at most 256 providers can be hidden")
 	}
 	return nil
+}
+
+// toEllipsoid converts the heights that the page sends, which are above the sea level of the view's middle.
+func (v *view) toEllipsoid() {
+	middle := geo.LngLat{Lng: math.Remainder((v.West+v.East)/2, 360), Lat: (v.South + v.North) / 2}
+	sea, _ := new(heights.Site).Level(client.AboveSeaLevel, &geo.Volume{Center: middle, RadiusM: 1}) // Sea level needs no option.
+	v.FloorM, v.CeilingM = v.FloorM+sea.LowM, v.CeilingM+sea.HighM
 }
 
 // picture is what a view holds. Providers are given by their place in Providers.

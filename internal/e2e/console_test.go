@@ -53,9 +53,15 @@ func TestConsole(t *testing.T) {
 	t.Run("the map", func(t *testing.T) { testConsoleMap(b.in(t), own.WithToken(members[0].Credentials.Provider), flights) })
 	t.Run("drawing a route", func(t *testing.T) { testConsoleDraw(b.in(t), own) })
 	t.Run("dropping a file", func(t *testing.T) { testConsoleDrop(b.in(t), own) })
+	emergency := own.WithToken(members[0].Credentials.Emergency)
+	t.Run("changing a flight", func(t *testing.T) { testConsoleChange(b.in(t), own, emergency) })
+	t.Run("a lost answer", func(t *testing.T) { testConsoleLostAnswer(b.in(t), own) })
+	t.Run("on a phone", func(t *testing.T) { testConsolePhone(b.in(t), own) })
+	t.Run("displacing", func(t *testing.T) { testConsoleDisplace(b.in(t), home) })
 	t.Run("killing providers", func(t *testing.T) {
 		b := b.in(t)
-		b.click("#whole-pool")
+		b.open(home.URL, home.Credentials().Operator)
+		b.sees("#troubles", flights[0].ID)
 		b.click("#tab-pool")
 		b.sees("#pool-summary", "All 3 providers agree")
 		b.sees("#pool-providers", "leads")
@@ -64,8 +70,15 @@ func TestConsole(t *testing.T) {
 		b.sees("#alert", "<i>Corvid</i> is silent. The pool is still clearing flights, but with only a majority")
 		b.sees("#pool-summary", "2 of 3")
 		b.screenshot("killed")
+		b.plan("stranded", "38.61", 900)
+		b.sees("#verdict", "File this flight")
+		b.run(`const fetch = window.fetch; window.fetch = (path, options) => path.startsWith("/v1/check") ? new Promise(() => {}) : fetch(path, options)`)
 		p.Nodes[2].Kill()
+		b.click("#verdict .primary")
+		b.sees("#verdict", "No verdict yet")
 		b.sees("#alert", "cannot clear flights")
+		b.click("#tab-flights")
+		require.Contains(t, b.sees("#troubles", "cannot tell just now"), flights[0].ID)
 		home.Kill()
 		b.sees("#alert", home.Name+" does not answer")
 		b.sees("#in-view", "out of date")
@@ -109,6 +122,14 @@ func testConsoleSignIn(b *browser, home *pool.Node) {
 	b.click("#sign-in button")
 	b.sees("#sign-in", "does not know that credential")
 	b.screenshot("sign-in")
+	b.run(`window.old = true; location.hash = "token=stray%%E2%%80%%8B"`)
+	eventually(b.t, "the page starts afresh", func() error {
+		if old, err := chromedp.Run(b.ctx, chromedp.Evaluate[bool]("window.old === true")); err != nil || old {
+			return errors.New("it has not")
+		}
+		return nil
+	})
+	b.sees("#sign-in", "does not know that credential")
 	b.open(home.URL, home.Credentials().Operator)
 	require.Equal(b.t, home.URL+"/", b.run("return location.href"))
 	b.sees("#legend", "<i>Corvid</i>")
@@ -117,6 +138,8 @@ func testConsoleSignIn(b *browser, home *pool.Node) {
 func testConsoleMap(b *browser, provider *client.Client, flights []*client.Flight) {
 	t := b.t
 	b.sees("#in-view", "0 volumes")
+	b.set("from", time.Now().UTC().Add(-time.Hour).Format(inputLayout))
+	b.sees("#in-view", "The past is not kept")
 	b.set("from", departure.Add(-time.Minute).Format(inputLayout))
 	b.set("ahead", "120")
 	b.sees("#in-view", "3 volumes")
@@ -124,9 +147,12 @@ func testConsoleMap(b *browser, provider *client.Client, flights []*client.Fligh
 	b.clickAt("#map", 0, 0)
 	b.sees("#selected", "Several are here")
 	for layer, flight := range flights {
-		b.set("floor", fmt.Sprint(100*layer))
-		b.set("ceiling", fmt.Sprint(100*layer+50))
+		b.set("floor", fmt.Sprint(100*layer+60)) // Sea level is about 28 m below the ellipsoid here.
+		b.set("ceiling", fmt.Sprint(100*layer+70))
 		b.sees("#in-view", "1 volume of")
+		if layer == 0 {
+			b.sees("#selected", "Where clicked") // The choice of several has followed the map.
+		}
 		b.clickAt("#map", 0, 0)
 		card := b.sees("#selected", flight.Reservation)
 		require.Equal(t, layer == 0, strings.Contains(card, markup), card)
@@ -156,6 +182,10 @@ func testConsoleMap(b *browser, provider *client.Client, flights []*client.Fligh
 	require.Contains(t, b.sees("#troubles", flights[0].ID), "Flagged")
 	b.click("#troubles button")
 	b.sees("#selected", "Flagged")
+	b.click("#live")
+	b.sees("#selected .causes", "restriction")
+	b.click("#selected .causes button")
+	b.sees("#shown-time", departure.Format(time.TimeOnly))
 }
 
 func testConsoleDraw(b *browser, own *client.Client) {
@@ -163,11 +193,14 @@ func testConsoleDraw(b *browser, own *client.Client) {
 	b.set("depart", departure.Format(inputLayout))
 	b.clickAt("#map", -45, 10)
 	b.clickAt("#map", 45, -10)
-	require.Contains(b.t, b.sees("#verdict", "More is needed"), "Altitude")
+	require.Contains(b.t, b.sees("#verdict", "More is needed"), "Heights are above")
 	b.set("speed_m_s", "25")
-	b.set("altitude_m", "225")
+	b.set("altitude_m", "60")
+	b.set("above", "takeoff")
+	b.sees("#plan-asked label", "Take-off elevation")
+	b.set("takeoff_elevation_m", "193")
 	b.set("flight", "drawn")
-	require.Contains(b.t, b.sees("#verdict", "1 conflict"), "Earliest clear departure")
+	require.Contains(b.t, b.sees("#verdict", "1 conflict"), "m higher")
 	b.screenshot("conflict")
 	b.click("#verdict .primary")
 	b.sees("#verdict", "File this flight")
@@ -188,20 +221,23 @@ func testConsoleDrop(b *browser, own *client.Client) {
 	b.run(drop, `<kml><Placemark><LineString><altitudeMode>absolute</altitudeMode>
 		<coordinates>-97.2,38.7,600 -97.19,38.7,600</coordinates></LineString></Placemark></kml>`, "line.kml")
 	b.sees("#verdict", "Speed") // The last route's speed must not carry over.
+	require.Contains(b.t, b.run(`return $(".sketch").getAttribute("d")`), "L", "the route is drawn before its speed is known")
+	require.Equal(b.t, false, b.run(`return $("[name=above]").checkVisibility()`), "the file says what its heights are above")
 	b.screenshot("missing")
 	b.set("speed_m_s", "15")
-	b.set("geoid_m", "-28")
 	b.set("flight", "drawn")
-	b.sees("#verdict", "562 to 582 m")
+	b.sees("#verdict", "588 to 612 m above sea level")
 	b.click("#verdict .primary")
 	b.sees("#verdict", "you have another flight with this id")
 	b.set("flight", "dropped")
 	b.set("note", "blood samples")
+	b.run(drop, "", "empty.kml")
+	b.sees("#plan-source", "empty.kml was not opened")
 	b.click("#verdict .primary")
 	b.sees("#selected", "blood samples")
 
 	b.run("window.confirm = () => true")
-	b.click("#selected .row:last-child button:last-child")
+	b.click("#selected .actions button:last-child")
 	b.sees("#selected", "cancelled")
 	flight, err := own.Flight(patient(b.t), "dropped")
 	require.NoError(b.t, err)
@@ -210,8 +246,7 @@ func testConsoleDrop(b *browser, own *client.Client) {
 	// A colleague activates a flight while the question about cancelling it is on the screen.
 	_, err = own.File(patient(b.t), "0-shared", client.FlightRequest{Volumes: flight.Volumes})
 	require.NoError(b.t, err)
-	b.sees("#flight-list button", "0-shared")
-	b.click("#flight-list button")
+	b.choose("0-shared")
 	b.sees("#selected", "Cancel flight")
 	b.run(`window.alert = (text) => { document.body.append(Object.assign(document.createElement("p"), {id: "told", textContent: text})) };
 		window.confirm = () => {
@@ -221,7 +256,7 @@ func testConsoleDrop(b *browser, own *client.Client) {
 			colleague.send();
 			return true;
 		}; true`)
-	b.click("#selected .row:last-child button:last-child")
+	b.click("#selected .actions button:last-child")
 	b.sees("#told", "nothing was done")
 	flight, err = own.End(patient(b.t), "0-shared")
 	require.NoError(b.t, err)

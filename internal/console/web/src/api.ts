@@ -14,10 +14,13 @@ export const messageOf = (error: unknown) => (error instanceof Error ? error.mes
 
 export const signedIn = () => sessionStorage.getItem(storageKey) !== null;
 
+/** A character that no header can carry becomes one that the node refuses, so that the fault is seen to be the credential's. */
+const keep = (token: string) => sessionStorage.setItem(storageKey, token.trim().replace(/[^!-~]/g, "?"));
+
 /** Keeps a credential for this tab, or forgets it. The page starts afresh, so nothing of the last user's stays. */
 export function signIn(token: string | null): void {
-  if (token) sessionStorage.setItem(storageKey, token.trim());
-  else sessionStorage.removeItem(storageKey);
+  sessionStorage.clear();
+  if (token) keep(token);
   location.reload();
 }
 
@@ -25,7 +28,8 @@ export function signIn(token: string | null): void {
 export function takeLinkCredential(): boolean {
   const token = new URLSearchParams(location.hash.slice(1)).get("token");
   if (!token) return false;
-  sessionStorage.setItem(storageKey, token);
+  sessionStorage.clear();
+  keep(token);
   history.replaceState(null, "", location.pathname);
   return true;
 }
@@ -55,6 +59,9 @@ export async function callForText(method: string, path: string, body?: unknown, 
 }
 
 export const call = async <T>(method: string, path: string, body?: unknown): Promise<T> => JSON.parse(await callForText(method, path, body));
+
+/** Asks for an answer's heights above sea level, which is how the page shows them all. */
+export const bySeaLevel = "above=sea_level";
 
 export const flightPath = (id: string) => `/v1/flights/${encodeURIComponent(id)}`;
 

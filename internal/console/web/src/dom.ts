@@ -22,17 +22,30 @@ export const byId = <T extends HTMLElement = HTMLElement>(id: string) => documen
 
 export const field = (form: HTMLFormElement, name: string) => form.elements.namedItem(name) as HTMLInputElement;
 
-export function fill(id: string, ...children: Child[]): void {
-  byId(id).replaceChildren(...present(children));
+/** Updates that wait for the pointer to be released, since replacing a button that is being pressed loses the click. */
+const waiting = new Map<string, Child[]>();
+let pressed: Node | undefined;
+
+function release(): void {
+  pressed = undefined;
+  for (const [id, children] of waiting) update(id, ...children);
 }
 
-/** As fill, but leaves content that looks the same alone, so that a poll takes neither focus nor selected text away. */
+addEventListener("pointerdown", ({ target }) => (pressed = target as Node), true);
+for (const name of ["pointerup", "pointercancel", "contextmenu", "blur"]) addEventListener(name, () => setTimeout(release));
+
+const keyOf = (element: HTMLElement) => element.dataset.key ?? element.textContent;
+
+/** Replaces an element's content, unless it looks the same, so that a poll takes no click, focus or selected text away. */
 export function update(id: string, ...children: Child[]): void {
-  const next = make("div", "", ...children);
-  const old = byId(id).childNodes;
-  if (old.length !== next.childNodes.length || [...next.childNodes].some((node, i) => !node.isEqualNode(old[i] ?? null))) {
-    fill(id, ...next.childNodes);
-  }
+  const parent = byId(id);
+  if (pressed && parent.contains(pressed)) return void waiting.set(id, children);
+  waiting.delete(id);
+  const next = [...make("div", "", ...children).childNodes];
+  if (parent.childNodes.length === next.length && next.every((node, i) => node.isEqualNode(parent.childNodes[i] ?? null))) return;
+  const focused = parent.querySelector<HTMLElement>(":focus");
+  parent.replaceChildren(...next);
+  if (focused) [...parent.querySelectorAll("button")].find((other) => keyOf(other) === keyOf(focused))?.focus({ preventScroll: true });
 }
 
 export type Fact = [string, Child] | false | undefined;

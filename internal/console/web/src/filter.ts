@@ -6,7 +6,9 @@ import { now } from "./pool";
 import type { Filter, Volume } from "./types";
 
 const form = byId<HTMLFormElement>("filter");
-const anyAltitudeM = 1e6;
+const [lowestM, highestM] = [-9000, 90_000];
+/** Ended flights leave the index, so a time further back than this cannot be shown whole. */
+const pastMs = 5000;
 
 function numberOr(name: string, otherwise: number): number {
   const value = field(form, name).valueAsNumber; // A date and time is read as UTC.
@@ -18,8 +20,8 @@ export function filter(): Filter {
   return {
     from_ms,
     until_ms: from_ms + 1000 * Number(field(form, "span").value),
-    floor_m: numberOr("floor", -anyAltitudeM),
-    ceiling_m: numberOr("ceiling", anyAltitudeM),
+    floor_m: numberOr("floor", lowestM),
+    ceiling_m: numberOr("ceiling", highestM),
   };
 }
 
@@ -28,7 +30,11 @@ const live = () => numberOr("ahead", 0) === 0 && field(form, "from").value === "
 /** Says so if the map leaves out some of what is in the air now. */
 export function filterWarning(): string | undefined {
   const { from_ms, floor_m, ceiling_m } = filter();
-  const limits = [!live() && `Not live: ${clock(from_ms)} UTC`, (floor_m !== -anyAltitudeM || ceiling_m !== anyAltitudeM) && "Some altitudes only"];
+  const limits = [
+    !live() && `Not live: ${clock(from_ms)} UTC`,
+    from_ms < now() - pastMs && "The past is not kept, so flights that have ended are missing",
+    (floor_m !== lowestM || ceiling_m !== highestM) && "Some heights only",
+  ];
   return limits.filter(Boolean).join(" · ") || undefined;
 }
 

@@ -30,5 +30,5 @@ export const endOf = (spans: Timed[]) => spans.reduce((last, span) => Math.max(l
 export const times = (spans: Timed[]) => `${clock(startOf(spans))} to ${clock(endOf(spans))}`;
 
 export function altitudes(volumes: Volume[]): string {
-  return `${Math.round(Math.min(...volumes.map((v) => v.floor_m)))} to ${Math.round(Math.max(...volumes.map((v) => v.ceiling_m)))} m`;
+  return `${Math.round(Math.min(...volumes.map((v) => v.floor_m)))} to ${Math.round(Math.max(...volumes.map((v) => v.ceiling_m)))} m above sea level`;
 }

@@ -3,10 +3,10 @@
 import { call } from "./api";
 import { byId, facts, make, update } from "./dom";
 import { count } from "./format";
-import { nameOf, pool, providerLabel, troubleOf } from "./pool";
+import { nameOf, pool, providerLabel, stateOf, troubleOf } from "./pool";
 import type { Health, LogStatus } from "./types";
 
-const tones = { agrees: "good", lagging: "warn", silent: "bad", disagrees: "bad" };
+const tones = { agrees: "good", lagging: "warn", "not heard": "warn", silent: "bad", disagrees: "bad" };
 
 function announce(tone: string, summary: string, alert: string): void {
   byId("pool-summary").className = `badge ${tone}`;
@@ -22,7 +22,7 @@ function announceHealth({ status, pool: { agreed, assurance, providers } }: Heal
   if (!status.ready) alerts.push(`This node cannot clear flights, and its map may be out of date. It is waiting for ${status.index.waiting ?? status.book.waiting ?? "its start"}.`);
   else if (assurance === "majority") alerts.push("The pool is still clearing flights, but with only a majority: too few providers are voting to certify them.");
   else if (alerts.length > 0) alerts.push("The pool is still clearing flights.");
-  const summary = agreed ? `All ${providers.length} providers agree` : `${agreeing} of ${providers.length} providers agree`;
+  const summary = agreed ? `All ${providers.length} providers agree` : agreeing === 0 ? "Agreement not known" : `${agreeing} of ${providers.length} providers agree`;
   announce(alerts.length > 0 ? "bad" : agreed && alarms === 0 ? "good" : "warn", summary + (alarms > 0 ? " · alarms" : ""), alerts.join(" "));
 }
 
@@ -31,7 +31,7 @@ function showProviders({ pool: { providers, checkpoint, assurance }, status }: H
     make("tr", troubleOf(p.id) ? "down" : "",
       make("td", "", providerLabel(p.id), make("small", "", p.seat, p.leads && make("b", "good", " · leads"))),
       make("td", "", p.behind === null ? "–" : count(p.behind)),
-      make("td", "", make("span", `badge ${tones[p.state]}`, p.state)),
+      make("td", "", make("span", `badge ${tones[stateOf(p.id) ?? p.state]}`, stateOf(p.id))),
     ),
   );
   const alarms = [...status.index.alarms, ...status.book.alarms];

@@ -1,19 +1,22 @@
 // Starts the page. The pool's health needs no credential; everything else waits for one.
 
 import { call, poll, Refusal, signedIn, signIn, takeLinkCredential } from "./api";
+import { selectAt } from "./card";
 import { byId, currentTab, field, showTab, update } from "./dom";
 import { showFilter, startFilter } from "./filter";
-import { selectAt, showTroubles, startFlights } from "./flights";
+import { showTroubles, startFlights } from "./flights";
 import { clock } from "./format";
 import { loadHealth } from "./health";
 import { map, refreshSky, showLegend, startMap } from "./map";
 import { startPlan, suggestDeparture } from "./plan";
 import { now, pool, providerLabel } from "./pool";
+import { startPositions } from "./positions";
 import { loadRates, noteChanges } from "./rates";
 import { addWaypoint } from "./route";
 import type { Session } from "./types";
 
 let refreshFlights = () => {};
+let refreshPlan = () => {};
 
 function askForCredential(problem = ""): void {
   const form = byId<HTMLFormElement>("sign-in");
@@ -31,10 +34,13 @@ function askForCredential(problem = ""): void {
 function startWork(): void {
   startMap();
   startFilter(() => refreshSky());
-  startPlan();
   showTab("flights");
+  refreshPlan = startPlan();
   refreshFlights = startFlights();
-  map.on("click", ({ latlng }) => (currentTab() === "plan" ? addWaypoint(latlng) : selectAt(latlng)));
+  startPositions();
+  const point = (at: L.LatLng) => (currentTab() === "plan" ? addWaypoint(at) : selectAt(at));
+  map.on("click", ({ latlng }) => point(latlng));
+  map.on("keypress", ({ originalEvent: { key, target } }) => key === "Enter" && target === map.getContainer() && point(map.getCenter()));
 }
 
 async function loadSession(): Promise<void> {
@@ -43,6 +49,7 @@ async function loadSession(): Promise<void> {
     pool.session = await call<Session>("GET", "/console/session");
   } catch (error) {
     if (error instanceof Refusal && error.status === 401) askForCredential("This node's provider does not know that credential, or has revoked it.");
+    if (!first) showTroubles(undefined);
     return; // Any other failure shows in the pool's health.
   }
   if (first) startWork();
@@ -66,6 +73,7 @@ for (const tab of ["flights", "plan", "pool"] as const) {
   byId(`tab-${tab}`).onclick = () => {
     if (tab === "pool" || pool.session) showTab(tab);
     refreshFlights();
+    refreshPlan();
     refreshSky();
   };
 }

@@ -60,11 +60,11 @@ export function setMarks(name: "selection" | "plan", ...list: Mark[]): void {
   repaint();
 }
 
-export function fitPoints(points: LngLat[], padding: number): void {
-  if (points.length > 0) map.fitBounds(L.latLngBounds(points.map(([lng, lat]) => [lat, lng])), { padding: [padding, padding], maxZoom: 15 });
+export function fitPoints(points: LngLat[], padding = map.getSize().divideBy(7)): void {
+  if (points.length > 0) map.fitBounds(L.latLngBounds(points.map(([lng, lat]) => [lat, lng])), { padding, maxZoom: 15 });
 }
 
-export const fitVolumes = (volumes: Volume[]) => fitPoints(volumes.flatMap((v) => v.polygon ?? (v.circle ? [v.circle.center] : [])), 90);
+export const fitVolumes = (volumes: Volume[]) => fitPoints(volumes.flatMap((v) => v.polygon ?? (v.circle ? [v.circle.center] : [])));
 
 async function fetchPicture(): Promise<void> {
   const bounds = coveredBounds();
@@ -104,6 +104,7 @@ export function showLegend(): void {
     const trouble = troubleOf(id);
     const row = button("", toggle, providerLabel(id), make("span", trouble ? "bad" : "quiet", trouble ?? count(entries)));
     row.ariaPressed = String(!hidden.has(id));
+    row.dataset.key = id;
     row.title = "Show or hide its reservations";
     return row;
   });
@@ -111,7 +112,7 @@ export function showLegend(): void {
 }
 
 export function startMap(): void {
-  const showWholePool = () => fitPoints((pool.session?.providers ?? []).flatMap((p) => p.region), 12);
+  const showWholePool = () => fitPoints((pool.session?.providers ?? []).flatMap((p) => p.region), L.point(12, 12));
   showWholePool();
   byId("whole-pool").onclick = showWholePool;
   map.on("mousemove", ({ latlng }) => update("pointer", `lng ${latlng.wrap().lng.toFixed(5)}, lat ${latlng.lat.toFixed(5)}`));

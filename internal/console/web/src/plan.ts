@@ -1,170 +1,186 @@
-// The New flight tab: a route is checked as it is edited, and what is filed is exactly what was checked.
+// The tab in which a flight is filed or changed. The plan is checked as it is edited, and again every
+// few seconds. What is filed is exactly what was checked, and nothing can be edited until it has a verdict.
 
-import { call, flightPath, messageOf, Refusal } from "./api";
-import { button, byId, type Child, field, fill, make } from "./dom";
-import { showTimeOf } from "./filter";
-import { reservationRow, showFlight } from "./flights";
-import { altitudes, clock, duration, iso, plural, times } from "./format";
-import { fitVolumes, setMarks } from "./map";
-import { amber, red } from "./paint";
-import { nameOf, now, pool } from "./pool";
-import { clearRoute, path, startRoute } from "./route";
-import type { Flight, Obstacles, Volume } from "./types";
+import { bySeaLevel, call, callForText, flightPath, messageOf, poll, Refusal } from "./api";
+import { showFlight } from "./card";
+import { button, byId, currentTab, field, make, showTab, update } from "./dom";
+import { arrange, boxes, forget, form, type Original, readPlan } from "./draft";
+import { iso } from "./format";
+import { setMarks } from "./map";
+import { pool } from "./pool";
+import { hasRoute, type Path, path, setPath, startRoute } from "./route";
+import type { Flight } from "./types";
+import { hasLeft, type Judged, judge, showJudged, showProblem, soon, verdict } from "./verdict";
 
-const form = byId<HTMLFormElement>("plan");
 const settleMs = 250;
-const maxConflictsListed = 50;
+const storageKey = "airpact-draft";
 
-interface Plan {
-  volumes: Volume[];
-  priority: number;
-}
+interface Filing { id: string; request: object; token?: string }
 
+/** All that a reload must keep. */
+interface Saved { values: [string, string][]; path?: Path; original?: Original; filing?: Filing }
+
+let original: Original | undefined;
+/** A request that was sent and has had no verdict. */
+let filing: Filing | undefined;
+/** The verdict on show, and whether it said that the departure had passed. */
+let shown: { judged: Judged; late: boolean } | undefined;
+let notice: string | undefined;
 /** Counts edits, so that the answer to an older plan is dropped. */
 let edition = 0;
-let fitWanted = false;
 let departureChosen = false;
+let checkNow = () => {};
+let settling = 0;
 
-const verdict = (tone: string, title: string, ...body: Child[]) => fill("verdict", make("div", "card", make("h3", tone, title), ...body));
-
-function routeOptions(): Record<string, unknown> {
-  const depart = field(form, "depart").valueAsNumber;
-  const options: Record<string, unknown> = Number.isNaN(depart) ? {} : { depart: iso(depart) };
-  for (const input of form.querySelectorAll<HTMLInputElement>("[data-route]")) {
-    if (input.validity.badInput) throw new Refusal(400, "This is not a number.", `route.${input.name}`);
-    if (input.value.trim() === "") continue;
-    options[input.name] = input.type === "number" ? input.valueAsNumber : input.value.split(",").map((part) => Number(part.trim() || NaN));
-  }
-  return options;
-}
-
-/** Marks the inputs that a refusal names, and words it with their labels. */
-function showProblem(error: unknown): void {
-  const message = messageOf(error);
-  const blame = (name: string, why: string) => {
-    const input = field(form, name) as HTMLInputElement | null;
-    if (input) input.ariaInvalid = "true";
-    input?.closest("details")?.setAttribute("open", "");
-    return make("p", "", input ? make("b", "", `${input.labels?.[0]?.textContent?.trim()}: `) : false, why);
-  };
-  const needs = [...message.matchAll(/set (\w+) \((.*?)\)(?=; set |$)/g)];
-  if (needs.length > 0) return verdict("warn", "More is needed", ...needs.map(([, name = "", why = ""]) => blame(name, `${why}.`)));
-  const named = error instanceof Refusal ? error.field : "";
-  verdict("bad", "This cannot be checked", blame(named.replace("route.", ""), message.replace(`${named}: `, "")), button("", () => edited(), "Check again"));
-}
-
-async function check(mine: number, notice?: string): Promise<void> {
-  const source = path();
-  if (mine !== edition || !source) return;
+function save(): void {
+  const values = boxes().map((input): [string, string] => [input.name, input.value]);
+  sessionStorage.removeItem(storageKey);
   try {
-    const { volumes } = await call<{ volumes: Volume[] }>("POST", "/v1/route", { route: { ...source, ...routeOptions() } });
-    const plan = { volumes, priority: Number(field(form, "priority").value) };
-    const found = await call<Obstacles>("POST", "/v1/check", plan);
-    if (mine !== edition) return;
-    if (fitWanted) fitVolumes(volumes);
-    fitWanted = false;
-    showObstacles(plan, found, notice);
-  } catch (error) {
-    if (mine === edition) showProblem(error);
+    if (hasRoute() || original) sessionStorage.setItem(storageKey, JSON.stringify({ values, path: path(), original, filing } satisfies Saved));
+  } catch {
+    // A browser has no room for the largest files, and such a draft does not outlast a reload.
   }
 }
 
-function showObstacles(plan: Plan, found: Obstacles, notice?: string): void {
-  const { conflicts, meetings = [], closed_regions: closed = [], earliest_delay_s: delay } = found;
-  const met = [...new Set(meetings.map((m) => m.volume))].flatMap((i) => plan.volumes[i] ?? []);
-  const rivals = conflicts.slice(0, maxConflictsListed);
-  setMarks("plan", { volumes: rivals.flatMap((r) => r.volumes), colour: amber }, { volumes: plan.volumes, colour: "#fff" }, { volumes: met, colour: red });
-  const about = [notice !== undefined && make("p", "warn", notice), make("p", "quiet", `${times(plan.volumes)} UTC · ${altitudes(plan.volumes)}`)];
-  if (conflicts.length === 0 && closed.length === 0 && delay === 0) return verdict("good", "Clear", ...about, button("primary", () => file(plan), "File this flight"));
-
-  const departure = field(form, "depart").valueAsNumber + 1000 * Math.ceil(delay ?? 0);
-  const rows = rivals.map((r) => {
-    const own = meetings.filter((m) => m.reservation === r.id);
-    const spans = own.length > 0 ? own : r.volumes;
-    return reservationRow(r, () => showTimeOf(spans), `meets ${times(spans)}`);
-  });
-  verdict("bad", conflicts.length > 0 ? `${found.next ? "Over " : ""}${plural(conflicts.length, "conflict")}` : "Blocked",
-    ...about,
-    ...closed.map((region) => make("p", "", `The region of ${nameOf(region)} is closed to this flight.`)),
-    delay === undefined
-      ? make("p", "", "No clear departure was found. Try another altitude, route or day.")
-      : make("p", "", "Earliest clear departure: ", make("b", "good", `${clock(departure)} UTC`), `, ${duration(delay)} later.`),
-    delay !== undefined && button("primary", () => departAt(departure), `Depart at ${clock(departure)}`),
-    make("div", "list", ...rows),
-    conflicts.length > rows.length && make("p", "quiet", `The first ${rows.length} are listed.`),
-  );
+async function check(): Promise<void> {
+  if (filing || currentTab() !== "plan" || !(hasRoute() || original)) return;
+  const mine = edition;
+  try {
+    const judged = await judge(await readPlan(original), original);
+    if (mine !== edition) return;
+    shown = { judged, late: hasLeft(judged.plan, original) };
+    showJudged(judged, original, file, notice);
+  } catch (error) {
+    if (mine !== edition) return;
+    shown = undefined;
+    showProblem(error);
+  }
 }
 
-function departAt(ms: number): void {
-  field(form, "depart").valueAsNumber = ms;
-  edited();
+function edited(why?: string): void {
+  edition++;
+  shown = undefined;
+  notice = why;
+  arrange(original);
+  update("tab-plan", original ? "Change" : "New flight");
+  update("plan-changing", original && make("div", "row", make("h3", "grow", `Changing ${original.flight.id}`), button("", reset, "Leave it as it is")));
+  setMarks("plan");
+  save();
+  if (hasRoute() || original) verdict("quiet", "Checking…");
+  else update("verdict");
+  clearTimeout(settling);
+  settling = setTimeout(checkNow, settleMs);
 }
 
-function file(plan: Plan): void {
+function file(): void {
+  if (!shown || filing) return;
+  const { plan } = shown.judged;
+  if (hasLeft(plan, original) !== shown.late) return edited();
   const [id, note] = [field(form, "flight").value.trim(), field(form, "note").value];
-  if (id === "") return field(form, "flight").focus();
-  void send(id, { ...plan, details: note ? { note } : undefined });
+  if (!/^[\w.~-]+$/.test(id)) return edited("A flight's id is made of letters, digits and - . _ ~");
+  const details = { ...original?.flight.details };
+  if (note || typeof details.note === "string") details.note = note || undefined;
+  // The volumes begin a margin earlier, and the API keeps no departure of its own.
+  if (plan.request.route || Date.parse(String(details.departure))) details.departure = iso(plan.departMs);
+  void send({ id, request: { ...plan.request, details }, token: original?.flight.token });
 }
 
-async function send(id: string, request: object): Promise<void> {
-  const mine = ++edition;
+function setFiling(sent: Filing | undefined): void {
+  edition++;
+  filing = sent;
+  byId<HTMLFieldSetElement>("plan-inputs").disabled = sent !== undefined;
+  document.body.classList.toggle("filing", sent !== undefined);
+  save();
+}
+
+function showUnsettled(sent: Filing, why: string): void {
+  const advice = make("p", "", `${sent.id} may or may not be ${sent.token ? "changed" : "filed"}. Sending the same request again is safe, and settles it. Until then it cannot be edited.`);
+  verdict("warn", "No verdict yet", button("primary", () => send(sent), "Send again"), advice, make("p", "quiet", why));
+}
+
+async function send(sent: Filing): Promise<void> {
+  setFiling(sent);
   verdict("quiet", "Filing…");
   try {
-    const flight = await call<Flight>("PUT", flightPath(id), request);
+    const flight: Flight = JSON.parse(await callForText("PUT", flightPath(sent.id), sent.request, sent.token));
+    setFiling(undefined);
     reset();
-    clearRoute();
     showFlight(flight);
   } catch (error) {
     const status = error instanceof Refusal ? error.status : 0;
-    if (status === 0 || status === 429 || status >= 500) {
-      const advice = make("p", "", `${id} may or may not be filed. Sending the same request again is safe, and settles it.`);
-      verdict("warn", "No verdict yet", make("p", "quiet", messageOf(error)), advice, button("primary", () => send(id, request), "Send again"));
-    } else {
-      void check(mine, `Not filed: ${status === 428 ? "you have another flight with this id" : messageOf(error)}.`);
-    }
+    if (status === 0 || status === 429 || status >= 500) return showUnsettled(sent, messageOf(error));
+    setFiling(undefined);
+    const why = { 428: "you have another flight with this id", 412: "it has been changed or activated meanwhile. Open it again from its card" }[status];
+    edited(`Not filed: ${why ?? messageOf(error)}.`);
   }
-}
-
-function edited(): void {
-  const mine = ++edition;
-  for (const input of form.querySelectorAll("input")) input.ariaInvalid = null;
-  setMarks("plan");
-  if (!path()) return fill("verdict");
-  verdict("quiet", "Checking…");
-  setTimeout(() => check(mine), settleMs);
 }
 
 /** Keeps the departure a few minutes ahead, until there is a route or the dispatcher sets it. */
 export function suggestDeparture(): void {
   const input = field(form, "depart");
-  if (!departureChosen && !path() && document.activeElement !== input) input.valueAsNumber = Math.ceil(now() / 60_000 + 4) * 60_000;
+  if (!departureChosen && !hasRoute() && document.activeElement !== input) input.valueAsNumber = soon();
 }
 
-/** A speed or a home left from the last route would quietly override a new file's own. Margins stay. */
-function forgetLastRoute(): void {
-  for (const input of form.querySelectorAll<HTMLInputElement>("[data-route]")) {
-    if (!/margin|tolerance/.test(input.name)) input.value = "";
-  }
-}
+/** Margins are the operator's habit. Nothing else, and least of all a priority, carries over to another flight. */
+const isMargin = (name: string) => /margin|tolerance/.test(name);
 
 function reset(): void {
+  original = undefined;
   departureChosen = false;
-  field(form, "flight").value = `flight-${crypto.randomUUID().slice(0, 8)}`;
-  field(form, "note").value = "";
+  forget((name) => !isMargin(name));
+  field(form, "flight").value = `flight-${crypto.getRandomValues(new Uint32Array(1))[0]!.toString(16)}`;
+  setPath();
 }
 
-export function startPlan(): void {
+/** Opens a flight to be delayed, moved up or down, or given a new route. */
+export async function changeFlight(id: string): Promise<void> {
+  if (filing) return showTab("plan");
+  if (hasRoute() && !confirm("Drop the route that you were planning?")) return;
+  const [flight, bySea] = await Promise.all([call<Flight>("GET", flightPath(id)), call<Flight>("GET", `${flightPath(id)}?${bySeaLevel}`)]);
+  if (flight.token !== bySea.token) throw new Error(`${id} has just been changed. Look at it again.`);
   reset();
+  original = { flight, shown: bySea.volumes };
+  field(form, "flight").value = id;
+  field(form, "priority").value = String(flight.priority);
+  field(form, "note").value = typeof flight.details?.note === "string" ? flight.details.note : "";
+  const departMs = Date.parse(String(flight.details?.departure));
+  departureChosen = departMs > 0;
+  if (departureChosen) field(form, "depart").valueAsNumber = departMs;
+  showTab("plan");
+  byId("tab-plan").focus();
+  edited();
+}
+
+function restore(saved: Saved): void {
+  original = saved.original;
+  departureChosen = true;
+  for (const input of boxes()) input.value = new Map(saved.values).get(input.name) ?? "";
+  setPath(saved.path);
+  showTab("plan");
+  if (!saved.filing) return;
+  setFiling(saved.filing);
+  showUnsettled(saved.filing, "The page was reloaded before the answer came.");
+}
+
+export function startPlan(): () => void {
+  const saved = sessionStorage.getItem(storageKey);
   field(form, "priority").max = String(pool.session?.max_priority ?? 0);
   form.onsubmit = (event) => event.preventDefault();
   form.oninput = ({ target }) => {
-    departureChosen ||= target === field(form, "depart");
-    if (target instanceof HTMLInputElement && target.type !== "file" && !("label" in target.dataset)) edited();
+    const input = target as HTMLInputElement;
+    departureChosen ||= input.name === "depart";
+    if (input.name === "above") forget((name) => name.endsWith("_elevation_m"));
+    if ("label" in input.dataset) save();
+    else if (input.name) edited();
   };
   startRoute((opened) => {
-    fitWanted = opened;
-    if (opened) forgetLastRoute();
+    // A speed or a home left from the last route would quietly override a new file's own.
+    if (opened) forget((name) => "route" in field(form, name).dataset && !isMargin(name));
     suggestDeparture();
     edited();
   });
+  reset();
+  if (saved) restore(JSON.parse(saved));
+  checkNow = poll(3000, check);
+  return checkNow;
 }

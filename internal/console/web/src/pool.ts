@@ -1,7 +1,7 @@
 // What every part of the page knows of the pool: its providers, their health, and the node's clock.
 
 import { make } from "./dom";
-import type { Health, Session } from "./types";
+import type { Health, Session, Standing } from "./types";
 
 // None is red or amber, which are kept for restrictions and hazards.
 const palette = ["#5cb8ff", "#b794ff", "#45dcb4", "#f58bd3", "#b9e05a", "#7c8cff", "#6fe3f5", "#d9c3a5"];
@@ -17,9 +17,16 @@ export function colourOf(id: string): string {
   return palette[place % palette.length] ?? "#93a3b8";
 }
 
+/** A provider's state. A node with no recent checkpoint may itself be behind or cut off, so it calls nobody silent. */
+export function stateOf(id: string): Standing["state"] | "not heard" | undefined {
+  const providers = pool.health?.pool.providers ?? [];
+  const state = providers.find((p) => p.id === id)?.state;
+  return state === "silent" && !providers.some((p) => p.state === "agrees") ? "not heard" : state;
+}
+
 /** A provider's state, if it is one that a dispatcher must notice. */
 export function troubleOf(id: string): string | undefined {
-  const state = pool.health?.pool.providers.find((p) => p.id === id)?.state;
+  const state = stateOf(id);
   return state === "silent" || state === "disagrees" ? state : undefined;
 }
 

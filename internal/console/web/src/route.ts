@@ -1,52 +1,87 @@
-// Where a new flight's route comes from: points drawn on the map, or a file.
+// Where a flight's route comes from: points that are drawn or typed, or a file.
 
+import { call } from "./api";
 import { byId, showTab, update } from "./dom";
 import { plural } from "./format";
-import { map } from "./map";
+import { fitPoints, map } from "./map";
+import type { LngLat, Sketch } from "./types";
 
 const maxFileBytes = 4 << 20;
 
+export interface Path {
+  waypoints: LngLat[];
+  file?: { name: string; base64: string };
+}
+
 const markers: L.Marker[] = [];
-const line = L.polyline([], { color: "#fff", weight: 1, dashArray: "4 4", interactive: false }).addTo(map);
-let file: { name: string; text: string } | undefined;
+const line = L.polyline([], { color: "#fff", weight: 1.5, dashArray: "4 4", interactive: false, className: "sketch" }).addTo(map);
+let file: Path["file"];
 let onChange: (opened: boolean) => void = () => {};
 
-/** The part of a request's route that gives its path, if there is one yet. */
-export function path(): { file: string } | { waypoints: number[][] } | undefined {
-  if (file) return { file: file.text };
-  const points = markers.map((marker) => marker.getLatLng().wrap());
-  return points.length < 2 ? undefined : { waypoints: points.map(({ lng, lat }) => [lng, lat]) };
+const locked = () => byId<HTMLFieldSetElement>("plan-inputs").disabled;
+
+export function path(): Path {
+  return { file, waypoints: markers.map((marker) => marker.getLatLng().wrap()).map(({ lng, lat }) => [lng, lat]) };
 }
+
+export const hasRoute = () => file !== undefined || markers.length > 1;
 
 function changed(opened = false): void {
   line.setLatLngs(markers.map((marker) => marker.getLatLng()));
   const drawn = `${plural(markers.length, "waypoint")}. Click to add one, or drag one to move it.`;
-  update("plan-source", file?.name ?? (markers.length > 0 ? drawn : "Click the map to draw a route, or drop a .plan, .waypoints, KML or GeoJSON file on the page."));
+  update("plan-source", file?.name ?? (markers.length > 0 ? drawn : "Click the map to draw a route, or open or drop a mission, KML, GPX or GeoJSON file."));
   byId<HTMLButtonElement>("plan-undo").disabled = markers.length === 0;
   byId<HTMLButtonElement>("plan-clear").disabled = markers.length === 0 && !file;
   onChange(opened);
 }
 
-export function addWaypoint(at: L.LatLng): void {
-  if (file) return;
+function place(at: L.LatLng): void {
   const icon = L.divIcon({ className: "waypoint", iconSize: [13, 13] });
-  markers.push(L.marker(at, { icon, draggable: true }).addTo(map).on("dragend", () => changed()));
+  markers.push(L.marker(at, { icon, draggable: true, keyboard: false }).addTo(map).on("dragend", () => changed()));
+}
+
+export function addWaypoint(at: L.LatLng): void {
+  if (file || locked()) return;
+  place(at);
   changed();
 }
 
-export function clearRoute(): void {
+export function setPath(wanted: Path = { waypoints: [] }, opened = false): void {
   for (const marker of markers.splice(0)) marker.remove();
-  file = undefined;
-  changed();
+  for (const [lng, lat] of wanted.waypoints) place(L.latLng(lat, lng));
+  file = wanted.file;
+  changed(opened);
+}
+
+/** Draws a file's route, which needs no speed or height, and says what its heights lack. */
+export async function sketch(lineName: string): Promise<Sketch> {
+  const drawn = file;
+  if (!drawn) return { points: [], needs_height: true, needs_above: true };
+  const found = await call<Sketch>("POST", "/console/sketch", { file_base64: drawn.base64, line: lineName });
+  const points = found.points.map(([lng, lat]) => L.latLng(lat, lng));
+  if (file === drawn && String(points) !== String(line.getLatLngs())) {
+    line.setLatLngs(points);
+    fitPoints(found.points);
+  }
+  return found;
 }
 
 async function open(chosen: File | undefined): Promise<void> {
-  if (!chosen) return;
+  if (!chosen || locked()) return;
   showTab("plan");
-  clearRoute();
-  if (chosen.size === 0 || chosen.size > maxFileBytes) return update("plan-source", `${chosen.name} must hold a plan of at most 4 MiB.`);
-  file = { name: chosen.name, text: await chosen.text() };
-  changed(true);
+  if (chosen.size === 0 || chosen.size > maxFileBytes) return update("plan-source", `${chosen.name} was not opened: it must hold a plan of at most 4 MiB.`);
+  const bytes = new Uint8Array(await chosen.arrayBuffer());
+  if (!locked()) setPath({ waypoints: [], file: { name: chosen.name, base64: btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join("")) } }, true);
+}
+
+function addTypedWaypoint(): void {
+  const inputs = [byId<HTMLInputElement>("plan-lat"), byId<HTMLInputElement>("plan-lng")] as const;
+  if (!inputs.every((input) => input.reportValidity())) return;
+  const at = L.latLng(inputs[0].valueAsNumber, inputs[1].valueAsNumber);
+  addWaypoint(at);
+  fitPoints(path().waypoints);
+  for (const input of inputs) input.value = "";
+  inputs[0].focus();
 }
 
 /** Calls listener whenever the route changes, and says if that is because a file was opened. */
@@ -55,11 +90,13 @@ export function startRoute(listener: typeof onChange): void {
   const picker = byId<HTMLInputElement>("plan-file");
   picker.onchange = () => open(picker.files?.[0]).finally(() => (picker.value = ""));
   byId("plan-open").onclick = () => picker.click();
-  byId("plan-clear").onclick = clearRoute;
+  byId("plan-clear").onclick = () => setPath();
   byId("plan-undo").onclick = () => {
     markers.pop()?.remove();
     changed();
   };
+  byId("plan-add").onclick = addTypedWaypoint;
+  byId("plan-lng").onkeydown = ({ key }) => void (key === "Enter" && addTypedWaypoint());
   const hover = (over: boolean) => (event: DragEvent) => {
     event.preventDefault();
     document.body.classList.toggle("dropping", over);
@@ -70,5 +107,4 @@ export function startRoute(listener: typeof onChange): void {
     hover(false)(event);
     void open(event.dataTransfer?.files[0]);
   };
-  changed();
 }

@@ -38,6 +38,8 @@ export interface Flight {
   details?: Record<string, unknown>;
 }
 
+export const isClosed = ({ state }: Flight) => state === "ended" || state === "cancelled";
+
 export type News = Pick<Flight, "id" | "reservation" | "state" | "flags" | "handoff_overdue">;
 
 export interface Obstacles {
@@ -45,6 +47,8 @@ export interface Obstacles {
   meetings?: { volume: number; reservation: string; start: string; end: string }[];
   closed_regions?: string[];
   earliest_delay_s?: number;
+  clear_higher_m?: number;
+  clear_lower_m?: number;
   next?: string;
 }
 
@@ -87,7 +91,19 @@ export interface Session {
   max_priority: number;
   providers: Member[];
   changes: number;
-  troubles: { count: number; first: News[] };
+  troubles: Troubles;
+}
+
+export interface Troubles {
+  count: number;
+  first: News[];
+  current: boolean;
+}
+
+export interface Sketch {
+  points: LngLat[];
+  needs_height: boolean;
+  needs_above: boolean;
 }
 
 export interface Filter {

@@ -1,0 +1,66 @@
+// This file lists an operator's flights that need attention, the most urgent first.
+
+package console
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/provider"
+)
+
+const maxTroubles = 50
+
+// troubles are an operator's flights that are flagged, undone, off nominal or overdue for a handoff.
+type troubles struct {
+	Count int `json:"count"`
+	// First holds at most maxTroubles of them.
+	First []client.FlightNews `json:"first"`
+	// Current is false at a node that is starting or cut off, whose list may lack some.
+	Current bool `json:"current"`
+}
+
+func (c *console) troubles(caller provider.Caller) troubles {
+	watcher := c.Provider.Watch(caller)
+	defer watcher.Close()
+	current := c.Provider.Ready() == nil
+	found := mostUrgent(watcher.Take())
+	found.Current = current
+	return found
+}
+
+func mostUrgent(all []provider.News) troubles {
+	all = slices.DeleteFunc(all, func(n provider.News) bool {
+		state := n.Entry.State
+		return !n.Undone && (state.Closed() || state <= index.Activated && len(n.Flags) == 0 && n.HandoffOverdue == "")
+	})
+	slices.SortStableFunc(all, func(a, b provider.News) int { return cmp.Compare(urgency(b), urgency(a)) })
+	found := troubles{Count: len(all), First: []client.FlightNews{}}
+	for _, n := range all[:min(len(all), maxTroubles)] {
+		news := client.FlightNews{
+			ID: n.Flight, Reservation: n.Entry.ID.String(), State: n.Entry.State.String(), HandoffOverdue: n.HandoffOverdue, Flags: []client.Flag{},
+		}
+		if n.Undone {
+			news.Flags = append(news.Flags, client.Flag{Reason: client.FlagUndone, Reservation: news.Reservation})
+		}
+		for _, flag := range n.Flags[:min(len(n.Flags), maxTroubles)] {
+			news.Flags = append(news.Flags, client.Flag{Reason: provider.FlagReason(flag), Reservation: flag.ID.String()})
+		}
+		found.First = append(found.First, news)
+	}
+	return found
+}
+
+// urgency is highest for a drone that may be in the air with no sky: one that is off nominal, or whose clearance was undone.
+func urgency(n provider.News) int {
+	switch state := n.Entry.State; {
+	case n.Undone, state.Flying() && state != index.Activated:
+		return 2
+	case state.Flying():
+		return 1
+	default:
+		return 0
+	}
+}

@@ -1,0 +1,171 @@
+// The card of whatever is selected: a flight, another's reservation, or a place on the map.
+// It is read again at every poll, so it never outlives what it shows.
+
+import { bySeaLevel, call, callForText, flightPath, messageOf, Refusal } from "./api";
+import { button, byId, type Child, type Fact, facts, make, showTab, update } from "./dom";
+import { filter, showTimeOf } from "./filter";
+import { altitudes, clock, duration, iso, startOf, times } from "./format";
+import { fitVolumes, map, refreshSky, setMarks } from "./map";
+import { amber } from "./paint";
+import { changeFlight } from "./plan";
+import { nameOf, now, providerLabel } from "./pool";
+import { badgeOf, learnOwnIds, ownId, reservationRow, stateBadge, warnings } from "./rows";
+import { type Flight, isClosed, type Obstacles, type Reservation, type Volume } from "./types";
+
+const clickPixels = 7;
+const maxChoices = 30;
+const maxCauses = 10;
+const hourMs = 3_600_000;
+/** Activating a flight longer than this before it starts is taken for a slip. */
+const earlyMs = 15 * 60_000;
+
+/** A flight id is known only for the operator's own. Here holds the volumes that were clicked. */
+interface Thing { reservation: string; flight?: string; here?: Volume[] }
+interface Place { circle: NonNullable<Volume["circle"]> }
+
+let selected: Thing | Place | undefined;
+
+function card(title: Child, badge: Child, ...body: Child[]): void {
+  const close = button("", () => select(undefined), "×");
+  close.ariaLabel = "Close";
+  update("selected", make("div", "card", make("div", "row", make("h3", "grow", title), badge, close), ...body));
+}
+
+function whereAndWhen(volumes: Volume[], here?: Volume[]): Fact[] {
+  return [here && ["Where clicked", `${times(here)} · ${altitudes(here)}`], ["In all (UTC)", times(volumes)], ["Heights", altitudes(volumes)]];
+}
+
+function actions(flight: Flight): HTMLElement {
+  const act = (label: string, method: string, suffix: string, question: () => string | false) => button("", async () => {
+    const asked = question();
+    if (asked && !confirm(asked)) return;
+    // The token is that of the card on show, so nothing is done to a flight that a colleague has changed meanwhile.
+    await callForText(method, flightPath(flight.id) + suffix, undefined, flight.token).catch((error) => {
+      const stale = error instanceof Refusal && error.status === 412;
+      alert(`${flight.id}: ${stale ? "it has just been changed or activated, so nothing was done. Look at it again." : messageOf(error)}`);
+    });
+    void loadSelected();
+    refreshSky();
+  }, label);
+  const start = startOf(flight.volumes);
+  const row = make("div", "row actions",
+    button("change", () => changeFlight(flight.id).catch((error) => alert(messageOf(error))), "Change"),
+    ...(flight.state === "accepted"
+      ? [
+        act("Activate", "POST", "/activate", () => start - now() > earlyMs && `${flight.id} does not start until ${clock(start)} UTC. Activate it now?`),
+        act("Cancel flight", "DELETE", "", () => `Cancel ${flight.id}, and give up its airspace?`),
+      ]
+      : [act("End flight", "POST", "/end", () => `End ${flight.id}? Others may then be cleared into its airspace, so it must be on the ground.`)]));
+  row.dataset.token = flight.token; // so that update replaces it when only the token has changed
+  return row;
+}
+
+/** Takes the map to where and when a flight meets the cause of its flag. */
+async function showCause(flight: Flight, cause: Reservation): Promise<void> {
+  const found = await call<Obstacles>("POST", `/v1/check?flight=${flight.id}`, { volumes: flight.volumes, priority: flight.priority }).catch(() => undefined);
+  const meetings = found?.meetings?.filter((m) => m.reservation === cause.id) ?? [];
+  const met = meetings.flatMap((m) => flight.volumes[m.volume] ?? []);
+  // A flight in the air may keep an overlap, so its dry run has no meetings.
+  fitVolumes(met.length > 0 ? met : cause.volumes);
+  showTimeOf(met.length > 0 ? meetings : startOf(cause.volumes) > startOf(flight.volumes) ? cause.volumes : flight.volumes);
+}
+
+function showOwn(flight: Flight, causes: Reservation[], here?: Volume[]): void {
+  const { departure, ...others } = flight.details ?? {};
+  const departs = typeof departure === "string" ? Date.parse(departure) : NaN;
+  const details = Object.entries(departs ? others : flight.details ?? {}).map(([key, value]): Fact => [key, typeof value === "string" ? value : JSON.stringify(value)]);
+  const causeList = make("div", "list causes", ...causes.map((cause) => reservationRow(cause, () => showCause(flight, cause))));
+  causeList.dataset.token = flight.token;
+  card(flight.id, stateBadge(flight.state),
+    ...warnings(flight),
+    causeList,
+    !isClosed(flight) && actions(flight),
+    facts(
+      departs > 0 && ["Departure", clock(departs)],
+      ...whereAndWhen(flight.volumes, here),
+      flight.delay_s > 0 && ["Delayed by", duration(flight.delay_s)],
+      ["Priority", String(flight.priority)],
+      ["Assurance", flight.assurance === "certified" ? "certified" : make("span", "warn", "majority only")],
+      ["Custodian", providerLabel(flight.custodian)],
+      ...flight.legs.slice(1).map((leg): Fact => ["Handoff", `${clock(Date.parse(leg.start))} to ${nameOf(leg.region)}`]),
+      ["Reservation", flight.reservation],
+    ),
+    details.length > 0 && make("h2", "", "Private details"),
+    details.length > 0 && facts(...details),
+  );
+  setMarks("selection", { volumes: causes.flatMap((r) => r.volumes), colour: amber }, { volumes: isClosed(flight) ? [] : flight.volumes, colour: "#fff" });
+}
+
+function showOther(r: Reservation, here?: Volume[]): void {
+  card(providerLabel(r.provider), stateBadge(badgeOf(r)),
+    facts(...whereAndWhen(r.volumes, here), r.kind === "reservation" && ["Custodian", providerLabel(r.custodian ?? r.provider)], ["Reservation", r.id]),
+    r.kind === "reservation" && make("p", "quiet", "Another operator's flight shows only where and when."),
+  );
+  setMarks("selection", { volumes: r.volumes, colour: "#fff" });
+}
+
+const readReservation = (id: string) => call<Reservation>("GET", `/v1/reservations/${id}?${bySeaLevel}`);
+
+/** Each loader returns a function that shows what it read, which is called only if the selection is still the same. */
+async function loadThing({ reservation, flight: id, here }: Thing): Promise<() => void> {
+  if (!id) {
+    const other = await readReservation(reservation);
+    return () => showOther(other, here);
+  }
+  const flight = await call<Flight>("GET", `${flightPath(id)}?${bySeaLevel}`);
+  const flags = flight.flags.filter((flag) => flag.reason !== "undone").slice(0, maxCauses);
+  const causes = (await Promise.all(flags.map((flag) => readReservation(flag.reservation).catch(() => [])))).flat();
+  await learnOwnIds(causes);
+  return () => showOwn(flight, causes, here);
+}
+
+async function loadPlace({ circle }: Place): Promise<() => void> {
+  const { from_ms, until_ms, floor_m, ceiling_m } = filter();
+  const query = async (endMs: number) => {
+    const area = { circle, floor_m, ceiling_m, above: "sea_level", start: iso(from_ms), end: iso(endMs) };
+    return (await call<{ reservations: Reservation[] }>("POST", `/v1/query?${bySeaLevel}`, { area })).reservations;
+  };
+  let found = await query(until_ms);
+  if (found.length === 0) found = await query(until_ms + hourMs); // A thin line is where a flight will be later.
+  const listed = found.slice(0, maxChoices);
+  await learnOwnIds(listed);
+  const choose = (r: Reservation) => select({ reservation: r.id, flight: ownId(r), here: r.volumes });
+  return () => {
+    if (found.length < 2) return found[0] ? choose(found[0]) : select(undefined);
+    card("Several are here", false,
+      make("div", "list", ...listed.map((r) => reservationRow(r, () => choose(r)))),
+      found.length > maxChoices && make("p", "quiet", "There are more. Zoom in, or narrow the time or height."),
+    );
+  };
+}
+
+export async function loadSelected(): Promise<void> {
+  const wanted = selected;
+  if (!wanted) return;
+  const show = await ("circle" in wanted ? loadPlace(wanted) : loadThing(wanted)).catch((error) => () => {
+    card(error instanceof Refusal && error.status === 404 ? "It has left the sky" : messageOf(error), false);
+    setMarks("selection");
+  });
+  if (selected === wanted) show();
+}
+
+export function select(wanted: Thing | Place | undefined): void {
+  selected = wanted;
+  update("selected");
+  setMarks("selection");
+  if (!wanted) return;
+  showTab("flights");
+  byId("flights").scrollTo(0, 0);
+  void loadSelected();
+}
+
+export function showFlight(flight: Flight): void {
+  select({ reservation: flight.reservation, flight: flight.id });
+  fitVolumes(flight.volumes);
+}
+
+/** Selects what the map shows at a point, or offers a choice if there are several. */
+export function selectAt(at: L.LatLng): void {
+  const radius_m = Math.min(100_000, at.distanceTo(map.layerPointToLatLng(map.latLngToLayerPoint(at).add([clickPixels, 0]))));
+  select({ circle: { center: [at.wrap().lng, at.lat], radius_m } });
+}

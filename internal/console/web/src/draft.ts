@@ -1,0 +1,119 @@
+// The form in which a flight is planned or changed, and the request that it stands for.
+// A box is shown in the main part only if this plan needs it, and a hidden box is never sent.
+
+import { bySeaLevel, call, Refusal } from "./api";
+import { byId, field } from "./dom";
+import { iso, startOf } from "./format";
+import { now } from "./pool";
+import { hasRoute, path, sketch } from "./route";
+import type { Flight, Volume } from "./types";
+
+export const form = byId<HTMLFormElement>("plan");
+
+/** The flight that is being changed, with its volumes on the ellipsoid, and the same by sea level to show. */
+export interface Original {
+  flight: Flight;
+  shown: Volume[];
+}
+
+export interface Plan {
+  request: { route?: Record<string, unknown>; volumes?: Volume[]; priority: number };
+  /** What the request would reserve, by sea level. */
+  shown: Volume[];
+  departMs: number;
+}
+
+/** Names the boxes that must be filled in before a plan can be checked. */
+export class Needs extends Error {
+  constructor(readonly names: string[]) {
+    super("More is needed");
+  }
+}
+
+export const boxes = () => [...form.querySelectorAll<HTMLInputElement>("input[name], select[name]")];
+
+const labelOf = (name: string) => field(form, name)?.closest("label");
+
+export const titleOf = (name: string) => labelOf(name)?.firstChild?.textContent?.trim();
+
+export const numberIn = (name: string) => field(form, name).valueAsNumber || 0;
+
+/** A flight that may be in the air already cannot be put off. */
+export const underWay = ({ flight }: Original) => flight.state !== "accepted" && startOf(flight.volumes) <= now();
+
+function show(shown: boolean, ...names: string[]): void {
+  for (const name of names) labelOf(name)!.hidden = !shown;
+}
+
+/** Shows the boxes for a route, or those that move the volumes of a flight that has been given no new one. */
+export function arrange(original: Original | undefined): void {
+  const moving = original !== undefined && !hasRoute();
+  for (const input of boxes()) if ("route" in input.dataset) show(!moving, input.name);
+  show(!moving, "depart");
+  show(moving, "raise");
+  show(moving && !underWay(original), "delay");
+  field(form, "flight").readOnly = original !== undefined;
+  for (const input of boxes()) input.ariaInvalid = null;
+}
+
+/** Marks a box, and brings it out from among the further settings. */
+export function askFor(name: string): void {
+  const label = labelOf(name);
+  if (!label) return;
+  field(form, name).ariaInvalid = "true";
+  if (label.closest("details")) byId("plan-asked").append(label);
+}
+
+/** Empties some boxes, and puts those that were asked for away again. */
+export function forget(unwanted: (name: string) => boolean): void {
+  for (const input of boxes().filter(({ name }) => unwanted(name))) {
+    input.value = "";
+    if (input.closest("#plan-asked")) byId("plan-settings").append(labelOf(input.name)!);
+  }
+}
+
+function valueOf(input: HTMLInputElement): unknown {
+  if (input.type === "number") return input.valueAsNumber;
+  const numbers = input.value.split(",").map((part) => Number(part.trim() || NaN));
+  if (input.name !== "home" && input.name !== "ground_elevation_m") return input.value;
+  if (numbers.some(Number.isNaN) || numbers.length !== 2) throw new Refusal(400, `must be two numbers: ${input.placeholder}`, input.name);
+  return input.name === "home" ? numbers.reverse() : numbers;
+}
+
+async function routePlan(priority: number): Promise<Plan> {
+  const { needs_height, needs_above } = await sketch(field(form, "line").value);
+  show(needs_height, "altitude_m");
+  show(needs_above, "above");
+  const { file, waypoints } = path();
+  const departMs = field(form, "depart").valueAsNumber;
+  const route: Record<string, unknown> = { ...(file ? { file_base64: file.base64 } : { waypoints }), ...(departMs && { depart: iso(departMs) }) };
+  for (const input of boxes()) {
+    if ("route" in input.dataset && !labelOf(input.name)!.hidden && input.value.trim() !== "") route[input.name] = valueOf(input);
+  }
+  // The API would take heights with no reference to be on the ellipsoid, which no pilot means.
+  const needs = needs_above && !route.above ? ["above"] : [];
+  try {
+    const { volumes } = await call<{ volumes: Volume[] }>("POST", `/v1/route?${bySeaLevel}`, { route });
+    if (needs.length === 0) return { request: { route, priority }, shown: volumes, departMs };
+  } catch (error) {
+    const named = error instanceof Refusal && error.field === "route" ? [...error.message.matchAll(/set (\w+) \(/g)] : [];
+    if (named.length === 0 && !(needs.length > 0 && error instanceof Refusal && error.message.includes("set above"))) throw error;
+    needs.unshift(...named.map(([, name = ""]) => name));
+  }
+  throw new Needs(needs);
+}
+
+function movedPlan({ flight, shown }: Original, priority: number): Plan {
+  const [delayMs, raiseM] = [1000 * numberIn("delay"), numberIn("raise")];
+  // An unmoved time keeps its text, which may be finer than a millisecond.
+  const later = (time: string) => (delayMs === 0 ? time : iso(Date.parse(time) + delayMs));
+  const move = (v: Volume) => ({ ...v, start: later(v.start), end: later(v.end), floor_m: v.floor_m + raiseM, ceiling_m: v.ceiling_m + raiseM });
+  const departMs = (Date.parse(String(flight.details?.departure)) || startOf(flight.volumes)) + delayMs;
+  return { request: { volumes: flight.volumes.map(move), priority }, shown: shown.map(move), departMs };
+}
+
+export async function readPlan(original: Original | undefined): Promise<Plan> {
+  const bad = boxes().find((input) => input.validity.badInput && !labelOf(input.name)!.hidden);
+  if (bad) throw new Refusal(400, "is not filled in properly", bad.name);
+  return original && !hasRoute() ? movedPlan(original, numberIn("priority")) : routePlan(numberIn("priority"));
+}

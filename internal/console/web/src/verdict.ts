@@ -1,0 +1,120 @@
+// What the pool says of a plan, and the ways round whatever blocks it.
+
+import { bySeaLevel, call, messageOf, Refusal } from "./api";
+import { button, type Child, field, make, update } from "./dom";
+import { askFor, form, Needs, numberIn, type Original, type Plan, titleOf, underWay } from "./draft";
+import { showTimeOf } from "./filter";
+import { altitudes, clock, duration, plural, times } from "./format";
+import { fitVolumes, setMarks } from "./map";
+import { amber, red } from "./paint";
+import { nameOf, now } from "./pool";
+import { learnOwnIds, reservationRow } from "./rows";
+import type { Obstacles } from "./types";
+
+const maxListed = 50;
+
+export interface Judged {
+  plan: Plan;
+  found: Obstacles;
+  /** What would block the plan if it had no priority. Only a plan that is clear has this. */
+  displaced?: Obstacles;
+}
+
+export const verdict = (tone: string, title: string, ...body: Child[]) => update("verdict", make("div", "card", make("h3", tone, title), ...body));
+
+export const soon = () => Math.ceil(now() / 60_000 + 4) * 60_000;
+
+const isClear = (found: Obstacles) => found.conflicts.length === 0 && !found.closed_regions?.length && found.earliest_delay_s === 0;
+
+export const hasLeft = (plan: Plan, original?: Original) => plan.departMs < now() && !(original && underWay(original));
+
+export async function judge(plan: Plan, original?: Original): Promise<Judged> {
+  const check = (priority: number) => call<Obstacles>("POST", `/v1/check?${bySeaLevel}${original ? `&flight=${original.flight.id}` : ""}`, { ...plan.request, priority });
+  const found = await check(plan.request.priority);
+  const displaced = isClear(found) && plan.request.priority > 0 ? await check(0) : undefined;
+  await learnOwnIds((displaced ?? found).conflicts.slice(0, maxListed));
+  return { plan, found, displaced };
+}
+
+/** Marks the boxes that a refusal names, and words it with their labels. */
+export function showProblem(error: unknown): void {
+  if (error instanceof Needs) {
+    error.names.forEach(askFor);
+    return verdict("warn", error.message, make("p", "", error.names.map((name) => titleOf(name) ?? name).join(" · ")));
+  }
+  const named = error instanceof Refusal ? error.field : "";
+  const name = named.replace("route.", "");
+  const why = messageOf(error).replace(`${named}: `, "").replace(/\b[a-z]+(_[a-z]+)+\b/g, (word) => `“${titleOf(word) ?? word}”`);
+  askFor(name);
+  const subject = name === "file" ? "The file" : titleOf(name);
+  verdict("bad", "This cannot be checked", make("p", "", subject !== undefined && make("b", "", `${subject} `), why));
+}
+
+/** A button that puts a value in a box. */
+function offer(className: string, text: string, name: string, value: number): HTMLElement {
+  const control = button(className, () => {
+    field(form, name).valueAsNumber = value;
+    field(form, name).dispatchEvent(new Event("input", { bubbles: true }));
+  }, text);
+  control.dataset.value = String(value);
+  return control;
+}
+
+function offerDeparture(plan: Plan, atMs: number): HTMLElement {
+  const text = `Depart at ${clock(atMs)}, ${duration((atMs - plan.departMs) / 1000)} later`;
+  return plan.request.route ? offer("primary", text, "depart", atMs) : offer("primary", text, "delay", numberIn("delay") + Math.ceil((atMs - plan.departMs) / 1000));
+}
+
+function offerHeight({ request: { route } }: Plan, byM: number): Child {
+  if (byM === 0) return false;
+  const way = `${Math.abs(byM)} m ${byM > 0 ? "higher" : "lower, if the ground allows"}`;
+  // Moving the volumes of a file would not move the aircraft that flies it.
+  if (route && route.altitude_m === undefined) return make("p", "", `It would be clear ${way}. Change the file's heights and open it again.`);
+  const name = route ? "altitude_m" : "raise";
+  return offer(byM > 0 ? "other higher" : "other lower", `Fly ${way}`, name, numberIn(name) + byM);
+}
+
+/** Lists what a plan meets, and marks it on the map. */
+function meetingList(plan: Plan, { conflicts, meetings = [] }: Obstacles): Child[] {
+  const volumesOf = (some: typeof meetings) => [...new Set(some.map((m) => m.volume))].flatMap((i) => plan.shown[i] ?? []);
+  const listed = conflicts.slice(0, maxListed);
+  setMarks("plan", { volumes: listed.flatMap((r) => r.volumes), colour: amber }, { volumes: plan.shown, colour: "#fff" }, { volumes: volumesOf(meetings), colour: red });
+  const rows = listed.map((r) => {
+    const own = meetings.filter((m) => m.reservation === r.id);
+    const spans = own.length > 0 ? own : r.volumes;
+    return reservationRow(r, () => (showTimeOf(spans), fitVolumes(volumesOf(own))), `meets ${times(spans)}`);
+  });
+  return [make("div", "list", ...rows), conflicts.length > rows.length && make("p", "quiet", `The first ${rows.length} are listed.`)];
+}
+
+export function showJudged({ plan, found, displaced }: Judged, original: Original | undefined, file: () => void, notice?: string): void {
+  const howMany = (o: Obstacles, noun: string) => `${o.next ? "over " : ""}${plural(o.conflicts.length, noun)}`;
+  const said = notice !== undefined && make("p", "warn", notice);
+  const rest = [make("p", "quiet", `${times(plan.shown)} UTC · ${altitudes(plan.shown)}`), ...meetingList(plan, displaced ?? found)];
+  const displaces = displaced !== undefined && displaced.conflicts.length > 0 && howMany(displaced, "flight");
+  const verb = original ? "Change" : "File";
+  const flying = original !== undefined && underWay(original);
+
+  if (hasLeft(plan, original)) {
+    const anyway = isClear(found) && button("other", file, `${verb} it all the same${displaces ? `, and displace ${displaces}` : ""}`);
+    return verdict("warn", "The departure has passed", said, offerDeparture(plan, soon()), anyway, ...rest);
+  }
+  if (displaces) {
+    const effect = make("p", "", "They will be flagged, and cannot take off until they are moved.");
+    return verdict("warn", `Displaces ${displaces}`, said, button("primary danger", file, `${verb} at priority ${plan.request.priority}, and displace them`), effect, ...rest);
+  }
+  if (isClear(found)) {
+    const mayOverlap = flying && original.flight.flags.length > 0;
+    const caution = mayOverlap && make("p", "warn", "A flight in the air may keep an overlap that it has, so its flags may stay.");
+    return verdict(mayOverlap ? "warn" : "good", mayOverlap ? "Allowed" : "Clear", said, caution, button("primary", file, `${verb} this flight`), ...rest);
+  }
+  const delay = flying ? undefined : found.earliest_delay_s;
+  verdict("bad", found.conflicts.length > 0 ? `Blocked: ${howMany(found, "conflict")}` : "Blocked",
+    said,
+    ...(found.closed_regions ?? []).map((region) => make("p", "", `The region of ${nameOf(region)} is closed to this flight.`)),
+    delay ? offerDeparture(plan, plan.departMs + 1000 * Math.ceil(delay)) : make("p", "", "No clear departure was found."),
+    offerHeight(plan, found.clear_higher_m ?? 0),
+    offerHeight(plan, -(found.clear_lower_m ?? 0)),
+    ...rest,
+  );
+}
