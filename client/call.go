@@ -268,7 +268,7 @@ func readAnswer(response *http.Response, out any) (int, error) {
 }
 
 func errorOf(response *http.Response, body []byte) *Error {
-	answer := &Error{Status: response.StatusCode}
+	answer := &Error{Status: response.StatusCode, RequestID: response.Header.Get(RequestIDHeader)}
 	if decodeJSON(body, answer) != nil || answer.Code == "" {
 		answer.Problem = Problem{Code: "unexpected_answer", Message: http.StatusText(response.StatusCode)}
 	}

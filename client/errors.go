@@ -12,6 +12,9 @@ import (
 // settled the matter. Repeat the same call to learn the outcome.
 var ErrOutcomeUnknown = errors.New("outcome unknown")
 
+// RequestIDHeader names a request in its answer, and in the log and traces of the node that answered.
+const RequestIDHeader = "X-Request-Id"
+
 // Problem is the "error" member of every answer that is not a success.
 type Problem struct {
 	Code    string `json:"code"`
@@ -24,7 +27,9 @@ type Problem struct {
 type Error struct {
 	Status     int           `json:"-"`
 	RetryAfter time.Duration `json:"-"`
-	Problem    `json:"error"`
+	// RequestID lets the provider find the request in its log.
+	RequestID string `json:"-"`
+	Problem   `json:"error"`
 	Obstacles
 }
 

@@ -29,6 +29,8 @@ type Ticket struct {
 	working atomic.Bool
 	kind    gateKind
 	began   time.Time
+
+	waits [stages]atomic.Int64 // in nanoseconds
 }
 
 type ticketKey struct{}
@@ -204,6 +206,7 @@ func (t *Ticket) pass(kind gateKind, class Class, timeLeft time.Duration) error 
 	if w == nil {
 		return nil
 	}
+	defer t.Count(Turn, time.Now())
 	return <-w.answer
 }
 

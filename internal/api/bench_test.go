@@ -1,15 +1,19 @@
 package api
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/admission"
 )
 
 // boxes returns volumes whose coordinates and times use every digit, one after another from a slot.
@@ -59,5 +63,19 @@ func BenchmarkQuery(b *testing.B) {
 				}
 			})
 		})
+	}
+}
+
+// BenchmarkStory is what an id and the count of two waits add to a request that is neither logged nor exported.
+func BenchmarkStory(b *testing.B) {
+	w := httptest.NewRecorder()
+	c := &Call{Writer: w, server: serveOne(b).server, route: new(Route), status: http.StatusOK}
+	c.ticket.Context = b.Context()
+	done, began := func(context.Context) error { return nil }, time.Now()
+	b.ReportAllocs()
+	for b.Loop() {
+		nameAnswer(w)
+		_, _ = admission.Await(&c.ticket, admission.Pool, done), admission.Await(&c.ticket, admission.Book, done)
+		c.tell(began, time.Millisecond)
 	}
 }

@@ -82,6 +82,8 @@ type Call struct {
 	out     []byte
 	sent    int
 	started bool
+	// code is that of its error, if it is one.
+	code string
 	// isCompact is set if the answer is not JSON.
 	isCompact bool
 	// unsent is why a long answer was given up before any of it was sent.

@@ -69,10 +69,10 @@ func (s *Server) routes() map[string]Route {
 		"POST /v1/restore":            {Serve: s.restore, Lasting: true, Access: ProviderOnly, WithoutPool: true},
 		"GET /v1/evidence":            {Serve: s.getEvidence, Access: ProviderOnly, WithoutBook: true},
 
-		"GET /v1/status":       {Serve: s.getStatus, Access: Public},
-		"GET /healthz":         {Serve: answerEmpty, Access: Public},
-		"GET /readyz":          {Serve: s.getReady, Access: Public},
-		"GET /metrics":         {Serve: Plain(metrics), Access: Public},
+		"GET /v1/status":       {Serve: s.getStatus, Access: Public, Probe: true},
+		"GET /healthz":         {Serve: answerEmpty, Access: Public, Probe: true},
+		"GET /readyz":          {Serve: s.getReady, Access: Public, Probe: true},
+		"GET /metrics":         {Serve: Plain(metrics), Access: Public, Probe: true},
 		"GET /v1/openapi.yaml": {Serve: getOpenAPI, Access: Public},
 		"/v1/":                 {Serve: s.noSuchRoute, Access: Public, AnyQuery: true},
 	}

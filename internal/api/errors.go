@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admission"
 	"github.com/airpact/airpact/internal/feed"
 	"github.com/airpact/airpact/internal/geo"
@@ -83,7 +84,7 @@ func (c *Call) trueReason(ctx context.Context, err error) error {
 func (c *Call) fail(err error) {
 	problem := problemOf(err)
 	if problem == errInternal {
-		c.server.config.Logger.Error("a request failed", "route", c.Request.Pattern, "error", err)
+		c.server.config.Logger.Error("a request failed", "route", c.Request.Pattern, "request_id", c.Writer.Header().Get(client.RequestIDHeader), "error", err)
 	}
 	if c.started {
 		panic(http.ErrAbortHandler) // Only a broken connection can say that the answer is not whole.
@@ -95,6 +96,7 @@ func (c *Call) fail(err error) {
 		c.Writer.Header().Set("WWW-Authenticate", "Bearer")
 	}
 	c.begin(problem.Status)
+	c.code = problem.Code
 	c.out = appendString(append(c.out, `{"error":{"code":`...), problem.Code)
 	c.out = appendString(append(c.out, `,"message":`...), problem.Message)
 	if problem.Field != "" {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"go.opentelemetry.io/otel/trace"
 
 	"github.com/airpact/airpact/internal/admission"
 	"github.com/airpact/airpact/internal/book"
@@ -60,6 +61,10 @@ type Config struct {
 	// Registry is served at /metrics, with the process's and the API's own metrics added.
 	Registry *prometheus.Registry
 	Logger   *slog.Logger
+	// Tracer gets a span for each request. It is nil if there is no collector.
+	Tracer trace.Tracer
+	// LastSync says how long the latest sync of this node's disk took. It may be nil.
+	LastSync func() time.Duration
 }
 
 // Server is one node's HTTP handler.
@@ -70,6 +75,7 @@ type Server struct {
 	scheduler *admission.Scheduler
 	deadlines deadlines
 	metrics   metrics
+	stories   stories
 	// stopping ends when the server shuts down, and event streams with it.
 	stopping context.Context
 	stop     context.CancelFunc
@@ -111,6 +117,8 @@ type Route struct {
 	WithoutPool bool
 	// Lasting marks a stream or a download, whose length is no wait.
 	Lasting bool
+	// Probe marks a route that monitors call again and again, so its calls are neither logged nor traced.
+	Probe bool
 }
 
 // New returns a server with all of the API's routes.
@@ -121,7 +129,7 @@ func New(config Config) *Server {
 		config: config, provider: config.Provider, mux: http.NewServeMux(), scheduler: admission.New(min(runtime.GOMAXPROCS(0), runtime.NumCPU())),
 	}
 	s.stopping, s.stop = context.WithCancel(context.Background())
-	s.metrics = s.newMetrics()
+	s.metrics, s.stories = s.newMetrics(), newStories()
 	for pattern, route := range s.routes() {
 		s.Handle(pattern, route)
 	}
@@ -133,6 +141,7 @@ func New(config Config) *Server {
 
 // ServeHTTP implements http.Handler.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	nameAnswer(w)
 	if namesDots(r) {
 		c := &Call{Writer: w, Request: r, server: s}
 		c.fail(errDots)
@@ -155,10 +164,13 @@ func (s *Server) Handle(pattern string, route Route) {
 		defer c.drain()
 		defer func() {
 			c.leave(began)
-			metrics.count(cmp.Or(c.status, http.StatusOK))
+			took := time.Since(began)
+			c.status = cmp.Or(c.status, http.StatusOK)
+			metrics.count(c.status)
 			if !route.Lasting && c.status != http.StatusTooEarly { // That is no answer yet.
-				metrics.observe(time.Since(began))
+				metrics.observe(took)
 			}
+			c.tell(began, took)
 		}()
 		if err := c.serve(began); err != nil {
 			c.fail(err)

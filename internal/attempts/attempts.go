@@ -157,6 +157,7 @@ func submit[R any](ctx context.Context, p *Proposer, command []byte, class repli
 	if err != nil {
 		return nil, err
 	}
+	defer admission.Of(ctx).Count(admission.Pool, time.Now())
 	value, err := pending.Wait(ctx)
 	result, ok := value.(*R)
 	if err != nil || !ok {

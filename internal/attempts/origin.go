@@ -121,7 +121,7 @@ func (p *Proposer) guard(ctx context.Context, o *Origin, try Try) ([]byte, error
 	}
 	// A relayed write that a verdict not yet applied here would fence comes back, and would be held again.
 	if o.Relayed {
-		if err := p.Log.Barrier(ctx); err != nil {
+		if err := admission.Await(ctx, admission.Pool, p.Log.Barrier); err != nil {
 			return nil, err
 		}
 	}

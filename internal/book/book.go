@@ -9,7 +9,9 @@ package book
 import (
 	"context"
 	"fmt"
+	"time"
 
+	"github.com/airpact/airpact/internal/admission"
 	"github.com/airpact/airpact/internal/replica"
 )
 
@@ -51,6 +53,7 @@ func (p *Pending) Wait(ctx context.Context) error {
 }
 
 func (p *Pending) outcome(ctx context.Context) (outcome, error) {
+	defer admission.Of(ctx).Count(admission.Book, time.Now())
 	result, err := p.waiter.Wait(ctx)
 	if err != nil {
 		return outcome{}, err
@@ -111,7 +114,9 @@ func (b *Book) Roster() *replica.Roster { return b.machine.Roster() }
 
 // Barrier returns once local reads show every write acknowledged, at any node,
 // before the call.
-func (b *Book) Barrier(ctx context.Context) error { return b.log.Barrier(ctx) }
+func (b *Book) Barrier(ctx context.Context) error {
+	return admission.Await(ctx, admission.Book, b.log.Barrier)
+}
 
 // BeginBarrier starts a Barrier for a caller that has other things to wait for meanwhile.
 func (b *Book) BeginBarrier() (wait func(context.Context) error) { return b.log.BeginBarrier() }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/airpact/airpact/internal/admission"
 	"github.com/airpact/airpact/internal/f3548/registry"
 	"github.com/airpact/airpact/internal/f3548/wire"
 	"github.com/airpact/airpact/internal/replica"
@@ -32,7 +33,7 @@ func (s *Server) getAvailability(ctx context.Context, c *call) error {
 	uss, err := c.uss()
 	if err != nil {
 		return err
-	} else if err := s.Log.Barrier(ctx); err != nil {
+	} else if err := admission.Await(ctx, admission.Pool, s.Log.Barrier); err != nil {
 		return err
 	}
 	return c.answerStatus(s.Registry.Status(uss))

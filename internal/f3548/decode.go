@@ -11,6 +11,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/google/uuid"
 
+	"github.com/airpact/airpact/internal/admission"
 	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/issuers"
@@ -206,7 +207,7 @@ func (s *Server) readQuery(ctx context.Context, c *call) (*geo.Plan, error) {
 	area, err := readArea("area_of_interest", in.Area)
 	if err != nil {
 		return nil, err
-	} else if err := s.Log.Barrier(ctx); err != nil {
+	} else if err := admission.Await(ctx, admission.Pool, s.Log.Barrier); err != nil {
 		return nil, err
 	}
 	return area, c.Wide(area.AreaKm2(0))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/airpact/airpact/internal/admission"
 	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/f3548/registry"
 	"github.com/airpact/airpact/internal/f3548/token"
@@ -41,7 +42,7 @@ type handler = func(context.Context, *call) error
 // find returns the reference that the path names, freshly.
 func (s *Server) find(ctx context.Context, c *call, k kind) (*registry.Reference, error) {
 	id, _ := index.ParseID(c.Request.PathValue("id")) // A native entry's may be of any version.
-	if err := s.Log.Barrier(ctx); err != nil {
+	if err := admission.Await(ctx, admission.Pool, s.Log.Barrier); err != nil {
 		return nil, err
 	}
 	if r := s.Registry.Reference(id); r != nil && r.IsConstraint() == k.constraint {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 
+	"github.com/airpact/airpact/internal/admission"
 	"github.com/airpact/airpact/internal/f3548/registry"
 	"github.com/airpact/airpact/internal/f3548/wire"
 	"github.com/airpact/airpact/internal/geo"
@@ -20,7 +21,7 @@ func (s *Server) getSubscription(ctx context.Context, c *call) error {
 	id, err := c.id()
 	if err != nil {
 		return err
-	} else if err := s.Log.Barrier(ctx); err != nil {
+	} else if err := admission.Await(ctx, admission.Pool, s.Log.Barrier); err != nil {
 		return err
 	}
 	switch sub := s.Registry.Subscription(id); {

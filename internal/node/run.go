@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.opentelemetry.io/otel/trace"
 
 	"github.com/airpact/airpact/internal/api"
 	"github.com/airpact/airpact/internal/book"
@@ -72,6 +73,7 @@ type node struct {
 	closers []func() // run last to first
 
 	certificate *servedCertificate // nil for plain HTTP; it outlasts this life
+	tracer      trace.Tracer       // nil without a collector
 
 	foundsBook     bool   // the life before this one saw the book's generation rise
 	diskFailed     bool   // the life before this one ended for its disk
@@ -128,6 +130,11 @@ func Run(ctx context.Context, options Options) (err error) {
 		fs = faultyDisk(ctx, options.DiskFaultFile)
 	}
 	log := cmp.Or(options.Logger, slog.Default()).With("node", config.Name)
+	tracer, stopTraces, err := vitals.StartTraces(ctx, config.Name, log)
+	if err != nil {
+		return fmt.Errorf("the OTEL_ settings: %w", err)
+	}
+	defer stopTraces()
 	var certificate *servedCertificate
 	if config.TLSCert != "" {
 		certificate = &servedCertificate{certFile: within(options.Dir, config.TLSCert), keyFile: within(options.Dir, config.TLSKey)}
@@ -139,7 +146,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	for foundsBook, diskFailed := false, false; ; {
 		n := &node{
 			foundsBook: foundsBook, diskFailed: diskFailed, options: options, config: config, log: log, now: now, fs: fs,
-			certificate: certificate, syncs: vitals.NewSyncs(), charterChanged: make(chan struct{}, 1),
+			certificate: certificate, tracer: tracer, syncs: vitals.NewSyncs(), charterChanged: make(chan struct{}, 1),
 		}
 		switch err := n.live(ctx); {
 		case errors.Is(err, errNewKey), errors.Is(err, errNewBook), errors.Is(err, errRoomAgain):
@@ -378,8 +385,8 @@ func (n *node) serve(listener net.Listener, secure *tls.Config) error {
 		return err
 	}
 	routes := api.New(api.Config{
-		Terrain: terrain,
-		Node:    n.config.Name, Version: Version(), Provider: n.provider, Index: n.index, Feed: n.feed, Book: n.book,
+		Terrain: terrain, Tracer: n.tracer, LastSync: n.syncs.Last,
+		Node: n.config.Name, Version: Version(), Provider: n.provider, Index: n.index, Feed: n.feed, Book: n.book,
 		IndexLog: n.indexLog, BookLog: bookLog, Load: toldLoad(load.Percent), Registry: metrics, Logger: n.log,
 		Receipts: receipt.New(receipt.Config{
 			Node: n.config.Name, Key: n.key, Index: n.index, Barrier: n.indexLog.Barrier, Network: n.mesh.Network(mesh.Receipts),

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/admission"
 	"github.com/airpact/airpact/internal/book"
 )
 
@@ -94,7 +95,7 @@ func (p *Provider) AuthenticateMeanwhile(ctx context.Context, token string) (_ C
 	}
 	wait := p.book.BeginBarrier()
 	return seen.(Caller), func(ctx context.Context) error {
-		if err := wait(ctx); err != nil {
+		if err := admission.Await(ctx, admission.Book, wait); err != nil {
 			return unavailable(theBook, err)
 		}
 		_, err := p.localCaller(token, hash)

@@ -168,7 +168,7 @@ func (p *Provider) poolReady() error { return Explain(p.proposer.Ready()) }
 
 // Fresh returns once the local index shows all that was acknowledged before.
 func (p *Provider) Fresh(ctx context.Context) error {
-	if err := p.log.Barrier(ctx); err != nil {
+	if err := admission.Await(ctx, admission.Pool, p.log.Barrier); err != nil {
 		return unavailable(thePool, err)
 	}
 	return Explain(admission.Of(ctx).Work())
