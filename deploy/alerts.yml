@@ -106,6 +106,18 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps dropping peers' traffic: {{ $labels.reason }}"
 
+      - alert: AirpactNotifications
+        expr: increase(airpact_f3548_notifications_total{outcome=~"refused|failed|stale|overflowed"}[5m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A standard subscriber was not told of a native change by {{ $labels.instance }}: {{ $labels.outcome }}"
+
+      - alert: AirpactPriorities
+        expr: increase(airpact_f3548_priorities_total{outcome=~"not_higher|failed|overflowed"}[5m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A standard intent's priority is unknown, or too low for what it overlaps, at {{ $labels.instance }}: {{ $labels.outcome }}"
+
       - alert: AirpactSlowDisk
         expr: histogram_quantile(0.9, rate(airpact_disk_sync_seconds_bucket[5m])) > 0.1
         for: 10m

@@ -117,9 +117,9 @@ type Quotas struct {
 type Standard struct {
 	Issuers []Issuer `json:"issuers,omitempty"`
 	// NotificationHosts lists, by provider id, the hosts that may be sent
-	// notifications for that provider's subscriptions.
+	// notifications for that provider's subscriptions, and asked for its intents' priorities.
 	NotificationHosts map[string][]string `json:"notification_hosts,omitempty"`
-	// PlainOverlap lets references that declare no priority overlap each other.
+	// PlainOverlap lets references that declare no priority overlap any reservation.
 	PlainOverlap bool `json:"plain_overlap,omitempty"`
 }
 
@@ -129,11 +129,15 @@ type Issuer struct {
 	Name     string `json:"name"`
 	Provider string `json:"provider"`
 	// PublicKeyPEM is the RSA key that verifies the tokens.
-	PublicKeyPEM string `json:"public_key_pem"`
+	PublicKeyPEM string `json:"public_key_pem,omitempty"`
+	// KeysURL, in its place, is where the issuer publishes its keys as a JSON Web Key Set.
+	KeysURL string `json:"keys_url,omitempty"`
 	// Subjects, if set, are the only "sub" claims that it may vouch for.
 	Subjects []string `json:"subjects,omitempty"`
 	// Audiences are the hosts, beside those of a node's own provider, that its tokens may be addressed to.
 	Audiences []string `json:"audiences,omitempty"`
+	// Priorities gives, by subject, the priority of the intents whose writes declare none.
+	Priorities map[string]int `json:"priorities,omitempty"`
 }
 
 // New returns the first charter of a pool, with default quotas.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"regexp"
+	"strings"
 
 	"github.com/airpact/airpact/internal/geo"
 )
@@ -139,8 +140,8 @@ func (c *Charter) checkGuests() error {
 		}
 	}
 	for i, issuer := range c.Standard.Issuers {
-		if issuer.Name == "" || issuer.PublicKeyPEM == "" || c.Provider(issuer.Provider) == nil {
-			return fmt.Errorf("standard.issuers[%d]: needs a name, a key and a provider that is a member", i)
+		if err := c.checkIssuer(issuer); err != nil {
+			return fmt.Errorf("standard.issuers[%d]: %w", i, err)
 		}
 	}
 	for i, id := range c.Freed {
@@ -154,6 +155,23 @@ func (c *Charter) checkGuests() error {
 	for id := range c.Standard.NotificationHosts {
 		if c.Provider(id) == nil {
 			return errors.New("standard.notification_hosts: lists a provider that is not a member")
+		}
+	}
+	return nil
+}
+
+func (c *Charter) checkIssuer(issuer Issuer) error {
+	member := c.Provider(issuer.Provider)
+	if issuer.Name == "" || (issuer.PublicKeyPEM == "") == (issuer.KeysURL == "") || member == nil {
+		return errors.New("needs a name, a provider that is a member, and either public_key_pem or keys_url")
+	}
+	starts := func(prefix string) bool { return strings.HasPrefix(issuer.KeysURL, prefix) }
+	if issuer.KeysURL != "" && !starts("https://") && !starts("http://127.0.0.1:") && !starts("http://localhost:") {
+		return errors.New("keys_url: must be https, unless it is a port of 127.0.0.1 or localhost")
+	}
+	for _, priority := range issuer.Priorities {
+		if priority < 0 || priority > member.MaxPriority {
+			return fmt.Errorf("priorities: %s may use 0 to %d", member.ID, member.MaxPriority)
 		}
 	}
 	return nil

@@ -254,6 +254,32 @@ func TestAlertOfACertificateThatRunsOut(t *testing.T) {
 	w.require(wait, "AirpactCertificate")
 }
 
+func TestAlertsOfAStandardUSS(t *testing.T) {
+	p := newWatched(t, 1, 1)
+	require.NoError(t, p.Start(patient(t)))
+	w := watcher{t, p.Nodes[0]}
+	w.requireQuiet()
+	signer, err := pool.Signer(p.Dir, w.node.Provider)
+	require.NoError(t, err)
+	u := newStandardUSS(t, w.node, func(*http.Request) bool { return true })
+	bearer, err := signer.Mint("uss", "127.0.0.1", "utm.strategic_coordination", time.Now().Add(time.Hour))
+	require.NoError(t, err)
+	number := 0
+	w.require(func() {
+		number++
+		u.file(bearer, plan(number), 1_000_001)
+		wait()
+	}, "AirpactPriorities")
+
+	u = newStandardUSS(t, w.node, func(*http.Request) bool { return false })
+	w.require(func() {
+		number++
+		u.subscribe(bearer, plan(number))
+		file(t, nodeClient(t, w.node), number)
+		wait()
+	}, "AirpactNotifications")
+}
+
 func TestEveryAlertIsCaused(t *testing.T) {
 	caused := named(t, "internal/e2e/alerted_linux_test.go", `"(Airpact\w+)"`)
 	for _, alert := range named(t, alertRules, `alert: Airpact(\w+)`) {

@@ -1,6 +1,7 @@
 package f3548
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -150,7 +151,7 @@ func (in *referenceInput) read(k kind, caller *token.Caller, now time.Time) (*wi
 	case in.Suffix != nil && !isRecentUUID(*in.Suffix, now):
 		return nil, invalid("requested_ovn_suffix", "must be a version 7 UUID made within the last five minutes")
 	default:
-		put.State, put.Priority = uint32(state), in.Priority
+		put.State, put.Priority = uint32(state), cmp.Or(in.Priority, caller.Priority)
 	}
 	if in.Suffix != nil {
 		put.OvnSuffix = *in.Suffix

@@ -23,6 +23,7 @@ import (
 	"github.com/airpact/airpact/internal/attempts"
 	"github.com/airpact/airpact/internal/f3548/registry"
 	"github.com/airpact/airpact/internal/f3548/token"
+	"github.com/airpact/airpact/internal/issuers"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/replica"
 )
@@ -52,6 +53,7 @@ type Server struct {
 	Config
 	api      *api.Server
 	verifier atomic.Pointer[token.Verifier]
+	keys     *issuers.Keys
 	relay    *relay
 	usses    *usses
 	notifier *notifier
@@ -77,6 +79,7 @@ type route struct {
 func New(config Config, to *api.Server) *Server {
 	s := &Server{Config: config, api: to}
 	s.Logger = cmp.Or(s.Logger, slog.Default())
+	s.keys = issuers.NewKeys(s.Logger)
 	s.proposer = &attempts.Proposer{Provider: s.Provider, Index: s.Registry.Index(), Log: s.Log, Now: s.Now}
 	s.relay, s.usses, s.notifier, s.learner = newRelay(config.Network), newUSSes(s), newNotifier(s), newLearner(s)
 	for pattern, r := range s.routes() {
@@ -98,6 +101,7 @@ func (s *Server) Run(ctx context.Context) {
 	parts.Go(func() { s.proposer.Run(ctx) })
 	parts.Go(func() { s.learner.run(ctx) })
 	parts.Wait()
+	s.keys.Close()
 	s.usses.client.CloseIdleConnections()
 }
 
@@ -207,11 +211,13 @@ func (s *Server) authenticate(bearer string) (*token.Caller, error) {
 	}
 	verifier := s.verifier.Load()
 	if pact := s.Registry.Index().Charter(); verifier == nil || verifier.Charter != pact {
-		verifier = token.NewVerifier(pact, s.Provider)
+		verifier = token.NewVerifier(pact, s.Provider, s.keys)
 		s.verifier.Store(verifier)
 	}
 	caller, err := verifier.Verify(bearer, s.now())
-	if err != nil {
+	if errors.Is(err, issuers.ErrNoKeys) {
+		return nil, refuse(http.StatusServiceUnavailable, "the access token cannot be judged yet: %v", issuers.ErrNoKeys)
+	} else if err != nil {
 		if pool := s.poolTime(); s.Now().Sub(pool) > clockDoubt {
 			if _, err := verifier.Verify(bearer, pool); err == nil {
 				return nil, refuse(http.StatusServiceUnavailable, "this node's clock is ahead of the pool's, so it cannot tell whether the access token has expired")

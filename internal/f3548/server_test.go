@@ -35,7 +35,7 @@ func TestOnlyGoodTokensAreTaken(t *testing.T) {
 	}
 	sign(rs256, alpha.Key).create(r.intent(spot{}))
 
-	verifier, text := token.NewVerifier(r.nodes["alpha"].machine.Index().Charter(), "alpha"), sign(rs256, alpha.Key).bearer
+	verifier, text := token.NewVerifier(r.nodes["alpha"].machine.Index().Charter(), "alpha", nil), sign(rs256, alpha.Key).bearer
 	_, err := verifier.Verify(text, time.Now())
 	require.NoError(t, err)
 	_, err = verifier.Verify(text, time.Now().Add(2*time.Minute))

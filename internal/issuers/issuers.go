@@ -59,19 +59,21 @@ func NewKeys(logger *slog.Logger) *Keys {
 func (k *Keys) Close() { k.stop() }
 
 // Find returns the key in the set at a URL that a token names. For a token that
-// names none, it returns them all, as a jwt.VerificationKeySet.
-func (k *Keys) Find(setURL string, t *jwt.Token) (any, error) {
+// names none, it returns them all.
+func (k *Keys) Find(setURL string, t *jwt.Token) (found jwt.VerificationKeySet, err error) {
 	open, _ := k.sets.LoadOrStore(setURL, sync.OnceValues(func() (keyfunc.Keyfunc, error) { return k.open(setURL) }))
 	set, err := open.(func() (keyfunc.Keyfunc, error))()
 	if err != nil {
-		return nil, errors.Join(ErrNoKeys, err)
+		return found, errors.Join(ErrNoKeys, err)
 	}
 	key, err := set.Keyfunc(t)
 	if all, _ := set.Storage().KeyReadAll(k.ctx); len(all) == 0 {
 		_, _ = set.Storage().KeyRead(k.ctx, "") // An unknown key has the set read again.
-		return nil, ErrNoKeys
+		return found, ErrNoKeys
+	} else if several, ok := key.(jwt.VerificationKeySet); ok {
+		return several, err
 	}
-	return key, err
+	return jwt.VerificationKeySet{Keys: []jwt.VerificationKey{key}}, err
 }
 
 func (k *Keys) open(setURL string) (keyfunc.Keyfunc, error) {

@@ -14,6 +14,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/airpact/airpact/internal/charter"
+	"github.com/airpact/airpact/internal/issuers"
 )
 
 const (
@@ -28,8 +29,11 @@ const (
 type Caller struct {
 	// Provider is the member whose issuer vouches for Subject.
 	Provider, Subject string
-	scopes            []string
-	expires           time.Time
+	// Priority is the one that the charter binds to Subject, or nil.
+	Priority *uint32
+	scopes   []string
+	// recheck is when the token must be verified again.
+	recheck time.Time
 }
 
 // May reports whether the caller has any of the scopes.
@@ -40,21 +44,19 @@ func (c *Caller) May(scopes ...string) bool {
 // Verifier checks tokens at one provider's node, under one version of the charter.
 type Verifier struct {
 	// Charter is that version.
-	Charter *charter.Charter
-	keys    []*rsa.PublicKey // beside its issuers; nil for one that is no use
-	hosts   []string         // of the provider's nodes
-	good    *lru.Cache[string, *Caller]
+	Charter   *charter.Charter
+	keys      []*rsa.PublicKey // beside its issuers; nil for one that has none in the charter
+	published *issuers.Keys
+	hosts     []string // of the provider's nodes
+	good      *lru.Cache[string, *Caller]
 }
 
 // NewVerifier returns a verifier for a node of the provider.
-func NewVerifier(c *charter.Charter, provider string) *Verifier {
-	v := &Verifier{Charter: c}
+func NewVerifier(c *charter.Charter, provider string, published *issuers.Keys) *Verifier {
+	v := &Verifier{Charter: c, published: published}
 	v.good, _ = lru.New[string, *Caller](cached) // Only a size below 1 is an error.
 	for _, issuer := range c.Standard.Issuers {
-		key, err := jwt.ParseRSAPublicKeyFromPEM([]byte(issuer.PublicKeyPEM))
-		if err != nil || key.N.BitLen() < keyBits {
-			key = nil
-		}
+		key, _ := jwt.ParseRSAPublicKeyFromPEM([]byte(issuer.PublicKeyPEM))
 		v.keys = append(v.keys, key)
 	}
 	if p := c.Provider(provider); p != nil {
@@ -72,7 +74,7 @@ func NewVerifier(c *charter.Charter, provider string) *Verifier {
 
 // Verify returns a token's bearer, or says what is wrong with it.
 func (v *Verifier) Verify(text string, now time.Time) (*Caller, error) {
-	if caller, ok := v.good.Get(text); ok && now.Before(caller.expires) {
+	if caller, ok := v.good.Get(text); ok && now.Before(caller.recheck) {
 		return caller, nil
 	}
 	var said claims
@@ -109,11 +111,8 @@ func (v *Verifier) vouches(issuer charter.Issuer, subject string) bool {
 
 func (v *Verifier) check(parser *jwt.Parser, text string, i int, now time.Time) (*Caller, error) {
 	issuer := v.Charter.Standard.Issuers[i]
-	if v.keys[i] == nil {
-		return nil, fmt.Errorf("its issuer's key in the charter is not an RSA key of %d bits or more", keyBits)
-	}
 	var c claims
-	if _, err := parser.ParseWithClaims(text, &c, func(*jwt.Token) (any, error) { return v.keys[i], nil }); err != nil {
+	if _, err := parser.ParseWithClaims(text, &c, func(t *jwt.Token) (any, error) { return v.keysFor(i, t) }); err != nil {
 		return nil, err
 	}
 	switch ours := func(host string) bool {
@@ -124,5 +123,30 @@ func (v *Verifier) check(parser *jwt.Parser, text string, i int, now time.Time) 
 	case !slices.ContainsFunc(c.Audience, ours):
 		return nil, errors.New("its aud is neither a host of this provider's nodes nor one of its issuer's audiences in the charter")
 	}
-	return &Caller{Provider: issuer.Provider, Subject: c.Subject, scopes: strings.Fields(c.Scope), expires: c.ExpiresAt.Time}, nil
+	caller := &Caller{Provider: issuer.Provider, Subject: c.Subject, scopes: strings.Fields(c.Scope), recheck: c.ExpiresAt.Time}
+	if issuer.KeysURL != "" && caller.recheck.Sub(now) > issuers.Refresh { // Its key may be withdrawn.
+		caller.recheck = now.Add(issuers.Refresh)
+	}
+	if priority, bound := issuer.Priorities[c.Subject]; bound {
+		caller.Priority = new(uint32(priority))
+	}
+	return caller, nil
+}
+
+// keysFor returns the keys of issuer i that may have signed a token.
+func (v *Verifier) keysFor(i int, t *jwt.Token) (set jwt.VerificationKeySet, err error) {
+	set.Keys = []jwt.VerificationKey{v.keys[i]}
+	if published := v.Charter.Standard.Issuers[i].KeysURL; published != "" {
+		if set, err = v.published.Find(published, t); err != nil {
+			return set, err
+		}
+	}
+	set.Keys = slices.DeleteFunc(set.Keys, func(k jwt.VerificationKey) bool {
+		key, _ := k.(*rsa.PublicKey)
+		return key == nil || key.N.BitLen() < keyBits
+	})
+	if len(set.Keys) == 0 {
+		return set, fmt.Errorf("its issuer has no RSA key of %d bits or more", keyBits)
+	}
+	return set, nil
 }
