@@ -29,6 +29,8 @@ The first version found damage by 4 KiB pages. A test that flipped a word wherev
 
 The appends' difference is noise: that path only gained a lock. Scrubbing's cost to a clearance was not measured. It reads 256 KiB a second for each log, past the page cache.
 
+A peer's snapshot was first taken as final. The fourth vote made that false, and [catching-up.md](catching-up.md#repairs-and-the-fourth-vote) has the rule that replaced it.
+
 ## A running node
 
 A running node could stop and mend itself too. But it has the state in memory, which may be the last good copy. So it saves a snapshot and lets the log before it go. That cures even a record that is damaged on every node.
