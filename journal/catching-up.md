@@ -56,4 +56,4 @@ Two relatives were found by reading. A running seat that took a snapshot stayed 
 
 A peer's passed barrier still stands. A certified entry has two honest holders besides the damaged node, so any majority that commits without that node includes one. What such a peer later undoes was never certified. Three undamaged providers likewise include an honest holder.
 
-Seeds 91000 to 91159 of the schedules and twins were run on the final rules. Disk seed 91079 stopped in the test's own plumbing, which did not expect a node with an unreadable entry to have no snapshot yet.
+From seed 91000, 160 schedules, 80 disk schedules and 54 runs of twins were run on the final rules. Disk seed 91079 stopped in the test's own plumbing, which did not expect a node with an unreadable entry to have no snapshot yet.
