@@ -134,6 +134,7 @@ func TestChaosWithAPowerCutDuringARetirement(t *testing.T) {
 // giveTheBookItsVote takes the manual's step if a book had not yet let a retired node go. It must say so, or be ready.
 func giveTheBookItsVote(t *testing.T, p *pool.Pool, retired *pool.Node) {
 	siblings, asks := slices.DeleteFunc(p.NodesOf(retired.Provider), func(n *pool.Node) bool { return n == retired }), false
+	time.Sleep(3 * time.Second) // Until it has heard its sibling, a node may not know that the book let the other go.
 	awaitNode(t, siblings[0], "is ready, or says what its book needs", func(s *client.Status) bool {
 		asks = s.Index.Ready && strings.Contains(s.Book.Waiting, "add a node of that name")
 		return s.Ready || asks
