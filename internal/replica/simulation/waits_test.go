@@ -94,6 +94,7 @@ func TestWaitsWhileAProviderIsDown(t *testing.T) {
 		w.run(2 * time.Second)
 		writes, reads := w.waitsSince(since)
 		require.Less(t, writes.longest, 60*ms)
+		require.Less(t, reads.median, 42*ms)
 		require.Less(t, reads.p99, 45*ms)
 	})
 }
