@@ -86,6 +86,7 @@ func OpenMachine(o Options) (*Machine, error) {
 		o.OnFailure = func(err error) { panic(err) }
 	}
 	m := &Machine{options: o, fs: &tableFS{FS: vfs.NewMem(), disk: o.FS}, halted: make(chan struct{})}
+	m.fs.fail = func(err error) { _ = m.fail(err) }
 	m.roster.Store(o.Roster)
 	err := o.FS.RemoveAll(o.Dir)
 	if err == nil {

@@ -31,6 +31,8 @@ type tableFS struct {
 	tables sync.Map
 	// halted fails every write of a table, so that closing need not wait for a long compaction.
 	halted atomic.Bool
+	// fail stops the machine.
+	fail func(error)
 }
 
 func isTable(path string) bool {
@@ -51,6 +53,14 @@ func (fs *tableFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error
 func (fs *tableFS) Stat(path string) (vfs.FileInfo, error) { return fs.of(path).Stat(path) }
 
 func (fs *tableFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.create(path, category)
+	if err == nil && strings.HasSuffix(path, ".blob") {
+		file = &newBlob{File: file, fs: fs, path: path}
+	}
+	return file, err
+}
+
+func (fs *tableFS) create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.of(path).Create(path, category)
 	if err != nil || !isTable(path) {
 		return file, err
@@ -115,7 +125,7 @@ func (fs *tableFS) readFile(path string) ([]byte, error) {
 }
 
 func (fs *tableFS) writeFile(path string, write func(io.Writer) error) error {
-	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := fs.create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
