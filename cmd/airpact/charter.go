@@ -21,7 +21,7 @@ import (
 func charterCommand() *cobra.Command {
 	cmd := parentCommand("charter", "Show and change the charter of a live pool",
 		charterShowCommand(), charterProposeCommand(), charterSignCommand(), charterApplyCommand(), charterExportCommand(),
-		rotateKeyCommand(), addNodeCommand(), retireNodeCommand(), foundBookCommand())
+		rotateKeyCommand(), addNodeCommand(), moveNodeCommand(), retireNodeCommand(), relayCommand(), foundBookCommand())
 	cmd.Long = `Show and change the charter of a live pool. Each command acts for the provider
 whose folder --dir names; a local pool has one for each, such as .airpact/skyledger.
 

@@ -31,7 +31,12 @@ type traffic struct {
 }
 
 func startTraffic(t *testing.T, clients map[string]*client.Client) *traffic {
-	load := &traffic{stop: map[string]context.CancelFunc{}, cleared: map[string][]*client.Flight{}}
+	return startTrafficAfter(t, clients, 0)
+}
+
+// startTrafficAfter leaves the plans up to a number to its caller.
+func startTrafficAfter(t *testing.T, clients map[string]*client.Client, number int) *traffic {
+	load := &traffic{filed: number, stop: map[string]context.CancelFunc{}, cleared: map[string][]*client.Flight{}}
 	for id, c := range clients {
 		ctx, stop := context.WithCancel(t.Context())
 		load.stop[id] = stop

@@ -95,6 +95,7 @@ func (n *node) contacts() *charter.Charter {
 // listedPeers returns the nodes of contacts that a node of provider own may talk to
 // while its log is at present. Its provider's nodes are believed and may read the
 // book, so it takes them from a trail only if there is no rival to catch up from.
+// It does take their new addresses, since a node must still prove its key there.
 // Nor may a trail give one provider's name to another.
 func listedPeers(present, contacts *charter.Charter, own string) (peers []mesh.Peer) {
 	for _, p := range contacts.Providers {
@@ -102,6 +103,9 @@ func listedPeers(present, contacts *charter.Charter, own string) (peers []mesh.P
 			p = *was
 		}
 		for _, listed := range p.Nodes {
+			if moved, _ := contacts.Node(listed.Name); moved != nil && moved.Key.Equal(listed.Key) {
+				listed.PeerAddr = moved.PeerAddr
+			}
 			if _, holder := present.Node(listed.Name); holder == nil || holder.ID == p.ID {
 				peers = append(peers, mesh.Peer{Name: listed.Name, Provider: p.ID, Addr: listed.PeerAddr, Key: listed.Key})
 			}

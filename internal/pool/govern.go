@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"reflect"
 	"slices"
 
 	"github.com/airpact/airpact/client"
@@ -80,24 +79,27 @@ func (m *Member) update(ctx context.Context, edit func(*charter.Charter, *charte
 	if err != nil {
 		return charters, err
 	}
-	present := charters.Present
+	u, err := m.signUpdate(charters.Present, edit)
+	if err == nil {
+		charters.Present, err = m.Relay(ctx, u)
+	}
+	return charters, err
+}
+
+func (m *Member) signUpdate(present *charter.Charter, edit func(*charter.Charter, *charter.Update) error) (*charter.Update, error) {
 	key, err := m.Key(present)
 	if err != nil {
-		return charters, err
+		return nil, err
 	}
 	u := present.ProposeUpdate(present.Provider(m.ID))
 	if err := edit(present, u); err != nil {
-		return charters, err
+		return nil, err
 	}
 	u.Sign(key)
 	if _, err := present.Updated(u); err != nil {
-		return charters, fmt.Errorf("%w: %w", errNotSent, err)
+		return nil, fmt.Errorf("%w: %w", errNotSent, err)
 	}
-	charters.Present, err = m.change(ctx, "/v1/charter/updates", u, func(c *charter.Charter) bool {
-		p := c.Provider(m.ID)
-		return p != nil && p.Key.Equal(u.Key) && reflect.DeepEqual(p.Nodes, u.Nodes)
-	})
-	return charters, err
+	return u, nil
 }
 
 var errNotSent = errors.New("nothing was changed")

@@ -37,17 +37,6 @@ type Member struct {
 	Secret []byte `json:"secret"`
 }
 
-// Place says where a new node will run.
-type Place struct {
-	Name string
-	// Host is the name or address by which operators and peers reach it.
-	Host              string
-	APIPort, PeerPort int
-	// TLSCert and TLSKey are the paths, on that host, of the API's certificate.
-	// Without them, a node off loopback gets a generated one.
-	TLSCert, TLSKey string
-}
-
 // NewMember makes a provider's keys, credentials, card and nodes' folders in dir.
 // secret is nil, unless the provider has been in the pool before and wants its flights back.
 func NewMember(dir string, region Region, places []Place, secret []byte) (_ *Member, err error) {
@@ -135,8 +124,8 @@ func (m *Member) AddNode(place Place) (listed charter.Node, err error) {
 	if place.Name != filepath.Base(place.Name) || !filepath.IsLocal(place.Name) {
 		return listed, fmt.Errorf("%q cannot name a node: use letters, digits and dashes", place.Name)
 	}
-	if min(place.APIPort, place.PeerPort) < 1 || max(place.APIPort, place.PeerPort) > 65535 || place.APIPort == place.PeerPort {
-		return listed, fmt.Errorf("%s needs two different ports from 1 to 65535, not %d and %d", place.Name, place.APIPort, place.PeerPort)
+	if err := place.checkPorts(); err != nil {
+		return listed, err
 	}
 	dir := m.NodeDir(place.Name)
 	if err := newFolder(dir); err != nil {
@@ -145,34 +134,18 @@ func (m *Member) AddNode(place Place) (listed charter.Node, err error) {
 	if err := m.shareIssuerKey(place.Name); err != nil {
 		return listed, err
 	}
-	listenHost, scheme := "", "https://"
-	if node.IsLoopback(place.Host) {
-		listenHost = place.Host
+	config := &node.Config{
+		Format: node.ConfigFormat, Name: place.Name, Provider: m.ID, Founders: m.Founders, Secret: m.Secret, Credentials: m.Credentials,
 	}
-	config := node.Config{
-		Format: node.ConfigFormat, Name: place.Name, Provider: m.ID,
-		ListenAPI: hostPort(listenHost, place.APIPort), ListenPeers: hostPort(listenHost, place.PeerPort),
-		TLSCert: place.TLSCert, TLSKey: place.TLSKey,
-		Founders: m.Founders, Secret: m.Secret, Credentials: m.Credentials,
-	}
-	known := client.PoolNode{Name: place.Name}
-	switch {
-	case place.TLSCert != "":
-	case node.IsLoopback(place.Host):
-		scheme = "http://"
-	default:
-		config.TLSCert, config.TLSKey = node.CertFile, node.CertKeyFile
-		if known.Certificate, err = node.NewCertificate(dir, place.Name, place.Host); err != nil {
-			return listed, err
-		}
-	}
-	known.URL = scheme + hostPort(place.Host, place.APIPort)
-	listed = charter.Node{Name: place.Name, PeerAddr: hostPort(place.Host, place.PeerPort), URL: known.URL}
-	if listed.Key, err = node.NewKey(filepath.Join(dir, node.KeyFile)); err != nil {
+	key, err := node.NewKey(filepath.Join(dir, node.KeyFile))
+	if err != nil {
 		return listed, err
 	}
-	m.Nodes = append(m.Nodes, known)
-	return listed, config.Write(dir)
+	known, err := place.configure(dir, config)
+	if err == nil {
+		m.Nodes = append(m.Nodes, known)
+	}
+	return place.listing(key), err
 }
 
 // DropNode forgets a node, and leaves its folder. The caller saves m.
