@@ -9,6 +9,7 @@ info:
     Every request is answered within 5 s. After 429 or 503 nothing has changed. After 504 or a
     broken connection, repeat the same request, at any node, to learn its outcome.
     Unknown fields and parameters are refused. A long answer carries `next`, which is sent back as `page`.
+    Each answer names its request in `X-Request-Id`. A request may carry a W3C `traceparent`.
 security:
   - credential: []
 paths:

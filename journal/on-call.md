@@ -1,0 +1,31 @@
+# Getting out of holes
+
+An engineer who tried the ordinary disasters found several with no way back. These are the choices that were not obvious.
+
+## Freeing a provider that has gone
+
+The charter's `freed` list acts once, as the amendment applies, like `time_set_back_to`. A sweep spread over clock readings would need a cursor in the snapshot, for something that happens once in a pool's life. So the ordered step scans the table once. That pause has not been measured.
+
+The first rule was "free what has not begun". The test's 360-day booking showed that to be useless: a plan must start within 31 days, so a long booking has always begun by the time that anyone cares. The rule now rests on activation, which a removed provider can no longer do. Raw reservations and standard intents that have begun are spared, since a drone may fly those without the index being told.
+
+## Certificates
+
+A node reads its pair of files each second, and ignores SIGHUP. One rule then covers tools that signal, tools that do not, and mounted secrets. The alert needs both "under 14 days" and "under a fifth of its life", or a one-day certificate would raise it for ever.
+
+## One request's story
+
+Nothing is passed down a request but its admission ticket, which already was. The ticket adds up three waits, and the log line and the span are built from them after the answer. Spans opened along the way would have put a context and several allocations on every request.
+
+The id and the counting cost 420 to 650 ns and two allocations a request (`BenchmarkStory`, three runs, at a load of about 100 on 32 cores). The OTLP exporter takes the program from 54.1 to 59.4 MB, mostly for gRPC, which its HTTP form imports too.
+
+The wait for the pool is not split into leader, disk and applying, since the replica does not time one command. The line gives the leader, the overdue providers, the latest sync and the unapplied entries instead.
+
+## A lost site
+
+A rival relays a signed file. Opening `POST /v1/charter/updates` to anyone would have saved that telephone call, at the price of signature checks and log writes with no credential. The rival also supplies the charter, so it could list its own key among the provider's nodes and have that signed: `move-node --against` signs only for keys that are in the folder.
+
+The first test hung. One node caught up, and its siblings then tried to follow it at its old address, because a node that is behind took nothing about its own provider from a peer's changes. It now takes addresses, for keys that it already trusts.
+
+## Not built
+
+A pool that has lost its majority for good still cannot be exported into a successor.
