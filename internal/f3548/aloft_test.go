@@ -110,7 +110,7 @@ func TestANativeFlightChoosesAndGivesBackAmongStandardIntents(t *testing.T) {
 	r := newRig(t)
 	one, _ := twoRivals(r)
 	one.create(r.intent(spot{}))
-	x, id := r.nodes["bravo"].machine.Index(), index.ID{1}
+	x, id := r.nodes["bravo"].machine.Index(), index.ID(uuid.New())
 	planOf := func(volumes ...geo.Volume) *geo.Plan {
 		p, err := geo.NewPlan(volumes)
 		require.NoError(t, err)

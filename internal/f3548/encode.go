@@ -69,7 +69,7 @@ func (v *view) appendReference(dst []byte, r *registry.Reference) []byte {
 	dst = api.AppendString(append(dst, `,"uss_availability":`...), v.registry.Availability(r).String())
 	dst = strconv.AppendUint(append(dst, `,"version":`...), uint64(r.Revision), 10)
 	dst = api.AppendString(append(dst, `,"ovn":`...), ovn)
-	start, end := r.Plan.Span()
+	start, end := r.Span()
 	dst = api.AppendString(append(appendTimes(dst, start, end), `,"uss_base_url":`...), url)
 	if r.IsConstraint() {
 		return append(dst, '}')
@@ -104,12 +104,11 @@ func (v *view) appendObstacles(dst []byte, result *registry.Result) []byte {
 // appendDetails appends a native entry's reference and details.
 func (v *view) appendDetails(dst []byte, r *registry.Reference) []byte {
 	dst = v.appendReference(append(dst, `{"reference":`...), r)
-	if r.Kind == index.Hazard {
-		dst = append(dst, `,"details":{"volumes":[],"off_nominal_volumes":`...)
-	} else {
-		dst = append(dst, `,"details":{"volumes":`...)
+	nominal, offNominal := r.Volumes()
+	dst = appendList(append(dst, `,"details":{"volumes":`...), nominal, appendVolume)
+	if len(offNominal) > 0 {
+		dst = appendList(append(dst, `,"off_nominal_volumes":`...), offNominal, appendVolume)
 	}
-	dst = appendList(dst, r.Plan.Volumes(), appendVolume)
 	if !r.IsConstraint() {
 		dst = strconv.AppendInt(append(dst, `,"priority":`...), int64(r.Priority), 10)
 	}

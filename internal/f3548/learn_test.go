@@ -125,6 +125,9 @@ func TestWithPlainOverlapAnIntentGoesOverANativeFlightAndIsThenJudged(t *testing
 }
 
 func TestTheDetailsOfANativeEntryCanBeFetchedWhateverItsID(t *testing.T) {
+	if router, _ := definition(); router != nil {
+		t.Skip("the standard's definition allows only version 4 ids")
+	}
 	r := newRig(t)
 	one, _ := twoRivals(r)
 	plan, err := geo.NewPlan([]geo.Volume{r.geo(spot{})})

@@ -1,7 +1,6 @@
 package f3548
 
 import (
-	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -175,13 +174,13 @@ func (n *notifier) retire(room *mailroom, to string) bool {
 
 // deliver returns the outcome.
 func (n *notifier) deliver(ctx context.Context, to string, l *letter, known *roster) string {
-	r, k := registry.Native(cmp.Or(l.news.New, l.news.Closed)), intent
+	r, k := l.news.Reference(), intent
 	if r.IsConstraint() {
 		k = constraint
 	}
 	render := func(body []byte) []byte {
 		body = api.AppendID(append(body, `{"`+k.name+`_id":`...), r.ID)
-		if l.news.New != nil {
+		if !l.news.Gone {
 			body = n.view(nil).appendDetails(append(body, `,"`+k.name+`":`...), r)
 		}
 		return append(known.appendNotices(append(body, `,"subscriptions":`...), l.notices), '}')

@@ -27,8 +27,8 @@ type extent struct {
 }
 
 func extentOf(p *geo.Plan) extent {
-	x := extent{box: boxes.Around(p, 0, p.Len()), floorM: math.Inf(1), ceilingM: math.Inf(-1)}
-	x.start, x.end = p.Span()
+	x := reachOf(p)
+	x.floorM, x.ceilingM = math.Inf(1), math.Inf(-1)
 	for i := range p.Len() {
 		floorM, ceilingM := p.Altitudes(i)
 		x.floorM, x.ceilingM = min(x.floorM, floorM), max(x.ceilingM, ceilingM)

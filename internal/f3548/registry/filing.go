@@ -114,14 +114,14 @@ func (f *filing) apply(s *state) *Result {
 	if len(v.Missed) > 0 {
 		missing := found{}
 		for _, e := range v.Missed {
-			missing[referenceOf(e)] = s.resolve(e)
+			missing.add(s.resolve(e))
 		}
 		return lacking(missing)
 	}
 	if !v.Outcome.OK() {
 		result, conflicts := fromVerdict(v), found{}
 		for _, e := range v.Conflicts {
-			conflicts[referenceOf(e)] = s.resolve(e)
+			conflicts.add(s.resolve(e))
 		}
 		result.Conflicts = conflicts.sorted()
 		return result

@@ -55,12 +55,14 @@ func (f *filing) checkKey(s *state, constraints bool) *Result {
 func (f *filing) missing(s *state, m *geo.Meter, sky index.Sky, lacks func(*Reference) bool) found {
 	missing := found{}
 	var seeker space.Seeker[*Reference]
-	native := func(e *index.Entry) bool { return e.Source != index.FromStandard && !f.key[e.Token] }
+	native := func(e *index.Entry) bool {
+		return e.Source != index.FromStandard && (!f.key[e.Token] || s.strayOf(e) != nil)
+	}
 	for _, area := range f.probe.areas {
 		sky.Overlapping(area, native, func(e *index.Entry) {
 			if m.Spend(missingWork); missing[e.ID] == nil {
-				if r := Native(e); lacks(r) {
-					missing[e.ID] = r
+				if r := s.native(e); lacks(r) {
+					missing.add(r)
 				}
 			}
 		})

@@ -3,8 +3,8 @@
 // what only the standard needs: managers, URLs, subscriptions and availability.
 //
 // Like the index it has no I/O and no clock, and takes any bytes as a command.
-// Native commands pass through. Until a standard command changes something, the
-// hash and the snapshot are the index's own.
+// Native commands pass through. Until a standard command changes something or a
+// flight strays, the hash and the snapshot are the index's own.
 package registry
 
 import (
@@ -32,8 +32,20 @@ type Machine struct {
 // News is a change that was not made through the standard's API, and those of
 // this provider's subscriptions that it concerns.
 type News struct {
-	index.Change
+	// Gone says that the reference has left the sky.
+	Gone     bool
 	Audience *tally.Audience
+	// One of these is set. An entry is made into a reference later, outside the ordered step.
+	reference *Reference
+	entry     *index.Entry
+}
+
+// Reference returns what the change made, or what went.
+func (n *News) Reference() *Reference {
+	if n.reference != nil {
+		return n.reference
+	}
+	return Native(n.entry)
 }
 
 // New wraps an empty index, which from then on must be changed only through the
@@ -191,15 +203,21 @@ func (o observer) Changed(change index.Change) {
 		if r := s.references.get(e.ID); change.New == nil && e.State == index.Ended && r != nil {
 			o.remove(s, r)
 		}
-	case s.subscriptions.Len() == 0:
+	case o.followStray(s, e), s.subscriptions.Len() == 0:
 	case old == nil || old.Token != e.Token || old.State != e.State:
-		listener := o.listener.Load()
-		if listener == nil {
-			s.count(old, change.New, o.index.Now(), nil)
-			return
-		}
-		audience := &tally.Audience{Provider: o.provider}
-		s.count(old, change.New, o.index.Now(), audience)
-		(*listener)(News{change, audience})
+		news := News{entry: e, Gone: change.New == nil}
+		listener := o.listen(&news)
+		s.count(old, change.New, o.index.Now(), news.Audience)
+		listener(news)
 	}
+}
+
+// listen returns whom to tell the news once it has been counted, and gives it an audience if that is anybody.
+func (m *Machine) listen(news *News) func(News) {
+	listener := m.listener.Load()
+	if listener == nil {
+		return func(News) {}
+	}
+	news.Audience = &tally.Audience{Provider: m.provider}
+	return *listener
 }

@@ -15,14 +15,13 @@ import (
 // Reference returns the open entry with this id, native or not, or nil.
 func (m *Machine) Reference(id index.ID) *Reference {
 	s := m.state.Load()
+	e := m.index.Get(id)
 	s.mu.RLock()
-	r := s.references.get(id)
-	s.mu.RUnlock()
-	if r != nil {
+	defer s.mu.RUnlock()
+	if r := s.references.get(id); r != nil || e == nil || e.Source == index.FromStandard || e.State.Closed() {
 		return r
-	}
-	if e := m.index.Get(id); e != nil && e.Source != index.FromStandard && !e.State.Closed() {
-		return Native(e)
+	} else if r = s.native(e); r.ID == id { // A stray's hazard is no reference.
+		return r
 	}
 	return nil
 }

@@ -24,15 +24,20 @@ type Reference struct {
 	Subscription         index.ID
 	Revision             uint32
 
-	spentSuffix string       // an earlier version's, if Suffix is empty
-	cleared     *wire.Extent // of the last plan that was cleared, while it is a hazard
+	hazards     []*index.Entry // a stray's
+	spentSuffix string         // an earlier version's, if Suffix is empty
+	cleared     *wire.Extent   // of the last plan that was cleared, while it is a hazard
 	extent      extent
 	envelope    *geo.Plan
 	handle      space.Handle
 }
 
-// Native returns the reference for an entry that was not made through the standard's API.
+// Native returns the reference for an entry that was not made through the standard's API, taken alone.
 func Native(e *index.Entry) *Reference {
+	if e.Kind == index.Hazard { // It has no plan, and only a contingent intent may lack one.
+		alone := *e
+		alone.State, e = index.Contingent, &alone
+	}
 	return &Reference{Entry: e, Revision: uint32(min(e.Version, math.MaxInt32))}
 }
 

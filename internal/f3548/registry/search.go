@@ -18,6 +18,8 @@ const (
 // found is a set of references by id.
 type found map[index.ID]*Reference
 
+func (f found) add(r *Reference) { f[r.ID] = r }
+
 func (f found) sorted() []*Reference {
 	return slices.SortedFunc(maps.Values(f), func(a, b *Reference) int { return a.ID.Compare(b.ID) })
 }
@@ -28,7 +30,9 @@ func (s *state) search(x *index.Index, q *Probe) found {
 	for _, a := range q.areas {
 		for _, match := range x.Query(a, index.ID{}, math.MaxInt).Matches {
 			if e := match.Entry; e.Source != index.FromStandard && f[e.ID] == nil {
-				f[e.ID] = Native(e)
+				s.mu.RLock()
+				f.add(s.native(e))
+				s.mu.RUnlock()
 			}
 		}
 	}
@@ -85,5 +89,5 @@ func (s *state) resolve(e *index.Entry) *Reference {
 	if e.Source == index.FromStandard {
 		return s.references.get(referenceOf(e))
 	}
-	return Native(e)
+	return s.native(e)
 }

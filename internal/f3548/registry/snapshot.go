@@ -17,7 +17,7 @@ import (
 // A snapshot is the index's own if there has never been a record. Otherwise it is:
 //
 //	magic, format u8, the index's hash
-//	each record after its length u16: statuses, subscriptions, references, tombstones; then a length of 0
+//	each record after its length u16: statuses, subscriptions, references, tombstones, strays; then a length of 0
 //	1 and the tally, or 0
 //	the index's snapshot
 //
@@ -54,7 +54,7 @@ func (m *Machine) Snapshot() (write func(io.Writer) error, release func()) {
 	}
 	ofIndex := m.index.Hash()
 	statuses, subscriptions, references := s.statuses.frozen(s), s.subscriptions.frozen(s), s.references.frozen(s)
-	tombstones := s.tombstones.frozen(s)
+	tombstones, strays := s.tombstones.frozen(s), s.strays.frozen(s)
 	hasTally, writeTally := byte(0), func(io.Writer) error { return nil }
 	if s.tally != nil {
 		hasTally, writeTally = 1, s.tally.Snapshot()
@@ -66,6 +66,7 @@ func (m *Machine) Snapshot() (write func(io.Writer) error, release func()) {
 		subscriptions.write(out)
 		references.write(out)
 		tombstones.write(out)
+		strays.write(out)
 		_, _ = out.Write([]byte{0, 0, hasTally})
 		if err := errors.Join(writeTally(out), out.Flush()); err != nil {
 			return err
@@ -150,6 +151,8 @@ func (s *state) readRecord(in io.Reader) (more bool, err error) {
 		})
 	case r.GetSpentSuffix() != "":
 		s.bury(id, &tombstone{id, r.SpentSuffix})
+	case r.GetVersion() != 0:
+		s.strays.put(s, id, &stray{&Reference{Entry: &index.Entry{ID: id}, Revision: r.Version}})
 	default:
 		return false, errEncoding
 	}
@@ -162,6 +165,10 @@ func (s *state) load(x *index.Index) {
 		r.value.Entry = x.Whole(x.Get(r.id))
 		_ = r.value.setPlan(r.value.Plan) // It succeeded when the reference was filed.
 		s.place(r.value)
+		return true
+	})
+	s.strays.Scan(func(r row[*stray]) bool {
+		*r.value = *newStray(x, x.Get(r.id), r.value.Revision)
 		return true
 	})
 	s.subscriptions.Scan(func(r row[*Subscription]) bool {

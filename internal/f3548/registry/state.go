@@ -11,6 +11,7 @@ import (
 	"github.com/airpact/airpact/internal/f3548/boxes"
 	"github.com/airpact/airpact/internal/f3548/tally"
 	"github.com/airpact/airpact/internal/f3548/wire"
+	"github.com/airpact/airpact/internal/geo"
 	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/space"
 )
@@ -39,6 +40,7 @@ type state struct {
 	subscriptions table[*Subscription]
 	statuses      table[*Status]
 	tombstones    table[*tombstone]
+	strays        table[*stray]
 	dependents    *btree.BTreeG[dependent]
 	envelopes     space.Index[*Reference]
 }
@@ -57,6 +59,7 @@ var noLocks = btree.Options{NoLocks: true}
 func newState() *state {
 	return &state{
 		references: newTable[*Reference](), subscriptions: newTable[*Subscription](), statuses: newTable[*Status](),
+		strays:    newTable[*stray](),
 		nextLapse: math.MaxInt64, subscribed: map[string]int{}, reported: map[string]int{},
 		tombstones: newTable[*tombstone](), lapses: btree.NewBTreeGOptions(lapse.before, noLocks), burials: btree.NewBTreeGOptions(lapse.before, noLocks),
 		dependents: btree.NewBTreeGOptions(func(a, b dependent) bool {
@@ -219,17 +222,26 @@ func (s *state) count(old, e *index.Entry, now int64, audience *tally.Audience) 
 		return
 	}
 	old, e = cmp.Or(old, e), cmp.Or(e, old)
-	scope := tally.Scope{Box: boxes.Around(e.Plan, 0, e.Plan.Len()), Topics: tally.Intents}
-	if e.Kind == index.Restriction {
+	after := reachOf(e.Plan)
+	before := after
+	if old.Plan != e.Plan {
+		before = reachOf(old.Plan)
+	}
+	s.countExtents(before, after, e.Kind == index.Restriction, now, audience)
+}
+
+// reachOf is extentOf without the altitudes, which no subscription is matched by.
+func reachOf(p *geo.Plan) extent {
+	start, end := p.Span()
+	return extent{box: boxes.Around(p, 0, p.Len()), start: start, end: end}
+}
+
+func (s *state) countExtents(before, after extent, constraint bool, now int64, audience *tally.Audience) {
+	scope := tally.Scope{Box: after.box, Topics: tally.Intents, Start: max(min(before.start, after.start), now), End: max(before.end, after.end)}
+	if constraint {
 		scope.Topics = tally.Constraints
 	}
-	scope.Start, scope.End = e.Plan.Span()
-	other := scope.Box
-	if old.Plan != e.Plan {
-		start, end := old.Plan.Span()
-		other, scope.Start, scope.End = boxes.Around(old.Plan, 0, old.Plan.Len()), min(scope.Start, start), max(scope.End, end)
-	}
-	if scope.Start = max(scope.Start, now); scope.Start < scope.End {
-		s.tally.Change(scope, other, audience)
+	if scope.Start < scope.End {
+		s.tally.Change(scope, before.box, audience)
 	}
 }
