@@ -1,7 +1,5 @@
 package index
 
-import "github.com/airpact/airpact/internal/geo"
-
 // The standard does not tell a DSS an intent's priority, so an intent starts
 // Undeclared, and nothing outranks it. Its provider's node then reads the priority
 // from the intent's details and logs it. That holds for one version of the intent.
@@ -21,7 +19,7 @@ func (c *Learn) fields(k *codec) {
 }
 
 func (c *Learn) prepare(s *state, party string) step {
-	shapeOf := byPlan(s.get(c.ID), func(p *geo.Plan) *shape { return newShape(p) })
+	shapeOf := byPlan(s.get(c.ID), newShape)
 	return on(c.ID, func(s *state, r row) *Verdict {
 		rules, e := s.rules.Load(), *r.entry
 		switch most := rules.members[party].MaxPriority; {
