@@ -27,8 +27,8 @@ func (b *browser) choose(id string) {
 // typeRoute types a line of about 900 m along a latitude, and its height above sea level.
 func (b *browser) typeRoute(latitude string, heightM int) {
 	for _, longitude := range []string{"-97.2", "-97.19"} {
-		b.run(`$("#plan-lat").value = %q; $("#plan-lng").value = %q`, latitude, longitude)
-		b.click("#plan-add")
+		b.run(`$("#plan-lat").focus()`)
+		inBrowser(b, chromedp.KeyEvent(latitude+"\t"+longitude+"\r"))
 	}
 	b.set("depart", departure.Format(inputLayout))
 	b.set("speed_m_s", "20")
@@ -128,7 +128,9 @@ func testConsoleLostAnswer(b *browser, own *client.Client) {
 
 func testConsolePhone(b *browser, own *client.Client) {
 	t := b.t
-	_, err := own.File(patient(t), "aloft", over(38.67, time.Now()))
+	aloft := over(38.67, time.Now())
+	aloft.Details = []byte(`{"order":12345678901234567891}`)
+	_, err := own.File(patient(t), "aloft", aloft)
 	require.NoError(t, err)
 	_, err = own.Activate(patient(t), "aloft")
 	require.NoError(t, err)
@@ -145,8 +147,23 @@ func testConsolePhone(b *browser, own *client.Client) {
 		inSight(selector)
 	}
 	b.screenshot("phone-flight")
+
+	// A flight under way cannot be put off, and a change keeps its details to the digit.
+	b.click("#selected .change")
+	b.sees("#verdict", "Change this flight")
+	require.Equal(t, false, b.run(`return $("[name=delay]").checkVisibility() || $("[name=raise]").checkVisibility()`))
+	b.typeRoute("38.67", 900)
+	b.sees("#verdict", "is under way")
+	b.click("#plan-clear")
+	b.sees("#verdict", "Change this flight")
+	b.set("note", "late")
+	b.click("#verdict .primary")
+	b.sees("#selected", "late")
+	require.Contains(t, string(mustRead(t, own, "aloft").Details), "12345678901234567891")
 	_, err = own.End(patient(t), "aloft")
 	require.NoError(t, err)
+	b.set("find", "aloft")
+	b.sees("#flight-list", "ended")
 	b.plan("tapped", "38.63", 900)
 	b.sees("#verdict", "Your flight lost")
 	inSight("#verdict .primary")

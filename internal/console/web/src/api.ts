@@ -1,5 +1,7 @@
 // Calls to the node that served the page, and the credential that goes with them.
 
+import type { Flight } from "./types";
+
 const storageKey = "airpact-credential";
 const answerWithinMs = 6000;
 
@@ -58,12 +60,20 @@ export async function callForText(method: string, path: string, body?: unknown, 
   throw new Refusal(response.status, problem?.message ?? response.statusText, problem?.field);
 }
 
+/** As JSON.parse, but a whole number too large to hold keeps its digits, so that an operator's details go back as they came. */
+export function parseExactly<T>(text: string): T {
+  const { rawJSON } = JSON as unknown as { rawJSON(source: string): unknown };
+  return JSON.parse(text, (_, value, context?: { source: string }) => (Number.isInteger(value) && !Number.isSafeInteger(value) ? rawJSON(context!.source) : value));
+}
+
 export const call = async <T>(method: string, path: string, body?: unknown): Promise<T> => JSON.parse(await callForText(method, path, body));
 
 /** Asks for an answer's heights above sea level, which is how the page shows them all. */
 export const bySeaLevel = "above=sea_level";
 
 export const flightPath = (id: string) => `/v1/flights/${encodeURIComponent(id)}`;
+
+export const readFlight = async (id: string, query = bySeaLevel) => parseExactly<Flight>(await callForText("GET", `${flightPath(id)}?${query}`));
 
 /**
  * Runs a task now and then every so often while the page is visible. The function

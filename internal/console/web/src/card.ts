@@ -1,7 +1,7 @@
 // The card of whatever is selected: a flight, another's reservation, or a place on the map.
 // It is read again at every poll, so it never outlives what it shows.
 
-import { bySeaLevel, call, callForText, flightPath, messageOf, Refusal } from "./api";
+import { bySeaLevel, call, callForText, flightPath, messageOf, readFlight, Refusal } from "./api";
 import { button, byId, type Child, type Fact, facts, make, showTab, update } from "./dom";
 import { filter, showTimeOf } from "./filter";
 import { altitudes, clock, duration, iso, startOf, times } from "./format";
@@ -32,7 +32,7 @@ function card(title: Child, badge: Child, ...body: Child[]): void {
 }
 
 function whereAndWhen(volumes: Volume[], here?: Volume[]): Fact[] {
-  return [here && ["Where clicked", `${times(here)} · ${altitudes(here)}`], ["In all (UTC)", times(volumes)], ["Heights", altitudes(volumes)]];
+  return [here && ["Where clicked", `${times(here)} · ${altitudes(here)}`], ["When (UTC)", times(volumes)], ["Heights", altitudes(volumes)]];
 }
 
 function actions(flight: Flight): HTMLElement {
@@ -112,7 +112,7 @@ async function loadThing({ reservation, flight: id, here }: Thing): Promise<() =
     const other = await readReservation(reservation);
     return () => showOther(other, here);
   }
-  const flight = await call<Flight>("GET", `${flightPath(id)}?${bySeaLevel}`);
+  const flight = await readFlight(id);
   const flags = flight.flags.filter((flag) => flag.reason !== "undone").slice(0, maxCauses);
   const causes = (await Promise.all(flags.map((flag) => readReservation(flag.reservation).catch(() => [])))).flat();
   await learnOwnIds(causes);

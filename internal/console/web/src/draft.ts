@@ -8,6 +8,8 @@ import { now } from "./pool";
 import { hasRoute, path, sketch } from "./route";
 import type { Flight, Volume } from "./types";
 
+const levelM = 3;
+
 export const form = byId<HTMLFormElement>("plan");
 
 /** The flight that is being changed, with its volumes on the ellipsoid, and the same by sea level to show. */
@@ -38,8 +40,17 @@ export const titleOf = (name: string) => labelOf(name)?.firstChild?.textContent?
 
 export const numberIn = (name: string) => field(form, name).valueAsNumber || 0;
 
+/** The console notes a flight's departure in its details. For any other flight, the start of its volumes stands in. */
+export const departureOf = (flight: Flight) => Date.parse(String(flight.details?.departure)) || startOf(flight.volumes);
+
 /** A flight that may be in the air already cannot be put off. */
 export const underWay = ({ flight }: Original) => flight.state !== "accepted" && startOf(flight.volumes) <= now();
+
+/** Only a level plan on the ground can be moved up or down whole. Any other would leave its climb, or its drone, outside. */
+export function canRaise(original: Original): boolean {
+  const spread = (heights: number[]) => Math.max(...heights) - Math.min(...heights);
+  return !underWay(original) && spread(original.shown.map((v) => v.floor_m)) < levelM && spread(original.shown.map((v) => v.ceiling_m)) < levelM;
+}
 
 function show(shown: boolean, ...names: string[]): void {
   for (const name of names) labelOf(name)!.hidden = !shown;
@@ -50,7 +61,7 @@ export function arrange(original: Original | undefined): void {
   const moving = original !== undefined && !hasRoute();
   for (const input of boxes()) if ("route" in input.dataset) show(!moving, input.name);
   show(!moving, "depart");
-  show(moving, "raise");
+  show(moving && canRaise(original), "raise");
   show(moving && !underWay(original), "delay");
   field(form, "flight").readOnly = original !== undefined;
   for (const input of boxes()) input.ariaInvalid = null;
@@ -108,12 +119,14 @@ function movedPlan({ flight, shown }: Original, priority: number): Plan {
   // An unmoved time keeps its text, which may be finer than a millisecond.
   const later = (time: string) => (delayMs === 0 ? time : iso(Date.parse(time) + delayMs));
   const move = (v: Volume) => ({ ...v, start: later(v.start), end: later(v.end), floor_m: v.floor_m + raiseM, ceiling_m: v.ceiling_m + raiseM });
-  const departMs = (Date.parse(String(flight.details?.departure)) || startOf(flight.volumes)) + delayMs;
+  const departMs = departureOf(flight) + delayMs;
   return { request: { volumes: flight.volumes.map(move), priority }, shown: shown.map(move), departMs };
 }
 
 export async function readPlan(original: Original | undefined): Promise<Plan> {
   const bad = boxes().find((input) => input.validity.badInput && !labelOf(input.name)!.hidden);
   if (bad) throw new Refusal(400, "is not filled in properly", bad.name);
-  return original && !hasRoute() ? movedPlan(original, numberIn("priority")) : routePlan(numberIn("priority"));
+  const plan = original && !hasRoute() ? movedPlan(original, numberIn("priority")) : await routePlan(numberIn("priority"));
+  if (original && underWay(original) && startOf(plan.shown) > now()) throw new Error("This flight is under way, so its new plan must have begun too.");
+  return plan;
 }

@@ -1,6 +1,6 @@
 // The Flights tab's lists: what needs attention, and the operator's own flights.
 
-import { bySeaLevel, call, flightPath, messageOf, poll } from "./api";
+import { bySeaLevel, call, messageOf, poll, readFlight } from "./api";
 import { loadSelected, select, showFlight } from "./card";
 import { button, byId, field, make, update } from "./dom";
 import { startOf } from "./format";
@@ -15,8 +15,6 @@ const finder = byId<HTMLFormElement>("flight-finder");
 const pages: string[] = [];
 let refresh = () => {};
 let troubles: Troubles = { count: 0, first: [], current: true };
-
-const readFlight = (id: string) => call<Flight>("GET", `${flightPath(id)}?${bySeaLevel}`);
 
 /**
  * Lists the flights that need attention, whichever page they are on. Only a node that is current, and

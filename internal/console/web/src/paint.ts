@@ -108,6 +108,6 @@ export function paintMark(pen: Pen, { volumes, colour }: Mark, shown: Filter): v
   for (const volume of volumes) {
     const current = Date.parse(volume.start) < shown.until_ms && shown.from_ms < Date.parse(volume.end);
     pen.outline(outlineOf(volume));
-    pen.paint(colour, current ? 0.5 : 0.1, current ? 1 : 0.75, current ? 2.5 : 1);
+    pen.paint(colour, current ? 0.3 : 0.08, current ? 1 : 0.75, current ? 2.5 : 1);
   }
 }

@@ -1,10 +1,10 @@
 // The tab in which a flight is filed or changed. The plan is checked as it is edited, and again every
 // few seconds. What is filed is exactly what was checked, and nothing can be edited until it has a verdict.
 
-import { bySeaLevel, call, callForText, flightPath, messageOf, poll, Refusal } from "./api";
+import { callForText, flightPath, messageOf, parseExactly, poll, readFlight, Refusal } from "./api";
 import { showFlight } from "./card";
 import { button, byId, currentTab, field, make, showTab, update } from "./dom";
-import { arrange, boxes, forget, form, type Original, readPlan } from "./draft";
+import { arrange, boxes, departureOf, forget, form, type Original, readPlan } from "./draft";
 import { iso } from "./format";
 import { setMarks } from "./map";
 import { pool } from "./pool";
@@ -136,16 +136,15 @@ function reset(): void {
 export async function changeFlight(id: string): Promise<void> {
   if (filing) return showTab("plan");
   if (hasRoute() && !confirm("Drop the route that you were planning?")) return;
-  const [flight, bySea] = await Promise.all([call<Flight>("GET", flightPath(id)), call<Flight>("GET", `${flightPath(id)}?${bySeaLevel}`)]);
+  const [flight, bySea] = await Promise.all([readFlight(id, ""), readFlight(id)]);
   if (flight.token !== bySea.token) throw new Error(`${id} has just been changed. Look at it again.`);
   reset();
   original = { flight, shown: bySea.volumes };
   field(form, "flight").value = id;
   field(form, "priority").value = String(flight.priority);
   field(form, "note").value = typeof flight.details?.note === "string" ? flight.details.note : "";
-  const departMs = Date.parse(String(flight.details?.departure));
-  departureChosen = departMs > 0;
-  if (departureChosen) field(form, "depart").valueAsNumber = departMs;
+  field(form, "depart").valueAsNumber = 1000 * Math.floor(departureOf(flight) / 1000);
+  departureChosen = true;
   showTab("plan");
   byId("tab-plan").focus();
   edited();
@@ -180,7 +179,7 @@ export function startPlan(): () => void {
     edited();
   });
   reset();
-  if (saved) restore(JSON.parse(saved));
+  if (saved) restore(parseExactly(saved));
   checkNow = poll(3000, check);
   return checkNow;
 }
