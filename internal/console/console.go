@@ -28,10 +28,6 @@ import (
 	"github.com/airpact/airpact/internal/provider/records"
 )
 
-// policy lets the page run its own files and call its own node, and nothing else.
-const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
-	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
-
 //go:embed dist
 var dist embed.FS
 
@@ -42,6 +38,8 @@ type Config struct {
 	Book     *book.Book
 	// Now is the node's clock.
 	Now func() time.Time
+	// Streets is nil if the provider names no street map.
+	Streets *Streets
 }
 
 type console struct {
@@ -50,20 +48,26 @@ type console struct {
 }
 
 // Mount adds the page, at the root, and its routes to a server.
-func Mount(server *api.Server, config Config) {
+func Mount(server *api.Server, config Config) error {
+	policy, err := config.Streets.policy()
+	if err != nil {
+		return err
+	}
 	c := &console{Config: config, server: server}
 	files, _ := fs.Sub(dist, "dist") // The name is valid.
-	page := guarded(http.FileServerFS(files))
+	page := guarded(http.FileServerFS(files), policy)
 	server.Mount("GET /{$}", page)
 	server.Mount("GET /console/", http.StripPrefix("/console", page))
 	server.Handle("GET /console/health", api.Route{Serve: c.health, Access: api.Public})
 	server.Handle("GET /console/session", api.Route{Serve: c.session})
 	server.Handle("GET /console/flight/{reservation}", api.Route{Serve: c.flight})
+	server.Handle("GET /console/custody", api.Route{Serve: c.custody})
 	server.Handle("POST /console/sketch", api.Route{Serve: sketchFile})
 	server.Handle("POST /console/sky", api.Route{Serve: c.sky})
+	return nil
 }
 
-func guarded(files http.Handler) http.Handler {
+func guarded(files http.Handler, policy string) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		header := w.Header()
 		header.Set("Content-Security-Policy", policy)
@@ -103,11 +107,13 @@ func (c *console) session(_ context.Context, call *api.Call) error {
 	}
 	return call.JSON(http.StatusOK, struct {
 		Operator    string   `json:"operator"`
+		IsProvider  bool     `json:"is_provider"`
 		MaxPriority int      `json:"max_priority"`
 		Providers   []member `json:"providers"`
 		Changes     uint64   `json:"changes"`
 		Troubles    troubles `json:"troubles"`
-	}{call.Caller.Operator, call.Caller.MaxPriority, members, c.Index.Cursor(), c.troubles(call.Caller)})
+		Streets     *Streets `json:"streets,omitempty"`
+	}{call.Caller.Operator, call.Caller.Provider, call.Caller.MaxPriority, members, c.Index.Cursor(), c.troubles(call.Caller), c.Streets})
 }
 
 // flight gives the caller's own id for a reservation. For anyone else's it gives "".

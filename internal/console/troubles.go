@@ -36,7 +36,7 @@ func mostUrgent(all []provider.News) troubles {
 		state := n.Entry.State
 		return !n.Undone && (state.Closed() || state <= index.Activated && len(n.Flags) == 0 && n.HandoffOverdue == "")
 	})
-	slices.SortStableFunc(all, func(a, b provider.News) int { return cmp.Compare(urgency(b), urgency(a)) })
+	slices.SortStableFunc(all, func(a, b provider.News) int { return cmp.Compare(urgencyOf(b), urgencyOf(a)) })
 	found := troubles{Count: len(all), First: []client.FlightNews{}}
 	for _, n := range all[:min(len(all), maxTroubles)] {
 		news := client.FlightNews{
@@ -53,14 +53,22 @@ func mostUrgent(all []provider.News) troubles {
 	return found
 }
 
-// urgency is highest for a drone that may be in the air with no sky: one that is off nominal, or whose clearance was undone.
-func urgency(n provider.News) int {
-	switch state := n.Entry.State; {
-	case n.Undone, state.Flying() && state != index.Activated:
-		return 2
-	case state.Flying():
+// urgency is highest for a drone that is off nominal, and lowest for one on the ground.
+func urgency(state index.State) int {
+	switch {
+	case !state.Flying():
+		return 0
+	case state == index.Activated:
 		return 1
 	default:
-		return 0
+		return 2
 	}
+}
+
+// urgencyOf counts an undone flight as off nominal, since its drone may be in the air with no sky.
+func urgencyOf(n provider.News) int {
+	if n.Undone {
+		return urgency(index.Contingent)
+	}
+	return urgency(n.Entry.State)
 }

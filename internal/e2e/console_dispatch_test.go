@@ -1,9 +1,15 @@
-// These parts of TestConsole follow a dispatcher who changes flights, loses an answer, displaces others and uses a phone.
+// These parts of TestConsole follow a dispatcher who changes flights, loses an answer, uses a phone, displaces others
+// and watches a rival's drone over a street map.
 
 package e2e
 
 import (
+	"errors"
 	"fmt"
+	"image"
+	"image/png"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -11,6 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/console"
+	"github.com/airpact/airpact/internal/node"
 	"github.com/airpact/airpact/internal/pool"
 )
 
@@ -180,4 +188,37 @@ func testConsoleDisplace(b *browser, home *pool.Node) {
 	b.click("#verdict .primary")
 	b.sees("#selected h3", "rescue")
 	require.Empty(b.t, b.run(`return $("[name=priority]").value`))
+}
+
+func testConsoleCustody(b *browser, own *client.Client, rival *pool.Node) {
+	t := b.t
+	tiles := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_ = png.Encode(w, image.NewGray(image.Rect(0, 0, 256, 256))) // The page may have moved on.
+	}))
+	defer tiles.Close()
+	config, err := node.ReadConfig(rival.Dir)
+	require.NoError(t, err)
+	config.StreetMap = &console.Streets{URL: tiles.URL + "/{z}/{x}/{y}.png", Credit: markup}
+	require.NoError(t, config.Write(rival.Dir))
+	require.NoError(t, rival.Restart())
+
+	_, err = own.File(patient(t), "ward", over(38.69, time.Now()))
+	require.NoError(t, err)
+	flight, err := own.Activate(patient(t), "ward")
+	require.NoError(t, err)
+	eventually(t, "the rival takes custody", func() error {
+		if mustRead(t, own, "ward").Custodian != rival.Provider {
+			return errors.New("it has not")
+		}
+		return nil
+	})
+	b.open(rival.URL, rival.Credentials().Provider)
+	_, err = own.ReportPosition(patient(t), "ward", client.Position{Point: client.LngLat{-97.195, 38.69}, AltitudeM: 870})
+	require.NoError(t, err)
+	b.sees("#credit", markup)
+	b.sees(".leaflet-tile-pane:has(.leaflet-tile-loaded) ~ .leaflet-marker-pane .drone", "SkyLedger")
+	b.click("#custody button")
+	require.NotContains(t, b.sees("#selected", flight.Reservation), "ward")
+	_, err = own.End(patient(t), "ward")
+	require.NoError(t, err)
 }

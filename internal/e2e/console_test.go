@@ -58,6 +58,7 @@ func TestConsole(t *testing.T) {
 	t.Run("a lost answer", func(t *testing.T) { testConsoleLostAnswer(b.in(t), own) })
 	t.Run("on a phone", func(t *testing.T) { testConsolePhone(b.in(t), own) })
 	t.Run("displacing", func(t *testing.T) { testConsoleDisplace(b.in(t), home) })
+	t.Run("custody and streets", func(t *testing.T) { testConsoleCustody(b.in(t), own, p.Nodes[1]) })
 	t.Run("killing providers", func(t *testing.T) {
 		b := b.in(t)
 		b.open(home.URL, home.Credentials().Operator)
@@ -102,7 +103,7 @@ func testConsoleGuards(t *testing.T, home *pool.Node, flights []*client.Flight) 
 	stranger, err := home.Client("")
 	require.NoError(t, err)
 	defer stranger.Close()
-	for _, call := range []string{"GET /console/session", "POST /console/sky", "GET /console/flight/" + flights[0].Reservation} {
+	for _, call := range []string{"GET /console/session", "POST /console/sky", "POST /console/sketch", "GET /console/custody", "GET /console/flight/" + flights[0].Reservation} {
 		method, path, _ := strings.Cut(call, " ")
 		require.Equal(t, http.StatusUnauthorized, client.StatusOf(stranger.Do(patient(t), client.Request{Method: method, Path: path}, nil)), call)
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/charter"
+	"github.com/airpact/airpact/internal/console"
 	"github.com/airpact/airpact/internal/replica/disk"
 )
 
@@ -57,6 +58,8 @@ type Config struct {
 	// 10. Give all of a provider's nodes the same, so that they make the same volumes.
 	TerrainDir    string   `json:"terrain_dir,omitempty"`
 	TerrainErrorM *float64 `json:"terrain_error_m,omitempty"`
+	// StreetMap names a server of tiles for the console to show under the airspace.
+	StreetMap *console.Streets `json:"street_map,omitempty"`
 	// Founders are the nodes that the provider started with: its book's first
 	// roster. The list is the same at all of its nodes, for the life of the book.
 	Founders []string `json:"founders"`

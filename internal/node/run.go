@@ -396,7 +396,9 @@ func (n *node) serve(listener net.Listener, secure *tls.Config) error {
 	if err := n.serveStandard(routes, metrics); err != nil {
 		return err
 	}
-	console.Mount(routes, console.Config{Provider: n.provider, Index: n.index, Book: n.book, Now: n.now})
+	if err := console.Mount(routes, console.Config{Provider: n.provider, Index: n.index, Book: n.book, Now: n.now, Streets: n.config.StreetMap}); err != nil {
+		return err
+	}
 	server := routes.Web(secure)
 	go func() { n.stop(server.Serve(listener)) }()
 	n.onClose("API", func() error {

@@ -19,8 +19,8 @@ const hourMs = 3_600_000;
 /** Activating a flight longer than this before it starts is taken for a slip. */
 const earlyMs = 15 * 60_000;
 
-/** A flight id is known only for the operator's own. Here holds the volumes that were clicked. */
-interface Thing { reservation: string; flight?: string; here?: Volume[] }
+/** A flight id is known only for the operator's own. Here holds the volumes that were clicked, and fit asks the map to move there once. */
+interface Thing { reservation: string; flight?: string; here?: Volume[]; fit?: boolean }
 interface Place { circle: NonNullable<Volume["circle"]> }
 
 let selected: Thing | Place | undefined;
@@ -107,10 +107,15 @@ function showOther(r: Reservation, here?: Volume[]): void {
 const readReservation = (id: string) => call<Reservation>("GET", `/v1/reservations/${id}?${bySeaLevel}`);
 
 /** Each loader returns a function that shows what it read, which is called only if the selection is still the same. */
-async function loadThing({ reservation, flight: id, here }: Thing): Promise<() => void> {
+async function loadThing(thing: Thing): Promise<() => void> {
+  const { reservation, flight: id, here } = thing;
   if (!id) {
     const other = await readReservation(reservation);
-    return () => showOther(other, here);
+    return () => {
+      showOther(other, here);
+      if (thing.fit) fitVolumes(other.volumes);
+      thing.fit = false;
+    };
   }
   const flight = await readFlight(id);
   const flags = flight.flags.filter((flag) => flag.reason !== "undone").slice(0, maxCauses);

@@ -1,12 +1,13 @@
 // The Flights tab's lists: what needs attention, and the operator's own flights.
 
-import { bySeaLevel, call, messageOf, poll, readFlight } from "./api";
+import { bySeaLevel, call, flightPath, messageOf, poll, readFlight } from "./api";
 import { loadSelected, select, showFlight } from "./card";
 import { button, byId, field, make, update } from "./dom";
 import { startOf } from "./format";
+import { nameOf, pool, providerLabel } from "./pool";
 import { follow } from "./positions";
 import { listRow, summary, warnings } from "./rows";
-import type { Flight, News, Troubles } from "./types";
+import type { Custody, Flight, News, Troubles } from "./types";
 
 const pageSize = 200;
 
@@ -43,7 +44,7 @@ async function loadList(): Promise<void> {
     const found = flights.filter((f) => `${f.id} ${f.details?.note ?? ""}`.toLowerCase().includes(sought.toLowerCase()));
     found.sort((a, b) => startOf(a.volumes) - startOf(b.volumes));
     if (sought && !found.some((f) => f.id === sought)) found.unshift(...(await readFlight(sought).then((f) => (f.volumes ? [f] : []), () => [])));
-    follow(found);
+    follow("own", found.map(({ id, state }) => ({ path: flightPath(id), label: id, state })));
     const rows = found.map((f) => listRow(f.id, () => showFlight(f), f.id, f.state, summary(f.volumes), ...warnings(f)));
     update("flight-list", ...rows, rows.length === 0 && make("p", "quiet", "None here. Click anything on the map to see what it is, or file a new flight."));
     const forward = next !== undefined && turn("Next", () => pages.at(-1) === next || pages.push(next));
@@ -56,9 +57,24 @@ async function loadList(): Promise<void> {
   }
 }
 
+/** Only the provider's own credential has this list, since only it can read these drones' positions. */
+async function loadCustody(): Promise<void> {
+  if (!pool.session?.is_provider) return;
+  try {
+    const { count, first } = await call<Custody>("GET", "/console/custody");
+    follow("custody", first.map(({ reservation, provider, state }) => ({ path: `/v1/reservations/${reservation}`, label: nameOf(provider), state })));
+    update("custody",
+      count > 0 && make("h2", "", `In your custody (${count > first.length ? `${first.length} of ` : ""}${count})`),
+      ...first.map(({ reservation, provider, state }) => listRow(reservation, () => select({ reservation, fit: true }), providerLabel(provider), state)),
+    );
+  } catch (error) {
+    update("custody", make("p", "bad", `The flights in your custody are not known. ${messageOf(error)}`));
+  }
+}
+
 export function startFlights(): () => void {
   refresh = poll(2000, async () => {
-    await Promise.all([loadList(), loadSelected()]);
+    await Promise.all([loadList(), loadCustody(), loadSelected()]);
   });
   finder.onsubmit = (event) => event.preventDefault();
   finder.oninput = ({ target }) => {

@@ -114,6 +114,9 @@ export function showLegend(): void {
 export function startMap(): void {
   const showWholePool = () => fitPoints((pool.session?.providers ?? []).flatMap((p) => p.region), L.point(12, 12));
   showWholePool();
+  const streets = pool.session?.streets;
+  if (streets) L.tileLayer(streets.url, { opacity: 0.35, maxZoom: 20, maxNativeZoom: 18 }).addTo(map);
+  update("credit", streets?.credit);
   byId("whole-pool").onclick = showWholePool;
   map.on("mousemove", ({ latlng }) => update("pointer", `lng ${latlng.wrap().lng.toFixed(5)}, lat ${latlng.lat.toFixed(5)}`));
   byId("legend").hidden = byId("in-view").hidden = false;

@@ -1,35 +1,40 @@
-// Where the operator's own drones last said that they were.
+// Where the operator's own drones, and those in the provider's custody, last said that they were.
 
-import { call, flightPath, poll } from "./api";
+import { call, poll } from "./api";
 import { make } from "./dom";
 import { duration } from "./format";
 import { map } from "./map";
 import { now } from "./pool";
-import type { Flight, LngLat } from "./types";
+import type { LngLat } from "./types";
 
 /** Each drone costs a request at every poll. */
 const maxFollowed = 25;
 const staleS = 10;
 
-const layer = L.layerGroup().addTo(map);
-let followed: string[] = [];
+/** The path is that of the flight or reservation in the API. */
+interface Drone { path: string; label: string; state: string }
 
-/** Follows those of some flights that may be in the air, and those off nominal first. */
-export function follow(flights: Flight[]): void {
-  const inState = (...states: string[]) => flights.filter((f) => states.includes(f.state)).map((f) => f.id);
-  followed = [...inState("contingent", "nonconforming"), ...inState("activated")].slice(0, maxFollowed);
+const layer = L.layerGroup().addTo(map);
+const lists = new Map<string, Drone[]>();
+
+export const follow = (list: "own" | "custody", drones: Drone[]) => lists.set(list, drones);
+
+/** Those that may be in the air, and those off nominal first. */
+function followed(): Drone[] {
+  const inState = (...states: string[]) => [...lists.values()].flat().filter(({ state }) => states.includes(state));
+  return [...inState("contingent", "nonconforming"), ...inState("activated")].slice(0, maxFollowed);
 }
 
-async function markerOf(id: string): Promise<L.Marker> {
-  const { point: [lng, lat], time } = await call<{ point: LngLat; time: string }>("GET", `${flightPath(id)}/positions`);
+async function markerOf({ path, label: name }: Drone): Promise<L.Marker> {
+  const { point: [lng, lat], time } = await call<{ point: LngLat; time: string }>("GET", `${path}/positions`);
   const ageS = (now() - Date.parse(time)) / 1000;
-  const label = ageS > staleS ? make("span", "warn", `${id}, ${duration(ageS)} ago`) : make("span", "", id);
+  const label = ageS > staleS ? make("span", "warn", `${name}, ${duration(ageS)} ago`) : make("span", "", name);
   return L.marker([lat, lng], { icon: L.divIcon({ className: "drone", iconSize: [11, 11], html: label }), interactive: false, keyboard: false });
 }
 
 export function startPositions(): void {
   poll(2000, async () => {
-    const markers = await Promise.all(followed.map((id) => markerOf(id).catch(() => []))); // A drone need not report.
+    const markers = await Promise.all(followed().map((drone) => markerOf(drone).catch(() => []))); // A drone need not report.
     layer.clearLayers();
     for (const marker of markers.flat()) marker.addTo(layer);
   });

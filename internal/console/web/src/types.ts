@@ -88,16 +88,23 @@ export interface Member {
 
 export interface Session {
   operator: string;
+  is_provider: boolean;
   max_priority: number;
   providers: Member[];
   changes: number;
   troubles: Troubles;
+  streets?: { url: string; credit?: string };
 }
 
 export interface Troubles {
   count: number;
   first: News[];
   current: boolean;
+}
+
+export interface Custody {
+  count: number;
+  first: { reservation: string; provider: string; state: string }[];
 }
 
 export interface Sketch {
