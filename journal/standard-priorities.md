@@ -1,0 +1,41 @@
+# What unmodified F3548 software needed: priorities, one intent, tokens
+
+## Learning a priority
+
+The standard never tells a DSS an intent's priority. v0.3.0 took it for 0, so a native flight of 1 was cleared over InterUSS's mock at 100. The first fix, that nothing outranks an unknown priority, was safe, but then no emergency could pass any standard flight.
+
+| Option | Verdict |
+|---|---|
+| The planner fetches its neighbours' details, as a USS does | A clearance would wait for a rival's server |
+| Fetch before answering the write | A USS has no details to give until it has that answer's OVN |
+| Keep a learned priority across updates | A USS that raises its priority could be overflown meanwhile |
+| **The writer's own node fetches afterwards, and logs it for that one version** | Any failure leaves it unknown, which only reserves more. It costs a second command for each write |
+
+Only the last was built, and its cost under load has not been measured: the benchmark's USSs have no server.
+
+Three things were not obvious.
+
+- The entry takes a new slot in the sky. A survey that was prepared ahead has judged the old slot, and nodes prepare at different moments, so changing the priority in place could have split their verdicts.
+- The command passes no fence. A fenced one would supersede the manager's own next write.
+- An intent in the air may keep an overlap with what outranked it, and then claim that very priority. So an entry remembers that it was granted over a declared one (`Shared`), and by default such a version is never learned. The same mark lets `plain_overlap` pass over native flights while the audit still checks every other pair, even after the setting is turned off.
+
+An emergency must be known before it is judged, so learning cannot help it. Its priority is bound to a subject in the charter. A claim in the token was the alternative, but an ecosystem's server is not the provider's to change.
+
+## One intent for a flight and its hazards
+
+A USS caches details by version, so the version must rise whenever a hazard is drawn again, which leaves the flight's own entry as it was.
+
+| Option | Verdict |
+|---|---|
+| Add up the parts' versions | It falls when a hazard goes |
+| The latest cursor | It passes the standard's 32 bits in 17 days at 1,500 changes a second |
+| Raise the flight's version in the index | Native operators would see versions that mean nothing to them |
+| **The registry keeps one counter for each flight that has strayed** | A flight that never strays costs two comparisons |
+
+## Keys and tokens
+
+`keyfunc` follows a key set, since it works with the JWT library that was already here, reads the set again on a schedule, and limits how often an unknown key can make it do so. The charter names the set's URL itself. OpenID discovery was left out: it would let a member's document send every rival's node to a host that nobody voted for.
+
+## The suites, again
+
+This release's rules (unknown priorities, overstaying, ids kept for their provider, costly keys) broke nothing: `docs/f3548.md` has the figures. The suites sign all their tokens with one issuer, so they never meet a rival's id. Beside the changes in [standard-adapter.md](standard-adapter.md), this run gave placeholders to names that the older `uas_standards` lacks, in its modules for InterUSS's own test interfaces, which the DSS scenarios do not use. The flight-planning scenarios with the mock USS were not run again.
