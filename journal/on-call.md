@@ -4,7 +4,7 @@ An engineer who tried the ordinary disasters found several with no way back. The
 
 ## Freeing a provider that has gone
 
-The charter's `freed` list acts once, as the amendment applies, like `time_set_back_to`. A sweep spread over clock readings would need a cursor in the snapshot, for something that happens once in a pool's life. So the ordered step scans the table once. That pause has not been measured.
+The charter's `freed` list acts once, as the amendment applies, like `time_set_back_to`. A sweep spread over clock readings would need a cursor in the snapshot, for something that happens once in a pool's life. So the ordered step scans the table once. Freeing 20,000 one-volume bookings took 134 to 139 ms in three runs on a busy machine.
 
 The first rule was "free what has not begun". The test's 360-day booking showed that to be useless: a plan must start within 31 days, so a long booking has always begun by the time that anyone cares. The rule now rests on activation, which a removed provider can no longer do. Raw reservations and standard intents that have begun are spared, since a drone may fly those without the index being told.
 
@@ -16,7 +16,7 @@ A node reads its pair of files each second, and ignores SIGHUP. One rule then co
 
 Nothing is passed down a request but its admission ticket, which already was. The ticket adds up three waits, and the log line and the span are built from them after the answer. Spans opened along the way would have put a context and several allocations on every request.
 
-The id and the counting cost 420 to 650 ns and two allocations a request (`BenchmarkStory`, three runs, at a load of about 100 on 32 cores). The OTLP exporter takes the program from 54.1 to 59.4 MB, mostly for gRPC, which its HTTP form imports too.
+The id and the counting cost 420 to 650 ns and two allocations a request (`BenchmarkStory`, three runs, at a load of about 100 on 32 cores). A whole query over loopback, with its client, took 89 to 96 µs before and 83 to 97 µs after, in four alternating runs of `BenchmarkQuery` on that machine, and four or five more allocations. The OTLP exporter takes the program from 54.1 to 59.4 MB, mostly for gRPC, which its HTTP form imports too.
 
 The wait for the pool is not split into leader, disk and applying, since the replica does not time one command. The line gives the leader, the overdue providers, the latest sync and the unapplied entries instead.
 

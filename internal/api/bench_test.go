@@ -74,7 +74,7 @@ func BenchmarkStory(b *testing.B) {
 	done, began := func(context.Context) error { return nil }, time.Now()
 	b.ReportAllocs()
 	for b.Loop() {
-		nameAnswer(w)
+		NameAnswer(w)
 		_, _ = admission.Await(&c.ticket, admission.Pool, done), admission.Await(&c.ticket, admission.Book, done)
 		c.tell(began, time.Millisecond)
 	}

@@ -43,7 +43,7 @@ func (s *Server) HTTPServer() *http.Server {
 
 // refuse answers what is no HTTP request.
 func (s *Server) refuse(w http.ResponseWriter, cause error) {
-	nameAnswer(w)
+	NameAnswer(w)
 	c := &Call{Writer: w, Request: new(http.Request), server: s}
 	if errors.Is(cause, web.ErrLongHeader) {
 		c.fail(errLongHeader)

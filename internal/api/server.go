@@ -141,7 +141,7 @@ func New(config Config) *Server {
 
 // ServeHTTP implements http.Handler.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	nameAnswer(w)
+	NameAnswer(w)
 	if namesDots(r) {
 		c := &Call{Writer: w, Request: r, server: s}
 		c.fail(errDots)

@@ -49,8 +49,8 @@ func newStories() stories {
 	}
 }
 
-// nameAnswer gives an answer its request's id.
-func nameAnswer(w http.ResponseWriter) {
+// NameAnswer gives an answer its request's id.
+func NameAnswer(w http.ResponseWriter) {
 	var random [8]byte
 	var text [2 * len(random)]byte
 	binary.BigEndian.PutUint64(random[:], rand.Uint64())

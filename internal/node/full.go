@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/api"
 	"github.com/airpact/airpact/internal/book"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/replica/core"
@@ -92,6 +93,7 @@ func (n *node) standBy(ctx context.Context, why string, alarms []replica.Alarm, 
 func (n *node) standIn(why string, alarms []replica.Alarm) http.Handler {
 	answer := func(status int, body any) http.HandlerFunc {
 		return func(w http.ResponseWriter, _ *http.Request) {
+			api.NameAnswer(w)
 			w.Header().Set("Content-Type", "application/json")
 			if status == http.StatusServiceUnavailable {
 				w.Header().Set("Retry-After", "1")
