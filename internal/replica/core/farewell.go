@@ -12,7 +12,8 @@ package core
 //   - A rebooted seat votes on its note only if every sibling shows it, under the same roster.
 //   - Any other start that may follow a farewell meets a sibling before it answers for the
 //     old id: by its mark, by a claim on its own seat, or by a recovery. So a copy of the disk
-//     cannot use the note once the seat has promised more.
+//     cannot use the note once the seat has promised more. TrustDisk does not lift that.
+//   - A node with a note may vote under its old id again, so it leaves a forked term as a seat does.
 //
 // model/farewell.pml checks the rule.
 
@@ -54,6 +55,16 @@ func (c *Core) notesAreSpent() bool {
 	return keepers == nil || slices.ContainsFunc(keepers, c.hasMet)
 }
 
+// noteLives reports whether this disk has a note that a copy of it could still use. Siblings
+// are not gone while only a peer says so, since the next start may not be told.
+func (c *Core) noteLives() bool {
+	hearsay := c.known.Version > max(c.SavedRoster, c.view.Roster.Version)
+	return c.farewell.note != nil && (!c.notesAreSpent() || c.keepers() == nil && hearsay)
+}
+
+// keepsID reports whether this node has a member id, or may get its old one back by its note.
+func (c *Core) keepsID() bool { return c.member != 0 || c.farewell.note != nil }
+
 // SayFarewell ends the voting of a node that is leaving, if it still has a seat
 // without which the pool stops, and its siblings stay to vouch for it.
 func (c *Core) SayFarewell() {
@@ -67,6 +78,7 @@ func (c *Core) SayFarewell() {
 	c.farewell = farewell{said: true, proved: true, note: &wire.Farewell{
 		Note: c.Rand.Uint64() | 1, Member: c.member, Last: c.log.last().Wire(), Roster: c.known.Version,
 	}}
+	c.seat.nonce = c.Rand.Uint64() | 1 // A claim that is under way must not make it vote again.
 	c.becomeMember(0, c.vote, ledger.Point{})
 }
 
@@ -80,6 +92,7 @@ func (c *Core) FarewellIsKept() bool {
 func (c *Core) loadFarewell(stored *wire.State) {
 	if stored.Farewell != nil {
 		c.farewell, c.member = farewell{note: stored.Farewell, proved: stored.Member != 0}, 0
+		c.recovery.gaveUp = max(c.recovery.gaveUp, stored.Farewell.Last.GetTerm()) // in case its log has been cut back since
 	}
 }
 
@@ -111,7 +124,7 @@ func (c *Core) keepNote(p *peer, old *wire.Status) {
 
 func (c *Core) beatFarewell() {
 	f := &c.farewell
-	if f.note == nil || f.said || c.follower.fetching || !c.notesAreSpent() {
+	if f.note == nil || f.said || c.follower.fetching || c.noteLives() {
 		return
 	}
 	doubts := func(p *peer) bool { return !c.hasMet(p) || p.status.Vouches != f.note.Note }

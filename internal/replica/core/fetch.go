@@ -144,7 +144,7 @@ func (c *Core) Fetched(view *ledger.View, err error) {
 		if at.Term < last.Term && c.recovery.floor.Before(last) {
 			c.recovery.floor, c.recovery.gaveUp = last, last.Term
 		}
-		if at.Term == last.Term && c.certified < last.Index && c.member != 0 && c.term == at.Term {
+		if at.Term == last.Term && c.certified < last.Index && c.keepsID() && c.term == at.Term {
 			c.term, c.vote = at.Term+1, 0 // It must not acknowledge two branches of one term.
 		}
 	}

@@ -99,7 +99,7 @@ func (c *Core) onFork(from *peer, proof *wire.Fork) {
 
 // leaveTerm makes sure that this seat acknowledges nothing more in a term.
 func (c *Core) leaveTerm(term uint64) {
-	if c.member != 0 {
+	if c.keepsID() {
 		c.raiseTerm(term + 1)
 	}
 }

@@ -210,7 +210,7 @@ func (c *Core) resume(stored *wire.State) {
 		stored.Member, stored.Term, stored.Vote = r.state.Member, r.state.Term, r.state.Vote
 		c.recovery.floor, c.recovery.gaveUp = r.floor, r.gaveUp
 	}
-	if stored.Member != 0 && stored.Term <= r.gaveUp {
+	if (stored.Member != 0 || stored.Farewell != nil) && stored.Term <= r.gaveUp {
 		stored.Term, stored.Vote = r.gaveUp+1, 0
 	}
 }
