@@ -81,6 +81,14 @@ func TestALearnedPriorityIsOutrankedByHigherOnesAlone(t *testing.T) {
 	require.Equal(t, index.Created, v.Outcome)
 	require.Empty(t, v.Flags)
 	require.Len(t, v.Outranks, 1)
+
+	// A drone in trouble may have raised its priority.
+	far := spot{eastM: 5000}
+	f = one.create(with(r.intent(far), "uss_base_url", u.URL))
+	u.state(f, 0)
+	r.awaitLearning("learned", 3)
+	one.write(200, f.next, with(r.intentIn("Nonconforming", r.geo(far)), "uss_base_url", u.URL))
+	require.NotEmpty(t, r.reserve(far, 50).Conflicts)
 }
 
 func TestOnlyAnIntentsOwnProviderGivesItsPriorityAndWithinItsLimit(t *testing.T) {

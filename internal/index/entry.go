@@ -199,7 +199,7 @@ type Entry struct {
 	Granted uint64
 
 	weight weight
-	// Shared marks an Undeclared one that was granted although it overlaps a reservation of declared priority.
+	// Shared marks an Undeclared one that was granted although it may overlap a reservation of declared priority.
 	Shared bool
 	// legacy is set if an earlier release wrote this version: see editions.go.
 	legacy bool

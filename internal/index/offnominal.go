@@ -21,7 +21,10 @@ func (f *filing) applyOffNominal(s *state, old row) *Verdict {
 	if kept != nil {
 		sh = newShape(kept)
 		e.Kind, e.Plan, e.weight = Reservation, kept, weigh(kept)
-		e.Priority, e.Undeclared, e.Learned, e.Shared = old.entry.Priority, old.entry.Undeclared, old.entry.Learned, old.entry.Shared
+		e.Priority, e.Undeclared, e.Shared = old.entry.Priority, old.entry.Undeclared, old.entry.Shared
+		if old.entry.Learned { // That priority was the last version's, and may have been outranked.
+			e.Priority, e.Shared = 0, true
+		}
 	}
 	if added != nil {
 		hazard = &Entry{
