@@ -219,6 +219,12 @@ func testConsoleDrop(b *browser, own *client.Client) {
 	b.run(drop, "not a plan", markup)
 	b.sees("#plan-source", markup)
 	b.sees("#verdict", "This cannot be checked")
+	b.run(drop, "QGC WPL 110\n0 1 0 16 0 0 0 0 38.7 -97.2 400 1\n1 0 3 22 0 0 0 0 0 0 60 1\n2 0 3 21 0 0 0 0 38.7 -97.19 0 1\n", "hop.waypoints")
+	require.NotContains(b.t, b.sees("#verdict", "Climb"), "elevation", "the mission has its own")
+	b.set("aircraft", "copter")
+	b.set("speed_m_s", "10")
+	b.set("climb_m_s", "2")
+	b.sees("#verdict", "to 472 m above sea level")
 	b.run(drop, `<kml><Placemark><LineString><altitudeMode>absolute</altitudeMode>
 		<coordinates>-97.2,38.7,600 -97.19,38.7,600</coordinates></LineString></Placemark></kml>`, "line.kml")
 	b.sees("#verdict", "Speed") // The last route's speed must not carry over.

@@ -25,7 +25,7 @@ export function filter(): Filter {
   };
 }
 
-const live = () => numberOr("ahead", 0) === 0 && field(form, "from").value === "";
+export const live = () => numberOr("ahead", 0) === 0 && field(form, "from").value === "";
 
 /** Says so if the map leaves out some of what is in the air now. */
 export function filterWarning(): string | undefined {

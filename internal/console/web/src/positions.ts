@@ -2,6 +2,7 @@
 
 import { call, poll } from "./api";
 import { make } from "./dom";
+import { live } from "./filter";
 import { duration } from "./format";
 import { map } from "./map";
 import { now } from "./pool";
@@ -36,6 +37,6 @@ export function startPositions(): void {
   poll(2000, async () => {
     const markers = await Promise.all(followed().map((drone) => markerOf(drone).catch(() => []))); // A drone need not report.
     layer.clearLayers();
-    for (const marker of markers.flat()) marker.addTo(layer);
+    if (live()) for (const marker of markers.flat()) marker.addTo(layer);
   });
 }
