@@ -19,6 +19,8 @@ Three things were not obvious.
 - The command passes no fence. A fenced one would supersede the manager's own next write.
 - An intent in the air may keep an overlap with what outranked it, and then claim that very priority. So an entry remembers that it was granted over a declared one (`Shared`), and by default such a version is never learned. The same mark lets `plain_overlap` pass over native flights while the audit still checks every other pair, even after the setting is turned off.
 
+A wrong guess: an off-nominal write first kept the learned priority, as it keeps a declared one. But a USS may raise its priority in that very write, and a test then cleared a flight of 50 over it. Now it too starts unknown.
+
 An emergency must be known before it is judged, so learning cannot help it. Its priority is bound to a subject in the charter. A claim in the token was the alternative, but an ecosystem's server is not the provider's to change.
 
 ## One intent for a flight and its hazards
