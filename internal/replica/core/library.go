@@ -159,6 +159,9 @@ func (c *Core) route(m *raftpb.Message) {
 	case raftpb.MsgStorageApply:
 		c.library.applies = append(c.library.applies, m.Responses...)
 		c.stepApplied()
+	case raftpb.MsgPreVote:
+		c.election.candidacy.preVotes = preVotes{}
+		c.sendRaft(m)
 	case raftpb.MsgVote:
 		// A returning seat learns the terms that it may have voted in from the
 		// candidates' disks, so a term must be there before it is asked for.

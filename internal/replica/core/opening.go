@@ -30,6 +30,7 @@ import (
 type candidacy struct {
 	promises []*wire.Promise
 	ballots  []*wire.Raft // granted, and kept from the library, which would win on any majority
+	preVotes preVotes
 }
 
 // ownsTerm reports whether a node may lead in a term. A name can be picked to share
@@ -59,14 +60,49 @@ func (c *Core) promise(term uint64) *wire.Promise {
 	return p
 }
 
+// idsOfANode allows for a node that also answers for an id that it has replaced.
+const idsOfANode = 2
+
+// preVotes are those granted in this node's present attempt.
+type preVotes struct {
+	from []string
+	held []*wire.Raft // kept from the library
+}
+
+// onPreVote holds pre-votes back until they come from all the seats that an opening needs. The
+// library may need fewer, and would use up this party's turns at different seats at different times.
+func (c *Core) onPreVote(p *peer, w *wire.Raft) {
+	k, answers := &c.election.candidacy.preVotes, 0
+	for _, name := range k.from {
+		answers += int(one(name == p.name))
+	}
+	if answers == idsOfANode {
+		return
+	}
+	k.from, k.held = append(k.from, p.name), append(k.held, w)
+	granted := func(seat ledger.Seat) uint64 {
+		return one(seat.Node == c.Notary.Node || slices.Contains(k.from, seat.Node))
+	}
+	if c.elects(c.log.last(), nil, granted) {
+		held := k.held
+		k.held = nil
+		for _, preVote := range held {
+			c.stepWire(preVote)
+		}
+	}
+}
+
 // onBallot passes a peer's answer to the library, but a granted vote only once the term can be opened.
 func (c *Core) onBallot(p *peer, w *wire.Raft) {
 	k := &c.election.candidacy
-	if c.Notary.Trusted || w.Reject || raftpb.MessageType(w.Type) != raftpb.MsgVoteResp {
+	if c.Notary.Trusted || w.Reject {
 		c.stepWire(w)
 		return
 	}
-	const idsOfANode = 2 // it also answers for an id that it has replaced
+	if raftpb.MessageType(w.Type) == raftpb.MsgPreVoteResp {
+		c.onPreVote(p, w)
+		return
+	}
 	answers := 0
 	for _, ballot := range k.ballots {
 		answers += int(one(ballot.Promise.Node == p.name))
@@ -112,9 +148,14 @@ func (c *Core) opens(o *wire.Opening, term uint64, sure, parent ledger.Point, ru
 		p := o.Promises[i]
 		return one(p.Term == term && p.Member >= seat.Member && covers(ledger.PointOf(p.Head)) && c.signedPromise(p) == seat.Party)
 	}
+	return c.elects(parent, run, promised)
+}
+
+// elects reports whether the seats that back a log are a majority of its electorate.
+func (c *Core) elects(parent ledger.Point, run []*ledger.Entry, backs func(ledger.Seat) uint64) bool {
 	// What a change of seats does depends on the roster at that entry, which may be newer than the applied one.
 	return slices.ContainsFunc(slices.Compact([]*ledger.Roster{c.view.Roster, c.known}), func(r *ledger.Roster) bool {
-		return reached(c.electorate(r, parent, run), ledger.Majority, promised) == 1
+		return reached(c.electorate(r, parent, run), ledger.Majority, backs) == 1
 	})
 }
 
