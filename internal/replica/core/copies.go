@@ -1,6 +1,10 @@
 package core
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/airpact/airpact/internal/replica/wire"
+)
 
 // copies keeps a log with one seat on two disks. There a commit means only that
 // the seat has synced the entry, so:
@@ -23,6 +27,16 @@ func (c *Core) sole() bool { return len(c.view.Seats.Current) == 1 || len(c.view
 func (c *Core) copying() bool { return c.copies.required && c.sole() }
 
 func (c *Core) synced() uint64 { return min(c.commit, c.writer.held.Index) }
+
+// storedCommit returns how much of the log on its disk a starting node takes as committed.
+// The only seat's disk, if unproved, may be a copy that ends in entries which no mirror
+// took, and which have since been replaced. So that seat learns again what is committed.
+func (c *Core) storedCommit(stored *wire.State) uint64 {
+	if c.copying() && c.member == 0 && c.view.Seats.OfNode(c.Notary.Node).Member != 0 && c.log.lastSeatChange() == 0 {
+		return c.commit
+	}
+	return min(stored.Commit, c.log.last().Index)
+}
 
 // release hands committed entries to the machine.
 func (c *Core) release() {

@@ -143,7 +143,7 @@ func New(cfg Config, boot Boot, now time.Duration) *Core {
 	if !c.checkOrigin(state) {
 		return c
 	}
-	c.commitTo(min(state.Commit, last.Index))
+	c.commitTo(c.storedCommit(state))
 	c.certified = min(state.Certified, c.commit)
 	if c.Notary.Trusted {
 		c.certified = c.commit
