@@ -148,3 +148,34 @@ Reboots during a departure need `--trust-disk`. The root is that a rival's key i
 | The stall figure counts voting seats (a55d17e) | Looser in one way: it takes the nodes' own word, so a seat that wrongly does not vote moves a stall out of the figure until the heal. Left as it is |
 | A closed socket stops a proposal (eb63263) | Sound, but the standard's API lacked it. Added |
 | Route tightness, 1% to 2% | Looser than needed: volumes measure 1.08% over. Now 1.2% |
+
+## A third pass: outages, handovers, hints and snapshots
+
+Vacancies, farewell notes and the shorter recovery ([outages.md](outages.md)) were read afresh, with the handover, the moving of the lead, hints and resumable snapshots. Each defect below has a test that failed before its fix, in `farewell_test.go` or `relapse_test.go`.
+
+Four were in farewell notes, and had one root. A seat with a note has no member id, so every rule that asks for one took it for a mirror, although it may vote under its old id again. The model has no such rules.
+
+| Defect | Seen in its test | Fix |
+|---|---|---|
+| `--trust-disk`, on a whole disk, let a seat vote without meeting a sibling. The siblings then vouched for a copy from before | **Two histories, with one disk restored** | The option waits for a sibling if the disk has a note |
+| A peer's word that a sibling was retired left the seat with too few keepers to ask | It voted with its note still alive | Only its own charter or log counts for that |
+| A stranded seat's claim was committed after its farewell | The same | A farewell abandons its claims |
+| A seat with a note stayed in a term that it knew to be forked | It kept the term, and so could acknowledge both branches | It leaves the term as a seat does. The same was done, with no test, where a snapshot or an undo replaces its log |
+
+Long runs of the random schedules found two more:
+
+| Defect | Effect | Fix |
+|---|---|---|
+| The only seat was restored to a copy whose last entries no mirror had taken, and which it had since gone on without. It compared its mirror's commit by index alone (seed 2673) | **It applied a lost branch** | With an unproved disk it learned again what was committed, unless its log held a change of seats |
+| While a fourth seat was being added, the library stood on one pre-vote and the opening needed two. The two seats used up the candidate's turns alternately (seed 632, with handovers) | No leader, for good | Pre-votes are held until they come from the opening's electorate |
+
+No hole was found in these, by argument alone:
+
+- **`superseded`.** A former seat that stands lacks the end of its move, so three of the other four hold that. One of them is among its voters, and voted before it took the entry. The move therefore ended in that term or a later one, which a sound disk shows to a recovery.
+- **The narrowed `succeeds`.** It only withholds an id. A copy that is vouched for under an id which has left the seats finds no majority that lacks the move.
+- **The handover, and a slow leader's resignation.** Both use the ordinary claim and the ordinary restart of the library.
+- **Hints and resumed snapshots.** A hint comes only from a sibling, on an entry that is committed by its chain hash. A resumed snapshot is checked whole against its certificate.
+
+A stall of `TestTwins/8`, at a commit that never landed, was also traced. Four seats had snapshots of two losing branches, and stayed loyal to a leader that alone held its term. 0303908 had already fixed that: with its change alone, the same run passes.
+
+Left open, and not reproduced: `charter.json` is saved a moment after a change of nodes is applied. A seat that is cut off from its old siblings, votes in that moment, loses power and is then restored to the copy with its note would be vouched for. So might a wiped seat that recovers on a peer's word that both siblings are retired, while both still run.
