@@ -14,6 +14,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/heights"
+	"github.com/airpact/airpact/internal/provider/providertest"
 )
 
 // Sea level is 17.1 m above the ellipsoid at the pads.
@@ -76,8 +77,7 @@ func TestHeightsAboveTheProvidersTiles(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "N00E000.hgt"), bytes.Repeat(row, 1201), 0o600))
 	terrain, err := heights.OpenTerrain(dir, 3)
 	require.NoError(t, err)
-	n := serveOne(t)
-	n.server.config.Terrain = terrain
+	n := serve(t, providertest.New(t, providertest.Options{}), "alpha-1", func(c *Config) { c.Terrain = terrain })
 
 	require.Contains(t, failure(t, http.StatusBadRequest, errOf(n.operator.File(t.Context(), "f", plan(pad(1))))).Message, "beneath the ground")
 	ground := client.Datum{Above: client.AboveGround}

@@ -80,7 +80,7 @@ type testNode struct {
 	operator, emergency, owner *client.Client
 }
 
-func serve(t testing.TB, pool *providertest.Pool, name string) *testNode {
+func serve(t testing.TB, pool *providertest.Pool, name string, edits ...func(*Config)) *testNode {
 	n := &testNode{Node: pool.Node(name)}
 	logger := slog.New(slog.DiscardHandler)
 	events := feed.New(feed.Config{Index: n.IndexLog, Book: n.Book, Now: n.Index.Now, Render: AppendReservation, Logger: logger})
@@ -89,9 +89,13 @@ func serve(t testing.TB, pool *providertest.Pool, name string) *testNode {
 	running.Go(func() { events.Run(t.Context()) })
 	t.Cleanup(running.Wait)
 
-	n.server = New(Config{
+	config := Config{
 		Node: name, Provider: n.Provider, Index: n.Index, Feed: events, Book: n.Book, IndexLog: n.IndexLog, BookLog: n.BookLog, Logger: logger,
-	})
+	}
+	for _, edit := range edits {
+		edit(&config)
+	}
+	n.server = New(config)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	n.web = &testWeb{Config: n.server.Web(nil), Listener: listener, URL: "http://" + listener.Addr().String()}
