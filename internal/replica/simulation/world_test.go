@@ -70,7 +70,8 @@ type world struct {
 	arrival     map[[2]*node]time.Duration
 	lossPercent int // also of messages that are repeated, or held back for up to seconds
 
-	judge judge
+	origin uint64
+	judge       judge
 }
 
 func newWorld(t *testing.T, seed uint64, s shape) *world {
@@ -89,17 +90,16 @@ func newWorld(t *testing.T, seed uint64, s shape) *world {
 	w.charter, err = charter.New("simulation", max(s.roundTrip, time.Millisecond), providers)
 	require.NoError(t, err)
 	w.newest, w.roster = w.charter, w.rosterOf(w.charter)
+	w.origin = ledger.Origin("simulation", w.roster)
 	for _, n := range w.all {
-		require.NoError(t, host.Found(n.fs, "/log", w.origin()))
+		require.NoError(t, host.Found(n.fs, "/log", w.origin))
 	}
 	return w
 }
 
-func (w *world) origin() uint64 { return ledger.Origin("simulation", w.roster) }
-
 // stamp completes a message that a test has made up.
 func (w *world) stamp(env *wire.Envelope) *wire.Envelope {
-	env.Version, env.Origin = wire.Version, w.origin()
+	env.Version, env.Origin = wire.Version, w.origin
 	return env
 }
 
