@@ -9,7 +9,8 @@ package core
 //
 //   - A move is committed only once more seats of other parties hold it than may be harmed.
 //     The old holder does not count, since it becomes a mirror, and any mirror may be harmed.
-//   - A node whose own log has ended its seat does not stand. So no vote that a recovering
+//   - A seat that has applied the end of another gives it no vote, and a recovery does not
+//     go without a node that any voter still counts as seated. So no vote that a recovering
 //     seat has forgotten can elect a node that the recovery went without.
 //
 // A recovery hears all of its own party, so that no farewell outlives it (farewell.go).
@@ -68,11 +69,24 @@ func (c *Core) witnessed(held uint64) uint64 {
 	return held
 }
 
-// superseded reports whether this node's log, committed or not, leaves it with no seat.
+// superseded reports whether this node's log leaves it with no seat, and the pool can do without
+// its standing. It cannot while a majority has no leader and holds less than this node: they
+// may need its vote to end the move, and it would refuse each of them.
 func (c *Core) superseded() bool {
 	seats := c.view.Seats
 	for _, index := range c.log.seatChangesAfter(c.view.Applied.Index) {
 		seats, _ = seats.After(c.log.at(index), c.known, c.Notary)
 	}
-	return c.witnessesMoves() && c.listed(c.Notary.Node) && seats.OfNode(c.Notary.Node).Member == 0
+	if !c.witnessesMoves() || !c.listed(c.Notary.Node) || seats.OfNode(c.Notary.Node).Member != 0 {
+		return false
+	}
+	if c.leaderAlive() || c.now-c.election.lostAt < 2*c.patientTimeout() {
+		return true
+	}
+	return c.quorum(ledger.Majority, 1, func(p *peer) uint64 { return one(c.alive(p) && p.held.Before(c.log.last())) }) == 0
+}
+
+// ended reports whether this node has applied the end of a member id.
+func (c *Core) ended(member uint64) bool {
+	return !c.view.Seats.Has(member) && ledger.MadeBy(member, c.view.Applied.Index)
 }

@@ -11,6 +11,7 @@ package core
 //     them, and so an honest one: four of five;
 //   - committed without that once a majority holds it, and each of the other seats
 //     is excused (excuse.go). A seat's move must not rest on its old holder (absent.go).
+//     For the entry that ends a move, one peer's word stands in for the outgoing seats.
 //
 // A node that has not seen the acknowledgements takes the word of a node that it
 // trusts, or of two rivals, for either. One owner's nodes certify by majority.
@@ -76,7 +77,7 @@ func (c *Core) countAcknowledgements() {
 	if changes := c.log.seatChangesAfter(c.view.Applied.Index); len(changes) > 1 {
 		limit = changes[1] - 1
 	}
-	held := min(limit, c.heldByMajority())
+	held := min(limit, max(c.heldByMajority(), c.vouchedEndOfMove()))
 	if held <= c.certified {
 		return
 	}
@@ -94,6 +95,26 @@ func (c *Core) countAcknowledgements() {
 		}
 	}
 	c.commitTo(c.witnessed(held))
+}
+
+// vouchedEndOfMove returns the entry that ends a move, if a majority of the new seats hold it
+// and a peer calls it committed, or else zero. Whoever saw the outgoing seats acknowledge it
+// goes on without them, so a seat that missed that might never see it, nor have a second word.
+func (c *Core) vouchedEndOfMove() uint64 {
+	seats := c.view.Seats
+	if len(seats.Outgoing) == 0 || c.Notary.Trusted {
+		return 0
+	}
+	changes := c.log.seatChangesAfter(c.view.Applied.Index)
+	if len(changes) == 0 || len(c.log.at(changes[0]).Data) > 0 {
+		return 0
+	}
+	end := changes[0]
+	vouched := slices.ContainsFunc(c.peers.list, func(p *peer) bool { return p.word.matched.Index >= end && c.log.has(p.word.matched.Point) })
+	if !vouched || reached(&ledger.Seats{Current: seats.Current}, ledger.Majority, c.acknowledgedAt) < end {
+		return 0
+	}
+	return end
 }
 
 func (c *Core) heldByMajority() uint64 {

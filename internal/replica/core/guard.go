@@ -151,6 +151,9 @@ func (c *Core) admitCandidate(p *peer, w *wire.Raft) bool {
 	if led || c.now < p.limits.shunnedUntil || c.barred(p.party) || c.passesOver(p) || log.Before(c.recovery.floor) {
 		return false
 	}
+	if c.witnessesMoves() && c.ended(w.From) {
+		return false
+	}
 	if raftpb.MessageType(w.Type) == raftpb.MsgVote && (!c.ownsTerm(p.name, w.Term) || !c.admitTerm(p, w.Term)) {
 		return false
 	}

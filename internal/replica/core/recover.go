@@ -105,8 +105,11 @@ func (c *Core) advanceRecovery() {
 			silent = append(silent, r.asking[i])
 			continue
 		}
-		if p.status.SeatsAt > c.view.Seats.At { // seats may have moved without this node's knowing
+		newer := p.status.SeatsAt > c.view.Seats.At // seats may have moved without this node's knowing
+		if newer {
 			add(p.status.SeatNodes)
+		}
+		if newer || p.status.Member != 0 {
 			seated = append(seated, p.status.SeatNodes[:min(len(p.status.SeatNodes), maxSeatNodes)]...)
 		}
 		if p.status.Sole && p.status.Commit.GetIndex() > c.commit {

@@ -54,9 +54,7 @@ func (c *Core) seatsChanged() {
 	}
 }
 
-func (c *Core) unseated() bool {
-	return c.member != 0 && !c.view.Seats.Has(c.member) && ledger.MadeBy(c.member, c.view.Applied.Index)
-}
+func (c *Core) unseated() bool { return c.member != 0 && c.ended(c.member) }
 
 // unsettled reports whether this node's seat may have a second holder. A bare majority
 // can move a seat on one branch while the old holder still votes on another. That is ruled

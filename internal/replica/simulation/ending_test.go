@@ -1,0 +1,67 @@
+package simulation
+
+// These tests lose a provider just as a seat's move ends.
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+func endsAMove(env *wire.Envelope) bool {
+	return slices.ContainsFunc(env.Raft, func(m *wire.Raft) bool {
+		return slices.ContainsFunc(m.Entries, func(e *wire.Entry) bool { return e.Kind == uint32(ledger.KindSeats) && len(e.Data) == 0 })
+	})
+}
+
+func TestASeatThatMissedTheLastAcknowledgementOfAMoveGoesOn(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 3, nodes: 2, roundTrip: 30 * time.Millisecond})
+	leader, holder, last := w.leader(), w.followers()[0], w.followers()[1]
+	before := leader.seats().At
+	leader.says = func(_ *node, env *wire.Envelope) *wire.Envelope {
+		if endsAMove(env) {
+			holder.crash(true)
+			for _, n := range w.all {
+				w.inParty(last.party, func(m *node) { w.cut[[2]*node{m, n}] = n != leader })
+			}
+		}
+		return env
+	}
+	holder.do((*core.Core).Leave)
+	require.True(t, w.runUntil(3*time.Second, func() bool { return leader.seats().At > before && len(leader.seats().Outgoing) == 0 }))
+	w.stopParty(last.party)
+	w.requireProgress(20*time.Second, w.running())
+}
+
+// A recovery may have gone without it, and so would not have learnt of its terms.
+func TestAFormerSeatGetsNoVote(t *testing.T) {
+	w := newPool(t, 1, fifteen)
+	holder, voter := w.followers()[0], w.followers()[1]
+	former, granted := holder.seats().OfNode(holder.name).Member, false
+	holder.do((*core.Core).Leave)
+	w.run(2 * time.Second)
+	require.False(t, voter.status().Seated(holder.name))
+	for _, n := range w.all {
+		if n != holder && n != voter {
+			n.crash(false)
+		}
+	}
+	w.run(2 * time.Second)
+	voter.says = func(_ *node, env *wire.Envelope) *wire.Envelope {
+		granted = granted || slices.ContainsFunc(env.Raft, func(m *wire.Raft) bool { return m.Type == int32(raftpb.MsgPreVoteResp) && !m.Reject })
+		return env
+	}
+	term := voter.status().Term
+	w.send(holder, voter, &wire.Envelope{Raft: []*wire.Raft{{
+		Type: int32(raftpb.MsgPreVote), From: former, To: voter.seats().OfNode(voter.name).Member, Term: term + 1, LogTerm: term, Index: 1 << 30,
+	}}})
+	w.run(time.Second)
+	require.False(t, granted)
+}
