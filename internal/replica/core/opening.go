@@ -83,7 +83,7 @@ func (c *Core) onPreVote(p *peer, w *wire.Raft) {
 	granted := func(seat ledger.Seat) uint64 {
 		return one(seat.Node == c.Notary.Node || slices.Contains(k.from, seat.Node))
 	}
-	if c.elects(c.log.last(), nil, granted) {
+	if c.surelyElects(granted) {
 		held := k.held
 		k.held = nil
 		for _, preVote := range held {
@@ -126,21 +126,25 @@ func (c *Core) onBallot(p *peer, w *wire.Raft) {
 func (c *Core) opening() *wire.Opening { return &wire.Opening{Promises: c.election.candidacy.promises} }
 
 // mayOpen relies on as little as it can of what this node has committed, since others may not know of it.
-func (c *Core) mayOpen() bool { return c.opens(c.opening(), c.term, c.log.base, c.log.last(), nil) }
+func (c *Core) mayOpen() bool {
+	return c.surelyElects(c.promisedIn(c.opening(), c.term, c.log.base, c.log.last(), nil))
+}
 
 // opens reports whether a term may start after parent, which is in this log or ends a run
 // that follows from it. The entry sure is committed.
 func (c *Core) opens(o *wire.Opening, term uint64, sure, parent ledger.Point, run []*ledger.Entry) bool {
-	if len(o.GetPromises()) > maxSeatNodes {
-		return false
-	}
+	return len(o.GetPromises()) <= maxSeatNodes && c.elects(parent, run, c.promisedIn(o, term, sure, parent, run))
+}
+
+// promisedIn returns a count of the seats whose promises in an opening are good.
+func (c *Core) promisedIn(o *wire.Opening, term uint64, sure, parent ledger.Point, run []*ledger.Entry) func(ledger.Seat) uint64 {
 	covers := func(head ledger.Point) bool {
 		if head.Term == parent.Term && len(run) > 0 && head.Index >= run[0].Index {
 			return head.Index <= parent.Index && run[head.Index-run[0].Index].Point == head
 		}
 		return c.log.covers(parent, sure, head)
 	}
-	promised := func(seat ledger.Seat) uint64 {
+	return func(seat ledger.Seat) uint64 {
 		i := slices.IndexFunc(o.GetPromises(), func(p *wire.Promise) bool { return p.GetNode() == seat.Node })
 		if i < 0 {
 			return 0
@@ -148,13 +152,38 @@ func (c *Core) opens(o *wire.Opening, term uint64, sure, parent ledger.Point, ru
 		p := o.Promises[i]
 		return one(p.Term == term && p.Member >= seat.Member && covers(ledger.PointOf(p.Head)) && c.signedPromise(p) == seat.Party)
 	}
-	return c.elects(parent, run, promised)
+}
+
+// surelyElects is elects for this node's own log, which every seat must be able to accept,
+// even one that knows a newer roster. If the log ends a move that a roster cannot explain,
+// that roster is too old to say which seat has changed, so it takes one seat more.
+func (c *Core) surelyElects(backs func(ledger.Seat) uint64) bool {
+	return slices.ContainsFunc(c.rosters(), func(r *ledger.Roster) bool {
+		spare := int(one(!c.explainsMoves(r)))
+		return reached(c.electorate(r, c.log.last(), nil), func(n int) int { return ledger.Majority(n) + spare }, backs) == 1
+	})
+}
+
+// explainsMoves reports whether, under a roster, each unapplied end of a move has a move to end.
+func (c *Core) explainsMoves(r *ledger.Roster) bool {
+	seats := c.view.Seats
+	for _, index := range c.log.seatChangesAfter(c.view.Applied.Index) {
+		if len(c.log.at(index).Data) == 0 && len(seats.Outgoing) == 0 {
+			return false
+		}
+		seats, _ = seats.After(c.log.at(index), r, c.Notary)
+	}
+	return true
+}
+
+// rosters returns those that may hold at an unapplied change of seats, whose effect depends on it.
+func (c *Core) rosters() []*ledger.Roster {
+	return slices.Compact([]*ledger.Roster{c.view.Roster, c.known})
 }
 
 // elects reports whether the seats that back a log are a majority of its electorate.
 func (c *Core) elects(parent ledger.Point, run []*ledger.Entry, backs func(ledger.Seat) uint64) bool {
-	// What a change of seats does depends on the roster at that entry, which may be newer than the applied one.
-	return slices.ContainsFunc(slices.Compact([]*ledger.Roster{c.view.Roster, c.known}), func(r *ledger.Roster) bool {
+	return slices.ContainsFunc(c.rosters(), func(r *ledger.Roster) bool {
 		return reached(c.electorate(r, parent, run), ledger.Majority, backs) == 1
 	})
 }
