@@ -58,6 +58,11 @@ const maxRoundTrip = 1500 * time.Millisecond
 
 func (c *Core) beatTiming() {
 	for _, p := range c.peers.contacts {
+		// Probes that miss a beat could fall into step with a peer that runs in bursts,
+		// as under a processor quota, and always meet it at its best.
+		if p.probe.round == 0 && p.probe.took > c.timing.heartbeat && c.Rand.IntN(2) == 0 {
+			continue
+		}
 		if p.probe.round == 0 || !c.alive(p) || c.now-p.probe.sentAt > maxRoundTrip {
 			p.probe.round, p.probe.sentAt = c.WantFresh(), c.now
 		}
