@@ -74,9 +74,19 @@ func (c *Core) write(w Write) {
 	c.writer.pending = append(c.writer.pending, pendingWrite{last: c.log.last(), term: c.term, sync: w.Sync, restart: w.Restart, since: c.now})
 }
 
+// lastingCommit returns the commit index to store. What an only seat holds alone (copies.go) is
+// lost with its disk and then replaced, so an old copy of that disk must not call it committed.
+func (c *Core) lastingCommit() uint64 {
+	if c.copying() && c.view.Seats.OfNode(c.Notary.Node).Member != 0 {
+		return min(c.commit, c.copies.released)
+	}
+	return c.commit
+}
+
 func (c *Core) state() *wire.State {
+	commit := c.lastingCommit()
 	s := &wire.State{
-		Term: c.term, Vote: c.vote, Commit: c.commit, Certified: c.certified, CertifiedPosition: c.tiers.position,
+		Term: c.term, Vote: c.vote, Commit: commit, Certified: min(c.certified, commit), CertifiedPosition: c.tiers.position,
 		Head: c.log.heads.newestOf(c.term), Copied: c.copies.required, Origin: c.view.Origin, Genesis: c.holdsGenesis(),
 	}
 	if !c.log.last().Before(c.recovery.floor) {

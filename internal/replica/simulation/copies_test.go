@@ -77,3 +77,23 @@ func TestAWipedFounderDoesNotStartAGrownPoolAfresh(t *testing.T) {
 	founder.read()
 	w.requireWhole()
 }
+
+// The entries that no other node took include a change of seats.
+func TestAnOldDiskOfTheOnlySeatDoesNotBringBackWhatWasNeverCopied(t *testing.T) {
+	w := newPoolOfOne(t, 2)
+	seat, mirror := w.all[0], w.all[1]
+	w.onClaim(seat, func() { w.cutOff(seat, w.all[1:]...) })
+	w.admit(seat, "b")
+	w.run(3 * time.Second)
+	require.Greater(t, seat.status().Commit, mirror.status().Commit)
+	old := seat.copyDisk(true)
+	seat.wipe()
+	clear(w.cut)
+	seat.start()
+	w.requireWhole()
+
+	seat.crash(true)
+	seat.fs = old
+	seat.start()
+	w.requireWhole()
+}
