@@ -169,6 +169,8 @@ Long runs of the random schedules found two more:
 | The only seat was restored to a copy whose last entries no mirror had taken, and which it had since gone on without. It compared its mirror's commit by index alone (seed 2673) | **It applied a lost branch** | With an unproved disk it learned again what was committed, unless its log held a change of seats |
 | While a fourth seat was being added, the library stood on one pre-vote and the opening needed two. The two seats used up the candidate's turns alternately (seed 632, with handovers) | No leader, for good | Pre-votes are held until they come from the opening's electorate |
 
+The first of those fixes left a hole, which a directed test then showed as two histories: the entries that no mirror took can include a newcomer's claim. So the only seat now stores as committed only what a second node holds (`lastingCommit`). That alone passes seed 2673. The rule at the start (`storedCommit`) stays for copies of disks that earlier releases wrote, and for those the hole with a change of seats remains. The first suspects, vacant seats, farewells and the fourth vote, had no part in it. With both rules, the 654 schedules among the first 4,000 seeds that have one or two providers pass.
+
 No hole was found in these, by argument alone:
 
 - **`superseded`.** A former seat that stands lacks the end of its move, so three of the other four hold that. One of them is among its voters, and voted before it took the entry. The move therefore ended in that term or a later one, which a sound disk shows to a recovery.
