@@ -61,7 +61,7 @@ func (s *Store) Append(state []byte, entries []Entry, sync bool) error {
 			return s.fail(err)
 		}
 	}
-	rec, offset := newRecord(state, entries, s.head()), t.end
+	rec, offset := newRecord(state, entries, s.Head()), t.end
 	if err := t.write(rec, sync); err != nil {
 		return s.fail(err)
 	}
@@ -71,7 +71,8 @@ func (s *Store) Append(state []byte, entries []Entry, sync bool) error {
 	return nil
 }
 
-func (s *Store) head() Head {
+// Head returns where the log ends.
+func (s *Store) Head() Head {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return Head{s.last(), s.chain}
@@ -144,7 +145,7 @@ func (s *Store) roll(after uint64) error {
 	var salt [4]byte
 	_, _ = rand.Read(salt[:]) // it never fails
 	seg := &segment{number: t.number + 1, salt: le.Uint32(salt[:]), previousBytes: t.end, after: after, restart: t.restart}
-	head := s.head()
+	head := s.Head()
 	if seg.restart {
 		head = Head{Index: after}
 	}
@@ -212,7 +213,7 @@ func (s *Store) Close() error {
 	var err error
 	if t := &s.tail; t.file != nil {
 		if healthy {
-			err = t.seal(s.head())
+			err = t.seal(s.Head())
 		}
 		err = errors.Join(err, t.file.Close())
 	}

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/airpact/airpact/internal/replica/disk"
@@ -20,8 +21,17 @@ type Mark interface {
 // lineage, so that no copy from before can ever pass.
 type stamp struct{ lineage, serial uint64 }
 
-func (s stamp) encode() []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), s.lineage), s.serial)
+const stampBytes = 16
+
+// mark returns the stamp, and then the hash that ends the log if the log has it. A disk
+// that is behind the stamp but ends in that hash has lost its vote, and no entry.
+func (s stamp) mark(head disk.Head) []byte {
+	b := make([]byte, 0, stampBytes+len(head.Chain))
+	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, s.lineage), s.serial)
+	if head.Chain == (disk.Head{}).Chain {
+		return b
+	}
+	return append(b, head.Chain[:]...)
 }
 
 // proveState returns the stored state, with no member unless the mark proves it current.
@@ -31,10 +41,13 @@ func (h *Host) proveState() (*wire.State, error) {
 		return nil, err
 	}
 	h.stamp = stamp{lineage: state.Lineage, serial: state.Serial}
-	mark, ok := h.Mark.Load()
-	if !ok || len(mark) != 16 || binary.BigEndian.Uint64(mark) != state.Lineage || binary.BigEndian.Uint64(mark[8:]) > state.Serial {
+	mark, _ := h.Mark.Load()
+	related := len(mark) >= stampBytes && binary.BigEndian.Uint64(mark) == state.Lineage
+	if !related || binary.BigEndian.Uint64(mark[8:]) > state.Serial {
 		h.stamp, state.Member = stamp{lineage: h.Rand.Uint64() | 1}, 0
-		if len(mark) > 0 { // The mark does not merely lack proof: it shows that records are lost.
+		head := h.store.Head()
+		sameLog := related && bytes.Equal(mark[stampBytes:], head.Chain[:])
+		if len(mark) > 0 && !sameLog { // The mark does not merely lack proof: it shows that entries may be lost.
 			if err := h.store.SetPartial(true); err != nil {
 				return nil, err
 			}
@@ -50,7 +63,7 @@ func (h *Host) append(state *wire.State, entries []disk.Entry, sync bool) error 
 		return err
 	}
 	if sync {
-		h.Mark.Store(h.stamp.encode())
+		h.Mark.Store(h.stamp.mark(h.store.Head()))
 	}
 	return nil
 }

@@ -37,7 +37,7 @@ type Question struct {
 
 // Report is what a peer says of its copy of the log.
 type Report struct {
-	// Whole says that the peer holds all that it ever stored, as far as it can know.
+	// Whole says that the peer holds every entry that it ever stored, as far as it can know.
 	Whole bool
 	// Fresh says that, since the asker stopped taking part, the peer has proved
 	// that it holds everything that was acknowledged.
