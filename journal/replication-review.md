@@ -173,11 +173,13 @@ The first of those fixes left a hole, which a directed test then showed as two h
 
 No hole was found in these, by argument alone:
 
-- **`superseded`.** A former seat that stands lacks the end of its move, so three of the other four hold that. One of them is among its voters, and voted before it took the entry. The move therefore ended in that term or a later one, which a sound disk shows to a recovery.
+- **`superseded`.** A former seat that stands lacks the end of its move, so three of the other four hold that. One of them is among its voters, and voted before it took the entry. The move therefore ended in that term or a later one, which a sound disk shows to a recovery. 03529da then let such a seat stand when it is needed, and had a recovery hear each node that a voter counts as seated. That left out seats which vote without counting, as one does below its floor. They are now included. The loss was argued and not reproduced, so the test only checks the wait.
 - **The narrowed `succeeds`.** It only withholds an id. A copy that is vouched for under an id which has left the seats finds no majority that lacks the move.
 - **The handover, and a slow leader's resignation.** Both use the ordinary claim and the ordinary restart of the library.
 - **Hints and resumed snapshots.** A hint comes only from a sibling, on an entry that is committed by its chain hash. A resumed snapshot is checked whole against its certificate.
 
 A stall of `TestTwins/8`, at a commit that never landed, was also traced. Four seats had snapshots of two losing branches, and stayed loyal to a leader that alone held its term. 0303908 had already fixed that: with its change alone, the same run passes.
+
+Of 150 fresh schedules, and 75 with handovers, one stalled (50035, with handovers). A seat restarted with a new key whose change only one provider had committed. Its siblings could not catch up, and take no sibling's key on a peer's word, so its recovery waited for them. The run passes if the administrator hands `charter.json` to every node that has not saved the newest. It is not fixed.
 
 Left open, and not reproduced: `charter.json` is saved a moment after a change of nodes is applied. A seat that is cut off from its old siblings, votes in that moment, loses power and is then restored to the copy with its note would be vouched for. So might a wiped seat that recovers on a peer's word that both siblings are retired, while both still run.

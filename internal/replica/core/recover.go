@@ -109,7 +109,8 @@ func (c *Core) advanceRecovery() {
 		if newer {
 			add(p.status.SeatNodes)
 		}
-		if newer || p.status.Member != 0 {
+		// A seat that does not count yet may still vote, as one does that is below its floor.
+		if newer || p.status.Member != 0 || slices.Contains(p.status.SeatNodes, p.name) {
 			seated = append(seated, p.status.SeatNodes[:min(len(p.status.SeatNodes), maxSeatNodes)]...)
 		}
 		if p.status.Sole && p.status.Commit.GetIndex() > c.commit {

@@ -1,6 +1,6 @@
 package simulation
 
-// These tests keep what long runs of the random schedules found.
+// These tests keep what reviews and long runs of the random schedules found.
 
 import (
 	"fmt"
@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/replica/wire"
 )
 
 // The copy ends in entries that no mirror took, and that the seat then went on without.
@@ -39,4 +41,25 @@ func TestTheOnlySeatIsRestoredToEntriesThatWereLost(t *testing.T) {
 func TestACandidateWaitsForThePreVotesThatItsOpeningNeeds(t *testing.T) {
 	t.Parallel()
 	runSchedule(t, 632, false, (*nemesis).stopGently, (*nemesis).slowDown)
+}
+
+// A seat that is below its floor, or awaits its siblings, does not count, and may yet vote
+// for a former seat whose end it has not applied. Here c0's statuses are made to say so of b1.
+func TestARecoveryHearsANodeThatASeatWhichDoesNotCountMayElect(t *testing.T) {
+	w := newPool(t, 1, fifteen)
+	w.cutPower()
+	w.byName["c0"].says = func(_ *node, env *wire.Envelope) *wire.Envelope {
+		if s := env.Status; len(s.GetSeatNodes()) > 0 {
+			s.Member, s.SeatNodes = 0, append(s.SeatNodes, "b1")
+		}
+		return env
+	}
+	for _, n := range w.all {
+		if n.name != "b1" {
+			n.start()
+		}
+	}
+	w.requireNoService(5 * time.Second)
+	w.startAll()
+	w.requireWhole()
 }
