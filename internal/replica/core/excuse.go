@@ -51,7 +51,8 @@ func (c *Core) silent(seat ledger.Seat) bool {
 	if p == nil {
 		return seat.Node != c.Notary.Node
 	}
-	unheard := c.now-max(p.heardAt, c.reads.begunAt) > c.overdueAfter()
+	// A mirror does not listen to every seat, so their silence counts from when it got its vote.
+	unheard := c.now-max(p.heardAt, c.reads.begunAt, c.excuses.votingSince) > c.overdueAfter()
 	return unheard && (c.now >= c.election.quietUntil || p.heardAt == 0 || c.now-p.heardAt > 4*c.overdueAfter())
 }
 
