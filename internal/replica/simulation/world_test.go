@@ -71,7 +71,7 @@ type world struct {
 	lossPercent int // also of messages that are repeated, or held back for up to seconds
 
 	origin uint64
-	judge       judge
+	judge  judge
 }
 
 func newWorld(t *testing.T, seed uint64, s shape) *world {
