@@ -97,7 +97,9 @@ func (c *Core) proves(proof *wire.Election) bool {
 	if c.Notary.Trusted {
 		return true
 	}
-	need := ledger.Majority(len(c.view.Seats.Current))
+	// The seats of removed parties may be gone by now, and their votes would not be counted.
+	staying := slices.DeleteFunc(slices.Clone(c.view.Seats.Current), func(s ledger.Seat) bool { return !c.known.Has(s.Party) })
+	need := ledger.Majority(len(staying))
 	if len(c.known.Parties) > 2 && c.known.Version > c.view.Roster.Version {
 		need = max(need, 2) // the seats that this node knows may date from a pool of one
 	}
