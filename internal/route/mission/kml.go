@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
 	"strings"
 )
 
@@ -35,8 +34,24 @@ func (d *drawing) addKML(e *element, name, mode string) {
 	}
 }
 
-// kmlTuple is numbers joined by commas, beside which people leave spaces.
-var kmlTuple = regexp.MustCompile(`^\s*[^\s,]*(\s*,\s*[^\s,]*){0,3}`)
+// kmlTuple returns the first numbers that are joined by commas, beside which people
+// leave spaces. It stops at the fourth, which is one too many.
+func kmlTuple(text string) string {
+	const spaces = " \t\n\f\r"
+	rest := text
+	for numbers := 1; ; numbers++ {
+		rest = strings.TrimLeft(rest, spaces)
+		end := strings.IndexAny(rest, spaces+",")
+		if end < 0 {
+			return text
+		}
+		next, joined := strings.CutPrefix(strings.TrimLeft(rest[end:], spaces), ",")
+		if !joined || numbers == 4 {
+			return text[:len(text)-len(rest)+end]
+		}
+		rest = next
+	}
+}
 
 func (m *Mission) addKMLGeometry(e *element, mode string) error {
 	reference, known := map[string]Reference{"absolute": Sea, "relativeToGround": Ground, "clampToGround": NotGiven, "": NotGiven}[mode]
@@ -58,7 +73,7 @@ func (m *Mission) addKMLGeometry(e *element, mode string) error {
 	}
 	for _, coordinates := range e.all("coordinates") {
 		for rest := coordinates.text(); rest != ""; {
-			tuple := kmlTuple.FindString(rest)
+			tuple := kmlTuple(rest)
 			if err := m.addKMLPoint(strings.SplitSeq(tuple, ","), reference, *offsetM); err != nil {
 				return err
 			}
