@@ -1,0 +1,20 @@
+# What the long simulation found
+
+The quick tests run 24 seeds of each schedule, and they passed after every change to replication. The first run of all
+10,000 or so seeds, at d105738, failed on about one schedule in 800, and on two tests of waits. Nearly every failure of a
+schedule had a change of roster beside a seat's move.
+
+| Seed | Cause | Cure |
+|---|---|---|
+| Schedules 2826 | A former seat alone held the end of its move. It would not stand, and refused shorter logs | It stands when a majority has no leader and holds less. Voters refuse an ended seat, which keeps the old rule's purpose |
+| Schedules 2704, 2676 | The leader saw the outgoing seats acknowledge a move's end, and a follower did not. It had one rival's word and needed two | One word stands in for the outgoing seats, in the weaker tier only |
+| Schedules 324 | A seat that had not applied a removal wanted a majority of the old seats in a proof of election | It counts the seats that stay |
+| Handovers 479 | A candidate with an old roster took a move for nothing, and opened a term with the wrong majority | It needs one seat more while its roster cannot explain its log |
+| Handovers 1062 | A move waited for a retired node to witness it | A retired node counts as a witness, since it answers no recovery |
+| A leader with a tenth of a processor, about 9% of seeds | Probes fell into step with its 100 ms bursts, and measured 50.5 ms against a limit of 53 | A probe that misses a beat waits a random number more |
+
+The new rules for moves rest on argument and on the simulation. The spin models do not cover them.
+
+A wrong guess: seed 324 passed once the probes had changed, and looked like another case of 479. It had only been
+reshuffled. Any change to timing gives every seed a new history, so a cure counts only on the commit where the seed
+failed, and a whole pass counts only for the core that ran it.
