@@ -239,6 +239,8 @@ func (c *Core) jitter(d time.Duration) time.Duration {
 func (c *Core) beatElection() {
 	e := &c.election
 	c.adjustPatience()
+	// Distrust that began while the timeout was stretched does not long outlast the slowness.
+	e.distrustUntil = min(e.distrustUntil, c.now+max(4*c.timing.timeout, uncertifiedFor))
 	switch {
 	case c.leading() && c.diskStalled() && c.othersCanLead():
 		c.Resign("the disk has stalled")
