@@ -59,6 +59,9 @@ func (c *Core) witnessed(held uint64) uint64 {
 	if c.view.Applied.Index < move-1 {
 		return move - 1 // What the entry does depends on the roster just before it.
 	}
+	if c.calledCommitted(move) { // That peer saw the witnesses, which may have lost their votes since.
+		return held
+	}
 	next, _ := c.view.Seats.After(c.log.at(move), c.view.Roster, c.Notary)
 	// A retired node will never acknowledge, and its seat cannot move before this one has.
 	// Nor will it answer a recovery, which so cannot go on by a log from before the move.

@@ -110,11 +110,15 @@ func (c *Core) vouchedEndOfMove() uint64 {
 		return 0
 	}
 	end := changes[0]
-	vouched := slices.ContainsFunc(c.peers.list, func(p *peer) bool { return p.word.matched.Index >= end && c.log.has(p.word.matched.Point) })
-	if !vouched || reached(&ledger.Seats{Current: seats.Current}, ledger.Majority, c.acknowledgedAt) < end {
+	if !c.calledCommitted(end) || reached(&ledger.Seats{Current: seats.Current}, ledger.Majority, c.acknowledgedAt) < end {
 		return 0
 	}
 	return end
+}
+
+// calledCommitted reports whether any one peer says that an entry of this log is committed.
+func (c *Core) calledCommitted(index uint64) bool {
+	return slices.ContainsFunc(c.peers.list, func(p *peer) bool { return p.word.matched.Index >= index && c.log.has(p.word.matched.Point) })
 }
 
 func (c *Core) heldByMajority() uint64 {
