@@ -14,7 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/airpact/airpact/internal/compact"
+	"github.com/airpact/airpact/internal/base/compact"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"time"
 	"unique"
 
-	"github.com/airpact/airpact/internal/compact"
+	"github.com/airpact/airpact/internal/base/compact"
 )
 
 const uuidBytes, tokenBytes = 16, 16

@@ -21,7 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/airpact/airpact/internal/compact"
+	"github.com/airpact/airpact/internal/base/compact"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/compact"
+	"github.com/airpact/airpact/internal/base/compact"
 )
 
 const roundTrip = 30 * time.Millisecond

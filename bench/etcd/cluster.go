@@ -11,7 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
-	"github.com/airpact/airpact/internal/sim/meter"
+	"github.com/airpact/airpact/internal/rig/sim/meter"
 )
 
 // memberCommand, as the first argument, makes this program etcd itself.

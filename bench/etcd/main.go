@@ -21,7 +21,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdmain"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/airpact/airpact/internal/sim/meter"
+	"github.com/airpact/airpact/internal/rig/sim/meter"
 )
 
 const (

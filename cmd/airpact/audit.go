@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/airpact/airpact/internal/audit"
-	"github.com/airpact/airpact/internal/charter"
+	"github.com/airpact/airpact/internal/admin/audit"
 	"github.com/airpact/airpact/internal/node"
+	"github.com/airpact/airpact/internal/rules/charter"
 )
 
 func auditCommand() *cobra.Command {

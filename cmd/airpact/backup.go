@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/book"
-	"github.com/airpact/airpact/internal/pool"
+	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/provider/book"
 )
 
 func backupCommand() *cobra.Command {

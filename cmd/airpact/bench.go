@@ -15,10 +15,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/link"
-	"github.com/airpact/airpact/internal/pool"
+	"github.com/airpact/airpact/internal/admin/pool"
 	"github.com/airpact/airpact/internal/replica/disk/faults"
-	"github.com/airpact/airpact/internal/sim"
+	"github.com/airpact/airpact/internal/rig/link"
+	"github.com/airpact/airpact/internal/rig/sim"
 )
 
 type benchFlags struct {

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/chaos"
-	"github.com/airpact/airpact/internal/check"
+	"github.com/airpact/airpact/internal/rig/chaos"
+	"github.com/airpact/airpact/internal/rig/check"
 )
 
 var errBrokenPromise = errors.New("the pool broke a promise")

@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/airpact/airpact/internal/charter"
+	"github.com/airpact/airpact/internal/admin/pool"
 	"github.com/airpact/airpact/internal/node"
-	"github.com/airpact/airpact/internal/pool"
+	"github.com/airpact/airpact/internal/rules/charter"
 )
 
 // charterEdits are the flags of 'charter propose', in the order that they apply.

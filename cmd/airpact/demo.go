@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/airpact/airpact/internal/pool"
-	"github.com/airpact/airpact/internal/sim"
+	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/rig/sim"
 )
 
 func demoCommand() *cobra.Command {

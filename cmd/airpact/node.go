@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/airpact/airpact/internal/node"
-	"github.com/airpact/airpact/internal/vitals"
+	"github.com/airpact/airpact/internal/serve/vitals"
 )
 
 func nodeCommand() *cobra.Command {

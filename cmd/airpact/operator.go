@@ -18,7 +18,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/pool"
+	"github.com/airpact/airpact/internal/admin/pool"
 )
 
 // operatorPatience is how long a command tries other nodes: enough for an election and one lost attempt.

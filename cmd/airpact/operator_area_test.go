@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/charter"
-	"github.com/airpact/airpact/internal/geo"
+	"github.com/airpact/airpact/internal/rules/charter"
+	"github.com/airpact/airpact/internal/rules/geo"
 )
 
 func TestAreasCoverRegionsAndBoxesAnywhere(t *testing.T) {

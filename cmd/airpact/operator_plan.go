@@ -23,8 +23,8 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/route"
-	"github.com/airpact/airpact/internal/route/mission"
+	"github.com/airpact/airpact/internal/rules/route"
+	"github.com/airpact/airpact/internal/rules/route/mission"
 )
 
 // planFlags describe a flight's plan.

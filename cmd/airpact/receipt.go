@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/airpact/airpact/internal/node"
-	"github.com/airpact/airpact/internal/receipt"
+	"github.com/airpact/airpact/internal/provider/receipt"
 )
 
 func receiptCommand() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/airpact/airpact/internal/pool"
+	"github.com/airpact/airpact/internal/admin/pool"
 )
 
 func rotateCredentialCommand() *cobra.Command {

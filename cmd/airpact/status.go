@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/console/health"
+	"github.com/airpact/airpact/internal/serve/console/health"
 )
 
 // statusWait is how long a node has to give its status.

@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/airpact/airpact/internal/f3548/token"
+	"github.com/airpact/airpact/internal/admin/pool"
 	"github.com/airpact/airpact/internal/node"
-	"github.com/airpact/airpact/internal/pool"
+	"github.com/airpact/airpact/internal/serve/f3548/token"
 )
 
 // minter holds what a token says unless a request says otherwise.

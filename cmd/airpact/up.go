@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/airpact/airpact/internal/pool"
+	"github.com/airpact/airpact/internal/admin/pool"
 )
 
 // poolFlags describe a new local pool.

@@ -15,9 +15,9 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/charter"
-	"github.com/airpact/airpact/internal/console"
 	"github.com/airpact/airpact/internal/replica/disk"
+	"github.com/airpact/airpact/internal/rules/charter"
+	"github.com/airpact/airpact/internal/serve/console"
 )
 
 // The names in a node's folder.

@@ -14,8 +14,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/rules/charter"
 )
 
 // generationFile holds the generation of the book beside it. A first book has none.

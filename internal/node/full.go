@@ -16,12 +16,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/api"
-	"github.com/airpact/airpact/internal/book"
+	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/disk"
-	"github.com/airpact/airpact/internal/vitals"
+	"github.com/airpact/airpact/internal/serve/api"
+	"github.com/airpact/airpact/internal/serve/vitals"
 )
 
 // Each log outlasts a full or failing disk by itself. The book's store cannot, and

@@ -14,8 +14,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/replica/mesh"
+	"github.com/airpact/airpact/internal/rules/charter"
 )
 
 // A node keeps the signed changes that it applies, one to a file, for peers that

@@ -1,10 +1,10 @@
 package node
 
 import (
-	"github.com/airpact/airpact/internal/charter"
-	"github.com/airpact/airpact/internal/f3548/registry"
-	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/rules/charter"
+	"github.com/airpact/airpact/internal/rules/index"
+	"github.com/airpact/airpact/internal/rules/standard/registry"
 )
 
 var _ ledger.Hinter = (*registry.Machine)(nil)

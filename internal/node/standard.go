@@ -3,10 +3,10 @@ package node
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/airpact/airpact/internal/api"
-	"github.com/airpact/airpact/internal/f3548"
-	"github.com/airpact/airpact/internal/f3548/token"
 	"github.com/airpact/airpact/internal/replica/mesh"
+	"github.com/airpact/airpact/internal/serve/api"
+	"github.com/airpact/airpact/internal/serve/f3548"
+	"github.com/airpact/airpact/internal/serve/f3548/token"
 )
 
 // serveStandard adds the ASTM F3548 API to routes.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"github.com/airpact/airpact/internal/heights"
+	"github.com/airpact/airpact/internal/rules/heights"
 )
 
 // terrain reads the elevation tiles that the configuration of the node in dir names. It is nil if there are none.

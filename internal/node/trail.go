@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/replica/mesh"
+	"github.com/airpact/airpact/internal/rules/charter"
 )
 
 // A trail is the charters that a peer says came after this node's, oldest first.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/internal/charter"
+	"github.com/airpact/airpact/internal/rules/charter"
 )
 
 func keyOf(name string) ed25519.PrivateKey {

@@ -13,8 +13,8 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/airpact/airpact/internal/admission"
-	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/base/admission"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // certifyWait is how long a request that demands certification waits for the pool to be able to give it.

@@ -18,10 +18,10 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/attempts"
-	"github.com/airpact/airpact/internal/book"
-	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/records"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // entryPrefix and an id hold an entry of the index, in a backup only. It sorts after every key of the book.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/internal/book"
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/book"
 )
 
 func TestRestoredFlightsOutlastTheSweepAndExpireWithTheRest(t *testing.T) {

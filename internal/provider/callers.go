@@ -13,8 +13,8 @@ import (
 	"sync/atomic"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/admission"
-	"github.com/airpact/airpact/internal/book"
+	"github.com/airpact/airpact/internal/base/admission"
+	"github.com/airpact/airpact/internal/provider/book"
 )
 
 const (

@@ -4,10 +4,10 @@ import (
 	"context"
 	"net/http"
 
-	"github.com/airpact/airpact/internal/book"
-	"github.com/airpact/airpact/internal/geo"
-	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/records"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // MaxDetailsBytes limits a flight's details.

@@ -6,9 +6,9 @@ import (
 	"encoding/hex"
 	"net/http"
 
-	"github.com/airpact/airpact/internal/geo"
-	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // contingentAfter is how long a flight may stay nonconforming.

@@ -3,9 +3,9 @@ package provider
 import (
 	"context"
 
-	"github.com/airpact/airpact/internal/admission"
-	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/base/admission"
 	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // The index answers Costly to a command that it cannot judge in line. This file

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/airpact/airpact/internal/book"
+	"github.com/airpact/airpact/internal/provider/book"
 )
 
 const (

@@ -3,10 +3,10 @@ package provider
 import (
 	"context"
 
-	"github.com/airpact/airpact/internal/admission"
-	"github.com/airpact/airpact/internal/attempts"
-	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/base/admission"
+	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // attempt builds a command on a basis. last is the verdict on the attempt before, or nil.

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"net/http"
 
-	"github.com/airpact/airpact/internal/admission"
-	"github.com/airpact/airpact/internal/attempts"
-	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/base/admission"
+	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // Error is the type of every error that a request can get.

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/book"
+	"github.com/airpact/airpact/internal/provider/book"
 )
 
 const (

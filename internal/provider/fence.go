@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 
-	"github.com/airpact/airpact/internal/attempts"
-	"github.com/airpact/airpact/internal/book"
-	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/records"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // WriteRecord puts a record that only the book holds, or deletes it if value is

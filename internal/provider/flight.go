@@ -4,9 +4,9 @@ import (
 	"context"
 	"encoding/hex"
 
-	"github.com/airpact/airpact/internal/geo"
-	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // Flight is a flight as its own operator sees it. Treat it as read-only.

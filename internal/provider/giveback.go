@@ -14,9 +14,9 @@ import (
 	"context"
 	"slices"
 
-	"github.com/airpact/airpact/internal/geo"
-	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // worthGivingBack is the least cut to some volume that is worth a write and a new token.

@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/geo"
-	"github.com/airpact/airpact/internal/index"
-	"github.com/airpact/airpact/internal/route"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
+	"github.com/airpact/airpact/internal/rules/route"
 )
 
 // A drone leaves early or late, and changes its speed at will within its tolerance. It reports every second.

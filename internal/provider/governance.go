@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/airpact/airpact/internal/charter"
-	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/rules/charter"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // Terms are one provider's standing terms for its region.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/golang/geo/s2"
 
-	"github.com/airpact/airpact/internal/geo"
-	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // A hazard is moved once the drone has used half of any margin, and renewed once

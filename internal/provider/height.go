@@ -7,8 +7,8 @@ import (
 	"context"
 	"math"
 
-	"github.com/airpact/airpact/internal/geo"
-	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // heightTries is how many heights are tried each way. A route's are routeStepM apart.

@@ -17,8 +17,8 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/geo"
-	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // recountInterval is how often a node counts the flights that have changed, so that a filing finds few.

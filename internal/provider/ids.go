@@ -3,7 +3,7 @@ package provider
 import (
 	"context"
 
-	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // flightID returns the reservation id of the caller's flight. It bears this

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // maxUnread is the most flights whose news one Watcher holds.

@@ -13,8 +13,8 @@ import (
 	"slices"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/book"
-	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // operatorPrefix and an operator's name hold its client.OperatorSettings, as JSON.

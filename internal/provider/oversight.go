@@ -7,8 +7,8 @@ import (
 	"context"
 	"net/http"
 
-	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/provider/records"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // Owned is a flight and its operator. Both names are empty if the book has lost them.

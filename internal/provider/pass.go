@@ -10,7 +10,7 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // A pass lets a drone report to a provider that cannot ask its home provider. It is

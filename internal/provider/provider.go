@@ -20,12 +20,12 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/admission"
-	"github.com/airpact/airpact/internal/attempts"
-	"github.com/airpact/airpact/internal/book"
-	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/base/admission"
+	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // DefaultRetention is how long a closed flight's records are kept.

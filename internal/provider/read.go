@@ -3,9 +3,9 @@ package provider
 import (
 	"context"
 
-	"github.com/airpact/airpact/internal/attempts"
-	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/records"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // A page ends early once it is this large, or has passed over this many ids.

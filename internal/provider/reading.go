@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // stopwatch measures how long this process has run, on the monotonic clock, which

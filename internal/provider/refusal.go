@@ -8,10 +8,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/airpact/airpact/internal/admission"
-	"github.com/airpact/airpact/internal/charter"
-	"github.com/airpact/airpact/internal/geo"
-	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/base/admission"
+	"github.com/airpact/airpact/internal/rules/charter"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // adviceTime is the longest that a refusal waits for its earliest delay, which it can do without.

@@ -9,8 +9,8 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"github.com/airpact/airpact/internal/book"
-	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 const (

@@ -13,9 +13,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/airpact/airpact/internal/book"
-	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/records"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 const (

@@ -19,7 +19,7 @@ import (
 	"strings"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/book"
+	"github.com/airpact/airpact/internal/provider/book"
 )
 
 const hashPrefix = "sha256:"

@@ -7,7 +7,7 @@ import (
 	"hash"
 	"sync"
 
-	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // MinSecretBytes is the least length of Config.Secret.

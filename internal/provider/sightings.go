@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/airpact/airpact/internal/geo"
-	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // The index keeps the sky of a drone that is overdue or silent by itself, round the

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/internal/admission"
+	"github.com/airpact/airpact/internal/base/admission"
 )
 
 // A turn ends at any sign of a wait, so a search that gave such a sign would run outside its operator's share.

@@ -16,9 +16,9 @@ import (
 	"errors"
 	"net/http"
 
-	"github.com/airpact/airpact/internal/book"
-	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/records"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // follows reports whether e is the version was, or can have followed from it in one history.

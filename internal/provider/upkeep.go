@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/airpact/airpact/internal/book"
-	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 const (

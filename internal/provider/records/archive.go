@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"github.com/airpact/airpact/internal/book"
-	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // Mark returns the cursor of the last tombstone archived. Read it before

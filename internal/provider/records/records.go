@@ -17,8 +17,8 @@ import (
 	"errors"
 	"strings"
 
-	"github.com/airpact/airpact/internal/book"
-	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // The keys. The digit is the format version; numbers are 8 bytes, big-endian.

@@ -5,8 +5,8 @@ package records
 import (
 	"strings"
 
-	"github.com/airpact/airpact/internal/book"
-	"github.com/airpact/airpact/internal/index"
+	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // Version says whose a draft or a kept record is.

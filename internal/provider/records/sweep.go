@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"errors"
 
-	"github.com/airpact/airpact/internal/book"
+	"github.com/airpact/airpact/internal/provider/book"
 )
 
 // Fate is what the sweep does with a draft.

@@ -12,7 +12,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/airpact/airpact/internal/rawtcp"
+	"github.com/airpact/airpact/internal/base/rawtcp"
 )
 
 // Protocol is the version of the wire format, agreed in the TLS handshake (ALPN).

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	proxies "github.com/airpact/airpact/internal/link"
+	proxies "github.com/airpact/airpact/internal/rig/link"
 )
 
 func TestCopiesOvertakeLostPacketsAndEachMessageComesOnceInOrder(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/airpact/airpact/internal/rawtcp"
+	"github.com/airpact/airpact/internal/base/rawtcp"
 )
 
 var errTooLarge = errors.New("the peer sent an oversized message")

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"sync"
 
-	"github.com/airpact/airpact/internal/rawtcp"
+	"github.com/airpact/airpact/internal/base/rawtcp"
 )
 
 // maxUnsentBytes is far more than one turn writes. Only a peer that makes TLS

@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/replica/wire"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // plot is a healthy pool of five under load, in which one seat is about to lie.

@@ -7,10 +7,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/airpact/airpact/internal/charter"
-	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/rules/charter"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // learn notes a charter that this node has applied, and returns its roster.

@@ -12,10 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/replica/wire"
+	"github.com/airpact/airpact/internal/rules/charter"
 )
 
 var fifteen = shape{parties: 5, nodes: 3, roundTrip: 30 * time.Millisecond}

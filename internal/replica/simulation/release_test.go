@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/internal/index"
 	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 func TestALastingCutEndsTheWritesThatWait(t *testing.T) {

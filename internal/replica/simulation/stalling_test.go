@@ -11,11 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/airpact/airpact/internal/charter"
 	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/host"
 	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/replica/wire"
+	"github.com/airpact/airpact/internal/rules/charter"
 )
 
 func (p *plot) requireDeposed(within time.Duration) {

@@ -1,0 +1,224 @@
+package pool
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/node"
+	"github.com/airpact/airpact/internal/rules/charter"
+)
+
+// Charter asks the provider's nodes for the charter in force.
+func (m *Member) Charter(ctx context.Context) (*charter.Charter, error) {
+	return m.callCharter(ctx, client.Request{Method: http.MethodGet, Path: "/v1/charter"})
+}
+
+// Charters returns the pool's first charter and the one in force.
+func (m *Member) Charters(ctx context.Context) (charters node.Charters, err error) {
+	if charters.First, err = node.ReadCharter(filepath.Join(m.Dir, node.FirstCharterFile)); err != nil {
+		return charters, err
+	}
+	charters.Present, err = m.Charter(ctx)
+	return charters, err
+}
+
+func (m *Member) callCharter(ctx context.Context, request client.Request) (*charter.Charter, error) {
+	c, err := m.Client()
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	var text []byte
+	if err := c.Do(ctx, request, &text); err != nil {
+		return nil, fmt.Errorf("ask the nodes of %s: %w", m.ID, err)
+	}
+	return charter.Parse(text)
+}
+
+// change posts a signed change. A retry of one that took effect is refused as
+// out of date, so after a refusal it asks whether the charter shows the change.
+func (m *Member) change(ctx context.Context, path string, body any, shows func(*charter.Charter) bool) (*charter.Charter, error) {
+	next, err := m.callCharter(ctx, client.Request{Method: http.MethodPost, Path: path, Body: body})
+	if client.StatusOf(err) != 0 {
+		present, askErr := m.Charter(ctx)
+		if askErr != nil && client.StatusOf(err) == http.StatusConflict {
+			return nil, fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err)
+		} else if askErr == nil && shows(present) {
+			return present, nil
+		}
+	}
+	return next, err
+}
+
+// Amend applies an amendment that a majority has signed.
+func (m *Member) Amend(ctx context.Context, a *charter.Amendment) (*charter.Charter, error) {
+	return m.change(ctx, "/v1/charter/amendments", a, func(c *charter.Charter) bool {
+		return c.Amendments == a.Charter.Amendments && len(Changes(c, a.Charter)) == 0
+	})
+}
+
+// Key returns the provider's private key, which must be the one that c lists.
+func (m *Member) Key(c *charter.Charter) (ed25519.PrivateKey, error) {
+	listed := c.Provider(m.ID)
+	if listed == nil {
+		return nil, fmt.Errorf("%s is not a member of pool %s", m.ID, c.Pool)
+	}
+	return node.ListedKey(filepath.Join(m.Dir, ProviderKeyFile), listed.Key)
+}
+
+// update changes the provider's own entry in the charter, on its signature alone.
+func (m *Member) update(ctx context.Context, edit func(*charter.Charter, *charter.Update) error) (node.Charters, error) {
+	charters, err := m.Charters(ctx)
+	if err != nil {
+		return charters, err
+	}
+	u, err := m.signUpdate(charters.Present, edit)
+	if err == nil {
+		charters.Present, err = m.Relay(ctx, u)
+	}
+	return charters, err
+}
+
+func (m *Member) signUpdate(present *charter.Charter, edit func(*charter.Charter, *charter.Update) error) (*charter.Update, error) {
+	key, err := m.Key(present)
+	if err != nil {
+		return nil, err
+	}
+	u := present.ProposeUpdate(present.Provider(m.ID))
+	if err := edit(present, u); err != nil {
+		return nil, err
+	}
+	u.Sign(key)
+	if _, err := present.Updated(u); err != nil {
+		return nil, fmt.Errorf("%w: %w", errNotSent, err)
+	}
+	return u, nil
+}
+
+var errNotSent = errors.New("nothing was changed")
+
+// tidy returns a function to call with a change's outcome. If the change has certainly failed, that removes
+// those of the paths that do not exist now. Otherwise they stay, since they hold keys that the charter may list.
+func tidy(paths ...string) func(outcome error) error {
+	paths = slices.DeleteFunc(paths, func(path string) bool {
+		_, err := os.Lstat(path)
+		return !errors.Is(err, os.ErrNotExist)
+	})
+	return func(outcome error) error {
+		if outcome != nil && !errors.Is(outcome, client.ErrOutcomeUnknown) {
+			for _, path := range paths {
+				outcome = errors.Join(outcome, os.RemoveAll(path))
+			}
+		}
+		return outcome
+	}
+}
+
+// RotateKey replaces the provider's key.
+func (m *Member) RotateKey(ctx context.Context) error {
+	settle := tidy(filepath.Join(m.Dir, ProviderKeyFile+node.NextSuffix))
+	charters, err := m.update(ctx, func(_ *charter.Charter, u *charter.Update) (err error) {
+		u.Key, err = node.NextKey(filepath.Join(m.Dir, ProviderKeyFile))
+		return err
+	})
+	if err != nil {
+		return settle(err)
+	}
+	_, err = m.Key(charters.Present)
+	return err
+}
+
+// RotateNodeKey replaces a node's key. It leaves the new key and the new charter
+// in the node's folder here, where a node running from that folder finds them.
+func (m *Member) RotateNodeKey(ctx context.Context, name string) error {
+	dir := m.NodeDir(name)
+	settle := tidy(dir, filepath.Join(dir, node.KeyFile+node.NextSuffix))
+	charters, err := m.update(ctx, func(_ *charter.Charter, u *charter.Update) error {
+		i, err := m.findNode(u, name)
+		if err == nil {
+			err = os.MkdirAll(dir, 0o700)
+		}
+		if err != nil {
+			return err
+		}
+		path := filepath.Join(dir, node.KeyFile)
+		_, _ = node.ListedKey(path, u.Nodes[i].Key) // a successor left by the last rotation is not new
+		u.Nodes[i].Key, err = node.NextKey(path)
+		return err
+	})
+	if err != nil {
+		return settle(err)
+	}
+	return charters.Write(dir)
+}
+
+// EnrolNode makes a new node's folder and adds the node to the charter. If the
+// outcome is unknown, calling it again finishes the job.
+func (m *Member) EnrolNode(ctx context.Context, place Place) error {
+	dir := m.NodeDir(place.Name)
+	settle := tidy(dir)
+	entryFile := filepath.Join(dir, "entry.json") // there until the charter lists the node
+	var entry charter.Node
+	charters, err := m.update(ctx, func(c *charter.Charter, u *charter.Update) (err error) {
+		resumed := node.ReadJSON(entryFile, &entry) == nil
+		if listed, _ := c.Node(place.Name); listed != nil {
+			if resumed && listed.Key.Equal(entry.Key) {
+				return nil
+			}
+			return fmt.Errorf("the pool already has a node named %s", place.Name)
+		}
+		if !resumed {
+			if entry, err = m.AddNode(place); err != nil {
+				return err
+			}
+			m.DropNode(place.Name) // It does not run yet, so it is not to be asked.
+		}
+		u.Nodes = append(u.Nodes, entry)
+		return node.WriteJSON(entryFile, entry)
+	})
+	if err != nil {
+		return settle(err)
+	}
+	generated, _ := os.ReadFile(filepath.Join(dir, node.CertFile)) // Most nodes with a certificate of their own have none.
+	m.DropNode(entry.Name)
+	m.Nodes = append(m.Nodes, client.PoolNode{Name: entry.Name, URL: entry.URL, Certificate: string(generated)})
+	if err := errors.Join(charters.Write(dir), m.Save(), m.WriteFile()); err != nil {
+		return err
+	}
+	return os.Remove(entryFile)
+}
+
+// RetireNode takes a node out of the charter, and leaves its folder.
+func (m *Member) RetireNode(ctx context.Context, name string) error {
+	_, err := m.update(ctx, func(_ *charter.Charter, u *charter.Update) error {
+		i, err := m.findNode(u, name)
+		if err != nil {
+			return err
+		}
+		if len(u.Nodes) == 1 {
+			return fmt.Errorf("%s is the last node of %s: add another first, or propose to remove the provider", name, m.ID)
+		}
+		u.Nodes = slices.Delete(u.Nodes, i, i+1)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	m.DropNode(name)
+	return errors.Join(m.Save(), m.WriteFile())
+}
+
+func (m *Member) findNode(u *charter.Update, name string) (int, error) {
+	i := slices.IndexFunc(u.Nodes, func(n charter.Node) bool { return n.Name == name })
+	if i < 0 {
+		return 0, fmt.Errorf("%s has no node named %q; 'airpact charter show' lists them", m.ID, name)
+	}
+	return i, nil
+}

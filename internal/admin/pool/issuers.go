@@ -1,0 +1,56 @@
+package pool
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/airpact/airpact/internal/rules/charter"
+	"github.com/airpact/airpact/internal/serve/f3548/token"
+)
+
+// addIssuers gives each member a new key for the standard's tokens, as an issuer
+// named after it, and lets its subscribers be notified on loopback.
+func addIssuers(first *charter.Charter, members []*Member) error {
+	first.Standard.Issuers, first.Standard.NotificationHosts = make([]charter.Issuer, len(members)), map[string][]string{}
+	var group errgroup.Group
+	for i, m := range members {
+		first.Standard.NotificationHosts[m.ID] = []string{loopback, "localhost"}
+		group.Go(func() error {
+			private, public, err := token.NewKey()
+			if err != nil {
+				return err
+			}
+			first.Standard.Issuers[i] = charter.Issuer{Name: m.ID, Provider: m.ID, PublicKeyPEM: public}
+			err = os.WriteFile(filepath.Join(m.Dir, token.KeyFile), private, 0o600)
+			for _, n := range m.Nodes {
+				err = errors.Join(err, m.shareIssuerKey(n.Name))
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// shareIssuerKey copies the provider's issuer key, if it has one, to a node's folder.
+func (m *Member) shareIssuerKey(name string) error {
+	key, err := os.ReadFile(filepath.Join(m.Dir, token.KeyFile))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(m.NodeDir(name), token.KeyFile), key, 0o600)
+}
+
+// Signer returns what mints the standard's tokens for the subjects of a provider of the pool in dir.
+func Signer(dir, provider string) (*token.Signer, error) {
+	signer, err := token.ReadSigner(provider, filepath.Join(dir, provider, token.KeyFile))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("%s has no issuer key for %q: only a provider of a pool that 'airpact up' made has one", dir, provider)
+	}
+	return signer, err
+}

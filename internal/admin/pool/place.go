@@ -1,0 +1,140 @@
+package pool
+
+// This file gives a node its addresses, and moves it to others. A node that moves keeps its
+// name and its key, so its provider's signature is enough, and any member can hand that to the pool.
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"reflect"
+	"slices"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/node"
+	"github.com/airpact/airpact/internal/rules/charter"
+)
+
+// Place says where a node will run.
+type Place struct {
+	Name string
+	// Host is the name or address by which operators and peers reach it.
+	Host              string
+	APIPort, PeerPort int
+	// TLSCert and TLSKey are the paths, on that host, of the API's certificate.
+	// Without them, a node off loopback gets a generated one.
+	TLSCert, TLSKey string
+}
+
+func (p Place) checkPorts() error {
+	if min(p.APIPort, p.PeerPort) < 1 || max(p.APIPort, p.PeerPort) > 65535 || p.APIPort == p.PeerPort {
+		return fmt.Errorf("%s needs two different ports from 1 to 65535, not %d and %d", p.Name, p.APIPort, p.PeerPort)
+	}
+	return nil
+}
+
+func (p Place) listing(key ed25519.PublicKey) charter.Node {
+	scheme := "https://"
+	if p.TLSCert == "" && node.IsLoopback(p.Host) {
+		scheme = "http://"
+	}
+	return charter.Node{Name: p.Name, PeerAddr: hostPort(p.Host, p.PeerPort), URL: scheme + hostPort(p.Host, p.APIPort), Key: key}
+}
+
+// configure saves a node's settings for this place, and returns the node as its provider's clients know it.
+func (p Place) configure(dir string, config *node.Config) (known client.PoolNode, err error) {
+	known = client.PoolNode{Name: p.Name, URL: p.listing(nil).URL}
+	listenHost := ""
+	config.TLSCert, config.TLSKey = p.TLSCert, p.TLSKey
+	if node.IsLoopback(p.Host) {
+		listenHost = p.Host
+	} else if p.TLSCert == "" {
+		config.TLSCert, config.TLSKey = node.CertFile, node.CertKeyFile
+		if known.Certificate, err = node.NewCertificate(dir, p.Name, p.Host); err != nil {
+			return known, err
+		}
+	}
+	config.ListenAPI, config.ListenPeers = hostPort(listenHost, p.APIPort), hostPort(listenHost, p.PeerPort)
+	return known, config.Write(dir)
+}
+
+// MoveNodes gives nodes new addresses, in the charter and then in their folders here.
+func (m *Member) MoveNodes(ctx context.Context, places []Place) error {
+	if _, err := m.update(ctx, func(_ *charter.Charter, u *charter.Update) error { return m.relist(u, places) }); err != nil {
+		return err
+	}
+	return m.reconfigure(places)
+}
+
+// SignMove is MoveNodes for a provider with no node running. It writes the signed change to a file for a rival
+// to relay. That rival may also have supplied the charter, so it signs for no node whose key is not here.
+func (m *Member) SignMove(present *charter.Charter, places []Place, path string) error {
+	u, err := m.signUpdate(present, func(c *charter.Charter, u *charter.Update) error {
+		if c.Pool != m.Joined && m.Joined != "" || len(u.Nodes) != len(m.Nodes) {
+			return fmt.Errorf("that charter is of another pool, or lists other nodes for %s than its %s does", m.ID, memberFile)
+		}
+		for _, listed := range u.Nodes {
+			if _, err := node.ListedKey(filepath.Join(m.NodeDir(listed.Name), node.KeyFile), listed.Key); err != nil {
+				return err
+			}
+		}
+		return m.relist(u, places)
+	})
+	if err != nil {
+		return err
+	}
+	if err := node.WriteJSON(path, u); err != nil {
+		return err
+	}
+	return m.reconfigure(places)
+}
+
+// Relay hands the pool a provider's signed change to its own entry.
+func (m *Member) Relay(ctx context.Context, u *charter.Update) (*charter.Charter, error) {
+	return m.change(ctx, "/v1/charter/updates", u, func(c *charter.Charter) bool {
+		p := c.Provider(u.Provider)
+		return p != nil && p.Key.Equal(u.Key) && reflect.DeepEqual(p.Nodes, u.Nodes)
+	})
+}
+
+// relist puts the places in an update. It completes each with its node's own certificate, if it names no other.
+func (m *Member) relist(u *charter.Update, places []Place) error {
+	for i := range places {
+		place := &places[i]
+		at, err := m.findNode(u, place.Name)
+		if err := errors.Join(err, place.checkPorts()); err != nil {
+			return err
+		}
+		config, err := node.ReadConfig(m.NodeDir(place.Name))
+		if err != nil {
+			return fmt.Errorf("put a copy of the node's folder here, without its data: %w", err)
+		}
+		generated := slices.ContainsFunc(m.Nodes, func(n client.PoolNode) bool { return n.Name == place.Name && n.Certificate != "" })
+		if place.TLSCert == "" && !generated {
+			place.TLSCert, place.TLSKey = config.TLSCert, config.TLSKey
+		}
+		u.Nodes[at] = place.listing(u.Nodes[at].Key)
+	}
+	return nil
+}
+
+func (m *Member) reconfigure(places []Place) error {
+	for _, place := range places {
+		config, err := node.ReadConfig(m.NodeDir(place.Name))
+		if err != nil {
+			return err
+		}
+		known, err := place.configure(m.NodeDir(place.Name), config)
+		if err != nil {
+			return err
+		}
+		for i := range m.Nodes {
+			if m.Nodes[i].Name == place.Name {
+				m.Nodes[i] = known
+			}
+		}
+	}
+	return errors.Join(m.Save(), m.WriteFile())
+}

@@ -1,0 +1,95 @@
+package pool
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"math/rand/v2"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/airpact/airpact/internal/node"
+	"github.com/airpact/airpact/internal/rules/charter"
+	"github.com/airpact/airpact/internal/rules/geo"
+)
+
+func TestLarkmoorsRegionsTileTheMetro(t *testing.T) {
+	p, err := Create(Options{Dir: t.TempDir()})
+	require.NoError(t, err)
+	require.Len(t, p.Nodes, 15)
+	var areas []*geo.Plan
+	for _, region := range p.Charter.Outlines() {
+		area, err := geo.NewArea(geo.Volume{Polygon: region.Polygon, CeilingM: 1, End: 1})
+		require.NoError(t, err)
+		areas = append(areas, area)
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 20000 {
+		point, within := geo.LngLat{Lng: -97.69 + 1.38*random.Float64(), Lat: 37.96 + 1.08*random.Float64()}, 0
+		for _, area := range areas {
+			if area.Contains(point, 0, 0) {
+				within++
+			}
+		}
+		require.Equal(t, 1, within, "regions that hold %v", point)
+	}
+}
+
+func TestEveryNodeOnOtherHostsHasItsOwnPorts(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		o := Options{Port: 7400, Regions: Grid(rapid.IntRange(1, 25).Draw(t, "providers")), Nodes: rapid.IntRange(1, 4).Draw(t, "nodes")}
+		for i := range rapid.IntRange(1, len(o.Regions)*o.Nodes).Draw(t, "hosts") {
+			o.Hosts = append(o.Hosts, hostPort("host", i))
+		}
+		places, err := o.places()
+		require.NoError(t, err)
+		addrs, hosts := map[string]bool{}, map[string]bool{}
+		for _, place := range places {
+			addrs[hostPort(place.Host, place.APIPort)], addrs[hostPort(place.Host, place.PeerPort)], hosts[place.Host] = true, true, true
+		}
+		require.Len(t, addrs, 2*len(places))
+		require.Len(t, hosts, len(o.Hosts))
+	})
+}
+
+func TestNodesOffLoopbackGetCertificatesThatClientsPin(t *testing.T) {
+	hosts := []string{"a.example", "192.0.2.7"}
+	p, err := Create(Options{Dir: t.TempDir(), Port: 7400, Regions: Grid(2), Nodes: 1, Hosts: hosts})
+	require.NoError(t, err)
+	providers := p.Describe().Providers
+	for i, n := range p.Nodes {
+		require.Equal(t, "https://"+hosts[i]+":7400", n.URL)
+		pair, err := tls.LoadX509KeyPair(filepath.Join(n.Dir, node.CertFile), filepath.Join(n.Dir, node.CertKeyFile))
+		require.NoError(t, err)
+		_, err = pair.Leaf.Verify(x509.VerifyOptions{DNSName: hosts[i], Roots: providers[i].TLS().RootCAs})
+		require.NoError(t, err)
+		_, err = pair.Leaf.Verify(x509.VerifyOptions{DNSName: hosts[i], Roots: providers[1-i].TLS().RootCAs})
+		require.Error(t, err)
+	}
+	_, err = Create(Options{Dir: p.Dir})
+	require.ErrorContains(t, err, "already holds a pool")
+}
+
+func TestChangesShowsAllThatASignerWouldAgreeTo(t *testing.T) {
+	p, err := Create(Options{Dir: t.TempDir(), Nodes: 1})
+	require.NoError(t, err)
+	next := p.Charter.Propose().Charter
+	next.Providers[1].Nodes[0].URL = "an amendment cannot change this"
+	require.Empty(t, Changes(p.Charter, next))
+
+	next.Providers[0], next.Providers[1] = next.Providers[1], next.Providers[0]
+	require.Len(t, Changes(p.Charter, next), 1)
+	next.Provider("halden").MaxPriority = 7
+	next.Providers = next.Providers[:4]
+	next.Standard.PlainOverlap = true
+	next.Authorities = append(next.Authorities, charter.Authority{ID: "fire", Name: "\x1b[2K", Provider: "corvid"})
+	require.Equal(t, []string{
+		`add /authorities/fire: {"id":"fire","name":"\u001b[2K","provider":"corvid"}`,
+		"change /providers/halden/max_priority from 100 to 7",
+		"remove /providers/meridian",
+		"change the order of /providers to [corvid skyledger halden tessel]",
+		"add /standard/plain_overlap: true",
+	}, Changes(p.Charter, next))
+}

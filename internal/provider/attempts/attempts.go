@@ -1,0 +1,193 @@
+// Package attempts sees a write through the pool's log, for the native API and the standard's alike.
+//
+// One request may need several commands, because a verdict can say "not this time". And one
+// request may reach the provider several times, because a client that hears nothing tries
+// again. The danger is a try that was held up on its way, and lands after its client has
+// been told something else.
+//
+// So each command bears a basis, which is a position in the log, and the index refuses a
+// command whose basis is below a verdict on the same id. A late try is then harmless as long
+// as it gets no basis from after its client gave up. Origin says how that is ensured.
+//
+// Every error of this package but replica.ErrUnknown means that nothing has changed.
+package attempts
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/airpact/airpact/internal/base/admission"
+	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+const (
+	// Limit bounds one request's commands. Its deadline usually comes first.
+	Limit = 100
+	// RetryPause comes before an attempt that was deferred, and before any after the first eagerAttempts.
+	RetryPause, eagerAttempts = 50 * time.Millisecond, 8
+	// ratePause is how often a request that waits for its provider's rate looks again.
+	ratePause = 20 * time.Millisecond
+)
+
+// The reasons for which a write is not proposed, beside those of packages replica and admission.
+var (
+	ErrNeedsBasis = errors.New("nothing has changed; send the request again with the Airpact-Basis of this answer")
+	ErrTooLate    = errors.New("the request waited too long at this node; nothing was proposed, so try again")
+	ErrTooFast    = errors.New("this provider is writing as fast as the charter lets it; nothing was proposed, so try again shortly")
+	ErrClosed     = errors.New("the client closed its side of the connection, as one does that has given up; " +
+		"nothing was proposed, so send the request again and keep the connection open")
+)
+
+// Log is the part of the index's replica that a Proposer uses.
+type Log interface {
+	Submit(command []byte, class replica.Class) (replica.Pending, error)
+	Barrier(ctx context.Context) error
+	Available() error
+}
+
+// Proposer proposes one provider's commands at one node. Log feeds Index. Run must be running.
+type Proposer struct {
+	Provider string
+	Index    *index.Index
+	Log      Log
+	// Now is the node's clock.
+	Now func() time.Time
+
+	past past
+	pace pace
+}
+
+// Try is one command of a request.
+type Try struct {
+	Command []byte
+	// Undoes says what the command would undo if it were a late try.
+	Undoes func() index.Undoing
+	// Trial, which may be nil, returns the command in a form that is refused as it would
+	// be, and otherwise deferred. It may also return nil.
+	Trial func() []byte
+}
+
+// Ruling is what a command's result means for its request.
+type Ruling struct {
+	// Again is set if the result is not the request's answer.
+	Again bool
+	// Outcome and Seq are those of the index's verdict.
+	Outcome index.Outcome
+	Seq     uint64
+}
+
+// Write is a request whose commands give results of type *R.
+type Write[R any] struct {
+	Class replica.Class
+	// Build makes a command on a basis. last is the result of the one before, or nil.
+	Build func(basis uint64, last *R) (Try, error)
+	Judge func(*R) Ruling
+}
+
+// Decide proposes commands until one's result is the answer. It proposes nothing once the
+// client has stopped waiting, since the client may by then have had another answer elsewhere.
+// It reports whether anything was proposed, since the caller's own errors may depend on that.
+func (w Write[R]) Decide(ctx context.Context, p *Proposer) (result *R, proposed bool, err error) {
+	o := originOf(ctx)
+	var ruling Ruling
+	for count := 1; ; count++ {
+		if result, err = w.propose(ctx, p, o, result, ruling.Seq); err != nil {
+			return nil, count > 1, err
+		}
+		ruling = w.Judge(result)
+		if ruling.Outcome != index.Superseded {
+			o.passed = ruling.Seq
+		}
+		switch {
+		case !ruling.Again:
+			return result, true, nil
+		case count == Limit:
+			return nil, true, replica.ErrUnknown
+		case count >= eagerAttempts || ruling.Outcome == index.Deferred:
+			Pause(ctx, RetryPause)
+		}
+		for ruling.Outcome == index.TooFast && p.Index.WritesLeft(p.Provider) == 0 && ctx.Err() == nil {
+			Pause(ctx, ratePause)
+		}
+	}
+}
+
+// propose makes one attempt. seen is the position of the attempt before.
+func (w Write[R]) propose(ctx context.Context, p *Proposer, o *Origin, last *R, seen uint64) (*R, error) {
+	if err := p.Ready(); err != nil {
+		return nil, err
+	}
+	if err := awaitShare(ctx); err != nil {
+		return nil, err
+	}
+	// The basis comes before the look at the client. A node that was paused in between
+	// would otherwise take a basis that is past the client's retry.
+	basis, err := o.next(&p.past, p.Index.Floor(), max(p.Index.Seq(), seen))
+	if err != nil {
+		return nil, err
+	}
+	if err := o.gone(ctx); err != nil {
+		return nil, err
+	}
+	try, err := w.Build(basis, last)
+	if err != nil {
+		return nil, err
+	}
+	command, err := p.guard(ctx, o, try)
+	if err != nil {
+		return nil, err
+	}
+	return submit[R](ctx, p, command, w.Class)
+}
+
+// awaitShare waits for the request's place in the log, and then for a turn to build its command.
+func awaitShare(ctx context.Context) error {
+	ticket := admission.Of(ctx)
+	if err := ticket.Place(); err != nil {
+		return err
+	}
+	return ticket.Work()
+}
+
+// submit proposes one command, and returns its result.
+func submit[R any](ctx context.Context, p *Proposer, command []byte, class replica.Class) (*R, error) {
+	pending, err := p.Log.Submit(command, class)
+	if err != nil {
+		return nil, err
+	}
+	defer admission.Of(ctx).Count(admission.Pool, time.Now())
+	value, err := pending.Wait(ctx)
+	result, ok := value.(*R)
+	if err != nil || !ok {
+		return nil, replica.ErrUnknown
+	}
+	return result, nil
+}
+
+// Ready says whether a command could be proposed now. A new pool has at first no time to judge plans by.
+func (p *Proposer) Ready() error {
+	if p.Log.Available() != nil || p.Index.Now() == 0 {
+		return replica.ErrNoMajority
+	}
+	return nil
+}
+
+// BeginWrite counts a write against this node's share of the provider's rate, until
+// Index.EndWrite, which must follow even an error. An urgent write is never refused: it waits its turn.
+func (p *Proposer) BeginWrite(class replica.Class) error {
+	if p.Index.BeginWrite(p.Provider) || class == replica.Urgent {
+		return nil
+	}
+	return ErrTooFast
+}
+
+// Pause waits for a while, or until the request ends, and holds up nobody meanwhile.
+func Pause(ctx context.Context, d time.Duration) {
+	admission.Of(ctx).StepAside()
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}

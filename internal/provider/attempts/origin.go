@@ -1,0 +1,202 @@
+package attempts
+
+// This file keeps a late try from landing.
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/airpact/airpact/internal/base/admission"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+const (
+	// rebaseFor is how long after its arrival a request that states no basis may take a newer one.
+	rebaseFor = time.Second
+	// A request that would undo a verdict is held until so long after it was read. Few
+	// clients file what they have just withdrawn, so that can wait longer.
+	holdRefused, holdWithdrawn = 250 * time.Millisecond, time.Second
+	// noteInterval is how often a node notes how far it has applied the log.
+	noteInterval = 250 * time.Millisecond
+	// seqPause is how often a request looks whether the index has moved on.
+	seqPause = 5 * time.Millisecond
+)
+
+// Origin says how old a request is.
+//
+// A client that states a basis settles the matter: it heard that basis before it sent the try,
+// so every later verdict is above it. Any other request has three guards. It gets no basis from
+// long after it reached the machine. It is dropped if its connection has closed. And if it would
+// undo a recent verdict, it is first held, since a late try's close is usually just behind it.
+type Origin struct {
+	Basis  uint64
+	Stated bool
+	// Relayed is set if the basis was stated by another node, for a client that stated none.
+	Relayed bool
+	// Arrived is when a request that states no basis reached this machine.
+	Arrived time.Time
+	// HungUp, which may be nil, reports whether the client has closed the connection.
+	HungUp func() bool
+
+	// read is when this node began on the request. It is zero for the node's own work, which is never late.
+	read time.Time
+	// tried is the latest command's basis. passed is the position of the latest that was
+	// not superseded, so no other verdict on the id lies between the basis and it.
+	tried, passed uint64
+	held          bool
+}
+
+type originKey struct{}
+
+// WithOrigin returns the context for one request.
+func WithOrigin(ctx context.Context, o Origin) context.Context {
+	o.read = time.Now()
+	return context.WithValue(ctx, originKey{}, &o)
+}
+
+func originOf(ctx context.Context) *Origin {
+	if o, ok := ctx.Value(originKey{}).(*Origin); ok {
+		return o
+	}
+	return new(Origin)
+}
+
+// limit returns the newest basis that the request's age allows, and the error if it needs a newer one.
+func (o *Origin) limit(past *past) (uint64, error) {
+	if o.Stated {
+		return o.Basis, ErrNeedsBasis
+	}
+	return past.seqAt(o.Arrived.Add(rebaseFor)), ErrTooLate
+}
+
+// next returns the newest basis from floor to newest that the request may have, and has not yet tried.
+func (o *Origin) next(past *past, floor, newest uint64) (uint64, error) {
+	if o.read.IsZero() {
+		return newest, nil
+	}
+	limit, refusal := o.limit(past)
+	basis := min(newest, max(limit, o.passed))
+	if basis <= o.tried || basis < floor {
+		return 0, refusal
+	}
+	o.tried = basis
+	return basis, nil
+}
+
+// gone says why the client no longer waits, if it does not. It reads the clock as well as the
+// context, whose timer may not have run yet in a process that has just been resumed.
+func (o *Origin) gone(ctx context.Context) error {
+	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) <= 0 {
+		return context.DeadlineExceeded
+	}
+	if o.HungUp != nil && o.HungUp() {
+		return ErrClosed
+	}
+	return ctx.Err()
+}
+
+// mayBeHeld reports whether the request has yet to show, by waiting, that its client is there.
+func (o *Origin) mayBeHeld() bool { return !o.read.IsZero() && !o.held && (!o.Stated || o.Relayed) }
+
+// hold keeps back a request that would undo something. It costs other requests nothing.
+func (o *Origin) hold(ctx context.Context, undoes index.Undoing) error {
+	wait := holdRefused
+	if undoes == index.UndoesWithdrawal {
+		wait = holdWithdrawn
+	}
+	o.held = true
+	Pause(ctx, wait-time.Since(o.read))
+	if err := admission.Of(ctx).Place(); err != nil {
+		return err
+	}
+	return o.gone(ctx)
+}
+
+// guard returns the command to propose for a try, once any hold is over.
+func (p *Proposer) guard(ctx context.Context, o *Origin, try Try) ([]byte, error) {
+	if !o.mayBeHeld() || try.Undoes() == index.UndoesNothing {
+		return try.Command, nil
+	}
+	// A relayed write that a verdict not yet applied here would fence comes back, and would be held again.
+	if o.Relayed {
+		if err := admission.Await(ctx, admission.Pool, p.Log.Barrier); err != nil {
+			return nil, err
+		}
+	}
+	undoes := try.Undoes()
+	if undoes == index.UndoesNothing {
+		return try.Command, nil
+	}
+	// A repeat that is refused again undoes nothing, so it need not wait.
+	if undoes == index.UndoesRefusal && o.passed == 0 && try.Trial != nil {
+		if trial := try.Trial(); trial != nil {
+			return trial, nil
+		}
+	}
+	return try.Command, o.hold(ctx, undoes)
+}
+
+// Admit guards a write that only the book holds. It refuses a request that may have been
+// sent before the index reached stamp, and holds one that would undo something.
+func (p *Proposer) Admit(ctx context.Context, stamp uint64, undoes index.Undoing) error {
+	o := originOf(ctx)
+	if limit, refusal := o.limit(&p.past); limit < stamp && !o.read.IsZero() {
+		for o.Stated && p.Index.Seq() < stamp && ctx.Err() == nil { // So that the answer's basis will do.
+			Pause(ctx, seqPause)
+		}
+		return refusal
+	}
+	if o.mayBeHeld() && undoes != index.UndoesNothing {
+		return o.hold(ctx, undoes)
+	}
+	return o.gone(ctx)
+}
+
+// Rebase returns the next basis to state for a request that is relayed to another node,
+// which has offered one, or 0.
+func (p *Proposer) Rebase(ctx context.Context, offered uint64) (uint64, error) {
+	return originOf(ctx).next(&p.past, 0, max(p.Index.Seq(), offered))
+}
+
+// past is what this node had applied at some recent moments.
+type past struct {
+	mu      sync.Mutex
+	moments [64]moment
+	noted   int
+}
+
+type moment struct {
+	seq uint64
+	at  time.Time
+}
+
+// Run keeps the node's recent past, and follows the pool's time, until ctx ends.
+func (p *Proposer) Run(ctx context.Context) {
+	var following sync.WaitGroup
+	defer following.Wait()
+	following.Go(func() { p.followPresent(ctx) })
+	for h := &p.past; ctx.Err() == nil; Pause(ctx, noteInterval) {
+		now := moment{p.Index.Seq(), time.Now()}
+		h.mu.Lock()
+		h.moments[h.noted%len(h.moments)] = now
+		h.noted++
+		h.mu.Unlock()
+	}
+}
+
+// seqAt returns a position that had been applied by t, or no limit if t is yet to come.
+func (h *past) seqAt(t time.Time) (seq uint64) {
+	if time.Until(t) > 0 {
+		return math.MaxUint64
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, m := range h.moments {
+		if m.at.Before(t) {
+			seq = max(seq, m.seq)
+		}
+	}
+	return seq
+}

@@ -1,0 +1,109 @@
+package attempts
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+// The index learns the time from readings in the log. After the log has stalled, or
+// the pool has been off, its present is stale until new readings are ordered, and a
+// drone whose plan ended meanwhile has no hazard yet. So while the present is behind,
+// a node judges no report. And it tells the index how late each clearance may be answered.
+//
+// The node's own clock may be wrong, so it tells that by its stopwatch. It counts on
+// from its clock at the start, or from the furthest ahead that it has seen the present.
+// Counting too far only makes it wait. So it goes back only once the log has moved for
+// three seconds and the present has stayed behind, which no stall looks like.
+
+const (
+	// staleAfter is how far the present may be behind. It is within index.OverdueLead,
+	// and well over the time between two readings.
+	staleAfter = 7 * index.OverdueLead / 10
+	// answerTime is how soon every request is answered, if only with "unknown", in microseconds.
+	answerTime = 5_000_000
+	// longestLag is over a reading and a round of the slowest pool that can keep a leader.
+	// With answerTime, it is within index.MaxForesight.
+	longestLag = 4_000_000
+	// paceInterval is the time between samples of the present, in microseconds.
+	paceInterval = 250_000
+	// drift is how much a stopwatch may gain in that time, in microseconds.
+	drift = 100
+	// patientSamples is how often the log may move and leave the present behind, before that is believed.
+	patientSamples = 12
+	// settledSamples is how often the present must gain, before a node with a slow clock believes it.
+	settledSamples = 4
+	// presentPause is how often a waiting request looks again.
+	presentPause = 10 * time.Millisecond
+)
+
+// pace follows the index's present with a stopwatch.
+type pace struct {
+	// origin plus the stopwatch is what the present should be. It is zero until the first sample.
+	origin atomic.Int64
+	// gains counts the samples in which the present had moved.
+	gains atomic.Int64
+}
+
+// stopwatch reads the monotonic clock, which setting the time does not move.
+func stopwatch() int64 { return time.Since(stopwatchStart).Microseconds() }
+
+var stopwatchStart = time.Now()
+
+// followPresent samples the present until ctx ends.
+func (p *Proposer) followPresent(ctx context.Context) {
+	origin, lagging := p.Now().UnixMicro()-stopwatch(), 0
+	for was, seq := p.Index.Present(), p.Index.Seq(); ctx.Err() == nil; Pause(ctx, paceInterval*time.Microsecond) {
+		present, moved := p.Index.Present(), p.Index.Seq() != seq
+		shown := present - stopwatch()
+		origin = max(origin-drift, shown)
+		switch gained := present - was; {
+		case gained > 0 && origin-shown <= staleAfter:
+			lagging = 0
+		case moved && gained <= 2*paceInterval: // One that gains more is catching up.
+			lagging++
+		}
+		if moved && lagging >= patientSamples {
+			origin = shown
+		}
+		if present > was {
+			p.pace.gains.Add(1)
+		}
+		p.pace.origin.Store(origin)
+		was, seq = present, p.Index.Seq()
+	}
+}
+
+// AwaitPresent returns once the index knows that it is as late as it was at the call.
+// That is at once, unless the log has just stalled. It fails if the pool has no majority.
+func (p *Proposer) AwaitPresent(ctx context.Context) error {
+	for called := stopwatch(); p.counted(called) > p.Index.Present()+staleAfter; Pause(ctx, presentPause) {
+		if p.Ready() != nil || ctx.Err() != nil {
+			return replica.ErrNoMajority
+		}
+	}
+	return nil
+}
+
+// AnswerBy returns the latest time at which a clearance that is proposed now can be answered.
+// The count trails true time by as much as the present ever does, and the node's clock may make that up.
+func (p *Proposer) AnswerBy() int64 {
+	counted := max(p.counted(stopwatch()), p.Index.Present())
+	return max(counted, min(p.Now().UnixMicro(), counted+longestLag)) + answerTime
+}
+
+// counted returns what the present should be at a reading of the stopwatch.
+func (p *Proposer) counted(elapsed int64) int64 {
+	origin := p.pace.origin.Load()
+	switch {
+	case p.pace.gains.Load() < settledSamples && p.Now().UnixMicro() < p.Index.Present()-staleAfter:
+		return geo.Forever / 2 // The node has just started, and its clock is slow. It may be any time.
+	case origin == 0:
+		return p.Now().UnixMicro()
+	}
+	return origin + elapsed
+}

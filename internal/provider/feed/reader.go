@@ -1,0 +1,333 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+const (
+	// MaxStreams is the most readers at one node.
+	MaxStreams = 25_000
+	// In one turn a reader matches up to turnChanges, and passes over up to turnPassed that are far from its areas.
+	turnChanges, turnPassed = 256, 1 << 14
+)
+
+// ErrTooManyStreams means that this node has MaxStreams readers.
+var ErrTooManyStreams = errors.New("this node has as many event streams as it can; use another, or share one among subscriptions")
+
+// Options says what a Reader follows.
+type Options struct {
+	Operator string
+	// Subscriptions are ids. None means all of the operator's, present and future.
+	Subscriptions []string
+	// After is where to resume. Nil means now.
+	After *Cursor
+	// MayBeEmpty keeps a reader of all subscriptions open when the last one lapses.
+	MayBeEmpty bool
+	// Render, unless it is nil, replaces Config.Render. What it makes is not shared between readers.
+	Render func(dst []byte, e *index.Entry) []byte
+}
+
+// Kind is what an Event reports.
+type Kind uint8
+
+// The kinds of Event.
+const (
+	Put Kind = iota
+	Removed
+	// Resync says that changes before the event's cursor were missed.
+	Resync
+	// Unsubscribed says that the event's subscriptions have expired or were deleted.
+	Unsubscribed
+)
+
+// Reason is why a reader must resync.
+type Reason string
+
+// The reasons for a resync.
+const (
+	// Behind means that the node does not hold the reader's place: it is too old, or in another history.
+	Behind Reason = "behind"
+	// SubscriptionsChanged means that a subscription may have been lost while the reader was away.
+	SubscriptionsChanged Reason = "subscriptions_changed"
+)
+
+// Event is good only during the call that it is given to, and read-only.
+type Event struct {
+	Kind   Kind
+	Cursor Cursor
+	// Entry is what Config.Render made of the reservation.
+	Entry         []byte
+	Subscriptions []string
+	Reason        Reason
+}
+
+// Reader is one stream of events, for one goroutine.
+type Reader struct {
+	feed     *Feed
+	options  Options
+	operator *operator
+	ring     *ring
+	ready    chan struct{}
+	// queued is guarded by the waker's lock.
+	queued bool
+
+	// These are guarded by feed.mu. Unless the reader is stirred, no change
+	// released after end concerns it. If it is, none does through quietUntil.
+	stirred    bool
+	quietUntil index.Position
+	cells      []cell
+	// edited is how many of the operator's edits the matcher has, or -1 at first.
+	edited   int
+	followed int
+	err      error
+
+	// The rest is the reading goroutine's. Every event through cursor has been given.
+	cursor Cursor
+	// mustResync, if set, is the reason for the next event.
+	mustResync Reason
+	// end is how far the reader may go with the matcher as it is.
+	end     index.Position
+	matcher *matcher
+	// matches are the next events. No other change through matched has any.
+	matches []match
+	matched index.Position
+	changes []*record
+	ids     []string
+	encoded []byte
+}
+
+// Open starts a reader, which the caller must Close. A named subscription that
+// does not exist is ErrNotFound; a reader that resumes needs only one of its own left.
+func (f *Feed) Open(ctx context.Context, options Options) (*Reader, error) {
+	options.Subscriptions = slices.Compact(slices.Sorted(slices.Values(options.Subscriptions)))
+	r := &Reader{feed: f, options: options, ready: make(chan struct{}, 1), stirred: true, edited: -1, matcher: newMatcher()}
+	// The count comes before the barriers, so that whatever the dispatcher released
+	// with no barrier, while nobody was reading, is older than they are.
+	err := ErrTooManyStreams
+	if f.streams.Add(1) <= MaxStreams {
+		err = f.enrol(ctx, r)
+	}
+	if err != nil {
+		f.streams.Add(-1)
+		return nil, err
+	}
+	r.Wake()
+	signal(f.work)
+	return r, nil
+}
+
+func (f *Feed) enrol(ctx context.Context, r *Reader) (err error) {
+	if err := f.config.Index.Barrier(ctx); err != nil {
+		return err
+	}
+	r.ring = f.ring.Load()
+	head := *r.ring.head.Load()
+	if err := f.config.Book.Barrier(ctx); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if err := f.release(r.ring, head); err != nil {
+		return err
+	}
+	signal(f.work) // Others may have been stirred.
+	defer f.tidy(r.options.Operator)
+	r.operator = f.operator(r.options.Operator)
+	if r.mustResync, err = r.checkSubscriptions(); err != nil {
+		return err
+	}
+	r.cursor = After(head)
+	if after := r.options.After; after != nil && r.mustResync == "" && r.ring.knows(after.position()) {
+		r.cursor = *after
+	} else if after != nil && r.mustResync == "" {
+		r.mustResync = Behind
+	}
+	r.cursor.following, r.followed = r.following()
+	r.operator.followed += r.followed
+	f.readers[r], r.operator.readers[r] = struct{}{}, struct{}{}
+	if r.ring != f.releasedIn {
+		r.fail(errReplaced)
+	}
+	return nil
+}
+
+// Close ends the reader. Call it once.
+func (r *Reader) Close() {
+	f := r.feed
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	r.unlist()
+	delete(f.readers, r)
+	delete(r.operator.readers, r)
+	r.operator.followed -= r.followed
+	f.streams.Add(-1)
+	f.tidy(r.options.Operator)
+}
+
+// fail ends the reader once it has given what it has in hand. The caller holds feed.mu.
+func (r *Reader) fail(err error) {
+	r.err = err
+	r.Wake()
+}
+
+// Ready receives when Read may have more to give.
+func (r *Reader) Ready() <-chan struct{} { return r.ready }
+
+// Wake makes Ready receive.
+func (r *Reader) Wake() { signal(r.ready) }
+
+// Cursor is where another reader would carry on, once all that Read has given
+// has been delivered. It passes changes that concern nobody here.
+func (r *Reader) Cursor() Cursor { return r.cursor }
+
+// Read waits for the operator's turn, and gives events to use until it returns
+// false or the turn is over. use must not block. If there may be more events,
+// Ready receives. After an error the stream should be resumed at another node.
+func (r *Reader) Read(use func(Event) (more bool)) error {
+	r.feed.turns.take(r.operator)
+	defer r.feed.turns.give(r.operator)
+	if len(r.matches) == 0 && r.mustResync == "" {
+		var gone []string
+		var err error
+		if r.cursor.place >= 2*r.end.Cursor {
+			gone, err = r.refill()
+		}
+		if err != nil {
+			return err
+		}
+		if len(gone) > 0 && !use(Event{Kind: Unsubscribed, Cursor: r.cursor, Subscriptions: gone}) {
+			return nil
+		}
+		if !r.match() {
+			return nil
+		}
+	}
+	if r.mustResync != "" {
+		use(r.resync())
+	} else {
+		r.give(use)
+	}
+	r.Wake()
+	return nil
+}
+
+// refill learns how far the reader may go now, and returns the subscriptions that have gone.
+func (r *Reader) refill() (gone []string, err error) {
+	f := r.feed
+	f.mu.Lock()
+	var edits map[string]*Subscription
+	if r.err == nil {
+		edits, r.err = r.takeEdits()
+	}
+	if err := r.err; err != nil {
+		f.mu.Unlock()
+		return nil, err
+	}
+	r.end = f.released
+	if r.stirred {
+		r.pass(r.quietUntil)
+	} else {
+		r.pass(r.end)
+	}
+	r.stirred = false
+	f.mu.Unlock()
+	if len(edits) == 0 {
+		return nil, nil
+	}
+	r.Wake()
+	return r.apply(edits), nil
+}
+
+// pass moves the cursor on to just after a change.
+func (r *Reader) pass(p index.Position) {
+	if 2*p.Cursor > r.cursor.place {
+		r.cursor.place, r.cursor.history = 2*p.Cursor, p.History
+	}
+}
+
+// match matches some of the changes before end, and reports whether there were any.
+func (r *Reader) match() bool {
+	next := r.cursor.place/2 + 1
+	if next > r.end.Cursor {
+		return false
+	}
+	for last := min(r.end.Cursor, next+turnPassed); next <= last && len(r.changes) < turnChanges; next++ {
+		change := r.ring.get(next)
+		if change == nil {
+			r.mustResync = Behind
+			break
+		}
+		if change.near(r.matcher.box) {
+			r.changes = append(r.changes, change)
+		}
+		r.matched = change.Position
+	}
+	r.matches = r.matcher.match(r.changes)
+	if n := len(r.matches); n < len(r.changes) {
+		r.matched = r.changes[n-1].Position
+	}
+	clear(r.changes)
+	r.changes = r.changes[:0]
+	return true
+}
+
+// give turns matches into events.
+func (r *Reader) give(use func(Event) bool) {
+	for more := true; len(r.matches) > 0; r.matches = r.matches[1:] {
+		m := &r.matches[0]
+		var entry []byte
+		for k, sites := range [...][]*site{m.removed, m.put} {
+			place := 2*m.change.Cursor - 1 + uint64(k)
+			if len(sites) == 0 || place <= r.cursor.place {
+				continue
+			}
+			if !more {
+				return
+			}
+			if entry == nil {
+				entry = r.encode(m.change)
+			}
+			r.ids = r.ids[:0]
+			for _, s := range sites {
+				r.ids = append(r.ids, s.ids...)
+			}
+			r.cursor.place, r.cursor.history = place, m.change.History
+			more = use(Event{Kind: [...]Kind{Removed, Put}[k], Cursor: r.cursor, Entry: entry, Subscriptions: r.ids})
+		}
+		m.release()
+	}
+	r.pass(r.matched)
+	if cap(r.encoded) > keptEncoding {
+		r.encoded = nil
+	}
+}
+
+// keptEncoding is the most room that an idle reader keeps for encoding.
+const keptEncoding = 8 << 10
+
+// encode keeps a change's encoding in the ring only once a second reader wants
+// it, since it takes twice the room of the history there.
+func (r *Reader) encode(change *record) []byte {
+	render := r.options.Render
+	if render == nil {
+		render = r.feed.config.Render
+		if change.wanted.Load() || change.wanted.Swap(true) {
+			return r.ring.encode(change, render)
+		}
+	}
+	r.encoded = change.render(r.encoded[:0], render)
+	return r.encoded
+}
+
+// resync skips to the present. A query made after the event shows all that was skipped.
+func (r *Reader) resync() Event {
+	r.feed.resyncs.Add(1)
+	r.pass(*r.ring.head.Load())
+	event := Event{Kind: Resync, Cursor: r.cursor, Reason: r.mustResync}
+	r.matches, r.mustResync = nil, ""
+	return event
+}

@@ -1,0 +1,144 @@
+package feed
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+const (
+	ringSlots        = 1 << 17
+	defaultRingBytes = 32 << 20
+	// recordBytes covers a record and the retired entry that it keeps alive.
+	recordBytes = 384
+)
+
+// record is one change of the index.
+type record struct {
+	index.Position
+	// A reader whose area meets arriving gets a put, and one whose area meets only
+	// leaving gets a removal. Both are nil if no reader could tell the difference.
+	arriving, leaving *geo.Plan
+	// shown is the entry in its events: the new one, or the last if it left the sky.
+	shown *index.Entry
+
+	boxOnce sync.Once
+	box     geo.Box
+
+	// cost is what the ring has been charged for it, or 0 once it is evicted.
+	cost atomic.Int64
+	// wanted is set by the first reader that sends it.
+	wanted     atomic.Bool
+	encodeOnce sync.Once
+	encoded    []byte
+}
+
+func newRecord(change index.Change, at index.Position) *record {
+	before, after := change.Old, change.New
+	c := &record{Position: at, shown: cmp.Or(after, change.Closed, before)}
+	if before != nil && after != nil && looksTheSame(before, after) {
+		return c
+	}
+	if after != nil {
+		c.arriving = after.Plan
+	}
+	if before != nil && before.Plan != c.arriving {
+		c.leaving = before.Plan
+	}
+	return c
+}
+
+func looksTheSame(a, b *index.Entry) bool {
+	return a.Token == b.Token && a.State == b.State && a.Custodian == b.Custodian && a.Plan == b.Plan
+}
+
+// boxes yields a box round each volume that arrives or leaves.
+func (c *record) boxes(yield func(geo.Box) bool) {
+	for _, p := range [...]*geo.Plan{c.arriving, c.leaving} {
+		for i := 0; p != nil && i < p.Len(); i++ {
+			if !yield(p.Box(i)) {
+				return
+			}
+		}
+	}
+}
+
+// near reports whether the change may concern anything in a box.
+func (c *record) near(box geo.Box) bool {
+	c.boxOnce.Do(func() {
+		c.box = c.shown.Plan.Box(0)
+		for b := range c.boxes {
+			c.box = c.box.Union(b)
+		}
+	})
+	return c.box.Meets(box)
+}
+
+// ring keeps the latest changes of one history, within a budget of bytes. One
+// goroutine, the index's ordered step, writes it. Readers take no lock, so none
+// can delay a write.
+type ring struct {
+	slots    [ringSlots]atomic.Pointer[record]
+	maxBytes int64
+	bytes    atomic.Int64
+	// start is where the ring began, and head is its latest change.
+	start index.Position
+	head  atomic.Pointer[index.Position]
+	// tail is the last change evicted.
+	tail uint64
+}
+
+func newRing(start index.Position, maxBytes int64) *ring {
+	r := &ring{start: start, tail: start.Cursor, maxBytes: cmp.Or(maxBytes, defaultRingBytes)}
+	r.head.Store(&r.start)
+	return r
+}
+
+func (r *ring) add(added *record) {
+	cost := int64(recordBytes)
+	if added.leaving != nil {
+		cost += int64(added.leaving.SizeBytes())
+	}
+	added.cost.Store(cost)
+	r.bytes.Add(cost)
+	for r.tail+1 < added.Cursor && (r.bytes.Load() > r.maxBytes || added.Cursor-r.tail > ringSlots) {
+		r.tail++
+		r.bytes.Add(-r.slots[r.tail%ringSlots].Swap(nil).cost.Swap(0))
+	}
+	r.slots[added.Cursor%ringSlots].Store(added)
+	r.head.Store(&added.Position)
+}
+
+// get returns the change at cursor, or nil if the ring does not hold it.
+func (r *ring) get(cursor uint64) *record {
+	if found := r.slots[cursor%ringSlots].Load(); found != nil && found.Cursor == cursor {
+		return found
+	}
+	return nil
+}
+
+// knows reports whether p is certainly a part of this ring's history.
+func (r *ring) knows(p index.Position) bool {
+	found := r.get(p.Cursor)
+	return p == r.start || found != nil && found.Position == p
+}
+
+func (c *record) render(dst []byte, render func([]byte, *index.Entry) []byte) []byte {
+	return render(slices.Grow(dst, 256+112*c.shown.Plan.Len()+42*c.shown.Plan.Vertices()), c.shown)
+}
+
+// encode returns the entry that a change's events show, encoded once for all who ask.
+func (r *ring) encode(change *record, render func([]byte, *index.Entry) []byte) []byte {
+	change.encodeOnce.Do(func() {
+		change.encoded = change.render(nil, render)
+		size := int64(cap(change.encoded))
+		if cost := change.cost.Load(); cost != 0 && change.cost.CompareAndSwap(cost, cost+size) {
+			r.bytes.Add(size)
+		}
+	})
+	return change.encoded
+}

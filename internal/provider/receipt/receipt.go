@@ -1,0 +1,171 @@
+// Package receipt gathers and verifies receipts: a majority of providers'
+// signatures on one version of a reservation, and on its tier of assurance.
+//
+// A majority has an honest provider in it, so a receipt that says "certified" is right.
+// One that says "majority" may have been undone since, and then nobody who signed it lied.
+//
+// Nothing is signed until an operator asks, so clearing a flight pays nothing.
+// docs/trust.md gives the signed bytes.
+package receipt
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/rules/charter"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+// Format is the version of receipts, and of the messages that gather them.
+const Format = 2
+
+// untieredFormat is that of earlier releases, whose receipts have no assurance. They still verify.
+const untieredFormat = 1
+
+// MaxBytes is more than the longest receipt, however it is indented.
+const MaxBytes = 16 << 20
+
+var be = binary.BigEndian
+
+// unsigned describes an entry. It leaves out state and custodian, which can
+// change between one witness and the next.
+func unsigned(c *charter.Charter, e *index.Entry, certified bool) *client.Receipt {
+	r := &client.Receipt{
+		Format: Format, Pool: c.Pool, Reservation: e.ID.String(), Kind: e.Kind.String(), Provider: e.Owner,
+		Priority: e.Priority, Token: e.Token.String(), Assurance: client.AssuranceOf(certified), CharterVersion: c.Version,
+	}
+	for _, v := range e.Plan.Volumes() {
+		out := client.Volume{FloorM: v.FloorM, CeilingM: v.CeilingM, Start: time.UnixMicro(v.Start).UTC(), End: time.UnixMicro(v.End).UTC()}
+		for _, at := range v.Polygon {
+			out.Polygon = append(out.Polygon, client.LngLat{at.Lng, at.Lat})
+		}
+		if out.Polygon == nil {
+			out.Circle = &client.Circle{Center: client.LngLat{v.Center.Lng, v.Center.Lat}, RadiusM: v.RadiusM}
+		}
+		r.Volumes = append(r.Volumes, out)
+	}
+	return r
+}
+
+// digest covers all that a receipt says of its reservation. Every list has its
+// length before it, so no two receipts give the same bytes.
+func digest(r *client.Receipt) [32]byte {
+	var b []byte
+	texts := []string{r.Pool, r.Reservation, r.Kind, r.Provider, r.Token}
+	if r.Format != untieredFormat {
+		texts = append(texts, r.Assurance)
+	}
+	for _, text := range texts {
+		b = append(be.AppendUint64(b, uint64(len(text))), text...)
+	}
+	b = be.AppendUint64(be.AppendUint64(b, uint64(r.Priority)), uint64(len(r.Volumes)))
+	for _, v := range r.Volumes {
+		b = be.AppendUint64(b, uint64(len(v.Polygon)))
+		for _, at := range v.Polygon {
+			b = appendFloats(b, at[0], at[1])
+		}
+		if c := v.Circle; c != nil {
+			b = appendFloats(be.AppendUint64(b, 1), c.Center[0], c.Center[1], c.RadiusM)
+		} else {
+			b = be.AppendUint64(b, 0)
+		}
+		b = appendTime(appendTime(appendFloats(b, v.FloorM, v.CeilingM), v.Start), v.End)
+	}
+	return sha256.Sum256(b)
+}
+
+// appendFloats writes -0 as 0, since tools that pass JSON along may too.
+func appendFloats(b []byte, values ...float64) []byte {
+	for _, x := range values {
+		if x == 0 {
+			x = 0
+		}
+		b = be.AppendUint64(b, math.Float64bits(x))
+	}
+	return b
+}
+
+func appendTime(b []byte, t time.Time) []byte {
+	return be.AppendUint64(be.AppendUint64(b, uint64(t.Unix())), uint64(t.Nanosecond()))
+}
+
+// statement is what a witness signs. Its length sets it apart from the digests
+// that a node's key signs for the log.
+func statement(format int, sum [32]byte, at time.Time) []byte {
+	return appendTime(append(fmt.Appendf(nil, "airpact receipt %d\n", format), sum[:]...), at)
+}
+
+// witnessOf returns the provider of a valid signature, or "".
+func witnessOf(c *charter.Charter, format int, sum [32]byte, w client.Witness) string {
+	if n, p := c.Node(w.Node); n != nil && ed25519.Verify(n.Key, statement(format, sum, w.At), w.Signature) {
+		return p.ID
+	}
+	return ""
+}
+
+// Parse reads a receipt. It refuses unknown and repeated fields, which a reader
+// might take for signed.
+func Parse(text []byte) (*client.Receipt, error) {
+	var r client.Receipt
+	if len(text) > MaxBytes {
+		return nil, fmt.Errorf("it is not a receipt: it is over %d MiB", MaxBytes>>20)
+	}
+	if err := json.Unmarshal(text, &r, json.RejectUnknownMembers(true)); err != nil {
+		return nil, fmt.Errorf("it is not a receipt: %w", err)
+	}
+	return &r, nil
+}
+
+// Proof is what a valid receipt shows.
+type Proof struct {
+	// Providers signed it.
+	Providers []string `json:"providers"`
+	// Certified says that they signed it as certified, so no one provider could undo it.
+	Certified bool `json:"certified"`
+	// At is the median of their times. Among three or more, one liar cannot move it past the others'.
+	At time.Time `json:"at"`
+}
+
+// Verify checks that a majority of the charter's providers signed the receipt.
+func Verify(r *client.Receipt, c *charter.Charter) (Proof, error) {
+	switch {
+	case r.Format != Format && r.Format != untieredFormat:
+		return Proof{}, fmt.Errorf("the receipt has format %d; this release reads formats up to %d", r.Format, Format)
+	case r.Format == untieredFormat && r.Assurance != "":
+		return Proof{}, fmt.Errorf("the receipt has an assurance, which format %d does not sign", r.Format)
+	case r.Pool != c.Pool:
+		return Proof{}, fmt.Errorf("the receipt is from pool %q, and the charter from pool %q", r.Pool, c.Pool)
+	case len(r.Witnesses) > maxWitnesses:
+		return Proof{}, fmt.Errorf("the receipt has more than %d witnesses", maxWitnesses)
+	}
+	proof := Proof{Certified: r.Assurance == client.Certified}
+	var times []time.Time
+	sum := digest(r)
+	for _, w := range r.Witnesses {
+		if id := witnessOf(c, r.Format, sum, w); id != "" && !slices.Contains(proof.Providers, id) {
+			proof.Providers, times = append(proof.Providers, id), append(times, w.At)
+		}
+	}
+	if len(proof.Providers) < c.Majority() {
+		err := fmt.Errorf("the receipt has valid signatures from %d providers and needs %d", len(proof.Providers), c.Majority())
+		if r.CharterVersion != c.Version {
+			err = fmt.Errorf("%w; it names charter version %d, and this is version %d, whose keys may differ", err, r.CharterVersion, c.Version)
+		}
+		return Proof{}, err
+	}
+	slices.Sort(proof.Providers)
+	slices.SortFunc(times, time.Time.Compare)
+	proof.At = times[(len(times)-1)/2]
+	return proof, nil
+}
+
+// maxWitnesses is more than a pool has providers.
+const maxWitnesses = 1024

@@ -1,0 +1,37 @@
+package chaos
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/rig/check"
+)
+
+func second(s float64) time.Time { return time.Unix(0, int64(s*1e9)) }
+
+func outage(name string, from, to float64) []check.Outage {
+	return []check.Outage{{Name: name, From: second(from), To: second(to)}}
+}
+
+func TestStallsLeaveOutTimeWithNoMajority(t *testing.T) {
+	j := newJournal(nil)
+	j.from, j.to, j.faults, j.noMajority = second(0), second(21), outage("kill", 1, 1), outage("", 4, 18)
+	j.cleared = []time.Time{second(1), second(3), second(4), second(21)}
+	result := j.result(0)
+	require.Equal(t, Stall{2 * time.Second, second(1), "kill"}, result.Stall)
+	require.Equal(t, 3*time.Second, result.Recovery.Length)
+}
+
+func TestOnlyAPauseExcusesASlowAnswer(t *testing.T) {
+	for node, failures := range map[string]int{"paused": 0, "cut off": 2, "healthy": 1} {
+		j := newJournal(nil)
+		j.paused, j.isolated = outage("paused", 0, 30), outage("cut off", 0, 30)
+		j.took(client.Attempt{Node: node, Sent: second(0), Done: second(5.1), Status: 504})
+		j.took(client.Attempt{Node: node, Sent: second(1), Done: second(4), Status: 504})
+		j.took(client.Attempt{Node: node, Sent: second(10), Done: second(13), Status: 503})
+		require.Len(t, j.result(0).Failures, failures, node)
+	}
+}

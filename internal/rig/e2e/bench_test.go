@@ -1,0 +1,103 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/rig/check"
+	"github.com/airpact/airpact/internal/rig/sim"
+)
+
+type benchResult struct {
+	Classes, Timings []struct {
+		Name  string
+		Count int
+	}
+	Check check.Report
+}
+
+// bench fails if any answer is wrong or any request fails.
+func bench(t *testing.T, args ...string) (result benchResult, err error) {
+	args = append([]string{"bench", "--scale", "0.01", "--duration", "2s", "--seed", "1", "--json"}, args...)
+	output, err := exec.CommandContext(patient(t), binary(t), args...).Output()
+	if exit, ok := err.(*exec.ExitError); ok { //nolint:errorlint // Output returns it unwrapped.
+		return result, fmt.Errorf("%w\n%s\n%s", err, exit.Stderr, output)
+	} else if err != nil {
+		return result, err
+	}
+	return result, json.Unmarshal(output, &result)
+}
+
+func TestBenchScenariosRunClean(t *testing.T) {
+	t.Parallel()
+	binary(t)
+	for scenario, row := range map[string]string{
+		"hub": "rush", "deliveries": "delivery", "contested": "contested", "fanout-connections": "healthy readers: acknowledgement to delivery",
+		"handoff": "custody: falling due to the operator's being told", "failover": "ordinary", "restart": "empty disk to voting",
+		"f3548": "ordinary", "aloft": "flown: a rival's try at the drone's place",
+	} {
+		t.Run(scenario, func(t *testing.T) {
+			if os.Getenv("AIRPACT_LONG") == "" && (scenario == "failover" || scenario == "contested") {
+				t.Skip("set AIRPACT_LONG=1")
+			}
+			t.Parallel()
+			result, err := bench(t, scenario, "--nodes", map[bool]string{false: "1", true: "3"}[scenario == "restart"])
+			require.NoError(t, err)
+			require.Greater(t, result.Check.Queries, 500)
+			counts := map[string]int{}
+			for _, r := range append(result.Classes, result.Timings...) {
+				counts[r.Name] = r.Count
+			}
+			require.Positive(t, counts[row])
+		})
+	}
+}
+
+// TestBenchNeighboursFailNobody runs the cases at a twentieth of their size. It judges answers, and not speed.
+func TestBenchNeighboursFailNobody(t *testing.T) {
+	t.Parallel()
+	cases := []string{"region", "hazard"}
+	if os.Getenv("AIRPACT_LONG") != "" {
+		cases = nil
+		for _, c := range sim.Cases() {
+			cases = append(cases, c.Name)
+		}
+	}
+	for _, name := range cases {
+		output, err := exec.CommandContext(patient(t), binary(t), "bench", "neighbours", "--case", name,
+			"--nodes", "1", "--scale", "0.01", "--duration", "2s", "--warm-up", "0s", "--seed", "1").CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}
+}
+
+func TestBenchSplitsOverPartsAndLeavesThePoolEmpty(t *testing.T) {
+	t.Parallel()
+	p := startPool(t, pool.Options{Nodes: 1})
+	port, err := pool.FreeRange(0, 3)
+	require.NoError(t, err)
+	file := filepath.Join(p.Dir, pool.File)
+	var parts errgroup.Group
+	var results [2]benchResult
+	for i := range results {
+		parts.Go(func() (err error) {
+			results[i], err = bench(t, "peak", "--pool", file, "--part", fmt.Sprintf("%d/2", i+1), "--meet", fmt.Sprint("127.0.0.1:", port))
+			return err
+		})
+	}
+	require.NoError(t, parts.Wait())
+	require.Positive(t, results[1].Check.Queries)
+	require.Greater(t, results[0].Check.Queries, 2*results[1].Check.Queries, "part 1 has three providers, and reports both parts")
+
+	_, err = bench(t, "peak", "--pool", file, "--keep")
+	require.NoError(t, err, "the first run left something behind")
+	_, err = bench(t, "peak", "--pool", file)
+	require.ErrorContains(t, err, "needs an empty pool")
+}

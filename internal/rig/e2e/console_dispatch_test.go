@@ -1,0 +1,224 @@
+// These parts of TestConsole follow a dispatcher who changes flights, loses an answer, uses a phone, displaces others
+// and watches a rival's drone over a street map.
+
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"image"
+	"image/png"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/node"
+	"github.com/airpact/airpact/internal/serve/console"
+)
+
+// choose opens a flight's card from the list.
+func (b *browser) choose(id string) {
+	b.t.Helper()
+	row := fmt.Sprintf("#flight-list [data-key='%s']", id)
+	b.click("#tab-flights")
+	b.sees(row, id)
+	b.click(row)
+	b.sees("#selected h3", id)
+}
+
+// typeRoute types a line of about 900 m along a latitude, and its height above sea level.
+func (b *browser) typeRoute(latitude string, heightM int) {
+	for _, longitude := range []string{"-97.2", "-97.19"} {
+		b.run(`$("#plan-lat").focus()`)
+		inBrowser(b, chromedp.KeyEvent(latitude+"\t"+longitude+"\r"))
+	}
+	b.set("depart", departure.Format(inputLayout))
+	b.set("speed_m_s", "20")
+	b.set("altitude_m", fmt.Sprint(heightM))
+	b.set("above", "sea_level")
+}
+
+func (b *browser) plan(id, latitude string, heightM int) {
+	b.click("#tab-plan")
+	b.typeRoute(latitude, heightM)
+	b.set("flight", id)
+}
+
+// over is a flight that covers the route which typeRoute makes at 900 m.
+func over(latitude float64, start time.Time) client.FlightRequest {
+	return client.FlightRequest{Volumes: []client.Volume{{
+		Circle: &client.Circle{Center: client.LngLat{-97.195, latitude}, RadiusM: 600},
+		FloorM: 850, CeilingM: 900, Start: start, End: start.Add(5 * time.Minute),
+	}}}
+}
+
+func mustRead(t *testing.T, c *client.Client, id string) *client.Flight {
+	flight, err := c.Flight(patient(t), id)
+	require.NoError(t, err)
+	return flight
+}
+
+func testConsoleChange(b *browser, own, emergency *client.Client) {
+	t := b.t
+	b.plan("moved", "38.65", 900)
+	b.set("note", "kept")
+	b.set("depart", time.Now().UTC().Add(-10*time.Second).Format(inputLayout))
+	b.sees("#verdict", "The departure has passed")
+	b.set("depart", departure.Format(inputLayout))
+	b.sees("#verdict", "Clear")
+
+	// The verdict follows the sky with no edit.
+	_, err := own.File(patient(t), "in-the-way", over(38.65, departure))
+	require.NoError(t, err)
+	b.sees("#verdict", "Your flight in-the-way")
+	_, err = own.Cancel(patient(t), "in-the-way")
+	require.NoError(t, err)
+	b.sees("#verdict", "File this flight")
+	b.click("#verdict .primary")
+	require.Contains(t, b.sees("#selected", "Departure"), departure.Format(time.TimeOnly))
+	before := mustRead(t, own, "moved")
+
+	urgent := over(38.65, departure)
+	urgent.Priority = 1
+	_, err = emergency.File(patient(t), "urgent", urgent)
+	require.NoError(t, err)
+	b.sees("#selected .causes", "above sea level")
+	b.screenshot("flagged")
+	b.click("#selected .change")
+	b.sees("#verdict", "m higher")
+	b.screenshot("change")
+	b.click("#verdict .primary")
+	b.sees("#verdict", "Change this flight")
+	b.click("#verdict .primary")
+	b.sees("#selected", "kept")
+	delayed := mustRead(t, own, "moved")
+	require.Empty(t, delayed.Flags)
+	require.True(t, delayed.Volumes[0].Start.After(departure.Add(4*time.Minute)))
+	require.InDelta(t, before.Volumes[0].FloorM, delayed.Volumes[0].FloorM, 0.02)
+
+	// A new route at the old time is blocked again, and the height on offer clears it.
+	b.click("#selected .change")
+	b.sees("#plan-changing", "moved")
+	b.typeRoute("38.651", 900)
+	b.sees("#verdict", "m higher")
+	b.click("#verdict .higher")
+	b.sees("#verdict", "Change this flight")
+	b.click("#verdict .primary")
+	b.sees("#selected", "kept")
+	raised := mustRead(t, own, "moved")
+	require.Empty(t, raised.Flags)
+	require.Equal(t, before.Volumes[0].Start, raised.Volumes[0].Start)
+	require.GreaterOrEqual(t, raised.Volumes[0].FloorM, 900.0)
+}
+
+func testConsoleLostAnswer(b *browser, own *client.Client) {
+	b.plan("lost", "38.63", 900)
+	b.sees("#verdict", "File this flight")
+	b.run(`const fetch = window.fetch; window.fetch = (path, options) => fetch(path, options).then((answer) => options.method === "PUT" ? Promise.reject() : answer)`)
+	b.click("#verdict .primary")
+	b.sees("#verdict", "No verdict yet")
+	filed := mustRead(b.t, own, "lost")
+	inBrowser(b, chromedp.Reload())
+	b.sees("#verdict", "No verdict yet")
+	b.clickAt("#map", 50, 50)
+	b.sees("#plan-source", "2 waypoints")
+	require.Equal(b.t, true, b.run(`return $("[name=speed_m_s]").matches(":disabled")`))
+	b.click("#verdict .primary")
+	b.sees("#selected h3", "lost")
+	require.Equal(b.t, filed.Token, mustRead(b.t, own, "lost").Token)
+}
+
+func testConsolePhone(b *browser, own *client.Client) {
+	t := b.t
+	aloft := over(38.67, time.Now())
+	aloft.Details = []byte(`{"order":12345678901234567891}`)
+	_, err := own.File(patient(t), "aloft", aloft)
+	require.NoError(t, err)
+	_, err = own.Activate(patient(t), "aloft")
+	require.NoError(t, err)
+	_, err = own.ReportPosition(patient(t), "aloft", client.Position{Point: client.LngLat{-97.195, 38.67}, AltitudeM: 870})
+	require.NoError(t, err)
+	inBrowser(b, chromedp.EmulateViewport(390, 720))
+	defer inBrowser(b, chromedp.EmulateViewport(1440, 860))
+	inSight := func(selector string) {
+		require.Equal(t, true, b.run(`const r = $(%q).getBoundingClientRect(); return r.top >= 0 && r.bottom <= 720 && r.right <= 390`, selector), selector)
+	}
+	b.choose("aloft")
+	b.sees(".drone", "aloft")
+	for _, selector := range []string{"#map", "#tab-flights .badge", "#selected h3", "#sign-out"} {
+		inSight(selector)
+	}
+	b.screenshot("phone-flight")
+
+	// A flight under way cannot be put off, and a change keeps its details to the digit.
+	b.click("#selected .change")
+	b.sees("#verdict", "Change this flight")
+	require.Equal(t, false, b.run(`return $("[name=delay]").checkVisibility() || $("[name=raise]").checkVisibility()`))
+	b.typeRoute("38.67", 900)
+	b.sees("#verdict", "is under way")
+	b.click("#plan-clear")
+	b.sees("#verdict", "Change this flight")
+	b.set("note", "late")
+	b.click("#verdict .primary")
+	b.sees("#selected", "late")
+	require.Contains(t, string(mustRead(t, own, "aloft").Details), "12345678901234567891")
+	_, err = own.End(patient(t), "aloft")
+	require.NoError(t, err)
+	b.set("find", "aloft")
+	b.sees("#flight-list", "ended")
+	b.plan("tapped", "38.63", 900)
+	b.sees("#verdict", "Your flight lost")
+	inSight("#verdict .primary")
+	b.screenshot("phone-plan")
+}
+
+func testConsoleDisplace(b *browser, home *pool.Node) {
+	b.open(home.URL, home.Credentials().Emergency)
+	b.sees("#who", "emergency")
+	b.plan("rescue", "38.63", 900)
+	b.set("priority", "1")
+	require.NotContains(b.t, b.sees("#verdict", "Displaces 1 flight"), "Clear")
+	b.screenshot("displaces")
+	b.click("#verdict .primary")
+	b.sees("#selected h3", "rescue")
+	require.Empty(b.t, b.run(`return $("[name=priority]").value`))
+}
+
+func testConsoleCustody(b *browser, own *client.Client, rival *pool.Node) {
+	t := b.t
+	tiles := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_ = png.Encode(w, image.NewGray(image.Rect(0, 0, 256, 256))) // The page may have moved on.
+	}))
+	defer tiles.Close()
+	config, err := node.ReadConfig(rival.Dir)
+	require.NoError(t, err)
+	config.StreetMap = &console.Streets{URL: tiles.URL + "/{z}/{x}/{y}.png", Credit: markup}
+	require.NoError(t, config.Write(rival.Dir))
+	require.NoError(t, rival.Restart())
+
+	_, err = own.File(patient(t), "ward", over(38.69, time.Now()))
+	require.NoError(t, err)
+	flight, err := own.Activate(patient(t), "ward")
+	require.NoError(t, err)
+	eventually(t, "the rival takes custody", func() error {
+		if mustRead(t, own, "ward").Custodian != rival.Provider {
+			return errors.New("it has not")
+		}
+		return nil
+	})
+	b.open(rival.URL, rival.Credentials().Provider)
+	_, err = own.ReportPosition(patient(t), "ward", client.Position{Point: client.LngLat{-97.195, 38.69}, AltitudeM: 870})
+	require.NoError(t, err)
+	b.sees("#credit", markup)
+	b.sees(".leaflet-tile-pane:has(.leaflet-tile-loaded) ~ .leaflet-marker-pane .drone", "SkyLedger")
+	b.click("#custody button")
+	require.NotContains(t, b.sees("#selected", flight.Reservation), "ward")
+	_, err = own.End(patient(t), "ward")
+	require.NoError(t, err)
+}

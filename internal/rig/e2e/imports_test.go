@@ -1,0 +1,73 @@
+package e2e
+
+import (
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const module = "github.com/airpact/airpact/"
+
+// layers lists the packages from the top down. A package belongs to the longest
+// entry that is it or a folder above it, and imports only from its own layer
+// and those below.
+var layers = [][]string{
+	{"cmd", "bench", "internal/rig/e2e"},
+	{"internal/rig/chaos"},
+	{"internal/rig/sim"},
+	{"internal/rig/link"},
+	{"internal/rig/check"},
+	{"internal/admin/pool"},
+	{"internal/admin/audit"},
+	{"internal/node"},
+	{"internal/serve"},
+	{"internal/serve/web"},
+	{"internal/provider"},
+	{"internal/provider/attempts"},
+	{"internal/provider/book"},
+	{"internal/replica"},
+	{"internal/rules/standard"},
+	{"internal/rules/index"},
+	{"internal/rules/charter"},
+	{"internal/rules/space", "internal/rules/route"},
+	{"internal/rules/heights"},
+	{"internal/rules/geo"},
+	{"client"},
+	{"internal/base"},
+}
+
+func layerOf(t *testing.T, path string) int {
+	for within := path; within != ""; within = within[:max(0, strings.LastIndexByte(within, '/'))] {
+		if i := slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, within) }); i >= 0 {
+			return i
+		}
+	}
+	require.FailNow(t, "a package has no layer", "add %s to layers in this file", path)
+	return 0
+}
+
+func TestImportsPointDown(t *testing.T) {
+	listing, err := exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, module+"...").Output()
+	require.NoError(t, err)
+	require.Contains(t, string(listing), module+"internal/node ")
+	for line := range strings.Lines(string(listing)) {
+		fields := strings.Fields(line)
+		importer := strings.TrimPrefix(fields[0], module)
+		layer := layerOf(t, importer)
+		for _, path := range fields[1:] {
+			require.NotEqual(t, "C", path, "%s uses cgo", importer)
+			imported, ours := strings.CutPrefix(path, module)
+			if !ours {
+				continue
+			}
+			require.GreaterOrEqual(t, layerOf(t, imported), layer, "%s imports %s, which is above it", importer, imported)
+			if layer == layerOf(t, "internal/rig/check") {
+				require.Contains(t, []int{layer, layerOf(t, "client")}, layerOf(t, imported),
+					"the checker must share no code with what it judges, but imports %s", imported)
+			}
+		}
+	}
+}

@@ -1,0 +1,236 @@
+package e2e
+
+// These tests follow operators through a spell on a bare majority, and through a fork
+// that a live copy of the leader makes.
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/node"
+	"github.com/airpact/airpact/internal/provider/receipt"
+	"github.com/airpact/airpact/internal/rig/link"
+)
+
+func readFlight(t *testing.T, c *client.Client, id string) *client.Flight {
+	t.Helper()
+	flight, err := c.Flight(patient(t), id)
+	require.NoError(t, err)
+	return flight
+}
+
+func awaitAssurance(t *testing.T, want string, nodes ...*pool.Node) {
+	t.Helper()
+	for _, n := range nodes {
+		c := nodeClient(t, n)
+		eventually(t, n.Name+" offers "+want, func() error {
+			status, err := c.Status(patient(t))
+			if err == nil && (!status.Ready || status.Assurance != want) {
+				return fmt.Errorf("its status is %+v", status)
+			}
+			return err
+		})
+	}
+}
+
+func receiptIsCertified(t *testing.T, n *pool.Node, id string) bool {
+	t.Helper()
+	r, err := nodeClient(t, n).FlightReceipt(patient(t), id)
+	require.NoError(t, err)
+	charters, err := node.ReadCharters(n.Dir)
+	require.NoError(t, err)
+	proof, err := receipt.Verify(r, charters.Present)
+	require.NoError(t, err)
+	return proof.Certified
+}
+
+func isUndone(flags []client.Flag) bool {
+	return slices.ContainsFunc(flags, func(flag client.Flag) bool { return flag.Reason == client.FlagUndone })
+}
+
+func TestThreeProvidersClearFlightsAndSaySo(t *testing.T) {
+	t.Parallel()
+	p := startPool(t, pool.Options{Nodes: 1})
+	n, c := p.Nodes[0], nodeClient(t, p.Nodes[0])
+	awaitAssurance(t, client.Certified, p.Nodes...)
+	old := file(t, c.WithCertified(), 1)
+	require.Equal(t, client.Certified, old.Assurance)
+
+	p.Nodes[3].Kill()
+	p.Nodes[4].Kill()
+	awaitAssurance(t, client.Majority, n)
+	weak := file(t, c, 2)
+	require.Equal(t, client.Majority, weak.Assurance)
+	require.NoError(t, n.Restart())
+	awaitAssurance(t, client.Majority, n)
+	require.Equal(t, client.Certified, readFlight(t, c, old.ID).Assurance)
+	require.Equal(t, client.Majority, readFlight(t, c, weak.ID).Assurance)
+	require.True(t, receiptIsCertified(t, n, old.ID))
+	require.False(t, receiptIsCertified(t, n, weak.ID))
+
+	_, err := oneTry(t, n, n.Credentials().Operator).WithCertified().Activate(patient(t), old.ID)
+	refusal, _ := errors.AsType[*client.Error](err)
+	require.NotNil(t, refusal, "%v", err)
+	require.Equal(t, "not_certified", refusal.Code)
+	require.Equal(t, client.StateAccepted, readFlight(t, c, old.ID).State)
+	err = c.Do(patient(t), client.Request{Method: http.MethodPost, Path: "/v1/flights/" + old.ID + "/activate?assurance=certifed"}, nil)
+	require.Equal(t, http.StatusBadRequest, client.StatusOf(err))
+	raw, err := oneTry(t, n, n.Credentials().Provider).PutReservation(patient(t), "0b7f4d5e-3c1a-4e8b-9d2f-6a5c4b3a2f10", "",
+		client.ReservationRequest{Volumes: plan(3).Volumes})
+	require.NoError(t, err)
+	require.Equal(t, client.Majority, raw.Assurance)
+	require.NotContains(t, scrape(t, n), `airpact_log_uncertified_entries{log="index"} 0`+"\n")
+	require.Regexp(t, `Certified +through entry \d+.* [1-9]\d* later entries`, airpact(t, "audit", "--dir", n.Dir))
+
+	require.NoError(t, p.Nodes[3].Start())
+	flying, err := c.WithCertified().Activate(patient(t), old.ID)
+	require.NoError(t, err)
+	require.Equal(t, client.Certified, flying.Assurance)
+	now := readFlight(t, c, weak.ID)
+	require.Equal(t, client.Certified, now.Assurance)
+	require.Empty(t, now.Flags)
+}
+
+// forkable is a pool of five single nodes whose links can be cut and diverted.
+type forkable struct {
+	*pool.Pool
+	t     *testing.T
+	links *link.Network
+}
+
+func (f forkable) route(n *pool.Node, name string) {
+	routes := map[string]string{}
+	for _, to := range f.Nodes {
+		var err error
+		routes[to.Name], err = f.links.Route(name, to.Name, to.PeerAddr)
+		require.NoError(f.t, err)
+	}
+	require.NoError(f.t, n.SetPeerRoutes(routes))
+}
+
+// fork leaves the leader with two rivals, and shows a live copy of it to the other two.
+func (f forkable) fork() (liar *pool.Node, honest []*pool.Node, heal func()) {
+	const copied = "the copy"
+	liar = f.Leader(patient(f.t))
+	require.NotNil(f.t, liar)
+	honest = slices.DeleteFunc(slices.Clone(f.Nodes), func(n *pool.Node) bool { return n == liar })
+	liar.Pause()
+	time.Sleep(100 * time.Millisecond)
+	twin, err := liar.Twin(filepath.Join(f.t.TempDir(), "twin"))
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { twin.Kill(); require.NoError(f.t, node.RemoveMarks(twin.Dir)) })
+	f.route(twin, copied)
+	f.links.Add(copied, twin.PeerAddr)
+	withCopy := map[string]bool{copied: true, honest[2].Name: true, honest[3].Name: true}
+	f.links.SetAll(func(from, to string) link.Condition {
+		condition := link.Condition{Cut: withCopy[from] != withCopy[to]}
+		if withCopy[from] && to == liar.Name {
+			condition.Divert = copied
+		}
+		return condition
+	})
+	require.NoError(f.t, twin.Start())
+	liar.Resume()
+	return liar, honest, func() {
+		twin.Kill()
+		f.links.SetAll(func(_, _ string) link.Condition { return link.Condition{} })
+	}
+}
+
+// side is an operator on one side of a fork.
+type side struct {
+	*pool.Node
+	client         *client.Client
+	stream         *client.Stream
+	cursor         string
+	changed, filed *client.Flight
+}
+
+func TestOperatorIsToldWhatAForkUndid(t *testing.T) {
+	t.Parallel()
+	f := forkable{newPool(t, pool.Options{Nodes: 1}), t, link.New()}
+	t.Cleanup(f.links.Close)
+	for _, n := range f.Nodes {
+		f.route(n, n.Name)
+	}
+	require.NoError(t, f.Start(patient(t)))
+	awaitAssurance(t, client.Certified, f.Nodes...)
+	area := client.Area{Circle: plan(50).Volumes[0].Circle}
+	before := map[*pool.Node]*client.Flight{}
+	for i, n := range f.Nodes {
+		before[n] = file(t, nodeClient(t, n).WithCertified(), i)
+		_, err := nodeClient(t, n).Subscribe(patient(t), "area", client.SubscriptionRequest{Area: area})
+		require.NoError(t, err)
+	}
+
+	_, honest, heal := f.fork()
+	sides := []*side{{Node: honest[0]}, {Node: honest[2]}}
+	for i, s := range sides {
+		awaitAssurance(t, client.Majority, s.Node)
+		var err error
+		s.client = nodeClient(t, s.Node)
+		s.stream, err = s.client.Events(patient(t), client.EventOptions{Flights: true})
+		require.NoError(t, err)
+		defer s.stream.Close()
+		s.changed, err = s.client.Change(patient(t), before[s.Node].ID, before[s.Node].Token, plan(20+i))
+		require.NoError(t, err)
+		s.filed = file(t, s.client, 50)
+		require.Equal(t, client.Majority, s.filed.Assurance, "both sides clear the same sky, and say how far to trust that")
+		found, err := s.client.Query(patient(t), area)
+		require.NoError(t, err)
+		s.cursor = found.Cursor
+	}
+	heal()
+	awaitAssurance(t, client.Certified, honest...)
+
+	winner, loser := sides[0], sides[1]
+	if isUndone(readFlight(t, winner.client, winner.filed.ID).Flags) {
+		winner, loser = loser, winner
+	}
+	for _, was := range []*client.Flight{winner.filed, winner.changed} {
+		now := readFlight(t, winner.client, was.ID)
+		require.Equal(t, []any{was.Token, client.Certified, false}, []any{now.Token, now.Assurance, isUndone(now.Flags)})
+	}
+	requireToldOfUndoing(t, loser.stream, loser.filed.ID, loser.changed.ID)
+
+	require.NoError(t, loser.Restart())
+	awaitAssurance(t, client.Certified, loser.Node)
+	lost, unchanged := readFlight(t, loser.client, loser.filed.ID), readFlight(t, loser.client, loser.changed.ID)
+	require.Equal(t, []any{client.StateCancelled, client.Majority, true}, []any{lost.State, lost.Assurance, isUndone(lost.Flags)})
+	require.Equal(t, []any{before[loser.Node].Token, client.Certified, true}, []any{unchanged.Token, unchanged.Assurance, isUndone(unchanged.Flags)})
+	resumed, err := loser.client.Events(patient(t), client.EventOptions{Flights: true, After: loser.cursor})
+	require.NoError(t, err)
+	defer resumed.Close()
+	requireToldOfUndoing(t, resumed, lost.ID, unchanged.ID)
+
+	_, err = loser.client.File(patient(t), lost.ID, plan(50))
+	require.Equal(t, http.StatusGone, client.StatusOf(err))
+	requireBlocks(t, winner.filed, loser.client)
+	_, err = loser.client.Activate(patient(t), unchanged.ID)
+	require.Equal(t, http.StatusConflict, client.StatusOf(err))
+	flying, err := loser.client.ActivateVersion(patient(t), unchanged.ID, unchanged.Token)
+	require.NoError(t, err)
+	require.Empty(t, flying.Flags)
+}
+
+// requireToldOfUndoing reads until a stream has asked for a resync and flagged each of the flights.
+func requireToldOfUndoing(t *testing.T, stream *client.Stream, flights ...string) {
+	t.Helper()
+	for resynced := false; !resynced || len(flights) > 0; {
+		event, err := stream.Next()
+		require.NoError(t, err, "resynced: %t; not flagged: %v", resynced, flights)
+		resynced = resynced || event.Type == client.EventResync
+		if news := event.Flight; news != nil && isUndone(news.Flags) {
+			flights = slices.DeleteFunc(flights, func(id string) bool { return id == news.ID })
+		}
+	}
+}

@@ -1,0 +1,182 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"runtime"
+	"time"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/rig/check"
+	"github.com/airpact/airpact/internal/rig/sim/meter"
+)
+
+// Target is the pool that a benchmark loads.
+type Target struct {
+	Providers []client.PoolProvider
+	// Local is set if this process runs the pool, and may kill its nodes.
+	Local *pool.Pool
+	// Network is set if the local pool's links go through proxies.
+	Network *Network
+	// Meet is the address at which the first part listens for the others, if there are any.
+	Meet string
+	// Keep leaves the run's flights and subscriptions in an outside pool.
+	Keep bool
+}
+
+// Validate says whether a run makes sense, before a pool is started for it.
+func (c Config) Validate() error {
+	_, err := c.validate()
+	return err
+}
+
+// Bench runs a scenario and judges every answer. The first part's result
+// covers the whole run, and another's only its own share.
+func Bench(ctx context.Context, config Config, target Target) (*Result, error) {
+	if troubles[config.Scenario] != nil && target.Local == nil {
+		return nil, fmt.Errorf("%s disturbs nodes, so it needs a pool of its own", config.Scenario)
+	}
+	if config.Scenario == "neighbours" && target.Local == nil {
+		return nil, errors.New("neighbours may stall a pool, so it needs one of its own")
+	}
+	if err := requireEmpty(ctx, config, target.Providers); err != nil {
+		return nil, err
+	}
+	if config.Scenario == "f3548" {
+		return benchStandard(ctx, config, target)
+	}
+	parts, err := meet(ctx, config, target.Meet)
+	if err != nil {
+		return nil, err
+	}
+	defer parts.leave()
+	agreed, err := parts.agree(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	recorder := check.NewRecorder()
+	l, err := prepare(ctx, config, agreed, target.Providers, recorder)
+	if err != nil {
+		return nil, err
+	}
+	defer l.close()
+	if config.Scenario == "failover" {
+		l.addFailover(ctx, target.Local)
+	} else if add := troubles[config.Scenario]; add != nil {
+		add(l, target)
+	}
+
+	procs := runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), l.procsNeeded())) // idle ones would spin against the nodes
+	resumeCollector := meter.PostponeCollection()
+	defer resumeCollector()
+	start, err := parts.startTime(ctx)
+	if err != nil {
+		return nil, err
+	}
+	config.sayf("warming up for %v; the timed load starts at %s", config.WarmUp, start.Add(config.WarmUp).Format("15:04:05.000"))
+	own := partResult{Measurement: l.run(ctx, start)}
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	resumeCollector()
+	runtime.GOMAXPROCS(procs)
+	if own.Report, err = judge(ctx, config, parts, recorder.History()); err != nil {
+		return nil, err
+	}
+	if err := parts.gather(ctx, &own); err != nil {
+		return nil, err
+	}
+	if target.Local == nil && !target.Keep {
+		l.tidyOrSay(ctx, own.Measurement)
+	}
+	result := summarize(config, target.Providers, own.Measurement)
+	result.Check = own.Report
+	return result, nil
+}
+
+// requireEmpty refuses a pool that holds other flights, since check would take
+// a reservation that it did not see filed for a wrong answer.
+func requireEmpty(ctx context.Context, config Config, providers []client.PoolProvider) error {
+	if len(providers) == 0 {
+		return errors.New("the pool lists no providers")
+	}
+	near := providers[config.Part%len(providers)]
+	c, err := client.New(client.Config{URLs: near.URLs(), Token: near.Credentials.Operator, TLS: near.TLS(), RetryFor: giveUpAfter})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	for _, provider := range providers {
+		var found client.QueryResult // It comes as JSON, which the nodes of any release can give.
+		query := client.Request{Method: http.MethodPost, Path: "/v1/query", Body: client.QueryRequest{Area: client.Area{Polygon: provider.Region}}}
+		if err := c.Do(ctx, query, &found); err != nil {
+			return fmt.Errorf("query the region of %s: %w", provider.ID, err)
+		}
+		if len(found.Reservations) > 0 {
+			return fmt.Errorf("the region of %s already holds reservations: a benchmark needs an empty pool, to check every answer", provider.ID)
+		}
+	}
+	return nil
+}
+
+// procsNeeded is about three times the cores that sending the load takes. Readers of
+// events get no more: each event would wake an idle one, at more cost than its reading.
+func (l *Load) procsNeeded() int {
+	const requestsPerProcS = 2500
+	if l.config.Case != "" {
+		return runtime.NumCPU() // The neighbour's own work must not hold up the requests that are timed.
+	}
+	requests := 0
+	for _, s := range l.streams {
+		requests += len(s.due)
+	}
+	return 4 + requests/int((l.config.WarmUp+l.config.Duration).Seconds())/requestsPerProcS
+}
+
+func (l *Load) tidyOrSay(ctx context.Context, m *measurement) {
+	if len(m.Lost) > 0 {
+		l.config.sayf("the run's flights stay in the pool, since a provider is down: use a fresh pool for the next run")
+	} else if err := l.tidy(ctx); err != nil {
+		l.config.sayf("some of the run's flights stay in the pool, so use a fresh one for the next run: %v", err)
+	}
+}
+
+// judge checks this part's answers against the writes of all parts.
+func judge(ctx context.Context, config Config, parts *meeting, history *check.History) (*check.Report, error) {
+	began := time.Now()
+	options := check.Options{ClockSkew: parts.skew}
+	if config.Parts > 1 {
+		var writes bytes.Buffer
+		if err := history.SaveWrites(&writes); err != nil {
+			return nil, err
+		}
+		config.sayf("sharing %d MB of writes; the parts' clocks agree to %v", writes.Len()/1e6, parts.skew)
+		err := parts.swap(ctx, writes.Bytes(), func(saved io.Reader) error {
+			other, err := check.Load(saved)
+			options.Others = append(options.Others, other)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	report := check.Judge(history, options)
+	config.sayf("checked every answer in %.1f s", time.Since(began).Seconds())
+	return report, nil
+}
+
+// Err says why a run is no good, if it is not.
+func (r *Result) Err() error {
+	if !r.Check.OK() {
+		return errors.New("the pool gave wrong answers")
+	}
+	if r.Failed > 0 {
+		return fmt.Errorf("no answer was wrong, but %d requests failed", r.Failed)
+	}
+	return nil
+}

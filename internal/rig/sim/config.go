@@ -1,0 +1,93 @@
+// Package sim is Airpact's simulated operators: the benchmark scenarios and
+// the demo's traffic. All of it goes through the public client, and a
+// benchmark's every answer goes to internal/rig/check.
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"github.com/airpact/airpact/internal/rig/sim/traffic"
+)
+
+// DefaultWarmUp is enough for connections to open on one machine.
+const DefaultWarmUp = 3 * time.Second
+
+// Config describes the load of one run.
+type Config struct {
+	Scenario string `json:"scenario"`
+	// Case is what the bad neighbour does, in the scenario neighbours.
+	Case     string        `json:"case,omitempty"`
+	Seed     uint64        `json:"seed"`
+	Duration time.Duration `json:"-"`
+	// WarmUp is load that is sent and checked but not timed, while connections open.
+	WarmUp time.Duration `json:"-"`
+	// Scale sets the live volumes, the hubs and a scenario's own load.
+	Scale         float64 `json:"scale"`
+	WritesPerS    float64 `json:"writes_per_s"`
+	QueriesPerS   float64 `json:"queries_per_s"`
+	Subscriptions int     `json:"subscriptions"`
+	// Issued sends the operators' load with issued credentials, and not the configured ones.
+	Issued bool `json:"issued_credentials"`
+	// Client is GoClient or PlainClient.
+	Client string `json:"client"`
+	// Part is this load machine's number, from 0, among Parts.
+	Part  int `json:"-"`
+	Parts int `json:"parts"`
+	// Progress gets a line now and then.
+	Progress io.Writer `json:"-"`
+}
+
+// NewConfig returns a scenario on top of scale times Larkmoor's peak, sent by one machine.
+func NewConfig(scenario string, scale float64, seed uint64, duration time.Duration) Config {
+	return Config{
+		Scenario: scenario, Seed: seed, Duration: duration, WarmUp: DefaultWarmUp, Scale: scale,
+		WritesPerS: 1500 * scale, QueriesPerS: 20_000 * scale, Subscriptions: int(math.Round(10_000 * scale)),
+		Client: GoClient, Parts: 1, Progress: io.Discard,
+	}
+}
+
+func (c Config) validate() (Scenario, error) {
+	const mostRequests = 500e6
+	scenario, err := findScenario(c.Scenario)
+	switch {
+	case err != nil:
+	case !(c.Scale >= 0.001 && c.Scale <= 30):
+		err = errors.New("the scale must be from 0.001 to 30")
+	case c.Duration < time.Second || c.Duration > traffic.Horizon:
+		err = fmt.Errorf("the duration must be from 1s to %v", traffic.Horizon)
+	case c.WarmUp < 0 || c.WarmUp > time.Minute:
+		err = errors.New("the warm-up must be from 0 to 1m")
+	case !(c.WritesPerS >= 0 && c.QueriesPerS >= 0) || c.Subscriptions < 0:
+		err = errors.New("writes, queries and subscriptions cannot be negative")
+	case c.Client != GoClient && c.Client != PlainClient:
+		err = fmt.Errorf("the client must be %s or %s", GoClient, PlainClient)
+	case c.Part < 0 || c.Part >= c.Parts:
+		err = errors.New("a part is written I/N, with I from 1 to N")
+	case (c.WritesPerS+c.QueriesPerS)*c.Duration.Seconds() > mostRequests:
+		err = errors.New("over 500 million requests are too many to record: lower the rates or the duration")
+	case c.Parts > 1 && scenario.setUp != nil && c.Scenario != "peak":
+		err = fmt.Errorf("%s runs from one load machine; only peak, corridor and failover can be split", c.Scenario)
+	case c.Scenario == "neighbours":
+		_, err = findCase(c.Case)
+	}
+	return scenario, err
+}
+
+// sharers says how many parts send to a provider. Each part keeps to as few
+// providers as it can, so that it can sit next to them.
+func (c Config) sharers(provider, providers int) int {
+	return max(1, (c.Parts-provider+providers-1)/providers)
+}
+
+// owns says whether this part sends the nth flight of a provider.
+func (c Config) owns(provider, providers, n int) bool {
+	return (provider+providers*(n%c.sharers(provider, providers)))%c.Parts == c.Part
+}
+
+func (c Config) sayf(format string, args ...any) {
+	_, _ = fmt.Fprintf(c.Progress, format+"\n", args...)
+}

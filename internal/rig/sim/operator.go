@@ -1,0 +1,205 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/rig/check"
+	"github.com/airpact/airpact/internal/rules/geo"
+)
+
+const (
+	// giveUpAfter is when a request stops being retried and counts as failed.
+	giveUpAfter = 10 * time.Second
+	// redialAfter is how long a node that refused a connection is left alone.
+	redialAfter = 50 * time.Millisecond
+)
+
+// operator stands for all the operators of one provider.
+type operator struct {
+	client.PoolProvider
+	// Writes and queries have their own connections, so neither queues behind the other.
+	writes, queries, events *client.Client
+	// second is another operator of the provider, for a scenario's own subscriptions.
+	second *client.Client
+	// configured is the operator's credential in pool.json, even if the load uses an issued one.
+	configured string
+	// marker starts all that is private to the provider, if check is to look for leaks.
+	marker string
+	// frozen is set once the benchmark has frozen the provider.
+	frozen atomic.Bool
+}
+
+// newOperator allows each node the given number of connections for writes and queries.
+func newOperator(provider client.PoolProvider, recorder *check.Recorder, connections int, plain bool) (*operator, error) {
+	var marker string
+	if recorder != nil {
+		marker = check.Marker(provider.ID)
+	}
+	var errs []error
+	connect := func(name, token string, connections int) *client.Client {
+		recorded := newTransport(provider, name, recorder, connections)
+		config := client.Config{URLs: provider.URLs(), Token: token, RetryFor: giveUpAfter, OnAttempt: countAttempt, Transport: recorded}
+		if plain {
+			config.Transport = newPlainTransport(provider, recorded)
+		}
+		c, err := client.New(config)
+		errs = append(errs, err)
+		return c
+	}
+	return &operator{
+		PoolProvider: provider,
+		marker:       marker,
+		writes:       connect("operator", provider.Credentials.Operator, connections/3),
+		queries:      connect("operator", provider.Credentials.Operator, connections-connections/3),
+		events:       connect("operator", provider.Credentials.Operator, 0),
+		second:       connect("emergency", provider.Credentials.Emergency, 0),
+	}, errors.Join(errs...)
+}
+
+// benchOperator is the same in all parts and runs.
+const benchOperator = "airpact-bench"
+
+// LiftLimits frees an operator that stands for many from the limits of one. A pool
+// of v0.3.0, which a run may be compared with, has no such limits and answers 404.
+func LiftLimits(ctx context.Context, provider *client.Client, operator string) error {
+	_, err := provider.SetOperator(ctx, operator, client.OperatorSettings{Limits: client.Unbounded()})
+	if client.StatusOf(err) == http.StatusNotFound {
+		return nil
+	}
+	return err
+}
+
+// issueCredential returns a token such as a real operator has.
+func (l *Load) issueCredential(ctx context.Context, provider client.PoolProvider, operator string) (string, error) {
+	owner, err := client.New(client.Config{URLs: provider.URLs(), Token: provider.Credentials.Provider, TLS: provider.TLS(), RetryFor: giveUpAfter})
+	if err != nil {
+		return "", err
+	}
+	defer owner.Close()
+	if operator == benchOperator { // It stands for all of the provider's operators.
+		if err := LiftLimits(ctx, owner, operator); err != nil {
+			return "", err
+		}
+	}
+	issued, err := owner.IssueCredential(ctx, client.CredentialRequest{Operator: operator})
+	if err != nil {
+		return "", err
+	}
+	l.revoke = append(l.revoke, func(ctx context.Context) error {
+		defer owner.Close()
+		return owner.RevokeCredential(ctx, issued.ID)
+	})
+	return issued.Token, nil
+}
+
+func (o *operator) close() {
+	for _, c := range []*client.Client{o.writes, o.queries, o.events, o.second} {
+		c.Close()
+	}
+}
+
+// transport records what passes through it. It spares the generator from
+// dialling a dead node thousands of times a second, which would slow the
+// requests to the living.
+type transport struct {
+	connections *http.Transport
+	recorded    http.RoundTripper
+	hosts       map[string]*host
+}
+
+type host struct {
+	caller  check.Caller
+	refusal atomic.Pointer[refusal]
+}
+
+// refusedLately returns the error of a dial that has just failed, or nil.
+func (h *host) refusedLately() error {
+	if last := h.refusal.Load(); last != nil && time.Since(last.at) < redialAfter {
+		return last.err
+	}
+	return nil
+}
+
+type refusal struct {
+	at  time.Time
+	err error
+}
+
+// newTransport takes a nil recorder to record nothing, and 0 connections for no limit.
+func newTransport(provider client.PoolProvider, operator string, recorder *check.Recorder, connections int) *transport {
+	t := &transport{hosts: map[string]*host{}, connections: &http.Transport{
+		DialContext:     (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
+		MaxConnsPerHost: connections, MaxIdleConnsPerHost: max(connections, 64),
+		TLSClientConfig: provider.TLS(), DisableCompression: true, WriteBufferSize: 8 << 10,
+	}}
+	for _, node := range provider.Nodes {
+		_, address, _ := strings.Cut(strings.TrimRight(node.URL, "/"), "://")
+		t.hosts[address] = &host{caller: check.Caller{Provider: provider.ID, Operator: operator, Node: node.Name}}
+	}
+	t.recorded = t.connections
+	if recorder != nil {
+		t.recorded = recorder.Transport(t.connections, func(r *http.Request) check.Caller { return t.hosts[r.URL.Host].caller })
+	}
+	return t
+}
+
+func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
+	h := t.hosts[r.URL.Host]
+	if h == nil {
+		return nil, errors.New("a node's URL must have no path")
+	}
+	if err := h.refusedLately(); err != nil {
+		return nil, err
+	}
+	response, err := t.recorded.RoundTrip(r)
+	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {
+		h.refusal.Store(&refusal{time.Now(), err})
+	}
+	return response, err
+}
+
+func (t *transport) CloseIdleConnections() { t.connections.CloseIdleConnections() }
+
+// sampleKey finds, in a request's context, the sample that its retries are counted in.
+type sampleKey struct{}
+
+func countAttempt(ctx context.Context, attempt client.Attempt) {
+	if attempt.Number == 1 {
+		return
+	}
+	if s, ok := ctx.Value(sampleKey{}).(*sample); ok && s.Retries < 255 {
+		s.Retries++
+	}
+}
+
+func wireArea(v geo.Volume) client.Area {
+	var area client.Area
+	if v.Polygon == nil {
+		area.Circle = &client.Circle{Center: client.LngLat{v.Center.Lng, v.Center.Lat}, RadiusM: v.RadiusM}
+	} else {
+		area.Polygon = make([]client.LngLat, len(v.Polygon))
+		for i, p := range v.Polygon {
+			area.Polygon[i] = client.LngLat{p.Lng, p.Lat}
+		}
+	}
+	if v.End != 0 {
+		area.Start, area.End = time.UnixMicro(v.Start).UTC(), time.UnixMicro(v.End).UTC()
+	}
+	return area
+}
+
+func wireVolumes(volumes []geo.Volume) []client.Volume {
+	out := make([]client.Volume, len(volumes))
+	for i, v := range volumes {
+		a := wireArea(v)
+		out[i] = client.Volume{Polygon: a.Polygon, Circle: a.Circle, FloorM: v.FloorM, CeilingM: v.CeilingM, Start: a.Start, End: a.End}
+	}
+	return out
+}

@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/airpact/airpact/internal/rig/sim/traffic"
+)
+
+// Scenario is something that happens on top of the peak.
+type Scenario struct {
+	Name, About   string
+	corridorShare float64
+	// setUp adds the scenario's own load.
+	setUp func(context.Context, *Load) error
+	// byProvider lists the classes that are also reported for each provider.
+	byProvider []class
+}
+
+// Scenarios lists what can be run.
+func Scenarios() []Scenario {
+	const usual = traffic.PeakCorridorShare
+	peakClasses := []class{ordinary, hub, corridor, query, hubQuery}
+	return []Scenario{
+		{"peak", "Larkmoor's peak alone", usual, setUpMoves, nil},
+		{"hub", "600 flights ask for one pad at once, with departure windows", usual, setUpRush, []class{rush}},
+		{"deliveries", "two rivals file an hour of a hub's 600 round trips, as routes with alternatives", usual, setUpDeliveries, []class{roundTrip}},
+		{"contested", "five providers write to one cell 5,500 times a second", usual, setUpContested, []class{contested}},
+		{"corridor", "corridors are 5% of writes, some of 2,000 volumes", 0.05, nil, nil},
+		{"fanout", "10,000 subscriptions on one area, over 100 streams", usual, fanout{100, 100}.setUp, nil},
+		{"fanout-connections", "10,000 subscriptions on one area, a stream each", usual, fanout{1, 10}.setUp, nil},
+		{"handoff", "flights are flown across boundaries", usual, setUpHandoff, nil},
+		{"aloft", "drones fly late, fall silent and re-plan, while rivals ask for their places", usual, setUpMishaps, nil},
+		{"failover", "the leader's whole provider is killed", usual, nil, peakClasses},
+		{"frozen", "the leader's provider freezes, and then the next leader's", usual, nil, peakClasses},
+		{"slow", "the leader's provider slows to a round trip of 160 ms", usual, nil, peakClasses},
+		{"starved", "the leader's provider runs for a tenth of the time", usual, nil, peakClasses},
+		{"rolling", "every node is stopped and started in turn", usual, nil, peakClasses},
+		{"empty", "a provider returns with nothing of the index, over 50 Mbit/s", usual, nil, peakClasses},
+		{"restart", "a node is restarted, then restarted with an empty disk", usual, nil, nil},
+		{"neighbours", "one operator is as costly as it can be, in a run for each --case", usual, setUpNeighbour, []class{ordinary, hub, corridor}},
+		{"f3548", "the peak through the ASTM F3548 API", usual, nil, nil},
+		{"f3548-fanout", "10,000 standard subscriptions on the busiest hub", usual, setUpStandardFanout, nil},
+	}
+}
+
+func findScenario(name string) (Scenario, error) {
+	var names []string
+	for _, s := range Scenarios() {
+		if s.Name == name {
+			return s, nil
+		}
+		names = append(names, s.Name)
+	}
+	return Scenario{}, fmt.Errorf("there is no scenario %q: choose from %s", name, strings.Join(names, ", "))
+}

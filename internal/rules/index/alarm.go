@@ -1,0 +1,194 @@
+package index
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+
+	"github.com/tidwall/btree"
+
+	"github.com/airpact/airpact/internal/rules/geo"
+)
+
+// This file holds the alarms that aloft.go describes, and the hazards that the index
+// publishes when they ring. A flight has at most one alarm and one such hazard.
+
+// alarm is when the index must act for a flight, unless it hears more.
+type alarm struct {
+	at int64
+	id ID
+	// ends and place are what Entry.overdue gives.
+	ends  int64
+	place geo.Box
+}
+
+// alarms holds the alarm of each entry that has one, the earliest first.
+type alarms struct {
+	*btree.BTreeG[alarm]
+	// next is the earliest's time, or geo.Forever. Any goroutine may read it.
+	next *atomic.Int64
+}
+
+func newAlarms() alarms {
+	a := alarms{btree.NewBTreeGOptions(func(a, b alarm) bool {
+		return cmp.Or(cmp.Compare(a.at, b.at), a.id.Compare(b.id)) < 0
+	}, btree.Options{NoLocks: true}), new(atomic.Int64)}
+	a.next.Store(geo.Forever)
+	return a
+}
+
+// replace follows a change of entry. Either may be nil.
+func (a alarms) replace(old, e *Entry) {
+	was, had := old.alarm()
+	at, has := e.alarm()
+	if !had && !has {
+		return
+	}
+	if had {
+		a.Delete(alarm{at: was, id: old.ID})
+	}
+	if has {
+		ends, place := e.overdue()
+		a.Set(alarm{at, e.ID, ends, place})
+	}
+	if first, ok := a.Min(); ok {
+		a.next.Store(first.at)
+	} else {
+		a.next.Store(geo.Forever)
+	}
+}
+
+// alarm depends on the entry alone, so a snapshot needs to hold no alarms.
+func (e *Entry) alarm() (at int64, ok bool) {
+	switch {
+	case e == nil || !e.State.Flying() || e.Flight != ID{}:
+		return 0, false
+	case e.Source == FromStandard:
+		return e.Expires - OverdueLead, !e.Overdue
+	case e.Seen == nil || e.State != Activated:
+		return 0, false // An off-nominal flight has its hazard already.
+	}
+	_, at = e.Plan.Span()
+	if !e.Overdue {
+		at -= OverdueLead
+	}
+	return min(at, e.silentFrom()), true
+}
+
+// silentFrom gives an operator who has just declared the flight activated time to report.
+func (e *Entry) silentFrom() int64 { return max(e.Seen.Time, e.StateSince) + LinkLife }
+
+// ringAlarms acts on a few of the alarms that are due, and reports whether none is
+// left. Nothing may expire until then, since it might be a drone's last sky.
+func (s *state) ringAlarms() (done bool) {
+	for work := 0; !s.legacy.Load(); {
+		first, ok := s.alarms.Min()
+		if !ok || first.at > s.present() {
+			break
+		} else if work >= 4*expiryBudget {
+			return false
+		}
+		r := s.row(first.id)
+		work += hazardWork + r.entry.Plan.Len()
+		s.ring(r)
+	}
+	return true
+}
+
+// ring leaves the flight with a later alarm, or none.
+func (s *state) ring(r row) {
+	e, present := *r.entry, s.present()
+	_, end := e.Plan.Span()
+	switch {
+	case e.Source == FromStandard:
+		s.overstay(&e)
+		e.Overdue = true
+	case present < min(end, e.silentFrom()):
+		s.keepSky(&e, end)
+		e.Overdue = true
+	default:
+		if !e.Overdue || present < end {
+			s.keepSky(&e, min(present, end))
+		}
+		e = *s.restated(&e, Nonconforming)
+	}
+	e.Expires = s.expiryOf(&e)
+	s.write(r, &e, nil)
+}
+
+// keepSky publishes a hazard round the place where a flight was last sighted.
+func (s *state) keepSky(e *Entry, from int64) {
+	v := e.Seen.Hazard(e.Plan, from, max(from, s.present())+HazardLife)
+	if p, err := geo.NewPlan([]geo.Volume{v}); err == nil && withinReach(p, e.Plan) {
+		s.presume(e, p)
+	}
+}
+
+// withinReach keeps a false sighting from closing sky far from its flight.
+func withinReach(hazard, flight *geo.Plan) bool {
+	around := hazard.Box(0).Grown(HazardReachM)
+	for i := range flight.Len() {
+		if around.Meets(flight.Box(i)) {
+			return true
+		}
+	}
+	return false
+}
+
+// presume publishes or replaces the index's own hazard for a flight. No quota stops it.
+func (s *state) presume(flight *Entry, p *geo.Plan) {
+	old, token := s.presumedHazard(flight.ID), newToken(flight.Token, s.cursor)
+	_, end := p.Span()
+	hazard := &Entry{
+		ID: old.id, Kind: Hazard, Source: flight.Source, State: max(Nonconforming, flight.State), Owner: flight.Owner, Custodian: flight.Owner,
+		Token: token, Plan: p, Flight: flight.ID, Drawing: ByIndex, StateSince: s.present(), Expires: end, weight: weigh(p),
+	}
+	if old.entry == nil {
+		hazard.ID = s.unusedID(token)
+	}
+	s.write(old, hazard, newShape(p))
+}
+
+func (s *state) presumedHazard(flight ID) row {
+	for _, id := range s.hazards[flight] {
+		if r := s.row(id); r.entry.Drawing == ByIndex {
+			return r
+		}
+	}
+	return row{}
+}
+
+// presumedOrStandard returns a flight's hazards, less those that a provider published for a native one.
+func (s *state) presumedOrStandard(flight ID) []ID {
+	return slices.DeleteFunc(slices.Clone(s.hazards[flight]), func(id ID) bool {
+		hazard := s.row(id).entry
+		return hazard.Drawing != ByIndex && hazard.Source != FromStandard
+	})
+}
+
+// withdraw closes hazards.
+func (s *state) withdraw(hazards []ID) {
+	for _, id := range hazards {
+		s.close(s.row(id), Ended)
+	}
+}
+
+// cancelAloft closes a flight whose drone is in the air, and leaves the drone its sky.
+func (s *state) cancelAloft(r row) *Entry {
+	s.keepSky(r.entry, s.clock.now)
+	e := s.restated(r.entry, Cancelled)
+	s.write(r, e, nil)
+	return e
+}
+
+// land withdraws the hazards that a cancelled flight left, once its provider says
+// that it is down. The flight's tombstone may have gone by then.
+func (s *state) land(party string, flight ID) {
+	e := s.row(flight).entry
+	if e != nil && !e.State.Closed() {
+		return
+	}
+	s.withdraw(slices.DeleteFunc(slices.Clone(s.hazards[flight]), func(id ID) bool {
+		return s.row(id).entry.Owner != party && (e == nil || e.Owner != party)
+	}))
+}

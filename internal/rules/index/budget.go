@@ -1,0 +1,161 @@
+package index
+
+import (
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/space"
+)
+
+// Every node applies every command, and later commands wait for it. So the work that
+// a command may do in line has a limit, whatever is in the sky and whoever sent it.
+// Work is counted by a geo.Meter, in units of about a nanosecond that are the same at every node.
+//
+// A command has some work free, in proportion to its own size. It may draw a few
+// milliseconds more from its provider's budget. One that needs more still is Costly.
+// That is no refusal: it is judged out of line instead, as ticket.go describes.
+//
+// Prepare spends only the free work. What it has spent by the command's turn depends
+// on timing, but is never less than the true cost. So if it is within the free work,
+// every node's true cost is too. Otherwise the ordered step searches again, and counts exactly.
+
+const (
+	// baseWork is free for every command, and the rest for each part of the plan that it carries.
+	baseWork, volumeWork, vertexWork = 150_000, 500, 100
+	// maxDraw is the most that one command draws from its provider's budget.
+	maxDraw = 3_000_000
+	// budgetWork is the most that a provider can save up. Priorities above 0 may overdraw by as much again.
+	budgetWork = 3 * maxDraw
+	// refillWork is what a budget gains in each microsecond: 6% of the ordered step.
+	refillWork = 60
+)
+
+// freeWork is that of a command which carries p.
+func freeWork(p *geo.Plan) int64 {
+	return int64(baseWork + volumeWork*p.Len() + vertexWork*p.Vertices())
+}
+
+// budget is the work that a provider has drawn, and not yet earned back, as of a steady time.
+type budget struct{ drawn, at int64 }
+
+func (b *budget) fields(k *codec) {
+	if !k.legacy {
+		number(k, &b.drawn)
+		number(k, &b.at)
+	}
+}
+
+func (b *budget) owed(steady int64) int64 { return max(0, b.drawn-min(steady-b.at, hour)*refillWork) }
+
+// spareWork is what one command of party's may draw now.
+func (s *state) spareWork(party string, priority int) int64 {
+	spare := budgetWork - s.accounts[party].budget.owed(s.clock.steady)
+	if priority > 0 {
+		spare += budgetWork
+	}
+	return max(0, min(spare, maxDraw))
+}
+
+// draw changes nothing unless work is above zero.
+func (s *state) draw(party string, work int64) {
+	if b := &s.accounts[party].budget; work > 0 {
+		*b = budget{b.owed(s.clock.steady) + work, s.clock.steady}
+	}
+}
+
+// metered runs job with the free work and all that party may draw, and reports
+// whether that was enough. The job's cost must be the same at every node.
+func (s *state) metered(party string, priority int, free int64, job func(*geo.Meter)) bool {
+	limit := free + s.spareWork(party, priority)
+	m := geo.NewMeter(limit)
+	job(m)
+	s.draw(party, min(m.Spent(), limit)-free)
+	return !m.Over()
+}
+
+// Sky is the index's entries, as a job that Metered runs may search them.
+type Sky struct {
+	q     *searcher
+	meter *geo.Meter
+}
+
+// Overlapping visits the open entries that overlap p and are wanted, in no order, and some more than once.
+func (k Sky) Overlapping(p *geo.Plan, wanted func(*Entry) bool, visit func(*Entry)) {
+	k.q.Seek(&k.q.s.sky.index, p, k.meter, func(c space.Candidate[*slot]) {
+		if e := c.Value.entry.Load(); e.Kind != claim && wanted(e) {
+			if _, overlap := k.meter.StacksOverlap(p, int(c.Sought), e.Plan, int(c.Leader)); overlap {
+				visit(e)
+			}
+		}
+	})
+}
+
+// Metered lets a machine that wraps the index search it in the ordered step, for a command
+// of a member's that carries p. It reports whether the work that the command may do was
+// enough. What job spends must depend only on the state, and not on the order of any visits.
+func (x *Index) Metered(party string, priority int, p *geo.Plan, job func(*geo.Meter, Sky)) bool {
+	x.ordered.Lock()
+	defer x.ordered.Unlock()
+	s := x.state.Load()
+	s.sky.settle()
+	q := s.searcher()
+	defer q.release()
+	if s.legacy.Load() {
+		m := unmetered()
+		job(m, Sky{q, m})
+		return true
+	}
+	return s.metered(party, priority, freeWork(p), func(m *geo.Meter) { job(m, Sky{q, m}) })
+}
+
+// begin starts a survey ahead of its command's turn.
+func (v *survey) begin(s *state, free int64) {
+	if s.legacy.Load() {
+		v.search(s, unmetered())
+	} else {
+		v.search(s, geo.NewMeter(free))
+	}
+}
+
+// lane says where a command may be judged.
+type lane uint8
+
+const (
+	inLine lane = iota
+	outOfLine
+	eitherLane // in line if it can be
+)
+
+// conclude makes a survey exact, in the ordered step. It returns nil, or a verdict that stands in for the command's.
+func (v *survey) conclude(s *state, party string, free int64, where lane) *Verdict {
+	if s.legacy.Load() {
+		return v.concludeLegacy(s)
+	}
+	t := s.ticketFor(party, v)
+	if t == nil && where != outOfLine {
+		if v.alone {
+			return nil
+		}
+		if v.s == s && v.catchUp() {
+			v.noteAlone(free)
+			return nil
+		}
+		s.sky.settle()
+		if s.metered(party, v.rivalry.priority, free, func(m *geo.Meter) { v.search(s, m) }) {
+			v.noteAlone(free)
+			return nil
+		}
+	}
+	if t != nil {
+		return t.redeem(s, v)
+	}
+	if where != inLine {
+		s.openTicket(party, v)
+	}
+	return costly()
+}
+
+func laneOf(out bool) lane {
+	if out {
+		return outOfLine
+	}
+	return inLine
+}

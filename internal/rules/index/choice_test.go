@@ -1,0 +1,170 @@
+package index
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/rules/geo"
+)
+
+// or adds an alternative.
+func (c *Commit) or(volumes ...geo.Volume) *Commit {
+	return c.with(func(c *Commit) {
+		c.Alternatives = append(c.Alternatives[:len(c.Alternatives):len(c.Alternatives)], Alternative{Plan: plan(volumes...)})
+	})
+}
+
+func padN(n int, start, end int64) geo.Volume { return disc(1000+100*float64(n), 1000, 30, start, end) }
+
+func TestTheLeastDelayIsGrantedAndTheEarlierPlanOnATie(t *testing.T) {
+	p := newPool(t)
+	first := p.file("a", flight("first", padN(0, 0, 2*minute)))
+	c := func(name any) *Commit {
+		return flight(name, padN(0, 0, minute)).or(padN(1, 0, minute)).or(padN(2, 0, minute))
+	}
+	for i, want := range [][2]int64{{1, 0}, {2, 0}, {1, minute}, {2, minute}, {0, 2 * minute}, {1, 2 * minute}} {
+		e := p.file("b", c(i).window(hour))
+		require.Equal(t, want, [2]int64{int64(e.Alternative), e.Delay})
+		require.Equal(t, []geo.Volume{padN(int(want[0]), want[1], want[1]+minute)}, e.Plan.Volumes())
+	}
+	p.reload()
+	require.EqualValues(t, 1, p.Get(idOf(5)).Alternative)
+	v := p.must(Refused, "b", c("late").window(minute))
+	require.True(t, v.WindowFull)
+	require.Equal(t, []ID{first.ID}, ids(v.Conflicts...))
+	delay, _ := p.EarliestDelay("b", c("late"))
+	require.Equal(t, 2*minute, delay)
+	p.must(Invalid, "b", c("past").or(padN(3, -hour, -minute)))
+	require.NoError(t, p.Verify())
+}
+
+func TestAnAlternativeKeepsOutOfClosedRegionsAndHoldsItsDrone(t *testing.T) {
+	p := newPool(t)
+	p.must(Done, "a", &Terms{Closures: []Closure{{geo.Always, geo.Forever, 1}}})
+	there := func(xM float64) geo.Volume { return disc(stripM+xM, 1000, 30, 0, hour) }
+	f := p.sight("b", p.fly("b", flight("f", pad(0, hour)).or(there(1000))), stripM+1000, 1000)
+	require.EqualValues(t, 1, f.Alternative)
+
+	rival := p.file("c", flight("rival", there(3000)))
+	away := flight("f", there(9000)).over(f)
+	p.must(WrongState, "b", away.or(there(8000)))
+	require.Equal(t, []*Entry{rival}, p.must(Refused, "b", away.or(there(1000), there(3000))).Conflicts)
+	require.EqualValues(t, 2, p.must(Done, "b", away.or(there(1000), there(3000)).or(there(1000), there(4000))).Entry.Alternative)
+}
+
+func TestAnAlternativeCanBeJudgedOutOfLine(t *testing.T) {
+	p := newPool(t)
+	p.file("a", flight("first", padN(0, 0, minute)))
+	c := flight("f", padN(0, 0, minute)).or(padN(1, 0, minute))
+	p.see(Costly, "b", c) // The plan that its node picked is taken.
+	require.EqualValues(t, 1, p.see(Created, "b", c.with(func(c *Commit) { c.Only = 1 })).Entry.Alternative)
+}
+
+// One copy prepares each command long before its turn, and the other at it. Each plan is also tried alone.
+func TestAChoiceIsTheBestOfItsPlansWheneverItWasPrepared(t *testing.T) {
+	for seed := range uint64(8) {
+		early, late, r := newPool(t), newPool(t), rand.New(rand.NewPCG(seed, 1))
+		var commands []Command
+		var prepared []any
+		for i := range 400 {
+			trip := func() []geo.Volume {
+				start := r.Int64N(20) * 10 * second
+				return []geo.Volume{padN(r.IntN(12), start, start+20*second), padN(r.IntN(12), start+minute, start+80*second)}
+			}
+			c := flight(i, trip()...).window(r.Int64N(4) * minute)
+			for range r.IntN(6) {
+				c = c.or(trip()...)
+			}
+			c.Nonce[0] = 1
+			commands = append(commands, c)
+			if i > 20 && i%2 == 0 {
+				commands = append(commands, &Close{ID: idOf(i - r.IntN(20)), State: Cancelled, Basis: 1 << 40})
+			}
+		}
+		for i, command := range commands {
+			for len(prepared) < min(len(commands), i+1+r.IntN(8)) {
+				prepared = append(prepared, early.Prepare(parties[len(prepared)%5], Encode(commands[len(prepared)])))
+			}
+			best, least := -1, geo.Forever
+			c, files := command.(*Commit)
+			for n := 0; files && n <= len(c.Alternatives); n++ {
+				if alone := late.Check("a", &Commit{Plan: c.Offered(n).Plan, Window: c.Window}); alone.Outcome == Done && alone.Delay < least {
+					best, least = n, alone.Delay
+				}
+			}
+			party := parties[i%5]
+			if c, ok := command.(*Close); ok && late.Get(c.ID) != nil {
+				party = late.Get(c.ID).Owner
+				prepared[i] = early.Prepare(party, Encode(c))
+			}
+			v, w := early.Apply(party, prepared[i]).(*Verdict), late.send(party, command)
+			require.Equal(t, w.Outcome, v.Outcome)
+			if files && best < 0 {
+				require.Equal(t, Refused, v.Outcome)
+			} else if files {
+				require.Equal(t, [3]int64{int64(Created), int64(best), least}, [3]int64{int64(v.Outcome), int64(v.Alternative), v.Delay})
+			}
+		}
+		require.Equal(t, late.Hash(), early.Hash())
+		require.NoError(t, early.Verify())
+	}
+}
+
+func TestDamagedAlternativesAreRefused(t *testing.T) {
+	lane := rectangle(0, 0, 500, 20, 0, minute)
+	c := flight("f", pad(0, minute), lane).or(padN(1, 0, minute), lane).or(lane, rectangle(9, 9, 50, 20, -minute, hour))
+	whole := Encode(c)
+	read, err := Decode(whole)
+	require.NoError(t, err)
+	for n, p := range read.(*Commit).Plans() {
+		require.Equal(t, c.Offered(n).Plan.Volumes(), p.Volumes())
+	}
+	p := newPool(t)
+	for i := range whole {
+		_, err := Decode(whole[:i])
+		require.Error(t, err)
+		for bit := range 8 {
+			whole[i] ^= 1 << bit
+			p.Apply("a", p.Prepare("a", whole))
+			whole[i] ^= 1 << bit
+		}
+	}
+	require.NoError(t, p.Verify())
+}
+
+func TestAClearanceIsJudgedAsOfItsAnswer(t *testing.T) {
+	p := newPool(t)
+	f := p.sight("a", p.fly("a", flight("f", pad(0, 20*second))), 1000, 1000)
+	by := func(c *Commit, at int64) *Commit { return c.with(func(c *Commit) { c.AnswerBy = t0 + at }) }
+	next := p.file("b", by(flight("booked ahead", pad(20*second, 30*second)), 5*second))
+	after := flight("g", pad(30*second, minute))
+	p.must(Deferred, "c", by(after, 31*second))
+	p.tick(16 * second)
+	p.file("c", by(flight("next door", padN(1, 20*second, minute)), 21*second))
+	require.Empty(t, p.Hazards(f.ID))
+	p.reload()
+	require.Equal(t, Hazard, p.must(Refused, "c", by(after, 21*second)).Conflicts[0].Kind)
+	p.must(Refused, "b", &Activate{ID: next.ID, AnswerBy: t0 + 21*second})
+	p.must(Done, "a", &Close{ID: f.ID, State: Ended})
+	p.file("c", by(after, 21*second))
+}
+
+func TestAFlightGivesBackOnlyWhatItHolds(t *testing.T) {
+	p := newPool(t)
+	f := p.fly("a", flight("f", padN(0, 0, minute), padN(1, 0, 2*minute), padN(20, minute, 4*minute)))
+	give := func(cuts ...Cut) *GiveBack { return &GiveBack{ID: f.ID, IfMatch: f.Token, Cuts: cuts} }
+	p.must(WrongState, "a", give(Cut{}, Cut{}, Cut{}))
+	p.tick(10 * second)
+	p.sight("a", f, 1100, 1000)
+	p.must(Forbidden, "b", give(Cut{}, Cut{}, Cut{}))
+	p.must(Invalid, "a", give(Cut{}, Cut{}, Cut{Sooner: -1}))
+	p.must(Invalid, "a", give(Cut{}, Cut{}, Cut{2 * minute, minute}))
+	p.must(WrongState, "a", give(Cut{0, 55 * second}, Cut{0, 115 * second}, Cut{}))
+	e := p.must(Done, "a", give(Cut{0, 50 * second}, Cut{}, Cut{minute, minute})).Entry
+	require.Equal(t, []geo.Volume{padN(0, 0, 10*second), padN(1, 0, 2*minute), padN(20, 2*minute, 3*minute)}, e.Plan.Volumes())
+	p.must(WrongToken, "a", give(Cut{}, Cut{}, Cut{}))
+	p.file("b", flight("g", padN(0, 10*second, minute), padN(20, 3*minute, hour)))
+	require.NoError(t, p.Verify())
+}

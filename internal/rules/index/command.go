@@ -1,0 +1,233 @@
+package index
+
+import (
+	"time"
+
+	"github.com/airpact/airpact/internal/rules/charter"
+	"github.com/airpact/airpact/internal/rules/geo"
+)
+
+// Times, in microseconds.
+const (
+	second = int64(time.Second / time.Microsecond)
+	hour   = 3600 * second
+
+	// MaxWindow is the longest departure window.
+	MaxWindow = 24 * hour
+	// MaxAhead is how far past pool time a plan may start.
+	MaxAhead = 31 * 24 * hour
+	// MaxEndAhead is how far past pool time a plan may end.
+	MaxEndAhead = 366 * 24 * hour
+	// HazardLife is how far past pool time a hazard may end.
+	HazardLife = 600 * second
+	// ClaimLife is how long a commit that only missed tokens defers lower priorities.
+	ClaimLife = second
+	// ClockLead is how far a time in a command may run ahead of pool time,
+	// which trails true time by up to one reading and one round.
+	ClockLead = 2 * second
+)
+
+// Other limits on commands.
+const (
+	// MaxOverlaps is the most entries that one reservation may overlap.
+	MaxOverlaps = 1 << 16
+	// MaxKey is the most tokens in a key.
+	MaxKey = 1 << 18
+	// MaxHazardVolumes is the most volumes in a flight's hazard.
+	MaxHazardVolumes = 16
+	// HazardReachM is how far a hazard may reach from its flight's outlines.
+	HazardReachM = 5000
+	// MaxClosures is the most closures in one provider's terms.
+	MaxClosures = 256
+	// MaxChangeBytes is the longest Amend or Update, as compact JSON.
+	MaxChangeBytes = 2 << 20
+	// MaxForget is the most tombstones that one Forget drops.
+	MaxForget = 1024
+)
+
+// Command is one of the pointer types below. Encode turns it into bytes for the log.
+//
+// A command's Basis is the Seq that its proposer had applied. If the same
+// provider has had a verdict on the same id since then, or Basis is more than
+// about ten seconds old, the command is Superseded. So a delayed first try
+// cannot land after its retry was answered.
+type Command interface {
+	// fields reads or writes the command's encoding.
+	fields(*codec)
+	// prepare does what it can ahead of the ordered step, and changes nothing.
+	prepare(s *state, party string) step
+}
+
+// Commit files or changes a reservation or a restriction.
+type Commit struct {
+	ID    ID
+	Basis uint64
+	// Kind is Reservation or Restriction. A restriction is FromRaw, needs no
+	// key, and is never refused for overlap.
+	Kind   Kind
+	Source Source
+	// IfMatch is the token of the version to replace, or zero for a new entry.
+	IfMatch     Token
+	Fingerprint Fingerprint
+	// Nonce goes into the new token. Encode draws one if it is zero.
+	Nonce    [16]byte
+	Priority int
+	Plan     *geo.Plan
+	// Alternatives are more plans, in order of preference: see choice.go.
+	Alternatives []Alternative
+	// AnswerBy is the latest time at which the proposer will give the answer: see foresight.go.
+	AnswerBy int64
+	// Window is the longest acceptable delay, in microseconds.
+	Window int64
+	// From is the shortest. A node sets it once it has found that no shorter one is clear.
+	From int64
+	// OutOfLine asks for a ticket, for a commit that was Costly. It is then judged at the delay From alone.
+	OutOfLine bool
+	// Only is the number of the plan that is judged out of line, as in Offered.
+	Only int
+	// Resumed says that the only recent verdict on the request is its own Costly: see Undoes. It is never encoded.
+	Resumed bool
+	// Key holds the tokens of the entries overlapped: see Reader.Key.
+	Key []Token
+	// EndHash is a Secret's Hash, or zero if only the owner may end the flight.
+	EndHash [32]byte
+	// ArchivedThrough is the highest tombstone mark in the proposer's book.
+	ArchivedThrough uint64
+	// LeavesDrone says that the plan does not hold the latest position that the proposer knows.
+	LeavesDrone bool
+	// Trial defers a commit that would be accepted, so it can be refused but changes no entry.
+	Trial bool
+	// Authority names who publishes a restriction.
+	Authority string
+	// Standard is set, with Source FromStandard, by the F3548 adapter alone. It is never encoded.
+	Standard *Standard
+
+	// alone is set if a sibling found it so: see hints.go. It is never encoded.
+	alone bool
+}
+
+// Standard marks a Commit whose version, key and scope the F3548 adapter has
+// checked in the ordered step. It is not fenced, may be of any Kind, may change
+// an entry's Kind, and has no limit on how far ahead it lies.
+type Standard struct {
+	// Token, if not zero, is the new token.
+	Token Token
+	// State is the new state, which is not a closed one.
+	State State
+	// Undeclared lets it overlap other such entries, if the charter allows.
+	Undeclared bool
+	// Lacks is set, in the ordered step, if the adapter could not check the key. It says whose tokens are missed.
+	Lacks func(*Entry) bool
+}
+
+// Activate marks the owner's reservation as flying and gives it a new token. It
+// is Refused while the reservation has flags.
+type Activate struct {
+	// OutOfLine and AnswerBy are as in Commit.
+	OutOfLine bool
+	AnswerBy  int64
+	ID        ID
+	Basis     uint64
+	// IfMatch, if not zero, must be the present token.
+	IfMatch Token
+	// Nonce goes into the new token. Encode draws one if it is zero.
+	Nonce [16]byte
+	// Trial is as for a Commit.
+	Trial bool
+	// PassHash lets any provider check the flight's pass, whatever becomes of its owner's keys.
+	PassHash PassHash
+}
+
+// Close takes an entry, and a flight's hazards, out of the sky. A drone in the air
+// keeps a hazard if its flight is cancelled, until the flight is ended as well.
+type Close struct {
+	ID    ID
+	Basis uint64
+	// State is Cancelled or Ended.
+	State State
+	// Source must be the entry's.
+	Source Source
+	// IfMatch, if not zero, must be the present token.
+	IfMatch Token
+	// Secret lets a provider other than the owner end a flight.
+	Secret Secret
+	// Authority must be a restriction's, and otherwise empty.
+	Authority string
+	// Standard is set, with Source FromStandard, by the F3548 adapter alone. It is never encoded.
+	Standard bool
+}
+
+// Stray marks a flying flight off nominal, and publishes or renews the sender's
+// hazard for it. The sender is its owner or custodian. The verdict's Entry is
+// the flight; Index.Hazards gives the hazard.
+type Stray struct {
+	ID    ID
+	Basis uint64
+	// State is Nonconforming or Contingent. A contingent flight stays so.
+	State State
+	// Nonce goes into the hazard's token. Encode draws one if it is zero.
+	Nonce [16]byte
+	// Plan is the hazard: see MaxHazardVolumes, HazardReachM, HazardLife and ReachM.
+	Plan *geo.Plan
+	// Drawn says that the plan's last volume is round the drone's position, and was not declared.
+	Drawn bool
+}
+
+// Recover marks a flight Activated again. From the owner it withdraws all the
+// flight's hazards. From the custodian it withdraws the custodian's own and the
+// index's, and cannot undo Contingent.
+type Recover struct {
+	ID    ID
+	Basis uint64
+}
+
+// Handoff accepts custody of a flying flight for the provider that sends it,
+// which must be the one that DueCustodian names for the latest of At, pool time
+// and the flight's CustodySince.
+type Handoff struct {
+	ID ID
+	// At is the sender's time, at most ClockLead past pool time.
+	At int64
+}
+
+// Terms replaces the standing terms of the sender's region.
+type Terms struct {
+	Basis    uint64
+	Closures []Closure
+}
+
+// Closure closes a region to other providers' reservations for a while.
+type Closure struct {
+	// Start and End are half-open, and may be geo.Always and geo.Forever.
+	Start, End int64
+	// BelowPriority is the lowest priority that may still enter.
+	BelowPriority int
+}
+
+// Clock is a provider's reading of the time.
+type Clock struct {
+	Now int64
+	// Elapsed is the time on a stopwatch that setting the clock does not move.
+	// Stopwatch names it, since a restart or another node has a new one.
+	Stopwatch uint64
+	Elapsed   int64
+}
+
+// Forget drops up to MaxForget of the sender's tombstones whose Cursor is at most Through.
+type Forget struct{ Through uint64 }
+
+// Amend applies an amendment that a majority has signed. Any member may send it.
+type Amend struct {
+	Amendment *charter.Amendment
+	// JudgedOn is the Version of the charter under which the sender counted the
+	// seats. From the second edition, a change that takes a node out applies to
+	// that version alone. Before it, JudgedOn must be 0.
+	JudgedOn uint64
+}
+
+// Update applies a provider's signed change to its key and nodes. Any member may send it.
+type Update struct {
+	Update *charter.Update
+	// JudgedOn is as in Amend.
+	JudgedOn uint64
+}

@@ -1,0 +1,392 @@
+package index
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/airpact/airpact/internal/rules/charter"
+	"github.com/airpact/airpact/internal/rules/geo"
+)
+
+// filing is a Commit with the work done on it so far.
+type filing struct {
+	*Commit
+	party    string
+	standard Standard // zero for a native commit
+	key      map[Token]bool
+	// survey is a reservation's.
+	survey *survey
+	// choice is set if there are alternatives. The survey is then that of the plan with this number.
+	choice      *choice
+	alternative int
+	// granted is the plan at the delay last found, and the rest are derived from it.
+	granted     *shape
+	weight      weight
+	barring     []string
+	barredUnder *rules
+	// shared is the new entry's Shared.
+	shared bool
+	// kept and added are the parts of an off-nominal intent, as split by that cleared plan.
+	kept, added, splitBy *geo.Plan
+}
+
+func (c *Commit) prepare(s *state, party string) step {
+	if v := c.check(); v != nil {
+		return answer(v)
+	}
+	return newFiling(s, party, c).apply
+}
+
+func newFiling(s *state, party string, c *Commit) *filing {
+	f := &filing{Commit: c, party: party}
+	if c.Standard != nil {
+		f.standard = *c.Standard
+	}
+	if len(c.Key) > 0 {
+		f.key = make(map[Token]bool, len(c.Key))
+		for _, t := range c.Key {
+			f.key[t] = true
+		}
+	}
+	switch c.Kind {
+	case Reservation:
+		var old *Entry
+		if c.IfMatch != (Token{}) || c.Standard != nil {
+			old = s.get(c.ID)
+		}
+		f.consider(s, old, s.shownPresent.Load())
+		if f.survey.alone {
+			break
+		}
+		if sh := f.survey.firstShape(); c.OutOfLine || c.Window > 0 && s.rushed(sh.Bounds().Longer(c.Window)) {
+			return f // Whatever it found now would be of no use at its turn.
+		}
+		if f.choice != nil {
+			f.choice.search(s, geo.NewMeter(c.freeWork()))
+			return f
+		}
+		if f.survey.begin(s, freeWork(c.Plan)); f.survey.meter.Over() {
+			return f
+		}
+	case Hazard:
+		f.parts(s.get(c.ID))
+	}
+	f.derive(s.rules.Load())
+	return f
+}
+
+// check finds what is wrong with a commit in any state.
+func (c *Commit) check() *Verdict {
+	if c.ID == (ID{}) {
+		return because(Invalid, "id: must not be zero")
+	}
+	if c.Standard == nil && (c.Kind > Restriction || c.Source > FromRaw || c.Kind == Restriction && c.Source != FromRaw) ||
+		c.Standard != nil && (c.Kind > Hazard || c.Source != FromStandard || c.Standard.State.Closed()) ||
+		c.Kind != Restriction && c.Authority != "" {
+		return because(Invalid, "the commit's kind, source, state and authority do not go together")
+	}
+	return c.checkPlan()
+}
+
+func (c *Commit) checkPlan() *Verdict {
+	switch {
+	case c.Plan == nil:
+		return because(Invalid, "volumes: needs at least one volume")
+	case c.Priority < 0 || c.Priority > charter.MaxPriority:
+		return because(Invalid, "priority: must be 0 to %d", charter.MaxPriority)
+	case c.Window != 0 && c.Kind != Reservation:
+		return because(Invalid, "delay_up_to_s: only a reservation can be delayed")
+	case c.From < 0 || c.From > max(0, c.Window):
+		return because(Invalid, "the least delay is not in the window")
+	}
+	for n := range 1 + len(c.Alternatives) {
+		p := c.Offered(n).Plan
+		if c.Window != 0 && (c.Window < 0 || c.Window > LongestWindow(p)) {
+			return because(Invalid, "delay_up_to_s: must be 0 to %d for this plan; fewer or longer volumes allow up to %d",
+				LongestWindow(p)/second, MaxWindow/second)
+		}
+		if start, end := p.Span(); start <= geo.Always || end > lastTime {
+			return because(Invalid, "%s: the times are out of range", fieldOf(n))
+		}
+	}
+	return c.checkAlternatives()
+}
+
+// fieldOf names plan n of a commit as its operator sent it.
+func fieldOf(n int) string {
+	if n == 0 {
+		return "volumes"
+	}
+	return "alternatives"
+}
+
+// consider sets the survey's question, and starts again if old, the entry with the
+// commit's id, or the charter has changed what the plan must avoid.
+func (f *filing) consider(s *state, old *Entry, present int64) {
+	r := request{self: f.ID, asked: f.Plan}
+	if f.survey != nil {
+		r = f.survey.request
+	}
+	plain := f.standard.Undeclared && s.rules.Load().charter.Standard.PlainOverlap
+	if changed := r.rivalry.set(s, f.Priority, plain, old); changed || f.survey == nil {
+		r.from, r.window = f.From, f.Window
+		if r.rivalry.underWay {
+			r.from, r.window = 0, 0
+		}
+		f.survey, f.choice = &survey{request: r}, nil
+		if f.alone && len(f.Alternatives) == 0 {
+			f.survey.takeAlone()
+		}
+	}
+	if len(f.Alternatives) == 0 {
+		return
+	}
+	if eligible := f.eligible(old, present); f.choice == nil || f.choice.eligible != eligible {
+		f.choice = newChoice(f.Commit, f.party, eligible, f.survey.request)
+	}
+}
+
+// derive works out what follows from the granted plan, unless it has already.
+func (f *filing) derive(r *rules) {
+	granted := f.granted
+	if f.survey != nil {
+		granted = f.survey.shape
+	} else if granted == nil {
+		granted = newShape(f.Plan)
+	}
+	if granted != f.granted {
+		f.granted, f.weight, f.barredUnder = granted, weigh(granted.Plan), nil
+	}
+	if f.survey != nil && f.barredUnder != r {
+		f.barring, f.barredUnder = r.barring(f.party, f.Priority, granted.Plan), r
+	}
+}
+
+// conclude brings the work done ahead up to date. It returns nil, or the commit's verdict.
+func (f *filing) conclude(s *state, old *Entry) *Verdict {
+	if f.Kind != Reservation {
+		return nil
+	}
+	where := laneOf(f.OutOfLine)
+	if f.Standard != nil {
+		where = eitherLane
+	}
+	f.consider(s, old, s.present())
+	if f.choice != nil {
+		return f.concludeChoice(s)
+	}
+	v := f.survey.conclude(s, f.party, freeWork(f.Plan), where)
+	if v == nil {
+		f.derive(s.rules.Load())
+	}
+	return v
+}
+
+func (f *filing) apply(s *state) *Verdict {
+	old := s.row(f.ID)
+	if old.entry == nil && s.isRivals(f.party, f.ID) {
+		return notYours()
+	}
+	if f.Kind == Reservation {
+		if v := s.foresee(f.AnswerBy, f.Window, f.ID, f.appendPlans(make([]*geo.Plan, 0, 1))...); v != nil {
+			return v.about(old.entry)
+		}
+	}
+	if v := f.admit(s, old.entry); v != nil {
+		return v.about(old.entry)
+	}
+	if f.Kind == Hazard && !s.legacy.Load() {
+		return f.applyOffNominal(s, old)
+	}
+	v, deferred := f.conclude(s, old.entry), false
+	if v == nil {
+		v, deferred = f.weighUp(s, f.Standard == nil)
+	}
+	if f.Trial && v.Outcome == Done {
+		deferred = true
+	} else if v.Outcome != Costly {
+		s.settleClaim(f, v)
+	}
+	if old.entry == nil && f.Source != FromFlight && (v.Outcome != Done || deferred) {
+		s.deed(f.party, f.ID, f.Kind) // The log shows the id to rivals, and its caller will try again.
+	}
+	if v.Outcome != Done {
+		return v.about(old.entry)
+	} else if deferred {
+		return deferral().about(old.entry)
+	}
+	e := f.entry(s, old.entry)
+	if over := s.accounts[f.party].afford(s.quotasAt(f.party, e.Priority), old.entry, e); over != nil {
+		return over.about(old.entry)
+	}
+	// The new plan holds the drone, so the hazards that stood in for the old one can go.
+	var outdated []ID
+	if old.entry != nil && e.State <= Activated && (old.entry.Overdue || f.Standard != nil) {
+		outdated = s.presumedOrStandard(e.ID)
+		_, e.Expires = e.Plan.Span()
+	}
+	s.write(old, e, f.granted)
+	s.withdraw(outdated)
+	if old.entry == nil {
+		v.Outcome = Created
+	}
+	return v.about(e)
+}
+
+// admit gives any verdict that does not depend on what the plan overlaps.
+func (f *filing) admit(s *state, old *Entry) *Verdict {
+	if v := f.checkVersion(s, old); v != nil {
+		return v
+	}
+	if v := f.checkRights(s.rules.Load(), f.party); v != nil {
+		return v
+	}
+	if v := f.checkTimes(s.clock.now); v != nil {
+		return v
+	}
+	if v := f.checkHoldsDrone(old, s.present()); v != nil {
+		return v
+	}
+	return s.spend(f.party)
+}
+
+func (f *filing) checkVersion(s *state, old *Entry) *Verdict {
+	switch {
+	case old == nil && f.Source == FromFlight && f.ArchivedThrough < s.accounts[f.party].forgotten:
+		return because(Behind, "the flight may have been closed and archived: look in the book again")
+	case old == nil && f.IfMatch != Token{}:
+		return notFound()
+	case old == nil:
+		return nil
+	case old.Owner != f.party || old.Source != f.Source || old.Authority != f.Authority || old.Flight != ID{} && old.Source == FromStandard ||
+		old.Kind != f.Kind && f.Standard == nil:
+		return notYours()
+	case old.State.Closed():
+		return gone(old)
+	case f.Standard != nil && f.standard.Token != old.Token:
+		return nil
+	case f.Standard != nil:
+		return because(WrongToken, "the new token is the present one")
+	case f.Repeats(old):
+		return &Verdict{Outcome: Repeated, Delay: old.Delay}
+	case f.IfMatch == Token{}:
+		return because(NeedsToken, "this id has another plan: send its token in If-Match to change it")
+	case f.IfMatch != old.Token && f.IfMatch != AnyToken:
+		return wrongToken()
+	}
+	return nil
+}
+
+// Repeats reports whether c is the request that made e, an entry with its ID.
+func (c *Commit) Repeats(e *Entry) bool {
+	return c.Fingerprint != Fingerprint{} && c.Fingerprint == e.Fingerprint && (c.IfMatch == Token{} || c.IfMatch == AnyToken || c.IfMatch == e.Replaced)
+}
+
+func (c *Commit) checkRights(r *rules, party string) *Verdict {
+	member := r.members[party]
+	if member == nil {
+		return notMember(party)
+	}
+	if c.Priority > member.MaxPriority {
+		return because(Forbidden, "priority: the charter lets %s use 0 to %d", party, member.MaxPriority)
+	}
+	if c.Kind == Restriction && c.Standard == nil {
+		if a := r.charter.Authority(c.Authority); a == nil || a.Provider != party {
+			return because(Forbidden, "the charter names no such authority at %s", party)
+		}
+	}
+	return nil
+}
+
+func (c *Commit) checkTimes(now int64) *Verdict {
+	for n := 0; n <= len(c.Alternatives) && now != 0; n++ {
+		switch start, end := c.Offered(n).Plan.Span(); {
+		case end <= now:
+			return because(Invalid, "%s: the plan is wholly in the past", fieldOf(n))
+		case c.Standard == nil && (start > now+MaxAhead || end > now+MaxEndAhead):
+			return because(Invalid, "%s: a plan must start within %d days and end within %d", fieldOf(n), MaxAhead/hour/24, MaxEndAhead/hour/24)
+		}
+	}
+	return nil
+}
+
+// weighUp judges the plan against what it overlaps, and reports whether a claim defers it.
+func (f *filing) weighUp(s *state, needsKey bool) (v *Verdict, deferred bool) {
+	if f.survey == nil {
+		return &Verdict{Outcome: Done}, false
+	}
+	hits, deferred := f.survey.overlapped(geo.Always)
+	v = &Verdict{Outcome: Done, Delay: f.survey.delay, Alternative: f.alternative, WindowFull: f.survey.full, Conflicts: f.survey.rivalry.conflicts(hits)}
+	v.alone = f.survey.alone && len(f.Alternatives) == 0
+	if now := s.shownNow.Load(); len(v.Conflicts) > 0 && !s.legacy.Load() {
+		// The past blocks nobody. A plan that only it would refuse is granted from now on, so that no two overlap.
+		if ahead, _ := f.survey.overlapped(now); len(ahead) < len(hits) {
+			hits, v.Conflicts = ahead, f.survey.rivalry.conflicts(ahead)
+		}
+		if _, end := f.granted.Plan.Span(); len(v.Conflicts) == 0 && end > now {
+			f.granted = newShape(withoutPast(f.survey.shape.Plan, now))
+			f.weight = weigh(f.granted.Plan)
+		}
+	}
+	overlapped := entriesOf(hits)
+	f.shared = f.standard.Undeclared && !s.legacy.Load() &&
+		slices.ContainsFunc(overlapped, func(e *Entry) bool { return e.Kind == Reservation && !e.Undeclared })
+	v.ClosedRegions, v.Standing = f.closedRegions(), s.standing(f.Priority, overlapped)
+	for _, e := range overlapped {
+		if needsKey && !f.key[e.Token] || f.Standard != nil && f.Standard.Lacks != nil && f.Standard.Lacks(e) {
+			v.Missed = append(v.Missed, e)
+		}
+	}
+	// A window steps over all that blocks it, even what is past or may be kept.
+	v.WindowFull = v.WindowFull && (len(v.Conflicts) > 0 || s.legacy.Load())
+	if v.Reason = v.refusal(); v.Reason != "" {
+		v.Outcome = Refused
+	}
+	return v, deferred
+}
+
+// closedRegions lets a flying drone stay in a region that closed around it.
+func (f *filing) closedRegions() []string {
+	r := &f.survey.rivalry
+	if len(f.barring) == 0 || r.flying == nil {
+		return f.barring
+	}
+	return slices.DeleteFunc(slices.Clone(f.barring), func(id string) bool {
+		return f.barredUnder.bars(slices.Index(f.barredUnder.regionIDs, id), r.flyingPriority, r.flying)
+	})
+}
+
+// entry makes the version that an accepted commit puts in force.
+func (f *filing) entry(s *state, old *Entry) *Entry {
+	owner := s.accounts[f.party].id
+	e := &Entry{
+		ID: f.ID, Kind: f.Kind, Source: f.Source, State: f.standard.State, Undeclared: f.standard.Undeclared, Shared: f.shared,
+		Priority: f.Priority, Owner: owner, Custodian: owner, Token: f.standard.Token, Plan: f.granted.Plan,
+		Fingerprint: f.Fingerprint, EndHash: f.EndHash, Authority: f.Authority, StateSince: s.present(), weight: f.weight,
+	}
+	if e.Token == (Token{}) {
+		e.Token = newToken(f.Nonce, s.seq)
+	}
+	if f.survey != nil {
+		e.Delay, e.Alternative = f.survey.delay, uint8(f.alternative)
+	}
+	if old != nil {
+		e.Replaced, e.Custodian, e.CustodySince = old.Token, old.Custodian, old.CustodySince
+		e.PassHash, e.Seen = old.PassHash, old.Seen.offPad()
+		if f.Standard == nil || e.State == old.State {
+			e.State, e.StateSince = old.State, old.StateSince
+		} else if min(e.State, old.State) >= Nonconforming && !s.legacy.Load() {
+			e.StateSince = old.StateSince // Its hazard's reach counts from when it strayed.
+		}
+	}
+	e.Expires = s.expiryOf(e)
+	return e
+}
+
+func newToken(nonce [16]byte, seq uint64) Token {
+	var seed [24]byte
+	binary.LittleEndian.PutUint64(seed[copy(seed[:], nonce[:]):], seq)
+	sum := sha256.Sum256(seed[:])
+	return Token(sum[:len(Token{})])
+}

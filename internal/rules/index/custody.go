@@ -1,0 +1,62 @@
+package index
+
+import "github.com/airpact/airpact/internal/rules/geo"
+
+// DueCustodian names the provider that should have custody of a flight with
+// these legs at a time: that of the last leg to have started. Before the first
+// leg, and outside every region, it is the owner.
+func DueCustodian(owner string, legs []geo.Leg, at int64) string {
+	due := ""
+	for _, leg := range legs {
+		if leg.Start <= at {
+			due = leg.Region
+		}
+	}
+	if due == "" {
+		return owner
+	}
+	return due
+}
+
+// prepare keeps custody in one field of one entry, so there is exactly one
+// custodian whatever crashes. CustodySince only rises, so the provider that a
+// flight is leaving cannot take it back from one that accepted a moment early.
+func (c *Handoff) prepare(s *state, party string) step {
+	s.mu.RLock()
+	ahead := s.row(c.ID)
+	s.mu.RUnlock()
+	if ahead.entry != nil && ahead.entry.checkFlying() == nil {
+		ahead.slot.legsIn(s.rules.Load().regions)
+	}
+	return on(c.ID, func(s *state, r row) *Verdict {
+		if v := r.entry.checkFlying(); v != nil {
+			return v
+		}
+		if r.entry.Custodian == party {
+			return &Verdict{Outcome: Repeated}
+		}
+		at := max(c.At, s.clock.now, r.entry.CustodySince)
+		if at > s.clock.now+ClockLead || DueCustodian(r.entry.Owner, r.slot.legsIn(s.rules.Load().regions), at) != party {
+			return because(WrongState, "custody is not due to pass to %s", party)
+		}
+		e := *r.entry
+		e.Custodian, e.CustodySince = s.accounts[party].id, at
+		s.write(r, &e, nil)
+		return &Verdict{Outcome: Done, Entry: &e}
+	})
+}
+
+type itinerary struct {
+	regions *geo.Regions
+	legs    []geo.Leg
+}
+
+// legsIn works out a plan's legs once, so that a small command cannot make it do so again and again.
+func (t *slot) legsIn(regions *geo.Regions) []geo.Leg {
+	known := t.itinerary.Load()
+	if known == nil || known.regions != regions {
+		known = &itinerary{regions, regions.Legs(t.plan)}
+		t.itinerary.Store(known)
+	}
+	return known.legs
+}

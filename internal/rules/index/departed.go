@@ -1,0 +1,55 @@
+package index
+
+// This file frees the sky of a provider that has left the pool and so can lift nothing itself.
+// It is the one exception to the rule that only its owner ends an entry early. It takes an
+// amendment of its own, after the one that removed the provider, and acts once, as that applies.
+
+import (
+	"slices"
+
+	"github.com/airpact/airpact/internal/rules/charter"
+)
+
+// newlyFreed returns the providers that next frees and old did not.
+func newlyFreed(old, next *charter.Charter) []string {
+	return slices.DeleteFunc(slices.Clone(next.Freed), func(id string) bool { return slices.Contains(old.Freed, id) })
+}
+
+// checkFreed refuses to free a provider that is still a member, or never was one.
+func (s *state) checkFreed(old *rules, freed []string) *Verdict {
+	for _, id := range freed {
+		if old.members[id] != nil || s.accounts[id] == nil {
+			return because(Invalid, "freed: %s must have been removed by an earlier amendment", id)
+		}
+	}
+	return nil
+}
+
+// free ends the providers' restrictions, and those of their reservations that no drone can be using.
+func (s *state) free(providers []string) {
+	if len(providers) == 0 {
+		return
+	}
+	var ending []ID
+	s.entries.Scan(func(r row) bool {
+		if slices.Contains(providers, r.entry.Owner) && s.holdsNoDrone(r.entry) {
+			ending = append(ending, r.id)
+		}
+		return true
+	})
+	for _, id := range ending {
+		s.close(s.row(id), Ended)
+	}
+}
+
+// holdsNoDrone frees a flight that was never activated, which without its provider it never can be.
+// It spares a plan that has begun if that is over within a day anyway, or if it is no
+// flight's, since a drone may fly those without the index being told.
+func (s *state) holdsNoDrone(e *Entry) bool {
+	if e.State != Accepted || e.Kind == Hazard {
+		return false
+	}
+	start, end := e.Plan.Span()
+	begun := start <= s.present()+ClockLead
+	return e.Kind == Restriction || !begun || e.Source == FromFlight && end > s.present()+24*hour
+}

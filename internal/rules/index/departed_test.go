@@ -1,0 +1,47 @@
+package index
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/airpact/airpact/internal/rules/charter"
+)
+
+func TestAMajorityFreesOnlyTheUnflownSkyOfARemovedProvider(t *testing.T) {
+	p := newPool(t, func(c *charter.Charter) {
+		c.Authorities = []charter.Authority{{ID: "fire", Name: "Fire", Provider: "d"}}
+	})
+	freed := []*Entry{
+		p.file("d", restriction("closed", disc(5000, 5000, 30, 0, hour))),
+		p.file("d", flight("booked", pad(5*hour, 6*hour))),
+		p.file("d", flight("long", disc(3000, 3000, 30, 0, 100*hour))),
+	}
+	kept := []*Entry{
+		p.file("d", flight("started", pad(0, hour))),
+		p.file("d", &Commit{ID: idOf("raw"), Source: FromRaw, Plan: plan(disc(4000, 4000, 30, 0, 100*hour))}),
+		p.fly("d", flight("long and activated", disc(2000, 2000, 30, 0, 100*hour))),
+		p.fly("d", flight("activated", pad(hour, 2*hour))),
+		p.file("a", flight("a member's", pad(7*hour, 8*hour))),
+	}
+	remove := func(c *charter.Charter) { c.Providers, c.Authorities = slices.Delete(c.Providers, 3, 4), nil }
+	free := func(c *charter.Charter) { c.Freed = []string{"d"} }
+
+	p.must(Invalid, "a", p.amendment(free))
+	p.must(Invalid, "a", p.amendment(func(c *charter.Charter) { remove(c); free(c) }))
+	p.must(Invalid, "a", p.amendment(func(c *charter.Charter) { c.Freed = []string{"stranger"} }))
+	p.must(Done, "a", p.amendment(remove))
+	minority := p.amendment(free)
+	delete(minority.Amendment.Signatures, parties[0])
+	p.must(Invalid, "a", minority)
+	p.must(Refused, "a", flight("early", pad(5*hour, 6*hour)))
+
+	p.reload()
+	p.must(Done, "a", p.amendment(free))
+	p.reload()
+	for _, e := range freed {
+		p.file("a", &Commit{ID: idOf(e.ID), Plan: e.Plan})
+	}
+	for _, e := range kept {
+		p.must(Refused, "b", &Commit{ID: idOf(e.ID), Plan: e.Plan})
+	}
+}

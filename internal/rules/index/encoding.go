@@ -1,0 +1,268 @@
+package index
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"reflect"
+	"slices"
+
+	"github.com/airpact/airpact/internal/rules/charter"
+	"github.com/airpact/airpact/internal/rules/geo"
+)
+
+// Format is the first byte of every encoded command, entry and snapshot.
+const Format = 2
+
+// commandTypes is indexed by a command's second byte. Only ever append to it.
+var commandTypes = []reflect.Type{
+	reflect.TypeFor[*Commit](), reflect.TypeFor[*Activate](), reflect.TypeFor[*Close](), reflect.TypeFor[*Stray](),
+	reflect.TypeFor[*Recover](), reflect.TypeFor[*Handoff](), reflect.TypeFor[*Terms](), reflect.TypeFor[*Clock](),
+	reflect.TypeFor[*Forget](), reflect.TypeFor[*Amend](), reflect.TypeFor[*Update](),
+	reflect.TypeFor[*Revoked](), reflect.TypeFor[*Presuming](), reflect.TypeFor[*Sight](),
+	reflect.TypeFor[*Surveyed](), reflect.TypeFor[*GiveBack](),
+}
+
+// Encode returns the bytes to propose. It does not change c.
+func Encode(c Command) []byte {
+	k := &codec{buf: append(make([]byte, 0, 160), Format, byte(slices.Index(commandTypes, reflect.TypeOf(c))))}
+	c.fields(k)
+	return k.buf
+}
+
+// Decode reads what Encode wrote, and keeps no reference to data.
+func Decode(data []byte) (Command, error) { return decode(data, false) }
+
+func decode(data []byte, valid bool) (Command, error) {
+	if len(data) < 2 || (data[0] != Format && data[0] != legacyFormat) || int(data[1]) >= len(commandTypes) {
+		return nil, errEncoding
+	}
+	c := newCommand(int(data[1]))
+	k := reader(data[2:])
+	k.legacy, k.valid = data[0] == legacyFormat, valid
+	c.fields(k)
+	if err := k.finish(); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+func newCommand(kind int) Command {
+	return reflect.New(commandTypes[kind].Elem()).Interface().(Command)
+}
+
+func (c *Commit) fields(k *codec) {
+	k.array(c.ID[:])
+	number(k, &c.Basis)
+	enum(k, &c.Kind, Restriction)
+	enum(k, &c.Source, FromRaw)
+	k.array(c.IfMatch[:])
+	k.array(c.Fingerprint[:])
+	k.nonce(&c.Nonce)
+	number(k, &c.Priority)
+	number(k, &c.Window)
+	if !k.legacy {
+		number(k, &c.From)
+		k.flag(&c.OutOfLine)
+	}
+	k.array(c.EndHash[:])
+	number(k, &c.ArchivedThrough)
+	k.text(&c.Authority)
+	if !k.legacy {
+		k.flag(&c.LeavesDrone)
+		k.flag(&c.Trial)
+	}
+	list(k, &c.Key, MaxKey, func(t *Token) { k.array(t[:]) })
+	k.plan(&c.Plan)
+	if !k.legacy {
+		number(k, &c.AnswerBy)
+		c.alternativeFields(k)
+	}
+}
+
+func (c *Activate) fields(k *codec) {
+	k.array(c.ID[:])
+	number(k, &c.Basis)
+	k.array(c.IfMatch[:])
+	k.nonce(&c.Nonce)
+	if !k.legacy {
+		k.flag(&c.OutOfLine)
+		k.flag(&c.Trial)
+		k.array(c.PassHash[:])
+		number(k, &c.AnswerBy)
+	}
+}
+
+func (c *Close) fields(k *codec) {
+	k.array(c.ID[:])
+	number(k, &c.Basis)
+	enum(k, &c.State, Cancelled)
+	enum(k, &c.Source, FromRaw)
+	k.array(c.IfMatch[:])
+	k.array(c.Secret[:])
+	k.text(&c.Authority)
+}
+
+func (c *Stray) fields(k *codec) {
+	k.array(c.ID[:])
+	number(k, &c.Basis)
+	enum(k, &c.State, Cancelled)
+	k.nonce(&c.Nonce)
+	if !k.legacy {
+		k.flag(&c.Drawn)
+	}
+	k.plan(&c.Plan)
+}
+
+func (c *Recover) fields(k *codec) {
+	k.array(c.ID[:])
+	number(k, &c.Basis)
+}
+
+func (c *Handoff) fields(k *codec) {
+	k.array(c.ID[:])
+	number(k, &c.At)
+}
+
+func (c *Terms) fields(k *codec) {
+	number(k, &c.Basis)
+	k.closures(&c.Closures)
+}
+
+func (c *Forget) fields(k *codec) { number(k, &c.Through) }
+func (c *Amend) fields(k *codec) {
+	document(k, &c.Amendment, MaxChangeBytes)
+	k.trailing(&c.JudgedOn)
+}
+
+func (c *Update) fields(k *codec) {
+	document(k, &c.Update, MaxChangeBytes)
+	k.trailing(&c.JudgedOn)
+}
+
+// trailing is a last field that is left out when it is 0.
+func (k *codec) trailing(v *uint64) {
+	if *v == 0 && (!k.reading || len(k.buf) == 0) {
+		return
+	}
+	if number(k, v); *v == 0 {
+		k.fail(errEncoding)
+	}
+}
+
+func (k *codec) closures(v *[]Closure) {
+	list(k, v, MaxClosures, func(c *Closure) {
+		number(k, &c.Start)
+		number(k, &c.End)
+		number(k, &c.BelowPriority)
+	})
+}
+
+// document carries one of the charter's types in its JSON form.
+func document[T any](k *codec, v **T, maxBytes int) {
+	if !k.reading {
+		text, _ := json.Marshal(*v) // What cannot be encoded becomes no bytes, and so Invalid.
+		k.blob(text)
+		return
+	}
+	*v = new(T)
+	if text := k.blob(nil); len(text) > maxBytes {
+		k.fail(fmt.Errorf("the document is over %d bytes", maxBytes))
+	} else if err := charter.Decode(text, *v); err != nil {
+		k.fail(err)
+	}
+}
+
+// plan has a length of fixed width, so that it can be written in place.
+func (k *codec) plan(v **geo.Plan) {
+	read, write := geo.UnpackPlan, (*geo.Plan).AppendPacked
+	if k.legacy {
+		read, write = geo.DecodePlan, (*geo.Plan).AppendBinary
+	} else if k.valid {
+		read = geo.UnpackValidPlan
+	}
+	var size [4]byte
+	k.array(size[:])
+	if k.reading {
+		var err error
+		if *v, err = read(k.take(int(binary.LittleEndian.Uint32(size[:])))); err != nil {
+			k.fail(err)
+		}
+	} else if *v != nil {
+		at := len(k.buf)
+		k.buf = write(*v, k.buf)
+		binary.LittleEndian.PutUint32(k.buf[at-len(size):], uint32(len(k.buf)-at))
+	}
+}
+
+func (e *Entry) fields(k *codec) {
+	k.format(&e.legacy)
+	k.array(e.ID[:])
+	enum(k, &e.Kind, claim)
+	enum(k, &e.Source, FromStandard)
+	enum(k, &e.State, Cancelled)
+	k.flag(&e.Undeclared)
+	if e.Undeclared && !k.legacy {
+		k.flag(&e.Learned)
+		k.flag(&e.Shared)
+	}
+	number(k, &e.Priority)
+	k.text(&e.Owner)
+	k.text(&e.Custodian)
+	k.array(e.Token[:])
+	number(k, &e.Version)
+	number(k, &e.Delay)
+	k.array(e.Fingerprint[:])
+	k.array(e.Replaced[:])
+	k.array(e.EndHash[:])
+	k.array(e.Flight[:])
+	k.text(&e.Authority)
+	number(k, &e.StateSince)
+	number(k, &e.CustodySince)
+	number(k, &e.Expires)
+	number(k, &e.Cursor)
+	if !k.legacy {
+		number(k, &e.Granted)
+		enum(k, &e.Alternative, MaxAlternatives)
+	}
+	if !k.legacy && e.State != Accepted {
+		e.flyingFields(k)
+	}
+	if k.hashing {
+		k.array(e.weight.digest[:])
+	} else {
+		k.plan(&e.Plan)
+	}
+}
+
+// flyingFields are those that only a flight that has been activated, or a hazard, can have.
+func (e *Entry) flyingFields(k *codec) {
+	k.flag(&e.Overdue)
+	enum(k, &e.Drawing, ByIndex)
+	k.array(e.PassHash[:])
+	seen := e.Seen != nil
+	k.flag(&seen)
+	if seen && k.reading {
+		e.Seen = new(Sighting)
+	}
+	if seen {
+		e.Seen.fields(k)
+	}
+}
+
+// Append appends the entry's binary form, which carries its format.
+func (e *Entry) Append(dst []byte) []byte {
+	k := codec{buf: dst}
+	e.fields(&k)
+	return k.buf
+}
+
+// DecodeEntry reads what Append wrote, and keeps no reference to data.
+func DecodeEntry(data []byte) (*Entry, error) {
+	e, k := new(Entry), reader(data)
+	e.fields(k)
+	if err := k.finish(); err != nil {
+		return nil, fmt.Errorf("index: entry: %w", err)
+	}
+	return e, nil
+}

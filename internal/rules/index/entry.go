@@ -1,0 +1,225 @@
+package index
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+
+	"github.com/google/uuid"
+
+	"github.com/airpact/airpact/internal/rules/geo"
+)
+
+// ID names an entry for life. The zero ID names none.
+type ID [16]byte
+
+// NewID makes an ID that looks like a version 4 UUID from 16 or more
+// random-looking bytes, such as an HMAC.
+func NewID(random []byte) ID {
+	id := ID(random[:16])
+	id[6] = id[6]&0x0f | 0x40
+	id[8] = id[8]&0x3f | 0x80
+	return id
+}
+
+// ParseID reads an ID from a UUID of any version.
+func ParseID(text string) (ID, error) {
+	id, err := uuid.Parse(text)
+	if err != nil || len(text) != 36 || id == uuid.Nil {
+		return ID{}, errors.New("not a UUID such as 0b7f4d5e-3c1a-4e8b-9d2f-6a5c4b3a2f10")
+	}
+	return ID(id), nil
+}
+
+// String gives the ID as a UUID.
+func (id ID) String() string { return uuid.UUID(id).String() }
+
+// MarshalText gives the ID as a UUID.
+func (id ID) MarshalText() ([]byte, error) { return uuid.UUID(id).MarshalText() }
+
+// UnmarshalText reads what MarshalText wrote.
+func (id *ID) UnmarshalText(text []byte) error { return (*uuid.UUID)(id).UnmarshalText(text) }
+
+// Compare orders IDs by their bytes.
+func (id ID) Compare(other ID) int { return bytes.Compare(id[:], other[:]) }
+
+// Token names one version of an entry. The zero Token names none.
+type Token [16]byte
+
+// ParseToken reads a token. Text that is no token gives one that is not zero
+// and matches nothing, because a made-up token is just a stale one. "*" is AnyToken.
+func ParseToken(text string) Token {
+	if raw, err := hex.DecodeString(text); err == nil && len(raw) == len(Token{}) && Token(raw) != (Token{}) {
+		return Token(raw)
+	}
+	if text == "*" {
+		return AnyToken
+	}
+	return Token{15: 1}
+}
+
+// AnyToken is the IfMatch of a commit that replaces whichever version is in force.
+var AnyToken = Token{0: '*', 15: 1}
+
+// String gives the token as 32 hex digits.
+func (t Token) String() string { return hex.EncodeToString(t[:]) }
+
+// MarshalText gives the token as 32 hex digits.
+func (t Token) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, t[:]), nil }
+
+// UnmarshalText reads a token as ParseToken does.
+func (t *Token) UnmarshalText(text []byte) error {
+	*t = ParseToken(string(text))
+	return nil
+}
+
+// Fingerprint is an HMAC of a request under its provider's secret. The zero
+// Fingerprint equals no other request's.
+type Fingerprint [16]byte
+
+// Secret lets its bearer end one flight through any provider.
+type Secret [32]byte
+
+// Hash is what a Commit publishes of the secret.
+func (s Secret) Hash() [32]byte { return sha256.Sum256(s[:]) }
+
+// PassHash is the start of the SHA-256 of a flight's pass.
+type PassHash [16]byte
+
+// Kind says what an entry means for those that overlap it.
+type Kind uint8
+
+// The kinds of entry.
+const (
+	Reservation Kind = iota // a clearance; blocks equal and lower priorities
+	Restriction             // closed by an authority; blocks all
+	Hazard                  // where a stray drone may be; blocks all
+	claim                   // defers lower priorities for a second; no read shows it
+)
+
+// String gives the name that the API uses.
+func (k Kind) String() string { return [...]string{"reservation", "restriction", "hazard", "claim"}[k] }
+
+// Source says through which interface an entry was made. Only that one can change it.
+type Source uint8
+
+// The sources of an entry.
+const (
+	FromFlight   Source = iota // an operator's flight, or its hazard; a flight leaves a tombstone
+	FromRaw                    // a raw commit or a restriction
+	FromStandard               // the ASTM F3548 adapter
+)
+
+// State is where an entry is in its life.
+type State uint8
+
+// The states, in the order of a flight's life.
+const (
+	Accepted State = iota
+	Activated
+	Nonconforming
+	Contingent
+	Ended
+	Cancelled
+)
+
+// String gives the name that the API uses.
+func (s State) String() string {
+	return [...]string{"accepted", "activated", "nonconforming", "contingent", "ended", "cancelled"}[s]
+}
+
+// Flying reports whether the drone may be in the air.
+func (s State) Flying() bool { return s >= Activated && s <= Contingent }
+
+// Closed reports whether the entry has left the sky.
+func (s State) Closed() bool { return s >= Ended }
+
+// Drawing says who chose a hazard's volumes.
+type Drawing uint8
+
+// The ways in which a hazard is drawn.
+const (
+	ByOperator Drawing = iota // all were declared
+	ByNode                    // the last is round a reported position, and the rest were declared
+	ByIndex                   // the drone is overdue, silent or cancelled: see aloft.go
+)
+
+// Entry is one version of a reservation, restriction or hazard. It is
+// immutable: a change makes a new Entry. Times are Unix microseconds.
+type Entry struct {
+	ID     ID
+	Kind   Kind
+	Source Source
+	State  State
+	// Undeclared marks a standard reference that declared no priority.
+	Undeclared bool
+	// Learned says that its Priority has since been read from its details: see learn.go.
+	Learned bool
+	// Overdue says that the index has published its hazard for the end of this plan.
+	Overdue bool
+	// Drawing is a hazard's.
+	Drawing Drawing
+	// Alternative is which of its commit's plans was granted, as in Commit.Offered.
+	Alternative uint8
+	Priority    int
+	// Owner and Custodian are provider ids. Neither is ever empty.
+	Owner, Custodian string
+	// Token changes with the plan and on activation, and at no other time.
+	Token Token
+	// Version starts at 1, and rises by one whenever Token or State changes.
+	Version uint64
+	// Plan is as granted: Delay microseconds later than asked.
+	Plan  *geo.Plan
+	Delay int64
+	// Fingerprint is that of the request that set Plan.
+	Fingerprint Fingerprint
+	// Replaced is the token that Plan replaced. It is zero after activation.
+	Replaced Token
+	// EndHash is the hash of the Secret that ends the flight, or zero.
+	EndHash [32]byte
+	// PassHash is the hash of the pass with which positions are reported. Activation sets it.
+	PassHash PassHash
+	// Seen is where the drone last was, or nil if it has never reported from the air.
+	Seen *Sighting
+	// Flight is the flight that a hazard is about.
+	Flight ID
+	// Authority is the id of the authority that published a restriction.
+	Authority string
+	// StateSince is when State was set.
+	StateSince int64
+	// CustodySince is when custody last passed, or zero. It never goes back.
+	CustodySince int64
+	// Expires is the end of the plan, or of the flight's latest hazard if that is later.
+	Expires int64
+	// Cursor is that of the Change that made this version. On a tombstone it is
+	// the mark that Forget and Commit.ArchivedThrough refer to.
+	Cursor uint64
+	// Granted is the Cursor of the Change that set Token, or zero if an earlier release set it.
+	Granted uint64
+
+	weight weight
+	// Shared marks an Undeclared one that was granted although it may overlap a reservation of declared priority.
+	Shared bool
+	// legacy is set if an earlier release wrote this version: see editions.go.
+	legacy bool
+}
+
+// Change is one step of the index, as observers see it. Old is nil for a new
+// entry, and New is nil for one that left the sky. A handoff or a change of
+// conformance keeps the token.
+type Change struct {
+	// Cursor counts changes from 1, with no gaps, the same on every node.
+	Cursor   uint64
+	Old, New *Entry
+	// Closed is the last version, Ended or Cancelled, when New is nil.
+	Closed *Entry
+}
+
+// Observer follows the index. Its methods run in the ordered step, with no
+// lock held, so they must only enqueue.
+type Observer interface {
+	Changed(Change)
+	// Reset says that the whole state was replaced by the one at cursor.
+	Reset(cursor uint64)
+}

@@ -1,0 +1,82 @@
+package index
+
+import "github.com/airpact/airpact/internal/rules/geo"
+
+// The index's present trails true time: by a reading and a round as a rule, and by any
+// amount while the log stalls. So a clearance is never judged by the present alone. It
+// carries AnswerBy, the latest time at which its proposer will still give the answer, and
+// every drone whose plan ends by then holds its place against it. How long the command
+// takes to be ordered then makes no difference.
+//
+// The hazard is published early only for a drone whose place the plan may want, so a
+// slot that was booked after it is not flagged for nothing.
+
+// MaxForesight is the furthest past the present that a command can make an alarm ring.
+// A command that looks further waits for the present, so no one clock moves the index.
+const MaxForesight = 10 * second
+
+// foresee readies the sky for a clearance of any of the plans, at any delay in a window.
+// It returns nil, or the verdict of a command that must be sent again.
+func (s *state) foresee(by, window int64, self ID, plans ...*geo.Plan) *Verdict {
+	if s.alarms.next.Load() > by {
+		return nil
+	}
+	if by > s.present()+MaxForesight {
+		return timeBehind()
+	}
+	var around geo.Box
+	first, last := geo.Forever, geo.Always
+	for n, p := range plans {
+		start, end := p.Span()
+		first, last = min(first, start), max(last, end+window)
+		if n == 0 {
+			around = boxOf(p)
+		} else {
+			around = around.Union(boxOf(p))
+		}
+	}
+	var due []ID
+	s.alarms.Scan(func(a alarm) bool {
+		wanted := a.ends <= by && a.ends < last && first < max(a.ends, by)+HazardLife && a.place.Meets(around)
+		if wanted && a.id != self {
+			due = append(due, a.id)
+		}
+		return a.at <= by
+	})
+	work := 0
+	for _, id := range due {
+		if work >= 4*expiryBudget {
+			return timeBehind()
+		}
+		r := s.row(id)
+		work += hazardWork + r.entry.Plan.Len()
+		s.ring(r)
+	}
+	return nil
+}
+
+func boxOf(p *geo.Plan) geo.Box {
+	box := p.Box(0)
+	for i := 1; i < p.Len(); i++ {
+		box = box.Union(p.Box(i))
+	}
+	return box
+}
+
+// overdue returns when the hazard that e is still to be given would start, or geo.Forever, and a box that holds it.
+func (e *Entry) overdue() (from int64, place geo.Box) {
+	_, end := e.Plan.Span()
+	switch {
+	case e.Overdue:
+		return geo.Forever, place
+	case e.Source == FromStandard:
+		return e.Expires, boxOf(e.Plan).Grown(HazardReachM)
+	case e.Seen.Pad != 0:
+		return end, e.Plan.Box(e.Seen.Pad - 1)
+	}
+	return end, e.Seen.box().Grown(NonconformingRadiusM + 10)
+}
+
+func timeBehind() *Verdict {
+	return because(Deferred, "the pool's time is behind, and a drone may be overdue: try again in a moment")
+}

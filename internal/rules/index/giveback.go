@@ -1,0 +1,85 @@
+package index
+
+import (
+	"slices"
+
+	"github.com/airpact/airpact/internal/rules/geo"
+)
+
+// A flight in the air can give back what it no longer needs. Only times change, and only
+// inward, so that needs no search and can conflict with nothing. Every volume stays in
+// the plan, and so its pads are still its pads.
+
+// GiveBack shortens the volumes of the owner's activated flight, and gives it a new token.
+type GiveBack struct {
+	ID ID
+	// IfMatch must be the present token.
+	IfMatch Token
+	// Nonce goes into the new token. Encode draws one if it is zero.
+	Nonce [16]byte
+	// Cuts has one element for each volume.
+	Cuts []Cut
+}
+
+// Cut is how much later a volume starts, and how much sooner it ends. Some of it must be left.
+type Cut struct{ Later, Sooner int64 }
+
+func (c *GiveBack) fields(k *codec) {
+	k.array(c.ID[:])
+	k.array(c.IfMatch[:])
+	k.nonce(&c.Nonce)
+	list(k, &c.Cuts, geo.MaxVolumes, func(cut *Cut) {
+		number(k, &cut.Later)
+		number(k, &cut.Sooner)
+	})
+}
+
+// shorten returns nil if the cuts do not fit the plan.
+func (c *GiveBack) shorten(p *geo.Plan) *shape {
+	if len(c.Cuts) != p.Len() || slices.ContainsFunc(c.Cuts, func(cut Cut) bool {
+		return min(cut.Later, cut.Sooner) < 0 || max(cut.Later, cut.Sooner) > lastTime
+	}) {
+		return nil
+	}
+	volumes := p.Volumes()
+	for i, cut := range c.Cuts {
+		volumes[i].Start += cut.Later
+		volumes[i].End -= cut.Sooner
+	}
+	shorter, err := geo.NewPlan(volumes)
+	if err != nil {
+		return nil
+	}
+	return newShape(shorter)
+}
+
+func (c *GiveBack) prepare(s *state, party string) step {
+	shortened := byPlan(s.get(c.ID), c.shorten)
+	return on(c.ID, func(s *state, r row) *Verdict {
+		old := r.entry
+		switch {
+		case old.Owner != party || !old.isFlight():
+			return notYours()
+		case old.Token != c.IfMatch:
+			return wrongToken()
+		case old.State != Activated || old.Seen == nil || old.Overdue:
+			return because(WrongState, "only a drone that is in the air, and keeps to its plan, can give some back")
+		}
+		if v := s.spend(party); v != nil {
+			return v
+		}
+		sh := shortened(old)
+		if sh == nil {
+			return because(Invalid, "the cuts do not fit the plan")
+		}
+		// Its alarm must still be ahead, or the drone's sky would have a gap.
+		if _, end := sh.Plan.Span(); end <= s.present()+OverdueLead || !(Alternative{Plan: sh.Plan}).holdsDrone(old, s.present()) {
+			return leavesDrone()
+		}
+		e := *old
+		e.Plan, e.weight, e.Token = sh.Plan, weigh(sh.Plan), newToken(c.Nonce, s.seq)
+		e.Expires = s.expiryOf(&e)
+		s.write(r, &e, sh)
+		return &Verdict{Outcome: Done, Entry: &e}
+	})
+}

@@ -1,0 +1,181 @@
+// Package index is the pool's shared record of who holds which sky: a
+// deterministic state machine with no I/O and no clock. docs/index.md has the rules.
+//
+// A command is judged in two steps. Prepare runs on any goroutine, before the
+// command is ordered, and does the costly work: decoding, and the search for
+// overlaps. Apply runs in log order and checks only what has changed since.
+// A verdict depends on the command and on the state at Apply, and never on
+// when Prepare ran, on map order or on the shape of a tree.
+//
+// Reads may run on any goroutine. They show the local copy: take a replica
+// barrier first if they must be fresh.
+package index
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/airpact/airpact/internal/rules/charter"
+)
+
+// Index is one copy of the index. It satisfies replica.Machine.
+type Index struct {
+	first *rules
+	state atomic.Pointer[state]
+	// ordered is held by whatever changes the state, and guards observers.
+	ordered   sync.Mutex
+	observers []*Observer
+	surveyed  atomic.Pointer[func(*Surveyed)]
+	echoes    sync.Map // of *echoes, by provider
+	// writing counts this node's own writes that are under way.
+	writing atomic.Int64
+}
+
+// New returns an empty index under the pool's first charter.
+func New(first *charter.Charter) (*Index, error) {
+	r, err := newRules(first.Clone(), nil)
+	if err != nil {
+		return nil, fmt.Errorf("index: %w", err)
+	}
+	x := &Index{first: r}
+	x.Reset()
+	return x, nil
+}
+
+// step is the part of a command that must run in order.
+type step func(*state) *Verdict
+
+// answer is a step whose verdict is known ahead.
+func answer(v *Verdict) step { return func(*state) *Verdict { return v } }
+
+// fenced is a command that carries a Basis.
+type fenced interface {
+	// fence returns false if the command is exempt.
+	fence() (id ID, basis uint64, ok bool)
+}
+
+// Prepared is a command that is ready to be applied, once.
+type Prepared struct {
+	command Command
+	step    step
+	fenced  bool
+	key     ID
+	basis   uint64
+	// legacy is set if an earlier release wrote the command, and preparedInLegacy
+	// if the state was under such a release's rules when step was made.
+	legacy, preparedInLegacy bool
+	// presumed is set if command came inside a Presuming.
+	presumed *presumption
+}
+
+// Prepare decodes a command from the provider party, and returns a *Prepared.
+// Any bytes will do: bad ones are Invalid when applied.
+func (x *Index) Prepare(party string, command []byte) any {
+	c, err := Decode(command)
+	if err != nil {
+		return &Prepared{step: answer(because(Invalid, "%v", err))}
+	}
+	if command[0] == legacyFormat {
+		return x.PrepareLegacy(party, c)
+	}
+	return x.PrepareCommand(party, c)
+}
+
+// PrepareCommand is Prepare for a typed command, which must not change afterwards.
+func (x *Index) PrepareCommand(party string, c Command) *Prepared {
+	s := x.state.Load()
+	p := &Prepared{command: c, preparedInLegacy: s.legacy.Load()}
+	p.step = c.prepare(s, party)
+	if outer, ok := c.(*Presuming); ok {
+		p.command, p.presumed = outer.Command, &presumption{revokedKey(party), outer.Since}
+	}
+	if f, ok := p.command.(fenced); ok {
+		var id ID
+		id, p.basis, p.fenced = f.fence()
+		p.key = scoped(party, id)
+	}
+	return p
+}
+
+// Apply applies a *Prepared from the same party, and returns a *Verdict.
+func (x *Index) Apply(party string, prepared any) any {
+	return x.ApplyPrepared(party, prepared.(*Prepared))
+}
+
+// ApplyPrepared is Apply with types.
+func (x *Index) ApplyPrepared(party string, p *Prepared) *Verdict {
+	x.ordered.Lock()
+	defer x.ordered.Unlock()
+	s := x.state.Load()
+	s.adopt(party, p)
+	s.seq++
+	v := s.judge(party, p)
+	v.Seq = s.seq
+	x.noteEchoes(party, p.key, p.command, v)
+	s.publish()
+	for _, change := range s.changes {
+		for _, o := range x.observers {
+			(*o).Changed(change)
+		}
+	}
+	clear(s.changes)
+	s.changes = s.changes[:0]
+	return v
+}
+
+func (s *state) judge(party string, p *Prepared) *Verdict {
+	if p.presumed != nil && !p.presumed.holds(s) {
+		return because(Superseded, "a credential may have been revoked since: ask the book")
+	}
+	if s.rules.Load().members[party] == nil {
+		return notMember(party)
+	}
+	if p.fenced && !s.fence.pass(p.key, p.basis, s.seq, s.clock.steady) {
+		return because(Superseded, "a later attempt has been answered, or this one is too old: build it again")
+	}
+	return p.step(s)
+}
+
+// Reset goes back to the state that New made.
+func (x *Index) Reset() {
+	s := newState()
+	s.legacy.Store(true)
+	s.setRules(x.first)
+	x.install(s)
+}
+
+func (x *Index) install(s *state) {
+	x.ordered.Lock()
+	defer x.ordered.Unlock()
+	s.publish()
+	s.surveyed = &x.surveyed
+	for _, t := range s.tickets {
+		t.start(s, newShape(t.plan))
+	}
+	if old := x.state.Swap(s); old != nil {
+		for _, t := range old.tickets {
+			t.cancel()
+		}
+	}
+	for _, o := range x.observers {
+		(*o).Reset(s.cursor)
+	}
+}
+
+// Observe tells o of every change after the cursor that it returns, until stop is called.
+func (x *Index) Observe(o Observer) (cursor uint64, stop func()) {
+	x.ordered.Lock()
+	defer x.ordered.Unlock()
+	return x.state.Load().cursor, x.observe(o)
+}
+
+func (x *Index) observe(o Observer) (stop func()) {
+	x.observers = append(x.observers, &o)
+	return func() {
+		x.ordered.Lock()
+		defer x.ordered.Unlock()
+		x.observers = slices.DeleteFunc(x.observers, func(other *Observer) bool { return other == &o })
+	}
+}

@@ -1,0 +1,293 @@
+package index
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/airpact/airpact/internal/rules/geo"
+)
+
+// model is the sky as an observer knows it, judged by comparing every pair of volumes.
+type model map[ID]*Entry
+
+func (m model) Reset(uint64) {}
+
+func (m model) Changed(c Change) {
+	if c.New == nil {
+		delete(m, c.Old.ID)
+	} else {
+		m[c.New.ID] = c.New
+	}
+}
+
+func bruteOverlap(a, b *geo.Plan) bool {
+	for i := range a.Len() {
+		for j := range b.Len() {
+			if geo.Overlap(a, i, b, j) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (m model) overlapping(id ID, p *geo.Plan, keep func(*Entry) bool) []*Entry {
+	var found []*Entry
+	for _, other := range slices.SortedFunc(maps.Keys(m), ID.Compare) {
+		if e := m[other]; e.ID != id && e.Flight != id && keep(e) && bruteOverlap(p, e.Plan) {
+			found = append(found, e)
+		}
+	}
+	return found
+}
+
+// blockers are what a plan that keeps no overlap must avoid.
+func (m model) blockers(c *Commit, p *geo.Plan) []*Entry {
+	return m.overlapping(c.ID, p, func(e *Entry) bool { return e.Kind != Reservation || e.Priority >= c.Priority })
+}
+
+// bruteKeeps reports whether next overlaps other only inside old.
+func bruteKeeps(old, next, other *geo.Plan) bool {
+	for i, a := range next.Volumes() {
+		for j, b := range other.Volumes() {
+			var around []int
+			same := false
+			for n, o := range old.Volumes() {
+				if o.Start <= max(a.Start, b.Start) && o.End >= min(a.End, b.End) && o.FloorM <= max(a.FloorM, b.FloorM) && o.CeilingM >= min(a.CeilingM, b.CeilingM) {
+					around, same = append(around, n), same || geo.SameOutline(old, n, next, i)
+				}
+			}
+			if geo.Overlap(next, i, other, j) && !same && !unmetered().SharedLiesIn(next, i, other, j, old, around, new(1<<30)) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// conflicts are the blockers that the part of a plan meets, less those that the whole may keep.
+func (m model) conflicts(c *Commit, whole, part *geo.Plan) []*Entry {
+	old := m[c.ID]
+	return slices.DeleteFunc(m.blockers(c, part), func(e *Entry) bool {
+		return old != nil && old.State != Accepted && (e.Kind != Reservation || e.Priority > c.Priority) && bruteKeeps(old.Plan, whole, e.Plan)
+	})
+}
+
+// expect tries every delay that puts the start of a volume at the end of another.
+// It returns the plan that would be granted too.
+func (m model) expect(p pool, c *Commit) (*Verdict, *geo.Plan) {
+	now, window, tries := p.Now(), c.Window, []int64{0}
+	if p.Get(c.ID).underWay(p.Present()) { // Observers are not told of sightings.
+		window = 0
+	}
+	for _, e := range m {
+		for _, theirs := range e.Plan.Volumes() {
+			for i := range c.Plan.Len() {
+				if start, _ := c.Plan.Times(i); theirs.End > start && theirs.End-start <= window {
+					tries = append(tries, theirs.End-start)
+				}
+			}
+		}
+	}
+	slices.Sort(tries)
+	v := &Verdict{WindowFull: window > 0}
+	for _, delay := range slices.Compact(tries) {
+		if len(m.blockers(c, c.Plan.Shift(delay))) == 0 {
+			v.Delay, v.WindowFull = delay, false
+			break
+		}
+	}
+	whole := c.Plan.Shift(v.Delay)
+	granted := whole
+	if _, end := whole.Span(); len(m.conflicts(c, whole, whole)) > 0 && end > now {
+		granted = withoutPast(whole, now)
+	}
+	v.Conflicts = m.conflicts(c, whole, granted)
+	v.WindowFull = v.WindowFull && len(v.Conflicts) > 0
+	v.Missed = m.overlapping(c.ID, granted, func(e *Entry) bool { return !slices.Contains(c.Key, e.Token) })
+	return v, granted
+}
+
+func (m model) checkCommit(t require.TestingT, p pool, party string, c *Commit) {
+	want, granted := m.expect(p, c)
+	dry := p.Check(party, c)
+	got := p.send(party, c)
+	if !slices.Contains([]Outcome{Created, Done, Refused, Deferred}, got.Outcome) {
+		return
+	}
+	require.Equal(t, ids(want.Conflicts...), ids(got.Conflicts...))
+	require.Equal(t, ids(want.Missed...), ids(got.Missed...))
+	require.Equal(t, len(want.Conflicts)+len(want.Missed)+len(got.ClosedRegions) > 0, got.Outcome == Refused)
+	require.Equal(t, []any{want.Delay, want.WindowFull, ids(want.Conflicts...)}, []any{dry.Delay, dry.WindowFull, ids(dry.Conflicts...)})
+	if got.Outcome.OK() {
+		require.Equal(t, granted.Volumes(), got.Entry.Plan.Volumes())
+	}
+}
+
+func (m model) checkQuery(t require.TestingT, p pool, area *geo.Plan) {
+	var want []Match
+	for _, e := range m.overlapping(idOf("none"), area, func(*Entry) bool { return true }) {
+		match := Match{Entry: e}
+		for i := range e.Plan.Len() {
+			if geo.Overlap(area, 0, e.Plan, i) {
+				match.Volumes = append(match.Volumes, i)
+			}
+		}
+		want = append(want, match)
+	}
+	for _, query := range []func(*geo.Plan, ID, int) Page{p.Query, p.state.Load().scan} {
+		page := query(area, ID{}, 2)
+		got := page.Matches
+		for page.Next != (ID{}) {
+			page = query(area, page.Next, 2)
+			got = append(got, page.Matches...)
+		}
+		require.True(t, slices.EqualFunc(want, got, func(a, b Match) bool {
+			return a.Entry.ID == b.Entry.ID && a.Entry.Cursor == b.Entry.Cursor && slices.Equal(a.Volumes, b.Volumes)
+		}), "want %v, got %v", want, got)
+	}
+}
+
+func TestAgainstBruteForce(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		p, m := newPool(t), model{}
+		p.Observe(m)
+		g := newTraffic(p, rapid.Uint64().Draw(t, "seed"))
+		for range rapid.IntRange(100, 250).Draw(t, "commands") {
+			party, c := g.next()
+			if commit, ok := c.(*Commit); ok && commit.Kind == Reservation {
+				m.checkCommit(t, p, party, commit)
+			} else if v := p.send(party, c); v.Outcome == Done && v.Entry != nil && v.Entry.State == Activated {
+				if _, ok := c.(*Activate); ok {
+					require.Empty(t, m.overlapping(v.Entry.ID, withoutPast(v.Entry.Plan, p.Now()), func(e *Entry) bool {
+						return e.Kind != Reservation || e.Priority >= v.Entry.Priority
+					}))
+				}
+			}
+			m.checkQuery(t, p, plan(g.volume()))
+		}
+		require.NoError(t, p.Verify())
+	})
+}
+
+// told is a verdict as text, with each entry as its digest.
+func told(v *Verdict) string {
+	var b bytes.Buffer
+	fmt.Fprintln(&b, v.Outcome, v.Reason, v.Seq, v.ClosedRegions, v.WindowFull, v.Delay)
+	for _, entries := range [][]*Entry{{v.Entry}, v.Conflicts, v.Missed, v.Flags, v.Outranks} {
+		for _, e := range entries {
+			if e != nil {
+				fmt.Fprintf(&b, "%x ", e.digest())
+			}
+		}
+		b.WriteByte('\n')
+	}
+	return b.String()
+}
+
+func TestVerdictsDoNotDependOnWhenPrepareRan(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		first, second := newPool(t), newPool(t)
+		seed := rapid.Uint64().Draw(t, "seed")
+		log, want := newTraffic(first, seed).record(300)
+		r, lead := rand.New(rand.NewPCG(seed, 2)), rapid.SampledFrom([]int{3, 20, 300}).Draw(t, "lead")
+		requireSameVerdicts(t, second, log, want, r, lead)
+		require.Equal(t, first.Hash(), second.Hash())
+		require.Equal(t, first.snapshot(), second.snapshot())
+		for _, party := range parties {
+			require.Equal(t, first.Usage(party), second.Usage(party))
+		}
+	})
+}
+
+func TestPrepareReadsAndSnapshotsRunBesideApply(t *testing.T) {
+	first, second := newPool(t), newPool(t)
+	log, want := newTraffic(first, 1).record(5000)
+	outcomes := map[Outcome]bool{}
+	var readers sync.WaitGroup
+	var done atomic.Bool
+	readers.Go(func() {
+		for g := newTraffic(second, 2); !done.Load(); {
+			c := g.commit("a", idOf(1), nil)
+			second.Check("a", c)
+			second.Query(c.Plan, ID{}, 10)
+			second.state.Load().scan(c.Plan, ID{}, 10)
+			second.snapshot()
+		}
+	})
+	defer readers.Wait()
+	defer done.Store(true)
+	queue := make(chan chan any, 16)
+	go func() {
+		for _, c := range log {
+			result := make(chan any, 1)
+			queue <- result
+			go func() { result <- second.Prepare(c.Party, c.Command) }()
+		}
+	}()
+	for i, c := range log {
+		require.Equal(t, told(want[i]), told(second.Apply(c.Party, <-<-queue).(*Verdict)), "command %d", i)
+		outcomes[want[i].Outcome] = true
+	}
+	require.Equal(t, first.Hash(), second.Hash())
+	for _, o := range []Outcome{Created, Done, Repeated, Refused, Deferred, Superseded, NeedsToken, Gone, WrongState, Forbidden} {
+		require.True(t, outcomes[o], "the traffic is never %s", o)
+	}
+}
+
+func TestShapesWrapAroundTheAntimeridianAndThePoles(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		place := rapid.Custom(func(t *rapid.T) geo.Volume {
+			v := pad(0, hour)
+			v.RadiusM = rapid.SampledFrom([]float64{10, 50_000}).Draw(t, "radius")
+			v.Center.Lng = rapid.SampledFrom([]float64{-180, -179.5, -90, 0, 60, 179.5, 180}).Draw(t, "lng")
+			v.Center.Lat = rapid.SampledFrom([]float64{-90, 0, 89.8, 90}).Draw(t, "lat")
+			return v
+		})
+		a, b := plan(rapid.SliceOfN(place, 1, 40).Draw(t, "a")...), plan(place.Draw(t, "b"))
+		require.Equal(t, bruteOverlap(a, b), !eachOverlap(newShape(a), b, unmetered(), func(int, int) bool { return false }))
+	})
+}
+
+// A flight that keeps moving within an area, and changing its token, must show
+// in every query exactly once and exactly as it was at the query's cursor.
+func TestQueryIsOfOneMoment(t *testing.T) {
+	p, seen := newPool(t), new(recorder)
+	f := p.fly("a", flight("f", pad(0, hour)))
+	base, _ := p.Observe(seen)
+	area := plan(rectangle(0, 0, 10_000, 2000, 30*minute, hour))
+	var pages []Page
+	var reader sync.WaitGroup
+	var done atomic.Bool
+	reader.Go(func() {
+		for len(pages) < 100_000 && !done.Load() {
+			pages = append(pages, p.Query(area, ID{}, 10))
+		}
+	})
+	for i := range 2000 {
+		where := disc(1000+float64(i%8)*1000, 1000, 30, 0, hour)
+		f = p.must(Done, "a", flight("f", where).over(f)).Entry
+		where.End = t0 + minute
+		p.must(Done, "a", stray(f, Nonconforming, where))
+		p.must(Done, "a", &Recover{ID: f.ID})
+	}
+	done.Store(true)
+	reader.Wait()
+	for _, page := range pages {
+		require.Len(t, page.Matches, 1)
+		shown := page.Matches[0].Entry
+		require.LessOrEqual(t, shown.Cursor, page.Cursor)
+		for _, later := range seen.changes[shown.Cursor-base : page.Cursor-base] {
+			require.NotSame(t, shown, later.Old)
+		}
+	}
+}

@@ -1,0 +1,141 @@
+package index
+
+import (
+	"slices"
+
+	"github.com/airpact/airpact/internal/rules/geo"
+)
+
+// A standard intent that is off nominal sends its planned volumes and its
+// off-nominal ones in one list. The index takes them apart again, so that it looks
+// like a native flight: what lies in the cleared plan stays a reservation, and only
+// the rest is a hazard. That hazard lasts as long as the intent's version does.
+// If nothing planned is left, the intent's own entry is the hazard.
+
+// applyOffNominal needs no search, since it clears nothing new.
+func (f *filing) applyOffNominal(s *state, old row) *Verdict {
+	e := f.entry(s, old.entry)
+	sh, a, quotas := f.granted, s.accounts[f.party], s.rules.Load().quotas(f.party)
+	kept, added := f.parts(old.entry)
+	var hazard *Entry
+	if kept != nil {
+		sh = newShape(kept)
+		e.Kind, e.Plan, e.weight = Reservation, kept, weigh(kept)
+		e.Priority, e.Undeclared, e.Shared = old.entry.Priority, old.entry.Undeclared, old.entry.Shared
+		if old.entry.Learned { // That priority was the last version's, and may have been outranked.
+			e.Priority, e.Shared = 0, true
+		}
+	}
+	if added != nil {
+		hazard = &Entry{
+			Kind: Hazard, Source: FromStandard, State: e.State, Undeclared: e.Undeclared, Owner: e.Owner, Custodian: e.Owner,
+			Token: newToken(e.Token, s.cursor), Plan: added, Flight: e.ID, StateSince: e.StateSince, Expires: lastTime, weight: weigh(added),
+		}
+		if over := a.afford(quotas, s.hazardOf(e.ID, f.party).entry, hazard); over != nil {
+			return over.about(old.entry)
+		}
+	}
+	if over := a.afford(s.quotasAt(f.party, e.Priority), old.entry, e); over != nil {
+		return over.about(old.entry)
+	}
+	was := s.hazards[e.ID]
+	if hazard != nil {
+		hazard.ID = s.unusedID(hazard.Token)
+		s.write(row{}, hazard, newShape(added))
+	}
+	_, e.Expires = f.Plan.Span()
+	s.write(old, e, sh)
+	s.withdraw(was)
+	return &Verdict{Outcome: Done, Entry: e}
+}
+
+// splitOffNominal returns the parts of p that lie in the cleared plan, and those
+// that do not. Both are nil if p cannot be taken apart.
+func splitOffNominal(p, cleared *geo.Plan) (kept, added *geo.Plan) {
+	var planned, extra []geo.Volume
+	alike, budget := byBox(cleared), keepBudget*16
+	for i, v := range p.Volumes() {
+		candidates := alike[p.Box(i)]
+		if budget -= len(candidates); budget < 0 {
+			return nil, nil
+		}
+		at := slices.IndexFunc(candidates, func(n int) bool {
+			o := cleared.Extent(n)
+			return o.Start < v.End && v.Start < o.End && o.FloorM <= v.FloorM && v.CeilingM <= o.CeilingM && geo.SameOutline(cleared, n, p, i)
+		})
+		if at < 0 {
+			extra = append(extra, v)
+			continue
+		}
+		start, end := cleared.Times(candidates[at])
+		planned = appendDuring(planned, v, start, end)
+		extra = appendDuring(appendDuring(extra, v, v.Start, start), v, end, v.End)
+	}
+	if _, err := geo.NewPlan(slices.Concat(planned, extra)); err != nil || len(planned) == 0 {
+		return nil, nil
+	}
+	kept, _ = geo.NewPlan(planned)
+	added, _ = geo.NewPlan(extra) // It is nil if there are none.
+	return kept, added
+}
+
+// appendDuring appends the part of v that lies between two times, if there is one.
+func appendDuring(dst []geo.Volume, v geo.Volume, start, end int64) []geo.Volume {
+	v.Start, v.End = max(v.Start, start), min(v.End, end)
+	if v.Start >= v.End {
+		return dst
+	}
+	return append(dst, v)
+}
+
+// parts is splitOffNominal against the entry in force, which it remembers.
+func (f *filing) parts(old *Entry) (kept, added *geo.Plan) {
+	if old == nil || old.Kind != Reservation {
+		return nil, nil
+	}
+	if f.splitBy != old.Plan {
+		f.splitBy = old.Plan
+		f.kept, f.added = splitOffNominal(f.Plan, old.Plan)
+	}
+	return f.kept, f.added
+}
+
+// overstay keeps the last volumes of a standard intent whose time is about to end.
+// The standard gives a DSS no positions, so that is all that is known of its drone.
+func (s *state) overstay(e *Entry) {
+	var last []geo.Volume
+	whole := s.whole(e)
+	for i := 0; i < whole.Len() && len(last) < MaxHazardVolumes; i++ {
+		if _, end := whole.Times(i); end == e.Expires {
+			v := whole.Volume(i)
+			v.Start, v.End = end, max(end, s.present())+OverstayLife
+			last = append(last, v)
+		}
+	}
+	if p, err := geo.NewPlan(last); err == nil {
+		s.presume(e, p)
+	}
+}
+
+// whole needs mu, outside the ordered step.
+func (s *state) whole(e *Entry) *geo.Plan {
+	added := s.hazardOf(e.ID, e.Owner).entry
+	if added == nil {
+		return e.Plan
+	}
+	p, _ := geo.NewPlan(append(e.Plan.Volumes(), added.Plan.Volumes()...)) // splitOffNominal has tried it.
+	return p
+}
+
+// Whole returns a standard reference as its manager sees it: with its off-nominal volumes in its plan.
+func (x *Index) Whole(e *Entry) *Entry {
+	if e.State < Nonconforming {
+		return e
+	}
+	s := x.state.Load()
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	whole := *e
+	whole.Plan = s.whole(e)
+	return &whole
+}

@@ -1,0 +1,193 @@
+package index
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/space"
+)
+
+// Match is an entry, and which of its volumes overlap an area, in order.
+type Match struct {
+	Entry   *Entry
+	Volumes []int
+}
+
+// Page is part of the answer to a query, as of one moment.
+type Page struct {
+	// Position is that of the last Change that the page reflects. The first page's
+	// joins up with the changes that follow.
+	Position
+	// Matches are sorted by ID.
+	Matches []Match
+	// Next is zero on the last page, and otherwise the after for the next one.
+	Next ID
+
+	// volumes holds the Volumes of all the matches.
+	volumes []int
+}
+
+// Query returns the open entries with IDs above after that overlap the first
+// volume of area. A page ends once it holds maxVolumes. An entry that overlaps
+// the area for as long as the pages are being read is on exactly one of them.
+func (x *Index) Query(area *geo.Plan, after ID, maxVolumes int) (page Page) {
+	x.QueryInto(&page, area, after, maxVolumes)
+	return page
+}
+
+// Clear empties a page, so that it keeps no entry alive, and leaves it its memory.
+func (p *Page) Clear() {
+	clear(p.Matches)
+	*p = Page{Matches: p.Matches[:0], volumes: p.volumes[:0]}
+}
+
+// QueryInto is Query in the memory of an earlier page, which it overwrites.
+func (x *Index) QueryInto(page *Page, area *geo.Plan, after ID, maxVolumes int) {
+	page.Clear()
+	s := x.state.Load()
+	q := s.searcher()
+	defer q.release()
+	at, ok := q.within(area)
+	if !ok {
+		*page = s.scan(area, after, maxVolumes)
+		return
+	}
+	found := slices.DeleteFunc(q.seen, func(f sighting) bool { return f.entry.Kind == claim || !idLess(after, f.entry.ID) })
+	slices.SortFunc(found, func(a, b sighting) int {
+		switch {
+		case a.prefix != b.prefix:
+			return cmp.Compare(a.prefix, b.prefix)
+		case a.entry == b.entry:
+			return a.volume - b.volume
+		}
+		return a.entry.ID.Compare(b.entry.ID)
+	})
+	page.Position, page.volumes = at, slices.Grow(page.volumes, len(found))
+	for _, f := range found {
+		if !page.add(f.entry, f.volume, maxVolumes) {
+			break
+		}
+	}
+}
+
+type sighting struct {
+	prefix uint64 // of the entry's ID
+	entry  *Entry
+	volume int
+}
+
+// within fills q.seen with the volumes that overlap an area at one moment, unless the area is too busy.
+func (q *searcher) within(area *geo.Plan) (at Position, ok bool) {
+	s := q.s
+	b, mark := space.BoundsOf(area, 0), s.sky.mark.Load()
+	if !q.gather(area) {
+		return at, false
+	}
+	readAhead(q.found)
+	if len(q.found) > 0 {
+		rough := geo.NewRough(area)
+		q.found = slices.DeleteFunc(q.found, func(c candidate) bool { return c.slot.born > mark || !rough.Overlaps(c.slot.plan, c.volume) })
+	}
+	for range 3 {
+		var room [16]arrival
+		arrivals, now, known := s.since(room[:0], mark, b, false)
+		if !known {
+			break
+		}
+		for _, a := range arrivals {
+			for i := range a.slot.plan.Len() {
+				if geo.Overlap(area, 0, a.slot.plan, i) {
+					q.found = append(q.found, candidate{a.slot, i})
+				}
+			}
+		}
+		if q.sight(now) {
+			return now.Position, true
+		}
+		mark = now.mark
+	}
+	return at, false
+}
+
+// gather fills q.found with the candidates for an area, and returns false if there are too many.
+func (q *searcher) gather(area *geo.Plan) bool {
+	const most = 1 << 14
+	start, end := area.Times(0)
+	q.s.sky.index.Search(area, 0, start, end, func(t *slot, volume int) bool {
+		q.found = append(q.found, candidate{t, volume})
+		return len(q.found) <= most
+	})
+	return len(q.found) <= most
+}
+
+// readAhead waits for the cache misses of many candidates together. Its result means nothing.
+//
+//go:noinline
+func readAhead(found []candidate) (sum uint64) {
+	for _, c := range found {
+		sum += c.slot.born
+	}
+	for _, c := range found {
+		e := c.slot.entry.Load()
+		sum += e.Cursor + uint64(e.Kind)
+	}
+	return sum
+}
+
+// sight fills q.seen with those found that were in the sky at a moment just past. It
+// returns false if one has changed since in a way that hides how it was then.
+func (q *searcher) sight(then moment) bool {
+	clear(q.seen)
+	q.seen = q.seen[:0]
+	for _, c := range q.found {
+		if !c.slot.liveAt(then.mark) {
+			continue
+		}
+		e := c.slot.entry.Load()
+		if e.Cursor > then.Cursor {
+			return false
+		}
+		q.seen = append(q.seen, sighting{binary.BigEndian.Uint64(e.ID[:]), e, c.volume})
+	}
+	return true
+}
+
+// scan answers a wide query from a frozen copy, in the order of the page, with no lock.
+func (s *state) scan(area *geo.Plan, after ID, maxVolumes int) (page Page) {
+	frozen, at := s.frozen()
+	page.Position = at
+	start, end := area.Times(0)
+	frozen.Ascend(row{id: after}, func(r row) bool {
+		if r.slot == nil || r.id == after {
+			return true
+		}
+		plan := r.slot.plan
+		if begins, ends := plan.Span(); ends <= start || end <= begins {
+			return true
+		}
+		for i := range plan.Len() {
+			if geo.Overlap(area, 0, plan, i) && !page.add(r.entry, i, maxVolumes) {
+				return false
+			}
+		}
+		return true
+	})
+	return page
+}
+
+// add takes volumes that come in order. It returns false if the page was full.
+func (p *Page) add(e *Entry, volume, maxVolumes int) bool {
+	if n := len(p.Matches); n == 0 || p.Matches[n-1].Entry != e {
+		if n > 0 && len(p.volumes) >= maxVolumes {
+			p.Next = p.Matches[n-1].Entry.ID
+			return false
+		}
+		p.Matches = append(p.Matches, Match{Entry: e})
+	}
+	p.volumes = append(p.volumes, volume)
+	last := &p.Matches[len(p.Matches)-1]
+	last.Volumes = slices.Clip(p.volumes[len(p.volumes)-len(last.Volumes)-1:])
+	return true
+}

@@ -1,0 +1,195 @@
+package index
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/space"
+)
+
+// Reader makes the reads that search the sky, for one request. They hold up nothing
+// else, and stop within a millisecond of the end of its context, with that context's
+// error. A Reader serves one goroutine.
+type Reader struct {
+	s     *state
+	ctx   context.Context
+	meter *geo.Meter
+}
+
+// Reader returns a reader of the local copy.
+func (x *Index) Reader(ctx context.Context) *Reader {
+	return &Reader{x.state.Load(), ctx, geo.LocalMeter(ctx)}
+}
+
+// Cost is about the processor time that the reads so far have taken.
+func (r *Reader) Cost() time.Duration { return time.Duration(r.meter.Spent()) }
+
+func result[T any](r *Reader, value T) (T, error) {
+	if r.meter.Over() {
+		return *new(T), r.ctx.Err()
+	}
+	return value, nil
+}
+
+// Check judges a reservation's plan as a Commit from party would be judged now,
+// with a whole key, and changes nothing. The outcome is Done, Refused, WrongState,
+// Invalid or Forbidden. Only Priority, the plans, Window and LeavesDrone are used, and ID
+// if it is party's, so that a flight does not conflict with its own plan.
+func (r *Reader) Check(party string, c *Commit) (*Verdict, error) {
+	s, present := r.s, r.s.shownPresent.Load()
+	id, old := s.own(party, c.ID)
+	dry := &Commit{ID: id, Priority: c.Priority, Plan: c.Plan, Alternatives: c.Alternatives, Window: c.Window, LeavesDrone: c.LeavesDrone}
+	if v := dry.checkPlan(); v != nil {
+		return v, nil
+	}
+	if v := cmp.Or(dry.checkRights(s.rules.Load(), party), dry.checkTimes(s.shownNow.Load()), dry.checkHoldsDrone(old, present)); v != nil {
+		return v, nil
+	}
+	f := &filing{Commit: dry, party: party}
+	f.consider(s, old, present)
+	if f.choice == nil {
+		f.survey.read(s, r.meter)
+	} else {
+		f.choice.read(s, r.meter)
+	}
+	if r.meter.Over() {
+		return nil, r.ctx.Err()
+	}
+	if f.choice != nil {
+		f.choose(s)
+	}
+	if len(f.survey.hits) > MaxOverlaps {
+		return tooManyOverlaps(), nil
+	}
+	f.derive(s.rules.Load())
+	v, _ := f.weighUp(s, false)
+	return v.about(old), nil
+}
+
+// EarliestDelay returns the least delay at which nothing would block one of c's plans,
+// whatever its Window. It returns false if there is none within LongestWindow,
+// if the flight is under way, or if the context ends first.
+func (r *Reader) EarliestDelay(party string, c *Commit) (int64, bool) {
+	s := r.s
+	id, old := s.own(party, c.ID)
+	v := &survey{s: s, meter: r.meter, request: request{self: id}}
+	if v.rivalry.set(s, c.Priority, false, old); v.rivalry.underWay {
+		return 0, false
+	}
+	s.sky.settle()
+	v.mark = s.sky.mark.Load()
+	q := s.searcher()
+	defer q.release()
+	least := geo.Forever
+	for _, v.asked = range c.Plans() {
+		v.window = min(least-1, LongestWindow(v.asked))
+		if delay, found := v.sweep(q); found {
+			least = delay
+		}
+	}
+	return least, least != geo.Forever && !r.meter.Over()
+}
+
+// Key returns the tokens that c needs at any delay in its window: those of the
+// entries that it overlaps and that may not block it. At the lowest priority, on
+// the ground, there can be none, and it does not search.
+func (r *Reader) Key(c *Commit) ([]Token, error) {
+	s, own := r.s, request{purpose: forListing, self: c.ID}
+	own.rivalry.set(s, c.Priority, false, s.get(c.ID))
+	if c.Kind != Reservation || c.Priority == 0 && own.rivalry.flying == nil || c.checkPlan() != nil {
+		return nil, nil
+	}
+	s.sky.settle()
+	q, key := s.searcher(), map[Token]bool{}
+	defer q.release()
+	window := []delays{{c.From, c.Window + 1}}
+	if c.OutOfLine {
+		window[0].to = c.From + 1
+	}
+	for _, p := range c.Plans() {
+		visit := func(o space.Candidate[*slot]) {
+			e := o.Value.entry.Load()
+			needed := own.concerns(e) && (!own.rivalry.blocks(e) || own.rivalry.mayKeep(e))
+			if needed && len(key) < MaxKey && !key[e.Token] && r.meter.OutlinesOverlap(p, int(o.Sought), e.Plan, int(o.Leader)) {
+				key[e.Token] = true
+			}
+		}
+		if c.Window == 0 {
+			q.Seek(&s.sky.index, p, r.meter, visit)
+		}
+		for i := 0; i < p.Len() && c.Window > 0; i++ {
+			if p.Leads(i) {
+				q.SeekOne(&s.sky.index, p, i, during(p.StackExtent(i), window), r.meter, visit)
+			}
+		}
+	}
+	return result(r, slices.Collect(maps.Keys(key)))
+}
+
+// Overlapping returns, by ID, the open entries that overlap e, other than e and
+// its own hazards. Only e's ID, which may be zero, and Plan are used.
+func (r *Reader) Overlapping(e *Entry) ([]*Entry, error) {
+	v := &survey{request: request{purpose: forListing, self: e.ID, asked: e.Plan}}
+	return result(r, v.read(r.s, r.meter).entries(geo.Always))
+}
+
+// Standing returns a reservation's flags and what it outranks. Others have none.
+func (r *Reader) Standing(e *Entry) (Standing, error) {
+	if e.Kind != Reservation || e.State.Closed() {
+		return Standing{}, nil
+	}
+	return result(r, r.s.standing(e.Priority, standingOf(e).read(r.s, r.meter).entries(geo.Always)))
+}
+
+// standingOf returns the survey, not yet made, of a reservation in force.
+func standingOf(e *Entry) *survey {
+	return &survey{request: request{purpose: forStanding, self: e.ID, asked: e.Plan, rivalry: rivalry{priority: e.Priority}}}
+}
+
+// Overlapping is a Reader's, with no deadline.
+func (x *Index) Overlapping(e *Entry) []*Entry {
+	entries, _ := x.Reader(context.Background()).Overlapping(e)
+	return entries
+}
+
+// Standing is a Reader's, with no deadline.
+func (x *Index) Standing(e *Entry) Standing {
+	st, _ := x.Reader(context.Background()).Standing(e)
+	return st
+}
+
+// Meeting is where one volume of a plan overlaps an entry.
+type Meeting struct {
+	Entry  *Entry
+	Volume int
+	// Start and End are when they first and last overlap.
+	Start, End int64
+}
+
+// Meetings returns where p meets the entries, in their order and then by volume.
+// For a Verdict's lists, shift the plan by its Delay first.
+func Meetings(ctx context.Context, p *geo.Plan, entries []*Entry) ([]Meeting, error) {
+	r := &Reader{ctx: ctx, meter: geo.LocalMeter(ctx)}
+	var meetings []Meeting
+	sh, at := newShape(p), make([]int, p.Len()) // where each volume's latest is, from 1
+	for _, e := range entries {
+		first := len(meetings)
+		eachOverlap(sh, e.Plan, r.meter, func(i, j int) bool {
+			mine, theirs := p.Extent(i), e.Plan.Extent(j)
+			start, end := max(mine.Start, theirs.Start), min(mine.End, theirs.End)
+			if at[i] <= first {
+				meetings = append(meetings, Meeting{e, i, start, end})
+				at[i] = len(meetings)
+			}
+			m := &meetings[at[i]-1]
+			m.Start, m.End = min(m.Start, start), max(m.End, end)
+			return true
+		})
+		slices.SortFunc(meetings[first:], func(a, b Meeting) int { return a.Volume - b.Volume })
+	}
+	return result(r, meetings)
+}

@@ -1,0 +1,84 @@
+package index
+
+import "github.com/airpact/airpact/internal/rules/space"
+
+// recentMarks covers a fifth of a second at 15,000 writes a second.
+const recentMarks = 4096
+
+// recent remembers the last plans to enter the sky, so that a search made at
+// an earlier mark can be brought up to date without being repeated.
+type recent struct {
+	// mark counts arrivals and departures. The plan born at m is at m % recentMarks.
+	mark         uint64
+	roots, halos [recentMarks]space.Bounds
+	arrivals     [recentMarks]arrival
+}
+
+type arrival struct {
+	slot  *slot
+	shape *shape
+}
+
+func (r *recent) add(t *slot, sh *shape) {
+	r.mark++
+	t.born = r.mark
+	at := r.mark % recentMarks
+	r.roots[at], r.halos[at], r.arrivals[at] = sh.Bounds(), sh.Halo(), arrival{t, sh}
+}
+
+// drop notes that t has left. That takes a mark too, so that a mark says exactly who is there.
+func (r *recent) drop(t *slot) {
+	r.mark++
+	r.blank(r.mark)
+	t.died.Store(r.mark)
+	if r.arrivals[t.born%recentMarks].slot == t {
+		r.blank(t.born)
+	}
+}
+
+func (r *recent) blank(mark uint64) {
+	at := mark % recentMarks
+	r.roots[at], r.halos[at], r.arrivals[at] = space.Bounds{}, space.Bounds{}, arrival{}
+}
+
+// moment is a state of the sky.
+type moment struct {
+	mark uint64
+	Position
+}
+
+// since appends the plans now in the sky that entered after mark and may meet b,
+// or with halo, may add to the cost of a search of it.
+// It returns false if it no longer knows them all.
+func (s *state) since(dst []arrival, mark uint64, b space.Bounds, halo bool) ([]arrival, moment, bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	r, now := &s.recent, moment{s.recent.mark, s.position()}
+	if r.mark-mark > recentMarks {
+		return dst, now, false
+	}
+	roots := &r.roots
+	if halo {
+		roots = &r.halos
+	}
+	for m := mark + 1; m <= r.mark; m++ {
+		if roots[m%recentMarks].Meets(&b) {
+			dst = append(dst, r.arrivals[m%recentMarks])
+		}
+	}
+	return dst, now, true
+}
+
+// rushed reports whether one of the last few plans to come was delayed to a slot within b.
+func (s *state) rushed(b space.Bounds) bool {
+	const rushMarks = 8
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	r := &s.recent
+	for m := r.mark; m > 0 && m+rushMarks > r.mark; m-- {
+		if r.roots[m%recentMarks].Meets(&b) && r.arrivals[m%recentMarks].slot.entry.Load().Delay > 0 {
+			return true
+		}
+	}
+	return false
+}

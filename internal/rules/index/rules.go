@@ -1,0 +1,161 @@
+package index
+
+import (
+	"crypto/sha256"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/airpact/airpact/internal/rules/charter"
+	"github.com/airpact/airpact/internal/rules/geo"
+)
+
+// rules are the charter and the regions' terms. They are immutable, so work
+// done ahead holds for as long as the pointer is the same.
+type rules struct {
+	charter *charter.Charter
+	terms   map[string][]Closure // of the members that have any
+
+	digest    [32]byte // of the charter
+	members   map[string]*charter.Provider
+	regions   *geo.Regions
+	regionIDs []string // by ordinal
+}
+
+func newRules(c *charter.Charter, terms map[string][]Closure) (*rules, error) {
+	if err := c.Validate(); err != nil {
+		return nil, err
+	}
+	r := &rules{charter: c, digest: sha256.Sum256(c.JSON()), members: map[string]*charter.Provider{}}
+	for i := range c.Providers {
+		r.members[c.Providers[i].ID] = &c.Providers[i]
+	}
+	outlines := c.Outlines()
+	for _, region := range outlines {
+		r.regionIDs = append(r.regionIDs, region.ID)
+	}
+	var err error
+	r.regions, err = geo.NewRegions(outlines)
+	return r.withTerms(terms), err
+}
+
+// withTerms returns a copy of r with those of the terms that belong to members.
+func (r *rules) withTerms(terms map[string][]Closure) *rules {
+	next := *r
+	next.terms = map[string][]Closure{}
+	for id, closures := range terms {
+		if r.members[id] != nil && len(closures) > 0 {
+			next.terms[id] = closures
+		}
+	}
+	return &next
+}
+
+func (r *rules) quotas(member string) charter.Quotas { return r.charter.QuotasOf(r.members[member]) }
+
+func (s *state) setRules(r *rules) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for id := range r.members {
+		if s.accounts[id] == nil {
+			s.accounts[id] = newAccount(id)
+		}
+	}
+	s.rules.Store(r)
+}
+
+// barring returns, sorted, the regions whose terms keep out party's plan.
+func (r *rules) barring(party string, priority int, p *geo.Plan) []string {
+	var barring []string
+	for ordinal, id := range r.regionIDs {
+		if len(r.terms[id]) > 0 && id != party && r.bars(ordinal, priority, p) {
+			barring = append(barring, id)
+		}
+	}
+	slices.Sort(barring)
+	return barring
+}
+
+func (r *rules) bars(ordinal, priority int, p *geo.Plan) bool {
+	closures := r.terms[r.regionIDs[ordinal]]
+	for i := range p.Len() {
+		start, end := p.Times(i)
+		closed := slices.ContainsFunc(closures, func(c Closure) bool {
+			return priority < c.BelowPriority && c.Start < end && start < c.End
+		})
+		if closed && r.regions.Touches(ordinal, p, i) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Terms) prepare(_ *state, party string) step {
+	if len(c.Closures) > MaxClosures {
+		return answer(because(Invalid, "closures: the limit is %d", MaxClosures))
+	}
+	for i, closure := range c.Closures {
+		if closure.Start >= closure.End || closure.BelowPriority < 1 {
+			return answer(because(Invalid, "closures[%d]: needs a start before its end, and a priority above 0", i))
+		}
+	}
+	return func(s *state) *Verdict {
+		r := s.rules.Load()
+		if slices.Equal(r.terms[party], c.Closures) {
+			return &Verdict{Outcome: Repeated}
+		}
+		terms := maps.Clone(r.terms)
+		terms[party] = c.Closures
+		s.setRules(r.withTerms(terms))
+		return &Verdict{Outcome: Done}
+	}
+}
+
+func (c *Amend) prepare(s *state, _ string) step {
+	return s.recharter(c.JudgedOn, func(old *charter.Charter) (*charter.Charter, error) { return old.Amended(c.Amendment) })
+}
+
+func (c *Update) prepare(s *state, _ string) step {
+	return s.recharter(c.JudgedOn, func(old *charter.Charter) (*charter.Charter, error) { return old.Updated(c.Update) })
+}
+
+// recharter checks signatures and regions ahead, and again only if the charter has changed.
+func (s *state) recharter(judgedOn uint64, change func(*charter.Charter) (*charter.Charter, error)) step {
+	derive := func(old *charter.Charter) (*rules, error) {
+		c, err := change(old)
+		if err != nil {
+			return nil, err
+		}
+		return newRules(c, nil)
+	}
+	assumed := s.rules.Load().charter
+	next, err := derive(assumed)
+	return func(s *state) *Verdict {
+		old := s.rules.Load()
+		counted := !s.beforeSecondEdition()
+		if !counted && judgedOn != 0 {
+			return because(Invalid, "%v", errEncoding)
+		}
+		if old.charter != assumed {
+			next, err = derive(old.charter)
+		}
+		if errors.Is(err, charter.ErrApplied) {
+			return because(WrongState, "%v", err)
+		} else if err != nil {
+			return because(Invalid, "%v", err)
+		}
+		if counted && judgedOn != old.charter.Version && old.charter.Loses(next.charter) {
+			return because(WrongState, "the charter has changed since the seats were counted: send this again")
+		}
+		freed := newlyFreed(old.charter, next.charter)
+		if v := s.checkFreed(old, freed); v != nil {
+			return v
+		}
+		s.setRules(next.withTerms(old.terms))
+		s.free(freed)
+		if to := next.charter.TimeSetBackTo; !to.IsZero() && !to.Equal(old.charter.TimeSetBackTo) {
+			s.setTimeBack(to)
+		}
+		return &Verdict{Outcome: Done}
+	}
+}

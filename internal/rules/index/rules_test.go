@@ -1,0 +1,138 @@
+package index
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/rules/charter"
+	"github.com/airpact/airpact/internal/rules/geo"
+)
+
+func TestMinorityCannotMovePoolTime(t *testing.T) {
+	p := newPool(t)
+	f := p.file("c", flight("f", pad(0, hour)))
+	for range 10 {
+		p.must(Done, "a", &Clock{Now: t0 + 24*hour})
+		p.must(Done, "b", &Clock{Now: t0 + 24*hour})
+	}
+	require.Equal(t, t0, p.Now())
+	require.Same(t, f, p.Get(f.ID))
+	p.must(Done, "d", &Clock{Now: t0 - 24*hour})
+	p.must(Done, "c", &Clock{Now: t0 + second})
+	require.Equal(t, t0, p.Now(), "no stopwatch shows that second, and two dispute it")
+	p.must(Done, "e", &Clock{Now: t0 + second})
+	require.Equal(t, t0+second, p.Now())
+	p.tick(-hour)
+	require.Equal(t, t0+second, p.Now(), "it never goes back")
+}
+
+func TestOneClosedRegionRefusesTheWholeFlight(t *testing.T) {
+	p := newPool(t)
+	flying := p.fly("a", crossing("flying"))
+	p.must(Done, "c", &Terms{Closures: []Closure{{Start: t0, End: t0 + 2*hour, BelowPriority: 50}}})
+	p.reload()
+	later := func(name string, by int64) *Commit { return &Commit{ID: idOf(name), Plan: flying.Plan.Shift(by)} }
+
+	v := p.must(Refused, "a", later("f", hour))
+	require.Equal(t, []string{"c"}, v.ClosedRegions)
+	require.Nil(t, p.Get(idOf("f")))
+	require.Equal(t, []string{"c"}, p.Check("a", later("f", hour)).ClosedRegions)
+	p.file("c", later("own", 45*minute))
+	p.file("a", later("urgent", 75*minute).priority(50))
+	p.file("a", later("after", 115*minute))
+	p.must(Done, "a", later("flying", second).over(flying))
+
+	prepared := p.Prepare("a", Encode(later("prepared", 5*hour)))
+	p.must(Done, "b", &Terms{Closures: []Closure{{Start: geo.Always, End: geo.Forever, BelowPriority: 1}}})
+	require.Equal(t, []string{"b"}, p.Apply("a", prepared).(*Verdict).ClosedRegions)
+	p.must(Done, "b", &Terms{})
+	p.file("a", later("open", 5*hour))
+}
+
+func TestRemovedProvidersReservationsBlockUntilTheyExpire(t *testing.T) {
+	p := newPool(t)
+	f := p.file("d", flight("f", pad(0, hour)))
+	p.must(Done, "d", &Close{ID: p.file("d", flight("g", pad(hour, 2*hour))).ID, State: Cancelled})
+	remove := p.amendment(func(c *charter.Charter) { c.Providers = slices.Delete(c.Providers, 3, 4) })
+	p.must(Done, "b", remove)
+	p.must(WrongState, "b", remove)
+	p.reload()
+	p.must(Forbidden, "d", &Close{ID: f.ID, State: Cancelled})
+	p.must(Refused, "a", flight("h", pad(0, hour)))
+	p.tick(hour)
+	require.Equal(t, Usage{}, p.Usage("d"), "and leave no tombstones")
+}
+
+func TestCharterChangesApplyInLogOrder(t *testing.T) {
+	p := newPool(t)
+	admit := p.amendment(func(c *charter.Charter) { c.Providers = append(c.Providers, member("f")) })
+	prepared := p.Prepare("a", Encode(admit))
+	u := p.Charter().ProposeUpdate(p.Charter().Provider("c"))
+	u.Key = member("new").Key
+	p.must(Invalid, "c", &Update{Update: u})
+	u.Sign(keyOf("c"))
+	p.must(Done, "d", &Update{Update: u})
+	require.Equal(t, Invalid, p.Apply("a", prepared).(*Verdict).Outcome, "one signature was by a retired key")
+	admit.Amendment.Sign("c", keyOf("new"))
+	p.must(Done, "a", admit)
+	p.file("f", flight("f", pad(0, hour)))
+}
+
+func TestQuotas(t *testing.T) {
+	p := newPool(t, func(c *charter.Charter) { c.Quotas.HeldKm2Hours, c.Quotas.Hazards = 10, 1 })
+	square := func(name string, xM float64, hours int64) *Commit {
+		return flight(name, rectangle(xM, 0, 1000, 1000, 0, hours*hour))
+	}
+	big, small := p.fly("a", square("big", 0, 8)), p.fly("a", square("small", 2000, 1))
+	p.must(OverQuota, "a", square("more", 4000, 2))
+	p.file("b", square("more", 4000, 2))
+	p.must(Done, "a", stray(big, Contingent, pad(0, minute)))
+	p.must(Done, "a", stray(big, Contingent, pad(0, minute)))
+	p.must(OverQuota, "a", stray(small, Contingent, pad(0, minute)))
+
+	p.must(Done, "a", p.amendment(func(c *charter.Charter) { c.Quotas.HeldKm2Hours = 1 }))
+	p.must(Done, "a", square("big", 0, 7).over(big)) // Giving back is always allowed.
+}
+
+func TestTombstonesCountAsStored(t *testing.T) {
+	p := newPool(t, func(c *charter.Charter) { c.Quotas.StoredMiB = 1 })
+	volumes := slices.Repeat([]geo.Volume{rectangle(0, 0, 10, 10, 0, hour)}, 4000)
+	for i := range 2 {
+		p.must(Done, "a", &Close{ID: p.file("a", flight(i, volumes...)).ID, State: Cancelled})
+	}
+	p.must(OverQuota, "a", flight(2, volumes...))
+	p.must(Done, "a", &Forget{Through: p.Cursor()})
+	p.file("a", flight(2, volumes...).with(func(c *Commit) { c.ArchivedThrough = p.Cursor() }))
+}
+
+func TestWriteRate(t *testing.T) {
+	p := newPool(t, func(c *charter.Charter) { c.Quotas.WritesPerSecond = 5 })
+	next := int64(0)
+	write := func(want Outcome, party string, times int) {
+		for range times {
+			next++
+			p.must(want, party, flight(next, pad(next*minute, (next+1)*minute)))
+		}
+	}
+	write(Created, "a", 10)
+	write(TooFast, "a", 3)
+	write(Created, "b", 1)
+	p.must(Done, "a", &Close{ID: idOf(1), State: Cancelled})
+	p.tick(second)
+	write(Created, "a", 5)
+	write(TooFast, "a", 1)
+}
+
+func TestADepartureAppliesOnlyToTheCharterThatItWasJudgedOn(t *testing.T) {
+	p := newPool(t, func(c *charter.Charter) { c.Edition = 0 }) // An upgraded pool needs no amendment.
+	u := p.Charter().ProposeUpdate(p.Charter().Provider("c"))
+	u.Nodes = member("successor").Nodes
+	u.Sign(keyOf("c"))
+	retire := &Update{u, p.Charter().Version}
+	p.must(Done, "b", p.amendment(func(c *charter.Charter) { c.Providers = slices.Delete(c.Providers, 3, 4) }))
+	p.must(WrongState, "c", retire)
+	p.must(WrongState, "c", &Update{Update: u})
+	p.must(Done, "c", &Update{u, p.Charter().Version})
+}

@@ -1,0 +1,111 @@
+package index
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/airpact/airpact/internal/rules/space"
+)
+
+const (
+	// settleMoves is the backlog at which the sky is settled in the background.
+	settleMoves = 64
+	// maxMoves is the backlog at which the ordered step waits. It is well within recentMarks.
+	maxMoves = recentMarks / 2
+)
+
+// sky is the spatial index of open entries and claims. It trails the ordered
+// step by a few moves, so that the step neither updates it nor waits for those
+// who are searching it. A search finds what had arrived by the sky's mark, and
+// all or part of some slots that have come or gone since; recent supplies the rest.
+type sky struct {
+	// changing is held for a whole settling. Searches go on meanwhile.
+	changing sync.Mutex
+	index    space.Index[*slot]
+	// ranked holds again all but the reservations of priority 0 that are not Shared. Only these can flag one of those.
+	ranked space.Index[*slot]
+	// mark is that of the last move made.
+	mark atomic.Uint64
+
+	backlogMu sync.Mutex // inside changing
+	backlog   []move
+	settling  atomic.Bool
+}
+
+type move struct {
+	slot    *slot
+	arrives bool
+}
+
+// queue must not be called with the state's lock held, since it may wait.
+func (k *sky) queue(arriving, leaving *slot) {
+	k.backlogMu.Lock()
+	if arriving != nil {
+		k.backlog = append(k.backlog, move{arriving, true})
+	}
+	if leaving != nil {
+		k.backlog = append(k.backlog, move{leaving, false})
+	}
+	n := len(k.backlog)
+	k.backlogMu.Unlock()
+	if n >= maxMoves {
+		k.settle()
+	} else if n >= settleMoves || arriving != nil && arriving.plan.Len() >= settleMoves {
+		k.settleSoon()
+	}
+}
+
+func (k *sky) behind() bool {
+	k.backlogMu.Lock()
+	defer k.backlogMu.Unlock()
+	return len(k.backlog) > 0
+}
+
+func (k *sky) settleSoon() {
+	if k.behind() && k.settling.CompareAndSwap(false, true) {
+		go func() {
+			defer k.settling.Store(false)
+			k.settle()
+		}()
+	}
+}
+
+func (k *sky) insert(t *slot) {
+	t.handle = k.index.Insert(t.plan, t)
+	if e := t.entry.Load(); e.Kind != Reservation || e.Priority > 0 || e.Shared {
+		t.rankedHandle = k.ranked.Insert(t.plan, t)
+	}
+}
+
+func (k *sky) remove(t *slot) {
+	k.index.Remove(t.handle)
+	if t.rankedHandle != 0 {
+		k.ranked.Remove(t.rankedHandle)
+	}
+}
+
+// settle makes every move queued so far. Any goroutine may call it.
+func (k *sky) settle() {
+	if !k.behind() {
+		return
+	}
+	k.changing.Lock()
+	defer k.changing.Unlock()
+	k.backlogMu.Lock()
+	moves := k.backlog[:len(k.backlog):len(k.backlog)]
+	k.backlogMu.Unlock()
+	for _, m := range moves {
+		if m.arrives {
+			k.insert(m.slot)
+			k.mark.Store(m.slot.born)
+		} else {
+			k.remove(m.slot)
+			k.mark.Store(m.slot.died.Load())
+		}
+	}
+	// The moves stay queued until they are made, so that an empty backlog means a settled sky.
+	k.backlogMu.Lock()
+	k.backlog = slices.Delete(k.backlog, 0, len(moves))
+	k.backlogMu.Unlock()
+}

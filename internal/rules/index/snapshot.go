@@ -1,0 +1,280 @@
+package index
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"runtime"
+	"slices"
+	"unique"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/airpact/airpact/internal/rules/charter"
+	"github.com/airpact/airpact/internal/rules/geo"
+)
+
+// A snapshot is a series of blocks, each after its length in four bytes: the
+// head (state.fields), the entries and then the claims by ID, and an empty block.
+const (
+	blockBytes    = 256 << 10
+	maxHeadBytes  = 64 << 20
+	maxBlockBytes = 2 << 20 // blockBytes and then the largest entry
+	maxAccounts   = 1 << 16
+)
+
+// ErrWrongHash reports a snapshot that is not of the state that it should be.
+var ErrWrongHash = errors.New("index: the snapshot does not have the expected hash: fetch it from another node")
+
+// fields covers all of the state but its entries and claims.
+func (s *state) fields(k *codec) {
+	legacy := s.legacy.Load()
+	k.format(&legacy)
+	s.legacy.Store(legacy)
+	number(k, &s.seq)
+	number(k, &s.cursor)
+	if !k.legacy {
+		number(k, &s.history)
+	}
+	s.clock.fields(k)
+	s.fence.fields(k)
+	s.ticketFields(k)
+	terms := s.accountFields(k)
+	switch {
+	case k.hashing:
+		k.array(s.rules.Load().digest[:])
+	case k.reading:
+		var c *charter.Charter
+		if document(k, &c, charter.MaxBytes); k.err != nil {
+			return
+		}
+		r, err := newRules(c, terms)
+		if err != nil {
+			k.fail(err)
+			return
+		}
+		s.setRules(r)
+	default:
+		document(k, &s.rules.Load().charter, charter.MaxBytes)
+	}
+}
+
+// accountFields returns the terms that it read.
+func (s *state) accountFields(k *codec) map[string][]Closure {
+	ids, terms := slices.Sorted(maps.Keys(s.accounts)), map[string][]Closure{}
+	list(k, &ids, maxAccounts, func(id *string) {
+		var closures []Closure
+		if k.text(id); k.reading {
+			s.accounts[*id] = newAccount(*id)
+		} else {
+			closures = s.rules.Load().terms[*id]
+		}
+		a := s.accounts[*id]
+		a.watch.fields(k)
+		a.budget.fields(k)
+		number(k, &a.debt)
+		number(k, &a.debtAt)
+		number(k, &a.forgotten)
+		if !k.legacy {
+			a.deeds[0].fields(k)
+			a.deeds[1].fields(k)
+		}
+		k.closures(&closures)
+		terms[*id] = closures
+	})
+	return terms
+}
+
+// Snapshot captures the state, cheaply. write may run later, on any goroutine.
+func (x *Index) Snapshot() (write func(io.Writer) error, release func()) {
+	x.ordered.Lock()
+	defer x.ordered.Unlock()
+	s := x.state.Load()
+	head := &state{seq: s.seq, cursor: s.cursor, history: s.history, clock: s.clock, accounts: map[string]*account{}}
+	head.fence = fence{s.fence.floor, slices.Clone(s.fence.generations)}
+	head.rules.Store(s.rules.Load())
+	head.legacy.Store(s.legacy.Load())
+	for id, a := range s.accounts {
+		head.accounts[id] = new(*a)
+	}
+	for _, t := range s.tickets {
+		head.tickets = append(head.tickets, new(*t))
+	}
+	entries, _ := s.frozen()
+	claims := s.claims.IsoCopy()
+	return func(w io.Writer) error { return writeSnapshot(w, head, entries, claims) }, func() {}
+}
+
+func writeSnapshot(w io.Writer, head *state, tables ...*table) error {
+	var err error
+	k := &codec{buf: make([]byte, 4, 2*blockBytes)}
+	flush := func() {
+		binary.LittleEndian.PutUint32(k.buf, uint32(len(k.buf)-4))
+		if err == nil {
+			_, err = w.Write(k.buf)
+		}
+		k.buf = k.buf[:4]
+	}
+	head.fields(k)
+	flush()
+	var batch []*Entry
+	var refs []geo.Ref
+	drain := func() {
+		refs = readPlansAhead(batch, refs[:0])
+		for _, e := range batch {
+			if len(k.buf) >= blockBytes {
+				flush()
+			}
+			e.fields(k)
+		}
+		batch = batch[:0]
+	}
+	for _, t := range tables {
+		t.Scan(func(r row) bool {
+			if batch = append(batch, r.entry); len(batch) == 16 {
+				drain()
+			}
+			return err == nil
+		})
+	}
+	drain()
+	if len(k.buf) > 4 {
+		flush()
+	}
+	flush()
+	return err
+}
+
+// readPlansAhead waits for many plans' cache misses together. refs is room to work in.
+func readPlansAhead(entries []*Entry, refs []geo.Ref) []geo.Ref {
+	for _, e := range entries {
+		refs = append(refs, geo.Ref{Plan: e.Plan})
+	}
+	geo.Prefetch(refs)
+	refs = refs[:0]
+	for _, e := range entries {
+		for i := 1; i < min(e.Plan.Len(), 32); i++ {
+			refs = append(refs, geo.Ref{Plan: e.Plan, Volume: i})
+		}
+	}
+	geo.Prefetch(refs)
+	return refs
+}
+
+// Restore replaces the state by a snapshot's, if its Hash is want. The snapshot
+// may come from a rival: on any error the state stays as it was.
+func (x *Index) Restore(r io.Reader, want [32]byte) error {
+	s, entries, err := readSnapshot(bufio.NewReader(r))
+	if err != nil {
+		return fmt.Errorf("index: snapshot: %w", err)
+	}
+	if s.hash() != want {
+		return ErrWrongHash
+	}
+	s.load(entries)
+	x.install(s)
+	return nil
+}
+
+func readBlock(r io.Reader, limit uint32) ([]byte, error) {
+	var size uint32
+	if err := binary.Read(r, binary.LittleEndian, &size); err != nil {
+		return nil, err
+	}
+	if size > limit {
+		return nil, errEncoding
+	}
+	block := make([]byte, size)
+	_, err := io.ReadFull(r, block)
+	return block, err
+}
+
+// batch is a block of entries, decoded.
+type batch struct {
+	entries []*Entry
+	sum     lattice
+}
+
+func (b *batch) decode(block []byte) error {
+	k := reader(block)
+	for len(k.buf) > 0 {
+		e := new(Entry)
+		if e.fields(k); k.err != nil {
+			return k.err
+		}
+		e.Owner, e.Custodian, e.weight = unique.Make(e.Owner).Value(), unique.Make(e.Custodian).Value(), weigh(e.Plan)
+		b.sum.replace(nil, e)
+		b.entries = append(b.entries, e)
+	}
+	return nil
+}
+
+// readSnapshot returns a state that can be hashed, and the entries to load into it.
+func readSnapshot(r io.Reader) (*state, []*Entry, error) {
+	block, err := readBlock(r, maxHeadBytes)
+	if err != nil {
+		return nil, nil, err
+	}
+	s, k := newState(), reader(block)
+	if s.fields(k); k.finish() != nil {
+		return nil, nil, k.err
+	}
+	batches, err := readBatches(r)
+	if err != nil {
+		return nil, nil, err
+	}
+	var entries []*Entry
+	for _, b := range batches {
+		s.sum.merge(&b.sum)
+		entries = append(entries, b.entries...)
+	}
+	for i := 1; i < len(entries); i++ { // Strict order also rules out repeats, which the lattice could miss.
+		a, b := entries[i-1], entries[i]
+		if cmp.Or(cmp.Compare(a.Kind/claim, b.Kind/claim), a.ID.Compare(b.ID)) >= 0 {
+			return nil, nil, errEncoding
+		}
+	}
+	return s, entries, nil
+}
+
+func readBatches(r io.Reader) ([]*batch, error) {
+	var batches []*batch
+	group, failed := errgroup.WithContext(context.Background())
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for {
+		block, err := readBlock(r, maxBlockBytes)
+		if err != nil || len(block) == 0 || failed.Err() != nil {
+			return batches, errors.Join(err, group.Wait())
+		}
+		b := new(batch)
+		batches = append(batches, b)
+		group.Go(func() error { return b.decode(block) })
+	}
+}
+
+// load derives everything from entries that the hash has vouched for.
+func (s *state) load(entries []*Entry) {
+	for _, e := range entries {
+		r, t := row{id: e.ID, entry: e}, s.entries
+		if e.Kind == claim {
+			t = s.claims
+		}
+		if !e.State.Closed() {
+			r.slot = newSlot(e)
+			s.sky.insert(r.slot)
+		}
+		t.Load(r)
+		s.expiry.replace(row{}, r)
+		s.alarms.replace(nil, e)
+		s.count(e, +1)
+	}
+	s.loadDeeds()
+	for _, a := range s.accounts {
+		slices.SortFunc(a.tombstones, func(a, b *Entry) int { return cmp.Compare(a.Cursor, b.Cursor) })
+	}
+}

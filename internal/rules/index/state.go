@@ -1,0 +1,252 @@
+package index
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidwall/btree"
+
+	"github.com/airpact/airpact/internal/base/spin"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/space"
+)
+
+// state is everything that the log decides, and the structures derived from it.
+// Only the ordered step writes it, so the ordered step reads it without a lock.
+type state struct {
+	// The ordered step's alone.
+	seq     uint64
+	clock   clock
+	fence   fence
+	sum     lattice // of every entry and claim
+	claims  *table  // by scoped(owner, id)
+	expiry  expiry
+	alarms  alarms
+	deeded  map[ID]*account // who has the deed to an id
+	changes []Change        // made by the present command
+	// nextHistory is that of the change being written.
+	nextHistory uint64
+
+	// Readable without a lock. The numbers are those after the last whole command.
+	rules                 atomic.Pointer[rules]
+	legacy                atomic.Bool // see editions.go
+	shownSeq, shownFloor  atomic.Uint64
+	shownNow, shownSteady atomic.Int64
+	shownPresent          atomic.Int64
+	shownGap              atomic.Int64
+
+	sky sky
+	// surveyed is told of each ticket's survey, and queues holds each provider's turn to have one made.
+	surveyed *atomic.Pointer[func(*Surveyed)]
+	queues   sync.Map
+
+	// mu guards the rest. It is held for one change or one look-up, and never for a search.
+	mu       spin.RWMutex
+	copying  sync.Mutex // with mu read-held, for entries.IsoCopy
+	cursor   uint64
+	history  uint64 // see Position
+	entries  *table // open entries and tombstones
+	recent   recent
+	tickets  []*ticket           // oldest first
+	hazards  map[ID][]ID         // by flight, sorted
+	accounts map[string]*account // of everyone who is or was a member
+}
+
+// table is ordered by ID, and copies itself lazily for snapshots and wide reads.
+type table = btree.BTreeG[row]
+
+// row is an entry with its place in the sky, which a tombstone lacks. The zero row is no entry.
+type row struct {
+	id    ID
+	entry *Entry
+	slot  *slot
+}
+
+// slot is one plan's stay in the sky. Its entry may be replaced, but only by
+// one that differs in nothing that decides whether it blocks another.
+type slot struct {
+	entry                atomic.Pointer[Entry]
+	plan                 *geo.Plan
+	handle, rankedHandle space.Handle // guarded by sky.changing
+	due                  int32        // its place in expiry
+	// born and died are marks: the slot is in the sky at mark m if born <= m < died.
+	born      uint64
+	died      atomic.Uint64
+	itinerary atomic.Pointer[itinerary]
+}
+
+func newSlot(e *Entry) *slot {
+	t := &slot{plan: e.Plan}
+	t.entry.Store(e)
+	t.died.Store(math.MaxUint64)
+	return t
+}
+
+func (t *slot) liveAt(mark uint64) bool { return t.died.Load() > mark }
+
+func idLess(a, b ID) bool {
+	if x, y := binary.BigEndian.Uint64(a[:]), binary.BigEndian.Uint64(b[:]); x != y {
+		return x < y
+	}
+	return a.Compare(b) < 0
+}
+
+func newState() *state {
+	options := btree.Options{NoLocks: true}
+	byID := func(a, b row) bool { return idLess(a.id, b.id) }
+	return &state{
+		entries: btree.NewBTreeGOptions(byID, options), claims: btree.NewBTreeGOptions(byID, options),
+		hazards: map[ID][]ID{}, accounts: map[string]*account{}, alarms: newAlarms(), deeded: map[ID]*account{},
+	}
+}
+
+func (s *state) publish() {
+	s.shownNow.Store(s.clock.now)
+	s.shownPresent.Store(s.present())
+	s.shownSteady.Store(s.clock.steady)
+	s.shownGap.Store(cmp.Or(s.clock.wanted, s.clock.now) - s.clock.now)
+	s.shownFloor.Store(s.fence.floor)
+	s.shownSeq.Store(s.seq)
+}
+
+// row needs mu, outside the ordered step.
+func (s *state) row(id ID) row {
+	r, _ := s.entries.Get(row{id: id})
+	return r
+}
+
+func (s *state) get(id ID) *Entry {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.row(id).entry
+}
+
+// frozen returns a copy of the entries that can be read with no lock, and its position.
+func (s *state) frozen() (*table, Position) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	s.copying.Lock()
+	defer s.copying.Unlock()
+	return s.entries.IsoCopy(), s.position()
+}
+
+// write replaces old, which may be the zero row, by e as one Change. A new plan
+// comes with its shape; without one, e takes over old's slot or is closed.
+func (s *state) write(old row, e *Entry, sh *shape) {
+	e.Cursor, e.Version = s.cursor+1, 1
+	if was := old.entry; was != nil && was.Token == e.Token && was.State == e.State {
+		e.Version = was.Version
+	} else if was != nil {
+		e.Version = was.Version + 1
+	}
+	if was := old.entry; was != nil && was.Token == e.Token {
+		e.Granted = was.Granted
+	} else if !s.legacy.Load() {
+		e.Granted = e.Cursor
+	}
+	change, kept := Change{Cursor: e.Cursor, Old: old.entry, New: e}, e
+	if e.State.Closed() {
+		change.New, change.Closed = nil, e
+		if e.Kind != Reservation || e.Source != FromFlight || s.rules.Load().members[e.Owner] == nil {
+			kept = nil
+		}
+	}
+	s.changes, s.nextHistory = append(s.changes, change), s.position().next(e, s.legacy.Load()).History
+	s.swap(s.entries, old, kept, sh, e.Cursor)
+}
+
+// swap replaces old by e in t and in all that is derived. Either may be absent.
+func (s *state) swap(t *table, old row, e *Entry, sh *shape, cursor uint64) {
+	if e != nil {
+		e.legacy = s.legacy.Load()
+	}
+	s.sum.replace(old.entry, e)
+	var arriving *slot
+	next, leaving := row{id: old.id, entry: e}, old.slot
+	if sh != nil {
+		arriving = newSlot(e)
+		next.id, next.slot = e.ID, arriving
+	} else if e != nil && !e.State.Closed() {
+		next.slot, leaving = old.slot, nil
+	}
+
+	s.mu.Lock()
+	if cursor != s.cursor {
+		s.cursor, s.history = cursor, s.nextHistory
+	}
+	s.count(old.entry, -1)
+	s.count(e, +1)
+	if arriving != nil {
+		s.recent.add(arriving, sh)
+	} else if next.slot != nil {
+		next.slot.entry.Store(e)
+	}
+	if leaving != nil {
+		s.recent.drop(leaving)
+	}
+	if e == nil {
+		t.Delete(old)
+	} else {
+		t.Set(next)
+	}
+	s.mu.Unlock()
+	s.expiry.replace(old, next)
+	s.alarms.replace(old.entry, e)
+	if was := old.entry; e == nil && was.Kind != claim && was.Flight == (ID{}) {
+		s.deed(was.Owner, was.ID, was.Kind)
+	}
+	s.sky.queue(arriving, leaving)
+	s.tellTickets(old.entry, e, arrival{arriving, sh})
+}
+
+// count adds e to its owner's account and its flight's hazards, or takes it off.
+func (s *state) count(e *Entry, sign int64) {
+	if e == nil {
+		return
+	}
+	s.accounts[e.Owner].count(e, sign)
+	if e.Flight == (ID{}) {
+		return
+	}
+	ids := slices.Clone(s.hazards[e.Flight]) // The ordered step may be ranging over the old list.
+	at, _ := slices.BinarySearchFunc(ids, e.ID, ID.Compare)
+	switch {
+	case sign > 0:
+		s.hazards[e.Flight] = slices.Insert(ids, at, e.ID)
+	case len(ids) > 1:
+		s.hazards[e.Flight] = slices.Delete(ids, at, at+1)
+	default:
+		delete(s.hazards, e.Flight)
+	}
+}
+
+// close takes an open entry out of the sky, and its hazards before it.
+func (s *state) close(r row, final State) *Entry {
+	s.withdraw(s.hazards[r.id])
+	e := s.restated(r.entry, final)
+	s.write(r, e, nil)
+	return e
+}
+
+// restated returns a copy of e in the given state.
+func (s *state) restated(e *Entry, to State) *Entry {
+	next := *e
+	if e.State != to {
+		next.State, next.StateSince = to, s.present()
+	}
+	return &next
+}
+
+// expiryOf keeps a late drone's flight open for as long as it has a hazard.
+func (s *state) expiryOf(e *Entry) int64 {
+	_, end := e.Plan.Span()
+	for _, id := range s.hazards[e.ID] {
+		_, ends := s.row(id).entry.Plan.Span()
+		end = max(end, ends)
+	}
+	return end
+}

@@ -1,0 +1,244 @@
+package index
+
+import (
+	"slices"
+
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/space"
+)
+
+// A survey finds what a plan overlaps, at its earliest clear delay. It is made
+// without stopping the index, and then brought up to date with the plans that have
+// come since. A meter pays for all of it: see budget.go.
+//
+// Under a replicated meter, a survey that is up to date has spent at least what a
+// fresh search of the settled sky would. Only that search's cost is the same at every node.
+
+// hitWork is what an overlapped entry costs to list and judge.
+const hitWork = 300
+
+// purpose says which entries a survey looks for.
+type purpose uint8
+
+const (
+	forFiling   purpose = iota // all that may refuse the plan, or whose token it needs
+	forStanding                // the same, less its own priority, which a plan in force overlaps only if that is Shared
+	forListing                 // every entry, and no claim
+)
+
+// request is what a survey is asked.
+type request struct {
+	purpose purpose
+	// self is the entry that the plan belongs to. It and its hazards are passed over.
+	self    ID
+	asked   *geo.Plan
+	rivalry rivalry
+	// from and window are the least and the greatest delay. With no greater window, it is from.
+	from, window int64
+}
+
+// concerns gives the same answer for as long as an entry keeps its slot.
+func (r *request) concerns(e *Entry) bool {
+	switch {
+	case e.Kind == claim:
+		return r.purpose != forListing && (e.Priority > r.rivalry.priority || r.rivalry.legacy != nil)
+	case r.purpose == forStanding && e.Kind == Reservation && e.Priority == r.rivalry.priority && !e.Shared:
+		return false
+	}
+	return r.self == ID{} || e.ID != r.self && e.Flight != r.self
+}
+
+type survey struct {
+	request
+	// s, mark and meter are those of the last search. Nothing below holds once the meter is over.
+	s     *state
+	mark  uint64
+	meter *geo.Meter
+	// first is the plan at the delay from, and shape is the plan at delay.
+	first, shape *shape
+	delay        int64
+	// full says that no delay is clear. The delay is then from.
+	full  bool
+	swept sweep
+	// hits are the slots born by mark that overlap shape. at says where the latest are.
+	hits   []hit
+	at     map[*slot]int
+	keeper *keeper
+	// alone is set in the ordered step: see hints.go.
+	alone bool
+}
+
+type hit struct {
+	id   ID
+	slot *slot
+	// until is when the plan stops overlapping it.
+	until int64
+	// keeping is set if the plan in force may already overlap it.
+	keeping keeping
+}
+
+// search looks at the whole sky.
+func (v *survey) search(s *state, m *geo.Meter) *survey {
+	v.s, v.mark, v.meter, v.full, v.swept = s, s.sky.mark.Load(), m, false, sweep{}
+	if !m.Spend(space.ShapeWork * v.asked.Len()) {
+		return v
+	}
+	q := s.searcher()
+	v.find(q, v.from, v.firstShape())
+	q.release()
+	v.postpone()
+	return v
+}
+
+// postpone moves a survey that is blocked at its least delay to the earliest that is clear, and reports whether it did.
+func (v *survey) postpone() bool {
+	if v.window <= v.from || v.meter.Over() || !v.blocked(v.hits) {
+		return false
+	}
+	q := v.s.searcher()
+	defer q.release()
+	delay, found := v.sweep(q)
+	if v.full = !found; found && v.meter.Spend(space.ShapeWork*v.asked.Len()) {
+		v.find(q, delay, newShape(v.asked.Shift(delay)))
+	}
+	return found
+}
+
+func (v *survey) firstShape() *shape {
+	if v.first == nil {
+		v.first = newShape(v.asked.Shift(v.from))
+	}
+	return v.first
+}
+
+func (v *survey) find(q *searcher, delay int64, sh *shape) {
+	v.delay, v.shape, v.hits, v.at, v.keeper = delay, sh, nil, nil, nil
+	among := &v.s.sky.index
+	if v.purpose == forStanding && v.rivalry.priority == 0 {
+		among = &v.s.sky.ranked
+	}
+	q.Seek(among, sh.Plan, v.meter, func(c space.Candidate[*slot]) {
+		if c.Value.born <= v.mark {
+			v.meet(c.Value, int(c.Sought), int(c.Leader))
+		}
+	})
+}
+
+// meet tests the stacks that volume i of the plan and volume j of the slot lead.
+func (v *survey) meet(t *slot, i, j int) {
+	e, plan := t.entry.Load(), v.shape.Plan
+	if !v.concerns(e) {
+		return
+	}
+	if !v.meter.Replicated() { // What this saves depends on the order of the candidates.
+		if k, seen := v.at[t]; seen && min(plan.StackExtent(i).End, t.plan.StackExtent(j).End) <= v.hits[k].until {
+			return
+		}
+	}
+	until, overlap := v.meter.StacksOverlap(plan, i, t.plan, j)
+	if !overlap {
+		return
+	}
+	if k, seen := v.at[t]; seen {
+		v.hits[k].until = max(v.hits[k].until, until)
+		return
+	}
+	h := hit{id: e.ID, slot: t, until: until}
+	if v.meter.Spend(hitWork) && v.rivalry.blocks(e) && v.rivalry.mayKeep(e) {
+		if v.keeper == nil {
+			v.keeper = newKeeper(v.rivalry.flying, v.shape)
+		}
+		h.keeping = v.keeper.keeps(t.plan, v.meter)
+	}
+	if v.at == nil {
+		v.at = map[*slot]int{}
+	}
+	v.at[t], v.hits = len(v.hits), append(v.hits, h)
+}
+
+// meetWhole tests a plan that is not among the hits.
+func (v *survey) meetWhole(a arrival) {
+	v.at = nil
+	v.shape.Pairs(a.shape, 0, v.meter, func(i, j int) bool {
+		v.meet(a.slot, i, j)
+		return true
+	})
+}
+
+// catchUp moves the survey to the present mark, and reports whether it holds there.
+func (v *survey) catchUp() bool {
+	if v.meter.Over() {
+		return false
+	}
+	var room [32]arrival
+	longer := max(0, v.swept.to-v.from)
+	arrivals, now, known := v.s.since(room[:0], v.mark, v.first.Bounds().Longer(longer), v.meter.Replicated())
+	v.mark = now.mark
+	if !known || slices.ContainsFunc(v.swept.witnesses, func(t *slot) bool { return !t.liveAt(v.mark) }) {
+		return false
+	}
+	v.dropDeparted()
+	for _, a := range arrivals {
+		if longer > 0 && v.meter.Replicated() {
+			// A plan that the sweep might have met may change its course, and so its cost.
+			v.meter.Spend((v.swept.searches + 2*v.first.Runs()) * a.shape.Stacks * space.VolumeWork)
+			if !v.first.Pairs(a.shape, longer, v.meter, func(int, int) bool { return false }) {
+				return false
+			}
+			continue
+		}
+		before := len(v.hits)
+		if v.meetWhole(a); v.window > v.from && !v.full && v.blocked(v.hits[before:]) {
+			return false
+		}
+	}
+	return !v.meter.Over()
+}
+
+func (v *survey) dropDeparted() {
+	v.hits = slices.DeleteFunc(v.hits, func(h hit) bool { return !h.slot.liveAt(v.mark) })
+}
+
+// read makes the survey under a local meter. In the ordered step nothing moves
+// meanwhile, so it is exact. Elsewhere it settles for the last search if the sky keeps changing.
+func (v *survey) read(s *state, m *geo.Meter) *survey {
+	for tries := 1; !v.search(s, m).catchUp() && tries < 4 && !m.Over(); tries++ {
+		s.sky.settle()
+	}
+	return v
+}
+
+func (v *survey) blocked(hits []hit) bool {
+	return slices.ContainsFunc(hits, func(h hit) bool { return v.rivalry.blocks(h.slot.entry.Load()) })
+}
+
+func byID(a, b hit) int { return a.id.Compare(b.id) }
+
+// overlapped returns the hits that last beyond a time, by ID, less the claims. It
+// reports whether one of those defers the plan.
+func (v *survey) overlapped(after int64) (hits []hit, deferred bool) {
+	slices.SortFunc(v.hits, byID)
+	hits = slices.Grow(hits, len(v.hits))
+	for _, h := range v.hits {
+		if e := h.slot.entry.Load(); e.Kind == claim {
+			deferred = deferred || e.Priority > v.rivalry.priority
+		} else if h.until > after {
+			hits = append(hits, h)
+		}
+	}
+	return hits, deferred
+}
+
+// entries returns those of overlapped.
+func (v *survey) entries(after int64) []*Entry {
+	hits, _ := v.overlapped(after)
+	return entriesOf(hits)
+}
+
+func entriesOf(hits []hit) []*Entry {
+	entries := make([]*Entry, len(hits))
+	for i, h := range hits {
+		entries[i] = h.slot.entry.Load()
+	}
+	return entries
+}

@@ -1,0 +1,137 @@
+// This file turns a mission's heights into altitudes above the ellipsoid.
+
+package route
+
+import (
+	"cmp"
+
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/heights"
+	"github.com/airpact/airpact/internal/rules/route/mission"
+)
+
+// level places the sea or the ground under an outline, if it is known.
+func (f *flight) level(surface mission.Reference, under *geo.Volume) (_ span, known bool) {
+	level, lacking := f.site.Level(string(surface), under)
+	if surface == mission.Sea {
+		f.seaErrorM, level.ErrorM = level.ErrorM, 0
+	}
+	return span{level.LowM - level.ErrorM, level.HighM + level.ErrorM}, lacking == ""
+}
+
+// neededLevel is level for a surface that the route cannot do without.
+func (f *flight) neededLevel(surface mission.Reference, under *geo.Volume) span {
+	level, known := f.level(surface, under)
+	if !known {
+		f.need(string(heights.NoGround), nil)
+	}
+	return level
+}
+
+// placeOf returns where an item is. One with no position is where the aircraft is.
+func (f *flight) placeOf(it *mission.Item) place {
+	to := f.now
+	if it.At != nil {
+		to.at, to.radiusM = *it.At, 0
+	}
+	switch it.Reference {
+	case mission.SameAsNow:
+		to.follows = ""
+		return to
+	case mission.NotGiven:
+		if f.cruiseM == nil {
+			return f.raised(to, mission.Unstated, f.need("altitude_m", nil))
+		}
+		return f.raised(to, mission.Unstated, f.cruiseM[0])
+	default:
+		return f.raised(to, it.Reference, it.AltitudeM)
+	}
+}
+
+// raised returns a place at a height above something.
+func (f *flight) raised(p place, above mission.Reference, heightM float64) place {
+	if above == mission.Unstated {
+		above = cmp.Or(mission.Reference(f.request.Above), mission.Ellipsoid)
+	}
+	p.altitude, p.follows, p.height = exactly(heightM), "", span{}
+	switch above {
+	case mission.Takeoff:
+		p.altitude = p.altitude.plus(f.homeAltitude())
+	case mission.Sea, mission.Ground:
+		p.follows, p.height = above, p.altitude
+		p.altitude = p.height.plus(f.neededLevel(above, &geo.Volume{Center: p.at}))
+	default:
+	}
+	return p
+}
+
+// heightOf returns how far a place is above the sea or the ground.
+func (f *flight) heightOf(p place, surface mission.Reference) span {
+	if p.follows == surface {
+		return p.height
+	}
+	return p.altitude.minus(f.neededLevel(surface, &geo.Volume{Center: p.at}))
+}
+
+// orAsNow widens a place's altitude to hold the one that the aircraft has.
+func (f *flight) orAsNow(p place) place {
+	p.altitude = p.altitude.with(f.now.altitude)
+	if p.follows != "" {
+		p.height = p.height.with(f.heightOf(f.now, p.follows))
+	}
+	return p
+}
+
+// rise returns how far above the aircraft a place is. Straight above, an unknown ground cancels out.
+func (f *flight) rise(to place) span {
+	if to.at == f.now.at && to.follows != "" && to.follows == f.now.follows {
+		return to.height.minus(f.now.height)
+	}
+	return to.altitude.minus(f.now.altitude)
+}
+
+// homePosition returns where the aircraft takes off, if the route says.
+func (f *flight) homePosition() *geo.LngLat {
+	if home := f.request.Home; home != nil {
+		return &geo.LngLat{Lng: home[0], Lat: home[1]}
+	}
+	return f.mission.Home
+}
+
+// homeAltitude returns what heights above the take-off are measured from.
+func (f *flight) homeAltitude() span {
+	if f.homes != nil { // A command to move home may fail.
+		all := f.homes[0].altitude
+		for _, home := range f.homes {
+			all = all.with(home.altitude)
+		}
+		return all
+	}
+	r := f.request
+	elevationM := r.TakeoffElevationM
+	if r.Home == nil { // The file's elevation is that of the file's home.
+		elevationM = cmp.Or(elevationM, f.mission.HomeElevationM)
+	}
+	if r.HomeAltitudeM != nil || elevationM == nil {
+		return exactly(f.need(string(heights.NoTakeoff), r.HomeAltitudeM))
+	}
+	at := cmp.Or(f.homePosition(), f.firstAt, &f.now.at)
+	return f.neededLevel(mission.Sea, &geo.Volume{Center: *at}).plus(exactly(*elevationM))
+}
+
+func (f *flight) firstPosition() *geo.LngLat {
+	for k := range f.mission.Items {
+		if it := &f.mission.Items[k]; it.At != nil && it.At.Valid() && hasPlace(it) {
+			return it.At
+		}
+	}
+	return nil
+}
+
+// groundAt returns the ground if it is known, and otherwise takes it to be level with home.
+func (f *flight) groundAt(p place) span {
+	if ground, known := f.level(mission.Ground, &geo.Volume{Center: p.at, RadiusM: min(p.radiusM, maxRadiusM)}); known {
+		return ground
+	}
+	return f.homeAltitude()
+}

@@ -1,0 +1,221 @@
+// This file keeps track of a flight: where the aircraft may be, and when.
+//
+// The invariant is that, for every flyer still thought possible, the aircraft
+// reaches the end of the last move at a time within the clock, at a point within
+// the place called now. Each move holds everything between two such states.
+
+package route
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/heights"
+	"github.com/airpact/airpact/internal/rules/route/mission"
+)
+
+// span is a quantity known only to lie in a range.
+type span struct{ low, high float64 }
+
+func exactly(x float64) span     { return span{x, x} }
+func upTo(x float64) span        { return span{0, x} }
+func (s span) with(t span) span  { return span{min(s.low, t.low), max(s.high, t.high)} }
+func (s span) plus(t span) span  { return span{s.low + t.low, s.high + t.high} }
+func (s span) minus(t span) span { return span{s.low - t.high, s.high - t.low} }
+func (s span) middle() float64   { return (s.low + s.high) / 2 }
+func (s span) farthest() float64 { return max(-s.low, s.high) }
+
+func (s span) towards(t span, share float64) span {
+	return span{s.low + share*(t.low-s.low), s.high + share*(t.high-s.high)}
+}
+
+// place is where the aircraft is: within radiusM of a position.
+type place struct {
+	at       geo.LngLat
+	radiusM  float64
+	altitude span // above the ellipsoid
+	// follows is the sea or the ground, if the aircraft keeps height above that on its way here.
+	follows mission.Reference
+	height  span
+}
+
+// move is a steady flight from one place to another, or a stay at one.
+type move struct {
+	from, to place
+	altitude span // throughout, unless straight
+	straight bool // the altitude changes in step with the time
+	// bulgeM is how far a curve strays from the straight line. It is not flown steadily, so it is never sliced.
+	bulgeM  float64
+	atPad   bool
+	moving  span // seconds, at the stated speeds
+	waiting span // seconds that do not depend on speed
+
+	// The rest is filled in by add.
+	fromHeight     span // above what the move follows
+	start, seconds span
+	// open is the time during which the move may be made, if a wait with no end came before it.
+	open *span
+}
+
+// state is the part of a flight that differs between its branches.
+type state struct {
+	flyers mission.Flyers
+	speeds [flyerCount]speeds
+	now    place
+	// before is where the last leg began. If underWay, the aircraft still has that
+	// leg's heading, to within headingDoubt radians.
+	before       place
+	underWay     bool
+	headingDoubt float64
+	clock        span // seconds after departure
+	expectedS    float64
+	open         *span
+	// homes holds the take-off point, once a command has moved home, and the new homes.
+	homes []place
+
+	flying      bool
+	asCopter    bool // a VTOL is flying as a copter
+	conditional bool // a condition holds up the commands before the next waypoint
+	returning   bool // it is flying a landing sequence as part of a return
+	branches    int  // how many branches deep it is
+}
+
+// flight follows a mission, and lists its moves.
+type flight struct {
+	Missing
+	state
+	request *Request
+	mission *mission.Mission
+	site    heights.Site
+	cruiseM []float64 // for waypoints with no altitude: the first now, and the next after a stop
+
+	tolerance, marginS float64
+	// seaErrorM is the geoid's error, if it was used. It is the same all along the route, so it is kept out of the climbs.
+	seaErrorM float64
+	// firstAt is the first position in the mission, or nil.
+	firstAt  *geo.LngLat
+	steps    int
+	moves    []move
+	arrivals []client.Arrival
+	wasOpen  bool
+	err      error // the first refusal, after which nothing else is flown
+}
+
+func (f *flight) plan(cut slicing) (Flight, error) {
+	r := f.request
+	f.tolerance, f.marginS = or(r.SpeedTolerance, DefaultSpeedTolerance), or(r.TimeMarginS, DefaultTimeMarginS)
+	if r.Depart.IsZero() {
+		f.need("depart", nil)
+	}
+	f.firstAt = f.firstPosition()
+	f.resetSpeeds(^mission.Flyers(0))
+	if f.mission.Flyers == 0 {
+		f.flyLine()
+	} else {
+		f.flyMission()
+	}
+	switch {
+	case f.err != nil:
+		return Flight{}, f.err
+	case f.Needs != nil:
+		return Flight{}, &f.Missing
+	case r.DurationS != nil && !f.wasOpen:
+		return Flight{}, refuse("duration_s", "is for a route with no end, and this one ends; leave it out, or raise time_margin_s")
+	case r.PadMarginM != nil && !slices.ContainsFunc(f.moves, func(m move) bool { return m.atPad }):
+		return Flight{}, refuse("pad_margin_m", "is for a route that rises straight up from a pad or comes straight down on one, and this one may not")
+	}
+	plan, err := f.cover(cut)
+	return Flight{plan, f.arrivals}, err
+}
+
+// fail refuses the route's file or waypoints.
+func (f *flight) fail(format string, args ...any) {
+	f.err = cmp.Or(f.err, refuse(f.request.source(), format, args...))
+}
+
+// may reports whether any of some flyers might be the one.
+func (f *flight) may(some mission.Flyers) bool { return f.flyers&some != 0 }
+
+// branch follows one thing that some flyers may do from here, and then comes back.
+func (f *flight) branch(only mission.Flyers, fly func()) {
+	if !f.may(only) || f.err != nil {
+		return
+	}
+	saved := f.state
+	f.flyers, f.branches = f.flyers&only, f.branches+1
+	if f.branches > maxBranches {
+		f.fail("returns to launch and takes off again over %d times; split the flight", maxBranches)
+	}
+	fly()
+	f.state = saved
+}
+
+// add appends a move from where the aircraft is.
+func (f *flight) add(m move) {
+	m.from, m.start, m.open = f.now, f.clock, f.open
+	m.seconds = f.tolerated(m.moving).plus(m.waiting)
+	if m.to.follows != "" {
+		m.fromHeight = f.heightOf(m.from, m.to.follows)
+	}
+	f.now, f.clock = m.to, f.clock.plus(m.seconds)
+	f.expectedS += m.moving.middle() + m.waiting.middle()
+	f.moves = append(f.moves, m)
+	if len(f.moves) > MaxMoves {
+		f.fail("has over %d waypoints and commands, with its loops unrolled", MaxMoves)
+	}
+}
+
+// tolerated widens a time that depends on speed.
+func (f *flight) tolerated(seconds span) span {
+	return span{seconds.low / (1 + f.tolerance), seconds.high / (1 - f.tolerance)}
+}
+
+// stay keeps the aircraft where it is. An aeroplane must be circling.
+func (f *flight) stay(moving, waiting span) {
+	f.add(move{to: f.now, altitude: f.now.altitude, moving: moving, waiting: waiting})
+	f.underWay = false
+}
+
+// lose lets the aircraft be up to this much later. The next move's first volume covers the wait.
+func (f *flight) lose(seconds float64) {
+	f.clock.high += seconds
+	f.expectedS += seconds / 2
+}
+
+// openEnd says that from now on only the flight's duration bounds the time.
+func (f *flight) openEnd() {
+	durationS := f.need("duration_s", f.request.DurationS)
+	if f.open == nil {
+		f.open, f.wasOpen = &span{f.clock.low, durationS}, true
+	}
+	f.checkDuration()
+}
+
+func (f *flight) checkDuration() {
+	if f.open != nil && f.Needs == nil && f.clock.low > f.open.high {
+		f.err = cmp.Or(f.err, refuse("duration_s", "is less than the %.0f s that the route takes at the least", math.Ceil(f.clock.low)))
+	}
+}
+
+// arrive notes when the aircraft reaches an item. What may or may not follow the mission is not noted.
+func (f *flight) arrive(it *mission.Item) {
+	if f.branches > 0 || it.Name == "" || it.At == nil {
+		return
+	}
+	after := func(seconds float64) time.Time {
+		return f.request.Depart.UTC().Add(time.Duration(min(seconds, maxSeconds)) * time.Second)
+	}
+	arrival := client.Arrival{
+		Name: it.Name, Point: client.LngLat{it.At.Lng, it.At.Lat}, Expected: after(math.Round(f.expectedS)),
+		Earliest: after(math.Floor(f.clock.low - f.marginS)), Latest: after(math.Ceil(f.clock.high + f.marginS)),
+	}
+	if f.open != nil {
+		arrival.Expected, arrival.Earliest = time.Time{}, after(math.Floor(f.open.low-f.marginS))
+		arrival.Latest = after(math.Ceil(f.open.high + f.marginS))
+	}
+	f.arrivals = append(f.arrivals, arrival)
+}

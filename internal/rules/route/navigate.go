@@ -1,0 +1,311 @@
+// This file carries out the commands that move the aircraft, as ArduPilot and PX4
+// do with their default settings. docs/routes.md lists where they differ.
+
+package route
+
+import (
+	"math"
+	"slices"
+
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/route/mission"
+)
+
+const (
+	// A copter comes down the last slowM of a landing, and all of a payload drop, at no less than slowMS.
+	slowM  = 10
+	slowMS = 0.5
+	// releaseS is allowed for letting go of a payload.
+	releaseS = 10
+	// transitionS is allowed for a VTOL to change between hovering and flying on its wings.
+	transitionS = 20
+	// ArduCopter goes round a circle at 20° a second at most, and turns at no less than circleMS2.
+	copterLapS = 18
+	circleMS2  = 1
+	// copterCircleM is its radius when it is given none.
+	copterCircleM = 10
+)
+
+// begin puts the aircraft where it is before the first item that has a place.
+func (f *flight) begin(first *mission.Item) {
+	switch {
+	case f.homePosition() != nil || first.At == nil:
+		f.now = f.home()
+	case isTakeOff(first):
+		f.now = place{at: *first.At, altitude: f.homeAltitude()}
+	case first.Reference != mission.SameAsNow: // The mission begins in the air.
+		f.now, f.flying = f.placeOf(first), true
+		f.stay(span{}, span{})
+	}
+	f.before = f.now
+}
+
+func (f *flight) home() place {
+	if f.homes != nil {
+		return f.homes[0]
+	}
+	home := place{at: f.now.at, altitude: f.homeAltitude()}
+	if at := f.homePosition(); at != nil {
+		home.at = *at
+	} else {
+		home.radiusM = f.need("home", nil) // A stand-in that is not quite here shows what else the way there needs.
+	}
+	return home
+}
+
+func (f *flight) moveHome(it *mission.Item) {
+	const maxHomes = 16
+	home := f.now
+	if it.Params[0] != 1 && it.At != nil {
+		home = f.placeOf(it)
+	}
+	if f.homes == nil {
+		f.homes = []place{f.home()}
+	}
+	f.homes = append(slices.Clip(f.homes), home)
+	if len(f.homes) > maxHomes {
+		f.fail("moves home over %d times", maxHomes-1)
+	}
+}
+
+// navigate carries out an item that has a place. The rest follow it.
+func (f *flight) navigate(it *mission.Item, rest []*mission.Item) {
+	switch {
+	case it.Reference == mission.NoPosition:
+		f.fail("%s has a frame that is not above sea level (0), home (3) or terrain (10)", it.Name)
+	case it.Reference == mission.SameAsNow && !f.flying:
+		f.fail("%s leaves the ground but has no altitude; give it one", it.Name)
+	case it.Command == mission.NavSpline && !f.may(mission.ArduCopter|mission.DJI):
+		f.fail("%s is a spline, which only ArduCopter flies; replace it with plain waypoints", it.Name)
+	case it.Command == mission.NavPayloadPlace && !f.may(mission.ArduCopter|mission.ArduVTOL):
+		f.fail("%s places a payload, which only ArduPilot's copters and VTOLs do; replace it with plain waypoints", it.Name)
+	}
+	if isTakeOff(it) || !f.flying {
+		f.takeOff(it)
+	}
+	to := f.target(it)
+	switch it.Command {
+	case mission.NavWaypoint:
+		to.radiusM = max(to.radiusM, it.Params[1]+math.Abs(it.Params[2])) // where it counts as reached, or is passed
+		f.goTo(to)
+		f.hold(it)
+	case mission.NavSpline:
+		next := to
+		if after := nextPlace(rest); after != nil && after.Reference != mission.NoPosition {
+			here := f.now
+			f.now = to
+			next, f.now = f.target(after), here
+		}
+		f.spline(to, next)
+		f.hold(it)
+	case mission.NavLand, mission.NavVTOLLand:
+		f.land(to, f.placeOf(it).altitude.with(f.groundAt(to)))
+		f.arrive(it)
+	case mission.NavPayloadPlace:
+		f.goTo(to)
+		f.arrive(it)
+		f.placePayload(it.Params[0])
+	case mission.NavLoiterForever, mission.NavLoiterTurns, mission.NavLoiterTime, mission.NavLoiterToAltitude:
+		f.loiter(it, to)
+	}
+	f.conditional = false
+}
+
+// target is placeOf, with ArduPilot's reading of an altitude of zero: the one that the aircraft has.
+func (f *flight) target(it *mission.Item) place {
+	to := f.placeOf(it)
+	switch {
+	case it.AltitudeM != 0 || !f.may(mission.ArduPilot):
+		return to
+	case f.flyers == mission.ArduCopter && to.follows == "":
+		to.altitude = f.now.altitude
+		return to
+	}
+	return f.orAsNow(to)
+}
+
+// takeOff climbs to an item's altitude. The item is a take-off, or the first after the aircraft has been on the ground.
+func (f *flight) takeOff(it *mission.Item) {
+	here := *it
+	here.At = nil
+	to := f.placeOf(&here)
+	to.altitude = to.altitude.with(f.placeOf(it).altitude)
+	if f.may(mission.ArduVTOL) && isTakeOff(it) { // It climbs by the altitude, whatever its frame.
+		to.altitude, to.follows = to.altitude.with(f.now.altitude.plus(exactly(it.AltitudeM))), ""
+	}
+	m := move{to: to, altitude: f.now.altitude.with(to.altitude), moving: f.verticalS(f.rise(to))}
+	// Told to take off from the ground, it climbs all the way first. Otherwise it may as well climb on the way.
+	m.straight = isTakeOff(it) && !f.flying && f.rise(to).low > 0
+	if !m.straight {
+		m.to, m.moving.low = f.orAsNow(to), 0
+	}
+	if f.may(mission.Planes) || (f.may(mission.ArduVTOL) && it.Command != mission.NavVTOLTakeOff) {
+		// An aeroplane climbs straight ahead, on whatever heading it was launched.
+		m.to.radiusM += f.speed(across).high * (1 + f.tolerance) * f.tolerated(m.moving).high
+		m.straight = false
+	}
+	m.atPad = m.straight
+	f.add(m)
+	f.flying, f.underWay, f.before = true, false, f.now
+	if f.may(mission.VTOLs) {
+		f.transition(it.Command != mission.NavVTOLTakeOff && f.may(mission.PX4VTOL))
+	}
+	// PX4 goes on to the take-off's position, and ArduPilot ignores it.
+	switch {
+	case !isTakeOff(it) || it.At == nil || *it.At == f.now.at || !f.may(mission.PX4):
+	case f.flyers == mission.PX4Copter:
+		f.goTo(f.placeOf(it))
+	default:
+		distanceM := geo.DistanceM(f.now.at, *it.At)
+		f.now.radiusM = max(f.now.radiusM, distanceM)
+		f.lose(f.speed(across).high/copterMS2 + settleS)
+		f.stay(f.acrossS(upTo(distanceM)), span{})
+	}
+}
+
+func (f *flight) transition(toCopter bool) {
+	if f.may(mission.VTOLs) {
+		f.asCopter = toCopter
+		f.resetSpeeds(mission.PX4VTOL)
+		f.lose(transitionS)
+	}
+}
+
+// hold arrives at a waypoint and waits out its hold time, which only a copter obeys.
+func (f *flight) hold(it *mission.Item) {
+	f.arrive(it)
+	var seconds span
+	if f.may(mission.Copters | mission.PX4VTOL) {
+		seconds = exactly(max(0, it.Params[0]))
+	}
+	seconds = span{wholeSeconds(seconds.low), seconds.high + it.LingerS}
+	if f.may(mission.Winged) {
+		seconds.low = 0
+	}
+	if seconds.high > 0 {
+		f.stay(span{}, seconds)
+	}
+}
+
+// wholeSeconds is the least that a wait lasts, since ArduPilot keeps it in 16 bits.
+func wholeSeconds(seconds float64) float64 { return math.Mod(math.Floor(seconds), 1<<16) }
+
+// delay waits for a number of seconds, or until a time of day. ArduPlane ignores it once it is armed.
+func (f *flight) delay(it *mission.Item) {
+	seconds := exactly(max(0, it.Params[0]))
+	if f.may(mission.ArduPlane | mission.ArduVTOL) {
+		seconds.low = 0
+	}
+	if f.may(mission.PX4Plane | mission.PX4VTOL) {
+		f.circle()
+	}
+	anyTime := [3]float64(it.Params[1:]) == [3]float64{-1, -1, -1}
+	if it.Params[0] < 0 || (it.Params[0] == 0 && !anyTime && f.may(mission.ArduCopter)) {
+		f.openEnd()
+	}
+	f.stay(span{}, seconds)
+}
+
+func (f *flight) loiter(it *mission.Item, to place) {
+	askedM, turns := math.Abs(it.Params[2]), 0.0
+	switch it.Command {
+	case mission.NavLoiterToAltitude:
+		askedM = math.Abs(it.Params[1])
+	case mission.NavLoiterTurns:
+		turns = math.Abs(it.Params[0])
+	}
+	radiusM := f.loiterRadiusM(it, to, askedM)
+	to.radiusM += radiusM
+	// It may change altitude on the way, or only as it circles.
+	climbS := f.verticalS(f.rise(to)).high
+	if f.may(mission.Copters) { // A steep climb slows a copter down.
+		f.lose(f.tolerated(upTo(max(0, climbS-f.acrossS(exactly(geo.DistanceM(f.now.at, to.at))).low))).high)
+	}
+	if !f.may(mission.Winged) && it.Command != mission.NavLoiterToAltitude {
+		climbS = 0
+	}
+	f.cruise(to, to.altitude)
+	f.arrive(it)
+	f.now = f.orAsNow(to)
+	m := move{to: f.now, altitude: f.now.altitude, moving: upTo(climbS)}
+	if it.Command == mission.NavLoiterToAltitude || !f.may(mission.ArduPlane|mission.ArduVTOL) {
+		m.to = to // Otherwise it leaves on time, whether or not it has climbed.
+	}
+	if radiusM > 0 {
+		lapS := f.acrossS(upTo(2 * math.Pi * radiusM)).high
+		if f.may(mission.Copters) && turns > 0 {
+			lapS = max(lapS, copterLapS, 2*math.Pi*math.Sqrt(radiusM/circleMS2))
+		}
+		// It must join the circle, and go on round until it faces the next waypoint.
+		m.moving.high += (turns + 1.5) * lapS
+		// ArduPilot keeps at most 255 turns, and a large radius in tens of metres up to 2,550.
+		m.moving.low = f.acrossS(exactly(max(0, min(turns, 255)-2) * 2 * math.Pi * max(0, min(askedM, 2000)-10))).low
+	}
+	switch it.Command {
+	case mission.NavLoiterTime:
+		m.waiting = span{wholeSeconds(max(0, it.Params[0])), max(0, it.Params[0])}
+	case mission.NavLoiterForever:
+		f.openEnd()
+	}
+	f.add(m)
+	f.underWay = false
+}
+
+// loiterRadiusM returns the widest circle that a flyer makes. A copter hovers, unless it is told to make turns.
+func (f *flight) loiterRadiusM(it *mission.Item, to place, askedM float64) (radiusM float64) {
+	if it.Command == mission.NavLoiterTurns {
+		radiusM = max(askedM, copterCircleM)
+	}
+	if !f.may(mission.Winged) {
+		return radiusM
+	}
+	here := f.now
+	f.now = f.orAsNow(to)
+	radiusM = max(radiusM, f.circleM(askedM))
+	if it.Command == mission.NavLoiterTime && f.may(mission.ArduPlane|mission.ArduVTOL) { // It keeps no radius with this command.
+		radiusM = max(radiusM, f.circleM(0))
+	}
+	f.now = here
+	return radiusM
+}
+
+// land flies to a place and comes down. A copter keeps its height until it is there, and an aeroplane glides.
+func (f *flight) land(at place, ground span) {
+	glide := f.now.altitude
+	if f.may(mission.Winged) {
+		glide = ground
+	}
+	if at.at != f.now.at {
+		f.cruise(at, glide)
+	}
+	m := move{to: place{at: at.at, radiusM: f.now.radiusM, altitude: ground}, altitude: f.now.altitude.with(ground)}
+	m.straight = !f.may(mission.Winged)
+	m.atPad = !f.may(mission.Planes)
+	m.moving = f.verticalS(f.rise(m.to))
+	if !m.straight {
+		m.moving.low = 0
+	}
+	if f.may(mission.Copters | mission.VTOLs) {
+		m.waiting = upTo(slowM / slowMS)
+		f.transition(true)
+		f.lose(settleS)
+	}
+	f.add(m)
+	f.flying, f.underWay = false, false
+}
+
+// placePayload comes down until the payload touches, by at most mostM if that is not zero, and goes back up.
+func (f *flight) placePayload(mostM float64) {
+	const keptM = 655 // ArduPilot keeps the depth in 16 bits of centimetres.
+	lowestM := f.now.altitude.low - mostM
+	if mostM < 1 || mostM > keptM {
+		lowestM = min(f.now.altitude.low, f.groundAt(f.now).low)
+	}
+	depthM := f.now.altitude.high - lowestM
+	downS := max(depthM/slowMS, f.verticalS(exactly(-depthM)).high)
+	if f.may(mission.VTOLs) {
+		f.lose(2 * transitionS)
+	}
+	f.add(move{to: f.now, altitude: span{lowestM, f.now.altitude.high}, moving: upTo(downS + f.verticalS(exactly(depthM)).high), waiting: upTo(releaseS)})
+	f.underWay = false
+}

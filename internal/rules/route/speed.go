@@ -1,0 +1,134 @@
+// This file keeps each flyer's speeds, since they obey a change of speed differently.
+
+package route
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/airpact/airpact/internal/rules/route/mission"
+)
+
+// flyerCount has room for every mission.Flyers, and in its last place for a line, which has none.
+const flyerCount = 8
+
+// The directions in which an aircraft has a speed.
+const (
+	across = iota
+	up
+	down
+)
+
+// speeds holds a speed for each direction. One that is needed and was not given is NaN.
+type speeds [3]span
+
+func (f *flight) ownSpeeds() speeds {
+	r, unknown := f.request, math.NaN()
+	return speeds{exactly(or(r.SpeedMS, unknown)), exactly(or(r.ClimbMS, unknown)), exactly(or(cmp.Or(r.DescentMS, r.ClimbMS), unknown))}
+}
+
+func (f *flight) resetSpeeds(of mission.Flyers) {
+	for k := range f.speeds {
+		if of&(1<<k) != 0 {
+			f.speeds[k] = f.ownSpeeds()
+		}
+	}
+}
+
+// knownSpeed returns the range of every possible flyer's speed, which is NaN if any is unknown.
+func (f *flight) knownSpeed(direction int) span {
+	if f.flyers == 0 {
+		return f.speeds[flyerCount-1][direction]
+	}
+	all := span{math.Inf(1), math.Inf(-1)}
+	for k := range f.speeds {
+		if f.may(1 << k) {
+			all = all.with(f.speeds[k][direction])
+		}
+	}
+	return all
+}
+
+func (f *flight) speed(direction int) span {
+	speed := f.knownSpeed(direction)
+	switch {
+	case math.IsNaN(speed.low) && direction == across:
+		return exactly(f.need("speed_m_s", nil))
+	case math.IsNaN(speed.low):
+		return exactly(f.need("climb_m_s", nil))
+	case direction == across && f.asCopter && f.may(mission.VTOLs):
+		return speed.with(exactly(f.need("hover_speed_m_s", f.request.HoverSpeedMS)))
+	}
+	return speed
+}
+
+// acrossS returns how long it takes to fly a distance.
+func (f *flight) acrossS(metres span) span {
+	if metres.high == 0 {
+		return span{}
+	}
+	speed := f.speed(across)
+	return span{max(0, metres.low) / speed.high, metres.high / speed.low}
+}
+
+// verticalS returns how long it takes to rise by so much, or to fall if it is negative.
+func (f *flight) verticalS(rise span) (seconds span) {
+	if rise.high > 0 {
+		speed := f.speed(up)
+		seconds = span{max(0, rise.low) / speed.high, rise.high / speed.low}
+	}
+	if rise.low < 0 {
+		speed := f.speed(down)
+		seconds = span{max(0, -rise.high) / speed.high, max(seconds.high, -rise.low/speed.low)}
+	}
+	return seconds
+}
+
+// MAVLink's kinds of speed.
+const (
+	airspeed = iota
+	groundSpeed
+	climbSpeed
+	descentSpeed
+)
+
+func (f *flight) changeSpeed(it *mission.Item) {
+	kind, speedMS, throttle := it.Params[0], it.Params[1], it.Params[2]
+	switch {
+	case speedMS > 0 && (speedMS < minSpeedMS || speedMS > maxSpeedMS):
+		f.fail("%s sets a speed of %v m/s, which must be between %v and %v", it.Name, speedMS, minSpeedMS, maxSpeedMS)
+	case speedMS <= 0 && throttle > 0 && f.may(mission.Winged):
+		f.fail("%s sets an aeroplane's throttle, which gives an unknown speed; set a speed, or name the aircraft as a copter", it.Name)
+	}
+	for k := range f.speeds {
+		old := f.speeds[k]
+		f.speeds[k] = changed(1<<k, old, f.ownSpeeds(), kind, speedMS)
+		// ArduPilot obeys once the condition is met, and not at all if it reaches the next waypoint first.
+		for direction := 0; f.conditional && direction < len(old); direction++ {
+			f.speeds[k][direction] = f.speeds[k][direction].with(old[direction])
+		}
+	}
+}
+
+// changed returns the speeds of one flyer after a command to change speed.
+func changed(flyer mission.Flyers, s, own speeds, kind, speedMS float64) speeds {
+	commanded := exactly(speedMS)
+	switch {
+	case flyer&(mission.PX4|mission.DJI) != 0 && speedMS <= 0:
+		s[across] = own[across]
+	case flyer&(mission.PX4|mission.DJI) != 0: // whatever its kind
+		s[across] = commanded
+	case flyer != mission.ArduCopter && kind == airspeed && speedMS == mission.DefaultSpeed:
+		s[across] = own[across]
+	case speedMS <= 0:
+	case kind == airspeed, kind == groundSpeed && flyer == mission.ArduCopter:
+		s[across] = commanded
+	case kind == groundSpeed: // To ArduPlane it is the least ground speed.
+		s[across] = span{max(s[across].low, speedMS), max(s[across].high, speedMS)}
+	case kind == climbSpeed && flyer == mission.ArduCopter:
+		s[up] = commanded
+	case kind == descentSpeed && flyer == mission.ArduCopter:
+		s[down] = commanded
+	}
+	return s
+}

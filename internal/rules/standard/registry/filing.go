@@ -1,0 +1,232 @@
+package registry
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/airpact/airpact/internal/rules/charter"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
+	"github.com/airpact/airpact/internal/rules/standard/wire"
+)
+
+// filing is the creation or update of a reference, with the work done on it ahead.
+type filing struct {
+	*command
+	put      *wire.PutReference
+	plan     *geo.Plan
+	next     *Reference // without its entry
+	commit   *index.Prepared
+	standard *index.Standard // the commit's
+	// probe is nil if it needs no key.
+	probe *Probe
+	key   map[index.Token]bool
+}
+
+func (c *command) putReference(put *wire.PutReference) step {
+	f := &filing{command: c, put: cmp.Or(put, &wire.PutReference{})}
+	if refusal := f.check(); refusal != nil {
+		return answer(refusal)
+	}
+	if err := f.prepare(); err != nil {
+		return answer(refuse(Invalid, "%v", err))
+	}
+	return f.apply
+}
+
+// check finds what is wrong with the filing in any state.
+func (f *filing) check() *Result {
+	put := f.put
+	subscribes := len(put.Subscription) > 0 || put.NewSubscription != nil
+	switch {
+	case put.State > uint32(index.Contingent), put.Constraint && (put.State != 0 || put.Priority != nil || subscribes),
+		len(put.Key)%len(index.Token{}) != 0, len(put.Subscription) != 0 && len(put.Subscription) != len(index.ID{}),
+		put.OvnSuffix != "" && !isText(put.OvnSuffix, maxSuffixBytes), put.GetPriority() > charter.MaxPriority:
+		return refuse(Invalid, "the command's fields do not go together")
+	case len(put.Key) > index.MaxKey*len(index.Token{}):
+		return refuse(Invalid, "key: the limit is %d OVNs", index.MaxKey)
+	case f.Version == "" && index.State(put.State) != index.Accepted:
+		return refuse(Invalid, "state: a new operational intent must be Accepted")
+	case len(put.Subscription) > 0 && put.NewSubscription != nil:
+		return refuse(Invalid, "subscription_id: cannot go with new_subscription")
+	case !subscribes && index.State(put.State) != index.Accepted:
+		return refuse(Invalid, "subscription_id: this state needs a subscription, or new_subscription")
+	case put.NewSubscription != nil:
+		return cmp.Or(checkURL("uss_base_url", put.Url), checkURL("new_subscription.uss_base_url", put.NewSubscription.Url))
+	}
+	return checkURL("uss_base_url", put.Url)
+}
+
+func (f *filing) prepare() (err error) {
+	put := f.put
+	if f.plan, err = geo.DecodePlan(put.Plan); err != nil {
+		return err
+	}
+	f.next = &Reference{Manager: f.Manager, URL: put.Url, Suffix: put.OvnSuffix, Revision: 1}
+	if err := f.next.setPlan(f.plan); err != nil {
+		return err
+	}
+	commit := &index.Commit{
+		ID: f.id, Source: index.FromStandard, Nonce: [nonceBytes]byte(f.Nonce), Priority: int(put.GetPriority()), Plan: f.plan,
+		AnswerBy: f.AnswerBy, Standard: &index.Standard{State: index.State(put.State), Undeclared: put.Priority == nil},
+	}
+	if put.OvnSuffix != "" {
+		commit.Standard.Token = TokenOf(f.id.String() + "_" + put.OvnSuffix)
+	}
+	switch {
+	case put.Constraint:
+		commit.Kind = index.Restriction
+	case commit.Standard.State >= index.Nonconforming:
+		commit.Kind = index.Hazard
+	default:
+		probe, err := NewProbe(f.plan)
+		if err != nil {
+			return err
+		}
+		f.probe, f.key = probe, make(map[index.Token]bool, len(put.Key)/len(index.Token{}))
+		for token := range slices.Chunk(put.Key, len(index.Token{})) {
+			f.key[index.Token(token)] = true
+		}
+	}
+	f.commit, f.standard = f.prepareInIndex(commit), commit.Standard
+	return nil
+}
+
+func (f *filing) apply(s *state) *Result {
+	absent := Invalid
+	if f.put.Constraint {
+		absent = Conflict
+	}
+	old, refusal := f.present(s, f.put.Constraint, absent)
+	if refusal = cmp.Or(f.checkAuthority(), refusal); refusal != nil {
+		return refusal
+	}
+	was, sub, refusal := f.subscription(s, old)
+	if refusal = cmp.Or(refusal, f.tether(old), f.checkSuffix(s, old)); refusal != nil {
+		return refusal
+	}
+	if refusal := f.checkKey(s, sub != nil && sub.Constraints); refusal != nil {
+		f.machine.index.KeepID(f.party, f.id)
+		return refusal
+	}
+	v := f.machine.index.ApplyPrepared(f.party, f.commit)
+	if len(v.Missed) > 0 {
+		missing := found{}
+		for _, e := range v.Missed {
+			missing.add(s.resolve(e))
+		}
+		return lacking(missing)
+	}
+	if !v.Outcome.OK() {
+		result, conflicts := fromVerdict(v), found{}
+		for _, e := range v.Conflicts {
+			conflicts.add(s.resolve(e))
+		}
+		result.Conflicts = conflicts.sorted()
+		return result
+	}
+	f.next.Entry = f.machine.index.Whole(v.Entry)
+	if f.next.Plan != f.plan { // The index has cut off its past, or taken it apart.
+		_ = f.next.setPlan(f.next.Plan) // It has the outlines that were sent, or fewer.
+	}
+	if old != nil {
+		f.next.Revision = min(old.Revision+1, math.MaxInt32)
+	}
+	if sub != nil {
+		f.next.Subscription = sub.ID
+	}
+	if sub != was {
+		s.replaceSubscription(was, sub)
+	}
+	s.replaceReference(old, f.next)
+	if old != nil && old.Subscription != f.next.Subscription {
+		defer f.machine.shrink(s, old.Subscription) // It hears of the change first.
+	}
+	return f.announce(s, old, f.next)
+}
+
+// checkAuthority keeps a provider from closing the sky with a token that it issued to itself.
+func (f *filing) checkAuthority() *Result {
+	vouches := func(a charter.Authority) bool { return a.Provider == f.party }
+	if f.put.Constraint && !slices.ContainsFunc(f.machine.index.Charter().Authorities, vouches) {
+		return refuse(Forbidden, "constraints come from authorities, and the charter names none at %s", f.party)
+	}
+	return nil
+}
+
+// tether keeps a hazard, which blocks every priority, near what its flight was last cleared for.
+func (f *filing) tether(old *Reference) *Result {
+	if index.State(f.put.State) < index.Nonconforming {
+		return nil
+	}
+	f.next.cleared = cmp.Or(old.cleared, old.extent.wire())
+	cleared, x := fromWire(f.next.cleared), f.next.extent
+	if !cleared.box.Grown(index.HazardReachM).Holds(x.box) || x.end > max(cleared.end, f.machine.index.Now())+hazardOverrun {
+		return refuse(Invalid, "extents: off nominal, they must stay within %d m of the box round the last cleared ones, "+
+			"and end within %d minutes of those or of now", index.HazardReachM, hazardOverrun/minute)
+	}
+	if f.legacy {
+		return nil
+	}
+	return f.checkReach(old, cleared.box)
+}
+
+// checkReach keeps a hazard no larger than its drone could reach. One small volume
+// may lie further out, since the drone may have been found there.
+func (f *filing) checkReach(old *Reference, cleared geo.Box) *Result {
+	present := f.machine.index.Present()
+	since, found := present, false
+	if old.State >= index.Nonconforming {
+		since = old.StateSince
+	}
+	for i := range f.plan.Len() {
+		start, _ := f.plan.Times(i)
+		switch reachM := index.ReachM(max(start, present) - since); {
+		case cleared.Grown(reachM).Holds(f.plan.Box(i)):
+		case !found && f.plan.Box(i).Fits(index.DrawnWidthM):
+			found = true
+		default:
+			return refuse(Invalid, "extents: number %d must stay within %.0f m of the box round the last cleared ones, "+
+				"which is all that the drone could reach by then", i, reachM)
+		}
+	}
+	return nil
+}
+
+// subscription returns the one to attach, if any, as it is and as it must become.
+func (f *filing) subscription(s *state, old *Reference) (was, sub *Subscription, refusal *Result) {
+	if implicit := f.put.NewSubscription; implicit != nil {
+		return f.implicitSubscription(s, old, implicit)
+	} else if len(f.put.Subscription) == 0 {
+		return nil, nil, nil
+	}
+	switch was = s.subscriptions.get(index.ID(f.put.Subscription)); {
+	case was == nil:
+		return nil, nil, refuse(Invalid, "subscription_id: there is no such subscription")
+	case !f.owns(was.Provider, was.Manager):
+		return nil, nil, refuse(Forbidden, "subscription_id: this subscription has another manager")
+	case was.Implicit:
+		return was, f.grown(was, f.next.extent), nil
+	case !was.covers(f.next.extent, f.machine.index.Now(), 0):
+		return nil, nil, refuse(Invalid, "subscription_id: this subscription does not cover the intent's area and times")
+	}
+	return was, was, nil
+}
+
+func (f *filing) implicitSubscription(s *state, old *Reference, implicit *wire.ImplicitSubscription) (was, sub *Subscription, refusal *Result) {
+	room := MaxSubscriptions
+	if old != nil { // A flight in the air can always replace its own.
+		room += MaxSubscriptions / 10
+	}
+	if s.subscribed[f.party] >= room {
+		return nil, nil, tooManySubscriptions(f.party)
+	}
+	id := f.fresh("subscription")
+	for s.subscriptions.get(id) != nil {
+		id = derive("subscription", id[:])
+	}
+	return nil, f.newSubscription(id, f.next.extent, &wire.Subscription{
+		Url: implicit.Url, Intents: true, Constraints: implicit.Constraints, Implicit: true,
+	}), nil
+}

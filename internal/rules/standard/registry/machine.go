@@ -1,0 +1,223 @@
+// Package registry is the replicated state behind the ASTM F3548 API. It wraps
+// the index, which still holds every volume and judges every conflict, and adds
+// what only the standard needs: managers, URLs, subscriptions and availability.
+//
+// Like the index it has no I/O and no clock, and takes any bytes as a command.
+// Native commands pass through. Until a standard command changes something or a
+// flight strays, the hash and the snapshot are the index's own.
+package registry
+
+import (
+	"crypto/sha256"
+	"sync/atomic"
+
+	"github.com/airpact/airpact/internal/rules/index"
+	"github.com/airpact/airpact/internal/rules/standard/tally"
+	"github.com/airpact/airpact/internal/rules/standard/wire"
+)
+
+// Format is the first byte of a standard command. The index's own have lower ones.
+// Earlier releases wrote legacyFormat, which is replayed by their rules.
+const Format, legacyFormat = 0x81, 0x80
+
+// Machine is one copy of the index with the standard's state. It satisfies replica.Machine.
+type Machine struct {
+	index *index.Index
+	// provider is the one whose commands are answered here, and so need their audience.
+	provider string
+	state    atomic.Pointer[state]
+	listener atomic.Pointer[func(News)]
+}
+
+// News is a change that was not made through the standard's API, and those of
+// this provider's subscriptions that it concerns.
+type News struct {
+	// Gone says that the reference has left the sky.
+	Gone     bool
+	Audience *tally.Audience
+	// One of these is set. An entry is made into a reference later, outside the ordered step.
+	reference *Reference
+	entry     *index.Entry
+}
+
+// Reference returns what the change made, or what went.
+func (n *News) Reference() *Reference {
+	if n.reference != nil {
+		return n.reference
+	}
+	return Native(n.entry)
+}
+
+// New wraps an empty index, which from then on must be changed only through the
+// Machine. provider is the node's own, or "" for a copy that answers nobody.
+func New(x *index.Index, provider string) *Machine {
+	m := &Machine{index: x, provider: provider}
+	m.state.Store(newState())
+	x.Observe(observer{m})
+	return m
+}
+
+// Index returns the wrapped index, for reading.
+func (m *Machine) Index() *index.Index { return m.index }
+
+// Listen sets who is told the news, or nobody for nil. It is told in the ordered
+// step, so it must only enqueue.
+func (m *Machine) Listen(listener func(News)) {
+	if listener == nil {
+		m.listener.Store(nil)
+		return
+	}
+	m.listener.Store(&listener)
+}
+
+// Encode returns the bytes to propose.
+func Encode(c *wire.Command) []byte {
+	data := make([]byte, 1+c.SizeVT())
+	data[0] = Format
+	_, _ = c.MarshalToSizedBufferVT(data[1:]) // It has the room that it asked for.
+	return data
+}
+
+// step is the part of a standard command that must run in order.
+type step func(*state) *Result
+
+// Prepare implements replica.Machine.
+func (m *Machine) Prepare(party string, data []byte) any {
+	if len(data) == 0 || (data[0] != Format && data[0] != legacyFormat) {
+		return m.index.Prepare(party, data)
+	}
+	c := &command{Command: new(wire.Command), machine: m, party: party, legacy: data[0] == legacyFormat}
+	if c.UnmarshalVT(data[1:]) != nil || len(c.Id) != len(c.id) || len(c.Nonce) != nonceBytes {
+		return answer(refuse(Invalid, "the command is damaged or of a newer format"))
+	}
+	c.id = index.ID(c.Id)
+	if c.id == (index.ID{}) || !isText(c.Manager, MaxNameBytes) {
+		return answer(refuse(Invalid, "it needs an id, and a manager of 1 to %d bytes", MaxNameBytes))
+	}
+	if learn := c.GetLearnPriority(); learn != nil && !c.legacy {
+		return c.learnPriority(learn)
+	}
+	return c.fenced(c.prepare())
+}
+
+// Apply implements replica.Machine. A standard command gives a *Result.
+func (m *Machine) Apply(party string, prepared any) (result any) {
+	s := m.state.Load()
+	if standard, ok := prepared.(step); ok {
+		result = standard(s)
+	} else {
+		result = m.index.Apply(party, prepared)
+	}
+	s.lapse(m.index.Now())
+	s.forget(m.index.Now())
+	return result
+}
+
+// Reset implements replica.Machine.
+func (m *Machine) Reset() {
+	m.Listen(nil) // What is replayed next is no news.
+	m.index.Reset()
+	m.state.Store(newState())
+}
+
+// command is a decoded standard command from the provider party.
+type command struct {
+	*wire.Command
+	machine *Machine
+	party   string
+	id      index.ID
+	// legacy is set if an earlier release wrote the command.
+	legacy bool
+}
+
+// prepareInIndex prepares one of the index's commands as a part of this one.
+func (c *command) prepareInIndex(part index.Command) *index.Prepared {
+	if c.legacy {
+		return c.machine.index.PrepareLegacy(c.party, part)
+	}
+	return c.machine.index.PrepareCommand(c.party, part)
+}
+
+func (c *command) prepare() step {
+	switch action := c.Action.(type) {
+	case *wire.Command_PutReference:
+		return c.putReference(action.PutReference)
+	case *wire.Command_DeleteReference:
+		return c.deleteReference(action.DeleteReference.GetConstraint())
+	case *wire.Command_PutSubscription:
+		return c.putSubscription(action.PutSubscription)
+	case *wire.Command_DeleteSubscription:
+		return c.deleteSubscription
+	case *wire.Command_SetAvailability:
+		return c.setAvailability(action.SetAvailability)
+	}
+	return answer(refuse(Invalid, "the command is of a newer format"))
+}
+
+// fenced puts a step behind the index's own check of membership and Basis, so that
+// a delayed first try cannot land after its retry was answered. It asks the
+// index about an id that is made from the command's, and names nothing.
+func (c *command) fenced(next step) step {
+	x := c.machine.index
+	gate := c.prepareInIndex(&index.Recover{ID: derive("fence", c.Id), Basis: c.Basis})
+	return func(s *state) *Result {
+		v := x.ApplyPrepared(c.party, gate)
+		if v.Outcome != index.NotFound {
+			return fromVerdict(v)
+		}
+		result := *next(s)
+		result.Passed = v.Seq
+		c.note(&result)
+		return &result
+	}
+}
+
+// fresh returns a value that is new with each command, whatever its nonce.
+func (c *command) fresh(purpose string) index.ID {
+	return derive(purpose, le.AppendUint64(c.Nonce[:nonceBytes:nonceBytes], c.machine.index.Seq()))
+}
+
+func derive(purpose string, seed []byte) index.ID {
+	sum := sha256.Sum256(append([]byte("f3548 "+purpose+" "), seed...))
+	return index.NewID(sum[:])
+}
+
+// owns reports whether the command comes from the given manager.
+func (c *command) owns(provider, manager string) bool {
+	return provider == c.party && manager == c.Manager
+}
+
+// observer follows the index, in the ordered step.
+type observer struct{ *Machine }
+
+// Reset has nothing to do, since the Machine resets its state with the index.
+func (observer) Reset(uint64) {}
+
+func (o observer) Changed(change index.Change) {
+	s, e := o.state.Load(), change.New
+	if e == nil {
+		e = change.Closed
+	}
+	switch old := change.Old; {
+	case e.Source == index.FromStandard:
+		if r := s.references.get(e.ID); change.New == nil && e.State == index.Ended && r != nil {
+			o.remove(s, r)
+		}
+	case o.followStray(s, e), s.subscriptions.Len() == 0:
+	case old == nil || old.Token != e.Token || old.State != e.State:
+		news := News{entry: e, Gone: change.New == nil}
+		listener := o.listen(&news)
+		s.count(old, change.New, o.index.Now(), news.Audience)
+		listener(news)
+	}
+}
+
+// listen returns whom to tell the news once it has been counted, and gives it an audience if that is anybody.
+func (m *Machine) listen(news *News) func(News) {
+	listener := m.listener.Load()
+	if listener == nil {
+		return func(News) {}
+	}
+	news.Audience = &tally.Audience{Provider: m.provider}
+	return *listener
+}

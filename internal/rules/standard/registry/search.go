@@ -1,0 +1,93 @@
+package registry
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+const (
+	// lockBudget is the most candidates that are gathered under one hold of the read lock.
+	lockBudget = 1 << 14
+)
+
+// found is a set of references by id.
+type found map[index.ID]*Reference
+
+func (f found) add(r *Reference) { f[r.ID] = r }
+
+func (f found) sorted() []*Reference {
+	return slices.SortedFunc(maps.Values(f), func(a, b *Reference) int { return a.ID.Compare(b.ID) })
+}
+
+// search returns every reference that meets the probe and does not change meanwhile.
+func (s *state) search(x *index.Index, q *Probe) found {
+	f := found{}
+	for _, a := range q.areas {
+		for _, match := range x.Query(a, index.ID{}, math.MaxInt).Matches {
+			if e := match.Entry; e.Source != index.FromStandard && f[e.ID] == nil {
+				s.mu.RLock()
+				f.add(s.native(e))
+				s.mu.RUnlock()
+			}
+		}
+	}
+	for _, a := range q.areas {
+		if !s.searchEnvelopes(a, f) {
+			s.references.frozen(s).Scan(func(r row[*Reference]) bool {
+				if q.meets(r.value.envelope) {
+					f[r.id] = r.value
+				}
+				return true
+			})
+			break
+		}
+	}
+	return f
+}
+
+// searchEnvelopes returns false if the area has too many candidates for one hold of the lock.
+func (s *state) searchEnvelopes(a *geo.Plan, f found) bool {
+	type candidate struct {
+		*Reference
+		volume int
+	}
+	candidates := make([]candidate, 0, 128)
+	start, end := a.Span()
+	s.mu.RLock()
+	s.envelopes.Search(a, 0, start, end, func(r *Reference, volume int) bool {
+		candidates = append(candidates, candidate{r, volume})
+		return len(candidates) <= lockBudget
+	})
+	s.mu.RUnlock()
+	if len(candidates) > lockBudget {
+		return false
+	}
+	for _, c := range candidates {
+		if f[c.ID] == nil && geo.Overlap(a, 0, c.envelope, c.volume) {
+			f[c.ID] = c.Reference
+		}
+	}
+	return true
+}
+
+// referenceOf returns the id under which the standard shows an entry. A standard
+// intent's hazard is a part of that intent.
+func referenceOf(e *index.Entry) index.ID {
+	if e.Source == index.FromStandard {
+		return cmp.Or(e.Flight, e.ID)
+	}
+	return e.ID
+}
+
+// resolve returns an entry as a reference: nil for a standard one that has gone.
+func (s *state) resolve(e *index.Entry) *Reference {
+	if e.Source == index.FromStandard {
+		return s.references.get(referenceOf(e))
+	}
+	return s.native(e)
+}

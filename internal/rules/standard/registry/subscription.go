@@ -1,0 +1,188 @@
+package registry
+
+import (
+	"encoding/hex"
+
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
+	"github.com/airpact/airpact/internal/rules/standard/tally"
+	"github.com/airpact/airpact/internal/rules/standard/wire"
+)
+
+// Subscription is a standard subscription. Its area is a box, which matches at any altitude.
+type Subscription struct {
+	ID index.ID
+	*wire.Subscription
+}
+
+func (sub *Subscription) record() *wire.Record {
+	return &wire.Record{Id: sub.ID[:], Kind: &wire.Record_Subscription{Subscription: sub.Subscription}}
+}
+
+func (sub *Subscription) extent() extent { return fromWire(sub.Extent) }
+
+func (sub *Subscription) scope() tally.Scope {
+	scope := tally.Scope{Box: sub.extent().box.Grown(marginM), Start: sub.Extent.Start, End: sub.Extent.End}
+	if sub.Intents {
+		scope.Topics |= tally.Intents
+	}
+	if sub.Constraints {
+		scope.Topics |= tally.Constraints
+	}
+	return scope
+}
+
+func (sub *Subscription) lapse() lapse { return lapse{sub.Extent.End + lateness, sub.ID} }
+
+// covers reports whether the subscription holds an intent's area and what is left
+// of its time, if it may start so much later.
+func (sub *Subscription) covers(x extent, now, late int64) bool {
+	return sub.scope().Box.Holds(x.box) && sub.Extent.End >= x.end && sub.Extent.Start <= max(x.start+late, now+index.ClockLead)
+}
+
+// newSubscription completes a subscription of the command's manager.
+func (c *command) newSubscription(id index.ID, x extent, sub *wire.Subscription) *Subscription {
+	sub.Provider, sub.Manager, sub.Version, sub.Extent = c.party, c.Manager, c.newVersion(), x.wire()
+	return &Subscription{id, sub}
+}
+
+func (c *command) newVersion() string {
+	version := c.fresh("version")
+	return hex.EncodeToString(version[:])
+}
+
+// grown returns an implicit subscription that also holds x.
+func (c *command) grown(sub *Subscription, x extent) *Subscription {
+	if x = sub.extent().union(x); x == sub.extent() {
+		return sub
+	}
+	return c.newSubscription(sub.ID, x, &wire.Subscription{Url: sub.Url, Intents: sub.Intents, Constraints: sub.Constraints, Implicit: true})
+}
+
+// maxShrunk is the most intents that a subscription may have and still shrink, since each is looked at.
+const maxShrunk = 256
+
+// shrink fits a subscription that an intent has left, if it is implicit, to the intents that remain.
+func (m *Machine) shrink(s *state, id index.ID) {
+	old := s.subscriptions.get(id)
+	if old == nil || !old.Implicit || m.index.Legacy() {
+		return
+	}
+	var x extent
+	count := 0
+	s.eachDependent(id, func(intent index.ID) bool {
+		if own := s.references.get(intent).extent; count == 0 {
+			x = own
+		} else {
+			x = x.union(own)
+		}
+		count++
+		return count <= maxShrunk
+	})
+	if count <= maxShrunk && x != old.extent() {
+		s.replaceSubscription(old, &Subscription{id, &wire.Subscription{
+			Provider: old.Provider, Manager: old.Manager, Url: old.Url, Version: old.Version,
+			Intents: old.Intents, Constraints: old.Constraints, Implicit: true, Extent: x.wire(),
+		}})
+	}
+}
+
+func tooManySubscriptions(provider string) *Result {
+	return refuse(Forbidden, "%s may have %d standard subscriptions: delete some, or let intents share one", provider, MaxSubscriptions)
+}
+
+// presentSubscription returns the one that the command may replace or delete, which is nil for a creation.
+func (c *command) presentSubscription(s *state, absent Outcome) (*Subscription, *Result) {
+	switch old := s.subscriptions.get(c.id); {
+	case old == nil && c.Version == "":
+		return nil, nil
+	case old == nil:
+		return nil, refuse(absent, "there is no subscription with this id")
+	case c.Version == "":
+		return nil, refuse(Conflict, "this id is in use: to change its subscription, put the version in the path")
+	case !c.owns(old.Provider, old.Manager):
+		return nil, refuse(Forbidden, "this subscription has another manager")
+	case c.Version != old.Version:
+		return nil, refuse(Conflict, "the version is not the present one: read it again")
+	default:
+		return old, nil
+	}
+}
+
+func (c *command) putSubscription(put *wire.PutSubscription) step {
+	area, err := geo.DecodeArea(put.GetArea())
+	if err != nil {
+		return answer(refuse(Invalid, "%v", err))
+	} else if !put.Intents && !put.Constraints {
+		return answer(refuse(Invalid, "notify_for_operational_intents or notify_for_constraints must be true"))
+	} else if refusal := checkURL("uss_base_url", put.Url); refusal != nil {
+		return answer(refusal)
+	}
+	return func(s *state) *Result {
+		old, refusal := c.presentSubscription(s, Invalid)
+		if refusal != nil {
+			return refusal
+		} else if old == nil && s.subscribed[c.party] >= MaxSubscriptions {
+			return tooManySubscriptions(c.party)
+		}
+		x, now := extentOf(area), c.machine.index.Now()
+		if refusal := x.settleTimes(old, min(max(put.Now, now-lateness), now+lateness)); refusal != nil {
+			return refusal
+		}
+		sub := c.newSubscription(c.id, x, &wire.Subscription{Url: put.Url, Intents: put.Intents, Constraints: put.Constraints})
+		if refusal := s.checkDependents(sub, now); refusal != nil {
+			return refusal
+		}
+		s.replaceSubscription(old, sub)
+		return &Result{Outcome: Done, Subscription: sub}
+	}
+}
+
+// settleTimes fills in the times that a subscription left out, and checks them.
+func (x *extent) settleTimes(old *Subscription, now int64) *Result {
+	switch {
+	case x.start == geo.Always && old != nil:
+		x.start = old.Extent.Start
+	case x.start == geo.Always:
+		x.start = now
+	case x.start < now-lateness && (old == nil || x.start < old.Extent.Start):
+		return refuse(Invalid, "extents.time_start: is over %d minutes ago", lateness/minute)
+	}
+	if x.end == geo.Forever {
+		if x.end = x.start + MaxSubscriptionLife; old != nil {
+			x.end = old.Extent.End
+		}
+	}
+	switch {
+	case x.end <= max(x.start, now):
+		return refuse(Invalid, "extents.time_end: must be after the start, and in the future")
+	case x.end-x.start > MaxSubscriptionLife:
+		return refuse(Invalid, "extents.time_end: a subscription may last 24 hours")
+	case x.start > now+index.MaxEndAhead:
+		return refuse(Invalid, "extents.time_start: is over a year ahead")
+	}
+	return nil
+}
+
+func (s *state) checkDependents(sub *Subscription, now int64) (refusal *Result) {
+	s.eachDependent(sub.ID, func(intent index.ID) bool {
+		if x := s.references.get(intent).extent; !sub.covers(x, now, lateness) || sub.Extent.FloorM > x.floorM || sub.Extent.CeilingM < x.ceilingM {
+			refusal = refuse(Invalid, "extents: would not cover the operational intent %s, which depends on this subscription", intent)
+		}
+		return refusal == nil
+	})
+	return refusal
+}
+
+func (c *command) deleteSubscription(s *state) *Result {
+	if c.Version == "" {
+		return refuse(Invalid, "a deletion needs the version in the path")
+	}
+	old, refusal := c.presentSubscription(s, NotFound)
+	if refusal != nil {
+		return refusal
+	} else if s.hasDependents(c.id) {
+		return refuse(Invalid, "operational intents depend on this subscription: detach or delete them first")
+	}
+	return &Result{Outcome: Done, Subscription: old, Audience: s.replaceSubscription(old, nil)}
+}

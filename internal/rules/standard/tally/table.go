@@ -1,0 +1,174 @@
+package tally
+
+import (
+	"crypto/sha256"
+	"math"
+	"slices"
+
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
+	"github.com/airpact/airpact/internal/rules/standard/boxes"
+)
+
+// list holds the subscriptions in an order that depends only on the events.
+type list struct {
+	rows []row
+	who  []*Subscriber // beside rows
+}
+
+type row struct {
+	scope Scope
+	count uint32
+}
+
+// frozen is a copy of a table, with its digest.
+type frozen struct {
+	list
+	digest [32]byte
+}
+
+// table is a list that events are played on. Its rows' counts lack what their crowds share.
+type table struct {
+	list
+	seats  []seat // beside rows
+	places map[index.ID]int
+	crowds map[crowdKey]*crowd
+	areas  boxes.Index[*crowd]
+	round  uint64
+	// scratch spares each audience from growing its list.
+	scratch []Notice
+}
+
+// seat says that a row is crowd.members[at].
+type seat struct {
+	crowd *crowd
+	at    int
+}
+
+func newTable(from list) *table {
+	t := &table{list: from, seats: make([]seat, len(from.rows)), places: make(map[index.ID]int, len(from.rows)), crowds: map[crowdKey]*crowd{}}
+	for i, who := range t.who {
+		t.places[who.ID] = i
+		t.join(i)
+	}
+	return t
+}
+
+func (t *table) count(i int) uint32 {
+	return (t.rows[i].count + t.seats[i].crowd.shared) & math.MaxInt32 // The standard's type is a signed one.
+}
+
+func (t *table) freeze() *frozen {
+	f := &frozen{list: list{slices.Clone(t.rows), slices.Clone(t.who)}}
+	for i := range f.rows {
+		f.rows[i].count = t.count(i)
+	}
+	digest := sha256.New()
+	_ = f.write(digest) // A hash takes every byte.
+	digest.Sum(f.digest[:0])
+	return f
+}
+
+// join puts a row, which has its whole count, in its crowd.
+func (t *table) join(i int) {
+	key := crowdKey{boxes.Rounded(t.rows[i].scope.Box, crowdBits), t.who[i].Provider}
+	c := t.crowds[key]
+	if c == nil {
+		c = &crowd{crowdKey: key}
+		t.crowds[key] = c
+		t.areas.Insert(key.box, c)
+	}
+	t.rows[i].count -= c.shared
+	t.seats[i], c.members, c.stale = seat{c, len(c.members)}, append(c.members, int32(i)), true
+}
+
+// leave undoes join.
+func (t *table) leave(i int) {
+	c, at := t.seats[i].crowd, t.seats[i].at
+	last := len(c.members) - 1
+	t.rows[i].count = t.count(i)
+	t.seats[c.members[last]].at, c.members[at] = at, c.members[last]
+	if c.members, c.stale = c.members[:last], true; last == 0 {
+		delete(t.crowds, c.crowdKey)
+		t.areas.Remove(c.box, c)
+	}
+}
+
+func (t *table) play(e *event) {
+	if e.kind == changed {
+		t.change(e)
+		return
+	}
+	switch i, known := t.places[e.who.ID]; {
+	case e.kind == watched && known:
+		t.leave(i)
+		t.rows[i].scope, t.who[i] = e.scope, e.who
+		t.join(i)
+	case e.kind == watched:
+		t.places[e.who.ID] = len(t.rows)
+		t.rows, t.who, t.seats = append(t.rows, row{scope: e.scope}), append(t.who, e.who), append(t.seats, seat{})
+		t.join(len(t.rows) - 1)
+	case known:
+		if e.audience != nil {
+			e.audience.notices = []Notice{{t.who[i], t.count(i)}}
+		}
+		t.drop(i)
+	}
+}
+
+// drop moves the last row into the place of row i.
+func (t *table) drop(i int) {
+	t.leave(i)
+	delete(t.places, t.who[i].ID)
+	last := len(t.rows) - 1
+	if moved := t.seats[last]; i != last {
+		t.rows[i], t.who[i], t.seats[i] = t.rows[last], t.who[last], moved
+		t.places[t.who[i].ID], moved.crowd.members[moved.at] = i, int32(i)
+	}
+	t.who[last], t.seats[last] = nil, seat{}
+	t.rows, t.who, t.seats = t.rows[:last], t.who[:last], t.seats[:last]
+}
+
+func (t *table) change(e *event) {
+	audience := e.audience
+	e.audience = nil // The event outlives the answer.
+	t.round++
+	t.scratch = t.scratch[:0]
+	visit := func(_ geo.Box, c *crowd) {
+		if c.visited != t.round {
+			c.visited = t.round
+			t.tell(c, e, audience != nil && (audience.Provider == "" || audience.Provider == c.provider))
+		}
+	}
+	if t.areas.Search(e.scope.Box, visit); e.other != e.scope.Box {
+		t.areas.Search(e.other, visit)
+	}
+	if len(t.scratch) > 0 {
+		audience.notices = slices.Clone(t.scratch)
+	}
+}
+
+// tell counts a change for the members that it concerns, and lists them in scratch if asked.
+func (t *table) tell(c *crowd, e *event, listed bool) {
+	if c.stale {
+		c.measure(t.rows)
+	}
+	everyone := !c.disjoint && e.concerns(&c.all)
+	if everyone {
+		c.shared++
+	}
+	if everyone && !listed || !e.concerns(&c.any) {
+		return
+	}
+	for _, i := range c.members {
+		if !everyone {
+			if !e.concerns(&t.rows[i].scope) {
+				continue
+			}
+			t.rows[i].count++
+		}
+		if listed {
+			t.scratch = append(t.scratch, Notice{t.who[i], t.count(int(i))})
+		}
+	}
+}

@@ -1,0 +1,92 @@
+package api
+
+// This file takes a call through package admission. A call counts against its operator once
+// its credential is known. It has a turn from when its body is read, and again after each round
+// of the pool, until it next waits. A call without a credential holds nothing.
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/airpact/airpact/internal/base/admission"
+	"github.com/airpact/airpact/internal/serve/web"
+)
+
+// Class says which calls go first when a node is busy.
+type Class = admission.Class
+
+// The classes of route. A Write is urgent too if its caller proves to have an emergency.
+const (
+	Read   = admission.Read
+	Write  = admission.Write
+	Urgent = admission.Urgent
+)
+
+const (
+	// A body or a query's area over these is costly.
+	smallBodyBytes                  = 64 << 10
+	smallAreaKm2, smallAreaVertices = 25, 256
+	// refusalWait is the least time that a 401 or a 429 takes, so that a client
+	// which ignores them cannot keep a processor busy with each connection.
+	refusalWait = 100 * time.Millisecond
+)
+
+// Enter counts the call against a caller. The handler of a Public route calls it once it has
+// checked a credential of its own kind. If mayBeUrgent, a Write must later call Classify.
+func (c *Call) Enter(caller admission.Caller, mayBeUrgent bool) error {
+	web.Trust(c.Writer)
+	if c.route.Class == Write && mayBeUrgent {
+		c.unclassified = true
+		return c.ticket.Enter(c.server.scheduler, caller, Urgent)
+	}
+	if err := c.ticket.Enter(c.server.scheduler, caller, c.route.Class); err != nil {
+		return err
+	}
+	if err := c.ticket.Classify(c.route.Class); err != nil || !c.route.Lasting {
+		return err
+	}
+	return c.ticket.Stream()
+}
+
+// Classify settles whether a call that might have been an emergency is one.
+func (c *Call) Classify(urgent bool) error {
+	if !c.unclassified {
+		return nil
+	}
+	c.unclassified = false
+	if urgent {
+		return c.ticket.Classify(Urgent)
+	}
+	return c.ticket.Classify(Write)
+}
+
+// Costly waits for a long turn, before work that is known to take one.
+func (c *Call) Costly() error { return c.ticket.WorkLong() }
+
+// Wide waits for a turn to search an area.
+func (c *Call) Wide(areaKm2 float64) error {
+	if areaKm2 > smallAreaKm2 {
+		return c.Costly()
+	}
+	return c.ticket.Work()
+}
+
+// work waits for a turn to decode a body. An ordinary write first waits for its
+// place in the log, so that refusing it costs little.
+func (c *Call) work(bodyBytes int) error {
+	if bodyBytes > smallBodyBytes {
+		return c.Costly()
+	}
+	if err := c.ticket.Place(); err != nil {
+		return err
+	}
+	return c.ticket.Work()
+}
+
+// leave gives back what the call holds, and delays an answer that turns it away.
+func (c *Call) leave(began time.Time) {
+	c.ticket.Leave()
+	if c.status == http.StatusUnauthorized || c.status == http.StatusTooManyRequests {
+		time.Sleep(refusalWait - time.Since(began))
+	}
+}

@@ -1,0 +1,111 @@
+package api
+
+// This file reads the plans that a flight or a dry run offers. Each cruising height of a
+// route is a plan of its own, and all are numbered in the order in which they are given.
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/heights"
+	"github.com/airpact/airpact/internal/rules/index"
+	"github.com/airpact/airpact/internal/rules/route"
+)
+
+// lowestCruiseM is the least height above the ground or the take-off that a refusal suggests.
+const lowestCruiseM = 20
+
+// offerInput is one plan, or one route.
+type offerInput struct {
+	Volumes volumesInput `json:"volumes"`
+	Route   *routeInput  `json:"route"`
+}
+
+type alternativesInput []offerInput
+
+// UnmarshalJSONFrom implements json.UnmarshalerFrom.
+func (list *alternativesInput) UnmarshalJSONFrom(in *jsontext.Decoder) error {
+	return readList(in, (*[]offerInput)(list), index.MaxAlternatives)
+}
+
+// readOffers gives a request its plans, and keeps their arrivals for the answer.
+func (c *Call) readOffers(request *provider.Request, first offerInput, alternatives alternativesInput) error {
+	if err := c.readOffer(request, first); err != nil {
+		return err
+	}
+	request.AtHeight = first.Route.atHeight(c.server.config.Terrain)
+	for i, in := range alternatives {
+		if err := c.readOffer(request, in); err != nil {
+			return inAlternative(i, err)
+		}
+		if err := request.CheckSize(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Call) readOffer(request *provider.Request, in offerInput) error {
+	switch {
+	case in.Route == nil:
+		plan, err := in.Volumes.flightPlan(c.server.config.Terrain)
+		request.Offer(plan)
+		return err
+	case in.Volumes != nil:
+		return invalid("route", "cannot stand beside volumes; give one of them")
+	}
+	flights, err := c.flyRoute(in.Route)
+	for _, flight := range flights {
+		request.Offer(flight.Plan)
+		if c.arrivals == nil {
+			c.arrivals = map[int][]client.Arrival{}
+		}
+		c.arrivals[len(request.Alternatives)] = flight.Arrivals
+	}
+	return err
+}
+
+// inAlternative makes an error name the alternative that it is about.
+func inAlternative(i int, err error) error {
+	problem := *problemOf(err)
+	if problem.Field == "" {
+		return err
+	}
+	name := fmt.Sprintf("alternatives[%d].", i)
+	problem.Field, problem.Message = name+problem.Field, name+problem.Message
+	return &problem
+}
+
+// atHeight is a Request's AtHeight, for a route that names its cruising height. Otherwise it is nil.
+func (in *routeInput) atHeight(terrain *heights.Terrain) func(float64) *geo.Plan {
+	if in == nil || in.AltitudeM == nil && in.CruiseHeightsM == nil {
+		return nil
+	}
+	return func(byM float64) *geo.Plan {
+		moved := route.Request(*in)
+		var cruiseM []float64
+		if in.AltitudeM != nil {
+			cruiseM = []float64{*in.AltitudeM}
+		} else {
+			cruiseM = slices.Clone(in.CruiseHeightsM[0])
+		}
+		for i := range cruiseM {
+			cruiseM[i] += byM
+		}
+		overLand := in.Above == client.AboveTakeoff || in.Above == client.AboveGround
+		if byM < 0 && overLand && slices.Min(cruiseM) < lowestCruiseM {
+			return nil
+		}
+		moved.AltitudeM, moved.CruiseHeightsM = nil, [][]float64{cruiseM}
+		flights, err := route.Fly(&moved, terrain)
+		if err != nil {
+			return nil
+		}
+		return flights[0].Plan
+	}
+}

@@ -1,0 +1,43 @@
+package api
+
+// This file says how far an answer can be relied on, and lets a write demand the higher tier.
+
+import (
+	"context"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+func appendAssurance(dst []byte, certified bool) []byte {
+	return appendName(append(dst, `,"assurance":`...), client.AssuranceOf(certified))
+}
+
+// demanding serves a write that may carry the parameter assurance.
+func demanding(serve Handler) Handler {
+	return func(ctx context.Context, c *Call) error {
+		switch demand := c.Query["assurance"]; {
+		case len(demand) == 1 && demand[0] == client.Certified:
+			ctx = provider.DemandCertified(ctx)
+		case len(demand) > 1 || len(demand) == 1 && demand[0] != client.Majority:
+			return invalid("assurance", "must be certified or majority, and given once")
+		}
+		return serve(ctx, c)
+	}
+}
+
+// answerReservation answers with an entry that the call has seen in the index.
+func (c *Call) answerReservation(ctx context.Context, status int, e *index.Entry) error {
+	certified, err := c.history.Certified(ctx, e)
+	if err != nil && c.route.ReadsIndex { // A read has no outcome to be unknown.
+		return replica.ErrNoMajority
+	} else if err != nil {
+		return err
+	}
+	c.beginVersion(status, e)
+	c.out = AppendReservation(c.out, e)
+	c.out = append(appendAssurance(c.out[:len(c.out)-1], certified), '}')
+	return nil
+}

@@ -1,0 +1,85 @@
+package api
+
+import (
+	"context"
+	_ "embed"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/airpact/airpact/internal/rules/charter"
+)
+
+//go:embed openapi.yaml
+var openAPI []byte
+
+// routes lists every endpoint. A test holds the list to openapi.yaml.
+func (s *Server) routes() map[string]Route {
+	page, clearing := []string{"page"}, []string{"page", "assurance"}
+	metrics := promhttp.HandlerFor(s.config.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4, DisableCompression: true})
+	return map[string]Route{
+		"GET /v1/flights":                {Serve: s.listFlights, Query: []string{"page", "live", "limit"}},
+		"PUT /v1/flights/{id}":           {Serve: fenced(demanding(s.putFlight)), Class: Write, Prioritised: true, Query: clearing},
+		"GET /v1/flights/{id}":           {Serve: s.getFlight, ReadsIndex: true},
+		"DELETE /v1/flights/{id}":        {Serve: fenced(s.cancelFlight), Class: Urgent},
+		"POST /v1/flights/{id}/activate": {Serve: fenced(demanding(s.activateFlight)), Class: Write, Prioritised: true, Query: clearing},
+		"POST /v1/flights/{id}/end":      {Serve: fenced(s.endFlight), Class: Urgent},
+		"POST /v1/flights/{id}/declare":  {Serve: fenced(s.declare), Class: Urgent},
+		"POST /v1/check":                 {Serve: s.check, ReadsIndex: true, Query: []string{"page", "flight"}},
+		"POST /v1/route":                 {Serve: previewRoute},
+		"POST /v1/query":                 {Serve: s.query, ReadsIndex: true, Query: page},
+
+		"POST /v1/flights/{id}/positions":      {Serve: s.reportPosition, Class: Urgent},
+		"GET /v1/flights/{id}/positions":       {Serve: s.getPosition},
+		"POST /v1/reservations/{id}/positions": {Serve: withPass(s.reportWithPass), Class: Urgent, Access: Public},
+		"GET /v1/reservations/{id}/positions":  {Serve: withUUID(s.getReservationPosition), Access: ProviderOnly},
+		"POST /v1/reservations/{id}/end":       {Serve: withPass(s.endWithSecret), Class: Urgent, Access: Public},
+
+		"GET /v1/reservations/{id}":    {Serve: withUUID(s.getReservation), ReadsIndex: true},
+		"PUT /v1/reservations/{id}":    {Serve: fenced(demanding(withUUID(s.putReservation))), Class: Write, Prioritised: true, Access: ProviderOnly, Query: clearing},
+		"DELETE /v1/reservations/{id}": {Serve: fenced(withUUID(s.deleteReservation)), Class: Urgent, Access: ProviderOnly},
+		"PUT /v1/restrictions/{id}":    {Serve: fenced(withUUID(s.putRestriction)), Class: Urgent},
+		"DELETE /v1/restrictions/{id}": {Serve: fenced(withUUID(s.deleteRestriction)), Class: Urgent},
+		"GET /v1/terms":                {Serve: s.listTerms},
+		"PUT /v1/terms":                {Serve: fenced(s.putTerms), Class: Urgent, Access: ProviderOnly},
+
+		"GET /v1/flights/{id}/receipt":      {Serve: s.getFlightReceipt},
+		"GET /v1/reservations/{id}/receipt": {Serve: withUUID(s.getReceipt)},
+
+		"GET /v1/subscriptions":         {Serve: s.listSubscriptions, Query: page},
+		"PUT /v1/subscriptions/{id}":    {Serve: fenced(s.putSubscription), Class: Write},
+		"GET /v1/subscriptions/{id}":    {Serve: s.getSubscription},
+		"DELETE /v1/subscriptions/{id}": {Serve: fenced(s.deleteSubscription), Class: Write},
+		"GET /v1/events":                {Serve: s.getEvents, Lasting: true, Query: []string{"subscription", "flights", "after"}},
+
+		"GET /v1/operators":                   {Serve: s.listOperators, Access: ProviderOnly, Query: page, WithoutPool: true},
+		"GET /v1/operators/{id}":              {Serve: s.getOperator, WithoutPool: true},
+		"PUT /v1/operators/{id}":              {Serve: fenced(s.putOperator), Class: Urgent, Access: ProviderOnly, WithoutPool: true},
+		"GET /v1/operators/{id}/flights":      {Serve: s.listOperatorFlights, Access: ProviderOnly, Query: []string{"page", "live", "limit"}},
+		"GET /v1/reservations/{id}/flight":    {Serve: withUUID(s.getOwnership), Access: ProviderOnly},
+		"DELETE /v1/reservations/{id}/flight": {Serve: fenced(withUUID(s.cancelWhoever)), Class: Urgent, Access: ProviderOnly},
+
+		"GET /v1/credentials":         {Serve: s.listCredentials, Access: ProviderOnly, Query: page, WithoutPool: true},
+		"POST /v1/credentials":        {Serve: fenced(s.issueCredential), Class: Write, Access: ProviderOnly, WithoutPool: true},
+		"DELETE /v1/credentials/{id}": {Serve: s.revokeCredential, Class: Urgent, Access: ProviderOnly, WithoutPool: true},
+		"GET /v1/charter":             {Serve: s.getCharter, WithoutBook: true},
+		"POST /v1/charter/amendments": {Serve: changeSeats(s, (*charter.Charter).Amended, s.provider.Amend), Class: Urgent, Access: ProviderOnly, WithoutBook: true},
+		"POST /v1/charter/updates":    {Serve: changeSeats(s, (*charter.Charter).Updated, s.provider.Update), Class: Urgent, Access: ProviderOnly, WithoutBook: true},
+		"POST /v1/rotations":          {Serve: s.rotate, Class: Urgent, Access: Public},
+		"GET /v1/backup":              {Serve: s.backup, Lasting: true, Access: ProviderOnly, WithoutPool: true},
+		"POST /v1/restore":            {Serve: s.restore, Lasting: true, Access: ProviderOnly, WithoutPool: true},
+		"GET /v1/evidence":            {Serve: s.getEvidence, Access: ProviderOnly, WithoutBook: true},
+
+		"GET /v1/status":       {Serve: s.getStatus, Access: Public, Probe: true},
+		"GET /healthz":         {Serve: answerEmpty, Access: Public, Probe: true},
+		"GET /readyz":          {Serve: s.getReady, Access: Public, Probe: true},
+		"GET /metrics":         {Serve: Plain(metrics), Access: Public, Probe: true},
+		"GET /v1/openapi.yaml": {Serve: getOpenAPI, Access: Public},
+		"/v1/":                 {Serve: s.noSuchRoute, Access: Public, AnyQuery: true},
+	}
+}
+
+func getOpenAPI(_ context.Context, c *Call) error {
+	c.Writer.Header().Set("Content-Type", "application/yaml")
+	_, _ = c.Writer.Write(openAPI) // A client that has gone is not told.
+	return nil
+}

@@ -1,0 +1,180 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/feed"
+)
+
+const (
+	heartbeatInterval = 5 * time.Second
+	// stalledWait is how long a reader may take nothing before it is cut off.
+	stalledWait = 5 * time.Minute
+	// streamChunkBytes bounds what a stream holds while its reader is slow.
+	streamChunkBytes = 32 << 10
+)
+
+// stream is one connection of server-sent events.
+type stream struct {
+	call    *Call
+	control *http.ResponseController
+	reader  *feed.Reader
+	// flights is nil unless the caller asked for news of its own flights.
+	flights *provider.Watcher
+}
+
+func (s *Server) getEvents(ctx context.Context, c *Call) error {
+	options := feed.Options{Operator: c.Caller.Operator, Subscriptions: c.Query["subscription"]}
+	// A browser cannot set the header on its first try, and does on later ones.
+	if text := cmp.Or(c.Request.Header.Get("Last-Event-ID"), c.Query.Get("after")); text != "" {
+		after, err := feed.ParseCursor(text)
+		if err != nil {
+			return err
+		}
+		options.After = &after
+	}
+	withFlights, err := c.flag("flights")
+	if err != nil {
+		return err
+	}
+	options.MayBeEmpty = withFlights
+	if c.namesCompact("Accept") {
+		options.Render = appendCompactString
+	}
+	reader, err := s.config.Feed.Open(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	out := stream{call: c, reader: reader, control: c.takeOver("text/event-stream")}
+	if withFlights {
+		out.flights = s.provider.Watch(c.Caller)
+		defer out.flights.Close()
+	}
+	c.Writer.Header().Set("Airpact-Cursor", string(reader.Cursor().Append(nil)))
+	c.Writer.Header().Set("X-Accel-Buffering", "no")
+	if c.Request.Method == http.MethodHead {
+		_ = out.control.Flush() // If the reader has gone, there is nobody to tell.
+	} else if out.extend() == nil && out.sendChanges(true) == nil {
+		out.run()
+	}
+	return nil
+}
+
+// run sends events until the reader or the node can no longer go on. Either way, the reader should resume.
+func (s *stream) run() {
+	var news <-chan struct{}
+	if s.flights != nil {
+		news = s.flights.Ready()
+	}
+	// Thousands of streams take turns, so each turn waits on as little as it can.
+	ctx, cancel := context.WithCancel(s.call.Request.Context())
+	defer cancel()
+	defer context.AfterFunc(s.call.server.stopping, cancel)()
+	context.AfterFunc(ctx, s.reader.Wake)
+	var beatDue atomic.Bool
+	// Streams that were opened together do not beat together.
+	heartbeat := time.AfterFunc(heartbeatInterval-rand.N(heartbeatInterval), func() { beatDue.Store(true); s.reader.Wake() })
+	defer heartbeat.Stop()
+	for err := error(nil); err == nil; {
+		select {
+		case <-news:
+			err = s.sendNews()
+			continue
+		case <-s.reader.Ready():
+		}
+		switch {
+		case ctx.Err() != nil:
+			return
+		case beatDue.Swap(false):
+			heartbeat.Reset(heartbeatInterval)
+			err = s.sendHeartbeat(ctx)
+		default:
+			err = s.sendChanges(false)
+		}
+	}
+}
+
+func (s *stream) extend() error { return s.control.SetWriteDeadline(time.Now().Add(stalledWait)) }
+
+func (s *stream) write(text []byte) error {
+	if len(text) == 0 {
+		return nil
+	}
+	if _, err := s.call.Writer.Write(text); err != nil {
+		return err
+	}
+	return s.control.Flush()
+}
+
+// sendChanges sends one chunk. If there may be more, the reader is left ready,
+// so that a stream that is always busy still takes its other turns.
+// With mark, or if its subscriptions have changed, it ends by saying how far the stream
+// has come. That is an id with no data, from which any client resumes, although it sees no event.
+func (s *stream) sendChanges(mark bool) error {
+	for s.call.ticket.Work() != nil { // A stream is never refused. Its operator's overload makes it late.
+		if err := cmp.Or(s.call.Request.Context().Err(), s.call.server.stopping.Err()); err != nil {
+			return err
+		}
+	}
+	buffer := takeBuffer()
+	out, events, before := *buffer, 0, s.reader.Cursor()
+	defer func() { returnBuffer(buffer, out) }()
+	err := s.reader.Read(func(event feed.Event) bool {
+		out = appendEvent(out, event)
+		events++
+		return len(out) < streamChunkBytes
+	})
+	s.call.ticket.Rest()
+	s.call.server.metrics.events.Add(float64(events))
+	if cursor := s.reader.Cursor(); err == nil && (mark || !cursor.FollowsTheSame(before)) {
+		out = append(cursor.Append(append(cursor.Append(append(out, ": cursor "...)), "\nid: "...)), "\n\n"...)
+	}
+	return cmp.Or(s.write(out), err)
+}
+
+func appendEvent(out []byte, event feed.Event) []byte {
+	out = event.Cursor.Append(append(out, "id: "...))
+	switch event.Kind {
+	case feed.Resync:
+		out = event.Cursor.Append(append(out, "\nevent: resync\ndata: {\"cursor\":\""...))
+		return append(appendName(append(out, `","reason":`...), string(event.Reason)), "}\n\n"...)
+	case feed.Unsubscribed:
+		out = append(out, "\nevent: unsubscribed\ndata: {"...)
+	case feed.Put:
+		out = append(append(append(out, "\nevent: change\ndata: {\"change\":\"put\",\"reservation\":"...), event.Entry...), ',')
+	case feed.Removed:
+		out = append(append(append(out, "\nevent: change\ndata: {\"change\":\"removed\",\"reservation\":"...), event.Entry...), ',')
+	}
+	out = append(out, `"subscriptions":[`...)
+	for _, id := range event.Subscriptions {
+		out = append(appendName(out, id), ',')
+	}
+	return append(closeList(out), "}\n\n"...)
+}
+
+// sendNews sends the present state of flights that changed. It has no cursor: a new stream repeats what still stands.
+func (s *stream) sendNews() error {
+	var out []byte
+	for _, news := range s.flights.Take() {
+		out = append(out, "event: flight\ndata: "...)
+		out = append(appendFlightHead(out, news), "}\n\n"...)
+	}
+	return s.write(out)
+}
+
+// sendHeartbeat says how far the stream has come, unless the credential has been revoked.
+func (s *stream) sendHeartbeat(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, requestWait)
+	defer cancel()
+	if err := s.call.authenticate(ctx); err != nil {
+		return err
+	}
+	return cmp.Or(s.extend(), s.sendChanges(true))
+}

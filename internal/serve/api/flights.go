@@ -1,0 +1,183 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+// planInput is the body of a flight and of a dry run.
+type planInput struct {
+	Volumes      volumesInput      `json:"volumes"`
+	Route        *routeInput       `json:"route"`
+	Alternatives alternativesInput `json:"alternatives"`
+	Priority     number            `json:"priority"`
+	Details      jsontext.Value    `json:"details"`
+	DelayUpToS   number            `json:"delay_up_to_s"`
+	Page         string            `json:"page"`
+}
+
+func (c *Call) readPlan(ctx context.Context) (*provider.Request, error) {
+	var in planInput
+	if err := c.Decode(ctx, &in); err != nil {
+		return nil, err
+	}
+	window, err := in.DelayUpToS.seconds("delay_up_to_s", time.Duration(index.MaxWindow)*time.Microsecond)
+	if err != nil {
+		return nil, err
+	}
+	request, err := c.request(in.Priority, in.Page)
+	if err != nil {
+		return nil, err
+	}
+	request.WindowUS = window.Microseconds()
+	if request.Details, err = detailsOf(in.Details); err != nil {
+		return nil, err
+	}
+	return request, c.readOffers(request, offerInput{in.Volumes, in.Route}, in.Alternatives)
+}
+
+// request reads what flights and raw commits have in common.
+func (c *Call) request(priority number, page string) (*provider.Request, error) {
+	request := &provider.Request{IfMatch: c.ifMatch()}
+	var err error
+	if request.Priority, err = priority.whole("priority"); err != nil {
+		return nil, err
+	}
+	return request, cmp.Or(c.Classify(request.Priority > 0), c.readObstaclesPage(page))
+}
+
+// maxDetailsDepth keeps a list of flights within the 64 levels that the strictest common parsers read.
+const maxDetailsDepth = 32
+
+// detailsOf drops white space, so that a repeat is known however it is laid out.
+func detailsOf(details jsontext.Value) ([]byte, error) {
+	if len(details) == 0 || details.Kind() == 'n' {
+		return nil, nil
+	}
+	if details.Kind() != '{' || details.Compact() != nil {
+		return nil, invalid("details", "must be an object")
+	}
+	if bytes.Count(details, []byte("["))+bytes.Count(details, []byte("{")) <= maxDetailsDepth {
+		return details, nil
+	}
+	for in := jsontext.NewDecoder(bytes.NewBuffer(details)); in.PeekKind() != 0; _, _ = in.ReadToken() {
+		if in.StackDepth() > maxDetailsDepth {
+			return nil, invalid("details", fmt.Sprintf("may be nested at most %d deep", maxDetailsDepth))
+		}
+	}
+	return details, nil
+}
+
+func (c *Call) answerFlight(status int, flight *provider.Flight, err error) error {
+	if err == nil {
+		c.beginVersion(status, flight.Entry)
+		c.out = appendFlight(c.out, flight)
+		c.out = append(appendArrivals(c.out[:len(c.out)-1], c.arrivals[int(flight.Entry.Alternative)], flight.Entry.Delay), '}')
+	}
+	return err
+}
+
+func (s *Server) putFlight(ctx context.Context, c *Call) error {
+	request, err := c.readPlan(ctx)
+	if err != nil {
+		return err
+	}
+	if c.after.given {
+		return moreFlightObstacles(s.provider.Check(ctx, c.Caller, c.id(), request))
+	}
+	flight, created, err := s.provider.File(ctx, c.Caller, c.id(), request)
+	return c.answerFlight(createdOrOK(created), flight, err)
+}
+
+func (s *Server) check(ctx context.Context, c *Call) error {
+	request, err := c.readPlan(ctx)
+	if err != nil {
+		return err
+	}
+	obstacles, err := s.provider.Check(ctx, c.Caller, c.Query.Get("flight"), request)
+	if err != nil {
+		return err
+	}
+	c.begin(http.StatusOK)
+	c.out = append(c.out, '{')
+	c.writeObstacles(obstacles)
+	c.out = append(c.out, '}')
+	return nil
+}
+
+func (s *Server) getFlight(ctx context.Context, c *Call) error {
+	flight, err := s.provider.Flight(ctx, c.Caller, c.id())
+	return c.answerFlight(http.StatusOK, flight, err)
+}
+
+func (s *Server) cancelFlight(ctx context.Context, c *Call) error {
+	return c.step(ctx, s.provider.Cancel)
+}
+
+func (s *Server) endFlight(ctx context.Context, c *Call) error { return c.step(ctx, s.provider.End) }
+
+func (s *Server) activateFlight(ctx context.Context, c *Call) error {
+	if err := cmp.Or(c.readObstaclesPage(""), c.Classify(c.unclassified && s.provider.IsEmergency(c.Caller, c.id()))); err != nil {
+		return err
+	}
+	if !c.after.given {
+		return c.step(ctx, s.provider.Activate)
+	}
+	flight, err := s.provider.Flight(ctx, c.Caller, c.id())
+	if err != nil {
+		return err
+	}
+	return moreFlightObstacles(s.provider.Check(ctx, c.Caller, c.id(), &provider.Request{Plan: flight.Entry.Plan, Priority: flight.Entry.Priority}))
+}
+
+// step takes a flight one step through its life. A body would be ignored, so one with any field is refused.
+func (c *Call) step(ctx context.Context, do func(ctx context.Context, c provider.Caller, flight, token string) (*provider.Flight, error)) error {
+	if c.Request.ContentLength != 0 {
+		err := c.readBody(func(body []byte) error {
+			if len(body) == 0 {
+				return nil
+			}
+			return decodeJSON(body, &struct{}{})
+		})
+		if err != nil {
+			return err
+		}
+	}
+	flight, err := do(ctx, c.Caller, c.id(), c.ifMatch())
+	return c.answerFlight(http.StatusOK, flight, err)
+}
+
+func (s *Server) listFlights(ctx context.Context, c *Call) error {
+	limit, err := strconv.Atoi(cmp.Or(c.Query.Get("limit"), strconv.Itoa(provider.PageSize)))
+	if err != nil || limit < 1 {
+		return invalid("limit", "must be a whole number from 1 up")
+	}
+	live, err := c.flag("live")
+	if err != nil {
+		return err
+	}
+	if err := c.Costly(); err != nil {
+		return err
+	}
+	flights, next, err := s.provider.Flights(ctx, c.Caller, provider.Listing{Page: c.Query.Get("page"), Live: live, Limit: limit})
+	var unnamed []index.ID
+	if err == nil && next == "" {
+		unnamed, err = s.provider.Unnamed(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	answerList(c, "flights", flights, appendFlight, next)
+	c.appendUnnamed(unnamed)
+	return nil
+}

@@ -1,0 +1,171 @@
+package api
+
+// This file reads heights that are above sea level, the take-off or the ground,
+// and shows an answer's heights that way on request. Neither costs a request that
+// keeps to the ellipsoid anything.
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/heights"
+)
+
+// datumInput is a client.Datum as it is read.
+type datumInput struct {
+	Above             string      `json:"above"`
+	GeoidM            *float64    `json:"geoid_m"`
+	TakeoffElevationM *float64    `json:"takeoff_elevation_m"`
+	GroundElevationM  groundInput `json:"ground_elevation_m"`
+	GroundM           groundInput `json:"ground_m"`
+}
+
+type groundInput []float64
+
+// UnmarshalJSONFrom implements json.UnmarshalerFrom.
+func (g *groundInput) UnmarshalJSONFrom(in *jsontext.Decoder) error {
+	return readNumbers(in, (*[]float64)(g), 2)
+}
+
+func (in *datumInput) site(terrain *heights.Terrain) *heights.Site {
+	return &heights.Site{Terrain: terrain, Datum: client.Datum{
+		Above: in.Above, GeoidM: in.GeoidM, TakeoffElevationM: in.TakeoffElevationM, GroundElevationM: in.GroundElevationM, GroundM: in.GroundM,
+	}}
+}
+
+// toEllipsoid converts a volume, whose outline is valid, if the input says what its heights are above.
+func (in *volumeInput) toEllipsoid(v *geo.Volume, name string, terrain *heights.Terrain) error {
+	if in.Datum == nil {
+		return nil
+	}
+	if err := in.Datum.site(terrain).ToEllipsoid(v); err != nil {
+		return invalid(name+"."+err.Field, err.Problem)
+	}
+	return nil
+}
+
+// onEllipsoid converts the plan that was made from the list as it was sent.
+func (list volumesInput) onEllipsoid(sent *geo.Plan, terrain *heights.Terrain) (*geo.Plan, error) {
+	if !slices.ContainsFunc(list, func(in volumeInput) bool { return in.Datum != nil }) {
+		return sent, nil
+	}
+	volumes := sent.Volumes()
+	for i := range list {
+		if err := list[i].toEllipsoid(&volumes[i], fmt.Sprintf("volumes[%d]", i), terrain); err != nil {
+			return nil, err
+		}
+	}
+	return geo.NewPlan(volumes)
+}
+
+// flightPlan is plan for a flight, which cannot lie wholly beneath ground that is known.
+func (list volumesInput) flightPlan(terrain *heights.Terrain) (*geo.Plan, error) {
+	plan, err := list.plan(terrain)
+	if err != nil {
+		return nil, err
+	}
+	for i := range list {
+		if terrain == nil && list[i].Datum == nil {
+			return plan, nil
+		}
+		if !cmp.Or(list[i].Datum, &datumInput{}).site(terrain).Buried(new(plan.Volume(i))) {
+			return plan, nil
+		}
+	}
+	return nil, invalid("volumes", heights.Underground)
+}
+
+// viewParameters ask for an answer's heights to be shown above something else. They are a datum's fields.
+var viewParameters = []string{"above", "geoid_m", "takeoff_elevation_m", "ground_elevation_m", "ground_m"}
+
+// showsHeights is false of a stream, and of a receipt, which is shown as it was signed.
+func (c *Call) showsHeights() bool {
+	return !c.route.Lasting && !strings.HasSuffix(c.Request.Pattern, "/receipt")
+}
+
+// readView takes the view's parameters out of the query.
+func (c *Call) readView() error {
+	if !slices.ContainsFunc(viewParameters, c.Query.Has) || c.route.AnyQuery || !c.showsHeights() {
+		return nil
+	}
+	in := datumInput{Above: c.Query.Get("above")}
+	for name, into := range map[string]any{
+		"geoid_m": &in.GeoidM, "takeoff_elevation_m": &in.TakeoffElevationM, "ground_elevation_m": &in.GroundElevationM, "ground_m": &in.GroundM,
+	} {
+		text, wanted := c.Query.Get(name), "a number"
+		if _, isRange := into.(*groundInput); isRange {
+			text, wanted = "["+text+"]", "two numbers: lowest,highest"
+		}
+		if c.Query.Has(name) && json.Unmarshal([]byte(text), into) != nil {
+			return invalid(name, "must be "+wanted)
+		}
+	}
+	for _, name := range viewParameters {
+		c.Query.Del(name)
+	}
+	view := in.site(c.server.config.Terrain)
+	if err := cmp.Or(view.Check(), view.Idle()); err != nil {
+		return err
+	}
+	if in.Above == client.AboveTakeoff && in.TakeoffElevationM == nil {
+		return invalid(string(heights.NoTakeoff), "is needed: "+heights.NoTakeoff.Why())
+	}
+	c.view = view
+	return c.ticket.Reserve(2 * listBytes) // The whole answer is held, to be converted.
+}
+
+// inView returns an answer with the heights of all its volumes converted. An operator's own details are left alone.
+func inView(answer []byte, view *heights.Site) []byte {
+	var out []byte
+	copied := int64(0)
+	for in := jsontext.NewDecoder(bytes.NewBuffer(answer)); ; {
+		token, err := in.ReadToken()
+		if err != nil {
+			return append(out, answer[copied:]...)
+		}
+		kind, length := in.StackIndex(in.StackDepth())
+		if isName := kind == '{' && length%2 == 1; !isName {
+			continue
+		}
+		switch token.String() {
+		case "details":
+			_ = in.SkipValue() // The next read reports any error.
+		case "volumes":
+			var volumes []client.Volume
+			start := in.InputOffset()
+			if in.PeekKind() != '[' || json.UnmarshalDecode(in, &volumes) != nil {
+				continue
+			}
+			for i := range volumes {
+				showVolume(&volumes[i], view)
+			}
+			text, _ := json.Marshal(volumes) // They have just been read.
+			out = append(append(append(out, answer[copied:start]...), ':'), text...)
+			copied = in.InputOffset()
+		}
+	}
+}
+
+// showVolume makes a volume say what its heights are above. A write has been
+// decided by now, so one over unknown ground is not refused: it stays on the ellipsoid.
+func showVolume(v *client.Volume, view *heights.Site) {
+	shape := geo.Volume{FloorM: v.FloorM, CeilingM: v.CeilingM}
+	if v.Circle != nil {
+		shape.Center, shape.RadiusM = geo.LngLat{Lng: v.Circle.Center[0], Lat: v.Circle.Center[1]}, v.Circle.RadiusM
+	}
+	for _, at := range v.Polygon {
+		shape.Polygon = append(shape.Polygon, geo.LngLat{Lng: at[0], Lat: at[1]})
+	}
+	v.Datum = &client.Datum{Above: client.AboveEllipsoid}
+	if view.FromEllipsoid(&shape) == nil {
+		v.FloorM, v.CeilingM, v.Datum = shape.FloorM, shape.CeilingM, &view.Datum
+	}
+}

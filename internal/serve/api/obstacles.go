@@ -1,0 +1,135 @@
+package api
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"sort"
+	"strconv"
+	"strings"
+
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+const (
+	// listBytes is the size at which a list stops, and goes on in the next page.
+	listBytes = 4 << 20
+	// meetingVolumes bounds the plan's volumes times the conflicts that are compared with it at a time.
+	meetingVolumes = 8000
+)
+
+// lastID marks a list that an earlier page finished.
+var lastID = index.ID(slices.Repeat([]byte{0xff}, len(index.ID{})))
+
+// obstaclesPage holds the last id given of each list. A node keeps nothing
+// between pages: it judges the plan again, without proposing it, and gives what
+// comes after those ids. So any node can serve any page.
+type obstaclesPage struct {
+	given             bool
+	conflicts, missed index.ID
+}
+
+func (c *Call) readObstaclesPage(inBody string) error {
+	text := cmp.Or(inBody, c.Query.Get("page"))
+	if text == "" {
+		return nil
+	}
+	conflicts, missed, _ := strings.Cut(text, ".")
+	after := obstaclesPage{given: true}
+	if after.conflicts.UnmarshalText([]byte(conflicts)) != nil || after.missed.UnmarshalText([]byte(missed)) != nil {
+		return errBadPage
+	}
+	c.after = after
+	return nil
+}
+
+// moreObstacles answers a request for a later page of a refusal.
+func moreObstacles(obstacles *provider.Obstacles, err error) error {
+	if err != nil {
+		return err
+	}
+	refusal := Fail(http.StatusConflict, "conflict", "this page continues an earlier refusal; nothing was proposed")
+	refusal.Obstacles = obstacles
+	return refusal
+}
+
+// moreFlightObstacles is moreObstacles for a flight, whose key never holds the tokens of what blocks it.
+func moreFlightObstacles(obstacles *provider.Obstacles, err error) error {
+	if err == nil {
+		obstacles.Missed = obstacles.Conflicts
+	}
+	return moreObstacles(obstacles, err)
+}
+
+// writeObstacles writes the members of one page, with no braces around them.
+func (c *Call) writeObstacles(o *provider.Obstacles) {
+	c.out = append(c.out, `"conflicts":`...)
+	conflicts, conflictsAt := c.writeEntries(o.Conflicts, c.after.conflicts)
+	c.out = append(c.out, `,"missed":`...)
+	_, missedAt := c.writeEntries(o.Missed, c.after.missed)
+	if len(conflicts) > 0 {
+		c.writeMeetings(o.Plan, conflicts)
+	}
+	if len(o.ClosedRegions) > 0 {
+		c.out = append(c.out, `,"closed_regions":[`...)
+		for _, region := range o.ClosedRegions {
+			c.out = append(appendString(c.out, region), ',')
+		}
+		c.out = closeList(c.out)
+	}
+	if o.EarliestDelayUS != nil {
+		c.out = appendSeconds(append(c.out, `,"earliest_delay_s":`...), *o.EarliestDelayUS)
+	}
+	if o.ClearHigherM > 0 {
+		c.out = strconv.AppendFloat(append(c.out, `,"clear_higher_m":`...), o.ClearHigherM, 'f', -1, 64)
+	}
+	if o.ClearLowerM > 0 {
+		c.out = strconv.AppendFloat(append(c.out, `,"clear_lower_m":`...), o.ClearLowerM, 'f', -1, 64)
+	}
+	if o.Alternative != nil {
+		c.out = strconv.AppendInt(append(c.out, `,"alternative":`...), int64(*o.Alternative), 10)
+	}
+	if conflictsAt != lastID || missedAt != lastID {
+		c.out = appendOptional(c.out, `,"next":`, conflictsAt.String()+"."+missedAt.String())
+	}
+}
+
+// writeEntries writes a list of the sorted entries that come after an id, as far as they fit.
+func (c *Call) writeEntries(entries []*index.Entry, after index.ID) (written []*index.Entry, reached index.ID) {
+	entries = entries[sort.Search(len(entries), func(i int) bool { return entries[i].ID.Compare(after) > 0 }):]
+	reached, full := lastID, c.written()+listBytes
+	c.out = append(c.out, '[')
+	for i, e := range entries {
+		if c.written() >= full {
+			entries, reached = entries[:i], entries[i-1].ID
+			break
+		}
+		c.item(i)
+		c.out = AppendReservation(c.out, e)
+	}
+	c.out = append(c.out, ']')
+	return entries, reached
+}
+
+// writeMeetings writes, for each conflict and each of the plan's volumes that meets it, when they first and last meet.
+func (c *Call) writeMeetings(plan *geo.Plan, conflicts []*index.Entry) {
+	c.out = append(c.out, `,"meetings":[`...)
+	count := 0
+	for some := range slices.Chunk(conflicts, max(1, meetingVolumes/plan.Len())) {
+		meetings, err := index.Meetings(&c.ticket, plan, some)
+		if err != nil {
+			c.unsent = cmp.Or(c.unsent, err)
+			break
+		}
+		for _, m := range meetings {
+			c.item(count)
+			count++
+			c.out = strconv.AppendInt(append(c.out, `{"volume":`...), int64(m.Volume), 10)
+			c.out = appendID(append(c.out, `,"reservation":`...), m.Entry.ID)
+			c.out = append(appendTimes(c.out, m.Start, m.End), '}')
+		}
+	}
+	c.out = append(c.out, ']')
+}

@@ -1,0 +1,147 @@
+package api
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/base/admission"
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+// withPass serves a route whose credential is a flight's pass. Anyone can reach
+// it, so its body must be small.
+func withPass(serve func(ctx context.Context, c *Call, id index.ID) error) Handler {
+	return withUUID(func(ctx context.Context, c *Call, id index.ID) error {
+		if c.bearer() == "" {
+			return errNoCredential
+		}
+		c.Request.Body = http.MaxBytesReader(c.Writer, c.Request.Body, passBodyBytes)
+		if c.Request.ContentLength > passBodyBytes {
+			return Fail(http.StatusRequestEntityTooLarge, "too_large", "body: is over the limit of %d bytes", passBodyBytes)
+		}
+		// Only its home knows a drone's operator, so each provider's drones have one share of the node.
+		if owner, good := c.server.provider.PassOwner(id, c.bearer()); good {
+			if err := c.Enter(admission.Caller{Name: "passes of " + owner}, false); err != nil {
+				return err
+			}
+		}
+		return serve(ctx, c, id)
+	})
+}
+
+const passBodyBytes = 4 << 10
+
+// positionInput is a report. Only the flight's own operator may give anything back.
+type positionInput struct {
+	Point       *point  `json:"point"`
+	AltitudeM   number  `json:"altitude_m"`
+	Time        instant `json:"time"`
+	GiveBack    bool    `json:"give_back"`
+	TimeMarginS number  `json:"time_margin_s"`
+}
+
+// leastMarginS allows for a report that is timed by the pool, whose time trails a little.
+const leastMarginS = 2
+
+func (c *Call) readPosition(ctx context.Context) (at provider.Position, in positionInput, err error) {
+	switch err = c.Decode(ctx, &in); {
+	case err != nil:
+	case in.Point == nil:
+		err = invalid("point", isMissing)
+	case !in.AltitudeM.given:
+		err = invalid("altitude_m", isMissing)
+	case in.TimeMarginS.given && (!in.GiveBack || in.TimeMarginS.value < leastMarginS || in.TimeMarginS.value > 86_400):
+		err = invalid("time_margin_s", "goes with give_back, and must be from 2 to 86400 seconds")
+	default:
+		at = provider.Position{Point: geo.LngLat(*in.Point), AltitudeM: in.AltitudeM.value, Time: in.Time.us}
+	}
+	return at, in, err
+}
+
+func (c *Call) answerTracking(tracking provider.Tracking, withToken bool, err error) error {
+	if err != nil {
+		return err
+	}
+	e := tracking.Entry
+	result := client.PositionResult{Conforming: tracking.Conforming, State: e.State.String(), Custodian: e.Custodian}
+	if withToken {
+		result.Token = e.Token.String()
+	}
+	return c.JSON(http.StatusOK, result)
+}
+
+func (c *Call) answerPosition(at provider.Position, err error) error {
+	if err != nil {
+		return err
+	}
+	return c.JSON(http.StatusOK, client.Position{Point: client.LngLat{at.Point.Lng, at.Point.Lat}, AltitudeM: at.AltitudeM, Time: timeOf(at.Time)})
+}
+
+func (s *Server) reportPosition(ctx context.Context, c *Call) error {
+	at, in, err := c.readPosition(ctx)
+	if err != nil {
+		return err
+	}
+	tracking, err := s.provider.Report(ctx, c.Caller, c.id(), at)
+	if err == nil && in.GiveBack {
+		tracking.Entry, err = s.provider.GiveBack(ctx, tracking.Entry, int64(in.TimeMarginS.value*1e6))
+	}
+	return c.answerTracking(tracking, in.GiveBack, err)
+}
+
+func (s *Server) reportWithPass(ctx context.Context, c *Call, id index.ID) error {
+	at, in, err := c.readPosition(ctx)
+	if err != nil {
+		return err
+	}
+	if in.GiveBack {
+		return invalid("give_back", "needs the operator's own credential, at POST /v1/flights/{id}/positions")
+	}
+	tracking, err := s.provider.ReportWithPass(ctx, id, c.bearer(), at)
+	return c.answerTracking(tracking, false, err)
+}
+
+func (s *Server) getPosition(ctx context.Context, c *Call) error {
+	return c.answerPosition(s.provider.Position(ctx, c.Caller, c.id()))
+}
+
+func (s *Server) getReservationPosition(ctx context.Context, c *Call, id index.ID) error {
+	return c.answerPosition(s.provider.ReservationPosition(ctx, c.Caller, id))
+}
+
+func (s *Server) endWithSecret(ctx context.Context, c *Call, id index.ID) error {
+	var in client.EndRequest
+	if err := c.Decode(ctx, &in); err != nil {
+		return err
+	}
+	e, err := s.provider.EndWithSecret(ctx, id, c.bearer(), in.Secret)
+	if err != nil {
+		return err
+	}
+	return c.answerReservation(ctx, http.StatusOK, e)
+}
+
+func (s *Server) declare(ctx context.Context, c *Call) error {
+	var in struct {
+		State   string       `json:"state"`
+		Volumes volumesInput `json:"volumes"`
+	}
+	err := c.Decode(ctx, &in)
+	var hazard *geo.Plan
+	if err == nil && in.Volumes != nil {
+		hazard, err = in.Volumes.plan(c.server.config.Terrain)
+	}
+	if err != nil {
+		return err
+	}
+	for _, state := range []index.State{index.Activated, index.Nonconforming, index.Contingent} {
+		if in.State == state.String() {
+			flight, err := s.provider.Declare(ctx, c.Caller, c.id(), state, hazard)
+			return c.answerFlight(http.StatusOK, flight, err)
+		}
+	}
+	return invalid("state", "must be nonconforming, contingent or activated")
+}

@@ -1,0 +1,130 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"strings"
+	"sync"
+
+	"github.com/airpact/airpact/internal/provider/feed"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+// pageVolumes is the most volumes that are gathered for one page of a query.
+const pageVolumes = 20_000
+
+var foundPages = sync.Pool{New: func() any { return new(index.Page) }}
+
+func returnPage(found *index.Page) {
+	found.Clear()
+	foundPages.Put(found)
+}
+
+// queryPage carries the first page's cursor, since a stream from there makes up
+// for whatever changes while the later pages are read.
+type queryPage struct {
+	cursor feed.Cursor
+	after  index.ID
+}
+
+func parseQueryPage(text string) (page queryPage, err error) {
+	if text == "" {
+		return page, nil
+	}
+	cursor, id, _ := strings.Cut(text, ".")
+	if page.cursor, err = feed.ParseCursor(cursor); err == nil {
+		page.after, err = index.ParseID(id)
+	}
+	if err != nil {
+		return page, errBadPage
+	}
+	return page, nil
+}
+
+func (s *Server) query(ctx context.Context, c *Call) error {
+	if c.namesCompact("Content-Type") {
+		return s.queryMany(ctx, c)
+	}
+	var in struct {
+		Area    *volumeInput `json:"area"`
+		AtLeast string       `json:"at_least"`
+		Page    string       `json:"page"`
+	}
+	if err := c.Decode(ctx, &in); err != nil {
+		return err
+	}
+	area, err := in.Area.area(c.server.config.Terrain)
+	if err != nil {
+		return err
+	}
+	page, err := parseQueryPage(cmp.Or(in.Page, c.Query.Get("page")))
+	if err != nil {
+		return err
+	}
+	first := page.after == index.ID{}
+	if !first || isCostly(area) {
+		if err := c.Costly(); err != nil {
+			return err
+		}
+	}
+	if err := s.catchUp(ctx, in.AtLeast); err != nil {
+		return err
+	}
+	found := foundPages.Get().(*index.Page)
+	defer returnPage(found)
+	s.config.Index.QueryInto(found, area, page.after, pageVolumes)
+	if first {
+		page.cursor = feed.After(found.Position)
+	}
+	if c.view == nil && c.namesCompact("Accept") {
+		c.beginCompact()
+		c.writeCompactPage(page.cursor, found)
+	} else {
+		c.writeMatches(page.cursor, found)
+	}
+	return nil
+}
+
+func isCostly(area *geo.Plan) bool {
+	return area.AreaKm2(0) > smallAreaKm2 || area.Vertices() > smallAreaVertices
+}
+
+// catchUp returns once the local index shows all up to a cursor or, with none, all that
+// has been acknowledged. The second always does for the first, but takes a round of the pool.
+func (s *Server) catchUp(ctx context.Context, atLeast string) error {
+	if atLeast == "" {
+		return s.provider.Fresh(ctx)
+	}
+	cursor, err := feed.ParseCursor(atLeast)
+	if err != nil {
+		return invalid("at_least", "must be the cursor of a query, or the id of an event")
+	}
+	if s.config.IndexLog.Available() == nil && s.config.Feed.Reached(cursor) {
+		return nil
+	}
+	return s.provider.Fresh(ctx)
+}
+
+// nextPage returns what asks for the page after found, or "".
+func nextPage(cursor feed.Cursor, found *index.Page) string {
+	if found.Next == (index.ID{}) {
+		return ""
+	}
+	return string(cursor.Append(nil)) + "." + found.Next.String()
+}
+
+func (c *Call) writeMatches(cursor feed.Cursor, found *index.Page) {
+	c.begin(http.StatusOK)
+	c.out = append(cursor.Append(append(c.out, `{"cursor":"`...)), `","reservations":[`...)
+	for i, match := range found.Matches {
+		if c.written() >= listBytes {
+			found.Next = found.Matches[i-1].Entry.ID
+			break
+		}
+		c.item(i)
+		c.out = appendReservation(c.out, match.Entry, match.Volumes)
+	}
+	c.closePage(nextPage(cursor, found))
+}

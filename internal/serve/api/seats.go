@@ -1,0 +1,153 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/rules/charter"
+)
+
+// handoverWait bounds how long the answer to a retirement waits for the book to let the node go.
+const handoverWait = 2 * time.Second
+
+// changeSeats refuses a change that would stop a log for good. The index does not
+// know the seats, so it applies a departure only to the charter that it was judged
+// on here. Any other fault in the change is for apply to report.
+func changeSeats[Change any](
+	s *Server,
+	preview func(*charter.Charter, *Change) (*charter.Charter, error),
+	apply func(context.Context, provider.Caller, *Change, uint64) (*charter.Charter, error),
+) Handler {
+	return changeCharter(func(ctx context.Context, c provider.Caller, change *Change) (*charter.Charter, error) {
+		for {
+			present, err := s.provider.Charter(ctx)
+			if err != nil {
+				return nil, err
+			}
+			var retiring []string
+			if next, err := preview(present, change); err == nil {
+				if retiring, err = s.checkSeats(ctx, present, next); err != nil {
+					return nil, err
+				}
+			}
+			for _, name := range retiring {
+				s.config.IndexLog.Relieve(name)
+			}
+			next, err := apply(ctx, c, change, present.Version)
+			if err == nil {
+				s.awaitHandover(ctx, retiring)
+			}
+			if err == nil || Problem(err).Status != http.StatusConflict || s.config.Index.Charter().Version == present.Version {
+				return next, err
+			}
+		}
+	})
+}
+
+// checkSeats returns the nodes that would leave this provider's book.
+func (s *Server) checkSeats(ctx context.Context, present, next *charter.Charter) (retiring []string, err error) {
+	for _, seats := range s.config.IndexLog.Status().Holders() {
+		if err := present.CheckSeats(next, seats); err != nil {
+			return nil, harmful("%v", err)
+		}
+	}
+	for _, p := range present.Providers {
+		leavers := p.Leavers(next)
+		if len(leavers) == 0 || next.Provider(p.ID) == nil {
+			continue
+		}
+		if p.ID != s.provider.ID() {
+			return nil, harmful("send this to a node of %s: no other can see whether its book can spare %s", p.ID, leavers[0])
+		}
+		if len(leavers) > 1 || len(next.Provider(p.ID).Nodes) >= len(p.Nodes) {
+			return nil, harmful("retire one node at a time, and add none in the same change")
+		}
+		r := retirement{leaver: leavers[0], judge: s.config.Node, provider: &p}
+		r.fresh = s.config.BookLog.Barrier(ctx) == nil
+		r.roster, r.book = s.config.Book.Roster(), s.config.BookLog.Status()
+		return leavers, r.check()
+	}
+	return nil, nil
+}
+
+// awaitHandover waits for the book to drop retired nodes. That can need their
+// votes, and whoever gets the answer may stop them at once.
+func (s *Server) awaitHandover(ctx context.Context, retired []string) {
+	ctx, cancel := context.WithTimeout(ctx, handoverWait)
+	defer cancel()
+	counts := func(name string) bool {
+		party, _ := s.config.Book.Roster().Find(name)
+		return party != nil || s.config.BookLog.Status().Seated(name)
+	}
+	for slices.ContainsFunc(retired, counts) && s.config.BookLog.Available() == nil && ctx.Err() == nil {
+		time.Sleep(5 * time.Millisecond)
+	}
+}
+
+func harmful(format string, args ...any) error {
+	return Fail(http.StatusBadRequest, "invalid", format, args...)
+}
+
+// undecided is a refusal that another node, or this one in a moment, may not repeat.
+func undecided(format string, args ...any) error {
+	return Fail(http.StatusServiceUnavailable, "not_ready", format, args...)
+}
+
+// retirement is what one of a provider's nodes, the judge, knows of its book when
+// asked to retire a node. Each of a provider's updates names the one before, so no
+// other can come between the judgement and the log.
+type retirement struct {
+	leaver, judge string
+	provider      *charter.Provider
+	fresh         bool // the judge has just proved that it has the whole book
+	roster        *replica.Roster
+	book          replica.Status
+}
+
+// check refuses the retirement unless the nodes that stay hold the book and can carry on.
+func (r retirement) check() error {
+	switch {
+	case r.fresh && (r.book.Moving || r.roster.Version <= r.provider.Revision):
+		return undecided("the book of %s is still making its last change of nodes", r.provider.ID)
+	case r.fresh && !r.book.Seated(r.leaver):
+		return nil
+	case !r.book.Seated(r.judge) || r.book.Commit == 0:
+		return undecided("%s has no copy of the book, or no seat in it, so it cannot tell whether %s can be spared: "+
+			"start the other nodes of %s", r.judge, r.leaver, r.provider.ID)
+	}
+	seats := slices.Concat(r.book.Peers, r.book.Outgoing)
+	for _, seat := range seats {
+		if !slices.ContainsFunc(r.provider.Nodes, func(n charter.Node) bool { return n.Name == seat.Node }) {
+			return harmful("%s is retired but still has a seat in the book: start its successor, or add a node of that name", seat.Node)
+		}
+	}
+	if r.fresh {
+		return r.checkStayers()
+	}
+	// A lost machine is replaced under its own name, which needs no majority.
+	if slices.ContainsFunc(seats, func(seat replica.Peer) bool { return seat.Node == r.leaver && seat.Heard }) {
+		return undecided("%s still runs, and may hold what the others lack: wait until the book of %s is ready", r.leaver, r.provider.ID)
+	}
+	return nil
+}
+
+func (r retirement) checkStayers() error {
+	for _, seat := range r.book.Peers {
+		if seat.Node != r.leaver && !seat.Votes {
+			return harmful("%s does not vote in the book, which would stop without %s: bring it back, or retire it first", seat.Node, r.leaver)
+		}
+	}
+	for _, party := range r.roster.Parties {
+		if !slices.ContainsFunc(r.book.Peers, func(seat replica.Peer) bool { return seat.Party == party.ID }) {
+			return harmful("%s has no seat in the book yet: start it and wait until it has caught up, or retire it first", party.Nodes[0].Name)
+		}
+	}
+	if len(r.book.Silent) > 0 && !slices.ContainsFunc(r.book.Peers, func(seat replica.Peer) bool { return !seat.Votes }) {
+		return undecided("%s may be the one to take the seat of %s, and is not heard: start it, or retire it first", r.book.Silent[0], r.leaver)
+	}
+	return nil
+}

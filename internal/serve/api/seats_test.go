@@ -1,0 +1,65 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/rules/charter"
+)
+
+// Node a judges. Among the seats, a capital is a node that is down, and u one that runs with an unproved disk.
+func TestARetirementMustLeaveTheBookWholeAndRunning(t *testing.T) {
+	const allowed, never, notHere = 0, http.StatusBadRequest, http.StatusServiceUnavailable
+	stalled := func(r *retirement) { r.fresh = false }
+	for _, c := range []struct {
+		what, nodes, seats, leaver string
+		edit                       func(*retirement)
+		want                       int
+	}{
+		{"one of three", "abc", "abc", "b", nil, allowed},
+		{"the judge itself", "ab", "ab", "a", nil, allowed},
+		{"the node that is down", "abc", "abC", "c", nil, allowed},
+		{"a node that never started", "ab", "a", "b", nil, allowed},
+		{"the only copy", "ab", "a", "a", nil, never},
+		{"before a successor has a seat", "abc", "ab", "b", nil, never},
+		{"beside a node that is down", "abc", "abC", "b", nil, never},
+		{"beside a wiped node", "abu", "abu", "b", nil, never},
+		{"before the last has gone", "abd", "abc", "b", nil, never},
+		{"while a seat moves", "abc", "abc", "b", func(r *retirement) { r.book.Moving = true }, notHere},
+		{"before the book has the last change", "abc", "abc", "b", func(r *retirement) { r.provider.Revision = 1 }, notHere},
+		{"before a fourth has started", "abcd", "abc", "b", func(r *retirement) { r.book.Silent = []string{"d"} }, notHere},
+		{"the node that is down, before a fourth has started", "abcd", "abC", "c", func(r *retirement) { r.book.Silent = []string{"c", "d"} }, allowed},
+		{"a seat, at a mirror", "bcda", "bCD", "b", nil, notHere},
+		{"a lost machine", "abc", "aBC", "b", stalled, allowed},
+		{"a second lost machine, before the first is replaced", "ac", "aBC", "c", stalled, never},
+		{"a running node of a stalled book", "abc", "abC", "b", stalled, notHere},
+		{"at a node that never caught up", "ab", "B", "b", stalled, notHere},
+		{"at a wiped founder", "ab", "aB", "b", func(r *retirement) { r.fresh, r.book.Commit = false, 0 }, notHere},
+	} {
+		r := retirement{leaver: c.leaver, judge: "a", fresh: true, provider: &charter.Provider{}, roster: &replica.Roster{Version: 1}}
+		r.book.Commit = 1
+		for i, name := range strings.Split(c.nodes, "") {
+			if r.provider.Nodes = append(r.provider.Nodes, charter.Node{Name: name}); i < 3 {
+				r.roster.Parties = append(r.roster.Parties, replica.Party{ID: fmt.Sprint(i), Nodes: []replica.Node{{Name: name}}})
+			}
+		}
+		for i, letter := range strings.Split(c.seats, "") {
+			name := strings.ToLower(letter)
+			r.book.Peers = append(r.book.Peers, replica.Peer{Party: fmt.Sprint(i), Node: name, Heard: name == letter, Votes: name == letter && name != "u"})
+		}
+		if c.edit != nil {
+			c.edit(&r)
+		}
+		if err := r.check(); c.want == allowed {
+			require.NoError(t, err, c.what)
+		} else {
+			require.Error(t, err, c.what)
+			require.Equal(t, c.want, Problem(err).Status, c.what)
+		}
+	}
+}

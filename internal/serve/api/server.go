@@ -1,0 +1,281 @@
+// Package api serves a node's HTTP interface, as openapi.yaml describes it.
+//
+// Every route takes the same steps: a deadline, the credential, its operator's share
+// of the node, then its handler. Other packages add routes with Handle, and so
+// share admission, authentication, errors and metrics.
+package api
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net/http"
+	"runtime"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"go.opentelemetry.io/otel/trace"
+
+	"github.com/airpact/airpact/internal/base/admission"
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/feed"
+	"github.com/airpact/airpact/internal/provider/receipt"
+	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/rules/heights"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+const (
+	// requestWait leaves time to answer within the promised 5 s, even on a busy machine.
+	requestWait = 4 * time.Second
+	// sendWait is how long a client has to take its answer, from when it asked.
+	sendWait = 20 * time.Second
+	idleWait = 2 * time.Minute
+)
+
+// Log is a replicated log, as the API reads it.
+type Log interface {
+	Barrier(ctx context.Context) error
+	Available() error
+	Status() replica.Status
+	// Relieve moves any seat off a node that is about to be retired, or gives up after a moment.
+	Relieve(node string)
+}
+
+// Config is what a Server is made from.
+type Config struct {
+	// Node is the node's name, and Version the program's.
+	Node, Version     string
+	Provider          *provider.Provider
+	Index             *index.Index
+	Feed              *feed.Feed
+	Book              *book.Book
+	Receipts          *receipt.Service
+	IndexLog, BookLog Log
+	// Terrain is the provider's elevation tiles. It may be nil.
+	Terrain *heights.Terrain
+	// Load says how busy the machine is, in percent. It may be nil.
+	Load func() int
+	// Registry is served at /metrics, with the process's and the API's own metrics added.
+	Registry *prometheus.Registry
+	Logger   *slog.Logger
+	// Tracer gets a span for each request. It is nil if there is no collector.
+	Tracer trace.Tracer
+	// LastSync says how long the latest sync of this node's disk took. It may be nil.
+	LastSync func() time.Duration
+}
+
+// Server is one node's HTTP handler.
+type Server struct {
+	config    Config
+	provider  *provider.Provider
+	mux       *http.ServeMux
+	scheduler *admission.Scheduler
+	deadlines deadlines
+	metrics   metrics
+	stories   stories
+	// stopping ends when the server shuts down, and event streams with it.
+	stopping context.Context
+	stop     context.CancelFunc
+}
+
+// Access says whose requests a route takes.
+type Access uint8
+
+// The kinds of access.
+const (
+	// AnyCredential is an operator's or the provider's own.
+	AnyCredential Access = iota
+	// ProviderOnly is the provider's own credential.
+	ProviderOnly
+	// Public needs none, or the handler checks one of another kind.
+	Public
+)
+
+// Handler answers a call, or returns an error to answer with. ctx ends shortly
+// before the answer is due.
+type Handler func(ctx context.Context, c *Call) error
+
+// Route describes one endpoint.
+type Route struct {
+	Access Access
+	Class  Class
+	// Prioritised marks a Write that may be an emergency. Its handler calls Classify.
+	Prioritised bool
+	// Query lists the parameters that it takes. Any other is refused, unless AnyQuery is set.
+	Query    []string
+	AnyQuery bool
+	Serve    Handler
+	// ReadsIndex marks a route that changes nothing, and waits for the index's barrier.
+	// Its credential is confirmed meanwhile, before any of its answer is sent.
+	ReadsIndex bool
+	// WithoutBook marks a route that must work while the book has no majority, in order to bring it back.
+	WithoutBook bool
+	// WithoutPool marks a route that needs only the book, and so waits for it even while the pool has no majority.
+	WithoutPool bool
+	// Lasting marks a stream or a download, whose length is no wait.
+	Lasting bool
+	// Probe marks a route that monitors call again and again, so its calls are neither logged nor traced.
+	Probe bool
+}
+
+// New returns a server with all of the API's routes.
+func New(config Config) *Server {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.Registry = cmp.Or(config.Registry, prometheus.NewRegistry())
+	s := &Server{
+		config: config, provider: config.Provider, mux: http.NewServeMux(), scheduler: admission.New(min(runtime.GOMAXPROCS(0), runtime.NumCPU())),
+	}
+	s.stopping, s.stop = context.WithCancel(context.Background())
+	s.metrics, s.stories = s.newMetrics(), newStories()
+	for pattern, route := range s.routes() {
+		s.Handle(pattern, route)
+	}
+	for _, path := range []string{"/healthz", "/readyz"} { // HAProxy checks health with OPTIONS.
+		s.Handle("OPTIONS "+path, s.routes()["GET "+path])
+	}
+	return s
+}
+
+// ServeHTTP implements http.Handler.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	NameAnswer(w)
+	if namesDots(r) {
+		c := &Call{Writer: w, Request: r, server: s}
+		c.fail(errDots)
+		c.finish()
+		return
+	}
+	s.mux.ServeHTTP(w, r)
+}
+
+// Mount adds a plain handler under an http.ServeMux pattern, with no limit and
+// no credential. A page at the root needs "GET /{$}", since "GET /" would clash with "/v1/".
+func (s *Server) Mount(pattern string, handler http.Handler) { s.mux.Handle(pattern, handler) }
+
+// Handle adds a route under an http.ServeMux pattern.
+func (s *Server) Handle(pattern string, route Route) {
+	metrics := s.metrics.route(pattern)
+	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		began := time.Now()
+		c := &Call{Writer: w, Request: r, server: s, route: &route}
+		defer c.drain()
+		defer func() {
+			c.leave(began)
+			took := time.Since(began)
+			c.status = cmp.Or(c.status, http.StatusOK)
+			metrics.count(c.status)
+			if !route.Lasting && c.status != http.StatusTooEarly { // That is no answer yet.
+				metrics.observe(took)
+			}
+			c.tell(began, took)
+		}()
+		if err := c.serve(began); err != nil {
+			c.fail(err)
+		}
+		c.finish()
+	})
+}
+
+// Plain makes a Handler of an http.Handler, which writes its own answer.
+func Plain(handler http.Handler) Handler {
+	return func(ctx context.Context, c *Call) error {
+		handler.ServeHTTP(c.Writer, c.Request.WithContext(ctx))
+		return nil
+	}
+}
+
+func (c *Call) serve(began time.Time) error {
+	ctx, cancel := c.server.deadlines.after(c.Request.Context(), began)
+	defer cancel()
+	c.ticket.Context = ctx
+	if c.route.Lasting { // It outlives its deadline, and takes a turn only where it says so.
+		c.ticket.Context = c.Request.Context()
+	} else {
+		ctx = &c.ticket
+	}
+	if c.route.Access != Public {
+		if err := c.admit(ctx); err != nil {
+			return c.trueReason(ctx, err)
+		}
+	}
+	err := c.parseQuery(c.route)
+	if err == nil {
+		err = c.route.Serve(ctx, c)
+	}
+	return c.trueReason(ctx, cmp.Or(c.confirm(), err))
+}
+
+// confirm finishes the check of the credential, on a route that reads the index.
+func (c *Call) confirm() error {
+	check := c.unconfirmed
+	if check == nil {
+		return nil
+	}
+	c.unconfirmed = nil
+	ctx, cancel := c.patienceForBook(&c.ticket)
+	defer cancel()
+	err := check(ctx)
+	if err != nil {
+		c.Writer.Header().Del("Etag")
+	}
+	return err
+}
+
+// admit checks the call's credential, and counts the call against its operator.
+func (c *Call) admit(ctx context.Context) error {
+	if c.bearer() == "" {
+		return errNoCredential
+	}
+	if err := c.authenticate(ctx); err != nil {
+		return err
+	}
+	c.tellLoad()
+	if c.route.Access == ProviderOnly && !c.Caller.Provider {
+		return errNotProvider
+	}
+	limits := c.Caller.Limits
+	caller := admission.Caller{Name: c.Caller.Operator, RequestsPerSecond: limits.RequestsPerSecond, Streams: limits.Streams}
+	return c.Enter(caller, c.route.Prioritised && c.Caller.MaxPriority > 0)
+}
+
+func (c *Call) authenticate(ctx context.Context) (err error) {
+	ctx, cancel := c.patienceForBook(ctx)
+	defer cancel()
+	switch p := c.server.provider; {
+	case c.route.ReadsIndex:
+		c.Caller, c.unconfirmed, err = p.AuthenticateMeanwhile(ctx, c.bearer())
+	case c.route.WithoutBook:
+		c.Caller, err = p.AuthenticateWithoutBook(ctx, c.bearer())
+	default:
+		c.Caller, err = p.Authenticate(ctx, c.bearer())
+	}
+	return err
+}
+
+// patienceForBook cuts short the check of a credential at a node that has lost the pool's majority.
+// Such a node refuses at once, even if its book has only just lost its own and is still hopeful.
+func (c *Call) patienceForBook(ctx context.Context) (context.Context, context.CancelFunc) {
+	const patience = 200 * time.Millisecond
+	if c.route.WithoutPool || c.route.WithoutBook || c.server.config.IndexLog.Available() == nil {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, patience)
+}
+
+// noSuchRoute answers in JSON what the mux would answer in plain text.
+func (s *Server) noSuchRoute(_ context.Context, c *Call) error {
+	var allowed []string
+	for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodPost, http.MethodDelete} {
+		if _, pattern := s.mux.Handler(&http.Request{Method: method, URL: c.Request.URL}); pattern != c.Request.Pattern {
+			allowed = append(allowed, method)
+		}
+	}
+	if len(allowed) == 0 {
+		return Fail(http.StatusNotFound, "not_found", "there is no such path; see /v1/openapi.yaml")
+	}
+	c.Writer.Header().Set("Allow", strings.Join(allowed, ", "))
+	return Fail(http.StatusMethodNotAllowed, "wrong_method", "this path takes only %s", strings.Join(allowed, ", "))
+}

@@ -1,0 +1,94 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/feed"
+	"github.com/airpact/airpact/internal/rules/geo"
+)
+
+func (s *Server) putSubscription(ctx context.Context, c *Call) error {
+	var in struct {
+		Area      *volumeInput `json:"area"`
+		LifetimeS number       `json:"lifetime_s"`
+	}
+	if err := cmp.Or(provider.CheckName("id", c.id()), c.Decode(ctx, &in)); err != nil {
+		return err
+	}
+	lifetime, err := in.LifetimeS.seconds("lifetime_s", feed.MaxLifetime)
+	if err != nil {
+		return err
+	}
+	area, err := in.Area.area(c.server.config.Terrain)
+	if err != nil {
+		return err
+	}
+	if area.Vertices() > feed.MaxVertices {
+		return invalid("area.polygon", fmt.Sprintf("has more than %d vertices", feed.MaxVertices))
+	}
+	if limit := c.Caller.Limits.Subscriptions; s.config.Feed.Full(c.Caller.Operator, c.id(), limit) {
+		return provider.OverLimit("subscriptions", limit)
+	}
+	subscription, created, err := s.config.Feed.Put(ctx, s.provider.WriteRecord, c.Caller.Operator, c.id(), area, cmp.Or(lifetime, feed.DefaultLifetime))
+	if err != nil {
+		return err
+	}
+	c.begin(createdOrOK(created))
+	c.out = appendSubscription(c.out, subscription)
+	return nil
+}
+
+func (s *Server) getSubscription(ctx context.Context, c *Call) error {
+	if err := provider.CheckName("id", c.id()); err != nil {
+		return err
+	}
+	subscription, err := s.config.Feed.Get(ctx, c.Caller.Operator, c.id())
+	if err != nil {
+		return err
+	}
+	c.begin(http.StatusOK)
+	c.out = appendSubscription(c.out, subscription)
+	return nil
+}
+
+func (s *Server) deleteSubscription(ctx context.Context, c *Call) error {
+	if err := provider.CheckName("id", c.id()); err != nil {
+		return err
+	}
+	if err := s.config.Feed.Delete(ctx, s.provider.WriteRecord, c.Caller.Operator, c.id()); err != nil {
+		return err
+	}
+	return answerEmpty(ctx, c)
+}
+
+func (s *Server) listSubscriptions(ctx context.Context, c *Call) error {
+	page := c.Query.Get("page")
+	if page != "" && provider.CheckName("page", page) != nil {
+		return errBadPage
+	}
+	var list []*feed.Subscription
+	next := ""
+	err := s.config.Feed.List(ctx, c.Caller.Operator, page, func(subscription *feed.Subscription) bool {
+		if len(list) == provider.PageSize {
+			next = list[len(list)-1].ID
+		} else {
+			list = append(list, subscription)
+		}
+		return next == ""
+	})
+	if err != nil {
+		return err
+	}
+	answerList(c, "subscriptions", list, appendSubscription, next)
+	return nil
+}
+
+func appendSubscription(dst []byte, s *feed.Subscription) []byte {
+	dst = appendName(append(dst, `{"id":`...), s.ID)
+	dst = s.Area.AppendVolumeJSON(append(dst, `,"area":`...), 0)
+	return append(geo.AppendTimeJSON(append(dst, `,"expires":`...), s.Expires), '}')
+}

@@ -1,0 +1,72 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+func (s *Server) listTerms(ctx context.Context, c *Call) error {
+	all, err := s.provider.Terms(ctx)
+	if err != nil {
+		return err
+	}
+	var list client.TermsList
+	for _, terms := range all {
+		list.Terms = append(list.Terms, termsOutput(terms.Region, terms.Closures))
+	}
+	return c.JSON(http.StatusOK, list)
+}
+
+func (s *Server) putTerms(ctx context.Context, c *Call) error {
+	var in struct {
+		Region   string `json:"region"`
+		Closures []struct {
+			Start         instant `json:"start"`
+			End           instant `json:"end"`
+			BelowPriority number  `json:"below_priority"`
+		} `json:"closures"`
+	}
+	if err := c.Decode(ctx, &in); err != nil {
+		return err
+	}
+	switch {
+	case in.Region != "" && in.Region != s.provider.ID():
+		return Fail(http.StatusForbidden, "forbidden", "region: a provider sets the terms of its own region only")
+	case in.Closures == nil:
+		return invalid("closures", "is missing; an empty list opens the region")
+	}
+	closures := make([]index.Closure, len(in.Closures))
+	for i, closure := range in.Closures {
+		priority, err := closure.BelowPriority.whole(fmt.Sprintf("closures[%d].below_priority", i))
+		if err != nil {
+			return err
+		}
+		closures[i] = index.Closure{Start: closure.Start.or(geo.Always), End: closure.End.or(geo.Forever), BelowPriority: priority}
+	}
+	if err := s.provider.PutTerms(ctx, c.Caller, closures); err != nil {
+		return err
+	}
+	return c.JSON(http.StatusOK, termsOutput(s.provider.ID(), closures))
+}
+
+func termsOutput(region string, closures []index.Closure) client.Terms {
+	terms := client.Terms{Region: region}
+	for _, closure := range closures {
+		terms.Closures = append(terms.Closures, client.Closure{Start: timeOf(closure.Start), End: timeOf(closure.End), BelowPriority: closure.BelowPriority})
+	}
+	return terms
+}
+
+// timeOf gives the zero time for one that is unbounded.
+func timeOf(us int64) time.Time {
+	if us <= geo.Always || us >= geo.Forever {
+		return time.Time{}
+	}
+	return time.UnixMicro(us).UTC()
+}

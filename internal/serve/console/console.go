@@ -1,0 +1,151 @@
+// Package console serves the web page from which a dispatcher watches the sky,
+// files flights and sees the pool's health.
+//
+// The page holds no secret and gets none from the node: its user brings a
+// credential, and it calls the public API as any operator does. The few routes
+// here exist for drawing, and are private to the page of the same binary.
+//
+// The page's source is in web. The built form in dist is committed, so that
+// installing needs Go alone.
+package console
+
+//go:generate npm --prefix web ci
+//go:generate npm --prefix web run build
+
+import (
+	"context"
+	"embed"
+	"io/fs"
+	"net/http"
+	"time"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/records"
+	"github.com/airpact/airpact/internal/rules/index"
+	"github.com/airpact/airpact/internal/serve/api"
+	"github.com/airpact/airpact/internal/serve/console/health"
+)
+
+//go:embed dist
+var dist embed.FS
+
+// Config is what the console reads.
+type Config struct {
+	Provider *provider.Provider
+	Index    *index.Index
+	Book     *book.Book
+	// Now is the node's clock.
+	Now func() time.Time
+	// Streets is nil if the provider names no street map.
+	Streets *Streets
+}
+
+type console struct {
+	Config
+	server *api.Server
+}
+
+// Mount adds the page, at the root, and its routes to a server.
+func Mount(server *api.Server, config Config) error {
+	policy, err := config.Streets.policy()
+	if err != nil {
+		return err
+	}
+	c := &console{Config: config, server: server}
+	files, _ := fs.Sub(dist, "dist") // The name is valid.
+	page := guarded(http.FileServerFS(files), policy)
+	server.Mount("GET /{$}", page)
+	server.Mount("GET /console/", http.StripPrefix("/console", page))
+	server.Handle("GET /console/health", api.Route{Serve: c.health, Access: api.Public})
+	server.Handle("GET /console/session", api.Route{Serve: c.session})
+	server.Handle("GET /console/flight/{reservation}", api.Route{Serve: c.flight})
+	server.Handle("GET /console/custody", api.Route{Serve: c.custody})
+	server.Handle("POST /console/sketch", api.Route{Serve: sketchFile})
+	server.Handle("POST /console/sky", api.Route{Serve: c.sky})
+	return nil
+}
+
+func guarded(files http.Handler, policy string) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		header := w.Header()
+		header.Set("Content-Security-Policy", policy)
+		header.Set("X-Content-Type-Options", "nosniff")
+		header.Set("Referrer-Policy", "no-referrer")
+		header.Set("Cross-Origin-Opener-Policy", "same-origin")
+		header.Set("Cache-Control", "no-cache")
+		files.ServeHTTP(w, r)
+	})
+}
+
+// health needs no credential, as /v1/status needs none: it must answer while the book is down.
+func (c *console) health(_ context.Context, call *api.Call) error {
+	status := c.server.Status()
+	return call.JSON(http.StatusOK, struct {
+		Status client.Status `json:"status"`
+		Pool   health.Pool   `json:"pool"`
+		NowMS  int64         `json:"now_ms"`
+	}{status, health.Judge(status), c.Now().UnixMilli()})
+}
+
+type member struct {
+	ID      string       `json:"id"`
+	Name    string       `json:"name"`
+	Region  [][2]float64 `json:"region"`
+	Entries int64        `json:"entries"`
+	Volumes int64        `json:"volumes"`
+}
+
+// session says who the caller is, what needs its attention, and who is in the pool.
+// Unlike /v1/charter, it needs no majority.
+func (c *console) session(_ context.Context, call *api.Call) error {
+	var members []member
+	for _, p := range c.Index.Charter().Providers {
+		usage := c.Index.Usage(p.ID)
+		members = append(members, member{p.ID, p.Name, p.Region, usage.Entries, usage.Volumes})
+	}
+	return call.JSON(http.StatusOK, struct {
+		Operator    string   `json:"operator"`
+		IsProvider  bool     `json:"is_provider"`
+		MaxPriority int      `json:"max_priority"`
+		Providers   []member `json:"providers"`
+		Changes     uint64   `json:"changes"`
+		Troubles    troubles `json:"troubles"`
+		Streets     *Streets `json:"streets,omitempty"`
+	}{call.Caller.Operator, call.Caller.Provider, call.Caller.MaxPriority, members, c.Index.Cursor(), c.troubles(call.Caller), c.Streets})
+}
+
+// flight gives the caller's own id for a reservation. For anyone else's it gives "".
+func (c *console) flight(_ context.Context, call *api.Call) error {
+	id, err := index.ParseID(call.Request.PathValue("reservation"))
+	if err != nil {
+		return api.Fail(http.StatusBadRequest, "invalid", "reservation: %v", err)
+	}
+	record, err := records.Store{Book: c.Book}.Any(id)
+	if err != nil {
+		return err
+	}
+	own := ""
+	if record != nil && record.Operator == call.Caller.Operator {
+		own = record.Flight
+	}
+	return call.JSON(http.StatusOK, map[string]string{"id": own})
+}
+
+// sky draws this node's copy of the index as it is, so that a node that is cut off still shows the last that it knew.
+func (c *console) sky(ctx context.Context, call *api.Call) error {
+	var v view
+	if err := call.Decode(ctx, &v); err != nil {
+		return err
+	}
+	if err := v.check(); err != nil {
+		return api.Fail(http.StatusBadRequest, "invalid", "%v", err)
+	}
+	if err := call.Costly(); err != nil {
+		return err
+	}
+	v.toEllipsoid()
+	entries, _ := c.Index.All()
+	return call.JSON(http.StatusOK, draw(entries, c.Index.Charter(), c.Index.Regions(), &v))
+}

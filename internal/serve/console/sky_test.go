@@ -1,0 +1,133 @@
+package console
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/rules/charter"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+const minuteUS = 60_000_000
+
+// disc is at 100 to 130 m, for one minute.
+func disc(lng, lat, radiusM float64, minute int64) geo.Volume {
+	return geo.Volume{Center: geo.LngLat{Lng: lng, Lat: lat}, RadiusM: radiusM, FloorM: 100, CeilingM: 130, Start: minute * minuteUS, End: (minute + 1) * minuteUS}
+}
+
+func entry(t testing.TB, kind index.Kind, owner string, volumes ...geo.Volume) *index.Entry {
+	plan, err := geo.NewPlan(volumes)
+	require.NoError(t, err)
+	return &index.Entry{Kind: kind, Owner: owner, Custodian: owner, Plan: plan}
+}
+
+// wide shows both regions, for an hour.
+func wide() view {
+	return view{West: -1, East: 1, South: 0, North: 1, Columns: 200, Rows: 100, UntilMS: 3_600_000, CeilingM: 1000}
+}
+
+// drawn draws a pool of two regions, which meet at longitude 0.
+func drawn(t testing.TB, v view, entries ...*index.Entry) *picture {
+	square := func(west float64) []geo.LngLat {
+		return []geo.LngLat{{Lng: west}, {Lng: west + 1}, {Lng: west + 1, Lat: 1}, {Lng: west, Lat: 1}}
+	}
+	regions, err := geo.NewRegions([]geo.Region{{ID: "west", Polygon: square(-1)}, {ID: "east", Polygon: square(0)}})
+	require.NoError(t, err)
+	require.NoError(t, v.check())
+	return draw(slices.Values(entries), &charter.Charter{Providers: []charter.Provider{{ID: "west"}, {ID: "east"}}}, regions, &v)
+}
+
+func TestAViewFiltersByPlaceTimeAltitudeAndProvider(t *testing.T) {
+	flight := entry(t, index.Reservation, "west", disc(-0.5, 0.5, 50, 0), disc(-0.4, 0.5, 50, 1))
+	hazard := entry(t, index.Hazard, "west", disc(0.5, 0.5, 50, 5))
+	for name, test := range map[string]struct {
+		edit    func(*view)
+		volumes int
+	}{
+		"all":                    {func(*view) {}, 3},
+		"place":                  {func(v *view) { v.East = -0.45 }, 1},
+		"round the world":        {func(v *view) { v.West, v.East = 359.55, 361 }, 2},
+		"more than the world":    {func(v *view) { v.West, v.East, v.South, v.North = -400, 400, -90, 90 }, 3},
+		"time is half-open":      {func(v *view) { v.FromMS, v.UntilMS = 60_000, 300_000 }, 1},
+		"altitude is half-open":  {func(v *view) { v.FloorM = 130 }, 0},
+		"a hazard is not hidden": {func(v *view) { v.Hidden = []string{"west"} }, 1},
+	} {
+		v := wide()
+		test.edit(&v)
+		p := drawn(t, v, flight, hazard)
+		require.Equal(t, test.volumes, p.Volumes, name)
+		require.Len(t, p.Shapes, test.volumes, name)
+		require.Empty(t, p.Cells, name)
+	}
+}
+
+func TestAHandoffIsWhereAFlightCrosses(t *testing.T) {
+	flight := entry(t, index.Reservation, "west", disc(-0.02, 0.5, 50, 0), disc(-0.01, 0.5, 50, 1), disc(0.01, 0.5, 50, 2), disc(0.02, 0.5, 50, 3))
+	for _, custodian := range []string{"west", "east"} {
+		flight.Custodian = custodian
+		p := drawn(t, wide(), flight)
+		require.Len(t, p.Handoffs, 1)
+		require.InDeltaSlice(t, []float64{0, 0.5}, p.Handoffs[0].Point[:], 0.011)
+		require.Equal(t, "east", p.Providers[p.Handoffs[0].To])
+		require.Equal(t, custodian == "east", p.Handoffs[0].Done)
+	}
+}
+
+// crowd is flights of ten volumes each in the north-east, thickest near one point.
+func crowd(t testing.TB, flights int) (entries []*index.Entry) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	for range flights {
+		lng, lat, first := 0.1+0.8*rng.Float64()*rng.Float64(), 0.55+0.4*rng.Float64()*rng.Float64(), rng.Int64N(40)
+		var volumes []geo.Volume
+		for i := range int64(10) {
+			volumes = append(volumes, disc(lng+0.002*float64(i), lat, 100, first+i))
+		}
+		entries = append(entries, entry(t, index.Reservation, "east", volumes...))
+	}
+	return entries
+}
+
+func TestACrowdBecomesDotsAndHidesNoRestriction(t *testing.T) {
+	v := wide()
+	p := drawn(t, v, append(crowd(t, 1200), entry(t, index.Restriction, "gone", disc(0.2, 0.6, 10, 0)))...)
+	require.Equal(t, 12_001, p.Volumes)
+	require.Equal(t, []shape{{Provider: 2, Kind: "restriction", Points: []float64{0.2, 0.6}, RadiusM: 10}}, p.Shapes)
+	require.Empty(t, p.Tracks)
+	dots := 0
+	for cell := range v.Columns * v.Rows {
+		if count := int(p.Cells[2*cell]); count > 0 {
+			dots += count
+			require.True(t, cell%v.Columns >= v.Columns/2 && cell/v.Columns < v.Rows/2, "cell %d is not in the north-east", cell)
+			require.Equal(t, "east", p.Providers[p.Cells[2*cell+1]])
+		}
+	}
+	require.Equal(t, 12_000, dots)
+	require.Equal(t, dots, p.Dotted)
+}
+
+func TestABadViewIsRefused(t *testing.T) {
+	for _, edit := range []func(*view){
+		func(v *view) { v.East = v.West }, func(v *view) { v.North = 91 }, func(v *view) { v.Rows = 0 },
+		func(v *view) { v.Rows, v.Columns = 1<<32, 1<<32 }, func(v *view) { v.UntilMS = 1 << 62 }, func(v *view) { v.FloorM = v.CeilingM },
+	} {
+		v := wide()
+		edit(&v)
+		require.Error(t, v.check(), "%+v", v)
+	}
+}
+
+func BenchmarkDraw300000Volumes(b *testing.B) {
+	entries, moment := crowd(b, 30_000), wide()
+	moment.FromMS, moment.UntilMS = 1_200_000, 1_201_000
+	for name, v := range map[string]view{"one moment": moment, "all at once": wide()} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				drawn(b, v, entries...)
+			}
+		})
+	}
+}

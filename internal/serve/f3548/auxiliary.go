@@ -1,0 +1,103 @@
+package f3548
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/airpact/airpact/internal/base/admission"
+	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/rules/standard/registry"
+	"github.com/airpact/airpact/internal/rules/standard/wire"
+)
+
+type object = map[string]any
+
+func (c *call) answerStatus(st *registry.Status) error {
+	return c.JSON(http.StatusOK, object{"version": st.Version, "status": object{"uss": st.Uss, "availability": st.Availability.String()}})
+}
+
+func (c *call) uss() (string, error) {
+	name := c.Request.PathValue("uss")
+	if len(name) > registry.MaxNameBytes || strings.ToValidUTF8(name, "") != name {
+		return "", invalid("uss_id", fmt.Sprintf("must be text of at most %d bytes", registry.MaxNameBytes))
+	}
+	return name, nil
+}
+
+func (s *Server) getAvailability(ctx context.Context, c *call) error {
+	uss, err := c.uss()
+	if err != nil {
+		return err
+	} else if err := admission.Await(ctx, admission.Pool, s.Log.Barrier); err != nil {
+		return err
+	}
+	return c.answerStatus(s.Registry.Status(uss))
+}
+
+func (s *Server) setAvailability(ctx context.Context, c *call) error {
+	var in struct {
+		OldVersion   string `json:"old_version"`
+		Availability string `json:"availability"`
+	}
+	uss, err := c.uss()
+	if err != nil {
+		return err
+	} else if err := c.decode(ctx, &in); err != nil {
+		return err
+	}
+	for number, name := range wire.Availability_name {
+		if !strings.EqualFold(name, in.Availability) {
+			continue
+		}
+		action := &wire.Command_SetAvailability{SetAvailability: &wire.SetAvailability{Uss: uss, Availability: wire.Availability(number)}}
+		result, err := s.decide(ctx, c, registry.StatusID(uss), &wire.Command{Version: in.OldVersion, Action: action}, replica.Ordinary)
+		if err != nil {
+			return err
+		}
+		return c.answerStatus(result.Status)
+	}
+	return invalid("availability", "must be Normal, Down or Unknown")
+}
+
+// report logs who reported. What they sent may hold tokens and flights' details, so only they get it back.
+func (s *Server) report(ctx context.Context, c *call) error {
+	var in struct {
+		Exchange jsontext.Value `json:"exchange"`
+	}
+	if err := c.decode(ctx, &in); err != nil {
+		return err
+	} else if in.Exchange.Kind() != '{' {
+		return invalid("exchange", "must be an object")
+	}
+	id := rand.Text()
+	s.Logger.Warn("a standard client reported a problem", "report", id, "provider", c.caller.Provider, "subject", c.caller.Subject)
+	return c.JSON(http.StatusCreated, object{"report_id": id, "exchange": in.Exchange})
+}
+
+func (s *Server) version(_ context.Context, c *call) error {
+	return c.JSON(http.StatusOK, object{"version": "airpact/" + s.Version})
+}
+
+func (s *Server) systemVersion(_ context.Context, c *call) error {
+	system := c.Request.PathValue("system")
+	if system != "dss" && system != "astm.f3548.v21" {
+		return refuse(http.StatusNotFound, "the systems here are dss and astm.f3548.v21")
+	}
+	return c.JSON(http.StatusOK, object{"system_identity": system, "system_version": "airpact/" + s.Version})
+}
+
+func (s *Server) pool(_ context.Context, c *call) error {
+	return c.JSON(http.StatusOK, object{"dar_id": s.Registry.Index().Charter().Pool})
+}
+
+func validateToken(_ context.Context, c *call) error {
+	if owner := c.Query.Get("owner"); owner != "" && owner != c.caller.Subject {
+		return refuse(http.StatusForbidden, "owner: is not the token's subject")
+	}
+	return c.JSON(http.StatusOK, object{})
+}

@@ -1,0 +1,217 @@
+package f3548
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/rules/index"
+	"github.com/airpact/airpact/internal/rules/standard/registry"
+	"github.com/airpact/airpact/internal/rules/standard/wire"
+	"github.com/airpact/airpact/internal/serve/f3548/token"
+)
+
+const (
+	// A USS can give out an intent's details only once it has had the answer to its write. So the
+	// first try comes after learnPause, and each of the rest after twice as long: about 100 s in all.
+	learnPause, learnTries = 50 * time.Millisecond, 11
+	// maxLearning is how many of one manager's intents may wait to be learned, and maxFetching how many are read at once.
+	maxLearning, maxFetching = 1024, 16
+	maxDetailsBytes          = 4 << 20
+)
+
+// learner reads the priority of each intent that was written through this node from
+// the intent's own USS, and logs it. No request waits for it. Whatever goes wrong,
+// the priority stays unknown, and so nothing outranks the intent.
+type learner struct {
+	*Server
+	written  chan *registry.Reference
+	outcomes *prometheus.CounterVec
+}
+
+// pupil is what one manager has under way, so that no other's is held up or dropped for it.
+type pupil struct {
+	waiting  int
+	fetching chan struct{}
+}
+
+func newLearner(s *Server) *learner {
+	l := &learner{Server: s, written: make(chan *registry.Reference, maxNews)}
+	l.outcomes = promauto.With(s.Metrics).NewCounterVec(prometheus.CounterOpts{
+		Name: "airpact_f3548_priorities_total", Help: "Attempts to learn a standard intent's priority from its USS, by outcome.",
+	}, []string{"outcome"})
+	for _, outcome := range []string{"learned", "not_higher", "failed", "overflowed"} {
+		l.outcomes.WithLabelValues(outcome) // A rate misses the first count of a series that did not exist.
+	}
+	return l
+}
+
+func (l *learner) count(outcome string) { l.outcomes.WithLabelValues(outcome).Inc() }
+
+// learn never waits.
+func (l *learner) learn(r *registry.Reference) {
+	if !l.usses.listed(r.URL) {
+		l.count("host_not_listed")
+		return
+	}
+	select {
+	case l.written <- r:
+	default:
+		l.count("overflowed")
+	}
+}
+
+func (l *learner) run(ctx context.Context) {
+	var studying sync.WaitGroup
+	defer studying.Wait()
+	pupils, done := map[string]*pupil{}, make(chan string)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case manager := <-done:
+			if pupils[manager].waiting--; pupils[manager].waiting == 0 {
+				delete(pupils, manager)
+			}
+		case r := <-l.written:
+			p := pupils[r.Manager]
+			if p == nil {
+				p = &pupil{fetching: make(chan struct{}, maxFetching)}
+				pupils[r.Manager] = p
+			} else if p.waiting == maxLearning {
+				l.count("overflowed")
+				continue
+			}
+			p.waiting++
+			studying.Go(func() {
+				l.count(l.study(ctx, r, p))
+				select {
+				case done <- r.Manager:
+				case <-ctx.Done():
+				}
+			})
+		}
+	}
+}
+
+// study returns the outcome.
+func (l *learner) study(ctx context.Context, r *registry.Reference, p *pupil) string {
+	var err error
+	for try := range learnTries {
+		attempts.Pause(ctx, learnPause<<try)
+		if present := l.Registry.Reference(r.ID); ctx.Err() != nil || present == nil || present.Token != r.Token {
+			return "replaced"
+		}
+		var priority uint32
+		p.fetching <- struct{}{}
+		priority, err = l.fetch(ctx, r)
+		<-p.fetching
+		if err != nil {
+			continue
+		}
+		var result *registry.Result
+		if result, err = l.record(ctx, r, priority); err != nil {
+			continue
+		}
+		return l.judge(r, result)
+	}
+	l.Logger.Warn("an intent's priority could not be learned, so nothing can outrank it", "intent", r.ID, "manager", r.Manager, "error", err)
+	return "failed"
+}
+
+// fetch returns the priority that the details of this very version state.
+func (l *learner) fetch(ctx context.Context, r *registry.Reference) (uint32, error) {
+	from, _ := url.JoinPath(r.URL, "uss/v1/operational_intents", r.ID.String()) // learn has parsed it.
+	request, err := l.usses.request(ctx, http.MethodGet, from, registry.NativeManager+l.Provider, token.StrategicCoordination)
+	if err != nil {
+		return 0, err
+	}
+	response, err := l.usses.client.Do(request)
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(io.LimitReader(response.Body, maxDetailsBytes))
+	if err != nil {
+		return 0, err
+	} else if response.StatusCode != http.StatusOK {
+		return 0, fmt.Errorf("its USS answered %s", response.Status)
+	}
+	ticket := l.usses.awaitTurn(ctx, r.Manager, time.Now().Add(callWait))
+	if ticket == nil {
+		return 0, errors.New("this node is too busy")
+	}
+	defer ticket.Leave()
+	return priorityIn(text, r.OVN())
+}
+
+func priorityIn(text []byte, ovn string) (uint32, error) {
+	var answer struct {
+		Intent struct {
+			Reference struct {
+				OVN string `json:"ovn"`
+			} `json:"reference"`
+			Details *struct {
+				Priority int64 `json:"priority"`
+			} `json:"details"`
+		} `json:"operational_intent"`
+	}
+	if err := json.Unmarshal(text, &answer); err != nil {
+		return 0, err
+	} else if answer.Intent.Reference.OVN != ovn || answer.Intent.Details == nil {
+		return 0, errors.New("its USS gave no details of the present version")
+	}
+	return uint32(min(max(answer.Intent.Details.Priority, 0), math.MaxUint32)), nil
+}
+
+func (l *learner) record(ctx context.Context, r *registry.Reference, priority uint32) (*registry.Result, error) {
+	command := &wire.Command{
+		Id: r.ID[:], Manager: r.Manager, Version: r.OVN(), Nonce: make([]byte, 16),
+		Action: &wire.Command_LearnPriority{LearnPriority: &wire.LearnPriority{Priority: priority}},
+	}
+	rand.Read(command.Nonce)
+	pending, err := l.Log.Submit(registry.Encode(command), replica.Ordinary)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callWait)
+	defer cancel()
+	answer, err := pending.Wait(ctx)
+	if result, ok := answer.(*registry.Result); ok {
+		return result, nil
+	}
+	return nil, errors.Join(replica.ErrUnknown, err)
+}
+
+// judge returns the outcome of a command, and flags an intent that went over a reservation which it does not outrank.
+func (l *learner) judge(r *registry.Reference, result *registry.Result) string {
+	if result.Outcome == registry.Forbidden {
+		l.Logger.Warn("an intent's priority was refused, so nothing can outrank it", "intent", r.ID, "manager", r.Manager, "reason", result.Reason)
+		return "failed"
+	} else if result.Outcome != registry.Done {
+		return "replaced"
+	}
+	if e := result.Reference.Entry; e.Shared {
+		for _, other := range l.Registry.Index().Overlapping(e) {
+			if other.Kind == index.Reservation && !other.Undeclared && other.Priority >= e.Priority {
+				l.Logger.Warn("an intent overlaps a reservation that it does not outrank, and must move",
+					"intent", r.ID, "manager", r.Manager, "priority", e.Priority, "reservation", other.ID)
+				return "not_higher"
+			}
+		}
+	}
+	return "learned"
+}

@@ -1,0 +1,59 @@
+package f3548
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+
+	"github.com/airpact/airpact/internal/base/admission"
+	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/rules/index"
+	"github.com/airpact/airpact/internal/rules/standard/registry"
+	"github.com/airpact/airpact/internal/rules/standard/wire"
+)
+
+// decide completes a command as the caller's, and proposes it until it has a
+// final result. Any but Done is an error.
+func (s *Server) decide(ctx context.Context, c *call, id index.ID, command *wire.Command, class replica.Class) (*registry.Result, error) {
+	if err := c.Classify(class == replica.Urgent); err != nil {
+		return nil, err
+	}
+	if command.GetPutReference() != nil {
+		defer s.Registry.Index().EndWrite()
+		if err := s.proposer.BeginWrite(class); err != nil {
+			return nil, err
+		}
+	}
+	command.Id, command.Manager, command.Nonce = id[:], c.caller.Subject, make([]byte, 16)
+	rand.Read(command.Nonce)
+	result, proposed, err := attempts.Write[registry.Result]{
+		Class: class, Judge: ruling,
+		Build: func(basis uint64, _ *registry.Result) (attempts.Try, error) {
+			command.Basis, command.AnswerBy = basis, s.proposer.AnswerBy()
+			return attempts.Try{
+				Command: registry.Encode(command),
+				Undoes:  func() index.Undoing { return s.Registry.Undoes(command) },
+			}, nil
+		},
+	}.Decide(ctx, s.proposer)
+	switch {
+	case err != nil && proposed && !errors.Is(err, attempts.ErrNeedsBasis):
+		return nil, replica.ErrUnknown
+	case err != nil:
+		return nil, err
+	}
+	admission.Of(ctx).Continue() // The answer may list many references.
+	if result.Outcome != registry.Done {
+		return nil, refusal{result, c.caller}
+	}
+	return result, nil
+}
+
+// ruling takes a command that passed the fence and must be tried again as deferred.
+func ruling(r *registry.Result) attempts.Ruling {
+	if r.Passed == 0 {
+		return attempts.Ruling{Again: r.Outcome == registry.Again, Outcome: index.Superseded}
+	}
+	return attempts.Ruling{Again: r.Outcome == registry.Again, Outcome: index.Deferred, Seq: r.Passed}
+}

@@ -1,0 +1,281 @@
+// Package f3548 serves the ASTM F3548-21 API, so that providers' existing
+// software can use any node as its DSS. docs/f3548.md describes it.
+//
+// It is an adapter: package registry keeps the standard's records on the index's
+// own log, and the index judges every conflict.
+package f3548
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/airpact/airpact/internal/base/admission"
+	"github.com/airpact/airpact/internal/base/issuers"
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/rules/standard/registry"
+	"github.com/airpact/airpact/internal/serve/api"
+	"github.com/airpact/airpact/internal/serve/f3548/token"
+)
+
+// clockDoubt is how far a node's clock may be ahead of pool time, and still declare a token expired.
+const clockDoubt = 10 * time.Second
+
+// Config is what a Server is made from.
+type Config struct {
+	// Node and Provider are the node's own name and provider, and Version is the program's.
+	Node, Provider, Version string
+	Registry                *registry.Machine
+	Log                     provider.Log
+	// Network carries writes to a node of their manager's provider.
+	Network replica.Network
+	// Notifies reports whether this is the one node of its provider that sends notifications.
+	Notifies func() bool
+	// Tokens gives the tokens for calls to this provider's USSs. Without it they carry none.
+	Tokens  token.Source
+	Now     func() time.Time
+	Metrics prometheus.Registerer
+	Logger  *slog.Logger
+}
+
+// Server is the standard's API at one node.
+type Server struct {
+	Config
+	api      *api.Server
+	verifier atomic.Pointer[token.Verifier]
+	keys     *issuers.Keys
+	relay    *relay
+	usses    *usses
+	notifier *notifier
+	learner  *learner
+	proposer *attempts.Proposer
+}
+
+// call is a request whose token has been checked.
+type call struct {
+	*api.Call
+	caller *token.Caller
+}
+
+type route struct {
+	serve func(context.Context, *call) error
+	// scopes are those of which the token needs one. A route with none needs no token.
+	scopes []string
+	// class is api.Read unless it proposes something.
+	class api.Class
+}
+
+// New adds the standard's routes to an API server. The caller then calls Run.
+func New(config Config, to *api.Server) *Server {
+	s := &Server{Config: config, api: to}
+	s.Logger = cmp.Or(s.Logger, slog.Default())
+	s.keys = issuers.NewKeys(s.Logger)
+	s.proposer = &attempts.Proposer{Provider: s.Provider, Index: s.Registry.Index(), Log: s.Log, Now: s.Now}
+	s.relay, s.usses, s.notifier, s.learner = newRelay(config.Network), newUSSes(s), newNotifier(s), newLearner(s)
+	for pattern, r := range s.routes() {
+		to.Handle(pattern, api.Route{Access: api.Public, Class: r.class, AnyQuery: true, Serve: func(ctx context.Context, c *api.Call) error {
+			if err := s.serve(ctx, &call{Call: c}, &r); err != nil {
+				s.fail(c, err)
+			}
+			return nil
+		}})
+	}
+	return s
+}
+
+// Run takes relayed writes, sends notifications and learns priorities until ctx ends.
+func (s *Server) Run(ctx context.Context) {
+	var parts sync.WaitGroup
+	parts.Go(func() { s.relay.serve(ctx, s.api.HTTPServer()) })
+	parts.Go(func() { s.notifier.run(ctx) })
+	parts.Go(func() { s.proposer.Run(ctx) })
+	parts.Go(func() { s.learner.run(ctx) })
+	parts.Wait()
+	s.keys.Close()
+	s.usses.client.CloseIdleConnections()
+}
+
+func (s *Server) routes() map[string]route {
+	const intents, constraints, subscriptions = "/dss/v1/operational_intent_references", "/dss/v1/constraint_references", "/dss/v1/subscriptions"
+	var (
+		flying      = []string{token.StrategicCoordination, token.ConformanceMonitoring}
+		managing    = []string{token.ConstraintManagement}
+		constrained = []string{token.ConstraintManagement, token.ConstraintProcessing}
+		subscribing = []string{token.StrategicCoordination, token.ConstraintProcessing}
+		available   = []string{token.Arbitration, token.StrategicCoordination, token.ConformanceMonitoring}
+		anyScope    = append(constrained[:2:2], available...)
+	)
+	return map[string]route{
+		"POST " + intents + "/query":                {s.query(intent), flying, api.Read},
+		"GET " + intents + "/{id}":                  {s.get(intent), flying, api.Read},
+		"PUT " + intents + "/{id}":                  {s.put(intent), flying, api.Write},
+		"PUT " + intents + "/{id}/{version}":        {s.put(intent), flying, api.Write},
+		"DELETE " + intents + "/{id}/{version}":     {s.remove(intent), flying, api.Urgent},
+		"POST " + constraints + "/query":            {s.query(constraint), constrained, api.Read},
+		"GET " + constraints + "/{id}":              {s.get(constraint), constrained, api.Read},
+		"PUT " + constraints + "/{id}":              {s.put(constraint), managing, api.Urgent},
+		"PUT " + constraints + "/{id}/{version}":    {s.put(constraint), managing, api.Urgent},
+		"DELETE " + constraints + "/{id}/{version}": {s.remove(constraint), managing, api.Urgent},
+
+		"POST " + subscriptions + "/query":            {s.querySubscriptions, subscribing, api.Read},
+		"GET " + subscriptions + "/{id}":              {s.getSubscription, subscribing, api.Read},
+		"PUT " + subscriptions + "/{id}":              {s.putSubscription, subscribing, api.Write},
+		"PUT " + subscriptions + "/{id}/{version}":    {s.putSubscription, subscribing, api.Write},
+		"DELETE " + subscriptions + "/{id}/{version}": {s.deleteSubscription, subscribing, api.Write},
+
+		"GET /dss/v1/uss_availability/{uss}": {s.getAvailability, available, api.Read},
+		"PUT /dss/v1/uss_availability/{uss}": {s.setAvailability, []string{token.Arbitration}, api.Write},
+		"POST /dss/v1/reports":               {s.report, anyScope, api.Read},
+
+		"GET /uss/v1/operational_intents/{id}":           {s.details(intent), flying, api.Read},
+		"GET /uss/v1/operational_intents/{id}/telemetry": {s.telemetry, []string{token.ConformanceMonitoring}, api.Read},
+		"GET /uss/v1/constraints/{id}":                   {s.details(constraint), constrained, api.Read},
+		"POST /uss/v1/reports":                           {s.report, anyScope, api.Read},
+
+		"GET /aux/v1/version":        {s.version, nil, api.Read},
+		"GET /aux/v1/validate_oauth": {validateToken, append(anyScope[:5:5], "dss.read.identification_service_areas"), api.Read},
+		"GET /aux/v1/pool":           {s.pool, []string{token.ReadPool}, api.Read},
+		"GET /versions/{system}":     {s.systemVersion, []string{token.ReadVersions}, api.Read},
+
+		"DELETE " + subscriptions + "/{id}":     {needsVersion, subscribing, api.Read},
+		"DELETE " + subscriptions + "/{id}/{$}": {needsVersion, subscribing, api.Read},
+		"PUT " + subscriptions + "/{id}/{$}":    {needsVersion, subscribing, api.Read},
+		"/dss/v1/":                              {noSuchRoute, nil, api.Read},
+		"/uss/v1/":                              {noSuchRoute, nil, api.Read},
+	}
+}
+
+func needsVersion(context.Context, *call) error {
+	return invalid("version", "is missing from the path")
+}
+
+func noSuchRoute(context.Context, *call) error {
+	return refuse(http.StatusNotFound, "there is no such path, or it does not take this method")
+}
+
+func (s *Server) serve(ctx context.Context, c *call, r *route) (err error) {
+	if r.scopes == nil {
+		return r.serve(ctx, c)
+	}
+	if c.caller, err = s.authenticate(c.Bearer()); err != nil {
+		return err
+	}
+	if !c.caller.May(r.scopes...) {
+		return refuse(http.StatusForbidden, "the token needs one of the scopes %s", strings.Join(r.scopes, ", "))
+	}
+	if err := c.Enter(admission.Caller{Name: c.caller.Provider + " " + c.caller.Subject}, true); err != nil {
+		return err
+	}
+	if r.class == api.Read {
+		return r.serve(ctx, c)
+	}
+	// The standard has no header for a basis, but a node that relays a write states one for its client.
+	relayed := ctx.Value(relayedKey{}) != nil
+	origin, err := c.Origin(relayed)
+	if err != nil {
+		return err
+	}
+	origin.Relayed = relayed
+	ctx = attempts.WithOrigin(ctx, origin)
+	if c.caller.Provider != s.Provider {
+		return s.relay.forward(ctx, c, s.Registry.Index().Charter().Provider(c.caller.Provider), s.proposer)
+	}
+	return r.serve(ctx, c)
+}
+
+func (s *Server) poolTime() time.Time { return time.UnixMicro(s.Registry.Index().Now()) }
+
+// now is the later of the node's clock, which may be slow, and pool time, which lags
+// after a stop. Either alone could let an expired token pass.
+func (s *Server) now() time.Time {
+	own, pool := s.Now(), s.poolTime()
+	if pool.After(own) {
+		return pool
+	}
+	return own
+}
+
+func (s *Server) authenticate(bearer string) (*token.Caller, error) {
+	if bearer == "" {
+		return nil, refuse(http.StatusUnauthorized, `send an access token, as "Authorization: Bearer TOKEN"`)
+	}
+	verifier := s.verifier.Load()
+	if pact := s.Registry.Index().Charter(); verifier == nil || verifier.Charter != pact {
+		verifier = token.NewVerifier(pact, s.Provider, s.keys)
+		s.verifier.Store(verifier)
+	}
+	caller, err := verifier.Verify(bearer, s.now())
+	if errors.Is(err, issuers.ErrNoKeys) {
+		return nil, refuse(http.StatusServiceUnavailable, "the access token cannot be judged yet: %v", issuers.ErrNoKeys)
+	} else if err != nil {
+		if pool := s.poolTime(); s.Now().Sub(pool) > clockDoubt {
+			if _, err := verifier.Verify(bearer, pool); err == nil {
+				return nil, refuse(http.StatusServiceUnavailable, "this node's clock is ahead of the pool's, so it cannot tell whether the access token has expired")
+			}
+		}
+		return nil, refuse(http.StatusUnauthorized, "the access token is no good: %v", err)
+	}
+	if name := caller.Subject; name == "" || len(name) > registry.MaxNameBytes || strings.HasPrefix(name, registry.NativeManager) {
+		return nil, refuse(http.StatusUnauthorized, "the access token's sub needs 1 to %d bytes, and may not start with %q",
+			registry.MaxNameBytes, registry.NativeManager)
+	}
+	return caller, nil
+}
+
+func refuse(status int, format string, args ...any) error {
+	return api.Fail(status, "", format, args...)
+}
+
+func invalid(field, problem string) error {
+	return refuse(http.StatusBadRequest, "%s: %s", field, problem)
+}
+
+// refusal is a command's result, other than Done, as an error.
+type refusal struct {
+	*registry.Result
+	caller *token.Caller
+}
+
+func (r refusal) Error() string { return r.Reason }
+
+// fail answers with an error in the standard's form.
+func (s *Server) fail(c *api.Call, err error) {
+	problem := api.Problem(err)
+	status, message := problem.Status, problem.Message
+	r, refused := errors.AsType[refusal](err)
+	if refused {
+		status, message = int(r.Outcome), r.Reason
+	}
+	if errors.Is(err, attempts.ErrClosed) { // The standard's clients take 400 for a verdict on the plan.
+		status = http.StatusServiceUnavailable
+	}
+	switch status {
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+		c.Writer.Header().Set("Retry-After", "1")
+	case http.StatusTooEarly:
+		c.OfferBasis()
+	case http.StatusUnauthorized:
+		c.Writer.Header().Set("WWW-Authenticate", "Bearer")
+	case http.StatusGatewayTimeout:
+		message = "the write was proposed and its outcome is unknown: repeat it, and if that is refused, read what stands"
+	case http.StatusInternalServerError:
+		s.Logger.Error("a request failed", "route", c.Request.Pattern, "error", err)
+	}
+	c.Append(status, func(dst []byte) []byte {
+		dst = api.AppendString(append(dst, `{"message":`...), message)
+		if refused {
+			dst = s.view(r.caller).appendObstacles(dst, r.Result)
+		}
+		return append(dst, '}')
+	})
+}

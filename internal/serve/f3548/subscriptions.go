@@ -1,0 +1,126 @@
+package f3548
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/airpact/airpact/internal/base/admission"
+	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/standard/registry"
+	"github.com/airpact/airpact/internal/rules/standard/wire"
+)
+
+func (c *call) answerSubscription(sub subscription) {
+	c.Append(http.StatusOK, func(dst []byte) []byte {
+		return append(appendSubscription(append(dst, `{"subscription":`...), sub), '}')
+	})
+}
+
+func (s *Server) getSubscription(ctx context.Context, c *call) error {
+	id, err := c.id()
+	if err != nil {
+		return err
+	} else if err := admission.Await(ctx, admission.Pool, s.Log.Barrier); err != nil {
+		return err
+	}
+	switch sub := s.Registry.Subscription(id); {
+	case sub == nil:
+		return refuse(http.StatusNotFound, "there is no subscription with this id")
+	case sub.Provider != c.caller.Provider || sub.Manager != c.caller.Subject:
+		return refuse(http.StatusForbidden, "this subscription has another manager")
+	default:
+		c.answerSubscription(s.inUse(sub))
+		return nil
+	}
+}
+
+func (s *Server) querySubscriptions(ctx context.Context, c *call) error {
+	area, err := s.readQuery(ctx, c)
+	if err != nil {
+		return err
+	}
+	found := s.Registry.Subscriptions(c.caller.Provider, c.caller.Subject, area, s.now().UnixMicro())
+	if len(found) > registry.MaxResults {
+		return errTooMany
+	}
+	c.Append(http.StatusOK, func(dst []byte) []byte {
+		return append(appendList(append(dst, `{"subscriptions":`...), found, func(dst []byte, sub *registry.Subscription) []byte {
+			return appendSubscription(dst, s.inUse(sub))
+		}), '}')
+	})
+	return nil
+}
+
+func (s *Server) putSubscription(ctx context.Context, c *call) error {
+	var in struct {
+		Extents     *volume4D `json:"extents"`
+		URL         string    `json:"uss_base_url"`
+		Intents     bool      `json:"notify_for_operational_intents"`
+		Constraints bool      `json:"notify_for_constraints"`
+	}
+	id, err := c.id()
+	if err != nil {
+		return err
+	} else if err := c.decode(ctx, &in); err != nil {
+		return err
+	} else if err := checkURL("uss_base_url", in.URL); err != nil {
+		return err
+	}
+	area, err := readArea("extents", in.Extents)
+	if err != nil {
+		return err
+	} else if err := c.Wide(area.AreaKm2(0)); err != nil { // for the answer's search
+		return err
+	}
+	put := &wire.PutSubscription{Area: area.AppendBinary(nil), Now: s.now().UnixMicro(), Url: in.URL, Intents: in.Intents, Constraints: in.Constraints}
+	command := &wire.Command{Version: c.version(), Action: &wire.Command_PutSubscription{PutSubscription: put}}
+	result, err := s.decide(ctx, c, id, command, replica.Ordinary)
+	if err != nil {
+		return err
+	}
+	return s.answerPut(c, result.Subscription, area)
+}
+
+// answerPut lists what is in the subscription's area. The search comes after the
+// write, so whatever it misses is notified. The write stands, so the list has no limit.
+func (s *Server) answerPut(c *call, sub *registry.Subscription, outline *geo.Plan) error {
+	used := s.inUse(sub)
+	area, err := sub.Area(outline)
+	if err != nil {
+		return err
+	}
+	var lists []byte
+	for k, wanted := range map[kind]bool{intent: sub.Intents, constraint: sub.Constraints} {
+		if !wanted {
+			continue
+		}
+		found, err := s.Registry.Search(area, k.constraint)
+		if err != nil {
+			return err
+		}
+		lists = appendList(append(lists, `,"`+k.name+`_references":`...), found, s.view(c.caller).appendReference)
+	}
+	c.Append(http.StatusOK, func(dst []byte) []byte {
+		return append(append(appendSubscription(append(dst, `{"subscription":`...), used), lists...), '}')
+	})
+	return nil
+}
+
+func (s *Server) deleteSubscription(ctx context.Context, c *call) error {
+	id, err := c.id()
+	if err != nil {
+		return err
+	}
+	action := &wire.Command_DeleteSubscription{DeleteSubscription: &wire.DeleteSubscription{}}
+	result, err := s.decide(ctx, c, id, &wire.Command{Version: c.version(), Action: action}, replica.Ordinary)
+	if err != nil {
+		return err
+	}
+	last := subscription{Subscription: result.Subscription}
+	for _, n := range result.Audience.Notices() {
+		last.count = n.Count
+	}
+	c.answerSubscription(last)
+	return nil
+}

@@ -1,0 +1,97 @@
+package f3548
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/airpact/airpact/internal/base/admission"
+	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/serve/f3548/token"
+)
+
+// callWait is how long a USS has to answer.
+const callWait = 5 * time.Second
+
+// usses makes a node's calls to its own provider's USSs. It never calls a rival's.
+type usses struct {
+	*Server
+	client  *http.Client
+	tokens  *lru.Cache[token.Wanted, heldToken]
+	issuing singleflight.Group
+}
+
+type heldToken struct {
+	text    string
+	renewAt time.Time
+}
+
+func newUSSes(s *Server) *usses {
+	u := &usses{Server: s, client: &http.Client{
+		Timeout: callWait, Transport: &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute, ForceAttemptHTTP2: true},
+		// A redirect could lead to a host that the charter does not list.
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}}
+	u.tokens, _ = lru.New[token.Wanted, heldToken](maxOutboxes) // Only a size below 1 is an error.
+	return u
+}
+
+// listed reports whether the charter lists a base URL's host for this provider. No other may be called.
+func (u *usses) listed(baseURL string) bool {
+	parsed, err := url.Parse(baseURL)
+	return err == nil && slices.ContainsFunc(u.Registry.Index().Charter().Standard.NotificationHosts[u.Provider], func(host string) bool {
+		return strings.EqualFold(host, parsed.Hostname()) || strings.EqualFold(host, parsed.Host)
+	})
+}
+
+// awaitTurn waits for a turn to work on a call to a manager. It returns nil if the deadline comes first.
+func (u *usses) awaitTurn(ctx context.Context, manager string, deadline time.Time) *admission.Ticket {
+	caller := admission.Caller{Name: "calls to " + manager}
+	for ctx.Err() == nil && time.Now().Before(deadline) {
+		ticket := &admission.Ticket{Context: ctx}
+		if ticket.Enter(u.api.Scheduler(), caller, admission.Read) == nil && ticket.WorkLong() == nil {
+			return ticket
+		}
+		ticket.Leave()
+		attempts.Pause(ctx, newsPause)
+	}
+	return nil
+}
+
+// request returns one with no body, and with a token for the host if the node has a source of them.
+func (u *usses) request(ctx context.Context, method, to, subject, scope string) (*http.Request, error) {
+	request, err := http.NewRequestWithContext(ctx, method, to, nil)
+	if err != nil || u.Tokens == nil {
+		return request, err
+	}
+	bearer, err := u.token(ctx, token.Wanted{Subject: subject, Audience: request.URL.Hostname(), Scope: scope})
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+bearer)
+	return request, nil
+}
+
+// token uses each for half of its life.
+func (u *usses) token(ctx context.Context, wanted token.Wanted) (string, error) {
+	now := u.now()
+	if held, ok := u.tokens.Get(wanted); ok && now.Before(held.renewAt) {
+		return held.text, nil
+	}
+	text, err, _ := u.issuing.Do(wanted.Audience+" "+wanted.Scope+" "+wanted.Subject, func() (any, error) {
+		ctx, cancel := context.WithTimeout(ctx, callWait)
+		defer cancel()
+		text, life, err := u.Tokens.Issue(ctx, wanted, now)
+		if err == nil {
+			u.tokens.Add(wanted, heldToken{text, now.Add(life / 2)})
+		}
+		return text, err
+	})
+	return text.(string), err
+}
