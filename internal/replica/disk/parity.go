@@ -61,7 +61,7 @@ type mended struct {
 	wrong      []bool // by page
 }
 
-func mend(file io.ReaderAt, fileBytes int64) (io.Reader, error) {
+func mend(file io.ReaderAt, fileBytes int64) (*io.SectionReader, error) {
 	sizeBytes := int64(sort.Search(int(fileBytes), func(n int) bool {
 		return int64(n+min(n, stripeBytes)+(n+pageBytes-1)/pageBytes*4) >= fileBytes
 	}))

@@ -46,7 +46,21 @@ func (s *Store) Scrub(pace func(bytes int) error) (damaged []string, err error) 
 	if hasSnapshot {
 		err = judge(snapshotName, s.scrubSnapshot(pace))
 	}
+	s.rotten.Store(slices.Contains(damaged, snapshotName))
 	return damaged, err
+}
+
+// mendedIfRotten reads a snapshot through its parity while it waits to be replaced. That
+// takes a checkpoint, which may need the very peer that asks for the snapshot.
+func (s *Store) mendedIfRotten(file vfs.File) (io.ReaderAt, error) {
+	if !s.rotten.Load() || !s.Condemned() {
+		return file, nil
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	return mend(file, info.Size())
 }
 
 func (s *Store) scrubSegment(seg *segment, endBytes uint32, pace func(int) error) error {

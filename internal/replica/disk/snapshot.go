@@ -157,11 +157,14 @@ func (s *Store) OpenSnapshot() (index uint64, meta []byte, body *Body, err error
 	if err != nil {
 		return 0, nil, nil, err
 	}
-	index, meta, body, err = readSnapshot(file)
+	content, err := s.mendedIfRotten(file)
+	if err == nil {
+		index, meta, body, err = readSnapshot(io.NewSectionReader(content, 0, math.MaxInt64))
+	}
 	if err != nil {
 		return 0, nil, nil, errors.Join(fmt.Errorf("%s: %w", s.path(snapshotName), err), file.Close())
 	}
-	body.Closer, body.file, body.Files = file, file, s.located(body.Files)
+	body.Closer, body.file, body.Files = file, content, s.located(body.Files)
 	return index, meta, body, nil
 }
 

@@ -86,6 +86,7 @@ type Store struct {
 	// linking is held from when a snapshot's files are taken in until it is published, and while others are removed.
 	linking sync.Mutex
 	holders atomic.Int32 // see HoldFiles
+	rotten  atomic.Bool  // the last Scrub found the snapshot damaged
 
 	// mu guards the rest, and is never held during I/O.
 	mu sync.Mutex
