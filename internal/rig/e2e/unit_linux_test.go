@@ -36,7 +36,7 @@ func TestNodesRunUnderTheRestrictionsOfTheShippedUnit(t *testing.T) {
 	if _, err := unix.PrctlRetInt(unix.PR_GET_MDWE, 0, 0, 0, 0); err != nil {
 		t.Skip("the kernel cannot deny writable code")
 	}
-	unit, err := os.ReadFile(filepath.Join("..", "..", "deploy", "airpact@.service"))
+	unit, err := os.ReadFile(filepath.Join("..", "..", "..", "deploy", "airpact@.service"))
 	require.NoError(t, err)
 	require.Subset(t, strings.Split(string(unit), "\n"), []string{"MemoryDenyWriteExecute=yes", "NoNewPrivileges=yes", "UMask=0077"})
 
