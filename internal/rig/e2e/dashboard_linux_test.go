@@ -44,7 +44,7 @@ func TestEveryQueryOfTheDashboardReturnsData(t *testing.T) {
 	defer load.finish(t)
 	server := startPrometheus(t, p, a.root)
 
-	dashboard, err := os.ReadFile("../../deploy/dashboard.json")
+	dashboard, err := os.ReadFile("../../../deploy/dashboard.json")
 	require.NoError(t, err)
 	require.True(t, gjson.ValidBytes(dashboard))
 	queries := gjson.GetBytes(dashboard, "panels.#.targets.#.expr|@flatten").Array()
