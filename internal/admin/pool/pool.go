@@ -110,7 +110,24 @@ func (p *Pool) Start(ctx context.Context) (err error) {
 	if err := WaitReady(ctx, p.Nodes...); err != nil {
 		return err
 	}
+	p.awaitSeats(ctx)
 	return p.WriteFile()
+}
+
+// awaitSeats waits a little for every provider to vote. A pool is ready once a majority
+// do, but until the rest have joined them it cannot lose another.
+func (p *Pool) awaitSeats(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	votes := func(n *Node) bool {
+		status, err := n.Status(ctx)
+		return err == nil && status.Voter
+	}
+	for _, n := range p.Nodes {
+		for ctx.Err() == nil && !slices.ContainsFunc(p.NodesOf(n.Provider), votes) {
+			time.Sleep(20 * time.Millisecond)
+		}
+	}
 }
 
 // Stop stops every process that was started through p, and frees the folder.
