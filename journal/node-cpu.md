@@ -86,4 +86,4 @@ In `contested` and `fanout-connections`, nodes and generator together use 24 to 
 
 ## The soak
 
-Over 30 minutes at the peak's writes, nodes grew from 370 to 515 MB. The first guess was a leak in the heap, but two heap profiles 115 s apart, at over three times the write rate, differed by 5 MB, while the memory outside Go's grew by about 45. The default build links cgo, and Pebble then allocates through the C library. Built without it, nodes stayed level; [performance.md](../docs/performance.md#memory-over-time) has the figures. The two soaks were also of different commits.
+Over 30 minutes at the peak's writes, nodes grew from 370 to 515 MB. The first guess was a leak in the heap, but two heap profiles 115 s apart, at over three times the write rate, differed by 5 MB, while the memory outside Go's grew by about 45. The default build links cgo, and Pebble then allocates through the C library. Built without it, nodes stayed level; [performance.md](earlier-figures.md#memory-over-time) has the figures. The two soaks were also of different commits.

@@ -19,6 +19,20 @@ The last deletes the hints, their bounds and the two paths. The dispatcher's wor
 
 The matcher no longer uses the index's `space` package, whose empty tables would take a few kB for each of 25,000 readers.
 
+## Matching at scale
+
+A change concerns about 50 of a provider's 40,000 subscriptions at scale 20. **The guess** was that the exact tests' arithmetic was the cost. The profile showed their cache misses: each area is four pointers deep. `geo.Rough` keeps, beside each site, one rectangle or circle well inside the area and one well round it, and leaves only the band between them to the exact test.
+
+`BenchmarkMatch`, in µs a change, one run each, on a machine whose load average was 70 before and 170 after:
+
+| Scale | Exact tests | With `geo.Rough` |
+|---|---|---|
+| 1 | 12 | 6.6 |
+| 10 | 75 | 25 |
+| 20 | 117 | 36 |
+
+The second column's schedule was shorter, with about as many matches a change. Sharing one stream's matching among siblings was not built, and no stream was run at scale 10 or 20.
+
 ## Result
 
 `airpact bench neighbours --nodes 1`, one run each, on a 32-core machine at a load average of 14. Other operators' waits, in ms:
