@@ -183,3 +183,9 @@ A stall of `TestTwins/8`, at a commit that never landed, was also traced. Four s
 Of 150 fresh schedules, and 75 with handovers, one stalled (50035, with handovers). A seat restarted with a new key whose change only one provider had committed. Its siblings could not catch up, and take no sibling's key on a peer's word, so its recovery waited for them. The run passes if the administrator hands `charter.json` to every node that has not saved the newest. It is not fixed.
 
 Left open, and not reproduced: `charter.json` is saved a moment after a change of nodes is applied. A seat that is cut off from its old siblings, votes in that moment, loses power and is then restored to the copy with its note would be vouched for. So might a wiped seat that recovers on a peer's word that both siblings are retired, while both still run.
+
+## A fourth pass: the rules that end stalls in a move
+
+The two rules that take one peer's word (03529da, 27ccd5a) hold, by argument alone. With no liar, the first seat to commit made the whole count. With one, neither feeds the count that certifies, and a false end of a move needs a bare majority that includes the liar, which is the known exception. e7d0a2a only changes whom a seat follows, and the opening is still checked.
+
+Counting a retired node as a witness (c2ed291) does lose an answer with no liar. Its premise was that such a node answers no recovery, but it does if it still runs and the asker has forgotten the retirement. A directed schedule showed **two histories** at the first try. Seats d and e are cut off as e's node is retired and a's seat moves. a, b and c commit both changes, and then an answer with a's new holder. That holder dies, and b, c and a's old holder are restored with their old `charter.json`. The other mirrors were down throughout. The recovery hears e, goes without the new holder, and a leader is elected without the answer. With `charter.json` kept, the pool waits. Without the rule, the move waits. It also waits if a retired witness counts only once every listed seat of the other providers holds the move, but by argument that leaves the hole in a pool of three. The rule is exact if a retired seat counts as one of the harmed disks, which `docs/trust.md` now says.
