@@ -10,7 +10,7 @@ schedule had a change of roster beside a seat's move.
 | Schedules 2704, 2676 | The leader saw the outgoing seats acknowledge a move's end, and a follower did not. It had one rival's word and needed two | One word stands in for the outgoing seats, in the weaker tier only |
 | Schedules 324 | A seat that had not applied a removal wanted a majority of the old seats in a proof of election | It counts the seats that stay |
 | Handovers 479 | A candidate with an old roster took a move for nothing, and opened a term with the wrong majority | It needs one seat more while its roster cannot explain its log |
-| Handovers 1062 | A move waited for a retired node to witness it | A retired node counts as a witness, since it answers no recovery |
+| Handovers 1062 | A move waited for a retired node to witness it | A retired node counts as a witness. The reason given, that it answers no recovery, was wrong: see [the review](replication-review.md) |
 | Handovers 514 | One seat saw a move witnessed, and the witness then lost its vote, so the leader never did | A peer that calls the move committed stands in for the witnesses |
 | Disks 258 | The only seat needed its mirror's snapshot, which was damaged and waited for a checkpoint to replace it | It is read through its parity meanwhile |
 | A leader with a tenth of a processor, about 9% of seeds | Probes fell into step with its 100 ms bursts, and measured 50.5 ms against a limit of 53 | A probe that misses a beat waits a random number more |

@@ -64,13 +64,14 @@ func (c *Core) witnessed(held uint64) uint64 {
 	}
 	next, _ := c.view.Seats.After(c.log.at(move), c.view.Roster, c.Notary)
 	// A retired node will never acknowledge, and its seat cannot move before this one has.
-	// Nor will it answer a recovery, which so cannot go on by a log from before the move.
+	// It holds nothing, so it stands in for a witness only once every other party's seat has the move.
 	holds := func(seat ledger.Seat) uint64 {
 		return one(c.acknowledgedAt(seat) >= move || seat.Node != "" && !c.listed(seat.Node))
 	}
 	for _, old := range c.view.Seats.Current {
 		heir := next.OfParty(old.Party)
-		if heir.Node != old.Node && c.othersReach(old.Party, holds) == 0 {
+		lacks := func(s ledger.Seat) bool { return s.Party != old.Party && holds(s) == 0 }
+		if heir.Node != old.Node && c.othersReach(old.Party, c.acknowledgedAt) < move && slices.ContainsFunc(c.view.Seats.Current, lacks) {
 			return move - 1
 		}
 	}

@@ -1,0 +1,60 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+// A seat tries to move while another seat's node is retired and a third is cut off. Only two
+// other seats would hold the move. If it went ahead and both were then restored, the retired
+// node could answer their recovery, which would go on without the new holder and lose its answers.
+func TestARetiredNodeIsNoWitnessOfAMoveWhileASeatLacksIt(t *testing.T) {
+	w := newWorld(t, 1, shape{parties: 5, nodes: 3, roundTrip: 30 * time.Millisecond})
+	w.startAll()
+	w.run(3 * time.Second)
+	b := w.leader()
+	w.requireAnswer(b)
+	w.run(time.Second)
+	var rest []*node
+	for _, s := range b.seats().Current {
+		if s.Node != b.name {
+			rest = append(rest, w.byName[s.Node])
+		}
+	}
+	a, d, e := rest[0], rest[2], rest[3]
+	heir := w.byName[a.party+"1"]
+	for _, n := range w.all {
+		if n != b && n != heir && !slices.Contains(rest, n) {
+			n.crash(false)
+		}
+	}
+	a.crash(false)
+	b.hears = func(from *node, env *wire.Envelope) bool {
+		if claim := env.Claim; len(claim) > 0 {
+			b.hears, env.Claim = nil, nil
+			for _, n := range w.all {
+				for _, m := range []*node{d, e} {
+					w.cut[[2]*node{n, m}], w.cut[[2]*node{m, n}] = true, true
+				}
+			}
+			w.after(0, func() { w.retire(b, e) })
+			w.after(20*time.Millisecond, func() {
+				b.do(func(k *core.Core) { k.Receive(from.name, w.stamp(&wire.Envelope{Claim: claim})) })
+				a.start()
+			})
+		}
+		return true
+	}
+	moved := func() bool { return b.seats().OfParty(a.party).Node == heir.name && len(b.seats().Outgoing) == 0 }
+	require.False(t, w.runUntil(15*time.Second, moved), "the seat moved with two witnesses")
+	require.Greater(t, w.newest.Version, w.charter.Version, "the node was never retired")
+	clear(w.cut)
+	require.True(t, w.runUntil(30*time.Second, moved), "the move did not end once the third was back")
+	w.requireAnswer(b)
+}
