@@ -103,3 +103,49 @@ Every assertion that was taken out of a test file which still exists was read ag
 | Presumed credentials, lanes, screening, timetables, long heads, editions by amendment, rolling back a release | Gone with their mechanisms. A head over 16 KiB is refused again, as the manual says |
 | The index's brute-force model | Nearly: its check of an activation uses the product's own `withoutPast`. The checker has its own |
 | The feed's tests; routes; the console; released data; the book's snapshots | Yes, for the new behaviour. A change may now be encoded twice |
+
+## Repeated after the last fixes
+
+Somebody who wrote none of the code repeated the check. Each seed ran once, for 2 minutes, with the default faults and `peak` at 0.002, on the newest commit at its start. The first five ran alone, and the rest three at a time, or five for a minute, beside other work. Only the last three have the last fix to the log, ae1d502.
+
+| Seed | Commit | Load | Faults | Longest stall with a majority, s | Longest wait once one was back, s | Result |
+|---|---|---|---|---|---|---|
+| 51601 | 708ebcc | 90, 88 | 46 | 0.52 | 0.65 | Passed |
+| 51602 | b42379d | 79, 88 | 44 | 0.82 | 0.36 | Passed |
+| 51603 | b42379d | 88, 22 | 49 | 1.90 | 0.48 | Passed |
+| 51604 | 1a053a0 | 22, 26 | 47 | 0.53 | 0.83 | Passed |
+| 51605 | 6bdf904 | 31, 61 | 42 | 0.33 | 0.99 | Passed |
+| 51606 | 2b76cca | 58, 137 | 44 | 1.81 | 10.98 | Passed |
+| 51641 | 2b76cca | 61, 130 | 44 | 0.55 | 6.11 | Passed |
+| 51621 | 2b76cca | 61, 128 | 39 | 0.54 | 15.19 | Passed |
+| 51607 | aa02df7 | 140, 159 | 38 | 0.62 | 11.99 | Passed |
+| 51642 | aa02df7 | 130, 118 | 45 | 2.61 | 1.44 | **Failed**: two providers stopped |
+| 51622 | aa02df7 | 128, 150 | 40 | 0.41 | 6.02 | Passed |
+| 51608 | aa02df7 | 159, 114 | 42 | 2.21 | 5.66 | Passed |
+| 51623 | aa02df7 | 150, 84 | 53 | 0.55 | 0.83 | Passed |
+| 51643 | aa02df7 | 118, 119 | 46 | 0.51 | 1.84 | Passed |
+| 51609 | aa02df7 | 114, 113 | 50 | 0.51 | 1.29 | Passed |
+| 51681 | ae1d502 | 74, 78 | 48 | 1.58 | 5.88 | Passed |
+| 51671 | ae1d502 | 74, 78 | 41 | 0.56 | 1.06 | Passed |
+| 51661 | ae1d502 | 74, 78 | 43 | 1.30 | 0.47 | Passed |
+
+**Seed 51642 found a defect that is not fixed: a liar and a charter change together stop honest nodes.** No answer was wrong, but outcome 4 does not hold in this case. A twin cut two providers off from the other two, and one of them replaced its key there, which made charter 6 on a bare majority. The other history won. All six nodes of the two providers raised `undone` and began to rebuild, and then stopped with `history`. They were still stopped when the run ended, over two minutes later. A node saves `charter.json` once it has applied a change, certified or not, and `checkRoster` takes a log that lacks a saved charter for one whose disks went back. A fix must tell an undone charter from a lost one. The seed was not run again, and no repair by hand was tried.
+
+These 18 runs made 801 faults, and the checker judged 546,011 writes, 288,659 reads, 242,680 queries and 203,623 events. Each run also judged drones' positions, obstacles, shared queries, revoked credentials and late writes, and each had answers with only a majority and a spell of twins. So they bear on the middle column of the table of promises, with these gaps:
+
+- With the load near or over 130, three runs took 11 to 15 s to clear a flight once a majority was back. No rule limits that wait, and its cause was not sought.
+- Only 2 overlaps were kept in the air, so the rule that they never grow was hardly tried.
+- No provider was admitted or removed, and promise 11 met no bad neighbour.
+- The last fixes to the log are for rare schedules from the simulation, which no run aimed at. These runs show only that they broke nothing common.
+
+The tests that changed since the first reading were read against their commits.
+
+| Change | As strict as before? |
+|---|---|
+| The checker lets a write with no outcome, sent before a lie, be undone (2a98c37) | Looser in that case, and rightly: such a write can land during the lie. Five more planted faults, which were not kept, were all caught: `undone` shown before the lie; a flight read as certified before it, or after it, and then undone; and a certified flight undone after an unanswered repeat, or activation |
+| The new search for an order (2a98c37) | Yes, by reading. A search that was narrowed or ran out of time fails the run |
+| `TestChaosWithAPowerCutDuringARetirement` waits 3 s before it reads a node's status (b23dc34) | **No.** It no longer sees a node that asks for a new sibling too early. Every answer is still judged |
+| `TestAlertsAndTheRunbookNameRealMetrics` has one provider, not three (fd7a6ee) | Nearly. It makes the same assertions, with no rivals |
+| The test of a subscription's hold went with its rule (587d2aa) | Yes. The late order that the rule got wrong is now tested |
+| A test of ids is skipped when answers are held to the standard's definition (7e6342b) | Yes by default, where it still runs |
+| The console's steps; the book's failed writes; the layers of imports after the move; the rest, up to ae1d502 | Yes, or stricter |
