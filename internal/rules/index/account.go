@@ -43,7 +43,7 @@ func (u *Usage) add(e *Entry, sign int64) {
 	if e == nil {
 		return
 	}
-	u.StoredBytes += sign * e.weight.bytes
+	u.StoredBytes += sign * (e.weight.bytes + e.Notice.bytes())
 	if e.State.Closed() {
 		return
 	}

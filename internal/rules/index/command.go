@@ -99,6 +99,8 @@ type Commit struct {
 	Trial bool
 	// Authority names who publishes a restriction.
 	Authority string
+	// Notice is a restriction's. One that has a notice may start and end at any time ahead.
+	Notice *Notice
 	// Standard is set, with Source FromStandard, by the F3548 adapter alone. It is never encoded.
 	Standard *Standard
 

@@ -83,8 +83,11 @@ func (c *Commit) check() *Verdict {
 	}
 	if c.Standard == nil && (c.Kind > Restriction || c.Source > FromRaw || c.Kind == Restriction && c.Source != FromRaw) ||
 		c.Standard != nil && (c.Kind > Hazard || c.Source != FromStandard || c.Standard.State.Closed()) ||
-		c.Kind != Restriction && c.Authority != "" {
+		c.Kind != Restriction && (c.Authority != "" || c.Notice != nil) {
 		return because(Invalid, "the commit's kind, source, state and authority do not go together")
+	}
+	if v := c.Notice.check(); v != nil {
+		return v
 	}
 	return c.checkPlan()
 }
@@ -106,7 +109,7 @@ func (c *Commit) checkPlan() *Verdict {
 			return because(Invalid, "delay_up_to_s: must be 0 to %d for this plan; fewer or longer volumes allow up to %d",
 				LongestWindow(p)/second, MaxWindow/second)
 		}
-		if start, end := p.Span(); start <= geo.Always || end > lastTime {
+		if start, end := p.Span(); start <= geo.Always || end > NoEnd || end > lastTime && c.Notice == nil {
 			return because(Invalid, "%s: the times are out of range", fieldOf(n))
 		}
 	}
@@ -304,7 +307,7 @@ func (c *Commit) checkTimes(now int64) *Verdict {
 		switch start, end := c.Offered(n).Plan.Span(); {
 		case end <= now:
 			return because(Invalid, "%s: the plan is wholly in the past", fieldOf(n))
-		case c.Standard == nil && (start > now+MaxAhead || end > now+MaxEndAhead):
+		case c.Standard == nil && c.Notice == nil && (start > now+MaxAhead || end > now+MaxEndAhead):
 			return because(Invalid, "%s: a plan must start within %d days and end within %d", fieldOf(n), MaxAhead/hour/24, MaxEndAhead/hour/24)
 		}
 	}
@@ -363,7 +366,7 @@ func (f *filing) entry(s *state, old *Entry) *Entry {
 	e := &Entry{
 		ID: f.ID, Kind: f.Kind, Source: f.Source, State: f.standard.State, Undeclared: f.standard.Undeclared, Shared: f.shared,
 		Priority: f.Priority, Owner: owner, Custodian: owner, Token: f.standard.Token, Plan: f.granted.Plan,
-		Fingerprint: f.Fingerprint, EndHash: f.EndHash, Authority: f.Authority, StateSince: s.present(), weight: f.weight,
+		Fingerprint: f.Fingerprint, EndHash: f.EndHash, Authority: f.Authority, Notice: f.Notice, StateSince: s.present(), weight: f.weight,
 	}
 	if e.Token == (Token{}) {
 		e.Token = newToken(f.Nonce, s.seq)

@@ -68,6 +68,7 @@ func (c *Commit) fields(k *codec) {
 	k.array(c.EndHash[:])
 	number(k, &c.ArchivedThrough)
 	k.text(&c.Authority)
+	k.notice(c.Kind, &c.Notice)
 	if !k.legacy {
 		k.flag(&c.LeavesDrone)
 		k.flag(&c.Trial)
@@ -217,6 +218,7 @@ func (e *Entry) fields(k *codec) {
 	k.array(e.EndHash[:])
 	k.array(e.Flight[:])
 	k.text(&e.Authority)
+	k.notice(e.Kind, &e.Notice)
 	number(k, &e.StateSince)
 	number(k, &e.CustodySince)
 	number(k, &e.Expires)

@@ -186,6 +186,8 @@ type Entry struct {
 	Flight ID
 	// Authority is the id of the authority that published a restriction.
 	Authority string
+	// Notice is what that authority says of it, or nil.
+	Notice *Notice
 	// StateSince is when State was set.
 	StateSince int64
 	// CustodySince is when custody last passed, or zero. It never goes back.

@@ -29,7 +29,7 @@ const (
 // request is what a survey is asked.
 type request struct {
 	purpose purpose
-	// self is the entry that the plan belongs to. It and its hazards are passed over.
+	// self is the entry that the plan belongs to. It, its hazards and the restrictions that admit it are passed over.
 	self    ID
 	asked   *geo.Plan
 	rivalry rivalry
@@ -42,7 +42,7 @@ func (r *request) concerns(e *Entry) bool {
 	switch {
 	case e.Kind == claim:
 		return r.purpose != forListing && (e.Priority > r.rivalry.priority || r.rivalry.legacy != nil)
-	case r.purpose == forStanding && e.Kind == Reservation && e.Priority == r.rivalry.priority && !e.Shared:
+	case r.purpose == forStanding && e.Kind == Reservation && e.Priority == r.rivalry.priority && !e.Shared, e.Admits(r.self):
 		return false
 	}
 	return r.self == ID{} || e.ID != r.self && e.Flight != r.self

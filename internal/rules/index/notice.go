@@ -1,0 +1,90 @@
+package index
+
+// This file holds what an authority publishes beside a restriction's volumes. All of it is
+// public. An admitted flight is named by its reservation's id, which says nothing of its operator.
+
+import (
+	"slices"
+	"unicode/utf8"
+)
+
+const (
+	// NoEnd is the end of a permanent restriction: the first moment of the year 9999.
+	NoEnd int64 = 253370764800 * second
+	// MaxReasonBytes bounds a restriction's reason.
+	MaxReasonBytes = 2000
+	// MaxZoneBytes bounds the name of the zone that it was imported from.
+	MaxZoneBytes = 256
+	// MaxAdmits is the most reservations that one restriction admits.
+	MaxAdmits = 1024
+)
+
+// Notice never changes within a version, so a new one takes a new token and a new slot.
+type Notice struct {
+	Reason string
+	// Zone names the geozone that the restriction was imported from, or is empty.
+	Zone string
+	// Admits are the reservations that the restriction neither blocks nor flags, in
+	// rising order. They need not exist yet.
+	Admits []ID
+}
+
+// Permanent reports whether e is a restriction that lasts until it is lifted.
+func (e *Entry) Permanent() bool {
+	_, end := e.Plan.Span()
+	return e.Kind == Restriction && end >= NoEnd
+}
+
+// Admits reports whether e is a restriction that lets a reservation in.
+func (e *Entry) Admits(id ID) (admitted bool) {
+	if e.Kind == Restriction && e.Notice != nil {
+		_, admitted = slices.BinarySearchFunc(e.Notice.Admits, id, ID.Compare)
+	}
+	return admitted
+}
+
+// check accepts a nil notice.
+func (n *Notice) check() *Verdict {
+	if n == nil {
+		return nil
+	}
+	switch {
+	case len(n.Reason) > MaxReasonBytes || !utf8.ValidString(n.Reason):
+		return because(Invalid, "reason: must be text of at most %d bytes", MaxReasonBytes)
+	case len(n.Zone) > MaxZoneBytes || !utf8.ValidString(n.Zone):
+		return because(Invalid, "zone: must be text of at most %d bytes", MaxZoneBytes)
+	}
+	var last ID
+	for _, id := range n.Admits {
+		if !idLess(last, id) {
+			return because(Invalid, "admits: must be ids in rising order")
+		}
+		last = id
+	}
+	return nil
+}
+
+// bytes is what a notice, which may be nil, counts for against its provider's quota.
+func (n *Notice) bytes() int64 {
+	if n == nil {
+		return 0
+	}
+	return int64(len(n.Reason) + len(n.Zone) + len(n.Admits)*len(ID{}))
+}
+
+// notice takes no room in anything but a restriction.
+func (k *codec) notice(kind Kind, v **Notice) {
+	if k.legacy || kind != Restriction {
+		return
+	}
+	given := *v != nil
+	k.flag(&given)
+	if given && k.reading {
+		*v = new(Notice)
+	}
+	if n := *v; given {
+		k.text(&n.Reason)
+		k.text(&n.Zone)
+		list(k, &n.Admits, MaxAdmits, func(id *ID) { k.array(id[:]) })
+	}
+}
