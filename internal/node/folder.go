@@ -24,10 +24,11 @@ import (
 const (
 	ConfigFile       = "node.json"
 	KeyFile          = "node.key"
-	FirstCharterFile = "first-charter.json" // where every replica's index starts
-	CharterFile      = "charter.json"       // the newest that the node has seen, if amended
-	ChangesDir       = "charter-changes"    // the signed steps to it, for peers that missed them
-	DataDir          = "data"               // all durable state
+	FirstCharterFile = "first-charter.json"    // where every replica's index starts
+	CharterFile      = "charter.json"          // the newest that the node has seen, if amended
+	ChangesDir       = "charter-changes"       // the signed steps to it, for peers that missed them
+	standingFile     = "charter-standing.json" // how much of it is certified
+	DataDir          = "data"                  // all durable state
 	IndexDir         = DataDir + "/index"
 	BookDir          = DataDir + "/book"
 	bookCacheDir     = DataDir + "/book-cache"

@@ -20,7 +20,8 @@ import (
 
 // A node keeps the signed changes that it applies, one to a file, for peers that
 // missed them. A peer sends the version that it has, in 8 bytes, and is sent the
-// changes after it, each a line of JSON.
+// changes after it, each a line of JSON. The uncertified ones follow, whatever their
+// versions, since the peer may be on another branch.
 const (
 	keptChanges     = 1024
 	maxChangeBytes  = 2 << 20
@@ -58,7 +59,7 @@ func (h history) save(c *charter.Charter) error {
 }
 
 // send answers one peer.
-func (h history) send(peer io.ReadWriter) {
+func (h history) send(peer io.ReadWriter, uncertified ...charter.Change) {
 	var version uint64
 	if binary.Read(peer, binary.BigEndian, &version) != nil {
 		return
@@ -67,9 +68,14 @@ func (h history) send(peer io.ReadWriter) {
 		version++
 		line, err := os.ReadFile(h.file(version))
 		if err != nil {
-			return
+			break
 		}
 		if _, err := peer.Write(line); err != nil {
+			return
+		}
+	}
+	for _, change := range uncertified {
+		if json.NewEncoder(peer).Encode(change) != nil {
 			return
 		}
 	}
@@ -82,13 +88,15 @@ func readHistory(peer io.ReadWriter, base *charter.Charter) (later trail) {
 	}
 	lines := bufio.NewScanner(io.LimitReader(peer, maxHistoryBytes))
 	lines.Buffer(nil, maxChangeBytes)
-	for c := base; len(later) < keptChanges && lines.Scan(); later = append(later, c) {
+	for c := base; len(later) < keptChanges && lines.Scan(); {
 		var change charter.Change
-		err := charter.Decode(lines.Bytes(), &change)
-		if err == nil {
-			c, err = c.Changed(change)
+		if charter.Decode(lines.Bytes(), &change) != nil {
+			break
 		}
-		if err != nil {
+		next, err := c.Changed(change)
+		if err == nil {
+			c, later = next, append(later, next)
+		} else if !errors.Is(err, charter.ErrApplied) {
 			break
 		}
 	}
@@ -103,7 +111,8 @@ func (n *node) serveHistory() {
 	n.mesh.Network(mesh.Charter).Listen(nil, nil, func(_ string, conn net.Conn) {
 		defer conn.Close()
 		if conn.SetDeadline(time.Now().Add(historyTimeout(n.index.Charter()))) == nil {
-			n.history().send(conn)
+			standing, _ := readStanding(n.options.Dir) // Without it, the peer asks others.
+			n.history().send(conn, standing.Uncertified...)
 		}
 	})
 }

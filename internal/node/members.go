@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -135,7 +134,7 @@ func (n *node) followCharter(ctx context.Context) {
 				surveying.Go(func() { surveys <- n.survey(ctx, base, contacts) })
 			}
 		}
-		n.saveCharter()
+		n.saveCharter(ctx)
 		if len(n.trail) > 0 && n.indexLog.Status().Ready {
 			n.setTrail(nil)
 		}
@@ -149,23 +148,6 @@ func (n *node) followCharter(ctx context.Context) {
 			return
 		}
 		n.updateBookRoster(ctx)
-	}
-}
-
-// saveCharter keeps the changes that the index has applied, and adopts its charter if that is new.
-func (n *node) saveCharter() {
-	c := n.index.Charter()
-	if c == n.applied {
-		return
-	}
-	n.applied = c
-	err := n.history().save(n.trail.recall(c))
-	if c.Version > n.charters.Present.Version {
-		n.adopt(c)
-		err = errors.Join(err, n.charters.Write(n.options.Dir))
-	}
-	if err != nil {
-		n.log.Warn("cannot save the charter", "error", err)
 	}
 }
 
@@ -183,7 +165,8 @@ func (n *node) readSavedCharter() {
 
 func (n *node) adopt(c *charter.Charter) {
 	n.charters.Present = c
-	n.setTrail(n.trail.after(c))
+	n.trail = n.trail.after(c)
+	n.indexLog.SetContacts(IndexRoster(n.contacts()))
 	n.log.Info("the charter has changed", "version", c.Version)
 	if listed, _ := c.Node(n.config.Name); listed == nil {
 		n.log.Warn("the charter no longer lists this node; it will be cut off, and can then be stopped")

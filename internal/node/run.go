@@ -90,6 +90,7 @@ type node struct {
 
 	// After open, only followCharter uses these.
 	charters       Charters
+	standing       charter.Standing
 	applied        *charter.Charter // the index's, as last seen
 	bookGuided     uint64           // the roster version last given to the book as its contacts
 	trail          trail
@@ -260,6 +261,12 @@ func (n *node) identify() (err error) {
 	} else if err != nil {
 		return err
 	}
+	if n.standing, err = readStanding(n.options.Dir); err != nil {
+		n.log.Warn("going on without the record of which charter is certified", "error", err)
+	}
+	if n.standing.Certified > n.charters.Present.Version { // An administrator has put back an old charter.
+		n.standing = charter.Standing{Certified: n.charters.Present.Version}
+	}
 	listed, p := n.charters.Present.Node(n.config.Name)
 	if listed == nil || p.ID != n.config.Provider {
 		return fmt.Errorf("the charter (version %d) lists no node %s of %s: it was retired, or its provider removed",
@@ -353,7 +360,7 @@ func (n *node) openIndex() (err error) {
 	n.indexLog, err = n.openLog("index", replica.Config{
 		Group: IndexGroup(n.charters.First.Pool), Dir: n.path(IndexDir), Network: n.mesh.Network(mesh.Index),
 		Machine: n.registry, Roster: RosterOf(n.index, n.charterChanged), Contacts: IndexRoster(n.charters.Present),
-		SavedRoster: n.charters.Present.Version, Position: n.index.Cursor, Blame: n.options.Blame,
+		SavedRoster: n.charters.Present.Version, CertifiedRoster: n.standing.Certified, Position: n.index.Cursor, Blame: n.options.Blame,
 	})
 	log.Replica = n.indexLog
 	return err

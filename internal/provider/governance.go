@@ -59,20 +59,30 @@ func (p *Provider) Charter(ctx context.Context) (*charter.Charter, error) {
 // Amend applies an amendment that a majority has signed, and returns the new charter.
 // judgedOn is the Stamp of the charter under which the caller counted the seats.
 func (p *Provider) Amend(ctx context.Context, c Caller, amendment *charter.Amendment, judgedOn uint64) (*charter.Charter, error) {
-	return p.changeCharter(ctx, c, &index.Amend{Amendment: amendment, JudgedOn: judgedOn})
+	return p.changeCharter(ctx, c, charter.Change{Amendment: amendment}, judgedOn)
 }
 
 // Update applies a provider's signed change to its key and nodes, and returns the new charter.
 func (p *Provider) Update(ctx context.Context, c Caller, update *charter.Update, judgedOn uint64) (*charter.Charter, error) {
-	return p.changeCharter(ctx, c, &index.Update{Update: update, JudgedOn: judgedOn})
+	return p.changeCharter(ctx, c, charter.Change{Update: update}, judgedOn)
 }
 
-func (p *Provider) changeCharter(ctx context.Context, c Caller, change index.Command) (*charter.Charter, error) {
+func (p *Provider) changeCharter(ctx context.Context, c Caller, change charter.Change, judgedOn uint64) (*charter.Charter, error) {
 	if err := c.mustBeProvider(); err != nil {
 		return nil, err
 	}
-	if _, err := p.urgently(ctx, func(uint64) index.Command { return change }); err != nil {
+	if err := p.ChangeCharter(ctx, change, judgedOn); err != nil {
 		return nil, err
 	}
 	return p.index.Charter(), nil
+}
+
+// ChangeCharter applies a signed change on this node's own behalf.
+func (p *Provider) ChangeCharter(ctx context.Context, change charter.Change, judgedOn uint64) error {
+	var command index.Command = &index.Update{Update: change.Update, JudgedOn: judgedOn}
+	if change.Amendment != nil {
+		command = &index.Amend{Amendment: change.Amendment, JudgedOn: judgedOn}
+	}
+	_, err := p.urgently(ctx, func(uint64) index.Command { return command })
+	return err
 }

@@ -96,10 +96,10 @@ type Config struct {
 	Position func() uint64
 	// Blame is an administrator's word that a party has forked the log.
 	Blame string
-	// SavedRoster is the newest roster version that this node has seen in force. It
-	// serves no history that lacks it.
-	SavedRoster uint64
-	Network     Network
+	// SavedRoster is the newest roster version that this node has seen in force, and
+	// CertifiedRoster the newest that it has seen certified. It serves no history that lacks the latter.
+	SavedRoster, CertifiedRoster uint64
+	Network                      Network
 	// Trusted says that all parties belong to one owner, so nothing is signed.
 	Trusted bool
 	// TrustDisk is an administrator's word that this disk has lost nothing.

@@ -49,8 +49,9 @@ type Config struct {
 	Resume *Resume
 	// Blame is an administrator's word that a party has forked the log, or empty.
 	Blame string
-	// SavedRoster is the newest roster version that this node has seen in force, or zero.
-	SavedRoster uint64
+	// SavedRoster is the newest roster version that this node has seen in force, and
+	// CertifiedRoster the newest that it has seen certified, which no liar can undo. Either may be zero.
+	SavedRoster, CertifiedRoster uint64
 	// TrustDisk lets this node vote again, once, without hearing from every node.
 	TrustDisk bool
 }

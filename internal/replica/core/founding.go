@@ -9,7 +9,7 @@ package core
 //   - A genesis record is written once, from outside, and a node's first entry
 //     replaces it in the same write. So a node that shows one has never held an entry.
 //   - A node works only with the peers, and the disk, of its own founding.
-//   - A node never serves a history that lacks a roster which it has seen in force.
+//   - A node never serves a history that lacks a roster which it has seen certified.
 
 import (
 	"fmt"
@@ -56,8 +56,8 @@ func (c *Core) sameLog(p *peer, env *wire.Envelope) bool {
 // lacksHistory says what a recovering seat still waits for when every node has
 // answered, and floor is the most that any holds. It returns "" if it may vote.
 func (c *Core) lacksHistory(floor ledger.Point) string {
-	if floor.Index <= c.view.Applied.Index && c.view.Roster.Version < c.SavedRoster && floor.Term <= c.view.Applied.Term {
-		return fmt.Sprintf("a node whose log has charter %d, which was in force; none that answers has it", c.SavedRoster)
+	if floor.Index <= c.view.Applied.Index && c.view.Roster.Version < c.CertifiedRoster && floor.Term <= c.view.Applied.Term {
+		return fmt.Sprintf("a node whose log has charter %d, which was in force; none that answers has it", c.CertifiedRoster)
 	}
 	if floor.Index > 0 {
 		return ""
@@ -80,12 +80,12 @@ func (c *Core) lacksHistory(floor ledger.Point) string {
 }
 
 // checkRoster runs when the machine is proved fresh, and so has every roster that has
-// been in force. If it lacks one, the log has gone back, and the node halts.
+// been certified. If it lacks one, the log has gone back, and the node halts.
 func (c *Core) checkRoster() bool {
-	if c.view.Roster.Version >= c.SavedRoster {
+	if c.view.Roster.Version >= c.CertifiedRoster {
 		return true
 	}
 	c.stop(fmt.Sprintf("charter %d was in force, but the log that the other nodes serve ends at charter %d, so their disks have gone back",
-		c.SavedRoster, c.view.Roster.Version))
+		c.CertifiedRoster, c.view.Roster.Version))
 	return false
 }

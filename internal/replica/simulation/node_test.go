@@ -35,6 +35,7 @@ type node struct {
 	mark        mark
 	key         ed25519.PrivateKey
 	saved       *charter.Charter // the newest that it knows, kept apart from its disk
+	standing    charter.Standing
 	trustDisk   bool
 	quiet       bool  // it is given no writes
 	served      bool  // it has been ready
@@ -102,7 +103,7 @@ func (n *node) start() {
 	}
 	boot.View.Position = x.Seq()
 	p.core = core.New(core.Config{
-		SavedRoster: saved, Blame: n.blame, Resume: n.resume,
+		SavedRoster: saved, CertifiedRoster: min(saved, n.standing.Certified), Blame: n.blame, Resume: n.resume,
 		Notary: n.notary(), Contacts: w.rosterOf(n.saved), Rand: random, Logger: w.logger(n.name), KeepBytes: 16 << 10, TrustDisk: n.trustDisk,
 	}, boot, w.now)
 	n.process, n.pausedUntil, n.trustDisk, n.resume = p, 0, false, nil
@@ -265,6 +266,10 @@ func (n *node) queueTasks(out *core.Output) {
 				outcomes = append(outcomes, o)
 			}
 			n.do(func(c *core.Core) { c.Applied(outcomes) })
+			if c := p.machine.Charter(); c.Version > n.standing.Certified || len(n.standing.Uncertified) > 0 {
+				s := p.core.Status()
+				n.standing.Follow(c, s.Ready && !s.Fetching && s.Certified == s.Commit)
+			}
 		})
 	}
 	if cert := out.Certified; cert != nil {

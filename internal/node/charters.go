@@ -1,0 +1,112 @@
+package node
+
+// This file keeps a node's charter in step with the log, also when a liar undoes a change.
+//
+// Invariants:
+//
+//   - A change is saved as soon as it is applied, certified or not, since a recovery must know whom to ask.
+//   - Only a certified charter shows that a log which lacks it has gone back.
+//   - The node's charter is the log's, with the undone changes that it has yet to offer again.
+//     It gives way to an older one only when the log is proved fresh.
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"os"
+
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/rules/charter"
+)
+
+// readStanding returns an empty one for a node that has seen no change.
+func readStanding(dir string) (charter.Standing, error) {
+	var s charter.Standing
+	if err := ReadJSON(within(dir, standingFile), &s); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return charter.Standing{}, err
+	}
+	return s, nil
+}
+
+// saveCharter keeps the changes that the index has applied, and adopts its charter if that is new.
+func (n *node) saveCharter(ctx context.Context) {
+	logged := n.followLog()
+	next, lost := n.standing.Over(logged)
+	if len(lost) == 0 && (next == n.charters.Present || next.Equal(n.charters.Present)) {
+		n.charters.Present = next // so that the next comparison is of pointers
+		return
+	}
+	if next.Version > n.charters.Present.Version {
+		n.adoptAndSave(next)
+		if len(lost) == 0 {
+			return
+		}
+	}
+	// The log is behind this node's charter, or on another branch.
+	ctx, cancel := context.WithTimeout(ctx, memberChoreInterval)
+	defer cancel()
+	if n.indexLog.Barrier(ctx) != nil || n.index.Charter() != logged {
+		return
+	}
+	if !next.Equal(n.charters.Present) {
+		n.adoptAndSave(next)
+	}
+	if len(lost) > 0 {
+		n.offerAgain(ctx, logged, lost[0])
+	}
+}
+
+// followLog saves the changes that led to the log's charter, and returns that charter.
+func (n *node) followLog() *charter.Charter {
+	logged := n.index.Charter()
+	log := n.indexLog.Status()
+	certified := log.Ready && !log.Fetching && log.Certified == log.Commit && n.index.Charter() == logged
+	if n.standing.Follow(logged, certified) {
+		n.saveStanding()
+	}
+	if logged != n.applied {
+		n.applied = logged
+		n.warnIfUnsaved(n.history().save(n.trail.recall(logged)))
+	}
+	return logged
+}
+
+func (n *node) saveStanding() { n.warnIfUnsaved(WriteJSON(n.path(standingFile), n.standing)) }
+
+func (n *node) warnIfUnsaved(err error) {
+	if err != nil {
+		n.log.Warn("cannot save the charter", "error", err)
+	}
+}
+
+// adoptAndSave passes over a charter that would take this node back to a key which it has
+// destroyed. The peers that applied the change of key will offer it again.
+func (n *node) adoptAndSave(c *charter.Charter) {
+	listed, p := c.Node(n.config.Name)
+	was := n.charters.Present.Provider(n.config.Provider)
+	if listed != nil && was != nil && p.Revision < was.Revision && !listed.Key.Equal(n.key.Public()) {
+		return
+	}
+	n.adopt(c)
+	n.warnIfUnsaved(WriteJSON(n.path(CharterFile), c))
+}
+
+// offerAgain proposes a change that a fresh log lacks, and gives it up if the pool cannot take it.
+func (n *node) offerAgain(ctx context.Context, logged *charter.Charter, change charter.Change) {
+	next, refusal := logged.Changed(change)
+	for _, seats := range n.indexLog.Status().Holders() {
+		if refusal == nil {
+			refusal = logged.CheckSeats(next, seats)
+		}
+	}
+	if refusal == nil {
+		n.log.Warn("a change of the charter was undone; proposing it again")
+		refusal = n.provider.ChangeCharter(ctx, change, logged.Version)
+		if e, ok := errors.AsType[*provider.Error](refusal); !ok || e.Status >= http.StatusTooManyRequests || n.index.Charter() != logged {
+			return
+		}
+	}
+	n.log.Error("an undone change of the charter no longer fits, and must be made again", "why", refusal)
+	n.standing.Drop(change)
+	n.saveStanding()
+}

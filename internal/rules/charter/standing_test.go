@@ -1,0 +1,46 @@
+package charter
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// moved returns c after a provider has given its first node another address.
+func moved(t *testing.T, c *Charter, provider int, addr string) *Charter {
+	u := c.ProposeUpdate(&c.Providers[provider])
+	u.Nodes[0].PeerAddr = addr
+	u.Sign(keyOf(u.Provider))
+	next, err := c.Updated(u)
+	require.NoError(t, err)
+	return next
+}
+
+func TestAnUndoneChangeIsKeptUntilACertifiedCharterHasIt(t *testing.T) {
+	first, s := three(t), &Standing{}
+	loser, winner := moved(t, first, 0, "loser:1"), moved(t, first, 1, "winner:1")
+	require.True(t, s.Follow(loser, false))
+	require.False(t, s.Follow(loser, false))
+	s.Follow(winner, true)
+	require.Equal(t, winner.Version, s.Certified)
+
+	next, lost := s.Over(winner)
+	require.Len(t, lost, 1)
+	require.Equal(t, []string{"loser:1", "winner:1"}, []string{next.Providers[0].Nodes[0].PeerAddr, next.Providers[1].Nodes[0].PeerAddr})
+	s.Follow(next, false)
+	require.Len(t, s.Uncertified, 1)
+	s.Follow(next, true)
+	require.Equal(t, &Standing{Certified: next.Version}, s)
+}
+
+func TestOneProvidersChangesDoNotCrowdOutAnothers(t *testing.T) {
+	first, s := three(t), &Standing{}
+	c := first
+	for range 2 * keptPerAuthor {
+		c = moved(t, c, 0, "liar:1")
+	}
+	s.Follow(moved(t, c, 1, "honest:1"), false)
+	require.Len(t, s.Uncertified, keptPerAuthor+1)
+	next, _ := s.Over(first)
+	require.Equal(t, "honest:1", next.Providers[1].Nodes[0].PeerAddr)
+}
