@@ -124,7 +124,7 @@ type Obstacles struct {
 	ClosedRegions []string `json:"closed_regions,omitempty"`
 	// EarliestDelayS is the least delay that would clear the plan, if one was found.
 	EarliestDelayS *float64 `json:"earliest_delay_s,omitempty"`
-	// ClearHigherM and ClearLowerM are how far up, and down, the main plan would be clear with no delay, if that was found.
+	// ClearHigherM and ClearLowerM are how much higher, and lower, the main route could cruise to be clear with no delay, if that was found.
 	ClearHigherM float64 `json:"clear_higher_m,omitzero"`
 	ClearLowerM  float64 `json:"clear_lower_m,omitzero"`
 	// Alternative is the plan that a dry run would be granted, as in Flight.

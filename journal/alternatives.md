@@ -23,7 +23,9 @@ An ordinary change costs what it did: `provider.BenchmarkChange` took 59 to 77 �
 
 ## Clear heights
 
-Volumes step straight past what blocks them, which is exact. A route cannot be moved whole, since its pads stay on the ground, so it is flown again in steps of 5 m. The advice takes a blocked dry run of ten volumes from 16–18 µs to 60–63 µs (three runs, same machine). Raw commits and activations skip it.
+A route cannot be moved whole, since its pads stay on the ground, so it is flown again in steps of 5 m.
+
+Plain volumes at first stepped straight past what blocked them, all together. That was wrong advice: a take-off column that met a booked pad was told that it was clear 10 m higher, where no drone on the pad could reach it. Keeping the floors of the first and last volumes would not cure it, since a stop in the middle touches the ground too, and one volume may hold a whole flight. So they get none. It had also taken a blocked dry run of ten volumes from 16–18 µs to 60–63 µs (three runs, same machine).
 
 ## Giving back
 

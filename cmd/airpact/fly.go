@@ -138,10 +138,10 @@ func (o *operator) showObstacles(answer any, found *client.Obstacles, volumes []
 			o.sayf("Alternative %d would be granted.", found.Alternative)
 		}
 		if found.ClearHigherM > 0 {
-			o.sayf("It is clear %g m higher.", found.ClearHigherM)
+			o.sayf("It is clear if it cruises %g m higher.", found.ClearHigherM)
 		}
 		if found.ClearLowerM > 0 {
-			o.sayf("It is clear %g m lower, if the ground allows.", found.ClearLowerM)
+			o.sayf("It is clear if it cruises %g m lower, and the ground allows.", found.ClearLowerM)
 		}
 		switch delay := found.EarliestDelayS; {
 		case cleared && *delay == 0:

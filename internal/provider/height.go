@@ -1,36 +1,33 @@
 package provider
 
-// This file finds the nearest heights at which a blocked plan would be clear as it is timed.
+// This file finds the nearest cruising heights at which a blocked route would be clear as it is timed.
 // That is advice, so the search is short, and may find nothing.
+//
+// The route is flown again at each height, so its pads and stops stay where they are. Plain volumes
+// get no such advice: nothing says which of them touch the ground, and a drone could not reach them raised.
 
 import (
 	"context"
-	"math"
 
-	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-// heightTries is how many heights are tried each way. A route's are routeStepM apart.
-const heightTries, routeStepM = 10, 5
+// heightTries is how many heights are tried each way, heightStepM apart.
+const heightTries, heightStepM = 10, 5
 
 // adviseHeights adds them to the obstacles of a commit's first plan. A drone in the air
 // cannot jump, so it gets none.
 func (p *Provider) adviseHeights(ctx context.Context, o *Obstacles, commit *index.Commit, r *Request) {
-	if e := p.index.Get(commit.ID); len(o.Conflicts) == 0 || e != nil && e.Seen != nil {
+	if r.AtHeight == nil || len(o.Conflicts) == 0 {
 		return
 	}
-	nearest := func(sign float64) (shiftM float64) {
-		plan, conflicts := commit.Plan, o.Conflicts
-		for range heightTries {
-			if r.AtHeight != nil {
-				shiftM += routeStepM
-				plan = r.AtHeight(sign * shiftM)
-			} else {
-				upM, downM := index.HeightsPast(ctx, plan, conflicts)
-				shiftM += math.Ceil(max(sign*upM, -sign*downM))
-				plan = raised(commit.Plan, sign*shiftM)
-			}
+	if e := p.index.Get(commit.ID); e != nil && e.Seen != nil {
+		return
+	}
+	nearest := func(sign float64) float64 {
+		for step := 1; step <= heightTries; step++ {
+			shiftM := float64(step * heightStepM)
+			plan := r.AtHeight(sign * shiftM)
 			if plan == nil {
 				break
 			}
@@ -40,20 +37,8 @@ func (p *Provider) adviseHeights(ctx context.Context, o *Obstacles, commit *inde
 			} else if err != nil || len(v.Conflicts) == 0 {
 				break
 			}
-			conflicts = v.Conflicts
 		}
 		return 0
 	}
 	o.ClearHigherM, o.ClearLowerM = nearest(+1), nearest(-1)
-}
-
-// raised returns nil if the plan would leave the range of altitudes.
-func raised(p *geo.Plan, byM float64) *geo.Plan {
-	volumes := p.Volumes()
-	for i := range volumes {
-		volumes[i].FloorM += byM
-		volumes[i].CeilingM += byM
-	}
-	moved, _ := geo.NewPlan(volumes)
-	return moved
 }

@@ -28,7 +28,7 @@ type Obstacles struct {
 	ClosedRegions []string
 	// EarliestDelayUS is the least delay of the plan as asked that would clear it, if one was found.
 	EarliestDelayUS *int64
-	// ClearHigherM and ClearLowerM are how far up, and down, the first plan would be clear. Zero says that none was found.
+	// ClearHigherM and ClearLowerM are how much higher, and lower, the first route could cruise. Zero says that none was found.
 	ClearHigherM, ClearLowerM float64
 	// Alternative is the plan that a dry run would be granted, or nil.
 	Alternative *int

@@ -81,14 +81,21 @@ func TestEachCruisingHeightIsAnAlternativeAndARefusalNamesAClearOne(t *testing.T
 	require.Equal(t, departure.Add(30*time.Second), high.Arrivals[1].Expected, "the arrivals are those of the height that was granted")
 	next := client.FlightRequest{Route: delivery(0.05, []float64{60}, []float64{90}), Alternatives: []client.Alternative{{Route: delivery(0.06, []float64{60})}}}
 	require.Equal(t, 2, file(t, n.operator, "g", next).Alternative)
+}
 
-	above := wall
-	above.FloorM, above.CeilingM = 272, 284.5
-	file(t, n.emergency, "above", plan(above))
-	wall.FloorM, wall.CeilingM, wall.Circle = 250, 260, &client.Circle{Center: client.LngLat{0.0504, 0.009}, RadiusM: 10}
-	dry, err := n.operator.Check(ctx, plan(wall))
-	require.NoError(t, err)
-	require.Equal(t, [2]float64{35, 19}, [2]float64{dry.ClearHigherM, dry.ClearLowerM})
+func TestAdviceOnHeightsNeverLiftsADroneOffItsPad(t *testing.T) {
+	n, ctx := serveOne(t), t.Context()
+	column := pad(0)
+	column.Circle, column.FloorM, column.CeilingM = &client.Circle{Center: client.LngLat{0.05, 0}, RadiusM: 10}, 195, 205
+	file(t, n.emergency, "on-the-pad", plan(column))
+
+	column.CeilingM = 270
+	for _, request := range []client.FlightRequest{plan(column), {Route: delivery(0.05, []float64{60})}} {
+		dry, err := n.operator.Check(ctx, request)
+		require.NoError(t, err)
+		require.Len(t, dry.Conflicts, 1)
+		require.Equal(t, [2]float64{0, 0}, [2]float64{dry.ClearHigherM, dry.ClearLowerM})
+	}
 }
 
 func TestAReportGivesBackWhatIsFlown(t *testing.T) {

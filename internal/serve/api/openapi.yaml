@@ -1133,7 +1133,7 @@ components:
               end: {$ref: "#/components/schemas/Time"}
         closed_regions: {type: array, items: {type: string}, description: Regions whose terms refuse the plan.}
         earliest_delay_s: {type: number, description: "The least delay that would clear the plan, if one was found."}
-        clear_higher_m: {type: number, description: "How much higher the main plan would be clear with no delay, if that was found."}
+        clear_higher_m: {type: number, description: "How much higher the main route could cruise to be clear with no delay, if that was found. Plain volumes get none."}
         clear_lower_m: {type: number, description: "The same, lower. The ground is not looked at."}
         alternative: {type: integer, description: The plan that a dry run would be granted.}
         next: {type: string}

@@ -47,7 +47,7 @@ export const departureOf = (flight: Flight) => Date.parse(String(flight.details?
 export const underWay = ({ flight }: Original) => flight.state !== "accepted" && startOf(flight.volumes) <= now();
 
 /** Only a level plan on the ground can be moved up or down whole. Any other would leave its climb, or its drone, outside. */
-export function canRaise(original: Original): boolean {
+function canRaise(original: Original): boolean {
   const spread = (heights: number[]) => Math.max(...heights) - Math.min(...heights);
   return !underWay(original) && spread(original.shown.map((v) => v.floor_m)) < levelM && spread(original.shown.map((v) => v.ceiling_m)) < levelM;
 }

@@ -2,7 +2,7 @@
 
 import { bySeaLevel, call, messageOf, Refusal } from "./api";
 import { button, type Child, field, make, update } from "./dom";
-import { askFor, canRaise, form, Needs, numberIn, type Original, type Plan, titleOf, underWay } from "./draft";
+import { askFor, form, Needs, numberIn, type Original, type Plan, titleOf, underWay } from "./draft";
 import { showTimeOf } from "./filter";
 import { altitudes, clock, duration, plural, times } from "./format";
 import { fitVolumes, setMarks } from "./map";
@@ -65,14 +65,10 @@ function offerDeparture(plan: Plan, atMs: number): HTMLElement {
   return plan.request.route ? offer("primary", text, "depart", atMs) : offer("primary", text, "delay", numberIn("delay") + Math.ceil((atMs - plan.departMs) / 1000));
 }
 
-function offerHeight({ request: { route } }: Plan, original: Original | undefined, byM: number): Child {
-  if (byM === 0 || (route && route.above !== "sea_level" && Number(route.altitude_m) + byM <= 0)) return false;
+function offerHeight(byM: number): Child {
+  if (byM === 0) return false;
   const way = `${Math.abs(byM)} m ${byM > 0 ? "higher" : "lower, if the ground allows"}`;
-  // Moving the volumes of a file would not move the aircraft that flies it.
-  if (route && route.altitude_m === undefined) return make("p", "", `It would be clear ${way}. Change the file's heights and open it again.`);
-  if (!route && original && !canRaise(original)) return make("p", "", `It would be clear ${way}. Give it a new route at that height.`);
-  const name = route ? "altitude_m" : "raise";
-  return offer(byM > 0 ? "other higher" : "other lower", `Fly ${way}`, name, numberIn(name) + byM);
+  return offer(byM > 0 ? "other higher" : "other lower", `Fly ${way}`, "altitude_m", numberIn("altitude_m") + byM);
 }
 
 /** Lists what a plan meets, and marks it on the map. */
@@ -114,8 +110,8 @@ export function showJudged({ plan, found, displaced }: Judged, original: Origina
     said,
     ...(found.closed_regions ?? []).map((region) => make("p", "", `The region of ${nameOf(region)} is closed to this flight.`)),
     delay ? offerDeparture(plan, plan.departMs + 1000 * Math.ceil(delay)) : make("p", "", "No clear departure was found."),
-    offerHeight(plan, original, found.clear_higher_m ?? 0),
-    offerHeight(plan, original, -(found.clear_lower_m ?? 0)),
+    offerHeight(found.clear_higher_m ?? 0),
+    offerHeight(-(found.clear_lower_m ?? 0)),
     ...rest,
   );
 }
