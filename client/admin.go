@@ -96,6 +96,12 @@ type CredentialRequest struct {
 	MaxPriority int    `json:"max_priority,omitempty"`
 	// Authority is the id of an authority in the charter, whose restrictions the credential may publish.
 	Authority string `json:"authority,omitempty"`
+	// ReadOnly keeps it from changing anything but subscriptions of its own.
+	ReadOnly bool `json:"read_only,omitzero"`
+	// Custody lets it watch the flights in the provider's custody and, unless it is ReadOnly, declare one off nominal.
+	Custody bool `json:"custody,omitzero"`
+	// Expires is when it stops working. The default is never.
+	Expires time.Time `json:"expires,omitzero"`
 }
 
 // Credential is an issued credential. Token is shown only when it is issued.
@@ -104,6 +110,9 @@ type Credential struct {
 	Operator    string    `json:"operator"`
 	MaxPriority int       `json:"max_priority"`
 	Authority   string    `json:"authority,omitempty"`
+	ReadOnly    bool      `json:"read_only,omitzero"`
+	Custody     bool      `json:"custody,omitzero"`
+	Expires     time.Time `json:"expires,omitzero"`
 	Issued      time.Time `json:"issued,omitzero"`
 	Token       string    `json:"token,omitempty"`
 }

@@ -69,6 +69,8 @@ type Reservation struct {
 	Token     string   `json:"token"`
 	Custodian string   `json:"custodian,omitempty"`
 	Volumes   []Volume `json:"volumes"`
+	// Reservation, on a hazard, is the ID of the flight that it is about.
+	Reservation string `json:"reservation,omitempty"`
 	// Assurance is Certified or Majority when the reservation is a whole answer, and empty in lists and events.
 	Assurance string `json:"assurance,omitempty"`
 }

@@ -31,6 +31,7 @@ var (
 	contentCompact = []string{compact.MediaType}
 
 	errMalformed = errors.New("client: the request is malformed")
+	errNoLogin   = errors.New("client: the login gave no token")
 )
 
 // Request is a call in the raw, for Do.
@@ -169,7 +170,7 @@ func neverSent(err error) bool {
 // hopeless is whether an attempt failed before it was sent, in a way that waiting will not mend.
 func hopeless(err error) bool {
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return untrusted || errors.Is(err, errMalformed)
+	return untrusted || errors.Is(err, errMalformed) || errors.Is(err, errNoLogin)
 }
 
 func retryAfter(err error) time.Duration {
@@ -196,6 +197,13 @@ func (c *Client) open(ctx context.Context, at *node, request Request, body io.Re
 		return nil, fmt.Errorf("%w: %w", errMalformed, err)
 	}
 	r.Header["Authorization"] = c.authorization
+	if c.config.Login != nil {
+		token, err := c.config.Login.Token()
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", errNoLogin, err)
+		}
+		r.Header["Authorization"] = []string{"Bearer " + token.AccessToken}
+	}
 	if request.isCompact {
 		r.Header["Content-Type"] = contentCompact
 	} else if request.Body != nil {

@@ -25,6 +25,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/oauth2"
 )
 
 const (
@@ -42,6 +44,9 @@ type Config struct {
 	URLs []string
 	// Token is the bearer credential.
 	Token string
+	// Login, if set, gives the credential for each attempt in place of Token, so
+	// that calls and streams outlive a token from the provider's issuer.
+	Login oauth2.TokenSource
 	// NoRetry makes one attempt of each call, and never reconnects a stream.
 	NoRetry bool
 	// RetryFor is how long a call goes on starting new attempts. The default is 30 s.
@@ -106,7 +111,11 @@ func New(config Config) (*Client, error) {
 		}
 		c.nodes = append(c.nodes, &node{url: strings.TrimRight(address, "/"), batches: batches{latest: map[string]*batch{}}})
 	}
-	return c.WithToken(config.Token), nil
+	c = c.WithToken(config.Token)
+	if config.Login != nil { // Queries share a request only if their authorization is the same.
+		c.config.Login, c.authorization = config.Login, []string{"login"}
+	}
+	return c, nil
 }
 
 // transport takes 0 connections for no limit.
@@ -137,7 +146,7 @@ func checkURL(address string) error {
 // WithToken returns a client with another credential, which shares c's connections.
 func (c *Client) WithToken(token string) *Client {
 	other := *c
-	other.authorization = nil
+	other.authorization, other.config.Login = nil, nil
 	if token = strings.TrimSpace(token); token != "" {
 		other.authorization = []string{"Bearer " + token}
 	}

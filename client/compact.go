@@ -104,15 +104,17 @@ func (r *Reservation) decode(record []byte) error {
 	if codes == nil || int(codes[0]) >= len(compact.Kinds) || int(codes[1]) >= len(compact.States) {
 		return compact.ErrMalformed
 	}
-	text := make([]byte, 0, 80)
-	for _, part := range [...][]byte{id[:4], id[4:6], id[6:8], id[8:10], id[10:]} {
-		text = append(hex.AppendEncode(text, part), '-')
-	}
+	text := appendUUID(make([]byte, 0, 80), id)
 	both, idSize := string(hex.AppendEncode(text, token)), len(text)
-	r.ID, r.Token, r.Kind, r.State = both[:idSize-1], both[idSize:], compact.Kinds[codes[0]], compact.States[codes[1]]
+	r.ID, r.Token, r.Kind, r.State = both[:idSize], both[idSize:], compact.Kinds[codes[0]], compact.States[codes[1]]
 	r.Priority, r.Provider = int(in.Uint()), providerName(in.Text())
 	if r.Custodian = r.Provider; in.Uint() != 0 {
 		r.Custodian = providerName(in.Text())
+	}
+	if r.Kind == KindHazard {
+		if flight := in.Bytes(uuidBytes); bytes.Count(flight, []byte{0}) < len(flight) {
+			r.Reservation = string(appendUUID(nil, flight))
+		}
 	}
 	var pen compact.Pen
 	volumes := make([]Volume, 0, 8)
@@ -121,6 +123,13 @@ func (r *Reservation) decode(record []byte) error {
 	}
 	r.Volumes = append(make([]Volume, 0, len(volumes)), volumes...)
 	return in.Err()
+}
+
+func appendUUID(text, id []byte) []byte {
+	for _, part := range [...][]byte{id[:4], id[4:6], id[6:8], id[8:10], id[10:]} {
+		text = append(hex.AppendEncode(text, part), '-')
+	}
+	return text[:len(text)-1]
 }
 
 // providerName keeps one copy of each of the pool's few names.

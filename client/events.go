@@ -59,6 +59,11 @@ type Event struct {
 	// Change is set for EventChange, and Flight for EventFlight, unless the stream is Raw.
 	Change *Change
 	Flight *FlightNews
+	// One of these is set in the stream of WatchCustody, by Type.
+	Held     *Held
+	Custody  *Reservation
+	Released *Release
+	Position *Sighting
 	// Data is the event's JSON. It is good until the next call of Next.
 	Data []byte
 }
@@ -212,6 +217,14 @@ func (s *Stream) decode(event *Event) error {
 		return decodeJSON(event.Data, &event.Change)
 	case event.Type == EventFlight:
 		return decodeJSON(event.Data, &event.Flight)
+	case event.Type == EventHeld:
+		return decodeJSON(event.Data, &event.Held)
+	case event.Type == EventCustody:
+		return decodeJSON(event.Data, &event.Custody)
+	case event.Type == EventReleased:
+		return decodeJSON(event.Data, &event.Released)
+	case event.Type == EventPosition:
+		return decodeJSON(event.Data, &event.Position)
 	}
 	return nil
 }

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/oauth2"
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
@@ -92,9 +93,13 @@ func (o *operator) connect() error {
 func (o *operator) config() (config client.Config, err error) {
 	config = client.Config{URLs: o.urls, Token: os.Getenv("AIRPACT_TOKEN")}
 	if o.tokenFile != "" {
-		token, err := os.ReadFile(o.tokenFile)
-		if config.Token = strings.TrimSpace(string(token)); err != nil || config.Token == "" {
-			return config, fmt.Errorf("--token-file: %w", cmp.Or(err, errors.New("it is empty")))
+		first, err := tokenFile(o.tokenFile).Token()
+		if err != nil {
+			return config, err
+		}
+		config.Token = first.AccessToken
+		if file, err := os.Stat(o.tokenFile); err == nil && file.Mode().IsRegular() { // A pipe can be read only once.
+			config.Login = tokenFile(o.tokenFile)
 		}
 	}
 	if len(o.urls) > 0 {
@@ -116,7 +121,20 @@ func (o *operator) config() (config client.Config, err error) {
 	if !known {
 		return config, errors.New("--as must be operator, emergency or provider")
 	}
-	return client.Config{URLs: p.URLs(), Token: cmp.Or(config.Token, token), TLS: p.TLS()}, nil
+	return client.Config{URLs: p.URLs(), Token: cmp.Or(config.Token, token), Login: config.Login, TLS: p.TLS()}, nil
+}
+
+// tokenFile is read for each request, so that another program can renew a login while a command runs.
+type tokenFile string
+
+// Token implements oauth2.TokenSource.
+func (path tokenFile) Token() (*oauth2.Token, error) {
+	text, err := os.ReadFile(string(path))
+	token := strings.TrimSpace(string(text))
+	if token == "" {
+		return nil, fmt.Errorf("--token-file: %w", cmp.Or(err, errors.New("it is empty")))
+	}
+	return &oauth2.Token{AccessToken: token}, nil
 }
 
 func caFlag(cmd *cobra.Command, file *string) {
@@ -171,8 +189,8 @@ func (o *operator) explain(err error) error {
 	dial, _ := errors.AsType[*net.OpError](err)
 	switch status := client.StatusOf(err); {
 	case status == http.StatusUnauthorized:
-		hint = "Set AIRPACT_TOKEN, or --token-file, to a credential from this provider."
-	case status == http.StatusForbidden && len(o.urls) == 0:
+		hint = "Set AIRPACT_TOKEN, or --token-file, to a credential from this provider or a token from 'airpact login'."
+	case status == http.StatusForbidden && len(o.urls) == 0 && strings.Contains(err.Error(), "priority"):
 		hint = "In a local pool, '--as emergency' may use priorities up to 100."
 	case status == http.StatusPreconditionRequired:
 		hint = "Add --replace to change that flight's plan, or choose another --id."

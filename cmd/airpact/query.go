@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -91,13 +92,23 @@ func (o *operator) watch(ctx context.Context, areas []client.Area, started func(
 		return err
 	}
 	defer stream.Close()
-	for started(); err == nil; {
-		var event client.Event
-		if event, err = stream.Next(); err == nil {
+	started()
+	return o.showStream(ctx, stream)
+}
+
+// showStream prints a stream until it fails, or until an interrupt, which is no error.
+func (o *operator) showStream(ctx context.Context, stream *client.Stream) error {
+	for {
+		event, err := stream.Next()
+		if err == nil {
 			err = o.showEvent(event)
 		}
+		if ctx.Err() != nil {
+			return nil //nolint:nilerr // An interrupt is how a watch ends.
+		} else if err != nil {
+			return err
+		}
 	}
-	return err
 }
 
 // subscribe keeps a subscription renewed until release removes it.
@@ -132,7 +143,7 @@ func (o *operator) showEvent(event client.Event) error {
 		Data   json.RawMessage `json:"data"`
 	}{event.Type, event.ID, event.Data}
 	return o.show(line, nil, func() {
-		text := "resync   events were missed; 'airpact query' shows the sky as it now is"
+		text := cmp.Or(custodyLine(event), "resync   events were missed; 'airpact query' shows the sky as it now is")
 		if c := event.Change; c != nil {
 			r, cells := c.Reservation, extentOf(c.Reservation.Volumes).cells()
 			if o.heights.view() != nil { // Events are never converted.

@@ -9,8 +9,10 @@ package provider
 import (
 	"context"
 	"crypto/sha256"
+	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/admission"
@@ -19,7 +21,7 @@ import (
 
 const (
 	builtInMaxPriority = 100
-	// maxCallers bounds callers.
+	// maxCallers bounds callers, which starts afresh when it is full.
 	maxCallers = 1 << 16
 )
 
@@ -40,9 +42,24 @@ type Caller struct {
 	Provider bool
 	// Authority is the id of the charter's authority that it speaks for, if any.
 	Authority string
+	// ReadOnly marks a caller that may change nothing but its own subscriptions.
+	ReadOnly bool
+	// Custody lets it watch the flights in the provider's custody, as Provider does.
+	Custody bool
 	// Limits are the operator's. One that is 0 does not bind.
 	Limits    client.Limits
 	Suspended bool
+	// until is when its token must be checked again, or zero.
+	until int64
+}
+
+// Subscriber is whose subscriptions the caller has. An operator's read-only
+// credentials have their own, so that they can watch and yet disturb nothing.
+func (c Caller) Subscriber() string {
+	if c.ReadOnly {
+		return c.Operator + " read-only"
+	}
+	return c.Operator
 }
 
 // callers is what the local book says of tokens. It is replaced whenever that may change.
@@ -57,6 +74,12 @@ type callers struct {
 func (p *Provider) watchCallers() (stop func()) {
 	forget := func(book.Event) { p.callers.Store(&callers{agreement: p.readAgreement()}) }
 	stops := []func(){p.book.Watch(settingsKey, forget), p.book.Watch(credentialPrefix, forget), p.book.Watch(operatorPrefix, forget)}
+	stops = append(stops, p.book.Watch(loginsKey, func(e book.Event) {
+		forget(e)
+		if logins, err := p.localLogins(); err == nil { // A login will meet the same error, and report it.
+			p.loginKeys.Only(logins.KeysURL)
+		}
+	}), p.loginKeys.Close)
 	return func() {
 		for _, stop := range stops {
 			stop()
@@ -72,9 +95,11 @@ func (p *Provider) Authenticate(ctx context.Context, token string) (Caller, erro
 		}
 	}
 	hash := sha256.Sum256([]byte(token))
-	if _, err := p.localCaller(token, hash); err != nil {
-		if _, forged := p.credentialID(token); forged != nil {
-			return Caller{}, err
+	if _, seen := p.callers.Load().byHash.Load(hash); !seen && !isLogin(token) {
+		if _, forged := p.credentialID(token); forged != nil { // Only a built-in credential may then be good.
+			if _, err := p.localCaller(token, hash); err != nil {
+				return Caller{}, err
+			}
 		}
 	}
 	if err := p.freshBook(ctx); err != nil {
@@ -88,13 +113,13 @@ func (p *Provider) Authenticate(ctx context.Context, token string) (Caller, erro
 // the caller nothing until confirm, unless it is nil, has returned nil.
 func (p *Provider) AuthenticateMeanwhile(ctx context.Context, token string) (_ Caller, confirm func(context.Context) error, _ error) {
 	hash, known := sha256.Sum256([]byte(token)), p.callers.Load()
-	seen, ok := known.byHash.Load(hash)
+	seen, ok := p.remembered(known, hash)
 	if !ok || known.refusal != nil {
 		caller, err := p.Authenticate(ctx, token)
 		return caller, nil, err
 	}
 	wait := p.book.BeginBarrier()
-	return seen.(Caller), func(ctx context.Context) error {
+	return seen, func(ctx context.Context) error {
 		if err := admission.Await(ctx, admission.Book, wait); err != nil {
 			return unavailable(theBook, err)
 		}
@@ -120,8 +145,8 @@ func (p *Provider) AuthenticateWithoutBook(ctx context.Context, token string) (C
 // localCaller says whose a token is according to the local book, which may be stale.
 func (p *Provider) localCaller(token string, hash [sha256.Size]byte) (Caller, error) {
 	known := p.callers.Load()
-	if caller, ok := known.byHash.Load(hash); ok {
-		return caller.(Caller), nil
+	if caller, ok := p.remembered(known, hash); ok {
+		return caller, nil
 	}
 	caller, err := p.bearer(known.Credentials, token, hash)
 	if err != nil {
@@ -132,10 +157,25 @@ func (p *Provider) localCaller(token string, hash [sha256.Size]byte) (Caller, er
 		return Caller{}, err
 	}
 	caller.Limits, caller.Suspended = operator.Limits, operator.Suspended
-	if known.count.Add(1) <= maxCallers {
-		known.byHash.Store(hash, caller)
+	if known.count.Add(1)%maxCallers == 0 { // Logins come and go, and leave their tokens behind.
+		known.byHash.Clear()
 	}
+	known.byHash.Store(hash, caller)
 	return caller, nil
+}
+
+func (p *Provider) remembered(known *callers, hash [sha256.Size]byte) (Caller, bool) {
+	seen, _ := known.byHash.Load(hash)
+	caller, ok := seen.(Caller)
+	return caller, ok && (caller.until == 0 || p.expiryTime() < caller.until)
+}
+
+// expiryTime is the time by which tokens expire. The pool's stands still at a node that is cut off, so the node's own then counts too.
+func (p *Provider) expiryTime() int64 {
+	if p.log.Available() != nil {
+		return max(p.index.Present(), p.clock().UnixMicro())
+	}
+	return p.now()
 }
 
 func (p *Provider) bearer(builtIn map[string]string, token string, hash [sha256.Size]byte) (Caller, error) {
@@ -144,9 +184,16 @@ func (p *Provider) bearer(builtIn map[string]string, token string, hash [sha256.
 			return caller, nil
 		}
 	}
+	if isLogin(token) {
+		return p.login(token)
+	}
 	id, err := p.credentialID(token)
 	if err != nil {
 		return Caller{}, err
 	}
-	return p.holder(id)
+	caller, err := p.holder(id)
+	if caller.until != 0 && p.expiryTime() >= caller.until {
+		return Caller{}, failure(http.StatusUnauthorized, "unauthorized", "the credential expired at %s", time.UnixMicro(caller.until).UTC().Format(time.RFC3339))
+	}
+	return caller, err
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"net/http"
+	"slices"
 
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/geo"
@@ -83,6 +84,7 @@ func (p *Provider) track(ctx context.Context, e *index.Entry, at Position) (Trac
 		at.Time = now
 	}
 	t := p.positions.put(e.ID, at)
+	p.wards.moved(e.ID)
 	p.sharePosition(e, at)
 	if !inside && waitsOnPad(e, at, t.first) {
 		return Tracking{Conforming: true, Entry: e}, nil
@@ -103,7 +105,7 @@ func (p *Provider) conform(ctx context.Context, e *index.Entry, at Position, ins
 	}
 	state, h := max(e.State, index.Nonconforming), parseHazard(p.ownHazard(e.ID), e.Plan, now.earliest)
 	_, end := e.Plan.Span()
-	if inside && state == index.Nonconforming && len(h.declared) == 0 && now.earliest < end-index.OverdueLead {
+	if inside && state == index.Nonconforming && !p.isDeclared(e, now.earliest) && now.earliest < end-index.OverdueLead {
 		return p.recover(ctx, e)
 	}
 	// A contingent drone that has a cylinder keeps it, even over its pad.
@@ -115,6 +117,13 @@ func (p *Provider) conform(ctx context.Context, e *index.Entry, at Position, ins
 		return p.stray(ctx, e.ID, state, h.plan(), true)
 	}
 	return e, nil
+}
+
+// isDeclared reports whether the flight's operator or custodian has declared volumes for it, which no report takes away.
+func (p *Provider) isDeclared(e *index.Entry, now int64) bool {
+	return slices.ContainsFunc(p.index.Hazards(e.ID), func(h *index.Entry) bool {
+		return h.Drawing != index.ByIndex && len(parseHazard(h, e.Plan, now).declared) > 0
+	})
 }
 
 // ownHazard returns the one that this provider has published for a flight, or nil.
@@ -155,40 +164,41 @@ func (p *Provider) recover(ctx context.Context, e *index.Entry) (*index.Entry, e
 // if they are not nil, and a cylinder around the drone's last known position. A drone
 // that has never reported has that cylinder, where it should be, only without volumes.
 func (p *Provider) Declare(ctx context.Context, c Caller, flight string, state index.State, volumes *geo.Plan) (*Flight, error) {
-	switch {
-	case !state.Flying():
-		return nil, invalid("state", "must be nonconforming, contingent or activated")
-	case state == index.Activated && volumes != nil:
-		return nil, invalid("volumes", "a flight that is back inside its plan has no hazard")
-	case volumes != nil && (volumes.Len() >= index.MaxHazardVolumes || volumes.Vertices() >= geo.MaxVertices):
-		return nil, invalid("volumes", "a hazard may have %d volumes and %d vertices", index.MaxHazardVolumes-1, geo.MaxVertices-1)
-	}
 	history := p.History()
 	e, err := p.freshFlight(ctx, c, flight)
 	if err == nil {
-		err = checkFlying(e)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if state == index.Activated {
-		e, err = p.urgently(ctx, func(basis uint64) index.Command { return &index.Recover{ID: e.ID, Basis: basis} })
-	} else {
-		drawn := volumes == nil || e.Seen != nil
-		if drawn {
-			h := parseHazard(p.ownHazard(e.ID), e.Plan, p.now())
-			if volumes != nil {
-				h.declared = volumes.Volumes()
-			}
-			volumes = p.redrawn(h, e, max(state, e.State))
-		}
-		e, err = p.stray(ctx, e.ID, state, volumes, drawn)
+		e, err = p.declare(ctx, e, state, volumes)
 	}
 	if err != nil {
 		return nil, err
 	}
 	f := p.describe(flight, e, p.index.Standing(e))
 	return f, telling{history, p.undoneNews(e.ID)}.assure(ctx, f)
+}
+
+// declare acts on the word of a flight's operator or custodian. e is fresh.
+func (p *Provider) declare(ctx context.Context, e *index.Entry, state index.State, volumes *geo.Plan) (*index.Entry, error) {
+	switch err := checkFlying(e); {
+	case !state.Flying():
+		return nil, invalid("state", "must be nonconforming, contingent or activated")
+	case state == index.Activated && volumes != nil:
+		return nil, invalid("volumes", "a flight that is back inside its plan has no hazard")
+	case volumes != nil && (volumes.Len() >= index.MaxHazardVolumes || volumes.Vertices() >= geo.MaxVertices):
+		return nil, invalid("volumes", "a hazard may have %d volumes and %d vertices", index.MaxHazardVolumes-1, geo.MaxVertices-1)
+	case err != nil:
+		return nil, err
+	case state == index.Activated:
+		return p.urgently(ctx, func(basis uint64) index.Command { return &index.Recover{ID: e.ID, Basis: basis} })
+	}
+	drawn := volumes == nil || e.Seen != nil
+	if drawn {
+		h := parseHazard(p.ownHazard(e.ID), e.Plan, p.now())
+		if volumes != nil {
+			h.declared = volumes.Volumes()
+		}
+		volumes = p.redrawn(h, e, max(state, e.State))
+	}
+	return p.stray(ctx, e.ID, state, volumes, drawn)
 }
 
 // redrawn gives a flight's hazard a new cylinder, with no new report to go by.

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider/book"
 )
 
@@ -24,16 +25,8 @@ const (
 	credentialPrefix = "c1"
 )
 
-// Credential is an issued credential.
-type Credential struct {
-	ID          string    `json:"id"`
-	Operator    string    `json:"operator"`
-	MaxPriority int       `json:"max_priority"`
-	Authority   string    `json:"authority,omitempty"`
-	Issued      time.Time `json:"issued"`
-	// Token is set only by Issue. The book never holds it.
-	Token string `json:"-"`
-}
+// Credential is an issued credential. Only Issue sets its Token, which the book never holds.
+type Credential = client.Credential
 
 // credentialID returns the id in a token that this provider made.
 func (p *Provider) credentialID(token string) (string, error) {
@@ -54,7 +47,11 @@ func (p *Provider) holder(id string) (Caller, error) {
 	if !found || json.Unmarshal(value, &c) != nil {
 		return Caller{}, unauthorized()
 	}
-	return Caller{Operator: c.Operator, MaxPriority: c.MaxPriority, Authority: c.Authority}, nil
+	caller := Caller{Operator: c.Operator, MaxPriority: c.MaxPriority, Authority: c.Authority, ReadOnly: c.ReadOnly, Custody: c.Custody}
+	if !c.Expires.IsZero() {
+		caller.until = c.Expires.UnixMicro()
+	}
+	return caller, nil
 }
 
 // token returns the credential with this id. Its form lets a made-up one be refused without asking the book.
@@ -63,7 +60,7 @@ func (s *secret) token(id string) string {
 	return id + "." + base64.RawURLEncoding.EncodeToString(proof[:])
 }
 
-// Issue makes a credential from want's Operator, MaxPriority and Authority.
+// Issue makes a credential like want, with its own ID, Issued and Token.
 // Credentials of one operator share its flights.
 func (p *Provider) Issue(ctx context.Context, c Caller, want Credential) (*Credential, error) {
 	if err := c.mustBeProvider(); err != nil {
@@ -72,18 +69,14 @@ func (p *Provider) Issue(ctx context.Context, c Caller, want Credential) (*Crede
 	if err := CheckName("operator", want.Operator); err != nil {
 		return nil, err
 	}
-	if want.MaxPriority < 0 {
-		return nil, invalid("max_priority", "must not be negative")
-	}
 	if err := p.Fresh(ctx); err != nil {
 		return nil, err
 	}
-	pact := p.index.Charter()
-	if self := pact.Provider(p.id); self == nil || want.MaxPriority > self.MaxPriority {
-		return nil, forbidden("max_priority: the charter does not let this provider use priority %d", want.MaxPriority)
+	if !want.Expires.IsZero() && (want.Expires.UnixMicro() <= p.now() || want.Expires.Year() > 9999) {
+		return nil, invalid("expires", "must be in the future")
 	}
-	if a := pact.Authority(want.Authority); want.Authority != "" && (a == nil || a.Provider != p.id) {
-		return nil, forbidden("authority: the charter names no such authority for this provider")
+	if err := p.checkRights("", want.MaxPriority, want.Authority); err != nil {
+		return nil, err
 	}
 	want.ID, want.Issued = rand.Text(), time.UnixMicro(p.now()).UTC()
 	value, _ := json.Marshal(want) // It holds only strings, numbers and a valid time.
@@ -92,6 +85,20 @@ func (p *Provider) Issue(ctx context.Context, c Caller, want Credential) (*Crede
 	}
 	want.Token = p.secret.token(want.ID)
 	return &want, nil
+}
+
+// checkRights refuses what the charter does not let this provider give. Its errors name fields that start with prefix.
+func (p *Provider) checkRights(prefix string, maxPriority int, authority string) error {
+	pact := p.index.Charter()
+	switch self, a := pact.Provider(p.id), pact.Authority(authority); {
+	case maxPriority < 0:
+		return invalid(prefix+"max_priority", "must not be negative")
+	case self == nil || maxPriority > self.MaxPriority:
+		return forbidden("%smax_priority: the charter does not let this provider use priority %d", prefix, maxPriority)
+	case authority != "" && (a == nil || a.Provider != p.id):
+		return forbidden("%sauthority: the charter names no such authority for this provider", prefix)
+	}
+	return nil
 }
 
 // Revoke withdraws an issued credential. Its operator's flights stay.
@@ -153,11 +160,12 @@ func (c Caller) mustBeProvider() error {
 
 // CheckName accepts 1 to MaxNameBytes of the characters that RFC 3986 calls unreserved.
 func CheckName(field, name string) error {
-	unsafe := func(r rune) bool {
-		return (r < 'a' || r > 'z') && (r < 'A' || r > 'Z') && (r < '0' || r > '9') && !strings.ContainsRune("-._~", r)
-	}
-	if name == "" || len(name) > MaxNameBytes || strings.ContainsFunc(name, unsafe) {
+	if name == "" || len(name) > MaxNameBytes || strings.ContainsFunc(name, isUnsafe) {
 		return invalid(field, "must be 1 to %d of the characters A-Z a-z 0-9 - . _ ~", MaxNameBytes)
 	}
 	return nil
+}
+
+func isUnsafe(r rune) bool {
+	return (r < 'a' || r > 'z') && (r < 'A' || r > 'Z') && (r < '0' || r > '9') && !strings.ContainsRune("-._~", r)
 }

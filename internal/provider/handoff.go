@@ -39,6 +39,7 @@ func (t *tracker) attend(id index.ID) {
 	p := t.p
 	basis := p.index.Seq()
 	e, w := p.index.Get(id), t.watches[id]
+	p.noteCustody(id, e)
 	if w == nil {
 		w = &watch{id: id, place: -1}
 	}

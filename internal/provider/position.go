@@ -103,16 +103,16 @@ func (p *Provider) Position(ctx context.Context, c Caller, flight string) (Posit
 	return p.positions.get(e.ID)
 }
 
-// ReservationPosition is Position for a provider, of a flight that it owns or has custody of.
+// ReservationPosition is Position for a flight in custody. The provider itself may also ask of one that it owns.
 func (p *Provider) ReservationPosition(ctx context.Context, c Caller, id index.ID) (Position, error) {
-	if err := c.mustBeProvider(); err != nil {
+	if err := c.mustHaveCustody(); err != nil {
 		return Position{}, err
 	}
 	e, err := p.Reservation(ctx, id)
 	if err != nil {
 		return Position{}, err
 	}
-	if !answersFor(p.id, e) {
+	if e.Custodian != p.id && (e.Owner != p.id || !c.Provider) {
 		return Position{}, notCustodian(e)
 	}
 	return p.positions.get(id)
@@ -147,5 +147,6 @@ func (p *Provider) receivePosition(from, provider string, message []byte) {
 	_, sender := p.index.Charter().Node(from)
 	if e := p.index.Get(m.ID); e != nil && sender != nil && answersFor(provider, e) && answersFor(p.id, e) {
 		p.positions.put(m.ID, m.Position)
+		p.wards.moved(m.ID)
 	}
 }

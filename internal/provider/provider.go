@@ -21,6 +21,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/admission"
+	"github.com/airpact/airpact/internal/base/issuers"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/records"
@@ -92,6 +93,8 @@ type Provider struct {
 	proposer     *attempts.Proposer
 	positions    positions
 	news         newsroom
+	wards        wards
+	loginKeys    *issuers.Keys
 	tracker      *tracker
 	holdings     holdings
 	reviewer     reviewer
@@ -119,6 +122,8 @@ func New(config Config) (*Provider, error) {
 	}
 	p.news.standing, p.news.watchers = map[index.ID]story{}, map[string]map[*Watcher]struct{}{}
 	p.positions.trails, p.positions.unsent = map[index.ID]trail{}, map[index.ID]index.Sighter{}
+	p.wards.entries, p.wards.watchers = map[index.ID]*index.Entry{}, map[*CustodyWatcher]struct{}{}
+	p.loginKeys = issuers.NewKeys(p.logger)
 	p.proposer = &attempts.Proposer{Provider: p.id, Index: p.index, Log: p.log, Now: p.clock}
 	p.tracker = newTracker(p)
 	p.network.Listen(p.receivePosition, nil, nil)

@@ -25,6 +25,8 @@ type inbox struct {
 	mu      sync.Mutex
 	changes []index.Change
 	lost    bool
+	// done, if anyone waits for it, is closed once the tracker has acted on all that is here.
+	done chan struct{}
 	// undone holds flights that have become news for being undone, or have ceased to be.
 	undone staleFlights
 }
@@ -69,11 +71,23 @@ func (in *inbox) lookAt(id index.ID) {
 	signal(in.wake)
 }
 
-func (in *inbox) take() (changes []index.Change, lost bool) {
+// caughtUp returns a channel that is closed once the tracker has acted on every change so far.
+func (in *inbox) caughtUp() <-chan struct{} {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	changes, lost, in.changes, in.lost = in.changes, in.lost, nil, false
-	return changes, lost
+	if in.done == nil {
+		in.done = make(chan struct{})
+	}
+	signal(in.wake)
+	return in.done
+}
+
+func (in *inbox) take() (changes []index.Change, lost bool, done chan struct{}) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	changes, lost, done = in.changes, in.lost, in.done
+	in.changes, in.lost, in.done = nil, false, nil
+	return changes, lost, done
 }
 
 // tracker follows the index on one goroutine: it accepts handoffs, escalates
@@ -111,13 +125,16 @@ func (t *tracker) run(ctx context.Context) {
 		case <-t.inbox.wake:
 		case <-nap.C:
 		}
-		changes, lost := t.inbox.take()
+		changes, lost, done := t.inbox.take()
 		if version := t.p.index.Charter().Version; lost || version != t.charter {
 			t.charter = version
 			t.startOver()
 		}
 		for _, c := range changes {
 			t.notice(c)
+		}
+		if done != nil {
+			close(done)
 		}
 		undone, _ := t.inbox.undone.take()
 		for _, id := range undone {

@@ -1,32 +1,86 @@
-// Package issuers follows the keys that the issuers of tokens publish, so that an
-// issuer can change its keys and tell nobody. It knows nothing of what the tokens are for.
+// Package issuers verifies signed tokens by the keys that their issuers publish, so that
+// an issuer can change its keys and tell nobody. It knows nothing of what the tokens are for.
 package issuers
 
 import (
-	"context"
+	"crypto/rsa"
 	"errors"
-	"log/slog"
+	"fmt"
 	"net"
-	"net/http"
 	"net/url"
-	"sync"
+	"slices"
 	"time"
 
-	"github.com/MicahParks/keyfunc/v3"
 	"github.com/golang-jwt/jwt/v5"
-	"golang.org/x/time/rate"
 )
 
 const (
-	// Refresh is how often a key set is read again, and so how long a withdrawn key may last.
-	Refresh = 5 * time.Minute
-	// A token that names an unknown key has the set read at once: up to rereads times, and then once every rereadPause.
-	rereads, rereadPause = 3, 5 * time.Second
-	fetchWait            = 2 * time.Second
+	maxTokenBytes = 8 << 10
+	// Leeway allows for the difference between an issuer's clock and the node's.
+	Leeway       = 5 * time.Second
+	leastKeyBits = 2048
+	// recheck is how long a verified token is taken without another look at its key.
+	recheck = time.Minute
 )
 
-// ErrNoKeys means that an issuer's keys have never been read, so its tokens cannot be judged.
-var ErrNoKeys = errors.New("its issuer's published keys could not be read")
+// publicKeyMethods leaves out those of a shared secret, which a published key must never serve as.
+var publicKeyMethods = []string{"RS256", "RS384", "RS512", "PS256", "PS384", "PS512", "ES256", "ES384", "ES512", "EdDSA"}
+
+// Issuer is one whose tokens are taken.
+type Issuer struct {
+	// Name is the "iss" of its tokens.
+	Name string
+	// KeysURL is where it publishes its keys. Without one, Key is its only key.
+	KeysURL string
+	Key     *rsa.PublicKey
+	// Audiences has at least one name, and a token's "aud" must include one of them.
+	Audiences []string
+	// Methods are the algorithms that it may sign with. The default is any with a public key.
+	Methods []string
+}
+
+// Verify checks a token and fills in its claims. The caller may remember the outcome until the time that it returns.
+// It waits, for keysWait at most, only if the token names a key that is not known yet.
+func (k *Keys) Verify(text string, by Issuer, claims jwt.Claims, now time.Time) (until time.Time, err error) {
+	if len(text) > maxTokenBytes {
+		return until, fmt.Errorf("it is over %d bytes", maxTokenBytes)
+	}
+	if by.Methods == nil {
+		by.Methods = publicKeyMethods
+	}
+	_, err = jwt.ParseWithClaims(text, claims, func(t *jwt.Token) (any, error) { return k.keysFor(by, t) },
+		jwt.WithValidMethods(by.Methods), jwt.WithExpirationRequired(), jwt.WithLeeway(Leeway), jwt.WithTimeFunc(func() time.Time { return now }))
+	if err != nil {
+		return until, err
+	}
+	audiences, _ := claims.GetAudience()
+	if !slices.ContainsFunc(audiences, func(name string) bool { return slices.Contains(by.Audiences, name) }) {
+		return until, fmt.Errorf("its aud must include one of %q", by.Audiences)
+	}
+	expires, _ := claims.GetExpirationTime() // The parser has required it.
+	return now.Add(min(expires.Sub(now), recheck)), nil
+}
+
+// keysFor returns the keys that may have signed a token.
+func (k *Keys) keysFor(by Issuer, t *jwt.Token) (set jwt.VerificationKeySet, err error) {
+	if name, _ := t.Claims.GetIssuer(); name != by.Name {
+		return set, fmt.Errorf("its iss must be %q", by.Name)
+	}
+	set.Keys = []jwt.VerificationKey{by.Key}
+	if by.KeysURL != "" {
+		if set, err = k.follow(by.KeysURL).find(t); err != nil {
+			return set, err
+		}
+	}
+	set.Keys = slices.DeleteFunc(set.Keys, func(k jwt.VerificationKey) bool {
+		key, isRSA := k.(*rsa.PublicKey)
+		return isRSA && (key == nil || key.N.BitLen() < leastKeyBits)
+	})
+	if len(set.Keys) == 0 {
+		return set, fmt.Errorf("its issuer has no RSA key of %d bits or more", leastKeyBits)
+	}
+	return set, nil
+}
 
 // CheckURL refuses a URL that would carry tokens or keys in the clear.
 func CheckURL(text string) error {
@@ -38,56 +92,4 @@ func CheckURL(text string) error {
 		return errors.New("must be https, unless it is on loopback")
 	}
 	return nil
-}
-
-// Keys holds JSON Web Key Sets by URL. Each is first read when a token needs it, and
-// its last good copy is kept while its server is down.
-type Keys struct {
-	ctx    context.Context
-	stop   context.CancelFunc
-	logger *slog.Logger
-	sets   sync.Map // of func() (keyfunc.Keyfunc, error)
-}
-
-// NewKeys returns an empty set of sets. The caller must Close it.
-func NewKeys(logger *slog.Logger) *Keys {
-	ctx, stop := context.WithCancel(context.Background())
-	return &Keys{ctx: ctx, stop: stop, logger: logger}
-}
-
-// Close stops the refreshing.
-func (k *Keys) Close() { k.stop() }
-
-// Find returns the key in the set at a URL that a token names. For a token that
-// names none, it returns them all.
-func (k *Keys) Find(setURL string, t *jwt.Token) (found jwt.VerificationKeySet, err error) {
-	open, _ := k.sets.LoadOrStore(setURL, sync.OnceValues(func() (keyfunc.Keyfunc, error) { return k.open(setURL) }))
-	set, err := open.(func() (keyfunc.Keyfunc, error))()
-	if err != nil {
-		return found, errors.Join(ErrNoKeys, err)
-	}
-	key, err := set.Keyfunc(t)
-	if all, _ := set.Storage().KeyReadAll(k.ctx); len(all) == 0 {
-		_, _ = set.Storage().KeyRead(k.ctx, "") // An unknown key has the set read again.
-		return found, ErrNoKeys
-	} else if several, ok := key.(jwt.VerificationKeySet); ok {
-		return several, err
-	}
-	return jwt.VerificationKeySet{Keys: []jwt.VerificationKey{key}}, err
-}
-
-func (k *Keys) open(setURL string) (keyfunc.Keyfunc, error) {
-	if err := CheckURL(setURL); err != nil {
-		return nil, err
-	}
-	return keyfunc.NewDefaultOverrideCtx(k.ctx, []string{setURL}, keyfunc.Override{
-		// A redirect could lead to a host that nobody agreed to.
-		Client:      &http.Client{Timeout: fetchWait, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }},
-		HTTPTimeout: fetchWait, RateLimitWaitMax: fetchWait, RefreshInterval: Refresh, RefreshUnknownKID: rate.NewLimiter(rate.Every(rereadPause), rereads),
-		RefreshErrorHandlerFunc: func(string) func(context.Context, error) {
-			return func(_ context.Context, err error) {
-				k.logger.Warn("an issuer's published keys could not be read", "url", setURL, "error", err)
-			}
-		},
-	})
 }

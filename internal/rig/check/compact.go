@@ -104,6 +104,9 @@ func (r *Recorder) sightCompact(who Caller, record []byte) (_ uint32, ok bool) {
 	if in.name("its provider", "another") == "another" {
 		names = append(names, in.text()...)
 	}
+	if e.Kind == "hazard" {
+		in.take(16) // The flight that it is about.
+	}
 	r.scanForMarkers(who, "a compact reservation", names)
 	p := &plan{}
 	for len(in.rest) > 0 {

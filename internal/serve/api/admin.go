@@ -9,21 +9,19 @@ import (
 	"github.com/airpact/airpact/internal/rules/charter"
 )
 
-func credentialOutput(c *provider.Credential) client.Credential {
-	return client.Credential{ID: c.ID, Operator: c.Operator, MaxPriority: c.MaxPriority, Authority: c.Authority, Issued: c.Issued, Token: c.Token}
-}
-
 func (s *Server) issueCredential(ctx context.Context, c *Call) error {
 	var in client.CredentialRequest
 	if err := c.Decode(ctx, &in); err != nil {
 		return err
 	}
-	issued, err := s.provider.Issue(ctx, c.Caller, provider.Credential{Operator: in.Operator, MaxPriority: in.MaxPriority, Authority: in.Authority})
+	issued, err := s.provider.Issue(ctx, c.Caller, client.Credential{
+		Operator: in.Operator, MaxPriority: in.MaxPriority, Authority: in.Authority, ReadOnly: in.ReadOnly, Custody: in.Custody, Expires: in.Expires.UTC(),
+	})
 	if err != nil {
 		return err
 	}
 	s.config.Logger.Info("issued a credential", "credential", issued.ID, "max_priority", issued.MaxPriority)
-	return c.JSON(http.StatusCreated, credentialOutput(issued))
+	return c.JSON(http.StatusCreated, issued)
 }
 
 func (s *Server) revokeCredential(ctx context.Context, c *Call) error {
@@ -39,11 +37,28 @@ func (s *Server) listCredentials(ctx context.Context, c *Call) error {
 	if err != nil {
 		return err
 	}
-	page := client.CredentialList{Next: next}
-	for i := range list {
-		page.Credentials = append(page.Credentials, credentialOutput(&list[i]))
+	return c.JSON(http.StatusOK, client.CredentialList{Credentials: list, Next: next})
+}
+
+func (s *Server) getLogins(ctx context.Context, c *Call) error {
+	logins, err := s.provider.Logins(ctx, c.Caller)
+	if err != nil {
+		return err
 	}
-	return c.JSON(http.StatusOK, page)
+	return c.JSON(http.StatusOK, logins)
+}
+
+func (s *Server) putLogins(ctx context.Context, c *Call) error {
+	var in client.Logins
+	if err := c.Decode(ctx, &in); err != nil {
+		return err
+	}
+	logins, err := s.provider.SetLogins(ctx, c.Caller, in)
+	if err != nil {
+		return err
+	}
+	s.config.Logger.Info("changed who may log in", "issuer", logins.Issuer)
+	return c.JSON(http.StatusOK, logins)
 }
 
 func (s *Server) getCharter(ctx context.Context, c *Call) error {

@@ -107,6 +107,9 @@ func appendCompact(dst []byte, e *index.Entry, volumes []int) []byte {
 	} else {
 		dst = compact.AppendText(append(dst, 1), e.Custodian)
 	}
+	if e.Kind == index.Hazard {
+		dst = append(dst, e.Flight[:]...)
+	}
 	var pen compact.Pen
 	for _, i := range volumes {
 		dst = e.Plan.AppendVolumeCompact(dst, i, &pen)

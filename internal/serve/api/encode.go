@@ -75,6 +75,9 @@ func appendReservation(dst []byte, e *index.Entry, volumes []int) []byte {
 	dst = appendName(append(dst, `,"kind":`...), e.Kind.String())
 	dst = appendString(append(dst, `,"provider":`...), e.Owner)
 	dst = strconv.AppendInt(append(dst, `,"priority":`...), int64(e.Priority), 10)
+	if e.Kind == index.Hazard && e.Flight != (index.ID{}) {
+		dst = appendID(append(dst, `,"reservation":`...), e.Flight)
+	}
 	return append(appendVolumes(append(appendStanding(dst, e), ','), e.Plan, volumes), '}')
 }
 

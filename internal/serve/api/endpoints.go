@@ -31,8 +31,12 @@ func (s *Server) routes() map[string]Route {
 		"POST /v1/flights/{id}/positions":      {Serve: s.reportPosition, Class: Urgent},
 		"GET /v1/flights/{id}/positions":       {Serve: s.getPosition},
 		"POST /v1/reservations/{id}/positions": {Serve: withPass(s.reportWithPass), Class: Urgent, Access: Public},
-		"GET /v1/reservations/{id}/positions":  {Serve: withUUID(s.getReservationPosition), Access: ProviderOnly},
+		"GET /v1/reservations/{id}/positions":  {Serve: withUUID(s.getReservationPosition)},
 		"POST /v1/reservations/{id}/end":       {Serve: withPass(s.endWithSecret), Class: Urgent, Access: Public},
+
+		"GET /v1/custody":                    {Serve: s.listCustody, Query: page},
+		"GET /v1/custody/events":             {Serve: s.watchCustody, Lasting: true},
+		"POST /v1/reservations/{id}/declare": {Serve: fenced(withUUID(s.declareInCustody)), Class: Urgent},
 
 		"GET /v1/reservations/{id}":    {Serve: withUUID(s.getReservation), ReadsIndex: true},
 		"PUT /v1/reservations/{id}":    {Serve: fenced(demanding(withUUID(s.putReservation))), Class: Write, Prioritised: true, Access: ProviderOnly, Query: clearing},
@@ -46,9 +50,9 @@ func (s *Server) routes() map[string]Route {
 		"GET /v1/reservations/{id}/receipt": {Serve: withUUID(s.getReceipt)},
 
 		"GET /v1/subscriptions":         {Serve: s.listSubscriptions, Query: page},
-		"PUT /v1/subscriptions/{id}":    {Serve: fenced(s.putSubscription), Class: Write},
+		"PUT /v1/subscriptions/{id}":    {Serve: fenced(s.putSubscription), Class: Write, Subscribes: true},
 		"GET /v1/subscriptions/{id}":    {Serve: s.getSubscription},
-		"DELETE /v1/subscriptions/{id}": {Serve: fenced(s.deleteSubscription), Class: Write},
+		"DELETE /v1/subscriptions/{id}": {Serve: fenced(s.deleteSubscription), Class: Write, Subscribes: true},
 		"GET /v1/events":                {Serve: s.getEvents, Lasting: true, Query: []string{"subscription", "flights", "after"}},
 
 		"GET /v1/operators":                   {Serve: s.listOperators, Access: ProviderOnly, Query: page, WithoutPool: true},
@@ -61,6 +65,8 @@ func (s *Server) routes() map[string]Route {
 		"GET /v1/credentials":         {Serve: s.listCredentials, Access: ProviderOnly, Query: page, WithoutPool: true},
 		"POST /v1/credentials":        {Serve: fenced(s.issueCredential), Class: Write, Access: ProviderOnly, WithoutPool: true},
 		"DELETE /v1/credentials/{id}": {Serve: s.revokeCredential, Class: Urgent, Access: ProviderOnly, WithoutPool: true},
+		"GET /v1/logins":              {Serve: s.getLogins, Access: ProviderOnly, WithoutPool: true},
+		"PUT /v1/logins":              {Serve: fenced(s.putLogins), Class: Urgent, Access: ProviderOnly},
 		"GET /v1/charter":             {Serve: s.getCharter, WithoutBook: true},
 		"POST /v1/charter/amendments": {Serve: changeSeats(s, (*charter.Charter).Amended, s.provider.Amend), Class: Urgent, Access: ProviderOnly, WithoutBook: true},
 		"POST /v1/charter/updates":    {Serve: changeSeats(s, (*charter.Charter).Updated, s.provider.Update), Class: Urgent, Access: ProviderOnly, WithoutBook: true},

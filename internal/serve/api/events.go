@@ -30,7 +30,7 @@ type stream struct {
 }
 
 func (s *Server) getEvents(ctx context.Context, c *Call) error {
-	options := feed.Options{Operator: c.Caller.Operator, Subscriptions: c.Query["subscription"]}
+	options := feed.Options{Operator: c.Caller.Subscriber(), Subscriptions: c.Query["subscription"]}
 	// A browser cannot set the header on its first try, and does on later ones.
 	if text := cmp.Or(c.Request.Header.Get("Last-Event-ID"), c.Query.Get("after")); text != "" {
 		after, err := feed.ParseCursor(text)
@@ -94,7 +94,9 @@ func (s *stream) run() {
 			return
 		case beatDue.Swap(false):
 			heartbeat.Reset(heartbeatInterval)
-			err = s.sendHeartbeat(ctx)
+			if err = s.renew(ctx); err == nil {
+				err = s.sendChanges(true)
+			}
 		default:
 			err = s.sendChanges(false)
 		}
@@ -113,15 +115,23 @@ func (s *stream) write(text []byte) error {
 	return s.control.Flush()
 }
 
+// awaitTurn never refuses a stream. Its operator's overload makes it late.
+func (s *stream) awaitTurn() error {
+	for s.call.ticket.Work() != nil {
+		if err := cmp.Or(s.call.Request.Context().Err(), s.call.server.stopping.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // sendChanges sends one chunk. If there may be more, the reader is left ready,
 // so that a stream that is always busy still takes its other turns.
 // With mark, or if its subscriptions have changed, it ends by saying how far the stream
 // has come. That is an id with no data, from which any client resumes, although it sees no event.
 func (s *stream) sendChanges(mark bool) error {
-	for s.call.ticket.Work() != nil { // A stream is never refused. Its operator's overload makes it late.
-		if err := cmp.Or(s.call.Request.Context().Err(), s.call.server.stopping.Err()); err != nil {
-			return err
-		}
+	if err := s.awaitTurn(); err != nil {
+		return err
 	}
 	buffer := takeBuffer()
 	out, events, before := *buffer, 0, s.reader.Cursor()
@@ -169,12 +179,16 @@ func (s *stream) sendNews() error {
 	return s.write(out)
 }
 
-// sendHeartbeat says how far the stream has come, unless the credential has been revoked.
-func (s *stream) sendHeartbeat(ctx context.Context) error {
+// renew lets the stream go on, unless its credential has expired, been revoked or lost a right.
+func (s *stream) renew(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, requestWait)
 	defer cancel()
+	was := s.call.Caller
 	if err := s.call.authenticate(ctx); err != nil {
 		return err
 	}
-	return cmp.Or(s.extend(), s.sendChanges(true))
+	if now := s.call.Caller; now.Subscriber() != was.Subscriber() || now.Custody != was.Custody {
+		return errNoCredential
+	}
+	return s.extend()
 }

@@ -80,6 +80,9 @@ func detailsOf(details jsontext.Value) ([]byte, error) {
 
 func (c *Call) answerFlight(status int, flight *provider.Flight, err error) error {
 	if err == nil {
+		if c.Caller.ReadOnly { // With these, anyone can report for the flight or end it.
+			flight.Pass, flight.EndSecret = "", ""
+		}
 		c.beginVersion(status, flight.Entry)
 		c.out = appendFlight(c.out, flight)
 		c.out = append(appendArrivals(c.out[:len(c.out)-1], c.arrivals[int(flight.Entry.Alternative)], flight.Entry.Delay), '}')

@@ -97,17 +97,7 @@ paths:
       summary: Say that a flight in the air has left its plan, or is back inside it
       description: Each volume must lie within 2 km of the drone, plus 30 m for each second from its last report to the volume's start.
       parameters: [$ref: "#/components/parameters/basis"]
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              additionalProperties: false
-              required: [state]
-              properties:
-                state: {type: string, enum: [nonconforming, contingent, activated]}
-                volumes: {$ref: "#/components/schemas/Volumes"}
+      requestBody: {$ref: "#/components/requestBodies/Declaration"}
       responses:
         "200": {$ref: "#/components/responses/Flight"}
         "409": {$ref: "#/components/responses/Refusal"}
@@ -297,7 +287,7 @@ paths:
     parameters: [$ref: "#/components/parameters/uuid"]
     get:
       operationId: getReservationPosition
-      summary: The latest position of a flight that the provider owns or has custody of (the provider's credential)
+      summary: The latest position of a flight in custody (a credential for custody), or of one that the provider owns (its own credential)
       responses:
         "200": {$ref: "#/components/responses/Position"}
         default: {$ref: "#/components/responses/Error"}
@@ -308,6 +298,47 @@ paths:
       requestBody: {$ref: "#/components/requestBodies/Position"}
       responses:
         "200": {$ref: "#/components/responses/Conformance"}
+        "409": {$ref: "#/components/responses/Refusal"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/custody:
+    get:
+      operationId: listCustody
+      summary: List the flights in the air of which the provider has custody (a credential for custody)
+      parameters: [$ref: "#/components/parameters/page"]
+      responses:
+        "200":
+          description: One page, in the order of the reservations' ids.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [reservations]
+                properties:
+                  reservations: {type: array, items: {$ref: "#/components/schemas/Reservation"}}
+                  next: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/custody/events:
+    get:
+      operationId: watchCustody
+      summary: Follow the flights in custody, and their positions (a credential for custody)
+      responses:
+        "200":
+          description: >-
+            Server-sent events, with no cursor. The first is `held`, whose `reservations` lists the ids of all that is in custody.
+            The data of `custody` is a Reservation. `position` has a `reservation` (its id), `point`, `altitude_m` and `time`.
+            `released` has a `reservation` and, unless the flight is over, its new `custodian`.
+          content: {text/event-stream: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/reservations/{id}/declare:
+    parameters: [$ref: "#/components/parameters/uuid"]
+    post:
+      operationId: declareInCustody
+      summary: Declare a flight in custody nonconforming or contingent (a credential for custody)
+      parameters: [$ref: "#/components/parameters/basis"]
+      requestBody: {$ref: "#/components/requestBodies/Declaration"}
+      responses:
+        "200": {$ref: "#/components/responses/Reservation"}
         "409": {$ref: "#/components/responses/Refusal"}
         default: {$ref: "#/components/responses/Error"}
   /v1/reservations/{id}/end:
@@ -559,6 +590,9 @@ paths:
                 operator: {type: string, description: Credentials of one operator share its flights and subscriptions.}
                 max_priority: {type: integer, minimum: 0}
                 authority: {type: string, description: The id of an authority in the charter.}
+                read_only: {type: boolean, description: "It may change nothing but subscriptions of its own, and is not shown a flight's `pass` or `end_secret`."}
+                custody: {type: boolean, description: "It may watch the flights in the provider's custody and, unless it is read-only, declare one off nominal."}
+                expires: {$ref: "#/components/schemas/Time"}
       responses:
         "201":
           description: The only answer that shows the token.
@@ -571,6 +605,27 @@ paths:
       summary: Revoke a credential (the provider's credential)
       responses:
         "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/logins:
+    get:
+      operationId: getLogins
+      summary: Read whose logins are taken (the provider's credential)
+      responses:
+        "200":
+          description: The settings.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Logins"}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: setLogins
+      summary: Say whose logins are taken, at every node (the provider's credential)
+      parameters: [$ref: "#/components/parameters/basis"]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Logins"}}}
+      responses:
+        "200":
+          description: The settings, with their defaults filled in.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Logins"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/rotations:
     post:
@@ -712,7 +767,7 @@ paths:
           content: {text/plain: {}}
 components:
   securitySchemes:
-    credential: {type: http, scheme: bearer, description: "An operator's credential, or the provider's own."}
+    credential: {type: http, scheme: bearer, description: "An operator's credential, a token from the provider's OpenID Connect issuer, or the provider's own credential."}
     pass: {type: http, scheme: bearer, description: "The flight's `pass`, good at any provider."}
   parameters:
     above: {name: above, in: query, description: "Show the answer's heights above this. Any call whose answer has volumes takes it, but for events and receipts.", schema: {$ref: "#/components/schemas/Above"}}
@@ -787,6 +842,17 @@ components:
     Position:
       required: true
       content: {application/json: {schema: {$ref: "#/components/schemas/Position"}}}
+    Declaration:
+      required: true
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [state]
+            properties:
+              state: {type: string, enum: [nonconforming, contingent, activated]}
+              volumes: {$ref: "#/components/schemas/Volumes"}
     SignedChange:
       required: true
       description: The file that `airpact charter` writes.
@@ -1040,6 +1106,7 @@ components:
         state: {$ref: "#/components/schemas/State"}
         token: {type: string}
         custodian: {type: string}
+        reservation: {type: string, format: uuid, description: "On a hazard, the flight that it is about."}
         volumes: {$ref: "#/components/schemas/Volumes"}
         assurance: {$ref: "#/components/schemas/Assurance"}
     Assurance:
@@ -1228,8 +1295,35 @@ components:
         operator: {type: string}
         max_priority: {type: integer}
         authority: {type: string}
+        read_only: {type: boolean}
+        custody: {type: boolean}
+        expires: {$ref: "#/components/schemas/Time"}
         issued: {$ref: "#/components/schemas/Time"}
         token: {type: string}
+    Logins:
+      type: object
+      additionalProperties: false
+      description: The OpenID Connect issuer whose tokens are taken as credentials. An empty object takes none.
+      properties:
+        issuer: {type: string, description: "Its URL, as in a token's `iss`."}
+        audience: {type: string, description: "A token's `aud` must include this."}
+        keys_url: {type: string, description: "Where it publishes its keys. If this is left out, the node asks the issuer."}
+        operator_claim: {type: string, description: "The claim, or path of claims, that names the operator. The default is `sub`."}
+        roles_claim: {type: string, description: "The one that names its roles. The default is `roles`."}
+        roles:
+          type: array
+          maxItems: 100
+          description: The first that a token names gives its rights, and a token that names none gets 403. Without any, every login may use priority 0.
+          items:
+            type: object
+            additionalProperties: false
+            required: [name]
+            properties:
+              name: {type: string}
+              max_priority: {type: integer, minimum: 0}
+              authority: {type: string}
+              read_only: {type: boolean}
+              custody: {type: boolean}
     Status:
       type: object
       additionalProperties: false

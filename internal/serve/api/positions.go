@@ -125,23 +125,27 @@ func (s *Server) endWithSecret(ctx context.Context, c *Call, id index.ID) error 
 }
 
 func (s *Server) declare(ctx context.Context, c *Call) error {
+	state, hazard, err := c.readDeclaration(ctx)
+	if err != nil {
+		return err
+	}
+	flight, err := s.provider.Declare(ctx, c.Caller, c.id(), state, hazard)
+	return c.answerFlight(http.StatusOK, flight, err)
+}
+
+func (c *Call) readDeclaration(ctx context.Context) (_ index.State, hazard *geo.Plan, err error) {
 	var in struct {
 		State   string       `json:"state"`
 		Volumes volumesInput `json:"volumes"`
 	}
-	err := c.Decode(ctx, &in)
-	var hazard *geo.Plan
+	err = c.Decode(ctx, &in)
 	if err == nil && in.Volumes != nil {
 		hazard, err = in.Volumes.plan(c.server.config.Terrain)
 	}
-	if err != nil {
-		return err
-	}
 	for _, state := range []index.State{index.Activated, index.Nonconforming, index.Contingent} {
-		if in.State == state.String() {
-			flight, err := s.provider.Declare(ctx, c.Caller, c.id(), state, hazard)
-			return c.answerFlight(http.StatusOK, flight, err)
+		if in.State == state.String() || err != nil {
+			return state, hazard, err
 		}
 	}
-	return invalid("state", "must be nonconforming, contingent or activated")
+	return 0, nil, invalid("state", "must be nonconforming, contingent or activated")
 }

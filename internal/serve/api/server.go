@@ -101,7 +101,10 @@ type Handler func(ctx context.Context, c *Call) error
 // Route describes one endpoint.
 type Route struct {
 	Access Access
-	Class  Class
+	// Class is Read only for a route that changes nothing, which read-only credentials may call.
+	Class Class
+	// Subscribes marks a route that changes only the caller's subscriptions, which they may call too.
+	Subscribes bool
 	// Prioritised marks a Write that may be an emergency. Its handler calls Classify.
 	Prioritised bool
 	// Query lists the parameters that it takes. Any other is refused, unless AnyQuery is set.
@@ -235,6 +238,9 @@ func (c *Call) admit(ctx context.Context) error {
 	c.tellLoad()
 	if c.route.Access == ProviderOnly && !c.Caller.Provider {
 		return errNotProvider
+	}
+	if c.Caller.ReadOnly && c.route.Class != Read && !c.route.Subscribes {
+		return Fail(http.StatusForbidden, "read_only", "this credential is read-only")
 	}
 	limits := c.Caller.Limits
 	caller := admission.Caller{Name: c.Caller.Operator, RequestsPerSecond: limits.RequestsPerSecond, Streams: limits.Streams}

@@ -30,10 +30,10 @@ func (s *Server) putSubscription(ctx context.Context, c *Call) error {
 	if area.Vertices() > feed.MaxVertices {
 		return invalid("area.polygon", fmt.Sprintf("has more than %d vertices", feed.MaxVertices))
 	}
-	if limit := c.Caller.Limits.Subscriptions; s.config.Feed.Full(c.Caller.Operator, c.id(), limit) {
+	if limit := c.Caller.Limits.Subscriptions; s.config.Feed.Full(c.Caller.Subscriber(), c.id(), limit) {
 		return provider.OverLimit("subscriptions", limit)
 	}
-	subscription, created, err := s.config.Feed.Put(ctx, s.provider.WriteRecord, c.Caller.Operator, c.id(), area, cmp.Or(lifetime, feed.DefaultLifetime))
+	subscription, created, err := s.config.Feed.Put(ctx, s.provider.WriteRecord, c.Caller.Subscriber(), c.id(), area, cmp.Or(lifetime, feed.DefaultLifetime))
 	if err != nil {
 		return err
 	}
@@ -46,7 +46,7 @@ func (s *Server) getSubscription(ctx context.Context, c *Call) error {
 	if err := provider.CheckName("id", c.id()); err != nil {
 		return err
 	}
-	subscription, err := s.config.Feed.Get(ctx, c.Caller.Operator, c.id())
+	subscription, err := s.config.Feed.Get(ctx, c.Caller.Subscriber(), c.id())
 	if err != nil {
 		return err
 	}
@@ -59,7 +59,7 @@ func (s *Server) deleteSubscription(ctx context.Context, c *Call) error {
 	if err := provider.CheckName("id", c.id()); err != nil {
 		return err
 	}
-	if err := s.config.Feed.Delete(ctx, s.provider.WriteRecord, c.Caller.Operator, c.id()); err != nil {
+	if err := s.config.Feed.Delete(ctx, s.provider.WriteRecord, c.Caller.Subscriber(), c.id()); err != nil {
 		return err
 	}
 	return answerEmpty(ctx, c)
@@ -72,7 +72,7 @@ func (s *Server) listSubscriptions(ctx context.Context, c *Call) error {
 	}
 	var list []*feed.Subscription
 	next := ""
-	err := s.config.Feed.List(ctx, c.Caller.Operator, page, func(subscription *feed.Subscription) bool {
+	err := s.config.Feed.List(ctx, c.Caller.Subscriber(), page, func(subscription *feed.Subscription) bool {
 		if len(list) == provider.PageSize {
 			next = list[len(list)-1].ID
 		} else {

@@ -105,15 +105,18 @@ func (c *console) session(_ context.Context, call *api.Call) error {
 		usage := c.Index.Usage(p.ID)
 		members = append(members, member{p.ID, p.Name, p.Region, usage.Entries, usage.Volumes})
 	}
+	who := call.Caller
 	return call.JSON(http.StatusOK, struct {
 		Operator    string   `json:"operator"`
 		IsProvider  bool     `json:"is_provider"`
+		Custody     bool     `json:"custody"`
+		ReadOnly    bool     `json:"read_only"`
 		MaxPriority int      `json:"max_priority"`
 		Providers   []member `json:"providers"`
 		Changes     uint64   `json:"changes"`
 		Troubles    troubles `json:"troubles"`
 		Streets     *Streets `json:"streets,omitempty"`
-	}{call.Caller.Operator, call.Caller.Provider, call.Caller.MaxPriority, members, c.Index.Cursor(), c.troubles(call.Caller), c.Streets})
+	}{who.Operator, who.Provider, who.Provider || who.Custody, who.ReadOnly, who.MaxPriority, members, c.Index.Cursor(), c.troubles(who), c.Streets})
 }
 
 // flight gives the caller's own id for a reservation. For anyone else's it gives "".

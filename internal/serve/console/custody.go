@@ -23,13 +23,9 @@ type ward struct {
 }
 
 func (c *console) custody(_ context.Context, call *api.Call) error {
-	if err := call.Costly(); err != nil {
-		return err
-	}
 	own, wards := c.Provider.ID(), []ward{}
-	entries, _ := c.Index.All()
-	for e := range entries {
-		if e.Custodian == own && e.Owner != own && e.State.Flying() {
+	for _, e := range c.Provider.Wards() {
+		if e.Owner != own {
 			wards = append(wards, ward{e.ID.String(), e.Owner, e.State.String(), urgency(e.State)})
 		}
 	}

@@ -3,7 +3,6 @@ package token
 import (
 	"crypto/rsa"
 	"errors"
-	"fmt"
 	"net/netip"
 	"net/url"
 	"slices"
@@ -17,13 +16,8 @@ import (
 	"github.com/airpact/airpact/internal/rules/charter"
 )
 
-const (
-	maxBytes = 8 << 10
-	// cached is how many verified tokens are remembered.
-	cached = 4096
-	// leeway allows for the difference between an issuer's clock and the node's.
-	leeway = 5 * time.Second
-)
+// cached is how many verified tokens are remembered.
+const cached = 4096
 
 // Caller is the bearer of a good token.
 type Caller struct {
@@ -78,11 +72,7 @@ func (v *Verifier) Verify(text string, now time.Time) (*Caller, error) {
 		return caller, nil
 	}
 	var said claims
-	parser := jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodRS256.Name}), jwt.WithExpirationRequired(),
-		jwt.WithLeeway(leeway), jwt.WithTimeFunc(func() time.Time { return now }))
-	if len(text) > maxBytes {
-		return nil, fmt.Errorf("it is over %d bytes", maxBytes)
-	} else if _, _, err := parser.ParseUnverified(text, &said); err != nil {
+	if _, _, err := jwt.NewParser().ParseUnverified(text, &said); err != nil {
 		return nil, err
 	}
 	err := errors.New("the charter names no such issuer for its subject")
@@ -91,7 +81,7 @@ func (v *Verifier) Verify(text string, now time.Time) (*Caller, error) {
 			continue
 		}
 		var caller *Caller
-		if caller, err = v.check(parser, text, i, now); err == nil {
+		if caller, err = v.check(text, i, now); err == nil {
 			v.good.Add(strings.Clone(text), caller)
 			return caller, nil
 		}
@@ -109,44 +99,21 @@ func (v *Verifier) vouches(issuer charter.Issuer, subject string) bool {
 	})
 }
 
-func (v *Verifier) check(parser *jwt.Parser, text string, i int, now time.Time) (*Caller, error) {
+func (v *Verifier) check(text string, i int, now time.Time) (*Caller, error) {
 	issuer := v.Charter.Standard.Issuers[i]
 	var c claims
-	if _, err := parser.ParseWithClaims(text, &c, func(t *jwt.Token) (any, error) { return v.keysFor(i, t) }); err != nil {
+	recheck, err := v.published.Verify(text, issuers.Issuer{
+		Name: issuer.Name, KeysURL: issuer.KeysURL, Key: v.keys[i],
+		Audiences: slices.Concat(v.hosts, issuer.Audiences), Methods: []string{jwt.SigningMethodRS256.Name},
+	}, &c, now)
+	if err != nil {
 		return nil, err
-	}
-	switch ours := func(host string) bool {
-		return slices.Contains(v.hosts, host) || slices.Contains(issuer.Audiences, host)
-	}; {
-	case c.ExpiresAt.Sub(now) > MaxLife+leeway:
+	} else if c.ExpiresAt.Sub(now) > MaxLife+issuers.Leeway {
 		return nil, errors.New("it must expire within an hour")
-	case !slices.ContainsFunc(c.Audience, ours):
-		return nil, errors.New("its aud is neither a host of this provider's nodes nor one of its issuer's audiences in the charter")
 	}
-	caller := &Caller{Provider: issuer.Provider, Subject: c.Subject, scopes: strings.Fields(c.Scope), recheck: c.ExpiresAt.Time}
-	if issuer.KeysURL != "" && caller.recheck.Sub(now) > issuers.Refresh { // Its key may be withdrawn.
-		caller.recheck = now.Add(issuers.Refresh)
-	}
+	caller := &Caller{Provider: issuer.Provider, Subject: c.Subject, scopes: strings.Fields(c.Scope), recheck: recheck}
 	if priority, bound := issuer.Priorities[c.Subject]; bound {
 		caller.Priority = new(uint32(priority))
 	}
 	return caller, nil
-}
-
-// keysFor returns the keys of issuer i that may have signed a token.
-func (v *Verifier) keysFor(i int, t *jwt.Token) (set jwt.VerificationKeySet, err error) {
-	set.Keys = []jwt.VerificationKey{v.keys[i]}
-	if published := v.Charter.Standard.Issuers[i].KeysURL; published != "" {
-		if set, err = v.published.Find(published, t); err != nil {
-			return set, err
-		}
-	}
-	set.Keys = slices.DeleteFunc(set.Keys, func(k jwt.VerificationKey) bool {
-		key, _ := k.(*rsa.PublicKey)
-		return key == nil || key.N.BitLen() < keyBits
-	})
-	if len(set.Keys) == 0 {
-		return set, fmt.Errorf("its issuer has no RSA key of %d bits or more", keyBits)
-	}
-	return set, nil
 }

@@ -1,0 +1,42 @@
+package client
+
+import (
+	"context"
+	"net/http"
+)
+
+// Logins names the OpenID Connect issuer whose tokens a provider takes as credentials.
+// The zero value takes none.
+type Logins struct {
+	// Issuer is its URL, as in a token's "iss". A token's "aud" must include Audience.
+	Issuer   string `json:"issuer,omitempty"`
+	Audience string `json:"audience,omitempty"`
+	// KeysURL is where it publishes its keys. If that is left out, the node asks the issuer.
+	KeysURL string `json:"keys_url,omitempty"`
+	// OperatorClaim holds the operator's name, and is "sub" by default. RolesClaim holds the
+	// names of roles, and is "roles" by default. Either may be a path, such as "realm_access.roles".
+	OperatorClaim string `json:"operator_claim,omitempty"`
+	RolesClaim    string `json:"roles_claim,omitempty"`
+	// Roles says what a login may do: the first that its token names decides, and one that names
+	// none is refused. Without any, every login is an operator that may use priority 0.
+	Roles []Role `json:"roles,omitempty"`
+}
+
+// Role gives a login the rights that a CredentialRequest gives a credential.
+type Role struct {
+	Name        string `json:"name"`
+	MaxPriority int    `json:"max_priority,omitzero"`
+	Authority   string `json:"authority,omitempty"`
+	ReadOnly    bool   `json:"read_only,omitzero"`
+	Custody     bool   `json:"custody,omitzero"`
+}
+
+// Logins reads the provider's settings for logins. It needs the provider's own credential.
+func (c *Client) Logins(ctx context.Context) (*Logins, error) {
+	return call[Logins](ctx, c, Request{Method: http.MethodGet, Path: "/v1/logins"})
+}
+
+// SetLogins replaces them at every node of the provider, for tokens old and new.
+func (c *Client) SetLogins(ctx context.Context, logins Logins) (*Logins, error) {
+	return call[Logins](ctx, c, Request{Method: http.MethodPut, Path: "/v1/logins", Body: &logins})
+}

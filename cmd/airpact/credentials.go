@@ -1,0 +1,139 @@
+package main
+
+// This file has the commands by which a provider says who may call it.
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/airpact/airpact/client"
+)
+
+func credentialsCommand() *cobra.Command {
+	return parentCommand("credentials", "Issue and revoke a provider's credentials, and take logins from its issuer",
+		credentialsIssueCommand(), credentialsListCommand(), credentialsRevokeCommand(), credentialsLoginsCommand())
+}
+
+func credentialsIssueCommand() *cobra.Command {
+	var (
+		o    operator
+		want client.CredentialRequest
+	)
+	cmd := &cobra.Command{
+		Use:     "issue OPERATOR",
+		Short:   "Issue a credential, and print its token",
+		Example: "  airpact credentials issue acme --dir corvid --read-only --for 720h > acme.token",
+		Args:    cobra.ExactArgs(1),
+	}
+	flags := cmd.Flags()
+	flags.IntVar(&want.MaxPriority, "max-priority", 0, "the highest priority that it may use")
+	flags.StringVar(&want.Authority, "authority", "", "the authority in the charter whose restrictions it may publish")
+	flags.BoolVar(&want.ReadOnly, "read-only", false, "let it read and watch, and change nothing")
+	flags.BoolVar(&want.Custody, "custody", false, "let it use 'airpact custody'")
+	life := flags.Duration("for", 0, "how long it lasts, such as 8h (default: until it is revoked)")
+	return o.providerCommand(cmd, func(ctx context.Context, args []string) error {
+		if want.Operator = args[0]; flags.Changed("for") {
+			want.Expires = time.Now().Add(*life)
+		}
+		issued, err := o.client.IssueCredential(ctx, want)
+		if err != nil {
+			return err
+		}
+		return o.show(issued, nil, func() { o.sayf("%s", issued.Token) })
+	})
+}
+
+func credentialsListCommand() *cobra.Command {
+	var o operator
+	cmd := &cobra.Command{Use: "list", Short: "List the issued credentials", Args: cobra.NoArgs}
+	return o.providerCommand(cmd, func(ctx context.Context, _ []string) error {
+		issued, err := collect(o.client.Credentials(ctx))
+		if err != nil {
+			return err
+		}
+		return o.show(client.CredentialList{Credentials: issued}, nil, func() {
+			rows := [][]string{{"ID", "OPERATOR", "EXPIRES", "RIGHTS"}}
+			for _, c := range issued {
+				expires := "never"
+				if !c.Expires.IsZero() {
+					expires = c.Expires.Format(timeLayout)
+				}
+				rows = append(rows, []string{c.ID, c.Operator, expires, rights(c.MaxPriority, c.Authority, c.ReadOnly, c.Custody)})
+			}
+			o.table(rows)
+		})
+	})
+}
+
+func rights(maxPriority int, authority string, readOnly, custody bool) string {
+	words := []string{"priority " + strconv.Itoa(maxPriority)}
+	if readOnly {
+		words[0] = "read-only"
+	}
+	if custody {
+		words = append(words, "custody")
+	}
+	if authority != "" {
+		words = append(words, "authority "+authority)
+	}
+	return strings.Join(words, ", ")
+}
+
+func credentialsRevokeCommand() *cobra.Command {
+	var o operator
+	cmd := &cobra.Command{Use: "revoke ID", Short: "Revoke a credential at every node", Args: cobra.ExactArgs(1)}
+	return o.providerCommand(cmd, func(ctx context.Context, args []string) error {
+		if err := o.client.RevokeCredential(ctx, args[0]); err != nil {
+			return err
+		}
+		return o.show(struct{}{}, nil, func() { o.sayf("Revoked %s.", args[0]) })
+	})
+}
+
+func credentialsLoginsCommand() *cobra.Command {
+	var o operator
+	cmd := &cobra.Command{
+		Use:   "logins [FILE]",
+		Short: "Show which OpenID Connect issuer's tokens are taken, or set that from a JSON file",
+		Long: `Show which OpenID Connect issuer's tokens are taken as credentials. With a file such as
+{"issuer": "https://id.example", "audience": "airpact"}, set that at every node.`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	off := cmd.Flags().Bool("off", false, "take no logins")
+	return o.providerCommand(cmd, func(ctx context.Context, args []string) (err error) {
+		logins := new(client.Logins)
+		switch {
+		case *off:
+			logins, err = o.client.SetLogins(ctx, client.Logins{})
+		case len(args) == 0:
+			logins, err = o.client.Logins(ctx)
+		default:
+			var body []byte
+			if body, err = os.ReadFile(args[0]); err == nil { // The node names whatever is wrong in it.
+				err = o.client.Do(ctx, client.Request{Method: http.MethodPut, Path: "/v1/logins", Body: bytes.TrimPrefix(body, []byte("\ufeff"))}, logins)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		return o.show(logins, nil, func() {
+			if logins.Issuer == "" {
+				o.sayf("This provider takes no logins.")
+				return
+			}
+			rows := [][]string{{"Issuer", logins.Issuer}, {"Audience", logins.Audience}, {"Keys", logins.KeysURL}, {"Operator", "the claim " + logins.OperatorClaim}}
+			for _, r := range logins.Roles {
+				rows = append(rows, []string{fmt.Sprintf("%s in %s", r.Name, logins.RolesClaim), rights(r.MaxPriority, r.Authority, r.ReadOnly, r.Custody)})
+			}
+			o.table(rows)
+		})
+	})
+}

@@ -1,0 +1,199 @@
+package provider
+
+// This file serves the provider in whose custody a flight is. It shows only what the index
+// and position reports carry, so it needs neither the flight's home provider nor its book.
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/airpact/airpact/internal/base/admission"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+// wards holds the flights in the air of which this provider has custody. Only the tracker changes them.
+type wards struct {
+	mu       sync.Mutex
+	entries  map[index.ID]*index.Entry
+	watchers map[*CustodyWatcher]struct{}
+}
+
+// noteCustody takes in the present version of a flight, which is nil if it has gone.
+func (p *Provider) noteCustody(id index.ID, e *index.Entry) {
+	w := &p.wards
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	was, held := w.entries[id], flying(e) && e.Custodian == p.id
+	if held {
+		w.entries[id] = e
+	} else {
+		delete(w.entries, id)
+	}
+	if held != (was != nil) || held && (was.Token != e.Token || was.State != e.State) {
+		w.tell(id, true)
+	}
+}
+
+// moved notes a new position of a flight.
+func (w *wards) moved(id index.ID) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.watchers) > 0 && w.entries[id] != nil {
+		w.tell(id, false)
+	}
+}
+
+func (w *wards) tell(id index.ID, changed bool) {
+	for watcher := range w.watchers {
+		watcher.add(id, changed)
+	}
+}
+
+func (c Caller) mustHaveCustody() error {
+	if !c.Provider && !c.Custody {
+		return forbidden("this needs a credential for custody, or the provider's own")
+	}
+	return nil
+}
+
+// Wards returns the flights in custody as this node last knew them, in no order.
+func (p *Provider) Wards() []*index.Entry {
+	p.wards.mu.Lock()
+	defer p.wards.mu.Unlock()
+	return slices.Collect(maps.Values(p.wards.entries))
+}
+
+// freshWards returns once Wards shows all that was acknowledged before.
+func (p *Provider) freshWards(ctx context.Context, c Caller) error {
+	if err := c.mustHaveCustody(); err != nil {
+		return err
+	}
+	if err := p.Fresh(ctx); err != nil {
+		return err
+	}
+	select {
+	case <-p.tracker.inbox.caughtUp():
+		return nil
+	case <-ctx.Done():
+		return Explain(admission.ErrOverloaded)
+	}
+}
+
+// Custody returns the flights in custody whose ids come after one, in order.
+func (p *Provider) Custody(ctx context.Context, c Caller, after index.ID) ([]*index.Entry, error) {
+	if err := p.freshWards(ctx, c); err != nil {
+		return nil, err
+	}
+	list := slices.DeleteFunc(p.Wards(), func(e *index.Entry) bool { return e.ID.Compare(after) <= 0 })
+	slices.SortFunc(list, func(a, b *index.Entry) int { return a.ID.Compare(b.ID) })
+	return list, nil
+}
+
+// DeclareInCustody is Declare for a flight's custodian. It can raise an alarm, but only the operator can lift one.
+func (p *Provider) DeclareInCustody(ctx context.Context, c Caller, id index.ID, state index.State, volumes *geo.Plan) (*index.Entry, error) {
+	if err := c.mustHaveCustody(); err != nil {
+		return nil, err
+	}
+	if state != index.Nonconforming && state != index.Contingent {
+		return nil, invalid("state", "must be nonconforming or contingent; only the flight's operator can say that it is back inside its plan")
+	}
+	e, err := p.Reservation(ctx, id)
+	switch {
+	case err != nil:
+		return nil, err
+	case e.Kind != index.Reservation || e.Source != index.FromFlight:
+		return nil, notFound("flight")
+	case e.Custodian != p.id:
+		return nil, notCustodian(e)
+	}
+	return p.declare(ctx, e, state, volumes)
+}
+
+// CustodyWatcher follows the flights in custody. It holds only which of them have news,
+// so a reader that falls behind gets the latest of each, and delays nobody.
+type CustodyWatcher struct {
+	p     *Provider
+	ready chan struct{}
+
+	// wards.mu guards the rest. queue has each key of unread once, the oldest first.
+	queue []index.ID
+	// unread is true for a flight that has changed, and false for one that has only moved.
+	unread map[index.ID]bool
+}
+
+// CustodyNews is how one flight now stands.
+type CustodyNews struct {
+	ID index.ID
+	// Entry is nil if the flight has left custody. Custodian then has it, unless that is empty and it is over.
+	Entry     *index.Entry
+	Custodian string
+	// Changed is false if the flight has only moved.
+	Changed bool
+	// Position has a zero Time if this node has had no report.
+	Position Position
+}
+
+// WatchCustody returns the flights that are in custody now, and a watcher that starts with news of each. Close it after use.
+func (p *Provider) WatchCustody(ctx context.Context, c Caller) (held []index.ID, _ *CustodyWatcher, _ error) {
+	if err := p.freshWards(ctx, c); err != nil {
+		return nil, nil, err
+	}
+	w := &CustodyWatcher{p: p, ready: make(chan struct{}, 1), unread: map[index.ID]bool{}}
+	p.wards.mu.Lock()
+	defer p.wards.mu.Unlock()
+	p.wards.watchers[w] = struct{}{}
+	for id := range p.wards.entries {
+		w.add(id, true)
+	}
+	return slices.Clone(w.queue), w, nil
+}
+
+func (w *CustodyWatcher) add(id index.ID, changed bool) {
+	was, queued := w.unread[id]
+	if !queued {
+		w.queue = append(w.queue, id)
+	}
+	w.unread[id] = was || changed
+	signal(w.ready)
+}
+
+// Ready receives a value when Read may have something.
+func (w *CustodyWatcher) Ready() <-chan struct{} { return w.ready }
+
+// Read visits the unread news, the oldest first. If visit returns false, it stops and leaves the watcher ready.
+func (w *CustodyWatcher) Read(visit func(CustodyNews) bool) {
+	for news, ok := w.take(); ok; news, ok = w.take() {
+		if news.Entry != nil {
+			news.Position, _ = w.p.positions.get(news.ID) // A drone need not report.
+		} else if e := w.p.index.Get(news.ID); flying(e) {
+			news.Custodian = e.Custodian
+		}
+		if !visit(news) {
+			signal(w.ready)
+			return
+		}
+	}
+}
+
+func (w *CustodyWatcher) take() (CustodyNews, bool) {
+	w.p.wards.mu.Lock()
+	defer w.p.wards.mu.Unlock()
+	if len(w.queue) == 0 {
+		return CustodyNews{}, false
+	}
+	id := w.queue[0]
+	news := CustodyNews{ID: id, Entry: w.p.wards.entries[id], Changed: w.unread[id]}
+	w.queue = w.queue[1:]
+	delete(w.unread, id)
+	return news, true
+}
+
+// Close stops the news.
+func (w *CustodyWatcher) Close() {
+	w.p.wards.mu.Lock()
+	defer w.p.wards.mu.Unlock()
+	delete(w.p.wards.watchers, w)
+}

@@ -1,0 +1,171 @@
+package provider
+
+// This file takes the tokens of the provider's own OpenID Connect issuer as credentials.
+// The settings are in the book, so they need no rival's vote and no rival sees them.
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/base/admission"
+	"github.com/airpact/airpact/internal/base/issuers"
+)
+
+const (
+	// loginsKey holds client.Logins. Turning logins off leaves an empty one, so that restoring a backup cannot turn them on.
+	loginsKey = "l1"
+	maxRoles  = 100
+	// discoveryWait leaves a request time to save what it has found.
+	discoveryWait = 2 * time.Second
+)
+
+// isLogin reports whether a token has the three parts of a JSON Web Token. An issued credential has two.
+func isLogin(token string) bool { return strings.Count(token, ".") == 2 }
+
+func (p *Provider) localLogins() (logins client.Logins, err error) {
+	value, found, err := p.book.Get(loginsKey)
+	if found {
+		err = json.Unmarshal(value, &logins)
+	}
+	if err != nil {
+		return logins, unavailable(theBook, err)
+	}
+	return logins, nil
+}
+
+// Logins returns the provider's settings for logins.
+func (p *Provider) Logins(ctx context.Context, c Caller) (client.Logins, error) {
+	if err := cmp.Or(c.mustBeProvider(), p.freshBook(ctx)); err != nil {
+		return client.Logins{}, err
+	}
+	return p.localLogins()
+}
+
+// SetLogins replaces those settings, and returns them with their defaults filled in.
+func (p *Provider) SetLogins(ctx context.Context, c Caller, want client.Logins) (client.Logins, error) {
+	err := c.mustBeProvider()
+	if off := want.Issuer+want.Audience+want.KeysURL+want.OperatorClaim+want.RolesClaim == "" && len(want.Roles) == 0; err == nil && !off {
+		err = p.completeLogins(ctx, &want)
+	}
+	if err == nil {
+		value, _ := json.Marshal(want) // It holds only strings, numbers and flags.
+		_, err = p.WriteRecord(ctx, loginsKey, value)
+	}
+	return want, err
+}
+
+func (p *Provider) completeLogins(ctx context.Context, l *client.Logins) error {
+	switch err := issuers.CheckURL(l.Issuer); {
+	case err != nil:
+		return invalid("issuer", "%v", err)
+	case l.Audience == "":
+		return invalid("audience", "is missing; without it, a token that was meant for another service would be taken")
+	case len(l.Roles) > maxRoles:
+		return invalid("roles", "may be %d at most", maxRoles)
+	}
+	if err := p.Fresh(ctx); err != nil {
+		return err
+	}
+	for i, role := range l.Roles {
+		field := fmt.Sprintf("roles[%d].", i)
+		if role.Name == "" {
+			return invalid(field+"name", "is missing")
+		}
+		if err := p.checkRights(field, role.MaxPriority, role.Authority); err != nil {
+			return err
+		}
+	}
+	if l.KeysURL == "" {
+		ctx, cancel := context.WithTimeout(ctx, discoveryWait)
+		defer cancel()
+		admission.Of(ctx).Rest()
+		found, err := issuers.Discover(ctx, l.Issuer)
+		if err != nil {
+			return invalid("issuer", "%v", err)
+		}
+		l.KeysURL = found.KeysURL
+	}
+	if err := issuers.CheckURL(l.KeysURL); err != nil {
+		return invalid("keys_url", "%v", err)
+	}
+	l.OperatorClaim, l.RolesClaim = cmp.Or(l.OperatorClaim, "sub"), cmp.Or(l.RolesClaim, "roles")
+	return nil
+}
+
+// login verifies a token by the local book's settings, which may be stale.
+func (p *Provider) login(token string) (Caller, error) {
+	l, err := p.localLogins()
+	if err != nil {
+		return Caller{}, err
+	} else if l.Issuer == "" {
+		return Caller{}, badLogin("this provider takes no logins")
+	}
+	claims := jwt.MapClaims{}
+	until, err := p.loginKeys.Verify(token, issuers.Issuer{Name: l.Issuer, KeysURL: l.KeysURL, Audiences: []string{l.Audience}}, claims, time.UnixMicro(p.expiryTime()))
+	if errors.Is(err, issuers.ErrNoKeys) {
+		return Caller{}, failure(http.StatusServiceUnavailable, "no_issuer", "the login cannot be judged yet: %v", issuers.ErrNoKeys)
+	} else if err != nil {
+		return Caller{}, badLogin("%v", err)
+	}
+	name, _ := claim(claims, l.OperatorClaim).(string)
+	if name = operatorName(name); CheckName("", name) != nil {
+		return Caller{}, badLogin("its %s must be a text of 1 to %d characters", l.OperatorClaim, MaxNameBytes)
+	}
+	var role client.Role
+	if len(l.Roles) > 0 {
+		named := claim(claims, l.RolesClaim)
+		i := slices.IndexFunc(l.Roles, func(r client.Role) bool { return includes(named, r.Name) })
+		if i < 0 {
+			return Caller{}, forbidden("the login's %s names no role that this provider takes", l.RolesClaim)
+		}
+		role = l.Roles[i]
+	}
+	return Caller{
+		Operator: name, MaxPriority: role.MaxPriority, Authority: role.Authority, ReadOnly: role.ReadOnly, Custody: role.Custody, until: until.UnixMicro(),
+	}, nil
+}
+
+func badLogin(format string, args ...any) *Error {
+	return failure(http.StatusUnauthorized, "unauthorized", "the login is no good: "+format, args...)
+}
+
+// claim finds a claim by its name, or else by a path of names with dots between them.
+func claim(claims map[string]any, path string) any {
+	value, found := claims[path]
+	if outer, rest, nested := strings.Cut(path, "."); !found && nested {
+		inner, _ := claims[outer].(map[string]any)
+		return claim(inner, rest)
+	}
+	return value
+}
+
+// includes looks for a name in a list, or among the words of a text such as a scope.
+func includes(claim any, name string) bool {
+	list, _ := claim.([]any)
+	text, _ := claim.(string)
+	return slices.Contains(list, any(name)) || slices.Contains(strings.Fields(text), name)
+}
+
+// operatorName writes each byte that a name may not have as "~" and its hex. It does
+// the same to "~" itself, so two logins never share a name, and to a leading dot.
+func operatorName(claimed string) string {
+	var name []byte
+	for i, b := range []byte(claimed) {
+		if isUnsafe(rune(b)) || b == '~' || b == '.' && i == 0 {
+			name = fmt.Appendf(name, "~%02X", b)
+		} else {
+			name = append(name, b)
+		}
+	}
+	return string(name)
+}

@@ -1,0 +1,129 @@
+package api
+
+// This file serves the provider in whose custody a flight is.
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+// custodyPause gathers the positions of many drones into one write.
+const custodyPause = 10 * time.Millisecond
+
+func (s *Server) listCustody(ctx context.Context, c *Call) error {
+	var after index.ID
+	if page := c.Query.Get("page"); page != "" && after.UnmarshalText([]byte(page)) != nil {
+		return errBadPage
+	}
+	held, err := s.provider.Custody(ctx, c.Caller, after)
+	if err != nil {
+		return err
+	}
+	c.begin(http.StatusOK)
+	c.out = append(c.out, `{"reservations":[`...)
+	for i, e := range held {
+		if c.written() >= listBytes {
+			c.closePage(held[i-1].ID.String())
+			return nil
+		}
+		c.item(i)
+		c.out = AppendReservation(c.out, e)
+	}
+	c.closePage("")
+	return nil
+}
+
+func (s *Server) declareInCustody(ctx context.Context, c *Call, id index.ID) error {
+	state, hazard, err := c.readDeclaration(ctx)
+	if err != nil {
+		return err
+	}
+	e, err := s.provider.DeclareInCustody(ctx, c.Caller, id, state, hazard)
+	if err != nil {
+		return err
+	}
+	return c.answerReservation(ctx, http.StatusOK, e)
+}
+
+func (s *Server) watchCustody(ctx context.Context, c *Call) error {
+	held, watcher, err := s.provider.WatchCustody(ctx, c.Caller)
+	if err != nil {
+		return err
+	}
+	defer watcher.Close()
+	out := stream{call: c, control: c.takeOver("text/event-stream")}
+	c.Writer.Header().Set("X-Accel-Buffering", "no")
+	first := []byte("event: held\ndata: {\"reservations\":[")
+	for _, id := range held {
+		first = append(appendID(first, id), ',')
+	}
+	if c.Request.Method == http.MethodHead {
+		_ = out.control.Flush() // If the reader has gone, there is nobody to tell.
+	} else if out.extend() == nil && out.write(append(closeList(first), "}\n\n"...)) == nil {
+		out.runCustody(watcher)
+	}
+	return nil
+}
+
+// runCustody sends events until the reader, its credential or the node can no longer go on.
+func (s *stream) runCustody(watcher *provider.CustodyWatcher) {
+	ctx, server := s.call.Request.Context(), s.call.server
+	heartbeat := time.Tick(heartbeatInterval)
+	// A node that is cut off, or is rebuilding its index, would show old custody.
+	for err := error(nil); err == nil; err = cmp.Or(err, server.config.IndexLog.Available()) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-server.stopping.Done():
+			return
+		case <-heartbeat:
+			if err = s.renew(ctx); err == nil {
+				err = s.write([]byte(":\n\n"))
+			}
+		case <-watcher.Ready():
+			err = s.sendCustody(watcher)
+			time.Sleep(custodyPause)
+		}
+	}
+}
+
+// sendCustody sends one chunk of news, and leaves the watcher ready if there may be more.
+func (s *stream) sendCustody(watcher *provider.CustodyWatcher) error {
+	if err := s.awaitTurn(); err != nil {
+		return err
+	}
+	buffer := takeBuffer()
+	out := *buffer
+	defer func() { returnBuffer(buffer, out) }()
+	watcher.Read(func(news provider.CustodyNews) bool {
+		out = appendCustodyNews(out, news)
+		return len(out) < spillBytes
+	})
+	s.call.ticket.Rest()
+	return s.write(out)
+}
+
+func appendCustodyNews(out []byte, news provider.CustodyNews) []byte {
+	if news.Entry == nil {
+		out = appendID(append(out, "event: released\ndata: {\"reservation\":"...), news.ID)
+		return append(appendOptional(out, `,"custodian":`, news.Custodian), "}\n\n"...)
+	}
+	if news.Changed {
+		out = append(AppendReservation(append(out, "event: custody\ndata: "...), news.Entry), "\n\n"...)
+	}
+	if at := news.Position; at.Time != 0 {
+		out = appendID(append(out, "event: position\ndata: {\"reservation\":"...), news.ID)
+		out = strconv.AppendFloat(append(out, `,"point":[`...), at.Point.Lng, 'f', -1, 64)
+		out = strconv.AppendFloat(append(out, ','), at.Point.Lat, 'f', -1, 64)
+		out = strconv.AppendFloat(append(out, `],"altitude_m":`...), at.AltitudeM, 'f', -1, 64)
+		out = append(geo.AppendTimeJSON(append(out, `,"time":`...), at.Time), "}\n\n"...)
+	}
+	return out
+}
