@@ -53,9 +53,10 @@ func (c *Core) leading() bool { return c.library.role == raft.StateLeader }
 // led reports whether this node leads, or hears a leader that it trusts.
 func (c *Core) led() bool { return c.ledWithin(c.leaderSilence()) }
 
-// leaderSilence is how long a leader may be silent. An election starts with a round trip
-// of pre-votes that disturb nobody, so it can start that much before the timeout.
-func (c *Core) leaderSilence() time.Duration { return c.timing.timeout - c.timing.trip }
+// leaderSilence is how long a leader may be silent: at least three heartbeats. It is less than
+// the timeout, because an election starts with pre-votes, which disturb nobody unless a
+// majority has missed the leader too, and by then waiting costs more than electing.
+func (c *Core) leaderSilence() time.Duration { return c.timing.timeout * 3 / 5 }
 
 func (c *Core) ledWithin(silence time.Duration) bool {
 	e := &c.election
@@ -208,7 +209,8 @@ func (c *Core) lostLeader() {
 			e.leader.heardAt = 0 // or a timeout that then stretches would bring it back to life
 		}
 	}
-	e.lostAt, e.campaignAt = c.now, c.now+time.Duration(c.rank())*2*c.timing.trip
+	// One trip is enough to hear the seat ahead, to which this one then yields if its log is as long.
+	e.lostAt, e.campaignAt = c.now, c.now+time.Duration(c.rank())*c.timing.trip
 }
 
 // rank counts the live seats that should stand before this one. It ignores the

@@ -193,6 +193,11 @@ func TestALiarCannotSendSeatsThatAreNotBehindForASnapshot(t *testing.T) {
 		}
 		return true
 	}
+	// A seat asks a peer for entries only after a timeout with none, so the election must take longer.
+	electFrom := p.now + 300*time.Millisecond
+	for _, n := range p.honest {
+		n.hears = func(_ *node, env *wire.Envelope) bool { return p.now >= electFrom || len(env.Raft) == 0 }
+	}
 	p.leader().crash(true)
 	p.requireProgress(5*time.Second, p.honest)
 	require.Positive(t, follows)
