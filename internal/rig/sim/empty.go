@@ -37,6 +37,7 @@ func addEmptyReturn(l *Load, t Target) {
 		nodes := t.Local.NodesOf(id)
 		sinceStart := func() int32 { return int32(time.Since(start).Milliseconds()) }
 		killedMs = sinceStart()
+		l.operators[struck].down.Store(true)
 		each(nodes, (*pool.Node).Kill)
 		t.Network.thin(id, thinMbitPerS)
 		pause(ctx, emptyFor)

@@ -31,6 +31,7 @@ func (l *Load) addFailover(ctx context.Context, local *pool.Pool) {
 	}
 	l.tasks = append(l.tasks, func(ctx context.Context, start time.Time) {
 		if leader := l.leaderAt(ctx, local, start.Add(l.config.Duration/2)); leader != nil {
+			l.operators[l.providerOf(leader)].down.Store(true)
 			var killing sync.WaitGroup
 			for _, n := range local.NodesOf(leader.Provider) {
 				killing.Go(n.Kill)

@@ -19,6 +19,9 @@ const (
 	giveUpAfter = 10 * time.Second
 	// redialAfter is how long a node that refused a connection is left alone.
 	redialAfter = 50 * time.Millisecond
+	// queriesWhileDown bounds the queries in progress at a provider that is down, and whose waits do not
+	// count. Tens of thousands of retries would hold up the others' requests, and the proxies in this process.
+	queriesWhileDown = 500
 )
 
 // operator stands for all the operators of one provider.
@@ -32,8 +35,10 @@ type operator struct {
 	configured string
 	// marker starts all that is private to the provider, if check is to look for leaks.
 	marker string
-	// frozen is set once the benchmark has frozen the provider.
-	frozen atomic.Bool
+	// down is set once the benchmark has killed or frozen the provider.
+	down atomic.Bool
+	// querying counts its queries in progress.
+	querying atomic.Int32
 }
 
 // newOperator allows each node the given number of connections for writes and queries.

@@ -71,10 +71,12 @@ func (l *Load) addQueries() {
 		if s.Class, s.Provider = query, uint8(provider); atHub {
 			s.Class = hubQuery
 		}
-		if l.operators[provider].frozen.Load() { // Their retries would starve the proxies, which run in this process.
-			return errors.New("the provider is frozen")
+		o := l.operators[provider]
+		defer o.querying.Add(-1)
+		if o.querying.Add(1) > queriesWhileDown && o.down.Load() {
+			return errors.New("the provider is down")
 		}
-		size, err := l.readArea(ctx, l.operators[provider].queries, wireArea(area))
+		size, err := l.readArea(ctx, o.queries, wireArea(area))
 		s.Size = uint16(min((size+answerUnitBytes/2)/answerUnitBytes, 1<<16-1))
 		return err
 	})

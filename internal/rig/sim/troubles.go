@@ -53,12 +53,11 @@ func addStarving(l *Load, t Target) {
 	})
 }
 
-// addFreezes freezes the leader's provider, and later the next leader's. Each is
-// killed 2 s on, and is sent no queries from the freeze on.
+// addFreezes freezes the leader's provider, and later the next leader's. Each is killed 2 s on.
 func addFreezes(l *Load, t Target) {
 	for _, share := range []float64{1. / 3, 2. / 3} {
 		l.atLeader(t.Local, share, "froze", func(ctx context.Context, nodes []*pool.Node, _ time.Time) {
-			l.operators[l.providerOf(nodes[0])].frozen.Store(true)
+			l.operators[l.providerOf(nodes[0])].down.Store(true)
 			each(nodes, (*pool.Node).Pause)
 			pause(ctx, 2*time.Second)
 			each(nodes, (*pool.Node).Kill)
