@@ -238,7 +238,7 @@ func (f *Feed) stirNear(in *ring, last uint64) {
 			return
 		}
 		for box := range change.boxes {
-			cells := spanOf(box, 0)
+			cells := spanOf(box)
 			if cells.count() > narrowCells {
 				f.stir(f.readers)
 				return

@@ -141,11 +141,11 @@ func (r *Reader) unlist() {
 	r.cells = nil
 }
 
-// watched returns the finest cells that the matcher's areas touch, but stops once it has more than narrowCells.
+// watched returns the cells that the matcher's areas touch, but stops once it has more than narrowCells.
 func (m *matcher) watched() []cell {
 	cells := map[cell]bool{}
 	for _, s := range m.byArea {
-		for c := range spanOf(s.area.Box(0), 0).cells() {
+		for c := range spanOf(s.area.Box(0)).cells() {
 			cells[c] = true
 			if len(cells) > narrowCells {
 				return slices.Collect(maps.Keys(cells))
