@@ -25,16 +25,23 @@ const (
 type Meter struct {
 	spent, limit int64
 	ctx          context.Context
+	generous     bool
 	answers      map[[2]outlineName]bool
 }
 
 // NewMeter returns a meter that is Over once more than limit is spent.
 func NewMeter(limit int64) *Meter { return &Meter{limit: limit} }
 
+// GenerousMeter is NewMeter for a job that needs only an upper bound on that count.
+func GenerousMeter(limit int64) *Meter { return &Meter{limit: limit, generous: true} }
+
+// Generous reports whether m is from GenerousMeter, and so may be charged too much.
+func (m *Meter) Generous() bool { return m != nil && m.generous }
+
 // LocalMeter returns a meter that is Over soon after ctx ends.
 func LocalMeter(ctx context.Context) *Meter { return &Meter{ctx: ctx} }
 
-// Replicated reports whether m is from NewMeter.
+// Replicated reports whether m is from NewMeter or GenerousMeter.
 func (m *Meter) Replicated() bool { return m != nil && m.ctx == nil }
 
 // Spend counts some work, and reports whether the job may go on.

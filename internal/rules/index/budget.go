@@ -111,7 +111,7 @@ func (v *survey) begin(s *state, free int64) {
 	if s.legacy.Load() {
 		v.search(s, unmetered())
 	} else {
-		v.search(s, geo.NewMeter(free))
+		v.search(s, geo.GenerousMeter(free))
 	}
 }
 

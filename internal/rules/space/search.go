@@ -150,10 +150,8 @@ func (s *search) openSome(probes []probe, to receiver) (made int) {
 	for ; made < len(probes) && !s.stopped && s.gathered < gatherItems; made++ {
 		p, pages := &probes[made], 0
 		p.cell.during(&p.bounds, func(pg *page) bool {
-			if pages++; pages == freeItems/pageItems+1 && s.meter != nil {
-				p.cell.population(&p.bounds, s.meter)
-				s.stopped = s.meter.Over()
-			}
+			pages++
+			s.stopped = !p.payFor(pg, pages, s.meter)
 			if s.leaves = append(s.leaves, leaf{p, pg}); len(s.leaves) == 2*batch {
 				s.openPages(to)
 			}

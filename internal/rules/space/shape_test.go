@@ -58,6 +58,9 @@ func TestASearchCostsTheSameWhateverTheHistoryAndPairsCostsNoLess(t *testing.T) 
 			seenFresh, costFresh := seek(fresh, p)
 			require.Equal(t, seen, seenFresh)
 			require.Equal(t, cost, costFresh)
+			generous := geo.GenerousMeter(math.MaxInt64)
+			new(Seeker[*geo.Plan]).Seek(worn, p, generous, func(Candidate[*geo.Plan]) {})
+			require.GreaterOrEqual(t, generous.Spent(), cost)
 
 			sh, other, m := NewShape(p), NewShape(arrival), geo.NewMeter(math.MaxInt64)
 			paired := map[Candidate[*geo.Plan]]int{}

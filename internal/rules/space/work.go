@@ -38,6 +38,21 @@ func (r *run) work() int {
 	return runWork + int(squareWork*min(squares, metroSquares)+lookUpWork*max(0, squares-metroSquares))
 }
 
+// payFor pays for the items that are kept where p looks, as it comes to the nth page
+// there, and reports whether m may go on. Counting them exactly is a third of a search
+// at a hub, so a meter that allows it pays for whole pages.
+func (p *probe) payFor(pg *page, n int, m *geo.Meter) bool {
+	const freePages = freeItems / pageItems
+	switch {
+	case n <= freePages || m == nil:
+	case m.Generous() || !m.Replicated():
+		m.Spend(keptWork * len(pg.items))
+	case n == freePages+1:
+		p.cell.population(&p.bounds, m)
+	}
+	return !m.Over()
+}
+
 // population pays for the items whose keys allow the time of b.
 func (c *cell) population(b *bounds, m *geo.Meter) {
 	n := -freeItems
