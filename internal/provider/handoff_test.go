@@ -22,7 +22,7 @@ type custody struct {
 	holders []string
 }
 
-func (c *custody) Reset(uint64) {}
+func (c *custody) Reset(index.Position) {}
 
 func (c *custody) Changed(change index.Change) {
 	c.mu.Lock()

@@ -109,7 +109,7 @@ func (s *staleFlights) Changed(c index.Change) {
 }
 
 // Reset implements index.Observer.
-func (s *staleFlights) Reset(uint64) { s.addAll() }
+func (s *staleFlights) Reset(index.Position) { s.addAll() }
 
 func (s *staleFlights) add(id index.ID) {
 	s.mu.Lock()
@@ -135,7 +135,7 @@ func (s *staleFlights) take() (ids []index.ID, all bool) {
 func (p *Provider) countHoldings(ctx context.Context) (stop func()) {
 	h := &p.holdings
 	h.flights, h.byOperator, h.stale.owns = map[index.ID]holding{}, map[string]share{}, p.owns
-	_, unobserve := p.index.Observe(&h.stale)
+	unobserve := p.index.Observe(&h.stale)
 	unwatch := p.records.WatchNames(h.stale.name, h.stale.addAll)
 	p.every(ctx, recountInterval, func() { p.withHoldings(func(*holdings) {}) })
 	return func() { unobserve(); unwatch() }

@@ -127,7 +127,7 @@ func New(config Config) (*Provider, error) {
 	p.proposer = &attempts.Proposer{Provider: p.id, Index: p.index, Log: p.log, Now: p.clock}
 	p.tracker = newTracker(p)
 	p.network.Listen(p.receivePosition, nil, nil)
-	_, unobserve := p.index.Observe(&p.tracker.inbox)
+	unobserve := p.index.Observe(&p.tracker.inbox)
 	ctx, cancel := context.WithCancel(context.Background())
 	unwatch, stopCounting := p.watchCallers(), p.countHoldings(ctx)
 	stopLogging, stopReview := p.followEvents(ctx), p.startReview(ctx)

@@ -58,7 +58,7 @@ func (in *inbox) Changed(c index.Change) {
 }
 
 // Reset implements index.Observer.
-func (in *inbox) Reset(uint64) {
+func (in *inbox) Reset(index.Position) {
 	in.resets.Add(1)
 	in.mu.Lock()
 	in.changes, in.lost = nil, true

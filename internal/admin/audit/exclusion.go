@@ -29,7 +29,7 @@ func (w *exclusion) Changed(c index.Change) {
 }
 
 // Reset implements index.Observer.
-func (w *exclusion) Reset(uint64) { clear(w.changed) }
+func (w *exclusion) Reset(index.Position) { clear(w.changed) }
 
 func (w *exclusion) check() error {
 	defer clear(w.changed)

@@ -111,11 +111,11 @@ func New(config Config) *Feed {
 }
 
 // Follow makes the feed an observer of an index, which may already be running, until stop is called.
-func (f *Feed) Follow(x *index.Index) (stop func()) { return x.Follow(f) }
+func (f *Feed) Follow(x *index.Index) (stop func()) { return x.Observe(f) }
 
 // Changed takes a change from the index's ordered step. It never blocks.
-func (f *Feed) Changed(change index.Change, at index.Position) {
-	f.ring.Load().add(newRecord(change, at))
+func (f *Feed) Changed(change index.Change) {
+	f.ring.Load().add(newRecord(change))
 	if f.streams.Load() > 0 {
 		signal(f.work)
 	}

@@ -84,7 +84,7 @@ func (r *rig) subscribe(operator, id string, place, reach int) bool {
 // move puts a flight at a place, or takes it out of the sky if the place is negative.
 func (r *rig) move(flight, place int) {
 	r.cursor++
-	change := index.Change{Cursor: r.cursor, Old: r.entries[flight]}
+	change := index.Change{Position: r.position(), Old: r.entries[flight]}
 	if place < 0 {
 		change.Closed = &index.Entry{Plan: change.Old.Plan, Cursor: r.cursor}
 	} else {
@@ -93,7 +93,7 @@ func (r *rig) move(flight, place int) {
 		change.New = &index.Entry{Plan: plan, Cursor: r.cursor}
 	}
 	r.entries[flight] = change.New
-	r.Changed(change, r.position())
+	r.Changed(change)
 }
 
 func (r *rig) position() index.Position { return index.Position{Cursor: r.cursor, History: r.history} }

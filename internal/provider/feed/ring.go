@@ -37,9 +37,9 @@ type record struct {
 	encoded    []byte
 }
 
-func newRecord(change index.Change, at index.Position) *record {
+func newRecord(change index.Change) *record {
 	before, after := change.Old, change.New
-	c := &record{Position: at, shown: cmp.Or(after, change.Closed, before)}
+	c := &record{Position: change.Position, shown: cmp.Or(after, change.Closed, before)}
 	if before != nil && after != nil && looksTheSame(before, after) {
 		return c
 	}

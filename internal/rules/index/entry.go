@@ -211,8 +211,7 @@ type Entry struct {
 // entry, and New is nil for one that left the sky. A handoff or a change of
 // conformance keeps the token.
 type Change struct {
-	// Cursor counts changes from 1, with no gaps, the same on every node.
-	Cursor   uint64
+	Position
 	Old, New *Entry
 	// Closed is the last version, Ended or Cancelled, when New is nil.
 	Closed *Entry
@@ -222,6 +221,6 @@ type Change struct {
 // lock held, so they must only enqueue.
 type Observer interface {
 	Changed(Change)
-	// Reset says that the whole state was replaced by the one at cursor.
-	Reset(cursor uint64)
+	// Reset says where the index stands: at first, and whenever its whole state is replaced.
+	Reset(Position)
 }

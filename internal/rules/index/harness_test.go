@@ -260,4 +260,4 @@ type recorder struct {
 }
 
 func (r *recorder) Changed(c Change)    { r.changes = append(r.changes, c) }
-func (r *recorder) Reset(cursor uint64) { r.resets = append(r.resets, cursor) }
+func (r *recorder) Reset(at Position) { r.resets = append(r.resets, at.Cursor) }

@@ -160,18 +160,15 @@ func (x *Index) install(s *state) {
 		}
 	}
 	for _, o := range x.observers {
-		(*o).Reset(s.cursor)
+		(*o).Reset(s.position())
 	}
 }
 
-// Observe tells o of every change after the cursor that it returns, until stop is called.
-func (x *Index) Observe(o Observer) (cursor uint64, stop func()) {
+// Observe tells o where the index stands, and then of every change, until stop is called.
+func (x *Index) Observe(o Observer) (stop func()) {
 	x.ordered.Lock()
 	defer x.ordered.Unlock()
-	return x.state.Load().cursor, x.observe(o)
-}
-
-func (x *Index) observe(o Observer) (stop func()) {
+	o.Reset(x.state.Load().position())
 	x.observers = append(x.observers, &o)
 	return func() {
 		x.ordered.Lock()

@@ -141,7 +141,7 @@ func TestRestriction(t *testing.T) {
 
 func TestObserversSeeEveryChangeInOrder(t *testing.T) {
 	p, seen := newPool(t), new(recorder)
-	cursor, stop := p.Observe(seen)
+	stop, cursor := p.Observe(seen), p.Cursor()
 	filed := p.file("a", flight("f", pad(0, minute)))
 	p.must(Refused, "b", flight("g", pad(0, minute)).priority(1))
 	p.must(Done, "b", &Forget{})
@@ -150,8 +150,8 @@ func TestObserversSeeEveryChangeInOrder(t *testing.T) {
 	stop()
 	p.file("a", flight("h", pad(0, hour)))
 	require.Len(t, seen.changes, 2)
-	require.Equal(t, Change{Cursor: cursor + 1, New: filed}, seen.changes[0])
-	require.Equal(t, Change{Cursor: cursor + 2, Old: filed, Closed: seen.changes[1].Closed}, seen.changes[1])
+	require.Equal(t, Change{Position: Position{cursor + 1, seen.changes[0].History}, New: filed}, seen.changes[0])
+	require.Equal(t, Change{Position: seen.changes[0].next(seen.changes[1].Closed, false), Old: filed, Closed: seen.changes[1].Closed}, seen.changes[1])
 	require.Equal(t, Ended, seen.changes[1].Closed.State)
-	require.Equal(t, []uint64{cursor + 2}, seen.resets)
+	require.Equal(t, []uint64{cursor, cursor + 2}, seen.resets)
 }

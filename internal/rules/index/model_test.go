@@ -19,7 +19,7 @@ import (
 // model is the sky as an observer knows it, judged by comparing every pair of volumes.
 type model map[ID]*Entry
 
-func (m model) Reset(uint64) {}
+func (m model) Reset(Position) {}
 
 func (m model) Changed(c Change) {
 	if c.New == nil {
@@ -263,7 +263,8 @@ func TestShapesWrapAroundTheAntimeridianAndThePoles(t *testing.T) {
 func TestQueryIsOfOneMoment(t *testing.T) {
 	p, seen := newPool(t), new(recorder)
 	f := p.fly("a", flight("f", pad(0, hour)))
-	base, _ := p.Observe(seen)
+	p.Observe(seen)
+	base := seen.resets[0]
 	area := plan(rectangle(0, 0, 10_000, 2000, 30*minute, hour))
 	var pages []Page
 	var reader sync.WaitGroup

@@ -1,7 +1,6 @@
 package index
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 )
@@ -29,34 +28,3 @@ func (p Position) next(e *Entry, legacy bool) Position {
 
 // position needs mu, outside the ordered step.
 func (s *state) position() Position { return Position{s.cursor, s.history} }
-
-// Follower is an Observer that is told whole positions.
-type Follower interface {
-	Changed(Change, Position)
-	Reset(Position)
-}
-
-// Follow tells f where the index stands, and then of every change, until stop is called.
-func (x *Index) Follow(f Follower) (stop func()) {
-	x.ordered.Lock()
-	defer x.ordered.Unlock()
-	o := &following{follower: f, index: x}
-	o.Reset(0)
-	return x.observe(o)
-}
-
-type following struct {
-	follower Follower
-	index    *Index
-	at       Position
-}
-
-func (f *following) Changed(change Change) {
-	f.at = f.at.next(cmp.Or(change.New, change.Closed), f.index.Legacy())
-	f.follower.Changed(change, f.at)
-}
-
-func (f *following) Reset(uint64) {
-	f.at = f.index.state.Load().position()
-	f.follower.Reset(f.at)
-}

@@ -148,14 +148,14 @@ func (s *state) write(old row, e *Entry, sh *shape) {
 	} else if !s.legacy.Load() {
 		e.Granted = e.Cursor
 	}
-	change, kept := Change{Cursor: e.Cursor, Old: old.entry, New: e}, e
+	change, kept := Change{Position: s.position().next(e, s.legacy.Load()), Old: old.entry, New: e}, e
 	if e.State.Closed() {
 		change.New, change.Closed = nil, e
 		if e.Kind != Reservation || e.Source != FromFlight || s.rules.Load().members[e.Owner] == nil {
 			kept = nil
 		}
 	}
-	s.changes, s.nextHistory = append(s.changes, change), s.position().next(e, s.legacy.Load()).History
+	s.changes, s.nextHistory = append(s.changes, change), change.History
 	s.swap(s.entries, old, kept, sh, e.Cursor)
 }
 

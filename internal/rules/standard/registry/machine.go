@@ -191,7 +191,7 @@ func (c *command) owns(provider, manager string) bool {
 type observer struct{ *Machine }
 
 // Reset has nothing to do, since the Machine resets its state with the index.
-func (observer) Reset(uint64) {}
+func (observer) Reset(index.Position) {}
 
 func (o observer) Changed(change index.Change) {
 	s, e := o.state.Load(), change.New
