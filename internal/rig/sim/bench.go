@@ -50,6 +50,14 @@ func Bench(ctx context.Context, config Config, target Target) (*Result, error) {
 	if config.Scenario == "f3548" {
 		return benchStandard(ctx, config, target)
 	}
+	if last := len(target.Providers) - 1; config.Case == dishonest || config.Case == dishonestLeader {
+		r, err := goRogue(ctx, target.Local, target.Providers[last].ID, config.Case == dishonestLeader)
+		if err != nil {
+			return nil, err
+		}
+		defer r.close() //nolint:errcheck // The pool is about to be stopped.
+		config.rogue, target.Providers = r, target.Providers[:last]
+	}
 	parts, err := meet(ctx, config, target.Meet)
 	if err != nil {
 		return nil, err

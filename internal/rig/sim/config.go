@@ -39,6 +39,8 @@ type Config struct {
 	Parts int `json:"parts"`
 	// Progress gets a line now and then.
 	Progress io.Writer `json:"-"`
+
+	rogue *rogue // set in the cases that have one
 }
 
 // NewConfig returns a scenario on top of scale times Larkmoor's peak, sent by one machine.

@@ -26,6 +26,9 @@ type Case struct {
 	limited bool
 }
 
+// In these cases the last provider's node is a rogue, and that provider gets no ordinary traffic.
+const dishonest, dishonestLeader = "dishonest", "dishonest-leader"
+
 // Cases lists what the scenario neighbours runs.
 func Cases() []Case {
 	layers := wedge{vertices: 4, layers: 4000, slots: 10_000, sideM: 60, gapM: 3, slot: 4 * time.Minute}
@@ -36,6 +39,9 @@ func Cases() []Case {
 		{"standard-layers", "the same, as a standard intent", layers.setUpStandard, false},
 		{"border", "31 layers along a border of 600 vertices, beside 250 slots", border.setUp, false},
 		{"shapes", "such a shape, drawn from the seed", randomWedge, false},
+		{"flood", "the plans that cost most to decode or search for, on 500 connections", flood, false},
+		{dishonest, "the same and the longest key, from a provider's node that skips all its checks", floodDishonestly, false},
+		{dishonestLeader, "the same, while that node leads", floodDishonestly, false},
 		{"window", "a metro-wide circle with a day's window each second, over 20,000 flights", wideWindows, false},
 		{"dry-runs", "100 metro-wide dry runs at once, over 20,000 flights", wideDryRuns, false},
 		{"routes", "long routes on 180 connections", longRoutes, false},
