@@ -15,7 +15,7 @@ import (
 const (
 	rushEvery      = 10 * time.Second
 	rushFlights    = 600
-	contestedPerS  = 5500
+	contestedPerS  = 10_000
 	contestedShare = 0.25 // of the cell's slots that are kept booked
 )
 

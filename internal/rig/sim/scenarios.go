@@ -26,7 +26,7 @@ func Scenarios() []Scenario {
 		{"peak", "Larkmoor's peak alone", usual, setUpMoves, nil},
 		{"hub", "600 flights ask for one pad at once, with departure windows", usual, setUpRush, []class{rush}},
 		{"deliveries", "two rivals file an hour of a hub's 600 round trips, as routes with alternatives", usual, setUpDeliveries, []class{roundTrip}},
-		{"contested", "five providers write to one cell 5,500 times a second", usual, setUpContested, []class{contested}},
+		{"contested", "five providers write to one cell 10,000 times a second", usual, setUpContested, []class{contested}},
 		{"corridor", "corridors are 5% of writes, some of 2,000 volumes", 0.05, nil, nil},
 		{"fanout", "10,000 subscriptions on one area, over 100 streams", usual, fanout{100, 100}.setUp, nil},
 		{"fanout-connections", "10,000 subscriptions on one area, a stream each", usual, fanout{1, 10}.setUp, nil},
