@@ -6,8 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/golang-jwt/jwt/v5"
+	"github.com/oauth2-proxy/mockoidc"
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/geo"
@@ -54,7 +57,14 @@ func BenchmarkCredential(b *testing.B) {
 	n := providertest.New(b, providertest.Options{}).Node("alpha-1")
 	issued, err := n.Issue(b.Context(), admin, provider.Credential{Operator: "acme"})
 	require.NoError(b, err)
-	for name, token := range map[string]string{"configured": n.Credentials.Operator, "issued": issued.Token} {
+	issuer, err := mockoidc.Run()
+	require.NoError(b, err)
+	defer issuer.Server.Close()
+	_, err = n.SetLogins(b.Context(), admin, client.Logins{Issuer: issuer.Issuer(), Audience: "airpact"})
+	require.NoError(b, err)
+	login, err := issuer.Keypair.SignJWT(jwt.MapClaims{"iss": issuer.Issuer(), "aud": "airpact", "sub": "acme", "exp": time.Now().Add(time.Hour).Unix()})
+	require.NoError(b, err)
+	for name, token := range map[string]string{"configured": n.Credentials.Operator, "issued": issued.Token, "login": login} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				if _, err := n.Authenticate(b.Context(), token); err != nil {

@@ -212,7 +212,12 @@ func testConsoleCustody(b *browser, own *client.Client, rival *pool.Node) {
 		}
 		return nil
 	})
-	b.open(rival.URL, rival.Credentials().Provider)
+	atRival, err := client.New(client.Config{URLs: []string{rival.URL}, Token: rival.Credentials().Provider})
+	require.NoError(t, err)
+	defer atRival.Close()
+	desk, err := atRival.IssueCredential(patient(t), client.CredentialRequest{Operator: "desk", Custody: true, ReadOnly: true})
+	require.NoError(t, err)
+	b.open(rival.URL, desk.Token)
 	_, err = own.ReportPosition(patient(t), "ward", client.Position{Point: client.LngLat{-97.195, 38.69}, AltitudeM: 870})
 	require.NoError(t, err)
 	b.sees("#credit", markup)

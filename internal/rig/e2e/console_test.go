@@ -59,6 +59,9 @@ func TestConsole(t *testing.T) {
 	t.Run("on a phone", func(t *testing.T) { testConsolePhone(b.in(t), own) })
 	t.Run("displacing", func(t *testing.T) { testConsoleDisplace(b.in(t), home) })
 	t.Run("custody and streets", func(t *testing.T) { testConsoleCustody(b.in(t), own, p.Nodes[1]) })
+	t.Run("a read-only login", func(t *testing.T) {
+		testConsoleReadOnlyLogin(b.in(t), own.WithToken(members[0].Credentials.Provider), home)
+	})
 	t.Run("killing providers", func(t *testing.T) {
 		b := b.in(t)
 		b.open(home.URL, home.Credentials().Operator)
@@ -121,7 +124,7 @@ func testConsoleSignIn(b *browser, home *pool.Node) {
 	b.sees("#pool-providers", "agrees")
 	b.set("token", "mistyped")
 	b.click("#sign-in button")
-	b.sees("#sign-in", "does not know that credential")
+	b.sees("#sign-in", "the credential is unknown here")
 	b.screenshot("sign-in")
 	b.run(`window.old = true; location.hash = "token=stray%%E2%%80%%8B"`)
 	eventually(b.t, "the page starts afresh", func() error {
@@ -130,7 +133,7 @@ func testConsoleSignIn(b *browser, home *pool.Node) {
 		}
 		return nil
 	})
-	b.sees("#sign-in", "does not know that credential")
+	b.sees("#sign-in", "the credential is unknown here")
 	b.open(home.URL, home.Credentials().Operator)
 	require.Equal(b.t, home.URL+"/", b.run("return location.href"))
 	b.sees("#legend", "<i>Corvid</i>")

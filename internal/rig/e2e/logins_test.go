@@ -248,3 +248,19 @@ type tokenIn struct{ current *atomic.Pointer[oauth2.Token] }
 func (s tokenIn) Token() (*oauth2.Token, error) { return s.current.Load(), nil }
 
 func errOf[T any](_ T, err error) error { return err }
+
+func testConsoleReadOnlyLogin(b *browser, owner *client.Client, home *pool.Node) {
+	t, issuer := b.t, startLoginIssuer(b.t)
+	settings := client.Logins{Issuer: issuer.Issuer(), Audience: issuer.ClientID, Roles: []client.Role{{Name: "pilot"}, {Name: "auditor", ReadOnly: true}}}
+	require.NoError(t, errOf(owner.SetLogins(patient(t), settings)))
+	flight := file(t, owner.WithToken(issuer.token(t, "ann", jwt.MapClaims{"roles": "pilot"})), 1)
+	b.open(home.URL, issuer.token(t, "ann", jwt.MapClaims{"roles": "auditor"}))
+	b.sees("#who", "ann · read-only")
+	b.sees("#flight-list", flight.ID)
+	b.click("#flight-list button")
+	require.NotContains(t, b.sees("#selected", flight.ID), "Cancel")
+	require.Equal(t, true, b.run(`return $("#tab-plan").hidden`))
+	settings.Roles = settings.Roles[:1]
+	require.NoError(t, errOf(owner.SetLogins(patient(t), settings)))
+	b.sees("#sign-in", "no role")
+}

@@ -19,6 +19,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/golang-jwt/jwt/v5"
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
@@ -33,11 +34,15 @@ const (
 	markedDetail       = "customer-VB4HN8TR5C"
 	markedOperator     = "operator-LP6YD3GF1S"
 	markedSubscription = "watch-WE2KC9UA7N"
+	// A login names its operator and its role, which the provider's book has. Its token and other claims are kept nowhere.
+	markedLogin = "login-HT5RB8XQ2D"
+	markedRole  = "role-ZM3NW7JC4V"
+	markedEmail = "email-GK9SF6PY1A"
 )
 
 // markersIn lists the markers that data holds: plain, encoded or plainly hashed.
 func markersIn(data []byte) (found []string) {
-	for _, marker := range []string{markedID, markedDetail, markedOperator, markedSubscription} {
+	for _, marker := range []string{markedID, markedDetail, markedOperator, markedSubscription, markedLogin, markedRole, markedEmail} {
 		sum := sha256.Sum256([]byte(marker))
 		forms := []string{marker[len(marker)-10:], hex.EncodeToString([]byte(marker)), string(sum[:8]), hex.EncodeToString(sum[:8])}
 		for skip := range 3 {
@@ -157,7 +162,12 @@ func TestRivalsNeverSeeFlightDetails(t *testing.T) {
 
 	issued, err := operator(t, home).WithToken(home.Credentials.Provider).IssueCredential(ctx, client.CredentialRequest{Operator: markedOperator})
 	require.NoError(t, err)
-	own := operator(t, home).WithToken(issued.Token)
+	issuer := startLoginIssuer(t)
+	logins := client.Logins{Issuer: issuer.Issuer(), Audience: issuer.ClientID, Roles: []client.Role{{Name: markedRole}}}
+	require.NoError(t, errOf(operator(t, home).WithToken(home.Credentials.Provider).SetLogins(ctx, logins)))
+	login := issuer.token(t, markedLogin, jwt.MapClaims{"roles": markedRole, "email": markedEmail})
+	own := operator(t, home).WithToken(login)
+	file(t, own.WithToken(issued.Token), 1)
 
 	// The flight leaves home's region for Corvid's in two seconds.
 	now, downtown, northWest := time.Now(), client.LngLat{-97, 38.5}, client.LngLat{-97.5, 38.9}
@@ -188,6 +198,12 @@ func TestRivalsNeverSeeFlightDetails(t *testing.T) {
 	require.NoError(t, err)
 
 	answers := []byte(flight.Pass + flight.EndSecret)
+	custody, err := corvid.WithToken(providers[1].Credentials.Provider).WatchCustody(ctx)
+	require.NoError(t, err)
+	for _, kind := range []string{client.EventHeld, client.EventCustody, client.EventPosition} {
+		answers = append(answers, nextOf(t, custody, kind).Data...)
+	}
+	custody.Close()
 	for _, rival := range providers[1:] {
 		answers = append(answers, askEverything(t, rival, flight, area)...)
 	}
@@ -201,11 +217,13 @@ func TestRivalsNeverSeeFlightDetails(t *testing.T) {
 	p.Stop()
 
 	// The same search does find the markers where they belong.
-	require.Len(t, markersIn(joined(within)), 4, "between the home provider's nodes")
-	require.Len(t, markersIn(contentsOf(t, filepath.Join(p.Dir, home.ID))), 4, "on the home provider's disks")
+	require.Len(t, markersIn(joined(within)), 6, "between the home provider's nodes")
+	require.Len(t, markersIn(contentsOf(t, filepath.Join(p.Dir, home.ID))), 6, "on the home provider's disks")
 	require.NotEmpty(t, joined(between))
 
 	require.Empty(t, markersIn(joined(between)), "between providers")
+	require.NotContains(t, string(joined(between)), issuer.Issuer())
+	require.False(t, bytes.Contains(append(contentsOf(t, p.Dir), joined(within)...), []byte(login[len(login)-20:])), "a login's token is saved, logged or passed on")
 	for _, n := range p.Nodes {
 		log, err := os.ReadFile(filepath.Join(n.Dir, pool.LogFile))
 		require.NoError(t, err)
@@ -229,6 +247,8 @@ func askEverything(t *testing.T, rival client.PoolProvider, flight *client.Fligh
 			{Method: http.MethodGet, Path: "/v1/reservations/" + flight.Reservation},
 			{Method: http.MethodGet, Path: "/v1/flights"},
 			{Method: http.MethodGet, Path: "/v1/credentials"},
+			{Method: http.MethodGet, Path: "/v1/logins"},
+			{Method: http.MethodGet, Path: "/v1/custody"},
 			{Method: http.MethodGet, Path: "/v1/status"},
 			{Method: http.MethodGet, Path: "/v1/charter"},
 			{Method: http.MethodGet, Path: "/v1/backup"},

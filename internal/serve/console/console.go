@@ -108,7 +108,6 @@ func (c *console) session(_ context.Context, call *api.Call) error {
 	who := call.Caller
 	return call.JSON(http.StatusOK, struct {
 		Operator    string   `json:"operator"`
-		IsProvider  bool     `json:"is_provider"`
 		Custody     bool     `json:"custody"`
 		ReadOnly    bool     `json:"read_only"`
 		MaxPriority int      `json:"max_priority"`
@@ -116,7 +115,7 @@ func (c *console) session(_ context.Context, call *api.Call) error {
 		Changes     uint64   `json:"changes"`
 		Troubles    troubles `json:"troubles"`
 		Streets     *Streets `json:"streets,omitempty"`
-	}{who.Operator, who.Provider, who.Provider || who.Custody, who.ReadOnly, who.MaxPriority, members, c.Index.Cursor(), c.troubles(who), c.Streets})
+	}{who.Operator, who.Provider || who.Custody, who.ReadOnly, who.MaxPriority, members, c.Index.Cursor(), c.troubles(who), c.Streets})
 }
 
 // flight gives the caller's own id for a reservation. For anyone else's it gives "".

@@ -8,7 +8,7 @@ import { altitudes, clock, duration, iso, startOf, times } from "./format";
 import { fitVolumes, map, refreshSky, setMarks } from "./map";
 import { amber } from "./paint";
 import { changeFlight } from "./plan";
-import { nameOf, now, providerLabel } from "./pool";
+import { nameOf, now, pool, providerLabel } from "./pool";
 import { badgeOf, learnOwnIds, ownId, reservationRow, stateBadge, warnings } from "./rows";
 import { type Flight, isClosed, type Obstacles, type Reservation, type Volume } from "./types";
 
@@ -79,7 +79,7 @@ function showOwn(flight: Flight, causes: Reservation[], here?: Volume[]): void {
   card(flight.id, stateBadge(flight.state),
     ...warnings(flight),
     causeList,
-    !isClosed(flight) && actions(flight),
+    !isClosed(flight) && !pool.session?.read_only && actions(flight),
     facts(
       departs > 0 && ["Departure", clock(departs)],
       ...whereAndWhen(flight.volumes, here),
@@ -100,6 +100,7 @@ function showOther(r: Reservation, here?: Volume[]): void {
   card(providerLabel(r.provider), stateBadge(badgeOf(r)),
     facts(...whereAndWhen(r.volumes, here), r.kind === "reservation" && ["Custodian", providerLabel(r.custodian ?? r.provider)], ["Reservation", r.id]),
     r.kind === "reservation" && make("p", "quiet", "Another operator's flight shows only where and when."),
+    r.reservation !== undefined && button("", () => select({ reservation: r.reservation!, fit: true }), "Show its flight"),
   );
   setMarks("selection", { volumes: r.volumes, colour: "#fff" });
 }

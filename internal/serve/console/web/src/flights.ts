@@ -46,7 +46,7 @@ async function loadList(): Promise<void> {
     if (sought && !found.some((f) => f.id === sought)) found.unshift(...(await readFlight(sought).then((f) => (f.volumes ? [f] : []), () => [])));
     follow("own", found.map(({ id, state }) => ({ path: flightPath(id), label: id, state })));
     const rows = found.map((f) => listRow(f.id, () => showFlight(f), f.id, f.state, summary(f.volumes), ...warnings(f)));
-    update("flight-list", ...rows, rows.length === 0 && make("p", "quiet", "None here. Click anything on the map to see what it is, or file a new flight."));
+    update("flight-list", ...rows, rows.length === 0 && make("p", "quiet", "None here. Click anything on the map to see what it is."));
     const forward = next !== undefined && turn("Next", () => pages.at(-1) === next || pages.push(next));
     if (forward) forward.dataset.page = next;
     const paged = pages.length > 0 || next !== undefined;
@@ -57,9 +57,9 @@ async function loadList(): Promise<void> {
   }
 }
 
-/** Only the provider's own credential has this list, since only it can read these drones' positions. */
+/** Only a credential for custody has this list, since only it can read these drones' positions. */
 async function loadCustody(): Promise<void> {
-  if (!pool.session?.is_provider) return;
+  if (!pool.session?.custody) return;
   try {
     const { count, first } = await call<Custody>("GET", "/console/custody");
     follow("custody", first.map(({ reservation, provider, state }) => ({ path: `/v1/reservations/${reservation}`, label: nameOf(provider), state })));

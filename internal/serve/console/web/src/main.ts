@@ -35,7 +35,8 @@ function startWork(): void {
   startMap();
   startFilter(() => refreshSky());
   showTab("flights");
-  refreshPlan = startPlan();
+  if (pool.session?.read_only) byId("tab-plan").hidden = true;
+  else refreshPlan = startPlan();
   refreshFlights = startFlights();
   startPositions();
   const point = (at: L.LatLng) => (currentTab() === "plan" ? addWaypoint(at) : selectAt(at));
@@ -48,14 +49,14 @@ async function loadSession(): Promise<void> {
   try {
     pool.session = await call<Session>("GET", "/console/session");
   } catch (error) {
-    if (error instanceof Refusal && error.status === 401) askForCredential("This node's provider does not know that credential, or has revoked it.");
+    if (error instanceof Refusal && [401, 403].includes(error.status)) askForCredential(`Sign in again: ${error.message}.`);
     if (!first) showTroubles(undefined);
     return; // Any other failure shows in the pool's health.
   }
   if (first) startWork();
   showTroubles(pool.session.troubles);
   noteChanges(pool.session.changes);
-  update("who", pool.health && providerLabel(pool.health.status.provider), ` · ${pool.session.operator.replace(/^@/, "")}`);
+  update("who", pool.health && providerLabel(pool.health.status.provider), ` · ${pool.session.operator.replace(/^@/, "")}`, pool.session.read_only && " · read-only");
 }
 
 function tick(): void {

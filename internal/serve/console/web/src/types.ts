@@ -19,6 +19,8 @@ export interface Reservation {
   provider: string;
   state: string;
   custodian?: string;
+  /** The flight that a hazard is about. */
+  reservation?: string;
   volumes: Volume[];
 }
 
@@ -88,7 +90,8 @@ export interface Member {
 
 export interface Session {
   operator: string;
-  is_provider: boolean;
+  custody: boolean;
+  read_only: boolean;
   max_priority: number;
   providers: Member[];
   changes: number;
