@@ -9,7 +9,9 @@ package provider
 import (
 	"context"
 	"crypto/sha256"
+	"hash/maphash"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,8 +23,8 @@ import (
 
 const (
 	builtInMaxPriority = 100
-	// maxCallers bounds callers, which starts afresh when it is full.
-	maxCallers = 1 << 16
+	// callers starts afresh past maxCallersBytes. It counts each token's length, and seenTokenBytes more.
+	maxCallersBytes, seenTokenBytes = 64 << 20, 300
 )
 
 // builtInCallers are those of the credentials in node.json, by role.
@@ -65,10 +67,17 @@ func (c Caller) Subscriber() string {
 // callers is what the local book says of tokens. It is replaced whenever that may change.
 type callers struct {
 	agreement
-	// byHash remembers valid tokens. It is keyed by hash, so that a lookup's time says nothing of a token.
-	byHash sync.Map
-	count  atomic.Int32
+	// byHash remembers valid tokens. Its keys are hashes under a secret seed, so that a lookup's time says nothing of a token.
+	byHash sync.Map // of *seenToken
+	bytes  atomic.Int64
 }
+
+type seenToken struct {
+	token  string
+	caller Caller
+}
+
+var tokenSeed = maphash.MakeSeed()
 
 // watchCallers keeps callers true to the local book until stop is called.
 func (p *Provider) watchCallers() (stop func()) {
@@ -94,10 +103,9 @@ func (p *Provider) Authenticate(ctx context.Context, token string) (Caller, erro
 			return Caller{}, err
 		}
 	}
-	hash := sha256.Sum256([]byte(token))
-	if _, seen := p.callers.Load().byHash.Load(hash); !seen && !isLogin(token) {
+	if _, seen := p.callers.Load().byHash.Load(maphash.String(tokenSeed, token)); !seen && !isLogin(token) {
 		if _, forged := p.credentialID(token); forged != nil { // Only a built-in credential may then be good.
-			if _, err := p.localCaller(token, hash); err != nil {
+			if _, err := p.localCaller(token); err != nil {
 				return Caller{}, err
 			}
 		}
@@ -105,15 +113,15 @@ func (p *Provider) Authenticate(ctx context.Context, token string) (Caller, erro
 	if err := p.freshBook(ctx); err != nil {
 		return Caller{}, err
 	}
-	return p.localCaller(token, hash)
+	return p.localCaller(token)
 }
 
 // AuthenticateMeanwhile is Authenticate for a request that changes nothing, and waits
 // for the index's barrier anyway. The book's barrier then runs beside that one. Show
 // the caller nothing until confirm, unless it is nil, has returned nil.
 func (p *Provider) AuthenticateMeanwhile(ctx context.Context, token string) (_ Caller, confirm func(context.Context) error, _ error) {
-	hash, known := sha256.Sum256([]byte(token)), p.callers.Load()
-	seen, ok := p.remembered(known, hash)
+	known := p.callers.Load()
+	seen, ok := p.remembered(known, token)
 	if !ok || known.refusal != nil {
 		caller, err := p.Authenticate(ctx, token)
 		return caller, nil, err
@@ -123,7 +131,7 @@ func (p *Provider) AuthenticateMeanwhile(ctx context.Context, token string) (_ C
 		if err := admission.Await(ctx, admission.Book, wait); err != nil {
 			return unavailable(theBook, err)
 		}
-		_, err := p.localCaller(token, hash)
+		_, err := p.localCaller(token)
 		return err
 	}, nil
 }
@@ -135,7 +143,7 @@ func (p *Provider) AuthenticateMeanwhile(ctx context.Context, token string) (_ C
 func (p *Provider) AuthenticateWithoutBook(ctx context.Context, token string) (Caller, error) {
 	caller, err := p.Authenticate(ctx, token)
 	if err != nil && p.book.Available() != nil {
-		if known, _ := p.localCaller(token, sha256.Sum256([]byte(token))); known.Provider {
+		if known, _ := p.localCaller(token); known.Provider {
 			return known, nil
 		}
 	}
@@ -143,12 +151,12 @@ func (p *Provider) AuthenticateWithoutBook(ctx context.Context, token string) (C
 }
 
 // localCaller says whose a token is according to the local book, which may be stale.
-func (p *Provider) localCaller(token string, hash [sha256.Size]byte) (Caller, error) {
+func (p *Provider) localCaller(token string) (Caller, error) {
 	known := p.callers.Load()
-	if caller, ok := p.remembered(known, hash); ok {
+	if caller, ok := p.remembered(known, token); ok {
 		return caller, nil
 	}
-	caller, err := p.bearer(known.Credentials, token, hash)
+	caller, err := p.bearer(known.Credentials, token)
 	if err != nil {
 		return Caller{}, err
 	}
@@ -157,17 +165,21 @@ func (p *Provider) localCaller(token string, hash [sha256.Size]byte) (Caller, er
 		return Caller{}, err
 	}
 	caller.Limits, caller.Suspended = operator.Limits, operator.Suspended
-	if known.count.Add(1)%maxCallers == 0 { // Logins come and go, and leave their tokens behind.
+	if known.bytes.Add(int64(len(token))+seenTokenBytes) > maxCallersBytes { // Logins come and go, and leave their tokens behind.
+		known.bytes.Store(0)
 		known.byHash.Clear()
 	}
-	known.byHash.Store(hash, caller)
+	known.byHash.Store(maphash.String(tokenSeed, token), &seenToken{strings.Clone(token), caller})
 	return caller, nil
 }
 
-func (p *Provider) remembered(known *callers, hash [sha256.Size]byte) (Caller, bool) {
-	seen, _ := known.byHash.Load(hash)
-	caller, ok := seen.(Caller)
-	return caller, ok && (caller.until == 0 || p.expiryTime() < caller.until)
+func (p *Provider) remembered(known *callers, token string) (Caller, bool) {
+	found, _ := known.byHash.Load(maphash.String(tokenSeed, token))
+	seen, ok := found.(*seenToken)
+	if !ok || seen.token != token || seen.caller.until != 0 && p.expiryTime() >= seen.caller.until {
+		return Caller{}, false
+	}
+	return seen.caller, true
 }
 
 // expiryTime is the time by which tokens expire. The pool's stands still at a node that is cut off, so the node's own then counts too.
@@ -178,9 +190,10 @@ func (p *Provider) expiryTime() int64 {
 	return p.now()
 }
 
-func (p *Provider) bearer(builtIn map[string]string, token string, hash [sha256.Size]byte) (Caller, error) {
+func (p *Provider) bearer(builtIn map[string]string, token string) (Caller, error) {
+	hash := hashText(sha256.Sum256([]byte(token)))
 	for role, caller := range builtInCallers {
-		if builtIn[role] == hashText(hash) {
+		if builtIn[role] == hash {
 			return caller, nil
 		}
 	}

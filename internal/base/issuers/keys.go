@@ -44,6 +44,8 @@ type keySet struct {
 	wanted chan struct{}
 	// good is the latest reading that succeeded, if any. next has not begun.
 	good, next atomic.Pointer[reading]
+	// everPublished holds the id of each key that any reading has had.
+	everPublished sync.Map
 }
 
 // reading is one attempt to read a set. Once done is closed, keys is nil if it failed.
@@ -92,6 +94,10 @@ func (s *keySet) run(ctx context.Context, setURL string, logger *slog.Logger) {
 		var err error
 		if r.keys, err = read(ctx, setURL); err == nil {
 			s.good.Store(r)
+			all, _ := r.keys.Storage().KeyReadAll(ctx) // They are in memory.
+			for _, key := range all {
+				s.everPublished.Store(key.Marshal().KID, true)
+			}
 		} else if ctx.Err() == nil {
 			logger.Warn("an issuer's published keys could not be read", "url", setURL, "error", err)
 		}
@@ -120,7 +126,8 @@ func read(ctx context.Context, setURL string) (keyfunc.Keyfunc, error) {
 // find returns the key that a token names. For a token that names none, it returns them all.
 func (s *keySet) find(t *jwt.Token) (jwt.VerificationKeySet, error) {
 	next := s.next.Load()
-	if found, err := s.good.Load().find(t); !errors.Is(err, ErrNoKeys) && !errors.Is(err, jwkset.ErrKeyNotFound) {
+	found, err := s.good.Load().find(t)
+	if !errors.Is(err, ErrNoKeys) && !errors.Is(err, jwkset.ErrKeyNotFound) {
 		return found, err
 	}
 	select {
@@ -129,14 +136,21 @@ func (s *keySet) find(t *jwt.Token) (jwt.VerificationKeySet, error) {
 	}
 	select {
 	case <-next.done:
-		return next.find(t)
+		if next.keys != nil {
+			return next.find(t)
+		}
 	case <-time.After(keysWait):
-		return jwt.VerificationKeySet{}, ErrNoKeys
 	}
+	// While the issuer is silent, only a key that it has withdrawn is known to be bad.
+	id, _ := t.Header["kid"].(string)
+	if _, withdrawn := s.everPublished.Load(id); withdrawn {
+		return s.good.Load().find(t)
+	}
+	return found, ErrNoKeys
 }
 
 func (r *reading) find(t *jwt.Token) (jwt.VerificationKeySet, error) {
-	if r == nil || r.keys == nil {
+	if r == nil {
 		return jwt.VerificationKeySet{}, ErrNoKeys
 	}
 	key, err := r.keys.Keyfunc(t)
