@@ -20,7 +20,7 @@ type Volume struct {
 	FloorM   float64   `json:"floor_m"`
 	CeilingM float64   `json:"ceiling_m"`
 	Start    time.Time `json:"start"`
-	End      time.Time `json:"end"`
+	End      time.Time `json:"end,omitzero"`
 	// Datum, unless it is nil, says what the altitudes are above in place of the ellipsoid.
 	*Datum
 }
@@ -71,6 +71,12 @@ type Reservation struct {
 	Volumes   []Volume `json:"volumes"`
 	// Reservation, on a hazard, is the ID of the flight that it is about.
 	Reservation string `json:"reservation,omitempty"`
+	// Authority, Reason, Zone, Permanent and Admits are a restriction's. Zone names the geozone that it was imported from.
+	Authority string   `json:"authority,omitempty"`
+	Reason    string   `json:"reason,omitempty"`
+	Zone      string   `json:"zone,omitempty"`
+	Permanent bool     `json:"permanent,omitzero"`
+	Admits    []string `json:"admits,omitempty"`
 	// Assurance is Certified or Majority when the reservation is a whole answer, and empty in lists and events.
 	Assurance string `json:"assurance,omitempty"`
 }
@@ -81,12 +87,6 @@ type ReservationRequest struct {
 	Priority int      `json:"priority,omitempty"`
 	// Key holds the current token of every entry that the volumes overlap.
 	Key []string `json:"key,omitempty"`
-}
-
-// RestrictionRequest closes volumes to new flights. Only an authority named in
-// the charter may send one.
-type RestrictionRequest struct {
-	Volumes []Volume `json:"volumes"`
 }
 
 // QueryRequest asks what overlaps an area.
@@ -122,6 +122,8 @@ type Obstacles struct {
 	// Missed is what the key lacked. It may share entries with Conflicts.
 	Missed   []Reservation `json:"missed"`
 	Meetings []Meeting     `json:"meetings,omitempty"`
+	// Reservation is the id that the flight has or would have, by which a restriction can admit it.
+	Reservation string `json:"reservation,omitempty"`
 	// ClosedRegions names the regions whose terms refuse the plan.
 	ClosedRegions []string `json:"closed_regions,omitempty"`
 	// EarliestDelayS is the least delay that would clear the plan, if one was found.

@@ -116,6 +116,14 @@ func (r *Reservation) decode(record []byte) error {
 			r.Reservation = string(appendUUID(nil, flight))
 		}
 	}
+	if r.Kind == KindRestriction {
+		r.Authority, r.Permanent, r.Reason, r.Zone, r.Admits = string(in.Text()), in.Uint() != 0, string(in.Text()), string(in.Text()), nil
+		for n := in.Uint(); n > 0 && in.Err() == nil; n-- {
+			if admitted := in.Bytes(uuidBytes); admitted != nil {
+				r.Admits = append(r.Admits, string(appendUUID(nil, admitted)))
+			}
+		}
+	}
 	var pen compact.Pen
 	volumes := make([]Volume, 0, 8)
 	for len(in.Rest) > 0 {

@@ -7,7 +7,6 @@ import (
 )
 
 func reservationPath(id string) string { return "/v1/reservations/" + url.PathEscape(id) }
-func restrictionPath(id string) string { return "/v1/restrictions/" + url.PathEscape(id) }
 
 // Reservation reads one live entry of the index.
 func (c *Client) Reservation(ctx context.Context, id string) (*Reservation, error) {
@@ -23,17 +22,6 @@ func (c *Client) PutReservation(ctx context.Context, id, token string, commit Re
 // DeleteReservation removes a raw reservation.
 func (c *Client) DeleteReservation(ctx context.Context, id string) error {
 	return c.remove(ctx, reservationPath(id))
-}
-
-// PutRestriction publishes a restriction under a UUID. token is "" for a new
-// restriction, and its current token for a change.
-func (c *Client) PutRestriction(ctx context.Context, id, token string, closed RestrictionRequest) (*Reservation, error) {
-	return call[Reservation](ctx, c, Request{Method: http.MethodPut, Path: restrictionPath(id), IfMatch: token, Body: &closed})
-}
-
-// DeleteRestriction lifts a restriction.
-func (c *Client) DeleteRestriction(ctx context.Context, id string) error {
-	return c.remove(ctx, restrictionPath(id))
 }
 
 // Terms returns the standing terms of every region.

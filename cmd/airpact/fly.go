@@ -8,6 +8,7 @@ import (
 	"math"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -130,6 +131,10 @@ func (o *operator) showObstacles(answer any, found *client.Obstacles, volumes []
 		o.sayf("The plan has %d volumes, from %s until %s, at %s.", len(volumes), cells[0], cells[1], cells[2])
 		if len(found.Conflicts) > 0 {
 			o.table(conflictRows(found))
+			o.notices(found.Conflicts)
+		}
+		if found.Reservation != "" && slices.ContainsFunc(found.Conflicts, func(r client.Reservation) bool { return r.Authority != "" }) {
+			o.sayf("An authority can admit this flight as the reservation %s. Then file it again with the same --id.", found.Reservation)
 		}
 		for _, region := range found.ClosedRegions {
 			o.sayf("The region of %s is closed to it.", region)

@@ -17,6 +17,7 @@ import (
 	"github.com/paulmach/orb/geojson"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 const (
@@ -89,6 +90,7 @@ func (p *printer) reservations(list []client.Reservation) {
 		rows = append(rows, append([]string{r.ID, r.Kind, r.Provider, r.State, strconv.Itoa(r.Priority)}, extentOf(r.Volumes).cells()...))
 	}
 	p.table(rows)
+	p.notices(list)
 }
 
 // extent is the times and altitudes that some volumes span.
@@ -118,7 +120,11 @@ func extentOf(volumes []client.Volume) extent {
 }
 
 func (e extent) cells() []string {
-	return []string{utc(e.start), utc(e.end), fmt.Sprintf("%.0f to %.0f m%s", e.floorM, e.ceilingM, e.above)}
+	until := utc(e.end)
+	if e.end.UnixMicro() >= index.NoEnd {
+		until = "lifted"
+	}
+	return []string{utc(e.start), until, fmt.Sprintf("%.0f to %.0f m%s", e.floorM, e.ceilingM, e.above)}
 }
 
 func utc(t time.Time) string { return t.UTC().Format(timeLayout) }

@@ -33,6 +33,7 @@ func rootCommand() *cobra.Command {
 		initCommand(),
 		charterCommand(),
 		operatorsCommand(),
+		restrictionsCommand(),
 		credentialsCommand(),
 		custodyCommand(),
 		tokenCommand(),

@@ -91,11 +91,11 @@ func TestRestrictions(t *testing.T) {
 		watcher := w.watch(b, operator)
 		w.file(b, operator, "f", w.request(0.01))
 		area := &provider.Request{Plan: w.plan(0, time.Minute, 0.01, 0.02)}
-		_, _, err := a.Restrict(w.ctx(), emergency, id, area)
+		_, _, err := a.Restrict(w.ctx(), emergency, id, "", area.Plan, index.Notice{})
 		w.fails(403, err)
-		_, _, err = b.Restrict(w.ctx(), admin, id, area)
+		_, _, err = b.Restrict(w.ctx(), admin, id, "", area.Plan, index.Notice{})
 		w.fails(403, err)
-		_, created, err := a.Restrict(w.ctx(), provider.Caller{Operator: "fire", Authority: providertest.Authority}, id, area)
+		_, created, err := a.Restrict(w.ctx(), provider.Caller{Operator: "fire", Authority: providertest.Authority}, id, "", area.Plan, index.Notice{})
 		require.NoError(w, err)
 		require.True(w, created)
 

@@ -23,6 +23,8 @@ var errTooLong = failure(http.StatusTooManyRequests, "overloaded", "the search d
 type Obstacles struct {
 	// Conflicts block the plan, and Missed are what its key lacked. Both are sorted by ID.
 	Conflicts, Missed []*index.Entry
+	// Reservation is the id that the plan would have, or zero in a dry run that names no flight.
+	Reservation index.ID
 	// Plan is the one that the lists are about, for index.Meetings.
 	Plan          *geo.Plan
 	ClosedRegions []string
@@ -83,7 +85,7 @@ func (p *Provider) dryRun(ctx context.Context, commit *index.Commit) (*index.Ver
 
 // obstacles advises on heights only if it is given a flight's request.
 func (p *Provider) obstacles(ctx context.Context, v *index.Verdict, commit *index.Commit, request *Request) *Obstacles {
-	o := &Obstacles{Conflicts: v.Conflicts, Missed: v.Missed, Plan: commit.Offered(v.Alternative).Plan.Shift(v.Delay), ClosedRegions: v.ClosedRegions}
+	o := &Obstacles{Reservation: commit.ID, Conflicts: v.Conflicts, Missed: v.Missed, Plan: commit.Offered(v.Alternative).Plan.Shift(v.Delay), ClosedRegions: v.ClosedRegions}
 	ctx, cancel := context.WithTimeout(admission.Computing(ctx), adviceTime)
 	defer cancel()
 	if r := p.index.Reader(ctx); len(v.Conflicts) == 0 && len(v.ClosedRegions) == 0 && !v.WindowFull {

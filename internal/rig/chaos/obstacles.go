@@ -78,8 +78,25 @@ func (s *street) away(lane float64, round int) client.Volume {
 
 func (s *street) restriction(round int) obstacle {
 	authority, id, barred := s.providers[0].unrecorded, uuid.NewString(), s.away(0, round)
+	admission := view{"a flight that was barred, admitted and barred again", func(ctx context.Context) (bool, error) {
+		guest, flight := s.providers[len(s.providers)-1].unrecorded, uuid.NewString()
+		for step := 0; ; step++ {
+			var found client.Obstacles
+			err := guest.Do(ctx, client.Request{Method: http.MethodPost, Path: "/v1/check?flight=" + flight, Body: planOf(barred)}, &found)
+			if err != nil {
+				return false, err
+			}
+			blocked := slices.ContainsFunc(found.Conflicts, func(r client.Reservation) bool { return r.ID == id })
+			if right := blocked == (step != 1); !right || step == 2 {
+				return right, nil
+			}
+			if _, err := authority.Admit(ctx, id, found.Reservation, blocked); err != nil {
+				return false, err
+			}
+		}
+	}}
 	return obstacle{
-		kind: "restriction", barred: barred,
+		kind: "restriction", barred: barred, filings: []view{admission},
 		raise: func(ctx context.Context) error {
 			_, err := authority.PutRestriction(ctx, id, "", client.RestrictionRequest{Volumes: []client.Volume{barred}})
 			return err

@@ -107,6 +107,14 @@ func (r *Recorder) sightCompact(who Caller, record []byte) (_ uint32, ok bool) {
 	if e.Kind == "hazard" {
 		in.take(16) // The flight that it is about.
 	}
+	if e.Kind == "restriction" {
+		names = append(names, in.text()...) // Its authority, then whether it is permanent, its reason and its zone.
+		in.take(1)
+		names = append(append(names, in.text()...), in.text()...)
+		for n := in.unsigned(); n > 0 && !in.broken; n-- {
+			in.take(16)
+		}
+	}
 	r.scanForMarkers(who, "a compact reservation", names)
 	p := &plan{}
 	for len(in.rest) > 0 {

@@ -122,6 +122,7 @@ func (r *Recorder) parseObstacles(answer gjson.Result) *obstacles {
 			o.Code = text(value.Get("code"))
 		case "conflicts":
 			o.Conflicts, _ = r.parseSightings(value.Raw, nil)
+			r.checkAdmitted(answer, value)
 		case "missed":
 			o.Missed, _ = r.parseSightings(value.Raw, nil)
 		case "alternative":
@@ -134,6 +135,18 @@ func (r *Recorder) parseObstacles(answer gjson.Result) *obstacles {
 		return true
 	})
 	return o
+}
+
+// checkAdmitted notices a plan that is blocked by a restriction which admits it.
+func (r *Recorder) checkAdmitted(answer, conflicts gjson.Result) {
+	if !strings.Contains(conflicts.Raw, `"admits"`) {
+		return
+	}
+	for _, admitted := range conflicts.Get("#.admits|@flatten").Array() {
+		if admitted.Str == answer.Get("reservation").Str {
+			r.notice(TrueRefusal, "%s is blocked by a restriction that admits it", admitted.Str)
+		}
+	}
 }
 
 // parseSightings reads the list of reservations at the start of json, and

@@ -83,7 +83,7 @@ func (r *Recorder) Record(x Exchange) {
 		}
 	case "subscriptions":
 		r.recordWatch(&x, rest)
-	case "restrictions", "terms":
+	case "restrictions", "geozones", "terms":
 		r.update(func(d *records) { d.Obstructed = d.Obstructed || x.Method == http.MethodPut })
 	}
 }

@@ -29,7 +29,7 @@ var layers = [][]string{
 	{"internal/provider/attempts"},
 	{"internal/provider/book"},
 	{"internal/replica"},
-	{"internal/rules/standard"},
+	{"internal/rules/standard", "internal/rules/geozone"},
 	{"internal/rules/index"},
 	{"internal/rules/charter"},
 	{"internal/rules/space", "internal/rules/route"},

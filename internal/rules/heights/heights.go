@@ -139,7 +139,7 @@ func (s *Site) sea(under *geo.Volume) Level {
 func (s *Site) ToEllipsoid(v *geo.Volume) *geo.FieldError {
 	level, err := s.checkedLevel(v)
 	if err == nil && level != (Level{}) {
-		v.FloorM, v.CeilingM = outward(v.FloorM+level.LowM-level.ErrorM, v.CeilingM+level.HighM+level.ErrorM)
+		v.FloorM, v.CeilingM = Outward(v.FloorM+level.LowM-level.ErrorM, v.CeilingM+level.HighM+level.ErrorM)
 	}
 	return err
 }
@@ -149,7 +149,7 @@ func (s *Site) ToEllipsoid(v *geo.Volume) *geo.FieldError {
 func (s *Site) FromEllipsoid(v *geo.Volume) *geo.FieldError {
 	level, err := s.checkedLevel(v)
 	if err == nil && level != (Level{}) {
-		v.FloorM, v.CeilingM = outward(v.FloorM-level.HighM, v.CeilingM-level.LowM)
+		v.FloorM, v.CeilingM = Outward(v.FloorM-level.HighM, v.CeilingM-level.LowM)
 	}
 	return err
 }
@@ -165,8 +165,8 @@ func (s *Site) checkedLevel(v *geo.Volume) (Level, *geo.FieldError) {
 	return level, nil
 }
 
-// outward rounds to centimetres. The slack keeps a sum such as 0.1 + 0.2 from gaining one.
-func outward(floorM, ceilingM float64) (float64, float64) {
+// Outward rounds a floor down and a ceiling up, to centimetres. The slack keeps a sum such as 0.1 + 0.2 from gaining one.
+func Outward(floorM, ceilingM float64) (float64, float64) {
 	const slack = 1e-6
 	return math.Floor(floorM*100+slack) / 100, math.Ceil(ceilingM*100-slack) / 100
 }

@@ -110,6 +110,7 @@ func appendCompact(dst []byte, e *index.Entry, volumes []int) []byte {
 	if e.Kind == index.Hazard {
 		dst = append(dst, e.Flight[:]...)
 	}
+	dst = appendCompactNotice(dst, e)
 	var pen compact.Pen
 	for _, i := range volumes {
 		dst = e.Plan.AppendVolumeCompact(dst, i, &pen)

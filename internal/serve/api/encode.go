@@ -78,7 +78,7 @@ func appendReservation(dst []byte, e *index.Entry, volumes []int) []byte {
 	if e.Kind == index.Hazard && e.Flight != (index.ID{}) {
 		dst = appendID(append(dst, `,"reservation":`...), e.Flight)
 	}
-	return append(appendVolumes(append(appendStanding(dst, e), ','), e.Plan, volumes), '}')
+	return append(appendVolumes(append(AppendNotice(appendStanding(dst, e), e), ','), e.Plan, volumes), '}')
 }
 
 func appendVolumes(dst []byte, plan *geo.Plan, only []int) []byte {

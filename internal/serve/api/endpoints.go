@@ -16,6 +16,7 @@ var openAPI []byte
 func (s *Server) routes() map[string]Route {
 	page, clearing := []string{"page"}, []string{"page", "assurance"}
 	metrics := promhttp.HandlerFor(s.config.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4, DisableCompression: true})
+	importer := s.importer()
 	return map[string]Route{
 		"GET /v1/flights":                {Serve: s.listFlights, Query: []string{"page", "live", "limit"}},
 		"PUT /v1/flights/{id}":           {Serve: fenced(demanding(s.putFlight)), Class: Write, Prioritised: true, Query: clearing},
@@ -45,6 +46,12 @@ func (s *Server) routes() map[string]Route {
 		"DELETE /v1/restrictions/{id}": {Serve: fenced(withUUID(s.deleteRestriction)), Class: Urgent},
 		"GET /v1/terms":                {Serve: s.listTerms},
 		"PUT /v1/terms":                {Serve: fenced(s.putTerms), Class: Urgent, Access: ProviderOnly},
+
+		"PUT /v1/restrictions/{id}/admits/{reservation}":    {Serve: fenced(withUUID(s.setAdmission)), Class: Urgent},
+		"DELETE /v1/restrictions/{id}/admits/{reservation}": {Serve: fenced(withUUID(s.setAdmission)), Class: Urgent},
+
+		"PUT /v1/geozones/{id}":    {Serve: importer, Class: Write, Lasting: true, Query: []string{"dry_run", "ground_elevation_m", "geoid_m"}},
+		"DELETE /v1/geozones/{id}": {Serve: importer, Class: Write, Lasting: true, Query: []string{"dry_run"}},
 
 		"GET /v1/flights/{id}/receipt":      {Serve: s.getFlightReceipt},
 		"GET /v1/reservations/{id}/receipt": {Serve: withUUID(s.getReceipt)},

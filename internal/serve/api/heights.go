@@ -91,12 +91,9 @@ func (c *Call) showsHeights() bool {
 	return !c.route.Lasting && !strings.HasSuffix(c.Request.Pattern, "/receipt")
 }
 
-// readView takes the view's parameters out of the query.
-func (c *Call) readView() error {
-	if !slices.ContainsFunc(viewParameters, c.Query.Has) || c.route.AnyQuery || !c.showsHeights() {
-		return nil
-	}
-	in := datumInput{Above: c.Query.Get("above")}
+// readDatum reads a datum from the query.
+func (c *Call) readDatum() (*datumInput, error) {
+	in := &datumInput{Above: c.Query.Get("above")}
 	for name, into := range map[string]any{
 		"geoid_m": &in.GeoidM, "takeoff_elevation_m": &in.TakeoffElevationM, "ground_elevation_m": &in.GroundElevationM, "ground_m": &in.GroundM,
 	} {
@@ -105,8 +102,20 @@ func (c *Call) readView() error {
 			text, wanted = "["+text+"]", "two numbers: lowest,highest"
 		}
 		if c.Query.Has(name) && json.Unmarshal([]byte(text), into) != nil {
-			return invalid(name, "must be "+wanted)
+			return nil, invalid(name, "must be "+wanted)
 		}
+	}
+	return in, nil
+}
+
+// readView takes the view's parameters out of the query.
+func (c *Call) readView() error {
+	if !slices.ContainsFunc(viewParameters, c.Query.Has) || c.route.AnyQuery || !c.showsHeights() {
+		return nil
+	}
+	in, err := c.readDatum()
+	if err != nil {
+		return err
 	}
 	for _, name := range viewParameters {
 		c.Query.Del(name)

@@ -72,6 +72,9 @@ func (c *Call) writeObstacles(o *provider.Obstacles) {
 	if len(conflicts) > 0 {
 		c.writeMeetings(o.Plan, conflicts)
 	}
+	if o.Reservation != (index.ID{}) {
+		c.out = appendID(append(c.out, `,"reservation":`...), o.Reservation)
+	}
 	if len(o.ClosedRegions) > 0 {
 		c.out = append(c.out, `,"closed_regions":[`...)
 		for _, region := range o.ClosedRegions {

@@ -376,7 +376,15 @@ paths:
               additionalProperties: false
               required: [volumes]
               properties:
-                volumes: {$ref: "#/components/schemas/Volumes"}
+                volumes:
+                  type: array
+                  minItems: 1
+                  maxItems: 4000
+                  description: Each needs its heights and its start.
+                  items: {$ref: "#/components/schemas/Area"}
+                reason: {type: string, description: Up to 2000 bytes. Every provider sees it.}
+                permanent: {type: boolean, description: Lets volumes leave out `end`. Those last until it is lifted.}
+                admits: {$ref: "#/components/schemas/Admits"}
       responses:
         "200": {$ref: "#/components/responses/Reservation"}
         "201": {$ref: "#/components/responses/Reservation"}
@@ -387,6 +395,46 @@ paths:
       parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/ifMatch"]
       responses:
         "200": {$ref: "#/components/responses/Reservation"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/restrictions/{id}/admits/{reservation}:
+    parameters:
+      - $ref: "#/components/parameters/uuid"
+      - $ref: "#/components/parameters/basis"
+      - {name: reservation, in: path, required: true, schema: {type: string, format: uuid}}
+    put:
+      operationId: admit
+      summary: Let a reservation into a restriction (its authority's credential)
+      responses:
+        "200": {$ref: "#/components/responses/Reservation"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: withdrawAdmission
+      summary: Admit it no longer, which flags it if it is there
+      responses:
+        "200": {$ref: "#/components/responses/Reservation"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/geozones/{id}:
+    parameters:
+      - $ref: "#/components/parameters/name"
+      - {name: dry_run, in: query, description: Change nothing., schema: {type: boolean}}
+    put:
+      operationId: importGeozones
+      summary: Make an ED-318 or ED-269 file the whole of a named set of zones (an authority's credential)
+      description: |
+        The file may have 64 MiB and 50,000 zones, and the answer may take more than 5 s. A file that cannot be read gets 400 and changes nothing.
+        After any other error the import may be part done, with nothing opened that both editions close. Sending it again finishes it.
+      parameters: [$ref: "#/components/parameters/groundElevation", $ref: "#/components/parameters/geoid"]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, additionalProperties: true}}}
+      responses:
+        "200": {$ref: "#/components/responses/Imported"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: liftGeozones
+      summary: Lift every zone of a set
+      responses:
+        "200": {$ref: "#/components/responses/Imported"}
         default: {$ref: "#/components/responses/Error"}
   /v1/terms:
     get:
@@ -895,6 +943,26 @@ components:
     Reservation:
       description: The entry of the index.
       content: {application/json: {schema: {$ref: "#/components/schemas/Reservation"}}}
+    Imported:
+      description: Every zone of the file, and every zone that was lifted, by name.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [zones]
+            properties:
+              zones:
+                type: array
+                items:
+                  type: object
+                  additionalProperties: false
+                  required: [zone, change]
+                  properties:
+                    zone: {type: string, description: "The set, the country and the identifier, between slashes."}
+                    restriction: {type: string, format: uuid}
+                    change: {type: string, enum: [added, changed, unchanged, lifted, skipped]}
+                    notes: {type: array, items: {type: string}, description: "Why it was skipped, or why more is closed than the file says."}
     Receipt:
       description: Proof that a majority of providers recorded the reservation. `airpact receipt verify` checks it offline.
       content:
@@ -1109,6 +1177,12 @@ components:
         reservation: {type: string, format: uuid, description: "On a hazard, the flight that it is about."}
         volumes: {$ref: "#/components/schemas/Volumes"}
         assurance: {$ref: "#/components/schemas/Assurance"}
+        authority: {type: string, description: The authority of the charter that published a restriction.}
+        reason: {type: string, description: A restriction's.}
+        zone: {type: string, description: The geozone that a restriction was imported from.}
+        permanent: {type: boolean, description: A restriction lasts until it is lifted. Its last volumes end at 9999-01-01T00:00:00Z.}
+        admits: {$ref: "#/components/schemas/Admits"}
+    Admits: {type: array, maxItems: 1024, items: {type: string, format: uuid}, description: The reservations that a restriction neither blocks nor flags.}
     Assurance:
       type: string
       enum: [certified, majority]
@@ -1198,6 +1272,7 @@ components:
               reservation: {type: string, format: uuid}
               start: {$ref: "#/components/schemas/Time"}
               end: {$ref: "#/components/schemas/Time"}
+        reservation: {type: string, format: uuid, description: "The id that the plan has or would have, by which a restriction can admit it. A dry run has it with `flight`."}
         closed_regions: {type: array, items: {type: string}, description: Regions whose terms refuse the plan.}
         earliest_delay_s: {type: number, description: "The least delay that would clear the plan, if one was found."}
         clear_higher_m: {type: number, description: "How much higher the main route could cruise to be clear with no delay, if that was found. Plain volumes get none."}

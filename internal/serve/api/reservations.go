@@ -6,7 +6,6 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -67,32 +66,6 @@ func (s *Server) putReservation(ctx context.Context, c *Call, id index.ID) error
 
 func (s *Server) deleteReservation(ctx context.Context, c *Call, id index.ID) error {
 	e, err := s.provider.Remove(ctx, c.Caller, id, c.ifMatch())
-	if err != nil {
-		return err
-	}
-	return c.answerReservation(ctx, http.StatusOK, e)
-}
-
-func (s *Server) putRestriction(ctx context.Context, c *Call, id index.ID) error {
-	var in struct {
-		Volumes volumesInput `json:"volumes"`
-	}
-	if err := c.Decode(ctx, &in); err != nil {
-		return err
-	}
-	plan, err := in.Volumes.plan(c.server.config.Terrain)
-	if err != nil {
-		return err
-	}
-	e, created, err := s.provider.Restrict(ctx, c.Caller, id, &provider.Request{Plan: plan, IfMatch: c.ifMatch()})
-	if err != nil {
-		return err
-	}
-	return c.answerReservation(ctx, createdOrOK(created), e)
-}
-
-func (s *Server) deleteRestriction(ctx context.Context, c *Call, id index.ID) error {
-	e, err := s.provider.Lift(ctx, c.Caller, id, c.ifMatch())
 	if err != nil {
 		return err
 	}

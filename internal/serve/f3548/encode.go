@@ -112,7 +112,7 @@ func (v *view) appendDetails(dst []byte, r *registry.Reference) []byte {
 	if !r.IsConstraint() {
 		dst = strconv.AppendInt(append(dst, `,"priority":`...), int64(r.Priority), 10)
 	}
-	return append(dst, `}}`...)
+	return append(api.AppendNotice(dst, r.Entry), `}}`...)
 }
 
 func appendNumber(dst []byte, x float64) []byte { return strconv.AppendFloat(dst, x, 'f', -1, 64) }

@@ -1,0 +1,112 @@
+package client
+
+// This file holds an authority's calls.
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+)
+
+// RestrictionRequest closes volumes to new flights. Only an authority named in
+// the charter may send one. Every provider sees all of it.
+type RestrictionRequest struct {
+	Volumes []Volume `json:"volumes"`
+	Reason  string   `json:"reason,omitempty"`
+	// Permanent makes each volume that has no End last until the restriction is lifted.
+	Permanent bool `json:"permanent,omitzero"`
+	// Admits are the reservations that it lets in. Obstacles.Reservation names a flight's before it is cleared.
+	Admits []string `json:"admits,omitempty"`
+}
+
+func restrictionPath(id string) string { return "/v1/restrictions/" + url.PathEscape(id) }
+
+// PutRestriction publishes a restriction under a UUID. token is "" for a new
+// restriction, and its current token for a change.
+func (c *Client) PutRestriction(ctx context.Context, id, token string, closed RestrictionRequest) (*Reservation, error) {
+	return call[Reservation](ctx, c, Request{Method: http.MethodPut, Path: restrictionPath(id), IfMatch: token, Body: &closed})
+}
+
+// DeleteRestriction lifts a restriction.
+func (c *Client) DeleteRestriction(ctx context.Context, id string) error {
+	return c.remove(ctx, restrictionPath(id))
+}
+
+// Admit lets a reservation into a restriction or, if admitted is false, no longer does.
+func (c *Client) Admit(ctx context.Context, restriction, reservation string, admitted bool) (*Reservation, error) {
+	request := Request{Method: http.MethodDelete, Path: restrictionPath(restriction) + "/admits/" + url.PathEscape(reservation)}
+	if admitted {
+		request.Method = http.MethodPut
+	}
+	return call[Reservation](ctx, c, request)
+}
+
+// What an import does with a zone.
+const (
+	ZoneAdded     = "added"
+	ZoneChanged   = "changed"
+	ZoneUnchanged = "unchanged"
+	ZoneLifted    = "lifted"
+	// ZoneSkipped is a zone of the file that closes nothing.
+	ZoneSkipped = "skipped"
+)
+
+// Imported lists, by name, every zone of a file and every zone that it lifted.
+type Imported struct {
+	Zones []ImportedZone `json:"zones"`
+}
+
+// ImportedZone is what became of one zone.
+type ImportedZone struct {
+	Zone        string `json:"zone"`
+	Restriction string `json:"restriction,omitempty"`
+	Change      string `json:"change"`
+	// Notes say why it was skipped, or why more is closed than the file says.
+	Notes []string `json:"notes,omitempty"`
+}
+
+// ImportOptions may all be left out.
+type ImportOptions struct {
+	// DryRun changes nothing.
+	DryRun bool
+	// GroundElevationM and GeoidM are as in Datum, and hold for every zone.
+	GroundElevationM []float64
+	GeoidM           *float64
+}
+
+// ImportGeozones makes an ED-318 or ED-269 file the whole of a named set of the
+// authority's zones. Only ctx limits how long it takes.
+func (c *Client) ImportGeozones(ctx context.Context, set string, file []byte, options ImportOptions) (*Imported, error) {
+	query := url.Values{"dry_run": {fmt.Sprint(options.DryRun)}}
+	if ground := options.GroundElevationM; len(ground) == 2 {
+		query.Set("ground_elevation_m", fmt.Sprintf("%v,%v", ground[0], ground[1]))
+	} else if ground != nil {
+		return nil, fmt.Errorf("%w: GroundElevationM must be the lowest and the highest", errMalformed)
+	}
+	if options.GeoidM != nil {
+		query.Set("geoid_m", fmt.Sprint(*options.GeoidM))
+	}
+	return c.sendGeozones(ctx, Request{Method: http.MethodPut, Path: "/v1/geozones/" + url.PathEscape(set) + "?" + query.Encode(), Body: file}, file)
+}
+
+// LiftGeozones lifts every zone of a set.
+func (c *Client) LiftGeozones(ctx context.Context, set string) (*Imported, error) {
+	return c.sendGeozones(ctx, Request{Method: http.MethodDelete, Path: "/v1/geozones/" + url.PathEscape(set)}, nil)
+}
+
+func (c *Client) sendGeozones(ctx context.Context, request Request, file []byte) (*Imported, error) {
+	var done Imported
+	_, err := c.retry(ctx, request, func(at *node) (int, error) {
+		response, err := c.open(ctx, at, request, bytes.NewReader(file)) //nolint:bodyclose // readAnswer closes it.
+		if err != nil {
+			return 0, err
+		}
+		return readAnswer(response, &done)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &done, nil
+}

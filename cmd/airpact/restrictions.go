@@ -1,0 +1,202 @@
+package main
+
+// This file has an authority's commands.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/spf13/cobra"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/rules/geozone"
+)
+
+// A restriction that is given no heights reaches from beneath any ground to above any drone.
+const lowestClosedM, highestClosedM = -1000.0, 30_000.0
+
+func restrictionsCommand() *cobra.Command {
+	cmd := parentCommand("restrictions", "Close airspace as an authority, admit flights, and import geozones",
+		publishCommand(), admitCommand(), importCommand(), liftCommand())
+	cmd.Long = `Close airspace as an authority, admit flights, and import geozones. Each command needs an
+authority's credential, or its provider's own, which is the default. 'airpact query' lists restrictions.`
+	return cmd
+}
+
+func publishCommand() *cobra.Command {
+	var (
+		o        operator
+		where    areaFlags
+		closed   client.RestrictionRequest
+		replaces string
+	)
+	cmd := &cobra.Command{
+		Use:     "publish",
+		Short:   "Close an area to new flights, and flag those there",
+		Long:    "Close an area, from now and at every height unless you say otherwise. Every provider sees the reason.",
+		Example: `  airpact restrictions publish --near=-97.05,38.5 --radius 800 --until +3h --reason "Barn fire"`,
+		Args:    cobra.NoArgs,
+	}
+	cmd.Flags().StringVar(&closed.Reason, "reason", "", "why it is closed")
+	cmd.Flags().BoolVar(&closed.Permanent, "permanent", false, "keep it closed until it is lifted")
+	cmd.Flags().StringSliceVar(&closed.Admits, "admit", nil, "let in a `RESERVATION`")
+	cmd.Flags().StringVar(&replaces, "replace", "", "replace all of this `RESTRICTION`")
+	where.register(cmd, &o.heights)
+	cmd.MarkFlagsOneRequired("near", "bbox")
+	cmd.MarkFlagsOneRequired("until", "permanent")
+	cmd.MarkFlagsMutuallyExclusive("until", "permanent")
+	return o.providerCommand(cmd, func(ctx context.Context, _ []string) error {
+		areas, err := where.resolve(ctx, o.client)
+		if err != nil {
+			return err
+		}
+		for _, a := range areas {
+			closed.Volumes = append(closed.Volumes, client.Volume{
+				Polygon: a.Polygon, Circle: a.Circle, Datum: a.Datum, Start: cmp.Or(a.Start, time.Now()), End: a.End,
+				FloorM: *cmp.Or(a.FloorM, new(lowestClosedM)), CeilingM: *cmp.Or(a.CeilingM, new(highestClosedM)),
+			})
+		}
+		if replaces != "" {
+			return o.showRestriction(o.client.PutRestriction(ctx, replaces, "*", closed))
+		}
+		return o.showRestriction(o.client.PutRestriction(ctx, uuid.NewString(), "", closed))
+	})
+}
+
+func (o *operator) showRestriction(r *client.Reservation, err error) error {
+	if err != nil {
+		return err
+	}
+	return o.show(r, nil, func() { o.reservations([]client.Reservation{*r}) })
+}
+
+// notices prints what the authorities say of the restrictions in a list.
+func (p *printer) notices(list []client.Reservation) {
+	for _, r := range list {
+		if r.Authority == "" {
+			continue
+		}
+		p.sayf("%s is closed by %s. %s", r.ID, r.Authority, cmp.Or(r.Reason, "It gives no reason."))
+		if r.Zone != "" {
+			p.sayf("  It is the geozone %s.", r.Zone)
+		}
+		if len(r.Admits) > 0 {
+			p.sayf("  It admits %s.", strings.Join(r.Admits, ", "))
+		}
+	}
+}
+
+func admitCommand() *cobra.Command {
+	var (
+		o        operator
+		withdraw bool
+	)
+	cmd := &cobra.Command{
+		Use:   "admit RESTRICTION RESERVATION",
+		Short: "Let one flight into a restriction",
+		Long:  "Let one flight into a restriction. A refusal of 'airpact fly --id ID' names the flight's reservation.",
+		Args:  cobra.ExactArgs(2),
+	}
+	cmd.Flags().BoolVar(&withdraw, "withdraw", false, "admit it no longer, which flags it if it is there")
+	return o.providerCommand(cmd, func(ctx context.Context, args []string) error {
+		return o.showRestriction(o.client.Admit(ctx, args[0], args[1], !withdraw))
+	})
+}
+
+func liftCommand() *cobra.Command {
+	var (
+		o   operator
+		set bool
+	)
+	cmd := &cobra.Command{Use: "lift RESTRICTION | --set NAME", Short: "Lift a restriction, or a whole set of geozones", Args: cobra.ExactArgs(1)}
+	cmd.Flags().BoolVar(&set, "set", false, "lift every zone that was imported under this name")
+	return o.providerCommand(cmd, func(ctx context.Context, args []string) error {
+		if set {
+			return o.showImported(o.client.LiftGeozones(ctx, args[0]))
+		}
+		if err := o.client.DeleteRestriction(ctx, args[0]); err != nil {
+			return err
+		}
+		return o.show(map[string]string{"lifted": args[0]}, nil, func() { o.sayf("Lifted %s.", args[0]) })
+	})
+}
+
+func importCommand() *cobra.Command {
+	var (
+		o       operator
+		options client.ImportOptions
+	)
+	cmd := &cobra.Command{
+		Use:   "import NAME FILE",
+		Short: "Import ED-318 or ED-269 geozones, or a new edition of them",
+		Long: `Make a file the whole of the set of geozones with this name. Zones that differ are
+changed, and those that the file no longer has are lifted. Nothing that both editions close is open meanwhile.`,
+		Example: `  airpact restrictions import national zones.json --ground-elevation 380,520 --dry-run`,
+		Args:    cobra.ExactArgs(2),
+	}
+	cmd.Flags().BoolVar(&options.DryRun, "dry-run", false, "say what it would do, and change nothing")
+	cmd.Flags().Func("ground-elevation", "the ground under all the zones in metres above sea level, in place of your provider's tiles: `LOWEST,HIGHEST`",
+		setNumbers(&options.GroundElevationM, 2))
+	cmd.Flags().Func("geoid", "sea level in `metres` above the ellipsoid, in place of the built-in model", setNumber(&options.GeoidM))
+	return o.providerCommand(cmd, func(ctx context.Context, args []string) error {
+		file, err := os.Open(args[1])
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		content, err := io.ReadAll(io.LimitReader(file, geozone.MaxBytes+1)) // The node refuses one that is too long.
+		if err == nil {
+			err = o.showImported(o.client.ImportGeozones(ctx, args[0], content, options))
+		}
+		if err == nil && options.DryRun && !o.asJSON {
+			o.sayf("That was a dry run, so nothing has changed.")
+		}
+		return err
+	})
+}
+
+// showImported counts the zones, and lists those that differ and their notes as far as a person would read them.
+func (o *operator) showImported(done *client.Imported, err error) error {
+	const mostRows, mostNames = 20, 5
+	if err != nil {
+		return err
+	} else if len(done.Zones) == 0 {
+		return errors.New("there are no zones under that name")
+	}
+	return o.show(done, nil, func() {
+		counts, noted, notes, rows := map[string]int{}, map[string][]string{}, []string{}, [][]string{{"ZONE", "CHANGE", "RESTRICTION"}}
+		for _, z := range done.Zones {
+			counts[z.Change]++
+			if z.Change != client.ZoneUnchanged {
+				rows = append(rows, []string{z.Zone, z.Change, z.Restriction})
+			}
+			for _, note := range z.Notes {
+				notes, noted[note] = append(notes, note), append(noted[note], z.Zone)
+			}
+		}
+		if len(rows) > 1 {
+			o.table(rows[:min(len(rows), 1+mostRows)])
+		}
+		if len(rows) > 1+mostRows {
+			o.sayf("and %d more, which --json lists", len(rows)-1-mostRows)
+		}
+		slices.Sort(notes)
+		for _, note := range slices.Compact(notes) {
+			names := noted[note]
+			if len(names) > mostNames {
+				names = append(names[:mostNames], fmt.Sprintf("and %d more", len(names)-mostNames))
+			}
+			o.sayf("%s: %s", strings.Join(names, ", "), note)
+		}
+		o.sayf("%d added, %d changed, %d lifted, %d unchanged, %d skipped.",
+			counts[client.ZoneAdded], counts[client.ZoneChanged], counts[client.ZoneLifted], counts[client.ZoneUnchanged], counts[client.ZoneSkipped])
+	})
+}

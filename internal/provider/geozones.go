@@ -1,0 +1,196 @@
+package provider
+
+// This file makes the index hold one edition of an authority's set of geozones.
+//
+// Each zone is one restriction, whose id follows from its name. The index is the only
+// record of a set, so an import that was cut short is finished by sending it again, to any node.
+//
+// Sky that both editions close is closed throughout, even where it passes from one zone to
+// another. An import takes three steps, and finishes each before the next:
+//
+//  1. It publishes the new zones, and a stand-in with the new volumes of each zone that changes.
+//  2. It changes those zones.
+//  3. It lifts the stand-ins, and the zones that have gone.
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/geozone"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+// importWrites is the most writes that an import has under way. Together they
+// have no more vertices than one plan may, so they hold up a clearance no longer than one could.
+const importWrites = 64
+
+// Import is one authority's import into one set.
+type Import struct {
+	p              *Provider
+	authority, set string
+	// These are the three steps.
+	adds, changes []*index.Commit
+	lifts         []*index.Close
+}
+
+// BeginImport checks that the caller may import, before its file is read.
+func (p *Provider) BeginImport(ctx context.Context, c Caller, set string) (*Import, error) {
+	authority, err := p.authorityOf(ctx, c, index.ID{})
+	if err == nil {
+		err = cmp.Or(CheckName("id", set), p.poolReady())
+	}
+	if err == nil {
+		err = p.mayBook(ctx, c, index.ID{})
+	}
+	return &Import{p: p, authority: authority, set: set}, err
+}
+
+// Run replaces the set by a file's zones. A dry run only says what that would do.
+func (m *Import) Run(ctx context.Context, file *geozone.File, dry bool) (*client.Imported, error) {
+	freshCtx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	if err := m.p.Fresh(freshCtx); err != nil {
+		return nil, err
+	}
+	done := m.compare(file.Zones)
+	if !file.ValidFrom.IsZero() && len(m.changes)+len(m.lifts) > 0 {
+		return nil, invalid("file", "is not valid until %s, so it cannot yet change or lift zones; until then, import it under another name",
+			file.ValidFrom.UTC().Format("2006-01-02 15:04Z"))
+	}
+	if dry {
+		return done, nil
+	}
+	if err := m.write(ctx); err != nil {
+		stopped := *unknownOutcome()
+		if cause, ok := errors.AsType[*Error](afterProposal(err)); ok && cause.Status != http.StatusNotFound {
+			stopped = *cause
+		}
+		stopped.Message = "the import may be part done, and sending it again finishes it: " + stopped.Message
+		return nil, &stopped
+	}
+	return done, nil
+}
+
+func (m *Import) idOf(parts ...any) index.ID {
+	sum := sha256.Sum256(fmt.Appendf(nil, "airpact geozone %q %q", m.authority, parts))
+	return m.p.brand.On(index.NewID(sum[:]))
+}
+
+// held returns the restrictions of the set.
+func (m *Import) held() map[index.ID]*index.Entry {
+	held, prefix := map[index.ID]*index.Entry{}, m.set+"/"
+	entries, _ := m.p.index.All()
+	for e := range entries {
+		if e.Notice != nil && e.Owner == m.p.id && e.Authority == m.authority && strings.HasPrefix(e.Notice.Zone, prefix) {
+			held[e.ID] = e
+		}
+	}
+	return held
+}
+
+// compare works out the three steps. A zone keeps the flights that it admits.
+func (m *Import) compare(zones []geozone.Zone) *client.Imported {
+	done, gone := &client.Imported{Zones: []client.ImportedZone{}}, m.held()
+	for _, zone := range zones {
+		told := client.ImportedZone{Zone: m.set + "/" + zone.Name, Change: client.ZoneSkipped, Notes: zone.Notes}
+		if zone.Plan != nil {
+			id := m.idOf(told.Zone)
+			old := m.p.index.Get(id)
+			notice := index.Notice{Reason: zone.Reason, Zone: told.Zone, Admits: noticeOf(old).Admits}
+			told.Restriction, told.Change = id.String(), m.bring(old, m.p.restriction(m.authority, id, index.Token{}, zone.Plan, notice))
+			delete(gone, id)
+		}
+		done.Zones = append(done.Zones, told)
+	}
+	for i := 0; i < len(m.changes) && len(m.changes) > 1; i++ { // One change alone is atomic.
+		change := m.changes[i]
+		id := m.idOf(change.ID, change.Fingerprint[:])
+		m.adds = append(m.adds, m.p.restriction(m.authority, id, index.Token{}, change.Plan, *change.Notice))
+		m.lifts = append(m.lifts, &index.Close{ID: id})
+		delete(gone, id)
+	}
+	for id, e := range gone {
+		m.lifts = append(m.lifts, &index.Close{ID: id, IfMatch: e.Token})
+		if id == m.idOf(e.Notice.Zone) { // Any other is a stand-in that an earlier try left.
+			done.Zones = append(done.Zones, client.ImportedZone{Zone: e.Notice.Zone, Restriction: id.String(), Change: client.ZoneLifted})
+		}
+	}
+	slices.SortStableFunc(done.Zones, func(a, b client.ImportedZone) int { return strings.Compare(a.Zone, b.Zone) })
+	return done
+}
+
+// bring puts a zone's commit into the step that it needs, if any, and says which.
+func (m *Import) bring(old *index.Entry, commit *index.Commit) string {
+	switch {
+	case old == nil:
+		m.adds = append(m.adds, commit)
+		return client.ZoneAdded
+	case old.Fingerprint == commit.Fingerprint:
+		return client.ZoneUnchanged
+	}
+	commit.IfMatch = old.Token
+	m.changes = append(m.changes, commit)
+	return client.ZoneChanged
+}
+
+func (m *Import) write(ctx context.Context) error {
+	for _, commits := range [][]*index.Commit{m.adds, m.changes} {
+		err := writeAll(ctx, commits, func(c *index.Commit) int { return c.Plan.Vertices() }, func(ctx context.Context, c *index.Commit) error {
+			_, _, err := m.p.commitRaw(ctx, replica.Ordinary, c)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return writeAll(ctx, m.lifts, func(*index.Close) int { return 0 }, func(ctx context.Context, lift *index.Close) error {
+		v, err := m.p.order(ctx, replica.Ordinary, func(basis uint64) index.Command {
+			return &index.Close{ID: lift.ID, IfMatch: lift.IfMatch, Basis: basis, State: index.Cancelled, Source: index.FromRaw, Authority: m.authority}
+		})
+		if err != nil || v.Outcome == index.NotFound {
+			return err
+		}
+		return verdictError(v)
+	})
+}
+
+// writeAll makes writes side by side, and stops at the first that fails. One that finds the node busy waits its turn.
+func writeAll[T any](ctx context.Context, items []T, vertices func(T) int, write func(context.Context, T) error) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	room := semaphore.NewWeighted(geo.MaxVertices)
+	for _, item := range items {
+		size := int64(max(vertices(item), geo.MaxVertices/importWrites))
+		if room.Acquire(groupCtx, size) != nil {
+			break
+		}
+		group.Go(func() error {
+			defer room.Release(size)
+			ctx, cancel := context.WithTimeout(groupCtx, stepTimeout)
+			defer cancel()
+			for {
+				err := write(ctx, item)
+				if e, ok := errors.AsType[*Error](err); !ok || e.Status != http.StatusTooManyRequests || ctx.Err() != nil {
+					return err
+				}
+				attempts.Pause(ctx, attempts.RetryPause)
+			}
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}

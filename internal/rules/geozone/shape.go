@@ -1,0 +1,268 @@
+package geozone
+
+// This file reads where a zone is: its outlines and their heights.
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/golang/geo/s2"
+	"github.com/tidwall/gjson"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/heights"
+)
+
+const (
+	// longestEdge is in degrees of longitude. GeoJSON's edges are straight on a map and
+	// a volume's are great circles. Over this length the two stay within about 10 cm.
+	longestEdge = 0.02
+	// otherGeoidM is added round heights above a sea level that is not the built-in one.
+	otherGeoidM = 15
+	footM       = 0.3048
+)
+
+// layerNames are what each standard calls the unit, and the lower and the upper limit with their references.
+type layerNames struct{ unit, lower, lowerReference, upper, upperReference string }
+
+var (
+	ed318 = layerNames{"uom", "lower", "lowerReference", "upper", "upperReference"}
+	ed269 = layerNames{"uomDimensions", "lowerLimit", "lowerVerticalReference", "upperLimit", "upperVerticalReference"}
+
+	surfaces = map[string]string{"AGL": client.AboveGround, "AMSL": client.AboveSeaLevel, "WGS84": client.AboveEllipsoid}
+)
+
+// readShapes returns volumes, with no true times yet, that are few and simple enough for one plan.
+func (r *reader) readShapes(geometry gjson.Result) (shapes []geo.Volume, _ error) {
+	whole := geometry.Map()
+	parts := geometry.Array()
+	if whole["geometries"].IsArray() {
+		parts = whole["geometries"].Array()
+	}
+	for _, part := range parts {
+		outline := part.Map()
+		layer, names := whole["layer"].Map(), ed318
+		if projection := outline["horizontalProjection"]; projection.Exists() {
+			outline, layer, names = projection.Map(), outline, ed269
+		} else if outline["layer"].IsObject() {
+			layer = outline["layer"].Map()
+		}
+		some, err := r.readOutlines(outline)
+		for i := 0; i < len(some) && err == nil; i++ {
+			err = r.readHeights(&some[i], layer, names)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if outline["radius"].Exists() && word(layer[names.unit]) == "FT" {
+			r.note("Publishers differ on whether a radius is in the unit of the heights, so it is taken in metres.")
+		}
+		shapes = append(shapes, some...)
+	}
+	switch {
+	case len(shapes) == 0:
+		return nil, errors.New("it has no geometry")
+	case len(shapes) > geo.MaxVolumes || verticesOf(shapes) > geo.MaxVertices:
+		return nil, fmt.Errorf("it has over %d outlines or %d vertices; split it into several zones", geo.MaxVolumes, geo.MaxVertices)
+	}
+	return shapes, nil
+}
+
+func verticesOf(shapes []geo.Volume) (n int) {
+	for i := range shapes {
+		n += max(1, len(shapes[i].Polygon))
+	}
+	return n
+}
+
+func (r *reader) readOutlines(outline members) (shapes []geo.Volume, err error) {
+	polygons := []gjson.Result{outline["coordinates"]}
+	switch word(outline["type"]) {
+	case "CIRCLE":
+		return readCircle(outline["center"], outline["radius"])
+	case "POINT":
+		return readCircle(outline["coordinates"], outline["extent"].Get("radius"))
+	case "MULTIPOLYGON":
+		polygons = outline["coordinates"].Array()
+	case "POLYGON":
+	default:
+		return nil, unreadable("a geometry's type", outline["type"], "Polygon, MultiPolygon, Circle, or Point with an extent")
+	}
+	shapes = make([]geo.Volume, len(polygons))
+	for i := 0; i < len(polygons) && err == nil; i++ {
+		shapes[i], err = r.readPolygon(polygons[i])
+	}
+	return shapes, err
+}
+
+// readNumber also takes a number in quotes, as some publishers write them.
+func readNumber(value gjson.Result) (float64, bool) {
+	if value.Type == gjson.Number {
+		return value.Num, !math.IsInf(value.Num, 0)
+	}
+	x, err := strconv.ParseFloat(strings.TrimSpace(value.Str), 64)
+	return x, err == nil && !math.IsInf(x, 0) && !math.IsNaN(x)
+}
+
+func readPosition(value gjson.Result) (geo.LngLat, error) {
+	lng, hasLng := readNumber(value.Get("0"))
+	lat, hasLat := readNumber(value.Get("1"))
+	if at := (geo.LngLat{Lng: lng, Lat: lat}); hasLng && hasLat && at.Valid() {
+		return at, nil
+	}
+	return geo.LngLat{}, unreadable("a position", value, "[longitude, latitude] in degrees")
+}
+
+func readCircle(center, radius gjson.Result) ([]geo.Volume, error) {
+	at, err := readPosition(center)
+	metres, ok := readNumber(radius)
+	if err == nil && (!ok || metres < geo.MinRadiusM || metres > geo.MaxRadiusM) {
+		err = unreadable("a circle's radius", radius, fmt.Sprintf("above 0 and at most %d m", geo.MaxRadiusM))
+	}
+	return []geo.Volume{{Center: at, RadiusM: metres}}, err
+}
+
+func (r *reader) readPolygon(rings gjson.Result) (v geo.Volume, err error) {
+	if rings.Get("1").Exists() {
+		r.note("Its holes are closed too, since a volume has none.")
+	}
+	var corners []geo.LngLat
+	rings.Get("0").ForEach(func(_, position gjson.Result) bool {
+		var at geo.LngLat
+		at, err = readPosition(position)
+		corners = append(corners, at)
+		return err == nil && r.spend(1)
+	})
+	if err != nil {
+		return v, err
+	} else if len(corners) < 3 {
+		return v, unreadable("a polygon's coordinates", rings, "a list of rings, each of at least three positions")
+	}
+	for i := 0; i < len(corners) && r.spend(0); i++ {
+		v.Polygon = r.appendEdge(v.Polygon, corners[i], corners[(i+1)%len(corners)])
+	}
+	if !r.spend(volumeWork) {
+		return v, errTooMuch
+	}
+	if problem := checkOutline(v.Polygon); problem != "" {
+		v.Polygon = hullOf(v.Polygon)
+		if checkOutline(v.Polygon) != "" {
+			return v, errors.New("a polygon " + problem)
+		}
+		r.note("An outline crosses or touches itself, or has over %d vertices, so its convex hull is closed.", geo.MaxVertices)
+	}
+	return v, nil
+}
+
+// appendEdge appends from, and vertices that keep the edge straight on a map. One that crosses the antimeridian gets none.
+func (r *reader) appendEdge(ring []geo.LngLat, from, to geo.LngLat) []geo.LngLat {
+	across, up := to.Lng-from.Lng, to.Lat-from.Lat
+	if from == to {
+		return ring
+	} else if across == 0 || math.Abs(across) > 180 {
+		return append(ring, from)
+	}
+	steps := math.Ceil(math.Sqrt(math.Abs(across)*math.Hypot(across, up)) / longestEdge)
+	r.spend(int(steps))
+	for step := range int(steps) {
+		part := float64(step) / steps
+		ring = append(ring, geo.LngLat{Lng: from.Lng + float64(part*across), Lat: from.Lat + float64(part*up)})
+	}
+	return ring
+}
+
+// checkOutline returns what keeps a ring from being a volume's outline, or "".
+func checkOutline(ring []geo.LngLat) string {
+	if len(ring) < 3 {
+		return "has no area"
+	}
+	_, err := geo.NewPlan([]geo.Volume{{Polygon: ring, CeilingM: 1, End: 1}})
+	if fault, ok := errors.AsType[*geo.FieldError](err); ok {
+		return fault.Problem
+	}
+	return ""
+}
+
+func hullOf(ring []geo.LngLat) (hull []geo.LngLat) {
+	query, vertices := s2.NewConvexHullQuery(), map[s2.Point]geo.LngLat{}
+	for _, at := range ring {
+		point := s2.PointFromLatLng(s2.LatLngFromDegrees(at.Lat, at.Lng))
+		query.AddPoint(point)
+		vertices[point] = at
+	}
+	for _, point := range query.ConvexHull().Vertices() {
+		if at, ok := vertices[point]; ok { // The hull of a line, or of over half the globe, has points of its own.
+			hull = append(hull, at)
+		}
+	}
+	return hull
+}
+
+// readHeights sets the floor and the ceiling of a valid outline.
+func (r *reader) readHeights(v *geo.Volume, layer members, names layerNames) error {
+	unitM, known := map[string]float64{"M": 1, "FT": footM}[word(layer[names.unit])]
+	if names == ed318 {
+		for name := range layer { // A misspelt unit would otherwise turn feet into metres.
+			if !slices.Contains([]string{names.unit, names.lower, names.lowerReference, names.upper, names.upperReference}, name) {
+				return errors.New("a layer may have only uom, lower, lowerReference, upper and upperReference")
+			}
+		}
+		if !given(layer[names.unit]) {
+			unitM, known = 1, true
+		}
+	}
+	if !known {
+		return unreadable(names.unit, layer[names.unit], "m or ft")
+	}
+	floorM, _, err := r.readLimit(v, layer, names.lower, names.lowerReference, unitM, true)
+	if err != nil {
+		return err
+	}
+	_, ceilingM, err := r.readLimit(v, layer, names.upper, names.upperReference, unitM, false)
+	v.FloorM, v.CeilingM = heights.Outward(max(geo.MinAltitudeM, floorM), min(geo.MaxAltitudeM, ceilingM))
+	lower, hasLower := readNumber(layer[names.lower])
+	upper, hasUpper := readNumber(layer[names.upper])
+	if v.FloorM >= v.CeilingM || hasLower && hasUpper && lower >= upper && word(layer[names.lowerReference]) == word(layer[names.upperReference]) {
+		v.FloorM, v.CeilingM = geo.MinAltitudeM, geo.MaxAltitudeM
+		r.note("Its upper limit is not above its lower one, so it is closed at every height.")
+	}
+	return err
+}
+
+// readLimit returns the lowest and the highest that a limit may lie over an outline, above the ellipsoid.
+func (r *reader) readLimit(v *geo.Volume, layer members, name, reference string, unitM float64, isFloor bool) (lowM, highM float64, _ error) {
+	height, isNumber := readNumber(layer[name])
+	surface := surfaces[word(layer[reference])]
+	lowM, highM, side := math.Inf(-1), math.Inf(1), map[bool]string{true: "floor", false: "ceiling"}[isFloor]
+	switch {
+	case !given(layer[name]) && isFloor:
+		return lowM, highM, nil
+	case !given(layer[name]):
+		r.note("It gives no upper limit, so it has no ceiling.")
+		return lowM, highM, nil
+	case !isNumber:
+		return 0, 0, unreadable(name, layer[name], "a number")
+	case !given(layer[reference]):
+		r.note("It does not say what its %s is above, so it has none.", side)
+		return lowM, highM, nil
+	case surface == "":
+		return 0, 0, unreadable(reference, layer[reference], "AGL, AMSL or WGS84")
+	case surface == client.AboveGround && height <= 0 && isFloor: // Nothing passes beneath the ground.
+		return lowM, highM, nil
+	}
+	level, lacking := r.site.Level(surface, v)
+	if lacking != "" {
+		r.note("The ground under it is not known, so it has no %s. Give the ground's elevation, or give the nodes elevation tiles.", side)
+		return lowM, highM, nil
+	}
+	if surface == client.AboveSeaLevel && r.otherGeoid && r.site.GeoidM == nil {
+		level.ErrorM += otherGeoidM
+		r.note("The file has a sea level of its own, so %d m is added round heights above it. Give the geoid's height to avoid that.", otherGeoidM)
+	}
+	return height*unitM + level.LowM - level.ErrorM, height*unitM + level.HighM + level.ErrorM, nil
+}

@@ -1,0 +1,205 @@
+package api
+
+// This file serves authorities: their restrictions, the flights that those admit, and their files of geozones.
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/airpact/airpact/internal/base/compact"
+	"github.com/airpact/airpact/internal/rules/geozone"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+// uploadWait is how long a file of geozones may take to arrive.
+const uploadWait = 2 * time.Minute
+
+type admitsInput []string
+
+// UnmarshalJSONFrom implements json.UnmarshalerFrom.
+func (list *admitsInput) UnmarshalJSONFrom(in *jsontext.Decoder) error {
+	return readList(in, (*[]string)(list), index.MaxAdmits)
+}
+
+func (s *Server) putRestriction(ctx context.Context, c *Call, id index.ID) error {
+	var in struct {
+		Volumes   volumesInput `json:"volumes"`
+		Reason    string       `json:"reason"`
+		Permanent bool         `json:"permanent"`
+		Admits    admitsInput  `json:"admits"`
+	}
+	if err := c.Decode(ctx, &in); err != nil {
+		return err
+	}
+	for i := range in.Volumes {
+		switch end := &in.Volumes[i].End; {
+		case in.Permanent && !end.given:
+			*end = instant{index.NoEnd, true}
+		case end.us > index.NoEnd:
+			return invalid(fmt.Sprintf("volumes[%d].end", i), "is too late; leave it out, and set permanent")
+		}
+	}
+	plan, err := in.Volumes.plan(s.config.Terrain)
+	if err != nil {
+		return err
+	}
+	if _, end := plan.Span(); in.Permanent && end < index.NoEnd {
+		return invalid("permanent", "needs a volume without an end")
+	}
+	notice := index.Notice{Reason: in.Reason, Admits: make([]index.ID, len(in.Admits))}
+	for i, text := range in.Admits {
+		if notice.Admits[i], err = parseAdmitted(fmt.Sprintf("admits[%d]", i), text); err != nil {
+			return err
+		}
+	}
+	e, created, err := s.provider.Restrict(ctx, c.Caller, id, c.ifMatch(), plan, notice)
+	if err != nil {
+		return err
+	}
+	return c.answerReservation(ctx, createdOrOK(created), e)
+}
+
+func parseAdmitted(field, text string) (index.ID, error) {
+	id, err := index.ParseID(text)
+	if err != nil {
+		return id, invalid(field, "must be a reservation's UUID, as a flight's refusal or dry run gives it, and not the flight's own id")
+	}
+	return id, nil
+}
+
+func (s *Server) deleteRestriction(ctx context.Context, c *Call, id index.ID) error {
+	e, err := s.provider.Lift(ctx, c.Caller, id, c.ifMatch())
+	if err != nil {
+		return err
+	}
+	return c.answerReservation(ctx, http.StatusOK, e)
+}
+
+// setAdmission admits a reservation on PUT, and takes it out on DELETE.
+func (s *Server) setAdmission(ctx context.Context, c *Call, id index.ID) error {
+	reservation, err := parseAdmitted("reservation", c.Request.PathValue("reservation"))
+	if err != nil {
+		return err
+	}
+	e, err := s.provider.Admit(ctx, c.Caller, id, reservation, c.Request.Method == http.MethodPut)
+	if err != nil {
+		return err
+	}
+	return c.answerReservation(ctx, http.StatusOK, e)
+}
+
+// importer returns a handler that replaces a set of geozones on PUT, and empties it on
+// DELETE. It serves one call at a time, since a country's file takes much memory.
+func (s *Server) importer() Handler {
+	var turn sync.Mutex
+	return func(ctx context.Context, c *Call) error {
+		dry, err := c.flag("dry_run")
+		if err != nil {
+			return err
+		}
+		work, err := s.provider.BeginImport(ctx, c.Caller, c.id())
+		if err != nil {
+			return err
+		}
+		if !turn.TryLock() {
+			return Fail(http.StatusTooManyRequests, "overloaded", "this node is importing other geozones; try again shortly")
+		}
+		defer turn.Unlock()
+		defer transfer{c}.extend()
+		file := &geozone.File{}
+		if c.Request.Method == http.MethodPut {
+			if file, err = c.readGeozones(); err != nil {
+				return err
+			}
+		}
+		c.ticket.Rest()
+		watched, stop := WatchClient(c.Request.Context())
+		defer stop()
+		done, err := work.Run(watched, file, dry)
+		if err != nil {
+			return err
+		}
+		return c.JSON(http.StatusOK, done)
+	}
+}
+
+func (c *Call) readGeozones() (*geozone.File, error) {
+	datum, err := c.readDatum()
+	if err != nil {
+		return nil, err
+	}
+	site := datum.site(c.server.config.Terrain)
+	if err := site.Check(); err != nil {
+		return nil, err
+	}
+	tooLarge := Fail(http.StatusRequestEntityTooLarge, "too_large", "file: is over %d MiB; import it in parts, each under its own name", geozone.MaxBytes>>20)
+	if c.Request.ContentLength > geozone.MaxBytes {
+		return nil, tooLarge
+	}
+	_ = http.NewResponseController(c.Writer).SetReadDeadline(time.Now().Add(uploadWait)) // Otherwise the usual one holds.
+	content, err := io.ReadAll(http.MaxBytesReader(nil, c.Request.Body, geozone.MaxBytes))
+	if _, over := errors.AsType[*http.MaxBytesError](err); over {
+		return nil, tooLarge
+	} else if err != nil {
+		return nil, invalid("file", "did not arrive whole")
+	}
+	c.bodyRead = true
+	if err := c.Costly(); err != nil {
+		return nil, err
+	}
+	file, err := geozone.Read(content, site, time.UnixMicro(c.server.config.Index.Now()))
+	if err != nil {
+		return nil, invalid("file", err.Error())
+	}
+	return file, nil
+}
+
+// AppendNotice appends, each after a comma, the members that only a restriction has.
+func AppendNotice(dst []byte, e *index.Entry) []byte {
+	if e.Kind != index.Restriction {
+		return dst
+	}
+	dst = appendOptional(dst, `,"authority":`, e.Authority)
+	if e.Permanent() {
+		dst = append(dst, `,"permanent":true`...)
+	}
+	if e.Notice == nil {
+		return dst
+	}
+	dst = appendOptional(appendOptional(dst, `,"reason":`, e.Notice.Reason), `,"zone":`, e.Notice.Zone)
+	if len(e.Notice.Admits) == 0 {
+		return dst
+	}
+	dst = append(dst, `,"admits":[`...)
+	for _, id := range e.Notice.Admits {
+		dst = append(appendID(dst, id), ',')
+	}
+	return closeList(dst)
+}
+
+// appendCompactNotice is AppendNotice in the compact encoding.
+func appendCompactNotice(dst []byte, e *index.Entry) []byte {
+	if e.Kind != index.Restriction {
+		return dst
+	}
+	notice, permanent := cmp.Or(e.Notice, &index.Notice{}), byte(0)
+	if e.Permanent() {
+		permanent = 1
+	}
+	dst = append(compact.AppendText(dst, e.Authority), permanent)
+	dst = compact.AppendText(compact.AppendText(dst, notice.Reason), notice.Zone)
+	dst = binary.AppendUvarint(dst, uint64(len(notice.Admits)))
+	for _, id := range notice.Admits {
+		dst = append(dst, id[:]...)
+	}
+	return dst
+}
