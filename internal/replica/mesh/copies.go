@@ -3,9 +3,10 @@ package mesh
 // This file keeps one lost packet from holding up a link between providers.
 //
 // TCP delivers in order, so after a loss everything waits more than a round trip. A
-// receiver that sees such waits asks, in its beats, for copies. The sender then also
-// writes each small batch of messages to two spare connections, and the first to
-// arrive is delivered. A clean link, and one that is merely full, carry no copies.
+// receiver that keeps seeing such stalls asks, in its beats, for copies. The sender then
+// also writes each small batch of messages to two spare connections, and the first to
+// arrive is delivered. A full link or a busy machine stalls too, but holds up the copies
+// as well, and they only add to its load. So they go on only while they come on time.
 //
 // Each batch starts with a mark, which numbers its first message and says when it left.
 // It also says how late the last beat came. The two clocks' difference cancels in the sum
@@ -36,12 +37,16 @@ const (
 	// leastCopiedTrip is the round trip under which a loss costs too little to matter.
 	leastCopiedTrip = 5 * time.Millisecond
 
-	// A late batch starts a trial of copies. They go on while one is sometimes far ahead.
-	trialFor, copyFor = 5 * time.Second, time.Minute
-	// fullAfter is how long every batch must be late for the link to count as full.
+	// Stalls earn a link points. Copies start at leastPoints, and each point keeps them up for
+	// pointLasts. A stall that holds up the copies too costs missPoints.
+	leastPoints, mostPoints, missPoints = 3, 12, 2
+	pointLasts                          = 2 * time.Second
+	// forgetAfter is how long a link keeps its points with no stall.
+	forgetAfter = mostPoints * pointLasts
+	// fullAfter is how long one stall must last for the link to count as full.
 	fullAfter = 500 * time.Millisecond
-	// restFor is the pause after a trial that showed no gain, or a full link.
-	restFor = 20 * time.Second
+	// Copies that do no good stop for a rest. Each is twice the last, until the link has all its points.
+	firstRest, longestRest = time.Second, 30 * time.Second
 	// usualFor is how long the least delay is remembered. Clocks drift, and routes change.
 	usualFor = 30 * time.Second
 )
@@ -129,9 +134,12 @@ type sequence struct {
 
 	// usual is the least delay seen, with the difference between the two clocks.
 	usual, usualAt time.Duration
-	lateAt         time.Duration // since when every batch has taken much longer, or zero
 	roundTrip      time.Duration // the least seen
-	restUntil      time.Duration
+	stalled        bool          // the last batch was over a round trip later than usual
+	stalledAt      time.Duration // when the last stall was first seen
+	points         int
+	lastRest       time.Duration
+	ignoreUntil    time.Duration // stalls count for nothing before this
 	copiesUntil    atomic.Int64
 }
 
@@ -151,24 +159,45 @@ func (s *sequence) observe(m mark, now time.Duration) {
 	if delay <= s.usual || now-s.usualAt > usualFor {
 		s.usual, s.usualAt = delay, now
 	}
-	late := delay - s.usual
-	if late < s.roundTrip/2 {
-		s.lateAt = 0
-	} else if s.lateAt == 0 {
-		s.lateAt = now
+	stalled := delay-s.usual > s.roundTrip && s.roundTrip >= leastCopiedTrip
+	if stalled && !s.stalled {
+		s.onStall(now, s.aheadAt != 0 && s.aheadAt-m.sent-s.usual < s.roundTrip/2)
+	} else if stalled && now-s.stalledAt > fullAfter && s.points > 0 {
+		s.rest(now)
 	}
+	s.stalled, s.aheadAt = stalled, 0
+}
+
+func (s *sequence) onStall(now time.Duration, copyOnTime bool) {
+	if now-s.stalledAt > forgetAfter {
+		s.points = 0
+	}
+	s.stalledAt = now
 	copying := now < time.Duration(s.copiesUntil.Load())
 	switch {
-	case s.roundTrip < leastCopiedTrip, s.lateAt != 0 && now-s.lateAt > fullAfter:
-		s.copiesUntil.Store(0)
-		s.restUntil = now + restFor
-	case copying && s.aheadAt != 0 && now-s.aheadAt > s.roundTrip/2:
-		s.copiesUntil.Store(int64(now + copyFor))
-	case !copying && late > s.roundTrip && now >= s.restUntil:
-		s.copiesUntil.Store(int64(now + trialFor))
-		s.restUntil = now + trialFor + restFor
+	case now < s.ignoreUntil:
+	case copying && !copyOnTime:
+		s.points -= missPoints
+		if s.points <= 0 {
+			s.rest(now)
+		}
+	case !copying && s.points+1 < leastPoints:
+		s.points++
+	default:
+		s.points = min(s.points+1, mostPoints)
+		if !copying {
+			s.points, s.ignoreUntil = leastPoints, now+beatInterval+6*s.roundTrip // The spares have yet to open.
+		} else if s.points == mostPoints {
+			s.lastRest = 0
+		}
+		s.copiesUntil.Store(int64(now + time.Duration(s.points)*pointLasts))
 	}
-	s.aheadAt = 0
+}
+
+func (s *sequence) rest(now time.Duration) {
+	s.lastRest = min(max(2*s.lastRest, firstRest), longestRest)
+	s.points, s.ignoreUntil = 0, now+s.lastRest
+	s.copiesUntil.Store(0)
 }
 
 // end refuses all further copies, before another main connection takes over.

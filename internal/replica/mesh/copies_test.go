@@ -26,7 +26,7 @@ func TestCopiesOvertakeLostPacketsAndEachMessageComesOnceInOrder(t *testing.T) {
 	copiesHaveWon := func() bool {
 		from.mu.Lock()
 		defer from.mu.Unlock()
-		return from.in != nil && time.Duration(from.in.sequence.copiesUntil.Load()) > clock()+trialFor
+		return from.in != nil && time.Duration(from.in.sequence.copiesUntil.Load()) > clock()+leastPoints*pointLasts
 	}
 	var sent uint64
 	for began, more := time.Now(), 500; more > 0; sent++ {
@@ -44,7 +44,7 @@ func TestCopiesOvertakeLostPacketsAndEachMessageComesOnceInOrder(t *testing.T) {
 	require.Equal(t, "end", string(next(t, b.got)))
 }
 
-func TestOnlyALinkThatIsSometimesLateCarriesCopies(t *testing.T) {
+func TestCopiesGoOnOnlyWhileTheyComeOnTime(t *testing.T) {
 	const gap = 10 * time.Millisecond
 	roundTrip := 30 * time.Millisecond
 	var s sequence
@@ -56,19 +56,38 @@ func TestOnlyALinkThatIsSometimesLateCarriesCopies(t *testing.T) {
 		}
 		return now < time.Duration(s.copiesUntil.Load())
 	}
+	// stalls holds up a batch in each of some seconds, whose copy, if any is sent, is so far ahead.
+	const held = 100 * time.Millisecond
+	stalls := func(seconds int, ahead time.Duration) (secondsCopied int) {
+		for range seconds {
+			if copies(0, 0) {
+				s.aheadAt = now - ahead
+			}
+			copies(gap, held)
+			if copies(time.Second-gap, 0) {
+				secondsCopied++
+			}
+		}
+		return secondsCopied
+	}
 	require.False(t, copies(time.Minute, 0))
 	require.False(t, copies(gap, roundTrip/2), "jitter")
-	require.True(t, copies(gap, 2*roundTrip), "a trial")
-	require.False(t, copies(trialFor, 0), "no copy gained anything")
-	require.False(t, copies(gap, 2*roundTrip), "trials are rare")
+	for range 5 {
+		require.Zero(t, stalls(leastPoints-1, held), "rare stalls")
+		copies(forgetAfter, 0)
+	}
+	require.Equal(t, 100-(leastPoints-1), stalls(100, held), "lost packets")
+	require.Equal(t, 1, stalls(1, 0), "one pause of a machine behind a lossy link")
+	require.False(t, copies(forgetAfter, 0), "the link has mended")
 
-	copies(restFor, 0)
-	require.True(t, copies(gap, 2*roundTrip))
-	s.aheadAt = now - roundTrip
-	require.True(t, copies(2*trialFor, 0), "a copy was far ahead")
-	require.False(t, copies(2*fullAfter, roundTrip), "the link is full")
+	require.Less(t, stalls(100, 0), 20, "a busy machine")
+	copies(2*forgetAfter, 0)
+	require.Less(t, stalls(100, held/2), 20, "a link that drops packets from a long queue")
+	copies(2*forgetAfter, 0)
+	require.Positive(t, stalls(10, held))
+	require.False(t, copies(2*fullAfter, held), "a link that has filled")
 
 	roundTrip = time.Millisecond
-	copies(2*restFor, 0)
-	require.False(t, copies(gap, 50*roundTrip), "on a short link, that is a busy processor")
+	copies(2*forgetAfter, 0)
+	require.Zero(t, stalls(10, held), "on a short link, a loss costs little")
 }
