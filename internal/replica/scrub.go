@@ -15,9 +15,11 @@ import (
 )
 
 const (
-	// A pass reads at scrubPace bytes a second, and then rests for long enough to
+	// A pass reads at scrubPace bytes a second, which is too slow to delay the log's syncs,
+	// or at suspectPace once a read has met damage. It then rests for long enough to
 	// average scrubAverage, but for scrubRest at least.
-	scrubPace    = 32 << 20
+	scrubPace    = 1 << 20
+	suspectPace  = 32 << 20
 	scrubAverage = 256 << 10
 	scrubRest    = 10 * time.Second
 )
@@ -45,9 +47,14 @@ func (u *run) scrub() {
 }
 
 func (u *run) scrubOnce() (rest time.Duration) {
+	suspect := u.host.Suspect()
 	damage, err := u.host.Scrub(func(bytes int) error {
 		rest += time.Duration(bytes) * time.Second / scrubAverage
-		if !u.pause(time.Duration(bytes) * time.Second / scrubPace) {
+		pace := time.Duration(scrubPace)
+		if suspect || u.host.Suspect() {
+			pace = suspectPace
+		}
+		if !u.pause(time.Duration(bytes) * time.Second / pace) {
 			return context.Canceled
 		}
 		return nil
