@@ -25,14 +25,19 @@ func TestASeatThatMissedTheLastAcknowledgementOfAMoveGoesOn(t *testing.T) {
 	w := newPool(t, 1, shape{parties: 3, nodes: 2, roundTrip: 30 * time.Millisecond})
 	leader, holder, last := w.leader(), w.followers()[0], w.followers()[1]
 	before := leader.seats().At
-	leader.says = func(_ *node, env *wire.Envelope) *wire.Envelope {
-		if endsAMove(env) {
+	leader.says = func(to *node, env *wire.Envelope) *wire.Envelope {
+		if !endsAMove(env) {
+			return env
+		}
+		// The heir must first hear of its seat. Otherwise two seats of three are lost.
+		leader.later(30*time.Millisecond, func() {
 			holder.crash(true)
 			for _, n := range w.all {
 				w.inParty(last.party, func(m *node) { w.cut[[2]*node{m, n}] = n != leader })
 			}
-		}
-		return env
+			w.send(leader, to, env)
+		})
+		return &wire.Envelope{Version: env.Version, Origin: env.Origin}
 	}
 	holder.do((*core.Core).Leave)
 	require.True(t, w.runUntil(3*time.Second, func() bool { return leader.seats().At > before && len(leader.seats().Outgoing) == 0 }))
