@@ -163,7 +163,7 @@ func (u *run) dispatch(out *core.Output, t time.Duration, peers []string) []stri
 		u.cancel(errRebuilding)
 	}
 	u.releaseBarriers()
-	if u.wakeAt == 0 || out.WakeAt < u.wakeAt {
+	if out.WakeAt != u.wakeAt {
 		u.wakeAt = out.WakeAt
 		u.timer.Reset(out.WakeAt - t)
 	}

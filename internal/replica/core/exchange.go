@@ -94,6 +94,8 @@ func (c *Core) tick() bool {
 	gap := c.timing.tick
 	if c.reads.hurry {
 		gap = 0
+	} else if c.passesAppend() {
+		gap -= tickAdvance
 	}
 	due = max(due, c.peers.tickAt+gap)
 	if c.now < due {
@@ -104,6 +106,19 @@ func (c *Core) tick() bool {
 	c.startRound()
 	c.out.wake(c.roundDue())
 	return true
+}
+
+// passesAppend reports whether this seat is about to send an append, or has just synced one.
+// A tick that comes then shares its messages. So in a busy pool the seats tick together, and
+// their answers to a round all name the same entry, which those very answers commit.
+func (c *Core) passesAppend() bool {
+	switch {
+	case c.Notary.Trusted:
+		return false
+	case c.leading():
+		return len(c.intake.queue) > 0 && c.now >= c.intake.proposeAt
+	}
+	return c.writer.tookAt == c.now
 }
 
 func (c *Core) dueAt(p *peer) time.Duration {

@@ -15,6 +15,7 @@ import (
 type intake struct {
 	queue     []*raftpb.Entry // at the leader
 	proposeAt time.Duration
+	crowdedAt time.Duration // when an append last took several batches
 	// landed holds the fingerprints of recent entries, newest generation first.
 	// The leader ignores a copy of any in the first two. Others remember longer,
 	// so that they never watch for a batch that the leader rightly ignores.
@@ -102,15 +103,23 @@ func (c *Core) onProposal(from *peer, data []byte) {
 	}
 }
 
+// appendGap is longer while batches come close enough to share appends. Each append costs
+// every seat a signature check, a sync and its messages, however little it carries.
+func (c *Core) appendGap() time.Duration {
+	if c.now-c.intake.crowdedAt < 5*crowdedPace {
+		return max(c.timing.pace, crowdedPace)
+	}
+	return c.timing.pace
+}
+
 // lead puts the leader's queue into the log.
 func (c *Core) lead() {
 	in := &c.intake
-	burst := 0 // The index is busy enough to use it up, and would only sync more often.
-	if c.Notary.Trusted {
-		burst = paceBurst
-	}
-	if len(in.queue) == 0 || !c.paced(&in.proposeAt, c.timing.pace, burst) {
+	if len(in.queue) == 0 || !c.paced(&in.proposeAt, c.appendGap(), 0) {
 		return
+	}
+	if len(in.queue) > 1 {
+		in.crowdedAt = c.now
 	}
 	if c.leading() && !c.backlogged() {
 		c.step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(c.member), Entries: in.queue})

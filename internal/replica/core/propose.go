@@ -97,7 +97,7 @@ func (c *Core) seal() {
 			}
 		}
 	}
-	if (len(p.queue) == 0 && !c.wantsBatch()) || !c.paced(&p.sealAt, c.sealGap(), paceBurst) {
+	if (len(p.queue) == 0 && !c.wantsBatch()) || !c.paced(&p.sealAt, c.sealGap(), sealBurst) {
 		return
 	}
 	if len(p.batches) == 0 {
@@ -124,10 +124,10 @@ func (c *Core) seal() {
 	}
 }
 
-// sealGap grows with the batches under way. Each costs every seat a signature
+// sealGap grows with the commands under way. Each batch costs every seat a signature
 // check, and a short wait matters less when answers take long anyway.
 func (c *Core) sealGap() time.Duration {
-	return 2*c.timing.pace + time.Duration(min(len(c.proposer.batches), 24))*250*time.Microsecond
+	return 2*c.timing.pace + time.Duration(min(c.proposer.count, 128))*40*time.Microsecond
 }
 
 func (c *Core) offer(data []byte) {

@@ -91,8 +91,14 @@ func (p *probe) answered(now time.Duration, round uint64) {
 	}
 }
 
-// paceBurst is enough that chance arrivals, well within the pace on average, seldom wait.
-const paceBurst = 2
+const (
+	// sealBurst is enough that chance arrivals, well within the pace on average, seldom wait.
+	sealBurst = 6
+	// crowdedPace is the least gap between the appends of a busy leader.
+	crowdedPace = 2 * time.Millisecond
+	// tickAdvance is how much earlier a tick may come, to leave with the news of an append.
+	tickAdvance = 1500 * time.Microsecond
+)
 
 // paced reports whether it is time for the next of some events, and if not, asks to
 // be woken when it is. They keep a pace on average, and after a pause burst more may go at once.
