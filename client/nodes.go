@@ -18,7 +18,7 @@ const SeatHeader = "Airpact-Seat"
 // A seat is a trip nearer to the pool than its mirrors, and one busy node costs less than several
 // that keep waking. So its first seatCalls in progress count as none, while its load is under
 // seatLoad and it has kept none waiting in silence for seatSilence. So few are held up if it freezes.
-const seatCalls, seatLoad, seatSilence = 64, 70, 100 * time.Millisecond
+const seatCalls, seatLoad, seatSilence = 256, 70, 100 * time.Millisecond
 
 type node struct {
 	url string

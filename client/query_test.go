@@ -127,7 +127,7 @@ func TestTheSeatIsFilledFirst(t *testing.T) {
 		c := new(emptySky).client(t, "mirror", "seat")
 		ask(t, c)
 		ask(t, c)
-		for calls, want := range map[int]int32{60: 0, 164: 50} {
+		for calls, want := range map[int]int32{252: 0, 356: 50} {
 			var atMirror atomic.Int32
 			var all sync.WaitGroup
 			for range calls {
