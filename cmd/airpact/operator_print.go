@@ -33,6 +33,9 @@ type printer struct {
 
 // plain escapes whatever a terminal might obey or hide, as JSON does, so JSON keeps its meaning.
 func plain(text string) string {
+	if !strings.ContainsFunc(text, func(r rune) bool { return r < ' ' || r > '~' }) {
+		return text
+	}
 	var out strings.Builder
 	for _, r := range text {
 		if unicode.IsGraphic(r) {

@@ -89,7 +89,6 @@ func (s *stream) runCustody(watcher *provider.CustodyWatcher) {
 			}
 		case <-watcher.Ready():
 			err = s.sendCustody(watcher)
-			time.Sleep(custodyPause)
 		}
 	}
 }
@@ -107,7 +106,11 @@ func (s *stream) sendCustody(watcher *provider.CustodyWatcher) error {
 		return len(out) < spillBytes
 	})
 	s.call.ticket.Rest()
-	return s.write(out)
+	err := s.write(out)
+	if len(out) < spillBytes { // The stream has caught up.
+		time.Sleep(custodyPause)
+	}
+	return err
 }
 
 func appendCustodyNews(out []byte, news provider.CustodyNews) []byte {
