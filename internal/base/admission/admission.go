@@ -31,10 +31,10 @@ const (
 	// logPlaces for each processor let one operator write 1,000 times a second with it, if a write
 	// takes 60 ms. They are few enough that an emergency finds little ahead of it in the log.
 	logPlaces = 128
-	// An operator's short turns prove costly if their mean is over costlyTurn. The mean is weighted by
-	// time, over about usualSpan of work, so a run of cheap turns cannot hide the costly ones. No turn
-	// counts for more than longestSample, so one stall of the machine does not make them seem costly.
-	costlyTurn, usualSpan, longestSample = 2 * time.Millisecond, 64 * time.Millisecond, 8 * time.Millisecond
+	// An operator's short turns prove costly if about its last usualTurns take over costlyTurn on average.
+	// Those are enough that a run of cheap turns cannot hide the costly ones. A machine that
+	// stalls now and then makes a few turns long, and so cannot make a busy operator seem costly.
+	costlyTurn, usualTurns = time.Millisecond, 256
 	// burstSeconds is how much of its rate an operator may save up.
 	burstSeconds = 2
 )
@@ -98,6 +98,7 @@ type operator struct {
 	tickets, streams, bytes int
 	// used is the time that its turns have taken, and usual is the mean length of its latest short ones.
 	used, usual time.Duration
+	turns       int // how many that mean is of
 	lines       [gateKinds]line
 	// Urgent requests have a rate of their own, so that other requests cannot use it up.
 	urgentRate, otherRate rate.Limiter
@@ -106,8 +107,8 @@ type operator struct {
 
 // measure takes in the length of a short turn.
 func (o *operator) measure(took time.Duration) {
-	took = min(took, longestSample)
-	o.usual += time.Duration(float64(took-o.usual) * took.Seconds() / usualSpan.Seconds())
+	o.turns = min(o.turns+1, usualTurns)
+	o.usual += (took - o.usual) / time.Duration(o.turns)
 }
 
 func (o *operator) costly() bool { return o.usual > costlyTurn }

@@ -150,6 +150,25 @@ func TestAnOperatorWhoseTurnsProveCostlyGetsFewerAtOnce(t *testing.T) {
 	})
 }
 
+func TestAStallingMachineDoesNotMakeCheapTurnsCostly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(8)
+		var requests tally
+		began := time.Now()
+		for i := range 7000 {
+			cost := 100 * time.Microsecond
+			if i%700 >= 693 { // All seven processors stall for as long as they have worked.
+				cost = 10 * time.Millisecond
+			}
+			requests.send(s, "one", Read, cost)
+			synctest.Wait()
+		}
+		requests.all.Wait()
+		require.Len(t, requests.waits["served"], 7000)
+		require.Less(t, time.Since(began), 210*time.Millisecond, "seven at once throughout")
+	})
+}
+
 func TestAWaitEndsATurnAndNoneStartsPastTheDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := New(2)

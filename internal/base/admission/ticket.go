@@ -185,6 +185,15 @@ func (t *Ticket) work(begun bool) error {
 	return nil
 }
 
+// Yield is Continue between the small parts of an answer. It keeps a turn that has been brief,
+// since the request would otherwise wait in line once for every part.
+func (t *Ticket) Yield() {
+	if t.Entered() && time.Since(t.began) > costlyTurn/4 {
+		t.Rest()
+	}
+	t.Continue()
+}
+
 // WorkLong is Work for a request that may be costly. Its later turns are long too.
 func (t *Ticket) WorkLong() error {
 	if t.Entered() && !t.costly {

@@ -74,10 +74,9 @@ func (s *Server) queryMany(ctx context.Context, c *Call) error {
 			c.out = compact.AppendText(c.out, "")
 			continue
 		}
-		c.ticket.Continue()
+		c.ticket.Yield()
 		s.config.Index.QueryInto(found, area, index.ID{}, pageVolumes)
 		c.writeCompactPage(feed.After(found.Position), found)
-		c.ticket.Rest()
 	}
 	return nil
 }
