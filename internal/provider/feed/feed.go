@@ -71,7 +71,6 @@ type Feed struct {
 	ring  atomic.Pointer[ring]
 	work  chan struct{}
 	waker waker
-	turns turns
 
 	// edits are changes to the book that the table lacks. If stale, it lacks more.
 	editsMu sync.Mutex
@@ -103,7 +102,7 @@ func New(config Config) *Feed {
 		config.Clock = time.Now
 	}
 	f := &Feed{
-		config: config, work: make(chan struct{}, 1), stale: true, waker: waker{work: make(chan struct{}, 1)}, turns: newTurns(),
+		config: config, work: make(chan struct{}, 1), stale: true, waker: waker{work: make(chan struct{}, 1)},
 		operators: map[string]*operator{}, readers: readerSet{}, broad: readerSet{}, stirred: readerSet{}, watchers: map[cell]readerSet{},
 	}
 	f.Reset(index.Position{})

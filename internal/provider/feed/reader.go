@@ -184,12 +184,10 @@ func (r *Reader) Wake() { signal(r.ready) }
 // has been delivered. It passes changes that concern nobody here.
 func (r *Reader) Cursor() Cursor { return r.cursor }
 
-// Read waits for the operator's turn, and gives events to use until it returns
-// false or the turn is over. use must not block. If there may be more events,
+// Read gives events to use until it returns false or a turn's work is done. The caller
+// should hold one of its operator's turns (see admission). If there may be more events,
 // Ready receives. After an error the stream should be resumed at another node.
 func (r *Reader) Read(use func(Event) (more bool)) error {
-	r.feed.turns.take(r.operator)
-	defer r.feed.turns.give(r.operator)
 	if len(r.matches) == 0 && r.mustResync == "" {
 		var gone []string
 		var err error

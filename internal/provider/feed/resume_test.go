@@ -111,7 +111,6 @@ func TestAnOperatorWaitsOnlyForItsOwnReaders(t *testing.T) {
 	require.NoError(t, r.dispatch(t.Context()))
 	var heard []string
 	require.NoError(t, busy.Read(func(Event) bool {
-		require.Len(t, busy.operator.turn, cap(busy.operator.turn), "ann's other readers must wait")
 		heard, err = drain(other, all)
 		return true
 	}))

@@ -33,7 +33,6 @@ type operator struct {
 	readers readerSet
 	// followed is how many subscriptions those readers hold in their matchers, in all.
 	followed int
-	turn     chan struct{}
 }
 
 // edit is a change of one subscription, and the operator's set before it.
@@ -45,7 +44,7 @@ type edit struct {
 func (f *Feed) operator(name string) *operator {
 	found := f.operators[name]
 	if found == nil {
-		found = &operator{subscriptions: map[string]*Subscription{}, readers: readerSet{}, turn: make(chan struct{}, 1)}
+		found = &operator{subscriptions: map[string]*Subscription{}, readers: readerSet{}}
 		f.operators[name] = found
 	}
 	return found

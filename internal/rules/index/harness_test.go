@@ -259,5 +259,5 @@ type recorder struct {
 	resets  []uint64
 }
 
-func (r *recorder) Changed(c Change)    { r.changes = append(r.changes, c) }
+func (r *recorder) Changed(c Change)  { r.changes = append(r.changes, c) }
 func (r *recorder) Reset(at Position) { r.resets = append(r.resets, at.Cursor) }

@@ -16,8 +16,9 @@ const (
 	heartbeatInterval = 5 * time.Second
 	// stalledWait is how long a reader may take nothing before it is cut off.
 	stalledWait = 5 * time.Minute
-	// streamChunkBytes bounds what a stream holds while its reader is slow.
-	streamChunkBytes = 32 << 10
+	// A chunk is what a stream makes in one turn, and holds while its reader is slow. Where streams
+	// are few it is larger, so that a busy one keeps up although it must wait for each turn.
+	leastChunkBytes, mostChunkBytes, allChunksBytes = 32 << 10, 512 << 10, 8 << 20
 )
 
 // stream is one connection of server-sent events.
@@ -133,13 +134,14 @@ func (s *stream) sendChanges(mark bool) error {
 	if err := s.awaitTurn(); err != nil {
 		return err
 	}
+	chunkBytes := min(max(allChunksBytes/int(s.call.server.config.Feed.Stats().Streams), leastChunkBytes), mostChunkBytes)
 	buffer := takeBuffer()
 	out, events, before := *buffer, 0, s.reader.Cursor()
 	defer func() { returnBuffer(buffer, out) }()
 	err := s.reader.Read(func(event feed.Event) bool {
 		out = appendEvent(out, event)
 		events++
-		return len(out) < streamChunkBytes
+		return len(out) < chunkBytes
 	})
 	s.call.ticket.Rest()
 	s.call.server.metrics.events.Add(float64(events))
