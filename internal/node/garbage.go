@@ -63,6 +63,9 @@ func collectEarly() {
 			time.Sleep(collectionNotice)
 			runtime.GC()
 			collecting.Store(false)
+			if live > smallLiveBytes {
+				go useHugePages(live + garbage)
+			}
 		}
 	}
 }
