@@ -37,7 +37,7 @@ type benchFlags struct {
 }
 
 // localFlags describe a pool that bench starts, and mean nothing with --pool.
-var localFlags = []string{"dir", "port", "nodes", "regions", "providers", "round-trip", "unequal", "jitter", "loss", "mbit", "sync", "binary"}
+var localFlags = []string{"dir", "port", "nodes", "regions", "providers", "round-trip", "unequal", "jitter", "loss", "mbit", "sync", "tls", "binary"}
 
 func benchCommand() *cobra.Command {
 	var f benchFlags
@@ -92,6 +92,7 @@ Exit with 1 if any answer is wrong or any request fails. Each scenario runs on t
 	flags.Float64Var(&f.network.LossPercent, "loss", 0, "delay this percentage of packets between providers as TCP does a lost one")
 	flags.Float64Var(&f.network.MbitPerS, "mbit", 0, "limit what each node takes in from rivals, in Mbit/s")
 	flags.DurationVar(&f.syncTakes, "sync", 0, "add this to each sync of every node's disk")
+	flags.BoolVar(&f.local.options.TLS, "tls", false, "call the nodes over HTTPS, as on separate machines; handshakes always does")
 	flags.StringVar(&f.binary, "binary", "", "the airpact program that the nodes run (default: this one)")
 	cmd.MarkFlagsMutuallyExclusive("regions", "providers")
 	for _, name := range localFlags {
@@ -222,7 +223,7 @@ func (f *benchFlags) startPool(cmd *cobra.Command, config sim.Config, target *si
 	if err != nil {
 		return nil, err
 	}
-	options.RoundTrip = f.network.RoundTrip
+	options.RoundTrip, options.TLS = f.network.RoundTrip, options.TLS || config.Scenario == "handshakes"
 	if f.providers > 0 {
 		options.Regions = pool.Grid(f.providers)
 	}
@@ -268,6 +269,8 @@ func (f *benchFlags) layOut(cmd *cobra.Command, options pool.Options) (*pool.Poo
 	switch {
 	case f.binary == "":
 		return pool.Create(options)
+	case options.TLS:
+		return nil, errors.New("a pool that --binary lays out cannot serve HTTPS on loopback")
 	case f.providers > 0:
 		return pool.CreateBy(cmd.Context(), f.binary, options, "--providers", fmt.Sprint(f.providers))
 	}

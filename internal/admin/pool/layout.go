@@ -43,6 +43,8 @@ type Options struct {
 	// Hosts are the machines that the nodes go to, in order and in equal shares;
 	// by default loopback.
 	Hosts []string
+	// TLS has nodes on loopback serve HTTPS too.
+	TLS bool
 	// PlainOverlap is the charter's setting for the standard's API.
 	PlainOverlap bool
 	// Edit may change the first charter before it is saved.
@@ -153,7 +155,7 @@ func (o *Options) places() ([]Place, error) {
 		if id != filepath.Base(id) || !filepath.IsLocal(id) {
 			return nil, fmt.Errorf("%q cannot be a provider's id: use letters, digits and dashes", id)
 		}
-		places[i] = Place{Name: fmt.Sprintf("%s-%d", id, i%o.Nodes+1), Host: host, APIPort: port + onHost[host]}
+		places[i] = Place{Name: fmt.Sprintf("%s-%d", id, i%o.Nodes+1), Host: host, APIPort: port + onHost[host], alwaysTLS: o.TLS}
 		onHost[host]++
 	}
 	for i := range places {

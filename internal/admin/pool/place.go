@@ -26,7 +26,10 @@ type Place struct {
 	// TLSCert and TLSKey are the paths, on that host, of the API's certificate.
 	// Without them, a node off loopback gets a generated one.
 	TLSCert, TLSKey string
+	alwaysTLS       bool
 }
+
+func (p Place) needsTLS() bool { return p.alwaysTLS || !node.IsLoopback(p.Host) }
 
 func (p Place) checkPorts() error {
 	if min(p.APIPort, p.PeerPort) < 1 || max(p.APIPort, p.PeerPort) > 65535 || p.APIPort == p.PeerPort {
@@ -37,7 +40,7 @@ func (p Place) checkPorts() error {
 
 func (p Place) listing(key ed25519.PublicKey) charter.Node {
 	scheme := "https://"
-	if p.TLSCert == "" && node.IsLoopback(p.Host) {
+	if p.TLSCert == "" && !p.needsTLS() {
 		scheme = "http://"
 	}
 	return charter.Node{Name: p.Name, PeerAddr: hostPort(p.Host, p.PeerPort), URL: scheme + hostPort(p.Host, p.APIPort), Key: key}
@@ -50,7 +53,8 @@ func (p Place) configure(dir string, config *node.Config) (known client.PoolNode
 	config.TLSCert, config.TLSKey = p.TLSCert, p.TLSKey
 	if node.IsLoopback(p.Host) {
 		listenHost = p.Host
-	} else if p.TLSCert == "" {
+	}
+	if p.TLSCert == "" && p.needsTLS() {
 		config.TLSCert, config.TLSKey = node.CertFile, node.CertKeyFile
 		if known.Certificate, err = node.NewCertificate(dir, p.Name, p.Host); err != nil {
 			return known, err

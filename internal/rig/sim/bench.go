@@ -136,8 +136,8 @@ func requireEmpty(ctx context.Context, config Config, providers []client.PoolPro
 // events get no more: each event would wake an idle one, at more cost than its reading.
 func (l *Load) procsNeeded() int {
 	const requestsPerProcS = 2500
-	if l.config.Case != "" {
-		return runtime.NumCPU() // The neighbour's own work must not hold up the requests that are timed.
+	if l.config.Case != "" || l.config.Scenario == "handshakes" {
+		return runtime.NumCPU() // The other callers' own work must not hold up the requests that are timed.
 	}
 	requests := 0
 	for _, s := range l.streams {

@@ -38,6 +38,7 @@ func Scenarios() []Scenario {
 		{"starved", "the leader's provider runs for a tenth of the time", usual, nil, peakClasses},
 		{"rolling", "every node is stopped and started in turn", usual, nil, peakClasses},
 		{"empty", "a provider returns with nothing of the index, over 50 Mbit/s", usual, nil, peakClasses},
+		{"handshakes", "4,000 new callers reach the leader over TLS at once, three times", usual, nil, peakClasses},
 		{"restart", "a node is restarted, then restarted with an empty disk", usual, nil, nil},
 		{"neighbours", "one operator is as costly as it can be, in a run for each --case", usual, setUpNeighbour, []class{ordinary, hub, corridor}},
 		{"f3548", "the peak through the ASTM F3548 API", usual, nil, nil},

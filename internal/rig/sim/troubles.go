@@ -89,5 +89,5 @@ func addRolling(l *Load, t Target) {
 // troubles are the scenarios that act on a local pool.
 var troubles = map[string]func(*Load, Target){
 	"slow": addSlowLinks, "starved": addStarving, "frozen": addFreezes, "rolling": addRolling, "empty": addEmptyReturn,
-	"restart": func(l *Load, t Target) { l.addRestarts(t.Local) },
+	"handshakes": addHandshakes, "restart": func(l *Load, t Target) { l.addRestarts(t.Local) },
 }
