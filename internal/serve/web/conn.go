@@ -16,9 +16,10 @@ import (
 // conn is an accepted connection.
 type conn struct {
 	net.Conn
-	socket *rawtcp.Conn // beneath any TLS
-	last   incoming
-	writer writer
+	socket  *rawtcp.Conn
+	beneath net.Conn // what any TLS is written to: the socket, or its greeter
+	last    incoming
+	writer  writer
 	// refused is set once the client has been told that it sent no request.
 	refused atomic.Bool
 
@@ -75,14 +76,15 @@ func (a acceptor) Close() error {
 
 func (a acceptor) open(accepted net.Conn) *conn {
 	socket := rawtcp.New(accepted).(*rawtcp.Conn)
-	c := &conn{Conn: socket, socket: socket, crowd: a.crowd, writer: writer{header: http.Header{}}}
+	c := &conn{Conn: socket, socket: socket, beneath: socket, crowd: a.crowd, writer: writer{header: http.Header{}}}
 	blank := http.Request{Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, Body: http.NoBody}
 	c.last.blank = blank.WithContext(a.config.ConnContext(context.Background(), socket))
 	if a.config.TLS != nil {
-		c.Conn = tls.Server(socket, a.config.TLS)
+		c.beneath = &greeter{Conn: socket, turns: &a.crowd.turns, granted: make(chan bool, 1)}
+		c.Conn = tls.Server(c.beneath, a.config.TLS)
 	}
 	for _, unwanted := range a.crowd.add(c) {
-		_ = unwanted.socket.Close() // Its goroutine then finds it closed, and ends.
+		_ = unwanted.beneath.Close() // Its goroutine then finds it closed, and ends.
 	}
 	return c
 }

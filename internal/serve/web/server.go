@@ -52,7 +52,7 @@ type Server struct {
 
 // New returns a server.
 func New(config Config) *Server {
-	s := &Server{config: config, crowd: crowd{limit: connectionLimit(), known: map[*conn]struct{}{}}}
+	s := &Server{config: config, crowd: crowd{limit: connectionLimit(), turns: turns{free: turnCount()}, known: map[*conn]struct{}{}}}
 	s.fast = fasthttp.Server{
 		Handler: s.serve, ErrorHandler: s.refuse, Logger: quiet{config.Logger},
 		ReadTimeout: config.ReadTimeout, WriteTimeout: config.WriteTimeout, IdleTimeout: config.IdleTimeout,
