@@ -181,13 +181,13 @@ func testConsoleMap(b *browser, provider *client.Client, flights []*client.Fligh
 	})
 	b.screenshot("rival")
 
-	_, err = provider.WithToken(authority.Token).PutRestriction(patient(t), uuid.NewString(), "", client.RestrictionRequest{Volumes: flights[0].Volumes})
+	_, err = provider.WithToken(authority.Token).PutRestriction(patient(t), uuid.NewString(), "", client.RestrictionRequest{Volumes: flights[0].Volumes, Reason: "<b>Fire</b>"})
 	require.NoError(t, err)
 	require.Contains(t, b.sees("#troubles", flights[0].ID), "Flagged")
 	b.click("#troubles button")
 	b.sees("#selected", "Flagged")
 	b.click("#live")
-	b.sees("#selected .causes", "restriction")
+	require.Contains(t, b.sees("#selected .causes", "restriction"), "<b>Fire</b>")
 	b.click("#selected .causes button")
 	b.sees("#shown-time", departure.Format(time.TimeOnly))
 }

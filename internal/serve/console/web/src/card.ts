@@ -97,8 +97,9 @@ function showOwn(flight: Flight, causes: Reservation[], here?: Volume[]): void {
 }
 
 function showOther(r: Reservation, here?: Volume[]): void {
-  card(providerLabel(r.provider), stateBadge(badgeOf(r)),
-    facts(...whereAndWhen(r.volumes, here), r.kind === "reservation" && ["Custodian", providerLabel(r.custodian ?? r.provider)], ["Reservation", r.id]),
+  card(r.authority ?? providerLabel(r.provider), stateBadge(badgeOf(r)),
+    r.reason !== undefined && make("p", "", r.reason),
+    facts(...whereAndWhen(r.volumes, here), r.kind === "reservation" && ["Custodian", providerLabel(r.custodian ?? r.provider)], r.zone !== undefined && ["Geozone", r.zone], r.admits && ["Admits", r.admits.join(", ")], ["Reservation", r.id]),
     r.kind === "reservation" && make("p", "quiet", "Another operator's flight shows only where and when."),
     r.reservation !== undefined && button("", () => select({ reservation: r.reservation!, fit: true }), "Show its flight"),
   );

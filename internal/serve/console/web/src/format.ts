@@ -27,8 +27,17 @@ export const startOf = (spans: Timed[]) => spans.reduce((first, span) => Math.mi
 
 export const endOf = (spans: Timed[]) => spans.reduce((last, span) => Math.max(last, Date.parse(span.end)), 0);
 
-export const times = (spans: Timed[]) => `${clock(startOf(spans))} to ${clock(endOf(spans))}`;
+/** The end that a permanent restriction shows. */
+const noEnd = Date.UTC(9999, 0);
+
+export function times(spans: Timed[]): string {
+  const [start, end] = [startOf(spans), endOf(spans)];
+  return end < noEnd ? `${clock(start)} to ${clock(end)}` : `${start > now() ? `from ${clock(start)} ` : ""}until it is lifted`;
+}
 
 export function altitudes(volumes: Volume[]): string {
-  return `${Math.round(Math.min(...volumes.map((v) => v.floor_m)))} to ${Math.round(Math.max(...volumes.map((v) => v.ceiling_m)))} m above sea level`;
+  const [floor, ceiling] = [Math.round(Math.min(...volumes.map((v) => v.floor_m))), Math.round(Math.max(...volumes.map((v) => v.ceiling_m)))];
+  const hasFloor = floor > -900, hasCeiling = ceiling < 29_000; // Only a restriction reaches further.
+  if (hasFloor && hasCeiling) return `${floor} to ${ceiling} m above sea level`;
+  return hasFloor ? `from ${floor} m above sea level` : hasCeiling ? `up to ${ceiling} m above sea level` : "every height";
 }

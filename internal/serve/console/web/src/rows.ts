@@ -44,7 +44,8 @@ export const badgeOf = (r: Reservation) => (r.kind === "reservation" ? r.state :
 
 export function reservationRow(r: Reservation, onClick: () => void, when?: string): HTMLElement {
   const own = ownId(r);
-  return listRow(r.id, onClick, own ? `Your flight ${own}` : providerLabel(r.provider), badgeOf(r), summary(r.volumes, when));
+  return listRow(r.id, onClick, own ? `Your flight ${own}` : r.authority ?? providerLabel(r.provider), badgeOf(r),
+    r.reason !== undefined && make("div", "", r.reason), summary(r.volumes, when));
 }
 
 export function warnings(flight: News): HTMLElement[] {

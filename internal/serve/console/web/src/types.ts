@@ -19,6 +19,10 @@ export interface Reservation {
   provider: string;
   state: string;
   custodian?: string;
+  authority?: string;
+  reason?: string;
+  zone?: string;
+  admits?: string[];
   /** The flight that a hazard is about. */
   reservation?: string;
   volumes: Volume[];
@@ -45,6 +49,7 @@ export const isClosed = ({ state }: Flight) => state === "ended" || state === "c
 export type News = Pick<Flight, "id" | "reservation" | "state" | "flags" | "handoff_overdue">;
 
 export interface Obstacles {
+  reservation?: string;
   conflicts: Reservation[];
   meetings?: { volume: number; reservation: string; start: string; end: string }[];
   closed_regions?: string[];

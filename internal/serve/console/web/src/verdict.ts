@@ -26,11 +26,16 @@ export const soon = () => Math.ceil(now() / 60_000 + 4) * 60_000;
 
 const isClear = (found: Obstacles) => found.conflicts.length === 0 && !found.closed_regions?.length && found.earliest_delay_s === 0;
 
+const isRestricted = (found: Obstacles) => found.conflicts.some((r) => r.authority);
+
 export const hasLeft = (plan: Plan, original?: Original) => plan.departMs < now() && !(original && underWay(original));
 
 export async function judge(plan: Plan, original?: Original): Promise<Judged> {
-  const check = (priority: number) => call<Obstacles>("POST", `/v1/check?${bySeaLevel}${original ? `&flight=${original.flight.id}` : ""}`, { ...plan.request, priority });
-  const found = await check(plan.request.priority);
+  const check = (priority: number, flight = original?.flight.id) =>
+    call<Obstacles>("POST", `/v1/check?${bySeaLevel}${flight ? `&flight=${encodeURIComponent(flight)}` : ""}`, { ...plan.request, priority });
+  let found = await check(plan.request.priority);
+  // A restriction may admit the flight by its id. One that is not a valid id is reported when the flight is filed.
+  if (!original && isRestricted(found)) found = await check(plan.request.priority, field(form, "flight").value.trim()).catch(() => found);
   const displaced = isClear(found) && plan.request.priority > 0 ? await check(0) : undefined;
   await learnOwnIds((displaced ?? found).conflicts.slice(0, maxListed));
   return { plan, found, displaced };
@@ -109,6 +114,7 @@ export function showJudged({ plan, found, displaced }: Judged, original: Origina
   verdict("bad", found.conflicts.length > 0 ? `Blocked: ${howMany(found, "conflict")}` : "Blocked",
     said,
     ...(found.closed_regions ?? []).map((region) => make("p", "", `The region of ${nameOf(region)} is closed to this flight.`)),
+    isRestricted(found) && found.reservation !== undefined && make("p", "", `An authority can admit a flight with this id as ${found.reservation}.`),
     delay ? offerDeparture(plan, plan.departMs + 1000 * Math.ceil(delay)) : make("p", "", "No clear departure was found."),
     offerHeight(found.clear_higher_m ?? 0),
     offerHeight(-(found.clear_lower_m ?? 0)),
