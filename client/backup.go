@@ -41,7 +41,7 @@ func (c *Client) Backup(ctx context.Context, w io.Writer) error {
 // one attempt, and is safe to call again with the same backup.
 func (c *Client) Restore(ctx context.Context, backup io.Reader) (*Restored, error) {
 	request := Request{Method: http.MethodPost, Path: "/v1/restore"}
-	response, err := c.open(ctx, c.pick(time.Now()), request, io.NopCloser(backup)) //nolint:bodyclose // readAnswer closes it.
+	response, err := c.open(ctx, c.pick(time.Now(), false), request, io.NopCloser(backup)) //nolint:bodyclose // readAnswer closes it.
 	if err != nil {
 		return nil, err
 	}

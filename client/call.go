@@ -99,7 +99,7 @@ func (c *Client) remove(ctx context.Context, path string) error {
 func (c *Client) retry(ctx context.Context, request Request, try func(*node) (int, error)) (unanswered bool, err error) {
 	began, pause, backOff := time.Now(), firstPause, time.Duration(0)
 	for number, now := 1, began; ; number, now = number+1, time.Now() {
-		at := c.pick(now)
+		at := c.pick(now, request.isStream)
 		var status int
 		if at.busy.Add(1) == 1 {
 			at.silentSince.Store(now.UnixNano())

@@ -107,7 +107,7 @@ func (c *Client) Events(ctx context.Context, options EventOptions) (*Stream, err
 	}
 	s := &Stream{
 		ctx: ctx, client: c, raw: options.Raw, cursor: options.After,
-		request: Request{Method: http.MethodGet, Path: "/v1/events?" + query.Encode(), takesCompact: options.Compact},
+		request: Request{Method: http.MethodGet, Path: "/v1/events?" + query.Encode(), takesCompact: options.Compact, isStream: true},
 	}
 	if err := s.connect(); err != nil {
 		return nil, err
@@ -154,7 +154,7 @@ func (s *Stream) connectTo(at *node) (int, error) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	s.watchdog = time.AfterFunc(s.client.config.AttemptTimeout, cancel)
 	defer s.watchdog.Stop()
-	s.request.lastEventID, s.request.isStream = s.cursor, true
+	s.request.lastEventID = s.cursor
 	response, err := s.client.open(ctx, at, s.request, nil) //nolint:bodyclose // hangUp or readAnswer closes it.
 	if err != nil {
 		cancel()
@@ -165,7 +165,8 @@ func (s *Stream) connectTo(at *node) (int, error) {
 		return readAnswer(response, nil)
 	}
 	s.cursor = cmp.Or(s.cursor, response.Header.Get("Airpact-Cursor"))
-	s.hangUp = func() { cancel(); _ = response.Body.Close() }
+	at.streams.Add(1)
+	s.hangUp = func() { at.streams.Add(-1); cancel(); _ = response.Body.Close() }
 	s.blocks = &blocks{from: response.Body}
 	return http.StatusOK, nil
 }

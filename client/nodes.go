@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"math"
 	"net/http"
 	"slices"
 	"strconv"
@@ -24,8 +25,8 @@ type node struct {
 	url string
 	// shunnedUntil is in Unix nanoseconds.
 	shunnedUntil atomic.Int64
-	// busy counts the calls in progress, but no open stream.
-	busy atomic.Int32
+	// busy counts the calls in progress, and streams those that are open, which are not among them.
+	busy, streams atomic.Int32
 	// silentSince is when it last answered, or was called while idle, in Unix nanoseconds.
 	silentSince atomic.Int64
 	// load and seated are from its latest answer.
@@ -56,16 +57,28 @@ func (n *node) strain(now time.Time) float64 {
 	return float64(busy) / (spare * spare)
 }
 
+// streamStrain spreads streams evenly, and keeps them from the seat, whose processors every clearance needs.
+func (n *node) streamStrain(time.Time) float64 {
+	if n.seated.Load() {
+		return math.Inf(1)
+	}
+	return float64(n.busy.Load() + n.streams.Load())
+}
+
 // pick takes the node under the least strain, so that one which has slowed down is
 // soon given no more. It passes over those that failed lately unless all did,
 // and takes equals in turn.
-func (c *Client) pick(now time.Time) *node {
+func (c *Client) pick(now time.Time, forStream bool) *node {
+	strain := (*node).strain
+	if forStream {
+		strain = (*node).streamStrain
+	}
 	first, count := c.turn.Add(1), uint64(len(c.nodes))
 	shunned := func(n *node) int64 { return max(n.shunnedUntil.Load(), now.UnixNano()) }
 	best := c.nodes[first%count]
 	for i := uint64(1); i < count; i++ {
 		next := c.nodes[(first+i)%count]
-		if cmp.Or(cmp.Compare(shunned(next), shunned(best)), cmp.Compare(next.strain(now), best.strain(now))) < 0 {
+		if cmp.Or(cmp.Compare(shunned(next), shunned(best)), cmp.Compare(strain(next, now), strain(best, now))) < 0 {
 			best = next
 		}
 	}

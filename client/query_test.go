@@ -31,7 +31,10 @@ type emptySky struct {
 
 func (s *emptySky) RoundTrip(r *http.Request) (*http.Response, error) {
 	s.requests.Add(1)
-	body, _ := io.ReadAll(r.Body)
+	var body []byte
+	if r.Body != nil {
+		body, _ = io.ReadAll(r.Body)
+	}
 	wait := roundTrip
 	if r.Host == "seat" && s.frozen.Load() {
 		wait = time.Hour
@@ -141,6 +144,25 @@ func TestTheSeatIsFilledFirst(t *testing.T) {
 			all.Wait()
 			require.Equal(t, want, atMirror.Load())
 		}
+	})
+}
+
+func TestStreamsAreSpreadOverTheNodesThatHoldNoSeat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var opened []string
+		c, err := client.New(client.Config{URLs: []string{"https://a", "https://seat", "https://b"}, Transport: new(emptySky),
+			OnAttempt: func(_ context.Context, a client.Attempt) {
+				opened = append(opened, strings.TrimPrefix(a.Node, "https://"))
+			}})
+		require.NoError(t, err)
+		ask(t, c)
+		opened = nil
+		for range 6 {
+			stream, err := c.Events(t.Context(), client.EventOptions{})
+			require.NoError(t, err)
+			defer stream.Close()
+		}
+		require.ElementsMatch(t, []string{"a", "a", "a", "b", "b", "b"}, opened)
 	})
 }
 

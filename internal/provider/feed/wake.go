@@ -11,7 +11,7 @@ const (
 	// wakePause apart, or in larger ones if that would take over wakeRound.
 	wakeGroup = 8
 	wakePause = 2 * time.Millisecond
-	wakeRound = 160 * time.Millisecond
+	wakeRound = 60 * time.Millisecond
 )
 
 // waker lets a crowd of readers send at an even pace. Woken all at once, they
