@@ -158,6 +158,7 @@ func TestOutlinesHoldTheWholeZone(t *testing.T) {
 		`"type": "Polygon", "coordinates": [[[8, 47], [9, 47], [9, 48], [8, 48], [8, 47]]]`:                                           {geo.LngLat{Lng: 8.51, Lat: 47.000001}, ""},
 		`"type": "Polygon", "coordinates": [[[8, 47], [8.01, 47.01], [8.01, 47], [8, 47.01], [8, 47]]]`:                               {geo.LngLat{Lng: 8.009, Lat: 47.005}, "convex hull"},
 		`"type": "Polygon", "coordinates": [[[8, 47], [9, 47], [8, 48]], [[8.1, 47.1], [8.3, 47.1], [8.1, 47.3]]]`:                    {geo.LngLat{Lng: 8.15, Lat: 47.15}, "holes"},
+		`"type": "Polygon", "coordinates": [[[8, 47], [9, 47], [8, 48]], [[10, 47], [11, 47], [10, 48]]]`:                             {geo.LngLat{Lng: 10.1, Lat: 47.1}, "holes"},
 		`"type": "MultiPolygon", "coordinates": [[[[8, 47], [8.01, 47], [8, 47.01]]], [[[179.99, 0], [-179.99, 0], [179.99, 0.01]]]]`: {geo.LngLat{Lng: 180, Lat: 0.001}, ""},
 	} {
 		zone := read(t, valley, feature(outline, low, ""))

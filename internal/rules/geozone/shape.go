@@ -80,7 +80,7 @@ func verticesOf(shapes []geo.Volume) (n int) {
 	return n
 }
 
-func (r *reader) readOutlines(outline members) (shapes []geo.Volume, err error) {
+func (r *reader) readOutlines(outline members) (shapes []geo.Volume, _ error) {
 	polygons := []gjson.Result{outline["coordinates"]}
 	switch word(outline["type"]) {
 	case "CIRCLE":
@@ -93,11 +93,22 @@ func (r *reader) readOutlines(outline members) (shapes []geo.Volume, err error) 
 	default:
 		return nil, unreadable("a geometry's type", outline["type"], "Polygon, MultiPolygon, Circle, or Point with an extent")
 	}
-	shapes = make([]geo.Volume, len(polygons))
-	for i := 0; i < len(polygons) && err == nil; i++ {
-		shapes[i], err = r.readPolygon(polygons[i])
+	for _, polygon := range polygons {
+		rings := polygon.Array()
+		if len(rings) == 0 {
+			return nil, unreadable("a polygon's coordinates", polygon, "a list of rings")
+		} else if len(rings) > 1 {
+			r.note("Its holes are closed too, since a volume has none.")
+		}
+		for _, ring := range rings { // Some publishers list separate outlines where holes belong, so every ring is closed.
+			shape, err := r.readRing(ring)
+			if err != nil {
+				return nil, err
+			}
+			shapes = append(shapes, shape)
+		}
 	}
-	return shapes, err
+	return shapes, nil
 }
 
 // readNumber also takes a number in quotes, as some publishers write them.
@@ -127,12 +138,9 @@ func readCircle(center, radius gjson.Result) ([]geo.Volume, error) {
 	return []geo.Volume{{Center: at, RadiusM: metres}}, err
 }
 
-func (r *reader) readPolygon(rings gjson.Result) (v geo.Volume, err error) {
-	if rings.Get("1").Exists() {
-		r.note("Its holes are closed too, since a volume has none.")
-	}
+func (r *reader) readRing(ring gjson.Result) (v geo.Volume, err error) {
 	var corners []geo.LngLat
-	rings.Get("0").ForEach(func(_, position gjson.Result) bool {
+	ring.ForEach(func(_, position gjson.Result) bool {
 		var at geo.LngLat
 		at, err = readPosition(position)
 		corners = append(corners, at)
@@ -141,7 +149,7 @@ func (r *reader) readPolygon(rings gjson.Result) (v geo.Volume, err error) {
 	if err != nil {
 		return v, err
 	} else if len(corners) < 3 {
-		return v, unreadable("a polygon's coordinates", rings, "a list of rings, each of at least three positions")
+		return v, unreadable("a polygon's ring", ring, "a list of at least three positions")
 	}
 	for i := 0; i < len(corners) && r.spend(0); i++ {
 		v.Polygon = r.appendEdge(v.Polygon, corners[i], corners[(i+1)%len(corners)])
