@@ -204,8 +204,14 @@ func TestLogins(t *testing.T) {
 		renewing, err := client.New(client.Config{URLs: home.URLs(), Login: tokenIn{&current}})
 		require.NoError(t, err)
 		defer renewing.Close()
-		_, err = renewing.Query(patient(t), plan(1).Volumes[0].Area())
+		require.NoError(t, errOf(renewing.Query(patient(t), plan(4).Volumes[0].Area())))
+		require.NoError(t, errOf(renewing.Subscribe(patient(t), "pad", client.SubscriptionRequest{Area: plan(4).Volumes[0].Area()})))
+		resuming, err := renewing.Events(patient(t), client.EventOptions{})
 		require.NoError(t, err)
+		defer resuming.Close()
+		ending, err := owner.WithToken(brief).Events(patient(t), client.EventOptions{})
+		require.NoError(t, err)
+		defer ending.Close()
 		eventually(t, "both expire", func() error {
 			if statusAt(t, 0, brief) != 401 || statusAt(t, 1, brief) != 401 || statusAt(t, 0, issued) != 401 || statusAt(t, 1, issued) != 401 {
 				return errors.New("one is still taken")
@@ -213,7 +219,8 @@ func TestLogins(t *testing.T) {
 			return nil
 		})
 		current.Store(&oauth2.Token{AccessToken: issuer.token(t, "ann", nil)})
-		file(t, renewing, 4)
+		require.Equal(t, 401, client.StatusOf(errOf(ending.Next())))
+		require.Equal(t, file(t, renewing, 4).Reservation, nextOf(t, resuming, client.EventChange).Change.Reservation.ID)
 		refused(t, "expires: must be in the future", "credentials", "issue", "acme", "--for", "-1h", "--dir", p.Dir)
 	})
 
