@@ -145,12 +145,19 @@ func (h *Host) applyWatched(e *ledger.Entry) ledger.Outcome {
 	return o
 }
 
-// Doubts reports whether an entry must be settled before it is applied.
-func (h *Host) Doubts(e *ledger.Entry) bool { return h.panics.noted(e.Point) == panicking }
+// Doubts reports whether an entry must be settled before it is applied. One that is void
+// already is settled at once, but raises the alarm again, which a restart would have cleared.
+func (h *Host) Doubts(e *ledger.Entry) bool {
+	noted := h.panics.noted(e.Point)
+	return noted == panicking || noted == voided
+}
 
 // Settle asks the peers about an entry that the host doubts, and reports whether
 // it may now be applied: as void, or as it is if another node has managed that.
 func (h *Host) Settle(e *ledger.Entry, peers Peers) (bool, error) {
+	if h.panics.noted(e.Point) == voided {
+		return true, nil
+	}
 	p := poll{notary: h.Notary, roster: h.Ledger.View().Roster, reports: peers.Ask(Question{Panicked: e.Point})}
 	p.reports[h.Notary.Node] = &Report{Fate: panicking}
 	stopped := p.parties(func(r *Report) bool { return r.Fate == panicking || r.Fate == voided })
