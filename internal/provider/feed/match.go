@@ -11,6 +11,8 @@ import (
 )
 
 const (
+	// fewSites are quicker to try one by one than to search for.
+	fewSites = 8
 	// Up to maxFinders goroutines share a list of changes, if there are finderChanges for each.
 	maxFinders    = 4
 	finderChanges = 32
@@ -26,6 +28,16 @@ type site struct {
 	ids   []string // never empty
 	// handle is small, and no other site of the matcher has it.
 	handle space.Handle
+}
+
+// overlaps reports whether the area overlaps a plan, which may be nil.
+func (s *site) overlaps(plan *geo.Plan) bool {
+	for i := 0; plan != nil && i < plan.Len(); i++ {
+		if s.rough.Overlaps(plan, i) {
+			return true
+		}
+	}
+	return false
 }
 
 // matcher finds which of one reader's subscriptions a change concerns. Only that reader uses it.
@@ -125,11 +137,21 @@ type finder struct {
 }
 
 func (f *finder) find(m *matcher, change *record, into *match) {
+	*into = match{change, into.put[:0], into.removed[:0]}
+	if len(m.byArea) <= fewSites {
+		for _, s := range m.byArea {
+			if s.overlaps(change.arriving) {
+				into.put = append(into.put, s)
+			} else if s.overlaps(change.leaving) {
+				into.removed = append(into.removed, s)
+			}
+		}
+		return
+	}
 	f.round++
 	f.found = append(f.found, make([]uint64, m.handles-len(f.found))...)
-	into.change = change
-	into.put = f.overlapping(m, into.put[:0], change.arriving)
-	into.removed = f.overlapping(m, into.removed[:0], change.leaving)
+	into.put = f.overlapping(m, into.put, change.arriving)
+	into.removed = f.overlapping(m, into.removed, change.leaving)
 }
 
 // overlapping appends the sites that overlap plan and that f has not found in this round.

@@ -27,7 +27,7 @@ type Options struct {
 	After *Cursor
 	// MayBeEmpty keeps a reader of all subscriptions open when the last one lapses.
 	MayBeEmpty bool
-	// Render, unless it is nil, replaces Config.Render. What it makes is not shared between readers.
+	// Render, unless it is nil, replaces Config.Render by the compact encoding. Readers share what it makes.
 	Render func(dst []byte, e *index.Entry) []byte
 }
 
@@ -188,10 +188,11 @@ func (r *Reader) Cursor() Cursor { return r.cursor }
 // should hold one of its operator's turns (see admission). If there may be more events,
 // Ready receives. After an error the stream should be resumed at another node.
 func (r *Reader) Read(use func(Event) (more bool)) error {
+	refills := len(r.matches) == 0 && r.mustResync == "" && r.reachedEnd()
 	if len(r.matches) == 0 && r.mustResync == "" {
 		var gone []string
 		var err error
-		if r.cursor.place >= 2*r.end.Cursor {
+		if refills {
 			gone, err = r.refill()
 		}
 		if err != nil {
@@ -209,9 +210,14 @@ func (r *Reader) Read(use func(Event) (more bool)) error {
 	} else {
 		r.give(use)
 	}
-	r.Wake()
+	// Whatever is released after a refill wakes the reader by itself.
+	if !refills || len(r.matches) > 0 || !r.reachedEnd() {
+		r.Wake()
+	}
 	return nil
 }
+
+func (r *Reader) reachedEnd() bool { return r.cursor.place >= 2*r.end.Cursor }
 
 // refill learns how far the reader may go now, and returns the subscriptions that have gone.
 func (r *Reader) refill() (gone []string, err error) {
@@ -310,14 +316,18 @@ const keptEncoding = 8 << 10
 // encode keeps a change's encoding in the ring only once a second reader wants
 // it, since it takes twice the room of the history there.
 func (r *Reader) encode(change *record) []byte {
-	render := r.options.Render
-	if render == nil {
-		render = r.feed.config.Render
-		if change.wanted.Load() || change.wanted.Swap(true) {
-			return r.ring.encode(change, render)
-		}
+	form, render := &change.forms[0], r.feed.config.Render
+	if r.options.Render != nil {
+		form, render = &change.forms[1], r.options.Render
 	}
-	r.encoded = change.render(r.encoded[:0], render)
+	if form.wanted.Load() || form.wanted.Swap(true) {
+		form.once.Do(func() {
+			form.encoded = slices.Clone(render(r.encoded[:0], change.shown))
+			r.ring.charge(change, cap(form.encoded))
+		})
+		return form.encoded
+	}
+	r.encoded = render(r.encoded[:0], change.shown)
 	return r.encoded
 }
 

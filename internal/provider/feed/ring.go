@@ -2,7 +2,6 @@ package feed
 
 import (
 	"cmp"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -14,7 +13,7 @@ const (
 	ringSlots        = 1 << 17
 	defaultRingBytes = 32 << 20
 	// recordBytes covers a record and the retired entry that it keeps alive.
-	recordBytes = 384
+	recordBytes = 512
 )
 
 // record is one change of the index.
@@ -31,10 +30,16 @@ type record struct {
 
 	// cost is what the ring has been charged for it, or 0 once it is evicted.
 	cost atomic.Int64
+	// forms are its entry in JSON, and in the compact encoding.
+	forms [2]form
+}
+
+// form is one encoding of a change's entry, made once for all who share it.
+type form struct {
 	// wanted is set by the first reader that sends it.
-	wanted     atomic.Bool
-	encodeOnce sync.Once
-	encoded    []byte
+	wanted  atomic.Bool
+	once    sync.Once
+	encoded []byte
 }
 
 func newRecord(change index.Change) *record {
@@ -127,18 +132,12 @@ func (r *ring) knows(p index.Position) bool {
 	return p == r.start || found != nil && found.Position == p
 }
 
-func (c *record) render(dst []byte, render func([]byte, *index.Entry) []byte) []byte {
-	return render(slices.Grow(dst, 256+112*c.shown.Plan.Len()+42*c.shown.Plan.Vertices()), c.shown)
-}
-
-// encode returns the entry that a change's events show, encoded once for all who ask.
-func (r *ring) encode(change *record, render func([]byte, *index.Entry) []byte) []byte {
-	change.encodeOnce.Do(func() {
-		change.encoded = change.render(nil, render)
-		size := int64(cap(change.encoded))
-		if cost := change.cost.Load(); cost != 0 && change.cost.CompareAndSwap(cost, cost+size) {
-			r.bytes.Add(size)
+// charge adds to what a change costs, unless it has been evicted.
+func (r *ring) charge(change *record, bytes int) {
+	for cost := change.cost.Load(); cost != 0; cost = change.cost.Load() {
+		if change.cost.CompareAndSwap(cost, cost+int64(bytes)) {
+			r.bytes.Add(int64(bytes))
+			return
 		}
-	})
-	return change.encoded
+	}
 }
