@@ -57,7 +57,7 @@ type Config struct {
 	Clock func() time.Time
 	// Render appends an entry as events show it.
 	Render func(dst []byte, e *index.Entry) []byte
-	// RingBytes bounds the history from which readers resume. The default is 32 MiB.
+	// RingBytes is the history from which readers resume, in a pool that is not very busy. The default is 32 MiB.
 	RingBytes int64
 	Logger    *slog.Logger
 }
@@ -159,11 +159,14 @@ func (f *Feed) Run(ctx context.Context) {
 
 func (f *Feed) runChores(ctx context.Context) {
 	for tick := time.Tick(choreInterval); ; {
+		in := f.ring.Load()
+		before := in.head.Load().Cursor
 		select {
 		case <-ctx.Done():
 			return
 		case <-tick:
 		}
+		in.fit(in.head.Load().Cursor - before)
 		// A node that is cut off hears of no changes. Its readers must go elsewhere.
 		if err := f.config.Index.Available(); err != nil {
 			f.failAll(err)

@@ -166,12 +166,27 @@ func TestASlowReaderCatchesUpOrIsToldToResync(t *testing.T) {
 			r.move(1, 0)
 			require.Equal(t, []string{fmt.Sprintf("put %d [hub]", r.cursor)}, r.read(quick, all))
 		}
-		require.LessOrEqual(t, r.Stats().RingBytes, r.ring.Load().maxBytes+1024)
+		require.LessOrEqual(t, r.Stats().RingBytes, r.ring.Load().maxBytes.Load()+1024)
 		events := r.read(slow, all)
 		require.Len(t, events, want)
 		require.Equal(t, want == 1, events[0] == "resync behind []")
 		r.move(1, -1)
 		require.Equal(t, []string{fmt.Sprintf("removed %d [hub]", r.cursor)}, r.read(slow, all))
+	}
+}
+
+func TestABusyPoolKeepsMoreHistory(t *testing.T) {
+	const changes, leastBytes = 3000, 1 << 20
+	for perSecond, want := range map[uint64]int{100: 1, 1000: changes, 1e9: changes} {
+		r := newRig(t, leastBytes)
+		r.subscribe("ann", "hub", 0, 0)
+		reader := r.open(nil)
+		r.ring.Load().fit(perSecond)
+		for range changes {
+			r.move(1, 0)
+		}
+		require.Len(t, r.read(reader, all), want)
+		require.LessOrEqual(t, r.ring.Load().maxBytes.Load(), int64(mostGrowth*leastBytes))
 	}
 }
 

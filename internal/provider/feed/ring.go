@@ -14,6 +14,8 @@ const (
 	defaultRingBytes = 32 << 20
 	// recordBytes covers a record and the retired entry that it keeps alive.
 	recordBytes = 512
+	// A ring may grow to mostGrowth times its least size, to hold keptSeconds of changes of usualBytes each.
+	mostGrowth, keptSeconds, usualBytes = 4, 4, 1280
 )
 
 // record is one change of the index.
@@ -87,9 +89,9 @@ func (c *record) near(box geo.Box) bool {
 // goroutine, the index's ordered step, writes it. Readers take no lock, so none
 // can delay a write.
 type ring struct {
-	slots    [ringSlots]atomic.Pointer[record]
-	maxBytes int64
-	bytes    atomic.Int64
+	slots           [ringSlots]atomic.Pointer[record]
+	leastBytes      int64
+	bytes, maxBytes atomic.Int64
 	// start is where the ring began, and head is its latest change.
 	start index.Position
 	head  atomic.Pointer[index.Position]
@@ -97,10 +99,16 @@ type ring struct {
 	tail uint64
 }
 
-func newRing(start index.Position, maxBytes int64) *ring {
-	r := &ring{start: start, tail: start.Cursor, maxBytes: cmp.Or(maxBytes, defaultRingBytes)}
+func newRing(start index.Position, leastBytes int64) *ring {
+	r := &ring{start: start, tail: start.Cursor, leastBytes: cmp.Or(leastBytes, defaultRingBytes)}
 	r.head.Store(&r.start)
+	r.fit(0)
 	return r
+}
+
+// fit sizes the ring for a rate of changes, so that a short pause costs a reader no resync however busy the pool is.
+func (r *ring) fit(changesPerSecond uint64) {
+	r.maxBytes.Store(min(max(int64(changesPerSecond)*keptSeconds*usualBytes, r.leastBytes), mostGrowth*r.leastBytes))
 }
 
 func (r *ring) add(added *record) {
@@ -110,7 +118,7 @@ func (r *ring) add(added *record) {
 	}
 	added.cost.Store(cost)
 	r.bytes.Add(cost)
-	for r.tail+1 < added.Cursor && (r.bytes.Load() > r.maxBytes || added.Cursor-r.tail > ringSlots) {
+	for r.tail+1 < added.Cursor && (r.bytes.Load() > r.maxBytes.Load() || added.Cursor-r.tail > ringSlots) {
 		r.tail++
 		r.bytes.Add(-r.slots[r.tail%ringSlots].Swap(nil).cost.Swap(0))
 	}
