@@ -44,21 +44,26 @@ type areaFlags struct {
 // box is in degrees. East is above 180 if the box crosses that meridian.
 type box struct{ west, south, east, north float64 }
 
-func (f *areaFlags) register(cmd *cobra.Command, heights *heightFlags) {
-	flags := cmd.Flags()
-	moment := func(into *time.Time) func(string) error {
-		return func(text string) (err error) {
-			*into, err = parseMoment(text)
-			return err
-		}
+func setMoment(into *time.Time) func(string) error {
+	return func(text string) (err error) {
+		*into, err = parseMoment(text)
+		return err
 	}
+}
+
+func (f *areaFlags) register(cmd *cobra.Command, heights *heightFlags) {
+	f.registerPlace(cmd, heights)
+	cmd.Flags().Func("from", "the first `TIME`: now, +10m or 2027-03-01T17:00:00Z", setMoment(&f.area.Start))
+	cmd.Flags().Func("until", "the last `TIME`", setMoment(&f.area.End))
+}
+
+func (f *areaFlags) registerPlace(cmd *cobra.Command, heights *heightFlags) {
+	flags := cmd.Flags()
 	flags.Func("near", "the centre of a circle: `LNG,LAT`", setNumbers(&f.near, 2))
 	flags.Func("radius", "its radius in `metres` (default 1000)", setNumber(&f.radiusM))
 	flags.Func("bbox", "a box: `WEST,SOUTH,EAST,NORTH`", setNumbers(&f.bbox, 4))
 	flags.Func("floor", "the lowest altitude, in `metres`", setNumber(&f.area.FloorM))
 	flags.Func("ceiling", "the highest altitude, in `metres`", setNumber(&f.area.CeilingM))
-	flags.Func("from", "the first `TIME`: now, +10m or 2027-03-01T17:00:00Z", moment(&f.area.Start))
-	flags.Func("until", "the last `TIME`", moment(&f.area.End))
 	cmd.MarkFlagsMutuallyExclusive("near", "bbox")
 	f.heights = heights
 	heights.register(cmd)

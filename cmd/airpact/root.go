@@ -56,6 +56,8 @@ func rootCommand() *cobra.Command {
 	)
 	group("Check the pool",
 		receiptCommand(),
+		historyCommand(),
+		timelineCommand(),
 		auditCommand(),
 	)
 	group("Measure and test",

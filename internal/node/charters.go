@@ -66,7 +66,7 @@ func (n *node) followLog() *charter.Charter {
 	}
 	if logged != n.applied {
 		n.applied = logged
-		n.warnIfUnsaved(n.history().save(n.trail.recall(logged)))
+		n.warnIfUnsaved(n.changes().save(n.trail.recall(logged)))
 	}
 	return logged
 }

@@ -31,6 +31,7 @@ const (
 	DataDir          = "data"                  // all durable state
 	IndexDir         = DataDir + "/index"
 	BookDir          = DataDir + "/book"
+	HistoryDir       = DataDir + "/history"
 	bookCacheDir     = DataDir + "/book-cache"
 	lockFile         = "node.pid"
 )

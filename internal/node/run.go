@@ -23,6 +23,7 @@ import (
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/feed"
+	"github.com/airpact/airpact/internal/provider/history"
 	"github.com/airpact/airpact/internal/provider/receipt"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/replica/mesh"
@@ -87,6 +88,8 @@ type node struct {
 	indexLog, bookLog *replica.Replica
 	feed              *feed.Feed
 	provider          *provider.Provider
+	steps             *provider.Steps
+	past              *history.History
 
 	// After open, only followCharter uses these.
 	charters       Charters
@@ -202,10 +205,11 @@ func (n *node) work(ctx context.Context) error {
 		return err
 	}
 	defer listener.Close()
-	n.serveHistory()
+	n.serveChanges()
 	n.background(n.noteFreshCharter)
 	n.background(n.followCharter)
 	n.background(n.feed.Run)
+	n.background(n.past.Run)
 	if err := n.serve(listener, secure); err != nil {
 		return err
 	}
@@ -357,6 +361,11 @@ func (n *node) openIndex() (err error) {
 	log := new(struct{ *replica.Replica })
 	n.feed = feed.New(feed.Config{Index: log, Book: n.book, Now: n.index.Now, Clock: n.now, Render: api.AppendReservation, Logger: n.log})
 	n.feed.Follow(n.index)
+	n.steps = provider.NoteSteps(n.index, n.config.Provider)
+	n.past = history.New(history.Config{
+		Node: n.config.Name, Key: n.key, Dir: n.path(HistoryDir), Index: n.index, Network: n.mesh.Network(mesh.History),
+		Retention: func() time.Duration { return n.provider.Retention() }, Logger: n.log,
+	})
 	n.indexLog, err = n.openLog("index", replica.Config{
 		Group: IndexGroup(n.charters.First.Pool), Dir: n.path(IndexDir), Network: n.mesh.Network(mesh.Index),
 		Machine: n.registry, Roster: RosterOf(n.index, n.charterChanged), Contacts: IndexRoster(n.charters.Present),
@@ -369,7 +378,7 @@ func (n *node) openIndex() (err error) {
 func (n *node) openProvider() (err error) {
 	n.provider, err = provider.New(provider.Config{
 		ID: n.config.Provider, Node: n.config.Name, Key: n.key, Secret: n.config.Secret, Credentials: n.config.Credentials, Rotated: n.saveCredential,
-		Index: n.index, Log: n.indexLog, Book: n.book, Network: n.mesh.Network(mesh.Positions), Now: n.now, Logger: n.log,
+		Index: n.index, Log: n.indexLog, Book: n.book, Steps: n.steps, Network: n.mesh.Network(mesh.Positions), Now: n.now, Logger: n.log,
 		Retention: time.Duration(n.config.RetentionDays) * 24 * time.Hour,
 	})
 	if err != nil {
@@ -393,7 +402,7 @@ func (n *node) serve(listener net.Listener, secure *tls.Config) error {
 	}
 	routes := api.New(api.Config{
 		Terrain: terrain, Tracer: n.tracer, LastSync: n.syncs.Last,
-		Node: n.config.Name, Version: Version(), Provider: n.provider, Index: n.index, Feed: n.feed, Book: n.book,
+		Node: n.config.Name, Version: Version(), Provider: n.provider, Index: n.index, Feed: n.feed, Book: n.book, History: n.past,
 		IndexLog: n.indexLog, BookLog: bookLog, Load: toldLoad(load.Percent), Registry: metrics, Logger: n.log,
 		Receipts: receipt.New(receipt.Config{
 			Node: n.config.Name, Key: n.key, Index: n.index, Barrier: n.indexLog.Barrier, Network: n.mesh.Network(mesh.Receipts),

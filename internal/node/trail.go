@@ -76,7 +76,7 @@ func (n *node) survey(ctx context.Context, base, contacts *charter.Charter) surv
 	var asking sync.WaitGroup
 	for i, p := range contacts.Providers {
 		asking.Go(func() {
-			answer := n.askHistory(ctx, p.Nodes[rand.IntN(len(p.Nodes))].Name, base)
+			answer := n.askChanges(ctx, p.Nodes[rand.IntN(len(p.Nodes))].Name, base)
 			s.answers[i] = answer.usable(base, n.config.Provider, n.config.Name, n.key.Public().(ed25519.PublicKey))
 		})
 	}

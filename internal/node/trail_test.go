@@ -52,15 +52,15 @@ func without(t *testing.T, c *charter.Charter, id string) *charter.Charter {
 	return next
 }
 
-func exchange(h history, base *charter.Charter) trail {
+func exchange(h changeFolder, base *charter.Charter) trail {
 	type ends struct {
 		io.Reader
 		io.Writer
 	}
 	var question, answer bytes.Buffer
-	readHistory(ends{&answer, &question}, base)
+	readChanges(ends{&answer, &question}, base)
 	h.send(ends{&question, &answer})
-	return readHistory(ends{&answer, io.Discard}, base)
+	return readChanges(ends{&answer, io.Discard}, base)
 }
 
 func TestAHistoryIsTakenAsFarAsItIsWellSigned(t *testing.T) {
@@ -68,7 +68,7 @@ func TestAHistoryIsTakenAsFarAsItIsWellSigned(t *testing.T) {
 	second := rotated(t, first, "b", "new")
 	third := without(t, second, "d")
 	fourth := rotated(t, third, "c", "newer")
-	h := history(t.TempDir())
+	h := changeFolder(t.TempDir())
 	require.NoError(t, h.save(fourth))
 	require.True(t, slices.EqualFunc(trail{second, third, fourth}, exchange(h, first), (*charter.Charter).Equal))
 	require.True(t, slices.EqualFunc(trail{fourth}, exchange(h, third), (*charter.Charter).Equal))

@@ -64,6 +64,7 @@ type Config struct {
 	Index   *index.Index
 	Log     Log
 	Book    *book.Book
+	Steps   *Steps
 	Network Network
 	// Now is the node's clock.
 	Now    func() time.Time
@@ -84,6 +85,7 @@ type Provider struct {
 	log       Log
 	book      *book.Book
 	records   records.Store
+	steps     *Steps
 	network   Network
 	clock     func() time.Time
 	logger    *slog.Logger
@@ -114,7 +116,7 @@ func New(config Config) (*Provider, error) {
 	p := &Provider{
 		id: config.ID, brand: index.BrandOf(config.ID), key: config.Key, secret: newSecret(config.Secret), node: config.Node,
 		index: config.Index, log: config.Log, book: config.Book, records: records.Store{Book: config.Book},
-		network: config.Network, clock: config.Now, logger: config.Logger, retention: config.Retention,
+		steps: config.Steps, network: config.Network, clock: config.Now, logger: config.Logger, retention: config.Retention,
 	}
 	p.own = ownSettings(config, p.secret)
 	if p.retention <= 0 {
@@ -154,6 +156,11 @@ func (p *Provider) Close() {
 
 // ID returns the provider's id.
 func (p *Provider) ID() string { return p.id }
+
+// Retention is how long the provider keeps its records.
+func (p *Provider) Retention() time.Duration {
+	return time.Duration(p.retentionUS()) * time.Microsecond
+}
 
 // Ready reports why this node would refuse a write now, if it would.
 func (p *Provider) Ready() error {

@@ -95,8 +95,10 @@ func (p *Provider) find(ctx context.Context, id index.ID) (*index.Entry, error) 
 	return p.archived(ctx, id)
 }
 
-func (p *Provider) owns(e *index.Entry) bool {
-	return e.Owner == p.id && e.Source == index.FromFlight && e.Kind == index.Reservation
+func (p *Provider) owns(e *index.Entry) bool { return isFlightOf(p.id, e) }
+
+func isFlightOf(provider string, e *index.Entry) bool {
+	return e.Owner == provider && e.Source == index.FromFlight && e.Kind == index.Reservation
 }
 
 func (p *Provider) withDetails(flight string, e *index.Entry) (*Flight, error) {

@@ -2,6 +2,7 @@ package provider
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -249,6 +250,11 @@ func (t *tracker) tellOf(id index.ID) bool {
 			return false
 		}
 		s.operator, news.Flight = record.Operator, record.Flight
+	}
+	for _, flag := range news.Flags {
+		if !slices.ContainsFunc(s.Flags, func(known *index.Entry) bool { return known.ID == flag.ID }) {
+			p.steps.add(&heldStep{entry: news.Entry, flag: flag})
+		}
 	}
 	p.news.publish(story{news, s.operator})
 	return true

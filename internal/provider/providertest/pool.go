@@ -55,6 +55,7 @@ type Node struct {
 	Credentials client.PoolCredentials
 	Index       *index.Index
 	Book        *book.Book
+	Steps       *provider.Steps
 	// IndexLog and BookLog inject faults.
 	IndexLog, BookLog *Log
 
@@ -136,11 +137,11 @@ func (pool *Pool) newNode(t testing.TB, id, name string, seat bool, shared, priv
 		Name: name, Index: x, IndexLog: shared.join(id, x, seat), BookLog: private.join("0", machine, seat),
 		Credentials: client.PoolCredentials{Operator: id + "-operator", Emergency: id + "-emergency", Provider: id + "-provider"},
 	}
-	n.Book = book.New(machine, n.BookLog)
+	n.Book, n.Steps = book.New(machine, n.BookLog), provider.NoteSteps(x, id)
 	secret := sha256.Sum256([]byte("secret of " + id))
 	n.config = provider.Config{
 		ID: id, Node: name, Key: Key(name), Secret: secret[:], Credentials: n.Credentials,
-		Index: x, Log: n.IndexLog, Book: n.Book, Network: network{pool, n}, Logger: slog.New(slog.DiscardHandler),
+		Index: x, Log: n.IndexLog, Book: n.Book, Steps: n.Steps, Network: network{pool, n}, Logger: slog.New(slog.DiscardHandler),
 		Now: func() time.Time { return time.Now().Add(time.Duration(n.offset.Load())) },
 	}
 	return n

@@ -21,6 +21,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/rules/charter"
+	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -38,11 +39,16 @@ var be = binary.BigEndian
 // unsigned describes an entry. It leaves out state and custodian, which can
 // change between one witness and the next.
 func unsigned(c *charter.Charter, e *index.Entry, certified bool) *client.Receipt {
-	r := &client.Receipt{
+	return &client.Receipt{
 		Format: Format, Pool: c.Pool, Reservation: e.ID.String(), Kind: e.Kind.String(), Provider: e.Owner,
 		Priority: e.Priority, Token: e.Token.String(), Assurance: client.AssuranceOf(certified), CharterVersion: c.Version,
+		Volumes: VolumesOf(e.Plan),
 	}
-	for _, v := range e.Plan.Volumes() {
+}
+
+// VolumesOf returns a plan's volumes as callers are shown them, to the bit.
+func VolumesOf(plan *geo.Plan) (volumes []client.Volume) {
+	for _, v := range plan.Volumes() {
 		out := client.Volume{FloorM: v.FloorM, CeilingM: v.CeilingM, Start: time.UnixMicro(v.Start).UTC(), End: time.UnixMicro(v.End).UTC()}
 		for _, at := range v.Polygon {
 			out.Polygon = append(out.Polygon, client.LngLat{at.Lng, at.Lat})
@@ -50,24 +56,33 @@ func unsigned(c *charter.Charter, e *index.Entry, certified bool) *client.Receip
 		if out.Polygon == nil {
 			out.Circle = &client.Circle{Center: client.LngLat{v.Center.Lng, v.Center.Lat}, RadiusM: v.RadiusM}
 		}
-		r.Volumes = append(r.Volumes, out)
+		volumes = append(volumes, out)
 	}
-	return r
+	return volumes
 }
 
 // digest covers all that a receipt says of its reservation. Every list has its
 // length before it, so no two receipts give the same bytes.
 func digest(r *client.Receipt) [32]byte {
-	var b []byte
 	texts := []string{r.Pool, r.Reservation, r.Kind, r.Provider, r.Token}
 	if r.Format != untieredFormat {
 		texts = append(texts, r.Assurance)
 	}
+	return sha256.Sum256(AppendVolumes(be.AppendUint64(AppendTexts(nil, texts...), uint64(r.Priority)), r.Volumes))
+}
+
+// AppendTexts appends texts as they are signed.
+func AppendTexts(b []byte, texts ...string) []byte {
 	for _, text := range texts {
 		b = append(be.AppendUint64(b, uint64(len(text))), text...)
 	}
-	b = be.AppendUint64(be.AppendUint64(b, uint64(r.Priority)), uint64(len(r.Volumes)))
-	for _, v := range r.Volumes {
+	return b
+}
+
+// AppendVolumes appends volumes as they are signed.
+func AppendVolumes(b []byte, volumes []client.Volume) []byte {
+	b = be.AppendUint64(b, uint64(len(volumes)))
+	for _, v := range volumes {
 		b = be.AppendUint64(b, uint64(len(v.Polygon)))
 		for _, at := range v.Polygon {
 			b = appendFloats(b, at[0], at[1])
@@ -77,9 +92,9 @@ func digest(r *client.Receipt) [32]byte {
 		} else {
 			b = be.AppendUint64(b, 0)
 		}
-		b = appendTime(appendTime(appendFloats(b, v.FloorM, v.CeilingM), v.Start), v.End)
+		b = AppendTime(AppendTime(appendFloats(b, v.FloorM, v.CeilingM), v.Start), v.End)
 	}
-	return sha256.Sum256(b)
+	return b
 }
 
 // appendFloats writes -0 as 0, since tools that pass JSON along may too.
@@ -93,14 +108,15 @@ func appendFloats(b []byte, values ...float64) []byte {
 	return b
 }
 
-func appendTime(b []byte, t time.Time) []byte {
+// AppendTime appends a time as it is signed.
+func AppendTime(b []byte, t time.Time) []byte {
 	return be.AppendUint64(be.AppendUint64(b, uint64(t.Unix())), uint64(t.Nanosecond()))
 }
 
 // statement is what a witness signs. Its length sets it apart from the digests
 // that a node's key signs for the log.
 func statement(format int, sum [32]byte, at time.Time) []byte {
-	return appendTime(append(fmt.Appendf(nil, "airpact receipt %d\n", format), sum[:]...), at)
+	return AppendTime(append(fmt.Appendf(nil, "airpact receipt %d\n", format), sum[:]...), at)
 }
 
 // witnessOf returns the provider of a valid signature, or "".
@@ -143,8 +159,8 @@ func Verify(r *client.Receipt, c *charter.Charter) (Proof, error) {
 		return Proof{}, fmt.Errorf("the receipt has an assurance, which format %d does not sign", r.Format)
 	case r.Pool != c.Pool:
 		return Proof{}, fmt.Errorf("the receipt is from pool %q, and the charter from pool %q", r.Pool, c.Pool)
-	case len(r.Witnesses) > maxWitnesses:
-		return Proof{}, fmt.Errorf("the receipt has more than %d witnesses", maxWitnesses)
+	case len(r.Witnesses) > MaxWitnesses:
+		return Proof{}, fmt.Errorf("the receipt has more than %d witnesses", MaxWitnesses)
 	}
 	proof := Proof{Certified: r.Assurance == client.Certified}
 	var times []time.Time
@@ -155,11 +171,7 @@ func Verify(r *client.Receipt, c *charter.Charter) (Proof, error) {
 		}
 	}
 	if len(proof.Providers) < c.Majority() {
-		err := fmt.Errorf("the receipt has valid signatures from %d providers and needs %d", len(proof.Providers), c.Majority())
-		if r.CharterVersion != c.Version {
-			err = fmt.Errorf("%w; it names charter version %d, and this is version %d, whose keys may differ", err, r.CharterVersion, c.Version)
-		}
-		return Proof{}, err
+		return Proof{}, TooFew(len(proof.Providers), r.CharterVersion, c)
 	}
 	slices.Sort(proof.Providers)
 	slices.SortFunc(times, time.Time.Compare)
@@ -167,5 +179,14 @@ func Verify(r *client.Receipt, c *charter.Charter) (Proof, error) {
 	return proof, nil
 }
 
-// maxWitnesses is more than a pool has providers.
-const maxWitnesses = 1024
+// TooFew explains that a proof, which names a version of the charter, lacks a majority under c.
+func TooFew(signers int, version uint64, c *charter.Charter) error {
+	err := fmt.Errorf("it has valid signatures from %d providers and needs %d", signers, c.Majority())
+	if version != c.Version {
+		err = fmt.Errorf("%w; it names charter version %d, and this is version %d, whose keys may differ", err, version, c.Version)
+	}
+	return err
+}
+
+// MaxWitnesses is more than a pool has providers.
+const MaxWitnesses = 1024

@@ -180,7 +180,7 @@ func TestAReceiptOfAnEarlierReleaseVerifiesButIsNotCertified(t *testing.T) {
 		r.Format, r.Assurance = 1, ""
 		sum := digest(r)
 		for i, w := range r.Witnesses {
-			r.Witnesses[i].Signature = ed25519.Sign(keyOf(w.Node), appendTime(append([]byte("airpact receipt 1\n"), sum[:]...), w.At))
+			r.Witnesses[i].Signature = ed25519.Sign(keyOf(w.Node), AppendTime(append([]byte("airpact receipt 1\n"), sum[:]...), w.At))
 		}
 		proof, err := Verify(r, p.charter)
 		require.NoError(t, err)

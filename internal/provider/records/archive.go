@@ -101,6 +101,9 @@ func (s Store) Expire(before int64, live func(index.ID) bool) (txn book.Txn, err
 			return len(txn.Conditions) < BatchRecords
 		}
 		txn.Deletes = append(txn.Deletes, toldPrefix+id)
+		if failure = s.dropSteps(&txn, index.ID([]byte(id))); failure != nil {
+			return false
+		}
 		failure = s.Book.Scan(book.Prefix(keptPrefix+id), func(kept string, value []byte) bool {
 			txn.Deletes = append(txn.Deletes, kept, decodeRecord(value).listKey())
 			return true

@@ -19,6 +19,7 @@ const (
 	Positions
 	Standard
 	Charter
+	History
 	channelCount
 )
 

@@ -109,6 +109,7 @@ func (x *Index) ApplyPrepared(party string, p *Prepared) *Verdict {
 	x.ordered.Lock()
 	defer x.ordered.Unlock()
 	s := x.state.Load()
+	before := s.clock.now
 	s.adopt(party, p)
 	s.seq++
 	v := s.judge(party, p)
@@ -122,6 +123,7 @@ func (x *Index) ApplyPrepared(party string, p *Prepared) *Verdict {
 	}
 	clear(s.changes)
 	s.changes = s.changes[:0]
+	x.tellMinute(before, s.clock.now)
 	return v
 }
 

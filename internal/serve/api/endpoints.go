@@ -53,8 +53,11 @@ func (s *Server) routes() map[string]Route {
 		"PUT /v1/geozones/{id}":    {Serve: importer, Class: Write, Lasting: true, Query: []string{"dry_run", "ground_elevation_m", "geoid_m"}},
 		"DELETE /v1/geozones/{id}": {Serve: importer, Class: Write, Lasting: true, Query: []string{"dry_run"}},
 
-		"GET /v1/flights/{id}/receipt":      {Serve: s.getFlightReceipt},
-		"GET /v1/reservations/{id}/receipt": {Serve: withUUID(s.getReceipt)},
+		"POST /v1/history":                   {Serve: s.readHistory, Query: page, WithoutPool: true},
+		"GET /v1/flights/{id}/timeline":      {Serve: s.getTimeline, Query: page},
+		"GET /v1/reservations/{id}/timeline": {Serve: withUUID(s.getReservationTimeline), Access: ProviderOnly, Query: page},
+		"GET /v1/flights/{id}/receipt":       {Serve: s.getFlightReceipt},
+		"GET /v1/reservations/{id}/receipt":  {Serve: withUUID(s.getReceipt)},
 
 		"GET /v1/subscriptions":         {Serve: s.listSubscriptions, Query: page},
 		"PUT /v1/subscriptions/{id}":    {Serve: fenced(s.putSubscription), Class: Write, Subscribes: true},

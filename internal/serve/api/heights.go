@@ -86,9 +86,9 @@ func (list volumesInput) flightPlan(terrain *heights.Terrain) (*geo.Plan, error)
 // viewParameters ask for an answer's heights to be shown above something else. They are a datum's fields.
 var viewParameters = []string{"above", "geoid_m", "takeoff_elevation_m", "ground_elevation_m", "ground_m"}
 
-// showsHeights is false of a stream, and of a receipt, which is shown as it was signed.
+// showsHeights is false of a stream, and of a receipt or history, which are shown as they were signed.
 func (c *Call) showsHeights() bool {
-	return !c.route.Lasting && !strings.HasSuffix(c.Request.Pattern, "/receipt")
+	return !c.route.Lasting && !strings.HasSuffix(c.Request.Pattern, "/receipt") && c.Request.Pattern != "POST /v1/history"
 }
 
 // readDatum reads a datum from the query.

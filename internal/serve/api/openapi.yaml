@@ -225,6 +225,44 @@ paths:
                   reservations: {$ref: "#/components/schemas/Reservations"}
                   next: {type: string}
         default: {$ref: "#/components/responses/Error"}
+  /v1/history:
+    post:
+      operationId: readHistory
+      summary: List what held an area at a past time, with proof
+      description: A time in the present minute is 409, one before the retention period 410, and one that the node has no record of 404.
+      parameters: [$ref: "#/components/parameters/page"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [at, area]
+              properties:
+                at: {type: string, format: date-time}
+                area: {$ref: "#/components/schemas/Area", description: It has no start or end.}
+      responses:
+        "200":
+          description: "`airpact history verify` checks it offline. docs/history.md describes the proof."
+          content: {application/json: {schema: {$ref: "#/components/schemas/History"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/flights/{id}/timeline:
+    parameters: [$ref: "#/components/parameters/name", $ref: "#/components/parameters/page"]
+    get:
+      operationId: getTimeline
+      summary: List each plan, activation, handoff, flag and end of a flight
+      responses:
+        "200": {$ref: "#/components/responses/Timeline"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/reservations/{id}/timeline:
+    parameters: [$ref: "#/components/parameters/uuid", $ref: "#/components/parameters/page"]
+    get:
+      operationId: getReservationTimeline
+      summary: The same for any flight of this provider (the provider's credential)
+      responses:
+        "200": {$ref: "#/components/responses/Timeline"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/flights/{id}/receipt:
     parameters: [$ref: "#/components/parameters/name"]
     get:
@@ -963,6 +1001,31 @@ components:
                     restriction: {type: string, format: uuid}
                     change: {type: string, enum: [added, changed, unchanged, lifted, skipped]}
                     notes: {type: array, items: {type: string}, description: "Why it was skipped, or why more is closed than the file says."}
+    Timeline:
+      description: One page of steps, oldest first.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [steps]
+            properties:
+              next: {type: string}
+              steps:
+                type: array
+                items:
+                  type: object
+                  additionalProperties: false
+                  required: [event]
+                  properties:
+                    at: {type: string, format: date-time}
+                    event: {type: string, enum: [filed, changed, activated, handoff, nonconforming, contingent, recovered, flagged, ended, cancelled, unrecorded]}
+                    state: {type: string}
+                    token: {type: string}
+                    custodian: {type: string}
+                    priority: {type: integer}
+                    volumes: {$ref: "#/components/schemas/Volumes"}
+                    flag: {$ref: "#/components/schemas/Flags/items"}
     Receipt:
       description: Proof that a majority of providers recorded the reservation. `airpact receipt verify` checks it offline.
       content:
@@ -1183,6 +1246,56 @@ components:
         permanent: {type: boolean, description: A restriction lasts until it is lifted. Its last volumes end at 9999-01-01T00:00:00Z.}
         admits: {$ref: "#/components/schemas/Admits"}
     Admits: {type: array, maxItems: 1024, items: {type: string, format: uuid}, description: The reservations that a restriction neither blocks nor flags.}
+    History:
+      type: object
+      additionalProperties: false
+      required: [at, holdings, proved, proof]
+      properties:
+        at: {type: string, format: date-time}
+        proved: {type: boolean, description: A majority of the present charter's providers have signed the proof.}
+        next: {type: string}
+        holdings:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [id, kind, provider, priority, state, token, custodian, volumes, from, until, leaf, path]
+            properties:
+              id: {type: string, format: uuid}
+              kind: {type: string, enum: [reservation, restriction, hazard]}
+              provider: {type: string}
+              priority: {type: integer}
+              state: {type: string}
+              token: {type: string}
+              custodian: {type: string}
+              volumes: {$ref: "#/components/schemas/Volumes"}
+              from: {type: string, format: date-time}
+              until: {type: string, format: date-time}
+              leaf: {type: integer}
+              path: {type: array, items: {type: string, format: byte}}
+        proof:
+          type: object
+          additionalProperties: false
+          required: [format, pool, from, until, holdings, root, whole, body_bytes, body_sum, charter_version, signatures]
+          properties:
+            format: {type: integer}
+            pool: {type: string}
+            from: {type: string, format: date-time}
+            until: {type: string, format: date-time}
+            holdings: {type: integer}
+            root: {type: string, format: byte}
+            incomplete: {type: array, items: {type: string}, description: Providers some of whose short-lived plans are left out.}
+            whole: {type: boolean}
+            body_bytes: {type: integer}
+            body_sum: {type: string, format: byte}
+            charter_version: {type: integer}
+            signatures:
+              type: array
+              items:
+                type: object
+                additionalProperties: false
+                required: [node, signature]
+                properties: {node: {type: string}, signature: {type: string, format: byte}}
     Assurance:
       type: string
       enum: [certified, majority]

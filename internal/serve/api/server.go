@@ -21,6 +21,7 @@ import (
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/feed"
+	"github.com/airpact/airpact/internal/provider/history"
 	"github.com/airpact/airpact/internal/provider/receipt"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/heights"
@@ -53,6 +54,7 @@ type Config struct {
 	Feed              *feed.Feed
 	Book              *book.Book
 	Receipts          *receipt.Service
+	History           *history.History
 	IndexLog, BookLog Log
 	// Terrain is the provider's elevation tiles. It may be nil.
 	Terrain *heights.Terrain

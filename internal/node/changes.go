@@ -25,20 +25,20 @@ import (
 const (
 	keptChanges     = 1024
 	maxChangeBytes  = 2 << 20
-	maxHistoryBytes = 32 << 20
-	// historyWait, and some round trips, bound one exchange.
-	historyWait = time.Second
+	maxChangesBytes = 32 << 20
+	// changesWait, and some round trips, bound one exchange.
+	changesWait = time.Second
 )
 
-// history is a folder of changes, each named for the version that it made.
-type history string
+// changeFolder is a folder of changes, each named for the version that it made.
+type changeFolder string
 
-func (h history) file(version uint64) string {
+func (h changeFolder) file(version uint64) string {
 	return filepath.Join(string(h), strconv.FormatUint(version, 10)+".json")
 }
 
 // save keeps the changes that led to c.
-func (h history) save(c *charter.Charter) error {
+func (h changeFolder) save(c *charter.Charter) error {
 	for version, change := range c.Recent() {
 		line, err := json.Marshal(change)
 		if err := errors.Join(err, os.MkdirAll(string(h), 0o700)); err != nil {
@@ -59,7 +59,7 @@ func (h history) save(c *charter.Charter) error {
 }
 
 // send answers one peer.
-func (h history) send(peer io.ReadWriter, uncertified ...charter.Change) {
+func (h changeFolder) send(peer io.ReadWriter, uncertified ...charter.Change) {
 	var version uint64
 	if binary.Read(peer, binary.BigEndian, &version) != nil {
 		return
@@ -81,12 +81,12 @@ func (h history) send(peer io.ReadWriter, uncertified ...charter.Change) {
 	}
 }
 
-// readHistory asks a peer what came after base, and returns as much as is well signed.
-func readHistory(peer io.ReadWriter, base *charter.Charter) (later trail) {
+// readChanges asks a peer what came after base, and returns as much as is well signed.
+func readChanges(peer io.ReadWriter, base *charter.Charter) (later trail) {
 	if binary.Write(peer, binary.BigEndian, base.Version) != nil {
 		return nil
 	}
-	lines := bufio.NewScanner(io.LimitReader(peer, maxHistoryBytes))
+	lines := bufio.NewScanner(io.LimitReader(peer, maxChangesBytes))
 	lines.Buffer(nil, maxChangeBytes)
 	for c := base; len(later) < keptChanges && lines.Scan(); {
 		var change charter.Change
@@ -103,23 +103,23 @@ func readHistory(peer io.ReadWriter, base *charter.Charter) (later trail) {
 	return later
 }
 
-func historyTimeout(c *charter.Charter) time.Duration { return historyWait + 6*c.RoundTrip() }
+func changesTimeout(c *charter.Charter) time.Duration { return changesWait + 6*c.RoundTrip() }
 
-func (n *node) history() history { return history(n.path(ChangesDir)) }
+func (n *node) changes() changeFolder { return changeFolder(n.path(ChangesDir)) }
 
-func (n *node) serveHistory() {
+func (n *node) serveChanges() {
 	n.mesh.Network(mesh.Charter).Listen(nil, nil, func(_ string, conn net.Conn) {
 		defer conn.Close()
-		if conn.SetDeadline(time.Now().Add(historyTimeout(n.index.Charter()))) == nil {
+		if conn.SetDeadline(time.Now().Add(changesTimeout(n.index.Charter()))) == nil {
 			standing, _ := readStanding(n.options.Dir) // Without it, the peer asks others.
-			n.history().send(conn, standing.Uncertified...)
+			n.changes().send(conn, standing.Uncertified...)
 		}
 	})
 }
 
-// askHistory takes an answer under any key, since the peer's may be among the changes.
-func (n *node) askHistory(ctx context.Context, peer string, base *charter.Charter) trail {
-	ctx, cancel := context.WithTimeout(ctx, historyTimeout(base))
+// askChanges takes an answer under any key, since the peer's may be among the changes.
+func (n *node) askChanges(ctx context.Context, peer string, base *charter.Charter) trail {
+	ctx, cancel := context.WithTimeout(ctx, changesTimeout(base))
 	defer cancel()
 	conn, err := n.mesh.Network(mesh.Charter).DialAnyKey(ctx, peer)
 	if err != nil {
@@ -127,5 +127,5 @@ func (n *node) askHistory(ctx context.Context, peer string, base *charter.Charte
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })()
-	return readHistory(conn, base)
+	return readChanges(conn, base)
 }

@@ -1,0 +1,132 @@
+package history
+
+// This file follows the index and cuts its past into pages. A page depends on the
+// log alone, so every node that saw all of a minute cuts the same one.
+
+import (
+	"crypto/sha256"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+const (
+	// A whole page starts each hour, so an answer reads sixty pages at most.
+	wholeEvery = int64(time.Hour / time.Microsecond)
+	// briefBytes bounds what one provider adds to a page in versions that came and went within it.
+	// Its quotas bound the rest. Past this, the page says that it is incomplete for that provider.
+	briefBytes = 4 << 20
+	// maxWaiting minutes may wait to be saved. Any more are dropped, and fetched from peers later.
+	maxWaiting = 64
+)
+
+// minute is what the index did during one page.
+type minute struct {
+	from, until int64
+	whole       bool
+	// after is the last cursor of the page before.
+	after uint64
+	// came has the time at which each version came into force, if its plan had begun by then.
+	came map[uint64]int64
+	// left has the versions that went after their plans had begun.
+	left []holding
+	// brief counts towards briefBytes, by provider.
+	brief map[string]int
+	// open has the entries at its end.
+	open iter.Seq[*index.Entry]
+}
+
+// cutter is an index.Timekeeper. Its methods run in the ordered step.
+type cutter struct {
+	index *index.Index
+	// present is nil until a minute starts, since this node has not seen all of the one before.
+	present *minute
+	cut     chan *minute
+	// turned is told of every new minute, seen whole or not.
+	turned chan struct{}
+}
+
+func startOf(e *index.Entry) int64 {
+	start, _ := e.Plan.Span()
+	return start
+}
+
+// Changed implements index.Observer.
+func (c *cutter) Changed(change index.Change) {
+	m, now := c.present, c.index.Now()
+	if m == nil {
+		return
+	}
+	if old := change.Old; old != nil && startOf(old) < now {
+		if old.Cursor > m.after {
+			m.brief[old.Owner] += old.Plan.SizeBytes()
+		}
+		if old.Cursor <= m.after || m.brief[old.Owner] <= briefBytes {
+			m.left = append(m.left, holding{entry: old, from: m.heldFrom(old), until: now})
+		}
+		delete(m.came, old.Cursor)
+	}
+	if e := change.New; e != nil && startOf(e) < now {
+		m.came[e.Cursor] = now
+	}
+}
+
+func (m *minute) heldFrom(e *index.Entry) int64 { return max(m.from, startOf(e), m.came[e.Cursor]) }
+
+// Reset implements index.Observer.
+func (c *cutter) Reset(index.Position) { c.present = nil }
+
+// NewMinute implements index.Timekeeper.
+func (c *cutter) NewMinute(before, now int64) {
+	open, cursor := c.index.All()
+	if m := c.present; m != nil && before < now { // An amendment can set pool time back.
+		m.until, m.open = now, open
+		select {
+		case c.cut <- m:
+		default:
+		}
+	}
+	select {
+	case c.turned <- struct{}{}:
+	default:
+	}
+	c.present = &minute{
+		from: now, whole: before/wholeEvery != now/wholeEvery || now < before, after: cursor,
+		came: map[uint64]int64{}, brief: map[string]int{},
+	}
+}
+
+// page does the work of a minute, away from the ordered step.
+func (m *minute) page(pool string) *page {
+	all := m.left
+	for e := range m.open {
+		if startOf(e) < m.until {
+			all = append(all, holding{e, m.heldFrom(e), m.until, true})
+		}
+	}
+	slices.SortFunc(all, byCursor)
+	p := &page{HistoryPage: client.HistoryPage{
+		Format: Format, Pool: pool, From: timeOf(m.from), Until: timeOf(m.until), Whole: m.whole,
+		Holdings: int64(len(all)), Root: treeOf(all).root(),
+	}}
+	for _, h := range all {
+		inPageBefore := h.entry.Cursor <= m.after && startOf(h.entry) < m.from
+		if m.whole || !inPageBefore || !h.stays {
+			p.body = appendHolding(p.body, h)
+		}
+	}
+	sum := sha256.Sum256(p.body)
+	p.BodySum, p.BodyBytes = sum[:], int64(len(p.body))
+	for provider, size := range m.brief {
+		if size > briefBytes {
+			p.Incomplete = append(p.Incomplete, provider)
+		}
+	}
+	slices.Sort(p.Incomplete)
+	return p
+}
+
+func timeOf(us int64) time.Time { return time.UnixMicro(us).UTC() }

@@ -1,0 +1,185 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"log/slog"
+	"maps"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+const (
+	// maxBytes bounds the bodies that a node keeps, so that no rival can fill its disk.
+	maxBytes = 8 << 30
+	// askAfter is how long peers are given to cut a page before they are asked to sign it.
+	// A page that is not settled then is asked about a few more times, each after twice as long.
+	askAfter, askAtMost = 500 * time.Millisecond, 16 * time.Second
+)
+
+// Network is the mesh's channel for history.
+type Network interface {
+	Dial(ctx context.Context, to string) (net.Conn, error)
+	Listen(onMessage func(from, provider string, message []byte), onDown func(peer string), onStream func(from string, conn net.Conn))
+}
+
+// Config is what a History is made from.
+type Config struct {
+	Node    string
+	Key     ed25519.PrivateKey
+	Dir     string
+	Index   *index.Index
+	Network Network
+	// Retention is how long pages are kept.
+	Retention func() time.Duration
+	Logger    *slog.Logger
+}
+
+// History is one node's copy of the pages.
+type History struct {
+	config Config
+	cutter cutter
+	shares sync.Map // of *rate.Limiter, by provider
+
+	// mu keeps the files as they were listed, while they are read.
+	mu    sync.RWMutex
+	shelf shelf
+}
+
+// New starts to follow the index. Call it before the log is replayed, and then call Run.
+func New(config Config) *History {
+	h := &History{config: config, shelf: shelf(config.Dir)}
+	h.cutter = cutter{index: config.Index, cut: make(chan *minute, maxWaiting), turned: make(chan struct{}, 1)}
+	config.Index.Observe(&h.cutter)
+	config.Network.Listen(nil, nil, h.serve)
+	return h
+}
+
+// Run saves pages as they are cut, and completes them from peers. Nothing here can stop
+// the node: what fails is logged, and is tried again in a minute.
+func (h *History) Run(ctx context.Context) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	asking.Go(func() { h.keepAsking(ctx) })
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case m := <-h.cutter.cut:
+			p := m.page(h.config.Index.Charter().Pool)
+			p.Signatures = []client.Signature{{Node: h.config.Node, Signature: ed25519.Sign(h.config.Key, statement(&p.HistoryPage))}}
+			h.warn(h.keep(p, true))
+		}
+	}
+}
+
+func (h *History) keepAsking(ctx context.Context) {
+	for wait, due := askAfter, time.After(askAfter); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-h.cutter.turned:
+			wait, due = askAfter, time.After(askAfter)
+		case <-due:
+			h.warn(h.prune())
+			wait *= 2
+			if settled := h.askPeers(ctx); !settled && wait <= askAtMost {
+				due = time.After(wait)
+			}
+		}
+	}
+}
+
+func (h *History) warn(err error) {
+	if err != nil {
+		h.config.Logger.Warn("cannot keep the history of the sky; missing minutes are fetched from peers", "error", err)
+	}
+}
+
+func (h *History) list() ([]label, error) {
+	labels, err := h.shelf.list()
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, os.MkdirAll(h.config.Dir, 0o700)
+	}
+	return labels, err
+}
+
+// keep saves a page that this node has cut, or has from a peer with its body. If the node has
+// the same page, it adds the signatures. A different one gives way only to a page that this node
+// has just cut, since its log may have been undone, or to one that is settled.
+func (h *History) keep(p *page, own bool) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	labels, err := h.list()
+	if err != nil {
+		return err
+	}
+	c := h.config.Index.Charter()
+	valid, asSent := signers(&p.HistoryPage, c), !own
+	if i := endingAfter(labels, p.From.UnixMicro()); i < len(labels) && labels[i].from < p.Until.UnixMicro() {
+		held, err := h.shelf.read(labels[i])
+		switch {
+		case err != nil:
+			return err
+		case bytes.Equal(statement(&held.HistoryPage), statement(&p.HistoryPage)):
+			had := signers(&held.HistoryPage, c)
+			maps.Copy(valid, had)
+			if labels[i].settled || len(valid) == len(had) {
+				return nil
+			}
+			p.body, asSent = held.body, false
+		case !own && len(valid) < replica.Certifying(len(c.Providers)):
+			return nil
+		}
+	}
+	if int64(len(p.body)) != p.BodyBytes {
+		return errNeedsBody
+	}
+	if !asSent { // An old page keeps its signatures, whose keys may since have been replaced.
+		p.CharterVersion, p.Signatures = c.Version, slices.Collect(maps.Values(valid))
+	}
+	return h.shelf.put(labels, p, len(valid) >= replica.Certifying(len(c.Providers)))
+}
+
+var errNeedsBody = errors.New("history: only the page's head has been fetched")
+
+// oldest is the start of the hour in which the retention period starts. Pages go an hour at a time,
+// since each needs those before it in its hour.
+func (h *History) oldest() int64 {
+	return max(h.config.Index.Now()-h.config.Retention().Microseconds(), 0) / wholeEvery * wholeEvery
+}
+
+func sizeOf(labels []label) (size int64) {
+	for _, l := range labels {
+		size += l.bytes
+	}
+	return size
+}
+
+// prune removes the pages that are past the retention period, and then the oldest until the rest fit.
+func (h *History) prune() error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	labels, err := h.list()
+	oldest, size := h.oldest(), sizeOf(labels)
+	for _, l := range labels {
+		if l.from >= oldest && size <= maxBytes {
+			break
+		}
+		if l.from >= oldest {
+			h.config.Logger.Warn("the history of the sky is full, so its oldest minute goes early", "minute", timeOf(l.from))
+		}
+		size -= l.bytes
+		err = errors.Join(err, os.Remove(h.shelf.path(l)))
+	}
+	return err
+}

@@ -1,0 +1,144 @@
+// Package history keeps, on disk, who held which sky when.
+//
+// Every node cuts the index's past into the same pages, one for each minute of pool
+// time. A page lists the versions of entries that held sky during it. A version
+// that was replaced before its plan began held none, so re-planning leaves no trace
+// and costs a clearance nothing.
+//
+// Providers sign each page as it is cut, whether or not anybody asks about it. So a
+// question is answered from the node's own disk, and no rival learns of it.
+//
+// A page that a node missed or cannot read, it fetches from a peer. Until then it
+// says that it has none. It never answers from part of a page.
+package history
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+// Format is the version of pages, stored or sent, and of their proofs.
+const Format = 1
+
+var (
+	be         = binary.BigEndian
+	errDamaged = errors.New("history: a page is damaged")
+)
+
+// holding is one version's stay in the sky during one page. Times are Unix microseconds.
+type holding struct {
+	entry       *index.Entry
+	from, until int64
+	// stays says that the version was still in force when the page ended.
+	stays bool
+}
+
+// page is a signed head and a body.
+//
+// The head's Root is a Merkle root over all the page's holdings, in order of cursor.
+// The body is shorter: unless the page is Whole, it leaves out each version that
+// was there from start to end, since an earlier page has it.
+type page struct {
+	client.HistoryPage
+	body []byte
+}
+
+// record is how a body stores a holding. The entry's own encoding follows.
+type record struct {
+	Cursor      uint64
+	From, Until int64
+	Stays       bool
+	Bytes       uint32
+}
+
+func appendHolding(body []byte, h holding) []byte {
+	e := *h.entry
+	e.Seen = nil // A drone's last position is not kept.
+	encoded := e.Append(nil)
+	body, _ = binary.Append(body, be, record{e.Cursor, h.from, h.until, h.stays, uint32(len(encoded))}) // Its size is fixed.
+	return append(body, encoded...)
+}
+
+// holdingsOf returns all the holdings of the last of some pages, which follow on from a whole one.
+func holdingsOf(pages []*page) ([]holding, error) {
+	type stored struct {
+		record
+		entry []byte
+	}
+	present := map[uint64]stored{}
+	for _, p := range pages {
+		for cursor, s := range present {
+			s.From, s.Until = p.From.UnixMicro(), p.Until.UnixMicro()
+			present[cursor] = s
+			if !s.Stays {
+				delete(present, cursor)
+			}
+		}
+		for rest := p.body; len(rest) > 0; {
+			var r record
+			n, err := binary.Decode(rest, be, &r)
+			if err != nil || int(r.Bytes) > len(rest)-n {
+				return nil, errDamaged
+			}
+			present[r.Cursor], rest = stored{r, rest[n : n+int(r.Bytes)]}, rest[n+int(r.Bytes):]
+		}
+	}
+	all := make([]holding, 0, len(present))
+	for _, cursor := range slices.Sorted(maps.Keys(present)) {
+		s := present[cursor]
+		e, err := index.DecodeEntry(s.entry)
+		if err != nil {
+			return nil, errDamaged
+		}
+		all = append(all, holding{e, s.From, s.Until, s.Stays})
+	}
+	return all, nil
+}
+
+func byCursor(a, b holding) int { return cmp.Compare(a.entry.Cursor, b.entry.Cursor) }
+
+// tree is a Merkle tree as RFC 6962 defines it, with its hashes in package tlog's order.
+type tree struct {
+	leaves int64
+	hashes []tlog.Hash
+}
+
+// ReadHashes implements tlog.HashReader. It cannot fail, so neither can the calls that use it.
+func (t *tree) ReadHashes(at []int64) ([]tlog.Hash, error) {
+	out := make([]tlog.Hash, len(at))
+	for i, n := range at {
+		out[i] = t.hashes[n]
+	}
+	return out, nil
+}
+
+func treeOf(all []holding) *tree {
+	t := new(tree)
+	for _, h := range all {
+		added, _ := tlog.StoredHashesForRecordHash(t.leaves, leafOf(h.public()), t)
+		t.hashes = append(t.hashes, added...)
+		t.leaves++
+	}
+	return t
+}
+
+func (t *tree) root() []byte {
+	root, _ := tlog.TreeHash(t.leaves, t)
+	return root[:]
+}
+
+func (t *tree) path(leaf int64) (path [][]byte) {
+	proof, _ := tlog.ProveRecord(t.leaves, leaf, t)
+	for _, hash := range proof {
+		path = append(path, hash[:])
+	}
+	return path
+}

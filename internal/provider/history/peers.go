@@ -1,0 +1,202 @@
+package history
+
+// This file lets nodes complete their pages from each other. A node asks about every
+// page in the same way, so its questions say nothing of what its callers want to know.
+//
+// A question is a time in 8 bytes, and a byte that is 1 if the body is wanted. The answer
+// is the first page that starts at or after that time, or an empty line.
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"io"
+	"math"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"golang.org/x/time/rate"
+
+	"github.com/airpact/airpact/internal/rules/charter"
+)
+
+const (
+	// maxHeadBytes is more than the head of any page.
+	maxHeadBytes = 256 << 10
+	// One exchange lasts exchangeTime at most, and the next goes on where it stopped.
+	dialTime, answerTime, exchangeTime = 2 * time.Second, 5 * time.Second, 20 * time.Second
+	// shareBytes is what one provider may have this node read in a second. Listing the
+	// pages counts as listBytes, and each answer as answerBytes more than its body.
+	shareBytes, listBytes, answerBytes = 4 << 20, 256 << 10, 4 << 10
+	// unsettledTried is how many of the newest pages that lack signatures are asked about.
+	unsettledTried = 8
+)
+
+type question struct {
+	From     int64
+	WithBody bool
+}
+
+func (h *History) serve(from string, conn net.Conn) {
+	defer conn.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), exchangeTime)
+	defer cancel()
+	_, asker := h.config.Index.Charter().Node(from)
+	if asker == nil || conn.SetDeadline(time.Now().Add(exchangeTime)) != nil {
+		return
+	}
+	share, _ := h.shares.LoadOrStore(asker.ID, rate.NewLimiter(shareBytes, maxBytes))
+	spend := func(size int64) error { return share.(*rate.Limiter).WaitN(ctx, int(min(size, maxBytes))) }
+	err := spend(listBytes)
+	var labels []label
+	if err == nil {
+		labels, err = h.shelf.list()
+	}
+	for q := (question{}); err == nil && binary.Read(conn, be, &q) == nil; {
+		var p *page
+		if i := startingAt(labels, q.From); i < len(labels) && spend(answerBytes+labels[i].bytes) == nil {
+			p, _ = h.shelf.read(labels[i]) // One that has just been replaced is asked for again.
+		}
+		if p == nil {
+			_, err = conn.Write([]byte{'\n'})
+		} else {
+			err = p.write(conn, q.WithBody)
+		}
+	}
+}
+
+// askPeers turns to one node of each provider, its own first, and reports whether the newest page is then settled.
+func (h *History) askPeers(ctx context.Context) (settled bool) {
+	c := h.config.Index.Charter()
+	_, own := c.Node(h.config.Node)
+	if own == nil {
+		return true
+	}
+	rivals := slices.DeleteFunc(slices.Clone(c.Providers), func(p charter.Provider) bool { return p.ID == own.ID })
+	rand.Shuffle(len(rivals), func(i, j int) { rivals[i], rivals[j] = rivals[j], rivals[i] })
+	for _, p := range append([]charter.Provider{*own}, rivals...) {
+		nodes := slices.DeleteFunc(slices.Clone(p.Nodes), func(n charter.Node) bool { return n.Name == h.config.Node })
+		if len(nodes) > 0 {
+			h.askPeer(ctx, nodes[rand.IntN(len(nodes))].Name, p.ID == own.ID)
+		}
+	}
+	labels, _ := h.shelf.list()
+	if len(labels) == 0 {
+		return false
+	}
+	last := labels[len(labels)-1]
+	return last.settled && h.config.Index.Now()-last.until < time.Minute.Microseconds()
+}
+
+// exchange is one connection to a peer.
+type exchange struct {
+	*History
+	conn    net.Conn
+	in      *bufio.Reader
+	sibling bool
+}
+
+// askPeer leaves whatever goes wrong to the next peer.
+func (h *History) askPeer(ctx context.Context, node string, sibling bool) {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTime)
+	defer cancel()
+	dialling, stop := context.WithTimeout(ctx, dialTime)
+	defer stop()
+	conn, err := h.config.Network.Dial(dialling, node)
+	if err != nil {
+		return
+	}
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	x := exchange{h, conn, bufio.NewReaderSize(conn, maxHeadBytes), sibling}
+	if labels, err := h.list(); err == nil && x.askSignatures(labels) == nil {
+		_ = x.fillGaps(labels)
+	}
+}
+
+func (x exchange) askSignatures(labels []label) error {
+	tried := 0
+	for _, l := range slices.Backward(labels) {
+		if l.settled || tried == unsettledTried {
+			continue
+		}
+		tried++
+		p, err := x.ask(question{From: l.from})
+		if p != nil && p.From.UnixMicro() < l.until && errors.Is(x.keep(p, false), errNeedsBody) {
+			_, err = x.fetch(l.from, l.until)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fillGaps asks for what lies between this node's pages, newest gap first.
+func (x exchange) fillGaps(labels []label) (err error) {
+	oldest, end := x.oldest(), int64(math.MaxInt64)
+	if sizeOf(labels) > maxBytes/2 { // What went early must not come back.
+		oldest = max(oldest, labels[0].from)
+	}
+	for i := len(labels); i >= 0 && err == nil; i-- {
+		from := oldest
+		if i > 0 {
+			from = max(from, labels[i-1].until)
+		}
+		for from < end && err == nil {
+			from, err = x.fetch(from, end)
+		}
+		if i > 0 {
+			end = labels[i-1].from
+		}
+	}
+	return err
+}
+
+// fetch takes the peer's first page that starts in a period, and returns where to go on.
+// A sibling's page is taken on its word, and a rival's only if a majority has signed it.
+func (x exchange) fetch(from, end int64) (next int64, err error) {
+	p, err := x.ask(question{From: from})
+	if p == nil || p.From.UnixMicro() >= end {
+		return end, err
+	}
+	if c := x.config.Index.Charter(); !x.sibling && len(signers(&p.HistoryPage, c)) < c.Majority() {
+		return p.Until.UnixMicro(), nil
+	}
+	again, err := x.ask(question{p.From.UnixMicro(), true})
+	if again == nil || !bytes.Equal(statement(&again.HistoryPage), statement(&p.HistoryPage)) {
+		return end, errors.Join(err, errDamaged)
+	}
+	p.body = make([]byte, p.BodyBytes)
+	if _, err := io.ReadFull(x.in, p.body); err != nil {
+		return end, err
+	}
+	if sum := sha256.Sum256(p.body); !bytes.Equal(sum[:], p.BodySum) {
+		return end, errDamaged
+	}
+	err = x.keep(p, false)
+	x.warn(err)
+	return p.Until.UnixMicro(), err
+}
+
+// ask returns the head of the answer, or nil if the peer has no such page.
+func (x exchange) ask(q question) (*page, error) {
+	if err := errors.Join(x.conn.SetDeadline(time.Now().Add(answerTime)), binary.Write(x.conn, be, q)); err != nil {
+		return nil, err
+	}
+	line, err := x.in.ReadSlice('\n')
+	if err != nil || len(line) == 1 {
+		return nil, err
+	}
+	p := new(page)
+	if json.Unmarshal(line, &p.HistoryPage) != nil || p.Format != Format || p.Pool != x.config.Index.Charter().Pool ||
+		p.BodyBytes < 0 || p.From.UnixMicro() < q.From || p.Until.UnixMicro() <= p.From.UnixMicro() {
+		return nil, errDamaged
+	}
+	return p, nil
+}

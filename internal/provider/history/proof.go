@@ -1,0 +1,82 @@
+package history
+
+// This file defines what providers sign, and checks an answer against it. docs/history.md gives the bytes.
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider/receipt"
+	"github.com/airpact/airpact/internal/rules/charter"
+)
+
+func (h holding) public() client.Holding {
+	e := h.entry
+	return client.Holding{
+		ID: e.ID.String(), Kind: e.Kind.String(), Provider: e.Owner, Priority: e.Priority, State: e.State.String(),
+		Token: e.Token.String(), Custodian: e.Custodian, Volumes: receipt.VolumesOf(e.Plan), From: timeOf(h.from), Until: timeOf(h.until),
+	}
+}
+
+func leafOf(h client.Holding) tlog.Hash {
+	b := receipt.AppendTexts(nil, h.ID, h.Kind, h.Provider, h.State, h.Token, h.Custodian)
+	b = receipt.AppendVolumes(be.AppendUint64(b, uint64(h.Priority)), h.Volumes)
+	return tlog.RecordHash(receipt.AppendTime(receipt.AppendTime(b, h.From), h.Until))
+}
+
+// statement is what a provider signs: all of a head but its signatures and the charter's version.
+func statement(p *client.HistoryPage) []byte {
+	b := fmt.Appendf(nil, "airpact history %d\n", p.Format)
+	b = receipt.AppendTime(receipt.AppendTime(b, p.From), p.Until)
+	b = be.AppendUint64(be.AppendUint64(b, uint64(p.Holdings)), uint64(p.BodyBytes))
+	b = receipt.AppendTexts(b, p.Pool, string(p.Root), string(p.BodySum), strconv.FormatBool(p.Whole))
+	return receipt.AppendTexts(b, p.Incomplete...)
+}
+
+// signers returns one valid signature from each provider that has given one.
+func signers(p *client.HistoryPage, c *charter.Charter) map[string]client.Signature {
+	valid, text := map[string]client.Signature{}, statement(p)
+	for _, s := range p.Signatures[:min(len(p.Signatures), receipt.MaxWitnesses)] {
+		n, provider := c.Node(s.Node)
+		if n != nil && valid[provider.ID].Node == "" && ed25519.Verify(n.Key, text, s.Signature) {
+			valid[provider.ID] = s
+		}
+	}
+	return valid
+}
+
+// Verify checks that a majority of the charter's providers signed an answer's page, and that
+// the page has each of the answer's holdings at the answer's time. It returns those providers.
+func Verify(h *client.History, c *charter.Charter) (providers []string, err error) {
+	p := &h.Proof
+	switch {
+	case p.Format != Format:
+		return nil, fmt.Errorf("its proof has format %d; this release reads format %d", p.Format, Format)
+	case p.Pool != c.Pool:
+		return nil, fmt.Errorf("it is from pool %q, and the charter from pool %q", p.Pool, c.Pool)
+	case h.At.Before(p.From) || !h.At.Before(p.Until) || len(p.Root) != tlog.HashSize:
+		return nil, fmt.Errorf("its proof is not for %v", h.At)
+	}
+	for provider := range signers(p, c) {
+		providers = append(providers, provider)
+	}
+	if len(providers) < c.Majority() {
+		return nil, receipt.TooFew(len(providers), p.CharterVersion, c)
+	}
+	for _, held := range h.Holdings {
+		path := make(tlog.RecordProof, len(held.Path))
+		for i, hash := range held.Path {
+			copy(path[i][:], hash)
+		}
+		if tlog.CheckRecord(path, p.Holdings, tlog.Hash(p.Root), held.Leaf, leafOf(held)) != nil || h.At.Before(held.From) || !h.At.Before(held.Until) {
+			return nil, fmt.Errorf("the providers did not sign that %q held its sky as shown", held.ID)
+		}
+	}
+	slices.Sort(providers)
+	return providers, nil
+}

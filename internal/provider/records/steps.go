@@ -1,0 +1,88 @@
+package records
+
+// This file lays out flights' timelines. A step's key is the same at every node, so any may write it.
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+// stepPrefix, an id, a cursor and any flag's id hold a Step: a line of JSON, and then any plan, packed.
+const stepPrefix = "f1s"
+
+// Step is one thing that happened to a flight.
+type Step struct {
+	client.Step
+	// Cursor is that of the change, and After that of the flight's change before it, or 0.
+	Cursor uint64    `json:"cursor"`
+	After  uint64    `json:"after"`
+	Flight index.ID  `json:"-"`
+	Plan   *geo.Plan `json:"-"`
+}
+
+// Place sorts a flight's steps, and tells them apart.
+func (s *Step) Place() string {
+	place := binary.BigEndian.AppendUint64(nil, s.Cursor)
+	if s.Flag != nil {
+		place = append(place, s.Flag.Reservation...)
+	}
+	return string(place)
+}
+
+func stepsOf(flight index.ID) string { return stepPrefix + string(flight[:]) }
+
+// Put returns the step's record.
+func (s *Step) Put() book.Put {
+	value, _ := json.Marshal(s) // Its text is all the provider's own.
+	value = append(value, '\n')
+	if s.Plan != nil {
+		value = s.Plan.AppendPacked(value)
+	}
+	return book.Put{Key: stepsOf(s.Flight) + s.Place(), Value: value}
+}
+
+// HasStep reports whether the local book has a step.
+func (s Store) HasStep(step *Step) bool {
+	_, found, _ := s.Book.Get(stepsOf(step.Flight) + step.Place())
+	return found
+}
+
+// Steps visits a flight's steps after a place, in order, until visit returns false.
+func (s Store) Steps(flight index.ID, after string, visit func(*Step) bool) (err error) {
+	scanErr := s.Book.Scan(book.Prefix(stepsOf(flight)).After(stepsOf(flight)+after), func(_ string, value []byte) bool {
+		step := &Step{Flight: flight}
+		line, packed, _ := bytes.Cut(value, []byte{'\n'})
+		err = json.Unmarshal(line, step)
+		if err == nil && len(packed) > 0 {
+			step.Plan, err = geo.UnpackPlan(packed)
+		}
+		return err == nil && visit(step)
+	})
+	if err != nil {
+		return ErrDamaged
+	}
+	return scanErr
+}
+
+// dropSteps adds the removal of a flight's steps to a transaction. It names them singly
+// unless they are many, since each deleted range slows every later read of the book a little.
+func (s Store) dropSteps(txn *book.Txn, flight index.ID) error {
+	const few = 64
+	all, seen := book.Prefix(stepsOf(flight)), 0
+	return s.Book.Scan(all, func(key string, _ []byte) bool {
+		seen++
+		if seen > few {
+			txn.DeleteRanges = append(txn.DeleteRanges, all)
+			return false
+		}
+		txn.Deletes = append(txn.Deletes, key)
+		return true
+	})
+}

@@ -1,0 +1,304 @@
+package provider
+
+// This file keeps a timeline for each of the provider's flights.
+//
+// Every node notes the steps that it sees, and holds them until the book has them. The
+// book's leader writes them a few times a second, so a clearance waits for none of this.
+// Each step names the one before, so a timeline shows where any is missing, as when all
+// the provider's nodes were away and caught up from a snapshot.
+
+import (
+	"context"
+	"encoding/hex"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/receipt"
+	"github.com/airpact/airpact/internal/provider/records"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+const (
+	timelineInterval = 250 * time.Millisecond
+	// heldStepBytes bounds the steps that wait for the book. Past it, the oldest are dropped.
+	heldStepBytes = 32 << 20
+	// stepBatchBytes bounds one transaction, so that clearances never wait long behind it.
+	stepBatchBytes = 64 << 10
+)
+
+// heldStep is a step that the book may lack. It keeps entries, so that noting one costs the ordered step little.
+type heldStep struct {
+	old, entry, flag *index.Entry
+	at               int64
+	// sure is set once no undo is expected to reach it. Only then is it written.
+	sure atomic.Bool
+}
+
+func (h *heldStep) size() int {
+	if h.setsPlan() {
+		return 256 + h.entry.Plan.SizeBytes()
+	}
+	return 256
+}
+
+func (h *heldStep) setsPlan() bool {
+	return h.flag == nil && (h.old == nil || h.old.Fingerprint != h.entry.Fingerprint || h.old.Plan != h.entry.Plan)
+}
+
+func (h *heldStep) event() string {
+	switch old, e := h.old, h.entry; {
+	case h.flag != nil:
+		return "flagged"
+	case old == nil:
+		return "filed"
+	case h.setsPlan():
+		return "changed"
+	case e.State == index.Activated && old.State > index.Activated:
+		return "recovered"
+	case e.State != old.State:
+		return e.State.String()
+	case e.Custodian != old.Custodian:
+		return "handoff"
+	}
+	return "" // A hazard has moved its expiry. It is kept as a link, and not shown.
+}
+
+func (h *heldStep) record() *records.Step {
+	e := h.entry
+	s := &records.Step{Step: stepTo(e, h.event()), Cursor: e.Cursor, Flight: e.ID}
+	s.At = time.UnixMicro(h.at).UTC()
+	if h.old != nil {
+		s.After = h.old.Cursor
+	}
+	if h.setsPlan() {
+		s.Plan = e.Plan
+	}
+	if h.flag != nil {
+		s.Cursor, s.Flag = max(e.Cursor, h.flag.Cursor), &client.Flag{Reason: FlagReason(h.flag), Reservation: h.flag.ID.String()}
+	}
+	return s
+}
+
+func stepTo(e *index.Entry, event string) client.Step {
+	return client.Step{Event: event, State: e.State.String(), Token: e.Token.String(), Custodian: e.Custodian, Priority: e.Priority}
+}
+
+// Steps notes the steps of one provider's flights. It is an index.Observer, and is
+// made before the log is replayed, so that it sees again what a crash interrupted.
+type Steps struct {
+	provider string
+	index    *index.Index
+
+	mu    sync.Mutex
+	held  []*heldStep
+	bytes int
+}
+
+// NoteSteps starts to follow an index, for Config.Steps.
+func NoteSteps(x *index.Index, provider string) *Steps {
+	s := &Steps{provider: provider, index: x}
+	x.Observe(s)
+	return s
+}
+
+// Changed implements index.Observer.
+func (s *Steps) Changed(c index.Change) {
+	e := c.New
+	if e == nil {
+		e = c.Closed
+	}
+	if isFlightOf(s.provider, e) {
+		s.add(&heldStep{old: c.Old, entry: e})
+	}
+}
+
+// Reset implements index.Observer.
+func (s *Steps) Reset(index.Position) { s.drop(func(h *heldStep) bool { return !h.sure.Load() }) }
+
+func (s *Steps) add(h *heldStep) {
+	h.at = s.index.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.held, s.bytes = append(s.held, h), s.bytes+h.size()
+	for s.bytes > heldStepBytes {
+		s.bytes -= s.held[0].size()
+		s.held[0], s.held = nil, s.held[1:]
+	}
+}
+
+func (s *Steps) drop(gone func(*heldStep) bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.held = slices.DeleteFunc(s.held, func(h *heldStep) bool {
+		if !gone(h) {
+			return false
+		}
+		s.bytes -= h.size()
+		return true
+	})
+}
+
+func (s *Steps) matching(wanted func(*heldStep) bool) (found []*heldStep) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, h := range s.held {
+		if wanted(h) {
+			found = append(found, h)
+		}
+	}
+	return found
+}
+
+// sureSteps returns the held steps that are certified, or have waited for that as long as a tombstone does.
+func (p *Provider) sureSteps(now int64) []*heldStep {
+	history := p.History()
+	sure := slices.DeleteFunc(p.steps.matching(func(*heldStep) bool { return true }), func(h *heldStep) bool {
+		return !h.sure.Load() && !p.log.IsCertified(h.entry.Cursor) && now <= h.at+tombstonePatience
+	})
+	if history.ended() {
+		return nil
+	}
+	for _, h := range sure {
+		h.sure.Store(true)
+	}
+	return sure
+}
+
+// stepSaver returns the duty that lets go of the steps that the book has, and has its leader write the rest.
+func (p *Provider) stepSaver(ctx context.Context) func() {
+	upToDate := false // The last turn wrote all that was sure.
+	return func() {
+		now, leads := p.index.Now(), p.book.IsLeader()
+		sure := p.sureSteps(now)
+		done, expired := make(map[*heldStep]bool, len(sure)), now-p.retentionUS()
+		var batch []*heldStep
+		var txn book.Txn
+		size := 0
+		for i, h := range sure {
+			step := h.record()
+			done[h] = h.at < expired || (!upToDate || h.flag != nil) && p.records.HasStep(step)
+			if leads && !done[h] {
+				batch, txn.Puts, size = append(batch, h), append(txn.Puts, step.Put()), size+h.size()
+			}
+			if len(batch) > 0 && (size >= stepBatchBytes || i == len(sure)-1) {
+				leads = p.saveSteps(ctx, txn) == nil
+				for _, saved := range batch {
+					done[saved] = leads
+				}
+				batch, txn, size = nil, book.Txn{}, 0
+			}
+		}
+		upToDate = leads
+		p.steps.drop(func(h *heldStep) bool { return done[h] })
+	}
+}
+
+func (p *Provider) saveSteps(ctx context.Context, txn book.Txn) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	return p.book.Do(ctx, txn)
+}
+
+// Timeline returns a page of the steps of the caller's flight.
+func (p *Provider) Timeline(ctx context.Context, c Caller, flight, page string) (*client.Timeline, error) {
+	e, err := p.freshFlight(ctx, c, flight)
+	if err != nil {
+		return nil, err
+	}
+	return p.timeline(ctx, e, page)
+}
+
+// ReservationTimeline is Timeline for any flight of this provider.
+func (p *Provider) ReservationTimeline(ctx context.Context, id index.ID, page string) (*client.Timeline, error) {
+	if err := p.Fresh(ctx); err != nil {
+		return nil, err
+	}
+	e, err := p.find(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	if e == nil {
+		return nil, notFound("flight")
+	}
+	return p.timeline(ctx, e, page)
+}
+
+// timeline's page holds the cursor of the last change that was shown, and the place of the last step.
+func (p *Provider) timeline(ctx context.Context, e *index.Entry, page string) (*client.Timeline, error) {
+	number, digits, _ := strings.Cut(page, ".")
+	last, badNumber := strconv.ParseUint(number, 10, 64)
+	after, badDigits := hex.DecodeString(digits)
+	if page != "" && (badNumber != nil || badDigits != nil) {
+		return nil, invalid("page", "is not the next of an earlier page")
+	}
+	steps, more, err := p.stepsAfter(ctx, e.ID, string(after))
+	if err != nil {
+		return nil, err
+	}
+	out, flagged := &client.Timeline{Steps: []client.Step{}}, map[client.Flag]string{}
+	for _, s := range steps {
+		shown := s.Step
+		if s.Plan != nil {
+			shown.Volumes = receipt.VolumesOf(s.Plan)
+		}
+		if s.Flag == nil {
+			if s.After != last {
+				out.Steps = append(out.Steps, client.Step{Event: "unrecorded"})
+			}
+			last = s.Cursor
+		} else if flagged[*s.Flag] == s.Token { // A node that starts finds each standing flag again.
+			continue
+		} else {
+			flagged[*s.Flag] = s.Token
+		}
+		if shown.Event != "" {
+			out.Steps = append(out.Steps, shown)
+		}
+	}
+	if more {
+		out.Next = strconv.FormatUint(last, 10) + "." + hex.EncodeToString([]byte(steps[len(steps)-1].Place()))
+	} else if last < e.Cursor {
+		out.Steps = append(out.Steps, stepTo(e, "unrecorded"))
+	}
+	return out, nil
+}
+
+// stepsAfter returns a page of steps in order. It looks at those that are held
+// before it looks in the book, since a step moves only that way.
+func (p *Provider) stepsAfter(ctx context.Context, flight index.ID, after string) (page []*records.Step, more bool, err error) {
+	found := map[string]*records.Step{}
+	for _, h := range p.steps.matching(func(h *heldStep) bool { return h.entry.ID == flight }) {
+		if step := h.record(); step.Place() > after {
+			found[step.Place()] = step
+		}
+	}
+	if err := p.freshBook(ctx); err != nil {
+		return nil, false, err
+	}
+	size := 0
+	full := func(s *records.Step) bool {
+		size += pageBytes / PageSize
+		if s.Plan != nil {
+			size += s.Plan.SizeBytes()
+		}
+		return size >= pageBytes
+	}
+	if err := p.records.Steps(flight, after, func(s *records.Step) bool { found[s.Place()] = s; return !full(s) }); err != nil {
+		return nil, false, unavailable(theBook, err)
+	}
+	size = 0
+	for _, place := range slices.Sorted(maps.Keys(found)) {
+		page = append(page, found[place])
+		if full(found[place]) {
+			return page, true, nil
+		}
+	}
+	return page, false, nil
+}
