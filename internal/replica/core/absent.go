@@ -9,6 +9,7 @@ package core
 //
 //   - A move is committed only once more seats of other parties hold it than may be harmed.
 //     The old holder does not count, since it becomes a mirror, and any mirror may be harmed.
+//     A claim is void if too few of those seats are left to hold it (ledger.Seats.After).
 //   - A seat that has applied the end of another gives it no vote, and a recovery does not
 //     go without a node that any voter still counts as seated. So no vote that a recovering
 //     seat has forgotten can elect a node that the recovery went without.
@@ -23,11 +24,7 @@ import (
 )
 
 // witnessesMoves reports whether the two rules hold here. With fewer seats, a move needs its old holder.
-func (c *Core) witnessesMoves() bool {
-	const fewest = 3
-	seats := c.view.Seats
-	return !c.Notary.Trusted && len(seats.Current) >= fewest && (len(seats.Outgoing) == 0 || len(seats.Outgoing) >= fewest)
-}
+func (c *Core) witnessesMoves() bool { return c.view.Seats.Witnesses(c.Notary) > 0 }
 
 // mayGoWithout reports whether a recovery is complete without some silent nodes, given all that may hold a seat.
 func (c *Core) mayGoWithout(silent, seated []string) bool {
@@ -63,15 +60,8 @@ func (c *Core) witnessed(held uint64) uint64 {
 		return held
 	}
 	next, _ := c.view.Seats.After(c.log.at(move), c.view.Roster, c.Notary)
-	// A retired node will never acknowledge, and its seat cannot move before this one has.
-	// It holds nothing, so it stands in for a witness only once every other party's seat has the move.
-	holds := func(seat ledger.Seat) uint64 {
-		return one(c.acknowledgedAt(seat) >= move || seat.Node != "" && !c.listed(seat.Node))
-	}
 	for _, old := range c.view.Seats.Current {
-		heir := next.OfParty(old.Party)
-		lacks := func(s ledger.Seat) bool { return s.Party != old.Party && holds(s) == 0 }
-		if heir.Node != old.Node && c.othersReach(old.Party, c.acknowledgedAt) < move && slices.ContainsFunc(c.view.Seats.Current, lacks) {
+		if next.OfParty(old.Party).Node != old.Node && c.othersReach(old.Party, c.acknowledgedAt) < move {
 			return move - 1
 		}
 	}

@@ -167,6 +167,29 @@ func (s *Seats) Vacates(c *wire.Claim, r *Roster, n Notary) bool {
 		len(c.Witnesses) >= need && len(n.Signers(r, n.Vacancy(c), c.Witnesses)) >= need
 }
 
+// Witnesses returns how many other parties' seats must hold the entry that gives a seat to
+// another node: one more than may be harmed. It is zero where a move needs its old holder anyway.
+func (s *Seats) Witnesses(n Notary) int {
+	const fewest = 3
+	if n.Trusted || len(s.Current) < fewest || (len(s.Outgoing) > 0 && len(s.Outgoing) < fewest) {
+		return 0
+	}
+	return (len(s.Current)-1)/2 + 1
+}
+
+// canWitness reports whether enough other seats are held by listed nodes for a party's seat to
+// move to a node. If not, the claim is void, and the seats of those that have left go first.
+func (s *Seats) canWitness(party, node string, r *Roster, n Notary) bool {
+	listed := 0
+	for _, seat := range s.Current {
+		if holder, _ := r.Find(seat.Node); holder != nil && holder.ID == seat.Party && seat.Party != party {
+			listed++
+		}
+	}
+	old := s.OfParty(party)
+	return old.Member == 0 || old.Node == node || listed >= s.Witnesses(n)
+}
+
 // After returns the seats after a KindSeats entry, and whether its claim was forged.
 func (s *Seats) After(e *Entry, r *Roster, n Notary) (_ *Seats, forged bool) {
 	moving, ends := len(s.Outgoing) > 0, len(e.Data) == 0
@@ -183,7 +206,8 @@ func (s *Seats) After(e *Entry, r *Roster, n Notary) (_ *Seats, forged bool) {
 			party = c.Vacates
 		}
 		forged = party == "" && c.Vacates == "" // A vacancy fails honestly if a signer's key has just changed.
-		if party != "" {
+		// Earlier releases, whose terms are all lower, asked for no witnesses.
+		if party != "" && (e.Term < TermStep || s.canWitness(party, c.Node, r, n)) {
 			next = slices.DeleteFunc(next, func(seat Seat) bool { return seat.Party == party })
 			next = append(next, Seat{Party: party, Node: c.Node, Member: memberID(maxFirstSeats+e.Index, c.Node), Nonce: c.Nonce})
 		}

@@ -58,3 +58,33 @@ func TestARetiredNodeIsNoWitnessOfAMoveWhileASeatLacksIt(t *testing.T) {
 	require.True(t, w.runUntil(30*time.Second, moved), "the move did not end once the third was back")
 	w.requireAnswer(b)
 }
+
+// A claim is logged just behind the retirement of a third seat's node, which leaves one witness.
+// If the seat moved and that witness were restored, it and the retired node could elect a leader.
+func TestInAPoolOfThreeNoSeatMovesBeforeARetiredOne(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 3, nodes: 2, roundTrip: 30 * time.Millisecond})
+	leader, old, retired := w.leader(), w.followers()[0], w.followers()[1]
+	successor := w.byName[retired.party+"1"]
+	successor.says = withoutClaims
+	leader.hears = func(from *node, env *wire.Envelope) bool {
+		if claim := env.Claim; len(claim) > 0 {
+			leader.hears, env.Claim = nil, nil
+			w.cutOff(retired, w.all...)
+			w.after(0, func() { w.retire(leader, retired) })
+			w.after(10*time.Millisecond, func() {
+				leader.do(func(k *core.Core) { k.Receive(from.name, w.stamp(&wire.Envelope{Claim: claim})) })
+				require.True(t, leader.status().Moving, "the claim was not logged")
+			})
+		}
+		return true
+	}
+	old.do((*core.Core).Leave)
+	w.run(3 * time.Second)
+	require.False(t, retired.listedIn(w.newest))
+	require.Equal(t, old.name, leader.seats().OfParty(old.party).Node, "the seat moved with one witness")
+	w.requireAnswer(leader)
+
+	successor.says = nil
+	require.True(t, w.runUntil(10*time.Second, func() bool { return w.byName[old.party+"1"].status().Voter }), w.describe())
+	require.True(t, successor.status().Voter)
+}
