@@ -29,25 +29,33 @@ func (c *Core) copying() bool { return c.copies.required && c.sole() }
 func (c *Core) synced() uint64 { return min(c.commit, c.writer.held.Index) }
 
 // storedCommit returns how much of the log on its disk a starting node takes as committed.
-// The only seat's disk, if unproved, may be a copy that ends in entries which no mirror
-// took, and which have since been replaced. So that seat learns again what is committed.
+// Earlier releases called entries committed that the only seat alone held. An unproved disk
+// may be a copy that ends in such entries, which have since been replaced. So a seat that may
+// have been the only one learns again what is committed, beyond what two seats surely held.
 func (c *Core) storedCommit(stored *wire.State) uint64 {
-	if c.copying() && c.member == 0 && c.view.Seats.OfNode(c.Notary.Node).Member != 0 && c.log.lastSeatChange() == 0 {
-		return c.commit
+	commit := min(stored.Commit, c.log.last().Index)
+	mayHaveBeenSole := c.copies.required && (c.sole() || c.log.lastSeatChange() != 0)
+	if mayHaveBeenSole && c.member == 0 && slices.Contains(c.seatNodes(), c.Notary.Node) {
+		return c.lastEndOfMove(commit)
 	}
-	return min(stored.Commit, c.log.last().Index)
+	return commit
+}
+
+// lastEndOfMove returns the last entry up to an index that ends a move, which takes two seats, or zero.
+func (c *Core) lastEndOfMove(through uint64) (end uint64) {
+	for _, index := range c.log.seatsAt {
+		if index <= through && len(c.log.at(index).Data) == 0 {
+			end = index
+		}
+	}
+	return end
 }
 
 // release hands committed entries to the machine.
 func (c *Core) release() {
 	through := c.commit
 	if c.copying() {
-		through = 0
-		for _, index := range c.log.seatsAt { // it takes two seats to end a move
-			if index <= c.commit && len(c.log.at(index).Data) == 0 {
-				through = index
-			}
-		}
+		through = c.lastEndOfMove(c.commit)
 		for _, p := range c.peers.list {
 			through = max(through, min(p.commit.Index, c.synced()))
 		}

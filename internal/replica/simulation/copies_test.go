@@ -1,11 +1,17 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/replica/disk"
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
 )
 
 func newPoolOfOne(t *testing.T, nodes int) *world {
@@ -80,20 +86,38 @@ func TestAWipedFounderDoesNotStartAGrownPoolAfresh(t *testing.T) {
 
 // The entries that no other node took include a change of seats.
 func TestAnOldDiskOfTheOnlySeatDoesNotBringBackWhatWasNeverCopied(t *testing.T) {
-	w := newPoolOfOne(t, 2)
-	seat, mirror := w.all[0], w.all[1]
-	w.onClaim(seat, func() { w.cutOff(seat, w.all[1:]...) })
-	w.admit(seat, "b")
-	w.run(3 * time.Second)
-	require.Greater(t, seat.status().Commit, mirror.status().Commit)
-	old := seat.copyDisk(true)
-	seat.wipe()
-	clear(w.cut)
-	seat.start()
-	w.requireWhole()
+	t.Parallel()
+	for _, release := range []string{"this release", "an earlier release"} {
+		t.Run(release, func(t *testing.T) {
+			w := newPoolOfOne(t, 2)
+			seat, mirror := w.all[0], w.all[1]
+			w.onClaim(seat, func() { w.cutOff(seat, w.all[1:]...) })
+			w.admit(seat, "b")
+			w.run(3 * time.Second)
+			require.Greater(t, seat.status().Commit, mirror.status().Commit)
+			old := seat.copyDisk(true)
+			if release == "an earlier release" {
+				storeCommit(t, old, seat.status().Commit)
+			}
+			seat.wipe()
+			clear(w.cut)
+			seat.start()
+			w.requireWhole()
 
-	seat.crash(true)
-	seat.fs = old
-	seat.start()
-	w.requireWhole()
+			seat.crash(true)
+			seat.fs = old
+			seat.start()
+			w.requireWhole()
+		})
+	}
+}
+
+// storeCommit leaves a disk's state as earlier releases did, which stored the seat's own commit index.
+func storeCommit(t *testing.T, fs vfs.FS, commit uint64) {
+	store, err := disk.Options{SegmentBytes: 16 << 10}.Open(fs, "/log")
+	require.NoError(t, err)
+	var state wire.State
+	require.NoError(t, state.UnmarshalVT(store.State()))
+	state.Version, state.Commit = 1, commit
+	require.NoError(t, errors.Join(store.Append(ledger.Encode(&state), nil, true), store.Close()))
 }
