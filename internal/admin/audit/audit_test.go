@@ -183,19 +183,28 @@ func TestEvidenceIsExplained(t *testing.T) {
 	statement := func(entry uint64, chain byte, state string) *wire.Certificate {
 		return &wire.Certificate{Point: ledger.Point{Term: 1, Index: entry, Chain: [32]byte{chain}}.Wire(), MachineHash: []byte(state)}
 	}
-	ours := k.sign(statement(9, 1, "x"), "a", "b")
+	certify := func(k keys, cert *wire.Certificate, signer string) *wire.Certificate {
+		cert.Signatures = append(cert.Signatures, k.notary(signer).Cosign(cert, true))
+		return cert
+	}
+	ours := certify(k, k.sign(statement(9, 1, "x"), "a"), "b")
+	relabelled := k.sign(statement(9, 2, "y"), "b")
+	relabelled.Signatures[0].Certified = true
 	for name, test := range map[string]struct {
 		theirs   *wire.Certificate
 		proved   bool
 		culprits []string
 		meaning  string
 	}{
-		"one provider on both sides": {k.sign(statement(9, 1, "y"), "b", "c"), true, []string{"b"}, "b signed two different states for one history at entry 9"},
-		"a branch that was undone":   {k.sign(statement(9, 2, "y"), "b", "c"), false, nil, "proves nothing"},
-		"two states":                 {k.sign(statement(9, 1, "y"), "c"), true, nil, "a, b on one side, c on the other"},
-		"a forged accusation":        {keys("forger").sign(statement(9, 1, "y"), "b"), false, nil, "proves nothing"},
-		"another entry":              {k.sign(statement(10, 2, "y"), "b"), false, nil, "proves nothing"},
-		"the same, without a state":  {k.sign(statement(9, 1, ""), "b"), false, nil, "proves nothing"},
+		"one provider on both sides":  {k.sign(statement(9, 1, "y"), "b", "c"), true, []string{"b"}, "b signed two different states for one history at entry 9"},
+		"a branch that was undone":    {k.sign(statement(9, 2, "y"), "b", "c"), false, nil, "proves nothing"},
+		"two certified histories":     {certify(k, statement(9, 2, "y"), "b"), true, []string{"b"}, "b signed two different histories as certified at entry 9"},
+		"one certified after an undo": {certify(k, statement(9, 2, "y"), "a"), false, nil, "proves nothing"},
+		"a tier that was not signed":  {relabelled, false, nil, "proves nothing"},
+		"two states":                  {k.sign(statement(9, 1, "y"), "c"), true, nil, "a, b on one side, c on the other"},
+		"a forged accusation":         {keys("forger").sign(statement(9, 1, "y"), "b"), false, nil, "proves nothing"},
+		"another entry":               {k.sign(statement(10, 2, "y"), "b"), false, nil, "proves nothing"},
+		"the same, without a state":   {k.sign(statement(9, 1, ""), "b"), false, nil, "proves nothing"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			dir := newHistory(t, k).save()

@@ -92,12 +92,23 @@ func ReadEvidence(path string, charters ...*charter.Charter) (Evidence, error) {
 			e.Proved, e.Culprits = true, []string{liar}
 			e.Meaning = fmt.Sprintf("%s, as leader, signed two different histories at entry %d, which no honest provider does.", liar, proof.Fork.Low.Point.GetIndex())
 		}
+		e.convictOfTwoHistories(notary, node.IndexRoster(c), proof.Certificates)
 	}
 	return e, nil
 }
 
-// contradicts needs one history. A checkpoint does not say that it is certified, so an honest
-// provider may sign one on a branch that is then undone, and another in its place.
+func (e *Evidence) convictOfTwoHistories(notary ledger.Notary, r *ledger.Roster, certs []*wire.Certificate) {
+	for i, a := range certs {
+		for _, b := range certs[:i] {
+			if liar := notary.CertifiedBoth(r, a, b); liar != "" {
+				e.Proved, e.Culprits = true, []string{liar}
+				e.Meaning = fmt.Sprintf("%s signed two different histories as certified at entry %d, which no honest provider does.", liar, a.GetPoint().GetIndex())
+			}
+		}
+	}
+}
+
+// contradicts is about one history, which has one state in either tier.
 func (a Statement) contradicts(b Statement) bool {
 	if a.Entry != b.Entry || len(a.Signers) == 0 || len(b.Signers) == 0 {
 		return false

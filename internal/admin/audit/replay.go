@@ -225,7 +225,7 @@ func sameState(a, b *wire.Certificate) bool {
 // accept counts a checkpoint that a majority signed and the replay matches.
 func (r *replay) accept(cert *wire.Certificate, signers []string) {
 	if r.trusted != nil && !r.vouched {
-		r.vouched = r.notary.Certified(node.IndexRoster(r.trusted), cert)
+		r.vouched = r.notary.Cosigned(node.IndexRoster(r.trusted), cert)
 	}
 	r.report.Checkpoints++
 	r.report.Cosigned, r.report.Signers, r.unsigned = cert.GetPoint().GetIndex(), signers, 0
@@ -235,10 +235,9 @@ func (r *replay) accept(cert *wire.Certificate, signers []string) {
 // the charters, and whether they are a majority of one. Signatures gathered
 // while a key is replaced can belong to two charters.
 func signersOf(notary ledger.Notary, cert *wire.Certificate, charters []*charter.Charter) (signers []string, majority bool) {
-	statement := notary.Checkpoint(cert)
 	for _, c := range slices.Backward(charters) {
 		if len(signers) < len(cert.GetSignatures()) {
-			signers = append(signers, notary.Signers(node.IndexRoster(c), statement, cert.GetSignatures())...)
+			signers = append(signers, notary.Cosigners(node.IndexRoster(c), cert)...)
 			slices.Sort(signers)
 			signers = slices.Compact(signers)
 		}

@@ -78,6 +78,11 @@ func signedBy(cert *wire.Certificate, signatures ...*wire.Signature) *wire.Certi
 	return &wire.Certificate{Point: cert.Point, MachineHash: cert.MachineHash, LedgerHash: cert.LedgerHash, Signatures: signatures}
 }
 
+// cosigned returns one of this node's statements under its signature, in the tier that it now has.
+func (c *Core) cosigned(own *wire.Certificate) *wire.Certificate {
+	return signedBy(own, c.Notary.Cosign(own, own.Point.Index <= c.certified))
+}
+
 // onCheckpoint takes this node's own statement, and the certificate that the entry carried.
 func (c *Core) onCheckpoint(own, previous *wire.Certificate) {
 	k := &c.checkpoint
@@ -99,7 +104,7 @@ func (c *Core) onCheckpoint(own, previous *wire.Certificate) {
 	if !c.counts() || c.replaying() { // a node that is replaying its log has nothing new to say
 		return
 	}
-	signed := signedBy(own, c.Notary.Sign(c.Notary.Checkpoint(own)))
+	signed := c.cosigned(own)
 	for _, seat := range c.view.Seats.All() {
 		if p := c.peers.byName[seat.Node]; p != nil {
 			c.sendCertificate(p, signed)
@@ -141,20 +146,36 @@ func (c *Core) tallyAll(cert *wire.Certificate) {
 	if i >= 0 {
 		t = k.tallies[i]
 	}
-	roster := c.known
+	roster, before := c.known, len(t.parties)
 	for _, sig := range cert.Signatures[:min(len(cert.Signatures), len(roster.Parties))] {
 		if party, _ := roster.Find(sig.GetNode()); party == nil || slices.Contains(t.parties, party.ID) {
 			continue
 		}
-		if party := c.Notary.Signer(roster, statement, sig.Node, sig.Signature); party != "" {
+		if party := c.Notary.Cosigner(roster, cert, sig); party != "" {
 			t.parties = append(t.parties, party)
 			t.cert = signedBy(t.cert, append(slices.Clip(t.cert.Signatures), sig)...)
 		}
+	}
+	if len(t.parties) > before {
+		c.findSecondHistory(t.cert)
 	}
 	if i < 0 && len(t.parties) > 0 {
 		k.tallies = append(k.tallies[max(0, len(k.tallies)+1-4*maxCertificates):], t)
 	}
 	c.judge(t)
+}
+
+// findSecondHistory raises an alarm if a signer of a statement has called another history certified too.
+func (c *Core) findSecondHistory(cert *wire.Certificate) {
+	for _, other := range c.checkpoint.tallies {
+		if liar := c.Notary.CertifiedBoth(c.known, cert, other.cert); liar != "" {
+			c.alarm(Alarm{
+				Kind: AlarmConflict, Party: liar, Message: fmt.Sprintf("%s signed two histories as certified at entry %d", liar, cert.Point.Index),
+				Evidence: ledger.Encode(&wire.Evidence{Group: c.Notary.Group, Certificates: []*wire.Certificate{cert, other.cert}}),
+			})
+			return
+		}
+	}
 }
 
 // compare says whether a statement matches this node's, or contradicts it.

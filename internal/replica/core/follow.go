@@ -243,7 +243,7 @@ func (c *Core) vouchByCheckpoint(e *ledger.Entry) {
 	if !c.isOffered(point) {
 		return
 	}
-	signers := c.Notary.Signers(c.known, c.Notary.Checkpoint(cert), cert.Signatures)
+	signers := c.Notary.Cosigners(c.known, cert)
 	for _, p := range c.peers.list {
 		if slices.Contains(signers, p.party) {
 			p.vouches.through = max(p.vouches.through, point.Index)

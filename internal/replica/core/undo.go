@@ -235,7 +235,7 @@ func (c *Core) evidence(theirs *wire.Certificate) []byte {
 	certs := []*wire.Certificate{theirs}
 	for _, own := range c.checkpoint.own {
 		if own.Point.Index == theirs.Point.Index {
-			certs = append(certs, signedBy(own, c.Notary.Sign(c.Notary.Checkpoint(own))))
+			certs = append(certs, c.cosigned(own))
 		}
 	}
 	if c.checkpoint.certified != nil {

@@ -30,7 +30,7 @@ func (h *Host) signed(r *ledger.Roster, head *wire.Snapshot, sender string) bool
 	if len(head.GetLedger().GetSeats()) < parties {
 		parties--
 	}
-	signers := h.Notary.Signers(r, h.Notary.Checkpoint(cert), cert.GetSignatures())
+	signers := h.Notary.Cosigners(r, cert)
 	if party, _ := r.Find(sender); party != nil && !slices.Contains(signers, party.ID) {
 		signers = append(signers, party.ID)
 	}
@@ -83,6 +83,6 @@ func (h *Host) install(stream io.Reader, f core.Fetch, serves func(ledger.Point)
 		return nil, fmt.Errorf("%w: %w", ErrUnsaved, err)
 	}
 	// One that does not prove itself is replaced at the next checkpoint.
-	h.saver.needed.Store(!h.Notary.Trusted && !h.Notary.Certified(view.Roster, cert))
+	h.saver.needed.Store(!h.Notary.Trusted && !h.Notary.Cosigned(view.Roster, cert))
 	return &view, nil
 }

@@ -64,12 +64,6 @@ func (n Notary) Vacancy(c *wire.Claim) Statement {
 	return n.statement("vacancy", []uint64{c.SeatsAt}, []byte(c.Vacates))
 }
 
-// Checkpoint states what the log and the state were at one entry.
-func (n Notary) Checkpoint(c *wire.Certificate) Statement {
-	p := c.GetPoint()
-	return n.statement("checkpoint", []uint64{p.GetTerm(), p.GetIndex()}, p.GetChain(), c.GetMachineHash(), c.GetLedgerHash())
-}
-
 // Sign signs as this node.
 func (n Notary) Sign(s Statement) *wire.Signature {
 	if n.Trusted {
@@ -93,17 +87,14 @@ func (n Notary) Signer(r *Roster, s Statement, node string, signature []byte) st
 // Signers returns the distinct parties with a valid signature. It checks no
 // more signatures than there are parties.
 func (n Notary) Signers(r *Roster, s Statement, signatures []*wire.Signature) []string {
-	var parties []string
+	return distinctSigners(r, signatures, func(sig *wire.Signature) string { return n.Signer(r, s, sig.GetNode(), sig.GetSignature()) })
+}
+
+func distinctSigners(r *Roster, signatures []*wire.Signature, signer func(*wire.Signature) string) (parties []string) {
 	for _, sig := range signatures[:min(len(signatures), len(r.Parties))] {
-		party := n.Signer(r, s, sig.GetNode(), sig.GetSignature())
-		if party != "" && !slices.Contains(parties, party) {
+		if party := signer(sig); party != "" && !slices.Contains(parties, party) {
 			parties = append(parties, party)
 		}
 	}
 	return parties
-}
-
-// Certified reports whether a majority of parties signed the checkpoint.
-func (n Notary) Certified(r *Roster, c *wire.Certificate) bool {
-	return len(n.Signers(r, n.Checkpoint(c), c.GetSignatures())) >= Majority(len(r.Parties))
 }

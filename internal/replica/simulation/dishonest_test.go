@@ -326,8 +326,8 @@ func TestANodeWhoseStateDiffersFromTheMajoritysRebuilds(t *testing.T) {
 	var evidence wire.Evidence
 	require.NoError(t, evidence.UnmarshalVT(a.Evidence))
 	theirs, mine, notary := evidence.Certificates[0], evidence.Certificates[1], faulty.notary()
-	require.True(t, notary.Certified(p.roster, theirs))
-	require.Equal(t, []string{faulty.party}, notary.Signers(p.roster, notary.Checkpoint(mine), mine.Signatures))
+	require.True(t, notary.Cosigned(p.roster, theirs))
+	require.Equal(t, []string{faulty.party}, notary.Cosigners(p.roster, mine))
 	require.NotEqual(t, theirs.MachineHash, mine.MachineHash)
 
 	p.run(2 * time.Second)

@@ -948,6 +948,7 @@ type Signature struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	Certified     bool                   `protobuf:"varint,3,opt,name=certified,proto3" json:"certified,omitempty"` // on a checkpoint: the signer saw its entry certified, and signs that too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -994,6 +995,13 @@ func (x *Signature) GetSignature() []byte {
 		return x.Signature
 	}
 	return nil
+}
+
+func (x *Signature) GetCertified() bool {
+	if x != nil {
+		return x.Certified
+	}
+	return false
 }
 
 // Election proves that a majority of parties voted for a node in a term.
@@ -2289,10 +2297,11 @@ const file_wire_proto_rawDesc = "" +
 	"\tcertified\x18\x05 \x01(\x04R\tcertified\x12)\n" +
 	"\x04head\x18\x06 \x01(\v2\x15.airpact.replica.HeadR\x04head\x12,\n" +
 	"\x05first\x18\a \x01(\v2\x16.airpact.replica.PointR\x05first\x12.\n" +
-	"\x06commit\x18\b \x01(\v2\x16.airpact.replica.PointR\x06commit\"=\n" +
+	"\x06commit\x18\b \x01(\v2\x16.airpact.replica.PointR\x06commit\"[\n" +
 	"\tSignature\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"d\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x1c\n" +
+	"\tcertified\x18\x03 \x01(\bR\tcertified\"d\n" +
 	"\bElection\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x120\n" +
