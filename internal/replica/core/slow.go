@@ -8,6 +8,7 @@ package core
 // candidates by its own timings. So a liar has one complaint, and can win nothing with it.
 
 import (
+	"slices"
 	"time"
 
 	"github.com/airpact/airpact/internal/replica/ledger"
@@ -31,9 +32,10 @@ type slowness struct {
 	restUntil time.Duration
 }
 
-// slow reports whether a peer's answers have lately taken much longer than is usual.
+// slow reports whether a peer's answers have lately taken much longer than is usual: on
+// average, which catches one that runs in bursts, or every time, which is known sooner.
 func (c *Core) slow(p *peer) bool {
-	return p.probe.mean > c.slowness.usual*5/4+10*time.Millisecond
+	return max(p.probe.mean, slices.Min(p.probe.recent[:])) > c.slowness.usual*5/4+10*time.Millisecond
 }
 
 func (c *Core) beatSlowness() {

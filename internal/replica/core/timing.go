@@ -52,6 +52,7 @@ type probe struct {
 	sentAt time.Duration
 	took   time.Duration
 	mean   time.Duration // of about the last eight
+	recent [3]time.Duration
 }
 
 const maxRoundTrip = 1500 * time.Millisecond
@@ -88,6 +89,7 @@ func (p *probe) answered(now time.Duration, round uint64) {
 	if p.round != 0 && round >= p.round {
 		p.round, p.took = 0, min(now-p.sentAt, maxRoundTrip-1)
 		p.mean = (7*cmp.Or(p.mean, p.took) + p.took) / 8
+		p.recent = [3]time.Duration{p.took, p.recent[0], p.recent[1]}
 	}
 }
 

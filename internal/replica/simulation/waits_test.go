@@ -153,7 +153,7 @@ func TestASlowSeatDoesNotSucceedALeaderThatDies(t *testing.T) {
 	busyPool(t, func(t *testing.T, w *world) {
 		first := w.followers()[0]
 		first.slowBy = 25 * ms
-		w.run(3 * time.Second) // until the mean of its probes has risen
+		w.run(time.Second)
 		w.stopParty(w.leader().party)
 		require.True(t, w.runUntil(time.Second, func() bool { return w.leader() != nil }))
 		require.NotEqual(t, first.name, w.leader().name)
