@@ -211,6 +211,7 @@ func (r *run) perform(ctx context.Context, kinds []kind) (err error) {
 	}
 	if r.cluster != nil {
 		r.cluster.inspect(ctx)
+		r.cluster.awaitRightTime(ctx)
 	}
 	return ctx.Err()
 }

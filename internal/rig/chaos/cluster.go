@@ -369,6 +369,24 @@ func (c *cluster) inspect(ctx context.Context) {
 	}
 }
 
+// awaitRightTime fails the run if the alarm about pool time stays up once every clock is
+// right. It is up for a moment after any pause of the whole pool, so inspect lets it pass.
+func (c *cluster) awaitRightTime(ctx context.Context) {
+	var message string
+	right := await(ctx, recoveryLimit, func() bool {
+		for n, s := range c.statuses(ctx) {
+			if i := slices.IndexFunc(s.Index.Alarms, func(a client.Alarm) bool { return a.Kind == "clock" }); i >= 0 {
+				message = n.Name + ": " + s.Index.Alarms[i].Message
+				return false
+			}
+		}
+		return true
+	})
+	if !right && ctx.Err() == nil {
+		c.journal.fail("alarm", "%s", message)
+	}
+}
+
 func without[T comparable](list []T, unwanted ...T) []T {
 	return slices.DeleteFunc(slices.Clone(list), func(v T) bool { return slices.Contains(unwanted, v) })
 }
