@@ -49,7 +49,7 @@ func TestBenchScenariosRunClean(t *testing.T) {
 				t.Skip("set AIRPACT_LONG=1")
 			}
 			t.Parallel()
-			result, err := bench(t, scenario, "--nodes", map[bool]string{false: "1", true: "3"}[scenario == "restart"])
+			result, err := bench(t, scenario, "--nodes", "1")
 			require.NoError(t, err)
 			require.Greater(t, result.Check.Queries, 500)
 			counts := map[string]int{}

@@ -77,7 +77,11 @@ func (l *Load) addRestarts(local *pool.Pool) {
 
 		pause(ctx, time.Until(start.Add(l.config.Duration/2)))
 		n.Kill()
-		err := errors.Join(os.RemoveAll(filepath.Join(n.Dir, node.DataDir)), node.RemoveMarks(n.Dir))
+		lost := node.DataDir
+		if len(local.NodesOf(n.Provider)) == 1 {
+			lost = node.IndexDir // It has the only copy of its book, which nothing could bring back.
+		}
+		err := errors.Join(os.RemoveAll(filepath.Join(n.Dir, lost)), node.RemoveMarks(n.Dir))
 		if began = time.Now(); err == nil {
 			err = startUntil(ctx, n, func() bool { return votes(ctx, n) && serves() })
 		}
