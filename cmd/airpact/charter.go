@@ -83,6 +83,9 @@ func printCharter(out io.Writer, c *charter.Charter) error {
 	for _, p := range c.Providers {
 		var names []string
 		for _, n := range p.Nodes {
+			if n.Leaving {
+				n.Name += "(leaving)"
+			}
 			names = append(names, n.Name)
 		}
 		q := c.QuotasOf(&p)

@@ -105,7 +105,7 @@ func bookRosterFor(old *replica.Roster, p *charter.Provider) *replica.Roster {
 	if p == nil || p.Revision < old.Version {
 		return old
 	}
-	return bookRoster(old, p.Revision+1, p.NodeNames())
+	return bookRoster(old, p.Revision+1, p.Staying())
 }
 
 // followCharter keeps the mesh, the book's roster and the saved charter in step

@@ -195,25 +195,41 @@ func (m *Member) EnrolNode(ctx context.Context, place Place) error {
 	return os.Remove(entryFile)
 }
 
-// RetireNode takes a node out of the charter, and leaves its folder.
+// RetireNode takes a node out of the charter, and leaves its folder. It first marks the node as
+// leaving, so that the book lets it go while it can still answer. After a failure, run it again.
 func (m *Member) RetireNode(ctx context.Context, name string) error {
-	_, err := m.update(ctx, func(_ *charter.Charter, u *charter.Update) error {
+	_, err := m.update(ctx, func(c *charter.Charter, u *charter.Update) error {
 		i, err := m.findNode(u, name)
 		if err != nil {
 			return err
 		}
-		if len(u.Nodes) == 1 {
+		if slices.Equal(c.Provider(m.ID).Staying(), []string{name}) {
 			return fmt.Errorf("%s is the last node of %s: add another first, or propose to remove the provider", name, m.ID)
 		}
-		u.Nodes = slices.Delete(u.Nodes, i, i+1)
+		if u.Nodes[i].Leaving {
+			return errLeaving
+		}
+		u.Nodes[i].Leaving = true
+		return nil
+	})
+	if err != nil && !errors.Is(err, errLeaving) {
+		return err
+	}
+	rest := *m // It asks only the nodes that still have the book.
+	rest.Nodes = slices.Clone(m.Nodes)
+	rest.DropNode(name)
+	_, err = rest.update(ctx, func(_ *charter.Charter, u *charter.Update) error {
+		u.Nodes = slices.DeleteFunc(u.Nodes, func(n charter.Node) bool { return n.Name == name })
 		return nil
 	})
 	if err != nil {
-		return err
+		return fmt.Errorf("%s is leaving, and not yet retired; keep it running, and run this again: %w", name, err)
 	}
 	m.DropNode(name)
 	return errors.Join(m.Save(), m.WriteFile())
 }
+
+var errLeaving = errors.New("the node is already leaving")
 
 func (m *Member) findNode(u *charter.Update, name string) (int, error) {
 	i := slices.IndexFunc(u.Nodes, func(n charter.Node) bool { return n.Name == name })

@@ -125,7 +125,7 @@ func (c *Core) nameAwaited(node string) string {
 	behind := c.commit == 0 || c.view.Applied.Index < c.commit || c.view.Seats.OfNode(c.Notary.Node).Member == 0 ||
 		slices.ContainsFunc(c.peers.list, func(p *peer) bool { return p.commit.Index > c.commit })
 	if party, _ := c.newestRoster().Find(node); party == nil && c.Notary.Trusted && !behind {
-		return node + " (retired: add a node of that name)"
+		return node + " (retired: add a node of that name, or start it if it is only leaving)"
 	}
 	return node
 }

@@ -48,6 +48,9 @@ func (c *Core) seatsChanged() {
 		c.Logger.Info("the seat has moved to another node")
 		c.becomeMember(0, 0, ledger.Point{})
 	case c.raft != nil:
+		if len(c.view.Seats.Outgoing) == 0 {
+			c.write(Write{}) // It stores the commit, or a recovery would wait for the node that has gone.
+		}
 		c.raft.ApplyConfChange(c.view.Seats.Change())
 		c.library.probing = true
 		c.drainRaft()

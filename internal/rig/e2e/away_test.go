@@ -76,7 +76,7 @@ func TestABookOfTwoSaysHowToReplaceItsLostNode(t *testing.T) {
 	require.NoError(t, errors.Join(os.RemoveAll(lost.Dir), node.RemoveMarks(lost.Dir)))
 	airpact(t, "charter", "retire-node", "--dir", sky, lost.Name)
 	awaitStatus(t, survivor, "it says what to do", func(s *client.Status) bool {
-		return strings.Contains(s.Book.Waiting, "skyledger-2 (retired: add a node of that name)")
+		return strings.Contains(s.Book.Waiting, "skyledger-2 (retired: add a node of that name")
 	})
 	airpact(t, "charter", "add-node", "--dir", sky, newPlace(t, lost.Name))
 	require.NoError(t, lost.Start())

@@ -4,11 +4,9 @@ package e2e
 
 import (
 	"context"
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -94,26 +92,30 @@ func TestChaosWhileAProviderComesAndGoes(t *testing.T) {
 	})
 }
 
-// The cut comes about when the seat is handed over, about when the charter changes, and as soon as the retirement is answered.
+// The cut comes about when the seat is handed over, about when the charter changes, while the
+// book lets the node go, and as soon as the retirement is answered. The book must need no help.
 func TestChaosWithAPowerCutDuringARetirement(t *testing.T) {
-	for _, after := range []time.Duration{20 * time.Millisecond, 80 * time.Millisecond, 5 * time.Second} {
-		t.Run(after.String(), func(t *testing.T) {
+	const marked = "as it is marked as leaving"
+	for name, after := range map[string]time.Duration{"20ms": 20 * time.Millisecond, "80ms": 80 * time.Millisecond, marked: patience, "at the answer": patience} {
+		t.Run(name, func(t *testing.T) {
 			p := startLongPool(t)
 			leaving, staying := seatOf(t, p, "corvid"), p.Describe().Providers
 			for i := range staying {
 				staying[i].Nodes = slices.DeleteFunc(staying[i].Nodes, func(n client.PoolNode) bool { return n.Name == leaving.Name })
 			}
-			corvid := filepath.Join(p.Dir, "corvid")
+			corvid, err := pool.OpenMember(filepath.Join(p.Dir, "corvid"))
+			require.NoError(t, err)
 			underJudgedLoad(t, staying, 20*time.Second, func() {
-				retire, answered := retirement(t, corvid, leaving.Name, memberOf(t, corvid), 1), make(chan struct{})
+				untilTheCut, cancel := context.WithTimeout(t.Context(), after)
+				defer cancel()
 				go func() {
-					defer close(answered)
-					t.Log("the retirement got:", retire())
+					for ; name == marked && untilTheCut.Err() == nil; time.Sleep(time.Millisecond) {
+						if _, err := os.Stat(filepath.Join(leaving.Dir, node.CharterFile)); err == nil {
+							cancel()
+						}
+					}
 				}()
-				select {
-				case <-answered:
-				case <-time.After(after):
-				}
+				outcome := corvid.RetireNode(untilTheCut, leaving.Name)
 				for _, n := range p.Nodes {
 					n.Pause()
 				}
@@ -121,29 +123,23 @@ func TestChaosWithAPowerCutDuringARetirement(t *testing.T) {
 					n.Kill()
 					require.NoError(t, node.RemoveMarks(n.Dir))
 				}
-				<-answered
+				t.Log("the retirement got:", outcome)
 				for _, n := range p.Nodes {
-					require.NoError(t, n.Start())
+					if n != leaving || outcome != nil { // After the answer, its folder may have been destroyed.
+						require.NoError(t, n.Start())
+					}
 				}
-				giveTheBookItsVote(t, p, leaving)
+				for _, n := range p.NodesOf("corvid") {
+					if n != leaving {
+						awaitNode(t, n, "is ready", func(s *client.Status) bool { return s.Ready })
+					}
+				}
+				present, err := corvid.Charter(patient(t))
+				require.NoError(t, err)
+				if present.Lists(leaving.Name) {
+					require.NoError(t, corvid.RetireNode(patient(t), leaving.Name))
+				}
 			})
 		})
-	}
-}
-
-// giveTheBookItsVote takes the manual's step if a book had not yet let a retired node go. It must say so, or be ready.
-func giveTheBookItsVote(t *testing.T, p *pool.Pool, retired *pool.Node) {
-	siblings, asks := slices.DeleteFunc(p.NodesOf(retired.Provider), func(n *pool.Node) bool { return n == retired }), false
-	time.Sleep(3 * time.Second) // Until it has heard its sibling, a node may not know that the book let the other go.
-	awaitNode(t, siblings[0], "is ready, or says what its book needs", func(s *client.Status) bool {
-		asks = s.Index.Ready && strings.Contains(s.Book.Waiting, "add a node of that name")
-		return s.Ready || asks
-	})
-	if asks {
-		t.Log("the book waits for a node named", retired.Name)
-		retired.Kill()
-		require.NoError(t, errors.Join(node.RemoveMarks(retired.Dir), os.RemoveAll(retired.Dir)))
-		airpact(t, "charter", "add-node", "--dir", filepath.Dir(retired.Dir), newPlace(t, retired.Name))
-		background(t, "node", "--dir", retired.Dir)
 	}
 }

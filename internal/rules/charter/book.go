@@ -17,11 +17,12 @@ func (p *Provider) BookGeneration() uint64 {
 	return p.Book.Generation
 }
 
-// NodeNames lists the provider's nodes.
-func (p *Provider) NodeNames() []string {
-	names := make([]string, len(p.Nodes))
-	for i, n := range p.Nodes {
-		names[i] = n.Name
+// Staying lists the names of the provider's nodes that are not leaving, which keep its book.
+func (p *Provider) Staying() (names []string) {
+	for _, n := range p.Nodes {
+		if !n.Leaving {
+			names = append(names, n.Name)
+		}
 	}
 	return names
 }

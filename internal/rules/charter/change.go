@@ -131,7 +131,7 @@ func (c *Charter) Updated(u *Update) (*Charter, error) {
 	p := next.Provider(u.Provider)
 	p.Key, p.Nodes, p.Revision = u.Key, u.Nodes, next.Version
 	if u.FoundBook {
-		p.Book = &Book{Generation: old.BookGeneration() + 1, Founders: p.NodeNames()}
+		p.Book = &Book{Generation: old.BookGeneration() + 1, Founders: p.Staying()}
 	}
 	if err := next.checkProviders(); err != nil {
 		return nil, fmt.Errorf("charter: %w", err)

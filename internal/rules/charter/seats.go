@@ -12,17 +12,22 @@ func (c *Charter) Lists(node string) bool {
 	return listed != nil
 }
 
-// Leavers returns the names of p's nodes that next leaves out.
+func (c *Charter) keeps(node string) bool {
+	listed, _ := c.Node(node)
+	return listed != nil && !listed.Leaving
+}
+
+// Leavers returns the names of p's nodes that next leaves out, or newly marks as leaving.
 func (p *Provider) Leavers(next *Charter) (names []string) {
 	for _, n := range p.Nodes {
-		if !next.Lists(n.Name) {
+		if !next.Lists(n.Name) || !n.Leaving && !next.keeps(n.Name) {
 			names = append(names, n.Name)
 		}
 	}
 	return names
 }
 
-// Loses reports whether next leaves out any node of c.
+// Loses reports whether any node of c is a leaver under next.
 func (c *Charter) Loses(next *Charter) bool {
 	return slices.ContainsFunc(c.Providers, func(p Provider) bool { return len(p.Leavers(next)) > 0 })
 }
@@ -36,11 +41,11 @@ const seatsToMoveOne = 3
 // take counts as lost too.
 func (c *Charter) CheckSeats(next *Charter, seats map[string]string) error {
 	staying, total, leaver := maps.Clone(seats), len(seats), ""
-	maps.DeleteFunc(staying, func(_, holder string) bool { return !next.Lists(holder) })
+	maps.DeleteFunc(staying, func(_, holder string) bool { return !next.keeps(holder) })
 	for _, p := range c.Providers {
 		leavers := p.Leavers(next)
 		holder, seated := seats[p.ID]
-		if len(leavers) == 0 || (seated && len(seats) < seatsToMoveOne && next.Lists(holder)) {
+		if len(leavers) == 0 || (seated && len(seats) < seatsToMoveOne && next.keeps(holder)) {
 			continue
 		}
 		if leaver = leavers[0]; !seated {

@@ -111,7 +111,7 @@ func (p *Provider) check(seen taken) error {
 		return fmt.Errorf("name: is over %d bytes", maxText)
 	case p.MaxPriority < 0 || p.MaxPriority > MaxPriority:
 		return fmt.Errorf("max_priority: must be 0 to %d", MaxPriority)
-	case len(p.Nodes) == 0 || len(p.Nodes) > MaxNodes || len(canonical(p.Nodes)) > maxNodesBytes:
+	case len(p.Staying()) == 0 || len(p.Nodes) > MaxNodes || len(canonical(p.Nodes)) > maxNodesBytes:
 		return fmt.Errorf("nodes: needs 1 to %d, in at most %d bytes", MaxNodes, maxNodesBytes)
 	}
 	for i, n := range p.Nodes {

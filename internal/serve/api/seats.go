@@ -63,7 +63,7 @@ func (s *Server) checkSeats(ctx context.Context, present, next *charter.Charter)
 		if p.ID != s.provider.ID() {
 			return nil, harmful("send this to a node of %s: no other can see whether its book can spare %s", p.ID, leavers[0])
 		}
-		if len(leavers) > 1 || len(next.Provider(p.ID).Nodes) >= len(p.Nodes) {
+		if len(leavers) > 1 || slices.ContainsFunc(next.Provider(p.ID).Nodes, func(n charter.Node) bool { return !present.Lists(n.Name) }) {
 			return nil, harmful("retire one node at a time, and add none in the same change")
 		}
 		r := retirement{leaver: leavers[0], judge: s.config.Node, provider: &p}
@@ -115,13 +115,15 @@ func (r retirement) check() error {
 		return undecided("the book of %s is still making its last change of nodes", r.provider.ID)
 	case r.fresh && !r.book.Seated(r.leaver):
 		return nil
+	case r.fresh && !slices.Contains(r.provider.Staying(), r.leaver):
+		return undecided("the book of %s has yet to let %s go", r.provider.ID, r.leaver)
 	case !r.book.Seated(r.judge) || r.book.Commit == 0:
 		return undecided("%s has no copy of the book, or no seat in it, so it cannot tell whether %s can be spared: "+
 			"start the other nodes of %s", r.judge, r.leaver, r.provider.ID)
 	}
 	seats := slices.Concat(r.book.Peers, r.book.Outgoing)
 	for _, seat := range seats {
-		if !slices.ContainsFunc(r.provider.Nodes, func(n charter.Node) bool { return n.Name == seat.Node }) {
+		if seat.Node != r.leaver && !slices.Contains(r.provider.Staying(), seat.Node) {
 			return harmful("%s is retired but still has a seat in the book: start its successor, or add a node of that name", seat.Node)
 		}
 	}
