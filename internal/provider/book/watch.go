@@ -1,8 +1,8 @@
 package book
 
 import (
+	"bytes"
 	"slices"
-	"strings"
 )
 
 // Event is one change seen by Book.Watch.
@@ -42,7 +42,7 @@ func (m *Machine) announce(writes []op) {
 				if start, end := Prefix(w.prefix).bounds(); string(o.key) < end && start < string(o.value) {
 					w.notify(Event{Reset: true})
 				}
-			case strings.HasPrefix(string(o.key), w.prefix):
+			case bytes.HasPrefix(o.key, []byte(w.prefix)):
 				w.notify(Event{Key: string(o.key), Value: o.value, Deleted: o.kind == opDelete})
 			}
 		}

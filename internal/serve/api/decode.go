@@ -145,8 +145,12 @@ func (t *instant) UnmarshalJSONFrom(in *jsontext.Decoder) error {
 	}
 	var parsed time.Time
 	// Some encoders escape the "+" of an offset, which only the slower way reads.
-	if parsed.UnmarshalJSON(text) != nil && json.Unmarshal(text, &parsed) != nil {
-		return mustBe(aTime)
+	if parsed.UnmarshalJSON(text) != nil {
+		var escaped time.Time // Only this one goes on the heap.
+		if json.Unmarshal(text, &escaped) != nil {
+			return mustBe(aTime)
+		}
+		parsed = escaped
 	}
 	if year := parsed.UTC().Year(); year < 1 || year > 9999 {
 		return mustBe("in the years 1 to 9999")
