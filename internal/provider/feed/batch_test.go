@@ -99,7 +99,7 @@ func TestTheMatcherAgreesWithTestingEveryArea(t *testing.T) {
 		plan, err := geo.NewPlan(rapid.SliceOfN(volumes, 1, 12).Draw(t, "plan"))
 		require.NoError(t, err)
 		m := newMatcher()
-		var want, got []string
+		var want []string
 		for i, v := range rapid.SliceOfN(volumes, 1, 40).Draw(t, "areas") {
 			area, err := geo.NewArea(v)
 			require.NoError(t, err)
@@ -114,9 +114,6 @@ func TestTheMatcherAgreesWithTestingEveryArea(t *testing.T) {
 				want = append(want, fmt.Sprint(i))
 			}
 		}
-		for _, s := range m.match([]*record{{arriving: plan}})[0].put {
-			got = append(got, s.ids...)
-		}
-		require.ElementsMatch(t, want, got)
+		require.ElementsMatch(t, want, m.match([]*record{{arriving: plan}})[0].put)
 	})
 }

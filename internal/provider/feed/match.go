@@ -17,7 +17,7 @@ const (
 	maxFinders    = 4
 	finderChanges = 32
 	// These bound what is held for a list of changes, and the room that is kept for the next change.
-	mostSites, keptSites = 1 << 16, 1 << 12
+	mostIDs, keptIDs = 1 << 16, 1 << 10
 )
 
 // site is an area, and all of a reader's subscriptions to exactly that area. A
@@ -25,7 +25,9 @@ const (
 type site struct {
 	rough geo.Rough
 	area  *geo.Plan
-	ids   []string // never empty
+	// ids are never empty. They begin in first, which saves most matches a cache miss.
+	ids   []string
+	first [1]string
 	// handle is small, and no other site of the matcher has it.
 	handle space.Handle
 }
@@ -54,10 +56,10 @@ type matcher struct {
 	matches []match
 }
 
-// match is the sites that a change concerns.
+// match is the subscriptions that a change concerns.
 type match struct {
 	change       *record
-	put, removed []*site
+	put, removed []string
 }
 
 func newMatcher() *matcher {
@@ -70,7 +72,7 @@ func (m *matcher) add(id string, area *geo.Plan) {
 	s := m.byArea[key]
 	if s == nil {
 		s = &site{rough: geo.NewRough(area), area: area}
-		s.handle = m.sites.Insert(area, s)
+		s.ids, s.handle = s.first[:0], m.sites.Insert(area, s)
 		m.handles = max(m.handles, int(s.handle)+1)
 		if len(m.byArea) == 0 {
 			m.box = area.Box(0)
@@ -97,19 +99,19 @@ func (m *matcher) remove(id string) bool {
 }
 
 // match returns the matches of the first changes: all of them, unless they have
-// mostSites. They are good until the next call.
+// mostIDs. They are good until the next call.
 func (m *matcher) match(changes []*record) []match {
 	m.matches = slices.Grow(m.matches[:0], len(changes))[:len(changes)]
-	var taken, sites atomic.Int64
+	var taken, ids atomic.Int64
 	work := func(f *finder) {
-		for sites.Load() < mostSites {
+		for ids.Load() < mostIDs {
 			k := int(taken.Add(1)) - 1
 			if k >= len(changes) {
 				return
 			}
 			into := &m.matches[k]
 			f.find(m, changes[k], into)
-			sites.Add(int64(len(into.put) + len(into.removed)))
+			ids.Add(int64(len(into.put) + len(into.removed)))
 		}
 	}
 	var others sync.WaitGroup
@@ -124,7 +126,7 @@ func (m *matcher) match(changes []*record) []match {
 // release lets go of the change, and of any room that few changes need.
 func (c *match) release() {
 	c.change = nil
-	if cap(c.put)+cap(c.removed) > keptSites {
+	if cap(c.put)+cap(c.removed) > keptIDs {
 		*c = match{}
 	}
 }
@@ -141,9 +143,9 @@ func (f *finder) find(m *matcher, change *record, into *match) {
 	if len(m.byArea) <= fewSites {
 		for _, s := range m.byArea {
 			if s.overlaps(change.arriving) {
-				into.put = append(into.put, s)
+				into.put = append(into.put, s.ids...)
 			} else if s.overlaps(change.leaving) {
-				into.removed = append(into.removed, s)
+				into.removed = append(into.removed, s.ids...)
 			}
 		}
 		return
@@ -154,16 +156,16 @@ func (f *finder) find(m *matcher, change *record, into *match) {
 	into.removed = f.overlapping(m, into.removed, change.leaving)
 }
 
-// overlapping appends the sites that overlap plan and that f has not found in this round.
-func (f *finder) overlapping(m *matcher, sites []*site, plan *geo.Plan) []*site {
+// overlapping appends the ids at the sites that overlap plan and that f has not found in this round.
+func (f *finder) overlapping(m *matcher, ids []string, plan *geo.Plan) []string {
 	if plan == nil {
-		return sites
+		return ids
 	}
 	m.sites.SearchEach(plan, func(i int, s *site, _ int) bool {
 		if f.found[s.handle] != f.round && s.rough.Overlaps(plan, i) {
-			f.found[s.handle], sites = f.round, append(sites, s)
+			f.found[s.handle], ids = f.round, append(ids, s.ids...)
 		}
 		return true
 	})
-	return sites
+	return ids
 }

@@ -96,7 +96,6 @@ type Reader struct {
 	matches []match
 	matched index.Position
 	changes []*record
-	ids     []string
 	encoded []byte
 }
 
@@ -284,9 +283,9 @@ func (r *Reader) give(use func(Event) bool) {
 	for more := true; len(r.matches) > 0; r.matches = r.matches[1:] {
 		m := &r.matches[0]
 		var entry []byte
-		for k, sites := range [...][]*site{m.removed, m.put} {
+		for k, ids := range [...][]string{m.removed, m.put} {
 			place := 2*m.change.Cursor - 1 + uint64(k)
-			if len(sites) == 0 || place <= r.cursor.place {
+			if len(ids) == 0 || place <= r.cursor.place {
 				continue
 			}
 			if !more {
@@ -295,12 +294,8 @@ func (r *Reader) give(use func(Event) bool) {
 			if entry == nil {
 				entry = r.encode(m.change)
 			}
-			r.ids = r.ids[:0]
-			for _, s := range sites {
-				r.ids = append(r.ids, s.ids...)
-			}
 			r.cursor.place, r.cursor.history = place, m.change.History
-			more = use(Event{Kind: [...]Kind{Removed, Put}[k], Cursor: r.cursor, Entry: entry, Subscriptions: r.ids})
+			more = use(Event{Kind: [...]Kind{Removed, Put}[k], Cursor: r.cursor, Entry: entry, Subscriptions: ids})
 		}
 		m.release()
 	}
