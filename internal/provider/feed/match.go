@@ -46,9 +46,8 @@ func (s *site) overlaps(plan *geo.Plan) bool {
 type matcher struct {
 	byID   map[string]*site
 	byArea map[string]*site // by the area's encoding
-	sites  space.Index[*site]
-	// handles is above every site's.
-	handles int
+	index  space.Index[struct{}]
+	sites  []*site // by handle
 	// box holds every area that the matcher has had since it was last empty.
 	box geo.Box
 
@@ -72,8 +71,9 @@ func (m *matcher) add(id string, area *geo.Plan) {
 	s := m.byArea[key]
 	if s == nil {
 		s = &site{rough: geo.NewRough(area), area: area}
-		s.ids, s.handle = s.first[:0], m.sites.Insert(area, s)
-		m.handles = max(m.handles, int(s.handle)+1)
+		s.ids, s.handle = s.first[:0], m.index.Insert(area, struct{}{})
+		m.sites = append(m.sites, make([]*site, max(0, int(s.handle)+1-len(m.sites)))...)
+		m.sites[s.handle] = s
 		if len(m.byArea) == 0 {
 			m.box = area.Box(0)
 		}
@@ -94,7 +94,8 @@ func (m *matcher) remove(id string) bool {
 		return true
 	}
 	delete(m.byArea, string(s.area.AppendBinary(nil)))
-	m.sites.Remove(s.handle)
+	m.index.Remove(s.handle)
+	m.sites[s.handle] = nil
 	return true
 }
 
@@ -151,7 +152,7 @@ func (f *finder) find(m *matcher, change *record, into *match) {
 		return
 	}
 	f.round++
-	f.found = append(f.found, make([]uint64, m.handles-len(f.found))...)
+	f.found = append(f.found, make([]uint64, len(m.sites)-len(f.found))...)
 	into.put = f.overlapping(m, into.put, change.arriving)
 	into.removed = f.overlapping(m, into.removed, change.leaving)
 }
@@ -161,11 +162,10 @@ func (f *finder) overlapping(m *matcher, ids []string, plan *geo.Plan) []string 
 	if plan == nil {
 		return ids
 	}
-	m.sites.SearchEach(plan, func(i int, s *site, _ int) bool {
-		if f.found[s.handle] != f.round && s.rough.Overlaps(plan, i) {
-			f.found[s.handle], ids = f.round, append(ids, s.ids...)
+	m.index.Near(plan, func(i int, h space.Handle, _ int) {
+		if f.found[h] != f.round && m.sites[h].rough.Overlaps(plan, i) {
+			f.found[h], ids = f.round, append(ids, m.sites[h].ids...)
 		}
-		return true
 	})
 	return ids
 }

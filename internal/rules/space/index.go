@@ -97,11 +97,14 @@ func (x *Index[T]) Search(p *geo.Plan, i int, start, end int64, visit func(value
 	})
 }
 
-// SearchEach is Search for each volume i of p, during its own time. Where they
-// follow a route, that is faster than one by one.
-func (x *Index[T]) SearchEach(p *geo.Plan, visit func(i int, value T, volume int) bool) {
-	x.search(p, nextRun(p, 0, p.Len(), false), p.Len(), false, nil, nil, func(i int, s *slot[T], leader int) bool {
-		return s.each(leader, p.Extent(i), func(value T, volume int) bool { return visit(i, value, volume) })
+// Near is Search for each volume i of p, during its own time, for a caller that keeps what it
+// needs by handle. It reads no stored plan, and so visits only the volume that leads each stack.
+func (x *Index[T]) Near(p *geo.Plan, visit func(i int, h Handle, leader int)) {
+	x.grids.walk(p, nextRun(p, 0, p.Len(), false), p.Len(), false, nil, func(hits []hit) bool {
+		for _, h := range hits {
+			visit(int(h.i), h.handle, int(h.volume))
+		}
+		return true
 	})
 }
 
@@ -177,6 +180,11 @@ func (x *Index[T]) search(p *geo.Plan, r run, limit int, stacked bool, m *geo.Me
 		}
 		return true
 	}
+	x.grids.walk(p, r, limit, stacked, m, receive)
+}
+
+// walk hands over the hits of a first run, and of those that follow up to the volume before limit.
+func (gs *grids) walk(p *geo.Plan, r run, limit int, stacked bool, m *geo.Meter, receive receiver) {
 	s := searches.Get().(*search)
 	defer searches.Put(s)
 	s.plan, s.stacked, s.meter, s.stopped, s.memberIn = p, stacked, m, false, nil
@@ -184,7 +192,7 @@ func (x *Index[T]) search(p *geo.Plan, r run, limit int, stacked bool, m *geo.Me
 		if r.taken == 1 {
 			r.band = p.Band(r.from)
 		}
-		if x.grids.search(s, r, receive); r.to == limit {
+		if gs.search(s, r, receive); r.to == limit {
 			break
 		}
 		r = nextRun(p, r.to, limit, stacked)

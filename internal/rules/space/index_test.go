@@ -131,6 +131,13 @@ func (s sky) route(t require.TestingT) *geo.Plan {
 	return p
 }
 
+// SearchEach visits the volumes of each stack that Near does.
+func (x *Index[T]) SearchEach(p *geo.Plan, visit func(i int, value T, volume int) bool) {
+	x.Near(p, func(i int, h Handle, leader int) {
+		x.slot(h).each(leader, p.Extent(i), func(value T, volume int) bool { return visit(i, value, volume) })
+	})
+}
+
 func checkSearchEach(t *rapid.T, x *Index[*geo.Plan], p *geo.Plan) {
 	meets := func(i int, other *geo.Plan, j int) bool {
 		start, end := p.Times(i)
