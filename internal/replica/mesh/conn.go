@@ -80,12 +80,8 @@ type conn struct {
 }
 
 func (l *link) bind(c *tls.Conn) *conn {
-	if socket, ok := c.NetConn().(syscall.Conn); ok && l.peer.Provider != l.mesh.config.Provider {
-		if err := keepPaced(socket); errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.EPERM) {
-			l.mesh.lacksBBR.Do(func() {
-				l.mesh.config.Logger.Warn("the kernel does not offer BBR, so a link that loses packets will carry little: run modprobe tcp_bbr")
-			})
-		}
+	if socket, ok := c.NetConn().(syscall.Conn); ok {
+		l.lacksBBR.Store(keepPaced(socket) != nil)
 	}
 	return &conn{Conn: c, unbind: context.AfterFunc(l.ctx, func() { _ = c.NetConn().Close() })}
 }

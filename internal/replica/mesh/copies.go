@@ -98,6 +98,11 @@ func (l *link) onBeat(s *spares, b beat) {
 		var ctx context.Context
 		ctx, s.stop = context.WithCancel(l.ctx)
 		l.mesh.config.Logger.Debug("a peer asks for copies", "peer", l.peer.Name)
+		if l.lacksBBR.Load() {
+			l.mesh.warnOfBBR.Do(func() {
+				l.mesh.config.Logger.Warn("a link seems to lose packets, and will carry little without BBR: run modprobe tcp_bbr", "peer", l.peer.Name)
+			})
+		}
 		for i := range s.conns {
 			l.mesh.tasks.Go(func() { l.keepSpare(ctx, &s.conns[i]) })
 		}

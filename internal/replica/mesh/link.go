@@ -43,6 +43,8 @@ type link struct {
 	wake    chan struct{} // tells the writer to look at the queue
 	streams atomic.Int32  // open streams that the peer dialled
 
+	lacksBBR atomic.Bool
+
 	handshakes      atomic.Int32  // under way in races
 	extraHandshakes *rate.Limiter // of those that start beside another
 

@@ -67,7 +67,7 @@ type Mesh struct {
 	networks    [channelCount]Network
 	drops       [dropReasonCount]atomic.Uint64
 	roundTrip   atomic.Int64
-	lacksBBR    sync.Once
+	warnOfBBR   sync.Once
 
 	ctx   context.Context // ends at Close
 	stop  context.CancelFunc
