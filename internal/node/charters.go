@@ -88,7 +88,11 @@ func (n *node) adoptAndSave(c *charter.Charter) {
 		return
 	}
 	n.adopt(c)
-	n.warnIfUnsaved(WriteJSON(n.path(CharterFile), c))
+	err := WriteJSON(n.path(CharterFile), c)
+	if err == nil {
+		n.indexLog.SetSaved(IndexRoster(c))
+	}
+	n.warnIfUnsaved(err)
 }
 
 // offerAgain proposes a change that a fresh log lacks, and gives it up if the pool cannot take it.

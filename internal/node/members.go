@@ -160,6 +160,7 @@ func (n *node) readSavedCharter() {
 	c, err := ReadCharter(filepath.Join(n.options.Dir, CharterFile))
 	if err == nil && c.Pool == n.charters.First.Pool && c.Version > n.charters.Present.Version {
 		n.adopt(c)
+		n.indexLog.SetSaved(IndexRoster(c))
 	}
 }
 

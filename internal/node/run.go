@@ -369,7 +369,7 @@ func (n *node) openIndex() (err error) {
 	n.indexLog, err = n.openLog("index", replica.Config{
 		Group: IndexGroup(n.charters.First.Pool), Dir: n.path(IndexDir), Network: n.mesh.Network(mesh.Index),
 		Machine: n.registry, Roster: RosterOf(n.index, n.charterChanged), Contacts: IndexRoster(n.charters.Present),
-		SavedRoster: n.charters.Present.Version, CertifiedRoster: n.standing.Certified, Position: n.index.Cursor, Blame: n.options.Blame,
+		Saved: IndexRoster(n.charters.Present), CertifiedRoster: n.standing.Certified, Position: n.index.Cursor, Blame: n.options.Blame,
 	})
 	log.Replica = n.indexLog
 	return err

@@ -96,10 +96,12 @@ type Config struct {
 	Position func() uint64
 	// Blame is an administrator's word that a party has forked the log.
 	Blame string
-	// SavedRoster is the newest roster version that this node has seen in force, and
-	// CertifiedRoster the newest that it has seen certified. It serves no history that lacks the latter.
-	SavedRoster, CertifiedRoster uint64
-	Network                      Network
+	// Saved is the roster that this node's next start will know, whatever becomes of Dir.
+	Saved *Roster
+	// CertifiedRoster is the newest roster version that this node has seen certified. It
+	// serves no history that lacks it.
+	CertifiedRoster uint64
+	Network         Network
 	// Trusted says that all parties belong to one owner, so nothing is signed.
 	Trusted bool
 	// TrustDisk is an administrator's word that this disk has lost nothing.

@@ -21,6 +21,7 @@ type Replica struct {
 	snapshotBytes int
 	current       atomic.Pointer[run] // never nil, but stopped while the disk is being reopened
 	contacts      atomic.Pointer[Roster]
+	saved         atomic.Pointer[Roster]
 	tiers         tiers
 	resume        atomic.Pointer[core.Resume] // what the last run left for the next
 	trouble       atomic.Pointer[Alarm]
@@ -45,6 +46,7 @@ func Open(cfg Config) (*Replica, error) {
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.current.Store(&run{stopped: true})
 	r.contacts.Store(cfg.Contacts)
+	r.saved.Store(cfg.Saved)
 	r.close = sync.OnceValue(r.shutDown)
 	if err := r.openFirst(); err != nil {
 		return nil, err
@@ -188,8 +190,17 @@ func (r *Replica) SetContacts(roster *Roster) {
 	r.applyContacts()
 }
 
+// SetSaved replaces Config.Saved.
+func (r *Replica) SetSaved(roster *Roster) {
+	r.saved.Store(roster)
+	r.applyContacts()
+}
+
 func (r *Replica) applyContacts() {
-	r.current.Load().with(func(c *core.Core) { c.SetContacts(r.contacts.Load()) })
+	r.current.Load().with(func(c *core.Core) {
+		c.SetContacts(r.contacts.Load())
+		c.SetSaved(r.saved.Load())
+	})
 }
 
 // Status describes the replica.

@@ -93,7 +93,7 @@ func (r *Replica) open(alarm *Alarm) error {
 	boot.View.Position = r.position()
 	c := core.New(core.Config{
 		Notary: notary, Contacts: r.contacts.Load(), Rand: random, Logger: r.cfg.Logger, KeepBytes: r.snapshotBytes / 8, TrustDisk: r.cfg.TrustDisk,
-		SavedRoster: r.cfg.SavedRoster, CertifiedRoster: r.cfg.CertifiedRoster, Blame: r.cfg.Blame, Resume: r.resume.Swap(nil),
+		Saved: r.saved.Load(), CertifiedRoster: r.cfg.CertifiedRoster, Blame: r.cfg.Blame, Resume: r.resume.Swap(nil),
 	}, boot, now())
 	if alarm != nil {
 		c.Raise(*alarm)

@@ -37,7 +37,7 @@ import (
 	"github.com/airpact/airpact/internal/replica/wire"
 )
 
-// Config is fixed for a Core's life, but for Contacts.
+// Config is fixed for a Core's life, but for Contacts and Saved.
 type Config struct {
 	Notary   ledger.Notary
 	Contacts *ledger.Roster // may be nil
@@ -49,9 +49,10 @@ type Config struct {
 	Resume *Resume
 	// Blame is an administrator's word that a party has forked the log, or empty.
 	Blame string
-	// SavedRoster is the newest roster version that this node has seen in force, and
-	// CertifiedRoster the newest that it has seen certified, which no liar can undo. Either may be zero.
-	SavedRoster, CertifiedRoster uint64
+	// Saved is the roster that this node's next start will know, whatever becomes of its disk. It may be nil.
+	Saved *ledger.Roster
+	// CertifiedRoster is the newest roster version that this node has seen certified, or zero.
+	CertifiedRoster uint64
 	// TrustDisk lets this node vote again, once, without hearing from every node.
 	TrustDisk bool
 }

@@ -82,7 +82,7 @@ func (c *Core) waiting() string {
 		return "the disk, which has not finished a write"
 	case c.follower.fetching:
 		return "a snapshot from " + c.follower.source.name
-	case c.recovery.after != 0 && !c.notesAreSpent() && (c.leaderAlive() || c.farewell.proved || c.TrustDisk && c.noteLives()):
+	case c.recovery.after != 0 && !c.notesAreSpent() && (c.leaderAlive() || c.farewell.proved || c.awaitsSibling() && (c.TrustDisk || len(silent) == 0)):
 		return "another node of its provider, as witness to its return"
 	case c.recovery.after != 0 && c.leaderAlive():
 		return "a new member id, because this disk may have lost writes"

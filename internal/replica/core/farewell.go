@@ -10,6 +10,7 @@ package core
 //
 //   - A sibling keeps a note only in memory, and shows it only to the next start that it meets.
 //   - A rebooted seat votes on its note only if every sibling shows it, under the same roster.
+//     That roster was saved before the note was left, so saving a newer one voids the note.
 //   - Any other start that may follow a farewell meets a sibling before it answers for the
 //     old id: by its mark, by a claim on its own seat, or by a recovery. So a copy of the disk
 //     cannot use the note once the seat has promised more. TrustDisk does not lift that.
@@ -18,6 +19,7 @@ package core
 // model/farewell.pml checks the rule.
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/airpact/airpact/internal/replica/ledger"
@@ -37,11 +39,13 @@ type keeping struct {
 	since       uint64 // the newest round when that start was met; older statuses may be an earlier start's
 }
 
-// keepers returns the siblings that would keep this node's note. One alone is not
-// used, or the seat could never return while that one is down.
+// fewestKeepers is not one, or the seat could never return while that one is down.
+const fewestKeepers = 2
+
+// keepers returns the siblings that would keep this node's note: none while its roster is not yet saved.
 func (c *Core) keepers() []*peer {
 	siblings := slices.DeleteFunc(slices.Clone(c.peers.list), func(p *peer) bool { return p.party != c.peers.party })
-	if len(siblings) < 2 || c.Notary.Trusted {
+	if len(siblings) < fewestKeepers || c.Notary.Trusted || c.known.Version != c.saved().Version {
 		return nil
 	}
 	return siblings
@@ -49,17 +53,29 @@ func (c *Core) keepers() []*peer {
 
 func (c *Core) hasMet(p *peer) bool { return c.reads.valid(p.status.GetEcho()) }
 
-// notesAreSpent reports whether no later start can use a note from before this one.
+// SetSaved replaces Config.Saved.
+func (c *Core) SetSaved(r *ledger.Roster) { c.Saved = r }
+
+func (c *Core) saved() *ledger.Roster { return cmp.Or(c.Saved, c.view.Roster) }
+
+// notesAreSpent reports whether no later start can use a note from before this one. It goes by
+// the saved roster, since the next start may not know of any newer one.
 func (c *Core) notesAreSpent() bool {
-	keepers := c.keepers()
-	return keepers == nil || slices.ContainsFunc(keepers, c.hasMet)
+	party, _ := c.saved().Find(c.Notary.Node)
+	if c.Notary.Trusted || party == nil || len(party.Nodes) <= fewestKeepers {
+		return true
+	}
+	return slices.ContainsFunc(party.Nodes, func(n ledger.Node) bool {
+		_, key := c.known.Find(n.Name)
+		p := c.peers.byName[n.Name]
+		return p != nil && p.party == party.ID && key.Equal(n.Key) && c.hasMet(p)
+	})
 }
 
-// noteLives reports whether this disk has a note that a copy of it could still use. Siblings
-// are not gone while only a peer says so, since the next start may not be told.
-func (c *Core) noteLives() bool {
-	hearsay := c.known.Version > max(c.SavedRoster, c.view.Roster.Version)
-	return c.farewell.note != nil && (!c.notesAreSpent() || c.keepers() == nil && hearsay)
+// awaitsSibling reports whether this node must meet a sibling before it answers for its old
+// id. An administrator's word that the disk is whole is enough only if that shows no note.
+func (c *Core) awaitsSibling() bool {
+	return !c.notesAreSpent() && (!c.TrustDisk || c.farewell.note != nil)
 }
 
 // keepsID reports whether this node has a member id, or may get its old one back by its note.
@@ -124,7 +140,7 @@ func (c *Core) keepNote(p *peer, old *wire.Status) {
 
 func (c *Core) beatFarewell() {
 	f := &c.farewell
-	if f.note == nil || f.said || c.follower.fetching || c.noteLives() {
+	if f.note == nil || f.said || c.follower.fetching || c.awaitsSibling() {
 		return
 	}
 	doubts := func(p *peer) bool { return !c.hasMet(p) || p.status.Vouches != f.note.Note }

@@ -121,8 +121,9 @@ func (c *Core) advanceRecovery() {
 			floor = p.held
 		}
 	}
+	complete = complete && !c.awaitsSibling()
 	if len(silent) > 0 {
-		complete = complete && c.now >= r.impatientAt && !c.leaderAlive() && (c.TrustDisk && !c.noteLives() || c.mayGoWithout(silent, seated))
+		complete = complete && c.now >= r.impatientAt && !c.leaderAlive() && (c.TrustDisk || c.mayGoWithout(silent, seated))
 	}
 	if complete {
 		r.lacks = c.lacksHistory(floor)

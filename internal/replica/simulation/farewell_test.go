@@ -116,3 +116,73 @@ func TestARetirementThatASeatHasOnlyHeardOfDoesNotSpendItsNote(t *testing.T) {
 	seat.hears = nil
 	require.True(t, w.runUntil(10*time.Second, func() bool { return seat.status().Voter }), w.describe())
 }
+
+// The disk with the note may yet be put back, beside the charter that lists both siblings.
+func TestARetirementSpendsANoteOnlyOnceItIsSaved(t *testing.T) {
+	t.Parallel()
+	for _, disk := range []string{"proved", "wiped"} {
+		t.Run(disk, func(t *testing.T) {
+			w, seat := twoDown(t)
+			w.stopCleanly(false, seat)
+			siblings := w.named("c1", "c2")
+			for _, n := range siblings {
+				n.says = withoutClaims
+			}
+			w.startParty("d")
+			w.startParty("e")
+			w.requireProgress(10*time.Second, w.running())
+			for _, n := range siblings {
+				w.retire(w.leader(), n)
+				require.True(t, w.runUntil(2*time.Second, func() bool { return !n.listedIn(w.newest) }))
+			}
+			w.run(2 * time.Second)
+			if disk == "wiped" {
+				seat.wipe()
+			}
+			w.cutOff(seat, siblings...)
+			seat.savesLate = true
+			seat.start()
+			require.False(t, w.runUntil(5*time.Second, func() bool { return seat.status().Voter }))
+			require.Equal(t, w.newest.Version, seat.machine.Charter().Version)
+			seat.saved = w.newest
+			require.True(t, w.runUntil(5*time.Second, func() bool { return seat.status().Voter }), w.describe())
+		})
+	}
+}
+
+// With no leader, a wiped seat would otherwise recover without the siblings, on a peer's word that they have gone.
+func TestAWipedSeatDoesNotRecoverOnHearsayThatItsSiblingsAreRetired(t *testing.T) {
+	w, seat := twoDown(t)
+	w.stopCleanly(false, seat)
+	siblings := w.named("c1", "c2")
+	for _, n := range siblings {
+		n.says = withoutClaims
+	}
+	w.startParty("d")
+	w.startParty("e")
+	w.requireProgress(10*time.Second, w.running())
+	for _, n := range siblings {
+		w.retire(w.leader(), n)
+		require.True(t, w.runUntil(2*time.Second, func() bool { return !n.listedIn(w.newest) }))
+	}
+	w.run(time.Second)
+	ran := w.cutPower()
+	seat.wipe()
+	seat.hears = func(_ *node, env *wire.Envelope) bool {
+		if env.Status != nil {
+			env.Status.Commit = nil // so that it cannot catch up
+		}
+		return true
+	}
+	for _, n := range ran {
+		n.hears = func(_ *node, env *wire.Envelope) bool { env.Raft = nil; return true } // so that nobody is elected
+	}
+	start(append(ran, seat))
+	require.False(t, w.runUntil(8*time.Second, func() bool { return seat.status().Overdue != nil }), "it has a member id")
+	require.NotNil(t, seat.trail)
+	require.Contains(t, seat.status().Waiting, "another node of its provider")
+	for _, n := range w.all {
+		n.hears = nil
+	}
+	w.requireWhole()
+}

@@ -16,7 +16,7 @@ import (
 // learn notes a charter that this node has applied, and returns its roster.
 func (n *node) learn(c *charter.Charter) *ledger.Roster {
 	w := n.w
-	if c.Version > n.saved.Version {
+	if c.Version > n.saved.Version && !n.savesLate {
 		n.saved = c
 	}
 	if c.Version > w.newest.Version {

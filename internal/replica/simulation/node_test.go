@@ -36,6 +36,7 @@ type node struct {
 	key         ed25519.PrivateKey
 	saved       *charter.Charter // the newest that it knows, kept apart from its disk
 	standing    charter.Standing
+	savesLate   bool // it has yet to save the charters that it applies
 	trustDisk   bool
 	quiet       bool  // it is given no writes
 	served      bool  // it has been ready
@@ -103,7 +104,7 @@ func (n *node) start() {
 	}
 	boot.View.Position = x.Seq()
 	p.core = core.New(core.Config{
-		SavedRoster: saved, CertifiedRoster: min(saved, n.standing.Certified), Blame: n.blame, Resume: n.resume,
+		Saved: w.rosterOf(n.saved), CertifiedRoster: min(saved, n.standing.Certified), Blame: n.blame, Resume: n.resume,
 		Notary: n.notary(), Contacts: w.rosterOf(n.saved), Rand: random, Logger: w.logger(n.name), KeepBytes: 16 << 10, TrustDisk: n.trustDisk,
 	}, boot, w.now)
 	n.process, n.pausedUntil, n.trustDisk, n.resume = p, 0, false, nil
@@ -166,6 +167,7 @@ func (n *node) do(event func(*core.Core)) {
 		return
 	}
 	w, p := n.w, n.process
+	p.core.SetSaved(w.rosterOf(n.saved))
 	event(p.core.At(w.now))
 	out := p.core.Flush()
 	defer out.Clear()

@@ -7,7 +7,10 @@
  * from a copy taken at any moment. Each of its two siblings may restart, and so forget. A
  * farewell may be lost, or arrive at any later time, and more than once. One step stands for
  * both a recovery and a claim on its own seat, which return.pml checks: it restores all
- * promises, and the node then answers for the same id. The roster does not change.
+ * promises, and the node then answers for the same id.
+ *
+ * The siblings may be retired, and run on without knowing it. The seat learns of that from its
+ * log or from a peer, and saves it later. A start that has not saved it may not know of it.
  *
  * Each of these definitions breaks the rule, and spin must then find an error:
  *   KEEP_NOTE    a sibling vouches to more than one start
@@ -15,6 +18,7 @@
  *   ONE_VOUCHES  one sibling's word is enough
  *   MARK_ALONE   a seat that its mark proves votes before it has met a sibling
  *   CLAIM_ALONE  so does one that claims or recovers
+ *   UNSAVED      it goes without its siblings before it has saved their retirement
  */
 
 #ifndef STARTS
@@ -23,14 +27,18 @@
 
 /* The seat's starts are numbered, and a note is the number of the start that wrote it. */
 byte start = 1, promised, disk, note, copy, copyNote;
-bool voting = true, stopping, proved;
+bool voting = true, stopping, proved, known, saved; /* the last two are of the retirement */
 
 /* Each sibling's memory, and the farewells on their way to it that answer its present round, or an older one. */
 byte met[2] = 1, kept[2], shown[2], fresh[2], stale[2];
 
 #define starting (!voting && !stopping)
-#define spent (met[0] == start || met[1] == start)
-#define vouches(k) (met[k] == start && shown[k] == note)
+#ifdef UNSAVED
+#define spent (known || met[0] == start || met[1] == start)
+#else
+#define spent (saved || met[0] == start || met[1] == start)
+#endif
+#define vouches(k) (!known && met[k] == start && shown[k] == note)
 
 inline newRound(k) {
 #ifdef ANY_ROUND
@@ -64,10 +72,12 @@ end:
 	sibling(1)
 	:: d_step { voting && promised < STARTS -> promised++; disk = promised }
 	:: d_step { copy = disk; copyNote = note }
-	:: d_step { voting -> voting = false; stopping = true; note = start }
+	:: known = true
+	:: d_step { known -> saved = true }
+	:: d_step { voting && !known -> voting = false; stopping = true; note = start }
 	:: atomic { start < STARTS ->
 			proved = voting || stopping || proved;
-			start++; voting = false; stopping = false;
+			start++; voting = false; stopping = false; known = saved;
 			if
 			:: skip
 			:: proved = false

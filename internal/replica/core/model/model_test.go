@@ -103,5 +103,5 @@ func TestSiblingsMayVouchForACleanStop(t *testing.T) {
 	if long {
 		safe = append(safe, "STARTS=5")
 	}
-	requireVerdicts(t, "farewell.pml", safe, []string{"KEEP_NOTE", "ANY_ROUND", "ONE_VOUCHES", "MARK_ALONE", "CLAIM_ALONE"})
+	requireVerdicts(t, "farewell.pml", safe, []string{"KEEP_NOTE", "ANY_ROUND", "ONE_VOUCHES", "MARK_ALONE", "CLAIM_ALONE", "UNSAVED"})
 }
