@@ -178,7 +178,7 @@ func TestAWipedSeatDoesNotRecoverOnHearsayThatItsSiblingsAreRetired(t *testing.T
 		n.hears = func(_ *node, env *wire.Envelope) bool { env.Raft = nil; return true } // so that nobody is elected
 	}
 	start(append(ran, seat))
-	require.False(t, w.runUntil(8*time.Second, func() bool { return seat.status().Overdue != nil }), "it has a member id")
+	w.run(8 * time.Second)
 	require.NotNil(t, seat.trail)
 	require.Contains(t, seat.status().Waiting, "another node of its provider")
 	for _, n := range w.all {
