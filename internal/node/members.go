@@ -198,7 +198,7 @@ func (n *node) updateBookRoster(ctx context.Context) {
 // stays a peer while it may vote, since moving its seat may need that vote.
 func (n *node) connect() {
 	c := n.contacts()
-	peers := listedPeers(n.charters.Present, c, n.config.Provider)
+	peers := listedPeers(n.charters.Present, c, n.config.Provider, n.config.Secret)
 	for i, peer := range peers {
 		peers[i].Addr = cmp.Or(n.config.PeerRoutes[peer.Name], peer.Addr)
 	}

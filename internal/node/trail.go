@@ -94,13 +94,17 @@ func (n *node) contacts() *charter.Charter {
 
 // listedPeers returns the nodes of contacts that a node of provider own may talk to
 // while its log is at present. Its provider's nodes are believed and may read the
-// book, so it takes them from a trail only if there is no rival to catch up from.
+// book, so it takes one from a trail only under its seal, or if there is no rival to catch up from.
 // It does take their new addresses, since a node must still prove its key there.
 // Nor may a trail give one provider's name to another.
-func listedPeers(present, contacts *charter.Charter, own string) (peers []mesh.Peer) {
+func listedPeers(present, contacts *charter.Charter, own string, secret []byte) (peers []mesh.Peer) {
 	for _, p := range contacts.Providers {
 		if was := present.Provider(own); p.ID == own && was != nil && len(present.Providers) > 1 {
-			p = *was
+			sealed := slices.DeleteFunc(slices.Clone(p.Nodes), func(n charter.Node) bool { return !n.HasSeal(secret) })
+			others := slices.DeleteFunc(slices.Clone(was.Nodes), func(n charter.Node) bool {
+				return slices.ContainsFunc(sealed, func(m charter.Node) bool { return m.Name == n.Name })
+			})
+			p.Nodes = slices.Concat(others, sealed)
 		}
 		for _, listed := range p.Nodes {
 			if moved, _ := contacts.Node(listed.Name); moved != nil && moved.Key.Equal(listed.Key) {

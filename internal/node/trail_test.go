@@ -140,7 +140,7 @@ func TestATrailCannotGiveARetiredNodeToARival(t *testing.T) {
 
 func TestATrailNamesOnlyRivalsAndMovesNoName(t *testing.T) {
 	peers := func(present, contacts *charter.Charter) (list []string) {
-		for _, p := range listedPeers(present, contacts, "a") {
+		for _, p := range listedPeers(present, contacts, "a", []byte("secret")) {
 			require.Equal(t, publicOf(p.Name), p.Key)
 			list = append(list, p.Provider+"/"+p.Name)
 		}
@@ -154,4 +154,15 @@ func TestATrailNamesOnlyRivalsAndMovesNoName(t *testing.T) {
 	alone, err := charter.New("pool", 0, first.Providers[:1])
 	require.NoError(t, err)
 	require.Equal(t, []string{"a/a1", "a/a2"}, peers(alone, relisted(t, alone, "a", "a1", "a2")))
+}
+
+func TestATrailGivesASiblingsKeyOnlyUnderItsSeal(t *testing.T) {
+	first, secret := founded(t), []byte("secret")
+	for sealedWith, want := range map[string]string{"secret": "new", "a guess": "a1"} {
+		later := rotated(t, first, "a", "new").Clone()
+		later.Providers[0].Nodes[0] = later.Providers[0].Nodes[0].Sealed([]byte(sealedWith))
+		require.Equal(t, publicOf(want), listedPeers(first, later, "a", secret)[0].Key)
+		later.Providers[0].Nodes[0].Key = publicOf("thief")
+		require.Equal(t, publicOf("a1"), listedPeers(first, later, "a", secret)[0].Key)
+	}
 }

@@ -95,6 +95,11 @@ func (m *Member) signUpdate(present *charter.Charter, edit func(*charter.Charter
 	if err := edit(present, u); err != nil {
 		return nil, err
 	}
+	for i, n := range u.Nodes {
+		if was, _ := present.Node(n.Name); was == nil || !was.Key.Equal(n.Key) {
+			u.Nodes[i] = n.Sealed(m.Secret)
+		}
+	}
 	u.Sign(key)
 	if _, err := present.Updated(u); err != nil {
 		return nil, fmt.Errorf("%w: %w", errNotSent, err)

@@ -27,13 +27,9 @@ func (n *node) learn(c *charter.Charter) *ledger.Roster {
 	return w.rosterOf(c)
 }
 
-// pins is the mesh's check of a sender's key.
+// pins is the mesh's check of a sender's key. Siblings' keys are sealed, so a trail is believed about them too.
 func (n *node) pins(from *node, key ed25519.PrivateKey) bool {
 	listed, _ := n.knows().Node(from.name)
-	if from.party == n.party && !n.w.trusted && len(n.saved.Providers) > 1 && n.knows() != n.saved {
-		listed, _ = n.saved.Node(from.name) // A trail is not believed about the node's own provider.
-		return listed != nil && listed.Key.Equal(key.Public())
-	}
 	return listed == nil || n.w.trusted || listed.Key.Equal(key.Public())
 }
 

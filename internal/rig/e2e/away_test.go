@@ -82,3 +82,22 @@ func TestABookOfTwoSaysHowToReplaceItsLostNode(t *testing.T) {
 	require.NoError(t, lost.Start())
 	requireBook(t, operator(t, memberOf(t, sky)).At(1))
 }
+
+// No rival runs, so the node cannot learn of the key from the log.
+func TestANodeThatWasAwayHearsASiblingWhoseKeyHasChanged(t *testing.T) {
+	p, sky := startKeeping(t, 3)
+	renewed, away := p.Node("skyledger-1"), p.Node("skyledger-2")
+	away.Kill()
+	airpact(t, "charter", "rotate-key", "--dir", sky, renewed.Name)
+	awaitNode(t, renewed, "has its new key", func(s *client.Status) bool {
+		_, err := os.Stat(filepath.Join(renewed.Dir, node.KeyFile+node.NextSuffix))
+		return errors.Is(err, os.ErrNotExist) && s.Ready
+	})
+	for _, n := range p.Nodes {
+		if n != renewed {
+			n.Kill()
+		}
+	}
+	require.NoError(t, away.Start())
+	awaitNode(t, away, "has a majority of its book", func(s *client.Status) bool { return s.Book.Ready })
+}

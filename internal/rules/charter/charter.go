@@ -92,6 +92,8 @@ type Node struct {
 	URL string `json:"url"`
 	// Key signs the node's batches and its TLS handshakes.
 	Key ed25519.PublicKey `json:"key"`
+	// Seal is set on a key that was listed after its provider joined. See Sealed.
+	Seal []byte `json:"seal,omitempty"`
 	// Leaving marks a node that is about to be retired. It is let go from its provider's book,
 	// and is still listed meanwhile, so that it can answer after a power cut.
 	Leaving bool `json:"leaving,omitempty"`
