@@ -97,7 +97,7 @@ func (c *Core) seal() {
 			}
 		}
 	}
-	if (len(p.queue) == 0 && !c.wantsBatch()) || !c.paced(&p.sealAt, c.sealGap(), sealBurst) {
+	if (len(p.queue) == 0 && !c.wantsBatch()) || c.gathering() || !c.paced(&p.sealAt, c.sealGap(), sealBurst) {
 		return
 	}
 	if len(p.batches) == 0 {
@@ -128,6 +128,26 @@ func (c *Core) seal() {
 // check, and a short wait matters less when answers take long anyway.
 func (c *Core) sealGap() time.Duration {
 	return 2*c.timing.pace + time.Duration(min(c.proposer.count, 128))*40*time.Microsecond
+}
+
+// longestGathering bounds what gathering adds to a command's wait.
+const longestGathering = 25 * time.Millisecond
+
+// gathering reports whether commands should wait for company, because this node's batches are
+// overdue. A pool that is short of processors would otherwise spend a third of them on the signatures
+// of tiny batches. The wait is half of the lateness, and ends as soon as those batches land.
+func (c *Core) gathering() bool {
+	batches := c.proposer.batches
+	if len(batches) == 0 {
+		return false
+	}
+	oldest, newest := batches[0].expires-commandLife, batches[len(batches)-1].expires-commandLife
+	overdue := newest - oldest - 3*c.view.Roster.RoundTrip/2 - 5*time.Millisecond
+	until := newest + min(overdue/2, longestGathering)
+	if c.now < until {
+		c.out.wake(until)
+	}
+	return c.now < until
 }
 
 func (c *Core) offer(data []byte) {
