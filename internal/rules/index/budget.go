@@ -134,13 +134,15 @@ func (v *survey) conclude(s *state, party string, free int64, where lane) *Verdi
 		if v.alone {
 			return nil
 		}
-		if v.s == s && v.catchUp() {
+		v.skip = s.solidFor(v)
+		if v.skip == 0 && v.s == s && v.catchUp() && !v.deep() {
 			v.noteAlone(free)
 			return nil
 		}
 		s.sky.settle()
 		if s.metered(party, v.rivalry.priority, free, func(m *geo.Meter) { v.search(s, m) }) {
 			v.noteAlone(free)
+			s.noteSolid(v)
 			return nil
 		}
 	}

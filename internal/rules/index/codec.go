@@ -49,7 +49,7 @@ func (k *codec) take(n int) []byte {
 	return taken
 }
 
-func number[T ~int | ~int64 | ~uint8 | ~uint64](k *codec, v *T) {
+func number[T ~int | ~int32 | ~int64 | ~uint32 | ~uint8 | ~uint64](k *codec, v *T) {
 	if !k.reading {
 		k.buf = binary.AppendVarint(k.buf, int64(*v))
 		return

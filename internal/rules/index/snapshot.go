@@ -40,6 +40,7 @@ func (s *state) fields(k *codec) {
 	number(k, &s.cursor)
 	if !k.legacy {
 		number(k, &s.history)
+		list(k, &s.solids, maxSolids, func(d *solid) { d.fields(k) })
 	}
 	s.clock.fields(k)
 	s.fence.fields(k)
@@ -97,6 +98,7 @@ func (x *Index) Snapshot() (write func(io.Writer) error, release func()) {
 	s := x.state.Load()
 	head := &state{seq: s.seq, cursor: s.cursor, history: s.history, clock: s.clock, accounts: map[string]*account{}}
 	head.fence = fence{s.fence.floor, slices.Clone(s.fence.generations)}
+	head.solids = slices.Clone(s.solids)
 	head.rules.Store(s.rules.Load())
 	head.legacy.Store(s.legacy.Load())
 	for id, a := range s.accounts {

@@ -26,6 +26,7 @@ type state struct {
 	claims  *table  // by scoped(owner, id)
 	expiry  expiry
 	alarms  alarms
+	solids  []solid         // the least lately used first
 	deeded  map[ID]*account // who has the deed to an id
 	changes []Change        // made by the present command
 	// nextHistory is that of the change being written.
@@ -196,6 +197,9 @@ func (s *state) swap(t *table, old row, e *Entry, sh *shape, cursor uint64) {
 	s.mu.Unlock()
 	s.expiry.replace(old, next)
 	s.alarms.replace(old.entry, e)
+	if leaving != nil {
+		s.forgetSolids(leaving.plan)
+	}
 	if was := old.entry; e == nil && was.Kind != claim && was.Flight == (ID{}) {
 		s.deed(was.Owner, was.ID, was.Kind)
 	}

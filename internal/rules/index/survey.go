@@ -64,6 +64,8 @@ type survey struct {
 	hits   []hit
 	at     map[*slot]int
 	keeper *keeper
+	// skip is how far past from the sweep starts. The ordered step sets it: see solid.go.
+	skip int64
 	// alone is set in the ordered step: see hints.go.
 	alone bool
 }
@@ -83,6 +85,9 @@ func (v *survey) search(s *state, m *geo.Meter) *survey {
 	if !m.Spend(space.ShapeWork * v.asked.Len()) {
 		return v
 	}
+	if v.skip > 0 && v.advance() {
+		return v
+	}
 	q := s.searcher()
 	v.find(q, v.from, v.firstShape())
 	q.release()
@@ -92,9 +97,11 @@ func (v *survey) search(s *state, m *geo.Meter) *survey {
 
 // postpone moves a survey that is blocked at its least delay to the earliest that is clear, and reports whether it did.
 func (v *survey) postpone() bool {
-	if v.window <= v.from || v.meter.Over() || !v.blocked(v.hits) {
-		return false
-	}
+	return v.window > v.from && !v.full && !v.meter.Over() && v.blocked(v.hits) && v.advance()
+}
+
+// advance is postpone for a survey that is known to be blocked.
+func (v *survey) advance() bool {
 	q := v.s.searcher()
 	defer q.release()
 	delay, found := v.sweep(q)

@@ -41,6 +41,8 @@ type sweep struct {
 	// to is the delay up to which it looked, or zero if there was none.
 	to       int64
 	searches int
+	// solidTo is a delay up to which the first volume alone is blocked.
+	solidTo int64
 	// witnesses are the slots that blocked some delay.
 	witnesses []*slot
 }
@@ -68,9 +70,16 @@ func inTurn(a, b obstacle) int {
 func (v *survey) sweep(q *searcher) (delay int64, found bool) {
 	stretch := min(shortest(v.asked), MaxWindow)
 	portion, lead, closer := stretch, 0, 0
-	for from := v.from; from <= v.window && !v.meter.Over(); from, stretch = v.swept.to, 4*stretch {
+	v.swept.solidTo = v.from + v.skip
+	for from := v.from + v.skip; from <= v.window && !v.meter.Over(); from, stretch = v.swept.to, 4*stretch {
 		v.swept.to = min(from+stretch, v.window+1)
 		gaps, left := v.cut(q, lead, []delays{{from, v.swept.to}}), int64(0)
+		if lead == 0 && from == v.swept.solidTo {
+			v.swept.solidTo = v.swept.to
+			if len(gaps) > 0 {
+				v.swept.solidTo = gaps[0].from
+			}
+		}
 		for _, gap := range gaps {
 			left += gap.to - gap.from
 		}
