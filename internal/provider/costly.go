@@ -19,7 +19,7 @@ func (p *Provider) decideCommit(ctx context.Context, class replica.Class, c *ind
 	var local *index.Verdict
 	var failed error
 	first := p.index.Undoes(p.id, c) == index.UndoesNothing
-	v, err := p.decide(ctx, class, build, func(v *index.Verdict) bool {
+	v, err := p.decideRare(ctx, class, func() int64 { return index.RareWork(c) }, build, func(v *index.Verdict) bool {
 		// With a least delay, a full window's lists are not about the plan as asked.
 		if v.Outcome != index.Costly && (!v.WindowFull || c.From == 0) {
 			c.Resumed = c.Resumed && v.Outcome != index.Superseded

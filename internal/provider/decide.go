@@ -14,8 +14,13 @@ type attempt func(basis uint64, last *index.Verdict) (index.Command, error)
 
 // decide proposes commands until one gets a verdict that again does not reject.
 func (p *Provider) decide(ctx context.Context, class replica.Class, build attempt, again func(*index.Verdict) bool) (*index.Verdict, error) {
+	return p.decideRare(ctx, class, nil, build, again)
+}
+
+// decideRare is decide for commands that may have rare work.
+func (p *Provider) decideRare(ctx context.Context, class replica.Class, rare func() int64, build attempt, again func(*index.Verdict) bool) (*index.Verdict, error) {
 	v, proposed, err := attempts.Write[index.Verdict]{
-		Class: class,
+		Class: class, Rare: rare,
 		Build: func(basis uint64, last *index.Verdict) (attempts.Try, error) {
 			command, err := build(basis, last)
 			if err != nil {

@@ -67,6 +67,14 @@ func Computing(ctx context.Context) context.Context {
 	return t.Context
 }
 
+// Name is that of the request's operator, or "" for no ticket.
+func (t *Ticket) Name() string {
+	if t == nil {
+		return ""
+	}
+	return t.caller.Name
+}
+
 // Entered reports whether the request counts against a caller.
 func (t *Ticket) Entered() bool { return t != nil && t.operator != nil }
 

@@ -35,7 +35,7 @@ const (
 var (
 	ErrNeedsBasis = errors.New("nothing has changed; send the request again with the Airpact-Basis of this answer")
 	ErrTooLate    = errors.New("the request waited too long at this node; nothing was proposed, so try again")
-	ErrTooFast    = errors.New("this provider is writing as fast as the charter lets it; nothing was proposed, so try again shortly")
+	ErrTooFast    = errors.New("this provider is writing as fast as the pool lets it; nothing was proposed, so try again shortly")
 	ErrClosed     = errors.New("the client closed its side of the connection, as one does that has given up; " +
 		"nothing was proposed, so send the request again and keep the connection open")
 )
@@ -57,6 +57,7 @@ type Proposer struct {
 
 	past past
 	pace pace
+	rare rareLine
 }
 
 // Try is one command of a request.
@@ -81,6 +82,8 @@ type Ruling struct {
 // Write is a request whose commands give results of type *R.
 type Write[R any] struct {
 	Class replica.Class
+	// Rare, which may be nil, returns the index.RareWork of the next command, as far as it is known.
+	Rare func() int64
 	// Build makes a command on a basis. last is the result of the one before, or nil.
 	Build func(basis uint64, last *R) (Try, error)
 	Judge func(*R) Ruling
@@ -94,18 +97,23 @@ func (w Write[R]) Decide(ctx context.Context, p *Proposer) (result *R, proposed 
 	var ruling Ruling
 	for count := 1; ; count++ {
 		if result, err = w.propose(ctx, p, o, result, ruling.Seq); err != nil {
-			return nil, count > 1, err
+			return nil, proposed, err
 		}
 		ruling = w.Judge(result)
-		if ruling.Outcome != index.Superseded {
-			o.passed = ruling.Seq
+		switch {
+		case ruling.Outcome == index.TooFast && ruling.Seq == 0: // It could not pay its toll, and left no trace.
+			o.tried = 0
+		case ruling.Outcome == index.Superseded:
+			proposed = true
+		default:
+			o.passed, proposed = ruling.Seq, true
 		}
 		switch {
 		case !ruling.Again:
 			return result, true, nil
 		case count == Limit:
 			return nil, true, replica.ErrUnknown
-		case count >= eagerAttempts || ruling.Outcome == index.Deferred:
+		case count >= eagerAttempts || ruling.Outcome == index.Deferred || ruling.Outcome == index.TooFast:
 			Pause(ctx, RetryPause)
 		}
 		for ruling.Outcome == index.TooFast && p.Index.WritesLeft(p.Provider) == 0 && ctx.Err() == nil {
@@ -118,6 +126,11 @@ func (w Write[R]) Decide(ctx context.Context, p *Proposer) (result *R, proposed 
 func (w Write[R]) propose(ctx context.Context, p *Proposer, o *Origin, last *R, seen uint64) (*R, error) {
 	if err := p.Ready(); err != nil {
 		return nil, err
+	}
+	if w.Rare != nil {
+		if err := p.awaitRare(ctx, w.Rare()); err != nil {
+			return nil, err
+		}
 	}
 	if err := awaitShare(ctx); err != nil {
 		return nil, err

@@ -55,7 +55,7 @@ func Bench(ctx context.Context, config Config, target Target) (*Result, error) {
 		if err != nil {
 			return nil, err
 		}
-		defer r.close() //nolint:errcheck // The pool is about to be stopped.
+		defer r.close()
 		config.rogue, target.Providers = r, target.Providers[:last]
 	}
 	parts, err := meet(ctx, config, target.Meet)

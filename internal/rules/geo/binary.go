@@ -51,12 +51,13 @@ func readBits(b []byte) float64 { return math.Float64frombits(le.Uint64(b)) }
 
 // DecodePlan reads what AppendBinary wrote and checks it as NewPlan does. It keeps
 // no reference to data. An error is ErrEncoding or a *FieldError.
-func DecodePlan(data []byte) (*Plan, error) { return decode(data, false) }
+func DecodePlan(data []byte) (*Plan, error) { return (*Meter)(nil).Decode(data, false) }
 
 // DecodeArea is DecodePlan for a plan that NewArea made.
-func DecodeArea(data []byte) (*Plan, error) { return decode(data, true) }
+func DecodeArea(data []byte) (*Plan, error) { return (*Meter)(nil).Decode(data, true) }
 
-func decode(data []byte, area bool) (*Plan, error) {
+// Decode is DecodePlan or DecodeArea, but m first pays for the plan's RareWork, or the error is ErrOver.
+func (m *Meter) Decode(data []byte, area bool) (*Plan, error) {
 	if len(data) < planHeaderBytes || data[0] != binaryFormat {
 		return nil, ErrEncoding
 	}
@@ -79,7 +80,7 @@ func decode(data []byte, area bool) (*Plan, error) {
 	if len(data) != 0 || len(p.positions) != vertices {
 		return nil, ErrEncoding
 	}
-	return p.prepare(area)
+	return p.prepareAt(m, area)
 }
 
 // decodeVolume returns how many bytes it read, or zero if they are malformed.

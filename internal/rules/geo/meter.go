@@ -1,6 +1,9 @@
 package geo
 
-import "context"
+import (
+	"context"
+	"errors"
+)
 
 // Work is counted in units of about a nanosecond. These are the prices of geometry.
 const (
@@ -66,6 +69,26 @@ func (m *Meter) Over() bool { return m != nil && m.spent > m.limit }
 
 // Spent returns the work so far.
 func (m *Meter) Spent() int64 { return m.spent }
+
+// ErrOver means that a meter could not pay for reading a plan.
+var ErrOver = errors.New("geo: the plan is too costly to read now")
+
+// RareWork is the price of checking the plan's large outlines, which most plans lack.
+func (p *Plan) RareWork() (work int64) {
+	for i := 0; i < len(p.volumes) && p.vertices-len(p.volumes) >= treeCorners; i++ {
+		if corners := p.volumes[i].sent; corners > treeCorners {
+			work += sweepWork * int64(corners)
+		}
+	}
+	return work
+}
+
+func (d *draft) prepareAt(m *Meter, area bool) (*Plan, error) {
+	if !m.Spend(int(d.RareWork())) {
+		return nil, ErrOver
+	}
+	return d.prepare(area)
+}
 
 // outline is Plan.outline for an outline whose tests m pays for.
 func (m *Meter) outline(p *Plan, i int, r *room) outline {

@@ -28,12 +28,11 @@ func (p *Plan) AppendPacked(dst []byte) []byte {
 
 // UnpackPlan reads what AppendPacked wrote and checks it as NewPlan does. It keeps
 // no reference to data. An error is ErrEncoding or a *FieldError.
-func UnpackPlan(data []byte) (*Plan, error) { return unpack(data, false) }
+func UnpackPlan(data []byte) (*Plan, error) { return (*Meter)(nil).UnpackPlan(data, false) }
 
-// UnpackValidPlan is UnpackPlan for bytes that it is known to accept. It does not check small polygons again.
-func UnpackValidPlan(data []byte) (*Plan, error) { return unpack(data, true) }
-
-func unpack(data []byte, valid bool) (*Plan, error) {
+// UnpackPlan is the function of that name, but m first pays for the plan's RareWork, or the error is
+// ErrOver. With valid, the bytes are known to be accepted, and small polygons are not checked again.
+func (m *Meter) UnpackPlan(data []byte, valid bool) (*Plan, error) {
 	r := compact.Reader{Rest: data}
 	volumes, vertices := r.Uint(), r.Uint()
 	if r.Err() != nil || volumes > uint64(len(data)/leastVolumeBytes) || vertices > uint64(len(data)/2) {
@@ -62,5 +61,5 @@ func unpack(data []byte, valid bool) (*Plan, error) {
 	if r.Err() != nil || len(r.Rest) != 0 || len(p.positions) != int(vertices) {
 		return nil, ErrEncoding
 	}
-	return p.prepare(false)
+	return p.prepareAt(m, false)
 }

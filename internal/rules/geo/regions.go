@@ -57,6 +57,12 @@ func (r *Regions) Touches(ordinal int, p *Plan, i int) bool {
 	return r.areas[ordinal] != nil && OutlinesOverlap(p, i, r.areas[ordinal], 0)
 }
 
+// MayTouch is Touches at m's cost. Once m is over, it goes by the two outlines' boxes.
+func (r *Regions) MayTouch(ordinal int, p *Plan, i int, m *Meter) bool {
+	area := r.areas[ordinal]
+	return area != nil && area.Box(0).Meets(p.Box(i)) && (m.Over() || m.RecallOverlap(p, i, area, 0) || m.Over())
+}
+
 // At returns the id of the region that holds a position, or "".
 func (r *Regions) At(at LngLat) string {
 	if !at.Valid() {

@@ -13,6 +13,7 @@ type account struct {
 	id     string
 	watch  watch
 	budget budget
+	tolls  tolls
 	// debt is its recent writes, in millionths, as of the steady time debtAt.
 	debt, debtAt int64
 	// forgotten is the Cursor of the last tombstone dropped.

@@ -43,11 +43,16 @@ func (b *budget) fields(k *codec) {
 	}
 }
 
-func (b *budget) owed(steady int64) int64 { return max(0, b.drawn-min(steady-b.at, hour)*refillWork) }
+// owed takes what the budget gains in each microsecond.
+func (b *budget) owed(steady, refill int64) int64 {
+	return max(0, b.drawn-min(steady-b.at, hour)*refill)
+}
+
+func (b *budget) add(work, steady, refill int64) { *b = budget{b.owed(steady, refill) + work, steady} }
 
 // spareWork is what one command of party's may draw now.
 func (s *state) spareWork(party string, priority int) int64 {
-	spare := budgetWork - s.accounts[party].budget.owed(s.clock.steady)
+	spare := budgetWork - s.accounts[party].budget.owed(s.clock.steady, refillWork)
 	if priority > 0 {
 		spare += budgetWork
 	}
@@ -56,8 +61,8 @@ func (s *state) spareWork(party string, priority int) int64 {
 
 // draw changes nothing unless work is above zero.
 func (s *state) draw(party string, work int64) {
-	if b := &s.accounts[party].budget; work > 0 {
-		*b = budget{b.owed(s.clock.steady) + work, s.clock.steady}
+	if work > 0 {
+		s.accounts[party].budget.add(work, s.clock.steady, refillWork)
 	}
 }
 
@@ -68,6 +73,9 @@ func (s *state) metered(party string, priority int, free int64, job func(*geo.Me
 	m := geo.NewMeter(limit)
 	job(m)
 	s.draw(party, min(m.Spent(), limit)-free)
+	if m.Over() {
+		s.accounts[party].tolls.usual.add(overrunWork, s.clock.steady, usualRefill)
+	}
 	return !m.Over()
 }
 

@@ -40,6 +40,13 @@ func border(vertices int, side float64, start, end int64) geo.Volume {
 
 func (p pool) drawn(party string) int64 { return p.state.Load().accounts[party].budget.drawn }
 
+// forgive clears every toll, so that a test can fill the sky with no time passing.
+func (p pool) forgive() {
+	for _, a := range p.state.Load().accounts {
+		a.tolls = tolls{}
+	}
+}
+
 // thicket fills the pad's side with so many ragged layers that no flight there can be judged in line.
 func (p pool) thicket() {
 	for i := range 8 {
@@ -56,6 +63,7 @@ func TestLayersBesideABusyPadCostNobodyAnything(t *testing.T) {
 	awkward := p.file("a", flight("layers", layers(geo.MaxVolumes, false)...))
 	for i := range int64(10_000) {
 		p.file("b", flight(i, pad(i*minute, (i+1)*minute)))
+		p.forgive()
 	}
 	require.Zero(t, p.drawn("b"))
 	p.must(Done, "a", &Activate{ID: awkward.ID})
@@ -70,6 +78,7 @@ func TestALongBorderIsTestedOnce(t *testing.T) {
 	p := newPool(t)
 	for i := range int64(250) {
 		p.file("b", flight(i, border(600, -1, i*minute, (i+1)*minute)))
+		p.forgive()
 	}
 	p.file("a", flight("layers", slices.Repeat([]geo.Volume{border(600, 1, 0, 24*hour)}, 31)...))
 	p.file("b", flight("more", border(600, -1, 5*hour, 6*hour)))

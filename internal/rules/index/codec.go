@@ -4,6 +4,8 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+
+	"github.com/airpact/airpact/internal/rules/geo"
 )
 
 var errEncoding = errors.New("the encoding is damaged or of a newer format")
@@ -19,7 +21,9 @@ type codec struct {
 	legacy bool
 	// valid is set for reading a command that a sibling has applied: see hints.go.
 	valid bool
-	err   error
+	// bill is charged for what is read, and may be nil.
+	bill *Bill
+	err  error
 }
 
 func reader(data []byte) *codec { return &codec{buf: data, reading: true} }
@@ -29,6 +33,14 @@ func (k *codec) fail(err error) {
 		k.err = err
 	}
 	k.buf = nil
+}
+
+// rare returns the meter that pays for the rare parts of what is read, or nil.
+func (k *codec) rare() *geo.Meter {
+	if k.bill == nil {
+		return nil
+	}
+	return &k.bill.Rare
 }
 
 // finish returns the first error in reading, counting bytes left over as one.

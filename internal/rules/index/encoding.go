@@ -31,15 +31,15 @@ func Encode(c Command) []byte {
 }
 
 // Decode reads what Encode wrote, and keeps no reference to data.
-func Decode(data []byte) (Command, error) { return decode(data, false) }
+func Decode(data []byte) (Command, error) { return decode(data, false, nil) }
 
-func decode(data []byte, valid bool) (Command, error) {
+func decode(data []byte, valid bool, bill *Bill) (Command, error) {
 	if len(data) < 2 || (data[0] != Format && data[0] != legacyFormat) || int(data[1]) >= len(commandTypes) {
 		return nil, errEncoding
 	}
 	c := newCommand(int(data[1]))
 	k := reader(data[2:])
-	k.legacy, k.valid = data[0] == legacyFormat, valid
+	k.legacy, k.valid, k.bill = data[0] == legacyFormat, valid, bill
 	c.fields(k)
 	if err := k.finish(); err != nil {
 		return nil, err
@@ -73,7 +73,7 @@ func (c *Commit) fields(k *codec) {
 		k.flag(&c.LeavesDrone)
 		k.flag(&c.Trial)
 	}
-	list(k, &c.Key, MaxKey, func(t *Token) { k.array(t[:]) })
+	k.key(&c.Key)
 	k.plan(&c.Plan)
 	if !k.legacy {
 		number(k, &c.AnswerBy)
@@ -151,6 +151,13 @@ func (k *codec) trailing(v *uint64) {
 	}
 }
 
+func (k *codec) key(v *[]Token) {
+	if tokens, _ := binary.Varint(k.buf); k.reading && !k.rare().Spend(TokenWork*int(max(0, min(tokens, MaxKey)))) {
+		k.fail(geo.ErrOver)
+	}
+	list(k, v, MaxKey, func(t *Token) { k.array(t[:]) })
+}
+
 func (k *codec) closures(v *[]Closure) {
 	list(k, v, MaxClosures, func(c *Closure) {
 		number(k, &c.Start)
@@ -169,6 +176,8 @@ func document[T any](k *codec, v **T, maxBytes int) {
 	*v = new(T)
 	if text := k.blob(nil); len(text) > maxBytes {
 		k.fail(fmt.Errorf("the document is over %d bytes", maxBytes))
+	} else if !k.rare().Spend(documentWork + documentByteWork*len(text)) {
+		k.fail(geo.ErrOver)
 	} else if err := charter.Decode(text, *v); err != nil {
 		k.fail(err)
 	}
@@ -176,21 +185,25 @@ func document[T any](k *codec, v **T, maxBytes int) {
 
 // plan has a length of fixed width, so that it can be written in place.
 func (k *codec) plan(v **geo.Plan) {
-	read, write := geo.UnpackPlan, (*geo.Plan).AppendPacked
-	if k.legacy {
-		read, write = geo.DecodePlan, (*geo.Plan).AppendBinary
-	} else if k.valid {
-		read = geo.UnpackValidPlan
-	}
 	var size [4]byte
 	k.array(size[:])
 	if k.reading {
 		var err error
-		if *v, err = read(k.take(int(binary.LittleEndian.Uint32(size[:])))); err != nil {
+		if data := k.take(int(binary.LittleEndian.Uint32(size[:]))); k.legacy {
+			*v, err = k.rare().Decode(data, false)
+		} else {
+			*v, err = k.rare().UnpackPlan(data, k.valid)
+		}
+		if err != nil {
 			k.fail(err)
+		} else if k.bill != nil {
+			k.bill.AddPlan(*v)
 		}
 	} else if *v != nil {
-		at := len(k.buf)
+		at, write := len(k.buf), (*geo.Plan).AppendPacked
+		if k.legacy {
+			write = (*geo.Plan).AppendBinary
+		}
 		k.buf = write(*v, k.buf)
 		binary.LittleEndian.PutUint32(k.buf[at-len(size):], uint32(len(k.buf)-at))
 	}

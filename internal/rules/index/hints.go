@@ -14,13 +14,7 @@ func (v *Verdict) Alone() bool { return v.alone }
 
 // PrepareAlone is Prepare for a command whose verdict was Alone at another node.
 func (x *Index) PrepareAlone(party string, command []byte) any {
-	c, err := decode(command, true)
-	commit, ok := c.(*Commit)
-	if err != nil || !ok || command[0] != Format {
-		return x.Prepare(party, command)
-	}
-	commit.alone = true
-	return x.PrepareCommand(party, commit)
+	return x.readAhead(party, &Prepared{data: command, alone: len(command) > 0 && command[0] == Format})
 }
 
 // takeAlone gives a survey the result that its search would have.

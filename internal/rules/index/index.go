@@ -13,6 +13,7 @@ package index
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,6 +30,7 @@ type Index struct {
 	observers []*Observer
 	surveyed  atomic.Pointer[func(*Surveyed)]
 	echoes    sync.Map // of *echoes, by provider
+	forecasts sync.Map // of *forecast, by provider
 	// writing counts this node's own writes that are under way.
 	writing atomic.Int64
 }
@@ -68,25 +70,50 @@ type Prepared struct {
 	legacy, preparedInLegacy bool
 	// presumed is set if command came inside a Presuming.
 	presumed *presumption
+
+	// data is the command's bytes, if it came as such, and then bill is its toll. alone is as in hints.go.
+	data  []byte
+	bill  Bill
+	alone bool
 }
 
 // Prepare decodes a command from the provider party, and returns a *Prepared.
-// Any bytes will do: bad ones are Invalid when applied.
+// Any bytes will do: bad ones are Invalid when applied. They must not change until then.
 func (x *Index) Prepare(party string, command []byte) any {
-	c, err := Decode(command)
-	if err != nil {
-		return &Prepared{step: answer(because(Invalid, "%v", err))}
-	}
-	if command[0] == legacyFormat {
-		return x.PrepareLegacy(party, c)
-	}
-	return x.PrepareCommand(party, c)
+	return x.readAhead(party, &Prepared{data: command})
 }
 
-// PrepareCommand is Prepare for a typed command, which must not change afterwards.
+func (x *Index) readAhead(party string, p *Prepared) *Prepared {
+	p.bill.exempt = len(p.data) > 1 && int(p.data[1]) < len(commandTypes) && commandTypes[p.data[1]] == reflect.TypeFor[*Clock]()
+	x.ReadAhead(party, &p.bill, len(p.data), func() { x.read(party, p) })
+	return p
+}
+
+// read decodes and prepares p.data.
+func (x *Index) read(party string, p *Prepared) {
+	c, err := decode(p.data, p.alone, &p.bill)
+	if err != nil {
+		p.step = answer(because(Invalid, "%v", err))
+		return
+	}
+	switch c := c.(type) {
+	case *Commit:
+		c.alone = p.alone
+	case *Activate:
+		p.bill.usual += baseWork
+	}
+	p.legacy = p.data[0] == legacyFormat
+	x.prepare(party, c, p)
+}
+
+// PrepareCommand is Prepare for a typed command, which must not change afterwards. It pays no toll.
 func (x *Index) PrepareCommand(party string, c Command) *Prepared {
+	return x.prepare(party, c, new(Prepared))
+}
+
+func (x *Index) prepare(party string, c Command, p *Prepared) *Prepared {
 	s := x.state.Load()
-	p := &Prepared{command: c, preparedInLegacy: s.legacy.Load()}
+	p.command, p.preparedInLegacy = c, s.legacy.Load()
 	p.step = c.prepare(s, party)
 	if outer, ok := c.(*Presuming); ok {
 		p.command, p.presumed = outer.Command, &presumption{revokedKey(party), outer.Since}
@@ -101,10 +128,14 @@ func (x *Index) PrepareCommand(party string, c Command) *Prepared {
 
 // Apply applies a *Prepared from the same party, and returns a *Verdict.
 func (x *Index) Apply(party string, prepared any) any {
-	return x.ApplyPrepared(party, prepared.(*Prepared))
+	p := prepared.(*Prepared)
+	if v := x.Pay(party, &p.bill, len(p.data), func() { x.read(party, p) }); v != nil {
+		return v
+	}
+	return x.ApplyPrepared(party, p)
 }
 
-// ApplyPrepared is Apply with types.
+// ApplyPrepared is Apply with types, and with no toll.
 func (x *Index) ApplyPrepared(party string, p *Prepared) *Verdict {
 	x.ordered.Lock()
 	defer x.ordered.Unlock()
@@ -115,6 +146,9 @@ func (x *Index) ApplyPrepared(party string, p *Prepared) *Verdict {
 	v := s.judge(party, p)
 	v.Seq = s.seq
 	x.noteEchoes(party, p.key, p.command, v)
+	if s.clock.steady != s.shownSteady.Load() {
+		x.correctForecasts(s)
+	}
 	s.publish()
 	for _, change := range s.changes {
 		for _, o := range x.observers {
@@ -152,6 +186,7 @@ func (x *Index) install(s *state) {
 	x.ordered.Lock()
 	defer x.ordered.Unlock()
 	s.publish()
+	x.correctForecasts(s)
 	s.surveyed = &x.surveyed
 	for _, t := range s.tickets {
 		t.start(s, newShape(t.plan))

@@ -28,6 +28,9 @@ func (x *Index) WritesLeft(party string) int64 {
 	if r.members[party] == nil {
 		return 1 // The log says why not.
 	}
+	if x.forecastOf(party).usual.Load() >= usualDebt {
+		return 0
+	}
 	rate, nodes := r.quotas(party).WritesPerSecond, int64(len(r.members[party].Nodes))
 	owed := fromAccount(x, party, func(a *account) int64 { return a.owed(max(s.shownSteady.Load(), a.debtAt), rate) })
 	return ((writeBurst*rate-owed)/second + nodes - 1) / nodes

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/geo"
@@ -20,6 +21,8 @@ type rules struct {
 	members   map[string]*charter.Provider
 	regions   *geo.Regions
 	regionIDs []string // by ordinal
+	// legacy is the state's.
+	legacy *atomic.Bool
 }
 
 func newRules(c *charter.Charter, terms map[string][]Closure) (*rules, error) {
@@ -61,7 +64,9 @@ func (s *state) setRules(r *rules) {
 			s.accounts[id] = newAccount(id)
 		}
 	}
-	s.rules.Store(r)
+	own := *r
+	own.legacy = &s.legacy
+	s.rules.Store(&own)
 }
 
 // barring returns, sorted, the regions whose terms keep out party's plan.
@@ -76,14 +81,22 @@ func (r *rules) barring(party string, priority int, p *geo.Plan) []string {
 	return barring
 }
 
+// bars does work in proportion to the plan's size. A plan that is too intricate beside
+// the border for that is kept out wherever its boxes meet the region's.
 func (r *rules) bars(ordinal, priority int, p *geo.Plan) bool {
 	closures := r.terms[r.regionIDs[ordinal]]
+	var m *geo.Meter
 	for i := range p.Len() {
 		start, end := p.Times(i)
 		closed := slices.ContainsFunc(closures, func(c Closure) bool {
 			return priority < c.BelowPriority && c.Start < end && start < c.End
 		})
-		if closed && r.regions.Touches(ordinal, p, i) {
+		if closed && m == nil && r.legacy.Load() {
+			m = unmetered()
+		} else if closed && m == nil {
+			m = geo.NewMeter(2*freeWork(p) + 2*p.RareWork())
+		}
+		if closed && r.regions.MayTouch(ordinal, p, i, m) {
 			return true
 		}
 	}

@@ -78,6 +78,8 @@ func (s *state) accountFields(k *codec) map[string][]Closure {
 		a := s.accounts[*id]
 		a.watch.fields(k)
 		a.budget.fields(k)
+		a.tolls.usual.fields(k)
+		a.tolls.rare.fields(k)
 		number(k, &a.debt)
 		number(k, &a.debtAt)
 		number(k, &a.forgotten)

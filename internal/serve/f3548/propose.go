@@ -28,7 +28,7 @@ func (s *Server) decide(ctx context.Context, c *call, id index.ID, command *wire
 	command.Id, command.Manager, command.Nonce = id[:], c.caller.Subject, make([]byte, 16)
 	rand.Read(command.Nonce)
 	result, proposed, err := attempts.Write[registry.Result]{
-		Class: class, Judge: ruling,
+		Class: class, Judge: ruling, Rare: func() int64 { return c.rare },
 		Build: func(basis uint64, _ *registry.Result) (attempts.Try, error) {
 			command.Basis, command.AnswerBy = basis, s.proposer.AnswerBy()
 			return attempts.Try{
@@ -52,7 +52,9 @@ func (s *Server) decide(ctx context.Context, c *call, id index.ID, command *wire
 
 // ruling takes a command that passed the fence and must be tried again as deferred.
 func ruling(r *registry.Result) attempts.Ruling {
-	if r.Passed == 0 {
+	if r.Unpaid {
+		return attempts.Ruling{Again: true, Outcome: index.TooFast}
+	} else if r.Passed == 0 {
 		return attempts.Ruling{Again: r.Outcome == registry.Again, Outcome: index.Superseded}
 	}
 	return attempts.Ruling{Again: r.Outcome == registry.Again, Outcome: index.Deferred, Seq: r.Passed}

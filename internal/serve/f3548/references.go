@@ -116,10 +116,15 @@ func (s *Server) put(k kind) handler {
 		} else if err := c.decode(ctx, &in); err != nil {
 			return err
 		}
-		put, err := in.read(k, c.caller, s.now())
+		plan, err := readExtents(in.Extents, k, s.now())
 		if err != nil {
 			return err
 		}
+		put, err := in.read(k, plan, c.caller, s.now())
+		if err != nil {
+			return err
+		}
+		c.rare = plan.RareWork() + int64(index.TokenWork*len(in.Key))
 		class := replica.Ordinary
 		if k.constraint || put.GetPriority() > 0 || index.State(put.State) >= index.Nonconforming {
 			class = replica.Urgent
@@ -128,11 +133,8 @@ func (s *Server) put(k kind) handler {
 	}
 }
 
-func (in *referenceInput) read(k kind, caller *token.Caller, now time.Time) (*wire.PutReference, error) {
-	plan, err := readExtents(in.Extents, k, now)
-	if err != nil {
-		return nil, err
-	} else if err := checkURL("uss_base_url", in.URL); err != nil {
+func (in *referenceInput) read(k kind, plan *geo.Plan, caller *token.Caller, now time.Time) (*wire.PutReference, error) {
+	if err := checkURL("uss_base_url", in.URL); err != nil {
 		return nil, err
 	}
 	put := &wire.PutReference{Constraint: k.constraint, Plan: plan.AppendBinary(nil), Url: in.URL}

@@ -65,6 +65,8 @@ type Server struct {
 type call struct {
 	*api.Call
 	caller *token.Caller
+	// rare is the index.RareWork of its command.
+	rare int64
 }
 
 type route struct {

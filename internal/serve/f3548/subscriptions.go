@@ -73,6 +73,7 @@ func (s *Server) putSubscription(ctx context.Context, c *call) error {
 	} else if err := c.Wide(area.AreaKm2(0)); err != nil { // for the answer's search
 		return err
 	}
+	c.rare = area.RareWork()
 	put := &wire.PutSubscription{Area: area.AppendBinary(nil), Now: s.now().UnixMicro(), Url: in.URL, Intents: in.Intents, Constraints: in.Constraints}
 	command := &wire.Command{Version: c.version(), Action: &wire.Command_PutSubscription{PutSubscription: put}}
 	result, err := s.decide(ctx, c, id, command, replica.Ordinary)

@@ -63,9 +63,11 @@ func envelopeOf(p *geo.Plan, x extent) (*geo.Plan, error) {
 	if p.Len() == 1 {
 		return p, nil
 	}
-	volumes := p.Volumes()
-	for i := range volumes {
-		volumes[i] = x.stretch(volumes[i])
+	var volumes []geo.Volume
+	for i := range p.Len() {
+		if p.Leads(i) {
+			volumes = append(volumes, x.stretch(p.Volume(i)))
+		}
 	}
 	return geo.NewPlan(volumes)
 }

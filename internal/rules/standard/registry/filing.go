@@ -60,9 +60,12 @@ func (f *filing) check() *Result {
 
 func (f *filing) prepare() (err error) {
 	put := f.put
-	if f.plan, err = geo.DecodePlan(put.Plan); err != nil {
+	f.bill.Rare.Spend(index.TokenWork * len(put.Key) / len(index.Token{}))
+	if f.plan, err = f.bill.Rare.Decode(put.Plan, false); err != nil {
 		return err
 	}
+	f.bill.AddPlan(f.plan)
+	f.bill.AddPlan(f.plan) // for its envelope, and the check of its key
 	f.next = &Reference{Manager: f.Manager, URL: put.Url, Suffix: put.OvnSuffix, Revision: 1}
 	if err := f.next.setPlan(f.plan); err != nil {
 		return err

@@ -86,7 +86,21 @@ func (m *Machine) Prepare(party string, data []byte) any {
 	if len(data) == 0 || (data[0] != Format && data[0] != legacyFormat) {
 		return m.index.Prepare(party, data)
 	}
-	c := &command{Command: new(wire.Command), machine: m, party: party, legacy: data[0] == legacyFormat}
+	var bill index.Bill
+	var next step
+	read := func() { next = m.read(party, data, &bill) }
+	m.index.ReadAhead(party, &bill, len(data), read)
+	return step(func(s *state) *Result {
+		if v := m.index.Pay(party, &bill, len(data), read); v != nil {
+			return &Result{Outcome: Again, Reason: v.Reason, Unpaid: true}
+		}
+		return next(s)
+	})
+}
+
+// read decodes and prepares a standard command, and fills in its bill.
+func (m *Machine) read(party string, data []byte, bill *index.Bill) step {
+	c := &command{Command: new(wire.Command), machine: m, party: party, bill: bill, legacy: data[0] == legacyFormat}
 	if c.UnmarshalVT(data[1:]) != nil || len(c.Id) != len(c.id) || len(c.Nonce) != nonceBytes {
 		return answer(refuse(Invalid, "the command is damaged or of a newer format"))
 	}
@@ -126,6 +140,7 @@ type command struct {
 	machine *Machine
 	party   string
 	id      index.ID
+	bill    *index.Bill
 	// legacy is set if an earlier release wrote the command.
 	legacy bool
 }

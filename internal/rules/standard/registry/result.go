@@ -59,6 +59,8 @@ type Result struct {
 	Reason string
 	// Passed is the Seq at which the command passed the fence, or 0.
 	Passed uint64
+	// Unpaid says that it could not pay its toll: see index.Bill.
+	Unpaid bool
 	// One of the next three is what was written or deleted.
 	Reference    *Reference
 	Subscription *Subscription

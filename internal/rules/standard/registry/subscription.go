@@ -110,7 +110,7 @@ func (c *command) presentSubscription(s *state, absent Outcome) (*Subscription, 
 }
 
 func (c *command) putSubscription(put *wire.PutSubscription) step {
-	area, err := geo.DecodeArea(put.GetArea())
+	area, err := c.bill.Rare.Decode(put.GetArea(), true)
 	if err != nil {
 		return answer(refuse(Invalid, "%v", err))
 	} else if !put.Intents && !put.Constraints {

@@ -1,0 +1,158 @@
+package index
+
+import (
+	"sync/atomic"
+
+	"github.com/airpact/airpact/internal/rules/geo"
+)
+
+// A command costs every node some work before any rule has looked at it, and its free
+// search costs more. So each command pays a toll, whatever its kind and its verdict. The
+// toll is in a geo.Meter's units, and follows from the command's bytes alone.
+//
+// A provider has two accounts. The usual one pays for everything, and is far larger than
+// ordinary traffic needs. The rare one is small, and pays for the parts that ordinary
+// flights lack: large outlines, long keys and changes of the charter. A command that an
+// account cannot pay for is TooFast, and its costly parts are never read. Only a Clock
+// always passes, since accounts refill with pool time.
+//
+// Prepare reads a command ahead only while its provider seems able to pay. That guess
+// differs between nodes, but decides only when the reading is done.
+
+const (
+	// These are the prices of any command, of each of its bytes, and of reading a part of a plan.
+	commandWork, byteWork, readVolumeWork, readVertexWork = 10_000, 10, 1000, 100
+	// TokenWork is the rare price of a token in a key.
+	TokenWork = 100
+	// These are the rare prices of a change of the charter, and of each of its bytes.
+	documentWork, documentByteWork = 1_000_000, 100
+	// overrunWork is the usual price of a search that could not be finished in line, whose free work all waited for.
+	overrunWork = 6 * baseWork
+
+	// UsualRare is the most rare work that a command may have and leave the rare account alone.
+	UsualRare = 100_000
+	// RareRefill is what the rare account gains in each microsecond.
+	RareRefill = 120
+	// RareDebt is the debt at which it stops paying.
+	RareDebt = 16_000_000
+	// usualRefill and usualDebt are the same for the usual account: about 20,000 flights a second, and 0.3 s of them.
+	usualRefill, usualDebt = 4000, 1_200_000_000
+)
+
+// Bill is a command's toll, as far as the command has been read.
+type Bill struct {
+	// Rare is to be charged with each rare part before it is read. Once it is over, reading must stop.
+	Rare  geo.Meter
+	usual int64
+	// exempt is set for a Clock.
+	exempt bool
+	stage  billStage
+}
+
+type billStage uint8
+
+const (
+	unread billStage = iota
+	isRare           // reading stopped at UsualRare
+	wholly
+)
+
+// AddPlan charges for reading a plan, and for its free search.
+func (b *Bill) AddPlan(p *geo.Plan) {
+	b.usual += freeWork(p) + int64(readVolumeWork*p.Len()+readVertexWork*p.Vertices())
+}
+
+// advance reads a command of so many bytes again, as far as a limit on its rare work.
+func (b *Bill) advance(bytes int, limit int64, read func()) {
+	b.Rare, b.usual = *geo.NewMeter(limit), int64(commandWork+byteWork*bytes)
+	read()
+	if b.stage = wholly; b.Rare.Over() {
+		b.stage = isRare
+	}
+}
+
+func (b *Bill) isRare() bool { return b.Rare.Spent() > UsualRare }
+
+// tolls is what a provider owes.
+type tolls struct{ usual, rare budget }
+
+// forecast is this node's guess at a provider's debts, once the commands that it has read ahead are applied.
+type forecast struct{ usual, rare atomic.Int64 }
+
+func (x *Index) forecastOf(party string) *forecast {
+	f, known := x.forecasts.Load(party)
+	if !known {
+		f, _ = x.forecasts.LoadOrStore(party, new(forecast))
+	}
+	return f.(*forecast)
+}
+
+// correctForecasts follows each step of the steady time.
+func (x *Index) correctForecasts(s *state) {
+	for party, a := range s.accounts {
+		f := x.forecastOf(party)
+		f.usual.Store(a.tolls.usual.owed(s.clock.steady, usualRefill))
+		f.rare.Store(a.tolls.rare.owed(s.clock.steady, RareRefill))
+	}
+}
+
+// ReadAhead calls read, which decodes and prepares a command and fills in its bill, as
+// often and as far as party seems able to pay for. Pay does the rest. Any goroutine may call it.
+func (x *Index) ReadAhead(party string, b *Bill, bytes int, read func()) {
+	f, free := x.forecastOf(party), b.exempt || x.Legacy()
+	if !free && f.usual.Load() >= usualDebt {
+		return
+	}
+	b.advance(bytes, UsualRare, read)
+	if b.stage == isRare && (free || f.rare.Load() < RareDebt) {
+		expected := b.Rare.Spent() // It is counted at once, so that other goroutines see it.
+		f.rare.Add(expected)
+		b.advance(bytes, geo.Forever, read)
+		f.rare.Add(b.Rare.Spent() - expected)
+	}
+	f.usual.Add(b.usual)
+}
+
+// Pay finishes reading a command and charges party for it, or else returns the command's
+// verdict. Only the ordered step may call it. A refusal is charged too, so a provider
+// that never waits gets nothing through.
+func (x *Index) Pay(party string, b *Bill, bytes int, read func()) *Verdict {
+	x.ordered.Lock()
+	defer x.ordered.Unlock()
+	s := x.state.Load()
+	t, steady := new(tolls), s.clock.steady
+	if a := s.accounts[party]; a != nil && !s.legacy.Load() {
+		t = &a.tolls
+	}
+	if owed := t.usual.owed(steady, usualRefill); owed >= usualDebt && !b.exempt {
+		t.usual = budget{min(owed+baseWork, 2*usualDebt), steady}
+		x.forecastOf(party).usual.Store(t.usual.drawn)
+		return &Verdict{Outcome: TooFast, Reason: "the provider is sending more than its share of the pool's work: try again shortly"}
+	}
+	if b.stage == unread {
+		b.advance(bytes, UsualRare, read)
+	}
+	if b.isRare() && t.rare.owed(steady, RareRefill) >= RareDebt {
+		t.usual.add(int64(overrunWork+10*byteWork*bytes), steady, usualRefill)
+		return &Verdict{Outcome: TooFast, Reason: "the provider is sending more than its share of large outlines and keys: try again shortly"}
+	}
+	if b.stage == isRare {
+		b.advance(bytes, geo.Forever, read)
+	}
+	if b.isRare() {
+		t.rare.add(b.Rare.Spent(), steady, RareRefill)
+	}
+	t.usual.add(b.usual+b.Rare.Spent(), steady, usualRefill)
+	return nil
+}
+
+// RareWork is the rare part of a command's toll, as far as its plans and key make it.
+func RareWork(c Command) (work int64) {
+	if commit, ok := c.(*Commit); ok {
+		work = int64(TokenWork * len(commit.Key))
+		for n := range 1 + len(commit.Alternatives) {
+			work += commit.Offered(n).Plan.RareWork()
+		}
+	}
+	return work
+}
