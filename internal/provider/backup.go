@@ -44,7 +44,7 @@ func (p *Provider) Backup(ctx context.Context, c Caller, from string, w io.Write
 	_ = p.Fresh(briefly)
 	// Live flights come first, so one that closes meanwhile is among the tombstones, or else in the archive.
 	entries := map[string]*index.Entry{}
-	for _, e := range slices.Concat(p.liveFlights(), p.index.Tombstones(p.id, 0, math.MaxInt)) {
+	for _, e := range slices.Concat(p.live(p.owns), p.index.Tombstones(p.id, 0, math.MaxInt)) {
 		entries[entryPrefix+string(e.ID[:])] = e
 	}
 	extra := make([]book.Put, 0, len(entries))

@@ -114,7 +114,7 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 	if a.saved.Wait(ctx) != nil {
 		return nil, false, unknownOutcome()
 	}
-	f, err = t.tell(ctx, p.withPass(p.afterVerdict(flight, v)))
+	f, err = p.afterVerdict(ctx, t, flight, v)
 	return f, v.Outcome == index.Created, err
 }
 
@@ -138,7 +138,7 @@ func (a *filing) verdict(ctx context.Context) (*index.Verdict, error) {
 		}
 		key, err := a.p.index.Reader(ctx).Key(&a.commit)
 		if err != nil {
-			return nil, errTooLong
+			return nil, ErrTooLong
 		}
 		a.commit.Key = key
 		a.p.markLeaving(&a.commit)

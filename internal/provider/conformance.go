@@ -172,7 +172,11 @@ func (p *Provider) Declare(ctx context.Context, c Caller, flight string, state i
 	if err != nil {
 		return nil, err
 	}
-	f := p.describe(flight, e, p.index.Standing(e))
+	standing, err := p.index.Reader(ctx).Standing(e)
+	if err != nil {
+		return nil, unknownOutcome()
+	}
+	f := p.describe(flight, e, standing)
 	return f, telling{history, p.undoneNews(e.ID)}.assure(ctx, f)
 }
 

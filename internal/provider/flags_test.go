@@ -153,3 +153,17 @@ func TestCharterChanges(t *testing.T) {
 		require.EqualValues(w, 3, updated.Version)
 	})
 }
+
+func TestFlagsAreToldAlthoughTheirSearchIsSlow(t *testing.T) {
+	provider.MissEveryDeadline(t)
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		mine := w.watch(a, operator)
+		w.file(a, operator, "f", w.request(0.01))
+		e := w.outrank(w.Node("bravo-1"), 0.01)
+		require.Equal(w, []index.ID{e.Entry.ID}, ids(w.news(mine).Flags))
+		w.cancel(w.Node("bravo-1"), emergency, "e")
+		w.wait(250 * time.Millisecond)
+		require.Empty(w, w.news(mine).Flags)
+	})
+}

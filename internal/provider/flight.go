@@ -49,11 +49,15 @@ func (p *Provider) describe(flight string, e *index.Entry, standing index.Standi
 	return f
 }
 
-func (p *Provider) afterVerdict(flight string, v *index.Verdict) *Flight {
+// afterVerdict tells of a flight that has been cleared or activated.
+func (p *Provider) afterVerdict(ctx context.Context, t telling, flight string, v *index.Verdict) (_ *Flight, err error) {
+	standing := v.Standing
 	if v.Outcome == index.Repeated {
-		return p.describe(flight, v.Entry, p.index.Standing(v.Entry))
+		if standing, err = p.index.Reader(ctx).Standing(v.Entry); err != nil {
+			return nil, unknownOutcome()
+		}
 	}
-	return p.describe(flight, v.Entry, v.Standing)
+	return t.tell(ctx, p.withPass(p.describe(flight, v.Entry, standing)))
 }
 
 func (p *Provider) withPass(f *Flight) *Flight {
@@ -151,7 +155,7 @@ func (p *Provider) Activate(ctx context.Context, c Caller, flight, token string)
 	if !v.Outcome.OK() {
 		return nil, p.activationRefusal(ctx, v)
 	}
-	return t.tell(ctx, p.withPass(p.afterVerdict(flight, v)))
+	return p.afterVerdict(ctx, t, flight, v)
 }
 
 // orderFlight is order for one's own flight. One that the index has forgotten

@@ -14,6 +14,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/airpact/airpact/client"
@@ -48,7 +49,8 @@ func (h holding) share() share { return h.live.atLeast(h.asked) }
 
 // holdings is safe for concurrent use.
 type holdings struct {
-	stale staleFlights
+	stale     staleFlights
+	subjectOf atomic.Pointer[func(index.ID) string]
 
 	mu sync.Mutex
 	// byOperator is always the sum of the shares in flights.
@@ -134,7 +136,7 @@ func (s *staleFlights) take() (ids []index.ID, all bool) {
 // countHoldings keeps the count until ctx ends and stop has been called.
 func (p *Provider) countHoldings(ctx context.Context) (stop func()) {
 	h := &p.holdings
-	h.flights, h.byOperator, h.stale.owns = map[index.ID]holding{}, map[string]share{}, p.owns
+	h.flights, h.byOperator, h.stale.owns = map[index.ID]holding{}, map[string]share{}, p.counts
 	unobserve := p.index.Observe(&h.stale)
 	unwatch := p.records.WatchNames(h.stale.name, h.stale.addAll)
 	p.every(ctx, recountInterval, func() { p.withHoldings(func(*holdings) {}) })
@@ -149,15 +151,23 @@ func (p *Provider) withHoldings(use func(*holdings)) {
 	ids, all := h.stale.take()
 	if all {
 		ids = slices.AppendSeq(ids, maps.Keys(h.flights))
-		for _, e := range p.liveFlights() {
+		for _, e := range p.live(p.counts) {
 			ids = append(ids, e.ID)
 		}
 	}
 	for _, id := range ids {
 		flight := h.flights[id]
 		flight.live = share{}
-		if e := p.index.Get(id); e != nil && p.owns(e) && !e.State.Closed() {
+		e := p.index.Get(id)
+		if e != nil && p.counts(e) && !e.State.Closed() {
 			flight.live = share{1, e.HeldM2Hours()}
+		}
+		if flight.live.flights > 0 && e.Source == index.FromStandard {
+			name := h.nameOfIntent(id)
+			if name == "" { // Its command is still being applied.
+				h.stale.add(id)
+			}
+			flight.operator = cmp.Or(name, flight.operator)
 		}
 		if flight.operator == "" {
 			flight.operator = h.stale.operatorOf(id)
@@ -172,11 +182,11 @@ func (p *Provider) withHoldings(use func(*holdings)) {
 	use(h)
 }
 
-// liveFlights returns the provider's flights that are in the local index's sky, by id.
-func (p *Provider) liveFlights() (flights []*index.Entry) {
+// live returns the wanted entries that are in the local index's sky, by id.
+func (p *Provider) live(wanted func(*index.Entry) bool) (flights []*index.Entry) {
 	entries, _ := p.index.All()
 	for e := range entries {
-		if p.owns(e) {
+		if wanted(e) {
 			flights = append(flights, e)
 		}
 	}

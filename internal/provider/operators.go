@@ -26,7 +26,7 @@ const builtInOperator, builtInEmergency, builtInProvider = "@operator", "@emerge
 var builtInOperators = []string{builtInOperator, builtInEmergency, builtInProvider}
 
 func checkOperator(name string) error {
-	if slices.Contains(builtInOperators, name) {
+	if slices.Contains(builtInOperators, name) || isSubject(name) {
 		return nil
 	}
 	return CheckName("operator", name)
@@ -45,6 +45,8 @@ func (p *Provider) localOperator(name string) (client.Operator, error) {
 	usual := DefaultLimits
 	if slices.Contains(builtInOperators, name) {
 		usual = client.Limits{}
+	} else if isSubject(name) { // The standard has its own limits on the rest.
+		usual = client.Limits{HeldKm2Hours: usual.HeldKm2Hours}
 	}
 	return client.Operator{Name: name, Suspended: set.Suspended, Chosen: set.Limits, Limits: client.Limits{
 		HeldKm2Hours:      cmp.Or(set.Limits.HeldKm2Hours, usual.HeldKm2Hours),
@@ -167,7 +169,7 @@ func (p *Provider) mayBook(ctx context.Context, c Caller, id index.ID) error {
 	if err := p.Fresh(ctx); err != nil {
 		return err
 	}
-	if e := p.index.Get(id); e != nil && p.owns(e) && e.State.Flying() {
+	if e := p.index.Get(id); e != nil && p.counts(e) && e.State.Flying() {
 		return nil
 	}
 	return failure(http.StatusForbidden, "suspended",

@@ -43,7 +43,7 @@ func (p *Provider) Whose(ctx context.Context, c Caller, id index.ID) (*Owned, er
 		return nil, unavailable(theBook, err)
 	}
 	record = cmp.Or(record, &records.Record{})
-	flight, err := p.withDetails(record.Flight, e)
+	flight, err := p.withDetails(ctx, record.Flight, e)
 	if err == nil {
 		flight, err = t.tellRead(ctx, flight)
 	}

@@ -101,12 +101,16 @@ func isFlightOf(provider string, e *index.Entry) bool {
 	return e.Owner == provider && e.Source == index.FromFlight && e.Kind == index.Reservation
 }
 
-func (p *Provider) withDetails(flight string, e *index.Entry) (*Flight, error) {
+func (p *Provider) withDetails(ctx context.Context, flight string, e *index.Entry) (*Flight, error) {
 	record, err := p.records.Version(e.ID, e.Fingerprint)
 	if err != nil {
 		return nil, unavailable(theBook, err)
 	}
-	f := p.describe(flight, e, p.index.Standing(e))
+	standing, err := p.index.Reader(ctx).Standing(e)
+	if err != nil {
+		return nil, ErrTooLong
+	}
+	f := p.describe(flight, e, standing)
 	if f.DetailsMissing = record == nil; record != nil {
 		f.Details = record.Details
 	}
@@ -115,14 +119,14 @@ func (p *Provider) withDetails(flight string, e *index.Entry) (*Flight, error) {
 
 // withFreshDetails says that details are missing only behind a book barrier.
 func (p *Provider) withFreshDetails(ctx context.Context, flight string, e *index.Entry) (*Flight, error) {
-	f, err := p.withDetails(flight, e)
+	f, err := p.withDetails(ctx, flight, e)
 	if err != nil || !f.DetailsMissing {
 		return f, err
 	}
 	if err := p.freshBook(ctx); err != nil {
 		return nil, err
 	}
-	return p.withDetails(flight, e)
+	return p.withDetails(ctx, flight, e)
 }
 
 // Listing selects a page of the caller's flights.

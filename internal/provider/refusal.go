@@ -17,7 +17,8 @@ import (
 // adviceTime is the longest that a refusal waits for its earliest delay, which it can do without.
 const adviceTime = time.Second
 
-var errTooLong = failure(http.StatusTooManyRequests, "overloaded", "the search did not finish in time: try again, or ask for less")
+// ErrTooLong is the answer to a request whose search met its deadline, and that has changed nothing.
+var ErrTooLong = failure(http.StatusTooManyRequests, "overloaded", "the search did not finish in time: try again, or ask for less")
 
 // Obstacles is what stands in a plan's way. Its lists are whole.
 type Obstacles struct {
@@ -75,7 +76,7 @@ func (p *Provider) dryRun(ctx context.Context, commit *index.Commit) (*index.Ver
 	}
 	v, err := p.index.Reader(ctx).Check(p.id, commit)
 	if err != nil {
-		return nil, errTooLong
+		return nil, ErrTooLong
 	}
 	if v.Outcome != index.Done && v.Outcome != index.Refused {
 		return nil, p.refusal(ctx, v, commit, nil)

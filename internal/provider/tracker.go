@@ -107,6 +107,7 @@ type tracker struct {
 	closed map[index.ID]*index.Entry
 	// charter is the version that the watches' legs follow.
 	charter uint64
+	slow    slowSearches
 }
 
 func newTracker(p *Provider) *tracker {
@@ -117,6 +118,7 @@ func newTracker(p *Provider) *tracker {
 }
 
 func (t *tracker) run(ctx context.Context) {
+	t.slow.ctx, t.slow.flags = ctx, map[index.ID]*slowFlags{}
 	nap := time.NewTimer(0)
 	defer nap.Stop()
 	for {
@@ -193,25 +195,21 @@ func (t *tracker) notice(c index.Change) {
 	}
 }
 
-// underneath marks the own flights that e flags, or flagged.
-func (t *tracker) underneath(e *index.Entry) {
-	if !mayFlag(e) {
-		return
-	}
-	for _, other := range t.p.index.Overlapping(e) {
-		if t.p.owns(other) {
-			t.stale[other.ID] = struct{}{}
-		}
-	}
-}
-
 // tell waits while the index is being rebuilt, since it then passes through old states.
 func (t *tracker) tell() {
-	if len(t.stale) == 0 || t.p.log.Available() != nil {
+	if len(t.stale)+len(t.slow.flags) == 0 || t.p.log.Available() != nil {
 		return
 	}
+	for id, search := range t.slow.flags {
+		if search.done.Load() {
+			delete(t.slow.flags, id)
+			if !t.tellOf(id, search) {
+				t.stale[id] = struct{}{}
+			}
+		}
+	}
 	for id := range t.stale {
-		if t.tellOf(id) {
+		if t.slow.flags[id] == nil && t.tellOf(id, nil) {
 			delete(t.stale, id)
 		}
 	}
@@ -219,14 +217,17 @@ func (t *tracker) tell() {
 }
 
 // tellOf returns false if the book does not yet say whose flight it is, or how it closed.
-func (t *tracker) tellOf(id index.ID) bool {
+func (t *tracker) tellOf(id index.ID, finished *slowFlags) bool {
 	p := t.p
 	s, told := p.news.latest(id)
 	undone := p.undoneNews(id)
 	news := News{Flight: s.Flight, Entry: p.index.Get(id)}
 	switch {
 	case news.Entry != nil && p.owns(news.Entry):
-		news.Flags = p.index.Standing(news.Entry).Flags
+		var known bool
+		if news.Flags, known = t.flagsOf(news.Entry, finished); !known {
+			return true // It is looked at again once they are found.
+		}
 	case told || undone != nil:
 		if news.Entry = t.closed[id]; news.Entry == nil {
 			news.Entry, _ = p.records.Archived(id) // A book that cannot be read is asked again.

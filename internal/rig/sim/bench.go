@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/airpact/airpact/client"
@@ -50,13 +51,14 @@ func Bench(ctx context.Context, config Config, target Target) (*Result, error) {
 	if config.Scenario == "f3548" {
 		return benchStandard(ctx, config, target)
 	}
-	if last := len(target.Providers) - 1; config.Case == dishonest || config.Case == dishonestLeader {
-		r, err := goRogue(ctx, target.Local, target.Providers[last].ID, config.Case == dishonestLeader)
+	if config.Case == dishonest || config.Case == dishonestLeader {
+		r, err := goRogue(ctx, target.Local, config.Case == dishonestLeader)
 		if err != nil {
 			return nil, err
 		}
 		defer r.close()
-		config.rogue, target.Providers = r, target.Providers[:last]
+		config.rogue = r
+		target.Providers = slices.DeleteFunc(slices.Clone(target.Providers), func(p client.PoolProvider) bool { return p.ID == r.provider })
 	}
 	parts, err := meet(ctx, config, target.Meet)
 	if err != nil {

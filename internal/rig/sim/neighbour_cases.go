@@ -26,7 +26,7 @@ type Case struct {
 	limited bool
 }
 
-// In these cases the last provider's node is a rogue, and that provider gets no ordinary traffic.
+// In these cases one provider's node is a rogue, and that provider gets no ordinary traffic.
 const dishonest, dishonestLeader = "dishonest", "dishonest-leader"
 
 // Cases lists what the scenario neighbours runs.

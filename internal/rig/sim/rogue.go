@@ -29,19 +29,17 @@ type rogue struct {
 	sent     atomic.Int64
 }
 
-// goRogue kills a provider's nodes, and takes the place of its seat. It restarts
+// goRogue kills the nodes of the leader's provider, and takes the place of its seat. It restarts
 // leaders until it leads or does not, as asked. The caller closes it.
-func goRogue(ctx context.Context, local *pool.Pool, provider string, leads bool) (*rogue, error) {
-	nodes := local.NodesOf(provider)
-	seat := nodes[0]
-	for _, n := range nodes {
-		if votes(ctx, n) {
-			seat = n
-		}
+func goRogue(ctx context.Context, local *pool.Pool, leads bool) (*rogue, error) {
+	seat := local.Leader(ctx) // Seats stand in a fixed order, so the lead comes back to it soonest.
+	if seat == nil {
+		return nil, errors.New("the pool has no leader")
 	}
+	nodes := local.NodesOf(seat.Provider)
 	each(nodes, (*pool.Node).Pause) // No sibling may see the seat die, and claim it.
 	each(nodes, (*pool.Node).Kill)
-	r := &rogue{provider: provider}
+	r := &rogue{provider: seat.Provider}
 	if err := r.open(seat.Dir); err != nil {
 		return nil, err
 	}

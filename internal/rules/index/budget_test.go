@@ -153,6 +153,10 @@ func TestAReadStopsAtItsDeadline(t *testing.T) {
 	_, err := r.Check("a", flight("f", pad(0, 8*hour)))
 	require.ErrorIs(t, err, context.Canceled)
 	require.Less(t, r.Cost(), time.Millisecond)
+	for _, radiusM := range []float64{1, 30_000} { // The second has too many candidates, and takes a scan.
+		area := plan(disc(1044.6, 1044.6, radiusM, 0, hour*int64(min(8, radiusM))))
+		require.ErrorIs(t, p.QueryInto(ctx, new(Page), area, ID{}, math.MaxInt), context.Canceled)
+	}
 }
 
 // costlyCommit draws plans whose costs lie on both sides of every limit.

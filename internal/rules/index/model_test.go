@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -144,7 +145,10 @@ func (m model) checkQuery(t require.TestingT, p pool, area *geo.Plan) {
 		}
 		want = append(want, match)
 	}
-	for _, query := range []func(*geo.Plan, ID, int) Page{p.Query, p.state.Load().scan} {
+	scan := func(area *geo.Plan, after ID, most int) Page {
+		return p.state.Load().scan(area, after, most, &patience{ctx: context.Background()})
+	}
+	for _, query := range []func(*geo.Plan, ID, int) Page{p.Query, scan} {
 		page := query(area, ID{}, 2)
 		got := page.Matches
 		for page.Next != (ID{}) {
@@ -220,7 +224,7 @@ func TestPrepareReadsAndSnapshotsRunBesideApply(t *testing.T) {
 			c := g.commit("a", idOf(1), nil)
 			second.Check("a", c)
 			second.Query(c.Plan, ID{}, 10)
-			second.state.Load().scan(c.Plan, ID{}, 10)
+			second.state.Load().scan(c.Plan, ID{}, 10, &patience{ctx: context.Background()})
 			second.snapshot()
 		}
 	})

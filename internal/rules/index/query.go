@@ -2,6 +2,7 @@ package index
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"slices"
 
@@ -33,7 +34,7 @@ type Page struct {
 // volume of area. A page ends once it holds maxVolumes. An entry that overlaps
 // the area for as long as the pages are being read is on exactly one of them.
 func (x *Index) Query(area *geo.Plan, after ID, maxVolumes int) (page Page) {
-	x.QueryInto(&page, area, after, maxVolumes)
+	_ = x.QueryInto(context.Background(), &page, area, after, maxVolumes) // It has no deadline to miss.
 	return page
 }
 
@@ -44,15 +45,19 @@ func (p *Page) Clear() {
 }
 
 // QueryInto is Query in the memory of an earlier page, which it overwrites.
-func (x *Index) QueryInto(page *Page, area *geo.Plan, after ID, maxVolumes int) {
+// It stops soon after ctx ends, with ctx's error, and the page is then of no use.
+func (x *Index) QueryInto(ctx context.Context, page *Page, area *geo.Plan, after ID, maxVolumes int) error {
 	page.Clear()
 	s := x.state.Load()
 	q := s.searcher()
 	defer q.release()
-	at, ok := q.within(area)
-	if !ok {
-		*page = s.scan(area, after, maxVolumes)
-		return
+	d := patience{ctx: ctx, each: area.Vertices()}
+	at, ok := q.within(area, &d)
+	if !ok && d.err == nil {
+		*page = s.scan(area, after, maxVolumes, &d)
+	}
+	if !ok || d.err != nil {
+		return d.err
 	}
 	found := slices.DeleteFunc(q.seen, func(f sighting) bool { return f.entry.Kind == claim || !idLess(after, f.entry.ID) })
 	slices.SortFunc(found, func(a, b sighting) int {
@@ -70,6 +75,23 @@ func (x *Index) QueryInto(page *Page, area *geo.Plan, after ID, maxVolumes int) 
 			break
 		}
 	}
+	return nil
+}
+
+// patience looks at a query's context once in so many vertices, which a small query never reaches.
+type patience struct {
+	ctx            context.Context //nolint:containedctx // It lasts for one call.
+	each, vertices int
+	err            error
+}
+
+// allows reports whether the query may test its area against a volume of p.
+func (d *patience) allows(p *geo.Plan) bool {
+	const lookEvery = 20_000
+	if d.vertices += d.each + p.Vertices(); d.vertices >= lookEvery && d.err == nil {
+		d.vertices, d.err = 0, d.ctx.Err()
+	}
+	return d.err == nil
 }
 
 type sighting struct {
@@ -79,7 +101,7 @@ type sighting struct {
 }
 
 // within fills q.seen with the volumes that overlap an area at one moment, unless the area is too busy.
-func (q *searcher) within(area *geo.Plan) (at Position, ok bool) {
+func (q *searcher) within(area *geo.Plan, d *patience) (at Position, ok bool) {
 	s := q.s
 	b, mark := space.BoundsOf(area, 0), s.sky.mark.Load()
 	if !q.gather(area) {
@@ -88,7 +110,9 @@ func (q *searcher) within(area *geo.Plan) (at Position, ok bool) {
 	readAhead(q.found)
 	if len(q.found) > 0 {
 		rough := geo.NewRough(area)
-		q.found = slices.DeleteFunc(q.found, func(c candidate) bool { return c.slot.born > mark || !rough.Overlaps(c.slot.plan, c.volume) })
+		q.found = slices.DeleteFunc(q.found, func(c candidate) bool {
+			return c.slot.born > mark || !d.allows(c.slot.plan) || !rough.Overlaps(c.slot.plan, c.volume)
+		})
 	}
 	for range 3 {
 		var room [16]arrival
@@ -98,7 +122,7 @@ func (q *searcher) within(area *geo.Plan) (at Position, ok bool) {
 		}
 		for _, a := range arrivals {
 			for i := range a.slot.plan.Len() {
-				if geo.Overlap(area, 0, a.slot.plan, i) {
+				if d.allows(a.slot.plan) && geo.Overlap(area, 0, a.slot.plan, i) {
 					q.found = append(q.found, candidate{a.slot, i})
 				}
 			}
@@ -155,7 +179,7 @@ func (q *searcher) sight(then moment) bool {
 }
 
 // scan answers a wide query from a frozen copy, in the order of the page, with no lock.
-func (s *state) scan(area *geo.Plan, after ID, maxVolumes int) (page Page) {
+func (s *state) scan(area *geo.Plan, after ID, maxVolumes int, d *patience) (page Page) {
 	frozen, at := s.frozen()
 	page.Position = at
 	start, end := area.Times(0)
@@ -168,7 +192,7 @@ func (s *state) scan(area *geo.Plan, after ID, maxVolumes int) (page Page) {
 			return true
 		}
 		for i := range plan.Len() {
-			if geo.Overlap(area, 0, plan, i) && !page.add(r.entry, i, maxVolumes) {
+			if !d.allows(plan) || geo.Overlap(area, 0, plan, i) && !page.add(r.entry, i, maxVolumes) {
 				return false
 			}
 		}

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/rules/geo"
 )
 
 func TestLargeOutlinesAreNotReadBeyondTheirShare(t *testing.T) {
@@ -66,4 +68,14 @@ func TestATollDoesNotDependOnWhenItsCommandIsRead(t *testing.T) {
 		require.Equal(t, first.(*Verdict).Outcome, second.(*Verdict).Outcome)
 		require.Equal(t, early.state.Load().accounts["d"].tolls, late.state.Load().accounts["d"].tolls)
 	}
+}
+
+func TestAComparisonThatIsCutShortKeepsAPlanOutOfAClosedRegion(t *testing.T) {
+	corner := []geo.LngLat{at(0, 0), at(1000, 0), at(0, 1000)}
+	regions, err := geo.NewRegions([]geo.Region{{ID: "r", Polygon: corner}})
+	require.NoError(t, err)
+	beside, far := plan(disc(900, 900, 30, 0, hour)), plan(disc(2000, 900, 30, 0, hour))
+	require.False(t, regions.MayTouch(0, beside, 0, geo.NewMeter(freeWork(beside))))
+	require.True(t, regions.MayTouch(0, beside, 0, geo.NewMeter(0)))
+	require.False(t, regions.MayTouch(0, far, 0, geo.NewMeter(0)))
 }

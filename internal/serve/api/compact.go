@@ -75,8 +75,11 @@ func (s *Server) queryMany(ctx context.Context, c *Call) error {
 			continue
 		}
 		c.ticket.Yield()
-		s.config.Index.QueryInto(found, area, index.ID{}, pageVolumes)
-		c.writeCompactPage(feed.After(found.Position), found)
+		if s.config.Index.QueryInto(ctx, found, area, index.ID{}, pageVolumes) == nil {
+			c.writeCompactPage(feed.After(found.Position), found)
+		} else {
+			c.out = compact.AppendText(c.out, "")
+		}
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/feed"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -74,7 +75,9 @@ func (s *Server) query(ctx context.Context, c *Call) error {
 	}
 	found := foundPages.Get().(*index.Page)
 	defer returnPage(found)
-	s.config.Index.QueryInto(found, area, page.after, pageVolumes)
+	if s.config.Index.QueryInto(ctx, found, area, page.after, pageVolumes) != nil {
+		return provider.ErrTooLong
+	}
 	if first {
 		page.cursor = feed.After(found.Position)
 	}

@@ -126,7 +126,7 @@ func (l *learner) study(ctx context.Context, r *registry.Reference, p *pupil) st
 		if result, err = l.record(ctx, r, priority); err != nil {
 			continue
 		}
-		return l.judge(r, result)
+		return l.judge(ctx, r, result)
 	}
 	l.Logger.Warn("an intent's priority could not be learned, so nothing can outrank it", "intent", r.ID, "manager", r.Manager, "error", err)
 	return "failed"
@@ -190,14 +190,14 @@ func (l *learner) record(ctx context.Context, r *registry.Reference, priority ui
 	ctx, cancel := context.WithTimeout(ctx, callWait)
 	defer cancel()
 	answer, err := pending.Wait(ctx)
-	if result, ok := answer.(*registry.Result); ok {
+	if result, ok := answer.(*registry.Result); ok && !result.Unpaid {
 		return result, nil
 	}
 	return nil, errors.Join(replica.ErrUnknown, err)
 }
 
 // judge returns the outcome of a command, and flags an intent that went over a reservation which it does not outrank.
-func (l *learner) judge(r *registry.Reference, result *registry.Result) string {
+func (l *learner) judge(ctx context.Context, r *registry.Reference, result *registry.Result) string {
 	if result.Outcome == registry.Forbidden {
 		l.Logger.Warn("an intent's priority was refused, so nothing can outrank it", "intent", r.ID, "manager", r.Manager, "reason", result.Reason)
 		return "failed"
@@ -205,7 +205,10 @@ func (l *learner) judge(r *registry.Reference, result *registry.Result) string {
 		return "replaced"
 	}
 	if e := result.Reference.Entry; e.Shared {
-		for _, other := range l.Registry.Index().Overlapping(e) {
+		ctx, cancel := context.WithTimeout(ctx, callWait)
+		defer cancel()
+		others, _ := l.Registry.Index().Reader(ctx).Overlapping(e) // Only a warning depends on them.
+		for _, other := range others {
 			if other.Kind == index.Reservation && !other.Undeclared && other.Priority >= e.Priority {
 				l.Logger.Warn("an intent overlaps a reservation that it does not outrank, and must move",
 					"intent", r.ID, "manager", r.Manager, "priority", e.Priority, "reservation", other.ID)

@@ -11,6 +11,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/airpact/airpact/internal/base/admission"
+	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/geo"
@@ -66,9 +67,11 @@ func (s *Server) get(k kind) handler {
 	}
 }
 
-func (s *Server) search(area *geo.Plan, k kind) ([]*registry.Reference, error) {
-	found, err := s.Registry.Search(area, k.constraint)
-	if len(found) > registry.MaxResults {
+func (s *Server) search(ctx context.Context, area *geo.Plan, k kind) ([]*registry.Reference, error) {
+	found, err := s.Registry.Search(ctx, area, k.constraint)
+	if err != nil && ctx.Err() != nil {
+		return nil, provider.ErrTooLong
+	} else if len(found) > registry.MaxResults {
 		return nil, errTooMany
 	}
 	return found, err
@@ -82,7 +85,7 @@ func (s *Server) query(k kind) handler {
 		if err != nil {
 			return err
 		}
-		found, err := s.search(area, k)
+		found, err := s.search(ctx, area, k)
 		if err == nil {
 			c.Append(http.StatusOK, func(dst []byte) []byte {
 				return append(appendList(append(dst, `{"`+k.name+`_references":`...), found, s.view(c.caller).appendReference), '}')
@@ -125,6 +128,13 @@ func (s *Server) put(k kind) handler {
 			return err
 		}
 		c.rare = plan.RareWork() + int64(index.TokenWork*len(in.Key))
+		if !k.constraint && index.State(put.State) < index.Nonconforming && s.Subjects != nil {
+			release, err := s.Subjects.HoldIntent(ctx, c.caller.Subject, id, int(put.GetPriority()), plan)
+			if err != nil {
+				return err
+			}
+			defer release()
+		}
 		class := replica.Ordinary
 		if k.constraint || put.GetPriority() > 0 || index.State(put.State) >= index.Nonconforming {
 			class = replica.Urgent

@@ -23,6 +23,7 @@ import (
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/rules/index"
 	"github.com/airpact/airpact/internal/rules/standard/registry"
 	"github.com/airpact/airpact/internal/serve/api"
 	"github.com/airpact/airpact/internal/serve/f3548/token"
@@ -37,6 +38,8 @@ type Config struct {
 	Node, Provider, Version string
 	Registry                *registry.Machine
 	Log                     provider.Log
+	// Subjects, if set, keeps each subject within its limits.
+	Subjects *provider.Provider
 	// Network carries writes to a node of their manager's provider.
 	Network replica.Network
 	// Notifies reports whether this is the one node of its provider that sends notifications.
@@ -81,6 +84,14 @@ type route struct {
 func New(config Config, to *api.Server) *Server {
 	s := &Server{Config: config, api: to}
 	s.Logger = cmp.Or(s.Logger, slog.Default())
+	if s.Subjects != nil {
+		s.Subjects.CountSubjects(func(id index.ID) string {
+			if r := s.Registry.Reference(id); r != nil {
+				return r.Manager
+			}
+			return ""
+		})
+	}
 	s.keys = issuers.NewKeys(s.Logger)
 	s.proposer = &attempts.Proposer{Provider: s.Provider, Index: s.Registry.Index(), Log: s.Log, Now: s.Now}
 	s.relay, s.usses, s.notifier, s.learner = newRelay(config.Network), newUSSes(s), newNotifier(s), newLearner(s)

@@ -80,12 +80,12 @@ func (s *Server) putSubscription(ctx context.Context, c *call) error {
 	if err != nil {
 		return err
 	}
-	return s.answerPut(c, result.Subscription, area)
+	return s.answerPut(ctx, c, result.Subscription, area)
 }
 
 // answerPut lists what is in the subscription's area. The search comes after the
 // write, so whatever it misses is notified. The write stands, so the list has no limit.
-func (s *Server) answerPut(c *call, sub *registry.Subscription, outline *geo.Plan) error {
+func (s *Server) answerPut(ctx context.Context, c *call, sub *registry.Subscription, outline *geo.Plan) error {
 	used := s.inUse(sub)
 	area, err := sub.Area(outline)
 	if err != nil {
@@ -96,8 +96,10 @@ func (s *Server) answerPut(c *call, sub *registry.Subscription, outline *geo.Pla
 		if !wanted {
 			continue
 		}
-		found, err := s.Registry.Search(area, k.constraint)
-		if err != nil {
+		found, err := s.Registry.Search(ctx, area, k.constraint)
+		if err != nil && ctx.Err() != nil {
+			return replica.ErrUnknown
+		} else if err != nil {
 			return err
 		}
 		lists = appendList(append(lists, `,"`+k.name+`_references":`...), found, s.view(c.caller).appendReference)

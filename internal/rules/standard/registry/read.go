@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"context"
 	"maps"
 	"math"
 
@@ -26,13 +27,16 @@ func (m *Machine) Reference(id index.ID) *Reference {
 	return nil
 }
 
-// Search returns, by id, the constraints or the operational intents that match an area.
-func (m *Machine) Search(area *geo.Plan, constraints bool) ([]*Reference, error) {
+// Search returns, by id, the constraints or the operational intents that match an area. It stops once ctx ends.
+func (m *Machine) Search(ctx context.Context, area *geo.Plan, constraints bool) ([]*Reference, error) {
 	q, err := NewProbe(area)
 	if err != nil {
 		return nil, err
 	}
-	f := m.state.Load().search(m.index, q)
+	f, err := m.state.Load().search(ctx, m.index, q)
+	if err != nil {
+		return nil, err
+	}
 	maps.DeleteFunc(f, func(_ index.ID, r *Reference) bool { return r.IsConstraint() != constraints })
 	return f.sorted(), nil
 }

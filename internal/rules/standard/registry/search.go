@@ -2,6 +2,7 @@ package registry
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"math"
 	"slices"
@@ -25,10 +26,14 @@ func (f found) sorted() []*Reference {
 }
 
 // search returns every reference that meets the probe and does not change meanwhile.
-func (s *state) search(x *index.Index, q *Probe) found {
+func (s *state) search(ctx context.Context, x *index.Index, q *Probe) (found, error) {
 	f := found{}
+	var page index.Page
 	for _, a := range q.areas {
-		for _, match := range x.Query(a, index.ID{}, math.MaxInt).Matches {
+		if err := x.QueryInto(ctx, &page, a, index.ID{}, math.MaxInt); err != nil {
+			return nil, err
+		}
+		for _, match := range page.Matches {
 			if e := match.Entry; e.Source != index.FromStandard && f[e.ID] == nil {
 				s.mu.RLock()
 				f.add(s.native(e))
@@ -37,21 +42,21 @@ func (s *state) search(x *index.Index, q *Probe) found {
 		}
 	}
 	for _, a := range q.areas {
-		if !s.searchEnvelopes(a, f) {
+		if !s.searchEnvelopes(ctx, a, f) {
 			s.references.frozen(s).Scan(func(r row[*Reference]) bool {
 				if q.meets(r.value.envelope) {
 					f[r.id] = r.value
 				}
-				return true
+				return ctx.Err() == nil
 			})
 			break
 		}
 	}
-	return f
+	return f, ctx.Err()
 }
 
 // searchEnvelopes returns false if the area has too many candidates for one hold of the lock.
-func (s *state) searchEnvelopes(a *geo.Plan, f found) bool {
+func (s *state) searchEnvelopes(ctx context.Context, a *geo.Plan, f found) bool {
 	type candidate struct {
 		*Reference
 		volume int
@@ -68,7 +73,7 @@ func (s *state) searchEnvelopes(a *geo.Plan, f found) bool {
 		return false
 	}
 	for _, c := range candidates {
-		if f[c.ID] == nil && geo.Overlap(a, 0, c.envelope, c.volume) {
+		if f[c.ID] == nil && ctx.Err() == nil && geo.Overlap(a, 0, c.envelope, c.volume) {
 			f[c.ID] = c.Reference
 		}
 	}

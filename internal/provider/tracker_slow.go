@@ -1,0 +1,89 @@
+package provider
+
+// The tracker has one goroutine for every operator's handoffs, alarms and news, and a search
+// for what an awkward plan overlaps can take seconds. So it gives each search a deadline, and
+// one that misses it is made again on the side. Only the news that depends on it waits.
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+// quickSearch is how long the tracker's own goroutine spends on one search. Only tests change it.
+var quickSearch = 5 * time.Millisecond
+
+// slowSearches runs one search at a time, until its context ends.
+type slowSearches struct {
+	ctx  context.Context //nolint:containedctx // It is the tracker's lifetime.
+	turn sync.Mutex
+	// flags holds the searches for own flights' flags. Only the tracker's goroutine uses the map.
+	flags map[index.ID]*slowFlags
+}
+
+// slowFlags is a search for the flags of one version of a flight. found may be read once it is done.
+type slowFlags struct {
+	of    *index.Entry
+	found []*index.Entry
+	done  atomic.Bool
+}
+
+// quickly reports whether a search finished in time.
+func (t *tracker) quickly(search func(*index.Reader) error) bool {
+	ctx, cancel := context.WithTimeout(t.slow.ctx, quickSearch)
+	defer cancel()
+	return search(t.p.index.Reader(ctx)) == nil
+}
+
+func (t *tracker) slowly(search func(*index.Reader)) {
+	go func() {
+		t.slow.turn.Lock()
+		defer t.slow.turn.Unlock()
+		search(t.p.index.Reader(t.slow.ctx))
+		signal(t.inbox.wake)
+	}()
+}
+
+// underneath marks the own flights that e flags, or flagged.
+func (t *tracker) underneath(e *index.Entry) {
+	if !mayFlag(e) {
+		return
+	}
+	mark := func(r *index.Reader, stale func(index.ID)) error {
+		others, err := r.Overlapping(e)
+		for _, other := range others {
+			if t.p.owns(other) {
+				stale(other.ID)
+			}
+		}
+		return err
+	}
+	if !t.quickly(func(r *index.Reader) error { return mark(r, func(id index.ID) { t.stale[id] = struct{}{} }) }) {
+		t.slowly(func(r *index.Reader) { _ = mark(r, t.inbox.lookAt) }) // It fails only as the node stops.
+	}
+}
+
+// flagsOf returns false if it has begun a slow search for them. finished is the last such search, or nil.
+func (t *tracker) flagsOf(e *index.Entry, finished *slowFlags) (flags []*index.Entry, known bool) {
+	if finished != nil && finished.of.Plan == e.Plan && finished.of.Priority == e.Priority && !e.State.Closed() {
+		return finished.found, true
+	}
+	known = t.quickly(func(r *index.Reader) error {
+		standing, err := r.Standing(e)
+		flags = standing.Flags
+		return err
+	})
+	if !known {
+		search := &slowFlags{of: e}
+		t.slow.flags[e.ID] = search
+		t.slowly(func(r *index.Reader) {
+			standing, err := r.Standing(e)
+			search.found = standing.Flags
+			search.done.Store(err == nil)
+		})
+	}
+	return flags, known
+}
