@@ -106,7 +106,11 @@ func (f *filing) apply(s *state) *Result {
 		return refusal
 	}
 	was, sub, refusal := f.subscription(s, old)
-	if refusal = cmp.Or(refusal, f.tether(old), f.checkSuffix(s, old)); refusal != nil {
+	room := MaxWide
+	if old != nil { // A flight in the air can still replace its own.
+		room += MaxWide / 10
+	}
+	if refusal = cmp.Or(refusal, f.tether(old), f.checkSuffix(s, old), f.checkWidth(s, was, sub, room)); refusal != nil {
 		return refusal
 	}
 	if refusal := f.checkKey(s, sub != nil && sub.Constraints); refusal != nil {

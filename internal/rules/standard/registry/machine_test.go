@@ -312,3 +312,30 @@ func TestAProbeHoldsItsPlan(t *testing.T) {
 		}
 	})
 }
+
+func TestAProviderHasOnlySoManyWideSubscriptions(t *testing.T) {
+	m := newMachine(t)
+	for _, party := range []string{"a", "b"} {
+		m.run(party, index.Encode(&index.Clock{Now: epoch}))
+	}
+	made := uint64(0)
+	subscribe := func(party string, radiusM float64) Outcome {
+		area, err := geo.NewArea(geo.Volume{RadiusM: radiusM, CeilingM: 100, Start: geo.Always, End: geo.Forever})
+		require.NoError(t, err)
+		made++
+		id, put := derive("", le.AppendUint64(nil, made)), &wire.PutSubscription{Area: area.AppendBinary(nil), Now: epoch, Url: "https://u", Intents: true}
+		c := &wire.Command{Id: id[:], Nonce: id[:], Manager: "u", Basis: m.index.Seq(), Action: &wire.Command_PutSubscription{PutSubscription: put}}
+		return m.run(party, Encode(c)).(*Result).Outcome
+	}
+	for i := range MaxWide {
+		require.Equal(t, Done, subscribe("a", 7000+float64(i)))
+	}
+	require.Equal(t, Forbidden, subscribe("a", 6000))
+	restored := newMachine(t)
+	require.NoError(t, restored.Restore(bytes.NewReader(saved(t, m.Snapshot)), m.Hash()))
+	m = restored
+	require.Equal(t, Forbidden, subscribe("a", 6000))
+	require.Equal(t, Done, subscribe("a", 4000))
+	require.Equal(t, Done, subscribe("a", 7000))
+	require.Equal(t, Done, subscribe("b", 6000))
+}

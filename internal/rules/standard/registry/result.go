@@ -20,6 +20,8 @@ const (
 	MaxResults = 10_000
 	// MaxSubscriptions is the most that one provider has.
 	MaxSubscriptions = 20_000
+	// MaxWide is the most different boxes among them that are over wideM across. Every change under one is counted for it.
+	MaxWide = 2000
 	// MaxSubscriptionLife is how long an explicit subscription may last, in microseconds.
 	MaxSubscriptionLife = 24 * 60 * minute
 
@@ -29,6 +31,7 @@ const (
 	lateness = 5 * minute
 	// hazardOverrun is how long a hazard may outlast its flight's clearance, until it is renewed.
 	hazardOverrun  = 60 * minute
+	wideM          = 10_000
 	maxURLBytes    = 512
 	maxStatuses    = 1000 // that one provider has set
 	maxSuffixBytes = 64

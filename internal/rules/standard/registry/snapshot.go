@@ -172,7 +172,7 @@ func (s *state) load(x *index.Index) {
 		return true
 	})
 	s.subscriptions.Scan(func(r row[*Subscription]) bool {
-		s.subscribed[r.value.Provider]++
+		s.countSubscription(r.value, +1)
 		s.schedule(r.value)
 		return true
 	})

@@ -29,8 +29,10 @@ type state struct {
 	burials *btree.BTreeG[lapse] // of the tombstones
 	// nextLapse is at most the first of lapses.
 	nextLapse int64
-	// subscribed and reported count each provider's subscriptions and statuses.
+	// subscribed, wide and reported count each provider's subscriptions and statuses.
 	subscribed, reported map[string]int
+	// wide counts each provider's subscriptions to each wide box.
+	wide map[string]map[geo.Box]int
 
 	tally *tally.Tally // nil until there has been a subscription
 
@@ -60,7 +62,7 @@ func newState() *state {
 	return &state{
 		references: newTable[*Reference](), subscriptions: newTable[*Subscription](), statuses: newTable[*Status](),
 		strays:    newTable[*stray](),
-		nextLapse: math.MaxInt64, subscribed: map[string]int{}, reported: map[string]int{},
+		nextLapse: math.MaxInt64, subscribed: map[string]int{}, wide: map[string]map[geo.Box]int{}, reported: map[string]int{},
 		tombstones: newTable[*tombstone](), lapses: btree.NewBTreeGOptions(lapse.before, noLocks), burials: btree.NewBTreeGOptions(lapse.before, noLocks),
 		dependents: btree.NewBTreeGOptions(func(a, b dependent) bool {
 			return cmp.Or(a.subscription.Compare(b.subscription), a.intent.Compare(b.intent)) < 0
@@ -187,7 +189,7 @@ func (s *state) replaceSubscription(old, sub *Subscription) *tally.Audience {
 func (s *state) swapSubscription(old, sub *Subscription) *tally.Audience {
 	if old != nil {
 		s.lapses.Delete(old.lapse())
-		s.subscribed[old.Provider]--
+		s.countSubscription(old, -1)
 	}
 	if sub == nil {
 		s.subscriptions.put(s, old.ID, nil)
@@ -197,7 +199,7 @@ func (s *state) swapSubscription(old, sub *Subscription) *tally.Audience {
 		s.tally = tally.New()
 	}
 	s.subscriptions.put(s, sub.ID, sub)
-	s.subscribed[sub.Provider]++
+	s.countSubscription(sub, +1)
 	s.schedule(sub)
 	s.tally.Watch(tally.Subscriber{ID: sub.ID, Provider: sub.Provider, Manager: sub.Manager, URL: sub.Url}, sub.scope())
 	return nil

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"encoding/hex"
 
 	"github.com/airpact/airpact/internal/rules/geo"
@@ -87,6 +88,32 @@ func (m *Machine) shrink(s *state, id index.ID) {
 	}
 }
 
+func (sub *Subscription) isWide() bool { return sub != nil && !sub.extent().box.Fits(wideM) }
+
+func (s *state) countSubscription(sub *Subscription, sign int) {
+	s.subscribed[sub.Provider] += sign
+	if !sub.isWide() {
+		return
+	}
+	if s.wide[sub.Provider] == nil {
+		s.wide[sub.Provider] = map[geo.Box]int{}
+	}
+	counts, box := s.wide[sub.Provider], sub.extent().box
+	counts[box] += sign
+	if counts[box] == 0 {
+		delete(counts, box)
+	}
+}
+
+// checkWidth refuses to replace old by sub, either of which may be nil, if that passes a limit on wide subscriptions.
+func (c *command) checkWidth(s *state, old, sub *Subscription, limit int) *Result {
+	counts := s.wide[c.party]
+	if c.legacy || len(counts) < limit || !sub.isWide() || counts[sub.extent().box] > 0 || old.isWide() && counts[old.extent().box] == 1 {
+		return nil
+	}
+	return refuse(Forbidden, "%s may subscribe to %d different areas over %d km across: delete some, or let intents share one", c.party, MaxWide, wideM/1000)
+}
+
 func tooManySubscriptions(provider string) *Result {
 	return refuse(Forbidden, "%s may have %d standard subscriptions: delete some, or let intents share one", provider, MaxSubscriptions)
 }
@@ -130,7 +157,7 @@ func (c *command) putSubscription(put *wire.PutSubscription) step {
 			return refusal
 		}
 		sub := c.newSubscription(c.id, x, &wire.Subscription{Url: put.Url, Intents: put.Intents, Constraints: put.Constraints})
-		if refusal := s.checkDependents(sub, now); refusal != nil {
+		if refusal := cmp.Or(s.checkDependents(sub, now), c.checkWidth(s, old, sub, MaxWide)); refusal != nil {
 			return refusal
 		}
 		s.replaceSubscription(old, sub)
