@@ -2,6 +2,7 @@ package provider
 
 import (
 	"context"
+	"errors"
 
 	"github.com/airpact/airpact/internal/base/admission"
 	"github.com/airpact/airpact/internal/replica"
@@ -35,7 +36,9 @@ func (p *Provider) decideCommit(ctx context.Context, class replica.Class, c *ind
 	if local != nil {
 		local.Seq, v = v.Seq, local
 	}
-	if failed != nil {
+	if _, overloaded := errors.AsType[*admission.Refusal](failed); overloaded { // Its last verdict changed nothing.
+		return nil, Explain(failed)
+	} else if failed != nil {
 		return nil, unknownOutcome()
 	}
 	return v, err

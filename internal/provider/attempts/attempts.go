@@ -97,7 +97,8 @@ func (w Write[R]) Decide(ctx context.Context, p *Proposer) (result *R, proposed 
 	var ruling Ruling
 	for count := 1; ; count++ {
 		if result, err = w.propose(ctx, p, o, result, ruling.Seq); err != nil {
-			return nil, proposed, err
+			_, overloaded := errors.AsType[*admission.Refusal](err)
+			return nil, proposed && (!overloaded || ruling.Outcome != index.Costly), err
 		}
 		ruling = w.Judge(result)
 		switch {

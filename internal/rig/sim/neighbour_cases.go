@@ -158,13 +158,21 @@ func (w watching) setUp(ctx context.Context, n *neighbour) error {
 }
 
 // standard returns the neighbour as its provider's software for the ASTM F3548 API.
-func (n *neighbour) standard() (*neighbour, error) {
+func (n *neighbour) standard(ctx context.Context) (*neighbour, error) {
 	usses, err := n.newUSSes()
 	if err != nil {
 		return nil, err
 	}
 	node, err := url.Parse(n.home.Nodes[0].URL)
 	if err != nil {
+		return nil, err
+	}
+	owner, err := client.New(client.Config{URLs: n.home.URLs(), Token: n.home.Credentials.Provider, RetryFor: giveUpAfter})
+	if err != nil {
+		return nil, err
+	}
+	defer owner.Close()
+	if err := LiftLimits(ctx, owner, "f3548:neighbour"); err != nil {
 		return nil, err
 	}
 	other := n.unrecorded()
@@ -176,7 +184,7 @@ func (n *neighbour) standard() (*neighbour, error) {
 }
 
 func standardSubscriptions(ctx context.Context, n *neighbour) error {
-	n, err := n.standard()
+	n, err := n.standard(ctx)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -87,7 +88,7 @@ func (w wedge) setUp(ctx context.Context, n *neighbour) error {
 
 // setUpStandard holds the same half as a standard intent, and asks once a second to activate it.
 func (w wedge) setUpStandard(ctx context.Context, n *neighbour) error {
-	n, err := n.standard()
+	n, err := n.standard(ctx)
 	if err != nil {
 		return err
 	}
@@ -104,6 +105,9 @@ func (w wedge) setUpStandard(ctx context.Context, n *neighbour) error {
 		}
 	}
 	put(ctx, "Accepted")
+	if ovn == "" {
+		return errors.New("the case tests nothing, since its intent was not accepted in an empty sky")
+	}
 	n.keepUp(1, time.Second, func(ctx context.Context, _, _ int) { put(ctx, "Activated") })
 	return w.bookSlots(ctx, n)
 }
