@@ -56,6 +56,5 @@ The first prices were for a warm cache: a metro-wide window that had spent 3 ms 
 
 ## What is left
 
-- Decoding a plan, and comparing it with closed regions, are bounded by its size and the charter's, and are not metered. A polygon of 10,000 corners took 8 ms to decode.
-- Free work is not charged, so a flood of commands that each use all of it is bounded only by `writes_per_second`.
+- Decoding, closed regions and free work were not metered at first. [Tolls](tolls.md) took them up.
 - A standard key that is too costly to check against the probe needs only what the plan overlaps.

@@ -885,8 +885,8 @@ components:
       name: id
       in: path
       required: true
-      description: An operator's name. Those of the built-in credentials are `@operator`, `@emergency` and `@provider`.
-      schema: {type: string, pattern: "^@?[A-Za-z0-9._~-]{1,128}$"}
+      description: An operator's name. Those of the built-in credentials are `@operator`, `@emergency` and `@provider`. A subject of the ASTM F3548 API is `f3548:` and its name.
+      schema: {type: string, pattern: "^(@?[A-Za-z0-9._~-]{1,128}|f3548:.{0,256})$"}
     refusalPage:
       name: page
       in: query
