@@ -25,6 +25,8 @@ const (
 // silentTicks is how long a peer is left without what is owed it eventually.
 const silentTicks = 5
 
+const longestMirrorTick = 5 * time.Millisecond
+
 func (p *peer) owe(u urgency) { p.owed = max(p.owed, u) }
 
 // urgencyOf says how soon one of the library's messages must go.
@@ -92,6 +94,9 @@ func (c *Core) tick() bool {
 		}
 	}
 	gap := c.timing.tick
+	if c.peers.upstream != nil { // A mirror talks only to its seat, however many parties there are.
+		gap = min(gap, longestMirrorTick)
+	}
 	if c.reads.hurry {
 		gap = 0
 	} else if c.passesAppend() {
