@@ -76,6 +76,11 @@ type pending struct {
 	done  chan struct{}
 	value any
 	err   error
+	// timed is set in the log that rivals share. If err is nil, entry is the one that
+	// held the command, since each of this node's own is reported as soon as it is applied.
+	timed      bool
+	entry      *ledger.Entry
+	finishedAt time.Duration
 }
 
 func (p *pending) finish(value any, err error) {
@@ -87,8 +92,10 @@ func (p *pending) finish(value any, err error) {
 }
 
 func (p *pending) Wait(ctx context.Context) (any, error) {
+	began := now()
 	select {
 	case <-p.done:
+		p.explain(ctx, began)
 		return p.value, p.err
 	case <-ctx.Done():
 		return nil, ErrUnknown
@@ -98,7 +105,7 @@ func (p *pending) Wait(ctx context.Context) (any, error) {
 // Submit proposes a command, which the replica then sees through changes of
 // leader and applies at most once. After an error, nothing was proposed.
 func (r *Replica) Submit(command []byte, class Class) (Pending, error) {
-	p := &pending{done: make(chan struct{})}
+	p := &pending{done: make(chan struct{}), timed: !r.cfg.Trusted}
 	err := ErrNoMajority
 	if u := r.current.Load(); !u.hung.Load() {
 		u.with(func(c *core.Core) { err = c.Submit(command, class, p) })

@@ -47,16 +47,18 @@ type run struct {
 	wakeAt     time.Duration
 	writesHeld bool
 	wroteAt    time.Duration
-	encoded    []byte     // the last message
-	barriers   []*barrier // by round
+	encoded    []byte        // the last message
+	barriers   []*barrier    // by round
+	applied    *ledger.Entry // the last that was reported as applied
 }
 
 // task is one step for the goroutine that owns the machine.
 type task struct {
-	entry     *ledger.Entry
-	certified *wire.Certificate
-	fetch     *core.Fetch
-	saveIdle  bool
+	entry       *ledger.Entry
+	committedAt time.Duration // of entry
+	certified   *wire.Certificate
+	fetch       *core.Fetch
+	saveIdle    bool
 }
 
 // barrier is the callers who wait for one round.
@@ -133,17 +135,19 @@ func (u *run) dispatch(out *core.Output, t time.Duration, peers []string) []stri
 	}
 	u.r.tiers.set(u.core.CertifiedThrough()) // before the machine is given anything
 	u.dispatchWrites(out.Writes, t)
+	noteWaits(out, t)
 	for _, s := range out.Sends {
 		u.r.cfg.Network.Post(s.To, u.encode(s.Envelope))
 		peers = append(peers, s.To)
 	}
 	for _, res := range out.Results {
 		if p, ok := res.Ticket.(*pending); ok {
+			p.entry, p.finishedAt = u.applied, t
 			p.finish(res.Value, res.Err)
 		}
 	}
 	for _, e := range out.Apply {
-		u.applies.hold(task{entry: e})
+		u.applies.hold(task{entry: e, committedAt: t})
 	}
 	if len(out.Apply) > 0 {
 		u.applies.wake()
@@ -274,9 +278,13 @@ const reportEvery = 16
 
 func (u *run) apply(tasks []task) error {
 	var unreported []ledger.Outcome
+	var last *ledger.Entry
 	report := func() {
 		if len(unreported) > 0 {
-			u.with(func(c *core.Core) { c.Applied(unreported) })
+			u.with(func(c *core.Core) {
+				u.applied = last
+				c.Applied(unreported)
+			})
 			unreported = unreported[:0]
 		}
 	}
@@ -311,7 +319,8 @@ func (u *run) apply(tasks []task) error {
 		}
 		aheadBytes -= t.entry.SizeBytes()
 		o := u.host.Apply(t.entry)
-		o.Position = u.r.position()
+		o.Position, last = u.r.position(), t.entry
+		last.ApplyingUS.Add(microseconds(now() - t.committedAt))
 		if unreported = append(unreported, o); o.Own != nil || len(unreported) >= reportEvery {
 			report()
 		}

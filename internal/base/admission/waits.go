@@ -10,21 +10,32 @@ import (
 // Stage is something that a request can wait for.
 type Stage uint8
 
-// The stages of a request. Their waits follow one another, so they add up to no more than its whole time.
+// The stages of a request. The first three follow one another, so they add up to no more than its whole time.
 const (
 	// Turn is a turn to compute, or a place in the log.
 	Turn Stage = iota
 	// Book is a round of the provider's own nodes.
 	Book
-	// Pool is a round of the index: the leader, the seats' disks, and applying here.
+	// Pool is a round of the index, for a write or for a fresh read.
 	Pool
+	// Leader, Disk and Applying divide the part of Pool that went on writes which got a verdict.
+	Leader
+	Disk
+	Applying
 	stages
 )
 
 // Count adds the time since began to a stage. Any goroutine may call it, also on a nil Ticket.
 func (t *Ticket) Count(stage Stage, began time.Time) {
 	if t != nil {
-		t.waits[stage].Add(int64(time.Since(began)))
+		t.Add(stage, time.Since(began))
+	}
+}
+
+// Add is Count for a wait that has been measured.
+func (t *Ticket) Add(stage Stage, wait time.Duration) {
+	if t != nil {
+		t.waits[stage].Add(int64(wait))
 	}
 }
 

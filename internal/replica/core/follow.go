@@ -200,6 +200,8 @@ func (c *Core) takeOffer(entries []*wire.Entry) bool {
 		if f.source.party == c.peers.party {
 			e.Verified.Store(w.Verified)
 			e.Hints.Store(w.Hints)
+			e.SavingUS.Store(w.SavingUs)
+			e.ApplyingUS.Store(w.ApplyingUs)
 		}
 		previous = e.Point
 		f.offered = append(f.offered, e)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/airpact/airpact/internal/replica/wire"
 )
@@ -59,6 +60,11 @@ type Entry struct {
 	// Hints has bit i set if a node of this party has applied the entry, and was
 	// given a hint about command i: see Hinter. It is never stored.
 	Hints atomic.Uint64
+	// SavingUS and ApplyingUS are how long the entry has waited at this party's nodes to be
+	// committed, and then to be applied. They are never stored, and decide nothing.
+	SavingUS, ApplyingUS atomic.Uint32
+	// ArrivedAt is when it reached this node. It belongs to whoever holds the core.
+	ArrivedAt time.Duration
 
 	begun    atomic.Bool
 	prepared *prepared // set by Prepare, dropped by Apply
@@ -80,7 +86,10 @@ func NewEntry(previous Point, term uint64, kind uint8, data []byte) *Entry {
 
 // Wire encodes the entry. Receivers compute the chain themselves.
 func (e *Entry) Wire() *wire.Entry {
-	return &wire.Entry{Index: e.Index, Term: e.Term, Kind: uint32(e.Kind), Data: e.Data, Verified: e.Verified.Load(), Hints: e.Hints.Load()}
+	return &wire.Entry{
+		Index: e.Index, Term: e.Term, Kind: uint32(e.Kind), Data: e.Data,
+		Verified: e.Verified.Load(), Hints: e.Hints.Load(), SavingUs: e.SavingUS.Load(), ApplyingUs: e.ApplyingUS.Load(),
+	}
 }
 
 // Prepared reports whether preparing the entry has begun.

@@ -624,7 +624,11 @@ type Entry struct {
 	Verified uint64 `protobuf:"varint,5,opt,name=verified,proto3" json:"verified,omitempty"`
 	// In a Feed: a bit for each of the batch's first commands that the sender has
 	// applied, and has a hint about. Only its own party takes its word.
-	Hints         uint64 `protobuf:"varint,6,opt,name=hints,proto3" json:"hints,omitempty"`
+	Hints uint64 `protobuf:"varint,6,opt,name=hints,proto3" json:"hints,omitempty"`
+	// In a Feed: how many microseconds the entry waited at the sender to be committed,
+	// and then to be applied. They only explain a slow request.
+	SavingUs      uint32 `protobuf:"varint,7,opt,name=saving_us,json=savingUs,proto3" json:"saving_us,omitempty"`
+	ApplyingUs    uint32 `protobuf:"varint,8,opt,name=applying_us,json=applyingUs,proto3" json:"applying_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -697,6 +701,20 @@ func (x *Entry) GetVerified() uint64 {
 func (x *Entry) GetHints() uint64 {
 	if x != nil {
 		return x.Hints
+	}
+	return 0
+}
+
+func (x *Entry) GetSavingUs() uint32 {
+	if x != nil {
+		return x.SavingUs
+	}
+	return 0
+}
+
+func (x *Entry) GetApplyingUs() uint32 {
+	if x != nil {
+		return x.ApplyingUs
 	}
 	return 0
 }
@@ -2265,14 +2283,17 @@ const file_wire_proto_rawDesc = "" +
 	"\aleaving\x183 \x01(\bR\aleaving\x12\x1a\n" +
 	"\bfarewell\x18< \x01(\x06R\bfarewell\x12\x14\n" +
 	"\x05keeps\x18= \x01(\x06R\x05keeps\x12\x18\n" +
-	"\avouches\x18> \x01(\x06R\avouches\"\x8b\x01\n" +
+	"\avouches\x18> \x01(\x06R\avouches\"\xc9\x01\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04kind\x18\x03 \x01(\rR\x04kind\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x1a\n" +
 	"\bverified\x18\x05 \x01(\x04R\bverified\x12\x14\n" +
-	"\x05hints\x18\x06 \x01(\x04R\x05hints\"\x83\x03\n" +
+	"\x05hints\x18\x06 \x01(\x04R\x05hints\x12\x1b\n" +
+	"\tsaving_us\x18\a \x01(\rR\bsavingUs\x12\x1f\n" +
+	"\vapplying_us\x18\b \x01(\rR\n" +
+	"applyingUs\"\x83\x03\n" +
 	"\x04Raft\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +

@@ -688,6 +688,16 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ApplyingUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ApplyingUs))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.SavingUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavingUs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Hints != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Hints))
 		i--
@@ -2370,6 +2380,12 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	if m.Hints != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Hints))
+	}
+	if m.SavingUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SavingUs))
+	}
+	if m.ApplyingUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ApplyingUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4624,6 +4640,44 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Hints |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavingUs", wireType)
+			}
+			m.SavingUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SavingUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApplyingUs", wireType)
+			}
+			m.ApplyingUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ApplyingUs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -73,6 +73,8 @@ func TestASlowOrRefusedRequestCanBeFoundByItsID(t *testing.T) {
 	require.NoError(t, err)
 	slow := story()
 	require.Greater(t, slow["pool_ms"], 500.0)
+	require.Greater(t, slow["disk_ms"], 500.0)
+	require.InDelta(t, slow["pool_ms"], slow["leader_ms"].(float64)+slow["disk_ms"].(float64)+slow["applying_ms"].(float64), 100)
 	require.Greater(t, slow["last_sync_ms"], 500.0)
 	require.Equal(t, n.Name, slow["leader"])
 	setDisk("")
@@ -91,7 +93,7 @@ func TestASlowOrRefusedRequestCanBeFoundByItsID(t *testing.T) {
 	inBytes, _ := hex.DecodeString(traceID)
 	logged, err := os.ReadFile(filepath.Join(n.Dir, pool.LogFile))
 	require.NoError(t, err)
-	for _, wanted := range []string{string(inBytes), refusal.RequestID, slow["request_id"].(string), "pool_ms"} {
+	for _, wanted := range []string{string(inBytes), refusal.RequestID, slow["request_id"].(string), "pool_ms", "leader_ms", "disk_ms", "applying_ms"} {
 		require.True(t, bytes.Contains(exported.Bytes(), []byte(wanted)), "the collector has no %q", wanted)
 	}
 	require.False(t, bytes.Contains(append(logged, exported.Bytes()...), []byte("insulin")), "a private detail has left the book")

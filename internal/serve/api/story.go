@@ -116,6 +116,9 @@ func (c *Call) facts(took time.Duration) []attribute.KeyValue {
 		attribute.Float64("admission_ms", milliseconds(turn)),
 		attribute.Float64("book_ms", milliseconds(book)),
 		attribute.Float64("pool_ms", milliseconds(pool)),
+		attribute.Float64("leader_ms", milliseconds(c.ticket.Waited(admission.Leader))),
+		attribute.Float64("disk_ms", milliseconds(c.ticket.Waited(admission.Disk))),
+		attribute.Float64("applying_ms", milliseconds(c.ticket.Waited(admission.Applying))),
 		attribute.Float64("other_ms", milliseconds(max(0, took-turn-book-pool))),
 	}
 }
