@@ -145,7 +145,7 @@ func (m *metro) watch() (stop func()) {
 }
 
 // ahead prepares the log on eight goroutines, 600 commands (40 ms at 15,000 a second) before its use.
-func ahead(x *Index, log []logged) <-chan chan []any {
+func ahead(x pool, log []logged) <-chan chan []any {
 	const batch = 25
 	queue, busy := make(chan chan []any, 600/batch), make(chan struct{}, 8)
 	go func() {
@@ -184,7 +184,7 @@ func BenchmarkOrderedStep(b *testing.B) {
 		runtime.GC()
 		defer m.watch()()
 		b.ResetTimer()
-		for batch := range ahead(m.Index, log) {
+		for batch := range ahead(m.pool, log) {
 			for _, prepared := range <-batch {
 				i, began := len(took), time.Now()
 				if got := m.Apply(log[i].Party, prepared).(*Verdict).Outcome; got != want[i] {
@@ -314,4 +314,21 @@ func BenchmarkSightings(b *testing.B) {
 		m.send("a", &Sight{flights[from : from+MaxSightings]})
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*MaxSightings), "ns/drone")
+}
+
+// A benchmark runs flat out while pool time stands still. So its commands are charged their tolls, and then forgiven.
+
+func (p pool) Prepare(party string, command []byte) any {
+	if _, timed := p.t.(*testing.B); timed {
+		p.forecastOf(party).usual.Store(0)
+		p.forecastOf(party).rare.Store(0)
+	}
+	return p.Index.Prepare(party, command)
+}
+
+func (p pool) Apply(party string, prepared any) any {
+	if _, timed := p.t.(*testing.B); timed {
+		p.state.Load().accounts[party].tolls = tolls{}
+	}
+	return p.Index.Apply(party, prepared)
 }
