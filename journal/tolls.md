@@ -37,6 +37,8 @@ So **a dishonest node still does worse than an honest one**. An honest node lets
 
 The other 18 cases, on three seeds, ran three pools at once for 5 s each. The worst clearance p99 was 35 (`routes`; 11 and 15 on its other seeds), then 26 (`dry-runs`; 12 and 21), and the rest were at most 22, against 9 to 13 with no neighbour. No emergency's p99 passed 25, and no request took over 3.1 s.
 
+In two pairs of runs on a busy machine, the ordered step's median was 12.9 and 11.3 µs without tolls, and 14.0 and 12.6 with them. Prepare took 11 and 14 µs, against 16 and 16. The second figures include the benchmark's own clearing of tolls.
+
 ## Wrong guesses
 
 - A subject's new limit refused the intent of `standard-layers`, and the case passed while testing nothing. It now lifts the limit, and fails if its intent is refused.
