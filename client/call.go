@@ -267,6 +267,10 @@ func readAnswer(response *http.Response, out any) (int, error) {
 		if _, err := out.Write(buffer.Bytes()); err != nil {
 			return response.StatusCode, err
 		}
+	case *packedFlight:
+		if err := out.decode(buffer.Bytes()); err != nil {
+			return response.StatusCode, fmt.Errorf("client: decode the answer: %w", err)
+		}
 	default:
 		if err := decodeJSON(buffer.Bytes(), out); err != nil {
 			return response.StatusCode, fmt.Errorf("client: decode the answer: %w", err)

@@ -14,8 +14,8 @@ import (
 
 const uuidBytes, tokenBytes = 16, 16
 
-// appendArea returns false for an area that only JSON can carry, or whose fault only JSON would name.
-func appendArea(dst []byte, a *Area) (_ []byte, ok bool) {
+// appendVolume returns false for an area that only JSON can carry, or whose fault only JSON would name.
+func appendVolume(dst []byte, a *Area, pen *compact.Pen) (_ []byte, ok bool) {
 	head := compact.Head{FloorM: math.Inf(-1), CeilingM: math.Inf(1), Start: compact.Always, End: compact.Forever}
 	positions := a.Polygon
 	if a.Circle != nil {
@@ -41,7 +41,6 @@ func appendArea(dst []byte, a *Area) (_ []byte, ok bool) {
 	if !ok || a.Datum != nil {
 		return dst, false
 	}
-	var pen compact.Pen
 	head.Positions = len(positions)
 	dst = pen.AppendHead(dst, head)
 	for _, at := range positions {
@@ -124,13 +123,17 @@ func (r *Reservation) decode(record []byte) error {
 			}
 		}
 	}
-	var pen compact.Pen
-	volumes := make([]Volume, 0, 8)
-	for len(in.Rest) > 0 {
-		volumes = append(volumes, readVolume(&in, &pen))
-	}
-	r.Volumes = append(make([]Volume, 0, len(volumes)), volumes...)
+	r.Volumes = readVolumes(&in)
 	return in.Err()
+}
+
+func readVolumes(in *compact.Reader) []Volume {
+	var pen compact.Pen
+	volumes := make([]Volume, 0, 16)
+	for len(in.Rest) > 0 {
+		volumes = append(volumes, readVolume(in, &pen))
+	}
+	return append(make([]Volume, 0, len(volumes)), volumes...)
 }
 
 func appendUUID(text, id []byte) []byte {

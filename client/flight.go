@@ -126,7 +126,7 @@ func (c *Client) File(ctx context.Context, id string, plan FlightRequest) (*Flig
 // Change replaces the plan of the flight whose current token is token. A
 // refusal leaves the old plan in force.
 func (c *Client) Change(ctx context.Context, id, token string, plan FlightRequest) (*Flight, error) {
-	return call[Flight](ctx, c, Request{Method: http.MethodPut, Path: flightPath(id) + c.demand, IfMatch: token, Body: &plan})
+	return c.callFlight(ctx, Request{Method: http.MethodPut, Path: flightPath(id) + c.demand, IfMatch: token, Body: &plan})
 }
 
 // Flight reads a flight, with its details.
@@ -137,7 +137,7 @@ func (c *Client) Flight(ctx context.Context, id string) (*Flight, error) {
 // Cancel cancels a flight and frees its sky. A drone that has reported from the
 // air keeps a hazard until End is called, which then answers 410.
 func (c *Client) Cancel(ctx context.Context, id string) (*Flight, error) {
-	return call[Flight](ctx, c, Request{Method: http.MethodDelete, Path: flightPath(id)})
+	return c.callFlight(ctx, Request{Method: http.MethodDelete, Path: flightPath(id)})
 }
 
 // Activate says that the flight is about to take off. It gets a new token.
@@ -147,7 +147,7 @@ func (c *Client) Activate(ctx context.Context, id string) (*Flight, error) {
 
 // ActivateVersion is Activate for the flight whose current token is token. A flight with FlagUndone needs it.
 func (c *Client) ActivateVersion(ctx context.Context, id, token string) (*Flight, error) {
-	return call[Flight](ctx, c, Request{Method: http.MethodPost, Path: flightPath(id) + "/activate" + c.demand, IfMatch: token})
+	return c.callFlight(ctx, Request{Method: http.MethodPost, Path: flightPath(id) + "/activate" + c.demand, IfMatch: token})
 }
 
 // End ends a flight and frees the rest of its sky.

@@ -70,7 +70,7 @@ func (c *Client) QueryPage(ctx context.Context, query QueryRequest) (result *Que
 func (c *Client) QueryRaw(ctx context.Context, query QueryRequest, use func(RawPage) error) error {
 	request := Request{Method: http.MethodPost, Path: queryPath, takesCompact: true}
 	var room [128]byte
-	area, shares := appendArea(room[:0], &query.Area)
+	area, shares := appendVolume(room[:0], &query.Area, new(compact.Pen))
 	shares = shares && query.Page == "" && query.AtLeast == ""
 	var body []byte
 	if !shares {

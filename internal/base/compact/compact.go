@@ -21,8 +21,10 @@ const (
 	Format = 1
 	// MaxAreas is the most areas in one request.
 	MaxAreas = 32
-	// MaxVertices is the most vertices in such an area. A larger one is sent as JSON.
+	// MaxVertices is the most vertices in such an area, or in a volume of a plan that is sent. A larger one is sent as JSON.
 	MaxVertices = 64
+	// LeastVolumes is the shortest flight whose volumes are worth sending in this encoding.
+	LeastVolumes = 5
 	// Always and Forever stand for the start and the end of an area that has none.
 	Always  int64 = -1 << 60
 	Forever int64 = 1 << 60

@@ -1,6 +1,6 @@
 package check
 
-// This file reads the compact encoding of queries, from its description in docs/compact.md.
+// This file reads the compact encoding of queries and flights, from its description in docs/compact.md.
 
 import (
 	"encoding/binary"
@@ -80,6 +80,30 @@ func (p *packed) volume() volume {
 	return v
 }
 
+// plan reads volumes up to the end.
+func (p *packed) plan() *plan {
+	whole := &plan{}
+	for len(p.rest) > 0 {
+		whole.add(p.volume())
+	}
+	whole.Asked = whole.Shape
+	return whole
+}
+
+// splitFlight returns the JSON of a flight or its request, and the plan that comes before it, if one does.
+func splitFlight(body []byte) (json []byte, _ *plan) {
+	if !isCompact(body) {
+		return body, nil
+	}
+	in := packed{rest: body[1:]}
+	volumes := packed{rest: in.text()}
+	p := volumes.plan()
+	if volumes.broken {
+		return nil, nil
+	}
+	return in.rest, p
+}
+
 func (p *packed) name(names ...string) string {
 	code := int(p.take(1)[0])
 	if code >= len(names) {
@@ -116,11 +140,8 @@ func (r *Recorder) sightCompact(who Caller, record []byte) (_ uint32, ok bool) {
 		}
 	}
 	r.scanForMarkers(who, "a compact reservation", names)
-	p := &plan{}
-	for len(in.rest) > 0 {
-		p.add(in.volume())
-	}
-	if p.Asked = p.Shape; in.broken {
+	p := in.plan()
+	if in.broken {
 		return 0, false
 	}
 	return r.sightings.intern(hash, func() *sighting { return r.newSighting(e, p) }), true

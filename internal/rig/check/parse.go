@@ -17,7 +17,8 @@ func (r *Recorder) recordCall(x *Exchange, c *call) {
 	if c.unknown() && (c.Verb == verbGet || c.Verb == verbCheck) {
 		return
 	}
-	answer := gjson.Parse(view(x.Answer))
+	json, granted := splitFlight(x.Answer)
+	answer := gjson.Parse(view(json))
 	if c.Verb == verbPosition {
 		if c.success() || c.unknown() {
 			position := parseReport(c, x.Request, answer)
@@ -33,7 +34,7 @@ func (r *Recorder) recordCall(x *Exchange, c *call) {
 		c.Obstacles = r.parseObstacles(answer)
 		c.Obstacles.Partial = c.Obstacles.Partial || strings.Contains(x.Path, "page=")
 	case c.success() && !c.closes():
-		if c.Got = parseShown(answer, c.Raw); c.Got.State == "" || c.Got.Reservation == "" || c.Got.Token == "" && !c.Got.closed() {
+		if c.Got = parseShown(answer, granted, c.Raw); c.Got.State == "" || c.Got.Reservation == "" || c.Got.Token == "" && !c.Got.closed() {
 			r.notice(WellFormed, "%s %s at %s got %.200s", x.Method, x.Path, x.Node, x.Answer)
 			c.Got, c.Status = nil, 0
 		}
@@ -42,8 +43,12 @@ func (r *Recorder) recordCall(x *Exchange, c *call) {
 }
 
 func (r *Recorder) parseAsk(body []byte) *ask {
-	a := &ask{Body: xxhash.Sum64(body), Plan: &plan{}}
-	gjson.Parse(view(body)).ForEach(func(key, value gjson.Result) bool {
+	json, first := splitFlight(body)
+	a := &ask{Plan: cmp.Or(first, &plan{})}
+	gjson.Parse(view(json)).ForEach(func(key, value gjson.Result) bool {
+		if key.Str != "volumes" { // They are the same request in either form.
+			a.Body = mix(a.Body, hashStrings(key.Str, value.Raw))
+		}
 		switch key.Str {
 		case "volumes", "route":
 			plans := r.parseOffer(key.Str, value)
@@ -61,10 +66,12 @@ func (r *Recorder) parseAsk(body []byte) *ask {
 		}
 		return true
 	})
+	a.Body = mix(a.Body, a.Plan.Shape, uint64(a.Plan.first()))
 	return a
 }
 
-func parseShown(answer gjson.Result, raw bool) *shown {
+// parseShown takes the volumes from the answer, unless they came apart from it.
+func parseShown(answer gjson.Result, p *plan, raw bool) *shown {
 	s := &shown{}
 	answer.ForEach(func(key, value gjson.Result) bool {
 		switch key.Str {
@@ -83,9 +90,7 @@ func parseShown(answer gjson.Result, raw bool) *shown {
 		case "priority":
 			s.Priority = int(value.Int())
 		case "volumes":
-			p := parsePlan(value)
-			s.Shape, s.First, s.Count = p.Shape, p.first(), len(p.Volumes)
-			s.Start, s.End = p.start(), p.end()
+			p = parsePlan(value)
 		case "alternative":
 			s.Alternative = int(value.Int())
 		case "assurance":
@@ -111,6 +116,10 @@ func parseShown(answer gjson.Result, raw bool) *shown {
 		}
 		return true
 	})
+	if p != nil {
+		s.Shape, s.First, s.Count = p.Shape, p.first(), len(p.Volumes)
+		s.Start, s.End = p.start(), p.end()
+	}
 	return s
 }
 

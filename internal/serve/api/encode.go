@@ -98,6 +98,11 @@ func appendTimes(dst []byte, start, end int64) []byte {
 }
 
 func appendFlight(dst []byte, f *provider.Flight) []byte {
+	return append(appendVolumes(append(appendFlightBody(dst, f), ','), f.Entry.Plan, nil), '}')
+}
+
+// appendFlightBody opens an object with all of a flight but its volumes.
+func appendFlightBody(dst []byte, f *provider.Flight) []byte {
 	e := f.Entry
 	dst = appendFlightHead(dst, provider.News{Flight: f.ID, Entry: e, Flags: f.Flags, Undone: f.Undone, HandoffOverdue: f.HandoffOverdue})
 	dst = appendAssurance(dst, f.Certified)
@@ -113,7 +118,7 @@ func appendFlight(dst []byte, f *provider.Flight) []byte {
 		dst = appendString(append(dst, `{"region":`...), leg.Region)
 		dst = append(appendTimes(dst, leg.Start, leg.End), "},"...)
 	}
-	dst = appendVolumes(append(closeList(dst), ','), e.Plan, nil)
+	dst = closeList(dst)
 	if len(f.Details) > 0 {
 		dst = append(append(dst, `,"details":`...), f.Details...)
 	}
@@ -121,7 +126,7 @@ func appendFlight(dst []byte, f *provider.Flight) []byte {
 		dst = append(dst, `,"details_missing":true`...)
 	}
 	dst = appendOptional(dst, `,"pass":`, f.Pass)
-	return append(appendOptional(dst, `,"end_secret":`, f.EndSecret), '}')
+	return appendOptional(dst, `,"end_secret":`, f.EndSecret)
 }
 
 // appendFlightHead opens an object with all that news of a flight carries.

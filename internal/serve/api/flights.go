@@ -26,9 +26,9 @@ type planInput struct {
 	Page         string            `json:"page"`
 }
 
-func (c *Call) readPlan(ctx context.Context) (*provider.Request, error) {
+func (c *Call) readPlan() (*provider.Request, error) {
 	var in planInput
-	if err := c.Decode(ctx, &in); err != nil {
+	if err := c.decodePlan(&in); err != nil {
 		return nil, err
 	}
 	window, err := in.DelayUpToS.seconds("delay_up_to_s", time.Duration(index.MaxWindow)*time.Microsecond)
@@ -84,14 +84,14 @@ func (c *Call) answerFlight(status int, flight *provider.Flight, err error) erro
 			flight.Pass, flight.EndSecret = "", ""
 		}
 		c.beginVersion(status, flight.Entry)
-		c.out = appendFlight(c.out, flight)
-		c.out = append(appendArrivals(c.out[:len(c.out)-1], c.arrivals[int(flight.Entry.Alternative)], flight.Entry.Delay), '}')
+		c.writeFlight(flight)
+		c.out = append(appendArrivals(c.out, c.arrivals[int(flight.Entry.Alternative)], flight.Entry.Delay), '}')
 	}
 	return err
 }
 
 func (s *Server) putFlight(ctx context.Context, c *Call) error {
-	request, err := c.readPlan(ctx)
+	request, err := c.readPlan()
 	if err != nil {
 		return err
 	}
@@ -103,7 +103,7 @@ func (s *Server) putFlight(ctx context.Context, c *Call) error {
 }
 
 func (s *Server) check(ctx context.Context, c *Call) error {
-	request, err := c.readPlan(ctx)
+	request, err := c.readPlan()
 	if err != nil {
 		return err
 	}

@@ -896,6 +896,8 @@ components:
     Plan:
       required: true
       content:
+        application/vnd.airpact.compact:
+          schema: {type: string, format: binary, description: "The volumes and then the other members, as docs/compact.md describes."}
         application/json:
           schema:
             type: object
@@ -976,7 +978,7 @@ components:
               operator: {type: string}
               flight: {$ref: "#/components/schemas/Flight"}
     Flight:
-      description: The flight.
+      description: The flight. A request that accepts the compact encoding may get that, as docs/compact.md describes.
       content: {application/json: {schema: {$ref: "#/components/schemas/Flight"}}}
     Reservation:
       description: The entry of the index.

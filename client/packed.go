@@ -1,0 +1,69 @@
+package client
+
+// This file sends and reads flights with their volumes in the compact encoding, which
+// docs/compact.md describes. As JSON, a corridor's would be most of what its clearance costs.
+
+import (
+	"context"
+
+	"github.com/airpact/airpact/internal/base/compact"
+)
+
+// packedFlight is a flight that a node may answer with in either form.
+type packedFlight struct {
+	Flight
+	packed bool
+}
+
+// callFlight makes a call whose answer is a flight. Once a node has answered in the compact form, plans are sent so too.
+func (c *Client) callFlight(ctx context.Context, request Request) (*Flight, error) {
+	request.takesCompact = true
+	if plan, ok := request.Body.(*FlightRequest); ok && c.packs.Load() {
+		if body := packPlan(*plan); body != nil {
+			request.Body, request.isCompact = body, true
+		}
+	}
+	answer, err := call[packedFlight](ctx, c, request)
+	if err != nil {
+		return nil, err
+	}
+	if answer.packed && !c.packs.Load() {
+		c.packs.Store(true)
+	}
+	return &answer.Flight, nil
+}
+
+// packPlan returns nil for a plan that is short, that only JSON can carry, or whose fault only JSON would name.
+func packPlan(plan FlightRequest) []byte {
+	if len(plan.Volumes) < compact.LeastVolumes {
+		return nil
+	}
+	var pen compact.Pen
+	volumes := make([]byte, 0, 48*len(plan.Volumes))
+	for _, v := range plan.Volumes {
+		area := Area{Polygon: v.Polygon, Circle: v.Circle, FloorM: &v.FloorM, CeilingM: &v.CeilingM, Start: v.Start, End: v.End, Datum: v.Datum}
+		var ok bool
+		if volumes, ok = appendVolume(volumes, &area, &pen); !ok || v.Start.IsZero() || v.End.IsZero() {
+			return nil
+		}
+	}
+	plan.Volumes = nil
+	rest, err := encodeJSON(&plan)
+	if err != nil {
+		return nil
+	}
+	return append(compact.AppendText([]byte{compact.Format}, string(volumes)), rest...)
+}
+
+func (f *packedFlight) decode(answer []byte) error {
+	if f.packed = len(answer) > 0 && answer[0] == compact.Format; !f.packed {
+		return decodeJSON(answer, &f.Flight)
+	}
+	in := compact.Open(answer)
+	volumes := compact.Reader{Rest: in.Text()}
+	if err := decodeJSON(in.Rest, &f.Flight); err != nil {
+		return err
+	}
+	f.Volumes = readVolumes(&volumes)
+	return volumes.Err()
+}
