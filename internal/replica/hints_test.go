@@ -10,17 +10,17 @@ import (
 	"github.com/airpact/airpact/internal/replica"
 )
 
-// hinting gives a hint about every second command, and notes those that its node was given.
+// hinting gives a hint about three commands in four, and notes those that its node was given.
 type hinting struct {
 	replica.Machine
 	node  string
 	given *sync.Map // of [2]string{node, command}
 }
 
-func (h hinting) Hint(result any) bool { return result.(int)%2 == 0 }
+func (h hinting) Hint(result any) uint8 { return uint8(result.(int) % 4) }
 
-func (h hinting) PrepareHinted(party string, command []byte) any {
-	h.given.Store([2]string{h.node, string(command)}, true)
+func (h hinting) PrepareHinted(party string, command []byte, hint uint8) any {
+	h.given.Store([2]string{h.node, string(command)}, hint)
 	return h.Prepare(party, command)
 }
 
@@ -35,8 +35,8 @@ func TestAMirrorGetsItsSeatsHintsButNotAboutItsOwnCommands(t *testing.T) {
 	}
 	hinted := 0
 	for place, command := range g.members["a1"].list.all() {
-		if _, ok := given.Load([2]string{"a1", command}); ok {
-			require.Equal(t, 1, place%2, command)
+		if hint, ok := given.Load([2]string{"a1", command}); ok {
+			require.EqualValues(t, (place+1)%4, hint, command)
 			require.NotEqual(t, "a1", command[:2])
 			hinted++
 		}

@@ -57,8 +57,8 @@ type Entry struct {
 	// Verified is the roster version under which this party has found the
 	// batch's signature valid, or zero.
 	Verified atomic.Uint64
-	// Hints has bit i set if a node of this party has applied the entry, and was
-	// given a hint about command i: see Hinter. It is never stored.
+	// Hints has two bits for each of the first 32 commands, once a node of this
+	// party has applied the entry: see Hinter. It is never stored.
 	Hints atomic.Uint64
 	// SavingUS and ApplyingUS are how long the entry has waited at this party's nodes to be
 	// committed, and then to be applied. They are never stored, and decide nothing.

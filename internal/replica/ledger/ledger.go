@@ -108,10 +108,10 @@ func (l *Ledger) prepare(e *Entry) *prepared {
 		hints = 0
 	}
 	for i, command := range b.Commands {
-		switch {
+		switch hint := uint8(hints >> (2 * i) & 3); {
 		case e.Void:
-		case hints>>i&1 != 0:
-			p.commands[i] = l.hinter.PrepareHinted(p.party, command)
+		case hint != 0:
+			p.commands[i] = l.hinter.PrepareHinted(p.party, command, hint)
 		default:
 			p.commands[i] = l.machine.Prepare(p.party, command)
 		}
@@ -190,8 +190,8 @@ func (l *Ledger) applyBatch(e *Entry, p *prepared, o *Outcome) {
 			continue
 		}
 		p.commands[i] = l.machine.Apply(p.party, command)
-		if l.hinter != nil && l.hinter.Hint(p.commands[i]) {
-			hints |= 1 << i
+		if l.hinter != nil {
+			hints |= uint64(l.hinter.Hint(p.commands[i])) << (2 * i)
 		}
 	}
 	e.Hints.Store(hints)

@@ -25,12 +25,12 @@ type Machine interface {
 	Reset()
 }
 
-// Hinter is a Machine that can spare its siblings work. A hint is one bit about a
-// command, which is true of it at its place in the log. Only nodes of one party
+// Hinter is a Machine that can spare its siblings work. A hint is a number from 1 to 3
+// about a command, true of it at its place in the log. Only nodes of one party
 // take each other's word for it, and a wrong one shows in the next checkpoint's hash.
 type Hinter interface {
-	// Hint reports whether a result of Apply carries the hint.
-	Hint(result any) bool
+	// Hint returns the hint that a result of Apply carries, or 0.
+	Hint(result any) uint8
 	// PrepareHinted is Prepare for a command whose result carried it. Applying it has the same effect.
-	PrepareHinted(party string, command []byte) any
+	PrepareHinted(party string, command []byte, hint uint8) any
 }

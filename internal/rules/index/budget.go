@@ -139,17 +139,17 @@ func (v *survey) conclude(s *state, party string, free int64, where lane) *Verdi
 	}
 	t := s.ticketFor(party, v)
 	if t == nil && where != outOfLine {
-		if v.alone {
+		if v.given != 0 {
 			return nil
 		}
 		v.skip = s.solidFor(v)
 		if v.skip == 0 && v.s == s && v.catchUp() && !v.deep() {
-			v.noteAlone(free)
+			v.free = v.meter.Spent() <= free
 			return nil
 		}
 		s.sky.settle()
 		if s.metered(party, v.rivalry.priority, free, func(m *geo.Meter) { v.search(s, m) }) {
-			v.noteAlone(free)
+			v.free = v.meter.Spent() <= free
 			s.noteSolid(v)
 			return nil
 		}

@@ -104,8 +104,8 @@ type Commit struct {
 	// Standard is set, with Source FromStandard, by the F3548 adapter alone. It is never encoded.
 	Standard *Standard
 
-	// alone is set if a sibling found it so: see hints.go. It is never encoded.
-	alone bool
+	// hint is a sibling's: see hints.go. It is never encoded.
+	hint Hint
 }
 
 // Standard marks a Commit whose version, key and scope the F3548 adapter has

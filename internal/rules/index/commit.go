@@ -56,7 +56,7 @@ func newFiling(s *state, party string, c *Commit) *filing {
 			old = s.get(c.ID)
 		}
 		f.consider(s, old, s.shownPresent.Load())
-		if f.survey.alone {
+		if f.survey.given != 0 {
 			break
 		}
 		if sh := f.survey.firstShape(); c.OutOfLine || c.Window > 0 && s.rushed(sh.Bounds().Longer(c.Window)) {
@@ -138,8 +138,8 @@ func (f *filing) consider(s *state, old *Entry, present int64) {
 			r.from, r.window = 0, 0
 		}
 		f.survey, f.choice = &survey{request: r}, nil
-		if f.alone && len(f.Alternatives) == 0 {
-			f.survey.takeAlone()
+		if f.hint != 0 && len(f.Alternatives) == 0 {
+			f.survey.take(f.hint)
 		}
 	}
 	if len(f.Alternatives) == 0 {
@@ -319,9 +319,11 @@ func (f *filing) weighUp(s *state, needsKey bool) (v *Verdict, deferred bool) {
 	if f.survey == nil {
 		return &Verdict{Outcome: Done}, false
 	}
+	if f.survey.given == Blocked {
+		return &Verdict{Outcome: Refused, hint: Blocked}, false
+	}
 	hits, deferred := f.survey.overlapped(geo.Always)
 	v = &Verdict{Outcome: Done, Delay: f.survey.delay, Alternative: f.alternative, WindowFull: f.survey.full, Conflicts: f.survey.rivalry.conflicts(hits)}
-	v.alone = f.survey.alone && len(f.Alternatives) == 0
 	if now := s.shownNow.Load(); len(v.Conflicts) > 0 && !s.legacy.Load() {
 		// The past blocks nobody. A plan that only it would refuse is granted from now on, so that no two overlap.
 		if ahead, _ := f.survey.overlapped(now); len(ahead) < len(hits) {
@@ -346,6 +348,7 @@ func (f *filing) weighUp(s *state, needsKey bool) (v *Verdict, deferred bool) {
 	if v.Reason = v.refusal(); v.Reason != "" {
 		v.Outcome = Refused
 	}
+	v.hint = f.hintFor(v)
 	return v, deferred
 }
 

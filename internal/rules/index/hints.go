@@ -1,28 +1,47 @@
 package index
 
-// Most plans overlap nothing, and finding that out is the costliest part of a write.
-// So a node that has applied a commit tells its own provider's other nodes if it was
-// alone: at its place in the log, the plan overlapped no entry and no claim at its least
-// delay, and the search took no ticket and only its free work. They then search
-// for nothing, and do not check its outlines again.
+// Finding what a plan overlaps is the costliest part of a write. So a node that has applied
+// a commit gives its own provider's other nodes a Hint, if the search took no ticket and
+// only its free work. They then search for nothing, and do not check its outlines again.
 //
-// That is a fact about the log, and the same at every node. A node that is told so
-// wrongly accepts a plan that the others refuse, and fails the next checkpoint.
+// A hint is a fact about the log, and the same at every node. A node that is given a wrong
+// one accepts a plan that the others refuse, or the reverse, and fails the next checkpoint.
 
-// Alone reports whether the verdict is that of a commit that was alone.
-func (v *Verdict) Alone() bool { return v.alone }
+// Hint is what a commit's search found, at its place in the log.
+type Hint uint8
 
-// PrepareAlone is Prepare for a command whose verdict was Alone at another node.
-func (x *Index) PrepareAlone(party string, command []byte) any {
-	return x.readAhead(party, &Prepared{data: command, alone: len(command) > 0 && command[0] == Format})
+// The hints. Zero is none.
+const (
+	// Alone says that the plan overlapped no entry and no claim, at its least delay.
+	Alone Hint = 1 + iota
+	// Blocked says that it had no window, and was refused for a conflict. The verdict of a node that is told so lists nothing.
+	Blocked
+)
+
+// Hint returns the verdict's hint.
+func (v *Verdict) Hint() Hint { return v.hint }
+
+// PrepareHinted is Prepare for a command whose verdict had this hint at another node.
+func (x *Index) PrepareHinted(party string, command []byte, hint Hint) any {
+	if len(command) == 0 || command[0] != Format || hint > Blocked {
+		hint = 0
+	}
+	return x.readAhead(party, &Prepared{data: command, hint: hint})
 }
 
-// takeAlone gives a survey the result that its search would have.
-func (v *survey) takeAlone() {
-	v.alone, v.delay, v.shape = true, v.from, v.firstShape()
+// take lets a hint stand in for the survey's search.
+func (v *survey) take(hint Hint) {
+	v.given, v.free, v.delay, v.shape = hint, true, v.from, v.firstShape()
 }
 
-// noteAlone follows a search that is exact, and was made in line.
-func (v *survey) noteAlone(free int64) {
-	v.alone = len(v.hits) == 0 && v.delay == v.from && !v.full && v.meter.Spent() <= free
+// hintFor returns the hint for a verdict that weighUp has reached.
+func (f *filing) hintFor(v *Verdict) Hint {
+	switch found := f.survey; {
+	case !found.free || len(f.Alternatives) > 0:
+	case len(v.Conflicts) > 0 && found.window <= found.from: // A sweep may leave its mark: see solid.go.
+		return Blocked
+	case len(found.hits) == 0 && found.delay == found.from && !found.full:
+		return Alone
+	}
+	return 0
 }

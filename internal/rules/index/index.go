@@ -71,10 +71,10 @@ type Prepared struct {
 	// presumed is set if command came inside a Presuming.
 	presumed *presumption
 
-	// data is the command's bytes, if it came as such, and then bill is its toll. alone is as in hints.go.
-	data  []byte
-	bill  Bill
-	alone bool
+	// data is the command's bytes, if it came as such, and then bill is its toll. hint is a sibling's.
+	data []byte
+	bill Bill
+	hint Hint
 }
 
 // Prepare decodes a command from the provider party, and returns a *Prepared.
@@ -91,14 +91,14 @@ func (x *Index) readAhead(party string, p *Prepared) *Prepared {
 
 // read decodes and prepares p.data.
 func (x *Index) read(party string, p *Prepared) {
-	c, err := decode(p.data, p.alone, &p.bill)
+	c, err := decode(p.data, p.hint != 0, &p.bill)
 	if err != nil {
 		p.step = answer(because(Invalid, "%v", err))
 		return
 	}
 	switch c := c.(type) {
 	case *Commit:
-		c.alone = p.alone
+		c.hint = p.hint
 	case *Activate:
 		p.bill.usual += baseWork
 	}

@@ -88,7 +88,7 @@ func (s *state) standing(priority int, overlapped []*Entry) Standing {
 // for missed tokens. Lower priorities then cannot change their tokens under it,
 // so its next try, with the tokens that v lists, gets through.
 func (s *state) settleClaim(f *filing, v *Verdict) {
-	earned := v.Outcome == Refused && len(v.Conflicts)+len(v.ClosedRegions) == 0 && f.Priority > 0
+	earned := v.Outcome == Refused && v.hint != Blocked && len(v.Conflicts)+len(v.ClosedRegions) == 0 && f.Priority > 0
 	if !earned && s.claims.Len() == 0 {
 		return
 	}

@@ -66,8 +66,9 @@ type survey struct {
 	keeper *keeper
 	// skip is how far past from the sweep starts. The ordered step sets it: see solid.go.
 	skip int64
-	// alone is set in the ordered step: see hints.go.
-	alone bool
+	// given is the hint that stands in for its search: see hints.go. free says that it was concluded in line, within its free work.
+	given Hint
+	free  bool
 }
 
 type hit struct {

@@ -65,7 +65,7 @@ type Verdict struct {
 	// Standing is set whenever the plan was compared with the sky, so not when Repeated.
 	Standing
 
-	alone bool // see hints.go
+	hint Hint // see hints.go
 }
 
 // Standing is what overlaps a reservation that is in force.
@@ -98,7 +98,7 @@ func (v *Verdict) MissedBy(key []Token) []*Entry {
 
 // blocked reports a refusal that no key would cure.
 func (v *Verdict) blocked() bool {
-	return v.Outcome == Refused && (len(v.Conflicts) > 0 || len(v.ClosedRegions) > 0 || v.WindowFull)
+	return v.Outcome == Refused && (v.hint == Blocked || len(v.Conflicts) > 0 || len(v.ClosedRegions) > 0 || v.WindowFull)
 }
 
 // refusal gives the reason for which the lists refuse a plan, or "".

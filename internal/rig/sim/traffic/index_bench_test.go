@@ -38,13 +38,13 @@ type author struct {
 
 type written struct {
 	command []byte
-	alone   bool
+	hint    index.Hint
 }
 
 func (a *author) send(c index.Command) *index.Verdict {
 	command := index.Encode(c)
 	v := a.Apply("a", a.Prepare("a", command)).(*index.Verdict)
-	a.log = append(a.log, written{command, v.Alone()})
+	a.log = append(a.log, written{command, v.Hint()})
 	return v
 }
 
@@ -168,8 +168,8 @@ func replay(b *testing.B, copies []*index.Index, log []written, together int) {
 		for _, x := range copies {
 			t0 := time.Now()
 			for i, c := range commands {
-				if c.alone && *benchHints {
-					prepared[i] = x.PrepareAlone("a", c.command)
+				if c.hint != 0 && *benchHints {
+					prepared[i] = x.PrepareHinted("a", c.command, c.hint)
 				} else {
 					prepared[i] = x.Prepare("a", c.command)
 				}
