@@ -42,7 +42,8 @@ const entryCostBytes = 1 << 10
 
 // logPerSnapshot is how many times a snapshot's size the log grows before the next.
 // That keeps the cost of snapshots for each entry constant, however large the state.
-const logPerSnapshot = 4
+// A restart holds that log in memory and replays it, so more would save little and cost much.
+const logPerSnapshot = 2
 
 // Refresh asks for a snapshot at the next checkpoint, if that would be less to send than
 // the log since the stored one. So no rival can make this node write more snapshot than log.
