@@ -622,7 +622,7 @@ type Entry struct {
 	// In a Feed: the sender found the batch validly signed under this roster
 	// version. Only its own party takes its word.
 	Verified uint64 `protobuf:"varint,5,opt,name=verified,proto3" json:"verified,omitempty"`
-	// In a Feed: a bit for each of the batch's first commands that the sender has
+	// In a Feed: two bits for each of the batch's first commands that the sender has
 	// applied, and has a hint about. Only its own party takes its word.
 	Hints uint64 `protobuf:"varint,6,opt,name=hints,proto3" json:"hints,omitempty"`
 	// In a Feed: how many microseconds the entry waited at the sender to be committed,
