@@ -7,7 +7,7 @@ A query must show everything that was acknowledged before it began, at any node,
 ## Options
 
 - **Through the leader,** as Raft's ReadIndex does: ask the leader, which confirms its term with a majority and names an index to wait for.
-- **Ask a quorum directly** (`core/fresh.go`): ask the seats what they hold, and wait until all that is committed here. Among rivals it waits for one seat more than a majority.
+- **Ask a quorum directly** (`core/read.go`): ask the seats what they hold, and wait until all that is committed here. Among rivals it waits for one seat more than a majority.
 
 The first is `internal/sim/tradeoffs/read-index.patch`, which applies at 9aaa520 and was removed in c6137f7. It shares rounds among readers and paces them as the second does, and seats answer the leader at once. The leader names the end of its log, not its commit index, because [seats commit without it](direct-acknowledgements.md).
 

@@ -1,6 +1,6 @@
 # The model of safe return
 
-The simulation samples schedules. The rule in `core/recover.go` is about the few in which a message outlives the process that sent it, so it was also put to spin (6.5.2).
+The simulation samples schedules. The rule in `core/seat_recover.go` is about the few in which a message outlives the process that sent it, so it was also put to spin (6.5.2).
 
 ## Shape
 

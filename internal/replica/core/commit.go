@@ -1,32 +1,73 @@
 package core
 
-// This file is the commit rule. Nothing else decides that an entry is committed,
-// and the Raft library's own commit index is ignored, at the leader too.
+// The commit rule decides that an entry is committed, and nothing else does. The Raft library's
+// own commit index is ignored, at the leader too.
 //
-// Each seat counts acknowledgements for itself, by chain hash. That saves waiting
-// for the leader's word, and leaves the leader nothing to lie about. An entry of
-// the present term, with all before it, is
+// Each seat counts acknowledgements for itself, by chain hash. That saves waiting for the
+// leader's word, and leaves the leader nothing to lie about. An entry of the present term,
+// with all before it, is
 //
 //   - certified once so many seats hold it that every majority includes two of
 //     them, and so an honest one: four of five;
-//   - committed without that once a majority holds it, and each of the other seats
-//     is excused (excuse.go). A seat's move must not rest on its old holder (absent.go).
-//     For the entry that ends a move, one peer's word stands in for the outgoing seats.
+//   - committed without that once a majority holds it, and each of the other seats is excused
+//     (commit_excuse.go). A seat's move must not rest on its old holder (seat_absent.go).
+//     For the two entries of a move, one peer's word stands in for that part of the count.
 //
-// A node that has not seen the acknowledgements takes the word of a node that it
-// trusts, or of two rivals, for either. One owner's nodes certify by majority.
+// A node that has not seen the acknowledgements takes the word of a node that it trusts, or of
+// two rivals, for either. One owner's nodes certify by majority. Where there is one seat, an
+// entry is not applied before a second disk has it (commit_copies.go).
 //
 // Invariants:
 //
 //   - certified <= commit <= the log's last index, and neither falls while a Core lives.
+//   - The machine is given only committed entries.
 //   - With no liar, a committed entry is never replaced. With one, a certified entry is not.
 
 import (
 	"slices"
-	"time"
 
 	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
 )
+
+type commitRule struct {
+	*Core
+	excuses excuses
+	tiers   tiers
+	copies  copies
+}
+
+func (cm *commitRule) checkInvariants() {
+	assert(cm.certified <= cm.commit && cm.commit <= cm.log.last().Index, "certified <= commit <= last")
+	assert(cm.view.Applied.Index <= cm.commit && cm.copies.released <= cm.commit, "the machine gets only committed entries")
+	assert(!cm.Notary.Trusted || cm.certified == cm.commit, "one owner's log has one tier")
+}
+
+// start begins at the snapshot from which the machine was restored.
+func (cm *commitRule) start(stored *wire.State) {
+	cm.commit = cm.view.Applied.Index
+	cm.copies = copies{required: stored.Copied, released: cm.commit}
+	cm.tiers.position = stored.CertifiedPosition
+	cm.excuses.until = map[uint64]uint64{}
+}
+
+// load commits again what the disk shows to have been committed.
+func (cm *commitRule) load(stored *wire.State) {
+	cm.commitTo(cm.storedCommit(stored))
+	cm.certified = min(stored.Certified, cm.commit)
+	if cm.Notary.Trusted {
+		cm.certified = cm.commit
+	}
+	cm.notePosition()
+}
+
+// skipTo goes on from a peer's snapshot, which the machine has taken in place of the entries.
+func (cm *commitRule) skipTo(index uint64) {
+	cm.commit, cm.copies.released, cm.tiers.waiting = index, index, nil
+	if cm.Notary.Trusted {
+		cm.certified = index
+	}
+}
 
 // A vouch is a point that a peer calls committed, with how much of that it calls certified.
 type vouch struct {
@@ -56,111 +97,111 @@ func (s *sightings) within(l *log) vouch {
 }
 
 // advanceCommit commits and certifies all that it can.
-func (c *Core) advanceCommit() {
-	last := c.log.last()
-	if c.follower.fetching || c.certified == last.Index {
+func (cm *commitRule) advanceCommit() {
+	last := cm.log.last()
+	if cm.catchUp.fetching || cm.certified == last.Index {
 		return
 	}
-	if c.raft != nil && last.Term == c.term {
-		c.countAcknowledgements()
+	if cm.raft != nil && last.Term == cm.term {
+		cm.countAcknowledgements()
 	}
-	c.certifyTo(c.believed(func(p *peer) uint64 {
-		word := p.word.within(&c.log)
+	cm.certifyTo(cm.believed(func(p *peer) uint64 {
+		word := p.word.within(&cm.log)
 		return min(word.Index, word.certified)
 	}))
-	c.commitTo(c.believed(func(p *peer) uint64 { return p.word.matched.Index }))
+	cm.commitTo(cm.believed(func(p *peer) uint64 { return p.word.matched.Index }))
 }
 
-func (c *Core) countAcknowledgements() {
+func (cm *commitRule) countAcknowledgements() {
 	// As in Raft, the applied seats decide until the next change of seats but one.
-	limit := c.log.last().Index
-	if changes := c.log.seatChangesAfter(c.view.Applied.Index); len(changes) > 1 {
+	limit := cm.log.last().Index
+	if changes := cm.log.seatChangesAfter(cm.view.Applied.Index); len(changes) > 1 {
 		limit = changes[1] - 1
 	}
-	held := min(limit, max(c.heldByMajority(), c.vouchedEndOfMove()))
-	if held <= c.certified {
+	held := min(limit, max(cm.heldByMajority(), cm.vouchedEndOfMove()))
+	if held <= cm.certified {
 		return
 	}
-	if c.Notary.Trusted {
-		c.certifyTo(held)
+	if cm.Notary.Trusted {
+		cm.certifyTo(held)
 		return
 	}
-	c.certifyTo(min(limit, c.settledQuorum(ledger.Certifying, c.ownAcknowledgement(), c.acknowledged)))
-	if held <= c.commit || c.view.Roster.CertifiedOnly {
+	cm.certifyTo(min(limit, cm.settledQuorum(ledger.Certifying, cm.ownAcknowledgement(), cm.acknowledged)))
+	if held <= cm.commit || cm.view.Roster.CertifiedOnly {
 		return
 	}
-	for _, seat := range c.view.Seats.All() {
-		if !c.excused(seat) {
-			held = min(held, c.acknowledgedAt(seat))
+	for _, seat := range cm.view.Seats.All() {
+		if !cm.excused(seat) {
+			held = min(held, cm.acknowledgedAt(seat))
 		}
 	}
-	c.commitTo(c.witnessed(held))
+	cm.commitTo(cm.witnessed(held))
 }
 
 // vouchedEndOfMove returns the entry that ends a move, if a majority of the new seats hold it
 // and a peer calls it committed, or else zero. Whoever saw the outgoing seats acknowledge it
 // goes on without them, so a seat that missed that might never see it, nor have a second word.
-func (c *Core) vouchedEndOfMove() uint64 {
-	seats := c.view.Seats
-	if len(seats.Outgoing) == 0 || c.Notary.Trusted {
+func (cm *commitRule) vouchedEndOfMove() uint64 {
+	seats := cm.view.Seats
+	if len(seats.Outgoing) == 0 || cm.Notary.Trusted {
 		return 0
 	}
-	changes := c.log.seatChangesAfter(c.view.Applied.Index)
-	if len(changes) == 0 || len(c.log.at(changes[0]).Data) > 0 {
+	changes := cm.log.seatChangesAfter(cm.view.Applied.Index)
+	if len(changes) == 0 || len(cm.log.at(changes[0]).Data) > 0 {
 		return 0
 	}
 	end := changes[0]
-	if !c.calledCommitted(end) || reached(&ledger.Seats{Current: seats.Current}, ledger.Majority, c.acknowledgedAt) < end {
+	if !cm.calledCommitted(end) || reached(&ledger.Seats{Current: seats.Current}, ledger.Majority, cm.acknowledgedAt) < end {
 		return 0
 	}
 	return end
 }
 
 // calledCommitted reports whether any one peer says that an entry of this log is committed.
-func (c *Core) calledCommitted(index uint64) bool {
-	return slices.ContainsFunc(c.peers.list, func(p *peer) bool { return p.word.matched.Index >= index && c.log.has(p.word.matched.Point) })
+func (cm *commitRule) calledCommitted(index uint64) bool {
+	return slices.ContainsFunc(cm.peers.list, func(p *peer) bool { return p.word.matched.Index >= index && cm.log.has(p.word.matched.Point) })
 }
 
-func (c *Core) heldByMajority() uint64 {
-	return c.quorum(ledger.Majority, c.ownAcknowledgement(), c.acknowledged)
+func (cm *commitRule) heldByMajority() uint64 {
+	return cm.quorum(ledger.Majority, cm.ownAcknowledgement(), cm.acknowledged)
 }
 
 // acknowledged returns how much of this node's log a peer has stored in the present term.
-func (c *Core) acknowledged(p *peer) uint64 {
-	latest, last := p.acks.latest, c.log.last()
-	if p.ackedAs != p.status.GetMember() || latest.Term != c.term {
+func (cm *commitRule) acknowledged(p *peer) uint64 {
+	latest, last := p.acks.latest, cm.log.last()
+	if p.ackedAs != p.status.GetMember() || latest.Term != cm.term {
 		return 0
 	}
-	if c.Notary.Trusted && latest.Index > last.Index {
+	if cm.Notary.Trusted && latest.Index > last.Index {
 		return last.Index // With no liar, both logs are prefixes of this term's leader's.
 	}
-	if matched := p.acks.within(&c.log); matched.Term == c.term {
+	if matched := p.acks.within(&cm.log); matched.Term == cm.term {
 		return matched.Index
 	}
 	return 0
 }
 
-func (c *Core) ownAcknowledgement() uint64 {
-	if c.writer.held.Term != c.term {
+func (cm *commitRule) ownAcknowledgement() uint64 {
+	if cm.writer.held.Term != cm.term {
 		return 0
 	}
-	return c.writer.held.Index
+	return cm.writer.held.Index
 }
 
-func (c *Core) acknowledgedAt(seat ledger.Seat) uint64 {
-	return c.valueAt(seat, c.ownAcknowledgement(), c.acknowledged)
+func (cm *commitRule) acknowledgedAt(seat ledger.Seat) uint64 {
+	return cm.valueAt(seat, cm.ownAcknowledgement(), cm.acknowledged)
 }
 
 // believed returns the highest value that a trusted peer gives, or that two rivals reach.
-func (c *Core) believed(value func(*peer) uint64) (believed uint64) {
+func (cm *commitRule) believed(value func(*peer) uint64) (believed uint64) {
 	var best uint64
 	var bestParty string
-	for _, p := range c.peers.list {
+	for _, p := range cm.peers.list {
 		v := value(p)
 		if v <= believed {
 			continue
 		}
-		if c.believes(p) {
+		if cm.catchUp.believes(p) {
 			believed = v
 		} else if p.party != bestParty {
 			believed = max(believed, min(v, best))
@@ -172,29 +213,29 @@ func (c *Core) believed(value func(*peer) uint64) (believed uint64) {
 	return believed
 }
 
-func (c *Core) certifyTo(index uint64) {
-	if index > c.certified {
-		c.certified = index
-		c.commitTo(index)
-		c.notePosition()
+func (cm *commitRule) certifyTo(index uint64) {
+	if index > cm.certified {
+		cm.certified = index
+		cm.commitTo(index)
+		cm.notePosition()
 	}
 }
 
 // commitTo hands newly committed entries on, to the machine and to the peers that wait.
-func (c *Core) commitTo(index uint64) {
-	if index <= c.commit {
+func (cm *commitRule) commitTo(index uint64) {
+	if index <= cm.commit {
 		return
 	}
-	assert(index <= c.log.last().Index, "a commit lies within the log")
-	c.commit = index
-	if c.Notary.Trusted {
-		c.certified = index
+	assert(index <= cm.log.last().Index, "a commit lies within the log")
+	cm.commit = index
+	if cm.Notary.Trusted {
+		cm.certified = index
 	}
-	c.release()
-	c.follower.advancedAt = c.now
-	for _, p := range c.peers.list {
-		c.hurryAwaited(p)
-		if p.status.GetWitness() && p.party == c.peers.party {
+	cm.release()
+	cm.catchUp.advanced()
+	for _, p := range cm.peers.list {
+		cm.catchUp.hurryAwaited(p)
+		if p.status.GetWitness() && p.party == cm.peers.party {
 			p.owe(eventually)
 		} else if p.status.GetWitness() {
 			p.owe(soon)
@@ -202,28 +243,25 @@ func (c *Core) commitTo(index uint64) {
 	}
 }
 
-// beatCommit gives up on a leader that leaves an entry uncommitted for long. It
-// can do so with no sign of censorship, by sending it to too few seats.
-func (c *Core) beatCommit() {
-	e := &c.election
-	if e.leader == nil {
-		return
+// witnessed returns how much of what a bare majority holds may be committed. A count that
+// certifies needs no such check, since it has a seat to spare.
+func (cm *commitRule) witnessed(held uint64) uint64 {
+	changes := cm.log.seatChangesAfter(cm.commit)
+	if len(changes) == 0 || changes[0] > held || !cm.seating.witnessesMoves() {
+		return held
 	}
-	committed := c.commit >= e.awaited || slices.ContainsFunc(c.peers.contacts, func(p *peer) bool {
-		return p.commit.Index >= e.awaited && p.party != e.leader.party
-	})
-	if !committed && c.counts() && c.led() && !c.diskStalled() && !c.backlogged() {
-		if c.now-e.awaitedAt > max(1500*time.Millisecond, 4*c.patientTimeout()) {
-			c.distrustLeader()
-		}
-		return
+	move := changes[0]
+	if cm.view.Applied.Index < move-1 {
+		return move - 1 // What the entry does depends on the roster just before it.
 	}
-	// Two seats' word, so that no follower can get an honest leader blamed.
-	heldByTwo := c.quorum(func(int) int { return 2 }, 0, func(p *peer) uint64 {
-		if p.held.Term != c.term {
-			return 0
+	if cm.calledCommitted(move) { // That peer saw the witnesses, which may have lost their votes since.
+		return held
+	}
+	next, _ := cm.view.Seats.After(cm.log.at(move), cm.view.Roster, cm.Notary)
+	for _, old := range cm.view.Seats.Current {
+		if next.OfParty(old.Party).Node != old.Node && cm.othersReach(old.Party, cm.acknowledgedAt) < move {
+			return move - 1
 		}
-		return p.held.Index
-	})
-	e.awaited, e.awaitedAt = max(c.log.last().Index, heldByTwo), c.now
+	}
+	return held
 }

@@ -2,25 +2,23 @@
 // no clock and no goroutines. The caller reports events, then calls Flush and
 // carries out its Output.
 //
-// The Raft library elects a leader and carries its entries. Each part around it opens
-// with its invariants:
+// etcd's Raft library elects a leader and carries its entries (library.go). Six parts stand
+// around it. Each is a type, whose files share a prefix. The first file says how the part
+// works and states its invariants, and every Flush asserts those that one node can check.
 //
-//   - Ordering: a seat takes entries only under their leader's signature (order.go),
-//     and no message reaches the library unchecked (guard.go). Batches get to the
-//     leader (propose.go, intake.go), which is watched for censorship (relay.go).
-//   - The commit rule: seats count acknowledgements for themselves, and four of five
-//     certify an entry (commit.go, quorum.go, excuse.go, tiers.go). Where there is one
-//     seat, an entry also waits for a mirror's disk (copies.go).
-//   - Elections: when to hold one (election.go, slow.go, leave.go), how it proves itself (opening.go), and
-//     how a fork ends (fork.go, undo.go).
-//   - Reads are proved fresh without the leader (fresh.go).
-//   - Catching up: a node without a seat, or far behind, takes entries or a cosigned
-//     snapshot from a peer (follow.go, feed.go, fetch.go, checkpoint.go).
-//   - Seats: a node votes only if its disk is proved to hold all that it promised.
-//     Otherwise it takes the seat under a new member id (seat.go) or, with no leader,
-//     hears from every node that may matter (recover.go, absent.go), or has its siblings
-//     vouch for it (farewell.go). A silent party loses its seat (vacate.go). A log is
-//     founded once (founding.go).
+//	order.go     how a command gets into the log, once, and which entries a seat may hold
+//	commit.go    the one rule by which an entry is committed, or certified
+//	election.go  who leads, how an election proves itself, and how a fork ends
+//	read.go      how a node proves that it has all that was acknowledged
+//	catchup.go   how a node that is behind, or on a branch that lost, gets the log
+//	seat.go      which node votes for a party, and when it may do so after a restart
+//
+// A party is one owner's nodes, such as a provider's. One of them holds the party's seat and
+// votes, and the others, its siblings, are mirrors. Other parties are rivals, of which one may
+// lie. In a trusted log, such as a provider's book, all parties have one owner and nothing is signed.
+//
+// Every part may read all of the Core, but changes only its own state and what the Core
+// itself holds for all of them: the log, the disk's writes, the term and the peers.
 //
 // Time decides only when to act. No answer's safety depends on it.
 package core
@@ -72,46 +70,31 @@ type Core struct {
 	boot   uint64
 	out    Output
 
-	view   ledger.View // as applied
-	known  *ledger.Roster
+	view   ledger.View    // as applied
+	known  *ledger.Roster // the newest that this node has heard of
 	log    log
-	commit uint64 // view.Applied.Index <= commit <= log.last().Index
-	// certified is the part of commit that no one liar can undo.
-	certified uint64
-	restored  uint64       // the snapshot that the machine started from
-	leftFor   ledger.Point // the commit for which this node last undid entries
-	tiers     tiers
-	excuses   excuses
-	forks     forks
-	writer    writer
-	copies    copies
+	writer writer
+	peers  peers
+	// commit is the last committed entry, and certified the last that no one liar can undo.
+	// Only the commit rule changes them.
+	commit, certified uint64
 
-	// member is the seat that this node may vote with, or zero. raft is set
+	// member is the id that this node may vote with, or zero. raft is set
 	// exactly when member is. term and vote never go back while member stays.
 	member, term, vote uint64
 	raft               *raft.RawNode
 	library            libraryState
 
-	peers      peers
-	election   election
-	slowness   slowness
-	leaving    bool
-	reliefEnds time.Duration // when it stays after all; zero if it is really stopping
-	farewell   farewell
-	vacancy    vacancy
-	seat       seatState
-	recovery   recovery
-	genesis    bool // the disk held a genesis record at this start
-	reads      reads
-	proposer   proposer
-	intake     intake
-	follower   follower
-	hintWait   hintWait
-	checkpoint checkpoints
-	alarms     []Alarm
-	haltedFor  string // why this Core takes no more part; empty while it does
+	order    ordering
+	commits  commitRule
+	election election
+	reads    reads
+	catchUp  catchUp
+	seating  seating
 
-	beatAt time.Duration
+	alarms    []Alarm
+	haltedFor string // why this Core takes no more part; empty while it does
+	beatAt    time.Duration
 }
 
 // Epoch is the least time that a caller may pass, so that a zero time is long ago.
@@ -120,77 +103,74 @@ const Epoch = time.Hour
 // New starts a Core.
 func New(cfg Config, boot Boot, now time.Duration) *Core {
 	c := &Core{Config: cfg, now: now, boot: cfg.Rand.Uint64(), view: boot.View}
+	c.joinParts()
 	state, storedTerm := boot.State, boot.State.Term
-	c.resume(state)
+	c.catchUp.resume(state)
 	c.log.reset(boot.View.Applied)
 	c.log.append(boot.Entries)
 	c.log.keepHead(state.Head)
 	last := c.log.last()
 	c.term, c.vote, c.member = state.Term, state.Vote, state.Member
-	c.loadFarewell(state)
+	c.seating.loadFarewell(state)
 	c.writer = writer{written: last.Index, held: last, heldTerm: storedTerm}
 	if c.term < last.Term {
 		c.term, c.vote = last.Term, 0
 	}
-	c.commit, c.restored = boot.View.Applied.Index, boot.View.Applied.Index
-	c.copies = copies{required: state.Copied, released: c.commit}
-	c.tiers.position = state.CertifiedPosition
-	c.excuses.until, c.forks.barred = map[uint64]uint64{}, map[string]time.Duration{cfg.Blame: now + barredFor}
-	c.reads.start(cfg.Rand, now)
-	c.follower.epoch = c.boot >> 44 // so that what was fed to the last start is not taken
-	c.seat.nonce = cfg.Rand.Uint64() | 1
-	c.election.patience = 1
-	c.recovery.impatientAt = now + unavailableAfter
+	c.commits.start(state)
+	c.election.start()
+	c.reads.start()
+	c.catchUp.start()
+	c.seating.start()
 	c.rosterChanged()
-	if !c.checkOrigin(state) {
+	if !c.seating.checkOrigin(state) {
 		return c
 	}
-	c.commitTo(c.storedCommit(state))
-	c.certified = min(state.Certified, c.commit)
-	if c.Notary.Trusted {
-		c.certified = c.commit
-	}
-	c.notePosition()
+	c.commits.load(state)
 	if c.Resume != nil {
 		c.write(Write{Sync: true})
 	}
-	c.seatsChanged()
-	c.election.campaignAt = now + c.timing.timeout/2
+	c.seating.seatsChanged()
+	c.election.standAfter(c.timing.timeout / 2)
 	c.restartRaft()
 	return c
 }
 
+func (c *Core) joinParts() {
+	c.order, c.commits, c.election = ordering{Core: c}, commitRule{Core: c}, election{Core: c}
+	c.reads, c.catchUp, c.seating = reads{Core: c}, catchUp{Core: c}, seating{Core: c}
+}
+
 // At sets the time for the calls that follow. It must not go backwards.
 func (c *Core) At(now time.Duration) *Core {
-	// A node that did not run heard nothing, through no fault of its peers.
-	if now-c.now > 2*c.timing.heartbeat {
-		c.election.quietUntil = now + c.timing.timeout/2
-	}
+	paused := now-c.now > 2*c.timing.heartbeat
 	c.now = now
+	if paused {
+		c.election.listenAfresh()
+	}
 	return c
 }
 
 // Receive takes a message from an authenticated node.
 func (c *Core) Receive(from string, env *wire.Envelope) {
 	p := c.peers.byName[from]
-	if p == nil || c.halted() || !c.sameLog(p, env) {
+	if p == nil || c.halted() || !c.seating.sameLog(p, env) {
 		return
 	}
 	for _, cert := range env.Certificates {
-		c.onPeerCertificate(p, cert)
+		c.catchUp.onPeerCertificate(p, cert)
 	}
 	if !c.alive(p) {
 		p.owe(soon)
 	}
 	p.heardAt, p.spokeAt = c.now, c.now
 	if env.Election != nil {
-		c.onElection(p, env.Election)
+		c.election.onElection(p, env.Election)
 	}
 	if env.Fork != nil {
-		c.onFork(p, env.Fork)
+		c.election.onFork(p, env.Fork)
 	}
 	if env.Feed != nil {
-		c.onFeed(p, env.Feed)
+		c.catchUp.onFeed(p, env.Feed)
 	}
 	if env.Status != nil {
 		c.onStatus(p, env.Status)
@@ -199,27 +179,27 @@ func (c *Core) Receive(from string, env *wire.Envelope) {
 		return
 	}
 	for _, m := range env.Raft {
-		c.onRaft(p, m)
+		c.order.onRaft(p, m)
 	}
 	for _, data := range env.Proposals {
 		if fitBatch(data) {
-			c.onProposal(p, data)
+			c.order.onProposal(p, data)
 		}
 	}
 	if len(env.Relays) > 0 {
-		c.onRelays(p, env.Relays)
+		c.order.onRelays(p, env.Relays)
 	}
 	if env.Claim != nil {
-		c.onClaim(p, env.Claim)
+		c.seating.onClaim(p, env.Claim)
 	}
 	if env.Absence != nil {
-		c.onAbsence(p, env.Absence)
+		c.seating.onAbsence(p, env.Absence)
 	}
 	if env.Relieve && p.party == c.peers.party {
-		c.relieved()
+		c.seating.relieved()
 	}
 	if env.Endorsement != nil {
-		c.onEndorsement(p, env.Endorsement)
+		c.election.onEndorsement(p, env.Endorsement)
 	}
 }
 
@@ -236,19 +216,19 @@ func (c *Core) Applied(outcomes []ledger.Outcome) {
 	for i := range outcomes {
 		o := &outcomes[i]
 		if o.Own != nil {
-			c.resolve(o)
+			c.order.resolve(o)
 		}
 		c.setView(o.View)
-		c.notePosition()
+		c.commits.notePosition()
 		if o.Forged && !o.Lapsed {
 			c.alarm(Alarm{Kind: AlarmBadBatch, Message: "an entry with no valid signature was skipped"})
 		}
 		if o.Checkpoint != nil {
-			c.onCheckpoint(o.Checkpoint, o.Previous)
+			c.catchUp.onCheckpoint(o.Checkpoint, o.Previous)
 		}
 	}
-	c.requeueSkipped()
-	c.checkPendingCertificate()
+	c.order.requeueSkipped()
+	c.catchUp.checkPendingCertificate()
 	c.releaseApplied()
 	c.log.compact(min(c.view.Applied.Index, c.writer.written, c.libraryFloor()), c.KeepBytes)
 }
@@ -260,7 +240,7 @@ func (c *Core) setView(v ledger.View) {
 		c.rosterChanged()
 	}
 	if v.Seats != old.Seats {
-		c.seatsChanged()
+		c.seating.seatsChanged()
 	}
 }
 
@@ -289,9 +269,7 @@ func (c *Core) rosterChanged() {
 	}
 	c.timing = newTiming(c.known, 0)
 	c.peers.update(c.known, c.Notary)
-	if leader := c.peers.byName[c.election.proof.GetNode()]; leader != nil {
-		c.election.leader = leader // it may have been elected before this node knew of it
-	}
+	c.election.findLeader()
 }
 
 // Flush does all that is due and returns the resulting work. The Output is
@@ -305,17 +283,17 @@ func (c *Core) Flush() *Output {
 	if c.now >= c.beatAt {
 		c.beat()
 	}
-	c.watchLeader()
+	c.election.watchLeader()
 	if c.peers.stale {
 		c.chooseContacts()
 	}
 	c.releaseWithheld()
-	c.advanceCommit()
-	c.advanceCopies()
+	c.commits.advanceCommit()
+	c.commits.advanceCopies()
 	tick := c.tick()
-	c.advanceReads()
-	c.seal()
-	c.lead()
+	c.reads.advanceReads()
+	c.order.seal()
+	c.order.lead()
 	if !c.halted() {
 		c.sendAll(tick)
 	}
@@ -331,12 +309,14 @@ func (c *Core) committed() ledger.Point {
 
 func (c *Core) checkInvariants() {
 	last := c.log.last()
-	assert(c.certified <= c.commit && c.commit <= last.Index, "certified <= commit <= last")
-	assert(c.log.base.Index <= c.view.Applied.Index && c.view.Applied.Index <= c.commit, "base <= applied <= commit")
+	assert(c.log.base.Index <= c.view.Applied.Index, "no entry leaves memory before it is applied")
 	assert(c.writer.held.Index <= last.Index && c.writer.written <= last.Index, "the disk holds no more than the log")
-	assert(last.Term <= c.term, "no entry is of a later term than the node")
-	assert((c.raft != nil) == (c.member != 0), "the library runs exactly while the node has a member id")
-	assert(!c.leading() || last.Term == c.term, "a leader's log ends in its own term")
+	c.order.checkInvariants()
+	c.commits.checkInvariants()
+	c.election.checkInvariants()
+	c.reads.checkInvariants()
+	c.catchUp.checkInvariants()
+	c.seating.checkInvariants()
 }
 
 // assert stops the process when an invariant is broken, since a wrong answer is worse than none.
@@ -360,20 +340,13 @@ func (c *Core) beat() {
 	c.beatLimits()
 	c.beatLinks()
 	c.beatTiming()
-	c.beatReads()
-	c.beatSlowness()
-	c.beatElection()
-	c.beatRelief()
-	c.beatFarewell()
-	c.beatSeat()
-	c.beatVacancy()
-	c.beatRecovery()
-	c.beatProposer()
-	c.beatIntake()
-	c.beatWatches()
-	c.beatExcuses()
-	c.beatCommit()
-	c.beatCheckpoint()
+	c.reads.beat()
+	c.election.beat()
+	c.seating.beat()
+	c.order.beat()
+	c.commits.beatExcuses()
+	c.election.watchCommits()
+	c.catchUp.beatCheckpoint()
 }
 
 // alarmLife is how long an alarm stays up after its last cause.
@@ -393,3 +366,17 @@ func (c *Core) alarm(a Alarm) {
 	c.alarms = append(c.alarms, a)
 	c.out.Alarms = append(c.out.Alarms, a)
 }
+
+func (c *Core) halted() bool { return c.haltedFor != "" }
+
+// halt ends this Core's part: it answers no one, and sends nothing more.
+func (c *Core) halt(a Alarm) {
+	if !c.halted() {
+		c.haltedFor = a.Message
+		c.alarm(a)
+		c.order.abandon()
+	}
+}
+
+// stop halts this node until an administrator has dealt with it.
+func (c *Core) stop(reason string) { c.halt(Alarm{Kind: AlarmHistory, Message: reason}) }

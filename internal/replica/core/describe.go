@@ -1,5 +1,7 @@
 package core
 
+// This file describes a node for people and for metrics. It changes nothing.
+
 import (
 	"encoding/hex"
 	"slices"
@@ -9,25 +11,25 @@ import (
 )
 
 // Ready reports whether this node can serve and has a leader to write through.
-func (c *Core) Ready() bool { return c.Available() && c.leaderAlive() }
+func (c *Core) Ready() bool { return c.reads.available() && c.election.leaderAlive() }
 
 // Status describes this node.
 func (c *Core) Status() Status {
-	k := &c.checkpoint
+	k := c.catchUp.checkpoint
 	s := Status{
 		Ready: c.Ready(), Voter: c.counts() && !c.incoming(), Moving: c.seatsMoving(), IsLeader: c.leading(), Term: c.term,
-		Commit: c.commit, Certified: c.certified, Overdue: c.overdue(), Applied: c.view.Applied.Index, Fetching: c.follower.fetching, Waiting: c.waiting(), Alarms: slices.Clone(c.alarms),
+		Commit: c.commit, Certified: c.certified, Overdue: c.commits.overdue(), Applied: c.view.Applied.Index, Fetching: c.catchUp.fetching, Waiting: c.waiting(), Alarms: slices.Clone(c.alarms),
 	}
 	s.MemoryBytes = c.log.bytesAfter(0)
 	s.Stale = c.now - max(c.reads.freshAt, c.reads.begunAt)
-	if c.leaderAlive() {
+	if c.election.leaderAlive() {
 		s.Leader = c.election.proof.GetNode()
 	}
-	if k.certified != nil {
-		hash := c.Notary.Checkpoint(k.certified)
+	if k.cosigned != nil {
+		hash := c.Notary.Checkpoint(k.cosigned)
 		s.Checkpoint = Checkpoint{
-			Index: k.certified.Point.Index, Hash: hex.EncodeToString(hash[:]),
-			Signers: slices.Sorted(slices.Values(k.signers)), Age: c.now - k.certifiedAt,
+			Index: k.cosigned.Point.Index, Hash: hex.EncodeToString(hash[:]),
+			Signers: slices.Sorted(slices.Values(k.signers)), Age: c.now - k.cosignedAt,
 		}
 	}
 	for _, p := range c.peers.list {
@@ -40,21 +42,22 @@ func (c *Core) Status() Status {
 }
 
 func (c *Core) describeSeats(seats []ledger.Seat) (rows []Peer) {
-	k := &c.checkpoint
+	k := c.catchUp.checkpoint
 	for _, seat := range seats {
 		row := Peer{Party: seat.Party, Node: seat.Node, Heard: true, Votes: c.counts(), Commit: c.commit}
 		if seat.Node != c.Notary.Node {
 			p := c.peers.byName[seat.Node]
-			if row.Heard, row.Commit = p != nil && c.alive(p), 0; p != nil {
+			row.Heard, row.Commit = p != nil && c.alive(p), 0
+			if p != nil {
 				row.Commit = p.commit.Index
 			}
 			row.Votes = row.Heard && c.voter(seat) != nil
 		}
 		row.Agrees = slices.ContainsFunc(k.tallies[max(0, len(k.tallies)-2):], func(t *tally) bool {
-			match, _ := c.compare(t.cert)
+			match, _ := c.catchUp.compare(t.cert)
 			return match && slices.Contains(t.parties, seat.Party)
 		})
-		if c.Notary.Trusted || c.now-k.certifiedAt > uncertifiedFor { // there is no recent checkpoint to judge by
+		if c.Notary.Trusted || c.now-k.cosignedAt > uncertifiedFor { // there is no recent checkpoint to judge by
 			row.Agrees = row.Votes
 		}
 		rows = append(rows, row)
@@ -70,8 +73,8 @@ func (c *Core) incoming() bool {
 
 func (c *Core) waiting() string {
 	var silent []string
-	for _, name := range c.recovery.asking {
-		if c.answered(name) == nil {
+	for _, name := range c.seating.recovery.asking {
+		if c.seating.answered(name) == nil {
 			silent = append(silent, c.nameAwaited(name))
 		}
 	}
@@ -80,29 +83,29 @@ func (c *Core) waiting() string {
 		return "an administrator or a rebuild: " + c.haltedFor
 	case c.diskStalled():
 		return "the disk, which has not finished a write"
-	case c.follower.fetching:
-		return "a snapshot from " + c.follower.source.name
-	case c.recovery.after != 0 && !c.notesAreSpent() && (c.leaderAlive() || c.farewell.proved || c.awaitsSibling() && (c.TrustDisk || len(silent) == 0)):
+	case c.catchUp.fetching:
+		return "a snapshot from " + c.catchUp.source.name
+	case c.seating.recovery.after != 0 && !c.seating.notesAreSpent() && (c.election.leaderAlive() || c.seating.farewell.proved || c.seating.awaitsSibling() && (c.TrustDisk || len(silent) == 0)):
 		return "another node of its provider, as witness to its return"
-	case c.recovery.after != 0 && c.leaderAlive():
+	case c.seating.recovery.after != 0 && c.election.leaderAlive():
 		return "a new member id, because this disk may have lost writes"
 	case len(silent) > 0:
 		return "a leader, or an answer from " + strings.Join(silent, ", ") + ", because this disk may have lost writes"
-	case c.recovery.lacks != "":
-		return c.recovery.lacks
-	case c.awaitsCopy():
+	case c.seating.recovery.lacks != "":
+		return c.seating.recovery.lacks
+	case c.commits.awaitsCopy():
 		return "another node, to keep a second copy of the log"
-	case c.view.Roster.CertifiedOnly && !c.served() && c.quorum(ledger.Majority, 1, func(p *peer) uint64 { return one(c.alive(p)) }) == 1:
+	case c.view.Roster.CertifiedOnly && !c.reads.served() && c.quorum(ledger.Majority, 1, func(p *peer) uint64 { return one(c.alive(p)) }) == 1:
 		return "enough seats to certify, since the charter forbids a bare majority" + c.silentSeats()
-	case !c.leaderAlive() && c.seesFork():
+	case !c.election.leaderAlive() && c.election.seesFork():
 		return "the end of a fork. If no fork alarm names its author, restart the other providers' seats with --blame and the provider that led last"
-	case !c.served() && !c.caughtUp():
+	case !c.reads.served() && !c.reads.caughtUp():
 		return "a majority of seats" + c.silentSeats()
-	case !c.leaderAlive():
+	case !c.election.leaderAlive():
 		return "a leader"
-	case !c.served():
+	case !c.reads.served():
 		return "a cosigned checkpoint, since only a bare majority answers"
-	case !c.Available():
+	case !c.reads.available():
 		return "the log, with which it is catching up"
 	}
 	return ""

@@ -1,5 +1,20 @@
 package core
 
+// Elections decide who leads. The Raft library counts the votes, and this part decides when to
+// stand and whom to listen to, since a rival may lie.
+//
+// A seat stands once it has lost the leader: that is silent, or is distrusted for censoring,
+// committing nothing or being slow (election_slow.go). Seats stand in turn, so that votes seldom
+// split. A candidate is heard only while there is no good leader (election_admit.go). The winner
+// must show that its log lacks nothing (election_opening.go), and one that signs two histories
+// is barred (election_fork.go).
+//
+// Invariants:
+//
+//   - A node follows a leader only on a majority's signed votes, its proof, or on its own seat's word.
+//   - A node's term is at least that of its proof. A leader's proof and log are of its own term.
+//   - No one party can force an election, or keep the others from ending one.
+
 import (
 	"slices"
 	"time"
@@ -10,8 +25,11 @@ import (
 	"github.com/airpact/airpact/internal/replica/wire"
 )
 
-// election decides who leads, and when to replace them.
 type election struct {
+	*Core
+	slowness slowness
+	forks    forks
+
 	proof     *wire.Election // the newest verified; nil until there is one
 	leader    *peer          // the node that proof names; nil for this node
 	votes     []*wire.Signature
@@ -44,245 +62,286 @@ const (
 	patienceDecays = 20 * time.Second
 )
 
-func (c *Core) patientTimeout() time.Duration { return c.patient(c.timing.timeout) }
+func (el *election) checkInvariants() {
+	assert(el.proof.GetTerm() <= el.term, "a node has reached the term of its leader")
+	assert(!el.leading() || el.proof.GetTerm() == el.term && el.log.last().Term == el.term, "a leader's proof and log are of its own term")
+}
 
-func (c *Core) patient(d time.Duration) time.Duration { return d * time.Duration(c.election.patience) }
+func (el *election) start() {
+	el.patience, el.forks.barred = 1, map[string]time.Duration{el.Blame: el.now + barredFor}
+}
 
-func (c *Core) leading() bool { return c.library.role == raft.StateLeader }
+func (el *election) beat() {
+	el.beatSlowness()
+	el.beatElection()
+}
+
+// standAfter sets when this seat stands next, if it has no leader by then.
+func (el *election) standAfter(wait time.Duration) { el.campaignAt = el.now + wait }
+
+// listenAfresh is for a node that did not run for a while, and so heard nothing through no fault of its peers.
+func (el *election) listenAfresh() { el.quietUntil = el.now + el.timing.timeout/2 }
+
+// findLeader runs when the roster changes. The leader may have been elected before this node knew of it.
+func (el *election) findLeader() {
+	if leader := el.peers.byName[el.proof.GetNode()]; leader != nil {
+		el.leader = leader
+	}
+}
+
+func (el *election) patientTimeout() time.Duration { return el.patient(el.timing.timeout) }
+
+func (el *election) patient(d time.Duration) time.Duration { return d * time.Duration(el.patience) }
 
 // led reports whether this node leads, or hears a leader that it trusts.
-func (c *Core) led() bool { return c.ledWithin(c.leaderSilence()) }
+func (el *election) led() bool { return el.ledWithin(el.leaderSilence()) }
 
 // leaderSilence is how long a leader may be silent: at least three heartbeats. It is less than
 // the timeout, because an election starts with pre-votes, which disturb nobody unless a
 // majority has missed the leader too, and by then waiting costs more than electing.
-func (c *Core) leaderSilence() time.Duration { return c.timing.timeout * 3 / 5 }
+func (el *election) leaderSilence() time.Duration { return el.timing.timeout * 3 / 5 }
 
-func (c *Core) ledWithin(silence time.Duration) bool {
-	e := &c.election
-	if c.leading() {
+func (el *election) ledWithin(silence time.Duration) bool {
+	if el.leading() {
 		return true
 	}
-	if e.leader == nil || c.now < e.distrustUntil || e.leader.heardAt == 0 || c.barred(e.leader.party) {
+	if el.leader == nil || el.now < el.distrustUntil || el.leader.heardAt == 0 || el.barred(el.leader.party) {
 		return false
 	}
-	heard := c.now-e.leader.heardAt < c.patient(silence) || (e.wasLed && c.now < e.quietUntil)
-	return heard && e.leader.status.GetLeading() && e.leader.status.LeaderTerm == e.proof.Term
+	heard := el.now-el.leader.heardAt < el.patient(silence) || (el.wasLed && el.now < el.quietUntil)
+	return heard && el.leader.status.GetLeading() && el.leader.status.LeaderTerm == el.proof.Term
 }
 
 // leaderAlive also believes peers that can hear the leader when this node cannot.
-func (c *Core) leaderAlive() bool {
-	return c.led() || slices.ContainsFunc(c.peers.contacts, func(p *peer) bool {
-		return c.alive(p) && p.status.GetLed() && p.status.LeaderTerm == c.election.proof.GetTerm()
+func (el *election) leaderAlive() bool {
+	return el.led() || slices.ContainsFunc(el.peers.contacts, func(p *peer) bool {
+		return el.alive(p) && p.status.GetLed() && p.status.LeaderTerm == el.proof.GetTerm()
 	})
 }
 
 // onElection accepts a leader on the signed votes of a majority of parties.
-func (c *Core) onElection(from *peer, proof *wire.Election) {
-	leader := c.peers.byName[proof.Node]
-	if proof.Term <= c.election.proof.GetTerm() || c.now-from.limits.badProofAt < c.timing.heartbeat {
+func (el *election) onElection(from *peer, proof *wire.Election) {
+	leader := el.peers.byName[proof.Node]
+	if proof.Term <= el.proof.GetTerm() || el.now-from.limits.badProofAt < el.timing.heartbeat {
 		return
 	}
 	// A mirror hears only its own seat, whose copy may predate a change of roster.
-	if from != c.peers.upstream && !c.proves(proof) {
-		from.limits.badProofAt = c.now // not an alarm: this node's roster may be behind
+	if from != el.peers.upstream && !el.proves(proof) {
+		from.limits.badProofAt = el.now // not an alarm: this node's roster may be behind
 		return
 	}
-	c.raiseTerm(proof.Term)
-	c.setLeader(proof, leader)
+	el.raiseTerm(proof.Term)
+	el.setLeader(proof, leader)
 }
 
 // proves checks an election. One owner's nodes are believed: they move between
 // parties, so their votes cannot be counted by party.
-func (c *Core) proves(proof *wire.Election) bool {
-	if c.Notary.Trusted {
+func (el *election) proves(proof *wire.Election) bool {
+	if el.Notary.Trusted {
 		return true
 	}
 	// The seats of removed parties may be gone by now, and their votes would not be counted.
-	staying := slices.DeleteFunc(slices.Clone(c.view.Seats.Current), func(s ledger.Seat) bool { return !c.known.Has(s.Party) })
+	staying := slices.DeleteFunc(slices.Clone(el.view.Seats.Current), func(s ledger.Seat) bool { return !el.known.Has(s.Party) })
 	need := ledger.Majority(len(staying))
-	if len(c.known.Parties) > 2 && c.known.Version > c.view.Roster.Version {
+	if len(el.known.Parties) > 2 && el.known.Version > el.view.Roster.Version {
 		need = max(need, 2) // the seats that this node knows may date from a pool of one
 	}
-	return ledger.Owns(proof.Node, proof.Term) && len(c.Notary.Signers(c.known, c.Notary.Vote(proof.Term, proof.Node), proof.Votes)) >= need
+	return ledger.Owns(proof.Node, proof.Term) && len(el.Notary.Signers(el.known, el.Notary.Vote(proof.Term, proof.Node), proof.Votes)) >= need
 }
 
-func (c *Core) setLeader(proof *wire.Election, leader *peer) {
-	e := &c.election
-	e.proof, e.leader, e.distrustUntil, e.attempts = proof, leader, 0, 0
-	e.awaited, e.campaignAt = 0, max(e.campaignAt, c.now+2*c.timing.trip)
-	c.Logger.Info("new leader", "leader", proof.Node, "term", proof.Term)
-	c.oweEveryone()
-	if c.intake.reset(); c.log.last().Term >= proof.Term {
-		c.intake.blindAt = c.now
-	}
-	c.proposer.resend = true
+func (el *election) setLeader(proof *wire.Election, leader *peer) {
+	el.proof, el.leader, el.distrustUntil, el.attempts = proof, leader, 0, 0
+	el.awaited, el.campaignAt = 0, max(el.campaignAt, el.now+2*el.timing.trip)
+	el.Logger.Info("new leader", "leader", proof.Node, "term", proof.Term)
+	el.oweEveryone()
+	el.order.leaderChanged(proof.Term)
 }
 
 // countVote records a party's signed vote for this node in its present term.
-func (c *Core) countVote(p *peer, signature []byte) bool {
-	if c.Notary.Signer(c.known, c.Notary.Vote(c.term, c.Notary.Node), p.name, signature) == "" {
+func (el *election) countVote(p *peer, signature []byte) bool {
+	if el.Notary.Signer(el.known, el.Notary.Vote(el.term, el.Notary.Node), p.name, signature) == "" {
 		return false
 	}
-	others := slices.DeleteFunc(slices.Clone(c.election.votes), func(v *wire.Signature) bool {
-		voter := c.peers.byName[v.Node]
-		return v.Node != c.Notary.Node && (voter == nil || voter.party == p.party)
+	others := slices.DeleteFunc(slices.Clone(el.votes), func(v *wire.Signature) bool {
+		voter := el.peers.byName[v.Node]
+		return v.Node != el.Notary.Node && (voter == nil || voter.party == p.party)
 	})
-	if p.party != c.peers.party {
-		c.election.votes = slices.Concat(others, []*wire.Signature{{Node: p.name, Signature: signature}})
+	if p.party != el.peers.party {
+		el.votes = slices.Concat(others, []*wire.Signature{{Node: p.name, Signature: signature}})
 	}
 	return true
 }
 
 // onEndorsement keeps the leader's proof good as keys and parties change.
-func (c *Core) onEndorsement(p *peer, vote *wire.Signature) {
-	if c.leading() && c.every(&p.limits.endorsedAt, checkpointEvery/2) && c.countVote(p, vote.Signature) {
-		c.election.proof = &wire.Election{Term: c.term, Node: c.Notary.Node, Votes: c.election.votes}
+func (el *election) onEndorsement(p *peer, vote *wire.Signature) {
+	if el.leading() && el.every(&p.limits.endorsedAt, checkpointEvery/2) && el.countVote(p, vote.Signature) {
+		el.proof = &wire.Election{Term: el.term, Node: el.Notary.Node, Votes: el.votes}
 	}
 }
 
-func (c *Core) roleChanged() {
-	e := &c.election
-	e.roleAt = c.now
-	switch c.library.role {
+func (el *election) roleChanged() {
+	el.roleAt = el.now
+	switch el.library.role {
 	case raft.StatePreCandidate:
-		e.stoodAt = c.now
+		el.stoodAt = el.now
 	case raft.StateCandidate:
-		e.votes = []*wire.Signature{c.Notary.Sign(c.Notary.Vote(c.term, c.Notary.Node))}
-		e.candidacy = candidacy{promises: []*wire.Promise{c.promise(c.term)}}
+		el.votes = []*wire.Signature{el.Notary.Sign(el.Notary.Vote(el.term, el.Notary.Node))}
+		el.candidacy = candidacy{promises: []*wire.Promise{el.promise(el.term)}}
 		// The votes will take as long as the pre-votes did, even if the timeout has yet to stretch.
-		e.campaignAt = c.now + max(c.patientTimeout()/2, min(c.now-e.stoodAt, maxRoundTrip)) + c.jitter(c.patientTimeout())
+		el.campaignAt = el.now + max(el.patientTimeout()/2, min(el.now-el.stoodAt, maxRoundTrip)) + el.jitter(el.patientTimeout())
 	case raft.StateLeader:
-		c.setLeader(&wire.Election{Term: c.term, Node: c.Notary.Node, Votes: e.votes}, nil)
-		c.stopFollowing()
+		el.setLeader(&wire.Election{Term: el.term, Node: el.Notary.Node, Votes: el.votes}, nil)
+		el.catchUp.stopFollowing()
 	default:
 	}
 }
 
-func (c *Core) distrustLeader() { c.election.distrustUntil = c.now + 4*c.timing.timeout }
+// distrustLeader has this seat treat a live leader as gone, for long enough to elect another.
+func (el *election) distrustLeader() { el.distrustLeaderFor(0) }
 
-// Resign gives up the lead and stays out of the next election.
-func (c *Core) Resign(reason string) {
-	if c.leading() {
-		c.Logger.Info("giving up the lead", "reason", reason)
-		c.election.abstainUntil = c.now + 3*c.timing.timeout
-		c.restartRaft()
-		c.oweEveryone()
+func (el *election) distrustLeaderFor(least time.Duration) {
+	el.distrustUntil = el.now + max(least, 4*el.timing.timeout)
+}
+
+// resign gives up the lead, if this node has it, and stays out of the next election.
+func (el *election) resign(reason string) {
+	if el.leading() {
+		el.Logger.Info("giving up the lead", "reason", reason)
+		el.abstainUntil = el.now + 3*el.timing.timeout
+		el.restartRaft()
+		el.oweEveryone()
 	}
 }
 
 // watchLeader campaigns when the leader is gone.
-func (c *Core) watchLeader() {
-	e := &c.election
-	if led := c.led(); led != e.wasLed {
-		e.wasLed = led
-		c.oweEveryone()
+func (el *election) watchLeader() {
+	if led := el.led(); led != el.wasLed {
+		el.wasLed = led
+		el.oweEveryone()
 		if led {
-			c.proposer.resend = true
+			el.order.offerAgain()
 		} else {
-			c.lostLeader()
+			el.lostLeader()
 		}
 	}
-	if e.wasLed || !c.canStand() {
+	if el.wasLed || !el.canStand() {
 		return
 	}
 	// A vote, or a request for votes, leaves only once its term is on the disk, and then needs time to count.
-	if c.writer.heldTerm < c.term {
-		e.campaignAt = max(e.campaignAt, c.now+2*c.timing.trip)
+	if el.writer.heldTerm < el.term {
+		el.campaignAt = max(el.campaignAt, el.now+2*el.timing.trip)
 	}
-	if c.now >= e.campaignAt {
-		e.attempts = min(e.attempts+1, maxAttempts)
-		e.campaignAt = c.now + time.Duration(1+e.attempts)*c.timing.trip + c.jitter(2*c.timing.trip)
-		_ = c.raft.Campaign() // the library declines while seats are moving; the timer tries again
-		c.drainRaft()
+	if el.now >= el.campaignAt {
+		el.attempts = min(el.attempts+1, maxAttempts)
+		el.campaignAt = el.now + time.Duration(1+el.attempts)*el.timing.trip + el.jitter(2*el.timing.trip)
+		_ = el.raft.Campaign() // the library declines while seats are moving; the timer tries again
+		el.drainRaft()
 	}
-	c.out.wake(e.campaignAt)
+	el.out.wake(el.campaignAt)
 }
 
-func (c *Core) lostLeader() {
-	e := &c.election
-	if e.leader != nil {
+func (el *election) lostLeader() {
+	if el.leader != nil {
 		// A party cannot win, resign and win again to keep elections going.
-		e.leader.limits.shunnedUntil = c.now + 2*c.timing.timeout
-		if e.leader.heardAt != 0 && c.now-e.leader.heardAt >= c.leaderSilence() {
-			e.givenUp, e.givenUpAt = e.leader, c.now
-			e.leader.heardAt = 0 // or a timeout that then stretches would bring it back to life
+		el.leader.limits.shunnedUntil = el.now + 2*el.timing.timeout
+		if el.leader.heardAt != 0 && el.now-el.leader.heardAt >= el.leaderSilence() {
+			el.givenUp, el.givenUpAt = el.leader, el.now
+			el.leader.heardAt = 0 // or a timeout that then stretches would bring it back to life
 		}
 	}
 	// One trip is enough to hear the seat ahead, to which this one then yields if its log is as long.
-	e.lostAt, e.campaignAt = c.now, c.now+time.Duration(c.rank())*c.timing.trip
+	el.lostAt, el.campaignAt = el.now, el.now+time.Duration(el.rank())*el.timing.trip
 }
 
 // rank counts the live seats that should stand before this one. It ignores the
 // length of logs: each seat's news of the others is older than its own, so under
 // load every one would think itself first, and the vote would split.
-func (c *Core) rank() (ahead int) {
-	for _, p := range c.peers.contacts {
-		heard := c.now-p.heardAt < c.timing.timeout/2 // One that died with the leader still counts as alive.
-		stands := heard && p != c.election.leader && !p.status.GetLeaving() && !c.barred(p.party) && !c.slow(p)
-		if member := p.status.GetMember(); stands && member != 0 && member < c.member {
+func (el *election) rank() (ahead int) {
+	for _, p := range el.peers.contacts {
+		heard := el.now-p.heardAt < el.timing.timeout/2 // One that died with the leader still counts as alive.
+		stands := heard && p != el.leader && !p.status.GetLeaving() && !el.barred(p.party) && !el.slow(p)
+		if member := p.status.GetMember(); stands && member != 0 && member < el.member {
 			ahead++
 		}
 	}
 	return min(ahead, 4)
 }
 
-func (c *Core) canStand() bool {
+func (el *election) canStand() bool {
 	// The library counts votes by the applied seats, and the opening by the log's last. That spans three changes.
 	const maxUncommittedChanges = 3
-	return c.counts() && !c.leaving && !c.follower.fetching && c.now >= c.election.abstainUntil && !c.diskStalled() &&
-		!c.barred(c.peers.party) && len(c.log.seatChangesAfter(c.commit)) <= maxUncommittedChanges && !c.superseded()
+	return el.counts() && !el.seating.leaving && !el.catchUp.fetching && el.now >= el.abstainUntil && !el.diskStalled() &&
+		!el.barred(el.peers.party) && len(el.log.seatChangesAfter(el.commit)) <= maxUncommittedChanges && !el.seating.superseded()
 }
 
-func (c *Core) jitter(d time.Duration) time.Duration {
-	return time.Duration(c.Rand.Int64N(int64(d)))
-}
-
-func (c *Core) beatElection() {
-	e := &c.election
-	c.adjustPatience()
+func (el *election) beatElection() {
+	el.adjustPatience()
 	// Distrust that began while the timeout was stretched does not long outlast the slowness.
-	e.distrustUntil = min(e.distrustUntil, c.now+max(4*c.timing.timeout, uncertifiedFor))
+	el.distrustUntil = min(el.distrustUntil, el.now+max(4*el.timing.timeout, uncertifiedFor))
 	switch {
-	case c.leading() && c.diskStalled() && c.othersCanLead():
-		c.Resign("the disk has stalled")
-	case c.leading() && c.now-e.roleAt > 2*c.patientTimeout() && c.now >= e.quietUntil && !c.hasQuorum():
-		c.Resign("a majority does not answer")
-	case c.leading():
-		c.library.probing = true
-		c.raft.Tick()
-		c.drainRaft()
-	case c.counts() && c.led() && e.proof.Term == c.term && !c.Notary.Trusted && c.every(&e.endorsedAt, checkpointEvery):
-		c.envelope(e.leader, 0).Endorsement = c.Notary.Sign(c.Notary.Vote(c.term, e.leader.name))
+	case el.leading() && el.diskStalled() && el.othersCanLead():
+		el.resign("the disk has stalled")
+	case el.leading() && el.now-el.roleAt > 2*el.patientTimeout() && el.now >= el.quietUntil && !el.hasQuorum():
+		el.resign("a majority does not answer")
+	case el.leading():
+		el.library.probing = true
+		el.raft.Tick()
+		el.drainRaft()
+	case el.counts() && el.led() && el.proof.Term == el.term && !el.Notary.Trusted && el.every(&el.endorsedAt, checkpointEvery):
+		el.envelope(el.leader, 0).Endorsement = el.Notary.Sign(el.Notary.Vote(el.term, el.leader.name))
 	}
 }
 
 // othersCanLead reports whether a majority could go on without this node. If not, a
 // leader whose disk is slow is better than none.
-func (c *Core) othersCanLead() bool {
-	return c.quorum(ledger.Majority, 0, func(p *peer) uint64 { return one(c.alive(p)) }) == 1
+func (el *election) othersCanLead() bool {
+	return el.quorum(ledger.Majority, 0, func(p *peer) uint64 { return one(el.alive(p)) }) == 1
 }
 
-func (c *Core) adjustPatience() {
-	e := &c.election
-	if e.givenUp != nil && c.alive(e.givenUp) {
-		if c.now-e.givenUpAt < 2*c.patientTimeout() {
-			e.patience, e.patienceAt = min(2*e.patience, maxPatience), c.now
+func (el *election) adjustPatience() {
+	if el.givenUp != nil && el.alive(el.givenUp) {
+		if el.now-el.givenUpAt < 2*el.patientTimeout() {
+			el.patience, el.patienceAt = min(2*el.patience, maxPatience), el.now
 		}
-		e.givenUp = nil
+		el.givenUp = nil
 	}
-	if e.patience > 1 && c.every(&e.patienceAt, patienceDecays) {
-		e.patience /= 2
+	if el.patience > 1 && el.every(&el.patienceAt, patienceDecays) {
+		el.patience /= 2
 	}
 }
 
 // hasQuorum reports whether a majority hears this node, answers it and can
 // follow it. A seat cannot if a key has changed that the election was signed with.
-func (c *Core) hasQuorum() bool {
-	return c.quorum(ledger.Majority, 1, func(p *peer) uint64 {
-		if c.now-p.echoAt < 2*c.patientTimeout() && p.status.Term <= c.term && p.status.LeaderTerm == c.term {
+func (el *election) hasQuorum() bool {
+	return el.quorum(ledger.Majority, 1, func(p *peer) uint64 {
+		if el.now-p.echoAt < 2*el.patientTimeout() && p.status.Term <= el.term && p.status.LeaderTerm == el.term {
 			return 1
 		}
 		return 0
 	}) == 1
+}
+
+// watchCommits gives up on a leader that leaves an entry uncommitted for long. It
+// can do so with no sign of censorship, by sending it to too few seats.
+func (el *election) watchCommits() {
+	if el.leader == nil {
+		return
+	}
+	committed := el.commit >= el.awaited || slices.ContainsFunc(el.peers.contacts, func(p *peer) bool {
+		return p.commit.Index >= el.awaited && p.party != el.leader.party
+	})
+	if !committed && el.counts() && el.led() && !el.diskStalled() && !el.backlogged() {
+		if el.now-el.awaitedAt > max(1500*time.Millisecond, 4*el.patientTimeout()) {
+			el.distrustLeader()
+		}
+		return
+	}
+	// Two seats' word, so that no follower can get an honest leader blamed.
+	heldByTwo := el.quorum(func(int) int { return 2 }, 0, func(p *peer) uint64 {
+		if p.held.Term != el.term {
+			return 0
+		}
+		return p.held.Index
+	})
+	el.awaited, el.awaitedAt = max(el.log.last().Index, heldByTwo), el.now
 }

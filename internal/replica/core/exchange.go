@@ -1,5 +1,8 @@
 package core
 
+// This file gathers what each peer is owed into one message, and decides when that goes.
+// Every message carries a status, in which each part says where this node stands.
+
 import (
 	"slices"
 	"time"
@@ -84,7 +87,7 @@ func (c *Core) draft(p *peer, bytes int) *wire.Envelope {
 // tick reports whether what can wait should go now, and if so starts any read
 // round that is wanted. After a quiet spell, that is at once.
 func (c *Core) tick() bool {
-	due := c.roundDue()
+	due := c.reads.roundDue()
 	for _, p := range c.peers.list {
 		if p.owed != never && p.out == nil && !c.talksTo(p) {
 			p.owed = never
@@ -108,8 +111,8 @@ func (c *Core) tick() bool {
 		return false
 	}
 	c.peers.tickAt = c.now
-	c.startRound()
-	c.out.wake(c.roundDue())
+	c.reads.startRound()
+	c.out.wake(c.reads.roundDue())
 	return true
 }
 
@@ -121,7 +124,7 @@ func (c *Core) passesAppend() bool {
 	case c.Notary.Trusted:
 		return false
 	case c.leading():
-		return len(c.intake.queue) > 0 && c.now >= c.intake.proposeAt
+		return len(c.order.intake.queue) > 0 && c.now >= c.order.intake.proposeAt
 	}
 	return c.writer.tookAt == c.now
 }
@@ -136,10 +139,11 @@ func (c *Core) dueAt(p *peer) time.Duration {
 // sendAll sends the envelopes that are due. A status rides on each.
 func (c *Core) sendAll(tick bool) {
 	for _, p := range c.peers.list {
-		c.answerAgain(p)
-		c.hurryAwaited(p)
+		c.reads.answerAgain(p)
+		c.catchUp.hurryAwaited(p)
 		due := p.owed == atOnce || (tick && p.owed != never && c.now >= c.dueAt(p))
-		if c.feedPeer(p, due); due || p.owed == atOnce {
+		c.catchUp.feedPeer(p, due)
+		if due || p.owed == atOnce {
 			c.draft(p, 0)
 			c.post(p)
 		} else if tick && p.owed != never {
@@ -162,7 +166,7 @@ func (c *Core) post(p *peer) {
 	}
 	c.out.Sends = append(c.out.Sends, Send{To: p.name, Envelope: p.out})
 	p.out, p.outBytes, p.owed = nil, 0, never
-	c.spreadProof(p)
+	c.election.spreadProof(p)
 }
 
 func (c *Core) statusFor(p *peer) *wire.Status {
@@ -170,23 +174,23 @@ func (c *Core) statusFor(p *peer) *wire.Status {
 	s := &wire.Status{
 		Boot: c.boot, Seq: c.peers.seq, Listen: p.contact,
 		Term: c.writer.heldTerm, Held: c.reported().Wire(), Commit: c.committed().Wire(), Certified: c.certified,
-		LeaderTerm: c.election.proof.GetTerm(), Leading: c.leading(), Led: c.led(), Served: c.served(),
-		LeaderIsSlow: c.slowness.complains && c.slowness.term == c.election.proof.GetTerm(), Leaving: c.leaving,
-		Ask: c.askOf(p), Echo: p.status.GetAsk(), Delegate: p == c.peers.upstream,
+		LeaderTerm: c.election.proof.GetTerm(), Leading: c.leading(), Led: c.election.led(), Served: c.reads.served(),
+		LeaderIsSlow: c.election.slowness.complains && c.election.slowness.term == c.election.proof.GetTerm(), Leaving: c.seating.leaving,
+		Ask: c.reads.askOf(p), Echo: p.status.GetAsk(), Delegate: p == c.peers.upstream,
 		FreshEcho: p.delegate.echo, FreshIndex: p.delegate.point.Index,
-		Genesis: c.holdsGenesis(), WriteMicros: uint64(c.writeTime().Microseconds()),
+		Genesis: c.seating.holdsGenesis(), WriteMicros: uint64(c.writeTime().Microseconds()),
 	}
 	if c.counts() {
 		s.Member, s.Acked = c.member, c.writer.held.Term == c.term
-		s.Unsettled = c.unsettled()
+		s.Unsettled = c.seating.unsettled()
 	}
 	if s.FreshEcho != 0 && !c.Notary.Trusted {
 		s.FreshChain = p.delegate.point.Wire().Chain
 	}
-	c.describeFork(p, s)
-	c.describeFollowing(p, s)
-	c.describeRecovery(p, s)
-	c.describeFarewell(p, s)
+	c.election.describeFork(p, s)
+	c.catchUp.describeFollowing(p, s)
+	c.seating.describeRecovery(p, s)
+	c.seating.describeFarewell(p, s)
 	return s
 }
 
@@ -213,12 +217,12 @@ func (c *Core) onStatus(p *peer, s *wire.Status) {
 		p.acks.latest = vouch{Point: p.held}
 	}
 	if p.party == c.peers.party {
-		c.keepNote(p, old)
+		c.seating.keepNote(p, old)
 	}
-	c.onRounds(p, old)
-	c.onFollowRequest(p)
-	c.onVouch(p, vouch{p.commit, s.Certified})
-	c.onForkStatus(p, old)
-	c.compareStatus(p)
-	c.onRecoveryStatus(p)
+	c.reads.onRounds(p, old)
+	c.catchUp.onFollowRequest(p)
+	c.catchUp.onVouch(p, vouch{p.commit, s.Certified})
+	c.election.onForkStatus(p, old)
+	c.catchUp.compareStatus(p)
+	c.seating.onRecoveryStatus(p)
 }

@@ -1,5 +1,8 @@
 package core
 
+// This file runs etcd's Raft library on the Core's own log. The Core checks all that goes in and
+// takes nothing on trust that comes out, so the library can be restarted at any moment.
+
 import (
 	"fmt"
 	"io"
@@ -46,7 +49,7 @@ func (c *Core) restartRaft() {
 			return raft.IsLocalMsgTarget(m.GetFrom()) || m.GetTo() == m.GetFrom()
 		})
 	}
-	c.roleChanged()
+	c.election.roleChanged()
 	if c.member == 0 {
 		return
 	}
@@ -100,7 +103,7 @@ func (c *Core) drainRaft() {
 		}
 		if rd.SoftState != nil && rd.RaftState != c.library.role {
 			c.library.role = rd.RaftState
-			c.roleChanged()
+			c.election.roleChanged()
 		}
 		for _, m := range rd.Messages {
 			c.route(m)
@@ -124,12 +127,12 @@ func (c *Core) enterRole(rd *raft.Ready) bool {
 		c.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})
 		return false
 	case rd.RaftState == raft.StateLeader && !c.leading():
-		if !c.mayOpen() {
+		if !c.election.mayOpen() {
 			c.restartRaft()
 			return false
 		}
 		// The library starts a term with an empty entry, which its log and its messages share.
-		rd.Entries[0].Data = ledger.Encode(&wire.Payload{Opening: c.opening()})
+		rd.Entries[0].Data = ledger.Encode(&wire.Payload{Opening: c.election.opening()})
 	}
 	return true
 }
@@ -160,7 +163,7 @@ func (c *Core) route(m *raftpb.Message) {
 		c.library.applies = append(c.library.applies, m.Responses...)
 		c.stepApplied()
 	case raftpb.MsgPreVote:
-		c.election.candidacy.preVotes = preVotes{}
+		c.election.forgetPreVotes()
 		c.sendRaft(m)
 	case raftpb.MsgVote:
 		// A returning seat learns the terms that it may have voted in from the
@@ -193,7 +196,7 @@ func (c *Core) asFormer(to *peer, m *raftpb.Message) *raftpb.Message {
 	if (to == nil && len(c.view.Seats.Outgoing) == 0) || m.GetFrom() != c.member || !raft.IsResponseMsg(m.GetType()) {
 		return nil
 	}
-	former := c.formerID(to)
+	former := c.seating.formerID(to)
 	if former == 0 {
 		return nil
 	}
@@ -243,10 +246,10 @@ func (c *Core) sendRaft(m *raftpb.Message) {
 	}
 	if m.GetType() == raftpb.MsgVoteResp && !m.GetReject() {
 		w.Signature = c.Notary.Sign(c.Notary.Vote(m.GetTerm(), p.name)).Signature
-		w.Promise = c.promise(m.GetTerm())
+		w.Promise = c.election.promise(m.GetTerm())
 	}
 	if n := len(w.Entries); n > 0 {
-		w.Head = c.headAt(w.Entries[n-1].Index)
+		w.Head = c.order.headAt(w.Entries[n-1].Index)
 	}
 	env := c.draft(p, w.SizeVT())
 	owed := c.urgencyOf(p, m)
@@ -303,3 +306,5 @@ func (s storage) FirstIndex() (uint64, error) { return s.c.log.base.Index + 1, n
 func (s storage) Snapshot() (*raftpb.Snapshot, error) {
 	return nil, raft.ErrSnapshotTemporarilyUnavailable
 }
+
+func (c *Core) leading() bool { return c.library.role == raft.StateLeader }

@@ -140,7 +140,8 @@ func sizeBytes(entries []*ledger.Entry) (n int) {
 func firstBytes(entries []*ledger.Entry, maxBytes uint64) []*ledger.Entry {
 	var total uint64
 	for i, e := range entries {
-		if total += uint64(e.SizeBytes()); total > maxBytes && i > 0 {
+		total += uint64(e.SizeBytes())
+		if total > maxBytes && i > 0 {
 			return entries[:i]
 		}
 	}

@@ -1,5 +1,7 @@
 package core
 
+// This file holds what a node knows of each other node, and chooses which of them to talk to.
+
 import (
 	"cmp"
 	"slices"
@@ -148,18 +150,18 @@ func (c *Core) chooseContacts() {
 			}
 		}
 	}
-	c.chooseSource()
+	c.catchUp.chooseSource()
 }
 
 func (c *Core) worthAsking(p *peer) bool {
 	switch {
-	case c.view.Seats.OfNode(p.name).Member != 0, p == c.election.leader, p == c.follower.source:
+	case c.view.Seats.OfNode(p.name).Member != 0, p == c.election.leader, p == c.catchUp.source:
 		return true
 	case p.party == c.peers.party:
-		return !c.counts() || c.unsettled()
-	case slices.Contains(c.recovery.asking, p.name):
+		return !c.counts() || c.seating.unsettled()
+	case slices.Contains(c.seating.recovery.asking, p.name):
 		return true
-	case c.served():
+	case c.reads.served():
 		return false
 	}
 	// The seats that this node knows may be long gone: try each node in turn.
@@ -190,3 +192,30 @@ func (c *Core) oweEveryone() {
 		p.owe(soon)
 	}
 }
+
+func (c *Core) beatLimits() {
+	led := c.election.led() && c.election.proof.GetTerm() == c.term
+	for _, l := range c.peers.limits {
+		l.probes = 0
+		if led {
+			l.raises = 0
+		}
+	}
+}
+
+// trusts reports whether a peer is no rival, or the only one.
+func (c *Core) trusts(p *peer) bool {
+	return c.Notary.Trusted || p.party == c.peers.party || len(c.known.Parties) <= 2
+}
+
+func (c *Core) listed(node string) bool {
+	party, _ := c.view.Roster.Find(node)
+	return party != nil
+}
+
+func bounded[T any](queue []T, item T) []T {
+	return append(queue[:min(len(queue), maxOpen-1)], item)
+}
+
+// maxOpen bounds each queue of rounds. A later round stands in for an earlier one.
+const maxOpen = 256

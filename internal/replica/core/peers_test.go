@@ -17,6 +17,7 @@ func TestANodeDoesNotTrustARivalThatListsIt(t *testing.T) {
 		return p
 	}
 	c := &Core{Config: Config{Notary: ledger.Notary{Node: "a1"}}}
+	c.joinParts()
 	c.view.Roster = &ledger.Roster{Version: 1, Parties: []ledger.Party{party("a", "a1", "a2"), party("b", "b1"), party("c", "c1")}}
 	c.rosterChanged()
 	c.SetContacts(&ledger.Roster{Version: 3, Parties: []ledger.Party{party("a", "a2"), party("b", "b1", "a1"), party("c", "c1")}})

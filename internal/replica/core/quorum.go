@@ -29,7 +29,7 @@ func (c *Core) usurps(p *peer, speaksFor func(ledger.Seat) bool) bool {
 
 // counts reports whether this node counts toward quorums.
 func (c *Core) counts() bool {
-	return c.member != 0 && c.view.Seats.Has(c.member) && !c.writer.held.Before(c.recovery.floor)
+	return c.member != 0 && c.view.Seats.Has(c.member) && !c.writer.held.Before(c.seating.recovery.floor)
 }
 
 // valueAt returns own for this node's seat, a peer's value for its seat, and zero for one that does not count.
@@ -62,7 +62,7 @@ func (c *Core) settledQuorum(need func(n int) int, own uint64, value func(*peer)
 
 func (c *Core) settled(seat ledger.Seat) bool {
 	if seat.Node == c.Notary.Node {
-		return seat.Member == c.member && !c.unsettled()
+		return seat.Member == c.member && !c.seating.unsettled()
 	}
 	p := c.voter(seat)
 	return p != nil && p.status.Member == seat.Member && !p.status.Unsettled
@@ -89,4 +89,16 @@ func one(meets bool) uint64 {
 		return 1
 	}
 	return 0
+}
+
+// othersReach returns the highest value that, leaving one party out, more seats have reached than may be harmed.
+func (c *Core) othersReach(party string, value func(ledger.Seat) uint64) uint64 {
+	return reached(c.view.Seats, func(n int) int { return (n-1)/2 + 1 }, func(seat ledger.Seat) uint64 {
+		return one(seat.Party != party) * value(seat)
+	})
+}
+
+// seatsMoving reports whether a change of seats is in the log and not yet complete here.
+func (c *Core) seatsMoving() bool {
+	return c.log.lastSeatChange() > c.view.Applied.Index || len(c.view.Seats.Outgoing) > 0
 }

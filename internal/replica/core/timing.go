@@ -1,5 +1,7 @@
 package core
 
+// This file derives every timeout from the round trip, and paces what would otherwise happen too often.
+
 import (
 	"cmp"
 	"time"
@@ -65,7 +67,7 @@ func (c *Core) beatTiming() {
 			continue
 		}
 		if p.probe.round == 0 || !c.alive(p) || c.now-p.probe.sentAt > maxRoundTrip {
-			p.probe.round, p.probe.sentAt = c.WantFresh(), c.now
+			p.probe.round, p.probe.sentAt = c.reads.wantFresh(), c.now
 		}
 	}
 	// An answer that matters waits for a disk too, so a slow disk counts as a slow link.
@@ -140,4 +142,8 @@ func (b *budget) spend(now time.Duration, bytes int) bool {
 	const perMessageBytes = 2 << 10 // every batch costs each replica a signature check
 	b.emptyAt += time.Duration(bytes+perMessageBytes) * time.Second / budgetBytesPerSecond
 	return true
+}
+
+func (c *Core) jitter(d time.Duration) time.Duration {
+	return time.Duration(c.Rand.Int64N(int64(d)))
 }

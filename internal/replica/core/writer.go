@@ -1,5 +1,8 @@
 package core
 
+// This file tracks the writes that are on their way to the disk. Nothing is promised to a peer
+// before the write that holds it has been synced.
+
 import (
 	"slices"
 	"time"
@@ -43,8 +46,8 @@ func (c *Core) appendEntries(entries []*ledger.Entry, head *wire.Head, commit ui
 	}
 	c.log.append(entries)
 	c.log.keepHead(head)
-	c.noteLanded(entries)
-	c.commitTo(commit)
+	c.order.noteLanded(entries)
+	c.commits.commitTo(commit)
 	c.write(Write{Entries: entries})
 }
 
@@ -69,16 +72,16 @@ func (w *writer) restarting() bool {
 // mirror can fetch its log again, so it does not, unless it keeps the second copy.
 func (c *Core) write(w Write) {
 	w.State = c.state()
-	w.Sync = w.Sync || c.member != 0 || c.copying()
+	w.Sync = w.Sync || c.member != 0 || c.commits.copying()
 	c.out.Writes = append(c.out.Writes, w)
 	c.writer.pending = append(c.writer.pending, pendingWrite{last: c.log.last(), term: c.term, sync: w.Sync, restart: w.Restart, since: c.now})
 }
 
-// lastingCommit returns the commit index to store. What an only seat holds alone (copies.go) is
+// lastingCommit returns the commit index to store. What an only seat holds alone (commit_copies.go) is
 // lost with its disk and then replaced, so an old copy of that disk must not call it committed.
 func (c *Core) lastingCommit() uint64 {
-	if c.copying() && c.view.Seats.OfNode(c.Notary.Node).Member != 0 {
-		return min(c.commit, c.copies.released)
+	if c.commits.copying() && c.view.Seats.OfNode(c.Notary.Node).Member != 0 {
+		return min(c.commit, c.commits.copies.released)
 	}
 	return c.commit
 }
@@ -86,13 +89,13 @@ func (c *Core) lastingCommit() uint64 {
 func (c *Core) state() *wire.State {
 	commit := c.lastingCommit()
 	s := &wire.State{
-		Term: c.term, Vote: c.vote, Commit: commit, Certified: min(c.certified, commit), CertifiedPosition: c.tiers.position,
-		Head: c.log.heads.newestOf(c.term), Copied: c.copies.required, Origin: c.view.Origin, Genesis: c.holdsGenesis(),
+		Term: c.term, Vote: c.vote, Commit: commit, Certified: min(c.certified, commit), CertifiedPosition: c.commits.tiers.position,
+		Head: c.log.heads.newestOf(c.term), Copied: c.commits.copies.required, Origin: c.view.Origin, Genesis: c.seating.holdsGenesis(),
 	}
-	if !c.log.last().Before(c.recovery.floor) {
+	if !c.log.last().Before(c.seating.recovery.floor) {
 		s.Member = c.member
 	}
-	c.storeFarewell(s)
+	c.seating.storeFarewell(s)
 	return s
 }
 
@@ -156,5 +159,5 @@ func (c *Core) writeTime() (took time.Duration) {
 
 // diskStalled reports whether a write has been waiting for far too long.
 func (c *Core) diskStalled() bool {
-	return len(c.writer.pending) > 0 && c.now-c.writer.pending[0].since > max(time.Second, c.patientTimeout())
+	return len(c.writer.pending) > 0 && c.now-c.writer.pending[0].since > max(time.Second, c.election.patientTimeout())
 }

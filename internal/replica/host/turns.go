@@ -1,7 +1,7 @@
 package host
 
 // A rival's snapshot cannot be checked until its end, so it is taken in turns that
-// core/fetch.go shares out. This file keeps what each party has sent so far, so that its
+// core/catchup_fetch.go shares out. This file keeps what each party has sent so far, so that its
 // next turn goes on from there.
 //
 // Invariant: no party has sent more than Fetch.MaxBytes beyond what another has. So a

@@ -1,5 +1,5 @@
 /*
- * Whom a recovery may go without (absent.go), and whether a sibling could stand in for a seat.
+ * Whom a recovery may go without (seat_absent.go), and whether a sibling could stand in for a seat.
  *
  * Checked: no seat votes again with a floor below the last answer.
  *

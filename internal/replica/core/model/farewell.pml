@@ -1,5 +1,5 @@
 /*
- * Siblings vouch for a seat that stopped cleanly (farewell.go).
+ * Siblings vouch for a seat that stopped cleanly (seat_farewell.go).
  *
  * Checked: the seat never votes with a disk that lacks a promise.
  *

@@ -229,7 +229,7 @@ inline campaign(t) {
 #define overtaken(n) in(heard[n], me) /* by its new process */
 #endif
 
-/* guard.go, admitCandidate. */
+/* order_guard.go, admitCandidate. */
 #define vote(n, t) step(n < SEATS && t <= TERMS && n != me && member(me) && (t > term[me] || (t == term[me] && !voted[me])) && \
 		!overtaken(n) && asked[slot(n, t)] > max(log[me], floor[me]), \
 	enter(me, t); voted[me] = true; newBallot(me); \
@@ -261,7 +261,7 @@ inline campaign(t) {
 	for (j : 1 .. TERMS) { asked[slot(me, j)] = 0; late[slot(me, j)] = 0 } \
 	reboots++; voted[me] = false; votes[me] = 0; unwritten[me] = 0; floor[me] = 0; resume())
 
-/* recover.go. An answer shows its sender at one moment after this process started. */
+/* seat_recover.go. An answer shows its sender at one moment after this process started. */
 
 #ifdef NO_FENCE
 #define ask(n) step(n < SEATS && n != me && role[me] == ASKING && !in(heard[me], n), \

@@ -29,7 +29,7 @@ func (c *Core) withholdFor() time.Duration {
 	}
 	nearest, answering := c.known.RoundTrip, 1
 	for _, seat := range c.view.Seats.Current {
-		if p := c.voter(seat); p != nil && c.alive(p) && !c.slow(p) {
+		if p := c.voter(seat); p != nil && c.alive(p) && !c.election.slow(p) {
 			nearest = min(nearest, p.probe.mean-c.timing.tick)
 			answering++
 		}

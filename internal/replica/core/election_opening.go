@@ -9,7 +9,7 @@ package core
 // certified entry.
 //
 // A term also has one owner, so that a double vote cannot give it two honest leaders.
-// Two histories in one term are then always their leader's doing (fork.go).
+// Two histories in one term are then always their leader's doing (election_fork.go).
 //
 // Invariants:
 //
@@ -35,28 +35,28 @@ type candidacy struct {
 
 // ownsTerm reports whether a node may lead in a term. A name can be picked to share
 // another's terms, and they then belong to the older seat.
-func (c *Core) ownsTerm(node string, term uint64) bool {
-	own := c.view.Seats.OfNode(node).Member
-	older := c.view.Seats.Find(func(s ledger.Seat) bool { return s.Node != node && s.Member < own && ledger.Owns(s.Node, term) })
-	return c.Notary.Trusted || (ledger.Owns(node, term) && older.Member == 0)
+func (el *election) ownsTerm(node string, term uint64) bool {
+	own := el.view.Seats.OfNode(node).Member
+	older := el.view.Seats.Find(func(s ledger.Seat) bool { return s.Node != node && s.Member < own && ledger.Owns(s.Node, term) })
+	return el.Notary.Trusted || (ledger.Owns(node, term) && older.Member == 0)
 }
 
 // promised returns the end of what this node stands for: its log, less what it has
 // released after a fork, and never less than it may have forgotten.
-func (c *Core) promised() ledger.Point {
-	if c.log.last().Before(c.recovery.floor) {
-		return c.recovery.floor
+func (el *election) promised() ledger.Point {
+	if el.log.last().Before(el.seating.recovery.floor) {
+		return el.seating.recovery.floor
 	}
-	head, _ := c.log.point(c.log.last().Index - c.released())
+	head, _ := el.log.point(el.log.last().Index - el.released())
 	return head
 }
 
-func (c *Core) promise(term uint64) *wire.Promise {
-	if c.Notary.Trusted {
+func (el *election) promise(term uint64) *wire.Promise {
+	if el.Notary.Trusted {
 		return nil
 	}
-	p := &wire.Promise{Term: term, Node: c.Notary.Node, Member: c.member, Head: c.promised().Wire()}
-	p.Signature = c.Notary.Sign(c.Notary.Promise(p)).Signature
+	p := &wire.Promise{Term: term, Node: el.Notary.Node, Member: el.member, Head: el.promised().Wire()}
+	p.Signature = el.Notary.Sign(el.Notary.Promise(p)).Signature
 	return p
 }
 
@@ -69,10 +69,12 @@ type preVotes struct {
 	held []*wire.Raft // kept from the library
 }
 
+func (el *election) forgetPreVotes() { el.candidacy.preVotes = preVotes{} }
+
 // onPreVote holds pre-votes back until they come from all the seats that an opening needs. The
 // library may need fewer, and would use up this party's turns at different seats at different times.
-func (c *Core) onPreVote(p *peer, w *wire.Raft) {
-	k, answers := &c.election.candidacy.preVotes, 0
+func (el *election) onPreVote(p *peer, w *wire.Raft) {
+	k, answers := &el.candidacy.preVotes, 0
 	for _, name := range k.from {
 		answers += int(one(name == p.name))
 	}
@@ -81,26 +83,26 @@ func (c *Core) onPreVote(p *peer, w *wire.Raft) {
 	}
 	k.from, k.held = append(k.from, p.name), append(k.held, w)
 	granted := func(seat ledger.Seat) uint64 {
-		return one(seat.Node == c.Notary.Node || slices.Contains(k.from, seat.Node))
+		return one(seat.Node == el.Notary.Node || slices.Contains(k.from, seat.Node))
 	}
-	if c.surelyElects(granted) {
+	if el.surelyElects(granted) {
 		held := k.held
 		k.held = nil
 		for _, preVote := range held {
-			c.stepWire(preVote)
+			el.order.stepWire(preVote)
 		}
 	}
 }
 
 // onBallot passes a peer's answer to the library, but a granted vote only once the term can be opened.
-func (c *Core) onBallot(p *peer, w *wire.Raft) {
-	k := &c.election.candidacy
-	if c.Notary.Trusted || w.Reject {
-		c.stepWire(w)
+func (el *election) onBallot(p *peer, w *wire.Raft) {
+	k := &el.candidacy
+	if el.Notary.Trusted || w.Reject {
+		el.order.stepWire(w)
 		return
 	}
 	if raftpb.MessageType(w.Type) == raftpb.MsgPreVoteResp {
-		c.onPreVote(p, w)
+		el.onPreVote(p, w)
 		return
 	}
 	answers := 0
@@ -111,38 +113,38 @@ func (c *Core) onBallot(p *peer, w *wire.Raft) {
 		return
 	}
 	k.ballots = append(k.ballots, w)
-	if !slices.ContainsFunc(k.promises, func(q *wire.Promise) bool { return q.Node == p.name }) && c.signedPromise(w.Promise) != "" {
+	if !slices.ContainsFunc(k.promises, func(q *wire.Promise) bool { return q.Node == p.name }) && el.signedPromise(w.Promise) != "" {
 		k.promises = append(k.promises, ledger.TrimPromise(w.Promise))
 	}
-	if c.mayOpen() {
+	if el.mayOpen() {
 		ballots := k.ballots
 		k.ballots = nil
 		for _, ballot := range ballots {
-			c.stepWire(ballot)
+			el.order.stepWire(ballot)
 		}
 	}
 }
 
-func (c *Core) opening() *wire.Opening { return &wire.Opening{Promises: c.election.candidacy.promises} }
+func (el *election) opening() *wire.Opening { return &wire.Opening{Promises: el.candidacy.promises} }
 
 // mayOpen relies on as little as it can of what this node has committed, since others may not know of it.
-func (c *Core) mayOpen() bool {
-	return c.surelyElects(c.promisedIn(c.opening(), c.term, c.log.base, c.log.last(), nil))
+func (el *election) mayOpen() bool {
+	return el.surelyElects(el.promisedIn(el.opening(), el.term, el.log.base, el.log.last(), nil))
 }
 
 // opens reports whether a term may start after parent, which is in this log or ends a run
 // that follows from it. The entry sure is committed.
-func (c *Core) opens(o *wire.Opening, term uint64, sure, parent ledger.Point, run []*ledger.Entry) bool {
-	return len(o.GetPromises()) <= maxSeatNodes && c.elects(parent, run, c.promisedIn(o, term, sure, parent, run))
+func (el *election) opens(o *wire.Opening, term uint64, sure, parent ledger.Point, run []*ledger.Entry) bool {
+	return len(o.GetPromises()) <= maxSeatNodes && el.elects(parent, run, el.promisedIn(o, term, sure, parent, run))
 }
 
 // promisedIn returns a count of the seats whose promises in an opening are good.
-func (c *Core) promisedIn(o *wire.Opening, term uint64, sure, parent ledger.Point, run []*ledger.Entry) func(ledger.Seat) uint64 {
+func (el *election) promisedIn(o *wire.Opening, term uint64, sure, parent ledger.Point, run []*ledger.Entry) func(ledger.Seat) uint64 {
 	covers := func(head ledger.Point) bool {
 		if head.Term == parent.Term && len(run) > 0 && head.Index >= run[0].Index {
 			return head.Index <= parent.Index && run[head.Index-run[0].Index].Point == head
 		}
-		return c.log.covers(parent, sure, head)
+		return el.log.covers(parent, sure, head)
 	}
 	return func(seat ledger.Seat) uint64 {
 		i := slices.IndexFunc(o.GetPromises(), func(p *wire.Promise) bool { return p.GetNode() == seat.Node })
@@ -150,57 +152,57 @@ func (c *Core) promisedIn(o *wire.Opening, term uint64, sure, parent ledger.Poin
 			return 0
 		}
 		p := o.Promises[i]
-		return one(p.Term == term && p.Member >= seat.Member && covers(ledger.PointOf(p.Head)) && c.signedPromise(p) == seat.Party)
+		return one(p.Term == term && p.Member >= seat.Member && covers(ledger.PointOf(p.Head)) && el.signedPromise(p) == seat.Party)
 	}
 }
 
 // surelyElects is elects for this node's own log, which every seat must be able to accept,
 // even one that knows a newer roster. If the log ends a move that a roster cannot explain,
 // that roster is too old to say which seat has changed, so it takes one seat more.
-func (c *Core) surelyElects(backs func(ledger.Seat) uint64) bool {
-	return slices.ContainsFunc(c.rosters(), func(r *ledger.Roster) bool {
-		spare := int(one(!c.explainsMoves(r)))
-		return reached(c.electorate(r, c.log.last(), nil), func(n int) int { return ledger.Majority(n) + spare }, backs) == 1
+func (el *election) surelyElects(backs func(ledger.Seat) uint64) bool {
+	return slices.ContainsFunc(el.rosters(), func(r *ledger.Roster) bool {
+		spare := int(one(!el.explainsMoves(r)))
+		return reached(el.electorate(r, el.log.last(), nil), func(n int) int { return ledger.Majority(n) + spare }, backs) == 1
 	})
 }
 
 // explainsMoves reports whether, under a roster, each unapplied end of a move has a move to end.
-func (c *Core) explainsMoves(r *ledger.Roster) bool {
-	seats := c.view.Seats
-	for _, index := range c.log.seatChangesAfter(c.view.Applied.Index) {
-		if len(c.log.at(index).Data) == 0 && len(seats.Outgoing) == 0 {
+func (el *election) explainsMoves(r *ledger.Roster) bool {
+	seats := el.view.Seats
+	for _, index := range el.log.seatChangesAfter(el.view.Applied.Index) {
+		if len(el.log.at(index).Data) == 0 && len(seats.Outgoing) == 0 {
 			return false
 		}
-		seats, _ = seats.After(c.log.at(index), r, c.Notary)
+		seats, _ = seats.After(el.log.at(index), r, el.Notary)
 	}
 	return true
 }
 
 // rosters returns those that may hold at an unapplied change of seats, whose effect depends on it.
-func (c *Core) rosters() []*ledger.Roster {
-	return slices.Compact([]*ledger.Roster{c.view.Roster, c.known})
+func (el *election) rosters() []*ledger.Roster {
+	return slices.Compact([]*ledger.Roster{el.view.Roster, el.known})
 }
 
 // elects reports whether the seats that back a log are a majority of its electorate.
-func (c *Core) elects(parent ledger.Point, run []*ledger.Entry, backs func(ledger.Seat) uint64) bool {
-	return slices.ContainsFunc(c.rosters(), func(r *ledger.Roster) bool {
-		return reached(c.electorate(r, parent, run), ledger.Majority, backs) == 1
+func (el *election) elects(parent ledger.Point, run []*ledger.Entry, backs func(ledger.Seat) uint64) bool {
+	return slices.ContainsFunc(el.rosters(), func(r *ledger.Roster) bool {
+		return reached(el.electorate(r, parent, run), ledger.Majority, backs) == 1
 	})
 }
 
 // electorate returns the seats whose majority every candidate with a log needs. The
 // last change in that log may or may not be committed, so the candidate counts by the
 // seats before it or those after. One of the two is a move, which includes the other.
-func (c *Core) electorate(r *ledger.Roster, parent ledger.Point, run []*ledger.Entry) *ledger.Seats {
-	seats, inLog := c.view.Seats, parent.Index-uint64(len(run))
-	for _, index := range c.log.seatChangesAfter(c.view.Applied.Index) {
+func (el *election) electorate(r *ledger.Roster, parent ledger.Point, run []*ledger.Entry) *ledger.Seats {
+	seats, inLog := el.view.Seats, parent.Index-uint64(len(run))
+	for _, index := range el.log.seatChangesAfter(el.view.Applied.Index) {
 		if index <= inLog {
-			seats, _ = seats.After(c.log.at(index), r, c.Notary)
+			seats, _ = seats.After(el.log.at(index), r, el.Notary)
 		}
 	}
 	for _, e := range run {
 		if e.Kind == ledger.KindSeats {
-			seats, _ = seats.After(e, r, c.Notary)
+			seats, _ = seats.After(e, r, el.Notary)
 		}
 	}
 	if len(seats.Outgoing) > 0 {
@@ -209,20 +211,20 @@ func (c *Core) electorate(r *ledger.Roster, parent ledger.Point, run []*ledger.E
 	return seats
 }
 
-func (c *Core) signedPromise(p *wire.Promise) (party string) {
-	return c.signer(c.Notary.Promise(p), p.Node, p.Signature)
+func (el *election) signedPromise(p *wire.Promise) (party string) {
+	return el.signer(el.Notary.Promise(p), p.Node, p.Signature)
 }
 
 // signer returns the party of a node that signed, or "". It tries recent keys too,
 // because a term may have opened before this node saw them replaced.
-func (c *Core) signer(s ledger.Statement, node string, signature []byte) string {
-	if party := c.Notary.Signer(c.known, s, node, signature); party != "" {
+func (el *election) signer(s ledger.Statement, node string, signature []byte) string {
+	if party := el.Notary.Signer(el.known, s, node, signature); party != "" {
 		return party
 	}
-	_, tried := c.known.Find(node)
-	for _, r := range slices.Backward(slices.Concat(c.view.Former, []*ledger.Roster{c.view.Roster})) {
+	_, tried := el.known.Find(node)
+	for _, r := range slices.Backward(slices.Concat(el.view.Former, []*ledger.Roster{el.view.Roster})) {
 		if _, key := r.Find(node); key != nil && !key.Equal(tried) {
-			if party := c.Notary.Signer(r, s, node, signature); party != "" {
+			if party := el.Notary.Signer(r, s, node, signature); party != "" {
 				return party
 			}
 			tried = key

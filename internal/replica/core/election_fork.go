@@ -47,22 +47,22 @@ type parting struct {
 	shared, lacked uint64       // the peer holds the first of these entries, and not the second
 }
 
-func (c *Core) barred(party string) bool { return c.now < c.forks.barred[party] }
+func (el *election) barred(party string) bool { return el.now < el.forks.barred[party] }
 
 // compareHead makes a proof from a peer's head that this log contradicts. Heads at
 // different indexes prove nothing alone, so it adds the entries between them.
-func (c *Core) compareHead(from *peer, low *wire.Head) {
+func (el *election) compareHead(from *peer, low *wire.Head) {
 	theirs := ledger.PointOf(low.GetPoint())
-	mine, ok := c.log.point(theirs.Index)
-	if low == nil || !ok || mine == theirs || theirs.Term <= c.forks.term || !c.mayProve(from) {
+	mine, ok := el.log.point(theirs.Index)
+	if low == nil || !ok || mine == theirs || theirs.Term <= el.forks.term || !el.mayProve(from) {
 		return
 	}
-	i := c.log.heads.from(theirs.Index)
-	if i == len(c.log.heads) || c.log.heads[i].Point.Term != theirs.Term {
+	i := el.log.heads.from(theirs.Index)
+	if i == len(el.log.heads) || el.log.heads[i].Point.Term != theirs.Term {
 		return
 	}
-	high := c.log.heads[i]
-	between := c.log.between(theirs.Index, high.Point.Index)
+	high := el.log.heads[i]
+	between := el.log.between(theirs.Index, high.Point.Index)
 	if sizeBytes(between) > maxProofBytes {
 		return
 	}
@@ -70,92 +70,94 @@ func (c *Core) compareHead(from *peer, low *wire.Head) {
 	for _, e := range between {
 		proof.Entries = append(proof.Entries, e.Wire())
 	}
-	c.onFork(from, proof)
+	el.onFork(from, proof)
 }
 
 // mayProve limits the work that a party can cause with proofs that fail.
-func (c *Core) mayProve(from *peer) bool { return c.now-from.limits.badForkAt >= c.timing.timeout }
+func (el *election) mayProve(from *peer) bool {
+	return el.now-from.limits.badForkAt >= el.timing.timeout
+}
 
-func (c *Core) onFork(from *peer, proof *wire.Fork) {
+func (el *election) onFork(from *peer, proof *wire.Fork) {
 	// A liar can convict itself in any term that it likes, so the term must have been reached.
 	term := proof.GetLow().GetPoint().GetTerm()
-	if c.Notary.Trusted || term <= c.forks.term || term > c.term || !c.mayProve(from) {
+	if el.Notary.Trusted || term <= el.forks.term || term > el.term || !el.mayProve(from) {
 		return
 	}
-	liar := c.Notary.Convicts(c.known, proof)
+	liar := el.Notary.Convicts(el.known, proof)
 	if liar == "" {
-		from.limits.badForkAt = c.now
+		from.limits.badForkAt = el.now
 		return
 	}
-	f := &c.forks
-	f.proof, f.term, f.provedAt, f.barred[liar] = proof, term, c.now, c.now+barredFor
-	c.alarm(Alarm{
+	f := &el.forks
+	f.proof, f.term, f.provedAt, f.barred[liar] = proof, term, el.now, el.now+barredFor
+	el.alarm(Alarm{
 		Kind: AlarmFork, Party: liar, Message: fmt.Sprintf("%s signed two histories as leader, and may not lead for an hour", proof.Low.Node),
-		Evidence: ledger.Encode(&wire.Evidence{Group: c.Notary.Group, Fork: proof}),
+		Evidence: ledger.Encode(&wire.Evidence{Group: el.Notary.Group, Fork: proof}),
 	})
-	c.leaveTerm(term)
-	c.oweEveryone()
+	el.leaveTerm(term)
+	el.oweEveryone()
 }
 
 // leaveTerm makes sure that this seat acknowledges nothing more in a term.
-func (c *Core) leaveTerm(term uint64) {
-	if c.keepsID() {
-		c.raiseTerm(term + 1)
+func (el *election) leaveTerm(term uint64) {
+	if el.seating.keepsID() {
+		el.raiseTerm(term + 1)
 	}
 }
 
 // spreadProof adds the newest proof to a message for a peer that lacks it.
-func (c *Core) spreadProof(p *peer) {
-	f := &c.forks
-	wanted := c.now-f.provedAt < proofSpreadsFor || c.log.last().Term <= f.term
-	if f.proof != nil && wanted && p.status.GetForkTerm() < f.term && c.talksTo(p) && c.every(&p.forkSentAt, c.timing.timeout) {
-		c.out.Sends = append(c.out.Sends, Send{To: p.name, Envelope: &wire.Envelope{Version: wire.Version, Origin: c.view.Origin, Fork: f.proof}})
+func (el *election) spreadProof(p *peer) {
+	f := &el.forks
+	wanted := el.now-f.provedAt < proofSpreadsFor || el.log.last().Term <= f.term
+	if f.proof != nil && wanted && p.status.GetForkTerm() < f.term && el.talksTo(p) && el.every(&p.forkSentAt, el.timing.timeout) {
+		el.out.Sends = append(el.out.Sends, Send{To: p.name, Envelope: &wire.Envelope{Version: wire.Version, Origin: el.view.Origin, Fork: f.proof}})
 	}
 }
 
 // mayRelease reports whether this seat knows of a liar, and has left the term of its last entry.
-func (c *Core) mayRelease() bool {
-	if c.term <= c.log.last().Term || !c.counts() {
+func (el *election) mayRelease() bool {
+	if el.term <= el.log.last().Term || !el.counts() {
 		return false
 	}
-	return c.view.Seats.Find(func(s ledger.Seat) bool { return c.barred(s.Party) }).Member != 0
+	return el.view.Seats.Find(func(s ledger.Seat) bool { return el.barred(s.Party) }).Member != 0
 }
 
 // describeFork shows a peer this node's head, and carries on both nodes' searches.
-func (c *Core) describeFork(p *peer, s *wire.Status) {
-	s.ForkTerm = c.forks.term
-	if p.status.GetMember() != 0 && !c.log.has(p.held) {
-		s.Head = c.log.heads.newestOf(p.held.Term)
+func (el *election) describeFork(p *peer, s *wire.Status) {
+	s.ForkTerm = el.forks.term
+	if p.status.GetMember() != 0 && !el.log.has(p.held) {
+		s.Head = el.log.heads.newestOf(p.held.Term)
 	}
 	if asked := p.status.GetProbe(); asked != nil {
-		s.ProbeEcho, s.Lacks = ledger.PointOf(asked).Wire(), asked.Index >= c.log.base.Index && !c.log.has(ledger.PointOf(asked))
+		s.ProbeEcho, s.Lacks = ledger.PointOf(asked).Wire(), asked.Index >= el.log.base.Index && !el.log.has(ledger.PointOf(asked))
 	}
-	if search := c.partingFrom(p); search != nil && search.lacked-search.shared > 1 {
-		middle, _ := c.log.point((search.shared + search.lacked) / 2)
+	if search := el.partingFrom(p); search != nil && search.lacked-search.shared > 1 {
+		middle, _ := el.log.point((search.shared + search.lacked) / 2)
 		s.Probe = middle.Wire()
 	}
 }
 
 // partingFrom returns the search of a peer's log, or nil if that peer's word releases nothing.
-func (c *Core) partingFrom(p *peer) *parting {
-	last := c.log.last()
-	if !c.mayRelease() || c.barred(p.party) || p.status.GetMember() == 0 || p.status.Term <= last.Term {
+func (el *election) partingFrom(p *peer) *parting {
+	last := el.log.last()
+	if !el.mayRelease() || el.barred(p.party) || p.status.GetMember() == 0 || p.status.Term <= last.Term {
 		return nil
 	}
-	if p.parting.mine != last || p.parting.theirs != p.held || p.parting.shared < c.log.base.Index {
-		p.parting = parting{mine: last, theirs: p.held, shared: max(c.log.base.Index, c.certified), lacked: last.Index + 1}
+	if p.parting.mine != last || p.parting.theirs != p.held || p.parting.shared < el.log.base.Index {
+		p.parting = parting{mine: last, theirs: p.held, shared: max(el.log.base.Index, el.certified), lacked: last.Index + 1}
 	}
 	return &p.parting
 }
 
-func (c *Core) onForkStatus(p *peer, old *wire.Status) {
+func (el *election) onForkStatus(p *peer, old *wire.Status) {
 	s := p.status
-	c.compareHead(p, s.Head)
+	el.compareHead(p, s.Head)
 	if s.Probe.GetIndex() != old.GetProbe().GetIndex() {
 		p.owe(soon)
 	}
-	search, echo := c.partingFrom(p), ledger.PointOf(s.ProbeEcho)
-	if search == nil || echo.Index <= search.shared || echo.Index >= search.lacked || !c.log.has(echo) {
+	search, echo := el.partingFrom(p), ledger.PointOf(s.ProbeEcho)
+	if search == nil || echo.Index <= search.shared || echo.Index >= search.lacked || !el.log.has(echo) {
 		return
 	}
 	if s.Lacks {
@@ -167,12 +169,12 @@ func (c *Core) onForkStatus(p *peer, old *wire.Status) {
 }
 
 // released counts the entries at the end of the log that too many honest seats lack for them to be certified.
-func (c *Core) released() uint64 {
-	if !c.mayRelease() {
+func (el *election) released() uint64 {
+	if !el.mayRelease() {
 		return 0
 	}
-	return c.quorum(func(n int) int { return n - ledger.Certifying(n) + 1 }, 0, func(p *peer) uint64 {
-		search := c.partingFrom(p)
+	return el.quorum(func(n int) int { return n - ledger.Certifying(n) + 1 }, 0, func(p *peer) uint64 {
+		search := el.partingFrom(p)
 		// An id that is newer than an entry does not know whether the one before it acknowledged that.
 		if search == nil || !ledger.MadeBy(p.status.Member, search.lacked-1) {
 			return 0
@@ -182,9 +184,9 @@ func (c *Core) released() uint64 {
 }
 
 // seesFork reports whether a live seat's log ends in the same term as this one, on another branch.
-func (c *Core) seesFork() bool {
-	return slices.ContainsFunc(c.peers.contacts, func(p *peer) bool {
-		mine, inMemory := c.log.point(p.held.Index)
-		return c.alive(p) && inMemory && mine.Term == p.held.Term && mine != p.held && mine.Term == c.log.last().Term
+func (el *election) seesFork() bool {
+	return slices.ContainsFunc(el.peers.contacts, func(p *peer) bool {
+		mine, inMemory := el.log.point(p.held.Index)
+		return el.alive(p) && inMemory && mine.Term == p.held.Term && mine != p.held && mine.Term == el.log.last().Term
 	})
 }

@@ -1,5 +1,7 @@
 package core
 
+// This file is how a seat returns when there is no leader.
+
 import (
 	"slices"
 	"time"
@@ -14,7 +16,7 @@ import (
 // It may have forgotten votes and acknowledgements. Each of those that mattered
 // is on a majority of seats' disks, and only a minority are damaged. Its own disk
 // may be too old to say who the seats are, so it hears from every listed node, but
-// for those that absent.go spares:
+// for those that seat_absent.go spares:
 //
 //  1. It asks each for its term, and picks a fence above them all.
 //  2. Each moves to the fence, which voids anything still under way from older
@@ -43,69 +45,74 @@ const maxSeatNodes = 512
 
 func (r *recovery) restart() { r.asking, r.after, r.fence, r.lacks = nil, 0, 0, "" }
 
-func (c *Core) beatRecovery() {
-	r := &c.recovery
-	if c.member == 0 || !c.log.last().Before(r.floor) || c.leaderAlive() {
-		r.waitingAt = c.now
+// gaveUpLog has this node count for nothing until it has reached a floor, since it has dropped a log that ended in a term.
+func (st *seating) gaveUpLog(floor ledger.Point, term uint64) {
+	st.recovery.floor, st.recovery.gaveUp = floor, term
+}
+
+func (st *seating) beatRecovery() {
+	r := &st.recovery
+	if st.member == 0 || !st.log.last().Before(r.floor) || st.election.leaderAlive() {
+		r.waitingAt = st.now
 	}
 	// If whoever held the floor has lost it since, no candidate can reach it: look again.
-	unreachable := c.now-r.waitingAt > 10*c.timing.timeout
-	if c.farewell.said || c.view.Seats.OfNode(c.Notary.Node).Member == 0 || (c.member != 0 && !unreachable) || c.view.Applied.Index < c.commit {
+	unreachable := st.now-r.waitingAt > 10*st.timing.timeout
+	if st.farewell.said || st.view.Seats.OfNode(st.Notary.Node).Member == 0 || (st.member != 0 && !unreachable) || st.view.Applied.Index < st.commit {
 		r.restart()
 		return
 	}
 	if r.after == 0 {
-		r.after = c.WantFresh()
+		r.after = st.reads.wantFresh()
 	}
-	c.advanceRecovery()
+	st.advanceRecovery()
 }
 
 // seatNodes lists the nodes that hold a seat, or will if this log is committed.
-func (c *Core) seatNodes() (nodes []string) {
-	for _, seat := range c.view.Seats.All() {
+func (st *seating) seatNodes() (nodes []string) {
+	for _, seat := range st.view.Seats.All() {
 		nodes = append(nodes, seat.Node)
 	}
-	for _, index := range c.log.seatChangesAfter(c.view.Applied.Index) {
-		if claim := ledger.ClaimIn(c.log.at(index)); claim != nil {
+	for _, index := range st.log.seatChangesAfter(st.view.Applied.Index) {
+		if claim := ledger.ClaimIn(st.log.at(index)); claim != nil {
 			nodes = append(nodes, claim.Node)
 		}
 	}
 	return slices.DeleteFunc(nodes, func(node string) bool { return node == "" }) // a vacant seat
 }
 
-func (c *Core) answered(name string) *peer {
-	if p := c.peers.byName[name]; p != nil && !c.usurps(p, func(s ledger.Seat) bool { return s.Node == name }) &&
-		c.reads.valid(p.status.GetEcho()) && p.status.Echo >= c.recovery.after && len(p.status.SeatNodes) > 0 {
+func (st *seating) answered(name string) *peer {
+	if p := st.peers.byName[name]; p != nil && !st.usurps(p, func(s ledger.Seat) bool { return s.Node == name }) &&
+		st.reads.valid(p.status.GetEcho()) && p.status.Echo >= st.recovery.after && len(p.status.SeatNodes) > 0 {
 		return p
 	}
 	return nil
 }
 
-func (c *Core) advanceRecovery() {
-	r := &c.recovery
+func (st *seating) advanceRecovery() {
+	r := &st.recovery
 	r.asking, r.lacks = nil, ""
 	// A seat whose node is retired or unknown cannot answer, yet may hold the only copy.
 	add := func(nodes []string) {
 		for _, name := range nodes[:min(len(nodes), maxSeatNodes)] {
-			if name != c.Notary.Node && !slices.Contains(r.asking, name) {
+			if name != st.Notary.Node && !slices.Contains(r.asking, name) {
 				r.asking = append(r.asking, name)
 			}
 		}
 	}
-	seated := c.seatNodes()
+	seated := st.seatNodes()
 	add(seated)
-	for _, p := range c.peers.list {
+	for _, p := range st.peers.list {
 		add([]string{p.name})
 	}
-	term, lowest, floor, complete := c.term, r.fence, c.log.last(), true
+	term, lowest, floor, complete := st.term, r.fence, st.log.last(), true
 	var silent []string
 	for i := 0; i < len(r.asking); i++ {
-		p := c.answered(r.asking[i])
-		if p == nil || p.status.Term < r.fence && !c.alive(p) {
+		p := st.answered(r.asking[i])
+		if p == nil || p.status.Term < r.fence && !st.alive(p) {
 			silent = append(silent, r.asking[i])
 			continue
 		}
-		newer := p.status.SeatsAt > c.view.Seats.At // seats may have moved without this node's knowing
+		newer := p.status.SeatsAt > st.view.Seats.At // seats may have moved without this node's knowing
 		if newer {
 			add(p.status.SeatNodes)
 		}
@@ -113,7 +120,7 @@ func (c *Core) advanceRecovery() {
 		if newer || p.status.Member != 0 || slices.Contains(p.status.SeatNodes, p.name) {
 			seated = append(seated, p.status.SeatNodes[:min(len(p.status.SeatNodes), maxSeatNodes)]...)
 		}
-		if p.status.Sole && p.status.Commit.GetIndex() > c.commit {
+		if p.status.Sole && p.status.Commit.GetIndex() > st.commit {
 			complete = false // what it has yet to apply may list more mirrors
 		}
 		term, lowest = max(term, p.status.Term), min(lowest, p.status.Term)
@@ -121,46 +128,46 @@ func (c *Core) advanceRecovery() {
 			floor = p.held
 		}
 	}
-	complete = complete && !c.awaitsSibling()
+	complete = complete && !st.awaitsSibling()
 	if len(silent) > 0 {
-		complete = complete && c.now >= r.impatientAt && !c.leaderAlive() && (c.TrustDisk || c.mayGoWithout(silent, seated))
+		complete = complete && st.now >= r.impatientAt && !st.election.leaderAlive() && (st.TrustDisk || st.mayGoWithout(silent, seated))
 	}
 	if complete {
-		r.lacks = c.lacksHistory(floor)
+		r.lacks = st.lacksHistory(floor)
 	}
 	switch {
-	case !complete || c.follower.fetching || r.lacks != "":
+	case !complete || st.catchUp.fetching || r.lacks != "":
 	case r.fence == 0 && len(r.asking) > 0:
 		r.fence = term + 1
-		c.oweEveryone()
+		st.oweEveryone()
 	case lowest >= r.fence:
-		member := c.view.Seats.OfNode(c.Notary.Node).Member
-		c.Logger.Info("every node that it needs has answered; voting again", "member", member, "silent", silent)
-		c.term = max(c.term, r.fence)
+		member := st.view.Seats.OfNode(st.Notary.Node).Member
+		st.Logger.Info("every node that it needs has answered; voting again", "member", member, "silent", silent)
+		st.term = max(st.term, r.fence)
 		r.restart()
-		r.waitingAt = c.now
+		r.waitingAt = st.now
 		// It may have voted in this term and forgotten, so it counts as having voted.
-		c.becomeMember(member, member, floor)
-		c.election.campaignAt = c.now + c.timing.trip + c.jitter(4*c.timing.trip)
+		st.becomeMember(member, member, floor)
+		st.election.standAfter(st.timing.trip + st.jitter(4*st.timing.trip))
 	}
 }
 
-func (c *Core) describeRecovery(p *peer, s *wire.Status) {
-	s.Recovering, s.Fence = c.recovery.after != 0, c.recovery.fence
+func (st *seating) describeRecovery(p *peer, s *wire.Status) {
+	s.Recovering, s.Fence = st.recovery.after != 0, st.recovery.fence
 	if p.status.GetRecovering() {
-		s.SeatsAt, s.SeatNodes = max(c.view.Seats.At, c.log.lastSeatChange()), c.seatNodes()
+		s.SeatsAt, s.SeatNodes = max(st.view.Seats.At, st.log.lastSeatChange()), st.seatNodes()
 	}
 }
 
 // onRecoveryStatus honours a fence, unless that would depose a working leader.
-func (c *Core) onRecoveryStatus(p *peer) {
-	if fence := p.status.Fence; fence > c.term && !c.led() && c.mayRaise(p, &p.limits.fencedAt) {
-		c.raiseTerm(min(fence, c.term+maxTermJump))
+func (st *seating) onRecoveryStatus(p *peer) {
+	if fence := p.status.Fence; fence > st.term && !st.election.led() && st.election.mayRaise(p, &p.limits.fencedAt) {
+		st.raiseTerm(min(fence, st.term+maxTermJump))
 	}
-	if p.status.Fence > c.writer.heldTerm && c.term >= p.status.Fence && len(c.writer.pending) == 0 {
-		c.write(Write{Sync: true}) // a mirror reaches terms without syncing
+	if p.status.Fence > st.writer.heldTerm && st.term >= p.status.Fence && len(st.writer.pending) == 0 {
+		st.write(Write{Sync: true}) // a mirror reaches terms without syncing
 	}
-	if c.recovery.after != 0 {
-		c.advanceRecovery()
+	if st.recovery.after != 0 {
+		st.advanceRecovery()
 	}
 }

@@ -24,28 +24,28 @@ func Genesis(origin uint64) *wire.State {
 	return &wire.State{Version: wire.Version, Origin: origin, Genesis: true}
 }
 
-func (c *Core) holdsGenesis() bool { return c.genesis && c.log.last().Index == 0 }
+func (st *seating) holdsGenesis() bool { return st.genesis && st.log.last().Index == 0 }
 
 // checkOrigin reports whether the disk belongs to this node's founding, and halts the
 // node if not. A disk with no entries, or from before origins were stored, takes this one.
-func (c *Core) checkOrigin(stored *wire.State) bool {
-	if stored.Origin != 0 && stored.Origin != c.view.Origin && c.log.last().Index > 0 {
-		c.stop("this disk belongs to a log that was founded by other nodes, or in another pool: " +
+func (st *seating) checkOrigin(stored *wire.State) bool {
+	if stored.Origin != 0 && stored.Origin != st.view.Origin && st.log.last().Index > 0 {
+		st.stop("this disk belongs to a log that was founded by other nodes, or in another pool: " +
 			"put back the node's founders and charters, or empty its data")
 		return false
 	}
-	c.genesis = stored.Genesis && stored.Origin == c.view.Origin
+	st.genesis = stored.Genesis && stored.Origin == st.view.Origin
 	return true
 }
 
 // sameLog reports whether a message is from this release and this founding.
-func (c *Core) sameLog(p *peer, env *wire.Envelope) bool {
+func (st *seating) sameLog(p *peer, env *wire.Envelope) bool {
 	switch {
 	case env.Version != wire.Version:
-		c.alarm(Alarm{Kind: AlarmRelease, Party: p.party, Message: fmt.Sprintf(
+		st.alarm(Alarm{Kind: AlarmRelease, Party: p.party, Message: fmt.Sprintf(
 			"%s speaks version %d of the protocol and this node version %d, so it is ignored: run one release at every node", p.name, env.Version, wire.Version)})
-	case env.Origin != c.view.Origin:
-		c.alarm(Alarm{Kind: AlarmHistory, Party: p.party, Message: p.name +
+	case env.Origin != st.view.Origin:
+		st.alarm(Alarm{Kind: AlarmHistory, Party: p.party, Message: p.name +
 			" belongs to a log that was founded by other nodes, so it is ignored: compare the two nodes' founders and charters"})
 	default:
 		return true
@@ -55,18 +55,18 @@ func (c *Core) sameLog(p *peer, env *wire.Envelope) bool {
 
 // lacksHistory says what a recovering seat still waits for when every node has
 // answered, and floor is the most that any holds. It returns "" if it may vote.
-func (c *Core) lacksHistory(floor ledger.Point) string {
-	if floor.Index <= c.view.Applied.Index && c.view.Roster.Version < c.CertifiedRoster && floor.Term <= c.view.Applied.Term {
-		return fmt.Sprintf("a node whose log has charter %d, which was in force; none that answers has it", c.CertifiedRoster)
+func (st *seating) lacksHistory(floor ledger.Point) string {
+	if floor.Index <= st.view.Applied.Index && st.view.Roster.Version < st.CertifiedRoster && floor.Term <= st.view.Applied.Term {
+		return fmt.Sprintf("a node whose log has charter %d, which was in force; none that answers has it", st.CertifiedRoster)
 	}
 	if floor.Index > 0 {
 		return ""
 	}
 	var empty []string
-	for _, seat := range c.view.Seats.Current {
-		holds := c.holdsGenesis()
-		if seat.Node != c.Notary.Node {
-			p := c.answered(seat.Node)
+	for _, seat := range st.view.Seats.Current {
+		holds := st.holdsGenesis()
+		if seat.Node != st.Notary.Node {
+			p := st.answered(seat.Node)
 			holds = p != nil && p.status.Genesis
 		}
 		if !holds {
@@ -81,11 +81,11 @@ func (c *Core) lacksHistory(floor ledger.Point) string {
 
 // checkRoster runs when the machine is proved fresh, and so has every roster that has
 // been certified. If it lacks one, the log has gone back, and the node halts.
-func (c *Core) checkRoster() bool {
-	if c.view.Roster.Version >= c.CertifiedRoster {
+func (st *seating) checkRoster() bool {
+	if st.view.Roster.Version >= st.CertifiedRoster {
 		return true
 	}
-	c.stop(fmt.Sprintf("charter %d was in force, but the log that the other nodes serve ends at charter %d, so their disks have gone back",
-		c.CertifiedRoster, c.view.Roster.Version))
+	st.stop(fmt.Sprintf("charter %d was in force, but the log that the other nodes serve ends at charter %d, so their disks have gone back",
+		st.CertifiedRoster, st.view.Roster.Version))
 	return false
 }

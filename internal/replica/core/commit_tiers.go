@@ -22,13 +22,13 @@ type applied struct{ index, position uint64 }
 const maxWaiting = 4096
 
 // notePosition runs whenever an entry has been applied or certified.
-func (c *Core) notePosition() {
-	t, last := &c.tiers, applied{c.view.Applied.Index, c.view.Position}
-	if last.index <= c.certified {
+func (cm *commitRule) notePosition() {
+	t, last := &cm.tiers, applied{cm.view.Applied.Index, cm.view.Position}
+	if last.index <= cm.certified {
 		t.position, t.waiting = max(t.position, last.position), nil
 		return
 	}
-	for len(t.waiting) > 0 && t.waiting[0].index <= c.certified {
+	for len(t.waiting) > 0 && t.waiting[0].index <= cm.certified {
 		t.position, t.waiting = max(t.position, t.waiting[0].position), t.waiting[1:]
 	}
 	if len(t.waiting) == maxWaiting {
@@ -40,11 +40,9 @@ func (c *Core) notePosition() {
 	}
 }
 
-// CertifiedThrough returns the machine's last certified position, or the largest
-// number if every entry that has been handed to the machine is certified.
-func (c *Core) CertifiedThrough() uint64 {
-	if c.certified >= c.commit && !c.follower.fetching && !c.halted() {
+func (cm *commitRule) certifiedThrough() uint64 {
+	if cm.certified >= cm.commit && !cm.catchUp.fetching && !cm.halted() {
 		return math.MaxUint64
 	}
-	return c.tiers.position
+	return cm.tiers.position
 }

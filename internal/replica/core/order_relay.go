@@ -1,5 +1,7 @@
 package core
 
+// This file lets seats pass on a batch that the leader keeps leaving out, and depose a leader that censors.
+
 import (
 	"slices"
 	"time"
@@ -23,55 +25,56 @@ type watch struct {
 const maxStrikes = 3
 
 // onRelays forwards a node's stalled batches, and watches that one of them lands.
-func (c *Core) onRelays(from *peer, batches [][]byte) {
-	in := &c.intake
+func (od *ordering) onRelays(from *peer, batches [][]byte) {
+	in := &od.intake
 	for _, data := range batches {
 		if string(senderOf(data)) != from.name || !fitBatch(data) || in.hasLanded(data) {
 			continue
 		}
 		// Counting double keeps this within the leader's budget for the same batches.
-		if !from.limits.relayed.spend(c.now, 2*len(data)+4<<10) {
+		if !from.limits.relayed.spend(od.now, 2*len(data)+4<<10) {
 			return
 		}
-		c.toLeader(data)
+		od.toLeader(data)
 		watched := slices.ContainsFunc(in.watches, func(w watch) bool { return w.sender.party == from.party })
-		if !watched && !c.leading() && c.counts() && !c.Notary.Trusted {
+		if !watched && !od.leading() && od.counts() && !od.Notary.Trusted {
 			in.watches = append(in.watches, watch{
-				sender: from, data: data, fingerprint: fingerprint(data), round: c.WantFresh(), since: c.now, heard: true,
+				sender: from, data: data, fingerprint: fingerprint(data), round: od.reads.wantFresh(), since: od.now, heard: true,
 			})
 		}
 	}
 }
 
-func (c *Core) beatWatches() {
-	in, leader := &c.intake, c.election.leader
+func (od *ordering) beatWatches() {
+	in, leader := &od.intake, od.election.leader
 	// The leader rightly ignores a copy of a batch that landed while this node was not looking.
-	blind := c.now-in.blindAt < commandLife+c.timing.timeout
-	if !c.led() || c.leading() || c.backlogged() || c.follower.source != nil || blind {
+	blind := od.now-in.blindAt < commandLife+od.timing.timeout
+	if !od.election.led() || od.leading() || od.backlogged() || od.catchUp.source != nil || blind {
 		in.watches = nil
 	}
 	// So does it ignore a node that has left the roster.
-	in.watches = slices.DeleteFunc(in.watches, func(w watch) bool { return c.peers.byName[w.sender.name] != w.sender })
+	in.watches = slices.DeleteFunc(in.watches, func(w watch) bool { return od.peers.byName[w.sender.name] != w.sender })
 	for i := range in.watches {
 		w := &in.watches[i]
 		// The leader must have had the batch a while, and this seat all that the leader has.
-		answered := leader.status.Echo > w.round && leader.held.Index <= c.log.last().Index
-		wait := c.patientTimeout()
+		answered := leader.status.Echo > w.round && leader.held.Index <= od.log.last().Index
+		wait := od.election.patientTimeout()
 		if !answered {
 			wait *= 3
 		}
-		if !c.every(&w.since, wait) {
+		if !od.every(&w.since, wait) {
 			continue
 		}
-		w.heard, w.round = w.heard && answered, c.WantFresh()
-		if w.strikes++; w.strikes < maxStrikes {
-			c.toLeader(w.data)
+		w.heard, w.round = w.heard && answered, od.reads.wantFresh()
+		w.strikes++
+		if w.strikes < maxStrikes {
+			od.toLeader(w.data)
 			continue
 		}
 		if w.heard { // one that cannot hear this seat is no more use, but is not to blame
-			c.alarm(Alarm{Kind: AlarmCensorship, Party: leader.party, Message: leader.name + " kept leaving out batches from " + w.sender.party})
+			od.alarm(Alarm{Kind: AlarmCensorship, Party: leader.party, Message: leader.name + " kept leaving out batches from " + w.sender.party})
 		}
-		c.distrustLeader()
+		od.election.distrustLeader()
 		in.watches = nil
 		return
 	}

@@ -18,25 +18,25 @@ type hintWait struct {
 }
 
 // feedable returns how much of the committed log p may have now.
-func (c *Core) feedable(p *peer) uint64 {
-	applied, w := c.view.Applied.Index, &c.hintWait
-	if applied >= c.commit || c.Notary.Trusted || p.party != c.peers.party || c.copying() {
-		return c.commit
+func (cu *catchUp) feedable(p *peer) uint64 {
+	applied, w := cu.view.Applied.Index, &cu.hintWait
+	if applied >= cu.commit || cu.Notary.Trusted || p.party != cu.peers.party || cu.commits.copying() {
+		return cu.commit
 	}
-	if c.now >= w.until {
-		*w = hintWait{overdue: w.latest, latest: c.commit, until: c.now + hintPatience}
+	if cu.now >= w.until {
+		*w = hintWait{overdue: w.latest, latest: cu.commit, until: cu.now + hintPatience}
 	}
-	c.out.wake(w.until)
+	cu.out.wake(w.until)
 	return max(applied, w.overdue)
 }
 
 // hurryAwaited sends to p at once if it may now have a batch of its own, or all that its readers wait for.
-func (c *Core) hurryAwaited(p *peer) {
+func (cu *catchUp) hurryAwaited(p *peer) {
 	f := &p.feed
 	if len(p.batches) == 0 && !f.heldBack {
 		return
 	}
-	ready := c.feedable(p)
+	ready := cu.feedable(p)
 	for len(p.batches) > 0 && p.batches[0] <= ready {
 		p.batches = p.batches[1:]
 		p.owe(atOnce)

@@ -1,5 +1,8 @@
 package core
 
+// This file is the leader's side of ordering. It takes batches within each sender's budget,
+// ignores copies of those that have lately landed in the log, and appends the rest at a steady pace.
+
 import (
 	"hash/maphash"
 	"slices"
@@ -30,8 +33,6 @@ var fingerprintSeed = maphash.MakeSeed()
 
 func fingerprint(data []byte) uint64 { return maphash.Bytes(fingerprintSeed, data) }
 
-func (in *intake) reset() { *in = intake{} }
-
 func (in *intake) hasLanded(data []byte) bool {
 	sum := fingerprint(data)
 	return in.landed[0][sum] || in.landed[1][sum] || in.landed[2][sum]
@@ -43,35 +44,36 @@ func (in *intake) add(data []byte) {
 	}
 }
 
-func (c *Core) beatIntake() {
-	if in := &c.intake; c.every(&in.agedAt, commandLife/2) {
+func (od *ordering) beatIntake() {
+	if in := &od.intake; od.every(&in.agedAt, commandLife/2) {
 		in.landed = [3]map[uint64]bool{nil, in.landed[0], in.landed[1]}
 	}
 }
 
 // noteLanded records who is waiting for new entries of the log.
-func (c *Core) noteLanded(entries []*ledger.Entry) {
-	in := &c.intake
+func (od *ordering) noteLanded(entries []*ledger.Entry) {
+	in := &od.intake
 	if in.landed[0] == nil {
 		in.landed[0] = map[uint64]bool{}
 	}
 	for _, e := range entries {
 		sender := senderOf(e.Data)
-		own := string(sender) == c.Notary.Node
-		if p := c.peers.byName[string(sender)]; p != nil {
-			if p.limits.lastBatch = e.Index; p.feed.epoch != 0 {
+		own := string(sender) == od.Notary.Node
+		if p := od.peers.byName[string(sender)]; p != nil {
+			p.limits.lastBatch = e.Index
+			if p.feed.epoch != 0 {
 				p.batches = bounded(p.batches, e.Index)
 			}
 		}
-		if c.member == 0 && !own {
-			in.blindAt = c.now
+		if od.member == 0 && !own {
+			in.blindAt = od.now
 			continue
 		}
 		sum := fingerprint(e.Data)
 		in.landed[0][sum] = true
 		in.watches = slices.DeleteFunc(in.watches, func(w watch) bool { return w.fingerprint == sum })
 		if own {
-			c.proposer.progressed(c.now)
+			od.proposer.progressed(od.now)
 		}
 	}
 }
@@ -90,40 +92,49 @@ func senderOf(data []byte) []byte {
 
 // onProposal takes a batch at the leader. Every replica checks its signature
 // later, in parallel, so here it only has to be within its sender's budget.
-func (c *Core) onProposal(from *peer, data []byte) {
-	origin := c.peers.byName[string(senderOf(data))]
-	if !c.leading() || origin == nil || len(data) > maxEntryBytes {
+func (od *ordering) onProposal(from *peer, data []byte) {
+	origin := od.peers.byName[string(senderOf(data))]
+	if !od.leading() || origin == nil {
 		return
 	}
 	if from.budgets[origin.party] == nil {
 		from.budgets[origin.party] = &budget{}
 	}
-	if from.budgets[origin.party].spend(c.now, len(data)) {
-		c.intake.add(data)
+	if from.budgets[origin.party].spend(od.now, len(data)) {
+		od.intake.add(data)
 	}
 }
 
 // appendGap is longer while batches come close enough to share appends. Each append costs
 // every seat a signature check, a sync and its messages, however little it carries.
-func (c *Core) appendGap() time.Duration {
-	if c.now-c.intake.crowdedAt < 5*crowdedPace {
-		return max(c.timing.pace, crowdedPace)
+func (od *ordering) appendGap() time.Duration {
+	if od.now-od.intake.crowdedAt < 5*crowdedPace {
+		return max(od.timing.pace, crowdedPace)
 	}
-	return c.timing.pace
+	return od.timing.pace
 }
 
 // lead puts the leader's queue into the log.
-func (c *Core) lead() {
-	in := &c.intake
-	if len(in.queue) == 0 || !c.paced(&in.proposeAt, c.appendGap(), 0) {
+func (od *ordering) lead() {
+	in := &od.intake
+	if len(in.queue) == 0 || !od.paced(&in.proposeAt, od.appendGap(), 0) {
 		return
 	}
 	if len(in.queue) > 1 {
-		in.crowdedAt = c.now
+		in.crowdedAt = od.now
 	}
-	if c.leading() && !c.backlogged() {
-		c.step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(c.member), Entries: in.queue})
-		c.drainRaft()
+	if od.leading() && !od.backlogged() {
+		od.step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(od.member), Entries: in.queue})
+		od.drainRaft()
 	}
 	in.queue = nil
 }
+
+// appendOwn queues an entry of the leader's own, and returns the index that it will have.
+func (od *ordering) appendOwn(data []byte) uint64 {
+	od.intake.queue = append(od.intake.queue, &raftpb.Entry{Data: data})
+	return od.log.last().Index + uint64(len(od.intake.queue))
+}
+
+// missedEntries notes that the leader may remember batches which this node never saw land.
+func (od *ordering) missedEntries() { od.intake.blindAt = od.now }

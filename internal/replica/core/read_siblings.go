@@ -10,36 +10,34 @@ package core
 import "time"
 
 // roundDue returns when the next round should begin.
-func (c *Core) roundDue() time.Duration {
-	r := &c.reads
+func (rd *reads) roundDue() time.Duration {
 	switch {
-	case r.hurry, r.wanted && !c.Notary.Trusted:
+	case rd.hurry, rd.wanted && !rd.Notary.Trusted:
 		return 0
-	case c.Notary.Trusted && c.partnerIsLate():
-		return r.startedAt + 2*c.timing.tick
-	case r.wanted:
-		return r.startedAt + silentTicks*c.timing.tick
+	case rd.Notary.Trusted && rd.partnerIsLate():
+		return rd.startedAt + 2*rd.timing.tick
+	case rd.wanted:
+		return rd.startedAt + silentTicks*rd.timing.tick
 	}
-	return c.now + time.Hour
+	return rd.now + time.Hour
 }
 
 // partnerIsLate reports whether the newest round, which may not have gone to every seat, is still unproved.
-func (c *Core) partnerIsLate() bool { return c.reads.narrow && c.reads.proved < c.reads.round }
+func (rd *reads) partnerIsLate() bool { return rd.narrow && rd.proved < rd.round }
 
 // partner returns the one peer to ask in the round that is about to begin, or nil for all.
 // A follower asks the leader, whose answer brings any entries that it has held back.
-func (c *Core) partner() (partner *peer) {
-	r := &c.reads
-	prompt := r.proved == r.round || c.now-r.provedAt < c.timing.tick
-	if !c.Notary.Trusted || !prompt || !c.counts() || len(c.view.Seats.Current) != 3 || c.seatsMoving() {
+func (rd *reads) partner() (partner *peer) {
+	prompt := rd.proved == rd.round || rd.now-rd.provedAt < rd.timing.tick
+	if !rd.Notary.Trusted || !prompt || !rd.counts() || len(rd.view.Seats.Current) != 3 || rd.seatsMoving() {
 		return nil
 	}
-	for _, seat := range c.view.Seats.Current {
-		p := c.voter(seat)
-		if p == nil || !c.alive(p) {
+	for _, seat := range rd.view.Seats.Current {
+		p := rd.voter(seat)
+		if p == nil || !rd.alive(p) {
 			continue
 		}
-		if p == c.election.leader || c.leading() && (partner == nil || p.acks.latest.Index > partner.acks.latest.Index) {
+		if p == rd.election.leader || rd.leading() && (partner == nil || p.acks.latest.Index > partner.acks.latest.Index) {
 			partner = p
 		}
 	}
@@ -47,23 +45,23 @@ func (c *Core) partner() (partner *peer) {
 }
 
 // askOf returns the round to put in a status for a peer. A sibling answers each new one.
-func (c *Core) askOf(p *peer) uint64 {
-	if !c.Notary.Trusted || p.contact && !c.reads.narrow {
-		p.asked = c.reads.round
+func (rd *reads) askOf(p *peer) uint64 {
+	if !rd.Notary.Trusted || p.contact && !rd.narrow {
+		p.asked = rd.round
 	}
 	return p.asked
 }
 
-func (c *Core) answerSibling(p *peer) {
+func (rd *reads) answerSibling(p *peer) {
 	p.owe(atOnce)
-	if p.status.Member != 0 && p.held.Index > c.writer.held.Index {
+	if p.status.Member != 0 && p.held.Index > rd.writer.held.Index {
 		p.awaits = p.held.Index
 	}
 }
 
 // answerAgain tells a sibling once this node holds what it did, since its round waits for that to be committed.
-func (c *Core) answerAgain(p *peer) {
-	if p.awaits != 0 && p.awaits <= c.writer.held.Index {
+func (rd *reads) answerAgain(p *peer) {
+	if p.awaits != 0 && p.awaits <= rd.writer.held.Index {
 		p.awaits = 0
 		p.owe(atOnce)
 	}

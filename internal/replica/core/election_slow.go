@@ -34,37 +34,37 @@ type slowness struct {
 
 // slow reports whether a peer's answers have lately taken much longer than is usual: on
 // average, which catches one that runs in bursts, or every time, which is known sooner.
-func (c *Core) slow(p *peer) bool {
-	return max(p.probe.mean, slices.Min(p.probe.recent[:])) > c.slowness.usual*5/4+10*time.Millisecond
+func (el *election) slow(p *peer) bool {
+	return max(p.probe.mean, slices.Min(p.probe.recent[:])) > el.slowness.usual*5/4+10*time.Millisecond
 }
 
-func (c *Core) beatSlowness() {
-	s, leader := &c.slowness, c.election.leader
-	s.usual = c.majorityWithin(0, func(p *peer) time.Duration { return p.probe.mean })
+func (el *election) beatSlowness() {
+	s, leader := &el.slowness, el.leader
+	s.usual = el.majorityWithin(0, func(p *peer) time.Duration { return p.probe.mean })
 	if s.usual == 0 {
 		s.usual = maxRoundTrip
 	}
-	if term := c.election.proof.GetTerm(); term != s.term {
+	if term := el.proof.GetTerm(); term != s.term {
 		if s.upheldAt != 0 {
-			s.restAfterChange(c.now)
+			s.restAfterChange(el.now)
 		}
-		s.term, s.promptAt, s.upheldAt = term, c.now, 0
+		s.term, s.promptAt, s.upheldAt = term, el.now, 0
 	}
-	if leader == nil || !c.counts() || !c.slow(leader) || c.now < s.restUntil {
-		s.promptAt = c.now
+	if leader == nil || !el.counts() || !el.slow(leader) || el.now < s.restUntil {
+		s.promptAt = el.now
 	}
-	s.complains = c.now-s.promptAt > complainAfter
-	upheld := c.quorum(ledger.Majority, one(s.complains), func(p *peer) uint64 {
-		return one(c.alive(p) && p.status.LeaderIsSlow && p.status.LeaderTerm == s.term)
+	s.complains = el.now-s.promptAt > complainAfter
+	upheld := el.quorum(ledger.Majority, one(s.complains), func(p *peer) uint64 {
+		return one(el.alive(p) && p.status.LeaderIsSlow && p.status.LeaderTerm == s.term)
 	}) == 1
 	switch {
 	case !upheld:
 		s.upheldAt = 0
 	case s.upheldAt == 0:
-		s.upheldAt = c.now
-		c.Resign("a majority of seats find it slow")
-	case c.now-s.upheldAt > 4*c.timing.timeout: // It has not given way.
-		c.distrustLeader()
+		s.upheldAt = el.now
+		el.resign("a majority of seats find it slow")
+	case el.now-s.upheldAt > 4*el.timing.timeout: // It has not given way.
+		el.distrustLeader()
 	}
 }
 
@@ -77,6 +77,6 @@ func (s *slowness) restAfterChange(now time.Duration) {
 }
 
 // passesOver reports whether a slow candidate must wait. That is only while quicker ones have their turns.
-func (c *Core) passesOver(p *peer) bool {
-	return c.slow(p) && (c.election.wasLed || c.now-c.election.lostAt < c.timing.timeout)
+func (el *election) passesOver(p *peer) bool {
+	return el.slow(p) && (el.wasLed || el.now-el.lostAt < el.timing.timeout)
 }

@@ -46,123 +46,109 @@ type clash struct {
 	certified bool
 }
 
-func (c *Core) halted() bool { return c.haltedFor != "" }
-
-// halt ends this Core's part: it answers no one, and sends nothing more.
-func (c *Core) halt(a Alarm) {
-	if !c.halted() {
-		c.haltedFor = a.Message
-		c.alarm(a)
-		c.Abandon()
-	}
-}
-
-// stop halts this node until an administrator has dealt with it.
-func (c *Core) stop(reason string) { c.halt(Alarm{Kind: AlarmHistory, Message: reason}) }
-
 // behind orders commits as Raft orders logs, and breaks a tie in a way that both sides agree on.
 func behind(p, q ledger.Point) bool {
 	return p.Before(q) || (!q.Before(p) && bytes.Compare(p.Chain[:], q.Chain[:]) < 0)
 }
 
 // heeds reports whether a peer's word may be taken. It may not while the peer is on a branch that this node has left.
-func (c *Core) heeds(p *peer) bool {
-	if c.leftFor.Index == 0 {
-		return p.held.Term >= c.leftFor.Term || p.commit.Term >= c.leftFor.Term
+func (cu *catchUp) heeds(p *peer) bool {
+	if cu.leftFor.Index == 0 {
+		return p.held.Term >= cu.leftFor.Term || p.commit.Term >= cu.leftFor.Term
 	}
-	return !behind(p.commit, c.leftFor)
+	return !behind(p.commit, cu.leftFor)
 }
 
 // contradicts reports whether a point cannot be in the same log as this node's committed entries.
-func (c *Core) contradicts(theirs ledger.Point) bool {
-	mine, inMemory := c.log.point(theirs.Index)
-	return theirs.Index > 0 && theirs.Index <= c.commit && ((inMemory && mine != theirs) || theirs.Term > c.committed().Term)
+func (cu *catchUp) contradicts(theirs ledger.Point) bool {
+	mine, inMemory := cu.log.point(theirs.Index)
+	return theirs.Index > 0 && theirs.Index <= cu.commit && ((inMemory && mine != theirs) || theirs.Term > cu.committed().Term)
 }
 
 // compareStatus looks for a contradiction in what a peer says of its log.
-func (c *Core) compareStatus(p *peer) {
-	if c.contradicts(p.commit) {
-		c.onClash(p, p.commit.Index, vouch{p.commit, p.status.Certified})
-	} else if p == c.election.leader && c.contradicts(p.held) {
-		c.onClash(p, p.held.Index, vouch{})
+func (cu *catchUp) compareStatus(p *peer) {
+	if cu.contradicts(p.commit) {
+		cu.onClash(p, p.commit.Index, vouch{p.commit, p.status.Certified})
+	} else if p == cu.election.leader && cu.contradicts(p.held) {
+		cu.onClash(p, p.held.Index, vouch{})
 	}
 }
 
 // compareFeed checks that a feed's first entry follows from this node's commit point.
-func (c *Core) compareFeed(p *peer, w *wire.Feed) (follows bool) {
+func (cu *catchUp) compareFeed(p *peer, w *wire.Feed) (follows bool) {
 	first := ledger.PointOf(w.First)
-	if len(w.Entries) == 0 || first.Index != c.commit+1 {
+	if len(w.Entries) == 0 || first.Index != cu.commit+1 {
 		return true
 	}
 	e := w.Entries[0]
-	if ledger.NewEntry(c.committed(), e.GetTerm(), uint8(e.GetKind()), e.GetData()).Point == first {
+	if ledger.NewEntry(cu.committed(), e.GetTerm(), uint8(e.GetKind()), e.GetData()).Point == first {
 		return true
 	}
-	c.onClash(p, c.commit, vouch{ledger.PointOf(w.Commit), w.Certified})
+	cu.onClash(p, cu.commit, vouch{ledger.PointOf(w.Commit), w.Certified})
 	return false
 }
 
 // onClash takes a peer whose log differs from this node's at a committed index.
-func (c *Core) onClash(p *peer, at uint64, theirs vouch) {
-	if p.status.GetSole() || c.sole() {
+func (cu *catchUp) onClash(p *peer, at uint64, theirs vouch) {
+	if p.status.GetSole() || cu.commits.sole() {
 		return // What one seat commits can be lost until it is copied, and is not applied before.
 	}
 	p.clash = clash{seen: true}
 	if at <= theirs.Index {
-		p.clash.commit, p.clash.certified = theirs.Point, at <= min(theirs.certified, c.certified)
+		p.clash.commit, p.clash.certified = theirs.Point, at <= min(theirs.certified, cu.certified)
 	}
-	if c.follower.fetching {
+	if cu.fetching {
 		return
 	}
 	if p.clash.certified {
-		c.onOtherHistory(p, at)
+		cu.onOtherHistory(p, at)
 	}
-	if c.certified < c.commit {
-		c.giveWay(p)
+	if cu.certified < cu.commit {
+		cu.giveWay(p)
 	}
 }
 
 // onOtherHistory stops this node, unless the odd one out is plainly a single peer.
-func (c *Core) onOtherHistory(p *peer, at uint64) {
+func (cu *catchUp) onOtherHistory(p *peer, at uint64) {
 	reason := fmt.Sprintf("%s holds another certified history than this node, at entry %d or before", p.name, at)
-	others := slices.ContainsFunc(c.peers.list, func(q *peer) bool { return q.party != p.party && q.clash.certified })
+	others := slices.ContainsFunc(cu.peers.list, func(q *peer) bool { return q.party != p.party && q.clash.certified })
 	switch {
-	case others, c.trusts(p) && !c.served():
-		c.stop(reason + ", and only an administrator can choose between them")
-	case c.trusts(p):
-		c.alarm(Alarm{Kind: AlarmHistory, Message: reason})
+	case others, cu.trusts(p) && !cu.reads.served():
+		cu.stop(reason + ", and only an administrator can choose between them")
+	case cu.trusts(p):
+		cu.alarm(Alarm{Kind: AlarmHistory, Message: reason})
 	}
 }
 
 // giveWay undoes this node's uncertified entries, if another branch has won.
-func (c *Core) giveWay(p *peer) {
+func (cu *catchUp) giveWay(p *peer) {
 	// A node can go back only as far as its snapshot. If it is there already, that must go too.
-	atSnapshot, leader := c.commit <= c.restored, c.election.leader
-	if winner, found := c.winner(); found {
-		c.undo(winner, atSnapshot)
+	atSnapshot, leader := cu.commit <= cu.restored, cu.election.leader
+	if winner, found := cu.winner(); found {
+		cu.undo(winner, atSnapshot)
 		return
 	}
 	// Going back loses nothing, so for that a later term's leader is believed alone.
-	if leader == nil || c.barred(leader.party) || leader.held.Term != c.term || c.term <= c.committed().Term {
+	if leader == nil || cu.election.barred(leader.party) || leader.held.Term != cu.term || cu.term <= cu.committed().Term {
 		return
 	}
 	switch {
 	case leader.clash.seen && atSnapshot:
-		c.distrustLeader() // This node cannot follow it, and may be one of a majority that cannot.
+		cu.election.distrustLeader() // This node cannot follow it, and may be one of a majority that cannot.
 	case leader.clash.seen:
-		c.undo(ledger.Point{Term: c.term}, false)
-	case p == c.follower.source && c.alive(leader):
-		c.follow(leader)
+		cu.undo(ledger.Point{Term: cu.term}, false)
+	case p == cu.source && cu.alive(leader):
+		cu.follow(leader)
 	}
 }
 
 // winner looks for enough peers that contradict this node with a later commit, or with
 // the log of a later term. It returns the least that they name, since one may be made up.
-func (c *Core) winner() (least ledger.Point, found bool) {
-	last := c.log.last()
-	found = c.believed(func(p *peer) uint64 {
+func (cu *catchUp) winner() (least ledger.Point, found bool) {
+	last := cu.log.last()
+	found = cu.commits.believed(func(p *peer) uint64 {
 		theirs := p.clash.commit
-		if !behind(c.committed(), theirs) || theirs.Term < last.Term {
+		if !behind(cu.committed(), theirs) || theirs.Term < last.Term {
 			if !p.clash.seen || p.held.Term <= last.Term {
 				return 0
 			}
@@ -176,39 +162,39 @@ func (c *Core) winner() (least ledger.Point, found bool) {
 	return least, found
 }
 
-func (c *Core) undo(leftFor ledger.Point, discard bool) {
-	if c.halted() {
+func (cu *catchUp) undo(leftFor ledger.Point, discard bool) {
+	if cu.halted() {
 		return
 	}
-	c.out.Undone = true
+	cu.out.Undone = true
 	cause := Alarm{Kind: AlarmUndone, Message: fmt.Sprintf(
-		"the pool has dropped entries after %d that only a bare majority held; this node had applied them, and rebuilds", c.certified)}
-	r := &Resume{Discard: discard, Cause: cause, state: c.state(), leftFor: leftFor, gaveUp: max(c.log.last().Term, c.recovery.gaveUp)}
-	r.state.Member = c.member
-	if c.log.last().Before(c.recovery.floor) {
-		r.floor = c.recovery.floor
+		"the pool has dropped entries after %d that only a bare majority held; this node had applied them, and rebuilds", cu.certified)}
+	r := &Resume{Discard: discard, Cause: cause, state: cu.state(), leftFor: leftFor, gaveUp: max(cu.log.last().Term, cu.seating.recovery.gaveUp)}
+	r.state.Member = cu.member
+	if cu.log.last().Before(cu.seating.recovery.floor) {
+		r.floor = cu.seating.recovery.floor
 	}
 	if discard && r.floor.Before(leftFor) {
 		r.floor = leftFor
 	}
-	c.out.Resume = r
-	c.halt(cause)
+	cu.out.Resume = r
+	cu.halt(cause)
 }
 
 // resume changes the state that a Core starts with, after the one before undid entries.
-func (c *Core) resume(stored *wire.State) {
-	r := c.Resume
+func (cu *catchUp) resume(stored *wire.State) {
+	r := cu.Resume
 	if r == nil || r.state == nil {
 		return
 	}
-	c.leftFor = r.leftFor
+	cu.leftFor = r.leftFor
 	stored.Commit, stored.Certified, stored.CertifiedPosition = r.state.Certified, r.state.Certified, r.state.CertifiedPosition
 	if r.Discard {
 		stored.CertifiedPosition = 0
 	}
 	if r.floor.Term != 0 {
 		stored.Member, stored.Term, stored.Vote = r.state.Member, r.state.Term, r.state.Vote
-		c.recovery.floor, c.recovery.gaveUp = r.floor, r.gaveUp
+		cu.seating.gaveUpLog(r.floor, r.gaveUp)
 	}
 	if (stored.Member != 0 || stored.Farewell != nil) && stored.Term <= r.gaveUp {
 		stored.Term, stored.Vote = r.gaveUp+1, 0
@@ -216,30 +202,30 @@ func (c *Core) resume(stored *wire.State) {
 }
 
 // diverged takes a majority's statement that the same entries lead to another state than this node's.
-func (c *Core) diverged(theirs *wire.Certificate) {
+func (cu *catchUp) diverged(theirs *wire.Certificate) {
 	reason := fmt.Sprintf("a majority signed a different state at entry %d", theirs.Point.Index)
-	if c.halted() {
+	if cu.halted() {
 		return
 	}
-	if c.checkpoint.certified.GetPoint().GetIndex() >= theirs.Point.Index {
-		c.halt(Alarm{Kind: AlarmHistory, Message: reason + ", and another signed this node's", Evidence: c.evidence(theirs)})
+	if cu.checkpoint.cosigned.GetPoint().GetIndex() >= theirs.Point.Index {
+		cu.halt(Alarm{Kind: AlarmHistory, Message: reason + ", and another signed this node's", Evidence: cu.evidence(theirs)})
 		return
 	}
-	c.out.Resume = &Resume{Discard: true, Cause: Alarm{Kind: AlarmDiverged, Message: reason + "; this node rebuilds"}}
-	c.halt(Alarm{Kind: AlarmDiverged, Message: c.out.Resume.Cause.Message, Evidence: c.evidence(theirs)})
+	cu.out.Resume = &Resume{Discard: true, Cause: Alarm{Kind: AlarmDiverged, Message: reason + "; this node rebuilds"}}
+	cu.halt(Alarm{Kind: AlarmDiverged, Message: cu.out.Resume.Cause.Message, Evidence: cu.evidence(theirs)})
 }
 
 // evidence sets a statement beside this node's own for the same entry, and the
 // newest that a majority signed with this node.
-func (c *Core) evidence(theirs *wire.Certificate) []byte {
+func (cu *catchUp) evidence(theirs *wire.Certificate) []byte {
 	certs := []*wire.Certificate{theirs}
-	for _, own := range c.checkpoint.own {
+	for _, own := range cu.checkpoint.own {
 		if own.Point.Index == theirs.Point.Index {
-			certs = append(certs, c.cosigned(own))
+			certs = append(certs, cu.cosigned(own))
 		}
 	}
-	if c.checkpoint.certified != nil {
-		certs = append(certs, c.checkpoint.certified)
+	if cu.checkpoint.cosigned != nil {
+		certs = append(certs, cu.checkpoint.cosigned)
 	}
-	return ledger.Encode(&wire.Evidence{Group: c.Notary.Group, Certificates: certs})
+	return ledger.Encode(&wire.Evidence{Group: cu.Notary.Group, Certificates: certs})
 }

@@ -1,0 +1,78 @@
+package core
+
+import (
+	"time"
+
+	"github.com/airpact/airpact/internal/replica/ledger"
+)
+
+// This file lists the calls that go straight to one part. Those that concern several are in core.go.
+
+// Submit queues a command. Unless it fails at once, a Result with the ticket follows.
+func (c *Core) Submit(data []byte, class Class, ticket any) error {
+	return c.order.submit(data, class, ticket)
+}
+
+// Abandon ends every waiting command, before the Core is dropped.
+func (c *Core) Abandon() { c.order.abandon() }
+
+// CertifiedThrough returns the machine's last certified position, or the largest
+// number if every entry that has been handed to the machine is certified.
+func (c *Core) CertifiedThrough() uint64 { return c.commits.certifiedThrough() }
+
+// Resign gives up the lead and stays out of the next election.
+func (c *Core) Resign(reason string) { c.election.resign(reason) }
+
+// WantFresh returns a round that has not begun. Once Fresh reaches it, the
+// machine shows all that was acknowledged anywhere before this call.
+func (c *Core) WantFresh() uint64 { return c.reads.wantFresh() }
+
+// Hurry has the next round begin at once. Only a provider's own nodes heed it.
+func (c *Core) Hurry() { c.reads.hurryRound() }
+
+// Round returns the newest round that has begun.
+func (c *Core) Round() uint64 { return c.reads.round }
+
+// Fresh returns the newest complete round.
+func (c *Core) Fresh() uint64 { return c.reads.fresh }
+
+// Available reports whether this node has lately been in touch with a majority.
+func (c *Core) Available() bool { return c.reads.available() }
+
+// AvailableUntil returns when that stops being so, unless more is heard.
+func (c *Core) AvailableUntil() time.Duration { return c.reads.availableUntil() }
+
+// ReadDone reports the entries that a Read found: none if they are compacted.
+func (c *Core) ReadDone(r Read, entries []*ledger.Entry) { c.catchUp.onReadDone(r, entries) }
+
+// ServeSnapshot takes one of a party's streams to be sent a snapshot, and returns
+// how to give it back, which is a call to the Core. It returns nil if there is
+// none free. Each party has its own, so that none can keep another out.
+// rival is the party, unless this node trusts it.
+func (c *Core) ServeSnapshot(to string) (rival string, done func()) {
+	return c.catchUp.serveSnapshot(to)
+}
+
+// Fetched reports the end of a Fetch: the view after the snapshot was restored
+// and saved, or why it failed.
+func (c *Core) Fetched(view *ledger.View, err error) { c.catchUp.onFetched(view, err) }
+
+// SetSaved replaces Config.Saved.
+func (c *Core) SetSaved(r *ledger.Roster) { c.Saved = r }
+
+// SayFarewell ends the voting of a node that is leaving, if it still has a seat
+// without which the pool stops, and its siblings stay to vouch for it.
+func (c *Core) SayFarewell() { c.seating.sayFarewell() }
+
+// FarewellIsKept reports whether any farewell is on the disk and with every sibling.
+func (c *Core) FarewellIsKept() bool { return c.seating.farewellIsKept() }
+
+// Leave starts the handover.
+func (c *Core) Leave() { c.seating.leave() }
+
+// HasLeft reports whether a leaving node can stop without holding up any that stay.
+func (c *Core) HasLeft() bool { return c.seating.hasLeft() }
+
+// Relieve asks a node of this party to leave for a while, because it is about to be retired.
+// Once retired it cannot answer, so a power cut must not find it with a seat.
+func (c *Core) Relieve(node string) { c.seating.askToLeave(node) }

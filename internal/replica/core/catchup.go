@@ -1,0 +1,380 @@
+package core
+
+// Catching up takes entries from one peer, the source, outside Raft. A mirror always follows a
+// source, and a seat does while the leader cannot bring it up to date. The source's side is in
+// catchup_feed.go. Where it no longer has the entries, it sends a snapshot (catchup_fetch.go),
+// which a majority has signed at a checkpoint (catchup_checkpoint.go). A node on a branch that
+// has lost goes back first (catchup_undo.go).
+//
+// Entries are only offered until the commit rule has enough word that they are committed. A
+// node of the same party is believed. Among rivals it takes two, so that no party's word alone
+// is taken: two statuses, or one and another party's signature in a checkpoint that the log
+// itself carries.
+//
+// Invariants:
+//
+//   - The offered entries follow on from the committed ones, with no gap.
+//   - An offered entry enters the log only if it is committed, or under its leader's signature (order.go).
+//   - While a snapshot is on its way, the node keeps its source, and neither leads nor commits.
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+type catchUp struct {
+	*Core
+	checkpoint checkpoints
+	hintWait   hintWait
+	restored   uint64       // the snapshot that the machine started from
+	leftFor    ledger.Point // the commit for which this node last undid entries
+
+	source                   *peer
+	sourceBoot               uint64
+	epoch                    uint64
+	offered                  []*ledger.Entry // they follow the commit point
+	takenBytes               uint64
+	toldBytes                uint64
+	advancedAt               time.Duration // when the commit index last rose
+	chosenAt                 time.Duration // when the source was chosen, or last delivered steadyBytes
+	steadyBytes, steadyIndex uint64
+	behindAt                 time.Duration // since when a peer has been known to be ahead
+	fetching                 bool
+	fetches                  fetches
+}
+
+func (cu *catchUp) checkInvariants() {
+	assert(len(cu.offered) == 0 || cu.offered[0].Index <= cu.commit+1, "the offered entries follow the committed ones")
+	assert(!cu.fetching || cu.source != nil && !cu.leading(), "a node that fetches a snapshot has a source, and does not lead")
+}
+
+func (cu *catchUp) start() {
+	cu.restored = cu.view.Applied.Index
+	cu.epoch = cu.boot >> 44 // so that what was fed to the last start is not taken
+}
+
+// advanced notes that more of the log has been committed.
+func (cu *catchUp) advanced() { cu.advancedAt = cu.now }
+
+// steadyBytes is what a source must deliver in each timeout to be kept while
+// nothing can be confirmed yet.
+const steadyBytes = 128 << 10
+
+// vouches is what one peer has said is committed.
+type vouches struct {
+	open    []vouch // not yet comparable with what is offered
+	through uint64  // the last offered entry that it vouched for
+	latest  vouch   // the last that named an offered entry, which may since have been dropped
+}
+
+func (p *peer) vouched() uint64 {
+	if p.status.GetSole() {
+		return min(p.vouches.through, p.commit.Index)
+	}
+	return p.vouches.through
+}
+
+// chooseSource picks whom to follow, and picks again when that brings nothing.
+func (cu *catchUp) chooseSource() {
+	if cu.fetching || cu.leading() {
+		return
+	}
+	ahead := slices.DeleteFunc(slices.Clone(cu.peers.contacts), func(p *peer) bool {
+		return !cu.alive(p) || !cu.canLearnFrom(p)
+	})
+	if len(ahead) == 0 || cu.behindAt == 0 || cu.backlogged() {
+		cu.behindAt = cu.now
+	}
+	stuck := cu.now-max(cu.behindAt, cu.advancedAt, cu.chosenAt) > cu.timing.timeout
+	switch up := cmp.Or(cu.peers.upstream, cu.siblingToFollow()); {
+	case up != nil && (cu.source != up || stuck):
+		cu.follow(up)
+	case up != nil, len(ahead) == 0:
+	case stuck, cu.member == 0 && (cu.source == nil || !cu.alive(cu.source)):
+		own := slices.IndexFunc(ahead, func(p *peer) bool { return p.party == cu.peers.party && p != cu.source })
+		if own < 0 {
+			own = cu.Rand.IntN(len(ahead))
+		}
+		cu.follow(ahead[own])
+	}
+}
+
+// canLearnFrom reports whether a peer has committed more than this node, or holds
+// entries of the present term that this seat lacks.
+func (cu *catchUp) canLearnFrom(p *peer) bool {
+	starved := cu.takesUncommitted() && p.held.Term == cu.term && cu.log.last().Before(p.held)
+	return starved || (p.commit.Index > cu.commit && cu.heeds(p))
+}
+
+func (cu *catchUp) takesUncommitted() bool { return cu.member != 0 && !cu.Notary.Trusted }
+
+func (cu *catchUp) follow(source *peer) {
+	if cu.source != nil {
+		cu.source.owe(soon)
+	}
+	cu.source, cu.chosenAt, cu.takenBytes, cu.toldBytes = source, cu.now, 0, 0
+	cu.steadyBytes, cu.steadyIndex = 0, 0
+	cu.epoch++
+	if source != nil {
+		cu.sourceBoot = source.status.GetBoot()
+	}
+	cu.dropOffered(0)
+	for _, p := range cu.peers.contacts {
+		p.owe(soon)
+	}
+}
+
+func (cu *catchUp) stopFollowing() {
+	if cu.source != nil && !cu.fetching {
+		cu.follow(nil)
+	}
+}
+
+func (cu *catchUp) dropOffered(keep int) {
+	cu.offered = slices.Clip(cu.offered[:keep])
+	for _, p := range cu.peers.list {
+		p.vouches.through = min(p.vouches.through, cu.commit+uint64(keep))
+	}
+}
+
+func (cu *catchUp) describeFollowing(p *peer, s *wire.Status) {
+	s.Sole = cu.commits.sole()
+	if s.Sole {
+		synced, _ := cu.log.point(cu.commits.synced())
+		s.Commit = synced.Wire()
+	}
+	s.Drawing = p.party == cu.peers.party && cu.drawing()
+	if cu.source == nil || cu.fetching {
+		return
+	}
+	s.Witness = p == cu.source || cu.source.party != cu.peers.party
+	if p == cu.source {
+		if !cu.backlogged() {
+			cu.toldBytes = cu.takenBytes
+		}
+		s.FollowEpoch, s.FollowFrom, s.FollowBytes = cu.epoch, cu.commit+1, cu.toldBytes
+		s.FollowAll = cu.takesUncommitted()
+	}
+}
+
+func (cu *catchUp) onFeed(p *peer, w *wire.Feed) {
+	if p != cu.source || w.Epoch != cu.epoch || cu.fetching {
+		return
+	}
+	if w.Gone {
+		cu.fetchSnapshot(p)
+		return
+	}
+	if !cu.compareFeed(p, w) {
+		return
+	}
+	if !cu.takeOffer(w.Entries) {
+		if cu.now-cu.chosenAt > cu.timing.trip {
+			cu.follow(p) // something was lost: ask again from the commit point
+		}
+		return
+	}
+	if cu.takenBytes-cu.toldBytes > (windowEnd(cu.toldBytes)-cu.toldBytes)/8 {
+		p.owe(soon)
+	}
+	if n := len(cu.offered); n > 0 && cu.takenBytes-cu.steadyBytes >= steadyBytes && cu.offered[n-1].Index > cu.steadyIndex {
+		cu.chosenAt, cu.steadyBytes, cu.steadyIndex = cu.now, cu.takenBytes, cu.offered[n-1].Index
+	}
+	if w.Committed != nil {
+		cu.onVouch(p, vouch{ledger.PointOf(w.Committed), w.Certified})
+	}
+	cu.confirm()
+	p.word.within(&cu.log) // before the status that comes with this names a later point
+	if head := ledger.PointOf(w.Head.GetPoint()); cu.takesUncommitted() && cu.isOffered(head) {
+		cu.order.takeRun(cu.offered[:head.Index-cu.commit], w.Head)
+	}
+}
+
+// takeOffer adds entries to those offered, and reports whether they fit.
+func (cu *catchUp) takeOffer(entries []*wire.Entry) bool {
+	for _, e := range entries {
+		cu.takenBytes += uint64(ledger.SizeBytes(e.GetData()))
+	}
+	cu.trimOffered()
+	for len(entries) > 0 && entries[0].GetIndex() <= cu.commit {
+		entries = entries[1:]
+	}
+	if len(entries) == 0 {
+		return true
+	}
+	keep := entries[0].Index - cu.commit - 1
+	if keep > uint64(len(cu.offered)) || sizeBytes(cu.offered) > maxBacklogBytes {
+		return false
+	}
+	previous := cu.committed()
+	if keep > 0 {
+		previous = cu.offered[keep-1].Point
+	}
+	if !wellFormed(entries, previous.Index, previous.Term, math.MaxInt64) {
+		return false
+	}
+	if keep < uint64(len(cu.offered)) {
+		cu.dropOffered(int(keep))
+	}
+	for _, w := range entries {
+		e := ledger.NewEntry(previous, w.Term, uint8(w.Kind), w.Data)
+		if cu.source.party == cu.peers.party {
+			e.Verified.Store(w.Verified)
+			e.Hints.Store(w.Hints)
+			e.SavingUS.Store(w.SavingUs)
+			e.ApplyingUS.Store(w.ApplyingUs)
+		}
+		previous = e.Point
+		cu.offered = append(cu.offered, e)
+		if e.SizeBytes() >= earlyBytes && len(cu.offered) < 16*manyEntries {
+			cu.prepare(e)
+		}
+		cu.vouchByCheckpoint(e)
+	}
+	return true
+}
+
+// trimOffered drops offered entries that were committed some other way.
+func (cu *catchUp) trimOffered() {
+	for len(cu.offered) > 0 && cu.offered[0].Index <= cu.commit {
+		if !cu.log.has(cu.offered[0].Point) {
+			cu.dropOffered(0)
+			return
+		}
+		cu.offered = cu.offered[1:]
+	}
+}
+
+func (cu *catchUp) isOffered(p ledger.Point) bool {
+	offered := cu.offered
+	return len(offered) > 0 && p.Index >= offered[0].Index && p.Index-offered[0].Index < uint64(len(offered)) &&
+		offered[p.Index-offered[0].Index].Point == p
+}
+
+// vouchByCheckpoint counts the signers of a certificate in the log as having vouched.
+func (cu *catchUp) vouchByCheckpoint(e *ledger.Entry) {
+	if cu.believes(cu.source) || e.Kind != ledger.KindPayload || senderOf(e.Data) != nil {
+		return
+	}
+	var payload wire.Payload
+	if payload.UnmarshalVT(e.Data) != nil {
+		return
+	}
+	cert := payload.GetCheckpoint().GetPrevious()
+	point := ledger.PointOf(cert.GetPoint())
+	if !cu.isOffered(point) {
+		return
+	}
+	signers := cu.Notary.Cosigners(cu.known, cert)
+	for _, p := range cu.peers.list {
+		if slices.Contains(signers, p.party) {
+			p.vouches.through = max(p.vouches.through, point.Index)
+		}
+	}
+}
+
+// believes reports whether one peer's word is enough.
+func (cu *catchUp) believes(p *peer) bool { return cu.trusts(p) || cu.onlyWitness(p) }
+
+// onlyWitness reports whether a peer is still the only rival that has ever had
+// a seat, as far as this node's log and every node of the other rivals can tell.
+func (cu *catchUp) onlyWitness(p *peer) bool {
+	seats := cu.view.Seats.Current
+	if len(seats) > 2 || slices.ContainsFunc(seats, func(s ledger.Seat) bool { return s.Party != p.party && s.Party != cu.peers.party }) {
+		return false
+	}
+	heard := map[string]bool{p.party: true, cu.peers.party: true}
+	for _, q := range cu.peers.list {
+		ahead := q.commit.Index > cu.commit
+		switch {
+		case q.party == p.party:
+		case q.party != cu.peers.party && (q.status == nil || ahead): // Any of its nodes may have had a seat.
+			return false
+		case cu.alive(q) && ahead:
+			return false
+		case cu.alive(q):
+			heard[q.party] = true
+		}
+	}
+	return len(heard) == len(cu.known.Parties)
+}
+
+func (cu *catchUp) onVouch(p *peer, word vouch) {
+	if !cu.heeds(p) {
+		return
+	}
+	p.word.latest = word
+	open := p.vouches.open
+	if word.Index <= cu.commit || (len(open) > 0 && open[len(open)-1] == word) {
+		return
+	}
+	if cu.source == nil {
+		open = open[:0]
+		cu.peers.stale = cu.peers.stale || cu.member == 0
+	}
+	p.vouches.open = bounded(open, word)
+	cu.confirm()
+}
+
+// confirm commits the offered entries that are sufficiently vouched for.
+func (cu *catchUp) confirm() {
+	cu.trimOffered()
+	if len(cu.offered) == 0 || cu.fetching {
+		return
+	}
+	for _, p := range cu.peers.list {
+		v := &p.vouches
+		v.open = slices.DeleteFunc(v.open, func(word vouch) bool {
+			if cu.isOffered(word.Point) {
+				if word.Index >= v.through {
+					v.through, v.latest = word.Index, word
+				}
+				return true
+			}
+			return word.Index <= cu.commit
+		})
+	}
+	if through := cu.commits.believed((*peer).vouched); through > cu.commit {
+		certified := cu.commits.believed(cu.vouchedCertified)
+		cu.adopt(cu.offered[:through-cu.commit])
+		cu.commits.certifyTo(min(certified, cu.commit))
+		cu.trimOffered()
+	}
+}
+
+// vouchedCertified returns how many of the committed and offered entries a peer calls certified.
+func (cu *catchUp) vouchedCertified(p *peer) uint64 {
+	if word := p.vouches.latest; cu.isOffered(word.Point) {
+		return min(word.Index, word.certified)
+	}
+	return 0
+}
+
+// adopt puts committed entries into the log. They replace only entries of their own
+// term or an earlier one: a later term may have undone them (catchup_undo.go).
+func (cu *catchUp) adopt(entries []*ledger.Entry) {
+	end, last := entries[len(entries)-1].Point, cu.log.last()
+	entries = cu.log.lacking(entries)
+	replaces := len(entries) > 0 && entries[0].Index <= last.Index
+	if replaces && end.Term < last.Term && !cu.Notary.Trusted {
+		return
+	}
+	if replaces && end.Term == last.Term {
+		cu.election.leaveTerm(last.Term)
+	}
+	if end.Term > cu.term {
+		cu.term, cu.vote = end.Term, 0
+	}
+	if len(entries) > 0 {
+		cu.appendEntries(slices.Clone(entries), nil, end.Index)
+	}
+	cu.commits.commitTo(end.Index)
+	if cu.raft != nil {
+		cu.restartRaft()
+	}
+}

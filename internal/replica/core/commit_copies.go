@@ -1,0 +1,103 @@
+package core
+
+// This file is the commit rule for a log with one seat, which must survive the loss of its disk.
+
+import (
+	"slices"
+
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+// copies keeps a log with one seat on two disks. There a commit means only that
+// the seat has synced the entry, so:
+//
+//   - each node vouches only for what it has synced, and syncs all that it takes;
+//   - each applies only what it has synced and another node has too, and so
+//     shows and answers nothing else;
+//   - a seat that cannot prove its disk hears from every node (seat_recover.go).
+type copies struct {
+	// required is set, and stored, once a second node keeps up. A first mirror
+	// that never starts must not stop the log, through which it would be retired.
+	required bool
+	released uint64 // the last entry handed to the machine
+	told     uint64 // the last that peers were told is synced
+}
+
+// sole reports whether there is one seat, or was until a move that is under way.
+func (cm *commitRule) sole() bool {
+	return len(cm.view.Seats.Current) == 1 || len(cm.view.Seats.Outgoing) == 1
+}
+
+func (cm *commitRule) copying() bool { return cm.copies.required && cm.sole() }
+
+func (cm *commitRule) synced() uint64 { return min(cm.commit, cm.writer.held.Index) }
+
+// storedCommit returns how much of the log on its disk a starting node takes as committed.
+// Earlier releases called entries committed that the only seat alone held. An unproved disk
+// may be a copy that ends in such entries, which have since been replaced. So a seat that may
+// have been the only one learns again what is committed, beyond what two seats surely held.
+func (cm *commitRule) storedCommit(stored *wire.State) uint64 {
+	commit := min(stored.Commit, cm.log.last().Index)
+	mayHaveBeenSole := cm.copies.required && (cm.sole() || cm.log.lastSeatChange() != 0)
+	if mayHaveBeenSole && cm.member == 0 && slices.Contains(cm.seating.seatNodes(), cm.Notary.Node) {
+		return cm.lastEndOfMove(commit)
+	}
+	return commit
+}
+
+// lastEndOfMove returns the last entry up to an index that ends a move, which takes two seats, or zero.
+func (cm *commitRule) lastEndOfMove(through uint64) (end uint64) {
+	for _, index := range cm.log.seatsAt {
+		if index <= through && len(cm.log.at(index).Data) == 0 {
+			end = index
+		}
+	}
+	return end
+}
+
+// release hands committed entries to the machine.
+func (cm *commitRule) release() {
+	through := cm.commit
+	if cm.copying() {
+		through = cm.lastEndOfMove(cm.commit)
+		for _, p := range cm.peers.list {
+			through = max(through, min(p.commit.Index, cm.synced()))
+		}
+	}
+	if k := &cm.copies; through > k.released && !cm.catchUp.fetching {
+		cm.out.Apply = append(cm.out.Apply, cm.log.between(k.released, through)...)
+		k.released = through
+	}
+}
+
+func (cm *commitRule) advanceCopies() {
+	defer cm.release()
+	if !cm.sole() {
+		return
+	}
+	k, f := &cm.copies, &cm.catchUp
+	k.required = len(cm.peers.list) > 0 && (k.required || slices.ContainsFunc(cm.peers.list, func(p *peer) bool {
+		return p.status.GetSole() && p.status.Commit.GetIndex() >= cm.log.base.Index
+	}))
+	// What a source's last start fed may be lost there, and must not arrive after this node has said what it holds.
+	if f.source != nil && !f.fetching && f.source.status.GetBoot() != f.sourceBoot {
+		cm.catchUp.follow(f.source)
+	}
+	cm.catchUp.confirm()
+	if cm.synced() < cm.commit && len(cm.writer.pending) == 0 {
+		cm.write(Write{Sync: true})
+	}
+	if cm.synced() != k.told {
+		k.told = cm.synced()
+		for _, p := range cm.peers.list {
+			if p.feed.epoch != 0 || p == f.source {
+				p.owe(atOnce)
+			}
+		}
+	}
+}
+
+// awaitsCopy reports whether entries wait for a second disk, and no other node is heard.
+func (cm *commitRule) awaitsCopy() bool {
+	return cm.copying() && cm.copies.released < cm.commit && !slices.ContainsFunc(cm.peers.list, cm.alive)
+}

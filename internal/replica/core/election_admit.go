@@ -1,0 +1,90 @@
+package core
+
+// This file decides which requests for votes, and which answers, the Raft library may see.
+// Each party may raise the term only so far and so often, so that none can spoil every election.
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+// maxTermJump bounds how far one peer's word can raise the term, so that none
+// can use the terms up. A larger gap is crossed in several steps.
+const maxTermJump = 1024 * ledger.TermStep
+
+// admitCandidate ignores a candidate while the leader is well, so that no party
+// can force an election alone.
+func (el *election) admitCandidate(p *peer, w *wire.Raft) bool {
+	log := ledger.Point{Term: w.LogTerm, Index: w.Index}
+	led := el.ledWithin(el.timing.timeout/2) && el.proof.Term >= el.term
+	if led || el.now < p.limits.shunnedUntil || el.barred(p.party) || el.passesOver(p) || log.Before(el.seating.recovery.floor) {
+		return false
+	}
+	if el.seating.witnessesMoves() && el.seating.ended(w.From) {
+		return false
+	}
+	if raftpb.MessageType(w.Type) == raftpb.MsgVote && (!el.ownsTerm(p.name, w.Term) || !el.admitTerm(p, w.Term)) {
+		return false
+	}
+	// After a fork the longest branch gets its turns first. If it cannot win, any log
+	// will do that is as long as this node's promise, which the library must be told is enough.
+	if last := el.log.last(); el.attempts >= maxAttempts/2 && log.Before(last) && !log.Before(el.promised()) {
+		log, w.LogTerm, w.Index = last, last.Term, last.Index
+	}
+	// A pre-vote promises a vote, or a candidate could use up its turns at different seats at different times.
+	if w.Term > el.term && raftpb.MessageType(w.Type) == raftpb.MsgPreVote && p.limits.raises > freeRaises && el.now-p.limits.raisedAt < el.raiseGap(p) {
+		return false
+	}
+	if !log.Before(el.log.last()) && el.every(&p.limits.yieldedAt, max(el.timing.timeout, 6*el.timing.trip)) {
+		el.campaignAt = max(el.campaignAt, el.now+3*el.timing.trip)
+	}
+	return true
+}
+
+func (el *election) admitBallot(p *peer, w *wire.Raft) bool {
+	pre := raftpb.MessageType(w.Type) == raftpb.MsgPreVoteResp
+	switch {
+	case w.Reject:
+		return w.Term <= el.term || (!el.led() && el.admitTerm(p, w.Term))
+	case pre:
+		return w.Term == el.term+1
+	}
+	return w.Term == el.term && el.library.role == raft.StateCandidate && el.countVote(p, w.Signature)
+}
+
+// admitTerm lets each party raise the term only so far and so often.
+func (el *election) admitTerm(p *peer, term uint64) bool {
+	if term <= el.term {
+		return true
+	}
+	if !el.mayRaise(p, &p.limits.raisedAt) {
+		return false
+	}
+	if term > el.term+maxTermJump {
+		el.raiseTerm(el.term + maxTermJump)
+		return false
+	}
+	return true
+}
+
+const freeRaises = 2
+
+// raiseGap lets a party raise the term ever more seldom while no leader comes of
+// it, so that it cannot spoil every election.
+func (el *election) raiseGap(p *peer) time.Duration {
+	const maxDoublings = 4
+	return el.timing.timeout / 2 << min(max(p.limits.raises-freeRaises, 0), maxDoublings)
+}
+
+func (el *election) mayRaise(p *peer, last *time.Duration) bool {
+	if !el.every(last, el.raiseGap(p)) {
+		return false
+	}
+	p.limits.raises++
+	return true
+}

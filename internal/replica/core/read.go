@@ -1,0 +1,258 @@
+package core
+
+// Reads prove the machine fresh, in rounds that all waiting readers share.
+//
+// In a round, a node asks the seats what they hold. Whatever was acknowledged
+// before the round began is held by a majority, so once this node has committed
+// all that each of some majority held, it has everything. The leader plays no
+// part, and neither does any clock. A mirror has its own seat run the round.
+//
+// Among rivals, one seat may lie about what it holds, so a round waits for one
+// seat more than a majority. While only a bare majority answers, a round is
+// proved through the log instead, by a batch that this node sealed after the
+// round began, and only while checkpoints are being cosigned. A stale read then
+// takes two histories, and keeping both alive takes signing both.
+//
+// Invariants:
+//
+//   - first <= fresh <= proved <= round, and none of them falls.
+//   - Once a round is fresh, the machine shows all that was acknowledged before the round began.
+//   - An answer counts only if it names a round of this start.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+type reads struct {
+	*Core
+	first     uint64        // rounds count up from a random number, so old answers match none
+	round     uint64        // the newest begun
+	begunAt   time.Duration // when this node started
+	wanted    bool
+	startedAt time.Duration
+	own       answers
+	narrow    bool // the newest asked only one peer
+	hurry     bool // the wanted round must begin at once
+
+	answered   uint64 // the newest round that a plain majority has answered
+	answeredAt time.Duration
+	throughLog bool          // only a bare majority answers
+	sparedAt   time.Duration // when more last did, or this node started
+
+	proved   uint64  // the newest round that a quorum has answered
+	waiting  []proof // proved rounds whose entries are not yet applied
+	fresh    uint64  // the newest round that is proved and applied
+	provedAt time.Duration
+	freshAt  time.Duration
+}
+
+type proof struct {
+	round uint64
+	point ledger.Point // its term is not used
+}
+
+// answers are one seat's answers to rounds.
+type answers struct {
+	open    []answer // those that name entries not yet committed here
+	covered uint64   // the newest round whose answer is wholly committed here
+}
+
+type answer struct {
+	round uint64
+	held  ledger.Point
+}
+
+// delegate is the rounds that a mirror has asked this node to run.
+type delegate struct {
+	open  []delegated
+	echo  uint64
+	point ledger.Point
+}
+
+type delegated struct{ theirs, ours uint64 }
+
+func (rd *reads) checkInvariants() {
+	assert(rd.first <= rd.fresh && rd.fresh <= rd.proved && rd.proved <= rd.round, "first <= fresh <= proved <= round")
+}
+
+func (rd *reads) start() {
+	rd.begunAt, rd.sparedAt = rd.now, rd.now
+	rd.first = rd.Rand.Uint64()>>2 + 1
+	rd.round, rd.proved, rd.fresh, rd.wanted = rd.first, rd.first, rd.first, true
+}
+
+// valid reports whether a round is one that this start has begun.
+func (rd *reads) valid(round uint64) bool { return round > rd.first && round <= rd.round }
+
+// forgetOwnAnswers runs when this node's member id changes, since they were the old id's.
+func (rd *reads) forgetOwnAnswers() { rd.own = answers{} }
+
+func (rd *reads) wantFresh() uint64 {
+	rd.wanted = true
+	return rd.round + 1
+}
+
+func (rd *reads) hurryRound() {
+	if rd.Notary.Trusted {
+		rd.wanted, rd.hurry = true, true
+	}
+}
+
+func (rd *reads) available() bool { return rd.now < rd.availableUntil() }
+
+func (rd *reads) availableUntil() time.Duration {
+	if rd.halted() {
+		return 0
+	}
+	return rd.freshAt + unavailableAfter
+}
+
+// served reports whether a round has lately been proved.
+func (rd *reads) served() bool { return rd.now-rd.provedAt < 2*rd.timing.timeout }
+
+func (rd *reads) beat() {
+	rd.wanted = rd.wanted || rd.now-rd.startedAt >= rd.timing.heartbeat/2
+}
+
+// onRounds takes a peer's question and its answers.
+func (rd *reads) onRounds(p *peer, old *wire.Status) {
+	s := p.status
+	if s.Ask != old.GetAsk() || s.Delegate != old.GetDelegate() {
+		switch {
+		case s.Delegate && p.party == rd.peers.party:
+			p.delegate.open = bounded(p.delegate.open, delegated{theirs: s.Ask, ours: rd.wantFresh()})
+			rd.hurryRound()
+		case rd.Notary.Trusted:
+			rd.answerSibling(p)
+		case s.Listen:
+			p.questionAt = rd.now
+			p.owe(soon)
+		}
+	}
+	if s.Member != old.GetMember() {
+		p.answers = answers{}
+	}
+	if rd.valid(s.Echo) && (s.Echo != old.GetEcho() || s.Member != old.GetMember()) {
+		p.echoAt = rd.now
+		p.probe.answered(rd.now, s.Echo)
+		if s.Member != 0 {
+			p.answers.open = bounded(p.answers.open, answer{round: s.Echo, held: p.held})
+		}
+	}
+	if rd.valid(s.FreshEcho) && p.party == rd.peers.party {
+		rd.prove(s.FreshEcho, ledger.PointOf(&wire.Point{Index: s.FreshIndex, Chain: s.FreshChain}))
+	}
+}
+
+func (rd *reads) startRound() {
+	if rd.now >= rd.roundDue() {
+		partner := rd.partner()
+		rd.round++
+		rd.wanted, rd.startedAt = false, rd.now
+		rd.hurry, rd.narrow = false, partner != nil
+		if rd.counts() {
+			rd.own.open = bounded(rd.own.open, answer{round: rd.round, held: rd.writer.held})
+		}
+		for _, p := range rd.peers.contacts {
+			if partner == nil || p == partner || p.probe.round == rd.round {
+				p.asked = rd.round
+				p.owe(soon)
+			}
+		}
+	}
+}
+
+func (rd *reads) advanceReads() {
+	// An unapplied change of seats may mean that other seats must be asked.
+	unsettled := slices.ContainsFunc(rd.log.seatsAt, func(i uint64) bool { return i > rd.view.Applied.Index && i <= rd.commit })
+	if rd.proved < rd.round && rd.peers.upstream == nil && !unsettled {
+		rd.countAnswers()
+	}
+	for len(rd.waiting) > 0 && rd.waiting[0].point.Index <= rd.view.Applied.Index {
+		if !rd.seating.checkRoster() {
+			return
+		}
+		// A mirror may be on a branch that its seat has left.
+		proved := rd.waiting[0]
+		if mine, inMemory := rd.log.point(proved.point.Index); !inMemory || rd.Notary.Trusted || mine.Chain == proved.point.Chain {
+			rd.fresh, rd.freshAt = proved.round, rd.now
+		}
+		rd.waiting = slices.Delete(rd.waiting, 0, 1)
+	}
+}
+
+// countAnswers proves the newest round that enough seats have answered with
+// nothing more than this node has committed.
+func (rd *reads) countAnswers() {
+	own := rd.cover(&rd.own)
+	covered := func(p *peer) uint64 { return rd.cover(&p.answers) }
+	if round := rd.quorum(ledger.Majority, own, covered); round > rd.answered {
+		rd.answered, rd.answeredAt = round, rd.now
+	}
+	if rd.Notary.Trusted {
+		rd.prove(rd.answered, rd.committed())
+		return
+	}
+	if rd.answered <= rd.proved {
+		return
+	}
+	spare := func(n int) int { return ledger.Majority(n) + 1 }
+	if round := rd.settledQuorum(spare, own, covered); round > rd.proved {
+		rd.sparedAt = rd.now
+		rd.prove(round, rd.committed())
+	}
+	rd.throughLog = rd.now-rd.sparedAt > 2*rd.timing.heartbeat+rd.timing.trip
+}
+
+// caughtUp reports whether a majority has lately held nothing that this node lacks.
+func (rd *reads) caughtUp() bool { return rd.now-rd.answeredAt < 2*rd.timing.timeout }
+
+// wantsBatch reports whether a round is waiting for a batch to prove it.
+func (rd *reads) wantsBatch() bool {
+	const maxUnderWay = 32
+	return len(rd.order.proposer.batches) < maxUnderWay && rd.throughLog && rd.peers.upstream == nil && rd.caughtUp() && rd.round > max(rd.proved, rd.order.proposer.round)
+}
+
+// proveByBatch takes an applied batch of this node's, sealed after a round began.
+func (rd *reads) proveByBatch(round uint64, point ledger.Point) {
+	if rd.throughLog && rd.caughtUp() && rd.now-max(rd.catchUp.checkpoint.agreedAt, rd.sparedAt) < uncertifiedFor {
+		rd.prove(round, point)
+	}
+}
+
+// cover returns the newest round that a seat answered with a log which this node's
+// committed entries cover. An answer from another branch of the same term never counts.
+func (rd *reads) cover(a *answers) uint64 {
+	commit := rd.committed()
+	n := 0
+	for ; n < len(a.open) && !commit.Before(a.open[n].held); n++ {
+		if rd.log.covers(commit, rd.log.base, a.open[n].held) {
+			a.covered = max(a.covered, a.open[n].round)
+		}
+	}
+	a.open = slices.Delete(a.open, 0, n)
+	return a.covered
+}
+
+func (rd *reads) prove(round uint64, point ledger.Point) {
+	if round <= rd.proved {
+		return
+	}
+	if !rd.served() {
+		rd.oweEveryone()
+	}
+	rd.proved, rd.provedAt = round, rd.now
+	rd.waiting = bounded(rd.waiting, proof{round: round, point: point})
+	for _, p := range rd.peers.list {
+		d := &p.delegate
+		for len(d.open) > 0 && d.open[0].ours <= round {
+			d.echo, d.point = d.open[0].theirs, point
+			p.owe(atOnce)
+			d.open = slices.Delete(d.open, 0, 1)
+		}
+	}
+}
