@@ -3,7 +3,6 @@ module github.com/airpact/airpact
 go 1.26.8
 
 require (
-	filippo.io/edwards25519 v1.2.0
 	github.com/KimMachineGun/automemlimit v1.0.2
 	github.com/MicahParks/jwkset v0.11.4
 	github.com/MicahParks/keyfunc/v3 v3.9.2

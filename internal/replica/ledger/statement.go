@@ -78,7 +78,7 @@ func (n Notary) Signer(r *Roster, s Statement, node string, signature []byte) st
 	if party == nil {
 		return ""
 	}
-	if !n.Trusted && !verify(key, s[:], signature) {
+	if !n.Trusted && (len(key) != ed25519.PublicKeySize || !ed25519.Verify(key, s[:], signature)) {
 		return ""
 	}
 	return party.ID
