@@ -102,10 +102,7 @@ func editRemove(c *charter.Charter, id string) error {
 	if _, err := memberOf(c, id); err != nil {
 		return err
 	}
-	c.Providers = slices.DeleteFunc(c.Providers, func(p charter.Provider) bool { return p.ID == id })
-	c.Authorities = slices.DeleteFunc(c.Authorities, func(a charter.Authority) bool { return a.Provider == id })
-	c.Standard.Issuers = slices.DeleteFunc(c.Standard.Issuers, func(i charter.Issuer) bool { return i.Provider == id })
-	delete(c.Standard.NotificationHosts, id)
+	c.Remove(id)
 	return nil
 }
 

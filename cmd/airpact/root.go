@@ -40,6 +40,7 @@ func rootCommand() *cobra.Command {
 		rotateCredentialCommand(),
 		backupCommand(),
 		restoreCommand(),
+		successorCommand(),
 	)
 	group("Fly",
 		loginCommand(),

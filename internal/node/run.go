@@ -206,6 +206,7 @@ func (n *node) work(ctx context.Context) error {
 	}
 	defer listener.Close()
 	n.serveChanges()
+	n.background(n.heedNotices(n.charters.Present))
 	n.background(n.noteFreshCharter)
 	n.background(n.followCharter)
 	n.background(n.feed.Run)
@@ -305,11 +306,15 @@ func (n *node) listenAPI() (listener net.Listener, secure *tls.Config, err error
 }
 
 func (n *node) openMesh() error {
+	notice, err := n.readSuccession()
+	if err != nil {
+		return err
+	}
 	listener, err := listen("peers", n.config.ListenPeers)
 	if err != nil {
 		return err
 	}
-	n.mesh, err = mesh.New(mesh.Config{Name: n.config.Name, Provider: n.config.Provider, Key: n.key, Listener: listener, Logger: n.log})
+	n.mesh, err = mesh.New(mesh.Config{Name: n.config.Name, Provider: n.config.Provider, Key: n.key, Listener: listener, Logger: n.log, Notice: notice})
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}

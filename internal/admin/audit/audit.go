@@ -74,6 +74,15 @@ const attempts = 3
 // from elsewhere; if it is nil, the folder's own are believed. An error means
 // that the audit could not be made.
 func Run(dir string, trusted *charter.Charter) (*Report, error) {
+	c, err := Open(dir, trusted)
+	if err != nil {
+		return nil, err
+	}
+	return &c.Report, nil
+}
+
+// Open is Run for a caller that wants the index too, which is of use only if there is no Fault.
+func Open(dir string, trusted *charter.Charter) (*Copy, error) {
 	charters, err := node.ReadCharters(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s is not a node's folder: it has no %s (a local pool's are like .airpact/corvid/corvid-1)", dir, node.FirstCharterFile)
@@ -105,7 +114,7 @@ func Run(dir string, trusted *charter.Charter) (*Report, error) {
 			return nil, err
 		}
 		report.Evidence, err = keptEvidence(logDir+".evidence", believed)
-		return report, err
+		return &Copy{Report: *report, Machine: r.machine, Ledger: r.ledger, points: r.points, committed: r.committed}, err
 	}
 }
 

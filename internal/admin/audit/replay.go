@@ -15,6 +15,7 @@ import (
 	"github.com/airpact/airpact/internal/replica/wire"
 	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/index"
+	"github.com/airpact/airpact/internal/rules/standard/registry"
 )
 
 // maxUnsigned is how many checkpoints in a row may go without a majority's
@@ -28,10 +29,11 @@ const maxUnsigned = 60
 // snapshot can bring its own charter: if the auditor has one from elsewhere, a
 // majority of that must have signed some checkpoint, which vouches for all before it.
 type replay struct {
-	notary ledger.Notary
-	index  *index.Index
-	ledger *ledger.Ledger
-	sky    *exclusion
+	notary  ledger.Notary
+	machine *registry.Machine
+	index   *index.Index
+	ledger  *ledger.Ledger
+	sky     *exclusion
 
 	first   *charter.Charter
 	trusted *charter.Charter // nil if the folder is believed
@@ -42,6 +44,8 @@ type replay struct {
 	statements map[uint64]*wire.Certificate // what the replay itself found, by entry
 	unsigned   int                          // checkpoints since the last cosigned one
 	report     Report
+	points     []ledger.Point // these two are for a Copy
+	committed  ledger.Point
 }
 
 func newReplay(charters node.Charters, trusted *charter.Charter) (*replay, error) {
@@ -50,7 +54,7 @@ func newReplay(charters node.Charters, trusted *charter.Charter) (*replay, error
 		return nil, err
 	}
 	r := &replay{
-		notary: ledger.Notary{Group: node.IndexGroup(charters.First.Pool)}, index: machine.Index(),
+		notary: ledger.Notary{Group: node.IndexGroup(charters.First.Pool)}, machine: machine, index: machine.Index(),
 		first: charters.First, trusted: trusted, charters: []*charter.Charter{cmp.Or(trusted, charters.Present)},
 		statements: map[uint64]*wire.Certificate{}, report: Report{Pool: charters.First.Pool},
 	}
@@ -70,6 +74,7 @@ func (r *replay) run(store *disk.Store) error {
 	if err := state.UnmarshalVT(store.State()); err != nil {
 		return faultAt(0, "the node's saved state is damaged: %v", err)
 	}
+	r.committed = r.points[min(max(state.Commit, r.report.Snapshot), r.report.Last)-r.report.Snapshot]
 	r.report.Certified = min(state.Certified, r.report.Last)
 	if err := r.index.Verify(); err != nil {
 		return faultAt(r.report.Last, "%v", err)
@@ -117,6 +122,7 @@ func (r *replay) restore(store *disk.Store) error {
 func (r *replay) follow(store *disk.Store) error {
 	snapshot := r.ledger.View().Applied
 	passed := snapshot
+	r.points = []ledger.Point{snapshot}
 	first, last := store.Bounds()
 	if first <= min(snapshot.Index, last) {
 		oldest, err := store.Read(first, 0)
@@ -163,7 +169,7 @@ func (r *replay) apply(e *ledger.Entry) error {
 	if err := r.sky.check(); err != nil {
 		return faultAt(e.Index, "%v", err)
 	}
-	r.report.Last = e.Index
+	r.report.Last, r.points = e.Index, append(r.points, e.Point)
 	return nil
 }
 

@@ -76,9 +76,11 @@ func (h *Host) boot() (boot core.Boot, err error) {
 		return boot, err
 	}
 	h.Ledger = ledger.New(h.Notary, h.Machine, h.Roster)
-	if _, err := RestoreStored(h.store, h.Ledger); err != nil {
+	cert, err := RestoreStored(h.store, h.Ledger)
+	if err != nil {
 		return boot, err
 	}
+	h.saver.needed.Store(cert != nil && len(cert.Signatures) == 0) // A seed proves nothing to a peer or an auditor.
 	boot.View = h.Ledger.View()
 	h.saver.rosterVersion = boot.View.Roster.Version
 	at := boot.View.Applied

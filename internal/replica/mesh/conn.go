@@ -34,9 +34,9 @@ var (
 	errOutraced   = errors.New("another dial is shaking hands")
 )
 
-// Certificate wraps a node key for TLS. Peers look at nothing in it but the key.
-func Certificate(key ed25519.PrivateKey) (tls.Certificate, error) {
-	template := &x509.Certificate{NotBefore: time.Unix(0, 0), NotAfter: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)}
+// Certificate wraps a node key for TLS. Peers look at nothing in it but the key and any notice.
+func Certificate(key ed25519.PrivateKey, notice ...byte) (tls.Certificate, error) {
+	template := &x509.Certificate{NotBefore: time.Unix(0, 0), NotAfter: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC), SubjectKeyId: notice}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {
 		return tls.Certificate{}, fmt.Errorf("mesh: make a certificate: %w", err)
@@ -45,7 +45,7 @@ func Certificate(key ed25519.PrivateKey) (tls.Certificate, error) {
 }
 
 // tlsConfig serves either end of a connection with a peer whose key passes trusts.
-func (m *Mesh) tlsConfig(trusts func(ed25519.PublicKey) bool) *tls.Config {
+func (m *Mesh) tlsConfig(trusts func(key ed25519.PublicKey, notice []byte) bool) *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{m.certificate},
@@ -58,7 +58,8 @@ func (m *Mesh) tlsConfig(trusts func(ed25519.PublicKey) bool) *tls.Config {
 			if state.NegotiatedProtocol != Protocol {
 				return fmt.Errorf("the peer does not speak %s", Protocol)
 			}
-			if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); !ok || !trusts(key) {
+			shown := state.PeerCertificates[0]
+			if key, ok := shown.PublicKey.(ed25519.PublicKey); !ok || !trusts(key, shown.SubjectKeyId) {
 				return errUnknownKey
 			}
 			return nil
@@ -126,7 +127,12 @@ func (l *link) dial(ctx context.Context, trusts func(*link, ed25519.PublicKey) b
 		}
 	}
 	beneath := &socket{Conn: rawtcp.New(plain).(*rawtcp.Conn)}
-	secure := tls.Client(beneath, l.mesh.tlsConfig(func(key ed25519.PublicKey) bool { return trusts(l, key) }))
+	secure := tls.Client(beneath, l.mesh.tlsConfig(func(key ed25519.PublicKey, notice []byte) bool {
+		if len(notice) > 0 && !l.pins(key) {
+			l.passOn(notice)
+		}
+		return trusts(l, key)
+	}))
 	if err = secure.HandshakeContext(ctx); err != nil {
 		_ = plain.Close()
 		return nil, err

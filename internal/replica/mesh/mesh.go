@@ -58,6 +58,7 @@ type Config struct {
 	Key      ed25519.PrivateKey
 	Listener net.Listener // plain TCP; the mesh closes it
 	Logger   *slog.Logger // nil discards
+	Notice   []byte       // shown to whoever dials; may be nil
 }
 
 // Mesh is one node's set of connections to its peers.
@@ -67,6 +68,7 @@ type Mesh struct {
 	networks    [channelCount]Network
 	drops       [dropReasonCount]atomic.Uint64
 	roundTrip   atomic.Int64
+	notices     chan Notice
 	warnOfBBR   sync.Once
 
 	ctx   context.Context // ends at Close
@@ -79,14 +81,14 @@ type Mesh struct {
 
 // New starts a mesh that has no peers until SetPeers names them.
 func New(config Config) (*Mesh, error) {
-	certificate, err := Certificate(config.Key)
+	certificate, err := Certificate(config.Key, config.Notice...)
 	if err != nil {
 		return nil, err
 	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	m := &Mesh{config: config, certificate: certificate}
+	m := &Mesh{config: config, certificate: certificate, notices: make(chan Notice, 16)}
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	m.links.Store(&map[string]*link{})
 	for i := range m.networks {

@@ -1,0 +1,145 @@
+package successor
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/airpact/airpact/internal/admin/audit"
+	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/node"
+	"github.com/airpact/airpact/internal/replica/disk"
+	"github.com/airpact/airpact/internal/replica/host"
+	"github.com/airpact/airpact/internal/replica/wire"
+	"github.com/airpact/airpact/internal/rules/charter"
+)
+
+// Plan is a successor as one provider would found it.
+type Plan struct {
+	// Copy is the index that it starts from, which came from the folder From.
+	*audit.Copy
+	From string
+	// LeftOut says why any exports' logs could not be used. Their providers are members all the same.
+	LeftOut []error
+	// Old is the last charter of the old pool, and New the successor's first.
+	Old, New *charter.Charter
+	// Digest covers the history, the state and the new charter.
+	Digest string
+
+	member  *pool.Member
+	oldKey  ed25519.PrivateKey
+	head    *wire.Snapshot
+	pending []string // the folders of the nodes that are still in the old pool
+}
+
+// Draw verifies the provider's own export and those of the other survivors, and changes nothing.
+func Draw(m *pool.Member, others []string) (*Plan, error) {
+	if err := requireStopped(m); err != nil {
+		return nil, err
+	}
+	own := filepath.Join(m.Dir, ExportDir)
+	charters, err := node.ReadCharters(own)
+	if err != nil {
+		return nil, fmt.Errorf("run 'airpact successor export' first: %w", err)
+	}
+	p := &Plan{member: m}
+	if p.oldKey, err = m.Key(charters.Present); err != nil {
+		return nil, fmt.Errorf("the successor has been founded, or the key replaced, since this export: %w", err)
+	}
+	var exports sources
+	var updates []*charter.Update
+	for i, dir := range append([]string{own}, others...) {
+		u := new(charter.Update)
+		if err := node.ReadJSON(filepath.Join(dir, keysFile), u); err != nil {
+			return nil, fmt.Errorf("%s is not an export: %w", dir, err)
+		}
+		if slices.ContainsFunc(updates, func(seen *charter.Update) bool { return seen.Provider == u.Provider }) {
+			return nil, fmt.Errorf("%s is a second export of %q: name one of each other survivor", dir, u.Provider)
+		}
+		updates = append(updates, u)
+		if i == 0 {
+			exports.add(dir, nil)
+		} else {
+			exports.add(dir, charters.Present)
+		}
+	}
+	best, err := exports.longest()
+	if err != nil {
+		return nil, err
+	}
+	p.Copy, p.From, p.LeftOut, p.Old = best.Copy, best.dir, exports.LeftOut, best.Machine.Index().Charter()
+	if p.New, err = p.Old.Succeeded(updates); err != nil {
+		return nil, err
+	}
+	if err := p.findPending(); err != nil {
+		return nil, err
+	}
+	if err := p.Machine.Index().Succeed(p.New); err != nil {
+		return nil, err
+	}
+	p.head = p.Ledger.Succeed()
+	p.Digest = fmt.Sprintf("%x", p.head.Certificate.Point.Chain[:16])
+	return p, nil
+}
+
+// findPending passes over nodes that an interrupted Found has finished with, and refuses an export that is out of date.
+func (p *Plan) findPending() error {
+	var nodes sources
+	for _, n := range p.New.Provider(p.member.ID).Nodes {
+		dir := p.member.NodeDir(n.Name)
+		charters, err := node.ReadCharters(dir)
+		if err != nil {
+			return err
+		}
+		if listed, _ := charters.Present.Node(n.Name); listed == nil || !listed.Key.Equal(n.Key) {
+			p.pending = append(p.pending, dir)
+			nodes.add(dir, nil)
+		}
+	}
+	for _, n := range nodes.sound {
+		if !p.Covers(n.Copy) {
+			return fmt.Errorf("%s has committed entries that the exports lack: export again, and send that to the others", n.dir)
+		}
+	}
+	return nil
+}
+
+// Found moves the provider's nodes to the successor, and destroys their old keys and then
+// its own. If it is interrupted, the same exports give the same plan, which finishes the job.
+func (p *Plan) Found() error {
+	for _, dir := range p.pending {
+		if err := p.seed(dir); err != nil {
+			return fmt.Errorf("%s: %w", dir, err)
+		}
+	}
+	for _, n := range p.New.Provider(p.member.ID).Nodes {
+		if _, err := node.ListedKey(filepath.Join(p.member.NodeDir(n.Name), node.KeyFile), n.Key); err != nil {
+			return err
+		}
+	}
+	_, err := p.member.Key(p.New)
+	return err
+}
+
+// seed sets a node's log aside, and gives it the successor's.
+func (p *Plan) seed(dir string) error {
+	log := filepath.Join(dir, node.IndexDir)
+	if err := os.Rename(log, fmt.Sprintf("%s.replaced-%d", log, time.Now().UnixMicro())); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if err := errors.Join(os.MkdirAll(log, 0o700), disk.RemoveMark(log)); err != nil {
+		return err
+	}
+	write, release := p.Machine.Snapshot()
+	defer release()
+	if err := host.Seed(vfs.Default, log, p.head, write); err != nil {
+		return err
+	}
+	return node.WriteSuccession(dir, p.New, p.oldKey)
+}

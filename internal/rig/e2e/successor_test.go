@@ -1,0 +1,192 @@
+package e2e
+
+import (
+	"context"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/node"
+)
+
+// foundSuccessor runs the runbook's steps for providers whose nodes have stopped, and returns what they were told.
+func foundSuccessor(t *testing.T, dirs ...string) (told string) {
+	sent := map[string]string{}
+	for _, dir := range dirs {
+		airpact(t, "successor", "export", "--dir", dir)
+		sent[dir] = filepath.Join(t.TempDir(), "export")
+		require.NoError(t, os.CopyFS(sent[dir], os.DirFS(filepath.Join(dir, "export"))))
+	}
+	var digest string
+	for _, dir := range dirs {
+		command := []string{"successor", "found", "--dir", dir}
+		for _, other := range dirs {
+			if other != dir {
+				command = append(command, sent[other])
+			}
+		}
+		before := contents(t, dir)
+		told = airpact(t, command...)
+		refused(t, "nothing has changed", append(command, "--confirm", "another")...)
+		require.Equal(t, before, contents(t, dir))
+		if digest == "" {
+			digest = regexp.MustCompile(`--confirm (\w+)`).FindStringSubmatch(told)[1]
+		}
+		airpact(t, append(command, "--confirm", digest)...)
+		refused(t, "has been founded", append(command, "--confirm", digest)...)
+	}
+	return told
+}
+
+func requireStops(t *testing.T, n *pool.Node) {
+	t.Helper()
+	require.NoError(t, n.Start())
+	select {
+	case <-n.Exited():
+	case <-time.After(patience):
+	}
+	require.Contains(t, n.LastWords(), "left for a successor", n.Name)
+}
+
+func TestTwoSurvivorsOfFiveFoundASuccessor(t *testing.T) {
+	p := startPool(t, pool.Options{Nodes: 2})
+	clients, ctx := operators(t, p.Describe()), patient(t)
+	sky, corvid := filepath.Join(p.Dir, "skyledger"), filepath.Join(p.Dir, "corvid")
+	survivors, gone := []string{"skyledger", "corvid"}, []string{"halden", "tessel", "meridian"}
+	issued, err := clients["corvid"].WithToken(memberOf(t, corvid).Credentials.Provider).IssueCredential(ctx, client.CredentialRequest{Operator: "medic"})
+	require.NoError(t, err)
+	medic, request, flown := clients["corvid"].WithToken(issued.Token), plan(9001), plan(9003)
+	request.Details, flown.Volumes[0].Start = json.RawMessage(insulin), time.Now()
+	kept, err := medic.File(ctx, "kept", request)
+	require.NoError(t, err)
+	_, err = medic.Subscribe(ctx, "pad", client.SubscriptionRequest{Area: plan(9002).Volumes[0].Area()})
+	require.NoError(t, err)
+	require.NoError(t, errOf(clients["tessel"].File(ctx, "flown", flown)))
+	aloft, err := clients["tessel"].Activate(ctx, "flown")
+	require.NoError(t, err)
+	backup := filepath.Join(t.TempDir(), "book.backup")
+	airpact(t, "backup", "--dir", corvid, backup)
+	oldNode := filepath.Join(t.TempDir(), "corvid-2")
+	require.NoError(t, os.CopyFS(oldNode, os.DirFS(p.Node("corvid-2").Dir)))
+
+	// Corvid falls behind, so only its rival's copy is whole. Operators go on trying throughout.
+	load := startTraffic(t, clients)
+	load.awaitMore(t, slices.Concat(survivors, gone))
+	killProvider(p, "corvid")
+	load.awaitMore(t, append(gone, "skyledger"))
+	for _, id := range gone {
+		killProvider(p, id)
+		load.stop[id]()
+	}
+	refused(t, "stop all of this provider's nodes", "successor", "export", "--dir", sky)
+	oldKeys := map[string][]byte{}
+	for _, path := range []string{filepath.Join(sky, pool.ProviderKeyFile), filepath.Join(p.Node("skyledger-2").Dir, node.KeyFile)} {
+		oldKeys[path], err = os.ReadFile(path)
+		require.NoError(t, err)
+	}
+	for _, n := range p.NodesOf("skyledger") {
+		n.Stop()
+	}
+	told := foundSuccessor(t, sky, corvid)
+	require.Contains(t, told, "Missing: whatever halden, tessel, meridian cleared")
+	require.Contains(t, told, "Any 3 of them that return could still run the old pool")
+	for path, key := range oldKeys {
+		require.NotContains(t, string(contentsOf(t, sky)), string(key), path)
+	}
+	nodes := slices.Concat(p.NodesOf("skyledger"), p.NodesOf("corvid"))
+	for _, n := range nodes {
+		require.NoError(t, n.Start())
+	}
+	load.awaitMore(t, survivors)
+	requireHealthy(t, nodes...)
+
+	// Operators have their flights, details, credentials and subscriptions.
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	got, err := medic.Flight(ctx, "kept")
+	require.NoError(t, err)
+	require.JSONEq(t, insulin, string(got.Details))
+	stream, err := medic.Events(ctx, client.EventOptions{})
+	require.NoError(t, err)
+	defer stream.Close()
+	require.NoError(t, errOf(medic.Change(ctx, "kept", kept.Token, plan(9002))))
+	require.Equal(t, kept.Reservation, nextOf(t, stream, client.EventChange).Change.Reservation.ID)
+	require.NoError(t, errOf(medic.Cancel(ctx, "kept")))
+	file(t, clients["skyledger"], 9002)
+	airpact(t, "restore", "--dir", corvid, backup)
+
+	// A majority of the old pool return, and each stops for good. So does a survivor's old self.
+	for _, id := range gone {
+		requireStops(t, p.NodesOf(id)[0])
+	}
+	p.Node("corvid-2").Stop()
+	refused(t, "left for a successor by", "node", "--dir", oldNode)
+	forgetMarks(t, filepath.Dir(oldNode))
+
+	// A node with an empty disk catches up from the successor's own snapshot.
+	require.NoError(t, os.RemoveAll(filepath.Join(p.Node("corvid-2").Dir, node.IndexDir)))
+	require.NoError(t, p.Node("corvid-2").Start())
+	requireHealthy(t, nodes...)
+	cleared := load.finish(t)
+	requireAllBlock(t, cleared, clients["corvid"])
+	for _, id := range survivors {
+		for _, flight := range cleared[id] {
+			got, err := clients[id].Flight(patient(t), flight.ID)
+			require.NoError(t, err)
+			require.Equal(t, flight.Token, got.Token)
+		}
+	}
+	for _, n := range nodes {
+		airpact(t, "audit", "--dir", n.Dir)
+	}
+
+	// The usual amendment frees what no drone can be using.
+	amend(t, []string{sky, corvid}, "--free", "tessel")
+	require.NoError(t, errOf(medic.File(patient(t), "in-freed", client.FlightRequest{Volumes: cleared["tessel"][0].Volumes})))
+	requireBlocks(t, aloft, medic)
+	for _, n := range nodes {
+		n.Stop()
+	}
+	requireStops(t, p.Node("halden-1"))
+}
+
+func TestALoneSurvivorGoesOnButCannotStopTheOthers(t *testing.T) {
+	p, sky := startKeeping(t, 3)
+	clients := operators(t, p.Describe())
+	rivals := file(t, clients["corvid"], 3)
+	requireBlocks(t, rivals, clients["skyledger"])
+	restart := func() {
+		for _, n := range p.NodesOf("skyledger") {
+			require.NoError(t, n.Start())
+		}
+	}
+	stop := func() {
+		for _, n := range p.NodesOf("skyledger") {
+			n.Stop()
+		}
+	}
+	stop()
+	airpact(t, "successor", "export", "--dir", sky)
+	restart()
+	late := file(t, clients["skyledger"], 4)
+	stop()
+	refused(t, "export again", "successor", "found", "--dir", sky)
+
+	// One of its copies is lost.
+	require.NoError(t, os.RemoveAll(filepath.Join(p.Node("skyledger-3").Dir, node.IndexDir)))
+	require.Contains(t, foundSuccessor(t, sky), "cannot stop their nodes")
+	restart()
+	requireBook(t, clients["skyledger"])
+	requireBlocks(t, rivals, clients["skyledger"])
+	requireBlocks(t, late, clients["skyledger"])
+	awaitLogLine(t, p.Node("corvid-1"), "has left this pool for a successor")
+	file(t, clients["corvid"], 5)
+}
