@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -128,6 +129,15 @@ func TestCommandsAndRenewalsUnderAPrivateAuthority(t *testing.T) {
 		}
 		return nil
 	})
+
+	// HAProxy checks health with OPTIONS.
+	balancer := &http.Client{Transport: &http.Transport{TLSClientConfig: memberOf(t, dir).TLS(), DisableKeepAlives: true}}
+	check, err := http.NewRequestWithContext(patient(t), http.MethodOptions, n.URL+"/readyz", nil)
+	require.NoError(t, err)
+	answer, err := balancer.Do(check)
+	require.NoError(t, err)
+	require.NoError(t, answer.Body.Close())
+	require.Equal(t, http.StatusOK, answer.StatusCode)
 
 	// A folder that knows no authority: commands fail and change nothing, until they are given it.
 	m, err := pool.OpenMember(dir)

@@ -20,6 +20,7 @@ var layers = [][]string{
 	{"internal/rig/sim"},
 	{"internal/rig/link"},
 	{"internal/rig/check"},
+	{"internal/admin/successor"},
 	{"internal/admin/pool"},
 	{"internal/admin/audit"},
 	{"internal/node"},

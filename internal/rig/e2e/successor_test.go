@@ -1,7 +1,7 @@
 package e2e
 
 import (
-	"context"
+	"bytes"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -46,6 +46,23 @@ func foundSuccessor(t *testing.T, dirs ...string) (told string) {
 	return told
 }
 
+// requireDamageIsLeftOut checks that a survivor falls back on its own copy if a rival's longer one fails the audit.
+func requireDamageIsLeftOut(t *testing.T, rival, own string) {
+	airpact(t, "successor", "export", "--dir", rival)
+	airpact(t, "successor", "export", "--dir", own)
+	damaged := filepath.Join(rival, "export")
+	files, err := filepath.Glob(filepath.Join(damaged, node.IndexDir, "*"))
+	require.NoError(t, err)
+	for _, path := range files {
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, bytes.Replace(data, []byte("halden-1"), []byte("halden-9"), 1), 0o600))
+	}
+	told := airpact(t, "successor", "found", "--dir", own, damaged)
+	require.Contains(t, told, "whatever it alone held is lost: "+damaged)
+	require.Contains(t, told, "starts from "+own)
+}
+
 func requireStops(t *testing.T, n *pool.Node) {
 	t.Helper()
 	require.NoError(t, n.Start())
@@ -74,6 +91,8 @@ func TestTwoSurvivorsOfFiveFoundASuccessor(t *testing.T) {
 	require.NoError(t, err)
 	backup := filepath.Join(t.TempDir(), "book.backup")
 	airpact(t, "backup", "--dir", corvid, backup)
+	tesselsBackup := filepath.Join(t.TempDir(), "book.backup")
+	airpact(t, "backup", "--dir", filepath.Join(p.Dir, "tessel"), tesselsBackup)
 	oldNode := filepath.Join(t.TempDir(), "corvid-2")
 	require.NoError(t, os.CopyFS(oldNode, os.DirFS(p.Node("corvid-2").Dir)))
 
@@ -95,7 +114,9 @@ func TestTwoSurvivorsOfFiveFoundASuccessor(t *testing.T) {
 	for _, n := range p.NodesOf("skyledger") {
 		n.Stop()
 	}
+	requireDamageIsLeftOut(t, sky, corvid)
 	told := foundSuccessor(t, sky, corvid)
+	require.NotContains(t, told, "starts from "+corvid)
 	require.Contains(t, told, "Missing: whatever halden, tessel, meridian cleared")
 	require.Contains(t, told, "Any 3 of them that return could still run the old pool")
 	for path, key := range oldKeys {
@@ -109,8 +130,7 @@ func TestTwoSurvivorsOfFiveFoundASuccessor(t *testing.T) {
 	requireHealthy(t, nodes...)
 
 	// Operators have their flights, details, credentials and subscriptions.
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
+	ctx = patient(t)
 	got, err := medic.Flight(ctx, "kept")
 	require.NoError(t, err)
 	require.JSONEq(t, insulin, string(got.Details))
@@ -152,6 +172,22 @@ func TestTwoSurvivorsOfFiveFoundASuccessor(t *testing.T) {
 	amend(t, []string{sky, corvid}, "--free", "tessel")
 	require.NoError(t, errOf(medic.File(patient(t), "in-freed", client.FlightRequest{Volumes: cleared["tessel"][0].Volumes})))
 	requireBlocks(t, aloft, medic)
+
+	// A provider that returns joins as one that has lost its key does.
+	home := t.TempDir()
+	t.Cleanup(func() { forgetMarks(t, home) })
+	again := filepath.Join(home, "tessel")
+	airpact(t, "init", "provider", "--dir", again, "--id", "tessel", "--node", newPlace(t, "tessel-a"), "--secret-from", filepath.Join(p.Dir, "tessel"))
+	amend(t, []string{sky, corvid}, "--admit", filepath.Join(again, pool.CardFile))
+	airpact(t, "charter", "export", "--dir", sky, home)
+	airpact(t, "init", "join", "--dir", again, filepath.Join(home, node.FirstCharterFile), filepath.Join(home, node.CharterFile))
+	background(t, "node", "--dir", filepath.Join(again, "tessel-a"))
+	back := operator(t, memberOf(t, again))
+	awaitStatus(t, back, "the provider is back", votes)
+	airpact(t, "restore", "--dir", again, tesselsBackup)
+	require.NoError(t, errOf(back.End(patient(t), "flown")))
+
+	// An old node stays stopped with no successor in reach.
 	for _, n := range nodes {
 		n.Stop()
 	}
@@ -161,6 +197,7 @@ func TestTwoSurvivorsOfFiveFoundASuccessor(t *testing.T) {
 func TestALoneSurvivorGoesOnButCannotStopTheOthers(t *testing.T) {
 	p, sky := startKeeping(t, 3)
 	clients := operators(t, p.Describe())
+	amend(t, []string{sky, filepath.Join(p.Dir, "corvid")}, "--round-trip", "5ms") // The books began under the first charter's.
 	rivals := file(t, clients["corvid"], 3)
 	requireBlocks(t, rivals, clients["skyledger"])
 	restart := func() {

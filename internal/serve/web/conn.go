@@ -77,7 +77,7 @@ func (a acceptor) Close() error {
 func (a acceptor) open(accepted net.Conn) *conn {
 	socket := rawtcp.New(accepted).(*rawtcp.Conn)
 	c := &conn{Conn: socket, socket: socket, beneath: socket, crowd: a.crowd, writer: writer{header: http.Header{}}}
-	blank := http.Request{Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, Body: http.NoBody}
+	blank := http.Request{Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, Body: http.NoBody, RemoteAddr: accepted.RemoteAddr().String()}
 	c.last.blank = blank.WithContext(a.config.ConnContext(context.Background(), socket))
 	if a.config.TLS != nil {
 		c.beneath = &greeter{Conn: socket, turns: &a.crowd.turns, granted: make(chan bool, 1)}

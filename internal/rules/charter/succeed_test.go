@@ -1,0 +1,29 @@
+package charter
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyAMinorityWithItsOwnSignaturesMakesASuccessor(t *testing.T) {
+	c := three(t)
+	keys := func(member int, signer string) *Update {
+		u := c.ProposeUpdate(&c.Providers[member])
+		u.Key = publicOf("new " + u.Provider)
+		u.Sign(keyOf(signer))
+		return u
+	}
+	first, second := c.Providers[0].ID, c.Providers[1].ID
+	_, err := c.Succeeded([]*Update{keys(0, first), keys(1, second)})
+	require.ErrorContains(t, err, "are a majority")
+	_, err = c.Succeeded([]*Update{keys(0, second)})
+	require.ErrorContains(t, err, "not signed")
+
+	next, err := c.Succeeded([]*Update{keys(0, first)})
+	require.NoError(t, err)
+	require.Len(t, next.Providers, 1)
+	require.Equal(t, publicOf("new "+first), next.Providers[0].Key)
+	require.Greater(t, next.Version, c.Version)
+	require.Len(t, c.Providers, 3)
+}
