@@ -227,3 +227,24 @@ func TestALoneSurvivorGoesOnButCannotStopTheOthers(t *testing.T) {
 	awaitLogLine(t, p.Node("corvid-1"), "has left this pool for a successor")
 	file(t, clients["corvid"], 5)
 }
+
+// A pool that has lost its majority cannot be upgraded first.
+func TestASuccessorIsFoundedFromTheDataOfEachRelease(t *testing.T) {
+	archives, err := filepath.Glob("testdata/pool-v*.zip")
+	require.NoError(t, err)
+	require.NotEmpty(t, archives)
+	for _, archive := range archives {
+		p, was := unpackPool(t, archive)
+		n := p.Nodes[0]
+		foundSuccessor(t, filepath.Join(p.Dir, n.Provider))
+		require.NoError(t, n.Start())
+		requireHealthy(t, n)
+		home := nodeClient(t, n)
+		for _, flight := range was.Flights {
+			got, err := home.Flight(patient(t), flight.ID)
+			require.NoError(t, err, archive)
+			require.JSONEq(t, string(flight.Details), string(got.Details))
+		}
+		requireBlocks(t, was.Flights[0], home)
+	}
+}
