@@ -19,6 +19,8 @@ const (
 	// briefBytes bounds what one provider adds to a page in versions that came and went within it.
 	// Its quotas bound the rest. Past this, the page says that it is incomplete for that provider.
 	briefBytes = 4 << 20
+	// entryBytes is about what a version takes beside its plan.
+	entryBytes = 256
 	// maxWaiting minutes may wait to be saved. Any more are dropped, and fetched from peers later.
 	maxWaiting = 64
 )
@@ -62,7 +64,7 @@ func (c *cutter) Changed(change index.Change) {
 	}
 	if old := change.Old; old != nil && startOf(old) < now {
 		if old.Cursor > m.after {
-			m.brief[old.Owner] += old.Plan.SizeBytes()
+			m.brief[old.Owner] += entryBytes + old.Plan.SizeBytes()
 		}
 		if old.Cursor <= m.after || m.brief[old.Owner] <= briefBytes {
 			m.left = append(m.left, holding{entry: old, from: m.heldFrom(old), until: now})
@@ -100,7 +102,7 @@ func (c *cutter) NewMinute(before, now int64) {
 }
 
 // page does the work of a minute, away from the ordered step.
-func (m *minute) page(pool string) *page {
+func (m *minute) page(pool string, alone bool) *page {
 	all := m.left
 	for e := range m.open {
 		if startOf(e) < m.until {
@@ -108,18 +110,22 @@ func (m *minute) page(pool string) *page {
 		}
 	}
 	slices.SortFunc(all, byCursor)
-	p := &page{HistoryPage: client.HistoryPage{
+	p := &page{alone: alone, HistoryPage: client.HistoryPage{
 		Format: Format, Pool: pool, From: timeOf(m.from), Until: timeOf(m.until), Whole: m.whole,
 		Holdings: int64(len(all)), Root: treeOf(all).root(),
 	}}
+	var leftOut []byte
 	for _, h := range all {
 		inPageBefore := h.entry.Cursor <= m.after && startOf(h.entry) < m.from
 		if m.whole || !inPageBefore || !h.stays {
 			p.body = appendHolding(p.body, h)
+		} else if alone {
+			leftOut = appendHolding(leftOut, h)
 		}
 	}
 	sum := sha256.Sum256(p.body)
 	p.BodySum, p.BodyBytes = sum[:], int64(len(p.body))
+	p.body = append(p.body, leftOut...)
 	for provider, size := range m.brief {
 		if size > briefBytes {
 			p.Incomplete = append(p.Incomplete, provider)

@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/airpact/airpact/client"
@@ -49,6 +50,9 @@ type History struct {
 	config Config
 	cutter cutter
 	shares sync.Map // of *rate.Limiter, by provider
+	turns  sync.Map // of *semaphore.Weighted, by node
+	// last is the page that Sky read last, since a map asks about one time again and again.
+	last atomic.Pointer[opened]
 
 	// mu keeps the files as they were listed, while they are read.
 	mu    sync.RWMutex
@@ -57,7 +61,7 @@ type History struct {
 
 // New starts to follow the index. Call it before the log is replayed, and then call Run.
 func New(config Config) *History {
-	h := &History{config: config, shelf: shelf(config.Dir)}
+	h := &History{config: config, shelf: shelf{dir: config.Dir}}
 	h.cutter = cutter{index: config.Index, cut: make(chan *minute, maxWaiting), turned: make(chan struct{}, 1)}
 	config.Index.Observe(&h.cutter)
 	config.Network.Listen(nil, nil, h.serve)
@@ -75,28 +79,58 @@ func (h *History) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case m := <-h.cutter.cut:
-			p := m.page(h.config.Index.Charter().Pool)
+			p := m.page(h.config.Index.Charter().Pool, !h.canReadUpTo(m.from))
 			p.Signatures = []client.Signature{{Node: h.config.Node, Signature: ed25519.Sign(h.config.Key, statement(&p.HistoryPage))}}
-			h.warn(h.keep(p, true))
+			h.warn(h.keep(p, cutHere))
 		}
 	}
 }
 
+// keepAsking waits for no peer. All are asked for signatures at once, so a slow one delays no other's.
+// They fill gaps in turn, so that a page is fetched once.
 func (h *History) keepAsking(ctx context.Context) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	var filling sync.Mutex
 	for wait, due := askAfter, time.After(askAfter); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-h.cutter.turned:
 			wait, due = askAfter, time.After(askAfter)
+			h.last.Store(nil)
 		case <-due:
+			if wait > askAfter && h.newestIsSettled() {
+				continue
+			}
 			h.warn(h.prune())
+			peers := h.choosePeers()
+			for _, p := range peers {
+				asking.Go(func() { h.askPeer(ctx, p, exchange.askSignatures) })
+			}
+			if filling.TryLock() {
+				asking.Go(func() {
+					defer filling.Unlock()
+					for _, p := range peers {
+						h.askPeer(ctx, p, exchange.fillGaps)
+					}
+				})
+			}
 			wait *= 2
-			if settled := h.askPeers(ctx); !settled && wait <= askAtMost {
+			if wait <= askAtMost {
 				due = time.After(wait)
 			}
 		}
 	}
+}
+
+func (h *History) newestIsSettled() bool {
+	labels, _ := h.list()
+	if len(labels) == 0 {
+		return false
+	}
+	last := labels[len(labels)-1]
+	return last.settled && h.config.Index.Now()-last.until < time.Minute.Microseconds()
 }
 
 func (h *History) warn(err error) {
@@ -106,25 +140,41 @@ func (h *History) warn(err error) {
 }
 
 func (h *History) list() ([]label, error) {
-	labels, err := h.shelf.list()
-	if errors.Is(err, os.ErrNotExist) {
-		return nil, os.MkdirAll(h.config.Dir, 0o700)
-	}
-	return labels, err
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return h.shelf.list()
 }
+
+// canReadUpTo reports whether a page that starts at a time could lean on those before it. After
+// the whole pool has restarted, no node may have the minute in which it did.
+func (h *History) canReadUpTo(at int64) bool {
+	labels, _ := h.list()
+	i := endingAfter(labels, at-1)
+	return i < len(labels) && labels[i].until == at && chainTo(labels, i) != nil
+}
+
+// origin is where a page has come from.
+type origin int
+
+const (
+	cutHere origin = iota
+	fromSibling
+	// fromRival is believed only as far as a majority has signed.
+	fromRival
+)
 
 // keep saves a page that this node has cut, or has from a peer with its body. If the node has
 // the same page, it adds the signatures. A different one gives way only to a page that this node
 // has just cut, since its log may have been undone, or to one that is settled.
-func (h *History) keep(p *page, own bool) error {
+func (h *History) keep(p *page, from origin) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	labels, err := h.list()
+	labels, err := h.shelf.list()
 	if err != nil {
 		return err
 	}
 	c := h.config.Index.Charter()
-	valid, asSent := signers(&p.HistoryPage, c), !own
+	valid, asSent := signers(&p.HistoryPage, c), from == fromSibling
 	if i := endingAfter(labels, p.From.UnixMicro()); i < len(labels) && labels[i].from < p.Until.UnixMicro() {
 		held, err := h.shelf.read(labels[i])
 		switch {
@@ -133,18 +183,23 @@ func (h *History) keep(p *page, own bool) error {
 		case bytes.Equal(statement(&held.HistoryPage), statement(&p.HistoryPage)):
 			had := signers(&held.HistoryPage, c)
 			maps.Copy(valid, had)
-			if labels[i].settled || len(valid) == len(had) {
-				return nil
+			if !p.alone || held.alone {
+				if labels[i].settled || len(valid) == len(had) {
+					return nil
+				}
+				p.body, p.alone = held.body, held.alone
 			}
-			p.body, asSent = held.body, false
-		case !own && len(valid) < replica.Certifying(len(c.Providers)):
+			asSent = false
+		case from != cutHere && len(valid) < replica.Certifying(len(c.Providers)):
 			return nil
 		}
+	} else if from == fromRival && len(valid) < c.Majority() {
+		return nil
 	}
-	if int64(len(p.body)) != p.BodyBytes {
+	if int64(len(p.body)) < p.BodyBytes {
 		return errNeedsBody
 	}
-	if !asSent { // An old page keeps its signatures, whose keys may since have been replaced.
+	if !asSent { // A sibling's page keeps its signatures, whose keys may since have been replaced.
 		p.CharterVersion, p.Signatures = c.Version, slices.Collect(maps.Values(valid))
 	}
 	return h.shelf.put(labels, p, len(valid) >= replica.Certifying(len(c.Providers)))
@@ -169,7 +224,8 @@ func sizeOf(labels []label) (size int64) {
 func (h *History) prune() error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	labels, err := h.list()
+	h.shelf.listed.Store(nil) // Files that have been removed by hand are noticed here.
+	labels, err := h.shelf.list()
 	oldest, size := h.oldest(), sizeOf(labels)
 	for _, l := range labels {
 		if l.from >= oldest && size <= maxBytes {
@@ -179,6 +235,7 @@ func (h *History) prune() error {
 			h.config.Logger.Warn("the history of the sky is full, so its oldest minute goes early", "minute", timeOf(l.from))
 		}
 		size -= l.bytes
+		h.shelf.listed.Store(nil)
 		err = errors.Join(err, os.Remove(h.shelf.path(l)))
 	}
 	return err

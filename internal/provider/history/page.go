@@ -49,6 +49,9 @@ type holding struct {
 type page struct {
 	client.HistoryPage
 	body []byte
+	// alone says that those versions follow the body's BodyBytes, as this node lacked an earlier page.
+	// They are never sent, and the Root vouches for them.
+	alone bool
 }
 
 // record is how a body stores a holding. The entry's own encoding follows.
@@ -67,7 +70,7 @@ func appendHolding(body []byte, h holding) []byte {
 	return append(body, encoded...)
 }
 
-// holdingsOf returns all the holdings of the last of some pages, which follow on from a whole one.
+// holdingsOf returns all the holdings of the last of some pages, which follow on from one that can be read alone.
 func holdingsOf(pages []*page) ([]holding, error) {
 	type stored struct {
 		record

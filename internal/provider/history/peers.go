@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/airpact/airpact/internal/rules/charter"
@@ -31,11 +32,12 @@ const (
 	maxHeadBytes = 256 << 10
 	// One exchange lasts exchangeTime at most, and the next goes on where it stopped.
 	dialTime, answerTime, exchangeTime = 2 * time.Second, 5 * time.Second, 20 * time.Second
-	// shareBytes is what one provider may have this node read in a second. Listing the
-	// pages counts as listBytes, and each answer as answerBytes more than its body.
-	shareBytes, listBytes, answerBytes = 4 << 20, 256 << 10, 4 << 10
-	// unsettledTried is how many of the newest pages that lack signatures are asked about.
-	unsettledTried = 8
+	// shareBytes is what one provider may have this node read in a second. Each answer counts as answerBytes more than its body.
+	shareBytes, answerBytes = 4 << 20, 4 << 10
+	// Of the pages that lack signatures, a peer is asked about so many of the newest, and so many more at random.
+	newestTried, olderTried = 4, 4
+	// refusedPause follows a page that too few have signed, so that a rival cannot keep this node busy with them.
+	refusedPause = 20 * time.Millisecond
 )
 
 type question struct {
@@ -53,81 +55,87 @@ func (h *History) serve(from string, conn net.Conn) {
 	}
 	share, _ := h.shares.LoadOrStore(asker.ID, rate.NewLimiter(shareBytes, maxBytes))
 	spend := func(size int64) error { return share.(*rate.Limiter).WaitN(ctx, int(min(size, maxBytes))) }
-	err := spend(listBytes)
-	var labels []label
-	if err == nil {
-		labels, err = h.shelf.list()
+	turn, _ := h.turns.LoadOrStore(from, semaphore.NewWeighted(1)) // So one node holds one page in memory.
+	if turn.(*semaphore.Weighted).Acquire(ctx, 1) != nil {
+		return
 	}
-	for q := (question{}); err == nil && binary.Read(conn, be, &q) == nil; {
+	defer turn.(*semaphore.Weighted).Release(1)
+	labels, err := h.list()
+	for q := (question{}); err == nil && binary.Read(conn, be, &q) == nil && spend(answerBytes) == nil; {
 		var p *page
-		if i := startingAt(labels, q.From); i < len(labels) && spend(answerBytes+labels[i].bytes) == nil {
+		if i := startingAt(labels, q.From); i < len(labels) && spend(labels[i].bytes) == nil {
 			p, _ = h.shelf.read(labels[i]) // One that has just been replaced is asked for again.
 		}
-		if p == nil {
+		switch {
+		case p == nil:
 			_, err = conn.Write([]byte{'\n'})
-		} else {
-			err = p.write(conn, q.WithBody)
+		case q.WithBody:
+			err = p.write(conn, p.body[:p.BodyBytes])
+		default:
+			err = p.write(conn, nil)
 		}
 	}
 }
 
-// askPeers turns to one node of each provider, its own first, and reports whether the newest page is then settled.
-func (h *History) askPeers(ctx context.Context) (settled bool) {
+// choosePeers returns one node of each provider, this node's own first.
+func (h *History) choosePeers() (peers []peer) {
 	c := h.config.Index.Charter()
 	_, own := c.Node(h.config.Node)
 	if own == nil {
-		return true
+		return nil
 	}
 	rivals := slices.DeleteFunc(slices.Clone(c.Providers), func(p charter.Provider) bool { return p.ID == own.ID })
 	rand.Shuffle(len(rivals), func(i, j int) { rivals[i], rivals[j] = rivals[j], rivals[i] })
 	for _, p := range append([]charter.Provider{*own}, rivals...) {
 		nodes := slices.DeleteFunc(slices.Clone(p.Nodes), func(n charter.Node) bool { return n.Name == h.config.Node })
 		if len(nodes) > 0 {
-			h.askPeer(ctx, nodes[rand.IntN(len(nodes))].Name, p.ID == own.ID)
+			asked := peer{nodes[rand.IntN(len(nodes))].Name, fromRival}
+			if p.ID == own.ID {
+				asked.origin = fromSibling
+			}
+			peers = append(peers, asked)
 		}
 	}
-	labels, _ := h.shelf.list()
-	if len(labels) == 0 {
-		return false
-	}
-	last := labels[len(labels)-1]
-	return last.settled && h.config.Index.Now()-last.until < time.Minute.Microseconds()
+	return peers
+}
+
+type peer struct {
+	node   string
+	origin origin
 }
 
 // exchange is one connection to a peer.
 type exchange struct {
 	*History
-	conn    net.Conn
-	in      *bufio.Reader
-	sibling bool
+	conn   net.Conn
+	in     *bufio.Reader
+	origin origin
 }
 
 // askPeer leaves whatever goes wrong to the next peer.
-func (h *History) askPeer(ctx context.Context, node string, sibling bool) {
+func (h *History) askPeer(ctx context.Context, p peer, ask func(exchange, []label) error) {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTime)
 	defer cancel()
 	dialling, stop := context.WithTimeout(ctx, dialTime)
 	defer stop()
-	conn, err := h.config.Network.Dial(dialling, node)
+	conn, err := h.config.Network.Dial(dialling, p.node)
 	if err != nil {
 		return
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	x := exchange{h, conn, bufio.NewReaderSize(conn, maxHeadBytes), sibling}
-	if labels, err := h.list(); err == nil && x.askSignatures(labels) == nil {
-		_ = x.fillGaps(labels)
+	if labels, err := h.list(); err == nil {
+		_ = ask(exchange{h, conn, bufio.NewReaderSize(conn, maxHeadBytes), p.origin}, labels)
 	}
 }
 
 func (x exchange) askSignatures(labels []label) error {
-	tried := 0
-	for _, l := range slices.Backward(labels) {
-		if l.settled || tried == unsettledTried {
-			continue
-		}
-		tried++
+	unsettled := slices.DeleteFunc(slices.Clone(labels), func(l label) bool { return l.settled })
+	slices.Reverse(unsettled)
+	older := unsettled[min(len(unsettled), newestTried):]
+	rand.Shuffle(len(older), func(i, j int) { older[i], older[j] = older[j], older[i] })
+	for _, l := range unsettled[:min(len(unsettled), newestTried+olderTried)] {
 		p, err := x.ask(question{From: l.from})
-		if p != nil && p.From.UnixMicro() < l.until && errors.Is(x.keep(p, false), errNeedsBody) {
+		if p != nil && p.From.UnixMicro() < l.until && errors.Is(x.keep(p, x.origin), errNeedsBody) {
 			_, err = x.fetch(l.from, l.until)
 		}
 		if err != nil {
@@ -165,7 +173,8 @@ func (x exchange) fetch(from, end int64) (next int64, err error) {
 	if p == nil || p.From.UnixMicro() >= end {
 		return end, err
 	}
-	if c := x.config.Index.Charter(); !x.sibling && len(signers(&p.HistoryPage, c)) < c.Majority() {
+	if c := x.config.Index.Charter(); x.origin == fromRival && len(signers(&p.HistoryPage, c)) < c.Majority() {
+		time.Sleep(refusedPause)
 		return p.Until.UnixMicro(), nil
 	}
 	again, err := x.ask(question{p.From.UnixMicro(), true})
@@ -179,7 +188,7 @@ func (x exchange) fetch(from, end int64) (next int64, err error) {
 	if sum := sha256.Sum256(p.body); !bytes.Equal(sum[:], p.BodySum) {
 		return end, errDamaged
 	}
-	err = x.keep(p, false)
+	err = x.keep(p, x.origin)
 	x.warn(err)
 	return p.Until.UnixMicro(), err
 }

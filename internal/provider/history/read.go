@@ -5,11 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // answerVolumes is about the most volumes in one answer.
@@ -22,40 +22,55 @@ var (
 	ErrMissing   = errors.New("this node has no record of that time: the pool kept no history then, or the node has yet to fetch it from a peer")
 )
 
+// opened is a page's holdings, which add up to its root.
+type opened struct {
+	root []byte
+	all  []holding
+	tree *tree
+}
+
+// Sky returns every entry that was in force at a time, and an answer for that time with no holdings.
+func (h *History) Sky(ctx context.Context, at int64) (entries []*index.Entry, answer *client.History, err error) {
+	page, answer, err := h.open(ctx, at, h.last.Load())
+	if err != nil {
+		return nil, nil, err
+	}
+	h.last.Store(page)
+	for _, held := range page.all {
+		if held.covers(at) {
+			entries = append(entries, held.entry)
+		}
+	}
+	return entries, answer, nil
+}
+
+func (h holding) covers(at int64) bool { return h.from <= at && at < h.until }
+
 // At returns who held an area at a time, from the holding numbered first on, and the number
 // at which to go on, or 0. The area must be as long as that one microsecond.
 func (h *History) At(ctx context.Context, at int64, area *geo.Plan, first int64) (answer *client.History, next int64, err error) {
-	pages, err := h.pagesFor(ctx, at)
+	page, answer, err := h.open(ctx, at, nil)
 	if err != nil {
 		return nil, 0, err
 	}
-	all, err := holdingsOf(pages)
-	if err != nil {
-		return nil, 0, err
-	}
-	head, t := pages[len(pages)-1].HistoryPage, treeOf(all)
-	if !bytes.Equal(t.root(), head.Root) {
-		return nil, 0, fmt.Errorf("%w: its hour's pages do not add up to what was signed", ErrMissing)
-	}
-	c := h.config.Index.Charter()
-	answer = &client.History{At: timeOf(at), Holdings: []client.Holding{}, Proof: head, Proved: len(signers(&head, c)) >= c.Majority()}
 	volumes := 0
-	for leaf := first; leaf < int64(len(all)); leaf++ {
-		held := all[leaf]
-		if at < held.from || held.until <= at || !overlaps(area, held.entry.Plan) {
+	for leaf := first; leaf < int64(len(page.all)); leaf++ {
+		held := page.all[leaf]
+		if !held.covers(at) || !Overlaps(area, held.entry.Plan) {
 			continue
 		}
 		if volumes >= answerVolumes {
 			return answer, leaf, nil
 		}
 		shown := held.public()
-		shown.Leaf, shown.Path = leaf, t.path(leaf)
+		shown.Leaf, shown.Path = leaf, page.tree.path(leaf)
 		answer.Holdings, volumes = append(answer.Holdings, shown), volumes+len(shown.Volumes)
 	}
 	return answer, 0, nil
 }
 
-func overlaps(area, plan *geo.Plan) bool {
+// Overlaps reports whether any volume of a plan is in an area.
+func Overlaps(area, plan *geo.Plan) bool {
 	for i := range plan.Len() {
 		if geo.Overlap(area, 0, plan, i) {
 			return true
@@ -64,11 +79,34 @@ func overlaps(area, plan *geo.Plan) bool {
 	return false
 }
 
-// pagesFor returns the page that has a time, after those that it follows on from.
-func (h *History) pagesFor(ctx context.Context, at int64) (pages []*page, err error) {
+// open reads the page that has a time, and decodes it unless it is the last, which may be nil.
+func (h *History) open(ctx context.Context, at int64, last *opened) (*opened, *client.History, error) {
+	pages, err := h.pagesFor(ctx, at, last)
+	if err != nil {
+		return nil, nil, err
+	}
+	head, c := pages[len(pages)-1].HistoryPage, h.config.Index.Charter()
+	if !last.is(&head) {
+		all, err := holdingsOf(pages)
+		if err != nil {
+			return nil, nil, err
+		}
+		t := treeOf(all)
+		last = &opened{t.root(), all, t}
+		if !last.is(&head) {
+			return nil, nil, fmt.Errorf("%w: its hour's pages do not add up to what was signed", ErrMissing)
+		}
+	}
+	return last, &client.History{At: timeOf(at), Holdings: []client.Holding{}, Proof: head, Proved: len(signers(&head, c)) >= c.Majority()}, nil
+}
+
+func (o *opened) is(head *client.HistoryPage) bool { return o != nil && bytes.Equal(o.root, head.Root) }
+
+// pagesFor returns the page that has a time. Unless that is the known one, those that it follows on from come before it.
+func (h *History) pagesFor(ctx context.Context, at int64, known *opened) ([]*page, error) {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
-	labels, err := h.list()
+	labels, err := h.shelf.list()
 	if err != nil {
 		return nil, err
 	}
@@ -81,20 +119,20 @@ func (h *History) pagesFor(ctx context.Context, at int64) (pages []*page, err er
 	case i == len(labels) || labels[i].from > at:
 		return nil, ErrMissing
 	}
-	for ; ctx.Err() == nil; i-- {
-		p, err := h.shelf.read(labels[i])
+	chain := chainTo(labels, i)
+	if chain == nil {
+		return nil, ErrMissing
+	}
+	pages := make([]*page, len(chain))
+	for n := len(chain) - 1; n >= 0 && ctx.Err() == nil; n-- {
+		pages[n], err = h.shelf.read(chain[n])
 		if err != nil {
 			h.warn(err)
 			return nil, ErrMissing
 		}
-		pages = append(pages, p)
-		if p.Whole {
-			slices.Reverse(pages)
-			return pages, nil
-		}
-		if i == 0 || labels[i-1].until != labels[i].from {
-			return nil, ErrMissing
+		if n == len(chain)-1 && known.is(&pages[n].HistoryPage) {
+			return pages[n:], nil
 		}
 	}
-	return nil, ctx.Err()
+	return pages, ctx.Err()
 }

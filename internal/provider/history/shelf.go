@@ -1,7 +1,7 @@
 package history
 
 // This file stores pages, one to a file: the head as a line of JSON and then the body, under gzip.
-// The list of files is the only catalogue, so nothing is loaded at a start or kept in memory.
+// The list of files is the only catalogue, so nothing is loaded at a start.
 
 import (
 	"bytes"
@@ -11,7 +11,9 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sort"
+	"sync/atomic"
 
 	"github.com/go-json-experiment/json"
 	"github.com/google/renameio/v2"
@@ -20,7 +22,8 @@ import (
 // label is what a file's name says of its page.
 type label struct {
 	from, until, bytes int64
-	whole              bool
+	// alone says that it can be read without the pages before it.
+	alone bool
 	// settled says that enough providers have signed it to certify it.
 	settled bool
 }
@@ -28,24 +31,50 @@ type label struct {
 const labelForm = "%017d-%017d-%d-%t-%t"
 
 func (l label) String() string {
-	return fmt.Sprintf(labelForm, l.from, l.until, l.bytes, l.whole, l.settled)
+	return fmt.Sprintf(labelForm, l.from, l.until, l.bytes, l.alone, l.settled)
 }
 
 // shelf is a folder of pages, no two of which overlap in time.
-type shelf string
+type shelf struct {
+	dir string
+	// listed is the list of its files, or nil if the folder must be read again. A list is never edited.
+	listed atomic.Pointer[[]label]
+}
 
-func (s shelf) path(l label) string { return filepath.Join(string(s), l.String()) }
+func (s *shelf) path(l label) string { return filepath.Join(s.dir, l.String()) }
 
 // list returns the pages in order of time.
-func (s shelf) list() (labels []label, err error) {
-	files, err := os.ReadDir(string(s))
+func (s *shelf) list() (labels []label, err error) {
+	if listed := s.listed.Load(); listed != nil {
+		return *listed, nil
+	}
+	if err := os.MkdirAll(s.dir, 0o700); err != nil {
+		return nil, err
+	}
+	files, err := os.ReadDir(s.dir)
+	if err != nil {
+		return nil, err
+	}
 	for _, f := range files {
 		var l label
-		if _, err := fmt.Sscanf(f.Name(), labelForm, &l.from, &l.until, &l.bytes, &l.whole, &l.settled); err == nil {
+		if _, err := fmt.Sscanf(f.Name(), labelForm, &l.from, &l.until, &l.bytes, &l.alone, &l.settled); err == nil {
 			labels = append(labels, l)
 		}
 	}
-	return labels, err
+	s.listed.Store(&labels)
+	return labels, nil
+}
+
+// chainTo returns the pages that are needed to read the one at i, ending with it, or nil if any is missing.
+func chainTo(labels []label, i int) []label {
+	first := i
+	for !labels[first].alone {
+		if first == 0 || labels[first-1].until != labels[first].from {
+			return nil
+		}
+		first--
+	}
+	return labels[first : i+1]
 }
 
 // endingAfter returns the place of the first page that ends after a time.
@@ -59,18 +88,20 @@ func startingAt(labels []label, at int64) int {
 }
 
 // put saves a page in place of any that overlap it.
-func (s shelf) put(labels []label, p *page, settled bool) error {
-	l := label{p.From.UnixMicro(), p.Until.UnixMicro(), p.BodyBytes, p.Whole, settled}
+func (s *shelf) put(labels []label, p *page, settled bool) error {
+	l := label{p.From.UnixMicro(), p.Until.UnixMicro(), int64(len(p.body)), p.Whole || p.alone, settled}
 	var packed bytes.Buffer
 	out, _ := gzip.NewWriterLevel(&packed, gzip.BestSpeed) // The level is valid.
-	err := errors.Join(p.write(out, true), out.Close())
+	err := errors.Join(p.write(out, p.body), out.Close())
 	if err == nil {
-		err = renameio.WriteFile(s.path(l), packed.Bytes(), 0o600, renameio.WithTempDir(string(s)))
+		err = renameio.WriteFile(s.path(l), packed.Bytes(), 0o600, renameio.WithTempDir(s.dir))
 	}
 	if err != nil {
 		return err
 	}
-	for _, old := range labels[endingAfter(labels, l.from):startingAt(labels, l.until)] {
+	first, end := endingAfter(labels, l.from), startingAt(labels, l.until)
+	s.listed.Store(new(slices.Concat(labels[:first], []label{l}, labels[end:])))
+	for _, old := range labels[first:end] {
 		if old != l {
 			err = errors.Join(err, os.Remove(s.path(old)))
 		}
@@ -79,15 +110,18 @@ func (s shelf) put(labels []label, p *page, settled bool) error {
 }
 
 // read returns a page that is as it was saved. It sets a damaged one aside, so that it is fetched again.
-func (s shelf) read(l label) (*page, error) {
+func (s *shelf) read(l label) (*page, error) {
 	packed, err := os.ReadFile(s.path(l))
 	if err != nil {
+		s.listed.Store(nil)
 		return nil, err
 	}
 	p, err := unpack(packed)
 	if err != nil {
-		return nil, errors.Join(errDamaged, os.Rename(s.path(l), filepath.Join(string(s), "damaged-"+l.String())))
+		defer s.listed.Store(nil)
+		return nil, errors.Join(errDamaged, os.Rename(s.path(l), filepath.Join(s.dir, "damaged-"+l.String())))
 	}
+	p.alone = l.alone
 	return p, nil
 }
 
@@ -105,15 +139,11 @@ func unpack(packed []byte) (*page, error) {
 	return p, json.Unmarshal(head, &p.HistoryPage)
 }
 
-func (p *page) write(out io.Writer, withBody bool) error {
+func (p *page) write(out io.Writer, body []byte) error {
 	data, err := json.Marshal(p.HistoryPage)
 	if err != nil {
 		return err
 	}
-	data = append(data, '\n')
-	if withBody {
-		data = append(data, p.body...)
-	}
-	_, err = out.Write(data)
+	_, err = out.Write(slices.Concat(data, []byte{'\n'}, body))
 	return err
 }
