@@ -417,7 +417,7 @@ func (n *node) serve(listener net.Listener, secure *tls.Config) error {
 	if err := n.serveStandard(routes, metrics); err != nil {
 		return err
 	}
-	if err := console.Mount(routes, console.Config{Provider: n.provider, Index: n.index, Book: n.book, Now: n.now, Streets: n.config.StreetMap}); err != nil {
+	if err := console.Mount(routes, console.Config{Provider: n.provider, Index: n.index, Book: n.book, Now: n.now, History: n.past, Streets: n.config.StreetMap, Path: n.path}); err != nil {
 		return err
 	}
 	server := routes.Web(secure)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/chromedp/chromedp"
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
@@ -134,6 +135,70 @@ func testConsoleLostAnswer(b *browser, own *client.Client) {
 	require.Equal(b.t, filed.Token, mustRead(b.t, own, "lost").Token)
 }
 
+// tabTo presses Tab until a control has the focus, and then Enter.
+func (b *browser) tabTo(selector string) {
+	b.t.Helper()
+	for tabs := 0; b.run(`return document.activeElement.matches(%q)`, selector) == false; tabs++ {
+		require.Less(b.t, tabs, 80, "Tab never reaches %s", selector)
+		inBrowser(b, chromedp.KeyEvent("\t"))
+	}
+	inBrowser(b, chromedp.KeyEvent("\r"))
+}
+
+func testConsoleKeyboard(b *browser, own *client.Client) {
+	t := b.t
+	b.tabTo("#tab-plan")
+	b.typeRoute("38.59", 900)
+	b.set("flight", "keyed")
+	b.sees("#verdict", "File this flight")
+	b.tabTo("#verdict .primary")
+	b.sees("#selected .timeline", "Filed")
+	require.Equal(t, "selected", b.run("return document.activeElement.id"))
+
+	b.run(`window.confirm = (text) => { window.asked = text; return false }`)
+	b.tabTo("#selected .change + button")
+	require.Contains(t, b.run("return window.asked"), "does not start until")
+	require.Equal(t, client.StateAccepted, mustRead(t, own, "keyed").State)
+
+	// Enter on the map picks the route at its middle, though it is a thin line that is not flown for an hour.
+	b.tabTo("#selected [aria-label=Close]")
+	b.set("from", departure.Add(-10*time.Minute).Format(inputLayout))
+	b.tabTo("#map")
+	require.Contains(t, b.sees("#selected", "Where clicked"), "keyed")
+	b.screenshot("keyboard")
+	b.click("#live")
+
+	_, err := own.Cancel(patient(t), "keyed")
+	require.NoError(t, err)
+	b.sees("#selected .timeline", "Cancelled")
+	b.click("[name=closed]")
+	b.sees("#flight-list [data-key=keyed]", "cancelled")
+	b.click("[name=closed]")
+}
+
+// testConsoleAdmitted goes on with the credential that may displace others.
+func testConsoleAdmitted(b *browser, provider *client.Client) {
+	t := b.t
+	issued, err := provider.IssueCredential(patient(t), client.CredentialRequest{Operator: "police", Authority: pool.Authority})
+	require.NoError(t, err)
+	authority, id, closed := provider.WithToken(issued.Token), uuid.NewString(), client.RestrictionRequest{Volumes: over(38.57, departure).Volumes, Reason: "Crash site"}
+	restriction, err := authority.PutRestriction(patient(t), id, "", closed)
+	require.NoError(t, err)
+	b.plan("first-thought", "38.57", 900)
+	b.set("priority", "1")
+	first := b.sees("#verdict .admit code", "-")
+	b.set("flight", "survey")
+	reservation := b.sees("#verdict .admit code", "-")
+	require.NotEqual(t, first, reservation, "the hint is never for another id")
+	b.screenshot("admit")
+	closed.Admits = []string{reservation}
+	_, err = authority.PutRestriction(patient(t), id, restriction.Token, closed)
+	require.NoError(t, err)
+	require.NotContains(t, b.sees("#verdict", "File this flight"), "isplace")
+	b.click("#verdict .primary")
+	require.NotContains(t, b.sees("#selected", reservation), "Flagged")
+}
+
 func testConsolePhone(b *browser, own *client.Client) {
 	t := b.t
 	aloft := over(38.67, time.Now())
@@ -173,6 +238,13 @@ func testConsolePhone(b *browser, own *client.Client) {
 	b.set("find", "aloft")
 	b.sees("#flight-list", "ended")
 	b.plan("tapped", "38.63", 900)
+	b.set("speed_m_s", "")
+	b.sees("#verdict .needs", "Speed")
+	b.click("#verdict .needs button")
+	inSight("[name=from]")
+	b.screenshot("phone-needs")
+	require.Equal(t, true, b.run(`const e = $("[name=speed_m_s]"), r = e.getBoundingClientRect(); return document.elementFromPoint(r.x + 9, r.y + 9) === e`))
+	inBrowser(b, chromedp.KeyEvent("20"))
 	b.sees("#verdict", "Your flight lost")
 	inSight("#verdict .primary")
 	b.screenshot("phone-plan")

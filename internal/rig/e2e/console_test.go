@@ -56,8 +56,10 @@ func TestConsole(t *testing.T) {
 	emergency := own.WithToken(members[0].Credentials.Emergency)
 	t.Run("changing a flight", func(t *testing.T) { testConsoleChange(b.in(t), own, emergency) })
 	t.Run("a lost answer", func(t *testing.T) { testConsoleLostAnswer(b.in(t), own) })
+	t.Run("by keyboard", func(t *testing.T) { testConsoleKeyboard(b.in(t), own) })
 	t.Run("on a phone", func(t *testing.T) { testConsolePhone(b.in(t), own) })
 	t.Run("displacing", func(t *testing.T) { testConsoleDisplace(b.in(t), home) })
+	t.Run("being admitted", func(t *testing.T) { testConsoleAdmitted(b.in(t), own.WithToken(members[0].Credentials.Provider)) })
 	t.Run("custody and streets", func(t *testing.T) { testConsoleCustody(b.in(t), own, p.Nodes[1]) })
 	t.Run("a read-only login", func(t *testing.T) {
 		testConsoleReadOnlyLogin(b.in(t), own.WithToken(members[0].Credentials.Provider), home)
@@ -83,6 +85,17 @@ func TestConsole(t *testing.T) {
 		b.sees("#alert", "cannot clear flights")
 		b.click("#tab-flights")
 		require.Contains(t, b.sees("#troubles", "cannot tell just now"), flights[0].ID)
+		b.screenshot("no-majority")
+
+		// The majority returns, and the same request settles the filing.
+		b.run(`window.said = ""; new MutationObserver(() => said += $("#pool-summary").innerText + "|" + $("#alert").innerText + "|").observe(document.body, {subtree: true, childList: true})`)
+		require.NoError(t, p.Nodes[2].Start())
+		b.sees("#alert", "still clearing flights")
+		require.NotContains(t, b.run("return said"), "0 of 3")
+		b.click("#tab-plan")
+		b.click("#verdict .primary")
+		b.sees("#selected h3", "stranded")
+		require.Equal(t, client.StateAccepted, mustRead(t, own, "stranded").State)
 		home.Kill()
 		b.sees("#alert", home.Name+" does not answer")
 		b.sees("#in-view", "out of date")
@@ -143,7 +156,7 @@ func testConsoleMap(b *browser, provider *client.Client, flights []*client.Fligh
 	t := b.t
 	b.sees("#in-view", "0 volumes")
 	b.set("from", time.Now().UTC().Add(-time.Hour).Format(inputLayout))
-	b.sees("#in-view", "The past is not kept")
+	b.sees("#in-view", "no record of that time")
 	b.set("from", departure.Add(-time.Minute).Format(inputLayout))
 	b.set("ahead", "120")
 	b.sees("#in-view", "3 volumes")
@@ -214,6 +227,7 @@ func testConsoleDraw(b *browser, own *client.Client) {
 	require.NoError(b.t, err)
 	require.Equal(b.t, client.StateAccepted, flight.State)
 	require.True(b.t, flight.Volumes[0].Start.After(departure), "it leaves later than first asked")
+	require.NotContains(b.t, b.sees("#in-view", "0 volumes"), "Not live", "the map is not left at the time of the last conflict")
 }
 
 func testConsoleDrop(b *browser, own *client.Client) {

@@ -15,14 +15,18 @@ package console
 import (
 	"context"
 	"embed"
+	"fmt"
 	"io/fs"
+	"math"
 	"net/http"
 	"time"
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/history"
 	"github.com/airpact/airpact/internal/provider/records"
+	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 	"github.com/airpact/airpact/internal/serve/api"
 	"github.com/airpact/airpact/internal/serve/console/health"
@@ -36,10 +40,13 @@ type Config struct {
 	Provider *provider.Provider
 	Index    *index.Index
 	Book     *book.Book
+	History  *history.History
 	// Now is the node's clock.
 	Now func() time.Time
 	// Streets is nil if the provider names no street map.
 	Streets *Streets
+	// Path finds a file that the node's configuration names.
+	Path func(name string) string
 }
 
 type console struct {
@@ -54,6 +61,13 @@ func Mount(server *api.Server, config Config) error {
 		return err
 	}
 	c := &console{Config: config, server: server}
+	if config.Streets != nil && config.Streets.File != "" {
+		tiles := tileFile(config.Path(config.Streets.File))
+		if err := tiles.check(); err != nil {
+			return fmt.Errorf("street_map.file: %w", err)
+		}
+		server.Handle("POST /console/streets", api.Route{Serve: tiles.serve})
+	}
 	files, _ := fs.Sub(dist, "dist") // The name is valid.
 	page := guarded(http.FileServerFS(files), policy)
 	server.Mount("GET /{$}", page)
@@ -64,6 +78,7 @@ func Mount(server *api.Server, config Config) error {
 	server.Handle("GET /console/custody", api.Route{Serve: c.custody})
 	server.Handle("POST /console/sketch", api.Route{Serve: sketchFile})
 	server.Handle("POST /console/sky", api.Route{Serve: c.sky})
+	server.Handle("POST /console/held", api.Route{Serve: c.held})
 	return nil
 }
 
@@ -115,7 +130,7 @@ func (c *console) session(_ context.Context, call *api.Call) error {
 		Changes     uint64   `json:"changes"`
 		Troubles    troubles `json:"troubles"`
 		Streets     *Streets `json:"streets,omitempty"`
-	}{who.Operator, who.Provider || who.Custody, who.ReadOnly, who.MaxPriority, members, c.Index.Cursor(), c.troubles(who), c.Streets})
+	}{who.Operator, who.Provider || who.Custody, who.ReadOnly, who.MaxPriority, members, c.Index.Cursor(), c.troubles(who), c.Streets.shown()})
 }
 
 // flight gives the caller's own id for a reservation. For anyone else's it gives "".
@@ -147,7 +162,12 @@ func (c *console) sky(ctx context.Context, call *api.Call) error {
 	if err := call.Costly(); err != nil {
 		return err
 	}
-	v.toEllipsoid()
-	entries, _ := c.Index.All()
-	return call.JSON(http.StatusOK, draw(entries, c.Index.Charter(), c.Index.Regions(), &v))
+	v.toEllipsoid(geo.LngLat{Lng: math.Remainder((v.West+v.East)/2, 360), Lat: (v.South + v.North) / 2})
+	entries, record, err := c.entriesFor(ctx, &v.filter)
+	if err != nil {
+		return err
+	}
+	drawn := draw(entries, c.Index.Charter(), c.Index.Regions(), &v)
+	drawn.Record = record
+	return call.JSON(http.StatusOK, drawn)
 }

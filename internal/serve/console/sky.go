@@ -31,17 +31,34 @@ const (
 // view is a part of the sky, and the grid of cells that the screen lays over it.
 type view struct {
 	// West and East may lie beyond ±180, as on a map that has been dragged round the world.
-	West     float64  `json:"west"`
-	East     float64  `json:"east"`
-	South    float64  `json:"south"`
-	North    float64  `json:"north"`
-	Columns  int      `json:"columns"`
-	Rows     int      `json:"rows"`
-	FromMS   int64    `json:"from_ms"`
-	UntilMS  int64    `json:"until_ms"`
-	FloorM   float64  `json:"floor_m"`
-	CeilingM float64  `json:"ceiling_m"`
-	Hidden   []string `json:"hidden"` // providers whose reservations are left out
+	West    float64  `json:"west"`
+	East    float64  `json:"east"`
+	South   float64  `json:"south"`
+	North   float64  `json:"north"`
+	Columns int      `json:"columns"`
+	Rows    int      `json:"rows"`
+	Hidden  []string `json:"hidden"` // providers whose reservations are left out
+	filter
+}
+
+// filter is the times and heights on show.
+type filter struct {
+	FromMS   int64   `json:"from_ms"`
+	UntilMS  int64   `json:"until_ms"`
+	FloorM   float64 `json:"floor_m"`
+	CeilingM float64 `json:"ceiling_m"`
+	// Past asks for the sky as it was at FromMS, and not for what the index now holds.
+	Past bool `json:"past"`
+}
+
+func (f *filter) check() error {
+	switch {
+	case f.FromMS < 0 || f.FromMS >= f.UntilMS || f.UntilMS > geo.Forever/1000:
+		return errors.New("the time must be after 1970, and end after it starts")
+	case f.FloorM >= f.CeilingM:
+		return errors.New("the ceiling must be above the floor")
+	}
+	return nil
 }
 
 func (v *view) check() error {
@@ -50,21 +67,16 @@ func (v *view) check() error {
 		return errors.New("west, east, south and north must make a box")
 	case v.Columns < 1 || v.Rows < 1 || v.Columns > maxCells/v.Rows:
 		return errors.New("columns times rows must be from 1 to 65,536")
-	case v.FromMS < 0 || v.FromMS >= v.UntilMS || v.UntilMS > geo.Forever/1000:
-		return errors.New("the time must be after 1970, and end after it starts")
-	case v.FloorM >= v.CeilingM:
-		return errors.New("the ceiling must be above the floor")
 	case len(v.Hidden) > 256:
 		return errors.New("at most 256 providers can be hidden")
 	}
-	return nil
+	return v.filter.check()
 }
 
-// toEllipsoid converts the heights that the page sends, which are above the sea level of the view's middle.
-func (v *view) toEllipsoid() {
-	middle := geo.LngLat{Lng: math.Remainder((v.West+v.East)/2, 360), Lat: (v.South + v.North) / 2}
+// toEllipsoid converts the heights that the page sends, which are above the sea level at a place.
+func (f *filter) toEllipsoid(middle geo.LngLat) {
 	sea, _ := new(heights.Site).Level(client.AboveSeaLevel, &geo.Volume{Center: middle, RadiusM: 1}) // Sea level needs no option.
-	v.FloorM, v.CeilingM = v.FloorM+sea.LowM, v.CeilingM+sea.HighM
+	f.FloorM, f.CeilingM = f.FloorM+sea.LowM, f.CeilingM+sea.HighM
 }
 
 // picture is what a view holds. Providers are given by their place in Providers.
@@ -80,6 +92,8 @@ type picture struct {
 	Cells    []byte    `json:"cells"`
 	Tracks   []track   `json:"tracks"`
 	Handoffs []handoff `json:"handoffs"`
+	// Record is given for a past time.
+	Record *record `json:"record,omitempty"`
 }
 
 type shape struct {

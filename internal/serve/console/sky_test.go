@@ -27,7 +27,7 @@ func entry(t testing.TB, kind index.Kind, owner string, volumes ...geo.Volume) *
 
 // wide shows both regions, for an hour.
 func wide() view {
-	return view{West: -1, East: 1, South: 0, North: 1, Columns: 200, Rows: 100, UntilMS: 3_600_000, CeilingM: 1000}
+	return view{West: -1, East: 1, South: 0, North: 1, Columns: 200, Rows: 100, filter: filter{UntilMS: 3_600_000, CeilingM: 1000}}
 }
 
 // drawn draws a pool of two regions, which meet at longitude 0.

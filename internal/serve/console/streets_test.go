@@ -1,6 +1,9 @@
 package console
 
 import (
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,4 +20,20 @@ func TestOnlyTheTileServerIsAddedToThePolicy(t *testing.T) {
 		_, err := (&Streets{URL: url}).policy()
 		require.ErrorContains(t, err, "street_map.url", url)
 	}
+}
+
+func TestATileFileThatCannotBeShownIsRefusedWithTheReason(t *testing.T) {
+	archive := func(packing, kind byte) string {
+		return "PMTiles\x03" + strings.Repeat("\x00", 89) + string([]byte{packing, 1, kind}) + strings.Repeat("\x00", 27)
+	}
+	path := filepath.Join(t.TempDir(), "streets")
+	require.ErrorIs(t, tileFile(path).check(), os.ErrNotExist)
+	for content, reason := range map[string]string{"": "not a PMTiles", "SQLite format 3\x00": "MBTiles", archive(2, 1): "not vectors", archive(4, 2): "gzip"} {
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		require.ErrorContains(t, tileFile(path).check(), reason)
+	}
+	require.NoError(t, os.WriteFile(path, []byte(archive(2, 4)), 0o600))
+	require.NoError(t, tileFile(path).check())
+	_, err := (&Streets{URL: "https://example.org/{z}/{x}/{y}", File: path}).policy()
+	require.ErrorContains(t, err, "not both")
 }

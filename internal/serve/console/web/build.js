@@ -1,4 +1,4 @@
-// Builds ../dist. Leaflet stays in a folder of its own, unchanged and with its licence.
+// Builds ../dist. Each library stays in a folder of its own, unchanged and with its licence.
 import { cpSync, rmSync } from "node:fs";
 import { buildSync } from "esbuild";
 
@@ -16,3 +16,6 @@ buildSync({
 for (const path of ["dist/leaflet.js", "dist/leaflet.css", "LICENSE"]) {
   cpSync(`node_modules/leaflet/${path}`, `../dist/leaflet/${path.replace("dist/", "")}`);
 }
+cpSync("node_modules/pmtiles/dist/pmtiles.js", "../dist/pmtiles/pmtiles.js");
+cpSync("pmtiles.LICENSE", "../dist/pmtiles/LICENSE"); // Its package names this licence, and has no copy.
+cpSync("node_modules/fflate/LICENSE", "../dist/pmtiles/LICENSE.fflate");

@@ -10,6 +10,7 @@ import { amber } from "./paint";
 import { changeFlight } from "./plan";
 import { nameOf, now, pool, providerLabel } from "./pool";
 import { badgeOf, learnOwnIds, ownId, reservationRow, stateBadge, warnings } from "./rows";
+import { timelineOf } from "./timeline";
 import { type Flight, isClosed, type Obstacles, type Reservation, type Volume } from "./types";
 
 const clickPixels = 7;
@@ -21,7 +22,8 @@ const earlyMs = 15 * 60_000;
 
 /** A flight id is known only for the operator's own. Here holds the volumes that were clicked, and fit asks the map to move there once. */
 interface Thing { reservation: string; flight?: string; here?: Volume[]; fit?: boolean }
-interface Place { circle: NonNullable<Volume["circle"]> }
+/** In the past, a choice among several stays a place, since what was there may have gone or changed. */
+interface Place { circle: NonNullable<Volume["circle"]>; chosen?: string }
 
 let selected: Thing | Place | undefined;
 
@@ -70,7 +72,7 @@ async function showCause(flight: Flight, cause: Reservation): Promise<void> {
   showTimeOf(met.length > 0 ? meetings : startOf(cause.volumes) > startOf(flight.volumes) ? cause.volumes : flight.volumes);
 }
 
-function showOwn(flight: Flight, causes: Reservation[], here?: Volume[]): void {
+function showOwn(flight: Flight, causes: Reservation[], timeline: HTMLElement, here?: Volume[]): void {
   const { departure, ...others } = flight.details ?? {};
   const departs = typeof departure === "string" ? Date.parse(departure) : NaN;
   const details = Object.entries(departs ? others : flight.details ?? {}).map(([key, value]): Fact => [key, typeof value === "string" ? value : JSON.stringify(value)]);
@@ -92,16 +94,20 @@ function showOwn(flight: Flight, causes: Reservation[], here?: Volume[]): void {
     ),
     details.length > 0 && make("h2", "", "Private details"),
     details.length > 0 && facts(...details),
+    timeline,
   );
   setMarks("selection", { volumes: causes.flatMap((r) => r.volumes), colour: amber }, { volumes: isClosed(flight) ? [] : flight.volumes, colour: "#fff" });
 }
 
-function showOther(r: Reservation, here?: Volume[]): void {
-  card(r.authority ?? providerLabel(r.provider), stateBadge(badgeOf(r)),
+function showOther(r: Reservation, here?: Volume[], pastMs?: number): void {
+  const own = ownId(r);
+  card(own ?? r.authority ?? providerLabel(r.provider), stateBadge(badgeOf(r)),
+    pastMs !== undefined && make("p", "warn", `As it was at ${clock(pastMs)} UTC`),
     r.reason !== undefined && make("p", "", r.reason),
     facts(...whereAndWhen(r.volumes, here), r.kind === "reservation" && ["Custodian", providerLabel(r.custodian ?? r.provider)], r.zone !== undefined && ["Geozone", r.zone], r.admits && ["Admits", r.admits.join(", ")], ["Reservation", r.id]),
-    r.kind === "reservation" && make("p", "quiet", "Another operator's flight shows only where and when."),
-    r.reservation !== undefined && button("", () => select({ reservation: r.reservation!, fit: true }), "Show its flight"),
+    own ? button("", () => select({ reservation: r.id, flight: own }), "Show it as it is now")
+      : r.kind === "reservation" && make("p", "quiet", "Another operator's flight shows only where and when."),
+    r.reservation !== undefined && pastMs === undefined && button("", () => select({ reservation: r.reservation!, fit: true }), "Show its flight"),
   );
   setMarks("selection", { volumes: r.volumes, colour: "#fff" });
 }
@@ -119,27 +125,31 @@ async function loadThing(thing: Thing): Promise<() => void> {
       thing.fit = false;
     };
   }
-  const flight = await readFlight(id);
+  const [flight, timeline] = await Promise.all([readFlight(id), timelineOf(id)]);
   const flags = flight.flags.filter((flag) => flag.reason !== "undone").slice(0, maxCauses);
   const causes = (await Promise.all(flags.map((flag) => readReservation(flag.reservation).catch(() => [])))).flat();
   await learnOwnIds(causes);
-  return () => showOwn(flight, causes, here);
+  return () => showOwn(flight, causes, timeline, here);
 }
 
-async function loadPlace({ circle }: Place): Promise<() => void> {
-  const { from_ms, until_ms, floor_m, ceiling_m } = filter();
+async function loadPlace({ circle, chosen }: Place): Promise<() => void> {
+  const shown = filter();
+  const { past, from_ms, until_ms, floor_m, ceiling_m } = shown;
   const query = async (endMs: number) => {
     const area = { circle, floor_m, ceiling_m, above: "sea_level", start: iso(from_ms), end: iso(endMs) };
-    return (await call<{ reservations: Reservation[] }>("POST", `/v1/query?${bySeaLevel}`, { area })).reservations;
+    const [path, body] = past ? ["/console/held", { ...shown, circle }] : ["/v1/query", { area }];
+    return (await call<{ reservations: Reservation[] }>("POST", `${path}?${bySeaLevel}`, body)).reservations;
   };
   let found = await query(until_ms);
-  if (found.length === 0) found = await query(until_ms + hourMs); // A thin line is where a flight will be later.
+  if (found.length === 0 && !past) found = await query(until_ms + hourMs); // A thin line is where a flight will be later.
   const listed = found.slice(0, maxChoices);
   await learnOwnIds(listed);
-  const choose = (r: Reservation) => select({ reservation: r.id, flight: ownId(r), here: r.volumes });
+  const choose = (r: Reservation) => select(past ? { circle, chosen: r.id } : { reservation: r.id, flight: ownId(r), here: r.volumes });
+  const only = found.length === 1 ? found[0] : found.find((r) => r.id === chosen);
   return () => {
+    if (past && only) return showOther(only, undefined, from_ms);
     if (found.length < 2) return found[0] ? choose(found[0]) : select(undefined);
-    card("Several are here", false,
+    card(past ? `Several were here at ${clock(from_ms)}` : "Several are here", false,
       make("div", "list", ...listed.map((r) => reservationRow(r, () => choose(r)))),
       found.length > maxChoices && make("p", "quiet", "There are more. Zoom in, or narrow the time or height."),
     );
@@ -163,6 +173,7 @@ export function select(wanted: Thing | Place | undefined): void {
   if (!wanted) return;
   showTab("flights");
   byId("flights").scrollTo(0, 0);
+  if (document.activeElement !== map.getContainer()) byId("selected").focus(); // The keyboard goes on from the card.
   void loadSelected();
 }
 

@@ -7,7 +7,7 @@ import type { Filter, Volume } from "./types";
 
 const form = byId<HTMLFormElement>("filter");
 const [lowestM, highestM] = [-9000, 90_000];
-/** Ended flights leave the index, so a time further back than this cannot be shown whole. */
+/** Ended flights leave the index, so a time further back than this is shown from history, a moment at a time. */
 const pastMs = 5000;
 
 function numberOr(name: string, otherwise: number): number {
@@ -17,9 +17,11 @@ function numberOr(name: string, otherwise: number): number {
 
 export function filter(): Filter {
   const from_ms = numberOr("from", now()) + 1000 * numberOr("ahead", 0);
+  const past = from_ms < now() - pastMs;
   return {
+    past,
     from_ms,
-    until_ms: from_ms + 1000 * Number(field(form, "span").value),
+    until_ms: from_ms + (past ? 1 : 1000 * Number(field(form, "span").value)),
     floor_m: numberOr("floor", lowestM),
     ceiling_m: numberOr("ceiling", highestM),
   };
@@ -32,7 +34,6 @@ export function filterWarning(): string | undefined {
   const { from_ms, floor_m, ceiling_m } = filter();
   const limits = [
     !live() && `Not live: ${clock(from_ms)} UTC`,
-    from_ms < now() - pastMs && "The past is not kept, so flights that have ended are missing",
     (floor_m !== lowestM || ceiling_m !== highestM) && "Some heights only",
   ];
   return limits.filter(Boolean).join(" · ") || undefined;
@@ -40,9 +41,13 @@ export function filterWarning(): string | undefined {
 
 export function showFilter(): void {
   const ahead = numberOr("ahead", 0);
+  field(form, "span").closest("label")!.hidden = filter().past;
   byId("live").ariaPressed = String(live());
   update("shown-time", `${clock(filter().from_ms)} UTC`, ahead > 0 && `, ${duration(ahead)} on`);
 }
+
+/** The time on show is one that the page moved to, and not one that the user set. */
+let led = false;
 
 function jump(fromMs: number): void {
   field(form, "from").valueAsNumber = fromMs;
@@ -55,11 +60,16 @@ export function showTimeOf(spans: Pick<Volume, "start" | "end">[]): void {
   const [start, shown] = [startOf(spans), filter().from_ms];
   if (start <= shown && shown < endOf(spans)) return;
   jump(start <= now() ? NaN : Math.ceil(start / 1000) * 1000);
+  led = true;
 }
+
+/** Undoes showTimeOf. */
+export const resumeLive = () => led && jump(NaN);
 
 export function startFilter(onChange: () => void): void {
   form.onsubmit = (event) => event.preventDefault();
-  form.oninput = () => {
+  form.oninput = ({ target }) => {
+    if (target === field(form, "from") || target === field(form, "ahead")) led = false;
     showFilter();
     onChange();
   };

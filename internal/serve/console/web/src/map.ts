@@ -7,8 +7,9 @@ import { filter, filterWarning } from "./filter";
 import { count, plural } from "./format";
 import { cellImage, type Mark, paintCells, paintGrid, paintMark, paintPicture, paintRegionNames, paintRegions } from "./paint";
 import { Pen } from "./pen";
-import { pool, providerLabel, troubleOf } from "./pool";
-import type { LngLat, Picture, View, Volume } from "./types";
+import { nameOf, pool, providerLabel, troubleOf } from "./pool";
+import { addStreets } from "./streets";
+import type { LngLat, PastRecord, Picture, View, Volume } from "./types";
 
 /** How far the picture reaches beyond each edge of the screen, as a share of it, so that a drag reveals no gap. */
 const overscan = 0.2;
@@ -66,6 +67,24 @@ export function fitPoints(points: LngLat[], padding = map.getSize().divideBy(7))
 
 export const fitVolumes = (volumes: Volume[]) => fitPoints(volumes.flatMap((v) => v.polygon ?? (v.circle ? [v.circle.center] : [])));
 
+const recordTexts: Record<PastRecord["state"], [tone: string, text: string]> = {
+  signed: ["good", "From history, signed by a majority of providers."],
+  unsigned: ["warn", "From this node's history. A majority of today’s providers has not signed it."],
+  recent: ["warn", "This minute is not in history yet, so flights that have just ended or changed are missing."],
+  missing: ["bad", "This node has no record of that time. The sky may not have been empty."],
+  expired: ["bad", "There is no record of that time: it is older than this provider keeps. The sky may not have been empty."],
+};
+
+function describe({ record, volumes, entries, dotted }: Picture): void {
+  const [tone, text] = record ? recordTexts[record.state] : [];
+  const left = record?.incomplete && ` Some brief plans of ${record.incomplete.map(nameOf).join(" and ")} were not recorded.`;
+  const [warning, unknown] = [filterWarning(), tone === "bad"];
+  update("in-view", record && make("b", `record ${left ? "warn" : tone}`, text, left), warning && make("b", "warn", warning, !unknown && " · "),
+    !unknown && `${plural(volumes, "volume")} of ${plural(entries, "reservation")} in and near the view`,
+    dotted > 0 && ` · ${count(dotted)} shown as dots: zoom in for outlines`);
+  byId("map").classList.toggle("unknown", unknown);
+}
+
 async function fetchPicture(): Promise<void> {
   const bounds = coveredBounds();
   const size = map.getSize().multiplyBy(1 + 2 * overscan);
@@ -83,9 +102,7 @@ async function fetchPicture(): Promise<void> {
   try {
     const picture = await call<Picture>("POST", "/console/sky", view);
     latest = { view, picture, cells: cellImage(picture, view) };
-    const dots = picture.dotted > 0 && ` · ${count(picture.dotted)} shown as dots: zoom in for outlines`;
-    const warning = filterWarning();
-    update("in-view", warning && make("b", "warn", `${warning} · `), `${plural(picture.volumes, "volume")} of ${plural(picture.entries, "reservation")} in and near the view`, dots);
+    describe(picture);
     canvas.style.opacity = "1";
     repaint();
   } catch (error) {
@@ -115,8 +132,7 @@ export function startMap(): void {
   const showWholePool = () => fitPoints((pool.session?.providers ?? []).flatMap((p) => p.region), L.point(12, 12));
   showWholePool();
   const streets = pool.session?.streets;
-  if (streets) L.tileLayer(streets.url, { opacity: 0.35, maxZoom: 20, maxNativeZoom: 18 }).addTo(map);
-  update("credit", streets?.credit);
+  if (streets) void addStreets(map, streets);
   byId("whole-pool").onclick = showWholePool;
   map.on("mousemove", ({ latlng }) => update("pointer", `lng ${latlng.wrap().lng.toFixed(5)}, lat ${latlng.lat.toFixed(5)}`));
   byId("legend").hidden = byId("in-view").hidden = false;

@@ -5,6 +5,7 @@ import { callForText, flightPath, messageOf, parseExactly, poll, readFlight, Ref
 import { showFlight } from "./card";
 import { button, byId, currentTab, field, make, showTab, update } from "./dom";
 import { arrange, boxes, departureOf, forget, form, type Original, readPlan } from "./draft";
+import { resumeLive } from "./filter";
 import { iso } from "./format";
 import { setMarks } from "./map";
 import { pool } from "./pool";
@@ -105,6 +106,7 @@ async function send(sent: Filing): Promise<void> {
     const flight: Flight = JSON.parse(await callForText("PUT", flightPath(sent.id), sent.request, sent.token));
     setFiling(undefined);
     reset();
+    resumeLive();
     showFlight(flight);
   } catch (error) {
     const status = error instanceof Refusal ? error.status : 0;
@@ -169,7 +171,8 @@ export function startPlan(): () => void {
     const input = target as HTMLInputElement;
     departureChosen ||= input.name === "depart";
     if (input.name === "above") forget((name) => name.endsWith("_elevation_m"));
-    if ("label" in input.dataset) save();
+    const judgedById = input.name === "flight" && shown?.judged.found.reservation !== undefined;
+    if ("label" in input.dataset && !judgedById) save();
     else if (input.name) edited();
   };
   startRoute((opened) => {

@@ -15,6 +15,8 @@ const flagTexts: Record<string, string> = {
   undone: "The pool has undone the last answer about this flight. Only what is shown here holds",
 };
 
+export const flagText = (reason: string) => flagTexts[reason] ?? `Flagged: ${reason}`;
+
 /** Finds which of some reservations are the operator's own flights, for ownId to name. */
 export async function learnOwnIds(list: Reservation[]): Promise<void> {
   const unknown = list.filter((r) => r.kind === "reservation" && r.provider === pool.health?.status.provider && !ownIds.has(r.id));
@@ -49,7 +51,7 @@ export function reservationRow(r: Reservation, onClick: () => void, when?: strin
 }
 
 export function warnings(flight: News): HTMLElement[] {
-  const reasons = new Set(flight.flags.map((flag) => flagTexts[flag.reason] ?? `Flagged: ${flag.reason}`));
+  const reasons = new Set(flight.flags.map((flag) => flagText(flag.reason)));
   if (flight.handoff_overdue) reasons.add(`The handoff to ${nameOf(flight.handoff_overdue)} is overdue`);
   return [...reasons].map((text) => make("div", "warn", text));
 }

@@ -44,6 +44,13 @@ export interface Flight {
   details?: Record<string, unknown>;
 }
 
+export interface Step {
+  at?: string;
+  event: string;
+  custodian?: string;
+  flag?: Flight["flags"][number];
+}
+
 export const isClosed = ({ state }: Flight) => state === "ended" || state === "cancelled";
 
 export type News = Pick<Flight, "id" | "reservation" | "state" | "flags" | "handoff_overdue">;
@@ -101,7 +108,8 @@ export interface Session {
   providers: Member[];
   changes: number;
   troubles: Troubles;
-  streets?: { url: string; credit?: string };
+  /** With no URL, the tiles are in a file that the node has. */
+  streets?: { url?: string; credit?: string };
 }
 
 export interface Troubles {
@@ -126,6 +134,12 @@ export interface Filter {
   until_ms: number;
   floor_m: number;
   ceiling_m: number;
+  past: boolean;
+}
+
+export interface PastRecord {
+  state: "signed" | "unsigned" | "recent" | "missing" | "expired";
+  incomplete?: string[];
 }
 
 export interface View extends Filter {
@@ -153,4 +167,5 @@ export interface Picture {
   cells: string;
   tracks: { provider: number; points: number[] }[];
   handoffs: { point: LngLat; to: number; done: boolean }[];
+  record?: PastRecord;
 }

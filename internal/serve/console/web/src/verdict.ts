@@ -31,11 +31,15 @@ const isRestricted = (found: Obstacles) => found.conflicts.some((r) => r.authori
 export const hasLeft = (plan: Plan, original?: Original) => plan.departMs < now() && !(original && underWay(original));
 
 export async function judge(plan: Plan, original?: Original): Promise<Judged> {
-  const check = (priority: number, flight = original?.flight.id) =>
+  let flight = original?.flight.id;
+  const check = (priority: number) =>
     call<Obstacles>("POST", `/v1/check?${bySeaLevel}${flight ? `&flight=${encodeURIComponent(flight)}` : ""}`, { ...plan.request, priority });
   let found = await check(plan.request.priority);
   // A restriction may admit the flight by its id. One that is not a valid id is reported when the flight is filed.
-  if (!original && isRestricted(found)) found = await check(plan.request.priority, field(form, "flight").value.trim()).catch(() => found);
+  if (!original && isRestricted(found)) {
+    flight = field(form, "flight").value.trim();
+    found = await check(plan.request.priority).catch(() => found);
+  }
   const displaced = isClear(found) && plan.request.priority > 0 ? await check(0) : undefined;
   await learnOwnIds((displaced ?? found).conflicts.slice(0, maxListed));
   return { plan, found, displaced };
@@ -45,7 +49,7 @@ export async function judge(plan: Plan, original?: Original): Promise<Judged> {
 export function showProblem(error: unknown): void {
   if (error instanceof Needs) {
     error.names.forEach(askFor);
-    return verdict("warn", error.message, make("p", "", error.names.map((name) => titleOf(name) ?? name).join(" · ")));
+    return verdict("warn", error.message, make("div", "row needs", ...error.names.map((name) => button("", () => field(form, name)?.focus(), titleOf(name) ?? name))));
   }
   const named = error instanceof Refusal ? error.field : "";
   const name = named.replace("route.", "");
@@ -114,7 +118,7 @@ export function showJudged({ plan, found, displaced }: Judged, original: Origina
   verdict("bad", found.conflicts.length > 0 ? `Blocked: ${howMany(found, "conflict")}` : "Blocked",
     said,
     ...(found.closed_regions ?? []).map((region) => make("p", "", `The region of ${nameOf(region)} is closed to this flight.`)),
-    isRestricted(found) && found.reservation !== undefined && make("p", "", `An authority can admit a flight with this id as ${found.reservation}.`),
+    isRestricted(found) && found.reservation !== undefined && make("p", "admit", "The authority can admit this flight. Keep its id, and give them its reservation: ", make("code", "", found.reservation)),
     delay ? offerDeparture(plan, plan.departMs + 1000 * Math.ceil(delay)) : make("p", "", "No clear departure was found."),
     offerHeight(found.clear_higher_m ?? 0),
     offerHeight(-(found.clear_lower_m ?? 0)),
