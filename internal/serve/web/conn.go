@@ -16,8 +16,8 @@ import (
 // conn is an accepted connection.
 type conn struct {
 	net.Conn
-	socket  *rawtcp.Conn
-	beneath net.Conn // what any TLS is written to: the socket, or its greeter
+	socket  *rawtcp.Conn // beneath any TLS
+	greeter *greeter     // between the two, or nil
 	last    incoming
 	writer  writer
 	// refused is set once the client has been told that it sent no request.
@@ -50,9 +50,12 @@ type acceptor struct {
 	net.Listener
 	config *Config
 	crowd  *crowd
+	turns  turns
 }
 
 func (a acceptor) Accept() (net.Conn, error) {
+	a.turns.take() // It has its turn once every step that was waiting has had one.
+	a.turns.giveBack()
 	for {
 		accepted, err := a.Listener.Accept()
 		if err == nil {
@@ -76,15 +79,15 @@ func (a acceptor) Close() error {
 
 func (a acceptor) open(accepted net.Conn) *conn {
 	socket := rawtcp.New(accepted).(*rawtcp.Conn)
-	c := &conn{Conn: socket, socket: socket, beneath: socket, crowd: a.crowd, writer: writer{header: http.Header{}}}
+	c := &conn{Conn: socket, socket: socket, crowd: a.crowd, writer: writer{header: http.Header{}}}
 	blank := http.Request{Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, Body: http.NoBody, RemoteAddr: accepted.RemoteAddr().String()}
 	c.last.blank = blank.WithContext(a.config.ConnContext(context.Background(), socket))
 	if a.config.TLS != nil {
-		c.beneath = &greeter{Conn: socket, turns: &a.crowd.turns, granted: make(chan bool, 1)}
-		c.Conn = tls.Server(c.beneath, a.config.TLS)
+		c.greeter = &greeter{Conn: socket, turns: a.turns}
+		c.Conn = tls.Server(c.greeter, a.config.TLS)
 	}
 	for _, unwanted := range a.crowd.add(c) {
-		_ = unwanted.beneath.Close() // Its goroutine then finds it closed, and ends.
+		_ = unwanted.socket.Close() // Its goroutine then finds it closed, and ends.
 	}
 	return c
 }

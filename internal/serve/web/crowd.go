@@ -17,8 +17,6 @@ const (
 	maxConnections = 1 << 15
 	// maxStrangers bounds the connections that have shown no credential within strangerGrace.
 	maxStrangers, strangerGrace = 1024, time.Second
-	// rushStrangers is that bound while handshakes wait for turns, since the delay is then the node's own.
-	rushStrangers = 8 * maxStrangers
 	// idleSample is how many connections are compared to find one that has long been idle.
 	idleSample = 256
 	// busy stands for the time at which a connection fell idle while it serves a request.
@@ -28,7 +26,6 @@ const (
 // crowd is a server's open connections. Each is either a stranger or known.
 type crowd struct {
 	limit int
-	turns turns
 
 	mu        sync.Mutex
 	strangers list.List // of *conn, oldest first
@@ -61,7 +58,7 @@ func (w *crowd) victim() *conn {
 		return nil
 	}
 	oldest := w.strangers.Front().Value.(*conn)
-	if strangers > maxStrangers && time.Since(oldest.opened) > strangerGrace && (strangers > rushStrangers || !w.turns.awaited()) {
+	if strangers > maxStrangers && time.Since(oldest.opened) > strangerGrace {
 		return oldest
 	}
 	if strangers+len(w.known) <= w.limit {

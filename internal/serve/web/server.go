@@ -48,11 +48,12 @@ type Server struct {
 	config Config
 	fast   fasthttp.Server
 	crowd  crowd
+	turns  turns
 }
 
 // New returns a server.
 func New(config Config) *Server {
-	s := &Server{config: config, crowd: crowd{limit: connectionLimit(), turns: turns{free: turnCount()}, known: map[*conn]struct{}{}}}
+	s := &Server{config: config, turns: newTurns(), crowd: crowd{limit: connectionLimit(), known: map[*conn]struct{}{}}}
 	s.fast = fasthttp.Server{
 		Handler: s.serve, ErrorHandler: s.refuse, Logger: quiet{config.Logger},
 		ReadTimeout: config.ReadTimeout, WriteTimeout: config.WriteTimeout, IdleTimeout: config.IdleTimeout,
@@ -66,7 +67,7 @@ func New(config Config) *Server {
 
 // Serve takes a listener for TCP, and returns once the server is shut down or the listener is closed.
 func (s *Server) Serve(listener net.Listener) error {
-	return s.fast.Serve(acceptor{listener, &s.config, &s.crowd})
+	return s.fast.Serve(acceptor{listener, &s.config, &s.crowd, s.turns})
 }
 
 // Shutdown stops taking requests, and waits for those in progress.
