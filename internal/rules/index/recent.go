@@ -12,6 +12,8 @@ type recent struct {
 	mark         uint64
 	roots, halos [recentMarks]space.Bounds
 	arrivals     [recentMarks]arrival
+	// sketches cover both roots and halos. A node that is behind looks through thousands for each command.
+	sketches [recentMarks]space.Sketch
 }
 
 type arrival struct {
@@ -24,6 +26,7 @@ func (r *recent) add(t *slot, sh *shape) {
 	t.born = r.mark
 	at := r.mark % recentMarks
 	r.roots[at], r.halos[at], r.arrivals[at] = sh.Bounds(), sh.Halo(), arrival{t, sh}
+	r.sketches[at] = r.roots[at].Sketch() | r.halos[at].Sketch()
 }
 
 // drop notes that t has left. That takes a mark too, so that a mark says exactly who is there.
@@ -38,7 +41,7 @@ func (r *recent) drop(t *slot) {
 
 func (r *recent) blank(mark uint64) {
 	at := mark % recentMarks
-	r.roots[at], r.halos[at], r.arrivals[at] = space.Bounds{}, space.Bounds{}, arrival{}
+	r.roots[at], r.halos[at], r.arrivals[at], r.sketches[at] = space.Bounds{}, space.Bounds{}, arrival{}, 0
 }
 
 // moment is a state of the sky.
@@ -61,8 +64,9 @@ func (s *state) since(dst []arrival, mark uint64, b space.Bounds, halo bool) ([]
 	if halo {
 		roots = &r.halos
 	}
+	sketch := b.Sketch()
 	for m := mark + 1; m <= r.mark; m++ {
-		if roots[m%recentMarks].Meets(&b) {
+		if r.sketches[m%recentMarks].Meets(sketch) && roots[m%recentMarks].Meets(&b) {
 			dst = append(dst, r.arrivals[m%recentMarks])
 		}
 	}

@@ -23,6 +23,34 @@ func (a *Bounds) Meets(b *Bounds) bool {
 	return apart >= 0 && a.box.Meets(b.box) && a.floorM < b.ceilingM && b.floorM < a.ceilingM && a.floorM < a.ceilingM && b.floorM < b.ceilingM
 }
 
+// Sketch is Bounds in one word, for passing over thousands of them: a ring of bits for each
+// of time, longitude and latitude. The zero Sketch meets nothing.
+type Sketch uint64
+
+const (
+	ringBits = 16
+	ring     = 1<<ringBits - 1
+)
+
+// Sketch gives a bit to each 18 minutes, and to each second cell of the finest grid.
+func (a *Bounds) Sketch() Sketch {
+	arc := func(from, to int64, stepBits int) Sketch {
+		first, last := from>>stepBits, to>>stepBits
+		return Sketch(bits.RotateLeft16(uint16(1<<min(max(last-first+1, 1), ringBits)-1), int(first%ringBits)))
+	}
+	west := int64(a.box.West)
+	return arc(int64(a.start), int64(a.end), 10) | arc(west, west+int64(a.box.Width), finestBits+1)<<ringBits |
+		arc(int64(a.box.South), int64(a.box.North), finestBits+1)<<(2*ringBits)
+}
+
+// Meets is true of the sketches of any two Bounds that meet.
+func (a Sketch) Meets(b Sketch) bool {
+	// Adding a full ring carries out of each ring that is not empty. Alternate rings leave room for that.
+	const outer, carries = ring | ring<<(2*ringBits), 1<<ringBits | 1<<(2*ringBits) | 1<<(3*ringBits)
+	both := a & b
+	return (both&outer+outer)&^outer|(both&(ring<<ringBits)+ring<<ringBits)&(1<<(2*ringBits)) == carries
+}
+
 func (a Bounds) union(b Bounds) Bounds {
 	return Bounds{min(a.start, b.start), max(a.end, b.end), min(a.floorM, b.floorM), max(a.ceilingM, b.ceilingM), a.box.Union(b.box)}
 }

@@ -32,6 +32,23 @@ func seek(x *Index[*geo.Plan], p *geo.Plan) (map[Candidate[*geo.Plan]]int, int64
 	return seen, m.Spent()
 }
 
+func TestTheSketchesOfBoundsThatMeetMeet(t *testing.T) {
+	origins := []geo.LngLat{{}, {Lat: 90}, {Lng: 30, Lat: -89.9}, {Lng: 180, Lat: 60}, {Lng: -93.2, Lat: -44.9}}
+	r, met, passed := rand.New(rand.NewPCG(1, 2)), 0, 0
+	for range 20_000 {
+		s := sky{r, origins[r.IntN(len(origins))], 10 * math.Pow(2e4, r.Float64()), second * math.Pow(1e7, r.Float64())}
+		a, b := NewShape(s.route(t)).Bounds().Longer(r.Int64N(2)*r.Int64N(1e10)), NewShape(s.route(t)).Halo()
+		if a.Meets(&b) {
+			require.True(t, a.Sketch().Meets(b.Sketch()), "%+v and %+v", a, b)
+			met++
+		} else if !a.Sketch().Meets(b.Sketch()) {
+			passed++
+		}
+		require.False(t, a.Sketch().Meets(0))
+	}
+	require.Greater(t, min(met, passed), 200)
+}
+
 // Replicas agree on a verdict only if these hold.
 func TestASearchCostsTheSameWhateverTheHistoryAndPairsCostsNoLess(t *testing.T) {
 	origins := []geo.LngLat{{}, {Lat: 90}, {Lng: 30, Lat: -89.9}, {Lng: 180, Lat: 60}, {Lng: -93.2, Lat: 44.9}}
