@@ -169,6 +169,8 @@ func (p *Provider) notArchived(ctx context.Context, id index.ID, barrier bool) (
 		if err := p.freshBook(ctx); err != nil {
 			return 0, err
 		}
+	} else if p.isLive(id) { // The index looks at the mark only if it has forgotten the flight since.
+		return 0, nil
 	}
 	mark, closed, err := p.lookInArchive(id)
 	switch {
