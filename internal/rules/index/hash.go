@@ -47,6 +47,42 @@ func (l *lattice) replace(old, e *Entry) {
 	}
 }
 
+// trailingSum is a lattice that another goroutine brings up to date, a few changes at a time.
+// Mixing would otherwise be a quarter of the ordered step. Only that step may call its methods.
+type trailingSum struct {
+	sum lattice // the mixer's while it runs
+	// noted are the changes since the mixer was started, and mixing those that it was given.
+	noted, mixing [][2]*Entry
+	mixer         sync.WaitGroup
+}
+
+// trailingChanges bounds the work that Hash may find undone to twice as many.
+const trailingChanges = 128
+
+// replace takes old out and puts e in. Either may be nil.
+func (t *trailingSum) replace(old, e *Entry) {
+	if t.noted = append(t.noted, [2]*Entry{old, e}); len(t.noted) == trailingChanges {
+		t.mixer.Wait()
+		t.noted, t.mixing = t.mixing, t.noted
+		t.mixer.Go(func() { t.mixing = t.mix(t.mixing) })
+	}
+}
+
+func (t *trailingSum) mix(changes [][2]*Entry) (emptied [][2]*Entry) {
+	for _, change := range changes {
+		t.sum.replace(change[0], change[1])
+	}
+	clear(changes)
+	return changes[:0]
+}
+
+// settled returns the sum of every change so far.
+func (t *trailingSum) settled() *lattice {
+	t.mixer.Wait()
+	t.noted = t.mix(t.noted)
+	return &t.sum
+}
+
 func (l *lattice) merge(other *lattice) {
 	for i := range l {
 		l[i] = addLanes(l[i], other[i])
@@ -72,7 +108,7 @@ func (x *Index) Hash() [32]byte {
 func (s *state) hash() [32]byte {
 	k := &codec{hashing: true}
 	s.fields(k)
-	for _, word := range s.sum {
+	for _, word := range s.sum.settled() {
 		k.buf = binary.LittleEndian.AppendUint64(k.buf, word)
 	}
 	return sha256.Sum256(k.buf)

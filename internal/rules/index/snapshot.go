@@ -234,7 +234,7 @@ func readSnapshot(r io.Reader) (*state, []*Entry, error) {
 	}
 	var entries []*Entry
 	for _, b := range batches {
-		s.sum.merge(&b.sum)
+		s.sum.settled().merge(&b.sum)
 		entries = append(entries, b.entries...)
 	}
 	for i := 1; i < len(entries); i++ { // Strict order also rules out repeats, which the lattice could miss.

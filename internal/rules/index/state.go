@@ -22,8 +22,8 @@ type state struct {
 	seq     uint64
 	clock   clock
 	fence   fence
-	sum     lattice // of every entry and claim
-	claims  *table  // by scoped(owner, id)
+	sum     trailingSum // of every entry and claim
+	claims  *table      // by scoped(owner, id)
 	expiry  expiry
 	alarms  alarms
 	solids  []solid         // the least lately used first

@@ -42,7 +42,7 @@ func (x *Index) Verify() error {
 	for i := range sums {
 		sum.merge(&sums[i])
 	}
-	if sum != s.sum {
+	if sum != *s.sum.settled() {
 		return errors.New("index: the running hash is not that of the entries")
 	}
 	return nil
