@@ -102,7 +102,7 @@ func (c *cluster) preload(ctx context.Context, value string) error {
 }
 
 func (c *cluster) measure(ctx context.Context, value string) result {
-	defer meter.PostponeCollection()()
+	defer meter.PostponeCollection(int((*putsPerS + *getsPerS) * duration.Seconds()))()
 	var r result
 	var puts, gets, latePuts, lateGets []meter.Wait
 	var all sync.WaitGroup

@@ -30,7 +30,8 @@ type Recorder struct {
 	// heads and tails hold the two parts of change events, by their hashes.
 	heads, tails sync.Map
 	// routes holds the plans of each route that has been seen, by its hash.
-	routes sync.Map
+	routes    sync.Map
+	postponed postponed
 
 	mu      sync.Mutex
 	data    records
@@ -48,6 +49,9 @@ func NewRecorder() *Recorder { return &Recorder{paging: map[uint64][]*query{}} }
 
 // Record notes an exchange. It keeps no reference to the bodies.
 func (r *Recorder) Record(x Exchange) {
+	if x.Path == "/v1/query" && r.postponed.hold(x) {
+		return
+	}
 	if x.Path == "/v1/query" && x.Status == http.StatusOK && isCompact(x.Answer) {
 		r.recordCompactQueries(&x)
 		return

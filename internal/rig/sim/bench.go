@@ -82,8 +82,9 @@ func Bench(ctx context.Context, config Config, target Target) (*Result, error) {
 	}
 
 	procs := runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), l.procsNeeded())) // idle ones would spin against the nodes
-	resumeCollector := meter.PostponeCollection()
+	resumeCollector := meter.PostponeCollection(l.requests())
 	defer resumeCollector()
+	resumeReading := recorder.Postpone(meter.HeapBudget() / 3)
 	start, err := parts.startTime(ctx)
 	if err != nil {
 		return nil, err
@@ -95,6 +96,7 @@ func Bench(ctx context.Context, config Config, target Target) (*Result, error) {
 	}
 	resumeCollector()
 	runtime.GOMAXPROCS(procs)
+	resumeReading()
 	if own.Report, err = judge(ctx, config, parts, recorder.History()); err != nil {
 		return nil, err
 	}
@@ -141,11 +143,14 @@ func (l *Load) procsNeeded() int {
 	if l.config.Case != "" || l.config.Scenario == "handshakes" {
 		return runtime.NumCPU() // The other callers' own work must not hold up the requests that are timed.
 	}
-	requests := 0
+	return 4 + l.requests()/int((l.config.WarmUp+l.config.Duration).Seconds())/requestsPerProcS
+}
+
+func (l *Load) requests() (count int) {
 	for _, s := range l.streams {
-		requests += len(s.due)
+		count += len(s.due)
 	}
-	return 4 + requests/int((l.config.WarmUp+l.config.Duration).Seconds())/requestsPerProcS
+	return count
 }
 
 func (l *Load) tidyOrSay(ctx context.Context, m *measurement) {

@@ -88,7 +88,7 @@ func benchStandard(ctx context.Context, config Config, target Target) (*Result, 
 	} else if err := l.setUp(ctx); err != nil {
 		return nil, err
 	}
-	procs, resumeCollector := runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), l.procsNeeded())), meter.PostponeCollection()
+	procs, resumeCollector := runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), l.procsNeeded())), meter.PostponeCollection(l.requests())
 	config.sayf("warming up for %v", config.WarmUp)
 	m := l.run(ctx, time.Now())
 	resumeCollector()
