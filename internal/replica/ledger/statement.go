@@ -18,6 +18,8 @@ type Notary struct {
 	Node    string
 	Key     ed25519.PrivateKey // nil where nothing is signed, as in an audit
 	Trusted bool               // every listed node is believed without a signature
+	// Verify stands in for ed25519.Verify if it is set, as it is in the simulation.
+	Verify func(key ed25519.PublicKey, message, signature []byte) bool
 }
 
 func (n Notary) statement(kind string, numbers []uint64, fields ...[]byte) (s Statement) {
@@ -78,10 +80,17 @@ func (n Notary) Signer(r *Roster, s Statement, node string, signature []byte) st
 	if party == nil {
 		return ""
 	}
-	if !n.Trusted && (len(key) != ed25519.PublicKeySize || !ed25519.Verify(key, s[:], signature)) {
+	if !n.Trusted && (len(key) != ed25519.PublicKeySize || !n.verify(key, s, signature)) {
 		return ""
 	}
 	return party.ID
+}
+
+func (n Notary) verify(key ed25519.PublicKey, s Statement, signature []byte) bool {
+	if n.Verify != nil {
+		return n.Verify(key, slices.Clone(s[:]), signature) // The copy keeps s off the heap for other callers.
+	}
+	return ed25519.Verify(key, s[:], signature)
 }
 
 // Signers returns the distinct parties with a valid signature. It checks no

@@ -74,7 +74,7 @@ func (n *node) up() bool            { return n.process != nil }
 func (n *node) status() core.Status { return n.core.At(n.w.now).Status() }
 
 func (n *node) notary() ledger.Notary {
-	return ledger.Notary{Group: "simulation", Node: n.name, Key: n.key, Trusted: n.w.trusted}
+	return ledger.Notary{Group: "simulation", Node: n.name, Key: n.key, Trusted: n.w.trusted, Verify: n.w.verdicts.verify}
 }
 
 func (n *node) start() {

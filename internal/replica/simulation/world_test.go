@@ -70,16 +70,17 @@ type world struct {
 	arrival     map[[2]*node]time.Duration
 	lossPercent int // also of messages that are repeated, or held back for up to seconds
 
-	origin uint64
-	judge  judge
+	origin   uint64
+	judge    judge
+	verdicts verdicts
 }
 
 func newWorld(t *testing.T, seed uint64, s shape) *world {
 	t.Helper()
 	w := &world{
 		shape: s, t: t, rand: rand.New(rand.NewPCG(seed, 0)), now: core.Epoch, byName: map[string]*node{},
-		rosters: map[uint64]*ledger.Roster{},
-		cut:     map[[2]*node]bool{}, arrival: map[[2]*node]time.Duration{}, judge: newJudge(),
+		rosters: map[uint64]*ledger.Roster{}, verdicts: verdicts{},
+		cut: map[[2]*node]bool{}, arrival: map[[2]*node]time.Duration{}, judge: newJudge(),
 	}
 	w.verbose = os.Getenv("AIRPACT_SEED") != ""
 	var providers []charter.Provider
