@@ -48,6 +48,14 @@ func (h *heldStep) size() int {
 	return 256
 }
 
+// cursor is that of the last change on which the step rests.
+func (h *heldStep) cursor() uint64 {
+	if h.flag != nil {
+		return max(h.entry.Cursor, h.flag.Cursor)
+	}
+	return h.entry.Cursor
+}
+
 func (h *heldStep) setsPlan() bool {
 	return h.flag == nil && (h.old == nil || h.old.Fingerprint != h.entry.Fingerprint || h.old.Plan != h.entry.Plan)
 }
@@ -72,7 +80,7 @@ func (h *heldStep) event() string {
 
 func (h *heldStep) record() *records.Step {
 	e := h.entry
-	s := &records.Step{Step: stepTo(e, h.event()), Cursor: e.Cursor, Flight: e.ID}
+	s := &records.Step{Step: stepTo(e, h.event()), Cursor: h.cursor(), Flight: e.ID}
 	s.At = time.UnixMicro(h.at).UTC()
 	if h.old != nil {
 		s.After = h.old.Cursor
@@ -81,7 +89,7 @@ func (h *heldStep) record() *records.Step {
 		s.Plan = e.Plan
 	}
 	if h.flag != nil {
-		s.Cursor, s.Flag = max(e.Cursor, h.flag.Cursor), &client.Flag{Reason: FlagReason(h.flag), Reservation: h.flag.ID.String()}
+		s.Flag = &client.Flag{Reason: FlagReason(h.flag), Reservation: h.flag.ID.String()}
 	}
 	return s
 }
@@ -160,7 +168,7 @@ func (s *Steps) matching(wanted func(*heldStep) bool) (found []*heldStep) {
 func (p *Provider) sureSteps(now int64) []*heldStep {
 	history := p.History()
 	sure := slices.DeleteFunc(p.steps.matching(func(*heldStep) bool { return true }), func(h *heldStep) bool {
-		return !h.sure.Load() && !p.log.IsCertified(h.entry.Cursor) && now <= h.at+tombstonePatience
+		return !h.sure.Load() && !p.log.IsCertified(h.cursor()) && now <= h.at+tombstonePatience
 	})
 	if history.ended() {
 		return nil
@@ -244,18 +252,22 @@ func (p *Provider) timeline(ctx context.Context, e *index.Entry, page string) (*
 	}
 	out, flagged := &client.Timeline{Steps: []client.Step{}}, map[client.Flag]string{}
 	for _, s := range steps {
+		if s.Flag == nil && s.Cursor > e.Cursor { // It was undone, or has been taken since the flight was read.
+			continue
+		}
 		shown := s.Step
 		if s.Plan != nil {
 			shown.Volumes = receipt.VolumesOf(s.Plan)
 		}
-		if s.Flag == nil {
+		switch {
+		case s.Flag == nil:
 			if s.After != last {
 				out.Steps = append(out.Steps, client.Step{Event: "unrecorded"})
 			}
 			last = s.Cursor
-		} else if flagged[*s.Flag] == s.Token { // A node that starts finds each standing flag again.
+		case flagged[*s.Flag] == s.Token: // A node that starts finds each standing flag again.
 			continue
-		} else {
+		default:
 			flagged[*s.Flag] = s.Token
 		}
 		if shown.Event != "" {
@@ -290,7 +302,13 @@ func (p *Provider) stepsAfter(ctx context.Context, flight index.ID, after string
 		}
 		return size >= pageBytes
 	}
-	if err := p.records.Steps(flight, after, func(s *records.Step) bool { found[s.Place()] = s; return !full(s) }); err != nil {
+	inBook := func(s *records.Step) bool {
+		if held := found[s.Place()]; held == nil || held.Flag != nil { // A held change may be about to replace one that was undone.
+			found[s.Place()] = s
+		}
+		return !full(found[s.Place()])
+	}
+	if err := p.records.Steps(flight, after, inBook); err != nil {
 		return nil, false, unavailable(theBook, err)
 	}
 	size = 0

@@ -8,6 +8,8 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -80,5 +82,28 @@ func TestALongTimelineComesInPagesAndShowsItsGaps(t *testing.T) {
 		require.Len(t, events, provider.PageSize+13)
 		require.Equal(t, []string{"changed", "unrecorded", "changed"}, events[len(events)-3:])
 		require.NotContains(t, events[:len(events)-2], "unrecorded")
+	})
+}
+
+// A step that stays uncertified for a minute is written all the same, and the pool may undo it afterwards.
+func TestATimelineLeavesOutStepsThatWereUndone(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		e := w.file(a, operator, "f", w.request(inAlpha)).Entry
+		w.wait(time.Second)
+		undone := records.Step{Step: client.Step{Event: "cancelled"}, Flight: e.ID, After: e.Cursor, Cursor: e.Cursor + 1}
+		require.NoError(t, a.Book.Do(w.ctx(), book.Txn{Puts: []book.Put{undone.Put()}}))
+		_, events := w.timeline(a)
+		require.Equal(t, []string{"filed"}, events)
+
+		// The flight's real next step has the same cursor.
+		activated, err := a.Activate(w.ctx(), operator, "f", "")
+		require.NoError(t, err)
+		require.Equal(t, undone.Cursor, activated.Entry.Cursor)
+		for range 2 {
+			_, events = w.timeline(a)
+			require.Equal(t, []string{"filed", "activated"}, events)
+			w.wait(time.Second)
+		}
 	})
 }

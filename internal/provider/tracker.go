@@ -2,7 +2,6 @@ package provider
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -252,8 +251,12 @@ func (t *tracker) tellOf(id index.ID, finished *slowFlags) bool {
 		}
 		s.operator, news.Flight = record.Operator, record.Flight
 	}
+	known := map[index.ID]bool{}
+	for _, flag := range s.Flags {
+		known[flag.ID] = true
+	}
 	for _, flag := range news.Flags {
-		if !slices.ContainsFunc(s.Flags, func(known *index.Entry) bool { return known.ID == flag.ID }) {
+		if !known[flag.ID] {
 			p.steps.add(&heldStep{entry: news.Entry, flag: flag})
 		}
 	}
