@@ -89,10 +89,20 @@ func TestConsoleShowsThePastOverStreetsFromAFile(t *testing.T) {
 	require.NotContains(t, b.sees("#in-view", "no record of that time"), "0 volumes")
 	b.screenshot("phone-no-record")
 
+	// The rivals can save no more pages, so they sign none.
+	for _, n := range p.Nodes[1:] {
+		dir := filepath.Join(n.Dir, node.HistoryDir)
+		require.NoError(t, os.Rename(dir, dir+".old"))
+		require.NoError(t, os.WriteFile(dir, nil, 0o600))
+	}
+	clocks.skip(6*time.Minute, during, area)
+	b.set("from", during.Add(4*time.Minute).Format(inputLayout))
+	b.sees("#in-view", "has not signed it")
+
 	// With no majority, pool time stands still, and history has no later minute.
 	p.Nodes[1].Kill()
 	p.Nodes[2].Kill()
 	clocks.skip(10*time.Minute, during, area)
-	b.set("from", during.Add(5*time.Minute).Format(inputLayout))
+	b.set("from", during.Add(8*time.Minute).Format(inputLayout))
 	b.sees("#in-view", "not in history yet")
 }

@@ -83,6 +83,7 @@ func TestConsole(t *testing.T) {
 		b.click("#verdict .primary")
 		b.sees("#verdict", "No verdict yet")
 		b.sees("#alert", "cannot clear flights")
+		require.Equal(t, "Agreement not known", b.run(`return $("#pool-summary").innerText`))
 		b.click("#tab-flights")
 		require.Contains(t, b.sees("#troubles", "cannot tell just now"), flights[0].ID)
 		b.screenshot("no-majority")
@@ -161,6 +162,11 @@ func testConsoleMap(b *browser, provider *client.Client, flights []*client.Fligh
 	b.set("ahead", "120")
 	b.sees("#in-view", "3 volumes")
 	b.sees("#in-view", "Not live")
+	const rival = "#legend button:nth-child(2)"
+	b.click(rival)
+	b.sees("#in-view", "2 volumes")
+	b.click(rival)
+	b.sees("#in-view", "3 volumes")
 	b.clickAt("#map", 0, 0)
 	b.sees("#selected", "Several are here")
 	for layer, flight := range flights {

@@ -66,9 +66,8 @@ func TestAfterAnIncidentAProviderShowsWhoHeldTheSky(t *testing.T) {
 	request := plan(1)
 	request.Volumes[0].Start, request.Volumes[0].End = time.Now().UTC().Truncate(time.Second), time.Now().UTC().Add(time.Hour).Truncate(time.Second)
 	area := client.Area{Circle: request.Volumes[0].Circle}
-	flight, err := home.File(patient(t), "parcel", request)
-	require.NoError(t, err)
-	flight, err = home.Activate(patient(t), "parcel")
+	require.NoError(t, errOf(home.File(patient(t), "parcel", request)))
+	flight, err := home.Activate(patient(t), "parcel")
 	require.NoError(t, err)
 	during := time.Now().Add(time.Minute)
 	_, err = rival.History(patient(t), during, area)

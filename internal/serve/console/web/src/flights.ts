@@ -53,7 +53,7 @@ async function loadList(): Promise<void> {
     update("flight-pages", pages.length > 0 && turn("Previous", () => pages.pop()), forward,
       paged && make("span", "quiet", "Pages go by id, and each is in order of time. A whole id is found on any page."));
   } catch (error) {
-    update("flight-list", make("p", "bad", messageOf(error)));
+    update("flight-list", make("p", "bad", `They cannot be listed: ${messageOf(error)}`));
   }
 }
 

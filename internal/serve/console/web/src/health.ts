@@ -22,7 +22,7 @@ function announceHealth({ status, pool: { agreed, assurance, providers } }: Heal
   if (!status.ready) alerts.push(`This node cannot clear flights, and its map may be out of date. It is waiting for ${status.index.waiting ?? status.book.waiting ?? "its start"}.`);
   else if (assurance === "majority") alerts.push("The pool is still clearing flights, but with only a majority: too few providers are voting to certify them.");
   else if (alerts.length > 0) alerts.push("The pool is still clearing flights.");
-  const summary = agreed ? `All ${providers.length} providers agree` : agreeing === 0 ? "Agreement not known" : `${agreeing} of ${providers.length} providers agree`;
+  const summary = !status.ready || agreeing === 0 ? "Agreement not known" : agreed ? `All ${providers.length} providers agree` : `${agreeing} of ${providers.length} providers agree`;
   announce(alerts.length > 0 ? "bad" : agreed && alarms === 0 ? "good" : "warn", summary + (alarms > 0 ? " · alarms" : ""), alerts.join(" "));
 }
 

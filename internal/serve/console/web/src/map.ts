@@ -119,7 +119,7 @@ export function showLegend(): void {
       refreshSky();
     };
     const trouble = troubleOf(id);
-    const row = button("", toggle, providerLabel(id), make("span", trouble ? "bad" : "quiet", trouble ?? count(entries)));
+    const row = button("", toggle, providerLabel(id), make("span", trouble ? "bad" : "quiet", trouble ?? (!filter().past && count(entries))));
     row.ariaPressed = String(!hidden.has(id));
     row.dataset.key = id;
     row.title = "Show or hide its reservations";
