@@ -14,4 +14,8 @@ Displacement needed no new API: a plan that is clear at its priority is checked 
 
 A wrong first version offered "Fly 42 m higher" for any flight that was being changed, as the API's `clear_higher_m` invites. Moving every volume of a plan with a take-off lifts its column off the pad, and moving a flying one leaves the drone outside. Only a level plan that has not begun gets the button now. A file with its own heights gets the advice in words, since the page cannot edit the mission.
 
-The past is still not shown. The index drops a flight when it closes, and the book keeps only the provider's own, so the page says that a past sky is incomplete.
+**The past.** The node draws a page of history with the painter that draws the index. Calling `POST /v1/history` from the page was weighed and not built: it sends every volume with its proof, so its size follows the sky's and not the screen's, and its heights are on the ellipsoid. The node keeps the last page that it decoded for the map. A first version let the API use that page too, and the test of a damaged file failed, since the damage went unnoticed; the API reads the disk each time.
+
+**A file of tiles.** MBTiles needs SQLite in the binary. PMTiles has a reader for the browser of 20 kB, so the node only reads out ranges, behind the same credential and turns as the map, and gains no Go module. Vector tiles would need a renderer too, so the node refuses them at its start. The test's archive is made by hand from the format's description; no archive from a real exporter has been tried.
+
+**A second pass in Chromium** found more. An admitted flight with a priority was said to displace its restriction, since the check at priority 0 went without its id. The admission hint outlived a change of id by up to 3 s. The map stayed at a conflict's time after filing. A node with no majority said "2 of 3 providers agree" for some seconds. On a phone, the box that was asked for was out of sight.
