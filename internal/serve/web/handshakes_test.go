@@ -28,8 +28,8 @@ func TestHandshakesTakeTurnsAndHoldUpNoCallerWhoIsConnected(t *testing.T) {
 	go func() { answered <- call(&http.Client{Transport: connected.Transport.(*http.Transport).Clone()}) }()
 	require.NoError(t, call(connected))
 	select {
-	case <-answered:
-		require.Fail(t, "a handshake did not wait for its turn")
+	case err := <-answered:
+		require.Fail(t, "a handshake did not wait for its turn", err)
 	case <-time.After(100 * time.Millisecond):
 	}
 	line.giveBack()
