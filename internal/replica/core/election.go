@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/replica/wire"
@@ -234,10 +235,21 @@ func (el *election) watchLeader() {
 	if el.now >= el.campaignAt {
 		el.attempts = min(el.attempts+1, maxAttempts)
 		el.campaignAt = el.now + time.Duration(1+el.attempts)*el.timing.trip + el.jitter(2*el.timing.trip)
-		_ = el.raft.Campaign() // the library declines while seats are moving; the timer tries again
-		el.drainRaft()
+		el.stand()
 	}
 	el.out.wake(el.campaignAt)
+}
+
+// stand starts a campaign. The library declines while seats are moving, and the timer then tries again.
+// A leader that resigns in order to stop tells every seat at once, so the first in line needs no pre-votes.
+func (el *election) stand() {
+	if el.now == el.lostAt && el.leader != nil && el.leader.status.GetLeaving() && !el.leader.status.Leading && el.term == el.proof.Term {
+		el.stoodAt = el.now
+		el.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})
+	} else {
+		_ = el.raft.Campaign()
+	}
+	el.drainRaft()
 }
 
 func (el *election) lostLeader() {

@@ -225,7 +225,7 @@ func TestWaitsWhileEveryNodeIsRestartedInTurn(t *testing.T) {
 		}
 		w.judge.waits = slices.DeleteFunc(w.judge.waits, func(x wait) bool { return x.turnedAway })
 		writes, reads := w.waitsSince(since)
-		require.Less(t, max(writes.longest, reads.longest), 200*ms)
+		require.Less(t, max(writes.longest, reads.longest), 150*ms)
 		require.Zero(t, w.judge.majorityAnswers)
 	})
 }
