@@ -7,7 +7,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/replica/disk"
 	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -103,30 +106,44 @@ func (w *world) administer() (needed bool) {
 	return needed
 }
 
-// awaitedRetired returns a node that has left the charter, if this one says that it waits for it.
-func (n *node) awaitedRetired() *node {
+// awaitedRetired returns the nodes that have left the charter, and that this one says it waits for.
+func (n *node) awaitedRetired() []*node {
 	_, awaited, _ := strings.Cut(n.status().Waiting, "an answer from")
-	for _, gone := range n.w.all {
-		if !gone.listedIn(n.w.newest) && (strings.Contains(awaited, " "+gone.name+",") || strings.Contains(awaited, " "+gone.name+" (retired")) {
-			return gone
-		}
-	}
-	return nil
+	return slices.DeleteFunc(slices.Clone(n.w.all), func(gone *node) bool {
+		return gone.listedIn(n.w.newest) || !strings.Contains(awaited, " "+gone.name+",") && !strings.Contains(awaited, " "+gone.name+" (retired")
+	})
 }
 
-// vouchForDisks does as the manual says at the seats that wait for a retired node:
-// one whose disk is in doubt gets a copy of that node's, and each is then trusted.
+// lastStored returns the term and index at which a stopped node's log ends.
+func (n *node) lastStored() []uint64 {
+	store, err := disk.Options{}.Open(n.copyDisk(true), "/log")
+	require.NoError(n.w.t, err)
+	defer store.Close()
+	_, last := store.Bounds()
+	if entries, _ := store.Read(last, 0); len(entries) > 0 {
+		return []uint64{entries[0].Term, last}
+	}
+	return []uint64{0, last}
+}
+
+// vouchForDisks does as the manual says at the seats that wait for retired nodes: one whose
+// disk is in doubt gets a copy of the log that goes furthest of theirs, and each is then trusted.
 func (x *nemesis) vouchForDisks() {
 	for _, n := range x.members() {
-		if gone := n.awaitedRetired(); gone != nil {
-			x.t.Log("the administrator trusts the disk of", n.name)
-			gone.crash(false)
-			if n.crash(false); x.damaged[n.party] {
-				n.fs, n.mark = gone.copyDisk(true), mark{}
-			}
-			n.trustDisk = true
-			n.start()
+		gone := n.awaitedRetired()
+		if len(gone) == 0 {
+			continue
 		}
+		x.t.Log("the administrator trusts the disk of", n.name)
+		for _, m := range append(gone, n) {
+			m.crash(false)
+		}
+		if x.damaged[n.party] {
+			furthest := slices.MaxFunc(gone, func(a, b *node) int { return slices.Compare(a.lastStored(), b.lastStored()) })
+			n.fs, n.mark = furthest.copyDisk(true), mark{}
+		}
+		n.trustDisk = true
+		n.start()
 	}
 }
 
