@@ -105,3 +105,10 @@ func TestSiblingsMayVouchForACleanStop(t *testing.T) {
 	}
 	requireVerdicts(t, "farewell.pml", safe, []string{"KEEP_NOTE", "ANY_ROUND", "ONE_VOUCHES", "MARK_ALONE", "CLAIM_ALONE", "UNSAVED"})
 }
+
+func TestASeatMayMoveWhileLeadersChange(t *testing.T) {
+	if !long {
+		t.Skip("set AIRPACT_LONG=1")
+	}
+	requireVerdicts(t, "move.pml", []string{"LEADERS=2"}, []string{"ONE_WITNESS", "NO_WORD", "NO_LIMIT"})
+}
