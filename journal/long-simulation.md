@@ -15,7 +15,7 @@ schedule had a change of roster beside a seat's move.
 | Disks 258 | The only seat needed its mirror's snapshot, which was damaged and waited for a checkpoint to replace it | It is read through its parity meanwhile |
 | A leader with a tenth of a processor, about 9% of seeds | Probes fell into step with its 100 ms bursts, and measured 50.5 ms against a limit of 53 | A probe that misses a beat waits a random number more |
 
-The new rules for moves rest on argument and on the simulation. The spin models do not cover them.
+The new rules for moves rest on argument and on the simulation. The spin models did not cover them, [until `move.pml`](safety-corners.md).
 
 A wrong guess: seed 324 passed once the probes had changed, and looked like another case of 479. It had only been
 reshuffled. Any change to timing gives every seed a new history, so a cure counts only on the commit where the seed

@@ -51,5 +51,5 @@ On real processes, on a busy machine, `TestOutagesEndUnaided` took 0.4 to 3.2 s 
 ## Left open
 
 - Three seats that die together, and a seat's machine that stays down after a power cut, still wait. Under today's budget they must: `ANY_NODE` shows the loss.
-- The book drops a retired node only after the charter does. A power cut in between stops that provider until a node of that name is added. Dropping it first would strand a listed node if the retirement then failed, since the book's roster takes its version from the charter.
+- The book drops a retired node only after the charter does. A power cut in between stops that provider until a node of that name is added. Dropping it first would strand a listed node if the retirement then failed, since the book's roster takes its version from the charter. This was [closed later](safety-corners.md).
 - With one seat vacant and a second provider down, two seats that did not reboot meet every majority. The third could then return after a crash too. That is not modelled or built.

@@ -129,7 +129,7 @@ Somebody who wrote none of the code repeated the check. Each seed ran once, for 
 | 51671 | ae1d502 | 74, 78 | 41 | 0.56 | 1.06 | Passed |
 | 51661 | ae1d502 | 74, 78 | 43 | 1.30 | 0.47 | Passed |
 
-**Seed 51642 found a defect that is not fixed: a liar and a charter change together stop honest nodes.** No answer was wrong, but outcome 4 does not hold in this case. A twin cut two providers off from the other two, and one of them replaced its key there, which made charter 6 on a bare majority. The other history won. All six nodes of the two providers raised `undone` and began to rebuild, and then stopped with `history`. They were still stopped when the run ended, over two minutes later. A node saves `charter.json` once it has applied a change, certified or not, and `checkRoster` takes a log that lacks a saved charter for one whose disks went back. A fix must tell an undone charter from a lost one. The seed was not run again, and no repair by hand was tried.
+**Seed 51642 found a defect that is not fixed: a liar and a charter change together stop honest nodes.** No answer was wrong, but outcome 4 does not hold in this case. A twin cut two providers off from the other two, and one of them replaced its key there, which made charter 6 on a bare majority. The other history won. All six nodes of the two providers raised `undone` and began to rebuild, and then stopped with `history`. They were still stopped when the run ended, over two minutes later. A node saves `charter.json` once it has applied a change, certified or not, and `checkRoster` takes a log that lacks a saved charter for one whose disks went back. A fix must tell an undone charter from a lost one. The seed was not run again, and no repair by hand was tried. It was [fixed later](undone-charters.md).
 
 These 18 runs made 801 faults, and the checker judged 546,011 writes, 288,659 reads, 242,680 queries and 203,623 events. Each run also judged drones' positions, obstacles, shared queries, revoked credentials and late writes, and each had answers with only a majority and a spell of twins. So they bear on the middle column of the table of promises, with these gaps:
 

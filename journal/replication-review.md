@@ -184,6 +184,8 @@ Of 150 fresh schedules, and 75 with handovers, one stalled (50035, with handover
 
 Left open, and not reproduced: `charter.json` is saved a moment after a change of nodes is applied. A seat that is cut off from its old siblings, votes in that moment, loses power and is then restored to the copy with its note would be vouched for. So might a wiped seat that recovers on a peer's word that both siblings are retired, while both still run.
 
+[Later work](safety-corners.md) closed that stall, both races, the hole in earlier releases' disks, and the one below in a pool of three.
+
 ## A fourth pass: the rules that end stalls in a move
 
 The two rules that take one peer's word (03529da, 27ccd5a) hold, by argument alone. With no liar, the first seat to commit made the whole count. With one, neither feeds the count that certifies, and a false end of a move needs a bare majority that includes the liar, which is the known exception. e7d0a2a only changes whom a seat follows, and the opening is still checked.

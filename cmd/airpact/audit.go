@@ -92,7 +92,7 @@ func (p *printer) auditReport(r *audit.Report) {
 	if r.Snapshot > 0 {
 		rows[1][1] = fmt.Sprintf("the snapshot at entry %d", r.Snapshot)
 	}
-	rows = append(rows, []string{"Replayed", fmt.Sprintf("through entry %d, with %d signed batches", r.Last, r.Batches)})
+	rows = append(rows, []string{"Replayed", fmt.Sprintf("through entry %d of term %d, with %d signed batches", r.Last, r.LastTerm, r.Batches)})
 	if r.Lapsed > 0 {
 		rows = append(rows, []string{"Skipped", fmt.Sprintf("%d entries signed with a key that had just been replaced", r.Lapsed)})
 	}

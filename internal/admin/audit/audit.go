@@ -26,6 +26,8 @@ type Report struct {
 	// Snapshot is the entry that the replay began after, or zero, and Last the last that it passed.
 	Snapshot uint64 `json:"snapshot"`
 	Last     uint64 `json:"last"`
+	// LastTerm is the term of Last. Of two logs, the one with the later term goes further, and then the longer.
+	LastTerm uint64 `json:"last_term"`
 	// Certified is the last entry that the node had saved as certified. That is its own word, which nobody signs.
 	Certified uint64 `json:"certified"`
 	// Batches counts those with a valid signature. Lapsed counts those that every

@@ -37,7 +37,7 @@ func TestAnHonestLogPasses(t *testing.T) {
 	report := s.audit()
 	require.Equal(t, firstMicros, int(report.PoolTime.UnixMicro()))
 	require.Equal(t, &Report{
-		Pool: "test", Snapshot: s.snapshotAt, Last: s.carrier, Batches: 3, Checkpoints: 2, Cosigned: s.signed,
+		Pool: "test", Snapshot: s.snapshotAt, LastTerm: 1, Last: s.carrier, Batches: 3, Checkpoints: 2, Cosigned: s.signed,
 		Signers: []string{"b", "c"}, PoolTime: report.PoolTime, Reservations: 3,
 	}, report)
 

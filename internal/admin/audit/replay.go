@@ -75,6 +75,7 @@ func (r *replay) run(store *disk.Store) error {
 		return faultAt(0, "the node's saved state is damaged: %v", err)
 	}
 	r.committed = r.points[min(max(state.Commit, r.report.Snapshot), r.report.Last)-r.report.Snapshot]
+	r.report.LastTerm = r.points[len(r.points)-1].Term
 	r.report.Certified = min(state.Certified, r.report.Last)
 	if err := r.index.Verify(); err != nil {
 		return faultAt(r.report.Last, "%v", err)
