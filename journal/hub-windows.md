@@ -87,6 +87,22 @@ On a slower machine, with the earlier HTTP server, timetables alone gave 211, 24
 
 **Not built.** About 8 of a request's 13 searches find nothing, and the search at the granted delay repeats them. Trying that delay first would save an estimated 4 µs of 33.
 
+## A rush, once work is counted
+
+[Counting work](bounded-search.md#what-it-cost) took the timetables away, because a sweep's cost had to be the same at every node. The profile was then flat: over half was listing the earlier slots, at about 100 ns each, and no one line of that was a tenth.
+
+| Option | Outcome |
+|---|---|
+| Cache each stretch's gaps and exact cost at the node | On paper, a third less. The last stretch is three quarters of the work, and is where each grant lands |
+| Price a sweep by what its cells hold, so that any short cut is allowed | Not built: a hub's other pads would be charged to each |
+| **Put the memory in the state** (`solid.go`) | 136 and 154 µs a request before, and 51 after, side by side on a busy machine. 69 while the first try at the asked time was still made |
+
+The state keeps eight ranges of starts at which a given first volume is blocked. More plans cannot make one false, so only a departure nearby drops it. Only the ordered step reads or writes them, and it searches again whenever it might do either. Earlier that day the same benchmark gave 97 µs against 43 for d9a5d0e, so this is a little under that release's cost.
+
+The first version remembered only sweeps that reservations alone had cut. Its test showed that one restriction at the head of the queue turned it off, and a pad that reopens is the likeliest rush of all. Only a restriction that admits some flights does so now. The test fails if any one of these is removed: forgetting on a departure, the exceptions for admissions and for a flight's own plan, the priority, the snapshot's copy, and the second search.
+
+A gap that the pad's volume fits and no flight can use holds the range back, and the cost is then as it was.
+
 ## A rush of connections
 
 On the slower of two machines, a rush raised everyone's p99 to about 200 ms, and the generator ran 50 ms late. Six hundred requests at once open hundreds of connections. A test program showed that Linux holds up a new socket for 14 to 36 ms each time that it doubles a process's table of files, and Go makes that call without giving up its processor. Nodes and the generator now grow the table when they start (a9f8bb9).

@@ -96,3 +96,13 @@ What a healthy client did meet was a wait of 250 ms at each repeat of a refused 
 A plain client that moved one subscription twice in 10 s waited 250 ms, which was nearly all of the 290 ms that a change took between distant providers. In 12b6fd5 each put also stamped its own request, and one was held only if the same request had been answered and then replaced, as for flights. That gave up one case: a try that was abandoned and never repeated, whose close came 20 ms behind it, moved the subscription back over an acknowledged change. Flights have `If-Match` against that, and subscriptions have nothing else, so it was taken out again. A plain client that moves one subscription twice in 10 s still waits 250 ms, and one that states a basis does not. The Go client paid for two rounds of the pool when its basis was too old, and now learns that before the first.
 
 `airpact bench peak --scale 0.1 --round-trip 30ms` timed 120 changes by the Go client at a median of 45 ms and a p99 of 67, on a busy machine where queries had 41 and 66. So a change now costs what a query does, and a few milliseconds of the book.
+
+**No design can drop that hold and keep all that it protects.** A late try whose close comes 20 ms behind it, and an honest client that closes 20 ms after it sent a request which was answered in 3, show the node the same packets. The first needs the old area in force afterwards, and the second the new one. So the answer must wait for as long as a close is allowed to trail.
+
+| Not built | Why |
+|---|---|
+| Answer at once, and go back if the connection closes within 250 ms | It undoes an acknowledged change for every client that exits |
+| Keep both areas while in doubt | The doubt never ends, and streams would show what nobody asked for |
+| Wait for TCP to acknowledge a probe | A proxy's kernel acknowledges for a client that has gone |
+| Skip the hold on a connection that has carried an answer since the last change, unless a header names a proxy | It would serve keep-alive clients, but not protect them behind a pooling proxy that hides itself |
+| Give the basis in a cookie | It loses nothing, but helps only clients that keep cookies, which could as well send the header |
