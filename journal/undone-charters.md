@@ -22,12 +22,13 @@ These were weighed by argument, and only the last was built.
 
 - A node keeps the changes that it has applied until it sees a certified charter that has them. Only the certified version counts as proof that disks have gone back.
 - A change of charter does not move the index's cursor, so the tier comes from the log's own indexes.
+- A provider's update named the charter's version at its last one. If the winning side had changed the charter too, the first of two undone updates landed at another version, and the second no longer fitted. Revisions now count up by one.
 - With a node's key replaced on each side and the liar silent, neither side could check the other's votes. So peers that ask for missed changes also get the uncertified ones, whatever their versions.
 
-`TestChangesOfTheCharterOutliveTheForkThatUndidThem` replaces two providers' keys and two nodes' across a fork, and then kills the liar. It fails at 8dd50aa.
+`TestChangesOfTheCharterOutliveTheForkThatUndidThem` replaces four providers' keys and two nodes' across a fork, and then kills the liar. Its first form, with two fewer changes, failed at 8dd50aa.
 
 ## What remains
 
-A provider's update names the version of its last one. If the winning side changed the charter too, the first of a provider's undone updates lands at another version, and a second no longer fits. Counting revisions for each provider would cure that, at the price of another rule to keep for stored logs.
+A change no longer fits if the winning side made an amendment of the same number, or an update for the same provider. It is then dropped, and logged.
 
-The simulation has a stand-in for this part of a node, and its twins do not change the charter. The evidence is that test and fault runs.
+The simulation has a stand-in for this part of a node, and its twins do not change the charter. The evidence is that test, and fault runs, in which each side of a split now changes the charter.

@@ -21,12 +21,16 @@ func (c *cluster) member(provider string) (*pool.Member, error) {
 	return pool.OpenMember(filepath.Join(c.pool.Dir, provider))
 }
 
-// changeCharter amends a quota or replaces a provider's key. The change may or may not be made.
 func (c *cluster) changeCharter(ctx context.Context) {
+	c.changeCharterAt(ctx, oneOf(c.random, c.providers...))
+}
+
+// changeCharterAt has a provider amend a quota or replace its key. The change may or may not be made.
+func (c *cluster) changeCharterAt(ctx context.Context, provider string) {
 	ctx, cancel := context.WithTimeout(ctx, amendPatience)
 	defer cancel()
 	signers, amend := shuffled(c.random, c.providers)[:len(c.providers)/2+1], c.random.IntN(2) == 0
-	m, err := c.member(signers[0])
+	m, err := c.member(provider)
 	if err != nil {
 		c.must(err)
 		return

@@ -23,7 +23,7 @@ type twin struct {
 const twinName = "the twin"
 
 // runTwins copies a seat with its marks, and shows the copy to half of the rivals. Half the time
-// those are also cut off from the others, so that each side is a bare majority.
+// those are also cut off from the others, so that each side is a bare majority, and changes the charter.
 func (c *cluster) runTwins(ctx context.Context) {
 	if len(c.providers) < 4 { // No answer of a smaller pool is safe from a liar.
 		return
@@ -64,6 +64,10 @@ func (c *cluster) runTwins(ctx context.Context) {
 		c.applyRules()
 	})
 	pause(ctx, 3*time.Second)
+	if split { // One of these two changes will be undone.
+		c.changeCharterAt(ctx, rivals[0])
+		c.changeCharterAt(ctx, without(c.providers, slices.Concat(rivals, []string{c.liar})...)[0])
+	}
 }
 
 // condition gives a link's condition while the twin runs. The other faults treat it as they do its original.

@@ -30,6 +30,7 @@ func TestChangesOfTheCharterOutliveTheForkThatUndidThem(t *testing.T) {
 		awaitAssurance(t, client.Majority, first, second)
 		airpact(t, "charter", "rotate-key", "--dir", filepath.Dir(first.Dir))
 		airpact(t, "charter", "rotate-key", "--dir", filepath.Dir(second.Dir), second.Name)
+		airpact(t, "charter", "rotate-key", "--dir", filepath.Dir(second.Dir))
 		require.NoError(t, first.Restart())
 		awaitAssurance(t, client.Majority, first, second)
 	}
@@ -37,9 +38,9 @@ func TestChangesOfTheCharterOutliveTheForkThatUndidThem(t *testing.T) {
 	heal()
 
 	for _, n := range honest {
-		eventually(t, n.Name+" has saved all four changes", func() error {
+		eventually(t, n.Name+" has saved all six changes", func() error {
 			charters, err := node.ReadCharters(n.Dir)
-			if err == nil && charters.Present.Version != charters.First.Version+4 {
+			if err == nil && charters.Present.Version != charters.First.Version+6 {
 				return errors.New("it has not")
 			}
 			return err

@@ -94,6 +94,9 @@ type Update struct {
 	Revision uint64            `json:"revision"`
 	Key      ed25519.PublicKey `json:"key"`
 	Nodes    []Node            `json:"nodes"`
+	// Counts makes the next Revision one more than this, so that the updates after it still
+	// apply if it is undone and logged again. Earlier releases took the charter's Version.
+	Counts bool `json:"counts,omitempty"`
 	// FoundBook gives up the provider's book, and has its nodes found an empty one.
 	FoundBook bool `json:"found_book,omitempty"`
 	// Signature is by the key in force, not the new one.
@@ -102,7 +105,7 @@ type Update struct {
 
 // ProposeUpdate returns an unsigned update to member p, for the caller to edit.
 func (c *Charter) ProposeUpdate(p *Provider) *Update {
-	return &Update{Pool: c.Pool, Provider: p.ID, Revision: p.Revision, Key: p.Key, Nodes: slices.Clone(p.Nodes)}
+	return &Update{Pool: c.Pool, Provider: p.ID, Revision: p.Revision, Key: p.Key, Nodes: slices.Clone(p.Nodes), Counts: true}
 }
 
 func (u *Update) message() []byte {
@@ -130,6 +133,9 @@ func (c *Charter) Updated(u *Update) (*Charter, error) {
 	next.Providers = slices.Clone(c.Providers)
 	p := next.Provider(u.Provider)
 	p.Key, p.Nodes, p.Revision = u.Key, u.Nodes, next.Version
+	if u.Counts {
+		p.Revision = u.Revision + 1
+	}
 	if u.FoundBook {
 		p.Book = &Book{Generation: old.BookGeneration() + 1, Founders: p.Staying()}
 	}

@@ -77,7 +77,7 @@ type Provider struct {
 	Quotas *Quotas `json:"quotas,omitempty"`
 	// Nodes lists its nodes. The first one starts with the provider's seat.
 	Nodes []Node `json:"nodes"`
-	// Revision is the charter's Version when Key or Nodes last changed.
+	// Revision rises whenever Key or Nodes change. It is never above the charter's Version.
 	Revision uint64 `json:"revision,omitempty"`
 	// Book is set once it has founded its book again.
 	Book *Book `json:"book,omitempty"`

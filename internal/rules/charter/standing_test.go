@@ -18,17 +18,17 @@ func moved(t *testing.T, c *Charter, provider int, addr string) *Charter {
 
 func TestAnUndoneChangeIsKeptUntilACertifiedCharterHasIt(t *testing.T) {
 	first, s := three(t), &Standing{}
-	loser, winner := moved(t, first, 0, "loser:1"), moved(t, first, 1, "winner:1")
+	loser, winner := moved(t, moved(t, first, 0, "loser:2"), 0, "loser:1"), moved(t, first, 1, "winner:1")
 	require.True(t, s.Follow(loser, false))
 	require.False(t, s.Follow(loser, false))
 	s.Follow(winner, true)
 	require.Equal(t, winner.Version, s.Certified)
 
 	next, lost := s.Over(winner)
-	require.Len(t, lost, 1)
+	require.Len(t, lost, 2)
 	require.Equal(t, []string{"loser:1", "winner:1"}, []string{next.Providers[0].Nodes[0].PeerAddr, next.Providers[1].Nodes[0].PeerAddr})
 	s.Follow(next, false)
-	require.Len(t, s.Uncertified, 1)
+	require.Len(t, s.Uncertified, 2)
 	s.Follow(next, true)
 	require.Equal(t, &Standing{Certified: next.Version}, s)
 }
