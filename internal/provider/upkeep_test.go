@@ -4,12 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/providertest"
@@ -179,11 +179,7 @@ func TestListing(t *testing.T) {
 // TestAcknowledgedDetailsSurviveAnySchedule delays, drops and reorders the
 // commands of both logs, the sweep's too, while a few plans are tried again and again.
 func TestAcknowledgedDetailsSurviveAnySchedule(t *testing.T) {
-	seeds := uint64(4)
-	if os.Getenv("AIRPACT_LONG") != "" {
-		seeds = 300
-	}
-	for seed := range seeds {
+	for seed := range effort.Pick[uint64](1, 4, 300) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inPool(t, options{Nodes: 3}, func(w world) { runSchedule(w, rand.New(rand.NewPCG(seed, 1))) })
 		})

@@ -257,6 +257,7 @@ func TestAPoolReturnsFromLosingPowerAndADisk(t *testing.T) {
 }
 
 func TestAnEmptyDiskCatchesUpFromASnapshot(t *testing.T) {
+	t.Parallel()
 	g := newGroup(t, 3, 1)
 	a, b := g.members["a0"], g.members["b0"]
 	a.write([]byte("first"))

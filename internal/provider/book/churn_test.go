@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/book/booktest"
 )
@@ -17,7 +18,7 @@ import (
 func TestChurnKeepsRecordsRightAndDiskBounded(t *testing.T) {
 	const slots, valueBytes, writesPerRound = 10_000, 1500, 40_000
 	rounds := 4
-	if os.Getenv("AIRPACT_LONG") != "" {
+	if effort.Long() {
 		rounds = 60
 	}
 	dir := t.TempDir()

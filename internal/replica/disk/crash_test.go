@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"syscall"
 	"testing"
@@ -14,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/base/effort"
 )
 
 const testDir = "node/data/index"
@@ -227,11 +228,7 @@ func (c *schedule) step() *schedule {
 }
 
 func TestCrashOrFullDiskAtAnyPoint(t *testing.T) {
-	seeds := uint64(60)
-	if os.Getenv("AIRPACT_LONG") != "" {
-		seeds = 5000
-	}
-	for seed := range seeds {
+	for seed := range effort.Pick[uint64](10, 60, 5000) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))

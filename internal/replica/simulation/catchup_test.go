@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/replica/wire"
 )
 
@@ -61,6 +62,7 @@ func TestASiblingThatReachesOnlyALiarDoesNotHoldTheOthersUp(t *testing.T) {
 
 // Each turn brings two fifths, and the senders save several newer snapshots meanwhile.
 func TestATransferGoesOnWhereItStopped(t *testing.T) {
+	effort.NeedsFull(t)
 	w, empty, rivals := newReturn(t)
 	var turns []string
 	for _, n := range rivals {

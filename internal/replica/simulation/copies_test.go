@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/replica/disk"
 	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/replica/wire"
@@ -22,6 +23,7 @@ func newPoolOfOne(t *testing.T, nodes int) *world {
 }
 
 func TestASmallPoolLosesNothingWithAnyOneDisk(t *testing.T) {
+	effort.NeedsFull(t)
 	t.Parallel()
 	for _, s := range []shape{{parties: 1, nodes: 3}, {parties: 1, nodes: 2}, {parties: 2, nodes: 3}, {parties: 2, nodes: 1, trusted: true}} {
 		for i := range s.parties * s.nodes {

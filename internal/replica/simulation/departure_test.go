@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/replica/wire"
@@ -73,6 +74,7 @@ func TestASeatIsNotRetiredWhileTheOutgoingSeatsNeedIt(t *testing.T) {
 
 // A seat dies after a mirror's retirement is counted, and that mirror claims it.
 func TestAMirrorIsRetiredAtEveryMomentOfTakingASeat(t *testing.T) {
+	effort.NeedsFull(t)
 	t.Parallel()
 	for moment := time.Duration(0); moment < 200*time.Millisecond; moment += 20 * time.Millisecond {
 		t.Run(moment.String(), func(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/replica/core"
 )
 
@@ -112,6 +113,7 @@ func TestADepartureWithABatchUnderWayRaisesNoAlarm(t *testing.T) {
 }
 
 func TestSlowDisksSlowABareMajorityAndLeaveItALeader(t *testing.T) {
+	effort.NeedsFull(t)
 	t.Parallel()
 	for _, sync := range []time.Duration{700 * time.Millisecond, 2 * time.Second} {
 		for slow := 1; slow <= 3; slow += 2 {

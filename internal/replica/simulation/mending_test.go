@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/replica/disk"
 	"github.com/airpact/airpact/internal/replica/host"
 	"github.com/airpact/airpact/internal/replica/ledger"
@@ -49,6 +50,7 @@ func newRepair(t *testing.T) (p *plot, victim *node, head disk.Head) {
 }
 
 func TestALiarCannotSpoilARepair(t *testing.T) {
+	effort.NeedsFull(t)
 	t.Parallel()
 	for name, lie := range map[string]func(p *plot){
 		"altered entries": func(p *plot) {
@@ -100,6 +102,7 @@ func TestASeatMendedByASnapshotPastItsLogTakesANewID(t *testing.T) {
 // A liar keeps a snapshot that a bare majority signed on a branch that lost, and serves it
 // to a damaged seat whose log has the entries that were certified in its place.
 func TestARepairDoesNotTradeCertifiedEntriesForALostBranch(t *testing.T) {
+	effort.NeedsFull(t)
 	w := newWorld(t, 1, shape{parties: 5, nodes: 1, roundTrip: 30 * time.Millisecond})
 	w.begin()
 	w.compacting()
@@ -143,6 +146,7 @@ func TestARepairDoesNotTradeCertifiedEntriesForALostBranch(t *testing.T) {
 // Peers that pass a barrier on a branch that later loses still vouch truly for all that is
 // certified, so a seat may drop the end of its log on their word.
 func TestASeatMayDropItsEndOnTheWordOfEitherSideOfAFork(t *testing.T) {
+	effort.NeedsFull(t)
 	t.Parallel()
 	for side := range 2 {
 		t.Run(string(rune('0'+side)), func(t *testing.T) {

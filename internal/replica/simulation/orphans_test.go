@@ -6,10 +6,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/base/effort"
 )
 
 // Until the seat has moved, its mirrors follow rivals, and take two rivals' word for each tier.
 func TestMirrorsThatLoseTheirSeatStillCertify(t *testing.T) {
+	effort.NeedsFull(t)
 	t.Parallel()
 	for seed := range uint64(2) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

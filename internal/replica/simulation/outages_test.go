@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/replica/wire"
@@ -115,6 +116,7 @@ func TestSiblingsDoNotVouchForAnOlderDisk(t *testing.T) {
 
 // If it did, its siblings would later vouch for a copy of the disk that lacks its promises.
 func TestASeatThatSaidFarewellMeetsASiblingBeforeItVotes(t *testing.T) {
+	effort.NeedsFull(t)
 	t.Parallel()
 	for _, disk := range []string{"proved", "wiped"} {
 		t.Run(disk, func(t *testing.T) {
@@ -187,6 +189,7 @@ func TestAPowerCutDoesNotWaitForOneProvidersDeadMirrors(t *testing.T) {
 
 // Only c0 is left with the last answers. Its seat is a first one, or one that it has just got back.
 func TestTwoHarmedDisksWaitForTheThirdHolder(t *testing.T) {
+	effort.NeedsFull(t)
 	t.Parallel()
 	for _, vacated := range []bool{false, true} {
 		t.Run(fmt.Sprint("vacated before ", vacated), func(t *testing.T) {

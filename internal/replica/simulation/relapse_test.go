@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/replica/wire"
 )
 
@@ -39,6 +40,7 @@ func TestTheOnlySeatIsRestoredToEntriesThatWereLost(t *testing.T) {
 // A fourth seat is being added, so the opening needs both other seats, and the library only one.
 // They took turns to grant a pre-vote and to refuse the vote, for ever.
 func TestACandidateWaitsForThePreVotesThatItsOpeningNeeds(t *testing.T) {
+	effort.NeedsFull(t)
 	t.Parallel()
 	runSchedule(t, 632, false, (*nemesis).stopGently, (*nemesis).slowDown)
 }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/base/effort"
 )
 
 // nemesis causes faults. It may crash, pause or cut off any number of nodes, but
@@ -240,10 +242,7 @@ func seeds(t *testing.T) (first, count uint64, replay bool) {
 	if seed := number("AIRPACT_SEED", 0); seed != 0 {
 		return seed, 1, true
 	}
-	if count = 24; os.Getenv("AIRPACT_LONG") != "" {
-		count = 3000
-	}
-	return number("AIRPACT_FIRST_SEED", 1), number("AIRPACT_SEEDS", count), false
+	return number("AIRPACT_FIRST_SEED", 1), number("AIRPACT_SEEDS", effort.Pick[uint64](4, 24, 3000)), false
 }
 
 func TestSchedules(t *testing.T) {

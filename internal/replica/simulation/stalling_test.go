@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/host"
 	"github.com/airpact/airpact/internal/replica/ledger"
@@ -268,6 +269,7 @@ func TestAFounderCannotElectItselfAtANodeThatIsBehind(t *testing.T) {
 
 // A snapshot cannot be checked until its end.
 func TestALiarCannotHoldANodeWithASnapshotThatNeverEnds(t *testing.T) {
+	effort.NeedsFull(t)
 	p := newPlot(t, 1, false)
 	p.compacting()
 	victim := p.followers()[slices.IndexFunc(p.followers(), func(n *node) bool { return n != p.liar })]
@@ -284,6 +286,7 @@ func TestALiarCannotHoldANodeWithASnapshotThatNeverEnds(t *testing.T) {
 }
 
 func TestASnapshotThatIsSlowFromEveryPeerStillArrives(t *testing.T) {
+	effort.NeedsFull(t)
 	w := newPool(t, 1, shape{parties: 3, nodes: 1, roundTrip: 30 * time.Millisecond})
 	w.compacting()
 	n := w.followers()[0]

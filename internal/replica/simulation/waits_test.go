@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/wire"
 	"github.com/stretchr/testify/require"
@@ -132,6 +133,7 @@ func (w *world) requireLeadMovesOnce(from string) {
 }
 
 func TestWaitsRecoverFromALeaderWithSlowLinks(t *testing.T) {
+	effort.NeedsFull(t)
 	busyPool(t, func(_ *testing.T, w *world) {
 		slow := w.leader().party
 		w.inParty(slow, func(n *node) { n.slowBy = 130 * ms })
@@ -209,6 +211,7 @@ func TestTheLeadDoesNotFlapWhenEveryLeaderIsSlow(t *testing.T) {
 }
 
 func TestWaitsWhileEveryNodeIsRestartedInTurn(t *testing.T) {
+	effort.NeedsFull(t)
 	busyPool(t, func(t *testing.T, w *world) {
 		since := w.now
 		for _, n := range w.all {

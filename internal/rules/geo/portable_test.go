@@ -14,6 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/cpu"
+
+	"github.com/airpact/airpact/internal/base/effort"
 )
 
 // recordedBits is the hash of what writeVerdicts writes. Every build on every
@@ -70,6 +72,7 @@ func goCommand(t *testing.T, environment string, args ...string) string {
 }
 
 func TestBuildsForOldAndNewProcessorsAgree(t *testing.T) {
+	effort.NeedsFull(t)
 	if runtime.GOARCH != "amd64" || !cpu.X86.HasFMA || !cpu.X86.HasAVX2 {
 		t.Skip("this processor cannot run a GOAMD64=v3 build")
 	}
@@ -80,6 +83,7 @@ func TestBuildsForOldAndNewProcessorsAgree(t *testing.T) {
 }
 
 func TestNothingFusesOnArm64(t *testing.T) {
+	effort.NeedsFull(t)
 	t.Parallel()
 	assembly := goCommand(t, "GOARCH=arm64", "build", "-gcflags=-S", ".")
 	require.Contains(t, assembly, "FMULD")

@@ -4,19 +4,20 @@ import (
 	"math"
 	"math/big"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"testing"
 
 	"github.com/golang/geo/s2"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/airpact/airpact/internal/base/effort"
 )
 
 // forAll runs a property on 100 seeds, rounds times each. rapid reports the seed.
 func forAll(t *testing.T, rounds int, property func(*rapid.T, *rand.Rand)) {
 	t.Parallel()
-	if os.Getenv("AIRPACT_LONG") != "" {
+	if effort.Long() {
 		rounds *= 50
 	}
 	rapid.Check(t, func(t *rapid.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
@@ -181,6 +182,7 @@ func costlyCommit(r *rand.Rand, id int) *Commit {
 // Replicas prepare at different moments, start from different snapshots and have
 // differently shaped indexes. They must agree on what is Costly, and on every budget.
 func TestReplicasAgreeOnCostlyShapes(t *testing.T) {
+	effort.NeedsFull(t)
 	outcomes := map[Outcome]int{}
 	for seed := range uint64(12) {
 		first, second, r := newPool(t), newPool(t), rand.New(rand.NewPCG(seed, 15))

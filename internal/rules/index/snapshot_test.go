@@ -15,6 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"golang.org/x/sys/cpu"
+
+	"github.com/airpact/airpact/internal/base/effort"
 )
 
 func busyPool(t require.TestingT) pool {
@@ -109,6 +111,7 @@ func TestReplay(t *testing.T) {
 }
 
 func TestBuildsAgree(t *testing.T) {
+	effort.NeedsFull(t)
 	if runtime.GOARCH != "amd64" || !cpu.X86.HasFMA || !cpu.X86.HasAVX2 {
 		t.Skip("this processor cannot run a GOAMD64=v3 build")
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
@@ -142,9 +142,7 @@ func TestDefaultSlicesClearAHub(t *testing.T) {
 
 // TestCompareSlicings prints the table in journal/route-slices.md.
 func TestCompareSlicings(t *testing.T) {
-	if os.Getenv("AIRPACT_LONG") == "" {
-		t.Skip("set AIRPACT_LONG=1")
-	}
+	effort.NeedsLong(t)
 	uniform := func(seconds float64) slicing { return slicing{fineS: seconds, coarseS: seconds} }
 	target := hub{ringM: 300, hours: 1}
 	changed := func(change func(*Request)) hub { return hub{ringM: 300, hours: 1, change: change} }

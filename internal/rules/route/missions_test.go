@@ -7,13 +7,13 @@ import (
 	"math"
 	"math/cmplx"
 	"math/rand/v2"
-	"os"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/route"
 )
@@ -98,7 +98,7 @@ func saved(t *testing.T, mission []command, a *aircraft, asPlan bool) string {
 
 func TestVolumesContainWhatEachAutopilotFlies(t *testing.T) {
 	missions, points := 400, 0
-	if os.Getenv("AIRPACT_LONG") != "" {
+	if effort.Long() {
 		missions = 20_000
 	}
 	depart := time.Date(2027, 3, 1, 17, 0, 0, 0, time.UTC)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
@@ -54,7 +55,7 @@ func TestSearchesDuringChangesFindEachPlanThatStaysOnce(t *testing.T) {
 				})
 			}
 			var passing []Handle
-			for step := range 6000 {
+			for step := range effort.Pick(1200, 6000, 6000) {
 				if k := s.IntN(len(passing) + 1); k < len(passing) && (step/600%2 == 1 || s.IntN(4) == 0) {
 					x.Remove(passing[k])
 					passing[k], passing = passing[len(passing)-1], passing[:len(passing)-1]

@@ -4,13 +4,13 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
@@ -167,7 +167,7 @@ func checkSearchEach(t *rapid.T, x *Index[*geo.Plan], p *geo.Plan) {
 func TestSearchMatchesBruteForce(t *testing.T) {
 	origins := []geo.LngLat{{}, {Lat: 90}, {Lng: 30, Lat: -89.9}, {Lng: 180, Lat: 60}, {Lng: -93.2, Lat: 44.9}, {Lng: 45, Lat: -73}}
 	changes := 1500
-	if os.Getenv("AIRPACT_LONG") != "" {
+	if effort.Long() {
 		changes *= 10
 	}
 	rapid.Check(t, func(t *rapid.T) {

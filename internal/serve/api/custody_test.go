@@ -12,6 +12,7 @@ import (
 )
 
 func TestALongCustodyIsPagedAndStreamedWholeUntilItsCredentialIsRevoked(t *testing.T) {
+	t.Parallel()
 	n, ctx := serveOne(t), t.Context()
 	var want []string
 	for number := range 16 {

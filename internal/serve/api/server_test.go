@@ -155,6 +155,7 @@ func TestASlowBodyAndAQueueTogetherAreAnsweredInTime(t *testing.T) {
 }
 
 func TestEveryRouteNeedsACredentialButTheListedOnes(t *testing.T) {
+	t.Parallel()
 	n := serveOne(t)
 	open := []string{"/v1/", "GET /v1/status", "GET /v1/openapi.yaml", "GET /healthz", "GET /readyz", "GET /metrics", "POST /v1/rotations"}
 	for pattern := range n.server.routes() {

@@ -203,6 +203,7 @@ func TestARequestedOVNCannotComeBack(t *testing.T) {
 }
 
 func TestARequestedOVNCannotComeBackAfterADeletion(t *testing.T) {
+	t.Parallel()
 	for edition := uint8(charter.StandardEdition); edition <= charter.LatestEdition; edition++ {
 		r := newRig(t, func(c *charter.Charter) { c.Edition = edition })
 		one, two := twoRivals(r)

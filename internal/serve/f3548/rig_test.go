@@ -27,6 +27,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"github.com/airpact/airpact/internal/base/admission"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/charter"
@@ -193,7 +194,13 @@ func (n *testNode) Available() error {
 	return nil
 }
 
-func (n *testNode) Barrier(context.Context) error { n.catchUp(); return n.Available() }
+// Barrier and Dial end the request's turn, as real waits do. A node with two processors
+// gives an operator one turn, which the requests of unapplied and dialing need.
+func (n *testNode) Barrier(ctx context.Context) error {
+	admission.Of(ctx).Rest()
+	n.catchUp()
+	return n.Available()
+}
 
 func (n *testNode) catchUp() {
 	if writes := n.unapplied; writes != nil {
@@ -210,7 +217,8 @@ func (n *testNode) Listen(_ func(string, string, []byte), _ func(string), onStre
 	n.onStream = onStream
 }
 
-func (n *testNode) Dial(_ context.Context, to string) (net.Conn, error) {
+func (n *testNode) Dial(ctx context.Context, to string) (net.Conn, error) {
+	admission.Of(ctx).Rest()
 	if n.rig.nodes[to].Available() != nil {
 		return nil, errors.New("unreachable")
 	}

@@ -2,7 +2,6 @@ package traffic
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/rig/sim/meter"
 	"github.com/airpact/airpact/internal/rules/index"
 	"github.com/airpact/airpact/internal/rules/route"
@@ -78,9 +78,7 @@ func TestAHubClearsEachOrderInOneCommit(t *testing.T) {
 // TestCompareLayouts prints the table in docs/hubs.md. A layout's capacity is the highest
 // rate, in steps of a tenth, at which three seeds refuse nothing and have median delays within 45 s.
 func TestCompareLayouts(t *testing.T) {
-	if os.Getenv("AIRPACT_LONG") == "" {
-		t.Skip("set AIRPACT_LONG=1")
-	}
+	effort.NeedsLong(t)
 	for name, change := range map[string]func(*Layout){
 		"as flown":           func(*Layout) {},
 		"one pad":            func(l *Layout) { l.Pads, l.Nearest, l.RadiusM = 1, 1, 0 },

@@ -1,0 +1,9 @@
+package space
+
+import (
+	"testing"
+
+	"github.com/airpact/airpact/internal/base/effort"
+)
+
+func TestMain(m *testing.M) { effort.RunDrawing(m) }

@@ -1,0 +1,9 @@
+package f3548
+
+import (
+	"testing"
+
+	"github.com/airpact/airpact/internal/base/effort"
+)
+
+func TestMain(m *testing.M) { effort.RunWaiting(m) }
