@@ -2,6 +2,7 @@
 package spin
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 )
@@ -10,11 +11,11 @@ import (
 // what it costs to wake a thread.
 const writerSpins, readerSpins = 2000, 30_000
 
-// RWMutex is a sync.RWMutex for one writer, whose waiters spin briefly before they sleep.
+// RWMutex is a sync.RWMutex for one writer, whose waiters spin briefly, and whose readers never sleep.
 //
-// A reader that sleeps in an RWMutex is handed the lock while still asleep, so
-// the writer's next change waits for that thread to wake. With thousands of
-// changes a second, the writer would spend most of its time so.
+// A reader that sleeps in an RWMutex is handed the lock while still asleep, so the
+// writer's next change waits until it has run. That takes milliseconds on a busy
+// machine, and the writer would spend most of its time so.
 type RWMutex struct {
 	rw sync.RWMutex
 	// wanted keeps new readers back while the writer spins. It is only a hint.
@@ -40,12 +41,14 @@ func (l *RWMutex) Unlock() {
 
 // RLock must not be called by one who holds it already.
 func (l *RWMutex) RLock() {
-	for range readerSpins {
-		if !l.wanted.Load() && l.rw.TryRLock() {
-			return
+	for {
+		for range readerSpins {
+			if !l.wanted.Load() && l.rw.TryRLock() {
+				return
+			}
 		}
+		runtime.Gosched() // The writer, or a reader that it waits for, has no processor.
 	}
-	l.rw.RLock()
 }
 
 // RUnlock ends an RLock.

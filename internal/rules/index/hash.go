@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 )
 
 // lattice is LtHash, a collision-resistant hash of a set that is updated one
@@ -54,17 +55,24 @@ type trailingSum struct {
 	// noted are the changes since the mixer was started, and mixing those that it was given.
 	noted, mixing [][2]*Entry
 	mixer         sync.WaitGroup
+	busy          atomic.Bool
 }
 
-// trailingChanges bounds the work that Hash may find undone to twice as many.
-const trailingChanges = 128
+// The mixer is given trailingChanges at a time. On a busy machine it may be slow to start,
+// so the step waits for it only at mostTrailing, which bounds the work that Hash may find undone.
+const trailingChanges, mostTrailing = 128, 2048
 
 // replace takes old out and puts e in. Either may be nil.
 func (t *trailingSum) replace(old, e *Entry) {
-	if t.noted = append(t.noted, [2]*Entry{old, e}); len(t.noted) == trailingChanges {
+	t.noted = append(t.noted, [2]*Entry{old, e})
+	if len(t.noted) >= mostTrailing || len(t.noted) >= trailingChanges && !t.busy.Load() {
 		t.mixer.Wait()
 		t.noted, t.mixing = t.mixing, t.noted
-		t.mixer.Go(func() { t.mixing = t.mix(t.mixing) })
+		t.busy.Store(true)
+		t.mixer.Go(func() {
+			t.mixing = t.mix(t.mixing)
+			t.busy.Store(false)
+		})
 	}
 }
 
