@@ -408,7 +408,7 @@ func (n *node) serve(listener net.Listener, secure *tls.Config) error {
 	routes := api.New(api.Config{
 		Terrain: terrain, Tracer: n.tracer, LastSync: n.syncs.Last,
 		Node: n.config.Name, Version: Version(), Provider: n.provider, Index: n.index, Feed: n.feed, Book: n.book, History: n.past,
-		IndexLog: n.indexLog, BookLog: bookLog, Load: toldLoad(load.Percent), Registry: metrics, Logger: n.log,
+		IndexLog: n.indexLog, BookLog: bookLog, Load: toldLoad(load.Percent), Collecting: collecting.Load, Registry: metrics, Logger: n.log,
 		Receipts: receipt.New(receipt.Config{
 			Node: n.config.Name, Key: n.key, Index: n.index, Barrier: n.indexLog.Barrier, Network: n.mesh.Network(mesh.Receipts),
 			IsCertified: n.indexLog.IsCertified, AwaitCertified: n.indexLog.AwaitCertified,

@@ -120,11 +120,16 @@ func (o *operator) costly() bool { return o.usual > costlyTurn }
 // and so do its short ones while they prove costly.
 func New(processors int) *Scheduler {
 	s := &Scheduler{operators: map[string]*operator{}, free: memoryBytes}
-	s.gates[shortTurns] = gate{free: 2 * max(1, processors-1), narrow: max(1, processors/4), own: overShare("processors")}
+	s.gates[shortTurns] = gate{free: 2 * max(1, processors-1), narrow: max(1, processors/4), collectors: processors / 4, own: overShare("processors")}
 	s.gates[longTurns] = gate{free: 2 * max(1, processors/4), own: overShare("processors, with costly requests")}
 	s.gates[logPlace] = gate{free: logPlaces * processors, own: overShare("writes in progress")}
 	return s
 }
+
+// SpareDuring has short turns leave a processor free during garbage collections too, when the runtime
+// takes a quarter of them. Turns would otherwise hand the rest on to each other, ahead of the logs' work.
+// Call it before any request enters.
+func (s *Scheduler) SpareDuring(collecting func() bool) { s.gates[shortTurns].collecting = collecting }
 
 // InProgress counts the requests of a class that have entered and not left.
 func (s *Scheduler) InProgress(class Class) int {

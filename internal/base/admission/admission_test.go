@@ -169,6 +169,38 @@ func TestAStallingMachineDoesNotMakeCheapTurnsCostly(t *testing.T) {
 	})
 }
 
+func TestTurnsLeaveProcessorsToACollection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for collecting, want := range map[bool]time.Duration{false: 500 * time.Microsecond, true: 700 * time.Microsecond} {
+			s, began := New(8), time.Now()
+			s.SpareDuring(func() bool { return collecting })
+			var requests tally
+			for range 35 {
+				requests.send(s, "one", Read, 100*time.Microsecond)
+			}
+			requests.all.Wait()
+			require.Equal(t, want, time.Since(began), "seven at once, or five")
+		}
+	})
+}
+
+func TestAStreamGoesBeforeItsOperatorsNewReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, began := New(2), time.Now()
+		var requests tally
+		for range 100 {
+			requests.send(s, "one", Read, 100*time.Microsecond)
+		}
+		synctest.Wait()
+		stream := enter(t, s, Caller{Name: "one"}, Read)
+		require.NoError(t, stream.Stream())
+		require.NoError(t, stream.Work())
+		require.Equal(t, 100*time.Microsecond, time.Since(began))
+		stream.Rest()
+		requests.all.Wait()
+	})
+}
+
 func TestAWaitEndsATurnAndNoneStartsPastTheDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := New(2)

@@ -35,6 +35,9 @@ type gate struct {
 	free int
 	// narrow, unless it is 0, is the most that an operator may hold while its turns prove costly.
 	narrow int
+	// collectors are the processors that the runtime takes while collecting, which may be nil, is true.
+	collectors int
+	collecting func() bool
 	// waiting lists the operators whose line here is not empty.
 	waiting []*operator
 	// level is the time used by the operator that was last served from a line. One that starts to
@@ -69,10 +72,18 @@ func (l *line) first() Class {
 
 func (l *line) empty() bool { return len(l.waiters[l.first()]) == 0 }
 
+// setAside is how many of the free slots nobody may take now.
+func (g *gate) setAside() int {
+	if g.collecting != nil && g.collecting() {
+		return 2 * g.collectors
+	}
+	return 0
+}
+
 // admits reports whether an operator may take a slot now.
 func (g *gate) admits(kind gateKind, o *operator) bool {
 	held := o.lines[kind].held
-	return held < g.free && (g.narrow == 0 || held < g.narrow || !o.costly())
+	return held < g.free-g.setAside() && (g.narrow == 0 || held < g.narrow || !o.costly())
 }
 
 // take gives an operator a slot, or returns the waiter that it has put in line.

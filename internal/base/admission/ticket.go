@@ -176,7 +176,7 @@ func (t *Ticket) work(begun bool) error {
 		t.kind = longTurns
 	}
 	class, timeLeft := t.class, leastTimeLeft
-	if begun {
+	if begun || t.stream { // A stream that waited behind every new read would fall ever further behind.
 		class = max(class, Write)
 	} else if t.costly || t.operator.costly() {
 		timeLeft = longTimeLeft

@@ -60,6 +60,8 @@ type Config struct {
 	Terrain *heights.Terrain
 	// Load says how busy the machine is, in percent. It may be nil.
 	Load func() int
+	// Collecting says whether garbage is being collected. It may be nil.
+	Collecting func() bool
 	// Registry is served at /metrics, with the process's and the API's own metrics added.
 	Registry *prometheus.Registry
 	Logger   *slog.Logger
@@ -133,6 +135,7 @@ func New(config Config) *Server {
 	s := &Server{
 		config: config, provider: config.Provider, mux: http.NewServeMux(), scheduler: admission.New(min(runtime.GOMAXPROCS(0), runtime.NumCPU())),
 	}
+	s.scheduler.SpareDuring(config.Collecting)
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.metrics, s.stories = s.newMetrics(), newStories()
 	for pattern, route := range s.routes() {
