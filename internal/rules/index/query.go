@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"github.com/airpact/airpact/internal/rules/geo"
@@ -61,7 +60,6 @@ func (x *Index) QueryInto(ctx context.Context, page *Page, area *geo.Plan, after
 		return d.err
 	}
 	found := slices.DeleteFunc(q.seen, func(f sighting) bool { return f.entry.Kind == claim || !idLess(after, f.entry.ID) })
-	found = q.presort(found)
 	slices.SortFunc(found, func(a, b sighting) int {
 		switch {
 		case a.prefix != b.prefix:
@@ -100,24 +98,6 @@ type sighting struct {
 	prefix uint64 // of the entry's ID
 	entry  *Entry
 	volume int
-}
-
-// presort puts sightings in order, unless two entries' ids begin with the same four bytes.
-// Sorting plain numbers is several times as quick, and a sort of what is in order costs little.
-func (q *searcher) presort(found []sighting) []sighting {
-	if len(found) > math.MaxUint16 {
-		return found
-	}
-	q.keys = q.keys[:0]
-	for i, f := range found {
-		q.keys = append(q.keys, f.prefix>>32<<32|uint64(f.volume)<<16|uint64(i))
-	}
-	slices.Sort(q.keys)
-	n := len(q.seen)
-	for _, key := range q.keys {
-		q.seen = append(q.seen, found[uint16(key)])
-	}
-	return q.seen[n:]
 }
 
 // within fills q.seen with the volumes that overlap an area at one moment, unless the area is too busy.

@@ -24,7 +24,6 @@ type searcher struct {
 	found     []candidate
 	obstacles []obstacle
 	seen      []sighting
-	keys      []uint64
 }
 
 var searchers = sync.Pool{New: func() any { return new(searcher) }}
