@@ -5,13 +5,16 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // Each is some tens of microseconds: several times the usual hold, and about
 // what it costs to wake a thread.
 const writerSpins, readerSpins = 2000, 30_000
 
-// RWMutex is a sync.RWMutex for one writer, whose waiters spin briefly, and whose readers never sleep.
+const readerNap = 200 * time.Microsecond
+
+// RWMutex is a sync.RWMutex for one writer, whose waiters spin briefly, and whose readers never sleep in it.
 //
 // A reader that sleeps in an RWMutex is handed the lock while still asleep, so the
 // writer's next change waits until it has run. That takes milliseconds on a busy
@@ -41,13 +44,18 @@ func (l *RWMutex) Unlock() {
 
 // RLock must not be called by one who holds it already.
 func (l *RWMutex) RLock() {
-	for {
+	for round := 0; ; round++ {
 		for range readerSpins {
 			if !l.wanted.Load() && l.rw.TryRLock() {
 				return
 			}
 		}
-		runtime.Gosched() // The writer, or a reader that it waits for, has no processor.
+		// The writer, or a reader that it waits for, has no processor: in Go's scheduler, or else in the kernel's.
+		if round == 0 {
+			runtime.Gosched()
+		} else {
+			time.Sleep(readerNap)
+		}
 	}
 }
 
