@@ -28,3 +28,4 @@ The core was one struct with 338 methods. A script moved them onto six types, an
 - A slow seat was known only by a mean that took over a second to rise. Its last three answers now count too, and 200 seeds pass with the test's first limit of one second.
 - Fault run 41115 stalled for 4.55 s. Its nodes' logs were not kept. The stall began 1.2 s after a twin's cut was healed, which is when the losing side stops for 5 s to let its readers leave before it rebuilds. Three later runs each waited 5.5 to 6.1 s at longest, two of them just after a twin. So that is the likely cause, and it is not proved.
 - Handovers, seed 173 at a55fbc8, **lost an entry** to the manual's own step. Two providers had been removed and still had seats, and the administrator copied the first one's log over two disks and trusted them. Only the other's went far enough. The manual now says which to copy, and `airpact audit` prints the term to tell by.
+- Twins, seed 255 at a55fbc8, stalled for good. Two seats had given up their disks for a term that had committed nothing, so they promised that term with no index, which no log covered. A log of that term now does, and the seed passes on that commit.

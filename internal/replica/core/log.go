@@ -46,11 +46,12 @@ func (l *log) has(p ledger.Point) bool {
 // covers reports whether this log, up to end, holds every certified entry that a log
 // ending in head may hold. An earlier term is covered by the opening of a later one. And
 // no certified entry conflicts with a committed one of its own term, such as sure.
+// A head with no index names only a term's opening, as does a seat that gave up its disk for that term.
 func (l *log) covers(end, sure, head ledger.Point) bool {
 	if head.Term != end.Term || head.Index > end.Index {
 		return head.Term < end.Term
 	}
-	return l.has(head) || (head.Index < sure.Index && head.Term == sure.Term)
+	return head.Index == 0 || l.has(head) || (head.Index < sure.Index && head.Term == sure.Term)
 }
 
 // lacking returns a run from its first entry that this log does not have.
