@@ -25,6 +25,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/base/effort"
 )
 
 // samples gives each series of a node its value, labelled as Prometheus would.
@@ -113,6 +114,7 @@ func (w watcher) require(cause func(), alerts ...string) {
 func wait() { time.Sleep(time.Second) }
 
 func TestAlertsOfLostProviders(t *testing.T) {
+	effort.NeedsFull(t)
 	p := newWatched(t, 5, 1)
 	require.NoError(t, p.Start(patient(t)))
 	w := watcher{t, p.Nodes[0]}
@@ -146,6 +148,7 @@ func TestAlertOfABareMajority(t *testing.T) {
 }
 
 func TestAlertOfABookThatLags(t *testing.T) {
+	effort.NeedsFull(t)
 	p := newWatched(t, 1, 3)
 	require.NoError(t, p.Start(patient(t)))
 	w := watcher{t, p.Nodes[0]}
@@ -161,6 +164,7 @@ func TestAlertOfABookThatLags(t *testing.T) {
 }
 
 func TestAlertsOfABadDisk(t *testing.T) {
+	effort.NeedsFull(t)
 	p := newWatched(t, 1, 1)
 	w := watcher{t, p.Nodes[0]}
 	set := settable(t, w.node, "--disk-fault-file")
@@ -205,6 +209,7 @@ func TestAlertsOfWrongClocks(t *testing.T) {
 }
 
 func TestAlertsOfGreedyClients(t *testing.T) {
+	effort.NeedsFull(t)
 	p := newWatched(t, 1, 1)
 	require.NoError(t, p.Start(patient(t)))
 	w := watcher{t, p.Nodes[0]}

@@ -11,10 +11,12 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/node"
 )
 
 func TestANodeCatchesUpAfterEveryOtherKeyHasChanged(t *testing.T) {
+	effort.NeedsFull(t)
 	for _, disk := range []string{"whole", "empty"} {
 		t.Run(disk, func(t *testing.T) {
 			t.Setenv("AIRPACT_SNAPSHOT_BYTES", "65536")
@@ -49,6 +51,8 @@ func TestANodeCatchesUpAfterEveryOtherKeyHasChanged(t *testing.T) {
 }
 
 func TestAnOldFolderFindsABookWhoseOtherNodesAreAllNew(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
 	p, sky := startKeeping(t, 3)
 	old := p.Node("skyledger-3")
 	for _, name := range []string{"skyledger-1", "skyledger-2"} {
@@ -70,6 +74,8 @@ func TestAnOldFolderFindsABookWhoseOtherNodesAreAllNew(t *testing.T) {
 }
 
 func TestABookOfTwoSaysHowToReplaceItsLostNode(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
 	p, sky := startKeeping(t, 2)
 	lost, survivor := p.Node("skyledger-2"), operator(t, memberOf(t, sky)).At(0)
 	lost.Kill()
@@ -85,6 +91,8 @@ func TestABookOfTwoSaysHowToReplaceItsLostNode(t *testing.T) {
 
 // No rival runs, so the node cannot learn of the key from the log.
 func TestANodeThatWasAwayHearsASiblingWhoseKeyHasChanged(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
 	p, sky := startKeeping(t, 3)
 	renewed, away := p.Node("skyledger-1"), p.Node("skyledger-2")
 	away.Kill()

@@ -3,7 +3,6 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -12,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/rig/check"
 	"github.com/airpact/airpact/internal/rig/sim"
 )
@@ -45,8 +45,10 @@ func TestBenchScenariosRunClean(t *testing.T) {
 		"f3548": "ordinary", "aloft": "flown: a rival's try at the drone's place",
 	} {
 		t.Run(scenario, func(t *testing.T) {
-			if os.Getenv("AIRPACT_LONG") == "" && (scenario == "failover" || scenario == "contested") {
-				t.Skip("set AIRPACT_LONG=1")
+			if scenario == "failover" || scenario == "contested" {
+				effort.NeedsLong(t)
+			} else if scenario != "hub" {
+				effort.NeedsFull(t)
 			}
 			t.Parallel()
 			result, err := bench(t, scenario, "--nodes", "1")
@@ -63,9 +65,10 @@ func TestBenchScenariosRunClean(t *testing.T) {
 
 // TestBenchNeighboursFailNobody runs the cases at a twentieth of their size. It judges answers, and not speed.
 func TestBenchNeighboursFailNobody(t *testing.T) {
+	effort.NeedsFull(t)
 	t.Parallel()
 	cases := []string{"region", "hazard"}
-	if os.Getenv("AIRPACT_LONG") != "" {
+	if effort.Long() {
 		cases = nil
 		for _, c := range sim.Cases() {
 			cases = append(cases, c.Name)
@@ -79,6 +82,7 @@ func TestBenchNeighboursFailNobody(t *testing.T) {
 }
 
 func TestBenchSplitsOverPartsAndLeavesThePoolEmpty(t *testing.T) {
+	effort.NeedsFull(t)
 	t.Parallel()
 	p := startPool(t, pool.Options{Nodes: 1})
 	port, err := pool.FreeRange(0, 3)

@@ -108,6 +108,7 @@ func contents(t *testing.T, dir string) map[string]string {
 }
 
 func TestCommandsAndRenewalsUnderAPrivateAuthority(t *testing.T) {
+	t.Parallel()
 	a := newAuthority(t)
 	p, dir := a.start(3)
 	c := operator(t, memberOf(t, dir))
@@ -178,6 +179,7 @@ func awaitLogLine(t *testing.T, n *pool.Node, words string) (line string) {
 }
 
 func TestANodeOnAnotherMachineWaitsForItsNewKey(t *testing.T) {
+	t.Parallel()
 	p := startPool(t, pool.Options{Nodes: 1, Regions: pool.Larkmoor()[:3]})
 	clients := operators(t, p.Describe())
 	load := startTraffic(t, clients)

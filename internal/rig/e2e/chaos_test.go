@@ -1,18 +1,19 @@
 package e2e
 
 import (
-	"os"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/rig/chaos"
 )
 
 func TestChaos(t *testing.T) {
+	effort.NeedsFull(t)
 	seeds, duration := uint64(1), 10*time.Second
-	if os.Getenv("AIRPACT_LONG") != "" {
+	if effort.Long() {
 		seeds, duration = 5, time.Minute
 	}
 	for seed := range seeds {
@@ -28,9 +29,7 @@ func TestChaos(t *testing.T) {
 
 // TestChaosScripts runs each scripted fault alone, with a seed on which v0.3.0 breaks a promise.
 func TestChaosScripts(t *testing.T) {
-	if os.Getenv("AIRPACT_LONG") == "" {
-		t.Skip("set AIRPACT_LONG=1")
-	}
+	effort.NeedsLong(t)
 	for fault, seed := range map[string]uint64{"mirrors": 2, "rot": 1, "clock-relay": 3} {
 		t.Run(fault, func(t *testing.T) {
 			result, err := chaos.Run(t.Context(), chaos.Config{

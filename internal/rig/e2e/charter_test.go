@@ -14,6 +14,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/node"
 )
 
@@ -56,6 +57,7 @@ func awaitStatus(t *testing.T, c *client.Client, what string, holds func(*client
 func votes(s *client.Status) bool { return s.Ready && s.Voter }
 
 func TestMajorityGovernsALivePool(t *testing.T) {
+	t.Parallel()
 	regions := pool.Larkmoor()
 	p := startPool(t, pool.Options{Nodes: 1, Regions: regions[:3]})
 	sky, corvid, halden := filepath.Join(p.Dir, "skyledger"), filepath.Join(p.Dir, "corvid"), filepath.Join(p.Dir, "halden")
@@ -105,6 +107,7 @@ func TestMajorityGovernsALivePool(t *testing.T) {
 }
 
 func TestProviderChangesItsKeysAndNodesAlone(t *testing.T) {
+	t.Parallel()
 	p := startPool(t, pool.Options{Nodes: 1, Regions: pool.Larkmoor()[:3]})
 	t.Cleanup(func() { forgetMarks(t, p.Dir) })
 	sky, corvid := filepath.Join(p.Dir, "skyledger"), filepath.Join(p.Dir, "corvid")
@@ -148,6 +151,8 @@ func TestProviderChangesItsKeysAndNodesAlone(t *testing.T) {
 }
 
 func TestProviderRecoversFromLostMachines(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
 	p := startPool(t, pool.Options{Regions: pool.Larkmoor()[:3]})
 	sky := filepath.Join(p.Dir, "skyledger")
 	request := plan(1)

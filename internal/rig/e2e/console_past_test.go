@@ -18,6 +18,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/node"
 	"github.com/airpact/airpact/internal/serve/console"
 )
@@ -43,6 +44,8 @@ func tileArchive(t *testing.T) []byte {
 }
 
 func TestConsoleShowsThePastOverStreetsFromAFile(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
 	b, all := newBrowser(t), pool.Larkmoor()
 	p := newPool(t, pool.Options{Nodes: 1, Regions: []pool.Region{all[0], all[1], all[3]}})
 	clocks, home := newTimeMachine(t, p), p.Nodes[0]

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/base/effort"
 )
 
 // hubFlight is ten legs away from one of a few hubs. Each number has an altitude of its own, so none is refused.
@@ -37,9 +37,7 @@ func hubFlight(seed uint64, number int) (plan client.FlightRequest) {
 
 // TestConsoleAt300000Volumes logs how long frames and pictures take while the map is worked hard.
 func TestConsoleAt300000Volumes(t *testing.T) {
-	if os.Getenv("AIRPACT_LONG") == "" {
-		t.Skip("set AIRPACT_LONG=1 to fill a pool with 300,000 volumes")
-	}
+	effort.NeedsLong(t)
 	b, p, seed := newBrowser(t), startPool(t, pool.Options{Nodes: 1}), rand.Uint64()
 	t.Log("seed", seed)
 	var filing errgroup.Group

@@ -16,6 +16,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/base/effort"
 )
 
 const (
@@ -34,6 +35,7 @@ func stack(layer int, note string) client.FlightRequest {
 }
 
 func TestConsole(t *testing.T) {
+	t.Parallel()
 	all := pool.Larkmoor()
 	regions := []pool.Region{all[0], all[1], all[3]} // Opposite corners, so the map's middle is Larkmoor's.
 	regions[1].Name = "<i>Corvid</i>"
@@ -52,6 +54,9 @@ func TestConsole(t *testing.T) {
 	t.Run("signing in", func(t *testing.T) { testConsoleSignIn(b.in(t), home) })
 	t.Run("the map", func(t *testing.T) { testConsoleMap(b.in(t), own.WithToken(members[0].Credentials.Provider), flights) })
 	t.Run("drawing a route", func(t *testing.T) { testConsoleDraw(b.in(t), own) })
+	if !effort.Full() {
+		return
+	}
 	t.Run("dropping a file", func(t *testing.T) { testConsoleDrop(b.in(t), own) })
 	emergency := own.WithToken(members[0].Credentials.Emergency)
 	t.Run("changing a flight", func(t *testing.T) { testConsoleChange(b.in(t), own, emergency) })

@@ -104,6 +104,7 @@ func killProvider(p *pool.Pool, id string) {
 }
 
 func TestTwoProvidersMayDieAndAThirdStopsThePool(t *testing.T) {
+	t.Parallel()
 	p := startPool(t, pool.Options{})
 	clients := operators(t, p.Describe())
 	all := slices.Sorted(maps.Keys(clients))
@@ -172,6 +173,7 @@ func requireNoMajority(t *testing.T, n *pool.Node) {
 }
 
 func TestPowerLossWaitsForEverySeatUnlessDisksAreTrusted(t *testing.T) {
+	t.Parallel()
 	p := startPool(t, pool.Options{Nodes: 1, Regions: pool.Larkmoor()[:3]})
 	clients := operators(t, p.Describe())
 	flight := file(t, clients["halden"], 1)

@@ -26,6 +26,7 @@ func nextOf(t *testing.T, stream *client.Stream, kind string) client.Event {
 }
 
 func TestTheReceivingProviderWatchesOverARivalsFlight(t *testing.T) {
+	t.Parallel()
 	p := startPool(t, pool.Options{Nodes: 3, Regions: pool.Larkmoor()[:3]})
 	clients, ctx := operators(t, p.Describe()), patient(t)
 	home, receiver := clients[homeID], clients[senderID]

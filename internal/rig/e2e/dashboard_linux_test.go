@@ -15,6 +15,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/base/effort"
 )
 
 // startPrometheus has a real Prometheus scrape a pool's nodes, and returns its address.
@@ -36,6 +37,7 @@ func startPrometheus(t *testing.T, p *pool.Pool, caFile string) string {
 }
 
 func TestEveryQueryOfTheDashboardReturnsData(t *testing.T) {
+	effort.NeedsFull(t)
 	needProgram(t, "prometheus")
 	t.Parallel()
 	a := newAuthority(t)

@@ -23,6 +23,7 @@ func requireAllBlock(t *testing.T, cleared map[string][]*client.Flight, rival *c
 }
 
 func TestAMajorityFreesTheSkyOfAProviderThatHasGone(t *testing.T) {
+	t.Parallel()
 	p := startPool(t, pool.Options{Nodes: 1, Regions: pool.Larkmoor()[:3]})
 	voters := []string{filepath.Join(p.Dir, "skyledger"), filepath.Join(p.Dir, "corvid")}
 	clients := operators(t, p.Describe())

@@ -18,6 +18,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/node"
 )
 
@@ -65,6 +66,7 @@ func requireKept(t *testing.T, p *pool.Pool, flights []*client.Flight) {
 }
 
 func TestABadBitInEveryLogOfEveryNodeLosesNothing(t *testing.T) {
+	effort.NeedsFull(t)
 	t.Parallel()
 	p := startPool(t, pool.Options{Regions: pool.Larkmoor()[:3]})
 	flights := fileParcels(t, operator(t, p.Describe().Providers[0]), 100)
@@ -131,6 +133,7 @@ func TestReadErrorsAtEveryStartLoseNothing(t *testing.T) {
 }
 
 func TestHungSeatsLeaveRoomToLoseAnother(t *testing.T) {
+	effort.NeedsFull(t)
 	t.Parallel()
 	p := newPool(t, pool.Options{Regions: pool.Larkmoor()[:3]})
 	providers := p.Describe().Providers

@@ -12,6 +12,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/node"
 )
 
@@ -27,6 +28,8 @@ func emptyData(t *testing.T, n *pool.Node) {
 }
 
 func TestFormerSeatsWithEmptyDisksFoundNoSecondPool(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
 	p := startPool(t, pool.Options{Nodes: 3, Regions: pool.Larkmoor()[:3]})
 	clients := operators(t, p.Describe())
 	isFirst := func(n *pool.Node) bool { return strings.HasSuffix(n.Name, "-1") }
@@ -64,6 +67,7 @@ func TestFormerSeatsWithEmptyDisksFoundNoSecondPool(t *testing.T) {
 }
 
 func TestEditedFoundersFoundNoPrivateBook(t *testing.T) {
+	t.Parallel()
 	p := startPool(t, pool.Options{Nodes: 3, Regions: pool.Larkmoor()[:1]})
 	n := p.Nodes[0]
 	c := nodeClient(t, n)

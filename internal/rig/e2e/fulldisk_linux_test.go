@@ -15,6 +15,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/base/effort"
 )
 
 // leaveRoom fails the writes of a node's process that go beyond so many bytes
@@ -37,6 +38,7 @@ func requireFull(t *testing.T, n *pool.Node) {
 }
 
 func TestPoolCarriesOnWhileTheLeadersDiskIsFull(t *testing.T) {
+	effort.NeedsFull(t)
 	t.Parallel()
 	p := startPool(t, pool.Options{Regions: pool.Larkmoor()[:3]})
 	load := startJudgedLoad(t, p)

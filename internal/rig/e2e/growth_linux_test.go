@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/node"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/book/booktest"
@@ -111,6 +112,7 @@ func BenchmarkRestart(b *testing.B) {
 }
 
 func TestABooksTablesAreMendedOrFetchedFromASibling(t *testing.T) {
+	effort.NeedsFull(t)
 	t.Setenv("AIRPACT_SNAPSHOT_BYTES", "262144")
 	const flights = 6000
 	p := startPool(t, pool.Options{Regions: pool.Larkmoor()[:1]})

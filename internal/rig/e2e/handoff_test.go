@@ -11,6 +11,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/rig/link"
 )
 
@@ -33,6 +34,8 @@ type handoffPool struct {
 }
 
 func TestHandoffsSurviveAKillAtEachStep(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
 	p := newPool(t, pool.Options{Nodes: 1, Regions: pool.Larkmoor()[:3], RoundTrip: 2 * handoffLinkDelay})
 	links := link.New()
 	t.Cleanup(links.Close)

@@ -58,6 +58,7 @@ func provedHistory(t *testing.T, p client.PoolProvider, at time.Time, area clien
 }
 
 func TestAfterAnIncidentAProviderShowsWhoHeldTheSky(t *testing.T) {
+	t.Parallel()
 	p := newPool(t, pool.Options{Nodes: 1, Regions: pool.Larkmoor()[:3]})
 	clocks := newTimeMachine(t, p)
 	require.NoError(t, p.Start(patient(t)))

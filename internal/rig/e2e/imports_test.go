@@ -51,6 +51,7 @@ func layerOf(t *testing.T, path string) int {
 }
 
 func TestImportsPointDown(t *testing.T) {
+	t.Parallel()
 	listing, err := exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, module+"...").Output()
 	require.NoError(t, err)
 	require.Contains(t, string(listing), module+"internal/node ")

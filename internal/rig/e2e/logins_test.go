@@ -112,6 +112,7 @@ func savedAs(t *testing.T, name, text string) string {
 }
 
 func TestLogins(t *testing.T) {
+	t.Parallel()
 	p, issuer := startPool(t, pool.Options{Nodes: 2, Regions: pool.Larkmoor()[:2]}), startLoginIssuer(t)
 	home, rival := p.Describe().Providers[0], p.Describe().Providers[1]
 	owner := operator(t, home).WithToken(home.Credentials.Provider)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/node"
 	"github.com/airpact/airpact/internal/rig/chaos"
 )
@@ -42,9 +43,7 @@ func underJudgedLoad(t *testing.T, providers []client.PoolProvider, duration tim
 }
 
 func startLongPool(t *testing.T) *pool.Pool {
-	if os.Getenv("AIRPACT_LONG") == "" {
-		t.Skip("set AIRPACT_LONG=1")
-	}
+	effort.NeedsLong(t)
 	return startPool(t, pool.Options{})
 }
 

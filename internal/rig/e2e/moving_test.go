@@ -9,11 +9,14 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/node"
 	"github.com/airpact/airpact/internal/rules/charter"
 )
 
 func TestANodeMovesAndThenItsProviderComesBackFromALostSite(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
 	p, sky := startKeeping(t, 3)
 	rivals, corvid, files := operators(t, p.Describe()), filepath.Join(p.Dir, "corvid"), t.TempDir()
 	delete(rivals, "skyledger")

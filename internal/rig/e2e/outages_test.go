@@ -13,6 +13,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/node"
 )
 
@@ -107,6 +108,8 @@ func rebootCleanly(t *testing.T, nodes ...*pool.Node) {
 }
 
 func TestOutagesEndUnaided(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
 	o := startOutages(t)
 	run := func(name string, outage func(t *testing.T)) {
 		require.True(t, t.Run(name, func(t *testing.T) {
@@ -153,6 +156,8 @@ func TestOutagesEndUnaided(t *testing.T) {
 }
 
 func TestTwoHarmedDisksWaitForTheThirdHolderOfAClearance(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
 	o := startOutages(t)
 	o.restore(t)
 	restored, wiped, absent := o.seat(t, 0), o.seat(t, 1), o.seat(t, 2)

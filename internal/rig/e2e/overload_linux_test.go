@@ -18,6 +18,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/base/effort"
 )
 
 // answered counts one kind of request by its status; 0 is no answer, and 200 any success.
@@ -129,9 +130,7 @@ func tenMinutes(number int) (request client.FlightRequest) {
 
 // No request is retried. The test needs the machine to itself.
 func TestAtThreeTimesItsCapacityAPoolShedsOnlyOrdinaryPlans(t *testing.T) {
-	if os.Getenv("AIRPACT_LONG") == "" {
-		t.Skip("set AIRPACT_LONG=1")
-	}
+	effort.NeedsLong(t)
 	if runtime.NumCPU() < 4 {
 		t.Skip("needs four cores: with fewer, the generator falls behind before the pool does")
 	}

@@ -154,6 +154,7 @@ func contentsOf(t *testing.T, dir string) (data []byte) {
 }
 
 func TestRivalsNeverSeeFlightDetails(t *testing.T) {
+	t.Parallel()
 	p := newPool(t, pool.Options{Nodes: 2, Regions: pool.Larkmoor()[:3]})
 	within, between := recordLinks(t, p)
 	require.NoError(t, p.Start(patient(t)))

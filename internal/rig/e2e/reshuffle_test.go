@@ -15,6 +15,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/node"
 )
 
@@ -129,11 +130,9 @@ func (r *reshuffle) mend() {
 }
 
 func TestNoOrderOfAddingAndRetiringNodesLosesTheBook(t *testing.T) {
-	seeds := uint64(1)
-	if os.Getenv("AIRPACT_LONG") != "" {
-		seeds = 24
-	}
-	for seed := range seeds {
+	effort.NeedsFull(t)
+	t.Parallel()
+	for seed := range effort.Pick[uint64](1, 1, 24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			p, sky := startKeeping(t, 1+int(seed%3))

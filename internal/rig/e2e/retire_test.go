@@ -12,6 +12,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/rules/charter"
 )
 
@@ -63,6 +64,8 @@ func relisting(t *testing.T, dir string, edit func([]charter.Node) []charter.Nod
 }
 
 func TestNoNodeRetiresTheOnlyCopyOfABook(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
 	for _, through := range []string{"itself", "a rival", "its successor"} {
 		t.Run(through, func(t *testing.T) {
 			p, sky := startKeeping(t, 1)
@@ -91,6 +94,7 @@ func TestNoNodeRetiresTheOnlyCopyOfABook(t *testing.T) {
 }
 
 func TestABookNodeIsNotRetiredWhileAnotherIsDown(t *testing.T) {
+	t.Parallel()
 	p, sky := startKeeping(t, 3)
 	first := operator(t, memberOf(t, sky)).At(0)
 	p.Node("skyledger-3").Kill()
@@ -105,6 +109,7 @@ func TestABookNodeIsNotRetiredWhileAnotherIsDown(t *testing.T) {
 }
 
 func TestOfTwoRetirementsAtOnceOneApplies(t *testing.T) {
+	t.Parallel()
 	p, sky := startKeeping(t, 2)
 	nodes, outcomes := p.NodesOf("skyledger"), make([]error, 2)
 	var calls []func() error
@@ -125,6 +130,7 @@ func TestOfTwoRetirementsAtOnceOneApplies(t *testing.T) {
 }
 
 func TestAChangeRetiresOneNodeAndAddsNone(t *testing.T) {
+	t.Parallel()
 	_, sky := startKeeping(t, 3)
 	swap := func(nodes []charter.Node) []charter.Node {
 		nodes[2].Name = "skyledger-4"

@@ -24,6 +24,7 @@ func requireLogged(t *testing.T, n *pool.Node, words string) {
 }
 
 func TestANodeOutlivesSlipsInItsSettingsAndALeakedCredential(t *testing.T) {
+	t.Parallel()
 	p := startPool(t, pool.Options{Regions: pool.Larkmoor()[:1]})
 	t.Cleanup(func() { forgetMarks(t, p.Dir) })
 	sky, third := filepath.Join(p.Dir, "skyledger"), p.Node("skyledger-3")
@@ -71,6 +72,7 @@ func TestANodeOutlivesSlipsInItsSettingsAndALeakedCredential(t *testing.T) {
 }
 
 func TestAProviderThatLostItsKeyGetsEveryFlightBack(t *testing.T) {
+	t.Parallel()
 	regions := pool.Larkmoor()
 	p := startPool(t, pool.Options{Nodes: 1, Regions: regions[:4]})
 	rivals := []string{filepath.Join(p.Dir, "corvid"), filepath.Join(p.Dir, "halden"), filepath.Join(p.Dir, "tessel")}
@@ -112,6 +114,7 @@ func TestAProviderThatLostItsKeyGetsEveryFlightBack(t *testing.T) {
 }
 
 func TestAProviderOverseesItsOperatorsFromTheCommandLine(t *testing.T) {
+	t.Parallel()
 	p := startPool(t, pool.Options{Nodes: 1, Regions: pool.Larkmoor()[:3]})
 	sky := p.Describe().Providers[0]
 	issued, err := operator(t, sky).WithToken(sky.Credentials.Provider).IssueCredential(patient(t), client.CredentialRequest{Operator: "acme"})
@@ -135,6 +138,7 @@ func TestAProviderOverseesItsOperatorsFromTheCommandLine(t *testing.T) {
 }
 
 func TestARestoreAfterTheLossOfTheBookSaysWhatItCannotName(t *testing.T) {
+	t.Parallel()
 	p := startPool(t, pool.Options{Regions: pool.Larkmoor()[:3]})
 	sky, backup := filepath.Join(p.Dir, "skyledger"), filepath.Join(t.TempDir(), "book.backup")
 	c := operator(t, memberOf(t, sky))

@@ -15,6 +15,7 @@ import (
 )
 
 func TestProvidersFoundAPoolFromPublicCards(t *testing.T) {
+	t.Parallel()
 	home, machines, public := t.TempDir(), t.TempDir(), t.TempDir()
 	t.Cleanup(func() { forgetMarks(t, machines) })
 	certificate, err := node.NewCertificate(home, "given", "127.0.0.1")
@@ -60,6 +61,7 @@ func TestProvidersFoundAPoolFromPublicCards(t *testing.T) {
 }
 
 func TestBackupBringsBackALostBook(t *testing.T) {
+	t.Parallel()
 	p := startPool(t, pool.Options{Nodes: 1, Regions: pool.Larkmoor()[:3]})
 	sky, corvid := filepath.Join(p.Dir, "skyledger"), filepath.Join(p.Dir, "corvid")
 	c, request := operator(t, memberOf(t, sky)), plan(1)

@@ -34,6 +34,7 @@ func (tr *traced) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func TestASlowOrRefusedRequestCanBeFoundByItsID(t *testing.T) {
+	t.Parallel()
 	var mu sync.Mutex
 	var exported bytes.Buffer
 	collector := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/node"
 )
 
@@ -74,6 +75,8 @@ func requireStops(t *testing.T, n *pool.Node) {
 }
 
 func TestTwoSurvivorsOfFiveFoundASuccessor(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
 	p := startPool(t, pool.Options{Nodes: 2})
 	clients, ctx := operators(t, p.Describe()), patient(t)
 	sky, corvid := filepath.Join(p.Dir, "skyledger"), filepath.Join(p.Dir, "corvid")
@@ -195,6 +198,8 @@ func TestTwoSurvivorsOfFiveFoundASuccessor(t *testing.T) {
 }
 
 func TestALoneSurvivorGoesOnButCannotStopTheOthers(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
 	p, sky := startKeeping(t, 3)
 	clients := operators(t, p.Describe())
 	amend(t, []string{sky, filepath.Join(p.Dir, "corvid")}, "--round-trip", "5ms") // The books began under the first charter's.
@@ -230,6 +235,7 @@ func TestALoneSurvivorGoesOnButCannotStopTheOthers(t *testing.T) {
 
 // A pool that has lost its majority cannot be upgraded first.
 func TestASuccessorIsFoundedFromTheDataOfEachRelease(t *testing.T) {
+	t.Parallel()
 	archives, err := filepath.Glob("testdata/pool-v*.zip")
 	require.NoError(t, err)
 	require.NotEmpty(t, archives)

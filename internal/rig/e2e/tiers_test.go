@@ -16,6 +16,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/node"
 	"github.com/airpact/airpact/internal/provider/receipt"
 	"github.com/airpact/airpact/internal/rig/link"
@@ -156,6 +157,7 @@ type side struct {
 }
 
 func TestOperatorIsToldWhatAForkUndid(t *testing.T) {
+	effort.NeedsFull(t)
 	t.Parallel()
 	f := forkable{newPool(t, pool.Options{Nodes: 1}), t, link.New()}
 	t.Cleanup(f.links.Close)

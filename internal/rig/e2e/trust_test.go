@@ -19,6 +19,7 @@ import (
 )
 
 func TestReceiptsAndAudit(t *testing.T) {
+	t.Parallel()
 	p := startPool(t, pool.Options{Nodes: 1, Regions: pool.Larkmoor()[:3]})
 	require.NoError(t, p.WriteFile())
 	home, rival := operator(t, p.Describe().Providers[0]), operator(t, p.Describe().Providers[1])

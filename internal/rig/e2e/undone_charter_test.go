@@ -9,12 +9,14 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/node"
 	"github.com/airpact/airpact/internal/rig/link"
 )
 
 // Keys are replaced on both sides of a fork, and the old ones destroyed. The liar then falls silent.
 func TestChangesOfTheCharterOutliveTheForkThatUndidThem(t *testing.T) {
+	effort.NeedsFull(t)
 	t.Parallel()
 	f := forkable{newPool(t, pool.Options{Nodes: 1}), t, link.New()}
 	t.Cleanup(f.links.Close)

@@ -33,6 +33,7 @@ func init() {
 
 // The kernel enforces these three settings without systemd, in the way that systemd asks it to.
 func TestNodesRunUnderTheRestrictionsOfTheShippedUnit(t *testing.T) {
+	t.Parallel()
 	if _, err := unix.PrctlRetInt(unix.PR_GET_MDWE, 0, 0, 0, 0); err != nil {
 		t.Skip("the kernel cannot deny writable code")
 	}

@@ -62,6 +62,7 @@ func forgetMarks(t *testing.T, dir string) {
 }
 
 func TestUpStopsItsNodesAndResumes(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	first, described := up(t, dir, "--port", "0", "--nodes", "2", "--regions", writeRegions(t, pool.Larkmoor()[:3]...))
 	info, err := os.Stat(filepath.Join(dir, pool.File))
@@ -102,6 +103,7 @@ func TestUpStopsItsNodesAndResumes(t *testing.T) {
 }
 
 func TestPoolOfOneProvider(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	_, described := up(t, dir, "--port", "0", "--nodes", "2", "--regions", writeRegions(t, pool.Larkmoor()[0]))
 	c := operator(t, described.Providers[0])
@@ -110,6 +112,7 @@ func TestPoolOfOneProvider(t *testing.T) {
 }
 
 func TestUpRefusesBadInputAndLeavesNoPool(t *testing.T) {
+	t.Parallel()
 	busy, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer busy.Close()

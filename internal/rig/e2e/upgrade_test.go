@@ -12,6 +12,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/base/effort"
 )
 
 // newOldPool has a release's program lay out a pool of three providers for itself to run.
@@ -30,6 +31,7 @@ func newOldPool(t *testing.T, program string, nodes int) *pool.Pool {
 
 // The steps are those of docs/upgrading.md.
 func TestRollingRestartUnderLoad(t *testing.T) {
+	effort.NeedsFull(t)
 	t.Parallel()
 	p := newPool(t, pool.Options{Nodes: 3, Regions: pool.Larkmoor()[:3]})
 	for _, n := range p.Nodes {
@@ -60,6 +62,7 @@ func lastRelease(t *testing.T) string {
 
 // The steps are those of docs/upgrading.md, but one provider goes too early.
 func TestUpgradeFromTheLastRelease(t *testing.T) {
+	t.Parallel()
 	p := newOldPool(t, lastRelease(t), 3)
 	require.NoError(t, p.Start(patient(t)))
 	early, other := p.Nodes[:3], nodeClient(t, p.Nodes[3])
@@ -88,6 +91,7 @@ func TestUpgradeFromTheLastRelease(t *testing.T) {
 
 // A fault run writes every kind of command, the standard's too, and its hashes are cosigned.
 func TestUpgradeReplaysTheLastReleasesFaultRun(t *testing.T) {
+	t.Parallel()
 	dir := filepath.Join(t.TempDir(), "pool")
 	output, err := exec.Command(lastRelease(t), "chaos", "--seed", "11", "--faults", "pause", "--duration", "15s", "--scale", "0.002", "--dir", dir).CombinedOutput()
 	require.NoError(t, err, "%s", output)
