@@ -184,6 +184,19 @@ func TestTurnsLeaveProcessorsToACollection(t *testing.T) {
 	})
 }
 
+func TestTurnsDuringACollectionProveNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, began := New(8), time.Now()
+		s.SpareDuring(func() bool { return true })
+		var requests tally
+		for range 20 {
+			requests.send(s, "one", Read, 10*time.Millisecond)
+		}
+		requests.all.Wait()
+		require.Equal(t, 40*time.Millisecond, time.Since(began), "five at once throughout")
+	})
+}
+
 func TestAStreamGoesBeforeItsOperatorsNewReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, began := New(2), time.Now()

@@ -239,7 +239,7 @@ func (t *Ticket) Rest() {
 	}
 	o, took := t.operator, time.Since(t.began)
 	o.used += took
-	if !t.costly {
+	if !t.costly && t.scheduler.gates[shortTurns].setAside() == 0 { // A collection lengthens every turn.
 		o.measure(took)
 	}
 	t.scheduler.release(t.kind, o)
