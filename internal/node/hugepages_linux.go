@@ -8,16 +8,24 @@ package node
 // that asks, and Go does not ask.
 
 import (
+	"sync"
 	"unsafe"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
+// collapsing is held by useHugePages, whose first call may outlast several collections.
+var collapsing sync.Mutex
+
 // useHugePages moves the first bytes of the heap onto huge pages, and passes over those that
 // are on them. Go fills the heap from its start, so the memory that this adds was about to be used.
 // A kernel that refuses leaves the pages as they were.
 func useHugePages(bytes uint64) {
+	if !collapsing.TryLock() {
+		return
+	}
+	defer collapsing.Unlock()
 	self, err := procfs.Self()
 	if err != nil {
 		return
