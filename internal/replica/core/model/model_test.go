@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-)
 
-var long = os.Getenv("AIRPACT_LONG") != ""
+	"github.com/airpact/airpact/internal/base/effort"
+)
 
 // search explores every state of the model under some definitions, and returns spin's report.
 func search(t *testing.T, file, definitions string) string {
@@ -34,7 +34,7 @@ func search(t *testing.T, file, definitions string) string {
 		return string(output)
 	}
 	optimize, tableBits := "-O0", "-w21"
-	if long {
+	if effort.Long() {
 		optimize, tableBits = "-O2", "-w24"
 	}
 	run("spin -D" + strings.ReplaceAll(definitions, " ", " -D") + " -a " + file)
@@ -44,7 +44,7 @@ func search(t *testing.T, file, definitions string) string {
 
 func TestTheRuleIsSafe(t *testing.T) {
 	sizes := []string{"TERMS=2 REBOOTS=1"}
-	if long {
+	if effort.Long() {
 		sizes = append(sizes, "TERMS=3 REBOOTS=1", "TERMS=2 REBOOTS=1 PER_TERM=2", "TERMS=2 REBOOTS=2 SHAKY=2")
 	}
 	for _, size := range sizes {
@@ -58,10 +58,11 @@ func TestTheRuleIsSafe(t *testing.T) {
 }
 
 func TestEachPartOfTheRuleIsNeeded(t *testing.T) {
+	effort.NeedsFull(t)
 	// With NO_READS the error is a lost entry or two leaders in a term. Without
 	// the floor, two terms are enough for a stale read, and a loss takes three.
 	broken := []string{"NO_RULE NO_READS TERMS=2", "NO_FENCE NO_READS TERMS=2", "NO_FLOOR TERMS=2", "NOT_ALL NO_READS TERMS=2", "ASK_EARLY NO_READS TERMS=2", "ANY_BALLOT NO_READS TERMS=2"}
-	if long {
+	if effort.Long() {
 		broken = append(broken, "NO_FLOOR NO_READS TERMS=3")
 	}
 	for _, rule := range broken {
@@ -91,24 +92,24 @@ func requireVerdicts(t *testing.T, file string, safe, broken []string) {
 }
 
 func TestARecoveryMayGoWithoutOneProvidersMirrors(t *testing.T) {
+	effort.NeedsFull(t)
 	safe := []string{"ENTRIES=3", "WITNESS COUNT_WITNESSES"}
-	if long {
+	if effort.Long() {
 		safe = append(safe, "ENTRIES=4")
 	}
 	requireVerdicts(t, "absent.pml", safe, []string{"OWN_MOVE", "BARE_VACANCY ENTRIES=3", "TWO_PROVIDERS ENTRIES=3", "ANY_NODE", "WITNESS"})
 }
 
 func TestSiblingsMayVouchForACleanStop(t *testing.T) {
+	effort.NeedsFull(t)
 	safe := []string{"STARTS=3"}
-	if long {
+	if effort.Long() {
 		safe = append(safe, "STARTS=5")
 	}
 	requireVerdicts(t, "farewell.pml", safe, []string{"KEEP_NOTE", "ANY_ROUND", "ONE_VOUCHES", "MARK_ALONE", "CLAIM_ALONE", "UNSAVED"})
 }
 
 func TestASeatMayMoveWhileLeadersChange(t *testing.T) {
-	if !long {
-		t.Skip("set AIRPACT_LONG=1")
-	}
+	effort.NeedsLong(t)
 	requireVerdicts(t, "move.pml", []string{"LEADERS=2"}, []string{"ONE_WITNESS", "NO_WORD", "NO_LIMIT"})
 }
