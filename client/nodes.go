@@ -21,6 +21,11 @@ const SeatHeader = "Airpact-Seat"
 // seatLoad and it has kept none waiting in silence for seatSilence. So few are held up if it freezes.
 const seatCalls, seatLoad, seatSilence = 256, 70, 100 * time.Millisecond
 
+// Every clearance waits for the seat, which also has the most work of its own. So it is not preferred to
+// a node that is at work and reports seatMargin less load, and then it counts as seatHandicap busier than it is.
+// A node that reports none has under untoldLoad.
+const seatMargin, seatHandicap, untoldLoad = 5, 15, 40
+
 type node struct {
 	url string
 	// shunnedUntil is in Unix nanoseconds.
@@ -47,29 +52,44 @@ func (n *node) learnLoad(header http.Header) {
 
 // strain weighs the calls in progress by the square of the machine's spare time. It is
 // at most zero with none, so that a node which was busy is still asked, and can say that it is no longer.
-func (n *node) strain(now time.Time) float64 {
+func (n *node) strain(now time.Time, preferUnder int32) float64 {
 	load, busy := n.load.Load(), n.busy.Load()
 	silent := busy > 0 && now.UnixNano()-n.silentSince.Load() > int64(seatSilence)
-	if n.seated.Load() && load < seatLoad && !silent {
+	switch {
+	case !n.seated.Load() || silent:
+	case load < preferUnder:
 		busy -= seatCalls
+	default:
+		load += seatHandicap
 	}
 	spare := float64(min(max(100-load, 10), 60))
 	return float64(busy) / (spare * spare)
 }
 
 // streamStrain spreads streams evenly, and keeps them from the seat, whose processors every clearance needs.
-func (n *node) streamStrain(time.Time) float64 {
+func (n *node) streamStrain(time.Time, int32) float64 {
 	if n.seated.Load() {
 		return math.Inf(1)
 	}
 	return float64(n.busy.Load() + n.streams.Load())
 }
 
+// preferUnder returns the load under which the seat is preferred.
+func (c *Client) preferUnder() int32 {
+	under := int32(seatLoad)
+	for _, n := range c.nodes {
+		if n.busy.Load() > 0 && !n.seated.Load() {
+			under = min(under, max(n.load.Load(), untoldLoad)+seatMargin)
+		}
+	}
+	return under
+}
+
 // pick takes the node under the least strain, so that one which has slowed down is
 // soon given no more. It passes over those that failed lately unless all did,
 // and takes equals in turn.
 func (c *Client) pick(now time.Time, forStream bool) *node {
-	strain := (*node).strain
+	strain, under := (*node).strain, c.preferUnder()
 	if forStream {
 		strain = (*node).streamStrain
 	}
@@ -78,7 +98,7 @@ func (c *Client) pick(now time.Time, forStream bool) *node {
 	best := c.nodes[first%count]
 	for i := uint64(1); i < count; i++ {
 		next := c.nodes[(first+i)%count]
-		if cmp.Or(cmp.Compare(shunned(next), shunned(best)), cmp.Compare(strain(next, now), strain(best, now))) < 0 {
+		if cmp.Or(cmp.Compare(shunned(next), shunned(best)), cmp.Compare(strain(next, now, under), strain(best, now, under))) < 0 {
 			best = next
 		}
 	}

@@ -27,6 +27,7 @@ type emptySky struct {
 	requests atomic.Int32
 	down     string
 	frozen   atomic.Bool
+	loads    map[string]string
 }
 
 func (s *emptySky) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -54,7 +55,7 @@ func (s *emptySky) RoundTrip(r *http.Request) (*http.Response, error) {
 		in.Position(&pen)
 		answer = append(compact.AppendText(answer, r.Host+r.Header.Get("Authorization")), 0, 0, 0, 0, 0)
 	}
-	header := http.Header{}
+	header := http.Header{client.LoadHeader: {s.loads[r.Host]}}
 	if r.Host == "seat" {
 		header.Set(client.SeatHeader, "1")
 	}
@@ -143,6 +144,26 @@ func TestTheSeatIsFilledFirst(t *testing.T) {
 			}
 			all.Wait()
 			require.Equal(t, want, atMirror.Load())
+		}
+	})
+}
+
+func TestASeatThatIsBusierThanAMirrorAtWorkIsSpared(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for mirrorsLoad, want := range map[string]int{"60": 528, "50": 160} {
+			c := (&emptySky{loads: map[string]string{"seat": "60", "mirror": mirrorsLoad}}).client(t, "mirror", "seat")
+			var atSeat atomic.Int32
+			var all sync.WaitGroup
+			for i := range 4000 { // About 800 are in progress, and the last 800 are counted.
+				all.Go(func() {
+					if node, _ := ask(t, c); node == "seat" && i >= 3200 {
+						atSeat.Add(1)
+					}
+				})
+				time.Sleep(roundTrip / 800)
+			}
+			all.Wait()
+			require.InDelta(t, want, atSeat.Load(), 30, "with a mirror at %s", mirrorsLoad)
 		}
 	})
 }
