@@ -20,6 +20,7 @@ package core
 //   - An answer counts only if it names a round of this start.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -48,11 +49,13 @@ type reads struct {
 	fresh    uint64  // the newest round that is proved and applied
 	provedAt time.Duration
 	freshAt  time.Duration
+	behindAt time.Duration // since when it has been too far behind to become available, or zero
 }
 
 type proof struct {
 	round uint64
 	point ledger.Point // its term is not used
+	at    time.Duration
 }
 
 // answers are one seat's answers to rounds.
@@ -179,9 +182,21 @@ func (rd *reads) advanceReads() {
 		// A mirror may be on a branch that its seat has left.
 		proved := rd.waiting[0]
 		if mine, inMemory := rd.log.point(proved.point.Index); !inMemory || rd.Notary.Trusted || mine.Chain == proved.point.Chain {
-			rd.fresh, rd.freshAt = proved.round, rd.now
+			rd.becomeFresh(proved)
 		}
 		rd.waiting = slices.Delete(rd.waiting, 0, 1)
+	}
+}
+
+// becomeFresh takes a proof whose entries are applied. A node that is catching up reaches its first
+// proofs long after they were made, and its callers would wait as long. So it stays unavailable,
+// and they go to its siblings, until it is level or has tried for longestCatchUp.
+func (rd *reads) becomeFresh(proved proof) {
+	const longestCatchUp = 5 * time.Second
+	rd.fresh = proved.round
+	rd.behindAt = cmp.Or(rd.behindAt, rd.now)
+	if rd.available() || rd.now-proved.at < 2*rd.timing.heartbeat || rd.now-rd.behindAt > longestCatchUp {
+		rd.freshAt, rd.behindAt = rd.now, 0
 	}
 }
 
@@ -246,7 +261,7 @@ func (rd *reads) prove(round uint64, point ledger.Point) {
 		rd.oweEveryone()
 	}
 	rd.proved, rd.provedAt = round, rd.now
-	rd.waiting = bounded(rd.waiting, proof{round: round, point: point})
+	rd.waiting = bounded(rd.waiting, proof{round: round, point: point, at: rd.now})
 	for _, p := range rd.peers.list {
 		d := &p.delegate
 		for len(d.open) > 0 && d.open[0].ours <= round {

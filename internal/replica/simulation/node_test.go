@@ -36,7 +36,8 @@ type node struct {
 	key         ed25519.PrivateKey
 	saved       *charter.Charter // the newest that it knows, kept apart from its disk
 	standing    charter.Standing
-	savesLate   bool // it has yet to save the charters that it applies
+	taskTakes   time.Duration // what each step of its machine takes, beyond the usual
+	savesLate   bool          // it has yet to save the charters that it applies
 	trustDisk   bool
 	quiet       bool  // it is given no writes
 	served      bool  // it has been ready
@@ -295,7 +296,7 @@ func (n *node) workSoon() {
 	if w.percent(w.lossPercent) {
 		delay = w.upTo(50 * time.Millisecond)
 	}
-	n.later(delay, func() {
+	n.later(delay+n.taskTakes, func() {
 		p.tasks[0]()
 		if p.tasks = p.tasks[1:]; len(p.tasks) > 0 {
 			n.workSoon()

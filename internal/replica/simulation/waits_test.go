@@ -210,6 +210,20 @@ func TestTheLeadDoesNotFlapWhenEveryLeaderIsSlow(t *testing.T) {
 	require.InDelta(t, 4, len(w.terms()), 1, "the first leader, and changes after rests of 0, 10, 20 and 40 s")
 }
 
+func TestARestartedNodeIsNotReadyWhileItsCallersWouldWaitForItsBacklog(t *testing.T) {
+	busyPool(t, func(t *testing.T, w *world) {
+		mirror := w.all[slices.IndexFunc(w.all, func(n *node) bool { return !n.status().Voter })]
+		mirror.crash(false)
+		mirror.quiet, mirror.taskTakes = true, 2*time.Second // Its log takes that long to replay.
+		mirror.start()
+		w.run(time.Second)
+		mirror.taskTakes = 3 * ms
+		require.True(t, w.runUntil(5*time.Second, func() bool { return mirror.core.Ready() }))
+		mirror.read()
+		require.True(t, w.runUntil(150*ms, func() bool { return len(mirror.barriers) == 0 }))
+	})
+}
+
 func TestWaitsWhileEveryNodeIsRestartedInTurn(t *testing.T) {
 	effort.NeedsFull(t)
 	busyPool(t, func(t *testing.T, w *world) {
