@@ -82,5 +82,8 @@ func meshMetrics(m *mesh.Mesh) *prometheus.Registry {
 			ConstLabels: prometheus.Labels{"reason": reason},
 		}, func() float64 { return float64(m.Drops()[reason]) }))
 	}
+	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "airpact_mesh_lossy_links", Help: "Links to peers that seem to lose packets, and so carry copies of small messages.",
+	}, func() float64 { return float64(m.LossyLinks()) }))
 	return registry
 }

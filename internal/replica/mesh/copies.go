@@ -97,6 +97,7 @@ func (l *link) onBeat(s *spares, b beat) {
 	case wanted && s.stop == nil:
 		var ctx context.Context
 		ctx, s.stop = context.WithCancel(l.ctx)
+		l.mesh.lossyLinks.Add(1)
 		l.mesh.config.Logger.Debug("a peer asks for copies", "peer", l.peer.Name)
 		if l.lacksBBR.Load() {
 			l.mesh.warnOfBBR.Do(func() {
@@ -107,10 +108,14 @@ func (l *link) onBeat(s *spares, b beat) {
 			l.mesh.tasks.Go(func() { l.keepSpare(ctx, &s.conns[i]) })
 		}
 	case !wanted && s.stop != nil:
+		l.mesh.lossyLinks.Add(-1)
 		s.stop()
 		s.stop = nil
 	}
 }
+
+// LossyLinks counts the peers that now ask for copies.
+func (m *Mesh) LossyLinks() int { return int(m.lossyLinks.Load()) }
 
 func (l *link) keepSpare(ctx context.Context, slot *atomic.Pointer[conn]) {
 	for ctx.Err() == nil {

@@ -37,6 +37,7 @@ func TestCopiesOvertakeLostPacketsAndEachMessageComesOnceInOrder(t *testing.T) {
 			more--
 		}
 	}
+	require.Equal(t, 1, a.LossyLinks())
 	a.Network(Index).Send("b-1", []byte("end"))
 	for want := range sent {
 		require.Equal(t, want, binary.BigEndian.Uint64(next(t, b.got)))

@@ -69,6 +69,7 @@ type Mesh struct {
 	drops       [dropReasonCount]atomic.Uint64
 	roundTrip   atomic.Int64
 	notices     chan Notice
+	lossyLinks  atomic.Int32
 	warnOfBBR   sync.Once
 
 	ctx   context.Context // ends at Close
