@@ -37,7 +37,7 @@ const (
 type heldStep struct {
 	old, entry, flag *index.Entry
 	at               int64
-	// sure is set once no undo is expected to reach it. Only then is it written.
+	// sure is set once it is certified. Only then is it written.
 	sure atomic.Bool
 }
 
@@ -164,11 +164,11 @@ func (s *Steps) matching(wanted func(*heldStep) bool) (found []*heldStep) {
 	return found
 }
 
-// sureSteps returns the held steps that are certified, or have waited for that as long as a tombstone does.
-func (p *Provider) sureSteps(now int64) []*heldStep {
+// sureSteps returns the held steps that are certified.
+func (p *Provider) sureSteps() []*heldStep {
 	history := p.History()
 	sure := slices.DeleteFunc(p.steps.matching(func(*heldStep) bool { return true }), func(h *heldStep) bool {
-		return !h.sure.Load() && !p.log.IsCertified(h.cursor()) && now <= h.at+tombstonePatience
+		return !h.sure.Load() && !p.log.IsCertified(h.cursor())
 	})
 	if history.ended() {
 		return nil
@@ -184,7 +184,7 @@ func (p *Provider) stepSaver(ctx context.Context) func() {
 	upToDate := false // The last turn wrote all that was sure.
 	return func() {
 		now, leads := p.index.Now(), p.book.IsLeader()
-		sure := p.sureSteps(now)
+		sure := p.sureSteps()
 		done, expired := make(map[*heldStep]bool, len(sure)), now-p.retentionUS()
 		var batch []*heldStep
 		var txn book.Txn

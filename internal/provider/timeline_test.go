@@ -85,7 +85,23 @@ func TestALongTimelineComesInPagesAndShowsItsGaps(t *testing.T) {
 	})
 }
 
-// A step that stays uncertified for a minute is written all the same, and the pool may undo it afterwards.
+func TestOnlyCertifiedStepsReachTheBook(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		w.file(a, operator, "f", w.request(inAlpha))
+		w.Weaken()
+		_, err := a.Activate(w.ctx(), operator, "f", "")
+		require.NoError(t, err)
+		w.wait(2 * time.Minute)
+		require.Equal(t, 1, w.records(a, "f1s"))
+		w.Undo()
+		w.wait(time.Second)
+		_, events := w.timeline(a)
+		require.Equal(t, []string{"filed"}, events)
+	})
+}
+
+// An administrator's repair of a fork can undo even a certified step.
 func TestATimelineLeavesOutStepsThatWereUndone(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		a := w.Node("alpha-1")
