@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"compress/gzip"
 	"crypto/sha256"
 	"crypto/tls"
 	"encoding/base64"
@@ -15,6 +16,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -147,6 +149,9 @@ func contentsOf(t *testing.T, dir string) (data []byte) {
 			return err
 		}
 		text, err := os.ReadFile(path)
+		if packed, isNot := gzip.NewReader(bytes.NewReader(text)); isNot == nil { // History's pages are.
+			text, err = io.ReadAll(packed)
+		}
 		data = append(append(data, path...), text...)
 		return err
 	}))
@@ -157,6 +162,7 @@ func TestRivalsNeverSeeFlightDetails(t *testing.T) {
 	t.Parallel()
 	p := newPool(t, pool.Options{Nodes: 2, Regions: pool.Larkmoor()[:3]})
 	within, between := recordLinks(t, p)
+	clocks := newTimeMachine(t, p)
 	require.NoError(t, p.Start(patient(t)))
 	ctx, providers := patient(t), p.Describe().Providers
 	home, corvid := providers[0], operator(t, providers[1])
@@ -207,6 +213,15 @@ func TestRivalsNeverSeeFlightDetails(t *testing.T) {
 	custody.Close()
 	for _, rival := range providers[1:] {
 		answers = append(answers, askEverything(t, rival, flight, area)...)
+	}
+	during, place := now.Add(time.Minute), client.Area{Circle: request.Volumes[1].Circle}
+	clocks.skip(3*time.Minute, during, place, home)
+	for _, rival := range providers[1:] {
+		past := provedHistory(t, rival, during, place)
+		require.True(t, slices.ContainsFunc(past.Holdings, func(h client.Holding) bool { return h.ID == flight.Reservation }))
+		answers = fmt.Appendf(answers, "%+v", *past)
+		timeline := client.Request{Method: http.MethodGet, Path: "/v1/reservations/" + flight.Reservation + "/timeline"}
+		require.Equal(t, http.StatusNotFound, client.StatusOf(operator(t, rival).WithToken(rival.Credentials.Provider).Do(ctx, timeline, nil)))
 	}
 	require.Contains(t, string(answers), flight.Reservation)
 	require.Empty(t, markersIn(answers), "in rivals' answers")
