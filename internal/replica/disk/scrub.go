@@ -6,6 +6,7 @@ package disk
 // snapshot, after which Condemn has the old files go.
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
@@ -70,8 +71,10 @@ func (s *Store) scrubSegment(seg *segment, endBytes uint32, pace func(int) error
 	}
 	defer file.Close()
 	uncache(file, int64(endBytes))
-	data := make([]byte, endBytes)
-	if err := checked.Fill(pacedReader{file, pace}, data); err != nil {
+	// A pass is slow, so it holds one record at a time.
+	in := bufio.NewReaderSize(pacedReader{io.LimitReader(file, int64(endBytes)), pace}, min(int(endBytes), scrubStepBytes))
+	data := make([]byte, segmentHeadBytes)
+	if err := checked.Fill(in, data); err != nil {
 		return err
 	}
 	if head, ok := decodeSegmentHead(data); !ok || *head != *seg {
@@ -79,11 +82,23 @@ func (s *Store) scrubSegment(seg *segment, endBytes uint32, pace func(int) error
 	}
 	var scratch []Entry
 	for offset := uint32(segmentHeadBytes); offset < endBytes; {
-		rec, ok := decodeRecord(data[offset:], offset, seg.salt, scratch)
+		data = data[:recordHeadBytes]
+		if err := checked.Fill(in, data); err != nil {
+			return err
+		}
+		sizeBytes := le.Uint32(data[8:])
+		if sizeBytes < recordHeadBytes || sizeBytes > endBytes-offset {
+			return ErrCorrupt
+		}
+		data = slices.Grow(data, int(sizeBytes)-len(data))[:sizeBytes]
+		if err := checked.Fill(in, data[recordHeadBytes:]); err != nil {
+			return err
+		}
+		rec, ok := decodeRecord(data, offset, seg.salt, scratch)
 		if !ok {
 			return ErrCorrupt
 		}
-		offset, scratch = offset+rec.sizeBytes, rec.entries
+		offset, scratch = offset+sizeBytes, rec.entries
 	}
 	return nil
 }
