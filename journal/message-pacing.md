@@ -51,3 +51,18 @@ The guess was that the rest of the pace held the rest of the gap. Four ways of w
 | etcd's puts, for comparison | 4.34, 3.43, 3.38, 3.32 | 10.24, 7.05, 6.84, 6.91 | 9.5, 9.8, 9.7, 9.7 |
 
 The host held the machine back in the first round, and somewhat in the last, so the middle two say most. In them, no option took more than 0.1 ms off the median or 0.2 ms off the p99, and having no pace at all gained nothing. So the guess was wrong, and the pace stays at 0.5 ms. The remaining 0.8 ms at p99 is elsewhere. The generator's own lateness, which is part of every wait, had a p99 of 1.6 ms beside Airpact and 0.7 ms beside etcd; how much of the gap that explains was not measured.
+
+## One beat for writes and reads
+
+At the peak a seat still took 1,100 appends a second, synced 950 times and sent 3,200 messages. Its read rounds ran on a timer of their own, so a query waited for three ticks: its own seat's, the answering seats', and the one that brought word of the entries that they had named. And at a 30 ms round trip a batch waited 1 ms on average, and 4.9 at p99, at its own node, because the gap between batches grew with those under way.
+
+Now a write waits in one place (5ae450c). A leader whose appends have lately carried several batches appends every 2 ms, and a lone writer still gets the old pace. A seat that has just synced ticks up to 1.5 ms early. So one message to each seat carries its acknowledgement, its question and its answer, and all answers name the same entry. A seat now takes 440 appends, syncs 440 times and sends 2,300 messages. The gap between a node's batches follows its waiting commands, and costs 0.05 ms at the peak.
+
+One run each, of 5 s, in a quiet spell of a shared machine:
+
+| | Cores | Ordinary p50; p99 | Query p50; p99 |
+|---|---|---|---|
+| Before | 10.2 | 3.1; 7.9 | 5.5; 9.6 |
+| After | 9.1 | 4.1; 6.6 | 4.9; 7.7 |
+
+With a 30 ms round trip the ordinary median was 48.9 before and 49.6 to 49.8 after, beside 48.7 for v0.3.0, on a busier machine. So the beat costs a write up to a millisecond, for a tenth of the processor time and quicker queries. [node-cpu.md](node-cpu.md#a-third-attempt) compares other paces.

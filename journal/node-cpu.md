@@ -87,3 +87,41 @@ In `contested` and `fanout-connections`, nodes and generator together use 24 to 
 ## The soak
 
 Over 30 minutes at the peak's writes, nodes grew from 370 to 515 MB. The first guess was a leak in the heap, but two heap profiles 115 s apart, at over three times the write rate, differed by 5 MB, while the memory outside Go's grew by about 45. The default build links cgo, and Pebble then allocates through the C library. Built without it, nodes stayed level; [performance.md](earlier-figures.md#memory-over-time) has the figures. The two soaks were also of different commits.
+
+## A third attempt
+
+[One beat](message-pacing.md#one-beat-for-writes-and-reads) for writes and reads saved about a core. For the rest, separate runs differed by more than any one change. So a build that was not kept switched all nodes between variants every half second, in a shuffled order, within one run. Each figure is the median of 11 to 15 such slots. Waits are inside the node, in milliseconds, and a median of slots hides rare stalls. The host held the machine back throughout, and syncs took 0.9 ms, so only the differences count.
+
+| Go client, no round trip | Seats' cores | Mirrors' | Write p50; p99 | Query p50; p99 |
+|---|---|---|---|---|
+| **As built** | 6.88 | 3.33 | 6.2; 12.1 | 4.9; 9.7 |
+| Appends every 0.5 ms | 7.64 | 3.42 | 6.4; 14.2 | 5.0; 11.4 |
+| Every 1.5 ms | 7.16 | 3.42 | 6.0; 12.9 | 4.7; 10.1 |
+| Every 3 ms, with a tick of 4.5 | 6.20 | 3.11 | 6.1; 12.0 | 6.0; 11.7 |
+| The book always appends every 2 ms | 6.97 | 3.18 | 6.7; 15.3 | 5.0; 10.8 |
+| What no one waits for goes after 40 ms, not 15 | 6.88 | 3.01 | 6.1; 13.5 | 4.9; 9.7 |
+| The client gathers queries for 2 ms | 6.64 | 3.49 | 6.2; 13.9 | 5.0; 10.4 |
+| Two threads a node | 6.09 | 3.19 | 7.1; 25.7 | 5.6; 21.9 |
+| Five | 7.46 | 3.39 | 5.8; 11.3 | 4.7; 8.7 |
+| One thread at mirrors | 6.74 | 2.72 | 5.7; 13.6 | 4.7; 9.1 |
+| Ordinary system calls on sockets | 6.90 | 3.45 | 6.3; 13.5 | 4.9; 9.7 |
+
+With a plain client, the seats took 6.48 cores and the mirrors 7.87. A mirror's tick of 5 ms saved 0.3 of them, for 0.8 ms more on a query.
+
+None of these was taken. A beat of 3 ms puts queries behind etcd's. A silence of 40 ms delays events, which mirrors deliver. A mirror with one thread would hold up the book's rounds while it saves a snapshot. Raw system calls stay: without them the pool used 0.14, 0.29 and 0.38 cores more in three such runs.
+
+**Tables for signatures were built (737779c) and removed.** A check took 22 µs against 67 in a loop. In a node the tables are not in the cache, and checks fell only from about 0.7 cores to 0.44. Separate runs could not see it.
+
+**Half of etcd's cores, 4.8, is missed by far.** A profile with the beat, kernel included, sampled 8.2:
+
+| | Cores |
+|---|---|
+| Messages and the protocol | 2.0 |
+| Serving requests, of which queries' searches are 0.5 | 1.6 |
+| Preparing and applying each write at every node, in the index and the book | 1.3 |
+| Sleeping and waking | 1.2 |
+| Signatures | 0.8 |
+| Collections, events and the rest | 0.7 |
+| Writing and syncing the logs | 0.6 |
+
+With no messages, wake-ups or syncs at all, 4.4 would remain. So no pacing can reach the target.
