@@ -18,7 +18,7 @@ import (
 var (
 	ErrNotHeld = errors.New("this provider has no such live reservation, and a receipt can be had only for one")
 	ErrBusy    = errors.New("this node is gathering too many receipts; try again shortly or use another node")
-	ErrTooFew  = errors.New("too few providers signed in time; try again")
+	ErrTooFew  = errors.New("too few providers signed in time; try again shortly, or once the providers that are down are back")
 )
 
 const (

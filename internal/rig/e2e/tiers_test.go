@@ -65,6 +65,10 @@ func TestThreeProvidersClearFlightsAndSaySo(t *testing.T) {
 	awaitAssurance(t, client.Certified, p.Nodes...)
 	old := file(t, c.WithCertified(), 1)
 	require.Equal(t, client.Certified, old.Assurance)
+	// Its receipt needs the other survivors to have seen it certified, which one rival's word cannot show them later.
+	for i, survivor := range p.Nodes[1:3] {
+		file(t, nodeClient(t, survivor).WithCertified(), 11+i)
+	}
 
 	p.Nodes[3].Kill()
 	p.Nodes[4].Kill()

@@ -25,10 +25,8 @@ func (s *Server) getReceipt(ctx context.Context, c *Call, id index.ID) error {
 	switch {
 	case errors.Is(err, receipt.ErrNotHeld):
 		return Fail(http.StatusNotFound, "not_found", "%v", err)
-	case errors.Is(err, receipt.ErrBusy):
+	case errors.Is(err, receipt.ErrBusy), errors.Is(err, receipt.ErrTooFew): // trueReason names a lost majority instead.
 		return Fail(http.StatusTooManyRequests, "overloaded", "%v", err)
-	case errors.Is(err, receipt.ErrTooFew):
-		return Fail(http.StatusServiceUnavailable, "no_majority", "%v", err)
 	case err != nil:
 		return err
 	}
