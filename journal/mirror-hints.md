@@ -53,7 +53,7 @@ Those two rows are with `-together 2000 -cpu 3`, which stands for a seat at scal
 
 ## A rush at one pad
 
-Apply took 49 µs a request in d9a5d0e and 233 once searches were metered. Seeing from their boxes alone that two circles are one pad, and passing over lanes whose boxes miss its middle, gave 139 in a later run. The rest is spread over listing and sorting the 300 earlier slots. Only remembering them would cure that, and since a sweep's cost is now part of the verdict, the memory would have to be replicated state. It was not built.
+Apply took 49 µs a request in d9a5d0e and 233 once searches were metered. Seeing from their boxes alone that two circles are one pad, and passing over lanes whose boxes miss its middle, gave 139 in a later run. The rest is spread over listing and sorting the 300 earlier slots. Only remembering them would cure that, and since a sweep's cost is now part of the verdict, the memory would have to be replicated state. That was [built later](hub-windows.md#a-rush-once-work-is-counted).
 
 ## A mirror that holds part of the sky
 
