@@ -50,6 +50,7 @@ func TestAProviderCatchesUpOnce(t *testing.T) {
 }
 
 func TestASiblingThatReachesOnlyALiarDoesNotHoldTheOthersUp(t *testing.T) {
+	effort.NeedsFull(t)
 	w, empty, rivals := newReturn(t)
 	liar := w.leader()
 	for _, n := range rivals {

@@ -93,6 +93,7 @@ func TestAMirrorIsRetiredAtEveryMomentOfTakingASeat(t *testing.T) {
 }
 
 func TestARivalThatTakesARetiredNodesNameDoesNotCountAsItsSeat(t *testing.T) {
+	effort.NeedsFull(t)
 	w := newPool(t, 1, shape{parties: 3, nodes: 2, roundTrip: time.Millisecond})
 	watcher, retired, liar := w.leader(), w.followers()[0], w.followers()[1]
 	member := memberOf(retired)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/wire"
 )
@@ -119,6 +120,7 @@ func TestARetirementThatASeatHasOnlyHeardOfDoesNotSpendItsNote(t *testing.T) {
 
 // The disk with the note may yet be put back, beside the charter that lists both siblings.
 func TestARetirementSpendsANoteOnlyOnceItIsSaved(t *testing.T) {
+	effort.NeedsFull(t)
 	t.Parallel()
 	for _, disk := range []string{"proved", "wiped"} {
 		t.Run(disk, func(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/replica/wire"
@@ -159,6 +160,7 @@ func TestAnAdministratorEndsAForkWhoseProofIsLost(t *testing.T) {
 
 // Each side saves snapshots of its own branch, so the loser must give up its whole disk.
 func TestOnlyMajorityAnswersAreUndoneAndTheirNodesAreTold(t *testing.T) {
+	effort.NeedsFull(t)
 	t.Parallel()
 	for _, lasts := range []time.Duration{3 * time.Second, 10 * time.Second} {
 		t.Run(lasts.String(), func(t *testing.T) {

@@ -37,6 +37,7 @@ func (w *world) requireNoService(d time.Duration) {
 }
 
 func TestFormerSeatsDoNotFoundASecondPool(t *testing.T) {
+	effort.NeedsFull(t)
 	t.Parallel()
 	for _, restored := range []bool{false, true} {
 		t.Run(fmt.Sprint("restored ", restored), func(t *testing.T) {

@@ -91,6 +91,7 @@ func TestSiblingsVouchForASeatThatRebootsCleanlyWhileTwoProvidersAreDown(t *test
 }
 
 func TestSiblingsDoNotVouchForAnOlderDisk(t *testing.T) {
+	effort.NeedsFull(t)
 	t.Parallel()
 	for _, copied := range []string{"before the stop", "during the stop before"} {
 		t.Run(copied, func(t *testing.T) {

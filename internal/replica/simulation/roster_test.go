@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/wire"
 	"github.com/airpact/airpact/internal/rules/charter"
@@ -185,6 +186,7 @@ func TestAStrandedSeatKeepsItsIDIfTheMoveWouldNeedIt(t *testing.T) {
 }
 
 func TestPowerLossAtEveryMomentOfASeatMove(t *testing.T) {
+	effort.NeedsFull(t)
 	t.Parallel()
 	for moment := time.Duration(0); moment < 150*time.Millisecond; moment += 10 * time.Millisecond {
 		t.Run(moment.String(), func(t *testing.T) {
@@ -231,6 +233,7 @@ func TestTrustDiskRestartsAMajorityThatCannotHearEverySeat(t *testing.T) {
 }
 
 func TestEntriesThatASnapshotReplacesAreNotFedAsCommitted(t *testing.T) {
+	effort.NeedsFull(t)
 	w := newPool(t, 1, shape{parties: 3, nodes: 2, roundTrip: time.Millisecond})
 	old := w.leader()
 	mirror := w.byName[old.party+"1"]
@@ -319,6 +322,7 @@ func TestASeatThatMissedABatchDoesNotBlameTheLeaderForIgnoringACopy(t *testing.T
 
 // The outgoing seats then lack both the removed seat and the id that was replaced.
 func TestAProviderIsRemovedAtEveryMomentOfASeatsReturn(t *testing.T) {
+	effort.NeedsFull(t)
 	t.Parallel()
 	for _, parties := range []int{3, 4} {
 		for moment := time.Duration(0); moment < 200*time.Millisecond; moment += 20 * time.Millisecond {

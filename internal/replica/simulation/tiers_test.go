@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/base/effort"
 )
 
 var five = shape{parties: 5, nodes: 2, roundTrip: 30 * time.Millisecond}
@@ -106,6 +108,7 @@ func TestAClearanceTakesThreeTripsAndAQueryTwo(t *testing.T) {
 }
 
 func TestABareMajorityKeepsItsDiskAndMemoryBounded(t *testing.T) {
+	effort.NeedsFull(t)
 	w := newWorld(t, 1, shape{parties: 5, nodes: 1, roundTrip: time.Millisecond})
 	w.startAll()
 	w.requireSeated(5 * time.Second)

@@ -101,6 +101,7 @@ func TestWaitsWhileAProviderIsDown(t *testing.T) {
 }
 
 func TestWaitsWhenOneLeaderFreezesAndThenAnother(t *testing.T) {
+	effort.NeedsFull(t)
 	busyPool(t, func(t *testing.T, w *world) {
 		var frozen []string
 		for _, limit := range []time.Duration{400 * ms, 750 * ms} {
@@ -142,6 +143,7 @@ func TestWaitsRecoverFromALeaderWithSlowLinks(t *testing.T) {
 }
 
 func TestWaitsRecoverFromALeaderWithATenthOfAProcessor(t *testing.T) {
+	effort.NeedsFull(t)
 	busyPool(t, func(_ *testing.T, w *world) {
 		leader := w.leader()
 		for at := time.Duration(0); at < 8*time.Second; at += 100 * ms {

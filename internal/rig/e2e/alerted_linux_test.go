@@ -138,6 +138,7 @@ func TestAlertsOfLostProviders(t *testing.T) {
 }
 
 func TestAlertOfABareMajority(t *testing.T) {
+	effort.NeedsFull(t)
 	p := newWatched(t, 5, 1)
 	require.NoError(t, p.Start(patient(t)))
 	w := watcher{t, p.Nodes[0]}
@@ -260,6 +261,7 @@ func TestAlertOfACertificateThatRunsOut(t *testing.T) {
 }
 
 func TestAlertsOfAStandardUSS(t *testing.T) {
+	effort.NeedsFull(t)
 	p := newWatched(t, 1, 1)
 	require.NoError(t, p.Start(patient(t)))
 	w := watcher{t, p.Nodes[0]}

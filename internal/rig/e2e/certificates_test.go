@@ -24,6 +24,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/node"
 )
 
@@ -179,6 +180,7 @@ func awaitLogLine(t *testing.T, n *pool.Node, words string) (line string) {
 }
 
 func TestANodeOnAnotherMachineWaitsForItsNewKey(t *testing.T) {
+	effort.NeedsFull(t)
 	t.Parallel()
 	p := startPool(t, pool.Options{Nodes: 1, Regions: pool.Larkmoor()[:3]})
 	clients := operators(t, p.Describe())

@@ -64,6 +64,7 @@ func TestPoolCarriesOnWhileTheLeadersDiskIsFull(t *testing.T) {
 }
 
 func TestOnlyNodeKeepsWhatItAcknowledgedWhenItsCacheRunsOutOfRoom(t *testing.T) {
+	effort.NeedsFull(t)
 	t.Parallel()
 	p := newPool(t, pool.Options{Nodes: 1, Regions: pool.Larkmoor()[:1]})
 	n := p.Nodes[0]

@@ -109,6 +109,7 @@ func TestABookNodeIsNotRetiredWhileAnotherIsDown(t *testing.T) {
 }
 
 func TestOfTwoRetirementsAtOnceOneApplies(t *testing.T) {
+	effort.NeedsFull(t)
 	t.Parallel()
 	p, sky := startKeeping(t, 2)
 	nodes, outcomes := p.NodesOf("skyledger"), make([]error, 2)

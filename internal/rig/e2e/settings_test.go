@@ -13,6 +13,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/node"
 )
 
@@ -138,6 +139,7 @@ func TestAProviderOverseesItsOperatorsFromTheCommandLine(t *testing.T) {
 }
 
 func TestARestoreAfterTheLossOfTheBookSaysWhatItCannotName(t *testing.T) {
+	effort.NeedsFull(t)
 	t.Parallel()
 	p := startPool(t, pool.Options{Regions: pool.Larkmoor()[:3]})
 	sky, backup := filepath.Join(p.Dir, "skyledger"), filepath.Join(t.TempDir(), "book.backup")

@@ -17,6 +17,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/base/effort"
 )
 
 const traceID = "4bf92f3577b34da6a3ce929d0e0e4736"
@@ -34,6 +35,7 @@ func (tr *traced) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func TestASlowOrRefusedRequestCanBeFoundByItsID(t *testing.T) {
+	effort.NeedsFull(t)
 	t.Parallel()
 	var mu sync.Mutex
 	var exported bytes.Buffer
