@@ -22,7 +22,7 @@ The steps of one uncontended query take 0.5 µs (`BenchmarkUncontended`). Run si
 
 **That only a wait asks for `Done`.** Deriving a context does too. The search for an earliest delay set itself a time limit, lost its turn, and ran outside any share (fixed in 721b30e). Work that never waits now derives its context from `admission.Computing`.
 
-**That a mean over the last 16 turns measures cost.** A dry run has one cheap turn to decode and one costly turn to search. A trace showed 90 decodes in a row making the operator look cheap, and then all 90 searches queueing as short turns, six at a time. The mean is now weighted by time, and it narrows the operator's share when a turn is given, not when it is asked for.
+**That a mean over the last 16 turns measures cost.** A dry run has one cheap turn to decode and one costly turn to search. A trace showed 90 decodes in a row making the operator look cheap, and then all 90 searches queueing as short turns, six at a time. The mean is now weighted by time, and it narrows the operator's share when a turn is given, not when it is asked for. That weighting took stalls for cost, and [gave way](scale-out.md#the-tail) to a plain mean of 256 turns.
 
 | 100 wide dry runs at once; load averages of 59 to 84 | Median write at the same provider; at its rivals | The sender's longest wait | Largest node |
 |---|---|---|---|

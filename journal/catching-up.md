@@ -46,7 +46,7 @@ Writing whole snapshots took 9% of a mirror at scale 15. A node saved one whenev
 
 With the least gap lowered to 4 MB, so that size decides as it does at a large scale, five nodes saved 35 snapshots in a minute of the peak before, and 10 after (seed 16). Encoding one takes 59 ms at the peak and 750 ms at ten times, on the busy machine. The share of a mirror at scale 15 was not measured again.
 
-At the peak the least gap of 64 MiB still decides, so nothing changes there. A restart 20 s into a run, before the first snapshot, took 5.4 s at a load of 80, against an aim of about 3. At larger scales a restart replays up to four times as much log as it did, and holds that in memory meanwhile.
+At the peak the least gap of 64 MiB still decides, so nothing changes there. A restart 20 s into a run, before the first snapshot, took 5.4 s at a load of 80, against an aim of about 3. At larger scales a restart replays up to four times as much log as it did, and holds that in memory meanwhile. So the factor [became two](scale-out.md#designs-by-their-gain).
 
 ## Repairs and the fourth vote
 

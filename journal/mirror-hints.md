@@ -1,5 +1,7 @@
 # What every node repeats for every write
 
+A second hint, for refusals, and later figures are in [scale-out.md](scale-out.md).
+
 ## Problem
 
 Doubling the nodes at scale 10 added 43% to the pool's CPU, because every node did about 130 µs for each write in the pool. In a profile of a mirror at scale 4, the index took about 57 of those: 17 to search, 11 for the rest of Prepare, 17 to apply and 12 to update the spatial index.

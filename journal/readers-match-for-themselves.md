@@ -1,5 +1,7 @@
 # Readers match for themselves
 
+The feed's own turns and grids were later replaced by admission's and the index's: see [scale-out.md](scale-out.md#events).
+
 ## The problem
 
 One dispatcher matched every change against every subscription that had a reader, under one lock. An operator with 2,000 metro-wide subscriptions on 100 streams took its provider's p99 to 3.4 s, and another operator's event took 18 s. With 50,000 subscriptions on one stream, that event had not come in 20 s. A second path already existed, in which a reader that had fallen behind matched for itself.
