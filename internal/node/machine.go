@@ -7,7 +7,10 @@ import (
 	"github.com/airpact/airpact/internal/rules/standard/registry"
 )
 
-var _ ledger.Hinter = (*registry.Machine)(nil)
+var (
+	_ ledger.Hinter  = (*registry.Machine)(nil)
+	_ ledger.Weigher = (*registry.Machine)(nil)
+)
 
 // NewIndexMachine returns the machine that a pool's shared log is applied to, in
 // its first state. provider is the one whose requests it answers, or "" for none.

@@ -34,7 +34,7 @@ func (p *Provider) decideRare(ctx context.Context, class replica.Class, rare fun
 			}, nil
 		},
 		Judge: func(v *index.Verdict) attempts.Ruling {
-			return attempts.Ruling{Again: again(v), Outcome: v.Outcome, Seq: v.Seq}
+			return attempts.Ruling{Again: again(v), Outcome: v.Outcome, Seq: v.Seq, Work: v.Work}
 		},
 	}.Decide(ctx, p.proposer)
 	switch {

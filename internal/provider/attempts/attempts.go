@@ -15,6 +15,7 @@ package attempts
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/airpact/airpact/internal/base/admission"
@@ -35,7 +36,7 @@ const (
 var (
 	ErrNeedsBasis = errors.New("nothing has changed; send the request again with the Airpact-Basis of this answer")
 	ErrTooLate    = errors.New("the request waited too long at this node; nothing was proposed, so try again")
-	ErrTooFast    = errors.New("this provider is writing as fast as the pool lets it; nothing was proposed, so try again shortly")
+	ErrTooFast    = errors.New("this provider is writing as fast as the pool lets it; nothing has changed, so try again shortly")
 	ErrClosed     = errors.New("the client closed its side of the connection, as one does that has given up; " +
 		"nothing was proposed, so send the request again and keep the connection open")
 )
@@ -58,6 +59,8 @@ type Proposer struct {
 	past past
 	pace pace
 	rare rareLine
+	// searches holds a *searching for each operator.
+	searches sync.Map
 }
 
 // Try is one command of a request.
@@ -74,9 +77,10 @@ type Try struct {
 type Ruling struct {
 	// Again is set if the result is not the request's answer.
 	Again bool
-	// Outcome and Seq are those of the index's verdict.
+	// Outcome, Seq and Work are those of the index's verdict.
 	Outcome index.Outcome
 	Seq     uint64
+	Work    time.Duration
 }
 
 // Write is a request whose commands give results of type *R.
@@ -91,23 +95,33 @@ type Write[R any] struct {
 
 // Decide proposes commands until one's result is the answer. It proposes nothing once the
 // client has stopped waiting, since the client may by then have had another answer elsewhere.
-// It reports whether anything was proposed, since the caller's own errors may depend on that.
+//
+// It reports whether anything was proposed, since the caller must then not say that nothing was.
+// There is one exception, for a request that is turned away for overload after commands that were
+// only Costly or could not pay their toll. Each of those has had its one place in the log, and
+// changed no entry, so nothing of the request can ever take effect.
 func (w Write[R]) Decide(ctx context.Context, p *Proposer) (result *R, proposed bool, err error) {
-	o := originOf(ctx)
+	o, line := originOf(ctx), p.searchingOf(ctx)
 	var ruling Ruling
+	judged := false
 	for count := 1; ; count++ {
-		if result, err = w.propose(ctx, p, o, result, ruling.Seq); err != nil {
+		result, err = w.propose(ctx, p, o, line, result, ruling.Seq)
+		if ruling.Outcome == index.TooFast && errors.Is(err, context.DeadlineExceeded) {
+			err = ErrTooFast
+		}
+		if err != nil {
 			_, overloaded := errors.AsType[*admission.Refusal](err)
-			return nil, proposed && (!overloaded || ruling.Outcome != index.Costly), err
+			return nil, judged || count > 1 && !overloaded && !errors.Is(err, ErrTooFast), err
 		}
 		ruling = w.Judge(result)
+		line.note(ruling.Work)
 		switch {
 		case ruling.Outcome == index.TooFast && ruling.Seq == 0: // It could not pay its toll, and left no trace.
 			o.tried = 0
 		case ruling.Outcome == index.Superseded:
-			proposed = true
+			judged = true
 		default:
-			o.passed, proposed = ruling.Seq, true
+			o.passed, judged = ruling.Seq, judged || ruling.Outcome != index.Costly
 		}
 		switch {
 		case !ruling.Again:
@@ -124,7 +138,7 @@ func (w Write[R]) Decide(ctx context.Context, p *Proposer) (result *R, proposed 
 }
 
 // propose makes one attempt. seen is the position of the attempt before.
-func (w Write[R]) propose(ctx context.Context, p *Proposer, o *Origin, last *R, seen uint64) (*R, error) {
+func (w Write[R]) propose(ctx context.Context, p *Proposer, o *Origin, line *searching, last *R, seen uint64) (*R, error) {
 	if err := p.Ready(); err != nil {
 		return nil, err
 	}
@@ -132,6 +146,12 @@ func (w Write[R]) propose(ctx context.Context, p *Proposer, o *Origin, last *R, 
 		if err := p.awaitRare(ctx, w.Rare()); err != nil {
 			return nil, err
 		}
+	}
+	if weight := line.weight(); weight > 0 && w.Class != replica.Urgent {
+		if err := line.await(ctx, weight); err != nil {
+			return nil, err
+		}
+		defer line.room.Release(weight)
 	}
 	if err := awaitShare(ctx); err != nil {
 		return nil, err

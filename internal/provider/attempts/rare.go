@@ -24,6 +24,15 @@ type rareLine struct {
 // afterLine is what a request keeps of its time, for after its wait in the line.
 const afterLine = time.Second
 
+// inLine returns the context for a request's wait in a line, during which it holds up nobody.
+func inLine(ctx context.Context) (context.Context, context.CancelFunc) {
+	admission.Of(ctx).StepAside()
+	if deadline, ok := ctx.Deadline(); ok {
+		return context.WithDeadline(ctx, deadline.Add(-afterLine))
+	}
+	return context.WithCancel(ctx)
+}
+
 // awaitRare returns once a command with so much rare work may be proposed.
 func (p *Proposer) awaitRare(ctx context.Context, work int64) error {
 	if work <= index.UsualRare {
@@ -36,12 +45,8 @@ func (p *Proposer) awaitRare(ctx context.Context, work int64) error {
 		nodes = len(own.Nodes)
 	}
 	line.limiter.SetLimit(rate.Limit(index.RareRefill * 1e6 / nodes))
-	ticket.StepAside()
-	if deadline, ok := ctx.Deadline(); ok {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-afterLine))
-		defer cancel()
-	}
+	ctx, cancel := inLine(ctx)
+	defer cancel()
 	value, _ := line.places.LoadOrStore(ticket.Name(), make(chan struct{}, 1))
 	place := value.(chan struct{})
 	select {

@@ -218,6 +218,7 @@ func (c *Core) Applied(outcomes []ledger.Outcome) {
 		if o.Own != nil {
 			c.order.resolve(o)
 		}
+		c.order.charge(o.Cost)
 		c.setView(o.View)
 		c.commits.notePosition()
 		if o.Forged && !o.Lapsed {

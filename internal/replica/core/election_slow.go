@@ -3,7 +3,8 @@ package core
 // This file takes the lead from a party whose links or processors are slow.
 //
 // Each seat times its own read rounds. It complains while the leader answers much later
-// than a majority does, and the leader gives way once a majority of seats complain.
+// than a majority does, or takes more than its share of the log (order_share.go).
+// The leader gives way once a majority of seats complain.
 // No seat says how fast it is, or who should lead: each ranks and admits the next
 // candidates by its own timings. So a liar has one complaint, and can win nothing with it.
 
@@ -53,7 +54,7 @@ func (el *election) beatSlowness() {
 	if leader == nil || !el.counts() || !el.slow(leader) || el.now < s.restUntil {
 		s.promptAt = el.now
 	}
-	s.complains = el.now-s.promptAt > complainAfter
+	s.complains = el.now-s.promptAt > complainAfter || el.counts() && el.order.overdrawn(leader)
 	upheld := el.quorum(ledger.Majority, one(s.complains), func(p *peer) uint64 {
 		return one(el.alive(p) && p.status.LeaderIsSlow && p.status.LeaderTerm == s.term)
 	}) == 1
@@ -78,5 +79,5 @@ func (s *slowness) restAfterChange(now time.Duration) {
 
 // passesOver reports whether a slow candidate must wait. That is only while quicker ones have their turns.
 func (el *election) passesOver(p *peer) bool {
-	return el.slow(p) && (el.wasLed || el.now-el.lostAt < el.timing.timeout)
+	return (el.slow(p) || el.order.overdrawn(p)) && (el.wasLed || el.now-el.lostAt < el.timing.timeout)
 }

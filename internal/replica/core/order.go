@@ -3,7 +3,8 @@ package core
 // Ordering gets each command into the log once, and keeps a liar's entries out of a seat's.
 //
 // A node signs its commands in batches, and offers them until they are applied (order_propose.go).
-// The leader appends them (order_intake.go), and is watched for leaving any out (order_relay.go).
+// The leader appends them (order_intake.go) at each party's pace (order_share.go), and is
+// watched for leaving any out (order_relay.go).
 // No message reaches the Raft library unchecked (order_guard.go).
 //
 // This file is how uncommitted entries enter a seat's log among rivals. The leader signs the
@@ -32,6 +33,7 @@ type ordering struct {
 	*Core
 	proposer proposer
 	intake   intake
+	shares   map[string]*share // by party; nil until the machine has counted some work
 }
 
 func (od *ordering) checkInvariants() {

@@ -17,6 +17,7 @@ import (
 // intake is how batches reach the log.
 type intake struct {
 	queue     []*raftpb.Entry // at the leader
+	lanes     []*lane         // at the leader: batches that have yet to reach the queue
 	proposeAt time.Duration
 	crowdedAt time.Duration // when an append last took several batches
 	// landed holds the fingerprints of recent entries, newest generation first.
@@ -38,8 +39,10 @@ func (in *intake) hasLanded(data []byte) bool {
 	return in.landed[0][sum] || in.landed[1][sum] || in.landed[2][sum]
 }
 
-func (in *intake) add(data []byte) {
-	if sum := fingerprint(data); !in.landed[0][sum] && !in.landed[1][sum] {
+func (in *intake) remembers(sum uint64) bool { return in.landed[0][sum] || in.landed[1][sum] }
+
+func (in *intake) add(data []byte, sum uint64) {
+	if !in.remembers(sum) {
 		in.queue = append(in.queue, &raftpb.Entry{Data: data})
 	}
 }
@@ -101,7 +104,7 @@ func (od *ordering) onProposal(from *peer, data []byte) {
 		from.budgets[origin.party] = &budget{}
 	}
 	if from.budgets[origin.party].spend(od.now, len(data)) {
-		od.intake.add(data)
+		od.hold(from.party, origin.party, data)
 	}
 }
 
@@ -117,6 +120,7 @@ func (od *ordering) appendGap() time.Duration {
 // lead puts the leader's queue into the log.
 func (od *ordering) lead() {
 	in := &od.intake
+	od.release()
 	if len(in.queue) == 0 || !od.paced(&in.proposeAt, od.appendGap(), 0) {
 		return
 	}

@@ -107,11 +107,15 @@ func (od *ordering) seal() {
 	if len(p.batches) == 0 {
 		p.movedAt, p.stalls = od.now, 0
 	}
+	most := maxRivalsCommands
+	if od.Notary.Trusted {
+		most = ledger.MaxBatchCommands
+	}
 	for first := true; first || len(p.queue) > 0; first = false {
 		p.round = od.reads.round
 		p.seq = max(p.seq, od.view.Session) + 1
 		w := &wire.Batch{Node: od.Notary.Node, Seq: p.seq, Boot: od.boot}
-		for bytes := 0; len(w.Commands) < min(len(p.queue), ledger.MaxBatchCommands); {
+		for bytes := 0; len(w.Commands) < min(len(p.queue), most); {
 			data := p.queue[len(w.Commands)].data
 			bytes += len(data)
 			if bytes > maxBatchBytes && len(w.Commands) > 0 {
@@ -185,7 +189,11 @@ func (p *proposer) progressed(now time.Duration) {
 
 func (od *ordering) toLeader(data []byte) {
 	if od.leading() {
-		od.intake.add(data)
+		origin := od.peers.party
+		if sender := od.peers.byName[string(senderOf(data))]; sender != nil {
+			origin = sender.party
+		}
+		od.hold(od.peers.party, origin, data)
 	} else if leader := od.election.leader; leader != nil {
 		env := od.envelope(leader, len(data))
 		env.Proposals = append(env.Proposals, data)

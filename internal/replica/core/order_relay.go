@@ -32,7 +32,7 @@ func (od *ordering) onRelays(from *peer, batches [][]byte) {
 			continue
 		}
 		// Counting double keeps this within the leader's budget for the same batches.
-		if !from.limits.relayed.spend(od.now, 2*len(data)+4<<10) {
+		if !from.limits.relayed.spend(od.now, 2*len(data)+4<<10) || !od.mayRelay(from.party, data) {
 			return
 		}
 		od.toLeader(data)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/airpact/airpact/internal/replica/wire"
 )
@@ -15,7 +16,8 @@ const MaxBatchCommands = 1024
 type Ledger struct {
 	notary   Notary
 	machine  Machine
-	hinter   Hinter // the machine, or nil
+	hinter   Hinter  // the machine, or nil
+	weigher  Weigher // the machine, or nil
 	rosterOf func() *Roster
 	roster   atomic.Pointer[Roster]
 
@@ -55,6 +57,17 @@ type Outcome struct {
 	// Lapsed adds that it may have been well signed under a recent roster, as is one that
 	// is on its way while a key is replaced or a node retired.
 	Lapsed bool
+	// Cost is that of a validly signed batch, if the machine is a Weigher.
+	Cost Cost
+}
+
+// Cost is what one party's batch has cost this node.
+type Cost struct {
+	Party           string
+	Commands, Bytes int
+	Work            time.Duration
+	// Applied is false for a batch that was skipped.
+	Applied bool
 }
 
 // New resets the machine and starts before the first entry.
@@ -62,6 +75,7 @@ func New(notary Notary, machine Machine, roster func() *Roster) *Ledger {
 	machine.Reset()
 	l := &Ledger{notary: notary, machine: machine, rosterOf: roster, sessions: map[string]uint64{}}
 	l.hinter, _ = machine.(Hinter)
+	l.weigher, _ = machine.(Weigher)
 	l.roster.Store(roster())
 	l.seats, l.origin = firstSeats(roster()), Origin(notary.Group, roster())
 	return l
@@ -179,7 +193,11 @@ func (l *Ledger) lapsed(e *Entry, b *wire.Batch) bool {
 // replayed and reordered batches harmless.
 func (l *Ledger) applyBatch(e *Entry, p *prepared, o *Outcome) {
 	b := p.payload.Batch
-	if b.Seq <= l.sessions[b.Node] {
+	o.Cost = Cost{Party: p.party, Commands: len(p.commands), Bytes: len(e.Data), Applied: b.Seq > l.sessions[b.Node]}
+	if !o.Cost.Applied {
+		for _, command := range p.commands {
+			o.Cost.Work += l.work(command)
+		}
 		return
 	}
 	l.sessions[b.Node] = b.Seq
@@ -190,6 +208,7 @@ func (l *Ledger) applyBatch(e *Entry, p *prepared, o *Outcome) {
 			continue
 		}
 		p.commands[i] = l.machine.Apply(p.party, command)
+		o.Cost.Work += l.work(command)
 		if l.hinter != nil {
 			hints |= uint64(l.hinter.Hint(p.commands[i])) << (2 * i)
 		}
@@ -202,6 +221,13 @@ func (l *Ledger) applyBatch(e *Entry, p *prepared, o *Outcome) {
 	if l.updateRoster(); l.roster.Load() != old && l.roster.Load().Renumber {
 		l.renumber(old, l.roster.Load())
 	}
+}
+
+func (l *Ledger) work(prepared any) time.Duration {
+	if l.weigher == nil || prepared == nil {
+		return 0
+	}
+	return l.weigher.Work(prepared)
 }
 
 // batchesPerEntry is far more than a node seals while the log grows by one entry.

@@ -4,7 +4,10 @@
 // node, a simulation and an audit all reach the same result.
 package ledger
 
-import "io"
+import (
+	"io"
+	"time"
+)
 
 // Machine is the state that a log replicates. It is volatile: the replica
 // rebuilds it at start from a snapshot and the log.
@@ -23,6 +26,13 @@ type Machine interface {
 	Restore(r io.Reader, want [32]byte) error
 	// Reset returns to the first state.
 	Reset()
+}
+
+// Weigher is a Machine that counts its work, so that parties can share the log fairly.
+type Weigher interface {
+	// Work returns about how long a result of Prepare has kept this node busy, which includes
+	// applying it once that is done. It may differ between nodes, and is never zero.
+	Work(prepared any) time.Duration
 }
 
 // Hinter is a Machine that can spare its siblings work. A hint is a number from 1 to 3

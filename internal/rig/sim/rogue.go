@@ -2,7 +2,8 @@ package sim
 
 // This file is a dishonest provider's node. It runs in this process, from the folder and
 // with the key of a real seat, and is only a copy of the index and its log. It has no API,
-// admission or limits, so it signs and proposes whatever it is given.
+// admission or limits, so it signs and proposes whatever it is given. Its log is not told
+// what commands cost, so as leader it holds none of them back.
 
 import (
 	"cmp"
@@ -93,7 +94,7 @@ func (r *rogue) open(dir string) error {
 	r.index = machine.Index()
 	r.log, err = replica.Open(replica.Config{
 		Group: node.IndexGroup(charters.First.Pool), Node: config.Name, Key: key, Dir: filepath.Join(dir, node.IndexDir),
-		Machine: machine, Roster: node.RosterOf(r.index, nil), Network: r.mesh.Network(mesh.Index), Logger: quiet,
+		Machine: struct{ replica.Machine }{machine}, Roster: node.RosterOf(r.index, nil), Network: r.mesh.Network(mesh.Index), Logger: quiet,
 	})
 	if err != nil {
 		return errors.Join(err, r.mesh.Close())

@@ -72,6 +72,7 @@ func (s *state) metered(party string, priority int, free int64, job func(*geo.Me
 	limit := free + s.spareWork(party, priority)
 	m := geo.NewMeter(limit)
 	job(m)
+	s.paid.searched(m, free, inLineTimes)
 	s.draw(party, min(m.Spent(), limit)-free)
 	if m.Over() {
 		s.accounts[party].tolls.usual.add(overrunWork, s.clock.steady, usualRefill)
@@ -115,11 +116,12 @@ func (x *Index) Metered(party string, priority int, p *geo.Plan, job func(*geo.M
 }
 
 // begin starts a survey ahead of its command's turn.
-func (v *survey) begin(s *state, free int64) {
+func (v *survey) begin(s *state, free int64, b *Bill) {
 	if s.legacy.Load() {
 		v.search(s, unmetered())
 	} else {
 		v.search(s, geo.GenerousMeter(free))
+		b.searched(v.meter, free, 1)
 	}
 }
 

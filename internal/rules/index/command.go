@@ -106,6 +106,7 @@ type Commit struct {
 
 	// hint is a sibling's: see hints.go. It is never encoded.
 	hint Hint
+	bill *Bill // see Bill.Cover
 }
 
 // Standard marks a Commit whose version, key and scope the F3548 adapter has
@@ -125,6 +126,7 @@ type Standard struct {
 // Activate marks the owner's reservation as flying and gives it a new token. It
 // is Refused while the reservation has flags.
 type Activate struct {
+	bill *Bill // see Bill.Cover
 	// OutOfLine and AnswerBy are as in Commit.
 	OutOfLine bool
 	AnswerBy  int64

@@ -63,10 +63,13 @@ func newFiling(s *state, party string, c *Commit) *filing {
 			return f // Whatever it found now would be of no use at its turn.
 		}
 		if f.choice != nil {
-			f.choice.search(s, geo.NewMeter(c.freeWork()))
+			m := geo.NewMeter(c.freeWork())
+			f.choice.search(s, m)
+			c.bill.searched(m, c.freeWork(), 1)
 			return f
 		}
-		if f.survey.begin(s, freeWork(c.Plan)); f.survey.meter.Over() {
+		f.survey.begin(s, freeWork(c.Plan), c.bill)
+		if f.survey.meter.Over() {
 			return f
 		}
 	case Hazard:

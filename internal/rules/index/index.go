@@ -17,6 +17,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/airpact/airpact/internal/rules/charter"
 )
@@ -77,6 +78,9 @@ type Prepared struct {
 	hint Hint
 }
 
+// Work is that of the command's Bill.
+func (p *Prepared) Work() time.Duration { return p.bill.Work() }
+
 // Prepare decodes a command from the provider party, and returns a *Prepared.
 // Any bytes will do: bad ones are Invalid when applied. They must not change until then.
 func (x *Index) Prepare(party string, command []byte) any {
@@ -102,6 +106,7 @@ func (x *Index) read(party string, p *Prepared) {
 	case *Activate:
 		p.bill.usual += baseWork
 	}
+	p.bill.Cover(c)
 	p.legacy = p.data[0] == legacyFormat
 	x.prepare(party, c, p)
 }
@@ -129,16 +134,24 @@ func (x *Index) prepare(party string, c Command, p *Prepared) *Prepared {
 // Apply applies a *Prepared from the same party, and returns a *Verdict.
 func (x *Index) Apply(party string, prepared any) any {
 	p := prepared.(*Prepared)
-	if v := x.Pay(party, &p.bill, len(p.data), func() { x.read(party, p) }); v != nil {
-		return v
+	x.ordered.Lock()
+	defer x.ordered.Unlock()
+	v := x.pay(party, &p.bill, len(p.data), func() { x.read(party, p) })
+	if v == nil {
+		v = x.apply(party, p)
 	}
-	return x.ApplyPrepared(party, p)
+	v.Work = p.Work()
+	return v
 }
 
 // ApplyPrepared is Apply with types, and with no toll.
 func (x *Index) ApplyPrepared(party string, p *Prepared) *Verdict {
 	x.ordered.Lock()
 	defer x.ordered.Unlock()
+	return x.apply(party, p)
+}
+
+func (x *Index) apply(party string, p *Prepared) *Verdict {
 	s := x.state.Load()
 	before := s.clock.now
 	s.adopt(party, p)

@@ -28,7 +28,7 @@ func (c *Activate) prepare(s *state, party string) step {
 	var survey *survey
 	if e := s.get(c.ID); e != nil && e.Owner == party && e.State == Accepted && !c.OutOfLine {
 		survey = s.activationOf(e)
-		survey.begin(s, baseWork)
+		survey.begin(s, baseWork, c.bill)
 	}
 	return on(c.ID, func(s *state, r row) *Verdict {
 		if v := s.foresee(c.AnswerBy, 0, c.ID, r.entry.Plan); v != nil {

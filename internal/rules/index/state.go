@@ -29,6 +29,7 @@ type state struct {
 	solids  []solid         // the least lately used first
 	deeded  map[ID]*account // who has the deed to an id
 	changes []Change        // made by the present command
+	paid    *Bill           // the present command's, or nil
 	// nextHistory is that of the change being written.
 	nextHistory uint64
 

@@ -2,6 +2,7 @@ package index
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/airpact/airpact/internal/rules/geo"
 )
@@ -29,14 +30,18 @@ const (
 	// overrunWork is the usual price of a search that could not be finished in line, whose free work all waited for.
 	overrunWork = 6 * baseWork
 
+	// These are parts of Bill.Work: that of any command, that of each byte of one that cannot pay,
+	// and how many times work counts if it is done in the ordered step.
+	leastWork, unpaidByteWork, inLineTimes = 8000, 100, 2
+
 	// UsualRare is the most rare work that a command may have and leave the rare account alone.
 	UsualRare = 100_000
 	// RareRefill is what the rare account gains in each microsecond.
 	RareRefill = 120
 	// RareDebt is the debt at which it stops paying.
 	RareDebt = 16_000_000
-	// usualRefill and usualDebt are the same for the usual account: about 20,000 flights a second, and 0.3 s of them.
-	usualRefill, usualDebt = 4000, 1_200_000_000
+	// usualRefill and usualDebt are the same for the usual account: about 40,000 flights a second, and 0.3 s of them.
+	usualRefill, usualDebt = 8000, 2_400_000_000
 )
 
 // Bill is a command's toll, as far as the command has been read.
@@ -47,6 +52,8 @@ type Bill struct {
 	// exempt is set for a Clock.
 	exempt bool
 	stage  billStage
+	// worked is what searching for the command, or refusing it, has cost this node.
+	worked int64
 }
 
 type billStage uint8
@@ -56,6 +63,31 @@ const (
 	isRare           // reading stopped at UsualRare
 	wholly
 )
+
+// Work is about how long the command has kept this node busy, and decides no verdict. It leaves out
+// what the rare account and the budget pay for, since those are spread over time already.
+func (b *Bill) Work() time.Duration {
+	return time.Duration(leastWork + min(b.Rare.Spent(), UsualRare) + b.worked)
+}
+
+// Cover makes the search that preparing c does count as the bill's work. Nobody else may use c.
+func (b *Bill) Cover(c Command) {
+	switch c := c.(type) {
+	case *Commit:
+		c.bill = b
+	case *Activate:
+		c.bill = b
+	case *Presuming:
+		b.Cover(c.Command)
+	}
+}
+
+// searched counts a search as far as its free work, so many times. b may be nil.
+func (b *Bill) searched(m *geo.Meter, free, times int64) {
+	if b != nil {
+		b.worked += times * min(m.Spent(), free)
+	}
+}
 
 // AddPlan charges for reading a plan, and for its free search.
 func (b *Bill) AddPlan(p *geo.Plan) {
@@ -119,7 +151,12 @@ func (x *Index) ReadAhead(party string, b *Bill, bytes int, read func()) {
 func (x *Index) Pay(party string, b *Bill, bytes int, read func()) *Verdict {
 	x.ordered.Lock()
 	defer x.ordered.Unlock()
+	return x.pay(party, b, bytes, read)
+}
+
+func (x *Index) pay(party string, b *Bill, bytes int, read func()) *Verdict {
 	s := x.state.Load()
+	s.paid = b
 	t, steady := new(tolls), s.clock.steady
 	if a := s.accounts[party]; a != nil && !s.legacy.Load() {
 		t = &a.tolls
@@ -127,13 +164,15 @@ func (x *Index) Pay(party string, b *Bill, bytes int, read func()) *Verdict {
 	if owed := t.usual.owed(steady, usualRefill); owed >= usualDebt && !b.exempt {
 		t.usual = budget{min(owed+baseWork, 2*usualDebt), steady}
 		x.forecastOf(party).usual.Store(t.usual.drawn)
+		b.worked += int64(unpaidByteWork * bytes)
 		return &Verdict{Outcome: TooFast, Reason: "the provider is sending more than its share of the pool's work: try again shortly"}
 	}
 	if b.stage == unread {
 		b.advance(bytes, UsualRare, read)
 	}
 	if b.isRare() && t.rare.owed(steady, RareRefill) >= RareDebt {
-		t.usual.add(int64(overrunWork+10*byteWork*bytes), steady, usualRefill)
+		t.usual.add(int64(overrunWork+unpaidByteWork*bytes), steady, usualRefill)
+		b.worked += int64(unpaidByteWork * bytes)
 		return &Verdict{Outcome: TooFast, Reason: "the provider is sending more than its share of large outlines and keys: try again shortly"}
 	}
 	if b.stage == isRare {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // Outcome is the kind of a Verdict. All but Created and Done leave every entry as it was.
@@ -64,6 +65,9 @@ type Verdict struct {
 	Alternative int
 	// Standing is set whenever the plan was compared with the sky, so not when Repeated.
 	Standing
+
+	// Work is what the command has cost this node. It alone may differ between nodes: see Bill.Work.
+	Work time.Duration
 
 	hint Hint // see hints.go
 }

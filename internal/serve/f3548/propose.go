@@ -55,7 +55,7 @@ func ruling(r *registry.Result) attempts.Ruling {
 	if r.Unpaid {
 		return attempts.Ruling{Again: true, Outcome: index.TooFast}
 	} else if r.Passed == 0 {
-		return attempts.Ruling{Again: r.Outcome == registry.Again, Outcome: index.Superseded}
+		return attempts.Ruling{Again: r.Outcome == registry.Again, Outcome: index.Superseded, Work: r.Work}
 	}
-	return attempts.Ruling{Again: r.Outcome == registry.Again, Outcome: index.Deferred, Seq: r.Passed}
+	return attempts.Ruling{Again: r.Outcome == registry.Again, Outcome: index.Deferred, Seq: r.Passed, Work: r.Work}
 }

@@ -10,6 +10,7 @@ package registry
 import (
 	"crypto/sha256"
 	"sync/atomic"
+	"time"
 
 	"github.com/airpact/airpact/internal/rules/index"
 	"github.com/airpact/airpact/internal/rules/standard/tally"
@@ -86,16 +87,32 @@ func (m *Machine) Prepare(party string, data []byte) any {
 	if len(data) == 0 || (data[0] != Format && data[0] != legacyFormat) {
 		return m.index.Prepare(party, data)
 	}
-	var bill index.Bill
-	var next step
-	read := func() { next = m.read(party, data, &bill) }
-	m.index.ReadAhead(party, &bill, len(data), read)
-	return step(func(s *state) *Result {
-		if v := m.index.Pay(party, &bill, len(data), read); v != nil {
-			return &Result{Outcome: Again, Reason: v.Reason, Unpaid: true}
-		}
-		return next(s)
-	})
+	p := &prepared{bytes: len(data)}
+	p.read = func() { p.next = m.read(party, data, &p.Bill) }
+	m.index.ReadAhead(party, &p.Bill, p.bytes, p.read)
+	return p
+}
+
+// prepared is a standard command, as far as it has been read.
+type prepared struct {
+	index.Bill
+	bytes int
+	read  func()
+	next  step
+}
+
+// Work implements ledger.Weigher.
+func (m *Machine) Work(command any) time.Duration {
+	return command.(interface{ Work() time.Duration }).Work()
+}
+
+func (m *Machine) applyStandard(s *state, party string, p *prepared) *Result {
+	if v := m.index.Pay(party, &p.Bill, p.bytes, p.read); v != nil {
+		return &Result{Outcome: Again, Reason: v.Reason, Unpaid: true}
+	}
+	result := p.next(s)
+	result.Work = p.Work()
+	return result
 }
 
 // read decodes and prepares a standard command, and fills in its bill.
@@ -115,12 +132,12 @@ func (m *Machine) read(party string, data []byte, bill *index.Bill) step {
 }
 
 // Apply implements replica.Machine. A standard command gives a *Result.
-func (m *Machine) Apply(party string, prepared any) (result any) {
+func (m *Machine) Apply(party string, command any) (result any) {
 	s := m.state.Load()
-	if standard, ok := prepared.(step); ok {
-		result = standard(s)
+	if standard, ok := command.(*prepared); ok {
+		result = m.applyStandard(s, party, standard)
 	} else {
-		result = m.index.Apply(party, prepared)
+		result = m.index.Apply(party, command)
 	}
 	s.lapse(m.index.Now())
 	s.forget(m.index.Now())
@@ -147,6 +164,7 @@ type command struct {
 
 // prepareInIndex prepares one of the index's commands as a part of this one.
 func (c *command) prepareInIndex(part index.Command) *index.Prepared {
+	c.bill.Cover(part)
 	if c.legacy {
 		return c.machine.index.PrepareLegacy(c.party, part)
 	}

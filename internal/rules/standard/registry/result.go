@@ -64,6 +64,8 @@ type Result struct {
 	Passed uint64
 	// Unpaid says that it could not pay its toll: see index.Bill.
 	Unpaid bool
+	// Work is as in index.Verdict.
+	Work time.Duration
 	// One of the next three is what was written or deleted.
 	Reference    *Reference
 	Subscription *Subscription

@@ -1,0 +1,162 @@
+package core
+
+// This file keeps one party's commands from queueing in the log ahead of everyone else's.
+//
+// Each party's share is one second of work in every second, as the machine counts work (see
+// ledger.Weigher). The leader holds a party's batches back to that pace. It prices a batch by
+// the party's recent commands, and also waits for the party to repay what they really cost.
+// So a flood waits at the leader, where other parties' batches pass it.
+//
+// Every seat keeps the same accounts. It complains of a leader whose own party overdraws
+// (election_slow.go), and relays a party's batches only at a pace that the leader never holds back.
+// So holding a flood back is never taken for censorship.
+//
+// All this decides only when a batch is appended. With a machine that counts no work, nothing waits.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+const (
+	// maxRivalsCommands is the most commands in a batch among rivals. One processor prepares a whole batch.
+	maxRivalsCommands = 32
+	// byteWork is the price of sending, hashing and saving a byte.
+	byteWork = 10 * time.Nanosecond
+	// laneBurst is the work that a party may have appended at once, and allowedDebt what it may owe.
+	laneBurst, allowedDebt = 4 * time.Millisecond, 25 * time.Millisecond
+	// longestDebt is the most that a party can owe.
+	longestDebt = time.Second
+	// A party overdraws once it owes overdraft at twice its share. That counts against it for overdrawnFor.
+	overdraft, overdrawnFor = 100 * time.Millisecond, 5 * time.Second
+	// A seat relays a party's batches at one part in relayParts of its share.
+	relayParts = 4
+	// pricedOver is about how many commands set a party's price.
+	pricedOver = 4 * maxRivalsCommands
+)
+
+// share is what a party's commands have cost this node.
+type share struct {
+	price time.Duration // the mean work of its recent commands
+	// These are the times at which it has repaid its work at its share, its work at twice its share, and its relays.
+	repaidAt, repaidTwiceAt, relayedAt time.Duration
+	overdrawnUntil                     time.Duration
+}
+
+// lane holds the batches of one party that another, or itself, has sent to the leader.
+// No signature has been checked, so what one party sends never uses up another's lane.
+type lane struct {
+	from, origin string
+	held         []heldBatch
+	bytes        int
+	nextAt       time.Duration
+}
+
+type heldBatch struct {
+	data        []byte
+	fingerprint uint64
+	commands    int
+}
+
+// commandsIn counts a batch's commands, and reports whether an honest rival could have sent it.
+func commandsIn(data []byte) (int, bool) {
+	var p wire.Payload
+	if p.UnmarshalVT(data) != nil || p.Batch.GetNode() != string(senderOf(data)) {
+		return 0, false
+	}
+	return len(p.Batch.GetCommands()), len(p.Batch.GetCommands()) <= maxRivalsCommands
+}
+
+func (od *ordering) shareOf(party string) *share {
+	if od.shares[party] == nil {
+		od.shares[party] = new(share)
+	}
+	return od.shares[party]
+}
+
+func (s *share) estimate(commands, bytes int) time.Duration {
+	return s.price*time.Duration(commands) + byteWork*time.Duration(bytes)
+}
+
+// charge takes in what a batch has cost. Anyone can resend a batch, so only one that was applied is owed for.
+func (od *ordering) charge(c ledger.Cost) {
+	if c.Work == 0 {
+		return
+	}
+	if od.shares == nil {
+		od.shares = map[string]*share{}
+	}
+	s, commands := od.shareOf(c.Party), time.Duration(c.Commands)
+	s.price += (c.Work - s.price*commands) / max(commands, pricedOver)
+	if !c.Applied {
+		return
+	}
+	work := c.Work + byteWork*time.Duration(c.Bytes)
+	s.repaidAt = min(max(s.repaidAt, od.now)+work, od.now+longestDebt)
+	s.repaidTwiceAt = min(max(s.repaidTwiceAt, od.now)+work/2, od.now+longestDebt)
+	// A node that is catching up applies work faster than it was sent.
+	if s.repaidTwiceAt-od.now > overdraft && od.catchUp.source == nil {
+		s.overdrawnUntil = od.now + overdrawnFor
+	}
+}
+
+func (od *ordering) overdrawn(p *peer) bool {
+	return p != nil && od.shares[p.party] != nil && od.now < od.shares[p.party].overdrawnUntil
+}
+
+// mayRelay reports whether a party's batch is within the pace at which this seat relays.
+func (od *ordering) mayRelay(party string, data []byte) bool {
+	if od.shares == nil {
+		return true
+	}
+	s := od.shareOf(party)
+	commands, ok := commandsIn(data)
+	if !ok || max(s.repaidAt, s.relayedAt)-od.now > allowedDebt {
+		return false
+	}
+	s.relayedAt = max(s.relayedAt, od.now) + relayParts*s.estimate(commands, len(data))
+	return true
+}
+
+// hold puts a batch in its lane, at the leader. Its sender offers again one that is dropped.
+func (od *ordering) hold(from, origin string, data []byte) {
+	in := &od.intake
+	if od.shares == nil {
+		in.add(data, fingerprint(data))
+		return
+	}
+	i := slices.IndexFunc(in.lanes, func(l *lane) bool { return l.from == from && l.origin == origin })
+	if i < 0 {
+		i, in.lanes = len(in.lanes), append(in.lanes, &lane{from: from, origin: origin})
+	}
+	l, sum := in.lanes[i], fingerprint(data)
+	full := len(l.held) >= maxWaitingCommands || l.bytes > 2*maxWaitingBytes
+	if full || in.remembers(sum) || slices.ContainsFunc(l.held, func(b heldBatch) bool { return b.fingerprint == sum }) {
+		return
+	}
+	if commands, ok := commandsIn(data); ok {
+		l.held, l.bytes = append(l.held, heldBatch{data, sum, commands}), l.bytes+len(data)
+	}
+}
+
+// release passes the batches that are due from their lanes to the leader's queue.
+func (od *ordering) release() {
+	for _, l := range od.intake.lanes {
+		for len(l.held) > 0 {
+			b, s, due := l.held[0], od.shareOf(l.origin), l.nextAt-laneBurst
+			if l.from == l.origin {
+				due = max(due, s.repaidAt-allowedDebt)
+			}
+			if od.now < due {
+				od.out.wake(due)
+				break
+			}
+			l.nextAt = max(l.nextAt, od.now) + s.estimate(b.commands, len(b.data))
+			l.held, l.bytes = slices.Delete(l.held, 0, 1), l.bytes-len(b.data)
+			od.intake.add(b.data, b.fingerprint)
+		}
+	}
+}
