@@ -121,7 +121,7 @@ func (v *survey) begin(s *state, free int64, b *Bill) {
 		v.search(s, unmetered())
 	} else {
 		v.search(s, geo.GenerousMeter(free))
-		b.searched(v.meter, free, 1)
+		b.searched(v.meter, free, aheadTimes)
 	}
 }
 

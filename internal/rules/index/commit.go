@@ -65,7 +65,7 @@ func newFiling(s *state, party string, c *Commit) *filing {
 		if f.choice != nil {
 			m := geo.NewMeter(c.freeWork())
 			f.choice.search(s, m)
-			c.bill.searched(m, c.freeWork(), 1)
+			c.bill.searched(m, c.freeWork(), aheadTimes)
 			return f
 		}
 		f.survey.begin(s, freeWork(c.Plan), c.bill)

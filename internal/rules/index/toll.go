@@ -31,8 +31,9 @@ const (
 	overrunWork = 6 * baseWork
 
 	// These are parts of Bill.Work: that of any command, that of each byte of one that cannot pay,
-	// and how many times work counts if it is done in the ordered step.
-	leastWork, unpaidByteWork, inLineTimes = 8000, 100, 2
+	// and how many times a search counts, ahead of its turn and in the ordered step. So searches
+	// cannot keep more than a part of a processor busy, and ordinary flights, which search little, lose nothing.
+	leastWork, unpaidByteWork, aheadTimes, inLineTimes = 6000, 100, 2, 3
 
 	// UsualRare is the most rare work that a command may have and leave the rare account alone.
 	UsualRare = 100_000
