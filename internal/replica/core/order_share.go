@@ -3,9 +3,10 @@ package core
 // This file keeps one party's commands from queueing in the log ahead of everyone else's.
 //
 // Each party's share is one second of work in every second, as the machine counts work (see
-// ledger.Weigher). The leader holds a party's batches back to that pace. It prices a batch by
-// the party's recent commands, and also waits for the party to repay what they really cost.
-// So a flood waits at the leader, where other parties' batches pass it.
+// ledger.Weigher). The leader holds a party's batches back to that pace. So a flood waits at the
+// leader, where other parties' batches pass it. A batch is priced in three steps: by the party's
+// recent commands when it is appended, by what preparing it cost, and by what applying it cost.
+// Only a few commands may be between the first two, so a party gains little by turning costly at once.
 //
 // Every seat keeps the same accounts. It complains of a leader whose own party overdraws
 // (election_slow.go), and relays a party's batches only at a pace that the leader never holds back.
@@ -24,6 +25,9 @@ import (
 const (
 	// maxRivalsCommands is the most commands in a batch among rivals. One processor prepares a whole batch.
 	maxRivalsCommands = 32
+	// maxUnprepared is the most commands of a lane that the leader has appended and not yet prepared.
+	// While a lane waits for that, the leader looks again after lookAgain.
+	maxUnprepared, lookAgain = 4 * maxRivalsCommands, 500 * time.Microsecond
 	// byteWork is the price of sending, hashing and saving a byte.
 	byteWork = 10 * time.Nanosecond
 	// laneBurst is the work that a party may have appended at once, and allowedDebt what it may owe.
@@ -52,6 +56,7 @@ type lane struct {
 	from, origin string
 	held         []heldBatch
 	bytes        int
+	unprepared   []sentBatch
 	nextAt       time.Duration
 }
 
@@ -59,6 +64,13 @@ type heldBatch struct {
 	data        []byte
 	fingerprint uint64
 	commands    int
+}
+
+// sentBatch is a batch that has left its lane for a place in the log, at a price for its commands.
+type sentBatch struct {
+	index    uint64
+	commands int
+	price    time.Duration
 }
 
 // commandsIn counts a batch's commands, and reports whether an honest rival could have sent it.
@@ -142,13 +154,35 @@ func (od *ordering) hold(from, origin string, data []byte) {
 	}
 }
 
+// reprice charges a lane for what its batches have cost to prepare, and returns how many commands are left to prepare.
+func (od *ordering) reprice(l *lane) (commands int) {
+	l.unprepared = slices.DeleteFunc(l.unprepared, func(b sentBatch) bool {
+		last := od.log.last().Index
+		if b.index <= od.log.base.Index || b.index > last+uint64(len(od.intake.queue)) { // It is long applied, or was dropped.
+			return true
+		}
+		if b.index > last || od.log.at(b.index).Work.Load() == 0 {
+			commands += b.commands
+			return false
+		}
+		l.nextAt += max(0, time.Duration(od.log.at(b.index).Work.Load())-b.price)
+		return true
+	})
+	return commands
+}
+
 // release passes the batches that are due from their lanes to the leader's queue.
 func (od *ordering) release() {
-	for _, l := range od.intake.lanes {
+	in := &od.intake
+	for _, l := range in.lanes {
 		for len(l.held) > 0 {
-			b, s, due := l.held[0], od.shareOf(l.origin), l.nextAt-laneBurst
+			b, s, unprepared := l.held[0], od.shareOf(l.origin), od.reprice(l)
+			due := l.nextAt - laneBurst
 			if l.from == l.origin {
 				due = max(due, s.repaidAt-allowedDebt)
+			}
+			if unprepared+b.commands > maxUnprepared {
+				due = max(due, od.now+lookAgain)
 			}
 			if od.now < due {
 				od.out.wake(due)
@@ -156,7 +190,8 @@ func (od *ordering) release() {
 			}
 			l.nextAt = max(l.nextAt, od.now) + s.estimate(b.commands, len(b.data))
 			l.held, l.bytes = slices.Delete(l.held, 0, 1), l.bytes-len(b.data)
-			od.intake.add(b.data, b.fingerprint)
+			in.add(b.data, b.fingerprint)
+			l.unprepared = append(l.unprepared, sentBatch{od.log.last().Index + uint64(len(in.queue)), b.commands, s.estimate(b.commands, 0)})
 		}
 	}
 }

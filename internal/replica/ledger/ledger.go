@@ -97,7 +97,10 @@ type prepared struct {
 // Prepare does an entry's unordered work ahead of Apply. It is optional.
 func (l *Ledger) Prepare(e *Entry) {
 	e.begun.Store(true)
-	e.once.Do(func() { e.prepared = l.prepare(e) })
+	e.once.Do(func() {
+		e.prepared = l.prepare(e)
+		e.Work.Store(1 + int64(l.work(e.prepared.commands...)))
+	})
 }
 
 func (l *Ledger) prepare(e *Entry) *prepared {
@@ -195,9 +198,7 @@ func (l *Ledger) applyBatch(e *Entry, p *prepared, o *Outcome) {
 	b := p.payload.Batch
 	o.Cost = Cost{Party: p.party, Commands: len(p.commands), Bytes: len(e.Data), Applied: b.Seq > l.sessions[b.Node]}
 	if !o.Cost.Applied {
-		for _, command := range p.commands {
-			o.Cost.Work += l.work(command)
-		}
+		o.Cost.Work = l.work(p.commands...)
 		return
 	}
 	l.sessions[b.Node] = b.Seq
@@ -223,11 +224,13 @@ func (l *Ledger) applyBatch(e *Entry, p *prepared, o *Outcome) {
 	}
 }
 
-func (l *Ledger) work(prepared any) time.Duration {
-	if l.weigher == nil || prepared == nil {
-		return 0
+func (l *Ledger) work(commands ...any) (work time.Duration) {
+	for _, prepared := range commands {
+		if l.weigher != nil && prepared != nil {
+			work += l.weigher.Work(prepared)
+		}
 	}
-	return l.weigher.Work(prepared)
+	return work
 }
 
 // batchesPerEntry is far more than a node seals while the log grows by one entry.
