@@ -40,7 +40,7 @@ func (u *run) scrub() {
 			rest := u.scrubOnce()
 			due = now() + rest
 		}
-		if u.host.Replacing() {
+		if u.host.Replacing() || u.host.SnapshotDue() { // An idle log's last checkpoint may have come during a save.
 			u.applies.push(task{saveIdle: true})
 		}
 	}

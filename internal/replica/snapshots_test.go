@@ -3,10 +3,13 @@ package replica_test
 import (
 	"io"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/replica"
 )
 
 func (m *member) hasSnapshot() bool {
@@ -38,4 +41,35 @@ func TestOneRivalCannotHoldEverySnapshotStream(t *testing.T) {
 	}
 	require.True(t, served("c0"))
 	require.True(t, served("a1"))
+}
+
+// slowSaver counts the snapshots that are begun, and writes none until it is let go.
+type slowSaver struct {
+	replica.Machine
+	begun *atomic.Int32
+	letGo chan struct{}
+}
+
+func (s slowSaver) Snapshot() (func(io.Writer) error, func()) {
+	write, release := s.Machine.Snapshot()
+	return func(w io.Writer) error {
+		s.begun.Add(1)
+		<-s.letGo
+		return write(w)
+	}, release
+}
+
+func TestALogThatFallsIdleDuringASaveStillGetsItsNextSnapshot(t *testing.T) {
+	t.Setenv("AIRPACT_SNAPSHOT_BYTES", "65536")
+	saver := slowSaver{begun: new(atomic.Int32), letGo: make(chan struct{})}
+	m := newGroup(t, 1, 1, func(c *replica.Config) {
+		saver.Machine = c.Machine
+		c.Machine, c.Trusted = saver, true
+	}).members["a0"]
+	m.write(make([]byte, 256<<10))
+	require.Eventually(t, func() bool { return saver.begun.Load() == 1 }, time.Minute, time.Millisecond)
+	m.write(make([]byte, 256<<10))
+	time.Sleep(1500 * time.Millisecond) // The log's last checkpoint passes.
+	close(saver.letGo)
+	require.Eventually(t, func() bool { return saver.begun.Load() == 2 }, 10*time.Second, time.Millisecond)
 }

@@ -85,15 +85,21 @@ func (h *Host) Apply(e *ledger.Entry) ledger.Outcome {
 		s.sinceBytes.Add(-costBytes)
 		return o
 	}
-	sinceBytes := s.sinceBytes.Add(costBytes)
+	s.sinceBytes.Add(costBytes)
 	if o.Checkpoint == nil || s.captured != nil || s.saving.Load() {
 		return o
 	}
-	gapBytes := s.stretch * float64(max(int64(h.SnapshotBytes), logPerSnapshot*s.lastBytes.Load()))
-	if float64(sinceBytes) >= gapBytes || s.rosterVersion != o.Roster.Version || s.needed.Load() || s.asked.Load() || h.store.Condemned() {
+	if h.SnapshotDue() || s.rosterVersion != o.Roster.Version || s.needed.Load() || s.asked.Load() || h.store.Condemned() {
 		s.captured = h.capture()
 	}
 	return o
+}
+
+// SnapshotDue reports whether the log has grown enough for the next snapshot. Any goroutine may call it.
+func (h *Host) SnapshotDue() bool {
+	s := &h.saver
+	gapBytes := s.stretch * float64(max(int64(h.SnapshotBytes), logPerSnapshot*s.lastBytes.Load()))
+	return float64(s.sinceBytes.Load()) >= gapBytes && !h.store.FilesHeld()
 }
 
 func (h *Host) capture() *capture {

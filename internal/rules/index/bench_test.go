@@ -246,6 +246,7 @@ func BenchmarkBurst(b *testing.B) {
 		}
 		b.StartTimer()
 		for _, c := range prepared {
+			p.state.Load().accounts["a"].budget = budget{} // Pool time stands still, so it would never refill.
 			require.Equal(b, Created, p.Apply("a", c).(*Verdict).Outcome)
 		}
 	}
