@@ -101,8 +101,8 @@ func (od *ordering) charge(c ledger.Cost) {
 	if od.shares == nil {
 		od.shares = map[string]*share{}
 	}
-	s, commands := od.shareOf(c.Party), time.Duration(c.Commands)
-	s.price += (c.Work - s.price*commands) / max(commands, pricedOver)
+	s := od.shareOf(c.Party)
+	s.price += (c.Work - s.estimate(c.Commands, 0)) / time.Duration(max(c.Commands, pricedOver))
 	if !c.Applied {
 		return
 	}
