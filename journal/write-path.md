@@ -30,7 +30,7 @@ Overload feeds itself in two ways. Cancellations land late, so the cell fills, a
 | **The state's hash mixed beside the ordered step** (c6850cf) | See below |
 | **No look in the archive for a flight that is live** (6583fd4) | Two reads of the book fewer for a change. By the profile, 1% |
 | No height advice for plain volumes (df61b44) | It was [wrong](alternatives.md#clear-heights), and 0.6% |
-| Waiting longer to seal while a node's batches are overdue (13287cf) | On a busy machine, signatures fell from a quarter of the overload test's time to a sixth. On the quiet one its batches are not overdue, and nothing changed |
+| Waiting longer to seal while a node's batches are overdue (13287cf, since removed) | On a busy machine, signatures fell from a quarter of the overload test's time to a sixth. On the quiet one its batches are not overdue, and nothing changed |
 
 The compact plan is the volumes and then the other members as JSON. A string in `volumes` would have made that member a union in every generated client. The Go client sends it only once a node has answered so, which keeps proxies that drop `Accept` on JSON.
 
@@ -55,7 +55,7 @@ One run each on the quiet machine, with the Go client. No answer was wrong, and 
 | Ordinary flights in `peak`, and in `corridor` with the same seed | | 5.7; 15.5. 5.5; 14.3 |
 | 30,000 writes a second and no queries, on five nodes | | 530; 1,241, with 20 cores |
 
-The later build has other changes of the same hour too. **The contested target is missed by far.** Nodes and generator together need about 25 of the 32 cores, which on that machine is past the knee. The ordered step is not the limit.
+The later build has that longer wait to seal, and other changes of the same hour. **The contested target is missed by far.** Nodes and generator together need about 25 of the 32 cores, which on that machine is past the knee. The ordered step is not the limit.
 
 A corridor's median is now 1.3 ms over an ordinary flight's, and a delivery's 3. Of a delivery's 2.1 ms at one node, 0.5 is flying its nine routes, and 0.6 a second search in the ordered step, since each order at a hub changes what the next may have. One pair of runs does not show that corridors leave the ordinary p99 alone: all later commands still wait for a corridor's Prepare, which is about 1 ms for 230 volumes.
 

@@ -101,7 +101,7 @@ func (od *ordering) seal() {
 			}
 		}
 	}
-	if (len(p.queue) == 0 && !od.reads.wantsBatch()) || od.gathering() || !od.paced(&p.sealAt, od.sealGap(), sealBurst) {
+	if (len(p.queue) == 0 && !od.reads.wantsBatch()) || !od.paced(&p.sealAt, od.sealGap(), sealBurst) {
 		return
 	}
 	if len(p.batches) == 0 {
@@ -137,26 +137,6 @@ func (od *ordering) seal() {
 // check, and a short wait matters less when answers take long anyway.
 func (od *ordering) sealGap() time.Duration {
 	return 2*od.timing.pace + time.Duration(min(od.proposer.count, 128))*40*time.Microsecond
-}
-
-// longestGathering bounds what gathering adds to a command's wait.
-const longestGathering = 25 * time.Millisecond
-
-// gathering reports whether commands should wait for company, because this node's batches are
-// overdue. A pool that is short of processors would otherwise spend a third of them on the signatures
-// of tiny batches. The wait is half of the lateness, and ends as soon as those batches land.
-func (od *ordering) gathering() bool {
-	batches := od.proposer.batches
-	if len(batches) == 0 {
-		return false
-	}
-	oldest, newest := batches[0].expires-commandLife, batches[len(batches)-1].expires-commandLife
-	overdue := newest - oldest - 3*od.view.Roster.RoundTrip/2 - 5*time.Millisecond
-	until := newest + min(overdue/2, longestGathering)
-	if od.now < until {
-		od.out.wake(until)
-	}
-	return od.now < until
 }
 
 func (od *ordering) offer(data []byte) {
