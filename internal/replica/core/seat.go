@@ -227,8 +227,10 @@ func (st *seating) onClaim(p *peer, data []byte) {
 		return
 	}
 	if claim.Node == p.name && st.Notary.Signer(st.view.Roster, st.Notary.Claim(&claim), p.name, claim.Signature) != "" {
-		p.limits.seatMovedAt = st.now
 		st.proposeSeats(ledger.Encode(&wire.Claim{Node: claim.Node, Nonce: claim.Nonce, SeatsAt: claim.SeatsAt, Signature: claim.Signature}))
+		if st.seatsMoving() { // A claim that the library dropped does not use up the party's turn.
+			p.limits.seatMovedAt = st.now
+		}
 	}
 }
 

@@ -226,6 +226,19 @@ func TestARestartedNodeIsNotReadyWhileItsCallersWouldWaitForItsBacklog(t *testin
 	})
 }
 
+// The library drops a change of seats until a new leader has applied all that came before its term.
+func TestAStoppingLeaderHandsOverItsSeatAlthoughTheFirstClaimIsDropped(t *testing.T) {
+	busyPool(t, func(t *testing.T, w *world) {
+		leader := w.leader()
+		for _, n := range w.followers() {
+			n.taskTakes = 400 * ms
+			w.after(20*ms, func() { n.taskTakes = 0 })
+		}
+		leader.do((*core.Core).Leave)
+		require.True(t, w.runUntil(time.Second, func() bool { return leader.core.HasLeft() }), w.describe())
+	})
+}
+
 func TestWaitsWhileEveryNodeIsRestartedInTurn(t *testing.T) {
 	effort.NeedsFull(t)
 	busyPool(t, func(t *testing.T, w *world) {
