@@ -1,5 +1,7 @@
 # Lossy links, slow leaders and planned restarts
 
+Later work changed several of these findings: see [real-packets.md](real-packets.md) and [handovers-and-rushes.md](handovers-and-rushes.md).
+
 ## Problem
 
 At a 30 ms round trip v0.3.0 was quick only while nothing was wrong. With 0.5% loss its p99 was 94 ms. A leader with slow links kept the lead. Queries took 52 ms while a provider was down, and a planned restart cost up to a second.

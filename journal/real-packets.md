@@ -12,7 +12,18 @@ This kernel has no netem. A pool ran in a network namespace of its own, where a 
 | 0.5% loss, BBR | 78 | | 60 | |
 | 0.5% loss, CUBIC | The preload timed out | 75 | | 58 |
 
-So under Linux's usual default the pool did not work at all with 0.5% loss, and under BBR a clean link was worse than a lossy one. The last row's "after" had copies off on some links for half of the run, which the shorter rests below were meant to mend.
+So under Linux's usual default the pool did not work at all with 0.5% loss, and under BBR a clean link was worse than a lossy one. The last row's "after" had copies off on some links for half of the run.
+
+With the shorter rests below, on a quiet machine at the whole peak, with CUBIC the default, 0.5% loss and 4 ms of jitter:
+
+| | Ordinary p50, p99 | Hub p99 | Corridor p99 | Query p50, p99 |
+|---|---|---|---|---|
+| Really dropped, Go client | 58, 69 | 71 | 69 | 41, 50 |
+| Really dropped, plain client | 58, 68 | 67 | 74 | 42, 51 |
+| The proxies' model, Go client | 53, 61 | 60 | 68 | 38, 45 |
+| The proxies' model, plain client, contended host | 57, 74 | 75 | 81 | 42, 58 |
+
+So the worst class misses 70 by 1 and 4 with real loss. The TUN program keeps packets in order, so its jitter is mostly near the most, and the two models' medians cannot be compared.
 
 ## Choosing a transport
 
