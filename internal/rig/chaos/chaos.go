@@ -71,6 +71,10 @@ type Result struct {
 	RevokedUses, LateWrites int
 	// SharedQueries counts the queries that were made together, and judged as the Go client returned them.
 	SharedQueries int
+	// ZoneAnswers counts the queries beside imports of geozones, and Timelines the timelines, that were judged.
+	ZoneAnswers, Timelines int
+	// Recalled counts the answers of history that were judged, and NoRecords those that said that the node had none.
+	Recalled, NoRecords int
 	// Failures are what went wrong outside the history: a missed obstacle, a crash, a slow answer, no progress.
 	Failures []string
 	// Kept is the folder with the nodes' disks and logs, if it was kept.
@@ -85,6 +89,7 @@ func (r *Result) String() string {
 		r.Check.String(),
 		fmt.Sprintf("judged %d answers about restrictions, hazards, closures and standard intents, and %d shared queries", r.ObstacleAnswers, r.SharedQueries),
 		fmt.Sprintf("%d uses of revoked credentials were refused, and %d late writes to subscriptions did not land", r.RevokedUses, r.LateWrites),
+		fmt.Sprintf("judged %d queries beside imports, %d timelines and %d answers of history; %d more had no record", r.ZoneAnswers, r.Timelines, r.Recalled, r.NoRecords),
 	}, r.Failures...)
 	lines = append(lines, "longest stall with a majority: "+r.Stall.String())
 	if r.Recovery.Length > 0 {
@@ -242,11 +247,15 @@ func (r *run) underLoad(ctx context.Context, described []client.PoolProvider, s 
 		return nil
 	}
 	traffic.Go(func() { s.overtake(ctx, stop, r.journal) })
+	past := &past{street: s, journal: r.journal}
+	traffic.Go(func() { past.recall(ctx, stop) })
 	// These take every verdict for final, and a liar can undo a bare majority's.
 	var trusting sync.WaitGroup
 	honest := make(chan struct{})
 	trusting.Go(func() { s.churn(ctx, honest, r.journal) })
 	trusting.Go(func() { s.share(ctx, honest, r.journal) })
+	trusting.Go(func() { past.record(ctx, honest) })
+	trusting.Go(func() { s.reimport(ctx, honest, r.journal) })
 	if len(r.providers) > 1 {
 		trusting.Go(func() { s.obstruct(ctx, honest, r.journal) })
 	}

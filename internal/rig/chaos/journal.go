@@ -45,6 +45,7 @@ type journal struct {
 	slow       []client.Attempt // longer than refusalLimit; Node is a name
 
 	obstacleAnswers, revokedUses, lateWrites, sharedQueries int
+	zoneAnswers, timelines, recalled, noRecords             int
 }
 
 // Stall is a time in which no flight was cleared anywhere.
@@ -175,6 +176,7 @@ func (j *journal) result(seed uint64) *Result {
 	r := &Result{
 		Seed: seed, Faults: len(j.faults), Failures: j.failures, Hiccup: j.hiccup,
 		ObstacleAnswers: j.obstacleAnswers, RevokedUses: j.revokedUses, LateWrites: j.lateWrites, SharedQueries: j.sharedQueries,
+		ZoneAnswers: j.zoneAnswers, Timelines: j.timelines, Recalled: j.recalled, NoRecords: j.noRecords,
 	}
 	for kind, count := range j.counts {
 		if count > failuresPerKind {

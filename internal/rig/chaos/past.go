@@ -1,0 +1,177 @@
+package chaos
+
+// This file flies flights that meet no other, and notes each version that a rival's query
+// showed. The flight's timeline must then list those versions, and history must show each for
+// just the time that the timeline gives it. Either may say that it has no record.
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/airpact/airpact/client"
+)
+
+const (
+	pastLane                   = 30
+	flyEvery, flightsAtOnce    = 500 * time.Millisecond, 20
+	longestVersion             = 2 * time.Second
+	recallEvery, recallsAtOnce = 100 * time.Millisecond, 10
+)
+
+// moment is what held an area at one instant of pool time. token is empty if the flight did not.
+type moment struct {
+	at                        time.Time
+	area                      client.Area
+	reservation, token, state string
+}
+
+// past is the moments that a run has noted.
+type past struct {
+	*street
+	journal *journal
+
+	mu      sync.Mutex
+	flights int
+	moments []moment
+}
+
+// record flies flights until stop is closed.
+func (p *past) record(ctx context.Context, stop <-chan struct{}) {
+	often(stop, flyEvery, flightsAtOnce, func() {
+		if err := p.fly(ctx); err != nil {
+			p.journal.fail("timeline", "by %s: %v", time.Now().UTC().Format(timeLayout), err)
+		}
+	})
+}
+
+// fly returns what was wrong. It gives up on a flight once a call has no verdict.
+func (p *past) fly(ctx context.Context) error {
+	p.mu.Lock()
+	p.flights++
+	volume := p.away(pastLane, p.flights)
+	p.mu.Unlock()
+	home, id := p.providers[rand.N(len(p.providers))].unrecorded, uuid.NewString()
+	defer func() { _, _ = home.End(ctx, id) }()
+	area := client.Area{Polygon: volume.Polygon, FloorM: &volume.FloorM, CeilingM: &volume.CeilingM}
+	longer := volume
+	longer.End = longer.End.Add(time.Second)
+
+	var f *client.Flight
+	var shown []client.Step
+	for _, step := range []struct {
+		event string
+		take  func() (*client.Flight, error)
+	}{
+		{"filed", func() (*client.Flight, error) { return home.File(ctx, id, planOf(volume)) }},
+		{"changed", func() (*client.Flight, error) { return home.Change(ctx, id, f.Token, planOf(longer)) }},
+		{"activated", func() (*client.Flight, error) { return home.Activate(ctx, id) }},
+		{"ended", func() (*client.Flight, error) { return home.End(ctx, id) }},
+	} {
+		var err error
+		if f, err = step.take(); err != nil {
+			return nil
+		}
+		found, err := p.providers[rand.N(len(p.providers))].unrecorded.Query(ctx, area)
+		if err != nil {
+			return nil
+		}
+		version := client.Step{Event: step.event}
+		if i := slices.IndexFunc(found.Reservations, func(r client.Reservation) bool { return r.ID == f.Reservation }); i >= 0 {
+			version.Token, version.State = found.Reservations[i].Token, found.Reservations[i].State
+		}
+		shown = append(shown, version)
+		if err := p.checkCustody(ctx, home, f.Reservation, step.event == "activated"); err != nil {
+			return err
+		}
+		pause(ctx, rand.N(longestVersion))
+	}
+	return p.checkTimeline(ctx, home, f, shown, moment{at: volume.Start, area: area, reservation: f.Reservation})
+}
+
+// checkCustody is for a flight outside every region, which stays with its own provider.
+func (p *past) checkCustody(ctx context.Context, home *client.Client, reservation string, flying bool) error {
+	listed := false
+	for r, err := range home.Custody(ctx) {
+		if err != nil {
+			return nil
+		}
+		listed = listed || r.ID == reservation
+	}
+	if listed != flying {
+		return fmt.Errorf("%s was listed in custody: %t; it was in the air: %t", reservation, listed, flying)
+	}
+	return nil
+}
+
+// checkTimeline compares a timeline with what was shown. If it is whole, it notes the moments on each side of each step.
+func (p *past) checkTimeline(ctx context.Context, home *client.Client, f *client.Flight, shown []client.Step, start moment) error {
+	var steps []client.Step
+	for step, err := range home.Timeline(ctx, f.ID) {
+		if err != nil {
+			return nil
+		}
+		steps = append(steps, step)
+	}
+	wrong := fmt.Errorf("%s has the steps %+v, and queries showed %+v", f.Reservation, steps, shown)
+	var moments []moment
+	present, rest, gap := start, shown, false
+	for _, step := range steps {
+		if step.Event == "unrecorded" {
+			gap = true
+			continue
+		}
+		i := slices.IndexFunc(rest, func(v client.Step) bool { return v.Event == step.Event })
+		if i < 0 || (i > 0) != gap || rest[i].Token != "" && (rest[i].Token != step.Token || rest[i].State != step.State) {
+			return wrong
+		}
+		if step.At.After(present.at) {
+			last := present
+			last.at = step.At.Add(-time.Microsecond)
+			moments, present.at = append(moments, present, last), step.At
+		}
+		present.token, present.state, rest, gap = rest[i].Token, rest[i].State, rest[i+1:], false
+	}
+	if (len(rest) > 0) != gap {
+		return wrong
+	}
+	p.journal.locked(func() { p.journal.timelines++ })
+	if !slices.ContainsFunc(steps, func(s client.Step) bool { return s.Event == "unrecorded" }) {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.moments = append(append(p.moments, moments...), present)
+	}
+	return nil
+}
+
+// recall asks any node about any moment, until stop is closed.
+func (p *past) recall(ctx context.Context, stop <-chan struct{}) {
+	often(stop, recallEvery, recallsAtOnce, func() {
+		p.mu.Lock()
+		moments := p.moments
+		p.mu.Unlock()
+		if len(moments) == 0 {
+			return
+		}
+		m, at := moments[rand.N(len(moments))], p.providers[rand.N(len(p.providers))]
+		node := rand.N(len(at.Nodes))
+		history, err := at.once.WithToken(at.Credentials.Provider).At(node).History(ctx, m.at, m.area)
+		if client.StatusOf(err) == http.StatusNotFound {
+			p.journal.locked(func() { p.journal.noRecords++ })
+		}
+		if err != nil {
+			return
+		}
+		p.journal.locked(func() { p.journal.recalled++ })
+		held := slices.DeleteFunc(history.Holdings, func(h client.Holding) bool { return h.ID != m.reservation })
+		if (m.token == "") != (len(held) == 0) || len(held) > 1 || len(held) == 1 && (held[0].Token != m.token || held[0].State != m.state) {
+			p.journal.fail("history", "%s showed %+v at %v, when %s was %q with token %q", at.Nodes[node].Name, held, m.at, m.reservation, m.state, m.token)
+		}
+	})
+}
