@@ -144,6 +144,7 @@ func (c *cluster) kill(nodes ...*pool.Node) {
 	for _, n := range nodes {
 		n.Pause() // so that all stop at nearly one instant
 	}
+	c.journal.open(&c.journal.kills, names(nodes)...)()
 	for _, n := range nodes {
 		n.Kill()
 		c.resume(n)

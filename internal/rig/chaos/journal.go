@@ -38,6 +38,7 @@ type journal struct {
 	noMajority []check.Outage
 	isolated   []check.Outage // by node
 	paused     []check.Outage // by node
+	kills      []check.Outage // by node, at the instant when it stopped
 	down       []check.Outage // by provider
 	lying      []check.Outage // by provider
 	certifying []check.Outage
@@ -155,9 +156,14 @@ func (j *journal) watchMachine(stop <-chan struct{}) {
 func (j *journal) judgeWaits() {
 	for _, a := range j.slow {
 		took := a.Done.Sub(a.Sent)
+		for _, kill := range j.kills { // A killed node's connections may take seconds to close.
+			if kill.Name == a.Node && a.Status == 0 && kill.From.After(a.Sent) {
+				took = min(took, kill.From.Sub(a.Sent))
+			}
+		}
 		what := fmt.Sprintf("%s %s at %s, sent at %s, got %d after %v", a.Method, a.Path, a.Node, a.Sent.UTC().Format(timeLayout), a.Status, took)
 		switch {
-		case slices.ContainsFunc(j.paused, func(o check.Outage) bool {
+		case took <= refusalLimit, slices.ContainsFunc(j.paused, func(o check.Outage) bool {
 			return o.Name == a.Node && o.From.Before(a.Done) && o.To.Add(refusalDue).After(a.Sent)
 		}):
 		case took > answerLimit && (a.Status != 0 || len(j.faults) > 0): // An outside pool's node may be unreachable.

@@ -35,3 +35,12 @@ func TestOnlyAPauseExcusesASlowAnswer(t *testing.T) {
 		require.Len(t, j.result(0).Failures, failures, node)
 	}
 }
+
+func TestAKillEndsTheWaitsAtItsNode(t *testing.T) {
+	for killedAt, failures := range map[float64]int{0.5: 1, 4: 0, 6.5: 1} {
+		j := newJournal(nil)
+		j.faults, j.kills = outage("kill", killedAt, killedAt), outage("node", killedAt, killedAt)
+		j.took(client.Attempt{Node: "node", Sent: second(1), Done: second(7)})
+		require.Len(t, j.result(0).Failures, failures, killedAt)
+	}
+}
