@@ -111,6 +111,7 @@ type run struct {
 	journal   *journal
 	recorder  *check.Recorder
 	providers []*provider
+	past      *past
 	cluster   *cluster // nil for an outside pool
 	shared    bool     // the pool held reservations before the run
 }
@@ -203,6 +204,7 @@ func (r *run) perform(ctx context.Context, kinds []kind) (err error) {
 	r.shared = len(found.Reservations) > 0
 
 	street := newStreet(r.providers, r.Seed)
+	r.past = &past{street: street, journal: r.journal}
 	streams, err := street.listen(ctx)
 	if err != nil {
 		return err
@@ -213,6 +215,9 @@ func (r *run) perform(ctx context.Context, kinds []kind) (err error) {
 	}
 	if err := r.readBack(ctx, street, streams); err != nil && ctx.Err() == nil {
 		r.journal.fail("no progress", "once healed: %v", err)
+	}
+	for _, m := range r.past.moments {
+		r.past.ask(ctx, m)
 	}
 	if r.cluster != nil {
 		r.cluster.inspect(ctx)
@@ -247,14 +252,13 @@ func (r *run) underLoad(ctx context.Context, described []client.PoolProvider, s 
 		return nil
 	}
 	traffic.Go(func() { s.overtake(ctx, stop, r.journal) })
-	past := &past{street: s, journal: r.journal}
-	traffic.Go(func() { past.recall(ctx, stop) })
+	traffic.Go(func() { r.past.recall(ctx, stop) })
 	// These take every verdict for final, and a liar can undo a bare majority's.
 	var trusting sync.WaitGroup
 	honest := make(chan struct{})
 	trusting.Go(func() { s.churn(ctx, honest, r.journal) })
 	trusting.Go(func() { s.share(ctx, honest, r.journal) })
-	trusting.Go(func() { past.record(ctx, honest) })
+	trusting.Go(func() { r.past.record(ctx, honest) })
 	trusting.Go(func() { s.reimport(ctx, honest, r.journal) })
 	if len(r.providers) > 1 {
 		trusting.Go(func() { s.obstruct(ctx, honest, r.journal) })

@@ -150,28 +150,32 @@ func (p *past) checkTimeline(ctx context.Context, home *client.Client, f *client
 	return nil
 }
 
-// recall asks any node about any moment, until stop is closed.
+// recall asks about moments at random, until stop is closed.
 func (p *past) recall(ctx context.Context, stop <-chan struct{}) {
 	often(stop, recallEvery, recallsAtOnce, func() {
 		p.mu.Lock()
 		moments := p.moments
 		p.mu.Unlock()
-		if len(moments) == 0 {
-			return
-		}
-		m, at := moments[rand.N(len(moments))], p.providers[rand.N(len(p.providers))]
-		node := rand.N(len(at.Nodes))
-		history, err := at.once.WithToken(at.Credentials.Provider).At(node).History(ctx, m.at, m.area)
-		if client.StatusOf(err) == http.StatusNotFound {
-			p.journal.locked(func() { p.journal.noRecords++ })
-		}
-		if err != nil {
-			return
-		}
-		p.journal.locked(func() { p.journal.recalled++ })
-		held := slices.DeleteFunc(history.Holdings, func(h client.Holding) bool { return h.ID != m.reservation })
-		if (m.token == "") != (len(held) == 0) || len(held) > 1 || len(held) == 1 && (held[0].Token != m.token || held[0].State != m.state) {
-			p.journal.fail("history", "%s showed %+v at %v, when %s was %q with token %q", at.Nodes[node].Name, held, m.at, m.reservation, m.state, m.token)
+		if len(moments) > 0 {
+			p.ask(ctx, moments[rand.N(len(moments))])
 		}
 	})
+}
+
+// ask judges what any node says of a moment.
+func (p *past) ask(ctx context.Context, m moment) {
+	at := p.providers[rand.N(len(p.providers))]
+	node := rand.N(len(at.Nodes))
+	history, err := at.once.WithToken(at.Credentials.Provider).At(node).History(ctx, m.at, m.area)
+	if client.StatusOf(err) == http.StatusNotFound {
+		p.journal.locked(func() { p.journal.noRecords++ })
+	}
+	if err != nil {
+		return
+	}
+	p.journal.locked(func() { p.journal.recalled++ })
+	held := slices.DeleteFunc(history.Holdings, func(h client.Holding) bool { return h.ID != m.reservation })
+	if (m.token == "") != (len(held) == 0) || len(held) > 1 || len(held) == 1 && (held[0].Token != m.token || held[0].State != m.state) {
+		p.journal.fail("history", "%s showed %+v at %v, when %s was %q with token %q", at.Nodes[node].Name, held, m.at, m.reservation, m.state, m.token)
+	}
 }
