@@ -21,6 +21,8 @@ type records struct {
 	Calls   []*call
 	Watches []*watch
 	Reports []*report
+	// RefusedPasses are the reports with a pass that got 401.
+	RefusedPasses []refusedPass
 	// Obstructed says that the run made obstacles that the checker does not
 	// follow: hazards, restrictions or closed regions.
 	Obstructed bool
@@ -35,6 +37,8 @@ type records struct {
 	Sightings []*sighting
 	Audiences [][]string // the lists of subscriptions that events named
 }
+
+type refusedPass struct{ Reservation, Message string }
 
 type verb uint8
 

@@ -54,6 +54,7 @@ func Judge(h *History, options Options) *Report {
 		j.broke(v.Rule, "%s", v.Message)
 	}
 	j.judgeTiers()
+	j.judgePasses()
 	j.setAsideUncertified()
 	j.build()
 	each(j, j.flights, (*worker).judgeFlight)

@@ -61,7 +61,14 @@ func (r *Recorder) Record(x Exchange) {
 	case 0, http.StatusGatewayTimeout, http.StatusOK, http.StatusCreated, http.StatusNotFound, http.StatusConflict,
 		http.StatusGone, http.StatusPreconditionFailed, http.StatusPreconditionRequired:
 	case http.StatusUnauthorized:
-		r.notice(Admitted, "%s %s at %s got 401", x.Method, x.Path, x.Node)
+		message := fmt.Sprintf("%s %s at %s got 401", x.Method, x.Path, x.Node)
+		if path, reports := strings.CutSuffix(x.Path, "/positions"); reports && strings.HasPrefix(path, "/v1/reservations/") {
+			r.update(func(d *records) {
+				d.RefusedPasses = append(d.RefusedPasses, refusedPass{strings.TrimPrefix(path, "/v1/reservations/"), message})
+			})
+		} else {
+			r.notice(Admitted, "%s", message)
+		}
 		return
 	case NeverSent, http.StatusBadRequest, http.StatusForbidden,
 		http.StatusRequestEntityTooLarge, http.StatusTooEarly, http.StatusTooManyRequests, http.StatusServiceUnavailable:

@@ -49,6 +49,19 @@ func (j *judge) judgeTiers() {
 	}
 }
 
+// judgePasses lets a pass be refused only if a liar can have kept its flight's activation from a rival, which then cannot check it.
+func (j *judge) judgePasses() {
+	for _, pass := range j.RefusedPasses {
+		undoable := func(c *call) bool {
+			return c.Verb == verbActivate && c.Got != nil && c.Got.Reservation == pass.Reservation && c.Got.Assurance == majority &&
+				slices.ContainsFunc(j.options.Lying, func(lie Outage) bool { return c.span().meets(span{micros(lie.From), micros(lie.To)}) })
+		}
+		if !slices.ContainsFunc(j.Calls, undoable) {
+			j.broke(Admitted, "%s", pass.Message)
+		}
+	}
+}
+
 func (f *flight) mayBeUndone(by int64) bool {
 	return f != nil && slices.ContainsFunc(f.calls, func(c *call) bool { return c.undoable && c.Sent <= by }) ||
 		f != nil && slices.ContainsFunc(f.doubts, func(d doubt) bool { return d.forked && d.Sent <= by })

@@ -60,6 +60,18 @@ var tierFaults = []fault{
 		time.Sleep(time.Millisecond)
 		s.get(undone, ok)
 	}},
+	{"a pass is refused beside a liar, though its activation was certified", Admitted, func(s *script) {
+		s.file(a.assured(certified))
+		s.options.Lying = outage("c")
+		s.activate(a.assured(pick(s, majority, certified)), ok)
+		s.exchange("c", http.MethodPost, "/v1/reservations/r-a/positions", "", object{}, http.StatusUnauthorized, object{})
+	}},
+	{"a pass is refused with no liar", Admitted, func(s *script) {
+		s.file(a.assured(certified))
+		s.options.Lying = pick(s, outage("c"), nil)
+		s.activate(a.assured(majority), ok)
+		s.exchange("c", http.MethodPost, "/v1/reservations/r-a/positions", "", object{}, http.StatusUnauthorized, object{})
+	}},
 	{"an answer has only a majority while one provider is down", Assurance, func(s *script) {
 		s.options.Certifying = outage("")
 		time.Sleep(time.Millisecond)
