@@ -168,6 +168,7 @@ func (j *journal) judgeWaits() {
 		}):
 		case took > answerLimit && (a.Status != 0 || len(j.faults) > 0): // An outside pool's node may be unreachable.
 			j.fail("slow answer", "%s", what)
+		case a.Path == "/v1/history": // It needs only the book, which may have lost its majority just now.
 		case slices.ContainsFunc(j.isolated, func(o check.Outage) bool {
 			return o.Name == a.Node && a.Sent.After(o.From.Add(refusalDue)) && a.Sent.Add(refusalLimit).Before(o.To)
 		}):
