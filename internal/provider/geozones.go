@@ -11,6 +11,8 @@ package provider
 //  1. It publishes the new zones, and a stand-in with the new volumes of each zone that changes.
 //  2. It changes those zones.
 //  3. It lifts the stand-ins, and the zones that have gone.
+//
+// Only a set's latest import can write: see index.Import.
 
 import (
 	"cmp"
@@ -21,6 +23,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -44,6 +47,9 @@ type Import struct {
 	// These are the three steps.
 	adds, changes []*index.Commit
 	lifts         []*index.Close
+
+	mu   sync.Mutex
+	turn index.Import
 }
 
 // BeginImport checks that the caller may import, before its file is read.
@@ -65,6 +71,11 @@ func (m *Import) Run(ctx context.Context, file *geozone.File, dry bool) (*client
 	if err := m.p.Fresh(freshCtx); err != nil {
 		return nil, err
 	}
+	if !dry {
+		if err := m.takeTurn(freshCtx); err != nil {
+			return nil, err
+		}
+	}
 	done := m.compare(file.Zones)
 	if !file.ValidFrom.IsZero() && len(m.changes)+len(m.lifts) > 0 {
 		return nil, invalid("file", "is not valid until %s, so it cannot yet change or lift zones; until then, import it under another name",
@@ -82,6 +93,27 @@ func (m *Import) Run(ctx context.Context, file *geozone.File, dry bool) (*client
 		return nil, &stopped
 	}
 	return done, nil
+}
+
+// takeTurn ends any earlier import of the set. Its command changes nothing else, since no entry has that id.
+func (m *Import) takeTurn(ctx context.Context) error {
+	m.turn.Set = m.idOf(m.set)
+	v, err := m.p.order(ctx, replica.Ordinary, func(basis uint64) index.Command {
+		return &index.Close{ID: m.turn.Set, Basis: basis, State: index.Cancelled, Source: index.FromRaw, Authority: m.authority}
+	})
+	if err != nil {
+		return err
+	}
+	m.turn.Since = v.Seq
+	return nil
+}
+
+// turnAt notes a Seq at which the import still had its turn, and returns the turn for its next write.
+func (m *Import) turnAt(seq uint64) index.Import {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.turn.Since = max(m.turn.Since, seq)
+	return m.turn
 }
 
 func (m *Import) idOf(parts ...any) index.ID {
@@ -149,7 +181,11 @@ func (m *Import) bring(old *index.Entry, commit *index.Commit) string {
 func (m *Import) write(ctx context.Context) error {
 	for _, commits := range [][]*index.Commit{m.adds, m.changes} {
 		err := writeAll(ctx, commits, func(c *index.Commit) int { return c.Plan.Vertices() }, func(ctx context.Context, c *index.Commit) error {
+			c.Import = m.turnAt(0)
 			_, _, err := m.p.commitRaw(ctx, replica.Ordinary, c)
+			if err == nil {
+				m.turnAt(c.Basis)
+			}
 			return err
 		})
 		if err != nil {
@@ -158,10 +194,16 @@ func (m *Import) write(ctx context.Context) error {
 	}
 	return writeAll(ctx, m.lifts, func(*index.Close) int { return 0 }, func(ctx context.Context, lift *index.Close) error {
 		v, err := m.p.order(ctx, replica.Ordinary, func(basis uint64) index.Command {
-			return &index.Close{ID: lift.ID, IfMatch: lift.IfMatch, Basis: basis, State: index.Cancelled, Source: index.FromRaw, Authority: m.authority}
+			return &index.Close{
+				ID: lift.ID, IfMatch: lift.IfMatch, Basis: basis, State: index.Cancelled, Source: index.FromRaw, Authority: m.authority, Import: m.turnAt(0),
+			}
 		})
-		if err != nil || v.Outcome == index.NotFound {
+		switch {
+		case err != nil:
 			return err
+		case v.Outcome.OK() || v.Outcome == index.NotFound:
+			m.turnAt(v.Seq)
+			return nil
 		}
 		return verdictError(v)
 	})

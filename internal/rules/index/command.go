@@ -101,6 +101,8 @@ type Commit struct {
 	Authority string
 	// Notice is a restriction's. One that has a notice may start and end at any time ahead.
 	Notice *Notice
+	// Import is encoded only with a Notice.
+	Import Import
 	// Standard is set, with Source FromStandard, by the F3548 adapter alone. It is never encoded.
 	Standard *Standard
 
@@ -157,6 +159,8 @@ type Close struct {
 	Secret Secret
 	// Authority must be a restriction's, and otherwise empty.
 	Authority string
+	// Import is encoded only with an Authority.
+	Import Import
 	// Standard is set, with Source FromStandard, by the F3548 adapter alone. It is never encoded.
 	Standard bool
 }

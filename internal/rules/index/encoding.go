@@ -69,6 +69,9 @@ func (c *Commit) fields(k *codec) {
 	number(k, &c.ArchivedThrough)
 	k.text(&c.Authority)
 	k.notice(c.Kind, &c.Notice)
+	if c.Notice != nil {
+		c.Import.fields(k)
+	}
 	if !k.legacy {
 		k.flag(&c.LeavesDrone)
 		k.flag(&c.Trial)
@@ -102,6 +105,9 @@ func (c *Close) fields(k *codec) {
 	k.array(c.IfMatch[:])
 	k.array(c.Secret[:])
 	k.text(&c.Authority)
+	if c.Authority != "" {
+		c.Import.fields(k)
+	}
 }
 
 func (c *Stray) fields(k *codec) {

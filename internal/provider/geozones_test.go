@@ -1,0 +1,82 @@
+package provider_test
+
+import (
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/rules/geozone"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+// importZone makes a set hold one zone, which is always over the same place.
+func (w world) importZone(at *node, set, name string) error {
+	m, err := at.BeginImport(w.ctx(), admin, set)
+	if err == nil {
+		_, err = m.Run(w.Context(), &geozone.File{Zones: []geozone.Zone{{Name: name, Plan: w.plan(0, time.Hour, inAlpha)}}}, false)
+	}
+	return err
+}
+
+func zonesAt(n *node) (zones []string) {
+	entries, _ := n.Index.All()
+	for e := range entries {
+		zones = append(zones, e.Notice.Zone)
+	}
+	return zones
+}
+
+// One import renames a zone. Before it lifts the old name, another puts that back and lifts the new one.
+func TestAnOvertakenImportLiftsNothing(t *testing.T) {
+	for set, want := range map[string][]string{"land": {"land/old"}, "sea": {"land/new", "sea/old"}} {
+		inPool(t, options{Nodes: 3}, func(w world) {
+			first, second := w.Node("alpha-1"), w.Node("alpha-2")
+			require.NoError(t, w.importZone(first, "land", "old"))
+			var overtake sync.Once
+			first.IndexLog.Intercept(func(command []byte) providertest.Fate {
+				decoded, _ := index.Decode(command)
+				if lift, ok := decoded.(*index.Close); ok && first.Index.Get(lift.ID) != nil {
+					overtake.Do(func() { assert.NoError(t, w.importZone(second, set, "old")) })
+				}
+				return providertest.Deliver
+			})
+			err := w.importZone(first, "land", "new")
+			require.ElementsMatch(t, want, zonesAt(first))
+			if set == "land" {
+				var refused *provider.Error
+				require.ErrorAs(t, err, &refused)
+				require.Equal(t, http.StatusPreconditionFailed, refused.Status)
+			} else {
+				require.NoError(t, err)
+			}
+		})
+	}
+}
+
+func TestAnImportMayOutlastTheFence(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		n, file := w.Node("alpha-1"), new(geozone.File)
+		for i := range 64 * 6 {
+			file.Zones = append(file.Zones, geozone.Zone{Name: time.Duration(i).String(), Plan: w.plan(0, time.Hour, inAlpha)})
+		}
+		n.IndexLog.Intercept(func(command []byte) providertest.Fate {
+			decoded, _ := index.Decode(command)
+			if _, ok := decoded.(*index.Commit); ok {
+				time.Sleep(3 * time.Second)
+			}
+			return providertest.Deliver
+		})
+		m, err := n.BeginImport(w.ctx(), admin, "land")
+		require.NoError(t, err)
+		_, err = m.Run(w.Context(), file, false)
+		require.NoError(t, err)
+		require.Len(t, zonesAt(n), len(file.Zones))
+		require.Greater(t, time.Since(w.start), 15*time.Second)
+	})
+}
