@@ -24,7 +24,7 @@ That miss was the product's. Over the simulation's long seeds the worst waits we
 | No pre-votes after a stopping leader resigns (dda5b54) | 13 | 1,217; the lead's own moves took 130 to 149 |
 | And a node is not ready until it is level (e56eee8) | 13; 13 | 148; 1,272* |
 
-**The wrong guess** was that the 1,217 came from a restarted node that took requests while it was far behind. That could happen, and a test shows it, but the wait came back. Both long waits began about a second after a leader was told to stop, which is when it gives up its handover. A new leader's library drops a change of seats until it has applied its log, and a dropped claim still used up its party's turn for 750 ms. The quicker election probably made that likelier. It is mended (355803c), with a test that failed before. The link to those two waits rests on their timing and on one busy run's logs, and the peak was not run again.
+**The wrong guess** was that the 1,217 came from a restarted node that took requests while it was far behind. That could happen, and a test shows it, but the wait came back. Both long waits began about a second after a leader was told to stop, which is when it gives up its handover. A new leader's library drops a change of seats until it has applied its log, and a dropped claim still used up its party's turn for 750 ms. The quicker election probably made that likelier. It is mended (355803c), with a test that failed before. The link to those two waits rests on their timing and on one busy run's logs, and the peak was not run again. At a tenth of it, all 15 nodes were then restarted with a longest wait of 139.
 
 Having the old leader pass its proposals to the next would save as much as the pre-votes did, in far more code. It was not built.
 
