@@ -29,3 +29,5 @@ The core was one struct with 338 methods. A script moved them onto six types, an
 - Fault run 41115 stalled for 4.55 s. Its nodes' logs were not kept. The stall began 1.2 s after a twin's cut was healed, which is when the losing side stops for 5 s to let its readers leave before it rebuilds. Three later runs each waited 5.5 to 6.1 s at longest, two of them just after a twin. So that is the likely cause, and it is not proved.
 - Handovers, seed 173 at a55fbc8, **lost an entry** to the manual's own step. Two providers had been removed and still had seats, and the administrator copied the first one's log over two disks and trusted them. Only the other's went far enough. The manual now says which to copy, and `airpact audit` prints the term to tell by.
 - Twins, seed 255 at a55fbc8, stalled for good. Two seats had given up their disks for a term that had committed nothing, so they promised that term with no index, which no log covered. A log of that term now does, and the seed passes on that commit.
+- Fault runs 61801 and 61803 failed on slow refusals. A node that was cut off learned late that an old round's entries were committed, and then called itself available for 2 s. A round is now proved only while a majority still answers, and availability counts from the proof.
+- A change of charter on a losing branch makes a snapshot there, so its nodes rebuild twice, and the pool stalled for up to 17 s. The second rebuild no longer waits 5 s for readers, since the run before it had none.

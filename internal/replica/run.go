@@ -43,6 +43,7 @@ type run struct {
 	mu         sync.Mutex
 	core       *core.Core
 	stopped    bool
+	served     bool // it has been available, so it may have readers
 	timer      *time.Timer
 	wakeAt     time.Duration
 	writesHeld bool
@@ -129,6 +130,7 @@ func (u *run) dispatch(out *core.Output, t time.Duration, peers []string) []stri
 		u.availableUntil.Store(0)
 	} else {
 		u.availableUntil.Store(int64(u.core.AvailableUntil()))
+		u.served = u.served || u.core.Available()
 	}
 	if out.Undone {
 		u.r.tiers.announce(1)

@@ -126,7 +126,11 @@ func (r *Replica) supervise() error {
 		}
 		r.trouble.Store(&alarm)
 		r.cfg.Logger.Error("stopped taking part", "cause", cause, "closing", u.stop())
-		if !r.reopen(alarm, readersLeave) {
+		wait := reopenEvery
+		if u.served {
+			wait = readersLeave
+		}
+		if !r.reopen(alarm, wait) {
 			return nil
 		}
 	}

@@ -225,7 +225,7 @@ func (od *ordering) beatProposer() {
 		}
 		return true
 	})
-	if od.now-od.reads.freshAt >= releaseAfter {
+	if od.now-od.reads.inTouchAt() >= releaseAfter {
 		od.releaseWaiters()
 	}
 	// A batch that is in the log waits only for the disks or the machine.

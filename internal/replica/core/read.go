@@ -111,8 +111,11 @@ func (rd *reads) availableUntil() time.Duration {
 	if rd.halted() {
 		return 0
 	}
-	return rd.freshAt + unavailableAfter
+	return rd.inTouchAt() + unavailableAfter
 }
+
+// inTouchAt returns when this node last showed that it can serve. Applying an old proof late does not show that.
+func (rd *reads) inTouchAt() time.Duration { return min(rd.freshAt, rd.provedAt) }
 
 // served reports whether a round has lately been proved.
 func (rd *reads) served() bool { return rd.now-rd.provedAt < 2*rd.timing.timeout }
@@ -205,8 +208,12 @@ func (rd *reads) becomeFresh(proved proof) {
 func (rd *reads) countAnswers() {
 	own := rd.cover(&rd.own)
 	covered := func(p *peer) uint64 { return rd.cover(&p.answers) }
-	if round := rd.quorum(ledger.Majority, own, covered); round > rd.answered {
-		rd.answered, rd.answeredAt = round, rd.now
+	answered := rd.quorum(ledger.Majority, own, covered)
+	if (answered > rd.answered || rd.answered > rd.proved) && !rd.isHeard() {
+		return // The answers are from before a cut, and a proof would have callers wait here in vain.
+	}
+	if answered > rd.answered {
+		rd.answered, rd.answeredAt = answered, rd.now
 	}
 	if rd.Notary.Trusted {
 		rd.prove(rd.answered, rd.committed())
@@ -221,6 +228,11 @@ func (rd *reads) countAnswers() {
 		rd.prove(round, rd.committed())
 	}
 	rd.throughLog = rd.now-rd.sparedAt > 2*rd.timing.heartbeat+rd.timing.trip
+}
+
+// isHeard reports whether a majority has lately answered a new round.
+func (rd *reads) isHeard() bool {
+	return rd.quorum(ledger.Majority, 1, func(p *peer) uint64 { return one(rd.now-p.echoAt < 2*rd.timing.timeout) }) == 1
 }
 
 // caughtUp reports whether a majority has lately held nothing that this node lacks.
