@@ -5,7 +5,6 @@ package chaos
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -101,7 +100,7 @@ func (s *street) raceImports(ctx context.Context, set string, j *journal) error 
 				return nil
 			}
 		}
-		return fmt.Errorf("the set is no file that was imported: it has %d zones, %v, after %v got %v", zones, shown, editions, errors.Join(results...))
+		return fmt.Errorf("the set is no file that was imported: it has %d zones, %v, after %v got %v", zones, shown, editions, results)
 	}
 }
 
