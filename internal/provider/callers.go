@@ -131,7 +131,10 @@ func (p *Provider) AuthenticateMeanwhile(ctx context.Context, token string) (_ C
 		if err := admission.Await(ctx, admission.Book, wait); err != nil {
 			return unavailable(theBook, err)
 		}
-		_, err := p.localCaller(token)
+		caller, err := p.localCaller(token)
+		if err == nil && (caller.Operator != seen.Operator || caller.MaxPriority != seen.MaxPriority) {
+			return failure(http.StatusServiceUnavailable, "no_majority", "this node was behind a change of the settings for logins; try again")
+		}
 		return err
 	}, nil
 }

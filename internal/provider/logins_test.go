@@ -1,0 +1,43 @@
+package provider_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+	"github.com/oauth2-proxy/mockoidc"
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider/providertest"
+)
+
+func TestANodeThatLagsDoesNotServeALoginAsTheOperatorThatItWas(t *testing.T) {
+	pool, ctx := providertest.New(t, options{Nodes: 2}), t.Context()
+	near, far := pool.Node("alpha-1"), pool.Node("alpha-2")
+	issuer, err := mockoidc.Run()
+	require.NoError(t, err)
+	defer issuer.Server.Close()
+	token, err := issuer.Keypair.SignJWT(jwt.MapClaims{
+		"iss": issuer.Issuer(), "aud": "airpact", "sub": "ann", "org": "acme", "exp": time.Now().Add(time.Hour).Unix(),
+	})
+	require.NoError(t, err)
+	nameBy := func(claim string) {
+		_, err := near.SetLogins(ctx, admin, client.Logins{Issuer: issuer.Issuer(), Audience: "airpact", OperatorClaim: claim})
+		require.NoError(t, err)
+	}
+	nameBy("org")
+	_, err = far.Authenticate(ctx, token)
+	require.NoError(t, err)
+	far.BookLog.Lag(true)
+	nameBy("sub")
+
+	caller, confirm, err := far.AuthenticateMeanwhile(ctx, token)
+	require.NoError(t, err)
+	require.Equal(t, "acme", caller.Operator)
+	require.Error(t, confirm(ctx))
+	caller, confirm, err = far.AuthenticateMeanwhile(ctx, token)
+	require.NoError(t, err)
+	require.Equal(t, "ann", caller.Operator)
+	require.NoError(t, confirm(ctx))
+}
