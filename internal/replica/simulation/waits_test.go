@@ -222,7 +222,8 @@ func TestARestartedNodeIsNotReadyWhileItsCallersWouldWaitForItsBacklog(t *testin
 		mirror.taskTakes = 3 * ms
 		require.True(t, w.runUntil(5*time.Second, func() bool { return mirror.core.Ready() }))
 		mirror.read()
-		require.True(t, w.runUntil(150*ms, func() bool { return len(mirror.barriers) == 0 }))
+		round := mirror.barriers[len(mirror.barriers)-1].round
+		require.True(t, w.runUntil(150*ms, func() bool { return mirror.core.Fresh() >= round }))
 	})
 }
 
