@@ -15,6 +15,7 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/node"
 	"github.com/airpact/airpact/internal/provider/history"
+	"github.com/airpact/airpact/internal/replica"
 )
 
 func historyCommand() *cobra.Command {
@@ -99,6 +100,9 @@ func historyVerifyCommand() *cobra.Command {
 		p := printer{out: cmd.OutOrStdout()}
 		p.sayf("Valid: %s signed that each of these %d was in force at %s. That does not show that no others were.",
 			strings.Join(signers, ", "), len(past.Holdings), utc(past.At))
+		if needed := replica.Certifying(len(c.Providers)); len(signers) < needed {
+			p.sayf("It is NOT certified, which takes %d signers: a dishonest provider may have had these undone.", needed)
+		}
 		if len(past.Holdings) > 0 {
 			p.reservations(asReservations(&past))
 		}
