@@ -20,7 +20,19 @@ Three providers, with a 30 ms round trip. The figures are µs for each write in 
 | Messages, both logs' files, and the rest | 42 | 17 |
 | In all | 104 | 67 |
 
-The last row but one fell with [the pacing of messages](message-pacing.md). **The guess** was that one part would be large enough for a new design to remove. None is over a fifth.
+The first mirror is one of two nodes, so the book waits for its disk. The second is one of three. That and [the pacing of messages](message-pacing.md) explain most of the difference. **The guess** was that one part would be large enough for a new design to remove. None of the index's is over a fifth.
+
+Like for like, on a quiet machine: three providers of two nodes, 9,000 writes and 10,000 queries a second, all sent to the seats, for 10 s. The later build also keeps the pool's history and each flight's timeline.
+
+| | 8dd50aa, scale 10 | ee79661, scale 10 | ee79661, scale 20 |
+|---|---|---|---|
+| Unasked mirrors' cores | 1.3, 1.3, 1.3 | 1.3, 1.1, 1.1 | 1.9, 1.9, 1.4 |
+| Their mean, in µs a write | 144 | 130 | 193 |
+| Seats' cores | 3.3 to 3.5 | 2.7 to 3.1 | 3.6 to 3.8 |
+| Ordinary clearance p99; query p99, ms | 178; 391 | 85; 111 | 262; 835 |
+| Largest node, MB | 1,331 | 1,353 | 2,401 |
+
+The run at scale 20 was the first on its machine, when fresh memory is slow. **The aim is missed.** Twice the nodes for 10% more processor time allows about 25 µs a write, which the index alone exceeds. At the best figure here, 67, fifteen more mirrors cost 15 cores on top of 42 to 51. Neither 30 nodes nor the whole load of scale 20 was run.
 
 ## Designs, by their gain
 
@@ -33,7 +45,7 @@ The last row but one fell with [the pacing of messages](message-pacing.md). **Th
 | One pool, side by side: seats, seconds of processor in 8 s | 21.7 | 18.7, 18.1 |
 | Their mirrors | 17.6 | 15.6, 16.1 |
 
-Marking the heap ahead of its growth would avoid a copy. It needs a huge allocation at the start, which the runtime may clear and so touch. So the node asks the kernel to collapse what it has, after each collection. The first call took 9 s for 3 GB, on a thread of its own.
+Marking the heap ahead of its growth would avoid a copy. It needs a huge allocation at the start, which the runtime may clear and so touch. So the node asks the kernel to collapse what it has, after each collection. In the benchmark the first call took 9 s for 3 GB, so it has a thread of its own.
 
 **Paying for whole pages (ff2ff59).** A third of a seat's search went to counting items exactly for the meter. A search that is made ahead needs only an upper bound.
 
@@ -72,13 +84,13 @@ The matcher's own grids gave way to the index's `space` (ed7e08c). That was twic
 
 A crowd of 10,000 streams was all at the seats, because the Go client prefers them, and its round of 160 ms was there to spare the writers. Streams now go to the other nodes, and the round is 60 ms (ce0b36a). A profile then showed two thirds of a delivery in matching one area through cold tables, and in encoding the change again for each reader (b14d1a6).
 
-Quiet machine, 15 nodes, 6 s each, p99 in ms:
+Quiet machines, 15 nodes, 6 s each, p99 in ms. The runs before each semicolon are of 0138e96, and those after it of ee79661, on another machine.
 
 | | Delivery | Ordinary clearance | Nodes' cores |
 |---|---|---|---|
-| `peak` | 36, 36 | 9.6, 9.6 | 8.4, 8.5 |
-| `fanout` | 37 | 12.2 | 9.1 |
-| `fanout-connections` | 115, 88 | 10.3, 15.2 | 12.0, 13.0 |
+| `peak` | 36, 36; 37 | 9.6, 9.6; 13.0 | 8.4, 8.5; 9.4 |
+| `fanout` | 37; 37 | 12.2; 10.0 | 9.1; 9.5 |
+| `fanout-connections` | 115, 88; 88, 88 | 10.3, 15.2; 10.6, 12.8 | 12.0, 13.0; 11.8, 13.1 |
 | The same, 8dd50aa | 257 | 13.1 | 14.6 |
 
-Delivery is near its aim of 100. Writers met theirs, a rise of 10% at most, in one run of three. On one machine the crowd's sockets and the generator's readers take 5 to 6 more of the same 32 processors.
+Delivery to 10,000 streams met its aim of 100 in three runs of four. The writers' aim, a rise of 10% at most, is smaller than the spread between runs of the peak alone, so these runs cannot show it. On one machine the crowd's sockets and the generator's readers take 4 to 6 more of the same 32 processors.
