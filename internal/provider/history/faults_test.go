@@ -40,6 +40,27 @@ func TestARestartOfTheWholePoolCostsOneMinuteAndNotTheHour(t *testing.T) {
 	})
 }
 
+func TestAnEmptySiblingCanReadPastALostMinute(t *testing.T) {
+	inWorldOf(t, 2, func(w *world) {
+		w.file(8, 0, time.Hour)
+		w.wait(90 * time.Second)
+		for _, name := range names {
+			before := w.keeper(name)
+			before.stop()
+			w.start(name, before.dir)
+		}
+		w.wait(2 * time.Minute)
+		s := w.sample()
+		require.Len(t, s.held, 1)
+		w.wait(time.Minute)
+		w.start("alpha-2", t.TempDir())
+		w.wait(2 * time.Second)
+		answer, err := w.ask("alpha-2", s.at)
+		require.NoError(t, err)
+		require.Len(t, answer.Holdings, 1)
+	})
+}
+
 // impersonate puts a rival in a node's place, which answers each question with a head that has no body.
 func (w *world) impersonate(name string, answer func(from time.Time) *client.HistoryPage) {
 	w.keeper(name).stop()

@@ -159,7 +159,7 @@ type origin int
 const (
 	cutHere origin = iota
 	fromSibling
-	// fromRival is believed only as far as a majority has signed.
+	// fromRival is believed only as far as another provider has signed too.
 	fromRival
 )
 
@@ -193,7 +193,7 @@ func (h *History) keep(p *page, from origin) error {
 		case from != cutHere && len(valid) < replica.Certifying(len(c.Providers)):
 			return nil
 		}
-	} else if from == fromRival && len(valid) < c.Majority() {
+	} else if from == fromRival && len(valid) < believed(c) {
 		return nil
 	}
 	if int64(len(p.body)) < p.BodyBytes {

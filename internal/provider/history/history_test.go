@@ -62,10 +62,13 @@ func (k *keeper) Dial(_ context.Context, to string) (net.Conn, error) {
 	return near, nil
 }
 
-func inWorld(t *testing.T, test func(w *world)) {
+func inWorld(t *testing.T, test func(w *world)) { inWorldOf(t, 1, test) }
+
+// inWorldOf lists so many nodes for each provider, and keeps history at the first.
+func inWorldOf(t *testing.T, nodes int, test func(w *world)) {
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Hour - time.Second)
-		w := &world{T: t, Pool: providertest.New(t, providertest.Options{})}
+		w := &world{T: t, Pool: providertest.New(t, providertest.Options{Nodes: nodes})}
 		w.retention.Store(int64(24 * time.Hour))
 		for _, name := range names {
 			w.start(name, t.TempDir())

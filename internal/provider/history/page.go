@@ -50,7 +50,7 @@ type page struct {
 	client.HistoryPage
 	body []byte
 	// alone says that those versions follow the body's BodyBytes, as this node lacked an earlier page.
-	// They are never sent, and the Root vouches for them.
+	// Only siblings are sent them, and the Root vouches for them.
 	alone bool
 }
 

@@ -4,7 +4,8 @@ package history
 // page in the same way, so its questions say nothing of what its callers want to know.
 //
 // A question is a time in 8 bytes, and a byte that is 1 if the body is wanted. The answer
-// is the first page that starts at or after that time, or an empty line.
+// is the first page that starts at or after that time, or an empty line. After the body,
+// a sibling is sent the length of what makes the page readable alone, or -1, and then that.
 
 import (
 	"bufio"
@@ -50,6 +51,7 @@ func (h *History) serve(from string, conn net.Conn) {
 	ctx, cancel := context.WithTimeout(context.Background(), exchangeTime)
 	defer cancel()
 	_, asker := h.config.Index.Charter().Node(from)
+	_, own := h.config.Index.Charter().Node(h.config.Node)
 	if asker == nil || conn.SetDeadline(time.Now().Add(exchangeTime)) != nil {
 		return
 	}
@@ -70,12 +72,40 @@ func (h *History) serve(from string, conn net.Conn) {
 		case p == nil:
 			_, err = conn.Write([]byte{'\n'})
 		case q.WithBody:
-			err = p.write(conn, p.body[:p.BodyBytes])
+			err = p.write(conn, p.sent(own != nil && asker.ID == own.ID))
 		default:
 			err = p.write(conn, nil)
 		}
 	}
 }
+
+// sent returns what follows a head whose body was asked for.
+func (p *page) sent(toSibling bool) []byte {
+	signed, rest := p.body[:p.BodyBytes], p.body[p.BodyBytes:]
+	if !toSibling {
+		return signed
+	}
+	length := int64(-1)
+	if p.alone {
+		length = int64(len(rest))
+	}
+	return slices.Concat(signed, be.AppendUint64(nil, uint64(length)), rest)
+}
+
+// readRest reads what only a sibling is sent.
+func (p *page) readRest(in io.Reader) error {
+	var length int64
+	if err := binary.Read(in, be, &length); err != nil || length < 0 {
+		return err
+	}
+	rest := make([]byte, length)
+	_, err := io.ReadFull(in, rest)
+	p.body, p.alone = append(p.body, rest...), true
+	return err
+}
+
+// believed is how many providers must have signed a rival's page. One of two is honest.
+func believed(c *charter.Charter) int { return min(2, c.Majority()) }
 
 // choosePeers returns one node of each provider, this node's own first.
 func (h *History) choosePeers() (peers []peer) {
@@ -167,13 +197,13 @@ func (x exchange) fillGaps(labels []label) (err error) {
 }
 
 // fetch takes the peer's first page that starts in a period, and returns where to go on.
-// A sibling's page is taken on its word, and a rival's only if a majority has signed it.
+// A sibling's page is taken on its word, and a rival's only if enough providers have signed it.
 func (x exchange) fetch(from, end int64) (next int64, err error) {
 	p, err := x.ask(question{From: from})
 	if p == nil || p.From.UnixMicro() >= end {
 		return end, err
 	}
-	if c := x.config.Index.Charter(); x.origin == fromRival && len(signers(&p.HistoryPage, c)) < c.Majority() {
+	if c := x.config.Index.Charter(); x.origin == fromRival && len(signers(&p.HistoryPage, c)) < believed(c) {
 		time.Sleep(refusedPause)
 		return p.Until.UnixMicro(), nil
 	}
@@ -187,6 +217,11 @@ func (x exchange) fetch(from, end int64) (next int64, err error) {
 	}
 	if sum := sha256.Sum256(p.body); !bytes.Equal(sum[:], p.BodySum) {
 		return end, errDamaged
+	}
+	if x.origin == fromSibling {
+		if err := p.readRest(x.in); err != nil {
+			return end, err
+		}
 	}
 	err = x.keep(p, x.origin)
 	x.warn(err)
