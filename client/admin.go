@@ -140,11 +140,5 @@ func (c *Client) RevokeCredential(ctx context.Context, id string) error {
 
 // Credentials yields the issued credentials, without their tokens.
 func (c *Client) Credentials(ctx context.Context) iter.Seq2[Credential, error] {
-	return pages(func(page string) ([]Credential, string, error) {
-		list, err := call[CredentialList](ctx, c, Request{Method: http.MethodGet, Path: withPage("/v1/credentials", page)})
-		if err != nil {
-			return nil, "", err
-		}
-		return list.Credentials, list.Next, nil
-	})
+	return pages(ctx, c, "/v1/credentials", func(l *CredentialList) ([]Credential, string) { return l.Credentials, l.Next })
 }

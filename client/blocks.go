@@ -31,7 +31,8 @@ func (b *blocks) next() ([]byte, error) {
 			b.unread = b.unread[searched+at+2:]
 			return block, nil
 		}
-		switch searched = max(0, len(b.unread)-1); {
+		searched = max(0, len(b.unread)-1)
+		switch {
 		case errors.Is(b.err, io.EOF):
 			return nil, io.ErrUnexpectedEOF
 		case b.err != nil:

@@ -63,7 +63,8 @@ func (c *Client) do(ctx context.Context, request Request, out any) (unanswered b
 	request.Path = c.inView(request.Path)
 	body, ok := request.Body.([]byte)
 	if !ok && request.Body != nil {
-		if body, err = encodeJSON(request.Body); err != nil {
+		body, err = encodeJSON(request.Body)
+		if err != nil {
 			return false, fmt.Errorf("client: encode the request: %w", err)
 		}
 	}
@@ -291,7 +292,8 @@ func errorOf(response *http.Response, body []byte) *Error {
 }
 
 func release(buffer *bytes.Buffer) {
-	if buffer.Reset(); buffer.Cap() <= maxPooledBytes {
+	buffer.Reset()
+	if buffer.Cap() <= maxPooledBytes {
 		buffers.Put(buffer)
 	}
 }

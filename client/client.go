@@ -149,7 +149,8 @@ func checkURL(address string) error {
 func (c *Client) WithToken(token string) *Client {
 	other := *c
 	other.authorization, other.config.Login = nil, nil
-	if token = strings.TrimSpace(token); token != "" {
+	token = strings.TrimSpace(token)
+	if token != "" {
 		other.authorization = []string{"Bearer " + token}
 	}
 	return &other

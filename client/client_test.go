@@ -90,6 +90,20 @@ func TestADeleteThatWentUnansweredIsNotThenNotFound(t *testing.T) {
 	require.Equal(t, 404, client.StatusOf(c.Unsubscribe(t.Context(), "a")))
 }
 
+func TestALongRefusalIsReadWholeByAClientThatDemandsCertification(t *testing.T) {
+	const refused = `{"error":{"code":"conflict"},"conflicts":[{"id":%q}],"next":%q}`
+	second := func(w http.ResponseWriter, r *http.Request) {
+		if query := r.URL.Query(); query.Get("assurance") == client.Certified && query.Get("page") == "2" {
+			answer(http.StatusConflict, fmt.Sprintf(refused, "b", ""))(w, r)
+		} else {
+			w.WriteHeader(http.StatusBadRequest)
+		}
+	}
+	c := script(t, client.Config{}, answer(http.StatusConflict, fmt.Sprintf(refused, "a", "2")), second)
+	_, err := c.WithCertified().File(t.Context(), "f", client.FlightRequest{})
+	require.Equal(t, []client.Reservation{{ID: "a"}, {ID: "b"}}, client.Refusal(err).Conflicts)
+}
+
 func TestAStreamResumesAfterItsLastWholeEvent(t *testing.T) {
 	const event = "id: %d\nevent: change\ndata: {\"change\":\"put\"}\n"
 	resumed := make(chan string, 2)
@@ -140,7 +154,7 @@ func TestCallsWaitForAConnectionAndStreamsDoNot(t *testing.T) {
 		close(arrived)
 		<-release
 	}
-	c := script(t, client.Config{ConnectionsPerNode: 1, NoRetry: true}, held, stream).At(0)
+	c := script(t, client.Config{ConnectionsPerNode: 1, NoRetry: true}, held, stream, stream).At(0)
 	first := make(chan error)
 	go func() { first <- c.Do(t.Context(), client.Request{Path: "/first"}, nil) }()
 	<-arrived
@@ -151,6 +165,11 @@ func TestCallsWaitForAConnectionAndStreamsDoNot(t *testing.T) {
 	events, err := c.Events(t.Context(), client.EventOptions{})
 	require.NoError(t, err)
 	events.Close()
+	soon, stop := context.WithTimeout(t.Context(), 5*time.Second)
+	defer stop()
+	custody, err := c.WatchCustody(soon)
+	require.NoError(t, err)
+	custody.Close()
 	close(release)
 	require.NoError(t, <-first)
 }

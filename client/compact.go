@@ -59,7 +59,8 @@ type RawPage struct {
 
 func readPage(in *compact.Reader) (page RawPage) {
 	whole := in.Rest
-	if page.cursor = in.Text(); len(page.cursor) == 0 {
+	page.cursor = in.Text()
+	if len(page.cursor) == 0 {
 		return RawPage{}
 	}
 	for page.list = in.Rest; len(in.Reservation()) > 0; {
@@ -107,7 +108,8 @@ func (r *Reservation) decode(record []byte) error {
 	both, idSize := string(hex.AppendEncode(text, token)), len(text)
 	r.ID, r.Token, r.Kind, r.State = both[:idSize], both[idSize:], compact.Kinds[codes[0]], compact.States[codes[1]]
 	r.Priority, r.Provider = int(in.Uint()), providerName(in.Text())
-	if r.Custodian = r.Provider; in.Uint() != 0 {
+	r.Custodian = r.Provider
+	if in.Uint() != 0 {
 		r.Custodian = providerName(in.Text())
 	}
 	if r.Kind == KindHazard {

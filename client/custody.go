@@ -46,19 +46,13 @@ type Sighting struct {
 
 // Custody yields the flights in the air, its own and its rivals', of which the provider has custody.
 func (c *Client) Custody(ctx context.Context) iter.Seq2[Reservation, error] {
-	return pages(func(page string) ([]Reservation, string, error) {
-		list, err := call[CustodyList](ctx, c, Request{Method: http.MethodGet, Path: withPage("/v1/custody", page)})
-		if err != nil {
-			return nil, "", err
-		}
-		return list.Reservations, list.Next, nil
-	})
+	return pages(ctx, c, "/v1/custody", func(l *CustodyList) ([]Reservation, string) { return l.Reservations, l.Next })
 }
 
 // WatchCustody opens a stream of those flights and their positions. It has no cursor: each
 // connection starts with how things stand, and a slow reader gets only the latest of each flight.
 func (c *Client) WatchCustody(ctx context.Context) (*Stream, error) {
-	s := &Stream{ctx: ctx, client: c, request: Request{Method: http.MethodGet, Path: "/v1/custody/events"}}
+	s := &Stream{ctx: ctx, client: c, request: Request{Method: http.MethodGet, Path: "/v1/custody/events", isStream: true}}
 	if err := s.connect(); err != nil {
 		return nil, err
 	}

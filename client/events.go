@@ -182,7 +182,8 @@ func (s *Stream) read() (Event, error) {
 			return Event{}, err
 		}
 		event := parseEvent(block)
-		if s.cursor = cmp.Or(event.ID, s.cursor); event.Data != nil {
+		s.cursor = cmp.Or(event.ID, s.cursor)
+		if event.Data != nil {
 			return event, nil
 		}
 	}
@@ -194,7 +195,8 @@ func parseEvent(block []byte) (event Event) {
 		case "id":
 			event.ID = string(value)
 		case "event":
-			if event.Type = EventChange; string(value) != EventChange { // The usual one needs no memory.
+			event.Type = EventChange
+			if string(value) != EventChange { // The usual one needs no memory.
 				event.Type = string(value)
 			}
 		case "data":

@@ -172,14 +172,10 @@ func (c *Client) FlightsPage(ctx context.Context, page string) (*FlightList, err
 
 // Flights yields all of the caller's flights. An error ends the sequence.
 func (c *Client) Flights(ctx context.Context) iter.Seq2[Flight, error] {
-	return pages(func(page string) ([]Flight, string, error) {
-		list, err := c.FlightsPage(ctx, page)
-		if err != nil {
-			return nil, "", err
-		}
-		return list.Flights, list.Next, nil
-	})
+	return pages(ctx, c, "/v1/flights", flightsOf)
 }
+
+func flightsOf(l *FlightList) ([]Flight, string) { return l.Flights, l.Next }
 
 // Declare publishes or renews a flight's hazard, or withdraws it.
 func (c *Client) Declare(ctx context.Context, id string, word Declaration) (*Flight, error) {

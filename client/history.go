@@ -115,11 +115,5 @@ func (c *Client) ReservationTimeline(ctx context.Context, id string) iter.Seq2[S
 }
 
 func (c *Client) timeline(ctx context.Context, path string) iter.Seq2[Step, error] {
-	return pages(func(page string) ([]Step, string, error) {
-		t, err := call[Timeline](ctx, c, Request{Method: http.MethodGet, Path: withPage(path+"/timeline", page)})
-		if err != nil {
-			return nil, "", err
-		}
-		return t.Steps, t.Next, nil
-	})
+	return pages(ctx, c, path+"/timeline", func(l *Timeline) ([]Step, string) { return l.Steps, l.Next })
 }

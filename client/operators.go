@@ -71,13 +71,7 @@ func operatorPath(name string) string { return "/v1/operators/" + url.PathEscape
 
 // Operators yields the provider's operators, by name. This and the calls below need the provider's own credential.
 func (c *Client) Operators(ctx context.Context) iter.Seq2[Operator, error] {
-	return pages(func(page string) ([]Operator, string, error) {
-		list, err := call[OperatorList](ctx, c, Request{Method: http.MethodGet, Path: withPage("/v1/operators", page)})
-		if err != nil {
-			return nil, "", err
-		}
-		return list.Operators, list.Next, nil
-	})
+	return pages(ctx, c, "/v1/operators", func(l *OperatorList) ([]Operator, string) { return l.Operators, l.Next })
 }
 
 // Operator reads one operator's limits and usage. An operator may read its own.
@@ -92,14 +86,7 @@ func (c *Client) SetOperator(ctx context.Context, name string, settings Operator
 
 // OperatorFlights yields an operator's flights, or only the live ones.
 func (c *Client) OperatorFlights(ctx context.Context, name string, live bool) iter.Seq2[Flight, error] {
-	return pages(func(page string) ([]Flight, string, error) {
-		query := url.Values{"live": {strconv.FormatBool(live)}, "page": {page}}
-		list, err := call[FlightList](ctx, c, Request{Method: http.MethodGet, Path: operatorPath(name) + "/flights?" + query.Encode()})
-		if err != nil {
-			return nil, "", err
-		}
-		return list.Flights, list.Next, nil
-	})
+	return pages(ctx, c, operatorPath(name)+"/flights?live="+strconv.FormatBool(live), flightsOf)
 }
 
 // Whose says which of the provider's flights holds, or held, a reservation.

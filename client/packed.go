@@ -41,9 +41,10 @@ func packPlan(plan FlightRequest) []byte {
 	var pen compact.Pen
 	volumes := make([]byte, 0, 48*len(plan.Volumes))
 	for _, v := range plan.Volumes {
-		area := Area{Polygon: v.Polygon, Circle: v.Circle, FloorM: &v.FloorM, CeilingM: &v.CeilingM, Start: v.Start, End: v.End, Datum: v.Datum}
+		area := v.Area()
 		var ok bool
-		if volumes, ok = appendVolume(volumes, &area, &pen); !ok || v.Start.IsZero() || v.End.IsZero() {
+		volumes, ok = appendVolume(volumes, &area, &pen)
+		if !ok || v.Start.IsZero() || v.End.IsZero() {
 			return nil
 		}
 	}
@@ -56,7 +57,8 @@ func packPlan(plan FlightRequest) []byte {
 }
 
 func (f *packedFlight) decode(answer []byte) error {
-	if f.packed = len(answer) > 0 && answer[0] == compact.Format; !f.packed {
+	f.packed = len(answer) > 0 && answer[0] == compact.Format
+	if !f.packed {
 		return decodeJSON(answer, &f.Flight)
 	}
 	in := compact.Open(answer)

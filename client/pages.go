@@ -3,33 +3,40 @@ package client
 import (
 	"context"
 	"iter"
+	"net/http"
 	"net/url"
+	"strings"
 )
 
 func withPage(path, page string) string {
 	if page == "" {
 		return path
 	}
+	if strings.Contains(path, "?") {
+		return path + "&page=" + url.QueryEscape(page)
+	}
 	return path + "?page=" + url.QueryEscape(page)
 }
 
-// pages yields the items of one page after another. An error ends the sequence.
-func pages[T any](read func(page string) (items []T, next string, err error)) iter.Seq2[T, error] {
+// pages yields the items of the list at path, one page after another. An error ends the sequence.
+func pages[List, T any](ctx context.Context, c *Client, path string, open func(*List) (items []T, next string)) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
 		for page := ""; ; {
-			items, next, err := read(page)
+			list, err := call[List](ctx, c, Request{Method: http.MethodGet, Path: withPage(path, page)})
 			if err != nil {
 				yield(*new(T), err)
 				return
 			}
+			items, next := open(list)
 			for _, item := range items {
 				if !yield(item, nil) {
 					return
 				}
 			}
-			if page = next; page == "" {
+			if next == "" {
 				return
 			}
+			page = next
 		}
 	}
 }
@@ -41,7 +48,8 @@ func (c *Client) gatherObstacles(ctx context.Context, request Request, all *Obst
 		request.Path = withPage(path, all.Next)
 		more := new(Obstacles)
 		if err := c.Do(ctx, request, more); err != nil {
-			if more = Refusal(err); more == nil {
+			more = Refusal(err)
+			if more == nil {
 				return err
 			}
 		}

@@ -46,7 +46,8 @@ func (c *Client) queryAll(ctx context.Context, query QueryRequest) (*QueryResult
 	for err == nil && all.Next != "" {
 		query.Page = all.Next
 		var more *QueryResult
-		if more, err = c.QueryPage(ctx, query); err != nil {
+		more, err = c.QueryPage(ctx, query)
+		if err != nil {
 			return nil, err
 		}
 		all.Reservations, all.Next = append(all.Reservations, more.Reservations...), more.Next
@@ -75,16 +76,19 @@ func (c *Client) QueryRaw(ctx context.Context, query QueryRequest, use func(RawP
 	var body []byte
 	if !shares {
 		var err error
-		if body, err = encodeJSON(new(query)); err != nil {
+		body, err = encodeJSON(new(query))
+		if err != nil {
 			return fmt.Errorf("client: encode the request: %w", err)
 		}
 	}
 	_, err := c.retry(ctx, request, func(at *node) (status int, err error) {
 		if shares {
-			if status, err = c.askTogether(ctx, at, area, use); !errors.Is(err, errHandedBack) {
+			status, err = c.askTogether(ctx, at, area, use)
+			if !errors.Is(err, errHandedBack) {
 				return status, err
 			}
-			if body, err = encodeJSON(new(query)); err != nil {
+			body, err = encodeJSON(new(query))
+			if err != nil {
 				return status, fmt.Errorf("client: encode the request: %w", err)
 			}
 			shares = false
@@ -194,7 +198,8 @@ func (c *Client) sendBatch(ctx context.Context, at *node, b *batch) {
 func (c *Client) exchangeBatch(ctx context.Context, at *node, b *batch) {
 	request := Request{Method: http.MethodPost, Path: queryPath, Body: b.body, takesCompact: true, isCompact: b.body[0] == compact.Format}
 	b.answer, b.pages = buffers.Get().(*bytes.Buffer), make([]RawPage, b.areas)
-	if b.status, b.err = c.exchange(ctx, at, request, b.body, b.answer); b.err != nil {
+	b.status, b.err = c.exchange(ctx, at, request, b.body, b.answer)
+	if b.err != nil {
 		return
 	}
 	if err := readPages(b.answer, b.pages); err != nil {

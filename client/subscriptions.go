@@ -42,11 +42,5 @@ func (c *Client) Unsubscribe(ctx context.Context, id string) error {
 
 // Subscriptions yields the caller's subscriptions. An error ends the sequence.
 func (c *Client) Subscriptions(ctx context.Context) iter.Seq2[Subscription, error] {
-	return pages(func(page string) ([]Subscription, string, error) {
-		list, err := call[SubscriptionList](ctx, c, Request{Method: http.MethodGet, Path: withPage("/v1/subscriptions", page)})
-		if err != nil {
-			return nil, "", err
-		}
-		return list.Subscriptions, list.Next, nil
-	})
+	return pages(ctx, c, "/v1/subscriptions", func(l *SubscriptionList) ([]Subscription, string) { return l.Subscriptions, l.Next })
 }
