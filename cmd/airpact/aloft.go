@@ -46,7 +46,7 @@ func reportCommand() *cobra.Command {
 	cmd.Flags().Func("at", "the drone's `LNG,LAT,ALTITUDE`, in metres above the ellipsoid", setNumbers(&at, 3))
 	cmd.Flags().BoolVar(&report.GiveBack, "give-back", false, "free the volumes that are behind the drone")
 	cmd.Flags().Float64Var(&report.TimeMarginS, "time-margin", 0, "with --give-back, the `seconds` early or late to allow from here on")
-	_ = cmd.MarkFlagRequired("at")
+	requireFlags(cmd, "at")
 	return o.command(cmd, func(ctx context.Context, args []string) error {
 		report.Point, report.AltitudeM = client.LngLat{at[0], at[1]}, at[2]
 		result, err := o.client.ReportPosition(ctx, args[0], report)

@@ -38,7 +38,8 @@ that you name proves nothing.`,
 		p.out = cmd.OutOrStdout()
 		var trusted *charter.Charter
 		if *charterFile != "" {
-			if trusted, err = node.ReadCharter(*charterFile); err != nil {
+			trusted, err = node.ReadCharter(*charterFile)
+			if err != nil {
 				return err
 			}
 		}
@@ -74,7 +75,8 @@ func auditEvidence(p *printer, files []string, trusted *charter.Charter) error {
 	all := make([]audit.Evidence, len(files))
 	for i, file := range files {
 		var err error
-		if all[i], err = audit.ReadEvidence(file, trusted); err != nil {
+		all[i], err = audit.ReadEvidence(file, trusted)
+		if err != nil {
 			return err
 		}
 	}

@@ -229,7 +229,8 @@ func (f *benchFlags) startPool(cmd *cobra.Command, config sim.Config, target *si
 	}
 	temporary := ""
 	if options.Dir == "" {
-		if temporary, err = os.MkdirTemp("", "airpact-bench-"); err != nil {
+		temporary, err = os.MkdirTemp("", "airpact-bench-")
+		if err != nil {
 			return nil, err
 		}
 		options.Dir = temporary

@@ -46,7 +46,8 @@ A run that fails keeps the nodes' disks and logs, its history and its report.`,
 			cmd.PrintErrf("Seed %d, for %v. Times are UTC.\n", config.Seed, config.Duration)
 			result, err := chaos.Run(cmd.Context(), config)
 			if result != nil {
-				if fmt.Fprintln(cmd.OutOrStdout(), result); !result.OK() {
+				fmt.Fprintln(cmd.OutOrStdout(), result)
+				if !result.OK() {
 					return errors.Join(errBrokenPromise, err)
 				}
 			}
@@ -79,7 +80,8 @@ func judgeAgain(out io.Writer, path string) error {
 		return err
 	}
 	report := check.Judge(history, check.Options{Faults: history.Faults()})
-	if fmt.Fprintln(out, report); !report.OK() {
+	fmt.Fprintln(out, report)
+	if !report.OK() {
 		return errBrokenPromise
 	}
 	return nil

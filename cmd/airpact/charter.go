@@ -58,7 +58,8 @@ func charterShowCommand() *cobra.Command {
 		}
 		shown, a := present, (*charter.Amendment)(nil)
 		if len(paths) > 0 {
-			if a, err = readAmendment(paths[0]); err != nil {
+			a, err = readAmendment(paths[0])
+			if err != nil {
 				return err
 			}
 			shown = a.Charter

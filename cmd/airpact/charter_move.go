@@ -26,11 +26,9 @@ any rival, and name that file with --against.`,
 	against := cmd.Flags().String("against", "", "a file with the charter in force; the change is then written for a rival to relay")
 	out := cmd.Flags().String("out", "move.json", "with --against, the file to write")
 	return memberCommand(cmd, func(m *pool.Member, args []string) (err error) {
-		places := make([]pool.Place, len(args))
-		for i, text := range args {
-			if places[i], err = where.parse(text); err != nil {
-				return err
-			}
+		places, err := where.parseAll(args)
+		if err != nil {
+			return err
 		}
 		if *against == "" {
 			err = m.MoveNodes(cmd.Context(), places)

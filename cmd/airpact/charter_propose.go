@@ -91,7 +91,8 @@ func editFrom(c *charter.Charter, path string) error {
 	if err != nil {
 		return err
 	}
-	if edited.Amendments++; edited.Pool != c.Pool || edited.Amendments != c.Amendments {
+	edited.Amendments++
+	if edited.Pool != c.Pool || edited.Amendments != c.Amendments {
 		return errors.New("it is not a copy of the charter in force")
 	}
 	*c = *edited
@@ -148,7 +149,8 @@ func editRegions(c *charter.Charter, path string) error {
 // cutNumber splits NAME=N.
 func cutNumber(text string) (name string, n int, err error) {
 	name, number, _ := strings.Cut(text, "=")
-	if n, err = strconv.Atoi(number); err != nil {
+	n, err = strconv.Atoi(number)
+	if err != nil {
 		return "", 0, errors.New("it must end in = and a whole number")
 	}
 	return name, n, nil

@@ -40,7 +40,8 @@ func credentialsIssueCommand() *cobra.Command {
 	flags.BoolVar(&want.Custody, "custody", false, "let it use 'airpact custody'")
 	life := flags.Duration("for", 0, "how long it lasts, such as 8h (default: until it is revoked)")
 	return o.providerCommand(cmd, func(ctx context.Context, args []string) error {
-		if want.Operator = args[0]; flags.Changed("for") {
+		want.Operator = args[0]
+		if flags.Changed("for") {
 			want.Expires = time.Now().Add(*life)
 		}
 		issued, err := o.client.IssueCredential(ctx, want)
@@ -117,7 +118,8 @@ func credentialsLoginsCommand() *cobra.Command {
 			logins, err = o.client.Logins(ctx)
 		default:
 			var body []byte
-			if body, err = os.ReadFile(args[0]); err == nil { // The node names whatever is wrong in it.
+			body, err = os.ReadFile(args[0])
+			if err == nil { // The node names whatever is wrong in it.
 				err = o.client.Do(ctx, client.Request{Method: http.MethodPut, Path: "/v1/logins", Body: bytes.TrimPrefix(body, []byte("\ufeff"))}, logins)
 			}
 		}

@@ -45,7 +45,8 @@ func historyCommand() *cobra.Command {
 		past := new(client.History)
 		for _, area := range areas {
 			earlier := past.Holdings
-			if past, err = o.client.History(ctx, at, area); err != nil {
+			past, err = o.client.History(ctx, at, area)
+			if err != nil {
 				return err
 			}
 			past.Holdings = append(past.Holdings, earlier...)

@@ -70,6 +70,17 @@ func (f *placeFlags) parse(text string) (pool.Place, error) {
 	return pool.Place{Name: name, Host: host, APIPort: port, PeerPort: port + 1, TLSCert: f.tlsCert, TLSKey: f.tlsKey}, nil
 }
 
+func (f *placeFlags) parseAll(texts []string) (places []pool.Place, _ error) {
+	for _, text := range texts {
+		place, err := f.parse(text)
+		if err != nil {
+			return nil, err
+		}
+		places = append(places, place)
+	}
+	return places, nil
+}
+
 func initProviderCommand() *cobra.Command {
 	var (
 		dir, regionFile, formerDir, caFile string
@@ -85,19 +96,19 @@ func initProviderCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			region.Name = cmp.Or(region.Name, region.ID)
 			if regionFile != "" {
-				if region.Polygon, err = pool.ReadRegion(region.ID, regionFile); err != nil {
+				region.Polygon, err = pool.ReadRegion(region.ID, regionFile)
+				if err != nil {
 					return err
 				}
 			}
-			places := make([]pool.Place, len(nodes))
-			for i, text := range nodes {
-				if places[i], err = where.parse(text); err != nil {
-					return err
-				}
+			places, err := where.parseAll(nodes)
+			if err != nil {
+				return err
 			}
 			var secret []byte
 			if formerDir != "" {
-				if secret, err = pool.ReadSecret(formerDir, region.ID); err != nil {
+				secret, err = pool.ReadSecret(formerDir, region.ID)
+				if err != nil {
 					return fmt.Errorf("--secret-from: %w", err)
 				}
 			}
@@ -179,10 +190,12 @@ provider's nodes. A provider admitted to a live pool needs the two files that
 	}
 	return memberCommand(cmd, func(m *pool.Member, paths []string) (err error) {
 		var charters node.Charters
-		if charters.First, err = node.ReadCharter(paths[0]); err != nil {
+		charters.First, err = node.ReadCharter(paths[0])
+		if err != nil {
 			return err
 		}
-		if charters.Present, err = node.ReadCharter(paths[len(paths)-1]); err != nil {
+		charters.Present, err = node.ReadCharter(paths[len(paths)-1])
+		if err != nil {
 			return err
 		}
 		if charters.First.Version != 1 || charters.First.Pool != charters.Present.Pool {

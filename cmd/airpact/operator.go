@@ -117,11 +117,11 @@ func (o *operator) config() (config client.Config, err error) {
 		return config, fmt.Errorf("--provider: the pool has no %q, only %s", o.provider, strings.Join(providerIDs(local), ", "))
 	}
 	p := local.Providers[i]
-	token, known := map[string]string{"operator": p.Credentials.Operator, "emergency": p.Credentials.Emergency, "provider": p.Credentials.Provider}[o.role]
+	token, known := p.Credentials.ByRole()[o.role]
 	if !known {
 		return config, errors.New("--as must be operator, emergency or provider")
 	}
-	return client.Config{URLs: p.URLs(), Token: cmp.Or(config.Token, token), Login: config.Login, TLS: p.TLS()}, nil
+	return client.Config{URLs: p.URLs(), Token: cmp.Or(config.Token, *token), Login: config.Login, TLS: p.TLS()}, nil
 }
 
 // tokenFile is read for each request, so that another program can renew a login while a command runs.

@@ -217,7 +217,8 @@ func (f *planFlags) takeRequest(ctx context.Context, c *client.Client, path stri
 
 func (f *planFlags) takeRoute(file []byte) (_ *client.Route, err error) {
 	r, given := &f.route, f.heights.given
-	if r.Depart, err = parseMoment(f.depart); err != nil {
+	r.Depart, err = parseMoment(f.depart)
+	if err != nil {
 		return nil, fmt.Errorf("--depart %w", err)
 	}
 	r.Above, r.GeoidM, r.TakeoffElevationM = given.Above, given.GeoidM, given.TakeoffElevationM

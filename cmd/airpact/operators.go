@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"net/http"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -109,7 +110,7 @@ func operatorsCancelCommand() *cobra.Command {
 	token := cmd.Flags().String("if-match", "", "the flight's token, as 'whose' shows it; needed if the drone may be in the air")
 	return o.providerCommand(cmd, func(ctx context.Context, args []string) error {
 		owned, err := o.client.CancelFlightOf(ctx, args[0], *token)
-		if client.StatusOf(err) == 428 {
+		if client.StatusOf(err) == http.StatusPreconditionRequired {
 			return fmt.Errorf("its drone may be in the air: once you know that it has landed, add --if-match with the token that 'airpact operators whose %s' shows", args[0])
 		}
 		return o.showOwnership(owned, err)

@@ -48,7 +48,8 @@ func (f *poolFlags) start(cmd *cobra.Command) (*pool.Pool, error) {
 		if err != nil {
 			return nil, err
 		}
-		if p, err = pool.Create(options); err != nil {
+		p, err = pool.Create(options)
+		if err != nil {
 			return nil, err
 		}
 		return p, p.Start(cmd.Context())

@@ -5,7 +5,7 @@ package provider
 // A version of an entry is certified once the change that gave it its token is, or the
 // change that closed it. So an old flight stays certified however few providers vote now.
 // The log names its certified prefix by the index's cursors, which mean something only
-// within one history: a request notes the history before it looks at the index.
+// within one lineage: a request notes the lineage before it looks at the index.
 
 import (
 	"context"
@@ -29,20 +29,20 @@ func DemandCertified(ctx context.Context) context.Context {
 
 func demandsCertified(ctx context.Context) bool { return ctx.Value(demandKey{}) != nil }
 
-// History names the history that the local index follows. It ends when the index is rebuilt.
-type History struct {
+// Lineage names the lineage that the local index follows. It ends when the index is rebuilt.
+type Lineage struct {
 	p      *Provider
 	resets uint64
 }
 
-// History returns the present one.
-func (p *Provider) History() History { return History{p, p.tracker.inbox.resets.Load()} }
+// Lineage returns the present one.
+func (p *Provider) Lineage() Lineage { return Lineage{p, p.tracker.inbox.resets.Load()} }
 
-func (h History) ended() bool { return h.p.tracker.inbox.resets.Load() != h.resets }
+func (h Lineage) ended() bool { return h.p.tracker.inbox.resets.Load() != h.resets }
 
-// Certified reports whether an entry that was seen in this history is certified. If ctx
+// Certified reports whether an entry that was seen in this lineage is certified. If ctx
 // demands that, it waits. Every error leaves the outcome of a write unknown.
-func (h History) Certified(ctx context.Context, e *index.Entry) (bool, error) {
+func (h Lineage) Certified(ctx context.Context, e *index.Entry) (bool, error) {
 	certified := h.p.certified(e)
 	if !certified && demandsCertified(ctx) {
 		admission.Of(ctx).StepAside()

@@ -67,7 +67,7 @@ func (p *Provider) Restore(ctx context.Context, c Caller, from string, r io.Read
 		return book.Restored{}, err
 	}
 	defer backup.Close()
-	contents, err := p.survey(backup)
+	contents, err := p.inspectBackup(backup)
 	if err != nil {
 		return book.Restored{}, err
 	}
@@ -79,11 +79,11 @@ func (p *Provider) Restore(ctx context.Context, c Caller, from string, r io.Read
 		return book.Restored{}, err
 	}
 	// These go first, since the sweep drops a draft that neither the index nor the archive accounts for.
-	bridges, err := p.bridge(backup, contents.entries)
+	standIns, err := p.keepReadable(backup, contents.entries)
 	if err != nil {
 		return book.Restored{}, err
 	}
-	done, err := backup.Restore(ctx, bridges, func(key string) bool {
+	done, err := backup.Restore(ctx, standIns, func(key string) bool {
 		return !strings.HasPrefix(key, settingsPrefix) && !strings.HasPrefix(key, entryPrefix)
 	})
 	if err != nil {
@@ -99,8 +99,8 @@ type backupContents struct {
 	entries map[index.ID]*index.Entry
 }
 
-// survey reads a backup, and refuses one whose flights this provider's secret cannot find.
-func (p *Provider) survey(backup *book.Backup) (backupContents, error) {
+// inspectBackup reads a backup, and refuses one whose flights this provider's secret cannot find.
+func (p *Provider) inspectBackup(backup *book.Backup) (backupContents, error) {
 	contents := backupContents{settings: settings{Secret: p.own.Secret}, entries: map[index.ID]*index.Entry{}}
 	err := backup.Each(func(key string, value []byte) error {
 		switch {
@@ -135,8 +135,8 @@ func (p *Provider) survey(backup *book.Backup) (backupContents, error) {
 	return contents, err
 }
 
-// bridge returns the records that keep a backup's flights readable, whatever became of them after it was made.
-func (p *Provider) bridge(backup *book.Backup, entries map[index.ID]*index.Entry) (puts []book.Put, err error) {
+// keepReadable returns the records that keep a backup's flights readable, whatever became of them after it was made.
+func (p *Provider) keepReadable(backup *book.Backup, entries map[index.ID]*index.Entry) (puts []book.Put, err error) {
 	// In a backup the archive sorts before the drafts.
 	err = backup.Each(func(key string, value []byte) error {
 		if id, ok := records.ParseArchived(key); ok {
@@ -148,7 +148,8 @@ func (p *Provider) bridge(backup *book.Backup, entries map[index.ID]*index.Entry
 		}
 		e := p.index.Get(version.ID)
 		if e == nil || !p.owns(e) {
-			if e, err = p.records.Archived(version.ID); err != nil {
+			e, err = p.records.Archived(version.ID)
+			if err != nil {
 				return err
 			}
 		}
@@ -179,11 +180,11 @@ func closedSince(e index.Entry, now int64) *index.Entry {
 
 // Unnamed returns, in order, the provider's live flights whose names the book has lost.
 func (p *Provider) Unnamed(ctx context.Context) (ids []index.ID, err error) {
-	p.withHoldings(func(h *holdings) {
-		if h.byOperator[""].flights == 0 {
+	p.withUsage(func(u *usage) {
+		if u.byOperator[""].flights == 0 {
 			return
 		}
-		for id, flight := range h.flights {
+		for id, flight := range u.flights {
 			if flight.operator == "" {
 				ids = append(ids, id)
 			}
@@ -192,7 +193,7 @@ func (p *Provider) Unnamed(ctx context.Context) (ids []index.ID, err error) {
 	// The name of a flight that is being filed may still be on its way.
 	recent := func(id index.ID) bool {
 		e := p.index.Get(id)
-		return e != nil && e.StateSince > p.index.Now()-stepTimeout.Microseconds()
+		return e != nil && e.StateSince > p.index.Now()-dutyTimeout.Microseconds()
 	}
 	for try := 0; try < detailsTries && len(ids) > 0 && (try == 0 || slices.ContainsFunc(ids, recent)); try++ {
 		if try > 0 {
@@ -201,8 +202,8 @@ func (p *Provider) Unnamed(ctx context.Context) (ids []index.ID, err error) {
 		if err := p.freshBook(ctx); err != nil {
 			return nil, err
 		}
-		p.withHoldings(func(h *holdings) {
-			ids = slices.DeleteFunc(ids, func(id index.ID) bool { return h.flights[id].operator != "" || h.flights[id].live.flights == 0 })
+		p.withUsage(func(u *usage) {
+			ids = slices.DeleteFunc(ids, func(id index.ID) bool { return u.flights[id].operator != "" || u.flights[id].live.flights == 0 })
 		})
 	}
 	slices.SortFunc(ids, index.ID.Compare)

@@ -97,7 +97,7 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 		return nil, false, err
 	}
 	a := &filing{p: p, record: records.Record{Name: records.Name{Operator: c.Operator, Flight: flight}, Details: r.Details}, commit: *r.commit()}
-	release, err := p.hold(ctx, c, id, r.Priority, a.commit.Plans()...)
+	release, err := p.countFiling(ctx, c, id, r.Priority, a.commit.Plans()...)
 	if err != nil {
 		return nil, false, err
 	}
@@ -143,46 +143,47 @@ func (a *filing) verdict(ctx context.Context) (*index.Verdict, error) {
 		a.commit.Key = key
 		a.p.markLeaving(&a.commit)
 		return &a.commit, nil
-	}, passingOrMissed)
+	}, isTemporaryOrMissed)
 }
 
 // save starts saving an attempt's draft, and puts the commit on the same basis.
 func (a *filing) save(ctx context.Context, basis uint64, behind bool) error {
 	p, commit := a.p, &a.commit
-	mark, err := p.notArchived(ctx, commit.ID, behind)
+	watermark, err := p.notArchived(ctx, commit.ID, behind)
 	if err != nil {
 		return err
 	}
-	commit.Basis, commit.ArchivedThrough = basis, mark
+	commit.Basis, commit.ArchivedThrough = basis, watermark
 	txn := records.Draft{ID: commit.ID, Fingerprint: commit.Fingerprint, Basis: basis}.Save(a.record)
 	txn.Urgent = commit.Priority > 0
-	if a.saved, err = p.book.Submit(txn); err != nil {
+	a.saved, err = p.book.Submit(txn)
+	if err != nil {
 		return unavailable(theBook, err)
 	}
 	return nil
 }
 
-// notArchived returns a mark up to which the flight had not closed. The index
+// notArchived returns a watermark up to which the flight had not closed. The index
 // checks the rest. A 410 comes only from a book that is known to be fresh.
 func (p *Provider) notArchived(ctx context.Context, id index.ID, barrier bool) (uint64, error) {
 	if barrier {
 		if err := p.freshBook(ctx); err != nil {
 			return 0, err
 		}
-	} else if p.isLive(id) { // The index looks at the mark only if it has forgotten the flight since.
+	} else if p.isLive(id) { // The index looks at the watermark only if it has forgotten the flight since.
 		return 0, nil
 	}
-	mark, closed, err := p.lookInArchive(id)
+	watermark, closed, err := p.lookInArchive(id)
 	switch {
 	case err != nil:
 		return 0, err
 	case closed == nil:
-		return mark, nil
+		return watermark, nil
 	case !barrier:
 		return p.notArchived(ctx, id, true)
 	case p.isLive(id): // Either this node lags, or the closing was undone after it was archived.
 		if err := p.Fresh(ctx); err != nil || p.isLive(id) {
-			return mark, err
+			return watermark, err
 		}
 	}
 	return 0, gone(closed)
@@ -193,12 +194,13 @@ func (p *Provider) isLive(id index.ID) bool {
 	return e != nil && !e.State.Closed()
 }
 
-func (p *Provider) lookInArchive(id index.ID) (mark uint64, closed *index.Entry, err error) {
-	if mark, err = p.records.Mark(); err == nil {
+func (p *Provider) lookInArchive(id index.ID) (watermark uint64, closed *index.Entry, err error) {
+	watermark, err = p.records.Watermark()
+	if err == nil {
 		closed, err = p.records.Archived(id)
 	}
 	if err != nil {
 		return 0, nil, unavailable(theBook, err)
 	}
-	return mark, closed, nil
+	return watermark, closed, nil
 }

@@ -84,7 +84,7 @@ func (p *Provider) track(ctx context.Context, e *index.Entry, at Position) (Trac
 		at.Time = now
 	}
 	t := p.positions.put(e.ID, at)
-	p.wards.moved(e.ID)
+	p.inCustody.moved(e.ID)
 	p.sharePosition(e, at)
 	if !inside && waitsOnPad(e, at, t.first) {
 		return Tracking{Conforming: true, Entry: e}, nil
@@ -137,7 +137,7 @@ func (p *Provider) ownHazard(flight index.ID) *index.Entry {
 }
 
 func (p *Provider) stray(ctx context.Context, id index.ID, state index.State, hazard *geo.Plan, drawn bool) (*index.Entry, error) {
-	return p.urgently(ctx, func(basis uint64) index.Command {
+	return p.orderUrgent(ctx, func(basis uint64) index.Command {
 		return &index.Stray{ID: id, Basis: basis, State: state, Plan: hazard, Drawn: drawn}
 	})
 }
@@ -149,10 +149,7 @@ func (p *Provider) recover(ctx context.Context, e *index.Entry) (*index.Entry, e
 	if latest := p.index.Get(e.ID); latest == nil || latest.State != index.Nonconforming {
 		return cmp.Or(latest, e), nil
 	}
-	// One attempt is enough: the next report makes another.
-	v, err := p.decide(ctx, replica.Urgent, func(uint64, *index.Verdict) (index.Command, error) {
-		return &index.Recover{ID: e.ID, Basis: basis}, nil
-	}, func(*index.Verdict) bool { return false })
+	v, err := p.tryOnce(ctx, replica.Urgent, &index.Recover{ID: e.ID, Basis: basis})
 	if err != nil {
 		return nil, err
 	}
@@ -164,7 +161,7 @@ func (p *Provider) recover(ctx context.Context, e *index.Entry) (*index.Entry, e
 // if they are not nil, and a cylinder around the drone's last known position. A drone
 // that has never reported has that cylinder, where it should be, only without volumes.
 func (p *Provider) Declare(ctx context.Context, c Caller, flight string, state index.State, volumes *geo.Plan) (*Flight, error) {
-	history := p.History()
+	lineage := p.Lineage()
 	e, err := p.freshFlight(ctx, c, flight)
 	if err == nil {
 		e, err = p.declare(ctx, e, state, volumes)
@@ -177,7 +174,7 @@ func (p *Provider) Declare(ctx context.Context, c Caller, flight string, state i
 		return nil, unknownOutcome()
 	}
 	f := p.describe(flight, e, standing)
-	return f, telling{history, p.undoneNews(e.ID)}.assure(ctx, f)
+	return f, telling{lineage, p.undoneNews(e.ID)}.assure(ctx, f)
 }
 
 // declare acts on the word of a flight's operator or custodian. e is fresh.
@@ -192,7 +189,7 @@ func (p *Provider) declare(ctx context.Context, e *index.Entry, state index.Stat
 	case err != nil:
 		return nil, err
 	case state == index.Activated:
-		return p.urgently(ctx, func(basis uint64) index.Command { return &index.Recover{ID: e.ID, Basis: basis} })
+		return p.orderUrgent(ctx, func(basis uint64) index.Command { return &index.Recover{ID: e.ID, Basis: basis} })
 	}
 	drawn := volumes == nil || e.Seen != nil
 	if drawn {
@@ -246,7 +243,7 @@ func (p *Provider) EndWithSecret(ctx context.Context, id index.ID, pass, secret 
 	if index.Secret(raw).Hash() != e.EndHash {
 		return nil, forbidden("secret: it is not the end_secret of the flight's present plan")
 	}
-	return p.urgently(ctx, func(basis uint64) index.Command {
+	return p.orderUrgent(ctx, func(basis uint64) index.Command {
 		return &index.Close{ID: id, Basis: basis, State: index.Ended, Source: index.FromFlight, Secret: index.Secret(raw)}
 	})
 }

@@ -71,7 +71,7 @@ func (p *Provider) decideActivation(ctx context.Context, class replica.Class, c 
 		return c, nil
 	}, func(v *index.Verdict) bool {
 		if v.Outcome != index.Costly {
-			return passing(v)
+			return isTemporary(v)
 		}
 		c.OutOfLine = true
 		p.awaitTicket(ctx, c.ID)

@@ -14,8 +14,8 @@ import (
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-// wards holds the flights in the air of which this provider has custody. Only the tracker changes them.
-type wards struct {
+// inCustody holds the flights in the air of which this provider has custody. Only the tracker changes them.
+type inCustody struct {
 	mu       sync.Mutex
 	entries  map[index.ID]*index.Entry
 	watchers map[*CustodyWatcher]struct{}
@@ -23,7 +23,7 @@ type wards struct {
 
 // noteCustody takes in the present version of a flight, which is nil if it has gone.
 func (p *Provider) noteCustody(id index.ID, e *index.Entry) {
-	w := &p.wards
+	w := &p.inCustody
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	was, held := w.entries[id], flying(e) && e.Custodian == p.id
@@ -38,7 +38,7 @@ func (p *Provider) noteCustody(id index.ID, e *index.Entry) {
 }
 
 // moved notes a new position of a flight.
-func (w *wards) moved(id index.ID) {
+func (w *inCustody) moved(id index.ID) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if len(w.watchers) > 0 && w.entries[id] != nil {
@@ -46,7 +46,7 @@ func (w *wards) moved(id index.ID) {
 	}
 }
 
-func (w *wards) tell(id index.ID, changed bool) {
+func (w *inCustody) tell(id index.ID, changed bool) {
 	for watcher := range w.watchers {
 		watcher.add(id, changed)
 	}
@@ -59,15 +59,15 @@ func (c Caller) mustHaveCustody() error {
 	return nil
 }
 
-// Wards returns the flights in custody as this node last knew them, in no order.
-func (p *Provider) Wards() []*index.Entry {
-	p.wards.mu.Lock()
-	defer p.wards.mu.Unlock()
-	return slices.Collect(maps.Values(p.wards.entries))
+// InCustody returns the flights in custody as this node last knew them, in no order.
+func (p *Provider) InCustody() []*index.Entry {
+	p.inCustody.mu.Lock()
+	defer p.inCustody.mu.Unlock()
+	return slices.Collect(maps.Values(p.inCustody.entries))
 }
 
-// freshWards returns once Wards shows all that was acknowledged before.
-func (p *Provider) freshWards(ctx context.Context, c Caller) error {
+// freshCustody returns once Wards shows all that was acknowledged before.
+func (p *Provider) freshCustody(ctx context.Context, c Caller) error {
 	if err := c.mustHaveCustody(); err != nil {
 		return err
 	}
@@ -84,10 +84,10 @@ func (p *Provider) freshWards(ctx context.Context, c Caller) error {
 
 // Custody returns the flights in custody whose ids come after one, in order.
 func (p *Provider) Custody(ctx context.Context, c Caller, after index.ID) ([]*index.Entry, error) {
-	if err := p.freshWards(ctx, c); err != nil {
+	if err := p.freshCustody(ctx, c); err != nil {
 		return nil, err
 	}
-	list := slices.DeleteFunc(p.Wards(), func(e *index.Entry) bool { return e.ID.Compare(after) <= 0 })
+	list := slices.DeleteFunc(p.InCustody(), func(e *index.Entry) bool { return e.ID.Compare(after) <= 0 })
 	slices.SortFunc(list, func(a, b *index.Entry) int { return a.ID.Compare(b.ID) })
 	return list, nil
 }
@@ -118,7 +118,7 @@ type CustodyWatcher struct {
 	p     *Provider
 	ready chan struct{}
 
-	// wards.mu guards the rest. queue has each key of unread once, the oldest first.
+	// inCustody.mu guards the rest. queue has each key of unread once, the oldest first.
 	queue []index.ID
 	// unread is true for a flight that has changed, and false for one that has only moved.
 	unread map[index.ID]bool
@@ -138,14 +138,14 @@ type CustodyNews struct {
 
 // WatchCustody returns the flights that are in custody now, and a watcher that starts with news of each. Close it after use.
 func (p *Provider) WatchCustody(ctx context.Context, c Caller) (held []index.ID, _ *CustodyWatcher, _ error) {
-	if err := p.freshWards(ctx, c); err != nil {
+	if err := p.freshCustody(ctx, c); err != nil {
 		return nil, nil, err
 	}
 	w := &CustodyWatcher{p: p, ready: make(chan struct{}, 1), unread: map[index.ID]bool{}}
-	p.wards.mu.Lock()
-	defer p.wards.mu.Unlock()
-	p.wards.watchers[w] = struct{}{}
-	for id := range p.wards.entries {
+	p.inCustody.mu.Lock()
+	defer p.inCustody.mu.Unlock()
+	p.inCustody.watchers[w] = struct{}{}
+	for id := range p.inCustody.entries {
 		w.add(id, true)
 	}
 	return slices.Clone(w.queue), w, nil
@@ -179,13 +179,13 @@ func (w *CustodyWatcher) Read(visit func(CustodyNews) bool) {
 }
 
 func (w *CustodyWatcher) take() (CustodyNews, bool) {
-	w.p.wards.mu.Lock()
-	defer w.p.wards.mu.Unlock()
+	w.p.inCustody.mu.Lock()
+	defer w.p.inCustody.mu.Unlock()
 	if len(w.queue) == 0 {
 		return CustodyNews{}, false
 	}
 	id := w.queue[0]
-	news := CustodyNews{ID: id, Entry: w.p.wards.entries[id], Changed: w.unread[id]}
+	news := CustodyNews{ID: id, Entry: w.p.inCustody.entries[id], Changed: w.unread[id]}
 	w.queue = w.queue[1:]
 	delete(w.unread, id)
 	return news, true
@@ -193,7 +193,7 @@ func (w *CustodyWatcher) take() (CustodyNews, bool) {
 
 // Close stops the news.
 func (w *CustodyWatcher) Close() {
-	w.p.wards.mu.Lock()
-	defer w.p.wards.mu.Unlock()
-	delete(w.p.wards.watchers, w)
+	w.p.inCustody.mu.Lock()
+	defer w.p.inCustody.mu.Unlock()
+	delete(w.p.inCustody.watchers, w)
 }

@@ -26,7 +26,7 @@ func (p *Provider) decideRare(ctx context.Context, class replica.Class, rare fun
 			if err != nil {
 				return attempts.Try{}, err
 			}
-			p.date(command)
+			p.setAnswerBy(command)
 			return attempts.Try{
 				Command: index.Encode(command),
 				Undoes:  func() index.Undoing { return p.index.Undoes(p.id, command) },
@@ -49,8 +49,8 @@ func (p *Provider) decideRare(ctx context.Context, class replica.Class, rare fun
 	return v, nil
 }
 
-// date says how late it may be answered, if a command may let a drone into some sky.
-func (p *Provider) date(command index.Command) {
+// setAnswerBy says how late it may be answered, if a command may let a drone into some sky.
+func (p *Provider) setAnswerBy(command index.Command) {
 	switch c := command.(type) {
 	case *index.Commit:
 		c.AnswerBy = p.proposer.AnswerBy()
@@ -74,18 +74,18 @@ func (p *Provider) beginWrite(ctx context.Context, class replica.Class, id index
 
 // order is decide for a command that depends on nothing but its basis.
 func (p *Provider) order(ctx context.Context, class replica.Class, build func(basis uint64) index.Command) (*index.Verdict, error) {
-	return p.decide(ctx, class, func(basis uint64, _ *index.Verdict) (index.Command, error) { return build(basis), nil }, passing)
+	return p.decide(ctx, class, func(basis uint64, _ *index.Verdict) (index.Command, error) { return build(basis), nil }, isTemporary)
 }
 
-// passing reports whether a verdict says only "not this attempt".
-func passing(v *index.Verdict) bool {
+// isTemporary reports whether a verdict says only "not this attempt".
+func isTemporary(v *index.Verdict) bool {
 	return v.Outcome == index.Superseded || v.Outcome == index.Deferred || v.Outcome == index.Behind || v.Outcome == index.TooFast
 }
 
-// passingOrMissed is passing for a commit whose key the node took itself: a
+// isTemporaryOrMissed is passing for a commit whose key the node took itself: a
 // missed token is then no answer for the operator.
-func passingOrMissed(v *index.Verdict) bool {
-	return passing(v) || v.Outcome == index.Refused && len(v.Conflicts) == 0 && len(v.ClosedRegions) == 0 && !v.WindowFull
+func isTemporaryOrMissed(v *index.Verdict) bool {
+	return isTemporary(v) || v.Outcome == index.Refused && len(v.Conflicts) == 0 && len(v.ClosedRegions) == 0 && !v.WindowFull
 }
 
 // IsEmergency reports whether a caller's flight has a priority, as far as this node has heard.
@@ -108,4 +108,22 @@ func ifMatch(token string) index.Token {
 		return index.Token{}
 	}
 	return index.ParseToken(token)
+}
+
+// orderUrgent orders a command whose verdict is its whole answer.
+func (p *Provider) orderUrgent(ctx context.Context, build func(basis uint64) index.Command) (*index.Entry, error) {
+	v, err := p.order(ctx, replica.Urgent, build)
+	if err == nil {
+		err = verdictError(v)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return v.Entry, nil
+}
+
+// tryOnce proposes a command once, whatever its verdict. It is for what a position report
+// sets off, since the next report makes another attempt.
+func (p *Provider) tryOnce(ctx context.Context, class replica.Class, command index.Command) (*index.Verdict, error) {
+	return p.decide(ctx, class, func(uint64, *index.Verdict) (index.Command, error) { return command, nil }, func(*index.Verdict) bool { return false })
 }

@@ -53,7 +53,8 @@ func (p *Provider) describe(flight string, e *index.Entry, standing index.Standi
 func (p *Provider) afterVerdict(ctx context.Context, t telling, flight string, v *index.Verdict) (_ *Flight, err error) {
 	standing := v.Standing
 	if v.Outcome == index.Repeated {
-		if standing, err = p.index.Reader(ctx).Standing(v.Entry); err != nil {
+		standing, err = p.index.Reader(ctx).Standing(v.Entry)
+		if err != nil {
 			return nil, unknownOutcome()
 		}
 	}
@@ -109,9 +110,10 @@ func (p *Provider) close(ctx context.Context, c Caller, flight, token string, st
 
 func (p *Provider) closeByID(ctx context.Context, id index.ID, flight, token string, state index.State) (*Flight, error) {
 	t, _ := p.beginTelling(ctx, id) // Closing does not need the book.
-	v, err := p.orderFlight(ctx, id, replica.Urgent, func(basis uint64) index.Command {
+	v, err := p.order(ctx, replica.Urgent, func(basis uint64) index.Command {
 		return &index.Close{ID: id, Basis: basis, State: state, Source: index.FromFlight, IfMatch: ifMatch(token)}
 	})
+	v, err = p.orArchived(ctx, id, v, err)
 	if err == nil && v.Outcome != index.Gone {
 		err = verdictError(v)
 	}
@@ -126,7 +128,7 @@ func (p *Provider) closeByID(ctx context.Context, id index.ID, flight, token str
 func (p *Provider) Activate(ctx context.Context, c Caller, flight, token string) (*Flight, error) {
 	id, err := p.flightID(ctx, c, flight)
 	if err == nil {
-		err = p.mayBook(ctx, c, id)
+		err = p.refuseSuspended(ctx, c, id)
 	}
 	if err != nil {
 		return nil, err
@@ -148,7 +150,7 @@ func (p *Provider) Activate(ctx context.Context, c Caller, flight, token string)
 	}
 	command := &index.Activate{ID: id, IfMatch: ifMatch(token), PassHash: hashPass(p.secret.pass(id))}
 	v, err := p.decideActivation(ctx, class, command)
-	v, err = p.aboutFlight(ctx, id, v, err)
+	v, err = p.orArchived(ctx, id, v, err)
 	if err != nil {
 		return nil, err
 	}
@@ -158,15 +160,8 @@ func (p *Provider) Activate(ctx context.Context, c Caller, flight, token string)
 	return p.afterVerdict(ctx, t, flight, v)
 }
 
-// orderFlight is order for one's own flight. One that the index has forgotten
-// and the archive holds is Gone, just as its tombstone was.
-func (p *Provider) orderFlight(ctx context.Context, id index.ID, class replica.Class, build func(basis uint64) index.Command) (*index.Verdict, error) {
-	v, err := p.order(ctx, class, build)
-	return p.aboutFlight(ctx, id, v, err)
-}
-
-// aboutFlight looks in the archive for a flight that the index did not know.
-func (p *Provider) aboutFlight(ctx context.Context, id index.ID, v *index.Verdict, err error) (*index.Verdict, error) {
+// orArchived looks in the archive for a flight that the index did not know.
+func (p *Provider) orArchived(ctx context.Context, id index.ID, v *index.Verdict, err error) (*index.Verdict, error) {
 	if err != nil || v.Entry != nil && p.owns(v.Entry) {
 		return v, err
 	}
@@ -187,8 +182,8 @@ func (p *Provider) aboutFlight(ctx context.Context, id index.ID, v *index.Verdic
 // the local book has not reached what the index has forgotten.
 func (p *Provider) archived(ctx context.Context, id index.ID) (*index.Entry, error) {
 	forgotten := p.index.Forgotten(p.id)
-	mark, closed, err := p.lookInArchive(id)
-	if err != nil || mark >= forgotten {
+	watermark, closed, err := p.lookInArchive(id)
+	if err != nil || watermark >= forgotten {
 		return closed, err
 	}
 	if err := p.freshBook(ctx); err != nil {
@@ -196,4 +191,28 @@ func (p *Provider) archived(ctx context.Context, id index.ID) (*index.Entry, err
 	}
 	_, closed, err = p.lookInArchive(id)
 	return closed, err
+}
+
+// flightID returns the reservation id of the caller's flight. It bears this
+// provider's brand, so that no rival can take it. A flight that an earlier release
+// filed has none, and keeps its id for as long as it has a record.
+func (p *Provider) flightID(ctx context.Context, c Caller, flight string) (index.ID, error) {
+	if err := CheckName("id", flight); err != nil {
+		return index.ID{}, err
+	}
+	plain := p.secret.flightID(c.Operator, flight)
+	branded := p.brand.On(plain)
+	if p.index.Get(branded) != nil {
+		return branded, nil
+	}
+	if p.index.Legacy() { // Once it is not, it has applied all that an earlier release wrote.
+		if err := p.Fresh(ctx); err != nil {
+			return index.ID{}, err
+		}
+	}
+	earlier, err := p.find(ctx, plain)
+	if earlier != nil {
+		return plain, nil
+	}
+	return branded, err
 }

@@ -59,14 +59,14 @@ func (p *Provider) BeginImport(ctx context.Context, c Caller, set string) (*Impo
 		err = cmp.Or(CheckName("id", set), p.poolReady())
 	}
 	if err == nil {
-		err = p.mayBook(ctx, c, index.ID{})
+		err = p.refuseSuspended(ctx, c, index.ID{})
 	}
 	return &Import{p: p, authority: authority, set: set}, err
 }
 
 // Run replaces the set by a file's zones. A dry run only says what that would do.
 func (m *Import) Run(ctx context.Context, file *geozone.File, dry bool) (*client.Imported, error) {
-	freshCtx, cancel := context.WithTimeout(ctx, stepTimeout)
+	freshCtx, cancel := context.WithTimeout(ctx, dutyTimeout)
 	defer cancel()
 	if err := m.p.Fresh(freshCtx); err != nil {
 		return nil, err
@@ -220,7 +220,7 @@ func writeAll[T any](ctx context.Context, items []T, vertices func(T) int, write
 		}
 		group.Go(func() error {
 			defer room.Release(size)
-			ctx, cancel := context.WithTimeout(groupCtx, stepTimeout)
+			ctx, cancel := context.WithTimeout(groupCtx, dutyTimeout)
 			defer cancel()
 			for {
 				err := write(ctx, item)

@@ -34,13 +34,10 @@ func (p *Provider) GiveBack(ctx context.Context, e *index.Entry, marginUS int64)
 		return e, nil
 	}
 	// A new token would lift the flag of an undone flight, which only its operator may do.
-	if told, err := p.checkTold(ctx, e.ID); err != nil || flags(told, e) {
+	if told, err := p.checkTold(ctx, e.ID); err != nil || isUndone(told, e) {
 		return e, nil //nolint:nilerr // The report stands, and the next one tries again.
 	}
-	// One attempt is enough, since the next report makes another.
-	v, err := p.decide(ctx, replica.Ordinary, func(uint64, *index.Verdict) (index.Command, error) {
-		return &index.GiveBack{ID: e.ID, IfMatch: e.Token, Cuts: cuts}, nil
-	}, func(*index.Verdict) bool { return false })
+	v, err := p.tryOnce(ctx, replica.Ordinary, &index.GiveBack{ID: e.ID, IfMatch: e.Token, Cuts: cuts})
 	if err != nil || v.Entry == nil {
 		return e, err
 	}

@@ -44,7 +44,7 @@ func (p *Provider) PutTerms(ctx context.Context, c Caller, closures []index.Clos
 			return invalid(fmt.Sprintf("closures[%d].below_priority", i), "must be at least 1, or the closure bars nobody")
 		}
 	}
-	_, err := p.urgently(ctx, func(basis uint64) index.Command { return &index.Terms{Basis: basis, Closures: closures} })
+	_, err := p.orderUrgent(ctx, func(basis uint64) index.Command { return &index.Terms{Basis: basis, Closures: closures} })
 	return err
 }
 
@@ -57,7 +57,7 @@ func (p *Provider) Charter(ctx context.Context) (*charter.Charter, error) {
 }
 
 // Amend applies an amendment that a majority has signed, and returns the new charter.
-// judgedOn is the Stamp of the charter under which the caller counted the seats.
+// judgedOn is the Version of the charter under which the caller counted the seats.
 func (p *Provider) Amend(ctx context.Context, c Caller, amendment *charter.Amendment, judgedOn uint64) (*charter.Charter, error) {
 	return p.changeCharter(ctx, c, charter.Change{Amendment: amendment}, judgedOn)
 }
@@ -83,6 +83,6 @@ func (p *Provider) ChangeCharter(ctx context.Context, change charter.Change, jud
 	if change.Amendment != nil {
 		command = &index.Amend{Amendment: change.Amendment, JudgedOn: judgedOn}
 	}
-	_, err := p.urgently(ctx, func(uint64) index.Command { return command })
+	_, err := p.orderUrgent(ctx, func(uint64) index.Command { return command })
 	return err
 }

@@ -124,10 +124,12 @@ func (t *tracker) act(w *watch, from, now int64, command func() index.Command) i
 		from += standby + 2*t.roundTrip()
 	}
 	again := resend + 2*t.roundTrip()
-	if from = max(from, w.sent+again); now < from {
+	from = max(from, w.sent+again)
+	if now < from {
 		return from
 	}
-	if w.sent = now; t.p.log.Available() == nil {
+	w.sent = now
+	if t.p.log.Available() == nil {
 		t.p.announce(command())
 	}
 	return now + again

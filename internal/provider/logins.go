@@ -33,14 +33,8 @@ const (
 func isLogin(token string) bool { return strings.Count(token, ".") == 2 }
 
 func (p *Provider) localLogins() (logins client.Logins, err error) {
-	value, found, err := p.book.Get(loginsKey)
-	if found {
-		err = json.Unmarshal(value, &logins)
-	}
-	if err != nil {
-		return logins, unavailable(theBook, err)
-	}
-	return logins, nil
+	err = p.readJSON(loginsKey, &logins)
+	return logins, err
 }
 
 // Logins returns the provider's settings for logins.
@@ -118,7 +112,8 @@ func (p *Provider) login(token string) (Caller, error) {
 		return Caller{}, badLogin("%v", err)
 	}
 	name, _ := claim(claims, l.OperatorClaim).(string)
-	if name = operatorName(name); CheckName("", name) != nil {
+	name = operatorName(name)
+	if CheckName("", name) != nil {
 		return Caller{}, badLogin("its %s must be a text of 1 to %d characters", l.OperatorClaim, MaxNameBytes)
 	}
 	var role client.Role

@@ -39,16 +39,16 @@ func (n News) equal(m News) bool {
 // newsroom holds the latest news of each notable flight, and who wants it.
 type newsroom struct {
 	mu       sync.Mutex
-	standing map[index.ID]story
+	standing map[index.ID]operatorNews
 	watchers map[string]map[*Watcher]struct{} // by operator
 }
 
-type story struct {
+type operatorNews struct {
 	News
 	operator string
 }
 
-func (r *newsroom) latest(id index.ID) (story, bool) {
+func (r *newsroom) latest(id index.ID) (operatorNews, bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s, ok := r.standing[id]
@@ -68,7 +68,7 @@ func (r *newsroom) overdue(e *index.Entry) string {
 	return ""
 }
 
-func (r *newsroom) publish(s story) {
+func (r *newsroom) publish(s operatorNews) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if s.notable() {
@@ -156,7 +156,8 @@ func (w *Watcher) Take() []News {
 func (w *Watcher) Close() {
 	w.room.mu.Lock()
 	defer w.room.mu.Unlock()
-	if delete(w.room.watchers[w.operator], w); len(w.room.watchers[w.operator]) == 0 {
+	delete(w.room.watchers[w.operator], w)
+	if len(w.room.watchers[w.operator]) == 0 {
 		delete(w.room.watchers, w.operator)
 	}
 }

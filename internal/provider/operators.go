@@ -35,12 +35,8 @@ func checkOperator(name string) error {
 // localOperator reads an operator's settings from the local book, and leaves out its usage.
 func (p *Provider) localOperator(name string) (client.Operator, error) {
 	var set client.OperatorSettings
-	value, found, err := p.book.Get(operatorPrefix + name)
-	if found {
-		err = json.Unmarshal(value, &set)
-	}
-	if err != nil {
-		return client.Operator{}, unavailable(theBook, err)
+	if err := p.readJSON(operatorPrefix+name, &set); err != nil {
+		return client.Operator{}, err
 	}
 	usual := DefaultLimits
 	if slices.Contains(builtInOperators, name) {
@@ -108,8 +104,8 @@ func (p *Provider) Operators(ctx context.Context, c Caller, page string) (*clien
 		return nil, err
 	}
 	known := map[string]bool{}
-	p.withHoldings(func(h *holdings) {
-		for name, held := range h.byOperator {
+	p.withUsage(func(u *usage) {
+		for name, held := range u.byOperator {
 			known[name] = held.flights > 0
 		}
 	})
@@ -140,29 +136,22 @@ func (p *Provider) Operators(ctx context.Context, c Caller, page string) (*clien
 func (p *Provider) describeOperators(names []string) (operators []client.Operator, err error) {
 	operators = make([]client.Operator, len(names))
 	for i, name := range names {
-		if operators[i], err = p.localOperator(name); err != nil {
+		operators[i], err = p.localOperator(name)
+		if err != nil {
 			return nil, err
 		}
 	}
-	p.withHoldings(func(h *holdings) {
+	p.withUsage(func(u *usage) {
 		for i, name := range names {
-			held := h.byOperator[name]
+			held := u.byOperator[name]
 			operators[i].Usage = client.Usage{Flights: int(held.flights), HeldKm2Hours: float64(held.m2Hours) / 1e6}
 		}
 	})
 	return operators, nil
 }
 
-// freshLogs returns once the local index and book both show all that was acknowledged before.
-func (p *Provider) freshLogs(ctx context.Context) error {
-	if err := p.Fresh(ctx); err != nil {
-		return err
-	}
-	return p.freshBook(ctx)
-}
-
-// mayBook refuses a suspended operator more sky, unless it is for a drone that is already in the air.
-func (p *Provider) mayBook(ctx context.Context, c Caller, id index.ID) error {
+// refuseSuspended refuses a suspended operator more sky, unless it is for a drone that is already in the air.
+func (p *Provider) refuseSuspended(ctx context.Context, c Caller, id index.ID) error {
 	if !c.Suspended {
 		return nil
 	}
@@ -174,4 +163,17 @@ func (p *Provider) mayBook(ctx context.Context, c Caller, id index.ID) error {
 	}
 	return failure(http.StatusForbidden, "suspended",
 		"the provider has suspended this operator, which can still read, cancel and end its flights and look after those in the air")
+}
+
+// DefaultLimits bind an operator with an issued credential until its provider
+// changes them. They fit a fleet that files a whole day's deliveries ahead.
+var DefaultLimits = client.Limits{
+	HeldKm2Hours: 1000, VolumeKm2: 100, Flights: 20_000, Subscriptions: 1000, Streams: 50, RequestsPerSecond: 1000,
+}
+
+// OverLimit refuses a request that would take an operator past one of its limits.
+// name is the limit's name in JSON.
+func OverLimit(name string, limit int) *Error {
+	return failure(http.StatusForbidden, "over_quota",
+		"this would pass the operator's limit %s, which is %d: ask for less, free some, or have the provider raise it", name, limit)
 }

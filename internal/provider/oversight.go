@@ -27,11 +27,11 @@ func (p *Provider) Whose(ctx context.Context, c Caller, id index.ID) (*Owned, er
 	if err := c.mustBeProvider(); err != nil {
 		return nil, err
 	}
-	history := p.History()
+	lineage := p.Lineage()
 	if err := p.freshLogs(ctx); err != nil {
 		return nil, err
 	}
-	t, e, err := p.findTold(ctx, history, id)
+	t, e, err := p.findForTelling(ctx, lineage, id)
 	if err != nil {
 		return nil, err
 	}

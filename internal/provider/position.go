@@ -147,6 +147,6 @@ func (p *Provider) receivePosition(from, provider string, message []byte) {
 	_, sender := p.index.Charter().Node(from)
 	if e := p.index.Get(m.ID); e != nil && sender != nil && answersFor(provider, e) && answersFor(p.id, e) {
 		p.positions.put(m.ID, m.Position)
-		p.wards.moved(m.ID)
+		p.inCustody.moved(m.ID)
 	}
 }

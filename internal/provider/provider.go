@@ -12,6 +12,7 @@ package provider
 import (
 	"context"
 	"crypto/ed25519"
+	"encoding/json"
 	"fmt"
 	"log/slog"
 	"net"
@@ -29,8 +30,8 @@ import (
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-// DefaultRetention is how long a closed flight's records are kept.
-const DefaultRetention = 30 * 24 * time.Hour
+// defaultRetention is how long a closed flight's records are kept.
+const defaultRetention = 30 * 24 * time.Hour
 
 // Log is the part of the index's replica that a Provider uses.
 type Log interface {
@@ -55,7 +56,7 @@ type Config struct {
 	ID, Node string
 	// Key is the node's key in the charter. It signs passes.
 	Key ed25519.PrivateKey
-	// Secret and Credentials are checked against the book. A credential may be given as HashToken gives it.
+	// Secret and Credentials are checked against the book. A credential may be given as hashToken gives it.
 	Secret      []byte
 	Credentials client.PoolCredentials
 	// Rotated, if set, is told the hash that has replaced one of Credentials.
@@ -69,7 +70,7 @@ type Config struct {
 	// Now is the node's clock.
 	Now    func() time.Time
 	Logger *slog.Logger
-	// Retention defaults to DefaultRetention.
+	// Retention defaults to defaultRetention.
 	Retention time.Duration
 }
 
@@ -95,10 +96,10 @@ type Provider struct {
 	proposer     *attempts.Proposer
 	positions    positions
 	news         newsroom
-	wards        wards
+	inCustody    inCustody
 	loginKeys    *issuers.Keys
 	tracker      *tracker
-	holdings     holdings
+	usage        usage
 	reviewer     reviewer
 	callers      atomic.Pointer[callers]
 	wrongSetting atomic.Pointer[Error]
@@ -110,8 +111,8 @@ type Provider struct {
 
 // New starts the provider's background duties. Close it before its logs.
 func New(config Config) (*Provider, error) {
-	if len(config.Secret) < MinSecretBytes {
-		return nil, fmt.Errorf("provider: the secret has %d bytes and needs %d", len(config.Secret), MinSecretBytes)
+	if len(config.Secret) < minSecretBytes {
+		return nil, fmt.Errorf("provider: the secret has %d bytes and needs %d", len(config.Secret), minSecretBytes)
 	}
 	p := &Provider{
 		id: config.ID, brand: index.BrandOf(config.ID), key: config.Key, secret: newSecret(config.Secret), node: config.Node,
@@ -120,18 +121,18 @@ func New(config Config) (*Provider, error) {
 	}
 	p.own = ownSettings(config, p.secret)
 	if p.retention <= 0 {
-		p.retention = DefaultRetention
+		p.retention = defaultRetention
 	}
-	p.news.standing, p.news.watchers = map[index.ID]story{}, map[string]map[*Watcher]struct{}{}
+	p.news.standing, p.news.watchers = map[index.ID]operatorNews{}, map[string]map[*Watcher]struct{}{}
 	p.positions.trails, p.positions.unsent = map[index.ID]trail{}, map[index.ID]index.Sighter{}
-	p.wards.entries, p.wards.watchers = map[index.ID]*index.Entry{}, map[*CustodyWatcher]struct{}{}
+	p.inCustody.entries, p.inCustody.watchers = map[index.ID]*index.Entry{}, map[*CustodyWatcher]struct{}{}
 	p.loginKeys = issuers.NewKeys(p.logger)
 	p.proposer = &attempts.Proposer{Provider: p.id, Index: p.index, Log: p.log, Now: p.clock}
 	p.tracker = newTracker(p)
 	p.network.Listen(p.receivePosition, nil, nil)
 	unobserve := p.index.Observe(&p.tracker.inbox)
 	ctx, cancel := context.WithCancel(context.Background())
-	unwatch, stopCounting := p.watchCallers(), p.countHoldings(ctx)
+	unwatch, stopCounting := p.watchCallers(), p.countUsage(ctx)
 	stopLogging, stopReview := p.followEvents(ctx), p.startReview(ctx)
 	p.followSettings(ctx, config.Rotated)
 	p.stop = func() {
@@ -193,6 +194,14 @@ func (p *Provider) freshBook(ctx context.Context) error {
 	return nil
 }
 
+// freshLogs returns once the local index and book both show all that was acknowledged before.
+func (p *Provider) freshLogs(ctx context.Context) error {
+	if err := p.Fresh(ctx); err != nil {
+		return err
+	}
+	return p.freshBook(ctx)
+}
+
 // now is the node's clock while that agrees with the pool's, and else the pool's.
 // It runs on while pool time stands still.
 func (p *Provider) now() int64 {
@@ -201,4 +210,16 @@ func (p *Provider) now() int64 {
 		return pool
 	}
 	return own
+}
+
+// readJSON decodes a record of the local book. It leaves into as it is if there is none.
+func (p *Provider) readJSON(key string, into any) error {
+	value, found, err := p.book.Get(key)
+	if found {
+		err = json.Unmarshal(value, into)
+	}
+	if err != nil {
+		return unavailable(theBook, err)
+	}
+	return nil
 }

@@ -45,14 +45,15 @@ func (p *Provider) readFlight(ctx context.Context, c Caller, flight string) (tel
 	if err != nil {
 		return telling{}, nil, err
 	}
-	history := p.History()
+	lineage := p.Lineage()
 	if err := p.Fresh(ctx); err != nil {
 		return telling{}, nil, err
 	}
-	t, e, err := p.findTold(ctx, history, id)
+	t, e, err := p.findForTelling(ctx, lineage, id)
 	if e == nil && err == nil { // It may have been undone, and only a fresh book can deny that.
-		if err = p.freshBook(ctx); err == nil {
-			t, e, err = p.findTold(ctx, history, id)
+		err = p.freshBook(ctx)
+		if err == nil {
+			t, e, err = p.findForTelling(ctx, lineage, id)
 		}
 	}
 	if e == nil && err == nil {
@@ -61,14 +62,14 @@ func (p *Provider) readFlight(ctx context.Context, c Caller, flight string) (tel
 	return t, e, err
 }
 
-// findTold is find for an answer that shows the flight. history is from before the index's barrier.
-func (p *Provider) findTold(ctx context.Context, history History, id index.ID) (telling, *index.Entry, error) {
+// findForTelling is find for an answer that shows the flight. lineage is from before the index's barrier.
+func (p *Provider) findForTelling(ctx context.Context, lineage Lineage, id index.ID) (telling, *index.Entry, error) {
 	told, err := p.checkTold(ctx, id)
 	if err != nil {
 		return telling{}, nil, err
 	}
 	e, err := p.find(ctx, id)
-	return telling{history, told}, e, err
+	return telling{lineage, told}, e, err
 }
 
 // freshFlight returns the entry of the caller's flight, live or closed.
@@ -111,7 +112,9 @@ func (p *Provider) withDetails(ctx context.Context, flight string, e *index.Entr
 		return nil, ErrTooLong
 	}
 	f := p.describe(flight, e, standing)
-	if f.DetailsMissing = record == nil; record != nil {
+	if record == nil {
+		f.DetailsMissing = true
+	} else {
 		f.Details = record.Details
 	}
 	return f, nil
@@ -148,11 +151,8 @@ func (p *Provider) Flights(ctx context.Context, c Caller, l Listing) (flights []
 	if l.Limit <= 0 || l.Limit > PageSize {
 		l.Limit = PageSize
 	}
-	history := p.History()
-	if err = p.Fresh(ctx); err == nil {
-		err = p.freshBook(ctx)
-	}
-	if err != nil {
+	lineage := p.Lineage()
+	if err := p.freshLogs(ctx); err != nil {
 		return nil, "", err
 	}
 	last, rows, size := "", 0, 0
@@ -166,7 +166,8 @@ func (p *Provider) Flights(ctx context.Context, c Caller, l Listing) (flights []
 			return true
 		}
 		var f *Flight
-		if f, err = p.listed(ctx, history, c, flight, l.Live); f != nil {
+		f, err = p.listed(ctx, lineage, c, flight, l.Live)
+		if f != nil {
 			flights, size = append(flights, f), size+len(f.Details)+f.Entry.Plan.SizeBytes()
 		}
 		return err == nil
@@ -178,13 +179,13 @@ func (p *Provider) Flights(ctx context.Context, c Caller, l Listing) (flights []
 }
 
 // listed returns nil for an id whose every plan was refused. An undone flight counts as live while it is news.
-func (p *Provider) listed(ctx context.Context, history History, c Caller, flight string, live bool) (*Flight, error) {
+func (p *Provider) listed(ctx context.Context, lineage Lineage, c Caller, flight string, live bool) (*Flight, error) {
 	id, err := p.flightID(ctx, c, flight)
 	if err != nil {
 		return nil, err
 	}
-	t, e, err := p.findTold(ctx, history, id)
-	if e == nil || live && e.State.Closed() && (!flags(t.told, e) || !p.isNews(t.told)) {
+	t, e, err := p.findForTelling(ctx, lineage, id)
+	if e == nil || live && e.State.Closed() && (!isUndone(t.told, e) || !p.isNews(t.told)) {
 		return nil, err
 	}
 	f, err := p.withFreshDetails(ctx, flight, e)

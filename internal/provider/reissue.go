@@ -39,7 +39,8 @@ func (p *Provider) stampedRevocation(ctx context.Context, key string) (record []
 		case len(record) == revocationNonceBytes+8:
 			return record, binary.BigEndian.Uint64(record[revocationNonceBytes:]), nil
 		}
-		if stamp, err = p.nextStamp(ctx); err != nil {
+		stamp, err = p.nextStamp(ctx)
+		if err != nil {
 			return nil, 0, err
 		}
 		stamped := book.Put{Key: key, Value: binary.BigEndian.AppendUint64(record, stamp)}
@@ -63,11 +64,11 @@ func (p *Provider) putUnlessRevokedSince(ctx context.Context, operator string, c
 			return book.Txn{}, err
 		}
 		undoes := index.UndoesNothing
-		if stamp > next { // It is from an index whose history has been lost.
+		if stamp > next { // It is from an index whose lineage has been lost.
 			stamp = 0
 		} else if stamp > p.index.Floor() {
 			undoes = index.UndoesRefusal
 		}
-		return book.Txn{Conditions: []book.Condition{book.Unchanged(key, seen)}, Puts: []book.Put{credential}}, p.admit(ctx, stamp, undoes)
+		return book.Txn{Conditions: []book.Condition{book.Unchanged(key, seen)}, Puts: []book.Put{credential}}, Explain(p.proposer.GuardRecord(ctx, stamp, undoes))
 	})
 }

@@ -16,7 +16,7 @@ import (
 func (p *Provider) Restrict(ctx context.Context, c Caller, id index.ID, token string, plan *geo.Plan, notice index.Notice) (e *index.Entry, created bool, err error) {
 	authority, err := p.authorityOf(ctx, c, id)
 	if err == nil {
-		err = p.mayBook(ctx, c, id)
+		err = p.refuseSuspended(ctx, c, id)
 	}
 	if err != nil {
 		return nil, false, err
@@ -52,7 +52,7 @@ func noticeOf(e *index.Entry) (notice index.Notice) {
 func (p *Provider) Admit(ctx context.Context, c Caller, id, reservation index.ID, admitted bool) (*index.Entry, error) {
 	authority, err := p.authorityOf(ctx, c, id)
 	if err == nil && admitted {
-		err = p.mayBook(ctx, c, id)
+		err = p.refuseSuspended(ctx, c, id)
 	}
 	if err == nil {
 		err = p.Fresh(ctx)
@@ -81,7 +81,7 @@ func (p *Provider) Admit(ctx context.Context, c Caller, id, reservation index.ID
 		commit.Basis = basis
 		return commit, nil
 	}, func(v *index.Verdict) bool {
-		return passing(v) || v.Outcome == index.WrongToken || v.Outcome == index.NeedsToken
+		return isTemporary(v) || v.Outcome == index.WrongToken || v.Outcome == index.NeedsToken
 	})
 	if err != nil {
 		return nil, err

@@ -26,9 +26,9 @@ const (
 
 type reviewer struct {
 	stale staleFlights
-	// begun and done name the histories in which a review of all records was last begun and finished.
-	begun History
-	done  atomic.Pointer[History]
+	// begun and done name the lineages in which a review of all records was last begun and finished.
+	begun Lineage
+	done  atomic.Pointer[Lineage]
 	// flagged holds the *records.Told of each flight that is news for being undone, by its id.
 	flagged sync.Map
 }
@@ -36,7 +36,7 @@ type reviewer struct {
 // startReview reviews records until ctx ends and stop has been called.
 func (p *Provider) startReview(ctx context.Context) (stop func()) {
 	r := &p.reviewer
-	r.begun = p.History()
+	r.begun = p.Lineage()
 	stop = p.records.WatchTold(r.stale.add, r.stale.addAll)
 	p.every(ctx, reviewInterval, func() { p.review(ctx) })
 	p.every(ctx, sweepInterval, p.dropOldNews)
@@ -46,7 +46,7 @@ func (p *Provider) startReview(ctx context.Context) (stop func()) {
 func (p *Provider) review(ctx context.Context) {
 	r := &p.reviewer
 	if r.begun.ended() {
-		r.begun = p.History()
+		r.begun = p.Lineage()
 		r.stale.addAll()
 	}
 	ids, all := r.stale.take()
@@ -66,7 +66,7 @@ func (p *Provider) review(ctx context.Context) {
 	}
 }
 
-// reviewed reports whether every loss that the present history brought has been recorded.
+// reviewed reports whether every loss that the present lineage brought has been recorded.
 func (p *Provider) reviewed() bool {
 	done := p.reviewer.done.Load()
 	return done != nil && !done.ended()
@@ -74,7 +74,7 @@ func (p *Provider) reviewed() bool {
 
 func (p *Provider) reviewEach(ctx context.Context, ids []index.ID) error {
 	for _, id := range ids {
-		stepCtx, cancel := context.WithTimeout(ctx, stepTimeout)
+		stepCtx, cancel := context.WithTimeout(ctx, dutyTimeout)
 		told, err := p.checkTold(stepCtx, id)
 		cancel()
 		if err != nil {
@@ -116,13 +116,13 @@ func (p *Provider) dropOldNews() {
 // settler returns a duty that passes once over the records, and drops those that can
 // flag nothing any more. It waits for the pool to certify again, so it costs a long
 // spell on a bare majority nothing. The others go with their flights' archives.
-func (p *Provider) settler() step {
+func (p *Provider) settler() dutyStep {
 	var after index.ID
 	return func(ctx context.Context) (bool, error) {
 		if !p.log.IsCertified(math.MaxUint64) {
 			return false, nil
 		}
-		history := p.History()
+		lineage := p.Lineage()
 		ids, err := p.records.ToldAfter(after)
 		if err != nil {
 			return false, err
@@ -137,7 +137,7 @@ func (p *Provider) settler() step {
 				break
 			}
 		}
-		if history.ended() {
+		if lineage.ended() {
 			return false, errIndexReplaced
 		}
 		if len(txn.Deletes) > 0 {
@@ -153,8 +153,8 @@ func (p *Provider) settled(ctx context.Context, id index.ID) (*records.Told, err
 	if told == nil {
 		return nil, err
 	}
-	e, err := p.inHistory(ctx, told)
-	if e == nil || !follows(e, told.Entry) || flags(told, e) || !p.certified(e) {
+	e, err := p.inLineage(ctx, told)
+	if e == nil || !descends(e, told.Entry) || isUndone(told, e) || !p.certified(e) {
 		return nil, err
 	}
 	return told, nil

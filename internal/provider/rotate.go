@@ -24,9 +24,9 @@ import (
 
 const hashPrefix = "sha256:"
 
-// HashToken returns the form in which the book, and node.json after a rotation,
+// hashToken returns the form in which the book, and node.json after a rotation,
 // hold a built-in credential. It leaves that form as it is, and "" too.
-func HashToken(token string) string {
+func hashToken(token string) string {
 	if token == "" || strings.HasPrefix(token, hashPrefix) {
 		return token
 	}
@@ -39,7 +39,7 @@ func hashText(hash [sha256.Size]byte) string { return hashPrefix + hex.EncodeToS
 // The token has the form of an issued one, so a node that has not heard of it asks the book.
 func NewRotation(pool, provider, role string, secret []byte, key ed25519.PrivateKey) (token string, r client.Rotation) {
 	token = newSecret(secret).token(rand.Text())
-	r = client.Rotation{Role: role, Hash: HashToken(token)}
+	r = client.Rotation{Role: role, Hash: hashToken(token)}
 	r.Signature = ed25519.Sign(key, rotationMessage(pool, provider, r))
 	return token, r
 }

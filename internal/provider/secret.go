@@ -10,8 +10,8 @@ import (
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-// MinSecretBytes is the least length of Config.Secret.
-const MinSecretBytes = 32
+// minSecretBytes is the least length of Config.Secret.
+const minSecretBytes = 32
 
 // The first byte of each message keeps the secret's uses apart. These values
 // and the layouts below are part of the book's format.

@@ -57,7 +57,7 @@ func ownSettings(config Config, s *secret) settings {
 	check := s.sum(useCheck, func(b []byte) []byte { return b })
 	own := settings{Secret: hex.EncodeToString(check[:]), Credentials: map[string]string{}}
 	for role, token := range config.Credentials.ByRole() {
-		own.Credentials[role] = HashToken(*token)
+		own.Credentials[role] = hashToken(*token)
 	}
 	return own
 }
@@ -221,7 +221,7 @@ func (p *Provider) followSettings(ctx context.Context, rotated func(role, hash s
 	p.every(ctx, settingsInterval, func() {
 		now := p.callers.Load()
 		if now.refusal != nil || !p.stated.Load() {
-			ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+			ctx, cancel := context.WithTimeout(ctx, dutyTimeout)
 			defer cancel()
 			_ = p.CheckSettings(ctx) // Ready reports the outcome.
 			return

@@ -49,7 +49,7 @@ func (p *Provider) sight(ctx context.Context, e *index.Entry, at Position, now i
 			return nil
 		}
 	}
-	_, err := p.urgently(ctx, func(uint64) index.Command { return &index.Sight{Flights: []index.Sighter{f}} })
+	_, err := p.orderUrgent(ctx, func(uint64) index.Command { return &index.Sight{Flights: []index.Sighter{f}} })
 	return err
 }
 

@@ -22,30 +22,30 @@ func isSubject(operator string) bool {
 
 // CountSubjects starts to count standard intents. subjectOf returns "" while it does not yet know one's subject.
 func (p *Provider) CountSubjects(subjectOf func(index.ID) string) {
-	p.holdings.subjectOf.Store(&subjectOf)
-	p.holdings.stale.addAll()
+	p.usage.subjectOf.Store(&subjectOf)
+	p.usage.stale.addAll()
 }
 
 // counts reports whether an entry counts against an operator's limits.
 func (p *Provider) counts(e *index.Entry) bool {
-	return p.owns(e) || e.Owner == p.id && e.Source == index.FromStandard && e.Kind == index.Reservation && p.holdings.subjectOf.Load() != nil
+	return p.owns(e) || e.Owner == p.id && e.Source == index.FromStandard && e.Kind == index.Reservation && p.usage.subjectOf.Load() != nil
 }
 
-// HoldIntent counts an intent against its subject's limits until release is called, or refuses it.
-func (p *Provider) HoldIntent(ctx context.Context, subject string, id index.ID, priority int, plan *geo.Plan) (release func(), err error) {
+// CountIntent counts an intent against its subject's limits until release is called, or refuses it.
+func (p *Provider) CountIntent(ctx context.Context, subject string, id index.ID, priority int, plan *geo.Plan) (release func(), err error) {
 	operator, err := p.localOperator(subjectPrefix + subject)
 	if err != nil {
 		return nil, err
 	}
-	if e := p.index.Get(id); e != nil && (!p.counts(e) || p.holdings.nameOfIntent(id) != operator.Name) {
+	if e := p.index.Get(id); e != nil && (!p.counts(e) || p.usage.nameOfIntent(id) != operator.Name) {
 		return func() {}, nil // It is another's, so the index will refuse the write.
 	}
-	return p.hold(ctx, Caller{Operator: operator.Name, Limits: operator.Limits, Suspended: operator.Suspended}, id, priority, plan)
+	return p.countFiling(ctx, Caller{Operator: operator.Name, Limits: operator.Limits, Suspended: operator.Suspended}, id, priority, plan)
 }
 
 // nameOfIntent returns the operator of a standard intent, or "".
-func (h *holdings) nameOfIntent(id index.ID) string {
-	if subject := (*h.subjectOf.Load())(id); subject != "" {
+func (u *usage) nameOfIntent(id index.ID) string {
+	if subject := (*u.subjectOf.Load())(id); subject != "" {
 		return subjectPrefix + subject
 	}
 	return ""

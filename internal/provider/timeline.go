@@ -166,11 +166,11 @@ func (s *Steps) matching(wanted func(*heldStep) bool) (found []*heldStep) {
 
 // sureSteps returns the held steps that are certified.
 func (p *Provider) sureSteps() []*heldStep {
-	history := p.History()
+	lineage := p.Lineage()
 	sure := slices.DeleteFunc(p.steps.matching(func(*heldStep) bool { return true }), func(h *heldStep) bool {
 		return !h.sure.Load() && !p.log.IsCertified(h.cursor())
 	})
-	if history.ended() {
+	if lineage.ended() {
 		return nil
 	}
 	for _, h := range sure {
@@ -209,7 +209,7 @@ func (p *Provider) stepSaver(ctx context.Context) func() {
 }
 
 func (p *Provider) saveSteps(ctx context.Context, txn book.Txn) error {
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	ctx, cancel := context.WithTimeout(ctx, dutyTimeout)
 	defer cancel()
 	return p.book.Do(ctx, txn)
 }

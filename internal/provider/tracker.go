@@ -155,7 +155,7 @@ func (t *tracker) run(ctx context.Context) {
 }
 
 func (t *tracker) startOver() {
-	clear(t.closed) // They may be from a history that was undone.
+	clear(t.closed) // They may be from a lineage that was undone.
 	for id := range t.p.reviewer.flagged.Range {
 		t.stale[id.(index.ID)] = struct{}{}
 	}
@@ -224,11 +224,13 @@ func (t *tracker) tellOf(id index.ID, finished *slowFlags) bool {
 	switch {
 	case news.Entry != nil && p.owns(news.Entry):
 		var known bool
-		if news.Flags, known = t.flagsOf(news.Entry, finished); !known {
+		news.Flags, known = t.flagsOf(news.Entry, finished)
+		if !known {
 			return true // It is looked at again once they are found.
 		}
 	case told || undone != nil:
-		if news.Entry = t.closed[id]; news.Entry == nil {
+		news.Entry = t.closed[id]
+		if news.Entry == nil {
 			news.Entry, _ = p.records.Archived(id) // A book that cannot be read is asked again.
 		}
 		if news.Entry == nil {
@@ -237,7 +239,7 @@ func (t *tracker) tellOf(id index.ID, finished *slowFlags) bool {
 	default:
 		return true
 	}
-	news.Undone = flags(undone, news.Entry)
+	news.Undone = isUndone(undone, news.Entry)
 	if w := t.watches[id]; w != nil && w.overdue && w.due != news.Entry.Custodian && news.Entry.State.Flying() {
 		news.HandoffOverdue = w.due
 	}
@@ -260,7 +262,7 @@ func (t *tracker) tellOf(id index.ID, finished *slowFlags) bool {
 			p.steps.add(&heldStep{entry: news.Entry, flag: flag})
 		}
 	}
-	p.news.publish(story{news, s.operator})
+	p.news.publish(operatorNews{news, s.operator})
 	return true
 }
 
@@ -268,8 +270,8 @@ func (t *tracker) tellOf(id index.ID, finished *slowFlags) bool {
 // archive. If its operator had been told of it, the review makes it news again.
 func (t *tracker) dropIfLost(id index.ID) bool {
 	forgotten := t.p.index.Forgotten(t.p.id)
-	mark, closed, err := t.p.lookInArchive(id)
-	lost := err == nil && closed == nil && mark >= forgotten
+	watermark, closed, err := t.p.lookInArchive(id)
+	lost := err == nil && closed == nil && watermark >= forgotten
 	if lost {
 		t.p.news.drop(id)
 	}

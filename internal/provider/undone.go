@@ -21,16 +21,16 @@ import (
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-// follows reports whether e is the version was, or can have followed from it in one history.
-func follows(e, was *index.Entry) bool {
+// descends reports whether e is the version was, or can have followed from it in one lineage.
+func descends(e, was *index.Entry) bool {
 	if e.Token == was.Token {
 		return e.State.Closed() || !was.State.Closed()
 	}
 	return !was.State.Closed() && e.Version > was.Version && e.Granted > was.Granted
 }
 
-// flags reports whether a record, which may be nil, flags this version of its flight as undone.
-func flags(told *records.Told, e *index.Entry) bool {
+// isUndone reports whether a record, which may be nil, flags this version of its flight as undone.
+func isUndone(told *records.Told, e *index.Entry) bool {
 	return told != nil && told.Loss != records.NothingLost && told.Entry.Token == e.Token
 }
 
@@ -38,7 +38,7 @@ func flags(told *records.Told, e *index.Entry) bool {
 // a barrier only if the local index disagrees with the record. It changes nothing in the pool.
 func (p *Provider) checkTold(ctx context.Context, id index.ID) (*records.Told, error) {
 	for suspect := false; ; suspect = true {
-		history := p.History()
+		lineage := p.Lineage()
 		told, err := p.records.Told(id)
 		if err != nil {
 			return nil, unavailable(theBook, err)
@@ -51,13 +51,13 @@ func (p *Provider) checkTold(ctx context.Context, id index.ID) (*records.Told, e
 				return nil, err
 			}
 		}
-		e, err := p.inHistory(ctx, told)
+		e, err := p.inLineage(ctx, told)
 		switch {
 		case err != nil:
 			return nil, err
-		case e == nil && told.Loss == records.FlightLost, e != nil && told.Loss != records.FlightLost && follows(e, told.Entry):
+		case e == nil && told.Loss == records.FlightLost, e != nil && told.Loss != records.FlightLost && descends(e, told.Entry):
 			return told, nil
-		case !suspect || history.ended():
+		case !suspect || lineage.ended():
 			continue
 		}
 		err = p.book.Do(ctx, p.loss(told, e))
@@ -67,9 +67,9 @@ func (p *Provider) checkTold(ctx context.Context, id index.ID) (*records.Told, e
 	}
 }
 
-// inHistory returns what the local index has made of a flight, or nil. The archive
-// speaks for it only as far as it has forgotten: the rest is from another history.
-func (p *Provider) inHistory(ctx context.Context, told *records.Told) (*index.Entry, error) {
+// inLineage returns what the local index has made of a flight, or nil. The archive
+// speaks for it only as far as it has forgotten: the rest is from another lineage.
+func (p *Provider) inLineage(ctx context.Context, told *records.Told) (*index.Entry, error) {
 	id := told.Entry.ID
 	if e := p.index.Get(id); e != nil && p.owns(e) {
 		return e, nil
@@ -103,15 +103,15 @@ func (p *Provider) loss(told *records.Told, e *index.Entry) book.Txn {
 
 // telling is one request's answer about a flight, from before the request looks at the index.
 type telling struct {
-	History
+	Lineage
 	told *records.Told
 }
 
 // beginTelling returns a usable telling even with an error.
 func (p *Provider) beginTelling(ctx context.Context, id index.ID) (telling, error) {
-	history := p.History()
+	lineage := p.Lineage()
 	told, err := p.checkTold(ctx, id)
-	return telling{history, told}, err
+	return telling{lineage, told}, err
 }
 
 // refuseLost refuses to file or activate a flight that the pool has lost.
@@ -130,7 +130,7 @@ func (t telling) refuseActivation(ctx context.Context, id index.ID, token string
 	if err := t.p.Fresh(ctx); err != nil {
 		return err
 	}
-	if e := t.p.index.Get(id); e != nil && !e.State.Closed() && flags(t.told, e) && ifMatch(token) != e.Token {
+	if e := t.p.index.Get(id); e != nil && !e.State.Closed() && isUndone(t.told, e) && ifMatch(token) != e.Token {
 		return failure(http.StatusConflict, "undone",
 			"the pool has undone the last change to this flight: read it, and activate it with its token in If-Match if its plan will do")
 	}
@@ -140,7 +140,7 @@ func (t telling) refuseActivation(ctx context.Context, id index.ID, token string
 // assure gives a flight its assurance and any flag.
 func (t telling) assure(ctx context.Context, f *Flight) error {
 	certified, err := t.Certified(ctx, f.Entry)
-	f.Undone = flags(t.told, f.Entry)
+	f.Undone = isUndone(t.told, f.Entry)
 	f.Certified = certified && (!f.Undone || t.told.Loss != records.FlightLost)
 	return err
 }
@@ -150,7 +150,7 @@ func (t telling) tell(ctx context.Context, f *Flight) (*Flight, error) {
 	if err := t.assure(ctx, f); err != nil {
 		return nil, err
 	}
-	// Most flights end by expiry, which is no news, and which any other history has too.
+	// Most flights end by expiry, which is no news, and which any other lineage has too.
 	if !f.Certified && f.Entry.State != index.Ended && t.p.recordTold(ctx, f.Entry) != nil {
 		return nil, unknownOutcome()
 	}
@@ -175,7 +175,7 @@ func (t telling) tellClosed(ctx context.Context, f *Flight) (*Flight, error) {
 	if err := t.assure(ctx, f); err != nil || f.Certified && !f.Undone {
 		return f, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, noteTimeout)
+	ctx, cancel := context.WithTimeout(ctx, optionalWriteWait)
 	defer cancel()
 	if t.p.recordTold(ctx, f.Entry) == nil && f.Undone {
 		f.Undone = t.told.Entry.State.Closed()
@@ -183,14 +183,14 @@ func (t telling) tellClosed(ctx context.Context, f *Flight) (*Flight, error) {
 	return f, nil
 }
 
-// recordTold records a version, unless the book has that one, a later one, or one of another history.
+// recordTold records a version, unless the book has that one, a later one, or one of another lineage.
 func (p *Provider) recordTold(ctx context.Context, e *index.Entry) error {
 	for {
 		told, err := p.checkTold(ctx, e.ID)
 		if err != nil {
 			return err
 		}
-		if told != nil && (!follows(e, told.Entry) || follows(told.Entry, e)) {
+		if told != nil && (!descends(e, told.Entry) || descends(told.Entry, e)) {
 			return nil
 		}
 		if err := p.book.Do(ctx, told.Replace(records.NothingLost, e)); !errors.Is(err, book.ErrCondition) {

@@ -19,8 +19,8 @@ const (
 	// tombstonePatience is how long a tombstone waits to be certified. The index must not
 	// fill with them while the pool runs on a bare majority, so it is then archived early.
 	tombstonePatience = 60 * second
-	// stepTimeout bounds one step of a background duty.
-	stepTimeout = 5 * time.Second
+	// dutyTimeout bounds one step of a background duty.
+	dutyTimeout = 5 * time.Second
 )
 
 func (p *Provider) startUpkeep(ctx context.Context) {
@@ -49,15 +49,15 @@ func (p *Provider) every(ctx context.Context, interval time.Duration, duty func(
 	})
 }
 
-// step does a bounded part of a duty, and reports whether more is left.
-type step func(ctx context.Context) (more bool, err error)
+// dutyStep does a bounded part of a duty, and reports whether more is left.
+type dutyStep func(ctx context.Context) (more bool, err error)
 
 // lead runs each duty to its end, while this node leads the book. One that fails
 // waits for its next turn.
-func (p *Provider) lead(ctx context.Context, duties ...step) {
+func (p *Provider) lead(ctx context.Context, duties ...dutyStep) {
 	for _, duty := range duties {
 		for more := true; more && ctx.Err() == nil && p.book.IsLeader() && p.poolReady() == nil; {
-			stepCtx, cancel := context.WithTimeout(ctx, stepTimeout)
+			stepCtx, cancel := context.WithTimeout(ctx, dutyTimeout)
 			left, err := duty(stepCtx)
 			cancel()
 			if errors.Is(err, records.ErrDamaged) || errors.Is(err, book.ErrInvalid) {
@@ -76,15 +76,15 @@ func (p *Provider) announce(command index.Command) {
 
 // archive copies tombstones into the book.
 func (p *Provider) archive(ctx context.Context) (bool, error) {
-	history, forgotten := p.History(), p.index.Forgotten(p.id)
-	mark, err := p.records.Mark()
+	lineage, forgotten := p.Lineage(), p.index.Forgotten(p.id)
+	watermark, err := p.records.Watermark()
 	if err != nil {
 		return false, err
 	}
-	if mark < forgotten {
-		return true, p.catchUpMark(ctx, forgotten)
+	if watermark < forgotten {
+		return true, p.catchUpWatermark(ctx, forgotten)
 	}
-	tombstones := p.index.Tombstones(p.id, mark, index.MaxForget)
+	tombstones := p.index.Tombstones(p.id, watermark, index.MaxForget)
 	now := p.index.Now()
 	if i := slices.IndexFunc(tombstones, func(e *index.Entry) bool { return !p.certified(e) && now < e.StateSince+tombstonePatience }); i >= 0 {
 		tombstones = tombstones[:i]
@@ -92,7 +92,7 @@ func (p *Provider) archive(ctx context.Context) (bool, error) {
 	if len(tombstones) == 0 {
 		return false, nil
 	}
-	txn := records.Archive(mark, tombstones, now)
+	txn := records.Archive(watermark, tombstones, now)
 	if last := tombstones[len(tombstones)-1]; !p.certified(last) {
 		early, err := p.records.Early()
 		if err != nil {
@@ -100,32 +100,32 @@ func (p *Provider) archive(ctx context.Context) (bool, error) {
 		}
 		txn.Puts = append(txn.Puts, records.NoteEarly(max(early, last.Cursor)))
 	}
-	if history.ended() {
+	if lineage.ended() {
 		return false, errIndexReplaced
 	}
 	// Under steady load there is always a new tombstone, so a few wait for the next turn.
 	return len(tombstones) > records.BatchRecords, p.book.Do(ctx, txn)
 }
 
-// catchUpMark deals with a book that is behind what the index has forgotten. If
+// catchUpWatermark deals with a book that is behind what the index has forgotten. If
 // a barrier does not mend that, the book has lost writes, as when it is restored
 // from a backup, and every commit would be Behind for ever.
-func (p *Provider) catchUpMark(ctx context.Context, forgotten uint64) error {
+func (p *Provider) catchUpWatermark(ctx context.Context, forgotten uint64) error {
 	if err := p.book.Barrier(ctx); err != nil {
 		return err
 	}
-	mark, err := p.records.Mark()
-	if err != nil || mark >= forgotten {
+	watermark, err := p.records.Watermark()
+	if err != nil || watermark >= forgotten {
 		return err
 	}
-	p.logger.Warn("the book has lost the records of some closed flights; their ids can be used again", "mark", mark, "forgotten", forgotten)
-	return p.book.Do(ctx, records.MoveMark(mark, forgotten))
+	p.logger.Warn("the book has lost the records of some closed flights; their ids can be used again", "mark", watermark, "forgotten", forgotten)
+	return p.book.Do(ctx, records.MoveWatermark(watermark, forgotten))
 }
 
 // forget drops the tombstones that were archived a turn ago, by when the
-// provider's other nodes have seen the mark.
+// provider's other nodes have seen the watermark.
 func (p *Provider) forget(ctx context.Context) (bool, error) {
-	mark, err := p.records.Mark()
+	watermark, err := p.records.Watermark()
 	if err != nil {
 		return false, err
 	}
@@ -135,16 +135,16 @@ func (p *Provider) forget(ctx context.Context) (bool, error) {
 	}
 	var through uint64
 	for _, e := range p.index.Tombstones(p.id, 0, index.MaxForget) {
-		if e.Cursor > mark {
+		if e.Cursor > watermark {
 			break
 		}
-		if e.Cursor <= early { // The mark may be from another history, so the archive itself must show it.
+		if e.Cursor <= early { // The watermark may be from another lineage, so the archive itself must show it.
 			closed, err := p.records.Archived(e.ID)
 			if err != nil || !p.reviewed() {
 				return false, err
 			}
 			if closed == nil || closed.Cursor != e.Cursor || closed.Token != e.Token || closed.State != e.State {
-				return false, p.book.Do(ctx, records.MoveMark(mark, e.Cursor-1))
+				return false, p.book.Do(ctx, records.MoveWatermark(watermark, e.Cursor-1))
 			}
 		}
 		through = e.Cursor
@@ -157,11 +157,12 @@ func (p *Provider) forget(ctx context.Context) (bool, error) {
 }
 
 // sweeper returns a duty that passes once over the drafts.
-func (p *Provider) sweeper() step {
+func (p *Provider) sweeper() dutyStep {
 	from := ""
 	return func(ctx context.Context) (bool, error) {
 		txn, next, err := p.planSweep(ctx, from)
-		if from = next; err == nil && len(txn.Deletes) > 0 {
+		from = next
+		if err == nil && len(txn.Deletes) > 0 {
 			err = p.book.Do(ctx, txn)
 		}
 		return next != "", err
@@ -173,7 +174,7 @@ var errIndexReplaced = errors.New("the index was replaced during a duty")
 // planSweep builds a transaction that stays harmless however late it is applied.
 func (p *Provider) planSweep(ctx context.Context, from string) (book.Txn, string, error) {
 	// No attempt below this floor can land after the entries are read.
-	history, floor := p.History(), p.index.Floor()
+	lineage, floor := p.Lineage(), p.index.Floor()
 	txn, next, err := p.records.Sweep(from, func(d records.Draft) (records.Fate, error) { return p.judge(d, floor) })
 	if err != nil || len(txn.Deletes) == 0 {
 		return txn, next, err
@@ -182,7 +183,7 @@ func (p *Provider) planSweep(ctx context.Context, from string) (book.Txn, string
 	if err := p.log.Barrier(ctx); err != nil {
 		return book.Txn{}, "", err
 	}
-	if p.index.Floor() < floor || history.ended() {
+	if p.index.Floor() < floor || lineage.ended() {
 		return book.Txn{}, "", errIndexReplaced
 	}
 	return txn, next, nil
@@ -192,8 +193,8 @@ func (p *Provider) judge(d records.Draft, floor uint64) (records.Fate, error) {
 	e, match := p.index.Get(d.ID), records.Current
 	if e == nil || !p.owns(e) {
 		forgotten := p.index.Forgotten(p.id)
-		mark, closed, err := p.lookInArchive(d.ID)
-		if err != nil || mark < forgotten {
+		watermark, closed, err := p.lookInArchive(d.ID)
+		if err != nil || watermark < forgotten {
 			return records.Undecided, err
 		}
 		e, match = closed, records.Final

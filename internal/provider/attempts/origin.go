@@ -138,9 +138,9 @@ func (p *Proposer) guard(ctx context.Context, o *Origin, try Try) ([]byte, error
 	return try.Command, o.hold(ctx, undoes)
 }
 
-// Admit guards a write that only the book holds. It refuses a request that may have been
+// GuardRecord guards a write that only the book holds. It refuses a request that may have been
 // sent before the index reached stamp, and holds one that would undo something.
-func (p *Proposer) Admit(ctx context.Context, stamp uint64, undoes index.Undoing) error {
+func (p *Proposer) GuardRecord(ctx context.Context, stamp uint64, undoes index.Undoing) error {
 	o := originOf(ctx)
 	if limit, refusal := o.limit(&p.past); limit < stamp && !o.read.IsZero() {
 		for o.Stated && p.Index.Seq() < stamp && ctx.Err() == nil { // So that the answer's basis will do.

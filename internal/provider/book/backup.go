@@ -67,7 +67,8 @@ type Backup struct {
 func (b *Book) OpenBackup(owner string, r io.Reader) (_ *Backup, err error) {
 	fs := b.machine.options.FS
 	backup := &Backup{book: b, path: fs.PathJoin(b.machine.options.Dir, "restore-"+rand.Text())}
-	if backup.file, err = fs.OpenReadWrite(backup.path, vfs.WriteCategoryUnspecified); err != nil {
+	backup.file, err = fs.OpenReadWrite(backup.path, vfs.WriteCategoryUnspecified)
+	if err != nil {
 		return nil, err
 	}
 	defer func() {

@@ -133,11 +133,12 @@ func (m *Machine) enter() (*store, error) {
 func (m *Machine) stop(why error) (first bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if first = m.stopped == nil; first {
-		m.stopped = why
-		close(m.halted)
+	if m.stopped != nil {
+		return false
 	}
-	return first
+	m.stopped = why
+	close(m.halted)
+	return true
 }
 
 // fail stops the machine for good: it may no longer match the other nodes.

@@ -114,7 +114,8 @@ func (c *capture) listFiles(b *body) error {
 			b.Tables = append(b.Tables, table.(disk.File))
 			continue
 		}
-		if b.Manifest[name], err = c.m.fs.readFile(path); err != nil {
+		b.Manifest[name], err = c.m.fs.readFile(path)
+		if err != nil {
 			return err
 		}
 	}
@@ -200,7 +201,8 @@ func readBody(r io.Reader) (b body, roster *replica.Roster, err error) {
 	if err != nil {
 		return b, nil, err
 	}
-	if err = json.Unmarshal(encoded, &b); err == nil {
+	err = json.Unmarshal(encoded, &b)
+	if err == nil {
 		roster, err = decodeRoster(b.Roster)
 	}
 	if err != nil {

@@ -17,23 +17,24 @@ type Cursor struct {
 	// One change of the index can be two events, a removal from some areas and
 	// then a put in others, so the change numbered n has the places 2n-1 and 2n.
 	place uint64
-	// history is the index's, as of that change.
-	history uint64
+	// lineage is the index's, as of that change.
+	lineage uint64
 	// following names the subscriptions that the stream had (see follow.go), or is 0.
 	following uint64
 }
 
 // After returns the place just after a change of the index.
-func After(p index.Position) Cursor { return Cursor{place: 2 * p.Cursor, history: p.History} }
+func After(p index.Position) Cursor { return Cursor{place: 2 * p.Cursor, lineage: p.History} }
 
 // ParseCursor reads what Append wrote.
 func ParseCursor(text string) (c Cursor, err error) {
-	fields, parts := []*uint64{&c.place, &c.history, &c.following}, strings.Split(text, "-")
+	fields, parts := []*uint64{&c.place, &c.lineage, &c.following}, strings.Split(text, "-")
 	if len(parts) > len(fields) {
 		return Cursor{}, ErrBadCursor
 	}
 	for i, part := range parts {
-		if *fields[i], err = strconv.ParseUint(part, 16, 64); err != nil {
+		*fields[i], err = strconv.ParseUint(part, 16, 64)
+		if err != nil {
 			return Cursor{}, ErrBadCursor
 		}
 	}
@@ -42,7 +43,7 @@ func ParseCursor(text string) (c Cursor, err error) {
 
 // Append appends the cursor's text.
 func (c Cursor) Append(dst []byte) []byte {
-	dst = strconv.AppendUint(append(strconv.AppendUint(dst, c.place, 16), '-'), c.history, 16)
+	dst = strconv.AppendUint(append(strconv.AppendUint(dst, c.place, 16), '-'), c.lineage, 16)
 	if c.following != 0 {
 		dst = strconv.AppendUint(append(dst, '-'), c.following, 16)
 	}
@@ -54,5 +55,5 @@ func (c Cursor) FollowsTheSame(other Cursor) bool { return c.following == other.
 
 // position returns the change that the place belongs to.
 func (c Cursor) position() index.Position {
-	return index.Position{Cursor: c.place/2 + c.place%2, History: c.history}
+	return index.Position{Cursor: c.place/2 + c.place%2, History: c.lineage}
 }

@@ -9,13 +9,13 @@ import (
 )
 
 const (
-	// MaxStreams is the most readers at one node.
-	MaxStreams = 25_000
+	// maxStreams is the most readers at one node.
+	maxStreams = 25_000
 	// In one turn a reader matches up to turnChanges, and passes over up to turnPassed that are far from its areas.
 	turnChanges, turnPassed = 256, 1 << 14
 )
 
-// ErrTooManyStreams means that this node has MaxStreams readers.
+// ErrTooManyStreams means that this node has maxStreams readers.
 var ErrTooManyStreams = errors.New("this node has as many event streams as it can; use another, or share one among subscriptions")
 
 // Options says what a Reader follows.
@@ -107,7 +107,7 @@ func (f *Feed) Open(ctx context.Context, options Options) (*Reader, error) {
 	// The count comes before the barriers, so that whatever the dispatcher released
 	// with no barrier, while nobody was reading, is older than they are.
 	err := ErrTooManyStreams
-	if f.streams.Add(1) <= MaxStreams {
+	if f.streams.Add(1) <= maxStreams {
 		err = f.enrol(ctx, r)
 	}
 	if err != nil {
@@ -136,7 +136,8 @@ func (f *Feed) enrol(ctx context.Context, r *Reader) (err error) {
 	signal(f.work) // Others may have been stirred.
 	defer f.tidy(r.options.Operator)
 	r.operator = f.operator(r.options.Operator)
-	if r.mustResync, err = r.checkSubscriptions(); err != nil {
+	r.mustResync, err = r.checkSubscriptions()
+	if err != nil {
 		return err
 	}
 	r.cursor = After(head)
@@ -248,7 +249,7 @@ func (r *Reader) refill() (gone []string, err error) {
 // pass moves the cursor on to just after a change.
 func (r *Reader) pass(p index.Position) {
 	if 2*p.Cursor > r.cursor.place {
-		r.cursor.place, r.cursor.history = 2*p.Cursor, p.History
+		r.cursor.place, r.cursor.lineage = 2*p.Cursor, p.History
 	}
 }
 
@@ -294,7 +295,7 @@ func (r *Reader) give(use func(Event) bool) {
 			if entry == nil {
 				entry = r.encode(m.change)
 			}
-			r.cursor.place, r.cursor.history = place, m.change.History
+			r.cursor.place, r.cursor.lineage = place, m.change.History
 			more = use(Event{Kind: [...]Kind{Removed, Put}[k], Cursor: r.cursor, Entry: entry, Subscriptions: ids})
 		}
 		m.release()

@@ -124,7 +124,8 @@ func (f *Feed) load(key string, value []byte, deleted bool) string {
 	var s *Subscription
 	if !deleted {
 		var err error
-		if s, err = decode(key, value); err != nil {
+		s, err = decode(key, value)
+		if err != nil {
 			f.config.Logger.Error("a subscription cannot be served at this node", "error", err)
 		}
 	}

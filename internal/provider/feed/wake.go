@@ -73,7 +73,8 @@ func (w *waker) turn(pause time.Duration) bool {
 		r.Wake()
 	}
 	clear(w.queue[:due])
-	if w.queue = w.queue[due:]; len(w.queue) == 0 {
+	w.queue = w.queue[due:]
+	if len(w.queue) == 0 {
 		w.crowd = 0
 	}
 	return len(w.queue) > 0

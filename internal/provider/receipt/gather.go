@@ -43,7 +43,8 @@ func (s *Service) Gather(ctx context.Context, id index.ID) (*client.Receipt, err
 		if own == nil {
 			return nil, ErrTooFew
 		}
-		if g.entry, g.at = s.held(id, own.ID); g.entry == nil {
+		g.entry, g.at = s.held(id, own.ID)
+		if g.entry == nil {
 			return nil, ErrNotHeld
 		}
 		g.certifies = s.config.IsCertified(g.entry.Granted)
@@ -93,11 +94,13 @@ func (g *gathering) run(ctx context.Context) (*client.Receipt, error) {
 			if e, _ := g.held(g.entry.ID, g.entry.Owner); !g.enough() && (e == nil || e.Token != g.entry.Token) {
 				return nil, errReplaced
 			}
-			if round++; round < roundsForAll || !g.enough() {
+			round++
+			if round < roundsForAll || !g.enough() {
 				g.ask(turn + round)
 			}
 		case <-ctx.Done():
-			if round = roundsForAll; !g.enough() {
+			round = roundsForAll
+			if !g.enough() {
 				return nil, ErrTooFew
 			}
 		}

@@ -8,9 +8,9 @@ import (
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-// Mark returns the cursor of the last tombstone archived. Read it before
-// Archived: that then shows every flight that closed up to the mark.
-func (s Store) Mark() (uint64, error) { return s.number(markKey) }
+// Watermark returns the cursor of the last tombstone archived. Read it before
+// Archived: that then shows every flight that closed up to the watermark.
+func (s Store) Watermark() (uint64, error) { return s.number(watermarkKey) }
 
 func (s Store) number(key string) (uint64, error) {
 	value, found, err := s.Book.Get(key)
@@ -51,20 +51,20 @@ func (s Store) NoteRemoval(e index.Entry, now int64) (book.Txn, error) {
 	return txn, err
 }
 
-// MoveMark returns a transaction that fails unless the mark is still from.
-func MoveMark(from, to uint64) book.Txn {
-	unmoved := book.Equals(markKey, number(from))
+// MoveWatermark returns a transaction that fails unless the watermark is still from.
+func MoveWatermark(from, to uint64) book.Txn {
+	unmoved := book.Equals(watermarkKey, number(from))
 	if from == 0 {
-		unmoved = book.Absent(markKey)
+		unmoved = book.Absent(watermarkKey)
 	}
-	return book.Txn{Conditions: []book.Condition{unmoved}, Puts: []book.Put{{Key: markKey, Value: number(to)}}}
+	return book.Txn{Conditions: []book.Condition{unmoved}, Puts: []book.Put{{Key: watermarkKey, Value: number(to)}}}
 }
 
 // Archive returns the transaction that archives the first of tombstones, and as
-// many more as fit. They are the ones that follow mark, in order.
-func Archive(mark uint64, tombstones []*index.Entry, now int64) book.Txn {
+// many more as fit. They are the ones that follow watermark, in order.
+func Archive(watermark uint64, tombstones []*index.Entry, now int64) book.Txn {
 	var puts []book.Put
-	through, size := mark, 0
+	through, size := watermark, 0
 	for _, e := range tombstones {
 		if size >= batchBytes || len(puts) >= 2*BatchRecords {
 			break
@@ -75,7 +75,7 @@ func Archive(mark uint64, tombstones []*index.Entry, now int64) book.Txn {
 			book.Put{Key: expiryKey(now) + string(e.ID[:])})
 		through, size = e.Cursor, size+len(value)
 	}
-	txn := MoveMark(mark, through)
+	txn := MoveWatermark(watermark, through)
 	txn.Puts = append(txn.Puts, puts...)
 	return txn
 }
@@ -101,7 +101,8 @@ func (s Store) Expire(before int64, live func(index.ID) bool) (txn book.Txn, err
 			return len(txn.Conditions) < BatchRecords
 		}
 		txn.Deletes = append(txn.Deletes, toldPrefix+id)
-		if failure = s.dropSteps(&txn, index.ID([]byte(id))); failure != nil {
+		failure = s.dropSteps(&txn, index.ID([]byte(id)))
+		if failure != nil {
 			return false
 		}
 		failure = s.Book.Scan(book.Prefix(keptPrefix+id), func(kept string, value []byte) bool {

@@ -29,7 +29,7 @@ const (
 	archivePrefix = "f1a" // id: the closed flight's entry
 	removedPrefix = "f1r" // id: a raw reservation or restriction that was removed
 	expiryPrefix  = "f1x" // time, id: empty for an archived flight, or else the key to drop
-	markKey       = "f1m" // the cursor of the last tombstone archived
+	watermarkKey  = "f1m" // the cursor of the last tombstone archived
 )
 
 // Limits on one background transaction, so that clearances never wait long behind one.

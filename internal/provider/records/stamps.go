@@ -44,7 +44,7 @@ func ShelfOf(key string) (shelf string, name uint64) {
 }
 
 // DecodeShelf reads a shelf, which is empty if value is. It leaves out any basis
-// above highest: that is from an index whose history has been lost.
+// above highest: that is from an index whose lineage has been lost.
 func DecodeShelf(value []byte, highest uint64) (s Shelf, err error) {
 	if len(value) == 0 {
 		return s, nil
@@ -76,7 +76,8 @@ func (s Shelf) Get(name uint64) (Stamp, bool) {
 // With returns the shelf's value after a write.
 func (s Shelf) With(stamp Stamp) []byte {
 	stamps := append(slices.DeleteFunc(slices.Clone(s.stamps), func(old Stamp) bool { return old.Name == stamp.Name }), stamp)
-	if s.Writes++; len(stamps) > shelfStamps {
+	s.Writes++
+	if len(stamps) > shelfStamps {
 		s.Floor, stamps = max(s.Floor, stamps[0].Basis), stamps[1:]
 	}
 	value, _ := binary.Append(nil, binary.BigEndian, s.shelfHead) // Both are of fixed size.

@@ -36,7 +36,8 @@ func (s Store) Sweep(from string, judge func(Draft) (Fate, error)) (txn book.Txn
 			return false
 		}
 		var fate Fate
-		switch fate, failure = judge(parseDraft(key)); fate {
+		fate, failure = judge(parseDraft(key))
+		switch fate {
 		case Current:
 			// Of a version's drafts, the one with the highest basis is judged dead last.
 			if previous != "" && previous[:draftBasisAt] == key[:draftBasisAt] {
@@ -53,7 +54,8 @@ func (s Store) Sweep(from string, judge func(Draft) (Fate, error)) (txn book.Txn
 		case Dead:
 			drop(key, value)
 		}
-		if seen++; seen == sweepDrafts || size >= batchBytes || len(txn.Deletes) >= 2*BatchRecords {
+		seen++
+		if seen == sweepDrafts || size >= batchBytes || len(txn.Deletes) >= 2*BatchRecords {
 			next = key
 		}
 		return next == "" && failure == nil

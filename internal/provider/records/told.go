@@ -92,7 +92,7 @@ func (s Store) WatchTold(changed func(index.ID), reset func()) (stop func()) {
 	})
 }
 
-// Early returns the cursor up to which the mark may be from a history that was undone.
+// Early returns the cursor up to which the watermark may be from a lineage that was undone.
 func (s Store) Early() (uint64, error) { return s.number(earlyKey) }
 
 // NoteEarly returns the record that sets Early.

@@ -11,7 +11,7 @@ import (
 
 func (s *Server) issueCredential(ctx context.Context, c *Call) error {
 	var in client.CredentialRequest
-	if err := c.Decode(ctx, &in); err != nil {
+	if err := c.Decode(&in); err != nil {
 		return err
 	}
 	issued, err := s.provider.Issue(ctx, c.Caller, client.Credential{
@@ -41,16 +41,12 @@ func (s *Server) listCredentials(ctx context.Context, c *Call) error {
 }
 
 func (s *Server) getLogins(ctx context.Context, c *Call) error {
-	logins, err := s.provider.Logins(ctx, c.Caller)
-	if err != nil {
-		return err
-	}
-	return c.JSON(http.StatusOK, logins)
+	return c.answer(s.provider.Logins(ctx, c.Caller))
 }
 
 func (s *Server) putLogins(ctx context.Context, c *Call) error {
 	var in client.Logins
-	if err := c.Decode(ctx, &in); err != nil {
+	if err := c.Decode(&in); err != nil {
 		return err
 	}
 	logins, err := s.provider.SetLogins(ctx, c.Caller, in)
@@ -77,7 +73,7 @@ func (c *Call) answerCharter(pact *charter.Charter, err error) error {
 func changeCharter[Change any](apply func(context.Context, provider.Caller, *Change) (*charter.Charter, error)) Handler {
 	return func(ctx context.Context, c *Call) error {
 		change := new(Change)
-		err := c.readBody(func(body []byte) error {
+		err := c.Body(func(body []byte) error {
 			if err := charter.Decode(body, change); err != nil {
 				return invalid("body", err.Error())
 			}

@@ -72,7 +72,7 @@ func (c *Call) readOffer(request *provider.Request, in offerInput) error {
 
 // inAlternative makes an error name the alternative that it is about.
 func inAlternative(i int, err error) error {
-	problem := *problemOf(err)
+	problem := *Problem(err)
 	if problem.Field == "" {
 		return err
 	}

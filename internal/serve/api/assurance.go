@@ -15,8 +15,8 @@ func appendAssurance(dst []byte, certified bool) []byte {
 	return appendName(append(dst, `,"assurance":`...), client.AssuranceOf(certified))
 }
 
-// demanding serves a write that may carry the parameter assurance.
-func demanding(serve Handler) Handler {
+// withAssurance serves a write that may carry the parameter assurance.
+func withAssurance(serve Handler) Handler {
 	return func(ctx context.Context, c *Call) error {
 		switch demand := c.Query["assurance"]; {
 		case len(demand) == 1 && demand[0] == client.Certified:
@@ -28,9 +28,12 @@ func demanding(serve Handler) Handler {
 	}
 }
 
-// answerReservation answers with an entry that the call has seen in the index.
-func (c *Call) answerReservation(ctx context.Context, status int, e *index.Entry) error {
-	certified, err := c.history.Certified(ctx, e)
+// answerReservation answers with an entry that the call has seen in the index, unless the call failed with err.
+func (c *Call) answerReservation(ctx context.Context, status int, e *index.Entry, err error) error {
+	if err != nil {
+		return err
+	}
+	certified, err := c.lineage.Certified(ctx, e)
 	if err != nil && c.route.ReadsIndex { // A read has no outcome to be unknown.
 		return replica.ErrNoMajority
 	} else if err != nil {

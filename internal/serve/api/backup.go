@@ -26,7 +26,7 @@ func (s *Server) restore(_ context.Context, c *Call) error {
 
 func (s *Server) rotate(ctx context.Context, c *Call) error {
 	var in client.Rotation
-	if err := c.Decode(ctx, &in); err != nil {
+	if err := c.Decode(&in); err != nil {
 		return err
 	}
 	if err := s.provider.Rotate(ctx, in, c.Request.RemoteAddr); err != nil {
@@ -37,12 +37,12 @@ func (s *Server) rotate(ctx context.Context, c *Call) error {
 
 // events returns what status shows to the provider alone. Anyone else gets none, and no refusal.
 func (s *Server) events(ctx context.Context, c *Call) []client.ProviderEvent {
-	if c.bearer() == "" {
+	if c.Bearer() == "" {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Second) // Status must answer while the book does not.
 	defer cancel()
-	caller, _ := s.provider.Authenticate(ctx, c.bearer())
+	caller, _ := s.provider.Authenticate(ctx, c.Bearer())
 	events, _ := s.provider.Events(caller)
 	return events
 }
@@ -54,7 +54,7 @@ func (c *Call) appendUnnamed(ids []index.ID) {
 	}
 	c.out = append(c.out[:len(c.out)-1], `,"unnamed":[`...)
 	for _, id := range ids {
-		c.out = append(appendID(c.out, id), ',')
+		c.out = append(AppendID(c.out, id), ',')
 	}
 	c.out = append(closeList(c.out), '}')
 }

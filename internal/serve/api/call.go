@@ -66,8 +66,8 @@ type Call struct {
 	server *Server
 	route  *Route
 	ticket admission.Ticket
-	// history is the index's, from before the call looked at it.
-	history provider.History
+	// lineage is the index's, from before the call looked at it.
+	lineage provider.Lineage
 	// unconfirmed is what remains of checking the credential.
 	unconfirmed func(context.Context) error
 	// unclassified is set while the call may or may not be an emergency.
@@ -98,12 +98,12 @@ type Call struct {
 
 // Decode reads the JSON body into a struct. Unknown, repeated and mistyped
 // fields are errors that name the field.
-func (c *Call) Decode(_ context.Context, into any) error {
-	return c.readBody(func(body []byte) error { return decodeJSON(body, into) })
+func (c *Call) Decode(into any) error {
+	return c.Body(func(body []byte) error { return decodeJSON(body, into) })
 }
 
-// readBody lends the whole body to use, with a turn to work on it. It holds none while the body arrives.
-func (c *Call) readBody(use func(body []byte) error) error {
+// Body lends the whole body to use, with a turn to work on it. It holds none while the body arrives.
+func (c *Call) Body(use func(body []byte) error) error {
 	length := int(c.Request.ContentLength)
 	if length > MaxBodyBytes {
 		return errTooLarge
@@ -143,18 +143,19 @@ func (c *Call) readBody(use func(body []byte) error) error {
 }
 
 // parseQuery refuses parameters that the route does not know: a mistyped one would change the meaning.
-func (c *Call) parseQuery(route *Route) (err error) {
+func (c *Call) parseQuery() (err error) {
 	if c.Request.URL.RawQuery == "" {
 		return nil
 	}
-	if c.Query, err = url.ParseQuery(c.Request.URL.RawQuery); err != nil {
+	c.Query, err = url.ParseQuery(c.Request.URL.RawQuery)
+	if err != nil {
 		return invalid("query string", "is malformed or has too many parameters")
 	}
 	if err := c.readView(); err != nil {
 		return err
 	}
 	for name := range c.Query {
-		if !route.AnyQuery && !slices.Contains(route.Query, name) {
+		if !c.route.AnyQuery && !slices.Contains(c.route.Query, name) {
 			return invalid(name[:min(len(name), 64)], "is not a parameter of this call")
 		}
 	}
@@ -182,8 +183,8 @@ func (c *Call) ifMatch() string {
 	return cmp.Or(strings.Trim(strings.TrimPrefix(values[0], "W/"), `"`), "empty") // An empty token is a wrong one.
 }
 
-// bearer returns the request's bearer token, or "".
-func (c *Call) bearer() string {
+// Bearer returns the request's bearer token, or "".
+func (c *Call) Bearer() string {
 	scheme, token, _ := strings.Cut(c.Request.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return ""
@@ -199,6 +200,20 @@ func (c *Call) JSON(status int, value any) error {
 		c.out = append(c.out, text...)
 	}
 	return err
+}
+
+// Append answers with the JSON that write appends.
+func (c *Call) Append(status int, write func(dst []byte) []byte) {
+	c.begin(status)
+	c.out = write(c.out)
+}
+
+// answer answers 200 with what a call returned, unless that failed.
+func (c *Call) answer(value any, err error) error {
+	if err != nil {
+		return err
+	}
+	return c.JSON(http.StatusOK, value)
 }
 
 // begin starts a JSON answer, to be appended to c.out.
@@ -284,11 +299,12 @@ func (c *Call) drain() {
 	}
 }
 
-// takeOver hands the connection to a handler that writes its own answer for as long as it
+// takeOver hands the connection to a handler that writes server-sent events for as long as it
 // needs. From then on, the request's context ends when the client leaves.
-func (c *Call) takeOver(contentType string) *http.ResponseController {
+func (c *Call) takeOver() *http.ResponseController {
 	header := c.Writer.Header()
-	header["Content-Type"], header["X-Content-Type-Options"], header["Cache-Control"] = []string{contentType}, noSniff, noStore
+	header["Content-Type"], header["X-Content-Type-Options"], header["Cache-Control"] = []string{"text/event-stream"}, noSniff, noStore
+	header.Set("X-Accel-Buffering", "no")
 	control := http.NewResponseController(c.Writer)
 	_ = control.SetWriteDeadline(time.Time{}) // A writer without deadlines needs none lifted.
 	c.status = http.StatusOK

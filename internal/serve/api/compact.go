@@ -44,7 +44,7 @@ func (s *Server) queryMany(ctx context.Context, c *Call) error {
 	}
 	var room [compact.MaxAreas]*geo.Plan
 	areas := room[:0] // One that is handed back is nil.
-	err := c.readBody(func(body []byte) error {
+	err := c.Body(func(body []byte) error {
 		in := compact.Open(body)
 		for len(in.Rest) > 0 && len(areas) < len(room) {
 			area, err := geo.ReadCompactArea(&in)

@@ -41,15 +41,12 @@ func (s *Server) listCustody(ctx context.Context, c *Call) error {
 }
 
 func (s *Server) declareInCustody(ctx context.Context, c *Call, id index.ID) error {
-	state, hazard, err := c.readDeclaration(ctx)
+	state, hazard, err := c.readDeclaration()
 	if err != nil {
 		return err
 	}
 	e, err := s.provider.DeclareInCustody(ctx, c.Caller, id, state, hazard)
-	if err != nil {
-		return err
-	}
-	return c.answerReservation(ctx, http.StatusOK, e)
+	return c.answerReservation(ctx, http.StatusOK, e, err)
 }
 
 func (s *Server) watchCustody(ctx context.Context, c *Call) error {
@@ -58,11 +55,10 @@ func (s *Server) watchCustody(ctx context.Context, c *Call) error {
 		return err
 	}
 	defer watcher.Close()
-	out := stream{call: c, control: c.takeOver("text/event-stream")}
-	c.Writer.Header().Set("X-Accel-Buffering", "no")
+	out := stream{call: c, control: c.takeOver()}
 	first := []byte("event: held\ndata: {\"reservations\":[")
 	for _, id := range held {
-		first = append(appendID(first, id), ',')
+		first = append(AppendID(first, id), ',')
 	}
 	if c.Request.Method == http.MethodHead {
 		_ = out.control.Flush() // If the reader has gone, there is nobody to tell.
@@ -84,7 +80,8 @@ func (s *stream) runCustody(watcher *provider.CustodyWatcher) {
 		case <-server.stopping.Done():
 			return
 		case <-heartbeat:
-			if err = s.renew(ctx); err == nil {
+			err = s.renew(ctx)
+			if err == nil {
 				err = s.write([]byte(":\n\n"))
 			}
 		case <-watcher.Ready():
@@ -115,14 +112,14 @@ func (s *stream) sendCustody(watcher *provider.CustodyWatcher) error {
 
 func appendCustodyNews(out []byte, news provider.CustodyNews) []byte {
 	if news.Entry == nil {
-		out = appendID(append(out, "event: released\ndata: {\"reservation\":"...), news.ID)
+		out = AppendID(append(out, "event: released\ndata: {\"reservation\":"...), news.ID)
 		return append(appendOptional(out, `,"custodian":`, news.Custodian), "}\n\n"...)
 	}
 	if news.Changed {
 		out = append(AppendReservation(append(out, "event: custody\ndata: "...), news.Entry), "\n\n"...)
 	}
 	if at := news.Position; at.Time != 0 {
-		out = appendID(append(out, "event: position\ndata: {\"reservation\":"...), news.ID)
+		out = AppendID(append(out, "event: position\ndata: {\"reservation\":"...), news.ID)
 		out = strconv.AppendFloat(append(out, `,"point":[`...), at.Point.Lng, 'f', -1, 64)
 		out = strconv.AppendFloat(append(out, ','), at.Point.Lat, 'f', -1, 64)
 		out = strconv.AppendFloat(append(out, `],"altitude_m":`...), at.AltitudeM, 'f', -1, 64)

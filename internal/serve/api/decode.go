@@ -101,7 +101,8 @@ func (n *number) UnmarshalJSONFrom(in *jsontext.Decoder) error {
 	if err != nil || text.Kind() == 'n' {
 		return err
 	}
-	if n.value, err = strconv.ParseFloat(string(text), 64); err != nil {
+	n.value, err = strconv.ParseFloat(string(text), 64)
+	if err != nil {
 		return mustBe("a number")
 	}
 	n.given = true
@@ -178,10 +179,11 @@ func (p *point) UnmarshalJSONFrom(in *jsontext.Decoder) error {
 	if text.Kind() == '[' {
 		// The text is valid JSON, so two halves that both parse are two JSON numbers.
 		lng, lat, _ := bytes.Cut(text[1:len(text)-1], []byte{','})
-		if p.Lng, err = strconv.ParseFloat(string(bytes.TrimSpace(lng)), 64); err == nil {
-			if p.Lat, err = strconv.ParseFloat(string(bytes.TrimSpace(lat)), 64); err == nil {
-				return nil
-			}
+		var badLng, badLat error
+		p.Lng, badLng = strconv.ParseFloat(string(bytes.TrimSpace(lng)), 64)
+		p.Lat, badLat = strconv.ParseFloat(string(bytes.TrimSpace(lat)), 64)
+		if badLng == nil && badLat == nil {
+			return nil
 		}
 	}
 	return mustBe("two numbers, [lng, lat]")

@@ -15,8 +15,8 @@ import (
 // The answers that carry volumes are appended by hand, since they are most of a
 // node's output. Tests hold them to openapi.yaml.
 
-// appendString appends any text as a JSON string. Bytes that are not UTF-8 become U+FFFD.
-func appendString(dst []byte, text string) []byte {
+// AppendString appends any text as a JSON string. Bytes that are not UTF-8 become U+FFFD.
+func AppendString(dst []byte, text string) []byte {
 	dst, _ = jsontext.AppendQuote(dst, text) // Its only error reports that replacement.
 	return dst
 }
@@ -26,7 +26,8 @@ func appendName(dst []byte, name string) []byte {
 	return append(append(append(dst, '"'), name...), '"')
 }
 
-func appendID(dst []byte, id index.ID) []byte {
+// AppendID appends an id as a JSON string.
+func AppendID(dst []byte, id index.ID) []byte {
 	dst = append(dst, '"')
 	for _, part := range [...][2]int{{0, 4}, {4, 6}, {6, 8}, {8, 10}, {10, 16}} {
 		dst = append(hex.AppendEncode(dst, id[part[0]:part[1]]), '-')
@@ -48,7 +49,7 @@ func appendOptional(dst []byte, member, text string) []byte {
 	if text == "" {
 		return dst
 	}
-	return appendString(append(dst, member...), text)
+	return AppendString(append(dst, member...), text)
 }
 
 // closeList ends a list whose items were each followed by a comma.
@@ -63,7 +64,7 @@ func closeList(dst []byte) []byte {
 func appendStanding(dst []byte, e *index.Entry) []byte {
 	dst = appendName(append(dst, `,"state":`...), e.State.String())
 	dst = appendToken(append(dst, `,"token":`...), e.Token)
-	return appendString(append(dst, `,"custodian":`...), e.Custodian)
+	return AppendString(append(dst, `,"custodian":`...), e.Custodian)
 }
 
 // AppendReservation appends an entry as anyone in the pool sees it.
@@ -71,12 +72,12 @@ func AppendReservation(dst []byte, e *index.Entry) []byte { return appendReserva
 
 // appendReservation shows only the listed volumes, unless the list is nil.
 func appendReservation(dst []byte, e *index.Entry, volumes []int) []byte {
-	dst = appendID(append(dst, `{"id":`...), e.ID)
+	dst = AppendID(append(dst, `{"id":`...), e.ID)
 	dst = appendName(append(dst, `,"kind":`...), e.Kind.String())
-	dst = appendString(append(dst, `,"provider":`...), e.Owner)
+	dst = AppendString(append(dst, `,"provider":`...), e.Owner)
 	dst = strconv.AppendInt(append(dst, `,"priority":`...), int64(e.Priority), 10)
 	if e.Kind == index.Hazard && e.Flight != (index.ID{}) {
-		dst = appendID(append(dst, `,"reservation":`...), e.Flight)
+		dst = AppendID(append(dst, `,"reservation":`...), e.Flight)
 	}
 	return append(appendVolumes(append(AppendNotice(appendStanding(dst, e), e), ','), e.Plan, volumes), '}')
 }
@@ -111,11 +112,11 @@ func appendFlightBody(dst []byte, f *provider.Flight) []byte {
 	dst = strconv.AppendInt(append(dst, `,"alternative":`...), int64(e.Alternative), 10)
 	dst = append(dst, `,"outranks":[`...)
 	for _, other := range f.Outranks {
-		dst = append(appendID(dst, other.ID), ',')
+		dst = append(AppendID(dst, other.ID), ',')
 	}
 	dst = append(closeList(dst), `,"legs":[`...)
 	for _, leg := range f.Legs {
-		dst = appendString(append(dst, `{"region":`...), leg.Region)
+		dst = AppendString(append(dst, `{"region":`...), leg.Region)
 		dst = append(appendTimes(dst, leg.Start, leg.End), "},"...)
 	}
 	dst = closeList(dst)
@@ -132,15 +133,15 @@ func appendFlightBody(dst []byte, f *provider.Flight) []byte {
 // appendFlightHead opens an object with all that news of a flight carries.
 func appendFlightHead(dst []byte, news provider.News) []byte {
 	e := news.Entry
-	dst = appendString(append(dst, `{"id":`...), news.Flight)
-	dst = appendStanding(appendID(append(dst, `,"reservation":`...), e.ID), e)
+	dst = AppendString(append(dst, `{"id":`...), news.Flight)
+	dst = appendStanding(AppendID(append(dst, `,"reservation":`...), e.ID), e)
 	dst = append(appendOptional(dst, `,"handoff_overdue":`, news.HandoffOverdue), `,"flags":[`...)
 	if news.Undone {
-		dst = append(appendID(append(dst, `{"reason":"undone","reservation":`...), e.ID), "},"...)
+		dst = append(AppendID(append(dst, `{"reason":"undone","reservation":`...), e.ID), "},"...)
 	}
 	for _, flag := range news.Flags {
 		dst = appendName(append(dst, `{"reason":`...), provider.FlagReason(flag))
-		dst = append(appendID(append(dst, `,"reservation":`...), flag.ID), "},"...)
+		dst = append(AppendID(append(dst, `,"reservation":`...), flag.ID), "},"...)
 	}
 	return closeList(dst)
 }

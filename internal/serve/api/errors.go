@@ -43,8 +43,8 @@ var (
 	errBadPage = invalid("page", `must be the "next" of the previous answer to this request`)
 )
 
-// problemOf turns an error into an answer. It is errInternal for one that nobody foresaw.
-func problemOf(err error) *provider.Error {
+// Problem turns an error into an answer. It is errInternal for one that nobody foresaw.
+func Problem(err error) *provider.Error {
 	if problem, ok := errors.AsType[*provider.Error](provider.Explain(err)); ok {
 		return problem
 	}
@@ -71,7 +71,7 @@ func (c *Call) trueReason(ctx context.Context, err error) error {
 		return nil
 	}
 	deadline, _ := ctx.Deadline()
-	switch code := problemOf(err).Code; {
+	switch code := Problem(err).Code; {
 	case code == "over_share", code == admission.ErrOverloaded.Code:
 		return cmp.Or(c.server.provider.Ready(), err)
 	case code == "no_majority" && time.Until(deadline) <= 0 && c.server.provider.Ready() == nil:
@@ -82,25 +82,20 @@ func (c *Call) trueReason(ctx context.Context, err error) error {
 
 // fail answers with an error.
 func (c *Call) fail(err error) {
-	problem := problemOf(err)
+	problem := Problem(err)
 	if problem == errInternal {
 		c.server.config.Logger.Error("a request failed", "route", c.Request.Pattern, "request_id", c.Writer.Header().Get(client.RequestIDHeader), "error", err)
 	}
 	if c.started {
 		panic(http.ErrAbortHandler) // Only a broken connection can say that the answer is not whole.
 	}
-	switch problem.Status {
-	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
-		c.Writer.Header().Set("Retry-After", "1")
-	case http.StatusUnauthorized:
-		c.Writer.Header().Set("WWW-Authenticate", "Bearer")
-	}
+	c.AdviseOn(problem.Status)
 	c.begin(problem.Status)
 	c.code = problem.Code
-	c.out = appendString(append(c.out, `{"error":{"code":`...), problem.Code)
-	c.out = appendString(append(c.out, `,"message":`...), problem.Message)
+	c.out = AppendString(append(c.out, `{"error":{"code":`...), problem.Code)
+	c.out = AppendString(append(c.out, `,"message":`...), problem.Message)
 	if problem.Field != "" {
-		c.out = appendString(append(c.out, `,"field":`...), problem.Field)
+		c.out = AppendString(append(c.out, `,"field":`...), problem.Field)
 	}
 	c.out = append(c.out, '}')
 	if problem.Status == http.StatusConflict {
@@ -108,4 +103,14 @@ func (c *Call) fail(err error) {
 		c.writeObstacles(cmp.Or(problem.Obstacles, &provider.Obstacles{}))
 	}
 	c.out = append(c.out, '}')
+}
+
+// AdviseOn sets the header that tells a client what to do about an error's status, if it has one.
+func (c *Call) AdviseOn(status int) {
+	switch status {
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+		c.Writer.Header().Set("Retry-After", "1")
+	case http.StatusUnauthorized:
+		c.Writer.Header().Set("WWW-Authenticate", "Bearer")
+	}
 }

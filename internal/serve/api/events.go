@@ -53,13 +53,12 @@ func (s *Server) getEvents(ctx context.Context, c *Call) error {
 		return err
 	}
 	defer reader.Close()
-	out := stream{call: c, reader: reader, control: c.takeOver("text/event-stream")}
+	out := stream{call: c, reader: reader, control: c.takeOver()}
 	if withFlights {
 		out.flights = s.provider.Watch(c.Caller)
 		defer out.flights.Close()
 	}
 	c.Writer.Header().Set("Airpact-Cursor", string(reader.Cursor().Append(nil)))
-	c.Writer.Header().Set("X-Accel-Buffering", "no")
 	if c.Request.Method == http.MethodHead {
 		_ = out.control.Flush() // If the reader has gone, there is nobody to tell.
 	} else if out.extend() == nil && out.sendChanges(true) == nil {
@@ -95,7 +94,8 @@ func (s *stream) run() {
 			return
 		case beatDue.Swap(false):
 			heartbeat.Reset(heartbeatInterval)
-			if err = s.renew(ctx); err == nil {
+			err = s.renew(ctx)
+			if err == nil {
 				err = s.sendChanges(true)
 			}
 		default:
@@ -128,9 +128,9 @@ func (s *stream) awaitTurn() error {
 
 // sendChanges sends one chunk. If there may be more, the reader is left ready,
 // so that a stream that is always busy still takes its other turns.
-// With mark, or if its subscriptions have changed, it ends by saying how far the stream
+// With withCursor, or if its subscriptions have changed, it ends by saying how far the stream
 // has come. That is an id with no data, from which any client resumes, although it sees no event.
-func (s *stream) sendChanges(mark bool) error {
+func (s *stream) sendChanges(withCursor bool) error {
 	if err := s.awaitTurn(); err != nil {
 		return err
 	}
@@ -145,7 +145,7 @@ func (s *stream) sendChanges(mark bool) error {
 	})
 	s.call.ticket.Rest()
 	s.call.server.metrics.events.Add(float64(events))
-	if cursor := s.reader.Cursor(); err == nil && (mark || !cursor.FollowsTheSame(before)) {
+	if cursor := s.reader.Cursor(); err == nil && (withCursor || !cursor.FollowsTheSame(before)) {
 		out = append(cursor.Append(append(cursor.Append(append(out, ": cursor "...)), "\nid: "...)), "\n\n"...)
 	}
 	return cmp.Or(s.write(out), err)

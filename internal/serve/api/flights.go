@@ -40,7 +40,8 @@ func (c *Call) readPlan() (*provider.Request, error) {
 		return nil, err
 	}
 	request.WindowUS = window.Microseconds()
-	if request.Details, err = detailsOf(in.Details); err != nil {
+	request.Details, err = detailsOf(in.Details)
+	if err != nil {
 		return nil, err
 	}
 	return request, c.readOffers(request, offerInput{in.Volumes, in.Route}, in.Alternatives)
@@ -50,7 +51,8 @@ func (c *Call) readPlan() (*provider.Request, error) {
 func (c *Call) request(priority number, page string) (*provider.Request, error) {
 	request := &provider.Request{IfMatch: c.ifMatch()}
 	var err error
-	if request.Priority, err = priority.whole("priority"); err != nil {
+	request.Priority, err = priority.whole("priority")
+	if err != nil {
 		return nil, err
 	}
 	return request, cmp.Or(c.Classify(request.Priority > 0), c.readObstaclesPage(page))
@@ -124,17 +126,19 @@ func (s *Server) getFlight(ctx context.Context, c *Call) error {
 }
 
 func (s *Server) cancelFlight(ctx context.Context, c *Call) error {
-	return c.step(ctx, s.provider.Cancel)
+	return c.changeState(ctx, s.provider.Cancel)
 }
 
-func (s *Server) endFlight(ctx context.Context, c *Call) error { return c.step(ctx, s.provider.End) }
+func (s *Server) endFlight(ctx context.Context, c *Call) error {
+	return c.changeState(ctx, s.provider.End)
+}
 
 func (s *Server) activateFlight(ctx context.Context, c *Call) error {
 	if err := cmp.Or(c.readObstaclesPage(""), c.Classify(c.unclassified && s.provider.IsEmergency(c.Caller, c.id()))); err != nil {
 		return err
 	}
 	if !c.after.given {
-		return c.step(ctx, s.provider.Activate)
+		return c.changeState(ctx, s.provider.Activate)
 	}
 	flight, err := s.provider.Flight(ctx, c.Caller, c.id())
 	if err != nil {
@@ -143,10 +147,10 @@ func (s *Server) activateFlight(ctx context.Context, c *Call) error {
 	return moreFlightObstacles(s.provider.Check(ctx, c.Caller, c.id(), &provider.Request{Plan: flight.Entry.Plan, Priority: flight.Entry.Priority}))
 }
 
-// step takes a flight one step through its life. A body would be ignored, so one with any field is refused.
-func (c *Call) step(ctx context.Context, do func(ctx context.Context, c provider.Caller, flight, token string) (*provider.Flight, error)) error {
+// changeState takes a flight one step through its life. A body would be ignored, so one with any field is refused.
+func (c *Call) changeState(ctx context.Context, do func(ctx context.Context, c provider.Caller, flight, token string) (*provider.Flight, error)) error {
 	if c.Request.ContentLength != 0 {
-		err := c.readBody(func(body []byte) error {
+		err := c.Body(func(body []byte) error {
 			if len(body) == 0 {
 				return nil
 			}

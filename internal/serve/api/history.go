@@ -16,7 +16,7 @@ func (s *Server) readHistory(ctx context.Context, c *Call) error {
 		At   instant      `json:"at"`
 		Area *volumeInput `json:"area"`
 	}
-	if err := c.Decode(ctx, &in); err != nil {
+	if err := c.Decode(&in); err != nil {
 		return err
 	}
 	if !in.At.given {
@@ -56,17 +56,9 @@ func (s *Server) readHistory(ctx context.Context, c *Call) error {
 }
 
 func (s *Server) getTimeline(ctx context.Context, c *Call) error {
-	timeline, err := s.provider.Timeline(ctx, c.Caller, c.id(), c.Query.Get("page"))
-	if err != nil {
-		return err
-	}
-	return c.JSON(http.StatusOK, timeline)
+	return c.answer(s.provider.Timeline(ctx, c.Caller, c.id(), c.Query.Get("page")))
 }
 
 func (s *Server) getReservationTimeline(ctx context.Context, c *Call, id index.ID) error {
-	timeline, err := s.provider.ReservationTimeline(ctx, id, c.Query.Get("page"))
-	if err != nil {
-		return err
-	}
-	return c.JSON(http.StatusOK, timeline)
+	return c.answer(s.provider.ReservationTimeline(ctx, id, c.Query.Get("page")))
 }

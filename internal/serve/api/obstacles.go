@@ -73,12 +73,12 @@ func (c *Call) writeObstacles(o *provider.Obstacles) {
 		c.writeMeetings(o.Plan, conflicts)
 	}
 	if o.Reservation != (index.ID{}) {
-		c.out = appendID(append(c.out, `,"reservation":`...), o.Reservation)
+		c.out = AppendID(append(c.out, `,"reservation":`...), o.Reservation)
 	}
 	if len(o.ClosedRegions) > 0 {
 		c.out = append(c.out, `,"closed_regions":[`...)
 		for _, region := range o.ClosedRegions {
-			c.out = append(appendString(c.out, region), ',')
+			c.out = append(AppendString(c.out, region), ',')
 		}
 		c.out = closeList(c.out)
 	}
@@ -130,7 +130,7 @@ func (c *Call) writeMeetings(plan *geo.Plan, conflicts []*index.Entry) {
 			c.item(count)
 			count++
 			c.out = strconv.AppendInt(append(c.out, `{"volume":`...), int64(m.Volume), 10)
-			c.out = appendID(append(c.out, `,"reservation":`...), m.Entry.ID)
+			c.out = AppendID(append(c.out, `,"reservation":`...), m.Entry.ID)
 			c.out = append(appendTimes(c.out, m.Start, m.End), '}')
 		}
 	}

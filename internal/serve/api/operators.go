@@ -12,31 +12,19 @@ import (
 )
 
 func (s *Server) listOperators(ctx context.Context, c *Call) error {
-	list, err := s.provider.Operators(ctx, c.Caller, c.Query.Get("page"))
-	if err != nil {
-		return err
-	}
-	return c.JSON(http.StatusOK, list)
+	return c.answer(s.provider.Operators(ctx, c.Caller, c.Query.Get("page")))
 }
 
 func (s *Server) getOperator(ctx context.Context, c *Call) error {
-	operator, err := s.provider.Operator(ctx, c.Caller, c.id())
-	if err != nil {
-		return err
-	}
-	return c.JSON(http.StatusOK, operator)
+	return c.answer(s.provider.Operator(ctx, c.Caller, c.id()))
 }
 
 func (s *Server) putOperator(ctx context.Context, c *Call) error {
 	var in client.OperatorSettings
-	if err := c.Decode(ctx, &in); err != nil {
+	if err := c.Decode(&in); err != nil {
 		return err
 	}
-	operator, err := s.provider.SetOperator(ctx, c.Caller, c.id(), in)
-	if err != nil {
-		return err
-	}
-	return c.JSON(http.StatusOK, operator)
+	return c.answer(s.provider.SetOperator(ctx, c.Caller, c.id(), in))
 }
 
 func (s *Server) listOperatorFlights(ctx context.Context, c *Call) error {
@@ -59,7 +47,7 @@ func (s *Server) cancelWhoever(ctx context.Context, c *Call, id index.ID) error 
 func (c *Call) answerOwnership(owned *provider.Owned, err error) error {
 	if err == nil {
 		c.beginVersion(http.StatusOK, owned.Entry)
-		c.out = appendString(append(c.out, `{"operator":`...), owned.Operator)
+		c.out = AppendString(append(c.out, `{"operator":`...), owned.Operator)
 		c.out = append(appendFlight(append(c.out, `,"flight":`...), owned.Flight), '}')
 	}
 	return err

@@ -10,8 +10,8 @@ import (
 	"github.com/airpact/airpact/internal/provider/attempts"
 )
 
-// fenced serves a write that must not land after a later verdict on the same id.
-func fenced(serve Handler) Handler {
+// withOrigin serves a write that must not land after a later verdict on the same id.
+func withOrigin(serve Handler) Handler {
 	return func(ctx context.Context, c *Call) error {
 		origin, err := c.Origin(true)
 		if err != nil {

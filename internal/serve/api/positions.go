@@ -15,7 +15,7 @@ import (
 // it, so its body must be small.
 func withPass(serve func(ctx context.Context, c *Call, id index.ID) error) Handler {
 	return withUUID(func(ctx context.Context, c *Call, id index.ID) error {
-		if c.bearer() == "" {
+		if c.Bearer() == "" {
 			return errNoCredential
 		}
 		c.Request.Body = http.MaxBytesReader(c.Writer, c.Request.Body, passBodyBytes)
@@ -23,7 +23,7 @@ func withPass(serve func(ctx context.Context, c *Call, id index.ID) error) Handl
 			return Fail(http.StatusRequestEntityTooLarge, "too_large", "body: is over the limit of %d bytes", passBodyBytes)
 		}
 		// Only its home knows a drone's operator, so each provider's drones have one share of the node.
-		if owner, good := c.server.provider.PassOwner(id, c.bearer()); good {
+		if owner, good := c.server.provider.PassOwner(id, c.Bearer()); good {
 			if err := c.Enter(admission.Caller{Name: "passes of " + owner}, false); err != nil {
 				return err
 			}
@@ -46,8 +46,9 @@ type positionInput struct {
 // leastMarginS allows for a report that is timed by the pool, whose time trails a little.
 const leastMarginS = 2
 
-func (c *Call) readPosition(ctx context.Context) (at provider.Position, in positionInput, err error) {
-	switch err = c.Decode(ctx, &in); {
+func (c *Call) readPosition() (at provider.Position, in positionInput, err error) {
+	err = c.Decode(&in)
+	switch {
 	case err != nil:
 	case in.Point == nil:
 		err = invalid("point", isMissing)
@@ -81,7 +82,7 @@ func (c *Call) answerPosition(at provider.Position, err error) error {
 }
 
 func (s *Server) reportPosition(ctx context.Context, c *Call) error {
-	at, in, err := c.readPosition(ctx)
+	at, in, err := c.readPosition()
 	if err != nil {
 		return err
 	}
@@ -93,14 +94,14 @@ func (s *Server) reportPosition(ctx context.Context, c *Call) error {
 }
 
 func (s *Server) reportWithPass(ctx context.Context, c *Call, id index.ID) error {
-	at, in, err := c.readPosition(ctx)
+	at, in, err := c.readPosition()
 	if err != nil {
 		return err
 	}
 	if in.GiveBack {
 		return invalid("give_back", "needs the operator's own credential, at POST /v1/flights/{id}/positions")
 	}
-	tracking, err := s.provider.ReportWithPass(ctx, id, c.bearer(), at)
+	tracking, err := s.provider.ReportWithPass(ctx, id, c.Bearer(), at)
 	return c.answerTracking(tracking, false, err)
 }
 
@@ -114,18 +115,15 @@ func (s *Server) getReservationPosition(ctx context.Context, c *Call, id index.I
 
 func (s *Server) endWithSecret(ctx context.Context, c *Call, id index.ID) error {
 	var in client.EndRequest
-	if err := c.Decode(ctx, &in); err != nil {
+	if err := c.Decode(&in); err != nil {
 		return err
 	}
-	e, err := s.provider.EndWithSecret(ctx, id, c.bearer(), in.Secret)
-	if err != nil {
-		return err
-	}
-	return c.answerReservation(ctx, http.StatusOK, e)
+	e, err := s.provider.EndWithSecret(ctx, id, c.Bearer(), in.Secret)
+	return c.answerReservation(ctx, http.StatusOK, e, err)
 }
 
 func (s *Server) declare(ctx context.Context, c *Call) error {
-	state, hazard, err := c.readDeclaration(ctx)
+	state, hazard, err := c.readDeclaration()
 	if err != nil {
 		return err
 	}
@@ -133,12 +131,12 @@ func (s *Server) declare(ctx context.Context, c *Call) error {
 	return c.answerFlight(http.StatusOK, flight, err)
 }
 
-func (c *Call) readDeclaration(ctx context.Context) (_ index.State, hazard *geo.Plan, err error) {
+func (c *Call) readDeclaration() (_ index.State, hazard *geo.Plan, err error) {
 	var in struct {
 		State   string       `json:"state"`
 		Volumes volumesInput `json:"volumes"`
 	}
-	err = c.Decode(ctx, &in)
+	err = c.Decode(&in)
 	if err == nil && in.Volumes != nil {
 		hazard, err = in.Volumes.plan(c.server.config.Terrain)
 	}

@@ -35,7 +35,8 @@ func parseQueryPage(text string) (page queryPage, err error) {
 		return page, nil
 	}
 	cursor, id, _ := strings.Cut(text, ".")
-	if page.cursor, err = feed.ParseCursor(cursor); err == nil {
+	page.cursor, err = feed.ParseCursor(cursor)
+	if err == nil {
 		page.after, err = index.ParseID(id)
 	}
 	if err != nil {
@@ -53,7 +54,7 @@ func (s *Server) query(ctx context.Context, c *Call) error {
 		AtLeast string       `json:"at_least"`
 		Page    string       `json:"page"`
 	}
-	if err := c.Decode(ctx, &in); err != nil {
+	if err := c.Decode(&in); err != nil {
 		return err
 	}
 	area, err := in.Area.area(c.server.config.Terrain)

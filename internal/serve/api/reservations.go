@@ -16,7 +16,7 @@ func withUUID(serve func(ctx context.Context, c *Call, id index.ID) error) Handl
 		if err != nil {
 			return invalid("id", "is "+err.Error())
 		}
-		c.history = c.server.provider.History()
+		c.lineage = c.server.provider.Lineage()
 		return serve(ctx, c, id)
 	}
 }
@@ -30,10 +30,7 @@ func (key *keyInput) UnmarshalJSONFrom(in *jsontext.Decoder) error {
 
 func (s *Server) getReservation(ctx context.Context, c *Call, id index.ID) error {
 	e, err := s.provider.Reservation(ctx, id)
-	if err != nil {
-		return err
-	}
-	return c.answerReservation(ctx, http.StatusOK, e)
+	return c.answerReservation(ctx, http.StatusOK, e, err)
 }
 
 func (s *Server) putReservation(ctx context.Context, c *Call, id index.ID) error {
@@ -43,7 +40,7 @@ func (s *Server) putReservation(ctx context.Context, c *Call, id index.ID) error
 		Key      keyInput     `json:"key"`
 		Page     string       `json:"page"`
 	}
-	if err := c.Decode(ctx, &in); err != nil {
+	if err := c.Decode(&in); err != nil {
 		return err
 	}
 	request, err := c.request(in.Priority, in.Page)
@@ -58,16 +55,10 @@ func (s *Server) putReservation(ctx context.Context, c *Call, id index.ID) error
 		return moreObstacles(s.provider.CheckCommit(ctx, c.Caller, id, request))
 	}
 	e, created, err := s.provider.Commit(ctx, c.Caller, id, request)
-	if err != nil {
-		return err
-	}
-	return c.answerReservation(ctx, createdOrOK(created), e)
+	return c.answerReservation(ctx, createdOrOK(created), e, err)
 }
 
 func (s *Server) deleteReservation(ctx context.Context, c *Call, id index.ID) error {
 	e, err := s.provider.Remove(ctx, c.Caller, id, c.ifMatch())
-	if err != nil {
-		return err
-	}
-	return c.answerReservation(ctx, http.StatusOK, e)
+	return c.answerReservation(ctx, http.StatusOK, e, err)
 }

@@ -37,7 +37,7 @@ func (s *Server) putRestriction(ctx context.Context, c *Call, id index.ID) error
 		Permanent bool         `json:"permanent"`
 		Admits    admitsInput  `json:"admits"`
 	}
-	if err := c.Decode(ctx, &in); err != nil {
+	if err := c.Decode(&in); err != nil {
 		return err
 	}
 	for i := range in.Volumes {
@@ -57,15 +57,13 @@ func (s *Server) putRestriction(ctx context.Context, c *Call, id index.ID) error
 	}
 	notice := index.Notice{Reason: in.Reason, Admits: make([]index.ID, len(in.Admits))}
 	for i, text := range in.Admits {
-		if notice.Admits[i], err = parseAdmitted(fmt.Sprintf("admits[%d]", i), text); err != nil {
+		notice.Admits[i], err = parseAdmitted(fmt.Sprintf("admits[%d]", i), text)
+		if err != nil {
 			return err
 		}
 	}
 	e, created, err := s.provider.Restrict(ctx, c.Caller, id, c.ifMatch(), plan, notice)
-	if err != nil {
-		return err
-	}
-	return c.answerReservation(ctx, createdOrOK(created), e)
+	return c.answerReservation(ctx, createdOrOK(created), e, err)
 }
 
 func parseAdmitted(field, text string) (index.ID, error) {
@@ -78,10 +76,7 @@ func parseAdmitted(field, text string) (index.ID, error) {
 
 func (s *Server) deleteRestriction(ctx context.Context, c *Call, id index.ID) error {
 	e, err := s.provider.Lift(ctx, c.Caller, id, c.ifMatch())
-	if err != nil {
-		return err
-	}
-	return c.answerReservation(ctx, http.StatusOK, e)
+	return c.answerReservation(ctx, http.StatusOK, e, err)
 }
 
 // setAdmission admits a reservation on PUT, and takes it out on DELETE.
@@ -91,10 +86,7 @@ func (s *Server) setAdmission(ctx context.Context, c *Call, id index.ID) error {
 		return err
 	}
 	e, err := s.provider.Admit(ctx, c.Caller, id, reservation, c.Request.Method == http.MethodPut)
-	if err != nil {
-		return err
-	}
-	return c.answerReservation(ctx, http.StatusOK, e)
+	return c.answerReservation(ctx, http.StatusOK, e, err)
 }
 
 // importer returns a handler that replaces a set of geozones on PUT, and empties it on
@@ -117,7 +109,8 @@ func (s *Server) importer() Handler {
 		defer transfer{c}.extend()
 		file := &geozone.File{}
 		if c.Request.Method == http.MethodPut {
-			if file, err = c.readGeozones(); err != nil {
+			file, err = c.readGeozones()
+			if err != nil {
 				return err
 			}
 		}
@@ -181,7 +174,7 @@ func AppendNotice(dst []byte, e *index.Entry) []byte {
 	}
 	dst = append(dst, `,"admits":[`...)
 	for _, id := range e.Notice.Admits {
-		dst = append(appendID(dst, id), ',')
+		dst = append(AppendID(dst, id), ',')
 	}
 	return closeList(dst)
 }

@@ -32,7 +32,8 @@ func readNumbers(in *jsontext.Decoder, list *[]float64, most int) error {
 	}
 	for *list = []float64{}; err == nil && in.PeekKind() != ']'; {
 		var n number
-		if err = json.UnmarshalDecode(in, &n); err == nil && !n.given {
+		err = json.UnmarshalDecode(in, &n)
+		if err == nil && !n.given {
 			return &json.SemanticError{JSONPointer: in.StackPointer(), Err: mustBe("a number")}
 		} else if len(*list) == most {
 			return &json.SemanticError{JSONPointer: in.StackPointer().Parent(), Err: mustBe(fmt.Sprintf("a list of at most %d", most))}
@@ -63,11 +64,11 @@ func (c *Call) flyRoute(in *routeInput) ([]route.Flight, error) {
 	return route.Fly((*route.Request)(in), c.server.config.Terrain)
 }
 
-func previewRoute(ctx context.Context, c *Call) error {
+func previewRoute(_ context.Context, c *Call) error {
 	var in struct {
 		Route *routeInput `json:"route"`
 	}
-	if err := c.Decode(ctx, &in); err != nil {
+	if err := c.Decode(&in); err != nil {
 		return err
 	}
 	flights, err := c.flyRoute(in.Route)

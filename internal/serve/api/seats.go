@@ -30,7 +30,8 @@ func changeSeats[Change any](
 			}
 			var retiring []string
 			if next, err := preview(present, change); err == nil {
-				if retiring, err = s.checkSeats(ctx, present, next); err != nil {
+				retiring, err = s.checkSeats(ctx, present, next)
+				if err != nil {
 					return nil, err
 				}
 			}

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net/http"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 
@@ -209,7 +210,7 @@ func (c *Call) serve(began time.Time) error {
 			return c.trueReason(ctx, err)
 		}
 	}
-	err := c.parseQuery(c.route)
+	err := c.parseQuery()
 	if err == nil {
 		err = c.route.Serve(ctx, c)
 	}
@@ -234,7 +235,7 @@ func (c *Call) confirm() error {
 
 // admit checks the call's credential, and counts the call against its operator.
 func (c *Call) admit(ctx context.Context) error {
-	if c.bearer() == "" {
+	if c.Bearer() == "" {
 		return errNoCredential
 	}
 	if err := c.authenticate(ctx); err != nil {
@@ -257,11 +258,11 @@ func (c *Call) authenticate(ctx context.Context) (err error) {
 	defer cancel()
 	switch p := c.server.provider; {
 	case c.route.ReadsIndex:
-		c.Caller, c.unconfirmed, err = p.AuthenticateMeanwhile(ctx, c.bearer())
+		c.Caller, c.unconfirmed, err = p.AuthenticateMeanwhile(ctx, c.Bearer())
 	case c.route.WithoutBook:
-		c.Caller, err = p.AuthenticateWithoutBook(ctx, c.bearer())
+		c.Caller, err = p.AuthenticateWithoutBook(ctx, c.Bearer())
 	default:
-		c.Caller, err = p.Authenticate(ctx, c.bearer())
+		c.Caller, err = p.Authenticate(ctx, c.Bearer())
 	}
 	return err
 }
@@ -289,4 +290,18 @@ func (s *Server) noSuchRoute(_ context.Context, c *Call) error {
 	}
 	c.Writer.Header().Set("Allow", strings.Join(allowed, ", "))
 	return Fail(http.StatusMethodNotAllowed, "wrong_method", "this path takes only %s", strings.Join(allowed, ", "))
+}
+
+// Scheduler shares out the node, also for work that is no request.
+func (s *Server) Scheduler() *admission.Scheduler { return s.scheduler }
+
+// namesDots reports whether a request has "." or ".." for an id. Clients and proxies remove
+// those from an address, so nothing may be made under them. An earlier release allowed
+// it, so what exists can still be read and removed with the dots escaped.
+func namesDots(r *http.Request) bool {
+	path := r.URL.Path
+	if !strings.Contains(path, "/.") || r.URL.RawPath != "" && r.Method != http.MethodPut {
+		return false
+	}
+	return slices.ContainsFunc(strings.Split(path, "/"), func(step string) bool { return step == "." || step == ".." })
 }

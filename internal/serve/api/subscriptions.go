@@ -16,7 +16,7 @@ func (s *Server) putSubscription(ctx context.Context, c *Call) error {
 		Area      *volumeInput `json:"area"`
 		LifetimeS number       `json:"lifetime_s"`
 	}
-	if err := cmp.Or(provider.CheckName("id", c.id()), c.Decode(ctx, &in)); err != nil {
+	if err := cmp.Or(provider.CheckName("id", c.id()), c.Decode(&in)); err != nil {
 		return err
 	}
 	lifetime, err := in.LifetimeS.seconds("lifetime_s", feed.MaxLifetime)

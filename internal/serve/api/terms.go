@@ -32,7 +32,7 @@ func (s *Server) putTerms(ctx context.Context, c *Call) error {
 			BelowPriority number  `json:"below_priority"`
 		} `json:"closures"`
 	}
-	if err := c.Decode(ctx, &in); err != nil {
+	if err := c.Decode(&in); err != nil {
 		return err
 	}
 	switch {

@@ -153,7 +153,7 @@ func (c *console) flight(_ context.Context, call *api.Call) error {
 // sky draws this node's copy of the index as it is, so that a node that is cut off still shows the last that it knew.
 func (c *console) sky(ctx context.Context, call *api.Call) error {
 	var v view
-	if err := call.Decode(ctx, &v); err != nil {
+	if err := call.Decode(&v); err != nil {
 		return err
 	}
 	if err := v.check(); err != nil {

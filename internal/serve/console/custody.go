@@ -24,7 +24,7 @@ type ward struct {
 
 func (c *console) custody(_ context.Context, call *api.Call) error {
 	own, wards := c.Provider.ID(), []ward{}
-	for _, e := range c.Provider.Wards() {
+	for _, e := range c.Provider.InCustody() {
 		if e.Owner != own {
 			wards = append(wards, ward{e.ID.String(), e.Owner, e.State.String(), urgency(e.State)})
 		}

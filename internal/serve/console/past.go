@@ -59,7 +59,7 @@ func (c *console) held(ctx context.Context, call *api.Call) error {
 		filter
 		Circle client.Circle `json:"circle"`
 	}
-	if err := call.Decode(ctx, &place); err != nil {
+	if err := call.Decode(&place); err != nil {
 		return err
 	}
 	centre := geo.LngLat{Lng: place.Circle.Center[0], Lat: place.Circle.Center[1]}

@@ -18,12 +18,12 @@ type sketch struct {
 }
 
 // sketchFile answers a file that cannot be read with an empty sketch, and leaves it to POST /v1/route to say why.
-func sketchFile(ctx context.Context, call *api.Call) error {
+func sketchFile(_ context.Context, call *api.Call) error {
 	var request struct {
 		File []byte `json:"file_base64"`
 		Line string `json:"line"`
 	}
-	if err := call.Decode(ctx, &request); err != nil {
+	if err := call.Decode(&request); err != nil {
 		return err
 	}
 	if err := call.Costly(); err != nil {

@@ -201,7 +201,8 @@ func (p *painter) addEntry(e *index.Entry) {
 	if p.Volumes == before {
 		return
 	}
-	if p.Entries++; e.Kind == index.Reservation && len(p.tracked) <= maxTracks {
+	p.Entries++
+	if e.Kind == index.Reservation && len(p.tracked) <= maxTracks {
 		p.tracked = append(p.tracked, e)
 	}
 }

@@ -90,12 +90,12 @@ func (t tileFile) check() error {
 	return nil
 }
 
-func (t tileFile) serve(ctx context.Context, call *api.Call) error {
+func (t tileFile) serve(_ context.Context, call *api.Call) error {
 	var part struct {
 		Offset int64 `json:"offset"`
 		Length int   `json:"length"`
 	}
-	if err := call.Decode(ctx, &part); err != nil {
+	if err := call.Decode(&part); err != nil {
 		return err
 	}
 	if part.Offset < 0 || part.Length < 0 || part.Length > maxPartBytes {

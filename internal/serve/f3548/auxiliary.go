@@ -9,7 +9,6 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/airpact/airpact/internal/base/admission"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/standard/registry"
 	"github.com/airpact/airpact/internal/rules/standard/wire"
@@ -33,7 +32,7 @@ func (s *Server) getAvailability(ctx context.Context, c *call) error {
 	uss, err := c.uss()
 	if err != nil {
 		return err
-	} else if err := admission.Await(ctx, admission.Pool, s.Log.Barrier); err != nil {
+	} else if err := s.fresh(ctx); err != nil {
 		return err
 	}
 	return c.answerStatus(s.Registry.Status(uss))
@@ -47,7 +46,7 @@ func (s *Server) setAvailability(ctx context.Context, c *call) error {
 	uss, err := c.uss()
 	if err != nil {
 		return err
-	} else if err := c.decode(ctx, &in); err != nil {
+	} else if err := c.decode(&in); err != nil {
 		return err
 	}
 	for number, name := range wire.Availability_name {
@@ -65,11 +64,11 @@ func (s *Server) setAvailability(ctx context.Context, c *call) error {
 }
 
 // report logs who reported. What they sent may hold tokens and flights' details, so only they get it back.
-func (s *Server) report(ctx context.Context, c *call) error {
+func (s *Server) report(_ context.Context, c *call) error {
 	var in struct {
 		Exchange jsontext.Value `json:"exchange"`
 	}
-	if err := c.decode(ctx, &in); err != nil {
+	if err := c.decode(&in); err != nil {
 		return err
 	} else if in.Exchange.Kind() != '{' {
 		return invalid("exchange", "must be an object")

@@ -11,7 +11,6 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/google/uuid"
 
-	"github.com/airpact/airpact/internal/base/admission"
 	"github.com/airpact/airpact/internal/base/issuers"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -53,7 +52,7 @@ type (
 )
 
 // decode reads the body. As the standard asks, it ignores fields that it does not know.
-func (c *call) decode(_ context.Context, into any) error {
+func (c *call) decode(into any) error {
 	return c.Body(func(body []byte) error {
 		err := json.Unmarshal(body, into)
 		if wrong, ok := errors.AsType[*json.SemanticError](err); ok {
@@ -201,13 +200,13 @@ func (s *Server) readQuery(ctx context.Context, c *call) (*geo.Plan, error) {
 	var in struct {
 		Area *volume4D `json:"area_of_interest"`
 	}
-	if err := c.decode(ctx, &in); err != nil {
+	if err := c.decode(&in); err != nil {
 		return nil, err
 	}
 	area, err := readArea("area_of_interest", in.Area)
 	if err != nil {
 		return nil, err
-	} else if err := admission.Await(ctx, admission.Pool, s.Log.Barrier); err != nil {
+	} else if err := s.fresh(ctx); err != nil {
 		return nil, err
 	}
 	return area, c.Wide(area.AreaKm2(0))
@@ -218,7 +217,8 @@ func readExtents(extents []volume4D, k kind, now time.Time) (plan *geo.Plan, err
 	volumes, end := make([]geo.Volume, len(extents)), geo.Always
 	for i := range extents {
 		field, v := fmt.Sprintf("extents[%d]", i), &volumes[i]
-		if *v, err = extents[i].read(field); err != nil {
+		*v, err = extents[i].read(field)
+		if err != nil {
 			return nil, err
 		}
 		switch {

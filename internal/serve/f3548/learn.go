@@ -13,8 +13,6 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/replica"
@@ -38,28 +36,21 @@ const (
 // the priority stays unknown, and so nothing outranks the intent.
 type learner struct {
 	*Server
-	written  chan *registry.Reference
-	outcomes *prometheus.CounterVec
+	written chan *registry.Reference
+	outcomes
 }
 
-// pupil is what one manager has under way, so that no other's is held up or dropped for it.
-type pupil struct {
+// managerLoad is what one manager has under way, so that no other's is held up or dropped for it.
+type managerLoad struct {
 	waiting  int
 	fetching chan struct{}
 }
 
 func newLearner(s *Server) *learner {
-	l := &learner{Server: s, written: make(chan *registry.Reference, maxNews)}
-	l.outcomes = promauto.With(s.Metrics).NewCounterVec(prometheus.CounterOpts{
-		Name: "airpact_f3548_priorities_total", Help: "Attempts to learn a standard intent's priority from its USS, by outcome.",
-	}, []string{"outcome"})
-	for _, outcome := range []string{"learned", "not_higher", "failed", "overflowed"} {
-		l.outcomes.WithLabelValues(outcome) // A rate misses the first count of a series that did not exist.
-	}
-	return l
+	counts := s.newOutcomes("airpact_f3548_priorities_total", "Attempts to learn a standard intent's priority from its USS, by outcome.",
+		"learned", "not_higher", "failed", "overflowed")
+	return &learner{Server: s, written: make(chan *registry.Reference, maxNews), outcomes: counts}
 }
-
-func (l *learner) count(outcome string) { l.outcomes.WithLabelValues(outcome).Inc() }
 
 // learn never waits.
 func (l *learner) learn(r *registry.Reference) {
@@ -75,29 +66,30 @@ func (l *learner) learn(r *registry.Reference) {
 }
 
 func (l *learner) run(ctx context.Context) {
-	var studying sync.WaitGroup
-	defer studying.Wait()
-	pupils, done := map[string]*pupil{}, make(chan string)
+	var learning sync.WaitGroup
+	defer learning.Wait()
+	loads, done := map[string]*managerLoad{}, make(chan string)
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case manager := <-done:
-			if pupils[manager].waiting--; pupils[manager].waiting == 0 {
-				delete(pupils, manager)
+			loads[manager].waiting--
+			if loads[manager].waiting == 0 {
+				delete(loads, manager)
 			}
 		case r := <-l.written:
-			p := pupils[r.Manager]
+			p := loads[r.Manager]
 			if p == nil {
-				p = &pupil{fetching: make(chan struct{}, maxFetching)}
-				pupils[r.Manager] = p
+				p = &managerLoad{fetching: make(chan struct{}, maxFetching)}
+				loads[r.Manager] = p
 			} else if p.waiting == maxLearning {
 				l.count("overflowed")
 				continue
 			}
 			p.waiting++
-			studying.Go(func() {
-				l.count(l.study(ctx, r, p))
+			learning.Go(func() {
+				l.count(l.learnOne(ctx, r, p))
 				select {
 				case done <- r.Manager:
 				case <-ctx.Done():
@@ -107,8 +99,8 @@ func (l *learner) run(ctx context.Context) {
 	}
 }
 
-// study returns the outcome.
-func (l *learner) study(ctx context.Context, r *registry.Reference, p *pupil) string {
+// learnOne returns the outcome.
+func (l *learner) learnOne(ctx context.Context, r *registry.Reference, p *managerLoad) string {
 	var err error
 	for try := range learnTries {
 		attempts.Pause(ctx, learnPause<<try)
@@ -123,7 +115,8 @@ func (l *learner) study(ctx context.Context, r *registry.Reference, p *pupil) st
 			continue
 		}
 		var result *registry.Result
-		if result, err = l.record(ctx, r, priority); err != nil {
+		result, err = l.record(ctx, r, priority)
+		if err != nil {
 			continue
 		}
 		return l.judge(ctx, r, result)

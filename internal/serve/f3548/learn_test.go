@@ -50,7 +50,7 @@ func (u *testUSS) state(f filed, priority int) {
 
 func (r *rig) awaitLearning(outcome string, count float64) {
 	r.Helper()
-	counter := r.nodes["alpha"].server.learner.outcomes.WithLabelValues(outcome)
+	counter := r.nodes["alpha"].server.learner.WithLabelValues(outcome)
 	require.Eventually(r, func() bool { return testutil.ToFloat64(counter) == count }, time.Minute, time.Millisecond, outcome)
 }
 
@@ -106,7 +106,7 @@ func TestOnlyAnIntentsOwnProviderGivesItsPriorityAndWithinItsLimit(t *testing.T)
 	require.Equal(t, index.Refused, r.reserve(spot{}, 100, index.ParseToken(f.ovn())).Outcome)
 
 	two.create(with(r.intent(spot{eastM: 5000}), "uss_base_url", u.URL))
-	require.EqualValues(t, 1, testutil.ToFloat64(r.nodes["bravo"].server.learner.outcomes.WithLabelValues("host_not_listed")))
+	require.EqualValues(t, 1, testutil.ToFloat64(r.nodes["bravo"].server.learner.WithLabelValues("host_not_listed")))
 	_, err := priorityIn([]byte(`{"operational_intent":{"reference":{"ovn":"x"},"details":{"priority":1.2}}}`), "x")
 	require.Error(t, err)
 }

@@ -8,13 +8,13 @@ import (
 	"github.com/airpact/airpact/internal/rules/standard/tally"
 )
 
-// roster is the text of one URL's latest notices, up to their counts. A crowd's next are mostly the same.
-type roster struct {
+// noticeCache is the text of one URL's latest notices, up to their counts. A crowd's next are mostly the same.
+type noticeCache struct {
 	who   []*tally.Subscriber
 	heads []byte // beside who; all are of one length
 }
 
-func (r *roster) appendNotices(dst []byte, notices []tally.Notice) []byte {
+func (r *noticeCache) appendNotices(dst []byte, notices []tally.Notice) []byte {
 	size := len(appendNoticeHead(nil, notices[0]))
 	if more := len(notices) - len(r.who); more > 0 {
 		r.who, r.heads = append(r.who, make([]*tally.Subscriber, more)...), append(r.heads, make([]byte, more*size)...)

@@ -11,7 +11,7 @@ import (
 
 func TestARosterFollowsItsSubscriptions(t *testing.T) {
 	who := []*tally.Subscriber{{ID: index.ID{1}}, {ID: index.ID{2}}, {ID: index.ID{3}}}
-	var known roster
+	var known noticeCache
 	for round, listed := range [][]int{{0, 1}, {0, 1}, {1}, {2, 1, 0}, {2, 0}} {
 		var notices []tally.Notice
 		for _, i := range listed {

@@ -9,9 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/rules/standard/registry"
 	"github.com/airpact/airpact/internal/rules/standard/tally"
@@ -41,9 +38,9 @@ const (
 // USS would. A subscriber learns of a dropped notification from the gap in its index.
 type notifier struct {
 	*Server
-	news     chan registry.News
-	outcomes *prometheus.CounterVec
-	sending  sync.WaitGroup
+	news chan registry.News
+	outcomes
+	sending sync.WaitGroup
 
 	mu       sync.Mutex
 	managers map[string]*mailroom // those that have an outbox
@@ -64,17 +61,10 @@ type letter struct {
 }
 
 func newNotifier(s *Server) *notifier {
-	n := &notifier{Server: s, news: make(chan registry.News, maxNews), managers: map[string]*mailroom{}}
-	n.outcomes = promauto.With(s.Metrics).NewCounterVec(prometheus.CounterOpts{
-		Name: "airpact_f3548_notifications_total", Help: "Notifications of native changes to standard subscribers, by outcome.",
-	}, []string{"outcome"})
-	for _, outcome := range []string{"delivered", "refused", "failed", "stale", "overflowed"} {
-		n.outcomes.WithLabelValues(outcome) // A rate misses the first count of a series that did not exist.
-	}
-	return n
+	counts := s.newOutcomes("airpact_f3548_notifications_total", "Notifications of native changes to standard subscribers, by outcome.",
+		"delivered", "refused", "failed", "stale", "overflowed")
+	return &notifier{Server: s, news: make(chan registry.News, maxNews), managers: map[string]*mailroom{}, outcomes: counts}
 }
-
-func (n *notifier) count(outcome string) { n.outcomes.WithLabelValues(outcome).Inc() }
 
 func (n *notifier) run(ctx context.Context) {
 	defer n.sending.Wait()
@@ -144,7 +134,7 @@ func (n *notifier) enqueue(ctx context.Context, l *letter) bool {
 
 // drain sends one URL's letters in order, until it has had none for a while.
 func (n *notifier) drain(ctx context.Context, room *mailroom, to string, outbox chan *letter) {
-	for known := new(roster); ; {
+	for known := new(noticeCache); ; {
 		select {
 		case <-ctx.Done():
 			return
@@ -173,7 +163,7 @@ func (n *notifier) retire(room *mailroom, to string) bool {
 }
 
 // deliver returns the outcome.
-func (n *notifier) deliver(ctx context.Context, to string, l *letter, known *roster) string {
+func (n *notifier) deliver(ctx context.Context, to string, l *letter, known *noticeCache) string {
 	r, k := l.news.Reference(), intent
 	if r.IsConstraint() {
 		k = constraint

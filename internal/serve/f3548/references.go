@@ -10,7 +10,6 @@ import (
 
 	"github.com/google/uuid"
 
-	"github.com/airpact/airpact/internal/base/admission"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/charter"
@@ -44,7 +43,7 @@ type handler = func(context.Context, *call) error
 // find returns the reference that the path names, freshly.
 func (s *Server) find(ctx context.Context, c *call, k kind) (*registry.Reference, error) {
 	id, _ := index.ParseID(c.Request.PathValue("id")) // A native entry's may be of any version.
-	if err := admission.Await(ctx, admission.Pool, s.Log.Barrier); err != nil {
+	if err := s.fresh(ctx); err != nil {
 		return nil, err
 	}
 	if r := s.Registry.Reference(id); r != nil && r.IsConstraint() == k.constraint {
@@ -116,7 +115,7 @@ func (s *Server) put(k kind) handler {
 		id, err := c.id()
 		if err != nil {
 			return err
-		} else if err := c.decode(ctx, &in); err != nil {
+		} else if err := c.decode(&in); err != nil {
 			return err
 		}
 		plan, err := readExtents(in.Extents, k, s.now())
@@ -129,7 +128,7 @@ func (s *Server) put(k kind) handler {
 		}
 		c.rare = plan.RareWork() + int64(index.TokenWork*len(in.Key))
 		if !k.constraint && index.State(put.State) < index.Nonconforming && s.Subjects != nil {
-			release, err := s.Subjects.HoldIntent(ctx, c.caller.Subject, id, int(put.GetPriority()), plan)
+			release, err := s.Subjects.CountIntent(ctx, c.caller.Subject, id, int(put.GetPriority()), plan)
 			if err != nil {
 				return err
 			}

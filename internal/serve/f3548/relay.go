@@ -16,6 +16,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	native "github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/charter"
@@ -25,7 +26,6 @@ import (
 const (
 	relayDialWait  = time.Second
 	maxAnswerBytes = 64 << 20
-	basisHeader    = "Airpact-Basis"
 )
 
 // relay carries a write to a node of its manager's own provider, as HTTP/2 over
@@ -119,7 +119,8 @@ func (r *relay) forward(ctx context.Context, c *call, to *charter.Provider, prop
 		node, offered := to.Nodes[(first+i)%uint32(len(to.Nodes))].Name, basis
 		status, answer, err := r.send(ctx, c, node, body, &offered)
 		for err == nil && status == http.StatusTooEarly {
-			if basis, err = proposer.Rebase(ctx, offered); err != nil {
+			basis, err = proposer.Rebase(ctx, offered)
+			if err != nil {
 				return replica.ErrUnknown
 			}
 			offered = basis
@@ -132,7 +133,8 @@ func (r *relay) forward(ctx context.Context, c *call, to *charter.Provider, prop
 			c.Append(status, func(dst []byte) []byte { return append(dst, answer...) })
 			return nil
 		}
-		if r.next.Store(first + i + 1); errors.Is(err, replica.ErrUnknown) {
+		r.next.Store(first + i + 1)
+		if errors.Is(err, replica.ErrUnknown) {
 			return err
 		}
 	}
@@ -149,7 +151,7 @@ func (r *relay) send(ctx context.Context, c *call, node string, body []byte, bas
 		return 0, nil, err
 	}
 	request.Header["Authorization"] = c.Request.Header["Authorization"]
-	request.Header.Set(basisHeader, strconv.FormatUint(*basis, 10))
+	request.Header.Set(native.BasisHeader, strconv.FormatUint(*basis, 10))
 	response, err := r.transport.RoundTrip(request)
 	if err != nil && !connected.Load() {
 		return 0, nil, err
@@ -157,7 +159,7 @@ func (r *relay) send(ctx context.Context, c *call, node string, body []byte, bas
 		return 0, nil, replica.ErrUnknown
 	}
 	defer response.Body.Close()
-	*basis, _ = strconv.ParseUint(response.Header.Get(basisHeader), 10, 64) // 0 if there is none
+	*basis, _ = strconv.ParseUint(response.Header.Get(native.BasisHeader), 10, 64) // 0 if there is none
 	answer, err = io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes))
 	if err != nil || !answer.IsValid() || response.StatusCode < http.StatusOK || response.StatusCode > http.StatusNetworkAuthenticationRequired {
 		return 0, nil, replica.ErrUnknown

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/airpact/airpact/internal/base/admission"
 	"github.com/airpact/airpact/internal/base/issuers"
@@ -180,7 +181,8 @@ func (s *Server) serve(ctx context.Context, c *call, r *route) (err error) {
 	if r.scopes == nil {
 		return r.serve(ctx, c)
 	}
-	if c.caller, err = s.authenticate(c.Bearer()); err != nil {
+	c.caller, err = s.authenticate(c.Bearer())
+	if err != nil {
 		return err
 	}
 	if !c.caller.May(r.scopes...) {
@@ -204,6 +206,11 @@ func (s *Server) serve(ctx context.Context, c *call, r *route) (err error) {
 		return s.relay.forward(ctx, c, s.Registry.Index().Charter().Provider(c.caller.Provider), s.proposer)
 	}
 	return r.serve(ctx, c)
+}
+
+// fresh returns once the registry shows all that was acknowledged before.
+func (s *Server) fresh(ctx context.Context) error {
+	return admission.Await(ctx, admission.Pool, s.Log.Barrier)
 }
 
 func (s *Server) poolTime() time.Time { return time.UnixMicro(s.Registry.Index().Now()) }
@@ -272,13 +279,10 @@ func (s *Server) fail(c *api.Call, err error) {
 	if errors.Is(err, attempts.ErrClosed) { // The standard's clients take 400 for a verdict on the plan.
 		status = http.StatusServiceUnavailable
 	}
+	c.AdviseOn(status)
 	switch status {
-	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
-		c.Writer.Header().Set("Retry-After", "1")
 	case http.StatusTooEarly:
 		c.OfferBasis()
-	case http.StatusUnauthorized:
-		c.Writer.Header().Set("WWW-Authenticate", "Bearer")
 	case http.StatusGatewayTimeout:
 		message = "the write was proposed and its outcome is unknown: repeat it, and if that is refused, read what stands"
 	case http.StatusInternalServerError:
@@ -292,3 +296,16 @@ func (s *Server) fail(c *api.Call, err error) {
 		return append(dst, '}')
 	})
 }
+
+// outcomes counts how calls to USSs have ended.
+type outcomes struct{ *prometheus.CounterVec }
+
+func (s *Server) newOutcomes(name, help string, usual ...string) outcomes {
+	counts := promauto.With(s.Metrics).NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{"outcome"})
+	for _, outcome := range usual {
+		counts.WithLabelValues(outcome) // A rate misses the first count of a series that did not exist.
+	}
+	return outcomes{counts}
+}
+
+func (o outcomes) count(outcome string) { o.WithLabelValues(outcome).Inc() }

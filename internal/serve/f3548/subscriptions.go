@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 
-	"github.com/airpact/airpact/internal/base/admission"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/standard/registry"
@@ -21,7 +20,7 @@ func (s *Server) getSubscription(ctx context.Context, c *call) error {
 	id, err := c.id()
 	if err != nil {
 		return err
-	} else if err := admission.Await(ctx, admission.Pool, s.Log.Barrier); err != nil {
+	} else if err := s.fresh(ctx); err != nil {
 		return err
 	}
 	switch sub := s.Registry.Subscription(id); {
@@ -62,7 +61,7 @@ func (s *Server) putSubscription(ctx context.Context, c *call) error {
 	id, err := c.id()
 	if err != nil {
 		return err
-	} else if err := c.decode(ctx, &in); err != nil {
+	} else if err := c.decode(&in); err != nil {
 		return err
 	} else if err := checkURL("uss_base_url", in.URL); err != nil {
 		return err

@@ -72,7 +72,8 @@ func (w *crowd) victim() *conn {
 		if idle := c.idleSince.Load(); idle < since {
 			victim, since = c, idle
 		}
-		if seen++; seen >= idleSample && victim != oldest {
+		seen++
+		if seen >= idleSample && victim != oldest {
 			break
 		}
 	}

@@ -29,7 +29,8 @@ func (in *incoming) next(fast *fasthttp.RequestCtx) (*http.Request, error) {
 	if in.url == nil || in.target != string(head.RequestURI()) {
 		var err error
 		in.target = string(head.RequestURI())
-		if in.url, err = url.ParseRequestURI(in.target); err != nil {
+		in.url, err = url.ParseRequestURI(in.target)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -68,10 +69,11 @@ func (in *incoming) readHeader(head *fasthttp.RequestHeader) {
 }
 
 func update(text *string, to []byte) (changed bool) {
-	if changed = *text != string(to); changed {
-		*text = string(to)
+	if *text == string(to) {
+		return false
 	}
-	return changed
+	*text = string(to)
+	return true
 }
 
 // body reports a connection that ends before the declared length, which fasthttp takes for the body's end.
@@ -82,7 +84,8 @@ type body struct {
 
 func (b *body) Read(p []byte) (int, error) {
 	n, err := b.stream.Read(p)
-	if b.missing -= n; b.missing > 0 && errors.Is(err, io.EOF) {
+	b.missing -= n
+	if b.missing > 0 && errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
 	}
 	return n, err

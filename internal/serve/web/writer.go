@@ -31,7 +31,8 @@ type gathered struct{ bytes.Buffer }
 func (g *gathered) SupportsBodyWriteTo() bool { return true }
 
 func (g *gathered) Close() error {
-	if g.Reset(); g.Cap() <= 2*gatherBytes {
+	g.Reset()
+	if g.Cap() <= 2*gatherBytes {
 		bodies.Put(g)
 	}
 	return nil
@@ -71,7 +72,8 @@ func (w *writer) Write(p []byte) (int, error) {
 	if w.body == nil {
 		w.body = bodies.Get().(*gathered)
 	}
-	if w.body.Write(p); w.body.Len() > gatherBytes {
+	w.body.Write(p)
+	if w.body.Len() > gatherBytes {
 		return len(p), w.FlushError()
 	}
 	return len(p), nil
@@ -91,7 +93,8 @@ func (w *writer) send(last bool) error {
 	}
 	if body := w.body; body != nil {
 		defer body.Close()
-		switch w.body = nil; {
+		w.body = nil
+		switch {
 		case w.fast.IsHead():
 		case w.chunked:
 			w.inOneWrite(body)
@@ -157,7 +160,8 @@ func (w *writer) finish() {
 		// pipelined request is served, and that request's stream would overtake it.
 		_ = w.SetWriteDeadline(time.Now().Add(w.timeout))
 	}
-	if w.copyHeader(); w.body != nil {
+	w.copyHeader()
+	if w.body != nil {
 		w.inOneWrite(w.body)
 		w.fast.SetBodyStream(w.body, w.body.Len())
 	}

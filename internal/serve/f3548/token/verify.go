@@ -81,7 +81,8 @@ func (v *Verifier) Verify(text string, now time.Time) (*Caller, error) {
 			continue
 		}
 		var caller *Caller
-		if caller, err = v.check(text, i, now); err == nil {
+		caller, err = v.check(text, i, now)
+		if err == nil {
 			v.good.Add(strings.Clone(text), caller)
 			return caller, nil
 		}

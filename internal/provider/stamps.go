@@ -18,13 +18,13 @@ import (
 // book's log fails its condition there.
 func (p *Provider) WriteRecord(ctx context.Context, key string, value []byte) (existed bool, err error) {
 	err = p.retryBook(ctx, func() (txn book.Txn, err error) {
-		txn, existed, err = p.stamped(ctx, key, value)
+		txn, existed, err = p.buildRecordWrite(ctx, key, value)
 		return txn, err
 	})
 	return existed, err
 }
 
-func (p *Provider) stamped(ctx context.Context, key string, value []byte) (txn book.Txn, exists bool, err error) {
+func (p *Provider) buildRecordWrite(ctx context.Context, key string, value []byte) (txn book.Txn, exists bool, err error) {
 	shelfKey, name := records.ShelfOf(key)
 	seen, _, shelfErr := p.book.Get(shelfKey)
 	_, exists, err = p.book.Get(key)
@@ -34,8 +34,8 @@ func (p *Provider) stamped(ctx context.Context, key string, value []byte) (txn b
 	// A basis that is too old is refused before the round of the pool, which its retry will take.
 	if shelf, err := records.DecodeShelf(seen, p.index.Seq()+1); err == nil {
 		stamp, _ := shelf.Get(name)
-		if err := p.admit(ctx, stamp.Basis, index.UndoesNothing); err != nil {
-			return txn, false, err
+		if err := p.proposer.GuardRecord(ctx, stamp.Basis, index.UndoesNothing); err != nil {
+			return txn, false, Explain(err)
 		}
 	}
 	next, err := p.nextStamp(ctx)
@@ -54,8 +54,8 @@ func (p *Provider) stamped(ctx context.Context, key string, value []byte) (txn b
 	case exists && deletes && stamp.Deleted, exists && !deletes && known && stamp.Basis > p.index.Floor():
 		undoes = index.UndoesRefusal
 	}
-	if err := p.admit(ctx, stamp.Basis, undoes); err != nil {
-		return txn, false, err
+	if err := p.proposer.GuardRecord(ctx, stamp.Basis, undoes); err != nil {
+		return txn, false, Explain(err)
 	}
 	stamp.Basis, stamp.Deleted = next, stamp.Deleted || deletes
 	txn.Conditions = []book.Condition{book.Unchanged(shelfKey, seen), book.Absent(key)}
@@ -75,11 +75,6 @@ func (p *Provider) stamped(ctx context.Context, key string, value []byte) (txn b
 func (p *Provider) nextStamp(ctx context.Context) (uint64, error) {
 	err := p.Fresh(ctx)
 	return p.index.Seq() + 1, err
-}
-
-// admit refuses a request that may have been sent before the write that left stamp.
-func (p *Provider) admit(ctx context.Context, stamp uint64, undoes index.Undoing) error {
-	return Explain(p.proposer.Admit(ctx, stamp, undoes))
 }
 
 // retryBook builds and proposes transactions until one's conditions hold. Each
@@ -107,7 +102,8 @@ func (p *Provider) writeBook(ctx context.Context, txn book.Txn) error {
 	if err != nil {
 		return unavailable(theBook, err)
 	}
-	if err = pending.Wait(ctx); err != nil && !errors.Is(err, book.ErrCondition) {
+	err = pending.Wait(ctx)
+	if err != nil && !errors.Is(err, book.ErrCondition) {
 		return unknownOutcome()
 	}
 	return err

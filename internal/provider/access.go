@@ -34,7 +34,7 @@ func (p *Provider) event(kind, name, what string) book.Put {
 // followEvents logs events and notes new nodes, until ctx ends and stop has been called.
 func (p *Provider) followEvents(ctx context.Context) (stop func()) {
 	p.every(ctx, nodesInterval, func() {
-		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+		ctx, cancel := context.WithTimeout(ctx, dutyTimeout)
 		defer cancel()
 		_ = p.noteNodes(ctx) // The next turn tries again.
 	})

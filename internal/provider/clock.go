@@ -20,7 +20,8 @@ func newStopwatch() stopwatch { return stopwatch{rand.Uint64(), time.Now()} }
 // sendReading tells the pool the time, if this node holds its provider's seat.
 func (p *Provider) sendReading(w stopwatch) {
 	seated := p.log.Status().Voter
-	if p.seated.Store(seated); seated {
+	p.seated.Store(seated)
+	if seated {
 		p.announce(&index.Clock{Now: p.clock().UnixMicro(), Stopwatch: w.name, Elapsed: time.Since(w.started).Microseconds()})
 	}
 }

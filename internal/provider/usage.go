@@ -36,8 +36,8 @@ func (s share) atLeast(t share) share {
 	return share{max(s.flights, t.flights), max(s.m2Hours, t.m2Hours)}
 }
 
-// holding is a flight that is live, or is being filed at this node.
-type holding struct {
+// flightUsage is a flight that is live, or is being filed at this node.
+type flightUsage struct {
 	// operator is "" while the book does not say.
 	operator string
 	// live is what the index holds, and asked the most that any of the filings under way asks for.
@@ -45,32 +45,32 @@ type holding struct {
 	filings     int
 }
 
-func (h holding) share() share { return h.live.atLeast(h.asked) }
+func (f flightUsage) share() share { return f.live.atLeast(f.asked) }
 
-// holdings is safe for concurrent use.
-type holdings struct {
+// usage is safe for concurrent use.
+type usage struct {
 	stale     staleFlights
 	subjectOf atomic.Pointer[func(index.ID) string]
 
 	mu sync.Mutex
 	// byOperator is always the sum of the shares in flights.
-	flights    map[index.ID]holding
+	flights    map[index.ID]flightUsage
 	byOperator map[string]share
 }
 
-// set replaces one flight's holding. The caller holds mu.
-func (h *holdings) set(id index.ID, next holding) {
-	old := h.flights[id]
-	h.byOperator[old.operator] = h.byOperator[old.operator].plus(old.share(), -1)
-	h.byOperator[next.operator] = h.byOperator[next.operator].plus(next.share(), +1)
+// set replaces one flight's usage. The caller holds mu.
+func (u *usage) set(id index.ID, next flightUsage) {
+	old := u.flights[id]
+	u.byOperator[old.operator] = u.byOperator[old.operator].plus(old.share(), -1)
+	u.byOperator[next.operator] = u.byOperator[next.operator].plus(next.share(), +1)
 	if next.share() == (share{}) {
-		delete(h.flights, id)
+		delete(u.flights, id)
 	} else {
-		h.flights[id] = next
+		u.flights[id] = next
 	}
 }
 
-// staleFlights names the flights whose holdings may be out of date. It observes the index.
+// staleFlights names the flights whose usage may be out of date. It observes the index.
 type staleFlights struct {
 	owns func(*index.Entry) bool
 
@@ -133,53 +133,53 @@ func (s *staleFlights) take() (ids []index.ID, all bool) {
 	return ids, all
 }
 
-// countHoldings keeps the count until ctx ends and stop has been called.
-func (p *Provider) countHoldings(ctx context.Context) (stop func()) {
-	h := &p.holdings
-	h.flights, h.byOperator, h.stale.owns = map[index.ID]holding{}, map[string]share{}, p.counts
-	unobserve := p.index.Observe(&h.stale)
-	unwatch := p.records.WatchNames(h.stale.name, h.stale.addAll)
-	p.every(ctx, recountInterval, func() { p.withHoldings(func(*holdings) {}) })
+// countUsage keeps the count until ctx ends and stop has been called.
+func (p *Provider) countUsage(ctx context.Context) (stop func()) {
+	u := &p.usage
+	u.flights, u.byOperator, u.stale.owns = map[index.ID]flightUsage{}, map[string]share{}, p.counts
+	unobserve := p.index.Observe(&u.stale)
+	unwatch := p.records.WatchNames(u.stale.name, u.stale.addAll)
+	p.every(ctx, recountInterval, func() { p.withUsage(func(*usage) {}) })
 	return func() { unobserve(); unwatch() }
 }
 
-// withHoldings lends the holdings, as the local index and book now have them.
-func (p *Provider) withHoldings(use func(*holdings)) {
-	h := &p.holdings
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	ids, all := h.stale.take()
+// withUsage lends the usage, as the local index and book now have them.
+func (p *Provider) withUsage(use func(*usage)) {
+	u := &p.usage
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	ids, all := u.stale.take()
 	if all {
-		ids = slices.AppendSeq(ids, maps.Keys(h.flights))
+		ids = slices.AppendSeq(ids, maps.Keys(u.flights))
 		for _, e := range p.live(p.counts) {
 			ids = append(ids, e.ID)
 		}
 	}
 	for _, id := range ids {
-		flight := h.flights[id]
+		flight := u.flights[id]
 		flight.live = share{}
 		e := p.index.Get(id)
 		if e != nil && p.counts(e) && !e.State.Closed() {
 			flight.live = share{1, e.HeldM2Hours()}
 		}
 		if flight.live.flights > 0 && e.Source == index.FromStandard {
-			name := h.nameOfIntent(id)
+			name := u.nameOfIntent(id)
 			if name == "" { // Its command is still being applied.
-				h.stale.add(id)
+				u.stale.add(id)
 			}
 			flight.operator = cmp.Or(name, flight.operator)
 		}
 		if flight.operator == "" {
-			flight.operator = h.stale.operatorOf(id)
+			flight.operator = u.stale.operatorOf(id)
 		}
 		if flight.operator == "" && flight.live.flights > 0 {
 			if record, _ := p.records.Any(id); record != nil { // A book that cannot be read stops the node.
 				flight.operator = record.Operator
 			}
 		}
-		h.set(id, flight)
+		u.set(id, flight)
 	}
-	use(h)
+	use(u)
 }
 
 // live returns the wanted entries that are in the local index's sky, by id.
@@ -193,10 +193,10 @@ func (p *Provider) live(wanted func(*index.Entry) bool) (flights []*index.Entry)
 	return flights
 }
 
-// hold counts a filing against its operator's limits until release is called, or
+// countFiling counts a filing against its operator's limits until release is called, or
 // refuses it. It may take the operator no further past a limit than it already is.
-func (p *Provider) hold(ctx context.Context, c Caller, id index.ID, priority int, plans ...*geo.Plan) (release func(), err error) {
-	if err := p.mayBook(ctx, c, id); err != nil {
+func (p *Provider) countFiling(ctx context.Context, c Caller, id index.ID, priority int, plans ...*geo.Plan) (release func(), err error) {
+	if err := p.refuseSuspended(ctx, c, id); err != nil {
 		return nil, err
 	}
 	if c.Limits == (client.Limits{}) {
@@ -210,36 +210,36 @@ func (p *Provider) hold(ctx context.Context, c Caller, id index.ID, priority int
 		}
 		asked.m2Hours = max(asked.m2Hours, m2Hours)
 	}
-	if p.tryHold(c, id, priority, asked) != nil {
+	if p.tryCountFiling(c, id, priority, asked) != nil {
 		// This node may not yet have heard of a cancellation, or of an earlier try of this request.
 		if err := p.Fresh(ctx); err != nil {
 			return nil, err
 		}
-		if err := p.tryHold(c, id, priority, asked); err != nil {
+		if err := p.tryCountFiling(c, id, priority, asked); err != nil {
 			return nil, err
 		}
 	}
 	return func() {
-		p.withHoldings(func(h *holdings) {
-			flight := h.flights[id]
+		p.withUsage(func(u *usage) {
+			flight := u.flights[id]
 			flight.filings--
 			if flight.filings == 0 {
 				flight.asked = share{}
 			}
-			h.set(id, flight)
+			u.set(id, flight)
 		})
 	}, nil
 }
 
-func (p *Provider) tryHold(c Caller, id index.ID, priority int, asked share) (err error) {
+func (p *Provider) tryCountFiling(c Caller, id index.ID, priority int, asked share) (err error) {
 	passes := func(was, will, limit int64) bool {
 		return limit > 0 && will > max(was, index.Allowance(limit, priority))
 	}
-	p.withHoldings(func(h *holdings) {
-		flight := h.flights[id]
+	p.withUsage(func(u *usage) {
+		flight := u.flights[id]
 		flight.operator = c.Operator
-		h.set(id, flight)
-		was := h.byOperator[c.Operator]
+		u.set(id, flight)
+		was := u.byOperator[c.Operator]
 		will := was.plus(flight.share(), -1)
 		flight.asked = flight.asked.atLeast(asked)
 		flight.filings++
@@ -250,7 +250,7 @@ func (p *Provider) tryHold(c Caller, id index.ID, priority int, asked share) (er
 		case passes(was.m2Hours, will.m2Hours, int64(c.Limits.HeldKm2Hours)*1e6):
 			err = OverLimit("held_km2_hours", c.Limits.HeldKm2Hours)
 		default:
-			h.set(id, flight)
+			u.set(id, flight)
 		}
 	})
 	return err

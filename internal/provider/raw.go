@@ -56,7 +56,7 @@ func (p *Provider) commitRaw(ctx context.Context, class replica.Class, commit *i
 	v, err := p.decideCommit(ctx, class, commit, func(basis uint64, _ *index.Verdict) (index.Command, error) {
 		commit.Basis = basis
 		return commit, nil
-	}, passing)
+	}, isTemporary)
 	if err != nil {
 		return nil, false, err
 	}
@@ -74,8 +74,8 @@ func (p *Provider) Remove(ctx context.Context, c Caller, id index.ID, token stri
 	return p.removeRaw(ctx, id, token, "")
 }
 
-// noteTimeout is all that a removal waits for the book, which it can do without.
-const noteTimeout = time.Second
+// optionalWriteWait is all that a removal waits for the book, which it can do without.
+const optionalWriteWait = time.Second
 
 // removeRaw notes the entry in the book meanwhile, so that a repeat is answered as the first was.
 func (p *Provider) removeRaw(ctx context.Context, id index.ID, token, authority string) (*index.Entry, error) {
@@ -96,7 +96,7 @@ func (p *Provider) removeRaw(ctx context.Context, id index.ID, token, authority 
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, noteTimeout)
+	ctx, cancel := context.WithTimeout(ctx, optionalWriteWait)
 	defer cancel()
 	if v.Outcome == index.NotFound && p.book.Barrier(ctx) == nil {
 		if e, _ := p.records.Removed(id); ours(e) {
@@ -108,18 +108,6 @@ func (p *Provider) removeRaw(ctx context.Context, id index.ID, token, authority 
 	}
 	if ours(v.Entry) && (noted == nil || errors.Is(noted.Wait(ctx), book.ErrCondition) || notedToken != v.Entry.Token) {
 		_ = p.retryBook(ctx, func() (book.Txn, error) { return p.records.NoteRemoval(*v.Entry, p.index.Now()) })
-	}
-	return v.Entry, nil
-}
-
-// urgently orders a command whose verdict is its whole answer.
-func (p *Provider) urgently(ctx context.Context, build func(basis uint64) index.Command) (*index.Entry, error) {
-	v, err := p.order(ctx, replica.Urgent, build)
-	if err == nil {
-		err = verdictError(v)
-	}
-	if err != nil {
-		return nil, err
 	}
 	return v.Entry, nil
 }
