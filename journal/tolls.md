@@ -13,7 +13,7 @@ Only the last was built. The others were dropped on the argument given.
 | Price by bytes alone | A large outline costs 13 times as much for each byte as an ordinary flight |
 | One account for everything | It must let through what a provider sends at scale 20 between two steps of pool time, so large outlines would get that much too |
 | Count one search in 16 exactly, and charge 16 times that | A leader can choose which are counted, and honest traffic at a contested hub costs as much as the attack |
-| The leader schedules providers by measured time, and seats depose one that does not | It is the only one that could make a flood of small commands harmless. It changes the protocol's core and its rule on censorship, and a liar has until it is deposed. **This is what to build next** |
+| The leader schedules providers by measured time, and seats depose one that does not | It is the only one that could make a flood of small commands harmless. It changes the protocol's core and its rule on censorship, and a liar has until it is deposed. [Shares](shares.md) later did this, by counted work |
 | Seats report congestion in their clock readings, and the heaviest provider's share shrinks | It takes 250 ms to react, and a busy machine would throttle an honest provider |
 | **Two accounts, charged before the costly parts are read** | |
 
