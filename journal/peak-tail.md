@@ -20,7 +20,7 @@ A build that was not kept logged every step of every request, and every collecti
 | Applying | 0.10 | 0.7 |
 | All, inside the node | 3.40 | 8.5 |
 
-**Both guesses were wrong.** The two suspects cost under a millisecond together. In the first run that was looked at second by second, three seconds of five had a p99 under 7 ms, and one had 34.
+**Neither guess explains it.** Here the two suspects cost under a millisecond together. In the first run that was looked at second by second, three seconds of five had a p99 under 7 ms, and one had 34.
 
 ## The cause
 
@@ -38,3 +38,17 @@ A pass now reads 1 MiB a second, a record at a time. It rests less, so the avera
 ## With a round trip of 30 ms
 
 Most queries went through a mirror, and waited for its tick as well as the seat's. The Go client left the seat once 64 calls were in progress there, and at that round trip a provider has about 170. It now keeps 256. With the new pacing too, one quiet run had a query median of 35.0 ms and a p99 of 39.6, where the p99 had been 44.6. The price is that more calls are held up if the seat freezes.
+
+## Beside v0.3.0
+
+These ran in turn for 6 s each, with new seeds, on a 32-core EPYC that ran nothing else. The new build is 9595ce3, with the Go client unless it says otherwise. No answer was wrong.
+
+| | Cores | Ordinary p50; p99 | Corridor p99 | Query p50; p99 |
+|---|---|---|---|---|
+| v0.3.0 | 14.1, 13.5 | 4.9, 3.8; 13.4, 9.1 | 17.6, 14.8 | 6.7, 6.1; 14.2, 12.0 |
+| New | 9.5, 9.6 | 5.2, 5.1; 11.4, 13.1 | 9.7, 13.1 | 5.6, 5.5; 10.5, 11.0 |
+| New, plain client | 14.1 | 5.7; 11.8 | 21.9 | 6.4; 11.9 |
+| v0.3.0, 30 ms | 13.1, 13.2 | 49.1, 49.0; 54.1, 54.0 | 62.9, 57.0 | 37.4, 37.4; 44.4, 43.9 |
+| New, 30 ms | 9.5, 8.7 | 51.0, 50.5; 58.7, 56.9 | 59.2, 69.9 | 36.4, 36.0; 43.4, 41.6 |
+
+So a clearance is still slower than v0.3.0's, and the guesses were not wholly wrong. On such machines a sync took 0.8 to 1.2 ms, the fourth disk had an entry after 1.5 to 2.2, and the credential's round took 0.6. With a round trip of 30 ms, switching the beat off within one run took only 0.2 ms from the median, and nothing from the p99.
