@@ -41,7 +41,7 @@ Most queries went through a mirror, and waited for its tick as well as the seat'
 
 ## Beside v0.3.0
 
-These ran in turn for 6 s each, with new seeds, on a 32-core EPYC that ran nothing else. The new build is 9595ce3, with the Go client unless it says otherwise. No answer was wrong.
+These ran in turn for 6 s each, with new seeds, on a 32-core EPYC that ran nothing else. The new build is 9595ce3, with the Go client unless it says otherwise. No request failed, but the checker's verdicts were not kept.
 
 | | Cores | Ordinary p50; p99 | Corridor p99 | Query p50; p99 |
 |---|---|---|---|---|
