@@ -96,8 +96,8 @@ func TestASeatThatSaidFarewellDoesNotTakeTheIDThatItClaimed(t *testing.T) {
 	require.False(t, w.runUntil(time.Second, func() bool { return seat.status().Voter }))
 }
 
-// The next start may not hear of the retirement, and would then find both siblings ready to vouch.
-func TestARetirementThatASeatHasOnlyHeardOfDoesNotSpendItsNote(t *testing.T) {
+// afterFarewell is a whole pool, but for a stopped seat whose siblings keep its note and make no claim.
+func afterFarewell(t *testing.T) (*world, *node, []*node) {
 	w, seat := twoDown(t)
 	w.stopCleanly(false, seat)
 	siblings := w.named("c1", "c2")
@@ -107,6 +107,12 @@ func TestARetirementThatASeatHasOnlyHeardOfDoesNotSpendItsNote(t *testing.T) {
 	w.startParty("d")
 	w.startParty("e")
 	w.requireProgress(10*time.Second, w.running())
+	return w, seat, siblings
+}
+
+// The next start may not hear of the retirement, and would then find both siblings ready to vouch.
+func TestARetirementThatASeatHasOnlyHeardOfDoesNotSpendItsNote(t *testing.T) {
+	w, seat, siblings := afterFarewell(t)
 	w.retire(siblings[1], siblings[0])
 	require.True(t, w.runUntil(2*time.Second, func() bool { return !siblings[0].listedIn(w.newest) }))
 	w.cutOff(seat, siblings...)
@@ -124,15 +130,7 @@ func TestARetirementSpendsANoteOnlyOnceItIsSaved(t *testing.T) {
 	t.Parallel()
 	for _, disk := range []string{"proved", "wiped"} {
 		t.Run(disk, func(t *testing.T) {
-			w, seat := twoDown(t)
-			w.stopCleanly(false, seat)
-			siblings := w.named("c1", "c2")
-			for _, n := range siblings {
-				n.says = withoutClaims
-			}
-			w.startParty("d")
-			w.startParty("e")
-			w.requireProgress(10*time.Second, w.running())
+			w, seat, siblings := afterFarewell(t)
 			for _, n := range siblings {
 				w.retire(w.leader(), n)
 				require.True(t, w.runUntil(2*time.Second, func() bool { return !n.listedIn(w.newest) }))
@@ -154,15 +152,7 @@ func TestARetirementSpendsANoteOnlyOnceItIsSaved(t *testing.T) {
 
 // With no leader, a wiped seat would otherwise recover without the siblings, on a peer's word that they have gone.
 func TestAWipedSeatDoesNotRecoverOnHearsayThatItsSiblingsAreRetired(t *testing.T) {
-	w, seat := twoDown(t)
-	w.stopCleanly(false, seat)
-	siblings := w.named("c1", "c2")
-	for _, n := range siblings {
-		n.says = withoutClaims
-	}
-	w.startParty("d")
-	w.startParty("e")
-	w.requireProgress(10*time.Second, w.running())
+	w, seat, siblings := afterFarewell(t)
 	for _, n := range siblings {
 		w.retire(w.leader(), n)
 		require.True(t, w.runUntil(2*time.Second, func() bool { return !n.listedIn(w.newest) }))

@@ -112,6 +112,17 @@ type forkable struct {
 	links *link.Network
 }
 
+func startForkable(t *testing.T) forkable {
+	f := forkable{newPool(t, pool.Options{Nodes: 1}), t, link.New()}
+	t.Cleanup(f.links.Close)
+	for _, n := range f.Nodes {
+		f.route(n, n.Name)
+	}
+	require.NoError(t, f.Start(patient(t)))
+	awaitAssurance(t, client.Certified, f.Nodes...)
+	return f
+}
+
 func (f forkable) route(n *pool.Node, name string) {
 	routes := map[string]string{}
 	for _, to := range f.Nodes {
@@ -163,13 +174,7 @@ type side struct {
 func TestOperatorIsToldWhatAForkUndid(t *testing.T) {
 	effort.NeedsFull(t)
 	t.Parallel()
-	f := forkable{newPool(t, pool.Options{Nodes: 1}), t, link.New()}
-	t.Cleanup(f.links.Close)
-	for _, n := range f.Nodes {
-		f.route(n, n.Name)
-	}
-	require.NoError(t, f.Start(patient(t)))
-	awaitAssurance(t, client.Certified, f.Nodes...)
+	f := startForkable(t)
 	area := client.Area{Circle: plan(50).Volumes[0].Circle}
 	before := map[*pool.Node]*client.Flight{}
 	for i, n := range f.Nodes {

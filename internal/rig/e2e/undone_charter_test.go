@@ -8,23 +8,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/admin/pool"
 	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/node"
-	"github.com/airpact/airpact/internal/rig/link"
 )
 
 // Keys are replaced on both sides of a fork, and the old ones destroyed. The liar then falls silent.
 func TestChangesOfTheCharterOutliveTheForkThatUndidThem(t *testing.T) {
 	effort.NeedsFull(t)
 	t.Parallel()
-	f := forkable{newPool(t, pool.Options{Nodes: 1}), t, link.New()}
-	t.Cleanup(f.links.Close)
-	for _, n := range f.Nodes {
-		f.route(n, n.Name)
-	}
-	require.NoError(t, f.Start(patient(t)))
-	awaitAssurance(t, client.Certified, f.Nodes...)
+	f := startForkable(t)
 
 	liar, honest, heal := f.fork()
 	for side := 0; side < len(honest); side += 2 {
