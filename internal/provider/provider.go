@@ -158,6 +158,9 @@ func (p *Provider) Close() {
 // ID returns the provider's id.
 func (p *Provider) ID() string { return p.id }
 
+// Proposer returns what sees this node's writes through the pool's log. It runs until Close.
+func (p *Provider) Proposer() *attempts.Proposer { return p.proposer }
+
 // Retention is how long the provider keeps its records.
 func (p *Provider) Retention() time.Duration {
 	return time.Duration(p.retentionUS()) * time.Microsecond

@@ -21,7 +21,7 @@ func (s *Server) decide(ctx context.Context, c *call, id index.ID, command *wire
 	}
 	if command.GetPutReference() != nil {
 		defer s.Registry.Index().EndWrite()
-		if err := s.proposer.BeginWrite(class); err != nil {
+		if err := s.Proposer.BeginWrite(class); err != nil {
 			return nil, err
 		}
 	}
@@ -30,13 +30,13 @@ func (s *Server) decide(ctx context.Context, c *call, id index.ID, command *wire
 	result, proposed, err := attempts.Write[registry.Result]{
 		Class: class, Judge: ruling, Rare: func() int64 { return c.rare },
 		Build: func(basis uint64, _ *registry.Result) (attempts.Try, error) {
-			command.Basis, command.AnswerBy = basis, s.proposer.AnswerBy()
+			command.Basis, command.AnswerBy = basis, s.Proposer.AnswerBy()
 			return attempts.Try{
 				Command: registry.Encode(command),
 				Undoes:  func() index.Undoing { return s.Registry.Undoes(command) },
 			}, nil
 		},
-	}.Decide(ctx, s.proposer)
+	}.Decide(ctx, s.Proposer)
 	switch {
 	case err != nil && proposed && !errors.Is(err, attempts.ErrNeedsBasis):
 		return nil, replica.ErrUnknown

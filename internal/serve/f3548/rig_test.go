@@ -28,6 +28,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/airpact/airpact/internal/base/admission"
+	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/charter"
@@ -124,14 +125,16 @@ func newRig(t *testing.T, edits ...func(*charter.Charter)) *rig {
 		n := &testNode{rig: r, provider: id, machine: registry.New(x, id)}
 		logger := slog.New(slog.DiscardHandler)
 		n.api, r.nodes[id] = api.New(api.Config{Index: x, IndexLog: n, BookLog: n, Logger: logger}), n
+		now := func() time.Time { return time.Now().Add(time.Duration(n.ahead.Load())) }
 		s := New(Config{
 			Node: id, Provider: id, Version: "v1", Registry: n.machine, Log: n, Network: n, Notifies: func() bool { return true },
-			Tokens: issuerKeys()[id].Signer, Now: func() time.Time { return time.Now().Add(time.Duration(n.ahead.Load())) }, Logger: logger,
+			Tokens: issuerKeys()[id].Signer, Now: now, Logger: logger, Proposer: &attempts.Proposer{Provider: id, Index: x, Log: n, Now: now},
 		}, n.api)
 		n.server = s
 		n.machine.Listen(s.notifier.hear)
 		var running sync.WaitGroup
 		running.Go(func() { s.Run(t.Context()) })
+		running.Go(func() { s.Proposer.Run(t.Context()) })
 		t.Cleanup(running.Wait)
 	}
 	r.setClock(time.Now())

@@ -39,6 +39,8 @@ type Config struct {
 	Node, Provider, Version string
 	Registry                *registry.Machine
 	Log                     provider.Log
+	// Proposer is the native API's too, so that both APIs draw on one share of the provider's rate.
+	Proposer *attempts.Proposer
 	// Subjects, if set, keeps each subject within its limits.
 	Subjects *provider.Provider
 	// Network carries writes to a node of their manager's provider.
@@ -62,7 +64,6 @@ type Server struct {
 	usses    *usses
 	notifier *notifier
 	learner  *learner
-	proposer *attempts.Proposer
 }
 
 // call is a request whose token has been checked.
@@ -94,7 +95,6 @@ func New(config Config, to *api.Server) *Server {
 		})
 	}
 	s.keys = issuers.NewKeys(s.Logger)
-	s.proposer = &attempts.Proposer{Provider: s.Provider, Index: s.Registry.Index(), Log: s.Log, Now: s.Now}
 	s.relay, s.usses, s.notifier, s.learner = newRelay(config.Network), newUSSes(s), newNotifier(s), newLearner(s)
 	for pattern, r := range s.routes() {
 		to.Handle(pattern, api.Route{Access: api.Public, Class: r.class, AnyQuery: true, Serve: func(ctx context.Context, c *api.Call) error {
@@ -112,7 +112,6 @@ func (s *Server) Run(ctx context.Context) {
 	var parts sync.WaitGroup
 	parts.Go(func() { s.relay.serve(ctx, s.api.HTTPServer()) })
 	parts.Go(func() { s.notifier.run(ctx) })
-	parts.Go(func() { s.proposer.Run(ctx) })
 	parts.Go(func() { s.learner.run(ctx) })
 	parts.Wait()
 	s.keys.Close()
@@ -203,7 +202,7 @@ func (s *Server) serve(ctx context.Context, c *call, r *route) (err error) {
 	origin.Relayed = relayed
 	ctx = attempts.WithOrigin(ctx, origin)
 	if c.caller.Provider != s.Provider {
-		return s.relay.forward(ctx, c, s.Registry.Index().Charter().Provider(c.caller.Provider), s.proposer)
+		return s.relay.forward(ctx, c, s.Registry.Index().Charter().Provider(c.caller.Provider), s.Proposer)
 	}
 	return r.serve(ctx, c)
 }
