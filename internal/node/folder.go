@@ -199,3 +199,20 @@ func (c Charters) Write(dir string) error {
 func RemoveMarks(dir string) error {
 	return errors.Join(disk.RemoveMark(filepath.Join(dir, IndexDir)), disk.RemoveMark(filepath.Join(dir, BookDir)))
 }
+
+func (n *node) path(name string) string { return within(n.options.Dir, name) }
+
+func within(dir, name string) string {
+	if filepath.IsAbs(name) {
+		return name
+	}
+	return filepath.Join(dir, name)
+}
+
+// CopyMarks gives the node in dir the marks of the one in from. It is for fault runs.
+func CopyMarks(dir, from string) (err error) {
+	for _, log := range []string{IndexDir, BookDir} {
+		err = errors.Join(err, disk.CopyMark(filepath.Join(dir, log), filepath.Join(from, log)))
+	}
+	return err
+}

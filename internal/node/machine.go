@@ -21,3 +21,6 @@ func NewIndexMachine(first *charter.Charter, provider string) (*registry.Machine
 	}
 	return registry.New(x, provider), nil
 }
+
+// IndexGroup names a pool's index in everything that is signed for it.
+func IndexGroup(pool string) string { return pool + "/index" }

@@ -13,10 +13,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/airpact/airpact/internal/replica/disk/faults"
-	"github.com/airpact/airpact/internal/replica/mesh"
 )
 
 const followInterval = 50 * time.Millisecond
@@ -71,19 +69,4 @@ func faultyDisk(ctx context.Context, path string) vfs.FS {
 	var fault atomic.Pointer[string]
 	followFile(ctx, path, func(text string) { fault.Store(&text) })
 	return faults.Wrap(vfs.Default, func() string { return *fault.Load() })
-}
-
-// meshMetrics returns a registry with the mesh's drop counters.
-func meshMetrics(m *mesh.Mesh) *prometheus.Registry {
-	registry := prometheus.NewRegistry()
-	for reason := range m.Drops() {
-		registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
-			Name: "airpact_mesh_drops_total", Help: "Messages and connections between nodes that were discarded.",
-			ConstLabels: prometheus.Labels{"reason": reason},
-		}, func() float64 { return float64(m.Drops()[reason]) }))
-	}
-	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "airpact_mesh_lossy_links", Help: "Links to peers that seem to lose packets, and so carry copies of small messages.",
-	}, func() float64 { return float64(m.LossyLinks()) }))
-	return registry
 }

@@ -4,12 +4,9 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -24,14 +21,11 @@ import (
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/feed"
 	"github.com/airpact/airpact/internal/provider/history"
-	"github.com/airpact/airpact/internal/provider/receipt"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/replica/mesh"
 	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/index"
 	"github.com/airpact/airpact/internal/rules/standard/registry"
-	"github.com/airpact/airpact/internal/serve/api"
-	"github.com/airpact/airpact/internal/serve/console"
 	"github.com/airpact/airpact/internal/serve/vitals"
 )
 
@@ -248,186 +242,4 @@ func (n *node) background(task func(context.Context)) {
 		cancel()
 		running.Wait()
 	})
-}
-
-func (n *node) path(name string) string { return within(n.options.Dir, name) }
-
-func within(dir, name string) string {
-	if filepath.IsAbs(name) {
-		return name
-	}
-	return filepath.Join(dir, name)
-}
-
-// identify reads the charters, and the key that they list for this node.
-func (n *node) identify() (err error) {
-	if n.charters, err = ReadCharters(n.options.Dir); errors.Is(err, os.ErrNotExist) {
-		return fmt.Errorf("%s has no charter yet: run 'airpact init join' for its provider", n.options.Dir)
-	} else if err != nil {
-		return err
-	}
-	if n.standing, err = readStanding(n.options.Dir); err != nil {
-		n.log.Warn("going on without the record of which charter is certified", "error", err)
-	}
-	if n.standing.Certified > n.charters.Present.Version { // An administrator has put back an old charter.
-		n.standing = charter.Standing{Certified: n.charters.Present.Version}
-	}
-	listed, p := n.charters.Present.Node(n.config.Name)
-	if listed == nil || p.ID != n.config.Provider {
-		return fmt.Errorf("the charter (version %d) lists no node %s of %s: it was retired, or its provider removed",
-			n.charters.Present.Version, n.config.Name, n.config.Provider)
-	}
-	if blamed := n.options.Blame; blamed != "" && n.charters.Present.Provider(blamed) == nil {
-		return fmt.Errorf("--blame: the charter lists no provider %q", blamed)
-	}
-	if n.key, err = ListedKey(n.path(KeyFile), listed.Key); err != nil {
-		return err
-	}
-	return os.MkdirAll(n.path(DataDir), 0o700)
-}
-
-func listen(what, addr string) (net.Listener, error) {
-	listener, err := net.Listen("tcp", addr)
-	if err != nil {
-		return nil, fmt.Errorf("cannot listen for %s: %w", what, err)
-	}
-	return listener, nil
-}
-
-// listenAPI returns a nil configuration for plain HTTP.
-func (n *node) listenAPI() (listener net.Listener, secure *tls.Config, err error) {
-	if n.certificate != nil {
-		secure = n.certificate.config()
-	} else if host, _, _ := net.SplitHostPort(n.config.ListenAPI); !IsLoopback(host) {
-		return nil, nil, fmt.Errorf("%s: listen_api %q is not on loopback, so it needs tls_cert and tls_key", ConfigFile, n.config.ListenAPI)
-	}
-	listener, err = listen("the API", n.config.ListenAPI)
-	return listener, secure, err
-}
-
-func (n *node) openMesh() error {
-	notice, err := n.readSuccession()
-	if err != nil {
-		return err
-	}
-	listener, err := listen("peers", n.config.ListenPeers)
-	if err != nil {
-		return err
-	}
-	n.mesh, err = mesh.New(mesh.Config{Name: n.config.Name, Provider: n.config.Provider, Key: n.key, Listener: listener, Logger: n.log, Notice: notice})
-	if err != nil {
-		return errors.Join(err, listener.Close())
-	}
-	n.onClose("mesh", n.mesh.Close)
-	n.connect()
-	return nil
-}
-
-// openLog completes config with what both logs share, and opens the replica.
-func (n *node) openLog(name string, config replica.Config) (*replica.Replica, error) {
-	config.Node, config.Key, config.TrustDisk, config.Logger = n.config.Name, n.key, n.options.TrustDisk, n.log.With("log", name)
-	config.FS, config.OnSync, config.AcceptLoss = n.fs, n.syncs.Of(name), n.options.AcceptLoss
-	r, err := replica.Open(config)
-	if err != nil {
-		return nil, fmt.Errorf("open the %s: %w", name, err)
-	}
-	n.onClose(name, r.Close)
-	return r, nil
-}
-
-// IndexGroup names a pool's index in everything that is signed for it.
-func IndexGroup(pool string) string { return pool + "/index" }
-
-func (n *node) openBook() error {
-	group, first := bookOrigin(n.charters, n.config)
-	machine, err := book.OpenMachine(book.Options{Dir: n.path(bookCacheDir), FS: n.fs, Roster: first, Logger: n.log, OnFailure: n.stop})
-	if err != nil {
-		return err
-	}
-	n.onClose("book's cache", machine.Close)
-	n.bookLog, err = n.openLog("book", replica.Config{
-		Group: group, Dir: n.path(BookDir), Network: n.mesh.Network(mesh.Book),
-		Machine: machine, Roster: machine.Roster, Trusted: true, ReadFiles: n.diskFailed,
-		Contacts: bookRosterFor(first, n.charters.Present.Provider(n.config.Provider)),
-	})
-	if err != nil {
-		return err
-	}
-	n.book = book.New(machine, n.bookLog)
-	return nil
-}
-
-func (n *node) openIndex() (err error) {
-	if n.registry, err = NewIndexMachine(n.charters.First, n.config.Provider); err != nil {
-		return err
-	}
-	n.index = n.registry.Index()
-	// The feed watches the log's replay, so that readers can resume across a restart.
-	log := new(struct{ *replica.Replica })
-	n.feed = feed.New(feed.Config{Index: log, Book: n.book, Now: n.index.Now, Clock: n.now, Render: api.AppendReservation, Logger: n.log})
-	n.feed.Follow(n.index)
-	n.steps = provider.NoteSteps(n.index, n.config.Provider)
-	n.past = history.New(history.Config{
-		Node: n.config.Name, Key: n.key, Dir: n.path(HistoryDir), Index: n.index, Network: n.mesh.Network(mesh.History),
-		Retention: func() time.Duration { return n.provider.Retention() }, Logger: n.log,
-	})
-	n.indexLog, err = n.openLog("index", replica.Config{
-		Group: IndexGroup(n.charters.First.Pool), Dir: n.path(IndexDir), Network: n.mesh.Network(mesh.Index),
-		Machine: n.registry, Roster: RosterOf(n.index, n.charterChanged), Contacts: IndexRoster(n.charters.Present),
-		Saved: IndexRoster(n.charters.Present), CertifiedRoster: n.standing.Certified, Position: n.index.Cursor, Blame: n.options.Blame,
-	})
-	log.Replica = n.indexLog
-	return err
-}
-
-func (n *node) openProvider() (err error) {
-	n.provider, err = provider.New(provider.Config{
-		ID: n.config.Provider, Node: n.config.Name, Key: n.key, Secret: n.config.Secret, Credentials: n.config.Credentials, Rotated: n.saveCredential,
-		Index: n.index, Log: n.indexLog, Book: n.book, Steps: n.steps, Network: n.mesh.Network(mesh.Positions), Now: n.now, Logger: n.log,
-		Retention: time.Duration(n.config.RetentionDays) * 24 * time.Hour,
-	})
-	if err != nil {
-		return err
-	}
-	n.closers = append(n.closers, n.provider.Close)
-	return nil
-}
-
-func (n *node) serve(listener net.Listener, secure *tls.Config) error {
-	metrics, bookLog := meshMetrics(n.mesh), checkedBook{n.bookLog, n.provider}
-	metrics.MustRegister(n.vitals(n.indexLog.Status, bookLog.Status), n.syncs)
-	if n.certificate != nil {
-		n.certificate.measure(metrics)
-	}
-	var load vitals.Load
-	n.background(load.Run)
-	terrain, err := n.config.terrain(n.options.Dir)
-	if err != nil {
-		return err
-	}
-	routes := api.New(api.Config{
-		Terrain: terrain, Tracer: n.tracer, LastSync: n.syncs.Last,
-		Node: n.config.Name, Version: Version(), Provider: n.provider, Index: n.index, Feed: n.feed, Book: n.book, History: n.past,
-		IndexLog: n.indexLog, BookLog: bookLog, Load: toldLoad(load.Percent), Collecting: collecting.Load, Registry: metrics, Logger: n.log,
-		Receipts: receipt.New(receipt.Config{
-			Node: n.config.Name, Key: n.key, Index: n.index, Barrier: n.indexLog.Barrier, Network: n.mesh.Network(mesh.Receipts),
-			IsCertified: n.indexLog.IsCertified, AwaitCertified: n.indexLog.AwaitCertified,
-		}),
-	})
-	if err := n.serveStandard(routes, metrics); err != nil {
-		return err
-	}
-	if err := console.Mount(routes, console.Config{Provider: n.provider, Index: n.index, Book: n.book, Now: n.now, History: n.past, Streets: n.config.StreetMap, Path: n.path}); err != nil {
-		return err
-	}
-	server := routes.Web(secure)
-	go func() { n.stop(server.Serve(listener)) }()
-	n.onClose("API", func() error {
-		ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
-		defer cancel()
-		return server.Shutdown(ctx)
-	})
-	// This runs first, so that callers move to the next seat while this node still answers.
-	n.closers = append(n.closers, n.indexLog.HandOver)
-	return nil
 }

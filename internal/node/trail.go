@@ -121,7 +121,8 @@ func listedPeers(present, contacts *charter.Charter, own string, secret []byte) 
 // takeTrail changes no peers under a snapshot's fetch, which was judged by who they were.
 func (n *node) takeTrail(t trail) {
 	old := n.trail
-	if n.setTrail(t); n.indexLog.Status().Fetching {
+	n.setTrail(t)
+	if n.indexLog.Status().Fetching {
 		n.setTrail(old)
 	}
 }
@@ -131,7 +132,8 @@ func (n *node) setTrail(t trail) {
 	if len(t) > 0 {
 		changed = !t.last().Equal(n.contacts())
 	}
-	if n.trail = t; changed {
+	n.trail = t
+	if changed {
 		n.log.Info("taking peers from another charter", "version", n.contacts().Version, "in_log", len(t) == 0)
 		n.indexLog.SetContacts(IndexRoster(n.contacts()))
 	}

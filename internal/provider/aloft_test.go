@@ -111,7 +111,7 @@ func TestReportsSeldomCostAWrite(t *testing.T) {
 		w.launch(a, w.plan(0, time.Hour, 0.01))
 		var writes atomic.Int64
 		a.IndexLog.Intercept(func(data []byte) providertest.Fate {
-			command, _ := index.Decode(data)
+			command, _ := index.Decode(data, false, nil)
 			if _, reading := command.(*index.Clock); !reading {
 				writes.Add(1)
 			}
@@ -391,7 +391,7 @@ func TestAnOverdueDroneKeepsItsSkyWhenReadingsAreSlowToBeOrdered(t *testing.T) {
 		for _, name := range []string{"alpha-1", "bravo-1", "charlie-1"} {
 			log, late := w.Node(name).IndexLog, sync.Map{}
 			log.Intercept(func(command []byte) providertest.Fate {
-				c, _ := index.Decode(command)
+				c, _ := index.Decode(command, false, nil)
 				if _, reading := c.(*index.Clock); !reading {
 					return providertest.Deliver
 				} else if _, due := late.LoadOrStore(string(command), true); due {

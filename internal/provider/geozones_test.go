@@ -40,7 +40,7 @@ func TestAnOvertakenImportLiftsNothing(t *testing.T) {
 			require.NoError(t, w.importZone(first, "land", "old"))
 			var overtake sync.Once
 			first.IndexLog.Intercept(func(command []byte) providertest.Fate {
-				decoded, _ := index.Decode(command)
+				decoded, _ := index.Decode(command, false, nil)
 				if lift, ok := decoded.(*index.Close); ok && first.Index.Get(lift.ID) != nil {
 					overtake.Do(func() { assert.NoError(t, w.importZone(second, set, "old")) })
 				}
@@ -66,7 +66,7 @@ func TestAnImportMayOutlastTheFence(t *testing.T) {
 			file.Zones = append(file.Zones, geozone.Zone{Name: time.Duration(i).String(), Plan: w.plan(0, time.Hour, inAlpha)})
 		}
 		n.IndexLog.Intercept(func(command []byte) providertest.Fate {
-			decoded, _ := index.Decode(command)
+			decoded, _ := index.Decode(command, false, nil)
 			if _, ok := decoded.(*index.Commit); ok {
 				time.Sleep(3 * time.Second)
 			}

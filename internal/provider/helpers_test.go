@@ -152,7 +152,7 @@ func (w world) records(n *node, prefix string) (count int) {
 // on gives commands of type C a fate, and delivers all others.
 func on[C index.Command](fate func(C) providertest.Fate) func([]byte) providertest.Fate {
 	return func(data []byte) providertest.Fate {
-		command, _ := index.Decode(data)
+		command, _ := index.Decode(data, false, nil)
 		if c, ok := command.(C); ok {
 			return fate(c)
 		}

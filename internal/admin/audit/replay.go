@@ -101,7 +101,8 @@ func (r *replay) restore(store *disk.Store) error {
 	case err != nil:
 		return faultAt(0, "the snapshot is damaged, or is not the one that was signed: %v", err)
 	}
-	if r.noteCharter(); cert == nil {
+	r.noteCharter()
+	if cert == nil {
 		return nil
 	}
 	at := cert.GetPoint().GetIndex()

@@ -162,10 +162,12 @@ func regionOf(feature *geojson.Feature, ordinal int) (Region, error) {
 		return Region{}, errors.New("is null")
 	}
 	var region Region
-	if region.Name, _ = feature.Properties["name"].(string); strings.TrimSpace(region.Name) == "" {
+	region.Name, _ = feature.Properties["name"].(string)
+	if strings.TrimSpace(region.Name) == "" {
 		return region, errors.New(`needs the property "name", as text`)
 	}
-	if region.ID, _ = feature.Properties["id"].(string); region.ID == "" {
+	region.ID, _ = feature.Properties["id"].(string)
+	if region.ID == "" {
 		id := notInID.ReplaceAllString(plainLetters(region.Name), "-")
 		region.ID = strings.Trim(id[:min(len(id), 32)], "-")
 	}

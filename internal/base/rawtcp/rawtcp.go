@@ -58,7 +58,8 @@ func (c *Conn) Write(p []byte) (int, error) {
 		c.held = buffers.Get().(*[]byte)
 	}
 	held, before := c.held, len(*c.held)
-	if *held = append(*held, p...); holding && len(*held) < maxHeldBytes {
+	*held = append(*held, p...)
+	if holding && len(*held) < maxHeldBytes {
 		return len(p), nil
 	}
 	n, err := c.socket.Write(*held)

@@ -70,7 +70,8 @@ func (s *socket) Write(p []byte) (n int, err error) {
 }
 
 func (s *socket) offer(p []byte) int {
-	if s.offered.bytes = p; len(p) == 0 || s.raw.Write(s.offered.try) != nil || s.offered.errno != 0 {
+	s.offered.bytes = p
+	if len(p) == 0 || s.raw.Write(s.offered.try) != nil || s.offered.errno != 0 {
 		return 0
 	}
 	return s.offered.moved

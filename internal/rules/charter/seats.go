@@ -48,7 +48,8 @@ func (c *Charter) CheckSeats(next *Charter, seats map[string]string) error {
 		if len(leavers) == 0 || (seated && len(seats) < seatsToMoveOne && next.keeps(holder)) {
 			continue
 		}
-		if leaver = leavers[0]; !seated {
+		leaver = leavers[0]
+		if !seated {
 			total++
 		}
 		delete(staying, p.ID)

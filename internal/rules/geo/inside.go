@@ -40,7 +40,8 @@ func (p *Plan) OutlineHolds(i int, at LngLat) bool {
 // from budget, and the answer is no once that is spent.
 func (m *Meter) SharedLiesIn(a *Plan, i int, b *Plan, j int, c *Plan, outlines []int, budget *int) bool {
 	s := sharing{a: m.outline(a, i, new(room)), b: m.outline(b, j, new(room)), budget: budget}
-	if *budget -= len(outlines); *budget < 0 {
+	*budget -= len(outlines)
+	if *budget < 0 {
 		return false
 	}
 	outer := make([]*outline, len(outlines))

@@ -93,7 +93,8 @@ func (d *draft) prepareAt(m *Meter, area bool) (*Plan, error) {
 // outline is Plan.outline for an outline whose tests m pays for.
 func (m *Meter) outline(p *Plan, i int, r *room) outline {
 	o := p.outline(i, r)
-	if o.meter = m; p.volumes[i].kept == 0 {
+	o.meter = m
+	if p.volumes[i].kept == 0 {
 		m.Spend(cornerWork * len(o.ring))
 	}
 	return o
@@ -147,7 +148,8 @@ func (m *Meter) StacksOverlap(a *Plan, i int, b *Plan, j int) (until int64, over
 	until = Always
 	for _, k := range a.Stack(i) {
 		mine := a.Extent(int(k))
-		if m.Spend(rangeWork); min(mine.End, theirs.End) <= until || !mine.Meets(theirs) {
+		m.Spend(rangeWork)
+		if min(mine.End, theirs.End) <= until || !mine.Meets(theirs) {
 			continue
 		}
 		if !m.Spend(rangeWork * len(b.Stack(j))) {

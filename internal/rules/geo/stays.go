@@ -60,7 +60,8 @@ func (c *coverage) covers(center xy, half float64, nearby []uint16) bool {
 	if cornerM < MaxDistanceM && !c.inner.near(p, cornerM) {
 		return true
 	}
-	if c.budget -= 1 + len(nearby); c.budget < 0 || c.inner.meter.Over() {
+	c.budget -= 1 + len(nearby)
+	if c.budget < 0 || c.inner.meter.Over() {
 		return false
 	}
 	// A point of the inner outline is within cornerM of p, so with this slack a

@@ -20,7 +20,8 @@ func (d *draft) prepareOutline(v *volume, r *room, keep bool) *FieldError {
 	if err := v.checkPositions(positions); err != nil {
 		return err
 	}
-	if v.box = boxAround(positions); v.isCircle() {
+	v.box = boxAround(positions)
+	if v.isCircle() {
 		v.box = v.box.Grown(v.radiusM + rimM)
 	}
 	if !keep && len(positions) <= len(r) {

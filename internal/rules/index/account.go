@@ -120,3 +120,14 @@ func (s *state) forget(a *account, through uint64) {
 		s.swap(s.entries, row{id: a.tombstones[0].ID, entry: a.tombstones[0]}, nil, nil, s.cursor)
 	}
 }
+
+// byProvider holds a T for each provider, outside the replicated state. Any goroutine may use it.
+type byProvider[T any] struct{ values sync.Map }
+
+func (b *byProvider[T]) of(party string) *T {
+	v, known := b.values.Load(party)
+	if !known {
+		v, _ = b.values.LoadOrStore(party, new(T))
+	}
+	return v.(*T)
+}

@@ -120,7 +120,7 @@ func (s *state) ring(r row) {
 func (s *state) keepSky(e *Entry, from int64) {
 	v := e.Seen.Hazard(e.Plan, from, max(from, s.present())+HazardLife)
 	if p, err := geo.NewPlan([]geo.Volume{v}); err == nil && withinReach(p, e.Plan) {
-		s.presume(e, p)
+		s.publishHazard(e, p)
 	}
 }
 
@@ -135,9 +135,9 @@ func withinReach(hazard, flight *geo.Plan) bool {
 	return false
 }
 
-// presume publishes or replaces the index's own hazard for a flight. No quota stops it.
-func (s *state) presume(flight *Entry, p *geo.Plan) {
-	old, token := s.presumedHazard(flight.ID), newToken(flight.Token, s.cursor)
+// publishHazard publishes or replaces the index's own hazard for a flight. No quota stops it.
+func (s *state) publishHazard(flight *Entry, p *geo.Plan) {
+	old, token := s.indexHazard(flight.ID), newToken(flight.Token, s.cursor)
 	_, end := p.Span()
 	hazard := &Entry{
 		ID: old.id, Kind: Hazard, Source: flight.Source, State: max(Nonconforming, flight.State), Owner: flight.Owner, Custodian: flight.Owner,
@@ -149,7 +149,7 @@ func (s *state) presume(flight *Entry, p *geo.Plan) {
 	s.write(old, hazard, newShape(p))
 }
 
-func (s *state) presumedHazard(flight ID) row {
+func (s *state) indexHazard(flight ID) row {
 	for _, id := range s.hazards[flight] {
 		if r := s.row(id); r.entry.Drawing == ByIndex {
 			return r
@@ -158,8 +158,8 @@ func (s *state) presumedHazard(flight ID) row {
 	return row{}
 }
 
-// presumedOrStandard returns a flight's hazards, less those that a provider published for a native one.
-func (s *state) presumedOrStandard(flight ID) []ID {
+// standInHazards returns a flight's hazards, less those that a provider published for a native one.
+func (s *state) standInHazards(flight ID) []ID {
 	return slices.DeleteFunc(slices.Clone(s.hazards[flight]), func(id ID) bool {
 		hazard := s.row(id).entry
 		return hazard.Drawing != ByIndex && hazard.Source != FromStandard

@@ -321,8 +321,8 @@ func BenchmarkSightings(b *testing.B) {
 
 func (p pool) Prepare(party string, command []byte) any {
 	if _, timed := p.t.(*testing.B); timed {
-		p.forecastOf(party).usual.Store(0)
-		p.forecastOf(party).rare.Store(0)
+		p.forecasts.of(party).usual.Store(0)
+		p.forecasts.of(party).rare.Store(0)
 	}
 	return p.Index.Prepare(party, command)
 }

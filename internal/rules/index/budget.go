@@ -141,17 +141,17 @@ func (v *survey) conclude(s *state, party string, free int64, where lane) *Verdi
 	}
 	t := s.ticketFor(party, v)
 	if t == nil && where != outOfLine {
-		if v.given != 0 {
+		if v.hinted != 0 {
 			return nil
 		}
-		v.skip = s.solidFor(v)
+		v.skip = s.knownBlocked(v)
 		if v.skip == 0 && v.s == s && v.catchUp() && !v.deep() {
-			v.free = v.meter.Spent() <= free
+			v.withinFree = v.meter.Spent() <= free
 			return nil
 		}
 		s.sky.settle()
 		if s.metered(party, v.rivalry.priority, free, func(m *geo.Meter) { v.search(s, m) }) {
-			v.free = v.meter.Spent() <= free
+			v.withinFree = v.meter.Spent() <= free
 			s.noteSolid(v)
 			return nil
 		}

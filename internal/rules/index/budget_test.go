@@ -213,7 +213,7 @@ func TestReplicasAgreeOnCostlyShapes(t *testing.T) {
 					}
 				}
 				for _, again := range waiting {
-					c, _ := Decode(again.Command)
+					c, _ := Decode(again.Command, false, nil)
 					send(again.Party, c)
 				}
 				waiting = nil

@@ -128,7 +128,8 @@ type option struct {
 func newChoice(c *Commit, party string, eligible uint32, r request) *choice {
 	ch := &choice{party: party, eligible: eligible, window: r.window}
 	for n, p := range c.Plans() {
-		if r.asked = p; eligible&(1<<n) != 0 {
+		r.asked = p
+		if eligible&(1<<n) != 0 {
 			ch.options = append(ch.options, option{&survey{request: r}, n})
 		}
 	}
@@ -139,13 +140,15 @@ func (ch *choice) search(s *state, m *geo.Meter) {
 	ch.tried, ch.rules = 0, s.rules.Load()
 	for _, o := range ch.options {
 		ch.tried, o.window = ch.tried+1, o.from
-		if o.search(s, m); m.Over() || ch.clears(o) {
+		o.search(s, m)
+		if m.Over() || ch.clears(o) {
 			return
 		}
 	}
 	window := ch.window
 	for _, o := range ch.options {
-		if o.window = max(window, o.from); o.postpone() && ch.clears(o) {
+		o.window = max(window, o.from)
+		if o.postpone() && ch.clears(o) {
 			window = o.delay - 1
 		}
 	}
@@ -197,15 +200,15 @@ func (f *filing) choose(s *state) {
 	first := options[0]
 	slices.SortStableFunc(options, func(a, b option) int { return cmp.Compare(a.delay, b.delay) })
 	for _, o := range options {
-		f.take(s, o)
+		f.pick(s, o)
 		if v, _ := f.weighUp(s, false); !v.blocked() {
 			return
 		}
 	}
-	f.take(s, first)
+	f.pick(s, first)
 }
 
-func (f *filing) take(s *state, o option) {
+func (f *filing) pick(s *state, o option) {
 	f.survey, f.alternative = o.survey, o.number
 	f.derive(s.rules.Load())
 }
@@ -225,7 +228,7 @@ func (f *filing) concludeChoice(s *state) *Verdict {
 	if v := only.conclude(s, f.party, freeWork(only.asked), outOfLine); v != nil {
 		return v
 	}
-	f.take(s, only)
+	f.pick(s, only)
 	if v, _ := f.weighUp(s, false); v.blocked() {
 		s.dropTicket(s.ticketFor(f.party, only.survey))
 		return costly()

@@ -116,14 +116,14 @@ func TestDamagedAlternativesAreRefused(t *testing.T) {
 	lane := rectangle(0, 0, 500, 20, 0, minute)
 	c := flight("f", pad(0, minute), lane).or(padN(1, 0, minute), lane).or(lane, rectangle(9, 9, 50, 20, -minute, hour))
 	whole := Encode(c)
-	read, err := Decode(whole)
+	read, err := Decode(whole, false, nil)
 	require.NoError(t, err)
 	for n, p := range read.(*Commit).Plans() {
 		require.Equal(t, c.Offered(n).Plan.Volumes(), p.Volumes())
 	}
 	p := newPool(t)
 	for i := range whole {
-		_, err := Decode(whole[:i])
+		_, err := Decode(whole[:i], false, nil)
 		require.Error(t, err)
 		for bit := range 8 {
 			whole[i] ^= 1 << bit

@@ -75,7 +75,8 @@ func number[T ~int | ~int32 | ~int64 | ~uint32 | ~uint8 | ~uint64](k *codec, v *
 }
 
 func enum[T ~uint8](k *codec, v *T, last T) {
-	if number(k, v); k.reading && *v > last {
+	number(k, v)
+	if k.reading && *v > last {
 		k.fail(errEncoding)
 	}
 }
@@ -85,7 +86,8 @@ func (k *codec) flag(v *bool) {
 	if *v {
 		n = 1
 	}
-	if enum(k, &n, 1); k.reading {
+	enum(k, &n, 1)
+	if k.reading {
 		*v = n == 1
 	}
 }
@@ -108,7 +110,8 @@ func (k *codec) nonce(v *[16]byte) {
 // blob writes v and returns it, or reads one and returns it without copying.
 func (k *codec) blob(v []byte) []byte {
 	n := len(v)
-	if number(k, &n); k.reading {
+	number(k, &n)
+	if k.reading {
 		return k.take(n)
 	}
 	k.buf = append(k.buf, v...)
@@ -124,7 +127,8 @@ func (k *codec) text(v *string) {
 // list allocates no more elements than there are bytes left to read.
 func list[T any](k *codec, v *[]T, limit int, each func(*T)) {
 	n := len(*v)
-	if number(k, &n); k.reading && n != 0 {
+	number(k, &n)
+	if k.reading && n != 0 {
 		if n < 0 || n > min(limit, len(k.buf)) {
 			k.fail(errEncoding)
 			return
@@ -134,4 +138,14 @@ func list[T any](k *codec, v *[]T, limit int, each func(*T)) {
 	for i := range *v {
 		each(&(*v)[i])
 	}
+}
+
+// optional codes whether *v is there, and reports that. In reading, it makes the value that is to be filled in.
+func optional[T any](k *codec, v **T) bool {
+	there := *v != nil
+	k.flag(&there)
+	if there && k.reading {
+		*v = new(T)
+	}
+	return there
 }

@@ -25,8 +25,8 @@ func (s *state) checkFreed(old *rules, freed []string) *Verdict {
 	return nil
 }
 
-// free ends the providers' restrictions, and those of their reservations that no drone can be using.
-func (s *state) free(providers []string) {
+// freeSkyOf ends the providers' restrictions, and those of their reservations that no drone can be using.
+func (s *state) freeSkyOf(providers []string) {
 	if len(providers) == 0 {
 		return
 	}

@@ -43,15 +43,10 @@ func (s *state) adopt(party string, p *Prepared) {
 	case p.legacy && !s.legacy.Load():
 		p.step = answer(because(Invalid, "the command is from an earlier release"))
 	case !p.legacy && p.preparedInLegacy:
-		if s.legacy.Swap(false) {
-			s.leaveLegacy()
-		}
+		s.legacy.Store(false)
 		p.step = p.command.prepare(s, party)
 	}
 }
-
-// leaveLegacy turns what an earlier release left into what the present rules expect.
-func (s *state) leaveLegacy() {}
 
 // format is the first byte of an entry or a snapshot. It sets k.legacy, so that
 // the layout which follows can leave out what earlier releases did not have.

@@ -46,7 +46,8 @@ func (*Revoked) prepare(_ *state, party string) step {
 func (c *Presuming) fields(k *codec) {
 	number(k, &c.Since)
 	kind := slices.Index(commandTypes, reflect.TypeOf(c.Command))
-	if number(k, &kind); k.reading && kind >= 0 && kind < len(commandTypes) {
+	number(k, &kind)
+	if k.reading && kind >= 0 && kind < len(commandTypes) {
 		c.Command = newCommand(kind)
 	}
 	if _, ok := c.Command.(fenced); !ok || !k.legacy {

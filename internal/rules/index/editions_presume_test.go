@@ -19,6 +19,6 @@ func TestAnEarlierReleasesPresumingCommandYieldsToItsOwnProvidersRevocation(t *t
 	require.Equal(t, Superseded, presume(revoked-1))
 	require.Equal(t, NotFound, presume(revoked))
 
-	_, err := Decode(Encode(&Revoked{}))
+	_, err := Decode(Encode(&Revoked{}), false, nil)
 	require.Error(t, err, "this release cannot write one")
 }

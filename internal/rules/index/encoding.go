@@ -30,10 +30,9 @@ func Encode(c Command) []byte {
 	return k.buf
 }
 
-// Decode reads what Encode wrote, and keeps no reference to data.
-func Decode(data []byte) (Command, error) { return decode(data, false, nil) }
-
-func decode(data []byte, valid bool, bill *Bill) (Command, error) {
+// Decode reads what Encode wrote, and keeps no reference to data. If valid is set, it takes the
+// outlines as checked already. It charges bill, which may be nil, for what it reads.
+func Decode(data []byte, valid bool, bill *Bill) (Command, error) {
 	if len(data) < 2 || (data[0] != Format && data[0] != legacyFormat) || int(data[1]) >= len(commandTypes) {
 		return nil, errEncoding
 	}
@@ -152,7 +151,8 @@ func (k *codec) trailing(v *uint64) {
 	if *v == 0 && (!k.reading || len(k.buf) == 0) {
 		return
 	}
-	if number(k, v); *v == 0 {
+	number(k, v)
+	if *v == 0 {
 		k.fail(errEncoding)
 	}
 }
@@ -261,12 +261,7 @@ func (e *Entry) flyingFields(k *codec) {
 	k.flag(&e.Overdue)
 	enum(k, &e.Drawing, ByIndex)
 	k.array(e.PassHash[:])
-	seen := e.Seen != nil
-	k.flag(&seen)
-	if seen && k.reading {
-		e.Seen = new(Sighting)
-	}
-	if seen {
+	if optional(k, &e.Seen) {
 		e.Seen.fields(k)
 	}
 }

@@ -206,21 +206,3 @@ type Entry struct {
 	// legacy is set if an earlier release wrote this version: see editions.go.
 	legacy bool
 }
-
-// Change is one step of the index, as observers see it. Old is nil for a new
-// entry, and New is nil for one that left the sky. A handoff or a change of
-// conformance keeps the token.
-type Change struct {
-	Position
-	Old, New *Entry
-	// Closed is the last version, Ended or Cancelled, when New is nil.
-	Closed *Entry
-}
-
-// Observer follows the index. Its methods run in the ordered step, with no
-// lock held, so they must only enqueue.
-type Observer interface {
-	Changed(Change)
-	// Reset says where the index stands: at first, and whenever its whole state is replaced.
-	Reset(Position)
-}

@@ -21,23 +21,15 @@ const (
 // Hint returns the verdict's hint.
 func (v *Verdict) Hint() Hint { return v.hint }
 
-// PrepareHinted is Prepare for a command whose verdict had this hint at another node.
-func (x *Index) PrepareHinted(party string, command []byte, hint Hint) any {
-	if len(command) == 0 || command[0] != Format || hint > Blocked {
-		hint = 0
-	}
-	return x.readAhead(party, &Prepared{data: command, hint: hint})
-}
-
-// take lets a hint stand in for the survey's search.
-func (v *survey) take(hint Hint) {
-	v.given, v.free, v.delay, v.shape = hint, true, v.from, v.firstShape()
+// useHint lets a hint stand in for the survey's search.
+func (v *survey) useHint(hint Hint) {
+	v.hinted, v.withinFree, v.delay, v.shape = hint, true, v.from, v.firstShape()
 }
 
 // hintFor returns the hint for a verdict that weighUp has reached.
 func (f *filing) hintFor(v *Verdict) Hint {
 	switch found := f.survey; {
-	case !found.free || len(f.Alternatives) > 0:
+	case !found.withinFree || len(f.Alternatives) > 0:
 	case len(v.Conflicts) > 0 && found.window <= found.from: // A sweep may leave its mark: see solid.go.
 		return Blocked
 	case len(found.hits) == 0 && found.delay == found.from && !found.full:

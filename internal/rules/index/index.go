@@ -1,20 +1,8 @@
-// Package index is the pool's shared record of who holds which sky: a
-// deterministic state machine with no I/O and no clock. docs/index.md has the rules.
-//
-// A command is judged in two steps. Prepare runs on any goroutine, before the
-// command is ordered, and does the costly work: decoding, and the search for
-// overlaps. Apply runs in log order and checks only what has changed since.
-// A verdict depends on the command and on the state at Apply, and never on
-// when Prepare ran, on map order or on the shape of a tree.
-//
-// Reads may run on any goroutine. They show the local copy: take a replica
-// barrier first if they must be fresh.
 package index
 
 import (
 	"fmt"
 	"reflect"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,8 +18,8 @@ type Index struct {
 	ordered   sync.Mutex
 	observers []*Observer
 	surveyed  atomic.Pointer[func(*Surveyed)]
-	echoes    sync.Map // of *echoes, by provider
-	forecasts sync.Map // of *forecast, by provider
+	echoes    byProvider[echoes]
+	forecasts byProvider[forecast]
 	// writing counts this node's own writes that are under way.
 	writing atomic.Int64
 }
@@ -83,19 +71,22 @@ func (p *Prepared) Work() time.Duration { return p.bill.Work() }
 
 // Prepare decodes a command from the provider party, and returns a *Prepared.
 // Any bytes will do: bad ones are Invalid when applied. They must not change until then.
-func (x *Index) Prepare(party string, command []byte) any {
-	return x.readAhead(party, &Prepared{data: command})
-}
+func (x *Index) Prepare(party string, command []byte) any { return x.PrepareHinted(party, command, 0) }
 
-func (x *Index) readAhead(party string, p *Prepared) *Prepared {
-	p.bill.exempt = len(p.data) > 1 && int(p.data[1]) < len(commandTypes) && commandTypes[p.data[1]] == reflect.TypeFor[*Clock]()
-	x.ReadAhead(party, &p.bill, len(p.data), func() { x.read(party, p) })
+// PrepareHinted is Prepare for a command whose verdict had this hint at a sibling: see hints.go.
+func (x *Index) PrepareHinted(party string, command []byte, hint Hint) any {
+	p := &Prepared{data: command}
+	if len(command) > 0 && command[0] == Format && hint <= Blocked {
+		p.hint = hint
+	}
+	p.bill.exempt = len(command) > 1 && int(command[1]) < len(commandTypes) && commandTypes[command[1]] == reflect.TypeFor[*Clock]()
+	x.ReadAhead(party, &p.bill, len(command), func() { x.read(party, p) })
 	return p
 }
 
 // read decodes and prepares p.data.
 func (x *Index) read(party string, p *Prepared) {
-	c, err := decode(p.data, p.hint != 0, &p.bill)
+	c, err := Decode(p.data, p.hint != 0, &p.bill)
 	if err != nil {
 		p.step = answer(because(Invalid, "%v", err))
 		return
@@ -214,18 +205,5 @@ func (x *Index) install(s *state) {
 	}
 	for _, o := range x.observers {
 		(*o).Reset(s.position())
-	}
-}
-
-// Observe tells o where the index stands, and then of every change, until stop is called.
-func (x *Index) Observe(o Observer) (stop func()) {
-	x.ordered.Lock()
-	defer x.ordered.Unlock()
-	o.Reset(x.state.Load().position())
-	x.observers = append(x.observers, &o)
-	return func() {
-		x.ordered.Lock()
-		defer x.ordered.Unlock()
-		x.observers = slices.DeleteFunc(x.observers, func(other *Observer) bool { return other == &o })
 	}
 }

@@ -173,7 +173,7 @@ func (c *Stray) prepare(s *state, party string) step {
 		}
 		s.write(old, hazard, sh)
 		if c.Drawn && party == r.entry.Owner { // Its node knows better than the index where the drone is.
-			s.withdraw(s.presumedOrStandard(c.ID))
+			s.withdraw(s.standInHazards(c.ID))
 		}
 		return &Verdict{Outcome: Done, Entry: s.restate(r, hazard.State)}
 	})
@@ -240,7 +240,8 @@ func (s *state) unusedID(seed Token) ID {
 // restate gives a flight a state, and the expiry that its hazards call for.
 func (s *state) restate(r row, to State) *Entry {
 	e := s.restated(r.entry, to)
-	if e.Expires = s.expiryOf(e); *e == *r.entry {
+	e.Expires = s.expiryOf(e)
+	if *e == *r.entry {
 		return r.entry
 	}
 	s.write(r, e, nil)

@@ -74,15 +74,8 @@ func (n *Notice) bytes() int64 {
 
 // notice takes no room in anything but a restriction.
 func (k *codec) notice(kind Kind, v **Notice) {
-	if k.legacy || kind != Restriction {
-		return
-	}
-	given := *v != nil
-	k.flag(&given)
-	if given && k.reading {
-		*v = new(Notice)
-	}
-	if n := *v; given {
+	if !k.legacy && kind == Restriction && optional(k, v) {
+		n := *v
 		k.text(&n.Reason)
 		k.text(&n.Zone)
 		list(k, &n.Admits, MaxAdmits, func(id *ID) { k.array(id[:]) })

@@ -56,7 +56,8 @@ func splitOffNominal(p, cleared *geo.Plan) (kept, added *geo.Plan) {
 	alike, budget := byBox(cleared), keepBudget*16
 	for i, v := range p.Volumes() {
 		candidates := alike[p.Box(i)]
-		if budget -= len(candidates); budget < 0 {
+		budget -= len(candidates)
+		if budget < 0 {
 			return nil, nil
 		}
 		at := slices.IndexFunc(candidates, func(n int) bool {
@@ -113,7 +114,7 @@ func (s *state) overstay(e *Entry) {
 		}
 	}
 	if p, err := geo.NewPlan(last); err == nil {
-		s.presume(e, p)
+		s.publishHazard(e, p)
 	}
 }
 

@@ -59,8 +59,8 @@ func (x *Index) QueryInto(ctx context.Context, page *Page, area *geo.Plan, after
 	if !ok || d.err != nil {
 		return d.err
 	}
-	found := slices.DeleteFunc(q.seen, func(f sighting) bool { return f.entry.Kind == claim || !idLess(after, f.entry.ID) })
-	slices.SortFunc(found, func(a, b sighting) int {
+	found := slices.DeleteFunc(q.seen, func(f shownVolume) bool { return f.entry.Kind == claim || !idLess(after, f.entry.ID) })
+	slices.SortFunc(found, func(a, b shownVolume) int {
 		switch {
 		case a.prefix != b.prefix:
 			return cmp.Compare(a.prefix, b.prefix)
@@ -88,13 +88,14 @@ type patience struct {
 // allows reports whether the query may test its area against a volume of p.
 func (d *patience) allows(p *geo.Plan) bool {
 	const lookEvery = 20_000
-	if d.vertices += d.each + p.Vertices(); d.vertices >= lookEvery && d.err == nil {
+	d.vertices += d.each + p.Vertices()
+	if d.vertices >= lookEvery && d.err == nil {
 		d.vertices, d.err = 0, d.ctx.Err()
 	}
 	return d.err == nil
 }
 
-type sighting struct {
+type shownVolume struct {
 	prefix uint64 // of the entry's ID
 	entry  *Entry
 	volume int
@@ -103,20 +104,20 @@ type sighting struct {
 // within fills q.seen with the volumes that overlap an area at one moment, unless the area is too busy.
 func (q *searcher) within(area *geo.Plan, d *patience) (at Position, ok bool) {
 	s := q.s
-	b, mark := space.BoundsOf(area, 0), s.sky.mark.Load()
+	b, lastMove := space.BoundsOf(area, 0), s.sky.lastMove.Load()
 	if !q.gather(area) {
 		return at, false
 	}
-	readAhead(q.found)
+	prefetchEntries(q.found)
 	if len(q.found) > 0 {
 		rough := geo.NewRough(area)
 		q.found = slices.DeleteFunc(q.found, func(c candidate) bool {
-			return c.slot.born > mark || !d.allows(c.slot.plan) || !rough.Overlaps(c.slot.plan, c.volume)
+			return c.slot.born > lastMove || !d.allows(c.slot.plan) || !rough.Overlaps(c.slot.plan, c.volume)
 		})
 	}
 	for range 3 {
 		var room [16]arrival
-		arrivals, now, known := s.since(room[:0], mark, b, false)
+		arrivals, now, known := s.since(room[:0], lastMove, b, false)
 		if !known {
 			break
 		}
@@ -127,10 +128,10 @@ func (q *searcher) within(area *geo.Plan, d *patience) (at Position, ok bool) {
 				}
 			}
 		}
-		if q.sight(now) {
+		if q.showAt(now) {
 			return now.Position, true
 		}
-		mark = now.mark
+		lastMove = now.lastMove
 	}
 	return at, false
 }
@@ -146,10 +147,10 @@ func (q *searcher) gather(area *geo.Plan) bool {
 	return len(q.found) <= most
 }
 
-// readAhead waits for the cache misses of many candidates together. Its result means nothing.
+// prefetchEntries waits for the cache misses of many candidates together. Its result means nothing.
 //
 //go:noinline
-func readAhead(found []candidate) (sum uint64) {
+func prefetchEntries(found []candidate) (sum uint64) {
 	for _, c := range found {
 		sum += c.slot.born
 	}
@@ -160,20 +161,20 @@ func readAhead(found []candidate) (sum uint64) {
 	return sum
 }
 
-// sight fills q.seen with those found that were in the sky at a moment just past. It
+// showAt fills q.seen with those found that were in the sky at a moment just past. It
 // returns false if one has changed since in a way that hides how it was then.
-func (q *searcher) sight(then moment) bool {
+func (q *searcher) showAt(then moment) bool {
 	clear(q.seen)
 	q.seen = q.seen[:0]
 	for _, c := range q.found {
-		if !c.slot.liveAt(then.mark) {
+		if !c.slot.liveAt(then.lastMove) {
 			continue
 		}
 		e := c.slot.entry.Load()
 		if e.Cursor > then.Cursor {
 			return false
 		}
-		q.seen = append(q.seen, sighting{binary.BigEndian.Uint64(e.ID[:]), e, c.volume})
+		q.seen = append(q.seen, shownVolume{binary.BigEndian.Uint64(e.ID[:]), e, c.volume})
 	}
 	return true
 }

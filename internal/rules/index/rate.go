@@ -28,7 +28,7 @@ func (x *Index) WritesLeft(party string) int64 {
 	if r.members[party] == nil {
 		return 1 // The log says why not.
 	}
-	if x.forecastOf(party).usual.Load() >= usualDebt {
+	if x.forecasts.of(party).usual.Load() >= usualDebt {
 		return 0
 	}
 	rate, nodes := r.quotas(party).WritesPerSecond, int64(len(r.members[party].Nodes))

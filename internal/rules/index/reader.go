@@ -77,11 +77,12 @@ func (r *Reader) EarliestDelay(party string, c *Commit) (int64, bool) {
 	s := r.s
 	id, old := s.own(party, c.ID)
 	v := &survey{s: s, meter: r.meter, request: request{self: id}}
-	if v.rivalry.set(s, c.Priority, false, old); v.rivalry.underWay {
+	v.rivalry.set(s, c.Priority, false, old)
+	if v.rivalry.underWay {
 		return 0, false
 	}
 	s.sky.settle()
-	v.mark = s.sky.mark.Load()
+	v.lastMove = s.sky.lastMove.Load()
 	q := s.searcher()
 	defer q.release()
 	least := geo.Forever

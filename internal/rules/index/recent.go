@@ -2,18 +2,18 @@ package index
 
 import "github.com/airpact/airpact/internal/rules/space"
 
-// recentMarks covers a fifth of a second at 15,000 writes a second.
-const recentMarks = 4096
+// recentMoves covers a fifth of a second at 15,000 writes a second.
+const recentMoves = 4096
 
 // recent remembers the last plans to enter the sky, so that a search made at
 // an earlier mark can be brought up to date without being repeated.
 type recent struct {
-	// mark counts arrivals and departures. The plan born at m is at m % recentMarks.
-	mark         uint64
-	roots, halos [recentMarks]space.Bounds
-	arrivals     [recentMarks]arrival
+	// mark counts arrivals and departures. The plan born at m is at m % recentMoves.
+	lastMove     uint64
+	roots, halos [recentMoves]space.Bounds
+	arrivals     [recentMoves]arrival
 	// sketches cover both roots and halos. A node that is behind looks through thousands for each command.
-	sketches [recentMarks]space.Sketch
+	sketches [recentMoves]space.Sketch
 }
 
 type arrival struct {
@@ -22,42 +22,42 @@ type arrival struct {
 }
 
 func (r *recent) add(t *slot, sh *shape) {
-	r.mark++
-	t.born = r.mark
-	at := r.mark % recentMarks
+	r.lastMove++
+	t.born = r.lastMove
+	at := r.lastMove % recentMoves
 	r.roots[at], r.halos[at], r.arrivals[at] = sh.Bounds(), sh.Halo(), arrival{t, sh}
 	r.sketches[at] = r.roots[at].Sketch() | r.halos[at].Sketch()
 }
 
 // drop notes that t has left. That takes a mark too, so that a mark says exactly who is there.
 func (r *recent) drop(t *slot) {
-	r.mark++
-	r.blank(r.mark)
-	t.died.Store(r.mark)
-	if r.arrivals[t.born%recentMarks].slot == t {
+	r.lastMove++
+	r.blank(r.lastMove)
+	t.died.Store(r.lastMove)
+	if r.arrivals[t.born%recentMoves].slot == t {
 		r.blank(t.born)
 	}
 }
 
-func (r *recent) blank(mark uint64) {
-	at := mark % recentMarks
+func (r *recent) blank(lastMove uint64) {
+	at := lastMove % recentMoves
 	r.roots[at], r.halos[at], r.arrivals[at], r.sketches[at] = space.Bounds{}, space.Bounds{}, arrival{}, 0
 }
 
 // moment is a state of the sky.
 type moment struct {
-	mark uint64
+	lastMove uint64
 	Position
 }
 
 // since appends the plans now in the sky that entered after mark and may meet b,
 // or with halo, may add to the cost of a search of it.
 // It returns false if it no longer knows them all.
-func (s *state) since(dst []arrival, mark uint64, b space.Bounds, halo bool) ([]arrival, moment, bool) {
+func (s *state) since(dst []arrival, lastMove uint64, b space.Bounds, halo bool) ([]arrival, moment, bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	r, now := &s.recent, moment{s.recent.mark, s.position()}
-	if r.mark-mark > recentMarks {
+	r, now := &s.recent, moment{s.recent.lastMove, s.position()}
+	if r.lastMove-lastMove > recentMoves {
 		return dst, now, false
 	}
 	roots := &r.roots
@@ -65,9 +65,9 @@ func (s *state) since(dst []arrival, mark uint64, b space.Bounds, halo bool) ([]
 		roots = &r.halos
 	}
 	sketch := b.Sketch()
-	for m := mark + 1; m <= r.mark; m++ {
-		if r.sketches[m%recentMarks].Meets(sketch) && roots[m%recentMarks].Meets(&b) {
-			dst = append(dst, r.arrivals[m%recentMarks])
+	for m := lastMove + 1; m <= r.lastMove; m++ {
+		if r.sketches[m%recentMoves].Meets(sketch) && roots[m%recentMoves].Meets(&b) {
+			dst = append(dst, r.arrivals[m%recentMoves])
 		}
 	}
 	return dst, now, true
@@ -75,12 +75,12 @@ func (s *state) since(dst []arrival, mark uint64, b space.Bounds, halo bool) ([]
 
 // rushed reports whether one of the last few plans to come was delayed to a slot within b.
 func (s *state) rushed(b space.Bounds) bool {
-	const rushMarks = 8
+	const rushMoves = 8
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	r := &s.recent
-	for m := r.mark; m > 0 && m+rushMarks > r.mark; m-- {
-		if r.roots[m%recentMarks].Meets(&b) && r.arrivals[m%recentMarks].slot.entry.Load().Delay > 0 {
+	for m := r.lastMove; m > 0 && m+rushMoves > r.lastMove; m-- {
+		if r.roots[m%recentMoves].Meets(&b) && r.arrivals[m%recentMoves].slot.entry.Load().Delay > 0 {
 			return true
 		}
 	}

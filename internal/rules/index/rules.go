@@ -165,10 +165,23 @@ func (s *state) recharter(judgedOn uint64, change func(*charter.Charter) (*chart
 			return v
 		}
 		s.setRules(next.withTerms(old.terms))
-		s.free(freed)
+		s.freeSkyOf(freed)
 		if to := next.charter.TimeSetBackTo; !to.IsZero() && !to.Equal(old.charter.TimeSetBackTo) {
 			s.setTimeBack(to)
 		}
 		return &Verdict{Outcome: Done}
 	}
+}
+
+// Succeed puts a successor's charter in force, in a copy that no log feeds. As when an
+// amendment removes providers, every entry stays, and the cursor goes on from where it is.
+func (x *Index) Succeed(next *charter.Charter) error {
+	x.ordered.Lock()
+	defer x.ordered.Unlock()
+	s := x.state.Load()
+	r, err := newRules(next, s.rules.Load().terms)
+	if err == nil {
+		s.setRules(r)
+	}
+	return err
 }

@@ -69,7 +69,7 @@ func TestCrowd(t *testing.T) {
 }
 
 func TestPrepareFromLongAgo(t *testing.T) {
-	for _, since := range []int{recentMarks - 1, recentMarks} {
+	for _, since := range []int{recentMoves - 1, recentMoves} {
 		p := newPool(t)
 		prepared := p.Prepare("b", Encode(flight("f", pad(0, minute))))
 		for i := range int64(since + 1) {

@@ -23,7 +23,7 @@ type searcher struct {
 	s         *state
 	found     []candidate
 	obstacles []obstacle
-	seen      []sighting
+	seen      []shownVolume
 }
 
 var searchers = sync.Pool{New: func() any { return new(searcher) }}

@@ -11,8 +11,8 @@ import (
 const (
 	// settleMoves is the backlog at which the sky is settled in the background.
 	settleMoves = 64
-	// maxMoves is the backlog at which the ordered step waits. It is well within recentMarks.
-	maxMoves = recentMarks / 2
+	// maxMoves is the backlog at which the ordered step waits. It is well within recentMoves.
+	maxMoves = recentMoves / 2
 )
 
 // sky is the spatial index of open entries and claims. It trails the ordered
@@ -26,7 +26,7 @@ type sky struct {
 	// ranked holds again all but the reservations of priority 0 that are not Shared. Only these can flag one of those.
 	ranked space.Index[*slot]
 	// mark is that of the last move made.
-	mark atomic.Uint64
+	lastMove atomic.Uint64
 
 	backlogMu sync.Mutex // inside changing
 	backlog   []move
@@ -98,10 +98,10 @@ func (k *sky) settle() {
 	for _, m := range moves {
 		if m.arrives {
 			k.insert(m.slot)
-			k.mark.Store(m.slot.born)
+			k.lastMove.Store(m.slot.born)
 		} else {
 			k.remove(m.slot)
-			k.mark.Store(m.slot.died.Load())
+			k.lastMove.Store(m.slot.died.Load())
 		}
 	}
 	// The moves stay queued until they are made, so that an empty backlog means a settled sky.

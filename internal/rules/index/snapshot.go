@@ -51,7 +51,8 @@ func (s *state) fields(k *codec) {
 		k.array(s.rules.Load().digest[:])
 	case k.reading:
 		var c *charter.Charter
-		if document(k, &c, charter.MaxBytes); k.err != nil {
+		document(k, &c, charter.MaxBytes)
+		if k.err != nil {
 			return
 		}
 		r, err := newRules(c, terms)
@@ -70,7 +71,8 @@ func (s *state) accountFields(k *codec) map[string][]Closure {
 	ids, terms := slices.Sorted(maps.Keys(s.accounts)), map[string][]Closure{}
 	list(k, &ids, maxAccounts, func(id *string) {
 		var closures []Closure
-		if k.text(id); k.reading {
+		k.text(id)
+		if k.reading {
 			s.accounts[*id] = newAccount(*id)
 		} else {
 			closures = s.rules.Load().terms[*id]
@@ -129,7 +131,7 @@ func writeSnapshot(w io.Writer, head *state, tables ...*table) error {
 	var batch []*Entry
 	var refs []geo.Ref
 	drain := func() {
-		refs = readPlansAhead(batch, refs[:0])
+		refs = prefetchPlans(batch, refs[:0])
 		for _, e := range batch {
 			if len(k.buf) >= blockBytes {
 				flush()
@@ -140,7 +142,8 @@ func writeSnapshot(w io.Writer, head *state, tables ...*table) error {
 	}
 	for _, t := range tables {
 		t.Scan(func(r row) bool {
-			if batch = append(batch, r.entry); len(batch) == 16 {
+			batch = append(batch, r.entry)
+			if len(batch) == 16 {
 				drain()
 			}
 			return err == nil
@@ -154,8 +157,8 @@ func writeSnapshot(w io.Writer, head *state, tables ...*table) error {
 	return err
 }
 
-// readPlansAhead waits for many plans' cache misses together. refs is room to work in.
-func readPlansAhead(entries []*Entry, refs []geo.Ref) []geo.Ref {
+// prefetchPlans waits for many plans' cache misses together. refs is room to work in.
+func prefetchPlans(entries []*Entry, refs []geo.Ref) []geo.Ref {
 	for _, e := range entries {
 		refs = append(refs, geo.Ref{Plan: e.Plan})
 	}
@@ -208,7 +211,8 @@ func (b *batch) decode(block []byte) error {
 	k := reader(block)
 	for len(k.buf) > 0 {
 		e := new(Entry)
-		if e.fields(k); k.err != nil {
+		e.fields(k)
+		if k.err != nil {
 			return k.err
 		}
 		e.Owner, e.Custodian, e.weight = unique.Make(e.Owner).Value(), unique.Make(e.Custodian).Value(), weigh(e.Plan)
@@ -225,7 +229,8 @@ func readSnapshot(r io.Reader) (*state, []*Entry, error) {
 		return nil, nil, err
 	}
 	s, k := newState(), reader(block)
-	if s.fields(k); k.finish() != nil {
+	s.fields(k)
+	if k.finish() != nil {
 		return nil, nil, k.err
 	}
 	batches, err := readBatches(r)

@@ -56,9 +56,9 @@ func (v *survey) pad() (solid, bool) {
 	return solid{sha256.Sum256(text), v.asked.Box(0), start, start, stay}, true
 }
 
-// solidFor returns how far past its least delay a survey is known to be blocked. A flight
+// knownBlocked returns how far past its least delay a survey is known to be blocked. A flight
 // that has a plan or a hazard gets nothing, since those may be among what was counted.
-func (s *state) solidFor(v *survey) int64 {
+func (s *state) knownBlocked(v *survey) int64 {
 	if len(s.solids) == 0 {
 		return 0
 	}

@@ -55,7 +55,7 @@ func TestWhatIsRememberedOfABookedPadChangesNoDelay(t *testing.T) {
 				c.Priority = 1
 			}
 			c.Key = p.Key(c)
-			if p.state.Load().solidFor(&survey{request: request{self: c.ID, asked: c.Plan, window: c.Window}}) > 0 {
+			if p.state.Load().knownBlocked(&survey{request: request{self: c.ID, asked: c.Plan, window: c.Window}}) > 0 {
 				skipped++
 			}
 			want, got := p.Check("a", c), send(c)

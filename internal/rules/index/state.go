@@ -44,7 +44,7 @@ type state struct {
 	sky sky
 	// surveyed is told of each ticket's survey, and queues holds each provider's turn to have one made.
 	surveyed *atomic.Pointer[func(*Surveyed)]
-	queues   sync.Map
+	queues   byProvider[sync.Mutex]
 
 	// mu guards the rest. It is held for one change or one look-up, and never for a search.
 	mu       spin.RWMutex
@@ -88,7 +88,7 @@ func newSlot(e *Entry) *slot {
 	return t
 }
 
-func (t *slot) liveAt(mark uint64) bool { return t.died.Load() > mark }
+func (t *slot) liveAt(lastMove uint64) bool { return t.died.Load() > lastMove }
 
 func idLess(a, b ID) bool {
 	if x, y := binary.BigEndian.Uint64(a[:]), binary.BigEndian.Uint64(b[:]); x != y {

@@ -51,9 +51,9 @@ func (r *request) concerns(e *Entry) bool {
 type survey struct {
 	request
 	// s, mark and meter are those of the last search. Nothing below holds once the meter is over.
-	s     *state
-	mark  uint64
-	meter *geo.Meter
+	s        *state
+	lastMove uint64
+	meter    *geo.Meter
 	// first is the plan at the delay from, and shape is the plan at delay.
 	first, shape *shape
 	delay        int64
@@ -67,8 +67,8 @@ type survey struct {
 	// skip is how far past from the sweep starts. The ordered step sets it: see solid.go.
 	skip int64
 	// given is the hint that stands in for its search: see hints.go. free says that it was concluded in line, within its free work.
-	given Hint
-	free  bool
+	hinted     Hint
+	withinFree bool
 }
 
 type hit struct {
@@ -82,7 +82,7 @@ type hit struct {
 
 // search looks at the whole sky.
 func (v *survey) search(s *state, m *geo.Meter) *survey {
-	v.s, v.mark, v.meter, v.full, v.swept = s, s.sky.mark.Load(), m, false, sweep{}
+	v.s, v.lastMove, v.meter, v.full, v.swept = s, s.sky.lastMove.Load(), m, false, sweep{}
 	if !m.Spend(space.ShapeWork * v.asked.Len()) {
 		return v
 	}
@@ -106,7 +106,8 @@ func (v *survey) advance() bool {
 	q := v.s.searcher()
 	defer q.release()
 	delay, found := v.sweep(q)
-	if v.full = !found; found && v.meter.Spend(space.ShapeWork*v.asked.Len()) {
+	v.full = !found
+	if found && v.meter.Spend(space.ShapeWork*v.asked.Len()) {
 		v.find(q, delay, newShape(v.asked.Shift(delay)))
 	}
 	return found
@@ -126,7 +127,7 @@ func (v *survey) find(q *searcher, delay int64, sh *shape) {
 		among = &v.s.sky.ranked
 	}
 	q.Seek(among, sh.Plan, v.meter, func(c space.Candidate[*slot]) {
-		if c.Value.born <= v.mark {
+		if c.Value.born <= v.lastMove {
 			v.meet(c.Value, int(c.Sought), int(c.Leader))
 		}
 	})
@@ -180,12 +181,12 @@ func (v *survey) catchUp() bool {
 	}
 	var room [32]arrival
 	longer := max(0, v.swept.to-v.from)
-	arrivals, now, known := v.s.since(room[:0], v.mark, v.first.Bounds().Longer(longer), v.meter.Replicated())
-	v.mark = now.mark
-	if !known || slices.ContainsFunc(v.swept.witnesses, func(t *slot) bool { return !t.liveAt(v.mark) }) {
+	arrivals, now, known := v.s.since(room[:0], v.lastMove, v.first.Bounds().Longer(longer), v.meter.Replicated())
+	v.lastMove = now.lastMove
+	if !known || slices.ContainsFunc(v.swept.witnesses, func(t *slot) bool { return !t.liveAt(v.lastMove) }) {
 		return false
 	}
-	v.dropDeparted()
+	v.hits = slices.DeleteFunc(v.hits, func(h hit) bool { return !h.slot.liveAt(v.lastMove) })
 	for _, a := range arrivals {
 		if longer > 0 && v.meter.Replicated() {
 			// A plan that the sweep might have met may change its course, and so its cost.
@@ -196,15 +197,12 @@ func (v *survey) catchUp() bool {
 			continue
 		}
 		before := len(v.hits)
-		if v.meetWhole(a); v.window > v.from && !v.full && v.blocked(v.hits[before:]) {
+		v.meetWhole(a)
+		if v.window > v.from && !v.full && v.blocked(v.hits[before:]) {
 			return false
 		}
 	}
 	return !v.meter.Over()
-}
-
-func (v *survey) dropDeparted() {
-	v.hits = slices.DeleteFunc(v.hits, func(h hit) bool { return !h.slot.liveAt(v.mark) })
 }
 
 // read makes the survey under a local meter. In the ordered step nothing moves

@@ -70,7 +70,10 @@ func (t *ticket) fields(k *codec) {
 	list(k, &t.surveyed, maxAccounts, k.text)
 	if k.hashing {
 		k.array(t.digest[:])
-	} else if k.plan(&t.plan); k.reading && k.err == nil {
+		return
+	}
+	k.plan(&t.plan)
+	if k.reading && k.err == nil {
 		w := weigh(t.plan)
 		t.digest, t.bytes = w.digest, w.bytes
 	}
@@ -112,7 +115,7 @@ func (s *state) openTicket(party string, v *survey) {
 	sh := v.firstShape()
 	w := weigh(sh.Plan)
 	count, bytes := 1, w.bytes
-	for _, t := range slices.Backward(slices.Clone(s.tickets)) {
+	for _, t := range s.tickets {
 		if t.party == party && !s.ready(t) {
 			count, bytes = count+1, bytes+t.bytes
 		}
@@ -122,7 +125,8 @@ func (s *state) openTicket(party string, v *survey) {
 	}
 	for _, t := range slices.Backward(s.tickets) {
 		if t.party == party && s.ready(t) {
-			if count, bytes = count+1, bytes+t.bytes; count > maxTickets || bytes > maxTicketBytes {
+			count, bytes = count+1, bytes+t.bytes
+			if count > maxTickets || bytes > maxTicketBytes {
 				s.dropTicket(t)
 			}
 		}
@@ -147,8 +151,8 @@ func (t *ticket) start(s *state, sh *shape) {
 		s.sky.settle()
 		slices.SortFunc(t.before.search(s, geo.LocalMeter(ctx)).hits, byID)
 	})
-	queue, _ := s.queues.LoadOrStore(t.party, new(sync.Mutex))
-	go func(turn *sync.Mutex) {
+	turn := s.queues.of(t.party)
+	go func() {
 		turn.Lock()
 		defer turn.Unlock()
 		began := time.Now()
@@ -157,7 +161,7 @@ func (t *ticket) start(s *state, sh *shape) {
 		if tell := s.surveyed.Load(); tell != nil && ctx.Err() == nil {
 			(*tell)(&Surveyed{t.number})
 		}
-	}(queue.(*sync.Mutex))
+	}()
 }
 
 // dropTicket makes a new list, since its caller may be ranging over the old one.
@@ -209,9 +213,9 @@ func (t *ticket) redeem(s *state, v *survey) *Verdict {
 		return costly()
 	}
 	t.finish()
-	v.s, v.mark, v.delay, v.full, v.shape = s, s.recent.mark, v.from, false, t.since.shape
+	v.s, v.lastMove, v.delay, v.full, v.shape = s, s.recent.lastMove, v.from, false, t.since.shape
 	slices.SortFunc(t.since.hits, byID)
-	v.hits = mergeHits(t.before.hits, t.since.hits, v.mark)
+	v.hits = mergeHits(t.before.hits, t.since.hits, v.lastMove)
 	s.draw(t.party, int64(redeemWork*len(v.hits)))
 	switch {
 	case len(v.hits) > MaxOverlaps:
@@ -225,13 +229,13 @@ func (t *ticket) redeem(s *state, v *survey) *Verdict {
 }
 
 // mergeHits returns, by ID, the hits of two sorted lists that are in the sky at mark. One may be in both.
-func mergeHits(a, b []hit, mark uint64) []hit {
+func mergeHits(a, b []hit, lastMove uint64) []hit {
 	merged := make([]hit, 0, len(a)+len(b))
 	for len(a)+len(b) > 0 {
 		if len(a) == 0 || len(b) > 0 && idLess(b[0].id, a[0].id) {
 			a, b = b, a
 		}
-		if h := a[0]; h.slot.liveAt(mark) && (len(merged) == 0 || merged[len(merged)-1].slot != h.slot) {
+		if h := a[0]; h.slot.liveAt(lastMove) && (len(merged) == 0 || merged[len(merged)-1].slot != h.slot) {
 			merged = append(merged, h)
 		}
 		a = a[1:]

@@ -60,9 +60,9 @@ type Bill struct {
 type billStage uint8
 
 const (
-	unread billStage = iota
-	isRare           // reading stopped at UsualRare
-	wholly
+	unread     billStage = iota
+	partlyRead           // reading stopped at UsualRare
+	whollyRead
 )
 
 // Work is about how long the command has kept this node busy, and decides no verdict. It leaves out
@@ -99,8 +99,9 @@ func (b *Bill) AddPlan(p *geo.Plan) {
 func (b *Bill) advance(bytes int, limit int64, read func()) {
 	b.Rare, b.usual = *geo.NewMeter(limit), int64(commandWork+byteWork*bytes)
 	read()
-	if b.stage = wholly; b.Rare.Over() {
-		b.stage = isRare
+	b.stage = whollyRead
+	if b.Rare.Over() {
+		b.stage = partlyRead
 	}
 }
 
@@ -112,18 +113,10 @@ type tolls struct{ usual, rare budget }
 // forecast is this node's guess at a provider's debts, once the commands that it has read ahead are applied.
 type forecast struct{ usual, rare atomic.Int64 }
 
-func (x *Index) forecastOf(party string) *forecast {
-	f, known := x.forecasts.Load(party)
-	if !known {
-		f, _ = x.forecasts.LoadOrStore(party, new(forecast))
-	}
-	return f.(*forecast)
-}
-
 // correctForecasts follows each step of the steady time.
 func (x *Index) correctForecasts(s *state) {
 	for party, a := range s.accounts {
-		f := x.forecastOf(party)
+		f := x.forecasts.of(party)
 		f.usual.Store(a.tolls.usual.owed(s.clock.steady, usualRefill))
 		f.rare.Store(a.tolls.rare.owed(s.clock.steady, RareRefill))
 	}
@@ -132,12 +125,12 @@ func (x *Index) correctForecasts(s *state) {
 // ReadAhead calls read, which decodes and prepares a command and fills in its bill, as
 // often and as far as party seems able to pay for. Pay does the rest. Any goroutine may call it.
 func (x *Index) ReadAhead(party string, b *Bill, bytes int, read func()) {
-	f, free := x.forecastOf(party), b.exempt || x.Legacy()
+	f, free := x.forecasts.of(party), b.exempt || x.Legacy()
 	if !free && f.usual.Load() >= usualDebt {
 		return
 	}
 	b.advance(bytes, UsualRare, read)
-	if b.stage == isRare && (free || f.rare.Load() < RareDebt) {
+	if b.stage == partlyRead && (free || f.rare.Load() < RareDebt) {
 		expected := b.Rare.Spent() // It is counted at once, so that other goroutines see it.
 		f.rare.Add(expected)
 		b.advance(bytes, geo.Forever, read)
@@ -164,7 +157,7 @@ func (x *Index) pay(party string, b *Bill, bytes int, read func()) *Verdict {
 	}
 	if owed := t.usual.owed(steady, usualRefill); owed >= usualDebt && !b.exempt {
 		t.usual = budget{min(owed+baseWork, 2*usualDebt), steady}
-		x.forecastOf(party).usual.Store(t.usual.drawn)
+		x.forecasts.of(party).usual.Store(t.usual.drawn)
 		b.worked += int64(unpaidByteWork * bytes)
 		return &Verdict{Outcome: TooFast, Reason: "the provider is sending more than its share of the pool's work: try again shortly"}
 	}
@@ -176,7 +169,7 @@ func (x *Index) pay(party string, b *Bill, bytes int, read func()) *Verdict {
 		b.worked += int64(unpaidByteWork * bytes)
 		return &Verdict{Outcome: TooFast, Reason: "the provider is sending more than its share of large outlines and keys: try again shortly"}
 	}
-	if b.stage == isRare {
+	if b.stage == partlyRead {
 		b.advance(bytes, geo.Forever, read)
 	}
 	if b.isRare() {

@@ -61,8 +61,8 @@ func TestATollDoesNotDependOnWhenItsCommandIsRead(t *testing.T) {
 	for i := range int64(40) {
 		c := flight(i, border(int(20+60*i), 1, i*minute, (i+1)*minute))
 		c.Basis = early.Seq()
-		early.forecastOf("d").rare.Store(0)
-		late.forecastOf("d").usual.Store(usualDebt)
+		early.forecasts.of("d").rare.Store(0)
+		late.forecasts.of("d").usual.Store(usualDebt)
 		command := Encode(c)
 		first, second := early.Apply("d", early.Prepare("d", command)), late.Apply("d", late.Prepare("d", command))
 		require.Equal(t, first.(*Verdict).Outcome, second.(*Verdict).Outcome)

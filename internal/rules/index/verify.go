@@ -28,7 +28,8 @@ func (x *Index) Verify() error {
 				e := *r.entry
 				e.weight = weigh(e.Plan)
 				sums[i].replace(nil, &e)
-				if errs[i] = s.checkExclusive(&e); errs[i] != nil {
+				errs[i] = s.checkExclusive(&e)
+				if errs[i] != nil {
 					return
 				}
 			}

@@ -85,7 +85,7 @@ func (v *survey) sweep(q *searcher) (delay int64, found bool) {
 		}
 		for len(gaps) > 0 && !v.meter.Over() {
 			var some []delays
-			some, gaps = take(gaps, portion)
+			some, gaps = splitGaps(gaps, portion)
 			for k, first := 0, closer; k < v.asked.Len() && len(some) > 0; k++ {
 				if i := (first + k) % v.asked.Len(); i != lead && v.asked.Leads(i) {
 					some, closer = v.cut(q, i, some), i
@@ -103,8 +103,8 @@ func (v *survey) sweep(q *searcher) (delay int64, found bool) {
 	return 0, false
 }
 
-// take splits gaps after the first length of delays.
-func take(gaps []delays, length int64) (some, rest []delays) {
+// splitGaps splits gaps after the first length of delays.
+func splitGaps(gaps []delays, length int64) (some, rest []delays) {
 	for ; len(gaps) > 0 && length > 0; gaps = gaps[1:] {
 		gap := gaps[0]
 		if gap.to-gap.from > length {
@@ -156,7 +156,7 @@ func (v *survey) gather(q *searcher, i int, e geo.Extent) {
 	v.swept.searches++
 	q.SeekOne(&v.s.sky.index, v.asked, i, e, v.meter, func(c space.Candidate[*slot]) {
 		t, j := c.Value, int(c.Leader)
-		if other := t.entry.Load(); t.born > v.mark || !v.concerns(other) || !v.rivalry.blocks(other) || !e.Meets(t.plan.StackExtent(j)) {
+		if other := t.entry.Load(); t.born > v.lastMove || !v.concerns(other) || !v.rivalry.blocks(other) || !e.Meets(t.plan.StackExtent(j)) {
 			return
 		}
 		// Two lone volumes are tested only if that comes to matter.

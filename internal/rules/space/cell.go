@@ -47,7 +47,8 @@ func (c *cell) insert(it *item) {
 	k := it.key()
 	n := c.find(k)
 	if len(c.pages[n].items) == pageItems {
-		if c.split(n); !k.less(c.lows[n+1]) {
+		c.split(n)
+		if !k.less(c.lows[n+1]) {
 			n++
 		}
 	}

@@ -166,7 +166,8 @@ func (gs *grids) remove(items []located) {
 	c.mu.Unlock()
 	if len(c.pages) == 0 {
 		g := gs[first.level].Load()
-		if g.cells.Delete(first.at); g.count.Add(-1) == 0 {
+		g.cells.Delete(first.at)
+		if g.count.Add(-1) == 0 {
 			gs[first.level].Store(nil)
 		}
 	}

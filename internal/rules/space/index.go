@@ -64,7 +64,8 @@ func (x *Index[T]) newHandle() (h Handle) {
 	if x.used > 0 {
 		slots = *x.slots.Load()
 	}
-	if x.used++; int(x.used) > len(slots) {
+	x.used++
+	if int(x.used) > len(slots) {
 		grown := slices.Grow(slots, 1)
 		x.slots.Store(new(grown[:cap(grown)]))
 	}
@@ -192,7 +193,8 @@ func (gs *grids) walk(p *geo.Plan, r run, limit int, stacked bool, m *geo.Meter,
 		if r.taken == 1 {
 			r.band = p.Band(r.from)
 		}
-		if gs.search(s, r, receive); r.to == limit {
+		gs.search(s, r, receive)
+		if r.to == limit {
 			break
 		}
 		r = nextRun(p, r.to, limit, stacked)

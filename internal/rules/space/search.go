@@ -116,7 +116,8 @@ func (s *search) add(p probe, to receiver) {
 		!s.plan.MayReach(p.from, p.grid.reach(p.at)) {
 		return
 	}
-	if s.probes = append(s.probes, p); len(s.probes) == batch {
+	s.probes = append(s.probes, p)
+	if len(s.probes) == batch {
 		s.openCells(to)
 	}
 }
@@ -152,7 +153,8 @@ func (s *search) openSome(probes []probe, to receiver) (made int) {
 		p.cell.during(&p.bounds, func(pg *page) bool {
 			pages++
 			s.stopped = !p.payFor(pg, pages, s.meter)
-			if s.leaves = append(s.leaves, leaf{p, pg}); len(s.leaves) == 2*batch {
+			s.leaves = append(s.leaves, leaf{p, pg})
+			if len(s.leaves) == 2*batch {
 				s.openPages(to)
 			}
 			return !s.stopped
@@ -176,7 +178,8 @@ func (s *search) openPages(to receiver) {
 	}
 	readItems(pages[:len(met)])
 	for k := 0; k < len(met) && !s.stopped; k++ {
-		if s.scan(met[k].probe, met[k].page.items); len(s.hits) >= batch || len(s.hits) > 0 && (k == len(met)-1 || s.stopped) {
+		s.scan(met[k].probe, met[k].page.items)
+		if len(s.hits) >= batch || len(s.hits) > 0 && (k == len(met)-1 || s.stopped) {
 			s.stopped, s.hits = s.stopped || !to(s.hits), s.hits[:0]
 		}
 	}
@@ -190,7 +193,8 @@ func (s *search) scan(p *probe, items []item) {
 		if !p.meets(&it.bounds) {
 			continue
 		}
-		if near++; p.taken == 1 {
+		near++
+		if p.taken == 1 {
 			s.try(&p.query, p.from, it)
 			continue
 		}

@@ -45,7 +45,8 @@ func readLitchi(text string) (*Mission, error) {
 	var points Mission
 	var speedsMS []float64
 	for {
-		if row.cells, err = rows.Read(); errors.Is(err, io.EOF) {
+		row.cells, err = rows.Read()
+		if errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
 			return nil, fmt.Errorf("is not valid CSV: %w", err)

@@ -173,7 +173,8 @@ func (m *Mission) addRally(it Item) error {
 	if it.At == nil || it.Reference == NoPosition || it.Reference == SameAsNow {
 		return fmt.Errorf("%s needs a latitude, a longitude and an altitude", it.Name)
 	}
-	if m.Rally = append(m.Rally, it); len(m.Rally) > maxRally {
+	m.Rally = append(m.Rally, it)
+	if len(m.Rally) > maxRally {
 		return fmt.Errorf("has over %d rally points", maxRally)
 	}
 	return it.CheckPlace()

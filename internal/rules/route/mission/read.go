@@ -125,7 +125,8 @@ const maxRowBytes = 8192
 func checkRows(text string) error {
 	row := 0
 	for line := range strings.Lines(text) {
-		if row++; len(line) > maxRowBytes {
+		row++
+		if len(line) > maxRowBytes {
 			return fmt.Errorf("line %d is over %d bytes long", row, maxRowBytes)
 		}
 	}

@@ -25,7 +25,8 @@ func readWaypoints(text string) (*Mission, error) {
 		}
 		name, columns := fmt.Sprint("line ", lines), columnsOf(row)
 		if version == "" {
-			if version = strings.Join(columns, " "); version != "QGC WPL 110" && version != "QGC WPL 120" {
+			version = strings.Join(columns, " ")
+			if version != "QGC WPL 110" && version != "QGC WPL 120" {
 				return nil, fmt.Errorf(`%s must be "QGC WPL 110" or "QGC WPL 120"`, name)
 			}
 			continue

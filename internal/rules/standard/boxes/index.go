@@ -41,7 +41,8 @@ func (x *Index[T]) remove(grains []uint, box geo.Box, value T) {
 		return
 	}
 	i := slices.Index(x.boxes, Rounded(box, grains[0]))
-	if x.branches[i].remove(grains[1:], box, value); len(x.branches[i].boxes) == 0 {
+	x.branches[i].remove(grains[1:], box, value)
+	if len(x.branches[i].boxes) == 0 {
 		x.boxes, x.branches = slices.Delete(x.boxes, i, i+1), slices.Delete(x.branches, i, i+1)
 	}
 }

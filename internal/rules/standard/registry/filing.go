@@ -102,7 +102,8 @@ func (f *filing) apply(s *state) *Result {
 		absent = Conflict
 	}
 	old, refusal := f.present(s, f.put.Constraint, absent)
-	if refusal = cmp.Or(f.checkAuthority(), refusal); refusal != nil {
+	refusal = cmp.Or(f.checkAuthority(), refusal)
+	if refusal != nil {
 		return refusal
 	}
 	was, sub, refusal := f.subscription(s, old)
@@ -110,7 +111,8 @@ func (f *filing) apply(s *state) *Result {
 	if old != nil { // A flight in the air can still replace its own.
 		room += MaxWide / 10
 	}
-	if refusal = cmp.Or(refusal, f.tether(old), f.checkSuffix(s, old), f.checkWidth(s, was, sub, room)); refusal != nil {
+	refusal = cmp.Or(refusal, f.tether(old), f.checkSuffix(s, old), f.checkWidth(s, was, sub, room))
+	if refusal != nil {
 		return refusal
 	}
 	if refusal := f.checkKey(s, sub != nil && sub.Constraints); refusal != nil {
@@ -208,7 +210,8 @@ func (f *filing) subscription(s *state, old *Reference) (was, sub *Subscription,
 	} else if len(f.put.Subscription) == 0 {
 		return nil, nil, nil
 	}
-	switch was = s.subscriptions.get(index.ID(f.put.Subscription)); {
+	was = s.subscriptions.get(index.ID(f.put.Subscription))
+	switch {
 	case was == nil:
 		return nil, nil, refuse(Invalid, "subscription_id: there is no such subscription")
 	case !f.owns(was.Provider, was.Manager):

@@ -60,7 +60,8 @@ func (f *filing) missing(s *state, m *geo.Meter, sky index.Sky, lacks func(*Refe
 	}
 	for _, area := range f.probe.areas {
 		sky.Overlapping(area, native, func(e *index.Entry) {
-			if m.Spend(missingWork); missing[e.ID] == nil {
+			m.Spend(missingWork)
+			if missing[e.ID] == nil {
 				if r := s.native(e); lacks(r) {
 					missing.add(r)
 				}

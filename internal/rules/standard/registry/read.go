@@ -21,7 +21,7 @@ func (m *Machine) Reference(id index.ID) *Reference {
 	defer s.mu.RUnlock()
 	if r := s.references.get(id); r != nil || e == nil || e.Source == index.FromStandard || e.State.Closed() {
 		return r
-	} else if r = s.native(e); r.ID == id { // A stray's hazard is no reference.
+	} else if r := s.native(e); r.ID == id { // A stray's hazard is no reference.
 		return r
 	}
 	return nil

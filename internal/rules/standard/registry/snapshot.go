@@ -116,7 +116,8 @@ func (s *state) read(in *bufio.Reader) (ofIndex [32]byte, err error) {
 	}
 	s.used = true
 	for more, n := true, 0; more; n++ {
-		if more, err = s.readRecord(in); err != nil || n > maxRecords {
+		more, err = s.readRecord(in)
+		if err != nil || n > maxRecords {
 			return ofIndex, errors.Join(errEncoding, err)
 		}
 	}

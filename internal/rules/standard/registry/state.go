@@ -98,7 +98,8 @@ func (t table[T]) get(id index.ID) T {
 func (t table[T]) put(s *state, id index.ID, value T) {
 	var none T
 	var old row[T]
-	if s.used = true; value == none {
+	s.used = true
+	if value == none {
 		old, _ = t.Delete(row[T]{id: id})
 	} else {
 		old, _ = t.Set(row[T]{id, value})
@@ -211,7 +212,10 @@ func (s *state) lapse(now int64) {
 		first, ok := s.lapses.Min()
 		if !ok {
 			s.nextLapse = math.MaxInt64
-		} else if s.nextLapse = first.at; first.at <= now {
+			return
+		}
+		s.nextLapse = first.at
+		if first.at <= now {
 			s.replaceSubscription(s.subscriptions.get(first.id), nil)
 		}
 	}

@@ -54,7 +54,8 @@ func (c *command) newVersion() string {
 
 // grown returns an implicit subscription that also holds x.
 func (c *command) grown(sub *Subscription, x extent) *Subscription {
-	if x = sub.extent().union(x); x == sub.extent() {
+	x = sub.extent().union(x)
+	if x == sub.extent() {
 		return sub
 	}
 	return c.newSubscription(sub.ID, x, &wire.Subscription{Url: sub.Url, Intents: sub.Intents, Constraints: sub.Constraints, Implicit: true})
@@ -176,7 +177,8 @@ func (x *extent) settleTimes(old *Subscription, now int64) *Result {
 		return refuse(Invalid, "extents.time_start: is over %d minutes ago", lateness/minute)
 	}
 	if x.end == geo.Forever {
-		if x.end = x.start + MaxSubscriptionLife; old != nil {
+		x.end = x.start + MaxSubscriptionLife
+		if old != nil {
 			x.end = old.Extent.End
 		}
 	}

@@ -133,13 +133,15 @@ func Read(r io.Reader) (*Tally, error) {
 	d := &decoder{Reader: r}
 	var first uint64
 	var events, rows uint32
-	if d.read(&first, &events, &rows); first%epochEvents != 0 || first > 1<<62 || events >= 2*epochEvents || rows > maxRows {
+	d.read(&first, &events, &rows)
+	if first%epochEvents != 0 || first > 1<<62 || events >= 2*epochEvents || rows > maxRows {
 		return nil, errEncoding
 	}
 	var base list
 	for i := uint32(0); i < rows && d.err == nil; i++ {
 		var r row
-		if d.read(&r.scope, &r.count); r.count > math.MaxInt32 {
+		d.read(&r.scope, &r.count)
+		if r.count > math.MaxInt32 {
 			return nil, errEncoding
 		}
 		base.rows, base.who = append(base.rows, r), append(base.who, d.who())
@@ -150,7 +152,8 @@ func Read(r io.Reader) (*Tally, error) {
 	}
 	for range events {
 		var e event
-		if d.read(&e.kind, &e.scope); e.kind == changed {
+		d.read(&e.kind, &e.scope)
+		if e.kind == changed {
 			d.read(&e.other)
 		} else {
 			e.who = d.who()

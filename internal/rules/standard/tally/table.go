@@ -88,7 +88,8 @@ func (t *table) leave(i int) {
 	last := len(c.members) - 1
 	t.rows[i].count = t.count(i)
 	t.seats[c.members[last]].at, c.members[at] = at, c.members[last]
-	if c.members, c.stale = c.members[:last], true; last == 0 {
+	c.members, c.stale = c.members[:last], true
+	if last == 0 {
 		delete(t.crowds, c.crowdKey)
 		t.areas.Remove(c.box, c)
 	}
@@ -140,7 +141,8 @@ func (t *table) change(e *event) {
 			t.tell(c, e, audience != nil && (audience.Provider == "" || audience.Provider == c.provider))
 		}
 	}
-	if t.areas.Search(e.scope.Box, visit); e.other != e.scope.Box {
+	t.areas.Search(e.scope.Box, visit)
+	if e.other != e.scope.Box {
 		t.areas.Search(e.other, visit)
 	}
 	if len(t.scratch) > 0 {

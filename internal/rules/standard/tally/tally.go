@@ -155,7 +155,8 @@ func (t *Tally) Change(scope Scope, other geo.Box, audience *Audience) {
 
 func (t *Tally) append(ev event) {
 	n, e := t.appended.Load()+1, t.newest
-	if e.events[n-1-e.first] = ev; ev.audience != nil {
+	e.events[n-1-e.first] = ev
+	if ev.audience != nil {
 		ev.audience.tally, ev.audience.position = t, n
 	}
 	if n == e.first+epochEvents {

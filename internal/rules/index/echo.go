@@ -29,15 +29,6 @@ type echoes struct {
 	opened       int64
 }
 
-// echoesOf gives each provider its own, so that none can push out a rival's.
-func (x *Index) echoesOf(party string) *echoes {
-	m, ok := x.echoes.Load(party)
-	if !ok {
-		m, _ = x.echoes.LoadOrStore(party, new(echoes))
-	}
-	return m.(*echoes)
-}
-
 // Echo names a request on an id, apart from all that differs between its tries.
 type Echo struct {
 	ID     ID
@@ -53,7 +44,7 @@ var echoSeed = maphash.MakeSeed()
 
 // NoteEcho remembers a verdict that party had at seq.
 func (x *Index) NoteEcho(party string, e Echo, seq uint64) {
-	m, now := x.echoesOf(party), x.Now()
+	m, now := x.echoes.of(party), x.Now()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if n := len(m.newer); n == 0 || n >= mostEchoes || n >= leastEchoes && now-m.opened >= echoLife {
@@ -64,7 +55,7 @@ func (x *Index) NoteEcho(party string, e Echo, seq uint64) {
 
 // Echoed returns the Seq of party's latest such verdict, or 0 if this node remembers none.
 func (x *Index) Echoed(party string, e Echo) uint64 {
-	m, hash := x.echoesOf(party), maphash.Comparable(echoSeed, e)
+	m, hash := x.echoes.of(party), maphash.Comparable(echoSeed, e)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return max(m.newer[hash], m.older[hash])

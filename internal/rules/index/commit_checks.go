@@ -1,0 +1,131 @@
+package index
+
+import (
+	"github.com/airpact/airpact/internal/rules/charter"
+	"github.com/airpact/airpact/internal/rules/geo"
+)
+
+// check finds what is wrong with a commit in any state.
+func (c *Commit) check() *Verdict {
+	if c.ID == (ID{}) {
+		return because(Invalid, "id: must not be zero")
+	}
+	if c.Standard == nil && (c.Kind > Restriction || c.Source > FromRaw || c.Kind == Restriction && c.Source != FromRaw) ||
+		c.Standard != nil && (c.Kind > Hazard || c.Source != FromStandard || c.Standard.State.Closed()) ||
+		c.Kind != Restriction && (c.Authority != "" || c.Notice != nil) {
+		return because(Invalid, "the commit's kind, source, state and authority do not go together")
+	}
+	if v := c.Notice.check(); v != nil {
+		return v
+	}
+	return c.checkPlan()
+}
+
+func (c *Commit) checkPlan() *Verdict {
+	switch {
+	case c.Plan == nil:
+		return because(Invalid, "volumes: needs at least one volume")
+	case c.Priority < 0 || c.Priority > charter.MaxPriority:
+		return because(Invalid, "priority: must be 0 to %d", charter.MaxPriority)
+	case c.Window != 0 && c.Kind != Reservation:
+		return because(Invalid, "delay_up_to_s: only a reservation can be delayed")
+	case c.From < 0 || c.From > max(0, c.Window):
+		return because(Invalid, "the least delay is not in the window")
+	}
+	for n := range 1 + len(c.Alternatives) {
+		p := c.Offered(n).Plan
+		if c.Window != 0 && (c.Window < 0 || c.Window > LongestWindow(p)) {
+			return because(Invalid, "delay_up_to_s: must be 0 to %d for this plan; fewer or longer volumes allow up to %d",
+				LongestWindow(p)/second, MaxWindow/second)
+		}
+		if start, end := p.Span(); start <= geo.Always || end > NoEnd || end > lastTime && c.Notice == nil {
+			return because(Invalid, "%s: the times are out of range", fieldOf(n))
+		}
+	}
+	return c.checkAlternatives()
+}
+
+// fieldOf names plan n of a commit as its operator sent it.
+func fieldOf(n int) string {
+	if n == 0 {
+		return "volumes"
+	}
+	return "alternatives"
+}
+
+// admit gives any verdict that does not depend on what the plan overlaps.
+func (f *filing) admit(s *state, old *Entry) *Verdict {
+	if v := f.checkVersion(s, old); v != nil {
+		return v
+	}
+	if v := f.checkRights(s.rules.Load(), f.party); v != nil {
+		return v
+	}
+	if v := f.checkTimes(s.clock.now); v != nil {
+		return v
+	}
+	if v := f.checkHoldsDrone(old, s.present()); v != nil {
+		return v
+	}
+	return s.spend(f.party)
+}
+
+func (f *filing) checkVersion(s *state, old *Entry) *Verdict {
+	switch {
+	case old == nil && f.Source == FromFlight && f.ArchivedThrough < s.accounts[f.party].forgotten:
+		return because(Behind, "the flight may have been closed and archived: look in the book again")
+	case old == nil && f.IfMatch != Token{}:
+		return notFound()
+	case old == nil:
+		return nil
+	case old.Owner != f.party || old.Source != f.Source || old.Authority != f.Authority || old.Flight != ID{} && old.Source == FromStandard ||
+		old.Kind != f.Kind && f.Standard == nil:
+		return notYours()
+	case old.State.Closed():
+		return gone(old)
+	case f.Standard != nil && f.standard.Token != old.Token:
+		return nil
+	case f.Standard != nil:
+		return because(WrongToken, "the new token is the present one")
+	case f.Repeats(old):
+		return &Verdict{Outcome: Repeated, Delay: old.Delay}
+	case f.IfMatch == Token{}:
+		return because(NeedsToken, "this id has another plan: send its token in If-Match to change it")
+	case f.IfMatch != old.Token && f.IfMatch != AnyToken:
+		return wrongToken()
+	}
+	return nil
+}
+
+// Repeats reports whether c is the request that made e, an entry with its ID.
+func (c *Commit) Repeats(e *Entry) bool {
+	return c.Fingerprint != Fingerprint{} && c.Fingerprint == e.Fingerprint && (c.IfMatch == Token{} || c.IfMatch == AnyToken || c.IfMatch == e.Replaced)
+}
+
+func (c *Commit) checkRights(r *rules, party string) *Verdict {
+	member := r.members[party]
+	if member == nil {
+		return notMember(party)
+	}
+	if c.Priority > member.MaxPriority {
+		return because(Forbidden, "priority: the charter lets %s use 0 to %d", party, member.MaxPriority)
+	}
+	if c.Kind == Restriction && c.Standard == nil {
+		if a := r.charter.Authority(c.Authority); a == nil || a.Provider != party {
+			return because(Forbidden, "the charter names no such authority at %s", party)
+		}
+	}
+	return nil
+}
+
+func (c *Commit) checkTimes(now int64) *Verdict {
+	for n := 0; n <= len(c.Alternatives) && now != 0; n++ {
+		switch start, end := c.Offered(n).Plan.Span(); {
+		case end <= now:
+			return because(Invalid, "%s: the plan is wholly in the past", fieldOf(n))
+		case c.Standard == nil && c.Notice == nil && (start > now+MaxAhead || end > now+MaxEndAhead):
+			return because(Invalid, "%s: a plan must start within %d days and end within %d", fieldOf(n), MaxAhead/hour/24, MaxEndAhead/hour/24)
+		}
+	}
+	return nil
+}
