@@ -99,7 +99,7 @@ func TestNoNodeSkipsACommandThatAnotherHasApplied(t *testing.T) {
 				return false
 			}
 		}
-		_, err := g.members["a0"].Propose(t.Context(), []byte("after"), replica.Ordinary)
+		_, err := propose(t.Context(), g.members["a0"].Replica, []byte("after"))
 		return err == nil && g.members["b0"].Barrier(t.Context()) == nil
 	}).members["b0"].requireSees(poison, "after")
 }

@@ -116,15 +116,6 @@ func (r *Replica) Submit(command []byte, class Class) (Pending, error) {
 	return p, nil
 }
 
-// Propose submits a command and waits for its result.
-func (r *Replica) Propose(ctx context.Context, command []byte, class Class) (any, error) {
-	p, err := r.Submit(command, class)
-	if err != nil {
-		return nil, err
-	}
-	return p.Wait(ctx)
-}
-
 // Barrier returns once the local machine shows all that was acknowledged, at any
 // node, before the call. It fails with ErrNoMajority.
 func (r *Replica) Barrier(ctx context.Context) error {

@@ -184,7 +184,7 @@ func votes(s replica.Status) bool { return s.Ready && s.Voter }
 func (m *member) write(command []byte) {
 	m.g.t.Helper()
 	require.Eventually(m.g.t, func() bool {
-		_, err := m.Propose(m.g.t.Context(), command, replica.Ordinary)
+		_, err := propose(m.g.t.Context(), m.Replica, command)
 		return err == nil
 	}, time.Minute, time.Millisecond)
 }
@@ -273,4 +273,13 @@ func TestAnEmptyDiskCatchesUpFromASnapshot(t *testing.T) {
 	b.await("votes", votes)
 	require.NoError(t, a.Close())
 	b.write([]byte("last"))
+}
+
+// propose submits a command and waits for its result.
+func propose(ctx context.Context, r *replica.Replica, command []byte) (any, error) {
+	p, err := r.Submit(command, replica.Ordinary)
+	if err != nil {
+		return nil, err
+	}
+	return p.Wait(ctx)
 }

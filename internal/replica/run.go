@@ -300,7 +300,8 @@ func (u *run) apply(tasks []task) error {
 		for refill := ahead <= i+prepareAhead/2; refill && ahead < min(len(tasks), i+prepareAhead) && aheadBytes < core.PrepareAheadBytes/4; ahead++ {
 			if e := tasks[ahead].entry; e != nil {
 				// The first share is prepared here, in its turn.
-				if aheadBytes += e.SizeBytes(); ahead > i && aheadBytes > shareBytes && !e.Prepared() {
+				aheadBytes += e.SizeBytes()
+				if ahead > i && aheadBytes > shareBytes && !e.Prepared() {
 					later = append(later, e)
 				}
 			}
@@ -323,7 +324,8 @@ func (u *run) apply(tasks []task) error {
 		o := u.host.Apply(t.entry)
 		o.Position, last = u.r.position(), t.entry
 		last.ApplyingUS.Add(microseconds(now() - t.committedAt))
-		if unreported = append(unreported, o); o.Own != nil || len(unreported) >= reportEvery {
+		unreported = append(unreported, o)
+		if o.Own != nil || len(unreported) >= reportEvery {
 			report()
 		}
 	}

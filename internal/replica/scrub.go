@@ -72,14 +72,14 @@ func (u *run) scrubOnce() (rest time.Duration) {
 	return max(rest, scrubRest)
 }
 
-// AlarmPanic says that applying an entry of the log panics.
-const AlarmPanic = "panic"
+// alarmPanic says that applying an entry of the log panics.
+const alarmPanic = "panic"
 
 // settle waits until an entry that the host doubts may be applied, or the run ends.
 func (u *run) settle(e *ledger.Entry) error {
 	message := fmt.Sprintf("applying entry %d panics; it is voided if a majority of parties find the same", e.Index)
 	for {
-		u.with(func(c *core.Core) { c.Raise(Alarm{Kind: AlarmPanic, Message: message}) })
+		u.with(func(c *core.Core) { c.Raise(Alarm{Kind: alarmPanic, Message: message}) })
 		if settled, err := u.host.Settle(e, u.r.peers(u.ctx)); settled {
 			return err
 		}

@@ -71,7 +71,7 @@ func TestALeaderThatDoesNotPaceItselfLosesTheLead(t *testing.T) {
 		honest.Store(m.name, true)
 	}
 	require.Eventually(t, func() bool {
-		_, _ = leader.Propose(t.Context(), []byte("costly"), replica.Ordinary)
+		_, _ = propose(t.Context(), leader.Replica, []byte("costly"))
 		for range 100 {
 			_, _ = leader.Submit([]byte("costly"), replica.Ordinary)
 		}

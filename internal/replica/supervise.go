@@ -48,14 +48,16 @@ func (r *Replica) openFirst() (err error) {
 	}}
 	r.snapshotBytes = defaultSnapshotBytes
 	if text := os.Getenv("AIRPACT_SNAPSHOT_BYTES"); text != "" {
-		if r.snapshotBytes, err = strconv.Atoi(text); err != nil || r.snapshotBytes < minSnapshotBytes {
+		r.snapshotBytes, err = strconv.Atoi(text)
+		if err != nil || r.snapshotBytes < minSnapshotBytes {
 			return fmt.Errorf("AIRPACT_SNAPSHOT_BYTES must be a number from %d up", minSnapshotBytes)
 		}
 	}
 	if err := os.MkdirAll(r.cfg.Dir, 0o700); err != nil {
 		return err
 	}
-	if r.mark, err = disk.OpenMark(r.cfg.Dir, r.cfg.Group+"/"+r.cfg.Node); err != nil {
+	r.mark, err = disk.OpenMark(r.cfg.Dir, r.cfg.Group+"/"+r.cfg.Node)
+	if err != nil {
 		r.cfg.Logger.Warn("running without a mark, so each restart will count as a reboot", "error", err)
 		r.mark = &disk.Mark{}
 		_ = disk.RemoveMark(r.cfg.Dir) // An old one knows nothing of what this start will promise.

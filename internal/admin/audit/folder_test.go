@@ -150,7 +150,7 @@ func (h *history) rewrite(at uint64, edit func(*wire.Payload)) {
 func (h *history) save() (dir string) {
 	dir = h.t.TempDir()
 	require.NoError(h.t, node.Charters{First: h.first, Present: h.machine.Index().Charter()}.Write(dir))
-	store, err := disk.Open(vfs.Default, filepath.Join(dir, node.IndexDir))
+	store, err := disk.Options{}.Open(vfs.Default, filepath.Join(dir, node.IndexDir))
 	require.NoError(h.t, err)
 	for part := range slices.Chunk(h.entries, 4) {
 		var entries []disk.Entry

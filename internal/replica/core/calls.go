@@ -20,9 +20,6 @@ func (c *Core) Abandon() { c.order.abandon() }
 // number if every entry that has been handed to the machine is certified.
 func (c *Core) CertifiedThrough() uint64 { return c.commits.certifiedThrough() }
 
-// Resign gives up the lead and stays out of the next election.
-func (c *Core) Resign(reason string) { c.election.resign(reason) }
-
 // WantFresh returns a round that has not begun. Once Fresh reaches it, the
 // machine shows all that was acknowledged anywhere before this call.
 func (c *Core) WantFresh() uint64 { return c.reads.wantFresh() }

@@ -138,7 +138,8 @@ func (s *Store) roll(after uint64) error {
 	t := &s.tail
 	if t.file != nil {
 		err := errors.Join(t.sync(), t.file.Close())
-		if t.file = nil; err != nil {
+		t.file = nil
+		if err != nil {
 			return err
 		}
 	}

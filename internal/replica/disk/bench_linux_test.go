@@ -21,7 +21,7 @@ func BenchmarkSharedDisk(b *testing.B) {
 		b.Run(fmt.Sprintf("snapshot=%dMB", snapshotBytes>>20), func(b *testing.B) {
 			logs := make([]*Store, 30)
 			for i := range logs {
-				log, err := Open(vfs.Default, b.TempDir())
+				log, err := Options{}.Open(vfs.Default, b.TempDir())
 				require.NoError(b, err)
 				defer log.Close()
 				logs[i] = log

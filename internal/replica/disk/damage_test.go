@@ -20,7 +20,7 @@ func TestNoFailedReadIsTakenForDamage(t *testing.T) {
 	fill(t, s, 8)
 	require.NoError(t, errors.Join(save(s, 2), s.Close()))
 	use := func(fs vfs.FS) error {
-		s, err := Open(fs, testDir)
+		s, err := Options{}.Open(fs, testDir)
 		if err != nil {
 			return err
 		}
@@ -62,7 +62,7 @@ func TestDamageToAnUnsyncedLogIsNotATornTail(t *testing.T) {
 		clone, data := fs.CrashClone(vfs.CrashCloneCfg{}), contentsOf(t, fs, segmentName(1))
 		harm(data)
 		overwrite(t, clone, segmentName(1), data)
-		return Open(clone, testDir)
+		return Options{}.Open(clone, testDir)
 	}
 	_, err := reopen(func(data []byte) { data[len(data)/2] ^= 1 })
 	require.ErrorIs(t, err, ErrCorrupt)

@@ -13,7 +13,7 @@ import (
 func TestOpensFormat1(t *testing.T) {
 	dir := t.TempDir()
 	require.NoError(t, os.CopyFS(dir, os.DirFS("testdata/format1")))
-	s, err := Open(vfs.Default, dir)
+	s, err := Options{}.Open(vfs.Default, dir)
 	require.NoError(t, err)
 	defer s.Close()
 	require.Equal(t, []byte{8}, s.State())

@@ -7,14 +7,14 @@ import (
 	"github.com/airpact/airpact/internal/replica/disk/checked"
 )
 
-// MaxMarkBytes limits the value of a Mark.
-const MaxMarkBytes = 128
+// maxMarkBytes limits the value of a Mark.
+const maxMarkBytes = 128
 
 // A mark has two slots, written in turn. Each is a checksum, a count of
 // stores, a length and the value.
 const (
 	slotHeadBytes = 13
-	slotBytes     = slotHeadBytes + MaxMarkBytes
+	slotBytes     = slotHeadBytes + maxMarkBytes
 	markBytes     = 2 * slotBytes
 )
 
@@ -34,7 +34,7 @@ func newMark(memory []byte, identity string, release func() error) *Mark {
 	m := &Mark{memory: memory, release: release, seed: checked.Sum(0, append(markFormat.Header(), identity...))}
 	for i := range uint64(2) {
 		slot := m.slot(i)
-		if checked.Sum(m.seed, slot[4:]) == le.Uint32(slot) && slot[12] <= MaxMarkBytes {
+		if checked.Sum(m.seed, slot[4:]) == le.Uint32(slot) && slot[12] <= maxMarkBytes {
 			m.stores = max(m.stores, le.Uint64(slot[4:]))
 		} else {
 			clear(slot) // another identity's value must not outlive this one's use
@@ -57,8 +57,8 @@ func (m *Mark) Load() ([]byte, bool) {
 // Store replaces the value, with no system call. If the process dies during
 // the call, the old value or the new one remains.
 func (m *Mark) Store(value []byte) {
-	if len(value) > MaxMarkBytes {
-		panic(fmt.Sprintf("disk: a mark of %d bytes is over the limit of %d", len(value), MaxMarkBytes))
+	if len(value) > maxMarkBytes {
+		panic(fmt.Sprintf("disk: a mark of %d bytes is over the limit of %d", len(value), maxMarkBytes))
 	}
 	if m.memory == nil {
 		return

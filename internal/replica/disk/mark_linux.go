@@ -74,7 +74,7 @@ func CopyMark(dir, from string) error {
 	source, sourceErr := markPath(from)
 	target, targetErr := markPath(dir)
 	mark, err := os.ReadFile(source)
-	if err = errors.Join(sourceErr, targetErr, err); err != nil {
+	if err := errors.Join(sourceErr, targetErr, err); err != nil {
 		return err
 	}
 	return os.WriteFile(target, mark, 0o600)

@@ -15,9 +15,6 @@ import (
 // If a crash left the log short of the snapshot, the log restarts after the
 // snapshot. If the log holds the snapshot's index, the caller must check that
 // entry against the snapshot's meta, and Restart if they differ.
-func Open(fs vfs.FS, dir string) (*Store, error) { return Options{}.Open(fs, dir) }
-
-// Open is the package's Open with these options.
 func (o Options) Open(fs vfs.FS, dir string) (*Store, error) {
 	s := &Store{folder: folder{fs, fs.PathJoin(dir)}, options: o.withDefaults()}
 	if err := s.completeReplacement(); err != nil {
@@ -31,7 +28,8 @@ func (o Options) Open(fs vfs.FS, dir string) (*Store, error) {
 		return nil, fmt.Errorf("disk: lock %s (is another node using it?): %w", dir, err)
 	}
 	l := loader{Store: s}
-	if err = l.load(); err == nil {
+	err = l.load()
+	if err == nil {
 		err = s.findFiles()
 	}
 	if err == nil && o.ReadFiles {
@@ -54,7 +52,8 @@ func OpenReadOnly(fs vfs.FS, dir string) (*Store, error) {
 	var err error
 	for range 5 { // a concurrent write can look like damage once; damage stays
 		l := loader{Store: &Store{folder: folder{fs, dir}, failure: ErrClosed}}
-		if err = l.load(); err == nil {
+		err = l.load()
+		if err == nil {
 			return l.Store, nil
 		}
 	}
@@ -79,7 +78,8 @@ func (l *loader) load() error {
 		return err
 	}
 	var numbers []uint64
-	if numbers, l.leftovers, err = l.list(); err != nil {
+	numbers, l.leftovers, err = l.list()
+	if err != nil {
 		return err
 	}
 	for _, number := range numbers {
@@ -166,10 +166,11 @@ func (l *loader) settle() error {
 		}
 		// After a failed sync, Linux keeps showing the data but no longer means
 		// to write it. Writing it again makes this sync cover it.
-		if _, err = file.WriteAt(l.data[t.synced:t.end], int64(t.synced)); err == nil {
+		_, err = file.WriteAt(l.data[t.synced:t.end], int64(t.synced))
+		if err == nil {
 			err = file.SyncData()
 		}
-		if err = errors.Join(err, file.Close()); err != nil {
+		if err := errors.Join(err, file.Close()); err != nil {
 			return err
 		}
 	}

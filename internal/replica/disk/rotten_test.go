@@ -11,7 +11,7 @@ import (
 
 func TestADamagedSnapshotIsReadThroughItsParityUntilItIsReplaced(t *testing.T) {
 	fs, want := vfs.NewMem(), bytes.Repeat([]byte("sky"), 5000)
-	s, err := Open(fs, "/log")
+	s, err := Options{}.Open(fs, "/log")
 	require.NoError(t, err)
 	defer s.Close()
 	require.NoError(t, s.SaveSnapshot(7, nil, func(w io.Writer) error {

@@ -68,7 +68,8 @@ func (s *Store) writeDraft(name string, head []byte, write func(io.Writer) error
 	}
 	paced, written := &pacedFile{store: s, file: file}, &parity{}
 	out := snapshotFormat.NewWriter(io.MultiWriter(written, paced)) // A vfs.File may change what it is given.
-	if _, err = out.Write(head); err == nil {
+	_, err = out.Write(head)
+	if err == nil {
 		err = write(out)
 	}
 	if err == nil {
@@ -96,7 +97,8 @@ func (f *pacedFile) Write(p []byte) (int, error) {
 		return 0, err
 	}
 	n, err := f.file.Write(p)
-	if f.end += int64(n); err == nil && f.end-f.flushed >= writeBackBytes {
+	f.end += int64(n)
+	if err == nil && f.end-f.flushed >= writeBackBytes {
 		f.flushed = f.end
 		err = f.file.SyncData()
 	}
@@ -188,7 +190,8 @@ func readSnapshot(file io.Reader) (index uint64, meta []byte, body *Body, err er
 		return 0, nil, nil, ErrCorrupt
 	}
 	meta, body = make([]byte, sizeBytes&^namesFiles), &Body{Reader: in}
-	if err = checked.Fill(in, meta); err == nil && sizeBytes&namesFiles != 0 {
+	err = checked.Fill(in, meta)
+	if err == nil && sizeBytes&namesFiles != 0 {
 		body.Files, err = readFileList(in)
 	}
 	return le.Uint64(head[:]), meta, body, err

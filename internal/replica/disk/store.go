@@ -154,7 +154,8 @@ func (s *Store) Read(from uint64, maxBytes int) ([]Entry, error) {
 			return nil, err
 		}
 		for _, e := range found {
-			if maxBytes -= len(e.Data); maxBytes < 0 && len(entries) > 0 {
+			maxBytes -= len(e.Data)
+			if maxBytes < 0 && len(entries) > 0 {
 				return entries, nil
 			}
 			entries = append(entries, e)

@@ -64,7 +64,7 @@ func TestEveryFlippedBit(t *testing.T) {
 			damaged, flipped := fs.CrashClone(vfs.CrashCloneCfg{}), slices.Clone(data)
 			flipped[bit/8] ^= 1 << (bit % 8)
 			overwrite(t, damaged, name, flipped)
-			s, err := Open(damaged, testDir)
+			s, err := Options{}.Open(damaged, testDir)
 			if err == nil {
 				if found, _ := s.Scrub(unpaced); slices.Equal(found, []string{name}) {
 					err = ErrCorrupt
@@ -94,7 +94,7 @@ func TestAfterACrashEvenTheLastAppendIsNotTakenForTorn(t *testing.T) {
 		damaged, data := fs.CrashClone(vfs.CrashCloneCfg{}), contentsOf(t, fs, segmentName(1))
 		data[bytes.Index(data, entryAt(index+1).Data)]++
 		overwrite(t, damaged, segmentName(1), data)
-		_, err := Open(damaged, testDir)
+		_, err := Options{}.Open(damaged, testDir)
 		require.ErrorIs(t, err, ErrCorrupt)
 	}
 }
@@ -117,7 +117,7 @@ func TestMissingFileIsCorruptAndDiscardRecovers(t *testing.T) {
 		require.Nil(t, s.State())
 		fill(t, s, 8)
 		require.NoError(t, errors.Join(save(s, 3), s.Close(), fs.Remove(s.path(name))))
-		_, err := Open(fs, testDir)
+		_, err := Options{}.Open(fs, testDir)
 		require.ErrorIs(t, err, ErrCorrupt, name)
 		require.NoError(t, Discard(fs, testDir+"/"))
 	}
@@ -132,7 +132,7 @@ func TestNewerFormatIsNotDamage(t *testing.T) {
 		require.NoError(t, open(t, fs, Options{}).Close())
 		format.Version++
 		overwrite(t, fs, name, format.Header())
-		_, err := Open(fs, testDir)
+		_, err := Options{}.Open(fs, testDir)
 		require.ErrorIs(t, err, ErrNewerFormat)
 		require.NotErrorIs(t, err, ErrCorrupt)
 	}
@@ -144,7 +144,7 @@ func TestMisuseChangesNothing(t *testing.T) {
 	fill(t, s, 5)
 	require.NoError(t, save(s, 4))
 
-	_, err := Open(fs, testDir)
+	_, err := Options{}.Open(fs, testDir)
 	require.ErrorContains(t, err, "another node")
 	require.Error(t, s.Append(nil, []Entry{entryAt(7)}, true))
 	require.Error(t, s.Append(nil, []Entry{entryAt(6), entryAt(8)}, true))
@@ -245,7 +245,7 @@ func FuzzSegment(f *testing.F) {
 		fs := vfs.NewMem()
 		require.NoError(t, fs.MkdirAll(testDir, 0o700))
 		overwrite(t, fs, segmentName(1), append((&segment{number: 1}).appendHead(nil), data...))
-		s, err := Open(fs, testDir)
+		s, err := Options{}.Open(fs, testDir)
 		if err != nil {
 			require.ErrorIs(t, err, ErrCorrupt)
 			return
@@ -261,14 +261,14 @@ func BenchmarkOpenInMemory(b *testing.B) {
 	fill(b, s, 100)
 	require.NoError(b, s.Close())
 	for b.Loop() {
-		s, err := Open(fs, testDir)
+		s, err := Options{}.Open(fs, testDir)
 		require.NoError(b, err)
 		require.NoError(b, s.Close())
 	}
 }
 
 func TestReplacedSnapshotStaysWholeForAReaderOrALink(t *testing.T) {
-	s, err := Open(vfs.Default, t.TempDir())
+	s, err := Options{}.Open(vfs.Default, t.TempDir())
 	require.NoError(t, err)
 	defer s.Close()
 	want := bytes.Repeat([]byte("large"), 1<<20)

@@ -72,7 +72,8 @@ func (h *Host) boot() (boot core.Boot, err error) {
 	if err := h.panics.load(h.FS, h.Dir); err != nil {
 		return boot, err
 	}
-	if boot.State, err = h.proveState(); err != nil {
+	boot.State, err = h.proveState()
+	if err != nil {
 		return boot, err
 	}
 	h.Ledger = ledger.New(h.Notary, h.Machine, h.Roster)

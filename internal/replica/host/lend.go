@@ -90,7 +90,8 @@ func (h *Host) SendSnapshot(w io.Writer, rival string, q Question) (err error) {
 	l := h.loans.swap(rival, nil)
 	if l == nil || l.point() != q.Begun || l.body.Rewind() != nil {
 		l.close()
-		if l, err = h.openStored(); err != nil {
+		l, err = h.openStored()
+		if err != nil {
 			return err
 		}
 	}

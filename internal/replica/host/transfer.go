@@ -62,7 +62,8 @@ func (h *Host) install(stream io.Reader, f core.Fetch, serves func(ledger.Point)
 	body := &watchedReader{Reader: httputil.NewChunkedReader(r)}
 	if f.Party != "" {
 		var err error
-		if body.Reader, err = h.downloads.take(f, at, body.Reader); err != nil {
+		body.Reader, err = h.downloads.take(f, at, body.Reader)
+		if err != nil {
 			return nil, err
 		}
 	}

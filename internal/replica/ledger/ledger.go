@@ -115,8 +115,11 @@ func (l *Ledger) prepare(e *Entry) *prepared {
 	}
 	if party, _ := p.roster.Find(b.Node); party != nil && p.roster.Version != 0 && e.Verified.Load() == p.roster.Version {
 		p.party = party.ID
-	} else if p.party = l.notary.Signer(p.roster, l.notary.Batch(b), b.Node, b.Signature); p.party == "" {
-		return p
+	} else {
+		p.party = l.notary.Signer(p.roster, l.notary.Batch(b), b.Node, b.Signature)
+		if p.party == "" {
+			return p
+		}
 	}
 	e.Verified.Store(p.roster.Version)
 	p.commands = make([]any, len(b.Commands))
@@ -219,7 +222,8 @@ func (l *Ledger) applyBatch(e *Entry, p *prepared, o *Outcome) {
 		o.Own, o.Results = b, p.commands
 	}
 	old := l.roster.Load()
-	if l.updateRoster(); l.roster.Load() != old && l.roster.Load().Renumber {
+	l.updateRoster()
+	if l.roster.Load() != old && l.roster.Load().Renumber {
 		l.renumber(old, l.roster.Load())
 	}
 }

@@ -74,7 +74,8 @@ func (l *Ledger) Restore(head *wire.Snapshot, body io.Reader) error {
 	for _, s := range state.Sessions {
 		l.sessions[s.GetNode()] = s.GetSeq()
 	}
-	if l.updateRoster(); len(l.former) > 0 {
+	l.updateRoster()
+	if len(l.former) > 0 {
 		l.unsure = unsureCheckpoints
 	}
 	return nil

@@ -133,7 +133,7 @@ func (l *link) dial(ctx context.Context, trusts func(*link, ed25519.PublicKey) b
 		}
 		return trusts(l, key)
 	}))
-	if err = secure.HandshakeContext(ctx); err != nil {
+	if err := secure.HandshakeContext(ctx); err != nil {
 		_ = plain.Close()
 		return nil, err
 	}

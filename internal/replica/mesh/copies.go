@@ -233,7 +233,7 @@ func readMark(channel Channel, message []byte) (mark, bool) {
 // deliverMain delivers the main connection's messages, but for those that a copy has brought.
 func (l *link) deliverMain(r io.Reader, s *sequence) error {
 	var number uint64
-	return l.read(bufio.NewReaderSize(r, bufferBytes), MaxMessageBytes, func(channel Channel, message []byte) {
+	return l.read(bufio.NewReaderSize(r, bufferBytes), maxMessageBytes, func(channel Channel, message []byte) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if m, ok := readMark(channel, message); ok {

@@ -185,7 +185,8 @@ func (l *link) write(c *conn, done <-chan struct{}) {
 			return
 		}
 		if !c.writing { // or else that sender signals if it leaves anything
-			if l.writeQueue(c, c.socket.drain); len(l.queue) > 0 {
+			l.writeQueue(c, c.socket.drain)
+			if len(l.queue) > 0 {
 				signal(l.wake)
 			}
 		}

@@ -22,11 +22,11 @@ import (
 	"time"
 )
 
-// MaxMessageBytes is the size of the largest message that Send accepts.
-const MaxMessageBytes = 16 << 20
+// maxMessageBytes is the size of the largest message that Send accepts.
+const maxMessageBytes = 16 << 20
 
 const (
-	maxQueueBytes     = 2 * (headerBytes + MaxMessageBytes)
+	maxQueueBytes     = 2 * (headerBytes + maxMessageBytes)
 	maxQueueMessages  = 1 << 15
 	maxStreamsPerPeer = 64
 	maxHandshakes     = 1024

@@ -101,14 +101,14 @@ func TestMessagesArriveWholeAndInOrder(t *testing.T) {
 	for i := range 3000 {
 		sent = append(sent, bytes.Repeat([]byte{byte(i)}, i*i%5000))
 	}
-	sent[1500] = bytes.Repeat([]byte{7}, MaxMessageBytes)
+	sent[1500] = bytes.Repeat([]byte{7}, maxMessageBytes)
 	for _, message := range sent {
 		a.Network(Index).Send("b-1", message)
 	}
 	for i, message := range sent {
 		require.True(t, bytes.Equal(message, next(t, b.got)), "message %d", i)
 	}
-	a.Network(Index).Send("b-1", make([]byte, MaxMessageBytes+1))
+	a.Network(Index).Send("b-1", make([]byte, maxMessageBytes+1))
 	requireDrop(t, a, "too_large")
 	a.Network(Index).Send("nobody", nil)
 	requireDrop(t, a, "unknown_peer")

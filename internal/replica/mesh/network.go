@@ -65,7 +65,7 @@ func (n *Network) Post(to string, message []byte) {
 		n.mesh.drops[dropUnknownPeer].Add(1)
 	case !l.mayUse(n.channel):
 		n.mesh.drops[dropForbidden].Add(1)
-	case len(message) > MaxMessageBytes:
+	case len(message) > maxMessageBytes:
 		n.mesh.drops[dropTooLarge].Add(1)
 	default:
 		l.post(newFrame(n.channel, message))

@@ -178,7 +178,7 @@ func (n *node) remains(unsyncedToo bool) (r *disk.Remains, chains map[[32]byte]b
 
 // sound reports whether the node's disk is undamaged and lacks nothing.
 func (n *node) sound() bool {
-	store, err := disk.Open(n.copyDisk(true), "/log")
+	store, err := disk.Options{}.Open(n.copyDisk(true), "/log")
 	if err != nil {
 		return false
 	}

@@ -153,7 +153,8 @@ func (r *Reader) next() error {
 	if err := Fill(r.r, block); err != nil {
 		return err
 	}
-	if r.sum = Sum(Sum(r.sum, head[:4]), block); r.sum != le.Uint32(head[4:]) {
+	r.sum = Sum(Sum(r.sum, head[:4]), block)
+	if r.sum != le.Uint32(head[4:]) {
 		return fmt.Errorf("%w: a block fails its checksum", ErrCorrupt)
 	}
 	if size == 0 {

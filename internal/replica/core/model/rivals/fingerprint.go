@@ -55,7 +55,8 @@ func (s *State) fingerprint() (sum uint64) {
 	for id := range s.Made.all() {
 		n := &s.Nodes[id]
 		h := pack(s.Running.has(id), s.Replied.has(id), s.WereWiped.has(id), s.WereRestored.has(id), s.WereMoved.has(id))
-		if h = mix(h, logs[n.Reply]); s.Running.has(id) {
+		h = mix(h, logs[n.Reply])
+		if s.Running.has(id) {
 			h = mix(h+uint64(n.Term)<<1+pack(n.HasProof), logs[n.Log])
 		}
 		for l := range s.Logs {

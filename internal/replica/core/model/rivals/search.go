@@ -149,7 +149,8 @@ func walkOnce(c *Config, random *rand.Rand) (trace []Step) {
 			}
 			for id := range s.Running.all() {
 				shared := st.Kind == Take || st.Kind == CastVote || st.Kind == Reply || st.Kind == Drop
-				if st.Who = id; shared && random.Float64() < together && s.do(st) {
+				st.Who = id
+				if shared && random.Float64() < together && s.do(st) {
 					trace = append(trace, st)
 				}
 			}
