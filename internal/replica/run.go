@@ -57,7 +57,7 @@ type run struct {
 type task struct {
 	entry       *ledger.Entry
 	committedAt time.Duration // of entry
-	certified   *wire.Certificate
+	cosigned    *wire.Certificate
 	fetch       *core.Fetch
 	saveIdle    bool
 }
@@ -154,8 +154,8 @@ func (u *run) dispatch(out *core.Output, t time.Duration, peers []string) []stri
 	if len(out.Apply) > 0 {
 		u.applies.wake()
 	}
-	if out.Certified != nil || out.Fetch != nil {
-		u.applies.push(task{certified: out.Certified, fetch: out.Fetch})
+	if out.Cosigned != nil || out.Fetch != nil {
+		u.applies.push(task{cosigned: out.Cosigned, fetch: out.Fetch})
 	}
 	if !u.r.cfg.Trusted { // with no signature to check, there is little to prepare
 		u.prepareSoon(slices.Clone(out.Prepare))

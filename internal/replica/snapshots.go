@@ -23,8 +23,8 @@ const (
 // keep saves or installs a snapshot, on the goroutine that owns the machine.
 func (u *run) keep(t task) error {
 	var save func() error
-	if t.certified != nil {
-		save = u.host.Certified(t.certified)
+	if t.cosigned != nil {
+		save = u.host.Cosigned(t.cosigned)
 	} else if t.saveIdle {
 		save = u.host.SaveIdle()
 	}

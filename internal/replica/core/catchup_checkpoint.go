@@ -28,9 +28,9 @@ type checkpoints struct {
 	unsaved    bool // cosigned has not yet been offered for a snapshot
 
 	// A majority of seats is fewer than one of parties while a newcomer has no seat.
-	agreed      uint64 // the newest that a majority of seats signed as this node does
-	agreedAt    time.Duration
-	uncertified int // checkpoints applied since
+	agreed     uint64 // the newest that a majority of seats signed as this node does
+	agreedAt   time.Duration
+	uncosigned int // checkpoints applied since
 
 	seenAt        time.Duration // when one was last applied, or there was cause for none
 	proposedAt    time.Duration
@@ -48,18 +48,18 @@ const (
 	keptCheckpoints = 8
 	// maxCertificates is how many a party may have checked in each checkpointEvery.
 	maxCertificates = 16
-	// maxUncertified is more than an honest leader logs in uncertifiedFor. Seats cannot cosign a flood.
-	maxUncertified = 4 * keptCheckpoints
+	// maxUncosigned is more than an honest leader logs in uncosignedFor. Seats cannot cosign a flood.
+	maxUncosigned = 4 * keptCheckpoints
 )
 
 func (cu *catchUp) beatCheckpoint() {
 	k := &cu.checkpoint
 	if cu.Notary.Trusted || cu.leading() || !cu.election.led() || cu.replaying() || !cu.reads.caughtUp() {
-		k.seenAt, k.uncertified = cu.now, 0
-	} else if cu.now-k.seenAt > uncertifiedFor-checkpointEvery {
+		k.seenAt, k.uncosigned = cu.now, 0
+	} else if cu.now-k.seenAt > uncosignedFor-checkpointEvery {
 		// Without checkpoints, nothing holds it to one history. It can make seats see
 		// that at different times, so each waits until all the others' limits have passed.
-		cu.election.distrustLeaderFor(uncertifiedFor)
+		cu.election.distrustLeaderFor(uncosignedFor)
 	}
 	idle := cu.Notary.Trusted && cu.log.last().Index == k.proposedIndex
 	if !cu.leading() || idle || !cu.every(&k.proposedAt, checkpointEvery) {
@@ -84,8 +84,8 @@ func (cu *catchUp) cosigned(own *wire.Certificate) *wire.Certificate {
 // onCheckpoint takes this node's own statement, and the certificate that the entry carried.
 func (cu *catchUp) onCheckpoint(own, previous *wire.Certificate) {
 	k := &cu.checkpoint
-	k.uncertified++
-	if k.uncertified <= maxUncertified {
+	k.uncosigned++
+	if k.uncosigned <= maxUncosigned {
 		k.seenAt = cu.now
 	}
 	cu.offerToSave()
@@ -195,7 +195,7 @@ func (cu *catchUp) judge(t *tally) {
 	majority := len(t.parties) >= ledger.Majority(len(cu.known.Parties))
 	match, conflict := cu.compare(t.cert)
 	if match && t.cert.Point.Index > k.agreed && cu.mostSeats(t.parties) {
-		k.agreed, k.agreedAt, k.uncertified = t.cert.Point.Index, cu.now, 0
+		k.agreed, k.agreedAt, k.uncosigned = t.cert.Point.Index, cu.now, 0
 	}
 	switch {
 	case match && majority:
@@ -250,6 +250,6 @@ func (cu *catchUp) keepCosigned(cert *wire.Certificate, signers []string) {
 func (cu *catchUp) offerToSave() {
 	k := &cu.checkpoint
 	if k.unsaved && k.cosigned.Point.Index <= cu.writer.written { // a snapshot must not overtake the log
-		cu.out.Certified, k.unsaved = k.cosigned, false
+		cu.out.Cosigned, k.unsaved = k.cosigned, false
 	}
 }

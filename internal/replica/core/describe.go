@@ -57,7 +57,7 @@ func (c *Core) describeSeats(seats []ledger.Seat) (rows []Peer) {
 			match, _ := c.catchUp.compare(t.cert)
 			return match && slices.Contains(t.parties, seat.Party)
 		})
-		if c.Notary.Trusted || c.now-k.cosignedAt > uncertifiedFor { // there is no recent checkpoint to judge by
+		if c.Notary.Trusted || c.now-k.cosignedAt > uncosignedFor { // there is no recent checkpoint to judge by
 			row.Agrees = row.Votes
 		}
 		rows = append(rows, row)

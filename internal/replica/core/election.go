@@ -289,7 +289,7 @@ func (el *election) canStand() bool {
 func (el *election) beatElection() {
 	el.adjustPatience()
 	// Distrust that began while the timeout was stretched does not long outlast the slowness.
-	el.distrustUntil = min(el.distrustUntil, el.now+max(4*el.timing.timeout, uncertifiedFor))
+	el.distrustUntil = min(el.distrustUntil, el.now+max(4*el.timing.timeout, uncosignedFor))
 	switch {
 	case el.leading() && el.diskStalled() && el.othersCanLead():
 		el.resign("the disk has stalled")

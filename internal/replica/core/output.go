@@ -17,9 +17,9 @@ type Output struct {
 	Results []Result
 	// Fetch, if set, asks for a snapshot, after everything in Apply. Report with Fetched.
 	Fetch *Fetch
-	// Certified, if set, is a checkpoint of this node's that a majority signed.
-	Certified *wire.Certificate
-	Alarms    []Alarm
+	// Cosigned, if set, is a checkpoint of this node's that a majority signed.
+	Cosigned *wire.Certificate
+	Alarms   []Alarm
 	// Resume, if set, asks to drop this Core and its machine, and start another with it.
 	Resume *Resume
 	// Undone says that the machine's uncertified states may be gone from the log's history.

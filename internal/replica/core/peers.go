@@ -59,7 +59,7 @@ type peer struct {
 // limits keep one party from taking more than its share of anything.
 type limits struct {
 	shunnedUntil, fetchAfter                     time.Duration
-	raisedAt, fencedAt, yieldedAt                time.Duration
+	raisedAt, targetAt, yieldedAt                time.Duration
 	raises                                       int // of the term, since there was last a leader
 	probes                                       int // answers to the leader that ask for entries again, in this heartbeat
 	badProofAt, badForkAt, endorsedAt, claimedAt time.Duration

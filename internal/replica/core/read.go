@@ -246,7 +246,7 @@ func (rd *reads) wantsBatch() bool {
 
 // proveByBatch takes an applied batch of this node's, sealed after a round began.
 func (rd *reads) proveByBatch(round uint64, point ledger.Point) {
-	if rd.throughLog && rd.caughtUp() && rd.now-max(rd.catchUp.checkpoint.agreedAt, rd.sparedAt) < uncertifiedFor {
+	if rd.throughLog && rd.caughtUp() && rd.now-max(rd.catchUp.checkpoint.agreedAt, rd.sparedAt) < uncosignedFor {
 		rd.prove(round, point)
 	}
 }

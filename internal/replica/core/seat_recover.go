@@ -18,17 +18,17 @@ import (
 // may be too old to say who the seats are, so it hears from every listed node, but
 // for those that seat_absent.go spares:
 //
-//  1. It asks each for its term, and picks a fence above them all.
-//  2. Each moves to the fence, which voids anything still under way from older
+//  1. It asks each for its term, and picks a target above them all.
+//  2. Each moves to the target, which voids anything still under way from older
 //     terms, and says what it holds.
-//  3. It resumes at the fence, and backs no candidate with less than the most
+//  3. It resumes at the target, and backs no candidate with less than the most
 //     that anyone held.
 //
 // model/return.pml checks the rule.
 type recovery struct {
 	asking []string // whom it must hear from; empty unless it is recovering
 	after  uint64   // answers count from this round on
-	fence  uint64
+	target uint64
 	lacks  string // why it may not vote although all have answered
 	// floor is the most that anyone held. Until its own log has as much, the
 	// node counts toward no read, and its disk still counts as unproved.
@@ -43,7 +43,7 @@ type recovery struct {
 // maxSeatNodes is more than two full sets of seats.
 const maxSeatNodes = 512
 
-func (r *recovery) restart() { r.asking, r.after, r.fence, r.lacks = nil, 0, 0, "" }
+func (r *recovery) restart() { r.asking, r.after, r.target, r.lacks = nil, 0, 0, "" }
 
 // gaveUpLog has this node count for nothing until it has reached a floor, since it has dropped a log that ended in a term.
 func (st *seating) gaveUpLog(floor ledger.Point, term uint64) {
@@ -104,11 +104,11 @@ func (st *seating) advanceRecovery() {
 	for _, p := range st.peers.list {
 		add([]string{p.name})
 	}
-	term, lowest, floor, complete := st.term, r.fence, st.log.last(), true
+	term, lowest, floor, complete := st.term, r.target, st.log.last(), true
 	var silent []string
 	for i := 0; i < len(r.asking); i++ {
 		p := st.answered(r.asking[i])
-		if p == nil || p.status.Term < r.fence && !st.alive(p) {
+		if p == nil || p.status.Term < r.target && !st.alive(p) {
 			silent = append(silent, r.asking[i])
 			continue
 		}
@@ -137,13 +137,13 @@ func (st *seating) advanceRecovery() {
 	}
 	switch {
 	case !complete || st.catchUp.fetching || r.lacks != "":
-	case r.fence == 0 && len(r.asking) > 0:
-		r.fence = term + 1
+	case r.target == 0 && len(r.asking) > 0:
+		r.target = term + 1
 		st.oweEveryone()
-	case lowest >= r.fence:
+	case lowest >= r.target:
 		member := st.view.Seats.OfNode(st.Notary.Node).Member
 		st.Logger.Info("every node that it needs has answered; voting again", "member", member, "silent", silent)
-		st.term = max(st.term, r.fence)
+		st.term = max(st.term, r.target)
 		r.restart()
 		r.waitingAt = st.now
 		// It may have voted in this term and forgotten, so it counts as having voted.
@@ -153,18 +153,18 @@ func (st *seating) advanceRecovery() {
 }
 
 func (st *seating) describeRecovery(p *peer, s *wire.Status) {
-	s.Recovering, s.Fence = st.recovery.after != 0, st.recovery.fence
+	s.Recovering, s.TargetTerm = st.recovery.after != 0, st.recovery.target
 	if p.status.GetRecovering() {
 		s.SeatsAt, s.SeatNodes = max(st.view.Seats.At, st.log.lastSeatChange()), st.seatNodes()
 	}
 }
 
-// onRecoveryStatus honours a fence, unless that would depose a working leader.
+// onRecoveryStatus honours a target, unless that would depose a working leader.
 func (st *seating) onRecoveryStatus(p *peer) {
-	if fence := p.status.Fence; fence > st.term && !st.election.led() && st.election.mayRaise(p, &p.limits.fencedAt) {
-		st.raiseTerm(min(fence, st.term+maxTermJump))
+	if target := p.status.TargetTerm; target > st.term && !st.election.led() && st.election.mayRaise(p, &p.limits.targetAt) {
+		st.raiseTerm(min(target, st.term+maxTermJump))
 	}
-	if p.status.Fence > st.writer.heldTerm && st.term >= p.status.Fence && len(st.writer.pending) == 0 {
+	if p.status.TargetTerm > st.writer.heldTerm && st.term >= p.status.TargetTerm && len(st.writer.pending) == 0 {
 		st.write(Write{Sync: true}) // a mirror reaches terms without syncing
 	}
 	if st.recovery.after != 0 {

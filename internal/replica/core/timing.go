@@ -21,8 +21,8 @@ const (
 	// listenFor is how long a peer's request for statuses lasts.
 	listenFor       = time.Second
 	checkpointEvery = time.Second
-	// uncertifiedFor is how long a bare majority may serve with no cosigned checkpoint.
-	uncertifiedFor = 5 * checkpointEvery
+	// uncosignedFor is how long a bare majority may serve with no cosigned checkpoint.
+	uncosignedFor = 5 * checkpointEvery
 )
 
 // timing follows from the roster's round trip and size. It stretches while a

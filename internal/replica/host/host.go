@@ -30,14 +30,14 @@ type Config struct {
 }
 
 // Host is an open disk and the ledger rebuilt from it. Write belongs to one
-// goroutine; Apply, Certified and Install to another; the rest to any.
+// goroutine; Apply, Cosigned and Install to another; the rest to any.
 type Host struct {
 	Config
-	Ledger *ledger.Ledger
-	store  *disk.Store
-	stamp  stamp
-	saver  saver
-	panics panics
+	Ledger    *ledger.Ledger
+	store     *disk.Store
+	lastWrite writeID
+	saver     saver
+	panics    panics
 
 	downloads downloads
 	loans     loans

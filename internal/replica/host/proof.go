@@ -15,19 +15,19 @@ type Mark interface {
 	Store(value []byte)
 }
 
-// A stamp numbers every write. The mark holds the stamp of the last synced one,
-// stored before anyone is told of it, so a disk with that stamp or a later one
-// has lost nothing that was promised. A disk that fails this test starts a new
-// lineage, so that no copy from before can ever pass.
-type stamp struct{ lineage, serial uint64 }
+// A writeID names one write to the disk, and is stored with it. The mark holds the id of the last
+// synced write, from before anyone is told of that write. So a disk whose last id is the same, or
+// later in the same series, has lost nothing that was promised: it is proved. A disk that fails
+// this test starts a new series, so that no copy from before can ever pass.
+type writeID struct{ series, serial uint64 }
 
-const stampBytes = 16
+const writeIDBytes = 16
 
-// mark returns the stamp, and then the hash that ends the log if the log has it. A disk
-// that is behind the stamp but ends in that hash has lost its vote, and no entry.
-func (s stamp) mark(head disk.Head) []byte {
-	b := make([]byte, 0, stampBytes+len(head.Chain))
-	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, s.lineage), s.serial)
+// mark returns the id, and then the hash that ends the log if the log has it. A disk
+// that is behind the id but ends in that hash has lost its vote, and no entry.
+func (s writeID) mark(head disk.Head) []byte {
+	b := make([]byte, 0, writeIDBytes+len(head.Chain))
+	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, s.series), s.serial)
 	if head.Chain == (disk.Head{}).Chain {
 		return b
 	}
@@ -40,13 +40,13 @@ func (h *Host) proveState() (*wire.State, error) {
 	if err != nil {
 		return nil, err
 	}
-	h.stamp = stamp{lineage: state.Lineage, serial: state.Serial}
+	h.lastWrite = writeID{series: state.Series, serial: state.Serial}
 	mark, _ := h.Mark.Load()
-	related := len(mark) >= stampBytes && binary.BigEndian.Uint64(mark) == state.Lineage
+	related := len(mark) >= writeIDBytes && binary.BigEndian.Uint64(mark) == state.Series
 	if !related || binary.BigEndian.Uint64(mark[8:]) > state.Serial {
-		h.stamp, state.Member = stamp{lineage: h.Rand.Uint64() | 1}, 0
+		h.lastWrite, state.Member = writeID{series: h.Rand.Uint64() | 1}, 0
 		head := h.store.Head()
-		sameLog := related && bytes.Equal(mark[stampBytes:], head.Chain[:])
+		sameLog := related && bytes.Equal(mark[writeIDBytes:], head.Chain[:])
 		if len(mark) > 0 && !sameLog { // The mark does not merely lack proof: it shows that entries may be lost.
 			if err := h.store.SetPartial(true); err != nil {
 				return nil, err
@@ -57,13 +57,13 @@ func (h *Host) proveState() (*wire.State, error) {
 }
 
 func (h *Host) append(state *wire.State, entries []disk.Entry, sync bool) error {
-	h.stamp.serial++
-	state.Version, state.Lineage, state.Serial = wire.Version, h.stamp.lineage, h.stamp.serial
+	h.lastWrite.serial++
+	state.Version, state.Series, state.Serial = wire.Version, h.lastWrite.series, h.lastWrite.serial
 	if err := h.store.Append(ledger.Encode(state), entries, sync); err != nil {
 		return err
 	}
 	if sync {
-		h.Mark.Store(h.stamp.mark(h.store.Head()))
+		h.Mark.Store(h.lastWrite.mark(h.store.Head()))
 	}
 	return nil
 }

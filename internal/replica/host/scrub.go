@@ -37,7 +37,7 @@ func (h *Host) Suspect() bool { return h.saver.suspect.Load() }
 // Replacing reports whether files wait for a snapshot to replace them.
 func (h *Host) Replacing() bool { return h.store.Condemned() }
 
-// SaveIdle is Certified for an idle log of one owner, which ends with a checkpoint
+// SaveIdle is Cosigned for an idle log of one owner, which ends with a checkpoint
 // and gets no more. It belongs to the goroutine that applies entries.
 func (h *Host) SaveIdle() (save func() error) {
 	s := &h.saver
@@ -47,7 +47,7 @@ func (h *Host) SaveIdle() (save func() error) {
 	}
 	s.drop()
 	s.captured = h.capture()
-	return h.Certified(s.checkpoint)
+	return h.Cosigned(s.checkpoint)
 }
 
 // CaughtUp records that the node has held all that was committed, so that a log

@@ -112,9 +112,9 @@ func (h *Host) capture() *capture {
 	return c
 }
 
-// Certified takes a checkpoint that a majority signed. If a snapshot waits for
+// Cosigned takes a checkpoint that a majority signed. If a snapshot waits for
 // it, it returns the slow work of saving that, to be run on any goroutine.
-func (h *Host) Certified(cert *wire.Certificate) (save func() error) {
+func (h *Host) Cosigned(cert *wire.Certificate) (save func() error) {
 	s := &h.saver
 	c := s.captured
 	if c == nil || cert.Point.Index < c.index {

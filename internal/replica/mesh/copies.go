@@ -8,7 +8,7 @@ package mesh
 // arrive is delivered. A full link or a busy machine stalls too, but holds up the copies
 // as well, and they only add to its load. So they go on only while they come on time.
 //
-// Each batch starts with a mark, which numbers its first message and says when it left.
+// Each batch starts with a label, which numbers its first message and says when it left.
 // It also says how late the last beat came. The two clocks' difference cancels in the sum
 // of both delays, so the receiver learns the round trip.
 //
@@ -31,9 +31,9 @@ import (
 
 const (
 	spareCount = 2
-	// markChannel carries marks. Their body is a message's number, the sender's clock and a beat's delay.
-	markChannel   = 0xfe
-	markBodyBytes = 24
+	// labelChannel carries labels. Their body is a message's number, the sender's clock and a beat's delay.
+	labelChannel   = 0xfe
+	labelBodyBytes = 24
 	// leastCopiedTrip is the round trip under which a loss costs too little to matter.
 	leastCopiedTrip = 5 * time.Millisecond
 
@@ -67,23 +67,23 @@ type spares struct {
 	stop      context.CancelFunc // nil while no copies are wanted; only hearBeats uses it
 }
 
-// mark returns what goes before a batch, which is nothing within a provider.
-func (l *link) mark(c *conn, messages int) (mark []byte) {
+// label returns what goes before a batch, which is nothing within a provider.
+func (l *link) label(c *conn, messages int) (label []byte) {
 	if back := c.spares.beatDelay.Load(); l.peer.Provider != l.mesh.config.Provider && back != 0 && messages > 0 {
-		mark = append(make([]byte, 0, headerBytes+markBodyBytes), markChannel, 0, 0, 0, markBodyBytes)
-		mark = binary.BigEndian.AppendUint64(mark, c.spares.number)
-		mark = binary.BigEndian.AppendUint64(mark, uint64(clock()))
-		mark = binary.BigEndian.AppendUint64(mark, uint64(back))
+		label = append(make([]byte, 0, headerBytes+labelBodyBytes), labelChannel, 0, 0, 0, labelBodyBytes)
+		label = binary.BigEndian.AppendUint64(label, c.spares.number)
+		label = binary.BigEndian.AppendUint64(label, uint64(clock()))
+		label = binary.BigEndian.AppendUint64(label, uint64(back))
 	}
 	c.spares.number += uint64(messages)
-	return mark
+	return label
 }
 
 // copy writes a batch to each spare that has room, and never waits.
-func (s *spares) copy(mark []byte, batch []*frame) {
+func (s *spares) copy(label []byte, batch []*frame) {
 	for i := range s.conns {
 		if c := s.conns[i].Load(); c != nil && c.socket.offerKept() {
-			if c.writeFrames(mark, batch, func() error { return nil }) != nil {
+			if c.writeFrames(label, batch, func() error { return nil }) != nil {
 				c.abort()
 			}
 		}
@@ -163,7 +163,7 @@ func (s *sequence) beat() (b beat) {
 }
 
 // observe judges the link by a batch on the main connection. It needs s.mu.
-func (s *sequence) observe(m mark, now time.Duration) {
+func (s *sequence) observe(m label, now time.Duration) {
 	delay := now - m.sent
 	s.roundTrip = min(cmp.Or(s.roundTrip, time.Hour), max(delay+m.beatDelay, 1))
 	if delay <= s.usual || now-s.usualAt > usualFor {
@@ -217,17 +217,17 @@ func (s *sequence) end() {
 	s.next = math.MaxUint64
 }
 
-type mark struct {
+type label struct {
 	number          uint64
 	sent, beatDelay time.Duration
 }
 
-func readMark(channel Channel, message []byte) (mark, bool) {
-	if channel != markChannel || len(message) != markBodyBytes {
-		return mark{}, false
+func readLabel(channel Channel, message []byte) (label, bool) {
+	if channel != labelChannel || len(message) != labelBodyBytes {
+		return label{}, false
 	}
 	field := func(i int) uint64 { return binary.BigEndian.Uint64(message[8*i:]) }
-	return mark{field(0), time.Duration(field(1)), time.Duration(field(2))}, true
+	return label{field(0), time.Duration(field(1)), time.Duration(field(2))}, true
 }
 
 // deliverMain delivers the main connection's messages, but for those that a copy has brought.
@@ -236,7 +236,7 @@ func (l *link) deliverMain(r io.Reader, s *sequence) error {
 	return l.read(bufio.NewReaderSize(r, bufferBytes), maxMessageBytes, func(channel Channel, message []byte) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if m, ok := readMark(channel, message); ok {
+		if m, ok := readLabel(channel, message); ok {
 			number = m.number
 			s.observe(m, clock())
 			return
@@ -260,7 +260,7 @@ func (l *link) deliverCopies(c *conn) {
 	var number uint64
 	var in *inbound
 	_ = l.read(bufio.NewReaderSize(c, bufferBytes), turnBytes, func(channel Channel, message []byte) {
-		if m, ok := readMark(channel, message); ok {
+		if m, ok := readLabel(channel, message); ok {
 			l.mu.Lock()
 			number, in = m.number, l.in
 			l.mu.Unlock()

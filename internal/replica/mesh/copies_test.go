@@ -53,7 +53,7 @@ func TestCopiesGoOnOnlyWhileTheyComeOnTime(t *testing.T) {
 	// copies sends batches that are each so late, and reports whether copies are wanted after them.
 	copies := func(d, late time.Duration) bool {
 		for end := now + d; now < end; now += gap {
-			s.observe(mark{sent: now - time.Minute - late, beatDelay: roundTrip - time.Minute}, now) // The clocks differ.
+			s.observe(label{sent: now - time.Minute - late, beatDelay: roundTrip - time.Minute}, now) // The clocks differ.
 		}
 		return now < time.Duration(s.copiesUntil.Load())
 	}

@@ -124,12 +124,12 @@ func (l *link) writeQueue(c *conn, drain func() error) {
 	batch, small := l.queue, l.queuedBytes <= turnBytes
 	l.queue, l.spare, l.queuedBytes, c.writing = l.spare, nil, 0, true
 	l.mu.Unlock()
-	mark := l.mark(c, len(batch))
-	if c.writeFrames(mark, batch, drain) != nil {
+	label := l.label(c, len(batch))
+	if c.writeFrames(label, batch, drain) != nil {
 		l.mesh.drops[dropBroken].Add(uint64(len(batch)))
 		c.abort()
-	} else if mark != nil && small {
-		c.spares.copy(mark, batch)
+	} else if label != nil && small {
+		c.spares.copy(label, batch)
 	}
 	for _, f := range batch {
 		f.release()
@@ -139,8 +139,8 @@ func (l *link) writeQueue(c *conn, drain func() error) {
 	l.spare, c.writing = batch[:0], false
 }
 
-func (c *conn) writeFrames(mark []byte, batch []*frame, drain func() error) error {
-	_, _ = c.buffer.Write(mark)
+func (c *conn) writeFrames(label []byte, batch []*frame, drain func() error) error {
+	_, _ = c.buffer.Write(label)
 	for _, f := range batch {
 		for part := range slices.Chunk(f.bytes, turnBytes) {
 			_, _ = c.buffer.Write(part)

@@ -217,7 +217,7 @@ func TestOnePartyCannotForceElections(t *testing.T) {
 	for round := range uint64(200) {
 		term := ledger.NextTerm(p.liar.name, was.Term+round*ledger.TermStep)
 		for _, n := range p.honest {
-			env := &wire.Envelope{Status: &wire.Status{Boot: round, Term: term, Recovering: true, Fence: term}}
+			env := &wire.Envelope{Status: &wire.Status{Boot: round, Term: term, Recovering: true, TargetTerm: term}}
 			for _, kind := range []raftpb.MessageType{raftpb.MsgPreVote, raftpb.MsgVote, raftpb.MsgAppResp, raftpb.MsgPreVoteResp, raftpb.MsgTimeoutNow} {
 				env.Raft = append(env.Raft, &wire.Raft{Type: int32(kind), From: memberOf(p.liar), To: memberOf(n), Term: term, LogTerm: term, Index: 1 << 40, Reject: true})
 			}

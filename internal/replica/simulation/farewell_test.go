@@ -82,7 +82,7 @@ func TestASeatThatSaidFarewellDoesNotTakeTheIDThatItClaimed(t *testing.T) {
 	w.run(300 * time.Millisecond)
 	clear(w.cut)
 	seat.do(func(c *core.Core) {
-		c.Receive(leader.party+"1", w.stamp(&wire.Envelope{Status: &wire.Status{Boot: 1, Fence: leader.status().Term + 1}}))
+		c.Receive(leader.party+"1", w.stamp(&wire.Envelope{Status: &wire.Status{Boot: 1, TargetTerm: leader.status().Term + 1}}))
 	})
 	claimed := false
 	w.onClaim(leader, func() { claimed = true })

@@ -275,7 +275,7 @@ func TestALiarAloneCannotForceTheWeakerTier(t *testing.T) {
 			p.cut[[2]*node{p.liar, victim}] = true
 			p.run(300 * time.Millisecond)
 			clear(p.cut)
-			p.tell(victim, &wire.Envelope{Status: &wire.Status{Boot: 1, Fence: p.liar.status().Term + 1}})
+			p.tell(victim, &wire.Envelope{Status: &wire.Status{Boot: 1, TargetTerm: p.liar.status().Term + 1}})
 			p.liar.hears = func(_ *node, env *wire.Envelope) bool { env.Claim = nil; return true }
 			p.run(20 * time.Millisecond)
 			require.Greater(p.t, victim.status().Term, p.liar.status().Term)

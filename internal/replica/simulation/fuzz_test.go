@@ -14,7 +14,7 @@ import (
 func FuzzPeerMessages(f *testing.F) {
 	point := &wire.Point{Term: math.MaxUint64, Index: math.MaxUint64, Chain: []byte{1}}
 	for _, env := range []*wire.Envelope{
-		{Status: &wire.Status{Boot: 1, Listen: true, Member: 1, Held: point, Commit: point, Acked: true, FollowEpoch: 1, FollowFrom: math.MaxUint64, FollowBytes: math.MaxUint64, Fence: math.MaxUint64, SeatNodes: []string{""}}},
+		{Status: &wire.Status{Boot: 1, Listen: true, Member: 1, Held: point, Commit: point, Acked: true, FollowEpoch: 1, FollowFrom: math.MaxUint64, FollowBytes: math.MaxUint64, TargetTerm: math.MaxUint64, SeatNodes: []string{""}}},
 		{Status: &wire.Status{Boot: 1, Listen: true, Delegate: true, Ask: 4, FollowEpoch: 2}},
 		{Raft: []*wire.Raft{{Type: 3, Index: 5, LogTerm: 3, Entries: []*wire.Entry{{Index: 6, Term: 3, Kind: 2, Data: []byte{1}}}}, {Type: 4, Index: 9, Reject: true, RejectHint: 1 << 50}}},
 		{Feed: &wire.Feed{Epoch: 1, Entries: []*wire.Entry{{}}, Gone: true}, Claim: []byte{10, 2, 'a', '0'}, Endorsement: &wire.Signature{}},

@@ -275,9 +275,9 @@ func (n *node) queueTasks(out *core.Output) {
 			}
 		})
 	}
-	if cert := out.Certified; cert != nil {
+	if cert := out.Cosigned; cert != nil {
 		p.tasks = append(p.tasks, func() {
-			if save := p.host.Certified(cert); save != nil {
+			if save := p.host.Cosigned(cert); save != nil {
 				n.later(w.upTo(200*time.Millisecond), func() { n.excuses(save()) })
 			}
 		})

@@ -176,9 +176,9 @@ func TestAStrandedSeatKeepsItsIDIfTheMoveWouldNeedIt(t *testing.T) {
 			w.followers()[0].pausedUntil = w.now + 75*time.Millisecond // so that the two beat out of step
 			w.run(time.Second + moment)
 			leader := w.leader()
-			// A late status, from the leader's last start, has a fence that is no longer needed.
+			// A late status, from the leader's last start, has a target that is no longer needed.
 			w.followers()[0].do(func(c *core.Core) {
-				c.Receive(leader.name, w.stamp(&wire.Envelope{Status: &wire.Status{Fence: leader.status().Term + 1}}))
+				c.Receive(leader.name, w.stamp(&wire.Envelope{Status: &wire.Status{TargetTerm: leader.status().Term + 1}}))
 			})
 			w.requireWhole()
 		})

@@ -130,13 +130,13 @@ func TestALeaderCannotFeedASeatAnEntryOfALaterTerm(t *testing.T) {
 
 func TestALiarCannotSetTheTermOfAReturningSeat(t *testing.T) {
 	p := newPlot(t, 1, false)
-	fenced := map[*node]bool{}
+	targeted := map[*node]bool{}
 	p.liar.hears = func(from *node, env *wire.Envelope) bool {
-		fenced[from] = fenced[from] || env.Status.GetFence() != 0
+		targeted[from] = targeted[from] || env.Status.GetTargetTerm() != 0
 		return true
 	}
 	p.liar.says = func(to *node, env *wire.Envelope) *wire.Envelope {
-		if fenced[to] && env.Status != nil {
+		if targeted[to] && env.Status != nil {
 			env.Status.Term = math.MaxUint64
 		}
 		return env
@@ -162,7 +162,7 @@ func TestALiarCannotSpoilEveryElection(t *testing.T) {
 			spoiled++
 			for _, n := range p.honest {
 				if spoiled%2 == 0 {
-					p.tell(n, &wire.Envelope{Status: &wire.Status{Boot: m.Term, Fence: m.Term + 1}})
+					p.tell(n, &wire.Envelope{Status: &wire.Status{Boot: m.Term, TargetTerm: m.Term + 1}})
 				} else if n.up() {
 					p.tell(n, &wire.Envelope{Raft: []*wire.Raft{{Type: m.Type, From: m.To, To: memberOf(n), Term: ledger.NextTerm(p.liar.name, m.Term)}}})
 				}

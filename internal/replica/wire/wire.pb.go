@@ -257,7 +257,7 @@ type Status struct {
 	FollowFrom    uint64                 `protobuf:"varint,20,opt,name=follow_from,json=followFrom,proto3" json:"follow_from,omitempty"`
 	FollowBytes   uint64                 `protobuf:"varint,21,opt,name=follow_bytes,json=followBytes,proto3" json:"follow_bytes,omitempty"` // taken so far in this epoch
 	Recovering    bool                   `protobuf:"varint,22,opt,name=recovering,proto3" json:"recovering,omitempty"`
-	Fence         uint64                 `protobuf:"varint,23,opt,name=fence,proto3" json:"fence,omitempty"`                                     // a term that a recovering sender needs everyone to reach
+	TargetTerm    uint64                 `protobuf:"varint,23,opt,name=target_term,json=targetTerm,proto3" json:"target_term,omitempty"`         // a term that a recovering sender needs everyone to reach
 	SeatsAt       uint64                 `protobuf:"varint,24,opt,name=seats_at,json=seatsAt,proto3" json:"seats_at,omitempty"`                  // the last seat change in the sender's log
 	SeatNodes     []string               `protobuf:"bytes,25,rep,name=seat_nodes,json=seatNodes,proto3" json:"seat_nodes,omitempty"`             // for a recovering receiver: who holds or may hold a seat
 	Sole          bool                   `protobuf:"varint,26,opt,name=sole,proto3" json:"sole,omitempty"`                                       // the log has one seat, so commit goes only as far as the sender has synced
@@ -466,9 +466,9 @@ func (x *Status) GetRecovering() bool {
 	return false
 }
 
-func (x *Status) GetFence() uint64 {
+func (x *Status) GetTargetTerm() uint64 {
 	if x != nil {
-		return x.Fence
+		return x.TargetTerm
 	}
 	return 0
 }
@@ -2001,7 +2001,7 @@ type State struct {
 	Term              uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Vote              uint64                 `protobuf:"varint,4,opt,name=vote,proto3" json:"vote,omitempty"`
 	Commit            uint64                 `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
-	Lineage           uint64                 `protobuf:"fixed64,6,opt,name=lineage,proto3" json:"lineage,omitempty"` // with serial, compared against the mark
+	Series            uint64                 `protobuf:"fixed64,6,opt,name=series,proto3" json:"series,omitempty"` // with serial, names this write, and is compared with the mark
 	Serial            uint64                 `protobuf:"varint,7,opt,name=serial,proto3" json:"serial,omitempty"`
 	Copied            bool                   `protobuf:"varint,8,opt,name=copied,proto3" json:"copied,omitempty"`    // with one seat, entries wait for a second disk
 	Origin            uint64                 `protobuf:"fixed64,9,opt,name=origin,proto3" json:"origin,omitempty"`   // names the founding that this log belongs to
@@ -2079,9 +2079,9 @@ func (x *State) GetCommit() uint64 {
 	return 0
 }
 
-func (x *State) GetLineage() uint64 {
+func (x *State) GetSeries() uint64 {
 	if x != nil {
-		return x.Lineage
+		return x.Series
 	}
 	return 0
 }
@@ -2228,7 +2228,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x05Point\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xf2\t\n" +
+	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xfd\t\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x16\n" +
@@ -2258,8 +2258,9 @@ const file_wire_proto_rawDesc = "" +
 	"\ffollow_bytes\x18\x15 \x01(\x04R\vfollowBytes\x12\x1e\n" +
 	"\n" +
 	"recovering\x18\x16 \x01(\bR\n" +
-	"recovering\x12\x14\n" +
-	"\x05fence\x18\x17 \x01(\x04R\x05fence\x12\x19\n" +
+	"recovering\x12\x1f\n" +
+	"\vtarget_term\x18\x17 \x01(\x04R\n" +
+	"targetTerm\x12\x19\n" +
 	"\bseats_at\x18\x18 \x01(\x04R\aseatsAt\x12\x1d\n" +
 	"\n" +
 	"seat_nodes\x18\x19 \x03(\tR\tseatNodes\x12\x12\n" +
@@ -2395,14 +2396,14 @@ const file_wire_proto_rawDesc = "" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12>\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1c.airpact.replica.CertificateR\vcertificate\x12/\n" +
-	"\x06ledger\x18\x03 \x01(\v2\x17.airpact.replica.LedgerR\x06ledger\"\xa4\x03\n" +
+	"\x06ledger\x18\x03 \x01(\v2\x17.airpact.replica.LedgerR\x06ledger\"\xa2\x03\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\x04R\x06member\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x04 \x01(\x04R\x04vote\x12\x16\n" +
-	"\x06commit\x18\x05 \x01(\x04R\x06commit\x12\x18\n" +
-	"\alineage\x18\x06 \x01(\x06R\alineage\x12\x16\n" +
+	"\x06commit\x18\x05 \x01(\x04R\x06commit\x12\x16\n" +
+	"\x06series\x18\x06 \x01(\x06R\x06series\x12\x16\n" +
 	"\x06serial\x18\a \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06copied\x18\b \x01(\bR\x06copied\x12\x16\n" +
 	"\x06origin\x18\t \x01(\x06R\x06origin\x12\x18\n" +

@@ -470,8 +470,8 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if m.Fence != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Fence))
+	if m.TargetTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TargetTerm))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -2021,9 +2021,9 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.Lineage != 0 {
+	if m.Series != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Lineage))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Series))
 		i--
 		dAtA[i] = 0x31
 	}
@@ -2282,8 +2282,8 @@ func (m *Status) SizeVT() (n int) {
 	if m.Recovering {
 		n += 3
 	}
-	if m.Fence != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Fence))
+	if m.TargetTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TargetTerm))
 	}
 	if m.SeatsAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SeatsAt))
@@ -2890,7 +2890,7 @@ func (m *State) SizeVT() (n int) {
 	if m.Commit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Commit))
 	}
-	if m.Lineage != 0 {
+	if m.Series != 0 {
 		n += 9
 	}
 	if m.Serial != 0 {
@@ -4007,9 +4007,9 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			m.Recovering = bool(v != 0)
 		case 23:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Fence", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TargetTerm", wireType)
 			}
-			m.Fence = 0
+			m.TargetTerm = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4019,7 +4019,7 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Fence |= uint64(b&0x7F) << shift
+				m.TargetTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7893,13 +7893,13 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 			}
 		case 6:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lineage", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Series", wireType)
 			}
-			m.Lineage = 0
+			m.Series = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Lineage = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Series = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 7:
 			if wireType != 0 {

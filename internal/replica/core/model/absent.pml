@@ -8,7 +8,7 @@
  * to no node, which is a vacancy. The power then fails. Any two seats, and any mirrors,
  * former seats too, may come back with an older disk or an empty one. Any nodes may stay away.
  *
- * Terms, votes and the fence are left to return.pml. A liar is left out: with sound disks
+ * Terms, votes and the target term are left to return.pml. A liar is left out: with sound disks
  * a floor only withholds votes, and disks that go back beside a liar are outside the budget.
  *
  * Each of these definitions breaks the rule, and spin must then find an error:

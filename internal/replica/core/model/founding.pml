@@ -9,7 +9,7 @@
  * seat too, and one seat may come back with an older disk or an empty one. Nodes boot in
  * any order, and some never do. With TOTAL every disk may be emptied.
  *
- * Terms, votes and the fence are left to return.pml. Here a seat that has heard enough
+ * Terms, votes and the target term are left to return.pml. Here a seat that has heard enough
  * serves the longest log that it was told of.
  *
  * Each of these definitions breaks the rule, and spin must then find an error:

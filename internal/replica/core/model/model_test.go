@@ -61,7 +61,7 @@ func TestEachPartOfTheRuleIsNeeded(t *testing.T) {
 	effort.NeedsFull(t)
 	// With NO_READS the error is a lost entry or two leaders in a term. Without
 	// the floor, two terms are enough for a stale read, and a loss takes three.
-	broken := []string{"NO_RULE NO_READS TERMS=2", "NO_FENCE NO_READS TERMS=2", "NO_FLOOR TERMS=2", "NOT_ALL NO_READS TERMS=2", "ASK_EARLY NO_READS TERMS=2", "ANY_BALLOT NO_READS TERMS=2"}
+	broken := []string{"NO_RULE NO_READS TERMS=2", "NO_TARGET NO_READS TERMS=2", "NO_FLOOR TERMS=2", "NOT_ALL NO_READS TERMS=2", "ASK_EARLY NO_READS TERMS=2", "ANY_BALLOT NO_READS TERMS=2"}
 	if effort.Long() {
 		broken = append(broken, "NO_FLOOR NO_READS TERMS=3")
 	}

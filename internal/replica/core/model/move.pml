@@ -10,7 +10,7 @@
  * perhaps without some nodes of a rival.
  *
  * An election and a recovery are each one step; return.pml has their messages. Terms are even, and
- * a fence is odd. A log is a prefix of the log of the leader that wrote its last entry. Nobody lies.
+ * a target term is odd. A log is a prefix of the log of the leader that wrote its last entry. Nobody lies.
  *
  * Each of these definitions breaks the rule, and spin must then find an error:
  *   ONE_WITNESS  C stands in as a witness without holding the move, as a retired node once did

@@ -22,7 +22,7 @@
  *
  * Each of these definitions breaks the rule, and spin must then find an error:
  *   NO_RULE    a seat votes again at once
- *   NO_FENCE   it hears everyone, but no one has to leave the old term
+ *   NO_TARGET  it hears everyone, but no one has to leave the old term
  *   NO_FLOOR   it backs any candidate that is ahead of its own log
  *   NOT_ALL    it hears from all the others but one
  *   ASK_EARLY  a candidate asks for votes before its term is on its disk
@@ -77,7 +77,7 @@
 #define CANDIDATE 1
 #define LEADER 2
 #define ASKING 3
-#define FENCING 4
+#define RAISING 4
 #define member(n) (role[n] <= LEADER)
 #define counts(n) (member(n) && log[n] >= floor[n])
 
@@ -86,7 +86,7 @@ byte term[SEATS], log[SEATS];
 bool voted[SEATS];
 
 /* In its memory. */
-byte role[SEATS], votes[SEATS], heard[SEATS], fence[SEATS], floor[SEATS];
+byte role[SEATS], votes[SEATS], heard[SEATS], target[SEATS], floor[SEATS];
 byte unwritten[SEATS]; /* terms that its disk is behind by */
 
 /* In the network. */
@@ -137,7 +137,7 @@ inline make(e, previous) {
 
 inline resume() {
 	lapse(me);
-	role[me] = FOLLOWER; heard[me] = 0; fence[me] = 0;
+	role[me] = FOLLOWER; heard[me] = 0; target[me] = 0;
 	for (i : 1 .. ENTRIES) { claims[i] = claims[i] & ~bit(me) }
 }
 
@@ -263,17 +263,17 @@ inline campaign(t) {
 
 /* seat_recover.go. An answer shows its sender at one moment after this process started. */
 
-#ifdef NO_FENCE
+#ifdef NO_TARGET
 #define ask(n) step(n < SEATS && n != me && role[me] == ASKING && !in(heard[me], n), \
-	hear(n); fence[me] = max(fence[me], heldTerm(n)); floor[me] = max(floor[me], log[n]))
+	hear(n); target[me] = max(target[me], heldTerm(n)); floor[me] = max(floor[me], log[n]))
 #else
 #define ask(n) step(n < SEATS && n != me && role[me] == ASKING && !in(heard[me], n), \
-	hear(n); fence[me] = max(fence[me], heldTerm(n)))
+	hear(n); target[me] = max(target[me], heldTerm(n)))
 #endif
 
-#define raise(n) step(n < SEATS && n != me && role[me] == FENCING && !in(heard[me], n) && (term[n] < fence[me] || heldTerm(n) >= fence[me]), \
+#define raise(n) step(n < SEATS && n != me && role[me] == RAISING && !in(heard[me], n) && (term[n] < target[me] || heldTerm(n) >= target[me]), \
 	if \
-	:: term[n] < fence[me] -> enter(n, fence[me]) \
+	:: term[n] < target[me] -> enter(n, target[me]) \
 	:: else \
 	fi; \
 	hear(n); floor[me] = max(floor[me], log[n]))
@@ -287,7 +287,7 @@ inline heardByAll() {
 
 inline voteAgain() {
 	heardByAll();
-	enter(me, fence[me]);
+	enter(me, target[me]);
 	voted[me] = true;
 #ifdef NO_FLOOR
 	floor[me] = 0;
@@ -325,14 +325,14 @@ end:
 	eachEntry(claim)
 	eachEntry(rejoin)
 	eachSeat(ask)
-#ifdef NO_FENCE
+#ifdef NO_TARGET
 	step(role[me] == ASKING && heardEnough, voteAgain())
 #else
-	step(role[me] == ASKING && heardEnough && max(fence[me], term[me]) < TERMS,
-		role[me] = FENCING; heardByAll(); fence[me] = max(fence[me], term[me]) + 1)
+	step(role[me] == ASKING && heardEnough && max(target[me], term[me]) < TERMS,
+		role[me] = RAISING; heardByAll(); target[me] = max(target[me], term[me]) + 1)
 #endif
 	eachSeat(raise)
-	step(role[me] == FENCING && heardEnough, voteAgain())
+	step(role[me] == RAISING && heardEnough, voteAgain())
 
 	step(reboots < REBOOTS, reboot())
 	rollBackTo(0)
