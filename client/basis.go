@@ -48,7 +48,7 @@ func (b *basis) learn(answer http.Header) bool {
 	return err == nil
 }
 
-// bearsBasis is whether a request may be a fenced write. Others would ignore the header.
+// bearsBasis is whether a request may be a write that states a basis. Others would ignore the header.
 func (r *Request) bearsBasis() bool {
 	return r.Method != http.MethodGet && (r.Method != http.MethodPost || strings.HasPrefix(r.Path, "/v1/flights/") || r.Path == "/v1/credentials")
 }

@@ -1,5 +1,8 @@
 package client
 
+// This file sends one call: it picks a node (nodes.go), makes an attempt there, and moves on to
+// another until some node gives a verdict.
+
 import (
 	"bytes"
 	"context"

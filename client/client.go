@@ -10,6 +10,9 @@
 //	if blocked := client.Refusal(err); blocked != nil {
 //		// blocked.Conflicts is in the way.
 //	}
+//
+// An *Error is a node's answer. An error that wraps ErrOutcomeUnknown means that a
+// write may or may not have taken effect: repeat the same call to find out.
 package client
 
 import (

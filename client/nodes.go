@@ -1,5 +1,7 @@
 package client
 
+// This file picks the node for each attempt, by the calls in progress there and the load that it reports.
+
 import (
 	"cmp"
 	"math"
@@ -16,9 +18,10 @@ const LoadHeader = "Airpact-Load"
 // SeatHeader is in the answers of the node that holds its provider's seat.
 const SeatHeader = "Airpact-Seat"
 
-// A seat is a trip nearer to the pool than its mirrors, and one busy node costs less than several
-// that keep waking. So its first seatCalls in progress count as none, while its load is under
-// seatLoad and it has kept none waiting in silence for seatSilence. So few are held up if it freezes.
+// The seat is preferred, since it is one hop nearer to the pool than its mirrors, and one busy
+// node costs less than several that keep waking. Its first seatCalls in progress count as none,
+// as long as its load is under seatLoad and it has not been silent for seatSilence with calls
+// waiting. That last rule keeps few calls from being held up if it freezes.
 const seatCalls, seatLoad, seatSilence = 256, 70, 100 * time.Millisecond
 
 // Every clearance waits for the seat, which also has the most work of its own. So it is not preferred to

@@ -4,8 +4,10 @@ package provider
 //
 // A version of an entry is certified once the change that gave it its token is, or the
 // change that closed it. So an old flight stays certified however few providers vote now.
-// The log names its certified prefix by the index's cursors, which mean something only
-// within one lineage: a request notes the lineage before it looks at the index.
+//
+// The log says how far it is certified by a cursor of the index. A cursor means something only
+// within one lineage, since a change that was undone may have had the same one. So a request
+// notes the lineage before it looks at the index, and checks afterwards that it has not ended.
 
 import (
 	"context"
@@ -29,7 +31,8 @@ func DemandCertified(ctx context.Context) context.Context {
 
 func demandsCertified(ctx context.Context) bool { return ctx.Value(demandKey{}) != nil }
 
-// Lineage names the lineage that the local index follows. It ends when the index is rebuilt.
+// Lineage names one unbroken run of the log, as this node's index has applied it. It ends when
+// the index is replaced by a snapshot or rebuilt, as it is after the pool has undone some entries.
 type Lineage struct {
 	p      *Provider
 	resets uint64
@@ -60,7 +63,8 @@ func (h Lineage) Certified(ctx context.Context, e *index.Entry) (bool, error) {
 
 func (p *Provider) certified(e *index.Entry) bool { return p.log.IsCertified(decidedAt(e)) }
 
-// decidedAt passes over handoffs and changes of conformance, which grant nothing.
+// decidedAt returns the cursor of the change that must be certified for e to be. Later handoffs
+// and changes of conformance do not count, since they grant no sky.
 func decidedAt(e *index.Entry) uint64 {
 	if e.State.Closed() {
 		return e.Cursor

@@ -103,6 +103,7 @@ func (p *Provider) Authenticate(ctx context.Context, token string) (Caller, erro
 			return Caller{}, err
 		}
 	}
+	// A made-up token is refused before the barrier, so that it costs the book nothing.
 	if _, seen := p.callers.Load().byHash.Load(maphash.String(tokenSeed, token)); !seen && !isLogin(token) {
 		if _, forged := p.credentialID(token); forged != nil { // Only a built-in credential may then be good.
 			if _, err := p.localCaller(token); err != nil {
@@ -116,9 +117,9 @@ func (p *Provider) Authenticate(ctx context.Context, token string) (Caller, erro
 	return p.localCaller(token)
 }
 
-// AuthenticateMeanwhile is Authenticate for a request that changes nothing, and waits
-// for the index's barrier anyway. The book's barrier then runs beside that one. Show
-// the caller nothing until confirm, unless it is nil, has returned nil.
+// AuthenticateMeanwhile is Authenticate for a read, which waits for the index's barrier anyway.
+// If this node already knows the token, it only begins the book's barrier, so that the two run
+// side by side. It then returns confirm: show the caller nothing until that has returned nil.
 func (p *Provider) AuthenticateMeanwhile(ctx context.Context, token string) (_ Caller, confirm func(context.Context) error, _ error) {
 	known := p.callers.Load()
 	seen, ok := p.remembered(known, token)

@@ -1,5 +1,7 @@
 package provider
 
+// This file clears a flight. The package's comment gives the steps.
+
 import (
 	"context"
 	"net/http"
@@ -79,8 +81,7 @@ func (r *Request) check(c Caller) error {
 	return nil
 }
 
-// File files or changes a flight, in one round of the pool and one of the book,
-// side by side. created is false for a change and for a repeat.
+// File files or changes a flight. created is false for a change and for a repeat.
 func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request) (f *Flight, created bool, err error) {
 	id, err := p.flightID(ctx, c, flight)
 	if err == nil {
@@ -126,7 +127,8 @@ type filing struct {
 	saved  *book.Pending // the latest attempt's draft
 }
 
-// verdict leaves a draft on its way to the book whenever it is OK.
+// verdict makes attempts until one has a final verdict. If that is OK, a.saved is the
+// draft of the same attempt, which the book may not have saved yet.
 func (a *filing) verdict(ctx context.Context) (*index.Verdict, error) {
 	defer a.p.index.EndWrite()
 	if err := a.p.beginWrite(ctx, classOf(a.commit.Priority), a.commit.ID, a.commit.Repeats); err != nil {
@@ -146,7 +148,8 @@ func (a *filing) verdict(ctx context.Context) (*index.Verdict, error) {
 	}, isTemporaryOrMissed)
 }
 
-// save starts saving an attempt's draft, and puts the commit on the same basis.
+// save starts saving an attempt's draft, and puts the commit on the same basis. behind says
+// that the index found this node's archive out of date at the attempt before.
 func (a *filing) save(ctx context.Context, basis uint64, behind bool) error {
 	p, commit := a.p, &a.commit
 	watermark, err := p.notArchived(ctx, commit.ID, behind)
@@ -163,8 +166,11 @@ func (a *filing) save(ctx context.Context, basis uint64, behind bool) error {
 	return nil
 }
 
-// notArchived returns a watermark up to which the flight had not closed. The index
-// checks the rest. A 410 comes only from a book that is known to be fresh.
+// notArchived makes sure that a closed flight's id is not used again. The archive knows the
+// flights that closed up to its watermark, and the index those that closed after it. So this
+// looks in the archive, and returns the watermark for the commit to carry. If the index has
+// forgotten flights beyond that, it answers Behind, and the next attempt takes a barrier here.
+// The 410 for a closed flight comes only from a book that is known to be fresh.
 func (p *Provider) notArchived(ctx context.Context, id index.ID, barrier bool) (uint64, error) {
 	if barrier {
 		if err := p.freshBook(ctx); err != nil {
@@ -194,6 +200,7 @@ func (p *Provider) isLive(id index.ID) bool {
 	return e != nil && !e.State.Closed()
 }
 
+// lookInArchive returns the local archive's watermark, and the flight's last version if that is there.
 func (p *Provider) lookInArchive(id index.ID) (watermark uint64, closed *index.Entry, err error) {
 	watermark, err = p.records.Watermark()
 	if err == nil {

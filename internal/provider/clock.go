@@ -1,5 +1,7 @@
 package provider
 
+// This file sends the pool readings of this node's clock, from which the index works out pool time.
+
 import (
 	"math/rand/v2"
 	"time"

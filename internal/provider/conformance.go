@@ -1,5 +1,12 @@
 package provider
 
+// This file acts on a drone's position reports, and on what its operator declares.
+//
+// A drone outside its plan makes its flight nonconforming, and gets a hazard that follows
+// it. A report from inside the plan lifts both, unless someone has declared volumes for the
+// hazard or the plan is about to end. A flight that stays nonconforming becomes contingent
+// (handoff.go), and only its operator's word undoes that.
+
 import (
 	"cmp"
 	"context"

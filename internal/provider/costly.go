@@ -1,5 +1,14 @@
 package provider
 
+// This file sees through a command that is too much work to judge in the log's order, where
+// it would hold up every other. The index answers such a command Costly, and changes nothing.
+//
+// This node then judges the plan alone, on its own copy. That copy is fresh, since it has just
+// applied the Costly verdict, which also keeps earlier tries from landing. So a refusal found
+// here is the answer. A plan that is clear at some delay is sent again with that delay, which
+// spares the other nodes the search. If that is still too much work, it takes a ticket: every
+// node works on it in the background, and it is judged when it is sent once more.
+
 import (
 	"context"
 	"errors"
@@ -9,19 +18,14 @@ import (
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-// The index answers Costly to a command that it cannot judge in line. This file
-// sees such a command through, so that its operator only waits a little longer.
-
-// decideCommit is decide for c, which build returns. Once c is Costly, this node
-// judges it alone: that verdict shows its copy to be fresh, and fences earlier tries.
-// A refusal is then the answer. A plan that is clear at another delay is sent again
-// from there, which spares the other nodes the search for it. Otherwise it takes a ticket.
+// decideCommit is decide for the commit c, which build returns each time, and which may prove Costly.
 func (p *Provider) decideCommit(ctx context.Context, class replica.Class, c *index.Commit, build attempt, again func(*index.Verdict) bool) (*index.Verdict, error) {
 	var local *index.Verdict
 	var failed error
 	first := p.index.Undoes(p.id, c) == index.UndoesNothing
 	v, err := p.decideRare(ctx, class, func() int64 { return index.RareWork(c) }, build, func(v *index.Verdict) bool {
-		// With a least delay, a full window's lists are not about the plan as asked.
+		// If a commit that named a least delay finds its window full, the verdict lists what blocks
+		// it at that delay. The operator wants what blocks it as asked, so it is judged here too.
 		if v.Outcome != index.Costly && (!v.WindowFull || c.From == 0) {
 			c.Resumed = c.Resumed && v.Outcome != index.Superseded
 			return again(v)
@@ -85,7 +89,7 @@ func (p *Provider) awaitTicket(ctx context.Context, id index.ID) bool {
 	return p.index.AwaitTicket(ctx, p.id, id)
 }
 
-// sendSurveyed tells the pool of a ticket's survey, if this node holds its provider's seat.
+// sendSurveyed tells the pool that this node has finished its work on a ticket, if it holds its provider's seat.
 func (p *Provider) sendSurveyed(c *index.Surveyed) {
 	if p.log.Status().Voter {
 		p.announce(c)

@@ -1,5 +1,8 @@
 package provider
 
+// This file issues and revokes operators' credentials. A token is its id and an HMAC of
+// that id, so the book need hold only the id and its rights.
+
 import (
 	"context"
 	"crypto/rand"

@@ -66,7 +66,7 @@ func (p *Provider) InCustody() []*index.Entry {
 	return slices.Collect(maps.Values(p.inCustody.entries))
 }
 
-// freshCustody returns once Wards shows all that was acknowledged before.
+// freshCustody returns once InCustody shows all that was acknowledged before.
 func (p *Provider) freshCustody(ctx context.Context, c Caller) error {
 	if err := c.mustHaveCustody(); err != nil {
 		return err

@@ -1,5 +1,9 @@
 package provider
 
+// This file proposes commands to the pool's log and waits for their verdicts. Every native
+// write to the index that needs an answer comes through decideRare. Package attempts picks
+// each attempt's basis and its time; this file says which verdicts call for another.
+
 import (
 	"context"
 
@@ -12,12 +16,13 @@ import (
 // attempt builds a command on a basis. last is the verdict on the attempt before, or nil.
 type attempt func(basis uint64, last *index.Verdict) (index.Command, error)
 
-// decide proposes commands until one gets a verdict that again does not reject.
+// decide proposes commands until one gets a verdict for which again is false.
 func (p *Provider) decide(ctx context.Context, class replica.Class, build attempt, again func(*index.Verdict) bool) (*index.Verdict, error) {
 	return p.decideRare(ctx, class, nil, build, again)
 }
 
-// decideRare is decide for commands that may have rare work.
+// decideRare is decide for commands that may have large outlines or long keys, of which a
+// provider may send only so many. rare, which may be nil, returns the next command's index.RareWork.
 func (p *Provider) decideRare(ctx context.Context, class replica.Class, rare func() int64, build attempt, again func(*index.Verdict) bool) (*index.Verdict, error) {
 	v, proposed, err := attempts.Write[index.Verdict]{
 		Class: class, Rare: rare,
@@ -49,7 +54,8 @@ func (p *Provider) decideRare(ctx context.Context, class replica.Class, rare fun
 	return v, nil
 }
 
-// setAnswerBy says how late it may be answered, if a command may let a drone into some sky.
+// setAnswerBy dates a command that may let a drone into some sky. The index then allows for
+// any drone that will be overdue by the time that the answer is given.
 func (p *Provider) setAnswerBy(command index.Command) {
 	switch c := command.(type) {
 	case *index.Commit:
@@ -59,8 +65,9 @@ func (p *Provider) setAnswerBy(command index.Command) {
 	}
 }
 
-// beginWrite counts a commit or an activation against the provider's rate, until
-// index.EndWrite, which must follow even an error. A repeat costs nothing.
+// beginWrite refuses a commit or an activation that is over the provider's rate, or that demands
+// a certification which the pool cannot give. A repeat of what the index holds is let through.
+// index.EndWrite must follow, even after an error.
 func (p *Provider) beginWrite(ctx context.Context, class replica.Class, id index.ID, repeats func(*index.Entry) bool) error {
 	err := p.proposer.BeginWrite(class)
 	if err == nil {
@@ -82,8 +89,8 @@ func isTemporary(v *index.Verdict) bool {
 	return v.Outcome == index.Superseded || v.Outcome == index.Deferred || v.Outcome == index.Behind || v.Outcome == index.TooFast
 }
 
-// isTemporaryOrMissed is passing for a commit whose key the node took itself: a
-// missed token is then no answer for the operator.
+// isTemporaryOrMissed also counts a refusal for nothing but missed tokens. This node took a
+// flight's key from its own copy of the index, so it is for this node to take it again.
 func isTemporaryOrMissed(v *index.Verdict) bool {
 	return isTemporary(v) || v.Outcome == index.Refused && len(v.Conflicts) == 0 && len(v.ClosedRegions) == 0 && !v.WindowFull
 }
@@ -94,7 +101,7 @@ func (p *Provider) IsEmergency(c Caller, flight string) bool {
 	return e != nil && e.Priority > 0
 }
 
-// classOf serves emergencies first.
+// classOf puts any priority above 0 ahead of ordinary writes.
 func classOf(priority int) replica.Class {
 	if priority > 0 {
 		return replica.Urgent

@@ -1,5 +1,7 @@
 package provider
 
+// This file turns every failure into an HTTP status and a code that tell the caller what to do next.
+
 import (
 	"context"
 	"errors"
@@ -98,7 +100,8 @@ func Explain(err error) error {
 	return err
 }
 
-// afterProposal turns "nothing was proposed" into "outcome unknown".
+// afterProposal is Explain for a request that has already proposed something. An error that
+// would say "nothing was proposed" becomes "outcome unknown".
 func afterProposal(err error) error {
 	if e, ok := errors.AsType[*Error](Explain(err)); ok && (errors.Is(err, attempts.ErrClosed) || e.Status == http.StatusServiceUnavailable || e.Status == http.StatusTooManyRequests) {
 		return unknownOutcome()

@@ -1,5 +1,7 @@
 package provider
 
+// This file activates, ends and cancels flights, and describes one to its operator.
+
 import (
 	"context"
 	"encoding/hex"
@@ -49,7 +51,7 @@ func (p *Provider) describe(flight string, e *index.Entry, standing index.Standi
 	return f
 }
 
-// afterVerdict tells of a flight that has been cleared or activated.
+// afterVerdict makes the answer for a flight that has been cleared or activated.
 func (p *Provider) afterVerdict(ctx context.Context, t telling, flight string, v *index.Verdict) (_ *Flight, err error) {
 	standing := v.Standing
 	if v.Outcome == index.Repeated {
@@ -160,7 +162,8 @@ func (p *Provider) Activate(ctx context.Context, c Caller, flight, token string)
 	return p.afterVerdict(ctx, t, flight, v)
 }
 
-// orArchived looks in the archive for a flight that the index did not know.
+// orArchived passes on the verdict on one of this provider's flights. If the index has forgotten
+// the flight and the archive holds it, the verdict becomes Gone, as it was for its tombstone.
 func (p *Provider) orArchived(ctx context.Context, id index.ID, v *index.Verdict, err error) (*index.Verdict, error) {
 	if err != nil || v.Entry != nil && p.owns(v.Entry) {
 		return v, err
@@ -193,9 +196,9 @@ func (p *Provider) archived(ctx context.Context, id index.ID) (*index.Entry, err
 	return closed, err
 }
 
-// flightID returns the reservation id of the caller's flight. It bears this
-// provider's brand, so that no rival can take it. A flight that an earlier release
-// filed has none, and keeps its id for as long as it has a record.
+// flightID returns the reservation id of the caller's flight. Part of the id, its brand, names
+// this provider, so that the index lets no rival take it. A flight that an earlier release
+// filed has no brand, and keeps its id for as long as it has a record.
 func (p *Provider) flightID(ctx context.Context, c Caller, flight string) (index.ID, error) {
 	if err := CheckName("id", flight); err != nil {
 		return index.ID{}, err

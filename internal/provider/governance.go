@@ -1,5 +1,7 @@
 package provider
 
+// This file reads and changes the charter, and the terms on which a region is open.
+
 import (
 	"context"
 	"fmt"

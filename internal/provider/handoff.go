@@ -1,5 +1,11 @@
 package provider
 
+// This file holds the tracker's timed duties for a flight in the air.
+//
+// The provider into whose region a flight passes takes custody by a command of its own.
+// The flight's home provider only tells the operator if that is overdue. A duty is worked
+// out from the index each time, so it is done until the index shows that it has been.
+
 import (
 	"cmp"
 	"container/heap"

@@ -1,5 +1,7 @@
 package provider
 
+// This file works out the volumes of the hazard round a drone that has left its plan.
+
 import (
 	"math"
 	"slices"
@@ -64,7 +66,7 @@ func (h *hazard) follow(flight *geo.Plan, state index.State, at Position, pad in
 	}
 }
 
-// plan needs a drawn volume.
+// plan returns the hazard as it is published. It must have a drawn volume.
 func (h *hazard) plan() *geo.Plan {
 	plan, err := geo.NewPlan(append(h.declared, *h.drawn))
 	if err != nil || plan.Len() > index.MaxHazardVolumes { // Only a rival's hazard can leave no room.

@@ -1,5 +1,7 @@
 package provider
 
+// This file holds the latest news of each operator's flights, which the tracker works out, and hands it to event streams.
+
 import (
 	"maps"
 	"slices"

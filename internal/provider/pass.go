@@ -1,5 +1,7 @@
 package provider
 
+// This file makes and checks passes.
+
 import (
 	"bytes"
 	"context"

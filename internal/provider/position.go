@@ -1,5 +1,7 @@
 package provider
 
+// This file keeps each drone's latest position, and shares it between the flight's home provider and its custodian.
+
 import (
 	"context"
 	"encoding/binary"

@@ -1,13 +1,6 @@
-// Package provider serves one provider's operators at one node: it plans their
-// flights, sees them through their lives, and takes part in handoffs.
-//
-// The index alone holds a flight's state, and the book holds what is private.
-// A write takes no barrier, because the log's verdict is its answer; a read takes
-// one first. Background duties are safe when several nodes do them at once.
-//
-// Every request returns when its context ends, so give each a deadline. Errors
-// are of type *Error. Times are Unix microseconds.
 package provider
+
+// This file wires a Provider together, and holds the barriers and the clock that every other file uses.
 
 import (
 	"context"
@@ -54,7 +47,7 @@ type Network interface {
 type Config struct {
 	// ID is the provider's id in the charter, and Node this node's name there.
 	ID, Node string
-	// Key is the node's key in the charter. It signs passes.
+	// Key is the node's key in the charter. It signs the passes of flights that an earlier release activated.
 	Key ed25519.PrivateKey
 	// Secret and Credentials are checked against the book. A credential may be given as hashToken gives it.
 	Secret      []byte
@@ -103,7 +96,7 @@ type Provider struct {
 	reviewer     reviewer
 	callers      atomic.Pointer[callers]
 	wrongSetting atomic.Pointer[Error]
-	stated       atomic.Bool // the book has this node's statement
+	stated       atomic.Bool // the book has the settings that this node was started with
 
 	stop   func()
 	duties sync.WaitGroup
@@ -205,8 +198,8 @@ func (p *Provider) freshLogs(ctx context.Context) error {
 	return p.freshBook(ctx)
 }
 
-// now is the node's clock while that agrees with the pool's, and else the pool's.
-// It runs on while pool time stands still.
+// now is the best guess at the true time: the node's clock while that agrees with the pool's, and
+// else the pool's. Unlike pool time, it runs on between readings.
 func (p *Provider) now() int64 {
 	pool, own := p.index.Present(), p.clock().UnixMicro()
 	if own < pool || own > pool+index.ClockLead {

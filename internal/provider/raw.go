@@ -1,5 +1,8 @@
 package provider
 
+// This file serves raw reservations: those that a provider plans for itself, with its own
+// id and its own key. They have no flight, so the book holds no details of them.
+
 import (
 	"context"
 	"errors"
@@ -74,10 +77,11 @@ func (p *Provider) Remove(ctx context.Context, c Caller, id index.ID, token stri
 	return p.removeRaw(ctx, id, token, "")
 }
 
-// optionalWriteWait is all that a removal waits for the book, which it can do without.
+// optionalWriteWait is the longest that a removal or a cancellation waits for the book, which it can do without.
 const optionalWriteWait = time.Second
 
-// removeRaw notes the entry in the book meanwhile, so that a repeat is answered as the first was.
+// removeRaw removes a raw reservation or a restriction. Neither leaves a tombstone in the index,
+// so the book notes the entry meanwhile, and a repeat is answered from that note.
 func (p *Provider) removeRaw(ctx context.Context, id index.ID, token, authority string) (*index.Entry, error) {
 	ours := func(e *index.Entry) bool {
 		return e != nil && e.Owner == p.id && e.Source == index.FromRaw && e.Authority == authority

@@ -1,5 +1,7 @@
 package provider
 
+// This file reads and lists an operator's flights: state from the index or the archive, and details from the book.
+
 import (
 	"context"
 
@@ -62,7 +64,7 @@ func (p *Provider) readFlight(ctx context.Context, c Caller, flight string) (tel
 	return t, e, err
 }
 
-// findForTelling is find for an answer that shows the flight. lineage is from before the index's barrier.
+// findForTelling is find for an answer that shows the flight. The caller notes lineage before its barrier.
 func (p *Provider) findForTelling(ctx context.Context, lineage Lineage, id index.ID) (telling, *index.Entry, error) {
 	told, err := p.checkTold(ctx, id)
 	if err != nil {

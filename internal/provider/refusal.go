@@ -1,5 +1,7 @@
 package provider
 
+// This file says what stands in a plan's way, after a refusal or in a dry run.
+
 import (
 	"context"
 	"errors"

@@ -113,9 +113,9 @@ func (p *Provider) dropOldNews() {
 	}
 }
 
-// settler returns a duty that passes once over the records, and drops those that can
-// flag nothing any more. It waits for the pool to certify again, so it costs a long
-// spell on a bare majority nothing. The others go with their flights' archives.
+// settler returns a duty that passes once over the records of what was told, and drops those
+// whose flights are certified. It does nothing while the pool cannot certify. A record that it
+// leaves is removed with its flight's archive.
 func (p *Provider) settler() dutyStep {
 	var after index.ID
 	return func(ctx context.Context) (bool, error) {

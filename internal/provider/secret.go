@@ -1,5 +1,7 @@
 package provider
 
+// This file derives ids, fingerprints and tokens from the provider's secret.
+
 import (
 	"crypto/hmac"
 	"crypto/sha256"

@@ -1,5 +1,11 @@
 package provider
 
+// This file tells the index roughly where each drone is.
+//
+// The index itself puts a hazard round a drone that is overdue or silent, at the drone's last
+// sighting. So a report is answered only once such a hazard would hold the reported position.
+// To keep most reports from waiting for a write, sightings are renewed early, in batches.
+
 import (
 	"context"
 	"maps"
@@ -10,11 +16,6 @@ import (
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
-
-// The index keeps the sky of a drone that is overdue or silent by itself, round the
-// drone's last sighting. A report is answered only once that would hold the reported
-// position. So that few reports wait for a write, sightings are renewed in batches
-// when they are half used up.
 
 const (
 	// sightingInterval is how often a node sends the sightings that it has gathered.

@@ -1,5 +1,12 @@
 package provider
 
+// This file writes the records that only the book holds, such as subscriptions.
+//
+// A try that was held up on its way must not undo a later request, just as in the index
+// (see package attempts). So each write leaves a stamp: a position of the pool's log that
+// is above any basis that a client had heard before it. A request with a basis below the
+// stamp is refused here, and one that is held up in the book's log fails its condition there.
+
 import (
 	"context"
 	"errors"
@@ -10,12 +17,8 @@ import (
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-// WriteRecord puts a record that only the book holds, or deletes it if value is
-// nil, unless a request that was sent later has written it.
-//
-// Each write leaves a stamp, above any basis that a client had heard before it.
-// A request from below the stamp is refused here, and one that is held up in the
-// book's log fails its condition there.
+// WriteRecord puts a record in the book, or deletes it if value is nil, unless a request that
+// was sent later has written it.
 func (p *Provider) WriteRecord(ctx context.Context, key string, value []byte) (existed bool, err error) {
 	err = p.retryBook(ctx, func() (txn book.Txn, err error) {
 		txn, existed, err = p.buildRecordWrite(ctx, key, value)
@@ -24,6 +27,8 @@ func (p *Provider) WriteRecord(ctx context.Context, key string, value []byte) (e
 	return existed, err
 }
 
+// buildRecordWrite returns one attempt of WriteRecord, whose conditions fail if the record or its
+// stamp changes meanwhile.
 func (p *Provider) buildRecordWrite(ctx context.Context, key string, value []byte) (txn book.Txn, exists bool, err error) {
 	shelfKey, name := records.ShelfOf(key)
 	seen, _, shelfErr := p.book.Get(shelfKey)
@@ -31,7 +36,7 @@ func (p *Provider) buildRecordWrite(ctx context.Context, key string, value []byt
 	if err := errors.Join(shelfErr, err); err != nil {
 		return txn, false, unavailable(theBook, err)
 	}
-	// A basis that is too old is refused before the round of the pool, which its retry will take.
+	// This early check spares a request whose basis is too old the barrier in nextStamp.
 	if shelf, err := records.DecodeShelf(seen, p.index.Seq()+1); err == nil {
 		stamp, _ := shelf.Get(name)
 		if err := p.proposer.GuardRecord(ctx, stamp.Basis, index.UndoesNothing); err != nil {

@@ -1,7 +1,7 @@
 package provider
 
-// A subject of the standard's API is an operator too. Its intents are counted with
-// the flights, under its name with subjectPrefix before it.
+// This file counts the standard API's intents against limits, as usage.go does flights.
+// The subject of an access token counts as an operator, whose name is subjectPrefix and its own.
 
 import (
 	"context"

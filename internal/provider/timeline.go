@@ -33,7 +33,7 @@ const (
 	stepBatchBytes = 64 << 10
 )
 
-// heldStep is a step that the book may lack. It keeps entries, so that noting one costs the ordered step little.
+// heldStep is a step that the book may lack. It keeps entries, so that noting one barely delays the log.
 type heldStep struct {
 	old, entry, flag *index.Entry
 	at               int64

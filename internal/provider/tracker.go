@@ -1,5 +1,8 @@
 package provider
 
+// This file follows the index's changes, to learn when a flight gains or loses a flag and
+// when a duty falls due. The index only puts changes in an inbox, so none of this delays the log.
+
 import (
 	"context"
 	"sync"
@@ -154,6 +157,7 @@ func (t *tracker) run(ctx context.Context) {
 	}
 }
 
+// startOver looks at the whole index, after changes have been missed or the regions may have moved.
 func (t *tracker) startOver() {
 	clear(t.closed) // They may be from a lineage that was undone.
 	for id := range t.p.reviewer.flagged.Range {
@@ -172,6 +176,7 @@ func (t *tracker) startOver() {
 	}
 }
 
+// notice marks the flights whose news a change may alter, and does any duty that it brings.
 func (t *tracker) notice(c index.Change) {
 	e := c.New
 	if e == nil {
@@ -194,7 +199,8 @@ func (t *tracker) notice(c index.Change) {
 	}
 }
 
-// tell waits while the index is being rebuilt, since it then passes through old states.
+// tell publishes the news of each stale flight. It waits while the index is being rebuilt, since
+// that passes through old states.
 func (t *tracker) tell() {
 	if len(t.stale)+len(t.slow.flags) == 0 || t.p.log.Available() != nil {
 		return
@@ -215,7 +221,8 @@ func (t *tracker) tell() {
 	clear(t.closed)
 }
 
-// tellOf returns false if the book does not yet say whose flight it is, or how it closed.
+// tellOf publishes one flight's news, if that has changed. It returns false if the book does not
+// yet say whose flight it is, or how it closed.
 func (t *tracker) tellOf(id index.ID, finished *slowFlags) bool {
 	p := t.p
 	s, told := p.news.latest(id)

@@ -47,7 +47,7 @@ func (t *tracker) slowly(search func(*index.Reader)) {
 	}()
 }
 
-// underneath marks the own flights that e flags, or flagged.
+// underneath marks as stale this provider's flights that e overlaps, since it may flag them.
 func (t *tracker) underneath(e *index.Entry) {
 	if !mayFlag(e) {
 		return
@@ -66,7 +66,8 @@ func (t *tracker) underneath(e *index.Entry) {
 	}
 }
 
-// flagsOf returns false if it has begun a slow search for them. finished is the last such search, or nil.
+// flagsOf returns a flight's flags, or false if it has had to begin a slow search for them.
+// finished is the last such search, or nil.
 func (t *tracker) flagsOf(e *index.Entry, finished *slowFlags) (flags []*index.Entry, known bool) {
 	if finished != nil && finished.of.Plan == e.Plan && finished.of.Priority == e.Priority && !e.State.Closed() {
 		return finished.found, true

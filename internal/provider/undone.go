@@ -21,7 +21,7 @@ import (
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-// descends reports whether e is the version was, or can have followed from it in one lineage.
+// descends reports whether e is the same version of a flight as was, or a later one in the same lineage.
 func descends(e, was *index.Entry) bool {
 	if e.Token == was.Token {
 		return e.State.Closed() || !was.State.Closed()
@@ -34,8 +34,9 @@ func isUndone(told *records.Told, e *index.Entry) bool {
 	return told != nil && told.Loss != records.NothingLost && told.Entry.Token == e.Token
 }
 
-// checkTold returns a flight's record, if it has one, once that shows any loss. It takes
-// a barrier only if the local index disagrees with the record. It changes nothing in the pool.
+// checkTold returns the record of what a flight's operator was told, or nil if there is none.
+// If the local index disagrees with the record, it takes a barrier, and if a fresh index
+// still disagrees, it first records the loss. It changes nothing in the pool.
 func (p *Provider) checkTold(ctx context.Context, id index.ID) (*records.Told, error) {
 	for suspect := false; ; suspect = true {
 		lineage := p.Lineage()
@@ -67,8 +68,8 @@ func (p *Provider) checkTold(ctx context.Context, id index.ID) (*records.Told, e
 	}
 }
 
-// inLineage returns what the local index has made of a flight, or nil. The archive
-// speaks for it only as far as it has forgotten: the rest is from another lineage.
+// inLineage returns the flight's latest version in the present lineage, or nil. An archived version
+// counts only if the index has forgotten that far. Any later one is from a lineage that was undone.
 func (p *Provider) inLineage(ctx context.Context, told *records.Told) (*index.Entry, error) {
 	id := told.Entry.ID
 	if e := p.index.Get(id); e != nil && p.owns(e) {
@@ -101,7 +102,8 @@ func (p *Provider) loss(told *records.Told, e *index.Entry) book.Txn {
 	return txn
 }
 
-// telling is one request's answer about a flight, from before the request looks at the index.
+// telling is what a request notes before it looks at the index, in order to answer truthfully
+// about a flight: the lineage, and what the operator was told before.
 type telling struct {
 	Lineage
 	told *records.Told
@@ -145,12 +147,13 @@ func (t telling) assure(ctx context.Context, f *Flight) error {
 	return err
 }
 
-// tell completes the answer to a write that has taken effect.
+// tell completes the answer to a write that has taken effect. If the version is not certified,
+// it waits for the book to record that the operator is being told of it.
 func (t telling) tell(ctx context.Context, f *Flight) (*Flight, error) {
 	if err := t.assure(ctx, f); err != nil {
 		return nil, err
 	}
-	// Most flights end by expiry, which is no news, and which any other lineage has too.
+	// An ended flight needs no record. Most end by expiry, which happens in any lineage.
 	if !f.Certified && f.Entry.State != index.Ended && t.p.recordTold(ctx, f.Entry) != nil {
 		return nil, unknownOutcome()
 	}

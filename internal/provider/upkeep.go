@@ -1,5 +1,12 @@
 package provider
 
+// This file runs the background duties, and holds those that keep the book in step with the index.
+//
+// A closed flight passes through three of them. archive copies its tombstone into the book,
+// and moves the watermark past it. forget then lets the index drop the tombstone. expire
+// removes its records once the retention period is over. Meanwhile the sweep deletes each
+// draft that can never count. Only the book's leader does these four.
+
 import (
 	"context"
 	"errors"
@@ -107,9 +114,9 @@ func (p *Provider) archive(ctx context.Context) (bool, error) {
 	return len(tombstones) > records.BatchRecords, p.book.Do(ctx, txn)
 }
 
-// catchUpWatermark deals with a book that is behind what the index has forgotten. If
-// a barrier does not mend that, the book has lost writes, as when it is restored
-// from a backup, and every commit would be Behind for ever.
+// catchUpWatermark deals with an archive that lacks tombstones which the index has forgotten. If
+// a barrier does not mend that, the book has lost writes, as when it is restored from a backup.
+// The watermark is then moved up, or else every new flight would be answered Behind for ever.
 func (p *Provider) catchUpWatermark(ctx context.Context, forgotten uint64) error {
 	if err := p.book.Barrier(ctx); err != nil {
 		return err
@@ -189,6 +196,7 @@ func (p *Provider) planSweep(ctx context.Context, from string) (book.Txn, string
 	return txn, next, nil
 }
 
+// judge says what the sweep should do with a draft. No attempt with a basis below floor can still land.
 func (p *Provider) judge(d records.Draft, floor uint64) (records.Fate, error) {
 	e, match := p.index.Get(d.ID), records.Current
 	if e == nil || !p.owns(e) {

@@ -36,7 +36,7 @@ func (s share) atLeast(t share) share {
 	return share{max(s.flights, t.flights), max(s.m2Hours, t.m2Hours)}
 }
 
-// flightUsage is a flight that is live, or is being filed at this node.
+// flightUsage is what one flight counts for, while it is live or is being filed at this node.
 type flightUsage struct {
 	// operator is "" while the book does not say.
 	operator string
@@ -47,7 +47,7 @@ type flightUsage struct {
 
 func (f flightUsage) share() share { return f.live.atLeast(f.asked) }
 
-// usage is safe for concurrent use.
+// usage is this node's count for all of its provider's flights. It is safe for concurrent use.
 type usage struct {
 	stale     staleFlights
 	subjectOf atomic.Pointer[func(index.ID) string]
@@ -70,7 +70,7 @@ func (u *usage) set(id index.ID, next flightUsage) {
 	}
 }
 
-// staleFlights names the flights whose usage may be out of date. It observes the index.
+// staleFlights collects the flights that must be looked at again. As an observer of the index, it takes those that change.
 type staleFlights struct {
 	owns func(*index.Entry) bool
 
@@ -143,7 +143,7 @@ func (p *Provider) countUsage(ctx context.Context) (stop func()) {
 	return func() { unobserve(); unwatch() }
 }
 
-// withUsage lends the usage, as the local index and book now have them.
+// withUsage recounts the flights that have changed, and then calls use under the lock.
 func (p *Provider) withUsage(use func(*usage)) {
 	u := &p.usage
 	u.mu.Lock()

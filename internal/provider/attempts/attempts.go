@@ -1,15 +1,20 @@
 // Package attempts sees a write through the pool's log, for the native API and the standard's alike.
 //
-// One request may need several commands, because a verdict can say "not this time". And one
-// request may reach the provider several times, because a client that hears nothing tries
-// again. The danger is a try that was held up on its way, and lands after its client has
-// been told something else.
+// One request may need several attempts, each a command, because a verdict can say "not this
+// time". And one request may reach the provider several times, because a client that hears
+// nothing tries again. The danger is a late try. Say that a filing is held up in the network,
+// its client files again elsewhere and is refused, and the first try then arrives and is
+// cleared. The flight would hold sky that its operator believes it was denied.
 //
 // So each command bears a basis, which is a position in the log, and the index refuses a
-// command whose basis is below a verdict on the same id. A late try is then harmless as long
-// as it gets no basis from after its client gave up. Origin says how that is ensured.
+// command whose basis is below its last verdict on the same id. A late try is then harmless as
+// long as it gets no basis from after its client gave up. origin.go ensures that.
 //
-// Every error of this package but replica.ErrUnknown means that nothing has changed.
+// Write.Decide is the loop. Before each attempt it waits for the operator's share of the log
+// (rare.go, searching.go and package admission), takes a basis, and checks that the client is
+// still there. present.go keeps a stalled log's time from being taken for the present.
+//
+// Every error but replica.ErrUnknown means that the last attempt was not proposed.
 package attempts
 
 import (
@@ -63,13 +68,14 @@ type Proposer struct {
 	searches sync.Map
 }
 
-// Try is one command of a request.
+// Try is the command of one attempt.
 type Try struct {
 	Command []byte
-	// Undoes says what the command would undo if it were a late try.
+	// Undoes says which recent verdict the command would undo, if it were a late try.
 	Undoes func() index.Undoing
-	// Trial, which may be nil, returns the command in a form that is refused as it would
-	// be, and otherwise deferred. It may also return nil.
+	// Trial returns the command in a form that cannot be granted: the index refuses it if it would
+	// refuse the command, and otherwise defers it. So a repeat of a refused request need not be
+	// held to hear the same refusal. Trial may be nil, or return nil.
 	Trial func() []byte
 }
 
@@ -96,10 +102,10 @@ type Write[R any] struct {
 // Decide proposes commands until one's result is the answer. It proposes nothing once the
 // client has stopped waiting, since the client may by then have had another answer elsewhere.
 //
-// It reports whether anything was proposed, since the caller must then not say that nothing was.
-// There is one exception, for a request that is turned away for overload after commands that were
-// only Costly or could not pay their toll. Each of those has had its one place in the log, and
-// changed no entry, so nothing of the request can ever take effect.
+// With an error, proposed says that earlier commands went into the log, so the caller must not
+// answer that nothing did. It is false if the request is turned away for overload after commands
+// that were only Costly or could not pay their toll, since those can never take effect.
+// The error replica.ErrUnknown always means that the outcome is unknown.
 func (w Write[R]) Decide(ctx context.Context, p *Proposer) (result *R, proposed bool, err error) {
 	o, line := originOf(ctx), p.searchingOf(ctx)
 	var ruling Ruling

@@ -1,6 +1,6 @@
 package attempts
 
-// This file keeps a late try from landing.
+// This file keeps a late try from landing, by limiting the basis that a request may have.
 
 import (
 	"context"
@@ -42,8 +42,9 @@ type Origin struct {
 
 	// read is when this node began on the request. It is zero for the node's own work, which is never late.
 	read time.Time
-	// tried is the latest command's basis. passed is the position of the latest that was
-	// not superseded, so no other verdict on the id lies between the basis and it.
+	// tried is the latest command's basis. passed is the position of the latest command that was
+	// not superseded. No other request had a verdict on the id between that command's basis and
+	// passed, so the next command may take passed as its basis, however old the request is.
 	tried, passed uint64
 	held          bool
 }
@@ -100,7 +101,8 @@ func (o *Origin) gone(ctx context.Context) error {
 // mayBeHeld reports whether the request has yet to show, by waiting, that its client is there.
 func (o *Origin) mayBeHeld() bool { return !o.read.IsZero() && !o.held && (!o.Stated || o.Relayed) }
 
-// hold keeps back a request that would undo something. It costs other requests nothing.
+// hold keeps back a request that would undo a verdict, and then looks again whether its client
+// is still there. The request gives up its turn and its place meanwhile.
 func (o *Origin) hold(ctx context.Context, undoes index.Undoing) error {
 	wait := holdRefused
 	if undoes == index.UndoesWithdrawal {

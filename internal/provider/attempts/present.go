@@ -1,5 +1,17 @@
 package attempts
 
+// This file notices when the index's idea of the present is stale.
+//
+// The index learns the time from readings in the log. After the log has stalled, or the pool
+// has been off, it is behind until new readings are ordered, and a drone whose plan ended
+// meanwhile has no hazard yet. So a node judges no position report until the index has caught
+// up (AwaitPresent), and tells the index how late each clearance may be answered (AnswerBy).
+//
+// The node's own clock may be wrong, so it keeps an estimate with a stopwatch. That counts on
+// from the clock at the start, or from the furthest ahead that the index has been seen. An
+// estimate that is too late only makes the node wait. So it is set back only once the log has
+// moved for three seconds and the index has stayed behind, which cannot happen in a stall.
+
 import (
 	"context"
 	"sync/atomic"
@@ -9,16 +21,6 @@ import (
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
-
-// The index learns the time from readings in the log. After the log has stalled, or
-// the pool has been off, its present is stale until new readings are ordered, and a
-// drone whose plan ended meanwhile has no hazard yet. So while the present is behind,
-// a node judges no report. And it tells the index how late each clearance may be answered.
-//
-// The node's own clock may be wrong, so it tells that by its stopwatch. It counts on
-// from its clock at the start, or from the furthest ahead that it has seen the present.
-// Counting too far only makes it wait. So it goes back only once the log has moved for
-// three seconds and the present has stayed behind, which no stall looks like.
 
 const (
 	// staleAfter is how far the present may be behind. It is within index.OverdueLead,

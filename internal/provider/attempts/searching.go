@@ -1,9 +1,11 @@
 package attempts
 
+// This file keeps one operator's costly searches from delaying its provider's other operators.
+//
 // The leader holds a provider's commands back to its share of every node's work, and they keep
-// their order. So one operator's costly searches would queue ahead of its provider's other
-// operators. This file lets an operator have only a few milliseconds of them in the log at once.
-// It goes by what the operator's recent commands cost, and ordinary ones never wait.
+// their order, so costly ones would queue ahead of the rest. An operator may therefore have only
+// a few milliseconds of work in the log at once. That is judged by what its recent commands
+// cost, and an operator whose commands are ordinary never waits.
 
 import (
 	"context"

@@ -1,9 +1,15 @@
 // Package book keeps a provider's private records: an ordered key-value store,
 // replicated among that provider's nodes and nowhere else.
 //
-// Writes are transactions in the book's log. Reads are local, and may be stale
-// unless a Barrier comes first. Record layouts belong to the packages that use
-// them, each under its own key prefix.
+// A write is a transaction (txn.go) in the book's own log. Each node's Machine applies the log
+// to its copy in Pebble (machine.go), so every node finds the same conditions true. A read is
+// local, and may be stale unless a Barrier comes first.
+//
+// The log and its snapshot are the durable copy. Pebble keeps no log of its own here, and each
+// start begins again from the snapshot's tables (snapshot.go, tables.go). A machine whose
+// storage fails answers only with errors from then on, so it never serves part of the book.
+//
+// Record layouts belong to the packages that use them, each under its own key prefix.
 package book
 
 import (

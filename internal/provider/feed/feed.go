@@ -1,10 +1,11 @@
 // Package feed keeps a provider's subscriptions and turns the index's changes
 // into each reader's events.
 //
-// The index's ordered step only adds a change to a ring. Each reader walks the
-// ring by itself and matches its own subscriptions, in its operator's turn. So
-// all the cost of a slow or greedy reader falls on its own operator. If the ring
-// moves on without it, it gets a resync: no change is ever missed silently.
+// Applying the log only adds each change to a ring (ring.go). Each reader walks
+// the ring by itself (reader.go) and matches its own subscriptions (match.go), on
+// its operator's share of the node. So all the cost of a slow or greedy reader
+// falls on its own operator. If the ring moves on without it, it gets a resync: no
+// change is ever missed silently.
 //
 // One dispatcher tells readers how far they may go, and wakes only those near
 // which something has changed. It does no geometry, and its work does not grow
@@ -57,7 +58,7 @@ type Config struct {
 	Clock func() time.Time
 	// Render appends an entry as events show it.
 	Render func(dst []byte, e *index.Entry) []byte
-	// RingBytes is the history from which readers resume, in a pool that is not very busy. The default is 32 MiB.
+	// RingBytes bounds the past changes from which readers resume, in a pool that is not very busy. The default is 32 MiB.
 	RingBytes int64
 	Logger    *slog.Logger
 }
@@ -67,7 +68,7 @@ type readerSet = map[*Reader]struct{}
 // Feed serves one node's readers. It must Follow the index, and Run.
 type Feed struct {
 	config Config
-	// ring is replaced whenever the index is, so that no reader crosses from one history to another.
+	// ring is replaced whenever the index is, so that no reader crosses from one lineage to another.
 	ring  atomic.Pointer[ring]
 	work  chan struct{}
 	waker waker
@@ -77,7 +78,7 @@ type Feed struct {
 	edits   []book.Event
 	stale   bool
 
-	// mu guards the rest. Neither log's ordered step takes it, and no reader holds it while it matches.
+	// mu guards the rest. Neither log takes it while applying a command, and no reader holds it while it matches.
 	mu        sync.Mutex
 	operators map[string]*operator
 	// firstExpiry is no later than any subscription's.
@@ -95,7 +96,7 @@ type Feed struct {
 	streams, count, areaBytes, resyncs atomic.Int64
 }
 
-// New returns a feed whose history is empty.
+// New returns a feed that has seen no change.
 func New(config Config) *Feed {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	if config.Clock == nil {
@@ -112,7 +113,7 @@ func New(config Config) *Feed {
 // Follow makes the feed an observer of an index, which may already be running, until stop is called.
 func (f *Feed) Follow(x *index.Index) (stop func()) { return x.Observe(f) }
 
-// Changed takes a change from the index's ordered step. It never blocks.
+// Changed takes a change as the index applies it. It never blocks.
 func (f *Feed) Changed(change index.Change) {
 	f.ring.Load().add(newRecord(change))
 	if f.streams.Load() > 0 {
@@ -255,7 +256,7 @@ func (f *Feed) stirNear(in *ring, last uint64) {
 	}
 }
 
-// stir says that something after the last change released may concern the readers.
+// stir marks readers to be woken, since something after the last change released may concern them.
 func (f *Feed) stir(readers readerSet) {
 	for r := range readers {
 		if !r.stirred {
@@ -281,5 +282,5 @@ func signal(c chan struct{}) {
 }
 
 // Reached reports whether this node's index has certainly applied the change that a cursor
-// names, in the same history. It is false of a cursor that is too old to be remembered.
+// names, in the same lineage. It is false of a cursor that is too old to be remembered.
 func (f *Feed) Reached(c Cursor) bool { return f.ring.Load().knows(c.position()) }

@@ -49,7 +49,7 @@ type Reason string
 
 // The reasons for a resync.
 const (
-	// Behind means that the node does not hold the reader's place: it is too old, or in another history.
+	// Behind means that the node does not hold the reader's place: it is too old, or in another lineage.
 	Behind Reason = "behind"
 	// SubscriptionsChanged means that a subscription may have been lost while the reader was away.
 	SubscriptionsChanged Reason = "subscriptions_changed"
@@ -310,7 +310,7 @@ func (r *Reader) give(use func(Event) bool) {
 const keptEncoding = 8 << 10
 
 // encode keeps a change's encoding in the ring only once a second reader wants
-// it, since it takes twice the room of the history there.
+// it, since it takes twice the room of the change itself.
 func (r *Reader) encode(change *record) []byte {
 	form, render := &change.forms[0], r.feed.config.Render
 	if r.options.Render != nil {

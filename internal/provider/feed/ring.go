@@ -85,8 +85,8 @@ func (c *record) near(box geo.Box) bool {
 	return c.box.Meets(box)
 }
 
-// ring keeps the latest changes of one history, within a budget of bytes. One
-// goroutine, the index's ordered step, writes it. Readers take no lock, so none
+// ring keeps the latest changes of one lineage, within a budget of bytes. One
+// goroutine, the one that applies the log, writes it. Readers take no lock, so none
 // can delay a write.
 type ring struct {
 	slots           [ringSlots]atomic.Pointer[record]
@@ -134,7 +134,7 @@ func (r *ring) get(cursor uint64) *record {
 	return nil
 }
 
-// knows reports whether p is certainly a part of this ring's history.
+// knows reports whether p is certainly a part of this ring's lineage.
 func (r *ring) knows(p index.Position) bool {
 	found := r.get(p.Cursor)
 	return p == r.start || found != nil && found.Position == p

@@ -1,5 +1,7 @@
 package feed
 
+// This file keeps this node's table of subscriptions level with the book.
+
 import (
 	"bytes"
 	"slices"
@@ -62,7 +64,7 @@ func (o *operator) had(set uint64) bool {
 	return set == o.set || !o.lapsed && slices.ContainsFunc(o.edits, func(e edit) bool { return e.set == set })
 }
 
-// noteEdit runs in the book's ordered step, so it only queues.
+// noteEdit runs while the book applies a command, so it only queues.
 func (f *Feed) noteEdit(edit book.Event) {
 	f.editsMu.Lock()
 	switch {

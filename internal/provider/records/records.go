@@ -1,14 +1,17 @@
-// Package records lays out a provider's flights in its book, and the stamps that
-// fence its other records.
+// Package records lays out a provider's flights in its book. It reads the local copy and builds
+// transactions; package provider decides when to send them.
 //
-// Each attempt to commit a plan saves a draft of its own, named by the
-// reservation, the request's fingerprint and the attempt's basis. A draft counts
-// only while the index holds its fingerprint. No write ever replaces another
-// attempt's draft, so a sweep that has found a draft dead may delete it at any
-// later time without harming a retry.
+// Each attempt to commit a plan saves a draft of its own, named by the reservation, the
+// request's fingerprint and the attempt's basis. A draft counts only while the index holds its
+// fingerprint. No write ever replaces another attempt's draft, so a sweep that has found a
+// draft dead may delete it at any later time without harming a retry (sweep.go).
 //
-// When a flight closes, its last index entry is archived, and later the sweep
-// keeps the draft that matches it. Both go when the retention period ends.
+// When a flight closes, its last entry in the index is archived (archive.go), and later the
+// sweep keeps the draft that matches it. Both go when the retention period ends. The archive's
+// watermark is a cursor of the index: every flight that closed up to there has been archived.
+//
+// The book also holds each flight's timeline (steps.go), what operators were told before it was
+// certified (told.go), and the stamps that keep late tries off its other records (stamps.go).
 package records
 
 import (

@@ -1,5 +1,10 @@
 package records
 
+// This file stores stamps. A stamp must outlive its record, and yet their number must be bounded.
+// So keys are hashed to a fixed number of shelves. A full shelf drops its oldest stamp and raises
+// its floor, which then stands for every key that it lacks. That can refuse a request needlessly,
+// but never lets a late one through.
+
 import (
 	"crypto/sha256"
 	"encoding/binary"

@@ -92,7 +92,8 @@ func (s Store) WatchTold(changed func(index.ID), reset func()) (stop func()) {
 	})
 }
 
-// Early returns the cursor up to which the watermark may be from a lineage that was undone.
+// Early returns the highest cursor that was archived before it was certified. Up to there, the
+// archive may hold what the pool has since undone.
 func (s Store) Early() (uint64, error) { return s.number(earlyKey) }
 
 // NoteEarly returns the record that sets Early.

@@ -1,8 +1,11 @@
 package api
 
-// This file takes a call through package admission. A call counts against its operator once
-// its credential is known. It has a turn from when its body is read, and again after each round
-// of the pool, until it next waits. A call without a credential holds nothing.
+// This file takes a call through package admission, which shares the node between operators.
+//
+// A call counts against its operator once its credential is known. To compute, it needs a turn,
+// which lasts until it next waits. So it takes one when its body has been read, and again after
+// each round of the pool. An ordinary write also needs one of its operator's places in the log.
+// A call without a credential holds neither.
 
 import (
 	"net/http"
@@ -62,10 +65,10 @@ func (c *Call) Classify(urgent bool) error {
 	return c.ticket.Classify(Write)
 }
 
-// Costly waits for a long turn, before work that is known to take one.
+// Costly waits for a turn of the kind that is kept for long work.
 func (c *Call) Costly() error { return c.ticket.WorkLong() }
 
-// Wide waits for a turn to search an area.
+// Wide waits for a turn to search an area: a long one if the area is large.
 func (c *Call) Wide(areaKm2 float64) error {
 	if areaKm2 > smallAreaKm2 {
 		return c.Costly()

@@ -1,5 +1,8 @@
 package api
 
+// This file reads one request's body and parameters, and sends its answer. A long answer is sent
+// in parts as it is made, so an error after the first part can only break the connection.
+
 import (
 	"bytes"
 	"cmp"
@@ -66,9 +69,9 @@ type Call struct {
 	server *Server
 	route  *Route
 	ticket admission.Ticket
-	// lineage is the index's, from before the call looked at it.
+	// lineage is the index's, noted before the call looked at it. withUUID sets it.
 	lineage provider.Lineage
-	// unconfirmed is what remains of checking the credential.
+	// unconfirmed, if set, finishes the check of the credential. It must succeed before anything is sent.
 	unconfirmed func(context.Context) error
 	// unclassified is set while the call may or may not be an emergency.
 	unclassified bool
@@ -102,7 +105,8 @@ func (c *Call) Decode(into any) error {
 	return c.Body(func(body []byte) error { return decodeJSON(body, into) })
 }
 
-// Body lends the whole body to use, with a turn to work on it. It holds none while the body arrives.
+// Body reads the whole body and passes it to use, which must not keep it. The call has a turn
+// while use runs, and none while the body arrives.
 func (c *Call) Body(use func(body []byte) error) error {
 	length := int(c.Request.ContentLength)
 	if length > MaxBodyBytes {

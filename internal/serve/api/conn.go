@@ -1,5 +1,7 @@
 package api
 
+// This file puts the API on a listener, and lets a request find out whether its client has hung up.
+
 import (
 	"context"
 	"crypto/tls"

@@ -1,5 +1,7 @@
 package api
 
+// This file reads JSON strictly. Every error names the field at fault and says what it should be.
+
 import (
 	"bytes"
 	"errors"

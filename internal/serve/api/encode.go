@@ -1,5 +1,8 @@
 package api
 
+// The answers that carry volumes are appended by hand, since they are most of a
+// node's output. Tests hold them to openapi.yaml.
+
 import (
 	"encoding/hex"
 	"net/http"
@@ -11,9 +14,6 @@ import (
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
-
-// The answers that carry volumes are appended by hand, since they are most of a
-// node's output. Tests hold them to openapi.yaml.
 
 // AppendString appends any text as a JSON string. Bytes that are not UTF-8 become U+FFFD.
 func AppendString(dst []byte, text string) []byte {

@@ -43,7 +43,7 @@ var (
 	errBadPage = invalid("page", `must be the "next" of the previous answer to this request`)
 )
 
-// Problem turns an error into an answer. It is errInternal for one that nobody foresaw.
+// Problem returns the status and message that answer an error. One that nobody foresaw is a 500.
 func Problem(err error) *provider.Error {
 	if problem, ok := errors.AsType[*provider.Error](provider.Explain(err)); ok {
 		return problem

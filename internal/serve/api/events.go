@@ -1,5 +1,7 @@
 package api
 
+// This file streams changes in subscribed areas, and news of the caller's flights, as server-sent events.
+
 import (
 	"cmp"
 	"context"

@@ -1,5 +1,7 @@
 package api
 
+// This file serves an operator's flights: filing, dry runs, activation, closing and reading.
+
 import (
 	"bytes"
 	"cmp"

@@ -21,7 +21,7 @@ func hungUp(conn net.Conn) (closed bool) {
 	}
 	err = raw.Control(func(fd uintptr) {
 		event, noWait := unix.PollFd{Fd: int32(fd), Events: unix.POLLRDHUP}, unix.Timespec{}
-		for { // A raw call, for the reason that rawtcp gives.
+		for { // This never blocks, so it bypasses the scheduler, as package rawtcp does.
 			_, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&event)), 1, uintptr(unsafe.Pointer(&noWait)), 0, 0, 0)
 			if errno != unix.EINTR {
 				closed = event.Revents != 0

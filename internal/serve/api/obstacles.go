@@ -1,5 +1,7 @@
 package api
 
+// This file writes what stands in a plan's way, a page at a time.
+
 import (
 	"cmp"
 	"net/http"

@@ -1,5 +1,7 @@
 package api
 
+// This file finds out how old a write is, so that package attempts can keep a late try from landing.
+
 import (
 	"context"
 	"net"
@@ -10,7 +12,8 @@ import (
 	"github.com/airpact/airpact/internal/provider/attempts"
 )
 
-// withOrigin serves a write that must not land after a later verdict on the same id.
+// withOrigin serves a write that must not land after a later verdict on the same id. A client
+// that stated a basis is given a newer one in the answer.
 func withOrigin(serve Handler) Handler {
 	return func(ctx context.Context, c *Call) error {
 		origin, err := c.Origin(true)

@@ -1,5 +1,7 @@
 package api
 
+// This file serves a drone in the air: its reports, with a credential or a pass, and its operator's declarations.
+
 import (
 	"context"
 	"net/http"

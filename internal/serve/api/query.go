@@ -1,5 +1,8 @@
 package api
 
+// This file answers what overlaps an area. A query never enters the log: it takes a barrier, and
+// searches this node's copy of the index. compact.go answers several at once.
+
 import (
 	"cmp"
 	"context"

@@ -1,5 +1,7 @@
 package api
 
+// This file applies changes of the charter, unless one would stop the index or a book for good.
+
 import (
 	"context"
 	"net/http"
@@ -98,9 +100,9 @@ func undecided(format string, args ...any) error {
 	return Fail(http.StatusServiceUnavailable, "not_ready", format, args...)
 }
 
-// retirement is what one of a provider's nodes, the judge, knows of its book when
-// asked to retire a node. Each of a provider's updates names the one before, so no
-// other can come between the judgement and the log.
+// retirement is what the node that is asked to retire a node, the judge, knows of its provider's
+// book. Each of a provider's updates names the one before, so no other update can be applied
+// between this judgement and the retirement.
 type retirement struct {
 	leaver, judge string
 	provider      *charter.Provider

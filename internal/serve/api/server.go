@@ -1,8 +1,24 @@
-// Package api serves a node's HTTP interface, as openapi.yaml describes it.
+// Package api serves a node's HTTP interface, as openapi.yaml describes it. It reads requests
+// and writes answers; package provider and the index decide.
 //
-// Every route takes the same steps: a deadline, the credential, its operator's share
-// of the node, then its handler. Other packages add routes with Handle, and so
-// share admission, authentication, errors and metrics.
+// endpoints.go lists the routes. Package web reads a request from its socket, and every route
+// then takes the same steps, in Call.serve:
+//
+//  1. It gets a deadline, which leaves time to answer within 5 s.
+//  2. Its credential is checked, behind a barrier of the provider's book.
+//  3. It is counted against its operator's share of the node (admit.go).
+//  4. Its handler reads the body (call.go, decode.go), does the work, and appends the answer
+//     (encode.go). An error that it returns becomes the answer (errors.go).
+//  5. It is counted in the metrics, and logged if it went badly (story.go).
+//
+// A clearance's handler is putFlight (flights.go). It notes how old the request is (origin.go),
+// turns volumes or a route into plans (alternatives.go), and calls provider.File.
+//
+// A query's handler is query (query.go). It takes a barrier of the index, and searches this
+// node's copy. The book's barrier of step 2 runs beside that one, and nothing is sent until the
+// credential has been confirmed.
+//
+// Other packages add routes with Handle, and so share these steps.
 package api
 
 import (
@@ -123,7 +139,7 @@ type Route struct {
 	WithoutBook bool
 	// WithoutPool marks a route that needs only the book, and so waits for it even while the pool has no majority.
 	WithoutPool bool
-	// Lasting marks a stream or a download, whose length is no wait.
+	// Lasting marks a stream or a transfer. It may outlast the deadline, and its time does not count as a wait.
 	Lasting bool
 	// Probe marks a route that monitors call again and again, so its calls are neither logged nor traced.
 	Probe bool
@@ -268,7 +284,7 @@ func (c *Call) authenticate(ctx context.Context) (err error) {
 }
 
 // patienceForBook cuts short the check of a credential at a node that has lost the pool's majority.
-// Such a node refuses at once, even if its book has only just lost its own and is still hopeful.
+// Such a node will refuse the request anyway, so it does not wait long for its book.
 func (c *Call) patienceForBook(ctx context.Context) (context.Context, context.CancelFunc) {
 	const patience = 200 * time.Millisecond
 	if c.route.WithoutPool || c.route.WithoutBook || c.server.config.IndexLog.Available() == nil {

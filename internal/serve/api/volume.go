@@ -1,5 +1,7 @@
 package api
 
+// This file reads volumes and areas.
+
 import (
 	"fmt"
 	"math"

@@ -1,5 +1,7 @@
 package f3548
 
+// This file serves availability, reports, and the calls about versions that test suites make.
+
 import (
 	"context"
 	"crypto/rand"

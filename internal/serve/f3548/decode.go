@@ -1,5 +1,7 @@
 package f3548
 
+// This file reads the standard's volumes, and words their errors with its names.
+
 import (
 	"context"
 	"errors"

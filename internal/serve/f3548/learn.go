@@ -52,7 +52,7 @@ func newLearner(s *Server) *learner {
 	return &learner{Server: s, written: make(chan *registry.Reference, maxNews), outcomes: counts}
 }
 
-// learn never waits.
+// learn queues an intent whose priority is to be read. It never waits.
 func (l *learner) learn(r *registry.Reference) {
 	if !l.usses.listed(r.URL) {
 		l.count("host_not_listed")
@@ -99,7 +99,7 @@ func (l *learner) run(ctx context.Context) {
 	}
 }
 
-// learnOne returns the outcome.
+// learnOne reads and logs one intent's priority, with retries, and returns the outcome to count.
 func (l *learner) learnOne(ctx context.Context, r *registry.Reference, p *managerLoad) string {
 	var err error
 	for try := range learnTries {

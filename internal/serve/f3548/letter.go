@@ -1,5 +1,7 @@
 package f3548
 
+// This file makes the text of notifications cheaply, since one may list thousands of subscriptions.
+
 import (
 	"bytes"
 	"slices"

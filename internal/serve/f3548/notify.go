@@ -89,7 +89,7 @@ func (n *notifier) run(ctx context.Context) {
 	}
 }
 
-// hear runs in the ordered step.
+// hear runs while the log is being applied, so it never waits.
 func (n *notifier) hear(news registry.News) {
 	select {
 	case n.news <- news:
@@ -162,7 +162,7 @@ func (n *notifier) retire(room *mailroom, to string) bool {
 	return true
 }
 
-// deliver returns the outcome.
+// deliver posts one letter, with retries, and returns the outcome to count.
 func (n *notifier) deliver(ctx context.Context, to string, l *letter, known *noticeCache) string {
 	r, k := l.news.Reference(), intent
 	if r.IsConstraint() {

@@ -50,7 +50,8 @@ func (s *Server) decide(ctx context.Context, c *call, id index.ID, command *wire
 	return result, nil
 }
 
-// ruling takes a command that passed the fence and must be tried again as deferred.
+// ruling words the registry's result as package attempts expects the index's. A command whose
+// basis was too old counts as superseded, and any other that must be tried again as deferred.
 func ruling(r *registry.Result) attempts.Ruling {
 	if r.Unpaid {
 		return attempts.Ruling{Again: true, Outcome: index.TooFast}

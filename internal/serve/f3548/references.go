@@ -1,5 +1,7 @@
 package f3548
 
+// This file serves operational intents and constraints, which the standard calls references.
+
 import (
 	"cmp"
 	"context"

@@ -1,8 +1,16 @@
-// Package f3548 serves the ASTM F3548-21 API, so that providers' existing
-// software can use any node as its DSS. docs/f3548.md describes it.
+// Package f3548 serves the ASTM F3548-21 API, so that providers' existing software can use any
+// node as its discovery and synchronisation service (DSS). The standard calls that software a
+// USS, and a version's token an OVN. docs/f3548.md describes the API.
 //
-// It is an adapter: package registry keeps the standard's records on the index's
-// own log, and the index judges every conflict.
+// It is an adapter. Package registry keeps the standard's records on the index's own log, and
+// the index judges every conflict, so standard intents and native flights share one sky.
+//
+// A request's access token names a subject, and the provider that vouches for it. A read takes
+// a barrier and looks at this node's copy. A write is proposed as a native one is (propose.go),
+// and only by a node of the subject's own provider: any other node relays it there (relay.go).
+//
+// A node also calls its own provider's USSs, and never a rival's: to tell them of native
+// changes (notify.go), and to learn the priorities of their intents (learn.go).
 package f3548
 
 import (

@@ -5,6 +5,9 @@
 // request stays on its connection's goroutine, and its context does not end
 // when its client leaves. A handler that needs to know asks the socket.
 //
+// The server also bounds its connections (crowd.go) and the TLS handshakes that
+// it works on at once (handshakes.go), so that clients cannot starve the node's logs.
+//
 // A handler must not change its request's URL or headers, nor keep the request
 // or the writer after it returns: the connection uses them again.
 package web
