@@ -58,3 +58,19 @@ The first prices were for a warm cache: a metro-wide window that had spent 3 ms 
 
 - Decoding, closed regions and free work were not metered at first. [Tolls](tolls.md) took them up.
 - A standard key that is too costly to check against the probe needs only what the plan overlaps.
+
+## The prices and tickets, as released
+
+| Work | Limit |
+|---|---|
+| Free with each commit or activation | 0.15 ms. A commit adds 0.5 µs a volume and 0.1 µs a vertex |
+| Drawn by one command from its provider's budget | 3 ms |
+| A provider's budget | 60 ms a second, with 9 ms saved up. Priorities above 0 may overdraw by 9 ms |
+
+A command that needs more is not refused. Its own node judges it alone, and answers at once if that is a refusal. If it is clear at a later delay, the node sends it again from that delay. Otherwise it takes a **ticket**:
+
+1. Every node searches for the plan in the background, and compares it with each plan that arrives meanwhile. A provider's tickets use at most half a core.
+2. Each seat says in the log when it has finished.
+3. Once a majority has, the command is sent again and judged from those results. The verdict is exact for that place in the log.
+
+Nothing waits for a ticket but its own request, which takes four rounds and twice the search's time. A provider may have 16 tickets, of 1 MiB in all, and each lasts 5 s. A search that cannot finish before the request's deadline gives 504, and changes nothing.

@@ -48,3 +48,11 @@ Ignoring overlaps in the past would leave two reservations overlapping, which an
 ## Passes
 
 A pass was signed with a node's key, so it died with that key. Remembering former keys would let a leaked key go on making passes. Activation now puts the pass's hash in the entry. That also took an Ed25519 signature off every clearance, and a verification off every report at a custodian. `provider.BenchmarkChange` went from 102–111 µs at d9a5d0e to 67–80 µs with all of this in place (three alternating runs, same busy machine; the build had other changes too).
+
+## The alarms, as released
+
+An activated flight with a sighting has an alarm: 1 s before its plan ends, or 60 s after the sighting. The index then publishes a hazard round the sighting by itself, and makes the flight nonconforming once the plan has ended or the link is lost. No quota stops such a hazard, and nothing expires while an alarm is due. Alarms go by the pool's best guess at the true time, which runs on while pool time stands still. After the log has stalled, that guess is stale until new readings come. Each node tells so by its own stopwatch, and judges no report until then.
+
+A clearance or an activation does not rely on that guess. It carries the latest time at which its node will answer it, which is 5 s after it was proposed. If the plan comes near a drone whose plan ends by then, that drone's hazard is published first. If that time is over 10 s past the guess and any alarm is due by it, the command is sent again, so one wrong clock rings no alarm early. A command that is ordered later than its time has been answered 504, and its repeat shows the hazard as a flag.
+
+A node answers a report only once that hazard would hold the reported position. So the first report and leaving the pad wait for a write. Later sightings go in batches, twice a second.

@@ -64,3 +64,9 @@ With hints, a mirror's index costs about 25 µs a write: a quarter for the spati
 A partial mirror would still read the log, keep every entry by id, and hash all of them, or no checkpoint could vouch for it. It could leave four fifths of the plans out of the spatial index, which saves about 6 µs, or 2% of the node. It could not judge a plan that overlaps anything, so every verdict would have to come from its seat, and it could not take the seat. Dropping the plans too would save perhaps 800 MB at scale 20, but it could then serve no snapshot. That is neither small nor safe for 2%, so it was not built.
 
 The target of 10% more CPU for twice the nodes at scale 10 allows about 7 cores for 15 more mirrors, or 30 µs a write for everything that they repeat. The index alone takes most of that.
+
+## The rule, as released
+
+Most plans either overlap nothing or are refused for a conflict. A seat that has applied such a commit, within its free work, tells its own mirrors which, and they neither search for it nor check its outlines. A mirror still searches for its own callers' plans, for any that was delayed or cleared over another, and for all while its seat is over about 8 ms behind. It holds the whole index, so it can take the seat at any time.
+
+No node takes a rival's word for this. A seat whose state has gone wrong can mislead its own mirrors until the next checkpoint, at which each of them raises [`diverged`](../docs/operations.md) and rebuilds.

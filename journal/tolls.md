@@ -45,3 +45,12 @@ In two pairs of runs on a busy machine, the ordered step's median was 12.9 and 1
 - `flood` got six 504s in one run. A plan whose only verdict was Costly, and which then found no turn, was told that its outcome was unknown. It now gets 429.
 - The standard's tally looked bounded by the 20,000 subscriptions of a provider. With that many different wide areas, counting one change took 0.27 ms, so it would hold up writes from 3,700 a second. Different wide areas are now limited to 2,000. Small ones over one hub can still cost that much, for changes at that hub.
 - `standard-layers` kept an envelope of 4,000 equal volumes, and now keeps one. Its command holds a node for about 3.5 ms to prepare and 2.7 to apply. Others' p99 was 29 before, and 16 and 24 after, with emergencies at 25, then 8 and 19, all on a busy machine. No quiet run has confirmed it.
+
+## The accounts, as released
+
+| Account | Pays for | A provider has |
+|---|---|---|
+| Usual | Every command: its bytes, its plans and their free work. A refusal for the toll is charged too | About 40,000 ordinary flights a second, with 0.3 s of them saved up. A standard intent counts double |
+| Rare | Polygons of over 24 corners, at 0.8 µs a corner; keys, at 0.1 µs a token; and changes of the charter. A command with under 0.1 ms of these pays nothing here | 120 ms a second, with 16 ms saved up |
+
+A node spreads its share of the rare account over time, and among its operators in turn. So in a provider of three nodes, each takes about five polygons of 10,000 corners a second. A request that would wait too long gets 429.
