@@ -216,8 +216,8 @@ func (r *run) perform(ctx context.Context, kinds []kind) (err error) {
 	if err := r.readBack(ctx, street, streams); err != nil && ctx.Err() == nil {
 		r.journal.fail("no progress", "once healed: %v", err)
 	}
-	for _, m := range r.past.moments {
-		r.past.ask(ctx, m)
+	for range recallsOnceHealed {
+		r.past.ask(ctx)
 	}
 	if r.cluster != nil {
 		r.cluster.inspect(ctx)

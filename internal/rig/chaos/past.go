@@ -23,6 +23,7 @@ const (
 	flyEvery, flightsAtOnce    = 500 * time.Millisecond, 20
 	longestVersion             = 2 * time.Second
 	recallEvery, recallsAtOnce = 100 * time.Millisecond, 10
+	recallsOnceHealed          = 100
 )
 
 // moment is what held an area at one instant of pool time. token is empty if the flight did not.
@@ -152,19 +153,18 @@ func (p *past) checkTimeline(ctx context.Context, home *client.Client, f *client
 
 // recall asks about moments at random, until stop is closed.
 func (p *past) recall(ctx context.Context, stop <-chan struct{}) {
-	often(stop, recallEvery, recallsAtOnce, func() {
-		p.mu.Lock()
-		moments := p.moments
-		p.mu.Unlock()
-		if len(moments) > 0 {
-			p.ask(ctx, moments[rand.N(len(moments))])
-		}
-	})
+	often(stop, recallEvery, recallsAtOnce, func() { p.ask(ctx) })
 }
 
-// ask judges what any node says of a moment.
-func (p *past) ask(ctx context.Context, m moment) {
-	at := p.providers[rand.N(len(p.providers))]
+// ask judges what any node says of any moment.
+func (p *past) ask(ctx context.Context) {
+	p.mu.Lock()
+	moments := p.moments
+	p.mu.Unlock()
+	if len(moments) == 0 {
+		return
+	}
+	m, at := moments[rand.N(len(moments))], p.providers[rand.N(len(p.providers))]
 	node := rand.N(len(at.Nodes))
 	history, err := at.once.WithToken(at.Credentials.Provider).At(node).History(ctx, m.at, m.area)
 	if client.StatusOf(err) == http.StatusNotFound {
