@@ -1,10 +1,3 @@
-// Package replica replicates a state machine among parties that do not trust
-// each other. It carries both the pool's index and each provider's book.
-//
-// The work is split so that all decisions can be simulated: core is the
-// protocol, with no I/O and no clock; ledger applies committed entries; host
-// does the disk work, synchronously. This package only adds goroutines, timers
-// and the network.
 package replica
 
 import (
@@ -91,22 +84,26 @@ type Config struct {
 	// Contacts is the newest roster known from outside the log, if any. A node
 	// that is behind uses it to find and check those it catches up from.
 	Contacts *Roster
-	// Position, if set, reads how far the machine has got, in its own terms. It never
-	// falls while entries are applied, and is safe on any goroutine.
+	// Position, if set, reads how far the machine has got, in its own terms, such as the index's
+	// cursor. It never falls while entries are applied, and is safe on any goroutine.
 	Position func() uint64
-	// Blame is an administrator's word that a party has forked the log.
+	// Blame names a party that an administrator holds to have forked the log. It is then
+	// barred from leading, as if the fork had been proved.
 	Blame string
-	// Saved is the roster that this node's next start will know, whatever becomes of Dir.
+	// Saved is the newest roster that is stored outside Dir, and so the one that this
+	// node's next start will know even if Dir is lost.
 	Saved *Roster
-	// CertifiedRoster is the newest roster version that this node has seen certified. It
-	// serves no history that lacks it.
+	// CertifiedRoster is the newest roster version that this node has seen certified. A log
+	// that lacks it has gone back, and the node refuses to serve from it.
 	CertifiedRoster uint64
 	Network         Network
 	// Trusted says that all parties belong to one owner, so nothing is signed.
 	Trusted bool
-	// TrustDisk is an administrator's word that this disk has lost nothing.
+	// TrustDisk is an administrator's word that this disk has lost nothing, so that the node
+	// may vote again without hearing from every other. It holds for one start.
 	TrustDisk bool
-	// AcceptLoss is an administrator's word to drop damaged records that no peer has, committed or not.
+	// AcceptLoss is an administrator's word to drop damaged records that no peer has, even
+	// if they were committed. It holds for one start.
 	AcceptLoss bool
 	// ReadFiles says that a Filer has failed, so its snapshot's files must be checked before they are used.
 	ReadFiles bool

@@ -1,5 +1,8 @@
 package replica
 
+// This file holds the calls that the rest of a node makes. Each goes to the present run (run.go),
+// and is refused if that has stopped.
+
 import (
 	"context"
 	"errors"
@@ -22,7 +25,7 @@ type Replica struct {
 	current       atomic.Pointer[run] // never nil, but stopped while the disk is being reopened
 	contacts      atomic.Pointer[Roster]
 	saved         atomic.Pointer[Roster]
-	tiers         tiers
+	tiers         tiers                       // which of the machine's states are certified
 	resume        atomic.Pointer[core.Resume] // what the last run left for the next
 	trouble       atomic.Pointer[Alarm]
 	diskProgress  atomic.Uint64               // counts finished writes and syncs
@@ -76,8 +79,8 @@ type pending struct {
 	done  chan struct{}
 	value any
 	err   error
-	// timed is set in the log that rivals share. If err is nil, entry is the one that
-	// held the command, since each of this node's own is reported as soon as it is applied.
+	// timed says to account for the wait (waits.go), which is done only for the log that rivals
+	// share. If err is nil, entry is the one that held the command.
 	timed      bool
 	entry      *ledger.Entry
 	finishedAt time.Duration
@@ -122,9 +125,9 @@ func (r *Replica) Barrier(ctx context.Context) error {
 	return r.current.Load().joinBarrier(r.cfg.Trusted).wait(ctx)
 }
 
-// BeginBarrier is Barrier for a caller that has other things to wait for meanwhile.
-// In a trusted log it shares the next round that begins, and hurries one only if
-// none has by the time that the caller waits.
+// BeginBarrier is Barrier in two halves, for a caller that has other things to wait for meanwhile.
+// In a trusted log it saves rounds too: Barrier starts one at once, while this joins the next
+// that begins anyway, and starts one only if none has by the time that the caller waits.
 func (r *Replica) BeginBarrier() (wait func(context.Context) error) {
 	u := r.current.Load()
 	b := u.joinBarrier(false)
@@ -152,7 +155,8 @@ func (b *barrier) wait(ctx context.Context) error {
 	}
 }
 
-// joinBarrier takes no lock, except for the first caller in each round and for one in a hurry.
+// joinBarrier returns the barrier of the next round to begin, or nil if this node is unavailable.
+// hurry starts that round at once. Only such a caller, and the first in each round, takes the lock.
 func (u *run) joinBarrier(hurry bool) (b *barrier) {
 	if joinable := u.joinable.Load(); joinable != nil && !hurry {
 		return joinable
@@ -239,6 +243,7 @@ func (r *Replica) Relieve(node string) {
 	r.await(func(c *core.Core) bool { return !c.Status().Seated(node) })
 }
 
+// await returns once the condition holds, or after handoverWait.
 func (r *Replica) await(condition func(*core.Core) bool) {
 	for deadline := now() + handoverWait; now() < deadline; time.Sleep(5 * time.Millisecond) {
 		done := true

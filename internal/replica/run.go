@@ -17,10 +17,13 @@ import (
 
 var errRebuilding = errors.New("this node must rebuild its machine")
 
-// run is one opening of the disk: a core, and the goroutines that work for it.
+// run is one opening of the disk: a core, and the goroutines that work for it. After a
+// disk failure or an undo, supervise.go replaces it with another.
 //
-// The core has no goroutine of its own. Whoever has an event takes the lock,
-// reports it and hands on the work, so a message costs no extra wake-up.
+// The core has no goroutine of its own. Whoever has an event takes the lock, reports it and
+// hands on the work, so a message costs no extra wake-up. One goroutine writes to the disk,
+// one reads old entries for peers, several prepare entries, and one applies them and so owns
+// the machine.
 type run struct {
 	r      *Replica
 	host   *host.Host
@@ -34,26 +37,27 @@ type run struct {
 	prepares chan []*ledger.Entry
 
 	writing atomic.Bool // a write is under way
-	hung    atomic.Bool // it has been for too long, so no message comes or goes
+	hung    atomic.Bool // that write has taken too long, so the node is silent (watch.go)
 
 	// These are written under mu, and spare each request from taking it.
 	availableUntil atomic.Int64
-	joinable       atomic.Pointer[barrier] // its round has not been asked for; or nil
+	joinable       atomic.Pointer[barrier] // the barrier whose round has not begun, or nil
 
 	mu         sync.Mutex
 	core       *core.Core
 	stopped    bool
-	served     bool // it has been available, so it may have readers
+	served     bool // it has been available, so callers may still be reading the machine
 	timer      *time.Timer
 	wakeAt     time.Duration
-	writesHeld bool
+	writesHeld bool // writes are queued, and the writer has not been woken for them
 	wroteAt    time.Duration
-	encoded    []byte        // the last message
+	encoded    []byte        // a buffer, which holds the last message
 	barriers   []*barrier    // by round
 	applied    *ledger.Entry // the last that was reported as applied
 }
 
-// task is one step for the goroutine that owns the machine.
+// task is one step for the goroutine that owns the machine: an entry to apply, or
+// else a snapshot to save or fetch (snapshots.go).
 type task struct {
 	entry       *ledger.Entry
 	committedAt time.Duration // of entry
@@ -115,11 +119,13 @@ func (u *run) with(event func(*core.Core)) bool {
 	return true
 }
 
-// dispatch returns peers, with those added for whom it posted a message.
+// dispatch hands the core's output to the goroutines and callers that wait for it. It runs under
+// the lock, and returns peers, with those added for whom it posted a message.
 func (u *run) dispatch(out *core.Output, t time.Duration, peers []string) []string {
 	defer out.Clear()
-	// This comes before any question leaves. What the round noted of this node's own
-	// log is still true, since that changes only under the lock.
+	// A barrier must close to new callers before its round's questions leave, or a caller could
+	// be served by answers that are older than its call. The round has already noted this node's
+	// own answer, but that is still true, since the log changes only under the lock.
 	if b := u.joinable.Load(); b != nil && b.round <= u.core.Round() {
 		u.joinable.Store(nil)
 	}
@@ -135,7 +141,7 @@ func (u *run) dispatch(out *core.Output, t time.Duration, peers []string) []stri
 	if out.Undone {
 		u.r.tiers.announce(1)
 	}
-	u.r.tiers.set(u.core.CertifiedThrough()) // before the machine is given anything
+	u.r.tiers.set(u.core.CertifiedThrough()) // first, so that no uncertified entry is applied while all counts as certified
 	u.dispatchWrites(out.Writes, t)
 	noteWaits(out, t)
 	for _, s := range out.Sends {
@@ -197,6 +203,7 @@ func (u *run) dispatchWrites(writes []core.Write, t time.Duration) {
 	}
 }
 
+// releaseBarriers ends the barriers whose rounds are fresh, and fails the rest if this node is unavailable.
 func (u *run) releaseBarriers() {
 	for len(u.barriers) > 0 {
 		b := u.barriers[0]
@@ -278,6 +285,8 @@ func (u *run) prepare() {
 // reportEvery bounds how long readers wait to hear of progress through a long backlog.
 const reportEvery = 16
 
+// apply carries out tasks in order, while the preparers work on the entries that come next. It
+// reports to the core at once after each of this node's own batches, since a caller waits.
 func (u *run) apply(tasks []task) error {
 	var unreported []ledger.Outcome
 	var last *ledger.Entry
@@ -291,7 +300,7 @@ func (u *run) apply(tasks []task) error {
 		}
 	}
 	defer report()
-	ahead, aheadBytes := 0, 0
+	ahead, aheadBytes := 0, 0 // the first task not yet looked at, and the size of the entries from i to there
 	for i, t := range tasks {
 		if u.ctx.Err() != nil {
 			return nil

@@ -24,7 +24,8 @@ const (
 	scrubRest    = 10 * time.Second
 )
 
-// noteCaughtUp waits until the node first holds all that was committed.
+// noteCaughtUp waits until the node first holds all that was committed, and then has the host
+// record that, so that a peer which is repairing its log may rely on this copy.
 func (u *run) noteCaughtUp() {
 	for u.pause(watchEvery) {
 		if now() < time.Duration(u.availableUntil.Load()) && u.host.CaughtUp() == nil {
@@ -75,7 +76,8 @@ func (u *run) scrubOnce() (rest time.Duration) {
 // alarmPanic says that applying an entry of the log panics.
 const alarmPanic = "panic"
 
-// settle waits until an entry that the host doubts may be applied, or the run ends.
+// settle waits, before an entry that has panicked twice, until the peers' reports say whether
+// to apply it or void it (host/panics.go), or the run ends.
 func (u *run) settle(e *ledger.Entry) error {
 	message := fmt.Sprintf("applying entry %d panics; it is voided if a majority of parties find the same", e.Index)
 	for {

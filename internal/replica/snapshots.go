@@ -1,5 +1,8 @@
 package replica
 
+// This file saves snapshots, and carries them between nodes. The core decides when to fetch one,
+// and the host checks and stores it.
+
 import (
 	"context"
 	"errors"

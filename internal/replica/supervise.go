@@ -1,5 +1,8 @@
 package replica
 
+// This file keeps a run going. When one ends, because the disk failed or the machine must be
+// rebuilt, it repairs or discards the folder as needed, and starts another.
+
 import (
 	"cmp"
 	"context"
@@ -26,8 +29,8 @@ const (
 	// second. Fault runs lower it, through AIRPACT_SNAPSHOT_BYTES, to compact often.
 	defaultSnapshotBytes = 64 << 20
 	minSnapshotBytes     = 64 << 10
-	// readersLeave is longer than any request lives. Opening resets the machine,
-	// which a reader that has passed its barrier must not see.
+	// readersLeave is the wait before reopening, and is longer than any request lives. Opening
+	// resets the machine, which a reader that has passed its barrier must not see.
 	readersLeave = 5 * time.Second
 	reopenEvery  = time.Second
 	// mendEvery is short, since nodes that start together must first find each other.
@@ -60,7 +63,7 @@ func (r *Replica) openFirst() (err error) {
 	if err != nil {
 		r.cfg.Logger.Warn("running without a mark, so each restart will count as a reboot", "error", err)
 		r.mark = &disk.Mark{}
-		_ = disk.RemoveMark(r.cfg.Dir) // An old one knows nothing of what this start will promise.
+		_ = disk.RemoveMark(r.cfg.Dir) // An old mark would later vouch for a disk that lacks this start's writes.
 	}
 	switch err := r.open(nil); {
 	case errors.Is(err, disk.ErrCorrupt) || Passing(err):
@@ -100,8 +103,8 @@ func (r *Replica) open(alarm *Alarm) error {
 	if alarm != nil {
 		c.Raise(*alarm)
 	}
-	r.cfg.TrustDisk, r.cfg.AcceptLoss = false, false // Each word was given for one start.
-	r.cfg.ReadFiles = true                           // If this run ends, they may be why.
+	r.cfg.TrustDisk, r.cfg.AcceptLoss = false, false // An administrator gives each for one start.
+	r.cfg.ReadFiles = true                           // If this run fails, damage in those files may be why.
 	r.current.Store(startRun(r, h, c))
 	r.applyContacts() // they may have changed meanwhile
 	return nil

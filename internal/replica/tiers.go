@@ -15,7 +15,7 @@ import (
 	"github.com/airpact/airpact/internal/replica/ledger"
 )
 
-// ErrUndone ends a wait for a position that may no longer be in the log's history.
+// ErrUndone ends a wait for a position that may belong to a lineage that has ended.
 var ErrUndone = errors.New("entries that only a bare majority held have been undone")
 
 // Certifying returns how many of n parties must hold an entry to certify it.
@@ -26,7 +26,7 @@ type tiers struct {
 
 	mu      sync.Mutex
 	changed chan struct{} // closed at the next change; nil while nobody waits
-	undos   int
+	undos   int           // how many times entries have been undone
 }
 
 func (t *tiers) set(through uint64) {

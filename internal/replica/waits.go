@@ -34,8 +34,8 @@ func noteWaits(out *core.Output, t time.Duration) {
 	}
 }
 
-// explain divides a wait that has just ended, for the request that ctx comes from. The command
-// waited for the leader to order it, for enough seats to save it, and to be applied.
+// explain tells the request that ctx belongs to how its wait was divided: for the leader
+// to order the command, for enough seats to save it, and for it to be applied.
 func (p *pending) explain(ctx context.Context, began time.Duration) {
 	if !p.timed || p.err != nil {
 		return

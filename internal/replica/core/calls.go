@@ -20,17 +20,17 @@ func (c *Core) Abandon() { c.order.abandon() }
 // number if every entry that has been handed to the machine is certified.
 func (c *Core) CertifiedThrough() uint64 { return c.commits.certifiedThrough() }
 
-// WantFresh returns a round that has not begun. Once Fresh reaches it, the
-// machine shows all that was acknowledged anywhere before this call.
+// WantFresh asks for a read round, and returns the number of one that has not begun. Once Fresh
+// reaches that, the machine shows all that was acknowledged anywhere before this call.
 func (c *Core) WantFresh() uint64 { return c.reads.wantFresh() }
 
-// Hurry has the next round begin at once. Only a provider's own nodes heed it.
+// Hurry has the next read round begin at once. It does nothing unless the log is trusted.
 func (c *Core) Hurry() { c.reads.hurryRound() }
 
 // Round returns the newest round that has begun.
 func (c *Core) Round() uint64 { return c.reads.round }
 
-// Fresh returns the newest complete round.
+// Fresh returns the newest round that is proved, and whose entries are applied.
 func (c *Core) Fresh() uint64 { return c.reads.fresh }
 
 // Available reports whether this node has lately been in touch with a majority.
@@ -42,10 +42,9 @@ func (c *Core) AvailableUntil() time.Duration { return c.reads.availableUntil() 
 // ReadDone reports the entries that a Read found: none if they are compacted.
 func (c *Core) ReadDone(r Read, entries []*ledger.Entry) { c.catchUp.onReadDone(r, entries) }
 
-// ServeSnapshot takes one of a party's streams to be sent a snapshot, and returns
-// how to give it back, which is a call to the Core. It returns nil if there is
-// none free. Each party has its own, so that none can keep another out.
-// rival is the party, unless this node trusts it.
+// ServeSnapshot asks whether a peer may be sent a snapshot now. If so, done must be called at
+// the end, as a call to the Core. If the peer's party is being sent too many already, done is nil.
+// Each party has its own limit, so none can keep another out. rival is the party, unless it is trusted.
 func (c *Core) ServeSnapshot(to string) (rival string, done func()) {
 	return c.catchUp.serveSnapshot(to)
 }
@@ -64,7 +63,7 @@ func (c *Core) SayFarewell() { c.seating.sayFarewell() }
 // FarewellIsKept reports whether any farewell is on the disk and with every sibling.
 func (c *Core) FarewellIsKept() bool { return c.seating.farewellIsKept() }
 
-// Leave starts the handover.
+// Leave starts to hand this node's lead and seat to others.
 func (c *Core) Leave() { c.seating.leave() }
 
 // HasLeft reports whether a leaving node can stop without holding up any that stay.

@@ -6,10 +6,9 @@ package core
 // which a majority has signed at a checkpoint (catchup_checkpoint.go). A node on a branch that
 // has lost goes back first (catchup_undo.go).
 //
-// Entries are only offered until the commit rule has enough word that they are committed. A
-// node of the same party is believed. Among rivals it takes two, so that no party's word alone
-// is taken: two statuses, or one and another party's signature in a checkpoint that the log
-// itself carries.
+// What the source sends is kept aside, as offered entries, until enough peers vouch that it is
+// committed. One node of the same party is enough. Among rivals it takes two parties, since one
+// may lie. A party vouches in a status, or by its signature on a checkpoint that the log carries.
 //
 // Invariants:
 //
@@ -34,17 +33,17 @@ type catchUp struct {
 	restored   uint64       // the snapshot that the machine started from
 	leftFor    ledger.Point // the commit for which this node last undid entries
 
-	source                   *peer
-	sourceBoot               uint64
-	epoch                    uint64
+	source                   *peer           // whom this node follows, or nil
+	sourceBoot               uint64          // the start of the source that it began to follow
+	epoch                    uint64          // numbers each request for a feed, so that entries from an earlier one are ignored
 	offered                  []*ledger.Entry // they follow the commit point
-	takenBytes               uint64
-	toldBytes                uint64
-	advancedAt               time.Duration // when the commit index last rose
-	chosenAt                 time.Duration // when the source was chosen, or last delivered steadyBytes
+	takenBytes               uint64          // received in this epoch
+	toldBytes                uint64          // how many of those the source has been told of, which lets it send more
+	advancedAt               time.Duration   // when the commit index last rose
+	chosenAt                 time.Duration   // when the source was chosen, or last delivered steadyBytes
 	steadyBytes, steadyIndex uint64
 	behindAt                 time.Duration // since when a peer has been known to be ahead
-	fetching                 bool
+	fetching                 bool          // a snapshot is on its way
 	fetches                  fetches
 }
 
@@ -72,6 +71,8 @@ type vouches struct {
 	latest  vouch   // the last that named an offered entry, which may since have been dropped
 }
 
+// vouched returns the last offered entry that a peer vouches for. In a log with one seat, a peer
+// vouches for no more than it has synced (commit_copies.go).
 func (p *peer) vouched() uint64 {
 	if p.status.GetSole() {
 		return min(p.vouches.through, p.commit.Index)
@@ -281,8 +282,9 @@ func (cu *catchUp) vouchByCheckpoint(e *ledger.Entry) {
 // believes reports whether one peer's word is enough.
 func (cu *catchUp) believes(p *peer) bool { return cu.trusts(p) || cu.onlyWitness(p) }
 
-// onlyWitness reports whether a peer is still the only rival that has ever had
-// a seat, as far as this node's log and every node of the other rivals can tell.
+// onlyWitness reports whether a peer's party is the only rival that has ever had a seat, as far as
+// this node's log and every node of the other rivals can tell. That happens while a young pool
+// grows. There is then no second rival to vouch for the log, so this one is believed alone.
 func (cu *catchUp) onlyWitness(p *peer) bool {
 	seats := cu.view.Seats.Current
 	if len(seats) > 2 || slices.ContainsFunc(seats, func(s ledger.Seat) bool { return s.Party != p.party && s.Party != cu.peers.party }) {

@@ -16,7 +16,7 @@ import (
 // About once a second the leader logs a checkpoint. Each seat signs the hashes
 // of its log and state there and sends that to the others directly. A majority
 // of equal statements is a certificate, which the next checkpoint carries to
-// mirrors and into the stored log.
+// mirrors and into the stored log. The checkpoint is then cosigned.
 type checkpoints struct {
 	own     []*wire.Certificate // this node's latest statements, unsigned
 	tallies []*tally
@@ -27,7 +27,7 @@ type checkpoints struct {
 	cosignedAt time.Duration
 	unsaved    bool // cosigned has not yet been offered for a snapshot
 
-	// A majority of seats is fewer than one of parties while a newcomer has no seat.
+	// agreed counts by seats, and cosigned by parties. They differ while a new party has no seat.
 	agreed     uint64 // the newest that a majority of seats signed as this node does
 	agreedAt   time.Duration
 	uncosigned int // checkpoints applied since
@@ -57,8 +57,8 @@ func (cu *catchUp) beatCheckpoint() {
 	if cu.Notary.Trusted || cu.leading() || !cu.election.led() || cu.replaying() || !cu.reads.caughtUp() {
 		k.seenAt, k.uncosigned = cu.now, 0
 	} else if cu.now-k.seenAt > uncosignedFor-checkpointEvery {
-		// Without checkpoints, nothing holds it to one history. It can make seats see
-		// that at different times, so each waits until all the others' limits have passed.
+		// A leader that logs no checkpoints could keep two branches going unnoticed. It can make seats
+		// notice the gap at different times, so each distrusts it for long enough that all overlap.
 		cu.election.distrustLeaderFor(uncosignedFor)
 	}
 	idle := cu.Notary.Trusted && cu.log.last().Index == k.proposedIndex
@@ -76,7 +76,7 @@ func signedBy(cert *wire.Certificate, signatures ...*wire.Signature) *wire.Certi
 	return &wire.Certificate{Point: cert.Point, MachineHash: cert.MachineHash, LedgerHash: cert.LedgerHash, Signatures: signatures}
 }
 
-// cosigned returns one of this node's statements under its signature, in the tier that it now has.
+// cosigned signs one of this node's statements. The signature also says whether its entry is certified yet.
 func (cu *catchUp) cosigned(own *wire.Certificate) *wire.Certificate {
 	return signedBy(own, cu.Notary.Cosign(own, own.Point.Index <= cu.certified))
 }
@@ -190,6 +190,8 @@ func (cu *catchUp) compare(cert *wire.Certificate) (match, conflict bool) {
 	return false, false
 }
 
+// judge compares a statement that peers have signed with this node's own. If they differ, the
+// signers are at fault, unless they are a majority: then this node is.
 func (cu *catchUp) judge(t *tally) {
 	k := &cu.checkpoint
 	majority := len(t.parties) >= ledger.Majority(len(cu.known.Parties))

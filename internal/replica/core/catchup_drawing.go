@@ -1,7 +1,8 @@
 package core
 
 // This file has a party catch up once, and not once for each of its nodes, since
-// they share one link to their rivals. One draws on a rival, and feeds the others.
+// they share one link to their rivals. One of them fetches from a rival, which is called drawing,
+// and feeds the others.
 //
 // It only saves time. A node waits for a sibling only while that one is in the middle of
 // a turn at a snapshot, or is committing entries, so one that is stuck holds nobody up.

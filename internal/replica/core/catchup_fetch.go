@@ -24,7 +24,8 @@ func Turn(peer, party string) Fetch {
 type fetches struct {
 	startedAt time.Duration
 	paused    *peer // the last whose turn ended part of the way through
-	// known is the roster version under which the last began, and unsigned the newest under which one lacked signatures.
+	// known is the roster version that this node knew when the last attempt began. unsigned is the
+	// newest version under which a snapshot was refused for its signatures.
 	known, unsigned uint64
 }
 

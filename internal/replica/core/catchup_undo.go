@@ -11,7 +11,8 @@ package core
 //
 //   - A committed entry has two honest holders from its own term. So a conflicting
 //     entry of that term or an earlier one is not certified, and may give way to it.
-//   - So may one that a later term's log lacks, once an honest node has checked its opening.
+//   - An entry that a later term's log lacks may give way too, once an honest node has checked
+//     that term's opening (election_opening.go).
 //   - A seat whose entries gave way within their own term has left that term.
 //   - A seat that gives up its whole disk counts for nothing until it has caught up.
 //   - No machine can choose between two certified histories. A node that meets them stops.
@@ -162,6 +163,8 @@ func (cu *catchUp) winner() (least ledger.Point, found bool) {
 	return least, found
 }
 
+// undo halts this Core, and asks for another that starts from the certified point, or from
+// nothing if discard is set. leftFor is the commit, or only the term, of the branch that won.
 func (cu *catchUp) undo(leftFor ledger.Point, discard bool) {
 	if cu.halted() {
 		return

@@ -10,11 +10,12 @@ package core
 //   - certified once so many seats hold it that every majority includes two of
 //     them, and so an honest one: four of five;
 //   - committed without that once a majority holds it, and each of the other seats is excused
-//     (commit_excuse.go). A seat's move must not rest on its old holder (seat_absent.go).
-//     For the two entries of a move, one peer's word stands in for that part of the count.
+//     (commit_excuse.go).
+//
+// The two entries that move a seat have rules of their own: see witnessed and vouchedEndOfMove.
 //
 // A node that has not seen the acknowledgements takes the word of a node that it trusts, or of
-// two rivals, for either. One owner's nodes certify by majority. Where there is one seat, an
+// two rivals, for either. In a trusted log a majority certifies. Where there is one seat, an
 // entry is not applied before a second disk has it (commit_copies.go).
 //
 // Invariants:
@@ -75,8 +76,9 @@ type vouch struct {
 	certified uint64
 }
 
-// sightings follows a rising series of points that a peer names. They can stay ahead
-// of this node's log for ever, so the oldest is kept until the log reaches it.
+// sightings follows the rising points that one peer names. Under load the latest may always be
+// ahead of this node's log, where it cannot be checked. So an older one is kept until the log
+// reaches it, and matched is the newest that the log was found to hold.
 type sightings struct{ oldest, latest, matched vouch }
 
 // within returns the newest of the points that a log holds.
@@ -112,8 +114,9 @@ func (cm *commitRule) advanceCommit() {
 	cm.commitTo(cm.believed(func(p *peer) uint64 { return p.word.matched.Index }))
 }
 
+// countAcknowledgements is the commit rule at a seat: it counts the seats that hold this term's entries.
 func (cm *commitRule) countAcknowledgements() {
-	// As in Raft, the applied seats decide until the next change of seats but one.
+	// As in Raft, the applied seats may decide entries only up to the second unapplied change of seats.
 	limit := cm.log.last().Index
 	if changes := cm.log.seatChangesAfter(cm.view.Applied.Index); len(changes) > 1 {
 		limit = changes[1] - 1
@@ -138,9 +141,10 @@ func (cm *commitRule) countAcknowledgements() {
 	cm.commitTo(cm.witnessed(held))
 }
 
-// vouchedEndOfMove returns the entry that ends a move, if a majority of the new seats hold it
-// and a peer calls it committed, or else zero. Whoever saw the outgoing seats acknowledge it
-// goes on without them, so a seat that missed that might never see it, nor have a second word.
+// vouchedEndOfMove returns the entry that ends a move, if a majority of the new seats hold it and
+// one peer calls it committed, or else zero. That peer's word stands in for the outgoing seats'
+// acknowledgements. Nodes that saw those go on without the outgoing seats, so a seat that missed
+// them might never get them, nor hear of the commit from a second rival.
 func (cm *commitRule) vouchedEndOfMove() uint64 {
 	seats := cm.view.Seats
 	if len(seats.Outgoing) == 0 || cm.Notary.Trusted {
@@ -243,8 +247,9 @@ func (cm *commitRule) commitTo(index uint64) {
 	}
 }
 
-// witnessed returns how much of what a bare majority holds may be committed. A count that
-// certifies needs no such check, since it has a seat to spare.
+// witnessed returns how much of what a bare majority holds may be committed. It stops before an
+// entry that moves a seat, until enough seats of other parties hold that: seat_absent.go says why.
+// A count that certifies needs no such check, since it has a seat to spare.
 func (cm *commitRule) witnessed(held uint64) uint64 {
 	changes := cm.log.seatChangesAfter(cm.commit)
 	if len(changes) == 0 || changes[0] > held || !cm.seating.witnessesMoves() {

@@ -33,9 +33,9 @@ func (cm *commitRule) copying() bool { return cm.copies.required && cm.sole() }
 func (cm *commitRule) synced() uint64 { return min(cm.commit, cm.writer.held.Index) }
 
 // storedCommit returns how much of the log on its disk a starting node takes as committed.
-// Earlier releases called entries committed that the only seat alone held. An unproved disk
-// may be a copy that ends in such entries, which have since been replaced. So a seat that may
-// have been the only one learns again what is committed, beyond what two seats surely held.
+// Earlier releases stored as committed what the only seat alone held. An unproved disk may be an
+// old copy that ends in such entries, which have since been replaced. So a node that may have been
+// the only seat keeps just what two seats surely held, and learns the rest again.
 func (cm *commitRule) storedCommit(stored *wire.State) uint64 {
 	commit := min(stored.Commit, cm.log.last().Index)
 	mayHaveBeenSole := cm.copies.required && (cm.sole() || cm.log.lastSeatChange() != 0)

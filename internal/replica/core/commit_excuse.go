@@ -5,7 +5,7 @@ package core
 // A seat is excused while it is silent or says that it cannot vote, or once it has held up a commit for too long.
 // But a lying leader can make an honest seat look slow, by keeping entries from it or
 // by luring it into a later term. So a seat that is heard and can vote is excused
-// only after the leader has been replaced, and one liar cannot force the weaker tier.
+// only after the leader has been replaced, and one liar cannot keep entries from being certified.
 //
 // Excusing is never needed for safety: with no liar, a majority is enough.
 
@@ -21,7 +21,7 @@ type excuses struct {
 	// awaited is an entry that a majority has held since awaitedAt.
 	awaited   uint64
 	awaitedAt time.Duration
-	// until gives, by member id, the entry with which a slow seat's excuse ends.
+	// until gives, by member id, the entry that a slow seat must acknowledge before it is waited for again.
 	until map[uint64]uint64
 	// suspect is the party whose leader was given up at suspectedAt, for a slow seat.
 	suspect     string

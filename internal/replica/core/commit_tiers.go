@@ -16,6 +16,7 @@ type tiers struct {
 	waiting  []applied // a sample of the applied entries that are not certified, in order
 }
 
+// applied pairs an entry with the machine's position after it.
 type applied struct{ index, position uint64 }
 
 // maxWaiting bounds the sample, however long the pool runs on a bare majority.

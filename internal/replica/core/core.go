@@ -1,26 +1,3 @@
-// Package core is the replication protocol: one node's decisions, with no I/O,
-// no clock and no goroutines. The caller reports events, then calls Flush and
-// carries out its Output.
-//
-// etcd's Raft library elects a leader and carries its entries (library.go). Six parts stand
-// around it. Each is a type, whose files share a prefix. The first file says how the part
-// works and states its invariants, and every Flush asserts those that one node can check.
-//
-//	order.go     how a command gets into the log, once, and which entries a seat may hold
-//	commit.go    the one rule by which an entry is committed, or certified
-//	election.go  who leads, how an election proves itself, and how a fork ends
-//	read.go      how a node proves that it has all that was acknowledged
-//	catchup.go   how a node that is behind, or on a branch that lost, gets the log
-//	seat.go      which node votes for a party, and when it may do so after a restart
-//
-// A party is one owner's nodes, such as a provider's. One of them holds the party's seat and
-// votes, and the others, its siblings, are mirrors. Other parties are rivals, of which one may
-// lie. In a trusted log, such as a provider's book, all parties have one owner and nothing is signed.
-//
-// Every part may read all of the Core, but changes only its own state and what the Core
-// itself holds for all of them: the log, the disk's writes, the term and the peers.
-//
-// Time decides only when to act. No answer's safety depends on it.
 package core
 
 import (
@@ -45,7 +22,7 @@ type Config struct {
 	KeepBytes int
 	// Resume is what the Core before this one left, if it asked to be replaced.
 	Resume *Resume
-	// Blame is an administrator's word that a party has forked the log, or empty.
+	// Blame names a party that an administrator holds to have forked the log, or is empty.
 	Blame string
 	// Saved is the roster that this node's next start will know, whatever becomes of its disk. It may be nil.
 	Saved *ledger.Roster
@@ -67,7 +44,7 @@ type Core struct {
 	Config
 	now    time.Duration
 	timing timing
-	boot   uint64
+	boot   uint64 // random, so that peers can tell this start from any other
 	out    Output
 
 	view   ledger.View    // as applied
@@ -93,8 +70,8 @@ type Core struct {
 	seating  seating
 
 	alarms    []Alarm
-	haltedFor string // why this Core takes no more part; empty while it does
-	beatAt    time.Duration
+	haltedFor string        // why this Core takes no more part; empty while it does
+	beatAt    time.Duration // when the next beat is due
 }
 
 // Epoch is the least time that a caller may pass, so that a zero time is long ago.
@@ -260,9 +237,9 @@ func (c *Core) newestRoster() *ledger.Roster {
 	return c.view.Roster
 }
 
-// rosterChanged works out whom this node deals with: the newest roster that it
-// has seen. Within one owner, a retired node keeps its vote until its seat has
-// moved, since the move may need that vote. Among rivals its key is void at once.
+// rosterChanged works out whom this node deals with: the nodes of the newest roster that it
+// has seen. In a trusted log, a retired node keeps its vote until its seat has moved, since
+// the move may need that vote. Among rivals its key is void at once.
 func (c *Core) rosterChanged() {
 	c.known = c.newestRoster()
 	if c.Notary.Trusted {

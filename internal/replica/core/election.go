@@ -31,20 +31,20 @@ type election struct {
 	slowness slowness
 	forks    forks
 
-	proof     *wire.Election // the newest verified; nil until there is one
-	leader    *peer          // the node that proof names; nil for this node
-	votes     []*wire.Signature
-	wasLed    bool
-	lostAt    time.Duration // when wasLed last became false
+	proof     *wire.Election    // the votes that elected the newest leader; nil until there is one
+	leader    *peer             // the node that proof names; nil for this node
+	votes     []*wire.Signature // for this node, in its present term
+	wasLed    bool              // what led returned at the last Flush
+	lostAt    time.Duration     // when wasLed last became false
 	candidacy candidacy
 
-	campaignAt    time.Duration
-	attempts      int
+	campaignAt    time.Duration // when this seat stands, if it has no leader by then
+	attempts      int           // campaigns since there was last a new leader
 	stoodAt       time.Duration // when this node began to ask for pre-votes
 	roleAt        time.Duration // when this node's role last changed
-	abstainUntil  time.Duration
-	distrustUntil time.Duration // the leader is alive but censors
-	quietUntil    time.Duration // this node has only just been able to listen
+	abstainUntil  time.Duration // it has resigned, and does not stand before this
+	distrustUntil time.Duration // the leader is alive, but is treated as gone
+	quietUntil    time.Duration // this node was paused, so silence before this is not its peers' fault
 	endorsedAt    time.Duration
 	awaited       uint64 // an entry that seats have held, uncommitted, since awaitedAt
 	awaitedAt     time.Duration
@@ -173,7 +173,8 @@ func (el *election) countVote(p *peer, signature []byte) bool {
 	return true
 }
 
-// onEndorsement keeps the leader's proof good as keys and parties change.
+// onEndorsement takes a seat's fresh vote for this leader. Seats send one every second, so that
+// the leader's proof stays valid as keys and parties change.
 func (el *election) onEndorsement(p *peer, vote *wire.Signature) {
 	if el.leading() && el.every(&p.limits.endorsedAt, checkpointEvery/2) && el.countVote(p, vote.Signature) {
 		el.proof = &wire.Election{Term: el.term, Node: el.Notary.Node, Votes: el.votes}

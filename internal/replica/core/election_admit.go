@@ -31,12 +31,14 @@ func (el *election) admitCandidate(p *peer, w *wire.Raft) bool {
 	if raftpb.MessageType(w.Type) == raftpb.MsgVote && (!el.ownsTerm(p.name, w.Term) || !el.admitTerm(p, w.Term)) {
 		return false
 	}
-	// After a fork the longest branch gets its turns first. If it cannot win, any log
-	// will do that is as long as this node's promise, which the library must be told is enough.
+	// After a fork the longest branch gets its turns first. If it cannot win, this seat votes for any
+	// log that reaches its promise. The library would refuse one shorter than its own, so the
+	// request is rewritten to name this node's last entry.
 	if last := el.log.last(); el.attempts >= maxAttempts/2 && log.Before(last) && !log.Before(el.promised()) {
 		log, w.LogTerm, w.Index = last, last.Term, last.Index
 	}
-	// A pre-vote promises a vote, or a candidate could use up its turns at different seats at different times.
+	// A pre-vote is granted only if the vote would be too. Otherwise a candidate could use up its
+	// allowance of raises at different seats at different times, and never gather a majority.
 	if w.Term > el.term && raftpb.MessageType(w.Type) == raftpb.MsgPreVote && p.limits.raises > freeRaises && el.now-p.limits.raisedAt < el.raiseGap(p) {
 		return false
 	}
@@ -72,6 +74,7 @@ func (el *election) admitTerm(p *peer, term uint64) bool {
 	return true
 }
 
+// freeRaises is how often a party may raise the term before raiseGap starts to grow.
 const freeRaises = 2
 
 // raiseGap lets a party raise the term ever more seldom while no leader comes of

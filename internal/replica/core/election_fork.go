@@ -123,7 +123,8 @@ func (el *election) mayRelease() bool {
 	return el.view.Seats.Find(func(s ledger.Seat) bool { return el.barred(s.Party) }).Member != 0
 }
 
-// describeFork shows a peer this node's head, and carries on both nodes' searches.
+// describeFork shows a peer this node's head. It also carries one step of each node's binary
+// search for where their logs part: it answers the peer's question, and asks the next of its own.
 func (el *election) describeFork(p *peer, s *wire.Status) {
 	s.ForkTerm = el.forks.term
 	if p.status.GetMember() != 0 && !el.log.has(p.held) {

@@ -71,8 +71,9 @@ type preVotes struct {
 
 func (el *election) forgetPreVotes() { el.candidacy.preVotes = preVotes{} }
 
-// onPreVote holds pre-votes back until they come from all the seats that an opening needs. The
-// library may need fewer, and would use up this party's turns at different seats at different times.
+// onPreVote holds pre-votes back until they come from all the seats that an opening needs. The library
+// may need fewer, and would then start elections that cannot open a term, each of which uses up
+// some of this party's allowance of raises (election_admit.go).
 func (el *election) onPreVote(p *peer, w *wire.Raft) {
 	k, answers := &el.candidacy.preVotes, 0
 	for _, name := range k.from {
@@ -127,7 +128,8 @@ func (el *election) onBallot(p *peer, w *wire.Raft) {
 
 func (el *election) opening() *wire.Opening { return &wire.Opening{Promises: el.candidacy.promises} }
 
-// mayOpen relies on as little as it can of what this node has committed, since others may not know of it.
+// mayOpen reports whether this candidate has the promises to open its term. It takes only the
+// start of its log in memory as surely committed, since other seats may not know of later commits.
 func (el *election) mayOpen() bool {
 	return el.surelyElects(el.promisedIn(el.opening(), el.term, el.log.base, el.log.last(), nil))
 }

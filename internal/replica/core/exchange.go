@@ -1,7 +1,8 @@
 package core
 
 // This file gathers what each peer is owed into one message, and decides when that goes.
-// Every message carries a status, in which each part says where this node stands.
+// Nearly every message carries a status, in which each part says where this node stands.
+// Acknowledgements, heartbeats and the questions and answers of read rounds are all fields of it.
 
 import (
 	"slices"
@@ -30,6 +31,7 @@ const silentTicks = 5
 
 const longestMirrorTick = 5 * time.Millisecond
 
+// owe notes that a peer must be sent a status, and how soon.
 func (p *peer) owe(u urgency) { p.owed = max(p.owed, u) }
 
 // urgencyOf says how soon one of the library's messages must go.
@@ -116,9 +118,9 @@ func (c *Core) tick() bool {
 	return true
 }
 
-// passesAppend reports whether this seat is about to send an append, or has just synced one.
-// A tick that comes then shares its messages. So in a busy pool the seats tick together, and
-// their answers to a round all name the same entry, which those very answers commit.
+// passesAppend reports whether this seat is about to send an append, or has just synced one. Its
+// tick may then come early, to share those messages. So in a busy pool the seats tick together,
+// and one message both answers a read round and acknowledges the entry that the answer names.
 func (c *Core) passesAppend() bool {
 	switch {
 	case c.Notary.Trusted:

@@ -25,10 +25,10 @@ type libraryState struct {
 	role    raft.StateType
 	applied uint64            // as the library has been told
 	applies []*raftpb.Message // its apply responses, each waiting for the machine
-	// probing keeps appends without entries, which the library otherwise sends
-	// only to announce a commit that the seats have already seen for themselves.
+	// probing lets appends without entries be sent, to find where a follower's log ends. Otherwise they
+	// are dropped, since they only announce a commit that the seats have seen for themselves.
 	probing bool
-	commit  uint64 // its own, which the Core does not take
+	commit  uint64 // the library's own commit index, which decides nothing
 	// run and head are the checked entries of the append that it is being given.
 	run  []*ledger.Entry
 	head *wire.Head
@@ -137,6 +137,7 @@ func (c *Core) enterRole(rd *raft.Ready) bool {
 	return true
 }
 
+// chain turns the library's new entries into the Core's, which have chain hashes.
 func (c *Core) chain(entries []*raftpb.Entry) []*ledger.Entry {
 	if len(entries) == 0 {
 		return nil
@@ -191,7 +192,8 @@ func (c *Core) deliver(responses []*raftpb.Message) {
 	}
 }
 
-// asFormer returns a copy of an answer under this node's old id, if that is awaited too.
+// asFormer returns a copy of an answer under this node's old member id, or nil. While a node replaces
+// its own id, the outgoing seats still count the old one (seat.go).
 func (c *Core) asFormer(to *peer, m *raftpb.Message) *raftpb.Message {
 	if (to == nil && len(c.view.Seats.Outgoing) == 0) || m.GetFrom() != c.member || !raft.IsResponseMsg(m.GetType()) {
 		return nil

@@ -16,13 +16,13 @@ import (
 
 // intake is how batches reach the log.
 type intake struct {
-	queue     []*raftpb.Entry // at the leader
+	queue     []*raftpb.Entry // at the leader: the entries of its next append
 	lanes     []*lane         // at the leader: batches that have yet to reach the queue
 	proposeAt time.Duration
 	crowdedAt time.Duration // when an append last took several batches
-	// landed holds the fingerprints of recent entries, newest generation first.
-	// The leader ignores a copy of any in the first two. Others remember longer,
-	// so that they never watch for a batch that the leader rightly ignores.
+	// landed holds the fingerprints of entries that have lately reached the log, in three generations,
+	// newest first. The leader ignores a copy of any in the first two. Other seats check all three,
+	// so that they never accuse it of leaving out a batch that it rightly ignores.
 	landed  [3]map[uint64]bool
 	agedAt  time.Duration
 	watches []watch // at most one for each party
@@ -53,7 +53,8 @@ func (od *ordering) beatIntake() {
 	}
 }
 
-// noteLanded records who is waiting for new entries of the log.
+// noteLanded records new entries of the log: their fingerprints, and whose batches they are,
+// since those nodes wait to hear of them.
 func (od *ordering) noteLanded(entries []*ledger.Entry) {
 	in := &od.intake
 	if in.landed[0] == nil {

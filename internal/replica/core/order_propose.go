@@ -1,6 +1,7 @@
 package core
 
-// This file is the sender's side of ordering.
+// This file is the sender's side of ordering, where a command's path begins and ends: submit queues
+// it, seal signs and sends its batch, and resolve gives the caller its result.
 
 import (
 	"slices"
@@ -29,14 +30,14 @@ type proposer struct {
 	queue   []command // urgent ones first
 	batches []batch   // sent and unresolved, by seq
 	seq     uint64
-	round   uint64 // of the newest batch
-	count   int
+	round   uint64 // the read round in which the newest batch was sealed
+	count   int    // commands that have no result yet
 	bytes   int
 	sealAt  time.Duration
 	resend  bool
-	// When none of its batches lands for a while, it sends the oldest through
-	// every seat. Once that lands, the rest follow, and for a time each batch also
-	// goes through one seat. Resending everything at once would feed an overload.
+	// movedAt is when one of its batches last reached the log. If none does for a while, it sends
+	// the oldest through every seat. Once that lands, the rest follow, and until relayUntil each
+	// batch also goes through one seat. Resending everything at once would feed an overload.
 	movedAt    time.Duration
 	stalls     int // since a batch last landed
 	relay      int // counts the choices of seat

@@ -22,7 +22,7 @@ type Output struct {
 	Alarms   []Alarm
 	// Resume, if set, asks to drop this Core and its machine, and start another with it.
 	Resume *Resume
-	// Undone says that the machine's uncertified states may be gone from the log's history.
+	// Undone says that the machine's uncertified states may belong to a lineage that has ended.
 	Undone bool
 	// WakeAt is when to call Flush again, at the latest.
 	WakeAt time.Duration
@@ -49,7 +49,7 @@ type Read struct {
 	Peer        string
 	Epoch, From uint64
 	MaxBytes    int
-	// Choose lets the host find none, if a snapshot is much less to send.
+	// Choose lets the host return no entries, and so have the peer take a snapshot, if that is much less to send.
 	Choose  bool
 	through uint64 // later entries on the disk may never be committed
 }

@@ -16,16 +16,16 @@ type peer struct {
 	name, party string
 	limits      *limits // shared by its party
 	member      uint64  // the id in its last Raft message
-	// called is an earlier id of this node's, to which it last wrote at calledAt.
+	// called is an earlier member id of this node's, to which the peer last sent a message at calledAt.
 	called   uint64
 	calledAt time.Duration
 
-	heardAt time.Duration // zero once its connection breaks
-	spokeAt time.Duration // the same, whatever has happened since
+	heardAt time.Duration // when its last message came; zero once its connection breaks
+	spokeAt time.Duration // the same, but never reset
 	echoAt  time.Duration // when it last answered a new round
 	status  *wire.Status  // its latest; nil until there is one
-	held    ledger.Point  // from status
-	commit  ledger.Point  // from status
+	held    ledger.Point  // the end of the log on its disk, as its status has it
+	commit  ledger.Point  // its last committed entry, likewise
 	// acks are the entries that it stored in their own term, under the id ackedAs.
 	acks    sightings
 	ackedAs uint64
@@ -36,12 +36,12 @@ type peer struct {
 	contact     bool          // this node wants its statuses
 	listenUntil time.Duration // it wants this node's
 	owed        urgency       // how soon a status should go
-	batches     []uint64      // its uncommitted batches, if it follows this node
+	batches     []uint64      // the indexes of its batches that it has yet to be fed
 	sentAt      time.Duration
 	proofSentAt time.Duration
 	forkSentAt  time.Duration
-	fedAt       time.Duration // when its feed last started
-	out         *wire.Envelope
+	fedAt       time.Duration  // when its feed last started
+	out         *wire.Envelope // the message that is being put together for it
 	outBytes    int
 
 	questionAt time.Duration // when it last began a round
@@ -56,7 +56,8 @@ type peer struct {
 	budgets    map[string]*budget // for the batches that it sends, by their party
 }
 
-// limits keep one party from taking more than its share of anything.
+// limits keep one party from taking more than its share of anything. A field that ends in At
+// is when the party last did that thing, which it may do only so often.
 type limits struct {
 	shunnedUntil, fetchAfter                     time.Duration
 	raisedAt, targetAt, yieldedAt                time.Duration
@@ -75,17 +76,17 @@ type peers struct {
 	ordinal  int    // this node's place in its party
 	list     []*peer
 	byName   map[string]*peer
-	contacts []*peer
+	contacts []*peer            // those whose statuses this node wants
 	upstream *peer              // this party's seat, while it serves this mirror
 	limits   map[string]*limits // by party; they outlast a change of roster, which a party can make alone
 	stale    bool               // contacts need choosing again
-	seq      uint64
+	seq      uint64             // of the last status sent
 	linkedAt time.Duration
 	tickAt   time.Duration
 }
 
-// update never moves a node among rivals to another party, which it would then
-// trust: any of them can list its name and key once it is retired.
+// update takes in a new roster. Among rivals it never moves this node to another party, which it
+// would then trust: once a node is retired, any rival can list its name and key as its own.
 func (ps *peers) update(r *ledger.Roster, self ledger.Notary) {
 	old, oldLimits := ps.byName, ps.limits
 	ps.list, ps.byName, ps.limits, ps.stale = nil, map[string]*peer{}, map[string]*limits{}, true
@@ -213,6 +214,7 @@ func (c *Core) listed(node string) bool {
 	return party != nil
 }
 
+// bounded appends an item. If the queue is full, the item replaces the last.
 func bounded[T any](queue []T, item T) []T {
 	return append(queue[:min(len(queue), maxOpen-1)], item)
 }

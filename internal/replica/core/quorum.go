@@ -68,6 +68,7 @@ func (c *Core) settled(seat ledger.Seat) bool {
 	return p != nil && p.status.Member == seat.Member && !p.status.Unsettled
 }
 
+// reached returns the highest value that need(n) of n seats have reached, in both sets while a seat moves.
 func reached(seats *ledger.Seats, need func(n int) int, value func(ledger.Seat) uint64) uint64 {
 	in := func(set []ledger.Seat) uint64 {
 		values := make([]uint64, 0, 32)
@@ -91,7 +92,8 @@ func one(meets bool) uint64 {
 	return 0
 }
 
-// othersReach returns the highest value that, leaving one party out, more seats have reached than may be harmed.
+// othersReach returns the highest value that so many seats of other parties have reached that one
+// would be left if a minority of all the seats lost their disks.
 func (c *Core) othersReach(party string, value func(ledger.Seat) uint64) uint64 {
 	return reached(c.view.Seats, func(n int) int { return (n-1)/2 + 1 }, func(seat ledger.Seat) uint64 {
 		return one(seat.Party != party) * value(seat)

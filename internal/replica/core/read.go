@@ -4,8 +4,9 @@ package core
 //
 // In a round, a node asks the seats what they hold. Whatever was acknowledged
 // before the round began is held by a majority, so once this node has committed
-// all that each of some majority held, it has everything. The leader plays no
-// part, and neither does any clock. A mirror has its own seat run the round.
+// all that each of some majority held, it has everything. The round is then
+// proved, and it is fresh once the machine has applied those entries. The leader
+// has no special part, and no clock has any. A mirror has its own seat run the round.
 //
 // Among rivals, one seat may lie about what it holds, so a round waits for one
 // seat more than a majority. While only a bare majority answers, a round is
@@ -33,18 +34,18 @@ type reads struct {
 	first     uint64        // rounds count up from a random number, so old answers match none
 	round     uint64        // the newest begun
 	begunAt   time.Duration // when this node started
-	wanted    bool
-	startedAt time.Duration
-	own       answers
-	narrow    bool // the newest asked only one peer
-	hurry     bool // the wanted round must begin at once
+	wanted    bool          // somebody waits for another round
+	startedAt time.Duration // when the newest round began
+	own       answers       // this seat's answers to its own rounds
+	narrow    bool          // the newest round asked only one peer (read_siblings.go)
+	hurry     bool          // the wanted round must begin at once
 
 	answered   uint64 // the newest round that a plain majority has answered
 	answeredAt time.Duration
-	throughLog bool          // only a bare majority answers
-	sparedAt   time.Duration // when more last did, or this node started
+	throughLog bool          // only a bare majority answers, so batches prove the rounds
+	sparedAt   time.Duration // when one seat more than that last answered, or this node started
 
-	proved   uint64  // the newest round that a quorum has answered
+	proved   uint64  // the newest round for which this node knows how much it must apply
 	waiting  []proof // proved rounds whose entries are not yet applied
 	fresh    uint64  // the newest round that is proved and applied
 	provedAt time.Duration
@@ -52,6 +53,7 @@ type reads struct {
 	behindAt time.Duration // since when it has been too far behind to become available, or zero
 }
 
+// A proof says that a round is fresh once the machine has reached a point.
 type proof struct {
 	round uint64
 	point ledger.Point // its term is not used
@@ -72,10 +74,11 @@ type answer struct {
 // delegate is the rounds that a mirror has asked this node to run.
 type delegate struct {
 	open  []delegated
-	echo  uint64
+	echo  uint64 // the newest of the mirror's rounds that is proved
 	point ledger.Point
 }
 
+// delegated pairs a mirror's round with the round of this node's that will prove it.
 type delegated struct{ theirs, ours uint64 }
 
 func (rd *reads) checkInvariants() {
@@ -117,14 +120,15 @@ func (rd *reads) availableUntil() time.Duration {
 // inTouchAt returns when this node last showed that it can serve. Applying an old proof late does not show that.
 func (rd *reads) inTouchAt() time.Duration { return min(rd.freshAt, rd.provedAt) }
 
-// served reports whether a round has lately been proved.
+// served reports whether a round has lately been proved. Unlike available, it does not wait for the machine.
 func (rd *reads) served() bool { return rd.now-rd.provedAt < 2*rd.timing.timeout }
 
 func (rd *reads) beat() {
 	rd.wanted = rd.wanted || rd.now-rd.startedAt >= rd.timing.heartbeat/2
 }
 
-// onRounds takes a peer's question and its answers.
+// onRounds takes what a peer's new status says about rounds: a question for this node (Ask),
+// an answer to one of this node's (Echo), or, from its own seat, a round that is proved (FreshEcho).
 func (rd *reads) onRounds(p *peer, old *wire.Status) {
 	s := p.status
 	if s.Ask != old.GetAsk() || s.Delegate != old.GetDelegate() {
@@ -172,6 +176,7 @@ func (rd *reads) startRound() {
 	}
 }
 
+// advanceReads proves the rounds that it can, and makes fresh those whose entries are applied.
 func (rd *reads) advanceReads() {
 	// An unapplied change of seats may mean that other seats must be asked.
 	unsettled := slices.ContainsFunc(rd.log.seatsAt, func(i uint64) bool { return i > rd.view.Applied.Index && i <= rd.commit })
@@ -244,7 +249,8 @@ func (rd *reads) wantsBatch() bool {
 	return len(rd.order.proposer.batches) < maxUnderWay && rd.throughLog && rd.peers.upstream == nil && rd.caughtUp() && rd.round > max(rd.proved, rd.order.proposer.round)
 }
 
-// proveByBatch takes an applied batch of this node's, sealed after a round began.
+// proveByBatch takes an applied batch of this node's, sealed after a round began. All that was
+// acknowledged before then is earlier in the log than the batch, so the batch's point proves the round.
 func (rd *reads) proveByBatch(round uint64, point ledger.Point) {
 	if rd.throughLog && rd.caughtUp() && rd.now-max(rd.catchUp.checkpoint.agreedAt, rd.sparedAt) < uncosignedFor {
 		rd.prove(round, point)
@@ -265,6 +271,7 @@ func (rd *reads) cover(a *answers) uint64 {
 	return a.covered
 }
 
+// prove records a proof, and passes it on to the mirrors that wait for that round.
 func (rd *reads) prove(round uint64, point ledger.Point) {
 	if round <= rd.proved {
 		return

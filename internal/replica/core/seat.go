@@ -2,7 +2,7 @@ package core
 
 // Seating decides which of a party's nodes votes for it, and under which member id.
 //
-// A node that starts on a disk which its mark proves whole keeps its id. Any other may have
+// A node that starts on a disk which its mark proves (host/proof.go) keeps its id. Any other may have
 // forgotten votes and acknowledgements, and has three ways back:
 //
 //   - with a leader, it claims the seat under a new id, which has promised nothing (this file);
@@ -15,8 +15,8 @@ package core
 // first seats only once (seat_founding.go).
 //
 // A node that replaces its own id answers for the old one too, or the outgoing seats could lack
-// a majority for good. The others committed its claim without it, which voids whatever it
-// promised before claiming, and it remembers the rest.
+// a majority for good. That is safe: the others committed its claim without it, which voids whatever
+// it promised before claiming, and it remembers all that it has promised since.
 //
 // Invariants:
 //
@@ -65,7 +65,7 @@ func (st *seating) beat() {
 
 // claim is this node's wish for its party's seat.
 type claim struct {
-	nonce       uint64 // marks this start's claims; replaced once one succeeds
+	nonce       uint64 // identifies this start's claims; replaced once one succeeds
 	vacantSince time.Duration
 	claimedAt   time.Duration
 	// stranded says that this node's term is above the live leader's. Raft would
@@ -151,6 +151,8 @@ func (st *seating) becomeMember(member, vote uint64, floor ledger.Point) {
 	st.oweEveryone()
 }
 
+// beatSeat claims this party's seat, if its holder is gone or leaving, or this node needs a new
+// member id. At the leader it drops the seats of parties that have left the roster.
 func (st *seating) beatSeat() {
 	if st.unseated() { // Its id was made on a branch that lost.
 		st.seatsChanged()

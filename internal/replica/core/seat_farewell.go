@@ -26,7 +26,7 @@ import (
 	"github.com/airpact/airpact/internal/replica/wire"
 )
 
-// farewell is the seat's side.
+// farewell is the stopping seat's side.
 type farewell struct {
 	note   *wire.Farewell // nil once the node votes again
 	said   bool           // by this start, which therefore votes no more

@@ -1,6 +1,6 @@
 package core
 
-// This file keeps a log to one history from its first entry on.
+// This file sees to it that a log is founded only once, so that empty disks never pass for an empty sky.
 //
 // Invariants:
 //
@@ -9,7 +9,7 @@ package core
 //   - A genesis record is written once, from outside, and a node's first entry
 //     replaces it in the same write. So a node that shows one has never held an entry.
 //   - A node works only with the peers, and the disk, of its own founding.
-//   - A node never serves a history that lacks a roster which it has seen certified.
+//   - A node never serves a log that lacks a roster which it has seen certified.
 
 import (
 	"fmt"

@@ -18,18 +18,18 @@ import (
 // may be too old to say who the seats are, so it hears from every listed node, but
 // for those that seat_absent.go spares:
 //
-//  1. It asks each for its term, and picks a target above them all.
-//  2. Each moves to the target, which voids anything still under way from older
+//  1. It asks each for its term, and picks a target term above them all.
+//  2. Each moves to that term, which voids anything still under way from older
 //     terms, and says what it holds.
-//  3. It resumes at the target, and backs no candidate with less than the most
-//     that anyone held.
+//  3. It resumes in that term, and backs no candidate with less than the most
+//     that anyone held, which is its floor.
 //
 // model/return.pml checks the rule.
 type recovery struct {
 	asking []string // whom it must hear from; empty unless it is recovering
 	after  uint64   // answers count from this round on
-	target uint64
-	lacks  string // why it may not vote although all have answered
+	target uint64   // the term that all must reach; zero until all have answered once
+	lacks  string   // why it may not vote although all have answered
 	// floor is the most that anyone held. Until its own log has as much, the
 	// node counts toward no read, and its disk still counts as unproved.
 	floor ledger.Point
@@ -88,6 +88,7 @@ func (st *seating) answered(name string) *peer {
 	return nil
 }
 
+// advanceRecovery works out whom this seat must hear from, and takes the next step once they have answered.
 func (st *seating) advanceRecovery() {
 	r := &st.recovery
 	r.asking, r.lacks = nil, ""
@@ -159,7 +160,7 @@ func (st *seating) describeRecovery(p *peer, s *wire.Status) {
 	}
 }
 
-// onRecoveryStatus honours a target, unless that would depose a working leader.
+// onRecoveryStatus moves to a recovering peer's target term, unless that would depose a working leader.
 func (st *seating) onRecoveryStatus(p *peer) {
 	if target := p.status.TargetTerm; target > st.term && !st.election.led() && st.election.mayRaise(p, &p.limits.targetAt) {
 		st.raiseTerm(min(target, st.term+maxTermJump))

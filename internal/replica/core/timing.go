@@ -32,8 +32,8 @@ type timing struct {
 	heartbeat time.Duration
 	timeout   time.Duration // silence after which a peer counts as gone
 	// pace is the least gap between the leader's appends, and half that between
-	// one node's batches. tick is the same for read rounds and whatever else can wait. Every
-	// seat talks to every other, so both grow with their number.
+	// one node's batches. tick is the least gap between read rounds, and between other
+	// messages that can wait. Every seat talks to every other, so both grow with their number.
 	pace, tick time.Duration
 }
 

@@ -18,7 +18,7 @@ type writer struct {
 	pending  []pendingWrite
 	written  uint64       // the log up to here can be read back
 	held     ledger.Point // the log up to here survives a power loss
-	heldTerm uint64
+	heldTerm uint64       // the term that survives a power loss
 	// took is how long the last synced write waited, and tookAt when it ended.
 	took, tookAt time.Duration
 	withheld     []withheld // oldest first
@@ -127,8 +127,8 @@ func (c *Core) Written(n int) {
 	c.drainRaft()
 }
 
-// acknowledge tells the seats that the log past an index is on disk. Only those
-// whose party has a batch in that part, or that have just begun a round, are waiting for the news.
+// acknowledge tells the seats that the log past an index is on disk. A seat whose party has a batch
+// in that part hears at once, since a caller waits there. The others hear at a tick.
 func (c *Core) acknowledge(after uint64) {
 	for _, p := range c.peers.list {
 		switch {

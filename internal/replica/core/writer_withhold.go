@@ -2,10 +2,10 @@ package core
 
 // This file keeps reads quick while a seat is down or slow.
 //
-// A read then needs the leader's answer, and waits until all that the leader held is
-// committed. The leader holds each entry a trip before anyone else, so that took three
-// trips and not two. But nobody can use its acknowledgement before the followers' arrive,
-// so it reports each write a trip late. To the pool that is a slower disk, which is safe.
+// A read then needs the leader's answer, and waits until all that the leader held is committed.
+// The leader holds each entry a one-way trip before anyone else, so its answer would add that
+// to the read. But its acknowledgement is no use before the followers' arrive, so it reports each
+// write that much later. To the pool that looks like a slower disk, which is safe.
 //
 // Invariant: the leader never reports less than it has committed, or than it reported before.
 

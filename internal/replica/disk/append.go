@@ -1,5 +1,7 @@
 package disk
 
+// This file writes the end of the log. A clearance waits for one write and one sync here.
+
 import (
 	"crypto/rand"
 	"errors"

@@ -1,5 +1,7 @@
 package disk
 
+// This file keeps, in memory, where in the segments each entry of the log lies.
+
 import (
 	"bytes"
 	"slices"
@@ -36,7 +38,7 @@ type contents struct {
 	state    []byte
 	chain    [chainBytes]byte // of the last entry, if that was ever in this log
 	endBytes uint32           // where the records of the newest segment end
-	spared   *segment         // if set, the segments before it are condemned
+	spared   *segment         // if set, the segments before it go with the next snapshot: see Condemn
 }
 
 func (c *contents) last() uint64 {

@@ -208,13 +208,13 @@ func (f folder) move(from, to string) error {
 	return f.parent().sync()
 }
 
-// Partial reports whether the store is marked as perhaps lacking what its node once held.
+// Partial reports whether the log may lack entries that its node once held. An empty file records that.
 func (s *Store) Partial() bool {
 	marked, err := s.exists(s.path(partialName))
 	return marked || err != nil
 }
 
-// SetPartial durably sets or removes that mark.
+// SetPartial durably creates or removes that file.
 func (s *Store) SetPartial(partial bool) error {
 	var err error
 	if partial {

@@ -6,6 +6,14 @@
 // record, and each Open starts a new segment that says where the last one
 // ends. The package starts no goroutine and reads no clock.
 //
+// Invariants:
+//
+//   - Once a synced Append has returned, it and all before it survive a loss of power.
+//   - Open cuts off only a write that a crash left unfinished (torn.go). Any other
+//     damage is ErrCorrupt, and the files are kept for repair (salvage.go).
+//   - After a failed write or sync, every write fails until the store is opened again.
+//   - The log reaches back to the snapshot, with no gap.
+//
 // docs/formats.md gives the layouts.
 package disk
 

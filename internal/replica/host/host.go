@@ -1,5 +1,19 @@
-// Package host does a replica's disk and machine work, in plain blocking calls
-// with no goroutines, so that a node and a simulation run the same code.
+// Package host does the disk and machine work that the core asks for. Its calls block and it
+// starts no goroutine, so a node and the simulation run the same code.
+//
+// Open rebuilds the machine from the stored snapshot, and hands the core the entries after it.
+// From then on the host writes entries (host.go), applies them and saves snapshots (snapshot.go),
+// and sends and installs snapshots for nodes that are far behind (lend.go, transfer.go). It also
+// deals with three kinds of trouble: a disk that may have gone back (proof.go), damaged files
+// (scrub.go while it runs, mend.go when it cannot open), and an entry that panics (panics.go).
+//
+// Invariants:
+//
+//   - The mark names the last synced write before the core hears that it is done.
+//   - Open reports a member id, and so a right to vote, only if the mark proves the disk.
+//   - A snapshot replaces the machine's state only if it matches its certificate's hashes.
+//   - A repair drops entries that may have been committed only if other nodes are shown to
+//     hold them, or on an administrator's word.
 package host
 
 import (
@@ -81,13 +95,14 @@ func (h *Host) boot() (boot core.Boot, err error) {
 	if err != nil {
 		return boot, err
 	}
-	h.saver.needed.Store(cert != nil && len(cert.Signatures) == 0) // A seed proves nothing to a peer or an auditor.
+	h.saver.needed.Store(cert != nil && len(cert.Signatures) == 0) // An unsigned one (seed.go) proves nothing to a peer or an auditor.
 	boot.View = h.Ledger.View()
 	h.saver.rosterVersion = boot.View.Roster.Version
 	at := boot.View.Applied
 	h.panics.applied.Store(at.Index)
-	// A crash while installing a snapshot can leave an older history beside it. If a rival
-	// sent it, the core has yet to judge what this seat gave up for it, so the disk is unproved.
+	// A crash while installing a snapshot can leave the older log beside it. If a rival sent
+	// the snapshot, this seat may have acknowledged entries that it replaces, and the core had
+	// not yet recorded that. So the disk counts as unproved.
 	stored, _ := h.store.Read(at.Index, 0)
 	if (len(stored) == 0 || stored[0].Chain != at.Chain) && boot.State.Commit < at.Index && !h.Notary.Trusted {
 		boot.State.Member = 0

@@ -2,7 +2,7 @@ package host
 
 // This file repairs a log that does not open. Until it is repaired the node has
 // no core, so it neither votes nor tells a recovering peer what it holds: it can
-// never pass a shortened history off as its own.
+// never pass a shortened log off as its own.
 //
 // The last whole record says where the log ended, and that entry's hash covers
 // all before it. So the mender walks back from there, and takes each entry from
@@ -190,8 +190,8 @@ func (m *Mender) onChain(at ledger.Point) bool {
 		slices.ContainsFunc(m.checked, func(e disk.Entry) bool { return e.Index == at.Index && e.Chain == at.Chain })
 }
 
-// serves reports whether a snapshot covers all that is wanted, and every certified entry
-// that it would replace. No such entry conflicts with a commit of its own term or a later one.
+// serves reports whether a snapshot may stand in for the entries that are still wanted. It must
+// reach them, and lose no certified entry: so it is on the lost log's chain, or of a term no earlier.
 func (m *Mender) serves(at ledger.Point) bool {
 	switch {
 	case at.Index < m.wanted.Index:
@@ -207,7 +207,7 @@ func (m *Mender) serves(at ledger.Point) bool {
 
 // othersHoldAll reports whether everything that was ever committed is on undamaged
 // nodes. A peer that proves itself fresh without this node shows that. So do enough
-// wholly undamaged parties to meet every majority. The log of a single party is
+// wholly undamaged parties to overlap every majority. The log of a single party is
 // on two of its disks, so there it takes all the other nodes.
 func (p poll) othersHoldAll() bool {
 	parties, whole := len(p.roster.Parties), 0

@@ -145,8 +145,8 @@ func (h *Host) applyWatched(e *ledger.Entry) ledger.Outcome {
 	return o
 }
 
-// Doubts reports whether an entry must be settled before it is applied. One that is void
-// already is settled at once, but raises the alarm again, which a restart would have cleared.
+// Doubts reports whether Settle must come before an entry is applied: it has panicked twice,
+// or is void. A void one settles at once, but raises again the alarm that a restart cleared.
 func (h *Host) Doubts(e *ledger.Entry) bool {
 	noted := h.panics.noted(e.Point)
 	return noted == panicking || noted == voided

@@ -1,5 +1,8 @@
 package host
 
+// This file proves at a start that the disk has not gone back, as it would if it were restored from
+// a copy. A seat with such a disk has forgotten votes and acknowledgements, and must not vote.
+
 import (
 	"bytes"
 	"encoding/binary"

@@ -37,8 +37,8 @@ func (h *Host) Suspect() bool { return h.saver.suspect.Load() }
 // Replacing reports whether files wait for a snapshot to replace them.
 func (h *Host) Replacing() bool { return h.store.Condemned() }
 
-// SaveIdle is Cosigned for an idle log of one owner, which ends with a checkpoint
-// and gets no more. It belongs to the goroutine that applies entries.
+// SaveIdle saves a snapshot of an idle trusted log, as Cosigned would. Such a log ends with
+// a checkpoint and gets no more. It belongs to the goroutine that applies entries.
 func (h *Host) SaveIdle() (save func() error) {
 	s := &h.saver
 	_, stored := h.store.Bounds()

@@ -18,17 +18,18 @@ import (
 type saver struct {
 	stretch       float64      // lengthens the gap between snapshots, so that nodes take turns
 	sinceBytes    atomic.Int64 // of log since the last save began
-	rosterVersion uint64       // a snapshot signed with retired keys is no use to others
+	rosterVersion uint64       // at the last save; a snapshot signed with retired keys is no use to others
 	captured      *capture
 	saving        atomic.Bool
 	lastBytes     atomic.Int64
-	needed        atomic.Bool // the last save failed, or does not prove itself
+	needed        atomic.Bool // the last save failed, or lacks a majority's signatures
 	asked         atomic.Bool // a rival waits for a new one
 	suspect       atomic.Bool // a read met damage
 	// checkpoint is this node's statement, if the last applied entry asked for one.
 	checkpoint *wire.Certificate
 }
 
+// capture is the state at one entry, held in memory until it is saved or dropped.
 type capture struct {
 	index   uint64
 	ledger  *wire.Ledger
@@ -76,7 +77,7 @@ func (h *Host) Apply(e *ledger.Entry) ledger.Outcome {
 	s.checkpoint = o.Checkpoint
 	if o.Checkpoint != nil {
 		h.loans.age(1)
-		clear(h.downloads) // The log has served instead.
+		clear(h.downloads) // The log is moving again, so half-fetched snapshots are not needed.
 	}
 	costBytes := int64(len(e.Data) + entryCostBytes)
 	if h.store.FilesHeld() {

@@ -1,5 +1,7 @@
 package host
 
+// This file is the receiving side of a snapshot's transfer.
+
 import (
 	"bufio"
 	"errors"
@@ -83,7 +85,7 @@ func (h *Host) install(stream io.Reader, f core.Fetch, serves func(ledger.Point)
 	if err := h.save(h.capture(), cert); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnsaved, err)
 	}
-	// One that does not prove itself is replaced at the next checkpoint.
+	// One that lacks a majority's signatures is replaced at the next checkpoint.
 	h.saver.needed.Store(!h.Notary.Trusted && !h.Notary.Cosigned(view.Roster, cert))
 	return &view, nil
 }

@@ -63,7 +63,7 @@ type Entry struct {
 	// SavingUS and ApplyingUS are how long the entry has waited at this party's nodes to be
 	// committed, and then to be applied. They are never stored, and decide nothing.
 	SavingUS, ApplyingUS atomic.Uint32
-	// Work is above zero once the entry has been prepared, and is then what that cost: see Weigher.
+	// Work is zero until the entry has been prepared, and then the nanoseconds that took: see Weigher.
 	Work atomic.Int64
 	// ArrivedAt is when it reached this node. It belongs to whoever holds the core.
 	ArrivedAt time.Duration

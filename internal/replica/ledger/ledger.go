@@ -22,13 +22,14 @@ type Ledger struct {
 	roster   atomic.Pointer[Roster]
 
 	former []*Roster // the last few before roster
-	// unsure counts down the checkpoints after a snapshot, which hides the rosters before it.
+	// unsure counts down the checkpoints after a snapshot is restored. The rosters just before it
+	// are unknown, so until this is zero a batch that fails its check is not taken for a forgery.
 	unsure int
 
 	origin   uint64
 	applied  Point
 	seats    *Seats
-	sessions map[string]uint64 // each node's last applied batch
+	sessions map[string]uint64 // the number of each node's last applied batch
 }
 
 // View is what the protocol needs to know of the applied state.
@@ -38,7 +39,7 @@ type View struct {
 	Roster  *Roster
 	Former  []*Roster // the last few before Roster, oldest first
 	Seats   *Seats
-	Session uint64 // this node's last applied batch
+	Session uint64 // the number of this node's last applied batch
 	// Position is the machine's own count of its state. Whoever runs the machine fills it in.
 	Position uint64
 }
@@ -54,8 +55,8 @@ type Outcome struct {
 	Checkpoint, Previous *wire.Certificate
 	// Forged says that the entry was malformed or lacked a valid signature, and was skipped.
 	Forged bool
-	// Lapsed adds that it may have been well signed under a recent roster, as is one that
-	// is on its way while a key is replaced or a node retired.
+	// Lapsed says that a Forged entry may be honest: it may have been signed under a recent roster,
+	// and been on its way while a key was replaced or a node retired.
 	Lapsed bool
 	// Cost is that of a validly signed batch, if the machine is a Weigher.
 	Cost Cost
@@ -240,8 +241,8 @@ func (l *Ledger) work(commands ...any) (work time.Duration) {
 // batchesPerEntry is far more than a node seals while the log grows by one entry.
 const batchesPerEntry = 1 << 20
 
-// renumber forgets the nodes that have left. One that is new starts above every
-// number that an honest node can have used under its name, so none is replayed.
+// renumber forgets the batch numbers of nodes that have left the roster. A new node starts above
+// every number that an honest one can have used under its name, so no old batch can be replayed.
 func (l *Ledger) renumber(old, present *Roster) {
 	sessions := map[string]uint64{}
 	for _, party := range present.Parties {

@@ -1,7 +1,24 @@
-// Package ledger gives meaning to committed log entries: it checks their
-// signatures, applies each batch to the state machine at most once, moves
-// seats and states checkpoints. It is deterministic and does no I/O, so a live
-// node, a simulation and an audit all reach the same result.
+// Package ledger gives meaning to committed log entries. It is deterministic and does no I/O,
+// so a live node, a simulation and an audit all reach the same result.
+//
+// An entry is one of four things:
+//
+//   - a batch, which is one node's signed commands for the Machine (ledger.go);
+//   - a change of seats (seats.go);
+//   - a checkpoint, at which each node states the hash of its state (checkpoint.go);
+//   - a term's opening, which changes nothing here (fork.go).
+//
+// Prepare decodes an entry, checks its signature and readies its commands, ahead of time and on
+// any goroutine. Apply then runs in log order. The Notary says what each kind of signature in
+// the protocol covers (statement.go).
+//
+// Invariants:
+//
+//   - A batch is applied only if a node in the roster of that moment signed it. So a leader
+//     can delay a rival's command, but cannot forge or alter one.
+//   - A batch is applied only if its number is its node's highest yet, and so at most once.
+//   - An invalid entry is skipped at every node alike. It never stops the log.
+//   - Each entry's chain hash covers all entries before it, so equal Points mean equal logs.
 package ledger
 
 import (

@@ -11,7 +11,7 @@ type Roster struct {
 	Version   uint64
 	RoundTrip time.Duration // expected between parties; timeouts follow it
 	Parties   []Party
-	// Renumber makes a node's batch numbers end with its listing, so that its name can be used again.
+	// Renumber forgets a node's batch numbers when it leaves the roster, so that its name can be used again.
 	Renumber bool
 	// CertifiedOnly forbids committing an entry that only a bare majority holds.
 	CertifiedOnly bool

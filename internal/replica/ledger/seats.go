@@ -1,5 +1,11 @@
 package ledger
 
+// This file says who holds each party's seat, and what an entry that changes seats does.
+//
+// A seat moves in two entries. The first carries a node's signed claim, and makes the old seats
+// Outgoing. The second is empty, and drops them. Every node works out the new seats from the
+// claim, so a leader cannot seat a node that has not asked.
+
 import (
 	"encoding/binary"
 	"hash/fnv"
@@ -24,9 +30,10 @@ type Seat struct {
 // seat for each party, so no party ever has two votes.
 type Seats struct {
 	Current, Outgoing []Seat
-	At                uint64 // the entry that made it
+	At                uint64 // the index of the entry that made these seats
 }
 
+// nodeBits is how many low bits of a member id, or of a term, are a hash of its node's name.
 const nodeBits = 20
 
 // memberID ties an id to its node, so that no node can vote or ask for votes
@@ -137,7 +144,7 @@ func (s *Seats) Change() *raftpb.ConfChangeV2 {
 }
 
 // SeatProposal asks to drop the seats of removed parties and to honour a claim,
-// which may be nil. Its one change only marks it as the start of a move:
+// which may be nil. Its one change only shows it to be the start of a move:
 // replicas work out the real changes themselves and never take the leader's.
 func SeatProposal(claim []byte) *raftpb.ConfChangeV2 {
 	return &raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{{}}, Context: claim}
@@ -167,8 +174,8 @@ func (s *Seats) Vacates(c *wire.Claim, r *Roster, n Notary) bool {
 		len(c.Witnesses) >= need && len(n.Signers(r, n.Vacancy(c), c.Witnesses)) >= need
 }
 
-// Witnesses returns how many other parties' seats must hold the entry that gives a seat to
-// another node: one more than may be harmed. It is zero where a move needs its old holder anyway.
+// Witnesses returns how many other parties' seats must hold the entry that gives a seat to another
+// node: one more than may lose their disks. It is zero where a move needs its old holder anyway.
 func (s *Seats) Witnesses(n Notary) int {
 	const fewest = 3
 	if n.Trusted || len(s.Current) < fewest || (len(s.Outgoing) > 0 && len(s.Outgoing) < fewest) {

@@ -46,7 +46,7 @@ func (l *Ledger) statement() *wire.Certificate {
 	return &wire.Certificate{Point: l.applied.Wire(), MachineHash: machine[:], LedgerHash: hashState(l.State())}
 }
 
-// ErrSnapshotFormat marks a snapshot from a later release.
+// ErrSnapshotFormat means that a snapshot is from a later release.
 var ErrSnapshotFormat = errors.New("the snapshot has a newer format; upgrade this node")
 
 // Restore replaces the state with a snapshot's, if its content matches its

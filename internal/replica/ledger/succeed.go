@@ -2,9 +2,10 @@ package ledger
 
 import "github.com/airpact/airpact/internal/replica/wire"
 
-// Succeed begins a new history from a machine whose roster was replaced outside the log. Each
-// party's first node has its seat. The history starts at a point that is later than any
-// of the old one, and whose chain covers the state. Nobody has signed the snapshot's header.
+// Succeed begins a new lineage, for a pool that has lost its majority for good. The machine's
+// roster has been replaced outside the log, and each party's first node gets its seat. The lineage
+// starts at a point that is later than any of the old one, and whose chain hash covers the state.
+// It returns the header of a snapshot there, which nobody has signed.
 func (l *Ledger) Succeed() *wire.Snapshot {
 	l.updateRoster()
 	state := l.machine.Hash()

@@ -51,7 +51,7 @@ const (
 	usualFor = 30 * time.Second
 )
 
-// A beat is one byte, which is 1 to ask for copies, and the receiver's clock.
+// A beat is one byte, which is 1 to ask for copies, and then eight of the receiver's clock.
 type beat [9]byte
 
 var started = time.Now()

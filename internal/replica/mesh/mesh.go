@@ -6,9 +6,17 @@
 // packets (copies.go). Messages arrive in the order
 // sent and never twice, but may be dropped; every drop is counted by its reason.
 //
-// A receiver answers traffic with a one-byte beat. A sender that hears none
-// keeps its connection, which may only be slow, and races fresh dials against
-// it, so that a healed link does not wait for TCP's exponential back-off.
+// A receiver answers traffic with a short heartbeat, called a beat. A sender that
+// hears none keeps its connection, which may only be slow, and races fresh dials
+// against it, so that a healed link does not wait for TCP's exponential back-off.
+//
+// Channels share those connections, one for each user, such as the index's log (network.go).
+//
+// Invariants:
+//
+//   - A message is delivered only under the name of the peer whose key its connection proved.
+//   - The Book channel carries nothing to or from another provider's node.
+//   - Posting and pushing never wait for a peer, and each peer's queue is bounded.
 package mesh
 
 import (
@@ -22,7 +30,7 @@ import (
 	"time"
 )
 
-// maxMessageBytes is the size of the largest message that Send accepts.
+// maxMessageBytes is the size of the largest message that Post accepts.
 const maxMessageBytes = 16 << 20
 
 const (

@@ -1,4 +1,11 @@
-// Package model holds two models for the spin model checker, and the test that runs
-// them: return.pml for safe return, and founding.pml for whom a returning seat must
-// ask. It has no Go code of its own. The folder rivals models a lying provider.
+// Package model holds models for the spin model checker, and the test that runs them. It has no
+// Go code of its own. Each model opens with what it checks:
+//
+//	return.pml    when a seat whose disk may have gone back votes again
+//	founding.pml  whom that seat must hear from, once seats have moved
+//	absent.pml    whom it may go without
+//	farewell.pml  how siblings vouch for a seat that stopped cleanly
+//	move.pml      a seat that moves while leaders change
+//
+// The folder rivals models a lying provider.
 package model
