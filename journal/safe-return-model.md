@@ -45,3 +45,5 @@ Two early errors were the assertion's. It demanded that every later entry contai
 A third error needed a request for votes to arrive after messages from its sender's next process. The mesh rules that out, since it drains a peer's old connection before it reads the new one, and the model now assumes so. `ANY_ORDER` drops the assumption and finds an error (three terms, two reboots, two disks). The trails that were read also relied on a claimed seat keeping its id, which the real code now does in effect while it answers for its old id, so it needs the order too.
 
 Joint consensus itself, appends that end short of the leader's term, and liars are not modelled.
+
+What these notes call a fence is now called a target term in the code and the models, and `NO_FENCE` is `NO_TARGET`. Fence had also come to mean what keeps a late request from landing.
