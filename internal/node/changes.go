@@ -105,7 +105,7 @@ func readChanges(peer io.ReadWriter, base *charter.Charter) (later trail) {
 
 func changesTimeout(c *charter.Charter) time.Duration { return changesWait + 6*c.RoundTrip() }
 
-func (n *node) changes() changeFolder { return changeFolder(n.path(ChangesDir)) }
+func (n *node) changes() changeFolder { return changeFolder(n.path(changesDir)) }
 
 func (n *node) serveChanges() {
 	n.mesh.Network(mesh.Charter).Listen(nil, nil, func(_ string, conn net.Conn) {

@@ -26,7 +26,7 @@ const (
 	KeyFile          = "node.key"
 	FirstCharterFile = "first-charter.json"    // where every replica's index starts
 	CharterFile      = "charter.json"          // the newest that the node has seen, if amended
-	ChangesDir       = "charter-changes"       // the signed steps to it, for peers that missed them
+	changesDir       = "charter-changes"       // the signed steps to it, for peers that missed them
 	standingFile     = "charter-standing.json" // how much of it is certified
 	DataDir          = "data"                  // all durable state
 	IndexDir         = DataDir + "/index"
@@ -215,4 +215,12 @@ func CopyMarks(dir, from string) (err error) {
 		err = errors.Join(err, disk.CopyMark(filepath.Join(dir, log), filepath.Join(from, log)))
 	}
 	return err
+}
+
+// SetAside renames a folder that is being replaced, if it exists, so that nothing in it is lost.
+func SetAside(dir string) error {
+	if err := os.Rename(dir, fmt.Sprintf("%s.replaced-%d", dir, time.Now().UnixMicro())); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
 }

@@ -61,8 +61,7 @@ func (n *node) renewBook() error {
 	if stored >= n.bookGeneration {
 		return nil
 	}
-	aside := fmt.Sprintf("%s.replaced-%d", n.path(BookDir), time.Now().UnixMicro())
-	if err := os.Rename(n.path(BookDir), aside); err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err := SetAside(n.path(BookDir)); err != nil {
 		return err
 	}
 	if n.foundsBook && slices.Contains(p.Book.Founders, n.config.Name) {

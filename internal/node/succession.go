@@ -31,7 +31,7 @@ func WriteSuccession(dir string, successor *charter.Charter, oldProviderKey ed25
 	if err := errors.Join(
 		WriteJSON(within(dir, noticeFile), ed25519.Sign(oldProviderKey, noticeText(successor.Pool))),
 		WriteJSON(within(dir, standingFile), charter.Standing{Certified: successor.Version}),
-		os.RemoveAll(within(dir, succeededFile)), os.RemoveAll(within(dir, ChangesDir)),
+		os.RemoveAll(within(dir, succeededFile)), os.RemoveAll(within(dir, changesDir)),
 	); err != nil {
 		return err
 	}

@@ -180,7 +180,7 @@ func (m *Member) EnrolNode(ctx context.Context, place Place) error {
 			return fmt.Errorf("the pool already has a node named %s", place.Name)
 		}
 		if !resumed {
-			if entry, err = m.AddNode(place); err != nil {
+			if entry, err = m.addNode(place); err != nil {
 				return err
 			}
 			m.DropNode(place.Name) // It does not run yet, so it is not to be asked.

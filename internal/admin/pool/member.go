@@ -22,8 +22,8 @@ const (
 	memberFile      = "provider.json"
 )
 
-// EmergencyPriority is the highest priority that a new provider's card asks for.
-const EmergencyPriority = 100
+// emergencyPriority is the highest priority that a new provider's card asks for.
+const emergencyPriority = 100
 
 // Member is a provider's own folder, from which it makes its nodes' folders and
 // governs the pool. It holds secrets, and never leaves the provider.
@@ -58,7 +58,7 @@ func NewMember(dir string, region Region, places []Place, secret []byte) (_ *Mem
 	}
 	m.ID, m.Name, m.Region = region.ID, region.Name, region.Polygon
 	m.Credentials = client.PoolCredentials{Operator: rand.Text(), Emergency: rand.Text(), Provider: rand.Text()}
-	card := charter.Provider{ID: m.ID, Name: m.Name, Region: m.Region, MaxPriority: EmergencyPriority}
+	card := charter.Provider{ID: m.ID, Name: m.Name, Region: m.Region, MaxPriority: emergencyPriority}
 	if card.Key, err = node.NewKey(filepath.Join(m.Dir, ProviderKeyFile)); err != nil {
 		return nil, err
 	}
@@ -66,7 +66,7 @@ func NewMember(dir string, region Region, places []Place, secret []byte) (_ *Mem
 		m.Founders = append(m.Founders, place.Name)
 	}
 	for _, place := range places {
-		listed, err := m.AddNode(place)
+		listed, err := m.addNode(place)
 		if err != nil {
 			return nil, err
 		}
@@ -118,9 +118,9 @@ func (m *Member) Client() (*client.Client, error) {
 	return client.New(client.Config{URLs: m.URLs(), Token: m.Credentials.Provider, TLS: m.TLS()})
 }
 
-// AddNode makes a node's folder, which still lacks the charters, and returns the
+// addNode makes a node's folder, which still lacks the charters, and returns the
 // node as the charter should list it. The caller saves m.
-func (m *Member) AddNode(place Place) (listed charter.Node, err error) {
+func (m *Member) addNode(place Place) (listed charter.Node, err error) {
 	if place.Name != filepath.Base(place.Name) || !filepath.IsLocal(place.Name) {
 		return listed, fmt.Errorf("%q cannot name a node: use letters, digits and dashes", place.Name)
 	}

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -130,7 +129,7 @@ func (p *Plan) Found() error {
 // seed sets a node's log aside, and gives it the successor's.
 func (p *Plan) seed(dir string) error {
 	log := filepath.Join(dir, node.IndexDir)
-	if err := os.Rename(log, fmt.Sprintf("%s.replaced-%d", log, time.Now().UnixMicro())); err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err := node.SetAside(log); err != nil {
 		return err
 	}
 	if err := errors.Join(os.MkdirAll(log, 0o700), disk.RemoveMark(log)); err != nil {

@@ -142,7 +142,9 @@ type sample struct {
 func (w *world) sample() sample {
 	synctest.Wait()
 	s := sample{at: w.now()}
-	for _, m := range w.Node(names[0]).Index.Query(w.area(s.at), index.ID{}, 1000).Matches {
+	var page index.Page
+	_ = w.Node(names[0]).Index.QueryInto(context.Background(), &page, w.area(s.at), index.ID{}, 1000) // It has no deadline to miss.
+	for _, m := range page.Matches {
 		s.held = append(s.held, fmt.Sprint(m.Entry.ID, m.Entry.Token, m.Entry.State, m.Entry.Custodian))
 	}
 	return s

@@ -43,7 +43,7 @@ func BenchmarkFlight(b *testing.B) {
 			}
 		})
 	}
-	each("decode-10-volumes", func(f int) { _, _ = DecodePlan(encoded[f]) })
+	each("decode-10-volumes", func(f int) { _, _ = decodePlan(encoded[f]) })
 	each("legs-10-volumes", func(f int) { regions.Legs(plans[f]) })
 	each("overlap", func(f int) { Overlap(plans[f], 0, plans[f^1], 0) })
 	each("json-15-decimals", func(f int) { plans[f].AppendVolumeJSON(buffer, f%10) })

@@ -49,14 +49,11 @@ func appendBits(dst []byte, x float64) []byte { return le.AppendUint64(dst, math
 
 func readBits(b []byte) float64 { return math.Float64frombits(le.Uint64(b)) }
 
-// DecodePlan reads what AppendBinary wrote and checks it as NewPlan does. It keeps
-// no reference to data. An error is ErrEncoding or a *FieldError.
-func DecodePlan(data []byte) (*Plan, error) { return (*Meter)(nil).Decode(data, false) }
-
-// DecodeArea is DecodePlan for a plan that NewArea made.
+// DecodeArea is Decode, with no meter, for a plan that NewArea made.
 func DecodeArea(data []byte) (*Plan, error) { return (*Meter)(nil).Decode(data, true) }
 
-// Decode is DecodePlan or DecodeArea, but m first pays for the plan's RareWork, or the error is ErrOver.
+// Decode reads what AppendBinary wrote, and checks it as NewPlan or NewArea does. It keeps no
+// reference to data. An error is ErrEncoding, a *FieldError, or ErrOver if m cannot pay for the plan's RareWork.
 func (m *Meter) Decode(data []byte, area bool) (*Plan, error) {
 	if len(data) < planHeaderBytes || data[0] != binaryFormat {
 		return nil, ErrEncoding

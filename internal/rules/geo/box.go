@@ -38,7 +38,7 @@ func (b Box) Union(c Box) Box {
 
 func steps(degrees float64) int64 { return int64(mul(degrees, stepsPerDegree)) }
 
-// boxAround returns a box that holds a polygon within MaxReachM, or one position.
+// boxAround returns a box that holds a polygon within maxReachM, or one position.
 func boxAround(positions []LngLat) Box {
 	lng, south := steps(positions[0].Lng), steps(positions[0].Lat)
 	west, east, north := int64(0), int64(0), south

@@ -64,7 +64,7 @@ type sharing struct {
 func (s *sharing) liesIn(center xy, half float64, outer []*outline) bool {
 	*s.budget -= 2
 	p := s.origin.plus(s.along(center)).point()
-	if cornerM := mul(half, math.Sqrt2*maxRadiusM); cornerM < MaxDistanceM {
+	if cornerM := mul(half, math.Sqrt2*maxRadiusM); cornerM < maxDistanceM {
 		if !s.a.near(p, cornerM) || !s.b.near(p, cornerM) {
 			return true
 		}

@@ -104,7 +104,7 @@ func (r *Regions) hasLeft(region int, p *Plan, s stop, landing bool) bool {
 	if landing {
 		return !OutlinesOverlap(p, s.volume, r.areas[region], 0)
 	}
-	return !OutlinesWithin(p, s.volume, r.areas[region], 0, strayM)
+	return !outlinesWithin(p, s.volume, r.areas[region], 0, strayM)
 }
 
 // farEnd finds where a flight begins or ends when its first or last volume, s,

@@ -80,8 +80,16 @@ func TestLegsCoverTheSpan(t *testing.T) {
 func TestRegions(t *testing.T) {
 	r := threeRegions(t)
 	p := mustPlan(t, eastings(-50, 10_050, 30_000, 31_000)...)
-	require.Equal(t, []int{0, 1, 3}, r.Touched(p, 0))
-	require.Empty(t, r.Touched(p, 2))
+	touched := func(i int) (ordinals []int) {
+		for k := range r.areas {
+			if r.MayTouch(k, p, i, NewMeter(Forever)) {
+				ordinals = append(ordinals, k)
+			}
+		}
+		return ordinals
+	}
+	require.Equal(t, []int{0, 1, 3}, touched(0))
+	require.Empty(t, touched(2))
 	require.Equal(t, "b", r.At(place(metro, 5, 0)))
 	require.NotEmpty(t, r.At(metro), "a border belongs to one side")
 	require.Empty(t, r.At(LngLat{}))

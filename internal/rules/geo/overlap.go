@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// MaxDistanceM is the furthest that OutlinesWithin and StaysWithin look.
-const MaxDistanceM = 1_000_000
+// maxDistanceM is the furthest that outlinesWithin and StaysWithin look.
+const maxDistanceM = 1_000_000
 
 // Overlap reports whether volume i of a and volume j of b share space and time.
 // Outlines that overlap by 1 cm always count, and those 5 cm apart never do. The
@@ -54,10 +54,10 @@ func (p *Plan) MayReach(i int, b Box) bool {
 	return o.near(middle.point(), metres)
 }
 
-// OutlinesWithin reports whether two outlines overlap or come within metres of
+// outlinesWithin reports whether two outlines overlap or come within metres of
 // each other on the ground.
-func OutlinesWithin(a *Plan, i int, b *Plan, j int, metres float64) bool {
-	metres = min(metres, MaxDistanceM)
+func outlinesWithin(a *Plan, i int, b *Plan, j int, metres float64) bool {
+	metres = min(metres, maxDistanceM)
 	if !a.volumes[i].box.Grown(metres).Meets(b.volumes[j].box) {
 		return false
 	}

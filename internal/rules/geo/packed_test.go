@@ -51,7 +51,7 @@ func FuzzUnpackPlan(f *testing.F) {
 		if err != nil {
 			return
 		}
-		checked, err := DecodePlan(p.AppendBinary(nil))
+		checked, err := decodePlan(p.AppendBinary(nil))
 		require.NoError(t, err)
 		require.Equal(t, p.AppendPacked(nil), checked.AppendPacked(nil))
 	})

@@ -161,6 +161,15 @@ func (p *Plan) Altitudes(i int) (floorM, ceilingM float64) {
 // Box returns a box that holds the outline of volume i.
 func (p *Plan) Box(i int) Box { return p.volumes[i].box }
 
+// BoxAround returns a box that holds the outlines of the volumes in [from, to).
+func (p *Plan) BoxAround(from, to int) Box {
+	box := p.Box(from)
+	for i := from + 1; i < to; i++ {
+		box = box.Union(p.Box(i))
+	}
+	return box
+}
+
 // Shift returns the plan moved later by us microseconds. An unbounded time stays unbounded.
 func (p *Plan) Shift(us int64) *Plan {
 	if us == 0 {

@@ -86,12 +86,12 @@ func TestBinaryRoundTrip(t *testing.T) {
 		}
 		p := mustPlan(t, volumes...)
 		data := p.AppendBinary(nil)
-		q, err := DecodePlan(data)
+		q, err := decodePlan(data)
 		require.NoError(t, err)
 		require.Equal(t, p, q)
 		require.Equal(t, volumes, q.Volumes())
 		for _, bad := range [][]byte{data[:r.IntN(len(data))], append(data, 0), append([]byte{2}, data[1:]...)} {
-			_, err = DecodePlan(bad)
+			_, err = decodePlan(bad)
 			require.ErrorIs(t, err, ErrEncoding)
 		}
 	})
@@ -104,7 +104,7 @@ func TestOnlyAnAreaDecodesUnbounded(t *testing.T) {
 	back, err := DecodeArea(area.AppendBinary(nil))
 	require.NoError(t, err)
 	require.Equal(t, area, back)
-	_, err = DecodePlan(area.AppendBinary(nil))
+	_, err = decodePlan(area.AppendBinary(nil))
 	require.ErrorContains(t, err, "volumes[0].floor_m")
 }
 
@@ -137,7 +137,7 @@ func FuzzDecodePlan(f *testing.F) {
 	f.Add(mustPlan(f, circle(metro, 30), rectangle(metro, 0, 0, 10, 10)).AppendBinary(nil))
 	f.Add(mustPlan(f, spiral(26, 0), rectangle(LngLat{0, 90}, -5, -5, 5, 5)).AppendBinary(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		p, err := DecodePlan(data)
+		p, err := decodePlan(data)
 		if err != nil {
 			return
 		}
@@ -150,3 +150,5 @@ func FuzzDecodePlan(f *testing.F) {
 		}
 	})
 }
+
+func decodePlan(data []byte) (*Plan, error) { return (*Meter)(nil).Decode(data, false) }

@@ -132,8 +132,8 @@ func TestOutlinesWithinMatchesOracle(t *testing.T) {
 			gapM = oracleGapM(w, v.Center) - v.RadiusM
 		}
 		p := mustPlan(t, v, w)
-		require.True(t, OutlinesWithin(p, 0, p, 1, gapM+0.01) && OutlinesWithin(p, 1, p, 0, gapM+0.01))
-		require.False(t, OutlinesWithin(p, 0, p, 1, gapM-0.01) || OutlinesWithin(p, 1, p, 0, gapM-0.01))
+		require.True(t, outlinesWithin(p, 0, p, 1, gapM+0.01) && outlinesWithin(p, 1, p, 0, gapM+0.01))
+		require.False(t, outlinesWithin(p, 0, p, 1, gapM-0.01) || outlinesWithin(p, 1, p, 0, gapM-0.01))
 	})
 }
 

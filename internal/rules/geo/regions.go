@@ -41,23 +41,8 @@ func NewRegions(regions []Region) (*Regions, error) {
 	return r, nil
 }
 
-// Touched returns the ordinals of the regions that outline i overlaps, in order.
-func (r *Regions) Touched(p *Plan, i int) []int {
-	var touched []int
-	for k := range r.areas {
-		if r.Touches(k, p, i) {
-			touched = append(touched, k)
-		}
-	}
-	return touched
-}
-
-// Touches reports whether outline i overlaps the region with this ordinal.
-func (r *Regions) Touches(ordinal int, p *Plan, i int) bool {
-	return r.areas[ordinal] != nil && OutlinesOverlap(p, i, r.areas[ordinal], 0)
-}
-
-// MayTouch is Touches at m's cost. Once m is over, it goes by the two outlines' boxes.
+// MayTouch reports whether outline i overlaps the region with this ordinal, at m's cost.
+// Once m is over, it goes by the two outlines' boxes.
 func (r *Regions) MayTouch(ordinal int, p *Plan, i int, m *Meter) bool {
 	area := r.areas[ordinal]
 	return area != nil && area.Box(0).Meets(p.Box(i)) && (m.Over() || m.RecallOverlap(p, i, area, 0) || m.Over())

@@ -16,7 +16,7 @@ func StaysWithin(a *Plan, i int, b *Plan, metres float64) bool {
 // StaysWithin is the function of that name, at m's cost. Once m is over, it says
 // only whether the box of outline i comes within metres of one of b's.
 func (m *Meter) StaysWithin(a *Plan, i int, b *Plan, metres float64) bool {
-	c := coverage{inner: m.outline(a, i, new(room)), outer: b, metres: max(1, min(metres, MaxDistanceM)), budget: 1 << 20}
+	c := coverage{inner: m.outline(a, i, new(room)), outer: b, metres: max(1, min(metres, maxDistanceM)), budget: 1 << 20}
 	var reach float64
 	c.frame, reach = squareRound(&c.inner)
 	around := a.Box(i).Grown(c.metres)
@@ -57,7 +57,7 @@ type coverage struct {
 func (c *coverage) covers(center xy, half float64, nearby []uint16) bool {
 	p := c.origin.plus(c.along(center)).point()
 	cornerM := mul(half, math.Sqrt2*maxRadiusM) // the projection never shrinks
-	if cornerM < MaxDistanceM && !c.inner.near(p, cornerM) {
+	if cornerM < maxDistanceM && !c.inner.near(p, cornerM) {
 		return true
 	}
 	c.budget -= 1 + len(nearby)
@@ -73,7 +73,7 @@ func (c *coverage) covers(center xy, half float64, nearby []uint16) bool {
 			return false
 		}
 		o := c.inner.meter.outline(c.outer, int(j), new(room))
-		if cornerM < MaxDistanceM && !o.near(p, c.metres+cornerM) {
+		if cornerM < maxDistanceM && !o.near(p, c.metres+cornerM) {
 			continue
 		}
 		if sureM > 0 && o.near(p, sureM) {

@@ -9,8 +9,8 @@ import (
 const (
 	// sameCorner is a millimetre. Neighbouring vertices that close are one corner.
 	sameCorner = 0.001 * unit / equatorM
-	// maxReach is MaxReachM between points: at most 13.7°.
-	maxReach = MaxReachM * unit / minRadiusM
+	// maxReach is maxReachM between points: at most 13.7°.
+	maxReach = maxReachM * unit / minRadiusM
 )
 
 // prepareOutline checks v's positions and derives its box, and its outline if that is kept.
@@ -72,7 +72,7 @@ func checkRing(ring []vec, positions []LngLat) *FieldError {
 	for _, corner := range ring[1:] {
 		next := corner.minus(ring[0])
 		if next.dot(next) > maxReach*maxReach {
-			return fieldError(".polygon", "is too large: every vertex must be within %d km of the first", MaxReachM/1000)
+			return fieldError(".polygon", "is too large: every vertex must be within %d km of the first", maxReachM/1000)
 		}
 		twiceArea = twiceArea.plus(spoke.cross(next))
 		perimeter += next.minus(spoke).taxicab()

@@ -12,8 +12,8 @@ const (
 	MaxVolumes = 4000
 	// MaxVertices is the most vertices in a plan, as sent. A circle counts as one.
 	MaxVertices = 20000
-	// MaxReachM is the furthest that a polygon's vertex may be from its first.
-	MaxReachM = 1_500_000
+	// maxReachM is the furthest that a polygon's vertex may be from its first.
+	maxReachM = 1_500_000
 	// MinRadiusM and MaxRadiusM bound a circle's radius.
 	MinRadiusM = 0.001
 	MaxRadiusM = 250_000

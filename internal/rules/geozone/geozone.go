@@ -28,8 +28,8 @@ import (
 const (
 	// MaxBytes is the longest file.
 	MaxBytes = 64 << 20
-	// MaxZones is the most zones in a file.
-	MaxZones = 50_000
+	// maxZones is the most zones in a file.
+	maxZones = 50_000
 	// maxWork bounds the vertices, volumes and daily periods that one file unfolds into.
 	maxWork = 20_000_000
 	// volumeWork is what a volume or a daily period counts for, in vertices.
@@ -129,11 +129,11 @@ func featuresOf(root gjson.Result) (features []gjson.Result, _ error) {
 	for _, name := range []string{"features", "UASZoneList"} {
 		root.Get(name).ForEach(func(_, feature gjson.Result) bool {
 			features = append(features, feature)
-			return len(features) <= MaxZones
+			return len(features) <= maxZones
 		})
 	}
-	if len(features) > MaxZones {
-		return nil, fmt.Errorf("has over %d zones; import it in parts, each under its own name", MaxZones)
+	if len(features) > maxZones {
+		return nil, fmt.Errorf("has over %d zones; import it in parts, each under its own name", maxZones)
 	} else if len(features) == 0 {
 		return nil, errNoZones
 	}

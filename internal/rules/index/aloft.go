@@ -24,8 +24,8 @@ const (
 	// OverdueLead is how long before a plan ends its drone's hazard is published, so that
 	// those who have booked its place hear in time. A new clearance does not rely on it: see foresight.go.
 	OverdueLead = second
-	// OverstayLife is how long a standard intent in the air keeps its last volumes past its end.
-	OverstayLife = 300 * second
+	// overstayLife is how long a standard intent in the air keeps its last volumes past its end.
+	overstayLife = 300 * second
 	// MaxSightings is the most flights in one Sight.
 	MaxSightings = 256
 

@@ -14,14 +14,14 @@ const (
 
 	// MaxWindow is the longest departure window.
 	MaxWindow = 24 * hour
-	// MaxAhead is how far past pool time a plan may start.
-	MaxAhead = 31 * 24 * hour
+	// maxAhead is how far past pool time a plan may start.
+	maxAhead = 31 * 24 * hour
 	// MaxEndAhead is how far past pool time a plan may end.
 	MaxEndAhead = 366 * 24 * hour
 	// HazardLife is how far past pool time a hazard may end.
 	HazardLife = 600 * second
-	// ClaimLife is how long a commit that only missed tokens defers lower priorities.
-	ClaimLife = second
+	// claimLife is how long a commit that only missed tokens defers lower priorities.
+	claimLife = second
 	// ClockLead is how far a time in a command may run ahead of pool time,
 	// which trails true time by up to one reading and one round.
 	ClockLead = 2 * second
@@ -29,8 +29,8 @@ const (
 
 // Other limits on commands.
 const (
-	// MaxOverlaps is the most entries that one reservation may overlap.
-	MaxOverlaps = 1 << 16
+	// maxOverlaps is the most entries that one reservation may overlap.
+	maxOverlaps = 1 << 16
 	// MaxKey is the most tokens in a key.
 	MaxKey = 1 << 18
 	// MaxHazardVolumes is the most volumes in a flight's hazard.
@@ -39,8 +39,8 @@ const (
 	HazardReachM = 5000
 	// MaxClosures is the most closures in one provider's terms.
 	MaxClosures = 256
-	// MaxChangeBytes is the longest Amend or Update, as compact JSON.
-	MaxChangeBytes = 2 << 20
+	// maxChangeBytes is the longest Amend or Update, as compact JSON.
+	maxChangeBytes = 2 << 20
 	// MaxForget is the most tombstones that one Forget drops.
 	MaxForget = 1024
 )

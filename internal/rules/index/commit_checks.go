@@ -34,9 +34,9 @@ func (c *Commit) checkPlan() *Verdict {
 	}
 	for n := range 1 + len(c.Alternatives) {
 		p := c.Offered(n).Plan
-		if c.Window != 0 && (c.Window < 0 || c.Window > LongestWindow(p)) {
+		if c.Window != 0 && (c.Window < 0 || c.Window > longestWindow(p)) {
 			return because(Invalid, "delay_up_to_s: must be 0 to %d for this plan; fewer or longer volumes allow up to %d",
-				LongestWindow(p)/second, MaxWindow/second)
+				longestWindow(p)/second, MaxWindow/second)
 		}
 		if start, end := p.Span(); start <= geo.Always || end > NoEnd || end > lastTime && c.Notice == nil {
 			return because(Invalid, "%s: the times are out of range", fieldOf(n))
@@ -91,7 +91,7 @@ func (f *filing) checkVersion(s *state, old *Entry) *Verdict {
 		return &Verdict{Outcome: Repeated, Delay: old.Delay}
 	case f.IfMatch == Token{}:
 		return because(NeedsToken, "this id has another plan: send its token in If-Match to change it")
-	case f.IfMatch != old.Token && f.IfMatch != AnyToken:
+	case f.IfMatch != old.Token && f.IfMatch != anyToken:
 		return wrongToken()
 	}
 	return nil
@@ -99,7 +99,7 @@ func (f *filing) checkVersion(s *state, old *Entry) *Verdict {
 
 // Repeats reports whether c is the request that made e, an entry with its ID.
 func (c *Commit) Repeats(e *Entry) bool {
-	return c.Fingerprint != Fingerprint{} && c.Fingerprint == e.Fingerprint && (c.IfMatch == Token{} || c.IfMatch == AnyToken || c.IfMatch == e.Replaced)
+	return c.Fingerprint != Fingerprint{} && c.Fingerprint == e.Fingerprint && (c.IfMatch == Token{} || c.IfMatch == anyToken || c.IfMatch == e.Replaced)
 }
 
 func (c *Commit) checkRights(r *rules, party string) *Verdict {
@@ -123,8 +123,8 @@ func (c *Commit) checkTimes(now int64) *Verdict {
 		switch start, end := c.Offered(n).Plan.Span(); {
 		case end <= now:
 			return because(Invalid, "%s: the plan is wholly in the past", fieldOf(n))
-		case c.Standard == nil && c.Notice == nil && (start > now+MaxAhead || end > now+MaxEndAhead):
-			return because(Invalid, "%s: a plan must start within %d days and end within %d", fieldOf(n), MaxAhead/hour/24, MaxEndAhead/hour/24)
+		case c.Standard == nil && c.Notice == nil && (start > now+maxAhead || end > now+MaxEndAhead):
+			return because(Invalid, "%s: a plan must start within %d days and end within %d", fieldOf(n), maxAhead/hour/24, MaxEndAhead/hour/24)
 		}
 	}
 	return nil

@@ -143,7 +143,7 @@ func TestRawIDCanBeUsedAgainByItsProviderAlone(t *testing.T) {
 func TestLimitsOnACommit(t *testing.T) {
 	p := newPool(t)
 	p.must(Invalid, "a", flight("past", pad(-hour, 0)))
-	p.must(Invalid, "a", flight("far", pad(MaxAhead+1, MaxAhead+hour)))
+	p.must(Invalid, "a", flight("far", pad(maxAhead+1, maxAhead+hour)))
 	p.must(Invalid, "a", flight("endless", pad(0, MaxEndAhead+1)))
 	p.must(Invalid, "a", flight("negative", pad(0, hour)).priority(-1))
 	p.must(Invalid, "a", flight("long", pad(0, hour)).window(MaxWindow+1))

@@ -137,12 +137,12 @@ func (c *Terms) fields(k *codec) {
 
 func (c *Forget) fields(k *codec) { number(k, &c.Through) }
 func (c *Amend) fields(k *codec) {
-	document(k, &c.Amendment, MaxChangeBytes)
+	document(k, &c.Amendment, maxChangeBytes)
 	k.trailing(&c.JudgedOn)
 }
 
 func (c *Update) fields(k *codec) {
-	document(k, &c.Update, MaxChangeBytes)
+	document(k, &c.Update, maxChangeBytes)
 	k.trailing(&c.JudgedOn)
 }
 

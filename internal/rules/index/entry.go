@@ -48,19 +48,19 @@ func (id ID) Compare(other ID) int { return bytes.Compare(id[:], other[:]) }
 type Token [16]byte
 
 // ParseToken reads a token. Text that is no token gives one that is not zero
-// and matches nothing, because a made-up token is just a stale one. "*" is AnyToken.
+// and matches nothing, because a made-up token is just a stale one. "*" is anyToken.
 func ParseToken(text string) Token {
 	if raw, err := hex.DecodeString(text); err == nil && len(raw) == len(Token{}) && Token(raw) != (Token{}) {
 		return Token(raw)
 	}
 	if text == "*" {
-		return AnyToken
+		return anyToken
 	}
 	return Token{15: 1}
 }
 
-// AnyToken is the IfMatch of a commit that replaces whichever version is in force.
-var AnyToken = Token{0: '*', 15: 1}
+// anyToken is the IfMatch of a commit that replaces whichever version is in force.
+var anyToken = Token{0: '*', 15: 1}
 
 // String gives the token as 32 hex digits.
 func (t Token) String() string { return hex.EncodeToString(t[:]) }

@@ -30,9 +30,9 @@ func (s *state) foresee(by, window int64, self ID, plans ...*geo.Plan) *Verdict 
 		start, end := p.Span()
 		first, last = min(first, start), max(last, end+window)
 		if n == 0 {
-			around = boxOf(p)
+			around = p.BoxAround(0, p.Len())
 		} else {
-			around = around.Union(boxOf(p))
+			around = around.Union(p.BoxAround(0, p.Len()))
 		}
 	}
 	var due []ID
@@ -55,14 +55,6 @@ func (s *state) foresee(by, window int64, self ID, plans ...*geo.Plan) *Verdict 
 	return nil
 }
 
-func boxOf(p *geo.Plan) geo.Box {
-	box := p.Box(0)
-	for i := 1; i < p.Len(); i++ {
-		box = box.Union(p.Box(i))
-	}
-	return box
-}
-
 // overdue returns when the hazard that e is still to be given would start, or geo.Forever, and a box that holds it.
 func (e *Entry) overdue() (from int64, place geo.Box) {
 	_, end := e.Plan.Span()
@@ -70,7 +62,7 @@ func (e *Entry) overdue() (from int64, place geo.Box) {
 	case e.Overdue:
 		return geo.Forever, place
 	case e.Source == FromStandard:
-		return e.Expires, boxOf(e.Plan).Grown(HazardReachM)
+		return e.Expires, e.Plan.BoxAround(0, e.Plan.Len()).Grown(HazardReachM)
 	case e.Seen.Pad != 0:
 		return end, e.Plan.Box(e.Seen.Pad - 1)
 	}

@@ -13,8 +13,8 @@ const (
 	NoEnd int64 = 253370764800 * second
 	// MaxReasonBytes bounds a restriction's reason.
 	MaxReasonBytes = 2000
-	// MaxZoneBytes bounds the name of the zone that it was imported from.
-	MaxZoneBytes = 256
+	// maxZoneBytes bounds the name of the zone that it was imported from.
+	maxZoneBytes = 256
 	// MaxAdmits is the most reservations that one restriction admits.
 	MaxAdmits = 1024
 )
@@ -51,8 +51,8 @@ func (n *Notice) check() *Verdict {
 	switch {
 	case len(n.Reason) > MaxReasonBytes || !utf8.ValidString(n.Reason):
 		return because(Invalid, "reason: must be text of at most %d bytes", MaxReasonBytes)
-	case len(n.Zone) > MaxZoneBytes || !utf8.ValidString(n.Zone):
-		return because(Invalid, "zone: must be text of at most %d bytes", MaxZoneBytes)
+	case len(n.Zone) > maxZoneBytes || !utf8.ValidString(n.Zone):
+		return because(Invalid, "zone: must be text of at most %d bytes", maxZoneBytes)
 	}
 	var last ID
 	for _, id := range n.Admits {

@@ -109,7 +109,7 @@ func (s *state) overstay(e *Entry) {
 	for i := 0; i < whole.Len() && len(last) < MaxHazardVolumes; i++ {
 		if _, end := whole.Times(i); end == e.Expires {
 			v := whole.Volume(i)
-			v.Start, v.End = end, max(end, s.present())+OverstayLife
+			v.Start, v.End = end, max(end, s.present())+overstayLife
 			last = append(last, v)
 		}
 	}

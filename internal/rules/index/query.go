@@ -30,21 +30,16 @@ type Page struct {
 	volumes []int
 }
 
-// Query returns the open entries with IDs above after that overlap the first
-// volume of area. A page ends once it holds maxVolumes. An entry that overlaps
-// the area for as long as the pages are being read is on exactly one of them.
-func (x *Index) Query(area *geo.Plan, after ID, maxVolumes int) (page Page) {
-	_ = x.QueryInto(context.Background(), &page, area, after, maxVolumes) // It has no deadline to miss.
-	return page
-}
-
 // Clear empties a page, so that it keeps no entry alive, and leaves it its memory.
 func (p *Page) Clear() {
 	clear(p.Matches)
 	*p = Page{Matches: p.Matches[:0], volumes: p.volumes[:0]}
 }
 
-// QueryInto is Query in the memory of an earlier page, which it overwrites.
+// QueryInto overwrites page with the open entries that overlap the first volume of area and
+// have IDs above after. A page ends once it holds maxVolumes. An entry that overlaps the area
+// for as long as the pages are being read is on exactly one of them.
+//
 // It stops soon after ctx ends, with ctx's error, and the page is then of no use.
 func (x *Index) QueryInto(ctx context.Context, page *Page, area *geo.Plan, after ID, maxVolumes int) error {
 	page.Clear()

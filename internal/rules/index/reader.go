@@ -62,7 +62,7 @@ func (r *Reader) Check(party string, c *Commit) (*Verdict, error) {
 	if f.choice != nil {
 		f.choose(s)
 	}
-	if len(f.survey.hits) > MaxOverlaps {
+	if len(f.survey.hits) > maxOverlaps {
 		return tooManyOverlaps(), nil
 	}
 	f.derive(s.rules.Load())
@@ -71,7 +71,7 @@ func (r *Reader) Check(party string, c *Commit) (*Verdict, error) {
 }
 
 // EarliestDelay returns the least delay at which nothing would block one of c's plans,
-// whatever its Window. It returns false if there is none within LongestWindow,
+// whatever its Window. It returns false if there is none within longestWindow,
 // if the flight is under way, or if the context ends first.
 func (r *Reader) EarliestDelay(party string, c *Commit) (int64, bool) {
 	s := r.s
@@ -87,7 +87,7 @@ func (r *Reader) EarliestDelay(party string, c *Commit) (int64, bool) {
 	defer q.release()
 	least := geo.Forever
 	for _, v.asked = range c.Plans() {
-		v.window = min(least-1, LongestWindow(v.asked))
+		v.window = min(least-1, longestWindow(v.asked))
 		if delay, found := v.sweep(q); found {
 			least = delay
 		}
@@ -155,12 +155,6 @@ func standingOf(e *Entry) *survey {
 func (x *Index) Overlapping(e *Entry) []*Entry {
 	entries, _ := x.Reader(context.Background()).Overlapping(e)
 	return entries
-}
-
-// Standing is a Reader's, with no deadline.
-func (x *Index) Standing(e *Entry) Standing {
-	st, _ := x.Reader(context.Background()).Standing(e)
-	return st
 }
 
 // Meeting is where one volume of a plan overlaps an entry.

@@ -97,7 +97,7 @@ func (s *state) settleClaim(f *filing, v *Verdict) {
 	if earned && (had || a.claims < maxClaims) {
 		s.swap(s.claims, old, &Entry{
 			ID: id, Kind: claim, Priority: f.Priority, Owner: a.id, Plan: f.granted.Plan,
-			Expires: s.clock.steady + ClaimLife, weight: f.weight,
+			Expires: s.clock.steady + claimLife, weight: f.weight,
 		}, f.granted, s.cursor)
 	} else if had {
 		s.swap(s.claims, old, nil, nil, s.cursor)

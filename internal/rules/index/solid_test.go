@@ -44,7 +44,7 @@ func TestWhatIsRememberedOfABookedPadChangesNoDelay(t *testing.T) {
 				send(&Close{ID: booked[at].ID, State: Cancelled})
 				continue
 			case draw < 5 && at < len(booked):
-				c.ID, c.IfMatch = booked[at].ID, AnyToken
+				c.ID, c.IfMatch = booked[at].ID, anyToken
 			case draw == 5 && seed%2 == 0:
 				closed := restriction(i, pad(int64(at)*5*second, int64(at)*5*second+minute))
 				closed.Notice = &Notice{Admits: []ID{idOf(i + 3), idOf(i + 30), idOf(i + 60)}[rng.IntN(4):]}

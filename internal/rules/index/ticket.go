@@ -218,7 +218,7 @@ func (t *ticket) redeem(s *state, v *survey) *Verdict {
 	v.hits = mergeHits(t.before.hits, t.since.hits, v.lastMove)
 	s.draw(t.party, int64(redeemWork*len(v.hits)))
 	switch {
-	case len(v.hits) > MaxOverlaps:
+	case len(v.hits) > maxOverlaps:
 		s.dropTicket(t)
 		return tooManyOverlaps()
 	case v.window > v.from && v.blocked(v.hits):

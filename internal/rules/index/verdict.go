@@ -136,7 +136,7 @@ func deferral() *Verdict {
 }
 
 func tooManyOverlaps() *Verdict {
-	return because(Invalid, "volumes: they overlap more than %d others: ask for less", MaxOverlaps)
+	return because(Invalid, "volumes: they overlap more than %d others: ask for less", maxOverlaps)
 }
 
 func costly() *Verdict {

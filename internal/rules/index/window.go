@@ -31,8 +31,8 @@ func shortest(p *geo.Plan) int64 {
 	return least
 }
 
-// LongestWindow is the longest Window that a commit of p may carry.
-func LongestWindow(p *geo.Plan) int64 {
+// longestWindow is the longest Window that a commit of p may carry.
+func longestWindow(p *geo.Plan) int64 {
 	return min(MaxWindow, min(shortest(p), MaxWindow)*int64(maxWindowSearches/p.Len()))
 }
 

@@ -56,9 +56,9 @@ func (f *flight) cover(cut slicing) (*geo.Plan, error) {
 	c.pads = []geo.LngLat{f.moves[0].from.at, f.moves[len(f.moves)-1].to.at}
 	totalS := 0.0
 	for _, m := range f.moves {
-		if geo.DistanceM(m.from.at, m.to.at) > MaxLegM || max(m.from.radiusM, m.to.radiusM, m.bulgeM) > maxRadiusM {
+		if geo.DistanceM(m.from.at, m.to.at) > maxLegM || max(m.from.radiusM, m.to.radiusM, m.bulgeM) > maxRadiusM {
 			return nil, refuse(r.source(), "has a leg over %d km, or a loiter, turn or take-off over %d km wide, near longitude %v, latitude %v; check that place and home",
-				MaxLegM/1000, maxRadiusM/1000, m.to.at.Lng, m.to.at.Lat)
+				maxLegM/1000, maxRadiusM/1000, m.to.at.Lng, m.to.at.Lat)
 		}
 		if !(m.start.high+m.seconds.high <= maxSeconds) {
 			return nil, refuse(r.source(), "would take over a year to fly")

@@ -30,9 +30,9 @@ const (
 // Limits on a route.
 const (
 	MaxMoves    = mission.MaxItems // waypoints and commands, with loops unrolled
-	MaxLegM     = 500_000
+	maxLegM     = 500_000
 	MaxStops    = 100
-	MaxChoices  = 17 // of cruising heights: a plan and its alternatives
+	maxChoices  = 17 // of cruising heights: a plan and its alternatives
 	maxBranches = 64
 	maxSeconds  = 366 * 24 * 3600
 	minSpeedMS  = 0.01
@@ -180,8 +180,8 @@ func (r *Request) checkShapes() error {
 		return refuse("stops", "must list at most %d", MaxStops)
 	case r.CruiseHeightsM != nil && r.AltitudeM != nil:
 		return refuse("cruise_heights_m", "cannot stand beside altitude_m; give one of them")
-	case r.CruiseHeightsM != nil && (len(r.CruiseHeightsM) == 0 || len(r.CruiseHeightsM) > MaxChoices):
-		return refuse("cruise_heights_m", "must list 1 to %d choices", MaxChoices)
+	case r.CruiseHeightsM != nil && (len(r.CruiseHeightsM) == 0 || len(r.CruiseHeightsM) > maxChoices):
+		return refuse("cruise_heights_m", "must list 1 to %d choices", maxChoices)
 	}
 	for _, choice := range r.CruiseHeightsM {
 		if (len(choice) != 1 && len(choice) != 1+len(r.Stops)) || slices.ContainsFunc(choice, notHeight) {

@@ -121,11 +121,16 @@ func TestWithPlainOverlapAnIntentGoesOverANativeFlightAndIsThenJudged(t *testing
 		one, _ := twoRivals(r)
 		x, native := r.nodes["bravo"].machine.Index(), r.reserve(spot{}, c.native).Entry
 		f := one.create(with(r.intent(spot{}), "uss_base_url", u.URL, "key", []string{native.Token.String()}))
-		require.Len(t, x.Standing(native).Flags, 1, "its priority is not yet known")
+		flags := func() []*index.Entry {
+			standing, err := x.Reader(t.Context()).Standing(native)
+			require.NoError(t, err)
+			return standing.Flags
+		}
+		require.Len(t, flags(), 1, "its priority is not yet known")
 		u.state(f, c.standard)
 		r.awaitLearning(c.outcome, 1)
 		r.reload()
-		require.Len(t, x.Standing(native).Flags, c.flags)
+		require.Len(t, flags(), c.flags)
 		require.NoError(t, x.Verify())
 		activation := r.native(func(basis uint64) index.Command { return &index.Activate{ID: native.ID, Basis: basis} })
 		require.Equal(t, c.flags == 0, activation.Outcome.OK())

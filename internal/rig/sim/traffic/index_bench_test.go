@@ -202,7 +202,7 @@ func timeQueries(b *testing.B, m *Metro, copies []*index.Index) {
 		area, err := geo.NewArea(v)
 		require.NoError(b, err)
 		began := time.Now()
-		copies[i%len(copies)].Query(area, index.ID{}, 10_000)
+		_ = copies[i%len(copies)].QueryInto(b.Context(), new(index.Page), area, index.ID{}, 10_000) // It has no deadline to miss.
 		took += time.Since(began)
 	}
 	b.ReportMetric(float64(took.Microseconds())/queries, "query-µs")

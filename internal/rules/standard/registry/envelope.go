@@ -4,7 +4,6 @@ import (
 	"math"
 
 	"github.com/airpact/airpact/internal/rules/geo"
-	"github.com/airpact/airpact/internal/rules/standard/boxes"
 	"github.com/airpact/airpact/internal/rules/standard/wire"
 )
 
@@ -49,7 +48,7 @@ func (x extent) wire() *wire.Extent {
 }
 
 func (x extent) union(y extent) extent {
-	return extent{boxes.Union(x.box, y.box), min(x.floorM, y.floorM), max(x.ceilingM, y.ceilingM), min(x.start, y.start), max(x.end, y.end)}
+	return extent{x.box.Union(y.box), min(x.floorM, y.floorM), max(x.ceilingM, y.ceilingM), min(x.start, y.start), max(x.end, y.end)}
 }
 
 // stretch gives a volume the extent's altitudes and times.
@@ -72,20 +71,20 @@ func envelopeOf(p *geo.Plan, x extent) (*geo.Plan, error) {
 	return geo.NewPlan(volumes)
 }
 
-// Probe is the coarse shape with which a standard caller's volumes are matched:
+// probe is the coarse shape with which a standard caller's volumes are matched:
 // rectangles that hold its outlines with a margin, through all its altitudes and times.
-type Probe struct {
+type probe struct {
 	extent
 	areas []*geo.Plan
 }
 
-// NewProbe returns the probe of a plan or an area.
-func NewProbe(p *geo.Plan) (*Probe, error) {
-	q := &Probe{extent: extentOf(p)}
+// newProbe returns the probe of a plan or an area.
+func newProbe(p *geo.Plan) (*probe, error) {
+	q := &probe{extent: extentOf(p)}
 	size := (p.Len() + maxGroups - 1) / maxGroups
 	var steps uint64
 	for from := 0; from < p.Len(); from += size {
-		steps += area(boxes.Around(p, from, min(from+size, p.Len())))
+		steps += area(p.BoxAround(from, min(from+size, p.Len())))
 	}
 	if steps >= area(q.box) && fits(q.box) { // One rectangle is less to search.
 		size = p.Len()
@@ -97,7 +96,7 @@ func NewProbe(p *geo.Plan) (*Probe, error) {
 	}
 	q.box = q.areas[0].Box(0)
 	for _, a := range q.areas {
-		q.box = boxes.Union(q.box, a.Box(0))
+		q.box = q.box.Union(a.Box(0))
 	}
 	return q, nil
 }
@@ -111,9 +110,9 @@ func fits(b geo.Box) bool {
 	return b.Width <= widestSteps && int64(b.North)-int64(b.South) <= widestSteps && max(b.North, -b.South) <= polarSteps
 }
 
-func (q *Probe) cover(p *geo.Plan, from, to int) error {
+func (q *probe) cover(p *geo.Plan, from, to int) error {
 	var v geo.Volume
-	switch box := boxes.Around(p, from, to); {
+	switch box := p.BoxAround(from, to); {
 	case len(q.areas) == maxProbes:
 		return &geo.FieldError{Field: "extents", Problem: "are too many for volumes so large, so scattered or so near a pole"}
 	case fits(box):
@@ -140,7 +139,7 @@ func rectangle(b geo.Box) []geo.LngLat {
 }
 
 // meets reports whether the probe overlaps any volume of p.
-func (q *Probe) meets(p *geo.Plan) bool {
+func (q *probe) meets(p *geo.Plan) bool {
 	if start, end := p.Span(); end <= q.start || q.end <= start {
 		return false
 	}

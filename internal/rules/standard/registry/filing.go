@@ -20,7 +20,7 @@ type filing struct {
 	commit   *index.Prepared
 	standard *index.Standard // the commit's
 	// probe is nil if it needs no key.
-	probe *Probe
+	probe *probe
 	key   map[index.Token]bool
 }
 
@@ -83,7 +83,7 @@ func (f *filing) prepare() (err error) {
 	case commit.Standard.State >= index.Nonconforming:
 		commit.Kind = index.Hazard
 	default:
-		probe, err := NewProbe(f.plan)
+		probe, err := newProbe(f.plan)
 		if err != nil {
 			return err
 		}
@@ -107,9 +107,9 @@ func (f *filing) apply(s *state) *Result {
 		return refusal
 	}
 	was, sub, refusal := f.subscription(s, old)
-	room := MaxWide
+	room := maxWide
 	if old != nil { // A flight in the air can still replace its own.
-		room += MaxWide / 10
+		room += maxWide / 10
 	}
 	refusal = cmp.Or(refusal, f.tether(old), f.checkSuffix(s, old), f.checkWidth(s, was, sub, room))
 	if refusal != nil {
@@ -225,9 +225,9 @@ func (f *filing) subscription(s *state, old *Reference) (was, sub *Subscription,
 }
 
 func (f *filing) implicitSubscription(s *state, old *Reference, implicit *wire.ImplicitSubscription) (was, sub *Subscription, refusal *Result) {
-	room := MaxSubscriptions
+	room := maxSubscriptions
 	if old != nil { // A flight in the air can always replace its own.
-		room += MaxSubscriptions / 10
+		room += maxSubscriptions / 10
 	}
 	if s.subscribed[f.party] >= room {
 		return nil, nil, tooManySubscriptions(f.party)

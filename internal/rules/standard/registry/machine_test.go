@@ -303,7 +303,7 @@ func TestAProbeHoldsItsPlan(t *testing.T) {
 		if err != nil {
 			rt.Skip("a triangle is flat")
 		}
-		q, err := NewProbe(plan)
+		q, err := newProbe(plan)
 		require.NoError(rt, err)
 		for _, dot := range dots {
 			corner, err := geo.NewArea(dot)
@@ -327,7 +327,7 @@ func TestAProviderHasOnlySoManyWideSubscriptions(t *testing.T) {
 		c := &wire.Command{Id: id[:], Nonce: id[:], Manager: "u", Basis: m.index.Seq(), Action: &wire.Command_PutSubscription{PutSubscription: put}}
 		return m.run(party, Encode(c)).(*Result).Outcome
 	}
-	for i := range MaxWide {
+	for i := range maxWide {
 		require.Equal(t, Done, subscribe("a", 7000+float64(i)))
 	}
 	require.Equal(t, Forbidden, subscribe("a", 6000))

@@ -29,7 +29,7 @@ func (m *Machine) Reference(id index.ID) *Reference {
 
 // Search returns, by id, the constraints or the operational intents that match an area. It stops once ctx ends.
 func (m *Machine) Search(ctx context.Context, area *geo.Plan, constraints bool) ([]*Reference, error) {
-	q, err := NewProbe(area)
+	q, err := newProbe(area)
 	if err != nil {
 		return nil, err
 	}

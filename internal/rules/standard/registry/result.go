@@ -18,12 +18,12 @@ const (
 	MaxNameBytes = 256
 	// MaxResults is the most references or subscriptions in one answer.
 	MaxResults = 10_000
-	// MaxSubscriptions is the most that one provider has.
-	MaxSubscriptions = 20_000
-	// MaxWide is the most different boxes among them that are over wideM across. Every change under one is counted for it.
-	MaxWide = 2000
-	// MaxSubscriptionLife is how long an explicit subscription may last, in microseconds.
-	MaxSubscriptionLife = 24 * 60 * minute
+	// maxSubscriptions is the most that one provider has.
+	maxSubscriptions = 20_000
+	// maxWide is the most different boxes among them that are over wideM across. Every change under one is counted for it.
+	maxWide = 2000
+	// maxSubscriptionLife is how long an explicit subscription may last, in microseconds.
+	maxSubscriptionLife = 24 * 60 * minute
 
 	minute = int64(time.Minute / time.Microsecond)
 	// lateness is how far in the past a subscription may start, how long after

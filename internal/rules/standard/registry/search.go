@@ -26,7 +26,7 @@ func (f found) sorted() []*Reference {
 }
 
 // search returns every reference that meets the probe and does not change meanwhile.
-func (s *state) search(ctx context.Context, x *index.Index, q *Probe) (found, error) {
+func (s *state) search(ctx context.Context, x *index.Index, q *probe) (found, error) {
 	f := found{}
 	var page index.Page
 	for _, a := range q.areas {

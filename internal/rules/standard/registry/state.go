@@ -11,7 +11,6 @@ import (
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 	"github.com/airpact/airpact/internal/rules/space"
-	"github.com/airpact/airpact/internal/rules/standard/boxes"
 	"github.com/airpact/airpact/internal/rules/standard/tally"
 	"github.com/airpact/airpact/internal/rules/standard/wire"
 )
@@ -239,7 +238,7 @@ func (s *state) count(old, e *index.Entry, now int64, audience *tally.Audience) 
 // reachOf is extentOf without the altitudes, which no subscription is matched by.
 func reachOf(p *geo.Plan) extent {
 	start, end := p.Span()
-	return extent{box: boxes.Around(p, 0, p.Len()), start: start, end: end}
+	return extent{box: p.BoxAround(0, p.Len()), start: start, end: end}
 }
 
 func (s *state) countExtents(before, after extent, constraint bool, now int64, audience *tally.Audience) {

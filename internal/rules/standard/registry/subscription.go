@@ -112,11 +112,11 @@ func (c *command) checkWidth(s *state, old, sub *Subscription, limit int) *Resul
 	if c.legacy || len(counts) < limit || !sub.isWide() || counts[sub.extent().box] > 0 || old.isWide() && counts[old.extent().box] == 1 {
 		return nil
 	}
-	return refuse(Forbidden, "%s may subscribe to %d different areas over %d km across: delete some, or let intents share one", c.party, MaxWide, wideM/1000)
+	return refuse(Forbidden, "%s may subscribe to %d different areas over %d km across: delete some, or let intents share one", c.party, maxWide, wideM/1000)
 }
 
 func tooManySubscriptions(provider string) *Result {
-	return refuse(Forbidden, "%s may have %d standard subscriptions: delete some, or let intents share one", provider, MaxSubscriptions)
+	return refuse(Forbidden, "%s may have %d standard subscriptions: delete some, or let intents share one", provider, maxSubscriptions)
 }
 
 // presentSubscription returns the one that the command may replace or delete, which is nil for a creation.
@@ -150,7 +150,7 @@ func (c *command) putSubscription(put *wire.PutSubscription) step {
 		old, refusal := c.presentSubscription(s, Invalid)
 		if refusal != nil {
 			return refusal
-		} else if old == nil && s.subscribed[c.party] >= MaxSubscriptions {
+		} else if old == nil && s.subscribed[c.party] >= maxSubscriptions {
 			return tooManySubscriptions(c.party)
 		}
 		x, now := extentOf(area), c.machine.index.Now()
@@ -158,7 +158,7 @@ func (c *command) putSubscription(put *wire.PutSubscription) step {
 			return refusal
 		}
 		sub := c.newSubscription(c.id, x, &wire.Subscription{Url: put.Url, Intents: put.Intents, Constraints: put.Constraints})
-		if refusal := cmp.Or(s.checkDependents(sub, now), c.checkWidth(s, old, sub, MaxWide)); refusal != nil {
+		if refusal := cmp.Or(s.checkDependents(sub, now), c.checkWidth(s, old, sub, maxWide)); refusal != nil {
 			return refusal
 		}
 		s.replaceSubscription(old, sub)
@@ -177,7 +177,7 @@ func (x *extent) settleTimes(old *Subscription, now int64) *Result {
 		return refuse(Invalid, "extents.time_start: is over %d minutes ago", lateness/minute)
 	}
 	if x.end == geo.Forever {
-		x.end = x.start + MaxSubscriptionLife
+		x.end = x.start + maxSubscriptionLife
 		if old != nil {
 			x.end = old.Extent.End
 		}
@@ -185,7 +185,7 @@ func (x *extent) settleTimes(old *Subscription, now int64) *Result {
 	switch {
 	case x.end <= max(x.start, now):
 		return refuse(Invalid, "extents.time_end: must be after the start, and in the future")
-	case x.end-x.start > MaxSubscriptionLife:
+	case x.end-x.start > maxSubscriptionLife:
 		return refuse(Invalid, "extents.time_end: a subscription may last 24 hours")
 	case x.start > now+index.MaxEndAhead:
 		return refuse(Invalid, "extents.time_start: is over a year ahead")

@@ -30,23 +30,23 @@ type frozen struct {
 // table is a list that events are played on. Its rows' counts lack what their crowds share.
 type table struct {
 	list
-	seats  []seat // beside rows
-	places map[index.ID]int
-	crowds map[crowdKey]*crowd
-	areas  boxes.Index[*crowd]
-	round  uint64
+	memberships []membership // beside rows
+	places      map[index.ID]int
+	crowds      map[crowdKey]*crowd
+	areas       boxes.Index[*crowd]
+	round       uint64
 	// scratch spares each audience from growing its list.
 	scratch []Notice
 }
 
-// seat says that a row is crowd.members[at].
-type seat struct {
+// membership says that a row is crowd.members[at].
+type membership struct {
 	crowd *crowd
 	at    int
 }
 
 func newTable(from list) *table {
-	t := &table{list: from, seats: make([]seat, len(from.rows)), places: make(map[index.ID]int, len(from.rows)), crowds: map[crowdKey]*crowd{}}
+	t := &table{list: from, memberships: make([]membership, len(from.rows)), places: make(map[index.ID]int, len(from.rows)), crowds: map[crowdKey]*crowd{}}
 	for i, who := range t.who {
 		t.places[who.ID] = i
 		t.join(i)
@@ -55,7 +55,7 @@ func newTable(from list) *table {
 }
 
 func (t *table) count(i int) uint32 {
-	return (t.rows[i].count + t.seats[i].crowd.shared) & math.MaxInt32 // The standard's type is a signed one.
+	return (t.rows[i].count + t.memberships[i].crowd.shared) & math.MaxInt32 // The standard's type is a signed one.
 }
 
 func (t *table) freeze() *frozen {
@@ -79,15 +79,15 @@ func (t *table) join(i int) {
 		t.areas.Insert(key.box, c)
 	}
 	t.rows[i].count -= c.shared
-	t.seats[i], c.members, c.stale = seat{c, len(c.members)}, append(c.members, int32(i)), true
+	t.memberships[i], c.members, c.stale = membership{c, len(c.members)}, append(c.members, int32(i)), true
 }
 
 // leave undoes join.
 func (t *table) leave(i int) {
-	c, at := t.seats[i].crowd, t.seats[i].at
+	c, at := t.memberships[i].crowd, t.memberships[i].at
 	last := len(c.members) - 1
 	t.rows[i].count = t.count(i)
-	t.seats[c.members[last]].at, c.members[at] = at, c.members[last]
+	t.memberships[c.members[last]].at, c.members[at] = at, c.members[last]
 	c.members, c.stale = c.members[:last], true
 	if last == 0 {
 		delete(t.crowds, c.crowdKey)
@@ -107,7 +107,7 @@ func (t *table) play(e *event) {
 		t.join(i)
 	case e.kind == watched:
 		t.places[e.who.ID] = len(t.rows)
-		t.rows, t.who, t.seats = append(t.rows, row{scope: e.scope}), append(t.who, e.who), append(t.seats, seat{})
+		t.rows, t.who, t.memberships = append(t.rows, row{scope: e.scope}), append(t.who, e.who), append(t.memberships, membership{})
 		t.join(len(t.rows) - 1)
 	case known:
 		if e.audience != nil {
@@ -122,12 +122,12 @@ func (t *table) drop(i int) {
 	t.leave(i)
 	delete(t.places, t.who[i].ID)
 	last := len(t.rows) - 1
-	if moved := t.seats[last]; i != last {
-		t.rows[i], t.who[i], t.seats[i] = t.rows[last], t.who[last], moved
+	if moved := t.memberships[last]; i != last {
+		t.rows[i], t.who[i], t.memberships[i] = t.rows[last], t.who[last], moved
 		t.places[t.who[i].ID], moved.crowd.members[moved.at] = i, int32(i)
 	}
-	t.who[last], t.seats[last] = nil, seat{}
-	t.rows, t.who, t.seats = t.rows[:last], t.who[:last], t.seats[:last]
+	t.who[last], t.memberships[last] = nil, membership{}
+	t.rows, t.who, t.memberships = t.rows[:last], t.who[:last], t.memberships[:last]
 }
 
 func (t *table) change(e *event) {
