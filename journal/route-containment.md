@@ -29,3 +29,28 @@ After those, 20,000 missions passed, for copters, aeroplanes and VTOLs. The mode
 **Memory.** Four 4 MB plans of zeros took 4.8 GB, because each zero became a struct before anything was checked. A JSON file's tokens are now counted before it is decoded, and XML goes into a tree with a limit. Seventeen kinds of malformed 4 MiB file allocate 7 to 54 MiB each, garbage included.
 
 **Decimal commas.** Reading "38,5" also read a stay of "20,000" ms as 20, which re-saving the fixtures in other styles showed. A table must now keep to one decimal mark.
+
+## What each autopilot does
+
+This is read from the source of ArduPilot (6fb4ba5) and PX4 (bd62df5), with their default settings.
+
+| Command | ArduPilot | PX4 | Reserved |
+|---|---|---|---|
+| 16 waypoint | A copter obeys the hold time. An aeroplane ignores it, obeys the acceptance and pass radii, and goes on even if it has not reached the height. A height of 0 means "as now" | A copter obeys the hold time and the acceptance radius. An aeroplane circles until it has reached the height | Every height between the leg's ends, the radii, and any wait or circle. A copter may lose time at a corner, and an aeroplane flies an arc at 30° of bank |
+| 17, 19 loiter, for ever or for a time | A copter hovers. An aeroplane circles, and with 19 uses its own radius, not the item's | A copter hovers. An aeroplane circles at the item's radius, or its own | The wider circle, with room to join it, and up to one and a half more laps. ArduPlane's circles grow with altitude |
+| 18 loiter for turns | Any aircraft circles, a copter at up to 20° a second | Not supported | The circle, for its turns and up to one and a half more |
+| 31 loiter to a height | Climbs on the way and as it circles | Climbs once it is there | Both |
+| 22 take off | A copter climbs where it stands, and an aeroplane straight ahead. The position is ignored | A copter climbs, then flies to the position. An aeroplane climbs toward it | For a copter, a column. For an aeroplane, a circle as wide as it flies while it climbs |
+| 84, 85, 3000 VTOL take-off, landing and transition | A take-off climbs by the item's height, whatever its frame | A transition resets the speed | A column, and 20 s for each transition |
+| 21 land | A copter keeps its height until it is there. An aeroplane glides | The same | A column with 20 s for the slow last part, or the approach down to the ground |
+| 20 return, copter | Climbs, flies at its own speed to home or the nearest rally point, waits 5 s and lands | The same with no wait, at the return height above that place | The way to home and to the nearest rally point, since a setting picks between them. The mission goes on only if a take-off comes next |
+| 20 return, aeroplane or VTOL | Flies there at the return height or the rally point's, and circles | Circles up, and flies the landing sequence if there is one. Otherwise it flies there and circles down | Those ways, every landing sequence (189), and the circle until `duration_s` |
+| After a last item in the air | A copter hovers. An aeroplane or VTOL returns | It hovers or circles there | That, until `duration_s` |
+| 82 spline | Only a copter flies it | Not supported | A leg as wide and tall as the curve |
+| 94 place a payload | A copter or VTOL comes down at 0.5 m/s by at most the item's depth, and goes back up | Not supported | That column, or one down to the ground |
+| 93 delay | A copter waits, and for 0 s or less until a time of day. An armed aeroplane ignores it | Waits, and an aeroplane circles | The wait. One until a time of day needs `duration_s` |
+| 178 change speed | A copter obeys each kind. An aeroplane obeys an airspeed, takes a ground speed as its least, and ignores the rest. After a condition (112, 114, 115) it may come late or never | Any kind sets the cruising speed, and no speed resets it | The range of those speeds. A change of an aeroplane's throttle alone is refused |
+| 177, 601 jump | Counts a loop afresh each time that it is entered | Counts it once | A counted loop is unrolled. An endless one, and all that follows it, is reserved until `duration_s`; leave it at the end of a lap. A loop within a loop is refused |
+| 179 set home | Moves home, and the heights above it | The same | Both the old home and the new |
+| Autocontinue cleared | Ignored | Waits to be told to go on | Needs `duration_s` |
+| Cameras, gimbals, servos, relays, grippers, winches, fences, markers, and auxiliary functions (218) for such things | | | Nothing. A load that hangs from a winch must fit in the vertical margin |

@@ -64,3 +64,18 @@ It is a new verdict, so it needs edition 2. Until a pool adopts that, a node scr
 ## Whose clock ends a token
 
 The node's own did. Fault runs that move one provider's clocks by a day got 401 for good tokens (seeds 127555 and 664326), and a slow node took yesterday's. Pool time alone would take expired tokens too, since it stands still while the pool is stopped. So the later of the two decides. A node that is ahead cannot tell whether it or the pool is wrong, and answers 503, which a client repeats elsewhere.
+
+## Which of InterUSS's tests fail by default
+
+This is at 6aa3bb9, without `plain_overlap`.
+
+| Fails | Cause |
+|---|---|
+| Prober `test_create_op2`, in `test_operations_simple.py` | Its circle of 200 m is 111 m from another manager's |
+| `test_read_ops_from_uss1`, `test_read_ops_from_uss2`, `test_delete_op2` | The second intent does not exist |
+| `test_mutate_op1_bad_key` | With no second intent the key lacks nothing, so the update succeeds |
+| `test_mutate_op1`, `test_delete_op1` | That update changed the OVN |
+| `test_delete_dependent_sub` | No intent depends on the subscription, so it is deleted |
+| `test_mutate_sub2`, `test_delete_sub2` | That subscription has gone |
+| Qualifier `OIRImplicitSubHandling`, `OIRKeyValidation` | One manager files an intent over its own |
+| `SubscriptionInteractions`, `SubscriptionInteractionsDeletion` | One manager files the same volume at each instance |

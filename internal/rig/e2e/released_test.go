@@ -125,7 +125,7 @@ func unpackPool(t *testing.T, archive string) (p *pool.Pool, was answers) {
 	return p, was
 }
 
-// TestArchiveARelease makes an archive for the test above. See docs/upgrading.md.
+// TestArchiveARelease makes an archive for the test above. See CONTRIBUTING.md.
 func TestArchiveARelease(t *testing.T) {
 	version := os.Getenv("AIRPACT_ARCHIVE")
 	if version == "" {

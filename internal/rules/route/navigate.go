@@ -1,5 +1,5 @@
 // This file carries out the commands that move the aircraft, as ArduPilot and PX4
-// do with their default settings. docs/routes.md lists where they differ.
+// do with their default settings. journal/route-containment.md lists where they differ.
 
 package route
 
