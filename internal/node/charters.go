@@ -19,7 +19,7 @@ import (
 	"github.com/airpact/airpact/internal/rules/charter"
 )
 
-// readStanding returns an empty one for a node that has seen no change.
+// readStanding reads how far the node's charter is certified. A node that has seen no change has no such record.
 func readStanding(dir string) (charter.Standing, error) {
 	var s charter.Standing
 	if err := ReadJSON(within(dir, standingFile), &s); err != nil && !errors.Is(err, os.ErrNotExist) {

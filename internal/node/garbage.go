@@ -37,8 +37,8 @@ var tuneGC = sync.OnceFunc(func() {
 // collecting is set from shortly before a collection until it ends.
 var collecting atomic.Bool
 
-// toldLoad adds a collection to the machine's load ahead of time. Clients then give
-// their calls to the provider's other nodes, and leave the processors to the logs.
+// toldLoad returns the load that the node tells its clients, which rises just before a collection.
+// They then give their calls to the provider's other nodes, and leave the processors to the logs.
 func toldLoad(machinePercent func() int) func() int {
 	return func() int {
 		if collecting.Load() {

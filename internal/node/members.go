@@ -17,6 +17,10 @@ import (
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
+// This file makes the two logs' rosters from the charter, and keeps them and the mesh's peers in step with it.
+// In the index's roster each provider is a party, with one vote. In a book's, a provider's own nodes
+// are spread over up to three parties.
+
 const (
 	bookSeats = 3
 	// bookRoundTrip is expected between one provider's nodes, unless the charter's is shorter.
@@ -25,7 +29,7 @@ const (
 	memberChoreInterval = time.Second
 )
 
-// IndexRoster makes each provider a party.
+// IndexRoster returns the roster of the index's log under a charter.
 func IndexRoster(c *charter.Charter) *replica.Roster {
 	roster := &replica.Roster{Version: c.Version, RoundTrip: c.RoundTrip(), CertifiedOnly: c.CertifiedOnly}
 	for _, p := range c.Providers {

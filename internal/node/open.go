@@ -16,6 +16,8 @@ import (
 	"github.com/airpact/airpact/internal/serve/api"
 )
 
+// This file opens a node's parts. Each says how it is to be closed.
+
 // identify reads the charters, and the key that they list for this node.
 func (n *node) identify() (err error) {
 	n.charters, err = ReadCharters(n.options.Dir)

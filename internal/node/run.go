@@ -41,11 +41,11 @@ var errNewKey = errors.New("the charter lists a new key for this node")
 type Options struct {
 	Dir    string
 	Logger *slog.Logger
-	// TrustDisk is an administrator's word that the disk has lost nothing.
+	// TrustDisk, AcceptLoss and Blame are an administrator's decisions. TrustDisk says that the disk has lost nothing.
 	TrustDisk bool
-	// AcceptLoss is an administrator's word to drop damaged records that no peer has.
+	// AcceptLoss lets the node drop damaged records that no peer has.
 	AcceptLoss bool
-	// Blame is an administrator's word that a provider has forked the index.
+	// Blame names a provider that has forked the index.
 	Blame string
 	// PprofAddr, if set, is a loopback address at which to serve profiles.
 	PprofAddr string
@@ -151,7 +151,7 @@ func Run(ctx context.Context, options Options) (err error) {
 			log.Info("restarting", "why", err)
 			foundsBook = errors.Is(err, errNewBook) && n.sawBookRaised()
 			diskFailed = errors.Is(err, errRoomAgain)
-			options.TrustDisk, options.AcceptLoss = false, false // each word was given for one start
+			options.TrustDisk, options.AcceptLoss = false, false // They hold for one life.
 		case err == nil || errors.Is(err, context.Cause(ctx)):
 			log.Info("stopped")
 			return nil
@@ -161,7 +161,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 }
 
-// live opens the node's parts, waits for a reason to stop, and closes them.
+// live is one life: it works, closes the parts, and waits for a disk or a key if that was what it lacked.
 func (n *node) live(ctx context.Context) error {
 	err := n.work(ctx)
 	closed := n.close()
@@ -179,6 +179,7 @@ func (n *node) live(ctx context.Context) error {
 	}
 }
 
+// work opens the parts and serves, until ctx ends or a part gives a reason to stop.
 func (n *node) work(ctx context.Context) error {
 	ctx, n.stop = context.WithCancelCause(ctx)
 	defer n.stop(nil)

@@ -15,6 +15,8 @@ import (
 	"github.com/airpact/airpact/internal/serve/vitals"
 )
 
+// This file puts the native API, the standard's API, the console and the metrics on one listener.
+
 func (n *node) serve(listener net.Listener, secure *tls.Config) error {
 	metrics, bookLog := meshMetrics(n.mesh), checkedBook{n.bookLog, n.provider}
 	metrics.MustRegister(n.vitals(n.indexLog.Status, bookLog.Status), n.syncs)

@@ -51,8 +51,9 @@ func (t trail) usable(base *charter.Charter, provider, name string, key ed25519.
 	return t
 }
 
-// next picks one of the answers that do not merely stop short on t, or else keeps t.
-// Amendments cannot be made up, so it takes one with the most. Length proves nothing.
+// next picks the trail to try after t, among peers' answers. It passes over those that are only a
+// start of t, or have fewer amendments. Amendments cannot be made up, so it takes one with the most,
+// at random. Length proves nothing, since one provider can sign any number of updates.
 func (t trail) next(answers []trail) trail {
 	answers = slices.DeleteFunc(slices.Clone(answers), func(a trail) bool {
 		return len(a) == 0 || len(t) > 0 && (a.last().Amendments < t.last().Amendments || len(t.after(a.last())) > 0)
@@ -92,11 +93,13 @@ func (n *node) contacts() *charter.Charter {
 	return n.charters.Present
 }
 
-// listedPeers returns the nodes of contacts that a node of provider own may talk to
-// while its log is at present. Its provider's nodes are believed and may read the
-// book, so it takes one from a trail only under its seal, or if there is no rival to catch up from.
-// It does take their new addresses, since a node must still prove its key there.
-// Nor may a trail give one provider's name to another.
+// listedPeers returns the nodes of contacts that a node of provider own may talk to while its log
+// is at the charter present. contacts may come from a trail, which is not to be trusted:
+//
+//   - Siblings are believed, and may read the book. So a new one is taken only if it has the
+//     provider's seal, or if there is no rival to catch up from.
+//   - A new address is taken for any node, since it must still prove its key there.
+//   - A name that present gives to one provider is not taken as another's.
 func listedPeers(present, contacts *charter.Charter, own string, secret []byte) (peers []mesh.Peer) {
 	for _, p := range contacts.Providers {
 		if was := present.Provider(own); p.ID == own && was != nil && len(present.Providers) > 1 {
@@ -118,7 +121,7 @@ func listedPeers(present, contacts *charter.Charter, own string, secret []byte) 
 	return peers
 }
 
-// takeTrail changes no peers under a snapshot's fetch, which was judged by who they were.
+// takeTrail adopts a trail, unless a snapshot is being fetched. That fetch trusts the peers that it began with.
 func (n *node) takeTrail(t trail) {
 	old := n.trail
 	n.setTrail(t)

@@ -108,7 +108,7 @@ func (e *Evidence) convictOfTwoHistories(notary ledger.Notary, r *ledger.Roster,
 	}
 }
 
-// contradicts is about one history, which has one state in either tier.
+// contradicts reports whether two signed statements give different states for the same log.
 func (a Statement) contradicts(b Statement) bool {
 	if a.Entry != b.Entry || len(a.Signers) == 0 || len(b.Signers) == 0 {
 		return false

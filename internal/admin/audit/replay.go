@@ -118,9 +118,8 @@ func (r *replay) restore(store *disk.Store) error {
 	return nil
 }
 
-// follow checks the chain from the oldest stored entry, since peers may be fed
-// from there, and applies the entries after the snapshot. Those not yet
-// committed are held to the same rules.
+// follow applies the entries after the snapshot, committed or not. It checks the chain of hashes
+// from the oldest stored entry, since the node may feed its peers from there.
 func (r *replay) follow(store *disk.Store) error {
 	snapshot := r.ledger.View().Applied
 	passed := snapshot

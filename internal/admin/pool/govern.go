@@ -109,8 +109,8 @@ func (m *Member) signUpdate(present *charter.Charter, edit func(*charter.Charter
 
 var errNotSent = errors.New("nothing was changed")
 
-// tidy returns a function to call with a change's outcome. If the change has certainly failed, that removes
-// those of the paths that do not exist now. Otherwise they stay, since they hold keys that the charter may list.
+// tidy returns a function to call with a change's outcome. If the change has certainly failed, that function
+// removes those of the paths that were made for it. Otherwise they stay, since they hold keys that the charter may list.
 func tidy(paths ...string) func(outcome error) error {
 	paths = slices.DeleteFunc(paths, func(path string) bool {
 		_, err := os.Lstat(path)

@@ -1,10 +1,16 @@
-// Package pool lays out the folders of a pool's nodes, and runs a local pool
-// with each node as a process of its own.
+// Package pool lays out the folders of providers and their nodes, governs a pool from a
+// provider's folder, and runs a local pool with each node as a process of its own.
+//
+// A [Member] is one provider's folder. It holds the provider's key and secret, makes its nodes'
+// folders, and signs its changes to the charter. A [Pool] is a folder of such folders, on one machine:
 //
 //	p, err := pool.Create(pool.Options{Dir: dir}) // or pool.Open(dir)
 //	err = p.Start(ctx)                            // returns once every node is ready
 //	defer p.Stop()
 //	p.Node("corvid-1").Kill()
+//
+// A new key is saved before the charter is asked to list it, and is kept while the outcome is
+// unknown. A provider joins a pool once, so that its nodes cannot found a second log.
 package pool
 
 import (

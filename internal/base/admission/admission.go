@@ -12,7 +12,8 @@
 // is the one that is refused.
 //
 // A request holds no turn while it waits for anything else, such as its body, a round
-// of the pool or a slow reader.
+// of the pool or a slow reader. What it holds is on its [Ticket], which has nothing to do
+// with the index's tickets.
 package admission
 
 import (

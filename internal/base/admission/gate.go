@@ -30,12 +30,14 @@ const (
 	gateKinds
 )
 
-// gate lets a fixed number of requests through at a time. No operator in waiting may take a free slot.
+// gate lets a fixed number of requests through at a time, each in a slot. An operator is in
+// waiting only while it may not take a free slot.
 type gate struct {
 	free int
 	// narrow, unless it is 0, is the most that an operator may hold while its turns prove costly.
 	narrow int
-	// collectors are the processors that the runtime takes while collecting, which may be nil, is true.
+	// collectors is how many processors the runtime takes during a garbage collection, and
+	// collecting, which may be nil, reports whether one is running.
 	collectors int
 	collecting func() bool
 	// waiting lists the operators whose line here is not empty.

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// Each is some tens of microseconds: several times the usual hold, and about
+// Either spin lasts some tens of microseconds: several times the usual hold, and about
 // what it costs to wake a thread.
 const writerSpins, readerSpins = 2000, 30_000
 

@@ -1,5 +1,10 @@
 // Package geo holds volumes of airspace and decides exactly whether they overlap.
 //
+// A [Volume] is what a caller sends. Its outline is its polygon or circle, seen from above. A [Plan]
+// is a list of volumes that has been checked, and never changes; an area is a plan of one volume whose
+// times and altitudes may be unbounded. [Overlap] compares times, altitudes and then a [Box] round each
+// outline, and tests the outlines themselves last. A [Meter] counts that work, and can stop it.
+//
 // Every replica must reach the same verdict on every processor, so the package
 // keeps to three rules:
 //

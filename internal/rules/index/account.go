@@ -8,13 +8,15 @@ import (
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
+// This file keeps each provider's account, and checks its quotas on what it holds.
+
 // account is what the index knows of one provider.
 type account struct {
 	id     string
 	watch  watch
 	budget budget
 	tolls  tolls
-	// debt is its recent writes, in millionths, as of the steady time debtAt.
+	// debt counts its recent writes, in millionths of one, as of the steady time debtAt: see rate.go.
 	debt, debtAt int64
 	// forgotten is the Cursor of the last tombstone dropped.
 	forgotten uint64
@@ -60,7 +62,7 @@ func (u *Usage) add(e *Entry, sign int64) {
 	}
 }
 
-// count relies on tombstones coming and going in the order of their cursors.
+// count adds e to the account, or for a sign of -1 takes it off. Tombstones must come and go in the order of their cursors.
 func (a *account) count(e *Entry, sign int64) {
 	if e.Kind == claim {
 		a.claims += sign
@@ -74,7 +76,7 @@ func (a *account) count(e *Entry, sign int64) {
 	}
 }
 
-// weight is what the index derives from a plan's bytes, once.
+// weight is the digest of a plan, and what the plan counts for against quotas. It is worked out once.
 type weight struct {
 	digest         [32]byte
 	bytes, m2Hours int64

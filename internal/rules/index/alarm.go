@@ -17,7 +17,7 @@ import (
 type alarm struct {
 	at int64
 	id ID
-	// ends and place are what Entry.overdue gives.
+	// ends is when the flight's plan is over, and place holds the hazard that it would then get: see Entry.overdue.
 	ends  int64
 	place geo.Box
 }
@@ -58,7 +58,8 @@ func (a alarms) replace(old, e *Entry) {
 	}
 }
 
-// alarm depends on the entry alone, so a snapshot needs to hold no alarms.
+// alarm returns when the alarm of e rings, if it has one. e may be nil.
+// It depends on the entry alone, so a snapshot needs to hold no alarms.
 func (e *Entry) alarm() (at int64, ok bool) {
 	switch {
 	case e == nil || !e.State.Flying() || e.Flight != ID{}:
@@ -75,7 +76,8 @@ func (e *Entry) alarm() (at int64, ok bool) {
 	return min(at, e.silentFrom()), true
 }
 
-// silentFrom gives an operator who has just declared the flight activated time to report.
+// silentFrom is when the drone's link counts as lost. It starts again when the flight's state
+// changes, so that an operator who has just activated it has time to report.
 func (e *Entry) silentFrom() int64 { return max(e.Seen.Time, e.StateSince) + LinkLife }
 
 // ringAlarms acts on a few of the alarms that are due, and reports whether none is
@@ -95,7 +97,8 @@ func (s *state) ringAlarms() (done bool) {
 	return true
 }
 
-// ring leaves the flight with a later alarm, or none.
+// ring publishes a flight's hazard, and makes the flight overdue or, once its plan has ended or
+// its link is lost, nonconforming. That leaves it with a later alarm, or none.
 func (s *state) ring(r row) {
 	e, present := *r.entry, s.present()
 	_, end := e.Plan.Span()
@@ -158,7 +161,8 @@ func (s *state) indexHazard(flight ID) row {
 	return row{}
 }
 
-// standInHazards returns a flight's hazards, less those that a provider published for a native one.
+// standInHazards returns those of a flight's hazards that a new plan or position replaces:
+// the index's own, and a standard intent's off-nominal volumes.
 func (s *state) standInHazards(flight ID) []ID {
 	return slices.DeleteFunc(slices.Clone(s.hazards[flight]), func(id ID) bool {
 		hazard := s.row(id).entry

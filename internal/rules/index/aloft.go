@@ -15,8 +15,9 @@ import (
 // plan is about to end or the sighting has grown old, the index publishes a hazard
 // round that place.
 //
-// Alarms go by the present, which runs on while pool time stands still, since an
-// early alarm only reserves more. Hazards lapse by pool time, like all else.
+// Alarms go by the present, which is the pool's best guess at the true time (see clock.go).
+// It runs on while pool time stands still, which is safe because an early alarm only
+// reserves more. Hazards lapse by pool time, like all else.
 
 const (
 	// LinkLife is how long after its last sighting an activated flight becomes nonconforming.
@@ -207,8 +208,8 @@ func (e *Entry) underWay(present int64) bool {
 }
 
 // holdsDrone reports whether a new plan holds the place where old's drone is, if that is in the air.
-// The proposer knows that place exactly, and the index roughly. It is asked off nominal
-// too, since a hazard can follow its drone only near the plan.
+// The proposer knows that place exactly, and says so in LeavesDrone; the index checks it roughly.
+// This applies to a flight that is off nominal too, since a hazard can follow its drone only near the plan.
 func (a Alternative) holdsDrone(old *Entry, present int64) bool {
 	if old == nil || old.Seen == nil {
 		return true

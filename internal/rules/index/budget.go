@@ -5,17 +5,18 @@ import (
 	"github.com/airpact/airpact/internal/rules/space"
 )
 
-// Every node applies every command, and later commands wait for it. So the work that
-// a command may do in line has a limit, whatever is in the sky and whoever sent it.
-// Work is counted by a geo.Meter, in units of about a nanosecond that are the same at every node.
+// Every node applies every command, and later commands wait for it. So a search that is made
+// in line, which means in the ordered step, has a limit, whatever is in the sky and whoever
+// sent the command. A geo.Meter counts its work, in units of about a nanosecond.
 //
 // A command has some work free, in proportion to its own size. It may draw a few
 // milliseconds more from its provider's budget. One that needs more still is Costly.
 // That is no refusal: it is judged out of line instead, as ticket.go describes.
 //
-// Prepare spends only the free work. What it has spent by the command's turn depends
-// on timing, but is never less than the true cost. So if it is within the free work,
-// every node's true cost is too. Otherwise the ordered step searches again, and counts exactly.
+// What a command draws is a part of the state, so it must be the same at every node. Its true
+// cost is that of one fresh search at its turn. What Prepare and catching up have spent depends
+// on timing, but is never less than that. So if it is within the free work, the true cost is
+// too, and nothing is drawn. Otherwise the ordered step searches again, and counts exactly.
 
 const (
 	// baseWork is free for every command, and the rest for each part of the plan that it carries.
@@ -28,7 +29,7 @@ const (
 	refillWork = 60
 )
 
-// freeWork is that of a command which carries p.
+// freeWork returns the work that a command which carries p may do without drawing on its budget.
 func freeWork(p *geo.Plan) int64 {
 	return int64(baseWork + volumeWork*p.Len() + vertexWork*p.Vertices())
 }
@@ -43,7 +44,7 @@ func (b *budget) fields(k *codec) {
 	}
 }
 
-// owed takes what the budget gains in each microsecond.
+// owed returns what is still drawn at a steady time, for a budget that gains refill in each microsecond.
 func (b *budget) owed(steady, refill int64) int64 {
 	return max(0, b.drawn-min(steady-b.at, hour)*refill)
 }
@@ -59,7 +60,7 @@ func (s *state) spareWork(party string, priority int) int64 {
 	return max(0, min(spare, maxDraw))
 }
 
-// draw changes nothing unless work is above zero.
+// draw takes work from party's budget. It changes nothing unless work is above zero.
 func (s *state) draw(party string, work int64) {
 	if work > 0 {
 		s.accounts[party].budget.add(work, s.clock.steady, refillWork)
@@ -115,7 +116,7 @@ func (x *Index) Metered(party string, priority int, p *geo.Plan, job func(*geo.M
 	return s.metered(party, priority, freeWork(p), func(m *geo.Meter) { job(m, Sky{q, m}) })
 }
 
-// begin starts a survey ahead of its command's turn.
+// begin makes a survey in Prepare. It stops once the free work is spent, and leaves the rest to conclude.
 func (v *survey) begin(s *state, free int64, b *Bill) {
 	if s.legacy.Load() {
 		v.search(s, unmetered())
@@ -134,7 +135,9 @@ const (
 	eitherLane // in line if it can be
 )
 
-// conclude makes a survey exact, in the ordered step. It returns nil, or a verdict that stands in for the command's.
+// conclude makes a survey exact, in the ordered step. It tries a hint, then catching up, then a
+// fresh search, unless the command has a ticket or asks for one. It returns nil, or else
+// a verdict, such as Costly, that stands in for the command's.
 func (v *survey) conclude(s *state, party string, free int64, where lane) *Verdict {
 	if s.legacy.Load() {
 		return v.concludeLegacy(s)

@@ -17,12 +17,12 @@ type Change struct {
 	Closed *Entry
 }
 
-// Position names a change, and the history that led to it.
+// Position names a change, and the changes that led to it.
 type Position struct {
 	// Cursor counts changes from 1, with no gaps, the same on every node.
 	Cursor uint64
-	// History is a hash of this change and all before it. It tells a reader's place
-	// from the one with the same Cursor in a history that was undone or lost.
+	// History is a hash of this change and all before it. If the log is undone or lost, it
+	// tells a reader's place from the one that has the same Cursor afterwards.
 	// It is 0 in the log of an earlier release.
 	History uint64
 }

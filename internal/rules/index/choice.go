@@ -45,7 +45,7 @@ func (c *Commit) appendPlans(plans []*geo.Plan) []*geo.Plan {
 	return plans
 }
 
-// freeWork grows with every plan, and has its base once.
+// freeWork is the sum of the plans' free work, with baseWork counted once.
 func (c *Commit) freeWork() int64 {
 	free := freeWork(c.Plan)
 	for _, a := range c.Alternatives {
@@ -71,7 +71,7 @@ func (c *Commit) TooMany() string {
 	return ""
 }
 
-// checkAlternatives finds what is wrong with them in any state.
+// checkAlternatives finds what is wrong with a commit's alternatives in any state.
 func (c *Commit) checkAlternatives() *Verdict {
 	switch {
 	case c.Only < 0 || c.Only > len(c.Alternatives):
@@ -172,7 +172,7 @@ func (ch *choice) holds(s *state) bool {
 	return true
 }
 
-// conclude is a survey's, for a choice that is judged in line.
+// conclude is survey.conclude for a choice that is judged in line.
 func (ch *choice) conclude(s *state, free int64) *Verdict {
 	if ch.holds(s) {
 		return nil
@@ -184,7 +184,7 @@ func (ch *choice) conclude(s *state, free int64) *Verdict {
 	return costly()
 }
 
-// read is a survey's.
+// read is survey.read for a choice.
 func (ch *choice) read(s *state, m *geo.Meter) {
 	ch.search(s, m)
 	for tries := 1; !m.Over() && !ch.holds(s) && tries < 4; tries++ {
@@ -194,7 +194,8 @@ func (ch *choice) read(s *state, m *geo.Meter) {
 }
 
 // choose makes the filing about the plan that is granted, or about the first if none can be.
-// A plan may clear by more lenient rules than the search knows, so each is weighed up.
+// The search took every overlap for a conflict, but weighUp forgives those that are past or
+// that a flying drone may keep. So each plan is weighed up, the least delayed first.
 func (f *filing) choose(s *state) {
 	options := slices.Clone(f.choice.options[:f.choice.tried])
 	first := options[0]

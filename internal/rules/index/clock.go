@@ -34,8 +34,8 @@ const (
 type clock struct {
 	// now is pool time, or zero until a majority has sent a reading.
 	now int64
-	// steady never goes back. It gains what now gains, and at least leastRound in each
-	// round. So claims, fences and write rates still lapse while pool time stands still.
+	// steady is the time for things that must lapse even while pool time stands still or is set back:
+	// claims, tickets, the fence and every rate. It gains what now gains, and at least leastRound in each round.
 	steady, steadyAtRound int64
 	// wanted is the latest time that a majority's fresh readings had reached, or zero.
 	wanted int64

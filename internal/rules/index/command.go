@@ -7,7 +7,7 @@ import (
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
-// Times, in microseconds.
+// Limits on times, in microseconds.
 const (
 	second = int64(time.Second / time.Microsecond)
 	hour   = 3600 * second
@@ -58,7 +58,7 @@ type Command interface {
 	prepare(s *state, party string) step
 }
 
-// Commit files or changes a reservation or a restriction.
+// Commit files or changes a reservation or a restriction. The package's opening follows one through.
 type Commit struct {
 	ID    ID
 	Basis uint64
@@ -85,17 +85,19 @@ type Commit struct {
 	OutOfLine bool
 	// Only is the number of the plan that is judged out of line, as in Offered.
 	Only int
-	// Resumed says that the only recent verdict on the request is its own Costly: see Undoes. It is never encoded.
+	// Resumed says that this try goes on from its own Costly verdict, which Undoes must not take
+	// for an earlier answer. It is never encoded.
 	Resumed bool
 	// Key holds the tokens of the entries overlapped: see Reader.Key.
 	Key []Token
 	// EndHash is a Secret's Hash, or zero if only the owner may end the flight.
 	EndHash [32]byte
-	// ArchivedThrough is the highest tombstone mark in the proposer's book.
+	// ArchivedThrough is the Cursor of the last tombstone that the proposer's book has archived.
+	// If the index has forgotten later ones, the id may be a closed flight's, and the commit is Behind.
 	ArchivedThrough uint64
 	// LeavesDrone says that the plan does not hold the latest position that the proposer knows.
 	LeavesDrone bool
-	// Trial defers a commit that would be accepted, so it can be refused but changes no entry.
+	// Trial makes a commit that would be accepted Deferred instead. So it can be refused, but changes no entry.
 	Trial bool
 	// Authority names who publishes a restriction.
 	Authority string
@@ -103,7 +105,7 @@ type Commit struct {
 	Notice *Notice
 	// Import is encoded only with a Notice.
 	Import Import
-	// Standard is set, with Source FromStandard, by the F3548 adapter alone. It is never encoded.
+	// Standard is set, with Source FromStandard, by the F3548 registry alone. It is never encoded.
 	Standard *Standard
 
 	// hint is a sibling's: see hints.go. It is never encoded.
@@ -111,7 +113,7 @@ type Commit struct {
 	bill *Bill // see Bill.Cover
 }
 
-// Standard marks a Commit whose version, key and scope the F3548 adapter has
+// Standard goes with a Commit whose version, key and scope the F3548 registry has
 // checked in the ordered step. It is not fenced, may be of any Kind, may change
 // an entry's Kind, and has no limit on how far ahead it lies.
 type Standard struct {
@@ -121,11 +123,11 @@ type Standard struct {
 	State State
 	// Undeclared lets it overlap other such entries, if the charter allows.
 	Undeclared bool
-	// Lacks is set, in the ordered step, if the adapter could not check the key. It says whose tokens are missed.
+	// Lacks is set, in the ordered step, if the registry could not check the key. It says whose tokens are missed.
 	Lacks func(*Entry) bool
 }
 
-// Activate marks the owner's reservation as flying and gives it a new token. It
+// Activate makes the owner's reservation a flying one, and gives it a new token. It
 // is Refused while the reservation has flags.
 type Activate struct {
 	bill *Bill // see Bill.Cover
@@ -161,11 +163,11 @@ type Close struct {
 	Authority string
 	// Import is encoded only with an Authority.
 	Import Import
-	// Standard is set, with Source FromStandard, by the F3548 adapter alone. It is never encoded.
+	// Standard is set, with Source FromStandard, by the F3548 registry alone. It is never encoded.
 	Standard bool
 }
 
-// Stray marks a flying flight off nominal, and publishes or renews the sender's
+// Stray declares a flying flight off nominal, and publishes or renews the sender's
 // hazard for it. The sender is its owner or custodian. The verdict's Entry is
 // the flight; Index.Hazards gives the hazard.
 type Stray struct {
@@ -181,7 +183,7 @@ type Stray struct {
 	Drawn bool
 }
 
-// Recover marks a flight Activated again. From the owner it withdraws all the
+// Recover makes a flight Activated again. From the owner it withdraws all the
 // flight's hazards. From the custodian it withdraws the custodian's own and the
 // index's, and cannot undo Contingent.
 type Recover struct {

@@ -8,18 +8,22 @@ import (
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
+// This file judges a Commit. Commit.prepare does the work that can be done ahead, and filing.apply
+// is its ordered step. The package's opening lists the steps.
+
 // filing is a Commit with the work done on it so far.
 type filing struct {
 	*Commit
 	party    string
 	standard Standard // zero for a native commit
 	key      map[Token]bool
-	// survey is a reservation's.
+	// survey finds what a reservation overlaps. Other kinds are never refused for overlap, and have none.
 	survey *survey
 	// choice is set if there are alternatives. The survey is then that of the plan with this number.
 	choice      *choice
 	alternative int
-	// granted is the plan at the delay last found, and the rest are derived from it.
+	// granted is the plan at the delay last found, and weight is its weight. barring lists the
+	// regions that are closed to it under the rules barredUnder.
 	granted     *shape
 	weight      weight
 	barring     []string
@@ -37,6 +41,7 @@ func (c *Commit) prepare(s *state, party string) step {
 	return newFiling(s, party, c).apply
 }
 
+// newFiling does a commit's work ahead, on the state as it is now. The ordered step checks all that it assumed.
 func newFiling(s *state, party string, c *Commit) *filing {
 	f := &filing{Commit: c, party: party}
 	if c.Standard != nil {
@@ -59,7 +64,7 @@ func newFiling(s *state, party string, c *Commit) *filing {
 			break
 		}
 		if sh := f.survey.firstShape(); c.OutOfLine || c.Window > 0 && s.rushed(sh.Bounds().Longer(c.Window)) {
-			return f // Whatever it found now would be of no use at its turn.
+			return f // It waits for a ticket, or others are queueing for its pad. A search now would be of no use at its turn.
 		}
 		if f.choice != nil {
 			m := geo.NewMeter(c.freeWork())
@@ -78,8 +83,8 @@ func newFiling(s *state, party string, c *Commit) *filing {
 	return f
 }
 
-// consider sets the survey's question, and starts again if old, the entry with the
-// commit's id, or the charter has changed what the plan must avoid.
+// consider sets what the survey is to look for. It starts a new one if old, which is the entry
+// with the commit's id, or the charter has changed what the plan must avoid.
 func (f *filing) consider(s *state, old *Entry, present int64) {
 	r := request{self: f.ID, asked: f.Plan}
 	if f.survey != nil {
@@ -140,6 +145,7 @@ func (f *filing) conclude(s *state, old *Entry) *Verdict {
 	return v
 }
 
+// apply is a commit's ordered step, once it has paid its toll and passed the fence.
 func (f *filing) apply(s *state) *Verdict {
 	old := s.row(f.ID)
 	if old.entry == nil && s.isRivals(f.party, f.ID) {
@@ -191,7 +197,8 @@ func (f *filing) apply(s *state) *Verdict {
 	return v.about(e)
 }
 
-// weighUp judges the plan against what it overlaps, and reports whether a claim defers it.
+// weighUp judges the plan against what its survey found. The verdict is Done or Refused, and
+// deferred says that a higher priority has a claim on the place.
 func (f *filing) weighUp(s *state, needsKey bool) (v *Verdict, deferred bool) {
 	if f.survey == nil {
 		return &Verdict{Outcome: Done}, false
@@ -220,7 +227,7 @@ func (f *filing) weighUp(s *state, needsKey bool) (v *Verdict, deferred bool) {
 			v.Missed = append(v.Missed, e)
 		}
 	}
-	// A window steps over all that blocks it, even what is past or may be kept.
+	// The sweep avoids even overlaps that are past or may be kept. If those were all, the window was not full.
 	v.WindowFull = v.WindowFull && (len(v.Conflicts) > 0 || s.legacy.Load())
 	v.Reason = v.refusal()
 	if v.Reason != "" {

@@ -5,6 +5,9 @@ import (
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
+// This file holds the checks of a Commit that need no search: first those that hold in any state,
+// and then, from admit on, those of the ordered step.
+
 // check finds what is wrong with a commit in any state.
 func (c *Commit) check() *Verdict {
 	if c.ID == (ID{}) {

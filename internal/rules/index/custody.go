@@ -18,9 +18,9 @@ func DueCustodian(owner string, legs []geo.Leg, at int64) string {
 	return due
 }
 
-// prepare keeps custody in one field of one entry, so there is exactly one
-// custodian whatever crashes. CustodySince only rises, so the provider that a
-// flight is leaving cannot take it back from one that accepted a moment early.
+// Custody is one field of one entry, so there is exactly one custodian whatever crashes.
+// CustodySince only rises, so the provider that a flight is leaving cannot take it back
+// from one that accepted a moment early.
 func (c *Handoff) prepare(s *state, party string) step {
 	s.mu.RLock()
 	ahead := s.row(c.ID)

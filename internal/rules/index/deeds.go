@@ -116,7 +116,7 @@ func (s *state) loadDeeds() {
 	}
 }
 
-// own returns the entry with this id if it is party's, and else the zero ID and nil.
+// own returns the id and its entry, if any, unless that is a rival's: then the zero ID and nil.
 // A dry run passes over the caller's own plan, and must never pass over a rival's.
 func (s *state) own(party string, id ID) (ID, *Entry) {
 	e := s.get(id)

@@ -42,9 +42,9 @@ func (s *state) freeSkyOf(providers []string) {
 	}
 }
 
-// holdsNoDrone frees a flight that was never activated, which without its provider it never can be.
-// It spares a plan that has begun if that is over within a day anyway, or if it is no
-// flight's, since a drone may fly those without the index being told.
+// holdsNoDrone reports whether an entry can be freed. A flight that was never activated can be,
+// since without its provider it never will fly. A plan that has begun is spared if it is over within
+// a day anyway, or if it is no flight's, since a drone may fly those without the index being told.
 func (s *state) holdsNoDrone(e *Entry) bool {
 	if e.State != Accepted || e.Kind == Hazard {
 		return false

@@ -5,6 +5,12 @@ import (
 	"sync"
 )
 
+// A client may give up on a try, and learn the answer from a retry. The fence drops the first try if
+// its Basis is older than that answer. But if its client stated none, a try that reaches a node late
+// gets a fresh one there. It could then undo the answer: clear a flight that was refused, or bring
+// back a reservation that was withdrawn. So each node remembers such answers for a while, as echoes,
+// and holds back a command that Undoes one, to see whether its client has gone.
+
 // Undoing says what a command would undo, if it were a try that its client had
 // given up before a recent verdict.
 type Undoing uint8
@@ -69,7 +75,7 @@ func (c *Commit) echo(key ID) Echo {
 	return Echo{key, UndoesRefusal, maphash.Comparable(echoSeed, request{c.Fingerprint, c.IfMatch})}
 }
 
-// noteEchoes takes in a verdict on a command whose fence has this key.
+// noteEchoes remembers a verdict that a late try could undo. key is the command's key in the fence.
 func (x *Index) noteEchoes(party string, key ID, command Command, v *Verdict) {
 	switch c := command.(type) {
 	case *Commit:

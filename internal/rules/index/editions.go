@@ -35,7 +35,8 @@ func (x *Index) PrepareLegacy(party string, c Command) *Prepared {
 	return p
 }
 
-// adopt brings the state and a command under one set of rules, in the ordered step.
+// adopt brings the state and a command under one set of rules, in the ordered step. A command
+// that was prepared under the old rules is prepared again.
 func (s *state) adopt(party string, p *Prepared) {
 	switch {
 	case p.command == nil:

@@ -11,6 +11,9 @@ import (
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
+// This file lays out commands and entries as bytes. Logs and snapshots hold them, and the
+// state's hash covers them, so a layout that has been released never changes.
+
 // Format is the first byte of every encoded command, entry and snapshot.
 const Format = 2
 

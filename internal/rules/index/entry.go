@@ -95,7 +95,7 @@ const (
 	Reservation Kind = iota // a clearance; blocks equal and lower priorities
 	Restriction             // closed by an authority; blocks all
 	Hazard                  // where a stray drone may be; blocks all
-	claim                   // defers lower priorities for a second; no read shows it
+	claim                   // defers lower priorities for a second, and no read shows it: see settleClaim
 )
 
 // String gives the name that the API uses.
@@ -108,7 +108,7 @@ type Source uint8
 const (
 	FromFlight   Source = iota // an operator's flight, or its hazard; a flight leaves a tombstone
 	FromRaw                    // a raw commit or a restriction
-	FromStandard               // the ASTM F3548 adapter
+	FromStandard               // the ASTM F3548 API
 )
 
 // State is where an entry is in its life.
@@ -147,18 +147,21 @@ const (
 
 // Entry is one version of a reservation, restriction or hazard. It is
 // immutable: a change makes a new Entry. Times are Unix microseconds.
+//
+// A flight that has closed stays as a tombstone, which holds no sky, until its
+// provider has archived it and sends Forget.
 type Entry struct {
 	ID     ID
 	Kind   Kind
 	Source Source
 	State  State
-	// Undeclared marks a standard reference that declared no priority.
+	// Undeclared is set for a standard reference that declared no priority.
 	Undeclared bool
 	// Learned says that its Priority has since been read from its details: see learn.go.
 	Learned bool
 	// Overdue says that the index has published its hazard for the end of this plan.
 	Overdue bool
-	// Drawing is a hazard's.
+	// Drawing is set only for a hazard.
 	Drawing Drawing
 	// Alternative is which of its commit's plans was granted, as in Commit.Offered.
 	Alternative uint8
@@ -194,14 +197,14 @@ type Entry struct {
 	CustodySince int64
 	// Expires is the end of the plan, or of the flight's latest hazard if that is later.
 	Expires int64
-	// Cursor is that of the Change that made this version. On a tombstone it is
-	// the mark that Forget and Commit.ArchivedThrough refer to.
+	// Cursor is that of the Change that made this version. Forget and
+	// Commit.ArchivedThrough name a tombstone by it.
 	Cursor uint64
 	// Granted is the Cursor of the Change that set Token, or zero if an earlier release set it.
 	Granted uint64
 
 	weight weight
-	// Shared marks an Undeclared one that was granted although it may overlap a reservation of declared priority.
+	// Shared is set for an Undeclared one that was granted although it may overlap a reservation of declared priority.
 	Shared bool
 	// legacy is set if an earlier release wrote this version: see editions.go.
 	legacy bool

@@ -5,8 +5,8 @@ import (
 	"math"
 )
 
-// expiry is a heap of the open entries, by Expires and then ID. Against a tree,
-// a change touches one place that is not in the cache, and not a dozen.
+// expiry is a heap of the open entries, by Expires and then ID. A change to a heap
+// misses the cache about once, where a change to a tree would a dozen times.
 type expiry []deadline
 
 type deadline struct {

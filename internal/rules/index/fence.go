@@ -6,6 +6,11 @@ import (
 	"slices"
 )
 
+// A try can be delayed on its way to the log until after its retry has been answered. The fence keeps
+// it from landing then. Each command carries a Basis: the Seq that its node had applied when it built
+// it. The command is Superseded if its provider has had a verdict on the same id since, or if the
+// fence no longer remembers that far back.
+
 const (
 	fenceLife = 10 * second
 	// A generation lasts a second, or until it is full. Past maxGenerations the
@@ -54,7 +59,7 @@ func (f *fence) clear(key ID, basis uint64) bool {
 	return true
 }
 
-// pass records a verdict on key, unless the command is superseded.
+// pass reports whether a command with this basis may be judged, and if so records its verdict at seq.
 func (f *fence) pass(key ID, basis, seq uint64, steady int64) bool {
 	if !f.clear(key, basis) {
 		return false

@@ -8,6 +8,9 @@ import (
 	"sync/atomic"
 )
 
+// This file hashes the state, for the checkpoints at which providers compare their copies.
+// Entries go into a running sum, so a hash costs the same however many there are.
+
 // lattice is LtHash, a collision-resistant hash of a set that is updated one
 // element at a time: the sum of 1,024 16-bit numbers drawn from each element.
 // An element added 65,536 times would vanish, so each must be added only once.

@@ -26,11 +26,11 @@ func (v *survey) useHint(hint Hint) {
 	v.hinted, v.withinFree, v.delay, v.shape = hint, true, v.from, v.firstShape()
 }
 
-// hintFor returns the hint for a verdict that weighUp has reached.
+// hintFor returns the hint for a verdict that weighUp has reached, or zero.
 func (f *filing) hintFor(v *Verdict) Hint {
 	switch found := f.survey; {
 	case !found.withinFree || len(f.Alternatives) > 0:
-	case len(v.Conflicts) > 0 && found.window <= found.from: // A sweep may leave its mark: see solid.go.
+	case len(v.Conflicts) > 0 && found.window <= found.from: // A sweep may change the state, so no node may skip one: see solid.go.
 		return Blocked
 	case len(found.hits) == 0 && found.delay == found.from && !found.full:
 		return Alone

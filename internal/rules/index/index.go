@@ -17,6 +17,7 @@ type Index struct {
 	// ordered is held by whatever changes the state, and guards observers.
 	ordered   sync.Mutex
 	observers []*Observer
+	// surveyed is what OnSurveyed set. It and the rest are this node's own, and no part of the state.
 	surveyed  atomic.Pointer[func(*Surveyed)]
 	echoes    byProvider[echoes]
 	forecasts byProvider[forecast]
@@ -41,7 +42,7 @@ type step func(*state) *Verdict
 // answer is a step whose verdict is known ahead.
 func answer(v *Verdict) step { return func(*state) *Verdict { return v } }
 
-// fenced is a command that carries a Basis.
+// fenced is a command that carries a Basis: see fence.go.
 type fenced interface {
 	// fence returns false if the command is exempt.
 	fence() (id ID, basis uint64, ok bool)
@@ -51,9 +52,10 @@ type fenced interface {
 type Prepared struct {
 	command Command
 	step    step
-	fenced  bool
-	key     ID
-	basis   uint64
+	// fenced is set if the command must pass the fence, under key and with basis.
+	fenced bool
+	key    ID
+	basis  uint64
 	// legacy is set if an earlier release wrote the command, and preparedInLegacy
 	// if the state was under such a release's rules when step was made.
 	legacy, preparedInLegacy bool
@@ -66,7 +68,7 @@ type Prepared struct {
 	hint Hint
 }
 
-// Work is that of the command's Bill.
+// Work is about how long the command has kept this node busy: see Bill.Work.
 func (p *Prepared) Work() time.Duration { return p.bill.Work() }
 
 // Prepare decodes a command from the provider party, and returns a *Prepared.
@@ -102,7 +104,8 @@ func (x *Index) read(party string, p *Prepared) {
 	x.prepare(party, c, p)
 }
 
-// PrepareCommand is Prepare for a typed command, which must not change afterwards. It pays no toll.
+// PrepareCommand is Prepare for a typed command, which must not change afterwards. It is for
+// a machine that wraps the index, and pays one toll for all the parts of its own command.
 func (x *Index) PrepareCommand(party string, c Command) *Prepared {
 	return x.prepare(party, c, new(Prepared))
 }
@@ -135,7 +138,7 @@ func (x *Index) Apply(party string, prepared any) any {
 	return v
 }
 
-// ApplyPrepared is Apply with types, and with no toll.
+// ApplyPrepared is Apply for a result of PrepareCommand. It takes no toll.
 func (x *Index) ApplyPrepared(party string, p *Prepared) *Verdict {
 	x.ordered.Lock()
 	defer x.ordered.Unlock()
@@ -165,6 +168,7 @@ func (x *Index) apply(party string, p *Prepared) *Verdict {
 	return v
 }
 
+// judge makes the checks that all commands share, and then runs the command's own step.
 func (s *state) judge(party string, p *Prepared) *Verdict {
 	if p.presumed != nil && !p.presumed.holds(s) {
 		return because(Superseded, "a credential may have been revoked since: ask the book")
@@ -189,6 +193,7 @@ func (x *Index) Reset() {
 	x.install(s)
 }
 
+// install replaces the whole state, and starts the surveys of its tickets.
 func (x *Index) install(s *state) {
 	x.ordered.Lock()
 	defer x.ordered.Unlock()

@@ -4,7 +4,7 @@ package index
 // Undeclared, and nothing outranks it. Its provider's node then reads the priority
 // from the intent's details and logs it. That holds for one version of the intent.
 
-// Learn records the priority of an Undeclared intent. Only the F3548 adapter makes one.
+// Learn records the priority of an Undeclared intent. Only the F3548 registry makes one.
 type Learn struct {
 	ID ID
 	// Token names the version whose details gave the priority.

@@ -6,6 +6,8 @@ import (
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
+// This file judges the commands that follow a clearance: Activate, Close, Stray and Recover.
+
 // on makes a step out of a rule about one existing entry.
 func on(id ID, rule func(*state, row) *Verdict) step {
 	return func(s *state) *Verdict {
@@ -193,7 +195,8 @@ func (c *Stray) staysNear(flight *geo.Plan, legacy bool) bool {
 	return true
 }
 
-// byPlan works out f ahead for the plan of e, if any, and again only for another plan.
+// byPlan returns a function that gives f of an entry's plan. It works that out ahead for e,
+// which may be nil, and again only if the entry has another plan by the command's turn.
 func byPlan[T any](e *Entry, f func(*geo.Plan) T) func(*Entry) T {
 	var assumed *geo.Plan
 	var result T
@@ -228,7 +231,7 @@ func (s *state) hazardOf(flight ID, party string) row {
 	return row{}
 }
 
-// unusedID lets nobody stop a hazard by taking its id first.
+// unusedID derives an id that no entry has, so that nobody can stop a hazard by taking its id first.
 func (s *state) unusedID(seed Token) ID {
 	sum := sha256.Sum256(seed[:])
 	for s.row(NewID(sum[:])).entry != nil {

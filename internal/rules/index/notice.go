@@ -19,7 +19,8 @@ const (
 	MaxAdmits = 1024
 )
 
-// Notice never changes within a version, so a new one takes a new token and a new slot.
+// Notice is what an authority says of a restriction. It never changes within a version,
+// so a new notice takes a new token and a new slot.
 type Notice struct {
 	Reason string
 	// Zone names the geozone that the restriction was imported from, or is empty.
@@ -72,7 +73,7 @@ func (n *Notice) bytes() int64 {
 	return int64(len(n.Reason) + len(n.Zone) + len(n.Admits)*len(ID{}))
 }
 
-// notice takes no room in anything but a restriction.
+// notice codes a notice, which takes no room in anything but a restriction.
 func (k *codec) notice(kind Kind, v **Notice) {
 	if !k.legacy && kind == Restriction && optional(k, v) {
 		n := *v

@@ -12,7 +12,7 @@ import (
 // the rest is a hazard. That hazard lasts as long as the intent's version does.
 // If nothing planned is left, the intent's own entry is the hazard.
 
-// applyOffNominal needs no search, since it clears nothing new.
+// applyOffNominal writes an intent that is off nominal. It needs no search, since it clears nothing new.
 func (f *filing) applyOffNominal(s *state, old row) *Verdict {
 	e := f.entry(s, old.entry)
 	sh, a, quotas := f.granted, s.accounts[f.party], s.rules.Load().quotas(f.party)
@@ -118,7 +118,7 @@ func (s *state) overstay(e *Entry) {
 	}
 }
 
-// whole needs mu, outside the ordered step.
+// whole joins an intent's plan and its off-nominal volumes. Outside the ordered step it needs mu.
 func (s *state) whole(e *Entry) *geo.Plan {
 	added := s.hazardOf(e.ID, e.Owner).entry
 	if added == nil {

@@ -18,7 +18,8 @@ type keeper struct {
 	alike map[geo.Box][]int
 }
 
-// keeping is what was found about one other plan, whatever had been spent on the rest.
+// keeping says whether the overlap with one other plan may be kept, and how much of keepBudget
+// it took to find out. Each starts with a whole budget, so the order of the search does not matter.
 type keeping struct {
 	kept bool
 	cost int

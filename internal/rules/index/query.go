@@ -10,6 +10,10 @@ import (
 	"github.com/airpact/airpact/internal/rules/space"
 )
 
+// A query holds the state's lock only for moments. It searches the spatial index, tests each
+// candidate exactly, and then catches up with the moves that the search may have missed. If the area
+// has too many candidates, or changes too fast for that, it scans a frozen copy of all entries instead.
+
 // Match is an entry, and which of its volumes overlap an area, in order.
 type Match struct {
 	Entry   *Entry
@@ -90,8 +94,9 @@ func (d *patience) allows(p *geo.Plan) bool {
 	return d.err == nil
 }
 
+// shownVolume is a volume that a page will show, with its entry as it was at the page's moment.
 type shownVolume struct {
-	prefix uint64 // of the entry's ID
+	prefix uint64 // of the entry's ID, for sorting without reading the entry
 	entry  *Entry
 	volume int
 }
@@ -156,8 +161,8 @@ func prefetchEntries(found []candidate) (sum uint64) {
 	return sum
 }
 
-// showAt fills q.seen with those found that were in the sky at a moment just past. It
-// returns false if one has changed since in a way that hides how it was then.
+// showAt fills q.seen with those of q.found that were in the sky at a moment just past. It
+// returns false if an entry has been replaced since, which hides how it was then.
 func (q *searcher) showAt(then moment) bool {
 	clear(q.seen)
 	q.seen = q.seen[:0]

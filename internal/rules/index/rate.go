@@ -1,5 +1,8 @@
 package index
 
+// This file holds the charter's quota on a provider's writes a second. The log enforces it, and
+// each node keeps to its own share, so that it can refuse a write before proposing it.
+
 // writeBurst is how much unused write rate a provider may save up.
 const writeBurst = 2 * second
 

@@ -9,6 +9,8 @@ import (
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
+// This file holds the reads that need no search. Any goroutine may call them.
+
 // Seq counts the commands applied. It is the Basis for a new command, and must
 // be read before whatever that command is built from.
 func (x *Index) Seq() uint64 { return x.state.Load().shownSeq.Load() }

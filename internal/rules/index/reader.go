@@ -151,7 +151,7 @@ func standingOf(e *Entry) *survey {
 	return &survey{request: request{purpose: forStanding, self: e.ID, asked: e.Plan, rivalry: rivalry{priority: e.Priority}}}
 }
 
-// Overlapping is a Reader's, with no deadline.
+// Overlapping is Reader.Overlapping with no deadline.
 func (x *Index) Overlapping(e *Entry) []*Entry {
 	entries, _ := x.Reader(context.Background()).Overlapping(e)
 	return entries

@@ -2,14 +2,17 @@ package index
 
 import "github.com/airpact/airpact/internal/rules/space"
 
+// A move is a plan's arrival in the sky, or its departure. Moves are numbered from 1 at each node, so
+// the number of the last one says exactly which plans are there. A search notes that number, and is
+// later brought up to date from the arrivals since, without being made again.
+
 // recentMoves covers a fifth of a second at 15,000 writes a second.
 const recentMoves = 4096
 
-// recent remembers the last plans to enter the sky, so that a search made at
-// an earlier mark can be brought up to date without being repeated.
+// recent is a ring of the last moves. Move m is at m % recentMoves, and a departure leaves its place blank.
 type recent struct {
-	// mark counts arrivals and departures. The plan born at m is at m % recentMoves.
-	lastMove     uint64
+	lastMove uint64
+	// roots hold each plan that arrived, and halos all that a search pays more for because of it.
 	roots, halos [recentMoves]space.Bounds
 	arrivals     [recentMoves]arrival
 	// sketches cover both roots and halos. A node that is behind looks through thousands for each command.
@@ -29,7 +32,7 @@ func (r *recent) add(t *slot, sh *shape) {
 	r.sketches[at] = r.roots[at].Sketch() | r.halos[at].Sketch()
 }
 
-// drop notes that t has left. That takes a mark too, so that a mark says exactly who is there.
+// drop notes that t has left.
 func (r *recent) drop(t *slot) {
 	r.lastMove++
 	r.blank(r.lastMove)
@@ -50,9 +53,8 @@ type moment struct {
 	Position
 }
 
-// since appends the plans now in the sky that entered after mark and may meet b,
-// or with halo, may add to the cost of a search of it.
-// It returns false if it no longer knows them all.
+// since appends the plans now in the sky that arrived after lastMove and may meet b, or with
+// halo, may add to the cost of a search of b. It returns false if it no longer knows them all.
 func (s *state) since(dst []arrival, lastMove uint64, b space.Bounds, halo bool) ([]arrival, moment, bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -73,7 +75,7 @@ func (s *state) since(dst []arrival, lastMove uint64, b space.Bounds, halo bool)
 	return dst, now, true
 }
 
-// rushed reports whether one of the last few plans to come was delayed to a slot within b.
+// rushed reports whether one of the last few plans to arrive within b was delayed, as in a queue for a pad.
 func (s *state) rushed(b space.Bounds) bool {
 	const rushMoves = 8
 	s.mu.RLock()

@@ -10,7 +10,8 @@ const maxClaims = 256
 // rivalry decides which entries block a reservation that overlaps them.
 type rivalry struct {
 	priority int
-	// plain lets it overlap any reservation, and other entries that declare no priority.
+	// plain is set for an Undeclared intent while the charter allows plain overlap. It may then
+	// overlap any reservation, and other entries that declare no priority.
 	plain bool
 	// flying is the plan in force, if the drone may be in the air.
 	flying         *geo.Plan
@@ -21,7 +22,8 @@ type rivalry struct {
 	legacy *legacyRivalry
 }
 
-// set reports whether any answer of blocks may have changed. old may be nil.
+// set makes r that of a plan which replaces old, which may be nil. It reports whether
+// any answer of blocks may have changed.
 func (r *rivalry) set(s *state, priority int, plain bool, old *Entry) bool {
 	next := rivalry{priority: priority, plain: plain}
 	if old != nil && old.Kind == Reservation && old.State.Flying() {
@@ -84,9 +86,9 @@ func (s *state) standing(priority int, overlapped []*Entry) Standing {
 	return st
 }
 
-// settleClaim ends the filing's claim, and makes a new one if v refuses it only
-// for missed tokens. Lower priorities then cannot change their tokens under it,
-// so its next try, with the tokens that v lists, gets through.
+// settleClaim ends the filing's claim, and makes a new one if v refuses a priority above 0
+// only for missed tokens. A claim defers lower priorities on the plan's volumes for a second.
+// They then cannot change their tokens, so the next try, with those that v lists, gets through.
 func (s *state) settleClaim(f *filing, v *Verdict) {
 	earned := v.Outcome == Refused && v.hint != Blocked && len(v.Conflicts)+len(v.ClosedRegions) == 0 && f.Priority > 0
 	if !earned && s.claims.Len() == 0 {

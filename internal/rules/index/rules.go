@@ -81,8 +81,8 @@ func (r *rules) barring(party string, priority int, p *geo.Plan) []string {
 	return barring
 }
 
-// bars does work in proportion to the plan's size. A plan that is too intricate beside
-// the border for that is kept out wherever its boxes meet the region's.
+// bars reports whether one region's terms keep out a plan. Its work is in proportion to the plan's
+// size: a plan that is too intricate beside the border is kept out wherever its boxes meet the region's.
 func (r *rules) bars(ordinal, priority int, p *geo.Plan) bool {
 	closures := r.terms[r.regionIDs[ordinal]]
 	var m *geo.Meter
@@ -132,7 +132,8 @@ func (c *Update) prepare(s *state, _ string) step {
 	return s.recharter(c.JudgedOn, func(old *charter.Charter) (*charter.Charter, error) { return old.Updated(c.Update) })
 }
 
-// recharter checks signatures and regions ahead, and again only if the charter has changed.
+// recharter returns the step of a change to the charter. It checks signatures and regions
+// ahead, and again only if the charter has changed by its turn.
 func (s *state) recharter(judgedOn uint64, change func(*charter.Charter) (*charter.Charter, error)) step {
 	derive := func(old *charter.Charter) (*rules, error) {
 		c, err := change(old)

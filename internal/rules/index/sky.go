@@ -15,17 +15,19 @@ const (
 	maxMoves = recentMoves / 2
 )
 
-// sky is the spatial index of open entries and claims. It trails the ordered
-// step by a few moves, so that the step neither updates it nor waits for those
-// who are searching it. A search finds what had arrived by the sky's mark, and
-// all or part of some slots that have come or gone since; recent supplies the rest.
+// sky is the spatial index of open entries and claims. The ordered step only queues its moves (see
+// recent.go), so it neither updates the index nor waits for those who search it. Settling makes them.
+//
+// A search finds all that had arrived by lastMove, and all or part of some slots that have
+// come or gone since. It passes over those, and recent supplies them whole.
 type sky struct {
 	// changing is held for a whole settling. Searches go on meanwhile.
 	changing sync.Mutex
 	index    space.Index[*slot]
-	// ranked holds again all but the reservations of priority 0 that are not Shared. Only these can flag one of those.
+	// ranked holds a second time the few entries that can flag a reservation of priority 0: all
+	// but the reservations of that priority that are not Shared. Most activations search it alone.
 	ranked space.Index[*slot]
-	// mark is that of the last move made.
+	// lastMove is the number of the last move that the indexes have made.
 	lastMove atomic.Uint64
 
 	backlogMu sync.Mutex // inside changing
@@ -38,7 +40,8 @@ type move struct {
 	arrives bool
 }
 
-// queue must not be called with the state's lock held, since it may wait.
+// queue notes the moves of two slots, either of which may be nil. It may wait, so the
+// state's lock must not be held.
 func (k *sky) queue(arriving, leaving *slot) {
 	k.backlogMu.Lock()
 	if arriving != nil {

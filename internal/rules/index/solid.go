@@ -56,8 +56,8 @@ func (v *survey) pad() (solid, bool) {
 	return solid{sha256.Sum256(text), v.asked.Box(0), start, start, stay}, true
 }
 
-// knownBlocked returns how far past its least delay a survey is known to be blocked. A flight
-// that has a plan or a hazard gets nothing, since those may be among what was counted.
+// knownBlocked returns how far past its least delay a survey is known to be blocked. That is zero
+// for a flight that has a plan or a hazard already, since those may be among what filled the pad.
 func (s *state) knownBlocked(v *survey) int64 {
 	if len(s.solids) == 0 {
 		return 0

@@ -30,10 +30,10 @@ type state struct {
 	deeded  map[ID]*account // who has the deed to an id
 	changes []Change        // made by the present command
 	paid    *Bill           // the present command's, or nil
-	// nextHistory is that of the change being written.
+	// nextHistory is the Position.History of the change being written.
 	nextHistory uint64
 
-	// Readable without a lock. The numbers are those after the last whole command.
+	// These may be read without a lock. The shown ones are as the last whole command left them.
 	rules                 atomic.Pointer[rules]
 	legacy                atomic.Bool // see editions.go
 	shownSeq, shownFloor  atomic.Uint64
@@ -42,7 +42,7 @@ type state struct {
 	shownGap              atomic.Int64
 
 	sky sky
-	// surveyed is told of each ticket's survey, and queues holds each provider's turn to have one made.
+	// surveyed is told when a ticket's survey is done, and queues lets each provider have one made at a time.
 	surveyed *atomic.Pointer[func(*Surveyed)]
 	queues   byProvider[sync.Mutex]
 
@@ -75,7 +75,7 @@ type slot struct {
 	plan                 *geo.Plan
 	handle, rankedHandle space.Handle // guarded by sky.changing
 	due                  int32        // its place in expiry
-	// born and died are marks: the slot is in the sky at mark m if born <= m < died.
+	// born and died are the numbers of its two moves: it is in the sky after move m if born <= m < died.
 	born      uint64
 	died      atomic.Uint64
 	itinerary atomic.Pointer[itinerary]
@@ -88,6 +88,7 @@ func newSlot(e *Entry) *slot {
 	return t
 }
 
+// liveAt reports whether a slot that had arrived by a move was still in the sky after it.
 func (t *slot) liveAt(lastMove uint64) bool { return t.died.Load() > lastMove }
 
 func idLess(a, b ID) bool {
@@ -161,7 +162,8 @@ func (s *state) write(old row, e *Entry, sh *shape) {
 	s.swap(s.entries, old, kept, sh, e.Cursor)
 }
 
-// swap replaces old by e in t and in all that is derived. Either may be absent.
+// swap replaces old by e in t and in all that is derived from entries. Either may be absent.
+// Every change of an entry or a claim goes through it, but only write tells observers.
 func (s *state) swap(t *table, old row, e *Entry, sh *shape, cursor uint64) {
 	if e != nil {
 		e.legacy = s.legacy.Load()

@@ -7,12 +7,12 @@ import (
 	"github.com/airpact/airpact/internal/rules/space"
 )
 
-// A survey finds what a plan overlaps, at its earliest clear delay. It is made
-// without stopping the index, and then brought up to date with the plans that have
-// come since. A meter pays for all of it: see budget.go.
+// A survey finds what a plan overlaps, at its earliest clear delay. search makes it without stopping
+// the index, and catchUp compares it with the plans that have come or gone since.
 //
-// Under a replicated meter, a survey that is up to date has spent at least what a
-// fresh search of the settled sky would. Only that search's cost is the same at every node.
+// A meter pays for all of it. A verdict's survey has a replicated meter, which counts alike at every
+// node. Once up to date, it has spent at least what a fresh search would: budget.go relies on that.
+// A read has a local meter, which only stops it at its deadline.
 
 // hitWork is what an overlapped entry costs to list and judge.
 const hitWork = 300
@@ -33,11 +33,11 @@ type request struct {
 	self    ID
 	asked   *geo.Plan
 	rivalry rivalry
-	// from and window are the least and the greatest delay. With no greater window, it is from.
+	// from and window are the least and the greatest delay to try. If window is not greater, only from is tried.
 	from, window int64
 }
 
-// concerns gives the same answer for as long as an entry keeps its slot.
+// concerns reports whether the survey must look at e. The answer stays the same while e keeps its slot.
 func (r *request) concerns(e *Entry) bool {
 	switch {
 	case e.Kind == claim:
@@ -50,7 +50,7 @@ func (r *request) concerns(e *Entry) bool {
 
 type survey struct {
 	request
-	// s, mark and meter are those of the last search. Nothing below holds once the meter is over.
+	// s, lastMove and meter are those of the last search. Nothing below holds once the meter is over.
 	s        *state
 	lastMove uint64
 	meter    *geo.Meter
@@ -60,27 +60,29 @@ type survey struct {
 	// full says that no delay is clear. The delay is then from.
 	full  bool
 	swept sweep
-	// hits are the slots born by mark that overlap shape. at says where the latest are.
+	// hits are the slots that had arrived by lastMove and overlap shape. at finds the latest of them in that list.
 	hits   []hit
 	at     map[*slot]int
 	keeper *keeper
 	// skip is how far past from the sweep starts. The ordered step sets it: see solid.go.
 	skip int64
-	// given is the hint that stands in for its search: see hints.go. free says that it was concluded in line, within its free work.
-	hinted     Hint
+	// hinted is the hint that stands in for its search: see hints.go.
+	hinted Hint
+	// withinFree says that it was concluded in line, within its free work.
 	withinFree bool
 }
 
+// hit is an entry that a plan overlaps.
 type hit struct {
 	id   ID
 	slot *slot
 	// until is when the plan stops overlapping it.
 	until int64
-	// keeping is set if the plan in force may already overlap it.
+	// keeping says whether a flying drone may keep this overlap: see overlap_kept.go.
 	keeping keeping
 }
 
-// search looks at the whole sky.
+// search makes the survey afresh, on the sky as far as that has settled.
 func (v *survey) search(s *state, m *geo.Meter) *survey {
 	v.s, v.lastMove, v.meter, v.full, v.swept = s, s.sky.lastMove.Load(), m, false, sweep{}
 	if !m.Spend(space.ShapeWork * v.asked.Len()) {
@@ -120,6 +122,7 @@ func (v *survey) firstShape() *shape {
 	return v.first
 }
 
+// find lists the hits of the plan at one delay, whose shape is sh.
 func (v *survey) find(q *searcher, delay int64, sh *shape) {
 	v.delay, v.shape, v.hits, v.at, v.keeper = delay, sh, nil, nil, nil
 	among := &v.s.sky.index
@@ -133,7 +136,8 @@ func (v *survey) find(q *searcher, delay int64, sh *shape) {
 	})
 }
 
-// meet tests the stacks that volume i of the plan and volume j of the slot lead.
+// meet adds a slot to the hits if volume i of the plan overlaps its volume j. Each stands for
+// its stack, which is all the volumes of its plan with that outline.
 func (v *survey) meet(t *slot, i, j int) {
 	e, plan := t.entry.Load(), v.shape.Plan
 	if !v.concerns(e) {
@@ -165,7 +169,7 @@ func (v *survey) meet(t *slot, i, j int) {
 	v.at[t], v.hits = len(v.hits), append(v.hits, h)
 }
 
-// meetWhole tests a plan that is not among the hits.
+// meetWhole is meet for every volume of a plan that has arrived since the search.
 func (v *survey) meetWhole(a arrival) {
 	v.at = nil
 	v.shape.Pairs(a.shape, 0, v.meter, func(i, j int) bool {
@@ -174,7 +178,8 @@ func (v *survey) meetWhole(a arrival) {
 	})
 }
 
-// catchUp moves the survey to the present mark, and reports whether it holds there.
+// catchUp takes in the moves since the survey was made. It returns false if the survey must be
+// made again: the meter is over, the moves are forgotten, or they may change the delay.
 func (v *survey) catchUp() bool {
 	if v.meter.Over() {
 		return false
@@ -235,7 +240,7 @@ func (v *survey) overlapped(after int64) (hits []hit, deferred bool) {
 	return hits, deferred
 }
 
-// entries returns those of overlapped.
+// entries returns the entries of the hits that overlapped gives.
 func (v *survey) entries(after int64) []*Entry {
 	hits, _ := v.overlapped(after)
 	return entriesOf(hits)

@@ -11,7 +11,7 @@ import (
 
 // A command that is too costly to judge in line takes a ticket, and nothing waits for it:
 //
-//  1. The command opens the ticket, and is answered Costly.
+//  1. Its node sends it again with OutOfLine set. That opens the ticket, and is answered Costly.
 //  2. Every node surveys the ticket's plan in the background. Each plan that enters the
 //     sky meanwhile is compared with it at once, at the cost of the ticket's provider.
 //  3. Each seat sends Surveyed once it has finished, and has waited as long again for slower nodes.
@@ -43,7 +43,8 @@ type ticket struct {
 	free     int64
 	surveyed []string
 
-	// The rest is this node's own. Between them, its two surveys cover every plan in the sky.
+	// The rest is this node's own. before surveys the sky in the background, and since takes in each
+	// plan that arrives later. finish waits for before, or makes it if it has not begun.
 	bytes          int64
 	before, since  *survey
 	finish, cancel func()
@@ -110,7 +111,8 @@ func (s *state) ticketFor(party string, v *survey) *ticket {
 	return nil
 }
 
-// openTicket does nothing if party has no room. Its tickets that are ready give way, oldest first.
+// openTicket opens a ticket for the survey's plan, if party has room for one. Its tickets that
+// are ready give way, oldest first.
 func (s *state) openTicket(party string, v *survey) {
 	sh := v.firstShape()
 	w := weigh(sh.Plan)
@@ -193,7 +195,7 @@ func (s *state) tellTickets(old, e *Entry, a arrival) {
 	}
 }
 
-// meet reports whether the ticket could afford to compare its plan with one that has arrived.
+// meet compares the ticket's plan with one that has arrived, and reports whether its provider could afford that.
 func (t *ticket) meet(s *state, a arrival) bool {
 	if mine, theirs := t.since.shape.Bounds(), a.shape.Bounds(); !mine.Meets(&theirs) {
 		return true
@@ -205,6 +207,7 @@ func (t *ticket) meet(s *state, a arrival) bool {
 	})
 }
 
+// ready reports whether a majority has surveyed a ticket.
 func (s *state) ready(t *ticket) bool { return len(t.surveyed) >= s.rules.Load().charter.Majority() }
 
 // redeem gives v the ticket's results. The ticket stays, for a try that has to be made again.
@@ -228,7 +231,7 @@ func (t *ticket) redeem(s *state, v *survey) *Verdict {
 	return nil
 }
 
-// mergeHits returns, by ID, the hits of two sorted lists that are in the sky at mark. One may be in both.
+// mergeHits returns, by ID, the hits of two sorted lists that are in the sky after lastMove. One may be in both.
 func mergeHits(a, b []hit, lastMove uint64) []hit {
 	merged := make([]hit, 0, len(a)+len(b))
 	for len(a)+len(b) > 0 {

@@ -7,9 +7,10 @@ import (
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
-// A command costs every node some work before any rule has looked at it, and its free
-// search costs more. So each command pays a toll, whatever its kind and its verdict. The
-// toll is in a geo.Meter's units, and follows from the command's bytes alone.
+// A command costs every node some work before any rule has looked at it: it must be decoded, and its
+// plans checked and searched for. So each command pays a toll, whatever its kind and its verdict.
+// The toll is in a geo.Meter's units, and follows from the command's bytes alone. A search that needs
+// more than the toll covers is paid for apart: see budget.go.
 //
 // A provider has two accounts. The usual one pays for everything, and is far larger than
 // ordinary traffic needs. The rare one is small, and pays for the parts that ordinary
@@ -18,7 +19,7 @@ import (
 // always passes, since accounts refill with pool time.
 //
 // Prepare reads a command ahead only while its provider seems able to pay. That guess
-// differs between nodes, but decides only when the reading is done.
+// differs between nodes, but decides only whether the reading is done then or at its turn.
 
 const (
 	// These are the prices of any command, of each of its bytes, and of reading a part of a plan.
@@ -27,12 +28,12 @@ const (
 	TokenWork = 100
 	// These are the rare prices of a change of the charter, and of each of its bytes.
 	documentWork, documentByteWork = 1_000_000, 100
-	// overrunWork is the usual price of a search that could not be finished in line, whose free work all waited for.
+	// overrunWork is the usual price of a search that could not be finished in line, and so held up the log for nothing.
 	overrunWork = 6 * baseWork
 
-	// These are parts of Bill.Work: that of any command, that of each byte of one that cannot pay,
-	// and how many times a search counts, ahead of its turn and in the ordered step. So searches
-	// cannot keep more than a part of a processor busy, and ordinary flights, which search little, lose nothing.
+	// These decide no verdict. They are parts of Bill.Work, by which the leader shares out the log: the
+	// work of any command, that of each byte of one that cannot pay, and how many times a search counts,
+	// ahead of its turn and in line. Counting it several times keeps searches to a part of a processor.
 	leastWork, unpaidByteWork, aheadTimes, inLineTimes = 6000, 100, 2, 3
 
 	// UsualRare is the most rare work that a command may have and leave the rare account alone.
@@ -71,7 +72,7 @@ func (b *Bill) Work() time.Duration {
 	return time.Duration(leastWork + min(b.Rare.Spent(), UsualRare) + b.worked)
 }
 
-// Cover makes the search that preparing c does count as the bill's work. Nobody else may use c.
+// Cover makes the search that preparing c does count towards b.Work. Nobody else may use c.
 func (b *Bill) Cover(c Command) {
 	switch c := c.(type) {
 	case *Commit:
@@ -95,7 +96,7 @@ func (b *Bill) AddPlan(p *geo.Plan) {
 	b.usual += freeWork(p) + int64(readVolumeWork*p.Len()+readVertexWork*p.Vertices())
 }
 
-// advance reads a command of so many bytes again, as far as a limit on its rare work.
+// advance starts the bill afresh for a command of so many bytes, and reads it as far as a limit on its rare work.
 func (b *Bill) advance(bytes int, limit int64, read func()) {
 	b.Rare, b.usual = *geo.NewMeter(limit), int64(commandWork+byteWork*bytes)
 	read()
@@ -113,7 +114,7 @@ type tolls struct{ usual, rare budget }
 // forecast is this node's guess at a provider's debts, once the commands that it has read ahead are applied.
 type forecast struct{ usual, rare atomic.Int64 }
 
-// correctForecasts follows each step of the steady time.
+// correctForecasts replaces the guesses by the true debts, whenever the steady time has moved.
 func (x *Index) correctForecasts(s *state) {
 	for party, a := range s.accounts {
 		f := x.forecasts.of(party)

@@ -10,7 +10,10 @@ import (
 )
 
 // A sweep finds the earliest clear delay in a window. Its course, and so its cost,
-// depends only on the plans in the sky: obstacles are taken in an order of their own.
+// depends only on the plans in the sky, since obstacles are sorted before they are looked at.
+//
+// Each volume in the sky blocks a range of delays for a volume of the plan. The sweep cuts those
+// ranges out of the window. What is left are gaps, and the first gap that all volumes leave is the answer.
 
 const (
 	// maxWindowSearches bounds the searches that one window can cost. Whatever
@@ -36,14 +39,14 @@ func longestWindow(p *geo.Plan) int64 {
 	return min(MaxWindow, min(shortest(p), MaxWindow)*int64(maxWindowSearches/p.Len()))
 }
 
-// sweep is what a survey must remember of one, to tell whether it still holds.
+// sweep is what a survey must remember of its sweep, to tell whether the delay still holds.
 type sweep struct {
 	// to is the delay up to which it looked, or zero if there was none.
 	to       int64
 	searches int
 	// solidTo is a delay up to which the first volume alone is blocked.
 	solidTo int64
-	// witnesses are the slots that blocked some delay.
+	// witnesses are the slots that blocked some delay. If one leaves, an earlier delay may be clear.
 	witnesses []*slot
 }
 
@@ -63,10 +66,10 @@ func inTurn(a, b obstacle) int {
 	return cmp.Or(cmp.Compare(b.to, a.to), a.slot.entry.Load().ID.Compare(b.slot.entry.Load().ID), a.volume-b.volume)
 }
 
-// sweep takes ever longer stretches of the window. One volume, the lead, cuts what it
-// must out of each, and the others then try ever longer portions of what is left. A lead
-// that leaves over half gives way to the volume that closed the last portion. So at a
-// busy pad the pad's own volume cuts nearly everything, and the others search only its gaps.
+// sweep returns the earliest clear delay. It takes ever longer stretches of the window. One volume,
+// the lead, is cut out of each stretch first, and the others then try ever longer portions of the gaps.
+// A lead that leaves over half gives way to the volume that closed the last portion. So at a busy
+// pad the pad's own volume cuts nearly everything, and the others search only its gaps.
 func (v *survey) sweep(q *searcher) (delay int64, found bool) {
 	stretch := min(shortest(v.asked), MaxWindow)
 	portion, lead, closer := stretch, 0, 0

@@ -1,9 +1,9 @@
 // Package space finds the volumes that may overlap a given one.
 //
-// The index is a stack of grids over longitude and latitude, each with cells four
-// times as wide as the last. A stack (see geo) is stored once: in the finest grid whose
-// cells are as large as it is, in the cell of its south-west corner. So a huge
-// shape costs one item, and stays out of the way of small ones.
+// The index is a series of grids over longitude and latitude, each with cells four times as
+// wide as the last. The volumes of a plan that share an outline, which geo calls a stack, are
+// one item. It is stored once: in the finest grid whose cells are as large as it is, in the
+// cell of its south-west corner. So a huge shape stays out of the way of small ones.
 //
 // A cell keeps its items in pages, ordered by length of life, then start, then
 // place. A search of a busy hub therefore reads only the pages of its own few
@@ -12,7 +12,7 @@
 // Each cell has a lock of its own. Under one lock for all, thousands of changes
 // a second make every search queue, and each change wait for that queue to run.
 //
-// The index only proposes candidates. Its shape depends on the order of past
+// The index only proposes candidates, and misses none. Its shape depends on the order of past
 // changes, so no verdict may depend on their order. work.go says what a verdict may count.
 package space
 

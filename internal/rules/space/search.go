@@ -50,9 +50,8 @@ type member struct {
 
 var searches = sync.Pool{New: func() any { return new(search) }}
 
-// receiver is handed candidates, and reports whether to go on. It is handed none
-// whenever no cell is held. It is passed along,
-// since keeping it in a search would move every caller's closure to the heap.
+// receiver is handed candidates, and reports whether to go on. It is handed nil whenever no cell is
+// held. It is passed along, since keeping it in a search would move every caller's closure to the heap.
 type receiver func([]hit) bool
 
 // run is some neighbouring volumes of the plan, [from, to). Pages are scanned once
@@ -208,7 +207,8 @@ func (s *search) scan(p *probe, items []item) {
 	s.stopped = !s.meter.Spend(nearWork*near + candidateWork*(len(s.hits)-known))
 }
 
-// membersIn is put off until an item needs it, which in most cells none does.
+// membersIn places each volume of a run in the probe's cell. That is put off until an item needs it,
+// which in most cells none does.
 func (s *search) membersIn(p *probe) []member {
 	if s.memberIn == nil || s.memberOf != p.from {
 		s.members, s.memberOf, s.memberIn = s.members[:0], p.from, nil

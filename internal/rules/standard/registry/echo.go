@@ -7,6 +7,8 @@ import (
 	"github.com/airpact/airpact/internal/rules/standard/wire"
 )
 
+// This file gives standard commands the index's echoes, which keep a late try from undoing an answer.
+
 var echoSeed = maphash.MakeSeed()
 
 // fingerprint covers what is the same in each try of a request.
@@ -14,7 +16,7 @@ func fingerprint(c *wire.Command) uint64 {
 	return maphash.Bytes(echoSeed, Encode(&wire.Command{Manager: c.Manager, Version: c.Version, Action: c.Action}))
 }
 
-// note takes in the result of a command that has passed the fence.
+// note remembers a result that a late try could undo.
 func (c *command) note(r *Result) {
 	m := c.machine
 	if c.party != m.provider || r.Outcome == Again {

@@ -57,7 +57,8 @@ func (x extent) stretch(v geo.Volume) geo.Volume {
 	return v
 }
 
-// envelopeOf returns a plan's outlines, each with the altitudes and times of the whole.
+// envelopeOf returns a plan's envelope: its outlines, each with the altitudes and times of the whole.
+// Standard searches match a standard reference by its envelope, and not by its exact volumes.
 func envelopeOf(p *geo.Plan, x extent) (*geo.Plan, error) {
 	if p.Len() == 1 {
 		return p, nil

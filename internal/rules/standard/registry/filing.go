@@ -164,7 +164,8 @@ func (f *filing) checkAuthority() *Result {
 	return nil
 }
 
-// tether keeps a hazard, which blocks every priority, near what its flight was last cleared for.
+// tether refuses off-nominal volumes that are far from what the intent was last cleared for,
+// since they become a hazard, which blocks every priority.
 func (f *filing) tether(old *Reference) *Result {
 	if index.State(f.put.State) < index.Nonconforming {
 		return nil

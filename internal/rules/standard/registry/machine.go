@@ -2,9 +2,16 @@
 // the index, which still holds every volume and judges every conflict, and adds
 // what only the standard needs: managers, URLs, subscriptions and availability.
 //
-// Like the index it has no I/O and no clock, and takes any bytes as a command.
-// Native commands pass through. Until a standard command changes something or a
-// flight strays, the hash and the snapshot are the index's own.
+// A node's log is applied to a [Machine]. A native command passes straight through to the index. A
+// standard command pays the index's toll and passes its fence. The registry then checks the standard's
+// own rules, such as the manager, the OVN and the key (filing.go, key.go), and gives the index a
+// command for the volumes. Last it counts the change for subscriptions, in package tally.
+//
+// The standard calls an entry a reference, and its token an OVN. A reference is a constraint, which
+// is a restriction, or else an operational intent. Its manager is the USS that made it.
+//
+// Like the index, the registry has no I/O and no clock, and takes any bytes as a command. Until a
+// standard command changes something or a flight strays, the hash and the snapshot are the index's own.
 package registry
 
 import (
@@ -187,9 +194,9 @@ func (c *command) prepare() step {
 	return answer(refuse(Invalid, "the command is of a newer format"))
 }
 
-// fenced puts a step behind the index's own check of membership and Basis, so that
-// a delayed first try cannot land after its retry was answered. It asks the
-// index about an id that is made from the command's, and names nothing.
+// fenced puts a step behind the index's own check of membership and Basis, so that a delayed
+// first try cannot land after its retry was answered. It sends the index a Recover for an id that
+// is made from the command's and names no entry. NotFound then means that the fence was passed.
 func (c *command) fenced(next step) step {
 	x := c.machine.index
 	gate := c.prepareInIndex(&index.Recover{ID: derive("fence", c.Id), Basis: c.Basis})

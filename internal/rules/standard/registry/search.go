@@ -25,7 +25,7 @@ func (f found) sorted() []*Reference {
 	return slices.SortedFunc(maps.Values(f), func(a, b *Reference) int { return a.ID.Compare(b.ID) })
 }
 
-// search returns every reference that meets the probe and does not change meanwhile.
+// search returns the references that meet the probe. It misses none that does not change meanwhile.
 func (s *state) search(ctx context.Context, x *index.Index, q *probe) (found, error) {
 	f := found{}
 	var page index.Page

@@ -28,7 +28,7 @@ type state struct {
 	burials *btree.BTreeG[lapse] // of the tombstones
 	// nextLapse is at most the first of lapses.
 	nextLapse int64
-	// subscribed, wide and reported count each provider's subscriptions and statuses.
+	// subscribed and reported count each provider's subscriptions, and the statuses that it has set.
 	subscribed, reported map[string]int
 	// wide counts each provider's subscriptions to each wide box.
 	wide map[string]map[geo.Box]int
@@ -140,7 +140,7 @@ func (s *state) replaceReference(old, r *Reference) {
 	}
 }
 
-// place derives what follows from a reference.
+// place enters a reference in the index of envelopes, and among its subscription's dependents.
 func (s *state) place(r *Reference) {
 	r.handle = s.envelopes.Insert(r.envelope, r)
 	if sub := s.subscriptions.get(r.Subscription); sub != nil {
@@ -149,7 +149,8 @@ func (s *state) place(r *Reference) {
 	}
 }
 
-// release deals with a subscription that an intent has left.
+// release follows an intent's leaving a subscription. If it was the last, an implicit subscription
+// goes, and any other is left to lapse.
 func (s *state) release(sub *Subscription) {
 	switch {
 	case s.hasDependents(sub.ID):

@@ -21,8 +21,8 @@ type crowd struct {
 	members []int32 // rows of the table; never empty
 	// shared is part of each member's count.
 	shared uint32
-	// A change that meets all concerns every member, unless they have no place in
-	// common, and one that misses any concerns none. Both need measuring if stale.
+	// A change that meets the scope all concerns every member, unless they are disjoint, and one that
+	// misses the scope any concerns none. stale says that these must be measured again.
 	all, any        Scope
 	disjoint, stale bool
 	// visited is the table's round in which a change last came here.

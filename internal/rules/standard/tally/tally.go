@@ -93,7 +93,7 @@ type event struct {
 	audience *Audience
 }
 
-// epoch is a run of events. Only the ordered step appends, and only the player sets base.
+// epoch is a run of events. Only the ordered step appends, and only the holder of Tally.mu sets base.
 type epoch struct {
 	first  uint64 // how many events came before
 	events [epochEvents]event
