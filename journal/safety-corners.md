@@ -31,3 +31,7 @@ The core was one struct with 338 methods. A script moved them onto six types, an
 - Twins, seed 255 at a55fbc8, stalled for good. Two seats had given up their disks for a term that had committed nothing, so they promised that term with no index, which no log covered. A log of that term now does, and the seed passes on that commit.
 - Fault runs 61801 and 61803 failed on slow refusals. A node that was cut off learned late that an old round's entries were committed, and then called itself available for 2 s. A round is now proved only while a majority still answers, and availability counts from the proof.
 - A change of charter on a losing branch makes a snapshot there, so its nodes rebuild twice, and the pool stalled for up to 17 s. The second rebuild no longer waits 5 s for readers, since the run before it had none.
+
+## Runs
+
+The whole long simulation and the models ran at 165ec6d, on a busy machine. One test failed on some seeds through a fault of its own, which b751fd5 mended, and it then passed all 375. Nothing else failed. Eleven fault runs of two minutes passed, on builds from before the last two fixes above. Seed 51642 was among them, though it now draws other faults. Eight drew only twins, changes of charter and nodes, and power cuts, and in three of those both sides of each split tried to change the charter.
