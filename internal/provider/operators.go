@@ -41,8 +41,8 @@ func (p *Provider) localOperator(name string) (client.Operator, error) {
 	usual := DefaultLimits
 	if slices.Contains(builtInOperators, name) {
 		usual = client.Limits{}
-	} else if isSubject(name) { // The standard has its own limits on the rest.
-		usual = client.Limits{HeldKm2Hours: usual.HeldKm2Hours}
+	} else if isSubject(name) {
+		usual = subjectLimits
 	}
 	return client.Operator{Name: name, Suspended: set.Suspended, Chosen: set.Limits, Limits: client.Limits{
 		HeldKm2Hours:      cmp.Or(set.Limits.HeldKm2Hours, usual.HeldKm2Hours),
@@ -170,6 +170,11 @@ func (p *Provider) refuseSuspended(ctx context.Context, c Caller, id index.ID) e
 var DefaultLimits = client.Limits{
 	HeldKm2Hours: 1000, VolumeKm2: 100, Flights: 20_000, Subscriptions: 1000, Streams: 50, RequestsPerSecond: 1000,
 }
+
+// subjectLimits bind a subject of the standard's API, which may be a whole USS
+// with many operators. It gets a quarter of a provider's smallest default quota.
+// The standard has its own limits on the rest.
+var subjectLimits = client.Limits{HeldKm2Hours: 5000}
 
 // OverLimit refuses a request that would take an operator past one of its limits.
 // name is the limit's name in JSON.

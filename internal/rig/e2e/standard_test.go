@@ -224,9 +224,9 @@ func TestASubjectHoldsNoMoreSkyThanItsLimit(t *testing.T) {
 	require.NoError(t, p.Start(patient(t)))
 	n, start := p.Nodes[0], time.Now().Add(time.Hour)
 	u := newStandardUSS(t, n, a.issued)
-	// Each intent holds 628 km²·h, and the default limit is 1,000.
+	// Each intent holds 3,142 km²·h, and the default limit is 5,000.
 	put := func(subject string, lng float64) (int, gjson.Result) {
-		v := client.Volume{Circle: &client.Circle{Center: client.LngLat{lng, 0}, RadiusM: 10_000}, CeilingM: 100, Start: start, End: start.Add(2 * time.Hour)}
+		v := client.Volume{Circle: &client.Circle{Center: client.LngLat{lng, 0}, RadiusM: 10_000}, CeilingM: 100, Start: start, End: start.Add(10 * time.Hour)}
 		return u.call(a.mint(subject, "127.0.0.1", "utm.strategic_coordination"), http.MethodPut, "/dss/v1/operational_intent_references/"+uuid.NewString(),
 			object{"extents": []object{extentOf(client.FlightRequest{Volumes: []client.Volume{v}})}, "state": "Accepted", "uss_base_url": u.URL})
 	}
@@ -240,9 +240,9 @@ func TestASubjectHoldsNoMoreSkyThanItsLimit(t *testing.T) {
 	admin, err := n.Client(n.Credentials().Provider)
 	require.NoError(t, err)
 	defer admin.Close()
-	raised, err := admin.SetOperator(patient(t), "f3548:greedy", client.OperatorSettings{Limits: client.Limits{HeldKm2Hours: 2000}})
+	raised, err := admin.SetOperator(patient(t), "f3548:greedy", client.OperatorSettings{Limits: client.Limits{HeldKm2Hours: 7000}})
 	require.NoError(t, err)
-	require.InDelta(t, 628, raised.Usage.HeldKm2Hours, 5)
+	require.InDelta(t, 3142, raised.Usage.HeldKm2Hours, 5)
 	status, _ = put("greedy", 2)
 	require.Equal(t, http.StatusCreated, status)
 }
