@@ -139,6 +139,17 @@ func TestSchedules(t *testing.T) {
 	}
 }
 
+// In New Zealand a date's sunrise comes on the day before in UTC, at about 18:00.
+func TestAPeriodEndsAtTheFirstSunriseAfterItsStart(t *testing.T) {
+	zone := read(t, valley, feature(`"type": "Point", "coordinates": [175, -41], "extent": {"radius": 300}`, low,
+		`, "limitedApplicability": [{"schedule": [{"day": ["THU"], "startTime": "23:00:00Z", "endEvent": "SR"}]}]`))
+	for moment, closed := range map[string]bool{
+		"2027-03-04T22:59:00Z": false, "2027-03-04T23:00:00Z": true, "2027-03-05T17:30:00Z": true, "2027-03-05T18:30:00Z": false,
+	} {
+		require.Equal(t, closed, zone.Plan.Contains(geo.LngLat{Lng: 175, Lat: -41}, 50, at(moment).UnixMicro()), moment)
+	}
+}
+
 func TestANightWithNoSunriseStaysClosed(t *testing.T) {
 	arctic := strings.ReplaceAll(scheduled(`{"day": ["ANY"], "startEvent": "SS", "endEvent": "SR"}`), "47", "78")
 	file, err := Read([]byte(collection(arctic)), valley, at("2027-01-05T00:00:00Z"))
@@ -171,6 +182,12 @@ func TestOutlinesHoldTheWholeZone(t *testing.T) {
 	require.Contains(t, strings.Join(zone.Notes, " "), "closed without a break from 2027-03-")
 	require.False(t, zone.Plan.Contains(inside, 50, today.UnixMicro()))
 	require.True(t, zone.Plan.Contains(inside, 50, today.Add(4*week).UnixMicro()))
+}
+
+func TestAnEdgeOverTheAntimeridianIsStraightOnAMap(t *testing.T) {
+	zone := read(t, valley, feature(`"type": "Polygon", "coordinates": [[[179, 52], [-179, 52], [-179, 53], [179, 53], [179, 52]]]`, low, ""))
+	require.True(t, zone.Plan.Contains(geo.LngLat{Lng: -179.99, Lat: 52.0001}, 50, today.UnixMicro()))
+	require.Empty(t, zone.Notes)
 }
 
 func TestZonesThatCloseNothingAndNamesThatRepeat(t *testing.T) {

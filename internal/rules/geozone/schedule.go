@@ -202,11 +202,13 @@ func (r *reader) readMoment(period gjson.Result, side string, otherwise time.Dur
 	return m, nil
 }
 
-// on returns the period that begins on a date. One whose end may not be after its start runs into the next day.
+// on returns the period that begins on a date. It runs to the first end that is surely after its start.
+// That may be two dates on, since the sun keeps a place's own date and a time may be in UTC.
 func (d *daily) on(date time.Time) span {
 	start, end := d.start.on(date, d.places), d.end.on(date, d.places)
-	if !end.start.After(start.end) {
-		end = d.end.on(date.Add(oneDay), d.places)
+	for !end.start.After(start.end) {
+		date = date.Add(oneDay)
+		end = d.end.on(date, d.places)
 	}
 	return span{start.start, end.end}
 }

@@ -167,19 +167,19 @@ func (r *reader) readRing(ring gjson.Result) (v geo.Volume, err error) {
 	return v, nil
 }
 
-// appendEdge appends from, and vertices that keep the edge straight on a map. One that crosses the antimeridian gets none.
+// appendEdge appends from, and vertices that keep the edge straight on a map. It goes the shorter way round.
 func (r *reader) appendEdge(ring []geo.LngLat, from, to geo.LngLat) []geo.LngLat {
-	across, up := to.Lng-from.Lng, to.Lat-from.Lat
+	across, up := math.Remainder(to.Lng-from.Lng, 360), to.Lat-from.Lat
 	if from == to {
 		return ring
-	} else if across == 0 || math.Abs(across) > 180 {
+	} else if across == 0 {
 		return append(ring, from)
 	}
 	steps := math.Ceil(math.Sqrt(math.Abs(across)*math.Hypot(across, up)) / longestEdge)
 	r.spend(int(steps))
 	for step := range int(steps) {
 		part := float64(step) / steps
-		ring = append(ring, geo.LngLat{Lng: from.Lng + float64(part*across), Lat: from.Lat + float64(part*up)})
+		ring = append(ring, geo.LngLat{Lng: math.Remainder(from.Lng+float64(part*across), 360), Lat: from.Lat + float64(part*up)})
 	}
 	return ring
 }
