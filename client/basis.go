@@ -50,5 +50,8 @@ func (b *basis) learn(answer http.Header) bool {
 
 // bearsBasis is whether a request may be a write that states a basis. Others would ignore the header.
 func (r *Request) bearsBasis() bool {
-	return r.Method != http.MethodGet && (r.Method != http.MethodPost || strings.HasPrefix(r.Path, "/v1/flights/") || r.Path == "/v1/credentials")
+	if r.Method == http.MethodPost {
+		return strings.HasPrefix(r.Path, "/v1/flights/") || strings.HasSuffix(r.Path, "/declare") || r.Path == "/v1/credentials"
+	}
+	return r.Method != http.MethodGet
 }

@@ -43,8 +43,8 @@ type Echo struct {
 	Request uint64
 }
 
-// echoActivate is the Request of any activation.
-const echoActivate = 1
+// These are the Request of any activation, and of any recovery.
+const echoActivate, echoRecover = 1, 2
 
 var echoSeed = maphash.MakeSeed()
 
@@ -87,6 +87,8 @@ func (x *Index) noteEchoes(party string, key ID, command Command, v *Verdict) {
 		if v.blocked() || v.Outcome == NotFound {
 			x.NoteEcho(party, Echo{key, UndoesRefusal, echoActivate}, v.Seq)
 		}
+	case *Recover:
+		x.NoteEcho(party, Echo{key, UndoesRefusal, echoRecover}, v.Seq)
 	case *Close:
 		if v.Outcome == NotFound || v.Outcome == Done && c.Source == FromRaw {
 			x.NoteEcho(party, Echo{ID: key, Undoes: UndoesWithdrawal}, v.Seq)
@@ -106,6 +108,8 @@ func (x *Index) Undoes(party string, command Command) Undoing {
 		refused = !c.Resumed && x.Echoed(party, c.echo(scoped(party, c.ID))) > 0
 	case *Activate:
 		refused = x.Echoed(party, Echo{scoped(party, c.ID), UndoesRefusal, echoActivate}) > 0
+	case *Recover: // It would withdraw the hazards of a later alarm.
+		refused = x.Echoed(party, Echo{scoped(party, c.ID), UndoesRefusal, echoRecover}) > 0
 	case *Close:
 		refused = c.IfMatch == (Token{}) && withdrawn(c.ID) && x.Get(c.ID) != nil
 	}

@@ -60,6 +60,14 @@ var lateOrders = map[string]lateOrder{
 		failure(t, 404, errOf(c.Cancel(t.Context(), "f")))
 		file(t, c, "f", plan(pad(0)))
 	},
+	"a recovery, after its retry and a new alarm": func(t *testing.T, c *client.Client, lose func(try)) {
+		file(t, c, "f", plan(pad(0)))
+		require.NoError(t, errOf(c.Activate(t.Context(), "f")))
+		require.NoError(t, declare(client.StateContingent)(t.Context(), c))
+		lose(declare(client.StateActivated))
+		require.NoError(t, declare(client.StateActivated)(t.Context(), c))
+		require.NoError(t, declare(client.StateContingent)(t.Context(), c))
+	},
 	"a raw commit, after its retry was accepted and removed": func(t *testing.T, c *client.Client, lose func(try)) {
 		id := uuid.NewString()
 		lose(commitAt(id, 0))
@@ -73,6 +81,25 @@ var lateOrders = map[string]lateOrder{
 		require.NoError(t, c.DeleteReservation(t.Context(), id))
 		require.NoError(t, commitAt(id, 1)(t.Context(), c))
 	},
+}
+
+func declare(state string) try {
+	return func(ctx context.Context, c *client.Client) error {
+		return errOf(c.Declare(ctx, "f", client.Declaration{State: state}))
+	}
+}
+
+// lateAlarm needs a basis to stop it, since no alarm is held back to see whether its client has gone.
+func lateAlarm(t *testing.T, c *client.Client, lose func(try)) {
+	file(t, c, "f", plan(pad(0)))
+	flight, err := c.Activate(t.Context(), "f")
+	require.NoError(t, err)
+	alarm := func(ctx context.Context, c *client.Client) error {
+		return errOf(c.DeclareInCustody(ctx, flight.Reservation, client.Declaration{State: client.StateContingent}))
+	}
+	lose(alarm)
+	require.NoError(t, alarm(t.Context(), c))
+	require.NoError(t, declare(client.StateActivated)(t.Context(), c))
 }
 
 // lateBookOrders are the like for what only the book holds.
@@ -176,6 +203,9 @@ func (d *delayer) awaitAnswer() {
 func eachLateOrder(t *testing.T, transport http.RoundTripper, early, late func(*delayer)) {
 	orders := maps.Clone(lateOrders)
 	maps.Copy(orders, lateBookOrders)
+	if transport != (plain{}) {
+		orders["a custodian's alarm, after its retry and a recovery"] = lateAlarm
+	}
 	for name, order := range orders {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
