@@ -12,6 +12,7 @@ import (
 	"context"
 	"encoding/hex"
 	"net/http"
+	"reflect"
 	"slices"
 
 	"github.com/airpact/airpact/internal/replica"
@@ -171,7 +172,7 @@ func (p *Provider) Declare(ctx context.Context, c Caller, flight string, state i
 	lineage := p.Lineage()
 	e, err := p.freshFlight(ctx, c, flight)
 	if err == nil {
-		e, err = p.declare(ctx, e, state, volumes)
+		e, err = p.declare(ctx, e, state, volumes, false)
 	}
 	if err != nil {
 		return nil, err
@@ -185,7 +186,15 @@ func (p *Provider) Declare(ctx context.Context, c Caller, flight string, state i
 }
 
 // declare acts on the word of a flight's operator or custodian. e is fresh.
-func (p *Provider) declare(ctx context.Context, e *index.Entry, state index.State, volumes *geo.Plan) (*index.Entry, error) {
+// With adds, the volumes join those that this provider has published, instead of replacing them.
+func (p *Provider) declare(ctx context.Context, e *index.Entry, state index.State, volumes *geo.Plan, adds bool) (*index.Entry, error) {
+	h := parseHazard(p.ownHazard(e.ID), e.Plan, p.now())
+	if adds && volumes != nil {
+		var err error
+		if volumes, err = h.joined(volumes); err != nil {
+			return nil, invalid("volumes", "with those that are declared already, %v", err)
+		}
+	}
 	switch err := checkFlying(e); {
 	case !state.Flying():
 		return nil, invalid("state", "must be nonconforming, contingent or activated")
@@ -198,15 +207,22 @@ func (p *Provider) declare(ctx context.Context, e *index.Entry, state index.Stat
 	case state == index.Activated:
 		return p.orderUrgent(ctx, func(basis uint64) index.Command { return &index.Recover{ID: e.ID, Basis: basis} })
 	}
-	drawn := volumes == nil || e.Seen != nil
+	drawn := volumes == nil || e.Seen != nil || adds && h.drawn != nil
 	if drawn {
-		h := parseHazard(p.ownHazard(e.ID), e.Plan, p.now())
 		if volumes != nil {
 			h.declared = volumes.Volumes()
 		}
 		volumes = p.redrawn(h, e, max(state, e.State))
 	}
 	return p.stray(ctx, e.ID, state, volumes, drawn)
+}
+
+// joined returns the declared volumes, and those of more that are not among them.
+func (h *hazard) joined(more *geo.Plan) (*geo.Plan, error) {
+	all := more.Volumes()
+	return geo.NewPlan(append(all, slices.DeleteFunc(slices.Clone(h.declared), func(old geo.Volume) bool {
+		return slices.ContainsFunc(all, func(v geo.Volume) bool { return reflect.DeepEqual(v, old) })
+	})...))
 }
 
 // redrawn gives a flight's hazard a new cylinder, with no new report to go by.

@@ -109,7 +109,8 @@ func (p *Provider) DeclareInCustody(ctx context.Context, c Caller, id index.ID, 
 	case e.Custodian != p.id:
 		return nil, notCustodian(e)
 	}
-	return p.declare(ctx, e, state, volumes)
+	// A provider has one hazard for a flight, so for its own flight that holds the operator's volumes too.
+	return p.declare(ctx, e, state, volumes, e.Owner == p.id)
 }
 
 // CustodyWatcher follows the flights in custody. It holds only which of them have news,

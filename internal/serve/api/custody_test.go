@@ -56,3 +56,38 @@ func TestALongCustodyIsPagedAndStreamedWholeUntilItsCredentialIsRevoked(t *testi
 	}
 	require.ElementsMatch(t, want, streamed)
 }
+
+func TestADeskCannotWithdrawWhatItsOwnProvidersOperatorDeclared(t *testing.T) {
+	t.Parallel()
+	n, ctx, now := serveOne(t), t.Context(), time.Now()
+	soon := func(number int) []client.Volume {
+		v := pad(number)
+		v.Start, v.End = now, now.Add(time.Minute)
+		return []client.Volume{v}
+	}
+	issued, err := n.owner.IssueCredential(ctx, client.CredentialRequest{Operator: "desk", Custody: true})
+	require.NoError(t, err)
+	desk := n.owner.WithToken(issued.Token)
+	file(t, n.operator, "f", plan(soon(0)...))
+	flight, err := n.operator.Activate(ctx, "f")
+	require.NoError(t, err)
+	declare := func(volumes ...client.Volume) error {
+		return errOf(desk.DeclareInCustody(ctx, flight.Reservation, client.Declaration{State: client.StateNonconforming, Volumes: volumes}))
+	}
+
+	require.NoError(t, errOf(n.operator.Declare(ctx, "f", client.Declaration{State: client.StateNonconforming, Volumes: soon(3)})))
+	for range 20 { // A repeat takes no more room.
+		require.NoError(t, declare(soon(5)...))
+	}
+	var many []client.Volume
+	for number := range 15 {
+		many = append(many, soon(number-8)...)
+		many[number].CeilingM++
+	}
+	failure(t, 400, declare(many...))
+	failure(t, 409, errOf(n.emergency.File(ctx, "operators", plan(soon(3)...))))
+	failure(t, 409, errOf(n.emergency.File(ctx, "desks", plan(soon(5)...))))
+
+	require.NoError(t, errOf(n.operator.Declare(ctx, "f", client.Declaration{State: client.StateNonconforming, Volumes: soon(4)})))
+	file(t, n.emergency, "freed", plan(soon(3)...))
+}
