@@ -133,7 +133,7 @@ func (p *Provider) AuthenticateMeanwhile(ctx context.Context, token string) (_ C
 			return unavailable(theBook, err)
 		}
 		caller, err := p.localCaller(token)
-		if err == nil && (caller.Operator != seen.Operator || caller.MaxPriority != seen.MaxPriority) {
+		if err == nil && (caller.Operator != seen.Operator || caller.MaxPriority != seen.MaxPriority || caller.ReadOnly != seen.ReadOnly) {
 			return failure(http.StatusServiceUnavailable, "no_majority", "this node was behind a change of the settings for logins; try again")
 		}
 		return err

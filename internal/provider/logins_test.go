@@ -41,3 +41,29 @@ func TestANodeThatLagsDoesNotServeALoginAsTheOperatorThatItWas(t *testing.T) {
 	require.Equal(t, "ann", caller.Operator)
 	require.NoError(t, confirm(ctx))
 }
+
+func TestANodeThatLagsDoesNotShowSecretsToALoginThatHasBecomeReadOnly(t *testing.T) {
+	pool, ctx := providertest.New(t, options{Nodes: 2}), t.Context()
+	near, far := pool.Node("alpha-1"), pool.Node("alpha-2")
+	issuer, err := mockoidc.Run()
+	require.NoError(t, err)
+	defer issuer.Server.Close()
+	token, err := issuer.Keypair.SignJWT(jwt.MapClaims{
+		"iss": issuer.Issuer(), "aud": "airpact", "sub": "ann", "roles": "pilot", "exp": time.Now().Add(time.Hour).Unix(),
+	})
+	require.NoError(t, err)
+	setReadOnly := func(readOnly bool) {
+		_, err := near.SetLogins(ctx, admin, client.Logins{Issuer: issuer.Issuer(), Audience: "airpact", Roles: []client.Role{{Name: "pilot", ReadOnly: readOnly}}})
+		require.NoError(t, err)
+	}
+	setReadOnly(false)
+	_, err = far.Authenticate(ctx, token)
+	require.NoError(t, err)
+	far.BookLog.Lag(true)
+	setReadOnly(true)
+
+	caller, confirm, err := far.AuthenticateMeanwhile(ctx, token)
+	require.NoError(t, err)
+	require.False(t, caller.ReadOnly)
+	require.Error(t, confirm(ctx))
+}
