@@ -122,7 +122,10 @@ func (p *Provider) conform(ctx context.Context, e *index.Entry, at Position, ins
 		pad = 0
 	}
 	if h.follow(e.Plan, state, at, pad, now) || state != e.State {
-		return p.stray(ctx, e.ID, state, h.plan(), true)
+		return p.stray(ctx, e, state, func(standing hazard) (*geo.Plan, bool, error) {
+			h.declared = standing.declared
+			return h.plan(), true, nil
+		})
 	}
 	return e, nil
 }
@@ -144,10 +147,20 @@ func (p *Provider) ownHazard(flight index.ID) *index.Entry {
 	return nil
 }
 
-func (p *Provider) stray(ctx context.Context, id index.ID, state index.State, hazard *geo.Plan, drawn bool) (*index.Entry, error) {
-	return p.orderUrgent(ctx, func(basis uint64) index.Command {
-		return &index.Stray{ID: id, Basis: basis, State: state, Plan: hazard, Drawn: drawn}
-	})
+// stray publishes what draw makes of this provider's hazard for a flight, and whether its last volume is drawn.
+// Each try draws afresh, so that one which is overtaken by a declaration does not then withdraw that.
+func (p *Provider) stray(ctx context.Context, e *index.Entry, state index.State, draw func(hazard) (*geo.Plan, bool, error)) (*index.Entry, error) {
+	v, err := p.decide(ctx, replica.Urgent, func(basis uint64, _ *index.Verdict) (index.Command, error) {
+		plan, drawn, err := draw(parseHazard(p.ownHazard(e.ID), e.Plan, p.now()))
+		return &index.Stray{ID: e.ID, Basis: basis, State: state, Plan: plan, Drawn: drawn}, err
+	}, isTemporary)
+	if err == nil {
+		err = verdictError(v)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return v.Entry, nil
 }
 
 // recover acts on a report from inside the plan. It changes nothing if the
@@ -188,33 +201,44 @@ func (p *Provider) Declare(ctx context.Context, c Caller, flight string, state i
 // declare acts on the word of a flight's operator or custodian. e is fresh.
 // With adds, the volumes join those that this provider has published, instead of replacing them.
 func (p *Provider) declare(ctx context.Context, e *index.Entry, state index.State, volumes *geo.Plan, adds bool) (*index.Entry, error) {
-	h := parseHazard(p.ownHazard(e.ID), e.Plan, p.now())
-	if adds && volumes != nil {
-		var err error
-		if volumes, err = h.joined(volumes); err != nil {
-			return nil, invalid("volumes", "with those that are declared already, %v", err)
-		}
-	}
 	switch err := checkFlying(e); {
 	case !state.Flying():
 		return nil, invalid("state", "must be nonconforming, contingent or activated")
 	case state == index.Activated && volumes != nil:
 		return nil, invalid("volumes", "a flight that is back inside its plan has no hazard")
-	case volumes != nil && (volumes.Len() >= index.MaxHazardVolumes || volumes.Vertices() >= geo.MaxVertices):
-		return nil, invalid("volumes", "a hazard may have %d volumes and %d vertices", index.MaxHazardVolumes-1, geo.MaxVertices-1)
+	case volumes != nil && !leavesRoom(volumes):
+		return nil, hazardTooLarge()
 	case err != nil:
 		return nil, err
 	case state == index.Activated:
 		return p.orderUrgent(ctx, func(basis uint64) index.Command { return &index.Recover{ID: e.ID, Basis: basis} })
 	}
-	drawn := volumes == nil || e.Seen != nil || adds && h.drawn != nil
-	if drawn {
-		if volumes != nil {
-			h.declared = volumes.Volumes()
+	return p.stray(ctx, e, state, func(h hazard) (*geo.Plan, bool, error) {
+		declared := volumes
+		if adds && volumes != nil {
+			all, err := h.joined(volumes)
+			if err != nil || !leavesRoom(all) {
+				return nil, false, hazardTooLarge()
+			}
+			declared = all
 		}
-		volumes = p.redrawn(h, e, max(state, e.State))
-	}
-	return p.stray(ctx, e.ID, state, volumes, drawn)
+		if declared != nil {
+			if e.Seen == nil && (!adds || h.drawn == nil) {
+				return declared, false, nil
+			}
+			h.declared = declared.Volumes()
+		}
+		return p.redrawn(h, e, max(state, e.State)), true, nil
+	})
+}
+
+// leavesRoom reports whether a hazard can hold these volumes and a cylinder.
+func leavesRoom(declared *geo.Plan) bool {
+	return declared.Len() < index.MaxHazardVolumes && declared.Vertices() < geo.MaxVertices
+}
+
+func hazardTooLarge() error {
+	return invalid("volumes", "a hazard may have %d volumes and %d vertices", index.MaxHazardVolumes-1, geo.MaxVertices-1)
 }
 
 // joined returns the declared volumes, and those of more that are not among them.

@@ -12,22 +12,27 @@ import (
 	"github.com/airpact/airpact/internal/provider/providertest"
 )
 
-func TestANodeThatLagsDoesNotServeALoginAsTheOperatorThatItWas(t *testing.T) {
-	pool, ctx := providertest.New(t, options{Nodes: 2}), t.Context()
-	near, far := pool.Node("alpha-1"), pool.Node("alpha-2")
+func twoNodesAndALogin(t *testing.T) (near, far *providertest.Node, issuer *mockoidc.MockOIDC, token string) {
+	pool := providertest.New(t, options{Nodes: 2})
 	issuer, err := mockoidc.Run()
 	require.NoError(t, err)
-	defer issuer.Server.Close()
-	token, err := issuer.Keypair.SignJWT(jwt.MapClaims{
-		"iss": issuer.Issuer(), "aud": "airpact", "sub": "ann", "org": "acme", "exp": time.Now().Add(time.Hour).Unix(),
+	t.Cleanup(func() { _ = issuer.Server.Close() })
+	token, err = issuer.Keypair.SignJWT(jwt.MapClaims{
+		"iss": issuer.Issuer(), "aud": "airpact", "sub": "ann", "org": "acme", "roles": "pilot", "exp": time.Now().Add(time.Hour).Unix(),
 	})
 	require.NoError(t, err)
+	return pool.Node("alpha-1"), pool.Node("alpha-2"), issuer, token
+}
+
+func TestANodeThatLagsDoesNotServeALoginAsTheOperatorThatItWas(t *testing.T) {
+	near, far, issuer, token := twoNodesAndALogin(t)
+	ctx := t.Context()
 	nameBy := func(claim string) {
 		_, err := near.SetLogins(ctx, admin, client.Logins{Issuer: issuer.Issuer(), Audience: "airpact", OperatorClaim: claim})
 		require.NoError(t, err)
 	}
 	nameBy("org")
-	_, err = far.Authenticate(ctx, token)
+	_, err := far.Authenticate(ctx, token)
 	require.NoError(t, err)
 	far.BookLog.Lag(true)
 	nameBy("sub")
@@ -43,21 +48,14 @@ func TestANodeThatLagsDoesNotServeALoginAsTheOperatorThatItWas(t *testing.T) {
 }
 
 func TestANodeThatLagsDoesNotShowSecretsToALoginThatHasBecomeReadOnly(t *testing.T) {
-	pool, ctx := providertest.New(t, options{Nodes: 2}), t.Context()
-	near, far := pool.Node("alpha-1"), pool.Node("alpha-2")
-	issuer, err := mockoidc.Run()
-	require.NoError(t, err)
-	defer issuer.Server.Close()
-	token, err := issuer.Keypair.SignJWT(jwt.MapClaims{
-		"iss": issuer.Issuer(), "aud": "airpact", "sub": "ann", "roles": "pilot", "exp": time.Now().Add(time.Hour).Unix(),
-	})
-	require.NoError(t, err)
+	near, far, issuer, token := twoNodesAndALogin(t)
+	ctx := t.Context()
 	setReadOnly := func(readOnly bool) {
 		_, err := near.SetLogins(ctx, admin, client.Logins{Issuer: issuer.Issuer(), Audience: "airpact", Roles: []client.Role{{Name: "pilot", ReadOnly: readOnly}}})
 		require.NoError(t, err)
 	}
 	setReadOnly(false)
-	_, err = far.Authenticate(ctx, token)
+	_, err := far.Authenticate(ctx, token)
 	require.NoError(t, err)
 	far.BookLog.Lag(true)
 	setReadOnly(true)

@@ -3,12 +3,17 @@ package api
 import (
 	"fmt"
 	"net/http"
+	"reflect"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 func TestALongCustodyIsPagedAndStreamedWholeUntilItsCredentialIsRevoked(t *testing.T) {
@@ -57,14 +62,17 @@ func TestALongCustodyIsPagedAndStreamedWholeUntilItsCredentialIsRevoked(t *testi
 	require.ElementsMatch(t, want, streamed)
 }
 
+// soon is a pad for the next minute.
+func soon(number int) []client.Volume {
+	v := pad(number)
+	v.Start, v.End = time.Now(), time.Now().Add(time.Minute)
+	return []client.Volume{v}
+}
+
 func TestADeskCannotWithdrawWhatItsOwnProvidersOperatorDeclared(t *testing.T) {
 	t.Parallel()
-	n, ctx, now := serveOne(t), t.Context(), time.Now()
-	soon := func(number int) []client.Volume {
-		v := pad(number)
-		v.Start, v.End = now, now.Add(time.Minute)
-		return []client.Volume{v}
-	}
+	n, ctx := serveOne(t), t.Context()
+	repeated := soon(5)
 	issued, err := n.owner.IssueCredential(ctx, client.CredentialRequest{Operator: "desk", Custody: true})
 	require.NoError(t, err)
 	desk := n.owner.WithToken(issued.Token)
@@ -77,7 +85,7 @@ func TestADeskCannotWithdrawWhatItsOwnProvidersOperatorDeclared(t *testing.T) {
 
 	require.NoError(t, errOf(n.operator.Declare(ctx, "f", client.Declaration{State: client.StateNonconforming, Volumes: soon(3)})))
 	for range 20 { // A repeat takes no more room.
-		require.NoError(t, declare(soon(5)...))
+		require.NoError(t, declare(repeated...))
 	}
 	var many []client.Volume
 	for number := range 15 {
@@ -90,4 +98,32 @@ func TestADeskCannotWithdrawWhatItsOwnProvidersOperatorDeclared(t *testing.T) {
 
 	require.NoError(t, errOf(n.operator.Declare(ctx, "f", client.Declaration{State: client.StateNonconforming, Volumes: soon(4)})))
 	file(t, n.emergency, "freed", plan(soon(3)...))
+}
+
+func TestAHazardThatWasOvertakenKeepsWhatWasDeclaredMeanwhile(t *testing.T) {
+	for name, overtaken := range map[string]func(n *testNode, reservation string) error{
+		"a report": func(n *testNode, _ string) error {
+			return errOf(n.operator.ReportPosition(t.Context(), "f", client.Position{Point: pad(-1).Circle.Center, AltitudeM: 220}))
+		},
+		"a desk's declaration": func(n *testNode, reservation string) error {
+			return errOf(n.owner.DeclareInCustody(t.Context(), reservation, client.Declaration{State: client.StateNonconforming, Volumes: soon(-1)}))
+		},
+	} {
+		pool := providertest.New(t, providertest.Options{Nodes: 2})
+		near, far := serve(t, pool, "alpha-1"), serve(t, pool, "alpha-2")
+		file(t, near.operator, "f", plan(soon(0)...))
+		flight, err := near.operator.Activate(t.Context(), "f")
+		require.NoError(t, err)
+		var once sync.Once
+		far.IndexLog.Intercept(func(command []byte) providertest.Fate {
+			if c, _ := index.Decode(command, false, nil); reflect.TypeOf(c) == reflect.TypeFor[*index.Stray]() {
+				once.Do(func() {
+					assert.NoError(t, errOf(near.operator.Declare(t.Context(), "f", client.Declaration{State: client.StateNonconforming, Volumes: soon(7)})))
+				})
+			}
+			return providertest.Deliver
+		})
+		require.NoError(t, overtaken(far, flight.Reservation), name)
+		assert.NotNil(t, client.Refusal(errOf(near.emergency.File(t.Context(), "into-it", plan(soon(7)...)))), name)
+	}
 }
