@@ -30,7 +30,7 @@ Timelines do go into the book, since they are the provider's own and private. Th
 ## What went wrong
 
 - The first timeline asked the log whether a step was certified while it held the lock that the ordered step takes. That deadlocked the provider's tests.
-- A second reader found that a minute which no node saw, as after a restart of the whole pool, made the rest of its hour unreadable. A node that lacks the page before now stores the next one in full. The same reading found three ways in which a rival could delay proofs or use a node's memory, and one to pad a page (334eba4).
+- A review found that a minute which no node saw, as after a restart of the whole pool, made the rest of its hour unreadable. A node that lacks the page before now stores the next one in full. The same reading found three ways in which a rival could delay proofs or use a node's memory, and one to pad a page (334eba4).
 - Steps were first written after a minute even if uncertified, as tombstones are. An undone step could then stay in a timeline. Now only certified steps are written, and a long spell on a bare majority can leave a gap, which the timeline shows.
 - Fault runs never got a wrong answer, but lost minutes: in four minutes of kills and wipes, one minute was on no node and three were at one provider only. A rival's page needed a majority's signatures, where two show that an honest provider cut it. And a sibling was not sent the part that makes a page readable alone. Both are changed. A node that starts from a snapshot still skips that minute.
 

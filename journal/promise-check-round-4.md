@@ -106,7 +106,7 @@ Every assertion that was taken out of a test file which still exists was read ag
 
 ## Repeated after the last fixes
 
-Somebody who wrote none of the code repeated the check. Each seed ran once, for 2 minutes, with the default faults and `peak` at 0.002, on the newest commit at its start. The first five ran alone, and the rest three at a time, or five for a minute, beside other work. Only the last three have the last fix to the log, ae1d502.
+The check was repeated independently of the work on the code. Each seed ran once, for 2 minutes, with the default faults and `peak` at 0.002, on the newest commit at its start. The first five ran alone, and the rest three at a time, or five for a minute, beside other work. Only the last three have the last fix to the log, ae1d502.
 
 | Seed | Commit | Load | Faults | Longest stall with a majority, s | Longest wait once one was back, s | Result |
 |---|---|---|---|---|---|---|
