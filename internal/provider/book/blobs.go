@@ -1,10 +1,36 @@
 package book
 
-// This file keeps the failure of a blob file's write from Pebble, which as of v2.1.7 panics
-// if that is the file's last. The failure stops the machine instead, before Pebble goes on.
-// The file never counts as complete, so no snapshot can include it.
+// This file keeps two failures of blob files from Pebble, which as of v2.1.7 panics on them.
+// Each stops the machine instead, before Pebble goes on.
+//
+// One is the failure of a file's last write. That file never counts as complete, so no
+// snapshot can include it. The other is damage in a file that Pebble rewrites to free its garbage.
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"io"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/airpact/airpact/internal/replica/disk"
+)
+
+// rewriteCategory is how Pebble marks the output of a rewrite, which it creates before it reads the input.
+const rewriteCategory vfs.DiskWriteCategory = "pebble-blob-file-rewrite"
+
+// checkRewrite checks the blob file that is about to be rewritten as output. Pebble holds no lock meanwhile.
+func (fs *tableFS) checkRewrite(output string) error {
+	input, _ := fs.rewriting.LoadAndDelete(filepath.Dir(output))
+	table, ok := fs.tables.Load(input)
+	if !ok { // Its write failed, so the machine has stopped.
+		return ErrClosed
+	}
+	err := disk.WriteFiles(io.Discard, fs.disk, []disk.File{table.(disk.File)})
+	if err != nil {
+		fs.fail(err)
+	}
+	return err
+}
 
 // newBlob is a blob file that Pebble is writing.
 type newBlob struct {

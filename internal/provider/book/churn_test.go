@@ -3,8 +3,10 @@ package book_test
 import (
 	"bytes"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +14,7 @@ import (
 	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/book/booktest"
+	"github.com/airpact/airpact/internal/replica/disk"
 )
 
 // Enough is written, replaced and deleted here to go through flushes and compactions.
@@ -61,12 +64,45 @@ func TestChurnKeepsRecordsRightAndDiskBounded(t *testing.T) {
 }
 
 func folderBytes(t *testing.T, dir string) (total int64) {
-	files, err := os.ReadDir(dir)
-	require.NoError(t, err)
-	for _, file := range files {
-		if info, err := file.Info(); err == nil { // else compacted since the listing
+	for _, path := range tablesIn(t, dir, "*") {
+		if info, err := os.Stat(path); err == nil { // else compacted since the listing
 			total += info.Size()
 		}
 	}
+	require.Positive(t, total)
 	return total
+}
+
+func tablesIn(t *testing.T, dir, pattern string) []string {
+	paths, err := filepath.Glob(filepath.Join(dir, "*", pattern))
+	require.NoError(t, err)
+	return paths
+}
+
+// Nothing here reads a value, so only the rewriting of a blob file can meet the damage.
+func TestADamagedBlobFileThatIsRewrittenIsAnErrorAndNoPanic(t *testing.T) {
+	dir, failed := t.TempDir(), make(chan error, 1)
+	m, err := book.OpenMachine(book.Options{Dir: dir, Roster: booktest.Roster(1), Logger: slog.New(slog.DiscardHandler), OnFailure: func(err error) { failed <- err }})
+	require.NoError(t, err)
+	defer m.Close()
+	b := book.New(m, &booktest.Log{Machine: m})
+	write := func(key int) error {
+		return b.Do(t.Context(), book.Txn{Puts: []book.Put{{Key: fmt.Sprint(key), Value: make([]byte, 1500)}}})
+	}
+	for key := range 1000 {
+		require.NoError(t, write(key))
+	}
+	snapshot(t, m) // It flushes them.
+	for _, path := range tablesIn(t, dir, "*.blob") {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		content[100] ^= 1
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+	}
+	// Keys 0 to 9 stay in the damaged block, and the rest of its file becomes garbage.
+	for n := 0; err == nil; n++ {
+		require.Less(t, n, 200_000, "the file was never rewritten")
+		err = write(10 + n%990)
+	}
+	require.ErrorIs(t, <-failed, disk.ErrCorrupt)
 }

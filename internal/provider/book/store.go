@@ -62,6 +62,9 @@ func (m *Machine) openStore(dir string) (*store, error) {
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { _ = m.fail(err) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = m.fail(info.Details) },
+			BlobFileRewriteBegin: func(info pebble.BlobFileRewriteInfo) {
+				m.fs.rewriting.Store(dir, filepath.Join(dir, info.Input.DiskFileNum.String()+".blob"))
+			},
 		},
 	}
 	// A backlog must not raise the number of compactions above the lower of those bounds.

@@ -29,6 +29,8 @@ type tableFS struct {
 	disk   vfs.FS
 	// tables has a disk.File for each table that is complete, by its path.
 	tables sync.Map
+	// rewriting has the path of the blob file that a store is about to rewrite, by the store's folder.
+	rewriting sync.Map
 	// halted fails every write of a table, so that closing need not wait for a long compaction.
 	halted atomic.Bool
 	// fail stops the machine.
@@ -53,6 +55,11 @@ func (fs *tableFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error
 func (fs *tableFS) Stat(path string) (vfs.FileInfo, error) { return fs.of(path).Stat(path) }
 
 func (fs *tableFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == rewriteCategory {
+		if err := fs.checkRewrite(path); err != nil {
+			return nil, err
+		}
+	}
 	file, err := fs.create(path, category)
 	if err == nil && strings.HasSuffix(path, ".blob") {
 		file = &newBlob{File: file, fs: fs, path: path}
