@@ -31,8 +31,8 @@
 //     clearance is certified, so that no one provider can undo it (assurance.go). If it is
 //     not, the book first records what the operator is being told (undone.go).
 //
-// So once its credential is checked, a clearance takes one round of the pool, with one
-// round of the book beside it.
+// So once its credential is checked, a certified clearance takes one round of the pool, with
+// one round of the book beside it. One that has only a majority takes a second round of the book.
 //
 // # A read
 //

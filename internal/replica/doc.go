@@ -20,7 +20,8 @@
 //
 // # A clearance
 //
-// A provider asks for a clearance by submitting one command. It reads nothing first.
+// A provider asks for a clearance by submitting one command, with no read round first. Steps 1
+// to 3 each cross between providers once, so it takes three one-way trips.
 //
 //  1. [Replica.Submit] queues the command (replica.go). The core puts it in a batch, signs
 //     that and sends it straight to the leader, even from a mirror (core/order_propose.go).
@@ -41,8 +42,8 @@
 //
 // # A fresh read
 //
-// A query adds nothing to the log. Its caller waits at [Replica.Barrier], and then reads the
-// local machine.
+// In a healthy pool a query adds nothing to the log. Its caller waits at [Replica.Barrier], and
+// then reads the local machine.
 //
 //  1. The barrier joins the next read round, which all waiting callers share (replica.go). It
 //     cannot use one that has begun, whose answers may be older than the call.
@@ -61,7 +62,8 @@
 //   - The machine is given only committed entries, in order.
 //   - While nobody lies, no committed entry is undone. One lying party can undo an entry that is
 //     not certified, and no other. The nodes that applied it then rebuild their machines.
-//   - After a barrier, the machine shows all that was acknowledged, at any node, before the call.
+//   - After a barrier, the machine shows all that was acknowledged, at any node, before the call,
+//     unless a liar has had it undone.
 //   - A node that cannot prove that its disk has lost nothing catches up before it votes
 //     (host/proof.go, core/seat.go).
 //   - Timeouts decide only when to act. No answer's safety rests on one.
