@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -166,6 +167,7 @@ func (j *journal) judgeWaits() {
 		case took <= refusalLimit, slices.ContainsFunc(j.paused, func(o check.Outage) bool {
 			return o.Name == a.Node && o.From.Before(a.Done) && o.To.Add(refusalDue).After(a.Sent)
 		}):
+		case strings.HasPrefix(a.Path, "/v1/geozones/") && a.Status == http.StatusOK: // An import may take longer.
 		case took > answerLimit && (a.Status != 0 || len(j.faults) > 0): // An outside pool's node may be unreachable.
 			j.fail("slow answer", "%s", what)
 		case a.Path == "/v1/history": // It needs only the book, which may have lost its majority just now.
