@@ -11,7 +11,15 @@ import (
 )
 
 func activateCommand() *cobra.Command {
-	return stepCommand("activate ID", "Say that a flight is about to take off", (*client.Client).Activate)
+	var certified bool
+	cmd := stepCommand("activate ID", "Say that a flight is about to take off", func(c *client.Client, ctx context.Context, id string) (*client.Flight, error) {
+		if certified {
+			c = c.WithCertified()
+		}
+		return c.Activate(ctx, id)
+	})
+	cmd.Flags().BoolVar(&certified, "certified", false, "take no answer that only a bare majority of providers holds")
+	return cmd
 }
 
 func endCommand() *cobra.Command {

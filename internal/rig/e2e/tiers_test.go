@@ -86,6 +86,7 @@ func TestThreeProvidersClearFlightsAndSaySo(t *testing.T) {
 	refusal, _ := errors.AsType[*client.Error](err)
 	require.NotNil(t, refusal, "%v", err)
 	require.Equal(t, "not_certified", refusal.Code)
+	refused(t, "too few providers are voting to certify", "activate", "--certified", "--url", n.URL, "--token-file", writeFile(t, n.Credentials().Operator), old.ID)
 	require.Equal(t, client.StateAccepted, readFlight(t, c, old.ID).State)
 	err = c.Do(patient(t), client.Request{Method: http.MethodPost, Path: "/v1/flights/" + old.ID + "/activate?assurance=certifed"}, nil)
 	require.Equal(t, http.StatusBadRequest, client.StatusOf(err))
