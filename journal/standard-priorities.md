@@ -40,4 +40,10 @@ A USS caches details by version, so the version must rise whenever a hazard is d
 
 ## The suites, again
 
-This release's rules (unknown priorities, overstaying, ids kept for their provider, costly keys) broke nothing: `docs/f3548.md` has the figures. The suites sign all their tokens with one issuer, so they never meet a rival's id. Beside the changes in [standard-adapter.md](standard-adapter.md), this run gave placeholders to names that the older `uas_standards` lacks, in its modules for InterUSS's own test interfaces, which the DSS scenarios do not use. The flight-planning scenarios with the mock USS were not run again.
+This release's rules (unknown priorities, overstaying, ids kept for their provider, costly keys) broke nothing: `docs/f3548.md` has the figures. The suites sign all their tokens with one issuer, so they never meet a rival's id. Beside the changes in [standard-adapter.md](standard-adapter.md), this run gave placeholders to names that the older `uas_standards` lacks, in its modules for InterUSS's own test interfaces, which the DSS scenarios do not use.
+
+A later run, at 2eebf74, passed only 166 of the prober's 173. Subjects had since been given an operator's limit of 1,000 km²·h, and one fixture holds a corridor of 0.157 km² for years, which counts as 1,381. The limit was also too low in itself: a subject may be a whole USS, and a provider holds [about 1,100](operator-limits.md#the-defaults) at scale 20. It is now 5,000, a quarter of a provider's smallest default quota (364aa25). Leaving out time already past would not have helped, since the fixture runs to 2030.
+
+Everything then ran twice, at 364aa25 and at 1230b5c, on a busy machine, with the same results. This time that included the flight-planning scenarios, for which the modules of the planning, injection and versioning interfaces were regenerated. The mocks kept their default jurisdiction, which declines off-nominal states. The supporting scenario `PoolInfo` was left out, since the older library lacks its definitions.
+
+Under the default, a mock USS and a native flight were also made to want the same sky in 54 cases: priorities of 0, 50 and 100 on each side, either one first, the first planned or flying, and a native flight coming both before and after the mock's priority was learned. The second was cleared in six, each a higher native flight over a learned priority. A higher mock was never cleared over a native flight, since its subject had no priority in the charter.
