@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -105,4 +106,32 @@ func TestADamagedBlobFileThatIsRewrittenIsAnErrorAndNoPanic(t *testing.T) {
 		err = write(10 + n%990)
 	}
 	require.ErrorIs(t, <-failed, disk.ErrCorrupt)
+}
+
+// Pebble searches a damaged block for its flipped bit at every read, which takes tens of milliseconds.
+// A snapshot that read it for each later write kept its node from closing, and so from mending the table.
+func TestASnapshotStopsAtTheFirstDamageThatItMeets(t *testing.T) {
+	dir := t.TempDir()
+	m, err := book.OpenMachine(book.Options{Dir: dir, Roster: booktest.Roster(1), Logger: slog.New(slog.DiscardHandler), OnFailure: func(error) {}})
+	require.NoError(t, err)
+	defer m.Close()
+	writeAll := func() {
+		for key := range 20 {
+			put(t, book.New(m, &booktest.Log{Machine: m}), fmt.Sprint(key), "short")
+		}
+	}
+	writeAll()
+	snapshot(t, m) // It flushes them.
+	for _, path := range tablesIn(t, dir, "*.sst") {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		content[50] ^= 1
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+	}
+	take, release := m.SnapshotFiles()
+	defer release()
+	writeAll()
+	_, _, err = take()
+	require.ErrorIs(t, err, book.ErrStoreFailed)
+	require.LessOrEqual(t, strings.Count(err.Error(), "checksum mismatch"), 2, "once for the read, and once for closing")
 }

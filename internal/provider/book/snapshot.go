@@ -151,6 +151,9 @@ func (c *capture) undo(writes []op) ([]byte, error) {
 			err = errors.Join(err, readErr, batch.Set(iter.Key(), value, nil))
 		}
 		err = errors.Join(err, iter.Error())
+		if err != nil { // Each read of a damaged block is slow, and closing waits for this.
+			break
+		}
 	}
 	return batch.Repr(), errors.Join(err, iter.Close())
 }
