@@ -60,9 +60,10 @@ func (a *ask) offered(n int) *plan {
 
 func samePlan(a, b *plan) bool { return a.Shape == b.Shape && a.first() == b.first() }
 
-// mayMake reports whether p is one of a request's plans, or what is left of one.
+// mayMake reports whether p is one of a request's plans, or what is left of one. What is left of
+// another request's may be the very same volumes, and p may have been taken for that.
 func (a *ask) mayMake(p *plan) bool {
-	return slices.ContainsFunc(a.plans(), func(asked *plan) bool { return asked.Shape == p.Asked })
+	return slices.ContainsFunc(a.plans(), func(asked *plan) bool { return asked.Shape == p.Asked || asked.Shape == p.Shape })
 }
 
 // judgeChoice checks that no plan of c's was clear which would beat the chosen one at its delay.

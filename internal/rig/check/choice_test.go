@@ -1,6 +1,11 @@
 package check
 
-import "net/http"
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
 
 // offer files a flight with a plan at each place, and gets one of them, or a refusal if chosen is negative.
 func (s *script) offer(places []float64, asRoute bool, chosen, delayMin int, conflicts ...trip) {
@@ -47,4 +52,10 @@ var choiceFaults = []fault{
 		s.file(pick(s, []trip{takenThroughout, thirdPadTakenToo}, []trip{takenThroughout})...)
 		s.offer(threePads, false, -1, 0, takenThroughout)
 	}},
+}
+
+func TestARequestMayMakeWhatIsAlsoLeftOfAnother(t *testing.T) {
+	second := &ask{Plan: &plan{Shape: 2, Asked: 2}}
+	require.True(t, second.mayMake(&plan{Shape: 2, Asked: 1}))
+	require.False(t, second.mayMake(&plan{Shape: 3, Asked: 1}))
 }
