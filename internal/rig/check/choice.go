@@ -66,6 +66,14 @@ func (a *ask) mayMake(p *plan) bool {
 	return slices.ContainsFunc(a.plans(), func(asked *plan) bool { return asked.Shape == p.Asked || asked.Shape == p.Shape })
 }
 
+// mayEndAs keeps mayMake from taking another request's remainder for a plan of the same shape at another time.
+func (a *ask) mayEndAs(s *state) bool {
+	return slices.ContainsFunc(a.plans(), func(asked *plan) bool {
+		delay := s.plan.end + s.delay - asked.end()
+		return asked.Shape == s.plan.Asked || asked.Shape == s.plan.Shape && 0 <= delay && delay <= a.Window
+	})
+}
+
 // judgeChoice checks that no plan of c's was clear which would beat the chosen one at its delay.
 // For a refusal, the chosen one is past the last.
 func (w *worker) judgeChoice(f *flight, c *call, chosen int, delay int64, during span) {

@@ -3,6 +3,8 @@ package check
 import (
 	"net/http"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -58,4 +60,20 @@ func TestARequestMayMakeWhatIsAlsoLeftOfAnother(t *testing.T) {
 	second := &ask{Plan: &plan{Shape: 2, Asked: 2}}
 	require.True(t, second.mayMake(&plan{Shape: 2, Asked: 1}))
 	require.False(t, second.mayMake(&plan{Shape: 3, Asked: 1}))
+}
+
+func TestAnEarlierPlansRemainderHidesNoLostWrite(t *testing.T) {
+	first := newTrip("a", "a", cell{0, 0}, cell{1, 1})
+	remainder := first.moved("a-2", cell{1, 1})
+	for right, second := range map[bool]trip{true: remainder, false: first.moved("b", cell{1, 30})} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScript(false)
+			s.file(first)
+			time.Sleep(time.Until(s.minute(1)))
+			s.put(second, first.token, ok)
+			s.activate(second, timedOut)
+			s.get(remainder.activated(), ok)
+			require.Equal(t, right, Judge(s.History(), s.options).OK())
+		})
+	}
 }

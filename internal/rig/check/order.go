@@ -211,7 +211,7 @@ func (m model) made(status int, next, before life, c *call) (list []outcome) {
 		tokens[0] = c.Got.Token
 	}
 	for _, s := range m.states {
-		if c.unknown() && s.version() && s.phase == next.phase && s.firstSeen >= c.Sent && (s.plan == nil || next.ask.mayMake(s.plan.plan)) {
+		if c.unknown() && s.version() && s.phase == next.phase && s.firstSeen >= c.Sent && (s.plan == nil || next.ask.mayMake(s.plan.plan) && next.ask.mayEndAs(s)) {
 			tokens = append(tokens, s.token)
 		}
 	}
