@@ -246,7 +246,8 @@ func (s *Server) authenticate(bearer string) (*token.Caller, error) {
 		return nil, refuse(http.StatusServiceUnavailable, "the access token cannot be judged yet: %v", issuers.ErrNoKeys)
 	} else if err != nil {
 		if pool := s.poolTime(); s.Now().Sub(pool) > clockDoubt {
-			if _, err := verifier.Verify(bearer, pool); err == nil {
+			// A node with no majority may not know the pool's time either.
+			if _, err := verifier.Verify(bearer, pool); err == nil || s.Log.Available() != nil {
 				return nil, refuse(http.StatusServiceUnavailable, "this node's clock is ahead of the pool's, so it cannot tell whether the access token has expired")
 			}
 		}

@@ -56,6 +56,15 @@ func TestOneWrongClockMisjudgesNoToken(t *testing.T) {
 	r.nodes["alpha"].ahead.Store(int64(day))
 	stale.refused(401, r.intent(spot{}))
 	good.refused(503, r.intent(spot{}))
+
+	// A node that is cut off may be far behind the pool's time, as it is after losing its disk.
+	later, err := issuerKeys()["alpha"].Mint("one", "pool.example", allScopes, time.Now().Add(day/2))
+	require.NoError(t, err)
+	client{r, "alpha", later}.refused(401, r.intent(spot{}))
+	r.mu.Lock()
+	r.nodes["alpha"].cut = true
+	r.mu.Unlock()
+	client{r, "alpha", later}.refused(503, r.intent(spot{}))
 }
 
 func TestEachCallNeedsItsScope(t *testing.T) {
