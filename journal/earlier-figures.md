@@ -1,6 +1,6 @@
 # The figures of v0.3.0
 
-This was the manual's page of figures at d9a5d0e. It is kept because it has the only runs on separate machines, at large scale, and beside the first two releases.
+This was the manual's page of figures at d9a5d0e. It is kept for its runs on 100 machines, and beside the first two releases.
 
 Every figure is from `airpact bench` with default settings: fsync, TLS between nodes and signatures on. [benchmarks.md](../docs/benchmarks.md) describes the traffic and how waits are counted. Every answer of every run below was checked, and none was wrong. Where there are several figures, each is one run with its own seed. Waits are in milliseconds. Runs are of 3f12996. Those marked †, and the plots, are of commits from e8c06d1 to 279b810, under configured rather than issued credentials.
 

@@ -15,7 +15,7 @@ Twenty virtual machines of 8 cores were to be had, and no more: fifteen for node
 
 The generator puts off its garbage collection, so every allocation was a fresh page. Each cost a fault in the guest and another in the host, and 45% of the machine went on them. My first guess was to touch the memory from another process. That barely helped, probably because the guest hands freed pages back. The checker's reading of answers was a further third of the generator's time, and now waits until the run is over. Those four runs had two pairs of mirrors sharing machines, which caused most of their tail.
 
-With a plain client, one such generator cannot send a fifth of scale 10. It ran 10 to 14 s late against both this build and d9a5d0e, and over a million requests failed in each, so those runs say nothing about the pool.
+With a plain client, five such generators cannot send scale 10. They ran 10 to 14 s late against both this build and d9a5d0e, and over a million requests failed in each, so those runs say nothing about the pool.
 
 ## Then the hosts
 
@@ -40,3 +40,7 @@ At scale 15 (eb9f7ee) the median was 126 ms and the p99 2 s, and four requests f
 At the peak with a plain client, on one seed, fc12a98 gave a median of 51.7 ms and a worst-class p99 of 68, on 24.5 cores and 426 MB. eb9f7ee gave 54.4 and 70, on 17.4 cores and 360 MB. The first version waits for three providers and not four, and used a configured credential.
 
 At scale 4 with a plain client, d9a5d0e gave 61 and 367 on 40 cores, and eb9f7ee 70 and 180 on 42.
+
+## Real loss
+
+With 0.5% loss each way and 4 ms of jitter, a plain client's worst-class p99 was 94 ms against d9a5d0e and 82 against 91181f1. Queries' p99 was 83 and 62. Those are single runs, under BBR.
