@@ -194,6 +194,14 @@ func (p *Provider) expiryTime() int64 {
 	return p.now()
 }
 
+// expired returns the refusal of an expired token, unless the node is cut off and so has only its own clock to go by.
+func (p *Provider) expired(refusal error) error {
+	if err := p.log.Available(); err != nil {
+		return unavailable(thePool, err)
+	}
+	return refusal
+}
+
 func (p *Provider) bearer(builtIn map[string]string, token string) (Caller, error) {
 	hash := hashText(sha256.Sum256([]byte(token)))
 	for role, caller := range builtInCallers {
@@ -210,7 +218,8 @@ func (p *Provider) bearer(builtIn map[string]string, token string) (Caller, erro
 	}
 	caller, err := p.holder(id)
 	if caller.until != 0 && p.expiryTime() >= caller.until {
-		return Caller{}, failure(http.StatusUnauthorized, "unauthorized", "the credential expired at %s", time.UnixMicro(caller.until).UTC().Format(time.RFC3339))
+		at := time.UnixMicro(caller.until).UTC().Format(time.RFC3339)
+		return Caller{}, p.expired(failure(http.StatusUnauthorized, "unauthorized", "the credential expired at %s", at))
 	}
 	return caller, err
 }

@@ -3,6 +3,7 @@ package provider_test
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -132,5 +133,18 @@ func TestARevocationAtANodeThatLagsFencesALateIssue(t *testing.T) {
 		require.NoError(w, err)
 		require.NoError(w, stale.Revoke(w.ctx(), admin, issued.ID))
 		w.fails(425, errorOf(a.Issue(late, admin, provider.Credential{Operator: "acme"})))
+	})
+}
+
+func TestACutOffNodeWithAWrongClockCallsNoCredentialExpired(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme", Expires: time.Now().Add(time.Hour)})
+		require.NoError(t, err)
+		a.IndexLog.Cut(true)
+		a.SetClock(24 * time.Hour)
+		w.fails(503, errorOf(a.Authenticate(w.ctx(), issued.Token)))
+		a.IndexLog.Cut(false)
+		require.NoError(t, errorOf(a.Authenticate(w.ctx(), issued.Token)))
 	})
 }

@@ -108,6 +108,8 @@ func (p *Provider) login(token string) (Caller, error) {
 	until, err := p.loginKeys.Verify(token, issuers.Issuer{Name: l.Issuer, KeysURL: l.KeysURL, Audiences: []string{l.Audience}}, claims, time.UnixMicro(p.expiryTime()))
 	if errors.Is(err, issuers.ErrNoKeys) {
 		return Caller{}, failure(http.StatusServiceUnavailable, "no_issuer", "the login cannot be judged yet: %v", issuers.ErrNoKeys)
+	} else if errors.Is(err, jwt.ErrTokenExpired) {
+		return Caller{}, p.expired(badLogin("%v", err))
 	} else if err != nil {
 		return Caller{}, badLogin("%v", err)
 	}
