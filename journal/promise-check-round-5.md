@@ -101,7 +101,12 @@ Each listed change was read against its commit, and a script listed every assert
 | Advice on heights; copies on lossy links; a subject's limit; a slow election; a mirror's own read; queries at a killed provider | Yes, for the new behaviour |
 | A power cut during a retirement; a slow seat; a rolling restart; the alarm `clock` | Stricter |
 
+## After the last fix
+
+A login, or a credential that expires, got 401 and not 503 at a cut-off node whose clock was far ahead. 204b73d fixed that. On that build, fifteen more seeds of two minutes (704 faults) and one run on separate machines with real power loss all passed. A quarter of history's answers were "no record", and in seed 63113 all of them were, which nothing fails.
+
 ## Left as it is
 
-- A login, or a credential that expires, gets 401 and not 503 at a node whose clock is far ahead while the pool has no majority. This was read, and not run.
+- A second reader found two changes to the rig looser than they need be. 6485921 excuses a pass's 401 at any later time, even once the pool has healed. 2eebf74 asks history about a hundred moments and not all, only to save time, so a rare wrong answer could pass.
+- The checker can still miss a lost write whose plan has the same shape as the one that it replaced, at another time, if a request with no answer follows it.
 - `--scale 0.002` is a light load, so these runs say little about promise 11.

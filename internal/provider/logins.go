@@ -106,11 +106,12 @@ func (p *Provider) login(token string) (Caller, error) {
 	}
 	claims := jwt.MapClaims{}
 	until, err := p.loginKeys.Verify(token, issuers.Issuer{Name: l.Issuer, KeysURL: l.KeysURL, Audiences: []string{l.Audience}}, claims, time.UnixMicro(p.expiryTime()))
-	if errors.Is(err, issuers.ErrNoKeys) {
+	switch {
+	case errors.Is(err, issuers.ErrNoKeys):
 		return Caller{}, failure(http.StatusServiceUnavailable, "no_issuer", "the login cannot be judged yet: %v", issuers.ErrNoKeys)
-	} else if errors.Is(err, jwt.ErrTokenExpired) {
+	case errors.Is(err, jwt.ErrTokenExpired):
 		return Caller{}, p.expired(badLogin("%v", err))
-	} else if err != nil {
+	case err != nil:
 		return Caller{}, badLogin("%v", err)
 	}
 	name, _ := claim(claims, l.OperatorClaim).(string)
