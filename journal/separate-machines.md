@@ -2,7 +2,7 @@
 
 ## The set-up
 
-Twenty virtual machines of 8 cores were to be had, and no more: fifteen for nodes and one load generator for each provider. They were in five sites, 30 ms apart. Their traffic goes through tunnels that use the machines' own cores: about 1.3 at a seat at scale 10. The hosts were shared, and grew busier as the runs went on.
+There were twenty virtual machines of 8 cores: fifteen for nodes and one load generator for each provider. They were in five sites, 30 ms apart. Their traffic goes through tunnels that use the machines' own cores: about 1.3 at a seat at scale 10. The hosts were shared, and grew busier as the runs went on.
 
 ## The generator was the first limit
 
