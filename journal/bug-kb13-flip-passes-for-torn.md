@@ -8,6 +8,6 @@
 
 **Fix.** A record that is one bit from its checksum is damage. A CRC is linear, so that takes one pass. And whatever the tail looks like, it is damage if the mark shows that its entries were synced.
 
-**What is left.** If a disk zeroes a sector of the last synced record, and the machine reboots too, the bytes are exactly those of a write that the power cut short. Only a second sync before each answer could tell them apart, and a disk could lose that sector as well. It counts as an old disk, as do two flips that include the size. `TestKnownIssueALostSectorOfTheLastRecordPassesForATornWrite` shows it.
+A sector that is lost whole needed [a second sync](bug-kb13-lost-sector-passes-for-torn.md).
 
 **Tests.** `TestNoFlippedBitInTheLastRecordPassesForATornWrite`, `TestASyncedRecordThatLooksTornIsDamageIfTheMarkSaysSo`.

@@ -17,6 +17,6 @@
 | Search shared memory for the node's other marks | It reads every other node's, for no gain over a link |
 | Let a mark lapse after some minutes | Safety would rest on a timeout, and three seats that were down for longer would wait for every node |
 
-**What is left.** If the node runs on a second machine while there is no leader, it recovers under its old id, and nothing in the log tells of that. The first machine's mark still vouches for its disk, until that machine reboots. No local test can know. Claiming a new id after each recovery would narrow this and not close it: a leader cannot claim, and nor can a seat of a bare majority. Peers would have to store the term of each recovery that they answer, and refuse an older disk. That changes the protocol and its model, and was not built. `TestKnownIssueAMarkVouchesForADiskWhoseNodeRecoveredOnAnotherMachine` shows it.
+A node that recovers on a second machine while there is no leader needed [a third rule](bug-mark-on-a-machine-that-was-left.md).
 
 **Tests.** `TestAMarkIsVoidOnceItsNodeHasRunFromAnotherPath`, `TestAMarkOfAnEarlierReleaseCounts`, and `TestAMarkDoesNotVouchForAnIDThatAnotherDiskClaimed`, which ends in two histories without the second rule.

@@ -3,51 +3,59 @@ package core
 // This file finds a second certified history where the entries that would show it have left memory.
 // Only faults beyond the budget make one, such as most disks being put back to old copies.
 //
-// Each status names the term of its sender's last certified entry, and each node remembers where its
-// own terms began (ledger.Terms). The node with the longer history compares the two, and tells the other.
-// A seat whose disk is trusted skips a random number of terms, so two histories seldom share one.
-// If they do, or part before any term that the peers remember, the difference goes unseen.
+// Each status names the term of its sender's last certified entry, and the hash of that term's first
+// entry. Each node remembers how its own terms began (ledger.Terms). The node with the longer history
+// compares the two, and tells the other. Every start of a leader begins a term, so histories that part
+// differ in these. If they part before any term that the peers remember, the difference goes unseen.
 
 import (
+	"encoding/binary"
+
 	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/replica/wire"
 )
 
-// certifiedTerm returns the term of a certified entry, or zero if this node cannot tell or has not certified it.
-func (cu *catchUp) certifiedTerm(index uint64) uint64 {
+// reign names one leader's stretch of one history. Either part is zero if it is not known.
+type reign struct {
+	term    uint64
+	opening uint64 // from the chain of its first entry
+}
+
+func (r reign) differs(other reign) bool {
+	return r.term != 0 && other.term != 0 && (r.term != other.term || r.opening != 0 && other.opening != 0 && r.opening != other.opening)
+}
+
+// certifiedReign returns that of a certified entry, or zero if this node cannot tell or has not certified it.
+func (cu *catchUp) certifiedReign(index uint64) reign {
 	if index > cu.certified || cu.commits.sole() { // What one seat commits can be lost until it is copied.
-		return 0
+		return reign{}
 	}
-	if point, inMemory := cu.log.point(index); inMemory {
-		return point.Term
+	first := cu.view.Terms.At(index)
+	if point, inMemory := cu.log.point(index); inMemory && point.Term != first.Term {
+		return reign{term: point.Term}
 	}
-	return cu.view.Terms.At(index)
+	return reign{term: first.Term, opening: binary.BigEndian.Uint64(first.Chain[:])}
 }
 
 // disowns reports whether a peer's last certified entry cannot be in one log with this node's.
 func (cu *catchUp) disowns(p *peer) bool {
-	term, index := p.status.GetCertifiedTerm(), p.status.GetCertified()
-	if term == 0 {
-		return false
-	}
-	if index > cu.certified {
-		return term < cu.certifiedTerm(cu.certified)
-	}
-	mine := cu.certifiedTerm(index)
-	return mine != 0 && mine != term
+	theirs, index := reign{p.status.GetCertifiedTerm(), p.status.GetCertifiedOpening()}, p.status.GetCertified()
+	mine := cu.certifiedReign(min(index, cu.certified))
+	return mine.differs(theirs) && (index <= cu.certified || theirs.term <= mine.term)
 }
 
 func (cu *catchUp) describeHistory(p *peer, s *wire.Status) {
-	s.CertifiedTerm = cu.certifiedTerm(cu.certified)
+	mine := cu.certifiedReign(cu.certified)
+	s.CertifiedTerm, s.CertifiedOpening = mine.term, mine.opening
 	if cu.disowns(p) {
-		s.Disowns = &wire.Point{Term: p.status.CertifiedTerm, Index: p.status.Certified}
+		s.Disowns, s.DisownsOpening = &wire.Point{Term: p.status.CertifiedTerm, Index: p.status.Certified}, p.status.CertifiedOpening
 	}
 }
 
 // compareHistory takes a peer's status. What that disowns may be from an earlier start of this node's.
 func (cu *catchUp) compareHistory(p *peer) {
 	disowned := ledger.PointOf(p.status.Disowns)
-	if cu.disowns(p) || disowned.Term != 0 && disowned.Term == cu.certifiedTerm(disowned.Index) {
+	if cu.disowns(p) || disowned.Term != 0 && cu.certifiedReign(disowned.Index) == (reign{disowned.Term, p.status.DisownsOpening}) {
 		p.clash.certified = true
 		cu.onOtherHistory(p, min(cu.certified, p.status.Certified))
 	}

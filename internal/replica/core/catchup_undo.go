@@ -194,7 +194,7 @@ func (cu *catchUp) resume(stored *wire.State) {
 	cu.leftFor = r.leftFor
 	stored.Commit, stored.Certified, stored.CertifiedPosition = r.state.Certified, r.state.Certified, r.state.CertifiedPosition
 	if r.Discard {
-		stored.CertifiedPosition = 0
+		stored.CertifiedPosition, stored.RecoveredIn, stored.Tenures = 0, r.state.RecoveredIn, r.state.Tenures
 	}
 	if r.floor.Term != 0 {
 		stored.Member, stored.Term, stored.Vote = r.state.Member, r.state.Term, r.state.Vote

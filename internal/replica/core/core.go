@@ -138,7 +138,7 @@ func (c *Core) At(now time.Duration) *Core {
 // Receive takes a message from an authenticated node.
 func (c *Core) Receive(from string, env *wire.Envelope) {
 	p := c.peers.byName[from]
-	if p == nil || c.halted() || !c.seating.sameLog(p, env) {
+	if p == nil || c.halted() || !c.seating.sameLog(p, env) || !c.seating.current(p, env) {
 		return
 	}
 	for _, cert := range env.Certificates {
@@ -163,6 +163,7 @@ func (c *Core) Receive(from string, env *wire.Envelope) {
 	if c.halted() {
 		return
 	}
+	c.seating.keepTenure(p, env.Tenure)
 	for _, m := range env.Raft {
 		c.order.onRaft(p, m)
 	}

@@ -126,7 +126,9 @@ func (el *election) onBallot(p *peer, w *wire.Raft) {
 	}
 }
 
-func (el *election) opening() *wire.Opening { return &wire.Opening{Promises: el.candidacy.promises} }
+func (el *election) opening() *wire.Opening {
+	return &wire.Opening{Promises: el.candidacy.promises, Boot: el.boot}
+}
 
 // mayOpen reports whether this candidate has the promises to open its term. It takes only the
 // start of its log in memory as surely committed, since other seats may not know of later commits.

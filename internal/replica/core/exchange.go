@@ -157,6 +157,7 @@ func (c *Core) sendAll(tick bool) {
 func (c *Core) talksTo(p *peer) bool { return p.contact || c.now < p.listenUntil }
 
 func (c *Core) post(p *peer) {
+	p.out.Tenure = c.seating.tenure()
 	if c.talksTo(p) {
 		p.out.Status = c.statusFor(p)
 		p.sentAt = c.now

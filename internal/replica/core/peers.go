@@ -44,6 +44,9 @@ type peer struct {
 	out         *wire.Envelope // the message that is being put together for it
 	outBytes    int
 
+	outdatedAt     time.Duration // when it was last shown a later tenure of its own
+	tenureSyncedAt time.Duration
+
 	questionAt time.Duration // when it last began a round
 	asked      uint64        // the newest round in which it was asked
 	awaits     uint64        // an entry that it held when it asked, and this node did not

@@ -2,7 +2,8 @@ package core
 
 // Seating decides which of a party's nodes votes for it, and under which member id.
 //
-// A node that starts on a disk which its mark proves (host/proof.go) keeps its id. Any other may have
+// A node that starts on a disk which its mark proves (host/proof.go) keeps its id, unless its peers know
+// that it has since recovered on another machine (seat_tenure.go). Any other may have
 // forgotten votes and acknowledgements, and has three ways back:
 //
 //   - with a leader, it claims the seat under a new id, which has promised nothing (this file);
@@ -38,6 +39,7 @@ type seating struct {
 	recovery recovery
 	farewell farewell
 	vacancy  vacancy
+	tenures  tenures
 	genesis  bool // the disk held a genesis record at this start
 	// series names the writes of this disk since it last failed to prove itself (host/proof.go), and
 	// markedID is the id, if any, with which this start began on the mark's word.
@@ -55,6 +57,7 @@ func (st *seating) checkInvariants() {
 
 func (st *seating) start(stored *wire.State) {
 	st.series, st.markedID = stored.Series, stored.Member
+	st.tenures.load(stored)
 	st.claim.nonce = st.newNonce()
 	st.recovery.impatientAt = st.now + unavailableAfter
 }

@@ -20,7 +20,7 @@ import (
 //
 //  1. It asks each for its term, and picks a target term above them all.
 //  2. Each moves to that term, which voids anything still under way from older
-//     terms, and says what it holds.
+//     terms, stores the seat's new tenure (seat_tenure.go), and says what it holds.
 //  3. It resumes in that term, and backs no candidate with less than the most
 //     that anyone answers for, which is its floor.
 //
@@ -109,6 +109,9 @@ func (p *peer) answersFor() ledger.Point {
 	return p.held
 }
 
+// reached returns the latest target term for which a peer has done its part.
+func (p *peer) reached() uint64 { return min(p.status.Term, p.status.SyncedTenure) }
+
 // advanceRecovery works out whom this seat must hear from, and takes the next step once they have answered.
 func (st *seating) advanceRecovery() {
 	r := &st.recovery
@@ -126,11 +129,11 @@ func (st *seating) advanceRecovery() {
 	for _, p := range st.peers.list {
 		add([]string{p.name})
 	}
-	term, lowest, floor, complete := st.term, r.target, st.log.last(), true
+	term, lowest, floor, complete := max(st.term, st.tenures.since), r.target, st.log.last(), true
 	var silent []string
 	for i := 0; i < len(r.asking); i++ {
 		p := st.answered(r.asking[i])
-		if p == nil || p.status.Term < r.target && !st.alive(p) {
+		if p == nil || p.reached() < r.target && !st.alive(p) {
 			silent = append(silent, r.asking[i])
 			continue
 		}
@@ -145,7 +148,7 @@ func (st *seating) advanceRecovery() {
 		if p.status.Sole && p.status.Commit.GetIndex() > st.commit {
 			complete = false // what it has yet to apply may list more mirrors
 		}
-		term, lowest = max(term, p.status.Term), min(lowest, p.status.Term)
+		term, lowest = max(term, p.status.Term), min(lowest, p.reached())
 		if floor.Before(p.answersFor()) {
 			floor = p.answersFor()
 		}
@@ -165,6 +168,7 @@ func (st *seating) advanceRecovery() {
 			// If the disk was wrongly trusted, a silent node may hold another history. Terms of its own tell the two apart.
 			r.target += st.Rand.Uint64N(maxTermJump/ledger.TermStep-1) * ledger.TermStep
 		}
+		st.tenures.since = r.target
 		st.oweEveryone()
 	case lowest >= r.target:
 		member := st.view.Seats.OfNode(st.Notary.Node).Member
@@ -182,6 +186,7 @@ func (st *seating) describeRecovery(p *peer, s *wire.Status) {
 	s.Recovering, s.TargetTerm = st.recovery.after != 0, st.recovery.target
 	if p.status.GetRecovering() {
 		s.SeatsAt, s.SeatNodes, s.Departed = max(st.view.Seats.At, st.log.lastSeatChange()), st.seatNodes(), st.departed()
+		s.SyncedTenure = st.syncedTenure(p)
 	}
 }
 

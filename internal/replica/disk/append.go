@@ -1,6 +1,6 @@
 package disk
 
-// This file writes the end of the log. A clearance waits for one write and one sync here.
+// This file writes the end of the log. A clearance waits for two writes here, each with its sync.
 
 import (
 	"crypto/rand"
@@ -8,6 +8,8 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/airpact/airpact/internal/replica/disk/checked"
 )
 
 const (
@@ -38,6 +40,8 @@ type tail struct {
 	// zeroBytes grows to zeroAheadBytes with use, so that a small store stays small.
 	zeroBytes int
 	buffer    []byte
+	// opening is the segment's first record, whose head is written again after each sync.
+	opening []byte
 }
 
 // Append saves state (nil leaves it unchanged) and entries, all or nothing.
@@ -131,7 +135,20 @@ func (t *tail) sync() error {
 		return err
 	}
 	t.synced, t.flushed = t.end, t.end
-	return nil
+	return t.noteSynced()
+}
+
+// noteSynced stores how much is durable at the start of the segment, where damage to its end cannot reach.
+// It needs a sync of its own: if it got to the disk before the records, a loss of power would look like damage.
+func (t *tail) noteSynced() error {
+	le.PutUint32(t.opening[syncedAt:], t.synced)
+	le.PutUint32(t.opening, checked.Sum(t.salt, t.opening[4:]))
+	// A file may scribble on what it is given.
+	t.buffer = append(t.buffer[:0], t.opening[:syncedAt+4]...)
+	if _, err := t.file.WriteAt(t.buffer, segmentHeadBytes); err != nil {
+		return err
+	}
+	return t.file.SyncData()
 }
 
 // roll starts a segment that follows the entry at after. The file gets its
@@ -167,6 +184,7 @@ func (s *Store) roll(after uint64) error {
 		return err
 	}
 	t.file, t.number, t.salt, t.restart = file, seg.number, seg.salt, false
+	t.opening = opening.append(nil, segmentHeadBytes, seg.salt)
 	t.synced, t.flushed, t.end, t.filled = uint32(len(b)), uint32(len(b)), uint32(len(b)), uint32(len(b))
 
 	var void []*segment

@@ -12,8 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
-
-	"github.com/airpact/airpact/internal/base/known"
 )
 
 func TestNoFailedReadIsTakenForDamage(t *testing.T) {
@@ -100,11 +98,15 @@ func TestNoFlippedBitInTheLastRecordPassesForATornWrite(t *testing.T) {
 	}
 }
 
-// These are the very bytes that a loss of power leaves during the write, before anything is promised.
-func TestKnownIssueALostSectorOfTheLastRecordPassesForATornWrite(t *testing.T) {
-	reopen, _ := lastSynced(t, bytes.Repeat([]byte("a clearance"), 200))
-	_, err := reopen(func(record []byte) { clear(record[len(record)-2*sectorBytes:]) })
-	known.Issue(t, err != nil, "a synced entry was cut off, with no error")
+// A loss of power during the write leaves the same record. Only the start of the segment tells the two apart.
+func TestNoLostSectorOfTheLastRecordPassesForATornWrite(t *testing.T) {
+	reopen, sizeBytes := lastSynced(t, bytes.Repeat([]byte("a clearance"), 200))
+	for from := 0; from < sizeBytes; from += sectorBytes / 2 {
+		for _, to := range []int{min(from+2*sectorBytes, sizeBytes), sizeBytes} {
+			_, err := reopen(func(record []byte) { clear(record[from:to]) })
+			require.ErrorIs(t, err, ErrCorrupt, "bytes %d to %d", from, to)
+		}
+	}
 }
 
 func TestASnapshotMendsItself(t *testing.T) {

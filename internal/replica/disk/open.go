@@ -123,6 +123,9 @@ func (l *loader) loadSegment(number uint64) error {
 		if !ok && t.end > segmentHeadBytes { // the first record is never torn
 			return nil
 		}
+		if t.end == segmentHeadBytes {
+			rec.syncedBytes = 0 // It speaks of what follows, which endsAt checks.
+		}
 		if !ok || rec.syncedBytes > t.end || len(rec.entries) > 0 && rec.entries[0].Index > l.last()+1 {
 			return l.damaged(name, t.end)
 		}

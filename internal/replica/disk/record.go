@@ -8,7 +8,7 @@ import (
 )
 
 var (
-	segmentFormat = checked.Format{Magic: "APLOGSEG", Version: 2}
+	segmentFormat = checked.Format{Magic: "APLOGSEG", Version: 3}
 	le            = binary.LittleEndian
 )
 
@@ -17,6 +17,7 @@ const (
 	recordHeadBytes  = 28
 	entryHeadBytes   = 45
 	chainBytes       = 32
+	syncedAt         = 12 // where a record has its syncedBytes
 	// maxRecordBytes limits one Append, and keeps offsets within 31 bits.
 	maxRecordBytes = 512 << 20
 	// noState, as a state's length, leaves the state as it was.
@@ -55,7 +56,8 @@ func decodeSegmentHead(b []byte) (*segment, bool) {
 type record struct {
 	sizeBytes uint32
 	// syncedBytes is how much of the segment was durable before this record was
-	// written. A bad record below that is damage, and not a torn tail.
+	// written. A bad record below that is damage, and not a torn tail. From version 3
+	// on, a segment's first record is kept up to date, and says how much is durable now.
 	syncedBytes uint32
 	state       []byte  // nil: unchanged
 	entries     []Entry // consecutive
@@ -124,7 +126,7 @@ func decodeRecord(b []byte, offset, salt uint32, scratch []Entry) (rec record, o
 	if !startsRecord(b, offset) {
 		return rec, false
 	}
-	rec = record{sizeBytes: le.Uint32(b[8:]), syncedBytes: le.Uint32(b[12:]), entries: scratch[:0]}
+	rec = record{sizeBytes: le.Uint32(b[8:]), syncedBytes: le.Uint32(b[syncedAt:]), entries: scratch[:0]}
 	if rec.sizeBytes < recordHeadBytes || !holds(b, rec.sizeBytes) || checked.Sum(salt, b[4:rec.sizeBytes]) != le.Uint32(b) {
 		return rec, false
 	}

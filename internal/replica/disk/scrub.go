@@ -95,6 +95,15 @@ func (s *Store) scrubSegment(seg *segment, endBytes uint32, pace func(int) error
 			return err
 		}
 		rec, ok := decodeRecord(data, offset, seg.salt, scratch)
+		if !ok && offset == segmentHeadBytes { // A sync may have been writing it.
+			s.appending.Lock()
+			_, err = file.ReadAt(data, segmentHeadBytes)
+			s.appending.Unlock()
+			if err != nil {
+				return err
+			}
+			rec, ok = decodeRecord(data, offset, seg.salt, scratch)
+		}
 		if !ok {
 			return ErrCorrupt
 		}

@@ -1,8 +1,8 @@
 // Package disk keeps a replica's log, state and snapshot in one folder.
 //
 // The log is a run of segment files. Each Append is one checksummed record,
-// one write and at most one fdatasync, and is atomic in a crash. Bytes once
-// written are never changed: a replaced suffix is overridden by a later
+// and is atomic in a crash. After each sync, the segment's first record notes how far
+// that reached. Otherwise bytes once written are never changed: a replaced suffix is overridden by a later
 // record, and each Open starts a new segment that says where the last one
 // ends. The package starts no goroutine and reads no clock.
 //

@@ -2,8 +2,11 @@ package disk
 
 // This file tells the end of a write that a crash cut short from a record that
 // was written whole and damaged since. Cutting off the first loses nothing that
-// was promised, and cutting off the second may. A disk writes a sector whole or
-// not at all, and the log only ever overwrites zeros, so a torn record either
+// was promised, and cutting off the second may. A segment's first record says how
+// much was synced before anything was promised, so nothing below that is cut off.
+//
+// Segments of earlier releases do not say, so the record's look counts too. A disk writes a
+// sector whole or not at all, and records only ever overwrite zeros, so a torn one either
 // runs past the end of its file or has a sector that is still zeros. A flipped bit
 // can give a whole record the same look, so the checksum is asked about that first.
 
@@ -41,7 +44,7 @@ func (d segmentData) endsAt(offset uint32) bool {
 	if offset == segmentHeadBytes {
 		return false // A segment gets its name only once its first record is durable.
 	}
-	if d.flippedAt(offset) {
+	if first, _, _ := d.next(segmentHeadBytes); first.syncedBytes > offset || d.flippedAt(offset) {
 		return false
 	}
 	_, end, followed := d.next(offset)

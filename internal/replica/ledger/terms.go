@@ -6,9 +6,9 @@ import (
 	"github.com/airpact/airpact/internal/replica/wire"
 )
 
-// Terms outlines the applied log: the first known entry of each recent term, oldest first and
-// with no chain. It outlasts the entries, so that a node can still tell that a peer's log is not
-// a start of its own. It is immutable, and no part of the state that seats sign.
+// Terms outlines the applied log: the first known entry of each recent term, oldest first. It
+// has a chain only if it is known to be the term's very first. The outline outlasts the entries, so that a node
+// can still tell that a peer's log is not a start of its own. It is immutable, and no part of the state that seats sign.
 type Terms []Point
 
 const keptTerms = 1024
@@ -18,23 +18,23 @@ func (t Terms) with(p Point) Terms {
 	if len(t) > 0 && t[len(t)-1].Term == p.Term {
 		return t
 	}
-	return slices.Concat(t[max(0, len(t)+1-keptTerms):], Terms{{Term: p.Term, Index: p.Index}})
+	return slices.Concat(t[max(0, len(t)+1-keptTerms):], Terms{p})
 }
 
-// At returns the term of an applied entry, or zero if that is from before the outline.
-func (t Terms) At(index uint64) uint64 {
+// At returns the first known entry of an applied entry's term, or zero if that is from before the outline.
+func (t Terms) At(index uint64) Point {
 	for _, first := range slices.Backward(t) {
 		if first.Index <= index {
-			return first.Term
+			return first
 		}
 	}
-	return 0
+	return Point{}
 }
 
 // Wire encodes the outline.
 func (t Terms) Wire() (points []*wire.Point) {
 	for _, first := range t {
-		points = append(points, &wire.Point{Term: first.Term, Index: first.Index})
+		points = append(points, first.Wire())
 	}
 	return points
 }
@@ -43,5 +43,6 @@ func termsOf(head *wire.Snapshot) (t Terms) {
 	for _, first := range head.Terms {
 		t = append(t, PointOf(first))
 	}
-	return t.with(PointOf(head.Certificate.Point))
+	last := PointOf(head.Certificate.Point)
+	return t.with(Point{Term: last.Term, Index: last.Index})
 }

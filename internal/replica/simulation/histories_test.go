@@ -55,3 +55,41 @@ func TestANodeWithAnotherCertifiedHistoryStopsAlthoughItsPeersHaveCompacted(t *t
 		})
 	}
 }
+
+// Every disk is put back twice, and the pool elects the same leader in the same term each time.
+// Then one node gets its disk of the first history, once its peers have compacted the second.
+func TestASecondCertifiedHistoryIsFoundAlthoughItSharesItsLastTerm(t *testing.T) {
+	effort.NeedsFull(t)
+	w := newPool(t, 1, shape{parties: 5, nodes: 1, roundTrip: time.Millisecond})
+	w.judge.dishonest, w.judge.mayFork, w.judge.beyondBudget = true, true, true
+	others, fifth, copies := w.all[:4], w.all[4], map[*node]*vfs.MemFS{}
+	for _, n := range w.all {
+		copies[n] = n.copyDisk(true)
+	}
+	history := func() (term uint64) {
+		w.cutPower()
+		for _, n := range w.all {
+			n.fs = copies[n].CrashClone(vfs.CrashCloneCfg{})
+		}
+		start(w.all)
+		w.requireProgress(10*time.Second, w.all)
+		w.run(time.Second)
+		return fifth.status().Term
+	}
+	term := history()
+	first := fifth.copyDisk(true)
+	for tries := 0; history() != term; tries++ {
+		require.Less(t, tries, 30, "the same node never led again")
+	}
+	fifth.crash(true)
+	w.run(10 * time.Second)
+	require.Equal(t, term, others[0].status().Term)
+
+	installs := w.judge.installs
+	fifth.fs = first
+	fifth.start()
+	require.False(t, w.runUntil(5*time.Second, func() bool { return fifth.core.Available() }))
+	require.True(t, slices.ContainsFunc(fifth.status().Alarms, func(a core.Alarm) bool { return a.Kind == core.AlarmHistory }), w.describe())
+	require.Equal(t, installs, w.judge.installs)
+	w.requireProgress(5*time.Second, others)
+}

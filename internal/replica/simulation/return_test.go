@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/replica/wire"
 )
 
@@ -100,7 +99,7 @@ func TestAMarkDoesNotVouchForAnIDThatAnotherDiskClaimed(t *testing.T) {
 }
 
 // With no leader, the second machine takes over the seat's id, so nothing in the log tells of it.
-func TestKnownIssueAMarkVouchesForADiskWhoseNodeRecoveredOnAnotherMachine(t *testing.T) {
+func TestAMarkDoesNotVouchForADiskWhoseNodeRecoveredOnAnotherMachine(t *testing.T) {
 	f := newForgetting(t)
 	f.forgetter.crash(false)
 	firstDisk, firstMark := f.forgetter.copyDisk(true), f.forgetter.mark
@@ -115,8 +114,26 @@ func TestKnownIssueAMarkVouchesForADiskWhoseNodeRecoveredOnAnotherMachine(t *tes
 	f.forgetter.fs, f.forgetter.mark = firstDisk, firstMark
 	f.forgetter.start()
 	f.outsider.start()
-	led := f.runUntil(10*time.Second, func() bool { return f.leader() != nil })
-	known.Issue(t, !led, "the two seats that lack an acknowledged write elected a leader")
+	require.False(t, f.runUntil(10*time.Second, func() bool { return f.leader() != nil }), "two seats that lack an acknowledged write")
+	require.False(t, f.forgetter.status().Voter)
+	f.requireWaiting()
+}
+
+func TestARivalCannotUnseatANodeWithATenureThatItMadeUp(t *testing.T) {
+	f := newForgetting(t)
+	var own *wire.Tenure
+	f.outsider.hears = func(from *node, env *wire.Envelope) bool {
+		if from == f.forgetter {
+			own = env.Tenure
+		}
+		return true
+	}
+	f.run(time.Second)
+	require.NotNil(t, own)
+	for _, term := range []uint64{own.Term, own.Term + 1} {
+		f.send(f.outsider, f.forgetter, &wire.Envelope{LaterTenure: &wire.Tenure{Member: own.Member, Term: term, Seal: own.Seal}})
+		require.False(t, f.runUntil(time.Second, func() bool { return !f.forgetter.status().Voter }))
+	}
 }
 
 func TestADiskThatIsKnownToLackEntriesIsNotTrusted(t *testing.T) {

@@ -36,8 +36,10 @@ type Envelope struct {
 	Endorsement   *Signature             `protobuf:"bytes,10,opt,name=endorsement,proto3" json:"endorsement,omitempty"`  // a fresh vote for the sitting leader
 	Origin        uint64                 `protobuf:"fixed64,11,opt,name=origin,proto3" json:"origin,omitempty"`          // names the founding that the sender belongs to
 	Fork          *Fork                  `protobuf:"bytes,12,opt,name=fork,proto3" json:"fork,omitempty"`
-	Absence       *Claim                 `protobuf:"bytes,52,opt,name=absence,proto3" json:"absence,omitempty"`  // for the leader: the sender's signed word that a party is silent
-	Relieve       bool                   `protobuf:"varint,53,opt,name=relieve,proto3" json:"relieve,omitempty"` // the receiver is about to be retired, so it should hand over
+	Absence       *Claim                 `protobuf:"bytes,52,opt,name=absence,proto3" json:"absence,omitempty"`                            // for the leader: the sender's signed word that a party is silent
+	Relieve       bool                   `protobuf:"varint,53,opt,name=relieve,proto3" json:"relieve,omitempty"`                           // the receiver is about to be retired, so it should hand over
+	Tenure        *Tenure                `protobuf:"bytes,13,opt,name=tenure,proto3" json:"tenure,omitempty"`                              // under which the sender votes, or is about to
+	LaterTenure   *Tenure                `protobuf:"bytes,14,opt,name=later_tenure,json=laterTenure,proto3" json:"later_tenure,omitempty"` // the receiver's own, from another disk than the one that it uses
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,6 +172,89 @@ func (x *Envelope) GetRelieve() bool {
 	return false
 }
 
+func (x *Envelope) GetTenure() *Tenure {
+	if x != nil {
+		return x.Tenure
+	}
+	return nil
+}
+
+func (x *Envelope) GetLaterTenure() *Tenure {
+	if x != nil {
+		return x.LaterTenure
+	}
+	return nil
+}
+
+// Tenure tells one disk of a seat from an earlier one that had the same id.
+type Tenure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        uint64                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`  // of the seat's last recovery
+	Seal          uint64                 `protobuf:"fixed64,3,opt,name=seal,proto3" json:"seal,omitempty"` // only the seat's own node can make or check it
+	Node          string                 `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`   // set where it is stored
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tenure) Reset() {
+	*x = Tenure{}
+	mi := &file_wire_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tenure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tenure) ProtoMessage() {}
+
+func (x *Tenure) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tenure.ProtoReflect.Descriptor instead.
+func (*Tenure) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Tenure) GetMember() uint64 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *Tenure) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Tenure) GetSeal() uint64 {
+	if x != nil {
+		return x.Seal
+	}
+	return 0
+}
+
+func (x *Tenure) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
 // Point names a log entry and, through the chain hash, all before it.
 type Point struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -182,7 +267,7 @@ type Point struct {
 
 func (x *Point) Reset() {
 	*x = Point{}
-	mi := &file_wire_proto_msgTypes[1]
+	mi := &file_wire_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -194,7 +279,7 @@ func (x *Point) String() string {
 func (*Point) ProtoMessage() {}
 
 func (x *Point) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[1]
+	mi := &file_wire_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -207,7 +292,7 @@ func (x *Point) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Point.ProtoReflect.Descriptor instead.
 func (*Point) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{1}
+	return file_wire_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Point) GetTerm() uint64 {
@@ -284,13 +369,16 @@ type Status struct {
 	CertifiedTerm     uint64                 `protobuf:"varint,66,opt,name=certified_term,json=certifiedTerm,proto3" json:"certified_term,omitempty"`             // of the certified entry, or zero if the sender cannot tell
 	Disowns           *Point                 `protobuf:"bytes,67,opt,name=disowns,proto3" json:"disowns,omitempty"`                                               // the receiver's certified term and index, which the sender's certified log lacks
 	Unfit             bool                   `protobuf:"varint,68,opt,name=unfit,proto3" json:"unfit,omitempty"`                                                  // the sender cannot do the work that goes with the lead
+	SyncedTenure      uint64                 `protobuf:"varint,80,opt,name=synced_tenure,json=syncedTenure,proto3" json:"synced_tenure,omitempty"`                // for a recovering receiver: the term of its tenure, as the sender has synced it
+	CertifiedOpening  uint64                 `protobuf:"fixed64,81,opt,name=certified_opening,json=certifiedOpening,proto3" json:"certified_opening,omitempty"`   // from the chain of certified_term's first entry, or zero if the sender cannot tell
+	DisownsOpening    uint64                 `protobuf:"fixed64,82,opt,name=disowns_opening,json=disownsOpening,proto3" json:"disowns_opening,omitempty"`         // the receiver's certified_opening that goes with disowns
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_wire_proto_msgTypes[2]
+	mi := &file_wire_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +390,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[2]
+	mi := &file_wire_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +403,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{2}
+	return file_wire_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Status) GetBoot() uint64 {
@@ -661,6 +749,27 @@ func (x *Status) GetUnfit() bool {
 	return false
 }
 
+func (x *Status) GetSyncedTenure() uint64 {
+	if x != nil {
+		return x.SyncedTenure
+	}
+	return 0
+}
+
+func (x *Status) GetCertifiedOpening() uint64 {
+	if x != nil {
+		return x.CertifiedOpening
+	}
+	return 0
+}
+
+func (x *Status) GetDisownsOpening() uint64 {
+	if x != nil {
+		return x.DisownsOpening
+	}
+	return 0
+}
+
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -683,7 +792,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_wire_proto_msgTypes[3]
+	mi := &file_wire_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +804,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[3]
+	mi := &file_wire_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +817,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{3}
+	return file_wire_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -789,7 +898,7 @@ type Raft struct {
 
 func (x *Raft) Reset() {
 	*x = Raft{}
-	mi := &file_wire_proto_msgTypes[4]
+	mi := &file_wire_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +910,7 @@ func (x *Raft) String() string {
 func (*Raft) ProtoMessage() {}
 
 func (x *Raft) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[4]
+	mi := &file_wire_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +923,7 @@ func (x *Raft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Raft.ProtoReflect.Descriptor instead.
 func (*Raft) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{4}
+	return file_wire_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Raft) GetType() int32 {
@@ -926,7 +1035,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_wire_proto_msgTypes[5]
+	mi := &file_wire_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1047,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[5]
+	mi := &file_wire_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1060,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{5}
+	return file_wire_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Feed) GetEpoch() uint64 {
@@ -1021,7 +1130,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_wire_proto_msgTypes[6]
+	mi := &file_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1142,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[6]
+	mi := &file_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1155,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{6}
+	return file_wire_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Signature) GetNode() string {
@@ -1082,7 +1191,7 @@ type Election struct {
 
 func (x *Election) Reset() {
 	*x = Election{}
-	mi := &file_wire_proto_msgTypes[7]
+	mi := &file_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1203,7 @@ func (x *Election) String() string {
 func (*Election) ProtoMessage() {}
 
 func (x *Election) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[7]
+	mi := &file_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1216,7 @@ func (x *Election) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Election.ProtoReflect.Descriptor instead.
 func (*Election) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{7}
+	return file_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Election) GetTerm() uint64 {
@@ -1143,7 +1252,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_wire_proto_msgTypes[8]
+	mi := &file_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1264,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[8]
+	mi := &file_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1277,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{8}
+	return file_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Head) GetPoint() *Point {
@@ -1206,7 +1315,7 @@ type Promise struct {
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_wire_proto_msgTypes[9]
+	mi := &file_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1327,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[9]
+	mi := &file_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1340,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{9}
+	return file_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Promise) GetTerm() uint64 {
@@ -1273,13 +1382,14 @@ func (x *Promise) GetSignature() []byte {
 type Opening struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Promises      []*Promise             `protobuf:"bytes,1,rep,name=promises,proto3" json:"promises,omitempty"`
+	Boot          uint64                 `protobuf:"fixed64,80,opt,name=boot,proto3" json:"boot,omitempty"` // the leader's, so that no two histories open a term with the same entry
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Opening) Reset() {
 	*x = Opening{}
-	mi := &file_wire_proto_msgTypes[10]
+	mi := &file_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1401,7 @@ func (x *Opening) String() string {
 func (*Opening) ProtoMessage() {}
 
 func (x *Opening) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[10]
+	mi := &file_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1414,7 @@ func (x *Opening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opening.ProtoReflect.Descriptor instead.
 func (*Opening) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{10}
+	return file_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Opening) GetPromises() []*Promise {
@@ -1312,6 +1422,13 @@ func (x *Opening) GetPromises() []*Promise {
 		return x.Promises
 	}
 	return nil
+}
+
+func (x *Opening) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
 }
 
 // Fork proves that a node signed two histories in one term.
@@ -1327,7 +1444,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_wire_proto_msgTypes[11]
+	mi := &file_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1456,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[11]
+	mi := &file_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1469,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{11}
+	return file_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Fork) GetLow() *Head {
@@ -1395,7 +1512,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_wire_proto_msgTypes[12]
+	mi := &file_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1524,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[12]
+	mi := &file_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1537,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{12}
+	return file_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Payload) GetBatch() *Batch {
@@ -1458,7 +1575,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_wire_proto_msgTypes[13]
+	mi := &file_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1587,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[13]
+	mi := &file_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1600,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{13}
+	return file_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Batch) GetNode() string {
@@ -1532,7 +1649,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_wire_proto_msgTypes[14]
+	mi := &file_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1661,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[14]
+	mi := &file_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1674,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{14}
+	return file_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Checkpoint) GetPrevious() *Certificate {
@@ -1580,7 +1697,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1709,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1722,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{15}
+	return file_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Certificate) GetPoint() *Point {
@@ -1652,7 +1769,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_wire_proto_msgTypes[16]
+	mi := &file_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1781,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[16]
+	mi := &file_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1794,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{16}
+	return file_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Claim) GetNode() string {
@@ -1735,7 +1852,7 @@ type Farewell struct {
 
 func (x *Farewell) Reset() {
 	*x = Farewell{}
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1864,7 @@ func (x *Farewell) String() string {
 func (*Farewell) ProtoMessage() {}
 
 func (x *Farewell) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1877,7 @@ func (x *Farewell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Farewell.ProtoReflect.Descriptor instead.
 func (*Farewell) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{17}
+	return file_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Farewell) GetNote() uint64 {
@@ -1803,7 +1920,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_wire_proto_msgTypes[18]
+	mi := &file_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1932,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[18]
+	mi := &file_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1945,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{18}
+	return file_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Seat) GetParty() string {
@@ -1869,7 +1986,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_wire_proto_msgTypes[19]
+	mi := &file_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +1998,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[19]
+	mi := &file_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +2011,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{19}
+	return file_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Session) GetNode() string {
@@ -1924,7 +2041,7 @@ type Ledger struct {
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_wire_proto_msgTypes[20]
+	mi := &file_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +2053,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[20]
+	mi := &file_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2066,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{20}
+	return file_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Ledger) GetSeats() []*Seat {
@@ -1986,14 +2103,14 @@ type Snapshot struct {
 	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Certificate   *Certificate           `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	Ledger        *Ledger                `protobuf:"bytes,3,opt,name=ledger,proto3" json:"ledger,omitempty"`
-	Terms         []*Point               `protobuf:"bytes,4,rep,name=terms,proto3" json:"terms,omitempty"` // where recent terms began, with no chains; nobody signs this
+	Terms         []*Point               `protobuf:"bytes,4,rep,name=terms,proto3" json:"terms,omitempty"` // where recent terms began; nobody signs this
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_wire_proto_msgTypes[21]
+	mi := &file_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2122,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[21]
+	mi := &file_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2135,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{21}
+	return file_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Snapshot) GetVersion() uint32 {
@@ -2066,13 +2183,15 @@ type State struct {
 	CertifiedPosition uint64                 `protobuf:"varint,12,opt,name=certified_position,json=certifiedPosition,proto3" json:"certified_position,omitempty"` // the machine's own, at or before that entry
 	Head              *Head                  `protobuf:"bytes,13,opt,name=head,proto3" json:"head,omitempty"`                                                     // the newest in the log
 	Farewell          *Farewell              `protobuf:"bytes,20,opt,name=farewell,proto3" json:"farewell,omitempty"`                                             // set from a clean stop until the node votes again
+	RecoveredIn       uint64                 `protobuf:"varint,14,opt,name=recovered_in,json=recoveredIn,proto3" json:"recovered_in,omitempty"`                   // the term of this node's tenure
+	Tenures           []*Tenure              `protobuf:"bytes,15,rep,name=tenures,proto3" json:"tenures,omitempty"`                                               // its peers', sorted by node
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_wire_proto_msgTypes[22]
+	mi := &file_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2203,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[22]
+	mi := &file_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2216,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{22}
+	return file_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *State) GetVersion() uint32 {
@@ -2198,6 +2317,20 @@ func (x *State) GetFarewell() *Farewell {
 	return nil
 }
 
+func (x *State) GetRecoveredIn() uint64 {
+	if x != nil {
+		return x.RecoveredIn
+	}
+	return 0
+}
+
+func (x *State) GetTenures() []*Tenure {
+	if x != nil {
+		return x.Tenures
+	}
+	return nil
+}
+
 // Evidence holds signed statements that cannot all be true.
 type Evidence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2210,7 +2343,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_wire_proto_msgTypes[23]
+	mi := &file_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2355,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[23]
+	mi := &file_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2368,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{23}
+	return file_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Evidence) GetGroup() string {
@@ -2264,7 +2397,7 @@ var File_wire_proto protoreflect.FileDescriptor
 const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"wire.proto\x12\x0fairpact.replica\"\xbd\x04\n" +
+	"wire.proto\x12\x0fairpact.replica\"\xaa\x05\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12/\n" +
 	"\x06status\x18\x02 \x01(\v2\x17.airpact.replica.StatusR\x06status\x125\n" +
@@ -2280,11 +2413,18 @@ const file_wire_proto_rawDesc = "" +
 	"\x06origin\x18\v \x01(\x06R\x06origin\x12)\n" +
 	"\x04fork\x18\f \x01(\v2\x15.airpact.replica.ForkR\x04fork\x120\n" +
 	"\aabsence\x184 \x01(\v2\x16.airpact.replica.ClaimR\aabsence\x12\x18\n" +
-	"\arelieve\x185 \x01(\bR\arelieve\"G\n" +
+	"\arelieve\x185 \x01(\bR\arelieve\x12/\n" +
+	"\x06tenure\x18\r \x01(\v2\x17.airpact.replica.TenureR\x06tenure\x12:\n" +
+	"\flater_tenure\x18\x0e \x01(\v2\x17.airpact.replica.TenureR\vlaterTenure\"\\\n" +
+	"\x06Tenure\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\x04R\x06member\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
+	"\x04seal\x18\x03 \x01(\x06R\x04seal\x12\x12\n" +
+	"\x04node\x18\x04 \x01(\tR\x04node\"G\n" +
 	"\x05Point\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xd5\v\n" +
+	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xd0\f\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x16\n" +
@@ -2346,7 +2486,10 @@ const file_wire_proto_rawDesc = "" +
 	"\x12certified_position\x18A \x01(\x04R\x11certifiedPosition\x12%\n" +
 	"\x0ecertified_term\x18B \x01(\x04R\rcertifiedTerm\x120\n" +
 	"\adisowns\x18C \x01(\v2\x16.airpact.replica.PointR\adisowns\x12\x14\n" +
-	"\x05unfit\x18D \x01(\bR\x05unfit\"\xc9\x01\n" +
+	"\x05unfit\x18D \x01(\bR\x05unfit\x12#\n" +
+	"\rsynced_tenure\x18P \x01(\x04R\fsyncedTenure\x12+\n" +
+	"\x11certified_opening\x18Q \x01(\x06R\x10certifiedOpening\x12'\n" +
+	"\x0fdisowns_opening\x18R \x01(\x06R\x0edisownsOpening\"\xc9\x01\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -2399,9 +2542,10 @@ const file_wire_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
 	"\x06member\x18\x03 \x01(\x04R\x06member\x12*\n" +
 	"\x04head\x18\x04 \x01(\v2\x16.airpact.replica.PointR\x04head\x12\x1c\n" +
-	"\tsignature\x18\x05 \x01(\fR\tsignature\"?\n" +
+	"\tsignature\x18\x05 \x01(\fR\tsignature\"S\n" +
 	"\aOpening\x124\n" +
-	"\bpromises\x18\x01 \x03(\v2\x18.airpact.replica.PromiseR\bpromises\"\xa2\x01\n" +
+	"\bpromises\x18\x01 \x03(\v2\x18.airpact.replica.PromiseR\bpromises\x12\x12\n" +
+	"\x04boot\x18P \x01(\x06R\x04boot\"\xa2\x01\n" +
 	"\x04Fork\x12'\n" +
 	"\x03low\x18\x01 \x01(\v2\x15.airpact.replica.HeadR\x03low\x12)\n" +
 	"\x04high\x18\x02 \x01(\v2\x15.airpact.replica.HeadR\x04high\x12\x14\n" +
@@ -2459,7 +2603,7 @@ const file_wire_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12>\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1c.airpact.replica.CertificateR\vcertificate\x12/\n" +
 	"\x06ledger\x18\x03 \x01(\v2\x17.airpact.replica.LedgerR\x06ledger\x12,\n" +
-	"\x05terms\x18\x04 \x03(\v2\x16.airpact.replica.PointR\x05terms\"\xa2\x03\n" +
+	"\x05terms\x18\x04 \x03(\v2\x16.airpact.replica.PointR\x05terms\"\xf8\x03\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\x04R\x06member\x12\x12\n" +
@@ -2475,7 +2619,9 @@ const file_wire_proto_rawDesc = "" +
 	"\tcertified\x18\v \x01(\x04R\tcertified\x12-\n" +
 	"\x12certified_position\x18\f \x01(\x04R\x11certifiedPosition\x12)\n" +
 	"\x04head\x18\r \x01(\v2\x15.airpact.replica.HeadR\x04head\x125\n" +
-	"\bfarewell\x18\x14 \x01(\v2\x19.airpact.replica.FarewellR\bfarewell\"\x8d\x01\n" +
+	"\bfarewell\x18\x14 \x01(\v2\x19.airpact.replica.FarewellR\bfarewell\x12!\n" +
+	"\frecovered_in\x18\x0e \x01(\x04R\vrecoveredIn\x121\n" +
+	"\atenures\x18\x0f \x03(\v2\x17.airpact.replica.TenureR\atenures\"\x8d\x01\n" +
 	"\bEvidence\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12@\n" +
 	"\fcertificates\x18\x02 \x03(\v2\x1c.airpact.replica.CertificateR\fcertificates\x12)\n" +
@@ -2493,86 +2639,90 @@ func file_wire_proto_rawDescGZIP() []byte {
 	return file_wire_proto_rawDescData
 }
 
-var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_wire_proto_goTypes = []any{
 	(*Envelope)(nil),    // 0: airpact.replica.Envelope
-	(*Point)(nil),       // 1: airpact.replica.Point
-	(*Status)(nil),      // 2: airpact.replica.Status
-	(*Entry)(nil),       // 3: airpact.replica.Entry
-	(*Raft)(nil),        // 4: airpact.replica.Raft
-	(*Feed)(nil),        // 5: airpact.replica.Feed
-	(*Signature)(nil),   // 6: airpact.replica.Signature
-	(*Election)(nil),    // 7: airpact.replica.Election
-	(*Head)(nil),        // 8: airpact.replica.Head
-	(*Promise)(nil),     // 9: airpact.replica.Promise
-	(*Opening)(nil),     // 10: airpact.replica.Opening
-	(*Fork)(nil),        // 11: airpact.replica.Fork
-	(*Payload)(nil),     // 12: airpact.replica.Payload
-	(*Batch)(nil),       // 13: airpact.replica.Batch
-	(*Checkpoint)(nil),  // 14: airpact.replica.Checkpoint
-	(*Certificate)(nil), // 15: airpact.replica.Certificate
-	(*Claim)(nil),       // 16: airpact.replica.Claim
-	(*Farewell)(nil),    // 17: airpact.replica.Farewell
-	(*Seat)(nil),        // 18: airpact.replica.Seat
-	(*Session)(nil),     // 19: airpact.replica.Session
-	(*Ledger)(nil),      // 20: airpact.replica.Ledger
-	(*Snapshot)(nil),    // 21: airpact.replica.Snapshot
-	(*State)(nil),       // 22: airpact.replica.State
-	(*Evidence)(nil),    // 23: airpact.replica.Evidence
+	(*Tenure)(nil),      // 1: airpact.replica.Tenure
+	(*Point)(nil),       // 2: airpact.replica.Point
+	(*Status)(nil),      // 3: airpact.replica.Status
+	(*Entry)(nil),       // 4: airpact.replica.Entry
+	(*Raft)(nil),        // 5: airpact.replica.Raft
+	(*Feed)(nil),        // 6: airpact.replica.Feed
+	(*Signature)(nil),   // 7: airpact.replica.Signature
+	(*Election)(nil),    // 8: airpact.replica.Election
+	(*Head)(nil),        // 9: airpact.replica.Head
+	(*Promise)(nil),     // 10: airpact.replica.Promise
+	(*Opening)(nil),     // 11: airpact.replica.Opening
+	(*Fork)(nil),        // 12: airpact.replica.Fork
+	(*Payload)(nil),     // 13: airpact.replica.Payload
+	(*Batch)(nil),       // 14: airpact.replica.Batch
+	(*Checkpoint)(nil),  // 15: airpact.replica.Checkpoint
+	(*Certificate)(nil), // 16: airpact.replica.Certificate
+	(*Claim)(nil),       // 17: airpact.replica.Claim
+	(*Farewell)(nil),    // 18: airpact.replica.Farewell
+	(*Seat)(nil),        // 19: airpact.replica.Seat
+	(*Session)(nil),     // 20: airpact.replica.Session
+	(*Ledger)(nil),      // 21: airpact.replica.Ledger
+	(*Snapshot)(nil),    // 22: airpact.replica.Snapshot
+	(*State)(nil),       // 23: airpact.replica.State
+	(*Evidence)(nil),    // 24: airpact.replica.Evidence
 }
 var file_wire_proto_depIdxs = []int32{
-	2,  // 0: airpact.replica.Envelope.status:type_name -> airpact.replica.Status
-	7,  // 1: airpact.replica.Envelope.election:type_name -> airpact.replica.Election
-	4,  // 2: airpact.replica.Envelope.raft:type_name -> airpact.replica.Raft
-	5,  // 3: airpact.replica.Envelope.feed:type_name -> airpact.replica.Feed
-	15, // 4: airpact.replica.Envelope.certificates:type_name -> airpact.replica.Certificate
-	6,  // 5: airpact.replica.Envelope.endorsement:type_name -> airpact.replica.Signature
-	11, // 6: airpact.replica.Envelope.fork:type_name -> airpact.replica.Fork
-	16, // 7: airpact.replica.Envelope.absence:type_name -> airpact.replica.Claim
-	1,  // 8: airpact.replica.Status.held:type_name -> airpact.replica.Point
-	1,  // 9: airpact.replica.Status.commit:type_name -> airpact.replica.Point
-	8,  // 10: airpact.replica.Status.head:type_name -> airpact.replica.Head
-	1,  // 11: airpact.replica.Status.probe:type_name -> airpact.replica.Point
-	1,  // 12: airpact.replica.Status.probe_echo:type_name -> airpact.replica.Point
-	1,  // 13: airpact.replica.Status.disowns:type_name -> airpact.replica.Point
-	3,  // 14: airpact.replica.Raft.entries:type_name -> airpact.replica.Entry
-	9,  // 15: airpact.replica.Raft.promise:type_name -> airpact.replica.Promise
-	8,  // 16: airpact.replica.Raft.head:type_name -> airpact.replica.Head
-	3,  // 17: airpact.replica.Feed.entries:type_name -> airpact.replica.Entry
-	1,  // 18: airpact.replica.Feed.committed:type_name -> airpact.replica.Point
-	8,  // 19: airpact.replica.Feed.head:type_name -> airpact.replica.Head
-	1,  // 20: airpact.replica.Feed.first:type_name -> airpact.replica.Point
-	1,  // 21: airpact.replica.Feed.commit:type_name -> airpact.replica.Point
-	6,  // 22: airpact.replica.Election.votes:type_name -> airpact.replica.Signature
-	1,  // 23: airpact.replica.Head.point:type_name -> airpact.replica.Point
-	1,  // 24: airpact.replica.Promise.head:type_name -> airpact.replica.Point
-	9,  // 25: airpact.replica.Opening.promises:type_name -> airpact.replica.Promise
-	8,  // 26: airpact.replica.Fork.low:type_name -> airpact.replica.Head
-	8,  // 27: airpact.replica.Fork.high:type_name -> airpact.replica.Head
-	3,  // 28: airpact.replica.Fork.entries:type_name -> airpact.replica.Entry
-	13, // 29: airpact.replica.Payload.batch:type_name -> airpact.replica.Batch
-	14, // 30: airpact.replica.Payload.checkpoint:type_name -> airpact.replica.Checkpoint
-	10, // 31: airpact.replica.Payload.opening:type_name -> airpact.replica.Opening
-	15, // 32: airpact.replica.Checkpoint.previous:type_name -> airpact.replica.Certificate
-	1,  // 33: airpact.replica.Certificate.point:type_name -> airpact.replica.Point
-	6,  // 34: airpact.replica.Certificate.signatures:type_name -> airpact.replica.Signature
-	6,  // 35: airpact.replica.Claim.witnesses:type_name -> airpact.replica.Signature
-	1,  // 36: airpact.replica.Farewell.last:type_name -> airpact.replica.Point
-	18, // 37: airpact.replica.Ledger.seats:type_name -> airpact.replica.Seat
-	18, // 38: airpact.replica.Ledger.outgoing:type_name -> airpact.replica.Seat
-	19, // 39: airpact.replica.Ledger.sessions:type_name -> airpact.replica.Session
-	15, // 40: airpact.replica.Snapshot.certificate:type_name -> airpact.replica.Certificate
-	20, // 41: airpact.replica.Snapshot.ledger:type_name -> airpact.replica.Ledger
-	1,  // 42: airpact.replica.Snapshot.terms:type_name -> airpact.replica.Point
-	8,  // 43: airpact.replica.State.head:type_name -> airpact.replica.Head
-	17, // 44: airpact.replica.State.farewell:type_name -> airpact.replica.Farewell
-	15, // 45: airpact.replica.Evidence.certificates:type_name -> airpact.replica.Certificate
-	11, // 46: airpact.replica.Evidence.fork:type_name -> airpact.replica.Fork
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	3,  // 0: airpact.replica.Envelope.status:type_name -> airpact.replica.Status
+	8,  // 1: airpact.replica.Envelope.election:type_name -> airpact.replica.Election
+	5,  // 2: airpact.replica.Envelope.raft:type_name -> airpact.replica.Raft
+	6,  // 3: airpact.replica.Envelope.feed:type_name -> airpact.replica.Feed
+	16, // 4: airpact.replica.Envelope.certificates:type_name -> airpact.replica.Certificate
+	7,  // 5: airpact.replica.Envelope.endorsement:type_name -> airpact.replica.Signature
+	12, // 6: airpact.replica.Envelope.fork:type_name -> airpact.replica.Fork
+	17, // 7: airpact.replica.Envelope.absence:type_name -> airpact.replica.Claim
+	1,  // 8: airpact.replica.Envelope.tenure:type_name -> airpact.replica.Tenure
+	1,  // 9: airpact.replica.Envelope.later_tenure:type_name -> airpact.replica.Tenure
+	2,  // 10: airpact.replica.Status.held:type_name -> airpact.replica.Point
+	2,  // 11: airpact.replica.Status.commit:type_name -> airpact.replica.Point
+	9,  // 12: airpact.replica.Status.head:type_name -> airpact.replica.Head
+	2,  // 13: airpact.replica.Status.probe:type_name -> airpact.replica.Point
+	2,  // 14: airpact.replica.Status.probe_echo:type_name -> airpact.replica.Point
+	2,  // 15: airpact.replica.Status.disowns:type_name -> airpact.replica.Point
+	4,  // 16: airpact.replica.Raft.entries:type_name -> airpact.replica.Entry
+	10, // 17: airpact.replica.Raft.promise:type_name -> airpact.replica.Promise
+	9,  // 18: airpact.replica.Raft.head:type_name -> airpact.replica.Head
+	4,  // 19: airpact.replica.Feed.entries:type_name -> airpact.replica.Entry
+	2,  // 20: airpact.replica.Feed.committed:type_name -> airpact.replica.Point
+	9,  // 21: airpact.replica.Feed.head:type_name -> airpact.replica.Head
+	2,  // 22: airpact.replica.Feed.first:type_name -> airpact.replica.Point
+	2,  // 23: airpact.replica.Feed.commit:type_name -> airpact.replica.Point
+	7,  // 24: airpact.replica.Election.votes:type_name -> airpact.replica.Signature
+	2,  // 25: airpact.replica.Head.point:type_name -> airpact.replica.Point
+	2,  // 26: airpact.replica.Promise.head:type_name -> airpact.replica.Point
+	10, // 27: airpact.replica.Opening.promises:type_name -> airpact.replica.Promise
+	9,  // 28: airpact.replica.Fork.low:type_name -> airpact.replica.Head
+	9,  // 29: airpact.replica.Fork.high:type_name -> airpact.replica.Head
+	4,  // 30: airpact.replica.Fork.entries:type_name -> airpact.replica.Entry
+	14, // 31: airpact.replica.Payload.batch:type_name -> airpact.replica.Batch
+	15, // 32: airpact.replica.Payload.checkpoint:type_name -> airpact.replica.Checkpoint
+	11, // 33: airpact.replica.Payload.opening:type_name -> airpact.replica.Opening
+	16, // 34: airpact.replica.Checkpoint.previous:type_name -> airpact.replica.Certificate
+	2,  // 35: airpact.replica.Certificate.point:type_name -> airpact.replica.Point
+	7,  // 36: airpact.replica.Certificate.signatures:type_name -> airpact.replica.Signature
+	7,  // 37: airpact.replica.Claim.witnesses:type_name -> airpact.replica.Signature
+	2,  // 38: airpact.replica.Farewell.last:type_name -> airpact.replica.Point
+	19, // 39: airpact.replica.Ledger.seats:type_name -> airpact.replica.Seat
+	19, // 40: airpact.replica.Ledger.outgoing:type_name -> airpact.replica.Seat
+	20, // 41: airpact.replica.Ledger.sessions:type_name -> airpact.replica.Session
+	16, // 42: airpact.replica.Snapshot.certificate:type_name -> airpact.replica.Certificate
+	21, // 43: airpact.replica.Snapshot.ledger:type_name -> airpact.replica.Ledger
+	2,  // 44: airpact.replica.Snapshot.terms:type_name -> airpact.replica.Point
+	9,  // 45: airpact.replica.State.head:type_name -> airpact.replica.Head
+	18, // 46: airpact.replica.State.farewell:type_name -> airpact.replica.Farewell
+	1,  // 47: airpact.replica.State.tenures:type_name -> airpact.replica.Tenure
+	16, // 48: airpact.replica.Evidence.certificates:type_name -> airpact.replica.Certificate
+	12, // 49: airpact.replica.Evidence.fork:type_name -> airpact.replica.Fork
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
@@ -2586,7 +2736,7 @@ func file_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_proto_rawDesc), len(file_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
