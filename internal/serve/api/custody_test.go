@@ -32,7 +32,7 @@ func TestALongCustodyIsPagedAndStreamedWholeUntilItsCredentialIsRevoked(t *testi
 		require.NoError(t, err)
 		want = append(want, flight.Reservation)
 	}
-	grounded := file(t, n.operator, "grounded", plan(pad(20)))
+	grounded := file(t, n.operator, "grounded", plan(soon(20)...))
 	issued, err := n.owner.IssueCredential(ctx, client.CredentialRequest{Operator: "desk", Custody: true})
 	require.NoError(t, err)
 	desk := n.owner.WithToken(issued.Token)

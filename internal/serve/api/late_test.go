@@ -62,7 +62,7 @@ var lateOrders = map[string]lateOrder{
 		file(t, c, "f", plan(pad(0)))
 	},
 	"a recovery, after its retry and a new alarm": func(t *testing.T, c *client.Client, lose func(try)) {
-		file(t, c, "f", plan(pad(0)))
+		file(t, c, "f", plan(soon(0)...))
 		require.NoError(t, errOf(c.Activate(t.Context(), "f")))
 		require.NoError(t, declare(client.StateContingent)(t.Context(), c))
 		lose(declare(client.StateActivated))
@@ -92,7 +92,7 @@ func declare(state string) try {
 
 // lateAlarm needs a basis to stop it, since no alarm is held back to see whether its client has gone.
 func lateAlarm(t *testing.T, c *client.Client, lose func(try)) {
-	file(t, c, "f", plan(pad(0)))
+	file(t, c, "f", plan(soon(0)...))
 	flight, err := c.Activate(t.Context(), "f")
 	require.NoError(t, err)
 	alarm := func(ctx context.Context, c *client.Client) error {

@@ -111,8 +111,8 @@ func serveOne(t testing.TB) *testNode {
 	return serve(t, providertest.New(t, providertest.Options{}), "alpha-1")
 }
 
-// departure is soon enough for a flight to be declared off nominal.
-var departure = time.Now().Add(9 * time.Minute).Truncate(time.Second).UTC()
+// departure is later than any run of these tests ends. A flight that is to be declared off nominal needs soon.
+var departure = time.Now().Add(3 * time.Hour).Truncate(time.Second).UTC()
 
 // pad is a small circle in alpha's region, for ten minutes from departure. Pads of different numbers are apart.
 func pad(number int) client.Volume {
