@@ -74,8 +74,9 @@ func (u *run) serveSnapshot(to string, q host.Question, s *stream) error {
 	defer u.with(func(*core.Core) { done() })
 	defer context.AfterFunc(u.ctx, func() { _ = s.Close() })()
 	if q.Recent && q.SkipBytes == 0 {
+		// A new one needs a majority to sign it, and the majority may need this very peer.
 		pending, began := u.host.Refresh(), now()
-		for pending() && now()-began < refreshPatience && u.r.pause(20*time.Millisecond) { //nolint:revive // It only waits.
+		for pending() && u.r.Available() == nil && now()-began < refreshPatience && u.r.pause(20*time.Millisecond) { //nolint:revive // It only waits.
 		}
 		s.allow(streamPatience)
 	}

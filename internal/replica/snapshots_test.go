@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"errors"
 	"io"
 	"path/filepath"
 	"sync/atomic"
@@ -72,4 +73,33 @@ func TestALogThatFallsIdleDuringASaveStillGetsItsNextSnapshot(t *testing.T) {
 	time.Sleep(1500 * time.Millisecond) // The log's last checkpoint passes.
 	close(saver.letGo)
 	require.Eventually(t, func() bool { return saver.begun.Load() == 2 }, 10*time.Second, time.Millisecond)
+}
+
+func TestASenderWithNoMajorityDoesNotWaitForANewSnapshot(t *testing.T) {
+	t.Setenv("AIRPACT_SNAPSHOT_BYTES", "262144")
+	g := newGroup(t, 3, 1)
+	source := g.members["a0"]
+	for !source.hasSnapshot() {
+		source.write(make([]byte, 64<<10))
+		time.Sleep(20 * time.Millisecond)
+	}
+	source.write(make([]byte, 128<<10)) // The snapshot is now far behind the log.
+	require.NoError(t, g.members["b0"].Close())
+	require.NoError(t, g.members["c0"].Close())
+	require.Eventually(t, func() bool { return source.Available() != nil }, time.Minute, time.Millisecond)
+
+	// A sender that waits does so for 4 s each time. One that does not is that slow only if the machine stalls.
+	for range 3 {
+		asked := time.Now()
+		conn, err := g.members["b0"].Dial(t.Context(), source.name)
+		require.NoError(t, err)
+		_, err = io.WriteString(conn, `{"Snapshot": true, "Recent": true}`+"\n")
+		require.NoError(t, err)
+		sent, err := io.ReadAll(conn)
+		require.NoError(t, errors.Join(err, conn.Close()))
+		if len(sent) > 0 && time.Since(asked) < 4*time.Second {
+			return
+		}
+	}
+	t.Fatal("it waited for a snapshot that no majority could sign")
 }
