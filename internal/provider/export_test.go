@@ -1,6 +1,11 @@
 package provider
 
-import "testing"
+import (
+	"context"
+	"testing"
+
+	"github.com/airpact/airpact/internal/rules/index"
+)
 
 // MissEveryDeadline makes each of the tracker's searches a slow one, for a test that runs alone.
 func MissEveryDeadline(t *testing.T) {
@@ -16,4 +21,15 @@ func (p *Provider) TrackByHand(t *testing.T) (turn func()) {
 	p.tracker = newTracker(p)
 	p.tracker.slow.ctx = t.Context()
 	return p.tracker.turn
+}
+
+// BeginToCheckTold reads what a flight's operator was told, and returns the rest of the check: the version that stands, or nil.
+func (p *Provider) BeginToCheckTold(id index.ID) func(context.Context) (*index.Entry, error) {
+	told, err := p.records.Told(id)
+	return func(ctx context.Context) (*index.Entry, error) {
+		if err != nil {
+			return nil, err
+		}
+		return p.inLineage(ctx, told)
+	}
 }

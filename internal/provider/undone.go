@@ -93,6 +93,13 @@ func (p *Provider) inLineage(ctx context.Context, told *records.Told) (*index.En
 	if closed == nil || closed.Cursor > p.index.Forgotten(p.id) {
 		return nil, err
 	}
+	// A loss is archived as a cancellation, and may have been recorded since told was read.
+	switch since, err := p.records.Told(id); {
+	case err != nil:
+		return nil, unavailable(theBook, err)
+	case since != nil && since.Loss == records.FlightLost:
+		return nil, nil
+	}
 	return closed, nil
 }
 
