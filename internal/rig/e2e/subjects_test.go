@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"cmp"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,13 +33,10 @@ func (s *subject) disc(north, radiusM float64, ahead time.Duration) object {
 	}}})
 }
 
-// put requires the status. The zero intent is a new one.
+// put requires the status. An intent with no OVN is a new one.
 func (s *subject) put(want int, i intent, state string, extents ...object) intent {
 	s.t.Helper()
-	path := i.id + "/" + i.ovn
-	if i.id == "" {
-		path = uuid.NewString()
-	}
+	path := strings.TrimSuffix(cmp.Or(i.id, uuid.NewString())+"/"+i.ovn, "/")
 	status, answer := s.call(s.bearer, http.MethodPut, "/dss/v1/operational_intent_references/"+path,
 		object{"extents": extents, "state": state, "uss_base_url": s.URL, "new_subscription": object{"uss_base_url": s.URL}})
 	require.Equal(s.t, want, status, answer.Raw)
@@ -54,8 +53,8 @@ func (s *subject) set(settings client.OperatorSettings) {
 	require.NoError(s.t, err)
 }
 
-func TestAProviderOverseesItsSubjects(t *testing.T) {
-	t.Parallel()
+// newSubjects starts a pool of one node, and returns what gives it a new subject.
+func newSubjects(t *testing.T) func(*testing.T) *subject {
 	a := newAuthorisationServer(t)
 	p := newPool(t, pool.Options{Nodes: 1, Regions: pool.Larkmoor()[:1], Edit: func(c *charter.Charter) {
 		c.Standard.Issuers = []charter.Issuer{{Name: "ecosystem", Provider: c.Providers[0].ID, KeysURL: a.URL + "/keys"}}
@@ -64,15 +63,21 @@ func TestAProviderOverseesItsSubjects(t *testing.T) {
 	n, lng := p.Nodes[0], 0.0
 	admin, err := n.Client(n.Credentials().Provider)
 	require.NoError(t, err)
-	defer admin.Close()
+	t.Cleanup(func() { admin.Close() })
+	return func(t *testing.T) *subject {
+		lng++
+		id := uuid.NewString()
+		s := &subject{newStandardUSS(t, n, a.issued), admin, id, a.mint(id, "127.0.0.1", "utm.conformance_monitoring_sa utm.constraint_management"), lng}
+		s.set(client.OperatorSettings{})
+		return s
+	}
+}
+
+func TestAProviderOverseesItsSubjects(t *testing.T) {
+	t.Parallel()
+	newSubject := newSubjects(t)
 	run := func(name string, test func(*testing.T, *subject)) {
-		t.Run(name, func(t *testing.T) {
-			lng++
-			id := uuid.NewString()
-			s := &subject{newStandardUSS(t, n, a.issued), admin, id, a.mint(id, "127.0.0.1", "utm.conformance_monitoring_sa utm.constraint_management"), lng}
-			s.set(client.OperatorSettings{})
-			test(t, s)
-		})
+		t.Run(name, func(t *testing.T) { test(t, newSubject(t)) })
 	}
 
 	run("a suspended one looks after only what is in the air", func(t *testing.T, s *subject) {
@@ -126,19 +131,19 @@ func TestAProviderOverseesItsSubjects(t *testing.T) {
 		plan := s.disc(0, 100, 0)
 		flying, planned := s.fly(plan), s.put(201, intent{}, "Accepted", s.disc(0.1, 100, time.Hour))
 		var listed []string
-		for flight, err := range admin.OperatorFlights(patient(t), "f3548:"+s.name, true) {
+		for flight, err := range s.admin.OperatorFlights(patient(t), "f3548:"+s.name, true) {
 			require.NoError(t, err)
 			listed = append(listed, flight.Reservation)
 		}
 		require.ElementsMatch(t, []string{flying.id, planned.id}, listed)
-		owned, err := admin.Whose(patient(t), flying.id)
+		owned, err := s.admin.Whose(patient(t), flying.id)
 		require.NoError(t, err)
 		require.Equal(t, "f3548:"+s.name, owned.Operator)
 
-		require.NoError(t, errOf(admin.CancelFlightOf(patient(t), planned.id, "")))
-		require.Equal(t, 428, client.StatusOf(errOf(admin.CancelFlightOf(patient(t), flying.id, ""))))
-		require.Equal(t, 412, client.StatusOf(errOf(admin.CancelFlightOf(patient(t), flying.id, planned.ovn))))
-		owned, err = admin.CancelFlightOf(patient(t), flying.id, owned.Flight.Token)
+		require.NoError(t, errOf(s.admin.CancelFlightOf(patient(t), planned.id, "")))
+		require.Equal(t, 428, client.StatusOf(errOf(s.admin.CancelFlightOf(patient(t), flying.id, ""))))
+		require.Equal(t, 412, client.StatusOf(errOf(s.admin.CancelFlightOf(patient(t), flying.id, planned.ovn))))
+		owned, err = s.admin.CancelFlightOf(patient(t), flying.id, owned.Flight.Token)
 		require.NoError(t, err)
 		require.EqualValues(t, "cancelled", owned.Flight.State)
 		s.put(201, intent{}, "Accepted", s.disc(0.1, 100, time.Hour))

@@ -5,6 +5,7 @@ package f3548
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"github.com/airpact/airpact/internal/rules/index"
 	"github.com/airpact/airpact/internal/rules/standard/registry"
 	"github.com/airpact/airpact/internal/rules/standard/wire"
+	"github.com/airpact/airpact/internal/serve/api"
 	"github.com/airpact/airpact/internal/serve/f3548/token"
 )
 
@@ -131,12 +133,12 @@ func (s *Server) put(k kind) handler {
 		if err != nil {
 			return err
 		}
-		c.rare = plan.RareWork() + int64(index.TokenWork*len(in.Key))
 		release, err := s.admit(ctx, c.caller.Subject, id, put, plan)
 		if err != nil {
-			return err
+			return s.settleRefusal(ctx, c, id, err)
 		}
 		defer release()
+		c.rare = plan.RareWork() + int64(index.TokenWork*len(in.Key))
 		class := replica.Ordinary
 		if k.constraint || put.GetPriority() > 0 || index.State(put.State) >= index.Nonconforming {
 			class = replica.Urgent
@@ -157,6 +159,19 @@ func (s *Server) admit(ctx context.Context, subject string, id index.ID, put *wi
 	default:
 		return s.Subjects.CountIntent(ctx, subject, id, state, int(put.GetPriority()), plan)
 	}
+}
+
+// settleRefusal makes a refusal for a subject's limits or its suspension as final as a verdict of the registry.
+// An earlier try of the write could otherwise land once the limit allows.
+func (s *Server) settleRefusal(ctx context.Context, c *call, id index.ID, refused error) error {
+	if api.Problem(refused).Status != http.StatusForbidden {
+		return refused
+	}
+	_, err := s.decide(ctx, c, id, registry.FenceOf(&wire.Command{Version: c.version()}), replica.Ordinary)
+	if r, judged := errors.AsType[refusal](err); judged && r.Passed != 0 {
+		return refused
+	}
+	return err
 }
 
 // withoutEnded leaves out the volumes that are over, unless all are. An off-nominal intent repeats

@@ -101,6 +101,8 @@ type testNode struct {
 	unapplied func()
 	// ahead is how fast its clock is.
 	ahead atomic.Int64
+	// undos counts the times that it has undone entries.
+	undos atomic.Int64
 	// offDuty says that a sibling notifies, and leaderless that the pool is electing a leader.
 	offDuty, leaderless atomic.Bool
 	// stop ends the server's Run.
@@ -133,6 +135,7 @@ func newRig(t *testing.T, edits ...func(*charter.Charter)) *rig {
 		frozen := func() time.Time { return time.UnixMicro(x.Present()) } // Only setClock moves this pool's time.
 		s := New(Config{
 			Node: id, Provider: id, Version: "v1", Registry: n.machine, Log: n, Network: n, Notifies: func() bool { return !n.offDuty.Load() },
+			Undos:  func() int { return int(n.undos.Load()) },
 			Tokens: issuerKeys()[id].Signer, Now: now, Logger: logger, Proposer: &attempts.Proposer{Provider: id, Index: x, Log: n, Now: frozen},
 		}, n.api)
 		n.server = s

@@ -54,6 +54,8 @@ type Config struct {
 	Network replica.Network
 	// Notifies reports whether this is the one node of its provider that sends notifications.
 	Notifies func() bool
+	// Undos is that of the index's replica.
+	Undos func() int
 	// Tokens gives the tokens for calls to this provider's USSs. Without it they carry none.
 	Tokens  token.Source
 	Now     func() time.Time
@@ -117,6 +119,7 @@ func (s *Server) Run(ctx context.Context) {
 	var parts sync.WaitGroup
 	parts.Go(func() { s.relay.serve(ctx, s.api.HTTPServer()) })
 	parts.Go(func() { s.notifier.run(ctx) })
+	parts.Go(func() { s.showForks(ctx) })
 	parts.Go(func() { s.learner.run(ctx) })
 	parts.Wait()
 	s.keys.Close()

@@ -16,6 +16,11 @@ func fingerprint(c *wire.Command) uint64 {
 	return maphash.Bytes(echoSeed, Encode(&wire.Command{Manager: c.Manager, Version: c.Version, Action: c.Action}))
 }
 
+// FenceOf returns the command that stands for c, if its node refuses it.
+func FenceOf(c *wire.Command) *wire.Command {
+	return &wire.Command{Manager: c.Manager, Version: c.Version, Action: &wire.Command_Fence{Fence: &wire.Fence{}}}
+}
+
 // note remembers a result that a late try could undo.
 func (c *command) note(r *Result) {
 	m := c.machine
@@ -44,6 +49,10 @@ func (m *Machine) Undoes(c *wire.Command) index.Undoing {
 	case withdrawnAt > 0 && c.Version == "":
 		return index.UndoesWithdrawal
 	case refusedAt > 0 && echoed(index.UndoesRefusal, fingerprint(c)) > 0:
+		return index.UndoesRefusal
+	// A fence does not say which write it stands for. It holds up no word that a drone has strayed.
+	case refusedAt > 0 && c.GetPutReference() != nil && index.State(c.GetPutReference().State) < index.Nonconforming &&
+		echoed(index.UndoesRefusal, fingerprint(FenceOf(c))) > 0:
 		return index.UndoesRefusal
 	}
 	return index.UndoesNothing

@@ -120,6 +120,7 @@ func (f *filing) apply(s *state) *Result {
 		f.claim()
 		return refusal
 	}
+	held := f.held(old)
 	v := f.machine.index.ApplyPrepared(f.party, f.commit)
 	if len(v.Missed) > 0 {
 		missing := found{}
@@ -153,7 +154,7 @@ func (f *filing) apply(s *state) *Result {
 	if old != nil && old.Subscription != f.next.Subscription {
 		defer f.machine.shrink(s, old.Subscription) // It hears of the change first.
 	}
-	return f.announce(s, old, f.next)
+	return f.announce(s, old, f.next, held)
 }
 
 // checkAuthority keeps a provider from closing the sky with a token that it issued to itself.

@@ -35,6 +35,7 @@ type Machine struct {
 	provider string
 	state    atomic.Pointer[state]
 	listener atomic.Pointer[func(News)]
+	replaced replaced
 }
 
 // News is a change that was not made through the standard's API, and those of
@@ -83,8 +84,9 @@ func (m *Machine) Listen(listener func(News)) {
 // HasListener reports whether anybody is told the news.
 func (m *Machine) HasListener() bool { return m.listener.Load() != nil }
 
-// interrupt drops the listener, since changes are about to be skipped, or replayed although they are no news.
+// interrupt comes before the state is replaced. It drops the listener, since changes are about to be skipped, or replayed although they are no news.
 func (m *Machine) interrupt() {
+	m.replaced.add(m.state.Load().tally)
 	if listener := m.listener.Swap(nil); listener != nil {
 		(*listener)(News{Interrupted: true})
 	}
@@ -205,6 +207,12 @@ func (c *command) prepare() step {
 		return c.deleteSubscription
 	case *wire.Command_SetAvailability:
 		return c.setAvailability(action.SetAvailability)
+	case *wire.Command_Fence:
+		return answer(refuse(Forbidden, "its node has refused it"))
+	case *wire.Command_SkipIndex:
+		if !c.former {
+			return c.skipIndex
+		}
 	}
 	return answer(refuse(Invalid, "the command is of a newer format"))
 }

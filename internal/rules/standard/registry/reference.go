@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"math"
@@ -118,20 +119,34 @@ func (c *command) present(s *state, constraint bool, absent Outcome) (*Reference
 	}
 }
 
-// announce counts a change, and returns the result that says whom to notify.
-func (c *command) announce(s *state, old, r *Reference) *Result {
-	result := &Result{Outcome: Done}
+// held returns the extent of the reference in force, which lasts for as long as it is overdue. r may be nil.
+func (c *command) held(r *Reference) (x extent) {
+	if r == nil {
+		return x
+	}
+	if x = reachOf(r.Plan); !c.former {
+		x.end = max(x.end, c.machine.index.Get(r.ID).Expires)
+	}
+	return x
+}
+
+// announce counts a change from old, which held before, and returns the result that says whom to notify.
+func (c *command) announce(s *state, old, r *Reference, before extent) *Result {
+	result := &Result{Outcome: Done, Reference: cmp.Or(r, old)}
 	if c.party == c.machine.provider {
 		result.Audience = new(tally.Audience)
 	}
-	var before, after *index.Entry
-	if old != nil {
-		before, result.Reference = old.Entry, old
+	if s.subscriptions.Len() == 0 {
+		return result
 	}
+	after := before
 	if r != nil {
-		after, result.Reference = r.Entry, r
+		after = reachOf(r.Plan)
 	}
-	s.count(before, after, c.machine.index.Now(), result.Audience)
+	if old == nil {
+		before = after
+	}
+	s.countExtents(before, after, result.Reference.IsConstraint(), c.machine.index.Now(), result.Audience)
 	return result
 }
 
@@ -169,14 +184,15 @@ func (c *command) deleteReference(deletion *wire.DeleteReference) step {
 		if refusal != nil {
 			return refusal
 		}
+		held := c.held(old)
 		if v := x.ApplyPrepared(c.party, closing); !v.Outcome.OK() {
 			return fromVerdict(v)
 		}
 		defer c.machine.remove(s, old) // Its implicit subscription hears of it first.
 		if byProvider {
-			c.machine.tellOf(s, News{reference: old, Gone: true}, old.extent, old.extent)
+			c.machine.tellOf(s, News{reference: old, Gone: true}, held, held)
 			return &Result{Outcome: Done, Reference: old}
 		}
-		return c.announce(s, old, nil)
+		return c.announce(s, old, nil, held)
 	}
 }

@@ -204,3 +204,16 @@ func (t *Tally) Count(id index.ID) (count uint32, ok bool) {
 	}
 	return t.table.count(i), true
 }
+
+// Behind reports whether any subscription has a lower count than it has in another tally, which takes no more events.
+func (t *Tally) Behind(other *Tally) bool {
+	other.playThrough(other.appended.Load())
+	other.mu.Lock()
+	defer other.mu.Unlock()
+	for i, who := range other.table.who {
+		if count, ok := t.Count(who.ID); ok && count < other.table.count(i) {
+			return true
+		}
+	}
+	return false
+}

@@ -91,6 +91,8 @@ type Command struct {
 	//	*Command_DeleteSubscription
 	//	*Command_SetAvailability
 	//	*Command_LearnPriority
+	//	*Command_Fence
+	//	*Command_SkipIndex
 	Action        isCommand_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -229,6 +231,24 @@ func (x *Command) GetLearnPriority() *LearnPriority {
 	return nil
 }
 
+func (x *Command) GetFence() *Fence {
+	if x != nil {
+		if x, ok := x.Action.(*Command_Fence); ok {
+			return x.Fence
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSkipIndex() *SkipIndex {
+	if x != nil {
+		if x, ok := x.Action.(*Command_SkipIndex); ok {
+			return x.SkipIndex
+		}
+	}
+	return nil
+}
+
 type isCommand_Action interface {
 	isCommand_Action()
 }
@@ -257,6 +277,14 @@ type Command_LearnPriority struct {
 	LearnPriority *LearnPriority `protobuf:"bytes,12,opt,name=learn_priority,json=learnPriority,proto3,oneof"`
 }
 
+type Command_Fence struct {
+	Fence *Fence `protobuf:"bytes,13,opt,name=fence,proto3,oneof"`
+}
+
+type Command_SkipIndex struct {
+	SkipIndex *SkipIndex `protobuf:"bytes,14,opt,name=skip_index,json=skipIndex,proto3,oneof"`
+}
+
 func (*Command_PutReference) isCommand_Action() {}
 
 func (*Command_DeleteReference) isCommand_Action() {}
@@ -268,6 +296,10 @@ func (*Command_DeleteSubscription) isCommand_Action() {}
 func (*Command_SetAvailability) isCommand_Action() {}
 
 func (*Command_LearnPriority) isCommand_Action() {}
+
+func (*Command_Fence) isCommand_Action() {}
+
+func (*Command_SkipIndex) isCommand_Action() {}
 
 type PutReference struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -433,6 +465,80 @@ func (x *LearnPriority) GetPriority() uint32 {
 	return 0
 }
 
+// Fence stands for a PutReference that its node has refused. It ends that write's earlier tries, and changes nothing.
+type Fence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fence) Reset() {
+	*x = Fence{}
+	mi := &file_standard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fence) ProtoMessage() {}
+
+func (x *Fence) ProtoReflect() protoreflect.Message {
+	mi := &file_standard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fence.ProtoReflect.Descriptor instead.
+func (*Fence) Descriptor() ([]byte, []int) {
+	return file_standard_proto_rawDescGZIP(), []int{3}
+}
+
+// SkipIndex adds one to every subscription's notification index, and tells nobody.
+type SkipIndex struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SkipIndex) Reset() {
+	*x = SkipIndex{}
+	mi := &file_standard_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SkipIndex) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SkipIndex) ProtoMessage() {}
+
+func (x *SkipIndex) ProtoReflect() protoreflect.Message {
+	mi := &file_standard_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SkipIndex.ProtoReflect.Descriptor instead.
+func (*SkipIndex) Descriptor() ([]byte, []int) {
+	return file_standard_proto_rawDescGZIP(), []int{4}
+}
+
 type ImplicitSubscription struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
@@ -443,7 +549,7 @@ type ImplicitSubscription struct {
 
 func (x *ImplicitSubscription) Reset() {
 	*x = ImplicitSubscription{}
-	mi := &file_standard_proto_msgTypes[3]
+	mi := &file_standard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +561,7 @@ func (x *ImplicitSubscription) String() string {
 func (*ImplicitSubscription) ProtoMessage() {}
 
 func (x *ImplicitSubscription) ProtoReflect() protoreflect.Message {
-	mi := &file_standard_proto_msgTypes[3]
+	mi := &file_standard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +574,7 @@ func (x *ImplicitSubscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImplicitSubscription.ProtoReflect.Descriptor instead.
 func (*ImplicitSubscription) Descriptor() ([]byte, []int) {
-	return file_standard_proto_rawDescGZIP(), []int{3}
+	return file_standard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ImplicitSubscription) GetUrl() string {
@@ -496,7 +602,7 @@ type DeleteReference struct {
 
 func (x *DeleteReference) Reset() {
 	*x = DeleteReference{}
-	mi := &file_standard_proto_msgTypes[4]
+	mi := &file_standard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +614,7 @@ func (x *DeleteReference) String() string {
 func (*DeleteReference) ProtoMessage() {}
 
 func (x *DeleteReference) ProtoReflect() protoreflect.Message {
-	mi := &file_standard_proto_msgTypes[4]
+	mi := &file_standard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +627,7 @@ func (x *DeleteReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteReference.ProtoReflect.Descriptor instead.
 func (*DeleteReference) Descriptor() ([]byte, []int) {
-	return file_standard_proto_rawDescGZIP(), []int{4}
+	return file_standard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DeleteReference) GetConstraint() bool {
@@ -553,7 +659,7 @@ type PutSubscription struct {
 
 func (x *PutSubscription) Reset() {
 	*x = PutSubscription{}
-	mi := &file_standard_proto_msgTypes[5]
+	mi := &file_standard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +671,7 @@ func (x *PutSubscription) String() string {
 func (*PutSubscription) ProtoMessage() {}
 
 func (x *PutSubscription) ProtoReflect() protoreflect.Message {
-	mi := &file_standard_proto_msgTypes[5]
+	mi := &file_standard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +684,7 @@ func (x *PutSubscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSubscription.ProtoReflect.Descriptor instead.
 func (*PutSubscription) Descriptor() ([]byte, []int) {
-	return file_standard_proto_rawDescGZIP(), []int{5}
+	return file_standard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PutSubscription) GetArea() []byte {
@@ -624,7 +730,7 @@ type DeleteSubscription struct {
 
 func (x *DeleteSubscription) Reset() {
 	*x = DeleteSubscription{}
-	mi := &file_standard_proto_msgTypes[6]
+	mi := &file_standard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +742,7 @@ func (x *DeleteSubscription) String() string {
 func (*DeleteSubscription) ProtoMessage() {}
 
 func (x *DeleteSubscription) ProtoReflect() protoreflect.Message {
-	mi := &file_standard_proto_msgTypes[6]
+	mi := &file_standard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +755,7 @@ func (x *DeleteSubscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSubscription.ProtoReflect.Descriptor instead.
 func (*DeleteSubscription) Descriptor() ([]byte, []int) {
-	return file_standard_proto_rawDescGZIP(), []int{6}
+	return file_standard_proto_rawDescGZIP(), []int{8}
 }
 
 type SetAvailability struct {
@@ -662,7 +768,7 @@ type SetAvailability struct {
 
 func (x *SetAvailability) Reset() {
 	*x = SetAvailability{}
-	mi := &file_standard_proto_msgTypes[7]
+	mi := &file_standard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +780,7 @@ func (x *SetAvailability) String() string {
 func (*SetAvailability) ProtoMessage() {}
 
 func (x *SetAvailability) ProtoReflect() protoreflect.Message {
-	mi := &file_standard_proto_msgTypes[7]
+	mi := &file_standard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +793,7 @@ func (x *SetAvailability) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAvailability.ProtoReflect.Descriptor instead.
 func (*SetAvailability) Descriptor() ([]byte, []int) {
-	return file_standard_proto_rawDescGZIP(), []int{7}
+	return file_standard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SetAvailability) GetUss() string {
@@ -720,7 +826,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_standard_proto_msgTypes[8]
+	mi := &file_standard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +838,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_standard_proto_msgTypes[8]
+	mi := &file_standard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +851,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_standard_proto_rawDescGZIP(), []int{8}
+	return file_standard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Record) GetId() []byte {
@@ -831,7 +937,7 @@ type Reference struct {
 
 func (x *Reference) Reset() {
 	*x = Reference{}
-	mi := &file_standard_proto_msgTypes[9]
+	mi := &file_standard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +949,7 @@ func (x *Reference) String() string {
 func (*Reference) ProtoMessage() {}
 
 func (x *Reference) ProtoReflect() protoreflect.Message {
-	mi := &file_standard_proto_msgTypes[9]
+	mi := &file_standard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +962,7 @@ func (x *Reference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reference.ProtoReflect.Descriptor instead.
 func (*Reference) Descriptor() ([]byte, []int) {
-	return file_standard_proto_rawDescGZIP(), []int{9}
+	return file_standard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Reference) GetManager() string {
@@ -932,7 +1038,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_standard_proto_msgTypes[10]
+	mi := &file_standard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1050,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_standard_proto_msgTypes[10]
+	mi := &file_standard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1063,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_standard_proto_rawDescGZIP(), []int{10}
+	return file_standard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Extent) GetWest() uint32 {
@@ -1032,7 +1138,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_standard_proto_msgTypes[11]
+	mi := &file_standard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1150,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_standard_proto_msgTypes[11]
+	mi := &file_standard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1163,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_standard_proto_rawDescGZIP(), []int{11}
+	return file_standard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Subscription) GetProvider() string {
@@ -1129,7 +1235,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_standard_proto_msgTypes[12]
+	mi := &file_standard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1247,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_standard_proto_msgTypes[12]
+	mi := &file_standard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1260,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_standard_proto_rawDescGZIP(), []int{12}
+	return file_standard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Status) GetUss() string {
@@ -1189,7 +1295,7 @@ var File_standard_proto protoreflect.FileDescriptor
 
 const file_standard_proto_rawDesc = "" +
 	"\n" +
-	"\x0estandard.proto\x12\rairpact.f3548\"\xe8\x04\n" +
+	"\x0estandard.proto\x12\rairpact.f3548\"\xd1\x05\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05basis\x18\x01 \x01(\x04R\x05basis\x12\x18\n" +
 	"\amanager\x18\x02 \x01(\tR\amanager\x12\x0e\n" +
@@ -1203,7 +1309,10 @@ const file_standard_proto_rawDesc = "" +
 	"\x13delete_subscription\x18\t \x01(\v2!.airpact.f3548.DeleteSubscriptionH\x00R\x12deleteSubscription\x12K\n" +
 	"\x10set_availability\x18\n" +
 	" \x01(\v2\x1e.airpact.f3548.SetAvailabilityH\x00R\x0fsetAvailability\x12E\n" +
-	"\x0elearn_priority\x18\f \x01(\v2\x1c.airpact.f3548.LearnPriorityH\x00R\rlearnPriorityB\b\n" +
+	"\x0elearn_priority\x18\f \x01(\v2\x1c.airpact.f3548.LearnPriorityH\x00R\rlearnPriority\x12,\n" +
+	"\x05fence\x18\r \x01(\v2\x14.airpact.f3548.FenceH\x00R\x05fence\x129\n" +
+	"\n" +
+	"skip_index\x18\x0e \x01(\v2\x18.airpact.f3548.SkipIndexH\x00R\tskipIndexB\b\n" +
 	"\x06action\"\xd7\x02\n" +
 	"\fPutReference\x12\x1e\n" +
 	"\n" +
@@ -1222,7 +1331,9 @@ const file_standard_proto_rawDesc = "" +
 	" \x01(\x04R\acheckedB\v\n" +
 	"\t_priority\"+\n" +
 	"\rLearnPriority\x12\x1a\n" +
-	"\bpriority\x18\x01 \x01(\rR\bpriority\"J\n" +
+	"\bpriority\x18\x01 \x01(\rR\bpriority\"\a\n" +
+	"\x05Fence\"\v\n" +
+	"\tSkipIndex\"J\n" +
 	"\x14ImplicitSubscription\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12 \n" +
 	"\vconstraints\x18\x02 \x01(\bR\vconstraints\"R\n" +
@@ -1300,43 +1411,47 @@ func file_standard_proto_rawDescGZIP() []byte {
 }
 
 var file_standard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_standard_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_standard_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_standard_proto_goTypes = []any{
 	(Availability)(0),            // 0: airpact.f3548.Availability
 	(*Command)(nil),              // 1: airpact.f3548.Command
 	(*PutReference)(nil),         // 2: airpact.f3548.PutReference
 	(*LearnPriority)(nil),        // 3: airpact.f3548.LearnPriority
-	(*ImplicitSubscription)(nil), // 4: airpact.f3548.ImplicitSubscription
-	(*DeleteReference)(nil),      // 5: airpact.f3548.DeleteReference
-	(*PutSubscription)(nil),      // 6: airpact.f3548.PutSubscription
-	(*DeleteSubscription)(nil),   // 7: airpact.f3548.DeleteSubscription
-	(*SetAvailability)(nil),      // 8: airpact.f3548.SetAvailability
-	(*Record)(nil),               // 9: airpact.f3548.Record
-	(*Reference)(nil),            // 10: airpact.f3548.Reference
-	(*Extent)(nil),               // 11: airpact.f3548.Extent
-	(*Subscription)(nil),         // 12: airpact.f3548.Subscription
-	(*Status)(nil),               // 13: airpact.f3548.Status
+	(*Fence)(nil),                // 4: airpact.f3548.Fence
+	(*SkipIndex)(nil),            // 5: airpact.f3548.SkipIndex
+	(*ImplicitSubscription)(nil), // 6: airpact.f3548.ImplicitSubscription
+	(*DeleteReference)(nil),      // 7: airpact.f3548.DeleteReference
+	(*PutSubscription)(nil),      // 8: airpact.f3548.PutSubscription
+	(*DeleteSubscription)(nil),   // 9: airpact.f3548.DeleteSubscription
+	(*SetAvailability)(nil),      // 10: airpact.f3548.SetAvailability
+	(*Record)(nil),               // 11: airpact.f3548.Record
+	(*Reference)(nil),            // 12: airpact.f3548.Reference
+	(*Extent)(nil),               // 13: airpact.f3548.Extent
+	(*Subscription)(nil),         // 14: airpact.f3548.Subscription
+	(*Status)(nil),               // 15: airpact.f3548.Status
 }
 var file_standard_proto_depIdxs = []int32{
 	2,  // 0: airpact.f3548.Command.put_reference:type_name -> airpact.f3548.PutReference
-	5,  // 1: airpact.f3548.Command.delete_reference:type_name -> airpact.f3548.DeleteReference
-	6,  // 2: airpact.f3548.Command.put_subscription:type_name -> airpact.f3548.PutSubscription
-	7,  // 3: airpact.f3548.Command.delete_subscription:type_name -> airpact.f3548.DeleteSubscription
-	8,  // 4: airpact.f3548.Command.set_availability:type_name -> airpact.f3548.SetAvailability
+	7,  // 1: airpact.f3548.Command.delete_reference:type_name -> airpact.f3548.DeleteReference
+	8,  // 2: airpact.f3548.Command.put_subscription:type_name -> airpact.f3548.PutSubscription
+	9,  // 3: airpact.f3548.Command.delete_subscription:type_name -> airpact.f3548.DeleteSubscription
+	10, // 4: airpact.f3548.Command.set_availability:type_name -> airpact.f3548.SetAvailability
 	3,  // 5: airpact.f3548.Command.learn_priority:type_name -> airpact.f3548.LearnPriority
-	4,  // 6: airpact.f3548.PutReference.new_subscription:type_name -> airpact.f3548.ImplicitSubscription
-	0,  // 7: airpact.f3548.SetAvailability.availability:type_name -> airpact.f3548.Availability
-	10, // 8: airpact.f3548.Record.reference:type_name -> airpact.f3548.Reference
-	12, // 9: airpact.f3548.Record.subscription:type_name -> airpact.f3548.Subscription
-	13, // 10: airpact.f3548.Record.status:type_name -> airpact.f3548.Status
-	11, // 11: airpact.f3548.Reference.cleared:type_name -> airpact.f3548.Extent
-	11, // 12: airpact.f3548.Subscription.extent:type_name -> airpact.f3548.Extent
-	0,  // 13: airpact.f3548.Status.availability:type_name -> airpact.f3548.Availability
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	4,  // 6: airpact.f3548.Command.fence:type_name -> airpact.f3548.Fence
+	5,  // 7: airpact.f3548.Command.skip_index:type_name -> airpact.f3548.SkipIndex
+	6,  // 8: airpact.f3548.PutReference.new_subscription:type_name -> airpact.f3548.ImplicitSubscription
+	0,  // 9: airpact.f3548.SetAvailability.availability:type_name -> airpact.f3548.Availability
+	12, // 10: airpact.f3548.Record.reference:type_name -> airpact.f3548.Reference
+	14, // 11: airpact.f3548.Record.subscription:type_name -> airpact.f3548.Subscription
+	15, // 12: airpact.f3548.Record.status:type_name -> airpact.f3548.Status
+	13, // 13: airpact.f3548.Reference.cleared:type_name -> airpact.f3548.Extent
+	13, // 14: airpact.f3548.Subscription.extent:type_name -> airpact.f3548.Extent
+	0,  // 15: airpact.f3548.Status.availability:type_name -> airpact.f3548.Availability
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_standard_proto_init() }
@@ -1351,9 +1466,11 @@ func file_standard_proto_init() {
 		(*Command_DeleteSubscription)(nil),
 		(*Command_SetAvailability)(nil),
 		(*Command_LearnPriority)(nil),
+		(*Command_Fence)(nil),
+		(*Command_SkipIndex)(nil),
 	}
 	file_standard_proto_msgTypes[1].OneofWrappers = []any{}
-	file_standard_proto_msgTypes[8].OneofWrappers = []any{
+	file_standard_proto_msgTypes[10].OneofWrappers = []any{
 		(*Record_Reference)(nil),
 		(*Record_Subscription)(nil),
 		(*Record_Status)(nil),
@@ -1364,7 +1481,7 @@ func file_standard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_standard_proto_rawDesc), len(file_standard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

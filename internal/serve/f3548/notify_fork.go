@@ -1,0 +1,46 @@
+package f3548
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+
+	"github.com/google/uuid"
+
+	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/rules/standard/registry"
+	"github.com/airpact/airpact/internal/rules/standard/wire"
+)
+
+// showForks leaves a gap in every notification index whenever this node has undone entries, until ctx ends.
+// Any node does so, and for all providers' subscribers, since USSs too have told them of the undone branch.
+func (s *Server) showForks(ctx context.Context) {
+	var undone []registry.Counts
+	for seen := 0; ctx.Err() == nil; attempts.Pause(ctx, dutyInterval) {
+		if replaced, undos := s.Registry.TakeReplaced(), s.Undos(); len(replaced) > 0 && undos != seen {
+			undone, seen = append(undone, replaced...), undos
+		}
+		for len(undone) > 0 && s.Log.Barrier(ctx) == nil {
+			last := !slices.ContainsFunc(undone, s.Registry.Behind)
+			if !s.skipIndex(ctx) {
+				break
+			} else if last {
+				undone = nil
+			}
+		}
+	}
+}
+
+func (s *Server) skipIndex(ctx context.Context) (done bool) {
+	ctx, cancel := context.WithTimeout(attempts.AsDuty(ctx), callWait)
+	defer cancel()
+	id := uuid.New()
+	command := &wire.Command{
+		Id: id[:], Manager: registry.NativeManager + s.Provider, Nonce: make([]byte, 16),
+		Action: &wire.Command_SkipIndex{SkipIndex: &wire.SkipIndex{}},
+	}
+	rand.Read(command.Nonce)
+	result, err := s.propose(ctx, 0, command, replica.Ordinary)
+	return err == nil && result.Outcome == registry.Done
+}
