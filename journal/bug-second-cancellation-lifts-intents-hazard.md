@@ -1,11 +1,13 @@
-# A cancelled intent's hazard goes when its id is used again
+# A cancelled intent's hazard went when its id was used again
 
-Found by independent testing of the latest fixes for drones in the air.
+**Found by.** Independent testing of the fixes to drones and intents.
 
-**How it showed.** A provider cancelled an intent in the air, and its USS created it again under its id. A second cancellation, or an activation elsewhere, withdrew the hazard, and a rival was cleared onto the drone.
+**How it showed.** A provider cancelled an intent in the air, and its USS used the id again. A second cancellation, or an activation elsewhere, withdrew the hazard, and a rival was cleared onto the drone.
 
-**Cause.** The hazard keeps the intent's id as its flight, and that id is free at once. The new intent then owns the hazard.
+**Cause.** The hazard named the intent's id as its flight, and that id was free at once. Whatever took it owned the hazard, and was not blocked by it either, even another subject's intent.
 
-**Fix.** There is no fix yet. The [fix that leaves the hazard](bug-cancelled-intent-leaves-no-hazard.md) is incomplete. It is kept, because the old bug cleared rivals onto drones after every such cancellation.
+**Fix.** The hazard names a flight id of its own, which no USS or rival can use. Refusing the old id for ten minutes would also have refused harmless uses elsewhere.
 
-**Test.** `TestKnownIssueACancelledIntentsHazardGoesWhenItsIDIsUsedAgain`, which is expected to fail.
+The script's second intent lies over the drone, and now rightly gets 409. So the script was rerun with `--elsewhere`, and with that intent 3 km away.
+
+**Test.** `TestACancelledIntentsHazardStaysWhenItsIDIsUsedAgain`.

@@ -1,10 +1,6 @@
 package index
 
-import (
-	"slices"
-
-	"github.com/airpact/airpact/internal/rules/geo"
-)
+import "github.com/airpact/airpact/internal/rules/geo"
 
 // Overrule is a provider's Close of a standard intent, whose manager has not said that its drone is down.
 // If that may be in the air, all that the intent would have held in the next HazardLife stays, as the
@@ -24,13 +20,18 @@ func (c *Overrule) prepare(s *state, party string) step {
 			return closing(s)
 		}
 		flight := *e
-		flight.Source = FromFlight // The hazard is part of no standard reference, since that goes.
+		flight.ID, flight.Source = s.orphanID(e), FromFlight
 		s.publishHazard(&flight, held)
-		s.withdraw(slices.DeleteFunc(slices.Clone(s.hazards[e.ID]), func(id ID) bool { return s.row(id).entry.Drawing == ByIndex }))
-		e = s.restated(e, Cancelled)
-		s.write(r, e, nil)
-		return &Verdict{Outcome: Done, Entry: e}
+		return closing(s)
 	}
+}
+
+// orphanID names the flight of a cancelled intent's hazard. The intent's own id is free at once, and whatever took it
+// would own the hazard. No rival can use this one, since it is branded, nor any USS, since it is no version 4 UUID.
+func (s *state) orphanID(e *Entry) ID {
+	id := ID(newToken(e.Token, s.cursor))
+	id[6], id[8] = id[6]&0x0f|0x80, id[8]&0x3f|0x80
+	return s.accounts[e.Owner].brand.On(id)
 }
 
 // stillHeld returns what an intent would hold in the next HazardLife if no more were heard of it, with its overstay.

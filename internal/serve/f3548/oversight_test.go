@@ -65,3 +65,30 @@ func TestKnownIssueTheRepeatOfAnIntentsCancellationFails(t *testing.T) {
 	require.NoError(t, alpha.Cancel(ctx, id, f.token()))
 	known.Issue(t, alpha.Cancel(ctx, id, f.token()) == nil, "the repeat of a cancellation that had worked was refused")
 }
+
+func TestACancelledIntentsHazardStaysWhenItsIDIsUsedAgain(t *testing.T) {
+	r := newRig(t)
+	one, _ := twoRivals(r)
+	planned, far := r.geo(spot{}), spot{eastM: 3000}
+	f := one.write(200, one.create(r.intent(spot{})).next, r.intentIn("Activated", planned))
+	id, _ := index.ParseID(f.id)
+	alpha, ctx := r.nodes["alpha"].server, attempts.AsDuty(t.Context())
+	r.setClock(time.UnixMicro(planned.Start).Add(time.Minute))
+	require.NoError(t, alpha.Cancel(ctx, id, f.token()))
+	hazard := func() *index.Entry {
+		refusal := r.reserve(spot{}, 0)
+		require.Equal(t, index.Refused, refusal.Outcome)
+		return refusal.Conflicts[0]
+	}
+	left := hazard()
+
+	one, _ = twoRivals(r)
+	one.call(409, http.MethodPut, f.path, with(r.intent(spot{}), "key", []string{left.Token.String()}))
+	one.call(400, http.MethodPut, intents+left.Flight.String(), r.intent(far))
+	require.NoError(t, alpha.Cancel(ctx, id, one.write(201, f.path, r.intent(far)).token()))
+	require.Equal(t, left, hazard())
+	again := one.write(200, one.write(201, f.path, r.intent(far)).next, r.intentIn("Activated", r.geo(far)))
+	require.Equal(t, left, hazard())
+	require.NoError(t, alpha.Cancel(ctx, id, again.token()))
+	require.Equal(t, left, hazard())
+}
