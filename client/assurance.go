@@ -20,8 +20,8 @@ func AssuranceOf(certified bool) string {
 	return Majority
 }
 
-// WithCertified returns a client whose filings, changes, activations and raw commits succeed
-// only once they are certified. While the pool cannot certify, they fail with the code
+// WithCertified returns a client whose filings, changes, activations, raw commits and writes to a restriction
+// succeed only once they are certified. While the pool cannot certify, they fail with the code
 // "not_certified". It shares c's connections.
 //
 // It gains that one lying provider cannot undo the answer. It is not the default because nothing

@@ -31,6 +31,17 @@ authority's credential, or its provider's own, which is the default. 'airpact qu
 	return cmd
 }
 
+// restrictionCommand is providerCommand for a write to one restriction.
+func (o *operator) restrictionCommand(cmd *cobra.Command, run func(context.Context, []string) error) *cobra.Command {
+	certified := cmd.Flags().Bool("certified", false, "take no answer that only a bare majority of providers holds")
+	return o.providerCommand(cmd, func(ctx context.Context, args []string) error {
+		if *certified {
+			o.client = o.client.WithCertified()
+		}
+		return run(ctx, args)
+	})
+}
+
 func publishCommand() *cobra.Command {
 	var (
 		o        operator
@@ -53,7 +64,7 @@ func publishCommand() *cobra.Command {
 	cmd.MarkFlagsOneRequired("near", "bbox")
 	cmd.MarkFlagsOneRequired("until", "permanent")
 	cmd.MarkFlagsMutuallyExclusive("until", "permanent")
-	return o.providerCommand(cmd, func(ctx context.Context, _ []string) error {
+	return o.restrictionCommand(cmd, func(ctx context.Context, _ []string) error {
 		areas, err := where.resolve(ctx, o.client)
 		if err != nil {
 			return err
@@ -111,7 +122,7 @@ func admitCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(2),
 	}
 	cmd.Flags().BoolVar(&withdraw, "withdraw", false, "admit it no longer, which flags it if it is there")
-	return o.providerCommand(cmd, func(ctx context.Context, args []string) error {
+	return o.restrictionCommand(cmd, func(ctx context.Context, args []string) error {
 		return o.showRestriction(o.client.Admit(ctx, args[0], args[1], !withdraw))
 	})
 }
@@ -123,15 +134,21 @@ func liftCommand() *cobra.Command {
 	)
 	cmd := &cobra.Command{Use: "lift RESTRICTION | --set NAME", Short: "Lift a restriction, or a whole set of geozones", Args: cobra.ExactArgs(1)}
 	cmd.Flags().BoolVar(&set, "set", false, "lift every zone that was imported under this name")
-	return o.providerCommand(cmd, func(ctx context.Context, args []string) error {
+	o.restrictionCommand(cmd, func(ctx context.Context, args []string) error {
 		if set {
 			return o.showImported(o.client.LiftGeozones(ctx, args[0]))
 		}
-		if err := o.client.DeleteRestriction(ctx, args[0]); err != nil {
+		last, err := o.client.LiftRestriction(ctx, args[0])
+		if err != nil {
 			return err
 		}
-		return o.show(map[string]string{"lifted": args[0]}, nil, func() { o.sayf("Lifted %s.", args[0]) })
+		return o.show(map[string]string{"lifted": args[0], "assurance": last.Assurance}, nil, func() {
+			o.sayf("Lifted %s.", args[0])
+			o.assurance(last.Assurance)
+		})
 	})
+	cmd.MarkFlagsMutuallyExclusive("set", "certified")
+	return cmd
 }
 
 func importCommand() *cobra.Command {

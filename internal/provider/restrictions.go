@@ -59,6 +59,9 @@ func (p *Provider) Admit(ctx context.Context, c Caller, id, reservation index.ID
 	if err == nil {
 		err = cmp.Or(p.holdIfPlain(ctx), p.Fresh(ctx))
 	}
+	if err == nil {
+		err = p.mayCertify(ctx, id, func(e *index.Entry) bool { return e.Admits(reservation) == admitted })
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -94,6 +97,9 @@ func (p *Provider) Admit(ctx context.Context, c Caller, id, reservation index.ID
 // Lift removes a restriction, and returns its last version.
 func (p *Provider) Lift(ctx context.Context, c Caller, id index.ID, token string) (*index.Entry, error) {
 	authority, err := p.authorityOf(ctx, c, id)
+	if err == nil {
+		err = p.mayCertify(ctx, id, func(*index.Entry) bool { return false })
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -14,7 +14,7 @@ var openAPI []byte
 
 // routes lists every endpoint. A test holds the list to openapi.yaml.
 func (s *Server) routes() map[string]Route {
-	page, clearing := []string{"page"}, []string{"page", "assurance"}
+	page, demanding, clearing := []string{"page"}, []string{"assurance"}, []string{"page", "assurance"}
 	metrics := promhttp.HandlerFor(s.config.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4, DisableCompression: true})
 	importer := s.importer()
 	return map[string]Route{
@@ -42,13 +42,13 @@ func (s *Server) routes() map[string]Route {
 		"GET /v1/reservations/{id}":    {Serve: withUUID(s.getReservation), ReadsIndex: true},
 		"PUT /v1/reservations/{id}":    {Serve: withAssurance(withUUID(s.putReservation)), Class: Write, Prioritised: true, Access: ProviderOnly, Query: clearing},
 		"DELETE /v1/reservations/{id}": {Serve: withUUID(s.deleteReservation), Class: Urgent, Access: ProviderOnly},
-		"PUT /v1/restrictions/{id}":    {Serve: withUUID(s.putRestriction), Fence: withUUID(s.fenceEntry), Class: Urgent},
-		"DELETE /v1/restrictions/{id}": {Serve: withUUID(s.deleteRestriction), Class: Urgent},
+		"PUT /v1/restrictions/{id}":    {Serve: withAssurance(withUUID(s.putRestriction)), Fence: withUUID(s.fenceEntry), Class: Urgent, Query: demanding},
+		"DELETE /v1/restrictions/{id}": {Serve: withAssurance(withUUID(s.deleteRestriction)), Class: Urgent, Query: demanding},
 		"GET /v1/terms":                {Serve: s.listTerms},
 		"PUT /v1/terms":                {Serve: s.putTerms, Class: Urgent, Access: ProviderOnly},
 
-		"PUT /v1/restrictions/{id}/admits/{reservation}":    {Serve: withUUID(s.setAdmission), Fence: withUUID(s.fenceEntry), Class: Urgent},
-		"DELETE /v1/restrictions/{id}/admits/{reservation}": {Serve: withUUID(s.setAdmission), Class: Urgent},
+		"PUT /v1/restrictions/{id}/admits/{reservation}":    {Serve: withAssurance(withUUID(s.setAdmission)), Fence: withUUID(s.fenceEntry), Class: Urgent, Query: demanding},
+		"DELETE /v1/restrictions/{id}/admits/{reservation}": {Serve: withAssurance(withUUID(s.setAdmission)), Class: Urgent, Query: demanding},
 
 		"PUT /v1/geozones/{id}":    {Serve: importer, Fence: s.fenceImports, ZeroIsPlain: true, Class: Write, Lasting: true, Query: []string{"dry_run", "ground_elevation_m", "geoid_m"}},
 		"DELETE /v1/geozones/{id}": {Serve: importer, Fence: s.fenceImports, ZeroIsPlain: true, Class: Write, Lasting: true, Query: []string{"dry_run"}},

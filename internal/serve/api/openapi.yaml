@@ -408,7 +408,7 @@ paths:
     put:
       operationId: putRestriction
       summary: Publish or change a restriction (an authority's credential)
-      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats", $ref: "#/components/parameters/ifMatch"]
+      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats", $ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/assurance"]
       requestBody:
         required: true
         content:
@@ -434,7 +434,7 @@ paths:
     delete:
       operationId: deleteRestriction
       summary: Lift a restriction
-      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats", $ref: "#/components/parameters/ifMatch"]
+      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats", $ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/assurance"]
       responses:
         "200": {$ref: "#/components/responses/Reservation"}
         default: {$ref: "#/components/responses/Error"}
@@ -444,6 +444,7 @@ paths:
       - $ref: "#/components/parameters/basis"
       - $ref: "#/components/parameters/call"
       - $ref: "#/components/parameters/repeats"
+      - $ref: "#/components/parameters/assurance"
       - {name: reservation, in: path, required: true, schema: {type: string, format: uuid}}
     put:
       operationId: admit
