@@ -112,7 +112,11 @@ func (n *node) offerAgain(ctx context.Context, logged *charter.Charter, change c
 			return
 		}
 	}
-	n.log.Error("an undone change of the charter no longer fits, and must be made again", "why", refusal)
+	if logged.Outrun(change) {
+		n.log.Error("a change of the charter may have been undone, and later ones hide whether it was: check that the charter is as intended")
+	} else {
+		n.log.Error("an undone change of the charter no longer fits, and must be made again", "why", refusal)
+	}
 	n.standing.Drop(change)
 	n.saveStanding()
 }

@@ -54,17 +54,31 @@ func (c Change) same(other Change) bool {
 	return c == other || slices.Equal(canonical(c), canonical(other))
 }
 
-// Over returns the kept changes that the log's charter lacks, and the charter that those which still fit make of it.
+// Over returns the kept changes that the log's charter lacks or has Outrun, and the charter that those which still fit make of it.
 func (s *Standing) Over(logged *Charter) (next *Charter, lost []Change) {
 	next = logged
 	for _, change := range s.Uncertified {
 		if c, err := next.Changed(change); err == nil {
 			next, lost = c, append(lost, change)
-		} else if logged.hasRivalTo(change) {
+		} else if logged.hasRivalTo(change) || logged.Outrun(change) {
 			lost = append(lost, change)
 		}
 	}
 	return next, lost
+}
+
+// Outrun reports whether the charter is so far past a change's number that it cannot show which change took it.
+func (c *Charter) Outrun(change Change) bool {
+	for _, other := range c.Recent() {
+		if other.author() == change.author() && other.number() == change.number() {
+			return false
+		}
+	}
+	if u := change.Update; u != nil {
+		p := c.Provider(u.Provider)
+		return p != nil && u.Counts && p.Revision > u.Revision+1
+	}
+	return c.Amendments > change.number()
 }
 
 // hasRivalTo reports whether another change has taken this one's number. A charter from a snapshot shows that only of the latest.

@@ -4,11 +4,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/airpact/airpact/internal/base/known"
 )
 
-func TestKnownIssueAnUndoneChangeGoesUnreportedAfterASnapshotPastTwoRivals(t *testing.T) {
+func TestAnUndoneChangeIsReportedAfterASnapshotPastTwoRivals(t *testing.T) {
 	first := three(t)
 	reported := func(logged *Charter) bool {
 		s := &Standing{}
@@ -21,5 +19,8 @@ func TestKnownIssueAnUndoneChangeGoesUnreportedAfterASnapshotPastTwoRivals(t *te
 	require.True(t, reported(winner))
 	fromSnapshot, err := Parse(winner.JSON())
 	require.NoError(t, err)
-	known.Issue(t, reported(fromSnapshot), "the node takes its undone change for one that the log has, and logs nothing")
+	require.True(t, reported(fromSnapshot))
+	for _, change := range winner.Recent() {
+		require.False(t, winner.Outrun(change))
+	}
 }
