@@ -6,6 +6,6 @@ Found by independent testing of the latest fixes for drones in the air.
 
 **Cause.** `reseal` covers the operator's named flights and the live unnamed ones. This flight is neither.
 
-**Fix.** There is no fix yet. It comes of two fixes together: [ending by secret withdraws a hazard](bug-end-by-secret-elsewhere-leaves-hazard.md), and [a revocation reseals unnamed flights](bug-revocation-misses-unnamed-flight.md). They are kept, because the old bugs let a revoked secret clear rivals onto drones.
+**Fix.** A revocation also looks at every hazard that a secret can withdraw. If its flight is this provider's and has no name, no secret withdraws it any more.
 
-**Test.** `TestKnownIssueARevocationMissesACancelledFlightWhoseNameIsLost`, which is expected to fail.
+**Test.** `TestARevocationReachesTheHazardOfACancelledFlightWhoseNameIsLost`.

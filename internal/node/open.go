@@ -88,7 +88,8 @@ func (n *node) openBook() error {
 	n.bookLog, err = n.openLog("book", replica.Config{
 		Group: group, Dir: n.path(BookDir), Network: n.mesh.Network(mesh.Book),
 		Machine: machine, Roster: machine.Roster, Trusted: true, ReadFiles: n.diskFailed,
-		Contacts: bookRosterFor(first, n.charters.Present.Provider(n.config.Provider)),
+		BeforeLoss: func() error { return provider.NoteCut(n.options.Dir) },
+		Contacts:   bookRosterFor(first, n.charters.Present.Provider(n.config.Provider)),
 	})
 	if err != nil {
 		return err
@@ -125,7 +126,7 @@ func (n *node) openProvider() (err error) {
 	n.provider, err = provider.New(provider.Config{
 		ID: n.config.Provider, Node: n.config.Name, Key: n.key, Secret: n.config.Secret, Credentials: n.config.Credentials, Rotated: n.saveCredential,
 		Index: n.index, Log: n.indexLog, Book: n.book, Steps: n.steps, Network: n.mesh.Network(mesh.Positions), Now: n.now, Logger: n.log,
-		Retention: time.Duration(n.config.RetentionDays) * 24 * time.Hour,
+		Retention: time.Duration(n.config.RetentionDays) * 24 * time.Hour, Folder: n.options.Dir,
 	})
 	if err != nil {
 		return err

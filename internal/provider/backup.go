@@ -17,6 +17,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -90,16 +91,22 @@ func (p *Provider) Restore(ctx context.Context, c Caller, from string, r io.Read
 	if err := p.changeSettings(ctx, func(s *settings) error { s.catchUp(contents.settings); return nil }, event, feed.NoteRestore(place)); err != nil {
 		return book.Restored{}, err
 	}
+	gone, err := p.superseded(backup, contents)
+	if err != nil {
+		return book.Restored{}, err
+	}
+	maps.DeleteFunc(contents.entries, func(id index.ID, _ *index.Entry) bool { return gone[id] })
 	// These go first, since the sweep drops a draft that neither the index nor the archive accounts for.
 	standIns, err := p.keepReadable(backup, contents.entries)
 	if err != nil {
 		return book.Restored{}, err
 	}
-	expired := p.index.Now() - p.retentionUS()
 	wanted := func(key string) bool {
-		if id, ok := records.ParseCourse(key); ok { // Those of an expired flight would pass for a later one's, with its id.
-			archived, closed := contents.archived[id]
-			return !closed || archived >= expired || contents.entries[id] != nil
+		if id, ok := records.ParseFlight(key); ok {
+			return !gone[id]
+		} else if name, ok := records.ParseListed(key); ok && len(gone) > 0 {
+			plain := p.secret.flightID(name.Operator, name.Flight)
+			return !gone[plain] && !gone[p.brand.On(plain)]
 		}
 		return !strings.HasPrefix(key, settingsPrefix) && !strings.HasPrefix(key, entryPrefix) && !feed.IsMark(key)
 	}
@@ -110,11 +117,59 @@ func (p *Provider) Restore(ctx context.Context, c Caller, from string, r io.Read
 	return done, nil
 }
 
+// superseded returns a backup's flights that have expired, or whose ids a later flight has taken
+// while the book lacked them. Their records would pass for that flight's, so none is restored.
+func (p *Provider) superseded(backup *book.Backup, contents backupContents) (map[index.ID]bool, error) {
+	gone, expired := map[index.ID]bool{}, p.index.Now()-p.retentionUS()
+	for id, archived := range contents.archived {
+		if archived < expired && contents.entries[id] == nil {
+			gone[id] = true
+		}
+	}
+	filedAt := map[index.ID]uint64{}
+	for _, h := range p.steps.matching(func(h *heldStep) bool { return h.flag == nil && h.old == nil }) {
+		filedAt[h.entry.ID] = h.entry.Cursor
+	}
+	look := func(last *index.Entry) error {
+		filed := filedAt[last.ID]
+		err := p.records.Steps(last.ID, (&records.Step{Cursor: last.Cursor}).Place(), func(s *records.Step) bool {
+			if s.Flag == nil && s.After == 0 && !s.Unsure {
+				filed = max(filed, s.Cursor)
+			}
+			return true
+		})
+		if filed > last.Cursor {
+			gone[last.ID] = true
+		}
+		return err
+	}
+	for _, last := range contents.entries {
+		if err := look(last); err != nil {
+			return nil, err
+		}
+	}
+	return gone, backup.Each(func(key string, value []byte) error {
+		id, ok := records.ParseArchived(key)
+		if !ok || contents.entries[id] != nil {
+			return nil
+		}
+		last, err := index.DecodeEntry(value)
+		if err != nil {
+			return err
+		}
+		return look(last)
+	})
+}
+
 // judgeRestored decides each record of a backup with these shelves of stamps. The book may hold an older
 // value under the same key, if it was cut short or has had an older backup restored.
 func (p *Provider) judgeRestored(shelves map[string][]byte) book.Judge {
 	return func(txn *book.Txn, record book.Put, current []byte, found bool) (err error) {
 		takes := !found
+		var held operatorRecord
+		if found && strings.HasPrefix(record.Key, operatorPrefix) {
+			_ = json.Unmarshal(current, &held) // A damaged one is not recalled.
+		}
 		switch key := record.Key; {
 		case strings.HasPrefix(key, credentialPrefix) && len(record.Value) == 0:
 			takes = !found || len(current) > 0
@@ -126,21 +181,29 @@ func (p *Provider) judgeRestored(shelves map[string][]byte) book.Judge {
 			record.Value, err = records.MergeShelves(current, record.Value, p.index.Seq()+1)
 			takes = !bytes.Equal(record.Value, current)
 		case key == loginsKey || strings.HasPrefix(key, operatorPrefix) || feed.IsSubscription(key):
-			takes, err = p.isLaterInBackup(txn, key, found, shelves)
+			takes, err = p.isLaterInBackup(txn, key, found && !held.Recalled, shelves)
 		case !strings.HasPrefix(key, credentialPrefix):
 			return book.AddIfAbsent(txn, record, current, found)
 		}
 		switch {
 		case err != nil || !takes:
 			return err
-		case strings.HasPrefix(record.Key, credentialPrefix):
-			record.Value, err = edited(record.Value, func(c *Credential) { c.Unconfirmed = true })
-		case record.Key == loginsKey:
-			record.Value, err = edited(record.Value, func(l *client.Logins) { l.Unconfirmed = l.Issuer != "" })
+		case strings.HasPrefix(record.Key, credentialPrefix) || record.Key == loginsKey:
+			record.Value, err = unconfirmed(record.Key, record.Value)
+		case held.Recalled: // The suspension may be later than the backup.
+			record.Value, err = edited(record.Value, func(o *operatorRecord) { o.Suspended, o.Recalled = true, true })
 		}
 		txn.Conditions, txn.Puts = append(txn.Conditions, book.Unchanged(record.Key, current)), append(txn.Puts, record)
 		return err
 	}
+}
+
+// unconfirmed returns the record of a credential, or of the settings for logins, as one that waits to be confirmed.
+func unconfirmed(key string, record []byte) ([]byte, error) {
+	if key == loginsKey {
+		return edited(record, func(l *client.Logins) { l.Unconfirmed = l.Issuer != "" })
+	}
+	return edited(record, func(c *Credential) { c.Unconfirmed = true })
 }
 
 // edited returns a record of JSON after an edit.

@@ -112,7 +112,7 @@ func (p *Provider) Authenticate(ctx context.Context, token string) (Caller, erro
 			}
 		}
 	}
-	if err := p.freshBook(ctx); err != nil {
+	if err := p.freshAccess(ctx); err != nil {
 		return Caller{}, err
 	}
 	return p.localCaller(token)

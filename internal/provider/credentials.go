@@ -63,7 +63,7 @@ func (p *Provider) holder(id string) (Caller, error) {
 	case c == nil:
 		return Caller{}, unauthorized()
 	case c.Unconfirmed:
-		return Caller{}, failure(http.StatusUnauthorized, "unauthorized", "the credential was restored from a backup, and its provider has yet to confirm it")
+		return Caller{}, failure(http.StatusUnauthorized, "unauthorized", "the provider has recovered from a loss of its records, and has yet to confirm the credential")
 	}
 	caller := Caller{Operator: c.Operator, MaxPriority: c.MaxPriority, Authority: c.Authority, ReadOnly: c.ReadOnly, Custody: c.Custody}
 	if !c.Expires.IsZero() {
@@ -99,7 +99,7 @@ func (p *Provider) Issue(ctx context.Context, c Caller, want Credential) (*Crede
 	if err := p.checkRights("", want.MaxPriority, want.Authority); err != nil {
 		return nil, err
 	}
-	want.ID, want.Issued = rand.Text(), time.UnixMicro(p.now()).UTC()
+	want.ID, want.Issued = p.secret.credentialID(rand.Text()[:idNonceChars], want.Operator), time.UnixMicro(p.now()).UTC()
 	value, _ := json.Marshal(want) // It holds only strings, numbers and a valid time.
 	if err := p.putUnlessRevokedSince(ctx, want.Operator, book.Put{Key: credentialPrefix + want.ID, Value: value}); err != nil {
 		return nil, err
@@ -123,6 +123,7 @@ func (p *Provider) checkRights(prefix string, maxPriority int, authority string)
 }
 
 // Revoke withdraws an issued credential. Its operator's flights stay, with new passes and end secrets.
+// That holds too for one that the book has lost.
 func (p *Provider) Revoke(ctx context.Context, c Caller, id string) error {
 	if err := c.mustBeProvider(); err != nil {
 		return err
@@ -134,20 +135,27 @@ func (p *Provider) Revoke(ctx context.Context, c Caller, id string) error {
 		return err
 	}
 	key := credentialPrefix + id
-	puts := []book.Put{{Key: key}}
-	holder, _, _ := p.issued(id)
-	if holder != nil { // Otherwise it is unknown, or this is a repeat.
-		puts = append(puts, noteRevocation(holder.Operator))
-	}
-	sawPasses := holder != nil && !holder.ReadOnly
-	if sawPasses {
-		puts = append(puts, orderReseal(holder.Operator))
-	}
-	err := p.writeBook(ctx, book.Txn{Conditions: []book.Condition{book.Present(key)}, Puts: puts, Urgent: true})
-	if errors.Is(err, book.ErrCondition) {
+	record, found, err := p.book.Get(key)
+	if err != nil {
+		return unavailable(theBook, err)
+	} else if !found && !p.secret.issuedTo(id, "") {
 		return notFound("credential")
-	} else if err == nil && sawPasses {
-		p.resealSoon(ctx, holder.Operator)
+	}
+	txn, sawPasses := book.Txn{Puts: []book.Put{{Key: key}}, Urgent: true}, ""
+	var holder Credential
+	if !found {
+		sawPasses = lostCredential + id
+	} else if json.Unmarshal(record, &holder) == nil { // Otherwise this is a repeat.
+		txn.Puts = append(txn.Puts, noteRevocation(holder.Operator))
+		if !holder.ReadOnly {
+			sawPasses = holder.Operator
+		}
+	}
+	if sawPasses != "" {
+		txn.Puts = append(txn.Puts, orderReseal(sawPasses))
+	}
+	if err = p.writeBook(ctx, txn); err == nil && sawPasses != "" {
+		p.resealSoon(ctx, sawPasses)
 	}
 	return err
 }

@@ -106,7 +106,7 @@ func (p *Provider) login(token string) (Caller, error) {
 	case l.Issuer == "":
 		return Caller{}, badLogin("this provider takes no logins")
 	case l.Unconfirmed:
-		return Caller{}, badLogin("the settings for logins were restored from a backup, and the provider has yet to confirm them")
+		return Caller{}, badLogin("the provider has recovered from a loss of its records, and has yet to confirm the settings for logins")
 	}
 	claims := jwt.MapClaims{}
 	until, err := p.loginKeys.Verify(token, issuers.Issuer{Name: l.Issuer, KeysURL: l.KeysURL, Audiences: []string{l.Audience}}, claims, time.UnixMicro(p.expiryTime()))

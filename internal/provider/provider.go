@@ -54,6 +54,8 @@ type Config struct {
 	Credentials client.PoolCredentials
 	// Rotated, if set, is told the hash that has replaced one of Credentials.
 	Rotated func(role, hash string)
+	// Folder, if set, is where the node keeps what must outlast its book: see aside.go.
+	Folder string
 	// Log feeds Index.
 	Index   *index.Index
 	Log     Log
@@ -94,6 +96,7 @@ type Provider struct {
 	tracker      *tracker
 	usage        usage
 	reviewer     reviewer
+	aside        aside
 	callers      atomic.Pointer[callers]
 	wrongSetting atomic.Pointer[Error]
 	stated       atomic.Bool // the book has the settings that this node was started with
@@ -112,6 +115,9 @@ func New(config Config) (*Provider, error) {
 		index: config.Index, log: config.Log, book: config.Book, records: records.Store{Book: config.Book},
 		steps: config.Steps, network: config.Network, clock: config.Now, logger: config.Logger, retention: config.Retention,
 	}
+	if err := p.aside.open(config.Folder); err != nil {
+		return nil, err
+	}
 	p.own = ownSettings(config, p.secret)
 	if p.retention <= 0 {
 		p.retention = defaultRetention
@@ -128,7 +134,9 @@ func New(config Config) (*Provider, error) {
 	unwatch, stopCounting := p.watchCallers(), p.countUsage(ctx)
 	stopLogging, stopReview := p.followEvents(ctx), p.startReview(ctx)
 	p.followSettings(ctx, config.Rotated)
+	stopKeeping := p.keepAside(ctx)
 	p.stop = func() {
+		stopKeeping()
 		unobserve()
 		unwatch()
 		stopCounting()

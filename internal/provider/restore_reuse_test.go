@@ -31,11 +31,38 @@ func TestARestoreLeavesALaterFlightWithTheSameIDAlone(t *testing.T) {
 				f := w.read(a, "f")
 				require.Equal(w, []any{later.Entry.Token, request.Details}, []any{f.Entry.Token, f.Details})
 				w.refused(410, a, operator, "f", request)
-				if _, events := w.timeline(a); !bookIsLost {
-					require.Equal(w, []string{"filed", "cancelled"}, events)
-				}
+				_, events := w.timeline(a)
+				require.Equal(w, []string{"filed", "cancelled"}, events)
+				require.Equal(w, 1, w.records(a, "f1k"), "the first flight's details stay away")
 				w.wait(3 * time.Minute)
 				require.Equal(w, 1, w.records(a, "f1"), "only the archive's mark is left")
+			})
+		})
+	}
+}
+
+func TestARestoreGivesALiveFlightNoneOfAnEarlierOnesRecords(t *testing.T) {
+	for name, closesFirst := range map[string]bool{"closed in the backup": true, "live in the backup": false} {
+		t.Run(name, func(t *testing.T) {
+			inPool(t, options{}, func(w world) {
+				a := w.Node("alpha-1")
+				w.file(a, operator, "f", w.request(inAlpha))
+				if closesFirst {
+					w.cancel(a, operator, "f")
+				}
+				w.wait(15 * time.Second)
+				backup := w.backUp(a)
+				w.cancel(a, operator, "f")
+				w.loseBook(a, "")
+				w.wait(5 * time.Second)
+				w.file(a, operator, "f", w.request(inBravo))
+				w.restore(a, backup)
+				w.wait(time.Minute)
+
+				_, events := w.timeline(a)
+				require.Equal(w, []string{"filed"}, events)
+				require.Zero(w, w.records(a, "f1k")+w.records(a, "f1a"))
+				require.Equal(w, []string{"f"}, w.listed(a))
 			})
 		})
 	}

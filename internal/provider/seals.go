@@ -24,6 +24,8 @@ import (
 const (
 	// resealPrefix and an operator's name hold a nonce, while its flights wait for new seals.
 	resealPrefix = "v1p"
+	// lostCredential and a credential's id stand for the name of its operator, if the book has lost that credential.
+	lostCredential = "#"
 	// resealWait is how long a revocation waits for the pool.
 	resealWait = 2 * time.Second
 )
@@ -92,6 +94,19 @@ func (p *Provider) reseal(ctx context.Context, operator string) (more bool, err 
 		return false, err
 	}
 	var stale []index.Resealed
+	// The flight of a hazard that a secret withdraws has been cancelled, so it is not among those.
+	for _, hazard := range p.live(func(e *index.Entry) bool { return e.Kind == index.Hazard && e.EndHash != [32]byte{} }) {
+		if record, err := p.records.Any(hazard.Flight); err != nil {
+			return false, err
+		} else if record == nil && !slices.Contains(unnamed, hazard.Flight) {
+			unnamed = append(unnamed, hazard.Flight)
+		}
+	}
+	if id, lost := strings.CutPrefix(operator, lostCredential); lost {
+		if operator, err = p.records.FindOperator(func(name string) bool { return p.secret.issuedTo(id, name) }); err != nil {
+			return false, err
+		}
+	}
 	check := func(id index.ID, branded bool) {
 		e := p.index.Get(id)
 		if (e == nil || p.owns(e) && e.State.Closed()) && slices.ContainsFunc(p.index.Hazards(id), func(hazard *index.Entry) bool {
@@ -110,7 +125,7 @@ func (p *Provider) reseal(ctx context.Context, operator string) (more bool, err 
 		}
 	}
 	for _, id := range unnamed {
-		check(id, false)
+		check(id, id == p.brand.On(id))
 	}
 	err = p.records.Flights(operator, "", func(flight string, _ bool) bool {
 		plain := p.secret.flightID(operator, flight)

@@ -1,6 +1,7 @@
 package provider_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -32,5 +33,55 @@ func TestARevocationTakesBackThePassOfAFlightWhoseNameIsLost(t *testing.T) {
 		f, err = a.Flight(w.ctx(), acme, "f")
 		require.NoError(w, err)
 		require.NoError(w, errorOf(rival.EndWithSecret(w.ctx(), f.Entry.ID, f.Pass, f.EndSecret)))
+	})
+}
+
+func TestARevocationReachesTheHazardOfACancelledFlightWhoseNameIsLost(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a, rival, acme := w.Node("alpha-1"), w.Node("bravo-1"), provider.Caller{Operator: "acme"}
+		issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+		require.NoError(w, err)
+		backup := w.backUp(a)
+		w.file(a, acme, "f", w.request(0.01))
+		f, err := a.Activate(w.ctx(), acme, "f", "")
+		require.NoError(w, err)
+		require.NoError(w, errorOf(a.Report(w.ctx(), acme, "f", at(0.01))))
+		w.cancel(a, acme, "f")
+		w.loseBook(a, "")
+		a.Kill()
+		a.Restart(t)
+		w.restore(a, backup)
+		require.NoError(w, a.Revoke(w.ctx(), admin, issued.ID))
+		w.wait(5 * time.Second)
+		require.Zero(w, w.records(a, "v1p"))
+
+		w.fails(410, errorOf(rival.EndWithSecret(w.ctx(), f.Entry.ID, f.Pass, f.EndSecret)))
+		w.wait(time.Second)
+		require.True(w, w.hazardHolds(rival, f, 0.01))
+	})
+}
+
+func TestACredentialThatTheBookHasLostCanBeRevoked(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a, rival, zenith := w.Node("alpha-1"), w.Node("bravo-1"), provider.Caller{Operator: "zenith"}
+		others := w.file(a, operator, "named", w.request(inCharlie))
+		w.file(a, zenith, "f", w.request(inBravo))
+		f, err := a.Activate(w.ctx(), zenith, "f", "")
+		require.NoError(w, err)
+		backup := w.backUp(a)
+		issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "zenith"})
+		require.NoError(w, err)
+		later := w.backUp(a)
+		w.loseBook(a, "")
+		w.restore(a, backup)
+
+		w.fails(404, a.Revoke(w.ctx(), admin, strings.Repeat("A", len(issued.ID))))
+		w.fails(404, rival.Revoke(w.ctx(), admin, issued.ID))
+		require.NoError(w, a.Revoke(w.ctx(), admin, issued.ID))
+		w.fails(401, errorOf(rival.EndWithSecret(w.ctx(), f.Entry.ID, f.Pass, f.EndSecret)))
+		require.Zero(w, w.records(a, "v1p"))
+		require.Equal(w, others.EndSecret, w.read(a, "named").EndSecret)
+		w.restore(a, later)
+		w.fails(404, a.Confirm(w.ctx(), admin, issued.ID))
 	})
 }

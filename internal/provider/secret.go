@@ -5,6 +5,7 @@ package provider
 import (
 	"crypto/hmac"
 	"crypto/sha256"
+	"encoding/base32"
 	"encoding/binary"
 	"hash"
 	"sync"
@@ -26,6 +27,7 @@ const (
 	useCheck
 	useCall
 	useSeal
+	useCredentialID
 )
 
 // secret derives everything that must be the same at all of a provider's nodes
@@ -99,6 +101,27 @@ func appendSeal(b []byte, seal uint64) []byte {
 
 func (s *secret) credentialProof(id string) [sha256.Size]byte {
 	return s.sum(useCredential, func(b []byte) []byte { return append(b, id...) })
+}
+
+// An issued credential's id is a nonce, and then two tags made with that: one for no operator, and one
+// for its own. So the id alone shows that this provider issued it, and to whom, if the book has lost it.
+const idNonceChars, idTagChars = 14, 6
+
+func (s *secret) credentialID(nonce, operator string) string {
+	tag := func(operator string) string {
+		sum := s.sum(useCredentialID, func(b []byte) []byte { return append(append(b, nonce...), operator...) })
+		return base32.StdEncoding.EncodeToString(sum[:5])[:idTagChars]
+	}
+	return nonce + tag("") + tag(operator)
+}
+
+// issuedTo reports whether an id was issued to an operator or, for "", to any.
+func (s *secret) issuedTo(id, operator string) bool {
+	checked := len(id)
+	if operator == "" {
+		checked -= idTagChars
+	}
+	return len(id) == idNonceChars+2*idTagChars && id[:checked] == s.credentialID(id[:idNonceChars], operator)[:checked]
 }
 
 // callName is the name in the logs of a client's call. It is never 0.

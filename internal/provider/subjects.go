@@ -60,7 +60,7 @@ func shareOf(e *index.Entry) share {
 
 // subject returns a subject as a caller, with the settings that were last acknowledged.
 func (p *Provider) subject(ctx context.Context, name string) (Caller, error) {
-	if err := p.freshBook(ctx); err != nil {
+	if err := p.freshAccess(ctx); err != nil {
 		return Caller{}, err
 	}
 	operator, err := p.localOperator(subjectPrefix + name)

@@ -109,6 +109,8 @@ type Config struct {
 	// AcceptLoss is an administrator's word to drop damaged records that no peer has, even if they were
 	// committed, and to void an entry that panics, even if it may have been applied. It holds for one start.
 	AcceptLoss bool
+	// BeforeLoss, if set, is called before the replica acts on AcceptLoss, which it does not if that fails.
+	BeforeLoss func() error
 	// ReadFiles says that a Filer has failed, so its snapshot's files must be checked before they are used.
 	ReadFiles bool
 	Logger    *slog.Logger

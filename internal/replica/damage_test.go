@@ -118,11 +118,15 @@ func TestARecordThatIsDamagedEverywhereStopsTheLogUntilItsLossIsAccepted(t *test
 		require.NoDirExists(t, m.dir+".damaged")
 	}
 	g.losePower()
+	var noted atomic.Bool
 	for _, m := range g.members {
-		m.tune = func(cfg *replica.Config) { cfg.AcceptLoss = true }
+		m.tune = func(cfg *replica.Config) {
+			cfg.AcceptLoss, cfg.BeforeLoss = true, func() error { noted.Store(true); return nil }
+		}
 	}
 	g.startAll()
 	g.members["b0"].requireSees(items[:9]...)
+	require.True(t, noted.Load(), "the log's owner hears of the loss")
 }
 
 func TestAnAcceptedLossResumesFromAMirrorsLogIfThatIsTheLongest(t *testing.T) {

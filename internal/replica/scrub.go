@@ -82,7 +82,7 @@ func (u *run) settle(e *ledger.Entry) error {
 	message := fmt.Sprintf("applying entry %d panics; it is voided once every node has found the same, unless one may have applied it", e.Index)
 	for began := now(); ; {
 		u.with(func(c *core.Core) { c.Raise(Alarm{Kind: alarmPanic, Message: message}) })
-		if settled, err := u.host.Settle(e, u.r.peers(u.ctx), u.acceptLoss && now()-began > lossPatience); settled {
+		if settled, err := u.host.Settle(e, u.r.peers(u.ctx), u.r.mayLose(u.acceptLoss && now()-began > lossPatience)); settled {
 			return err
 		}
 		if !u.pause(reopenEvery) {

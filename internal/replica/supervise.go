@@ -96,7 +96,7 @@ func (r *Replica) open(alarm *Alarm) error {
 	if err != nil {
 		return fmt.Errorf("open %s: %w", r.cfg.Dir, err)
 	}
-	boot.View.Position, boot.Lacking = r.position(), boot.Lacking && !r.cfg.AcceptLoss
+	boot.View.Position, boot.Lacking = r.position(), boot.Lacking && !r.mayLose(r.cfg.AcceptLoss && r.cfg.TrustDisk)
 	c := core.New(core.Config{
 		Notary: notary, Contacts: r.contacts.Load(), Rand: random, Logger: r.cfg.Logger, KeepBytes: r.snapshotBytes / 8, TrustDisk: r.cfg.TrustDisk,
 		Saved: r.saved.Load(), CertifiedRoster: r.cfg.CertifiedRoster, Blame: r.cfg.Blame, Resume: r.resume.Swap(nil),
@@ -182,7 +182,7 @@ func (r *Replica) mend(damage error) (Alarm, error) {
 	defer r.mender.Store(nil)
 	for began := now(); ; {
 		peers := r.peers(r.ctx)
-		how, err := m.Mend(peers.roster, peers, r.cfg.AcceptLoss && now()-began > lossPatience)
+		how, err := m.Mend(peers.roster, peers, r.mayLose(r.cfg.AcceptLoss && now()-began > lossPatience))
 		if !errors.Is(err, host.ErrUnmended) {
 			alarm.Message += "; " + how + "; the damaged files are kept beside the folder"
 			return alarm, err
@@ -192,6 +192,18 @@ func (r *Replica) mend(damage error) (Alarm, error) {
 			return alarm, r.ctx.Err()
 		}
 	}
+}
+
+// mayLose reports whether a loss is accepted, once the replica's owner has noted that.
+func (r *Replica) mayLose(accepted bool) bool {
+	if !accepted || r.cfg.BeforeLoss == nil {
+		return accepted
+	}
+	err := r.cfg.BeforeLoss()
+	if err != nil {
+		r.cfg.Logger.Error("cannot note a loss, so it is not accepted", "error", err)
+	}
+	return err == nil
 }
 
 // wait shows why the log is not open, and logs that once.

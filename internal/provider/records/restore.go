@@ -45,14 +45,24 @@ func ParseExpiry(key string, value []byte) (id index.ID, archived int64, ok bool
 	return index.ID([]byte(rest[8:])), int64(binary.BigEndian.Uint64([]byte(rest))), true
 }
 
-// ParseCourse returns the id in a key, if the key is of a flight's steps or of what its operator was told.
-func ParseCourse(key string) (id index.ID, ok bool) {
-	for _, prefix := range [...]string{stepPrefix, toldPrefix} {
+// ParseFlight returns the id in a key, if the key is of one flight's records and has it.
+func ParseFlight(key string) (id index.ID, ok bool) {
+	for _, prefix := range [...]string{draftPrefix, keptPrefix, archivePrefix, stepPrefix, toldPrefix, unrecordedPrefix} {
 		if rest, ok := strings.CutPrefix(key, prefix); ok && len(rest) >= len(id) {
 			return index.ID([]byte(rest)), true
 		}
 	}
-	return id, false
+	id, _, ok = ParseExpiry(key, nil)
+	return id, ok
+}
+
+// ParseListed returns the name in a key, if the key is of an operator's list.
+func ParseListed(key string) (Name, bool) {
+	rest, ok := strings.CutPrefix(key, listPrefix)
+	if !ok {
+		return Name{}, false
+	}
+	return decodeRecord([]byte(rest)).Name, true
 }
 
 // Samples visits the flights of the local book, once for each record, until visit returns false.

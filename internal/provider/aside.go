@@ -1,0 +1,191 @@
+package provider
+
+// This file keeps in a node's folder what a book cannot say once it has lost writes: that it has, and
+// who was suspended. A node that starts puts that into the book before it lets any caller in.
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/base/durable"
+	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/records"
+)
+
+const (
+	// cutFile exists from just before the book's log drops entries, until its credentials are unconfirmed.
+	cutFile = "book-was-cut"
+	// suspendedFile has a JSON list of operators.
+	suspendedFile = "suspended.json"
+)
+
+// NoteCut must be called, with Config.Folder, before the book's log drops entries that may have been committed.
+func NoteCut(folder string) error { return durable.WriteFile(filepath.Join(folder, cutFile), nil) }
+
+type aside struct {
+	folder string
+	// turn is held to use suspended, which is what its file says.
+	turn      chan struct{}
+	suspended []string
+	// recalled is set once the book has what the folder said at the start.
+	recalled atomic.Bool
+	// changed is set if the book's suspensions may differ from the file's.
+	changed atomic.Bool
+}
+
+// operatorRecord is what the book holds of an operator. Recalled says that its suspension is from a node's folder.
+type operatorRecord struct {
+	client.OperatorSettings
+	Recalled bool `json:"recalled,omitempty"`
+}
+
+func (a *aside) open(folder string) error {
+	a.folder, a.turn = folder, make(chan struct{}, 1)
+	a.recalled.Store(folder == "")
+	if folder == "" {
+		return nil
+	}
+	text, err := os.ReadFile(filepath.Join(folder, suspendedFile))
+	if err == nil {
+		err = json.Unmarshal(text, &a.suspended)
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("%s: %w; remove it, and the node writes it again", suspendedFile, err)
+	}
+	return nil
+}
+
+// keepAside keeps the folder level with the book, until ctx ends and stop has been called.
+func (p *Provider) keepAside(ctx context.Context) (stop func()) {
+	a := &p.aside
+	p.every(ctx, settingsInterval, func() {
+		if a.folder == "" || a.recalled.Load() && !a.changed.Load() {
+			return
+		}
+		ctx, cancel := context.WithTimeout(ctx, dutyTimeout)
+		defer cancel()
+		if p.Unsettled() != nil || p.freshAccess(ctx) != nil {
+			return
+		}
+		a.changed.Store(false)
+		if err := p.saveSuspended(); err != nil {
+			p.logger.Warn("cannot keep the list of suspended operators outside the book", "error", err)
+		}
+	})
+	return p.book.Watch(operatorPrefix, func(book.Event) { a.changed.Store(true) })
+}
+
+func (p *Provider) saveSuspended() error {
+	a, names := &p.aside, []string{}
+	a.turn <- struct{}{}
+	defer func() { <-a.turn }()
+	err := p.book.Scan(book.Prefix(operatorPrefix), func(key string, value []byte) bool {
+		var set client.OperatorSettings
+		if json.Unmarshal(value, &set) == nil && set.Suspended {
+			names = append(names, strings.TrimPrefix(key, operatorPrefix))
+		}
+		return true
+	})
+	if err != nil || slices.Equal(names, a.suspended) {
+		return err
+	}
+	text, _ := json.Marshal(names) // They are strings.
+	if err = durable.WriteFile(filepath.Join(a.folder, suspendedFile), text); err == nil {
+		a.suspended = names
+	}
+	return err
+}
+
+// freshAccess is freshBook for a decision on who may do what.
+func (p *Provider) freshAccess(ctx context.Context) error {
+	a := &p.aside
+	if err := p.freshBook(ctx); err != nil || a.recalled.Load() {
+		return err
+	}
+	select {
+	case a.turn <- struct{}{}:
+		defer func() { <-a.turn }()
+	case <-ctx.Done():
+		return unavailable(theBook, ctx.Err())
+	}
+	if !a.recalled.Load() {
+		if err := p.recallAside(ctx); err != nil {
+			return unavailable(theBook, err)
+		}
+		a.recalled.Store(true)
+	}
+	return nil
+}
+
+// recallAside suspends again each operator that the book knows nothing of, or may know too little of.
+// A book that was cut may also lack revocations, so its credentials and logins must be confirmed.
+func (p *Provider) recallAside(ctx context.Context) error {
+	marker := filepath.Join(p.aside.folder, cutFile)
+	_, err := os.Stat(marker)
+	cut := err == nil
+	if !cut && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	for _, name := range p.aside.suspended {
+		err := p.retryBook(ctx, func() (book.Txn, error) {
+			key := operatorPrefix + name
+			was, found, err := p.book.Get(key)
+			var record operatorRecord
+			if found {
+				err = json.Unmarshal(was, &record)
+			}
+			if err == nil && found && (!cut || record.Suspended) {
+				err = errWritten
+			}
+			record.Suspended, record.Recalled = true, true
+			value, _ := json.Marshal(record) // It holds only numbers and flags.
+			return book.Txn{Conditions: []book.Condition{book.Unchanged(key, was)}, Puts: []book.Put{{Key: key, Value: value}}}, err
+		})
+		if err != nil && !errors.Is(err, errWritten) {
+			return err
+		}
+	}
+	if !cut {
+		return nil
+	}
+	for _, prefix := range [...]string{credentialPrefix, loginsKey} {
+		if err := p.unconfirmAll(ctx, book.Prefix(prefix)); err != nil {
+			return err
+		}
+	}
+	p.logger.Warn("the book was cut short, so issued credentials and logins are refused until 'airpact credentials confirm'")
+	return durable.Remove(marker)
+}
+
+func (p *Provider) unconfirmAll(ctx context.Context, rest book.Range) error {
+	for {
+		var txn book.Txn
+		var damage error
+		err := p.book.Scan(rest, func(key string, value []byte) bool {
+			if len(value) == 0 { // It is revoked.
+				return true
+			}
+			var next []byte
+			if next, damage = unconfirmed(key, value); !slices.Equal(next, value) {
+				txn.Conditions, txn.Puts = append(txn.Conditions, book.Equals(key, slices.Clone(value))), append(txn.Puts, book.Put{Key: key, Value: next})
+			}
+			return damage == nil && len(txn.Puts) < records.BatchRecords
+		})
+		if err := errors.Join(err, damage); err != nil || len(txn.Puts) == 0 {
+			return err
+		}
+		if err := p.book.Do(ctx, txn); err == nil {
+			rest = rest.After(txn.Puts[len(txn.Puts)-1].Key)
+		} else if !errors.Is(err, book.ErrCondition) {
+			return err
+		}
+	}
+}
