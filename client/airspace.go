@@ -92,6 +92,8 @@ type ReservationRequest struct {
 // QueryRequest asks what overlaps an area.
 type QueryRequest struct {
 	Area Area `json:"area"`
+	// MoreAreas, up to 199, are read at the same moment as Area, as if all were one.
+	MoreAreas []Area `json:"more_areas,omitempty"`
 	// AtLeast is a cursor. With one, the answer need show only what came up to it.
 	AtLeast string `json:"at_least,omitempty"`
 	// Page is the Next of the previous page.

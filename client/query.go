@@ -34,6 +34,12 @@ func (c *Client) Query(ctx context.Context, area Area) (*QueryResult, error) {
 	return c.queryAll(ctx, QueryRequest{Area: area})
 }
 
+// QueryAreas is Query for what overlaps any of several areas, such as the pieces of one that is too large.
+// Separate queries could each miss a flight that moves between them.
+func (c *Client) QueryAreas(ctx context.Context, area Area, more ...Area) (*QueryResult, error) {
+	return c.queryAll(ctx, QueryRequest{Area: area, MoreAreas: more})
+}
+
 // QueryAtLeast is Query for a caller that needs to see only as far as a cursor, from an
 // earlier query or an event. A node that has come that far answers with no round trip
 // to other providers, and so may leave out what was cleared after the cursor.
@@ -72,7 +78,7 @@ func (c *Client) QueryRaw(ctx context.Context, query QueryRequest, use func(RawP
 	request := Request{Method: http.MethodPost, Path: queryPath, takesCompact: true}
 	var room [128]byte
 	area, shares := appendVolume(room[:0], &query.Area, new(compact.Pen))
-	shares = shares && query.Page == "" && query.AtLeast == ""
+	shares = shares && query.Page == "" && query.AtLeast == "" && len(query.MoreAreas) == 0
 	var body []byte
 	if !shares {
 		var err error

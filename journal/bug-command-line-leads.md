@@ -5,7 +5,7 @@ Independent testing of the clients left these as leads. Each is shown by a Go te
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | `restrictions publish` with no verdict, run again, left two restrictions | Its random id was never printed | It prints the id for `--replace` | `TestPublishNamesARestrictionThatMayStand` |
-| `query` in pieces joined two versions, or missed a flight that moved | Each piece is of another moment | If the cursors differ it reads them all again, and reads by id whatever differs. One that moves between pieces in both rounds can still be missed | `TestAQueryInPiecesShowsOneVersionOfAFlightThatMoves` |
+| `query` in pieces joined two versions, or missed a flight that moved | Each piece was of another moment | It first read them all again if the cursors differed, and now [asks one question](bug-query-in-pieces-misses-a-flight.md) | `TestAQueryInPiecesIsOneQuestion` |
 | An import got 403 with part of it done | It passed on one zone's refusal | It gets 412 | `TestAnImportThatMeetsAQuotaDoesNotSayThatNothingChanged` |
 | `fly` committed JSON with `page`, refused a priority of `50.0`, and could not repeat a delayed filing | Go's types dropped or refused the field, and the dry run refused past times | It refuses `page`, reads a number, and leaves past times to the filing | `TestFlyFilesJSONJustWhenTheAPIWould` |
 | A table that could not be written exited 0 | No print was checked | The output remembers its first failure | `TestATableThatCannotBeWrittenIsAFailure` |

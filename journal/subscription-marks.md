@@ -4,7 +4,7 @@ Subscriptions are in the book and changes are in the index, and the two logs hav
 
 **Rule: the transaction that takes an area away also writes the index's latest position, its mark. A connected reader keeps the old area up to there. A reader that cannot prove that it has seen every such mark gets a `resync`.**
 
-A stream's cursor names the versions of its subscriptions, its operator's mark and the last restore. A stream that has all the subscriptions that it named leaves out the mark, so the operator's others cost it nothing. A query's cursor names none of these, so it is compared with the marks' places. A mark from a history that was undone ends the node's streams, since they would otherwise wait for it on their old areas.
+A stream's cursor names the versions of its subscriptions, its operator's mark and the last restore. A stream that has all the subscriptions that it named leaves out the mark, so the operator's others cost it nothing. A query's cursor names the mark and the restore. If those have changed, a stream that names its subscriptions compares the query's place with the places at which they got their areas. A mark from a history that was undone ends the node's streams, since they would otherwise wait for it on their old areas.
 
 These were weighed, and not built:
 
@@ -17,4 +17,4 @@ These were weighed, and not built:
 
 This reverses a choice in [cursors that name their history](cursors-name-their-history.md): an owner's own move or deletion now costs a reader that was away a `resync`. Renewals and new subscriptions still cost none. Each operator that has ever lost an area keeps a record of 25 bytes.
 
-Two gaps are left, both only for a stream of all subscriptions that starts from a query's cursor. An area that goes with no change of the index since the query gives no `resync`; it was owed no event. And of two marks written at once, the book may keep the earlier place. A running node remembers the later, but one that restarts just then does not.
+A query's cursor was at first compared with the marks' places alone. That missed an area that went with no change of the index since the query. And of two marks written at once, the book may keep the earlier place, which a restarted node then believed. Names have neither fault.

@@ -62,6 +62,14 @@ func (w *checkedWriter) Write(text []byte) (int, error) {
 	return n, err
 }
 
+// failure returns why something that was printed could not be written, or nil.
+func (p *printer) failure() error {
+	if out, ok := p.out.(*checkedWriter); ok {
+		return out.err
+	}
+	return nil
+}
+
 func (p *printer) sayf(format string, args ...any) {
 	fmt.Fprintln(p.out, plain(fmt.Sprintf(format, args...)))
 }

@@ -6,14 +6,15 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/base/known"
 )
 
 // runAt runs a command line against a node, with a text as its input.
@@ -98,40 +99,40 @@ func TestCharactersThatShowNothingAreEscaped(t *testing.T) {
 	require.Equal(t, `é\u3164\ufe0f\u034f`, plain("é\u3164\ufe0f\u034f"))
 }
 
-func TestAQueryInPiecesShowsOneVersionOfAFlightThatMoves(t *testing.T) {
-	version := func(token string, floorM float64) client.Reservation {
-		return client.Reservation{ID: "r", Token: token, Volumes: []client.Volume{{FloorM: floorM}}}
+func TestAQueryInPiecesIsOneQuestion(t *testing.T) {
+	var asked []client.QueryRequest
+	node := func(w http.ResponseWriter, r *http.Request) {
+		asked = append(asked, client.QueryRequest{})
+		assert.NoError(t, json.NewDecoder(r.Body).Decode(&asked[len(asked)-1]))
+		_ = json.NewEncoder(w).Encode(client.QueryResult{Cursor: fmt.Sprint(len(asked))})
 	}
-	old, moved := []client.Reservation{version("old", 1)}, []client.Reservation{version("new", 2)}
-	for name, answers := range map[string][][]client.Reservation{
-		"to a later piece":    {old, moved, nil, moved},
-		"to an earlier piece": {nil, nil, moved, nil},
-		"in the second round": {nil, old, nil, nil},
-	} {
-		asked := 0
-		node := func(w http.ResponseWriter, r *http.Request) {
-			var answer any = moved[0]
-			if r.URL.Path == "/v1/query" {
-				answer = client.QueryResult{Cursor: fmt.Sprint(asked), Reservations: answers[asked]}
-				asked++
-			}
-			_ = json.NewEncoder(w).Encode(answer)
-		}
-		var out strings.Builder
-		require.NoError(t, runAt(t, node, "", &out, "query", "--bbox=0,0,18,1", "--json", "--show-above", "sea_level"), name)
-		told := regexp.MustCompile(`"token":"\w+"|"floor_m":\d`).FindAllString(out.String(), -1)
-		require.ElementsMatch(t, []string{`"token":"new"`, `"floor_m":2`}, told, name)
-	}
+	require.NoError(t, runAt(t, node, "", io.Discard, "query", "--bbox=0,0,27,1", "--show-above", "sea_level"))
+	require.Len(t, asked, 1)
+	require.Len(t, asked[0].MoreAreas, 2)
 }
 
-func TestKnownIssueAQueryInPiecesMissesAFlightThatMovesTwice(t *testing.T) {
-	asked := 0
-	// The flight is in the area throughout, but always in the piece that is not being read.
-	node := func(w http.ResponseWriter, _ *http.Request) {
-		asked++
-		_ = json.NewEncoder(w).Encode(client.QueryResult{Cursor: fmt.Sprint(asked)})
+func TestAWatchEndsOnceItsOutputCannotBeWritten(t *testing.T) {
+	_, closed := io.Pipe()
+	require.NoError(t, closed.Close())
+	var removed, gaveUp atomic.Bool
+	node := func(w http.ResponseWriter, r *http.Request) {
+		removed.Store(r.Method == http.MethodDelete)
+		if r.URL.Path != "/v1/events" {
+			answering(200, "{}")(w, r)
+			return
+		} else if gaveUp.Load() {
+			answering(401, "{}")(w, r)
+			return
+		}
+		_, _ = io.WriteString(w, "id: 2-1\nevent: resync\ndata: {}\n\n")
+		_ = http.NewResponseController(w).Flush()
+		select {
+		case <-r.Context().Done():
+		case <-time.After(3 * time.Second):
+			gaveUp.Store(true)
+		}
 	}
-	var out strings.Builder
-	err := runAt(t, node, "", &out, "query", "--bbox=0,0,18,1", "--show-above", "sea_level")
-	known.Issue(t, err != nil || !strings.Contains(out.String(), "Nothing is reserved"), "after %d answers of different moments, it says: %s", asked, &out)
+	require.ErrorContains(t, runAt(t, node, "", closed, "watch", "--near=1,1"), io.ErrClosedPipe.Error())
+	require.False(t, gaveUp.Load())
+	require.True(t, removed.Load(), "it takes its subscription away")
 }

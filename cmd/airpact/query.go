@@ -36,7 +36,7 @@ func queryCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		found, err := queryAll(ctx, o.client, areas)
+		found, err := o.client.QueryAreas(ctx, areas[0], areas[1:]...)
 		if err != nil {
 			return err
 		}
@@ -105,7 +105,7 @@ func (o *operator) showStream(ctx context.Context, stream *client.Stream) error 
 		}
 		if ctx.Err() != nil {
 			return nil //nolint:nilerr // An interrupt is how a watch ends.
-		} else if err != nil {
+		} else if err := cmp.Or(err, o.failure()); err != nil {
 			return err
 		}
 	}

@@ -167,3 +167,22 @@ func TestFlagsAreToldAlthoughTheirSearchIsSlow(t *testing.T) {
 		require.Empty(w, w.news(mine).Flags)
 	})
 }
+
+func TestAFlagThatLapsesWithTimeIsNews(t *testing.T) {
+	for name, emergencyStays := range map[string]time.Duration{"the flight's volume ends": time.Hour, "the other's does": 30 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			inPool(t, options{}, func(w world) {
+				a := w.Node("alpha-1")
+				mine := w.watch(a, operator)
+				w.file(a, operator, "f", &provider.Request{Plan: w.plan(time.Minute, time.Minute, 0.01, 0.02, 0.02, 0.02)})
+				w.file(a, emergency, "e", &provider.Request{Plan: w.plan(time.Minute, emergencyStays, 0.01, 0.05, 0.05, 0.05, 0.05, 0.05), Priority: 50})
+				require.Len(w, w.news(mine).Flags, 1)
+				w.until(time.Minute + min(time.Minute, emergencyStays) - time.Second)
+				require.Empty(w, mine.Take())
+				w.wait(3 * time.Second)
+				require.Empty(w, w.read(a, "f").Flags)
+				require.Empty(w, w.news(mine).Flags)
+			})
+		})
+	}
+}

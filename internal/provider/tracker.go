@@ -114,6 +114,7 @@ type tracker struct {
 	// charter is the version that the watches' legs follow.
 	charter uint64
 	slow    slowSearches
+	lapses  lapses
 	// current is one more than the index's resets while the news has been worked out since the node became ready, and else zero.
 	current atomic.Uint64
 }
@@ -123,6 +124,7 @@ func newTracker(p *Provider) *tracker {
 		p: p, inbox: inbox{provider: p.id, wake: make(chan struct{}, 1), lost: true},
 		watches: map[index.ID]*watch{}, stale: map[index.ID]struct{}{}, closed: map[index.ID]*index.Entry{},
 		above: map[string][]*index.Entry{}, slow: slowSearches{flags: map[index.ID]*slowFlags{}, queues: map[string]*sync.Mutex{}},
+		lapses: lapses{at: map[index.ID]int64{}},
 	}
 }
 
@@ -167,6 +169,7 @@ func (t *tracker) turn() {
 	for _, id := range undone {
 		t.stale[id] = struct{}{}
 	}
+	t.lapses.due(t.p.index.Now(), t.stale)
 	for len(t.timers) > 0 && t.timers[0].at <= t.p.now() {
 		t.attend(t.timers[0].id)
 	}
@@ -244,6 +247,7 @@ func (t *tracker) tellOf(id index.ID, finished *slowFlags) bool {
 	s, told := p.news.latest(id)
 	undone := p.undoneNews(id)
 	news := News{Flight: s.Flight, Entry: p.index.Get(id)}
+	delete(t.lapses.at, id)
 	switch {
 	case news.Entry != nil && p.owns(news.Entry):
 		var known bool

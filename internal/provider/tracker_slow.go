@@ -29,6 +29,7 @@ type slowSearches struct {
 // slowFlags is a search for the flags of one version of a flight. found may be read once it is done.
 type slowFlags struct {
 	of    *index.Entry
+	began int64
 	found []*index.Entry
 	done  atomic.Bool
 }
@@ -82,15 +83,19 @@ func (t *tracker) underneath(e *index.Entry) {
 // finished is the last such search, or nil.
 func (t *tracker) flagsOf(e *index.Entry, finished *slowFlags) (flags []*index.Entry, known bool) {
 	if finished != nil && finished.of.Plan == e.Plan && finished.of.Priority == e.Priority && !e.State.Closed() {
+		t.lapses.expect(e, finished.found, finished.began)
 		return finished.found, true
 	}
+	began := t.p.index.Now()
 	known = t.quickly(func(r *index.Reader) error {
 		standing, err := r.Standing(e)
 		flags = standing.Flags
 		return err
 	})
-	if !known {
-		search := &slowFlags{of: e}
+	if known {
+		t.lapses.expect(e, flags, began)
+	} else {
+		search := &slowFlags{of: e, began: began}
 		t.slow.flags[e.ID] = search
 		t.slowly(e, func(r *index.Reader) {
 			standing, err := r.Standing(e)

@@ -63,6 +63,7 @@ func (u *run) scrubOnce() (rest time.Duration) {
 	switch {
 	case errors.Is(err, disk.ErrCorrupt):
 		u.cancel(err)
+	case errors.Is(err, context.Canceled): // The run has ended.
 	case err != nil:
 		u.raise("the stored files could not be checked, and will be again: " + err.Error())
 		return scrubRest

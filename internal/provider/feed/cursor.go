@@ -21,6 +21,8 @@ type Cursor struct {
 	lineage uint64
 	// following names the subscriptions that the stream had (see follow.go), or is 0.
 	following uint64
+	// marks, in a query's cursor, names the marks that its operator then had, or is 0 for none.
+	marks uint64
 }
 
 // After returns the place just after a change of the index.
@@ -28,7 +30,7 @@ func After(p index.Position) Cursor { return Cursor{place: 2 * p.Cursor, lineage
 
 // ParseCursor reads what Append wrote.
 func ParseCursor(text string) (c Cursor, err error) {
-	fields, parts := []*uint64{&c.place, &c.lineage, &c.following}, strings.Split(text, "-")
+	fields, parts := []*uint64{&c.place, &c.lineage, &c.following, &c.marks}, strings.Split(text, "-")
 	if len(parts) > len(fields) {
 		return Cursor{}, ErrBadCursor
 	}
@@ -44,8 +46,11 @@ func ParseCursor(text string) (c Cursor, err error) {
 // Append appends the cursor's text.
 func (c Cursor) Append(dst []byte) []byte {
 	dst = strconv.AppendUint(append(strconv.AppendUint(dst, c.place, 16), '-'), c.lineage, 16)
-	if c.following != 0 {
+	if c.following|c.marks != 0 {
 		dst = strconv.AppendUint(append(dst, '-'), c.following, 16)
+	}
+	if c.marks != 0 {
+		dst = strconv.AppendUint(append(dst, '-'), c.marks, 16)
 	}
 	return dst
 }

@@ -74,8 +74,9 @@ func (r *Reader) mayGoOn(lost bool) error {
 	return nil
 }
 
-// begin gives a new reader its subscriptions, or refuses it. A query's cursor names none, so for
-// one of those it returns the later places at which areas may have been taken away. The caller holds feed.mu.
+// begin gives a new reader its subscriptions, or refuses it. A query's cursor names only marks. If there have
+// been more, and the reader names its subscriptions, begin returns the places from the query's on at which
+// those may have been taken away. The caller holds feed.mu.
 func (r *Reader) begin() (doubts []index.Position, err error) {
 	o, named, after := r.operator, r.options.Subscriptions, r.options.After
 	var from Cursor
@@ -88,16 +89,17 @@ func (r *Reader) begin() (doubts []index.Position, err error) {
 		missing := slices.IndexFunc(named, func(id string) bool { return o.subscriptions[id] == nil })
 		return nil, fmt.Errorf("%q: %w", named[missing], ErrNotFound)
 	}
-	if after != nil && from.following == 0 && r.followed >= len(named) {
-		doubts = append(doubts, r.feed.restored.place)
-		if len(named) == 0 {
-			doubts = append(doubts, o.takenAt)
+	switch ofQuery := from.following == 0 && r.followed >= len(named); {
+	case after == nil, ofQuery && from.marks == o.mark.name^r.restored:
+	case ofQuery && len(named) > 0:
+		if r.restored != 0 {
+			doubts = append(doubts, r.feed.restored.place)
 		}
 		for _, id := range named {
 			doubts = append(doubts, o.subscriptions[id].origin.place)
 		}
-		doubts = slices.DeleteFunc(doubts, func(p index.Position) bool { return 2*p.Cursor <= from.place })
-	} else if after != nil && !proved {
+		doubts = slices.DeleteFunc(doubts, func(p index.Position) bool { return 2*p.Cursor < from.place })
+	case ofQuery || !proved:
 		r.mustResync = SubscriptionsChanged
 	}
 	return doubts, r.mayGoOn(r.mustResync != "")

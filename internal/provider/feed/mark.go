@@ -71,6 +71,19 @@ func (m mark) of(operator string) book.Put {
 	return book.Put{Key: markPrefix + operator, Value: m.append(nil)}
 }
 
+// AfterQuery returns the cursor of a query that has just shown the index at a position. It names the marks
+// in the local book, since a mark's place cannot say whether it came before a query at the same place.
+// A book that is behind, or cannot be read, can only cost a stream from there a resync.
+func (f *Feed) AfterQuery(operator string, at index.Position) Cursor {
+	c := After(at)
+	for _, key := range [...]string{markPrefix + operator, restoreKey} {
+		value, _, _ := f.config.Book.Get(key)
+		m, _ := decodeMark(value)
+		c.marks ^= m.name
+	}
+	return c
+}
+
 // NoteRestore returns the record that tells readers who were away that the book was restored at a place.
 func NoteRestore(at index.Position) book.Put {
 	return book.Put{Key: restoreKey, Value: mark{place: at, name: newName()}.append(nil)}

@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 const resynced = "resync subscriptions_changed []"
@@ -64,7 +65,7 @@ func TestAReaderThatWasAwayIsToldOfAnyAreaTakenAway(t *testing.T) {
 			r := newRig(t, 0)
 			r.subscribe("ann", "hub", 0, 0)
 			r.subscribe("ann", "depot", 5, 0)
-			ofStream, ofQuery := r.open(nil, named...).Cursor(), After(r.position())
+			ofStream, ofQuery := r.open(nil, named...).Cursor(), r.AfterQuery("ann", r.position())
 			r.move(1, 0)
 			meanwhile(r)
 			for _, node := range []*rig{r, r.restarted()} {
@@ -73,7 +74,7 @@ func TestAReaderThatWasAwayIsToldOfAnyAreaTakenAway(t *testing.T) {
 					require.Equal(t, []string{resynced}, node.read(reader, all), name)
 					require.Empty(t, node.read(node.open(new(reader.Cursor()), named...), all), "%s: it is told once", name)
 				}
-				require.Empty(t, node.read(node.open(new(After(r.position()))), all), "%s: a new query settles it", name)
+				require.Empty(t, node.read(node.open(new(r.AfterQuery("ann", r.position()))), all), "%s: a new query settles it", name)
 			}
 		}
 	}
@@ -231,4 +232,49 @@ func TestNoChangeInAnAreaOfItsMomentIsMissed(t *testing.T) {
 		}
 		require.Empty(random, owed, fmt.Sprint(areas))
 	})
+}
+
+func TestAStreamFromAQueryInAQuietPoolIsToldOfALostArea(t *testing.T) {
+	for _, named := range [][]string{nil, {"depot", "hub"}} {
+		r := newRig(t, 0)
+		r.subscribe("ann", "hub", 0, 0)
+		r.subscribe("ann", "depot", 5, 0)
+		r.move(1, 0)
+		before := r.AfterQuery("ann", r.position())
+		r.subscribe("ann", "hub", 1, 0)
+		after, err := ParseCursor(string(r.AfterQuery("ann", r.position()).Append(nil)))
+		require.NoError(t, err)
+		r.move(2, 0)
+		require.Equal(t, []string{resynced}, r.read(r.open(&before, named...), all))
+		require.Empty(t, r.read(r.open(&after, named...), all), "a query after the loss, at the same place, missed nothing")
+	}
+}
+
+func TestALossIsNotHiddenByAnEarlierMarkThatIsWrittenLater(t *testing.T) {
+	for _, named := range [][]string{nil, {"hub"}} {
+		r := newRig(t, 0)
+		r.subscribe("ann", "hub", 0, 0)
+		r.move(1, 0)
+		slow, err := r.newMark(t.Context())
+		require.NoError(t, err)
+		r.move(2, 0)
+		queried := r.AfterQuery("ann", r.position())
+		r.move(3, 0)
+		r.unsubscribe("hub")
+		require.NoError(t, r.config.Book.Do(t.Context(), book.Txn{Puts: []book.Put{slow.of("ann")}}))
+		r.subscribe("ann", "hub", 1, 0)
+		node := r.restarted()
+		require.Equal(t, []string{resynced}, node.read(node.open(&queried, named...), all))
+	}
+}
+
+func TestALearnedPriorityIsAnEvent(t *testing.T) {
+	r := newRig(t, 0)
+	r.subscribe("ann", "hub", 0, 0)
+	r.move(1, 0)
+	reader, learned := r.open(nil), *r.entries[1]
+	r.cursor++
+	learned.Priority, learned.Learned, learned.Cursor = 10, true, r.cursor
+	r.Changed(index.Change{Position: r.position(), Old: r.entries[1], New: &learned})
+	require.Equal(t, []string{"put 2 [hub]"}, r.read(reader, all))
 }

@@ -156,7 +156,7 @@ func (f *Feed) enrol(ctx context.Context, r *Reader) ([]index.Position, error) {
 	}
 	r.cursor = After(head)
 	if after := r.options.After; after != nil && r.mustResync == "" && r.ring.knows(after.position()) {
-		r.cursor = *after
+		r.cursor = Cursor{place: after.place, lineage: after.lineage}
 	} else if after != nil && r.mustResync == "" {
 		r.mustResync = Behind
 	}

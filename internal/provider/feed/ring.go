@@ -60,7 +60,7 @@ func newRecord(change index.Change) *record {
 }
 
 func looksTheSame(a, b *index.Entry) bool {
-	return a.Token == b.Token && a.State == b.State && a.Custodian == b.Custodian && a.Plan == b.Plan
+	return a.Token == b.Token && a.State == b.State && a.Custodian == b.Custodian && a.Priority == b.Priority && a.Plan == b.Plan
 }
 
 // boxes yields a box round each volume that arrives or leaves.

@@ -140,9 +140,10 @@ func (f *Feed) takeAway(ctx context.Context, txn *book.Txn, operator, key string
 	}
 	txn.Conditions = append(txn.Conditions, book.Unchanged(key, current))
 	if !found {
-		value, _, err := f.config.Book.Get(markPrefix + operator)
-		last, _ := decodeMark(value) // If there is none, nothing was ever taken away.
-		return mark{place: last.place, name: newName()}, err
+		if _, marked, err := f.config.Book.Get(markPrefix + operator); !marked { // Nothing was ever taken away.
+			return mark{name: newName()}, err
+		}
+		return f.newMark(ctx)
 	}
 	if old, err := decode(key, current); err == nil && area != nil && bytes.Equal(old.Area.AppendBinary(nil), area.AppendBinary(nil)) {
 		return old.origin, nil

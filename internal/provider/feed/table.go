@@ -9,7 +9,6 @@ import (
 
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/rules/geo"
-	"github.com/airpact/airpact/internal/rules/index"
 )
 
 const (
@@ -25,9 +24,8 @@ type operator struct {
 	// set is the exclusive or of their versions, and subsets are the latest values that it has had while it only grew.
 	set     uint64
 	subsets []uint64
-	// mark is the last one written. Of two that were written at once, that need not be the later, which is takenAt.
-	mark    mark
-	takenAt index.Position
+	// mark is the last one written. Of two that were written at once, that need not have the later place.
+	mark mark
 	// edits are the latest of the edited changes that they have had, as far back as some reader needs.
 	edits  []edit
 	edited int
@@ -171,9 +169,6 @@ func (f *Feed) load(key string, value []byte, deleted bool) string {
 func (f *Feed) setMark(o *operator, m mark) {
 	if m == o.mark {
 		return
-	}
-	if m.place.Cursor > o.takenAt.Cursor || !f.ring.Load().knows(o.takenAt) {
-		o.takenAt = m.place
 	}
 	if len(o.readers) > 0 && m.place.Cursor > f.released.Cursor {
 		f.awaited = append(f.awaited, m.place)

@@ -35,6 +35,9 @@ func featuresOf(root gjson.Result) (features []gjson.Result, wrappers []members,
 		named = slices.ContainsFunc(lists, gjson.Result.IsArray)
 	}
 	for _, list := range lists {
+		if !given(list) { // ForEach would take null for a list of itself.
+			continue
+		}
 		list.ForEach(func(_, feature gjson.Result) bool {
 			features = append(features, feature)
 			return len(features) <= maxZones

@@ -1,15 +1,18 @@
 package geozone
 
 import (
+	"encoding/json"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/paulmach/orb"
+	"github.com/paulmach/orb/planar"
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/heights"
 )
@@ -137,11 +140,38 @@ func TestANamesakeWhoseUnitChangesIsAnotherZone(t *testing.T) {
 	require.NotEqual(t, nameIn("ft"), nameIn("m"))
 }
 
-func TestKnownIssueAllTheWorldButALargeCountryIsRefused(t *testing.T) {
-	const rings = `[[-180, -90], [180, -90], [180, 90], [-180, 90], [-180, -90]], [[5, 58], [12, 59], [31, 70], [25, 71], [5, 62], [5, 58]]`
-	_, err := Read([]byte(collection(feature(`"type": "Polygon", "coordinates": [`+rings+`]`, low, ""))), valley, today)
-	if err != nil {
-		require.ErrorContains(t, err, "too large")
+func TestAZoneMayBeAllTheWorldButALargeCountry(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 2))
+	ragged := func(b box) (ring orb.Ring) { // Every cut crosses it many times.
+		for k := range 400 {
+			sin, cos := math.Sincos(2 * math.Pi * float64(k) / 400)
+			reach := 0.45 + 0.01*r.Float64() + 0.04*math.Sin(float64(k)/3)
+			ring = append(ring, orb.Point{b.west + (b.east-b.west)*(0.5+reach*cos), b.south + (b.north-b.south)*(0.5+reach*sin)})
+		}
+		return append(ring, ring[0])
 	}
-	known.Issue(t, err == nil, "%v", err)
+	for _, country := range []orb.Ring{
+		{{5, 58}, {12, 59}, {31, 70}, {25, 71}, {5, 62}, {5, 58}},
+		{{0, 0}, {15, 0}, {30, 0}, {30, 20}, {15, 20}, {15, 10}, {0, 10}, {0, 0}},
+		ragged(box{-125, 25, -67, 49}), ragged(box{-76, -56, -66, -17}), ragged(box{-74, -34, -34, 5}), ragged(box{73, 18, 135, 54}),
+	} {
+		text, err := json.Marshal(country)
+		require.NoError(t, err)
+		zone := read(t, valley, feature(`"type": "Polygon", "coordinates": [[[-180, -90], [180, -90], [180, 90], [-180, 90], [-180, -90]], `+string(text)+`]`, low, ""))
+		near := country.Bound().Pad(1)
+		for range 2000 {
+			at := orb.Point{near.Left() + (near.Right()-near.Left())*r.Float64(), near.Bottom() + (near.Top()-near.Bottom())*r.Float64()}
+			require.NotEqual(t, planar.RingContains(country, at), zone.Plan.Contains(geo.LngLat{Lng: at[0], Lat: at[1]}, 50, today.UnixMicro()), at)
+		}
+	}
+}
+
+func TestAListOfZonesThatIsNullIsNoList(t *testing.T) {
+	file, err := Read([]byte(`{"UASZoneList": null, "features": [`+feature(square, low, "")+`]}`), valley, today)
+	require.NoError(t, err)
+	require.Len(t, file.Zones, 1)
+	for _, empty := range []string{`{"UASZoneList": null}`, `{"UASZoneList": null, "features": []}`} {
+		_, err = Read([]byte(empty), valley, today)
+		require.ErrorContains(t, err, "has no zones")
+	}
 }

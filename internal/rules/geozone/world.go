@@ -57,20 +57,39 @@ func (r *reader) closeWorld(rings [][]geo.LngLat) (shapes []geo.Volume, _ error)
 	}
 	hole := slices.MaxFunc(rings[1:], func(a, b []geo.LngLat) int { return cmp.Compare(boxOf(a).area(), boxOf(b).area()) })
 	gap := boxOf(hole).grown(seamDegrees)
-	for _, half := range frame(hole, gap.grown(seamDegrees)) {
-		outline := r.straighten(half)
-		if problem := checkOutline(outline); problem != "" { // A hull would close the hole.
+	outer := gap.grown(seamDegrees)
+	for land := frame(hole, outer); len(land) > 0 && r.spend(volumeWork); land = land[1:] {
+		outline := r.straightenWithin(land[0], outer)
+		if problem := checkOutline(outline); problem == "" {
+			shapes = append(shapes, geo.Volume{Polygon: outline})
+		} else if pieces := halve(land[0]); pieces != nil {
+			land = append(land, pieces...)
+		} else { // A hull would close the hole.
 			return nil, errors.New("it goes round the world, and the land about its hole " + problem)
 		}
-		shapes = append(shapes, geo.Volume{Polygon: outline})
 	}
 	return slices.Concat(shapes,
 		r.tile(box{-180, world.south, gap.west, world.north}), r.tile(box{gap.east, world.south, 180, world.north}),
 		r.tile(box{gap.west, world.south, gap.east, gap.south}), r.tile(box{gap.west, gap.north, gap.east, world.north})), nil
 }
 
+// straightenWithin is straighten, but spends few vertices on the sides of a box, which tiles overlap.
+func (r *reader) straightenWithin(corners []geo.LngLat, b box) (ring []geo.LngLat) {
+	for i := 0; i < len(corners) && r.spend(0); i++ {
+		from, to := corners[i], corners[(i+1)%len(corners)]
+		if from.Lat != to.Lat || from.Lat != b.south && from.Lat != b.north {
+			ring = r.appendEdge(ring, from, to)
+			continue
+		}
+		for step, steps := 0.0, math.Ceil(math.Abs(to.Lng-from.Lng)); step < steps; step++ {
+			ring = append(ring, geo.LngLat{Lng: from.Lng + float64((to.Lng-from.Lng)*step)/steps, Lat: from.Lat})
+		}
+	}
+	return ring
+}
+
 // frame cuts what lies between a ring and a box in two, from the ring's most western and most eastern vertices.
-func frame(ring []geo.LngLat, b box) [2][]geo.LngLat {
+func frame(ring []geo.LngLat, b box) [][]geo.LngLat {
 	byLongitude := func(a, b geo.LngLat) int { return cmp.Compare(a.Lng, b.Lng) }
 	twiceArea := 0.0
 	for i, at := range ring {
@@ -84,10 +103,68 @@ func frame(ring []geo.LngLat, b box) [2][]geo.LngLat {
 	}
 	turn := slices.Index(ring, slices.MaxFunc(ring, byLongitude))
 	west, east, c := geo.LngLat{Lng: b.west, Lat: ring[0].Lat}, geo.LngLat{Lng: b.east, Lat: ring[turn].Lat}, b.corners()
-	return [2][]geo.LngLat{
+	return [][]geo.LngLat{
 		slices.Concat(ring[:turn+1], []geo.LngLat{east, c[1], c[0], west}),
 		slices.Concat(ring[turn:], []geo.LngLat{west, c[3], c[2], east}),
 	}
+}
+
+// halve cuts a ring across the longer side of its box, into as many rings as that makes.
+// It returns nil if the ring is no larger than a tile, or is seen to cross itself.
+func halve(ring []geo.LngLat) (pieces [][]geo.LngLat) {
+	b := boxOf(ring)
+	if max(b.east-b.west, b.north-b.south) <= tileDegrees {
+		return nil
+	}
+	// The cut is a meridian of the ring as it is turned.
+	turned := func(at geo.LngLat) geo.LngLat { return at }
+	cut := (b.west + b.east) / 2
+	if b.north-b.south > b.east-b.west {
+		turned, cut = func(at geo.LngLat) geo.LngLat { return geo.LngLat{Lng: at.Lat, Lat: at.Lng} }, (b.south+b.north)/2
+	}
+	const clearDegrees = 1e-5 // A vertex any nearer would leave a piece with no area.
+	along := make([]float64, len(ring))
+	for i, at := range ring {
+		along[i] = turned(at).Lng
+	}
+	for _, x := range slices.Sorted(slices.Values(along)) {
+		if math.Abs(x-cut) < clearDegrees {
+			cut = x + 2*clearDegrees
+		}
+	}
+	// An edge has the number of its first vertex.
+	var edges []int
+	crossing, next := map[int]geo.LngLat{}, func(i int) int { return (i + 1) % len(ring) }
+	for i := range ring {
+		if from, to := turned(ring[i]), turned(ring[next(i)]); (from.Lng < cut) != (to.Lng < cut) {
+			edges, crossing[i] = append(edges, i), geo.LngLat{Lng: cut, Lat: from.Lat + float64((to.Lat-from.Lat)*(cut-from.Lng))/(to.Lng-from.Lng)}
+		}
+	}
+	if len(edges) == 0 {
+		return nil
+	}
+	// The cut is inside the ring from each odd crossing to the next, whose edge leads back.
+	slices.SortFunc(edges, func(i, j int) int { return cmp.Compare(crossing[i].Lat, crossing[j].Lat) })
+	partner := map[int]int{}
+	for k, edge := range edges {
+		if partner[edge] = edges[k^1]; ((along[edge] < cut) == (along[edges[0]] < cut)) != (k%2 == 0) {
+			return nil
+		}
+	}
+	taken := make([]bool, len(ring))
+	for first := range ring {
+		var piece []geo.LngLat
+		for i := first; !taken[i]; i = next(i) {
+			taken[i], piece = true, append(piece, ring[i])
+			if back, crosses := partner[i]; crosses {
+				piece, i = append(piece, turned(crossing[i]), turned(crossing[back])), back
+			}
+		}
+		if piece != nil {
+			pieces = append(pieces, piece)
+		}
+	}
+	return pieces
 }
 
 // tile covers a box with volumes that share their edges.

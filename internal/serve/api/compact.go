@@ -76,7 +76,7 @@ func (s *Server) queryMany(ctx context.Context, c *Call) error {
 		}
 		c.ticket.Yield()
 		if s.config.Index.QueryInto(ctx, found, area, index.ID{}, pageVolumes) == nil {
-			c.writeCompactPage(feed.After(found.Position), found)
+			c.writeCompactPage(s.config.Feed.AfterQuery(c.Caller.Subscriber(), found.Position), found)
 		} else {
 			c.out = compact.AppendText(c.out, "")
 		}

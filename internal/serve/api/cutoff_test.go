@@ -17,7 +17,7 @@ import (
 func TestANodeWithoutThePoolDoesNotWaitForItsBookToRefuse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := providertest.New(t, providertest.Options{}).Node("alpha-1")
-		server := New(Config{Provider: n.Provider, Index: n.Index, Book: n.Book, Feed: feed.New(feed.Config{}), IndexLog: n.IndexLog, BookLog: n.BookLog})
+		server := New(Config{Provider: n.Provider, Index: n.Index, Book: n.Book, Feed: feed.New(feed.Config{Book: n.Book}), IndexLog: n.IndexLog, BookLog: n.BookLog})
 		ask := func(method, path string) (status int, took time.Duration) {
 			body := strings.NewReader(`{"area": {"circle": {"center": [0.05, 0], "radius_m": 30}}}`)
 			r, w, began := httptest.NewRequest(method, path, body), httptest.NewRecorder(), time.Now()

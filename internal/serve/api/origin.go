@@ -45,7 +45,10 @@ func (c *Call) handle(ctx context.Context) error {
 	err = c.route.Serve(ctx, c)
 	if origin.Stated {
 		err = c.settleRefusal(ctx, err)
-		c.Writer.Header()[client.BasisHeader] = []string{strconv.FormatUint(c.server.config.Index.Seq(), 10)}
+		// A node that is being rebuilt may still hold a branch that was undone, whose numbers the log will use again.
+		if basis := c.server.config.Index.Seq(); c.server.config.IndexLog.Available() == nil {
+			c.Writer.Header()[client.BasisHeader] = []string{strconv.FormatUint(basis, 10)}
+		}
 	}
 	return err
 }

@@ -6,13 +6,17 @@ package api
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net/http"
 	"strings"
 	"sync"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/feed"
 	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/heights"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -48,12 +52,34 @@ func parseQueryPage(text string) (page queryPage, err error) {
 	return page, nil
 }
 
+// maxMoreAreas is the most areas that a query may have beside its first.
+const maxMoreAreas = 199
+
+type areasInput []volumeInput
+
+// UnmarshalJSONFrom implements json.UnmarshalerFrom.
+func (list *areasInput) UnmarshalJSONFrom(in *jsontext.Decoder) error {
+	return readList(in, (*[]volumeInput)(list), maxMoreAreas)
+}
+
+func (list areasInput) areas(terrain *heights.Terrain) (areas []*geo.Plan, _ error) {
+	for i := range list {
+		area, err := list[i].area(terrain)
+		if err != nil {
+			return nil, invalid(fmt.Sprintf("more_areas[%d]", i), err.Error())
+		}
+		areas = append(areas, area)
+	}
+	return areas, nil
+}
+
 func (s *Server) query(ctx context.Context, c *Call) error {
 	if c.namesCompact("Content-Type") {
 		return s.queryMany(ctx, c)
 	}
 	var in struct {
 		Area    *volumeInput `json:"area"`
+		More    areasInput   `json:"more_areas"`
 		AtLeast string       `json:"at_least"`
 		Page    string       `json:"page"`
 	}
@@ -64,12 +90,16 @@ func (s *Server) query(ctx context.Context, c *Call) error {
 	if err != nil {
 		return err
 	}
+	more, err := in.More.areas(c.server.config.Terrain)
+	if err != nil {
+		return err
+	}
 	page, err := parseQueryPage(cmp.Or(in.Page, c.Query.Get("page")))
 	if err != nil {
 		return err
 	}
 	first := page.after == index.ID{}
-	if !first || isCostly(area) {
+	if !first || more != nil || isCostly(area) {
 		if err := c.Costly(); err != nil {
 			return err
 		}
@@ -84,11 +114,16 @@ func (s *Server) query(ctx context.Context, c *Call) error {
 	}
 	found := foundPages.Get().(*index.Page)
 	defer returnPage(found)
-	if s.config.Index.QueryInto(ctx, found, area, page.after, pageVolumes) != nil {
+	if more == nil {
+		err = s.config.Index.QueryInto(ctx, found, area, page.after, pageVolumes)
+	} else {
+		err = s.config.Index.QueryAreasInto(ctx, found, append(more, area), page.after, pageVolumes)
+	}
+	if err != nil {
 		return provider.ErrTooLong
 	}
 	if first {
-		page.cursor = feed.After(found.Position)
+		page.cursor = s.config.Feed.AfterQuery(c.Caller.Subscriber(), found.Position)
 	}
 	if c.view == nil && c.namesCompact("Accept") {
 		c.beginCompact()

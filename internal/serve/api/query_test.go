@@ -3,8 +3,11 @@ package api
 import (
 	"net/http"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
@@ -60,4 +63,26 @@ func TestALaterPageAtANodeThatLagsShowsAllUpToTheFirstPagesCursor(t *testing.T) 
 	require.NoError(t, far.operator.Do(t.Context(), client.Request{Method: http.MethodPost, Path: "/v1/query", Body: request}, &second))
 	require.Equal(t, first.Cursor, second.Cursor)
 	require.Equal(t, []string{filed}, ids(second.Reservations))
+}
+
+func TestAQueryOfSeveralAreasShowsAFlightThatMovesBetweenThem(t *testing.T) {
+	n := serveOne(t)
+	file(t, n.operator, "outside", plan(pad(2)))
+	f := file(t, n.operator, "f", plan(pad(0)))
+	var moves sync.WaitGroup
+	var done atomic.Bool
+	moves.Go(func() {
+		defer done.Store(true)
+		for k := range 50 {
+			assert.NoError(t, errOf(n.operator.Change(t.Context(), "f", "*", plan(pad(1-k%2)))))
+		}
+	})
+	defer moves.Wait()
+	for more := true; more; more = !done.Load() {
+		found, err := n.operator.QueryAreas(t.Context(), pad(0).Area(), pad(1).Area())
+		require.NoError(t, err)
+		require.Equal(t, []string{f.Reservation}, ids(found.Reservations))
+		require.Len(t, found.Reservations[0].Volumes, 1)
+	}
+	require.ErrorContains(t, errOf(n.operator.QueryAreas(t.Context(), pad(0).Area(), client.Area{})), "more_areas[0]")
 }

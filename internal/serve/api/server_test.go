@@ -123,7 +123,7 @@ func TestAClientThatSendsEverythingFirstStillGetsItsRefusal(t *testing.T) {
 func TestAWriteWithNoVerdictIs504InTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := providertest.New(t, providertest.Options{}).Node("alpha-1")
-		server := New(Config{Provider: n.Provider, Index: n.Index, Feed: feed.New(feed.Config{}), IndexLog: n.IndexLog, BookLog: n.BookLog})
+		server := New(Config{Provider: n.Provider, Index: n.Index, Feed: feed.New(feed.Config{Book: n.Book}), IndexLog: n.IndexLog, BookLog: n.BookLog})
 		n.IndexLog.Intercept(func([]byte) providertest.Fate { return providertest.Hold })
 		r, w, began := httptest.NewRequest(http.MethodDelete, "/v1/flights/f", nil), httptest.NewRecorder(), time.Now()
 		r.Header.Set("Authorization", "Bearer "+n.Credentials.Operator)
@@ -144,7 +144,7 @@ func (r lateReader) Read(p []byte) (int, error) {
 func TestASlowBodyAndAQueueTogetherAreAnsweredInTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := providertest.New(t, providertest.Options{}).Node("alpha-1")
-		server := New(Config{Provider: n.Provider, Index: n.Index, Feed: feed.New(feed.Config{}), IndexLog: n.IndexLog, BookLog: n.BookLog})
+		server := New(Config{Provider: n.Provider, Index: n.Index, Feed: feed.New(feed.Config{Book: n.Book}), IndexLog: n.IndexLog, BookLog: n.BookLog})
 		(&testNode{Node: n, server: server}).exhaust(t, n.Credentials.Operator, (*admission.Ticket).Place)
 		r, w, began := httptest.NewRequest(http.MethodPut, "/v1/flights/f", lateReader{strings.NewReader("{}")}), httptest.NewRecorder(), time.Now()
 		r.Header.Set("Authorization", "Bearer "+n.Credentials.Operator)
@@ -252,7 +252,7 @@ func (l distantLog) Barrier(ctx context.Context) error {
 func TestQueriesAreNotShedBecauseThePoolIsSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := providertest.New(t, providertest.Options{}).Node("alpha-1")
-		server := New(Config{Provider: n.Provider, Index: n.Index, Feed: feed.New(feed.Config{}), IndexLog: distantLog{n.IndexLog}, BookLog: n.BookLog})
+		server := New(Config{Provider: n.Provider, Index: n.Index, Feed: feed.New(feed.Config{Book: n.Book}), IndexLog: distantLog{n.IndexLog}, BookLog: n.BookLog})
 		var all sync.WaitGroup
 		var failed atomic.Int32
 		for range 5000 {
