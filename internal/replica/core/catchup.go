@@ -40,6 +40,7 @@ type catchUp struct {
 	takenBytes               uint64          // received in this epoch
 	toldBytes                uint64          // how many of those the source has been told of, which lets it send more
 	advancedAt               time.Duration   // when the commit index last rose
+	offeredAt                time.Duration   // when entries last came over a link that has proved slow
 	chosenAt                 time.Duration   // when the source was chosen, or last delivered steadyBytes
 	steadyBytes, steadyIndex uint64
 	behindAt                 time.Duration // since when a peer has been known to be ahead
@@ -217,7 +218,10 @@ func (cu *catchUp) onFeed(p *peer, w *wire.Feed) {
 		}
 		return
 	}
-	if cu.takenBytes-cu.toldBytes > (windowEnd(cu.toldBytes)-cu.toldBytes)/8 {
+	if cu.patience > 1 {
+		cu.offeredAt = cu.now
+	}
+	if cu.takenBytes-cu.toldBytes > (cu.windowEnd(p, cu.toldBytes)-cu.toldBytes)/8 {
 		p.owe(soon)
 	}
 	if n := len(cu.offered); n > 0 && cu.takenBytes-cu.steadyBytes >= steadyBytes && cu.offered[n-1].Index > cu.steadyIndex {

@@ -5,7 +5,7 @@ package core
 // and feeds the others.
 //
 // It only saves time. A node waits for a sibling only while that one is in the middle of
-// a turn at a snapshot, or is committing entries, so one that is stuck holds nobody up.
+// a turn at a snapshot, or is being sent entries, so one that is stuck holds nobody up.
 
 import (
 	"slices"
@@ -15,7 +15,7 @@ import (
 // drawing reports whether this node is behind, and is getting somewhere with a rival.
 func (cu *catchUp) drawing() bool {
 	return cu.source != nil && cu.source.party != cu.peers.party && !cu.reads.served() &&
-		(cu.fetching || cu.now-cu.advancedAt < max(4*cu.timing.timeout, cu.feedWait()))
+		(cu.fetching || cu.now-max(cu.advancedAt, cu.offeredAt) < max(4*cu.timing.timeout, cu.feedWait()))
 }
 
 func (cu *catchUp) draws(p *peer) bool {
@@ -25,7 +25,7 @@ func (cu *catchUp) draws(p *peer) bool {
 // siblingToFollow returns one that draws and is no further behind than this mirror, or nil.
 func (cu *catchUp) siblingToFollow() *peer {
 	i := slices.IndexFunc(cu.peers.contacts, func(p *peer) bool {
-		level := p.commit.Index == cu.commit && (!cu.drawing() || p.name < cu.Notary.Node)
+		level := p.commit.Index == cu.commit && (!cu.drawing() || p.status.GetMember() != 0 || p.name < cu.Notary.Node)
 		return cu.draws(p) && cu.heeds(p) && (p.commit.Index > cu.commit || level)
 	})
 	if i < 0 || cu.member != 0 {

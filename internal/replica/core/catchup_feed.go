@@ -11,10 +11,10 @@ import (
 const (
 	// feedWindowBytes bounds what is on its way to one follower.
 	feedWindowBytes = 8 << 20
-	// feedMessageBytes is small, so that on a thin link the follower hears its source
-	// often. A feed's window starts at two messages, and grows by what has arrived,
-	// so that a source that the follower soon leaves has not filled the link.
-	feedMessageBytes = 128 << 10
+	// A feed's window starts at two messages, and grows by what has arrived, so that a source
+	// that the follower soon leaves has not filled the link. A rival's messages start smaller,
+	// and grow likewise, so that on a thin link the follower hears its source often.
+	feedMessageBytes, firstFeedBytes = 128 << 10, 8 << 10
 	// earlyBytes is the size from which an entry is fed before it is committed,
 	// so that the follower prepares it while the seats agree. Those before it then have no hints.
 	earlyBytes  = 32 << 10
@@ -49,18 +49,19 @@ func (cu *catchUp) onFollowRequest(p *peer) {
 // due anyway, and any if there are many.
 func (cu *catchUp) feedPeer(p *peer, due bool) {
 	f, last := &p.feed, cu.log.last().Index
-	for f.epoch != 0 && !f.reading && f.next <= last && cu.alive(p) && f.sentBytes < windowEnd(p.status.FollowBytes) {
+	for f.epoch != 0 && !f.reading && f.next <= last && cu.alive(p) && f.sentBytes < cu.windowEnd(p, p.status.FollowBytes) {
+		messageBytes := cu.messageBytes(p, p.status.FollowBytes)
 		if f.next <= cu.log.base.Index {
 			f.reading = !cu.writer.restarting()
 			if f.reading {
 				cu.out.Reads = append(cu.out.Reads, Read{
-					Peer: p.name, Epoch: f.epoch, From: f.next, MaxBytes: feedMessageBytes, Choose: !f.begun && !cu.trusts(p), through: cu.log.base.Index,
+					Peer: p.name, Epoch: f.epoch, From: f.next, MaxBytes: int(messageBytes), Choose: !f.begun && !cu.trusts(p), through: cu.log.base.Index,
 				})
 			}
 			return
 		}
 		if p.status.FollowAll { // A seat takes uncommitted entries from anyone, under their leader's signature.
-			entries := firstBytes(cu.log.between(f.next-1, last), feedMessageBytes)
+			entries := firstBytes(cu.log.between(f.next-1, last), messageBytes)
 			end := entries[len(entries)-1].Index
 			cu.sendEntries(p, entries, min(cu.commit, end))
 			p.out.Feed.Head = cu.order.headAt(end)
@@ -77,13 +78,20 @@ func (cu *catchUp) feedPeer(p *peer, due bool) {
 		if through < f.next {
 			return
 		}
-		entries := firstBytes(cu.log.between(f.next-1, through), feedMessageBytes)
+		entries := firstBytes(cu.log.between(f.next-1, through), messageBytes)
 		cu.sendEntries(p, entries, min(cu.commit, entries[len(entries)-1].Index))
 	}
 }
 
-func windowEnd(arrivedBytes uint64) uint64 {
-	return arrivedBytes + min(2*feedMessageBytes+arrivedBytes, feedWindowBytes)
+func (cu *catchUp) messageBytes(p *peer, arrivedBytes uint64) uint64 {
+	if p.party == cu.peers.party || cu.Notary.Trusted {
+		return feedMessageBytes
+	}
+	return min(firstFeedBytes+arrivedBytes/16, feedMessageBytes)
+}
+
+func (cu *catchUp) windowEnd(p *peer, arrivedBytes uint64) uint64 {
+	return arrivedBytes + min(2*cu.messageBytes(p, arrivedBytes)+arrivedBytes, feedWindowBytes)
 }
 
 func (cu *catchUp) onReadDone(r Read, entries []*ledger.Entry) {

@@ -133,9 +133,9 @@ func (c *Core) passesAppend() bool {
 
 func (c *Core) dueAt(p *peer) time.Duration {
 	if p.owed == eventually {
-		return p.sentAt + silentTicks*c.timing.tick
+		return p.sentAt + max(silentTicks*c.timing.tick, c.rest(p))
 	}
-	return 0
+	return p.sentAt + c.rest(p)
 }
 
 // sendAll sends the envelopes that are due. A status rides on each.
@@ -192,6 +192,7 @@ func (c *Core) statusFor(p *peer) *wire.Status {
 	if s.FreshEcho != 0 && !c.Notary.Trusted {
 		s.FreshChain = p.delegate.point.Wire().Chain
 	}
+	c.describeRest(p, s)
 	c.election.describeFork(p, s)
 	c.catchUp.describeFollowing(p, s)
 	c.catchUp.describeHistory(p, s)

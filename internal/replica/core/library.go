@@ -239,6 +239,7 @@ func (c *Core) sendRaft(m *raftpb.Message) {
 	if p == nil {
 		return
 	}
+	c.lighten(p, m)
 	w := &wire.Raft{
 		Type: int32(m.GetType()), To: m.GetTo(), From: m.GetFrom(), Term: m.GetTerm(), LogTerm: m.GetLogTerm(),
 		Index: m.GetIndex(), Commit: m.GetCommit(), Reject: m.GetReject(), RejectHint: m.GetRejectHint(),

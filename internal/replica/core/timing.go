@@ -55,6 +55,9 @@ type probe struct {
 	took   time.Duration
 	mean   time.Duration // of about the last eight
 	recent [3]time.Duration
+	late   bool // the last was given up, although the peer was heard meanwhile
+	// appendedAfter is the index that the last entries sent to the peer followed, by which the library's own probes are known.
+	appendedAfter uint64
 }
 
 const maxRoundTrip = 1500 * time.Millisecond
@@ -67,6 +70,7 @@ func (c *Core) beatTiming() {
 			continue
 		}
 		if p.probe.round == 0 || !c.alive(p) || c.now-p.probe.sentAt > maxRoundTrip {
+			p.probe.late = p.probe.late || p.probe.round != 0 && c.alive(p)
 			p.probe.round, p.probe.sentAt = c.reads.wantFresh(), c.now
 		}
 	}
@@ -89,7 +93,7 @@ func (c *Core) majorityWithin(own time.Duration, took func(*peer) time.Duration)
 
 func (p *probe) answered(now time.Duration, round uint64) {
 	if p.round != 0 && round >= p.round {
-		p.round, p.took = 0, min(now-p.sentAt, maxRoundTrip-1)
+		p.round, p.took, p.late = 0, min(now-p.sentAt, maxRoundTrip-1), false
 		p.mean = (7*cmp.Or(p.mean, p.took) + p.took) / 8
 		p.recent = [3]time.Duration{p.took, p.recent[0], p.recent[1]}
 	}

@@ -53,13 +53,15 @@ type link struct {
 	queue       []*frame
 	spare       []*frame // empty, for the next queue
 	queuedBytes int
-	enqueued    uint64      // frames ever put in queue
-	out         *conn       // nil while there is no connection
-	awaiting    bool        // something was sent since the last beat, and silence is set
-	suspectAt   time.Time   // when silence fired; zero after a beat
-	elsewhereAt time.Time   // when to dial seenAt; zero after a beat
-	silence     *time.Timer // runs onSilence
-	in          *inbound    // the newest connection from the peer
+	enqueued    uint64        // frames ever put in queue
+	out         *conn         // nil while there is no connection
+	awaiting    bool          // something was sent since the last beat, and silence is set
+	suspectAt   time.Time     // when silence fired; zero after a beat
+	elsewhereAt time.Time     // when to dial seenAt; zero after a beat
+	silence     *time.Timer   // runs onSilence
+	dialTook    time.Duration // what the last dial of a race took, at dialledAt
+	dialledAt   time.Time
+	in          *inbound // the newest connection from the peer
 }
 
 func newLink(m *Mesh, peer Peer) *link {
@@ -158,7 +160,7 @@ func (c *conn) writeFrames(label []byte, batch []*frame, drain func() error) err
 func (l *link) awaitBeat() {
 	if !l.awaiting {
 		l.awaiting = true
-		l.silence.Reset(l.mesh.allowing(suspectAfter, 2))
+		l.silence.Reset(l.allowing(suspectAfter))
 	}
 }
 

@@ -39,6 +39,16 @@ func (l *link) maintain() {
 	}
 }
 
+// allowing returns d plus two round trips, or more if a dial has lately been slow. On a full link
+// beats come late too, and more dials would only fill it further. It needs l.mu.
+func (l *link) allowing(d time.Duration) time.Duration {
+	const remembered = 30 * time.Second
+	if time.Since(l.dialledAt) > remembered {
+		return l.mesh.allowing(d, 2)
+	}
+	return max(l.mesh.allowing(d, 2), min(4*l.dialTook, abandonAfter))
+}
+
 // needsDial says whether messages wait for a connection or the connection is
 // suspect. It gives up a connection that has been suspect for too long.
 func (l *link) needsDial() bool {
@@ -76,7 +86,13 @@ func (l *link) race() (*conn, error) {
 		l.mu.Lock()
 		o := outcome{enqueued: l.enqueued}
 		l.mu.Unlock()
+		began := time.Now()
 		o.conn, o.err = l.dial(ctx, l.nextAddr(), (*link).pins, true)
+		if o.err == nil {
+			l.mu.Lock()
+			l.dialTook, l.dialledAt = time.Since(began), time.Now()
+			l.mu.Unlock()
+		}
 		if errors.Is(o.err, errOutraced) {
 			return
 		}

@@ -372,6 +372,7 @@ type Status struct {
 	SyncedTenure      uint64                 `protobuf:"varint,80,opt,name=synced_tenure,json=syncedTenure,proto3" json:"synced_tenure,omitempty"`                // for a recovering receiver: the term of its tenure, as the sender has synced it
 	CertifiedOpening  uint64                 `protobuf:"fixed64,81,opt,name=certified_opening,json=certifiedOpening,proto3" json:"certified_opening,omitempty"`   // from the chain of certified_term's first entry, or zero if the sender cannot tell
 	DisownsOpening    uint64                 `protobuf:"fixed64,82,opt,name=disowns_opening,json=disownsOpening,proto3" json:"disowns_opening,omitempty"`         // the receiver's certified_opening that goes with disowns
+	RestMillis        uint32                 `protobuf:"varint,83,opt,name=rest_millis,json=restMillis,proto3" json:"rest_millis,omitempty"`                      // the least gap that the sender wants between statuses that can wait
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -766,6 +767,13 @@ func (x *Status) GetCertifiedOpening() uint64 {
 func (x *Status) GetDisownsOpening() uint64 {
 	if x != nil {
 		return x.DisownsOpening
+	}
+	return 0
+}
+
+func (x *Status) GetRestMillis() uint32 {
+	if x != nil {
+		return x.RestMillis
 	}
 	return 0
 }
@@ -2424,7 +2432,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x05Point\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xd0\f\n" +
+	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xf1\f\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x16\n" +
@@ -2489,7 +2497,9 @@ const file_wire_proto_rawDesc = "" +
 	"\x05unfit\x18D \x01(\bR\x05unfit\x12#\n" +
 	"\rsynced_tenure\x18P \x01(\x04R\fsyncedTenure\x12+\n" +
 	"\x11certified_opening\x18Q \x01(\x06R\x10certifiedOpening\x12'\n" +
-	"\x0fdisowns_opening\x18R \x01(\x06R\x0edisownsOpening\"\xc9\x01\n" +
+	"\x0fdisowns_opening\x18R \x01(\x06R\x0edisownsOpening\x12\x1f\n" +
+	"\vrest_millis\x18S \x01(\rR\n" +
+	"restMillis\"\xc9\x01\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +

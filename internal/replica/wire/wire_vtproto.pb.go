@@ -342,6 +342,13 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestMillis != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestMillis))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.DisownsOpening != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DisownsOpening))
@@ -2610,6 +2617,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.DisownsOpening != 0 {
 		n += 10
+	}
+	if m.RestMillis != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestMillis))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5129,6 +5139,25 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DisownsOpening = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 83:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestMillis", wireType)
+			}
+			m.RestMillis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestMillis |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
