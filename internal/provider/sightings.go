@@ -133,26 +133,31 @@ func sightOf(e *index.Entry, at Position, now int64) *index.Sight {
 		point = withinReach(e.Plan, point)
 	}
 	c := &index.Sight{ID: e.ID, Token: e.Token, Sighting: index.Sighted(e.Plan, point, at.AltitudeM, at.Time)}
-	c.Until = until
+	if c.Until = until; until != 0 {
+		c.In = index.VolumeAt(e.Plan, point, at.AltitudeM, judgedAt(e, at, now))
+	}
 	if begins, _ := e.Plan.Span(); e.Seen == nil && min(at.Time, now) < begins && index.AtFirstPad(e.Plan, at.Point, at.AltitudeM) {
 		c.Early, c.AltitudeM = true, int(math.Round(at.AltitudeM))
 	}
 	return c
 }
 
+// judgedAt is the time at which a report must lie inside the flight's plan.
+func judgedAt(e *index.Entry, at Position, now int64) int64 {
+	begins, _ := e.Plan.Span()
+	replanned := at.Time < min(begins, now) && e.Seen != nil && e.Seen.Until != 0 // The plan has been changed since it was there.
+	if replanned || at.Time > now+index.ReportLead {
+		return now
+	}
+	return at.Time
+}
+
 // heldUntil returns zero if a report is from outside the flight's plan, and else when that next pauses or ends.
 func heldUntil(e *index.Entry, at Position, now int64) int64 {
-	begins, _ := e.Plan.Span()
-	when := at.Time
-	switch {
-	case when > now+index.ReportLead: // The clocks disagree, so it must be inside by both.
-		if !e.Plan.Contains(at.Point, at.AltitudeM, when) {
-			return 0
-		}
-		when = now
-	case when < min(begins, now) && e.Seen != nil && e.Seen.Until != 0: // The plan has been changed since it was there.
-		when = now
+	if at.Time > now+index.ReportLead && !e.Plan.Contains(at.Point, at.AltitudeM, at.Time) {
+		return 0 // The clocks disagree, so it must be inside by both.
 	}
+	when := judgedAt(e, at, now)
 	// A report that is dated ahead must not leave the drone without sky until then.
 	start, end := index.Unbroken(e.Plan, min(when, now))
 	if start > min(when, now) || end <= when || !e.Plan.Contains(at.Point, at.AltitudeM, when) {

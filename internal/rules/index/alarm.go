@@ -27,14 +27,12 @@ type alarms struct {
 	*btree.BTreeG[alarm]
 	// next is the earliest's time, or geo.Forever. Any goroutine may read it.
 	next *atomic.Int64
-	// punctual finds some of the same entries by their place: see linger.go. Outside the ordered step it needs mu.
-	punctual punctual
 }
 
 func newAlarms() alarms {
 	a := alarms{btree.NewBTreeGOptions(func(a, b alarm) bool {
 		return cmp.Or(cmp.Compare(a.at, b.at), a.id.Compare(b.id)) < 0
-	}, btree.Options{NoLocks: true}), new(atomic.Int64), newPunctual()}
+	}, btree.Options{NoLocks: true}), new(atomic.Int64)}
 	a.next.Store(geo.Forever)
 	return a
 }
@@ -46,7 +44,6 @@ func (a alarms) replace(old, e *Entry) {
 	if !had && !has {
 		return
 	}
-	a.punctual.replace(old, e)
 	if had {
 		a.Delete(alarm{at: was, id: old.ID})
 	}
@@ -75,6 +72,8 @@ func (e *Entry) alarm() (at int64, ok bool) {
 		return e.StateSince + contingentAfter, true
 	case e.Seen == nil || e.State == Contingent:
 		return 0, false
+	case e.fliesOn() && !e.lingers:
+		return min(e.leaves-lingerLead, e.silentFrom()), true
 	case e.Overdue:
 		return min(e.Seen.Until, e.silentFrom()), true
 	}
@@ -102,7 +101,7 @@ func (s *state) ringAlarms() (done bool) {
 	return true
 }
 
-// ring acts on an alarm that is due, or on the end of a plan ahead of its time. That leaves the flight with a later alarm, or none.
+// ring acts on an alarm that is due, or on the end of a volume or a plan ahead of its time. That leaves the flight with a later alarm, or none.
 func (s *state) ring(r row) {
 	e := *r.entry
 	switch {
@@ -112,6 +111,9 @@ func (s *state) ring(r row) {
 		s.write(r, &e, nil)
 	case s.former.Load():
 		s.ringFormer(r)
+	case e.fliesOn() && !e.lingers:
+		e.lingers = true
+		s.settle(r, &e, nil, byIndex)
 	default:
 		e.Overdue = e.Overdue || e.State == Activated && s.present() < e.silentFrom()
 		s.settle(r, &e, nil, byIndex)

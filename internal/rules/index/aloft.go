@@ -3,6 +3,7 @@ package index
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/airpact/airpact/internal/rules/geo"
 )
@@ -58,15 +59,19 @@ type Sighting struct {
 	Lng, Lat, AltitudeM int
 	// Pad is what PadAt gave for the exact position.
 	Pad int
+	// In is what VolumeAt gave for it, or zero if that is not known.
+	In int
 	// Until is zero if the position is outside the plan. Otherwise it is when the plan next pauses or ends.
 	Until int64
 }
 
 // Conduct is what the index keeps of a flight in the air, beside its state and its sighting.
 type Conduct struct {
-	// Waiting is set while the drone has reported only from its pad, before its plan. It has the
-	// place of the first such report, with its height to a metre, and the date and Seq of the newest.
-	Waiting *Sighting
+	// Waiting is set while the drone has reported only from its pad, before its plan. It is
+	// the newest such report, and Began is the oldest. Their heights are to a metre.
+	Waiting, Began *Sighting
+	// Older are the last few places that older reports have given since the newest came, the last to come first.
+	Older [4]*Sighting
 	// Restated is the Cursor of the last Change that made the flight off nominal or brought it back,
 	// or that a declaration made. Declared is that of the last declaration.
 	Restated, Declared uint64
@@ -76,12 +81,27 @@ type Conduct struct {
 	alarmed uint64
 	// replanning is the steady time until which reports wait for a change of plan that one of them has passed.
 	replanning int64
+	// leaves is when the volume in which the drone was seen ends. lingers is set once that is near: see linger.go.
+	leaves  int64
+	lingers bool
 }
 
 func (c *Conduct) fields(k *codec) {
 	if optional(k, &c.Waiting) {
 		c.Waiting.fields(k)
+		if k.reading {
+			c.Began = new(Sighting)
+		}
+		c.Began.fields(k)
 	}
+	for i := range c.Older {
+		if !optional(k, &c.Older[i]) {
+			break
+		}
+		c.Older[i].fields(k)
+	}
+	number(k, &c.leaves)
+	k.flag(&c.lingers)
 	number(k, &c.Restated)
 	number(k, &c.Declared)
 	number(k, &c.declaredAt)
@@ -135,15 +155,16 @@ func (g *Sighting) fields(k *codec) {
 		number(k, &g.Seq)
 		number(k, &g.Dated)
 		number(k, &g.Until)
+		number(k, &g.In)
 	}
 }
 
-// Sight is one position report, from a flight's owner or custodian. It is Repeated, and changes
-// nothing, if the index has a newer one, unless it comesFirst. It does not enter the fence, where it
-// would keep the basis of the flight's operator stale.
+// Sight is one position report, from a flight's owner or custodian. If the index has a newer one,
+// it frees nothing: see cameLate. It does not enter the fence, where it would keep
+// the basis of the flight's operator stale.
 type Sight struct {
 	ID ID
-	// Token names the plan that Pad, Until and Early refer to. Under another, the verdict is Behind.
+	// Token names the plan that Pad, In, Until and Early refer to. Under another, the verdict is Behind.
 	Token Token
 	// Undated says that the node chose the date. Clocks differ, so the log orders such a
 	// report instead: it is Superseded if another, or an alarm, has come since its Basis.
@@ -178,20 +199,24 @@ func (c *Sight) prepare(_ *state, party string) step {
 		e, seen := *r.entry, c.Sighting
 		_, end := e.Plan.Span()
 		seen.Time, seen.Seq, seen.Until = s.present(), s.seq, min(seen.Until, end)
-		if c.comesFirst(&e) {
-			return &Verdict{Outcome: Done, Entry: s.waitedFrom(r, seen)}
-		}
-		if v := c.takeTurn(s, party, &e, &seen); v != nil {
-			return v
-		}
-		if c.Early && e.stillWaits(&seen) {
-			waiting := *cmp.Or(e.Waiting, &seen)
-			waiting.Seq, waiting.Dated = seen.Seq, seen.Dated
-			e.Waiting = &waiting
-			return &Verdict{Outcome: Done, Entry: s.settle(r, &e, nil, byIndex)}
-		}
 		if !isSmall(e.Plan, seen.Pad-1) {
 			seen.Pad = 0
+		}
+		if seen.Until == 0 || seen.In < 1 || seen.In > e.Plan.Len() || !seen.mayBeIn(e.Plan, seen.In-1) {
+			seen.In = 0
+		}
+		late, v := c.takeTurn(s, party, &e, &seen)
+		if v != nil {
+			return v
+		} else if late {
+			return s.cameLate(r, seen, c.Early)
+		}
+		if c.Undated || seen.Dated != cmp.Or(e.Seen, e.Waiting, &seen).Dated { // It is no repeat.
+			clear(e.Older[:])
+		}
+		if c.Early && e.stillWaits(&seen) {
+			e.Waiting, e.Began = &seen, cmp.Or(e.Began, &seen)
+			return &Verdict{Outcome: Done, Entry: s.settle(r, &e, nil, byIndex)}
 		}
 		seen.AltitudeM = roundedHeight(float64(seen.AltitudeM))
 		e.see(&seen)
@@ -204,8 +229,9 @@ func (c *Sight) prepare(_ *state, party string) step {
 	})
 }
 
-// takeTurn returns nil if the report is the flight's newest and can be acted on now. It completes the date of an undated one.
-func (c *Sight) takeTurn(s *state, party string, e *Entry, seen *Sighting) *Verdict {
+// takeTurn returns no verdict if the report can be acted on now. late says that the index has a newer one.
+// It completes the date of an undated one.
+func (c *Sight) takeTurn(s *state, party string, e *Entry, seen *Sighting) (late bool, _ *Verdict) {
 	latest, was := s.latestFor(party)+ClockLead+ReportLead, *cmp.Or(e.Seen, e.Waiting, new(Sighting))
 	// Only the provider's own clock may vouch for a date. That yields to one which the pool's clocks bear out, if that
 	// raises an alarm or is too much earlier to have merely come late.
@@ -216,57 +242,69 @@ func (c *Sight) takeTurn(s *state, party string, e *Entry, seen *Sighting) *Verd
 	}
 	switch {
 	case seen.Dated > latest:
-		return because(Invalid, "time: is ahead of the pool's")
+		return false, because(Invalid, "time: is ahead of the pool's")
 	case c.Undated && c.Basis < max(was.Seq, e.alarmed):
-		return because(Superseded, "the report has no time, and may be older than one that has been answered")
+		return false, because(Superseded, "the report has no time, and may be older than one that has been answered")
 	case c.Undated:
 		seen.Dated = max(seen.Dated, was.Dated, e.declaredAt)
 	case seen.Dated < was.Dated, seen.Dated == was.Dated && e.Seen != nil && was.Until == 0 && (seen.Until != 0 || c.Early):
-		return &Verdict{Outcome: Repeated} // Of two with one time, the one that raises an alarm stands.
+		late = true // Of two with one time, the one that raises an alarm stands.
 	}
 	switch strays := e.State == Activated && seen.Until == 0; {
 	case c.Token != e.Token:
-		return because(Behind, "the report was judged by another plan: judge it again")
-	case s.clock.steady < e.replanning && !strays:
-		return because(Deferred, "the flight's plan is being changed: try again in a moment")
+		return false, because(Behind, "the report was judged by another plan: judge it again")
+	case s.clock.steady < e.replanning && !strays && !late:
+		return false, because(Deferred, "the flight's plan is being changed: try again in a moment")
 	}
-	return nil
+	return late, nil
 }
 
 // stillWaits reports whether a drone that is on its pad before its plan has yet to take off.
 func (e *Entry) stillWaits(seen *Sighting) bool {
-	first := cmp.Or(e.Waiting, seen)
+	first := cmp.Or(e.Began, seen)
 	return e.Seen == nil && e.State == Activated &&
 		seen.AltitudeM <= first.AltitudeM+waitingClimbM && first.box().Grown(waitingM).Meets(seen.box())
 }
 
-// comesFirst reports whether a late report from the pad may be older than the one that began the wait, and is lower.
-func (c *Sight) comesFirst(e *Entry) bool {
-	w := e.Waiting
-	return w != nil && e.State == Activated && c.Early && !c.Undated && c.Token == e.Token &&
-		c.Dated < min(w.Dated, w.Time+ReportLead) && c.AltitudeM < w.AltitudeM
+// cameLate takes a report that is dated before the flight's newest. If it is the first from the pad,
+// the climb is judged again from it. A slower clock may have dated it, so its place is held until the next report.
+func (s *state) cameLate(r row, late Sighting, early bool) *Verdict {
+	e := *r.entry
+	if early && e.Waiting != nil && e.State == Activated && late.Dated < e.Began.Dated {
+		e.Began = new(late)
+		if newest := *e.Waiting; !e.stillWaits(&newest) {
+			newest.AltitudeM, newest.Until, newest.In = roundedHeight(float64(newest.AltitudeM)), 0, 0
+			e.see(&newest)
+			e.noteOlder(late)
+			return &Verdict{Outcome: Done, Entry: s.settle(r, &e, nil, byReport)}
+		}
+	}
+	if w := e.Waiting; !early || w == nil || max(late.AltitudeM-w.AltitudeM, w.AltitudeM-late.AltitudeM) >= waitingClimbM {
+		e.noteOlder(late)
+	}
+	if e.Conduct == r.entry.Conduct {
+		return &Verdict{Outcome: Repeated}
+	}
+	s.swap(s.entries, r, &e, nil, s.cursor)
+	return &Verdict{Outcome: Done, Entry: &e}
 }
 
-// waitedFrom judges a waiting drone's climb again, from the height of its true first report.
-func (s *state) waitedFrom(r row, first Sighting) *Entry {
-	e, later := *r.entry, *r.entry.Waiting
-	if later.AltitudeM <= first.AltitudeM+waitingClimbM {
-		later.AltitudeM = first.AltitudeM
-		e.Waiting = &later
-		return s.settle(r, &e, nil, byIndex)
+// noteOlder adds a report's place to Older, unless it is there already or is the sighting's.
+func (e *Entry) noteOlder(late Sighting) {
+	late.AltitudeM = roundedHeight(float64(late.AltitudeM))
+	same := func(g *Sighting) bool {
+		return g != nil && g.In == late.In && (g.In != 0 || g.Pad == late.Pad && g.Point() == late.Point() && g.AltitudeM == late.AltitudeM)
 	}
-	if !isSmall(e.Plan, later.Pad-1) {
-		later.Pad = 0
+	if !same(e.Seen) && !slices.ContainsFunc(e.Older[:], same) {
+		copy(e.Older[1:], e.Older[:])
+		e.Older[0] = &late
 	}
-	later.AltitudeM, later.Until = roundedHeight(float64(later.AltitudeM)), 0
-	e.see(&later)
-	return s.settle(r, &e, nil, byReport)
 }
 
 // see makes seen the sighting of a new version of a flight.
 func (e *Entry) see(seen *Sighting) {
 	e.Overdue = e.Overdue && e.Seen != nil && e.Seen.Until == seen.Until
-	e.Seen, e.Waiting = seen, nil
+	e.Seen, e.Waiting, e.Began = seen, nil, nil
 }
 
 // runsOut reports whether the plan of a drone in the air is about to pause or end, or does not hold it at all.
@@ -287,11 +325,17 @@ const (
 // A new plan comes with its shape.
 func (s *state) settle(r row, e *Entry, sh *shape, why cause) *Entry {
 	old, present := r.entry, s.present()
+	if e.Seen != nil && sh != nil {
+		e.locate(present)
+	} else if e.Seen != old.Seen {
+		e.locate(min(e.Seen.Dated, present))
+	}
 	switch {
 	case e.State == Activated && e.Seen != nil && present >= min(e.Seen.Until, e.silentFrom()):
 		e = s.restated(e, Nonconforming)
 	case e.State == Activated && e.Seen != nil:
 		e.Overdue = e.runsOut(present)
+		e.lingers = e.lingers || e.Overdue || present >= e.leaves-lingerLead
 	case e.State == Nonconforming && present >= e.StateSince+contingentAfter:
 		e = s.restated(e, Contingent)
 	}

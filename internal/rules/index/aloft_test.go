@@ -17,6 +17,7 @@ func reportOf(f *Entry, xM, yM, altitudeM float64, dated int64) *Sight {
 	c := &Sight{ID: f.ID, Token: f.Token, Sighting: Sighted(f.Plan, at(xM, yM), altitudeM, t0+dated)}
 	if begins, _ := f.Plan.Span(); f.Plan.Contains(at(xM, yM), altitudeM, c.Dated) {
 		_, c.Until = Unbroken(f.Plan, c.Dated)
+		c.In = VolumeAt(f.Plan, at(xM, yM), altitudeM, c.Dated)
 	} else if c.Dated < begins && AtFirstPad(f.Plan, at(xM, yM), altitudeM) {
 		c.Early, c.AltitudeM = true, int(altitudeM)
 	}

@@ -89,7 +89,7 @@ type Sky struct {
 
 // Overlapping visits the open entries that overlap p and are wanted, in no order, and some more than once.
 func (k Sky) Overlapping(p *geo.Plan, wanted func(*Entry) bool, visit func(*Entry)) {
-	k.each(p, func(e *Entry) bool { return e.Kind != claim && wanted(e) }, visit)
+	k.each(p, func(e *Entry) bool { return !e.unlisted() && wanted(e) }, visit)
 }
 
 func (k Sky) each(p *geo.Plan, wanted func(*Entry) bool, visit func(*Entry)) {

@@ -173,12 +173,10 @@ func (f *filing) apply(s *state) *Verdict {
 		return f.applyOffNominal(s, old)
 	}
 	deferred := false
-	v := f.judgeBehindDrones(s, s.answeredBy(f.AnswerBy), func() (v *Verdict) {
-		if v = f.conclude(s, old.entry); v == nil {
-			v, deferred = f.weighUp(s, f.Standard == nil)
-		}
-		return v
-	})
+	v := f.conclude(s, old.entry)
+	if v == nil {
+		v, deferred = f.weighUp(s, f.Standard == nil)
+	}
 	if f.Trial && v.Outcome == Done {
 		deferred = true
 	} else if v.Outcome != Costly {

@@ -69,7 +69,7 @@ func (s *state) drawHazard(e *Entry, why cause) {
 			v.End = old.End
 		}
 	}
-	if p, err := geo.NewPlan([]geo.Volume{v}); err == nil && withinReach(p, e.Plan) {
+	if p, err := geo.NewPlan([]geo.Volume{v}); err == nil && withinReach(p.Box(0), e.Plan) {
 		s.publishHazard(e, p)
 	}
 }
@@ -119,8 +119,8 @@ func isCylinder(v geo.Volume) bool {
 }
 
 // withinReach keeps a false sighting from closing sky far from its flight.
-func withinReach(hazard, flight *geo.Plan) bool {
-	around := hazard.Box(0).Grown(HazardReachM)
+func withinReach(hazard geo.Box, flight *geo.Plan) bool {
+	around := hazard.Grown(HazardReachM)
 	for i := range flight.Len() {
 		if around.Meets(flight.Box(i)) {
 			return true

@@ -20,6 +20,7 @@ func (s *state) takeOverDrones() {
 				_, seen.Until = Unbroken(e.Plan, seen.Time)
 			}
 			e.Seen = &seen
+			e.locate(seen.Time)
 		}
 		if e.State == Activated {
 			s.swap(s.entries, r, &e, nil, s.cursor)
@@ -126,7 +127,7 @@ func (s *state) keepSkyFormer(e *Entry, from int64) {
 		v = overPad(e.Plan, e.Seen)
 	}
 	v.Start, v.End = from, max(from, s.present())+HazardLife
-	if p, err := geo.NewPlan([]geo.Volume{v}); err == nil && withinReach(p, e.Plan) {
+	if p, err := geo.NewPlan([]geo.Volume{v}); err == nil && withinReach(p.Box(0), e.Plan) {
 		s.publishHazard(e, p)
 	}
 }

@@ -143,6 +143,9 @@ const (
 	ByOperator Drawing = iota // all were declared
 	ByNode                    // by an earlier release: the last is round a reported position, and the rest were declared
 	ByIndex                   // it is round the drone: see drawn.go
+	// The rest are never published or stored: see linger.go.
+	heldAloft
+	heldWaiting
 )
 
 // Entry is one version of a reservation, restriction or hazard. It is

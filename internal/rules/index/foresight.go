@@ -69,10 +69,13 @@ func (s *state) foresee(by, window int64, self ID, plans ...*geo.Plan) *Verdict 
 		work += hazardWork + r.entry.Plan.Len()
 		s.ring(r)
 	}
+	if len(due) > 0 && !s.former.Load() { // A drone's plan may end just after the volume in which it was seen.
+		return s.foresee(by, window, self, plans...)
+	}
 	return nil
 }
 
-// overdue returns when the hazard that e is still to be given would start, or geo.Forever, and a box that holds it.
+// overdue returns when the hazard or hold that e is still to be given would start, or geo.Forever, and a box that holds it.
 func (e *Entry) overdue() (from int64, place geo.Box) {
 	switch {
 	case e.Overdue:
@@ -86,10 +89,20 @@ func (e *Entry) overdue() (from int64, place geo.Box) {
 	default:
 		from = e.Seen.Until
 	}
+	place = e.Seen.box().Grown(NonconformingRadiusM + 10)
 	if e.Seen.Pad != 0 {
-		return from, e.Plan.Box(e.Seen.Pad - 1)
+		place = e.Plan.Box(e.Seen.Pad - 1)
 	}
-	return from, e.Seen.box().Grown(NonconformingRadiusM + 10)
+	if !e.fliesOn() {
+		return from, place
+	}
+	if e.Seen.In != 0 {
+		place = place.Union(e.Plan.Box(e.Seen.In - 1))
+	}
+	if e.lingers {
+		return min(from, e.lingersUntil()), place
+	}
+	return e.leaves, place
 }
 
 func timeBehind() *Verdict {

@@ -53,8 +53,8 @@ func (c *Activate) prepare(s *state, party string) step {
 			v.Reason = "the flight is flagged: move it, or wait for the conflict to go"
 			return v
 		}
-		if v = s.linger(clearance{id: c.ID, shape: survey.shape, outranks: v.Outranks}, s.answeredBy(c.AnswerBy), v); v.Outcome != Done {
-			v.Flags = v.Conflicts
+		if holds := survey.holdsAloft(s.clock.now); len(holds) > 0 {
+			v.Outcome, v.Conflicts, v.Flags, v.Reason = Refused, holds, holds, notSeenToLeave
 			return v
 		} else if deferred || c.Trial {
 			return deferral()

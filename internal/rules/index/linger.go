@@ -1,212 +1,241 @@
 package index
 
 import (
-	"cmp"
+	"reflect"
 	"slices"
-
-	"github.com/tidwall/btree"
 
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
-// A corridor frees the sky behind its drone on schedule, but the drone may not have left: it has up to
-// LinkLife to report again. An alarm at the end of each volume would alarm every corridor. So nothing
-// is done until a plan is about to be cleared or activated, for that very moment, into such a volume. The
-// volumes in which the drone was last seen then stand in its way as a hazard would. That hazard is only
-// listed in the verdict and never published, so it flags nobody, and a refusal changes nothing.
+// A drone may be in sky that neither its plan nor a published hazard holds, although nothing shows
+// that it has strayed. That sky is its flight's hold:
+//
+//   - the volume from which it last reported, once that is about to end, since it may not have left;
+//   - its place on its pad while it waits there, since that may be in the air;
+//   - the places of reports that came after its newest, since a slower clock may have dated them.
+//
+// A hold is a hazard in the sky, so filings, windows, alternatives, activations and advice all meet it in
+// their one search. But it is never published: it flags nobody, needs no token, and no query finds it.
+// It follows from the flight's entry alone, so no snapshot holds it.
 
 const (
+	// lingerLead is how long before a volume's end its hold begins to count. No clearance is answered later than that.
+	lingerLead = AnswerTime + second
 	// roundingM is more than a sighting can be from the position that it was made from.
 	roundingM = 85
-	// lingerWork limits the search for such drones, in drones and volumes looked at.
-	lingerWork = 1 << 16
-	// lingerVertices is the most that a volume may have and be kept as it is.
-	lingerVertices = 32
+	// heldVertices is the most that a volume may have and be held as it is, and heldVolumes the most that are held so.
+	heldVertices, heldVolumes = 256, 8
+	// waitingBandM is how far above and below a waiting drone its pad is held.
+	waitingBandM = 2 * altitudeStepM
 )
 
-// punctual holds the activated flights that have a sighting, from south to north.
-type punctual struct{ *btree.BTreeG[*Entry] }
-
-func newPunctual() punctual {
-	return punctual{btree.NewBTreeGOptions(func(a, b *Entry) bool {
-		return cmp.Or(cmp.Compare(a.Seen.Lat, b.Seen.Lat), a.ID.Compare(b.ID)) < 0
-	}, btree.Options{NoLocks: true})}
+// hold is a flight's hold, and the volumes that it was made from.
+type hold struct {
+	volumes []geo.Volume
+	drawing Drawing
+	slot    *slot
 }
 
-// replace follows a change of entry. Either may be nil.
-func (p punctual) replace(old, e *Entry) {
-	if old != nil && old.State == Activated && old.Seen != nil {
-		p.Delete(old)
-	}
-	if e != nil && e.State == Activated && e.Seen != nil {
-		p.Set(e)
-	}
-}
+// isHold reports whether e is a hold.
+func (e *Entry) isHold() bool { return e.Drawing > ByIndex }
 
-// clearance is a plan that is otherwise clear, and is about to be granted or activated.
-type clearance struct {
-	id ID
-	*shape
-	// flying is the plan in force, if its drone may be in the air. What that holds is not cleared anew.
-	flying *geo.Plan
-	// outranks are the flights that the plan displaces, and so flags.
-	outranks []*Entry
-}
+// unlisted reports whether e is in the sky, but shows in no query.
+func (e *Entry) unlisted() bool { return e.Kind == claim || e.isHold() }
 
-// judgeBehindDrones calls judge, and holds a verdict that is Done to the drones that may linger.
-// A plan with room in its window is judged once more, from the first delay that is not for this moment.
-func (f *filing) judgeBehindDrones(s *state, by int64, judge func() *Verdict) *Verdict {
-	behind := func(v *Verdict) *Verdict {
-		if v.Outcome != Done || f.Kind != Reservation {
-			return v
-		}
-		return s.linger(clearance{f.ID, f.granted, f.survey.rivalry.flying, v.Outranks}, by, v)
-	}
-	v := judge()
-	if v.Outcome != Done {
-		return v
-	} else if v = behind(v); v.Outcome != Refused || f.OutOfLine || f.survey.rivalry.underWay {
-		return v
-	}
-	later := *f.Commit
-	for _, p := range f.Plans() {
-		later.From = max(later.From, delayPast(p, max(by, s.shownPresent.Load())))
-	}
-	if later.From > f.Window || later.From == f.From {
-		return v
-	}
-	*f = filing{Commit: &later, party: f.party, standard: f.standard, key: f.key}
-	later.hint = 0
-	v = behind(judge())
-	v.hint = 0 // It would be about the second search.
-	return v
-}
-
-// delayPast is the least delay at which a plan starts after a time.
-func delayPast(p *geo.Plan, t int64) int64 {
-	start, _ := p.Span()
-	return t + 1 - start
-}
-
-// linger returns v, which is Done, or else the verdict of a plan that may meet a drone before it is answered.
-func (s *state) linger(c clearance, by int64, v *Verdict) *Verdict {
-	if s.former.Load() {
-		return v
-	}
-	present := s.shownPresent.Load()
-	furthest := present + MaxForesight
-	hazards, whole := s.lingering(c, present, min(max(by, present), furthest))
-	if len(hazards) > 0 {
-		v.Outcome, v.Conflicts, v.Reason = Refused, hazards, "a drone has not been seen to leave this place: try again after its next report"
-		return v
-	}
-	if whole && by > furthest {
-		hazards, whole = s.lingering(c, present, by)
-	}
-	if len(hazards) > 0 || !whole {
-		return timeBehind()
-	}
-	return v
-}
-
-// lingering returns, by ID, a hazard for each drone that the plan might meet by a time.
-// whole is false if there were too many to look at. Any goroutine may call it.
-func (s *state) lingering(c clearance, present, by int64) (hazards []*Entry, whole bool) {
-	plan := c.Plan
-	if first, _ := plan.Span(); first > by {
-		return nil, true
-	}
-	var now []int // the volumes that are for this moment
-	var around geo.Box
-	for i := range plan.Len() {
-		if start, end := plan.Times(i); start > by || end <= present {
-			continue
-		}
-		if now = append(now, i); len(now) == 1 {
-			around = plan.Box(i)
-		}
-		around = around.Union(plan.Box(i))
-	}
-	if len(now) == 0 {
-		return nil, true
-	}
-	around = around.Grown(roundingM)
-	work, m := 0, geo.NewMeter(baseWork)
-	var due []*Entry
-	south := &Entry{Seen: &Sighting{Lat: int(int64(around.South) * 360 * stepsPerDegree >> 32)}}
-	s.mu.RLock()
-	s.alarms.punctual.Ascend(south, func(e *Entry) bool {
-		if work++; around.Meets(e.Seen.box()) && e.ID != c.id {
-			due, work = append(due, e), work+len(now)
-		}
-		return e.Seen.box().South <= around.North && work < lingerWork
+// VolumeAt returns one more than the number of the volume that holds a valid position
+// at a time, or zero. Of several it is the one that ends last.
+func VolumeAt(p *geo.Plan, at geo.LngLat, altitudeM float64, when int64) int {
+	return lastToEnd(p, func(i int) bool {
+		e := p.Extent(i)
+		floorM, ceilingM := p.Altitudes(i)
+		return e.Start <= when && when < e.End && floorM <= altitudeM && altitudeM < ceilingM && p.OutlineHolds(i, at)
 	})
-	s.mu.RUnlock()
-	if len(due) > 0 && c.flying != nil {
-		now = slices.DeleteFunc(now, holder(c.flying, c.shape, present))
-	}
-	for _, e := range due {
-		if work >= lingerWork {
-			break
-		}
-		near := e.Seen.box().Grown(roundingM)
-		wanted := slices.DeleteFunc(slices.Clone(now), func(i int) bool { return !e.Seen.mayBeIn(plan, i, near) })
-		_, outranked := slices.BinarySearchFunc(c.outranks, e.ID, func(o *Entry, id ID) int { return o.ID.Compare(id) })
-		if len(wanted) == 0 || outranked {
-			continue
-		}
-		work += e.Plan.Len() + hazardWork*len(wanted)
-		place := e.lastPlace(near, by)
-		if place != nil && slices.ContainsFunc(wanted, func(i int) bool { return mayOverlap(m, plan, i, place) }) {
-			hazard := e.hazardAt(place, newToken(e.Token, e.Seen.Seq), e.Seen.Time)
-			hazard.ID, hazard.edition = NewID(hazard.Token[:]), e.edition
-			hazards, work = append(hazards, hazard), work+hazardWork*hazardWork
-		}
-	}
-	slices.SortFunc(hazards, func(a, b *Entry) int { return a.ID.Compare(b.ID) })
-	return hazards, work < lingerWork
 }
 
-// mayBeIn reports whether the position behind a sighting, which lies in near, may be in the space of a volume.
-func (g *Sighting) mayBeIn(p *geo.Plan, i int, near geo.Box) bool {
-	floorM, ceilingM := p.Altitudes(i)
-	return floorM <= float64(g.AltitudeM+altitudeStepM/2) && float64(g.AltitudeM-altitudeStepM/2) < ceilingM && near.Meets(p.Box(i))
-}
-
-func mayOverlap(m *geo.Meter, p *geo.Plan, i int, hazard *geo.Plan) bool {
-	for j := range hazard.Len() {
-		if p.Extent(i).Meets(hazard.Extent(j)) && (m.OutlinesOverlap(p, i, hazard, j) || m.Over()) {
-			return true
+func lastToEnd(p *geo.Plan, wanted func(i int) bool) (found int) {
+	for i := range p.Len() {
+		if (found == 0 || p.Extent(i).End > p.Extent(found-1).End) && wanted(i) {
+			found = i + 1
 		}
 	}
-	return false
+	return found
 }
 
-// lastPlace returns a hazard that keeps the volumes in which a drone was last seen, of those that end by a
-// time. It returns nil if there are none.
-func (e *Entry) lastPlace(near geo.Box, by int64) *geo.Plan {
-	var kept []geo.Volume
-	from, until, simple := geo.Forever, max(e.silentFrom(), by)+MaxForesight, true
-	for i := range e.Plan.Len() {
-		if _, end := e.Plan.Times(i); end <= min(e.Seen.Dated, e.Seen.Time) || end > by || !e.Seen.mayBeIn(e.Plan, i, near) {
-			continue
-		}
-		from = min(from, e.Plan.Extent(i).End)
-		if simple = simple && isSmall(e.Plan, i) && len(kept) < MaxHazardVolumes-1; simple {
-			v := e.Plan.Volume(i)
-			v.Start, v.End = v.End, until
-			kept, simple = append(kept, v), len(v.Polygon) <= lingerVertices
-		}
-	}
-	if from == geo.Forever {
+// runsAt reports whether a volume is in force at a time, or may be by a clock that is ahead.
+func runsAt(p *geo.Plan, i int, when int64) bool {
+	start, end := p.Times(i)
+	return start <= when+2*ClockLead && when < end
+}
+
+// under returns a sighting, which may be nil, as it lies in a new plan.
+func (g *Sighting) under(old, next *geo.Plan, present int64) *Sighting {
+	if g == nil {
 		return nil
 	}
-	if !simple {
-		floorM := max(float64(e.Seen.AltitudeM-altitudeStepM), geo.MinAltitudeM)
-		kept = []geo.Volume{{
-			Center: e.Seen.Point(), RadiusM: roundingM, FloorM: floorM, CeilingM: min(floorM+2*altitudeStepM, geo.MaxAltitudeM), Start: from, End: until,
-		}}
+	moved := *g
+	moved.Pad = samePad(old, g.Pad, next)
+	if g.In != 0 {
+		moved.In = lastToEnd(next, func(i int) bool { return runsAt(next, i, present) && sameSpace(old, g.In-1, next, i) })
 	}
-	hazard, _ := geo.NewPlan(kept)
-	return hazard
+	return &moved
 }
+
+// mayBeIn reports whether the position behind a sighting may be in the space of a volume.
+func (g *Sighting) mayBeIn(p *geo.Plan, i int) bool {
+	floorM, ceilingM := p.Altitudes(i)
+	return floorM <= float64(g.AltitudeM+altitudeStepM/2) && float64(g.AltitudeM-altitudeStepM/2) < ceilingM && p.Box(i).Meets(g.box().Grown(roundingM))
+}
+
+// seenIn returns the volumes in which a drone may have been at a time. That is one, unless no node has said which.
+func (e *Entry) seenIn(when int64) (volumes []int) {
+	if e.Seen.In != 0 {
+		return []int{e.Seen.In - 1}
+	}
+	for i := range e.Plan.Len() {
+		if runsAt(e.Plan, i, when) && e.Seen.mayBeIn(e.Plan, i) {
+			volumes = append(volumes, i)
+		}
+	}
+	return volumes
+}
+
+// locate works out when a drone, which is where it was seen as of a time, must have left there.
+func (e *Entry) locate(when int64) {
+	leaves := geo.Forever
+	for _, i := range e.seenIn(when) {
+		leaves = min(leaves, e.Plan.Extent(i).End)
+	}
+	e.leaves, e.lingers = leaves, e.lingers && leaves == e.leaves
+}
+
+// fliesOn reports whether an activated drone's plan goes on beyond the volume in which it was seen.
+// Where the plan pauses or ends, the drone gets a published hazard instead.
+func (e *Entry) fliesOn() bool {
+	return e.State == Activated && e.Seen != nil && e.leaves != 0 && e.leaves < e.Seen.Until
+}
+
+// lingersUntil is when the hold behind a drone ends. By then silence has given it a published hazard.
+func (e *Entry) lingersUntil() int64 { return max(e.leaves+LinkLife, e.silentFrom()) + MaxForesight }
+
+// heldSky returns the volumes of the hold of e, which may be nil.
+func (e *Entry) heldSky() (volumes []geo.Volume) {
+	if e == nil || !e.State.Flying() || !e.isFlight() {
+		return nil
+	}
+	keep := func(v geo.Volume, g *Sighting, from, until int64) {
+		if len(v.Polygon) > heldVertices {
+			v.Polygon, v.Center, v.RadiusM = nil, g.Point(), NonconformingRadiusM
+		}
+		if v.Start, v.End = from, until; from < until && (v.Center != g.Point() || withinReach(g.box().Grown(v.RadiusM), e.Plan)) {
+			volumes = append(volumes, v)
+		}
+	}
+	if e.fliesOn() && e.lingers {
+		in := e.seenIn(e.leaves - 1)
+		if len(in) > heldVolumes {
+			in = nil
+			keep(cylinder(e.Seen.Point(), float64(e.Seen.AltitudeM), roundingM), e.Seen, e.leaves, e.lingersUntil())
+		}
+		for _, i := range in {
+			keep(e.Plan.Volume(i), e.Seen, e.Plan.Extent(i).End, e.lingersUntil())
+		}
+	}
+	if w := e.Waiting; w != nil {
+		const step = 60 * second // So that most reports leave the hold as it is.
+		v, altitudeM := e.Plan.Volume(firstVolume(e.Plan)), float64(roundedHeight(float64(w.AltitudeM)))
+		v.FloorM, v.CeilingM = max(altitudeM-waitingBandM, geo.MinAltitudeM), min(altitudeM+waitingBandM, geo.MaxAltitudeM)
+		keep(v, w, e.Began.Time, min(v.Start, (w.Time+leastLife)/step*step+step))
+	}
+	for _, g := range e.Older {
+		switch {
+		case g == nil:
+		case g.In != 0:
+			keep(e.Plan.Volume(g.In-1), g, max(g.Time, e.Plan.Extent(g.In-1).End), g.Time+leastLife)
+		case g.Pad != 0:
+			keep(overPad(e.Plan, g), g, g.Time, g.Time+leastLife)
+		default:
+			keep(cylinder(g.Point(), float64(g.AltitudeM), NonconformingRadiusM), g, g.Time, g.Time+leastLife)
+		}
+	}
+	return volumes
+}
+
+// newHold makes a flight's hold. It has no slot if there are no volumes.
+func newHold(flight *Entry, volumes []geo.Volume) hold {
+	p, err := geo.NewPlan(volumes)
+	if err != nil { // Each is part of a valid plan, or round a valid position.
+		return hold{}
+	}
+	start, _ := p.Span()
+	e := flight.hazardAt(p, newToken(flight.Token, 0), start)
+	e.ID, e.Drawing, e.State = NewID(e.Token[:]), flight.holdsAs(), Nonconforming
+	return hold{volumes, e.Drawing, newSlot(e)}
+}
+
+func (e *Entry) holdsAs() Drawing {
+	if e.Seen == nil {
+		return heldWaiting
+	}
+	return heldAloft
+}
+
+// rehold brings a flight's hold up to date with its entry e, which may be nil. A new plan
+// always gets a new hold, since a search may have passed over the old one for the old plan's sake.
+func (s *state) rehold(id ID, e *Entry, newPlan bool) {
+	volumes, old := e.heldSky(), s.holds[id]
+	if len(volumes) == 0 && old.slot == nil || !newPlan && reflect.DeepEqual(volumes, old.volumes) && e.holdsAs() == old.drawing {
+		return
+	}
+	var a arrival
+	delete(s.holds, id)
+	if len(volumes) > 0 {
+		if next := newHold(e, volumes); next.slot != nil {
+			s.holds[id], a = next, arrival{next.slot, newShape(next.slot.plan)}
+		}
+	}
+	s.mu.Lock()
+	if a.slot != nil {
+		s.recent.add(a.slot, a.shape)
+	}
+	if old.slot != nil {
+		s.recent.drop(old.slot)
+	}
+	s.mu.Unlock()
+	s.sky.queue(a.slot, old.slot)
+	if a.slot != nil {
+		s.tellTickets(nil, a.slot.entry.Load(), a)
+	}
+}
+
+// loadHold is rehold for an entry of a snapshot.
+func (s *state) loadHold(e *Entry) {
+	if volumes := e.heldSky(); len(volumes) > 0 {
+		if h := newHold(e, volumes); h.slot != nil {
+			s.holds[e.ID] = h
+			s.sky.insert(h.slot)
+		}
+	}
+}
+
+// displaces reports whether e is the hold of a flight that the plan outranks. That flight is flagged, and must make way.
+func (v *survey) displaces(e *Entry) bool {
+	return e.isHold() && slices.ContainsFunc(v.hits, func(h hit) bool {
+		flight := h.slot.entry.Load()
+		return h.id == e.Flight && flight.Priority < v.rivalry.priority && h.until > v.past()
+	})
+}
+
+// holdsAloft returns the holds that stand in the way of an activation, after a time. That of a waiting drone
+// does not: it may be on the ground, in a queue for the pad with the flight whose turn has come.
+func (v *survey) holdsAloft(after int64) (holds []*Entry) {
+	hits, _ := v.overlapped(after)
+	for _, h := range hits {
+		if e := h.slot.entry.Load(); e.Drawing == heldAloft {
+			holds = append(holds, e)
+		}
+	}
+	return holds
+}
+
+// notSeenToLeave is the reason of a refusal that a hold has caused.
+const notSeenToLeave = "a drone has not been seen to leave this place: try again after its next report"

@@ -11,14 +11,57 @@ func (p pool) leaving() *Entry {
 	return p.sight("a", p.fly("a", flight("f", pad(0, 10*second), disc(3000, 1000, 30, 10*second, hour))), 1000, 1000)
 }
 
+// dueNow gives a plan the time by which a node would answer it.
+func (p pool) dueNow(c *Commit) *Commit {
+	return c.with(func(c *Commit) { c.AnswerBy = p.Present() + AnswerTime })
+}
+
+// refusesAt reports whether a rival would be refused a place, for the next second.
+func (p pool) refusesAt(xM, yM float64) bool {
+	now := p.Present() - t0
+	return p.Check("b", flight("rival", disc(xM, yM, 5, now, now+second))).Outcome == Refused
+}
+
 func TestNobodyIsActivatedOntoALingeringDrone(t *testing.T) {
+	for _, now := range []int64{5 * second, 12 * second, 21 * second} {
+		p := newPool(t)
+		g := p.file("b", flight("g", pad(20*second, minute)))
+		f := p.leaving()
+		p.tick(now)
+		p.reload()
+		require.Equal(t, f.ID, p.must(Refused, "b", &Activate{ID: g.ID}).Flags[0].Flight)
+		p.tick(22 * second)
+		p.sight("a", f, 3000, 1000)
+		p.must(Done, "b", &Activate{ID: g.ID})
+	}
+}
+
+func TestAHoldLastsUntilSilenceBringsTheHazard(t *testing.T) {
 	p := newPool(t)
 	f := p.leaving()
-	g := p.file("b", flight("g", pad(20*second, minute)))
-	p.tick(21 * second)
-	require.Equal(t, f.ID, p.must(Refused, "b", &Activate{ID: g.ID}).Flags[0].Flight)
-	p.sight("a", f, 3000, 1000)
-	p.must(Done, "b", &Activate{ID: g.ID})
+	for now := 10 * second; now < 6*minute; now += 2 * second {
+		p.tick(now)
+		require.True(t, p.refusesAt(1000, 1000), now)
+		p.must(Refused, "b", flight("g", pad(now+8*second, now+9*second)))
+		require.Equal(t, now >= LinkLife, p.guards(f, 1000, 1000))
+	}
+}
+
+func TestAHoldShowsInNoQueryAndFlagsNobody(t *testing.T) {
+	p := newPool(t)
+	f, g := p.leaving(), p.fly("b", flight("g", pad(10*second, minute)))
+	cursor := p.Cursor()
+	p.tick(11 * second)
+	require.Len(t, p.Check("c", flight("h", pad(11*second, minute))).Conflicts, 2)
+	require.Len(t, p.Query(g.Plan, ID{}, 10).Matches, 1)
+	require.Empty(t, p.Overlapping(g))
+	standing, err := p.Reader(t.Context()).Standing(g)
+	require.NoError(t, err)
+	require.Empty(t, standing.Flags)
+	require.Equal(t, cursor, p.Cursor())
+
+	p.must(Done, "a", &Close{ID: f.ID, State: Ended})
+	require.Len(t, p.Check("c", flight("h", pad(11*second, minute))).Conflicts, 1)
 }
 
 func TestAFollowerKeepsItsOwnSkyBehindALingeringDrone(t *testing.T) {
@@ -28,32 +71,100 @@ func TestAFollowerKeepsItsOwnSkyBehindALingeringDrone(t *testing.T) {
 	p.tick(11 * second)
 	v := p.must(Done, "b", flight("g", pad(10*second, 20*second), disc(1000, 3000, 30, 20*second, minute)).over(g))
 	require.Empty(t, v.Flags)
-	p.must(Refused, "b", flight("g", disc(1000, 1000, 60, 10*second, 20*second)).over(v.Entry))
+	p.must(Refused, "b", flight("g", disc(1000, 1000, 30, 10*second, 21*second)).over(v.Entry))
 }
 
-func TestAWindowWaitsOnlyAMomentBehindALingeringDrone(t *testing.T) {
+func TestAdviceAndWindowsAgreeBehindALingeringDrone(t *testing.T) {
 	p := newPool(t)
 	p.leaving()
 	p.tick(11 * second)
-	g := flight("g", pad(11*second, 20*second)).window(hour).with(func(c *Commit) { c.AnswerBy = p.Present() + AnswerTime })
-	earliest, _ := p.EarliestDelay("b", g)
-	require.Equal(t, AnswerTime+1, earliest)
-	require.Equal(t, AnswerTime+1, p.Check("b", g).Delay)
-	require.Equal(t, AnswerTime+1, p.file("b", g).Delay)
+	g := flight("g", pad(11*second, 20*second))
+	delay, _ := p.EarliestDelay("b", g)
+	require.Equal(t, 69*second, delay)
+	p.tick(11*second + second/4)
+	require.Equal(t, Done, p.Check("b", flight("g", pad(11*second+delay, 20*second+delay))).Outcome)
+	require.Equal(t, delay, p.Check("b", g.window(hour)).Delay)
+	granted := p.file("b", p.dueNow(g.window(hour)))
+	require.Equal(t, delay, granted.Delay)
+	p.must(Done, "b", &Activate{ID: granted.ID})
+}
+
+func TestALingeringDroneHidesNoClearAlternative(t *testing.T) {
+	for _, window := range []int64{0, hour} {
+		p := newPool(t)
+		p.leaving()
+		p.tick(11 * second)
+		g := p.file("b", p.dueNow(flight("g", pad(11*second, minute)).or(disc(1000, 4000, 30, 11*second, minute)).window(window)))
+		require.Equal(t, []int64{1, 0}, []int64{int64(g.Alternative), g.Delay})
+	}
+}
+
+func TestADroneSeenElsewhereLeavesItsLastVolumeFree(t *testing.T) {
+	p := newPool(t)
+	f := p.fly("a", flight("f", disc(1000, 1000, 10, 0, 10*second), disc(2000, 1000, 985, 0, hour)))
+	g := p.file("b", flight("g", disc(1000, 1000, 10, 10*second, minute)))
+	p.sight("a", f, 1000, 1000)
+	p.tick(7 * second)
+	p.must(Refused, "b", &Activate{ID: g.ID})
+	require.Equal(t, Activated, p.sight("a", f, 1040, 1000).State)
+	p.must(Done, "b", &Activate{ID: g.ID, AnswerBy: p.Present() + AnswerTime})
+}
+
+func TestALingeringDroneGuardsAllOfItsVolume(t *testing.T) {
+	wide, next := disc(1000, 1000, 300, 0, 10*second), disc(1590, 1000, 300, 9*second, hour)
+	for name, replan := range map[string]*Commit{
+		"in its first plan":      nil,
+		"in one that keeps it":   flight("f", next, wide),
+		"in one that redraws it": flight("f", next, disc(1000, 1000, 301, 0, 10*second)),
+	} {
+		p := newPool(t)
+		f := p.sight("a", p.fly("a", flight("f", wide, next)), 800, 1000)
+		if replan != nil {
+			p.must(Done, "a", replan.over(f))
+		}
+		p.tick(11 * second)
+		require.True(t, p.refusesAt(800, 1000) && p.refusesAt(1050, 1000), name)
+		require.False(t, p.refusesAt(650, 1000), name)
+	}
 }
 
 func TestAnEmergencyThatOutranksADroneIsNotHeldUpByIt(t *testing.T) {
-	p := newPool(t)
-	f := p.leaving()
-	p.tick(8 * second)
-	g := flight("g", pad(8*second, minute)).priority(1).key(f).with(func(c *Commit) { c.AnswerBy = p.Present() + AnswerTime })
-	require.Equal(t, ids(f), ids(p.must(Created, "b", g).Outranks...))
+	for _, window := range []int64{0, hour} {
+		p := newPool(t)
+		f := p.leaving()
+		p.tick(8 * second)
+		v := p.must(Created, "b", p.dueNow(flight("g", pad(8*second, minute)).priority(1).key(f).window(window)))
+		require.Equal(t, ids(f), ids(v.Outranks...))
+		require.Zero(t, v.Delay)
+		p.must(Done, "b", &Activate{ID: v.Entry.ID})
+	}
 }
 
-func TestAPlanWaitsBehindALingeringDroneWhileThePresentTrails(t *testing.T) {
-	for _, now := range []int64{25 * second, 3 * minute} {
+func TestAPlanIsNotClearedBehindALingeringDroneWhileThePresentTrails(t *testing.T) {
+	for _, now := range []int64{5 * second, 25 * second, 3 * minute} {
 		p := newPool(t)
 		p.leaving()
-		p.must(Deferred, "b", flight("g", pad(now, now+minute)).with(func(c *Commit) { c.AnswerBy = t0 + now + AnswerTime }))
+		v := p.send("b", p.fresh(flight("g", pad(now+5*second, now+minute)).with(func(c *Commit) { c.AnswerBy = t0 + now + AnswerTime })))
+		require.Contains(t, []Outcome{Refused, Deferred}, v.Outcome, now)
 	}
+}
+
+func TestAnOlderReportKeepsItsPlaceUntilTheNextOne(t *testing.T) {
+	p := newPool(t)
+	f := p.fly("a", flight("f", pad(0, 10*second), disc(3000, 1000, 30, 0, hour)))
+	p.tick(20 * second)
+	p.sight("a", f, 3000, 1000)
+	for _, xM := range []float64{5000, 1000} {
+		require.False(t, p.refusesAt(xM, 1000))
+		require.Equal(t, Activated, p.must(Done, "a", reportOf(f, xM, 1000, 50, 5*second)).Entry.State)
+		p.must(Repeated, "a", reportOf(f, xM, 1000, 50, 5*second))
+	}
+	p.must(Done, "a", reportOf(f, 50_000, 1000, 50, 5*second))
+	p.sight("a", f, 3000, 1000) // It repeats the newest.
+	p.reload()
+	p.tick(5 * minute)
+	require.True(t, p.refusesAt(5000, 1000) && p.refusesAt(1000, 1000))
+	require.False(t, p.refusesAt(50_000, 1000), "no report closes sky far from its plan")
+	p.sight("a", f, 3000, 1000)
+	require.False(t, p.refusesAt(5000, 1000) || p.refusesAt(1000, 1000))
 }

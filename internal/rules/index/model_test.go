@@ -91,7 +91,7 @@ func bruteKeeps(old, next, other *geo.Plan) bool {
 func (m model) conflicts(c *Commit, p *geo.Plan) []*Entry {
 	old := m[c.ID]
 	return slices.DeleteFunc(m.blockers(c, p), func(e *Entry) bool {
-		return old != nil && old.State != Accepted && (e.Kind != Reservation || e.Priority > c.Priority) && bruteKeeps(old.Plan, p, e.Plan)
+		return m.displaced(e, c.Priority, p) || old != nil && old.State != Accepted && (e.Kind != Reservation || e.Priority > c.Priority) && bruteKeeps(old.Plan, p, e.Plan)
 	})
 }
 
@@ -114,40 +114,37 @@ func (m model) expect(p pool, party string, c *Commit) (*Verdict, *geo.Plan) {
 	slices.Sort(tries)
 	v := &Verdict{WindowFull: window > 0}
 	for _, delay := range slices.Compact(tries) {
-		if _, end := c.Plan.Span(); end > now && len(m.blockers(c, withoutPast(c.Plan.Shift(delay), now))) == 0 {
+		if _, end := c.Plan.Span(); end <= now {
+			break
+		}
+		rest := withoutPast(c.Plan.Shift(delay), now)
+		if !slices.ContainsFunc(m.blockers(c, rest), func(e *Entry) bool { return delay > 0 || !m.displaced(e, c.Priority, rest) }) {
 			v.Delay, v.WindowFull = delay, false
 			break
 		}
 	}
 	whole := c.Plan.Shift(v.Delay)
 	granted := whole
-	closed := func(plan *geo.Plan) bool { // Closures are not modelled. A flight may be exempt from one, for what it holds or to land.
-		s := p.state.Load()
-		f := &filing{Commit: c, party: party}
-		f.consider(s, p.Get(c.ID), p.Present())
-		f.survey.shape = newShape(plan)
-		f.derive(s.rules.Load())
-		return len(f.closedRegions(s, geo.Always)) > 0
-	}
-	if _, end := whole.Span(); end > now && (len(m.conflicts(c, whole)) > 0 || closed(whole)) {
+	if _, end := whole.Span(); end > now && (len(m.conflicts(c, whole)) > 0 || len(closedTo(p, party, c, whole, geo.Always)) > 0) {
 		granted = withoutPast(whole, now)
 	}
-	v.Conflicts = m.conflicts(c, granted)
+	v.Conflicts, v.ClosedRegions = m.conflicts(c, granted), closedTo(p, party, c, whole, now)
 	v.WindowFull = v.WindowFull && len(v.Conflicts) > 0
-	v.Missed = m.overlapping(c.ID, granted, func(e *Entry) bool { return !slices.Contains(c.Key, e.Token) })
+	v.Missed = m.overlapping(c.ID, granted, func(e *Entry) bool { return e.Drawing <= ByIndex && !slices.Contains(c.Key, e.Token) })
 	return v, granted
 }
 
 func (m model) checkCommit(t require.TestingT, p pool, party string, c *Commit) {
-	want, granted := m.expect(p, party, c)
-	dry, lingering := p.Check(party, c), m.mayLinger(p, c.ID, granted)
+	want, granted := m.withHolds(t, p).expect(p, party, c)
+	dry := p.Check(party, c)
 	got := p.send(party, c)
-	if !slices.Contains([]Outcome{Created, Done, Refused, Deferred}, got.Outcome) || m.heldBack(t, c, p.Now(), lingering, want, dry, got) {
+	if !slices.Contains([]Outcome{Created, Done, Refused, Deferred}, got.Outcome) {
 		return
 	}
 	require.Equal(t, ids(want.Conflicts...), ids(got.Conflicts...))
 	require.Equal(t, ids(want.Missed...), ids(got.Missed...))
-	require.Equal(t, len(want.Conflicts)+len(want.Missed)+len(got.ClosedRegions) > 0, got.Outcome == Refused)
+	require.ElementsMatch(t, want.ClosedRegions, got.ClosedRegions)
+	require.Equal(t, len(want.Conflicts)+len(want.Missed)+len(want.ClosedRegions) > 0, got.Outcome == Refused)
 	require.Equal(t, []any{want.Delay, want.WindowFull, ids(want.Conflicts...)}, []any{dry.Delay, dry.WindowFull, ids(dry.Conflicts...)})
 	if got.Outcome.OK() {
 		require.Equal(t, granted.Volumes(), got.Entry.Plan.Volumes())
@@ -192,8 +189,9 @@ func TestAgainstBruteForce(t *testing.T) {
 				m.checkCommit(t, p, party, commit)
 			} else if v := p.send(party, c); v.Outcome == Done && v.Entry != nil && v.Entry.State == Activated {
 				if _, ok := c.(*Activate); ok {
-					require.Empty(t, m.overlapping(v.Entry.ID, withoutPast(v.Entry.Plan, p.Now()), func(e *Entry) bool {
-						return e.Kind != Reservation || e.Priority >= v.Entry.Priority
+					rest := withoutPast(v.Entry.Plan, p.Now())
+					require.Empty(t, m.withHolds(t, p).overlapping(v.Entry.ID, rest, func(e *Entry) bool {
+						return (e.Kind != Reservation || e.Priority >= v.Entry.Priority) && e.Drawing != heldWaiting && !m.displaced(e, v.Entry.Priority, v.Entry.Plan)
 					}))
 				}
 			}

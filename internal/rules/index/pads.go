@@ -71,11 +71,12 @@ func samePad(old *geo.Plan, pad int, next *geo.Plan) int {
 	if pad == 0 {
 		return 0
 	}
-	was := old.Extent(pad - 1)
-	return findPad(next, func(i int, _ bool) bool {
-		is := next.Extent(i)
-		return is.FloorM == was.FloorM && is.CeilingM == was.CeilingM && geo.SameOutline(old, pad-1, next, i)
-	})
+	return findPad(next, func(i int, _ bool) bool { return sameSpace(old, pad-1, next, i) })
+}
+
+func sameSpace(a *geo.Plan, i int, b *geo.Plan, j int) bool {
+	v, w := a.Extent(i), b.Extent(j)
+	return v.FloorM == w.FloorM && v.CeilingM == w.CeilingM && geo.SameOutline(a, i, b, j)
 }
 
 // Unbroken returns the first stretch of a plan's time that ends after from, or else its last. A plan pauses between two stretches.

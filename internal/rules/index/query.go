@@ -58,7 +58,7 @@ func (x *Index) QueryInto(ctx context.Context, page *Page, area *geo.Plan, after
 	if !ok || d.err != nil {
 		return d.err
 	}
-	found := slices.DeleteFunc(q.seen, func(f shownVolume) bool { return f.entry.Kind == claim || !idLess(after, f.entry.ID) })
+	found := slices.DeleteFunc(q.seen, func(f shownVolume) bool { return f.entry.unlisted() || !idLess(after, f.entry.ID) })
 	slices.SortFunc(found, func(a, b shownVolume) int {
 		switch {
 		case a.prefix != b.prefix:

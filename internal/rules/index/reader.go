@@ -49,9 +49,7 @@ func (r *Reader) Check(party string, c *Commit) (*Verdict, error) {
 	if v := cmp.Or(dry.checkRights(s, party, old), dry.checkTimes(s.shownNow.Load()), dry.checkHoldsDrone(old, present)); v != nil {
 		return v, nil
 	}
-	f := &filing{Commit: dry, party: party}
-	v := f.judgeBehindDrones(s, present+AnswerTime, func() *Verdict { return r.judge(f, old, present) })
-	return result(r, v.about(old))
+	return result(r, r.judge(&filing{Commit: dry, party: party}, old, present).about(old))
 }
 
 // judge is a dry run's search and verdict. It is Costly if the context ends first.
@@ -95,15 +93,7 @@ func (r *Reader) EarliestDelay(party string, c *Commit) (int64, bool) {
 	least := geo.Forever
 	for _, v.asked = range c.Plans() {
 		v.from, v.window = 0, min(least-1, longestWindow(v.asked))
-		delay, found := v.sweep(q)
-		if found {
-			present := s.shownPresent.Load()
-			if hazards, _ := s.lingering(clearance{id: id, shape: newShape(v.asked.Shift(delay))}, present, present+AnswerTime); len(hazards) > 0 {
-				v.from = delayPast(v.asked, present+AnswerTime)
-				delay, found = v.sweep(q)
-			}
-		}
-		if found && delay < least {
+		if delay, found := v.sweep(q); found && delay < least {
 			least = delay
 		}
 	}

@@ -52,13 +52,16 @@ func (s *state) replan(r row, e *Entry, sh *shape) *Entry {
 	old := r.entry
 	e.Conduct, e.Overdue = old.Conduct, false
 	e.replanning = 0
+	for i, g := range e.Older {
+		e.Older[i] = g.under(old.Plan, e.Plan, s.present())
+	}
 	if old.Seen != nil {
-		seen := *old.Seen
-		seen.Pad = samePad(old.Plan, seen.Pad, e.Plan)
-		_, seen.Until = Unbroken(e.Plan, s.present())
-		e.Seen = &seen
+		e.Seen = old.Seen.under(old.Plan, e.Plan, s.present())
+		_, e.Seen.Until = Unbroken(e.Plan, s.present())
 	} else if w := old.Waiting; w != nil && !geo.SameOutline(old.Plan, firstVolume(old.Plan), e.Plan, firstVolume(e.Plan)) {
-		e.Waiting = nil // It may be carried to its new pad.
+		e.Waiting, e.Began = nil, nil // It may be carried to its new pad.
+	} else {
+		e.Waiting = w.under(old.Plan, e.Plan, s.present())
 	}
 	return s.settle(r, e, sh, byIndex)
 }

@@ -31,11 +31,11 @@ func TestReportsHaveOneEffectInEveryOrder(t *testing.T) {
 		p.tick(40 * second)
 		newest := -1
 		for _, n := range order {
-			want := Repeated
-			if n >= newest {
-				want, newest = Done, n
-			}
-			f = p.must(want, "a", reportOf(f, places[n], 5000, 50, int64(n)*10*second)).Entry
+			newest = max(newest, n)
+			v := p.send("a", reportOf(f, places[n], 5000, 50, int64(n)*10*second))
+			require.True(t, v.Outcome.OK())
+			f = v.Entry
+			require.Equal(t, t0+int64(newest)*10*second, f.Seen.Dated)
 			p.reload()
 		}
 		require.Equal(t, newest == 3, f.State == Nonconforming, order)
@@ -53,7 +53,7 @@ func TestOfTwoReportsWithOneTimeTheAlarmStands(t *testing.T) {
 	f := p.fly("a", flight("f", survey3km(0, hour)))
 	p.must(Done, "a", reportOf(f, 5000, 5000, 50, 0))
 	p.must(Done, "a", reportOf(f, 7000, 5000, 50, 0))
-	p.must(Repeated, "a", reportOf(f, 5000, 5000, 50, 0))
+	require.Equal(t, Nonconforming, p.must(Done, "a", reportOf(f, 5000, 5000, 50, 0)).Entry.State)
 	require.True(t, p.guards(f, 7000, 5000))
 }
 
@@ -151,8 +151,8 @@ func TestNobodyIsClearedBehindADroneThatHasNotBeenSeenToLeave(t *testing.T) {
 			}
 			p.tick(20 * second)
 			p.reload()
-			p.file("b", at("further back", 4700, 20*second))
-			p.file("b", at("later", 5020, 30*second))
+			p.file("b", at("further back", 3400, 20*second))
+			p.file("b", at("later", 5020, 80*second))
 			for _, priority := range []int{0, 1} {
 				now, cursor := at("now", 5022, 20*second).priority(priority), p.Cursor()
 				conflicts := p.must(Refused, "b", now).Conflicts

@@ -291,6 +291,7 @@ func (s *state) load(entries []*Entry) {
 		t.Load(r)
 		s.expiry.replace(row{}, r)
 		s.alarms.replace(nil, e)
+		s.loadHold(e)
 		s.count(e, +1)
 	}
 	s.loadDeeds()

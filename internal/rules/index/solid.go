@@ -85,11 +85,11 @@ func (v *survey) deep() bool {
 }
 
 // noteSolid follows a search in the ordered step. A sweep is not remembered if it was
-// cut by a restriction that admits some flights, since that may not block the next.
+// cut by a restriction that admits some flights, or by a hold, since those may not block the next.
 func (s *state) noteSolid(v *survey) {
 	admits := func(t *slot) bool {
-		notice := t.entry.Load().Notice
-		return notice != nil && len(notice.Admits) > 0
+		e := t.entry.Load()
+		return e.Notice != nil && len(e.Notice.Admits) > 0 || e.isHold()
 	}
 	if !v.deep() || v.swept.solidTo <= v.from || slices.ContainsFunc(v.swept.witnesses, admits) {
 		return

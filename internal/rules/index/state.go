@@ -27,6 +27,7 @@ type state struct {
 	expiry expiry
 	alarms alarms
 	solids []solid         // the least lately used first
+	holds  map[ID]hold     // by flight
 	deeded map[ID]*account // who has the deed to an id
 	// admissions pairs each reservation that a restriction admits with that restriction.
 	admissions *btree.BTreeG[admission]
@@ -106,7 +107,7 @@ func newState() *state {
 	return &state{
 		entries: btree.NewBTreeGOptions(byID, options), claims: btree.NewBTreeGOptions(byID, options),
 		hazards: map[ID][]ID{}, accounts: map[string]*account{}, alarms: newAlarms(), deeded: map[ID]*account{},
-		admissions: btree.NewBTreeGOptions(admission.less, options),
+		holds: map[ID]hold{}, admissions: btree.NewBTreeGOptions(admission.less, options),
 	}
 }
 
@@ -216,6 +217,9 @@ func (s *state) swap(t *table, old row, e *Entry, sh *shape, cursor uint64) {
 	}
 	s.sky.queue(arriving, leaving)
 	s.tellTickets(old.entry, e, arrival{arriving, sh})
+	if t == s.entries {
+		s.rehold(next.id, e, sh != nil)
+	}
 }
 
 // count adds e to its owner's account, the admissions and its flight's hazards, or takes it off.

@@ -24,7 +24,7 @@ type purpose uint8
 const (
 	forFiling   purpose = iota // all that may refuse the plan, or whose token it needs
 	forStanding                // the same, less its own priority, which a plan in force overlaps only if that is Shared
-	forListing                 // every entry, and no claim
+	forListing                 // every entry, and no claim or hold
 )
 
 // request is what a survey is asked.
@@ -59,7 +59,8 @@ func (r *request) concerns(e *Entry) bool {
 	switch {
 	case e.Kind == claim:
 		return r.purpose != forListing && (e.Priority > r.rivalry.priority || r.rivalry.legacy != nil)
-	case r.purpose == forStanding && e.Kind == Reservation && e.Priority == r.rivalry.priority && !e.Shared, e.Admits(r.self):
+	case r.purpose == forStanding && e.Kind == Reservation && e.Priority == r.rivalry.priority && !e.Shared, e.Admits(r.self),
+		r.purpose == forListing && e.isHold():
 		return false
 	}
 	return r.self == ID{} || e.ID != r.self && e.Flight != r.self
@@ -237,36 +238,52 @@ func (v *survey) read(s *state, m *geo.Meter) *survey {
 }
 
 func (v *survey) blocked(hits []hit) bool {
-	return slices.ContainsFunc(hits, func(h hit) bool { return h.until > v.past() && v.rivalry.blocks(h.slot.entry.Load()) })
+	return slices.ContainsFunc(hits, func(h hit) bool {
+		e := h.slot.entry.Load()
+		return h.until > v.past() && v.rivalry.blocks(e) && !v.displaces(e)
+	})
 }
 
-func byID(a, b hit) int { return a.id.Compare(b.id) }
+func byID(a, b hit) int {
+	if a.id == b.id {
+		return a.slot.compare(b.slot)
+	}
+	return a.id.Compare(b.id)
+}
 
-// overlapped returns the hits that last beyond a time, by ID, less the claims. It
-// reports whether one of those defers the plan.
+// compare orders slots by ID. Nothing stops an entry from taking the ID of a hold.
+func (t *slot) compare(other *slot) int {
+	a, b := t.entry.Load(), other.entry.Load()
+	return cmp.Or(a.ID.Compare(b.ID), cmp.Compare(a.Drawing, b.Drawing))
+}
+
+// overlapped returns the hits that last beyond a time, by ID, less the claims and the holds that it displaces. It
+// reports whether a claim defers the plan.
 func (v *survey) overlapped(after int64) (hits []hit, deferred bool) {
 	slices.SortFunc(v.hits, byID)
 	hits = slices.Grow(hits, len(v.hits))
 	for _, h := range v.hits {
 		if e := h.slot.entry.Load(); e.Kind == claim {
 			deferred = deferred || e.Priority > v.rivalry.priority
-		} else if h.until > after {
+		} else if h.until > after && !v.displaces(e) {
 			hits = append(hits, h)
 		}
 	}
 	return hits, deferred
 }
 
-// entries returns the entries of the hits that overlapped gives.
+// entries returns the entries of the hits that overlapped gives, less the holds.
 func (v *survey) entries(after int64) []*Entry {
 	hits, _ := v.overlapped(after)
 	return entriesOf(hits)
 }
 
 func entriesOf(hits []hit) []*Entry {
-	entries := make([]*Entry, len(hits))
-	for i, h := range hits {
-		entries[i] = h.slot.entry.Load()
+	entries := make([]*Entry, 0, len(hits))
+	for _, h := range hits {
+		if e := h.slot.entry.Load(); !e.isHold() {
+			entries = append(entries, e)
+		}
 	}
 	return entries
 }

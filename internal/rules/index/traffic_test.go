@@ -87,6 +87,10 @@ func (g *traffic) next() (party string, c Command) {
 		v := old.Plan.Volume(0)
 		sight := &Sight{ID: id, Token: old.Token, Sighting: Sighted(old.Plan, append(v.Polygon, v.Center)[0], v.FloorM, g.Now()-r.Int64N(minute))}
 		sight.Until, sight.Early = v.End*int64(id[1]%2), id[2]%2 == 0
+		if id[3]%4 > 0 && sight.Until != 0 { // It is inside a plan that may go on.
+			_, sight.Until = old.Plan.Span()
+			sight.In = int(id[4] % 2)
+		}
 		c = sight
 	case n < 62:
 		c = &Activate{ID: id, Nonce: [16]byte{1}}

@@ -110,6 +110,8 @@ func (v *Verdict) refusal() string {
 	switch {
 	case v.WindowFull:
 		return "the window is full: no delay in it is clear"
+	case len(v.Conflicts) > 0 && !slices.ContainsFunc(v.Conflicts, func(e *Entry) bool { return !e.isHold() }):
+		return notSeenToLeave
 	case len(v.Conflicts) > 0:
 		return "the plan conflicts with airspace that others hold"
 	case len(v.ClosedRegions) > 0:

@@ -63,7 +63,7 @@ func inTurn(a, b obstacle) int {
 	if a.from != b.from {
 		return cmp.Compare(a.from, b.from)
 	}
-	return cmp.Or(cmp.Compare(b.to, a.to), a.slot.entry.Load().ID.Compare(b.slot.entry.Load().ID), a.volume-b.volume)
+	return cmp.Or(cmp.Compare(b.to, a.to), a.slot.compare(b.slot), a.volume-b.volume)
 }
 
 // sweep returns the earliest clear delay. It takes ever longer stretches of the window. One volume,

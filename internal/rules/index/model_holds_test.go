@@ -1,0 +1,115 @@
+package index
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/rules/geo"
+)
+
+// This file models what the index does not publish: holds, and closed regions.
+
+// withHolds returns the sky with each flight's hold, as worked out from the reports that its entry keeps.
+func (m model) withHolds(t require.TestingT, p pool) model {
+	all := maps.Clone(m)
+	for id := range m {
+		e := p.Get(id) // Observers are not told of sightings.
+		var held []geo.Volume
+		keep := func(v geo.Volume, from, until int64) {
+			if v.Start, v.End = from, until; from < until {
+				held = append(held, v)
+			}
+		}
+		drawing, volumes := heldWaiting, e.Plan.Volumes()
+		if g := e.Seen; g != nil {
+			drawing = heldAloft
+			if e.State == Activated && e.leaves < g.Until {
+				require.True(t, e.lingers || p.Present() < e.leaves-6*second)
+				for i, v := range volumes {
+					near := v.Start < e.leaves+2*ClockLead && v.End >= e.leaves && g.mayBeIn(e.Plan, i)
+					if e.lingers && (g.In == i+1 || g.In == 0 && near) {
+						keep(v, v.End, max(e.leaves, g.Time, e.StateSince)+70*second)
+					}
+				}
+			}
+		}
+		if g := e.Waiting; g != nil {
+			v := slices.MinFunc(volumes, func(a, b geo.Volume) int { return int(a.Start - b.Start) })
+			v.FloorM, v.CeilingM = float64(g.AltitudeM-20), float64(g.AltitudeM+20)
+			keep(v, e.Began.Time, v.Start) // No plan of the traffic's begins five minutes ahead.
+		}
+		for _, g := range e.Older {
+			switch {
+			case g == nil:
+			case g.In != 0:
+				keep(volumes[g.In-1], max(g.Time, volumes[g.In-1].End), g.Time+310*second)
+			case g.Pad != 0:
+				keep(overPad(e.Plan, g), g.Time, g.Time+310*second)
+			default:
+				keep(cylinder(g.Point(), float64(g.AltitudeM), 500), g.Time, g.Time+310*second)
+			}
+		}
+		if token := newToken(e.Token, 0); len(held) > 0 {
+			all[NewID(token[:])] = &Entry{ID: NewID(token[:]), Kind: Hazard, Drawing: drawing, Flight: id, Plan: plan(held...)}
+		}
+	}
+	return all
+}
+
+// displaced reports whether e is the hold of a flight that a plan outranks.
+func (m model) displaced(e *Entry, priority int, p *geo.Plan) bool {
+	return e.Drawing > ByIndex && m[e.Flight].Priority < priority && bruteOverlap(p, m[e.Flight].Plan)
+}
+
+// stretch returns the first stretch of a plan's time without a pause that ends after a time, or else its last.
+func stretch(p *geo.Plan, after int64) (start, end int64) {
+	volumes := slices.SortedFunc(slices.Values(p.Volumes()), func(a, b geo.Volume) int { return int(a.Start - b.Start) })
+	for _, v := range volumes {
+		if v.Start > end && end <= after {
+			start = v.Start
+		}
+		if v.Start <= max(start, end) {
+			end = max(end, v.End)
+		}
+	}
+	return start, end
+}
+
+// closedTo returns the regions whose terms refuse the part of a plan after a time.
+func closedTo(p pool, party string, c *Commit, whole *geo.Plan, after int64) (closed []string) {
+	old, now, present := p.Get(c.ID), p.Now(), p.Present()
+	for _, provider := range p.Charter().Providers {
+		region := geo.Volume{FloorM: geo.MinAltitudeM, CeilingM: geo.MaxAltitudeM}
+		for _, corner := range provider.Region {
+			region.Polygon = append(region.Polygon, geo.LngLat{Lng: corner[0], Lat: corner[1]})
+		}
+		barred := func(v geo.Volume, priority int, after int64) bool {
+			return slices.ContainsFunc(p.Terms(provider.ID), func(terms Closure) bool {
+				region.Start, region.End = max(terms.Start, after), terms.End
+				return priority < terms.BelowPriority && region.Start < region.End && bruteOverlap(plan(v), plan(region))
+			})
+		}
+		landsAt := geo.Always // A drone that is in the region may fly on there without a break.
+		if old != nil && old.Kind == Reservation && old.underWay(present) {
+			_, oldEnd := stretch(old.Plan, present)
+			from := present
+			if old.State != Activated || old.Overdue {
+				from = geo.Always
+			}
+			inside := slices.ContainsFunc(old.Plan.Volumes(), func(v geo.Volume) bool { return v.Start < oldEnd && barred(v, old.Priority, from) })
+			if start, end := stretch(whole, present); inside && start <= present+2*ClockLead {
+				landsAt = end
+			}
+		}
+		if provider.ID != party && slices.ContainsFunc(whole.Volumes(), func(v geo.Volume) bool {
+			held := old != nil && old.Kind == Reservation && c.Priority >= old.Priority &&
+				(v.End <= now || bruteKeeps(old.Plan, plan(v), withoutPast(plan(v), now)))
+			return barred(v, c.Priority, after) && v.Start >= landsAt && !held
+		}) {
+			closed = append(closed, provider.ID)
+		}
+	}
+	return closed
+}
