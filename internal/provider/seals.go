@@ -71,8 +71,10 @@ func (p *Provider) resealPending(ctx context.Context) (more bool, err error) {
 		operator = strings.TrimPrefix(key, resealPrefix)
 		return false
 	})
-	if operator == "" || err != nil {
+	if err != nil {
 		return false, err
+	} else if operator == "" {
+		return false, p.reviewSeals(ctx)
 	}
 	_, err = p.reseal(ctx, operator)
 	return true, err
@@ -145,6 +147,9 @@ func (p *Provider) reseal(ctx context.Context, operator string) (more bool, err 
 		return err == nil, err
 	}
 	for batch := range slices.Chunk(stale, index.MaxReseals) {
+		if err := p.watchSeals(ctx, strings.TrimPrefix(key, resealPrefix), batch); err != nil {
+			return false, err
+		}
 		if _, err := p.order(ctx, replica.Urgent, func(uint64) index.Command { return &index.Reseal{Flights: batch} }); err != nil {
 			return false, err
 		}
