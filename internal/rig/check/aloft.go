@@ -3,9 +3,8 @@ package check
 // This file judges the promise that a drone keeps its sky.
 //
 // An acknowledged report says where a drone is. It is taken to stay there until a newer
-// report gives another place, its operator ends the flight, or five minutes pass, unless its plan may
-// have moved it on meanwhile. A drone that stays silent has lost its link, and keeps its last
-// place wherever its plan has gone. Cancelling the flight does not land the drone.
+// report gives another place, its operator ends the flight, or five minutes pass, wherever its plan
+// has gone meanwhile. Cancelling the flight does not land the drone.
 
 import (
 	"cmp"
@@ -17,8 +16,6 @@ import (
 
 const (
 	keptFor = int64(5 * time.Minute / time.Microsecond)
-	// linkLost is a little more than the minute of silence after which a pool must act.
-	linkLost = int64(65 * time.Second / time.Microsecond)
 	// hazardReachM is further than any hazard lies from where its drone reported, and a tenth of it is higher.
 	hazardReachM = 10_000
 )
@@ -125,9 +122,8 @@ func (w *worker) judgeIntruders(f *flight, r *report, known span) {
 		v := s.plan.all[it.volume]
 		born := known.from < s.earliest && s.firstSeen < known.to
 		atOnce := (v.Start+s.delay <= s.earliest || s.plan.cut() && v.Start == s.plan.start()) && s.firstSeen < v.End+s.delay
-		silent := !slices.ContainsFunc(f.reports, func(o *report) bool { return o.Done > s.earliest-linkLost && o.Sent < s.firstSeen })
 		if s.flight != f && s.version() && s.phase == stateAccepted && s.priority <= priority && born && atOnce &&
-			w.probe.meetsInSpace(v) == overlapping && (!r.Conforming || silent || !w.mayHaveMovedOn(f, span{r.made(), s.firstSeen})) {
+			w.probe.meetsInSpace(v) == overlapping {
 			w.broke(KeepsSky, "token %s of %v\nwas cleared at the drone that had reported by %s, of %v",
 				s.token, s.flight.later(s.firstSeen), clock(r.Done), f.later(s.firstSeen))
 		}

@@ -37,15 +37,18 @@ var skyFaults = []fault{
 		s.cancel(hovering, ok)
 		s.file(newTrip("b", "rival", cell{pick(s, 2.0, 0), 0}))
 	}},
-	{"a rival is cleared behind a drone that is not planned to move on", KeepsSky, func(s *script) {
-		s.takeOff(pick(s, hovering.moved(hovering.token, cell{0, 0}, cell{1, 1}), hovering))
+	{"a rival is cleared behind a drone that has not been seen to move on", KeepsSky, func(s *script) {
+		s.takeOff(hovering.moved(hovering.token, cell{0, 0}, cell{1, 1}))
 		time.Sleep(time.Minute)
+		if !s.planted {
+			s.exchange("a", "POST", "/v1/flights/hovering/positions", "", object{"point": []float64{0.0014, 45.0005}, "altitude_m": 15}, ok, object{"conforming": true})
+		}
 		s.file(newTrip("b", "rival", cell{0, 1}))
 	}},
 	{"a rival is cleared where a drone lost its link", KeepsSky, func(s *script) {
 		s.takeOff(hovering.moved(hovering.token, cell{0, 0}, cell{1, 1}))
-		time.Sleep(pick(s, 55*time.Second, 70*time.Second))
-		s.file(newTrip("b", "rival", cell{0, 1}))
+		time.Sleep(70 * time.Second)
+		s.file(newTrip("b", "rival", cell{pick(s, 2.0, 0), 1}))
 	}},
 	{"a rival is cleared at a drone whose older report came last", KeepsSky, func(s *script) {
 		s.takeOff(hovering)
