@@ -21,7 +21,7 @@ type Route struct {
 
 	// Aircraft is "copter", "aeroplane" or "vtol", and Autopilot is "ardupilot" or
 	// "px4". Where neither they nor the file say, the volumes allow for each.
-	// Waypoints with no Aircraft are a timetable, flown with no halt at a corner.
+	// For a line, Aircraft may be "timetable": it is flown with no halt at a corner.
 	Aircraft  string `json:"aircraft,omitempty"`
 	Autopilot string `json:"autopilot,omitempty"`
 	// Finish is what follows a mission that ends in the air: "hover", "return",

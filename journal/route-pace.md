@@ -8,7 +8,7 @@
 
 ArduCopter plans each leg from rest to rest, at 2.5 m/s² (1 upward) and a jerk of 1 m/s³, and overlaps two legs only if several conditions hold. So the slowest flight overlaps none. That costs v/a + 3 s on a long leg, and has a closed form on one too short to reach its speed. It is about twice the true time on a straight line of close waypoints. Copying the overlap would be tighter, but holds for one version of one autopilot. PX4's defaults are brisker. DJI publishes nothing, and gets the same.
 
-**Which lines halt?** A KML, GPX or GeoJSON line is flown once a ground station has made a mission of it, so it halts. A list of waypoints halts only if it names an aircraft. It is how a hub states a timetable, and with halts the 24-pad hub of `hub_test.go` cleared 527 to 532 of 600 orders with median delays of 320 to 361 s, against all 600 and 9 to 21 s. So a copter that flies such a list as a mission, and does not say so, can still fall behind it.
+**Which lines halt?** A KML, GPX or GeoJSON line is flown once a ground station has made a mission of it, so it halts. A list of waypoints at first halted only if it named an aircraft. It is how a hub states a timetable, and with halts the 24-pad hub of `hub_test.go` cleared 527 to 532 of 600 orders with median delays of 320 to 361 s, against all 600 and 9 to 21 s. But a copter that flew such a list as a mission, and did not say so, fell behind it. So every line now halts unless its `aircraft` is `aeroplane` or `timetable`, and the hub's orders say `timetable`.
 
 ## The ground
 
@@ -36,7 +36,7 @@ Sky is the sum of area times height times duration, with default margins, at 10 
 
 | Route | Sky, new over old | Ends later by |
 |---|---|---|
-| A list of waypoints with no `aircraft` | The same | Nothing |
+| A `timetable` | The same | Nothing |
 | A copter's mission of a few legs (six files) | 1.00 to 1.05 | 6 to 16 s |
 | The same with a commanded 20 m/s, and no autopilot named | 1.3 | 95 s |
 | A line of two to four points in a file | 1.04 to 1.10 | 6 to 13 s |

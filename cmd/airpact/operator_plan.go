@@ -67,7 +67,7 @@ func (f *planFlags) register(cmd *cobra.Command, heights *heightFlags) {
 	flags.Func("cruise", "a choice of `HEIGHT[,AFTER_STOP...]` for waypoints that have none; repeat it, the most wanted first", addNumbers(&r.CruiseHeightsM, 1, route.MaxStops+1))
 	flags.Func("or-pad", "another pad to fly from and back to, in place of the first waypoint's: `LNG,LAT`; repeat it", addNumbers(&f.pads, 2, 2))
 	flags.Func("stop", "hover at a waypoint, counted from 0, and lower a parcel: `WAYPOINT,SECONDS[,DOWN_TO]`; repeat it", f.addStop)
-	flags.StringVar(&r.Aircraft, "aircraft", "", "copter, aeroplane or vtol; by default the file's, or else any")
+	flags.StringVar(&r.Aircraft, "aircraft", "", "copter, aeroplane, vtol, or timetable for one that never halts on a line; by default the file's, or else any")
 	flags.StringVar(&r.Autopilot, "autopilot", "", "ardupilot or px4; by default the file's, or else either")
 	flags.StringVar(&r.Finish, "finish", "", "what follows a mission that ends in the air: hover, return, land, first_waypoint or reverse")
 	flags.Func("home", "the take-off point: `LNG,LAT`", setNumbers(&r.Home, 2))

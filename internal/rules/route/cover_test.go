@@ -87,7 +87,7 @@ func TestVolumesContainTheFlight(t *testing.T) {
 
 func TestVolumesAreTight(t *testing.T) {
 	// 5,993 m north at 20 m/s, climbing 100 m.
-	plan, err := planOf(&Request{Waypoints: [][]float64{{0, 0, 100}, {0, 0.0542, 200}}, Depart: depart, SpeedMS: new(20.0), SpeedTolerance: new(0.0), SliceS: new(30.0)})
+	plan, err := planOf(&Request{Waypoints: [][]float64{{0, 0, 100}, {0, 0.0542, 200}}, Aircraft: timetable, Depart: depart, SpeedMS: new(20.0), SpeedTolerance: new(0.0), SliceS: new(30.0)})
 	require.NoError(t, err)
 	require.Equal(t, 10, plan.Len())
 	for i, v := range plan.Volumes() {

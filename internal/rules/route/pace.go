@@ -28,11 +28,13 @@ const (
 	maxFollowedM = 2_000_000
 )
 
-// halts reports whether the aircraft may be a copter that an autopilot flies from rest to rest. A
-// list of waypoints that names no aircraft is the operator's own timetable, and is kept to exactly.
+// timetable is the aircraft of a line that the operator flies itself, at its speed through every corner.
+const timetable = "timetable"
+
+// halts reports whether the aircraft may be a copter that an autopilot flies from rest to rest.
 func (f *flight) halts() bool {
 	if r := f.request; f.mission.Flyers == 0 {
-		return r.Aircraft != "aeroplane" && (r.Aircraft != "" || r.Waypoints == nil)
+		return r.Aircraft != "aeroplane" && r.Aircraft != timetable
 	}
 	return f.may(mission.Copters) || f.asCopter
 }

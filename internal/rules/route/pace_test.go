@@ -51,14 +51,21 @@ func TestArduCopterIsSlowBetweenCloseWaypoints(t *testing.T) {
 	}
 }
 
-func TestAListOfWaypointsHaltsIfItNamesACopter(t *testing.T) {
+func TestAListOfWaypointsHaltsUnlessItIsATimetable(t *testing.T) {
 	r := request("")
 	for k := range 101 {
 		r.Waypoints = append(r.Waypoints, []float64{-93, latitudeAt(15 * float64(k)), 262})
 	}
+	for _, r.Aircraft = range []string{"", "copter"} {
+		checkSightings(t, r, []sighting{northAt(1350, 135), northAt(1350, 375)}, nil)
+	}
+	r.Aircraft = timetable
 	checkSightings(t, r, []sighting{northAt(1350, 135)}, []sighting{northAt(1350, 375)})
-	r.Aircraft = "copter"
-	checkSightings(t, r, []sighting{northAt(1350, 135), northAt(1350, 375)}, nil)
+
+	r = plan(arduCopter, "", landHere)
+	r.Aircraft = timetable
+	_, err := planOf(r)
+	require.ErrorContains(t, err, "only for a line")
 }
 
 // With a jerk of 1 m/s³ and no other limit, a move from rest to rest takes four times the cube root of half its length.

@@ -170,8 +170,8 @@ func (r *Request) checkShapes() error {
 		return refuse("home", "must be [longitude, latitude]")
 	case r.HomeAltitudeM != nil && r.TakeoffElevationM != nil:
 		return refuse("home_altitude_m", "cannot stand beside takeoff_elevation_m; give one of them")
-	case aircraftNamed[r.Aircraft] == 0 && r.Aircraft != "":
-		return refuse("aircraft", "must be copter, aeroplane or vtol")
+	case aircraftNamed[r.Aircraft] == 0 && r.Aircraft != "" && r.Aircraft != timetable:
+		return refuse("aircraft", "must be copter, aeroplane, vtol or timetable")
 	case autopilotNamed[r.Autopilot] == 0 && r.Autopilot != "":
 		return refuse("autopilot", "must be ardupilot or px4")
 	case r.Finish != "" && !slices.Contains(mission.Finishes, mission.Finish(r.Finish)):
@@ -221,6 +221,7 @@ func (r *Request) checkFit(m *mission.Mission, site *heights.Site) error {
 		{r.Home != nil && isLine, "home", "is for a ground station's mission; make it this route's first waypoint"},
 		{r.Finish != "" && isLine, "finish", "is for a ground station's mission; add the rest of the flight to this line"},
 		{r.Autopilot != "" && m.Flyers&(mission.ArduPilot|mission.PX4) == 0, "autopilot", "is for a .plan or a .waypoints file; leave it out"},
+		{r.Aircraft == timetable && !isLine, "aircraft", "may be timetable only for a line, since an autopilot flies a mission at its own pace"},
 		{r.Aircraft != "" && r.Aircraft != "copter" && m.Flyers == mission.DJI, "aircraft", "must be copter for a DJI or Litchi mission"},
 		{r.Stops != nil && !isLine, "stops", "is for a line; put a hold time or a payload drop in the mission itself"},
 		{len(r.Stops) > 0 && r.Stops[len(r.Stops)-1].Waypoint >= len(m.Items), "stops", "names a waypoint beyond the route's last; they count from 0"},

@@ -78,7 +78,7 @@ func TestEachCruisingHeightIsAnAlternativeAndARefusalNamesAClearOne(t *testing.T
 	require.Equal(t, [2]float64{20, 25}, [2]float64{refusal.ClearHigherM, refusal.ClearLowerM})
 	high := file(t, n.operator, "f", client.FlightRequest{Route: delivery(0.05, []float64{60}, []float64{90})})
 	require.Equal(t, 1, high.Alternative)
-	require.Equal(t, departure.Add(30*time.Second), high.Arrivals[1].Expected, "the arrivals are those of the height that was granted")
+	require.Equal(t, departure.Add(33*time.Second), high.Arrivals[1].Expected, "the arrivals are those of the height that was granted")
 	next := client.FlightRequest{Route: delivery(0.05, []float64{60}, []float64{90}), Alternatives: []client.Alternative{{Route: delivery(0.06, []float64{60})}}}
 	require.Equal(t, 2, file(t, n.operator, "g", next).Alternative)
 }

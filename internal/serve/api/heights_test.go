@@ -105,7 +105,7 @@ func TestADelayedFlightArrivesLater(t *testing.T) {
 	flight := file(t, n.operator, "second", client.FlightRequest{Route: route, DelayUpToS: 3600})
 	require.InDelta(t, 630, flight.DelayS, 0.01)
 	require.Len(t, flight.Arrivals, 2)
-	require.WithinDuration(t, departure.Add(730*time.Second), flight.Arrivals[1].Expected, time.Second)
+	require.WithinDuration(t, departure.Add(735*time.Second), flight.Arrivals[1].Expected, time.Second)
 }
 
 func TestARoutesListsAreBounded(t *testing.T) {

@@ -47,7 +47,7 @@ func (s Site) Order(rng *rand.Rand, l Layout, after time.Duration) client.Flight
 			Waypoints: [][]float64{position(pad, 0), position(pad), position(customer), position(pad), position(pad, 0)},
 			Stops:     []client.Stop{{Waypoint: 2, HoverS: 40, LowerToM: new(0.0)}}, CruiseHeightsM: l.LayersM,
 			Above: client.AboveTakeoff, HomeAltitudeM: new(float64(groundM)), Depart: time.UnixMicro(s.metro.first).Add(after).UTC(),
-			SpeedMS: new(cityBand.speedMS), ClimbMS: new(3.0),
+			Aircraft: "timetable", SpeedMS: new(cityBand.speedMS), ClimbMS: new(3.0),
 			MarginM: &l.MarginM, VerticalMarginM: &l.VerticalM, TimeMarginS: &l.TimeS, SpeedTolerance: &l.Tolerance,
 		}
 		if n == 0 {
