@@ -6,6 +6,6 @@ Found by independent testing of the latest fixes for drones in the air.
 
 **Cause.** `EarliestDelay` and `delayPast` give one microsecond past a horizon that moves with the present.
 
-**Fix.** There is no fix yet. The guard for lingering drones caused this. That fix is kept, because the old bug cleared rivals onto drones.
+**Fix.** The volume is [a hold](sky-a-drone-may-be-in.md) with a fixed end, which advice and windows go past.
 
-**Test.** `TestKnownIssueTheDelayAdvisedBehindADroneNeverClears`, which is expected to fail.
+**Test.** `index.TestAdviceAndWindowsAgreeBehindALingeringDrone`.

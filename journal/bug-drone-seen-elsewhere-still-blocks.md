@@ -6,6 +6,6 @@ Found by independent testing of the latest fixes for drones in the air.
 
 **Cause.** `lastPlace` takes any volume whose box is within 85 m of the rounded sighting.
 
-**Fix.** There is no fix yet. The guard for lingering drones caused this. That fix is kept, because the old bug cleared rivals onto drones.
+**Fix.** A report names the volume that holds its exact position, and only that one becomes [a hold](sky-a-drone-may-be-in.md).
 
-**Test.** `TestKnownIssueADroneSeenElsewhereStillBlocksItsLastVolume`, which is expected to fail.
+**Test.** `index.TestADroneSeenElsewhereLeavesItsLastVolumeFree`.

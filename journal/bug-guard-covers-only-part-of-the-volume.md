@@ -6,6 +6,6 @@ Found by independent testing of the latest fixes for drones in the air.
 
 **Cause.** `lingering` looks only at those of the rival's volumes that are within 85 m of the sighting.
 
-**Fix.** There is no fix yet. v0.4.0, which has no guard, clears the rival too.
+**Fix.** The whole volume is [a hold](sky-a-drone-may-be-in.md).
 
-**Test.** `TestKnownIssueALingeringDroneGuardsOnlyPartOfItsVolume`, which is expected to fail.
+**Test.** `index.TestALingeringDroneGuardsAllOfItsVolume`.

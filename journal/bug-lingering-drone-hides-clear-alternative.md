@@ -6,6 +6,6 @@ Found by independent testing of the latest fixes for drones in the air.
 
 **Cause.** `judgeBehindDrones` holds only the chosen plan to the guard, after the choice, and then delays all plans alike.
 
-**Fix.** There is no fix yet. The guard for lingering drones caused this. That fix is kept, because the old bug cleared rivals onto drones.
+**Fix.** The volume is [a hold](sky-a-drone-may-be-in.md) in the sky, which each plan's own search meets.
 
-**Test.** `TestKnownIssueALingeringDroneHidesAClearAlternative`, which is expected to fail.
+**Test.** `index.TestALingeringDroneHidesNoClearAlternative`.

@@ -6,6 +6,6 @@ Found by independent testing of the latest fixes for drones in the air.
 
 **Cause.** `comesFirst` does not know the first report's date, so it takes a later, lower report for the true first.
 
-**Fix.** There is no fix yet. The fix for [raced first reports](bug-raced-first-reports-hide-take-off.md) caused this. It is kept, because the old bug cleared rivals onto drones.
+**Fix.** The flight keeps its oldest report from the pad and its newest, each whole. Only one that is dated before the oldest replaces it.
 
-**Test.** `TestKnownIssueARepeatedReportAlarmsAWaitingDrone`, which is expected to fail.
+**Test.** `index.TestARepeatedReportAlarmsNoWaitingDrone`.

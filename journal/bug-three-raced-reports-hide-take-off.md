@@ -6,6 +6,6 @@ Found by independent testing of the latest fixes for drones in the air.
 
 **Cause.** `Waiting` keeps only the height of the first report to arrive, so `waitedFrom` compares 913 with 901, and never 925.
 
-**Fix.** There is no fix yet. The fix for [two raced reports](bug-raced-first-reports-hide-take-off.md) left this case, which v0.4.0 has too.
+**Fix.** The climb is judged from the oldest report to the newest, in whatever order they come. A waiting drone's place is [a hold](sky-a-drone-may-be-in.md) in any case.
 
-**Test.** `TestKnownIssueThreeRacedReportsHideATakeOff`, which is expected to fail.
+**Test.** `index.TestRacedReportsHideNoTakeOff`.

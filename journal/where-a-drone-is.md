@@ -40,7 +40,7 @@ A corridor frees each volume on schedule, and its drone has a minute to report a
 2. Let each sighting block all new plans for a minute. Every report would then change the spatial index, and a hub would lose a minute behind each drone.
 3. Do nothing until a plan is about to be cleared into that volume for that very moment. Then publish the volume as a hazard until the next report, and judge the plan again.
 
-The third was built first. Publishing made a refusal flag other flights, and each report withdrew the hazard before the plan was judged again. So the hazard is now only listed in the verdict, and activations and dry runs are held to it too. It looks at the plan as granted and not as asked, since at a busy hub every plan asks for now and is granted later. A plan that starts more than a few seconds ahead is an earlier booking: it is cleared, and flagged if the drone falls silent. `airpact bench aloft` found no wrong answer with the checker's excuse for a drone on schedule taken out. The checker keeps that excuse.
+The third was built first. Publishing made a refusal flag other flights, and each report withdrew the hazard before the plan was judged again. So the hazard is now only listed in the verdict, and activations and dry runs are held to it too. That guard had faults of its own, and [a hold](sky-a-drone-may-be-in.md) has replaced it.
 
 ## Wrong guesses
 
@@ -56,6 +56,4 @@ Rivals see a rough track at the rate of the reports, where they saw a point ever
 ## What has no fix
 
 - An undated report that a proxy delivers late, with no basis and an open connection, is the same bytes as a new one.
-- Reports that two clocks date are ordered by those clocks.
-- A first report from the air over the pad, before the plan begins, cannot be told from one on the ground.
 - A false report cannot be told from a true one, so whoever may report can make a hazard.

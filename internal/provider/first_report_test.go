@@ -22,3 +22,39 @@ func TestAFirstReportFromInsideThePlanIsASightingAtANodeWithAWrongClock(t *testi
 		})
 	}
 }
+
+func TestAReportThatASlowerClockDatesKeepsItsPlace(t *testing.T) {
+	keepsSky := func(slowBy time.Duration) (kept bool) {
+		inPool(t, options{}, func(w world) {
+			a := w.Node("alpha-1")
+			w.launch(a, w.plan(0, time.Hour, 0.01))
+			w.wait(time.Minute)
+			w.report(a, dated(0.01, time.Now()))
+			w.wait(10 * time.Second)
+			w.report(a, dated(0.03, time.Now().Add(-slowBy)))
+			kept = w.rivalIsRefused(0.03)
+		})
+		return kept
+	}
+	require.True(t, keepsSky(0))
+	require.True(t, keepsSky(20*time.Second), "a rival was cleared at a drone whose last report a slower clock had dated")
+}
+
+func TestAFirstReportFromTheAirOverThePadKeepsItsPlace(t *testing.T) {
+	keepsSky := func(altitudesM ...float64) (kept bool) {
+		inPool(t, options{}, func(w world) {
+			a := w.Node("alpha-1")
+			w.launch(a, w.plan(5*time.Minute, time.Hour, 0.01))
+			for _, altitudeM := range altitudesM {
+				w.wait(time.Second)
+				position := at(0.01)
+				position.AltitudeM = altitudeM
+				w.report(a, position)
+			}
+			kept = w.rivalIsRefused(0.01)
+		})
+		return kept
+	}
+	require.True(t, keepsSky(100, 145))
+	require.True(t, keepsSky(145, 145), "a rival was cleared at a drone that hovers 45 m above its pad's floor")
+}

@@ -25,42 +25,6 @@ func (w world) rivalIsRefused(lng float64) bool {
 	return err != nil
 }
 
-func TestKnownIssueReportsThatTwoClocksDateAreOrderedByThoseClocks(t *testing.T) {
-	keepsSky := func(slowBy time.Duration) (kept bool) {
-		inPool(t, options{}, func(w world) {
-			a := w.Node("alpha-1")
-			w.launch(a, w.plan(0, time.Hour, 0.01))
-			w.wait(time.Minute)
-			w.report(a, dated(0.01, time.Now()))
-			w.wait(10 * time.Second)
-			w.report(a, dated(0.03, time.Now().Add(-slowBy)))
-			kept = w.rivalIsRefused(0.03)
-		})
-		return kept
-	}
-	require.True(t, keepsSky(0))
-	known.Issue(t, keepsSky(20*time.Second), "a rival was cleared at a drone whose last report a slower clock had dated")
-}
-
-func TestKnownIssueAFirstReportFromTheAirOverThePadCountsAsWaiting(t *testing.T) {
-	keepsSky := func(altitudesM ...float64) (kept bool) {
-		inPool(t, options{}, func(w world) {
-			a := w.Node("alpha-1")
-			w.launch(a, w.plan(5*time.Minute, time.Hour, 0.01))
-			for _, altitudeM := range altitudesM {
-				w.wait(time.Second)
-				position := at(0.01)
-				position.AltitudeM = altitudeM
-				w.report(a, position)
-			}
-			kept = w.rivalIsRefused(0.01)
-		})
-		return kept
-	}
-	require.True(t, keepsSky(100, 145))
-	known.Issue(t, keepsSky(145, 145), "a rival was cleared at a drone that hovers 45 m above its pad's floor")
-}
-
 func TestKnownIssueASuspendedOperatorsFalseReportClosesSky(t *testing.T) {
 	closed := false
 	inPool(t, options{}, func(w world) {

@@ -170,7 +170,9 @@ func (s *state) cancel(r row) *Entry {
 	case e.Seen != nil && s.former.Load():
 		s.keepSkyFormer(e, s.clock.now)
 	case e.Seen != nil:
-		s.drawHazard(s.restated(e, max(e.State, Nonconforming)), byReport)
+		e = s.restated(e, max(e.State, Nonconforming))
+		s.drawHazard(e, byReport)
+		s.publishHold(e)
 	case !e.isFlight() || !e.inTheAir() || s.former.Load():
 		return s.close(r, Cancelled)
 	}

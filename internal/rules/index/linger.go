@@ -10,12 +10,13 @@ import (
 // A drone may be in sky that neither its plan nor a published hazard holds, although nothing shows
 // that it has strayed. That sky is its flight's hold:
 //
-//   - the volume from which it last reported, once that is about to end, since it may not have left;
+//   - the volume from which it last reported, once that is about to end, since it may not have left,
+//     or until that begins;
 //   - its place on its pad while it waits there, since that may be in the air;
 //   - the places of reports that came after its newest, since a slower clock may have dated them.
 //
 // A hold is a hazard in the sky, so filings, windows, alternatives, activations and advice all meet it in
-// their one search. But it is never published: it flags nobody, needs no token, and no query finds it.
+// their one search. But it is not published: it flags nobody, needs no token, and no query finds it.
 // It follows from the flight's entry alone, so no snapshot holds it.
 
 const (
@@ -140,6 +141,9 @@ func (e *Entry) heldSky() (volumes []geo.Volume) {
 			keep(e.Plan.Volume(i), e.Seen, e.Plan.Extent(i).End, e.lingersUntil())
 		}
 	}
+	if g := e.Seen; g != nil && g.In != 0 && e.Plan.Extent(g.In-1).Start > g.Time { // The report was dated ahead.
+		keep(e.Plan.Volume(g.In-1), g, g.Time, e.Plan.Extent(g.In-1).Start)
+	}
 	if w := e.Waiting; w != nil {
 		const step = 60 * second // So that most reports leave the hold as it is.
 		v, altitudeM := e.Plan.Volume(firstVolume(e.Plan)), float64(roundedHeight(float64(w.AltitudeM)))
@@ -213,6 +217,15 @@ func (s *state) loadHold(e *Entry) {
 		if h := newHold(e, volumes); h.slot != nil {
 			s.holds[e.ID] = h
 			s.sky.insert(h.slot)
+		}
+	}
+}
+
+// publishHold adds the hold of a flight that is being cancelled to its hazard, since no report can follow.
+func (s *state) publishHold(e *Entry) {
+	if drawn := s.indexHazard(e.ID).entry; drawn != nil && e.Older[0] != nil {
+		if p, err := geo.NewPlan(append(drawn.Plan.Volumes(), e.heldSky()...)); err == nil {
+			s.publishHazard(e, p)
 		}
 	}
 }

@@ -168,3 +168,20 @@ func TestAnOlderReportKeepsItsPlaceUntilTheNextOne(t *testing.T) {
 	p.sight("a", f, 3000, 1000)
 	require.False(t, p.refusesAt(5000, 1000) || p.refusesAt(1000, 1000))
 }
+
+func TestAReportThatIsDatedAheadKeepsItsPlaceUntilThen(t *testing.T) {
+	p := newPool(t)
+	f := p.fly("a", flight("f", pad(0, 4*second), disc(1100, 1000, 30, 4*second, hour)))
+	require.Equal(t, Activated, p.must(Done, "a", reportOf(f, 1100, 1000, 50, 4*second)).Entry.State)
+	require.True(t, p.refusesAt(1100, 1000))
+}
+
+func TestACancellationKeepsThePlaceOfAnOlderReport(t *testing.T) {
+	p := newPool(t)
+	f := p.fly("a", flight("f", pad(0, hour)))
+	p.tick(20 * second)
+	p.sight("a", f, 1000, 1000)
+	p.must(Done, "a", reportOf(f, 3000, 1000, 50, 5*second))
+	p.must(Done, "a", &Close{ID: f.ID, State: Cancelled})
+	require.True(t, p.guards(f, 1000, 1000) && p.guards(f, 3000, 1000))
+}

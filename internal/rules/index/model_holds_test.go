@@ -34,6 +34,9 @@ func (m model) withHolds(t require.TestingT, p pool) model {
 					}
 				}
 			}
+			if g.In != 0 {
+				keep(volumes[g.In-1], g.Time, volumes[g.In-1].Start)
+			}
 		}
 		if g := e.Waiting; g != nil {
 			v := slices.MinFunc(volumes, func(a, b geo.Volume) int { return int(a.Start - b.Start) })

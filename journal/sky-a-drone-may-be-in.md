@@ -1,0 +1,35 @@
+# Sky that a drone may be in
+
+**Problem.** The guard behind a corridor ran after the search. Alternatives, windows and advice did not know of it, its horizon moved with the present, and it guessed the volume from a rounded position. Two more families had the same shape. A drone over its pad before its plan might be in the air, and a report with an older date might be the newer. Each time the pool had to choose between a false alarm and free sky.
+
+**Rule.** It need not choose. Sky that a drone may be in is its flight's *hold*: a hazard that is in the spatial index, but is not published. Every search for a clearance meets it, and nothing else does. It is a function of the flight's entry, so snapshots and hashes do not contain it. That deleted the second search, the index of drones by latitude, and the guesses about which report came first.
+
+## Choices
+
+| Question | Answer | What lost |
+|---|---|---|
+| Publish it? | No | It would flag each follower of a punctual drone, and send events at the rate of the reports |
+| When does the hold behind a drone appear? | 6 s before its volume ends, by the flight's alarm | From the report on, every drone on a pad would hold it a minute longer. With an ordinary time margin, a drone that reports each second never has a hold |
+| When does it end? | 70 s after the volume, by when silence has brought a hazard | An end that moves with the present or with each report makes advice go stale |
+| Which volume? | The node names the one that holds the exact position and ends last | The rounded position took in the neighbours. It is still used after an upgrade, or a change of plan that redraws the volume |
+| Does it stop the activation of an earlier booking? | Yes, whenever they overlap | Stopping only those for this very moment let a flight be activated 8 s ahead, and fly unflagged onto the drone |
+| And a waiting drone's hold? | It stops only new plans | Two drones in a queue for one pad would stop each other |
+| A higher priority? | It passes the hold of a flight that it outranks, since that flight is flagged | |
+| Refuse an older report instead? | No | Reports that race are ordinary, and the refused one may be the true position |
+| Tell a late report from a slow clock by its basis? | No | A second device's basis may be as stale as its clock |
+
+## What it costs
+
+- Behind a drone whose last report is from a volume that is ending, a window loses up to 70 s, and an earlier booking cannot be activated until the next report. `refused-filing-grounds-a-third-flight` demands that this very activation pass, which contradicts the hole above. Its real complaint was that a refusal changed the sky, and that still does not happen: the activation gets the same answer with and without the refused filing.
+- A drone that reports from its pad keeps new plans off that pad until its own begins.
+- A late report keeps rivals out of its place until the next one.
+
+## What is left
+
+- A flight that was activated before the hold appeared was cleared before anything was known. It is flagged when the drone strays or has been silent for a minute. To flag it sooner would flag every follower of a drone that reports slowly.
+- Only the last four places of older reports are held.
+- A waiting drone's hold goes if its flight is cancelled, since it was never known to be in the air.
+
+## The check
+
+`TestAgainstBruteForce` works out holds and closed regions for itself, from the reports that an entry keeps and the charter, and compares every verdict exactly. The checker no longer excuses a rival that is cleared behind a drone on schedule.
