@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -25,7 +26,11 @@ type judge struct {
 	sightedAs     map[*state][]*sighting
 	orphanPuts    map[*flight][]*call
 
-	forks   []span // the lies in which some answer had only a majority
+	forks []span // the lies in which some answer had only a majority
+	// What was answered in those, and is judged but is no evidence.
+	forkedQueries    [][]byte
+	forkedClearances []*call
+
 	epoch   int64
 	run     span
 	volumes int32 // of all states
@@ -67,7 +72,8 @@ func Judge(h *History, options Options) *Report {
 			w.judgeObstacles(nil, c)
 		}
 	})
-	each(j, j.Queries, func(w *worker, chunk []byte) {
+	each(j, j.forkedClearances, (*worker).judgeForkedClearance)
+	each(j, slices.Concat(j.Queries, j.forkedQueries), func(w *worker, chunk []byte) {
 		queries := 0
 		eachQuery(chunk, func(q *query) { w.judgeQuery(q); queries++ })
 		j.tally(func(r *Report) { r.Queries += queries })

@@ -341,6 +341,13 @@ var faults = []fault{
 	{"a live credential is refused", Admitted, func(s *script) {
 		s.put(a, "", pick(s, http.StatusServiceUnavailable, http.StatusUnauthorized))
 	}},
+	{"an activation takes a token from before a change", Linearizable, func(s *script) {
+		s.file(a)
+		s.put(a2, a.token, ok)
+		for _, token := range []string{a2.token, pick(s, a2.token, a.token)} {
+			s.exchange("a", "POST", "/v1/flights/a/activate", token, nil, ok, s.flight(a2.activated()))
+		}
+	}},
 	{"a node fails inside", WellFormed, func(s *script) {
 		s.put(a, "", pick(s, timedOut, http.StatusInternalServerError))
 	}},

@@ -18,6 +18,7 @@ type life struct {
 	token    string
 	ask      *ask
 	replaced string // the If-Match of the request that made this plan
+	grounded string // the token that this plan had before it was activated
 	fence    *call  // the latest verdict that fences a doubt
 }
 
@@ -168,6 +169,8 @@ func (m model) outcomes(l life, c *call) []outcome {
 		return stay(http.StatusOK)
 	case c.Verb == verbPut:
 		return m.change(l, c)
+	case c.Verb == verbActivate && c.IfMatch != "" && c.IfMatch == l.grounded:
+		return stay(http.StatusOK)
 	case c.IfMatch != "" && c.IfMatch != l.token:
 		return stay(http.StatusPreconditionFailed)
 	case c.Verb == verbCancel:
@@ -179,7 +182,7 @@ func (m model) outcomes(l life, c *call) []outcome {
 	case l.phase == stateActivated && !m.twice:
 		return stay(http.StatusOK)
 	}
-	return append(m.made(http.StatusOK, life{phase: stateActivated, ask: l.ask}, l, c), stay(http.StatusConflict)...)
+	return append(m.made(http.StatusOK, life{phase: stateActivated, ask: l.ask, grounded: l.token}, l, c), stay(http.StatusConflict)...)
 }
 
 // change gives the outcomes of a put on a live flight.

@@ -25,7 +25,16 @@ func (w *worker) judgeQuery(q *query) {
 // judgeShown checks that what a query showed was current and in its area.
 func (w *worker) judgeShown(seen *sight, during span, what lazy) {
 	s := seen.state
-	if s == nil {
+	if s == nil && w.forked(during) { // It is no evidence, so its volumes have not been located.
+		e := w.Entries[seen.entry]
+		if f := w.byReservation[e.ID]; f != nil {
+			w.flightMarks[f.number], w.shownStates[f.number] = w.turn, nil
+		}
+		if known := w.byToken[e.Token]; known != nil && e.Kind == kindReservation && !w.differs(known.flight, during) {
+			w.judgeFresh(known, during, what)
+		}
+	}
+	if s == nil || w.differs(s.flight, during) {
 		return
 	}
 	w.judgeFresh(s, during, what)
@@ -55,7 +64,7 @@ func (w *worker) judgeUnshown(during span, what lazy) {
 	area := w.box(w.probe.solid, span{w.probe.Start, w.probe.End}, during)
 	w.all.search(&area, func(it *item) {
 		s := w.states[it.state]
-		if w.volumeMarks[s.stamp+it.volume] == w.turn || s.ghost || !s.possible(during) {
+		if w.volumeMarks[s.stamp+it.volume] == w.turn || s.ghost || !s.possible(during) || w.differs(s.flight, during) {
 			return
 		}
 		f := s.flight

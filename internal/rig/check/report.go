@@ -63,7 +63,7 @@ type Report struct {
 	Positions int `json:"positions,omitempty"`
 	// KeptOverlaps counts the overlaps with a higher priority that a plan made in the air kept.
 	KeptOverlaps int `json:"kept_overlaps,omitempty"`
-	// Majority counts the answers of the weaker tier, and SetAside the reads beside a liar that were not judged.
+	// Majority counts the answers of the weaker tier, and SetAside the reads of flights and dry runs beside a liar that were not judged.
 	Majority int `json:"majority,omitempty"`
 	SetAside int `json:"set_aside,omitempty"`
 	// UnjudgedWindows counts departure windows that something outside the

@@ -4,8 +4,9 @@ package check
 //
 // A certified answer is held to every rule, whatever a liar does. While a provider lies, an
 // answer with only a majority behind it may be undone, and so may anything that was read then.
-// So if any answer in such a time admits to the weaker tier, only its certified answers are
-// kept: its other writes are taken to have had no outcome, and its reads are not judged.
+// So if any answer in such a time admits to the weaker tier, only its certified answers count as
+// evidence, and its other writes are taken to have had no outcome. Every branch holds what was
+// certified, though, so its queries and clearances are still judged by the flights that no such write touched.
 
 import (
 	"net/http"
@@ -20,9 +21,14 @@ const (
 // judgeTiers checks the tiers themselves. It sees the history before anything is set aside.
 func (j *judge) judgeTiers() {
 	certifiedBy, filedBy := map[string]int64{}, map[[3]string]int64{}
+	closed, successors := map[string]bool{}, map[string][]string{} // by id, and by token
 	for _, c := range j.Calls {
+		closed[c.ID] = closed[c.ID] || c.closes()
 		if c.Got == nil {
 			continue
+		}
+		if c.Verb == verbPut && c.IfMatch != "" && c.IfMatch != c.Got.Token {
+			successors[c.IfMatch] = append(successors[c.IfMatch], c.Got.Token)
 		}
 		if by, ok := certifiedBy[c.Got.Token]; c.Got.Assurance == certified && !c.Got.closed() && (!ok || c.Done < by) {
 			certifiedBy[c.Got.Token] = c.Done
@@ -34,6 +40,11 @@ func (j *judge) judgeTiers() {
 	for _, c := range j.Calls {
 		if by, ok := filedBy[[3]string{c.Provider, c.Operator, c.ID}]; ok && by < c.Sent && c.Verb == verbGet && c.Status == http.StatusNotFound {
 			j.broke(Assurance, "%q was cleared by a majority, and then its operator was not told what became of it: %v", c.ID, c)
+		}
+		wasCertified := func(token string) bool { by, ok := certifiedBy[token]; return ok && by < c.Sent }
+		if got := c.Got; got != nil && (got.Undone && got.State == stateCancelled && !closed[c.ID] && wasCertified(got.Token) ||
+			slices.ContainsFunc(successors[got.Token], wasCertified)) {
+			j.broke(Assurance, "%v, for %q, undoes a version that an answer had called certified", c, c.ID)
 		}
 		if c.Got == nil || c.Got.Assurance == certified || c.Got.Assurance == "" {
 			continue
@@ -123,6 +134,9 @@ func (j *judge) setAsideUncertified() {
 			doubtful := *c
 			doubtful.Status, doubtful.Got, doubtful.Obstacles, doubtful.undoable = 0, nil, nil, true
 			calls = append(calls, &doubtful)
+			if c.Verb == verbPut && c.Got != nil && !c.Got.closed() {
+				j.forkedClearances = append(j.forkedClearances, c)
+			}
 		}
 	}
 	j.report.SetAside = len(j.Calls) - len(calls)
@@ -130,15 +144,16 @@ func (j *judge) setAsideUncertified() {
 	j.Reports = slices.Clone(j.Reports)
 	for i, r := range j.Reports {
 		doubtful := *r
-		doubtful.Answered = r.Answered && r.Done < j.forks[0].from
+		doubtful.Answered = r.Answered && !j.forked(span{r.Sent, r.Done})
 		j.Reports[i] = &doubtful
 	}
 
 	queries := make([][]byte, len(j.Queries))
+	j.forkedQueries = make([][]byte, len(j.Queries))
 	for i, chunk := range j.Queries {
 		eachQuery(chunk, func(q *query) {
 			if j.forked(span{q.sent, q.done}) {
-				j.report.SetAside++
+				j.forkedQueries[i] = q.appendTo(j.forkedQueries[i])
 			} else {
 				queries[i] = q.appendTo(queries[i])
 			}
@@ -146,12 +161,36 @@ func (j *judge) setAsideUncertified() {
 	}
 	j.Queries = queries
 
-	// A stream may be told of a fork long after it, so it is judged only up to the first.
+	// A stream's events in a fork may be of either branch, so it is judged afresh after each.
 	var streams []*connection
 	for _, c := range j.Streams {
-		before := *c
-		before.Events = slices.DeleteFunc(slices.Clone(c.Events), func(e event) bool { return e.At >= j.forks[0].from })
-		streams = append(streams, &before)
+		kept := *c
+		kept.Events = slices.Clone(c.Events)
+		for i, e := range kept.Events {
+			if j.forked(span{e.At, e.At}) {
+				kept.Events[i].Kind = eventResync
+			}
+		}
+		streams = append(streams, &kept)
 	}
 	j.Streams = streams
+}
+
+// differs reports whether the branches of a fork may have held a flight differently during a span.
+func (j *judge) differs(f *flight, during span) bool {
+	return j.forked(during) && (f.orphan || f.mayBeUndone(during.to))
+}
+
+// judgeForkedClearance checks that a bare majority cleared no plan into one that every branch held.
+func (w *worker) judgeForkedClearance(c *call) {
+	granted, delay, ok := c.Ask.granted(c.Got)
+	if !ok {
+		return
+	}
+	met := w.contacts(w.all, w.byReservation[c.Got.Reservation], prepare(granted), delay, c.span())
+	for _, other := range inTheWay(met, c.span(), func(s *state) bool { return s.priority == c.Got.Priority }) {
+		if !w.differs(other, c.span()) {
+			w.broke(Exclusive, "%v, for %q, was cleared beside a liar into the certified %v", c, c.ID, other.later(c.Done))
+		}
+	}
 }

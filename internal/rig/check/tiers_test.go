@@ -22,6 +22,16 @@ func (s *script) undo(tier string) {
 	time.Sleep(time.Millisecond)
 }
 
+// fork has a liar while some requests are made, and a majority's answer among them.
+func (s *script) fork(meanwhile func()) {
+	s.options.Lying = outage("c")
+	s.file(far.assured(majority))
+	meanwhile()
+	time.Sleep(time.Millisecond)
+	s.options.Lying[0].To = time.Now()
+	time.Sleep(time.Millisecond)
+}
+
 // refusePassOnceHealed activates a flight beside a liar. If the fault is planted, show comes between the lie's end and the refusal.
 func (s *script) refusePassOnceHealed(show func()) {
 	s.file(a.assured(certified))
@@ -38,7 +48,7 @@ func (s *script) refusePassOnceHealed(show func()) {
 var tierFaults = []fault{
 	{"a liar gets two conflicting flights certified", Exclusive, func(s *script) {
 		s.options.Lying = outage("c")
-		s.file(b.assured(majority), a.assured(certified), rival.assured(pick(s, majority, certified)))
+		s.file(b.assured(majority), rival.assured(pick(s, majority, certified)), a.assured(certified))
 	}},
 	{"a majority's answer is contradicted with no liar", Exclusive, func(s *script) {
 		s.options.Lying = pick(s, outage("c"), nil)
@@ -46,8 +56,60 @@ var tierFaults = []fault{
 	}},
 	{"a query is wrong beside a liar, although every answer is certified", Durable, func(s *script) {
 		s.options.Lying = outage("c")
-		s.file(a.assured(certified), far.assured(pick(s, majority, certified)))
+		s.file(a.assured(certified), far.assured(certified))
+		s.query(pick(s, []trip{a}, nil)...)
+	}},
+	{"a query in a fork leaves out a certified flight", Durable, func(s *script) {
+		s.options.Lying = outage("c")
+		s.file(a.assured(pick(s, majority, certified)), far.assured(majority))
 		s.query()
+	}},
+	{"a query in a fork leaves out a certified flight that nobody has cancelled", Visible, func(s *script) {
+		s.file(a.assured(certified))
+		s.fork(func() {
+			if !s.planted {
+				s.cancel(a, ok)
+			}
+			s.query()
+		})
+		s.query(a)
+	}},
+	{"a query in a fork shows what a certified change had replaced", Fresh, func(s *script) {
+		s.file(a.assured(certified))
+		s.fork(func() {
+			s.put(a2.assured(pick(s, majority, certified)), a.token, ok)
+			s.query(a)
+		})
+	}},
+	{"a majority in a fork clears a flight into a certified one", Exclusive, func(s *script) {
+		s.fork(func() { s.file(a.assured(pick(s, majority, certified)), rival.assured(majority)) })
+	}},
+	{"a filing is undone after a read called it certified", Assurance, func(s *script) {
+		s.fork(func() {
+			s.file(a.assured(majority))
+			s.get(a.assured(pick(s, majority, certified)), ok)
+		})
+		s.get(undone, ok)
+	}},
+	{"a change is undone after a read called it certified", Assurance, func(s *script) {
+		s.file(a.assured(certified))
+		s.fork(func() {
+			s.put(a2.assured(majority), a.token, ok)
+			s.get(a2.assured(pick(s, majority, certified)), ok)
+		})
+		s.get(a.assured(certified), ok)
+	}},
+	{"an event is dropped after a fork", EventGap, func(s *script) {
+		stream := s.subscribe()
+		s.fork(func() { s.send(stream, "put", far) })
+		s.file(a, b)
+		s.send(stream, "put", pick(s, []trip{a, b}, []trip{b})...)
+	}},
+	{"a rival is cleared at a drone after a fork", KeepsSky, func(s *script) {
+		s.fork(func() {})
+		s.takeOff(hovering)
+		s.cancel(hovering, ok)
+		s.file(newTrip("b", "rival", cell{pick(s, 2.0, 0), 0}))
 	}},
 	{"a majority's flight is undone without a word", Assurance, func(s *script) {
 		s.options.Lying = outage("c")
