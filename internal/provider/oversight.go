@@ -5,6 +5,7 @@ package provider
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 
 	"github.com/airpact/airpact/internal/provider/records"
@@ -56,7 +57,14 @@ func (p *Provider) Whose(ctx context.Context, c Caller, id index.ID) (*Owned, er
 // CancelWhoever cancels the flight behind one of the provider's reservations. That
 // frees its sky, so a flight that may be in the air is cancelled only by its token.
 func (p *Provider) CancelWhoever(ctx context.Context, c Caller, id index.ID, token string) (*Owned, error) {
+	lineage := p.Lineage()
 	owned, err := p.Whose(ctx, c, id)
+	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Status == http.StatusNotFound {
+		if earlier, _ := p.cancellationOf(id); earlier != nil {
+			earlier.Flight, err = p.cancelledIntent(ctx, lineage, earlier.Entry)
+			return earlier, err
+		}
+	}
 	if err != nil || owned.Entry.State.Closed() {
 		return owned, err
 	}
@@ -65,7 +73,7 @@ func (p *Provider) CancelWhoever(ctx context.Context, c Caller, id index.ID, tok
 			"the flight is %s, so its drone may be in the air: to free its sky all the same, give its token in If-Match", owned.Entry.State)
 	}
 	if owned.Entry.Source == index.FromStandard {
-		owned.Flight, err = p.cancelIntent(ctx, owned.Flight, token)
+		owned.Flight, err = p.cancelIntent(ctx, id, owned, token)
 		return owned, err
 	}
 	// The token changes on activation, so a flight that takes off meanwhile is not cancelled.

@@ -7,11 +7,20 @@ import (
 	"net/http"
 
 	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
 var errCallForgotten = failure(http.StatusGatewayTimeout, "outcome_unknown",
 	"this node cannot tell whether an earlier try of this call took effect; repeat it at another node, or read what stands and make a new call")
+
+// noteLife is how long the book keeps what a call leaves for its repeats.
+const noteLife = 3600 * second
+
+func (p *Provider) note(name string, value []byte) []book.Put {
+	return records.Note(name, value, p.index.Now()-p.retentionUS()+noteLife)
+}
 
 // nameCall gives a command the name of its request's call, if it takes one. It refuses a command that may
 // have been applied already, as far as this node can tell. An alarm goes ahead even so, since it frees no sky.

@@ -179,23 +179,3 @@ func (p *Provider) intentsOf(ctx context.Context, lineage Lineage, operator stri
 	}
 	return flights, "", nil
 }
-
-// cancelIntent deletes the version of a standard intent that has the token.
-func (p *Provider) cancelIntent(ctx context.Context, f *Flight, token string) (*Flight, error) {
-	lineage, closed := p.Lineage(), *f.Entry
-	if err := p.mayCertify(ctx, closed.ID, func(*index.Entry) bool { return false }); err != nil {
-		return nil, err
-	}
-	if wanted := ifMatch(token); wanted != (index.Token{}) && wanted != closed.Token {
-		return nil, ErrIntentChanged
-	}
-	if err := (*p.usage.intents.Load()).Cancel(ctx, closed.ID, closed.Token); err != nil {
-		return nil, Explain(err)
-	}
-	closed.State, closed.Version, closed.Cursor = index.Cancelled, closed.Version+1, p.index.Cursor()
-	certified, err := lineage.Certified(ctx, &closed)
-	return &Flight{ID: f.ID, Entry: &closed, Legs: f.Legs, Certified: certified}, err
-}
-
-// ErrIntentChanged refuses to cancel a version of an intent that is no longer in force.
-var ErrIntentChanged = verdictError(&index.Verdict{Outcome: index.WrongToken, Reason: "the token is not the present one: read it again"})

@@ -73,6 +73,34 @@ func newSubjects(t *testing.T) func(*testing.T) *subject {
 	}
 }
 
+// repeating sends every write as a try of one call, whose first try got no answer.
+type repeating struct{}
+
+func (repeating) RoundTrip(r *http.Request) (*http.Response, error) {
+	r.Header.Set(client.CallHeader, "one")
+	r.Header.Set(client.RepeatsHeader, "1")
+	return http.DefaultTransport.RoundTrip(r)
+}
+
+func TestTheRepeatOfAnIntentsCancellationGetsItsAnswer(t *testing.T) {
+	t.Parallel()
+	s := newSubjects(t)(t)
+	caller, err := client.New(client.Config{URLs: []string{s.dss.URL}, Token: s.dss.Credentials().Provider, Transport: repeating{}, RetryFor: time.Second})
+	require.NoError(t, err)
+	defer caller.Close()
+	planned := s.put(201, intent{}, "Accepted", s.disc(0, 100, time.Hour))
+	first, err := caller.CancelFlightOf(patient(t), planned.id, "")
+	require.NoError(t, err)
+	again, err := caller.CancelFlightOf(patient(t), planned.id, "")
+	require.NoError(t, err)
+	require.Equal(t, first, again)
+	require.Equal(t, 404, client.StatusOf(errOf(s.admin.CancelFlightOf(patient(t), uuid.NewString(), ""))))
+
+	s.put(201, intent{id: planned.id}, "Accepted", s.disc(0, 100, time.Hour))
+	require.ErrorIs(t, errOf(caller.CancelFlightOf(patient(t), planned.id, "")), client.ErrOutcomeUnknown)
+	require.NoError(t, errOf(s.admin.Whose(patient(t), planned.id)), "a new intent with that id stands")
+}
+
 func TestAProviderOverseesItsSubjects(t *testing.T) {
 	t.Parallel()
 	newSubject := newSubjects(t)

@@ -209,6 +209,7 @@ paths:
               required: [area]
               properties:
                 area: {$ref: "#/components/schemas/Area"}
+                more_areas: {type: array, maxItems: 199, items: {$ref: "#/components/schemas/Area"}, description: "These are read at the same moment, as if they were part of `area`."}
                 at_least: {type: string, description: "A cursor. The answer need show only what came up to it, which saves a round trip."}
                 page: {type: string}
       responses:
@@ -1500,14 +1501,14 @@ components:
         flags: {$ref: "#/components/schemas/Flags"}
     Limits:
       type: object
-      description: In an answer's `limits`, one that is left out does not bind. In a request, it takes its default.
+      description: In an answer's `limits`, one that is left out does not bind. In a request, it takes its default, but `stored_mib` and `filed_mib_per_day` stay as they were. 0 gives any its default.
       additionalProperties: false
       properties:
         held_km2_hours: {type: integer, minimum: 0, description: "Area times duration, summed over the operator's live flights."}
         volume_km2: {type: integer, minimum: 0, description: The area of any one volume of a flight.}
         flights: {type: integer, minimum: 0, description: Live flights.}
         stored_mib: {type: integer, minimum: 0, description: The size of its live flights' plans.}
-        filed_mib_per_day: {type: integer, minimum: 0, description: "The plans and details that it files, at each node."}
+        filed_mib_per_day: {type: integer, minimum: 0, description: The plans and details that it files.}
         subscriptions: {type: integer, minimum: 0}
         streams: {type: integer, minimum: 0, description: Event streams at each node.}
         requests_per_second: {type: integer, minimum: 0, description: At each node.}

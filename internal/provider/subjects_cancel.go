@@ -1,0 +1,69 @@
+package provider
+
+// This file cancels a standard intent for its provider. An intent leaves no tombstone, so the book
+// first notes the version that is to go, and a repeat that finds the intent gone is answered from that note.
+
+import (
+	"context"
+	"encoding/json"
+
+	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/records"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+// ErrIntentChanged refuses to cancel a version of an intent that is no longer in force.
+var ErrIntentChanged = verdictError(&index.Verdict{Outcome: index.WrongToken, Reason: "the token is not the present one: read it again"})
+
+// cancellation is that note.
+type cancellation struct {
+	Operator string `json:"operator"`
+	Call     uint64 `json:"call"`
+	Entry    []byte `json:"entry"`
+}
+
+func cancellationName(id index.ID) string { return "cancel\x00" + string(id[:]) }
+
+// cancellationOf returns what the local book's note says of an id, or nil, and the name of the call that left it.
+func (p *Provider) cancellationOf(id index.ID) (_ *Owned, call uint64) {
+	var noted cancellation
+	_ = p.readJSON(records.NoteKey(cancellationName(id)), &noted) // Without one, there is no entry.
+	e, err := index.DecodeEntry(noted.Entry)
+	if err != nil {
+		return nil, 0
+	}
+	return &Owned{noted.Operator, &Flight{Entry: e}}, noted.Call
+}
+
+// cancelIntent deletes the version of a standard intent that has the token. asked is the id that the request gave.
+func (p *Provider) cancelIntent(ctx context.Context, asked index.ID, owned *Owned, token string) (*Flight, error) {
+	lineage, e := p.Lineage(), owned.Entry
+	if err := p.mayCertify(ctx, e.ID, func(*index.Entry) bool { return false }); err != nil {
+		return nil, err
+	}
+	if wanted := ifMatch(token); wanted != (index.Token{}) && wanted != e.Token {
+		return nil, ErrIntentChanged
+	}
+	call, repeats := attempts.CallOf(ctx)
+	name := p.secret.callName(call)
+	if earlier, by := p.cancellationOf(asked); repeats != 0 && by == name && earlier.Entry.Token != e.Token {
+		return nil, errCallForgotten // Its first try may have worked, and the id may since have been used again.
+	}
+	value, _ := json.Marshal(cancellation{owned.Operator, name, e.Append(nil)}) // It holds only text, a number and bytes.
+	noting, cancel := context.WithTimeout(ctx, optionalWriteWait)
+	defer cancel()
+	_ = p.book.Do(noting, book.Txn{Puts: p.note(cancellationName(asked), value), Urgent: true}) // The cancellation matters more.
+	if err := (*p.usage.intents.Load()).Cancel(ctx, e.ID, e.Token); err != nil {
+		return nil, Explain(err)
+	}
+	return p.cancelledIntent(ctx, lineage, e)
+}
+
+// cancelledIntent describes the last version of an intent that the local index no longer has.
+func (p *Provider) cancelledIntent(ctx context.Context, lineage Lineage, last *index.Entry) (*Flight, error) {
+	closed := *last
+	closed.State, closed.Version, closed.Cursor = index.Cancelled, closed.Version+1, p.index.Cursor()
+	certified, err := lineage.Certified(ctx, &closed)
+	return &Flight{ID: last.ID.String(), Entry: &closed, Legs: p.legs(last), Certified: certified}, err
+}
