@@ -15,7 +15,4 @@ A node that is behind gave up its source after one timeout with no commit, and d
 
 The figures are single runs on a busy machine, with 300 corridors to fetch. A build that always waited 20 timeouts took 6 s and 7.5 MB, so most of what is carried is still wasted on the first tries. It was not chosen, since every request that is lost, and every lying source, would then cost 5 s.
 
-## Left open
-
-- With 10 Mbit/s into every provider, eight plans of 4,000 volumes kept one provider from clearing flights for 57 s.
-- A provider that is level has only its seat talk to rivals, and one that is behind has all its nodes do so. At 2 Mbit/s, of which the idle pool took 1.2, the link stayed full and no entry arrived in 45 s. Those statuses are the likely cause, with the mesh's redials. That is not proved: the simulation, which has no connections, catches up over a link of one and a half times its idle traffic.
+That was not enough at 2 Mbit/s, where [statuses filled the link](bug-two-megabits-never-catch-up.md).

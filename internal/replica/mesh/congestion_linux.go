@@ -3,7 +3,7 @@ package mesh
 // This file chooses how TCP paces a connection with a peer.
 //
 // CUBIC, the usual default, takes each lost packet for a full link. At 0.5% loss and a round trip
-// of 30 ms it carries less than a leader sends at a city's peak, and the pool stops. BBR goes by
+// of 30 ms it carries less than a leader sends at a city's peak, and needs lanes (lanes.go). BBR goes by
 // the rate at which bytes arrive. But every 10 s it holds a connection to four packets for 200 ms,
 // to time the empty link, and a steady flow of entries waits that long. A connection that has just
 // taken up BBR does not do so yet, and keeps its window. So each takes it up anew every few seconds.

@@ -20,13 +20,15 @@ import (
 // Protocol is the version of the wire format, agreed in the TLS handshake (ALPN).
 //
 // After the handshake the dialler sends one byte: a channel's number to open a
-// stream, purposeMessages or purposeCopies. Each message is then a header of one byte for the
+// stream, purposeMessages, purposeCopies, or one of the two for lanes (lanes.go). Each message is then a header of one byte for the
 // channel and four for the length, big-endian, followed by the body.
 const Protocol = "airpact/1"
 
 const (
 	purposeMessages = 0xff
 	purposeCopies   = 0xfe
+	purposeSpread   = 0xfd
+	purposeLane     = 0xfc
 	headerBytes     = 5
 )
 
@@ -92,7 +94,7 @@ type conn struct {
 
 func (l *link) bind(c *tls.Conn) *conn {
 	if socket, ok := c.NetConn().(syscall.Conn); ok {
-		l.lacksBBR.Store(keepPaced(socket) != nil)
+		l.lacksBBR.Store(l.mesh.keepPaced(socket) != nil)
 	}
 	return &conn{Conn: c, unbind: context.AfterFunc(l.ctx, func() { _ = c.NetConn().Close() })}
 }

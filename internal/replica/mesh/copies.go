@@ -101,7 +101,7 @@ func (l *link) onBeat(s *spares, b beat) {
 		l.mesh.config.Logger.Debug("a peer asks for copies", "peer", l.peer.Name)
 		if l.lacksBBR.Load() {
 			l.mesh.warnOfBBR.Do(func() {
-				l.mesh.config.Logger.Warn("a link seems to lose packets, and will carry little without BBR: run modprobe tcp_bbr", "peer", l.peer.Name)
+				l.mesh.config.Logger.Warn("a link seems to lose packets, and is slower without BBR: run modprobe tcp_bbr", "peer", l.peer.Name)
 			})
 		}
 		for i := range s.conns {

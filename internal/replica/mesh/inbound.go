@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"bufio"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
@@ -46,8 +47,10 @@ func (m *Mesh) accept() {
 			cancel()
 			switch {
 			case l == nil:
-			case purpose == purposeMessages:
-				l.receive(c, order)
+			case purpose == purposeMessages, purpose == purposeSpread:
+				l.receive(c, order, purpose == purposeSpread)
+			case purpose == purposeLane:
+				l.joinLane(c)
 			case purpose == purposeCopies:
 				l.deliverCopies(c)
 			default:
@@ -116,6 +119,7 @@ type inbound struct {
 	done  chan struct{} // closed after its last message was delivered
 
 	sequence sequence
+	gatherer gatherer // unused unless the stream is spread over lanes
 
 	idle  atomic.Bool // the reader is waiting for the network
 	armed atomic.Bool // timer is set
@@ -150,7 +154,7 @@ func (in *inbound) beat() {
 }
 
 // receive delivers the messages of c, which replaces any older connection.
-func (l *link) receive(c *conn, order uint64) {
+func (l *link) receive(c *conn, order uint64, spread bool) {
 	in := &inbound{conn: c, order: order, done: make(chan struct{})}
 	in.timer = time.AfterFunc(time.Hour, in.beat)
 	defer close(in.done)
@@ -168,10 +172,15 @@ func (l *link) receive(c *conn, order uint64) {
 	in.arm()
 	if old != nil {
 		old.conn.abort()
+		old.gatherer.closeLanes()
 		<-old.done
 	}
 
-	err := l.deliverMain(in, &in.sequence)
+	var stream io.Reader = in
+	if spread {
+		in.gatherer.main, stream = bufio.NewReaderSize(in, bufferBytes), &in.gatherer
+	}
+	err := l.deliverMain(stream, &in.sequence)
 	in.sequence.end()
 	l.mu.Lock()
 	current := l.in == in

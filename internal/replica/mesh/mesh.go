@@ -3,7 +3,7 @@
 //
 // Each ordered pair of nodes has one main connection for messages, dialled by
 // the sender when it first has something to say, and spares while that loses
-// packets (copies.go). Messages arrive in the order
+// packets (copies.go). Without BBR, a busy one has lanes too (lanes.go). Messages arrive in the order
 // sent and never twice, but may be dropped; every drop is counted by its reason.
 //
 // A receiver answers traffic with a short heartbeat, called a beat. A sender that
@@ -27,6 +27,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -82,6 +83,7 @@ type Mesh struct {
 	notices     chan Notice
 	lossyLinks  atomic.Int32
 	warnOfBBR   sync.Once
+	keepPaced   func(syscall.Conn) error // a test can make it fail
 
 	ctx   context.Context // ends at Close
 	stop  context.CancelFunc
@@ -100,7 +102,7 @@ func New(config Config) (*Mesh, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	m := &Mesh{config: config, certificate: certificate, notices: make(chan Notice, 16)}
+	m := &Mesh{config: config, certificate: certificate, keepPaced: keepPaced, notices: make(chan Notice, 16)}
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	m.links.Store(&map[string]*link{})
 	for i := range m.networks {

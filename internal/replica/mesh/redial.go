@@ -153,7 +153,11 @@ func (l *link) dropThrough(n uint64) {
 // use makes c the link's connection. The peer closes the one that it replaces;
 // closing that here first would look to the peer like a crash.
 func (l *link) use(c *conn) {
-	c.begin(purposeMessages)
+	if l.lacksBBR.Load() && l.peer.Provider != l.mesh.config.Provider {
+		l.beginSpread(c)
+	} else {
+		c.begin(purposeMessages)
+	}
 	c.spares.number = rand.Uint64() >> 2
 	l.mu.Lock()
 	old := l.out
