@@ -20,7 +20,7 @@ type Limits struct {
 	Subscriptions int `json:"subscriptions,omitempty"`
 	// StoredMiB limits the size of its live flights' plans.
 	StoredMiB int `json:"stored_mib,omitempty"`
-	// FiledMiBPerDay limits the plans and details that it files, which are kept after a flight closes. It is counted at each node.
+	// FiledMiBPerDay limits the plans and details that it files, which are kept after a flight closes.
 	FiledMiBPerDay int `json:"filed_mib_per_day,omitempty"`
 	// Streams and RequestsPerSecond are counted at each node.
 	Streams           int `json:"streams,omitempty"`
@@ -86,7 +86,17 @@ func (c *Client) Operator(ctx context.Context, name string) (*Operator, error) {
 
 // SetOperator replaces an operator's settings, at every node of the provider.
 func (c *Client) SetOperator(ctx context.Context, name string, settings OperatorSettings) (*Operator, error) {
-	return call[Operator](ctx, c, Request{Method: http.MethodPut, Path: operatorPath(name), Body: &settings})
+	type limits struct {
+		Limits
+		// A node keeps these two as they were if they are left out.
+		StoredMiB      int `json:"stored_mib"`
+		FiledMiBPerDay int `json:"filed_mib_per_day"`
+	}
+	body := struct {
+		Limits    limits `json:"limits"`
+		Suspended bool   `json:"suspended"`
+	}{limits{settings.Limits, settings.Limits.StoredMiB, settings.Limits.FiledMiBPerDay}, settings.Suspended}
+	return call[Operator](ctx, c, Request{Method: http.MethodPut, Path: operatorPath(name), Body: &body})
 }
 
 // OperatorFlights yields an operator's flights, or only the live ones.

@@ -6,6 +6,6 @@
 
 **Cause.** A 403 ends earlier tries by a verdict on the set's id, which is also how an import takes its turn.
 
-**Fix.** A dry run is not fenced. A named call with no earlier try leaves a stamp in the book, which stops only its own operator's late tries. A repeat, or a call that states a basis and has no name, still takes the set's turn: its own first try may be writing, and a stamp would not stop that. A fence on a second id was not tried, since a request keeps its basis for one id only.
+**Fix.** A dry run is not fenced. Any other refusal leaves a stamp in the book, which stops only its own operator's late tries. A stamp cannot stop a try that is already writing, so at first every repeat still took the set's turn. Now an import notes in the book that it is under way, and a refusal takes the turn only if it finds such a note of its own operator's. A node that dies during an import leaves its note for an hour, so one refusal in that time can still cost a colleague a 412.
 
-**Test.** `TestARefusedImportLeavesAColleaguesAlone`, and for what is left `TestKnownIssueARefusedRepeatEndsAColleaguesImport`.
+**Test.** `TestARefusedImportLeavesAColleaguesAlone` and `TestARefusedRepeatEndsOnlyItsOwnOperatorsImport`.

@@ -3,57 +3,113 @@ package provider
 // This file keeps one operator from filling its provider's disks.
 //
 // Every plan that is cleared stays in its flight's timeline, and the details with the closed flight,
-// for the whole retention period. No limit on live flights counts those. So each node counts what
-// it has cleared for an operator, and that count drains at the operator's limit a day.
+// for the whole retention period. No limit on live flights counts those. So each node adds what it
+// has cleared for an operator to a count in the book, which drains at the operator's limit a day.
 
 import (
 	"context"
+	"encoding/json"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // recordBytes stands for the records that any flight has, beside its plan and details.
 const recordBytes = 1 << 10
 
-// filed is what this node has lately cleared for each operator. It is safe for concurrent use.
+// filedPrefix and an operator's name hold its draining, as JSON.
+const filedPrefix = "u1"
+
+// filedInterval is how often a node adds its own counts to the book's.
+const filedInterval = time.Second
+
+// filed is what this node has cleared for each operator, and not yet added to the book. It is safe for concurrent use.
 type filed struct {
-	mu         sync.Mutex
-	byOperator map[string]draining
+	mu      sync.Mutex
+	unsaved map[string]draining
 }
 
 type draining struct {
-	bytes float64
-	at    time.Time
-	limit int // the operator's, in MiB a day, at that time
+	Bytes float64 `json:"bytes"`
+	At    int64   `json:"at"`
+	Limit int     `json:"limit"` // the operator's, in MiB a day, at that time
 }
 
-// add counts more bytes against a caller, and returns its count.
-func (f *filed) add(c Caller, bytes int) int64 {
-	if c.Limits.FiledMiBPerDay == 0 {
-		return 0
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	was, now := f.byOperator[c.Operator], time.Now()
-	drained := float64(c.Limits.FiledMiBPerDay) * (1 << 20) * now.Sub(was.at).Hours() / 24
-	if f.byOperator == nil {
-		f.byOperator = map[string]draining{}
-	}
-	left := max(0, was.bytes-drained)
-	if c.Limits.FiledMiBPerDay < was.limit { // A lower limit leaves a drone in the air half of its room beyond it.
-		limit := int64(c.Limits.FiledMiBPerDay) << 20
+// plus returns the count at a later time, with more bytes and their limit.
+func (d draining) plus(more draining, now int64) draining {
+	left := max(0, d.Bytes-float64(more.Limit)*(1<<20)*float64(max(0, now-d.At))/float64(24*3600*second))
+	if more.Limit < d.Limit { // A lower limit leaves a drone in the air half of its room beyond it.
+		limit := int64(more.Limit) << 20
 		left = min(left, float64(limit+index.Allowance(limit, 1))/2)
 	}
-	f.byOperator[c.Operator] = draining{left + float64(bytes), now, c.Limits.FiledMiBPerDay}
-	return int64(f.byOperator[c.Operator].bytes)
+	return draining{left + more.Bytes, now, more.Limit}
+}
+
+// add counts more bytes against a caller, and returns those that are unsaved.
+func (f *filed) add(c Caller, bytes int) draining {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.unsaved == nil {
+		f.unsaved = map[string]draining{}
+	}
+	f.unsaved[c.Operator] = f.unsaved[c.Operator].plus(draining{Bytes: float64(bytes), Limit: c.Limits.FiledMiBPerDay}, 0)
+	return f.unsaved[c.Operator]
+}
+
+// saveFiled adds this node's counts to the book's. One whose write gets no answer may be added twice.
+func (p *Provider) saveFiled(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, dutyTimeout)
+	defer cancel()
+	f := &p.usage.filed
+	f.mu.Lock()
+	unsaved := maps.Clone(f.unsaved)
+	f.mu.Unlock()
+	for operators := range slices.Chunk(slices.Collect(maps.Keys(unsaved)), records.BatchRecords) {
+		err := p.retryBook(ctx, func() (txn book.Txn, _ error) {
+			for _, operator := range operators {
+				key := filedPrefix + operator
+				record, _, err := p.book.Get(key)
+				if err != nil {
+					return txn, err
+				}
+				var saved draining
+				_ = json.Unmarshal(record, &saved)                               // If there is none, nothing was filed.
+				value, _ := json.Marshal(saved.plus(unsaved[operator], p.now())) // Its numbers are finite.
+				txn.Conditions, txn.Puts = append(txn.Conditions, book.Unchanged(key, record)), append(txn.Puts, book.Put{Key: key, Value: value})
+			}
+			return txn, nil
+		})
+		if err != nil {
+			return
+		}
+		f.mu.Lock()
+		for _, operator := range operators {
+			left := f.unsaved[operator]
+			left.Bytes -= unsaved[operator].Bytes
+			if f.unsaved[operator] = left; left.Bytes <= 0 {
+				delete(f.unsaved, operator)
+			}
+		}
+		f.mu.Unlock()
+	}
 }
 
 // refuseOverFiled refuses a commit of an operator that has filed its limit. A drone in the air has
 // the same room beyond it as an emergency, and a repeat adds nothing.
 func (p *Provider) refuseOverFiled(ctx context.Context, c Caller, commit *index.Commit) error {
-	count, limit := p.usage.filed.add(c, 0), int64(c.Limits.FiledMiBPerDay)<<20
+	if c.Limits.FiledMiBPerDay == 0 {
+		return nil
+	}
+	var saved draining
+	if err := p.readJSON(filedPrefix+c.Operator, &saved); err != nil {
+		return err
+	}
+	count, limit := int64(saved.plus(p.usage.filed.add(c, 0), p.now()).Bytes), int64(c.Limits.FiledMiBPerDay)<<20
 	if count <= limit {
 		return nil
 	}
@@ -72,7 +128,7 @@ func (p *Provider) refuseOverFiled(ctx context.Context, c Caller, commit *index.
 
 // countFiled counts a verdict on a flight with some details.
 func (p *Provider) countFiled(c Caller, v *index.Verdict, details []byte) {
-	if v.Outcome == index.Created || v.Outcome == index.Done {
+	if c.Limits.FiledMiBPerDay > 0 && (v.Outcome == index.Created || v.Outcome == index.Done) {
 		p.usage.filed.add(c, recordBytes+int(v.Entry.StoredBytes())+len(details))
 	}
 }

@@ -88,3 +88,22 @@ func TestAnOperatorWithMoreFlightsGetsMoreRoomForThem(t *testing.T) {
 		require.Equal(t, []int{3 * usual.StoredMiB, 3 * usual.FiledMiBPerDay}, []int{large.Limits.StoredMiB, large.Limits.FiledMiBPerDay})
 	})
 }
+
+func TestWhatAnOperatorHasFiledCountsAtEveryNodeAndAfterARestart(t *testing.T) {
+	inPool(t, options{Nodes: 2}, func(w world) {
+		nodes, acme := []*node{w.Node("alpha-1"), w.Node("alpha-2")}, provider.Caller{Operator: "acme", Limits: client.Limits{FiledMiBPerDay: 1}}
+		for i := range 17 {
+			w.file(nodes[i%2], acme, fmt.Sprint(i), &provider.Request{Plan: w.plan(0, time.Hour, 0.003*float64(i)), Details: fmt.Appendf(nil, `{"a":%q}`, strings.Repeat("x", 60<<10))})
+			w.wait(time.Duration(i/15) * 2 * time.Second)
+		}
+		for _, n := range nodes {
+			w.refused(http.StatusForbidden, n, acme, "later", w.request(-0.05))
+			n.Kill()
+			n.Restart(t)
+			w.wait(2 * time.Second)
+			w.refused(http.StatusForbidden, n, acme, "later", w.request(-0.05))
+		}
+		w.wait(30 * time.Minute)
+		w.file(nodes[1], acme, "later", w.request(-0.05))
+	})
+}

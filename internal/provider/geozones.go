@@ -31,6 +31,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/geozone"
@@ -68,6 +69,12 @@ func (p *Provider) BeginImport(ctx context.Context, c Caller, set string) (*Impo
 	return &Import{p: p, authority: authority, set: set, stopKeeping: func() {}}, err
 }
 
+// Authority returns whose import it is.
+func (m *Import) Authority() string { return m.authority }
+
+// NewScratch returns a file to hold the upload until it is read.
+func (m *Import) NewScratch() (*book.Scratch, error) { return m.p.book.NewScratch() }
+
 // KeepBasis keeps the request's basis good while its file arrives and is read. Run ends that, and so does stop.
 func (m *Import) KeepBasis(ctx context.Context) (stop func()) {
 	m.stopKeeping = m.p.proposer.KeepBasis(ctx, m.idOf(m.set))
@@ -94,6 +101,9 @@ func (m *Import) Run(ctx context.Context, file *geozone.File, dry bool) (*client
 	}
 	if dry {
 		return done, nil
+	}
+	if err := m.keepAnswer(ctx, done); err != nil {
+		return nil, err
 	}
 	if err := m.write(attempts.AsDuty(ctx)); err != nil { // Its turn stands for its basis from here on.
 		stopped := *unknownOutcome()

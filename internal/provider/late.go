@@ -5,7 +5,6 @@ package provider
 import (
 	"context"
 
-	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/replica"
@@ -54,44 +53,6 @@ func (p *Provider) FenceFlight(ctx context.Context, c Caller, flight string) err
 		return err
 	}
 	return p.Fence(ctx, id)
-}
-
-// FenceImports is Fence for one of the caller's sets of geozones. A verdict on the set would end a colleague's
-// import too. So a named call that has had no earlier try leaves only a stamp, which stops the caller's own.
-func (p *Provider) FenceImports(ctx context.Context, c Caller, set string) error {
-	authority, err := p.authorityOf(ctx, c, index.ID{})
-	if err != nil {
-		return err
-	}
-	if call, repeats := attempts.CallOf(ctx); call != "" && repeats == 0 {
-		_, err := p.FenceRecord(ctx, refusedImportKey(c, set), nil)
-		return err
-	}
-	return p.Fence(ctx, (&Import{p: p, authority: authority}).idOf(set))
-}
-
-// refusedImportKey names a stamp, and no record.
-func refusedImportKey(c Caller, set string) string { return "import\x00" + c.Operator + "\x00" + set }
-
-// GuardImport refuses a named call that was sent before FenceImports left its caller a stamp.
-// A book that shows the caller's suspension lifted shows that stamp too.
-func (p *Provider) GuardImport(ctx context.Context, c Caller, set string) error {
-	if call, _ := attempts.CallOf(ctx); call == "" {
-		return nil
-	}
-	key, name := records.ShelfOf(refusedImportKey(c, set))
-	ctx, cancel := context.WithTimeout(ctx, dutyTimeout)
-	defer cancel()
-	next, err := p.nextStamp(ctx)
-	if err != nil {
-		return err
-	}
-	_, shelf, err := p.readShelf(key, next)
-	if err != nil {
-		return err
-	}
-	stamp, _ := shelf.Get(name)
-	return Explain(p.proposer.GuardRecord(ctx, stamp.Basis, index.UndoesNothing))
 }
 
 // FenceRecord is Fence for a record of the book. It takes the place of WriteRecord, and writes only the stamp.

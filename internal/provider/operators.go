@@ -62,19 +62,35 @@ func (p *Provider) localOperator(name string) (client.Operator, error) {
 
 // SetOperator replaces an operator's settings. A lower limit cancels nothing.
 func (p *Provider) SetOperator(ctx context.Context, c Caller, name string, set client.OperatorSettings) (*client.Operator, error) {
+	return p.EditOperator(ctx, c, name, func(client.Limits) client.OperatorSettings { return set })
+}
+
+// EditOperator is SetOperator for settings that may keep some of the limits that were chosen before.
+func (p *Provider) EditOperator(ctx context.Context, c Caller, name string, edit func(was client.Limits) client.OperatorSettings) (*client.Operator, error) {
 	if err := cmp.Or(c.mustBeProvider(), checkOperator(name)); err != nil {
 		return nil, err
 	}
 	if name == builtInProvider {
 		return nil, invalid("operator", "is the provider itself, which has no limits")
 	}
-	l := set.Limits
+	l := edit(client.Limits{}).Limits
 	limits := []int{l.HeldKm2Hours, l.VolumeKm2, l.Flights, l.StoredMiB, l.FiledMiBPerDay, l.Subscriptions, l.Streams, l.RequestsPerSecond}
 	if slices.Min(limits) < 0 || slices.Max(limits) > client.MaxLimit {
 		return nil, invalid("limits", "must each be from 1 to %d, or be left out for the default", client.MaxLimit)
 	}
-	value, _ := json.Marshal(set) // It holds only numbers and a flag.
-	if _, err := p.WriteRecord(ctx, operatorPrefix+name, value); err != nil {
+	key := operatorPrefix + name
+	_, err := p.writeRecord(ctx, key, []byte{}, func(txn *book.Txn, _ bool) error {
+		var was client.OperatorSettings
+		record, _, err := p.book.Get(key)
+		if err != nil {
+			return unavailable(theBook, err)
+		}
+		_ = json.Unmarshal(record, &was) // If there is none, nothing was chosen.
+		txn.Conditions = append(txn.Conditions, book.Unchanged(key, record))
+		txn.Puts[slices.IndexFunc(txn.Puts, func(put book.Put) bool { return put.Key == key })].Value, err = json.Marshal(edit(was.Limits))
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
 	described, err := p.describeOperators([]string{name})

@@ -35,6 +35,7 @@ func (p *Provider) startUpkeep(ctx context.Context) {
 	watch := newStopwatch()
 	p.every(ctx, readingInterval, func() { p.sendReading(watch) })
 	p.every(ctx, sweepInterval, func() { p.positions.keep(p.follows) })
+	p.every(ctx, filedInterval, func() { p.saveFiled(ctx) })
 	p.every(ctx, timelineInterval, p.stepSaver(ctx))
 	p.every(ctx, archiveInterval, func() { p.lead(ctx, p.forget, p.archive) })
 	p.every(ctx, archiveInterval, func() { p.lead(ctx, p.resealPending) })

@@ -3,15 +3,11 @@ package book
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"strings"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // restoreBatchBytes keeps each step of a restore short, so that flights being
@@ -59,55 +55,38 @@ func VerifyBackup(r io.Reader) (owner string, records int, err error) {
 // can be judged before any of it is restored.
 type Backup struct {
 	book *Book
-	path string
-	file vfs.File
+	file *Scratch
 }
 
 // OpenBackup takes in a whole backup. The caller closes it.
 func (b *Book) OpenBackup(owner string, r io.Reader) (_ *Backup, err error) {
-	fs := b.machine.options.FS
-	backup := &Backup{book: b, path: fs.PathJoin(b.machine.options.Dir, "restore-"+rand.Text())}
-	backup.file, err = fs.OpenReadWrite(backup.path, vfs.WriteCategoryUnspecified)
+	file, err := b.NewScratch()
 	if err != nil {
 		return nil, err
 	}
 	defer func() {
 		if err != nil {
-			backup.Close()
+			file.Close()
 		}
 	}()
-	spool := &spool{file: backup.file}
-	madeBy, _, err := VerifyBackup(io.TeeReader(r, spool))
+	madeBy, _, err := VerifyBackup(io.TeeReader(r, file))
 	switch {
-	case spool.err != nil:
-		return nil, fmt.Errorf("book: cannot keep a copy of the backup: %w", spool.err)
+	case file.Err() != nil:
+		return nil, fmt.Errorf("book: cannot keep a copy of the backup: %w", file.Err())
 	case err != nil:
 		return nil, err
 	case madeBy != owner:
 		return nil, fmt.Errorf("%w: it is from %.200q, and this is %q", ErrOtherOwner, madeBy, owner)
 	}
-	return backup, nil
+	return &Backup{b, file}, nil
 }
 
-// spool remembers a failed write, which is no fault of the stream that is being copied.
-type spool struct {
-	file io.Writer
-	err  error
-}
-
-func (s *spool) Write(p []byte) (n int, err error) {
-	n, s.err = s.file.Write(bytes.Clone(p)) // A vfs.File may change what it is given.
-	return n, s.err
-}
-
-// Close removes the copy. The next start removes one that this could not.
-func (b *Backup) Close() {
-	_, _ = b.file.Close(), b.book.machine.options.FS.Remove(b.path)
-}
+// Close removes the copy.
+func (b *Backup) Close() { b.file.Close() }
 
 // Each visits the records in key order until visit fails. The value is valid only during the call.
 func (b *Backup) Each(visit func(key string, value []byte) error) error {
-	in, err := newRecordReader(io.NewSectionReader(b.file, 0, math.MaxInt64), backupFormat)
+	in, err := newRecordReader(b.file.Reader(), backupFormat)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"context"
+	"io"
 	"net/http"
 	"sync"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -87,4 +89,34 @@ func TestARefusalOfWorkThatIsPartDoneIsNotFenced(t *testing.T) {
 	}}}
 	partDone := Fail(http.StatusPreconditionFailed, "over_quota", "the import may be part done")
 	require.Equal(t, http.StatusPreconditionFailed, Problem(c.settleRefusal(t.Context(), partDone)).Status)
+}
+
+func TestOneAuthoritysSlowUploadHoldsUpNoOthers(t *testing.T) {
+	t.Parallel()
+	n := serve(t, providertest.New(t, providertest.Options{Charter: func(c *charter.Charter) {
+		c.Authorities = append(c.Authorities, charter.Authority{ID: "parks", Name: "Parks", Provider: "alpha"})
+	}}), "alpha-1")
+	issued, err := n.owner.IssueCredential(t.Context(), client.CredentialRequest{Operator: "ranger", Authority: "parks"})
+	require.NoError(t, err)
+	body, rest := io.Pipe()
+	slow, err := http.NewRequestWithContext(t.Context(), http.MethodPut, n.web.URL+"/v1/geozones/woods", body)
+	require.NoError(t, err)
+	slow.Header = http.Header{"Authorization": {"Bearer " + issued.Token}, "Expect": {"100-continue"}}
+	status := make(chan int, 1)
+	go func() {
+		defer close(status)
+		if answer, err := (&http.Transport{ExpectContinueTimeout: time.Minute, DisableKeepAlives: true}).RoundTrip(slow); err == nil {
+			status <- answer.StatusCode
+			_ = answer.Body.Close()
+		}
+	}()
+	defer rest.Close()
+	file := zonesOver(3)
+	require.NoError(t, errOf(rest.Write(file[:10]))) // The node has begun to read it.
+
+	ann, _ := n.official(t, "ann")
+	require.NoError(t, importZones(0)(t.Context(), ann))
+	require.NoError(t, errOf(rest.Write(file[10:])))
+	require.NoError(t, rest.Close())
+	require.Equal(t, http.StatusOK, <-status)
 }

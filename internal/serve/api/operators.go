@@ -3,6 +3,7 @@ package api
 // This file serves a provider's oversight of its own operators.
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 
@@ -20,11 +21,23 @@ func (s *Server) getOperator(ctx context.Context, c *Call) error {
 }
 
 func (s *Server) putOperator(ctx context.Context, c *Call) error {
-	var in client.OperatorSettings
+	var in struct {
+		Limits struct {
+			client.Limits
+			// A program that was written for v0.4.0 puts back only the others, so these stay unless they are given.
+			StoredMiB      *int `json:"stored_mib"`
+			FiledMiBPerDay *int `json:"filed_mib_per_day"`
+		} `json:"limits"`
+		Suspended bool `json:"suspended"`
+	}
 	if err := c.Decode(&in); err != nil {
 		return err
 	}
-	return c.answer(s.provider.SetOperator(ctx, c.Caller, c.id(), in))
+	return c.answer(s.provider.EditOperator(ctx, c.Caller, c.id(), func(was client.Limits) client.OperatorSettings {
+		limits := in.Limits.Limits
+		limits.StoredMiB, limits.FiledMiBPerDay = *cmp.Or(in.Limits.StoredMiB, &was.StoredMiB), *cmp.Or(in.Limits.FiledMiBPerDay, &was.FiledMiBPerDay)
+		return client.OperatorSettings{Limits: limits, Suspended: in.Suspended}
+	}))
 }
 
 func (s *Server) listOperatorFlights(ctx context.Context, c *Call) error {

@@ -14,9 +14,11 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/compact"
+	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/rules/geozone"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -91,9 +93,11 @@ func (s *Server) setAdmission(ctx context.Context, c *Call, id index.ID) error {
 }
 
 // importer returns a handler that replaces a set of geozones on PUT, and empties it on
-// DELETE. It serves one call at a time, since a country's file takes much memory.
+// DELETE. A country's file takes much memory, so files arrive on disk, one for each authority,
+// and are then read and carried out in turn.
 func (s *Server) importer() Handler {
-	var turn sync.Mutex
+	var busy sync.Map // of authorities
+	turn := semaphore.NewWeighted(1)
 	return func(ctx context.Context, c *Call) error {
 		dry, err := c.flag("dry_run")
 		if err != nil {
@@ -103,18 +107,33 @@ func (s *Server) importer() Handler {
 		if err != nil {
 			return err
 		}
-		if !turn.TryLock() {
-			return Fail(http.StatusTooManyRequests, "overloaded", "this node is importing other geozones; try again shortly")
+		if _, taken := busy.LoadOrStore(work.Authority(), nil); taken {
+			return Fail(http.StatusTooManyRequests, "overloaded", "this node is importing other geozones of this authority; try again shortly")
 		}
-		defer turn.Unlock()
+		defer busy.Delete(work.Authority())
 		defer work.KeepBasis(ctx)()
 		defer func() { _ = c.lease.allowWriting(sendWait) }() // The router reports a lapse.
-		file := &geozone.File{}
+		read := func() (*geozone.File, error) { return &geozone.File{}, nil }
 		if c.Request.Method == http.MethodPut {
-			file, err = c.readGeozones()
+			upload, err := work.NewScratch()
 			if err != nil {
+				return errNoRoomForUpload
+			}
+			defer upload.Close()
+			if read, err = c.receiveGeozones(upload); err != nil {
 				return err
 			}
+		}
+		c.ticket.Rest()
+		watched, stop := WatchClient(c.Request.Context())
+		defer stop()
+		if turn.Acquire(watched, 1) != nil {
+			return Fail(http.StatusTooManyRequests, "overloaded", "this node is importing other geozones; try again shortly")
+		}
+		defer turn.Release(1)
+		file, err := read()
+		if err != nil {
+			return err
 		}
 		c.ticket.Rest()
 		// The file may have taken minutes, so the caller must show again that it may import.
@@ -125,15 +144,15 @@ func (s *Server) importer() Handler {
 		if err != nil {
 			return err
 		}
-		watched, stop := WatchClient(c.Request.Context())
-		defer stop()
 		if _, err := s.provider.BeginImport(watched, caller, c.id()); err != nil {
 			return err
 		}
 		if !dry {
-			if err := s.provider.GuardImport(watched, caller, c.id()); err != nil {
+			end, err := s.provider.GuardImport(watched, caller, c.id())
+			if err != nil {
 				return err
 			}
+			defer end()
 		}
 		lineage := s.provider.Lineage()
 		done, err := work.Run(watched, file, dry)
@@ -151,7 +170,10 @@ func (s *Server) importer() Handler {
 	}
 }
 
-func (c *Call) readGeozones() (*geozone.File, error) {
+var errNoRoomForUpload = Fail(http.StatusServiceUnavailable, "not_ready", "this node cannot keep the file on its disk; try another")
+
+// receiveGeozones takes in a request's file, and returns what reads it.
+func (c *Call) receiveGeozones(upload *book.Scratch) (read func() (*geozone.File, error), err error) {
 	datum, err := c.readDatum()
 	if err != nil {
 		return nil, err
@@ -167,21 +189,29 @@ func (c *Call) readGeozones() (*geozone.File, error) {
 	if err := c.lease.allowReading(uploadWait); err != nil {
 		return nil, err
 	}
-	content, err := io.ReadAll(http.MaxBytesReader(nil, c.Request.Body, geozone.MaxBytes))
+	size, err := io.Copy(upload, http.MaxBytesReader(nil, c.Request.Body, geozone.MaxBytes))
 	if _, over := errors.AsType[*http.MaxBytesError](err); over {
 		return nil, tooLarge
+	} else if upload.Err() != nil {
+		return nil, errNoRoomForUpload
 	} else if err != nil {
 		return nil, invalid("file", "did not arrive whole")
 	}
 	c.bodyRead = true
-	if err := c.Costly(); err != nil {
-		return nil, err
-	}
-	file, err := geozone.Read(content, site, time.UnixMicro(c.server.config.Index.Now()))
-	if err != nil {
-		return nil, invalid("file", err.Error())
-	}
-	return file, nil
+	return func() (*geozone.File, error) {
+		content := make([]byte, size)
+		if _, err := io.ReadFull(upload.Reader(), content); err != nil {
+			return nil, errNoRoomForUpload
+		}
+		if err := c.Costly(); err != nil {
+			return nil, err
+		}
+		file, err := geozone.Read(content, site, time.UnixMicro(c.server.config.Index.Now()))
+		if err != nil {
+			return nil, invalid("file", err.Error())
+		}
+		return file, nil
+	}, nil
 }
 
 // AppendNotice appends, each after a comma, the members that only a restriction has.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -54,16 +53,6 @@ func TestAnIntentThatItsProviderCancelsInTheAirLeavesAHazard(t *testing.T) {
 			two.call(404, http.MethodGet, strings.Replace(f.path, f.id, hazard.ID.String(), 1), nil)
 		})
 	}
-}
-
-func TestKnownIssueTheRepeatOfAnIntentsCancellationFails(t *testing.T) {
-	r := newRig(t)
-	one, _ := twoRivals(r)
-	f := one.create(r.intent(spot{}))
-	id, _ := index.ParseID(f.id)
-	alpha, ctx := r.nodes["alpha"].server, attempts.AsDuty(t.Context())
-	require.NoError(t, alpha.Cancel(ctx, id, f.token()))
-	known.Issue(t, alpha.Cancel(ctx, id, f.token()) == nil, "the repeat of a cancellation that had worked was refused")
 }
 
 func TestACancelledIntentsHazardStaysWhenItsIDIsUsedAgain(t *testing.T) {

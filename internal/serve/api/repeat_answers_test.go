@@ -1,7 +1,6 @@
 package api
 
 import (
-	"errors"
 	"net/http"
 	"strconv"
 	"testing"
@@ -9,21 +8,31 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider/providertest"
 )
 
-func TestKnownIssueTheRepeatOfASetsLiftListsNoZones(t *testing.T) {
+func TestTheRepeatOfAnImportListsWhatItsCallChanged(t *testing.T) {
 	t.Parallel()
 	near, caller, link := deafClient(t)
+	changes := func(done *client.Imported, err error) (list []string) {
+		require.NoError(t, err)
+		for _, zone := range done.Zones {
+			list = append(list, zone.Change)
+		}
+		return list
+	}
 	require.NoError(t, importZones(0)(t.Context(), near.owner))
 	link.meanwhile = func() {}
-	done, err := caller.LiftGeozones(t.Context(), "land")
-	require.NoError(t, err)
-	known.Issue(t, len(done.Zones) == 1, "the repeat listed none of the zones that its call had lifted")
+	require.Equal(t, []string{client.ZoneUnchanged, client.ZoneAdded}, changes(caller.ImportGeozones(t.Context(), "land", zonesOver(0, 1), client.ImportOptions{})))
+
+	near, caller, link = deafClient(t)
+	require.NoError(t, importZones(0)(t.Context(), near.owner))
+	link.meanwhile = func() {}
+	require.Equal(t, []string{client.ZoneLifted}, changes(caller.LiftGeozones(t.Context(), "land")))
+	require.Empty(t, changes(caller.LiftGeozones(t.Context(), "land")), "that is another call")
 }
 
-func TestKnownIssueAnEarlierClientsSuspensionResetsTheNewLimits(t *testing.T) {
+func TestAnEarlierClientsSuspensionKeepsTheLimitsThatItDoesNotKnow(t *testing.T) {
 	t.Parallel()
 	n, ctx := serveOne(t), t.Context()
 	require.NoError(t, errOf(n.owner.SetOperator(ctx, "acme", client.OperatorSettings{Limits: client.Limits{Flights: 5, StoredMiB: 7}})))
@@ -37,7 +46,10 @@ func TestKnownIssueAnEarlierClientsSuspensionResetsTheNewLimits(t *testing.T) {
 	now, err := n.owner.Operator(ctx, "acme")
 	require.NoError(t, err)
 	require.Equal(t, 5, now.Limits.Flights)
-	known.Issue(t, now.Limits.StoredMiB == 7, "a suspension put stored_mib back to its default")
+	require.Equal(t, 7, now.Limits.StoredMiB)
+	now, err = n.owner.SetOperator(ctx, "acme", client.OperatorSettings{})
+	require.NoError(t, err)
+	require.Zero(t, now.Chosen, "the present client replaces them all")
 }
 
 // repeating sends each try as the repeat of one that got no answer.
@@ -48,7 +60,7 @@ func (basis repeating) RoundTrip(r *http.Request) (*http.Response, error) {
 	return http.DefaultTransport.RoundTrip(r)
 }
 
-func TestKnownIssueARefusedRepeatEndsAColleaguesImport(t *testing.T) {
+func TestARefusedRepeatEndsOnlyItsOwnOperatorsImport(t *testing.T) {
 	t.Parallel()
 	pool := providertest.New(t, providertest.Options{Nodes: 2})
 	near, far := serve(t, pool, "alpha-1"), serve(t, pool, "alpha-2")
@@ -56,10 +68,16 @@ func TestKnownIssueARefusedRepeatEndsAColleaguesImport(t *testing.T) {
 	require.NoError(t, err)
 	bob, err := client.New(client.Config{URLs: []string{far.web.URL}, Token: issued.Token, Transport: repeating(near.Index.Seq())})
 	require.NoError(t, err)
-	require.NoError(t, errOf(near.owner.SetOperator(t.Context(), "bob", client.OperatorSettings{Suspended: true})))
-	near.duringImport(func() { failure(t, http.StatusForbidden, importZones(5)(t.Context(), bob)) })
-	err = importZones(0, 1)(t.Context(), near.owner)
-	refusal, refused := errors.AsType[*client.Error](err)
-	require.True(t, err == nil || refused && refusal.Status == http.StatusPreconditionFailed, err)
-	known.Issue(t, err == nil, "a suspended operator's refused repeat stopped a colleague's import")
+	require.NoError(t, importZones(3)(t.Context(), bob))
+	refuseBob := func() {
+		require.NoError(t, errOf(near.owner.SetOperator(t.Context(), "bob", client.OperatorSettings{Suspended: true})))
+		failure(t, http.StatusForbidden, importZones(5)(t.Context(), bob))
+	}
+	near.duringImport(refuseBob)
+	require.NoError(t, importZones(0, 1)(t.Context(), near.owner))
+
+	require.NoError(t, errOf(near.owner.SetOperator(t.Context(), "bob", client.OperatorSettings{})))
+	firstTry, _ := near.official(t, "bob")
+	near.duringImport(refuseBob)
+	failure(t, http.StatusPreconditionFailed, importZones(5, 6, 7)(t.Context(), firstTry))
 }
