@@ -38,16 +38,18 @@ type draining struct {
 	Bytes float64 `json:"bytes"`
 	At    int64   `json:"at"`
 	Limit int     `json:"limit"` // the operator's, in MiB a day, at that time
+	// highest, for what is unsaved, is the highest limit under which any of it was counted.
+	highest int
 }
 
 // plus returns the count at a later time, with more bytes and their limit.
 func (d draining) plus(more draining, now int64) draining {
-	left := max(0, d.Bytes-float64(more.Limit)*(1<<20)*float64(max(0, now-d.At))/float64(24*3600*second))
-	if more.Limit < d.Limit { // A lower limit leaves a drone in the air half of its room beyond it.
+	left := more.Bytes + max(0, d.Bytes-float64(more.Limit)*(1<<20)*float64(max(0, now-d.At))/float64(24*3600*second))
+	if more.Limit < max(d.Limit, more.highest) { // A lower limit leaves a drone in the air half of its room beyond it.
 		limit := int64(more.Limit) << 20
 		left = min(left, float64(limit+index.Allowance(limit, 1))/2)
 	}
-	return draining{left + more.Bytes, now, more.Limit}
+	return draining{Bytes: left, At: now, Limit: more.Limit}
 }
 
 // add counts more bytes against a caller, and returns those that are unsaved.
@@ -57,7 +59,8 @@ func (f *filed) add(c Caller, bytes int) draining {
 	if f.unsaved == nil {
 		f.unsaved = map[string]draining{}
 	}
-	f.unsaved[c.Operator] = f.unsaved[c.Operator].plus(draining{Bytes: float64(bytes), Limit: c.Limits.FiledMiBPerDay}, 0)
+	was, limit := f.unsaved[c.Operator], c.Limits.FiledMiBPerDay
+	f.unsaved[c.Operator] = draining{Bytes: was.Bytes + float64(bytes), Limit: limit, highest: max(was.highest, limit)}
 	return f.unsaved[c.Operator]
 }
 
@@ -90,7 +93,7 @@ func (p *Provider) saveFiled(ctx context.Context) {
 		f.mu.Lock()
 		for _, operator := range operators {
 			left := f.unsaved[operator]
-			left.Bytes -= unsaved[operator].Bytes
+			left.Bytes, left.highest = left.Bytes-unsaved[operator].Bytes, left.Limit
 			if f.unsaved[operator] = left; left.Bytes <= 0 {
 				delete(f.unsaved, operator)
 			}

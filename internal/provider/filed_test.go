@@ -73,10 +73,15 @@ func TestALowerLimitOnFilingsLeavesADroneInTheAirItsRoom(t *testing.T) {
 		require.NoError(t, err)
 		for i := range 40 {
 			w.file(n, acme, fmt.Sprint(i), &provider.Request{Plan: w.plan(0, time.Hour, 0.003*float64(i)), Details: fmt.Appendf(nil, `{"a":%q}`, strings.Repeat("x", 60<<10))})
+			if i == 20 { // The book has the first half.
+				w.wait(2 * time.Second)
+			}
 		}
 		acme.Limits.FiledMiBPerDay = 1
 		w.refused(http.StatusForbidden, n, acme, "later", w.request(-0.05))
-		w.file(n, acme, "flying", replacing(flying, w.request(-0.0101)))
+		flying = w.file(n, acme, "flying", replacing(flying, w.request(-0.0101)))
+		w.wait(2 * time.Second)
+		w.file(n, acme, "flying", replacing(flying, w.request(-0.0102)))
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/feed"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -46,8 +47,11 @@ func (c *Call) handle(ctx context.Context) error {
 	if origin.Stated {
 		err = c.settleRefusal(ctx, err)
 		// A node that is being rebuilt may still hold a branch that was undone, whose numbers the log will use again.
-		if basis := c.server.config.Index.Seq(); c.server.config.IndexLog.Available() == nil {
+		basis := c.server.config.Index.Seq()
+		if away := c.server.config.IndexLog.Available(); away == nil {
 			c.Writer.Header()[client.BasisHeader] = []string{strconv.FormatUint(basis, 10)}
+		} else if err != nil && Problem(err).Status == http.StatusTooEarly { // The client must ask another node for one.
+			err = provider.Explain(away)
 		}
 	}
 	return err
