@@ -11,6 +11,8 @@ import (
 type History struct {
 	At       time.Time `json:"at"`
 	Holdings []Holding `json:"holdings"`
+	// Dropped lists the providers whose holdings of that time are left out, since they took most of the node's room for history.
+	Dropped []string `json:"dropped,omitempty"`
 	// Proved says that a majority of the present charter's providers have signed Proof.
 	Proved bool        `json:"proved"`
 	Proof  HistoryPage `json:"proof"`

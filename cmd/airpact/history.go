@@ -70,10 +70,13 @@ func asReservations(past *client.History) (list []client.Reservation) {
 }
 
 func (p *printer) holdings(past *client.History) {
-	if len(past.Holdings) == 0 {
-		p.sayf("Nobody held that sky at %s.", utc(past.At))
-	} else {
+	if len(past.Holdings) > 0 {
 		p.reservations(asReservations(past))
+	} else if len(past.Dropped) == 0 {
+		p.sayf("Nobody held that sky at %s.", utc(past.At))
+	}
+	if len(past.Dropped) > 0 {
+		p.sayf("What %s held at %s is NOT shown: this node's history was full, and has dropped it.", strings.Join(past.Dropped, " and "), utc(past.At))
 	}
 	if len(past.Proof.Incomplete) > 0 {
 		p.sayf("Some plans that %s held for under a minute are not recorded.", strings.Join(past.Proof.Incomplete, " and "))

@@ -106,11 +106,14 @@ func (m *minute) page(pool string, alone bool) *page {
 			all = append(all, holding{e, m.heldFrom(e), m.until, true})
 		}
 	}
-	slices.SortFunc(all, byCursor)
+	slices.SortFunc(all, byProvider)
 	p := &page{alone: alone, HistoryPage: client.HistoryPage{
 		Format: Format, Pool: pool, From: timeOf(m.from), Until: timeOf(m.until), Whole: m.whole, SetBacks: m.setBacks,
 		Holdings: int64(len(all)), Root: treeOf(all).root(),
 	}}
+	if len(all) > 0 {
+		p.body = layout{ByProvider: true}.record()
+	}
 	var leftOut []byte
 	for _, h := range all {
 		inPageBefore := h.entry.Cursor <= m.after && startOf(h.entry) < m.from

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -21,6 +23,10 @@ import (
 const (
 	// maxBytes bounds the bodies that a node keeps, so that no rival can fill its disk.
 	maxBytes = 8 << 30
+	// longestPage is a minute, which the first reading after it ends.
+	longestPage = time.Minute + 3*time.Second
+	// shareEvery is how often a node looks whether it is nearly full.
+	shareEvery = 10 * time.Second
 	// signEvery is how often drafts are looked at.
 	signEvery = 100 * time.Millisecond
 	// askAfter is how long peers are given to cut a page before they are asked to sign it.
@@ -43,7 +49,9 @@ type Config struct {
 	Network Network
 	// Retention is how long pages are kept.
 	Retention func() time.Duration
-	Logger    *slog.Logger
+	// MaxBytes, if set, takes the place of maxBytes.
+	MaxBytes int64
+	Logger   *slog.Logger
 }
 
 // History is one node's copy of the pages.
@@ -67,6 +75,7 @@ type History struct {
 
 // New starts to follow the index. Call it before the log is replayed, and then call Run.
 func New(config Config) *History {
+	config.MaxBytes = cmp.Or(config.MaxBytes, maxBytes)
 	h := &History{config: config, shelf: shelf{dir: config.Dir}, unsigned: shelf{dir: filepath.Join(config.Dir, "drafts")}}
 	h.cutter = cutter{History: h, turned: make(chan struct{}, 1)}
 	config.Index.Observe(&h.cutter)
@@ -80,6 +89,11 @@ func (h *History) Run(ctx context.Context, isCertified func(cursor uint64) bool)
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	asking.Go(func() { h.keepAsking(ctx) })
+	asking.Go(func() {
+		for s := (&sharer{History: h}); ctx.Err() == nil; attempts.Pause(ctx, shareEvery) {
+			s.makeRoom(ctx)
+		}
+	})
 	for tick := time.Tick(signEvery); ; {
 		select {
 		case <-ctx.Done():
@@ -193,7 +207,7 @@ func (h *History) keep(p *page, from origin) error {
 	if i := endingAfter(labels, p.From.UnixMicro()); i < len(labels) && labels[i].from < p.Until.UnixMicro() {
 		held, err := h.shelf.read(labels[i])
 		switch {
-		case err != nil:
+		case err != nil || labels[i].thin:
 			return err
 		case bytes.Equal(statement(&held.HistoryPage), statement(&p.HistoryPage)):
 			had := signers(&held.HistoryPage, c)
@@ -239,15 +253,28 @@ func sizeOf(labels []label) (size int64) {
 func (h *History) prune() error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return errors.Join(h.pruneShelf(&h.shelf), h.pruneShelf(&h.unsigned))
+	labels, err := h.readable()
+	oldest := min(h.oldest(), recordedSince(labels, h.config.Retention()))
+	return errors.Join(err, h.pruneShelf(&h.shelf, oldest), h.pruneShelf(&h.unsigned, oldest))
 }
 
-func (h *History) pruneShelf(s *shelf) error {
+// recordedSince is the start of the hour after which the pages have so much running time, or 0. A leap
+// counts as one ordinary page, since it may prove false, and what it has put past the retention period is then wanted again.
+func recordedSince(labels []label, period time.Duration) int64 {
+	for _, l := range slices.Backward(labels) {
+		if period -= min(time.Duration(l.until-l.from)*time.Microsecond, longestPage); period <= 0 {
+			return l.from / wholeEvery * wholeEvery
+		}
+	}
+	return 0
+}
+
+func (h *History) pruneShelf(s *shelf, oldest int64) error {
 	s.listed.Store(nil) // Files that have been removed by hand are noticed here.
 	labels, err := s.list()
-	oldest, size := h.oldest(), sizeOf(labels)
+	size := sizeOf(labels)
 	for _, l := range labels {
-		if l.from >= oldest && size <= maxBytes {
+		if l.from >= oldest && size <= h.config.MaxBytes {
 			break
 		}
 		if l.from >= oldest {

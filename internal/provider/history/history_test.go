@@ -38,6 +38,8 @@ type world struct {
 	keepers   sync.Map // of *keeper, by node
 	retention atomic.Int64
 	dials     atomic.Int64
+	// maxBytes is for the keepers that start from now on.
+	maxBytes int64
 }
 
 type keeper struct {
@@ -86,7 +88,7 @@ func inWorldWith(t *testing.T, options providertest.Options, test func(w *world)
 func (w *world) start(name, dir string) *keeper {
 	k := &keeper{world: w, name: name, dir: dir}
 	k.History = history.New(history.Config{
-		Node: name, Key: providertest.Key(name), Dir: dir, Index: w.Node(name).Index, Network: k,
+		Node: name, Key: providertest.Key(name), Dir: dir, Index: w.Node(name).Index, Network: k, MaxBytes: w.maxBytes,
 		Retention: func() time.Duration { return time.Duration(w.retention.Load()) }, Logger: slog.New(slog.DiscardHandler),
 	})
 	ctx, cancel := context.WithCancel(context.Background())
@@ -297,9 +299,9 @@ func TestAQuestionReachesNoPeerAndOldPagesGo(t *testing.T) {
 		synctest.Wait()
 		require.Equal(t, dials, w.dials.Load())
 
-		w.retention.Store(int64(time.Hour))
+		w.retention.Store(int64(2 * time.Minute))
 		w.skip(3 * time.Hour)
-		w.wait(time.Minute)
+		w.wait(4 * time.Minute)
 		_, err := w.ask("alpha-1", s.at)
 		require.ErrorIs(t, err, history.ErrTooOld)
 		var files []string
@@ -309,6 +311,9 @@ func TestAQuestionReachesNoPeerAndOldPagesGo(t *testing.T) {
 			}
 			return err
 		}))
-		require.Len(t, files, 1)
+		require.NotEmpty(t, files)
+		for _, path := range files {
+			require.Greater(t, filepath.Base(path), fmt.Sprintf("%017d", w.now()-(10*time.Minute).Microseconds()))
+		}
 	})
 }

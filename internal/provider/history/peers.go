@@ -63,6 +63,7 @@ func (h *History) serve(from string, conn net.Conn) {
 	}
 	defer turn.(*semaphore.Weighted).Release(1)
 	labels, err := h.list()
+	labels = slices.DeleteFunc(slices.Clone(labels), func(l label) bool { return l.thin })
 	for q := (question{}); err == nil && binary.Read(conn, be, &q) == nil && spend(answerBytes) == nil; {
 		var p *page
 		if i := startingAt(labels, q.From); i < len(labels) && spend(labels[i].bytes) == nil {
@@ -159,7 +160,7 @@ func (h *History) askPeer(ctx context.Context, p peer, ask func(exchange, []labe
 }
 
 func (x exchange) askSignatures(labels []label) error {
-	unsettled := slices.DeleteFunc(slices.Clone(labels), func(l label) bool { return l.settled })
+	unsettled := slices.DeleteFunc(slices.Clone(labels), func(l label) bool { return l.settled || l.thin })
 	slices.Reverse(unsettled)
 	older := unsettled[min(len(unsettled), newestTried):]
 	rand.Shuffle(len(older), func(i, j int) { older[i], older[j] = older[j], older[i] })
@@ -178,7 +179,7 @@ func (x exchange) askSignatures(labels []label) error {
 // fillGaps asks for what lies between this node's pages, newest gap first.
 func (x exchange) fillGaps(labels []label) (err error) {
 	oldest, end := x.oldest(), int64(math.MaxInt64)
-	if sizeOf(labels) > maxBytes/2 { // What went early must not come back.
+	if sizeOf(labels) > x.config.MaxBytes/2 { // What went early must not come back.
 		oldest = max(oldest, labels[0].from)
 	}
 	for i := len(labels); i >= 0 && err == nil; i-- {

@@ -22,12 +22,7 @@ var (
 	ErrMissing   = errors.New("this node has no record of that time: the pool kept no history then or was unsure of the time, or the node has yet to fetch it from a peer")
 )
 
-// opened is a page's holdings, which add up to its root.
-type opened struct {
-	root []byte
-	all  []holding
-	tree *tree
-}
+var errIncomplete = fmt.Errorf("%w: its hour's pages do not add up to what was signed", ErrMissing)
 
 // Sky returns every entry that was in force at a time, and an answer for that time with no holdings.
 func (h *History) Sky(ctx context.Context, at int64) (entries []*index.Entry, answer *client.History, err error) {
@@ -43,6 +38,7 @@ func (h *History) Sky(ctx context.Context, at int64) (entries []*index.Entry, an
 	return entries, answer, nil
 }
 
+// covers is false for one that has been dropped, which has no times.
 func (h holding) covers(at int64) bool { return h.from <= at && at < h.until }
 
 // At returns who held an area at a time, from the holding numbered first on, and the number
@@ -87,14 +83,8 @@ func (h *History) open(ctx context.Context, at int64) (*opened, *client.History,
 	}
 	head, c := pages[len(pages)-1].HistoryPage, h.config.Index.Charter()
 	if !last.is(&head) {
-		all, err := holdingsOf(pages)
-		if err != nil {
+		if last, err = openLast(pages); err != nil {
 			return nil, nil, err
-		}
-		t := treeOf(all)
-		last = &opened{t.root(), all, t}
-		if !last.is(&head) {
-			return nil, nil, fmt.Errorf("%w: its hour's pages do not add up to what was signed", ErrMissing)
 		}
 		h.last.Store(last)
 	}
@@ -102,7 +92,7 @@ func (h *History) open(ctx context.Context, at int64) (*opened, *client.History,
 	if proved { // The charter under which it was saved may have needed more signers.
 		head.CharterVersion = c.Version
 	}
-	return last, &client.History{At: timeOf(at), Holdings: []client.Holding{}, Proof: head, Proved: proved}, nil
+	return last, &client.History{At: timeOf(at), Holdings: []client.Holding{}, Dropped: last.Dropped, Proof: head, Proved: proved}, nil
 }
 
 func (o *opened) is(head *client.HistoryPage) bool { return o != nil && bytes.Equal(o.root, head.Root) }

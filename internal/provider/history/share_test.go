@@ -2,31 +2,56 @@ package history_test
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/internal/base/known"
+	"github.com/airpact/airpact/internal/base/effort"
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/provider/history"
+	"github.com/airpact/airpact/internal/rules/geo"
 )
 
-func TestKnownIssueARivalsChurnPushesOutEveryonesHistory(t *testing.T) {
-	var err error
+func TestARivalsChurnPushesOutOnlyItsOwnHistory(t *testing.T) {
+	effort.NeedsFull(t)
 	inWorld(t, func(w *world) {
-		w.file(9, 0, time.Hour)
-		w.wait(time.Second)
-		s := w.sample()
-		w.wait(65 * time.Second)
-		w.requireShows("alpha-1", s)
-
-		// A file's name gives its size. This one stands for two days in which a rival filled every page.
-		later := w.now() + time.Hour.Microseconds()
-		name := fmt.Sprintf("%017d-%017d-%d-true-true", later, later+1, int64(8<<30))
-		require.NoError(t, os.WriteFile(filepath.Join(w.keeper("alpha-1").dir, name), nil, 0o600))
+		old := w.keeper("alpha-1")
+		old.stop()
+		w.maxBytes = 1 << 18
+		w.start("alpha-1", old.dir)
 		w.wait(time.Minute)
-		_, err = w.ask("alpha-1", s.at)
+		var samples []sample
+		for hour := range 8 {
+			for _, flight := range []int{6, 8, 9, 11, 12} { // They are alpha's and charlie's.
+				w.file(flight+60*hour, 0, 10*time.Minute)
+			}
+			for i := range 7 + hour%3 {
+				far := geo.Volume{Center: geo.LngLat{Lng: 20 + float64(i)}, RadiusM: 10, CeilingM: 100, Start: w.now(), End: w.now() + (10 * time.Minute).Microseconds()}
+				plan, err := geo.NewPlan(slices.Repeat([]geo.Volume{far}, 150))
+				require.NoError(t, err)
+				_, _, err = w.Node("bravo-1").File(attempts.AsDuty(w.Context()), operator, fmt.Sprint("churn", hour, "-", i), &provider.Request{Plan: plan})
+				require.NoError(t, err)
+			}
+			for range 2 { // The second is from a page that leans on others.
+				w.wait(61 * time.Second)
+				samples = append(samples, w.sample())
+			}
+			w.wait(5 * time.Second)
+			w.skip(time.Duration(hour+1) * time.Hour)
+			w.wait(62 * time.Second)
+		}
+		dropped := func(s sample) []string {
+			require.Len(t, s.held, 5)
+			return w.requireShows("alpha-1", s).Dropped
+		}
+		for _, s := range samples {
+			require.Subset(t, []string{"bravo"}, dropped(s))
+		}
+		require.Equal(t, []string{"bravo"}, dropped(samples[1]))
+		require.Empty(t, dropped(samples[len(samples)-1]))
+		require.LessOrEqual(t, history.Stored(w.keeper("alpha-1").History), w.maxBytes)
 	})
-	known.Issue(t, err == nil, "a minute within the retention period has gone: %v", err)
 }

@@ -34,13 +34,16 @@ type label struct {
 	settled bool
 	// setBacks is the page's SetBacks.
 	setBacks int
+	// thin says that some provider's holdings have been taken out.
+	thin bool
 	// draft says that it is on the shelf of drafts. It is not in the name.
 	draft bool
 }
 
-const labelForm = "%017d-%017d-%d-%t-%t"
+const labelForm, thinSuffix = "%017d-%017d-%d-%t-%t", "-thin"
 
 func parseLabel(name string) (l label, err error) {
+	name, l.thin = strings.CutSuffix(name, thinSuffix)
 	name, setBacks, _ := strings.Cut(name, "+")
 	l.setBacks, _ = strconv.Atoi(setBacks) // Most have none.
 	_, err = fmt.Sscanf(name, labelForm, &l.from, &l.until, &l.bytes, &l.alone, &l.settled)
@@ -56,6 +59,9 @@ func (l label) String() string {
 	name := fmt.Sprintf(labelForm, l.from, l.until, l.bytes, l.alone, l.settled)
 	if l.setBacks != 0 {
 		name += "+" + strconv.Itoa(l.setBacks)
+	}
+	if l.thin {
+		name += thinSuffix
 	}
 	return name
 }
@@ -138,7 +144,9 @@ func overlapping(labels []label, l label) []label {
 }
 
 func (p *page) label(settled bool) label {
+	layout, _ := p.layout()
 	return label{
+		thin: len(layout.Dropped) > 0,
 		from: p.From.UnixMicro(), until: p.Until.UnixMicro(), bytes: int64(len(p.body)), alone: p.Whole || p.alone, settled: settled, setBacks: p.SetBacks,
 	}
 }

@@ -220,3 +220,21 @@ func TestAMinuteWithNoChangeIsNotCertifiedByItsCursor(t *testing.T) {
 		require.Empty(t, answer.Proof.Signatures)
 	})
 }
+
+func TestAFalseLeapPastTheRetentionPeriodRemovesNoPage(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.file(8, 0, 1000*time.Second)
+		w.wait(3 * time.Second)
+		before := w.sample()
+		require.Len(t, before.held, 1)
+		w.wait(70 * time.Second)
+		w.skip(48 * time.Hour)
+		w.wait(3 * time.Minute)
+		w.skip(0)
+		w.setTimeBack(time.Now())
+		w.wait(2 * time.Minute)
+		for _, name := range names {
+			w.requireShows(name, before)
+		}
+	})
+}

@@ -1297,6 +1297,7 @@ components:
       required: [at, holdings, proved, proof]
       properties:
         at: {type: string, format: date-time}
+        dropped: {type: array, items: {type: string}, description: Providers whose holdings of that time the node no longer has.}
         proved: {type: boolean, description: A majority of the present charter's providers have signed the proof.}
         next: {type: string}
         holdings:

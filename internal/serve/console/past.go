@@ -22,7 +22,7 @@ const maxHeld = 31
 // record says what a picture of the past was made from.
 type record struct {
 	// State is signed or unsigned, by a majority. It is recent if the minute is not over, and the
-	// present index stands in for it. It is missing or expired if there is no record, and nothing is shown.
+	// present index stands in for it. It is missing or expired if there is no whole record, and only what is left is shown.
 	State string `json:"state"`
 	// Incomplete lists the providers some of whose brief plans were not recorded.
 	Incomplete []string `json:"incomplete,omitempty"`
@@ -45,6 +45,8 @@ func (c *console) entriesFor(ctx context.Context, f *filter) (iter.Seq[*index.En
 		return held, &record{State: "missing"}, nil
 	case err != nil:
 		return nil, nil, err
+	case len(answer.Dropped) > 0:
+		return held, &record{State: "missing"}, nil
 	case answer.Proved:
 		return held, &record{"signed", answer.Proof.Incomplete}, nil
 	}
