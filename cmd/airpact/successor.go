@@ -87,6 +87,6 @@ Any %d of them that return could still run the old pool, and clear the same sky.
 	if len(stay) > 1 {
 		fmt.Fprint(out, "Their nodes stop only once they reach the successor's, at the present addresses.\n\n")
 	} else {
-		fmt.Fprint(out, "One provider's word cannot stop their nodes, which will only log it.\n\n")
+		fmt.Fprint(out, "One provider's word cannot stop their nodes while their pool runs.\nThey stop only if they reach yours, at the present addresses, within a minute of its return.\n\n")
 	}
 }

@@ -107,6 +107,7 @@ func (n *node) openIndex() (err error) {
 	log := new(struct{ *replica.Replica })
 	n.feed = feed.New(feed.Config{Index: log, Book: n.book, Now: n.index.Now, Render: api.AppendReservation, Logger: n.log})
 	n.feed.Follow(n.index)
+	n.index.Observe(n.succession)
 	n.steps = provider.NoteSteps(n.index, n.config.Provider)
 	n.past = history.New(history.Config{
 		Node: n.config.Name, Key: n.key, Dir: n.path(HistoryDir), Index: n.index, Network: n.mesh.Network(mesh.History),
@@ -125,7 +126,7 @@ func (n *node) openIndex() (err error) {
 func (n *node) openProvider() (err error) {
 	n.provider, err = provider.New(provider.Config{
 		ID: n.config.Provider, Node: n.config.Name, Key: n.key, Secret: n.config.Secret, Credentials: n.config.Credentials, Rotated: n.saveCredential,
-		Index: n.index, Log: n.indexLog, Book: n.book, Steps: n.steps, Network: n.mesh.Network(mesh.Positions), Now: n.now, Logger: n.log,
+		Index: n.index, Log: untilSucceeded{n.indexLog, &n.succession.over}, Book: n.book, Steps: n.steps, Network: n.mesh.Network(mesh.Positions), Now: n.now, Logger: n.log,
 		Retention: time.Duration(n.config.RetentionDays) * 24 * time.Hour, Folder: n.options.Dir,
 	})
 	if err != nil {

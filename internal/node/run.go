@@ -77,6 +77,7 @@ type node struct {
 	stop    context.CancelCauseFunc
 	closers []func() // run last to first
 
+	succession  *succession
 	certificate *servedCertificate // nil for plain HTTP; it outlasts this life
 	tracer      trace.Tracer       // nil without a collector
 

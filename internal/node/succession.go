@@ -4,8 +4,10 @@ package node
 //
 // A provider that founds a successor signs a notice with its old key, just before it destroys that.
 // Its nodes show the notice to whoever dials them. A node stops for good on the notice of its own
-// provider, or of two others, so that no one rival can stop it. The successor's nodes never
-// do, because their charter has none of the old keys.
+// provider, or of two others. The successor's nodes never do, because their charter has none of the old keys.
+//
+// One rival's notice must not stop a pool that runs. But a successor is founded only while the pool
+// stands still, so that notice counts as the pool returns. An administrator can then dismiss it.
 
 import (
 	"context"
@@ -15,13 +17,23 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
 
+	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/charter"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 const (
 	noticeFile    = "succession-notice.json" // in the successor's nodes
 	succeededFile = "succeeded.json"         // in an old node: the providers that gave it notice
+	dismissedFile = "dismissed-notice.json"  // a succeededFile that an administrator has renamed
+
+	// A pool returns if it runs again after longOutage, or after a shortOutage in which this node started.
+	// One rival's notice counts for returnLasts after that.
+	shortOutage, longOutage, returnLasts = 3 * time.Second, time.Minute, time.Minute
 )
 
 func noticeText(pool string) []byte { return []byte("airpact succession 1\n" + pool) }
@@ -31,7 +43,7 @@ func WriteSuccession(dir string, successor *charter.Charter, oldProviderKey ed25
 	if err := errors.Join(
 		WriteJSON(within(dir, noticeFile), ed25519.Sign(oldProviderKey, noticeText(successor.Pool))),
 		WriteJSON(within(dir, standingFile), charter.Standing{Certified: successor.Version}),
-		os.RemoveAll(within(dir, succeededFile)), os.RemoveAll(within(dir, changesDir)),
+		os.RemoveAll(within(dir, succeededFile)), os.RemoveAll(within(dir, dismissedFile)), os.RemoveAll(within(dir, changesDir)),
 	); err != nil {
 		return err
 	}
@@ -45,6 +57,10 @@ func errSucceeded(by []string) error {
 
 // readSuccession returns the notice that this node shows, if any, or an error if it has been given notice.
 func (n *node) readSuccession() (notice []byte, err error) {
+	n.succession = &succession{own: n.config.Provider, now: n.now, started: n.now(), reached: make(chan struct{})}
+	if err := ReadJSON(n.path(dismissedFile), &n.succession.dismissed); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
 	var by []string
 	if err := ReadJSON(n.path(succeededFile), &by); !errors.Is(err, os.ErrNotExist) {
 		return nil, errors.Join(errSucceeded(by), err)
@@ -59,22 +75,87 @@ func (n *node) readSuccession() (notice []byte, err error) {
 // started, which counts while the index is behind it.
 func (n *node) heedNotices(saved *charter.Charter) func(context.Context) {
 	return func(ctx context.Context) {
-		var by []string
-		for len(by) < 2 && !slices.Contains(by, n.config.Provider) {
+		for s := n.succession; ; {
 			select {
 			case <-ctx.Done():
+				return
+			case <-s.reached: // s.by no longer changes.
+				n.stop(errors.Join(errSucceeded(s.by), WriteJSON(n.path(succeededFile), s.by)))
 				return
 			case notice := <-n.mesh.Notices():
 				c := n.index.Charter()
 				if c.Version < saved.Version {
 					c = saved
 				}
-				if p := c.Provider(notice.Provider); p != nil && !slices.Contains(by, p.ID) && ed25519.Verify(p.Key, noticeText(c.Pool), notice.Text) {
+				if p := c.Provider(notice.Provider); p != nil && ed25519.Verify(p.Key, noticeText(c.Pool), notice.Text) && s.hear(p.ID) {
 					n.log.Error("a provider has left this pool for a successor", "provider", p.ID)
-					by = append(by, p.ID)
 				}
 			}
 		}
-		n.stop(errors.Join(errSucceeded(by), WriteJSON(n.path(succeededFile), by)))
 	}
+}
+
+// succession decides whether this node's pool has been left. It is an index.Timekeeper, and safe for concurrent use.
+type succession struct {
+	own       string
+	dismissed []string
+	now       func() time.Time
+	started   time.Time
+	// over is set, and reached closed, once it has.
+	over    atomic.Bool
+	reached chan struct{}
+
+	mu sync.Mutex
+	// by lists the providers that have given notice.
+	by []string
+	// returned is when the pool last did.
+	returned time.Time
+}
+
+// hear takes a provider's notice, and reports whether it is news.
+func (s *succession) hear(provider string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.over.Load() || slices.Contains(s.by, provider) {
+		return false
+	}
+	s.by = append(s.by, provider)
+	s.decide()
+	return true
+}
+
+// Turned finds an outage in the log, where it is a leap of the date. That comes before any write is judged.
+func (s *succession) Turned(turn index.Turn) {
+	from, until := time.UnixMicro(turn.Before), time.UnixMicro(turn.At)
+	if gap := until.Sub(from); turn.Before == 0 || gap <= shortOutage || gap < longOutage && from.After(s.started) {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.returned = until
+	s.decide()
+}
+
+func (*succession) Changed(index.Change) {}
+func (*succession) Reset(index.Position) {}
+
+// decide needs mu.
+func (s *succession) decide() {
+	lone := len(s.by) == 1 && !slices.Contains(s.dismissed, s.by[0]) && s.now().Sub(s.returned) < returnLasts
+	if (lone || len(s.by) >= 2 || slices.Contains(s.by, s.own)) && !s.over.Swap(true) {
+		close(s.reached)
+	}
+}
+
+// untilSucceeded is the index's log, as the provider proposes to it. A stopping node finishes its requests, and must not clear them.
+type untilSucceeded struct {
+	*replica.Replica
+	over *atomic.Bool
+}
+
+func (l untilSucceeded) Submit(command []byte, class replica.Class) (replica.Pending, error) {
+	if l.over.Load() {
+		return nil, replica.ErrNoMajority
+	}
+	return l.Replica.Submit(command, class)
 }

@@ -16,22 +16,6 @@ import (
 	"github.com/airpact/airpact/internal/rules/charter"
 )
 
-func TestKnownIssueAMajorityThatReturnsClearsTheSameSkyAsItsSuccessor(t *testing.T) {
-	effort.NeedsFull(t)
-	t.Parallel()
-	p, sky := startKeeping(t, 1)
-	clients := operators(t, p.Describe())
-	for _, n := range p.Nodes {
-		n.Stop()
-	}
-	foundSuccessor(t, sky)
-	require.NoError(t, p.Node("skyledger-1").Start())
-	file(t, clients["skyledger"], 2)
-	require.NoError(t, p.Node("corvid-1").Start())
-	require.NoError(t, p.Node("halden-1").Start())
-	_, err := clients["corvid"].File(patient(t), "same-sky", plan(2))
-	known.Issue(t, err != nil, "the old pool cleared the sky of a flight that its successor had cleared")
-}
 
 func TestKnownIssueSmallOffNominalIntentsCloseSkyPastTheirSubjectsLimit(t *testing.T) {
 	effort.NeedsFull(t)
@@ -64,4 +48,16 @@ func TestKnownIssueSmallOffNominalIntentsCloseSkyPastTheirSubjectsLimit(t *testi
 		limited = limited || status == http.StatusForbidden
 	}
 	known.Issue(t, limited, "a suspended subject with a limit of 1 km²·h closed 113, and none of its intents was ever activated")
+}
+
+func TestKnownIssueAMajorityThatCannotReachItsSuccessorClearsTheSameSky(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
+	p, clients := leftByALoneSurvivor(t)
+	p.Node("skyledger-1").Pause() // It stands for a cut.
+	defer p.Node("skyledger-1").Resume()
+	require.NoError(t, p.Node("corvid-1").Start())
+	require.NoError(t, p.Node("halden-1").Start())
+	_, err := clients["corvid"].File(patient(t), "same-sky", plan(2))
+	known.Issue(t, err != nil, "the old pool cleared the sky of a flight that its successor had cleared")
 }

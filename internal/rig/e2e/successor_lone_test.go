@@ -1,0 +1,66 @@
+package e2e
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/admin/pool"
+	"github.com/airpact/airpact/internal/base/effort"
+)
+
+// leftByALoneSurvivor returns a pool of three that is down, while the successor of skyledger runs and has cleared plan(2).
+func leftByALoneSurvivor(t *testing.T) (*pool.Pool, map[string]*client.Client) {
+	p, sky := startKeeping(t, 1)
+	clients := operators(t, p.Describe())
+	for _, n := range p.Nodes {
+		n.Stop()
+	}
+	outage := time.After(4 * time.Second) // Nobody gives up on a majority sooner.
+	foundSuccessor(t, sky)
+	require.NoError(t, p.Node("skyledger-1").Start())
+	file(t, clients["skyledger"], 2)
+	<-outage
+	return p, clients
+}
+
+func TestAMajorityThatReturnsStopsOnALoneSurvivorsNotice(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
+	p, clients := leftByALoneSurvivor(t)
+	old := []*pool.Node{p.Node("corvid-1"), p.Node("halden-1")}
+	ctx, giveUp := context.WithCancel(patient(t))
+	defer giveUp()
+	filed := make(chan error, 1)
+	go func() { filed <- errOf(clients["corvid"].File(ctx, "same-sky", plan(2))) }()
+	for _, n := range old {
+		require.NoError(t, n.Start())
+	}
+	stopped := old[0]
+	select {
+	case <-old[0].Exited():
+	case <-old[1].Exited():
+		stopped = old[1]
+	case <-ctx.Done():
+	}
+	require.Contains(t, stopped.LastWords(), "left for a successor by skyledger")
+	giveUp()
+	require.Error(t, <-filed)
+	requireStops(t, stopped)
+
+	// The others may decide that the notice is a lie.
+	for _, n := range old {
+		n.Stop()
+		require.NoError(t, os.WriteFile(filepath.Join(n.Dir, "succeeded.json"), []byte(`["skyledger"]`), 0o600)) // One may have been left alone first.
+		require.NoError(t, os.Rename(filepath.Join(n.Dir, "succeeded.json"), filepath.Join(n.Dir, "dismissed-notice.json")))
+	}
+	for _, n := range old {
+		require.NoError(t, n.Start())
+	}
+	file(t, clients["halden"], 3)
+}
