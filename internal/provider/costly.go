@@ -12,6 +12,7 @@ package provider
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/airpact/airpact/internal/base/admission"
 	"github.com/airpact/airpact/internal/replica"
@@ -54,8 +55,17 @@ func (p *Provider) judgeAlone(ctx context.Context, c *index.Commit) (*index.Verd
 	if err := admission.Of(ctx).WorkLong(); err != nil {
 		return nil, err
 	}
-	v, err := p.index.Reader(ctx).Check(p.id, c)
-	if err != nil {
+	alone := ctx
+	if deadline, ok := ctx.Deadline(); ok && !c.OutOfLine { // It leaves time to take a ticket, which outlives the request.
+		var cancel context.CancelFunc
+		alone, cancel = context.WithTimeout(ctx, time.Until(deadline)*4/5)
+		defer cancel()
+	}
+	v, err := p.index.Reader(alone).Check(p.id, c)
+	if err != nil && ctx.Err() == nil && !c.OutOfLine {
+		c.OutOfLine = true
+		return nil, nil
+	} else if err != nil {
 		return nil, err
 	}
 	if v.Outcome == index.Done {

@@ -12,8 +12,6 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
-	"github.com/airpact/airpact/internal/provider/providertest"
-	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // rivalIsRefused asks for a place, from now for a minute.
@@ -44,32 +42,6 @@ func TestKnownIssueASuspendedOperatorsFalseReportClosesSky(t *testing.T) {
 		closed = w.rivalIsRefused(0.04)
 	})
 	known.Issue(t, !closed, "a suspended operator closed sky 3 km from a plan that begins in 20 hours")
-}
-
-func TestKnownIssueAPlanWhoseSearchOutlastsARequestIsNeverCleared(t *testing.T) {
-	clears := func(search time.Duration) (cleared bool) {
-		inPool(t, options{}, func(w world) {
-			_, blanket := w.fill(w.Node("bravo-1"))
-			blanket.Priority = 100
-			for _, name := range []string{"alpha-1", "bravo-1", "charlie-1"} {
-				log := w.Node(name).IndexLog
-				log.Intercept(on(func(*index.Surveyed) providertest.Fate {
-					time.AfterFunc(search, log.Release) // A search takes no simulated time of its own.
-					return providertest.Hold
-				}))
-			}
-			for try := 0; try < 5 && !cleared; try++ {
-				_, _, err := w.Node("alpha-1").File(w.ctx(), emergency, "f", blanket)
-				if cleared = err == nil; !cleared {
-					w.fails(http.StatusTooManyRequests, err)
-				}
-				w.wait(2 * search)
-			}
-		})
-		return cleared
-	}
-	require.True(t, clears(time.Second))
-	known.Issue(t, clears(6*time.Second), "a valid plan got 429 on each of five tries")
 }
 
 func TestKnownIssueARestoreBringsBackASubscriptionThatWasRemovedSinceItsBackup(t *testing.T) {
