@@ -1,4 +1,4 @@
-# A Nonconforming intent counted as one of its subject's flights
+# A Nonconforming intent counted against its subject's limits
 
 **Found by.** Independent testing of the ASTM F3548 connector.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Counting went by the entry's kind, and the planned part stays a reservation.
 
-**Fix.** No off-nominal intent counts towards `flights`, and its return is not refused for that limit. All its sky counts towards `held_km2_hours`, and the manual now says so: otherwise a subject could hold its provider's whole quota by declaring each intent Nonconforming.
+**Fix.** No off-nominal intent counts towards `flights`, and its return is not refused for that limit. A first fix counted all its sky towards `held_km2_hours`, and changed the manual to match. Now that sky has a room of its own, as large as the limit and 100 km²·h more. So a subject whose every plan strays, with a large hazard, can still file as much again.
 
-**Test.** `TestAProviderOverseesItsSubjects`.
+**What cannot be kept.** If off-nominal sky never counted, a subject could file its limit, call it all Nonconforming, and repeat until it held its provider's whole quota. Only the filing or the declaration can be refused, and the declaration may be a drone's. So what overflows the room counts against new filings. `stored_mib`, which is newer than that promise, counts every entry.
+
+**Test.** `TestAProviderOverseesItsSubjects`. `TestKnownIssueOffNominalSkyPastItsRoomCountsAgainstTheLimit` shows the rest.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/google/uuid"
 
-	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -19,9 +18,6 @@ import (
 const (
 	subjectPrefix   = "f3548:"
 	maxSubjectBytes = 256
-	// sparedM2Hours is how much more sky than its plan an intent may take off nominal, whatever its subject's
-	// limits. It is over an hour of a circle as wide as a hazard may reach.
-	sparedM2Hours = 100e6
 )
 
 func isSubject(operator string) bool {
@@ -47,15 +43,6 @@ func (p *Provider) Oversee(intents Intents) {
 func (p *Provider) counts(e *index.Entry) bool {
 	return p.owns(e) || e.Owner == p.id && e.Source == index.FromStandard && e.Kind != index.Restriction &&
 		e.Drawing != index.ByIndex && p.usage.intents.Load() != nil
-}
-
-// shareOf is what an entry counts for. An intent that is off nominal is not among its subject's
-// flights, but its sky counts, since a subject could otherwise hold any amount that way.
-func shareOf(e *index.Entry) share {
-	if e.Source == index.FromStandard && e.State >= index.Nonconforming {
-		return share{0, e.HeldM2Hours(), e.StoredBytes()}
-	}
-	return share{1, e.HeldM2Hours(), e.StoredBytes()}
 }
 
 // subject returns a subject as a caller, with the settings that were last acknowledged.
@@ -89,24 +76,6 @@ func (p *Provider) CountIntent(ctx context.Context, subject string, id index.ID,
 		c.Limits.Flights = 0 // Others may have taken its place while it was off nominal.
 	}
 	return p.countIntent(ctx, c, id, priority, plan)
-}
-
-// CountOffNominal is CountIntent for a Nonconforming or Contingent one. It needs no majority of the
-// book, and refuses only one that takes far more sky than a stray drone needs.
-func (p *Provider) CountOffNominal(ctx context.Context, subject string, id index.ID, plan *geo.Plan) (release func(), err error) {
-	added, _ := index.Held(plan)
-	if e := p.index.Get(id); e != nil && e.Kind == index.Reservation {
-		added -= e.HeldM2Hours()
-	}
-	if added <= sparedM2Hours {
-		return func() {}, nil
-	}
-	operator, err := p.localOperator(subjectPrefix + subject)
-	if err != nil {
-		return nil, err
-	}
-	c := Caller{Operator: operator.Name, Limits: client.Limits{HeldKm2Hours: operator.Limits.HeldKm2Hours}, Suspended: operator.Suspended}
-	return p.countIntent(ctx, c, id, 1, plan) // It may go as far past the limit as an emergency.
 }
 
 func (p *Provider) countIntent(ctx context.Context, c Caller, id index.ID, priority int, plan *geo.Plan) (release func(), err error) {

@@ -38,6 +38,8 @@ type flightUsage struct {
 	// operator is "" while the book does not say.
 	operator string
 	live     share
+	// astray is the m²·h of an intent that is off nominal, which are not in live: see astray.go.
+	astray int64
 }
 
 // usage is this node's count for all of its provider's flights. It is safe for concurrent use.
@@ -50,6 +52,8 @@ type usage struct {
 	// byOperator is always the sum of the shares in flights.
 	flights    map[index.ID]flightUsage
 	byOperator map[string]share
+	// astray is the same for their astray, and for what off-nominal writes at this node are about to add.
+	astray map[string]int64
 
 	filed filed
 }
@@ -59,6 +63,8 @@ func (u *usage) set(id index.ID, next flightUsage) {
 	old := u.flights[id]
 	u.byOperator[old.operator] = u.byOperator[old.operator].plus(old.live, -1)
 	u.byOperator[next.operator] = u.byOperator[next.operator].plus(next.live, +1)
+	u.astray[old.operator] -= old.astray
+	u.astray[next.operator] += next.astray
 	if next.live == (share{}) {
 		delete(u.flights, id)
 	} else {
@@ -140,6 +146,7 @@ func (s *staleFlights) take() (ids []index.ID, all bool) {
 func (p *Provider) countUsage(ctx context.Context) (stop func()) {
 	u := &p.usage
 	u.flights, u.byOperator, u.stale.owns = map[index.ID]flightUsage{}, map[string]share{}, p.counts
+	u.astray = map[string]int64{}
 	unobserve := p.index.Observe(&u.stale)
 	unwatch := p.records.WatchNames(u.stale.name, u.stale.addAll)
 	unwatchHolds := p.watchHolds()
@@ -161,10 +168,10 @@ func (p *Provider) withUsage(use func(*usage)) {
 	}
 	for _, id := range ids {
 		flight := u.flights[id]
-		flight.live = share{}
+		flight.live, flight.astray = share{}, 0
 		e := p.index.Get(id)
 		if e != nil && p.counts(e) && !e.State.Closed() {
-			flight.live = shareOf(e)
+			flight.live, flight.astray = shareOf(e)
 		}
 		if flight.live != (share{}) && e.Source == index.FromStandard {
 			name := u.nameOfIntent(cmp.Or(e.Flight, id))
@@ -256,12 +263,15 @@ func (p *Provider) checkLimits(c Caller, id index.ID, priority int, asked share,
 		if flight := u.flights[id]; flight.operator != c.Operator { // The book has yet to say that it is this operator's.
 			was = was.plus(flight.live, +1)
 		}
+		own := u.flights[id].astray // An intent may come back with the sky that it has.
+		was.m2Hours += own + max(0, u.astray[c.Operator]-own-astrayRoom(c.Limits))
 		for other, held := range others {
 			if other != id { // An earlier try's hold is no grant, so it excuses nothing.
 				was = was.plus(live(other), -1).plus(live(other).atLeast(held), +1)
 			}
 		}
-		will := was.plus(live(id), -1).plus(live(id).atLeast(asked), +1)
+		has := live(id).plus(share{m2Hours: own}, +1)
+		will := was.plus(has, -1).plus(has.atLeast(asked), +1)
 		switch {
 		case passes(was.flights, will.flights, int64(c.Limits.Flights)):
 			err = OverLimit("flights", c.Limits.Flights)

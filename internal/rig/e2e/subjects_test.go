@@ -48,6 +48,32 @@ func (s *subject) fly(extent object) intent {
 	return s.put(200, s.put(201, intent{}, "Accepted", extent), "Activated", extent)
 }
 
+const swarmDegrees = 0.05
+
+// swarm files 60 small intents, within a limit of 1 km²·h.
+func (s *subject) swarm(file func(extent object) intent) (intents []intent) {
+	s.set(client.OperatorSettings{Limits: client.Limits{HeldKm2Hours: 1}})
+	for k := range 60 {
+		intents = append(intents, file(s.disc(swarmDegrees*float64(k), 100, 0)))
+	}
+	return intents
+}
+
+// stray asks for 1.9 km²·h off nominal for each of a swarm, and returns how many got it.
+func (s *subject) stray(intents []intent) (granted int) {
+	for k, i := range intents {
+		status, answer := s.call(s.bearer, http.MethodPut, "/dss/v1/operational_intent_references/"+i.id+"/"+i.ovn, object{
+			"extents": []object{s.disc(swarmDegrees*float64(k), 1900, 0)}, "state": "Nonconforming",
+			"uss_base_url": s.URL, "new_subscription": object{"uss_base_url": s.URL},
+		})
+		require.Contains(s.t, []int{http.StatusOK, http.StatusForbidden}, status, answer.Raw)
+		if status == http.StatusOK {
+			granted++
+		}
+	}
+	return granted
+}
+
 func (s *subject) set(settings client.OperatorSettings) {
 	_, err := s.admin.SetOperator(patient(s.t), "f3548:"+s.name, settings)
 	require.NoError(s.t, err)
@@ -133,14 +159,23 @@ func TestAProviderOverseesItsSubjects(t *testing.T) {
 		s.put(403, contingent, "Activated", s.disc(0, 2000, 0))
 	})
 
-	run("an off-nominal intent is no flight, but holds sky", func(_ *testing.T, s *subject) {
+	run("an off-nominal intent counts neither as a flight nor as sky", func(_ *testing.T, s *subject) {
 		s.set(client.OperatorSettings{Limits: client.Limits{Flights: 1, HeldKm2Hours: 1}})
 		planned := s.disc(0, 100, 0)
 		astray := s.put(200, s.fly(planned), "Nonconforming", planned, s.disc(0, 1000, 0))
-		s.put(403, intent{}, "Accepted", s.disc(0.1, 1000, 0))
-		s.put(201, intent{}, "Accepted", s.disc(0.1, 100, 0))
+		s.put(201, intent{}, "Accepted", s.disc(0.1, 1380, 0)) // It takes all of the limit.
 		s.put(200, astray, "Activated", planned)
 	})
+
+	for name, suspended := range map[string]bool{"": false, " while it is suspended": true} {
+		run("its intents on the ground share one room for hazards"+name, func(t *testing.T, s *subject) {
+			intents := s.swarm(func(extent object) intent { return s.put(201, intent{}, "Accepted", extent) })
+			flying := s.fly(s.disc(-0.1, 100, 0))
+			s.set(client.OperatorSettings{Limits: client.Limits{HeldKm2Hours: 1}, Suspended: suspended})
+			require.InDelta(t, 53, s.stray(intents), 1)
+			s.put(200, flying, "Contingent", s.disc(-0.1, 1900, 0))
+		})
+	}
 
 	run("a hazard far larger than a drone needs is within the limits", func(_ *testing.T, s *subject) {
 		s.set(client.OperatorSettings{Limits: client.Limits{HeldKm2Hours: 1}})

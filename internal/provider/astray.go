@@ -1,0 +1,87 @@
+package provider
+
+// This file counts the sky of standard intents that are off nominal.
+//
+// A stray drone must not use up its subject's limit, so that sky has a room of its own. What overflows the
+// room does count, or a subject could hold any amount by calling each intent Nonconforming. And no room
+// can be refused to a drone that may be in the air, but an intent that is not known to be must fit.
+
+import (
+	"context"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+// sparedM2Hours is how much more sky than its plan an intent in the air may take off nominal, whatever
+// its subject's limits. It is over an hour of a circle as wide as a hazard may reach.
+const sparedM2Hours = 100e6
+
+// astrayRoom holds every plan that a subject may have, and one large hazard.
+func astrayRoom(l client.Limits) (m2Hours int64) { return int64(l.HeldKm2Hours)*1e6 + sparedM2Hours }
+
+// shareOf is what an entry counts for, and the sky that it has off nominal.
+func shareOf(e *index.Entry) (_ share, astray int64) {
+	if e.Source == index.FromStandard && e.State >= index.Nonconforming {
+		return share{bytes: e.StoredBytes()}, e.HeldM2Hours()
+	}
+	return share{1, e.HeldM2Hours(), e.StoredBytes()}, 0
+}
+
+// CountOffNominal is CountIntent for a Nonconforming or Contingent one. It needs no majority
+// of the book, unless the intent takes far more sky than a stray drone needs.
+func (p *Provider) CountOffNominal(ctx context.Context, subject string, id index.ID, plan *geo.Plan) (release func(), err error) {
+	if release, err = p.countOffNominal(ctx, subject, id, plan); err == nil {
+		return release, nil
+	}
+	if err := p.Fresh(ctx); err != nil { // This node may not yet have heard of its activation.
+		return nil, err
+	}
+	return p.countOffNominal(ctx, subject, id, plan)
+}
+
+func (p *Provider) countOffNominal(ctx context.Context, subject string, id index.ID, plan *geo.Plan) (release func(), err error) {
+	asked, _ := index.Held(plan)
+	e, beyondPlan := p.index.Get(id), asked
+	if e != nil && e.Kind == index.Reservation {
+		beyondPlan -= e.HeldM2Hours()
+	}
+	if beyondPlan <= sparedM2Hours && e != nil && e.InAir(p.now()) {
+		return func() {}, nil
+	}
+	operator, err := p.localOperator(subjectPrefix + subject)
+	if err != nil {
+		return nil, err
+	}
+	c := Caller{Operator: operator.Name, Limits: client.Limits{HeldKm2Hours: operator.Limits.HeldKm2Hours}, Suspended: operator.Suspended}
+	if beyondPlan > sparedM2Hours {
+		return p.countIntent(ctx, c, id, 1, plan) // It may go as far past the limit as an emergency.
+	}
+	if e != nil {
+		has, _ := index.Held(p.index.Whole(e).Plan)
+		asked -= has
+	}
+	return p.takeAstray(ctx, c, max(asked, 0))
+}
+
+// takeAstray counts more sky off nominal until release is called, or refuses it. A suspended subject has only sparedM2Hours.
+func (p *Provider) takeAstray(ctx context.Context, c Caller, m2Hours int64) (release func(), err error) {
+	barred := false
+	p.withUsage(func(u *usage) {
+		astray, limit := u.astray[c.Operator]+m2Hours, int64(c.Limits.HeldKm2Hours)*1e6
+		switch {
+		case m2Hours == 0:
+		case c.Suspended && astray > sparedM2Hours:
+			barred = true
+		case limit > 0 && u.byOperator[c.Operator].m2Hours+astray > limit+astrayRoom(c.Limits):
+			err = OverLimit("held_km2_hours", c.Limits.HeldKm2Hours)
+		default:
+			u.astray[c.Operator] = astray
+		}
+	})
+	if barred {
+		err = p.refuseSuspended(ctx, c, index.ID{})
+	}
+	return func() { p.withUsage(func(u *usage) { u.astray[c.Operator] -= m2Hours }) }, err
+}
