@@ -167,8 +167,8 @@ func TestAProviderOverseesItsSubjects(t *testing.T) {
 		s.put(200, astray, "Activated", planned)
 	})
 
-	for name, suspended := range map[string]bool{"": false, " while it is suspended": true} {
-		run("its intents on the ground share one room for hazards"+name, func(t *testing.T, s *subject) {
+	for name, suspended := range map[string]bool{"usually": false, "when suspended": true} {
+		run("its intents on the ground share one room for hazards, "+name, func(t *testing.T, s *subject) {
 			intents := s.swarm(func(extent object) intent { return s.put(201, intent{}, "Accepted", extent) })
 			flying := s.fly(s.disc(-0.1, 100, 0))
 			s.set(client.OperatorSettings{Limits: client.Limits{HeldKm2Hours: 1}, Suspended: suspended})

@@ -118,7 +118,7 @@ func (s *state) ticketFor(party string, v *survey) *ticket {
 // openTicket opens a ticket for the survey's plan, if party has room for one. Its other ticket with that id
 // gives way, and then those that are ready, oldest first.
 func (s *state) openTicket(party string, v *survey) {
-	life := int64(formerTicketLife)
+	life := formerTicketLife
 	if !s.former.Load() {
 		life = ticketLife
 		if at := slices.IndexFunc(s.tickets, func(t *ticket) bool { return t.id == v.self && t.party == party }); at >= 0 {

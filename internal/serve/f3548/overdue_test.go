@@ -33,7 +33,7 @@ func TestSubscribersAreToldWhenAnOverdueIntentGoes(t *testing.T) {
 		id, _ := index.ParseID(f.id)
 		require.NoError(t, r.nodes["alpha"].server.Cancel(attempts.AsDuty(t.Context()), id, f.token()))
 		require.Equal(t, index.Hazard.String(), r.reserve(spot{minute: 10}, 0).Conflicts[0].Kind.String())
-		for uss.post(t).Get("operational_intent_id").String() != f.id { // Its hazard is posted too.
-		}
+		told := []any{uss.post(t).Get("operational_intent_id").Value(), uss.post(t).Get("operational_intent_id").Value()}
+		require.Contains(t, told, f.id) // The other is its hazard.
 	})
 }
