@@ -76,6 +76,15 @@ func (b *basis) get() string {
 	return strconv.FormatUint(b.value, 10)
 }
 
+// refused makes way for a lower basis, as one may be after a fork, if the newest is the one that was refused.
+func (b *basis) refused(stated string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if strconv.FormatUint(b.value, 10) == stated {
+		b.value = 0
+	}
+}
+
 // learn reports whether the answer bore a basis.
 func (b *basis) learn(answer http.Header) bool {
 	values := answer[BasisHeader]

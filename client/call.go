@@ -261,6 +261,9 @@ func (c *Client) ask(ctx context.Context, at *node, request Request, body []byte
 			return 0, err
 		}
 		at.learnLoad(response.Header)
+		if response.StatusCode == http.StatusTooEarly && request.tries != nil {
+			c.basis.refused(request.tries.stated)
+		}
 		learnt := c.basis.learn(response.Header)
 		if status, err := readAnswer(response, out); status != http.StatusTooEarly || !learnt {
 			return status, err

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/rules/geo"
@@ -114,11 +113,13 @@ func lateChangeFromAnUndoneBranch(t *testing.T, after time.Duration) (err error)
 		w.file(a, operator, "f", w.request(0.01))
 		w.Weaken()
 		w.wait(5 * time.Second)
-		late := attempts.WithOrigin(t.Context(), attempts.Origin{Stated: true, Basis: a.Index.Seq()})
+		basis := attempts.Newest(t.Context(), a.Index, a.IndexLog)
 		w.Undo()
 		w.file(a, operator, "f", &provider.Request{Plan: w.request(0.02).Plan, IfMatch: "*"})
 		w.wait(after)
-		_, _, err = a.File(late, operator, "f", &provider.Request{Plan: w.request(0.03).Plan, IfMatch: "*"})
+		var origin attempts.Origin
+		origin.State(basis, a.Index, a.IndexLog)
+		_, _, err = a.File(attempts.WithOrigin(t.Context(), origin), operator, "f", &provider.Request{Plan: w.request(0.03).Plan, IfMatch: "*"})
 		if err != nil {
 			w.fails(425, err)
 		}
@@ -130,8 +131,8 @@ func TestABasisThatTheLogHasNotReachedIsRefused(t *testing.T) {
 	require.Error(t, lateChangeFromAnUndoneBranch(t, 0))
 }
 
-func TestKnownIssueABasisFromAnUndoneBranchPassesOnceTheLogReachesIt(t *testing.T) {
-	known.Issue(t, lateChangeFromAnUndoneBranch(t, 7*time.Second) != nil, "a late change replaced a newer plan")
+func TestABasisFromAnUndoneBranchIsRefusedOnceTheLogHasReachedIt(t *testing.T) {
+	require.Error(t, lateChangeFromAnUndoneBranch(t, 7*time.Second))
 }
 
 func TestAWriteWithNoOneEntryHasTheTierOfTheWholeLog(t *testing.T) {

@@ -28,6 +28,7 @@ const defaultRetention = 30 * 24 * time.Hour
 
 // Log is the part of the index's replica that a Provider uses.
 type Log interface {
+	attempts.Branches
 	Submit(command []byte, class replica.Class) (replica.Pending, error)
 	Barrier(ctx context.Context) error
 	Available() error

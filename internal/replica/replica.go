@@ -25,7 +25,8 @@ type Replica struct {
 	current       atomic.Pointer[run] // never nil, but stopped while the disk is being reopened
 	contacts      atomic.Pointer[Roster]
 	saved         atomic.Pointer[Roster]
-	tiers         tiers                       // which of the machine's states are certified
+	tiers         tiers // which of the machine's states are certified
+	branches      branches
 	resume        atomic.Pointer[core.Resume] // what the last run left for the next
 	trouble       atomic.Pointer[Alarm]
 	diskProgress  atomic.Uint64               // counts finished writes and syncs

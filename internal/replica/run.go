@@ -333,6 +333,7 @@ func (u *run) apply(tasks []task) error {
 			}
 		}
 		aheadBytes -= t.entry.SizeBytes()
+		u.r.noteBranch(t.entry)
 		o := u.host.Apply(t.entry)
 		o.Position, last = u.r.position(), t.entry
 		last.ApplyingUS.Add(microseconds(now() - t.committedAt))

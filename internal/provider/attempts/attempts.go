@@ -50,6 +50,7 @@ var (
 
 // Log is the part of the index's replica that a Proposer uses.
 type Log interface {
+	Branches
 	Submit(command []byte, class replica.Class) (replica.Pending, error)
 	Barrier(ctx context.Context) error
 	Available() error

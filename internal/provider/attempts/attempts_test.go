@@ -23,6 +23,7 @@ type scripted func() (any, error)
 func (s scripted) Submit([]byte, replica.Class) (replica.Pending, error) { return s, nil }
 func (s scripted) Wait(context.Context) (any, error)                     { return s() }
 func (scripted) Barrier(context.Context) error                           { return nil }
+func (scripted) Branch(uint64) (uint64, bool)                            { return 0, true }
 func (scripted) Available() error                                        { return nil }
 
 func proposer(t *testing.T, log scripted) *attempts.Proposer {

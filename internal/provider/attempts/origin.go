@@ -45,6 +45,9 @@ type Origin struct {
 	// HungUp, which may be nil, reports whether the client has closed the connection.
 	HungUp func() bool
 
+	// named is the basis as it was stated, and onBranch says that this node has found it to be of its own log (basis.go).
+	named    Basis
+	onBranch bool
 	// duty is set for the node's own work.
 	duty bool
 	// read is when the request first came to be judged. Its last byte had arrived by then.
@@ -111,17 +114,6 @@ func (o *Origin) next(past *past, floor, newest uint64) (uint64, error) {
 	}
 	o.tried = basis
 	return basis, nil
-}
-
-// checkStated refuses a basis that the log has yet to reach. It is from a branch that was undone, so it says nothing of the request's age.
-func (p *Proposer) checkStated(ctx context.Context, o *Origin) error {
-	if !o.Stated || o.Basis <= p.Index.Seq() {
-		return nil
-	}
-	if err := admission.Await(ctx, admission.Pool, p.Log.Barrier); err != nil || o.Basis <= p.Index.Seq() {
-		return err
-	}
-	return ErrNeedsBasis
 }
 
 // gone says why the client no longer waits, if it does not. It reads the clock as well as the
@@ -202,16 +194,6 @@ func (p *Proposer) GuardRecord(ctx context.Context, stamp uint64, undoes index.U
 		return o.hold(ctx, undoes)
 	}
 	return o.gone(ctx)
-}
-
-// Rebase returns the next basis to state for a request that is relayed to another node,
-// which has offered one, or 0.
-func (p *Proposer) Rebase(ctx context.Context, offered uint64) (uint64, error) {
-	o, err := originOf(ctx)
-	if err != nil {
-		return 0, err
-	}
-	return o.next(&p.past, 0, max(p.Index.Seq(), offered))
 }
 
 // KeepBasis is for a request that takes longer to read than a basis lasts. Until stop is called,

@@ -21,6 +21,7 @@ type group struct {
 	mu      sync.Mutex
 	entries []*entry
 	members []*Log
+	ordered uint64 // entries, on every branch
 	// While weak, only so many entries, and the index up to that cursor, are certified.
 	weak             bool
 	certifiedEntries int
@@ -31,6 +32,7 @@ type entry struct {
 	from    *Log
 	command []byte
 	result  chan any
+	branch  uint64 // no other entry has had it
 }
 
 // Wait implements replica.Pending.
@@ -82,6 +84,10 @@ func (g *group) join(party string, m machine, seat bool) *Log {
 }
 
 func (g *group) order(entries ...*entry) {
+	for _, e := range entries {
+		g.ordered++
+		e.branch = g.ordered
+	}
 	g.entries = append(g.entries, entries...)
 	for _, l := range g.members {
 		if !l.lagging || len(entries) > 0 && entries[0].from == l {

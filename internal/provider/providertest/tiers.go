@@ -40,13 +40,23 @@ func (pool *Pool) rebuild(edit func(*group)) {
 		edit(g)
 		g.weak = false
 		for i, e := range g.entries {
-			g.entries[i] = &entry{from: &Log{party: e.from.party}, command: e.command} // Nobody waits for it again.
+			g.entries[i] = &entry{from: &Log{party: e.from.party}, command: e.command, branch: e.branch} // Nobody waits for it again.
 		}
 		for _, l := range g.members {
 			l.applied = 0
 			l.machine.Reset()
 		}
 	})
+}
+
+// Branch implements provider.Log. The index counts at most one for each entry.
+func (l *Log) Branch(seq uint64) (uint64, bool) {
+	l.group.mu.Lock()
+	defer l.group.mu.Unlock()
+	if seq == 0 || seq > uint64(l.applied) {
+		return 0, seq != 0
+	}
+	return l.group.entries[seq-1].branch, true
 }
 
 // IsCertified implements provider.Log.

@@ -47,9 +47,9 @@ func (c *Call) handle(ctx context.Context) error {
 	if origin.Stated {
 		err = c.settleRefusal(ctx, err)
 		// A node that is being rebuilt may still hold a branch that was undone, whose numbers the log will use again.
-		basis := c.server.config.Index.Seq()
-		if away := c.server.config.IndexLog.Available(); away == nil {
-			c.Writer.Header()[client.BasisHeader] = []string{strconv.FormatUint(basis, 10)}
+		config := &c.server.config
+		if away := config.IndexLog.Available(); away == nil {
+			c.Writer.Header()[client.BasisHeader] = []string{strconv.FormatUint(uint64(attempts.Newest(ctx, config.Index, config.IndexLog)), 10)}
 		} else if err != nil && Problem(err).Status == http.StatusTooEarly { // The client must ask another node for one.
 			err = provider.Explain(away)
 		}
@@ -106,12 +106,13 @@ func (c *Call) origin() (attempts.Origin, error) {
 	if err != nil {
 		return origin, invalid(client.BasisHeader, "must be 0, or the value from an earlier answer")
 	}
-	origin.Basis, origin.Stated = basis, true
+	origin.State(attempts.Basis(basis), c.server.config.Index, c.server.config.IndexLog)
 	if name := c.Request.Header[client.CallHeader]; len(name) > 0 && name[0] != "" {
 		origin.Call = strings.Join([]string{c.Caller.Operator, c.Request.Method, c.Request.URL.Path, name[0]}, "\x00")
 	}
 	if repeats := c.Request.Header[client.RepeatsHeader]; len(repeats) > 0 {
-		origin.Repeats, err = strconv.ParseUint(repeats[0], 10, 64)
+		basis, err = strconv.ParseUint(repeats[0], 10, 64)
+		origin.Repeats = max(attempts.Basis(basis).Seq(), min(basis, 1)) // One of an earlier release is older than any.
 		if err != nil || origin.Call == "" {
 			return origin, invalid(client.RepeatsHeader, "must be the basis of an earlier try, and goes with "+client.CallHeader)
 		}

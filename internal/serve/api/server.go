@@ -39,6 +39,7 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/admission"
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/feed"
 	"github.com/airpact/airpact/internal/provider/history"
@@ -58,6 +59,7 @@ const (
 
 // Log is a replicated log, as the API reads it.
 type Log interface {
+	attempts.Branches
 	Barrier(ctx context.Context) error
 	Available() error
 	Status() replica.Status

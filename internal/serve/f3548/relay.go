@@ -175,7 +175,7 @@ func (r *relay) forward(ctx context.Context, c *call, to *charter.Provider, prop
 }
 
 // send returns replica.ErrUnknown if the node may have acted. It replaces basis with any that is offered.
-func (r *relay) send(ctx context.Context, c *call, node string, body []byte, basis *uint64) (status int, answer jsontext.Value, err error) {
+func (r *relay) send(ctx context.Context, c *call, node string, body []byte, basis *attempts.Basis) (status int, answer jsontext.Value, err error) {
 	var connected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
 	request, err := http.NewRequestWithContext(ctx, c.Request.Method, "http://"+node+c.Request.URL.EscapedPath(), bytes.NewReader(body))
@@ -183,7 +183,7 @@ func (r *relay) send(ctx context.Context, c *call, node string, body []byte, bas
 		return 0, nil, err
 	}
 	request.Header["Authorization"] = c.Request.Header["Authorization"]
-	request.Header.Set(native.BasisHeader, strconv.FormatUint(*basis, 10))
+	request.Header.Set(native.BasisHeader, strconv.FormatUint(uint64(*basis), 10))
 	response, err := r.transport.RoundTrip(request)
 	if err != nil && !connected.Load() || errors.Is(err, errNotTaken) { // The transport dials again only for a request that was not read.
 		return 0, nil, err
@@ -191,7 +191,8 @@ func (r *relay) send(ctx context.Context, c *call, node string, body []byte, bas
 		return 0, nil, replica.ErrUnknown
 	}
 	defer response.Body.Close()
-	*basis, _ = strconv.ParseUint(response.Header.Get(native.BasisHeader), 10, 64) // 0 if there is none
+	offered, _ := strconv.ParseUint(response.Header.Get(native.BasisHeader), 10, 64) // 0 if there is none
+	*basis = attempts.Basis(offered)
 	answer, err = io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes))
 	if err != nil || !answer.IsValid() || response.StatusCode < http.StatusOK || response.StatusCode > http.StatusNetworkAuthenticationRequired {
 		return 0, nil, replica.ErrUnknown

@@ -204,6 +204,8 @@ func (n *testNode) Submit(command []byte, _ replica.Class) (replica.Pending, err
 
 func (n *testNode) Relieve(string) {}
 
+func (n *testNode) Branch(seq uint64) (uint64, bool) { return seq, true }
+
 func (n *testNode) Available() error {
 	n.rig.mu.Lock()
 	defer n.rig.mu.Unlock()

@@ -71,6 +71,9 @@ func New(x *index.Index, provider string) *Machine {
 // Index returns the wrapped index, for reading.
 func (m *Machine) Index() *index.Index { return m.index }
 
+// Seq counts the commands that the index has applied.
+func (m *Machine) Seq() uint64 { return m.index.Seq() }
+
 // Listen sets who is told the news, or nobody for nil. It is told in the ordered
 // step, so it must only enqueue.
 func (m *Machine) Listen(listener func(News)) {
