@@ -6,6 +6,14 @@
 
 **Cause.** A basis from the future was lowered to the present. The Go client also never took a lower basis, so it could not write until the log had passed its old one.
 
-**Fix.** It is refused, after a barrier, and the client takes any basis once its own is 5 s old. That is a part fix. A basis names no branch, so it passes again for the ten seconds or so after the log reaches that number. A whole fix changes the header, which clients compare as a number.
+**Fix.** At first such a basis was only refused while the log had yet to reach it, so it passed again for ten seconds afterwards. Fault runs with a live copy of a seat then landed nine late tries in 30 s. Now a basis is the position times 65,536, plus 16 bits of the log's hash there. Each node remembers the hashes of its recent entries, and refuses a basis that it cannot match. The client takes a lower basis once its own is refused, or 5 s old.
 
-**Test.** `TestABasisThatTheLogHasNotReachedIsRefused`, `TestAClientTakesALowerBasisOnceItsOwnIsOld` and `TestKnownIssueABasisFromAnUndoneBranchPassesOnceTheLogReachesIt`.
+| Option | Verdict |
+|---|---|
+| A second header, or a suffix | Programs that follow the last release's manual would not send it, or could not compare it |
+| The chain that cursors carry | It covers changes only, and the later verdict may be a refusal |
+| **More digits in the same number** | Chosen. It still rises, and stays below 2^53 for three years at the peak |
+
+**What is left.** One basis in 65,536 from a lost branch matches by chance. And the node checks the branch, not the index: a command that a node had already proposed on the losing side bears only a position.
+
+**Tests.** `TestABasisFromAnUndoneBranchIsRefusedOnceTheLogHasReachedIt`, `TestABasisThatTheLogHasNotReachedIsRefused`, `TestNodesAgreeOnACountsBranchAndOtherLogsDoNot`, `TestAClientTakesALowerBasisOnceItsOwnIsOld`.
