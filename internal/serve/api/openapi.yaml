@@ -1227,7 +1227,7 @@ components:
         file: {type: string, description: "The text of a .plan, .waypoints, KML, GPX, GeoJSON, DJI WPML or Litchi CSV file."}
         file_base64: {type: string, format: byte, description: "Any such file as it was saved, or a KMZ."}
         line: {type: string, description: "Which of a file's lines to fly: its name, or its number from 1."}
-        aircraft: {type: string, enum: [copter, aeroplane, vtol], description: "By default the file's, or else any."}
+        aircraft: {type: string, enum: [copter, aeroplane, vtol, timetable], description: "By default the file's, or else any. A timetable is a line that is flown with no halt at a corner."}
         autopilot: {type: string, enum: [ardupilot, px4], description: "By default the file's, or else either."}
         finish: {type: string, enum: [hover, return, land, first_waypoint, reverse], description: What follows a mission that ends in the air.}
         stops:
