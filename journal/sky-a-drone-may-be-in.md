@@ -14,7 +14,7 @@
 | Which volume? | The node names the one that holds the exact position and ends last | The rounded position took in the neighbours. It is still used after an upgrade, or a change of plan that redraws the volume |
 | Does it stop the activation of an earlier booking? | Yes, whenever they overlap | Stopping only those for this very moment let a flight be activated 8 s ahead, and fly unflagged onto the drone |
 | And a waiting drone's hold? | It stops only new plans | Two drones in a queue for one pad would stop each other |
-| A higher priority? | It passes the hold of a flight that it outranks, since that flight is flagged | |
+| A higher priority? | It passes the hold of a flight that it outranks, since that flight is flagged | At first an overlap in the past counted, which flags nobody. And a window's search that was made ahead kept its delay when the true obstacle had gone |
 | Refuse an older report instead? | No | Reports that race are ordinary, and the refused one may be the true position |
 | Tell a late report from a slow clock by its basis? | No | A second device's basis may be as stale as its clock |
 

@@ -157,6 +157,8 @@ func (e *Entry) heldSky() (volumes []geo.Volume) {
 			keep(e.Plan.Volume(g.In-1), g, max(g.Time, e.Plan.Extent(g.In-1).End), g.Time+leastLife)
 		case g.Pad != 0:
 			keep(overPad(e.Plan, g), g, g.Time, g.Time+leastLife)
+		case g.Until != 0: // Its volume has left the plan.
+			keep(cylinder(g.Point(), float64(g.AltitudeM), roundingM), g, g.Time, g.Time+leastLife)
 		default:
 			keep(cylinder(g.Point(), float64(g.AltitudeM), NonconformingRadiusM), g, g.Time, g.Time+leastLife)
 		}
@@ -230,11 +232,11 @@ func (s *state) publishHold(e *Entry) {
 	}
 }
 
-// displaces reports whether e is the hold of a flight that the plan outranks. That flight is flagged, and must make way.
-func (v *survey) displaces(e *Entry) bool {
+// displaces reports whether e is the hold of a flight that the plan outranks after a time. That flight is flagged, and must make way.
+func (v *survey) displaces(e *Entry, after int64) bool {
 	return e.isHold() && slices.ContainsFunc(v.hits, func(h hit) bool {
 		flight := h.slot.entry.Load()
-		return h.id == e.Flight && flight.Priority < v.rivalry.priority && h.until > v.past()
+		return h.id == e.Flight && flight.Priority < v.rivalry.priority && h.until > after
 	})
 }
 

@@ -185,3 +185,38 @@ func TestACancellationKeepsThePlaceOfAnOlderReport(t *testing.T) {
 	p.must(Done, "a", &Close{ID: f.ID, State: Cancelled})
 	require.True(t, p.guards(f, 1000, 1000) && p.guards(f, 3000, 1000))
 }
+
+func TestAnEmergencyThatOutranksADroneOnlyInThePastIsHeldUpByIt(t *testing.T) {
+	p := newPool(t)
+	f := p.leaving()
+	p.tick(11 * second)
+	g := flight("g", pad(9*second, minute)).priority(1).key(f)
+	p.must(Refused, "b", g)
+	require.Equal(t, 71*second, p.Check("b", g.window(hour)).Delay)
+	require.EqualValues(t, 1, p.file("b", g.or(disc(1000, 4000, 30, 9*second, minute))).Alternative)
+}
+
+func TestAnOlderReportFromInsideThePlanClosesLittleAfterAChangeOfPlan(t *testing.T) {
+	p := newPool(t)
+	ahead := disc(3000, 1000, 30, 0, hour)
+	f := p.fly("a", flight("f", pad(0, 10*second), ahead))
+	p.tick(20 * second)
+	f = p.sight("a", f, 3000, 1000)
+	p.must(Done, "a", reportOf(f, 1000, 1000, 50, 5*second))
+	p.must(Done, "a", flight("f", ahead).over(f))
+	require.True(t, p.refusesAt(1000, 1000))
+	require.False(t, p.refusesAt(1200, 1000))
+}
+
+func TestAWindowThatPassesAHoldDoesNotDependOnWhenItWasPrepared(t *testing.T) {
+	p := newPool(t)
+	f := p.leaving()
+	other := p.file("c", flight("other", pad(20*second, 30*second)).priority(1))
+	p.tick(8 * second)
+	p.state.Load().sky.settle()
+	prepared := p.Prepare("b", Encode(p.fresh(flight("g", pad(8*second, minute)).priority(1).key(f).window(hour))))
+	p.must(Done, "c", &Close{ID: other.ID, State: Cancelled})
+	v := p.Apply("b", prepared).(*Verdict)
+	require.Equal(t, Created, v.Outcome)
+	require.Zero(t, v.Delay)
+}

@@ -50,6 +50,8 @@ func (m model) withHolds(t require.TestingT, p pool) model {
 				keep(volumes[g.In-1], max(g.Time, volumes[g.In-1].End), g.Time+310*second)
 			case g.Pad != 0:
 				keep(overPad(e.Plan, g), g.Time, g.Time+310*second)
+			case g.Until != 0:
+				keep(cylinder(g.Point(), float64(g.AltitudeM), 85), g.Time, g.Time+310*second)
 			default:
 				keep(cylinder(g.Point(), float64(g.AltitudeM), 500), g.Time, g.Time+310*second)
 			}
@@ -61,9 +63,10 @@ func (m model) withHolds(t require.TestingT, p pool) model {
 	return all
 }
 
-// displaced reports whether e is the hold of a flight that a plan outranks.
-func (m model) displaced(e *Entry, priority int, p *geo.Plan) bool {
-	return e.Drawing > ByIndex && m[e.Flight].Priority < priority && bruteOverlap(p, m[e.Flight].Plan)
+// displaced reports whether e is the hold of a flight that a plan outranks from now on.
+func (m model) displaced(e *Entry, priority int, p *geo.Plan, now int64) bool {
+	_, end := p.Span()
+	return e.Drawing > ByIndex && m[e.Flight].Priority < priority && end > now && bruteOverlap(withoutPast(p, now), m[e.Flight].Plan)
 }
 
 // stretch returns the first stretch of a plan's time without a pause that ends after a time, or else its last.

@@ -88,10 +88,10 @@ func bruteKeeps(old, next, other *geo.Plan) bool {
 }
 
 // conflicts are the blockers of a plan, less those that it may keep.
-func (m model) conflicts(c *Commit, p *geo.Plan) []*Entry {
+func (m model) conflicts(c *Commit, p *geo.Plan, now int64) []*Entry {
 	old := m[c.ID]
 	return slices.DeleteFunc(m.blockers(c, p), func(e *Entry) bool {
-		return m.displaced(e, c.Priority, p) || old != nil && old.State != Accepted && (e.Kind != Reservation || e.Priority > c.Priority) && bruteKeeps(old.Plan, p, e.Plan)
+		return m.displaced(e, c.Priority, p, now) || old != nil && old.State != Accepted && (e.Kind != Reservation || e.Priority > c.Priority) && bruteKeeps(old.Plan, p, e.Plan)
 	})
 }
 
@@ -118,17 +118,17 @@ func (m model) expect(p pool, party string, c *Commit) (*Verdict, *geo.Plan) {
 			break
 		}
 		rest := withoutPast(c.Plan.Shift(delay), now)
-		if !slices.ContainsFunc(m.blockers(c, rest), func(e *Entry) bool { return delay > 0 || !m.displaced(e, c.Priority, rest) }) {
+		if !slices.ContainsFunc(m.blockers(c, rest), func(e *Entry) bool { return delay > 0 || !m.displaced(e, c.Priority, rest, now) }) {
 			v.Delay, v.WindowFull = delay, false
 			break
 		}
 	}
 	whole := c.Plan.Shift(v.Delay)
 	granted := whole
-	if _, end := whole.Span(); end > now && (len(m.conflicts(c, whole)) > 0 || len(closedTo(p, party, c, whole, geo.Always)) > 0) {
+	if _, end := whole.Span(); end > now && (len(m.conflicts(c, whole, now)) > 0 || len(closedTo(p, party, c, whole, geo.Always)) > 0) {
 		granted = withoutPast(whole, now)
 	}
-	v.Conflicts, v.ClosedRegions = m.conflicts(c, granted), closedTo(p, party, c, whole, now)
+	v.Conflicts, v.ClosedRegions = m.conflicts(c, granted, now), closedTo(p, party, c, whole, now)
 	v.WindowFull = v.WindowFull && len(v.Conflicts) > 0
 	v.Missed = m.overlapping(c.ID, granted, func(e *Entry) bool { return e.Drawing <= ByIndex && !slices.Contains(c.Key, e.Token) })
 	return v, granted
@@ -191,7 +191,7 @@ func TestAgainstBruteForce(t *testing.T) {
 				if _, ok := c.(*Activate); ok {
 					rest := withoutPast(v.Entry.Plan, p.Now())
 					require.Empty(t, m.withHolds(t, p).overlapping(v.Entry.ID, rest, func(e *Entry) bool {
-						return (e.Kind != Reservation || e.Priority >= v.Entry.Priority) && e.Drawing != heldWaiting && !m.displaced(e, v.Entry.Priority, v.Entry.Plan)
+						return (e.Kind != Reservation || e.Priority >= v.Entry.Priority) && e.Drawing != heldWaiting && !m.displaced(e, v.Entry.Priority, rest, p.Now())
 					}))
 				}
 			}

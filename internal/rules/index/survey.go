@@ -206,7 +206,9 @@ func (v *survey) catchUp() bool {
 	longer := max(0, v.swept.to-v.from)
 	arrivals, now, known := v.s.since(room[:0], v.lastMove, v.first.Bounds().Longer(longer), v.meter.Replicated())
 	v.lastMove = now.lastMove
-	if !known || slices.ContainsFunc(v.swept.witnesses, func(t *slot) bool { return !t.liveAt(v.lastMove) }) {
+	// A hold that the plan may displace proves nothing: what caused the sweep may have gone.
+	doubted := func(t *slot) bool { return !t.liveAt(v.lastMove) || v.rivalry.priority > 0 && t.entry.Load().isHold() }
+	if !known || slices.ContainsFunc(v.swept.witnesses, doubted) {
 		return false
 	}
 	v.hits = slices.DeleteFunc(v.hits, func(h hit) bool { return !h.slot.liveAt(v.lastMove) })
@@ -237,10 +239,11 @@ func (v *survey) read(s *state, m *geo.Meter) *survey {
 	return v
 }
 
+// blocked errs towards yes for a survey with no window, which does not know what is past.
 func (v *survey) blocked(hits []hit) bool {
 	return slices.ContainsFunc(hits, func(h hit) bool {
 		e := h.slot.entry.Load()
-		return h.until > v.past() && v.rivalry.blocks(e) && !v.displaces(e)
+		return h.until > v.past() && v.rivalry.blocks(e) && (v.window <= v.from || !v.displaces(e, v.past()))
 	})
 }
 
@@ -265,7 +268,7 @@ func (v *survey) overlapped(after int64) (hits []hit, deferred bool) {
 	for _, h := range v.hits {
 		if e := h.slot.entry.Load(); e.Kind == claim {
 			deferred = deferred || e.Priority > v.rivalry.priority
-		} else if h.until > after && !v.displaces(e) {
+		} else if h.until > after && !v.displaces(e, v.s.shownNow.Load()) {
 			hits = append(hits, h)
 		}
 	}
