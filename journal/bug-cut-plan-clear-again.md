@@ -6,6 +6,6 @@ Found by independent testing of the changes to the console.
 
 **Cause.** The warning needed a delay in the same change.
 
-**Fix.** It shows for any change that keeps those volumes, until the flight is under way.
+**Fix.** It shows for any change that keeps those volumes, until the flight is under way. For a plan that was delayed it now shows after that too, since the missing part is then not in the past.
 
-**Test.** `TestConsoleHoldsWhatItSays/aCutPlanIsNotClear`.
+**Test.** `TestConsoleHoldsWhatItSays/aCutPlanIsNotClear`, and `TestConsoleForgetsNothingOfWhatHasJustPassed/aDelayedCutPlanIsNotClearOnceUnderWay`.

@@ -6,6 +6,6 @@ Found by independent testing of the changes to the console.
 
 **Cause.** The present index stands in for that minute, and holds only the hazard's latest version.
 
-**Fix.** Still open: it needs history to answer for the minute that is not over. The banner now says that such hazards are missing.
+**Fix.** The console keeps what the index's changes of the last two minutes replaced, and takes back those after the moment that is shown. That also brings back flights that have since changed or ended. A node that has only just started, or has passed 32 MiB of them, shows the present as before, and its banner says what is missing.
 
-**Test.** `TestKnownIssueConsoleLastMinuteLacksAMovedHazard`.
+**Test.** `TestConsoleForgetsNothingOfWhatHasJustPassed/aMovedHazardInTheLastMinute`.

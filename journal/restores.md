@@ -13,4 +13,15 @@ A restore added every record that the book lacked, as if nothing had happened si
 
 Stamps are cursors of the index, which need not move between two writes. So a stamp equal to the backup's counts as later: if the book has that stamp and lacks the record, it was removed. A backup's stamps sort after its subscriptions, so they never hide those.
 
-A flight that was both filed and closed after the backup is still forgotten, and a subscription that was removed before the book was lost still comes back. Nothing that survives knows of either.
+The id of a flight that was filed and closed after the backup [comes from the index](bug-restore-forgets-closed-flight.md).
+
+## A subscription that was removed since
+
+It still comes back, and no fix keeps the other promises. Take two histories that differ only in whether a subscription is removed after the backup, and then lose the site. What survives is the backup and the rivals' nodes. The backup is the same in both. So are the rivals' nodes, as long as they learn nothing of subscriptions. A restore must then do the same in both: bring back one that was removed, or drop one that was not, and so hide its events.
+
+| Way out | Why not |
+|---|---|
+| Log each removal in the pool, under a keyed hash | Rivals would see when and how often subscriptions go, and each removal would take of the provider's rate of writes. One that was made or moved since the backup would still be wrong |
+| Keep removals in the nodes' folders, as suspensions are | It is a second copy of the book's busiest records, and is lost with the site |
+
+A stream that resumes after a restore gets `resync`, which tells its operator to list its subscriptions. One too many lasts until it expires, which is a day by default.

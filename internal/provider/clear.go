@@ -195,10 +195,14 @@ func (p *Provider) notArchived(ctx context.Context, id index.ID, barrier bool) (
 		return 0, nil
 	}
 	watermark, closed, err := p.lookInArchive(id)
+	spent := false
+	if err == nil && closed == nil {
+		spent, err = p.isSpent(id)
+	}
 	switch {
 	case err != nil:
 		return 0, err
-	case closed == nil:
+	case closed == nil && !spent:
 		return watermark, nil
 	case !barrier:
 		return p.notArchived(ctx, id, true)
@@ -206,6 +210,9 @@ func (p *Provider) notArchived(ctx context.Context, id index.ID, barrier bool) (
 		if err := p.Fresh(ctx); err != nil || p.isLive(id) {
 			return watermark, err
 		}
+	}
+	if spent {
+		return 0, errSpent
 	}
 	return 0, gone(closed)
 }

@@ -59,18 +59,3 @@ func TestKnownIssueARestoreBringsBackASubscriptionThatWasRemovedSinceItsBackup(t
 	})
 	known.Issue(t, !back, "a subscription whose removal was acknowledged is in force again")
 }
-
-func TestKnownIssueARestoreForgetsAFlightThatWasFiledAndClosedSinceItsBackup(t *testing.T) {
-	forgotten := false
-	inPool(t, options{}, func(w world) {
-		a := w.Node("alpha-1")
-		backup := w.backUp(a)
-		w.file(a, operator, "f", w.request(inAlpha))
-		w.cancel(a, operator, "f")
-		w.refused(http.StatusGone, a, operator, "f", w.request(inAlpha))
-		w.loseBook(a, "")
-		w.restore(a, backup)
-		_, forgotten, _ = a.File(w.ctx(), operator, "f", w.request(inAlpha))
-	})
-	known.Issue(t, !forgotten, "a repeat of a cancelled flight's filing was cleared as a new flight")
-}

@@ -5,7 +5,39 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/book"
 )
+
+// loseBookAndItsIDs is loseBook for flights that closed so long ago that the index has no word of them.
+func (w world) loseBookAndItsIDs(n *node) {
+	w.loseBook(n, "")
+	w.wait(5 * time.Second)
+	require.NoError(w, n.Book.Do(w.ctx(), book.Txn{DeleteRanges: []book.Range{book.Prefix("f1n")}}))
+}
+
+func TestTheLossOfABookDoesNotFreeAClosedFlightsID(t *testing.T) {
+	inPool(t, options{Retention: 10 * time.Minute}, func(w world) {
+		a, tomorrow := w.Node("alpha-1"), func() *provider.Request { return &provider.Request{Plan: w.plan(24*time.Hour, time.Hour, inAlpha)} }
+		w.file(a, operator, "expired", tomorrow())
+		w.cancel(a, operator, "expired")
+		w.wait(11 * time.Minute)
+		backup := w.backUp(a)
+		w.file(a, operator, "f", tomorrow())
+		w.cancel(a, operator, "f")
+		w.loseBook(a, "")
+		w.refused(410, a, operator, "f", tomorrow())
+		w.restore(a, backup)
+		w.refused(410, a, operator, "f", tomorrow())
+
+		w.file(a, operator, "expired", tomorrow())
+		w.cancel(a, operator, "expired")
+		w.wait(11 * time.Minute)
+		require.Zero(w, w.records(a, "f1n"))
+		w.file(a, operator, "f", tomorrow())
+	})
+}
 
 func TestARestoreLeavesALaterFlightWithTheSameIDAlone(t *testing.T) {
 	for name, bookIsLost := range map[string]bool{"the first has expired": false, "the first was lost": true} {
@@ -17,7 +49,7 @@ func TestARestoreLeavesALaterFlightWithTheSameIDAlone(t *testing.T) {
 				w.wait(4 * time.Minute)
 				backup := w.backUp(a)
 				if bookIsLost {
-					w.loseBook(a, "")
+					w.loseBookAndItsIDs(a)
 				} else {
 					w.wait(2 * time.Minute)
 				}
@@ -53,8 +85,7 @@ func TestARestoreGivesALiveFlightNoneOfAnEarlierOnesRecords(t *testing.T) {
 				w.wait(15 * time.Second)
 				backup := w.backUp(a)
 				w.cancel(a, operator, "f")
-				w.loseBook(a, "")
-				w.wait(5 * time.Second)
+				w.loseBookAndItsIDs(a)
 				w.file(a, operator, "f", w.request(inBravo))
 				w.restore(a, backup)
 				w.wait(time.Minute)

@@ -128,7 +128,10 @@ func (p *Provider) catchUpWatermark(ctx context.Context, forgotten uint64) error
 	if err != nil || watermark >= forgotten {
 		return err
 	}
-	p.logger.Warn("the book has lost the records of some closed flights; their ids can be used again", "mark", watermark, "forgotten", forgotten)
+	if err := p.noteSpent(ctx); err != nil {
+		return err
+	}
+	p.logger.Warn("the book has lost the records of some closed flights", "mark", watermark, "forgotten", forgotten)
 	return p.book.Do(ctx, records.MoveWatermark(watermark, forgotten))
 }
 

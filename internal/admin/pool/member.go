@@ -138,6 +138,11 @@ func (m *Member) addNode(place Place) (listed charter.Node, err error) {
 	config := &node.Config{
 		Format: node.ConfigFormat, Name: place.Name, Provider: m.ID, Founders: m.Founders, Secret: m.Secret, Credentials: m.Credentials,
 	}
+	for _, sibling := range m.Nodes { // The longest counts, so the default would either lengthen it now, or shorten it once they have gone.
+		if theirs, err := node.ReadConfig(m.NodeDir(sibling.Name)); err == nil {
+			config.RetentionDays = max(config.RetentionDays, theirs.RetentionDays)
+		}
+	}
 	key, err := node.NewKey(filepath.Join(dir, node.KeyFile))
 	if err != nil {
 		return listed, err

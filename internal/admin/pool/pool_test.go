@@ -93,3 +93,20 @@ func TestChangesShowsAllThatASignerWouldAgreeTo(t *testing.T) {
 		"add /standard/plain_overlap: true",
 	}, Changes(p.Charter, next))
 }
+
+func TestANewNodeKeepsRecordsForAsLongAsItsSiblings(t *testing.T) {
+	p, err := Create(Options{Dir: t.TempDir()})
+	require.NoError(t, err)
+	m, err := OpenMember(filepath.Dir(p.Nodes[0].Dir))
+	require.NoError(t, err)
+	config, err := node.ReadConfig(p.Nodes[1].Dir)
+	require.NoError(t, err)
+	config.RetentionDays = 90
+	require.NoError(t, config.Write(p.Nodes[1].Dir))
+
+	_, err = m.addNode(Place{Name: "new", Host: "127.0.0.1", APIPort: 7001, PeerPort: 7002})
+	require.NoError(t, err)
+	config, err = node.ReadConfig(m.NodeDir("new"))
+	require.NoError(t, err)
+	require.EqualValues(t, 90, config.RetentionDays)
+}

@@ -1,6 +1,6 @@
 package records
 
-// This file keeps notes: what a call that is under way leaves in the book, for its own repeats to find.
+// This file keeps notes: small records that expire, which a repeat of a request may need to find.
 
 import "github.com/airpact/airpact/internal/provider/book"
 

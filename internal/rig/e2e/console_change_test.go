@@ -15,15 +15,14 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
-	"github.com/airpact/airpact/internal/base/known"
 )
 
 func TestConsoleChangesAsItSays(t *testing.T) {
 	atDesks(t, aNewRouteAsksForItsDeparture, anOpenPlanHasNotDeparted, aFlaggedFlightIsNotClearBeforeItStarts, aNewFlagTakesClearBack, aMoveLapsesOnceUnderWay)
 }
 
-func TestKnownIssueConsoleLastMinuteLacksAMovedHazard(t *testing.T) {
-	atDesks(t, aMovedHazardInTheLastMinute)
+func TestConsoleForgetsNothingOfWhatHasJustPassed(t *testing.T) {
+	atDesks(t, aMovedHazardInTheLastMinute, aDelayedCutPlanIsNotClearOnceUnderWay)
 }
 
 // setClock stops the page's clock, which it takes from the node's health.
@@ -148,12 +147,27 @@ func aMovedHazardInTheLastMinute(d *desk) {
 		d.set("from", at.Format(inputLayout))
 		d.until(`window.sky?.view.from_ms === %d && sky.picture.record && $("#in-view .record")`, at.UnixMilli())
 		seen := d.run(`return [sky.picture.record.state, (sky.picture.shapes ?? []).some((s) => s.kind === "hazard"), $("#in-view").innerText]`).([]any)
-		if seen[0] != "recent" || !strings.Contains(seen[2].(string), "not in history yet") {
+		if seen[0] != "remembered" || !strings.Contains(seen[2].(string), "not in history yet") {
 			return fmt.Errorf("it shows %v", seen)
 		}
-		require.Contains(d.t, seen[2], "hazards that have since moved")
 		drawn = seen[1].(bool)
 		return nil
 	})
-	known.Issue(d.t, drawn, "a hazard that has since moved is missing from a moment of the minute that is not over")
+	require.True(d.t, drawn, "a hazard that has since moved is missing from a moment of the minute that is not over")
+}
+
+func aDelayedCutPlanIsNotClearOnceUnderWay(d *desk) {
+	for id, latitude := range map[string]float64{"cut-delayed": 38.80, "prompt": 38.82} {
+		// Each starts as it is granted, as a cut plan does.
+		flight := d.file(d.own, id, over(latitude, time.Now()))
+		if id == "cut-delayed" {
+			require.NoError(d.t, errOf(d.own.Change(patient(d.t), id, flight.Token, over(latitude, time.Now().Add(time.Minute)))))
+		}
+		require.NoError(d.t, errOf(d.own.Activate(patient(d.t), id)))
+	}
+	d.setClock(time.Now().UTC().Add(3 * time.Minute).Truncate(time.Minute))
+	d.change("prompt")
+	d.sees("#verdict h3", "Clear")
+	d.change("cut-delayed")
+	require.NotContains(d.t, d.sees("#verdict", "take-off point may not be held"), "Clear")
 }

@@ -22,6 +22,7 @@ type account struct {
 	forgotten uint64
 	// deeds keep the ids that it has used: those of restrictions in the second, and all others in the first.
 	deeds [2]deeds
+	spent spent
 	brand Brand
 
 	// Derived from its entries.
@@ -118,6 +119,9 @@ func (c *Forget) prepare(_ *state, party string) step {
 
 func (s *state) forget(a *account, through uint64) {
 	for n := 0; n < MaxForget && len(a.tombstones) > 0 && a.tombstones[0].Cursor <= through; n++ {
+		if e := a.tombstones[0]; !s.former.Load() {
+			a.spent.add(Spent{e.ID, e.StateSince})
+		}
 		s.swap(s.entries, row{id: a.tombstones[0].ID, entry: a.tombstones[0]}, nil, nil, s.cursor)
 	}
 }

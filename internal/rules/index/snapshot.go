@@ -89,6 +89,9 @@ func (s *state) accountFields(k *codec) map[string][]Closure {
 			a.deeds[0].fields(k)
 			a.deeds[1].fields(k)
 		}
+		if !k.former {
+			a.spent.fields(k)
+		}
 		k.closures(&closures)
 		terms[*id] = closures
 	})

@@ -50,6 +50,7 @@ type Config struct {
 type console struct {
 	Config
 	server *api.Server
+	recent recent
 }
 
 // Mount adds the page, at the root, and its routes to a server.
@@ -66,6 +67,8 @@ func Mount(server *api.Server, config Config) error {
 		}
 		server.Handle("POST /console/streets", api.Route{Serve: tiles.serve})
 	}
+	c.recent.index = config.Index
+	config.Index.Observe(&c.recent)
 	files, _ := fs.Sub(dist, "dist") // The name is valid.
 	page := guarded(http.FileServerFS(files), policy)
 	server.Mount("GET /{$}", page)

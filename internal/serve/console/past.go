@@ -21,8 +21,8 @@ const maxHeld = 31
 
 // record says what a picture of the past was made from.
 type record struct {
-	// State is signed or unsigned, by a majority. It is recent if the minute is not over, and the
-	// present index stands in for it. It is missing or expired if there is no whole record, and only what is left is shown.
+	// State is signed or unsigned, by a majority. If the minute is not over it is remembered, or else recent, and the
+	// present index then stands in for it. It is missing or expired if there is no whole record, and only what is left is shown.
 	State string `json:"state"`
 	// Incomplete lists the providers some of whose brief plans were not recorded.
 	Incomplete []string `json:"incomplete,omitempty"`
@@ -38,6 +38,9 @@ func (c *console) entriesFor(ctx context.Context, f *filter) (iter.Seq[*index.En
 	held := slices.Values(entries)
 	switch {
 	case errors.Is(err, history.ErrTooRecent):
+		if then := c.recent.asAt(ctx, f.FromMS*1000); then != nil {
+			return then, &record{State: "remembered"}, nil
+		}
 		return unchangedSince(present, f.FromMS*1000), &record{State: "recent"}, nil
 	case errors.Is(err, history.ErrTooOld):
 		return held, &record{State: "expired"}, nil

@@ -16,9 +16,11 @@ export const form = byId<HTMLFormElement>("plan");
 export interface Original {
   flight: Flight;
   shown: Volume[];
-  /** The first part of its plan may have been cut off. */
-  cut: boolean;
+  cut: Cut;
 }
+
+/** Whether the first part of a plan may have been cut off, and if the plan has been put off since. */
+export type Cut = boolean | "delayed";
 
 export interface Plan {
   request: { route?: Record<string, unknown>; volumes?: Volume[]; priority: number };

@@ -70,6 +70,7 @@ export const fitVolumes = (volumes: Volume[]) => fitPoints(volumes.flatMap((v) =
 const recordTexts: Record<PastRecord["state"], [tone: string, text: string]> = {
   signed: ["good", "From history, signed by a majority of providers."],
   unsigned: ["warn", "From this node's history. A majority of today’s providers has not signed it."],
+  remembered: ["warn", "This minute is not in history yet, so it is as this node remembers it, and nobody has signed it."],
   recent: ["warn", "This minute is not in history yet, so flights that have since been activated, handed over or ended are missing, as are hazards that have since moved or gone, and restrictions since lifted. The rest show as they are now."],
   missing: ["bad", "This node has no record of that time. The sky may not have been empty."],
   expired: ["bad", "There is no record of that time: it is older than this provider keeps. The sky may not have been empty."],

@@ -2,6 +2,7 @@
 
 import { call, flightPath, messageOf } from "./api";
 import { type Fact, facts, make } from "./dom";
+import type { Cut } from "./draft";
 import { clock, startOf } from "./format";
 import { nameOf } from "./pool";
 import { flagText } from "./rows";
@@ -29,13 +30,16 @@ const readSteps = (id: string) => call<{ steps: Step[]; next?: string }>("GET", 
  * A plan that conflicts only in the past is granted with that part cut off, and nothing marks it but that it
  * starts as it was granted. It is still short once it has been moved, and where steps are unknown it may be.
  */
-export async function mayBeCut({ id, volumes }: Flight): Promise<boolean> {
+export async function mayBeCut({ id, volumes }: Flight): Promise<Cut> {
   const { steps, next } = await readSteps(id);
-  return next !== undefined || steps.some(({ at, at_latest = at, volumes: granted }) => {
+  const cut = steps.filter(({ at, at_latest = at, volumes: granted }) => {
     if (!at || !at_latest) return true;
     if (granted?.length !== volumes.length || !granted.every((v, i) => sameOutline(v, volumes[i]!))) return false;
     return Date.parse(at) - cutWithinMs < startOf(granted) && startOf(granted) < Date.parse(at_latest) + cutWithinMs;
   });
+  const starts = cut.flatMap((step) => (step.volumes ? [startOf(step.volumes)] : []));
+  if (starts.length > 0 && Math.max(...starts) < startOf(volumes)) return "delayed";
+  return next !== undefined || cut.length > 0;
 }
 
 export async function timelineOf(id: string): Promise<HTMLElement> {

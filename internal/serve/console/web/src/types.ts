@@ -146,7 +146,7 @@ export interface Filter {
 }
 
 export interface PastRecord {
-  state: "signed" | "unsigned" | "recent" | "missing" | "expired";
+  state: "signed" | "unsigned" | "remembered" | "recent" | "missing" | "expired";
   incomplete?: string[];
 }
 

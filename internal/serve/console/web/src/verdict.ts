@@ -100,7 +100,8 @@ function meetingList(plan: Plan, { conflicts, meetings = [] }: Obstacles): Child
 export function showJudged({ plan, found, displaced }: Judged, original: Original | undefined, file: () => void, notice?: string, overdue = false): void {
   const howMany = (o: Obstacles, noun: string) => `${o.next ? "over " : ""}${plural(o.conflicts.length, noun)}`;
   const flying = original !== undefined && underWay(original);
-  const short = original?.cut === true && !plan.request.route && !flying;
+  // Once a plan is under way, what was cut off is in the past, unless the plan was put off.
+  const short = original !== undefined && (flying ? original.cut === "delayed" : original.cut !== false) && !plan.request.route;
   const mayOverlap = isClear(found) && original !== undefined && original.flight.state !== "accepted" && original.flight.flags.length > 0;
   const said = (notice !== undefined || short || mayOverlap) && make("div", "",
     notice !== undefined && make("p", "warn", notice),
