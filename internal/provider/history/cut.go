@@ -60,7 +60,7 @@ func (c *cutter) Changed(change index.Change) {
 	if m == nil {
 		return
 	}
-	now, _ := c.config.Index.Dated()
+	now := c.config.Index.Recorded()
 	if old := change.Old; old != nil && startOf(old) < now {
 		if old.Cursor > m.after {
 			m.brief[old.Owner] += entryBytes + old.Plan.SizeBytes()

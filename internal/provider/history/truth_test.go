@@ -121,12 +121,10 @@ func TestAFlightDoesNotEndEarlyWhileSlowClocksHoldPoolTime(t *testing.T) {
 
 				w.skip(0)
 				w.wait(2 * time.Minute)
-				if outage > 0 {
-					w.requireUnknown("bravo-1", flying.UnixMicro())
-				} else {
-					answer, err := w.ask("bravo-1", flying.UnixMicro())
+				for at, held := range map[time.Time]int{flying: 1, flying.Add(6 * time.Second): 0} {
+					answer, err := w.ask("bravo-1", at.UnixMicro())
 					require.NoError(t, err)
-					require.Len(t, answer.Holdings, 1)
+					require.Len(t, answer.Holdings, held)
 				}
 				s := w.sample()
 				w.wait(70 * time.Second)

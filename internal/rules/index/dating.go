@@ -23,6 +23,8 @@ type dating struct {
 	// doubted is set while the true time may be far from at, and doubtedAt is the cursor at which that began.
 	doubted   bool
 	doubtedAt uint64
+	// quietUntil is, while doubted, the latest time that the clocks allowed before the first change.
+	quietUntil int64
 	// setBacks are the times to which the date has gone back, in the order in which it did. The list is never edited.
 	setBacks []int64
 	// turns are the present command's, and no part of the state.
@@ -33,6 +35,9 @@ func (d *dating) fields(k *codec) {
 	number(k, &d.at)
 	k.flag(&d.doubted)
 	number(k, &d.doubtedAt)
+	if d.doubted {
+		number(k, &d.quietUntil)
+	}
 	list(k, &d.setBacks, maxSetBacks, func(to *int64) { number(k, to) })
 }
 
@@ -79,6 +84,9 @@ func (s *state) date(before int64) {
 			d.at, d.doubted, d.doubtedAt = before+1, true, s.cursor
 			s.turn(before, d.at, false)
 		}
+		if s.cursor == d.doubtedAt {
+			d.quietUntil = max(t.wanted, t.latest)
+		}
 		return
 	}
 	doubted := d.doubted
@@ -89,7 +97,12 @@ func (s *state) date(before int64) {
 		s.turn(before, now, true)
 	case doubted:
 		d.at = max(before+1, now)
-		s.turn(before, d.at, s.cursor != d.doubtedAt)
+		// The changes came after those clocks were read, and before now. If the two agree, that dates them.
+		broken := s.cursor != d.doubtedAt
+		if broken && d.quietUntil <= now+ClockLead && now <= d.quietUntil+ClockLead {
+			d.at, broken = max(d.at, min(d.quietUntil+1, now+ClockLead)), false
+		}
+		s.turn(before, d.at, broken)
 	case now > before+alarmingGap && before != 0: // If the leap proves false, what came before it is still true.
 		s.turn(before, before+1, false)
 		s.turn(before+1, now, false)
@@ -126,6 +139,15 @@ func (x *Index) Dated() (earliest, latest int64) {
 		return s.present(), max(s.present(), s.clock.wanted, s.clock.latest)
 	}
 	return s.dated(), s.dated()
+}
+
+// Recorded is Dated for history, which needs one time. One from a period of doubt is good unless its Turn is Broken.
+func (x *Index) Recorded() int64 {
+	s := x.state.Load()
+	if d := &s.clock.dating; d.doubted {
+		return max(d.at, d.quietUntil)
+	}
+	return s.dated()
 }
 
 // SetBacks returns the times to which the date has gone back, because the pool's clocks had run ahead.
