@@ -33,6 +33,7 @@ type ordering struct {
 	*Core
 	proposer proposer
 	intake   intake
+	waste    waste
 	shares   map[string]*share // by party; nil until the machine has counted some work
 }
 
@@ -47,11 +48,12 @@ func (od *ordering) beat() {
 	od.beatProposer()
 	od.beatIntake()
 	od.beatWatches()
+	od.beatWaste()
 }
 
 // leaderChanged starts afresh with a new leader.
 func (od *ordering) leaderChanged(term uint64) {
-	od.intake = intake{}
+	od.intake, od.waste.lasted = intake{}, 0
 	if od.log.last().Term >= term {
 		od.missedEntries()
 	}

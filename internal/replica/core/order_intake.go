@@ -41,8 +41,9 @@ func (in *intake) hasLanded(data []byte) bool {
 
 func (in *intake) remembers(sum uint64) bool { return in.landed[0][sum] || in.landed[1][sum] }
 
-func (in *intake) add(data []byte, sum uint64) {
-	if !in.remembers(sum) {
+// enqueue takes a batch that one party has sent as its own or as another's.
+func (od *ordering) enqueue(from, origin string, data []byte, sum uint64) {
+	if in := &od.intake; !in.remembers(sum) && od.mayLog(from, origin, data) {
 		in.queue = append(in.queue, &raftpb.Entry{Data: data})
 	}
 }
@@ -95,7 +96,7 @@ func senderOf(data []byte) []byte {
 }
 
 // onProposal takes a batch at the leader. Every replica checks its signature
-// later, in parallel, so here it only has to be within its sender's budget.
+// later, in parallel, so here it only has to be within its sender's budget (but see order_waste.go).
 func (od *ordering) onProposal(from *peer, data []byte) {
 	origin := od.peers.byName[string(senderOf(data))]
 	if !od.leading() || origin == nil {

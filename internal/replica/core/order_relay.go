@@ -35,6 +35,9 @@ func (od *ordering) onRelays(from *peer, batches [][]byte) {
 		if !from.limits.relayed.spend(od.now, 2*len(data)+4<<10) || !od.mayRelay(from.party, data) {
 			return
 		}
+		if od.screen(from.party, from.party, data) == nil {
+			continue
+		}
 		od.toLeader(data)
 		watched := slices.ContainsFunc(in.watches, func(w watch) bool { return w.sender.party == from.party })
 		if !watched && !od.leading() && od.counts() && !od.Notary.Trusted {
@@ -70,6 +73,10 @@ func (od *ordering) beatWatches() {
 		if w.strikes < maxStrikes {
 			od.toLeader(w.data)
 			continue
+		}
+		if b, _ := od.wouldApply(w.data); b == nil { // A wary leader rightly refuses it.
+			in.watches = slices.Delete(in.watches, i, i+1)
+			return
 		}
 		if w.heard { // one that cannot hear this seat is no more use, but is not to blame
 			od.alarm(Alarm{Kind: AlarmCensorship, Party: leader.party, Message: leader.name + " kept leaving out batches from " + w.sender.party})

@@ -95,6 +95,9 @@ func (s *share) estimate(commands, bytes int) time.Duration {
 
 // charge takes in what a batch has cost. Anyone can resend a batch, so only one that was applied is owed for.
 func (od *ordering) charge(c ledger.Cost) {
+	if !c.Applied {
+		od.noteWaste(c.Bytes)
+	}
 	if c.Work == 0 {
 		return
 	}
@@ -115,8 +118,9 @@ func (od *ordering) charge(c ledger.Cost) {
 	}
 }
 
+// overdrawn reports whether a peer's party has lately taken more than its share, by its work or by its waste.
 func (od *ordering) overdrawn(p *peer) bool {
-	return p != nil && od.shares[p.party] != nil && od.now < od.shares[p.party].overdrawnUntil
+	return p != nil && (od.now < od.waste.blamedUntil[p.party] || od.shares[p.party] != nil && od.now < od.shares[p.party].overdrawnUntil)
 }
 
 // mayRelay reports whether a party's batch is within the pace at which this seat relays.
@@ -137,7 +141,7 @@ func (od *ordering) mayRelay(party string, data []byte) bool {
 func (od *ordering) hold(from, origin string, data []byte) {
 	in := &od.intake
 	if od.shares == nil {
-		in.add(data, fingerprint(data))
+		od.enqueue(from, origin, data, fingerprint(data))
 		return
 	}
 	i := slices.IndexFunc(in.lanes, func(l *lane) bool { return l.from == from && l.origin == origin })
@@ -190,7 +194,7 @@ func (od *ordering) release() {
 			}
 			l.nextAt = max(l.nextAt, od.now) + s.estimate(b.commands, len(b.data))
 			l.held, l.bytes = slices.Delete(l.held, 0, 1), l.bytes-len(b.data)
-			in.add(b.data, b.fingerprint)
+			od.enqueue(l.from, l.origin, b.data, b.fingerprint)
 			l.unprepared = append(l.unprepared, sentBatch{od.log.last().Index + uint64(len(in.queue)), b.commands, s.estimate(b.commands, 0)})
 		}
 	}

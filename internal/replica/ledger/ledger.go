@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,11 +27,13 @@ type Ledger struct {
 	// are unknown, so until this is zero a batch that fails its check is not taken for a forgery.
 	unsure int
 
-	origin   uint64
-	applied  Point
-	terms    Terms
-	seats    *Seats
-	sessions map[string]uint64 // the number of each node's last applied batch
+	origin  uint64
+	applied Point
+	terms   Terms
+	seats   *Seats
+	// sessionsMu is held while sessions changes, and while another goroutine reads it.
+	sessionsMu sync.RWMutex
+	sessions   map[string]uint64 // the number of each node's last applied batch
 }
 
 // View is what the protocol needs to know of the applied state.
@@ -42,6 +45,8 @@ type View struct {
 	Former  []*Roster // the last few before Roster, oldest first
 	Seats   *Seats
 	Session uint64 // the number of this node's last applied batch
+	// SessionOf returns that of any node, as it is now. It is safe on any goroutine.
+	SessionOf func(node string) uint64
 	// Position is the machine's own count of its state. Whoever runs the machine fills it in.
 	Position uint64
 }
@@ -60,7 +65,7 @@ type Outcome struct {
 	// Lapsed says that a Forged entry may be honest: it may have been signed under a recent roster,
 	// and been on its way while a key was replaced or a node retired.
 	Lapsed bool
-	// Cost is that of a validly signed batch, if the machine is a Weigher.
+	// Cost has only Bytes, unless the entry is a validly signed batch. Work needs a Weigher.
 	Cost Cost
 }
 
@@ -86,7 +91,13 @@ func New(notary Notary, machine Machine, roster func() *Roster) *Ledger {
 
 // View returns the present view.
 func (l *Ledger) View() View {
-	return View{Origin: l.origin, Applied: l.applied, Terms: l.terms, Roster: l.roster.Load(), Former: l.former, Seats: l.seats, Session: l.sessions[l.notary.Node]}
+	return View{Origin: l.origin, Applied: l.applied, Terms: l.terms, Roster: l.roster.Load(), Former: l.former, Seats: l.seats, Session: l.sessions[l.notary.Node], SessionOf: l.sessionOf}
+}
+
+func (l *Ledger) sessionOf(node string) uint64 {
+	l.sessionsMu.RLock()
+	defer l.sessionsMu.RUnlock()
+	return l.sessions[node]
 }
 
 // prepared is an entry decoded, verified against one roster and readied by the machine.
@@ -152,7 +163,7 @@ func (l *Ledger) Apply(e *Entry) Outcome {
 	e.prepared = nil
 	l.applied, l.terms = e.Point, l.terms.with(e.Point)
 
-	var o Outcome
+	o := Outcome{Cost: Cost{Bytes: len(e.Data)}}
 	switch {
 	case e.Kind == KindSeats:
 		l.seats, o.Forged = l.seats.After(e, p.roster, l.notary)
@@ -207,7 +218,9 @@ func (l *Ledger) applyBatch(e *Entry, p *prepared, o *Outcome) {
 		o.Cost.Work = l.work(p.commands...)
 		return
 	}
+	l.sessionsMu.Lock()
 	l.sessions[b.Node] = b.Seq
+	l.sessionsMu.Unlock()
 	var hints uint64
 	for i, command := range p.commands {
 		if e.Void {
@@ -256,5 +269,7 @@ func (l *Ledger) renumber(old, present *Roster) {
 			}
 		}
 	}
+	l.sessionsMu.Lock()
+	defer l.sessionsMu.Unlock()
 	l.sessions = sessions
 }

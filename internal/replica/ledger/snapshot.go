@@ -70,10 +70,12 @@ func (l *Ledger) Restore(head *wire.Snapshot, body io.Reader) error {
 	}
 	l.applied, l.terms = PointOf(cert.Point), termsOf(head)
 	l.seats = &Seats{Current: decode(state.Seats), Outgoing: decode(state.Outgoing), At: state.SeatsAt}
+	l.sessionsMu.Lock()
 	clear(l.sessions)
 	for _, s := range state.Sessions {
 		l.sessions[s.GetNode()] = s.GetSeq()
 	}
+	l.sessionsMu.Unlock()
 	l.updateRoster()
 	if len(l.former) > 0 {
 		l.unsure = unsureCheckpoints

@@ -55,6 +55,7 @@ type node struct {
 	says    func(to *node, env *wire.Envelope) *wire.Envelope
 	serves  func(snapshot []byte) []byte
 	reports func(*host.Report)
+	applies func(*ledger.Outcome)
 	drips   bool // its snapshots never end
 }
 
@@ -272,6 +273,9 @@ func (n *node) queueTasks(out *core.Output) {
 			for _, e := range entries {
 				o := p.host.Apply(e)
 				o.Position = p.machine.Seq()
+				if n.applies != nil {
+					n.applies(&o)
+				}
 				outcomes = append(outcomes, o)
 			}
 			n.do(func(c *core.Core) { c.Applied(outcomes) })
