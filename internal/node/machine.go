@@ -1,6 +1,7 @@
 package node
 
 import (
+	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -8,8 +9,8 @@ import (
 )
 
 var (
-	_ ledger.Hinter  = (*registry.Machine)(nil)
-	_ ledger.Weigher = (*registry.Machine)(nil)
+	_ ledger.Weigher  = (*registry.Machine)(nil)
+	_ replica.Counter = (*registry.Machine)(nil)
 )
 
 // NewIndexMachine returns the machine that a pool's shared log is applied to, in

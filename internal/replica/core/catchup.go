@@ -29,7 +29,6 @@ import (
 type catchUp struct {
 	*Core
 	checkpoint checkpoints
-	hintWait   hintWait
 	restored   uint64       // the snapshot that the machine started from
 	leftFor    ledger.Point // the commit for which this node last undid entries
 
@@ -267,7 +266,6 @@ func (cu *catchUp) takeOffer(entries []*wire.Entry) bool {
 		e := ledger.NewEntry(previous, w.Term, uint8(w.Kind), w.Data)
 		if cu.source.party == cu.peers.party {
 			e.Verified.Store(w.Verified)
-			e.Hints.Store(w.Hints)
 			e.SavingUS.Store(w.SavingUs)
 			e.ApplyingUS.Store(w.ApplyingUs)
 		}

@@ -16,7 +16,7 @@ const (
 	// and grow likewise, so that on a thin link the follower hears its source often.
 	feedMessageBytes, firstFeedBytes = 128 << 10, 8 << 10
 	// earlyBytes is the size from which an entry is fed before it is committed,
-	// so that the follower prepares it while the seats agree. Those before it then have no hints.
+	// so that the follower prepares it while the seats agree.
 	earlyBytes  = 32 << 10
 	manyEntries = 64
 )
@@ -28,7 +28,6 @@ type feed struct {
 	sentBytes uint64
 	reading   bool
 	begun     bool // entries have been sent in this epoch
-	heldBack  bool // the last message went without some committed entries
 }
 
 // onFollowRequest starts a feed. Each start can cost a window of entries, so it
@@ -45,7 +44,7 @@ func (cu *catchUp) onFollowRequest(p *peer) {
 	p.owe(soon)
 }
 
-// feedPeer sends a follower its entries: those that are feedable if a message is
+// feedPeer sends a follower its entries: those that are committed if a message is
 // due anyway, and any if there are many.
 func (cu *catchUp) feedPeer(p *peer, due bool) {
 	f, last := &p.feed, cu.log.last().Index
@@ -67,19 +66,23 @@ func (cu *catchUp) feedPeer(p *peer, due bool) {
 			p.out.Feed.Head = cu.order.headAt(end)
 			continue
 		}
-		ready := cu.feedable(p)
-		if due {
-			f.heldBack = ready < cu.commit
-		}
-		if (!due || f.next > ready) && cu.log.lastLarge < f.next && ready < f.next+manyEntries {
+		if (!due || f.next > cu.commit) && cu.log.lastLarge < f.next && cu.commit < f.next+manyEntries {
 			return
 		}
-		through := max(ready, min(cu.log.lastLarge, last))
+		through := max(cu.commit, min(cu.log.lastLarge, last))
 		if through < f.next {
 			return
 		}
 		entries := firstBytes(cu.log.between(f.next-1, through), messageBytes)
 		cu.sendEntries(p, entries, min(cu.commit, entries[len(entries)-1].Index))
+	}
+}
+
+// hurryAwaited sends to p at once if it may now have a batch of its own.
+func (cu *catchUp) hurryAwaited(p *peer) {
+	for len(p.batches) > 0 && p.batches[0] <= cu.commit {
+		p.batches = p.batches[1:]
+		p.owe(atOnce)
 	}
 }
 

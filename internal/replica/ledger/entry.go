@@ -57,9 +57,6 @@ type Entry struct {
 	// Verified is the roster version under which this party has found the
 	// batch's signature valid, or zero.
 	Verified atomic.Uint64
-	// Hints has two bits for each of the first 32 commands, once a node of this
-	// party has applied the entry: see Hinter. It is never stored.
-	Hints atomic.Uint64
 	// SavingUS and ApplyingUS are how long the entry has waited at this party's nodes to be
 	// committed, and then to be applied. They are never stored, and decide nothing.
 	SavingUS, ApplyingUS atomic.Uint32
@@ -90,7 +87,7 @@ func NewEntry(previous Point, term uint64, kind uint8, data []byte) *Entry {
 func (e *Entry) Wire() *wire.Entry {
 	return &wire.Entry{
 		Index: e.Index, Term: e.Term, Kind: uint32(e.Kind), Data: e.Data,
-		Verified: e.Verified.Load(), Hints: e.Hints.Load(), SavingUs: e.SavingUS.Load(), ApplyingUs: e.ApplyingUS.Load(),
+		Verified: e.Verified.Load(), SavingUs: e.SavingUS.Load(), ApplyingUs: e.ApplyingUS.Load(),
 	}
 }
 

@@ -17,7 +17,6 @@ const MaxBatchCommands = 1024
 type Ledger struct {
 	notary   Notary
 	machine  Machine
-	hinter   Hinter  // the machine, or nil
 	weigher  Weigher // the machine, or nil
 	rosterOf func() *Roster
 	roster   atomic.Pointer[Roster]
@@ -82,7 +81,6 @@ type Cost struct {
 func New(notary Notary, machine Machine, roster func() *Roster) *Ledger {
 	machine.Reset()
 	l := &Ledger{notary: notary, machine: machine, rosterOf: roster, sessions: map[string]uint64{}}
-	l.hinter, _ = machine.(Hinter)
 	l.weigher, _ = machine.(Weigher)
 	l.roster.Store(roster())
 	l.seats, l.origin = firstSeats(roster()), Origin(notary.Group, roster())
@@ -137,16 +135,8 @@ func (l *Ledger) prepare(e *Entry) *prepared {
 	}
 	e.Verified.Store(p.roster.Version)
 	p.commands = make([]any, len(b.Commands))
-	hints := e.Hints.Load()
-	if l.hinter == nil || b.Node == l.notary.Node { // A node answers its own callers from its own work.
-		hints = 0
-	}
 	for i, command := range b.Commands {
-		switch hint := uint8(hints >> (2 * i) & 3); {
-		case e.Void:
-		case hint != 0:
-			p.commands[i] = l.hinter.PrepareHinted(p.party, command, hint)
-		default:
+		if !e.Void {
 			p.commands[i] = l.machine.Prepare(p.party, command)
 		}
 	}
@@ -221,7 +211,6 @@ func (l *Ledger) applyBatch(e *Entry, p *prepared, o *Outcome) {
 	l.sessionsMu.Lock()
 	l.sessions[b.Node] = b.Seq
 	l.sessionsMu.Unlock()
-	var hints uint64
 	for i, command := range p.commands {
 		if e.Void {
 			p.commands[i] = ErrVoid
@@ -229,11 +218,7 @@ func (l *Ledger) applyBatch(e *Entry, p *prepared, o *Outcome) {
 		}
 		p.commands[i] = l.machine.Apply(p.party, command)
 		o.Cost.Work += l.work(command)
-		if l.hinter != nil {
-			hints |= uint64(l.hinter.Hint(p.commands[i])) << (2 * i)
-		}
 	}
-	e.Hints.Store(hints)
 	if b.Node == l.notary.Node {
 		o.Own, o.Results = b, p.commands
 	}

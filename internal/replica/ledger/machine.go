@@ -51,13 +51,3 @@ type Weigher interface {
 	// applying it once that is done. It may differ between nodes, and is never zero.
 	Work(prepared any) time.Duration
 }
-
-// Hinter is a Machine that can spare its siblings work. A hint is a number from 1 to 3
-// about a command, true of it at its place in the log. Only nodes of one party
-// take each other's word for it, and a wrong one shows in the next checkpoint's hash.
-type Hinter interface {
-	// Hint returns the hint that a result of Apply carries, or 0.
-	Hint(result any) uint8
-	// PrepareHinted is Prepare for a command whose result carried it. Applying it has the same effect.
-	PrepareHinted(party string, command []byte, hint uint8) any
-}

@@ -149,7 +149,7 @@ const (
 	eitherLane // in line if it can be
 )
 
-// conclude makes a survey exact, in the ordered step. It tries a hint, then catching up, then a
+// conclude makes a survey exact, in the ordered step. It tries catching up, then a
 // fresh search, unless the command has a ticket or asks for one. It returns nil, or else
 // a verdict, such as Costly, that stands in for the command's.
 func (v *survey) conclude(s *state, party string, free int64, where lane) *Verdict {
@@ -158,17 +158,12 @@ func (v *survey) conclude(s *state, party string, free int64, where lane) *Verdi
 	}
 	t := s.ticketFor(party, v)
 	if t == nil && where != outOfLine {
-		if v.hinted != 0 {
-			return nil
-		}
 		v.skip = s.knownBlocked(v)
 		if v.skip == 0 && v.s == s && v.catchUp() && !v.deep() {
-			v.withinFree = v.meter.Spent() <= free
 			return nil
 		}
 		s.sky.settle()
 		if s.metered(party, v.rivalry.priority, free, func(m *geo.Meter) { v.search(s, m) }) {
-			v.withinFree = v.meter.Spent() <= free
 			s.noteSolid(v)
 			return nil
 		}

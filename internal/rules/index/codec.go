@@ -19,7 +19,7 @@ type codec struct {
 	hashing bool
 	// edition's switches are set for the layout of an earlier release: see editions.go.
 	edition
-	// valid is set for reading a command that a sibling has applied: see hints.go.
+	// valid is set for reading a command whose outlines have been checked already.
 	valid bool
 	// bill is charged for what is read, and may be nil.
 	bill *Bill

@@ -114,8 +114,6 @@ type Commit struct {
 	// Standard is set, with Source FromStandard, by the F3548 registry alone. It is never encoded.
 	Standard *Standard
 
-	// hint is a sibling's: see hints.go. It is never encoded.
-	hint Hint
 	bill *Bill // see Bill.Cover
 }
 

@@ -59,9 +59,6 @@ func newFiling(s *state, party string, c *Commit) *filing {
 			old = s.get(c.ID)
 		}
 		f.consider(s, old, s.shownPresent.Load())
-		if f.survey.hinted != 0 {
-			break
-		}
 		if sh := f.survey.firstShape(); c.OutOfLine || c.Window > 0 && s.rushed(sh.Bounds().Longer(c.Window)) {
 			return f // It waits for a ticket, or others are queueing for its pad. A search now would be of no use at its turn.
 		}
@@ -107,9 +104,6 @@ func (f *filing) consider(s *state, old *Entry, present int64) {
 		}
 		r.begun = begun
 		f.survey, f.choice = &survey{request: r}, nil
-		if f.hint != 0 && len(f.Alternatives) == 0 {
-			f.survey.useHint(f.hint)
-		}
 	}
 	if len(f.Alternatives) == 0 {
 		return
@@ -221,9 +215,6 @@ func (f *filing) weighUp(s *state, needsKey bool) (v *Verdict, deferred bool) {
 	if f.survey == nil {
 		return &Verdict{Outcome: Done}, false
 	}
-	if f.survey.hinted == Blocked {
-		return &Verdict{Outcome: Refused, hint: Blocked}, false
-	}
 	after := geo.Always
 	hits, deferred := f.survey.overlapped(after)
 	v = &Verdict{Outcome: Done, Delay: f.survey.delay, Alternative: f.alternative, WindowFull: f.survey.full}
@@ -256,7 +247,6 @@ func (f *filing) weighUp(s *state, needsKey bool) (v *Verdict, deferred bool) {
 	if v.Reason != "" {
 		v.Outcome = Refused
 	}
-	v.hint = f.hintFor(v)
 	return v, deferred
 }
 

@@ -64,10 +64,9 @@ type Prepared struct {
 	// presumed is set if command came inside a Presuming.
 	presumed *presumption
 
-	// data is the command's bytes, if it came as such, and then bill is its toll. hint is a sibling's.
+	// data is the command's bytes, if it came as such, and then bill is its toll.
 	data []byte
 	bill Bill
-	hint Hint
 }
 
 // Work is about how long the command has kept this node busy: see Bill.Work.
@@ -75,14 +74,8 @@ func (p *Prepared) Work() time.Duration { return p.bill.Work() }
 
 // Prepare decodes a command from the provider party, and returns a *Prepared.
 // Any bytes will do: bad ones are Invalid when applied. They must not change until then.
-func (x *Index) Prepare(party string, command []byte) any { return x.PrepareHinted(party, command, 0) }
-
-// PrepareHinted is Prepare for a command whose verdict had this hint at a sibling: see hints.go.
-func (x *Index) PrepareHinted(party string, command []byte, hint Hint) any {
+func (x *Index) Prepare(party string, command []byte) any {
 	p := &Prepared{data: command}
-	if len(command) > 0 && command[0] == Format && hint <= Blocked {
-		p.hint = hint
-	}
 	p.bill.exempt = len(command) > 1 && int(command[1]) < len(commandTypes) && commandTypes[command[1]] == reflect.TypeFor[*Clock]()
 	x.ReadAhead(party, &p.bill, len(command), func() { x.read(party, p) })
 	return p
@@ -90,15 +83,12 @@ func (x *Index) PrepareHinted(party string, command []byte, hint Hint) any {
 
 // read decodes and prepares p.data.
 func (x *Index) read(party string, p *Prepared) {
-	c, err := Decode(p.data, p.hint != 0, &p.bill)
+	c, err := Decode(p.data, false, &p.bill)
 	if err != nil {
 		p.step = answer(because(Invalid, "%v", err))
 		return
 	}
-	switch c := c.(type) {
-	case *Commit:
-		c.hint = p.hint
-	case *Activate:
+	if _, activates := c.(*Activate); activates {
 		p.bill.usual += baseWork
 	}
 	p.bill.Cover(c)

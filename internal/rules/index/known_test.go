@@ -6,13 +6,6 @@ import (
 	"github.com/airpact/airpact/internal/base/known"
 )
 
-func TestKnownIssueAMirrorTakesItsSeatsWrongHint(t *testing.T) {
-	mirror := newPool(t)
-	mirror.file("a", flight(0, pad(0, hour)))
-	v := mirror.Apply("b", mirror.PrepareHinted("b", Encode(mirror.fresh(flight(1, pad(0, hour)))), Alone)).(*Verdict)
-	known.Issue(t, !v.Outcome.OK(), "until the next checkpoint, the mirror lists two flights in one sky")
-}
-
 func TestKnownIssueARivalTakesAnIDWhoseDeedHasLapsed(t *testing.T) {
 	p := newPool(t)
 	for i := range maxDeeds + 1 {

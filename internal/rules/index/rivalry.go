@@ -124,7 +124,7 @@ func (s *state) standing(priority int, overlapped []*Entry) Standing {
 // They then cannot change their tokens, so the next try, with those that v lists, gets through.
 // A standard intent needs its neighbours' tokens too, so it claims all that its key covers.
 func (s *state) settleClaim(f *filing, v *Verdict) {
-	earned := v.Outcome == Refused && v.hint != Blocked && len(v.Conflicts)+len(v.ClosedRegions) == 0 && f.Priority > 0
+	earned := v.Outcome == Refused && len(v.Conflicts)+len(v.ClosedRegions) == 0 && f.Priority > 0
 	if !earned && s.claims.Len() == 0 {
 		return
 	}

@@ -84,10 +84,6 @@ type survey struct {
 	keeper *keeper
 	// skip is how far past from the pad is known to be blocked. The ordered step sets it: see solid.go.
 	skip int64
-	// hinted is the hint that stands in for its search: see hints.go.
-	hinted Hint
-	// withinFree says that it was concluded in line, within its free work.
-	withinFree bool
 }
 
 // hit is an entry that a plan overlaps.

@@ -68,8 +68,6 @@ type Verdict struct {
 
 	// Work is what the command has cost this node. It alone may differ between nodes: see Bill.Work.
 	Work time.Duration
-
-	hint Hint // see hints.go
 }
 
 // Standing is what overlaps a reservation that is in force.
@@ -102,7 +100,7 @@ func (v *Verdict) MissedBy(key []Token) []*Entry {
 
 // blocked reports a refusal that no key would cure.
 func (v *Verdict) blocked() bool {
-	return v.Outcome == Refused && (v.hint == Blocked || len(v.Conflicts) > 0 || len(v.ClosedRegions) > 0 || v.WindowFull)
+	return v.Outcome == Refused && (len(v.Conflicts) > 0 || len(v.ClosedRegions) > 0 || v.WindowFull)
 }
 
 // refusal gives the reason for which the lists refuse a plan, or "".

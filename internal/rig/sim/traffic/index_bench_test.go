@@ -26,7 +26,6 @@ var (
 	benchSeed  = flag.Uint64("seed", rand.Uint64(), "the traffic of BenchmarkIndex; two builds must print the same hash for one seed")
 	benchScale = flag.Float64("scale", 1, "the size of its sky")
 	benchAhead = flag.Int("together", 2, "how many commands are prepared before any is applied: twice what a seat has in flight")
-	benchHints = flag.Bool("hints", false, "time a mirror, which takes its seat's hints")
 )
 
 // author writes a log, by applying it to an index of its own.
@@ -38,13 +37,12 @@ type author struct {
 
 type written struct {
 	command []byte
-	hint    index.Hint
 }
 
 func (a *author) send(c index.Command) *index.Verdict {
 	command := index.Encode(c)
 	v := a.Apply("a", a.Prepare("a", command)).(*index.Verdict)
-	a.log = append(a.log, written{command, v.Hint()})
+	a.log = append(a.log, written{command})
 	return v
 }
 
@@ -168,11 +166,7 @@ func replay(b *testing.B, copies []*index.Index, log []written, together int) {
 		for _, x := range copies {
 			t0 := time.Now()
 			for i, c := range commands {
-				if c.hint != 0 && *benchHints {
-					prepared[i] = x.PrepareHinted("a", c.command, c.hint)
-				} else {
-					prepared[i] = x.Prepare("a", c.command)
-				}
+				prepared[i] = x.Prepare("a", c.command)
 			}
 			t1 := time.Now()
 			for i := range commands {
