@@ -1,6 +1,6 @@
 # What every node repeats for every write
 
-A second hint, for refusals, and later figures are in [scale-out.md](scale-out.md).
+Hints have since been [removed](bug-kb14-wrong-hint.md). A second hint, for refusals, and later figures are in [scale-out.md](scale-out.md).
 
 ## Problem
 

@@ -47,5 +47,4 @@ The rush at a hub had a p99 of 74 ms before and 41 after, so pacing does not see
 
 - One command may be 8 MiB, and everyone waits while it is sent and saved. Only a smaller limit on keys and commands can end that.
 - The benchmark's dishonest leader skips its pacing, but resigns when a majority complains. One that does not has four more timeouts.
-- Seats do not count unsigned or repeated entries against a leader.
 - The seeded simulation's machine counts no work, so it does not exercise pacing.

@@ -1,8 +1,8 @@
 package replica
 
 // This file says where a command's time went. It times entries and not commands, at three moments:
-// an entry arrives in this node's log, is committed, and is applied. A mirror is fed an entry only
-// after its seat has been through all three, so the seat's waits come with it, and the mirror adds its own.
+// an entry arrives in this node's log, is committed, and is applied. A mirror is fed an entry once
+// its seat has committed it, so the seat's waits come with it, and the mirror adds its own.
 
 import (
 	"context"

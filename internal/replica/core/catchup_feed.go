@@ -119,6 +119,9 @@ func (cu *catchUp) sendEntries(p *peer, entries []*ledger.Entry, committed uint6
 	}
 	for i, e := range entries {
 		w.Entries[i] = e.Wire()
+		if w.Entries[i].SavingUs == 0 && e.ArrivedAt != 0 { // It may have been committed in this very step.
+			w.Entries[i].SavingUs = uint32((cu.now - e.ArrivedAt).Microseconds())
+		}
 		if e.Index == committed && committed < cu.commit {
 			w.Committed = e.Point.Wire()
 		}

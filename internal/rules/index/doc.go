@@ -51,9 +51,6 @@
 // from a later delay or to take a ticket. Every node surveys a ticket's plan in the background,
 // and once a majority has finished, the commit is sent once more and judged from that (ticket.go).
 //
-// A seat that has applied a commit may give its own mirrors a [Hint]: that the plan overlapped
-// nothing, or that it was blocked. They then skip steps 2 and 6. No node takes a rival's hint (hints.go).
-//
 // # How a query is answered
 //
 // Reads show the local copy and never enter the log, so take a replica barrier first if they must
