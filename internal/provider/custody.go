@@ -32,7 +32,7 @@ func (p *Provider) noteCustody(id index.ID, e *index.Entry) {
 	} else {
 		delete(w.entries, id)
 	}
-	if held != (was != nil) || held && (was.Token != e.Token || was.State != e.State) {
+	if held != (was != nil) || held && (was.Token != e.Token || was.State != e.State || was.Declared != e.Declared) {
 		w.tell(id, true)
 	}
 }
