@@ -74,7 +74,12 @@ const benchOperator = "airpact-bench"
 // LiftLimits frees an operator that stands for many from the limits of one. A pool
 // of v0.3.0, which a run may be compared with, has no such limits and answers 404.
 func LiftLimits(ctx context.Context, provider *client.Client, operator string) error {
-	_, err := provider.SetOperator(ctx, operator, client.OperatorSettings{Limits: client.Unbounded()})
+	settings := client.OperatorSettings{Limits: client.Unbounded()}
+	_, err := provider.SetOperator(ctx, operator, settings)
+	if client.StatusOf(err) == http.StatusBadRequest { // v0.4.0, which --binary may name, has neither of these.
+		settings.Limits.StoredMiB, settings.Limits.FiledMiBPerDay = 0, 0
+		_, err = provider.SetOperator(ctx, operator, settings)
+	}
 	if client.StatusOf(err) == http.StatusNotFound {
 		return nil
 	}
