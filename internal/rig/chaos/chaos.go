@@ -62,6 +62,8 @@ type Result struct {
 	Stall Stall
 	// Recovery is the longest wait for a clearance after a majority came back.
 	Recovery Stall
+	// CalmStall is the longest calm time for which a node that should have cleared flights did not.
+	CalmStall time.Duration
 	// Hiccup is the longest time for which the machine did not run the clients.
 	Hiccup Stall
 	Check  *check.Report
@@ -75,6 +77,8 @@ type Result struct {
 	ZoneAnswers, Timelines int
 	// Recalled counts the answers of history that were judged, and NoRecords those that said that the node had none.
 	Recalled, NoRecords int
+	// Tiers counts the answers that could have had only one tier, and ProgressShown the nodes that had to clear a flight under faults.
+	Tiers, ProgressShown int
 	// Failures are what went wrong outside the history: a missed obstacle, a crash, a slow answer, no progress.
 	Failures []string
 	// Kept is the folder with the nodes' disks and logs, if it was kept.
@@ -90,8 +94,9 @@ func (r *Result) String() string {
 		fmt.Sprintf("judged %d answers about restrictions, hazards, closures and standard intents, and %d shared queries", r.ObstacleAnswers, r.SharedQueries),
 		fmt.Sprintf("%d uses of revoked credentials were refused, and %d late writes to subscriptions did not land", r.RevokedUses, r.LateWrites),
 		fmt.Sprintf("judged %d queries beside imports, %d timelines and %d answers of history; %d more had no record", r.ZoneAnswers, r.Timelines, r.Recalled, r.NoRecords),
+		fmt.Sprintf("judged %d tiers, and %d times a node cleared a flight while faults were held for it", r.Tiers, r.ProgressShown),
 	}, r.Failures...)
-	lines = append(lines, "longest stall with a majority: "+r.Stall.String())
+	lines = append(lines, "longest stall with a majority: "+r.Stall.String(), fmt.Sprint("longest stall at one node while the machine was calm: ", r.CalmStall.Round(beat)))
 	if r.Recovery.Length > 0 {
 		lines = append(lines, "longest wait once a majority was back: "+r.Recovery.String())
 	}
@@ -258,7 +263,9 @@ func (r *run) underLoad(ctx context.Context, described []client.PoolProvider, s 
 	trusting.Go(func() { s.share(ctx, honest, r.journal) })
 	trusting.Go(func() { r.past.record(ctx, honest) })
 	trusting.Go(func() { s.reimport(ctx, honest, r.journal) })
+	trusting.Go(func() { s.persist(ctx, honest, r.journal) })
 	if len(r.providers) > 1 {
+		trusting.Go(func() { s.assure(ctx, honest, r.journal) })
 		trusting.Go(func() { s.obstruct(ctx, honest, r.journal) })
 	}
 	r.cluster.beforeLie = sync.OnceFunc(func() {

@@ -3,7 +3,6 @@ package chaos
 // This file holds the faults of clocks. At most a minority of providers has a wrong one at any moment.
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -28,7 +27,9 @@ func (c *cluster) wrongClocks(ctx context.Context, count int) (ids []string, off
 		return nil, 0
 	}
 	c.clocked = true
-	c.journal.locked(func() { c.journal.misdated = cmp.Or(c.journal.misdated, time.Now()) })
+	if c.endMisdated == nil {
+		c.endMisdated = c.journal.open(&c.journal.misdated, "")
+	}
 	return ids, offset
 }
 

@@ -36,11 +36,19 @@ type cluster struct {
 	paused  map[*pool.Node]func() // each ends its outage in the journal
 	lost    map[string]func()     // so does each of these, by provider
 	clocked bool                  // some provider's clock is wrong
+	// sound has the nodes that were ready when it began, and have not been harmed since.
+	sound map[*pool.Node]*client.Status
+	// lasting says to keep its faults until the nodes that should clear flights have.
+	lasting bool
 	// endNoMajority is set while the faults may leave no majority.
 	endNoMajority func()
 
 	// damaged holds the nodes whose disks were harmed since the pool was last whole.
 	damaged []*pool.Node
+	// backups has a backup of some providers' books.
+	backups map[string][]byte
+	// endMisdated is set from when a clock is moved until the pool is whole again.
+	endMisdated func()
 	// retired is a node that has left the charter, and so may stop by itself.
 	retired *pool.Node
 
@@ -57,7 +65,7 @@ type rule func(from, to *pool.Node) link.Condition
 func startCluster(ctx context.Context, config *Config, j *journal) (_ *cluster, err error) {
 	c := &cluster{
 		network: link.New(), journal: j, seed: config.Seed,
-		killed: map[*pool.Node]bool{}, paused: map[*pool.Node]func(){}, lost: map[string]func(){},
+		killed: map[*pool.Node]bool{}, paused: map[*pool.Node]func(){}, lost: map[string]func(){}, backups: map[string][]byte{},
 	}
 	if config.Binary == "" {
 		c.pool, err = pool.Create(config.Pool)
@@ -149,6 +157,7 @@ func (c *cluster) kill(nodes ...*pool.Node) {
 		n.Kill()
 		c.resume(n)
 		c.killed[n] = true
+		delete(c.sound, n)
 	}
 	c.weigh()
 	c.undo = append(c.undo, func() { c.start(nodes...) })
@@ -172,6 +181,7 @@ func (c *cluster) pause(nodes ...*pool.Node) {
 		if c.paused[n] == nil && !c.killed[n] {
 			c.paused[n] = c.journal.open(&c.journal.paused, n.Name)
 			n.Pause()
+			delete(c.sound, n)
 			c.undo = append(c.undo, func() { c.resume(n) })
 		}
 	}
@@ -227,21 +237,7 @@ func (c *cluster) applyRules() {
 func (c *cluster) weigh() {
 	end, statuses := c.journal.open(&c.journal.noMajority, ""), c.statuses(context.Background())
 	up := slices.DeleteFunc(slices.Clone(c.pool.Nodes), func(n *pool.Node) bool { return statuses[n] == nil })
-	cuts := func(n *pool.Node) (count int) {
-		for _, other := range up {
-			if c.condition(n, other).Cut || c.condition(other, n).Cut {
-				count++
-			}
-		}
-		return count
-	}
-	for len(up) > 0 {
-		worst := slices.MaxFunc(up, func(a, b *pool.Node) int { return cuts(a) - cuts(b) })
-		if cuts(worst) == 0 {
-			break
-		}
-		up = without(up, worst)
-	}
+	up = inTouch(up, func(a, b *pool.Node) bool { return c.condition(a, b).Cut || c.condition(b, a).Cut })
 	seats, book := 0, false
 	for _, n := range up {
 		if own := c.pool.NodesOf(n.Provider); statuses[n].Voter {
@@ -263,7 +259,7 @@ func (c *cluster) heal(ctx context.Context) {
 	if c.endNoMajority != nil {
 		c.endNoMajority()
 	}
-	c.undo, c.clocked, c.endNoMajority = nil, false, nil
+	c.undo, c.clocked, c.lasting, c.endNoMajority = nil, false, false, nil
 	c.journal.say("healed")
 }
 
@@ -337,11 +333,16 @@ func (c *cluster) unsettled(ctx context.Context) (lacks []string) {
 
 // settle waits until the pool is whole, and fails the run if that takes too long.
 func (c *cluster) settle(ctx context.Context) bool {
+	idle := c.stallsOf(c.pool.Nodes)
 	if c.endLie != nil {
 		defer c.endLie()
 		c.endLie = nil
 	}
-	for deadline := time.Now().Add(recoveryLimit); ctx.Err() == nil; pause(ctx, 100*time.Millisecond) {
+	if c.endMisdated != nil && !c.clocked {
+		defer c.endMisdated()
+		c.endMisdated = nil
+	}
+	for deadline := time.Now().Add(recoveryLimit); ctx.Err() == nil; c.watch(ctx, idle) {
 		c.noteCrashes()
 		lacks := c.unsettled(ctx)
 		if len(lacks) == 0 {

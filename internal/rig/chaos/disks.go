@@ -156,6 +156,7 @@ func (c *cluster) upsetDisks(ctx context.Context) {
 	c.journal.fault("give the disks of %v the fault %q", names(nodes), fault)
 	for _, n := range nodes {
 		c.must(setFile(n, diskFile, fault))
+		delete(c.sound, n)
 		c.undo = append(c.undo, func() { c.must(setFile(n, diskFile, "")) })
 	}
 	if fault == "read-error" { // A node reads little but when it starts.

@@ -41,10 +41,12 @@ func allKinds() []kind {
 		{"partition", (*cluster).partition, anyPool},
 		{"one-way", (*cluster).partitionOneWay, anyPool},
 		{"partial", (*cluster).partitionPartly, anyPool},
+		{"link", (*cluster).cutLink, wholePool},
 		{"delay", (*cluster).delay, anyPool},
 		{"clock", (*cluster).jumpClocks, anyPool},
 		{"clock-relay", (*cluster).relayClocks, anyPool},
 		{"charter", (*cluster).changeCharter, anyPool},
+		{"restore", (*cluster).restoreBook, anyPool},
 		{"disk-error", (*cluster).upsetDisks, wholePool},
 		{"seat-move", (*cluster).upsetSeatMove, anyPool},
 		{"snapshot", (*cluster).upsetSnapshot, wholePool},
@@ -56,6 +58,7 @@ func allKinds() []kind {
 		{"mirrors", (*cluster).harmMirrors, untouchedPool},
 		{"replace", (*cluster).replaceNode, untouchedPool},
 		{"one-provider", (*cluster).harmOneProvider, untouchedPool},
+		{"bare-majority", (*cluster).leaveBareMajority, untouchedPool},
 		{"twins", (*cluster).runTwins, untouchedPool},
 	}
 }
@@ -74,6 +77,9 @@ func findKinds(wanted []string) ([]kind, error) {
 	}
 	return slices.DeleteFunc(allKinds(), func(k kind) bool { return len(wanted) > 0 && !slices.Contains(wanted, k.name) }), nil
 }
+
+// longHold is the least for which a round is kept that must show progress. Shorter ones heal in the midst of a recovery.
+const longHold = 3 * time.Second
 
 // torment makes rounds of one to three faults at once until the deadline, and leaves the pool healed.
 // It deals the kinds like cards, so that even a short run meets many.
@@ -101,12 +107,17 @@ func (c *cluster) torment(ctx context.Context, kinds []kind, liesFrom, deadline 
 			return
 		}
 		c.random = rand.New(rand.NewPCG(c.seed, round))
-		hold := oneOf(c.random, c.between(0, time.Second), c.between(time.Second, 3*time.Second), c.between(3*time.Second, 7*time.Second))
+		hold := oneOf(c.random, c.between(0, time.Second), c.between(time.Second, longHold), c.between(longHold, 7*time.Second))
+		c.noteSound(c.statuses(ctx))
 		for _, k := range hand {
 			k.make(c, ctx)
 			pause(ctx, c.between(0, 600*time.Millisecond))
 		}
-		pause(ctx, hold)
+		if c.lasting || hold >= longHold {
+			c.demandProgress(ctx, hold)
+		} else {
+			pause(ctx, hold)
+		}
 		c.heal(ctx)
 	}
 	c.settle(ctx)
@@ -121,10 +132,11 @@ func (c *cluster) minority() int { return (len(c.providers) - 1) / 2 }
 
 // The parts that a node can play.
 var (
-	leads     = func(s *client.Status) bool { return s.Leader == s.Node }
-	votes     = func(s *client.Status) bool { return s.Voter }
-	leadsBook = func(s *client.Status) bool { return s.Book.Leader == s.Node }
-	anything  = func(*client.Status) bool { return true }
+	leads       = func(s *client.Status) bool { return s.Leader == s.Node }
+	votes       = func(s *client.Status) bool { return s.Voter }
+	leadsBook   = func(s *client.Status) bool { return s.Book.Leader == s.Node }
+	votesInBook = func(s *client.Status) bool { return s.Book.Voter }
+	anything    = func(*client.Status) bool { return true }
 )
 
 // playing picks one of the nodes that plays a part or, if none does, any of them.
@@ -251,6 +263,28 @@ func (c *cluster) partitionPartly(ctx context.Context) {
 	c.impair(func(from, to *pool.Node) link.Condition {
 		bridged := slices.Contains(bridge, from) || slices.Contains(bridge, to)
 		return link.Condition{Cut: !bridged && slices.Contains(side, from) != slices.Contains(side, to)}
+	})
+}
+
+// cutLink cuts two providers or two nodes apart, in one direction or both. All others reach both.
+func (c *cluster) cutLink(ctx context.Context) {
+	ids, _ := c.someProviders(ctx, 2)
+	near, far := c.pool.NodesOf(ids[0]), c.pool.NodesOf(ids[len(ids)-1])
+	if len(ids) == 1 || c.random.IntN(3) == 0 {
+		near = c.victims(ctx, 1)
+		if far = without(oneOf(c.random, c.pool.Nodes, c.pool.NodesOf(near[0].Provider)), near...); len(far) == 0 {
+			return
+		}
+		far = []*pool.Node{c.playing(ctx, oneOf(c.random, votes, anything), far)}
+	}
+	if c.random.IntN(2) == 0 {
+		near, far = far, near
+	}
+	both := c.random.IntN(3) > 0
+	c.journal.fault("cut the link from %v to %v, and back: %t", names(near), names(far), both)
+	c.lasting = true
+	c.impair(func(from, to *pool.Node) link.Condition {
+		return link.Condition{Cut: slices.Contains(near, from) && slices.Contains(far, to) || both && slices.Contains(far, from) && slices.Contains(near, to)}
 	})
 }
 

@@ -43,12 +43,16 @@ type journal struct {
 	down       []check.Outage // by provider
 	lying      []check.Outage // by provider
 	certifying []check.Outage
-	misdated   time.Time // when a clock was first moved, or zero
+	bare       []check.Outage // when too few providers could hold an entry to certify it
+	misdated   []check.Outage // from when a clock was moved until the pool was whole again
 	cleared    []time.Time
+	clearedAt  map[string]time.Time // the latest, by node
+	calmStall  time.Duration
+	assured    []assured
 	slow       []client.Attempt // longer than refusalLimit; Node is a name
 
-	obstacleAnswers, revokedUses, lateWrites, sharedQueries int
-	zoneAnswers, timelines, recalled, noRecords             int
+	obstacleAnswers, revokedUses, lateWrites, sharedQueries    int
+	zoneAnswers, timelines, recalled, noRecords, progressShown int
 }
 
 // Stall is a time in which no flight was cleared anywhere.
@@ -70,7 +74,7 @@ func newJournal(progress io.Writer) *journal {
 	if progress == nil {
 		progress = io.Discard
 	}
-	return &journal{progress: progress, counts: map[string]int{}}
+	return &journal{progress: progress, counts: map[string]int{}, clearedAt: map[string]time.Time{}}
 }
 
 func (j *journal) locked(do func()) {
@@ -183,7 +187,9 @@ func (j *journal) judgeWaits() {
 // result may be called once the load has ended.
 func (j *journal) result(seed uint64) *Result {
 	j.judgeWaits()
+	tiers := j.judgeTiers()
 	r := &Result{
+		Tiers: tiers, ProgressShown: j.progressShown, CalmStall: j.calmStall,
 		Seed: seed, Faults: len(j.faults), Failures: j.failures, Hiccup: j.hiccup,
 		ObstacleAnswers: j.obstacleAnswers, RevokedUses: j.revokedUses, LateWrites: j.lateWrites, SharedQueries: j.sharedQueries,
 		ZoneAnswers: j.zoneAnswers, Timelines: j.timelines, Recalled: j.recalled, NoRecords: j.noRecords,

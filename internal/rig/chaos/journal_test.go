@@ -44,3 +44,32 @@ func TestAKillEndsTheWaitsAtItsNode(t *testing.T) {
 		require.Len(t, j.result(0).Failures, failures, killedAt)
 	}
 }
+
+func TestAWrongTierFailsARun(t *testing.T) {
+	for answer, failures := range map[assured]int{
+		{"in a bare majority", client.Majority, second(2), second(3)}:               0,
+		{"in a bare majority", client.Certified, second(2), second(3)}:              1,
+		{"first tried before it", client.Certified, second(0), second(3)}:           0,
+		{"beside one fault", client.Certified, second(11), second(12)}:              0,
+		{"beside one fault", client.Majority, second(11), second(12)}:               1,
+		{"beside one fault, and with no tier", "", second(11), second(12)}:          1,
+		{"answered once there may be two", client.Majority, second(11), second(16)}: 0,
+	} {
+		j := newJournal(nil)
+		j.bare, j.certifying, j.assured = outage("", 1, 5), outage("", 10, 15), []assured{answer}
+		require.Len(t, j.result(0).Failures, failures, "%+v", answer)
+	}
+}
+
+func TestHistoryIsExcusedOnlyNearAWrongClockOrAStall(t *testing.T) {
+	j := newJournal(nil)
+	j.from, j.to, j.misdated = second(0), second(40), outage("", 10, 12)
+	for at := range 40 {
+		if at <= 25 || at >= 30 {
+			j.cleared = append(j.cleared, second(float64(at)))
+		}
+	}
+	for at, well := range map[float64]bool{-1: false, 5: true, 9: false, 13: false, 15: true, 22: true, 27: false, 33: true} {
+		require.Equal(t, well, j.wellDated(second(at)), at)
+	}
+}

@@ -3,7 +3,7 @@ package chaos
 // This file flies flights that meet no other, and notes each version that a rival's query
 // showed. The flight's timeline must then list those versions, and history must show each for
 // just the time that the timeline gives it. Either may say that it has no record, but the
-// healed pool must have some of the time in which its clocks were right.
+// healed pool must have all of the time in which it ran and its clocks were right.
 
 import (
 	"context"
@@ -17,6 +17,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/rig/check"
 )
 
 const (
@@ -24,8 +25,7 @@ const (
 	flyEvery, flightsAtOnce    = 500 * time.Millisecond, 20
 	longestVersion             = 2 * time.Second
 	recallEvery, recallsAtOnce = 100 * time.Millisecond, 10
-	recallsOnceHealed          = 100
-	// clockSlack is how long before a clock goes wrong history may already be in doubt.
+	// clockSlack is how far pool time may trail before history is in doubt, and how long before and after that it may be.
 	clockSlack = 2 * time.Second
 )
 
@@ -156,7 +156,11 @@ func (p *past) checkTimeline(ctx context.Context, home *client.Client, f *client
 
 // recall asks about moments at random, until stop is closed.
 func (p *past) recall(ctx context.Context, stop <-chan struct{}) {
-	often(stop, recallEvery, recallsAtOnce, func() { p.ask(ctx, p.noted()) })
+	often(stop, recallEvery, recallsAtOnce, func() {
+		if moments := p.noted(); len(moments) > 0 {
+			_ = p.ask(ctx, p.anywhere(moments[rand.N(len(moments))]))
+		}
+	})
 }
 
 func (p *past) noted() []moment {
@@ -165,39 +169,69 @@ func (p *past) noted() []moment {
 	return p.moments
 }
 
-// recallOnceHealed asks about more moments, and demands a record of one from before any clock was wrong.
+// question is a moment, and the node that is asked about it.
+type question struct {
+	moment
+	*provider
+	node int
+}
+
+func (p *past) anywhere(m moment) question {
+	at := p.providers[rand.N(len(p.providers))]
+	return question{m, at, rand.N(len(at.Nodes))}
+}
+
+// recallOnceHealed asks some node about each moment, and demands a record of those at which the clocks were right.
 func (p *past) recallOnceHealed(ctx context.Context) {
-	for range recallsOnceHealed {
-		p.ask(ctx, p.noted())
+	var open []question
+	for _, m := range p.noted() {
+		if q := p.anywhere(m); p.ask(ctx, q) != nil && p.journal.wellDated(m.at) {
+			open = append(open, q)
+		}
 	}
-	var misdated time.Time
-	p.journal.locked(func() { misdated = p.journal.misdated })
-	dated := slices.DeleteFunc(slices.Clone(p.noted()), func(m moment) bool { // One with no flight may be from before the pool began.
-		return m.token == "" || !misdated.IsZero() && m.at.Add(clockSlack).After(misdated)
-	})
-	if len(dated) > 0 && !await(ctx, recoveryLimit, func() bool { return p.ask(ctx, dated) }) && ctx.Err() == nil {
-		p.journal.fail("history", "for %v the healed pool showed none of the %d moments at which its clocks were right", recoveryLimit, len(dated))
+	// The last minute must first end, and be signed.
+	for deadline := time.Now().Truncate(time.Minute).Add(time.Minute + recoveryLimit); len(open) > 0 && pause(ctx, time.Second); {
+		late := time.Now().After(deadline)
+		open = slices.DeleteFunc(open, func(q question) bool {
+			err := p.ask(ctx, q)
+			if err != nil && late {
+				p.journal.fail("history lost", "%s has no record of %s: %v", q.Nodes[q.node].Name, q.at.UTC().Format(timeLayout), err)
+			}
+			return err == nil || late
+		})
 	}
 }
 
-// ask judges what any node says of any of some moments, and reports whether it had a record.
-func (p *past) ask(ctx context.Context, moments []moment) bool {
-	if len(moments) == 0 {
-		return false
-	}
-	m, at := moments[rand.N(len(moments))], p.providers[rand.N(len(p.providers))]
-	node := rand.N(len(at.Nodes))
-	history, err := at.once.WithToken(at.Credentials.Provider).At(node).History(ctx, m.at, m.area)
+// wellDated reports whether a time is of the run, and not near one in which a clock was wrong or the pool stood still.
+func (j *journal) wellDated(at time.Time) (well bool) {
+	j.locked(func() {
+		doubts, last := slices.Clone(j.misdated), j.from
+		for _, cleared := range append(j.cleared, j.to) {
+			if cleared.Sub(last) > clockSlack {
+				doubts = append(doubts, check.Outage{From: last, To: cleared})
+			}
+			last = cleared
+		}
+		well = at.After(j.from) && !slices.ContainsFunc(doubts, func(o check.Outage) bool {
+			return at.After(o.From.Add(-clockSlack)) && at.Before(o.To.Add(clockSlack))
+		})
+	})
+	return well
+}
+
+// ask judges a node's record of a moment. Its error says why there was none.
+func (p *past) ask(ctx context.Context, q question) error {
+	history, err := q.once.WithToken(q.Credentials.Provider).At(q.node).History(ctx, q.at, q.area)
 	if client.StatusOf(err) == http.StatusNotFound {
 		p.journal.locked(func() { p.journal.noRecords++ })
 	}
 	if err != nil {
-		return false
+		return err
 	}
 	p.journal.locked(func() { p.journal.recalled++ })
-	held := slices.DeleteFunc(history.Holdings, func(h client.Holding) bool { return h.ID != m.reservation })
-	if (m.token == "") != (len(held) == 0) || len(held) > 1 || len(held) == 1 && (held[0].Token != m.token || held[0].State != m.state) {
-		p.journal.fail("history", "%s showed %+v at %v, when %s was %q with token %q", at.Nodes[node].Name, held, m.at, m.reservation, m.state, m.token)
+	held := slices.DeleteFunc(history.Holdings, func(h client.Holding) bool { return h.ID != q.reservation })
+	if (q.token == "") != (len(held) == 0) || len(held) > 1 || len(held) == 1 && (held[0].Token != q.token || held[0].State != q.state) {
+		p.journal.fail("history", "%s showed %+v at %v, when %s was %q with token %q", q.Nodes[q.node].Name, held, q.at, q.reservation, q.state, q.token)
 	}
-	return true
+	return nil
 }

@@ -28,6 +28,8 @@ type provider struct {
 	client.PoolProvider
 	// operator's and street's credentials are issued, and the other two configured.
 	operator, street, emergency, own *client.Client
+	// patient is operator, but repeats a call until it has a verdict.
+	patient *client.Client
 	// unrecorded repeats a call until it has a verdict, and stays out of the history.
 	unrecorded *client.Client
 	// witness is unrecorded with witnessToken, which is the tenant's and is revoked only after the run.
@@ -84,15 +86,19 @@ func connect(ctx context.Context, described client.PoolProvider, recorder *check
 		bearer := strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
 		return check.Caller{Provider: p.ID, Operator: operators[bearer], Node: nodeOf(r)}
 	})
-	p.operator, err = client.New(client.Config{
+	config := client.Config{
 		URLs: described.URLs(), Token: credentials.Operator, NoRetry: true, AttemptTimeout: answerLimit + time.Second,
 		OnAttempt: func(ctx context.Context, a client.Attempt) {
 			a.Node = nodes[a.Node]
 			j.attempt(ctx, a)
 		},
 		Transport: timed(recorded, j, nodeOf),
-	})
-	if err != nil {
+	}
+	if p.operator, err = client.New(config); err != nil {
+		return nil, err
+	}
+	config.NoRetry = false
+	if p.patient, err = client.New(config); err != nil {
 		return nil, err
 	}
 	p.emergency, p.own = p.operator.WithToken(credentials.Emergency), p.operator.WithToken(credentials.Provider)

@@ -1,6 +1,7 @@
 package chaos
 
-// This file harms one provider of a whole pool. The other four can certify, so no answer may say majority meanwhile.
+// This file harms one provider of a whole pool, or two. Four can certify, so no answer
+// may say majority meanwhile. Three cannot, so no new one may say certified.
 
 import (
 	"context"
@@ -42,6 +43,20 @@ func (c *cluster) harmOneProvider(ctx context.Context) {
 	c.journal.fault("%s %v, and nothing else", how, names(nodes))
 	harms[how](nodes...)
 	pause(ctx, 3*time.Second)
+}
+
+// leaveBareMajority holds its fault for a while before the round makes any other.
+func (c *cluster) leaveBareMajority(ctx context.Context) {
+	if c.minority() == 0 || len(c.providers)%2 == 0 { // Any majority of an even number certifies.
+		return
+	}
+	ids, nodes := c.someProviders(ctx, c.minority())
+	how := oneOf(c.random, "kill", "pause", "isolate")
+	c.journal.fault("%s %v, to leave a bare majority", how, ids)
+	map[string]func(...*pool.Node){"kill": c.kill, "pause": c.pause, "isolate": func(nodes ...*pool.Node) { c.cutOff(nodes) }}[how](nodes...)
+	time.Sleep(signalTakes)
+	defer c.journal.open(&c.journal.bare, "")()
+	c.demandProgress(ctx, longHold)
 }
 
 // certifies reports whether every node would certify a clearance, and waits for nobody in vain.

@@ -40,6 +40,9 @@ func (c *cluster) runTwins(ctx context.Context) {
 	c.damaged = c.pool.Nodes // No disk may be harmed beside a liar.
 	c.journal.fault("show a live copy of %s to %v, which are cut off from the other rivals: %t", seat.Name, rivals, split)
 
+	for _, n := range c.pool.NodesOf(c.liar) {
+		delete(c.sound, n)
+	}
 	c.pause(seat)
 	time.Sleep(signalTakes)
 	copied, err := seat.Twin(filepath.Join(c.pool.Dir, "twin-"+time.Now().UTC().Format("150405.000")))

@@ -51,25 +51,31 @@ func (s *street) reimport(ctx context.Context, stop <-chan struct{}, j *journal)
 		if err := s.raceImports(ctx, set, j); err != nil {
 			j.fail("geozones", "%s, by %s: %v", set, time.Now().UTC().Format(timeLayout), err)
 		}
-		_, _ = s.providers[0].unrecorded.LiftGeozones(ctx, set)
+		from := time.Now()
+		if lifted, err := s.providers[0].unrecorded.LiftGeozones(ctx, set); err == nil && len(lifted.Zones) > 0 {
+			j.noteTier("a lift of geozones", lifted.Assurance, from)
+		}
 	})
 }
 
 func (s *street) raceImports(ctx context.Context, set string, j *journal) error {
 	home, rival := s.providers[0], s.providers[rand.N(len(s.providers))]
 	first := rand.N(len(home.Nodes))
-	send := func(node int, e edition) error {
-		return errOf(home.once.WithToken(home.Credentials.Provider).At(node%len(home.Nodes)).ImportGeozones(ctx, set, e.file(), client.ImportOptions{}))
+	send := func(node int, e edition) (*client.Imported, error) {
+		return home.once.WithToken(home.Credentials.Provider).At(node%len(home.Nodes)).ImportGeozones(ctx, set, e.file(), client.ImportOptions{})
 	}
-	if send(first, s.edition()) != nil {
+	from := time.Now()
+	imported, err := send(first, s.edition())
+	if err != nil {
 		return nil
 	}
+	j.noteTier("an import", imported.Assurance, from)
 	editions, results, done := []edition{s.edition(), s.edition()}, make([]error, 2), make(chan struct{})
 	var imports sync.WaitGroup
 	for i, e := range editions {
 		imports.Go(func() {
 			pause(ctx, time.Duration(i)*rand.N(importsApart))
-			results[i] = send(first+i, e)
+			results[i] = errOf(send(first+i, e))
 		})
 	}
 	go func() { imports.Wait(); close(done) }()

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -12,19 +13,31 @@ import (
 
 func TestChaos(t *testing.T) {
 	effort.NeedsFull(t)
+	// A short run has no time for twins, and leaves three kinds to TestChaosUnderLastingFaults.
 	seeds, duration := uint64(1), 10*time.Second
+	faults := slices.DeleteFunc(chaos.FaultNames(), func(name string) bool { return name == "twins" || slices.Contains(lastingFaults, name) })
 	if effort.Long() {
-		seeds, duration = 5, time.Minute
+		seeds, duration, faults = 5, time.Minute, nil
 	}
 	for seed := range seeds {
 		result, err := chaos.Run(t.Context(), chaos.Config{
-			Seed: seed + 1, Duration: duration, Scenario: "peak", Scale: 0.002, Binary: binary(t), Progress: t.Output(),
+			Seed: seed + 1, Duration: duration, Faults: faults, Scenario: "peak", Scale: 0.002, Binary: binary(t), Progress: t.Output(),
 		})
 		require.NoError(t, err)
 		require.True(t, result.OK(), "%v", result)
 		require.Positive(t, min(result.Faults, result.Check.Refusals, result.Check.Reads, result.Check.Queries, result.Check.Events, result.ObstacleAnswers), "%v", result)
 		require.Positive(t, min(result.RevokedUses, result.LateWrites, result.SharedQueries), "%v", result)
 	}
+}
+
+var lastingFaults = []string{"link", "bare-majority", "restore"}
+
+func TestChaosUnderLastingFaults(t *testing.T) {
+	effort.NeedsLong(t)
+	result, err := chaos.Run(t.Context(), chaos.Config{Seed: 1, Duration: 15 * time.Second, Faults: lastingFaults, Binary: binary(t), Progress: t.Output()})
+	require.NoError(t, err)
+	require.True(t, result.OK(), "%v", result)
+	require.Positive(t, result.Faults, "%v", result)
 }
 
 // TestChaosScripts runs each scripted fault alone, with a seed on which v0.3.0 breaks a promise.
