@@ -86,7 +86,7 @@ func (n *node) openBook() error {
 	}
 	n.onClose("book's cache", machine.Close)
 	n.bookLog, err = n.openLog("book", replica.Config{
-		Group: group, Dir: n.path(BookDir), Network: n.mesh.Network(mesh.Book),
+		Group: group, Dir: n.path(BookDir), Network: ofGeneration(n.mesh.Network(mesh.Book), n.bookGeneration),
 		Machine: machine, Roster: machine.Roster, Trusted: true, ReadFiles: n.diskFailed,
 		BeforeLoss: func() error { return provider.NoteCut(n.options.Dir) },
 		Contacts:   bookRosterFor(first, n.charters.Present.Provider(n.config.Provider)),

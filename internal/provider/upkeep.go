@@ -39,7 +39,8 @@ func (p *Provider) startUpkeep(ctx context.Context) {
 	p.every(ctx, timelineInterval, p.stepSaver(ctx))
 	p.every(ctx, archiveInterval, func() { p.lead(ctx, p.forget, p.archive) })
 	p.every(ctx, archiveInterval, func() { p.lead(ctx, p.resealPending) })
-	p.every(ctx, sweepInterval, func() { p.lead(ctx, p.settler(), p.sweeper(), p.expire) })
+	expire := p.expirer()
+	p.every(ctx, sweepInterval, func() { p.lead(ctx, p.settler(), p.sweeper(), expire) })
 	renew := p.zoneRenewer()
 	p.every(ctx, renewalInterval, func() { p.lead(ctx, renew) })
 }
@@ -235,13 +236,4 @@ func (p *Provider) judge(d records.Draft, floor uint64) (records.Fate, error) {
 		return records.Final, nil
 	}
 	return records.Undecided, nil
-}
-
-// expire drops the records of flights that closed a retention period ago, by pool time.
-func (p *Provider) expire(ctx context.Context) (bool, error) {
-	txn, err := p.records.Expire(p.index.Now()-p.retentionUS(), p.isLive)
-	if err != nil || len(txn.Deletes) == 0 {
-		return false, err
-	}
-	return true, p.book.Do(ctx, txn)
 }

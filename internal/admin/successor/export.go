@@ -152,6 +152,7 @@ func newKeys(m *pool.Member, present *charter.Charter) (*charter.Update, error) 
 		if u.Nodes[i].Key, err = node.NextKey(path); err != nil {
 			return nil, err
 		}
+		u.Nodes[i] = u.Nodes[i].Sealed(m.Secret)
 	}
 	if u.Key, err = node.NextKey(filepath.Join(m.Dir, pool.ProviderKeyFile)); err != nil {
 		return nil, err
