@@ -153,11 +153,10 @@ func (p *Provider) superseded(backup *book.Backup, contents backupContents) (map
 		if !ok || contents.entries[id] != nil {
 			return nil
 		}
-		last, err := index.DecodeEntry(value)
-		if err != nil {
-			return err
+		if last, err := index.DecodeEntry(value); err == nil {
+			return look(last)
 		}
-		return look(last)
+		return nil // One entry that cannot be read must not keep out all the rest.
 	})
 }
 
