@@ -98,3 +98,15 @@ func TestARestoreGivesALiveFlightNoneOfAnEarlierOnesRecords(t *testing.T) {
 		})
 	}
 }
+
+func TestAnArchivedEntryThatCannotBeReadDoesNotStopARestore(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		w.file(a, operator, "f", w.request(inAlpha))
+		require.NoError(w, a.Book.Do(w.ctx(), book.Txn{Puts: []book.Put{{Key: "f1a0123456789abcdef", Value: []byte("junk")}}}))
+		backup := w.backUp(a)
+		w.loseBook(a, "")
+		w.restore(a, backup)
+		require.NotEmpty(w, w.read(a, "f").Details)
+	})
+}
