@@ -17,3 +17,5 @@
 | **A second sync, at the segment's start** | Chosen. Each synced append takes about twice as long |
 
 **Tests.** `TestNoLostSectorOfTheLastRecordPassesForATornWrite`. `TestCrashOrFullDiskAtAnyPoint` shows that no power cut looks like damage.
+
+The script for the flipped bit made its power cut by zeroing records that had in fact been synced, which is now rightly damage. Its set-up now also puts back the first record's length.

@@ -23,4 +23,4 @@ At 10 Mbit/s the 300 took 4 s, down from 21. These are single runs on a busy mac
 
 No protocol can do much more. The peak's log is about 7.6 Mbit/s, so 2 Mbit/s carries at most a quarter of the peak, and less once statuses have their part. Beyond that the provider stays behind, and the others do not wait for it.
 
-**Test.** `TestAProviderCatchesUpOverTwoMegabitsAndSlowsNobody`. The mesh's patience has no test of its own.
+**Test.** `TestAProviderCatchesUpOverTwoMegabitsAndSlowsNobody`. `TestASlowDialStretchesTheWaitForABeat` covers the mesh.

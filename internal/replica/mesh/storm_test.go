@@ -32,3 +32,21 @@ func TestASlowPeerIsNotFloodedWithHandshakes(t *testing.T) {
 	require.Positive(t, hellos.Load())
 	require.LessOrEqual(t, int(hellos.Load()), 3+2*int(time.Since(began).Seconds()))
 }
+
+// On a full link dials are slow and beats are late, and each further dial would fill it more.
+func TestASlowDialStretchesTheWaitForABeat(t *testing.T) {
+	t.Parallel()
+	const late = 500 * time.Millisecond
+	a, b := newTestNode(t, "a-1"), newTestNode(t, "b-1")
+	far := b.peer
+	far.Addr, far.Routed = lateProxy(t, b.peer.Addr, late), true
+	a.SetPeers([]Peer{far}, 0)
+	b.SetPeers([]Peer{a.peer}, 0)
+	sendUntilHeard(t, a, b, "hello")
+	l := (*a.links.Load())["b-1"]
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	require.GreaterOrEqual(t, l.allowing(suspectAfter), 4*late)
+	l.dialledAt = l.dialledAt.Add(-time.Minute)
+	require.Equal(t, suspectAfter, l.allowing(suspectAfter))
+}

@@ -787,9 +787,6 @@ type Entry struct {
 	// In a Feed: the sender found the batch validly signed under this roster
 	// version. Only its own party takes its word.
 	Verified uint64 `protobuf:"varint,5,opt,name=verified,proto3" json:"verified,omitempty"`
-	// In a Feed: two bits for each of the batch's first commands that the sender has
-	// applied, and has a hint about. Only its own party takes its word.
-	Hints uint64 `protobuf:"varint,6,opt,name=hints,proto3" json:"hints,omitempty"`
 	// In a Feed: how many microseconds the entry waited at the sender to be committed,
 	// and then to be applied. They only explain a slow request.
 	SavingUs      uint32 `protobuf:"varint,7,opt,name=saving_us,json=savingUs,proto3" json:"saving_us,omitempty"`
@@ -859,13 +856,6 @@ func (x *Entry) GetData() []byte {
 func (x *Entry) GetVerified() uint64 {
 	if x != nil {
 		return x.Verified
-	}
-	return 0
-}
-
-func (x *Entry) GetHints() uint64 {
-	if x != nil {
-		return x.Hints
 	}
 	return 0
 }
@@ -2499,17 +2489,16 @@ const file_wire_proto_rawDesc = "" +
 	"\x11certified_opening\x18Q \x01(\x06R\x10certifiedOpening\x12'\n" +
 	"\x0fdisowns_opening\x18R \x01(\x06R\x0edisownsOpening\x12\x1f\n" +
 	"\vrest_millis\x18S \x01(\rR\n" +
-	"restMillis\"\xc9\x01\n" +
+	"restMillis\"\xb9\x01\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04kind\x18\x03 \x01(\rR\x04kind\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x1a\n" +
-	"\bverified\x18\x05 \x01(\x04R\bverified\x12\x14\n" +
-	"\x05hints\x18\x06 \x01(\x04R\x05hints\x12\x1b\n" +
+	"\bverified\x18\x05 \x01(\x04R\bverified\x12\x1b\n" +
 	"\tsaving_us\x18\a \x01(\rR\bsavingUs\x12\x1f\n" +
 	"\vapplying_us\x18\b \x01(\rR\n" +
-	"applyingUs\"\x83\x03\n" +
+	"applyingUsJ\x04\b\x06\x10\a\"\x83\x03\n" +
 	"\x04Raft\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +

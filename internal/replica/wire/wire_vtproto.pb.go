@@ -865,11 +865,6 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.Hints != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Hints))
-		i--
-		dAtA[i] = 0x30
-	}
 	if m.Verified != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Verified))
 		i--
@@ -2646,9 +2641,6 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	if m.Verified != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Verified))
-	}
-	if m.Hints != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Hints))
 	}
 	if m.SavingUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SavingUs))
@@ -5315,25 +5307,6 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Verified |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Hints", wireType)
-			}
-			m.Hints = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Hints |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
