@@ -26,13 +26,14 @@ func (s *state) checkFreed(old *rules, freed []string) *Verdict {
 }
 
 // freeSkyOf ends the providers' restrictions, and those of their reservations that no drone can be using.
+// The restrictions of an authority that has moved to a member are that member's.
 func (s *state) freeSkyOf(providers []string) {
 	if len(providers) == 0 {
 		return
 	}
 	var ending []ID
 	s.entries.Scan(func(r row) bool {
-		if slices.Contains(providers, r.entry.Owner) && s.holdsNoDrone(r.entry) {
+		if slices.Contains(providers, s.stewardOf(r.entry)) && s.holdsNoDrone(r.entry) {
 			ending = append(ending, r.id)
 		}
 		return true

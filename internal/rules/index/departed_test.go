@@ -45,3 +45,17 @@ func TestAMajorityFreesOnlyTheUnflownSkyOfARemovedProvider(t *testing.T) {
 		p.must(Refused, "b", &Commit{ID: idOf(e.ID), Plan: e.Plan})
 	}
 }
+
+func TestFreeingAProviderSparesTheRestrictionsOfAnAuthorityThatMoved(t *testing.T) {
+	p := newPool(t, func(c *charter.Charter) {
+		c.Authorities = []charter.Authority{{ID: "fire", Name: "Fire", Provider: "d"}}
+	})
+	closed := p.file("d", restriction("closed", pad(0, hour)))
+	p.must(Done, "a", p.amendment(func(c *charter.Charter) { c.Providers, c.Authorities = slices.Delete(c.Providers, 3, 4), nil }))
+	p.must(Done, "a", p.amendment(func(c *charter.Charter) {
+		c.Authorities = []charter.Authority{{ID: "fire", Name: "Fire", Provider: "b"}}
+	}))
+	p.must(Done, "a", p.amendment(func(c *charter.Charter) { c.Freed = []string{"d"} }))
+	p.must(Refused, "a", flight("f", pad(0, hour)))
+	p.must(Done, "b", &Close{ID: closed.ID, State: Cancelled, Source: FromRaw, Authority: "fire"})
+}
