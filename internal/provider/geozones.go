@@ -14,6 +14,9 @@ package provider
 //
 // Only a set's latest import can write: see index.Import. An import takes its turn on its request's
 // basis, so one that was sent before another took its own is refused.
+//
+// An import counts as made when its call's first try took that turn, and all else comes after it. So it
+// leaves alone a zone that has been replaced or lifted by hand since, and goes on through any other change.
 
 import (
 	"cmp"
@@ -25,6 +28,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -42,19 +46,28 @@ import (
 // have no more vertices than one plan may, so they hold up a clearance no longer than one could.
 const importWrites = 64
 
+// importStepWait bounds each wait for the pool or the book, so that a node which is cut off answers as soon as for any other request.
+const importStepWait = 4 * time.Second
+
 // Import is one authority's import into one set.
 type Import struct {
 	p              *Provider
 	authority, set string
 	// These are the three steps.
 	adds, changes []*index.Commit
-	lifts         []*index.Close
+	lifts         []index.ID
+	// keepsAdmits has the zones that keep the flights that they admit.
+	keepsAdmits map[index.ID]bool
+	// began is the Seq at which the call first had its turn, or 0 if it has yet to.
+	began uint64
 
 	// stopKeeping ends KeepBasis.
 	stopKeeping func()
 
 	mu   sync.Mutex
 	turn index.Import
+	// left has the restrictions that it has left alone.
+	left map[string]bool
 }
 
 // BeginImport checks that the caller may import, before its file is read.
@@ -84,23 +97,25 @@ func (m *Import) KeepBasis(ctx context.Context) (stop func()) {
 // Run replaces the set by a file's zones. A dry run only says what that would do.
 func (m *Import) Run(ctx context.Context, file *geozone.File, dry bool) (*client.Imported, error) {
 	m.stopKeeping()
-	freshCtx, cancel := context.WithTimeout(ctx, dutyTimeout)
+	freshCtx, cancel := context.WithTimeout(ctx, importStepWait)
 	defer cancel()
 	if err := m.p.Fresh(freshCtx); err != nil {
 		return nil, err
 	}
-	if !dry {
-		if err := m.takeTurn(freshCtx); err != nil {
-			return nil, err
+	if err := m.recallBeginning(ctx); err != nil {
+		return nil, err
+	}
+	if dry || !file.ValidFrom.IsZero() { // A file that is refused must not end another import.
+		if done, err := m.compare(file); dry || err != nil {
+			return done, err
 		}
 	}
-	done := m.compare(file.Zones)
-	if !file.ValidFrom.IsZero() && len(m.changes)+len(m.lifts) > 0 {
-		return nil, invalid("file", "is not valid until %s, so it cannot yet change or lift zones; until then, import it under another name",
-			file.ValidFrom.UTC().Format("2006-01-02 15:04Z"))
+	if err := m.takeTurn(ctx); err != nil {
+		return nil, err
 	}
-	if dry {
-		return done, nil
+	done, tooEarly := m.compare(file)
+	if tooEarly != nil {
+		return nil, failure(http.StatusPreconditionFailed, "wrong_token", "another import changed the set as this one began, and may be part done: %v", tooEarly)
 	}
 	if err := m.keepAnswer(ctx, done); err != nil {
 		return nil, err
@@ -117,11 +132,43 @@ func (m *Import) Run(ctx context.Context, file *geozone.File, dry bool) (*client
 		stopped.Message = "the import may be part done, and sending it again finishes it: " + stopped.Message
 		return nil, &stopped
 	}
+	for i := range done.Zones {
+		if told := &done.Zones[i]; m.left[told.Restriction] {
+			told.Notes = append(told.Notes, "It was replaced or lifted by hand after this import began, and stays so.")
+		}
+	}
 	return done, nil
+}
+
+// recallBeginning sets began, if a try of the request's call has had a turn.
+func (m *Import) recallBeginning(ctx context.Context) error {
+	call, repeats := attempts.CallOf(ctx)
+	if repeats == 0 {
+		return nil
+	}
+	first, sure := m.p.index.FirstTry(m.p.id, m.p.secret.callName(call))
+	if !sure {
+		return errCallForgotten
+	}
+	m.began = first
+	return nil
+}
+
+// leaves reports whether a restriction has been replaced or lifted by hand since the import began.
+func (m *Import) leaves(id index.ID) bool {
+	if m.began == 0 || !m.p.index.ChangedByHand(m.p.id, id, m.began) {
+		return false
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.left[id.String()] = true
+	return true
 }
 
 // takeTurn ends any earlier import of the set. Its command changes nothing else, since no entry has that id.
 func (m *Import) takeTurn(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, importStepWait)
+	defer cancel()
 	if err := m.p.proposer.GuardRecord(ctx, 0, index.UndoesWithdrawal); err != nil { // Any import may undo another.
 		return Explain(err)
 	}
@@ -132,8 +179,9 @@ func (m *Import) takeTurn(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	m.turn.Since = v.Seq
-	return nil
+	err = m.recallBeginning(ctx)
+	m.turn.Since, m.began = v.Seq, cmp.Or(m.began, v.Seq)
+	return err
 }
 
 // turnAt notes a Seq at which the import still had its turn, and returns the turn for its next write.
@@ -164,8 +212,11 @@ func (m *Import) held() map[index.ID]*index.Entry {
 	return held
 }
 
-// compare works out the three steps. A zone keeps the flights that it admits.
-func (m *Import) compare(zones []geozone.Zone) *client.Imported {
+// compare works out the three steps, or refuses a file that would change or lift a zone before it is valid.
+// A zone keeps the flights that it admits.
+func (m *Import) compare(file *geozone.File) (*client.Imported, error) {
+	m.adds, m.changes, m.lifts, m.keepsAdmits, m.left = nil, nil, nil, map[index.ID]bool{}, map[string]bool{}
+	zones, early := file.Zones, !file.ValidFrom.IsZero()
 	done, gone := &client.Imported{Zones: []client.ImportedZone{}}, m.held()
 	inherited := map[index.ID]index.ID{}
 	// Earlier releases named namesakes by their place in the file, as R12 and R12#2.
@@ -179,15 +230,18 @@ func (m *Import) compare(zones []geozone.Zone) *client.Imported {
 	}
 	for _, zone := range zones {
 		told := client.ImportedZone{Zone: m.set + "/" + zone.Name, Change: client.ZoneSkipped, Notes: zone.Notes}
-		if zone.Plan != nil {
-			id := m.idOf(told.Zone)
-			if gone[id] == nil {
-				id = cmp.Or(inherited[sameZone(id)], id)
-			}
-			old := m.p.index.Get(id)
-			notice := index.Notice{Reason: zone.Reason, Zone: told.Zone, Schedule: zone.Schedule, Admits: noticeOf(old).Admits}
-			if lostSecond[told.Zone+"#2"] {
-				notice.Admits = nil
+		id := m.idOf(told.Zone)
+		if gone[id] == nil {
+			id = cmp.Or(inherited[sameZone(id)], id)
+		}
+		switch old := m.p.index.Get(id); {
+		case zone.Plan != nil && m.leaves(id), early && gone[id] != nil && zone.Continues(gone[id]):
+			told.Restriction, told.Change = id.String(), client.ZoneUnchanged
+			delete(gone, id)
+		case zone.Plan != nil:
+			notice := index.Notice{Reason: zone.Reason, Zone: told.Zone, Schedule: zone.Schedule}
+			if !lostSecond[told.Zone+"#2"] {
+				notice.Admits, m.keepsAdmits[id] = noticeOf(old).Admits, true
 			}
 			told.Restriction, told.Change = id.String(), m.bring(old, m.p.restriction(m.authority, id, index.Token{}, zone.Plan, notice))
 			delete(gone, id)
@@ -198,17 +252,24 @@ func (m *Import) compare(zones []geozone.Zone) *client.Imported {
 		change := m.changes[i]
 		id := m.idOf(change.ID, change.Fingerprint[:])
 		m.adds = append(m.adds, m.p.restriction(m.authority, id, index.Token{}, change.Plan, *change.Notice))
-		m.lifts = append(m.lifts, &index.Close{ID: id})
+		m.lifts = append(m.lifts, id)
 		delete(gone, id)
 	}
 	for id, e := range gone {
-		m.lifts = append(m.lifts, &index.Close{ID: id, IfMatch: e.Token})
+		change := client.ZoneUnchanged
+		if !m.leaves(id) {
+			m.lifts, change = append(m.lifts, id), client.ZoneLifted
+		}
 		if sameZone(id) == sameZone(m.idOf(e.Notice.Zone)) { // Any other is a stand-in that an earlier try left.
-			done.Zones = append(done.Zones, client.ImportedZone{Zone: e.Notice.Zone, Restriction: id.String(), Change: client.ZoneLifted})
+			done.Zones = append(done.Zones, client.ImportedZone{Zone: e.Notice.Zone, Restriction: id.String(), Change: change})
 		}
 	}
+	if early && len(m.changes)+len(m.lifts) > 0 {
+		return nil, invalid("file", "is not valid until %s, so it cannot yet change or lift zones; until then, import it under another name",
+			file.ValidFrom.UTC().Format("2006-01-02 15:04Z"))
+	}
 	slices.SortStableFunc(done.Zones, func(a, b client.ImportedZone) int { return strings.Compare(a.Zone, b.Zone) })
-	return done
+	return done, nil
 }
 
 // bring puts a zone's commit into the step that it needs, if any, and says which.
@@ -228,33 +289,74 @@ func (m *Import) bring(old *index.Entry, commit *index.Commit) string {
 
 func (m *Import) write(ctx context.Context) error {
 	for _, commits := range [][]*index.Commit{m.adds, m.changes} {
-		err := writeAll(ctx, commits, func(c *index.Commit) int { return c.Plan.Vertices() }, func(ctx context.Context, c *index.Commit) error {
-			c.Import = m.turnAt(0)
-			_, _, err := m.p.commitRaw(ctx, replica.Ordinary, c)
-			if err == nil {
-				m.turnAt(c.Basis)
-			}
-			return err
-		})
-		if err != nil {
+		if err := writeAll(ctx, commits, func(c *index.Commit) int { return c.Plan.Vertices() }, m.publish); err != nil {
 			return err
 		}
 	}
-	return writeAll(ctx, m.lifts, func(*index.Close) int { return 0 }, func(ctx context.Context, lift *index.Close) error {
-		v, err := m.p.order(ctx, replica.Ordinary, func(basis uint64) index.Command {
-			return &index.Close{
-				ID: lift.ID, IfMatch: lift.IfMatch, Basis: basis, State: index.Cancelled, Source: index.FromRaw, Authority: m.authority, Import: m.turnAt(0),
-			}
-		})
-		switch {
-		case err != nil:
-			return err
-		case v.Outcome.OK() || v.Outcome == index.NotFound:
-			m.turnAt(v.Seq)
-			return nil
+	return writeAll(ctx, m.lifts, func(index.ID) int { return 0 }, m.lift)
+}
+
+// errLeftAlone ends the attempts at one zone. Each attempt asks anew, since the fence refuses it only for a change after its basis.
+var errLeftAlone = errors.New("the zone was changed by hand")
+
+// publish adds or changes one restriction, which may have had an admission, a renewal or its end since compare.
+func (m *Import) publish(ctx context.Context, c *index.Commit) error {
+	p, left := m.p, false
+	defer p.index.EndWrite()
+	if err := p.beginWrite(ctx, replica.Ordinary, c.ID, c.Repeats); err != nil {
+		return err
+	}
+	v, err := p.decideCommit(ctx, replica.Ordinary, c, func(basis uint64, _ *index.Verdict) (index.Command, error) {
+		if left = m.leaves(c.ID); left {
+			return nil, errLeftAlone
 		}
-		return verdictError(v)
+		switch e := p.index.Get(c.ID); {
+		case e == nil:
+			c.IfMatch = index.Token{}
+		case e.Token != c.IfMatch && !c.Repeats(e):
+			notice := *c.Notice
+			if m.keepsAdmits[c.ID] {
+				notice.Admits = noticeOf(e).Admits
+			}
+			*c = *p.restriction(m.authority, c.ID, e.Token, c.Plan, notice)
+		}
+		c.Basis, c.Import = basis, m.turnAt(0)
+		return c, nil
+	}, func(v *index.Verdict) bool {
+		outdated := v.Outcome == index.WrongToken && v.Entry != nil // With no entry, it has lost its turn.
+		return isTemporary(v) || outdated || v.Outcome == index.NeedsToken || v.Outcome == index.NotFound
 	})
+	switch {
+	case left:
+		return nil
+	case err != nil:
+		return err
+	case !v.Outcome.OK():
+		return p.refusal(ctx, v, c, nil)
+	}
+	m.turnAt(c.Basis)
+	p.outdateRemoval(ctx, v)
+	return nil
+}
+
+func (m *Import) lift(ctx context.Context, id index.ID) error {
+	left := false
+	v, err := m.p.decide(ctx, replica.Ordinary, func(basis uint64, _ *index.Verdict) (index.Command, error) {
+		if left = m.leaves(id); left {
+			return nil, errLeftAlone
+		}
+		return &index.Close{ID: id, Basis: basis, State: index.Cancelled, Source: index.FromRaw, Authority: m.authority, Import: m.turnAt(0)}, nil
+	}, isTemporary)
+	switch {
+	case left:
+		return nil
+	case err != nil:
+		return err
+	case !v.Outcome.OK() && v.Outcome != index.NotFound:
+		return verdictError(v)
+	}
+	m.turnAt(v.Seq)
+	return nil
 }
 
 // writeAll makes writes side by side, and stops at the first that fails. One that finds the node busy waits its turn.
@@ -268,7 +370,7 @@ func writeAll[T any](ctx context.Context, items []T, vertices func(T) int, write
 		}
 		group.Go(func() error {
 			defer room.Release(size)
-			ctx, cancel := context.WithTimeout(groupCtx, dutyTimeout)
+			ctx, cancel := context.WithTimeout(groupCtx, importStepWait)
 			defer cancel()
 			for {
 				err := write(ctx, item)

@@ -68,7 +68,7 @@ func (p *Provider) GuardImport(ctx context.Context, c Caller, set string) (end f
 }
 
 func (p *Provider) checkImportStamp(ctx context.Context, key string, note []book.Put) error {
-	ctx, cancel := context.WithTimeout(ctx, dutyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, importStepWait)
 	defer cancel()
 	if err := p.book.Do(ctx, book.Txn{Puts: note}); err != nil {
 		return unavailable(theBook, err)
@@ -110,7 +110,7 @@ func (m *Import) keepAnswer(ctx context.Context, done *client.Imported) error {
 	part := 0
 	for some := range slices.Chunk(changes, zonesInNote) {
 		value, _ := json.Marshal(some) // It holds only strings.
-		ctx, cancel := context.WithTimeout(ctx, dutyTimeout)
+		ctx, cancel := context.WithTimeout(ctx, importStepWait)
 		err := p.book.Do(ctx, book.Txn{Puts: p.note(fmt.Sprint(name, part), value)})
 		if cancel(); err != nil {
 			return unavailable(theBook, err)

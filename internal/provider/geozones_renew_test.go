@@ -34,7 +34,7 @@ func TestAGeozonesTimesStayExactWithNoNewImport(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		n, admitted := w.Node("alpha-1"), index.NewID([]byte("a flight that is let in to the zone"))
 		e := w.importMornings(n, w.start.AddDate(0, -3, 0), "")
-		_, err := n.Admit(w.ctx(), admin, e.ID, admitted, true)
+		_, err := n.Admit(w.ctx(), admin, e.ID, admitted, "", true)
 		require.NoError(t, err)
 		closedAt := func(timeOfDay time.Duration) bool {
 			return w.Node("bravo-1").Index.Get(e.ID).Plan.Contains(geo.LngLat{Lng: 0.05}, 100, w.start.Truncate(24*time.Hour).AddDate(0, 0, 30).Add(timeOfDay).UnixMicro())

@@ -160,7 +160,7 @@ func TestAMovedAuthorityTakesItsZonesWithIt(t *testing.T) {
 			return id
 		}
 		id, flight := kept(), index.ID{1}
-		require.NoError(w, errorOf(b.Admit(w.ctx(), admin, id, flight, true)))
+		require.NoError(w, errorOf(b.Admit(w.ctx(), admin, id, flight, "", true)))
 		require.NoError(w, w.importZone(b, "kept", "zone"))
 		require.NoError(w, w.importZone(b, "renamed", "new"))
 		require.ElementsMatch(w, []string{"kept/zone", "renamed/new"}, zonesAt(b))

@@ -65,7 +65,25 @@ func (p *Provider) commitRaw(ctx context.Context, class replica.Class, commit *i
 	if !v.Outcome.OK() {
 		return nil, false, p.refusal(ctx, v, commit, nil)
 	}
+	p.outdateRemoval(ctx, v)
 	return v.Entry, v.Outcome == index.Created, nil
+}
+
+// outdateRemoval marks the note of an earlier entry's removal once its id is used again, or the note would
+// answer for the new entry after that expires. A removal that is too recent for the local book has an echo.
+func (p *Provider) outdateRemoval(ctx context.Context, v *index.Verdict) {
+	if v.Outcome != index.Created {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, optionalWriteWait)
+	defer cancel()
+	txn, noted := p.records.OutdateRemoval(v.Entry)
+	if !noted && p.index.Withdrawn(p.id, v.Entry.ID) && p.book.Barrier(ctx) == nil {
+		txn, noted = p.records.OutdateRemoval(v.Entry)
+	}
+	if noted {
+		_ = p.book.Do(ctx, txn) // The entry stands without it.
+	}
 }
 
 // Remove cancels a raw reservation, and returns its last version.
@@ -103,7 +121,11 @@ func (p *Provider) removeRaw(ctx context.Context, id index.ID, token, authority 
 	ctx, cancel := context.WithTimeout(ctx, optionalWriteWait)
 	defer cancel()
 	if v.Outcome == index.NotFound && p.book.Barrier(ctx) == nil {
-		if e, _ := p.records.Removed(id); ours(e) {
+		e, _ := p.records.Removed(id)
+		if ours(e) && e.State == index.Ended && p.recall(ctx) != nil { // The call was answered before the id was used again.
+			e.State, e.Cursor = index.Cancelled, p.index.Cursor()
+			return e, nil
+		} else if ours(e) && e.State != index.Ended {
 			if !e.State.Closed() {
 				e.State, e.Cursor = index.Cancelled, p.index.Cursor()
 				if p.certified(e) && p.index.Get(id) == nil { // So that no later repeat gets a lower tier.

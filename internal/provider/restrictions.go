@@ -5,7 +5,9 @@ package provider
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 
 	"github.com/airpact/airpact/internal/replica"
@@ -25,7 +27,21 @@ func (p *Provider) Restrict(ctx context.Context, c Caller, id index.ID, token st
 	if len(notice.Reason) > index.MaxReasonBytes {
 		return nil, false, invalid("reason", "has %d bytes; the limit is %d", len(notice.Reason), index.MaxReasonBytes)
 	}
-	return p.commitRaw(ctx, replica.Urgent, p.restriction(authority, id, ifMatch(token), plan, notice))
+	commit := p.restriction(authority, id, ifMatch(token), plan, notice)
+	e, created, err = p.commitRaw(ctx, replica.Urgent, commit)
+	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Status == http.StatusPreconditionRequired {
+		if e := p.index.Get(id); e != nil && p.publishes(e, commit) {
+			return e, false, nil
+		}
+	}
+	return e, created, err
+}
+
+// publishes reports whether e is the restriction that a commit asks for, but for flights that it has admitted since.
+func (p *Provider) publishes(e *index.Entry, c *index.Commit) bool {
+	asked := index.Notice{Reason: noticeOf(e).Reason, Admits: c.Notice.Admits}
+	return p.restriction(e.Authority, e.ID, index.Token{}, e.Plan, asked).Fingerprint == c.Fingerprint && e.Authority == c.Authority &&
+		!slices.ContainsFunc(asked.Admits, func(id index.ID) bool { return !e.Admits(id) })
 }
 
 func (p *Provider) restriction(authority string, id index.ID, replaces index.Token, plan *geo.Plan, notice index.Notice) *index.Commit {
@@ -51,7 +67,8 @@ func noticeOf(e *index.Entry) (notice index.Notice) {
 }
 
 // Admit adds a reservation to those that a restriction admits, or takes it out, and leaves the rest as it is.
-func (p *Provider) Admit(ctx context.Context, c Caller, id, reservation index.ID, admitted bool) (*index.Entry, error) {
+// token, if not "", must be the restriction's present one.
+func (p *Provider) Admit(ctx context.Context, c Caller, id, reservation index.ID, token string, admitted bool) (*index.Entry, error) {
 	authority, err := p.authorityOf(ctx, c, id)
 	if err == nil && admitted {
 		err = p.refuseSuspended(ctx, c, id)
@@ -65,10 +82,15 @@ func (p *Provider) Admit(ctx context.Context, c Caller, id, reservation index.ID
 	if err != nil {
 		return nil, err
 	}
+	var stale error // It is the answer even after attempts, since none of those took effect.
 	v, err := p.decide(ctx, replica.Urgent, func(basis uint64, last *index.Verdict) (index.Command, error) {
 		e := p.index.Get(id)
 		if e == nil || e.Kind != index.Restriction {
 			return nil, notFound("restriction")
+		}
+		if named := ifMatch(token); token != "" && token != "*" && named != e.Token && (named != e.Replaced || e.Admits(reservation) != admitted) {
+			stale = failure(http.StatusPreconditionFailed, "wrong_token", "the token is not the restriction's present one")
+			return nil, stale
 		}
 		notice, replaces := noticeOf(e), e.Token
 		notice.Admits = slices.DeleteFunc(notice.Admits, func(other index.ID) bool { return other == reservation })
@@ -89,7 +111,7 @@ func (p *Provider) Admit(ctx context.Context, c Caller, id, reservation index.ID
 		return isTemporary(v) || v.Outcome == index.WrongToken || v.Outcome == index.NeedsToken
 	})
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(stale, err)
 	}
 	return v.Entry, verdictError(v)
 }

@@ -50,6 +50,21 @@ func (s Store) NoteRemoval(e index.Entry, now int64) (book.Txn, error) {
 	return txn, err
 }
 
+// OutdateRemoval returns the transaction that marks as Ended the note of an entry which had e's id before it, if there is one.
+func (s Store) OutdateRemoval(e *index.Entry) (_ book.Txn, noted bool) {
+	key := removedPrefix + string(e.ID[:])
+	seen, found, _ := s.Book.Get(key)
+	if !found {
+		return book.Txn{}, false
+	}
+	was, err := index.DecodeEntry(seen)
+	if err != nil || was.Cursor >= e.Cursor || was.State == index.Ended {
+		return book.Txn{}, false
+	}
+	was.State = index.Ended
+	return book.Txn{Conditions: []book.Condition{book.Unchanged(key, seen)}, Puts: []book.Put{{Key: key, Value: was.Append(nil)}}}, true
+}
+
 // MoveWatermark returns a transaction that fails unless the watermark is still from.
 func MoveWatermark(from, to uint64) book.Txn {
 	unmoved := book.Equals(watermarkKey, number(from))

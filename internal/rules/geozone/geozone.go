@@ -59,6 +59,8 @@ type Zone struct {
 	Schedule string
 	// Notes say why there is no plan, or why it holds more than the zone.
 	Notes []string
+	// readAt is when it was read, and from is that or when its edition starts, whichever is later.
+	readAt, from time.Time
 }
 
 // reader holds what all the zones of a file share.
@@ -195,7 +197,7 @@ func (r *reader) readZone(p parts) (zone Zone, err error) {
 	default:
 		err = unreadable(member, properties[member], "PROHIBITED, REQ_AUTHORIZATION, CONDITIONAL, NO_RESTRICTION or USPACE")
 	}
-	zone.Notes = r.notes
+	zone.Notes, zone.readAt, zone.from = r.notes, r.now, later(r.now, r.starts)
 	return zone, err
 }
 

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"encoding/binary"
 	"sync"
 )
@@ -64,39 +65,99 @@ const callLife, callMemory, verdictBytes = 60 * second, 16 << 20, 512
 // calls remembers one provider's recent calls, in two generations.
 type calls struct {
 	mu           sync.Mutex
-	newer, older map[uint64]pastCall
+	newer, older pastCalls
 	opened       int64
 	bytes        int64
 	// openedSeq is the Seq before the newer generation's first, and forgotten the Seq through which calls may have been dropped.
 	openedSeq, forgotten uint64
 }
 
+type pastCalls struct {
+	named map[uint64]pastCall
+	// byHand has the Seq at which each imported zone was last replaced or lifted other than by an import.
+	byHand map[ID]uint64
+}
+
 type pastCall struct {
 	verdict Verdict
 	id, key ID // the entry's, and its name in the fence
+	// first is the Seq of the call's first verdict. Only one that changed nothing can have a second.
+	first uint64
 }
 
-// noteCall remembers the verdict on a named command, if it is one that a repeat must not get again.
+// find needs mu.
+func (m *calls) find(call uint64) (past pastCall, found bool) {
+	if past, found = m.newer.named[call]; !found {
+		past, found = m.older.named[call]
+	}
+	return past, found
+}
+
+// noteCall remembers the verdict on a named command, if it is one that a repeat must not get again, and any change of a zone by hand.
 func (x *Index) noteCall(party string, key ID, command Command, v *Verdict) {
 	n, ok := command.(named)
-	if !ok || n.name().Call == 0 || !v.Outcome.OK() && v.Outcome != NotFound {
+	if !ok || !v.Outcome.OK() && v.Outcome != NotFound {
+		return
+	}
+	call, byHand := n.name().Call, isByHand(command, v)
+	if call == 0 && !byHand {
 		return
 	}
 	m, now := x.calls.of(party), x.Now()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.newer == nil || now-m.opened >= callLife || m.bytes >= callMemory {
-		if m.older != nil {
+	if m.newer.named == nil || now-m.opened >= callLife || m.bytes >= callMemory {
+		if m.older.named != nil {
 			m.forgotten = m.openedSeq
 		}
-		m.newer, m.older, m.opened, m.openedSeq, m.bytes = map[uint64]pastCall{}, m.newer, now, v.Seq-1, 0
+		m.newer, m.older = pastCalls{map[uint64]pastCall{}, map[ID]uint64{}}, m.newer
+		m.opened, m.openedSeq, m.bytes = now, v.Seq-1, 0
 	}
 	id, _, _ := n.fence()
-	m.newer[n.name().Call] = pastCall{*v, id, key}
 	m.bytes += verdictBytes
+	if byHand {
+		m.newer.byHand[id] = v.Seq
+	}
+	if call == 0 {
+		return
+	}
+	earlier, _ := m.find(call)
+	m.newer.named[call] = pastCall{*v, id, key, cmp.Or(earlier.first, v.Seq)}
 	if v.Entry != nil {
 		m.bytes += v.Entry.weight.bytes
 	}
+}
+
+// isByHand reports whether a command replaced or lifted an imported zone, and was no import's, renewal's or admission's.
+func isByHand(command Command, v *Verdict) bool {
+	if v.Outcome != Done || v.Entry == nil || v.Entry.Notice.zone() == "" {
+		return false
+	}
+	switch c := command.(type) {
+	case *Commit:
+		return c.Notice.zone() == ""
+	case *Close:
+		return c.Import == Import{}
+	}
+	return false
+}
+
+// ChangedByHand reports whether party has replaced or lifted an imported zone since a Seq, as far back as this node remembers calls.
+func (x *Index) ChangedByHand(party string, zone ID, since uint64) bool {
+	m := x.calls.of(party)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return max(m.newer.byHand[zone], m.older.byHand[zone]) > since
+}
+
+// FirstTry returns the Seq of the first verdict on party's call, or 0 if this node knows of none.
+// sure is false if it does not remember all that has happened since.
+func (x *Index) FirstTry(party string, call uint64) (seq uint64, sure bool) {
+	m := x.calls.of(party)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	past, found := m.find(call)
+	return past.first, !found || past.first >= m.forgotten
 }
 
 // forgetCalls is for a state that did not come of the commands that this node has applied.
@@ -110,10 +171,7 @@ func (x *Index) forgetCalls(through uint64) {
 func (x *Index) Recall(party string, call, since uint64) (earlier *Verdict, sure bool) {
 	m := x.calls.of(party)
 	m.mu.Lock()
-	past, found := m.newer[call]
-	if !found {
-		past, found = m.older[call]
-	}
+	past, found := m.find(call)
 	forgotten := max(m.forgotten, x.callsSince.Load())
 	m.mu.Unlock()
 	switch {

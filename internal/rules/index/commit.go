@@ -270,6 +270,9 @@ func (f *filing) entry(s *state, old *Entry) *Entry {
 	if old != nil {
 		e.Replaced, e.Custodian, e.CustodySince = old.Token, old.Custodian, old.CustodySince
 		e.PassHash, e.Seal, e.Seen = old.PassHash, old.Seal, old.Seen.offPad()
+		if !s.former.Load() {
+			e.Notice = e.Notice.after(old.Notice)
+		}
 		if old.Owner != owner { // A restriction has followed its authority.
 			e.Custodian = owner
 		}

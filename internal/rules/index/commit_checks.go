@@ -96,7 +96,7 @@ func (f *filing) checkVersion(s *state, old *Entry) *Verdict {
 		return nil
 	case f.Standard != nil:
 		return because(WrongToken, "the new token is the present one")
-	case f.Repeats(old):
+	case f.Repeats(old) && (s.former.Load() || !f.formerlyGivenBack(old)):
 		return &Verdict{Outcome: Repeated, Delay: old.Delay}
 	case f.IfMatch == Token{}:
 		return because(NeedsToken, "this id has another plan: send its token in If-Match to change it")

@@ -96,13 +96,17 @@ func (x *Index) noteEchoes(party string, key ID, command Command, v *Verdict) {
 	}
 }
 
+// Withdrawn reports whether party has lately closed an id, and left no tombstone.
+func (x *Index) Withdrawn(party string, id ID) bool {
+	return x.Echoed(party, Echo{ID: scoped(party, id), Undoes: UndoesWithdrawal}) > 0
+}
+
 // Undoes says what party's command might undo, by the verdicts that this node has lately applied.
 func (x *Index) Undoes(party string, command Command) Undoing {
-	withdrawn := func(id ID) bool { return x.Echoed(party, Echo{ID: scoped(party, id), Undoes: UndoesWithdrawal}) > 0 }
 	refused := false
 	switch c := command.(type) {
 	case *Commit:
-		if c.IfMatch == (Token{}) && withdrawn(c.ID) && x.Get(c.ID) == nil {
+		if c.IfMatch == (Token{}) && x.Withdrawn(party, c.ID) && x.Get(c.ID) == nil {
 			return UndoesWithdrawal
 		}
 		refused = !c.Resumed && x.Echoed(party, c.echo(scoped(party, c.ID))) > 0
@@ -115,7 +119,7 @@ func (x *Index) Undoes(party string, command Command) Undoing {
 		refused = c.Undated && c.Until != 0 && e != nil && e.State == Nonconforming
 	case *Close:
 		e := x.Get(c.ID) // An end may also have been sent before its flight went off nominal.
-		refused = c.IfMatch == (Token{}) && e != nil && (withdrawn(c.ID) || e.State == Nonconforming || e.State == Contingent)
+		refused = c.IfMatch == (Token{}) && e != nil && (x.Withdrawn(party, c.ID) || e.State == Nonconforming || e.State == Contingent)
 	}
 	if refused {
 		return UndoesRefusal

@@ -135,3 +135,32 @@ func TestARestrictionFollowsItsAuthority(t *testing.T) {
 	require.Equal(t, "b", p.must(Done, "b", restriction("r", pad(0, minute)).over(r)).Entry.Owner)
 	require.Zero(t, p.Usage("a").StoredBytes)
 }
+
+func TestWhatV040GrantedIsRepeatedAfterAnUpgrade(t *testing.T) {
+	p := emptyPool(t)
+	former := func(party string, c Command) *Entry {
+		v := p.ApplyPrepared(party, p.PrepareFormer(party, p.fresh(c)))
+		require.True(t, v.Outcome.OK(), v.Reason)
+		return v.Entry
+	}
+	for _, party := range parties {
+		former(party, &Clock{Now: t0})
+	}
+	fly := func(xM float64) (c *Commit, filed, flying *Entry) {
+		c = flight(xM, disc(xM, 1000, 500, 0, hour)).with(func(c *Commit) { c.Fingerprint = Fingerprint{1} })
+		filed = former("a", c)
+		flying = former("a", &Activate{ID: c.ID, IfMatch: filed.Token})
+		seen := rounded(at(xM, 1000), 50)
+		seen.Time = t0
+		return c.with(func(c *Commit) { c.IfMatch = anyToken }), filed, former("a", &formerSight{[]formerSighter{{c.ID, flying.Token, seen}}})
+	}
+	whole, filed, _ := fly(1000)
+	halved, _, f := fly(9000)
+	former("a", &GiveBack{ID: f.ID, IfMatch: f.Token, Sighted: f.Seen.Seq, Cuts: []Cut{{Sooner: 30 * minute}}})
+	p.reload()
+
+	p.must(Repeated, "a", &Activate{ID: filed.ID, IfMatch: filed.Token})
+	p.must(Repeated, "a", whole)
+	halved.Sighted = p.Get(f.ID).Seen.Seq
+	require.Equal(t, halved.Plan.Volumes(), p.must(Done, "a", halved).Entry.Plan.Volumes())
+}

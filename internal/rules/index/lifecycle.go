@@ -83,6 +83,8 @@ func (c *Activate) admit(s *state, party string, e *Entry) *Verdict {
 		return gone(e)
 	case e.State.Flying() && (c.IfMatch == Token{} || c.IfMatch == e.Token || c.IfMatch == e.ActivatedWith || s.former.Load()):
 		return &Verdict{Outcome: Repeated}
+	case e.formerlyActivatedAsFiled():
+		return &Verdict{Outcome: Repeated}
 	case c.IfMatch != Token{} && c.IfMatch != e.Token:
 		return wrongToken()
 	case c.Seal != e.Seal:

@@ -31,7 +31,7 @@ type Notice struct {
 	// Schedule is what its provider renews that zone's times from, or is empty. The index does not read it.
 	Schedule string
 	// Admits are the reservations that the restriction neither blocks nor flags, in
-	// rising order. They need not exist yet. A flight's admission ends when it closes.
+	// rising order. They need not exist yet. An admission ends when its reservation closes.
 	Admits []ID
 }
 
@@ -47,6 +47,24 @@ func (e *Entry) Admits(id ID) (admitted bool) {
 		_, admitted = slices.BinarySearchFunc(e.Notice.Admits, id, ID.Compare)
 	}
 	return admitted
+}
+
+// zone returns the Zone of a notice that may be nil.
+func (n *Notice) zone() string {
+	if n == nil {
+		return ""
+	}
+	return n.Zone
+}
+
+// after returns the notice that n gives a restriction which had was. A zone that is replaced by hand stays in its set.
+func (n *Notice) after(was *Notice) *Notice {
+	if n.zone() != "" || was.zone() == "" {
+		return n
+	}
+	kept := *cmp.Or(n, &Notice{})
+	kept.Zone = was.Zone
+	return &kept
 }
 
 // admission says that a restriction admits a reservation.
@@ -69,8 +87,8 @@ func (s *state) countAdmissions(e *Entry, sign int64) {
 	}
 }
 
-// endAdmissions takes a flight that has closed out of every restriction that admits it,
-// since a later flight of the same name will have the same id.
+// endAdmissions takes a flight, an intent or a raw reservation that has closed out of every
+// restriction that admits it, since a later one may have the same id.
 func (s *state) endAdmissions(flight ID) {
 	var admitting []ID
 	s.admissions.Ascend(admission{reservation: flight}, func(a admission) bool {

@@ -61,3 +61,18 @@ func TestANoticeIsBounded(t *testing.T) {
 		p.must(Invalid, "a", fire().with(func(c *Commit) { c.Notice = &bad }))
 	}
 }
+
+func TestAnAdmissionEndsWithAnIntentOrARawReservation(t *testing.T) {
+	p := newPool(t)
+	closed := p.file("a", fire("raw", "intent"))
+	raw := &Commit{ID: idOf("raw"), Source: FromRaw, Plan: plan(pad(0, 60*second))}
+	p.file("b", raw)
+	intent := &Commit{ID: idOf("intent"), Source: FromStandard, Plan: plan(pad(120*second, 600*second)), Standard: &Standard{Token: Token{1}}}
+	require.Equal(t, Created, p.ApplyPrepared("b", p.PrepareCommand("b", intent)).Outcome)
+	p.tick(100 * second)
+	require.Equal(t, []ID{intent.ID}, p.Get(closed.ID).Notice.Admits)
+	p.must(Refused, "b", raw.with(func(c *Commit) { c.Plan = plan(pad(700*second, 800*second)) }))
+	p.ApplyPrepared("b", p.PrepareCommand("b", &Close{ID: intent.ID, State: Ended, Source: FromStandard, Standard: true}))
+	require.Empty(t, p.Get(closed.ID).Notice.Admits)
+	require.NoError(t, p.Verify())
+}

@@ -166,7 +166,7 @@ func (s *state) write(old row, e *Entry, sh *shape) {
 	}
 	s.changes, s.nextHistory = append(s.changes, change), change.History
 	s.swap(s.entries, old, kept, sh, e.Cursor)
-	if e.State.Closed() && e.Kind == Reservation && e.Source == FromFlight && !s.former.Load() {
+	if e.State.Closed() && e.Kind != Restriction && !s.former.Load() {
 		s.endAdmissions(e.ID)
 	}
 }

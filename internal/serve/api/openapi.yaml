@@ -446,6 +446,7 @@ paths:
       - $ref: "#/components/parameters/call"
       - $ref: "#/components/parameters/repeats"
       - $ref: "#/components/parameters/assurance"
+      - $ref: "#/components/parameters/ifMatch"
       - {name: reservation, in: path, required: true, schema: {type: string, format: uuid}}
     put:
       operationId: admit

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // deaf loses the first verdict that a client would have heard, and calls meanwhile before the client learns of that.
@@ -94,18 +96,35 @@ func TestARepeatDoesNotUndoWhatAColleagueDidAfterItsFirstTry(t *testing.T) {
 	}
 }
 
+// cuttable can hang up on the latest write.
+type cuttable struct{ hangUp atomic.Value }
+
+func (c *cuttable) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Method != http.MethodGet {
+		ctx, cancel := context.WithCancel(r.Context())
+		c.hangUp.Store(cancel)
+		r = r.WithContext(ctx)
+	}
+	return http.DefaultTransport.RoundTrip(r)
+}
+
 func TestTheRepeatOfAnImportFinishesIt(t *testing.T) {
 	t.Parallel()
-	near, caller, link := deafClient(t)
-	var zone string
-	link.meanwhile = func() { // It is as if the first try had not come as far as this zone.
-		found, err := near.owner.Query(t.Context(), pad(0).Area())
-		require.NoError(t, err)
-		zone = found.Reservations[0].ID
-		require.NoError(t, near.owner.DeleteRestriction(t.Context(), zone))
-	}
-	require.NoError(t, importZones(0)(t.Context(), caller))
-	require.NoError(t, errOf(near.owner.Reservation(t.Context(), zone)))
+	near, link := serveOne(t), new(cuttable)
+	var cut atomic.Bool
+	near.IndexLog.Intercept(func(command []byte) providertest.Fate {
+		c, _ := index.Decode(command, false, nil)
+		if _, isZone := c.(*index.Commit); !isZone || cut.Swap(true) {
+			return providertest.Deliver
+		}
+		link.hangUp.Load().(context.CancelFunc)()
+		return providertest.Hold
+	})
+	caller, err := client.New(client.Config{URLs: []string{near.web.URL}, Token: near.Credentials.Provider, Transport: link, AttemptTimeout: time.Minute})
+	require.NoError(t, err)
+	require.NoError(t, importZones(0, 1)(t.Context(), caller))
+	require.True(t, cut.Load())
+	require.EqualValues(t, 2, near.Index.Usage("alpha").Entries)
 }
 
 func TestACallIsRememberedHoweverOftenItsRecordIsWritten(t *testing.T) {

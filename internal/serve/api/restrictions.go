@@ -88,7 +88,7 @@ func (s *Server) setAdmission(ctx context.Context, c *Call, id index.ID) error {
 	if err != nil {
 		return err
 	}
-	e, err := s.provider.Admit(ctx, c.Caller, id, reservation, c.Request.Method == http.MethodPut)
+	e, err := s.provider.Admit(ctx, c.Caller, id, reservation, c.ifMatch(), c.Request.Method == http.MethodPut)
 	return c.answerReservation(ctx, http.StatusOK, e, err)
 }
 
