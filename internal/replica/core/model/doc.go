@@ -8,5 +8,5 @@
 //	farewell.pml  how siblings vouch for a seat that stopped cleanly
 //	move.pml      a seat that moves while leaders change
 //
-// The folder rivals models a lying provider.
+// The folder rivals models a lying provider, and moves models one that hides the moves of seats.
 package model
