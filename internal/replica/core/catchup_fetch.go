@@ -71,6 +71,10 @@ func (cu *catchUp) fetchSnapshot(from *peer) {
 	if from.party != cu.peers.party && !cu.Notary.Trusted && cu.leavesFetchToSibling() {
 		return
 	}
+	if cu.commits.doubtEveryMove() {
+		cu.write(Write{Sync: true})
+		return
+	}
 	cu.fetching = true
 	fetch := Fetch{Peer: from.name}
 	if !cu.trusts(from) {

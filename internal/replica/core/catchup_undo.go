@@ -173,6 +173,9 @@ func (cu *catchUp) undo(leftFor ledger.Point, discard bool) {
 	cu.out.Undone = true
 	cause := Alarm{Kind: AlarmUndone, Message: fmt.Sprintf(
 		"the pool has dropped entries after %d that only a bare majority held; this node had applied them, and rebuilds", cu.certified)}
+	if discard {
+		cu.commits.doubtEveryMove()
+	}
 	r := &Resume{Discard: discard, Cause: cause, state: cu.state(), leftFor: leftFor, gaveUp: max(cu.log.last().Term, cu.seating.recovery.gaveUp)}
 	r.state.Member = cu.member
 	if cu.log.last().Before(cu.seating.recovery.floor) {
@@ -193,6 +196,7 @@ func (cu *catchUp) resume(stored *wire.State) {
 	}
 	cu.leftFor = r.leftFor
 	stored.Commit, stored.Certified, stored.CertifiedPosition = r.state.Certified, r.state.Certified, r.state.CertifiedPosition
+	stored.Doubts, stored.CertifiedParties = r.state.Doubts, r.state.CertifiedParties
 	if r.Discard {
 		stored.CertifiedPosition, stored.RecoveredIn, stored.Tenures = 0, r.state.RecoveredIn, r.state.Tenures
 	}

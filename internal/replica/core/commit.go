@@ -8,7 +8,7 @@ package core
 // with all before it, is
 //
 //   - certified once so many seats hold it that every majority includes two of
-//     them, and so an honest one: four of five;
+//     them, and so an honest one: four of five, which must be settled (commit_settled.go);
 //   - committed without that once a majority holds it, and each of the other seats is excused
 //     (commit_excuse.go).
 //
@@ -34,9 +34,10 @@ import (
 
 type commitRule struct {
 	*Core
-	excuses excuses
-	tiers   tiers
-	copies  copies
+	excuses  excuses
+	tiers    tiers
+	copies   copies
+	settling settling
 	// sameRoster is an entry up to which no unapplied one changes the roster.
 	sameRoster ledger.Point
 }
@@ -52,6 +53,7 @@ func (cm *commitRule) start(stored *wire.State) {
 	cm.commit = cm.view.Applied.Index
 	cm.copies = copies{required: stored.Copied, released: cm.commit}
 	cm.tiers.position = stored.CertifiedPosition
+	cm.settling = settling{doubts: stored.Doubts, parties: stored.CertifiedParties}
 	cm.excuses.until = map[uint64]uint64{}
 }
 
@@ -130,11 +132,7 @@ func (cm *commitRule) permitted(committed, certified uint64) uint64 {
 
 // countAcknowledgements is the commit rule at a seat: it counts the seats that hold this term's entries.
 func (cm *commitRule) countAcknowledgements() {
-	// As in Raft, the applied seats may decide entries only up to the second unapplied change of seats.
-	limit := cm.log.last().Index
-	if changes := cm.log.seatChangesAfter(cm.view.Applied.Index); len(changes) > 1 {
-		limit = changes[1] - 1
-	}
+	limit := cm.decidable()
 	held := min(limit, max(cm.heldByMajority(), cm.vouchedEndOfMove()))
 	if held <= cm.certified {
 		return
@@ -143,7 +141,7 @@ func (cm *commitRule) countAcknowledgements() {
 		cm.certifyTo(held)
 		return
 	}
-	cm.certifyTo(min(limit, cm.settledQuorum(ledger.Certifying, cm.ownAcknowledgement(), cm.acknowledged)))
+	cm.certifyTo(min(limit, cm.certifiable()))
 	if held <= cm.commit || cm.view.Roster.CertifiedOnly {
 		return
 	}
@@ -153,6 +151,19 @@ func (cm *commitRule) countAcknowledgements() {
 		}
 	}
 	cm.commitTo(cm.witnessed(cm.beforeUnknownRoster(held)))
+}
+
+// decidable returns how much of the log the applied seats may decide. As in Raft, that is up to the
+// second unapplied change of seats. Among rivals it is no further than the start of a move, since a liar
+// can end the move on another branch, and be elected there by the new seats alone.
+func (cm *commitRule) decidable() uint64 {
+	switch changes := cm.log.seatChangesAfter(cm.view.Applied.Index); {
+	case len(changes) > 0 && len(cm.view.Seats.Outgoing) == 0 && !cm.Notary.Trusted:
+		return changes[0]
+	case len(changes) > 1:
+		return changes[1] - 1
+	}
+	return cm.log.last().Index
 }
 
 // vouchedEndOfMove returns the entry that ends a move, if a majority of the new seats hold it and
@@ -187,7 +198,7 @@ func (cm *commitRule) heldByMajority() uint64 {
 // acknowledged returns how much of this node's log a peer has stored in the present term.
 func (cm *commitRule) acknowledged(p *peer) uint64 {
 	latest, last := p.acks.latest, cm.log.last()
-	if p.ackedAs != p.status.GetMember() || latest.Term != cm.term {
+	if p.acking.GetMember() != p.status.GetMember() || latest.Term != cm.term {
 		return 0
 	}
 	if cm.Notary.Trusted && latest.Index > last.Index {

@@ -79,7 +79,9 @@ func (cm *commitRule) beatExcuses() {
 	}
 	for member, until := range x.until {
 		seat := cm.view.Seats.Find(func(s ledger.Seat) bool { return s.Member == member })
-		if seat.Member == 0 || cm.acknowledgedAt(seat) >= until {
+		// One that is stranded in a later term may need an election to come back, so the leader is suspected again.
+		stranded := cm.voter(seat) != nil && cm.voter(seat).status.GetTerm() > cm.term && cm.now-x.suspectedAt > suspicionLasts
+		if seat.Member == 0 || cm.acknowledgedAt(seat) >= until || stranded {
 			delete(x.until, member)
 		}
 	}

@@ -24,6 +24,7 @@ const maxWaiting = 4096
 
 // notePosition runs whenever an entry has been applied or certified.
 func (cm *commitRule) notePosition() {
+	cm.noteCertified()
 	t, last := &cm.tiers, applied{cm.view.Applied.Index, cm.view.Position}
 	if last.index <= cm.certified {
 		t.position, t.waiting = max(t.position, last.position), nil

@@ -34,6 +34,7 @@
 //	bare majority  a majority with no seat to spare: three of five
 //	committed      ready to be applied; at least a majority holds it
 //	certified      held by so many seats that one liar cannot undo it: four of five
+//	settled        of a seat: no other node can vote for its party on another branch
 //	cosigned       of a checkpoint: a majority has signed the same state there
 //	branch         one of two logs that a lying leader has made differ; also called a history
 //	proved disk    one that is shown to have lost nothing since the node last ran

@@ -174,10 +174,22 @@ func (el *election) released() uint64 {
 	if !el.mayRelease() {
 		return 0
 	}
+	seats := el.view.Seats
+	for _, index := range el.log.seatChangesAfter(el.view.Applied.Index) {
+		if lacked := el.lackedBy(seats); el.log.last().Index-lacked < index {
+			return lacked
+		}
+		seats, _ = seats.After(el.log.at(index), el.known, el.Notary)
+	}
+	return el.lackedBy(seats)
+}
+
+// lackedBy is released, on the word of only those nodes that still hold their seats at a later point of the log.
+func (el *election) lackedBy(later *ledger.Seats) uint64 {
 	return el.quorum(func(n int) int { return n - ledger.Certifying(n) + 1 }, 0, func(p *peer) uint64 {
 		search := el.partingFrom(p)
 		// An id that is newer than an entry does not know whether the one before it acknowledged that.
-		if search == nil || !ledger.MadeBy(p.status.Member, search.lacked-1) {
+		if search == nil || later.OfParty(p.party).Node != p.name || !ledger.MadeBy(p.status.Member, search.lacked-1) {
 			return 0
 		}
 		return search.mine.Index + 1 - search.lacked

@@ -186,13 +186,14 @@ func (c *Core) statusFor(p *peer) *wire.Status {
 	}
 	if c.counts() {
 		s.Member, s.Acked = c.member, c.writer.held.Term == c.term
-		s.Unsettled, s.Certifies = c.seating.unsettled(), c.commits.certifies()
+		s.Certifies = c.commits.certifies()
 		s.Witness = !s.Certifies && c.commits.leavesToRivals()
 	}
 	if s.FreshEcho != 0 && !c.Notary.Trusted {
 		s.FreshChain = p.delegate.point.Wire().Chain
 	}
 	c.describeRest(p, s)
+	c.commits.describeSettling(s)
 	c.election.describeFork(p, s)
 	c.catchUp.describeFollowing(p, s)
 	c.catchUp.describeHistory(p, s)
@@ -218,13 +219,14 @@ func (c *Core) onStatus(p *peer, s *wire.Status) {
 		p.listenUntil = c.now + listenFor
 	}
 	if s.Acked {
-		if p.ackedAs != s.Member {
-			p.acks, p.ackedAs = sightings{}, s.Member
+		if p.acking.GetMember() != s.Member {
+			p.acks = sightings{}
 		}
-		p.acks.latest = vouch{Point: p.held}
+		p.acks.latest, p.acking = vouch{Point: p.held}, s
 	}
 	if p.party == c.peers.party {
 		c.seating.keepNote(p, old)
+		c.commits.onSiblingsDoubts(s.Doubts)
 	}
 	c.reads.onRounds(p, old)
 	c.catchUp.onFollowRequest(p)

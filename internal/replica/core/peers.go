@@ -26,9 +26,9 @@ type peer struct {
 	status  *wire.Status  // its latest; nil until there is one
 	held    ledger.Point  // the end of the log on its disk, as its status has it
 	commit  ledger.Point  // its last committed entry, likewise
-	// acks are the entries that it stored in their own term, under the id ackedAs.
+	// acks are the entries that it stored in their own term, under one id. acking is the status that brought the last.
 	acks    sightings
-	ackedAs uint64
+	acking  *wire.Status
 	word    sightings // what it has called committed
 	clash   clash
 	parting parting
@@ -163,7 +163,7 @@ func (c *Core) worthAsking(p *peer) bool {
 	case c.view.Seats.OfNode(p.name).Member != 0, p == c.election.leader, p == c.catchUp.source:
 		return true
 	case p.party == c.peers.party:
-		return !c.counts() || c.seating.unsettled() || !c.reads.served() // A sibling may have taken the seat.
+		return !c.counts() || c.commits.unsettled() || !c.reads.served() // A sibling may have taken the seat.
 	case slices.Contains(c.seating.recovery.asking, p.name):
 		return true
 	case c.reads.served():

@@ -62,10 +62,10 @@ func (c *Core) settledQuorum(need func(n int) int, own uint64, value func(*peer)
 
 func (c *Core) settled(seat ledger.Seat) bool {
 	if seat.Node == c.Notary.Node {
-		return seat.Member == c.member && !c.seating.unsettled()
+		return seat.Member == c.member && c.commits.settledAs(seat, nil)
 	}
 	p := c.voter(seat)
-	return p != nil && p.status.Member == seat.Member && !p.status.Unsettled
+	return p != nil && p.status.Member == seat.Member && c.commits.settledAs(seat, p.status)
 }
 
 // reached returns the highest value that need(n) of n seats have reached, in both sets while a seat moves.

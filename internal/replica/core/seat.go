@@ -77,8 +77,9 @@ type claim struct {
 	claimedAt   time.Duration
 	// stranded says that this node's term is above the live leader's. Raft would
 	// have it depose the leader; it takes a new member id instead.
-	stranded bool
-	ballot   ballot // as it was when a stranded seat first used nonce
+	stranded  bool
+	ballot    ballot // as it was when a stranded seat first used nonce
+	returning bool   // it has that new id, and has yet to go back to the leader's term
 }
 
 // seriesBits are the bits that a claim's nonce shares with the series of the disk that made it.
@@ -100,10 +101,9 @@ func (st *seating) seatsChanged() {
 		st.becomeMember(0, 0, ledger.Point{})
 	case seat.Member > st.member && (succeeds || seat.Nonce == st.claim.nonce):
 		st.Logger.Info("taking the seat", "member", seat.Member)
-		if st.claim.stranded && seat.Nonce == st.claim.nonce && st.claim.ballot == (ballot{st.term, st.vote}) {
-			st.term, st.vote, st.recovery.floor = max(st.log.last().Term, st.election.proof.GetTerm()), 0, ledger.Point{}
-		}
-		st.claim = claim{nonce: st.newNonce()}
+		returning := st.claim.stranded && seat.Nonce == st.claim.nonce
+		st.claim = claim{nonce: st.newNonce(), returning: returning, ballot: st.claim.ballot}
+		st.returnToLeadersTerm(st.Notary.Trusted)
 		st.becomeMember(seat.Member, st.vote, st.recovery.floor)
 	case st.unseated():
 		st.Logger.Info("the seat has moved to another node")
@@ -118,24 +118,20 @@ func (st *seating) seatsChanged() {
 	}
 }
 
-func (st *seating) unseated() bool { return st.member != 0 && st.ended(st.member) }
-
-// unsettled reports whether this node's seat may have a second holder. A bare majority
-// can move a seat on one branch while the old holder still votes on another. That is ruled
-// out once the move is certified to its end, or every other node of this party has committed it.
-func (st *seating) unsettled() bool {
-	seats := st.view.Seats
-	movedBy := func(index uint64) bool {
-		latest := !ledger.MadeBy(st.member, 0) && seats.Find(func(s ledger.Seat) bool { return s.Member > st.member }).Member == 0
-		return ledger.MadeBy(st.member, index) && (!latest || index >= seats.At)
-	}
-	if st.member == 0 || movedBy(st.certified) {
+// returnToLeadersTerm takes a stranded seat back, if it has promised nothing since it claimed its new id.
+// It waits until the move is certified, since the old id's promises hold on any branch without it.
+func (st *seating) returnToLeadersTerm(certified bool) (returned bool) {
+	s := &st.claim
+	s.returning = s.returning && st.member != 0 && st.election.proof.GetTerm() < st.term && s.ballot == (ballot{st.term, st.vote})
+	if !s.returning || !certified {
 		return false
 	}
-	return slices.ContainsFunc(st.peers.list, func(p *peer) bool {
-		return p.party == st.peers.party && !movedBy(p.word.within(&st.log).Index)
-	})
+	st.term, st.vote, st.recovery.floor = max(st.log.last().Term, st.election.proof.GetTerm()), 0, ledger.Point{}
+	s.returning, s.ballot = false, ballot{}
+	return true
 }
+
+func (st *seating) unseated() bool { return st.member != 0 && st.ended(st.member) }
 
 // succeeds reports whether an id is an earlier one of this node's.
 func (st *seating) succeeds(member uint64) bool {
@@ -158,6 +154,7 @@ func (st *seating) becomeMember(member, vote uint64, floor ledger.Point) {
 	if member != 0 {
 		st.farewell = farewell{}
 	}
+	st.commits.noteCertified()
 	st.reads.forgetOwnAnswers()
 	st.TrustDisk = st.TrustDisk && member == 0
 	st.write(Write{Sync: true})
@@ -172,6 +169,9 @@ func (st *seating) beatSeat() {
 	if st.unseated() { // Its id was made on a branch that lost.
 		st.seatsChanged()
 	}
+	if st.returnToLeadersTerm(st.commits.certifiedID()) {
+		st.becomeMember(st.member, st.vote, st.recovery.floor)
+	}
 	s := &st.claim
 	if st.leading() {
 		if !st.seatsMoving() && slices.ContainsFunc(st.view.Seats.Current, func(s ledger.Seat) bool { return !st.view.Roster.Has(s.Party) }) {
@@ -179,7 +179,7 @@ func (st *seating) beatSeat() {
 		}
 		return
 	}
-	s.stranded = st.member != 0 && st.election.led() && st.election.proof.Term < st.term
+	s.stranded = st.member != 0 && st.election.led() && st.election.proof.Term < st.term && !s.returning
 	seat := st.view.Seats.OfParty(st.peers.party)
 	wait := time.Duration(0)
 	switch holder := st.peers.byName[seat.Node]; {

@@ -39,6 +39,7 @@ type pendingWrite struct {
 func (c *Core) appendEntries(entries []*ledger.Entry, head *wire.Head, commit uint64) {
 	assert(entries[0].Index > c.commit, "a committed entry is never replaced in place")
 	if previous, _ := c.log.point(entries[0].Index - 1); previous.Index < c.log.last().Index {
+		c.commits.doubtMovesAfter(previous.Index)
 		c.writer.truncate(previous)
 		for _, p := range c.peers.list {
 			p.feed.next = min(p.feed.next, entries[0].Index)
@@ -68,11 +69,11 @@ func (w *writer) restarting() bool {
 	return slices.ContainsFunc(w.pending, func(p pendingWrite) bool { return p.restart })
 }
 
-// write queues a write with the present state. A voter syncs every write; a
-// mirror can fetch its log again, so it does not, unless it keeps the second copy.
+// write queues a write with the present state. A voter syncs every write. A mirror can fetch its
+// log again, so it syncs only as it enters a term, or if it keeps the second copy.
 func (c *Core) write(w Write) {
 	w.State = c.state()
-	w.Sync = w.Sync || c.member != 0 || c.commits.copying()
+	w.Sync = w.Sync || c.member != 0 || c.commits.copying() || c.log.last().Term > c.writer.held.Term
 	c.out.Writes = append(c.out.Writes, w)
 	c.writer.pending = append(c.writer.pending, pendingWrite{last: c.log.last(), term: c.term, sync: w.Sync, restart: w.Restart, since: c.now})
 }
@@ -96,6 +97,7 @@ func (c *Core) state() *wire.State {
 	if !c.log.last().Before(c.seating.recovery.floor) {
 		s.Member = c.member
 	}
+	c.commits.storeSettling(s)
 	c.seating.storeFarewell(s)
 	return s
 }

@@ -113,6 +113,11 @@ func (s *Seats) Has(member uint64) bool {
 	return s.Find(func(seat Seat) bool { return seat.Member == member }).Member != 0
 }
 
+// Incoming reports whether a seat is the new one of a move that has not ended.
+func (s *Seats) Incoming(seat Seat) bool {
+	return len(s.Outgoing) > 0 && !slices.Contains(s.Outgoing, seat)
+}
+
 // ConfState is the same configuration for the Raft library.
 func (s *Seats) ConfState() *raftpb.ConfState {
 	members := func(set []Seat) (ids []uint64) {

@@ -63,42 +63,59 @@ func TestKnownIssueALiarAndACutClearOneSkyTwiceAsMajority(t *testing.T) {
 	known.Issue(t, second == nil, "%s and %s were both cleared into one sky", rest[0].name, rest[2].name)
 }
 
-// A's seat moves on a bare majority that includes the liar, and its old holder votes on with the liar's copy.
-func TestKnownIssueALiarAndAMovedSeatCertifyOneSkyTwice(t *testing.T) {
-	w := newPool(t, 1, fifteen)
-	rest, liarsSeat := w.followers(), w.leader()
-	old, b, c, d := rest[0], w.nodesOf(rest[1].party), w.nodesOf(rest[2].party), w.nodesOf(rest[3].party)
-	heir, hub := w.byName[old.party+"1"], []*node{old, w.byName[old.party+"2"]}
-	x := newTwins(w, liarsSeat.party, 2)
+// certifiesTwiceOnceAForgets has A help the liar's copy to a later term. A then loses its memory of that,
+// and its new seat helps to certify in the earlier term.
+func certifiesTwiceOnceAForgets(t *testing.T, forget func(w *world, a, liar *node) (seat *node)) bool {
+	w := newPool(t, 1, five)
+	liar, rest := w.leader(), w.followers()
+	a, b, c, d := rest[0], rest[1], rest[2], rest[3]
+	x := newTwins(w, liar.party, 2)
 	w.judge.beyondBudget = true // or the judge would end the test
-	twin, firstSide := []*node{liarsSeat.twin}, slices.Concat(x.copies[0], b, []*node{heir})
-
-	w.groups(slices.Concat(firstSide, c), hub, d)
-	require.True(t, w.runUntil(5*time.Second, func() bool { return heir.status().Voter }))
-	w.run(time.Second)
-	start(twin)
-	w.groups(firstSide, c, slices.Concat(hub, twin), slices.Concat(hub, d))
-	require.True(t, w.serves(old))
-	w.groups(firstSide, slices.Concat(hub, twin, c), d)
-	require.True(t, w.serves(rest[2]))
-	w.groups(firstSide, slices.Concat(hub, twin), slices.Concat(hub, c), slices.Concat(hub, d))
-	w.run(5 * time.Second)
-	first := w.fileOneSky(old)
-	require.NotNil(t, first)
-	require.True(t, w.runUntil(5*time.Second, func() bool { return old.core.CertifiedThrough() >= first.seq }), w.describe())
-
-	for tries := 0; rest[1].status().Term <= max(rest[2].status().Term, rest[3].status().Term); tries++ {
-		require.Less(t, tries, 20, "the first side never reached a later term")
-		w.groups(x.copies[0], b, []*node{heir}, hub, c, d)
-		w.run(2 * time.Second)
-		w.groups(firstSide, hub, c, d)
-		require.True(t, w.serves(rest[1]))
+	away := slices.Concat(x.copies[1], w.nodesOf(b.party), []*node{a})
+	w.groups(slices.DeleteFunc(slices.Clone(w.all), func(n *node) bool { return slices.Contains(away, n) }), away)
+	silenced := false
+	for _, n := range slices.Concat(w.nodesOf(c.party), w.nodesOf(d.party)) { // They never learn that a fourth holds an entry.
+		n.hears = func(from *node, _ *wire.Envelope) bool {
+			return from.party != a.party || !silenced
+		}
 	}
-	w.groups(slices.Concat(firstSide, c, d), hub)
+	w.startAll()
+	require.True(t, w.serves(b))
+	seat := forget(w, a, liar)
+	require.True(t, w.runUntil(5*time.Second, func() bool { return seat.status().Voter }))
+	silenced = true
+	w.run(500 * time.Millisecond)
+	first := w.certifies(seat, w.fileOneSky(seat))
+
+	w.groups(slices.Concat(x.copies[1], w.nodesOf(b.party), w.nodesOf(c.party), w.nodesOf(d.party)))
 	w.run(10 * time.Second)
-	second := w.fileOneSky(rest[1])
-	certified := second != nil && w.runUntil(5*time.Second, func() bool { return rest[1].core.CertifiedThrough() >= second.seq })
-	known.Issue(t, !certified, "%s and %s were both certified into one sky", old.name, rest[1].name)
+	return first && w.certifies(b, w.fileOneSky(b))
+}
+
+func TestKnownIssueALiarAndALostDiskCertifyOneSkyTwice(t *testing.T) {
+	twice := certifiesTwiceOnceAForgets(t, func(w *world, a, liar *node) *node {
+		a.wipe()
+		a.start()
+		for _, n := range w.all {
+			w.cut[[2]*node{a, n}], w.cut[[2]*node{n, a}] = w.cut[[2]*node{liar, n}], w.cut[[2]*node{n, liar}]
+		}
+		w.cut[[2]*node{a, liar}], w.cut[[2]*node{liar, a}] = false, false
+		return a
+	})
+	known.Issue(t, !twice, "two flights were certified into one sky")
+}
+
+func TestKnownIssueALiarAndARetiredSeatCertifyOneSkyTwice(t *testing.T) {
+	twice := certifiesTwiceOnceAForgets(t, func(w *world, a, liar *node) *node {
+		w.retire(liar, a)
+		return w.byName[a.party+"1"]
+	})
+	known.Issue(t, !twice, "two flights were certified into one sky")
+}
+
+// Without a lost disk or a retirement, the same steps certify one flight at most.
+func TestASeatThatHasPromisedALaterTermKeepsItsHeirFromCertifying(t *testing.T) {
+	require.False(t, certifiesTwiceOnceAForgets(t, func(w *world, a, _ *node) *node { return w.byName[a.party+"1"] }))
 }
 
 func newCertifiedOnlyPool(t *testing.T) *world {

@@ -373,6 +373,8 @@ type Status struct {
 	CertifiedOpening  uint64                 `protobuf:"fixed64,81,opt,name=certified_opening,json=certifiedOpening,proto3" json:"certified_opening,omitempty"`   // from the chain of certified_term's first entry, or zero if the sender cannot tell
 	DisownsOpening    uint64                 `protobuf:"fixed64,82,opt,name=disowns_opening,json=disownsOpening,proto3" json:"disowns_opening,omitempty"`         // the receiver's certified_opening that goes with disowns
 	RestMillis        uint32                 `protobuf:"varint,83,opt,name=rest_millis,json=restMillis,proto3" json:"rest_millis,omitempty"`                      // the least gap that the sender wants between statuses that can wait
+	Doubts            []*Doubt               `protobuf:"bytes,90,rep,name=doubts,proto3" json:"doubts,omitempty"`                                                 // the sender's, and those that its siblings have passed on
+	Divided           bool                   `protobuf:"varint,91,opt,name=divided,proto3" json:"divided,omitempty"`                                              // some node of the sender's party has committed nothing of this term
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -778,6 +780,73 @@ func (x *Status) GetRestMillis() uint32 {
 	return 0
 }
 
+func (x *Status) GetDoubts() []*Doubt {
+	if x != nil {
+		return x.Doubts
+	}
+	return nil
+}
+
+func (x *Status) GetDivided() bool {
+	if x != nil {
+		return x.Divided
+	}
+	return false
+}
+
+// Doubt says that a node has dropped an entry which moves a party's seat, and which another branch may have kept.
+type Doubt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Party         string                 `protobuf:"bytes,1,opt,name=party,proto3" json:"party,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Doubt) Reset() {
+	*x = Doubt{}
+	mi := &file_wire_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Doubt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Doubt) ProtoMessage() {}
+
+func (x *Doubt) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
+func (*Doubt) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Doubt) GetParty() string {
+	if x != nil {
+		return x.Party
+	}
+	return ""
+}
+
+func (x *Doubt) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -797,7 +866,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_wire_proto_msgTypes[4]
+	mi := &file_wire_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +878,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[4]
+	mi := &file_wire_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +891,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{4}
+	return file_wire_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -896,7 +965,7 @@ type Raft struct {
 
 func (x *Raft) Reset() {
 	*x = Raft{}
-	mi := &file_wire_proto_msgTypes[5]
+	mi := &file_wire_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +977,7 @@ func (x *Raft) String() string {
 func (*Raft) ProtoMessage() {}
 
 func (x *Raft) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[5]
+	mi := &file_wire_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +990,7 @@ func (x *Raft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Raft.ProtoReflect.Descriptor instead.
 func (*Raft) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{5}
+	return file_wire_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Raft) GetType() int32 {
@@ -1033,7 +1102,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_wire_proto_msgTypes[6]
+	mi := &file_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1114,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[6]
+	mi := &file_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1127,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{6}
+	return file_wire_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Feed) GetEpoch() uint64 {
@@ -1128,7 +1197,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_wire_proto_msgTypes[7]
+	mi := &file_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1209,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[7]
+	mi := &file_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1222,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{7}
+	return file_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Signature) GetNode() string {
@@ -1189,7 +1258,7 @@ type Election struct {
 
 func (x *Election) Reset() {
 	*x = Election{}
-	mi := &file_wire_proto_msgTypes[8]
+	mi := &file_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1270,7 @@ func (x *Election) String() string {
 func (*Election) ProtoMessage() {}
 
 func (x *Election) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[8]
+	mi := &file_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1283,7 @@ func (x *Election) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Election.ProtoReflect.Descriptor instead.
 func (*Election) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{8}
+	return file_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Election) GetTerm() uint64 {
@@ -1250,7 +1319,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_wire_proto_msgTypes[9]
+	mi := &file_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1331,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[9]
+	mi := &file_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1344,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{9}
+	return file_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Head) GetPoint() *Point {
@@ -1313,7 +1382,7 @@ type Promise struct {
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_wire_proto_msgTypes[10]
+	mi := &file_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1394,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[10]
+	mi := &file_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1407,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{10}
+	return file_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Promise) GetTerm() uint64 {
@@ -1387,7 +1456,7 @@ type Opening struct {
 
 func (x *Opening) Reset() {
 	*x = Opening{}
-	mi := &file_wire_proto_msgTypes[11]
+	mi := &file_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1468,7 @@ func (x *Opening) String() string {
 func (*Opening) ProtoMessage() {}
 
 func (x *Opening) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[11]
+	mi := &file_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1481,7 @@ func (x *Opening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opening.ProtoReflect.Descriptor instead.
 func (*Opening) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{11}
+	return file_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Opening) GetPromises() []*Promise {
@@ -1442,7 +1511,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_wire_proto_msgTypes[12]
+	mi := &file_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1523,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[12]
+	mi := &file_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1536,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{12}
+	return file_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Fork) GetLow() *Head {
@@ -1510,7 +1579,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_wire_proto_msgTypes[13]
+	mi := &file_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1591,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[13]
+	mi := &file_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1604,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{13}
+	return file_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Payload) GetBatch() *Batch {
@@ -1573,7 +1642,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_wire_proto_msgTypes[14]
+	mi := &file_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1654,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[14]
+	mi := &file_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1667,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{14}
+	return file_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Batch) GetNode() string {
@@ -1647,7 +1716,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1728,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1741,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{15}
+	return file_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Checkpoint) GetPrevious() *Certificate {
@@ -1695,7 +1764,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_wire_proto_msgTypes[16]
+	mi := &file_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1707,7 +1776,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[16]
+	mi := &file_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1720,7 +1789,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{16}
+	return file_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Certificate) GetPoint() *Point {
@@ -1767,7 +1836,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1848,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1861,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{17}
+	return file_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Claim) GetNode() string {
@@ -1850,7 +1919,7 @@ type Farewell struct {
 
 func (x *Farewell) Reset() {
 	*x = Farewell{}
-	mi := &file_wire_proto_msgTypes[18]
+	mi := &file_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1931,7 @@ func (x *Farewell) String() string {
 func (*Farewell) ProtoMessage() {}
 
 func (x *Farewell) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[18]
+	mi := &file_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1944,7 @@ func (x *Farewell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Farewell.ProtoReflect.Descriptor instead.
 func (*Farewell) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{18}
+	return file_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Farewell) GetNote() uint64 {
@@ -1918,7 +1987,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_wire_proto_msgTypes[19]
+	mi := &file_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +1999,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[19]
+	mi := &file_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2012,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{19}
+	return file_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Seat) GetParty() string {
@@ -1984,7 +2053,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_wire_proto_msgTypes[20]
+	mi := &file_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2065,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[20]
+	mi := &file_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2078,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{20}
+	return file_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Session) GetNode() string {
@@ -2039,7 +2108,7 @@ type Ledger struct {
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_wire_proto_msgTypes[21]
+	mi := &file_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2120,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[21]
+	mi := &file_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2133,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{21}
+	return file_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Ledger) GetSeats() []*Seat {
@@ -2108,7 +2177,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_wire_proto_msgTypes[22]
+	mi := &file_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2189,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[22]
+	mi := &file_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2202,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{22}
+	return file_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Snapshot) GetVersion() uint32 {
@@ -2183,13 +2252,15 @@ type State struct {
 	Farewell          *Farewell              `protobuf:"bytes,20,opt,name=farewell,proto3" json:"farewell,omitempty"`                                             // set from a clean stop until the node votes again
 	RecoveredIn       uint64                 `protobuf:"varint,14,opt,name=recovered_in,json=recoveredIn,proto3" json:"recovered_in,omitempty"`                   // the term of this node's tenure
 	Tenures           []*Tenure              `protobuf:"bytes,15,rep,name=tenures,proto3" json:"tenures,omitempty"`                                               // its peers', sorted by node
+	Doubts            []*Doubt               `protobuf:"bytes,30,rep,name=doubts,proto3" json:"doubts,omitempty"`
+	CertifiedParties  []string               `protobuf:"bytes,31,rep,name=certified_parties,json=certifiedParties,proto3" json:"certified_parties,omitempty"` // those of the last certified seats, if later seats are not certified
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_wire_proto_msgTypes[23]
+	mi := &file_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2272,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[23]
+	mi := &file_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2285,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{23}
+	return file_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *State) GetVersion() uint32 {
@@ -2329,6 +2400,20 @@ func (x *State) GetTenures() []*Tenure {
 	return nil
 }
 
+func (x *State) GetDoubts() []*Doubt {
+	if x != nil {
+		return x.Doubts
+	}
+	return nil
+}
+
+func (x *State) GetCertifiedParties() []string {
+	if x != nil {
+		return x.CertifiedParties
+	}
+	return nil
+}
+
 // Evidence holds signed statements that cannot all be true.
 type Evidence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2341,7 +2426,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_wire_proto_msgTypes[24]
+	mi := &file_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +2438,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[24]
+	mi := &file_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2451,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{24}
+	return file_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Evidence) GetGroup() string {
@@ -2422,7 +2507,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x05Point\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xf1\f\n" +
+	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xbb\r\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x16\n" +
@@ -2489,7 +2574,12 @@ const file_wire_proto_rawDesc = "" +
 	"\x11certified_opening\x18Q \x01(\x06R\x10certifiedOpening\x12'\n" +
 	"\x0fdisowns_opening\x18R \x01(\x06R\x0edisownsOpening\x12\x1f\n" +
 	"\vrest_millis\x18S \x01(\rR\n" +
-	"restMillis\"\xb9\x01\n" +
+	"restMillis\x12.\n" +
+	"\x06doubts\x18Z \x03(\v2\x16.airpact.replica.DoubtR\x06doubts\x12\x18\n" +
+	"\adivided\x18[ \x01(\bR\adivided\"3\n" +
+	"\x05Doubt\x12\x14\n" +
+	"\x05party\x18\x01 \x01(\tR\x05party\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb9\x01\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -2602,7 +2692,7 @@ const file_wire_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12>\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1c.airpact.replica.CertificateR\vcertificate\x12/\n" +
 	"\x06ledger\x18\x03 \x01(\v2\x17.airpact.replica.LedgerR\x06ledger\x12,\n" +
-	"\x05terms\x18\x04 \x03(\v2\x16.airpact.replica.PointR\x05terms\"\xf8\x03\n" +
+	"\x05terms\x18\x04 \x03(\v2\x16.airpact.replica.PointR\x05terms\"\xd5\x04\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\x04R\x06member\x12\x12\n" +
@@ -2620,7 +2710,9 @@ const file_wire_proto_rawDesc = "" +
 	"\x04head\x18\r \x01(\v2\x15.airpact.replica.HeadR\x04head\x125\n" +
 	"\bfarewell\x18\x14 \x01(\v2\x19.airpact.replica.FarewellR\bfarewell\x12!\n" +
 	"\frecovered_in\x18\x0e \x01(\x04R\vrecoveredIn\x121\n" +
-	"\atenures\x18\x0f \x03(\v2\x17.airpact.replica.TenureR\atenures\"\x8d\x01\n" +
+	"\atenures\x18\x0f \x03(\v2\x17.airpact.replica.TenureR\atenures\x12.\n" +
+	"\x06doubts\x18\x1e \x03(\v2\x16.airpact.replica.DoubtR\x06doubts\x12+\n" +
+	"\x11certified_parties\x18\x1f \x03(\tR\x10certifiedParties\"\x8d\x01\n" +
 	"\bEvidence\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12@\n" +
 	"\fcertificates\x18\x02 \x03(\v2\x1c.airpact.replica.CertificateR\fcertificates\x12)\n" +
@@ -2638,90 +2730,93 @@ func file_wire_proto_rawDescGZIP() []byte {
 	return file_wire_proto_rawDescData
 }
 
-var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_wire_proto_goTypes = []any{
 	(*Envelope)(nil),    // 0: airpact.replica.Envelope
 	(*Tenure)(nil),      // 1: airpact.replica.Tenure
 	(*Point)(nil),       // 2: airpact.replica.Point
 	(*Status)(nil),      // 3: airpact.replica.Status
-	(*Entry)(nil),       // 4: airpact.replica.Entry
-	(*Raft)(nil),        // 5: airpact.replica.Raft
-	(*Feed)(nil),        // 6: airpact.replica.Feed
-	(*Signature)(nil),   // 7: airpact.replica.Signature
-	(*Election)(nil),    // 8: airpact.replica.Election
-	(*Head)(nil),        // 9: airpact.replica.Head
-	(*Promise)(nil),     // 10: airpact.replica.Promise
-	(*Opening)(nil),     // 11: airpact.replica.Opening
-	(*Fork)(nil),        // 12: airpact.replica.Fork
-	(*Payload)(nil),     // 13: airpact.replica.Payload
-	(*Batch)(nil),       // 14: airpact.replica.Batch
-	(*Checkpoint)(nil),  // 15: airpact.replica.Checkpoint
-	(*Certificate)(nil), // 16: airpact.replica.Certificate
-	(*Claim)(nil),       // 17: airpact.replica.Claim
-	(*Farewell)(nil),    // 18: airpact.replica.Farewell
-	(*Seat)(nil),        // 19: airpact.replica.Seat
-	(*Session)(nil),     // 20: airpact.replica.Session
-	(*Ledger)(nil),      // 21: airpact.replica.Ledger
-	(*Snapshot)(nil),    // 22: airpact.replica.Snapshot
-	(*State)(nil),       // 23: airpact.replica.State
-	(*Evidence)(nil),    // 24: airpact.replica.Evidence
+	(*Doubt)(nil),       // 4: airpact.replica.Doubt
+	(*Entry)(nil),       // 5: airpact.replica.Entry
+	(*Raft)(nil),        // 6: airpact.replica.Raft
+	(*Feed)(nil),        // 7: airpact.replica.Feed
+	(*Signature)(nil),   // 8: airpact.replica.Signature
+	(*Election)(nil),    // 9: airpact.replica.Election
+	(*Head)(nil),        // 10: airpact.replica.Head
+	(*Promise)(nil),     // 11: airpact.replica.Promise
+	(*Opening)(nil),     // 12: airpact.replica.Opening
+	(*Fork)(nil),        // 13: airpact.replica.Fork
+	(*Payload)(nil),     // 14: airpact.replica.Payload
+	(*Batch)(nil),       // 15: airpact.replica.Batch
+	(*Checkpoint)(nil),  // 16: airpact.replica.Checkpoint
+	(*Certificate)(nil), // 17: airpact.replica.Certificate
+	(*Claim)(nil),       // 18: airpact.replica.Claim
+	(*Farewell)(nil),    // 19: airpact.replica.Farewell
+	(*Seat)(nil),        // 20: airpact.replica.Seat
+	(*Session)(nil),     // 21: airpact.replica.Session
+	(*Ledger)(nil),      // 22: airpact.replica.Ledger
+	(*Snapshot)(nil),    // 23: airpact.replica.Snapshot
+	(*State)(nil),       // 24: airpact.replica.State
+	(*Evidence)(nil),    // 25: airpact.replica.Evidence
 }
 var file_wire_proto_depIdxs = []int32{
 	3,  // 0: airpact.replica.Envelope.status:type_name -> airpact.replica.Status
-	8,  // 1: airpact.replica.Envelope.election:type_name -> airpact.replica.Election
-	5,  // 2: airpact.replica.Envelope.raft:type_name -> airpact.replica.Raft
-	6,  // 3: airpact.replica.Envelope.feed:type_name -> airpact.replica.Feed
-	16, // 4: airpact.replica.Envelope.certificates:type_name -> airpact.replica.Certificate
-	7,  // 5: airpact.replica.Envelope.endorsement:type_name -> airpact.replica.Signature
-	12, // 6: airpact.replica.Envelope.fork:type_name -> airpact.replica.Fork
-	17, // 7: airpact.replica.Envelope.absence:type_name -> airpact.replica.Claim
+	9,  // 1: airpact.replica.Envelope.election:type_name -> airpact.replica.Election
+	6,  // 2: airpact.replica.Envelope.raft:type_name -> airpact.replica.Raft
+	7,  // 3: airpact.replica.Envelope.feed:type_name -> airpact.replica.Feed
+	17, // 4: airpact.replica.Envelope.certificates:type_name -> airpact.replica.Certificate
+	8,  // 5: airpact.replica.Envelope.endorsement:type_name -> airpact.replica.Signature
+	13, // 6: airpact.replica.Envelope.fork:type_name -> airpact.replica.Fork
+	18, // 7: airpact.replica.Envelope.absence:type_name -> airpact.replica.Claim
 	1,  // 8: airpact.replica.Envelope.tenure:type_name -> airpact.replica.Tenure
 	1,  // 9: airpact.replica.Envelope.later_tenure:type_name -> airpact.replica.Tenure
 	2,  // 10: airpact.replica.Status.held:type_name -> airpact.replica.Point
 	2,  // 11: airpact.replica.Status.commit:type_name -> airpact.replica.Point
-	9,  // 12: airpact.replica.Status.head:type_name -> airpact.replica.Head
+	10, // 12: airpact.replica.Status.head:type_name -> airpact.replica.Head
 	2,  // 13: airpact.replica.Status.probe:type_name -> airpact.replica.Point
 	2,  // 14: airpact.replica.Status.probe_echo:type_name -> airpact.replica.Point
 	2,  // 15: airpact.replica.Status.disowns:type_name -> airpact.replica.Point
-	4,  // 16: airpact.replica.Raft.entries:type_name -> airpact.replica.Entry
-	10, // 17: airpact.replica.Raft.promise:type_name -> airpact.replica.Promise
-	9,  // 18: airpact.replica.Raft.head:type_name -> airpact.replica.Head
-	4,  // 19: airpact.replica.Feed.entries:type_name -> airpact.replica.Entry
-	2,  // 20: airpact.replica.Feed.committed:type_name -> airpact.replica.Point
-	9,  // 21: airpact.replica.Feed.head:type_name -> airpact.replica.Head
-	2,  // 22: airpact.replica.Feed.first:type_name -> airpact.replica.Point
-	2,  // 23: airpact.replica.Feed.commit:type_name -> airpact.replica.Point
-	7,  // 24: airpact.replica.Election.votes:type_name -> airpact.replica.Signature
-	2,  // 25: airpact.replica.Head.point:type_name -> airpact.replica.Point
-	2,  // 26: airpact.replica.Promise.head:type_name -> airpact.replica.Point
-	10, // 27: airpact.replica.Opening.promises:type_name -> airpact.replica.Promise
-	9,  // 28: airpact.replica.Fork.low:type_name -> airpact.replica.Head
-	9,  // 29: airpact.replica.Fork.high:type_name -> airpact.replica.Head
-	4,  // 30: airpact.replica.Fork.entries:type_name -> airpact.replica.Entry
-	14, // 31: airpact.replica.Payload.batch:type_name -> airpact.replica.Batch
-	15, // 32: airpact.replica.Payload.checkpoint:type_name -> airpact.replica.Checkpoint
-	11, // 33: airpact.replica.Payload.opening:type_name -> airpact.replica.Opening
-	16, // 34: airpact.replica.Checkpoint.previous:type_name -> airpact.replica.Certificate
-	2,  // 35: airpact.replica.Certificate.point:type_name -> airpact.replica.Point
-	7,  // 36: airpact.replica.Certificate.signatures:type_name -> airpact.replica.Signature
-	7,  // 37: airpact.replica.Claim.witnesses:type_name -> airpact.replica.Signature
-	2,  // 38: airpact.replica.Farewell.last:type_name -> airpact.replica.Point
-	19, // 39: airpact.replica.Ledger.seats:type_name -> airpact.replica.Seat
-	19, // 40: airpact.replica.Ledger.outgoing:type_name -> airpact.replica.Seat
-	20, // 41: airpact.replica.Ledger.sessions:type_name -> airpact.replica.Session
-	16, // 42: airpact.replica.Snapshot.certificate:type_name -> airpact.replica.Certificate
-	21, // 43: airpact.replica.Snapshot.ledger:type_name -> airpact.replica.Ledger
-	2,  // 44: airpact.replica.Snapshot.terms:type_name -> airpact.replica.Point
-	9,  // 45: airpact.replica.State.head:type_name -> airpact.replica.Head
-	18, // 46: airpact.replica.State.farewell:type_name -> airpact.replica.Farewell
-	1,  // 47: airpact.replica.State.tenures:type_name -> airpact.replica.Tenure
-	16, // 48: airpact.replica.Evidence.certificates:type_name -> airpact.replica.Certificate
-	12, // 49: airpact.replica.Evidence.fork:type_name -> airpact.replica.Fork
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	4,  // 16: airpact.replica.Status.doubts:type_name -> airpact.replica.Doubt
+	5,  // 17: airpact.replica.Raft.entries:type_name -> airpact.replica.Entry
+	11, // 18: airpact.replica.Raft.promise:type_name -> airpact.replica.Promise
+	10, // 19: airpact.replica.Raft.head:type_name -> airpact.replica.Head
+	5,  // 20: airpact.replica.Feed.entries:type_name -> airpact.replica.Entry
+	2,  // 21: airpact.replica.Feed.committed:type_name -> airpact.replica.Point
+	10, // 22: airpact.replica.Feed.head:type_name -> airpact.replica.Head
+	2,  // 23: airpact.replica.Feed.first:type_name -> airpact.replica.Point
+	2,  // 24: airpact.replica.Feed.commit:type_name -> airpact.replica.Point
+	8,  // 25: airpact.replica.Election.votes:type_name -> airpact.replica.Signature
+	2,  // 26: airpact.replica.Head.point:type_name -> airpact.replica.Point
+	2,  // 27: airpact.replica.Promise.head:type_name -> airpact.replica.Point
+	11, // 28: airpact.replica.Opening.promises:type_name -> airpact.replica.Promise
+	10, // 29: airpact.replica.Fork.low:type_name -> airpact.replica.Head
+	10, // 30: airpact.replica.Fork.high:type_name -> airpact.replica.Head
+	5,  // 31: airpact.replica.Fork.entries:type_name -> airpact.replica.Entry
+	15, // 32: airpact.replica.Payload.batch:type_name -> airpact.replica.Batch
+	16, // 33: airpact.replica.Payload.checkpoint:type_name -> airpact.replica.Checkpoint
+	12, // 34: airpact.replica.Payload.opening:type_name -> airpact.replica.Opening
+	17, // 35: airpact.replica.Checkpoint.previous:type_name -> airpact.replica.Certificate
+	2,  // 36: airpact.replica.Certificate.point:type_name -> airpact.replica.Point
+	8,  // 37: airpact.replica.Certificate.signatures:type_name -> airpact.replica.Signature
+	8,  // 38: airpact.replica.Claim.witnesses:type_name -> airpact.replica.Signature
+	2,  // 39: airpact.replica.Farewell.last:type_name -> airpact.replica.Point
+	20, // 40: airpact.replica.Ledger.seats:type_name -> airpact.replica.Seat
+	20, // 41: airpact.replica.Ledger.outgoing:type_name -> airpact.replica.Seat
+	21, // 42: airpact.replica.Ledger.sessions:type_name -> airpact.replica.Session
+	17, // 43: airpact.replica.Snapshot.certificate:type_name -> airpact.replica.Certificate
+	22, // 44: airpact.replica.Snapshot.ledger:type_name -> airpact.replica.Ledger
+	2,  // 45: airpact.replica.Snapshot.terms:type_name -> airpact.replica.Point
+	10, // 46: airpact.replica.State.head:type_name -> airpact.replica.Head
+	19, // 47: airpact.replica.State.farewell:type_name -> airpact.replica.Farewell
+	1,  // 48: airpact.replica.State.tenures:type_name -> airpact.replica.Tenure
+	4,  // 49: airpact.replica.State.doubts:type_name -> airpact.replica.Doubt
+	17, // 50: airpact.replica.Evidence.certificates:type_name -> airpact.replica.Certificate
+	13, // 51: airpact.replica.Evidence.fork:type_name -> airpact.replica.Fork
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
@@ -2735,7 +2830,7 @@ func file_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_proto_rawDesc), len(file_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

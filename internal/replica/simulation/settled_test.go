@@ -1,0 +1,290 @@
+package simulation
+
+// This file moves seats on bare majorities, and checks that no provider then helps to certify on two branches.
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/base/effort"
+	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+// certifies reports whether a node comes to call one of its clearances certified.
+func (w *world) certifies(n *node, f *fate) bool {
+	return f != nil && w.runUntil(5*time.Second, func() bool { return n.core.CertifiedThrough() >= f.seq })
+}
+
+// A's seat moves on a bare majority that includes the liar, and its old holder votes on with the liar's
+// copy. C helps to commit the move, and then drops it for the old holder's branch.
+func TestALiarAndAMovedSeatDoNotCertifyOneSkyTwice(t *testing.T) {
+	t.Parallel()
+	afterTheDrop := map[string]func(w *world, c *node){
+		"at once":         func(*world, *node) {},
+		"after a restart": func(_ *world, c *node) { c.crash(false); c.start() },
+	}
+	for name, then := range afterTheDrop {
+		for _, onFirstBranch := range []time.Duration{time.Second, 20 * time.Second} { // The longer leaves C with a snapshot of it.
+			t.Run(fmt.Sprint(name, ", ", onFirstBranch), func(t *testing.T) {
+				effort.NeedsFull(t)
+				w := newPool(t, 1, fifteen)
+				rest, liarsSeat := w.followers(), w.leader()
+				old, b, c, d := rest[0], w.nodesOf(rest[1].party), w.nodesOf(rest[2].party), w.nodesOf(rest[3].party)
+				heir, hub := w.byName[old.party+"1"], []*node{old, w.byName[old.party+"2"]}
+				x := newTwins(w, liarsSeat.party, 2)
+				twin, firstSide := []*node{liarsSeat.twin}, slices.Concat(x.copies[0], b, []*node{heir})
+
+				w.groups(slices.Concat(firstSide, c), hub, d)
+				require.True(t, w.runUntil(5*time.Second, func() bool { return heir.status().Voter }))
+				w.run(onFirstBranch)
+				start(twin)
+				if onFirstBranch > time.Second { // After so long, nodes serve again only once three seats hear each other.
+					twin = slices.Concat(twin, d)
+				}
+				w.groups(firstSide, c, slices.Concat(hub, twin), slices.Concat(hub, d))
+				require.True(t, w.serves(old), w.describe())
+				w.groups(firstSide, slices.Concat(hub, twin, c), d)
+				require.True(t, w.serves(rest[2]), w.describe())
+				then(w, rest[2])
+				w.groups(firstSide, slices.Concat(hub, twin), slices.Concat(hub, c), slices.Concat(hub, d))
+				w.run(5 * time.Second)
+				first := w.fileOneSky(old)
+				require.NotNil(t, first)
+				firstIsCertified := w.certifies(old, first)
+
+				for tries := 0; rest[1].status().Term <= max(rest[2].status().Term, rest[3].status().Term); tries++ {
+					require.Less(t, tries, 20, "the first side never reached a later term")
+					w.groups(x.copies[0], b, []*node{heir}, hub, c, d)
+					w.run(2 * time.Second)
+					w.groups(firstSide, hub, c, d)
+					require.True(t, w.serves(rest[1]))
+				}
+				w.groups(slices.Concat(firstSide, c, d), hub)
+				w.run(10 * time.Second)
+				require.True(t, w.certifies(rest[1], w.fileOneSky(rest[1])))
+				require.False(t, firstIsCertified, "%s and %s were both certified into one sky", old.name, rest[1].name)
+				x.requireOneHistory(0)
+			})
+		}
+	}
+}
+
+// dropMove has two seats hold a move of a third's seat, which the next leader lacks, and stay away for a while.
+// The claimant's links stay cut.
+func (w *world) dropMove(away time.Duration) (holder, claimant *node, rest []*node) {
+	w.t.Helper()
+	leader, followers := w.leader(), w.followers()
+	holder, rest = followers[0], followers[1:]
+	claimant = w.byName[holder.party+"1"]
+	w.groups(slices.DeleteFunc(slices.Clone(w.all), func(n *node) bool { return n == holder }))
+	w.onClaim(leader, func() {
+		w.groups(slices.Concat(w.nodesOf(leader.party), w.nodesOf(rest[0].party)), slices.Concat([]*node{holder}, w.nodesOf(rest[1].party), w.nodesOf(rest[2].party)))
+	})
+	require.True(w.t, w.runUntil(5*time.Second, func() bool { return leader.hears == nil }))
+	require.True(w.t, w.serves(holder))
+	w.run(away)
+	w.groups(slices.DeleteFunc(slices.Clone(w.all), func(n *node) bool { return n == claimant }))
+	return holder, claimant, append(rest, leader)
+}
+
+func TestADroppedMoveCostsNothingWhileTheOtherFourAreUp(t *testing.T) {
+	w := newPool(t, 1, five)
+	_, claimant, rest := w.dropMove(0)
+	claimant.crash(false)
+	w.requireCertified(5*time.Second, rest)
+	w.stopParty(rest[1].party)
+	w.requireCertified(5*time.Second, rest[2:])
+}
+
+func TestADoubtedProviderCountsOnceAllItsNodesHaveCommittedInTheTerm(t *testing.T) {
+	t.Parallel()
+	for name, away := range map[string]time.Duration{"entries replace the move": 0, "a snapshot replaces it": 20 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			effort.NeedsFull(t)
+			w := newPool(t, 1, five)
+			holder, claimant, rest := w.dropMove(away)
+			w.stopParty(rest[1].party)
+			w.run(3 * time.Second)
+			require.Equal(t, away > 0, w.judge.installs > 0)
+			require.False(t, w.certifies(holder, w.requireAnswer(holder)), "%s may have the seat on another branch", claimant.name)
+			clear(w.cut)
+			w.requireCertified(10*time.Second, []*node{holder, claimant})
+		})
+	}
+}
+
+// On another branch the move may end at once, and the new seats alone elect a leader.
+func TestSeatsThatHaveNotAppliedTheStartOfAMoveCountNoFurther(t *testing.T) {
+	w := newPool(t, 1, five)
+	leader, start := w.leader(), uint64(0)
+	w.followers()[0].crash(false)
+	leader.says = func(_ *node, env *wire.Envelope) *wire.Envelope {
+		for _, m := range env.Raft {
+			if i := slices.IndexFunc(m.Entries, func(e *wire.Entry) bool { return e.Kind == uint32(ledger.KindSeats) }); i >= 0 && start == 0 {
+				start = m.Entries[i].Index
+			}
+		}
+		return env
+	}
+	require.True(t, w.runUntil(5*time.Second, func() bool { return start != 0 }))
+	for _, n := range w.all {
+		n.taskTakes = 300 * time.Millisecond
+	}
+	leader.write()
+	w.run(250 * time.Millisecond)
+	require.Less(t, leader.status().Applied, start)
+	require.Equal(t, start, leader.status().Certified)
+}
+
+func TestALiarsDoubtsDoNotForceTheWeakerTier(t *testing.T) {
+	inBothRoles(t, func(t *testing.T, p *plot) {
+		doubts := []*wire.Doubt{nil}
+		for _, n := range p.honest {
+			doubts = append(doubts, &wire.Doubt{Party: n.party, Index: 1 << 40})
+			n.says = func(_ *node, env *wire.Envelope) *wire.Envelope { // as if each had a mirror down
+				if env.Status != nil {
+					env.Status.Divided = true
+				}
+				return env
+			}
+		}
+		p.liar.says = func(_ *node, env *wire.Envelope) *wire.Envelope {
+			if env.Status != nil {
+				env.Status.Doubts = doubts
+			}
+			return env
+		}
+		p.requireCertified(5*time.Second, p.honest)
+		require.Zero(t, p.judge.majorityAnswers)
+	})
+}
+
+// strand puts a node in a later term than the leader's, in which it may have promised a candidate that only a liar knows of.
+func (w *world) strand(n *node) {
+	w.t.Helper()
+	leader := w.leader()
+	w.cutOff(n, w.all...)
+	w.run(time.Second)
+	n.do(func(c *core.Core) {
+		c.Receive(leader.name, w.stamp(&wire.Envelope{Status: &wire.Status{TargetTerm: leader.status().Term + 8*ledger.TermStep}}))
+	})
+	w.run(10 * time.Millisecond)
+	require.Greater(w.t, n.status().Term, leader.status().Term)
+	clear(w.cut)
+}
+
+func TestAStrandedSeatGoesBackOnceItsNewIDIsCertified(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 5, nodes: 1, roundTrip: 30 * time.Millisecond})
+	seat, term := w.followers()[0], w.leader().status().Term
+	w.strand(seat)
+	w.requireCertified(5*time.Second, w.all)
+	require.Equal(t, term, seat.status().Term)
+}
+
+func TestAStrandedSeatWhoseNewIDIsNotCertifiedWaitsForAnElection(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 5, nodes: 1, roundTrip: 30 * time.Millisecond})
+	w.followers()[0].crash(false)
+	w.strand(w.followers()[0]) // This uses up the election that a slow seat may cause.
+	w.requireCertified(5*time.Second, w.running())
+
+	seat := w.followers()[0]
+	w.strand(seat)
+	promised, id := seat.status().Term, memberOf(seat)
+	require.False(t, w.runUntil(5*time.Second, func() bool { return seat.status().Term < promised }))
+	require.Greater(t, memberOf(seat), id)
+	require.False(t, w.requireAnswer(seat).certified)
+	w.requireCertified(35*time.Second, w.running())
+	require.Greater(t, seat.status().Term, promised)
+}
+
+func TestAnOldHolderInALaterTermDoesNotSettleItsSeat(t *testing.T) {
+	w := newPool(t, 1, five)
+	rest := w.followers()
+	old, heir := rest[0], w.byName[rest[0].party+"1"]
+	w.stopParty(rest[1].party)
+	w.strand(old)
+	old.crash(false)
+	require.True(t, w.runUntil(10*time.Second, func() bool { return heir.status().Voter }))
+	w.run(time.Second)
+	old.start()
+	w.run(2 * time.Second)
+	require.Greater(t, old.status().Term, heir.status().Term)
+	require.False(t, w.certifies(heir, w.requireAnswer(heir)))
+	w.leader().crash(false)
+	w.startAll()
+	w.requireCertified(10*time.Second, w.running())
+}
+
+// The provider that was removed may vote on, with the one that is away and a liar.
+func TestARemovalOnABareMajorityIsCertifiedOnlyByAllThatRemain(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
+	for _, returns := range []bool{true, false} {
+		t.Run(fmt.Sprint("the other returns: ", returns), func(t *testing.T) {
+			w := newPool(t, 1, shape{parties: 5, nodes: 1, roundTrip: 30 * time.Millisecond})
+			leader, rest := w.leader(), w.followers()
+			rest[0].crash(false)
+			rest[1].crash(false)
+			w.run(time.Second)
+			w.remove(leader, rest[0].party)
+			w.compacting()
+			require.Len(t, leader.seats().All(), 4)
+			rest[2].crash(false)
+			rest[2].start()
+			w.run(2 * time.Second)
+			require.False(t, w.certifies(leader, w.requireAnswer(leader)))
+			require.False(t, w.certifies(rest[2], w.requireAnswer(rest[2])))
+			if returns {
+				rest[1].start()
+			} else {
+				w.remove(leader, rest[1].party)
+			}
+			w.requireCertified(10*time.Second, w.running())
+		})
+	}
+}
+
+func TestANewcomerDoesNotCertifyItsOwnAdmission(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 5, nodes: 1, roundTrip: 30 * time.Millisecond})
+	leader, rest := w.leader(), w.followers()
+	rest[0].crash(false)
+	rest[1].crash(false)
+	w.run(time.Second)
+	w.admit(leader, "f")
+	require.True(t, w.runUntil(20*time.Second, func() bool { return len(leader.seats().Current) == 6 && len(leader.seats().Outgoing) == 0 }))
+	require.False(t, w.certifies(leader, w.requireAnswer(leader)))
+	rest[0].start()
+	w.requireCertified(10*time.Second, w.running())
+}
+
+// Single nodes are dealt out, so that seats move on each side. The judge fails the test at two certified histories.
+func TestTwinsWhileSeatsMove(t *testing.T) {
+	first, count, _ := seeds(t)
+	count = (count + 9) / 10 // Each takes many times as long as a schedule.
+	for seed := first; seed < first+count; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w := newPool(t, seed, five)
+			x := newTwins(w, w.leader().party, 2)
+			w.startAll()
+			for range 3 + w.rand.IntN(5) {
+				sides, party := [2][]*node{slices.Clone(x.copies[0]), slices.Clone(x.copies[1])}, x.evenly()
+				for _, n := range x.honest {
+					side := party(n.party)
+					if w.percent(25) {
+						side = 1 - side
+					}
+					sides[side] = append(sides[side], n)
+				}
+				w.groups(sides[0], sides[1])
+				w.run(time.Second + w.upTo(4*time.Second))
+			}
+			x.requireOneHistory(0)
+		})
+	}
+}
