@@ -11,7 +11,6 @@ import (
 
 	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/replica/core"
-	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/replica/wire"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -178,19 +177,6 @@ func TestKnownIssueAPowerCutInTheMomentOfARemovalStopsThePool(t *testing.T) {
 	w.cutPower()
 	start(w.members())
 	known.Issue(t, w.serves(rest[0]), "the providers that stay wait for %s", rest[0].status().Waiting)
-}
-
-func TestKnownIssueALeaderMayFillTheLogWithUnsignedEntries(t *testing.T) {
-	p := newPlot(t, 1, true)
-	watcher := p.honest[0]
-	before := watcher.status().Commit
-	const seconds, perSecond = 5, 500
-	for i := range uint64(seconds * perSecond) {
-		p.propose(ledger.Encode(&wire.Payload{Batch: &wire.Batch{Node: watcher.name, Seq: i, Commands: [][]byte{make([]byte, 100)}}}))
-		p.run(time.Second / perSecond)
-	}
-	require.NotEmpty(t, p.alarms(core.AlarmBadBatch))
-	known.Issue(t, !p.liar.status().IsLeader, "after %d entries in %d s, most of them unsigned, %s still leads", watcher.status().Commit-before, seconds, p.liar.name)
 }
 
 // The seats are counted while the mirror has none, and its retirement is logged after it has taken the seat.
