@@ -22,6 +22,7 @@ A committed move has two honest holders, and a certified entry has three. So who
 - **A sibling's word ends a doubt once it has passed the fork.** It can still give way to a commit between that and the present term, and take the seat there. It must have committed in the present term, and synced that.
 - **The same strong word can settle a moved seat.** Under `certified_only` nothing of a new term is committed without those seats, so the pool could stop for good. The weaker word is enough there, since doubts cover the rest.
 - **Only a seat that has voted need wait before it goes back to an earlier term.** One that left a term because it had acknowledged another branch of it has not voted, and must not return either.
+- **An old holder in a later term is rare.** Any that takes a snapshot leaves its term, since it cannot tell whether the snapshot follows from what it acknowledged. So two seats that died and came back left the pool at `majority` for good, which an existing test caught. The heir now joins that term, and so brings on an election.
 
 ## What the model found
 

@@ -77,6 +77,7 @@ func (cm *commitRule) beatExcuses() {
 	if cm.Notary.Trusted || cm.raft == nil || cm.view.Roster.CertifiedOnly {
 		return
 	}
+	cm.joinSiblingsTerm()
 	for member, until := range x.until {
 		seat := cm.view.Seats.Find(func(s ledger.Seat) bool { return s.Member == member })
 		// One that is stranded in a later term may need an election to come back, so the leader is suspected again.

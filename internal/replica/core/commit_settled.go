@@ -24,6 +24,7 @@ package core
 
 import (
 	"slices"
+	"time"
 
 	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/replica/wire"
@@ -36,6 +37,9 @@ type settling struct {
 	// parties had the last seats that were certified, and partiesAt is the entry that made those, plus one.
 	parties   []string
 	partiesAt uint64
+	// awaited is an entry that has been committed, and not certified, since awaitedAt.
+	awaited   uint64
+	awaitedAt time.Duration
 }
 
 // noteCertified runs whenever an entry has been applied or certified.
@@ -89,6 +93,23 @@ func (cm *commitRule) siblingsFollow(enough func(*peer) bool) bool {
 	return !slices.ContainsFunc(cm.peers.list, func(p *peer) bool {
 		return p.party == cm.peers.party && (p.status.GetTerm() != cm.term || !cm.log.has(p.commit) || !enough(p))
 	})
+}
+
+// joinSiblingsTerm is for a seat that could help to certify, but for a sibling in a later term. An old holder is,
+// once it has taken a snapshot. The seat strands itself there, and so brings on an election above that term.
+func (cm *commitRule) joinSiblingsTerm() {
+	s := &cm.settling
+	if cm.certified >= s.awaited {
+		s.awaited, s.awaitedAt = cm.commit, cm.now
+	}
+	if cm.now-s.awaitedAt < cm.overdueAfter() || cm.quorum(ledger.Certifying, 1, func(p *peer) uint64 { return one(cm.alive(p)) }) == 0 {
+		return
+	}
+	for _, p := range cm.peers.list {
+		if p.party == cm.peers.party && cm.alive(p) && cm.counts() {
+			cm.raiseTerm(p.status.GetTerm())
+		}
+	}
 }
 
 // doubt notes a dropped move of a party's seat, and reports whether that is news.

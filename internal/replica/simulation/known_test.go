@@ -11,6 +11,7 @@ import (
 
 	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/replica/wire"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -63,8 +64,8 @@ func TestKnownIssueALiarAndACutClearOneSkyTwiceAsMajority(t *testing.T) {
 }
 
 // certifiesTwiceOnceAForgets has A help the liar's copy to a later term. A then loses its memory of that,
-// and its new seat helps to certify in the earlier term.
-func certifiesTwiceOnceAForgets(t *testing.T, forget func(w *world, a, liar *node) (seat *node)) bool {
+// and its heir helps to certify in the earlier term.
+func certifiesTwiceOnceAForgets(t *testing.T, forget func(w *world, a, liar *node)) bool {
 	w := newPool(t, 1, five)
 	liar, rest := w.leader(), w.followers()
 	a, b, c, d := rest[0], rest[1], rest[2], rest[3]
@@ -78,11 +79,13 @@ func certifiesTwiceOnceAForgets(t *testing.T, forget func(w *world, a, liar *nod
 			return from.party != a.party || !silenced
 		}
 	}
-	w.startAll()
-	require.True(t, w.serves(b))
-	seat := forget(w, a, liar)
+	seat := w.byName[a.party+"1"]
 	require.True(t, w.runUntil(5*time.Second, func() bool { return seat.status().Voter }))
 	silenced = true
+	a.enter(liar, liar.status().Term+64*ledger.TermStep) // far above any election on the other side
+	w.startAll()
+	require.True(t, w.serves(b))
+	forget(w, a, liar)
 	w.run(500 * time.Millisecond)
 	first := w.certifies(seat, w.fileOneSky(seat))
 
@@ -92,29 +95,24 @@ func certifiesTwiceOnceAForgets(t *testing.T, forget func(w *world, a, liar *nod
 }
 
 func TestKnownIssueALiarAndALostDiskCertifyOneSkyTwice(t *testing.T) {
-	twice := certifiesTwiceOnceAForgets(t, func(w *world, a, liar *node) *node {
+	twice := certifiesTwiceOnceAForgets(t, func(w *world, a, _ *node) {
 		a.wipe()
 		a.start()
-		for _, n := range w.all {
-			w.cut[[2]*node{a, n}], w.cut[[2]*node{n, a}] = w.cut[[2]*node{liar, n}], w.cut[[2]*node{n, liar}]
-		}
-		w.cut[[2]*node{a, liar}], w.cut[[2]*node{liar, a}] = false, false
-		return a
+		w.cutOff(a, w.all...)
+		heir := w.byName[a.party+"1"]
+		w.cut[[2]*node{a, heir}], w.cut[[2]*node{heir, a}] = false, false
 	})
 	known.Issue(t, !twice, "two flights were certified into one sky")
 }
 
 func TestKnownIssueALiarAndARetiredSeatCertifyOneSkyTwice(t *testing.T) {
-	twice := certifiesTwiceOnceAForgets(t, func(w *world, a, liar *node) *node {
-		w.retire(liar, a)
-		return w.byName[a.party+"1"]
-	})
+	twice := certifiesTwiceOnceAForgets(t, func(w *world, a, liar *node) { w.retire(liar, a) })
 	known.Issue(t, !twice, "two flights were certified into one sky")
 }
 
 // Without a lost disk or a retirement, the same steps certify one flight at most.
 func TestASeatThatHasPromisedALaterTermKeepsItsHeirFromCertifying(t *testing.T) {
-	require.False(t, certifiesTwiceOnceAForgets(t, func(w *world, a, _ *node) *node { return w.byName[a.party+"1"] }))
+	require.False(t, certifiesTwiceOnceAForgets(t, func(*world, *node, *node) {}))
 }
 
 func newCertifiedOnlyPool(t *testing.T) *world {

@@ -165,15 +165,18 @@ func TestALiarsDoubtsDoNotForceTheWeakerTier(t *testing.T) {
 	})
 }
 
+// enter raises the term of a node that has no leader, as a peer's recovery does.
+func (n *node) enter(peer *node, term uint64) {
+	n.do(func(c *core.Core) { c.Receive(peer.name, n.w.stamp(&wire.Envelope{Status: &wire.Status{TargetTerm: term}})) })
+}
+
 // strand puts a node in a later term than the leader's, in which it may have promised a candidate that only a liar knows of.
 func (w *world) strand(n *node) {
 	w.t.Helper()
 	leader := w.leader()
 	w.cutOff(n, w.all...)
 	w.run(time.Second)
-	n.do(func(c *core.Core) {
-		c.Receive(leader.name, w.stamp(&wire.Envelope{Status: &wire.Status{TargetTerm: leader.status().Term + 8*ledger.TermStep}}))
-	})
+	n.enter(leader, leader.status().Term+8*ledger.TermStep)
 	w.run(10 * time.Millisecond)
 	require.Greater(w.t, n.status().Term, leader.status().Term)
 	clear(w.cut)
@@ -203,7 +206,7 @@ func TestAStrandedSeatWhoseNewIDIsNotCertifiedWaitsForAnElection(t *testing.T) {
 	require.Greater(t, seat.status().Term, promised)
 }
 
-func TestAnOldHolderInALaterTermDoesNotSettleItsSeat(t *testing.T) {
+func TestAnOldHolderInALaterTermSettlesItsSeatOnlyAfterAnElection(t *testing.T) {
 	w := newPool(t, 1, five)
 	rest := w.followers()
 	old, heir := rest[0], w.byName[rest[0].party+"1"]
@@ -213,11 +216,10 @@ func TestAnOldHolderInALaterTermDoesNotSettleItsSeat(t *testing.T) {
 	require.True(t, w.runUntil(10*time.Second, func() bool { return heir.status().Voter }))
 	w.run(time.Second)
 	old.start()
-	w.run(2 * time.Second)
-	require.Greater(t, old.status().Term, heir.status().Term)
-	require.False(t, w.certifies(heir, w.requireAnswer(heir)))
-	w.leader().crash(false)
-	w.startAll()
+	promised := old.status().Term
+	require.Greater(t, promised, heir.status().Term)
+	require.True(t, w.runUntil(10*time.Second, func() bool { return heir.status().Certified >= heir.seats().At }))
+	require.Greater(t, heir.status().Term, promised)
 	w.requireCertified(10*time.Second, w.running())
 }
 
