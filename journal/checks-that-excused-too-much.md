@@ -24,8 +24,10 @@ A second reading of the fault runs' checks found each of these. Each now fails o
 
 **Stalls.** A limit on the clock would fail on a busy machine. Waiting 45 s for progress would not, but passes a stall of 12 s. So a stall is counted in calm time, in which the nodes and the disk answer at once. One late beat discounts the next second too, since the pool's own timeouts are that short, and a machine that is calm half the time can keep it electing.
 
+No run failed on a stall at loads of 70 to 160 on 32 cores. Nor did one whose nodes were all stopped for nine tenths of 40 s, which counted 0.6 s of its 7.8 s stall. The planted stall was found at a load of 120. The limits on slow answers are on the clock, and did fail such runs.
+
 **History** still has no record of an outage in which pool time stood still for over 2 s, if a change commits as the majority returns. The whole outage is then dropped, although no clock was wrong. The check excuses such times.
 
-**What the stricter runs found.** [A stall after a fork](bug-stall-after-a-fork.md), [an undone flight that read as cancelled](bug-undone-flight-read-as-cancelled.md), and late tries that landed because their basis was from a branch that had lost. The first fix of that last left a 425 with no basis, which the closures' check then met. The checker itself did not know that an activation may be repeated with its old token.
+**What the stricter runs found.** [A stall after a fork](bug-stall-after-a-fork.md), [an undone flight that read as cancelled](bug-undone-flight-read-as-cancelled.md), and late tries that landed because their basis was from a branch that had lost. The first fix of that last left a 425 with no basis, which the closures' check then met. An import that was cut off midway took over 5 s to say so, since each of its steps waited that long. The checker itself did not know that an activation may be repeated with its old token.
 
 **Not done.** `restore` restores into a running book. A lost book forgets details and confirmations on purpose, and the checker cannot follow that.
