@@ -1,7 +1,9 @@
 package client
 
 import (
+	"context"
 	"crypto/rand"
+	"errors"
 	"net/http"
 	"strconv"
 	"strings"
@@ -25,14 +27,42 @@ const (
 // tries is what one write's tries share.
 type tries struct {
 	call string
+	// of is the request's method, path and token.
+	of [3]string
 	// stated is the latest try's basis, and unanswered that of the first that may have taken effect, or "".
 	stated, unanswered string
 }
 
-// named returns the request with a new name, if it may be a write.
-func (r Request) named() Request {
-	if r.bearsBasis() {
-		r.tries = &tries{call: rand.Text()}
+// unsettled is the error of a call whose outcome is unknown.
+type unsettled struct {
+	error
+	tries *tries
+}
+
+func (u *unsettled) Unwrap() error { return u.error }
+
+type sameCallKey struct{}
+
+// SameCall returns the context in which to repeat a call whose error wraps ErrOutcomeUnknown. Made again with
+// the same arguments, it gets the first one's answer if that took effect. In any other context it is a new call,
+// which would undo what a colleague has done in between. For any other error, SameCall returns ctx.
+func SameCall(ctx context.Context, err error) context.Context {
+	if u, ok := errors.AsType[*unsettled](err); ok && u.tries != nil {
+		return context.WithValue(ctx, sameCallKey{}, *u.tries)
+	}
+	return ctx
+}
+
+// named returns the request with a name, if it may be a write. That is new, unless ctx says that it is the SameCall.
+func (r Request) named(ctx context.Context) Request {
+	if !r.bearsBasis() {
+		return r
+	}
+	of := [3]string{r.Method, r.Path, r.IfMatch}
+	if earlier, ok := ctx.Value(sameCallKey{}).(tries); ok && earlier.of == of {
+		r.tries = &earlier
+	} else {
+		r.tries = &tries{call: rand.Text(), of: of}
 	}
 	return r
 }

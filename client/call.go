@@ -64,7 +64,7 @@ const KeyProofHeader = "Airpact-Key-Proof"
 // successful answer into out, which may be nil. A *[]byte receives the answer
 // undecoded, in the space that it already has, and an io.Writer in one Write.
 func (c *Client) Do(ctx context.Context, request Request, out any) error {
-	request = request.named()
+	request = request.named(ctx)
 	request.Path = c.inView(request.Path)
 	body, ok := request.Body.([]byte)
 	if !ok && request.Body != nil {
@@ -100,7 +100,7 @@ func (c *Client) remove(ctx context.Context, path string) error {
 
 // retry runs try at one node after another, until one gives a verdict or time is up.
 func (c *Client) retry(ctx context.Context, request Request, try func(*node) (int, error)) (err error) {
-	unanswered := false
+	unanswered := request.tries != nil && request.tries.unanswered != ""
 	began, pause, backOff := time.Now(), firstPause, time.Duration(0)
 	var tried []*node
 	for number, now := 1, began; ; number, now = number+1, time.Now() {
@@ -111,14 +111,14 @@ func (c *Client) retry(ctx context.Context, request Request, try func(*node) (in
 		}
 		status, err = try(at)
 		at.busy.Add(-1)
-		unknown := (status >= http.StatusInternalServerError && status != http.StatusServiceUnavailable) || (status == 0 && !neverSent(err))
+		unknown := status >= http.StatusInternalServerError && (status != http.StatusServiceUnavailable || fromProxy(err)) || status == 0 && !neverSent(err)
 		if c.config.OnAttempt != nil {
 			c.config.OnAttempt(ctx, Attempt{
 				Number: number, Node: at.url, Method: request.Method, Path: request.Path,
 				Sent: now, Done: time.Now(), Status: status, Err: err, Unknown: unknown,
 			})
 		}
-		if isVerdict(status) {
+		if isVerdict(status) && !fromProxy(err) {
 			return err
 		}
 		if unknown {
@@ -155,7 +155,7 @@ func (c *Client) retry(ctx context.Context, request Request, try func(*node) (in
 		}
 	}
 	if unanswered {
-		err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+		err = &unsettled{fmt.Errorf("%w: %w", ErrOutcomeUnknown, err), request.tries}
 	}
 	return err
 }
@@ -167,6 +167,15 @@ func isVerdict(status int) bool {
 		return true
 	}
 	return status >= http.StatusOK && status < http.StatusMultipleChoices
+}
+
+// codeUnexpected is given to an error whose body is not a node's.
+const codeUnexpected = "unexpected_answer"
+
+// fromProxy is whether something other than a node answered, which says nothing of what a node did.
+func fromProxy(err error) bool {
+	answer, ok := errors.AsType[*Error](err)
+	return ok && answer.Code == codeUnexpected
 }
 
 func worthRepeating(status int) bool {
@@ -304,7 +313,7 @@ func readAnswer(response *http.Response, out any) (int, error) {
 func errorOf(response *http.Response, body []byte) *Error {
 	answer := &Error{Status: response.StatusCode, RequestID: response.Header.Get(RequestIDHeader)}
 	if decodeJSON(body, answer) != nil || answer.Code == "" {
-		answer.Problem = Problem{Code: "unexpected_answer", Message: http.StatusText(response.StatusCode)}
+		answer.Problem = Problem{Code: codeUnexpected, Message: http.StatusText(response.StatusCode)}
 	}
 	if seconds, err := strconv.Atoi(response.Header.Get("Retry-After")); err == nil {
 		answer.RetryAfter = time.Duration(seconds) * time.Second

@@ -38,6 +38,9 @@ func answer(status int, body string) http.HandlerFunc {
 	}
 }
 
+// problem is the body of a node's refusal.
+const problem = `{"error":{"code":"refused","message":"no"}}`
+
 func hangUp(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
 
 func TestARequestIsRepeatedUnchangedAtOtherNodes(t *testing.T) {
@@ -51,7 +54,7 @@ func TestARequestIsRepeatedUnchangedAtOtherNodes(t *testing.T) {
 		}
 	}
 	c := script(t, client.Config{Token: "secret", OnAttempt: func(_ context.Context, a client.Attempt) { attempts = append(attempts, a) }},
-		record(answer(503, "")), record(answer(504, "")), record(hangUp), record(answer(200, `{"token":"new"}`)))
+		record(answer(503, problem)), record(answer(504, "")), record(hangUp), record(answer(200, `{"token":"new"}`)))
 	flight, err := c.Change(t.Context(), "a", "old", client.FlightRequest{Priority: 1})
 	require.NoError(t, err)
 	require.Equal(t, "new", flight.Token)
@@ -76,7 +79,7 @@ func TestGivingUpSaysWhetherTheOutcomeIsUnknown(t *testing.T) {
 }
 
 func TestOnlyAVerdictSettlesAnUnansweredAttempt(t *testing.T) {
-	c := script(t, client.Config{}, answer(502, ""), answer(401, ""), answer(504, ""), answer(409, ""))
+	c := script(t, client.Config{}, answer(502, ""), answer(401, ""), answer(504, ""), answer(409, problem))
 	_, err := c.Activate(t.Context(), "a")
 	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
 	_, err = c.Activate(t.Context(), "a")
@@ -85,7 +88,7 @@ func TestOnlyAVerdictSettlesAnUnansweredAttempt(t *testing.T) {
 }
 
 func TestADeleteOfNothingIsNotFoundAfterAnUnansweredTry(t *testing.T) {
-	c := script(t, client.Config{}, answer(504, ""), answer(404, ""))
+	c := script(t, client.Config{}, answer(504, ""), answer(404, problem))
 	require.Equal(t, 404, client.StatusOf(c.DeleteRestriction(t.Context(), "a")))
 }
 
@@ -236,5 +239,13 @@ func TestANodeThatStallsOrIsBusyIsGivenFewerCalls(t *testing.T) {
 			require.GreaterOrEqual(t, c.odd.calls.Load(), c.least, name)
 			require.LessOrEqual(t, c.odd.calls.Load(), c.most, name)
 		})
+	}
+}
+
+func TestAProxysOwnAnswerSettlesNothing(t *testing.T) {
+	for _, first := range []http.HandlerFunc{hangUp, answer(503, "upstream connection lost")} {
+		c := script(t, client.Config{}, first, answer(404, "no such route"))
+		_, err := c.Cancel(t.Context(), "a")
+		require.ErrorIs(t, err, client.ErrOutcomeUnknown)
 	}
 }

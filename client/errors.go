@@ -9,7 +9,7 @@ import (
 
 // ErrOutcomeUnknown is wrapped by the error of a call that may have taken
 // effect: an attempt timed out or lost its connection, and no later attempt
-// settled the matter. Repeat the same call to learn the outcome.
+// settled the matter. Repeat it with SameCall to learn the outcome.
 var ErrOutcomeUnknown = errors.New("outcome unknown")
 
 // RequestIDHeader names a request in its answer, and in the log and traces of the node that answered.

@@ -42,6 +42,24 @@ type OperatorSettings struct {
 	Suspended bool `json:"suspended"`
 }
 
+// OperatorChange has those of an operator's settings that are to change.
+type OperatorChange struct {
+	Limits    LimitsChange `json:"limits"`
+	Suspended *bool        `json:"suspended,omitzero"`
+}
+
+// LimitsChange is Limits in which nil leaves a limit as it is.
+type LimitsChange struct {
+	HeldKm2Hours      *int `json:"held_km2_hours,omitzero"`
+	VolumeKm2         *int `json:"volume_km2,omitzero"`
+	Flights           *int `json:"flights,omitzero"`
+	Subscriptions     *int `json:"subscriptions,omitzero"`
+	StoredMiB         *int `json:"stored_mib,omitzero"`
+	FiledMiBPerDay    *int `json:"filed_mib_per_day,omitzero"`
+	Streams           *int `json:"streams,omitzero"`
+	RequestsPerSecond *int `json:"requests_per_second,omitzero"`
+}
+
 // Usage is what an operator's live flights count for against its limits.
 type Usage struct {
 	Flights      int     `json:"flights"`
@@ -97,6 +115,11 @@ func (c *Client) SetOperator(ctx context.Context, name string, settings Operator
 		Suspended bool   `json:"suspended"`
 	}{limits{settings.Limits, settings.Limits.StoredMiB, settings.Limits.FiledMiBPerDay}, settings.Suspended}
 	return call[Operator](ctx, c, Request{Method: http.MethodPut, Path: operatorPath(name), Body: &body})
+}
+
+// ChangeOperator changes some of an operator's settings, and undoes no colleague's change to the others.
+func (c *Client) ChangeOperator(ctx context.Context, name string, change OperatorChange) (*Operator, error) {
+	return call[Operator](ctx, c, Request{Method: http.MethodPatch, Path: operatorPath(name), Body: &change})
 }
 
 // OperatorFlights yields an operator's flights, or only the live ones.

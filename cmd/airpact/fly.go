@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/paulmach/orb/geojson"
 	"github.com/spf13/cobra"
+	"github.com/tidwall/gjson"
 
 	"github.com/airpact/airpact/client"
 )
@@ -43,6 +45,7 @@ func flyCommand() *cobra.Command {
 	}
 	id := cmd.Flags().String("id", "", "your own name for the flight; by default a new one")
 	replace := cmd.Flags().Bool("replace", false, "change the plan of the flight with this --id; it keeps its priority and details unless you give new ones")
+	token := cmd.Flags().String("if-match", "", "with --replace, change only the plan that has this `TOKEN`; by default the present one")
 	certified := cmd.Flags().Bool("certified", false, "take no clearance that only a bare majority of providers holds")
 	_ = cmd.RegisterFlagCompletionFunc("id", o.completeFlights)
 	plan.register(cmd, &o.heights)
@@ -53,19 +56,35 @@ func flyCommand() *cobra.Command {
 			return err
 		case *replace && *id == "":
 			return errors.New("--replace needs the flight's --id")
+		case *token != "" && !*replace:
+			return errors.New("--if-match needs --replace")
 		case *id == "":
 			*id = "flight-" + strings.ToLower(rand.Text()[:10])
 		}
 		if *certified {
 			o.client = o.client.WithCertified()
 		}
-		flight, err := o.file(ctx, *id, *replace, plan.ranked, request)
+		if *replace {
+			old, err := o.client.Flight(ctx, *id)
+			if err != nil {
+				return err
+			}
+			*token = cmp.Or(*token, old.Token)
+			inherit(&request, old, plan.ranked)
+		}
+		flight, err := o.client.Change(ctx, *id, *token, request)
 		if errors.Is(err, client.ErrOutcomeUnknown) {
 			repeat := "--id " + *id
+			if *replace {
+				repeat += " --if-match " + *token
+			}
 			if !plan.route.Depart.IsZero() {
 				repeat += " --depart " + plan.route.Depart.UTC().Format(time.RFC3339Nano)
 			}
 			return fmt.Errorf("%w\nThe flight may be filed. To find out, run the same command with %s", err, repeat)
+		}
+		if client.StatusOf(err) == http.StatusPreconditionFailed {
+			return fmt.Errorf("%w\nThe flight has had another version since. To see which plan is in force, run 'airpact flights %s'", err, *id)
 		}
 		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusConflict {
 			err = fmt.Errorf("%s was not cleared: %w", *id, err)
@@ -80,21 +99,14 @@ func flyCommand() *cobra.Command {
 	})
 }
 
-func (o *operator) file(ctx context.Context, id string, replace, ranked bool, request client.FlightRequest) (*client.Flight, error) {
-	if !replace {
-		return o.client.File(ctx, id, request)
-	}
-	old, err := o.client.Flight(ctx, id)
-	if err != nil {
-		return nil, err
-	}
-	if request.Details == nil {
+// inherit gives a change the details and the priority of the flight, unless it states its own.
+func inherit(request *client.FlightRequest, old *client.Flight, ranked bool) {
+	if gjson.ParseBytes(request.Details).Type == gjson.Null {
 		request.Details = old.Details
 	}
 	if !ranked {
 		request.Priority = old.Priority
 	}
-	return o.client.Change(ctx, id, old.Token, request)
 }
 
 func checkCommand() *cobra.Command {

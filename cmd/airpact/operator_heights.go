@@ -17,8 +17,8 @@ var surfaces = []string{client.AboveTakeoff, client.AboveGround, client.AboveSea
 type heightFlags struct {
 	given client.Datum
 	show  string
-	// forRoute leaves it to the node to say whether a flag has an effect.
-	forRoute bool
+	// route is set for a command that takes one. The node then says whether a flag has an effect.
+	route *client.Route
 }
 
 // register adds the flags of a command that takes heights.
@@ -53,6 +53,9 @@ func (f *heightFlags) view() *client.Datum {
 		return nil
 	case client.AboveTakeoff:
 		view.TakeoffElevationM = f.given.TakeoffElevationM
+		if view.TakeoffElevationM == nil && f.route != nil && f.route.HomeAltitudeM != nil {
+			view.TakeoffElevationM, view.GeoidM = f.route.HomeAltitudeM, new(0.0)
+		}
 	case client.AboveGround:
 		view.GroundElevationM, view.GroundM = f.given.GroundElevationM, f.given.GroundM
 		if view.GroundM != nil {
@@ -65,7 +68,7 @@ func (f *heightFlags) view() *client.Datum {
 // check refuses flags that place a surface which nothing is measured from.
 func (f *heightFlags) check() error {
 	g := f.given
-	if !f.forRoute && f.view() == nil && (g.GeoidM != nil || g.TakeoffElevationM != nil || g.GroundM != nil || g.GroundElevationM != nil) && g.Above == "" {
+	if f.route == nil && f.view() == nil && (g.GeoidM != nil || g.TakeoffElevationM != nil || g.GroundM != nil || g.GroundElevationM != nil) && g.Above == "" {
 		return errors.New("--takeoff-elevation, --ground-elevation, --ground and --geoid have no effect without --above or --show-above")
 	}
 	return nil

@@ -55,7 +55,7 @@ var routeFlags = map[string]string{
 }
 
 func (f *planFlags) register(cmd *cobra.Command, heights *heightFlags) {
-	f.cmd, f.heights, heights.forRoute = cmd, heights, true
+	f.cmd, f.heights, heights.route = cmd, heights, &f.route
 	flags, r := cmd.Flags(), &f.route
 	flags.Func("via", "a waypoint, in place of a file: `LNG,LAT[,ALTITUDE]`; repeat it", addNumbers(&r.Waypoints, 2, 3))
 	flags.StringVar(&r.Line, "line", "", "which of a file's lines to fly: its `NAME` or its number")
@@ -138,6 +138,11 @@ func (f *planFlags) request(ctx context.Context, c *client.Client, args []string
 	f.volumes = plan.Volumes
 	if plan.Route != nil {
 		made, err := c.RouteVolumes(ctx, plan.Route)
+		if refusal, ok := errors.AsType[*client.Error](err); ok && strings.HasSuffix(refusal.Field, "takeoff_elevation_m") &&
+			plan.Route == &f.route && f.heights.show == client.AboveTakeoff {
+			f.route.TakeoffElevationM = nil // The route has no use for it, but the printed heights do.
+			made, err = c.RouteVolumes(ctx, plan.Route)
+		}
 		if err != nil {
 			return plan, err
 		}
@@ -216,6 +221,7 @@ func (f *planFlags) takeRequest(ctx context.Context, c *client.Client, path stri
 	err := c.Do(ctx, client.Request{Method: http.MethodPost, Path: "/v1/check", Body: body}, nil)
 	switch refusal, ok := errors.AsType[*client.Error](err); {
 	case ok && strings.HasSuffix(refusal.Message, "wholly in the past"): // It is well formed, and may repeat a filing that was delayed.
+	case ok && refusal.Status == http.StatusForbidden: // It is well formed, and may change a flight that its operator has already.
 	case ok && refusal.Status == http.StatusBadRequest:
 		return fileRefusal{path, refusal}
 	case err != nil:

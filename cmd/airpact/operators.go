@@ -112,7 +112,7 @@ func operatorsCancelCommand() *cobra.Command {
 	return o.providerCommand(cmd, func(ctx context.Context, args []string) error {
 		owned, err := o.client.CancelFlightOf(ctx, args[0], *token)
 		if client.StatusOf(err) == http.StatusPreconditionRequired {
-			return fmt.Errorf("its drone may be in the air: once you know that it has landed, add --if-match with the token that 'airpact operators whose %s' shows", args[0])
+			return fmt.Errorf("%w\nOnce you know that its drone has landed, add --if-match with the token that 'airpact operators whose %s' shows", err, args[0])
 		}
 		return o.showOwnership(owned, err)
 	})
@@ -131,15 +131,8 @@ func (o *operator) showOwnership(owned *client.Ownership, err error) error {
 	})
 }
 
-// editOperator changes some of an operator's settings, and keeps the others.
-func (o *operator) editOperator(ctx context.Context, name string, edit func(*client.OperatorSettings)) error {
-	was, err := o.client.Operator(ctx, name)
-	if err != nil {
-		return err
-	}
-	settings := client.OperatorSettings{Limits: was.Chosen, Suspended: was.Suspended}
-	edit(&settings)
-	now, err := o.client.SetOperator(ctx, name, settings)
+func (o *operator) changeOperator(ctx context.Context, name string, change client.OperatorChange) error {
+	now, err := o.client.ChangeOperator(ctx, name, change)
 	if err != nil {
 		return err
 	}
@@ -150,7 +143,7 @@ func suspensionCommand(verb, short string, suspended bool) *cobra.Command {
 	var o operator
 	cmd := &cobra.Command{Use: verb + " OPERATOR", Short: short, Args: cobra.ExactArgs(1)}
 	return o.providerCommand(cmd, func(ctx context.Context, args []string) error {
-		return o.editOperator(ctx, args[0], func(s *client.OperatorSettings) { s.Suspended = suspended })
+		return o.changeOperator(ctx, args[0], client.OperatorChange{Suspended: &suspended})
 	})
 }
 
@@ -162,30 +155,29 @@ func operatorsLimitCommand() *cobra.Command {
 		Example: "  airpact operators limit acme --dir corvid --flights 50000 --held-km2-hours 4000",
 		Args:    cobra.ExactArgs(1),
 	}
+	var given client.LimitsChange
 	limits := []struct {
 		flag, usage string
-		in          func(*client.Limits) *int
+		in          **int
 	}{
-		{"held-km2-hours", "area times duration, summed over its live flights", func(l *client.Limits) *int { return &l.HeldKm2Hours }},
-		{"volume-km2", "the area of any one volume", func(l *client.Limits) *int { return &l.VolumeKm2 }},
-		{"flights", "its live flights", func(l *client.Limits) *int { return &l.Flights }},
-		{"stored-mib", "the size of its live flights' plans", func(l *client.Limits) *int { return &l.StoredMiB }},
-		{"filed-mib-per-day", "the plans and details that it files, at each node", func(l *client.Limits) *int { return &l.FiledMiBPerDay }},
-		{"subscriptions", "its subscriptions", func(l *client.Limits) *int { return &l.Subscriptions }},
-		{"streams", "its event streams, at each node", func(l *client.Limits) *int { return &l.Streams }},
-		{"requests-per-second", "its requests, at each node", func(l *client.Limits) *int { return &l.RequestsPerSecond }},
+		{"held-km2-hours", "area times duration, summed over its live flights", &given.HeldKm2Hours},
+		{"volume-km2", "the area of any one volume", &given.VolumeKm2},
+		{"flights", "its live flights", &given.Flights},
+		{"stored-mib", "the size of its live flights' plans", &given.StoredMiB},
+		{"filed-mib-per-day", "the plans and details that it files", &given.FiledMiBPerDay},
+		{"subscriptions", "its subscriptions", &given.Subscriptions},
+		{"streams", "its event streams, at each node", &given.Streams},
+		{"requests-per-second", "its requests, at each node", &given.RequestsPerSecond},
 	}
-	var given client.Limits
 	for _, limit := range limits {
-		cmd.Flags().IntVar(limit.in(&given), limit.flag, 0, limit.usage)
+		*limit.in = cmd.Flags().Int(limit.flag, 0, limit.usage)
 	}
 	return o.providerCommand(cmd, func(ctx context.Context, args []string) error {
-		return o.editOperator(ctx, args[0], func(s *client.OperatorSettings) {
-			for _, limit := range limits {
-				if cmd.Flags().Changed(limit.flag) {
-					*limit.in(&s.Limits) = *limit.in(&given)
-				}
+		for _, limit := range limits {
+			if !cmd.Flags().Changed(limit.flag) {
+				*limit.in = nil
 			}
-		})
+		}
+		return o.changeOperator(ctx, args[0], client.OperatorChange{Limits: given})
 	})
 }

@@ -24,10 +24,12 @@ func (p *Provider) decide(ctx context.Context, class replica.Class, build attemp
 // decideRare is decide for commands that may have large outlines or long keys, of which a
 // provider may send only so many. rare, which may be nil, returns the next command's index.RareWork.
 func (p *Provider) decideRare(ctx context.Context, class replica.Class, rare func() int64, build attempt, again func(*index.Verdict) bool) (*index.Verdict, error) {
+	var command index.Command
 	v, proposed, err := attempts.Write[index.Verdict]{
 		Class: class, Rare: rare, Recall: func() *index.Verdict { return p.recall(ctx) },
 		Build: func(basis uint64, last *index.Verdict) (attempts.Try, error) {
-			command, err := build(basis, last)
+			var err error
+			command, err = build(basis, last)
 			if err == nil {
 				err = p.nameCall(ctx, command)
 			}
@@ -55,7 +57,7 @@ func (p *Provider) decideRare(ctx context.Context, class replica.Class, rare fun
 	if err != nil {
 		return nil, Explain(err)
 	}
-	return v, nil
+	return p.orEarlierChange(ctx, command, v)
 }
 
 // setAnswerBy dates a command that may let a drone into some sky. The index then allows for

@@ -62,18 +62,18 @@ func (p *Provider) localOperator(name string) (client.Operator, error) {
 
 // SetOperator replaces an operator's settings. A lower limit cancels nothing.
 func (p *Provider) SetOperator(ctx context.Context, c Caller, name string, set client.OperatorSettings) (*client.Operator, error) {
-	return p.EditOperator(ctx, c, name, func(client.Limits) client.OperatorSettings { return set })
+	return p.EditOperator(ctx, c, name, func(client.OperatorSettings) client.OperatorSettings { return set })
 }
 
-// EditOperator is SetOperator for settings that may keep some of the limits that were chosen before.
-func (p *Provider) EditOperator(ctx context.Context, c Caller, name string, edit func(was client.Limits) client.OperatorSettings) (*client.Operator, error) {
+// EditOperator is SetOperator for settings that may keep some of those that were chosen before.
+func (p *Provider) EditOperator(ctx context.Context, c Caller, name string, edit func(was client.OperatorSettings) client.OperatorSettings) (*client.Operator, error) {
 	if err := cmp.Or(c.mustBeProvider(), checkOperator(name)); err != nil {
 		return nil, err
 	}
 	if name == builtInProvider {
 		return nil, invalid("operator", "is the provider itself, which has no limits")
 	}
-	l := edit(client.Limits{}).Limits
+	l := edit(client.OperatorSettings{}).Limits
 	limits := []int{l.HeldKm2Hours, l.VolumeKm2, l.Flights, l.StoredMiB, l.FiledMiBPerDay, l.Subscriptions, l.Streams, l.RequestsPerSecond}
 	if slices.Min(limits) < 0 || slices.Max(limits) > client.MaxLimit {
 		return nil, invalid("limits", "must each be from 1 to %d, or be left out for the default", client.MaxLimit)
@@ -87,7 +87,7 @@ func (p *Provider) EditOperator(ctx context.Context, c Caller, name string, edit
 		}
 		_ = json.Unmarshal(record, &was) // If there is none, nothing was chosen.
 		txn.Conditions = append(txn.Conditions, book.Unchanged(key, record))
-		txn.Puts[slices.IndexFunc(txn.Puts, func(put book.Put) bool { return put.Key == key })].Value, err = json.Marshal(edit(was.Limits))
+		txn.Puts[slices.IndexFunc(txn.Puts, func(put book.Put) bool { return put.Key == key })].Value, err = json.Marshal(edit(was))
 		return err
 	})
 	if err != nil {

@@ -27,6 +27,9 @@ func (p *Provider) note(name string, value []byte) []book.Put {
 func (p *Provider) nameCall(ctx context.Context, command index.Command) error {
 	call, repeats := attempts.CallOf(ctx)
 	name := index.Name(command)
+	if change, ok := command.(*index.Commit); ok && name == nil && call != "" && change.IfMatch != (index.Token{}) {
+		change.Call = p.changeName(call)
+	}
 	if name == nil || call == "" {
 		return nil
 	}
@@ -45,4 +48,23 @@ func (p *Provider) recall(ctx context.Context) (earlier *index.Verdict) {
 		earlier, _ = p.index.Recall(p.id, p.secret.callName(call), repeats)
 	}
 	return earlier
+}
+
+// changeName names a call that changes one version of a flight. That cannot apply twice, so recall does not find it,
+// and its repeat is judged like any request.
+func (p *Provider) changeName(call string) uint64 { return p.secret.callName("change\x00" + call) }
+
+// orEarlierChange passes on the verdict on a command, unless it refuses the token of a flight's change that an earlier try made.
+func (p *Provider) orEarlierChange(ctx context.Context, command index.Command, v *index.Verdict) (*index.Verdict, error) {
+	call, repeats := attempts.CallOf(ctx)
+	if _, isCommit := command.(*index.Commit); !isCommit || repeats == 0 || v.Outcome != index.WrongToken || index.Name(command) != nil {
+		return v, nil
+	}
+	switch earlier, sure := p.index.Recall(p.id, p.changeName(call), repeats); {
+	case !sure:
+		return nil, errCallForgotten
+	case earlier != nil && earlier.Outcome.OK():
+		return earlier, nil
+	}
+	return v, nil
 }

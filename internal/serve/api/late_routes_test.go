@@ -133,6 +133,7 @@ var otherLateOrders = map[string]lateOrder{
 	"an import, after its retry and a newer edition":             then(importZones(0), importZones(0, 1)),
 	"a set's lift, after its retry and an import":                then(send("DELETE", "/v1/geozones/land", nil), importZones(0)),
 	"an operator's settings, after their retry and a suspension": then(suspend(false), suspend(true)),
+	"a resumption, after its retry and a suspension":             then(send("PATCH", "/v1/operators/acme", client.OperatorChange{Suspended: new(false)}), suspend(true)),
 	"the end of logins, after its retry and new settings": then(send("PUT", "/v1/logins", client.Logins{}), func(ctx context.Context, c *client.Client) error {
 		return errOf(c.SetLogins(ctx, client.Logins{Issuer: testIssuer(), Audience: "airpact"}))
 	}),

@@ -623,6 +623,23 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/OperatorAnswer"}
         default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: changeOperator
+      summary: Change only the settings that are given (the provider's credential)
+      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                limits: {$ref: "#/components/schemas/Limits"}
+                suspended: {type: boolean, description: "It can no longer file, change or activate a flight on the ground."}
+      responses:
+        "200": {$ref: "#/components/responses/OperatorAnswer"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/operators/{id}/flights:
     get:
       operationId: listOperatorFlights
@@ -1503,7 +1520,7 @@ components:
         flags: {$ref: "#/components/schemas/Flags"}
     Limits:
       type: object
-      description: In an answer's `limits`, one that is left out does not bind. In a request, it takes its default, but `stored_mib` and `filed_mib_per_day` stay as they were. 0 gives any its default.
+      description: In an answer's `limits`, one that is left out does not bind. In a PATCH it stays as it was. In a PUT it takes its default, but `stored_mib` and `filed_mib_per_day` stay as they were. 0 gives any its default.
       additionalProperties: false
       properties:
         held_km2_hours: {type: integer, minimum: 0, description: "Area times duration, summed over the operator's live flights."}

@@ -33,10 +33,28 @@ func (s *Server) putOperator(ctx context.Context, c *Call) error {
 	if err := c.Decode(&in); err != nil {
 		return err
 	}
-	return c.answer(s.provider.EditOperator(ctx, c.Caller, c.id(), func(was client.Limits) client.OperatorSettings {
+	return c.answer(s.provider.EditOperator(ctx, c.Caller, c.id(), func(was client.OperatorSettings) client.OperatorSettings {
 		limits := in.Limits.Limits
-		limits.StoredMiB, limits.FiledMiBPerDay = *cmp.Or(in.Limits.StoredMiB, &was.StoredMiB), *cmp.Or(in.Limits.FiledMiBPerDay, &was.FiledMiBPerDay)
+		limits.StoredMiB, limits.FiledMiBPerDay = *cmp.Or(in.Limits.StoredMiB, &was.Limits.StoredMiB), *cmp.Or(in.Limits.FiledMiBPerDay, &was.Limits.FiledMiBPerDay)
 		return client.OperatorSettings{Limits: limits, Suspended: in.Suspended}
+	}))
+}
+
+func (s *Server) patchOperator(ctx context.Context, c *Call) error {
+	var in client.OperatorChange
+	if err := c.Decode(&in); err != nil {
+		return err
+	}
+	return c.answer(s.provider.EditOperator(ctx, c.Caller, c.id(), func(set client.OperatorSettings) client.OperatorSettings {
+		given, l := &in.Limits, &set.Limits
+		for limit, value := range map[*int]*int{
+			&l.HeldKm2Hours: given.HeldKm2Hours, &l.VolumeKm2: given.VolumeKm2, &l.Flights: given.Flights, &l.Subscriptions: given.Subscriptions,
+			&l.StoredMiB: given.StoredMiB, &l.FiledMiBPerDay: given.FiledMiBPerDay, &l.Streams: given.Streams, &l.RequestsPerSecond: given.RequestsPerSecond,
+		} {
+			*limit = *cmp.Or(value, limit)
+		}
+		set.Suspended = *cmp.Or(in.Suspended, &set.Suspended)
+		return set
 	}))
 }
 

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -80,4 +81,54 @@ func TestARefusedRepeatEndsOnlyItsOwnOperatorsImport(t *testing.T) {
 	firstTry, _ := near.official(t, "bob")
 	near.duringImport(refuseBob)
 	failure(t, http.StatusPreconditionFailed, importZones(5, 6, 7)(t.Context(), firstTry))
+}
+
+func TestAGrantedChangeIsNotCalledRefusedOnceItsTokenHasMovedOn(t *testing.T) {
+	t.Parallel()
+	near, caller, link := deafClient(t)
+	ctx, old := t.Context(), file(t, near.owner, "f", plan(pad(0)))
+	link.meanwhile = func() { require.NoError(t, errOf(near.owner.Activate(ctx, "f"))) }
+	changed, err := caller.Change(ctx, "f", old.Token, plan(pad(1)))
+	require.NoError(t, err)
+	require.Equal(t, pad(1).Circle.Center, changed.Volumes[0].Circle.Center)
+	link.meanwhile = func() {}
+	failure(t, http.StatusPreconditionFailed, errOf(caller.Change(ctx, "f", old.Token, plan(pad(2)))))
+}
+
+func TestTheRepeatOfASubscriptionGivesItsStoredExpiry(t *testing.T) {
+	t.Parallel()
+	near, caller, link := deafClient(t)
+	link.meanwhile = func() { time.Sleep(time.Second) }
+	told, err := caller.Subscribe(t.Context(), "s", client.SubscriptionRequest{Area: client.Area{Circle: pad(0).Circle}})
+	require.NoError(t, err)
+	var stored client.Subscription
+	require.NoError(t, near.owner.Do(t.Context(), client.Request{Method: http.MethodGet, Path: "/v1/subscriptions/s"}, &stored))
+	require.Equal(t, stored.Expires, told.Expires)
+}
+
+func TestTheSameCallKeepsItsNameAfterAnUnknownOutcome(t *testing.T) {
+	t.Parallel()
+	n, link, ctx := serveOne(t), new(deaf), t.Context()
+	caller, err := client.New(client.Config{URLs: []string{n.web.URL}, Token: n.Credentials.Provider, Transport: link, NoRetry: true})
+	require.NoError(t, err)
+	require.NoError(t, restrict(ctx, n.owner))
+	link.meanwhile = func() { require.NoError(t, restrict(ctx, n.owner)) }
+	err = unrestrict(ctx, caller)
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	require.NoError(t, unrestrict(client.SameCall(ctx, err), caller))
+	require.EqualValues(t, 1, n.Index.Usage("alpha").Entries)
+	require.NoError(t, unrestrict(ctx, caller))
+	require.Zero(t, n.Index.Usage("alpha").Entries)
+}
+
+func TestAChangeOfAnOperatorKeepsWhatItDoesNotGive(t *testing.T) {
+	t.Parallel()
+	n, ctx := serveOne(t), t.Context()
+	require.NoError(t, errOf(n.owner.SetOperator(ctx, "acme", client.OperatorSettings{Limits: client.Limits{Flights: 5, Streams: 3, VolumeKm2: 2}})))
+	require.NoError(t, errOf(n.owner.ChangeOperator(ctx, "acme", client.OperatorChange{Suspended: new(true)})))
+	now, err := n.owner.ChangeOperator(ctx, "acme", client.OperatorChange{Limits: client.LimitsChange{Flights: new(7), Streams: new(0)}})
+	require.NoError(t, err)
+	require.True(t, now.Suspended)
+	require.Equal(t, client.Limits{Flights: 7, VolumeKm2: 2}, now.Chosen)
+	failure(t, http.StatusBadRequest, errOf(n.owner.ChangeOperator(ctx, "acme", client.OperatorChange{Limits: client.LimitsChange{Flights: new(-1)}})))
 }

@@ -330,7 +330,7 @@ func (c *Call) patienceForBook(ctx context.Context) (context.Context, context.Ca
 // noSuchRoute answers in JSON what the mux would answer in plain text.
 func (s *Server) noSuchRoute(_ context.Context, c *Call) error {
 	var allowed []string
-	for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodPost, http.MethodDelete} {
+	for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodPatch, http.MethodPost, http.MethodDelete} {
 		if _, pattern := s.mux.Handler(&http.Request{Method: method, URL: c.Request.URL}); pattern != c.Request.Pattern {
 			allowed = append(allowed, method)
 		}

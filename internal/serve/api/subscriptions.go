@@ -3,10 +3,12 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/feed"
 	"github.com/airpact/airpact/internal/rules/geo"
 )
@@ -38,6 +40,16 @@ func (s *Server) putSubscription(ctx context.Context, c *Call) error {
 	subscription, created, err := s.config.Feed.Put(ctx, c.subscriptionWriter(), c.Caller.Subscriber(), c.id(), area, expires)
 	if err != nil {
 		return err
+	}
+	if _, repeats := attempts.CallOf(ctx); repeats != 0 { // An earlier try may have set the expiry.
+		switch stored, err := s.config.Feed.Get(ctx, c.Caller.Subscriber(), c.id()); {
+		case errors.Is(err, feed.ErrNotFound):
+			subscription.Expires = now
+		case err != nil:
+			return Fail(http.StatusGatewayTimeout, "outcome_unknown", "the subscription was saved, but its expiry could not be read; repeat the request")
+		default:
+			subscription.Expires = stored.Expires
+		}
 	}
 	c.begin(createdOrOK(created))
 	c.out = appendSubscription(c.out, subscription)

@@ -1,0 +1,70 @@
+package main
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestTheAdvisedRepeatOfAChangeNamesTheVersionThatItReplaces(t *testing.T) {
+	var present, sent, body string
+	replace := func(more ...string) error {
+		status := http.StatusGatewayTimeout
+		return runAt(t, func(w http.ResponseWriter, r *http.Request) {
+			if r.Method != http.MethodPut {
+				answering(200, `{"token":"`+present+`","details":{"a":1}}`)(w, r)
+				return
+			}
+			raw, _ := io.ReadAll(r.Body)
+			sent, body = r.Header.Get("If-Match"), string(raw)
+			w.WriteHeader(status)
+			status = http.StatusUnauthorized
+		}, `{"volumes":[],"details":null}`, io.Discard, append([]string{"fly", "-", "--id", "f", "--replace"}, more...)...)
+	}
+	present = "first"
+	_, advice, _ := strings.Cut(replace().Error(), "run the same command with ")
+	require.JSONEq(t, `{"details":{"a":1}}`, body, "null details state none")
+	present = "later"
+	require.Error(t, replace(strings.Fields(advice)...))
+	require.Equal(t, `"first"`, sent)
+}
+
+func TestOperatorCommandsSendOnlyWhatTheyChange(t *testing.T) {
+	for command, want := range map[string]string{
+		"limit acme --flights 7 --streams 0": `{"limits":{"flights":7,"streams":0}}`, "resume acme": `{"limits":{},"suspended":false}`,
+	} {
+		var method, body string
+		require.NoError(t, runAt(t, func(w http.ResponseWriter, r *http.Request) {
+			raw, _ := io.ReadAll(r.Body)
+			method, body = r.Method, string(raw)
+			answering(200, "{}")(w, r)
+		}, "", io.Discard, strings.Fields("operators "+command)...))
+		require.Equal(t, http.MethodPatch, method)
+		require.JSONEq(t, want, body)
+	}
+}
+
+func TestJSONPrintsTheRefusalOfAProvidersCancellation(t *testing.T) {
+	var out strings.Builder
+	require.Error(t, runAt(t, answering(428, `{"error":{"code":"needs_token","message":"no"}}`), "", &out, "operators", "cancel", "r", "--json"))
+	require.Contains(t, out.String(), "needs_token")
+}
+
+func TestHeightsAreShownAboveATakeOffHoweverItIsPlaced(t *testing.T) {
+	var view string
+	node := func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		if view = r.URL.RawQuery; strings.Contains(string(body), "takeoff_elevation_m") {
+			answering(400, `{"error":{"code":"invalid","message":"has no effect","field":"route.takeoff_elevation_m"}}`)(w, r)
+		} else {
+			answering(200, "{}")(w, r)
+		}
+	}
+	require.NoError(t, runAt(t, node, "", io.Discard, strings.Fields("fly --via=1,1,60 --via=1,2,60 --above takeoff --home-altitude 400")...))
+	require.Equal(t, "above=takeoff&geoid_m=0&takeoff_elevation_m=400", view)
+	require.NoError(t, runAt(t, node, "<gpx/>", io.Discard, strings.Fields("fly - --show-above takeoff --takeoff-elevation 300")...))
+	require.Equal(t, "above=takeoff&takeoff_elevation_m=300", view)
+}
