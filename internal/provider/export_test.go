@@ -20,6 +20,7 @@ func (p *Provider) TrackByHand(t *testing.T) (turn func()) {
 	p.withUsage(func(*usage) {})
 	p.tracker = newTracker(p)
 	p.tracker.slow.ctx = t.Context()
+	p.index.Observe(&p.tracker.inbox)
 	return p.tracker.turn
 }
 

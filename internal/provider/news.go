@@ -9,8 +9,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
+	"github.com/airpact/airpact/internal/base/admission"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -119,18 +119,22 @@ func (p *Provider) NewsIsCurrent() bool {
 	return p.Ready() == nil && p.tracker.current.Load() == p.tracker.inbox.resets.Load()+1
 }
 
-// AwaitNews returns once NewsIsCurrent, or with the reason that it will not be soon.
-func (p *Provider) AwaitNews(ctx context.Context) error {
-	for !p.NewsIsCurrent() {
-		if err := p.Ready(); err != nil {
-			return err
-		}
-		if ctx.Err() != nil {
-			return Explain(attempts.ErrTooLate)
-		}
-		attempts.Pause(ctx, 10*time.Millisecond)
+// AwaitNews returns once the news of the caller's flights shows all that was acknowledged
+// before, or with the reason that it will not soon.
+func (p *Provider) AwaitNews(ctx context.Context, c Caller) error {
+	if err := p.Ready(); err != nil {
+		return err
 	}
-	return nil
+	if err := p.freshLogs(ctx); err != nil {
+		return err
+	}
+	admission.Of(ctx).StepAside()
+	select {
+	case <-p.tracker.awaitNews(c.Operator, ctx.Done()):
+		return nil
+	case <-ctx.Done():
+		return Explain(attempts.ErrTooLate)
+	}
 }
 
 // Watch follows the caller's flights. It starts with all that are notable now,

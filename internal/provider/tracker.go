@@ -115,6 +115,7 @@ type tracker struct {
 	charter uint64
 	slow    slowSearches
 	lapses  lapses
+	waits   newsWaits
 	// current is one more than the index's resets while the news has been worked out since the node became ready, and else zero.
 	current atomic.Uint64
 }
@@ -151,6 +152,8 @@ func (t *tracker) run(ctx context.Context) {
 // turn takes in the changes so far, does the duties that are due, and works out some news: see tracker_turns.go.
 func (t *tracker) turn() {
 	ready, resets := t.p.Ready() == nil, t.inbox.resets.Load()
+	// These are read before the inbox, which then has all that came before them.
+	waits, slowlyMarked := t.waits.take(), t.slow.marked.Load()
 	changes, lost, done := t.inbox.take()
 	if lost || !ready {
 		t.current.Store(0)
@@ -173,9 +176,12 @@ func (t *tracker) turn() {
 	for len(t.timers) > 0 && t.timers[0].at <= t.p.now() {
 		t.attend(t.timers[0].id)
 	}
-	if searched := t.lookUnder(); t.tell() && searched && ready && len(t.slow.flags) == 0 {
+	searched := t.lookUnder()
+	t.beginWaits(waits, searched && slowlyMarked == t.slow.marking)
+	if t.tell() && searched && ready && len(t.slow.flags) == 0 {
 		t.current.Store(resets + 1)
 	}
+	t.waits.release()
 }
 
 // startOver looks at the whole index, after changes have been missed or the regions may have moved.
@@ -247,6 +253,11 @@ func (t *tracker) tellOf(id index.ID, finished *slowFlags) bool {
 	s, told := p.news.latest(id)
 	undone := p.undoneNews(id)
 	news := News{Flight: s.Flight, Entry: p.index.Get(id)}
+	defer func() {
+		if t.slow.flags[id] == nil {
+			t.waits.lookedAt(id, finished)
+		}
+	}()
 	delete(t.lapses.at, id)
 	switch {
 	case news.Entry != nil && p.owns(news.Entry):

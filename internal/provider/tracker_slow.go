@@ -24,6 +24,9 @@ type slowSearches struct {
 	queues map[string]*sync.Mutex
 	// flags holds the searches for own flights' flags. Only the tracker's goroutine uses the map.
 	flags map[index.ID]*slowFlags
+	// marking counts the searches for flights under an entry that have begun, and marked those that have ended.
+	marking uint64
+	marked  atomic.Uint64
 }
 
 // slowFlags is a search for the flags of one version of a flight. found may be read once it is done.
@@ -75,7 +78,11 @@ func (t *tracker) underneath(e *index.Entry) {
 		return err
 	}
 	if !t.quickly(func(r *index.Reader) error { return mark(r, func(id index.ID) { t.stale[id] = struct{}{} }) }) {
-		t.slowly(e, func(r *index.Reader) { _ = mark(r, t.inbox.lookAt) }) // It fails only as the node stops.
+		t.slow.marking++
+		t.slowly(e, func(r *index.Reader) {
+			_ = mark(r, t.inbox.lookAt) // It fails only as the node stops.
+			t.slow.marked.Add(1)
+		})
 	}
 }
 

@@ -31,8 +31,9 @@ type stream struct {
 	reader *feed.Reader
 	// flights is nil unless the caller asked for news of its own flights.
 	flights *provider.Watcher
-	// newsOpened is set once all the news that the stream began with has been sent.
-	newsOpened bool
+	// opening is set from the stream's first cursor until all the news that it began with has been sent.
+	// The second cursor tells a client that no other flight needs attention, so none is sent meanwhile.
+	opening bool
 }
 
 func (s *Server) getEvents(ctx context.Context, c *Call) error {
@@ -54,7 +55,7 @@ func (s *Server) getEvents(ctx context.Context, c *Call) error {
 		options.Render = appendCompactString
 	}
 	if withFlights {
-		if err := s.provider.AwaitNews(ctx); err != nil {
+		if err := s.provider.AwaitNews(ctx, c.Caller); err != nil {
 			return err
 		}
 	}
@@ -82,7 +83,7 @@ func (s *Server) getEvents(ctx context.Context, c *Call) error {
 func (s *stream) run() {
 	var news <-chan struct{}
 	if s.flights != nil {
-		news = s.flights.Ready()
+		news, s.opening = s.flights.Ready(), true
 	}
 	// Thousands of streams take turns, so each turn waits on as little as it can.
 	ctx, cancel := context.WithCancel(s.call.Request.Context())
@@ -159,7 +160,7 @@ func (s *stream) sendChanges(withCursor bool) error {
 	})
 	s.call.ticket.Rest()
 	s.call.server.metrics.events.Add(float64(events))
-	if cursor := s.reader.Cursor(); err == nil && (withCursor || !cursor.FollowsTheSame(before)) {
+	if cursor := s.reader.Cursor(); err == nil && !s.opening && (withCursor || !cursor.FollowsTheSame(before)) {
 		out = appendCursor(out, cursor)
 	}
 	return cmp.Or(s.write(out), err)
@@ -204,8 +205,8 @@ func (s *stream) sendNews() error {
 		return len(out) < chunkBytes
 	})
 	s.call.ticket.Rest()
-	if err == nil && len(out) < chunkBytes && !s.newsOpened { // The cursor tells a client that no other flight needs attention.
-		out, s.newsOpened = appendCursor(out, s.reader.Cursor()), true
+	if err == nil && len(out) < chunkBytes && s.opening {
+		out, s.opening = appendCursor(out, s.reader.Cursor()), false
 	}
 	return cmp.Or(s.write(out), err)
 }
