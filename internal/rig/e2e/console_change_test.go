@@ -5,6 +5,7 @@ package e2e
 import (
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -25,12 +26,17 @@ func TestConsoleForgetsNothingOfWhatHasJustPassed(t *testing.T) {
 	atDesks(t, aMovedHazardInTheLastMinute, aDelayedCutPlanIsNotClearOnceUnderWay)
 }
 
-// setClock stops the page's clock, which it takes from the node's health.
-func (d *desk) setClock(at time.Time) {
+// amend adds fields to the answers that the page gets for paths with a prefix.
+func (d *desk) amend(prefix, fields string) {
 	d.run(`const fetch = window.fetch; window.fetch = async (path, options) => {
 		const answer = await fetch(path, options);
-		return path === "/console/health" ? Response.json({...await answer.json(), now_ms: %d}) : answer;
-	}`, at.UnixMilli())
+		return path.startsWith(%q) ? Response.json({...await answer.json(), %s}) : answer;
+	}`, prefix, fields)
+}
+
+// setClock stops the page's clock, which it takes from the node's health.
+func (d *desk) setClock(at time.Time) {
+	d.amend("/console/health", "now_ms: "+strconv.FormatInt(at.UnixMilli(), 10))
 	d.sees("#clock", at.Format("15:04:"))
 }
 

@@ -26,6 +26,8 @@ type record struct {
 	State string `json:"state"`
 	// Incomplete lists the providers some of whose brief plans were not recorded.
 	Incomplete []string `json:"incomplete,omitempty"`
+	// Dropped lists the providers all of whose holdings this node has dropped for want of room.
+	Dropped []string `json:"dropped,omitempty"`
 }
 
 // entriesFor returns the entries among which to look for those that pass a filter.
@@ -48,12 +50,10 @@ func (c *console) entriesFor(ctx context.Context, f *filter) (iter.Seq[*index.En
 		return held, &record{State: "missing"}, nil
 	case err != nil:
 		return nil, nil, err
-	case len(answer.Dropped) > 0:
-		return held, &record{State: "missing"}, nil
 	case answer.Proved:
-		return held, &record{"signed", answer.Proof.Incomplete}, nil
+		return held, &record{"signed", answer.Proof.Incomplete, answer.Dropped}, nil
 	}
-	return held, &record{"unsigned", answer.Proof.Incomplete}, nil
+	return held, &record{"unsigned", answer.Proof.Incomplete, answer.Dropped}, nil
 }
 
 // unchangedSince leaves out the entries that were filed after a time, or have had another state or custodian since.

@@ -17,8 +17,8 @@ import (
 // the page smooth however many volumes are live.
 const (
 	maxCells = 1 << 16
-	// maxShapes and maxShapeVertices bound each of a painter's three lists.
-	maxShapes, maxShapeVertices = 2000, 40_000
+	// A cell shows a restriction over any reservation, and a hazard over both.
+	restrictionCell, hazardCell = 254, 255
 	maxTracks, maxTrackPoints   = 1000, 40_000
 	// A volume over largeCells across is too large for a dot to stand for it.
 	largeCells = 4
@@ -96,13 +96,15 @@ func (f *filter) hasHeightsOf(plan *geo.Plan, i int) bool {
 // picture is what a view holds. Providers are given by their place in Providers.
 type picture struct {
 	Providers []string `json:"providers"`
-	// Entries and Volumes count all that is in the view; Dotted of the volumes are in Cells alone.
+	// Entries and Volumes count all that is in the view; Dotted of the volumes are in
+	// Cells alone, and Rough are in Shapes with only some of their vertices.
 	Entries int     `json:"entries"`
 	Volumes int     `json:"volumes"`
 	Dotted  int     `json:"dotted"`
+	Rough   int     `json:"rough"`
 	Shapes  []shape `json:"shapes"`
 	// Cells has two bytes for each, in rows from the north-west: how many volumes
-	// are centred there, up to 255, and the provider of one of them.
+	// are centred there, up to 255, and the provider of one of them, or restrictionCell or hazardCell.
 	Cells    []byte    `json:"cells"`
 	Tracks   []track   `json:"tracks"`
 	Handoffs []handoff `json:"handoffs"`
@@ -132,28 +134,6 @@ type handoff struct {
 	Done  bool       `json:"done"`
 }
 
-// shapeList takes shapes until it is full.
-type shapeList struct {
-	shapes   []shape
-	vertices int
-}
-
-func (l *shapeList) add(e *index.Entry, volume, provider int) bool {
-	if len(l.shapes) >= maxShapes || l.vertices >= maxShapeVertices {
-		return false
-	}
-	v := e.Plan.Volume(volume)
-	if v.Polygon == nil {
-		v.Polygon = []geo.LngLat{v.Center}
-	}
-	s := shape{Provider: provider, Kind: e.Kind.String(), Flying: e.State.Flying(), RadiusM: v.RadiusM}
-	for _, at := range v.Polygon {
-		s.Points = append(s.Points, math.Round(at.Lng*1e7)/1e7, math.Round(at.Lat*1e7)/1e7)
-	}
-	l.shapes, l.vertices = append(l.shapes, s), l.vertices+len(v.Polygon)
-	return true
-}
-
 // painter makes a picture in one pass over the index.
 type painter struct {
 	picture
@@ -162,8 +142,10 @@ type painter struct {
 	from, until int64
 	// The size of a cell, in the steps of a geo.Box.
 	cellWidth, cellHeight float64
-	// Restrictions and hazards have a list of their own, so no crowd of reservations can hide one.
-	closed, large, small shapeList
+	// Restrictions and hazards each have a list, so no crowd of another kind can hide one.
+	hazards, restrictions, large []placed
+	// small holds one more than maxShapes if there are too many. They are all in Cells too.
+	small []placed
 	// tracked holds one more than maxTracks if there are too many.
 	tracked []*index.Entry
 }
@@ -183,9 +165,16 @@ func draw(entries iter.Seq[*index.Entry], pact *charter.Charter, regions *geo.Re
 	for e := range entries {
 		p.addEntry(e)
 	}
-	p.Shapes = slices.Concat(p.large.shapes, p.closed.shapes)
-	if p.Dotted == len(p.small.shapes) { // Nothing was turned away, so no dots are needed.
-		p.Shapes, p.Cells, p.Dotted = slices.Concat(p.small.shapes, p.Shapes), nil, 0
+	if len(p.small) <= maxShapes {
+		clear(p.Cells)
+		p.Dotted = 0
+		p.outline(p.small)
+	}
+	p.outline(p.large)
+	p.outline(p.restrictions)
+	p.outline(p.hazards)
+	if p.Dotted == 0 {
+		p.Cells = nil
 	}
 	p.addTracks(regions)
 	return &p.picture
@@ -222,26 +211,39 @@ func (p *painter) addEntry(e *index.Entry) {
 
 func (p *painter) addVolume(e *index.Entry, i, provider int) {
 	p.Volumes++
-	box := e.Plan.Box(i)
+	v, box := placed{e, i, provider}, e.Plan.Box(i)
 	switch {
+	case e.Kind == index.Hazard:
+		p.hazards = append(p.hazards, v)
 	case e.Kind != index.Reservation:
-		if p.closed.add(e, i, provider) {
-			return
-		}
+		p.restrictions = append(p.restrictions, v)
 	case float64(box.Width) > largeCells*p.cellWidth || float64(box.North)-float64(box.South) > largeCells*p.cellHeight:
-		if p.large.add(e, i, provider) {
-			return
-		}
+		p.large = append(p.large, v)
 	default:
-		p.small.add(e, i, provider)
+		if len(p.small) <= maxShapes {
+			p.small = append(p.small, v)
+		}
+		p.addDot(v)
 	}
+}
+
+func (p *painter) addDot(v placed) {
+	box := v.box()
 	// A centre that is outside the view goes to the nearest cell.
 	halfWidth := p.box.Width / 2
 	x := float64(int32(box.West+box.Width/2-p.box.West-halfWidth)) + float64(halfWidth)
 	y := float64(p.box.North) - (float64(box.North)+float64(box.South))/2
 	column, row := min(max(int(x/p.cellWidth), 0), p.view.Columns-1), min(max(int(y/p.cellHeight), 0), p.view.Rows-1)
 	cell := p.Cells[2*(row*p.view.Columns+column):]
-	cell[0], cell[1] = min(cell[0], 254)+1, byte(provider)
+	cell[0] = min(cell[0], 254) + 1
+	switch {
+	case v.entry.Kind == index.Hazard:
+		cell[1] = hazardCell
+	case v.entry.Kind != index.Reservation:
+		cell[1] = max(cell[1], restrictionCell)
+	case cell[1] < restrictionCell:
+		cell[1] = byte(v.provider)
+	}
 	p.Dotted++
 }
 

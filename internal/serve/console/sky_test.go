@@ -1,6 +1,7 @@
 package console
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -156,4 +157,46 @@ func BenchmarkDraw300000Volumes(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestRestrictionsWithManyVerticesAreAllOutlined(t *testing.T) {
+	const zones, vertices, radius = 60, 1000, 0.01
+	square := disc(0, 0, 0, 0)
+	square.Polygon = []geo.LngLat{{Lng: 0.5, Lat: 0.2}, {Lng: 0.6, Lat: 0.2}, {Lng: 0.6, Lat: 0.3}, {Lng: 0.5, Lat: 0.3}}
+	var entries []*index.Entry
+	for k := range zones {
+		zone := disc(0, 0, 0, 0)
+		for i := range vertices {
+			sin, cos := math.Sincos(2 * math.Pi * float64(i) / vertices)
+			zone.Polygon = append(zone.Polygon, geo.LngLat{Lng: 0.01*float64(k) + radius*cos, Lat: 0.5 + radius*sin})
+		}
+		entries = append(entries, entry(t, index.Restriction, "west", zone))
+	}
+	p := drawn(t, wide(), append(entries, entry(t, index.Restriction, "west", square))...)
+	require.Zero(t, p.Dotted)
+	require.Equal(t, zones, p.Rough)
+	require.Len(t, p.Shapes, zones+1)
+	require.Equal(t, []float64{0.5, 0.2, 0.6, 0.2, 0.6, 0.3, 0.5, 0.3}, p.Shapes[zones].Points)
+	total := 0
+	for _, s := range p.Shapes[:zones] {
+		area, n := 0.0, len(s.Points)
+		for i := 0; i < n; i += 2 {
+			area += (s.Points[i]*s.Points[(i+3)%n] - s.Points[(i+2)%n]*s.Points[i+1]) / 2
+		}
+		require.InEpsilon(t, math.Pi*radius*radius, area, 0.001)
+		total += n / 2
+	}
+	require.LessOrEqual(t, total, maxShapeVertices)
+}
+
+func TestACrowdOfRestrictionsHidesNoLargeOneAndNoHazard(t *testing.T) {
+	var entries []*index.Entry
+	for range maxShapes + 1 {
+		entries = append(entries, entry(t, index.Restriction, "west", disc(0.505, 0.505, 10, 0)), entry(t, index.Reservation, "east", disc(0.505, 0.505, 10, 0)))
+	}
+	p := drawn(t, wide(), append(entries, entry(t, index.Restriction, "west", disc(0.2, 0.6, 9000, 0)), entry(t, index.Hazard, "west", disc(0.3, 0.6, 5, 0)))...)
+	require.Len(t, p.Shapes, maxShapes+1)
+	require.Equal(t, shape{Kind: "restriction", Points: []float64{0.2, 0.6}, RadiusM: 9000}, p.Shapes[0])
+	require.Equal(t, "hazard", p.Shapes[maxShapes].Kind)
+	require.Equal(t, []byte{255, restrictionCell}, p.Cells[2*(49*200+150):][:2], "a restriction's dot is not a flight's")
 }

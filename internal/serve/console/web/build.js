@@ -1,4 +1,4 @@
-// Builds ../dist. Each library stays in a folder of its own, unchanged and with its licence.
+// Builds ../dist. Each library has a folder for its licence. Leaflet and PMTiles are there too, unchanged; fflate is in console.js.
 import { cpSync, rmSync } from "node:fs";
 import { buildSync } from "esbuild";
 
@@ -18,4 +18,4 @@ for (const path of ["dist/leaflet.js", "dist/leaflet.css", "LICENSE"]) {
 }
 cpSync("node_modules/pmtiles/dist/pmtiles.js", "../dist/pmtiles/pmtiles.js");
 cpSync("pmtiles.LICENSE", "../dist/pmtiles/LICENSE"); // Its package names this licence, and has no copy.
-cpSync("node_modules/fflate/LICENSE", "../dist/pmtiles/LICENSE.fflate");
+cpSync("node_modules/fflate/LICENSE", "../dist/fflate/LICENSE");

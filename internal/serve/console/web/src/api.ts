@@ -1,6 +1,6 @@
 // Calls to the node that served the page, and the credential that goes with them.
 
-import type { Flight } from "./types";
+import type { Flight, Reservation } from "./types";
 
 const storageKey = "airpact-credential";
 const answerWithinMs = 6000;
@@ -81,6 +81,8 @@ export async function readFlight(id: string, query = bySeaLevel): Promise<Flight
   const text = await callForText("GET", `${flightPath(id)}?${query}`);
   return { ...JSON.parse(text), details: parseExactly<Flight>(text).details };
 }
+
+export const readReservation = (id: string) => call<Reservation>("GET", `/v1/reservations/${id}?${bySeaLevel}`);
 
 /**
  * Runs a task now and then every so often while the page is visible. The function

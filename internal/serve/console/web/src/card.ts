@@ -1,7 +1,7 @@
 // The card of whatever is selected: a flight, another's reservation, or a place on the map.
 // It is read again at every poll, so it never outlives what it shows.
 
-import { bySeaLevel, call, callForText, flightPath, messageOf, readFlight, Refusal } from "./api";
+import { bySeaLevel, call, callForText, flightPath, messageOf, readFlight, readReservation, Refusal } from "./api";
 import { button, byId, type Child, type Fact, facts, make, showTab, update } from "./dom";
 import { filter, showTimeOf } from "./filter";
 import { altitudes, clock, duration, iso, startOf, times } from "./format";
@@ -94,6 +94,7 @@ function showOwn(flight: Flight, causes: Reservation[], timeline: HTMLElement, h
       ...flight.legs.slice(1).map((leg): Fact => ["Handoff", `${clock(Date.parse(leg.start))} to ${nameOf(leg.region)}`]),
       ["Reservation", flight.reservation],
     ),
+    flight.details_missing === true && make("p", "warn", "Its private details are missing: they were lost, or not saved with this plan."),
     details.length > 0 && make("h2", "", "Private details"),
     details.length > 0 && facts(...details),
     timeline,
@@ -113,8 +114,6 @@ function showOther(r: Reservation, here?: Volume[], pastMs?: number): void {
   );
   setMarks("selection", { volumes: r.volumes, colour: "#fff" });
 }
-
-const readReservation = (id: string) => call<Reservation>("GET", `/v1/reservations/${id}?${bySeaLevel}`);
 
 /** Each loader returns a function that shows what it read, which is called only if the selection is still the same. */
 async function loadThing(thing: Thing): Promise<() => void> {

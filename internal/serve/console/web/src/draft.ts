@@ -54,8 +54,17 @@ function canRaise(original: Original): boolean {
   return !underWay(original) && spread(original.shown.map((v) => v.floor_m)) < levelM && spread(original.shown.map((v) => v.ceiling_m)) < levelM;
 }
 
-/** Names a box whose value was typed before the flight got under way. It stays in sight, and is refused. */
-export const lapsedMove = (original?: Original) => (original && !hasRoute() && underWay(original) ? ["delay", "raise"].find((name) => numberIn(name) !== 0) : undefined);
+/**
+ * Says why the form's plan, which starts at startMs, would leave a drone outside it. The API takes such a plan unless the
+ * drone has reported. Time alone can bring this about, so it is asked at each check, and last of all before each try.
+ */
+export function leavesDrone(startMs: number, original?: Original): Refusal | undefined {
+  if (!original || !underWay(original)) return undefined;
+  if (startMs > now()) return new Refusal(400, "This flight is under way, so its new plan must have begun too.");
+  // A value that was typed before the flight got under way stays in sight.
+  const lapsed = hasRoute() ? undefined : ["delay", "raise"].find((name) => numberIn(name) !== 0);
+  return lapsed ? new Refusal(400, "must be emptied, since this flight is now under way", lapsed) : undefined;
+}
 
 function show(shown: boolean, ...names: string[]): void {
   for (const name of names) labelOf(name)!.hidden = !shown;
@@ -144,8 +153,7 @@ export async function readPlan(original: Original | undefined): Promise<Plan> {
   const bad = boxes().find((input) => input.validity.badInput && !labelOf(input.name)!.hidden);
   if (bad) throw new Refusal(400, "is not filled in properly", bad.name);
   const plan = original && !hasRoute() ? movedPlan(original, numberIn("priority")) : await routePlan(numberIn("priority"));
-  if (original && underWay(original) && startOf(plan.shown) > now()) throw new Error("This flight is under way, so its new plan must have begun too.");
-  const lapsed = lapsedMove(original);
-  if (lapsed) throw new Refusal(400, "must be emptied, since this flight is now under way", lapsed);
+  const refusal = leavesDrone(startOf(plan.shown), original);
+  if (refusal) throw refusal;
   return plan;
 }

@@ -1,15 +1,16 @@
 // Sending a plan, and finding out what became of one whose answer was lost.
 
 import { call, callForText, flightPath, messageOf, readFlight, Refusal } from "./api";
-import type { Original, Plan } from "./draft";
+import { leavesDrone, type Original, type Plan } from "./draft";
 import { type Flight, sameVolume, type Volume } from "./types";
-import { judge, warningsOf } from "./verdict";
+import { type Judged, judge, warningsOf } from "./verdict";
 
 export interface Filing {
   id: string;
   request: Plan["request"];
   details: Flight["details"];
   departMs: number;
+  startMs: number;
   /** That of the flight which it changes. */
   token?: string;
   /** What its sender was warned of. */
@@ -30,6 +31,12 @@ const put = async (sent: Filing): Promise<Flight> => JSON.parse(await callForTex
 function notFiled(refusal: Refusal): string {
   const why = { 428: "you have another flight with this id", 412: "it has been changed or activated meanwhile. Open it again from its card" }[refusal.status];
   return `Not filed: ${why ?? messageOf(refusal)}.`;
+}
+
+/** Says why a request that has not taken effect must not be sent now. Every such try asks this, with no wait before it is sent. */
+export function objectionTo(sent: Filing, judged: Judged | undefined, original: Original | undefined): string | undefined {
+  if (leavesDrone(sent.startMs, original)) return "this flight is now under way";
+  return judged && warningsOf(judged, original).some((warning) => !sent.warnings.includes(warning)) ? "there is a new warning" : undefined;
 }
 
 export const sendFirst = (sent: Filing): Promise<Outcome> => put(sent).catch((error) => notFiled(refusalIn(error)));
@@ -56,9 +63,8 @@ async function isInForce({ request, details }: Filing, flight: Flight): Promise<
 export async function sendAgain(sent: Filing, original: Original | undefined): Promise<Outcome> {
   if (!(await readIfTouched(sent))) {
     const judged = await judge({ request: sent.request, shown: [], departMs: sent.departMs }, original).catch((error) => void refusalIn(error));
-    if (judged && warningsOf(judged, original).some((warning) => !sent.warnings.includes(warning))) {
-      return "It was not sent again, since there is a new warning. The first try has not taken effect. If it still does, that will show in your flights.";
-    }
+    const objection = objectionTo(sent, judged, original);
+    if (objection) return `It was not sent again, since ${objection}. The first try has not taken effect. If it still does, that will show in your flights.`;
   }
   try {
     return await put(sent);

@@ -3,7 +3,7 @@
 import { bySeaLevel, call, flightPath, messageOf, poll, readFlight } from "./api";
 import { loadSelected, select, showFlight } from "./card";
 import { button, byId, field, make, update } from "./dom";
-import { startOf } from "./format";
+import { plural, startOf } from "./format";
 import { nameOf, pool, providerLabel } from "./pool";
 import { follow } from "./positions";
 import { listRow, summary, warnings } from "./rows";
@@ -41,7 +41,7 @@ async function loadList(): Promise<void> {
   const sought = field(finder, "find").value.trim();
   const turn = (label: string, change: () => void) => button("", () => (change(), refresh()), label);
   try {
-    const { flights, next } = await call<{ flights: Flight[]; next?: string }>("GET", `/v1/flights?${query}&${bySeaLevel}`);
+    const { flights, next, unnamed = [] } = await call<{ flights: Flight[]; next?: string; unnamed?: string[] }>("GET", `/v1/flights?${query}&${bySeaLevel}`);
     const found = flights.filter((f) => `${f.id} ${f.details?.note ?? ""}`.toLowerCase().includes(sought.toLowerCase()));
     found.sort((a, b) => startOf(a.volumes) - startOf(b.volumes));
     if (sought && !found.some((f) => f.id === sought)) found.unshift(...(await readFlight(sought).then((f) => (f.volumes ? [f] : []), () => [])));
@@ -49,7 +49,8 @@ async function loadList(): Promise<void> {
     const rows = found.map((f) => listRow(f.id, () => showFlight(f), f.id, f.state, summary(f.volumes), ...warnings(f)));
     const paged = pages.length > 0 || next !== undefined;
     const none = paged ? "None on this page, but there may be some on another." : "None here. Click anything on the map to see what it is.";
-    update("flight-list", ...rows, rows.length === 0 && make("p", "quiet", none));
+    const lost = unnamed.length > 0 && make("p", "warn", `This list may lack some of yours: the provider has lost the names of ${plural(unnamed.length, "live flight")}. Search for a flight's whole id to bring it back.`);
+    update("flight-list", lost, ...rows, rows.length === 0 && !lost && make("p", "quiet", none));
     const forward = next !== undefined && turn("Next", () => pages.at(-1) === next || pages.push(next));
     if (forward) forward.dataset.page = next;
     update("flight-pages", pages.length > 0 && turn("Previous", () => pages.pop()), forward,

@@ -79,14 +79,16 @@ const recordTexts: Record<PastRecord["state"], [tone: string, text: string]> = {
 /** Whether the present index stands in for the past time on show. */
 export const pastIsRecent = () => latest?.picture.record?.state === "recent";
 
-function describe({ record, volumes, entries, dotted }: Picture, view: View): void {
+function describe({ record, volumes, entries, dotted, rough }: Picture, view: View): void {
   const [tone, text] = record ? recordTexts[record.state] : [];
   const left = record?.incomplete && ` Some brief plans of ${record.incomplete.map(nameOf).join(" and ")} were not recorded.`;
+  const dropped = record?.dropped && ` This node's history was full, and no longer has what ${record.dropped.map(nameOf).join(" and ")} held then. The sky may have been fuller than is shown.`;
   const warning = [filterWarning(), view.hidden.length > 0 && `Hidden: ${view.hidden.map(nameOf).join(", ")}`].filter(Boolean).join(" · ") || undefined;
   const unknown = tone === "bad";
-  update("in-view", record && make("b", `record ${left ? "warn" : tone}`, text, left), warning && make("b", "warn", warning, !unknown && " · "),
+  update("in-view", record && make("b", `record ${left || dropped ? "warn" : tone}`, text, left, dropped), warning && make("b", "warn", warning, !unknown && " · "),
     !unknown && `${plural(volumes, "volume")} of ${plural(entries, "reservation")} in and near the view`,
-    dotted > 0 && ` · ${count(dotted)} shown as dots: zoom in for outlines`);
+    dotted > 0 && ` · ${count(dotted)} shown as dots: zoom in for outlines`,
+    rough > 0 && ` · ${count(rough)} drawn with fewer corners: zoom in for all`);
   byId("map").classList.toggle("unknown", unknown);
 }
 

@@ -6,6 +6,8 @@ import type { Filter, Member, Picture, View, Volume } from "./types";
 
 export const red = "#ff7479";
 export const amber = "#ffc247";
+/** What a cell has in place of a provider. */
+const [restrictionCell, hazardCell] = [254, 255];
 
 /** Meridians and parallels, which show the map's movement where there is nothing else. */
 export function paintGrid(pen: Pen, bounds: L.LatLngBounds): void {
@@ -49,13 +51,16 @@ export function paintRegionNames(pen: Pen, members: Member[]): void {
 export function cellImage(picture: Picture, view: View): HTMLCanvasElement | undefined {
   if (!picture.cells) return undefined;
   const cells = atob(picture.cells);
-  const colours = picture.providers.map((id) => parseInt(colourOf(id).slice(1), 16));
+  const numberOf = (colour: string) => parseInt(colour.slice(1), 16);
+  const colours = picture.providers.map((id) => numberOf(colourOf(id)));
+  [colours[restrictionCell], colours[hazardCell]] = [numberOf(red), numberOf(amber)];
   const image = new ImageData(view.columns, view.rows);
   for (let i = 0; i < cells.length; i += 2) {
     const volumes = cells.charCodeAt(i);
     if (volumes === 0) continue;
-    const colour = colours[cells.charCodeAt(i + 1)] ?? 0xffffff;
-    image.data.set([colour >> 16, (colour >> 8) & 255, colour & 255, 70 + 15 * Math.log2(volumes)], 2 * i);
+    const shown = cells.charCodeAt(i + 1);
+    const colour = colours[shown] ?? 0xffffff;
+    image.data.set([colour >> 16, (colour >> 8) & 255, colour & 255, shown >= restrictionCell ? 255 : 70 + 15 * Math.log2(volumes)], 2 * i);
   }
   const canvas = Object.assign(document.createElement("canvas"), { width: view.columns, height: view.rows });
   canvas.getContext("2d")!.putImageData(image, 0, 0);

@@ -4,16 +4,16 @@
 import { messageOf, parseExactly, poll, readFlight } from "./api";
 import { showFlight } from "./card";
 import { button, byId, currentTab, field, make, showTab, update } from "./dom";
-import { arrange, boxes, forget, form, lapsedMove, type Original, readPlan } from "./draft";
-import { type Filing, type Outcome, sendAgain, sendFirst } from "./filing";
+import { arrange, boxes, forget, form, type Original, readPlan } from "./draft";
+import { type Filing, objectionTo, type Outcome, sendAgain, sendFirst } from "./filing";
 import { resumeLive } from "./filter";
-import { times } from "./format";
+import { startOf, times } from "./format";
 import { setMarks } from "./map";
 import { pool } from "./pool";
 import { hasRoute, type Path, path, setPath, startRoute } from "./route";
 import { mayBeCut } from "./timeline";
 import { type Flight, isClosed } from "./types";
-import { hasLeft, type Judged, judge, showJudged, showProblem, soon, verdict, warningsOf } from "./verdict";
+import { type Judged, judge, showJudged, showProblem, soon, verdict, warningsOf } from "./verdict";
 
 const settleMs = 250;
 /** How long a check may take before the last one's verdict is no longer vouched for. */
@@ -26,8 +26,8 @@ interface Saved { operator?: string; values: [string, string][]; path?: Path; or
 let original: Original | undefined;
 /** A request that was sent and has had no verdict. */
 let filing: Filing | undefined;
-/** The verdict on show, and whether it said that the departure had passed. */
-let shown: { judged: Judged; late: boolean } | undefined;
+/** The verdict on show, and what it warned of. */
+let shown: { judged: Judged; warnings: string[] } | undefined;
 let notice: string | undefined;
 /** Counts edits, so that the answer to an older plan is dropped. */
 let edition = 0;
@@ -70,7 +70,7 @@ async function check(): Promise<void> {
     if (original) await requireUnchanged(original);
     const judged = await judge(await readPlan(original), original);
     if (mine !== edition) return;
-    shown = { judged, late: hasLeft(judged.plan, original) };
+    shown = { judged, warnings: warningsOf(judged, original) };
     showJudged(judged, original, file, notice);
   } catch (error) {
     if (mine !== edition) return;
@@ -102,13 +102,14 @@ const noteOf = (flight?: Flight) => (typeof flight?.details?.note === "string" ?
 
 function file(): void {
   if (!shown || filing) return;
-  const { judged, judged: { plan } } = shown;
-  if (hasLeft(plan, original) !== shown.late || lapsedMove(original)) return edited();
+  const { judged, judged: { plan }, warnings } = shown;
   const [id, note] = [field(form, "flight").value.trim(), field(form, "note").value];
   if (!/^[\w.~-]+$/.test(id)) return edited("A flight's id is made of letters, digits and - . _ ~");
   const flight = original?.flight;
   const details = note === noteOf(flight) ? flight?.details : { ...flight?.details, note: note || undefined };
-  void send({ id, request: plan.request, details, departMs: plan.departMs, token: flight?.token, warnings: warningsOf(judged, original) }, sendFirst);
+  const sent = { id, request: plan.request, details, departMs: plan.departMs, startMs: startOf(plan.shown), token: flight?.token, warnings };
+  if (objectionTo(sent, judged, original)) return edited();
+  void send(sent, sendFirst);
 }
 
 function setFiling(sent: Filing | undefined): void {

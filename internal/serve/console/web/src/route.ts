@@ -1,5 +1,6 @@
 // Where a flight's route comes from: points that are drawn or typed, or a file.
 
+import { zipSync } from "fflate";
 import { call, Refusal } from "./api";
 import { byId, showTab, update } from "./dom";
 import { plural } from "./format";
@@ -7,6 +8,8 @@ import { fitPoints, map } from "./map";
 import type { LngLat, Sketch } from "./types";
 
 const maxFileBytes = 4 << 20;
+/** In base64, this leaves a request of 4 MiB room for the rest of a plan. */
+const maxSentBytes = (3 << 20) - (64 << 10);
 
 export interface Path {
   waypoints: LngLat[];
@@ -73,7 +76,9 @@ async function open(chosen: File | undefined): Promise<void> {
   showTab("plan");
   const fault = chosen.size === 0 ? "is empty." : chosen.size > maxFileBytes && "is over the limit of 4 MiB.";
   if (fault) return setPath({ waypoints: [], file: { name: chosen.name, base64: "", fault } }, true);
-  const bytes = new Uint8Array(await chosen.arrayBuffer());
+  const saved = new Uint8Array(await chosen.arrayBuffer());
+  const isZip = String.fromCharCode(...saved.subarray(0, 2)) === "PK";
+  const bytes = saved.length > maxSentBytes && !isZip ? zipSync({ route: saved }) : saved;
   if (!locked()) setPath({ waypoints: [], file: { name: chosen.name, base64: btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join("")) } }, true);
 }
 

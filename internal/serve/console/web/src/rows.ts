@@ -47,7 +47,10 @@ export const badgeOf = (r: Reservation) => (r.kind === "reservation" ? r.state :
 export function reservationRow(r: Reservation, onClick: () => void, when?: string): HTMLElement {
   const own = ownId(r);
   return listRow(r.id, onClick, own ? `Your flight ${own}` : r.authority ?? providerLabel(r.provider), badgeOf(r),
-    r.reason !== undefined && make("div", "", r.reason), summary(r.volumes, when));
+    r.reason !== undefined && make("div", "", r.reason),
+    // A refusal also lists held sky as a hazard, which is on no map.
+    r.kind === "hazard" && make("div", "", "A drone may be here: it is off its plan, or has not been seen to leave."),
+    summary(r.volumes, when));
 }
 
 export function warnings(flight: News): HTMLElement[] {

@@ -22,6 +22,7 @@ export interface Reservation {
   id: string;
   kind: Kind;
   provider: string;
+  priority: number;
   state: string;
   custodian?: string;
   authority?: string;
@@ -47,6 +48,7 @@ export interface Flight {
   flags: { reason: string; reservation: string }[];
   handoff_overdue?: string;
   details?: Record<string, unknown>;
+  details_missing?: boolean;
 }
 
 export interface Step {
@@ -148,6 +150,7 @@ export interface Filter {
 export interface PastRecord {
   state: "signed" | "unsigned" | "remembered" | "recent" | "missing" | "expired";
   incomplete?: string[];
+  dropped?: string[];
 }
 
 export interface View extends Filter {
@@ -171,6 +174,7 @@ export interface Picture {
   entries: number;
   volumes: number;
   dotted: number;
+  rough: number;
   shapes: (Outline & { provider: number; kind: Kind; flying?: boolean })[];
   cells: string;
   tracks: { provider: number; points: number[] }[];

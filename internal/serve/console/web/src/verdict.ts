@@ -1,6 +1,6 @@
 // What the pool says of a plan, and the ways round whatever blocks it.
 
-import { bySeaLevel, call, messageOf, Refusal } from "./api";
+import { bySeaLevel, call, messageOf, readReservation, Refusal } from "./api";
 import { button, type Child, field, make, update } from "./dom";
 import { askFor, form, Needs, numberIn, type Original, type Plan, titleOf, underWay } from "./draft";
 import { showTimeOf } from "./filter";
@@ -16,7 +16,7 @@ const maxListed = 50;
 export interface Judged {
   plan: Plan;
   found: Obstacles;
-  /** What would block the plan if it had no priority. Only a plan that is clear has this. */
+  /** The flights that the plan outranks and meets. Only a plan that is clear has this. */
   displaced?: Obstacles;
 }
 
@@ -33,6 +33,26 @@ export const hasLeft = (plan: Plan, original?: Original) => plan.departMs < now(
 /** Names what a user is warned of before filing: a departure that has passed, and each flight that would be displaced. */
 export const warningsOf = ({ plan, displaced }: Judged, original?: Original) => [...(hasLeft(plan, original) ? ["late"] : []), ...(displaced?.conflicts ?? []).map((r) => r.id)];
 
+const noneIf = (status: number) => (error: unknown): never[] => {
+  if (error instanceof Refusal && error.status === status) return [];
+  throw error;
+};
+
+/**
+ * A dry run at priority 0 lists all that a plan meets, but for overlaps that an activated flight may keep. It may keep
+ * none at the other's own priority, so there is one more run for each priority above the flight's that the plan passes.
+ */
+async function findDisplaced(priority: number, check: (priority: number) => Promise<Obstacles>, original?: Original): Promise<Obstacles> {
+  const flight = original?.flight;
+  const flags = flight && flight.state !== "accepted" && flight.priority < priority ? flight.flags.filter((flag) => flag.reason === "outranked") : [];
+  const above = await Promise.all(flags.map((flag) => readReservation(flag.reservation).catch(noneIf(404))));
+  const lower = [...new Set([0, ...above.flat().map((r) => r.priority)])].filter((p) => p < priority);
+  // A lower priority has lower limits, and a dry run names those only if nothing is in the way.
+  const runs = (await Promise.all(lower.map((p) => check(p).catch(noneIf(403))))).flat();
+  const flights = new Map(runs.flatMap((run) => run.conflicts).filter((r) => r.kind === "reservation").map((r) => [r.id, r]));
+  return { conflicts: [...flights.values()], meetings: runs.flatMap((run) => run.meetings ?? []).filter((m) => flights.has(m.reservation)), next: runs.find((run) => run.next)?.next };
+}
+
 export async function judge(plan: Plan, original?: Original): Promise<Judged> {
   let flight = original?.flight.id;
   const check = (priority: number) =>
@@ -43,7 +63,7 @@ export async function judge(plan: Plan, original?: Original): Promise<Judged> {
     flight = field(form, "flight").value.trim();
     found = await check(plan.request.priority).catch(() => found);
   }
-  const displaced = isClear(found) && plan.request.priority > 0 ? await check(0) : undefined;
+  const displaced = isClear(found) && plan.request.priority > 0 ? await findDisplaced(plan.request.priority, check, original) : undefined;
   await learnOwnIds((displaced ?? found).conflicts.slice(0, maxListed));
   return { plan, found, displaced };
 }
