@@ -70,9 +70,9 @@ func (l *link) needsDial() bool {
 // failure in the second case. A dial into a black hole never answers, so a new
 // one starts every redialInterval without waiting for those before it.
 //
-// Connecting costs little, but a handshake costs both ends much, and one that is
-// slow means that they are short of CPU already. So while one is under way, only
-// one more may start in each second.
+// A handshake costs both ends much, and one that is slow means that they, or a proxy
+// between them, are short of CPU already. So while one is under way, only one more may
+// start in each second, and no connection is made that could not start one.
 func (l *link) race() (*conn, error) {
 	type outcome struct {
 		conn     *conn
@@ -116,7 +116,9 @@ func (l *link) race() (*conn, error) {
 			if !l.needsDial() {
 				return nil, failure
 			}
-			l.mesh.tasks.Go(attempt)
+			if l.handshakes.Load() == 0 || l.extraHandshakes.Tokens() >= 1 {
+				l.mesh.tasks.Go(attempt)
+			}
 			next.Reset(redialInterval)
 		case o := <-outcomes:
 			if o.err != nil {

@@ -10,14 +10,15 @@ import (
 )
 
 // A peer that is short of CPU accepts connections, which its kernel does, and is slow to shake hands.
-func TestASlowPeerIsNotFloodedWithHandshakes(t *testing.T) {
+func TestASlowPeerIsNotFloodedWithHandshakesOrConnections(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	var hellos atomic.Int32
+	var hellos, connections atomic.Int32
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			defer conn.Close()
+			connections.Add(1)
 			if n, _ := conn.Read(make([]byte, 1)); n > 0 {
 				hellos.Add(1)
 			}
@@ -31,6 +32,7 @@ func TestASlowPeerIsNotFloodedWithHandshakes(t *testing.T) {
 	time.Sleep(15 * redialInterval)
 	require.Positive(t, hellos.Load())
 	require.LessOrEqual(t, int(hellos.Load()), 3+2*int(time.Since(began).Seconds()))
+	require.LessOrEqual(t, int(connections.Load()), 5+2*int(time.Since(began).Seconds()))
 }
 
 // On a full link dials are slow and beats are late, and each further dial would fill it more.
