@@ -4,6 +4,7 @@ package provider
 //
 // Every node notes the steps that it sees, and holds them until the book has them. The
 // book's leader writes them a few times a second, so a clearance waits for none of this.
+// It may have passed over some by a snapshot, so any node writes those that it has held for long.
 // Each step names the one before, so a timeline shows where any is missing, as when all
 // the provider's nodes were away and caught up from a snapshot. That chain also tells
 // which of the steps that were written on a bare majority have since been undone.
@@ -31,6 +32,8 @@ const (
 	timelineInterval = 250 * time.Millisecond
 	// unsureAfter is how long a step waits to be certified before it is written all the same.
 	unsureAfter = second
+	// leaderTurns is for how many intervals a node leaves a step to the book's leader.
+	leaderTurns = 20
 	// heldStepBytes bounds the steps that wait for the book. Past it, the oldest are dropped.
 	heldStepBytes = 32 << 20
 	// stepBatchBytes bounds one transaction, so that clearances never wait long behind it.
@@ -48,6 +51,8 @@ type heldStep struct {
 	at, atLatest int64
 	// sure is set once it is certified.
 	sure atomic.Bool
+	// turns is how often stepSaver has found it due.
+	turns int
 }
 
 func (h *heldStep) size() int {
@@ -230,12 +235,14 @@ func (p *Provider) dueSteps() []*heldStep {
 	return slices.DeleteFunc(due, func(h *heldStep) bool { return !h.sure.Load() && (h.flag != nil || h.at > waited) })
 }
 
-// stepSaver returns the duty that lets go of the steps that the book has, and has its leader write the rest.
+// stepSaver returns the duty that lets go of the steps that the book has, and writes the rest.
 func (p *Provider) stepSaver(ctx context.Context) func() {
 	upToDate := false // The last turn wrote all that was due.
 	return func() {
 		now, leads := p.index.Now(), p.book.IsLeader()
 		due := p.dueSteps()
+		missed := func(h *heldStep) bool { return h.turns >= leaderTurns }
+		writes := leads || slices.ContainsFunc(due, missed) && p.bookIsFresh(ctx)
 		done, expired := make(map[*heldStep]bool, len(due)), now-p.retentionUS()
 		var batch []*heldStep
 		var txn book.Txn
@@ -244,20 +251,26 @@ func (p *Provider) stepSaver(ctx context.Context) func() {
 			step := h.record()
 			step.Unsure = !h.sure.Load()
 			done[h] = max(h.at, h.atLatest) < expired || (!upToDate || h.flag != nil) && p.records.HasStep(step)
-			if leads && !done[h] {
+			if h.turns++; writes && !done[h] && (leads || missed(h)) {
 				batch, txn.Puts, size = append(batch, h), append(txn.Puts, step.Put()), size+h.size()
 			}
 			if len(batch) > 0 && (size >= stepBatchBytes || i == len(due)-1) {
-				leads = p.saveSteps(ctx, txn) == nil
+				writes = p.saveSteps(ctx, txn) == nil
 				for _, saved := range batch {
-					done[saved] = leads
+					done[saved] = writes
 				}
 				batch, txn, size = nil, book.Txn{}, 0
 			}
 		}
-		upToDate = leads
+		upToDate = leads && writes
 		p.steps.drop(func(h *heldStep) bool { return done[h] })
 	}
+}
+
+func (p *Provider) bookIsFresh(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, dutyTimeout)
+	defer cancel()
+	return p.book.Barrier(ctx) == nil
 }
 
 func (p *Provider) saveSteps(ctx context.Context, txn book.Txn) error {

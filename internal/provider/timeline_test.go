@@ -150,3 +150,16 @@ func TestATimelineLeavesOutStepsThatWereUndone(t *testing.T) {
 		}
 	})
 }
+
+func TestStepsThatTheBooksLeaderMissedOutliveItsSiblings(t *testing.T) {
+	inPool(t, twoNodes, func(w world) {
+		leader, sibling := w.Node("alpha-1"), w.Node("alpha-2")
+		require.True(t, leader.Book.IsLeader())
+		w.file(sibling, operator, "f", w.request(inAlpha))
+		leader.Steps.Reset(index.Position{}) // As when a snapshot passes over that change.
+		w.wait(10 * time.Second)
+		sibling.Kill()
+		_, events := w.timeline(leader)
+		require.Equal(t, []string{"filed"}, events)
+	})
+}
