@@ -107,6 +107,9 @@ func (t *tracker) act(w *watch, from, now int64, command func() index.Command) i
 	if now < from {
 		return from
 	}
+	if !t.p.proposer.HasPresent() { // The log has stalled, and would date the command at the stall's start.
+		return now + standby
+	}
 	w.sent = now
 	if t.p.log.Available() == nil {
 		t.p.announce(command())

@@ -258,3 +258,24 @@ func TestTheOwnerEscalatesWhenTheCustodianIsDead(t *testing.T) {
 		require.Equal(w, index.Contingent, w.read(home, "f").Entry.State)
 	})
 }
+
+func TestAHandoffAfterAStallIsNotDatedAtItsStart(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a, nodes := w.Node("alpha-1"), []*node{w.Node("bravo-1"), w.Node("alpha-1"), w.Node("charlie-1")}
+		w.launch(a, w.plan(0, leg, inAlpha, inBravo, inBravo))
+		w.until(leg - 1500*time.Millisecond)
+		for _, n := range nodes {
+			n.IndexLog.Intercept(func([]byte) providertest.Fate { return providertest.Hold })
+		}
+		w.wait(4 * time.Second)
+		resumed := time.Now()
+		for _, n := range nodes {
+			n.IndexLog.Intercept(nil)
+			n.IndexLog.Release()
+		}
+		w.wait(3 * time.Second)
+		steps, events := w.timeline(a)
+		require.Equal(w, []string{"filed", "activated", "handoff"}, events)
+		require.WithinDuration(w, resumed, steps[2].At, time.Second)
+	})
+}

@@ -84,12 +84,19 @@ func (p *Proposer) samplePresent(ctx context.Context) {
 // AwaitPresent returns once the index knows that it is as late as it was at the call.
 // That is at once, unless the log has just stalled. It fails if the pool has no majority.
 func (p *Proposer) AwaitPresent(ctx context.Context) error {
-	for called := stopwatch(); p.counted(called) > p.Index.Present()+staleAfter; Pause(ctx, presentPause) {
+	for called := stopwatch(); p.staleAt(called); Pause(ctx, presentPause) {
 		if p.Ready() != nil || ctx.Err() != nil {
 			return replica.ErrNoMajority
 		}
 	}
 	return nil
+}
+
+// HasPresent reports whether AwaitPresent would return at once.
+func (p *Proposer) HasPresent() bool { return !p.staleAt(stopwatch()) }
+
+func (p *Proposer) staleAt(elapsed int64) bool {
+	return p.counted(elapsed) > p.Index.Present()+staleAfter
 }
 
 // Time is the best guess at the true time: the node's clock while that agrees with the present,
