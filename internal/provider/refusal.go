@@ -50,7 +50,6 @@ func (p *Provider) Check(ctx context.Context, c Caller, flight string, r *Reques
 	if err != nil {
 		return nil, err
 	}
-	p.markLeaving(ctx, commit)
 	v, err := p.dryRun(ctx, commit)
 	if err != nil {
 		return nil, err
@@ -83,6 +82,7 @@ func (p *Provider) dryRun(ctx context.Context, commit *index.Commit) (*index.Ver
 	if err := p.Fresh(ctx); err != nil {
 		return nil, err
 	}
+	p.markLeaving(ctx, commit)
 	v, err := p.index.Reader(ctx).Check(p.id, commit)
 	if err != nil {
 		return nil, ErrTooLong

@@ -343,3 +343,15 @@ func TestADeclarationIsCertifiedOnlyOnceFourProvidersHoldIt(t *testing.T) {
 		require.True(w, declare().Certified)
 	})
 }
+
+func TestADryRunAtANodeThatLagsGoesByTheLastReport(t *testing.T) {
+	inPool(t, twoNodes, func(w world) {
+		a, b := w.Node("alpha-1"), w.Node("alpha-2")
+		w.launch(a, w.plan(0, time.Hour, 0.01))
+		b.IndexLog.Lag(true)
+		w.report(a, at(0.0107))
+		e := w.fails(409, errorOf(b.Check(w.ctx(), operator, "f", &provider.Request{Plan: w.plan(0, time.Hour, 0.0095)})))
+		require.Equal(w, "leaves_drone", e.Code)
+		require.NoError(w, errorOf(b.Check(w.ctx(), operator, "f", &provider.Request{Plan: w.plan(0, time.Hour, 0.0105)})))
+	})
+}
