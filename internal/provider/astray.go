@@ -8,8 +8,11 @@ package provider
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -62,14 +65,15 @@ func (p *Provider) countOffNominal(ctx context.Context, subject string, id index
 		has, _ := index.Held(p.index.Whole(e).Plan)
 		asked -= has
 	}
-	return p.takeAstray(ctx, c, max(asked, 0))
+	return p.takeAstray(ctx, c, id, max(asked, 0))
 }
 
 // takeAstray counts more sky off nominal until release is called, or refuses it. A suspended subject has only sparedM2Hours.
-func (p *Provider) takeAstray(ctx context.Context, c Caller, m2Hours int64) (release func(), err error) {
-	barred := false
+// As with a hold, a write that may still land by then counts for holdLife.
+func (p *Provider) takeAstray(ctx context.Context, c Caller, id index.ID, m2Hours int64) (release func(), err error) {
+	barred, own := false, &astrayHold{c.Operator, id, m2Hours}
 	p.withUsage(func(u *usage) {
-		astray, limit := u.astray[c.Operator]+m2Hours, int64(c.Limits.HeldKm2Hours)*1e6
+		astray, limit := u.astray[c.Operator]+u.holds.astrayWith(own), int64(c.Limits.HeldKm2Hours)*1e6
 		switch {
 		case m2Hours == 0:
 		case c.Suspended && astray > sparedM2Hours:
@@ -77,11 +81,43 @@ func (p *Provider) takeAstray(ctx context.Context, c Caller, m2Hours int64) (rel
 		case limit > 0 && u.byOperator[c.Operator].m2Hours+astray > limit+astrayRoom(c.Limits):
 			err = OverLimit("held_km2_hours", c.Limits.HeldKm2Hours)
 		default:
-			u.astray[c.Operator] = astray
+			u.holds.astray = append(u.holds.astray, own)
 		}
 	})
 	if barred {
 		err = p.refuseSuspended(ctx, c, index.ID{})
 	}
-	return func() { p.withUsage(func(u *usage) { u.astray[c.Operator] -= m2Hours }) }, err
+	drop := func() {
+		p.withUsage(func(u *usage) {
+			u.holds.astray = slices.DeleteFunc(u.holds.astray, func(h *astrayHold) bool { return h == own })
+		})
+	}
+	return func() {
+		if attempts.MayStillLand(ctx) {
+			time.AfterFunc(holdLife, drop)
+		} else {
+			drop()
+		}
+	}, err
+}
+
+// astrayHold is the sky that an off-nominal write at this node is about to add to an intent.
+type astrayHold struct {
+	operator string
+	id       index.ID
+	m2Hours  int64
+}
+
+// astrayWith returns what own and its operator's other writes would add. Tries of one intent count once.
+func (h *holds) astrayWith(own *astrayHold) (m2Hours int64) {
+	asked := map[index.ID]int64{own.id: own.m2Hours}
+	for _, other := range h.astray {
+		if other.operator == own.operator {
+			asked[other.id] = max(asked[other.id], other.m2Hours)
+		}
+	}
+	for _, more := range asked {
+		m2Hours += more
+	}
+	return m2Hours
 }

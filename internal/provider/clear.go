@@ -4,6 +4,7 @@ package provider
 
 import (
 	"context"
+	"errors"
 	"net/http"
 
 	"github.com/airpact/airpact/internal/provider/book"
@@ -102,17 +103,17 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 	release, err := p.countFiling(ctx, c, id, r.Priority, a.commit.Plans()...)
 	if err == nil {
 		defer release()
-	} else if e := p.index.Get(id); c.Suspended || e == nil || !a.commit.Repeats(e) { // A repeat takes nothing, whatever else it offered.
-		return nil, false, err
+	} else if e := p.index.Get(id); e == nil || !a.commit.Repeats(e) { // A repeat takes nothing, whatever else it offered.
+		return nil, false, p.unlessClosed(ctx, id, err)
 	}
 	if err := p.refuseOverFiled(ctx, c, &a.commit); err != nil {
-		return nil, false, err
+		return nil, false, p.unlessClosed(ctx, id, err)
 	}
 	v, err := a.verdict(ctx)
+	p.countFiled(ctx, c, v, r)
 	if err != nil {
 		return nil, false, err
 	}
-	p.countFiled(c, v, r.Details)
 	if !v.Outcome.OK() {
 		return nil, false, p.refusal(ctx, v, &a.commit, r)
 	}
@@ -121,6 +122,23 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 	}
 	f, err = p.afterVerdict(ctx, t, flight, v)
 	return f, v.Outcome == index.Created, err
+}
+
+// unlessClosed returns an error about a flight, but 410 in place of a 403 if the flight is closed: no limit or resumption would help that.
+func (p *Provider) unlessClosed(ctx context.Context, id index.ID, err error) error {
+	if isForbidden(err) {
+		if e, err := p.find(ctx, id); err != nil {
+			return err
+		} else if e != nil && e.State.Closed() {
+			return gone(e)
+		}
+	}
+	return err
+}
+
+func isForbidden(err error) bool {
+	e, ok := errors.AsType[*Error](err)
+	return ok && e.Status == http.StatusForbidden
 }
 
 // filing is the state of one File across its attempts.

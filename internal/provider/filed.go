@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -129,9 +130,20 @@ func (p *Provider) refuseOverFiled(ctx context.Context, c Caller, commit *index.
 	return OverLimit("filed_mib_per_day", c.Limits.FiledMiBPerDay)
 }
 
-// countFiled counts a verdict on a flight with some details.
-func (p *Provider) countFiled(c Caller, v *index.Verdict, details []byte) {
-	if c.Limits.FiledMiBPerDay > 0 && (v.Outcome == index.Created || v.Outcome == index.Done) {
-		p.usage.filed.add(c, recordBytes+int(v.Entry.StoredBytes())+len(details))
+// countFiled counts the verdict on a filing, which may be nil. One that may still land counts as its largest plan.
+func (p *Provider) countFiled(ctx context.Context, c Caller, v *index.Verdict, r *Request) {
+	var stored int64
+	switch {
+	case c.Limits.FiledMiBPerDay == 0:
+		return
+	case v != nil && (v.Outcome == index.Created || v.Outcome == index.Done):
+		stored = v.Entry.StoredBytes()
+	case attempts.MayStillLand(ctx):
+		for _, plan := range r.commit().Plans() {
+			stored = max(stored, index.Stored(plan))
+		}
+	default:
+		return
 	}
+	p.usage.filed.add(c, recordBytes+int(stored)+len(r.Details))
 }

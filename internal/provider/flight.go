@@ -131,11 +131,13 @@ func (p *Provider) closeByID(ctx context.Context, id index.ID, flight, token str
 // It is refused while the flight has flags. token, if not "", must be current.
 func (p *Provider) Activate(ctx context.Context, c Caller, flight, token string) (*Flight, error) {
 	id, err := p.flightID(ctx, c, flight)
-	if err == nil {
-		err = p.refuseSuspended(ctx, c, id)
-	}
 	if err != nil {
 		return nil, err
+	}
+	if err := p.refuseSuspended(ctx, c, id); err != nil {
+		if e := p.index.Get(id); !isForbidden(err) || e == nil || !e.State.Flying() { // A repeat changes nothing.
+			return nil, p.unlessClosed(ctx, id, err)
+		}
 	}
 	t, err := p.beginTelling(ctx, id)
 	if err == nil {

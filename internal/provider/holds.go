@@ -58,6 +58,9 @@ type holds struct {
 	mu    sync.Mutex
 	turns uint64
 	byKey map[string]hold
+
+	// astray is this node's alone, and needs the lock of its usage.
+	astray []*astrayHold
 }
 
 func (p *Provider) watchHolds() (stop func()) {
@@ -140,8 +143,8 @@ func (p *Provider) releaseHold(key string) {
 	_, _ = p.book.Submit(book.Txn{Deletes: []string{key}, Puts: []book.Put{{Key: releaseKey, Value: value}}, Urgent: true})
 }
 
-// takeHold holds a filing's share until release is called, or refuses it. If ctx has ended
-// by then, the filing may have no verdict yet and still land, so its hold is left to lapse.
+// takeHold holds a filing's share until release is called, or refuses it.
+// If the filing may still land by then, its hold is left to lapse.
 func (p *Provider) takeHold(ctx context.Context, c Caller, id index.ID, priority int, asked share) (release func(), err error) {
 	// A filing that waited out a stall in the log is counted once it has been applied, since its hold may have lapsed.
 	if err := p.proposer.AwaitPresent(ctx); err != nil {
@@ -154,7 +157,7 @@ func (p *Provider) takeHold(ctx context.Context, c Caller, id index.ID, priority
 		return nil, unavailable(theBook, err)
 	}
 	release = func() {
-		if ctx.Err() == nil {
+		if !attempts.MayStillLand(ctx) {
 			p.releaseHold(key)
 		}
 	}

@@ -1,6 +1,7 @@
 package provider_test
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -101,13 +103,46 @@ func TestASecondTryOfAFilingIsHeldToTheLimitToo(t *testing.T) {
 	})
 }
 
+// asked is ctx with a client's origin, which remembers what became of its commands.
+func (w world) asked() context.Context {
+	return attempts.WithOrigin(w.ctx(), attempts.Origin{Arrived: time.Now()})
+}
+
 func TestAFilingWithNoVerdictKeepsItsHold(t *testing.T) {
-	inPool(t, twoNodes, func(w world) {
-		a, b := w.Node("alpha-1"), w.Node("alpha-2")
-		w.file(a, mayHaveTwo, "1", w.request(0.01))
-		b.IndexLog.Intercept(on(always[*index.Commit](providertest.Hold)))
-		w.refused(504, b, mayHaveTwo, "2", w.request(0.02))
-		w.refused(403, a, mayHaveTwo, "3", w.request(0.03))
+	for _, fate := range []providertest.Fate{providertest.Hold, providertest.GiveUp} {
+		inPool(t, twoNodes, func(w world) {
+			a, b := w.Node("alpha-1"), w.Node("alpha-2")
+			w.file(a, mayHaveTwo, "1", w.request(0.01))
+			b.IndexLog.Intercept(on(always[*index.Commit](fate)))
+			_, _, err := b.File(w.asked(), mayHaveTwo, "2", w.request(0.02))
+			w.fails(504, err)
+			w.refused(403, a, mayHaveTwo, "3", w.request(0.03))
+
+			w.wait(21 * time.Second)
+			w.file(a, mayHaveTwo, "3", w.request(0.03))
+			b.IndexLog.Release()
+			w.fails(404, errorOf(a.Flight(w.ctx(), mayHaveTwo, "2")))
+		})
+	}
+}
+
+func TestAnOffNominalWriteWithNoVerdictStillCounts(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		require.NoError(w, errorOf(a.SetOperator(w.ctx(), admin, "f3548:uss", client.OperatorSettings{Suspended: true})))
+		plan, ctx := w.plan(0, 2000*time.Hour, 0.01), w.asked() // It takes over half of a suspended subject's room.
+		release, err := a.CountOffNominal(ctx, "uss", index.ID{1}, plan)
+		require.NoError(w, err)
+		a.IndexLog.Intercept(on(always[*index.Close](providertest.GiveUp)))
+		w.fails(504, a.Fence(ctx, index.ID{1}))
+		release()
+
+		w.fails(403, errorOf(a.CountOffNominal(w.asked(), "uss", index.ID{2}, plan)))
+		release, err = a.CountOffNominal(w.asked(), "uss", index.ID{1}, plan)
+		require.NoError(w, err, "its repeat takes no more")
+		release()
+		w.wait(21 * time.Second)
+		require.NoError(w, errorOf(a.CountOffNominal(w.asked(), "uss", index.ID{2}, plan)))
 	})
 }
 
@@ -120,7 +155,8 @@ func TestANodeThatReturnsCountsNoHoldThatLapsedMeanwhile(t *testing.T) {
 			b.BookLog.Cut(true)
 			return providertest.Hold
 		}))
-		w.refused(504, b, mayHaveTwo, "2", w.request(0.02))
+		_, _, err := b.File(w.asked(), mayHaveTwo, "2", w.request(0.02))
+		w.fails(504, err)
 		w.wait(time.Minute)
 		away.BookLog.Cut(false)
 		w.file(away, mayHaveTwo, "3", w.request(0.03))

@@ -18,9 +18,6 @@ import (
 // Restrict publishes a restriction, or replaces all of the one whose token is given.
 func (p *Provider) Restrict(ctx context.Context, c Caller, id index.ID, token string, plan *geo.Plan, notice index.Notice) (e *index.Entry, created bool, err error) {
 	authority, err := p.authorityOf(ctx, c, id)
-	if err == nil {
-		err = p.refuseSuspended(ctx, c, id)
-	}
 	if err != nil {
 		return nil, false, err
 	}
@@ -28,6 +25,12 @@ func (p *Provider) Restrict(ctx context.Context, c Caller, id index.ID, token st
 		return nil, false, invalid("reason", "has %d bytes; the limit is %d", len(notice.Reason), index.MaxReasonBytes)
 	}
 	commit := p.restriction(authority, id, ifMatch(token), plan, notice)
+	if err := p.refuseSuspended(ctx, c, id); err != nil {
+		if e := p.index.Get(id); isForbidden(err) && e != nil && (commit.Repeats(e) && e.Authority == authority || token == "" && p.publishes(e, commit)) { // A repeat changes nothing.
+			return e, false, nil
+		}
+		return nil, false, err
+	}
 	e, created, err = p.commitRaw(ctx, replica.Urgent, commit)
 	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Status == http.StatusPreconditionRequired {
 		if e := p.index.Get(id); e != nil && p.publishes(e, commit) {
@@ -72,6 +75,9 @@ func (p *Provider) Admit(ctx context.Context, c Caller, id, reservation index.ID
 	authority, err := p.authorityOf(ctx, c, id)
 	if err == nil && admitted {
 		err = p.refuseSuspended(ctx, c, id)
+		if e := p.index.Get(id); isForbidden(err) && e != nil && e.Authority == authority && e.Admits(reservation) { // A repeat changes nothing.
+			return e, nil
+		}
 	}
 	if err == nil {
 		err = cmp.Or(p.holdIfPlain(ctx), p.Fresh(ctx))

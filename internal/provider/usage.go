@@ -52,7 +52,7 @@ type usage struct {
 	// byOperator is always the sum of the shares in flights.
 	flights    map[index.ID]flightUsage
 	byOperator map[string]share
-	// astray is the same for their astray, and for what off-nominal writes at this node are about to add.
+	// astray is the same for their astray.
 	astray map[string]int64
 
 	filed filed
@@ -264,7 +264,7 @@ func (p *Provider) checkLimits(c Caller, id index.ID, priority int, asked share,
 			was = was.plus(flight.live, +1)
 		}
 		own := u.flights[id].astray // An intent may come back with the sky that it has.
-		was.m2Hours += own + max(0, u.astray[c.Operator]-own-astrayRoom(c.Limits))
+		was.m2Hours += own + max(0, u.astray[c.Operator]+u.holds.astrayWith(&astrayHold{operator: c.Operator})-own-astrayRoom(c.Limits))
 		for other, held := range others {
 			if other != id { // An earlier try's hold is no grant, so it excuses nothing.
 				was = was.plus(live(other), -1).plus(live(other).atLeast(held), +1)

@@ -202,7 +202,9 @@ func (w Write[R]) propose(ctx context.Context, p *Proposer, o *Origin, line *sea
 	if err != nil {
 		return nil, err
 	}
-	return submit[R](ctx, p, command, w.Class)
+	result, err := submit[R](ctx, p, command, w.Class)
+	o.unanswered = o.unanswered || errors.Is(err, replica.ErrUnknown)
+	return result, err
 }
 
 // awaitShare waits for the request's place in the log, and then for a turn to build its command.

@@ -57,6 +57,8 @@ type Origin struct {
 	// passed, so the next command may take passed as its basis, however old the request is.
 	tried, passed uint64
 	held          bool
+	// unanswered is set once a command has been proposed and no result has come.
+	unanswered bool
 }
 
 type originKey struct{}
@@ -92,6 +94,13 @@ func CallOf(ctx context.Context) (call string, repeats uint64) {
 		return o.Call, o.Repeats
 	}
 	return "", 0
+}
+
+// MayStillLand reports whether a context's request has proposed a command and had no result. A wait can end
+// long before the deadline, and the command stay on offer. Nothing is kept of the node's own work.
+func MayStillLand(ctx context.Context) bool {
+	o, ok := ctx.Value(originKey{}).(*Origin)
+	return ok && o.unanswered
 }
 
 // limit returns the newest basis that the request's age allows, and the error if it needs a newer one.

@@ -75,6 +75,7 @@ const (
 	Shed            // Submit returns replica.ErrOverloaded
 	Hold            // it is not ordered until Release, if ever
 	LoseAnswer      // it is applied, but Wait runs out of time
+	GiveUp          // as Hold, but Wait ends at once, as at a node that has lost its majority
 )
 
 func (g *group) join(party string, m machine, seat bool) *Log {
@@ -154,6 +155,11 @@ func (l *Log) Submit(command []byte, _ replica.Class) (replica.Pending, error) {
 	case Hold:
 		l.held = append(l.held, e)
 		return e, nil
+	case GiveUp:
+		l.held = append(l.held, e)
+		ended := &entry{result: make(chan any, 1)}
+		ended.result <- nil
+		return ended, nil
 	}
 	if l.group.order(e); fate == LoseAnswer {
 		return &entry{}, nil
