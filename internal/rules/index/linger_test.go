@@ -220,3 +220,14 @@ func TestAWindowThatPassesAHoldDoesNotDependOnWhenItWasPrepared(t *testing.T) {
 	require.Equal(t, Created, v.Outcome)
 	require.Zero(t, v.Delay)
 }
+
+func TestARefusalDescribesTheMainPlanThoughADroneBlocksTheAlternative(t *testing.T) {
+	p := newPool(t)
+	blocker := p.file("a", flight("blocker", disc(1000, 4000, 30, 0, hour)))
+	p.leaving()
+	p.tick(11 * second)
+	v := p.must(Refused, "b", p.dueNow(flight("g", disc(1000, 4000, 30, 11*second, minute)).or(pad(11*second, minute))))
+	require.Zero(t, v.Alternative)
+	require.Len(t, v.Conflicts, 1)
+	require.Equal(t, blocker.ID, v.Conflicts[0].ID)
+}
