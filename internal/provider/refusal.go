@@ -3,6 +3,7 @@ package provider
 // This file says what stands in a plan's way, after a refusal or in a dry run.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -61,6 +62,12 @@ func (p *Provider) Check(ctx context.Context, c Caller, flight string, r *Reques
 			return nil, gone(e)
 		}
 	}
+	if v.Outcome == index.Done { // What blocks a plan is worth knowing even to one who may not file it.
+		_, err := p.weighFiling(ctx, c, commit.ID, commit.Priority, commit.Plans())
+		if err = cmp.Or(err, p.refuseOverFiled(ctx, c, commit), p.refuseOverQuota(v, commit)); err != nil {
+			return nil, err
+		}
+	}
 	return p.obstacles(ctx, v, commit, r), nil
 }
 
@@ -74,8 +81,19 @@ func (p *Provider) CheckCommit(ctx context.Context, c Caller, id index.ID, r *Re
 	if err != nil {
 		return nil, err
 	}
+	if err := p.refuseOverQuota(v, commit); err != nil {
+		return nil, err
+	}
 	v.Missed = v.MissedBy(commit.Key)
 	return p.obstacles(ctx, v, commit, nil), nil
+}
+
+// refuseOverQuota refuses a dry run that is clear, but would pass the provider's quota.
+func (p *Provider) refuseOverQuota(v *index.Verdict, commit *index.Commit) error {
+	if v.Outcome != index.Done {
+		return nil
+	}
+	return verdictError(p.index.Afford(p.id, v.Entry, commit.Priority, commit.Offered(v.Alternative).Plan))
 }
 
 func (p *Provider) dryRun(ctx context.Context, commit *index.Commit) (*index.Verdict, error) {

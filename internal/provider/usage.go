@@ -207,20 +207,28 @@ func (p *Provider) live(wanted func(*index.Entry) bool) (flights []*index.Entry)
 // countFiling counts a filing against its operator's limits until release is called, or
 // refuses it. It may take the operator no further past a limit than it already is.
 func (p *Provider) countFiling(ctx context.Context, c Caller, id index.ID, priority int, plans ...*geo.Plan) (release func(), err error) {
-	if err := p.refuseSuspended(ctx, c, id); err != nil {
+	asked, err := p.weighFiling(ctx, c, id, priority, plans)
+	if err != nil {
 		return nil, err
-	}
-	if c.Limits == (client.Limits{}) {
+	} else if c.Limits == (client.Limits{}) {
 		return func() {}, nil
 	}
-	asked := share{flights: 1}
+	return p.takeHold(ctx, c, id, priority, asked)
+}
+
+// weighFiling returns what a filing counts for, or refuses it by what its operator holds already.
+func (p *Provider) weighFiling(ctx context.Context, c Caller, id index.ID, priority int, plans []*geo.Plan) (asked share, err error) {
+	if err := p.refuseSuspended(ctx, c, id); err != nil || c.Limits == (client.Limits{}) {
+		return asked, err
+	}
+	asked = share{flights: 1}
 	for _, plan := range plans {
 		m2Hours, largestKm2 := index.Held(plan)
 		if limit := c.Limits.VolumeKm2; limit > 0 && largestKm2 > float64(limit) {
 			if err := p.Fresh(ctx); err != nil {
-				return nil, err
+				return asked, err
 			} else if !p.holdsVolumeOf(id, largestKm2) {
-				return nil, OverLimit("volume_km2", limit)
+				return asked, OverLimit("volume_km2", limit)
 			}
 		}
 		asked = asked.atLeast(share{m2Hours: m2Hours, bytes: index.Stored(plan)})
@@ -228,13 +236,13 @@ func (p *Provider) countFiling(ctx context.Context, c Caller, id index.ID, prior
 	if p.checkLimits(c, id, priority, asked, nil) != nil {
 		// This node may not yet have heard of a cancellation, or of an earlier try of this request.
 		if err := p.Fresh(ctx); err != nil {
-			return nil, err
+			return asked, err
 		}
 		if err := p.checkLimits(c, id, priority, asked, nil); err != nil {
-			return nil, err
+			return asked, err
 		}
 	}
-	return p.takeHold(ctx, c, id, priority, asked)
+	return asked, nil
 }
 
 // holdsVolumeOf reports whether a flight's plan in force has a volume of at least some area.

@@ -3,6 +3,7 @@ package index
 // This file measures plans for quotas: a provider's here, and an operator's at its provider.
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/airpact/airpact/internal/rules/charter"
@@ -51,4 +52,10 @@ func (s *state) quotasAt(party string, priority int) charter.Quotas {
 		q.HeldKm2Hours, q.StoredMiB = Allowance(q.HeldKm2Hours, priority), Allowance(q.StoredMiB, priority)
 	}
 	return q
+}
+
+// Afford returns Done if party's quota has room for a reservation in place of its own old, which may be nil, and else OverQuota.
+func (x *Index) Afford(party string, old *Entry, priority int, plan *geo.Plan) *Verdict {
+	quotas, e := x.state.Load().quotasAt(party, priority), &Entry{Kind: Reservation, Plan: plan, weight: weigh(plan)}
+	return cmp.Or(fromAccount(x, party, func(a *account) *Verdict { return a.afford(quotas, old, e) }), &Verdict{Outcome: Done})
 }
