@@ -55,6 +55,38 @@ func (p *Provider) seal(command index.Command) {
 	}
 }
 
+// GuardPass takes the pass and end secret out of an answer, unless the token that asked may still have them.
+// With those, anyone can report for the flight or end it. wrote says that the request has taken effect.
+//
+// The check at the start of a request is not enough, since a revocation can overtake it and give the flight new
+// ones. This check follows the reading of the flight, so a revocation that it misses will replace what was read.
+func (p *Provider) GuardPass(ctx context.Context, c Caller, token string, f *Flight, wrote bool) (err error) {
+	withheld := c.ReadOnly
+	if !withheld && f.Pass != "" && !isLogin(token) { // Only its issuer can revoke a login.
+		withheld, err = p.isRevoked(ctx, token)
+	}
+	if withheld {
+		f.Pass, f.EndSecret = "", ""
+	}
+	if err != nil && wrote {
+		return unknownOutcome()
+	}
+	return err
+}
+
+// isRevoked reports whether a fresh book lacks a credential that was good. One that has only expired is not revoked.
+func (p *Provider) isRevoked(ctx context.Context, token string) (bool, error) {
+	if err := p.freshBook(ctx); err != nil {
+		return true, err
+	}
+	if _, err := p.localCaller(token); err == nil {
+		return false, nil
+	}
+	id, _, _ := strings.Cut(token, ".")
+	issued, _, err := p.issued(id)
+	return issued == nil, err
+}
+
 // resealSoon does what orderReseal has just asked for, unless the pool cannot take it now.
 func (p *Provider) resealSoon(ctx context.Context, operator string) {
 	ctx, cancel := context.WithTimeout(attempts.AsDuty(ctx), resealWait)

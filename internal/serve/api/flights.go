@@ -82,11 +82,11 @@ func detailsOf(details jsontext.Value) ([]byte, error) {
 	return details, nil
 }
 
-func (c *Call) answerFlight(status int, flight *provider.Flight, err error) error {
+func (c *Call) answerFlight(ctx context.Context, status int, flight *provider.Flight, err error) error {
 	if err == nil {
-		if c.Caller.ReadOnly { // With these, anyone can report for the flight or end it.
-			flight.Pass, flight.EndSecret = "", ""
-		}
+		err = c.server.provider.GuardPass(ctx, c.Caller, c.Bearer(), flight, c.route.Class != Read)
+	}
+	if err == nil {
 		c.beginVersion(status, flight.Entry)
 		c.writeFlight(flight)
 		c.out = append(appendArrivals(c.out, c.arrivals[int(flight.Entry.Alternative)], flight.Entry.Delay), '}')
@@ -103,7 +103,7 @@ func (s *Server) putFlight(ctx context.Context, c *Call) error {
 		return moreFlightObstacles(s.provider.Check(ctx, c.Caller, c.id(), request))
 	}
 	flight, created, err := s.provider.File(ctx, c.Caller, c.id(), request)
-	return c.answerFlight(createdOrOK(created), flight, err)
+	return c.answerFlight(ctx, createdOrOK(created), flight, err)
 }
 
 func (s *Server) check(ctx context.Context, c *Call) error {
@@ -124,7 +124,7 @@ func (s *Server) check(ctx context.Context, c *Call) error {
 
 func (s *Server) getFlight(ctx context.Context, c *Call) error {
 	flight, err := s.provider.Flight(ctx, c.Caller, c.id())
-	return c.answerFlight(http.StatusOK, flight, err)
+	return c.answerFlight(ctx, http.StatusOK, flight, err)
 }
 
 func (s *Server) cancelFlight(ctx context.Context, c *Call) error {
@@ -163,7 +163,7 @@ func (c *Call) changeState(ctx context.Context, do func(ctx context.Context, c p
 		}
 	}
 	flight, err := do(ctx, c.Caller, c.id(), c.ifMatch())
-	return c.answerFlight(http.StatusOK, flight, err)
+	return c.answerFlight(ctx, http.StatusOK, flight, err)
 }
 
 func (s *Server) listFlights(ctx context.Context, c *Call) error {

@@ -130,7 +130,7 @@ func (s *Server) declare(ctx context.Context, c *Call) error {
 		return err
 	}
 	flight, err := s.provider.Declare(ctx, c.Caller, c.id(), state, hazard)
-	return c.answerFlight(http.StatusOK, flight, err)
+	return c.answerFlight(ctx, http.StatusOK, flight, err)
 }
 
 func (c *Call) readDeclaration() (_ index.State, hazard *geo.Plan, err error) {

@@ -6,12 +6,15 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // holder is an operator with an issued credential and the flight "f". It uses far, and the provider near.
@@ -80,4 +83,33 @@ func TestNoPartOfALongAnswerGoesToARevokedCredential(t *testing.T) {
 	h.far.BookLog.Lag(true)
 	require.NoError(t, h.near.owner.RevokeCredential(t.Context(), h.credential))
 	failure(t, 401, errOf(h.QueryPage(t.Context(), client.QueryRequest{Area: pad(1).Area()})))
+}
+
+func TestARequestThatARevocationOvertakesGetsNoPass(t *testing.T) {
+	for _, route := range []string{"PUT /v1/flights/g", "POST /v1/flights/f/activate"} {
+		t.Run(route, func(t *testing.T) {
+			t.Parallel()
+			h := newHolder(t)
+			var once sync.Once
+			h.far.IndexLog.Intercept(func(data []byte) providertest.Fate {
+				switch command, _ := index.Decode(data, false, nil); command.(type) {
+				case *index.Commit, *index.Activate:
+					once.Do(func() {
+						h.far.BookLog.Lag(true)
+						assert.NoError(t, h.near.owner.RevokeCredential(t.Context(), h.credential))
+					})
+				}
+				return providertest.Deliver
+			})
+			var flight *client.Flight
+			var err error
+			if route == "PUT /v1/flights/g" {
+				flight, err = h.File(t.Context(), "g", plan(pad(1)))
+			} else {
+				flight, err = h.Activate(t.Context(), "f")
+			}
+			require.NoError(t, err, "it has taken effect")
+			require.Empty(t, flight.Pass+flight.EndSecret)
+		})
+	}
 }
