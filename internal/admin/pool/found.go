@@ -47,7 +47,9 @@ func (m *Member) FoundBook(ctx context.Context) error {
 			}
 			return nil
 		})
-		if err == nil || ctx.Err() != nil || time.Now().After(deadline) {
+		if err == nil {
+			return m.checkCredentials(ctx, c)
+		} else if ctx.Err() != nil || time.Now().After(deadline) {
 			return err
 		}
 	}

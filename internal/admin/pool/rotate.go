@@ -40,11 +40,41 @@ func (m *Member) RotateCredential(ctx context.Context, role string) error {
 		return fmt.Errorf("ask the nodes of %s: %w", m.ID, err)
 	}
 	*saved = token
-	if err := errors.Join(m.Save(), m.updatePoolFile(m.Dir), m.updatePoolFile(filepath.Dir(m.Dir))); err != nil {
+	if err := errors.Join(m.Save(), m.updateNodeFiles(role, rotation.Hash), m.updatePoolFile(m.Dir), m.updatePoolFile(filepath.Dir(m.Dir))); err != nil {
 		return err
 	}
 	m.announce(ctx, token)
 	return nil
+}
+
+// updateNodeFiles gives a credential's hash to the nodes' folders here. Nodes that run elsewhere
+// change only their own copies, and these are what a new book starts from once those are lost.
+func (m *Member) updateNodeFiles(role, hash string) (failed error) {
+	for _, n := range m.Nodes {
+		dir := m.NodeDir(n.Name)
+		if _, err := os.Stat(filepath.Join(dir, node.ConfigFile)); errors.Is(err, os.ErrNotExist) {
+			continue
+		}
+		config, err := node.ReadConfig(dir)
+		if err == nil {
+			*config.Credentials.ByRole()[role] = hash
+			err = config.Write(dir)
+		}
+		failed = errors.Join(failed, err)
+	}
+	return failed
+}
+
+// checkCredentials asks whether the nodes take the built-in credentials that the provider's folder has.
+func (m *Member) checkCredentials(ctx context.Context, c *client.Client) (failed error) {
+	for role, token := range m.Credentials.ByRole() {
+		err := c.WithToken(*token).Do(ctx, client.Request{Method: http.MethodGet, Path: "/v1/charter"}, nil)
+		if *token != "" && client.StatusOf(err) == http.StatusUnauthorized {
+			failed = errors.Join(failed, fmt.Errorf("the book is founded, but the nodes' folders have another %s credential than %s, "+
+				"and one that was rotated out may work: run 'airpact rotate-credential %[1]s' now", role, memberFile))
+		}
+	}
+	return failed
 }
 
 // announce shows a new token to each node that answers, which makes it catch up with the book.
