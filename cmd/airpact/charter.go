@@ -182,10 +182,10 @@ func charterApplyCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if merged.Charter != nil && !bytes.Equal(merged.Charter.JSON(), a.Charter.JSON()) {
+			if merged.Charter != nil && (!bytes.Equal(merged.Charter.JSON(), a.Charter.JSON()) || merged.Remembers != a.Remembers) {
 				return fmt.Errorf("%s and %s are different amendments", paths[0], path)
 			}
-			merged.Charter = a.Charter
+			merged.Charter, merged.Remembers = a.Charter, a.Remembers
 			for _, signer := range present.Signers(a) {
 				merged.Signatures[signer] = a.Signatures[signer]
 			}

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/internal/replica"
-	"github.com/airpact/airpact/internal/rules/charter"
 )
 
 // generationFile holds the generation of the book beside it. A first book has none.
@@ -42,8 +41,8 @@ func WriteGenesis(dir string, charters Charters) error {
 // bookOrigin returns the group and the first roster of the book that the charter names.
 func bookOrigin(charters Charters, config *Config) (group string, first *replica.Roster) {
 	group, founders := charters.First.Pool+"/book/"+config.Provider, config.Founders
-	if p := charters.Present.Provider(config.Provider); p.BookGeneration() > 0 {
-		group, founders = fmt.Sprint(group, "/", p.Book.Generation), p.Book.Founders
+	if book := charters.Present.BookOf(config.Provider); book != nil {
+		group, founders = fmt.Sprint(group, "/", book.Generation), book.Founders
 	}
 	return group, firstBookRoster(charters.First, founders)
 }
@@ -52,8 +51,7 @@ func bookOrigin(charters Charters, config *Config) (group string, first *replica
 // helps to found the new one only if it has just seen the generation rise. One that
 // merely finds it in the log may have an empty disk, and the new book a long history.
 func (n *node) renewBook() error {
-	p := n.charters.Present.Provider(n.config.Provider)
-	n.bookGeneration = p.BookGeneration()
+	n.bookGeneration = n.charters.Present.BookGeneration(n.config.Provider)
 	var stored uint64
 	if err := ReadJSON(n.path(generationFile), &stored); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
@@ -64,7 +62,7 @@ func (n *node) renewBook() error {
 	if err := SetAside(n.path(BookDir)); err != nil {
 		return err
 	}
-	if n.foundsBook && slices.Contains(p.Book.Founders, n.config.Name) {
+	if n.foundsBook && slices.Contains(n.charters.Present.BookOf(n.config.Provider).Founders, n.config.Name) {
 		n.log.Warn("founding the book again", "generation", n.bookGeneration)
 		group, first := bookOrigin(n.charters, n.config)
 		if err := replica.Found(n.path(BookDir), group, first); err != nil {
@@ -89,7 +87,6 @@ func (n *node) noteFreshCharter(ctx context.Context) {
 
 // sawBookRaised reports whether the newest charter's generation of the book rose while this node ran.
 func (n *node) sawBookRaised() bool {
-	generation := func(c *charter.Charter) uint64 { return c.Provider(n.config.Provider).BookGeneration() }
 	fresh := n.freshCharter.Load()
-	return fresh != nil && generation(fresh) < generation(n.charters.Present)
+	return fresh != nil && fresh.BookGeneration(n.config.Provider) < n.charters.Present.BookGeneration(n.config.Provider)
 }

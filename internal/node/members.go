@@ -148,7 +148,7 @@ func (n *node) followCharter(ctx context.Context) {
 			n.stop(errNewKey)
 			return
 		}
-		if n.charters.Present.Provider(n.config.Provider).BookGeneration() > n.bookGeneration {
+		if n.charters.Present.BookGeneration(n.config.Provider) > n.bookGeneration {
 			n.stop(errNewBook)
 			return
 		}

@@ -14,7 +14,7 @@ import (
 // what a signer reads.
 func Changes(present, proposed *charter.Charter) []string {
 	effective := proposed.Clone()
-	effective.Version, effective.Amendments = present.Version, present.Amendments
+	effective.Version, effective.Amendments, effective.Departed = present.Version, present.Amendments, present.Departed
 	for i := range effective.Providers {
 		p := &effective.Providers[i]
 		if old := present.Provider(p.ID); old != nil { // only its own provider can change these

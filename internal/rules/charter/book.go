@@ -1,5 +1,10 @@
 package charter
 
+import (
+	"crypto/ed25519"
+	"slices"
+)
+
 // Book records the latest founding of a provider's book, after every copy of the
 // one before was lost. A provider whose first book still lives has none.
 type Book struct {
@@ -9,12 +14,68 @@ type Book struct {
 	Founders []string `json:"founders"`
 }
 
-// BookGeneration counts the times that the provider has founded its book again.
-func (p *Provider) BookGeneration() uint64 {
-	if p == nil || p.Book == nil {
-		return 0
+// Departed is the Book of a provider that was removed. Its nodes still hold that book, and go on with it if they return.
+type Departed struct {
+	ID string `json:"id"`
+	// Keys are the provider's and its nodes'. A card that has none of them is for new folders, which found a first book.
+	Keys []ed25519.PublicKey `json:"keys"`
+	Book *Book               `json:"book"`
+}
+
+// BookOf returns the Book of a member, or of a provider that was removed, or nil.
+func (c *Charter) BookOf(id string) *Book {
+	if p := c.Provider(id); p != nil {
+		return p.Book
 	}
-	return p.Book.Generation
+	return c.departed(id).Book
+}
+
+// BookGeneration counts the times that a provider has founded its book again.
+func (c *Charter) BookGeneration(id string) uint64 {
+	if book := c.BookOf(id); book != nil {
+		return book.Generation
+	}
+	return 0
+}
+
+func (c *Charter) departed(id string) Departed {
+	if i := slices.IndexFunc(c.Departed, func(d Departed) bool { return d.ID == id }); i >= 0 {
+		return c.Departed[i]
+	}
+	return Departed{}
+}
+
+// bookOfReturning returns the Book of a provider that is being admitted, if it has one from before.
+func (c *Charter) bookOfReturning(p *Provider) *Book {
+	was := c.departed(p.ID)
+	for _, key := range p.keys() {
+		if slices.ContainsFunc(was.Keys, func(old ed25519.PublicKey) bool { return old.Equal(key) }) {
+			return was.Book
+		}
+	}
+	return nil
+}
+
+// departedFrom returns the Departed of next, which follows c by an amendment.
+func (c *Charter) departedFrom(next *Charter, remembers bool) []Departed {
+	all := slices.Clone(c.Departed)
+	for _, p := range c.Providers {
+		if remembers && p.Book != nil {
+			all = append(all, Departed{p.ID, p.keys(), p.Book})
+		}
+	}
+	if all = slices.DeleteFunc(all, func(d Departed) bool { return next.Provider(d.ID) != nil }); len(all) == 0 {
+		return nil
+	}
+	return all
+}
+
+func (p *Provider) keys() []ed25519.PublicKey {
+	keys := []ed25519.PublicKey{p.Key}
+	for _, n := range p.Nodes {
+		keys = append(keys, n.Key)
+	}
+	return keys
 }
 
 // Staying lists the names of the provider's nodes that are not leaving, which keep its book.

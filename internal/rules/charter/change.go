@@ -18,6 +18,8 @@ var ErrApplied = errors.New("the charter has changed since this was proposed: pr
 type Amendment struct {
 	// Charter is the text proposed. Its Amendments is one more than the present one's.
 	Charter *Charter `json:"charter"`
+	// Remembers makes the charter note the books of the providers that this removes. Earlier releases did not.
+	Remembers bool `json:"remembers,omitempty"`
 	// Signatures are by provider id.
 	Signatures map[string][]byte `json:"signatures,omitempty"`
 }
@@ -26,11 +28,14 @@ type Amendment struct {
 func (c *Charter) Propose() *Amendment {
 	next := c.Clone()
 	next.Amendments++
-	return &Amendment{Charter: next}
+	return &Amendment{Charter: next, Remembers: true}
 }
 
 func (a *Amendment) message() []byte {
 	digest := sha256.Sum256(canonical(a.Charter))
+	if a.Remembers {
+		return append([]byte("airpact amendment 2\n"), digest[:]...)
+	}
 	return append([]byte("airpact amendment 1\n"), digest[:]...)
 }
 
@@ -70,7 +75,7 @@ func (c *Charter) Amended(a *Amendment) (*Charter, error) {
 	staying := 0
 	for i := range next.Providers {
 		p := &next.Providers[i]
-		p.Revision, p.Book = next.Version, nil
+		p.Revision, p.Book = next.Version, c.bookOfReturning(p)
 		if old := c.Provider(p.ID); old != nil {
 			p.Key, p.Nodes, p.Revision, p.Book = old.Key, old.Nodes, old.Revision, old.Book
 			staying++
@@ -80,6 +85,7 @@ func (c *Charter) Amended(a *Amendment) (*Charter, error) {
 	if staying < c.Majority() {
 		return nil, fmt.Errorf("%d of the present providers must stay: remove fewer providers at a time", c.Majority())
 	}
+	next.Departed = c.departedFrom(next, a.Remembers)
 	if err := next.Validate(); err != nil {
 		return nil, err
 	}
@@ -137,7 +143,7 @@ func (c *Charter) Updated(u *Update) (*Charter, error) {
 		p.Revision = u.Revision + 1
 	}
 	if u.FoundBook {
-		p.Book = &Book{Generation: old.BookGeneration() + 1, Founders: p.Staying()}
+		p.Book = &Book{Generation: c.BookGeneration(old.ID) + 1, Founders: p.Staying()}
 	}
 	if err := next.checkProviders(); err != nil {
 		return nil, fmt.Errorf("charter: %w", err)

@@ -141,3 +141,39 @@ func TestKeyRotation(t *testing.T) {
 	_, err = next.Updated(u)
 	require.ErrorContains(t, err, "used twice", "a rival's node cannot be claimed")
 }
+
+func TestAProviderThatReturnsKeepsItsBook(t *testing.T) {
+	c := three(t)
+	removal := c.Propose()
+	removal.Charter.Remove("c")
+	u := c.ProposeUpdate(c.Provider("c"))
+	u.FoundBook, u.Key = true, publicOf("rotated")
+	u.Sign(keyOf("c"))
+	c, err := c.Updated(u)
+	require.NoError(t, err)
+	book := c.BookOf("c")
+	require.NotNil(t, book)
+	removed, err := c.Amended(signed(removal, "a", "b"))
+	require.NoError(t, err)
+	require.Equal(t, book, removed.BookOf("c"), "a node may restart meanwhile")
+
+	admit := func(card Provider) *Charter {
+		a := removed.Propose()
+		a.Charter.Providers, a.Charter.Departed = append(a.Charter.Providers, card), nil
+		next, err := removed.Amended(signed(a, "a", "b"))
+		require.NoError(t, err)
+		require.Empty(t, next.Departed)
+		return next
+	}
+	require.Equal(t, book, admit(member("c")).BookOf("c"))
+	afresh := member("new")
+	afresh.ID = "c"
+	require.Nil(t, admit(afresh).BookOf("c"))
+
+	removal.Remembers = false
+	_, err = c.Amended(removal)
+	require.ErrorContains(t, err, "0 good signatures")
+	removed, err = c.Amended(signed(removal, "a", "b"))
+	require.NoError(t, err)
+	require.Empty(t, removed.Departed, "an earlier release's amendment gives the charter that it gave")
+}

@@ -105,7 +105,7 @@ func (c Change) number() uint64 {
 // amendedText is the part of a charter that only amendments change.
 func (c *Charter) amendedText() []byte {
 	text := c.Clone()
-	text.Version = 0
+	text.Version, text.Departed = 0, nil
 	for i := range text.Providers {
 		p := &text.Providers[i]
 		p.Key, p.Nodes, p.Revision, p.Book = nil, nil, 0, nil

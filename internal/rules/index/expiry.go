@@ -57,8 +57,12 @@ func (r row) expires() bool { return r.slot != nil && r.entry.Kind != claim }
 // and entryWork is what an entry costs beyond its volumes.
 const expiryBudget, entryWork = 2000, 4
 
+// departedWait is how long a removed provider's tombstones wait for its return, in microseconds. Its book
+// cannot collect them meanwhile, and by default keeps a closed flight for as long.
+const departedWait = 30 * 24 * 3600 * 1_000_000
+
 // expire ends a few of the entries whose time is over, oldest first, and drops
-// a few of the tombstones that removed providers will never collect.
+// a few of the tombstones that removed providers have not come back for.
 func (s *state) expire() {
 	settled := s.ringAlarms()
 	for work := 0; settled && work < expiryBudget && len(s.expiry) > 0 && s.expiry[0].at <= s.clock.now; {
@@ -66,7 +70,21 @@ func (s *state) expire() {
 	}
 	for id, a := range s.accounts {
 		if s.rules.Load().members[id] == nil {
-			s.forget(a, math.MaxUint64)
+			s.forget(a, s.abandonedThrough(a))
 		}
 	}
+}
+
+// abandonedThrough returns the cursor up to which a removed provider's tombstones may go now.
+func (s *state) abandonedThrough(a *account) (cursor uint64) {
+	if s.former.Load() {
+		return math.MaxUint64
+	}
+	for _, e := range a.tombstones[:min(len(a.tombstones), MaxForget)] {
+		if e.StateSince > s.clock.now-departedWait {
+			break
+		}
+		cursor = e.Cursor
+	}
+	return cursor
 }

@@ -15,7 +15,7 @@ import (
 // done ahead holds for as long as the pointer is the same.
 type rules struct {
 	charter *charter.Charter
-	terms   map[string][]Closure // of the members that have any
+	terms   map[string][]Closure // of those that have any; a removed provider's bind nobody until it returns
 
 	digest    [32]byte // of the charter
 	members   map[string]*charter.Provider
@@ -42,12 +42,12 @@ func newRules(c *charter.Charter, terms map[string][]Closure) (*rules, error) {
 	return r.withTerms(terms), err
 }
 
-// withTerms returns a copy of r with those of the terms that belong to members.
+// withTerms returns a copy of r with these terms.
 func (r *rules) withTerms(terms map[string][]Closure) *rules {
 	next := *r
 	next.terms = map[string][]Closure{}
 	for id, closures := range terms {
-		if r.members[id] != nil && len(closures) > 0 {
+		if len(closures) > 0 {
 			next.terms[id] = closures
 		}
 	}
@@ -166,7 +166,7 @@ func (s *state) recharter(judgedOn uint64, change func(*charter.Charter) (*chart
 		if v := s.checkFreed(old, freed); v != nil {
 			return v
 		}
-		s.setRules(next.withTerms(old.terms))
+		s.setRules(next.withTerms(s.termsUnder(next)))
 		s.freeSkyOf(freed)
 		if to := next.charter.TimeSetBackTo; !to.IsZero() && !to.Equal(old.charter.TimeSetBackTo) {
 			s.setTimeBack(to)
@@ -181,9 +181,9 @@ func (x *Index) Succeed(next *charter.Charter) error {
 	x.ordered.Lock()
 	defer x.ordered.Unlock()
 	s := x.state.Load()
-	r, err := newRules(next, s.rules.Load().terms)
+	r, err := newRules(next, nil)
 	if err == nil {
-		s.setRules(r)
+		s.setRules(r.withTerms(s.termsUnder(r)))
 	}
 	return err
 }

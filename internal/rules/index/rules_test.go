@@ -62,7 +62,25 @@ func TestRemovedProvidersReservationsBlockUntilTheyExpire(t *testing.T) {
 	p.must(Forbidden, "d", &Close{ID: f.ID, State: Cancelled})
 	p.must(Refused, "a", flight("h", pad(0, hour)))
 	p.tick(hour)
-	require.Equal(t, Usage{}, p.Usage("d"), "and leave no tombstones")
+	p.tick(departedWait - hour)
+	p.reload()
+	require.Equal(t, []ID{idOf("g"), f.ID}, ids(p.Tombstones("d", 0, 10)...), "it may come back for them")
+	p.tick(departedWait + 2*hour)
+	require.Equal(t, Usage{}, p.Usage("d"), "and in the end they leave no tombstones")
+}
+
+func TestARemovedProvidersTermsWaitForItsReturn(t *testing.T) {
+	p := newPool(t)
+	card := *p.Charter().Provider("a")
+	p.must(Done, "a", &Terms{Closures: []Closure{{Start: geo.Always, End: geo.Forever, BelowPriority: 1}}})
+	p.must(Refused, "b", flight("before", pad(0, hour)))
+	p.must(Done, "b", p.amendment(func(c *charter.Charter) { c.Remove("a") }))
+	p.reload()
+	p.file("b", flight("meanwhile", pad(0, hour)))
+	admit := p.amendment(func(c *charter.Charter) { c.Providers = append(c.Providers, card) })
+	admit.Amendment.Sign("d", keyOf("d"))
+	p.must(Done, "b", admit)
+	require.Equal(t, []string{"a"}, p.must(Refused, "b", flight("after", pad(2*hour, 3*hour))).ClosedRegions)
 }
 
 func TestCharterChangesApplyInLogOrder(t *testing.T) {

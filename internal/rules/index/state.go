@@ -160,7 +160,7 @@ func (s *state) write(old row, e *Entry, sh *shape) {
 	change, kept := Change{Position: s.position().next(e, s.legacy.Load()), Old: old.entry, New: e}, e
 	if e.State.Closed() {
 		change.New, change.Closed = nil, e
-		if e.Kind != Reservation || e.Source != FromFlight || s.rules.Load().members[e.Owner] == nil {
+		if e.Kind != Reservation || e.Source != FromFlight || s.former.Load() && s.rules.Load().members[e.Owner] == nil {
 			kept = nil
 		}
 	}
