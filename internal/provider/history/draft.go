@@ -8,7 +8,6 @@ package history
 
 import (
 	"context"
-	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
 	"os"
@@ -115,7 +114,7 @@ func (h *History) sign(d *draft, l label) error {
 	} else if err != nil {
 		return err
 	}
-	p.Signatures = []client.Signature{{Node: h.config.Node, Signature: ed25519.Sign(h.config.Key, statement(&p.HistoryPage))}}
+	p.Signatures = []client.Signature{h.signature(p)}
 	if err := h.keep(p, cutHere); err != nil {
 		return err
 	}

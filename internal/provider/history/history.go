@@ -125,13 +125,14 @@ func (h *History) keepAsking(ctx context.Context) {
 			h.warn(h.prune())
 			peers := h.choosePeers()
 			for _, p := range peers {
-				asking.Go(func() { h.askPeer(ctx, p, exchange.askSignatures) })
+				asking.Go(func() { h.askPeer(ctx, p, nil, exchange.askSignatures) })
 			}
 			if filling.TryLock() {
 				asking.Go(func() {
 					defer filling.Unlock()
+					heard := heard{}
 					for _, p := range peers {
-						h.askPeer(ctx, p, exchange.fillGaps)
+						h.askPeer(ctx, p, heard, exchange.fillGaps)
 					}
 				})
 			}

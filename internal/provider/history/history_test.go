@@ -40,6 +40,8 @@ type world struct {
 	dials     atomic.Int64
 	// maxBytes is for the keepers that start from now on.
 	maxBytes int64
+	// keySuffix gives those keepers other keys than the first charter lists.
+	keySuffix string
 }
 
 type keeper struct {
@@ -88,7 +90,7 @@ func inWorldWith(t *testing.T, options providertest.Options, test func(w *world)
 func (w *world) start(name, dir string) *keeper {
 	k := &keeper{world: w, name: name, dir: dir}
 	k.History = history.New(history.Config{
-		Node: name, Key: providertest.Key(name), Dir: dir, Index: w.Node(name).Index, Network: k, MaxBytes: w.maxBytes,
+		Node: name, Key: providertest.Key(name + w.keySuffix), Dir: dir, Index: w.Node(name).Index, Network: k, MaxBytes: w.maxBytes,
 		Retention: func() time.Duration { return time.Duration(w.retention.Load()) }, Logger: slog.New(slog.DiscardHandler),
 	})
 	ctx, cancel := context.WithCancel(context.Background())

@@ -68,6 +68,7 @@ func (h *History) serve(from string, conn net.Conn) {
 		var p *page
 		if i := startingAt(labels, q.From); i < len(labels) && spend(labels[i].bytes) == nil {
 			p, _ = h.shelf.read(labels[i]) // One that has just been replaced is asked for again.
+			h.renewSignature(p, labels[i].settled)
 		}
 		switch {
 		case p == nil:
@@ -141,10 +142,12 @@ type exchange struct {
 	conn   net.Conn
 	in     *bufio.Reader
 	origin origin
+	// heard is shared by the exchanges that fill gaps in turn, and is nil in others.
+	heard heard
 }
 
 // askPeer leaves whatever goes wrong to the next peer.
-func (h *History) askPeer(ctx context.Context, p peer, ask func(exchange, []label) error) {
+func (h *History) askPeer(ctx context.Context, p peer, heard heard, ask func(exchange, []label) error) {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTime)
 	defer cancel()
 	dialling, stop := context.WithTimeout(ctx, dialTime)
@@ -155,7 +158,7 @@ func (h *History) askPeer(ctx context.Context, p peer, ask func(exchange, []labe
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	if labels, err := h.list(); err == nil {
-		_ = ask(exchange{h, conn, bufio.NewReaderSize(conn, maxHeadBytes), p.origin}, labels)
+		_ = ask(exchange{h, conn, bufio.NewReaderSize(conn, maxHeadBytes), p.origin, heard}, labels)
 	}
 }
 
@@ -204,7 +207,7 @@ func (x exchange) fetch(from, end int64) (next int64, err error) {
 	if p == nil || p.From.UnixMicro() >= end {
 		return end, err
 	}
-	if c := x.config.Index.Charter(); x.origin == fromRival && len(signers(&p.HistoryPage, c)) < believed(c) {
+	if c := x.config.Index.Charter(); x.origin == fromRival && x.heard.complete(p, c) < believed(c) {
 		time.Sleep(refusedPause)
 		return p.Until.UnixMicro(), nil
 	}

@@ -1,0 +1,48 @@
+package history_test
+
+import (
+	"crypto/ed25519"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/provider/history"
+	"github.com/airpact/airpact/internal/provider/providertest"
+)
+
+func TestPagesAreFetchedAfterEveryKeyThatSignedThemIsReplaced(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.file(8, 0, time.Hour)
+		w.wait(5 * time.Second)
+		s := w.sample()
+		w.wait(90 * time.Second)
+		w.requireShows(names[1], s)
+
+		w.keySuffix = " again"
+		dirs := map[string]string{}
+		for _, name := range names {
+			dirs[name] = w.keeper(name).dir
+			w.keeper(name).stop()
+			c := w.Node(name).Index.Charter()
+			_, own := c.Node(name)
+			u := c.ProposeUpdate(own)
+			u.Nodes[0].Key = providertest.Key(name + w.keySuffix).Public().(ed25519.PublicKey)
+			u.Sign(providertest.Key(own.ID))
+			var err error
+			w.Charter, err = w.Node(name).Update(attempts.AsDuty(w.Context()), provider.Caller{Provider: true}, u, c.Version)
+			require.NoError(t, err)
+		}
+		w.start(names[1], dirs[names[1]])
+		w.start(names[0], t.TempDir())
+		w.wait(time.Minute)
+		_, err := w.ask(names[0], s.at)
+		require.ErrorIs(t, err, history.ErrMissing, "one rival's word is not enough")
+
+		w.start(names[2], dirs[names[2]])
+		w.wait(time.Minute)
+		w.requireShows(names[0], s)
+	})
+}
