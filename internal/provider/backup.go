@@ -96,6 +96,13 @@ func (p *Provider) Restore(ctx context.Context, c Caller, from string, r io.Read
 		return book.Restored{}, err
 	}
 	maps.DeleteFunc(contents.entries, func(id index.ID, _ *index.Entry) bool { return gone[id] })
+	reseals, err := p.unfinishedReseals(backup, contents, gone)
+	if err != nil {
+		return book.Restored{}, err
+	}
+	if err := p.overtake(ctx, backup, contents, gone); err != nil {
+		return book.Restored{}, unknownOutcome()
+	}
 	// These go first, since the sweep drops a draft that neither the index nor the archive accounts for.
 	standIns, err := p.keepReadable(backup, contents.entries)
 	if err != nil {
@@ -108,9 +115,12 @@ func (p *Provider) Restore(ctx context.Context, c Caller, from string, r io.Read
 			plain := p.secret.flightID(name.Operator, name.Flight)
 			return !gone[plain] && !gone[p.brand.On(plain)]
 		}
-		return !strings.HasPrefix(key, settingsPrefix) && !strings.HasPrefix(key, entryPrefix) && !feed.IsMark(key)
+		return !strings.HasPrefix(key, settingsPrefix) && !strings.HasPrefix(key, entryPrefix) && !strings.HasPrefix(key, resealPrefix) && !feed.IsMark(key)
 	}
 	done, err := backup.Restore(ctx, standIns, wanted, p.judgeRestored(contents.shelves))
+	if err == nil && len(reseals) > 0 { // These go last, since they would cover every flight that still lacks its name.
+		err = p.book.Do(ctx, book.Txn{Puts: reseals, Urgent: true})
+	}
 	if err != nil {
 		return done, unknownOutcome()
 	}
@@ -241,22 +251,33 @@ type backupContents struct {
 	entries map[index.ID]*index.Entry
 	// archived says when each closed flight was last archived.
 	archived map[index.ID]int64
+	// unrecorded are the archived flights whose entries were made from an earlier backup's.
+	unrecorded map[index.ID]bool
 	// shelves has the records of stamps, by key.
 	shelves map[string][]byte
+	// reseals has the nonce of each order for new seals that was pending, by what follows resealPrefix.
+	reseals map[string][]byte
 }
 
 // inspectBackup reads a backup, and refuses one whose flights this provider's secret cannot find.
 func (p *Provider) inspectBackup(backup *book.Backup) (backupContents, error) {
-	contents := backupContents{settings: settings{Secret: p.own.Secret}, entries: map[index.ID]*index.Entry{}, archived: map[index.ID]int64{}, shelves: map[string][]byte{}}
+	contents := backupContents{
+		settings: settings{Secret: p.own.Secret}, entries: map[index.ID]*index.Entry{}, archived: map[index.ID]int64{},
+		unrecorded: map[index.ID]bool{}, shelves: map[string][]byte{}, reseals: map[string][]byte{},
+	}
 	err := backup.Each(func(key string, value []byte) error {
 		if id, at, ok := records.ParseExpiry(key, value); ok {
 			contents.archived[id] = at
+		} else if id, ok := records.ParseUnrecorded(key); ok {
+			contents.unrecorded[id] = true
 		}
 		switch {
 		case key == settingsKey:
 			return json.Unmarshal(value, &contents.settings)
 		case records.IsShelf(key):
 			contents.shelves[key] = bytes.Clone(value)
+		case strings.HasPrefix(key, resealPrefix):
+			contents.reseals[strings.TrimPrefix(key, resealPrefix)] = bytes.Clone(value)
 		case strings.HasPrefix(key, entryPrefix):
 			e, err := index.DecodeEntry(value)
 			if err == nil {

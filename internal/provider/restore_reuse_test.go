@@ -110,3 +110,31 @@ func TestAnArchivedEntryThatCannotBeReadDoesNotStopARestore(t *testing.T) {
 		require.NotEmpty(w, w.read(a, "f").Details)
 	})
 }
+
+func TestAForgottenFlightsStepsGoWithItsID(t *testing.T) {
+	inPool(t, options{Retention: 5 * time.Minute}, func(w world) {
+		a := w.Node("alpha-1")
+		w.file(a, operator, "f", w.request(inAlpha))
+		w.cancel(a, operator, "f")
+		w.loseBook(a, "f1s") // as if the nodes had replayed its steps
+		w.refused(410, a, operator, "f", w.request(inBravo))
+		w.wait(6 * time.Minute)
+		w.file(a, operator, "f", w.request(inBravo))
+		_, events := w.timeline(a)
+		require.Equal(w, []string{"filed"}, events)
+	})
+}
+
+func TestNoFlightTakesTheIDOfACancelledDronesHazard(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		f := w.launch(a, w.plan(0, time.Hour, 0.01))
+		require.NoError(w, errorOf(a.Report(w.ctx(), operator, "f", at(0.01))))
+		w.cancel(a, operator, "f")
+		w.loseBookAndItsIDs(a)
+		w.refused(410, a, operator, "f", w.request(0.01))
+		require.True(w, w.hazardHolds(a, f, 0.01))
+		w.wait(time.Hour)
+		w.file(a, operator, "f", &provider.Request{Plan: w.plan(2*time.Hour, time.Hour, 0.01)})
+	})
+}

@@ -85,3 +85,52 @@ func TestACredentialThatTheBookHasLostCanBeRevoked(t *testing.T) {
 		w.fails(404, a.Confirm(w.ctx(), admin, issued.ID))
 	})
 }
+
+func TestARestoreFinishesARevocationAndUndoesNoLaterOne(t *testing.T) {
+	for _, c := range []struct{ finished, lost bool }{{true, false}, {true, true}, {false, true}} {
+		inPool(t, options{}, func(w world) {
+			a, rival, acme := w.Node("alpha-1"), w.Node("bravo-1"), provider.Caller{Operator: "acme"}
+			var ids []string
+			for range 2 {
+				issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+				require.NoError(w, err)
+				ids = append(ids, issued.ID)
+			}
+			read := func() *provider.Flight {
+				f, err := a.Flight(w.ctx(), acme, "f")
+				require.NoError(w, err)
+				return f
+			}
+			others := w.file(a, operator, "named", w.request(inCharlie))
+			w.file(a, acme, "f", w.request(inBravo))
+			stolen, err := a.Activate(w.ctx(), acme, "f", "")
+			require.NoError(w, err)
+			a.IndexLog.Cut(true)
+			require.NoError(w, a.Revoke(w.ctx(), admin, ids[0]))
+			backup := w.backUp(a)
+			var drones *provider.Flight
+			if c.finished {
+				a.IndexLog.Cut(false)
+				w.wait(3 * time.Second)
+				stolen = read()
+				require.NoError(w, a.Revoke(w.ctx(), admin, ids[1]))
+				drones = read()
+			}
+			if c.lost {
+				w.loseBook(a, "")
+				a.IndexLog.Cut(false)
+			}
+			w.restore(a, backup)
+			w.wait(5 * time.Second)
+
+			w.fails(401, errorOf(rival.EndWithSecret(w.ctx(), stolen.Entry.ID, stolen.Pass, stolen.EndSecret)))
+			require.Equal(w, others.EndSecret, w.read(a, "named").EndSecret)
+			if drones == nil {
+				drones = read()
+			}
+			w.restore(a, backup)
+			w.wait(5 * time.Second)
+			require.NoError(w, errorOf(rival.EndWithSecret(w.ctx(), drones.Entry.ID, drones.Pass, drones.EndSecret)), "%+v", c)
+		})
+	}
+}

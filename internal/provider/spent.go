@@ -18,8 +18,12 @@ var errSpent = failure(http.StatusGone, "gone", "the flight has closed, and its 
 
 func spentName(id index.ID) string { return "spent\x00" + string(id[:]) }
 
-// isSpent looks in the local book, for a flight that is not in its archive.
+// isSpent looks in the local book, for a flight that is not in its archive. An id that still has a cancelled
+// drone's hazards is spent whatever the book says, since a new flight would own them, and fly through them.
 func (p *Provider) isSpent(id index.ID) (bool, error) {
+	if len(p.index.Hazards(id)) > 0 && p.index.Get(id) == nil {
+		return true, nil
+	}
 	_, found, err := p.book.Get(records.NoteKey(spentName(id)))
 	if err != nil {
 		return false, unavailable(theBook, err)
@@ -28,6 +32,7 @@ func (p *Provider) isSpent(id index.ID) (bool, error) {
 }
 
 // noteSpent gives the book the ids that the index remembers and the archive lacks, until each would have expired.
+// The steps that the nodes have replayed for such a flight go with its id.
 func (p *Provider) noteSpent(ctx context.Context) error {
 	var txn book.Txn
 	spent, expired := p.index.Spent(p.id), p.index.Now()-p.retentionUS()
@@ -36,14 +41,15 @@ func (p *Provider) noteSpent(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		noted, err := p.isSpent(flight.ID)
+		_, noted, err := p.book.Get(records.NoteKey(spentName(flight.ID)))
 		if err != nil {
 			return err
 		}
 		if closed == nil && !noted && flight.Closed >= expired {
 			txn.Puts = append(txn.Puts, records.Note(spentName(flight.ID), nil, flight.Closed)...)
+			txn.Puts = append(txn.Puts, records.ExpireFlight(flight.ID, flight.Closed))
 		}
-		if len(txn.Puts) >= 2*spentBatch || len(txn.Puts) > 0 && i == len(spent)-1 {
+		if len(txn.Puts) >= 3*spentBatch || len(txn.Puts) > 0 && i == len(spent)-1 {
 			if err := p.book.Do(ctx, txn); err != nil {
 				return err
 			}

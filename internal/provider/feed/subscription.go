@@ -65,6 +65,9 @@ func (s *Subscription) version() uint64 {
 	return s.origin.name
 }
 
+// Records is the part of the book that has the subscriptions.
+func Records() book.Range { return book.Prefix(keyPrefix) }
+
 // IsSubscription reports whether a key of the book is a subscription's.
 func IsSubscription(key string) bool { return strings.HasPrefix(key, keyPrefix) && !IsMark(key) }
 

@@ -14,6 +14,8 @@ import (
 type Version struct {
 	ID   index.ID
 	Name Name
+	// Basis is that of a draft, and 0 for a kept record.
+	Basis uint64
 }
 
 // ParseVersion reads a record, if it is a draft or a kept one.
@@ -21,15 +23,21 @@ func ParseVersion(key string, value []byte) (v Version, ok bool) {
 	if len(key) < draftBasisAt || !strings.HasPrefix(key, keptPrefix) && !strings.HasPrefix(key, draftPrefix) {
 		return v, false
 	}
-	return Version{index.ID([]byte(key[len(draftPrefix):])), decodeRecord(value).Name}, true
+	v = Version{ID: index.ID([]byte(key[len(draftPrefix):])), Name: decodeRecord(value).Name}
+	if basis := key[draftBasisAt:]; len(basis) == 8 {
+		v.Basis = binary.BigEndian.Uint64([]byte(basis))
+	}
+	return v, true
 }
 
 // IsShelf reports whether a key is that of a shelf of stamps.
 func IsShelf(key string) bool { return strings.HasPrefix(key, stampsPrefix) }
 
 // ParseArchived returns the id in a key, if the key is of the archive.
-func ParseArchived(key string) (index.ID, bool) {
-	id, ok := strings.CutPrefix(key, archivePrefix)
+func ParseArchived(key string) (index.ID, bool) { return parseID(key, archivePrefix) }
+
+func parseID(key, prefix string) (index.ID, bool) {
+	id, ok := strings.CutPrefix(key, prefix)
 	if !ok || len(id) != len(index.ID{}) {
 		return index.ID{}, false
 	}
@@ -82,8 +90,27 @@ func KeepName(id index.ID, name Name) []book.Put {
 
 // ArchiveLost returns the records that archive a flight whose tombstone is gone.
 func ArchiveLost(e *index.Entry, now int64) []book.Put {
-	return []book.Put{{Key: archivePrefix + string(e.ID[:]), Value: e.Append(nil)}, {Key: expiryKey(now) + string(e.ID[:])}}
+	return []book.Put{{Key: archivePrefix + string(e.ID[:]), Value: e.Append(nil)}, ExpireFlight(e.ID, now)}
 }
+
+// ExpireFlight returns the record that makes a closed flight's records go once Expire is given a later time.
+func ExpireFlight(id index.ID, closed int64) book.Put {
+	return book.Put{Key: expiryKey(closed) + string(id[:])}
+}
+
+// ReplaceUnrecorded returns the transaction that archives e in place of an entry that was made from
+// a backup's. The flight stays unrecorded unless e is the very entry that closed.
+func ReplaceUnrecorded(e *index.Entry, recorded bool) book.Txn {
+	id := string(e.ID[:])
+	txn := book.Txn{Conditions: []book.Condition{book.Present(unrecordedPrefix + id)}, Puts: []book.Put{{Key: archivePrefix + id, Value: e.Append(nil)}}}
+	if recorded {
+		txn.Deletes = []string{unrecordedPrefix + id}
+	}
+	return txn
+}
+
+// ParseUnrecorded returns the id in a key, if the key is of a note by NoteUnrecorded.
+func ParseUnrecorded(key string) (index.ID, bool) { return parseID(key, unrecordedPrefix) }
 
 // NoteUnrecorded returns the records that say, until it expires, that a flight's archived entry was made from a backup's.
 func NoteUnrecorded(id index.ID, now int64) []book.Put {
