@@ -70,7 +70,7 @@ func (cu *catchUp) contradicts(theirs ledger.Point) bool {
 func (cu *catchUp) compareStatus(p *peer) {
 	if cu.contradicts(p.commit) {
 		cu.onClash(p, p.commit.Index, vouch{Point: p.commit, certified: p.status.Certified})
-	} else if p == cu.election.leader && cu.contradicts(p.held) {
+	} else if (p == cu.election.leader || p.held.Term > cu.log.last().Term) && cu.contradicts(p.held) {
 		cu.onClash(p, p.held.Index, vouch{})
 	}
 	cu.compareHistory(p)

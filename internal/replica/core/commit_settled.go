@@ -21,6 +21,7 @@ package core
 //
 // A bare majority can also add or drop a seat, and a branch without that change elects by the seats
 // before it. So until the change is certified, those that remain of them must be enough by themselves.
+// If too few remain, each must have committed the change, after which it no longer hears those that left.
 
 import (
 	"slices"
@@ -179,7 +180,7 @@ type dispute struct{ by, about string }
 
 // disputes lists the doubts of the seats that have acknowledged something uncertified.
 func (cm *commitRule) disputes() (all []dispute) {
-	if cm.view.Roster.CertifiedOnly { // No bare majority moves a seat.
+	if cm.view.Roster.CertifiedOnly && cm.certified == cm.commit { // No bare majority has moved a seat since.
 		return nil
 	}
 	for _, seat := range cm.view.Seats.All() {
@@ -226,5 +227,9 @@ func (cm *commitRule) certifiableWithout(party string, disputes []dispute) uint6
 	if len(remaining) == 0 {
 		return held
 	}
-	return min(held, reached(&ledger.Seats{Current: remaining}, func(int) int { return ledger.Certifying(len(earlier)) }, holds))
+	need := ledger.Certifying(len(earlier))
+	return min(held, reached(&ledger.Seats{Current: remaining}, func(int) int { return need }, func(seat ledger.Seat) uint64 {
+		said, _ := cm.standing(seat)
+		return one(len(remaining) >= need || said == nil || said.Commit.GetIndex() >= seats.At) * holds(seat)
+	}))
 }

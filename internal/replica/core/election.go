@@ -35,6 +35,7 @@ type election struct {
 	proof     *wire.Election    // the votes that elected the newest leader; nil until there is one
 	leader    *peer             // the node that proof names; nil for this node
 	votes     []*wire.Signature // for this node, in its present term
+	provedAt  time.Duration     // when proof came
 	wasLed    bool              // what led returned at the last Flush
 	lostAt    time.Duration     // when wasLed last became false
 	candidacy candidacy
@@ -122,6 +123,14 @@ func (el *election) leaderAlive() bool {
 	})
 }
 
+// leaderIsStuck reports whether entries have long been held and not committed. A majority can keep
+// a leader in place and yet commit nothing, as when a move needs a seat that has no id.
+func (el *election) leaderIsStuck() bool {
+	waited := el.now-max(el.provedAt, el.catchUp.advancedAt) > max(3*time.Second, 8*el.patientTimeout())
+	return waited && !el.Notary.Trusted && !el.catchUp.fetching && !el.backlogged() &&
+		slices.ContainsFunc(el.peers.contacts, func(p *peer) bool { return p.held.Index > el.commit && p.commit.Index <= el.commit })
+}
+
 // ledFor is what a peer is told. A mirror hears nobody but its seat, so it gets the word of that seat's peers too.
 func (el *election) ledFor(p *peer) bool {
 	if p.status.GetDelegate() && p.party == el.peers.party {
@@ -162,7 +171,7 @@ func (el *election) proves(proof *wire.Election) bool {
 
 func (el *election) setLeader(proof *wire.Election, leader *peer) {
 	el.proof, el.leader, el.distrustUntil, el.attempts = proof, leader, 0, 0
-	el.awaited, el.campaignAt = 0, max(el.campaignAt, el.now+2*el.timing.trip)
+	el.provedAt, el.awaited, el.campaignAt = el.now, 0, max(el.campaignAt, el.now+2*el.timing.trip)
 	el.Logger.Info("new leader", "leader", proof.Node, "term", proof.Term)
 	el.oweEveryone()
 	el.order.leaderChanged(proof.Term)

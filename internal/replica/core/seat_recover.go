@@ -155,7 +155,7 @@ func (st *seating) advanceRecovery() {
 	}
 	complete = complete && !st.awaitsSibling()
 	if len(silent) > 0 {
-		complete = complete && st.now >= r.impatientAt && !st.election.leaderAlive() && (st.TrustDisk || st.mayGoWithout(silent, seated))
+		complete = complete && st.now >= r.impatientAt && (!st.election.leaderAlive() || st.election.leaderIsStuck()) && (st.TrustDisk || st.mayGoWithout(silent, seated))
 	}
 	if complete {
 		r.lacks = st.lacksHistory(floor)
@@ -192,7 +192,7 @@ func (st *seating) describeRecovery(p *peer, s *wire.Status) {
 
 // onRecoveryStatus moves to a recovering peer's target term, unless that would depose a working leader.
 func (st *seating) onRecoveryStatus(p *peer) {
-	if target := p.status.TargetTerm; target > st.term && !st.election.led() && st.election.mayRaise(p, &p.limits.targetAt) {
+	if target := p.status.TargetTerm; target > st.term && (!st.election.led() || st.election.leaderIsStuck()) && st.election.mayRaise(p, &p.limits.targetAt) {
 		st.raiseTerm(min(target, st.term+maxTermJump))
 	}
 	if p.status.TargetTerm > st.writer.heldTerm && st.term >= p.status.TargetTerm && len(st.writer.pending) == 0 {

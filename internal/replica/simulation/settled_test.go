@@ -14,6 +14,7 @@ import (
 	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/replica/wire"
+	"github.com/airpact/airpact/internal/rules/charter"
 )
 
 // certifies reports whether a node comes to call one of its clearances certified.
@@ -250,6 +251,44 @@ func TestARemovalOnABareMajorityIsCertifiedOnlyByAllThatRemain(t *testing.T) {
 			w.requireCertified(10*time.Second, w.running())
 		})
 	}
+}
+
+// The two that were removed may vote on with a liar, and win over a seat that does not know of their removal.
+func TestThreeThatRemainCertifyOnlyOnceEachHasCommittedTheRemovals(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 5, nodes: 1, roundTrip: 30 * time.Millisecond})
+	leader, rest := w.leader(), w.followers()
+	rest[0].crash(false)
+	rest[1].crash(false)
+	w.run(time.Second)
+	w.remove(leader, rest[0].party)
+	w.run(2 * time.Second)
+	before := rest[2].status().Commit
+	rest[2].says = func(_ *node, env *wire.Envelope) *wire.Envelope { // as if it heard of no later commit
+		if env.Status != nil {
+			env.Status.Commit = w.judge.history[before].Wire()
+		}
+		return env
+	}
+	w.remove(leader, rest[1].party)
+	require.True(t, w.runUntil(time.Second, func() bool { return len(leader.seats().All()) == 3 }))
+	require.False(t, w.runUntil(5*time.Second, func() bool { return leader.status().Certified >= leader.seats().At }))
+	rest[2].says = nil
+	w.requireCertified(10*time.Second, w.running())
+}
+
+func TestDoubtsCountUntilTheChangeToCertifiedOnlyIsCertified(t *testing.T) {
+	w := newPool(t, 1, five)
+	holder, _, rest := w.dropMove(0)
+	w.stopParty(rest[1].party)
+	w.run(3 * time.Second)
+	w.certifiedOnly = true // for later charters
+	w.amend(holder, func(*charter.Charter) {})
+	require.True(t, w.runUntil(time.Second, func() bool { return holder.hasApplied(2) }))
+	amended := holder.status().Applied
+	require.False(t, w.runUntil(5*time.Second, func() bool { return holder.status().Certified >= amended }))
+	clear(w.cut)
+	w.startAll()
+	w.requireCertified(10*time.Second, w.all)
 }
 
 func TestANewcomerDoesNotCertifyItsOwnAdmission(t *testing.T) {

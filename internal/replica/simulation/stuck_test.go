@@ -1,0 +1,46 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+// A leaving seat keeps the leader in place, and its move needs a seat that has just rebooted.
+func TestASeatRecoversPastALeaderThatCanCommitNothing(t *testing.T) {
+	w := newPool(t, 1, five)
+	leader, rest := w.leader(), w.followers()
+	w.stopParty(rest[0].party)
+	w.run(longSilence)
+	w.onClaim(leader, func() { rest[2].crash(true) })
+	rest[1].do((*core.Core).Leave)
+	require.True(t, w.runUntil(time.Second, func() bool { return !rest[2].up() }))
+	w.run(time.Second)
+	require.True(t, leader.status().Moving)
+	rest[2].start()
+	w.requireProgress(15*time.Second, w.running())
+}
+
+// The later term's log is the shorter and commits nothing, and the other two have a snapshot of their own branch.
+func TestSeatsGiveWayToAShorterLogOfALaterTerm(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 5, nodes: 1, roundTrip: 30 * time.Millisecond})
+	liar, rest := w.leader(), w.followers()
+	x := newTwins(w, liar.party, 2)
+	liar.twin.says = func(_ *node, env *wire.Envelope) *wire.Envelope {
+		if env.Status != nil {
+			env.Status.Acked = false
+		}
+		return env
+	}
+	w.groups([]*node{liar, rest[0], rest[1]}, []*node{liar.twin, rest[2], rest[3]})
+	w.startAll()
+	w.run(time.Second)
+	require.Greater(t, rest[2].status().Term, liar.status().Term)
+	liar.twin.crash(false)
+	w.compacting()
+	x.requireOneHistory(len(x.copies))
+}
