@@ -6,6 +6,6 @@ Found by reading the code of recovery, and shown on real processes.
 
 **Cause.** The cut book could not know what it had lost, and nothing outside it did.
 
-**Fix.** Before a node drops entries of its book on an administrator's word, it leaves the file `book-was-cut`. It lets no caller in until it has made every credential, and the logins, unconfirmed, as a restore does. [Suspensions](bug-found-book-lifts-suspension.md) come back from its folder. A sibling that starts with an empty disk has no such file, and relies on the others doing this, which takes them about a tenth of a second.
+**Fix.** Before a node drops entries of its book on an administrator's word, it leaves the file `book-was-cut`. It lets no caller in until it has made every credential, and the logins, unconfirmed, as a restore does. [Suspensions](bug-found-book-lifts-suspension.md) come back from its folder. [Its siblings hear of the cut](bug-revoked-credential-works-as-a-cut-book-returns.md) too.
 
 **Test.** `TestACutBooksCredentialsAreRefusedUntilTheyAreConfirmed`, and `TestARecordThatIsDamagedEverywhereStopsTheLogUntilItsLossIsAccepted` in package `replica`.

@@ -85,10 +85,13 @@ func (n *node) openBook() error {
 		return err
 	}
 	n.onClose("book's cache", machine.Close)
+	if n.bookCuts, err = provider.OpenCuts(n.options.Dir); err != nil {
+		return err
+	}
 	n.bookLog, err = n.openLog("book", replica.Config{
-		Group: group, Dir: n.path(BookDir), Network: ofGeneration(n.mesh.Network(mesh.Book), n.bookGeneration),
+		Group: group, Dir: n.path(BookDir), Network: n.bookCuts.Tell(ofGeneration(n.mesh.Network(mesh.Book), n.bookGeneration), n.log),
 		Machine: machine, Roster: machine.Roster, Trusted: true, ReadFiles: n.diskFailed,
-		BeforeLoss: func() error { return provider.NoteCut(n.options.Dir) },
+		BeforeLoss: n.bookCuts.Note,
 		Contacts:   bookRosterFor(first, n.charters.Present.Provider(n.config.Provider)),
 	})
 	if err != nil {
@@ -127,7 +130,7 @@ func (n *node) openProvider() (err error) {
 	n.provider, err = provider.New(provider.Config{
 		ID: n.config.Provider, Node: n.config.Name, Key: n.key, Secret: n.config.Secret, Credentials: n.config.Credentials, Rotated: n.saveCredential,
 		Index: n.index, Log: untilSucceeded{n.indexLog, &n.succession.over}, Book: n.book, Steps: n.steps, Network: n.mesh.Network(mesh.Positions), Now: n.now, Logger: n.log,
-		Retention: time.Duration(n.config.RetentionDays) * 24 * time.Hour, Folder: n.options.Dir,
+		Retention: time.Duration(n.config.RetentionDays) * 24 * time.Hour, Folder: n.options.Dir, Cuts: n.bookCuts,
 	})
 	if err != nil {
 		return err

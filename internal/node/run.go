@@ -84,6 +84,7 @@ type node struct {
 	foundsBook     bool   // the life before this one saw the book's generation rise
 	diskFailed     bool   // the life before this one ended for its disk
 	bookGeneration uint64 // of the book that is open
+	bookCuts       *provider.Cuts
 	freshCharter   atomic.Pointer[charter.Charter]
 
 	mesh              *mesh.Mesh

@@ -1,7 +1,7 @@
 package provider
 
 // This file keeps in a node's folder what a book cannot say once it has lost writes: that it has, and
-// who was suspended. A node that starts puts that into the book before it lets any caller in.
+// who was suspended. A node that starts, or hears of a cut (cuts.go), puts that into the book before it lets any caller in.
 
 import (
 	"context"
@@ -21,17 +21,15 @@ import (
 )
 
 const (
-	// cutFile exists from just before the book's log drops entries, until its credentials are unconfirmed.
-	cutFile = "book-was-cut"
+	// cutPrefix and the name of a cut say that the credentials which it left have been unconfirmed.
+	cutPrefix = settingsPrefix + "c"
 	// suspendedFile has a JSON list of operators.
 	suspendedFile = "suspended.json"
 )
 
-// NoteCut must be called, with Config.Folder, before the book's log drops entries that may have been committed.
-func NoteCut(folder string) error { return durable.WriteFile(filepath.Join(folder, cutFile), nil) }
-
 type aside struct {
 	folder string
+	cuts   *Cuts
 	// turn is held to use suspended, which is what its file says.
 	turn      chan struct{}
 	suspended []string
@@ -47,8 +45,8 @@ type operatorRecord struct {
 	Recalled bool `json:"recalled,omitempty"`
 }
 
-func (a *aside) open(folder string) error {
-	a.folder, a.turn = folder, make(chan struct{}, 1)
+func (a *aside) open(folder string, cuts *Cuts) error {
+	a.folder, a.cuts, a.turn = folder, cuts, make(chan struct{}, 1)
 	a.recalled.Store(folder == "")
 	if folder == "" {
 		return nil
@@ -63,11 +61,14 @@ func (a *aside) open(folder string) error {
 	return nil
 }
 
+// settled reports whether the book has all that the folder says.
+func (a *aside) settled() bool { return a.recalled.Load() && len(a.cuts.names()) == 0 }
+
 // keepAside keeps the folder level with the book, until ctx ends and stop has been called.
 func (p *Provider) keepAside(ctx context.Context) (stop func()) {
 	a := &p.aside
 	p.every(ctx, settingsInterval, func() {
-		if a.folder == "" || a.recalled.Load() && !a.changed.Load() {
+		if a.folder == "" || a.settled() && !a.changed.Load() {
 			return
 		}
 		ctx, cancel := context.WithTimeout(ctx, dutyTimeout)
@@ -106,9 +107,17 @@ func (p *Provider) saveSuspended() error {
 
 // freshAccess is freshBook for a decision on who may do what.
 func (p *Provider) freshAccess(ctx context.Context) error {
-	a := &p.aside
-	if err := p.freshBook(ctx); err != nil || a.recalled.Load() {
+	if err := p.freshBook(ctx); err != nil {
 		return err
+	}
+	return p.settleAside(ctx)
+}
+
+// settleAside must follow the barrier of a decision on who may do what.
+func (p *Provider) settleAside(ctx context.Context) error {
+	a := &p.aside
+	if a.settled() {
+		return nil
 	}
 	select {
 	case a.turn <- struct{}{}:
@@ -116,7 +125,7 @@ func (p *Provider) freshAccess(ctx context.Context) error {
 	case <-ctx.Done():
 		return unavailable(theBook, ctx.Err())
 	}
-	if !a.recalled.Load() {
+	if !a.settled() {
 		if err := p.recallAside(ctx); err != nil {
 			return unavailable(theBook, err)
 		}
@@ -128,12 +137,8 @@ func (p *Provider) freshAccess(ctx context.Context) error {
 // recallAside suspends again each operator that the book knows nothing of, or may know too little of.
 // A book that was cut may also lack revocations, so its credentials and logins must be confirmed.
 func (p *Provider) recallAside(ctx context.Context) error {
-	marker := filepath.Join(p.aside.folder, cutFile)
-	_, err := os.Stat(marker)
-	cut := err == nil
-	if !cut && !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
+	cuts := p.aside.cuts.names()
+	cut := len(cuts) > 0
 	for _, name := range p.aside.suspended {
 		err := p.retryBook(ctx, func() (book.Txn, error) {
 			key := operatorPrefix + name
@@ -156,18 +161,28 @@ func (p *Provider) recallAside(ctx context.Context) error {
 	if !cut {
 		return nil
 	}
-	for _, prefix := range [...]string{credentialPrefix, loginsKey} {
-		if err := p.unconfirmAll(ctx, book.Prefix(prefix)); err != nil {
+	for _, name := range cuts {
+		done := cutPrefix + name
+		for _, prefix := range [...]string{credentialPrefix, loginsKey} {
+			if err := p.unconfirmAll(ctx, book.Prefix(prefix), done); err != nil {
+				return err
+			}
+		}
+		if err := p.book.Do(ctx, book.Txn{Puts: []book.Put{{Key: done, Value: []byte("true")}}}); err != nil {
 			return err
 		}
 	}
 	p.logger.Warn("the book was cut short, so issued credentials and logins are refused until 'airpact credentials confirm'")
-	return durable.Remove(marker)
+	return p.aside.cuts.close(cuts)
 }
 
-func (p *Provider) unconfirmAll(ctx context.Context, rest book.Range) error {
+// unconfirmAll stops once the book has the key done, since a sibling has then finished, and some may have been confirmed again.
+func (p *Provider) unconfirmAll(ctx context.Context, rest book.Range, done string) error {
 	for {
-		var txn book.Txn
+		if _, finished, err := p.book.Get(done); finished || err != nil {
+			return err
+		}
+		txn := book.Txn{Conditions: []book.Condition{book.Absent(done)}}
 		var damage error
 		err := p.book.Scan(rest, func(key string, value []byte) bool {
 			if len(value) == 0 { // It is revoked.

@@ -1,6 +1,9 @@
 package provider_test
 
 import (
+	"log/slog"
+	"net"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -9,19 +12,78 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/replica"
 )
 
-// withFolder restarts a node with a folder of its own, and returns that.
-func (w world) withFolder(n *node) string {
-	folder := w.TempDir()
-	n.Reconfigure(w, func(c *provider.Config) { c.Folder = folder })
-	return folder
+// withFolder restarts a node with a folder of its own, and returns the cuts that it keeps there.
+func (w world) withFolder(n *node) *provider.Cuts { return w.inFolder(n, w.TempDir()) }
+
+func (w world) inFolder(n *node, folder string) *provider.Cuts {
+	cuts, err := provider.OpenCuts(folder)
+	require.NoError(w, err)
+	n.Reconfigure(w, func(c *provider.Config) { c.Folder, c.Cuts = folder, cuts })
+	return cuts
+}
+
+// loop is a network that hands each message to its listener.
+type loop struct {
+	replica.Network
+	deliver func(from, provider string, message []byte)
+}
+
+func (l *loop) Post(_ string, message []byte) { l.deliver("", "", message) }
+
+func (l *loop) Listen(onMessage func(string, string, []byte), _ func(string), _ func(string, net.Conn)) {
+	l.deliver = onMessage
+}
+
+// post sends one of the book's messages from one node to another.
+func (w world) post(from, to *provider.Cuts) {
+	wire, got := new(loop), ""
+	to.Tell(wire, slog.Default()).Listen(func(_, _ string, message []byte) { got = string(message) }, nil, nil)
+	from.Tell(wire, slog.Default()).Post("", []byte("a\x00message"))
+	require.Equal(w, "a\x00message", got)
+}
+
+func TestASiblingThatHasHeardFromACutBookRefusesItsCredentials(t *testing.T) {
+	for _, asks := range []string{"to write", "to read", "after a restart"} {
+		inPool(t, options{Nodes: 3}, func(w world) {
+			cut, second, third, folder := w.Node("alpha-1"), w.Node("alpha-2"), w.Node("alpha-3"), w.TempDir()
+			cuts, passed, heard := w.withFolder(cut), w.withFolder(second), w.inFolder(third, folder)
+			c, err := cut.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+			require.NoError(w, err)
+			require.NoError(w, errorOf(third.Authenticate(w.ctx(), c.Token)))
+			cut.Kill() // It does nothing about the cut, and nor does the node that passes it on.
+			second.Kill()
+			require.NoError(w, cuts.Note())
+			w.post(cuts, passed)
+			w.post(passed, heard)
+			if asks == "after a restart" {
+				heard = w.inFolder(third, folder)
+			}
+			if asks == "to read" {
+				_, confirm, err := third.AuthenticateMeanwhile(w.ctx(), c.Token)
+				require.NoError(w, err)
+				w.fails(401, confirm(w.ctx()))
+			}
+			w.fails(401, errorOf(third.Authenticate(w.ctx(), c.Token)))
+
+			require.NoError(w, third.Confirm(w.ctx(), admin, c.ID))
+			w.post(cuts, heard)
+			require.NoFileExists(w, filepath.Join(folder, "book-was-cut"), "the news must not go round for ever")
+			cut.Restart(t)
+			second.Restart(t)
+			for _, n := range []*node{cut, second, third} {
+				require.NoError(w, errorOf(n.Authenticate(w.ctx(), c.Token)), "one cut counts once")
+			}
+		})
+	}
 }
 
 func TestACutBooksCredentialsAreRefusedUntilTheyAreConfirmed(t *testing.T) {
 	inPool(t, options{Nodes: 2}, func(w world) {
 		a, sibling := w.Node("alpha-1"), w.Node("alpha-2")
-		folder := w.withFolder(a)
+		cuts := w.withFolder(a)
 		var issued []*provider.Credential
 		for range 300 { // They take two transactions.
 			c, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
@@ -30,7 +92,7 @@ func TestACutBooksCredentialsAreRefusedUntilTheyAreConfirmed(t *testing.T) {
 		}
 		require.NoError(w, a.Revoke(w.ctx(), admin, issued[1].ID))
 		a.Kill()
-		require.NoError(w, provider.NoteCut(folder))
+		require.NoError(w, cuts.Note())
 		a.Restart(t)
 		for _, n := range []*node{a, sibling} {
 			for _, c := range issued {
@@ -50,7 +112,7 @@ func TestACutBooksCredentialsAreRefusedUntilTheyAreConfirmed(t *testing.T) {
 func TestASuspensionOutlastsTheLossOfTheBook(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		a := w.Node("alpha-1")
-		folder := w.withFolder(a)
+		cuts := w.withFolder(a)
 		set := func(name string, suspended bool) {
 			require.NoError(w, errorOf(a.SetOperator(w.ctx(), admin, name, client.OperatorSettings{Suspended: suspended, Limits: client.Limits{Flights: 7}})))
 			w.wait(time.Second)
@@ -83,7 +145,7 @@ func TestASuspensionOutlastsTheLossOfTheBook(t *testing.T) {
 		require.True(w, caller().Suspended, "it is later than the backup")
 		require.Equal(w, 7, caller().Limits.Flights)
 
-		require.NoError(w, provider.NoteCut(folder))
+		require.NoError(w, cuts.Note())
 		restart(book.Txn{Puts: []book.Put{{Key: "o1@operator", Value: resumed}}})
 		require.True(w, caller().Suspended, "the cut took it from the book")
 

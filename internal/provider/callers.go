@@ -133,6 +133,9 @@ func (p *Provider) AuthenticateMeanwhile(ctx context.Context, token string) (_ C
 		if err := admission.Await(ctx, admission.Book, wait); err != nil {
 			return unavailable(theBook, err)
 		}
+		if err := p.settleAside(ctx); err != nil {
+			return err
+		}
 		caller, err := p.localCaller(token)
 		if err == nil && (caller.Operator != seen.Operator || caller.MaxPriority != seen.MaxPriority || caller.ReadOnly != seen.ReadOnly) {
 			return failure(http.StatusServiceUnavailable, "no_majority", "this node was behind a change of the settings for logins; try again")

@@ -57,6 +57,8 @@ type Config struct {
 	Rotated func(role, hash string)
 	// Folder, if set, is where the node keeps what must outlast its book: see aside.go.
 	Folder string
+	// Cuts, if set, are that folder's, and the book's log uses them.
+	Cuts *Cuts
 	// Log feeds Index.
 	Index   *index.Index
 	Log     Log
@@ -116,7 +118,7 @@ func New(config Config) (*Provider, error) {
 		index: config.Index, log: config.Log, book: config.Book, records: records.Store{Book: config.Book},
 		steps: config.Steps, network: config.Network, clock: config.Now, logger: config.Logger, retention: config.Retention,
 	}
-	if err := p.aside.open(config.Folder); err != nil {
+	if err := p.aside.open(config.Folder, config.Cuts); err != nil {
 		return nil, err
 	}
 	p.own = ownSettings(config, p.secret)
