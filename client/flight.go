@@ -173,7 +173,16 @@ func (c *Client) End(ctx context.Context, id string) (*Flight, error) {
 
 // Check is a dry run: it says what would block the plan, and reserves nothing.
 func (c *Client) Check(ctx context.Context, plan FlightRequest) (*Obstacles, error) {
+	return c.CheckFlight(ctx, "", plan)
+}
+
+// CheckFlight is Check for the flight with this id, which need not exist yet. Its present plan
+// neither blocks the new one nor counts against a limit, and its admissions hold.
+func (c *Client) CheckFlight(ctx context.Context, id string, plan FlightRequest) (*Obstacles, error) {
 	request := Request{Method: http.MethodPost, Path: "/v1/check", Body: &plan}
+	if id != "" {
+		request.Path += "?flight=" + url.QueryEscape(id)
+	}
 	found, err := call[Obstacles](ctx, c, request)
 	if err != nil {
 		return nil, err

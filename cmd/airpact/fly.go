@@ -54,23 +54,20 @@ func flyCommand() *cobra.Command {
 		switch {
 		case err != nil:
 			return err
-		case *replace && *id == "":
-			return errors.New("--replace needs the flight's --id")
 		case *token != "" && !*replace:
 			return errors.New("--if-match needs --replace")
-		case *id == "":
+		case *id == "" && !*replace:
 			*id = "flight-" + strings.ToLower(rand.Text()[:10])
 		}
 		if *certified {
 			o.client = o.client.WithCertified()
 		}
 		if *replace {
-			old, err := o.client.Flight(ctx, *id)
+			old, err := o.inherit(ctx, &request, *id, plan.ranked)
 			if err != nil {
 				return err
 			}
 			*token = cmp.Or(*token, old.Token)
-			inherit(&request, old, plan.ranked)
 		}
 		flight, err := o.client.Change(ctx, *id, *token, request)
 		if errors.Is(err, client.ErrOutcomeUnknown) {
@@ -99,14 +96,22 @@ func flyCommand() *cobra.Command {
 	})
 }
 
-// inherit gives a change the details and the priority of the flight, unless it states its own.
-func inherit(request *client.FlightRequest, old *client.Flight, ranked bool) {
+// inherit gives a change the details and the priority of the flight, unless it states its own. It returns the flight.
+func (o *operator) inherit(ctx context.Context, request *client.FlightRequest, id string, ranked bool) (*client.Flight, error) {
+	if id == "" {
+		return nil, errors.New("--replace needs the flight's --id")
+	}
+	old, err := o.client.Flight(ctx, id)
+	if err != nil {
+		return nil, err
+	}
 	if gjson.ParseBytes(request.Details).Type == gjson.Null {
 		request.Details = old.Details
 	}
 	if !ranked {
 		request.Priority = old.Priority
 	}
+	return old, nil
 }
 
 func checkCommand() *cobra.Command {
@@ -121,13 +126,19 @@ func checkCommand() *cobra.Command {
 		Example: `  airpact check --via=-97.05,38.50,520 --via=-96.95,38.55,520 --speed 20 --depart +5m`,
 		Args:    cobra.MaximumNArgs(1),
 	}
+	id := cmd.Flags().String("id", "", "the name that the flight has, or will have")
+	replace := cmd.Flags().Bool("replace", false, "judge a change of the flight with this --id; it keeps its priority unless you give a new one")
+	_ = cmd.RegisterFlagCompletionFunc("id", o.completeFlights)
 	plan.register(cmd, &o.heights)
 	return o.mapCommand(cmd, func(ctx context.Context, args []string) error {
 		request, err := plan.request(ctx, o.client, args)
+		if err == nil && *replace {
+			_, err = o.inherit(ctx, &request, *id, plan.ranked)
+		}
 		if err != nil {
 			return err
 		}
-		found, err := o.client.Check(ctx, request)
+		found, err := o.client.CheckFlight(ctx, *id, request)
 		if err != nil {
 			return err
 		}

@@ -68,3 +68,26 @@ func TestHeightsAreShownAboveATakeOffHoweverItIsPlaced(t *testing.T) {
 	require.NoError(t, runAt(t, node, "<gpx/>", io.Discard, strings.Fields("fly - --show-above takeoff --takeoff-elevation 300")...))
 	require.Equal(t, "above=takeoff&takeoff_elevation_m=300", view)
 }
+
+func TestCheckJudgesAChangeAsFlyWouldFileIt(t *testing.T) {
+	var flight, body string
+	check := func(more ...string) error {
+		return runAt(t, func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodGet {
+				answering(200, `{"priority":7}`)(w, r)
+				return
+			}
+			raw, _ := io.ReadAll(r.Body)
+			flight, body = r.URL.Query().Get("flight"), string(raw)
+			answering(200, `{"earliest_delay_s":0}`)(w, r)
+		}, `{"volumes":[]}`, io.Discard, append([]string{"check", "-"}, more...)...)
+	}
+	require.NoError(t, check("--id", "f", "--replace"))
+	require.Equal(t, "f", flight)
+	require.JSONEq(t, `{"priority":7}`, body)
+	require.NoError(t, check("--id", "new"))
+	require.Equal(t, "new", flight)
+	require.NoError(t, check())
+	require.Empty(t, flight)
+	require.ErrorContains(t, check("--replace"), "needs the flight's --id")
+}
