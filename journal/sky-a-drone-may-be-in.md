@@ -9,18 +9,18 @@
 | Question | Answer | What lost |
 |---|---|---|
 | Publish it? | No | It would flag each follower of a punctual drone, and send events at the rate of the reports |
-| When does the hold behind a drone appear? | 6 s before its volume ends, by the flight's alarm | From the report on, every drone on a pad would hold it a minute longer. With an ordinary time margin, a drone that reports each second never has a hold |
+| When does the hold behind a drone appear? | 6 s before its volume ends, by the flight's alarm | From the report on, every drone on a pad would hold it a minute longer. With a route's default margins, a drone that reports each second never has one. With a margin of 5 s it often does |
 | When does it end? | 70 s after the volume, by when silence has brought a hazard | An end that moves with the present or with each report makes advice go stale |
 | Which volume? | The node names the one that holds the exact position and ends last | The rounded position took in the neighbours. It is still used after an upgrade, or a change of plan that redraws the volume |
-| Does it stop the activation of an earlier booking? | Yes, whenever they overlap | Stopping only those for this very moment let a flight be activated 8 s ahead, and fly unflagged onto the drone |
-| And a waiting drone's hold? | It stops only new plans | Two drones in a queue for one pad would stop each other |
+| Does it stop the activation of an earlier booking? | Yes, once the volume has ended: see [whom a hold stops](whom-a-hold-stops.md) | Stopping only those for this very moment let a flight be activated 8 s ahead, and fly unflagged onto the drone |
+| And a waiting drone's hold? | It stops only plans that take new sky there, and no higher priority | Two drones in a queue for one pad would stop each other |
 | A higher priority? | It passes the hold of a flight that it outranks, since that flight is flagged | At first an overlap in the past counted, which flags nobody. And a window's search that was made ahead kept its delay when the true obstacle had gone |
 | Refuse an older report instead? | No | Reports that race are ordinary, and the refused one may be the true position |
 | Tell a late report from a slow clock by its basis? | No | A second device's basis may be as stale as its clock |
 
 ## What it costs
 
-- Behind a drone whose last report is from a volume that is ending, a window loses up to 70 s, and an earlier booking cannot be activated until the next report. `refused-filing-grounds-a-third-flight` demands that this very activation pass, which contradicts the hole above. Its real complaint was that a refusal changed the sky, and that still does not happen: the activation gets the same answer with and without the refused filing.
+- Behind a drone whose last report is from a volume that is ending, a window loses up to 70 s. Once that volume has ended, an earlier booking cannot be activated until the next report. `refused-filing-grounds-a-third-flight` demands that this very activation pass, which contradicts the hole above. Its real complaint was that a refusal changed the sky, and that still does not happen: the activation gets the same answer with and without the refused filing.
 - A drone that reports from its pad keeps new plans off that pad until its own begins.
 - A late report keeps rivals out of its place until the next one.
 
@@ -32,4 +32,4 @@
 
 ## The check
 
-`TestAgainstBruteForce` works out holds and closed regions for itself, from the reports that an entry keeps and the charter, and compares every verdict exactly. The checker no longer excuses a rival that is cleared behind a drone on schedule.
+`TestAgainstBruteForce` works out holds and closed regions from the reports that an entry keeps and the charter, and compares every verdict exactly. It cannot see an entry that keeps the wrong reports, so `TestADronesPlacesAgainstItsReports` goes by the commands alone. The checker no longer excuses a rival that is cleared behind a drone on schedule.

@@ -18,6 +18,8 @@ const (
 	keptFor = int64(5 * time.Minute / time.Microsecond)
 	// hazardReachM is further than any hazard lies from where its drone reported, and a tenth of it is higher.
 	hazardReachM = 10_000
+	// olderPlaces is how many places of reports that came after a newer one are held.
+	olderPlaces = 4
 )
 
 // report is one attempt to report a drone's position.
@@ -50,7 +52,15 @@ func (r *report) yieldsTo(other *report, later bool) bool {
 	if r.Dated == 0 || other.Dated == 0 || r.Dated == other.Dated {
 		return later && other.Answered || other.Done > r.Sent && moved
 	}
+	if r.cameAfter(other) { // Its place is held until another report is logged.
+		return false
+	}
 	return other.Dated > r.Dated && (other.Answered || moved)
+}
+
+// cameAfter reports whether r was sent once a report with a later date had been answered.
+func (r *report) cameAfter(other *report) bool {
+	return r.Dated != 0 && other.Dated > r.Dated && other.Answered && other.Done < r.Sent
 }
 
 // made is when the drone was where the report says.
@@ -75,15 +85,21 @@ func (w *worker) judgeDrone(f *flight) {
 			continue
 		}
 		known := span{r.Done, min(landed, r.Sent+keptFor)}
+		older, others := slices.ContainsFunc(f.reports, r.cameAfter), 0
 		for k, other := range f.reports {
-			if r.yieldsTo(other, k > i) {
+			if older && k != i && (other.Done >= r.Sent || !other.Answered) {
+				others++
+			}
+			if r.yieldsTo(other, k > i) || others >= olderPlaces && k != i && !r.cameAfter(other) {
 				known.to = min(known.to, other.Sent)
 			}
 		}
 		if known.from < known.to {
 			w.tally(func(r *Report) { r.Positions++ })
 			w.judgeIntruders(f, r, known)
-			w.judgeReplans(f, r, known)
+			if !older {
+				w.judgeReplans(f, r, known)
+			}
 		}
 	}
 }

@@ -60,6 +60,16 @@ var skyFaults = []fault{
 		time.Sleep(time.Minute)
 		s.file(newTrip("b", "rival", cell{0, 1}))
 	}},
+	{"a rival is cleared at the place of an older report that came last", KeepsSky, func(s *script) {
+		s.takeOff(hovering)
+		now := time.Now()
+		for i, dated := range []time.Time{now, now.Add(-time.Second), now.Add(time.Second)}[:pick(s, 3, 2)] {
+			s.exchange("a", "POST", "/v1/flights/hovering/positions", "",
+				object{"point": []float64{0.0004 + 0.02*float64(1-i%2), 45.0005}, "altitude_m": 15, "time": dated}, ok, object{"conforming": i == 1})
+		}
+		time.Sleep(time.Minute)
+		s.file(newTrip("b", "rival", cell{0, 1}))
+	}},
 	{"a new plan leaves its drone", KeepsSky, func(s *script) {
 		s.takeOff(hovering)
 		s.put(hovering.activated().moved("later", cell{0, pick(s, 0, 5)}, cell{1, 6}), "hovering-active", ok)

@@ -173,6 +173,8 @@ func (s *state) cancel(r row) *Entry {
 		e = s.restated(e, max(e.State, Nonconforming))
 		s.drawHazard(e, byReport)
 		s.publishHold(e)
+	case e.Older[0] != nil:
+		s.publishHold(e)
 	case !e.isFlight() || !e.inTheAir() || s.former.Load():
 		return s.close(r, Cancelled)
 	}

@@ -84,6 +84,8 @@ type Conduct struct {
 	// leaves is when the volume in which the drone was seen ends. lingers is set once that is near: see linger.go.
 	leaves  int64
 	lingers bool
+	// formerPad is the pad that Waiting came from, if the plan has begun elsewhere since. It starts when the plan did then.
+	formerPad *geo.Plan
 }
 
 func (c *Conduct) fields(k *codec) {
@@ -93,6 +95,10 @@ func (c *Conduct) fields(k *codec) {
 			c.Began = new(Sighting)
 		}
 		c.Began.fields(k)
+		moved := c.formerPad != nil
+		if k.flag(&moved); moved {
+			k.plan(&c.formerPad)
+		}
 	}
 	for i := range c.Older {
 		if !optional(k, &c.Older[i]) {
@@ -214,6 +220,9 @@ func (c *Sight) prepare(_ *state, party string) step {
 		if c.Undated || seen.Dated != cmp.Or(e.Seen, e.Waiting, &seen).Dated { // It is no repeat.
 			clear(e.Older[:])
 		}
+		if e.formerPad != nil { // It may have been carried to its new pad.
+			e.Began, e.formerPad = nil, nil
+		}
 		if c.Early && e.stillWaits(&seen) {
 			e.Waiting, e.Began = &seen, cmp.Or(e.Began, &seen)
 			return &Verdict{Outcome: Done, Entry: s.settle(r, &e, nil, byIndex)}
@@ -247,6 +256,8 @@ func (c *Sight) takeTurn(s *state, party string, e *Entry, seen *Sighting) (late
 		return false, because(Superseded, "the report has no time, and may be older than one that has been answered")
 	case c.Undated:
 		seen.Dated = max(seen.Dated, was.Dated, e.declaredAt)
+	case seen.Dated == was.Dated && e.onFormerPad(seen):
+		late = true
 	case seen.Dated < was.Dated, seen.Dated == was.Dated && e.Seen != nil && was.Until == 0 && (seen.Until != 0 || c.Early):
 		late = true // Of two with one time, the one that raises an alarm stands.
 	}
@@ -266,11 +277,21 @@ func (e *Entry) stillWaits(seen *Sighting) bool {
 		seen.AltitudeM <= first.AltitudeM+waitingClimbM && first.box().Grown(waitingM).Meets(seen.box())
 }
 
+// onFormerPad reports whether a report is from where the drone waited before its plan was given another pad.
+func (e *Entry) onFormerPad(g *Sighting) bool {
+	return e.formerPad != nil && (g.Point() == e.Waiting.Point() || g.Point() == e.Began.Point()) && g.levelWith(e.Waiting)
+}
+
+func (g *Sighting) levelWith(other *Sighting) bool {
+	return max(g.AltitudeM-other.AltitudeM, other.AltitudeM-g.AltitudeM) < waitingClimbM
+}
+
 // cameLate takes a report that is dated before the flight's newest. If it is the first from the pad,
 // the climb is judged again from it. A slower clock may have dated it, so its place is held until the next report.
 func (s *state) cameLate(r row, late Sighting, early bool) *Verdict {
 	e := *r.entry
-	if early && e.Waiting != nil && e.State == Activated && late.Dated < e.Began.Dated {
+	early = early && e.Waiting != nil && e.formerPad == nil
+	if early && e.State == Activated && late.Dated < e.Began.Dated {
 		e.Began = new(late)
 		if newest := *e.Waiting; !e.stillWaits(&newest) {
 			newest.AltitudeM, newest.Until, newest.In = roundedHeight(float64(newest.AltitudeM)), 0, 0
@@ -279,26 +300,34 @@ func (s *state) cameLate(r row, late Sighting, early bool) *Verdict {
 			return &Verdict{Outcome: Done, Entry: s.settle(r, &e, nil, byReport)}
 		}
 	}
-	if w := e.Waiting; !early || w == nil || max(late.AltitudeM-w.AltitudeM, w.AltitudeM-late.AltitudeM) >= waitingClimbM {
+	if waits := early && late.levelWith(e.Waiting) || e.onFormerPad(&late); !waits {
 		e.noteOlder(late)
 	}
 	if e.Conduct == r.entry.Conduct {
 		return &Verdict{Outcome: Repeated}
 	}
-	s.swap(s.entries, r, &e, nil, s.cursor)
+	if e.Expires = s.expiryOf(&e); e.Expires != r.entry.Expires {
+		s.write(r, &e, nil)
+	} else {
+		s.swap(s.entries, r, &e, nil, s.cursor)
+	}
 	return &Verdict{Outcome: Done, Entry: &e}
 }
 
-// noteOlder adds a report's place to Older, unless it is there already or is the sighting's.
+// noteOlder puts a report first in Older, in place of another from there, unless it repeats that or the sighting's hazard holds it.
 func (e *Entry) noteOlder(late Sighting) {
 	late.AltitudeM = roundedHeight(float64(late.AltitudeM))
-	same := func(g *Sighting) bool {
-		return g != nil && g.In == late.In && (g.In != 0 || g.Pad == late.Pad && g.Point() == late.Point() && g.AltitudeM == late.AltitudeM)
+	samePoint := func(g *Sighting) bool {
+		return g != nil && g.In == late.In && g.Pad == late.Pad && g.Point() == late.Point() && g.AltitudeM == late.AltitudeM
 	}
-	if !same(e.Seen) && !slices.ContainsFunc(e.Older[:], same) {
-		copy(e.Older[1:], e.Older[:])
-		e.Older[0] = &late
+	at := slices.IndexFunc(e.Older[:], samePoint)
+	if late.In == 0 && samePoint(e.Seen) || at >= 0 && e.Older[at].Dated == late.Dated {
+		return
+	} else if at < 0 {
+		at = len(e.Older) - 1
 	}
+	copy(e.Older[1:at+1], e.Older[:])
+	e.Older[0] = &late
 }
 
 // see makes seen the sighting of a new version of a flight.
@@ -325,9 +354,7 @@ const (
 // A new plan comes with its shape.
 func (s *state) settle(r row, e *Entry, sh *shape, why cause) *Entry {
 	old, present := r.entry, s.present()
-	if e.Seen != nil && sh != nil {
-		e.locate(present)
-	} else if e.Seen != old.Seen {
+	if e.Seen != nil && (old.Seen == nil || e.Seen.Seq != old.Seen.Seq) {
 		e.locate(min(e.Seen.Dated, present))
 	}
 	switch {

@@ -90,8 +90,8 @@ func (f *filing) consider(s *state, old *Entry, present int64) {
 		r = f.survey.request
 	}
 	plain := f.standard.Undeclared && s.rules.Load().charter.Standard.PlainOverlap
-	if f.Standard != nil && f.standard.State == Accepted && !s.former.Load() {
-		old = nil // It says that its drone is on the ground.
+	if f.Standard != nil && f.standard.State == Accepted && old != nil && !s.former.Load() {
+		old = &Entry{Kind: old.Kind, Plan: old.Plan} // It says that its drone is on the ground.
 	}
 	var begun int64
 	if f.Window > 0 {
@@ -218,12 +218,12 @@ func (f *filing) weighUp(s *state, needsKey bool) (v *Verdict, deferred bool) {
 	after := geo.Always
 	hits, deferred := f.survey.overlapped(after)
 	v = &Verdict{Outcome: Done, Delay: f.survey.delay, Alternative: f.alternative, WindowFull: f.survey.full}
-	v.Conflicts, v.ClosedRegions = f.conflicts(hits, after), f.closedRegions(s, after)
+	v.Conflicts, v.ClosedRegions = f.conflicts(s, hits, after), f.closedRegions(s, after)
 	if len(v.Conflicts) > 0 && !s.legacy.Load() || len(v.ClosedRegions) > 0 && !s.former.Load() {
 		// The past blocks nobody. A plan that only it would refuse is granted from now on, so that no two overlap.
 		after = s.shownNow.Load()
 		hits, _ = f.survey.overlapped(after)
-		v.Conflicts = f.conflicts(hits, after)
+		v.Conflicts = f.conflicts(s, hits, after)
 		if len(v.ClosedRegions) > 0 {
 			v.ClosedRegions = f.closedRegions(s, after)
 		}

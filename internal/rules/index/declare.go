@@ -161,8 +161,10 @@ func (c *Recover) prepare(s *state, party string) step {
 			seen := *e.Seen
 			start, end := Unbroken(e.Plan, present)
 			seen.Until = end
-			if e.see(&seen); start > present || e.runsOut(present) {
+			if e.see(&seen); start > present+2*ClockLead || e.runsOut(present) {
 				return because(WrongState, "the plan holds no sky now, and the drone is still in the air: change the plan, or end the flight")
+			} else if start > present { // The present trails, so the plan may have begun.
+				return because(Deferred, "the plan is about to begin: try again in a moment")
 			}
 		}
 		if r.entry.State == Activated && len(s.hazards[c.ID]) == 0 {

@@ -21,6 +21,10 @@ func (s *state) takeOverDrones() {
 			}
 			e.Seen = &seen
 			e.locate(seen.Time)
+			if e.State == Activated && seen.Pad == 0 { // Later reports from near by were not logged, so all round it is held until the next.
+				e.Older[0] = new(seen)
+				e.Older[0].Until = 0
+			}
 		}
 		if e.State == Activated {
 			s.swap(s.entries, r, &e, nil, s.cursor)

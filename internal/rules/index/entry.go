@@ -144,6 +144,7 @@ const (
 	ByNode                    // by an earlier release: the last is round a reported position, and the rest were declared
 	ByIndex                   // it is round the drone: see drawn.go
 	// The rest are never published or stored: see linger.go.
+	heldBehind
 	heldAloft
 	heldWaiting
 )

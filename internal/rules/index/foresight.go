@@ -93,11 +93,11 @@ func (e *Entry) overdue() (from int64, place geo.Box) {
 	if e.Seen.Pad != 0 {
 		place = e.Plan.Box(e.Seen.Pad - 1)
 	}
+	if e.Seen.In != 0 && (e.fliesOn() || e.Older[0] != nil) {
+		place = place.Union(e.Plan.Box(e.Seen.In - 1))
+	}
 	if !e.fliesOn() {
 		return from, place
-	}
-	if e.Seen.In != 0 {
-		place = place.Union(e.Plan.Box(e.Seen.In - 1))
 	}
 	if e.lingers {
 		return min(from, e.lingersUntil()), place

@@ -82,6 +82,8 @@ func (c *GiveBack) prepare(s *state, party string) step {
 			return because(WrongState, "only a drone that is in the air, and keeps to its plan, can give some back")
 		case old.Seen.Seq != c.Sighted:
 			return because(WrongState, "the drone has reported since")
+		case old.Seen.In == 0 && !s.former.Load(): // The cuts could hide which volume is to be held behind it.
+			return because(WrongState, "the drone has not reported from inside this plan")
 		case old.CustodySince != c.CustodySince && !s.former.Load():
 			return because(WrongState, "custody has passed since")
 		}
@@ -107,7 +109,7 @@ func (c *GiveBack) prepare(s *state, party string) step {
 		e.Plan, e.weight, e.Token = sh.Plan, weigh(sh.Plan), newToken(c.Nonce, s.seq)
 		if !s.former.Load() {
 			e.GivenBack = true
-			return &Verdict{Outcome: Done, Entry: s.replan(r, &e, sh)}
+			return &Verdict{Outcome: Done, Entry: s.retime(r, &e, sh)}
 		}
 		e.Expires = s.expiryOf(&e)
 		s.write(r, &e, sh)

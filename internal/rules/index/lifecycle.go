@@ -53,7 +53,7 @@ func (c *Activate) prepare(s *state, party string) step {
 			v.Reason = "the flight is flagged: move it, or wait for the conflict to go"
 			return v
 		}
-		if holds := survey.holdsAloft(s.clock.now); len(holds) > 0 {
+		if holds := survey.holdsAgainstActivation(s, c.AnswerBy); len(holds) > 0 {
 			v.Outcome, v.Conflicts, v.Flags, v.Reason = Refused, holds, holds, notSeenToLeave
 			return v
 		} else if deferred || c.Trial {

@@ -1,6 +1,8 @@
 package index
 
 import (
+	"cmp"
+	"math"
 	"reflect"
 	"slices"
 
@@ -8,12 +10,14 @@ import (
 )
 
 // A drone may be in sky that neither its plan nor a published hazard holds, although nothing shows
-// that it has strayed. That sky is its flight's hold:
+// that it has strayed. Its flight has up to three holds on that sky:
 //
-//   - the volume from which it last reported, once that is about to end, since it may not have left,
-//     or until that begins;
-//   - its place on its pad while it waits there, since that may be in the air;
-//   - the places of reports that came after its newest, since a slower clock may have dated them.
+//   - heldBehind: the volume from which it last reported, once that is about to end, since it may not have left;
+//   - heldAloft: the places of reports that came after its newest, since a slower clock may have dated
+//     them, and the volume of a report that was dated ahead, until that begins;
+//   - heldWaiting: its place on its pad while it waits there, since that may be in the air.
+//
+// Only a newer report, the flight's end or time frees a place that is held. Whom a hold stops is in holds_met.go.
 //
 // A hold is a hazard in the sky, so filings, windows, alternatives, activations and advice all meet it in
 // their one search. But it is not published: it flags nobody, needs no token, and no query finds it.
@@ -30,12 +34,14 @@ const (
 	waitingBandM = 2 * altitudeStepM
 )
 
-// hold is a flight's hold, and the volumes that it was made from.
+// hold is one of a flight's holds, and the volumes that it was made from.
 type hold struct {
 	volumes []geo.Volume
-	drawing Drawing
 	slot    *slot
 }
+
+// holdKinds are the kinds of hold, in the order in which a flight's are kept.
+var holdKinds = [...]Drawing{heldBehind, heldAloft, heldWaiting}
 
 // isHold reports whether e is a hold.
 func (e *Entry) isHold() bool { return e.Drawing > ByIndex }
@@ -118,20 +124,19 @@ func (e *Entry) fliesOn() bool {
 // lingersUntil is when the hold behind a drone ends. By then silence has given it a published hazard.
 func (e *Entry) lingersUntil() int64 { return max(e.leaves+LinkLife, e.silentFrom()) + MaxForesight }
 
-// heldSky returns the volumes of the hold of e, which may be nil.
-func (e *Entry) heldSky() (volumes []geo.Volume) {
+// heldSky returns the volumes of one hold of e, which may be nil.
+func (e *Entry) heldSky(kind Drawing) (volumes []geo.Volume) {
 	if e == nil || !e.State.Flying() || !e.isFlight() {
 		return nil
 	}
 	keep := func(v geo.Volume, g *Sighting, from, until int64) {
-		if len(v.Polygon) > heldVertices {
-			v.Polygon, v.Center, v.RadiusM = nil, g.Point(), NonconformingRadiusM
-		}
+		v = g.simplified(v)
 		if v.Start, v.End = from, until; from < until && (v.Center != g.Point() || withinReach(g.box().Grown(v.RadiusM), e.Plan)) {
 			volumes = append(volumes, v)
 		}
 	}
-	if e.fliesOn() && e.lingers {
+	switch {
+	case kind == heldBehind && e.fliesOn() && e.lingers:
 		in := e.seenIn(e.leaves - 1)
 		if len(in) > heldVolumes {
 			in = nil
@@ -140,117 +145,138 @@ func (e *Entry) heldSky() (volumes []geo.Volume) {
 		for _, i := range in {
 			keep(e.Plan.Volume(i), e.Seen, e.Plan.Extent(i).End, e.lingersUntil())
 		}
-	}
-	if g := e.Seen; g != nil && g.In != 0 && e.Plan.Extent(g.In-1).Start > g.Time { // The report was dated ahead.
-		keep(e.Plan.Volume(g.In-1), g, g.Time, e.Plan.Extent(g.In-1).Start)
-	}
-	if w := e.Waiting; w != nil {
-		const step = 60 * second // So that most reports leave the hold as it is.
-		v, altitudeM := e.Plan.Volume(firstVolume(e.Plan)), float64(roundedHeight(float64(w.AltitudeM)))
-		v.FloorM, v.CeilingM = max(altitudeM-waitingBandM, geo.MinAltitudeM), min(altitudeM+waitingBandM, geo.MaxAltitudeM)
-		keep(v, w, e.Began.Time, min(v.Start, (w.Time+leastLife)/step*step+step))
-	}
-	for _, g := range e.Older {
-		switch {
-		case g == nil:
-		case g.In != 0:
-			keep(e.Plan.Volume(g.In-1), g, max(g.Time, e.Plan.Extent(g.In-1).End), g.Time+leastLife)
-		case g.Pad != 0:
-			keep(overPad(e.Plan, g), g, g.Time, g.Time+leastLife)
-		case g.Until != 0: // Its volume has left the plan.
-			keep(cylinder(g.Point(), float64(g.AltitudeM), roundingM), g, g.Time, g.Time+leastLife)
-		default:
-			keep(cylinder(g.Point(), float64(g.AltitudeM), NonconformingRadiusM), g, g.Time, g.Time+leastLife)
+	case kind == heldAloft:
+		if g := e.Seen; g != nil && g.In != 0 {
+			keep(e.Plan.Volume(g.In-1), g, g.Time, e.Plan.Extent(g.In-1).Start)
 		}
+		for _, g := range e.Older {
+			if g != nil && !e.keepsWithSighting(g) {
+				keep(g.space(e.Plan), g, g.Time, g.Time+leastLife)
+			}
+		}
+	case kind == heldWaiting && e.Waiting != nil:
+		const step = 60 * second // So that most reports leave the hold as it is.
+		w, on := e.Waiting, cmp.Or(e.formerPad, e.Plan)
+		v, altitudeM := on.Volume(firstVolume(on)), float64(roundedHeight(float64(w.AltitudeM)))
+		v.FloorM, v.CeilingM = max(altitudeM-waitingBandM, geo.MinAltitudeM), min(altitudeM+waitingBandM, geo.MaxAltitudeM)
+		begins, _ := e.Plan.Span()
+		keep(v, w, e.Began.Time, min(max(v.Start, begins), (w.Time+leastLife)/step*step+step))
 	}
 	return volumes
 }
 
-// newHold makes a flight's hold. It has no slot if there are no volumes.
-func newHold(flight *Entry, volumes []geo.Volume) hold {
+// simplified returns v, which holds the sighting, or a circle round the sighting if v is too intricate to be held.
+func (g *Sighting) simplified(v geo.Volume) geo.Volume {
+	if len(v.Polygon) > heldVertices {
+		v.Polygon, v.Center, v.RadiusM = nil, g.Point(), NonconformingRadiusM
+	}
+	return v
+}
+
+// space returns what is held for an older report.
+func (g *Sighting) space(p *geo.Plan) geo.Volume {
+	switch {
+	case g.In != 0:
+		return p.Volume(g.In - 1)
+	case g.Pad != 0:
+		return overPad(p, g)
+	case g.Until != 0: // Its volume has left the plan.
+		return cylinder(g.Point(), float64(g.AltitudeM), roundingM)
+	}
+	return cylinder(g.Point(), float64(g.AltitudeM), NonconformingRadiusM)
+}
+
+// keepsWithSighting reports whether an older report is from the sighting's volume, while the plan or
+// the hold behind the drone keeps all of that. The hazard that follows those is only round the sighting.
+func (e *Entry) keepsWithSighting(older *Sighting) bool {
+	return e.State == Activated && !e.Overdue && e.Seen != nil && older.In != 0 && older.In == e.Seen.In
+}
+
+// heldUntil is how long a flight must stay open for its older reports. While its drone keeps to its plan, an alarm comes first.
+func (e *Entry) heldUntil() int64 {
+	if e.Older[0] == nil || e.State == Activated && e.Seen != nil {
+		return 0
+	}
+	return e.Older[0].Time + leastLife
+}
+
+// newHold makes one of a flight's holds. It has no slot if there are no volumes.
+func newHold(flight *Entry, kind Drawing, volumes []geo.Volume) hold {
+	if len(volumes) == 0 {
+		return hold{}
+	}
 	p, err := geo.NewPlan(volumes)
 	if err != nil { // Each is part of a valid plan, or round a valid position.
 		return hold{}
 	}
 	start, _ := p.Span()
-	e := flight.hazardAt(p, newToken(flight.Token, 0), start)
-	e.ID, e.Drawing, e.State = NewID(e.Token[:]), flight.holdsAs(), Nonconforming
-	return hold{volumes, e.Drawing, newSlot(e)}
+	e := flight.hazardAt(p, newToken(flight.Token, math.MaxUint64-uint64(kind)), start)
+	e.ID, e.Drawing, e.State, e.Priority = NewID(e.Token[:]), kind, Nonconforming, flight.Priority
+	return hold{volumes, newSlot(e)}
 }
 
-func (e *Entry) holdsAs() Drawing {
-	if e.Seen == nil {
-		return heldWaiting
-	}
-	return heldAloft
-}
-
-// rehold brings a flight's hold up to date with its entry e, which may be nil. A new plan
-// always gets a new hold, since a search may have passed over the old one for the old plan's sake.
+// rehold brings a flight's holds up to date with its entry e, which may be nil. A new plan
+// always gets new holds, since a search may have passed over the old ones for the old plan's sake.
 func (s *state) rehold(id ID, e *Entry, newPlan bool) {
-	volumes, old := e.heldSky(), s.holds[id]
-	if len(volumes) == 0 && old.slot == nil || !newPlan && reflect.DeepEqual(volumes, old.volumes) && e.holdsAs() == old.drawing {
+	holds, kept := s.holds[id], false
+	for n, kind := range holdKinds {
+		if volumes, old := e.heldSky(kind), holds[n]; newPlan || !reflect.DeepEqual(volumes, old.volumes) {
+			holds[n] = newHold(e, kind, volumes)
+			s.moveHold(holds[n].slot, old.slot)
+		}
+		kept = kept || holds[n].slot != nil
+	}
+	if kept {
+		s.holds[id] = holds
+	} else {
+		delete(s.holds, id)
+	}
+}
+
+// moveHold puts one hold in the sky and takes another out. Either may be nil.
+func (s *state) moveHold(arriving, leaving *slot) {
+	if arriving == nil && leaving == nil {
 		return
 	}
 	var a arrival
-	delete(s.holds, id)
-	if len(volumes) > 0 {
-		if next := newHold(e, volumes); next.slot != nil {
-			s.holds[id], a = next, arrival{next.slot, newShape(next.slot.plan)}
-		}
+	if arriving != nil {
+		a = arrival{arriving, newShape(arriving.plan)}
 	}
 	s.mu.Lock()
-	if a.slot != nil {
-		s.recent.add(a.slot, a.shape)
+	if arriving != nil {
+		s.recent.add(arriving, a.shape)
 	}
-	if old.slot != nil {
-		s.recent.drop(old.slot)
+	if leaving != nil {
+		s.recent.drop(leaving)
 	}
 	s.mu.Unlock()
-	s.sky.queue(a.slot, old.slot)
-	if a.slot != nil {
-		s.tellTickets(nil, a.slot.entry.Load(), a)
+	s.sky.queue(arriving, leaving)
+	if arriving != nil {
+		s.tellTickets(nil, arriving.entry.Load(), a)
 	}
 }
 
 // loadHold is rehold for an entry of a snapshot.
 func (s *state) loadHold(e *Entry) {
-	if volumes := e.heldSky(); len(volumes) > 0 {
-		if h := newHold(e, volumes); h.slot != nil {
-			s.holds[e.ID] = h
-			s.sky.insert(h.slot)
+	holds := s.holds[e.ID]
+	for n, kind := range holdKinds {
+		if holds[n] = newHold(e, kind, e.heldSky(kind)); holds[n].slot != nil {
+			s.holds[e.ID] = holds
+			s.sky.insert(holds[n].slot)
 		}
 	}
 }
 
-// publishHold adds the hold of a flight that is being cancelled to its hazard, since no report can follow.
+// publishHold adds the places of older reports to the hazard of a flight that is being cancelled, since no report can follow.
 func (s *state) publishHold(e *Entry) {
-	if drawn := s.indexHazard(e.ID).entry; drawn != nil && e.Older[0] != nil {
-		if p, err := geo.NewPlan(append(drawn.Plan.Volumes(), e.heldSky()...)); err == nil {
-			s.publishHazard(e, p)
-		}
+	volumes := slices.DeleteFunc(e.heldSky(heldAloft), func(v geo.Volume) bool { return v.End <= s.clock.now })
+	if e.Older[0] == nil || len(volumes) == 0 {
+		return
+	}
+	if drawn := s.indexHazard(e.ID).entry; drawn != nil {
+		volumes = append(drawn.Plan.Volumes(), volumes...)
+	}
+	if p, err := geo.NewPlan(volumes); err == nil {
+		s.publishHazard(e, p)
 	}
 }
-
-// displaces reports whether e is the hold of a flight that the plan outranks after a time. That flight is flagged, and must make way.
-func (v *survey) displaces(e *Entry, after int64) bool {
-	return e.isHold() && slices.ContainsFunc(v.hits, func(h hit) bool {
-		flight := h.slot.entry.Load()
-		return h.id == e.Flight && flight.Priority < v.rivalry.priority && h.until > after
-	})
-}
-
-// holdsAloft returns the holds that stand in the way of an activation, after a time. That of a waiting drone
-// does not: it may be on the ground, in a queue for the pad with the flight whose turn has come.
-func (v *survey) holdsAloft(after int64) (holds []*Entry) {
-	hits, _ := v.overlapped(after)
-	for _, h := range hits {
-		if e := h.slot.entry.Load(); e.Drawing == heldAloft {
-			holds = append(holds, e)
-		}
-	}
-	return holds
-}
-
-// notSeenToLeave is the reason of a refusal that a hold has caused.
-const notSeenToLeave = "a drone has not been seen to leave this place: try again after its next report"

@@ -23,7 +23,7 @@ func (p pool) refusesAt(xM, yM float64) bool {
 }
 
 func TestNobodyIsActivatedOntoALingeringDrone(t *testing.T) {
-	for _, now := range []int64{5 * second, 12 * second, 21 * second} {
+	for _, now := range []int64{10 * second, 12 * second, 21 * second} {
 		p := newPool(t)
 		g := p.file("b", flight("g", pad(20*second, minute)))
 		f := p.leaving()

@@ -11,56 +11,110 @@ import (
 
 // This file models what the index does not publish: holds, and closed regions.
 
-// withHolds returns the sky with each flight's hold, as worked out from the reports that its entry keeps.
+// withHolds returns the sky with each flight's holds, as worked out from the reports that its entry keeps.
+// TestADronesPlacesAgainstItsReports checks that it keeps the right ones.
 func (m model) withHolds(t require.TestingT, p pool) model {
 	all := maps.Clone(m)
 	for id := range m {
 		e := p.Get(id) // Observers are not told of sightings.
-		var held []geo.Volume
-		keep := func(v geo.Volume, from, until int64) {
+		held, volumes := map[Drawing][]geo.Volume{}, e.Plan.Volumes()
+		keep := func(kind Drawing, v geo.Volume, from, until int64) {
 			if v.Start, v.End = from, until; from < until {
-				held = append(held, v)
+				held[kind] = append(held[kind], v)
 			}
 		}
-		drawing, volumes := heldWaiting, e.Plan.Volumes()
 		if g := e.Seen; g != nil {
-			drawing = heldAloft
 			if e.State == Activated && e.leaves < g.Until {
 				require.True(t, e.lingers || p.Present() < e.leaves-6*second)
 				for i, v := range volumes {
 					near := v.Start < e.leaves+2*ClockLead && v.End >= e.leaves && g.mayBeIn(e.Plan, i)
 					if e.lingers && (g.In == i+1 || g.In == 0 && near) {
-						keep(v, v.End, max(e.leaves, g.Time, e.StateSince)+70*second)
+						keep(heldBehind, v, v.End, max(e.leaves, g.Time, e.StateSince)+70*second)
 					}
 				}
 			}
 			if g.In != 0 {
-				keep(volumes[g.In-1], g.Time, volumes[g.In-1].Start)
+				keep(heldAloft, volumes[g.In-1], g.Time, volumes[g.In-1].Start)
 			}
 		}
 		if g := e.Waiting; g != nil {
 			v := slices.MinFunc(volumes, func(a, b geo.Volume) int { return int(a.Start - b.Start) })
+			begins := v.Start
+			if e.formerPad != nil {
+				v = e.formerPad.Volume(0)
+			}
 			v.FloorM, v.CeilingM = float64(g.AltitudeM-20), float64(g.AltitudeM+20)
-			keep(v, e.Began.Time, v.Start) // No plan of the traffic's begins five minutes ahead.
+			keep(heldWaiting, v, e.Began.Time, max(begins, v.Start)) // No plan of the traffic's begins five minutes ahead.
 		}
 		for _, g := range e.Older {
+			var v geo.Volume
 			switch {
-			case g == nil:
+			case g == nil, g.In != 0 && e.Seen != nil && g.In == e.Seen.In && e.State == Activated && !e.Overdue:
+				continue
 			case g.In != 0:
-				keep(volumes[g.In-1], max(g.Time, volumes[g.In-1].End), g.Time+310*second)
+				v = volumes[g.In-1]
 			case g.Pad != 0:
-				keep(overPad(e.Plan, g), g.Time, g.Time+310*second)
+				v = overPad(e.Plan, g)
 			case g.Until != 0:
-				keep(cylinder(g.Point(), float64(g.AltitudeM), 85), g.Time, g.Time+310*second)
+				v = cylinder(g.Point(), float64(g.AltitudeM), 85)
 			default:
-				keep(cylinder(g.Point(), float64(g.AltitudeM), 500), g.Time, g.Time+310*second)
+				v = cylinder(g.Point(), float64(g.AltitudeM), 500)
 			}
+			keep(heldAloft, v, g.Time, g.Time+310*second)
 		}
-		if token := newToken(e.Token, 0); len(held) > 0 {
-			all[NewID(token[:])] = &Entry{ID: NewID(token[:]), Kind: Hazard, Drawing: drawing, Flight: id, Plan: plan(held...)}
+		for kind, volumes := range held {
+			token := newToken(e.Token, ^uint64(kind))
+			all[NewID(token[:])] = &Entry{ID: NewID(token[:]), Kind: Hazard, Drawing: kind, Flight: id, Plan: plan(volumes...)}
 		}
 	}
 	return all
+}
+
+// passes reports whether e is a waiting drone's hold that a commit need not heed: for its priority, or where it is late on its own pads.
+func (m model) passes(p pool, c *Commit, asked *geo.Plan, e *Entry) bool {
+	if e.Drawing != heldWaiting {
+		return false
+	}
+	old := p.Get(c.ID)
+	return m[e.Flight].Priority < c.Priority || old.underWay(p.Present()) && !slices.ContainsFunc(asked.Volumes(), func(v geo.Volume) bool {
+		return bruteOverlap(plan(v), e.Plan) && !isOnPad(old.Plan, v)
+	})
+}
+
+func isOnPad(p *geo.Plan, v geo.Volume) bool {
+	return geo.SameOutline(p, firstVolume(p), plan(v), 0) || geo.SameOutline(p, lastVolume(p), plan(v), 0)
+}
+
+// keepsOutlines is bruteKeeps as a window's search has it: each volume counts only on old ones of its own outline and heights.
+func keepsOutlines(old, next, other *geo.Plan) bool {
+	return !slices.ContainsFunc(next.Volumes(), func(v geo.Volume) bool {
+		own := slices.DeleteFunc(old.Volumes(), func(o geo.Volume) bool {
+			return !geo.SameOutline(plan(o), 0, plan(v), 0) || o.FloorM > v.FloorM || o.CeilingM < v.CeilingM
+		})
+		return bruteOverlap(plan(v), other) && (len(own) == 0 || !bruteKeeps(plan(own...), plan(v), other))
+	})
+}
+
+// checkActivation judges one that was granted or refused. The traffic's are answered within five seconds.
+func (m model) checkActivation(t require.TestingT, p pool, v *Verdict) {
+	e, now := v.Entry, p.Now()
+	if _, end := e.Plan.Span(); end <= now {
+		return
+	}
+	rest := withoutPast(e.Plan, now)
+	var must, may bool
+	for _, o := range m.overlapping(e.ID, rest, func(o *Entry) bool { return o.Kind != Reservation || o.Priority >= e.Priority }) {
+		if o.Drawing == heldWaiting || m.displaced(o, e.Priority, rest, now) {
+			continue
+		}
+		start, _ := o.Plan.Span()
+		must = must || o.Drawing != heldBehind || start <= p.Present() || slices.ContainsFunc(rest.Volumes(), func(v geo.Volume) bool {
+			return v.Start <= p.Present()+5*second && bruteOverlap(plan(v), o.Plan)
+		})
+		begins, _ := rest.Span()
+		may = may || begins <= p.Present()+5*second
+	}
+	require.True(t, v.Outcome == Refused && (must || may) || v.Outcome == Done && !must, v.Outcome)
 }
 
 // displaced reports whether e is the hold of a flight that a plan outranks from now on.

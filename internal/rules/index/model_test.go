@@ -52,8 +52,10 @@ func (m model) overlapping(id ID, p *geo.Plan, keep func(*Entry) bool) []*Entry 
 }
 
 // blockers are what a plan that keeps no overlap must avoid.
-func (m model) blockers(c *Commit, p *geo.Plan) []*Entry {
-	return m.overlapping(c.ID, p, func(e *Entry) bool { return e.Kind != Reservation || e.Priority >= c.Priority })
+func (m model) blockers(in pool, c *Commit, p *geo.Plan) []*Entry {
+	return m.overlapping(c.ID, p, func(e *Entry) bool {
+		return (e.Kind != Reservation || e.Priority >= c.Priority) && !m.passes(in, c, p, e)
+	})
 }
 
 // bruteKeeps reports whether next overlaps other only inside old. It looks at each time and height at which an old volume begins or ends.
@@ -88,14 +90,19 @@ func bruteKeeps(old, next, other *geo.Plan) bool {
 }
 
 // conflicts are the blockers of a plan, less those that it may keep.
-func (m model) conflicts(c *Commit, p *geo.Plan, now int64) []*Entry {
+func (m model) conflicts(in pool, c *Commit, p *geo.Plan, now int64) []*Entry {
 	old := m[c.ID]
-	return slices.DeleteFunc(m.blockers(c, p), func(e *Entry) bool {
-		return m.displaced(e, c.Priority, p, now) || old != nil && old.State != Accepted && (e.Kind != Reservation || e.Priority > c.Priority) && bruteKeeps(old.Plan, p, e.Plan)
+	return slices.DeleteFunc(m.blockers(in, c, p), func(e *Entry) bool {
+		mayKeep := old != nil && old.Kind == Reservation && (e.Drawing > ByIndex || old.State != Accepted && (e.Kind != Reservation || e.Priority > c.Priority))
+		next := p
+		if e.Drawing == heldWaiting && in.Get(c.ID).underWay(in.Present()) {
+			next = plan(slices.DeleteFunc(p.Volumes(), func(v geo.Volume) bool { return isOnPad(old.Plan, v) })...)
+		}
+		return m.displaced(e, c.Priority, p, now) || mayKeep && bruteKeeps(old.Plan, next, e.Plan)
 	})
 }
 
-// expect tries every delay that puts the start of a volume at the end of another.
+// expect tries every delay that puts the start of a volume at the end of another, or at the start of one that it has.
 // It returns the plan that would be granted too.
 func (m model) expect(p pool, party string, c *Commit) (*Verdict, *geo.Plan) {
 	now, window, tries := p.Now(), c.Window, []int64{0}
@@ -108,6 +115,9 @@ func (m model) expect(p pool, party string, c *Commit) (*Verdict, *geo.Plan) {
 				if start, _ := c.Plan.Times(i); theirs.End > start && theirs.End-start <= window {
 					tries = append(tries, theirs.End-start)
 				}
+				if start, _ := c.Plan.Times(i); e.ID == c.ID && theirs.Start > start && theirs.Start-start <= window {
+					tries = append(tries, theirs.Start-start)
+				}
 			}
 		}
 	}
@@ -118,17 +128,24 @@ func (m model) expect(p pool, party string, c *Commit) (*Verdict, *geo.Plan) {
 			break
 		}
 		rest := withoutPast(c.Plan.Shift(delay), now)
-		if !slices.ContainsFunc(m.blockers(c, rest), func(e *Entry) bool { return delay > 0 || !m.displaced(e, c.Priority, rest, now) }) {
+		if !slices.ContainsFunc(m.blockers(p, c, rest), func(e *Entry) bool {
+			old := m[c.ID]
+			mayKeep := old != nil && old.Kind == Reservation && e.Drawing > ByIndex
+			if delay > 0 {
+				return !mayKeep || !keepsOutlines(old.Plan, rest, e.Plan)
+			}
+			return !m.displaced(e, c.Priority, rest, now) && (!mayKeep || !bruteKeeps(old.Plan, rest, e.Plan))
+		}) {
 			v.Delay, v.WindowFull = delay, false
 			break
 		}
 	}
 	whole := c.Plan.Shift(v.Delay)
 	granted := whole
-	if _, end := whole.Span(); end > now && (len(m.conflicts(c, whole, now)) > 0 || len(closedTo(p, party, c, whole, geo.Always)) > 0) {
+	if _, end := whole.Span(); end > now && (len(m.conflicts(p, c, whole, now)) > 0 || len(closedTo(p, party, c, whole, geo.Always)) > 0) {
 		granted = withoutPast(whole, now)
 	}
-	v.Conflicts, v.ClosedRegions = m.conflicts(c, granted, now), closedTo(p, party, c, whole, now)
+	v.Conflicts, v.ClosedRegions = m.conflicts(p, c, granted, now), closedTo(p, party, c, whole, now)
 	v.WindowFull = v.WindowFull && len(v.Conflicts) > 0
 	v.Missed = m.overlapping(c.ID, granted, func(e *Entry) bool { return e.Drawing <= ByIndex && !slices.Contains(c.Key, e.Token) })
 	return v, granted
@@ -187,13 +204,12 @@ func TestAgainstBruteForce(t *testing.T) {
 			party, c := g.next()
 			if commit, ok := c.(*Commit); ok && commit.Kind == Reservation {
 				m.checkCommit(t, p, party, commit)
-			} else if v := p.send(party, c); v.Outcome == Done && v.Entry != nil && v.Entry.State == Activated {
-				if _, ok := c.(*Activate); ok {
-					rest := withoutPast(v.Entry.Plan, p.Now())
-					require.Empty(t, m.withHolds(t, p).overlapping(v.Entry.ID, rest, func(e *Entry) bool {
-						return (e.Kind != Reservation || e.Priority >= v.Entry.Priority) && e.Drawing != heldWaiting && !m.displaced(e, v.Entry.Priority, rest, p.Now())
-					}))
+			} else if _, ok := c.(*Activate); ok {
+				if v := p.send(party, c); v.Outcome == Done || v.Outcome == Refused {
+					m.withHolds(t, p).checkActivation(t, p, v)
 				}
+			} else {
+				p.send(party, c)
 			}
 			m.checkQuery(t, p, plan(g.volume()))
 		}

@@ -50,18 +50,24 @@ func leavesDrone() *Verdict {
 // replan puts in force a version of a flight in the air that has a new plan, which holds its drone.
 func (s *state) replan(r row, e *Entry, sh *shape) *Entry {
 	old := r.entry
-	e.Conduct, e.Overdue = old.Conduct, false
-	e.replanning = 0
+	e.Conduct = old.Conduct
 	for i, g := range e.Older {
 		e.Older[i] = g.under(old.Plan, e.Plan, s.present())
 	}
-	if old.Seen != nil {
-		e.Seen = old.Seen.under(old.Plan, e.Plan, s.present())
+	e.Seen, e.Waiting = old.Seen.under(old.Plan, e.Plan, s.present()), old.Waiting.under(old.Plan, e.Plan, s.present())
+	if pad := firstVolume(old.Plan); e.Waiting != nil && e.formerPad == nil && !geo.SameOutline(old.Plan, pad, e.Plan, firstVolume(e.Plan)) {
+		e.formerPad, _ = geo.NewPlan([]geo.Volume{e.Waiting.simplified(old.Plan.Volume(pad))}) // It is part of a valid plan.
+	}
+	return s.retime(r, e, sh)
+}
+
+// retime puts in force a new plan to which e's reports refer already.
+func (s *state) retime(r row, e *Entry, sh *shape) *Entry {
+	e.Overdue, e.replanning = false, 0
+	if e.Seen != nil {
+		e.Seen = new(*e.Seen)
 		_, e.Seen.Until = Unbroken(e.Plan, s.present())
-	} else if w := old.Waiting; w != nil && !geo.SameOutline(old.Plan, firstVolume(old.Plan), e.Plan, firstVolume(e.Plan)) {
-		e.Waiting, e.Began = nil, nil // It may be carried to its new pad.
-	} else {
-		e.Waiting = w.under(old.Plan, e.Plan, s.present())
+		e.locate(s.present())
 	}
 	return s.settle(r, e, sh, byIndex)
 }

@@ -13,8 +13,8 @@ type rivalry struct {
 	// plain is set for an Undeclared intent while the charter allows plain overlap. It may then
 	// overlap any reservation.
 	plain bool
-	// flying is the plan in force, if the drone may be in the air.
-	flying           *geo.Plan
+	// booked is the plan in force. flying is the same, if the drone may be in the air.
+	booked, flying   *geo.Plan
 	flyingPriority   int
 	flyingUndeclared bool
 	// underWay says that the flight cannot wait for a later slot.
@@ -28,6 +28,9 @@ type rivalry struct {
 // any answer of blocks may have changed.
 func (r *rivalry) set(s *state, priority int, plain bool, old *Entry) bool {
 	next := rivalry{priority: priority, plain: plain, former: s.former.Load()}
+	if old != nil && old.Kind == Reservation && !old.State.Closed() && (!next.former || old.State.Flying()) {
+		next.booked = old.Plan
+	}
 	if old != nil && old.Kind == Reservation && old.State.Flying() && !old.Unactivated {
 		next.flying, next.flyingPriority, next.flyingUndeclared = old.Plan, old.Priority, old.Undeclared
 	}
@@ -36,7 +39,7 @@ func (r *rivalry) set(s *state, priority int, plain bool, old *Entry) bool {
 	} else {
 		next.underWay = old.underWay(s.shownPresent.Load())
 	}
-	if r.priority == priority && r.plain == plain && r.flying == next.flying && r.flyingPriority == next.flyingPriority &&
+	if r.priority == priority && r.plain == plain && r.booked == next.booked && r.flying == next.flying && r.flyingPriority == next.flyingPriority &&
 		r.flyingUndeclared == next.flyingUndeclared && r.underWay == next.underWay && r.former == next.former && (r.legacy == nil) == (next.legacy == nil) {
 		return false
 	}
@@ -56,10 +59,10 @@ func (r *rivalry) blocks(e *Entry) bool {
 	return e.Kind != Reservation || !r.plain && (e.Priority >= r.priority || e.Unranked())
 }
 
-// mayKeep reports whether a survey must find out if a flying plan overlaps e, which blocks it, only
-// where it did before. keepsRank then says whether that is enough.
+// mayKeep reports whether a survey must find out if a plan overlaps e, which blocks it, only
+// where it did before. keepsRank, or keepsHold, then says whether that is enough.
 func (r *rivalry) mayKeep(e *Entry) bool {
-	return r.flying != nil && r.legacy == nil && (e.Kind != Reservation || e.Priority != r.priority || e.Shared)
+	return r.booked != nil && e.isHold() || r.flying != nil && r.legacy == nil && (e.Kind != Reservation || e.Priority != r.priority || e.Shared)
 }
 
 // keepsRank reports whether a flying plan that keeps an overlap with e stays clear of e's priority.
@@ -81,11 +84,11 @@ func (r *rivalry) keepsRank(e *Entry, undeclared bool) bool {
 }
 
 // conflicts returns the entries of those hits that refuse the part of the plan after a time.
-func (f *filing) conflicts(hits []hit, after int64) (conflicts []*Entry) {
+func (f *filing) conflicts(s *state, hits []hit, after int64) (conflicts []*Entry) {
 	r, spent := &f.survey.rivalry, 0
 	for _, h := range hits {
 		e := h.slot.entry.Load()
-		kept := h.keeping.keptAfter(after) && spent <= keepBudget && r.keepsRank(e, f.standard.Undeclared)
+		kept := h.keeping.keptAfter(after) && spent <= keepBudget && (r.keepsRank(e, f.standard.Undeclared) || e.isHold() && f.keepsHold(s, e))
 		if kept || r.former {
 			spent += h.keeping.cost
 		}

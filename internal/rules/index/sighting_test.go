@@ -343,7 +343,7 @@ func TestAProvidersFastClockShutsOutNoTrueReport(t *testing.T) {
 		f := p.fly("a", flight("f", survey3km(0, hour)))
 		p.send("a", &Clock{Now: t0 + fast})
 		p.must(Done, "a", reportOf(f, 5000, 5000, 50, fast))
-		p.must(Repeated, "a", reportOf(f, 5100, 5000, 50, fast-second))
+		require.Equal(t, t0+fast, p.must(Done, "a", reportOf(f, 5100, 5000, 50, fast-second)).Entry.Seen.Dated)
 		p.must(Done, "a", reportOf(f, 7000, 5000, 50, 0))
 		require.True(t, p.guards(f, 7000, 5000))
 	}

@@ -26,9 +26,9 @@ type state struct {
 	claims *table      // by scoped(owner, id)
 	expiry expiry
 	alarms alarms
-	solids []solid         // the least lately used first
-	holds  map[ID]hold     // by flight
-	deeded map[ID]*account // who has the deed to an id
+	solids []solid                     // the least lately used first
+	holds  map[ID][len(holdKinds)]hold // by flight
+	deeded map[ID]*account             // who has the deed to an id
 	// admissions pairs each reservation that a restriction admits with that restriction.
 	admissions *btree.BTreeG[admission]
 	changes    []Change // made by the present command
@@ -107,7 +107,7 @@ func newState() *state {
 	return &state{
 		entries: btree.NewBTreeGOptions(byID, options), claims: btree.NewBTreeGOptions(byID, options),
 		hazards: map[ID][]ID{}, accounts: map[string]*account{}, alarms: newAlarms(), deeded: map[ID]*account{},
-		holds: map[ID]hold{}, admissions: btree.NewBTreeGOptions(admission.less, options),
+		holds: map[ID][len(holdKinds)]hold{}, admissions: btree.NewBTreeGOptions(admission.less, options),
 	}
 }
 
@@ -261,9 +261,10 @@ func (s *state) restated(e *Entry, to State) *Entry {
 	return &next
 }
 
-// expiryOf keeps a late drone's flight open for as long as it has a hazard.
+// expiryOf keeps a late drone's flight open for as long as it has a hazard, or an older report is held.
 func (s *state) expiryOf(e *Entry) int64 {
 	_, end := e.Plan.Span()
+	end = max(end, e.heldUntil())
 	for _, id := range s.hazards[e.ID] {
 		_, ends := s.row(id).entry.Plan.Span()
 		end = max(end, ends)

@@ -60,7 +60,7 @@ func (r *request) concerns(e *Entry) bool {
 	case e.Kind == claim:
 		return r.purpose != forListing && (e.Priority > r.rivalry.priority || r.rivalry.legacy != nil)
 	case r.purpose == forStanding && e.Kind == Reservation && e.Priority == r.rivalry.priority && !e.Shared, e.Admits(r.self),
-		r.purpose == forListing && e.isHold():
+		r.purpose == forListing && e.isHold(), e.yieldsTo(r.rivalry.priority):
 		return false
 	}
 	return r.self == ID{} || e.ID != r.self && e.Flight != r.self
@@ -154,7 +154,7 @@ func (v *survey) find(q *searcher, delay int64, sh *shape) {
 // its stack, which is all the volumes of its plan with that outline.
 func (v *survey) meet(t *slot, i, j int) {
 	e, plan := t.entry.Load(), v.shape.Plan
-	if !v.concerns(e) {
+	if !v.concerns(e) || v.staysOnItsPad(e, i) {
 		return
 	}
 	if !v.meter.Replicated() { // What this saves depends on the order of the candidates.
@@ -173,7 +173,7 @@ func (v *survey) meet(t *slot, i, j int) {
 	h := hit{id: e.ID, slot: t, until: until}
 	if v.meter.Spend(hitWork) && v.rivalry.blocks(e) && v.rivalry.mayKeep(e) {
 		if v.keeper == nil {
-			v.keeper = newKeeper(v.rivalry.flying, v.shape, v.rivalry.former)
+			v.keeper = newKeeper(v.rivalry.booked, v.shape, v.rivalry.former)
 		}
 		h.keeping = v.keeper.keeps(t.plan, v.meter)
 	}
@@ -202,8 +202,10 @@ func (v *survey) catchUp() bool {
 	longer := max(0, v.swept.to-v.from)
 	arrivals, now, known := v.s.since(room[:0], v.lastMove, v.first.Bounds().Longer(longer), v.meter.Replicated())
 	v.lastMove = now.lastMove
-	// A hold that the plan may displace proves nothing: what caused the sweep may have gone.
-	doubted := func(t *slot) bool { return !t.liveAt(v.lastMove) || v.rivalry.priority > 0 && t.entry.Load().isHold() }
+	// A hold that the plan may displace or keep proves nothing: what caused the sweep may have gone.
+	doubted := func(t *slot) bool {
+		return !t.liveAt(v.lastMove) || (v.rivalry.priority > 0 || v.rivalry.booked != nil) && t.entry.Load().isHold()
+	}
 	if !known || slices.ContainsFunc(v.swept.witnesses, doubted) {
 		return false
 	}
@@ -239,7 +241,8 @@ func (v *survey) read(s *state, m *geo.Meter) *survey {
 func (v *survey) blocked(hits []hit) bool {
 	return slices.ContainsFunc(hits, func(h hit) bool {
 		e := h.slot.entry.Load()
-		return h.until > v.past() && v.rivalry.blocks(e) && (v.window <= v.from || !v.displaces(e, v.past()))
+		passed := e.isHold() && h.keeping.keptAfter(v.past()) || v.window > v.from && v.displaces(e, v.past())
+		return h.until > v.past() && v.rivalry.blocks(e) && !passed
 	})
 }
 

@@ -146,7 +146,7 @@ func (v *survey) cut(q *searcher, i int, gaps []delays) (left []delays) {
 			if len(some) == 0 || len(q.found) == 0 || v.meter.Over() {
 				break
 			}
-			v.listObstacles(q, v.asked.Extent(int(k)), some)
+			v.listObstacles(q, int(k), some)
 			// Those that plainly overlap go first. At a pad they leave few gaps in which to test the rest.
 			plain, rest := v.partPlain(i, q.obstacles)
 			some = v.cutObstacles(plain, some, func(obstacle) bool { return true })
@@ -181,17 +181,24 @@ func (v *survey) gather(q *searcher, i int, e geo.Extent) {
 	})
 }
 
-// listObstacles fills q.obstacles with the volumes of q.found that one with this extent may meet in the gaps.
-func (v *survey) listObstacles(q *searcher, mine geo.Extent, gaps []delays) {
+// listObstacles fills q.obstacles with the volumes of q.found that volume i may meet in the gaps.
+func (v *survey) listObstacles(q *searcher, i int, gaps []delays) {
 	clear(q.obstacles)
 	q.obstacles = q.obstacles[:0]
+	mine := v.asked.Extent(i)
 	reach := during(mine, gaps)
 	for _, c := range q.found {
 		stack, before := c.slot.plan.Stack(c.volume), len(q.obstacles)
+		mayKeep := v.rivalry.booked != nil && c.slot.entry.Load().isHold()
 		for _, j := range stack {
-			e := c.slot.plan.Extent(int(j))
-			if e.Start = max(e.Start, v.past()); e.Start < e.End && e.Meets(reach) {
-				q.obstacles = append(q.obstacles, obstacle{delays{e.Start - mine.End + 1, e.End - mine.Start}, c})
+			parts := []geo.Extent{c.slot.plan.Extent(int(j))}
+			if mayKeep {
+				parts = v.unbooked(i, parts[0])
+			}
+			for _, e := range parts {
+				if e.Start = max(e.Start, v.past()); e.Start < e.End && e.Meets(reach) {
+					q.obstacles = append(q.obstacles, obstacle{delays{e.Start - mine.End + 1, e.End - mine.Start}, c})
+				}
 			}
 		}
 		if !v.meter.Spend(pairWork*len(stack) + obstacleWork*(len(q.obstacles)-before)) {

@@ -1,0 +1,90 @@
+package index
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/airpact/airpact/internal/rules/geo"
+)
+
+// This file says whom a hold stops. It stops a plan from taking sky, and takes none from a plan in
+// force: a change may keep the overlap, as a flying drone may keep one with a hazard. It stops an
+// activation only if its drone may be there against its plan.
+
+// notSeenToLeave is the reason of a refusal that a hold has caused.
+const notSeenToLeave = "a drone has not been seen to leave this place: try again after its next report"
+
+// yieldsTo reports whether e is the hold of a waiting drone of a lower priority, which is most likely on the ground.
+func (e *Entry) yieldsTo(priority int) bool { return e.Drawing == heldWaiting && e.Priority < priority }
+
+// staysOnItsPad reports whether e is a waiting drone's hold, and volume i is where a flight that is under way
+// takes off or lands already. A refusal would not keep a late drone off its pad, but only leave it there with no plan.
+func (v *survey) staysOnItsPad(e *Entry, i int) bool {
+	if e.Drawing != heldWaiting || !v.rivalry.underWay || v.rivalry.flying == nil {
+		return false
+	}
+	old := v.rivalry.flying
+	return v.meter.Spend(4*pairWork*old.Len()) && findPad(old, func(n int, _ bool) bool { return geo.SameOutline(old, n, v.asked, i) }) != 0
+}
+
+// displaces reports whether e is the hold of a flight that the plan outranks after a time. That flight is flagged, and must make way.
+func (v *survey) displaces(e *Entry, after int64) bool {
+	return e.isHold() && e.Priority < v.rivalry.priority &&
+		slices.ContainsFunc(v.hits, func(h hit) bool { return h.id == e.Flight && h.until > after })
+}
+
+// stopsActivation reports whether e, which a plan in force overlaps, is a hold that stops an activation which is answered by a time.
+// A waiting drone's does not, since it may be in a queue for the pad with the flight whose turn has come. Nor does that behind a
+// drone which was still on time when the request was made, unless the plan may be there by the answer.
+func (s *state) stopsActivation(e *Entry, p *geo.Plan, by int64) bool {
+	if e.Drawing != heldBehind {
+		return e.Drawing == heldAloft
+	}
+	by = max(s.answeredBy(by), s.present()+AnswerTime)
+	leaves, _ := e.Plan.Span()
+	stops, place := leaves <= by-AnswerTime, e.Plan.BoxAround(0, e.Plan.Len())
+	for i := 0; i < p.Len() && !stops; i++ {
+		start, end := p.Times(i)
+		stops = start <= by && leaves < end && p.Box(i).Meets(place)
+	}
+	return stops
+}
+
+// holdsAgainstActivation returns the holds that stop the activation of the survey's plan.
+func (v *survey) holdsAgainstActivation(s *state, by int64) (holds []*Entry) {
+	hits, _ := v.overlapped(s.clock.now)
+	for _, h := range hits {
+		if e := h.slot.entry.Load(); s.stopsActivation(e, v.asked, by) {
+			holds = append(holds, e)
+		}
+	}
+	return holds
+}
+
+// keepsHold reports whether a plan on the ground that keeps its overlap with the hold e may be granted. A standard intent is activated by a commit.
+func (f *filing) keepsHold(s *state, e *Entry) bool {
+	return f.standard.State == Accepted || !s.stopsActivation(e, f.survey.shape.Plan, f.AnswerBy)
+}
+
+// unbooked returns the parts of a hold's extent in which the plan in force does not have the space of volume i already.
+func (v *survey) unbooked(i int, held geo.Extent) (parts []geo.Extent) {
+	booked, mine := v.rivalry.booked, v.asked.Extent(i)
+	if !v.meter.Spend(pairWork * booked.Len()) {
+		return nil
+	}
+	var own []geo.Extent
+	for n := range booked.Len() {
+		o := booked.Extent(n)
+		if o.Meets(held) && o.FloorM <= mine.FloorM && mine.CeilingM <= o.CeilingM && booked.Box(n) == v.asked.Box(i) && geo.SameOutline(booked, n, v.asked, i) {
+			own = append(own, o)
+		}
+	}
+	v.meter.Spend(obstacleWork * len(own))
+	slices.SortFunc(own, func(a, b geo.Extent) int { return cmp.Compare(a.Start, b.Start) })
+	for _, o := range own {
+		part := held
+		part.End, held.Start = o.Start, max(held.Start, o.End)
+		parts = append(parts, part)
+	}
+	return append(parts, held)
+}

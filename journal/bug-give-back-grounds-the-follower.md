@@ -1,0 +1,7 @@
+# A punctual drone grounded its follower
+
+- **Found by:** independent testing of drones' holds.
+- **How it showed:** With a margin of 5 s, the follower's activation now and then got 409.
+- **Cause:** The hold behind a drone stopped activations from 6 s before the volume's end.
+- **Fix:** It does so from the end, or if the follower is due there by its answer. See [whom a hold stops](whom-a-hold-stops.md).
+- **Test:** `index.TestADroneThatIsOnTimeGroundsNoFollower`.
