@@ -42,9 +42,9 @@ A seat that is added or dropped is not in the model. By argument, three of four 
 
 ## Evidence
 
-With one provider that moves its seat, the search met no error in any tree of four entries and three terms (12 million states), nor with releases in two terms (61 million). It finds one with each of seven rules left out.
+With one provider that moves its seat, the search met no error in any tree of four entries and three terms (12 million states), nor with releases in two terms (61 million). It finds one with each of eight rules left out. A search of five entries, and one of six with two providers that move, were stopped unfinished after about half an hour and an hour, with no error so far. So two moves at once rest mainly on the argument, and on `TestTwinsWhileSeatsMove`.
 
-Twelve parts of the code were switched off in turn, and each failed a test in `simulation/settled_test.go`. The rules for releasing, for the end of a move and for passing doubts between siblings have only the model.
+Thirteen parts of the code were switched off in turn, and each failed a test in `simulation/settled_test.go`. The rules for releasing, for the end of a move and for passing doubts between siblings have only the model.
 
 ## Left open
 

@@ -168,7 +168,9 @@ func TestALiarsDoubtsDoNotForceTheWeakerTier(t *testing.T) {
 
 // enter raises the term of a node that has no leader, as a peer's recovery does.
 func (n *node) enter(peer *node, term uint64) {
-	n.do(func(c *core.Core) { c.Receive(peer.name, n.w.stamp(&wire.Envelope{Status: &wire.Status{TargetTerm: term}})) })
+	n.do(func(c *core.Core) {
+		c.Receive(peer.name, n.w.stamp(&wire.Envelope{Status: &wire.Status{TargetTerm: term}}))
+	})
 }
 
 // strand puts a node in a later term than the leader's, in which it may have promised a candidate that only a liar knows of.
