@@ -46,24 +46,36 @@ func (p *Provider) Backup(ctx context.Context, c Caller, from string, w io.Write
 	if err := p.writeBook(ctx, book.Txn{Puts: []book.Put{p.event(client.EventBackup, rand.Text(), "downloaded from "+from)}}); err != nil {
 		return err
 	}
-	briefly, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	if stale := p.Fresh(briefly); stale != nil {
+	freshen := func() error {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		return p.Fresh(ctx)
+	}
+	stale := freshen()
+	if stale != nil {
 		// An index that was emptied, or is far behind the book, would leave flights out.
 		if archived, err := p.records.Watermark(); err != nil || p.index.Cursor() < max(archived, 1) {
 			return stale
 		}
 	}
-	// Live flights come first, so one that closes meanwhile is among the tombstones, or else in the archive.
-	entries := map[string]*index.Entry{}
-	for _, e := range slices.Concat(p.live(p.owns), p.index.Tombstones(p.id, 0, math.MaxInt)) {
-		entries[entryPrefix+string(e.ID[:])] = e
+	entries := map[index.ID]*index.Entry{}
+	read := func() { // Live flights come first, so one that closes meanwhile is among the tombstones, or else in the archive.
+		for _, e := range slices.Concat(p.live(p.owns), p.index.Tombstones(p.id, 0, math.MaxInt)) {
+			entries[e.ID] = e
+		}
 	}
-	extra := make([]book.Put, 0, len(entries))
-	for key, e := range entries {
-		extra = append(extra, book.Put{Key: key, Value: e.Append(nil)})
-	}
-	return p.book.Backup(ctx, p.bookOwner(), extra, w)
+	// The index is read before the book's moment, for flights that leave it, and after, for those that are filed or changed.
+	read()
+	return p.book.Backup(ctx, p.bookOwner(), func() (extra []book.Put) {
+		if stale == nil {
+			_ = freshen() // If the pool has just stopped, this node's copy must do.
+		}
+		read()
+		for id, e := range entries {
+			extra = append(extra, book.Put{Key: entryPrefix + string(id[:]), Value: e.Append(nil)})
+		}
+		return extra
+	}, w)
 }
 
 // Restore adds the records of a backup that the book lacks. It adds none unless the

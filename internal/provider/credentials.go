@@ -141,23 +141,29 @@ func (p *Provider) Revoke(ctx context.Context, c Caller, id string) error {
 	} else if !found && !p.secret.issuedTo(id, "") {
 		return notFound("credential")
 	}
-	txn, sawPasses := book.Txn{Puts: []book.Put{{Key: key}}, Urgent: true}, ""
-	var holder Credential
-	if !found {
-		sawPasses = lostCredential + id
-	} else if json.Unmarshal(record, &holder) == nil { // Otherwise this is a repeat.
+	txn := book.Txn{Puts: []book.Put{{Key: key}}, Urgent: true}
+	var (
+		holder  Credential
+		awaited []string
+	)
+	reseal := func(operator string) { txn.Puts, awaited = append(txn.Puts, orderReseal(operator)), []string{operator} }
+	switch {
+	case !found:
+		reseal(lostCredential + id)
+	case json.Unmarshal(record, &holder) != nil: // This is a repeat, and the book no longer says whose the credential was.
+		if awaited, err = p.pendingReseals(); err != nil {
+			return unavailable(theBook, err)
+		}
+	default:
 		txn.Puts = append(txn.Puts, noteRevocation(holder.Operator))
 		if !holder.ReadOnly {
-			sawPasses = holder.Operator
+			reseal(holder.Operator)
 		}
 	}
-	if sawPasses != "" {
-		txn.Puts = append(txn.Puts, orderReseal(sawPasses))
+	if err := p.writeBook(ctx, txn); err != nil {
+		return err
 	}
-	if err = p.writeBook(ctx, txn); err == nil && sawPasses != "" {
-		p.resealSoon(ctx, sawPasses)
-	}
-	return err
+	return p.resealSoon(ctx, awaited...)
 }
 
 // Confirm puts in force a credential that came from a backup. It never undoes a revocation.

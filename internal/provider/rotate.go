@@ -54,15 +54,18 @@ func (p *Provider) Rotate(ctx context.Context, r client.Rotation, from string) e
 	if _, known := builtInCallers[r.Role]; !known {
 		return invalid("role", "must be provider, operator or emergency")
 	}
-	if err := p.Fresh(ctx); err != nil {
+	if err := p.freshLogs(ctx); err != nil {
 		return err
 	}
 	pact := p.index.Charter()
 	if self := pact.Provider(p.id); self == nil || !ed25519.Verify(self.Key, rotationMessage(pact.Pool, p.id, r), r.Signature) {
 		return failure(http.StatusUnauthorized, "unauthorized", "signature: is not by the key that the charter lists for %s", p.id)
 	}
-	event := p.event(client.EventRotation, r.Hash, fmt.Sprintf("the %s credential, from %s", r.Role, from))
+	puts := []book.Put{p.event(client.EventRotation, r.Hash, fmt.Sprintf("the %s credential, from %s", r.Role, from))}
 	operator := builtInCallers[r.Role].Operator
+	if p.callers.Load().settings.Credentials[r.Role] != r.Hash { // A repeat must not begin the work again.
+		puts = append(puts, orderReseal(operator))
+	}
 	err := p.changeSettings(ctx, func(s *settings) error {
 		if slices.Contains(s.Retired, r.Hash) {
 			return failure(http.StatusGone, "gone", "a later rotation has replaced this credential")
@@ -78,11 +81,11 @@ func (p *Provider) Rotate(ctx context.Context, r client.Rotation, from string) e
 		s.replace(r.Role, r.Hash)
 		s.Stamp = next
 		return Explain(err)
-	}, event, orderReseal(operator))
-	if err == nil {
-		p.resealSoon(ctx, operator)
+	}, puts...)
+	if err != nil {
+		return err
 	}
-	return err
+	return p.resealSoon(ctx, operator)
 }
 
 func (s *settings) replace(role, hash string) {

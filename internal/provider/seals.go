@@ -3,7 +3,7 @@ package provider
 // This file takes back the passes and end secrets that a revoked credential could have read.
 //
 // They are checked by the index, at any provider (index/seal.go), but a revocation must not wait for
-// the pool. So it leaves a record in the book, which stays until each live flight of the operator has
+// a pool that is away. So it leaves a record in the book, which stays until each live flight of the operator has
 // the seal that follows from it. The revocation does that work itself if it can, and a duty does the rest.
 
 import (
@@ -87,28 +87,42 @@ func (p *Provider) isRevoked(ctx context.Context, token string) (bool, error) {
 	return issued == nil, err
 }
 
-// resealSoon does what orderReseal has just asked for, unless the pool cannot take it now.
-func (p *Provider) resealSoon(ctx context.Context, operator string) {
+// resealSoon does what orderReseal has asked for, unless the pool cannot take it now. If the pool can,
+// and the work is not done in time, the outcome is unknown. The duty and a repeat then go on with it.
+func (p *Provider) resealSoon(ctx context.Context, operators ...string) (err error) {
 	ctx, cancel := context.WithTimeout(attempts.AsDuty(ctx), resealWait)
 	defer cancel()
-	for more := p.poolReady() == nil; more; {
-		more, _ = p.reseal(ctx, operator) // The duty takes over after an error.
+	for _, operator := range operators {
+		for more := p.poolReady() == nil; more && err == nil; {
+			more, err = p.reseal(ctx, operator)
+		}
 	}
+	if err != nil && p.poolReady() == nil {
+		e := unknownOutcome()
+		e.Message = "the old credential is refused, but some passes and end secrets that it could read may still work; repeat the request to wait for their replacement"
+		return e
+	}
+	return nil
+}
+
+// pendingReseals returns what follows resealPrefix in each order's key.
+func (p *Provider) pendingReseals() (operators []string, err error) {
+	err = p.book.Scan(book.Prefix(resealPrefix), func(key string, _ []byte) bool {
+		operators = append(operators, strings.TrimPrefix(key, resealPrefix))
+		return true
+	})
+	return operators, err
 }
 
 // resealPending is the duty.
 func (p *Provider) resealPending(ctx context.Context) (more bool, err error) {
-	var operator string
-	err = p.book.Scan(book.Prefix(resealPrefix), func(key string, _ []byte) bool {
-		operator = strings.TrimPrefix(key, resealPrefix)
-		return false
-	})
+	operators, err := p.pendingReseals()
 	if err != nil {
 		return false, err
-	} else if operator == "" {
+	} else if len(operators) == 0 {
 		return false, p.reviewSeals(ctx)
 	}
-	_, err = p.reseal(ctx, operator)
+	_, err = p.reseal(ctx, operators[0])
 	return true, err
 }
 

@@ -8,6 +8,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -114,6 +115,10 @@ func (m *Member) relist(u *charter.Update, places []Place) error {
 		config, err := node.ReadConfig(m.NodeDir(place.Name))
 		if err != nil {
 			return fmt.Errorf("put a copy of the node's folder here, without its data: %w", err)
+		}
+		// The folder will be copied over the node's own. One with no key leaves the node its key.
+		if _, err := node.ListedKey(filepath.Join(m.NodeDir(place.Name), node.KeyFile), u.Nodes[at].Key); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("renew this copy of the node's folder: %w", err)
 		}
 		generated := slices.ContainsFunc(m.Nodes, func(n client.PoolNode) bool { return n.Name == place.Name && n.Certificate != "" })
 		if place.TLSCert == "" && !generated {

@@ -1,20 +1,46 @@
 package pool
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/node"
 	"github.com/airpact/airpact/internal/rules/charter"
 )
 
-func TestAMovedNodeKeepsItsSealAndStaysLeaving(t *testing.T) {
+// aboutToMove returns a provider of one node, an update that lists that as it is, and a new place for it.
+func aboutToMove(t *testing.T) (*Member, *charter.Update, []Place) {
 	p, err := Create(Options{Dir: t.TempDir(), Nodes: 1, Regions: Larkmoor()[:1]})
 	require.NoError(t, err)
-	defer p.Stop()
+	t.Cleanup(func() { p.Stop() })
 	m, name := p.Nodes[0].member, p.Nodes[0].Name
-	u := &charter.Update{Nodes: []charter.Node{{Name: name, Seal: []byte("seal"), Leaving: true}}}
-	place := Place{Name: name, Host: "127.0.0.1", APIPort: 7000, PeerPort: 7001}
-	require.NoError(t, m.relist(u, []Place{place}))
+	c, err := node.ReadCharter(filepath.Join(m.Dir, node.FirstCharterFile))
+	require.NoError(t, err)
+	return m, c.ProposeUpdate(c.Provider(m.ID)), []Place{{Name: name, Host: "127.0.0.1", APIPort: 7000, PeerPort: 7001}}
+}
+
+func TestAMovedNodeKeepsItsSealAndStaysLeaving(t *testing.T) {
+	m, u, places := aboutToMove(t)
+	u.Nodes[0].Seal, u.Nodes[0].Leaving = []byte("seal"), true
+	require.NoError(t, m.relist(u, places))
 	require.Equal(t, []any{"http://127.0.0.1:7000", []byte("seal"), true}, []any{u.Nodes[0].URL, u.Nodes[0].Seal, u.Nodes[0].Leaving})
+}
+
+func TestNoNodeIsMovedWithAFolderThatHasItsReplacedKey(t *testing.T) {
+	m, u, places := aboutToMove(t)
+	path := filepath.Join(m.NodeDir(places[0].Name), node.KeyFile)
+	var err error
+	u.Nodes[0].Key, err = node.NextKey(path)
+	require.NoError(t, err)
+	elsewhere := filepath.Join(t.TempDir(), "key")
+	require.NoError(t, os.Rename(path+node.NextSuffix, elsewhere))
+	require.ErrorContains(t, m.relist(u, places), "renew this copy")
+
+	require.NoError(t, os.Rename(elsewhere, path+node.NextSuffix))
+	require.NoError(t, m.relist(u, places), "the copy in which the key was rotated")
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, m.relist(u, places), "a copy with no key")
 }

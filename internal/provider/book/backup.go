@@ -23,10 +23,11 @@ var (
 )
 
 // Backup writes every record as of one moment after the call began, and then the
-// extra ones, whose keys must sort after all of the book's. owner names the book
+// extra ones, whose keys must sort after all of the book's. more, which may be nil,
+// is called for those after that moment. owner names the book
 // (its pool and provider), and OpenBackup demands the same. The stream is not
 // encrypted. If it is cut short, it fails to verify.
-func (b *Book) Backup(ctx context.Context, owner string, extra []Put, w io.Writer) error {
+func (b *Book) Backup(ctx context.Context, owner string, more func() []Put, w io.Writer) error {
 	if err := b.Barrier(ctx); err != nil {
 		return err
 	}
@@ -35,6 +36,10 @@ func (b *Book) Backup(ctx context.Context, owner string, extra []Put, w io.Write
 		return err
 	}
 	defer v.close()
+	var extra []Put
+	if more != nil {
+		extra = more()
+	}
 	slices.SortFunc(extra, func(a, b Put) int { return strings.Compare(a.Key, b.Key) })
 	return v.writeBackup(w, []byte(owner), extra)
 }

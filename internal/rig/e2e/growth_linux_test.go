@@ -57,7 +57,7 @@ func addClosedFlights(t testing.TB, n *pool.Node, owner string, count int) {
 		all.Go(func() error {
 			var backup bytes.Buffer
 			empty, _ := booktest.New(t)
-			if err := empty.Backup(t.Context(), owner, records, &backup); err != nil {
+			if err := empty.Backup(t.Context(), owner, func() []book.Put { return records }, &backup); err != nil {
 				return err
 			}
 			// At full speed the disk may stall, and a restore is safe to repeat.
