@@ -1,4 +1,4 @@
-# A plan whose search outlasted a request was never cleared
+# A plan whose search outlasted a request is never cleared
 
 **Found by.** A reading of the journal, which stated the limit.
 
@@ -6,8 +6,11 @@
 
 **Cause.** The plan's own node searched alone until the request ended, and so never took a ticket. A ticket lasted only 5 s, and a repeat that asked first for an earlier delay dropped it.
 
-**Fix.** A node that has searched for four fifths of the time left takes a ticket. That lasts a minute, and gives way only to another ticket for its id. The same plan then cleared on its fourth try, after 19 s, in one run on a busy machine. A provider's searches still have half a core, one at a time, so a long one delays its others.
+**What was tried, and undone.** A node that had searched for most of its request's time took a ticket, which lasted a minute. The same plan then cleared on its fourth try. Independent testing of costly plans found two worse bugs in that:
 
-**What is left.** A search of over about 30 s outlasts its ticket: 24,000 neighbouring rings did. A ticket with no end would let one plan keep its provider's turn, and hold up for as long any node that lacks the result when it is used. A plan with a window also needs its own node to find the delay within one request, unless it is clear as asked.
+- One filing that nobody repeated shut out its provider's other costly plans for 76 s, emergencies included. [Sharing the turn](bug-one-costly-filing-blocks-others-for-a-minute.md) cured that.
+- A rival's node that restarted during a long search lacked its result when the ticket was used. It then had to finish the search in the log's order, and cleared nothing meanwhile. So would any node that replayed that log. Only a short ticket bounds that wait, so tickets last 5 s again.
 
-**Test.** `TestARepeatUsesTheSearchThatOutlastedItsFirstTry`, and the rings on real processes for the node's own search, which takes no simulated time. `TestKnownIssueAPlanWhoseSearchOutlastsItsTicketIsNeverCleared` shows the rest.
+**What is left to try.** Nodes could put a search's result in the log, so that one which lacks it need not make it. That changes the format, and makes a verdict rest on what a majority says instead of on each node's own search.
+
+**Test.** `TestKnownIssueAPlanWhoseSearchOutlastsARequestIsNeverCleared`.

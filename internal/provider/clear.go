@@ -115,6 +115,9 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 		return nil, false, err
 	}
 	if !v.Outcome.OK() {
+		if a.keyIsCostly && len(v.Conflicts) > 0 { // The operator has no part in the tokens that this node lacked.
+			v.Missed = v.Conflicts
+		}
 		return nil, false, p.refusal(ctx, v, &a.commit, r)
 	}
 	if !a.replaces && a.saved.Wait(ctx) != nil {
@@ -149,6 +152,8 @@ type filing struct {
 	saved  *book.Pending // the latest attempt's draft
 	// replaces says that the request is a change.
 	replaces bool
+	// keyIsCostly says that the search for its key has run out of time.
+	keyIsCostly bool
 }
 
 // verdict makes attempts until one has a final verdict. If that is OK, a.saved is the
@@ -163,11 +168,9 @@ func (a *filing) verdict(ctx context.Context) (*index.Verdict, error) {
 		if err := a.save(ctx, basis, last != nil && last.Outcome == index.Behind); err != nil {
 			return nil, err
 		}
-		key, err := a.p.index.Reader(ctx).Key(&a.commit)
-		if err != nil {
+		if a.takeKey(ctx, last); ctx.Err() != nil {
 			return nil, ErrTooLong
 		}
-		a.commit.Key = key
 		return &a.commit, nil
 	}, func(v *index.Verdict) bool {
 		if !isTemporaryOrMissed(v) {

@@ -55,17 +55,8 @@ func (p *Provider) judgeAlone(ctx context.Context, c *index.Commit) (*index.Verd
 	if err := admission.Of(ctx).WorkLong(); err != nil {
 		return nil, err
 	}
-	alone := ctx
-	if deadline, ok := ctx.Deadline(); ok && !c.OutOfLine { // It leaves time to take a ticket, which outlives the request.
-		var cancel context.CancelFunc
-		alone, cancel = context.WithTimeout(ctx, time.Until(deadline)*4/5)
-		defer cancel()
-	}
-	v, err := p.index.Reader(alone).Check(p.id, c)
-	if err != nil && ctx.Err() == nil && !c.OutOfLine {
-		c.OutOfLine = true
-		return nil, nil
-	} else if err != nil {
+	v, err := p.index.Reader(ctx).Check(p.id, c)
+	if err != nil {
 		return nil, err
 	}
 	if v.Outcome == index.Done {
@@ -77,6 +68,29 @@ func (p *Provider) judgeAlone(ctx context.Context, c *index.Commit) (*index.Verd
 		v.Missed = v.Conflicts
 	}
 	return v, nil
+}
+
+// takeKey gives a filing's next attempt the tokens that it needs. Finding them can cost as much as
+// the plan's own search, which no ticket would help with. It then takes those that a verdict has missed.
+func (a *filing) takeKey(ctx context.Context, last *index.Verdict) {
+	if !a.keyIsCostly {
+		if deadline, ok := ctx.Deadline(); ok {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/10)
+			defer cancel()
+		}
+		key, err := a.p.index.Reader(ctx).Key(&a.commit)
+		if a.keyIsCostly = err != nil; !a.keyIsCostly {
+			a.commit.Key = key
+			return
+		}
+	}
+	if last != nil {
+		for _, e := range last.Missed {
+			a.commit.Key = append(a.commit.Key, e.Token)
+		}
+		a.commit.Key = a.commit.Key[max(0, len(a.commit.Key)-index.MaxKey):]
+	}
 }
 
 // decideActivation is decide for c, which takes a ticket once it is Costly.

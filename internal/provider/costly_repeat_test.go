@@ -1,7 +1,9 @@
 package provider_test
 
 import (
+	"context"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -35,11 +37,42 @@ func clearsOnARepeat(t *testing.T, search time.Duration) (cleared bool) {
 	return cleared
 }
 
-func TestARepeatUsesTheSearchThatOutlastedItsFirstTry(t *testing.T) {
+func TestKnownIssueAPlanWhoseSearchOutlastsARequestIsNeverCleared(t *testing.T) {
 	require.True(t, clearsOnARepeat(t, time.Second))
-	require.True(t, clearsOnARepeat(t, 6*time.Second))
+	known.Issue(t, clearsOnARepeat(t, 6*time.Second), "a valid plan got 429 on each of five tries")
 }
 
-func TestKnownIssueAPlanWhoseSearchOutlastsItsTicketIsNeverCleared(t *testing.T) {
-	known.Issue(t, clearsOnARepeat(t, 61*time.Second), "a valid plan got 429 on each of five tries")
+// hasty says once, when it is due, that it has no time left. A search takes no simulated time of its own.
+type hasty struct {
+	context.Context //nolint:containedctx // It is one.
+	due             *atomic.Bool
+}
+
+func (h hasty) Deadline() (time.Time, bool) {
+	if h.due.Swap(false) {
+		return time.Now(), true
+	}
+	return h.Context.Deadline()
+}
+
+func TestAnEmergencyIsClearedIfFindingItsKeyTakesTooLong(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		held, blanket := w.fill(w.Node("bravo-1"))
+		a, keys := w.Node("alpha-1"), []int{}
+		a.IndexLog.Intercept(on(func(c *index.Commit) providertest.Fate {
+			keys = append(keys, len(c.Key))
+			return providertest.Deliver
+		}))
+		ctx := hasty{w.ctx(), new(atomic.Bool)}
+		a.BookLog.Intercept(func([]byte) providertest.Fate { // Each attempt saves its draft, and then looks for its key.
+			ctx.due.Store(len(keys) == 0)
+			return providertest.Deliver
+		})
+		blanket.Priority = 100
+		f, _, err := a.File(ctx, emergency, "f", blanket)
+		require.NoError(w, err)
+		require.Equal(w, ids(held), ids(f.Outranks))
+		require.Zero(w, keys[0], "it does not wait for its key")
+		require.Equal(w, len(held), keys[len(keys)-1])
+	})
 }

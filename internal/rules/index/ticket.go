@@ -22,8 +22,7 @@ import (
 // decides only when. A job that a majority cannot finish lapses with its ticket.
 
 const (
-	// ticketLife outlasts several requests, so that a repeat can use the search that its first try began.
-	ticketLife, formerTicketLife = 60 * second, 5 * second
+	ticketLife = 5 * second
 	// maxTickets and maxTicketBytes bound one provider's open tickets.
 	maxTickets, maxTicketBytes = 16, 1 << 20
 	// redeemWork is what each overlapped entry costs when a ticket is used.
@@ -97,8 +96,7 @@ func (v *survey) terms(w weight) ticketTerms {
 	return ticketTerms{v.self, v.purpose, v.rivalry.priority, v.rivalry.plain, w.digest}
 }
 
-// ticketFor returns party's ticket for the survey, if any. One for another plan with its id stays, since
-// a repeat of its request comes to that plan only after asking for an earlier delay.
+// ticketFor returns party's ticket for the survey, if any. One for another plan with its id is dropped.
 func (s *state) ticketFor(party string, v *survey) *ticket {
 	for _, t := range s.tickets {
 		if t.id != v.self || t.party != party {
@@ -107,24 +105,15 @@ func (s *state) ticketFor(party string, v *survey) *ticket {
 		if t.plan.Len() == v.asked.Len() && t.ticketTerms == v.terms(weigh(v.asked.Shift(v.from))) {
 			return t
 		}
-		if s.former.Load() {
-			s.dropTicket(t)
-		}
+		s.dropTicket(t)
 		break
 	}
 	return nil
 }
 
-// openTicket opens a ticket for the survey's plan, if party has room for one. Its other ticket with that id
-// gives way, and then those that are ready, oldest first.
+// openTicket opens a ticket for the survey's plan, if party has room for one. Its tickets that
+// are ready give way, oldest first.
 func (s *state) openTicket(party string, v *survey) {
-	life := formerTicketLife
-	if !s.former.Load() {
-		life = ticketLife
-		if at := slices.IndexFunc(s.tickets, func(t *ticket) bool { return t.id == v.self && t.party == party }); at >= 0 {
-			s.dropTicket(s.tickets[at])
-		}
-	}
 	sh := v.firstShape()
 	w := weigh(sh.Plan)
 	count, bytes := 1, w.bytes
@@ -146,7 +135,7 @@ func (s *state) openTicket(party string, v *survey) {
 	}
 	t := &ticket{
 		number: s.seq, party: s.accounts[party].id, ticketTerms: v.terms(w), plan: sh.Plan, bytes: w.bytes,
-		expires: s.clock.steady + life, free: baseWork,
+		expires: s.clock.steady + ticketLife, free: baseWork,
 	}
 	s.mu.Lock()
 	s.tickets = append(s.tickets, t)
