@@ -28,6 +28,8 @@ const (
 type Meter struct {
 	spent, limit int64
 	ctx          context.Context
+	pause        func()
+	pauseAt      int64
 	generous     bool
 	answers      map[[2]outlineName]bool
 }
@@ -43,6 +45,17 @@ func (m *Meter) Generous() bool { return m != nil && m.generous }
 
 // LocalMeter returns a meter that is Over soon after ctx ends.
 func LocalMeter(ctx context.Context) *Meter { return &Meter{ctx: ctx} }
+
+// PausingMeter is LocalMeter for a job that shares its time with others. Yield calls pause now and then.
+func PausingMeter(ctx context.Context, pause func()) *Meter { return &Meter{ctx: ctx, pause: pause} }
+
+// Yield lets the job be paused, for any time. Its caller must hold no lock.
+func (m *Meter) Yield() {
+	if m != nil && m.pause != nil && m.spent >= m.pauseAt {
+		m.pauseAt = m.spent + lookEvery
+		m.pause()
+	}
+}
 
 // Replicated reports whether m is from NewMeter or GenerousMeter.
 func (m *Meter) Replicated() bool { return m != nil && m.ctx == nil }

@@ -47,7 +47,7 @@ type state struct {
 	sky sky
 	// surveyed is told when a ticket's survey is done, and queues lets each provider have one made at a time.
 	surveyed *atomic.Pointer[func(*Surveyed)]
-	queues   byProvider[sync.Mutex]
+	queues   byProvider[turn]
 
 	// mu guards the rest. It is held for one change or one look-up, and never for a search.
 	mu       spin.RWMutex

@@ -3,7 +3,6 @@ package index
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/airpact/airpact/internal/rules/geo"
@@ -44,7 +43,7 @@ type ticket struct {
 	surveyed []string
 
 	// The rest is this node's own. before surveys the sky in the background, and since takes in each
-	// plan that arrives later. finish waits for before, or makes it if it has not begun.
+	// plan that arrives later. finish waits for before, which then waits for nothing.
 	bytes          int64
 	before, since  *survey
 	finish, cancel func()
@@ -143,23 +142,25 @@ func (s *state) openTicket(party string, v *survey) {
 	t.start(s, sh)
 }
 
-// start begins this node's survey. A provider's surveys run one at a time, on half a core at most.
+// start begins this node's survey. A provider's surveys share half a core, as ticket_turn.go describes.
 func (t *ticket) start(s *state, sh *shape) {
 	r := request{purpose: t.purpose, self: t.id, asked: t.plan}
 	r.rivalry.set(s, t.priority, t.plain, s.row(t.id).entry)
 	t.before, t.since = &survey{request: r, first: sh}, &survey{request: r, shape: sh}
 	ctx, cancel := context.WithCancel(context.Background())
-	t.cancel, t.finish = cancel, sync.OnceFunc(func() {
-		s.sky.settle()
-		slices.SortFunc(t.before.search(s, geo.LocalMeter(ctx)).hits, byID)
-	})
-	turn := s.queues.of(t.party)
+	patience, hurry := context.WithCancel(ctx)
+	done := make(chan struct{})
+	t.cancel, t.finish = cancel, func() {
+		hurry()
+		<-done
+	}
 	go func() {
-		turn.Lock()
-		defer turn.Unlock()
-		began := time.Now()
-		t.finish()
-		time.Sleep(time.Since(began))
+		took := s.queues.of(t.party).run(patience, t.priority, t.number, func(pause func()) {
+			s.sky.settle()
+			slices.SortFunc(t.before.search(s, geo.PausingMeter(ctx, pause)).hits, byID)
+		})
+		close(done)
+		sleep(ctx, took)
 		if tell := s.surveyed.Load(); tell != nil && ctx.Err() == nil {
 			(*tell)(&Surveyed{t.number})
 		}

@@ -145,7 +145,9 @@ func (k *Seeker[T]) seek(x *Index[T], p *geo.Plan, r run, limit int, m *geo.Mete
 	drain := func() {
 		for n := 0; n < len(k.found) && !m.Over(); n++ {
 			visit(k.found[n])
+			m.Yield()
 		}
+		m.Yield()
 		clear(k.found)
 		k.found = k.found[:0]
 	}
