@@ -3,8 +3,11 @@ package provider
 // This file activates, ends and cancels flights, and describes one to its operator.
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
+	"errors"
+	"net/http"
 
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/geo"
@@ -114,10 +117,14 @@ func (p *Provider) close(ctx context.Context, c Caller, flight, token string, st
 
 func (p *Provider) closeByID(ctx context.Context, id index.ID, flight, token string, state index.State) (*Flight, error) {
 	t, _ := p.beginTelling(ctx, id) // Closing does not need the book.
+	leftHazards := len(p.index.Hazards(id)) > 0
 	v, err := p.order(ctx, replica.Urgent, func(basis uint64) index.Command {
 		return &index.Close{ID: id, Basis: basis, State: state, Source: index.FromFlight, IfMatch: ifMatch(token)}
 	})
 	v, err = p.orArchived(ctx, id, v, err)
+	if e, ok := errors.AsType[*Error](err); ok && e.Status == http.StatusNotFound && leftHazards {
+		return nil, errSpent // An end has just withdrawn what showed that.
+	}
 	if err == nil && v.Outcome != index.Gone {
 		err = verdictError(v)
 	}
@@ -180,7 +187,7 @@ func (p *Provider) orArchived(ctx context.Context, id index.ID, v *index.Verdict
 	case err != nil:
 		return nil, afterProposal(err)
 	case closed == nil:
-		return nil, notFound("flight")
+		return nil, cmp.Or[error](afterProposal(p.refuseSpent(id)), notFound("flight"))
 	}
 	return &index.Verdict{Outcome: index.Gone, Reason: gone(closed).Message, Entry: closed}, nil
 }

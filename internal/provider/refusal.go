@@ -60,6 +60,10 @@ func (p *Provider) Check(ctx context.Context, c Caller, flight string, r *Reques
 			return nil, err
 		} else if e != nil && e.State.Closed() {
 			return nil, gone(e)
+		} else if e == nil {
+			if err := p.refuseSpent(commit.ID); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if v.Outcome == index.Done { // What blocks a plan is worth knowing even to one who may not file it.

@@ -31,6 +31,15 @@ func (p *Provider) isSpent(id index.ID) (bool, error) {
 	return found, nil
 }
 
+// refuseSpent gives the 410 for a flight that neither the index nor the archive has, if its id is spent.
+func (p *Provider) refuseSpent(id index.ID) error {
+	spent, err := p.isSpent(id)
+	if spent {
+		return errSpent
+	}
+	return err
+}
+
 // noteSpent gives the book the ids that the index remembers and the archive lacks, until each would have expired.
 // The steps that the nodes have replayed for such a flight go with its id.
 func (p *Provider) noteSpent(ctx context.Context) error {
