@@ -60,6 +60,8 @@ type Import struct {
 	keepsAdmits map[index.ID]bool
 	// began is the Seq at which the call first had its turn, or 0 if it has yet to.
 	began uint64
+	// suspended is the refusal of a suspended caller's repeat, for which Run changes nothing.
+	suspended error
 
 	// stopKeeping ends KeepBasis.
 	stopKeeping func()
@@ -76,10 +78,48 @@ func (p *Provider) BeginImport(ctx context.Context, c Caller, set string) (*Impo
 	if err == nil {
 		err = cmp.Or(CheckName("id", set), p.poolReady())
 	}
+	m := &Import{p: p, authority: authority, set: set, stopKeeping: func() {}}
 	if err == nil {
-		err = p.refuseSuspended(ctx, c, index.ID{})
+		err = m.checkSuspension(ctx, c)
 	}
-	return &Import{p: p, authority: authority, set: set, stopKeeping: func() {}}, err
+	return m, err
+}
+
+// Recheck is BeginImport again, for a caller whose rights may have changed while its file arrived.
+func (m *Import) Recheck(ctx context.Context, c Caller) error {
+	again, err := m.p.BeginImport(ctx, c, m.set)
+	m.suspended = again.suspended
+	return err
+}
+
+// checkSuspension refuses a suspended caller, unless it repeats a call that has had its turn, and so may have finished.
+func (m *Import) checkSuspension(ctx context.Context, c Caller) error {
+	refusal := m.p.refuseSuspended(ctx, c, index.ID{})
+	if _, repeats := attempts.CallOf(ctx); repeats == 0 || !isForbidden(refusal) {
+		return refusal
+	}
+	freshCtx, cancel := context.WithTimeout(ctx, importStepWait)
+	defer cancel()
+	if err := m.p.Fresh(freshCtx); err != nil {
+		return err
+	}
+	if m.recallBeginning(ctx) != nil || m.began == 0 {
+		return refusal
+	}
+	m.suspended = refusal
+	return nil
+}
+
+// answerIfDone gives a suspended caller's repeat its answer, if nothing is left to do. It takes no turn.
+func (m *Import) answerIfDone(ctx context.Context, file *geozone.File) (*client.Imported, error) {
+	done, err := m.compare(file)
+	if err != nil || len(m.adds)+len(m.changes)+len(m.lifts) > 0 {
+		return nil, m.suspended
+	}
+	if err := m.keepAnswer(ctx, done); err != nil {
+		return nil, err
+	}
+	return m.noteLeft(done), nil
 }
 
 // Authority returns whose import it is.
@@ -104,6 +144,9 @@ func (m *Import) Run(ctx context.Context, file *geozone.File, dry bool) (*client
 	}
 	if err := m.recallBeginning(ctx); err != nil {
 		return nil, err
+	}
+	if m.suspended != nil {
+		return m.answerIfDone(ctx, file)
 	}
 	if dry || !file.ValidFrom.IsZero() { // A file that is refused must not end another import.
 		if done, err := m.compare(file); dry || err != nil {
@@ -132,12 +175,16 @@ func (m *Import) Run(ctx context.Context, file *geozone.File, dry bool) (*client
 		stopped.Message = "the import may be part done, and sending it again finishes it: " + stopped.Message
 		return nil, &stopped
 	}
+	return m.noteLeft(done), nil
+}
+
+func (m *Import) noteLeft(done *client.Imported) *client.Imported {
 	for i := range done.Zones {
 		if told := &done.Zones[i]; m.left[told.Restriction] {
 			told.Notes = append(told.Notes, "It was replaced or lifted by hand after this import began, and stays so.")
 		}
 	}
-	return done, nil
+	return done
 }
 
 // recallBeginning sets began, if a try of the request's call has had a turn.

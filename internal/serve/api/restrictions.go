@@ -144,7 +144,7 @@ func (s *Server) importer() Handler {
 		if err != nil {
 			return err
 		}
-		if _, err := s.provider.BeginImport(watched, caller, c.id()); err != nil {
+		if err := work.Recheck(watched, caller); err != nil {
 			return err
 		}
 		if !dry {

@@ -1,0 +1,44 @@
+package provider_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/rules/geozone"
+	"github.com/airpact/airpact/internal/rules/heights"
+)
+
+func TestASuspendedAuthoritysRepeatOfAFinishedImportGetsItsAnswer(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		n, suspended := w.Node("alpha-1"), admin
+		suspended.Suspended = true
+		send := func(c provider.Caller, call string, repeats uint64, radiusM int) (*client.Imported, error) {
+			file, err := geozone.Read(fmt.Appendf(nil, `[{"identifier": "Z", "restriction": "PROHIBITED", "geometry": [{"uomDimensions": "M",
+				"horizontalProjection": {"type": "Circle", "center": [0.05, 0], "radius": %d}}]}]`, radiusM), &heights.Site{}, w.start)
+			require.NoError(w, err)
+			ctx := w.try(n, call, repeats)
+			m, err := n.BeginImport(ctx, admin, "land") // Its suspension comes while the file arrives.
+			require.NoError(w, err)
+			if err := m.Recheck(ctx, c); err != nil {
+				return nil, err
+			}
+			return m.Run(ctx, file, false)
+		}
+		basis := n.Index.Seq()
+		first, err := send(admin, "call", 0, 300)
+		require.NoError(w, err)
+		require.Equal(w, client.ZoneAdded, first.Zones[0].Change)
+		cursor := n.Index.Cursor()
+
+		again, err := send(suspended, "call", basis, 300)
+		require.NoError(w, err)
+		require.Equal(w, first, again)
+		w.fails(403, errorOf(send(suspended, "call", basis, 900)))
+		w.fails(403, errorOf(send(suspended, "another", basis, 300)))
+		require.Equal(w, cursor, n.Index.Cursor())
+	})
+}
