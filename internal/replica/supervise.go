@@ -97,7 +97,7 @@ func (r *Replica) open(alarm *Alarm) error {
 	if err != nil {
 		return fmt.Errorf("open %s: %w", r.cfg.Dir, err)
 	}
-	boot.View.Position, boot.Lacking = r.position(), boot.Lacking && !r.mayLose(r.cfg.AcceptLoss && r.cfg.TrustDisk)
+	boot.View.Position, boot.Lacking = r.position(), boot.Lacking && !r.mayLose(r.cfg.AcceptLoss && r.cfg.TrustDisk && !r.runsElsewhere())
 	c := core.New(core.Config{
 		Notary: notary, Contacts: r.contacts.Load(), Rand: random, Logger: r.cfg.Logger, KeepBytes: r.snapshotBytes / 8, TrustDisk: r.cfg.TrustDisk,
 		Saved: r.saved.Load(), CertifiedRoster: r.cfg.CertifiedRoster, Blame: r.cfg.Blame, Resume: r.resume.Swap(nil),
@@ -193,6 +193,19 @@ func (r *Replica) mend(damage error) (Alarm, error) {
 			return alarm, r.ctx.Err()
 		}
 	}
+}
+
+// runsElsewhere reports whether a trusted peer has a working majority, from which this node can catch up with no loss.
+func (r *Replica) runsElsewhere() bool {
+	if !r.cfg.Trusted {
+		return false
+	}
+	for _, report := range r.peers(r.ctx).Ask(host.Question{}) {
+		if report.Fresh {
+			return true
+		}
+	}
+	return false
 }
 
 // mayLose reports whether a loss is accepted, once the replica's owner has noted that.
