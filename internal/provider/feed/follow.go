@@ -96,7 +96,9 @@ func (r *Reader) begin() (doubts []index.Position, err error) {
 			doubts = append(doubts, r.feed.restored.place)
 		}
 		for _, id := range named {
-			doubts = append(doubts, o.subscriptions[id].origin.place)
+			if s := o.subscriptions[id]; s.origin.name != nameAfter(from.marks^r.restored, id, s.Area) { // Or else the query saw its last loss.
+				doubts = append(doubts, s.origin.place)
+			}
 		}
 		doubts = slices.DeleteFunc(doubts, func(p index.Position) bool { return 2*p.Cursor < from.place })
 	case ofQuery || !proved:

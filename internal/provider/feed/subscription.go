@@ -14,6 +14,7 @@ import (
 
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // Limits on subscriptions.
@@ -50,7 +51,8 @@ type Subscription struct {
 	// Expires is in pool time. A subscription counts until the book drops it,
 	// shortly afterwards, so that all nodes agree on whether it exists.
 	Expires int64
-	// origin is made whenever the id gets an area. No area was taken away from the id after its place.
+	// origin is made whenever the id gets an area. No area was taken away from the id after its place,
+	// nor after the mark that was then its operator's latest, from which nameAfter makes its name.
 	origin mark
 }
 
@@ -60,9 +62,14 @@ func (s *Subscription) version() uint64 {
 	case s == nil:
 		return 0
 	case s.origin.name == 0:
-		return xxhash.Sum64(s.Area.AppendBinary([]byte(s.ID)))
+		return nameAfter(0, s.ID, s.Area)
 	}
 	return s.origin.name
+}
+
+// nameAfter names an id's area, as of a mark. Only a new mark lets an id have the same area again.
+func nameAfter(markName uint64, id string, area *geo.Plan) uint64 {
+	return markName ^ xxhash.Sum64(area.AppendBinary([]byte(id)))
 }
 
 // Records is the part of the book that has the subscriptions.
@@ -106,7 +113,8 @@ func decode(key string, value []byte) (s *Subscription, err error) {
 	return s, nil
 }
 
-// Writer puts a record in the book, or deletes it if value is nil. It lets amend change each transaction that it tries.
+// Writer puts a record in the book, or deletes it if value is nil. It lets amend change each transaction that it tries,
+// which fails if the record has been written since before amend began.
 type Writer func(ctx context.Context, key string, value []byte, amend func(*book.Txn) error) (existed bool, err error)
 
 // KeysOf is how the keys of all of an operator's subscriptions start.
@@ -142,18 +150,31 @@ func (f *Feed) takeAway(ctx context.Context, txn *book.Txn, operator, key string
 		return mark{}, err
 	}
 	txn.Conditions = append(txn.Conditions, book.Unchanged(key, current))
+	origin := func(at index.Position, latest mark) mark {
+		if area == nil {
+			return mark{}
+		}
+		_, id := splitKey(key)
+		return mark{place: at, name: nameAfter(latest.name, id, area)}
+	}
 	if !found {
-		if _, marked, err := f.config.Book.Get(markPrefix + operator); !marked { // Nothing was ever taken away.
+		value, marked, err := f.config.Book.Get(markPrefix + operator)
+		if !marked { // Nothing was ever taken away.
 			return mark{name: newName()}, err
 		}
-		return f.newMark(ctx)
+		latest, damage := decodeMark(value)
+		now, err := f.newMark(ctx)
+		if damage != nil {
+			latest = now
+		}
+		return origin(now.place, latest), err
 	}
 	if old, err := decode(key, current); err == nil && area != nil && bytes.Equal(old.Area.AppendBinary(nil), area.AppendBinary(nil)) {
 		return old.origin, nil
 	}
 	taken, err := f.newMark(ctx)
 	txn.Puts = append(txn.Puts, taken.of(operator))
-	return mark{place: taken.place, name: newName()}, err
+	return origin(taken.place, taken), err
 }
 
 // Delete removes a subscription, if there is one, so a repeat succeeds too.
