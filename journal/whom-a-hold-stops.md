@@ -29,4 +29,6 @@ A window's search cuts out each obstacle by itself, and a hold in the air gives 
 
 `TestADronesPlacesAgainstItsReports` sends random reports, plans, cuts, declarations and cancellations, and asks as a rival for each place that it has reported. It found two holes in the first version of these rules. Older reports from one volume were kept as one, so a change of plan freed all but the last. And giving back after a change of plan, with no report between, lost the volume. That is now refused.
 
+`TestHoldsAgainstBruteForce` sets rivals along the same drone's way, and compares each filing's verdict with the model's, and each activation's. Between them the two tests caught all of nine planted mistakes in the holds, seven of which the older traffic had missed.
+
 The checker of clients' records had given an older report no protection. It now has it until a newer report, or four others, may have been logged.

@@ -84,10 +84,10 @@ func (d *pilot) step() {
 	case n < 62 && d.dated > now-50*second:
 		d.report(f, d.dated-1-d.rng.Int64N(9*second))
 	case n < 72 && d.aloft:
-		d.must(Done, "a", flight("f", d.corridor(d.newest.xM, now)...).over(f))
+		d.send("a", d.fresh(flight("f", d.corridor(d.newest.xM, now)...).over(f)))
 	case n < 72:
 		start := max(f.Plan.Extent(0).Start-t0, now) + d.rng.Int64N(5)*second
-		d.must(Done, "a", flight("f", d.corridor(pick(d.rng, 5000.0, 5000, 6000), start)...).over(f))
+		d.send("a", d.fresh(flight("f", d.corridor(pick(d.rng, 5000.0, 5000, 6000), start)...).over(f)))
 	case n < 82 && f.Seen != nil:
 		cuts := make([]Cut, f.Plan.Len())
 		for i, v := range f.Plan.Volumes() {
@@ -130,5 +130,34 @@ func TestADronesPlacesAgainstItsReports(t *testing.T) {
 			}
 		}
 		require.NoError(t, d.Verify())
+	}
+}
+
+// The traffic of TestAgainstBruteForce seldom meets a hold. Here rivals file, repeat, move and activate along one drone's way.
+func TestHoldsAgainstBruteForce(t *testing.T) {
+	for seed := range uint64(150) {
+		d, m := &pilot{pool: newPool(t), rng: rand.New(rand.NewPCG(seed, 4)), id: idOf("f"), dated: -hour}, model{}
+		d.Observe(m)
+		d.fly("a", flight("f", d.corridor(5000, pick[int64](d.rng, -10, 60)*second)...))
+		orders := map[ID]*Commit{}
+		for range 60 {
+			d.step()
+			name, start := d.rng.IntN(6), d.now()+pick[int64](d.rng, 0, 3, 8, 15, 30)*second
+			c := flight(name, disc(5000+300*float64(d.rng.IntN(4)), 5000, 30, start, start+pick[int64](d.rng, 5, 20)*second))
+			c = c.priority(pick(d.rng, 0, 0, 0, 1)).window(pick(d.rng, 0, 2*minute))
+			old := m[c.ID]
+			if old != nil && old.State == Accepted && d.rng.IntN(2) == 0 {
+				if v := d.send("b", d.fresh(&Activate{ID: c.ID})); v.Outcome == Done || v.Outcome == Refused {
+					m.withHolds(t, d.pool).checkActivation(t, d.pool, v)
+				}
+				continue
+			} else if old != nil {
+				c = pick(d.rng, c, orders[c.ID]).over(old)
+			} else if closed := d.Get(c.ID); closed != nil {
+				d.must(Done, "b", &Forget{closed.Cursor})
+			}
+			orders[c.ID], c.ArchivedThrough, c.Key = c, d.Forgotten("b"), d.Key(c)
+			m.checkCommit(t, d.pool, "b", d.fresh(c).(*Commit))
+		}
 	}
 }

@@ -134,7 +134,7 @@ func TestANativeFlightChoosesAndGivesBackAmongStandardIntents(t *testing.T) {
 		at = lane.Polygon[0]
 	}
 	sight := &index.Sight{ID: id, Token: f.Token, Sighting: index.Sighted(f.Plan, at, lane.FloorM, x.Present())}
-	sight.Until = lane.End
+	sight.Until, sight.In = lane.End, 2
 	sighted := r.native(func(uint64) index.Command { return sight }).Seq
 	giveBack := &index.GiveBack{ID: id, IfMatch: f.Token, Sighted: sighted, Cuts: []index.Cut{{Sooner: pad.End - pad.Start}, {}}}
 	require.Equal(t, index.Done, r.native(func(uint64) index.Command { return giveBack }).Outcome)
