@@ -15,7 +15,8 @@ func TestARevocationSucceedsOnlyOnceARunningPoolHasTheNewSeals(t *testing.T) {
 	for _, rotates := range []bool{false, true} {
 		inPool(t, options{}, func(w world) {
 			a, rival := w.Node("alpha-1"), w.Node("bravo-1")
-			holder, revoke := operator, func() error { return nil }
+			holder := operator
+			var revoke func() error
 			if rotates {
 				_, rotation := provider.NewRotation(a.Index.Charter().Pool, "alpha", "operator", []byte("secret"), providertest.Key("alpha"))
 				revoke = func() error { return a.Rotate(w.ctx(), rotation, "test") }
