@@ -6,6 +6,6 @@
 
 **Cause.** A charter from a snapshot shows only what its latest change of each author did.
 
-**Fix.** A node that cannot tell says so: it logs that the change may have been undone. Telling for certain would need a hash of every change in the charter, which all providers sign. A node that applied a change just before it went away, and missed two more, can so log this needlessly.
+**Fix.** A node that cannot tell says so, once the charter is certified: it logs that the change may have been undone. Telling for certain would need a hash of every change in the charter, which all providers sign. A node that applied a change just before it went away, and missed two more, can so log this needlessly.
 
 **Test.** `TestAnUndoneChangeIsReportedAfterASnapshotPastTwoRivals`.

@@ -63,7 +63,11 @@ func (n *node) followLog() *charter.Charter {
 	logged := n.index.Charter()
 	log := n.indexLog.Status()
 	certified := log.Ready && !log.Fetching && log.Certified == log.Commit && n.index.Charter() == logged
-	if n.standing.Follow(logged, certified) {
+	changed, untold := n.standing.Follow(logged, certified)
+	if untold {
+		n.log.Error("a change of the charter may have been undone, and later ones hide whether it was: check that the charter is as intended")
+	}
+	if changed {
 		n.saveStanding()
 	}
 	if logged != n.applied {
@@ -112,11 +116,7 @@ func (n *node) offerAgain(ctx context.Context, logged *charter.Charter, change c
 			return
 		}
 	}
-	if logged.Outrun(change) {
-		n.log.Error("a change of the charter may have been undone, and later ones hide whether it was: check that the charter is as intended")
-	} else {
-		n.log.Error("an undone change of the charter no longer fits, and must be made again", "why", refusal)
-	}
+	n.log.Error("an undone change of the charter no longer fits, and must be made again", "why", refusal)
 	n.standing.Drop(change)
 	n.saveStanding()
 }

@@ -31,10 +31,12 @@ func (c Change) author() string {
 
 // Follow takes the charter of the log, and whether that is certified. It keeps the
 // changes that led to it for as long as they can be undone, and reports whether s changed.
-func (s *Standing) Follow(logged *Charter, certified bool) (changed bool) {
+// untold is true if it has given up a change whose fate the certified charter does not show.
+func (s *Standing) Follow(logged *Charter, certified bool) (changed, untold bool) {
 	if certified && logged.Version >= s.Certified {
 		changed, s.Certified = logged.Version > s.Certified, logged.Version
 		if _, lost := s.Over(logged); len(lost) == 0 && len(s.Uncertified) > 0 {
+			untold = s.hiddenBy(logged)
 			changed, s.Uncertified = true, nil
 		}
 	}
@@ -47,28 +49,36 @@ func (s *Standing) Follow(logged *Charter, certified bool) (changed bool) {
 			changed, s.Uncertified = true, append(s.Uncertified, change)
 		}
 	}
-	return changed
+	return changed, untold
+}
+
+// hiddenBy reports whether a charter has outrun all the kept changes of some author.
+// One that it shows replaces what the same author's earlier ones did.
+func (s *Standing) hiddenBy(logged *Charter) bool {
+	return slices.ContainsFunc(s.Uncertified, func(change Change) bool {
+		return !slices.ContainsFunc(s.Uncertified, func(kept Change) bool { return kept.author() == change.author() && !logged.hasOutrun(kept) })
+	})
 }
 
 func (c Change) same(other Change) bool {
 	return c == other || slices.Equal(canonical(c), canonical(other))
 }
 
-// Over returns the kept changes that the log's charter lacks or has Outrun, and the charter that those which still fit make of it.
+// Over returns the kept changes that the log's charter lacks, and the charter that those which still fit make of it.
 func (s *Standing) Over(logged *Charter) (next *Charter, lost []Change) {
 	next = logged
 	for _, change := range s.Uncertified {
 		if c, err := next.Changed(change); err == nil {
 			next, lost = c, append(lost, change)
-		} else if logged.hasRivalTo(change) || logged.Outrun(change) {
+		} else if logged.hasRivalTo(change) {
 			lost = append(lost, change)
 		}
 	}
 	return next, lost
 }
 
-// Outrun reports whether the charter is so far past a change's number that it cannot show which change took it.
-func (c *Charter) Outrun(change Change) bool {
+// hasOutrun reports whether the charter is so far past a change's number that it cannot show which change took it.
+func (c *Charter) hasOutrun(change Change) bool {
 	for _, other := range c.Recent() {
 		if other.author() == change.author() && other.number() == change.number() {
 			return false

@@ -19,8 +19,10 @@ func moved(t *testing.T, c *Charter, provider int, addr string) *Charter {
 func TestAnUndoneChangeIsKeptUntilACertifiedCharterHasIt(t *testing.T) {
 	first, s := three(t), &Standing{}
 	loser, winner := moved(t, moved(t, first, 0, "loser:2"), 0, "loser:1"), moved(t, first, 1, "winner:1")
-	require.True(t, s.Follow(loser, false))
-	require.False(t, s.Follow(loser, false))
+	for _, want := range []bool{true, false} {
+		changed, _ := s.Follow(loser, false)
+		require.Equal(t, want, changed)
+	}
 	s.Follow(winner, true)
 	require.Equal(t, winner.Version, s.Certified)
 
