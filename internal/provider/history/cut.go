@@ -80,6 +80,7 @@ func (m *minute) heldFrom(e *index.Entry) int64 { return max(m.from, startOf(e),
 // Turned implements index.Timekeeper.
 func (c *cutter) Turned(turn index.Turn) {
 	c.setBacks.Store(&turn.SetBacks)
+	c.turnedAt.Store(turn.At)
 	if m := c.present; m != nil && !turn.Broken && m.from < turn.At { // An earlier release's log can go back unannounced.
 		m.until, m.open = turn.At, turn.Open
 		c.drafts.add(&draft{Cursor: turn.Cursor, minute: m})

@@ -63,6 +63,8 @@ type History struct {
 	setBacks atomic.Pointer[[]int64]
 	shares   sync.Map // of *rate.Limiter, by provider
 	turns    sync.Map // of *semaphore.Weighted, by node
+	// turnedAt is when the last page ended, whether or not this node saw all of it.
+	turnedAt atomic.Int64
 	// last is the page that Sky read last, since a map asks about one time again and again.
 	last atomic.Pointer[opened]
 
@@ -144,13 +146,14 @@ func (h *History) keepAsking(ctx context.Context) {
 	}
 }
 
+// newestIsSettled reports whether the node has the last page that was cut, with all the signatures that it needs.
 func (h *History) newestIsSettled() bool {
 	labels, _ := h.list()
 	if len(labels) == 0 {
 		return false
 	}
 	last := labels[len(labels)-1]
-	return last.settled && h.config.Index.Present()-last.until < time.Minute.Microseconds()
+	return last.settled && last.until >= h.turnedAt.Load() && h.config.Index.Present()-last.until < time.Minute.Microseconds()
 }
 
 func (h *History) warn(err error) {

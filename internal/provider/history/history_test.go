@@ -290,6 +290,34 @@ func TestOneRivalCannotSupplyAPageOnItsWordAlone(t *testing.T) {
 	})
 }
 
+func TestAMissedPageShorterThanAMinuteIsAskedForAgain(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.file(8, 0, time.Hour)
+		w.wait(20 * time.Second)
+		w.skip(10 * time.Second) // The next page begins in mid-minute.
+		w.wait(3 * time.Second)
+		away := w.keeper("alpha-1")
+		away.stop()
+		w.start("alpha-1", away.dir)
+		missed := w.sample()
+		w.wait(time.Minute - time.Duration(w.now())*time.Microsecond%time.Minute - time.Second)
+
+		peers := []*keeper{w.keeper("bravo-1"), w.keeper("charlie-1")}
+		for _, k := range peers {
+			w.keepers.Delete(k.name)
+		}
+		w.wait(3 * time.Second)
+		_, err := w.ask("alpha-1", missed.at)
+		require.Error(t, err)
+		for _, k := range peers {
+			w.keepers.Store(k.name, k)
+		}
+		w.wait(10 * time.Second)
+		_, err = w.ask("alpha-1", missed.at)
+		require.NoError(t, err)
+	})
+}
+
 func TestAQuestionReachesNoPeerAndOldPagesGo(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.file(8, 0, time.Minute)
