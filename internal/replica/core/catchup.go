@@ -212,7 +212,7 @@ func (cu *catchUp) onFeed(p *peer, w *wire.Feed) {
 		return
 	}
 	if !cu.takeOffer(w.Entries) {
-		if cu.now-cu.chosenAt > cu.timing.trip {
+		if cu.now-cu.chosenAt > cu.timing.trip && !p.clash.seen { // A source on another branch is given up instead.
 			cu.follow(p) // something was lost: ask again from the commit point
 		}
 		return

@@ -44,3 +44,24 @@ func TestSeatsGiveWayToAShorterLogOfALaterTerm(t *testing.T) {
 	w.compacting()
 	x.requireOneHistory(len(x.copies))
 }
+
+// The winners' log has passed its own, so only their feeds show the fork, and it follows no leader.
+func TestALoserInALaterTermAsksASecondRivalAndRebuilds(t *testing.T) {
+	w := newWorld(t, 1, shape{parties: 5, nodes: 1, roundTrip: time.Millisecond})
+	w.keepBytes = 16 << 20
+	w.begin()
+	liar, rest := w.leader(), w.followers()
+	x, loser := newTwins(w, liar.party, 2), rest[0]
+	w.groups([]*node{liar, loser, rest[1]}, []*node{liar.twin, rest[2], rest[3]})
+	w.startAll()
+	w.run(2 * time.Second)
+	liar.crash(false)
+	w.groups([]*node{liar.twin, rest[1], rest[2], rest[3]})
+	w.run(5 * time.Second)
+	require.Greater(t, rest[2].status().Commit, loser.status().Commit)
+	loser.enter(rest[2], rest[2].status().Term+1)
+	w.run(time.Second)
+	x.deal(func(string) int { return 1 }, false)
+	require.True(t, w.runUntil(5*time.Second, func() bool { return loser.undos > 0 }))
+	x.requireOneHistory(1)
+}
