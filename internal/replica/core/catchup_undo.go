@@ -196,7 +196,7 @@ func (cu *catchUp) resume(stored *wire.State) {
 	}
 	cu.leftFor = r.leftFor
 	stored.Commit, stored.Certified, stored.CertifiedPosition = r.state.Certified, r.state.Certified, r.state.CertifiedPosition
-	stored.Doubts, stored.CertifiedParties = r.state.Doubts, r.state.CertifiedParties
+	stored.Doubts, stored.CertifiedParties, stored.SettledMember = r.state.Doubts, r.state.CertifiedParties, r.state.SettledMember
 	if r.Discard {
 		stored.CertifiedPosition, stored.RecoveredIn, stored.Tenures = 0, r.state.RecoveredIn, r.state.Tenures
 	}

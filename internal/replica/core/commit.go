@@ -53,7 +53,7 @@ func (cm *commitRule) start(stored *wire.State) {
 	cm.commit = cm.view.Applied.Index
 	cm.copies = copies{required: stored.Copied, released: cm.commit}
 	cm.tiers.position = stored.CertifiedPosition
-	cm.settling = settling{doubts: stored.Doubts, parties: stored.CertifiedParties}
+	cm.settling = settling{doubts: stored.Doubts, parties: stored.CertifiedParties, member: stored.SettledMember}
 	cm.excuses.until = map[uint64]uint64{}
 }
 

@@ -67,7 +67,7 @@ func (cm *commitRule) certifiedID() bool {
 
 func (cm *commitRule) storeSettling(s *wire.State) {
 	if s.Doubts = cm.settling.doubts; cm.settling.partiesAt != cm.view.Seats.At+1 {
-		s.CertifiedParties = cm.settling.parties
+		s.CertifiedParties, s.SettledMember = cm.settling.parties, cm.settling.member
 	}
 }
 
@@ -223,7 +223,7 @@ func (cm *commitRule) certifiableWithout(party string, disputes []dispute) uint6
 	if cm.certified >= seats.At {
 		return held
 	}
-	remaining := slices.DeleteFunc(slices.Clone(seats.Current), func(seat ledger.Seat) bool { return !slices.Contains(earlier, seat.Party) })
+	remaining := cm.remainingOf(seats)
 	if len(remaining) == 0 {
 		return held
 	}
@@ -232,4 +232,19 @@ func (cm *commitRule) certifiableWithout(party string, disputes []dispute) uint6
 		said, _ := cm.standing(seat)
 		return one(len(remaining) >= need || said == nil || said.Commit.GetIndex() >= seats.At) * holds(seat)
 	}))
+}
+
+// remainingOf returns the current seats of the parties that had the last certified seats.
+func (cm *commitRule) remainingOf(seats *ledger.Seats) []ledger.Seat {
+	return slices.DeleteFunc(slices.Clone(seats.Current), func(seat ledger.Seat) bool { return !slices.Contains(cm.settling.parties, seat.Party) })
+}
+
+// earlierSeatsElect reports whether an election stands without the newcomers whose seats are not certified.
+// Two of them, a liar and one honest seat could otherwise elect a leader that lacks what the rest have certified.
+func (cm *commitRule) earlierSeatsElect(electorate *ledger.Seats, backs func(ledger.Seat) uint64) bool {
+	remaining := cm.remainingOf(electorate)
+	if cm.Notary.Trusted || len(remaining) == 0 || len(electorate.Current)-len(remaining) < 2 {
+		return true
+	}
+	return reached(&ledger.Seats{Current: remaining}, func(int) int { return ledger.Majority(len(cm.settling.parties)) }, backs) == 1
 }

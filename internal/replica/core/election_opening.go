@@ -166,7 +166,8 @@ func (el *election) promisedIn(o *wire.Opening, term uint64, sure, parent ledger
 func (el *election) surelyElects(backs func(ledger.Seat) uint64) bool {
 	return slices.ContainsFunc(el.rosters(), func(r *ledger.Roster) bool {
 		spare := int(one(!el.explainsMoves(r)))
-		return reached(el.electorate(r, el.log.last(), nil), func(n int) int { return ledger.Majority(n) + spare }, backs) == 1
+		seats := el.electorate(r, el.log.last(), nil)
+		return reached(seats, func(n int) int { return ledger.Majority(n) + spare }, backs) == 1 && el.commits.earlierSeatsElect(seats, backs)
 	})
 }
 
@@ -190,7 +191,8 @@ func (el *election) rosters() []*ledger.Roster {
 // elects reports whether the seats that back a log are a majority of its electorate.
 func (el *election) elects(parent ledger.Point, run []*ledger.Entry, backs func(ledger.Seat) uint64) bool {
 	return slices.ContainsFunc(el.rosters(), func(r *ledger.Roster) bool {
-		return reached(el.electorate(r, parent, run), ledger.Majority, backs) == 1
+		seats := el.electorate(r, parent, run)
+		return reached(seats, ledger.Majority, backs) == 1 && el.commits.earlierSeatsElect(seats, backs)
 	})
 }
 

@@ -306,6 +306,44 @@ func TestANewcomerDoesNotCertifyItsOwnAdmission(t *testing.T) {
 	w.requireCertified(10*time.Second, w.running())
 }
 
+// The three that are away may have certified another branch, with a liar among these four.
+func TestTwoNewcomersWhoseSeatsAreNotCertifiedDoNotDecideAnElection(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 5, nodes: 1, roundTrip: 30 * time.Millisecond})
+	leader, rest := w.leader(), w.followers()
+	rest[0].crash(false)
+	rest[1].crash(false)
+	w.run(time.Second)
+	for i, newcomer := range []string{"f", "g"} {
+		w.admit(leader, newcomer)
+		require.True(t, w.runUntil(20*time.Second, func() bool { return len(leader.seats().Current) == 6+i && len(leader.seats().Outgoing) == 0 }))
+	}
+	w.run(time.Second)
+	require.Less(t, w.leader().party, "f")
+	w.leader().crash(false)
+	require.False(t, w.serves(w.byName["f0"]))
+	w.startAll()
+	w.requireCertified(15*time.Second, w.all)
+}
+
+func TestASeatRemembersThatItsMoveWasCertified(t *testing.T) {
+	effort.NeedsFull(t)
+	w := newPool(t, 1, five)
+	rest := w.followers()
+	heir := w.byName[rest[0].party+"1"]
+	rest[0].crash(false)
+	require.True(t, w.runUntil(5*time.Second, func() bool { return heir.status().Voter }))
+	w.requireCertified(5*time.Second, []*node{heir})
+
+	w.stopParty(rest[1].party)
+	rest[2].crash(false)
+	w.compacting()
+	require.Less(t, heir.status().Certified, heir.seats().At)
+	heir.crash(false)
+	heir.start()
+	rest[2].start()
+	w.requireCertified(10*time.Second, w.running())
+}
+
 // Single nodes are dealt out, so that seats move on each side. The judge fails the test at two certified histories.
 func TestTwinsWhileSeatsMove(t *testing.T) {
 	first, count, _ := seeds(t)

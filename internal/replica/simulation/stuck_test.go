@@ -65,3 +65,14 @@ func TestALoserInALaterTermAsksASecondRivalAndRebuilds(t *testing.T) {
 	require.True(t, w.runUntil(5*time.Second, func() bool { return loser.undos > 0 }))
 	x.requireOneHistory(1)
 }
+
+func TestUnderCertifiedOnlyARebootedSeatReturnsWhileAProviderIsDown(t *testing.T) {
+	w := newCertifiedOnlyPool(t)
+	rest := w.followers()
+	w.stopParty(rest[0].party)
+	w.run(longSilence)
+	rest[1].crash(true)
+	w.run(time.Second)
+	rest[1].start()
+	w.requireProgress(15*time.Second, w.running())
+}

@@ -2254,6 +2254,7 @@ type State struct {
 	Tenures           []*Tenure              `protobuf:"bytes,15,rep,name=tenures,proto3" json:"tenures,omitempty"`                                               // its peers', sorted by node
 	Doubts            []*Doubt               `protobuf:"bytes,30,rep,name=doubts,proto3" json:"doubts,omitempty"`
 	CertifiedParties  []string               `protobuf:"bytes,31,rep,name=certified_parties,json=certifiedParties,proto3" json:"certified_parties,omitempty"` // those of the last certified seats, if later seats are not certified
+	SettledMember     uint64                 `protobuf:"varint,32,opt,name=settled_member,json=settledMember,proto3" json:"settled_member,omitempty"`         // likewise, an id of this node's whose move is certified
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2412,6 +2413,13 @@ func (x *State) GetCertifiedParties() []string {
 		return x.CertifiedParties
 	}
 	return nil
+}
+
+func (x *State) GetSettledMember() uint64 {
+	if x != nil {
+		return x.SettledMember
+	}
+	return 0
 }
 
 // Evidence holds signed statements that cannot all be true.
@@ -2692,7 +2700,7 @@ const file_wire_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12>\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1c.airpact.replica.CertificateR\vcertificate\x12/\n" +
 	"\x06ledger\x18\x03 \x01(\v2\x17.airpact.replica.LedgerR\x06ledger\x12,\n" +
-	"\x05terms\x18\x04 \x03(\v2\x16.airpact.replica.PointR\x05terms\"\xd5\x04\n" +
+	"\x05terms\x18\x04 \x03(\v2\x16.airpact.replica.PointR\x05terms\"\xfc\x04\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\x04R\x06member\x12\x12\n" +
@@ -2712,7 +2720,8 @@ const file_wire_proto_rawDesc = "" +
 	"\frecovered_in\x18\x0e \x01(\x04R\vrecoveredIn\x121\n" +
 	"\atenures\x18\x0f \x03(\v2\x17.airpact.replica.TenureR\atenures\x12.\n" +
 	"\x06doubts\x18\x1e \x03(\v2\x16.airpact.replica.DoubtR\x06doubts\x12+\n" +
-	"\x11certified_parties\x18\x1f \x03(\tR\x10certifiedParties\"\x8d\x01\n" +
+	"\x11certified_parties\x18\x1f \x03(\tR\x10certifiedParties\x12%\n" +
+	"\x0esettled_member\x18  \x01(\x04R\rsettledMember\"\x8d\x01\n" +
 	"\bEvidence\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12@\n" +
 	"\fcertificates\x18\x02 \x03(\v2\x1c.airpact.replica.CertificateR\fcertificates\x12)\n" +

@@ -2211,6 +2211,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SettledMember != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SettledMember))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.CertifiedParties) > 0 {
 		for iNdEx := len(m.CertifiedParties) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.CertifiedParties[iNdEx])
@@ -3331,6 +3338,9 @@ func (m *State) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SettledMember != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SettledMember))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9200,6 +9210,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CertifiedParties = append(m.CertifiedParties, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettledMember", wireType)
+			}
+			m.SettledMember = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettledMember |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
