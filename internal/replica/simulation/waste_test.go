@@ -47,7 +47,7 @@ func TestALeaderThatFillsTheLogWithWasteLosesTheLead(t *testing.T) {
 	forEachWaste(t, true, func(t *testing.T, p *plot, waste func(uint64) []byte) {
 		p.liar.applies = func(o *ledger.Outcome) { o.Cost.Applied = true } // so that it never checks a batch
 		for i := uint64(0); p.liar.status().IsLeader; i++ {
-			require.Less(t, i, uint64(6*wastePerSecond), "it still leads")
+			require.Less(t, i, uint64(5*wastePerSecond), "it still leads")
 			p.propose(waste(i))
 			p.run(time.Second / wastePerSecond)
 		}
