@@ -290,6 +290,31 @@ func TestOneRivalCannotSupplyAPageOnItsWordAlone(t *testing.T) {
 	})
 }
 
+func TestAPageStaysForTheRetentionPeriodAndGoesWithItsHour(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.retention.Store(int64(5 * time.Minute))
+		w.file(8, 0, time.Minute)
+		w.wait(time.Second)
+		s := w.sample()
+		w.wait(4*time.Minute + 50*time.Second)
+		w.requireShows("alpha-1", s)
+		pages := func() []string {
+			files, err := filepath.Glob(filepath.Join(w.keeper("alpha-1").dir, "0*"))
+			require.NoError(t, err)
+			return files
+		}
+		early := pages()
+		require.GreaterOrEqual(t, len(early), 4)
+
+		w.skip(55 * time.Minute) // The next hour begins in a few seconds.
+		w.wait(4*time.Minute + 30*time.Second)
+		require.Subset(t, pages(), early)
+		w.wait(time.Minute)
+		require.Len(t, pages(), 5)
+		require.NotContains(t, pages(), early[len(early)-1])
+	})
+}
+
 func TestAMissedPageShorterThanAMinuteIsAskedForAgain(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.file(8, 0, time.Hour)

@@ -221,8 +221,8 @@ func (r *run) perform(ctx context.Context, kinds []kind) (err error) {
 	if err := r.readBack(ctx, street, streams); err != nil && ctx.Err() == nil {
 		r.journal.fail("no progress", "once healed: %v", err)
 	}
-	r.past.recallOnceHealed(ctx)
 	if r.cluster != nil {
+		r.past.recallOnceHealed(ctx, r.cluster.snapshots())
 		r.cluster.inspect(ctx)
 		r.cluster.awaitRightTime(ctx)
 	}

@@ -17,8 +17,6 @@ import (
 const (
 	// backupDir, in a node's folder, holds an old copy of its data, and diskFile says how its disk fails.
 	backupDir, diskFile = "backup", "disk-fault"
-	// signalTakes is enough for a pause to take hold.
-	signalTakes = 20 * time.Millisecond
 )
 
 // harmable picks nodes whose disks can be harmed with a majority of every log
@@ -110,7 +108,7 @@ func (c *cluster) backUp(n *pool.Node, to string) error {
 		c.pause(n)
 		defer c.resume(n)
 	}
-	time.Sleep(signalTakes)
+	c.awaitPauses()
 	return replace(to, filepath.Join(n.Dir, node.DataDir))
 }
 

@@ -3,7 +3,8 @@ package chaos
 // This file flies flights that meet no other, and notes each version that a rival's query
 // showed. The flight's timeline must then list those versions, and history must show each for
 // just the time that the timeline gives it. Either may say that it has no record, but the
-// healed pool must have all of the time in which it ran and its clocks were right.
+// healed pool must have all of the time in which it ran and its clocks were right,
+// but for what snapshots.go excuses.
 
 import (
 	"context"
@@ -182,7 +183,7 @@ func (p *past) anywhere(m moment) question {
 }
 
 // recallOnceHealed asks some node about each moment, and demands a record of those at which the clocks were right.
-func (p *past) recallOnceHealed(ctx context.Context) {
+func (p *past) recallOnceHealed(ctx context.Context, fetched snapshots) {
 	var open []question
 	for _, m := range p.noted() {
 		if q := p.anywhere(m); p.ask(ctx, q) != nil && p.journal.wellDated(m.at) {
@@ -190,16 +191,56 @@ func (p *past) recallOnceHealed(ctx context.Context) {
 		}
 	}
 	// The last minute must first end, and be signed.
-	for deadline := time.Now().Truncate(time.Minute).Add(time.Minute + recoveryLimit); len(open) > 0 && pause(ctx, time.Second); {
+	deadline := time.Now().Truncate(time.Minute).Add(time.Minute + recoveryLimit)
+	for len(open) > 0 && pause(ctx, time.Second) {
 		late := time.Now().After(deadline)
 		open = slices.DeleteFunc(open, func(q question) bool {
 			err := p.ask(ctx, q)
-			if err != nil && late {
+			if err != nil && late && (client.StatusOf(err) != http.StatusNotFound || !fetched.excuse(q.ID, q.at) || p.canFetch(ctx, q)) {
 				p.journal.fail("history lost", "%s has no record of %s: %v", q.Nodes[q.node].Name, q.at.UTC().Format(timeLayout), err)
 			}
 			return err == nil || late
 		})
 	}
+	p.demandSomeRecord(ctx, fetched, deadline)
+}
+
+// canFetch reports whether a sibling of the node, or two rivals, have a record of the moment.
+func (p *past) canFetch(ctx context.Context, q question) bool {
+	var holders []*provider
+	for _, at := range p.providers {
+		for node := range at.Nodes {
+			if p.ask(ctx, question{q.moment, at, node}) == nil {
+				holders = append(holders, at)
+				break
+			}
+		}
+	}
+	return len(holders) > 1 || slices.Contains(holders, q.provider)
+}
+
+// demandSomeRecord keeps a run in which the pool often stood still from passing with no history at all.
+func (p *past) demandSomeRecord(ctx context.Context, fetched snapshots, deadline time.Time) {
+	var dated []moment
+	moments, shown := p.noted(), false
+	p.journal.locked(func() {
+		shown = p.journal.recalled > 0
+		dated = slices.DeleteFunc(slices.Clone(moments), func(m moment) bool { // One with no flight may be from before the pool began.
+			return m.token == "" || near(p.journal.misdated, m.at) || fetched.excuse("", m.at)
+		})
+	})
+	if shown || len(dated) == 0 {
+		return
+	}
+	if !await(ctx, time.Until(deadline), func() bool { return p.ask(ctx, p.anywhere(dated[rand.N(len(dated))])) == nil }) && ctx.Err() == nil {
+		p.journal.fail("history lost", "the healed pool showed none of the %d moments at which its clocks were right", len(dated))
+	}
+}
+
+func near(doubts []check.Outage, at time.Time) bool {
+	return slices.ContainsFunc(doubts, func(o check.Outage) bool {
+		return at.After(o.From.Add(-clockSlack)) && at.Before(o.To.Add(clockSlack))
+	})
 }
 
 // wellDated reports whether a time is of the run, and not near one in which a clock was wrong or the pool stood still.
@@ -212,9 +253,7 @@ func (j *journal) wellDated(at time.Time) (well bool) {
 			}
 			last = cleared
 		}
-		well = at.After(j.from) && !slices.ContainsFunc(doubts, func(o check.Outage) bool {
-			return at.After(o.From.Add(-clockSlack)) && at.Before(o.To.Add(clockSlack))
-		})
+		well = at.After(j.from) && !near(doubts, at)
 	})
 	return well
 }

@@ -54,7 +54,7 @@ func (c *cluster) leaveBareMajority(ctx context.Context) {
 	how := oneOf(c.random, "kill", "pause", "isolate")
 	c.journal.fault("%s %v, to leave a bare majority", how, ids)
 	map[string]func(...*pool.Node){"kill": c.kill, "pause": c.pause, "isolate": func(nodes ...*pool.Node) { c.cutOff(nodes) }}[how](nodes...)
-	time.Sleep(signalTakes)
+	c.awaitPauses()
 	defer c.journal.open(&c.journal.bare, "")()
 	c.demandProgress(ctx, longHold)
 }

@@ -4,8 +4,10 @@ package chaos
 //
 // A starved machine stalls a sound pool, so a stall is measured in calm time: the beats in which
 // every running node gave its status, and a file was synced, at once, and had for a second.
+// A node that has long given none is taken to hang, and is not waited for.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -25,6 +27,8 @@ const (
 
 	// A beat is late if it takes twice as long, and then counts no more than do those of the next calmAfter.
 	beat, calmAfter = 100 * time.Millisecond, time.Second
+	// A status is late after statusPatience, and a node hangs if all of its own have been for hungAfter.
+	statusPatience, hungAfter = 3 * beat / 2, 5 * time.Second
 	// nearRoundTrip is the most for which two nodes count as in touch. The budget allows more, but a filing then outlasts its request.
 	nearRoundTrip = 200 * time.Millisecond
 )
@@ -32,6 +36,7 @@ const (
 // stalls holds how long each of some nodes has cleared nothing, in calm time.
 type stalls struct {
 	idle      map[string]time.Duration
+	silent    map[string]time.Time // since when each node has given no status
 	poolLimit time.Duration
 	at        time.Time // the end of the last beat
 	disturbed time.Time // the end of the last that was not calm
@@ -43,6 +48,17 @@ func newStalls(due []string, from time.Time) *stalls {
 		s.idle[name] = 0
 	}
 	return s
+}
+
+// answered takes the running nodes that gave no status in this beat, and reports whether they are few and all hang.
+func (s *stalls) answered(now time.Time, silent []string, running int) bool {
+	since, calm := map[string]time.Time{}, 2*len(silent) < running
+	for _, name := range silent {
+		since[name] = cmp.Or(s.silent[name], now)
+		calm = calm && now.Sub(since[name]) > hungAfter
+	}
+	s.silent = since
+	return calm
 }
 
 // count ends a beat, given when each node last cleared a flight. It returns the nodes that have stalled for too long, if any.
@@ -81,8 +97,12 @@ func (c *cluster) stallsOf(due []*pool.Node) *stalls {
 
 // watch lets a beat pass. If it fails the run, it watches those nodes no longer.
 func (c *cluster) watch(ctx context.Context, s *stalls) {
-	statuses := c.statuses(ctx)
-	answered := !slices.ContainsFunc(c.pool.Nodes, func(n *pool.Node) bool { return statuses[n] == nil && !c.killed[n] && c.paused[n] == nil })
+	asking, cancel := context.WithTimeout(ctx, statusPatience)
+	defer cancel()
+	statuses := c.statuses(asking)
+	running := slices.DeleteFunc(slices.Clone(c.pool.Nodes), func(n *pool.Node) bool { return c.killed[n] || c.paused[n] != nil })
+	silent := slices.DeleteFunc(slices.Clone(running), func(n *pool.Node) bool { return statuses[n] != nil })
+	answered := s.answered(time.Now(), names(silent), len(running))
 	c.must(syncFile(filepath.Join(c.pool.Dir, "beat")))
 	pause(ctx, beat-time.Since(s.at))
 	var stalled []string

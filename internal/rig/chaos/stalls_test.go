@@ -47,6 +47,17 @@ func TestAStallCountsOnlyWhileTheMachineIsCalm(t *testing.T) {
 	require.NotEmpty(t, stalled, "on one that is calm for most of the time")
 }
 
+func TestANodeWhoseStatusHangsIsNoBusyMachine(t *testing.T) {
+	s := newStalls(nil, second(0))
+	require.True(t, s.answered(second(0), nil, 5))
+	require.False(t, s.answered(second(1), []string{"a"}, 5))
+	require.True(t, s.answered(second(7), []string{"a"}, 5))
+	require.False(t, s.answered(second(8), []string{"a", "b", "c"}, 5))
+	require.False(t, s.answered(second(20), []string{"a", "b", "c"}, 5), "most are silent")
+	require.True(t, s.answered(second(21), nil, 5))
+	require.False(t, s.answered(second(22), []string{"a"}, 5), "it had answered meanwhile")
+}
+
 func TestWhichNodesMustClearFlights(t *testing.T) {
 	for name, test := range map[string]struct {
 		harmed []string

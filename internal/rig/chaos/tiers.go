@@ -56,13 +56,16 @@ func (s *street) assure(ctx context.Context, stop <-chan struct{}, j *journal) {
 				ctx, cancel := context.WithTimeout(ctx, stepPatience)
 				defer cancel()
 				var answer struct{ Assurance string }
-				if p.unrecorded.Do(ctx, request, &answer) != nil {
+				err := p.unrecorded.Do(ctx, request, &answer)
+				if unexplained(err) {
+					answer.Assurance = err.Error() // which is neither tier
+				} else if err != nil {
 					return false
 				}
 				j.locked(func() {
 					j.assured = append(j.assured, assured{what + " at " + p.ID, answer.Assurance, from, time.Now()})
 				})
-				return true
+				return err == nil
 			}
 			if !ask(step.name, step.write) {
 				return
@@ -73,6 +76,13 @@ func (s *street) assure(ctx context.Context, stop <-chan struct{}, j *journal) {
 			pause(ctx, rand.N(longestStep))
 		}
 	})
+}
+
+// unexplained reports whether an error is one that neither a lost provider nor an earlier restore of a book can cause.
+func unexplained(err error) bool {
+	status := client.StatusOf(err)
+	return status >= http.StatusBadRequest && status <= http.StatusInternalServerError &&
+		!slices.Contains([]int{http.StatusNotFound, http.StatusConflict, http.StatusTooManyRequests}, status)
 }
 
 // life returns a provider, and writes that each change something that nothing else touches.

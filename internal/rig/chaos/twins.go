@@ -44,7 +44,7 @@ func (c *cluster) runTwins(ctx context.Context) {
 		delete(c.sound, n)
 	}
 	c.pause(seat)
-	time.Sleep(signalTakes)
+	c.awaitPauses()
 	copied, err := seat.Twin(filepath.Join(c.pool.Dir, "twin-"+time.Now().UTC().Format("150405.000")))
 	if err == nil {
 		err = c.route(copied, twinName, without(c.pool.Nodes, seat))

@@ -125,6 +125,7 @@ func (j *judge) setAsideUncertified() {
 		return
 	}
 
+	begun := firstRequests(j.Calls)
 	var calls []*call
 	for _, c := range j.Calls {
 		switch {
@@ -162,18 +163,41 @@ func (j *judge) setAsideUncertified() {
 	j.Queries = queries
 
 	// A stream's events in a fork may be of either branch, so it is judged afresh after each.
+	// An event can be read long after it was made. It is no older than its connection, nor than any flight told of up to it.
 	var streams []*connection
 	for _, c := range j.Streams {
-		kept := *c
+		kept, earliest := *c, c.Opened
 		kept.Events = slices.Clone(c.Events)
 		for i, e := range kept.Events {
-			if j.forked(span{e.At, e.At}) {
+			if e.Kind == eventPut || e.Kind == eventRemoved {
+				earliest = max(earliest, begun[j.Entries[j.Sightings[e.Sighting].Entry].ID])
+			}
+			if j.forked(span{min(earliest, e.At), e.At}) {
 				kept.Events[i].Kind = eventResync
 			}
 		}
 		streams = append(streams, &kept)
 	}
 	j.Streams = streams
+}
+
+// firstRequests returns when the first request for each reservation's id was sent.
+func firstRequests(calls []*call) map[string]int64 {
+	byID, byReservation := map[string]int64{}, map[string]int64{}
+	for _, c := range calls {
+		if first, ok := byID[c.ID]; !ok || c.Sent < first {
+			byID[c.ID] = c.Sent
+		}
+	}
+	for _, c := range calls {
+		if c.Got == nil {
+			continue
+		}
+		if first, ok := byReservation[c.Got.Reservation]; !ok || byID[c.ID] < first {
+			byReservation[c.Got.Reservation] = byID[c.ID]
+		}
+	}
+	return byReservation
 }
 
 // differs reports whether the branches of a fork may have held a flight differently during a span.

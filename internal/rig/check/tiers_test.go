@@ -105,6 +105,13 @@ var tierFaults = []fault{
 		s.file(a, b)
 		s.send(stream, "put", pick(s, []trip{a, b}, []trip{b})...)
 	}},
+	{"an event is repeated after a fork's own have been read", EventOnce, func(s *script) {
+		stream := s.subscribe()
+		s.fork(func() { s.file(a.assured(majority)) })
+		s.send(stream, "put", a, a) // one from each branch
+		s.file(b)
+		s.send(stream, "put", pick(s, []trip{b}, []trip{b, b})...)
+	}},
 	{"a rival is cleared at a drone after a fork", KeepsSky, func(s *script) {
 		s.fork(func() {})
 		s.takeOff(hovering)

@@ -37,7 +37,7 @@ func TestChaosUnderLastingFaults(t *testing.T) {
 	result, err := chaos.Run(t.Context(), chaos.Config{Seed: 1, Duration: 15 * time.Second, Faults: lastingFaults, Binary: binary(t), Progress: t.Output()})
 	require.NoError(t, err)
 	require.True(t, result.OK(), "%v", result)
-	require.Positive(t, result.Faults, "%v", result)
+	require.Positive(t, min(result.Faults, result.Tiers, result.ProgressShown), "%v", result)
 }
 
 // TestChaosScripts runs each scripted fault alone, with a seed on which v0.3.0 breaks a promise.

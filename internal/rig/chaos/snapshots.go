@@ -1,0 +1,59 @@
+package chaos
+
+// This file tells which minutes of history a node may lack because too many caught up from snapshots.
+// A node signs only the minutes that it has seen whole, and takes a rival's page only if two providers have signed it.
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/airpact/airpact/internal/admin/pool"
+)
+
+// snapshots has the times at which each node caught up from a snapshot of the index, by provider.
+type snapshots map[string][][]time.Time
+
+func (c *cluster) snapshots() snapshots {
+	all := snapshots{}
+	for _, n := range c.pool.Nodes {
+		log, err := os.ReadFile(filepath.Join(n.Dir, pool.LogFile))
+		c.must(err)
+		all[n.Provider] = append(all[n.Provider], snapshotsIn(log))
+	}
+	return all
+}
+
+func snapshotsIn(log []byte) (times []time.Time) {
+	for line := range bytes.Lines(log) {
+		var said struct {
+			Time  time.Time `json:"time"`
+			Msg   string    `json:"msg"`
+			Log   string    `json:"log"`
+			Error string    `json:"error"`
+		}
+		if json.Unmarshal(line, &said) == nil && said.Msg == "fetched a snapshot" && said.Log == "index" && said.Error == "" {
+			times = append(times, said.Time)
+		}
+	}
+	return times
+}
+
+// excuse reports whether none of a provider's nodes, and those of one rival at most, are sure to have seen all of a time's minute.
+func (s snapshots) excuse(provider string, at time.Time) bool {
+	from := at.Truncate(time.Minute)
+	passesOver := func(fetched time.Time) bool {
+		return fetched.After(from) && fetched.Before(from.Add(time.Minute+recoveryLimit))
+	}
+	var witnesses []string
+	for id, nodes := range s {
+		if slices.ContainsFunc(nodes, func(fetched []time.Time) bool { return !slices.ContainsFunc(fetched, passesOver) }) {
+			witnesses = append(witnesses, id)
+		}
+	}
+	return len(witnesses) < 2 && !slices.Contains(witnesses, provider)
+}
