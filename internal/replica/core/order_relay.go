@@ -5,6 +5,9 @@ package core
 import (
 	"slices"
 	"time"
+
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
 )
 
 // watch is a seat's check on the leader, for a batch whose sender says that it
@@ -48,6 +51,17 @@ func (od *ordering) onRelays(from *peer, batches [][]byte) {
 	}
 }
 
+// overtaken reports whether the log holds this batch, or a later one of its node's, that the leader may have applied and this seat has not.
+func (od *ordering) overtaken(b *wire.Batch) bool {
+	return slices.ContainsFunc(od.log.between(od.view.Applied.Index, od.log.last().Index), func(e *ledger.Entry) bool {
+		if string(senderOf(e.Data)) != b.Node {
+			return false
+		}
+		logged, _ := od.wouldApply(e.Data)
+		return logged.GetSeq() >= b.Seq
+	})
+}
+
 func (od *ordering) beatWatches() {
 	in, leader := &od.intake, od.election.leader
 	// The leader rightly ignores a copy of a batch that landed while this node was not looking.
@@ -74,7 +88,7 @@ func (od *ordering) beatWatches() {
 			od.toLeader(w.data)
 			continue
 		}
-		if b, _ := od.wouldApply(w.data); b == nil { // A wary leader rightly refuses it.
+		if b, _ := od.wouldApply(w.data); b == nil || od.overtaken(b) { // A wary leader rightly refuses it.
 			in.watches = slices.Delete(in.watches, i, i+1)
 			return
 		}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -70,4 +71,22 @@ func TestAnHonestLeaderEndsAFollowersWasteAndIsNotBlamed(t *testing.T) {
 		require.Less(t, leader.status().Commit-before.Commit, uint64(2*wastePerSecond))
 		p.requireProgress(5*time.Second, p.all)
 	})
+}
+
+// Seats that hear only the leader commit nothing, so their mirrors keep asking for batches that
+// are in the log from the term before. A wary leader has applied those, and refuses them.
+func TestSeatsThatLagDoNotAccuseAWaryLeader(t *testing.T) {
+	p := newPlot(t, 2, true)
+	p.stopParty(p.honest[0].party)
+	p.stopParty(p.honest[1].party)
+	p.run(6 * time.Second)
+	for i := range uint64(100) {
+		p.propose(ledger.Encode(&wire.Payload{Batch: &wire.Batch{Node: p.honest[3].name, Seq: i}}))
+	}
+	p.run(time.Second)
+	p.startLoad(2 * time.Millisecond)
+	p.cutBetween(p.liar.party, p.nodesOf(p.honest[2].party)...)
+	p.run(3 * time.Second)
+	require.Equal(t, p.honest[3].name, p.leader().name)
+	require.Empty(t, slices.DeleteFunc(p.judge.alarms, func(a raised) bool { return a.Kind != core.AlarmCensorship }))
 }
