@@ -4,7 +4,7 @@ An import is many writes, worked out at its start. Other changes to its zones we
 
 **The rule:** an import counts as made when its call's first try took its turn. A zone that was replaced or lifted by hand after that is left alone. Any other new token (an admission, its end, a renewal, an expiry) is followed, and the write is built again.
 
-Each node remembers changes by hand beside the names of calls, so it forgets neither before the other. A repeat that cannot see back to its first try gets 504. Each attempt asks after it has taken its basis, so the fence covers a change that comes later.
+Each node remembers changes by hand beside the names of calls, so it forgets neither before the other, and keeps them for as long as an import runs. A repeat that cannot see back to its first try gets 504. Each attempt asks after it has taken its basis, so the fence covers a change that comes later.
 
 Options that were weighed and not built:
 

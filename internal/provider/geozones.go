@@ -17,6 +17,7 @@ package provider
 //
 // An import counts as made when its call's first try took that turn, and all else comes after it. So it
 // leaves alone a zone that has been replaced or lifted by hand since, and goes on through any other change.
+// If its node cannot tell, as after catching up from a snapshot, it stops.
 
 import (
 	"cmp"
@@ -137,6 +138,7 @@ func (m *Import) KeepBasis(ctx context.Context) (stop func()) {
 // Run replaces the set by a file's zones. A dry run only says what that would do.
 func (m *Import) Run(ctx context.Context, file *geozone.File, dry bool) (*client.Imported, error) {
 	m.stopKeeping()
+	defer m.p.index.KeepChangesByHand(m.p.id)()
 	freshCtx, cancel := context.WithTimeout(ctx, importStepWait)
 	defer cancel()
 	if err := m.p.Fresh(freshCtx); err != nil {
@@ -201,15 +203,24 @@ func (m *Import) recallBeginning(ctx context.Context) error {
 	return nil
 }
 
-// leaves reports whether a restriction has been replaced or lifted by hand since the import began.
-func (m *Import) leaves(id index.ID) bool {
-	if m.began == 0 || !m.p.index.ChangedByHand(m.p.id, id, m.began) {
-		return false
+// leaves reports whether a restriction is known to have been replaced or lifted by hand since the import began.
+func (m *Import) leaves(id index.ID) bool { return errors.Is(m.mayWrite(id), errLeftAlone) }
+
+// mayWrite returns nil only if a restriction has surely not been changed by hand since the import began.
+func (m *Import) mayWrite(id index.ID) error {
+	if m.began == 0 {
+		return nil
+	}
+	switch changed, sure := m.p.index.ChangedByHand(m.p.id, id, m.began); {
+	case !sure:
+		return errChangesForgotten
+	case !changed:
+		return nil
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.left[id.String()] = true
-	return true
+	return errLeftAlone
 }
 
 // takeTurn ends any earlier import of the set. Its command changes nothing else, since no entry has that id.
@@ -346,6 +357,9 @@ func (m *Import) write(ctx context.Context) error {
 // errLeftAlone ends the attempts at one zone. Each attempt asks anew, since the fence refuses it only for a change after its basis.
 var errLeftAlone = errors.New("the zone was changed by hand")
 
+var errChangesForgotten = failure(http.StatusGatewayTimeout, "outcome_unknown",
+	"this node cannot tell which zones have been changed by hand since the import began, and a new import would undo such changes")
+
 // publish adds or changes one restriction, which may have had an admission, a renewal or its end since compare.
 func (m *Import) publish(ctx context.Context, c *index.Commit) error {
 	p, left := m.p, false
@@ -354,8 +368,9 @@ func (m *Import) publish(ctx context.Context, c *index.Commit) error {
 		return err
 	}
 	v, err := p.decideCommit(ctx, replica.Ordinary, c, func(basis uint64, _ *index.Verdict) (index.Command, error) {
-		if left = m.leaves(c.ID); left {
-			return nil, errLeftAlone
+		if err := m.mayWrite(c.ID); err != nil {
+			left = errors.Is(err, errLeftAlone)
+			return nil, err
 		}
 		switch e := p.index.Get(c.ID); {
 		case e == nil:
@@ -389,8 +404,9 @@ func (m *Import) publish(ctx context.Context, c *index.Commit) error {
 func (m *Import) lift(ctx context.Context, id index.ID) error {
 	left := false
 	v, err := m.p.decide(ctx, replica.Ordinary, func(basis uint64, _ *index.Verdict) (index.Command, error) {
-		if left = m.leaves(id); left {
-			return nil, errLeftAlone
+		if err := m.mayWrite(id); err != nil {
+			left = errors.Is(err, errLeftAlone)
+			return nil, err
 		}
 		return &index.Close{ID: id, Basis: basis, State: index.Cancelled, Source: index.FromRaw, Authority: m.authority, Import: m.turnAt(0)}, nil
 	}, isTemporary)

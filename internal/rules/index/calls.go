@@ -3,6 +3,7 @@ package index
 import (
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"sync"
 )
 
@@ -65,17 +66,16 @@ const callLife, callMemory, verdictBytes = 60 * second, 16 << 20, 512
 // calls remembers one provider's recent calls, in two generations.
 type calls struct {
 	mu           sync.Mutex
-	newer, older pastCalls
+	newer, older map[uint64]pastCall
 	opened       int64
 	bytes        int64
 	// openedSeq is the Seq before the newer generation's first, and forgotten the Seq through which calls may have been dropped.
 	openedSeq, forgotten uint64
-}
-
-type pastCalls struct {
-	named map[uint64]pastCall
 	// byHand has the Seq at which each imported zone was last replaced or lifted other than by an import.
-	byHand map[ID]uint64
+	// It is whole after the Seq byHandSince, which follows forgotten but passes none in kept.
+	byHand      map[ID]uint64
+	byHandSince uint64
+	kept        map[*uint64]struct{}
 }
 
 type pastCall struct {
@@ -87,8 +87,8 @@ type pastCall struct {
 
 // find needs mu.
 func (m *calls) find(call uint64) (past pastCall, found bool) {
-	if past, found = m.newer.named[call]; !found {
-		past, found = m.older.named[call]
+	if past, found = m.newer[call]; !found {
+		past, found = m.older[call]
 	}
 	return past, found
 }
@@ -106,23 +106,27 @@ func (x *Index) noteCall(party string, key ID, command Command, v *Verdict) {
 	m, now := x.calls.of(party), x.Now()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.newer.named == nil || now-m.opened >= callLife || m.bytes >= callMemory {
-		if m.older.named != nil {
+	earlier, _ := m.find(call)
+	if m.newer == nil || now-m.opened >= callLife || m.bytes >= callMemory {
+		if m.older != nil {
 			m.forgotten = m.openedSeq
+			m.forgetByHand()
 		}
-		m.newer, m.older = pastCalls{map[uint64]pastCall{}, map[ID]uint64{}}, m.newer
+		m.newer, m.older = map[uint64]pastCall{}, m.newer
 		m.opened, m.openedSeq, m.bytes = now, v.Seq-1, 0
 	}
 	id, _, _ := n.fence()
 	m.bytes += verdictBytes
 	if byHand {
-		m.newer.byHand[id] = v.Seq
+		if m.byHand == nil {
+			m.byHand = map[ID]uint64{}
+		}
+		m.byHand[id] = v.Seq
 	}
 	if call == 0 {
 		return
 	}
-	earlier, _ := m.find(call)
-	m.newer.named[call] = pastCall{*v, id, key, cmp.Or(earlier.first, v.Seq)}
+	m.newer[call] = pastCall{*v, id, key, cmp.Or(earlier.first, v.Seq)}
 	if v.Entry != nil {
 		m.bytes += v.Entry.weight.bytes
 	}
@@ -142,12 +146,40 @@ func isByHand(command Command, v *Verdict) bool {
 	return false
 }
 
-// ChangedByHand reports whether party has replaced or lifted an imported zone since a Seq, as far back as this node remembers calls.
-func (x *Index) ChangedByHand(party string, zone ID, since uint64) bool {
+// forgetByHand drops the changes by hand that are as old as forgotten calls, unless they are being kept. It needs mu.
+func (m *calls) forgetByHand() {
+	m.byHandSince = m.forgotten
+	for since := range m.kept {
+		m.byHandSince = min(m.byHandSince, *since)
+	}
+	maps.DeleteFunc(m.byHand, func(_ ID, seq uint64) bool { return seq <= m.byHandSince })
+}
+
+// KeepChangesByHand keeps party's changes of imported zones, from as far back as this node now remembers calls, until stop is called.
+func (x *Index) KeepChangesByHand(party string) (stop func()) {
 	m := x.calls.of(party)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return max(m.newer.byHand[zone], m.older.byHand[zone]) > since
+	if m.kept == nil {
+		m.kept = map[*uint64]struct{}{}
+	}
+	since := new(m.forgotten)
+	m.kept[since] = struct{}{}
+	return func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		delete(m.kept, since)
+	}
+}
+
+// ChangedByHand reports whether party has replaced or lifted an imported zone since a Seq.
+// sure is false if this node knows of no such change, and does not remember that far back.
+func (x *Index) ChangedByHand(party string, zone ID, since uint64) (changed, sure bool) {
+	m := x.calls.of(party)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	changed = m.byHand[zone] > since
+	return changed, changed || since >= max(m.byHandSince, x.callsSince.Load())
 }
 
 // FirstTry returns the Seq of the first verdict on party's call, or 0 if this node knows of none.
