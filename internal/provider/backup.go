@@ -127,7 +127,8 @@ func (p *Provider) Restore(ctx context.Context, c Caller, from string, r io.Read
 			plain := p.secret.flightID(name.Operator, name.Flight)
 			return !gone[plain] && !gone[p.brand.On(plain)]
 		}
-		return !strings.HasPrefix(key, settingsPrefix) && !strings.HasPrefix(key, entryPrefix) && !strings.HasPrefix(key, resealPrefix) && !feed.IsMark(key)
+		return !strings.HasPrefix(key, settingsPrefix) && !strings.HasPrefix(key, entryPrefix) && !feed.IsMark(key) &&
+			!strings.HasPrefix(key, resealPrefix) && !strings.HasPrefix(key, notedOrderPrefix)
 	}
 	done, err := backup.Restore(ctx, standIns, wanted, p.judgeRestored(contents.shelves))
 	if err == nil && len(reseals) > 0 { // These go last, since they would cover every flight that still lacks its name.

@@ -64,7 +64,7 @@ func (p *Provider) Rotate(ctx context.Context, r client.Rotation, from string) e
 	puts := []book.Put{p.event(client.EventRotation, r.Hash, fmt.Sprintf("the %s credential, from %s", r.Role, from))}
 	operator := builtInCallers[r.Role].Operator
 	if p.callers.Load().Credentials[r.Role] != r.Hash { // A repeat must not begin the work again.
-		puts = append(puts, orderReseal(operator))
+		puts = append(puts, orderReseal(operator)...)
 	}
 	err := p.changeSettings(ctx, func(s *settings) error {
 		if slices.Contains(s.Retired, r.Hash) {

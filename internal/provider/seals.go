@@ -24,14 +24,21 @@ import (
 const (
 	// resealPrefix and an operator's name hold a nonce, while its flights wait for new seals.
 	resealPrefix = "v1p"
+	// notedOrderPrefix and a nonce say that this book has taken that order on, so that a restore need not.
+	notedOrderPrefix = "v1q"
 	// lostCredential and a credential's id stand for the name of its operator, if the book has lost that credential.
 	lostCredential = "#"
 	// resealWait is how long a revocation waits for the pool.
 	resealWait = 2 * time.Second
 )
 
-func orderReseal(operator string) book.Put {
-	return book.Put{Key: resealPrefix + operator, Value: []byte(rand.Text())}
+func orderReseal(operator string) []book.Put {
+	nonce := []byte(rand.Text())
+	return []book.Put{{Key: resealPrefix + operator, Value: nonce}, noteOrder(nonce)}
+}
+
+func noteOrder(nonce []byte) book.Put {
+	return book.Put{Key: notedOrderPrefix + string(nonce), Value: []byte{}}
 }
 
 // seal gives a command that publishes the hash of a pass or an end secret the flight's seal, as this node knows it.

@@ -16,15 +16,25 @@ import (
 )
 
 // unfinishedReseals returns a new order for each of a backup's that has yet to take away some pass or secret.
+// It passes over those that the book has taken on, and adds a note of each of the others.
 // The flights that are gone are no longer those of the backup.
 func (p *Provider) unfinishedReseals(backup *book.Backup, contents backupContents, gone map[index.ID]bool) (orders []book.Put, err error) {
-	if len(contents.reseals) == 0 {
+	unknown := map[string][]byte{}
+	for pending, nonce := range contents.reseals {
+		note := noteOrder(nonce)
+		if _, noted, err := p.book.Get(note.Key); err != nil {
+			return nil, err
+		} else if !noted {
+			unknown[pending], orders = nonce, append(orders, note)
+		}
+	}
+	if len(unknown) == 0 {
 		return nil, nil
 	}
 	unfinished := map[string]bool{}
 	// look takes "" for the operator of a flight that has no name, which may be anyone's.
 	look := func(id index.ID, operator string, basis uint64) {
-		for pending, nonce := range contents.reseals {
+		for pending, nonce := range unknown {
 			credential, lost := strings.CutPrefix(pending, lostCredential)
 			covered := operator == "" || pending == operator || lost && p.secret.issuedTo(credential, operator)
 			if covered && !gone[id] && p.awaitsSeal(id, contents.entries[id], basis, nonce) {
@@ -44,7 +54,7 @@ func (p *Provider) unfinishedReseals(backup *book.Backup, contents backupContent
 		look(id, "", 0)
 	}
 	for pending := range unfinished {
-		orders = append(orders, orderReseal(pending))
+		orders = append(orders, orderReseal(pending)...)
 	}
 	return orders, err
 }

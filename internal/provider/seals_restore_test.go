@@ -7,7 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 func TestARevocationTakesBackThePassOfAFlightWhoseNameIsLost(t *testing.T) {
@@ -133,4 +136,57 @@ func TestARestoreFinishesARevocationAndUndoesNoLaterOne(t *testing.T) {
 			require.NoError(w, errorOf(rival.EndWithSecret(w.ctx(), drones.Entry.ID, drones.Pass, drones.EndSecret)), "%+v", c)
 		})
 	}
+}
+
+// passesOutliveRestores makes a backup while a filing and a revocation wait for the pool. Both finish, and so
+// does a second revocation. It reports whether another flight's pass is the same after each of three restores.
+func passesOutliveRestores(t *testing.T, lost bool) (kept []bool) {
+	inPool(t, options{}, func(w world) {
+		a, acme := w.Node("alpha-1"), provider.Caller{Operator: "acme"}
+		var ids []string
+		for range 2 {
+			issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+			require.NoError(w, err)
+			ids = append(ids, issued.ID)
+		}
+		pass := func() string {
+			f, err := a.Flight(w.ctx(), acme, "f")
+			require.NoError(w, err)
+			require.NotEmpty(w, f.Pass)
+			return f.Pass
+		}
+		w.file(a, acme, "f", w.request(inBravo))
+		require.NoError(w, errorOf(a.Activate(w.ctx(), acme, "f", "")))
+		a.IndexLog.Intercept(on(always[*index.Commit](providertest.GiveUp)))
+		w.refused(504, a, acme, "late", w.request(inCharlie))
+		a.IndexLog.Intercept(nil)
+		a.IndexLog.Cut(true)
+		require.NoError(w, a.Revoke(w.ctx(), admin, ids[0]))
+		backup := w.backUp(a)
+		a.IndexLog.Release()
+		a.IndexLog.Cut(false)
+		w.wait(3 * time.Second)
+		require.NoError(w, errorOf(a.Flight(w.ctx(), acme, "late")))
+		require.NoError(w, a.Revoke(w.ctx(), admin, ids[1]))
+		before := pass()
+		if lost {
+			w.loseBook(a, "")
+		}
+		for range 3 {
+			w.restore(a, backup)
+			w.wait(5 * time.Second)
+			after := pass()
+			kept, before = append(kept, after == before), after
+		}
+	})
+	return kept
+}
+
+func TestARestoreLeavesAloneARevocationThatTheBookHasTakenOn(t *testing.T) {
+	require.Equal(t, []bool{true, true, true}, passesOutliveRestores(t, false))
+	require.Equal(t, []bool{true, true}, passesOutliveRestores(t, true)[1:])
+}
+
+func TestKnownIssueALostBooksRestoreRepeatsAFinishedRevocation(t *testing.T) {
+	known.Issue(t, passesOutliveRestores(t, true)[0], "the restore replaced a pass that no revoked credential had read")
 }

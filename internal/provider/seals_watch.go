@@ -89,7 +89,7 @@ func (p *Provider) reviewWithdrawal(ctx context.Context, key string, w withdrawa
 	}
 	txn := book.Txn{Deletes: []string{key}, Urgent: true}
 	if slices.ContainsFunc(w.Flights, p.isBack) {
-		txn.Puts = []book.Put{orderReseal(w.Pending)}
+		txn.Puts = orderReseal(w.Pending)
 	} else if certified, err := lineage.AllCertified(); !certified {
 		return err
 	}
