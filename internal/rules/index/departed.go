@@ -26,20 +26,31 @@ func (s *state) checkFreed(old *rules, freed []string) *Verdict {
 }
 
 // freeSkyOf ends the providers' restrictions, and those of their reservations that no drone can be using.
-// The restrictions of an authority that has moved to a member are that member's.
+// The restrictions of an authority that has moved to a member become that member's, so that freeing it in turn finds them.
 func (s *state) freeSkyOf(providers []string) {
 	if len(providers) == 0 {
 		return
 	}
-	var ending []ID
+	var ending, moved []ID
 	s.entries.Scan(func(r row) bool {
-		if slices.Contains(providers, s.stewardOf(r.entry)) && s.holdsNoDrone(r.entry) {
+		switch {
+		case !s.holdsNoDrone(r.entry):
+		case slices.Contains(providers, s.stewardOf(r.entry)):
 			ending = append(ending, r.id)
+		case slices.Contains(providers, r.entry.Owner):
+			moved = append(moved, r.id)
 		}
 		return true
 	})
 	for _, id := range ending {
 		s.close(s.row(id), Ended)
+	}
+	for _, id := range moved {
+		r := s.row(id)
+		e := *r.entry
+		e.Owner = s.accounts[s.stewardOf(&e)].id
+		e.Custodian = e.Owner
+		s.write(r, &e, nil)
 	}
 }
 

@@ -59,3 +59,30 @@ func TestFreeingAProviderSparesTheRestrictionsOfAnAuthorityThatMoved(t *testing.
 	p.must(Refused, "a", flight("f", pad(0, hour)))
 	p.must(Done, "b", &Close{ID: closed.ID, State: Cancelled, Source: FromRaw, Authority: "fire"})
 }
+
+func TestRestrictionsThatOutlivedOneFreeingEndWithTheProviderThatTookThemOver(t *testing.T) {
+	p := newPool(t, func(c *charter.Charter) {
+		c.Authorities = []charter.Authority{{ID: "fire", Name: "Fire", Provider: "d"}}
+	})
+	p.file("d", restriction("closed", pad(0, hour)))
+	amend := func(edit func(*charter.Charter)) {
+		a := p.amendment(edit)
+		for _, member := range p.Charter().Providers {
+			a.Amendment.Sign(member.ID, keyOf(member.ID))
+		}
+		p.must(Done, "a", a)
+		p.reload()
+	}
+	free := func(id string) { amend(func(c *charter.Charter) { c.Freed = append(c.Freed, id) }) }
+	amend(func(c *charter.Charter) { c.Remove("d") })
+	amend(func(c *charter.Charter) {
+		c.Authorities = []charter.Authority{{ID: "fire", Name: "Fire", Provider: "c"}}
+	})
+	free("d")
+	amend(func(c *charter.Charter) { c.Remove("c") })
+	amend(func(c *charter.Charter) { c.Remove("e") })
+	free("e")
+	p.must(Refused, "a", flight("f", pad(0, hour)))
+	free("c")
+	p.file("a", flight("f", pad(0, hour)))
+}
