@@ -61,11 +61,22 @@ func TestRemovedProvidersReservationsBlockUntilTheyExpire(t *testing.T) {
 	p.reload()
 	p.must(Forbidden, "d", &Close{ID: f.ID, State: Cancelled})
 	p.must(Refused, "a", flight("h", pad(0, hour)))
+	p.tick(hour - 1)
+	require.Equal(t, Accepted, p.Get(f.ID).State)
 	p.tick(hour)
-	p.tick(departedWait - hour)
+	both := []ID{idOf("g"), f.ID}
+	require.Equal(t, both, ids(p.Tombstones("d", 0, 10)...), "it expires on time")
+	held := p.Usage("d")
+	held.StoredBytes = 0
+	require.Equal(t, Usage{}, held, "and only tombstones are left")
+
+	const month = 30 * 24 * hour
+	p.tick(month - 1)
 	p.reload()
-	require.Equal(t, []ID{idOf("g"), f.ID}, ids(p.Tombstones("d", 0, 10)...), "it may come back for them")
-	p.tick(departedWait + 2*hour)
+	require.Equal(t, both, ids(p.Tombstones("d", 0, 10)...), "it may come back for them")
+	p.tick(month + hour - 1)
+	require.Equal(t, both[1:], ids(p.Tombstones("d", 0, 10)...), "each waits 30 days")
+	p.tick(month + hour)
 	require.Equal(t, Usage{}, p.Usage("d"), "and in the end they leave no tombstones")
 }
 
