@@ -82,6 +82,17 @@ func NewMember(dir string, region Region, places []Place, secret []byte) (_ *Mem
 	return m, m.Save()
 }
 
+// renewCard makes the card the provider's entry in c, so that admitting it again brings back no key or node that it has replaced.
+func (m *Member) renewCard(c *charter.Charter) error {
+	listed := c.Provider(m.ID)
+	if listed == nil {
+		return nil
+	}
+	card := *listed
+	card.Revision, card.Book = 0, nil
+	return node.WriteJSON(filepath.Join(m.Dir, CardFile), card)
+}
+
 // newFolder makes a private folder, or accepts an empty one. Keys are never overwritten.
 func newFolder(dir string) error {
 	if entries, _ := os.ReadDir(dir); len(entries) > 0 {

@@ -98,10 +98,16 @@ func (m *Member) SignMove(present *charter.Charter, places []Place, path string)
 
 // Relay hands the pool a provider's signed change to its own entry.
 func (m *Member) Relay(ctx context.Context, u *charter.Update) (*charter.Charter, error) {
-	return m.change(ctx, "/v1/charter/updates", u, func(c *charter.Charter) bool {
+	next, err := m.change(ctx, "/v1/charter/updates", u, func(c *charter.Charter) bool {
 		p := c.Provider(u.Provider)
 		return p != nil && p.Key.Equal(u.Key) && reflect.DeepEqual(p.Nodes, u.Nodes)
 	})
+	if err == nil && u.Provider == m.ID {
+		if err := m.renewCard(next); err != nil { // As a plain failure, this would have the new keys removed.
+			return next, fmt.Errorf("%w: the charter has the change, but %s does not: %w", client.ErrOutcomeUnknown, CardFile, err)
+		}
+	}
+	return next, err
 }
 
 // relist puts the places in an update. It completes each with its node's own certificate, if it names no other.
