@@ -146,7 +146,9 @@ func (p *Provider) Revoke(ctx context.Context, c Caller, id string) error {
 		holder  Credential
 		awaited []string
 	)
-	reseal := func(operator string) { txn.Puts, awaited = append(txn.Puts, orderReseal(operator)...), []string{operator} }
+	reseal := func(operator string) {
+		txn.Puts, awaited = append(txn.Puts, orderReseal(operator)...), []string{operator}
+	}
 	switch {
 	case !found:
 		reseal(lostCredential + id)
