@@ -84,7 +84,7 @@ type Conduct struct {
 	// leaves is when the volume in which the drone was seen ends. lingers is set once that is near: see linger.go.
 	leaves  int64
 	lingers bool
-	// formerPad is the pad that Waiting came from, if the plan has begun elsewhere since. It starts when the plan did then.
+	// formerPad is the pad that Waiting came from, if the plan has begun elsewhere since.
 	formerPad *geo.Plan
 }
 
@@ -220,9 +220,10 @@ func (c *Sight) prepare(_ *state, party string) step {
 		if c.Undated || seen.Dated != cmp.Or(e.Seen, e.Waiting, &seen).Dated { // It is no repeat.
 			clear(e.Older[:])
 		}
-		if e.formerPad != nil { // It may have been carried to its new pad.
-			e.Began, e.formerPad = nil, nil
+		if e.wasCarriedTo(&seen) {
+			e.Began = nil
 		}
+		e.formerPad = nil
 		if c.Early && e.stillWaits(&seen) {
 			e.Waiting, e.Began = &seen, cmp.Or(e.Began, &seen)
 			return &Verdict{Outcome: Done, Entry: s.settle(r, &e, nil, byIndex)}
@@ -275,6 +276,13 @@ func (e *Entry) stillWaits(seen *Sighting) bool {
 	first := cmp.Or(e.Began, seen)
 	return e.Seen == nil && e.State == Activated &&
 		seen.AltitudeM <= first.AltitudeM+waitingClimbM && first.box().Grown(waitingM).Meets(seen.box())
+}
+
+// wasCarriedTo reports whether a waiting drone has gone to a new pad, whose ground may be at another height.
+// One that may still be on its former pad has not, and its climb counts from its first report there.
+func (e *Entry) wasCarriedTo(seen *Sighting) bool {
+	return e.formerPad != nil &&
+		(!e.formerPad.Box(0).Meets(seen.box().Grown(roundingM)) || !geo.OutlinesOverlap(e.formerPad, 0, e.Plan, firstVolume(e.Plan)))
 }
 
 // onFormerPad reports whether a report is from where the drone waited before its plan was given another pad.

@@ -66,16 +66,25 @@ func (f *filing) keepsHold(s *state, e *Entry) bool {
 	return f.standard.State == Accepted || !s.stopsActivation(e, f.survey.shape.Plan, f.AnswerBy)
 }
 
-// unbooked returns the parts of a hold's extent in which the plan in force does not have the space of volume i already.
-func (v *survey) unbooked(i int, held geo.Extent) (parts []geo.Extent) {
-	booked, mine := v.rivalry.booked, v.asked.Extent(i)
+// unbooked returns the parts of the extent of a hold's volume j in which no
+// volume of the plan in force has all the space that volume i shares with it.
+func (v *survey) unbooked(i int, hold *geo.Plan, j int) (parts []geo.Extent) {
+	booked, mine, held, budget := v.rivalry.booked, v.asked.Extent(i), hold.Extent(j), keepBudget
+	floorM, ceilingM := max(mine.FloorM, held.FloorM), min(mine.CeilingM, held.CeilingM)
+	if floorM >= ceilingM {
+		return []geo.Extent{held}
+	}
 	if !v.meter.Spend(pairWork * booked.Len()) {
 		return nil
 	}
 	var own []geo.Extent
 	for n := range booked.Len() {
 		o := booked.Extent(n)
-		if o.Meets(held) && o.FloorM <= mine.FloorM && mine.CeilingM <= o.CeilingM && booked.Box(n) == v.asked.Box(i) && geo.SameOutline(booked, n, v.asked, i) {
+		if !o.Meets(held) || floorM < o.FloorM || o.CeilingM < ceilingM || !booked.Box(n).Meets(v.asked.Box(i)) {
+			continue
+		}
+		if booked.Box(n) == v.asked.Box(i) && geo.SameOutline(booked, n, v.asked, i) ||
+			budget > 0 && v.meter.SharedLiesIn(v.asked, i, hold, j, booked, []int{n}, &budget) {
 			own = append(own, o)
 		}
 	}

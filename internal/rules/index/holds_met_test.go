@@ -1,11 +1,13 @@
 package index
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/base/known"
+	"github.com/airpact/airpact/internal/rules/geo"
 )
 
 // parked flies a drone that reports from the pad, three minutes before its slot there.
@@ -105,6 +107,65 @@ func TestAChangeOfPadForgetsNoReport(t *testing.T) {
 	require.True(t, p.refusesAt(1000, 1000))
 	require.Equal(t, Activated, p.must(Done, "a", reportOf(f, 1100, 1000, 30, 2*second)).Entry.State, "it was carried to a roof")
 	require.False(t, p.refusesAt(1000, 1000))
+}
+
+func TestAWiderPadForgetsNoClimb(t *testing.T) {
+	p := newPool(t)
+	g := p.file("b", flight("g", pad(0, minute)))
+	f := p.must(Done, "a", flight("parked", disc(1000, 1000, 31, 3*minute, 4*minute)).over(p.parked())).Entry
+	p.reload()
+	p.tick(second)
+	require.Equal(t, Nonconforming, p.must(Done, "a", reportOf(f, 1000, 1000, 60, second)).Entry.State)
+	p.must(Refused, "b", &Activate{ID: g.ID})
+}
+
+func TestAFormerPadIsHeldPastThePlan(t *testing.T) {
+	p := newPool(t)
+	p.must(Done, "a", flight("parked", disc(1400, 1000, 30, minute, 2*minute)).over(p.parked()))
+	for _, now := range []int64{90 * second, 200 * second, 5 * minute} {
+		p.tick(now)
+		p.reload()
+		require.True(t, p.refusesAt(1000, 1000), now)
+	}
+	p.tick(7 * minute)
+	require.False(t, p.refusesAt(1000, 1000))
+}
+
+func TestAPostponedFlightThatChangesItsShapeKeepsItsSlotInAHold(t *testing.T) {
+	for _, c := range []struct {
+		radiusM, higherM float64
+	}{{30, 10}, {29, 0}, {29, 10}} {
+		p := newPool(t)
+		p.file("c", flight("ahead", pad(0, minute)))
+		g := p.file("b", flight("g", pad(30*second, 90*second)).window(hour))
+		p.parked()
+		v := disc(1000, 1000, c.radiusM, 30*second, 90*second)
+		v.CeilingM += c.higherM
+		g = p.must(Done, "b", flight("g", v).window(hour).over(g)).Entry
+		require.Equal(t, 30*second, g.Delay, c)
+		more := pad(30*second, 90*second)
+		if c.radiusM == more.RadiusM {
+			more.End += second
+		}
+		g = p.must(Done, "b", flight("g", more).window(hour).over(g)).Entry
+		require.Equal(t, 210*second, g.Delay, "it takes more of the hold")
+	}
+}
+
+func TestAnOlderReportInAnIntricateVolumeIsHeld(t *testing.T) {
+	p := newPool(t)
+	ring := disc(5000, 5000, 0, -minute, 4*second)
+	ring.Center = geo.LngLat{}
+	for i := range heldVertices + 1 {
+		sin, cos := math.Sincos(2 * math.Pi * float64(i) / (heldVertices + 1))
+		ring.Polygon = append(ring.Polygon, at(5000+900*cos, 5000+900*sin))
+	}
+	f := p.fly("a", flight("f", ring, disc(6000, 5000, 200, 3*second, hour)))
+	p.must(Done, "a", reportOf(f, 5700, 5000, 50, 0))
+	p.must(Done, "a", reportOf(f, 4300, 5000, 50, -20*second))
+	p.tick(5 * second)
+	require.True(t, p.refusesAt(5700, 5000))
+	require.True(t, p.refusesAt(4300, 5000))
 }
 
 func TestAnOlderReportFromTheAirIsNoWaitingDrone(t *testing.T) {

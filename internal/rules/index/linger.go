@@ -155,14 +155,22 @@ func (e *Entry) heldSky(kind Drawing) (volumes []geo.Volume) {
 			}
 		}
 	case kind == heldWaiting && e.Waiting != nil:
-		const step = 60 * second // So that most reports leave the hold as it is.
 		w, on := e.Waiting, cmp.Or(e.formerPad, e.Plan)
 		v, altitudeM := on.Volume(firstVolume(on)), float64(roundedHeight(float64(w.AltitudeM)))
 		v.FloorM, v.CeilingM = max(altitudeM-waitingBandM, geo.MinAltitudeM), min(altitudeM+waitingBandM, geo.MaxAltitudeM)
-		begins, _ := e.Plan.Span()
-		keep(v, w, e.Began.Time, min(max(v.Start, begins), (w.Time+leastLife)/step*step+step))
+		keep(v, w, e.Began.Time, e.waitsUntil())
 	}
 	return volumes
+}
+
+// waitsUntil is when a waiting drone's hold ends. The plan takes over its own pad when it begins, but not a former one.
+func (e *Entry) waitsUntil() int64 {
+	const step = 60 * second // So that most reports leave the hold as it is.
+	until := (e.Waiting.Time+leastLife)/step*step + step
+	if begins, _ := e.Plan.Span(); e.formerPad == nil {
+		return min(until, begins)
+	}
+	return until
 }
 
 // simplified returns v, which holds the sighting, or a circle round the sighting if v is too intricate to be held.
@@ -188,16 +196,22 @@ func (g *Sighting) space(p *geo.Plan) geo.Volume {
 
 // keepsWithSighting reports whether an older report is from the sighting's volume, while the plan or
 // the hold behind the drone keeps all of that. The hazard that follows those is only round the sighting.
+// So is the hold, if the volume is intricate.
 func (e *Entry) keepsWithSighting(older *Sighting) bool {
-	return e.State == Activated && !e.Overdue && e.Seen != nil && older.In != 0 && older.In == e.Seen.In
+	return e.State == Activated && !e.Overdue && e.Seen != nil && older.In != 0 && older.In == e.Seen.In &&
+		len(e.Plan.Volume(older.In-1).Polygon) <= heldVertices
 }
 
-// heldUntil is how long a flight must stay open for its older reports. While its drone keeps to its plan, an alarm comes first.
-func (e *Entry) heldUntil() int64 {
-	if e.Older[0] == nil || e.State == Activated && e.Seen != nil {
-		return 0
+// heldUntil is how long a flight must stay open for its former pad and its older reports.
+// While its drone keeps to its plan, an alarm comes first.
+func (e *Entry) heldUntil() (until int64) {
+	if e.Waiting != nil && e.formerPad != nil {
+		until = e.waitsUntil()
 	}
-	return e.Older[0].Time + leastLife
+	if e.Older[0] == nil || e.State == Activated && e.Seen != nil {
+		return until
+	}
+	return max(until, e.Older[0].Time+leastLife)
 }
 
 // newHold makes one of a flight's holds. It has no slot if there are no volumes.

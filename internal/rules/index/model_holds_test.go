@@ -39,12 +39,12 @@ func (m model) withHolds(t require.TestingT, p pool) model {
 		}
 		if g := e.Waiting; g != nil {
 			v := slices.MinFunc(volumes, func(a, b geo.Volume) int { return int(a.Start - b.Start) })
-			begins := v.Start
+			until := v.Start // No plan of the traffic's begins five minutes ahead.
 			if e.formerPad != nil {
-				v = e.formerPad.Volume(0)
+				v, until = e.formerPad.Volume(0), ((g.Time+310*second)/minute+1)*minute
 			}
 			v.FloorM, v.CeilingM = float64(g.AltitudeM-20), float64(g.AltitudeM+20)
-			keep(heldWaiting, v, e.Began.Time, max(begins, v.Start)) // No plan of the traffic's begins five minutes ahead.
+			keep(heldWaiting, v, e.Began.Time, until)
 		}
 		for _, g := range e.Older {
 			var v geo.Volume
@@ -83,16 +83,6 @@ func (m model) passes(p pool, c *Commit, asked *geo.Plan, e *Entry) bool {
 
 func isOnPad(p *geo.Plan, v geo.Volume) bool {
 	return geo.SameOutline(p, firstVolume(p), plan(v), 0) || geo.SameOutline(p, lastVolume(p), plan(v), 0)
-}
-
-// keepsOutlines is bruteKeeps as a window's search has it: each volume counts only on old ones of its own outline and heights.
-func keepsOutlines(old, next, other *geo.Plan) bool {
-	return !slices.ContainsFunc(next.Volumes(), func(v geo.Volume) bool {
-		own := slices.DeleteFunc(old.Volumes(), func(o geo.Volume) bool {
-			return !geo.SameOutline(plan(o), 0, plan(v), 0) || o.FloorM > v.FloorM || o.CeilingM < v.CeilingM
-		})
-		return bruteOverlap(plan(v), other) && (len(own) == 0 || !bruteKeeps(plan(own...), plan(v), other))
-	})
 }
 
 // checkActivation judges one that was granted or refused. The traffic's are answered within five seconds.

@@ -132,7 +132,7 @@ func (m model) expect(p pool, party string, c *Commit) (*Verdict, *geo.Plan) {
 			old := m[c.ID]
 			mayKeep := old != nil && old.Kind == Reservation && e.Drawing > ByIndex
 			if delay > 0 {
-				return !mayKeep || !keepsOutlines(old.Plan, rest, e.Plan)
+				return !mayKeep || !bruteKeeps(old.Plan, rest, e.Plan)
 			}
 			return !m.displaced(e, c.Priority, rest, now) && (!mayKeep || !bruteKeeps(old.Plan, rest, e.Plan))
 		}) {

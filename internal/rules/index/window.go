@@ -193,7 +193,7 @@ func (v *survey) listObstacles(q *searcher, i int, gaps []delays) {
 		for _, j := range stack {
 			parts := []geo.Extent{c.slot.plan.Extent(int(j))}
 			if mayKeep {
-				parts = v.unbooked(i, parts[0])
+				parts = v.unbooked(i, c.slot.plan, int(j))
 			}
 			for _, e := range parts {
 				if e.Start = max(e.Start, v.past()); e.Start < e.End && e.Meets(reach) {
