@@ -100,6 +100,9 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 	}
 	a := &filing{p: p, record: records.Record{Name: records.Name{Operator: c.Operator, Flight: flight}, Details: r.Details}, commit: *r.commit(), replaces: r.IfMatch != ""}
 	a.commit.ID, a.commit.Source, a.commit.IfMatch, a.commit.Fingerprint = id, index.FromFlight, ifMatch(r.IfMatch), p.secret.fingerprint(id, r)
+	if a.commit.Seal, err = p.orderedSeal(c.Operator, id); err != nil {
+		return nil, false, err
+	}
 	release, err := p.countFiling(ctx, c, id, r.Priority, a.commit.Plans()...)
 	if err == nil {
 		defer release()

@@ -8,6 +8,7 @@ package provider
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -44,20 +45,20 @@ func noteOrder(nonce []byte) book.Put {
 // seal gives a command that publishes the hash of a pass or an end secret the flight's seal, as this node knows it.
 // A new flight gets a new one, so nothing that was given out for an earlier flight with its id works for it.
 func (p *Provider) seal(command index.Command) {
-	sealOf := func(id index.ID) uint64 {
+	sealOf := func(id index.ID, ordered uint64) uint64 {
 		if e := p.index.Get(id); e != nil {
 			return e.Seal
 		}
-		return p.secret.seal(id, []byte(rand.Text()))
+		return cmp.Or(ordered, p.secret.seal(id, []byte(rand.Text())))
 	}
 	switch c := command.(type) {
 	case *index.Commit:
 		if c.Source == index.FromFlight {
-			c.Seal = sealOf(c.ID)
+			c.Seal = sealOf(c.ID, c.Seal)
 			c.EndHash = p.secret.endSecret(c.ID, c.Fingerprint, c.Seal, c.Basis).Hash()
 		}
 	case *index.Activate:
-		c.Seal = sealOf(c.ID)
+		c.Seal = sealOf(c.ID, 0)
 		c.PassHash = hashPass(p.secret.pass(c.ID, c.Seal))
 	}
 }
@@ -121,16 +122,30 @@ func (p *Provider) pendingReseals() (operators []string, err error) {
 	return operators, err
 }
 
-// resealPending is the duty.
-func (p *Provider) resealPending(ctx context.Context) (more bool, err error) {
-	operators, err := p.pendingReseals()
-	if err != nil {
-		return false, err
-	} else if len(operators) == 0 {
-		return false, p.reviewSeals(ctx)
+// resealer returns the duty. It takes the orders in turn, so that one which does not end holds up no other.
+func (p *Provider) resealer() dutyStep {
+	var last string
+	return func(ctx context.Context) (more bool, err error) {
+		operators, err := p.pendingReseals()
+		if err != nil {
+			return false, err
+		} else if len(operators) == 0 {
+			return false, p.reviewSeals(ctx)
+		}
+		last = operators[max(0, slices.IndexFunc(operators, func(name string) bool { return name > last }))]
+		_, err = p.reseal(ctx, last)
+		return true, err
 	}
-	_, err = p.reseal(ctx, operators[0])
-	return true, err
+}
+
+// orderedSeal returns the seal that a pending order would give an operator's flight, or zero.
+// A new flight starts with that, or the order would not end while the operator kept filing.
+func (p *Provider) orderedSeal(operator string, id index.ID) (uint64, error) {
+	nonce, pending, err := p.book.Get(resealPrefix + operator)
+	if !pending {
+		return 0, err
+	}
+	return p.secret.seal(id, nonce), nil
 }
 
 // reseal makes one pass over an operator's flights, and drops its record once a pass finds nothing to do.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -41,4 +42,56 @@ func TestARevocationSucceedsOnlyOnceARunningPoolHasTheNewSeals(t *testing.T) {
 			require.NoError(w, errorOf(rival.EndWithSecret(w.ctx(), f.Entry.ID, f.Pass, f.EndSecret)), "a repeat replaces nothing")
 		})
 	}
+}
+
+func TestAFlightThatIsFiledDuringARevocationKeepsItsPass(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a, rival, acme := w.Node("alpha-1"), w.Node("bravo-1"), provider.Caller{Operator: "acme"}
+		issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+		require.NoError(w, err)
+		w.file(a, acme, "earlier", w.request(inAlpha))
+		a.IndexLog.Intercept(on(always[*index.Reseal](providertest.Hold)))
+		w.fails(504, a.Revoke(w.ctx(), admin, issued.ID))
+		later := w.file(a, acme, "later", w.request(inBravo))
+		a.IndexLog.Intercept(nil)
+		require.NoError(w, a.Revoke(w.ctx(), admin, issued.ID))
+		require.NoError(w, errorOf(rival.EndWithSecret(w.ctx(), later.Entry.ID, later.Pass, later.EndSecret)))
+	})
+}
+
+func TestOneOperatorsUnfinishedRevocationHoldsUpNoOthers(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a, rival := w.Node("alpha-1"), w.Node("bravo-1")
+		stuck := w.file(a, provider.Caller{Operator: "acme"}, "f", w.request(inAlpha))
+		stolen := w.file(a, provider.Caller{Operator: "zeta"}, "f", w.request(inBravo))
+		a.IndexLog.Intercept(on(always[*index.Reseal](providertest.Hold)))
+		for _, name := range []string{"acme", "zeta"} {
+			issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: name})
+			require.NoError(w, err)
+			w.fails(504, a.Revoke(w.ctx(), admin, issued.ID))
+		}
+		a.IndexLog.Intercept(on(func(c *index.Reseal) providertest.Fate {
+			if c.Flights[0].ID == stuck.Entry.ID {
+				return providertest.Hold
+			}
+			return providertest.Deliver
+		}))
+		w.wait(time.Minute)
+		w.fails(401, errorOf(rival.EndWithSecret(w.ctx(), stolen.Entry.ID, stolen.Pass, stolen.EndSecret)))
+	})
+}
+
+func TestKnownIssueARevocationAtACutOffProviderLeavesItsPassesWorking(t *testing.T) {
+	var kept bool
+	inPool(t, options{}, func(w world) {
+		a, rival := w.Node("alpha-1"), w.Node("bravo-1")
+		issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+		require.NoError(w, err)
+		stolen := w.file(a, provider.Caller{Operator: "acme"}, "f", w.request(inBravo))
+		a.IndexLog.Cut(true)
+		revoked := a.Revoke(w.ctx(), admin, issued.ID) == nil
+		ended := errorOf(rival.EndWithSecret(w.ctx(), stolen.Entry.ID, stolen.Pass, stolen.EndSecret)) == nil
+		kept = !revoked || !ended
+	})
+	known.Issue(t, kept, "the revocation succeeded, and the old secret then ended the flight at a rival")
 }

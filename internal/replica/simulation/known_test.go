@@ -190,3 +190,19 @@ func TestKnownIssueInAPoolOfTwoARetirementThatAHandoverOvertakesStopsThePool(t *
 	w.run(time.Second)
 	known.Issue(t, w.serves(leader), "the pool waits for %s", leader.status().Waiting)
 }
+
+// The admissions cannot be certified while the third founder is away.
+func TestKnownIssueTwoNewcomersAdmittedOnABareMajorityElectNoLeader(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 3, nodes: 1, roundTrip: 30 * time.Millisecond})
+	leader, rest := w.leader(), w.followers()
+	rest[0].crash(false)
+	w.run(time.Second)
+	for i, newcomer := range []string{"d", "e"} {
+		w.admit(leader, newcomer)
+		require.True(t, w.runUntil(20*time.Second, func() bool { return len(leader.seats().Current) == 4+i && len(leader.seats().Outgoing) == 0 }))
+	}
+	w.run(time.Second)
+	require.Less(t, w.leader().party, "d")
+	w.leader().crash(false)
+	known.Issue(t, w.serves(w.byName["d0"]), "three seats of five elect no leader")
+}
