@@ -87,7 +87,8 @@ func (w *worker) judgeDrone(f *flight) {
 		known := span{r.Done, min(landed, r.Sent+keptFor)}
 		older, others := slices.ContainsFunc(f.reports, r.cameAfter), 0
 		for k, other := range f.reports {
-			if older && k != i && (other.Done >= r.Sent || !other.Answered) {
+			// One from the same place frees nothing, however late it is logged.
+			if older && other.At.place() != r.At.place() && (other.Done >= r.Sent || !other.Answered) {
 				others++
 			}
 			if r.yieldsTo(other, k > i) || others >= olderPlaces && k != i && !r.cameAfter(other) {

@@ -70,6 +70,20 @@ var skyFaults = []fault{
 		time.Sleep(time.Minute)
 		s.file(newTrip("b", "rival", cell{0, 1}))
 	}},
+	{"a rival is cleared at an older report, after earlier ones got no verdict", KeepsSky, func(s *script) {
+		s.takeOff(hovering)
+		say := func(lng float64, ago time.Duration, status int) {
+			s.exchange("a", "POST", "/v1/flights/hovering/positions", "",
+				object{"point": []float64{lng, 45.0005}, "altitude_m": 15, "time": time.Now().Add(-ago)}, status, object{"conforming": lng < 0.001})
+		}
+		for range olderPlaces {
+			say(0.0004, 3*time.Second, 504)
+		}
+		say(0.0204, 0, ok)
+		say(0.0004, time.Second, ok)
+		time.Sleep(time.Minute)
+		s.file(newTrip("b", "rival", cell{pick(s, 2.0, 0), 1}))
+	}},
 	{"a new plan leaves its drone", KeepsSky, func(s *script) {
 		s.takeOff(hovering)
 		s.put(hovering.activated().moved("later", cell{0, pick(s, 0, 5)}, cell{1, 6}), "hovering-active", ok)
