@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"hash/maphash"
 	"net/http"
 	"strconv"
 	"strings"
@@ -27,8 +28,9 @@ const (
 // tries is what one write's tries share.
 type tries struct {
 	call string
-	// of is the request's method, path and token.
-	of [3]string
+	// of is the request's method, path and token, and body a hash of its body.
+	of   [3]string
+	body uint64
 	// stated is the latest try's basis, and unanswered that of the first that may have taken effect, or "".
 	stated, unanswered string
 }
@@ -43,8 +45,10 @@ func (u *unsettled) Unwrap() error { return u.error }
 
 type sameCallKey struct{}
 
+var bodySeed = maphash.MakeSeed()
+
 // SameCall returns the context in which to repeat a call whose error wraps ErrOutcomeUnknown. Made again with
-// the same arguments, it gets the first one's answer if that took effect. In any other context it is a new call,
+// the same arguments, it gets the first one's answer if that took effect. Otherwise it is a new call,
 // which would undo what a colleague has done in between. For any other error, SameCall returns ctx.
 func SameCall(ctx context.Context, err error) context.Context {
 	if u, ok := errors.AsType[*unsettled](err); ok && u.tries != nil {
@@ -54,15 +58,15 @@ func SameCall(ctx context.Context, err error) context.Context {
 }
 
 // named returns the request with a name, if it may be a write. That is new, unless ctx says that it is the SameCall.
-func (r Request) named(ctx context.Context) Request {
+func (r Request) named(ctx context.Context, body []byte) Request {
 	if !r.bearsBasis() {
 		return r
 	}
-	of := [3]string{r.Method, r.Path, r.IfMatch}
-	if earlier, ok := ctx.Value(sameCallKey{}).(tries); ok && earlier.of == of {
+	of, sum := [3]string{r.Method, r.Path, r.IfMatch}, maphash.Bytes(bodySeed, body)
+	if earlier, ok := ctx.Value(sameCallKey{}).(tries); ok && earlier.of == of && earlier.body == sum {
 		r.tries = &earlier
 	} else {
-		r.tries = &tries{call: rand.Text(), of: of}
+		r.tries = &tries{call: rand.Text(), of: of, body: sum}
 	}
 	return r
 }

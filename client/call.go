@@ -64,8 +64,6 @@ const KeyProofHeader = "Airpact-Key-Proof"
 // successful answer into out, which may be nil. A *[]byte receives the answer
 // undecoded, in the space that it already has, and an io.Writer in one Write.
 func (c *Client) Do(ctx context.Context, request Request, out any) error {
-	request = request.named(ctx)
-	request.Path = c.inView(request.Path)
 	body, ok := request.Body.([]byte)
 	if !ok && request.Body != nil {
 		var err error
@@ -74,6 +72,8 @@ func (c *Client) Do(ctx context.Context, request Request, out any) error {
 			return fmt.Errorf("client: encode the request: %w", err)
 		}
 	}
+	request = request.named(ctx, body)
+	request.Path = c.inView(request.Path)
 	return c.retry(ctx, request, func(at *node) (int, error) {
 		return c.exchange(ctx, at, request, body, out)
 	})

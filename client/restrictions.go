@@ -104,7 +104,7 @@ func (c *Client) LiftGeozones(ctx context.Context, set string) (*Imported, error
 
 func (c *Client) sendGeozones(ctx context.Context, request Request, file []byte) (*Imported, error) {
 	var done Imported
-	request = request.named(ctx)
+	request = request.named(ctx, file)
 	err := c.retry(ctx, request, func(at *node) (int, error) {
 		ctx, stop := c.whileAlive(ctx, at)
 		defer stop()
