@@ -15,6 +15,9 @@ import (
 var errCallForgotten = failure(http.StatusGatewayTimeout, "outcome_unknown",
 	"this node cannot tell whether an earlier try of this call took effect; repeat it at another node, or read what stands and make a new call")
 
+var errFilingOvertaken = failure(http.StatusGatewayTimeout, "outcome_unknown",
+	"an earlier try of this call may have filed the flight, and its plan has been changed since; read the flight")
+
 // noteLife is how long the book keeps what a call leaves for its repeats.
 const noteLife = 3600 * second
 
@@ -54,10 +57,37 @@ func (p *Provider) recall(ctx context.Context) (earlier *index.Verdict) {
 // and its repeat is judged like any request.
 func (p *Provider) changeName(call string) uint64 { return p.secret.callName("change\x00" + call) }
 
-// orEarlierChange passes on the verdict on a command, unless it refuses the token of a flight's change that an earlier try made.
+// grantedBefore returns the verdict with which an earlier try of a request's call was granted a commit of id, or nil.
+func (p *Provider) grantedBefore(ctx context.Context, id index.ID) *index.Verdict {
+	call, repeats := attempts.CallOf(ctx)
+	if repeats == 0 {
+		return nil
+	}
+	for _, name := range []uint64{p.secret.callName(call), p.changeName(call)} {
+		if v, _ := p.index.Recall(p.id, name, repeats); v != nil && v.Outcome.OK() && v.Entry != nil && v.Entry.ID == id {
+			return v
+		}
+	}
+	return nil
+}
+
+// mayHaveFiled reports whether an earlier try of a request's call may have filed a flight that now has another plan.
+// A first filing bears no name. The fence puts the basis of any change after it, and so after that try's basis.
+func (p *Provider) mayHaveFiled(ctx context.Context, id index.ID) bool {
+	_, repeats := attempts.CallOf(ctx)
+	e := p.index.Get(id)
+	return repeats != 0 && e != nil && e.Version > 1 && e.PlannedOn > repeats
+}
+
+// orEarlierChange passes on the verdict on a command, unless it refuses the token of a flight's change that an earlier try made,
+// or asks for the token of a flight that an earlier try may have filed.
 func (p *Provider) orEarlierChange(ctx context.Context, command index.Command, v *index.Verdict) (*index.Verdict, error) {
 	call, repeats := attempts.CallOf(ctx)
-	if _, isCommit := command.(*index.Commit); !isCommit || repeats == 0 || v.Outcome != index.WrongToken || index.Name(command) != nil {
+	commit, isCommit := command.(*index.Commit)
+	if isCommit && commit.Source == index.FromFlight && v.Outcome == index.NeedsToken && p.mayHaveFiled(ctx, commit.ID) {
+		return nil, errFilingOvertaken
+	}
+	if !isCommit || repeats == 0 || v.Outcome != index.WrongToken || index.Name(command) != nil {
 		return v, nil
 	}
 	switch earlier, sure := p.index.Recall(p.id, p.changeName(call), repeats); {

@@ -29,6 +29,9 @@ func (p *Provider) Restrict(ctx context.Context, c Caller, id index.ID, token st
 		if e := p.index.Get(id); isForbidden(err) && e != nil && (commit.Repeats(e) && e.Authority == authority || token == "" && p.publishes(e, commit)) { // A repeat changes nothing.
 			return e, false, nil
 		}
+		if earlier := p.grantedBefore(ctx, id); earlier != nil && isForbidden(err) && earlier.Entry.Authority == authority {
+			return earlier.Entry, earlier.Outcome == index.Created, nil
+		}
 		return nil, false, err
 	}
 	e, created, err = p.commitRaw(ctx, replica.Urgent, commit)

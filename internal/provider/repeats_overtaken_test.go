@@ -1,0 +1,57 @@
+package provider_test
+
+import (
+	"context"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+func TestTheRepeatOfAFilingThatWasChangedSinceIsNotCalledRefused(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		n, asked := w.Node("alpha-1"), w.request(0.01)
+		w.file(n, operator, "other", w.request(0.04))
+		file := func(call string, repeats uint64) error {
+			_, _, err := n.File(w.try(n, call, repeats), operator, "f", asked)
+			return err
+		}
+		first := n.Index.Seq()
+		require.NoError(w, file("filing", 0))
+		w.file(n, operator, "f", replacing(w.file(n, operator, "f", asked), w.request(0.02)))
+		w.fails(http.StatusGatewayTimeout, file("filing", first))
+
+		later := n.Index.Seq()
+		w.fails(http.StatusPreconditionRequired, file("later", 0))
+		w.fails(http.StatusPreconditionRequired, file("later", later))
+	})
+}
+
+func TestASuspendedCallersRepeatGetsItsAnswerAfterALaterVersion(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		n, id, fire := w.Node("alpha-1"), index.ID{1}, provider.Caller{Operator: "fire", Authority: providertest.Authority}
+		old, _, err := n.Restrict(w.ctx(), fire, id, "", w.request(0.04).Plan, index.Notice{})
+		require.NoError(w, err)
+		wider := w.request(0.05).Plan
+		replace := func(ctx context.Context) (*index.Entry, error) {
+			e, _, err := n.Restrict(ctx, fire, id, old.Token.String(), wider, index.Notice{})
+			return e, err
+		}
+		first := n.Index.Seq()
+		replaced, err := replace(w.try(n, "replace", 0))
+		require.NoError(w, err)
+		admitted, err := n.Admit(w.ctx(), fire, id, index.ID{2}, "", true)
+		require.NoError(w, err)
+
+		fire.Suspended = true
+		told, err := replace(w.try(n, "replace", first))
+		require.NoError(w, err)
+		require.Equal(w, replaced.Token, told.Token)
+		require.Equal(w, admitted.Token, n.Index.Get(id).Token)
+		w.fails(http.StatusForbidden, errorOf(replace(w.try(n, "new", first))))
+	})
+}
