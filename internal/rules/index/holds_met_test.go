@@ -226,3 +226,14 @@ func TestKnownIssueAnEmergencysDelayBehindADroneIsNotTheLeast(t *testing.T) {
 	delay, _ := p.EarliestDelay("b", flight("g", pad(11*second, 20*second)).priority(1))
 	known.Issue(t, delay <= 11*second, "the advice is %d s, though 11 s is granted", delay/second)
 }
+
+func TestKnownIssueOlderReportsFromOneVolumeFreeAnotherPlace(t *testing.T) {
+	p := newPool(t)
+	f := p.sight("a", p.fly("a", flight("f", disc(5000, 5000, 900, -minute, hour))), 5000, 5000)
+	p.must(Done, "a", reportOf(f, 5000, 7000, 50, -5*second))
+	require.True(t, p.refusesAt(5000, 7000))
+	for i := range int64(4) {
+		p.must(Done, "a", reportOf(f, float64(4200+200*i), 5000, 50, (10*i-50)*second))
+	}
+	known.Issue(t, p.refusesAt(5000, 7000), "with older reports from two places, a rival was cleared at the first")
+}
