@@ -100,6 +100,14 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 	}
 	a := &filing{p: p, record: records.Record{Name: records.Name{Operator: c.Operator, Flight: flight}, Details: r.Details}, commit: *r.commit(), replaces: r.IfMatch != ""}
 	a.commit.ID, a.commit.Source, a.commit.IfMatch, a.commit.Fingerprint = id, index.FromFlight, ifMatch(r.IfMatch), p.secret.fingerprint(id, r)
+	refuse := func(err error) (*Flight, bool, error) {
+		err = p.unlessClosed(ctx, id, err)
+		if earlier := p.grantedBefore(ctx, id); earlier != nil && isForbidden(err) {
+			f, err := p.afterVerdict(ctx, t, flight, earlier)
+			return f, false, err
+		}
+		return nil, false, err
+	}
 	if a.commit.Seal, err = p.orderedSeal(c.Operator, id); err != nil {
 		return nil, false, err
 	}
@@ -107,10 +115,10 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 	if err == nil {
 		defer release()
 	} else if e := p.index.Get(id); e == nil || !a.commit.Repeats(e) { // A repeat takes nothing, whatever else it offered.
-		return nil, false, p.unlessClosed(ctx, id, err)
+		return refuse(err)
 	}
 	if err := p.refuseOverFiled(ctx, c, &a.commit); err != nil {
-		return nil, false, p.unlessClosed(ctx, id, err)
+		return refuse(err)
 	}
 	v, err := a.verdict(ctx)
 	p.countFiled(ctx, c, v, r)

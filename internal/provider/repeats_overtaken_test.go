@@ -34,6 +34,7 @@ func TestTheRepeatOfAFilingThatWasChangedSinceIsNotCalledRefused(t *testing.T) {
 func TestASuspendedCallersRepeatGetsItsAnswerAfterALaterVersion(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		n, id, fire := w.Node("alpha-1"), index.ID{1}, provider.Caller{Operator: "fire", Authority: providertest.Authority}
+		change := replacing(w.file(n, operator, "f", w.request(0.01)), w.request(0.02))
 		old, _, err := n.Restrict(w.ctx(), fire, id, "", w.request(0.04).Plan, index.Notice{})
 		require.NoError(w, err)
 		wider := w.request(0.05).Plan
@@ -42,16 +43,24 @@ func TestASuspendedCallersRepeatGetsItsAnswerAfterALaterVersion(t *testing.T) {
 			return e, err
 		}
 		first := n.Index.Seq()
+		changed, _, err := n.File(w.try(n, "change", 0), operator, "f", change)
+		require.NoError(w, err)
 		replaced, err := replace(w.try(n, "replace", 0))
 		require.NoError(w, err)
+		w.file(n, operator, "f", replacing(changed, w.request(0.03)))
 		admitted, err := n.Admit(w.ctx(), fire, id, index.ID{2}, "", true)
 		require.NoError(w, err)
 
 		fire.Suspended = true
+		again, _, err := n.File(w.try(n, "change", first), barred, "f", change)
+		require.NoError(w, err)
+		require.Equal(w, changed.Entry.Token, again.Entry.Token)
 		told, err := replace(w.try(n, "replace", first))
 		require.NoError(w, err)
 		require.Equal(w, replaced.Token, told.Token)
 		require.Equal(w, admitted.Token, n.Index.Get(id).Token)
 		w.fails(http.StatusForbidden, errorOf(replace(w.try(n, "new", first))))
+		_, _, err = n.File(w.try(n, "change", first), barred, "g", w.request(0.06))
+		w.fails(http.StatusForbidden, err)
 	})
 }
