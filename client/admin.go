@@ -135,9 +135,10 @@ func (c *Client) IssueCredential(ctx context.Context, want CredentialRequest) (*
 	return call[Credential](ctx, c, Request{Method: http.MethodPost, Path: "/v1/credentials", Body: &want})
 }
 
-// RevokeCredential revokes a credential at every node of the provider.
+// RevokeCredential revokes a credential at every node of the provider. If it succeeds, the passes and
+// end secrets that the credential could read have been replaced too; see ErrPassesPending.
 func (c *Client) RevokeCredential(ctx context.Context, id string) error {
-	return c.remove(ctx, "/v1/credentials/"+url.PathEscape(id))
+	return c.withdraw(ctx, Request{Method: http.MethodDelete, Path: "/v1/credentials/" + url.PathEscape(id)})
 }
 
 // ConfirmCredential puts back in force a credential that a restore has left unconfirmed.

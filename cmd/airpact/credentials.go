@@ -97,7 +97,9 @@ func credentialsRevokeCommand() *cobra.Command {
 	var o operator
 	cmd := &cobra.Command{Use: "revoke ID", Short: "Revoke a credential at every node", Args: cobra.ExactArgs(1)}
 	return o.providerCommand(cmd, func(ctx context.Context, args []string) error {
-		if err := o.client.RevokeCredential(ctx, args[0]); err != nil {
+		if err := o.client.RevokeCredential(ctx, args[0]); errors.Is(err, client.ErrPassesPending) {
+			return fmt.Errorf("%w.\nThe nodes replace them as soon as the pool takes their writes. To learn that they have, run the same command until it succeeds", client.ErrPassesPending)
+		} else if err != nil {
 			return err
 		}
 		return o.show(struct{}{}, nil, func() { o.sayf("Revoked %s.", args[0]) })

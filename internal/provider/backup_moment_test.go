@@ -61,7 +61,7 @@ func (w world) worksAfterTwoRevocationsAndARestore(backUp func(n *node, revocati
 		stolen, err = a.Flight(w.ctx(), acme, "f")
 		require.NoError(w, err)
 		a.IndexLog.Cut(true)
-		require.NoError(w, a.Revoke(w.ctx(), admin, ids[1]))
+		w.passesPending(a.Revoke(w.ctx(), admin, ids[1]))
 	})
 	b.IndexLog.Cut(true)
 	w.loseSharedBook(a, b)

@@ -78,7 +78,7 @@ func TestARevocationNeedsNoPoolAndRivalsSeeNothingOfIt(t *testing.T) {
 		stale.BookLog.Lag(true)
 		a.IndexLog.Cut(true)
 		before := stale.Index.Seq()
-		require.NoError(w, a.Revoke(w.ctx(), admin, issued.ID))
+		w.passesPending(a.Revoke(w.ctx(), admin, issued.ID))
 		w.fails(401, errorOf(stale.Authenticate(w.ctx(), issued.Token)))
 		require.Equal(w, before, stale.Index.Seq())
 	})

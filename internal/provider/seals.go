@@ -2,9 +2,9 @@ package provider
 
 // This file takes back the passes and end secrets that a revoked credential could have read.
 //
-// They are checked by the index, at any provider (index/seal.go), but a revocation must not wait for
-// a pool that is away. So it leaves a record in the book, which stays until each live flight of the operator has
-// the seal that follows from it. The revocation does that work itself if it can, and a duty does the rest.
+// They are checked by the index, at any provider (index/seal.go), but a credential must stop even while
+// the pool is away. So a revocation leaves a record in the book, which stays until each live flight of the operator
+// has the seal that follows from it. The revocation succeeds only then, and a duty does what it could not.
 
 import (
 	"bytes"
@@ -12,10 +12,12 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/replica"
@@ -95,20 +97,22 @@ func (p *Provider) isRevoked(ctx context.Context, token string) (bool, error) {
 	return issued == nil, err
 }
 
-// resealSoon does what orderReseal has asked for, unless the pool cannot take it now. If the pool can,
-// and the work is not done in time, the outcome is unknown. The duty and a repeat then go on with it.
-func (p *Provider) resealSoon(ctx context.Context, operators ...string) (err error) {
+// resealSoon does what orderReseal has asked for. If the pool is away or slow, it says that
+// this is still to do. The duty and a repeat then go on with it.
+func (p *Provider) resealSoon(ctx context.Context, operators ...string) error {
 	ctx, cancel := context.WithTimeout(attempts.AsDuty(ctx), resealWait)
 	defer cancel()
 	for _, operator := range operators {
-		for more := p.poolReady() == nil; more && err == nil; {
-			more, err = p.reseal(ctx, operator)
+		_, more, err := p.book.Get(resealPrefix + operator) // A sibling that reaches the pool may have done it.
+		for more && err == nil {
+			if err = p.poolReady(); err == nil {
+				more, err = p.reseal(ctx, operator)
+			}
 		}
-	}
-	if err != nil && p.poolReady() == nil {
-		e := unknownOutcome()
-		e.Message = "the old credential is refused, but some passes and end secrets that it could read may still work; repeat the request to wait for their replacement"
-		return e
+		if err != nil {
+			return failure(http.StatusGatewayTimeout, client.CodePassesPending,
+				"the old credential is refused, but the pool has yet to replace the passes and end secrets that it could read; repeat the request until it succeeds")
+		}
 	}
 	return nil
 }

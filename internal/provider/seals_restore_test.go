@@ -109,7 +109,7 @@ func TestARestoreFinishesARevocationAndUndoesNoLaterOne(t *testing.T) {
 			stolen, err := a.Activate(w.ctx(), acme, "f", "")
 			require.NoError(w, err)
 			a.IndexLog.Cut(true)
-			require.NoError(w, a.Revoke(w.ctx(), admin, ids[0]))
+			w.passesPending(a.Revoke(w.ctx(), admin, ids[0]))
 			backup := w.backUp(a)
 			var drones *provider.Flight
 			if c.finished {
@@ -161,7 +161,7 @@ func passesOutliveRestores(t *testing.T, lost bool) (kept []bool) {
 		w.refused(504, a, acme, "late", w.request(inCharlie))
 		a.IndexLog.Intercept(nil)
 		a.IndexLog.Cut(true)
-		require.NoError(w, a.Revoke(w.ctx(), admin, ids[0]))
+		w.passesPending(a.Revoke(w.ctx(), admin, ids[0]))
 		backup := w.backUp(a)
 		a.IndexLog.Release()
 		a.IndexLog.Cut(false)

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/internal/base/known"
+	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -28,8 +28,8 @@ func TestARevocationSucceedsOnlyOnceARunningPoolHasTheNewSeals(t *testing.T) {
 			}
 			stolen := w.file(a, holder, "f", w.request(inBravo))
 			a.IndexLog.Intercept(on(always[*index.Reseal](providertest.Hold)))
-			w.fails(504, revoke())
-			w.fails(504, revoke())
+			w.passesPending(revoke())
+			w.passesPending(revoke())
 			a.IndexLog.Intercept(nil)
 			require.NoError(w, revoke())
 			w.fails(401, errorOf(rival.EndWithSecret(w.ctx(), stolen.Entry.ID, stolen.Pass, stolen.EndSecret)))
@@ -81,17 +81,30 @@ func TestOneOperatorsUnfinishedRevocationHoldsUpNoOthers(t *testing.T) {
 	})
 }
 
-func TestKnownIssueARevocationAtACutOffProviderLeavesItsPassesWorking(t *testing.T) {
-	var kept bool
-	inPool(t, options{}, func(w world) {
-		a, rival := w.Node("alpha-1"), w.Node("bravo-1")
+func TestARevocationAtACutOffProviderSaysThatItsPassesStillWork(t *testing.T) {
+	inPool(t, twoNodes, func(w world) {
+		a, b, rival := w.Node("alpha-1"), w.Node("alpha-2"), w.Node("bravo-1")
 		issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+		require.NoError(w, err)
+		reader, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme", ReadOnly: true})
 		require.NoError(w, err)
 		stolen := w.file(a, provider.Caller{Operator: "acme"}, "f", w.request(inBravo))
 		a.IndexLog.Cut(true)
-		revoked := a.Revoke(w.ctx(), admin, issued.ID) == nil
-		ended := errorOf(rival.EndWithSecret(w.ctx(), stolen.Entry.ID, stolen.Pass, stolen.EndSecret)) == nil
-		kept = !revoked || !ended
+		b.IndexLog.Cut(true)
+		for _, n := range []*node{a, a, b} {
+			w.passesPending(n.Revoke(w.ctx(), admin, issued.ID))
+			w.fails(401, errorOf(b.Authenticate(w.ctx(), issued.Token)))
+		}
+		require.NoError(w, a.Revoke(w.ctx(), admin, reader.ID), "it has seen no pass")
+
+		b.IndexLog.Cut(false)
+		require.NoError(w, b.Revoke(w.ctx(), admin, issued.ID))
+		w.fails(401, errorOf(rival.EndWithSecret(w.ctx(), stolen.Entry.ID, stolen.Pass, stolen.EndSecret)))
+		require.NoError(w, a.Revoke(w.ctx(), admin, issued.ID), "its sibling has done the work")
 	})
-	known.Issue(t, kept, "the revocation succeeded, and the old secret then ended the flight at a rival")
+}
+
+func (w world) passesPending(err error) {
+	w.Helper()
+	require.Equal(w, client.CodePassesPending, w.fails(504, err).Code)
 }

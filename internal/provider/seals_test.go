@@ -16,10 +16,10 @@ func TestARevocationTakesBackPassesAndEndSecrets(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			inPool(t, twoNodes, func(w world) {
 				a, custodian, acme := w.Node("alpha-1"), w.Node("bravo-1"), provider.Caller{Operator: "acme"}
-				revoke := func(want provider.Credential) func() {
+				revoke := func(want provider.Credential) func() error {
 					issued, err := a.Issue(w.ctx(), admin, want)
 					require.NoError(w, err)
-					return func() { require.NoError(w, a.Revoke(w.ctx(), admin, issued.ID)) }
+					return func() error { return a.Revoke(w.ctx(), admin, issued.ID) }
 				}
 				revokeReader, revokeWriter := revoke(provider.Credential{Operator: "acme", ReadOnly: true}), revoke(provider.Credential{Operator: "acme"})
 				report := func(f *provider.Flight, lng float64) error {
@@ -34,12 +34,14 @@ func TestARevocationTakesBackPassesAndEndSecrets(t *testing.T) {
 				w.file(a, acme, "flying", w.request(inBravo))
 				flying, waiting := activate("flying"), w.file(a, acme, "waiting", w.request(inBravo+0.03))
 				others := w.launch(a, w.plan(0, time.Hour, inBravo-0.03))
-				revokeReader()
+				require.NoError(w, revokeReader())
 				require.NoError(w, report(flying, inBravo+0.01), "a read-only credential has seen no pass")
 
 				a.IndexLog.Cut(poolIsAway)
-				revokeWriter()
-				if poolIsAway {
+				if !poolIsAway {
+					require.NoError(w, revokeWriter())
+				} else {
+					w.passesPending(revokeWriter())
 					a.IndexLog.Cut(false)
 					w.wait(2 * time.Second)
 				}

@@ -36,14 +36,19 @@ func (m *Member) RotateCredential(ctx context.Context, role string) error {
 	}
 	defer c.Close()
 	token, rotation := provider.NewRotation(first.Pool, m.ID, role, m.Secret, key)
-	if err := c.Rotate(ctx, rotation); err != nil {
-		return fmt.Errorf("ask the nodes of %s: %w", m.ID, err)
+	unfinished := c.Rotate(ctx, rotation)
+	if unfinished != nil && !errors.Is(unfinished, client.ErrPassesPending) {
+		return fmt.Errorf("ask the nodes of %s: %w", m.ID, unfinished)
 	}
 	*saved = token
 	if err := errors.Join(m.Save(), m.updateNodeFiles(role, rotation.Hash), m.updatePoolFile(m.Dir), m.updatePoolFile(filepath.Dir(m.Dir))); err != nil {
 		return err
 	}
 	m.announce(ctx, token)
+	if unfinished != nil {
+		return fmt.Errorf("%w.\nThe new %s credential is in %s. The nodes replace the rest as soon as the pool takes their writes. "+
+			"To be sure of that, run the same command until it succeeds", client.ErrPassesPending, role, m.Dir)
+	}
 	return nil
 }
 

@@ -100,7 +100,7 @@ func (t *tenure) run(ctx context.Context) {
 	pause(ctx, rand.N(longestTenure))
 	t.revoking.Store(true)
 	atEveryNode(harmless[0]) // These race with the revocation.
-	if t.succeeded("revoking", t.unrecorded.RevokeCredential(ctx, issued.ID)) {
+	if t.succeeded("revoking", t.revoke(ctx, issued.ID)) {
 		t.revoked.Store(true)
 		atEveryNode(append(harmless, t.harmful()...)...)
 	}
@@ -108,6 +108,18 @@ func (t *tenure) run(ctx context.Context) {
 	if f, err := t.witness.Flight(ctx, id); t.succeeded("a read", err) && (f.Token != t.kept.Token || f.State != t.kept.State) {
 		t.fail("revoked credential changed something", "flight %s is %s, with another token", id, f.State)
 	}
+}
+
+// revoke returns as soon as a node says that the credential is refused, so that it is also tried while the pool is away.
+func (t *tenure) revoke(ctx context.Context, id string) error {
+	err := t.once.WithToken(t.Credentials.Provider).RevokeCredential(ctx, id)
+	if !answered(err) && !errors.Is(err, client.ErrPassesPending) {
+		err = t.unrecorded.RevokeCredential(ctx, id)
+	}
+	if errors.Is(err, client.ErrPassesPending) {
+		return nil
+	}
+	return err
 }
 
 // harmless lists the uses that leave the kept flight alone. The first is a filing.

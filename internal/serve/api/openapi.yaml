@@ -1156,7 +1156,8 @@ components:
         400, 413: bad or oversized input. 401, 403: no valid credential; not allowed. 404: unknown.
         410: closed. 412, 428: an old token; none. 425: needs a newer `Airpact-Basis`.
         429: `over_share`, `over_limit`, `too_fast`, `overloaded` or `slow_body`.
-        503: no majority, `not_certified`, or the request waited too long. 504: outcome unknown.
+        503: no majority, `not_certified`, or the request waited too long. 504: `outcome_unknown`, or
+        `passes_pending` if a revocation or rotation is in force but old passes may still work. Repeat either.
       headers:
         Retry-After: {description: "Seconds, with 429 and 503.", schema: {type: integer}}
       content:

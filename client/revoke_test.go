@@ -1,0 +1,38 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/client"
+)
+
+func TestARevocationSaysThatItIsInForceWhateverItsLastTryGot(t *testing.T) {
+	const pending, away, forgotten = client.CodePassesPending, "no_majority", "outcome_unknown"
+	for first, inForce := range map[string]bool{pending: true, forgotten: false} {
+		ctx, cancel := context.WithCancel(t.Context())
+		var tries atomic.Int32
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			status, code := http.StatusGatewayTimeout, first
+			if tries.Add(1) > 1 {
+				status, code = http.StatusServiceUnavailable, away
+				cancel()
+			}
+			w.WriteHeader(status)
+			_, _ = io.WriteString(w, `{"error":{"code":"`+code+`","message":"m"}}`)
+		}))
+		c, err := client.New(client.Config{URLs: []string{node.URL}})
+		require.NoError(t, err)
+		err = c.RevokeCredential(ctx, "id")
+		node.Close()
+		require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+		require.Equal(t, inForce, errors.Is(err, client.ErrPassesPending), err)
+	}
+}
