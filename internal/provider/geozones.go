@@ -8,9 +8,9 @@ package provider
 // Sky that both editions close is closed throughout, even where it passes from one zone to
 // another. An import takes three steps, and finishes each before the next:
 //
-//  1. It publishes the new zones, and a stand-in with the new volumes of each zone that changes.
+//  1. It publishes the new zones, and a stand-in with the old volumes of each zone that changes.
 //  2. It changes those zones.
-//  3. It lifts the stand-ins, and the zones that have gone.
+//  3. It lifts the stand-ins, and the zones that have gone. See geozones_standins.go.
 //
 // Only a set's latest import can write: see index.Import. An import takes its turn on its request's
 // basis, so one that was sent before another took its own is refused.
@@ -55,8 +55,14 @@ type Import struct {
 	p              *Provider
 	authority, set string
 	// These are the three steps.
-	adds, changes []*index.Commit
-	lifts         []index.ID
+	adds     []*index.Commit
+	standIns []standIn
+	changes  []*index.Commit
+	lifts    []zoneSky
+	// wanted has the edition's zones, but for those that it has found unchanged.
+	wanted map[index.ID]zoneSky
+	// kept has the restrictions that are not lifted after all, each with the zone that was to take over its sky.
+	kept map[index.ID]string
 	// keepsAdmits has the zones that keep the flights that they admit.
 	keepsAdmits map[index.ID]bool
 	// began is the Seq at which the call first had its turn, or 0 if it has yet to.
@@ -114,6 +120,7 @@ func (m *Import) checkSuspension(ctx context.Context, c Caller) error {
 // answerIfDone gives a suspended caller's repeat its answer, if nothing is left to do. It takes no turn.
 func (m *Import) answerIfDone(ctx context.Context, file *geozone.File) (*client.Imported, error) {
 	done, err := m.compare(file)
+	m.keepOrphanedSky()
 	if err != nil || len(m.adds)+len(m.changes)+len(m.lifts) > 0 {
 		return nil, m.suspended
 	}
@@ -178,15 +185,6 @@ func (m *Import) Run(ctx context.Context, file *geozone.File, dry bool) (*client
 		return nil, &stopped
 	}
 	return m.noteLeft(done), nil
-}
-
-func (m *Import) noteLeft(done *client.Imported) *client.Imported {
-	for i := range done.Zones {
-		if told := &done.Zones[i]; m.left[told.Restriction] {
-			told.Notes = append(told.Notes, "It was replaced or lifted by hand after this import began, and stays so.")
-		}
-	}
-	return done
 }
 
 // recallBeginning sets began, if a try of the request's call has had a turn.
@@ -274,6 +272,8 @@ func (m *Import) held() map[index.ID]*index.Entry {
 // A zone keeps the flights that it admits.
 func (m *Import) compare(file *geozone.File) (*client.Imported, error) {
 	m.adds, m.changes, m.lifts, m.keepsAdmits, m.left = nil, nil, nil, map[index.ID]bool{}, map[string]bool{}
+	m.standIns, m.wanted = nil, map[index.ID]zoneSky{}
+	var changing []*index.Entry
 	zones, early := file.Zones, !file.ValidFrom.IsZero()
 	done, gone := &client.Imported{Zones: []client.ImportedZone{}}, m.held()
 	inherited := map[index.ID]index.ID{}
@@ -293,7 +293,10 @@ func (m *Import) compare(file *geozone.File) (*client.Imported, error) {
 			id = cmp.Or(inherited[sameZone(id)], id)
 		}
 		switch old := m.p.index.Get(id); {
-		case zone.Plan != nil && m.leaves(id), early && gone[id] != nil && zone.Continues(gone[id]):
+		case zone.Plan != nil && m.leaves(id):
+			m.wanted[id] = zoneSky{id, told.Zone, zone.Plan}
+			fallthrough
+		case early && gone[id] != nil && zone.Continues(gone[id]):
 			told.Restriction, told.Change = id.String(), client.ZoneUnchanged
 			delete(gone, id)
 		case zone.Plan != nil:
@@ -302,21 +305,27 @@ func (m *Import) compare(file *geozone.File) (*client.Imported, error) {
 				notice.Admits, m.keepsAdmits[id] = noticeOf(old).Admits, true
 			}
 			told.Restriction, told.Change = id.String(), m.bring(old, m.p.restriction(m.authority, id, index.Token{}, zone.Plan, notice))
+			if told.Change == client.ZoneChanged {
+				changing = append(changing, old)
+			}
+			if told.Change != client.ZoneUnchanged {
+				m.wanted[id] = zoneSky{id, told.Zone, zone.Plan}
+			}
 			delete(gone, id)
 		}
 		done.Zones = append(done.Zones, told)
 	}
-	for i := 0; i < len(m.changes) && len(m.changes) > 1; i++ { // One change alone is atomic.
-		change := m.changes[i]
-		id := m.idOf(change.ID, change.Fingerprint[:])
-		m.adds = append(m.adds, m.p.restriction(m.authority, id, index.Token{}, change.Plan, *change.Notice))
-		m.lifts = append(m.lifts, id)
-		delete(gone, id)
+	if len(changing)+len(m.left) > 1 { // One change alone is atomic.
+		for _, old := range changing {
+			s := m.standInFor(old)
+			m.standIns, m.lifts = append(m.standIns, s), append(m.lifts, zoneSky{s.ID, s.Notice.Zone, s.Plan})
+			delete(gone, s.ID)
+		}
 	}
 	for id, e := range gone {
 		change := client.ZoneUnchanged
 		if !m.leaves(id) {
-			m.lifts, change = append(m.lifts, id), client.ZoneLifted
+			m.lifts, change = append(m.lifts, zoneSky{id, e.Notice.Zone, e.Plan}), client.ZoneLifted
 		}
 		if sameZone(id) == sameZone(m.idOf(e.Notice.Zone)) { // Any other is a stand-in that an earlier try left.
 			done.Zones = append(done.Zones, client.ImportedZone{Zone: e.Notice.Zone, Restriction: id.String(), Change: change})
@@ -346,12 +355,19 @@ func (m *Import) bring(old *index.Entry, commit *index.Commit) string {
 }
 
 func (m *Import) write(ctx context.Context) error {
-	for _, commits := range [][]*index.Commit{m.adds, m.changes} {
-		if err := writeAll(ctx, commits, func(c *index.Commit) int { return c.Plan.Vertices() }, m.publish); err != nil {
-			return err
-		}
+	vertices := func(c *index.Commit) int { return c.Plan.Vertices() }
+	err := writeAll(ctx, m.adds, vertices, m.publish)
+	if err == nil {
+		err = writeAll(ctx, m.standIns, func(s standIn) int { return s.Plan.Vertices() }, m.publishStandIn)
 	}
-	return writeAll(ctx, m.lifts, func(index.ID) int { return 0 }, m.lift)
+	if err == nil {
+		err = writeAll(ctx, m.changes, vertices, m.publish)
+	}
+	if err != nil {
+		return err
+	}
+	m.keepOrphanedSky()
+	return writeAll(ctx, m.lifts, func(zoneSky) int { return 0 }, m.lift)
 }
 
 // errLeftAlone ends the attempts at one zone. Each attempt asks anew, since the fence refuses it only for a change after its basis.
@@ -401,8 +417,8 @@ func (m *Import) publish(ctx context.Context, c *index.Commit) error {
 	return nil
 }
 
-func (m *Import) lift(ctx context.Context, id index.ID) error {
-	left := false
+func (m *Import) lift(ctx context.Context, o zoneSky) error {
+	id, left := o.id, false
 	v, err := m.p.decide(ctx, replica.Ordinary, func(basis uint64, _ *index.Verdict) (index.Command, error) {
 		if err := m.mayWrite(id); err != nil {
 			left = errors.Is(err, errLeftAlone)

@@ -1,0 +1,120 @@
+package provider
+
+// This file keeps sky closed while it passes from one zone to another.
+//
+// A stand-in is a restriction with the volumes that a zone had before an import changed it. So until the import's
+// last step, all that the old edition closed is closed by a stand-in, or by a zone that has gone. That step lifts them,
+// unless their sky was to pass to a zone that the import has left alone: nobody has asked to open that.
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+// zoneSky is what one restriction closes, or is to close, for a zone.
+type zoneSky struct {
+	id   index.ID
+	zone string
+	plan *geo.Plan
+}
+
+// standIn is a stand-in's commit, and the id of its zone.
+type standIn struct {
+	*index.Commit
+	of index.ID
+}
+
+func (m *Import) standInFor(zone *index.Entry) standIn {
+	copyAs := func(id index.ID) *index.Commit {
+		return m.p.restriction(m.authority, id, index.Token{}, zone.Plan, noticeOf(zone))
+	}
+	return standIn{copyAs(m.idOf(zone.ID, copyAs(zone.ID).Fingerprint[:])), zone.ID}
+}
+
+// publishStandIn gives it the flights that its zone admits by now. A zone that has ended or been changed by hand needs none.
+func (m *Import) publishStandIn(ctx context.Context, s standIn) error {
+	zone := m.p.index.Get(s.of)
+	if zone == nil || m.leaves(s.of) {
+		return nil
+	}
+	notice := *s.Notice
+	notice.Admits = noticeOf(zone).Admits
+	err := m.publish(ctx, m.p.restriction(m.authority, s.ID, index.Token{}, s.Plan, notice))
+	if _, end := s.Plan.Span(); end <= m.p.index.Now() {
+		return nil
+	}
+	return err
+}
+
+// keepOrphanedSky takes out of the last step whatever meets the new volumes of another zone that was left alone.
+func (m *Import) keepOrphanedSky() {
+	m.kept = map[index.ID]string{}
+	for id, zone := range m.wanted {
+		if !m.left[id.String()] {
+			continue
+		}
+		box := zone.plan.BoxAround(0, zone.plan.Len())
+		m.lifts = slices.DeleteFunc(m.lifts, func(o zoneSky) bool {
+			if o.zone == zone.zone || !box.Meets(o.plan.BoxAround(0, o.plan.Len())) || !plansOverlap(zone.plan, o.plan) || m.p.index.Get(o.id) == nil {
+				return false
+			}
+			m.kept[o.id] = zone.zone
+			return true
+		})
+	}
+}
+
+func plansOverlap(a, b *geo.Plan) bool {
+	for i := range a.Len() {
+		for j := range b.Len() {
+			if geo.Overlap(a, i, b, j) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// noteLeft says which zones the import has left alone, and what stays closed for that reason.
+func (m *Import) noteLeft(done *client.Imported) *client.Imported {
+	kept := map[string][]index.ID{}
+	for id := range m.kept {
+		if e := m.p.index.Get(id); e != nil {
+			kept[noticeOf(e).Zone] = append(kept[noticeOf(e).Zone], id)
+		}
+	}
+	for i := range done.Zones {
+		told := &done.Zones[i]
+		if m.left[told.Restriction] {
+			told.Notes = append(told.Notes, "It was replaced or lifted by hand after this import began, and stays so.")
+		}
+		for _, id := range kept[told.Zone] {
+			if id.String() == told.Restriction {
+				told.Change = client.ZoneUnchanged
+			}
+			told.Notes = append(told.Notes, fmt.Sprintf("What it closed before stays closed until the next import, as restriction %s, "+
+				"since this edition gives some of that sky to %s, which was changed by hand.", id, m.kept[id]))
+		}
+	}
+	return done
+}
+
+// standInsOf returns the stand-ins of an imported zone.
+func (p *Provider) standInsOf(zone *index.Entry) (ids []index.ID) {
+	name := noticeOf(zone).Zone
+	if name == "" || sameZone(zone.ID) != sameZone((&Import{p: p, authority: zone.Authority}).idOf(name)) {
+		return nil
+	}
+	entries, _ := p.index.All()
+	for e := range entries {
+		if e.Notice != nil && e.Notice.Zone == name && e.Authority == zone.Authority && sameZone(e.ID) != sameZone(zone.ID) {
+			ids = append(ids, e.ID)
+		}
+	}
+	return ids
+}
