@@ -2,9 +2,10 @@ package index
 
 // This file shares out the half core that a node gives to one provider's surveys. It decides no verdict.
 //
-// A survey may run for as long as its ticket lives, and nobody may be waiting for it. So those that have
-// had least time go first, and a long one gives way to them within a slice. Among those that have had about
-// as much, the highest priority and then the oldest runs, since equal shares would make them all late.
+// The highest priority goes first. But a survey may run for as long as its ticket lives, and nobody may be
+// waiting for it, so it loses that right after turnUseful. Next, those that have had least time go first, and
+// a long one gives way to them within a slice. Among those that have had about as much, the oldest runs,
+// since equal shares would make them all late.
 
 import (
 	"cmp"
@@ -20,6 +21,8 @@ const (
 	turnSlice = 10 * time.Millisecond
 	// A survey moves back once it has had turnShare, and again each time that has doubled.
 	turnShare = 250 * time.Millisecond
+	// turnUseful is a little more than the longest survey that a request can wait for.
+	turnUseful = 1500 * time.Millisecond
 	// turnBurst is how long surveys may run with no rest, after one as long. A longer one would outlast its ticket anyway.
 	turnBurst = time.Duration(ticketLife) * time.Microsecond / 2
 )
@@ -45,7 +48,13 @@ type runner struct {
 
 func byTurn(a, b *runner) int {
 	rank := func(r *runner) int { return bits.Len64(uint64(r.used / turnShare)) }
-	return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(b.priority, a.priority), cmp.Compare(a.number, b.number))
+	urgency := func(r *runner) int {
+		if r.used >= turnUseful {
+			return 0
+		}
+		return r.priority
+	}
+	return cmp.Or(cmp.Compare(urgency(b), urgency(a)), cmp.Compare(rank(a), rank(b)), cmp.Compare(a.number, b.number))
 }
 
 // run runs a job, which must often call pause while it holds no lock, and returns

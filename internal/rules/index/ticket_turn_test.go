@@ -68,3 +68,29 @@ func TestASurveyPausesWhileTheSkyCanChange(t *testing.T) {
 	}))
 	require.Greater(t, pauses, 10)
 }
+
+func TestShortOrdinarySurveysDoNotStarveAnEmergencys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var q turn
+		urgent := q.work(t.Context(), 100, 1, time.Second)
+		var ordinary []<-chan time.Duration
+		for n := range uint64(40) {
+			ordinary = append(ordinary, q.work(t.Context(), 0, n+2, 200*time.Millisecond))
+			time.Sleep(150 * time.Millisecond)
+		}
+		for _, took := range ordinary {
+			<-took
+		}
+		require.Equal(t, time.Second, <-urgent)
+	})
+}
+
+func TestAnEmergencysHopelessSurveyHoldsUpOthersOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var q turn
+		hopeless := q.work(t.Context(), 100, 1, 5*time.Second)
+		took := <-q.work(t.Context(), 0, 2, 100*time.Millisecond)
+		<-hopeless
+		require.LessOrEqual(t, took, turnUseful+100*time.Millisecond+turnSlice)
+	})
+}
