@@ -45,7 +45,33 @@ func (s *state) freeSkyOf(providers []string) {
 	for _, id := range ending {
 		s.close(s.row(id), Ended)
 	}
-	for _, id := range moved {
+	s.giveToStewards(moved)
+}
+
+// orphanRestrictions is for the moment before next takes old's place. The restrictions of an authority
+// that it drops become those of the provider that vouched for it last, so that freeing that one finds them.
+func (s *state) orphanRestrictions(old, next *charter.Charter) {
+	dropped := map[string]bool{}
+	for _, a := range old.Authorities {
+		if next.Authority(a.ID) == nil {
+			dropped[a.ID] = true
+		}
+	}
+	if len(dropped) == 0 {
+		return
+	}
+	var moved []ID
+	s.entries.Scan(func(r row) bool {
+		if dropped[r.entry.Authority] && s.holdsNoDrone(r.entry) && s.stewardOf(r.entry) != r.entry.Owner {
+			moved = append(moved, r.id)
+		}
+		return true
+	})
+	s.giveToStewards(moved)
+}
+
+func (s *state) giveToStewards(restrictions []ID) {
+	for _, id := range restrictions {
 		r := s.row(id)
 		e := *r.entry
 		e.Owner = s.accounts[s.stewardOf(&e)].id

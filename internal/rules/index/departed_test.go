@@ -86,3 +86,19 @@ func TestRestrictionsThatOutlivedOneFreeingEndWithTheProviderThatTookThemOver(t 
 	free("c")
 	p.file("a", flight("f", pad(0, hour)))
 }
+
+func TestRestrictionsEndWithTheLastProviderOfAnAuthorityThatMovedFromAMember(t *testing.T) {
+	p := newPool(t, func(c *charter.Charter) {
+		c.Authorities = []charter.Authority{{ID: "fire", Name: "Fire", Provider: "b"}, {ID: "police", Name: "Police", Provider: "b"}}
+	})
+	p.file("b", restriction("closed", pad(0, hour)))
+	p.file("b", restriction("another's", pad(hour, 2*hour)).with(func(c *Commit) { c.Authority = "police" }))
+	p.must(Done, "a", p.amendment(func(c *charter.Charter) { c.Authorities[0].Provider = "d" }))
+	p.must(Done, "a", p.amendment(func(c *charter.Charter) { c.Remove("d") }))
+	p.reload()
+	p.must(Refused, "a", flight("f", pad(0, hour)))
+	p.must(Done, "a", p.amendment(func(c *charter.Charter) { c.Freed = []string{"d"} }))
+	p.reload()
+	p.file("a", flight("f", pad(0, hour)))
+	p.must(Refused, "a", flight("g", pad(hour, 2*hour)))
+}

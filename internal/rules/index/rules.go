@@ -166,6 +166,7 @@ func (s *state) recharter(judgedOn uint64, change func(*charter.Charter) (*chart
 		if v := s.checkFreed(old, freed); v != nil {
 			return v
 		}
+		s.orphanRestrictions(old.charter, next.charter)
 		s.setRules(next.withTerms(s.termsUnder(next)))
 		s.freeSkyOf(freed)
 		if to := next.charter.TimeSetBackTo; !to.IsZero() && !to.Equal(old.charter.TimeSetBackTo) {
