@@ -14,6 +14,6 @@
 | The chain that cursors carry | It covers changes only, and the later verdict may be a refusal |
 | **More digits in the same number** | Chosen. It still rises, and stays below 2^53 for three years at the peak |
 
-**What is left.** One basis in 65,536 from a lost branch matches by chance. And the node checks the branch, not the index: a command that a node had already proposed on the losing side bears only a position.
+**What is left.** One basis in 65,536 from a lost branch matches by chance. A command that was already proposed on the losing side was [fixed later](bug-command-from-losing-side.md).
 
 **Tests.** `TestABasisFromAnUndoneBranchIsRefusedOnceTheLogHasReachedIt`, `TestABasisThatTheLogHasNotReachedIsRefused`, `TestNodesAgreeOnACountsBranchAndOtherLogsDoNot`, `TestAClientTakesALowerBasisOnceItsOwnIsOld`.

@@ -154,8 +154,12 @@ type untilSucceeded struct {
 }
 
 func (l untilSucceeded) Submit(command []byte, class replica.Class) (replica.Pending, error) {
+	return l.SubmitSince(l.Undos(), command, class)
+}
+
+func (l untilSucceeded) SubmitSince(undos int, command []byte, class replica.Class) (replica.Pending, error) {
 	if l.over.Load() {
 		return nil, replica.ErrNoMajority
 	}
-	return l.Replica.Submit(command, class)
+	return l.Replica.SubmitSince(undos, command, class)
 }

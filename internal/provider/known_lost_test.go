@@ -10,7 +10,6 @@ import (
 
 	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
-	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -46,30 +45,6 @@ func TestKnownIssueAnEarlierRemovalAnswersForAnIDThatWasReusedWhileTheBookWasDow
 		}
 	})
 	known.Issue(t, answer == nil, "the removal of a reservation that had expired was answered with an earlier one that had its id")
-}
-
-func TestKnownIssueACommandFromTheLosingSideOfAForkLandsLate(t *testing.T) {
-	stands := false
-	inPool(t, twoNodes, func(w world) {
-		a, b := w.Node("alpha-1"), w.Node("alpha-2")
-		change := func(lng float64) *provider.Request {
-			return &provider.Request{Plan: w.request(lng).Plan, IfMatch: "*"}
-		}
-		w.file(a, operator, "f", w.request(0.01))
-		w.Weaken()
-		w.wait(5 * time.Second)
-		b.IndexLog.Intercept(on(always[*index.Commit](providertest.GiveUp)))
-		w.refused(504, b, operator, "f", change(0.03))
-		reached := b.Index.Seq()
-		w.Undo()
-		later := w.file(a, operator, "f", change(0.02))
-		for a.Index.Seq() <= reached {
-			w.wait(time.Second)
-		}
-		b.IndexLog.Release()
-		stands = w.read(a, "f").Entry.Token == later.Entry.Token
-	})
-	known.Issue(t, stands, "a change that got 504 before a fork healed replaced one that was granted after")
 }
 
 func TestKnownIssueACustodiansUndoneDeclarationHasNoFlag(t *testing.T) {

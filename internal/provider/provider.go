@@ -28,10 +28,8 @@ const defaultRetention = 30 * 24 * time.Hour
 
 // Log is the part of the index's replica that a Provider uses.
 type Log interface {
-	attempts.Branches
+	attempts.Log
 	Submit(command []byte, class replica.Class) (replica.Pending, error)
-	Barrier(ctx context.Context) error
-	Available() error
 	Status() replica.Status
 	// IsCertified and AwaitCertified take a cursor of the index.
 	IsCertified(cursor uint64) bool

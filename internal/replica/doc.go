@@ -59,6 +59,7 @@
 //
 //   - A command is applied at most once, however often it is resent. If Submit fails, nothing was
 //     proposed. If Wait fails with ErrUnknown, the command may have been applied, or may yet be.
+//   - A command is applied only on top of all that its node had applied, even after a fork.
 //   - The machine is given only committed entries, in order.
 //   - While nobody lies, no committed entry is undone. One lying party can undo an entry that is
 //     not certified, and no other. The nodes that applied it then rebuild their machines.

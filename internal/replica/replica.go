@@ -110,10 +110,21 @@ func (p *pending) Wait(ctx context.Context) (any, error) {
 // Submit proposes a command, which the replica then sees through changes of
 // leader and applies at most once. After an error, nothing was proposed.
 func (r *Replica) Submit(command []byte, class Class) (Pending, error) {
+	return r.SubmitSince(r.Undos(), command, class)
+}
+
+// SubmitSince is Submit for a command that was built on what the machine has shown since Undos
+// returned undos. It fails with ErrUndone if that may have been undone. Once proposed, the command
+// is applied only in a log that has all that this node had applied.
+func (r *Replica) SubmitSince(undos int, command []byte, class Class) (Pending, error) {
 	p := &pending{done: make(chan struct{}), timed: !r.cfg.Trusted}
 	err := ErrNoMajority
 	if u := r.current.Load(); !u.hung.Load() {
-		u.with(func(c *core.Core) { err = c.Submit(command, class, p) })
+		u.with(func(c *core.Core) {
+			if err = ErrUndone; r.Undos() == undos {
+				err = c.Submit(command, class, p)
+			}
+		})
 	}
 	if err != nil {
 		return nil, err

@@ -1,8 +1,9 @@
 package replica
 
 // Undos counts the times that entries which this replica had applied may have been undone.
-// It rises before the machine's state is replaced.
+// It rises before the replica takes another command.
 func (r *Replica) Undos() int {
-	_, undos := r.tiers.watch()
-	return undos
+	r.tiers.mu.Lock()
+	defer r.tiers.mu.Unlock()
+	return r.tiers.undos
 }

@@ -19,6 +19,7 @@
 package attempts
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -51,7 +52,7 @@ var (
 // Log is the part of the index's replica that a Proposer uses.
 type Log interface {
 	Branches
-	Submit(command []byte, class replica.Class) (replica.Pending, error)
+	SubmitSince(undos int, command []byte, class replica.Class) (replica.Pending, error)
 	Barrier(ctx context.Context) error
 	Available() error
 }
@@ -154,7 +155,7 @@ func (w Write[R]) Decide(ctx context.Context, p *Proposer) (result *R, proposed 
 
 // propose makes one attempt. seen is the position of the attempt before.
 func (w Write[R]) propose(ctx context.Context, p *Proposer, o *Origin, line *searching, last *R, seen uint64) (*R, error) {
-	if err := p.Ready(); err != nil {
+	if err := cmp.Or(o.follow(p.Log), p.Ready()); err != nil {
 		return nil, err
 	}
 	if err := p.AwaitPresent(ctx); err != nil {
@@ -202,7 +203,7 @@ func (w Write[R]) propose(ctx context.Context, p *Proposer, o *Origin, line *sea
 	if err != nil {
 		return nil, err
 	}
-	result, err := submit[R](ctx, p, command, w.Class)
+	result, err := submit[R](ctx, p, o, command, w.Class)
 	o.unanswered = o.unanswered || errors.Is(err, replica.ErrUnknown)
 	return result, err
 }
@@ -217,9 +218,11 @@ func awaitShare(ctx context.Context) error {
 }
 
 // submit proposes one command, and returns its result.
-func submit[R any](ctx context.Context, p *Proposer, command []byte, class replica.Class) (*R, error) {
-	pending, err := p.Log.Submit(command, class)
-	if err != nil {
+func submit[R any](ctx context.Context, p *Proposer, o *Origin, command []byte, class replica.Class) (*R, error) {
+	pending, err := p.Log.SubmitSince(o.undos, command, class)
+	if errors.Is(err, replica.ErrUndone) {
+		return nil, o.refusal()
+	} else if err != nil {
 		return nil, err
 	}
 	defer admission.Of(ctx).Count(admission.Pool, time.Now())

@@ -20,11 +20,12 @@ import (
 // scripted is a log whose every command gets what the function returns.
 type scripted func() (any, error)
 
-func (s scripted) Submit([]byte, replica.Class) (replica.Pending, error) { return s, nil }
-func (s scripted) Wait(context.Context) (any, error)                     { return s() }
-func (scripted) Barrier(context.Context) error                           { return nil }
-func (scripted) Branch(uint64) (uint64, bool)                            { return 0, true }
-func (scripted) Available() error                                        { return nil }
+func (scripted) Undos() int                                                        { return 0 }
+func (s scripted) SubmitSince(int, []byte, replica.Class) (replica.Pending, error) { return s, nil }
+func (s scripted) Wait(context.Context) (any, error)                               { return s() }
+func (scripted) Barrier(context.Context) error                                     { return nil }
+func (scripted) Branch(uint64) (uint64, bool)                                      { return 0, true }
+func (scripted) Available() error                                                  { return nil }
 
 func proposer(t *testing.T, log scripted) *attempts.Proposer {
 	return &attempts.Proposer{Provider: "alpha", Index: providertest.New(t, providertest.Options{}).Node("alpha-1").Index, Log: log, Now: time.Now}

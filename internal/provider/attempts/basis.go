@@ -22,6 +22,20 @@ func (b Basis) Seq() uint64 { return uint64(b >> branchBits) }
 // Branches is the part of the index's replica that tells one branch from another.
 type Branches interface {
 	Branch(seq uint64) (hash uint64, known bool)
+	Undos() int
+}
+
+// follow ties a request to the branch on which this node first looks at it. Its positions mean
+// nothing on another, so it is refused once entries have been undone.
+func (o *Origin) follow(log Branches) error {
+	undos := log.Undos()
+	if !o.following {
+		o.undos, o.following = undos, true
+	}
+	if o.undos != undos {
+		return o.refusal()
+	}
+	return nil
 }
 
 // BasisAt returns the basis for a position that this node has applied, or 0 if it does not know the branch.
@@ -47,6 +61,7 @@ func Newest(ctx context.Context, x *index.Index, log Branches) Basis {
 // a long upload outlasts the node's memory of that.
 func (o *Origin) State(basis Basis, x *index.Index, log Branches) {
 	o.Basis, o.Stated, o.named = basis.Seq(), true, basis
+	o.undos, o.following = log.Undos(), true
 	o.onBranch = o.Basis <= x.Seq() && BasisAt(log, o.Basis) == basis
 }
 
@@ -77,6 +92,9 @@ func (p *Proposer) checkStated(ctx context.Context, o *Origin) error {
 func (p *Proposer) Rebase(ctx context.Context, offered Basis) (Basis, error) {
 	o, err := originOf(ctx)
 	if err != nil {
+		return 0, err
+	}
+	if err := o.follow(p.Log); err != nil {
 		return 0, err
 	}
 	seq, err := o.next(&p.past, 0, max(p.Index.Seq(), offered.Seq()))

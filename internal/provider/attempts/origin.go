@@ -48,6 +48,9 @@ type Origin struct {
 	// named is the basis as it was stated, and onBranch says that this node has found it to be of its own log (basis.go).
 	named    Basis
 	onBranch bool
+	// undos is the log's count of them when the request was first looked at, once following is set.
+	undos     int
+	following bool
 	// duty is set for the node's own work.
 	duty bool
 	// read is when the request first came to be judged. Its last byte had arrived by then.
@@ -106,9 +109,17 @@ func MayStillLand(ctx context.Context) bool {
 // limit returns the newest basis that the request's age allows, and the error if it needs a newer one.
 func (o *Origin) limit(past *past) (uint64, error) {
 	if o.Stated {
-		return o.Basis, ErrNeedsBasis
+		return o.Basis, o.refusal()
 	}
-	return past.seqAt(o.Arrived.Add(rebaseFor)), ErrTooLate
+	return past.seqAt(o.Arrived.Add(rebaseFor), o.undos), o.refusal()
+}
+
+// refusal is the error for a request that can have no basis that will do.
+func (o *Origin) refusal() error {
+	if o.Stated {
+		return ErrNeedsBasis
+	}
+	return ErrTooLate
 }
 
 // next returns the newest basis from floor to newest that the request may have, and has not yet tried.
@@ -188,7 +199,7 @@ func (p *Proposer) GuardRecord(ctx context.Context, stamp uint64, undoes index.U
 		return err
 	}
 	o.read = cmp.Or(o.read, time.Now())
-	if err := p.checkStated(ctx, o); err != nil {
+	if err := cmp.Or(o.follow(p.Log), p.checkStated(ctx, o)); err != nil {
 		return err
 	}
 	limit, refusal := o.limit(&p.past)
@@ -210,7 +221,7 @@ func (p *Proposer) GuardRecord(ctx context.Context, stamp uint64, undoes index.U
 // The request must propose nothing meanwhile, and its next command must be about that id.
 func (p *Proposer) KeepBasis(ctx context.Context, id index.ID) (stop func()) {
 	o, err := originOf(ctx)
-	if err != nil {
+	if err != nil || o.follow(p.Log) != nil {
 		return func() {} // Its command will be refused.
 	}
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
@@ -238,14 +249,19 @@ type past struct {
 }
 
 type moment struct {
-	seq uint64
-	at  time.Time
+	undos int
+	seq   uint64
+	at    time.Time
 }
 
 // Run keeps the node's recent past until ctx ends.
 func (p *Proposer) Run(ctx context.Context) {
 	for h := &p.past; ctx.Err() == nil; Pause(ctx, noteInterval) {
-		now := moment{p.Index.Seq(), time.Now()}
+		undos := p.Log.Undos()
+		if p.Log.Available() != nil { // The index may still show what has been undone.
+			continue
+		}
+		now := moment{undos, p.Index.Seq(), time.Now()}
 		h.mu.Lock()
 		h.moments[h.noted%len(h.moments)] = now
 		h.noted++
@@ -253,15 +269,15 @@ func (p *Proposer) Run(ctx context.Context) {
 	}
 }
 
-// seqAt returns a position that had been applied by t, or no limit if t is yet to come.
-func (h *past) seqAt(t time.Time) (seq uint64) {
+// seqAt returns a position that had been applied by t on the branch after so many undos, or no limit if t is yet to come.
+func (h *past) seqAt(t time.Time, undos int) (seq uint64) {
 	if time.Until(t) > 0 {
 		return math.MaxUint64
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, m := range h.moments {
-		if m.at.Before(t) {
+		if m.undos == undos && m.at.Before(t) {
 			seq = max(seq, m.seq)
 		}
 	}

@@ -3,6 +3,7 @@ package providertest
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,7 @@ type group struct {
 	entries []*entry
 	members []*Log
 	ordered uint64 // entries, on every branch
+	undos   int
 	// While weak, only so many entries, and the index up to that cursor, are certified.
 	weak             bool
 	certifiedEntries int
@@ -33,6 +35,8 @@ type entry struct {
 	command []byte
 	result  chan any
 	branch  uint64 // no other entry has had it
+	// anchor is the branch of the last entry that its node had applied, or 0. It is void in a log without that entry.
+	anchor uint64
 }
 
 // Wait implements replica.Pending.
@@ -85,6 +89,7 @@ func (g *group) join(party string, m machine, seat bool) *Log {
 }
 
 func (g *group) order(entries ...*entry) {
+	entries = slices.DeleteFunc(entries, g.void)
 	for _, e := range entries {
 		g.ordered++
 		e.branch = g.ordered
@@ -95,6 +100,15 @@ func (g *group) order(entries ...*entry) {
 			l.catchUp()
 		}
 	}
+}
+
+func (g *group) void(e *entry) bool {
+	for _, before := range slices.Backward(g.entries) {
+		if before.branch == e.anchor {
+			return false
+		}
+	}
+	return e.anchor != 0
 }
 
 func (l *Log) catchUp() {
@@ -136,7 +150,12 @@ func (l *Log) Release() {
 }
 
 // Submit implements provider.Log.
-func (l *Log) Submit(command []byte, _ replica.Class) (replica.Pending, error) {
+func (l *Log) Submit(command []byte, class replica.Class) (replica.Pending, error) {
+	return l.SubmitSince(l.Undos(), command, class)
+}
+
+// SubmitSince implements provider.Log.
+func (l *Log) SubmitSince(undos int, command []byte, _ replica.Class) (replica.Pending, error) {
 	if err := l.Available(); err != nil {
 		return nil, err
 	}
@@ -148,7 +167,13 @@ func (l *Log) Submit(command []byte, _ replica.Class) (replica.Pending, error) {
 	}
 	l.group.mu.Lock()
 	defer l.group.mu.Unlock()
+	if undos != l.group.undos {
+		return nil, replica.ErrUndone
+	}
 	e := &entry{from: l, command: command, result: make(chan any, 1)}
+	if l.applied > 0 {
+		e.anchor = l.group.entries[l.applied-1].branch
+	}
 	switch fate {
 	case Shed:
 		return nil, replica.ErrOverloaded

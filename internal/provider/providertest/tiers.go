@@ -39,6 +39,7 @@ func (pool *Pool) rebuild(edit func(*group)) {
 	pool.anyLog().change(func() {
 		edit(g)
 		g.weak = false
+		g.undos++
 		for i, e := range g.entries {
 			g.entries[i] = &entry{from: &Log{party: e.from.party}, command: e.command, branch: e.branch} // Nobody waits for it again.
 		}
@@ -57,6 +58,13 @@ func (l *Log) Branch(seq uint64) (uint64, bool) {
 		return 0, seq != 0
 	}
 	return l.group.entries[seq-1].branch, true
+}
+
+// Undos implements provider.Log.
+func (l *Log) Undos() int {
+	l.group.mu.Lock()
+	defer l.group.mu.Unlock()
+	return l.group.undos
 }
 
 // IsCertified implements provider.Log.

@@ -138,7 +138,10 @@ func (cu *catchUp) onFetched(view *ledger.View, err error) {
 	}
 	if last := cu.log.last(); !cu.log.has(at) && !cu.Notary.Trusted {
 		// Nothing shows whether the snapshot follows from this log, or is of another branch.
-		cu.out.Undone = cu.certified < cu.commit
+		if cu.certified < cu.commit {
+			cu.out.Undone = true
+			cu.order.abandon()
+		}
 		if at.Term < last.Term && cu.seating.recovery.floor.Before(last) {
 			cu.seating.gaveUpLog(last, last.Term)
 		}

@@ -4,13 +4,11 @@ package core
 // Only faults beyond the budget make one, such as most disks being put back to old copies.
 //
 // Each status names the term of its sender's last certified entry, and the hash of that term's first
-// entry. Each node remembers how its own terms began (ledger.Terms). The node with the longer history
+// entry. Each node remembers how its log's terms began (ledger.Terms). The node with the longer history
 // compares the two, and tells the other. Every start of a leader begins a term, so histories that part
 // differ in these. If they part before any term that the peers remember, the difference goes unseen.
 
 import (
-	"encoding/binary"
-
 	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/replica/wire"
 )
@@ -34,7 +32,7 @@ func (cu *catchUp) certifiedReign(index uint64) reign {
 	if point, inMemory := cu.log.point(index); inMemory && point.Term != first.Term {
 		return reign{term: point.Term}
 	}
-	return reign{term: first.Term, opening: binary.BigEndian.Uint64(first.Chain[:])}
+	return reign{term: first.Term, opening: first.ShortChain()}
 }
 
 // disowns reports whether a peer's last certified entry cannot be in one log with this node's.

@@ -63,7 +63,7 @@ func (od *ordering) submit(data []byte, class Class, ticket any) error {
 	p := &od.proposer
 	share := 1 + int(class)
 	switch {
-	case !od.reads.available():
+	case !od.reads.available(), od.catchUp.fetching: // A snapshot may put the machine on another branch than the log.
 		return ErrNoMajority
 	case p.count >= share*maxWaitingCommands, p.bytes+len(data) > share*maxWaitingBytes, len(data) > MaxCommandBytes:
 		return ErrOverloaded
@@ -123,6 +123,9 @@ func (od *ordering) seal() {
 				break
 			}
 			w.Commands = append(w.Commands, data)
+		}
+		if len(w.Commands) > 0 && od.certified < od.commit && !od.Notary.Trusted { // see ledger/recent.go
+			w.Anchor, w.AnchorChain = od.commit, od.committed().ShortChain()
 		}
 		w.Signature = od.Notary.Sign(od.Notary.Batch(w)).Signature
 		n := len(w.Commands)
@@ -189,7 +192,11 @@ func (od *ordering) resolve(o *ledger.Outcome) {
 		return
 	}
 	for j, cmd := range p.batches[i].commands {
-		od.finish(cmd, o.Results[j], nil)
+		if o.Adrift {
+			od.finish(cmd, nil, ErrUnknown)
+		} else {
+			od.finish(cmd, o.Results[j], nil)
+		}
 	}
 	od.reads.proveByBatch(p.batches[i].round, o.Applied)
 	p.batches = slices.Delete(p.batches, i, i+1)
@@ -257,13 +264,11 @@ func (od *ordering) releaseWaiters() {
 	}
 }
 
+// abandon ends every command, so that none is put in a new batch.
 func (od *ordering) abandon() {
-	p := &od.proposer
-	for _, b := range p.batches {
-		p.queue = append(p.queue, b.commands...)
-	}
-	for _, cmd := range p.queue {
+	od.releaseWaiters()
+	for _, cmd := range od.proposer.queue {
 		od.finish(cmd, nil, ErrUnknown)
 	}
-	p.queue, p.batches = nil, nil
+	od.proposer.queue = nil
 }

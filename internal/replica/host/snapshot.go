@@ -106,7 +106,7 @@ func (h *Host) SnapshotDue() bool {
 
 func (h *Host) capture() *capture {
 	view := h.Ledger.View()
-	c := &capture{index: view.Applied.Index, ledger: h.Ledger.State(), terms: view.Terms}
+	c := &capture{index: view.Applied.Index, ledger: h.Ledger.State(), terms: h.Ledger.UnsignedTerms()}
 	if filer, ok := h.filer(); ok {
 		c.take, c.release = filer.SnapshotFiles()
 	} else {

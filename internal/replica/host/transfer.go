@@ -21,7 +21,7 @@ import (
 // does not. The host must be opened again.
 var ErrUnsaved = errors.New("the snapshot could not be saved")
 
-const maxHeadBytes = 1 << 20 // room for the largest charter's seats and sessions
+const maxHeadBytes = 2 << 20 // room for the largest charter's seats and sessions, and the ledger's outline of the log
 
 // signed reports whether a majority signed a snapshot. One party without a seat
 // in it is not counted, or an admission would void every snapshot until the

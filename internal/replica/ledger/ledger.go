@@ -28,8 +28,11 @@ type Ledger struct {
 
 	origin  uint64
 	applied Point
+	recent  recent
 	terms   Terms
-	seats   *Seats
+	// signedTerms is how many of terms, from the end, are part of the state that seats sign.
+	signedTerms int
+	seats       *Seats
 	// sessionsMu is held while sessions changes, and while another goroutine reads it.
 	sessionsMu sync.RWMutex
 	sessions   map[string]uint64 // the number of each node's last applied batch
@@ -56,6 +59,8 @@ type Outcome struct {
 	// Own is this node's batch, if the entry applied one, with a result for each command.
 	Own     *wire.Batch
 	Results []any
+	// Adrift says that the batch's anchor is not in this log, so its commands were not applied and have no results.
+	Adrift bool
 	// Checkpoint is this node's unsigned statement, if the entry asked for one,
 	// and Previous the unchecked certificate that the entry carried.
 	Checkpoint, Previous *wire.Certificate
@@ -151,7 +156,7 @@ func (l *Ledger) Apply(e *Entry) Outcome {
 		p = l.prepare(e)
 	}
 	e.prepared = nil
-	l.applied, l.terms = e.Point, l.terms.with(e.Point)
+	l.remember(e, p.payload.Opening)
 
 	o := Outcome{Cost: Cost{Bytes: len(e.Data)}}
 	switch {
@@ -211,6 +216,9 @@ func (l *Ledger) applyBatch(e *Entry, p *prepared, o *Outcome) {
 	l.sessionsMu.Lock()
 	l.sessions[b.Node] = b.Seq
 	l.sessionsMu.Unlock()
+	if o.Adrift = !l.anchored(b); o.Adrift {
+		o.Cost.Work, p.commands = l.work(p.commands...), nil
+	}
 	for i, command := range p.commands {
 		if e.Void {
 			p.commands[i] = ErrVoid

@@ -17,6 +17,7 @@
 //   - A batch is applied only if a node in the roster of that moment signed it. So a leader
 //     can delay a rival's command, but cannot forge or alter one.
 //   - A batch is applied only if its number is its node's highest yet, and so at most once.
+//   - A batch's commands are applied only on top of all that its node had applied (recent.go).
 //   - An invalid entry is skipped at every node alike. It never stops the log.
 //   - Each entry's chain hash covers all entries before it, so equal Points mean equal logs.
 package ledger

@@ -30,6 +30,7 @@ func (l *Ledger) State() *wire.Ledger {
 		return out
 	}
 	w := &wire.Ledger{Seats: encode(l.seats.Current), Outgoing: encode(l.seats.Outgoing), SeatsAt: l.seats.At}
+	w.Chains, w.Terms = slices.Clone(l.recent.kept()), l.terms[len(l.terms)-l.signedTerms:].Wire()
 	for _, node := range slices.Sorted(maps.Keys(l.sessions)) {
 		w.Sessions = append(w.Sessions, &wire.Session{Node: node, Seq: l.sessions[node]})
 	}
@@ -68,7 +69,8 @@ func (l *Ledger) Restore(head *wire.Snapshot, body io.Reader) error {
 		}
 		return out
 	}
-	l.applied, l.terms = PointOf(cert.Point), termsOf(head)
+	l.applied, l.recent = PointOf(cert.Point), slices.Clone(state.Chains)
+	l.terms, l.signedTerms = termsOf(head), len(state.Terms)
 	l.seats = &Seats{Current: decode(state.Seats), Outgoing: decode(state.Outgoing), At: state.SeatsAt}
 	l.sessionsMu.Lock()
 	clear(l.sessions)

@@ -48,7 +48,11 @@ func (n Notary) Batch(b *wire.Batch) Statement {
 	if n.Trusted {
 		return Statement{}
 	}
-	return n.statement("batch", []uint64{b.Seq, b.Boot}, append([][]byte{[]byte(b.Node)}, b.Commands...)...)
+	kind, numbers := "batch", []uint64{b.Seq, b.Boot}
+	if b.Anchor != 0 {
+		kind, numbers = "anchored batch", append(numbers, b.Anchor, b.AnchorChain)
+	}
+	return n.statement(kind, numbers, append([][]byte{[]byte(b.Node)}, b.Commands...)...)
 }
 
 // Vote states that a node may lead in a term.

@@ -10,6 +10,7 @@ func (l *Ledger) Succeed() *wire.Snapshot {
 	l.updateRoster()
 	state := l.machine.Hash()
 	l.applied = NewEntry(l.applied, l.applied.Term+1, KindPayload, state[:]).Point
+	l.recent, l.signedTerms = nil, 0
 	l.seats = firstSeats(l.roster.Load())
 	l.seats.At = l.applied.Index
 	return &wire.Snapshot{Version: wire.Version, Certificate: l.statement(), Ledger: l.State()}

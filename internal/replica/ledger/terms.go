@@ -8,7 +8,8 @@ import (
 
 // Terms outlines the applied log: the first known entry of each recent term, oldest first. It
 // has a chain only if it is known to be the term's very first. The outline outlasts the entries, so that a node
-// can still tell that a peer's log is not a start of its own. It is immutable, and no part of the state that seats sign.
+// can still tell that a peer's log is not a start of its own. It is immutable. Seats sign it, but for the
+// terms of v0.4.0 and earlier, so it survives a snapshot from a rival.
 type Terms []Point
 
 const keptTerms = 1024
@@ -39,9 +40,12 @@ func (t Terms) Wire() (points []*wire.Point) {
 	return points
 }
 
+// UnsignedTerms returns the part of the outline that State leaves out.
+func (l *Ledger) UnsignedTerms() Terms { return l.terms[:len(l.terms)-l.signedTerms] }
+
 func termsOf(head *wire.Snapshot) (t Terms) {
-	for _, first := range head.Terms {
-		t = append(t, PointOf(first))
+	for _, first := range slices.Concat(head.Terms, head.Ledger.Terms) {
+		t = t.with(PointOf(first))
 	}
 	last := PointOf(head.Certificate.Point)
 	return t.with(Point{Term: last.Term, Index: last.Index})

@@ -56,6 +56,42 @@ func TestANodeWithAnotherCertifiedHistoryStopsAlthoughItsPeersHaveCompacted(t *t
 	}
 }
 
+// The same, but each of the others has since lost its disk and taken a rival's snapshot.
+func TestASecondCertifiedHistoryIsFoundAlthoughItPartedBeforeARivalsSnapshot(t *testing.T) {
+	effort.NeedsFull(t)
+	w := newPool(t, 1, shape{parties: 6, nodes: 1, roundTrip: time.Millisecond})
+	w.judge.dishonest, w.judge.mayFork, w.judge.beyondBudget = true, true, true
+	others, last, copies := w.all[:5], w.all[5], map[*node]*vfs.MemFS{}
+	for _, n := range others {
+		copies[n] = n.copyDisk(true)
+	}
+	w.run(time.Second)
+	w.cutPower()
+	for _, n := range others {
+		n.fs, n.trustDisk = copies[n], true
+	}
+	start(others)
+	w.requireProgress(10*time.Second, others)
+	w.run(10 * time.Second)
+	for _, n := range others {
+		installs := w.judge.installs
+		n.trustDisk = false
+		n.crash(false)
+		w.run(8 * time.Second)
+		n.wipe()
+		n.start()
+		require.True(t, w.runUntil(20*time.Second, func() bool { return n.status().Voter && n.status().Ready }), w.describe())
+		require.Greater(t, w.judge.installs, installs)
+	}
+
+	installs := w.judge.installs
+	last.start()
+	require.False(t, w.runUntil(5*time.Second, func() bool { return last.core.Available() }))
+	require.True(t, slices.ContainsFunc(last.status().Alarms, func(a core.Alarm) bool { return a.Kind == core.AlarmHistory }), w.describe())
+	require.Equal(t, installs, w.judge.installs)
+	w.requireProgress(5*time.Second, others)
+}
+
 // Every disk is put back twice, and the pool elects the same leader in the same term each time.
 // Then one node gets its disk of the first history, once its peers have compacted the second.
 func TestASecondCertifiedHistoryIsFoundAlthoughItSharesItsLastTerm(t *testing.T) {

@@ -1630,12 +1630,16 @@ func (x *Payload) GetOpening() *Opening {
 
 // Batch is one node's signed commands.
 type Batch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"` // a batch applies only if this exceeds the node's last
-	Boot          uint64                 `protobuf:"fixed64,3,opt,name=boot,proto3" json:"boot,omitempty"`
-	Commands      [][]byte               `protobuf:"bytes,4,rep,name=commands,proto3" json:"commands,omitempty"`
-	Signature     []byte                 `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Node      string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Seq       uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"` // a batch applies only if this exceeds the node's last
+	Boot      uint64                 `protobuf:"fixed64,3,opt,name=boot,proto3" json:"boot,omitempty"`
+	Commands  [][]byte               `protobuf:"bytes,4,rep,name=commands,proto3" json:"commands,omitempty"`
+	Signature []byte                 `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The node's commit index, if that was not certified, and 64 bits of its chain.
+	// The commands are void in a log that lacks that entry.
+	Anchor        uint64 `protobuf:"varint,6,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	AnchorChain   uint64 `protobuf:"fixed64,7,opt,name=anchor_chain,json=anchorChain,proto3" json:"anchor_chain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1703,6 +1707,20 @@ func (x *Batch) GetSignature() []byte {
 		return x.Signature
 	}
 	return nil
+}
+
+func (x *Batch) GetAnchor() uint64 {
+	if x != nil {
+		return x.Anchor
+	}
+	return 0
+}
+
+func (x *Batch) GetAnchorChain() uint64 {
+	if x != nil {
+		return x.AnchorChain
+	}
+	return 0
 }
 
 // Checkpoint asks every replica to sign its state here. It carries the newest
@@ -2097,11 +2115,14 @@ func (x *Session) GetSeq() uint64 {
 
 // Ledger is the replicated state that belongs to replication itself.
 type Ledger struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Seats         []*Seat                `protobuf:"bytes,1,rep,name=seats,proto3" json:"seats,omitempty"`
-	Outgoing      []*Seat                `protobuf:"bytes,2,rep,name=outgoing,proto3" json:"outgoing,omitempty"`
-	SeatsAt       uint64                 `protobuf:"varint,3,opt,name=seats_at,json=seatsAt,proto3" json:"seats_at,omitempty"`
-	Sessions      []*Session             `protobuf:"bytes,4,rep,name=sessions,proto3" json:"sessions,omitempty"` // sorted by node
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Seats    []*Seat                `protobuf:"bytes,1,rep,name=seats,proto3" json:"seats,omitempty"`
+	Outgoing []*Seat                `protobuf:"bytes,2,rep,name=outgoing,proto3" json:"outgoing,omitempty"`
+	SeatsAt  uint64                 `protobuf:"varint,3,opt,name=seats_at,json=seatsAt,proto3" json:"seats_at,omitempty"`
+	Sessions []*Session             `protobuf:"bytes,4,rep,name=sessions,proto3" json:"sessions,omitempty"` // sorted by node
+	// These are empty until the first opening that has a boot.
+	Chains        []uint64 `protobuf:"fixed64,5,rep,packed,name=chains,proto3" json:"chains,omitempty"` // 64 bits for each recent entry, oldest first
+	Terms         []*Point `protobuf:"bytes,6,rep,name=terms,proto3" json:"terms,omitempty"`            // where recent terms began
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2164,13 +2185,27 @@ func (x *Ledger) GetSessions() []*Session {
 	return nil
 }
 
+func (x *Ledger) GetChains() []uint64 {
+	if x != nil {
+		return x.Chains
+	}
+	return nil
+}
+
+func (x *Ledger) GetTerms() []*Point {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
 // Snapshot heads a stored or transferred snapshot.
 type Snapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Certificate   *Certificate           `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	Ledger        *Ledger                `protobuf:"bytes,3,opt,name=ledger,proto3" json:"ledger,omitempty"`
-	Terms         []*Point               `protobuf:"bytes,4,rep,name=terms,proto3" json:"terms,omitempty"` // where recent terms began; nobody signs this
+	Terms         []*Point               `protobuf:"bytes,4,rep,name=terms,proto3" json:"terms,omitempty"` // where terms began before those in ledger; nobody signs this
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2653,13 +2688,15 @@ const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x02 \x01(\v2\x1b.airpact.replica.CheckpointR\n" +
 	"checkpoint\x122\n" +
-	"\aopening\x18\x03 \x01(\v2\x18.airpact.replica.OpeningR\aopening\"{\n" +
+	"\aopening\x18\x03 \x01(\v2\x18.airpact.replica.OpeningR\aopening\"\xb6\x01\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04boot\x18\x03 \x01(\x06R\x04boot\x12\x1a\n" +
 	"\bcommands\x18\x04 \x03(\fR\bcommands\x12\x1c\n" +
-	"\tsignature\x18\x05 \x01(\fR\tsignature\"F\n" +
+	"\tsignature\x18\x05 \x01(\fR\tsignature\x12\x16\n" +
+	"\x06anchor\x18\x06 \x01(\x04R\x06anchor\x12!\n" +
+	"\fanchor_chain\x18\a \x01(\x06R\vanchorChain\"F\n" +
 	"\n" +
 	"Checkpoint\x128\n" +
 	"\bprevious\x18\x01 \x01(\v2\x1c.airpact.replica.CertificateR\bprevious\"\xbb\x01\n" +
@@ -2690,12 +2727,14 @@ const file_wire_proto_rawDesc = "" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\"/\n" +
 	"\aSession\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xb9\x01\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xff\x01\n" +
 	"\x06Ledger\x12+\n" +
 	"\x05seats\x18\x01 \x03(\v2\x15.airpact.replica.SeatR\x05seats\x121\n" +
 	"\boutgoing\x18\x02 \x03(\v2\x15.airpact.replica.SeatR\boutgoing\x12\x19\n" +
 	"\bseats_at\x18\x03 \x01(\x04R\aseatsAt\x124\n" +
-	"\bsessions\x18\x04 \x03(\v2\x18.airpact.replica.SessionR\bsessions\"\xc3\x01\n" +
+	"\bsessions\x18\x04 \x03(\v2\x18.airpact.replica.SessionR\bsessions\x12\x16\n" +
+	"\x06chains\x18\x05 \x03(\x06R\x06chains\x12,\n" +
+	"\x05terms\x18\x06 \x03(\v2\x16.airpact.replica.PointR\x05terms\"\xc3\x01\n" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12>\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1c.airpact.replica.CertificateR\vcertificate\x12/\n" +
@@ -2812,20 +2851,21 @@ var file_wire_proto_depIdxs = []int32{
 	20, // 40: airpact.replica.Ledger.seats:type_name -> airpact.replica.Seat
 	20, // 41: airpact.replica.Ledger.outgoing:type_name -> airpact.replica.Seat
 	21, // 42: airpact.replica.Ledger.sessions:type_name -> airpact.replica.Session
-	17, // 43: airpact.replica.Snapshot.certificate:type_name -> airpact.replica.Certificate
-	22, // 44: airpact.replica.Snapshot.ledger:type_name -> airpact.replica.Ledger
-	2,  // 45: airpact.replica.Snapshot.terms:type_name -> airpact.replica.Point
-	10, // 46: airpact.replica.State.head:type_name -> airpact.replica.Head
-	19, // 47: airpact.replica.State.farewell:type_name -> airpact.replica.Farewell
-	1,  // 48: airpact.replica.State.tenures:type_name -> airpact.replica.Tenure
-	4,  // 49: airpact.replica.State.doubts:type_name -> airpact.replica.Doubt
-	17, // 50: airpact.replica.Evidence.certificates:type_name -> airpact.replica.Certificate
-	13, // 51: airpact.replica.Evidence.fork:type_name -> airpact.replica.Fork
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	2,  // 43: airpact.replica.Ledger.terms:type_name -> airpact.replica.Point
+	17, // 44: airpact.replica.Snapshot.certificate:type_name -> airpact.replica.Certificate
+	22, // 45: airpact.replica.Snapshot.ledger:type_name -> airpact.replica.Ledger
+	2,  // 46: airpact.replica.Snapshot.terms:type_name -> airpact.replica.Point
+	10, // 47: airpact.replica.State.head:type_name -> airpact.replica.Head
+	19, // 48: airpact.replica.State.farewell:type_name -> airpact.replica.Farewell
+	1,  // 49: airpact.replica.State.tenures:type_name -> airpact.replica.Tenure
+	4,  // 50: airpact.replica.State.doubts:type_name -> airpact.replica.Doubt
+	17, // 51: airpact.replica.Evidence.certificates:type_name -> airpact.replica.Certificate
+	13, // 52: airpact.replica.Evidence.fork:type_name -> airpact.replica.Fork
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }

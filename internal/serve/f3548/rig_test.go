@@ -135,7 +135,7 @@ func newRig(t *testing.T, edits ...func(*charter.Charter)) *rig {
 		frozen := func() time.Time { return time.UnixMicro(x.Present()) } // Only setClock moves this pool's time.
 		s := New(Config{
 			Node: id, Provider: id, Version: "v1", Registry: n.machine, Log: n, Network: n, Notifies: func() bool { return !n.offDuty.Load() },
-			Undos:  func() int { return int(n.undos.Load()) },
+			Undos:  n.Undos,
 			Tokens: issuerKeys()[id].Signer, Now: now, Logger: logger, Proposer: &attempts.Proposer{Provider: id, Index: x, Log: n, Now: frozen},
 		}, n.api)
 		n.server = s
@@ -201,6 +201,12 @@ func (n *testNode) Submit(command []byte, _ replica.Class) (replica.Pending, err
 	n.catchUp()
 	return applied{n.rig.apply(n.provider, command)}, nil
 }
+
+func (n *testNode) SubmitSince(_ int, command []byte, class replica.Class) (replica.Pending, error) {
+	return n.Submit(command, class)
+}
+
+func (n *testNode) Undos() int { return int(n.undos.Load()) }
 
 func (n *testNode) Relieve(string) {}
 
