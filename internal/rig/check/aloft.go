@@ -47,15 +47,29 @@ func parseReport(c *call, request []byte, answer gjson.Result) *report {
 }
 
 // yieldsTo reports whether the pool may go by another report in place of r. later says that it was sent after r.
-func (r *report) yieldsTo(other *report, later bool) bool {
+// newest is r's newestBefore.
+func (r *report) yieldsTo(other *report, later bool, newest int64) bool {
 	moved := other.At.place() != r.At.place()
 	if r.Dated == 0 || other.Dated == 0 || r.Dated == other.Dated {
 		return later && other.Answered || other.Done > r.Sent && moved
 	}
-	if r.cameAfter(other) { // Its place is held until another report is logged.
-		return false
+	// One with no verdict may be logged after r, but frees nothing unless it is then the newest.
+	return other.Dated > max(r.Dated, newest) && (other.Answered || moved)
+}
+
+// newestBefore returns the latest date of the reports that r came after, or zero if it is no older report.
+func (r *report) newestBefore(all []*report) (dated int64) {
+	for _, other := range all {
+		if r.cameAfter(other) {
+			dated = max(dated, other.Dated)
+		}
 	}
-	return other.Dated > r.Dated && (other.Answered || moved)
+	return dated
+}
+
+// repeats reports whether both are tries of one report.
+func (r *report) repeats(other *report) bool {
+	return r.Dated != 0 && r.Dated == other.Dated && r.At.place() == other.At.place()
 }
 
 // cameAfter reports whether r was sent once a report with a later date had been answered.
@@ -85,13 +99,15 @@ func (w *worker) judgeDrone(f *flight) {
 			continue
 		}
 		known := span{r.Done, min(landed, r.Sent+keptFor)}
-		older, others := slices.ContainsFunc(f.reports, r.cameAfter), 0
+		newest := r.newestBefore(f.reports)
+		older := newest != 0
+		var others []*report
 		for k, other := range f.reports {
-			// One from the same place frees nothing, however late it is logged.
-			if older && other.At.place() != r.At.place() && (other.Done >= r.Sent || !other.Answered) {
-				others++
+			// One from the same place frees nothing, however late it is logged, and the tries of one report take one place.
+			if older && other.At.place() != r.At.place() && (other.Done >= r.Sent || !other.Answered) && !slices.ContainsFunc(others, other.repeats) {
+				others = append(others, other)
 			}
-			if r.yieldsTo(other, k > i) || others >= olderPlaces && k != i && !r.cameAfter(other) {
+			if r.yieldsTo(other, k > i, newest) || len(others) >= olderPlaces && k != i && !r.cameAfter(other) {
 				known.to = min(known.to, other.Sent)
 			}
 		}

@@ -23,6 +23,12 @@ func (s *script) startingAt(t trip, start time.Time) object {
 
 var hovering = newTrip("a", "hovering", cell{0, 0})
 
+// reportAt sends a dated report of the flight hovering.
+func (s *script) reportAt(lng float64, dated time.Time, status int) {
+	s.exchange("a", "POST", "/v1/flights/hovering/positions", "",
+		object{"point": []float64{lng, 45.0005}, "altitude_m": 15, "time": dated}, status, object{"conforming": lng < 0.001})
+}
+
 var skyFaults = []fault{
 	{"a rival is cleared at an overdue drone", KeepsSky, func(s *script) {
 		s.takeOff(hovering)
@@ -72,17 +78,33 @@ var skyFaults = []fault{
 	}},
 	{"a rival is cleared at an older report, after earlier ones got no verdict", KeepsSky, func(s *script) {
 		s.takeOff(hovering)
-		say := func(lng float64, ago time.Duration, status int) {
-			s.exchange("a", "POST", "/v1/flights/hovering/positions", "",
-				object{"point": []float64{lng, 45.0005}, "altitude_m": 15, "time": time.Now().Add(-ago)}, status, object{"conforming": lng < 0.001})
-		}
 		for range olderPlaces {
-			say(0.0004, 3*time.Second, 504)
+			s.reportAt(0.0004, time.Now().Add(-3*time.Second), 504)
 		}
-		say(0.0204, 0, ok)
-		say(0.0004, time.Second, ok)
+		s.reportAt(0.0204, time.Now(), ok)
+		s.reportAt(0.0004, time.Now().Add(-time.Second), ok)
 		time.Sleep(time.Minute)
 		s.file(newTrip("b", "rival", cell{pick(s, 2.0, 0), 1}))
+	}},
+	{"a rival is cleared at an older report, after a newer one's first tries got no verdict", KeepsSky, func(s *script) {
+		s.takeOff(hovering)
+		now := time.Now()
+		for range olderPlaces {
+			s.reportAt(0.0204, now, 504)
+		}
+		s.reportAt(0.0204, now, ok)
+		s.reportAt(0.0004, now.Add(-time.Second), ok)
+		time.Sleep(time.Minute)
+		s.file(newTrip("b", "rival", cell{pick(s, 2.0, 0), 1}))
+	}},
+	{"a rival is cleared at an older report, which one with no verdict cannot have freed", KeepsSky, func(s *script) {
+		s.takeOff(hovering)
+		now := time.Now()
+		s.reportAt(0.0204, now.Add(pick(s, time.Millisecond, -time.Millisecond)), 504)
+		s.reportAt(0.0204, now, ok)
+		s.reportAt(0.0004, now.Add(-time.Second), ok)
+		time.Sleep(time.Minute)
+		s.file(newTrip("b", "rival", cell{0, 1}))
 	}},
 	{"a new plan leaves its drone", KeepsSky, func(s *script) {
 		s.takeOff(hovering)

@@ -9,6 +9,7 @@ package check
 // certified, though, so its queries and clearances are still judged by the flights that no such write touched.
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 )
@@ -125,7 +126,7 @@ func (j *judge) setAsideUncertified() {
 		return
 	}
 
-	begun := firstRequests(j.Calls)
+	begun, changed := firstRequests(j.Calls), firstChanges(j.Calls)
 	var calls []*call
 	for _, c := range j.Calls {
 		switch {
@@ -163,14 +164,15 @@ func (j *judge) setAsideUncertified() {
 	j.Queries = queries
 
 	// A stream's events in a fork may be of either branch, so it is judged afresh after each.
-	// An event can be read long after it was made. It is no older than its connection, nor than any flight told of up to it.
+	// An event can be read long after it was made. It is no older than its connection, nor than any flight or change told of up to it.
 	var streams []*connection
 	for _, c := range j.Streams {
 		kept, earliest := *c, c.Opened
 		kept.Events = slices.Clone(c.Events)
 		for i, e := range kept.Events {
 			if e.Kind == eventPut || e.Kind == eventRemoved {
-				earliest = max(earliest, begun[j.Entries[j.Sightings[e.Sighting].Entry].ID])
+				told := j.Entries[j.Sightings[e.Sighting].Entry]
+				earliest = max(earliest, begun[told.ID], changed[told.Token])
 			}
 			if j.forked(span{min(earliest, e.At), e.At}) {
 				kept.Events[i].Kind = eventResync
@@ -198,6 +200,28 @@ func firstRequests(calls []*call) map[string]int64 {
 		}
 	}
 	return byReservation
+}
+
+// firstChanges returns, for each token that a change of plan was answered with, when the first request that can have made it was sent.
+// A repeat may be answered with a later token than its first try's.
+func firstChanges(calls []*call) map[string]int64 {
+	byID, byToken := map[string][]*call{}, map[string]int64{}
+	for _, c := range calls {
+		byID[c.ID] = append(byID[c.ID], c)
+	}
+	for _, c := range calls {
+		if c.Verb != verbPut || c.Got == nil || c.IfMatch == "" || c.IfMatch == c.Got.Token {
+			continue
+		}
+		first := c.Sent
+		for _, other := range byID[c.ID] {
+			if other.unknown() || other.Verb == verbPut && other.IfMatch == c.IfMatch || other.Got != nil && other.Got.Token == c.Got.Token {
+				first = min(first, other.Sent)
+			}
+		}
+		byToken[c.Got.Token] = min(first, cmp.Or(byToken[c.Got.Token], first))
+	}
+	return byToken
 }
 
 // differs reports whether the branches of a fork may have held a flight differently during a span.

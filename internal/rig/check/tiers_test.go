@@ -112,6 +112,26 @@ var tierFaults = []fault{
 		s.file(b)
 		s.send(stream, "put", pick(s, []trip{b}, []trip{b, b})...)
 	}},
+	{"the event of an earlier flight's change is repeated after a fork", EventOnce, func(s *script) {
+		stream := s.subscribe()
+		s.file(a.assured(certified))
+		s.send(stream, "put", a)
+		s.fork(func() {})
+		s.put(a2, a.token, ok)
+		s.send(stream, "put", pick(s, []trip{a2}, []trip{a2, a2})...)
+	}},
+	{"the event of a change is repeated, although no try of it was made in the fork", EventOnce, func(s *script) {
+		stream := s.subscribe()
+		s.file(a.assured(certified))
+		s.send(stream, "put", a)
+		s.fork(func() {
+			if !s.planted {
+				s.put(a2, a.token, http.StatusGatewayTimeout)
+			}
+		})
+		s.put(a2, a.token, ok)
+		s.send(stream, "put", a2, a2)
+	}},
 	{"a rival is cleared at a drone after a fork", KeepsSky, func(s *script) {
 		s.fork(func() {})
 		s.takeOff(hovering)
