@@ -1,8 +1,6 @@
 package replica_test
 
 import (
-	"fmt"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -22,16 +20,6 @@ func (weighing) Work(prepared any) time.Duration {
 	return time.Microsecond
 }
 
-// flood submits so many costly commands at once, and returns the last.
-func (m *member) flood(commands int) (last replica.Pending) {
-	for i := range commands {
-		var err error
-		last, err = m.Submit(fmt.Append(nil, "costly ", i), replica.Ordinary)
-		require.NoError(m.g.t, err)
-	}
-	return last
-}
-
 // settled returns the leader and the others, once each has applied a command.
 func (g *group) settled() (leader *member, others []*member) {
 	for name, m := range g.members {
@@ -46,20 +34,6 @@ func (g *group) settled() (leader *member, others []*member) {
 		}
 	}
 	return leader, others
-}
-
-func TestAFloodWaitsAtTheLeaderWhileOthersPassIt(t *testing.T) {
-	t.Parallel()
-	leader, others := newGroup(t, 5, 1, func(c *replica.Config) { c.Machine = weighing{c.Machine} }).settled()
-	last := others[0].flood(600) // They were cheap until now, and take 3 s of their party's share.
-	require.Eventually(t, func() bool { return slices.Contains(leader.list.all(), "costly 0") }, time.Minute, time.Millisecond)
-	others[1].write([]byte("ordinary"))
-	_, _ = last.Wait(t.Context()) // On a slow machine it may expire.
-	applied := others[1].list.all()
-	require.Less(t, slices.Index(applied, "ordinary"), 500)
-	for _, m := range others {
-		require.Empty(t, m.Status().Alarms, "holding a flood back is not censorship")
-	}
 }
 
 func TestALeaderThatDoesNotPaceItselfLosesTheLead(t *testing.T) {

@@ -67,6 +67,8 @@ type world struct {
 	verbose bool
 	// keepBytes, if set, is how much applied log each node keeps in memory.
 	keepBytes int
+	// costs, if set, has the work of commands by their numbers, and makes each machine count its work.
+	costs map[uint64]time.Duration
 
 	cut         map[[2]*node]bool
 	arrival     map[[2]*node]time.Duration
