@@ -31,6 +31,7 @@ type Replica struct {
 	trouble       atomic.Pointer[Alarm]
 	diskProgress  atomic.Uint64               // counts finished writes and syncs
 	mender        atomic.Pointer[host.Mender] // set while damage is being repaired
+	siblingRanAt  time.Duration               // when open first found one, as it waited to accept a loss
 	ctx           context.Context             //nolint:containedctx // It ends when the replica closes.
 	cancel        context.CancelFunc
 	closed        chan error

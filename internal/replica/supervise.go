@@ -36,8 +36,6 @@ const (
 	reopenEvery  = time.Second
 	// mendEvery is short, since nodes that start together must first find each other.
 	mendEvery = 200 * time.Millisecond
-	// lossPatience is how long a repair is tried before an administrator's word to drop records is taken.
-	lossPatience = 5 * time.Second
 )
 
 func (r *Replica) openFirst() (err error) {
@@ -67,7 +65,7 @@ func (r *Replica) openFirst() (err error) {
 		_ = disk.RemoveMark(r.cfg.Dir) // An old mark would later vouch for a disk that lacks this start's writes.
 	}
 	switch err := r.open(nil); {
-	case errors.Is(err, disk.ErrCorrupt) || Passing(err):
+	case errors.Is(err, disk.ErrCorrupt) || errors.Is(err, errAwaitsSiblings) || Passing(err):
 		r.wait(err)
 	case err != nil:
 		return errors.Join(err, r.mark.Close())
@@ -97,7 +95,14 @@ func (r *Replica) open(alarm *Alarm) error {
 	if err != nil {
 		return fmt.Errorf("open %s: %w", r.cfg.Dir, err)
 	}
-	boot.View.Position, boot.Lacking = r.position(), boot.Lacking && !r.mayLose(r.cfg.AcceptLoss && r.cfg.TrustDisk && !r.runsElsewhere())
+	if boot.Lacking {
+		trusted, err := r.mayVoteLacking(h)
+		if err != nil {
+			return errors.Join(err, h.Close())
+		}
+		boot.Lacking = !trusted
+	}
+	boot.View.Position = r.position()
 	c := core.New(core.Config{
 		Notary: notary, Contacts: r.contacts.Load(), Rand: random, Logger: r.cfg.Logger, KeepBytes: r.snapshotBytes / 8, TrustDisk: r.cfg.TrustDisk,
 		Saved: r.saved.Load(), CertifiedRoster: r.cfg.CertifiedRoster, Blame: r.cfg.Blame, Resume: r.resume.Swap(nil),
@@ -193,31 +198,6 @@ func (r *Replica) mend(damage error) (Alarm, error) {
 			return alarm, r.ctx.Err()
 		}
 	}
-}
-
-// runsElsewhere reports whether a trusted peer has a working majority, from which this node can catch up with no loss.
-func (r *Replica) runsElsewhere() bool {
-	if !r.cfg.Trusted {
-		return false
-	}
-	for _, report := range r.peers(r.ctx).Ask(host.Question{}) {
-		if report.Fresh {
-			return true
-		}
-	}
-	return false
-}
-
-// mayLose reports whether a loss is accepted, once the replica's owner has noted that.
-func (r *Replica) mayLose(accepted bool) bool {
-	if !accepted || r.cfg.BeforeLoss == nil {
-		return accepted
-	}
-	err := r.cfg.BeforeLoss()
-	if err != nil {
-		r.cfg.Logger.Error("cannot note a loss, so it is not accepted", "error", err)
-	}
-	return err == nil
 }
 
 // wait shows why the log is not open, and logs that once.

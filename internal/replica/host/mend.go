@@ -212,6 +212,11 @@ func (m *Mender) serves(at ledger.Point) bool {
 	return err == nil && at.Term >= state.Term
 }
 
+// OthersHoldAll reports whether peers' reports show that this node's copy of the log is not needed.
+func (h *Host) OthersHoldAll(roster *ledger.Roster, reports map[string]*Report) bool {
+	return poll{notary: h.Notary, roster: roster, reports: reports}.othersHoldAll()
+}
+
 // othersHoldAll reports whether everything that was ever committed is on undamaged
 // nodes. A peer that proves itself fresh without this node shows that. So do enough
 // wholly undamaged parties to overlap every majority. The log of a single party is
