@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -23,7 +24,7 @@ import (
 const (
 	// cutPrefix and the name of a cut say that the credentials which it left have been unconfirmed.
 	cutPrefix = settingsPrefix + "c"
-	// suspendedFile has a JSON list of operators.
+	// suspendedFile has a JSON object with the Revision of each suspended operator.
 	suspendedFile = "suspended.json"
 )
 
@@ -32,16 +33,19 @@ type aside struct {
 	cuts   *Cuts
 	// turn is held to use suspended, which is what its file says.
 	turn      chan struct{}
-	suspended []string
+	suspended map[string]uint64
 	// recalled is set once the book has what the folder said at the start.
 	recalled atomic.Bool
 	// changed is set if the book's suspensions may differ from the file's.
 	changed atomic.Bool
 }
 
-// operatorRecord is what the book holds of an operator. Recalled says that its suspension is from a node's folder.
+// operatorRecord is what the book holds of an operator.
 type operatorRecord struct {
 	client.OperatorSettings
+	// Revision rises with each write, and is above the pool's position then, so it does even if the book loses writes.
+	Revision uint64 `json:"revision,omitempty"`
+	// Recalled says that its suspension is from a node's folder.
 	Recalled bool `json:"recalled,omitempty"`
 }
 
@@ -85,20 +89,20 @@ func (p *Provider) keepAside(ctx context.Context) (stop func()) {
 }
 
 func (p *Provider) saveSuspended() error {
-	a, names := &p.aside, []string{}
+	a, names := &p.aside, map[string]uint64{}
 	a.turn <- struct{}{}
 	defer func() { <-a.turn }()
 	err := p.book.Scan(book.Prefix(operatorPrefix), func(key string, value []byte) bool {
-		var set client.OperatorSettings
+		var set operatorRecord
 		if json.Unmarshal(value, &set) == nil && set.Suspended {
-			names = append(names, strings.TrimPrefix(key, operatorPrefix))
+			names[strings.TrimPrefix(key, operatorPrefix)] = set.Revision
 		}
 		return true
 	})
-	if err != nil || slices.Equal(names, a.suspended) {
+	if err != nil || maps.Equal(names, a.suspended) {
 		return err
 	}
-	text, _ := json.Marshal(names) // They are strings.
+	text, _ := json.Marshal(names) // It holds only strings and numbers.
 	if err = durable.WriteFile(filepath.Join(a.folder, suspendedFile), text); err == nil {
 		a.suspended = names
 	}
@@ -134,12 +138,12 @@ func (p *Provider) settleAside(ctx context.Context) error {
 	return nil
 }
 
-// recallAside suspends again each operator that the book knows nothing of, or may know too little of.
+// recallAside suspends again each operator whose record in the book is older than its suspension, or missing.
 // A book that was cut may also lack revocations, so its credentials and logins must be confirmed.
 func (p *Provider) recallAside(ctx context.Context) error {
 	cuts := p.aside.cuts.names()
 	cut := len(cuts) > 0
-	for _, name := range p.aside.suspended {
+	for name, revision := range p.aside.suspended {
 		err := p.retryBook(ctx, func() (book.Txn, error) {
 			key := operatorPrefix + name
 			was, found, err := p.book.Get(key)
@@ -147,10 +151,11 @@ func (p *Provider) recallAside(ctx context.Context) error {
 			if found {
 				err = json.Unmarshal(was, &record)
 			}
-			if err == nil && found && (!cut || record.Suspended) {
+			undated := revision == 0 && record.Revision == 0 // An earlier release wrote both.
+			if err == nil && found && record.Revision >= revision && (!undated || !cut || record.Suspended) {
 				err = errWritten
 			}
-			record.Suspended, record.Recalled = true, true
+			record.Suspended, record.Recalled, record.Revision = true, true, revision
 			value, _ := json.Marshal(record) // It holds only numbers and flags.
 			return book.Txn{Conditions: []book.Condition{book.Unchanged(key, was)}, Puts: []book.Put{{Key: key, Value: value}}}, err
 		})

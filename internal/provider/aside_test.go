@@ -155,3 +155,51 @@ func TestASuspensionOutlastsTheLossOfTheBook(t *testing.T) {
 		require.False(w, caller().Suspended)
 	})
 }
+
+func TestANodeThatWasAwayUndoesNoResumption(t *testing.T) {
+	for _, loss := range []string{"cut", "whole book"} {
+		inPool(t, twoNodes, func(w world) {
+			a, away := w.Node("alpha-1"), w.Node("alpha-2")
+			cuts := w.withFolder(away)
+			set := func(suspended bool) {
+				require.NoError(w, errorOf(a.SetOperator(w.ctx(), admin, "@operator", client.OperatorSettings{Suspended: suspended})))
+				w.wait(time.Second)
+			}
+			set(true)
+			away.Kill()
+			set(false)
+			backup := w.backUp(a)
+			if loss == "cut" {
+				require.NoError(w, cuts.Note())
+			} else {
+				require.NoError(w, a.Book.Do(w.ctx(), book.Txn{DeleteRanges: []book.Range{book.Prefix("o1"), book.Prefix("v1s")}}))
+			}
+			away.Restart(t)
+			w.wait(time.Second)
+			if loss != "cut" {
+				w.restore(a, backup)
+			}
+			c, err := away.Authenticate(w.ctx(), away.Credentials.Operator)
+			require.NoError(w, err)
+			require.False(w, c.Suspended, loss)
+		})
+	}
+}
+
+func TestASuspensionIsRecalledOverAnOlderBackupThatWasRestoredFirst(t *testing.T) {
+	inPool(t, twoNodes, func(w world) {
+		a, away := w.Node("alpha-1"), w.Node("alpha-2")
+		w.withFolder(away)
+		require.NoError(w, errorOf(a.SetOperator(w.ctx(), admin, "@operator", client.OperatorSettings{})))
+		backup := w.backUp(a)
+		require.NoError(w, errorOf(a.SetOperator(w.ctx(), admin, "@operator", client.OperatorSettings{Suspended: true})))
+		w.wait(time.Second)
+		away.Kill()
+		require.NoError(w, a.Book.Do(w.ctx(), book.Txn{DeleteRanges: []book.Range{book.Prefix("o1"), book.Prefix("v1s")}}))
+		w.restore(a, backup)
+		away.Restart(t)
+		c, err := away.Authenticate(w.ctx(), away.Credentials.Operator)
+		require.NoError(w, err)
+		require.True(w, c.Suspended)
+	})
+}

@@ -17,7 +17,7 @@ import (
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-// operatorPrefix and an operator's name hold its client.OperatorSettings, as JSON.
+// operatorPrefix and an operator's name hold its operatorRecord, as JSON.
 const operatorPrefix = "o1"
 
 // The operators of the built-in credentials, which have no limits unless they are given some.
@@ -80,14 +80,15 @@ func (p *Provider) EditOperator(ctx context.Context, c Caller, name string, edit
 	}
 	key := operatorPrefix + name
 	_, err := p.writeRecord(ctx, key, []byte{}, func(txn *book.Txn, _ bool) error {
-		var was client.OperatorSettings
+		var was operatorRecord
 		record, _, err := p.book.Get(key)
 		if err != nil {
 			return unavailable(theBook, err)
 		}
 		_ = json.Unmarshal(record, &was) // If there is none, nothing was chosen.
 		txn.Conditions = append(txn.Conditions, book.Unchanged(key, record))
-		txn.Puts[slices.IndexFunc(txn.Puts, func(put book.Put) bool { return put.Key == key })].Value, err = json.Marshal(edit(was))
+		next := operatorRecord{OperatorSettings: edit(was.OperatorSettings), Revision: max(was.Revision, p.index.Seq()) + 1}
+		txn.Puts[slices.IndexFunc(txn.Puts, func(put book.Put) bool { return put.Key == key })].Value, err = json.Marshal(next)
 		return err
 	})
 	if err != nil {
