@@ -6,6 +6,4 @@
 - **Fix:** It is read again afterwards, behind a barrier. The first reading stays, for flights that leave the index meanwhile.
 - **Tests:** `provider.TestABackupHasAFlightThatWasFiledJustBeforeItsMoment`, `provider.TestARestoreFinishesARevocationThatFollowedAnotherWhileItsBackupWasMade`.
 
-## What is left
-
-A node that is cut off from the pool backs up the entries that it last saw, so the second case remains there: `TestKnownIssueARestoreFromACutOffNodesBackupDropsAPendingRevocation`. Two cures were considered, and neither was built. Replacing the seals whenever a backup has a pending order would take honest drones' passes at every repeat of a restore. Refusing such a backup would leave none during an outage. A cure needs the book to record which seals it has given.
+A node that is cut off from the pool still backs up the entries that it last saw. A restore [no longer depends on those](seals-name-their-order.md) to finish a revocation.

@@ -128,7 +128,7 @@ func (p *Provider) Restore(ctx context.Context, c Caller, from string, r io.Read
 			return !gone[plain] && !gone[p.brand.On(plain)]
 		}
 		return !strings.HasPrefix(key, settingsPrefix) && !strings.HasPrefix(key, entryPrefix) && !feed.IsMark(key) &&
-			!strings.HasPrefix(key, resealPrefix) && !strings.HasPrefix(key, notedOrderPrefix)
+			!strings.HasPrefix(key, resealPrefix) && !contents.isPending(key)
 	}
 	done, err := backup.Restore(ctx, standIns, wanted, p.judgeRestored(contents.shelves))
 	if err == nil && len(reseals) > 0 { // These go last, since they would cover every flight that still lacks its name.
@@ -212,8 +212,12 @@ func (p *Provider) judgeRestored(shelves map[string][]byte) book.Judge {
 			return err
 		case strings.HasPrefix(record.Key, credentialPrefix) || record.Key == loginsKey:
 			record.Value, err = unconfirmed(record.Key, record.Value)
-		case held.Recalled: // The suspension may be later than the backup.
-			record.Value, err = edited(record.Value, func(o *operatorRecord) { o.Suspended, o.Recalled = true, true })
+		case held.Recalled:
+			record.Value, err = edited(record.Value, func(o *operatorRecord) {
+				if o.Revision <= held.Revision { // The suspension is later than the backup.
+					o.Suspended, o.Recalled, o.Revision = true, true, held.Revision
+				}
+			})
 		}
 		txn.Conditions, txn.Puts = append(txn.Conditions, book.Unchanged(record.Key, current)), append(txn.Puts, record)
 		return err
@@ -270,13 +274,15 @@ type backupContents struct {
 	shelves map[string][]byte
 	// reseals has the nonce of each order for new seals that was pending, by what follows resealPrefix.
 	reseals map[string][]byte
+	// orders are all that there had been, those too.
+	orders map[orderTag]bool
 }
 
 // inspectBackup reads a backup, and refuses one whose flights this provider's secret cannot find.
 func (p *Provider) inspectBackup(backup *book.Backup) (backupContents, error) {
 	contents := backupContents{
 		settings: settings{Secret: p.own.Secret}, entries: map[index.ID]*index.Entry{}, archived: map[index.ID]int64{},
-		unrecorded: map[index.ID]bool{}, shelves: map[string][]byte{}, reseals: map[string][]byte{},
+		unrecorded: map[index.ID]bool{}, shelves: map[string][]byte{}, reseals: map[string][]byte{}, orders: map[orderTag]bool{},
 	}
 	err := backup.Each(func(key string, value []byte) error {
 		if id, at, ok := records.ParseExpiry(key, value); ok {
@@ -291,6 +297,8 @@ func (p *Provider) inspectBackup(backup *book.Backup) (backupContents, error) {
 			contents.shelves[key] = bytes.Clone(value)
 		case strings.HasPrefix(key, resealPrefix):
 			contents.reseals[strings.TrimPrefix(key, resealPrefix)] = bytes.Clone(value)
+		case strings.HasPrefix(key, notedOrderPrefix):
+			contents.orders[tagOf([]byte(strings.TrimPrefix(key, notedOrderPrefix)))] = true
 		case strings.HasPrefix(key, entryPrefix):
 			e, err := index.DecodeEntry(value)
 			if err == nil {

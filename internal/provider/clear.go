@@ -108,7 +108,7 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 		}
 		return nil, false, err
 	}
-	if a.commit.Seal, err = p.orderedSeal(c.Operator, id); err != nil {
+	if a.commit.Seal, err = p.firstSeal(c.Operator, id); err != nil {
 		return nil, false, err
 	}
 	release, err := p.countFiling(ctx, c, id, r.Priority, a.commit.Plans()...)

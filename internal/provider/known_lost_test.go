@@ -13,18 +13,6 @@ import (
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-func TestKnownIssueARestoreFromACutOffNodesBackupDropsAPendingRevocation(t *testing.T) {
-	works := false
-	inPool(t, twoNodes, func(w world) {
-		works = w.worksAfterTwoRevocationsAndARestore(func(n *node, revocations func()) []byte {
-			n.IndexLog.Cut(true)
-			revocations()
-			return w.backUp(n)
-		})
-	})
-	known.Issue(t, !works, "an end secret that a revoked credential had read still ended its flight")
-}
-
 func TestKnownIssueAnEarlierRemovalAnswersForAnIDThatWasReusedWhileTheBookWasDown(t *testing.T) {
 	var answer *index.Entry
 	inPool(t, options{}, func(w world) {

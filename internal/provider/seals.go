@@ -3,14 +3,18 @@ package provider
 // This file takes back the passes and end secrets that a revoked credential could have read.
 //
 // They are checked by the index, at any provider (index/seal.go), but a credential must stop even while
-// the pool is away. So a revocation leaves a record in the book, which stays until each live flight of the operator
-// has the seal that follows from it. The revocation succeeds only then, and a duty does what it could not.
+// the pool is away. So a revocation leaves an order in the book, which stays until the seal of each live flight of
+// the operator names it. The revocation succeeds only then, and a duty does what it could not.
+//
+// A seal names its operator's latest order, and is otherwise random. So it shows whether it was made
+// after a revocation, also to a restore (seals_restore.go), and none that was taken away is ever made again.
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"net/http"
 	"slices"
@@ -27,7 +31,9 @@ import (
 const (
 	// resealPrefix and an operator's name hold a nonce, while its flights wait for new seals.
 	resealPrefix = "v1p"
-	// notedOrderPrefix and a nonce say that this book has taken that order on, so that a restore need not.
+	// latestOrderPrefix and an operator's name hold that nonce for good, until there is another.
+	latestOrderPrefix = "v1r"
+	// notedOrderPrefix and a nonce say that there has been such an order, and that a restore need not take it on.
 	notedOrderPrefix = "v1q"
 	// lostCredential and a credential's id stand for the name of its operator, if the book has lost that credential.
 	lostCredential = "#"
@@ -35,9 +41,22 @@ const (
 	resealWait = 2 * time.Second
 )
 
+// orderTag names an order in a seal.
+type orderTag uint32
+
+const noOrder orderTag = 0
+
+func tagOf(nonce []byte) orderTag {
+	if len(nonce) == 0 {
+		return noOrder
+	}
+	sum := sha256.Sum256(nonce)
+	return orderTag(max(1, binary.BigEndian.Uint32(sum[:])))
+}
+
 func orderReseal(operator string) []book.Put {
 	nonce := []byte(rand.Text())
-	return []book.Put{{Key: resealPrefix + operator, Value: nonce}, noteOrder(nonce)}
+	return []book.Put{{Key: resealPrefix + operator, Value: nonce}, {Key: latestOrderPrefix + operator, Value: nonce}, noteOrder(nonce)}
 }
 
 func noteOrder(nonce []byte) book.Put {
@@ -47,11 +66,13 @@ func noteOrder(nonce []byte) book.Put {
 // seal gives a command that publishes the hash of a pass or an end secret the flight's seal, as this node knows it.
 // A new flight gets a new one, so nothing that was given out for an earlier flight with its id works for it.
 func (p *Provider) seal(command index.Command) {
-	sealOf := func(id index.ID, ordered uint64) uint64 {
+	sealOf := func(id index.ID, first uint64) uint64 {
 		if e := p.index.Get(id); e != nil {
 			return e.Seal
+		} else if first != 0 {
+			return first
 		}
-		return cmp.Or(ordered, p.secret.seal(id, []byte(rand.Text())))
+		return p.secret.seal(id, noOrder)
 	}
 	switch c := command.(type) {
 	case *index.Commit:
@@ -103,18 +124,29 @@ func (p *Provider) resealSoon(ctx context.Context, operators ...string) error {
 	ctx, cancel := context.WithTimeout(attempts.AsDuty(ctx), resealWait)
 	defer cancel()
 	for _, operator := range operators {
-		_, more, err := p.book.Get(resealPrefix + operator) // A sibling that reaches the pool may have done it.
-		for more && err == nil {
-			if err = p.poolReady(); err == nil {
-				more, err = p.reseal(ctx, operator)
-			}
-		}
-		if err != nil {
+		if p.finishOrder(ctx, operator) != nil {
 			return failure(http.StatusGatewayTimeout, client.CodePassesPending,
 				"the old credential is refused, but the pool has yet to replace the passes and end secrets that it could read; repeat the request until it succeeds")
 		}
 	}
 	return nil
+}
+
+func (p *Provider) finishOrder(ctx context.Context, operator string) error {
+	_, more, err := p.book.Get(resealPrefix + operator) // A sibling that reaches the pool may have done it.
+	for more && err == nil {
+		if err = p.poolReady(); err == nil {
+			more, err = p.reseal(ctx, operator)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	holder, err := p.holderOfLost(operator)
+	if holder == "" || err != nil {
+		return err
+	}
+	return p.finishOrder(ctx, holder) // The order has passed to it.
 }
 
 // pendingReseals returns what follows resealPrefix in each order's key.
@@ -142,14 +174,19 @@ func (p *Provider) resealer() dutyStep {
 	}
 }
 
-// orderedSeal returns the seal that a pending order would give an operator's flight, or zero.
-// A new flight starts with that, or the order would not end while the operator kept filing.
-func (p *Provider) orderedSeal(operator string, id index.ID) (uint64, error) {
-	nonce, pending, err := p.book.Get(resealPrefix + operator)
-	if !pending {
-		return 0, err
+// firstSeal returns the seal for a new flight. If it did not name a pending order, that would not end while the operator kept filing.
+func (p *Provider) firstSeal(operator string, id index.ID) (uint64, error) {
+	nonce, _, err := p.book.Get(latestOrderPrefix + operator)
+	return p.secret.seal(id, tagOf(nonce)), err
+}
+
+// holderOfLost returns the operator that an order for a lost credential is for, if the book has flights of theirs by now, and otherwise "".
+func (p *Provider) holderOfLost(pending string) (string, error) {
+	id, lost := strings.CutPrefix(pending, lostCredential)
+	if !lost {
+		return "", nil
 	}
-	return p.secret.seal(id, nonce), nil
+	return p.records.FindOperator(func(name string) bool { return p.secret.issuedTo(id, name) })
 }
 
 // reseal makes one pass over an operator's flights, and drops its record once a pass finds nothing to do.
@@ -168,6 +205,7 @@ func (p *Provider) reseal(ctx context.Context, operator string) (more bool, err 
 		return false, err
 	}
 	var stale []index.Resealed
+	order := tagOf(nonce)
 	// The flight of a hazard that a secret withdraws has been cancelled, so it is not among those.
 	for _, hazard := range p.live(func(e *index.Entry) bool { return e.Kind == index.Hazard && e.EndHash != [32]byte{} }) {
 		if record, err := p.records.Any(hazard.Flight); err != nil {
@@ -176,10 +214,17 @@ func (p *Provider) reseal(ctx context.Context, operator string) (more bool, err 
 			unnamed = append(unnamed, hazard.Flight)
 		}
 	}
-	if id, lost := strings.CutPrefix(operator, lostCredential); lost {
-		if operator, err = p.records.FindOperator(func(name string) bool { return p.secret.issuedTo(id, name) }); err != nil {
-			return false, err
-		}
+	if holder, err := p.holderOfLost(operator); err != nil {
+		return false, err
+	} else if holder != "" {
+		return p.dropOrder(ctx, key, nonce, orderReseal(holder)...)
+	}
+	// Every order covers those, and two at once would undo each other's work for ever. So all help the first.
+	if all, err := p.pendingReseals(); err != nil {
+		return false, err
+	} else if len(unnamed) > 0 && len(all) > 0 && all[0] < operator {
+		_, err := p.reseal(ctx, all[0])
+		return true, err
 	}
 	check := func(id index.ID, branded bool) {
 		e := p.index.Get(id)
@@ -191,7 +236,8 @@ func (p *Provider) reseal(ctx context.Context, operator string) (more bool, err 
 		if e == nil || !p.owns(e) || e.State.Closed() {
 			return
 		}
-		if seal := p.secret.seal(id, nonce); seal != e.Seal {
+		if p.secret.orderOf(id, e.Seal) != order {
+			seal := p.secret.seal(id, order)
 			stale = append(stale, index.Resealed{
 				ID: id, PlannedOn: e.PlannedOn, Was: e.Seal, Seal: seal,
 				EndHash: p.secret.endSecret(id, e.Fingerprint, seal, e.PlannedOn).Hash(), PassHash: hashPass(p.secret.pass(id, seal)),
@@ -219,7 +265,7 @@ func (p *Provider) reseal(ctx context.Context, operator string) (more bool, err 
 		return err == nil, err
 	}
 	for batch := range slices.Chunk(stale, index.MaxReseals) {
-		if err := p.watchSeals(ctx, strings.TrimPrefix(key, resealPrefix), batch); err != nil {
+		if err := p.watchSeals(ctx, operator, batch); err != nil {
 			return false, err
 		}
 		if _, err := p.order(ctx, replica.Urgent, func(uint64) index.Command { return &index.Reseal{Flights: batch} }); err != nil {
@@ -229,7 +275,12 @@ func (p *Provider) reseal(ctx context.Context, operator string) (more bool, err 
 	if len(stale) > 0 {
 		return true, nil
 	}
-	err = p.book.Do(ctx, book.Txn{Conditions: []book.Condition{book.Equals(key, nonce)}, Deletes: []string{key}, Urgent: true})
+	return p.dropOrder(ctx, key, nonce)
+}
+
+// dropOrder deletes an order, and writes any records that take its place. more says that a later one has its key.
+func (p *Provider) dropOrder(ctx context.Context, key string, nonce []byte, instead ...book.Put) (more bool, err error) {
+	err = p.book.Do(ctx, book.Txn{Conditions: []book.Condition{book.Equals(key, nonce)}, Puts: instead, Deletes: []string{key}, Urgent: true})
 	if errors.Is(err, book.ErrCondition) {
 		return true, nil
 	}

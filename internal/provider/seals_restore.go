@@ -2,8 +2,8 @@ package provider
 
 // This file finishes a revocation whose order for new seals was pending when a backup was made.
 //
-// The order itself is never restored. Seals follow from its nonce, so it would bring back
-// those that a later revocation has taken away.
+// The backup knows of every order before that one. So a seal that names one of those, or none, is yet
+// to be replaced, and any other was made afterwards. The backup's own entries may be stale, and are not needed for that.
 
 import (
 	"maps"
@@ -19,13 +19,13 @@ import (
 // It passes over those that the book has taken on, and adds a note of each of the others.
 // The flights that are gone are no longer those of the backup.
 func (p *Provider) unfinishedReseals(backup *book.Backup, contents backupContents, gone map[index.ID]bool) (orders []book.Put, err error) {
-	unknown := map[string][]byte{}
+	unknown := map[string]orderTag{}
 	for pending, nonce := range contents.reseals {
 		note := noteOrder(nonce)
 		if _, noted, err := p.book.Get(note.Key); err != nil {
 			return nil, err
 		} else if !noted {
-			unknown[pending], orders = nonce, append(orders, note)
+			unknown[pending], orders = tagOf(nonce), append(orders, note)
 		}
 	}
 	if len(unknown) == 0 {
@@ -33,11 +33,11 @@ func (p *Provider) unfinishedReseals(backup *book.Backup, contents backupContent
 	}
 	unfinished := map[string]bool{}
 	// look takes "" for the operator of a flight that has no name, which may be anyone's.
-	look := func(id index.ID, operator string, basis uint64) {
-		for pending, nonce := range unknown {
+	look := func(id index.ID, operator string) {
+		for pending, order := range unknown {
 			credential, lost := strings.CutPrefix(pending, lostCredential)
 			covered := operator == "" || pending == operator || lost && p.secret.issuedTo(credential, operator)
-			if covered && !gone[id] && p.awaitsSeal(id, contents.entries[id], basis, nonce) {
+			if covered && !gone[id] && p.awaitsSeal(id, order, contents) {
 				unfinished[pending] = true
 			}
 		}
@@ -46,12 +46,12 @@ func (p *Provider) unfinishedReseals(backup *book.Backup, contents backupContent
 	err = backup.Each(func(key string, value []byte) error {
 		if v, ok := records.ParseVersion(key, value); ok {
 			delete(unnamed, v.ID)
-			look(v.ID, v.Name.Operator, v.Basis)
+			look(v.ID, v.Name.Operator)
 		}
 		return nil
 	})
 	for id := range unnamed {
-		look(id, "", 0)
+		look(id, "")
 	}
 	for pending := range unfinished {
 		orders = append(orders, orderReseal(pending)...)
@@ -59,15 +59,21 @@ func (p *Provider) unfinishedReseals(backup *book.Backup, contents backupContent
 	return orders, err
 }
 
-// awaitsSeal reports whether a flight still has a pass or secret that an order with this nonce was to take away.
-// was is its entry in the backup, if there is one, and basis that of a draft there.
-func (p *Provider) awaitsSeal(id index.ID, was *index.Entry, basis uint64, nonce []byte) bool {
-	ordered := p.secret.seal(id, nonce)
-	if was != nil && !was.State.Closed() {
-		return was.Seal != ordered && p.isBack(withdrawn{id, was.Seal, was.EndHash[:]})
+// awaitsSeal reports whether a flight still has a pass or secret that one of a backup's orders was to take away.
+func (p *Provider) awaitsSeal(id index.ID, order orderTag, contents backupContents) bool {
+	earlier := func(e *index.Entry) bool {
+		named, was := p.secret.orderOf(id, e.Seal), contents.entries[id]
+		inEntry := was != nil && named == p.secret.orderOf(id, was.Seal) // That order may have gone with an earlier book.
+		return named != order && (named == noOrder || contents.orders[named] || inEntry)
 	}
-	if e := p.index.Get(id); e != nil && p.owns(e) && !e.State.Closed() { // The node that made the backup may have been behind.
-		return e.Seal != ordered && e.PlannedOn <= basis
+	if e := p.index.Get(id); e != nil && p.owns(e) && !e.State.Closed() {
+		return earlier(e)
 	}
-	return slices.ContainsFunc(p.index.Hazards(id), func(hazard *index.Entry) bool { return hazard.EndHash != [32]byte{} })
+	return slices.ContainsFunc(p.index.Hazards(id), func(hazard *index.Entry) bool { return hazard.EndHash != [32]byte{} && earlier(hazard) })
+}
+
+// isPending reports whether a key is the note of an order that was pending in a backup.
+func (c backupContents) isPending(key string) bool {
+	nonce, isNote := strings.CutPrefix(key, notedOrderPrefix)
+	return isNote && slices.ContainsFunc(slices.Collect(maps.Values(c.reseals)), func(pending []byte) bool { return string(pending) == nonce })
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -182,11 +181,131 @@ func passesOutliveRestores(t *testing.T, lost bool) (kept []bool) {
 	return kept
 }
 
-func TestARestoreLeavesAloneARevocationThatTheBookHasTakenOn(t *testing.T) {
-	require.Equal(t, []bool{true, true, true}, passesOutliveRestores(t, false))
-	require.Equal(t, []bool{true, true}, passesOutliveRestores(t, true)[1:])
+func TestARestoreLeavesAloneARevocationThatHasFinished(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		require.Equal(t, []bool{true, true, true}, passesOutliveRestores(t, lost))
+	}
 }
 
-func TestKnownIssueALostBooksRestoreRepeatsAFinishedRevocation(t *testing.T) {
-	known.Issue(t, passesOutliveRestores(t, true)[0], "the restore replaced a pass that no revoked credential had read")
+func TestARestoreFromACutOffNodesBackupFinishesAPendingRevocation(t *testing.T) {
+	inPool(t, twoNodes, func(w world) {
+		require.False(w, w.worksAfterTwoRevocationsAndARestore(func(n *node, revocations func()) []byte {
+			n.IndexLog.Cut(true)
+			revocations()
+			return w.backUp(n)
+		}))
+	})
+}
+
+func TestARestoreFinishesARevocationForAFlightThatItsBackupsNodeNeverSawAndThatHasChanged(t *testing.T) {
+	inPool(t, twoNodes, func(w world) {
+		a, b, acme := w.Node("alpha-1"), w.Node("alpha-2"), provider.Caller{Operator: "acme"}
+		issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+		require.NoError(w, err)
+		w.file(a, operator, "seen", w.request(inAlpha))
+		w.wait(time.Second)
+		b.IndexLog.Cut(true)
+		f := w.file(a, acme, "f", w.request(inBravo))
+		a.IndexLog.Cut(true)
+		w.passesPending(a.Revoke(w.ctx(), admin, issued.ID))
+		backup := w.backUp(b)
+		a.IndexLog.Intercept(on(always[*index.Reseal](providertest.GiveUp)))
+		a.IndexLog.Cut(false)
+		require.Equal(w, f.Pass, w.file(a, acme, "f", replacing(f, w.request(inBravo+0.01))).Pass)
+		w.loseSharedBook(a, b)
+		a.IndexLog.Intercept(nil)
+		w.restore(a, backup)
+		w.wait(5 * time.Second)
+		now, err := a.Flight(w.ctx(), acme, "f")
+		require.NoError(w, err)
+		require.NotEqual(w, f.Pass, now.Pass)
+	})
+}
+
+func TestARestoreTakesBackTheSecretOfACancelledDroneOnlyIfItIsFromBeforeTheRevocation(t *testing.T) {
+	for _, finished := range []bool{false, true} {
+		inPool(t, twoNodes, func(w world) {
+			a, b, acme := w.Node("alpha-1"), w.Node("alpha-2"), provider.Caller{Operator: "acme"}
+			var ids []string
+			for range 2 {
+				issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+				require.NoError(w, err)
+				ids = append(ids, issued.ID)
+			}
+			w.file(a, acme, "f", w.request(0.01))
+			require.NoError(w, errorOf(a.Activate(w.ctx(), acme, "f", "")))
+			w.wait(time.Second)
+			b.IndexLog.Cut(true)
+			require.NoError(w, a.Revoke(w.ctx(), admin, ids[0]))
+			a.IndexLog.Cut(true)
+			w.passesPending(a.Revoke(w.ctx(), admin, ids[1]))
+			backup := w.backUp(b)
+			a.IndexLog.Intercept(on(always[*index.Reseal](providertest.GiveUp)))
+			a.IndexLog.Cut(false)
+			if finished {
+				a.IndexLog.Intercept(nil)
+				require.NoError(w, a.Revoke(w.ctx(), admin, ids[1]))
+			}
+			f, err := a.Flight(w.ctx(), acme, "f")
+			require.NoError(w, err)
+			require.NoError(w, errorOf(a.Report(w.ctx(), acme, "f", at(0.01))))
+			w.cancel(a, acme, "f")
+			w.wait(30 * time.Second) // Its tombstone goes.
+			w.loseSharedBook(a, b)
+			a.IndexLog.Intercept(nil)
+			w.restore(a, backup)
+			w.wait(5 * time.Second)
+
+			require.NotEmpty(w, a.Index.Hazards(f.Entry.ID))
+			w.fails(410, errorOf(w.Node("bravo-1").EndWithSecret(w.ctx(), f.Entry.ID, f.Pass, f.EndSecret)))
+			w.wait(time.Second)
+			require.Equal(w, finished, len(a.Index.Hazards(f.Entry.ID)) == 0)
+		})
+	}
+}
+
+func TestTwoRevocationsThatCoverOneUnnamedFlightBothFinish(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		w.file(a, operator, "f", w.request(inBravo))
+		w.loseBook(a, "")
+		a.Kill()
+		a.Restart(t)
+		var ids []string
+		for _, name := range []string{"acme", "zeta"} {
+			issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: name})
+			require.NoError(w, err)
+			ids = append(ids, issued.ID)
+		}
+		a.IndexLog.Cut(true)
+		for _, id := range ids {
+			w.passesPending(a.Revoke(w.ctx(), admin, id))
+		}
+		a.IndexLog.Intercept(func([]byte) providertest.Fate { time.Sleep(10 * time.Millisecond); return providertest.Deliver })
+		a.IndexLog.Cut(false)
+		w.wait(10 * time.Second)
+		require.Zero(w, w.records(a, "v1p"))
+	})
+}
+
+func TestTwoRevocationsOfOneOperatorOfWhichOneIsLostBothFinish(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a, acme := w.Node("alpha-1"), provider.Caller{Operator: "acme"}
+		known, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+		require.NoError(w, err)
+		stolen := w.file(a, acme, "f", w.request(inBravo))
+		backup := w.backUp(a)
+		lost, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+		require.NoError(w, err)
+		w.loseBook(a, "")
+		w.restore(a, backup)
+		a.IndexLog.Cut(true)
+		w.passesPending(a.Revoke(w.ctx(), admin, lost.ID))
+		w.passesPending(a.Revoke(w.ctx(), admin, known.ID))
+		a.IndexLog.Intercept(func([]byte) providertest.Fate { time.Sleep(10 * time.Millisecond); return providertest.Deliver })
+		a.IndexLog.Cut(false)
+		w.wait(10 * time.Second)
+		require.Zero(w, w.records(a, "v1p"))
+		w.fails(401, errorOf(w.Node("bravo-1").EndWithSecret(w.ctx(), stolen.Entry.ID, stolen.Pass, stolen.EndSecret)))
+	})
 }

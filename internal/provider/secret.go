@@ -4,6 +4,7 @@ package provider
 
 import (
 	"crypto/hmac"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base32"
 	"encoding/binary"
@@ -85,10 +86,26 @@ func (s *secret) endSecret(id index.ID, plan index.Fingerprint, seal, basis uint
 	})
 }
 
-// seal is the one that a filing's or a revocation's nonce gives a flight. It is never 0, and differs between an operator's flights.
-func (s *secret) seal(id index.ID, nonce []byte) uint64 {
-	sum := s.sum(useSeal, func(b []byte) []byte { return append(append(b, id[:]...), nonce...) })
-	return binary.BigEndian.Uint64(sum[:]) | 1
+// seal returns a new seal, which is never 0. Its upper half is random, and its lower half names an order for
+// new seals. That is masked, so that rivals cannot tell which flights are one operator's.
+func (s *secret) seal(id index.ID, under orderTag) uint64 {
+	var random [4]byte
+	_, _ = rand.Read(random[:]) // It never fails.
+	upper := binary.BigEndian.Uint32(random[:]) | 1
+	return uint64(upper)<<32 | uint64(s.sealMask(id, upper)^uint32(under))
+}
+
+// orderOf returns the order that a flight's seal names.
+func (s *secret) orderOf(id index.ID, seal uint64) orderTag {
+	if seal == 0 {
+		return noOrder
+	}
+	return orderTag(s.sealMask(id, uint32(seal>>32)) ^ uint32(seal))
+}
+
+func (s *secret) sealMask(id index.ID, upper uint32) uint32 {
+	sum := s.sum(useSeal, func(b []byte) []byte { return binary.BigEndian.AppendUint32(append(b, id[:]...), upper) })
+	return binary.BigEndian.Uint32(sum[:])
 }
 
 // appendSeal leaves out a seal of 0, so that what an earlier release gave out stays good.

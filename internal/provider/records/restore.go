@@ -14,8 +14,6 @@ import (
 type Version struct {
 	ID   index.ID
 	Name Name
-	// Basis is that of a draft, and 0 for a kept record.
-	Basis uint64
 }
 
 // ParseVersion reads a record, if it is a draft or a kept one.
@@ -23,11 +21,7 @@ func ParseVersion(key string, value []byte) (v Version, ok bool) {
 	if len(key) < draftBasisAt || !strings.HasPrefix(key, keptPrefix) && !strings.HasPrefix(key, draftPrefix) {
 		return v, false
 	}
-	v = Version{ID: index.ID([]byte(key[len(draftPrefix):])), Name: decodeRecord(value).Name}
-	if basis := key[draftBasisAt:]; len(basis) == 8 {
-		v.Basis = binary.BigEndian.Uint64([]byte(basis))
-	}
-	return v, true
+	return Version{ID: index.ID([]byte(key[len(draftPrefix):])), Name: decodeRecord(value).Name}, true
 }
 
 // IsShelf reports whether a key is that of a shelf of stamps.

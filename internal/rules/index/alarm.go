@@ -181,17 +181,17 @@ func (s *state) cancel(r row) *Entry {
 	e := s.restated(r.entry, Cancelled)
 	s.write(r, e, nil)
 	if !s.former.Load() {
-		s.setEndHash(e.ID, e.EndHash)
+		s.setEndHash(e.ID, e.EndHash, e.Seal)
 	}
 	return e
 }
 
-// setEndHash says which secret withdraws a cancelled flight's hazards. They keep its hash, since they outlive the tombstone.
-func (s *state) setEndHash(flight ID, hash [32]byte) {
+// setEndHash says which secret withdraws a cancelled flight's hazards. They keep its hash and seal, since they outlive the tombstone.
+func (s *state) setEndHash(flight ID, hash [32]byte, seal uint64) {
 	for _, id := range slices.Clone(s.hazards[flight]) {
 		if r := s.row(id); r.entry.EndHash != hash {
 			hazard := *r.entry
-			hazard.EndHash = hash
+			hazard.EndHash, hazard.Seal = hash, seal
 			s.swap(s.entries, r, &hazard, nil, s.cursor)
 		}
 	}

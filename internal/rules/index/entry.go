@@ -188,6 +188,7 @@ type Entry struct {
 	// PassHash is the hash of the pass with which positions are reported. Activation sets it.
 	PassHash PassHash
 	// Seal goes into the pass and the secret, so that they are this flight's alone. It is zero if an earlier release filed it.
+	// A hazard has its flight's, if it has that flight's EndHash.
 	Seal uint64
 	// PlannedOn is the Basis of the commit that set a flight's plan, which no other plan of it shares. It goes into the secret.
 	PlannedOn uint64

@@ -40,7 +40,7 @@ func (c *Reseal) prepare(_ *state, party string) step {
 		for _, f := range c.Flights {
 			r := s.row(f.ID)
 			if s.ownsClosed(party, f.ID) {
-				s.setEndHash(f.ID, [32]byte{})
+				s.setEndHash(f.ID, [32]byte{}, 0)
 			}
 			if r.entry == nil {
 				continue
