@@ -8,6 +8,6 @@ Found by independent testing of subscriptions.
 
 **Fix.** A subscription's origin names its operator's latest mark. A query that saw that mark came after every loss of the id's area.
 
-**What is left.** If other areas go both before and after the query, with no change in the pool since the subscription was put, the stream still gets a needless `resync`. Marks in a strict order would cure that, but each would need a condition on the last, so an operator's concurrent moves would starve each other. That was not built.
+**Again.** If other areas went both before and after the query, it had seen a later mark than the origin's, and the stream still got a `resync`. Numbering the marks would have needed a condition on the last, so an operator's concurrent moves would starve each other. But each node sees them in the book's order, so it now remembers an operator's last 1,024. One that has restarted since may still send the `resync`, which is safe.
 
-**Test.** `TestANamedStreamInAQuietPoolIsToldOnlyOfItsOwnLosses`, and `TestKnownIssueLossesOnBothSidesOfAQueryDisturbANamedStream` for the rest.
+**Test.** `TestANamedStreamInAQuietPoolIsToldOnlyOfItsOwnLosses`.

@@ -96,7 +96,7 @@ func (r *Reader) begin() (doubts []index.Position, err error) {
 			doubts = append(doubts, r.feed.restored.place)
 		}
 		for _, id := range named {
-			if s := o.subscriptions[id]; s.origin.name != nameAfter(from.marks^r.restored, id, s.Area) { // Or else the query saw its last loss.
+			if s := o.subscriptions[id]; !o.sawLastLoss(from.marks^r.restored, s) {
 				doubts = append(doubts, s.origin.place)
 			}
 		}
@@ -105,6 +105,13 @@ func (r *Reader) begin() (doubts []index.Position, err error) {
 		r.mustResync = SubscriptionsChanged
 	}
 	return doubts, r.mayGoOn(r.mustResync != "")
+}
+
+// sawLastLoss reports whether a query that saw a mark came after the last loss of an area by s's id.
+func (o *operator) sawLastLoss(seen uint64, s *Subscription) bool {
+	last := s.origin.name ^ nameAfter(0, s.ID, s.Area)
+	at := slices.Index(o.marks, last)
+	return seen == last || at >= 0 && slices.Index(o.marks, seen) > at
 }
 
 // takeEdits returns the edits that hold from the reader's cursor on. If afresh, they are for an empty matcher.

@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/airpact/airpact/internal/base/known"
 )
 
 // inQuietPool puts a subscription, queries, and streams that one from there, with no change between the put and the query.
@@ -28,15 +26,10 @@ func TestANamedStreamInAQuietPoolIsToldOnlyOfItsOwnLosses(t *testing.T) {
 	nothing, other := func(*rig) {}, func(r *rig) { r.unsubscribe("other") }
 	away := func(r *rig) { r.subscribe("ann", "hub", 1, 0); r.subscribe("ann", "hub", 0, 0) }
 	again := func(r *rig) { r.unsubscribe("hub"); r.subscribe("ann", "hub", 0, 0) }
-	for _, before := range []func(*rig){nothing, away, again} {
+	third := func(r *rig) { r.unsubscribe("third") }
+	for _, before := range []func(*rig){nothing, away, again, third, func(r *rig) { away(r); third(r) }} {
 		require.Equal(t, []string{"put 2 [hub]"}, inQuietPool(t, before, other))
 		require.Equal(t, []string{resynced}, inQuietPool(t, before, away))
 		require.Equal(t, []string{resynced}, inQuietPool(t, before, again))
 	}
-}
-
-func TestKnownIssueLossesOnBothSidesOfAQueryDisturbANamedStream(t *testing.T) {
-	got := inQuietPool(t, func(r *rig) { r.unsubscribe("other") }, func(r *rig) { r.unsubscribe("third") })
-	require.Len(t, got, 1, "it misses nothing unawares")
-	known.Issue(t, got[0] == "put 2 [hub]", "a stream got a resync for subscriptions that it does not follow")
 }

@@ -26,6 +26,8 @@ type operator struct {
 	subsets []uint64
 	// mark is the last one written. Of two that were written at once, that need not have the later place.
 	mark mark
+	// marks names the latest that this node has seen written, in the book's order.
+	marks []uint64
 	// edits are the latest of the edited changes that they have had, as far back as some reader needs.
 	edits  []edit
 	edited int
@@ -125,9 +127,11 @@ func (f *Feed) reload(changed map[string]bool) error {
 		f.restored = mark{}
 	}
 	for name, o := range f.operators {
-		changed[name] = true
+		changed[name], o.marks = true, nil // The book may have gone back.
 		if !present[markPrefix+name] {
 			f.setMark(o, mark{})
+		} else {
+			o.marks = []uint64{o.mark.name}
 		}
 		for id := range o.subscriptions {
 			if !present[keyOf(name, id)] {
@@ -173,7 +177,10 @@ func (f *Feed) setMark(o *operator, m mark) {
 	if len(o.readers) > 0 && m.place.Cursor > f.released.Cursor {
 		f.awaited = append(f.awaited, m.place)
 	}
-	o.mark, o.subsets = m, nil
+	if len(o.marks) == 2*keptEdits {
+		o.marks = slices.Delete(o.marks, 0, keptEdits)
+	}
+	o.mark, o.marks, o.subsets = m, append(o.marks, m.name), nil
 	o.edits, o.edited = append(o.edits, edit{mark: m}), o.edited+1
 }
 
