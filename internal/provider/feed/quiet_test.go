@@ -9,6 +9,7 @@ import (
 // inQuietPool puts a subscription, queries, and streams that one from there, with no change between the put and the query.
 func inQuietPool(t *testing.T, beforeQuery, afterQuery func(*rig)) []string {
 	r := newRig(t, 0)
+	require.NoError(t, r.dispatch(t.Context())) // A running node has read the book before these edits.
 	r.subscribe("ann", "once", 1, 0)
 	r.unsubscribe("once")
 	r.subscribe("ann", "other", 9, 0)
