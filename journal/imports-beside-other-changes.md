@@ -2,7 +2,7 @@
 
 An import is many writes, worked out at its start. Other changes to its zones went wrong in both directions: a repeat overwrote a colleague's, and the harmless end of an admission stopped it.
 
-**The rule:** an import counts as made when its call's first try took its turn. A zone that was replaced or lifted by hand after that is left alone. Any other new token (an admission, its end, a renewal, an expiry) is followed, and the write is built again.
+**The rule:** an import counts as made when its call's first try reached a node. A zone that was replaced or lifted by hand after that is left alone. Any other new token (an admission, its end, a renewal, an expiry) is followed, and the write is built again.
 
 Each node remembers changes by hand beside the names of calls, so it forgets neither before the other, and keeps them for as long as an import runs. A repeat that cannot see back to its first try gets 504. Each attempt asks after it has taken its basis, so the fence covers a change that comes later.
 

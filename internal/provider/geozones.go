@@ -15,7 +15,7 @@ package provider
 // Only a set's latest import can write: see index.Import. An import takes its turn on its request's
 // basis, so one that was sent before another took its own is refused.
 //
-// An import counts as made when its call's first try took that turn, and all else comes after it. So it
+// An import counts as made when its call's first try reached a node, and all else comes after it. So it
 // leaves alone a zone that has been replaced or lifted by hand since, and goes on through any other change.
 // If its node cannot tell, as after catching up from a snapshot, it stops.
 
@@ -65,8 +65,8 @@ type Import struct {
 	kept map[index.ID]string
 	// keepsAdmits has the zones that keep the flights that they admit.
 	keepsAdmits map[index.ID]bool
-	// began is the Seq at which the call first had its turn, or 0 if it has yet to.
-	began uint64
+	// began is the Seq at which the call first had its turn, and arrived the one at which it first reached a node. Each is 0 until it is known.
+	began, arrived uint64
 	// suspended is the refusal of a suspended caller's repeat, for which Run changes nothing.
 	suspended error
 
@@ -142,6 +142,17 @@ func (m *Import) KeepBasis(ctx context.Context) (stop func()) {
 	return m.stopKeeping
 }
 
+// Arrive marks the import's beginning, before its file is read. Changes by hand are remembered from then until stop is called.
+func (m *Import) Arrive(ctx context.Context) (stop func(), err error) {
+	stop = m.p.index.KeepChangesByHand(m.p.id)
+	ctx, cancel := context.WithTimeout(ctx, importStepWait)
+	defer cancel()
+	if err = m.p.Fresh(ctx); err == nil {
+		m.arrived, err = m.p.firstArrival(ctx, m.p.index.Seq())
+	}
+	return stop, err
+}
+
 // Run replaces the set by a file's zones. A dry run only says what that would do.
 func (m *Import) Run(ctx context.Context, file *geozone.File, dry bool) (*client.Imported, error) {
 	m.stopKeeping()
@@ -206,10 +217,11 @@ func (m *Import) leaves(id index.ID) bool { return errors.Is(m.mayWrite(id), err
 
 // mayWrite returns nil only if a restriction has surely not been changed by hand since the import began.
 func (m *Import) mayWrite(id index.ID) error {
-	if m.began == 0 {
+	since := min(cmp.Or(m.arrived, m.began), cmp.Or(m.began, m.arrived))
+	if since == 0 {
 		return nil
 	}
-	switch changed, sure := m.p.index.ChangedByHand(m.p.id, id, m.began); {
+	switch changed, sure := m.p.index.ChangedByHand(m.p.id, id, since); {
 	case !sure:
 		return errChangesForgotten
 	case !changed:

@@ -83,6 +83,43 @@ func TestAnImportThatOutlastsTheMemoryOfCallsLeavesWhatWasChangedByHand(t *testi
 	})
 }
 
+func TestAnImportLeavesWhatWasChangedByHandWhileItsFileArrived(t *testing.T) {
+	for _, cutShort := range []bool{false, true} {
+		inPool(t, options{Nodes: 2}, func(w world) {
+			n := w.Node("alpha-1")
+			w.importNamed(n, map[string]float64{"a": 0.01, "b": 0.02})
+			byHand := func(from, to float64) {
+				_, _, err := n.Restrict(w.ctx(), admin, w.closers(from)[0].ID, "*", w.plan(0, time.Hour, to), index.Notice{})
+				require.NoError(w, err)
+			}
+			arrive := func(at *node, repeats uint64) (run func() error) {
+				ctx := w.try(at, "import", repeats)
+				m, err := at.BeginImport(ctx, admin, "land")
+				require.NoError(w, err)
+				stop, err := m.Arrive(ctx)
+				require.NoError(w, err)
+				return func() error {
+					defer stop()
+					return errorOf(m.Run(ctx, &geozone.File{Zones: []geozone.Zone{
+						{Name: "a", Plan: w.plan(0, time.Hour, 0.01)}, {Name: "b", Plan: w.plan(0, time.Hour, 0.02)},
+					}}, false))
+				}
+			}
+			byHand(0.02, 0.04)
+			basis := n.Index.Seq()
+			run := arrive(n, 0)
+			byHand(0.01, 0.03)
+			if cutShort {
+				run = arrive(w.Node("alpha-2"), basis)
+			}
+			require.NoError(w, run())
+			require.NoError(w, n.Fresh(w.ctx()))
+			require.Len(w, w.closers(0.03), 1)
+			require.Empty(w, w.closers(0.04), "that change came before the import")
+		})
+	}
+}
+
 func TestAnImportStopsIfItsNodeCatchesUpFromASnapshot(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		n := w.Node("alpha-1")

@@ -86,6 +86,33 @@ func (p *Provider) checkImportStamp(ctx context.Context, key string, note []book
 	return Explain(p.proposer.GuardRecord(ctx, stamp.Basis, index.UndoesNothing))
 }
 
+// firstArrival returns the Seq at which an earlier try of the request's call arrived, or else notes and returns now.
+func (p *Provider) firstArrival(ctx context.Context, now uint64) (first uint64, err error) {
+	call, repeats := attempts.CallOf(ctx)
+	if call == "" {
+		return now, nil
+	}
+	name := fmt.Sprintf("arrival\x00%016x", p.secret.callName(call))
+	if repeats != 0 {
+		if err := p.freshBook(ctx); err != nil {
+			return 0, err
+		}
+		var damage error
+		err = p.book.Scan(book.Prefix(records.NoteKey(name)), func(_ string, value []byte) bool {
+			damage = json.Unmarshal(value, &first)
+			return false
+		})
+		err = errors.Join(err, damage)
+	}
+	if err == nil && first == 0 {
+		first, err = now, p.book.Do(ctx, book.Txn{Puts: p.note(name, fmt.Append(nil, now))})
+	}
+	if err != nil {
+		return 0, unavailable(theBook, err)
+	}
+	return first, nil
+}
+
 // keepAnswer notes what a named call is about to change. A repeat finds some or all of that done,
 // so its answer is first given the changes that the call's earlier tries noted.
 func (m *Import) keepAnswer(ctx context.Context, done *client.Imported) error {

@@ -3,6 +3,7 @@ package provider_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/rules/geozone"
 	"github.com/airpact/airpact/internal/rules/heights"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 func TestASuspendedAuthoritysRepeatOfAFinishedImportGetsItsAnswer(t *testing.T) {
@@ -40,5 +42,19 @@ func TestASuspendedAuthoritysRepeatOfAFinishedImportGetsItsAnswer(t *testing.T) 
 		w.fails(403, errorOf(send(suspended, "call", basis, 900)))
 		w.fails(403, errorOf(send(suspended, "another", basis, 300)))
 		require.Equal(w, cursor, n.Index.Cursor())
+	})
+}
+
+func TestASuspendedAuthoritysRepeatOfAnAdmissionHeedsItsToken(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		n, suspended, flight := w.Node("alpha-1"), admin, index.NewID(make([]byte, 32))
+		suspended.Suspended = true
+		w.importNamed(n, map[string]float64{"a": 0.01})
+		outdated := w.closers(0.01)[0]
+		e, _, err := n.Restrict(w.ctx(), admin, outdated.ID, "*", w.plan(0, time.Hour, 0.02), index.Notice{})
+		require.NoError(w, err)
+		require.NoError(w, errorOf(n.Admit(w.ctx(), admin, e.ID, flight, e.Token.String(), true)))
+		require.NoError(w, errorOf(n.Admit(w.ctx(), suspended, e.ID, flight, e.Token.String(), true)))
+		w.fails(403, errorOf(n.Admit(w.ctx(), suspended, e.ID, flight, outdated.Token.String(), true)))
 	})
 }

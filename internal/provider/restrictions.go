@@ -93,8 +93,8 @@ func (p *Provider) admit(ctx context.Context, c Caller, id, reservation index.ID
 	authority, err := p.authorityOf(ctx, c, id)
 	if err == nil && admitted {
 		err = p.refuseSuspended(ctx, c, id)
-		if e := p.index.Get(id); isForbidden(err) && e != nil && e.Authority == authority && e.Admits(reservation) { // A repeat changes nothing.
-			return e, nil
+		if e := p.index.Get(id); isForbidden(err) && e != nil && e.Authority == authority && e.Admits(reservation) && mayAdmit(e, reservation, token, true) {
+			return e, nil // A repeat changes nothing.
 		}
 	}
 	if err == nil {
@@ -112,7 +112,7 @@ func (p *Provider) admit(ctx context.Context, c Caller, id, reservation index.ID
 		if e == nil || e.Kind != index.Restriction {
 			return nil, notFound("restriction")
 		}
-		if named := ifMatch(token); token != "" && token != "*" && named != e.Token && (named != e.Replaced || e.Admits(reservation) != admitted) {
+		if !mayAdmit(e, reservation, token, admitted) {
 			stale = failure(http.StatusPreconditionFailed, "wrong_token", "the token is not the restriction's present one")
 			return nil, stale
 		}
@@ -138,6 +138,12 @@ func (p *Provider) admit(ctx context.Context, c Caller, id, reservation index.ID
 		return nil, cmp.Or(stale, err)
 	}
 	return v.Entry, verdictError(v)
+}
+
+// mayAdmit reports whether an admission, or its withdrawal, names e or is the repeat of the one that made e.
+func mayAdmit(e *index.Entry, reservation index.ID, token string, admitted bool) bool {
+	named := ifMatch(token)
+	return token == "" || token == "*" || named == e.Token || named == e.Replaced && e.Admits(reservation) == admitted
 }
 
 // Lift removes a restriction, and returns its last version.

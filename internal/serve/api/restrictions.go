@@ -113,6 +113,13 @@ func (s *Server) importer() Handler {
 		defer busy.Delete(work.Authority())
 		defer work.KeepBasis(ctx)()
 		defer func() { _ = c.lease.allowWriting(sendWait) }() // The router reports a lapse.
+		if !dry {
+			stop, err := work.Arrive(ctx)
+			defer stop()
+			if err != nil {
+				return err
+			}
+		}
 		read := func() (*geozone.File, error) { return &geozone.File{}, nil }
 		if c.Request.Method == http.MethodPut {
 			upload, err := work.NewScratch()
