@@ -8,25 +8,19 @@ import (
 
 	"github.com/airpact/airpact/internal/admin/pool"
 	"github.com/airpact/airpact/internal/base/effort"
-	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/node"
 	"github.com/airpact/airpact/internal/rules/charter"
 )
 
-// keysOutliveAReturn has a provider replace its key, be removed, and be admitted again
-// with the card in its folder, or with a copy that was made before.
-func keysOutliveAReturn(t *testing.T, copied bool) bool {
+func TestAProviderReturnsOnlyWithTheKeyThatItLeftWith(t *testing.T) {
 	effort.NeedsFull(t)
 	t.Parallel()
 	p := startPool(t, pool.Options{Nodes: 1, Regions: pool.Larkmoor()[:3]})
 	rivals, halden := []string{filepath.Join(p.Dir, "skyledger"), filepath.Join(p.Dir, "corvid")}, filepath.Join(p.Dir, "halden")
-	card := filepath.Join(halden, pool.CardFile)
-	if copied {
-		var first charter.Provider
-		require.NoError(t, node.ReadJSON(card, &first))
-		card = filepath.Join(t.TempDir(), pool.CardFile)
-		require.NoError(t, node.WriteJSON(card, first))
-	}
+	card, oldCopy := filepath.Join(halden, pool.CardFile), filepath.Join(t.TempDir(), pool.CardFile)
+	var first charter.Provider
+	require.NoError(t, node.ReadJSON(card, &first))
+	require.NoError(t, node.WriteJSON(oldCopy, first))
 	listed := func(dir string) *charter.Provider {
 		c, err := charter.Parse([]byte(airpact(t, "charter", "show", "--json", "--dir", dir)))
 		require.NoError(t, err)
@@ -35,16 +29,16 @@ func keysOutliveAReturn(t *testing.T, copied bool) bool {
 	airpact(t, "charter", "rotate-key", "--dir", halden)
 	before := listed(halden)
 	amend(t, rivals, "--remove", "halden")
+
+	path := filepath.Join(t.TempDir(), "amendment.json")
+	airpact(t, "charter", "propose", "--dir", rivals[0], "--out", path, "--admit", oldCopy)
+	for _, dir := range rivals {
+		airpact(t, "charter", "sign", "--dir", dir, path)
+	}
+	refused(t, "the card of halden is out of date", "charter", "apply", "--dir", rivals[0], path)
+
 	amend(t, rivals, "--admit", card)
-	return listed(rivals[0]).Key.Equal(before.Key)
-}
-
-func TestAProviderReturnsWithTheKeyThatItLeftWith(t *testing.T) {
-	require.True(t, keysOutliveAReturn(t, false))
-}
-
-func TestKnownIssueAnOldCopyOfACardBringsBackAReplacedKey(t *testing.T) {
-	known.Issue(t, keysOutliveAReturn(t, true), "the charter listed the key that the provider had replaced")
+	require.Equal(t, before.Key, listed(rivals[0]).Key)
 }
 
 func TestOnlyARemovalIsProposedInAFormThatV040CannotRead(t *testing.T) {

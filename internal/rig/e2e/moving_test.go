@@ -59,6 +59,11 @@ func TestANodeMovesAndThenItsProviderComesBackFromALostSite(t *testing.T) {
 	require.NoError(t, os.WriteFile(present, shown, 0o600))
 	airpact(t, command...)
 	airpact(t, "charter", "relay", "--dir", corvid, move)
+	relayed, err := charter.Parse([]byte(airpact(t, "charter", "show", "--dir", corvid, "--json")))
+	require.NoError(t, err)
+	var card charter.Provider
+	require.NoError(t, node.ReadJSON(filepath.Join(sky, pool.CardFile), &card))
+	require.Equal(t, relayed.Provider("skyledger").Nodes, card.Nodes)
 	for _, n := range p.NodesOf("skyledger") {
 		require.NoError(t, n.Start())
 	}

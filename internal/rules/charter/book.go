@@ -48,7 +48,7 @@ func (c *Charter) departed(id string) Departed {
 // bookOfReturning returns the Book of a provider that is being admitted, if it has one from before.
 func (c *Charter) bookOfReturning(p *Provider) *Book {
 	was := c.departed(p.ID)
-	for _, key := range p.keys() {
+	for _, key := range p.Keys() {
 		if slices.ContainsFunc(was.Keys, func(old ed25519.PublicKey) bool { return old.Equal(key) }) {
 			return was.Book
 		}
@@ -61,7 +61,7 @@ func (c *Charter) departedFrom(next *Charter, remembers bool) []Departed {
 	all := slices.Clone(c.Departed)
 	for _, p := range c.Providers {
 		if remembers && p.Book != nil {
-			all = append(all, Departed{p.ID, p.keys(), p.Book})
+			all = append(all, Departed{p.ID, p.Keys(), p.Book})
 		}
 	}
 	if all = slices.DeleteFunc(all, func(d Departed) bool { return next.Provider(d.ID) != nil }); len(all) == 0 {
@@ -70,7 +70,8 @@ func (c *Charter) departedFrom(next *Charter, remembers bool) []Departed {
 	return all
 }
 
-func (p *Provider) keys() []ed25519.PublicKey {
+// Keys returns the provider's key and its nodes'.
+func (p *Provider) Keys() []ed25519.PublicKey {
 	keys := []ed25519.PublicKey{p.Key}
 	for _, n := range p.Nodes {
 		keys = append(keys, n.Key)

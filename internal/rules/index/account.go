@@ -23,6 +23,7 @@ type account struct {
 	// deeds keep the ids that it has used: those of restrictions in the second, and all others in the first.
 	deeds [2]deeds
 	spent spent
+	keys  pastKeys
 	brand Brand
 
 	// Derived from its entries.

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"maps"
@@ -15,6 +16,7 @@ import (
 // done ahead holds for as long as the pointer is the same.
 type rules struct {
 	charter *charter.Charter
+	first   *charter.Charter     // the pool's, which no snapshot holds
 	terms   map[string][]Closure // of those that have any; a removed provider's bind nobody until it returns
 
 	digest    [32]byte // of the charter
@@ -29,7 +31,7 @@ func newRules(c *charter.Charter, terms map[string][]Closure) (*rules, error) {
 	if err := c.Validate(); err != nil {
 		return nil, err
 	}
-	r := &rules{charter: c, digest: sha256.Sum256(c.JSON()), members: map[string]*charter.Provider{}}
+	r := &rules{charter: c, first: c, digest: sha256.Sum256(c.JSON()), members: map[string]*charter.Provider{}}
 	for i := range c.Providers {
 		r.members[c.Providers[i].ID] = &c.Providers[i]
 	}
@@ -66,6 +68,9 @@ func (s *state) setRules(r *rules) {
 	}
 	own := *r
 	own.legacy = &s.legacy
+	if was := s.rules.Load(); was != nil {
+		own.first = was.first
+	}
 	s.rules.Store(&own)
 }
 
@@ -163,11 +168,12 @@ func (s *state) recharter(judgedOn uint64, change func(*charter.Charter) (*chart
 			return because(WrongState, "the charter has changed since the seats were counted: send this again")
 		}
 		freed := newlyFreed(old.charter, next.charter)
-		if v := s.checkFreed(old, freed); v != nil {
+		if v := cmp.Or(s.checkFreed(old, freed), s.checkCards(old.charter, next.charter)); v != nil {
 			return v
 		}
 		s.orphanRestrictions(old.charter, next.charter)
 		s.setRules(next.withTerms(s.termsUnder(next)))
+		s.noteKeys(old.charter, next.charter)
 		s.freeSkyOf(freed)
 		if to := next.charter.TimeSetBackTo; !to.IsZero() && !to.Equal(old.charter.TimeSetBackTo) {
 			s.setTimeBack(to)
@@ -184,7 +190,9 @@ func (x *Index) Succeed(next *charter.Charter) error {
 	s := x.state.Load()
 	r, err := newRules(next, nil)
 	if err == nil {
+		old := s.rules.Load().charter
 		s.setRules(r.withTerms(s.termsUnder(r)))
+		s.noteKeys(old, next)
 	}
 	return err
 }

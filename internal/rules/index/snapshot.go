@@ -91,6 +91,7 @@ func (s *state) accountFields(k *codec) map[string][]Closure {
 		}
 		if !k.former {
 			a.spent.fields(k)
+			a.keys.fields(k)
 		}
 		k.closures(&closures)
 		terms[*id] = closures
@@ -197,6 +198,7 @@ func (x *Index) Restore(r io.Reader, want [32]byte) error {
 	if s.hash() != want {
 		return ErrWrongHash
 	}
+	s.rules.Load().first = x.first.charter
 	s.load(entries)
 	x.install(s)
 	return nil
