@@ -227,7 +227,7 @@ func (m *Member) RotateNodeKey(ctx context.Context, name string) error {
 // outcome is unknown, calling it again finishes the job.
 func (m *Member) EnrolNode(ctx context.Context, place Place) error {
 	dir := m.NodeDir(place.Name)
-	settle := tidy(dir)
+	settle := tidy(dir, dir+unfinishedSuffix)
 	entryFile := filepath.Join(dir, "entry.json") // there until the charter lists the node
 	var entry charter.Node
 	charters, err := m.update(ctx, func(c *charter.Charter, u *charter.Update) (err error) {
@@ -239,13 +239,16 @@ func (m *Member) EnrolNode(ctx context.Context, place Place) error {
 			return fmt.Errorf("the pool already has a node named %s", place.Name)
 		}
 		if !resumed {
-			if entry, err = m.addNode(place); err != nil {
+			if entry, err = m.makeNodeFolder(place, entryFile); err != nil {
 				return err
 			}
 			m.DropNode(place.Name) // It does not run yet, so it is not to be asked.
 		}
 		u.Nodes = append(u.Nodes, entry)
-		return node.WriteJSON(entryFile, entry)
+		if err := durable.Remove(dir + unfinishedSuffix); !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+		return nil
 	})
 	if err != nil {
 		return settle(err)
@@ -257,6 +260,29 @@ func (m *Member) EnrolNode(ctx context.Context, place Place) error {
 		return err
 	}
 	return os.Remove(entryFile)
+}
+
+// unfinishedSuffix names a file beside a node's folder, which says that the folder has never been offered to the pool.
+const unfinishedSuffix = " is unfinished"
+
+// makeNodeFolder starts afresh if an earlier try was killed while it made the folder. It overwrites no other.
+func (m *Member) makeNodeFolder(place Place, entryFile string) (entry charter.Node, err error) {
+	if err := place.check(); err != nil {
+		return entry, err
+	}
+	dir := m.NodeDir(place.Name)
+	if _, err = os.Stat(dir + unfinishedSuffix); err == nil {
+		err = os.RemoveAll(dir)
+	} else if err = newFolder(dir); err == nil {
+		err = durable.WriteFile(dir+unfinishedSuffix, nil)
+	}
+	if err == nil {
+		entry, err = m.addNode(place)
+	}
+	if err != nil {
+		return entry, err
+	}
+	return entry, node.WriteJSON(entryFile, entry)
 }
 
 // RetireNode takes a node out of the charter, and leaves its folder. It first marks the node as

@@ -133,10 +133,7 @@ func (m *Member) Client() (*client.Client, error) {
 // addNode makes a node's folder, which still lacks the charters, and returns the
 // node as the charter should list it. The caller saves m.
 func (m *Member) addNode(place Place) (listed charter.Node, err error) {
-	if place.Name != filepath.Base(place.Name) || !filepath.IsLocal(place.Name) {
-		return listed, fmt.Errorf("%q cannot name a node: use letters, digits and dashes", place.Name)
-	}
-	if err := place.checkPorts(); err != nil {
+	if err := place.check(); err != nil {
 		return listed, err
 	}
 	dir := m.NodeDir(place.Name)

@@ -32,7 +32,10 @@ type Place struct {
 
 func (p Place) needsTLS() bool { return p.alwaysTLS || !node.IsLoopback(p.Host) }
 
-func (p Place) checkPorts() error {
+func (p Place) check() error {
+	if p.Name != filepath.Base(p.Name) || !filepath.IsLocal(p.Name) {
+		return fmt.Errorf("%q cannot name a node: use letters, digits and dashes", p.Name)
+	}
 	if min(p.APIPort, p.PeerPort) < 1 || max(p.APIPort, p.PeerPort) > 65535 || p.APIPort == p.PeerPort {
 		return fmt.Errorf("%s needs two different ports from 1 to 65535, not %d and %d", p.Name, p.APIPort, p.PeerPort)
 	}
@@ -90,7 +93,11 @@ func (m *Member) SignMove(present *charter.Charter, places []Place, path string)
 	if err != nil {
 		return err
 	}
-	if err := node.WriteJSON(path, u); err != nil {
+	moved, err := present.Updated(u)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(node.WriteJSON(path, u), m.renewCard(moved)); err != nil {
 		return err
 	}
 	return m.reconfigure(places)
@@ -115,7 +122,7 @@ func (m *Member) relist(u *charter.Update, places []Place) error {
 	for i := range places {
 		place := &places[i]
 		at, err := m.findNode(u, place.Name)
-		if err := errors.Join(err, place.checkPorts()); err != nil {
+		if err := errors.Join(err, place.check()); err != nil {
 			return err
 		}
 		config, err := node.ReadConfig(m.NodeDir(place.Name))

@@ -44,3 +44,19 @@ func TestNoNodeIsMovedWithAFolderThatHasItsReplacedKey(t *testing.T) {
 	require.NoError(t, os.Remove(path))
 	require.NoError(t, m.relist(u, places), "a copy with no key")
 }
+
+func TestAFolderThatAKilledAddNodeLeftIsMadeAgain(t *testing.T) {
+	m, _, places := aboutToMove(t)
+	_, err := m.makeNodeFolder(places[0], filepath.Join(t.TempDir(), "entry"))
+	require.ErrorContains(t, err, "is not empty", "a node's own folder")
+	require.NoFileExists(t, m.NodeDir(places[0].Name)+unfinishedSuffix)
+
+	places[0].Name = "added"
+	_, err = m.makeNodeFolder(places[0], filepath.Join(m.Dir, "nowhere", "entry"))
+	require.Error(t, err, "it stops short of its last write")
+	require.FileExists(t, filepath.Join(m.NodeDir("added"), node.KeyFile))
+	entry, err := m.makeNodeFolder(places[0], filepath.Join(t.TempDir(), "entry"))
+	require.NoError(t, err)
+	_, err = node.ListedKey(filepath.Join(m.NodeDir("added"), node.KeyFile), entry.Key)
+	require.NoError(t, err)
+}
