@@ -21,9 +21,9 @@
 
 ## Where a cure reopens a hole
 
-A drone whose first report is from the air over its pad, before its plan, looks like a parked one. To refuse an emergency or a late landing because of every parked drone is worse than to let them onto such a drone. The first happens at any hub on any day, and a refused landing comes down on that pad all the same. The second needs a drone that took off uncleared and sent nothing from the ground. To flag the parked flight instead would alarm a whole queue. So the hole stays: `TestKnownIssueADroneThatHoversBeforeItsPlanCountsAsParked`.
+A drone whose first report is from the air over its pad, before its plan, looks like a parked one. To refuse an emergency or a late landing because of every parked drone is worse than to let them onto such a drone. The first happens at any hub on any day, and a refused landing comes down on that pad all the same. The second needs a drone that took off uncleared and sent nothing from the ground. To flag the parked flight instead would alarm a whole queue. So the hole stayed, until [the height above the pad's floor](bug-hovering-drone-counts-as-parked.md) narrowed it.
 
-A window's search cuts out each obstacle by itself, and a hold in the air gives way only at delays at which the plan also outranks its flight. The search does not look for those, so its delay is safe but may not be the least: `TestKnownIssueAnEmergencysDelayBehindADroneIsNotTheLeast`. No fix was tried.
+A window's search cuts out each obstacle by itself, and a hold in the air gives way only at delays at which the plan also outranks its flight. At first the search did not look for those, so its delay [was not the least](bug-emergencys-delay-is-not-the-least.md).
 
 ## Wrong guesses
 

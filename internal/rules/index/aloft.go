@@ -40,6 +40,10 @@ const (
 	stepsPerDegree, altitudeStepM = 1000, 10
 	// A drone that waits on its pad stays within a step of its first report, and climbs no more than this.
 	waitingM, waitingClimbM = 120, 15
+	// parkedM is the furthest that the ground is taken to be above a pad's floor. A route's margins put it up to 22 m above.
+	parkedM = 40
+	// Older reports are kept from this many places, and from this many points in all.
+	olderPlaces, olderPoints = 4, 64
 )
 
 // present is the best guess at the true time. It belongs to the ordered step.
@@ -70,8 +74,8 @@ type Conduct struct {
 	// Waiting is set while the drone has reported only from its pad, before its plan. It is
 	// the newest such report, and Began is the oldest. Their heights are to a metre.
 	Waiting, Began *Sighting
-	// Older are the last few places that older reports have given since the newest came, the last to come first.
-	Older [4]*Sighting
+	// Older are the older reports that have come since the newest, the last to come first. Versions share the list.
+	Older []*Sighting
 	// Restated is the Cursor of the last Change that made the flight off nominal or brought it back,
 	// or that a declaration made. Declared is that of the last declaration.
 	Restated, Declared uint64
@@ -86,6 +90,8 @@ type Conduct struct {
 	lingers bool
 	// formerPad is the pad that Waiting came from, if the plan has begun elsewhere since.
 	formerPad *geo.Plan
+	// hovers says that Waiting came from too high in its pad to be taken for parked.
+	hovers bool
 }
 
 func (c *Conduct) fields(k *codec) {
@@ -95,17 +101,18 @@ func (c *Conduct) fields(k *codec) {
 			c.Began = new(Sighting)
 		}
 		c.Began.fields(k)
+		k.flag(&c.hovers)
 		moved := c.formerPad != nil
 		if k.flag(&moved); moved {
 			k.plan(&c.formerPad)
 		}
 	}
-	for i := range c.Older {
-		if !optional(k, &c.Older[i]) {
-			break
+	list(k, &c.Older, olderPoints, func(g **Sighting) {
+		if k.reading {
+			*g = new(Sighting)
 		}
-		c.Older[i].fields(k)
-	}
+		(*g).fields(k)
+	})
 	number(k, &c.leaves)
 	k.flag(&c.lingers)
 	number(k, &c.Restated)
@@ -218,14 +225,14 @@ func (c *Sight) prepare(_ *state, party string) step {
 			return s.cameLate(r, seen, c.Early)
 		}
 		if c.Undated || seen.Dated != cmp.Or(e.Seen, e.Waiting, &seen).Dated { // It is no repeat.
-			clear(e.Older[:])
+			e.Older = nil
 		}
 		if e.wasCarriedTo(&seen) {
 			e.Began = nil
 		}
 		e.formerPad = nil
 		if c.Early && e.stillWaits(&seen) {
-			e.Waiting, e.Began = &seen, cmp.Or(e.Began, &seen)
+			e.Waiting, e.Began, e.hovers = &seen, cmp.Or(e.Began, &seen), !mayBeParked(e.Plan, float64(seen.AltitudeM))
 			return &Verdict{Outcome: Done, Entry: s.settle(r, &e, nil, byIndex)}
 		}
 		seen.AltitudeM = roundedHeight(float64(seen.AltitudeM))
@@ -287,7 +294,8 @@ func (e *Entry) wasCarriedTo(seen *Sighting) bool {
 
 // onFormerPad reports whether a report is from where the drone waited before its plan was given another pad.
 func (e *Entry) onFormerPad(g *Sighting) bool {
-	return e.formerPad != nil && (g.Point() == e.Waiting.Point() || g.Point() == e.Began.Point()) && g.levelWith(e.Waiting)
+	return e.formerPad != nil && g.levelWith(e.Waiting) && e.formerPad.Box(0).Meets(g.box().Grown(roundingM)) &&
+		e.Began.box().Grown(waitingM).Meets(g.box())
 }
 
 func (g *Sighting) levelWith(other *Sighting) bool {
@@ -311,7 +319,7 @@ func (s *state) cameLate(r row, late Sighting, early bool) *Verdict {
 	if waits := early && late.levelWith(e.Waiting) || e.onFormerPad(&late); !waits {
 		e.noteOlder(late)
 	}
-	if e.Conduct == r.entry.Conduct {
+	if e.Began == r.entry.Began && slices.Equal(e.Older, r.entry.Older) {
 		return &Verdict{Outcome: Repeated}
 	}
 	if e.Expires = s.expiryOf(&e); e.Expires != r.entry.Expires {
@@ -328,20 +336,35 @@ func (e *Entry) noteOlder(late Sighting) {
 	samePoint := func(g *Sighting) bool {
 		return g != nil && g.In == late.In && g.Pad == late.Pad && g.Point() == late.Point() && g.AltitudeM == late.AltitudeM
 	}
-	at := slices.IndexFunc(e.Older[:], samePoint)
+	at := slices.IndexFunc(e.Older, samePoint)
 	if late.In == 0 && samePoint(e.Seen) || at >= 0 && e.Older[at].Dated == late.Dated {
 		return
-	} else if at < 0 {
-		at = len(e.Older) - 1
 	}
-	copy(e.Older[1:at+1], e.Older[:])
-	e.Older[0] = &late
+	// A volume is one place. Each of its points is kept, since a new plan may drop the volume.
+	kept, places := []*Sighting{&late}, 1
+	for _, g := range e.Older {
+		switch {
+		case samePoint(g):
+		case g.sharesVolume(kept):
+			if len(kept)-places < olderPoints-olderPlaces {
+				kept = append(kept, g)
+			}
+		case places < olderPlaces:
+			kept, places = append(kept, g), places+1
+		}
+	}
+	e.Older = kept
+}
+
+// sharesVolume reports whether one of some other sightings is from the same volume.
+func (g *Sighting) sharesVolume(others []*Sighting) bool {
+	return g.In != 0 && slices.ContainsFunc(others, func(other *Sighting) bool { return other.In == g.In })
 }
 
 // see makes seen the sighting of a new version of a flight.
 func (e *Entry) see(seen *Sighting) {
 	e.Overdue = e.Overdue && e.Seen != nil && e.Seen.Until == seen.Until
-	e.Seen, e.Waiting, e.Began = seen, nil, nil
+	e.Seen, e.Waiting, e.Began, e.hovers = seen, nil, nil, false
 }
 
 // runsOut reports whether the plan of a drone in the air is about to pause or end, or does not hold it at all.

@@ -1,6 +1,10 @@
 package index
 
-import "github.com/airpact/airpact/internal/rules/geo"
+import (
+	"reflect"
+
+	"github.com/airpact/airpact/internal/rules/geo"
+)
 
 // This file holds the rules of v0.4.0 and before for drones in the air, for replay alone: see
 // editions.go. Nodes then drew a stray drone's hazard themselves, and sent sightings only now and then.
@@ -22,7 +26,7 @@ func (s *state) takeOverDrones() {
 			e.Seen = &seen
 			e.locate(seen.Time)
 			if e.State == Activated && seen.Pad == 0 { // Later reports from near by were not logged, so all round it is held until the next.
-				e.Older[0] = new(seen)
+				e.Older = []*Sighting{new(seen)}
 				e.Older[0].Until = 0
 			}
 		}
@@ -177,7 +181,7 @@ func (c *Stray) prepareFormer(s *state, party string) step {
 func (s *state) restate(r row, to State) *Entry {
 	e := s.restated(r.entry, to)
 	e.Expires = s.expiryOf(e)
-	if *e == *r.entry {
+	if reflect.DeepEqual(e, r.entry) {
 		return r.entry
 	}
 	s.write(r, e, nil)

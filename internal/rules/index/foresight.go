@@ -93,7 +93,7 @@ func (e *Entry) overdue() (from int64, place geo.Box) {
 	if e.Seen.Pad != 0 {
 		place = e.Plan.Box(e.Seen.Pad - 1)
 	}
-	if e.Seen.In != 0 && (e.fliesOn() || e.Older[0] != nil) {
+	if e.Seen.In != 0 && (e.fliesOn() || len(e.Older) > 0) {
 		place = place.Union(e.Plan.Box(e.Seen.In - 1))
 	}
 	if !e.fliesOn() {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/space"
 )
 
 // This file says whom a hold stops. It stops a plan from taking sky, and takes none from a plan in
@@ -17,20 +18,61 @@ const notSeenToLeave = "a drone has not been seen to leave this place: try again
 // yieldsTo reports whether e is the hold of a waiting drone of a lower priority, which is most likely on the ground.
 func (e *Entry) yieldsTo(priority int) bool { return e.Drawing == heldWaiting && e.Priority < priority }
 
-// staysOnItsPad reports whether e is a waiting drone's hold, and volume i is where a flight that is under way
-// takes off or lands already. A refusal would not keep a late drone off its pad, but only leave it there with no plan.
-func (v *survey) staysOnItsPad(e *Entry, i int) bool {
-	if e.Drawing != heldWaiting || !v.rivalry.underWay || v.rivalry.flying == nil {
+// staysOnItsWay reports whether e is a waiting drone's hold, and volume i touches a volume by which a flight that is
+// under way leads through that place already. A refusal would not keep a late drone away, but only leave it there with no plan.
+func (v *survey) staysOnItsWay(e *Entry, i int) bool {
+	old := v.rivalry.flying
+	if e.Drawing != heldWaiting || !v.rivalry.underWay || old == nil || !v.meter.Spend(4*pairWork*old.Len()) {
 		return false
 	}
-	old := v.rivalry.flying
-	return v.meter.Spend(4*pairWork*old.Len()) && findPad(old, func(n int, _ bool) bool { return geo.SameOutline(old, n, v.asked, i) }) != 0
+	for n := range old.Len() {
+		if level(old.Extent(n), e.Plan.Extent(0)) && old.Box(n).Meets(e.Plan.Box(0)) &&
+			v.meter.RecallOverlap(old, n, e.Plan, 0) && v.meter.RecallOverlap(old, n, v.asked, i) {
+			return true
+		}
+	}
+	return false
 }
+
+// level reports whether two extents share some height.
+func level(a, b geo.Extent) bool { return a.FloorM < b.CeilingM && b.FloorM < a.CeilingM }
 
 // displaces reports whether e is the hold of a flight that the plan outranks after a time. That flight is flagged, and must make way.
 func (v *survey) displaces(e *Entry, after int64) bool {
 	return e.isHold() && e.Priority < v.rivalry.priority &&
 		slices.ContainsFunc(v.hits, func(h hit) bool { return h.id == e.Flight && h.until > after })
+}
+
+// displacing returns the delays at which displaces would say yes of a slot, in order of their starts.
+func (v *survey) displacing(t *slot) []delays {
+	if t.heldFor == nil || t.entry.Load().Priority >= v.rivalry.priority {
+		return nil
+	}
+	found, known := v.swept.displacing[t]
+	if known || !v.meter.Spend(space.ShapeWork*t.heldFor.Len()) {
+		return found
+	}
+	v.firstShape().Pairs(newShape(t.heldFor), v.window-v.from, v.meter, func(mine, theirs int) bool {
+		stack, others := v.asked.Stack(mine), t.heldFor.Stack(theirs)
+		if !v.meter.RecallOverlap(v.asked, mine, t.heldFor, theirs) || !v.meter.Spend(obstacleWork*len(stack)*len(others)) {
+			return !v.meter.Over()
+		}
+		for _, i := range stack {
+			for _, j := range others {
+				a, b := v.asked.Extent(int(i)), t.heldFor.Extent(int(j))
+				if b.Start = max(b.Start, v.past()); b.Start < b.End && level(a, b) {
+					found = append(found, meeting(a, b))
+				}
+			}
+		}
+		return true
+	})
+	slices.SortFunc(found, func(a, b delays) int { return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.to, b.to)) })
+	if v.swept.displacing == nil {
+		v.swept.displacing = map[*slot][]delays{}
+	}
+	v.swept.displacing[t] = found
+	return found
 }
 
 // stopsActivation reports whether e, which a plan in force overlaps, is a hold that stops an activation which is answered by a time.

@@ -69,7 +69,13 @@ func TestAWaitingDroneStopsNoLateLanding(t *testing.T) {
 	g := p.sight("b", p.fly("b", flight("g", away, pad(10*second, 20*second))), 3000, 1000)
 	p.parked()
 	g = p.must(Done, "b", flight("g", away, pad(10*second, 40*second)).over(g)).Entry
+	g = p.must(Done, "b", flight("g", away, rectangle(980, 980, 1200, 1020, 10*second, 50*second), pad(20*second, minute)).over(g)).Entry
+	g = p.must(Done, "b", flight("g", away, disc(960, 1000, 15, 10*second, minute)).over(g)).Entry
 	p.must(Refused, "b", flight("g", away, disc(1010, 1000, 30, 10*second, minute)).over(g))
+	high := pad(10*second, minute)
+	high.FloorM = 30
+	g = p.must(Done, "b", flight("g", away, high).over(g)).Entry
+	p.must(Refused, "b", flight("g", away, pad(10*second, minute)).over(g))
 }
 
 func TestADroneThatIsOnTimeGroundsNoFollower(t *testing.T) {
@@ -210,30 +216,76 @@ func TestAnUpgradeHoldsWhereADroneMayHaveReportedUnlogged(t *testing.T) {
 	require.False(t, p.refusesAt(1190, 1000))
 }
 
-func TestKnownIssueADroneThatHoversBeforeItsPlanCountsAsParked(t *testing.T) {
-	p := newPool(t)
-	f := p.fly("a", flight("f", pad(hour, 2*hour)))
-	p.must(Done, "a", reportOf(f, 1000, 1000, 60, 0))
-	v := p.send("b", p.fresh(flight("g", pad(0, minute)).priority(1)))
-	known.Issue(t, v.Outcome == Refused, "a higher priority was cleared onto a drone 60 m over its pad, whose flight has no flag")
+func TestNobodyIsLetOntoADroneThatHoversBeforeItsPlan(t *testing.T) {
+	for altitudeM, want := range map[float64]Outcome{parkedM: Done, parkedM + 1: Refused, 60: Refused} {
+		p := newPool(t)
+		booked := p.file("b", flight("booked", pad(2*minute, 3*minute)))
+		away := disc(3000, 1000, 30, 0, 10*second)
+		late := p.sight("b", p.fly("b", flight("late", away, pad(10*second, 20*second))), 3000, 1000)
+		f := p.fly("a", flight("f", pad(hour, 2*hour)))
+		require.Equal(t, Activated, p.must(Done, "a", reportOf(f, 1000, 1000, altitudeM, 0)).Entry.State)
+		raised := pad(hour, 2*hour)
+		raised.FloorM = 30
+		f = p.must(Done, "a", flight("f", raised).over(f)).Entry
+		p.reload()
+		require.Empty(t, p.Hazards(f.ID))
+		require.Equal(t, want, p.Check("b", flight("g", pad(minute, 2*minute)).priority(1)).Outcome)
+		p.must(want, "b", flight("late", away, pad(10*second, 40*second)).over(late))
+		p.must(want, "b", &Activate{ID: booked.ID})
+
+		p.tick(second)
+		p.must(Done, "a", reportOf(f, 1000, 1000, 31, second))
+		require.Equal(t, Done, p.Check("b", flight("g", pad(minute, 2*minute)).priority(1)).Outcome, "it is down")
+	}
 }
 
-func TestKnownIssueAnEmergencysDelayBehindADroneIsNotTheLeast(t *testing.T) {
+func TestKnownIssueADroneThatHoversLowBeforeItsPlanCountsAsParked(t *testing.T) {
+	p := newPool(t)
+	f := p.fly("a", flight("f", pad(hour, 2*hour)))
+	p.must(Done, "a", reportOf(f, 1000, 1000, 30, 0))
+	v := p.send("b", p.fresh(flight("g", pad(0, minute)).priority(1)))
+	known.Issue(t, v.Outcome == Refused, "a higher priority was cleared onto a drone 30 m over its pad's floor, whose flight has no flag")
+}
+
+func TestAnEmergencysDelayBehindADroneIsTheLeast(t *testing.T) {
 	p := newPool(t)
 	f := p.sight("a", p.fly("a", flight("f", pad(0, 10*second), disc(3000, 1000, 30, 10*second, hour), pad(30*second, 40*second))), 1000, 1000)
 	p.tick(11 * second)
-	require.Equal(t, Done, p.Check("b", flight("g", pad(22*second, 31*second)).priority(1).key(f)).Outcome)
-	delay, _ := p.EarliestDelay("b", flight("g", pad(11*second, 20*second)).priority(1))
-	known.Issue(t, delay <= 11*second, "the advice is %d s, though 11 s is granted", delay/second)
+	require.Equal(t, Refused, p.Check("b", flight("g", pad(21*second, 30*second)).priority(1).key(f)).Outcome)
+	order := flight("g", pad(11*second, 20*second)).priority(1)
+	delay, _ := p.EarliestDelay("b", order)
+	require.Equal(t, 10*second+1, delay)
+	v := p.must(Created, "b", order.window(hour).key(f))
+	require.Equal(t, delay, v.Entry.Delay)
+	require.Equal(t, ids(f), ids(v.Outranks...))
 }
 
-func TestKnownIssueOlderReportsFromOneVolumeFreeAnotherPlace(t *testing.T) {
+func TestOlderReportsFromOneVolumeAreOnePlace(t *testing.T) {
 	p := newPool(t)
 	f := p.sight("a", p.fly("a", flight("f", disc(5000, 5000, 900, -minute, hour))), 5000, 5000)
 	p.must(Done, "a", reportOf(f, 5000, 7000, 50, -5*second))
-	require.True(t, p.refusesAt(5000, 7000))
-	for i := range int64(4) {
-		p.must(Done, "a", reportOf(f, float64(4200+200*i), 5000, 50, (10*i-50)*second))
+	for i := range int64(2 * olderPoints) {
+		p.must(Done, "a", reportOf(f, float64(4400+100*(i%13)), float64(4500+100*(i/13)), 50, i-50*second))
 	}
-	known.Issue(t, p.refusesAt(5000, 7000), "with older reports from two places, a rival was cleared at the first")
+	p.reload()
+	for _, xM := range []float64{2000, 8000} {
+		p.must(Done, "a", reportOf(f, xM, 5000, 50, -6*second))
+		require.True(t, p.refusesAt(5000, 7000))
+	}
+	require.Len(t, p.Get(f.ID).Older, olderPoints)
+	p.must(Done, "a", flight("f", disc(5000, 5000, 30, 0, hour)).over(f))
+	require.True(t, p.refusesAt(5500, 5100), "the volume has left the plan")
+}
+
+func TestARepeatFromAFormerPadHoldsNoNeighbour(t *testing.T) {
+	p := newPool(t)
+	g := p.file("b", flight("g", disc(800, 1000, 30, 0, minute)))
+	f := p.fly("a", flight("f", disc(1050, 1000, 30, 3*minute, 4*minute)))
+	p.tick(2 * second)
+	for i, xM := range []float64{1025, 1075, 1025} {
+		p.must(Done, "a", reportOf(f, xM, 1000, 1, int64(i)*second))
+	}
+	f = p.must(Done, "a", flight("f", disc(1400, 1000, 30, 3*minute, 4*minute)).over(f)).Entry
+	p.must(Repeated, "a", reportOf(f, 1075, 1000, 1, second))
+	p.must(Done, "b", &Activate{ID: g.ID})
 }

@@ -14,8 +14,8 @@ import (
 //
 //   - heldBehind: the volume from which it last reported, once that is about to end, since it may not have left;
 //   - heldAloft: the places of reports that came after its newest, since a slower clock may have dated
-//     them, and the volume of a report that was dated ahead, until that begins;
-//   - heldWaiting: its place on its pad while it waits there, since that may be in the air.
+//     them, the volume of a report that was dated ahead, until that begins, and its place while it waits high over its pad;
+//   - heldWaiting: its place while it waits lower than that, since even that may be in the air.
 //
 // Only a newer report, the flight's end or time frees a place that is held. Whom a hold stops is in holds_met.go.
 //
@@ -150,11 +150,12 @@ func (e *Entry) heldSky(kind Drawing) (volumes []geo.Volume) {
 			keep(e.Plan.Volume(g.In-1), g, g.Time, e.Plan.Extent(g.In-1).Start)
 		}
 		for _, g := range e.Older {
-			if g != nil && !e.keepsWithSighting(g) {
+			if !e.keepsWithSighting(g) {
 				keep(g.space(e.Plan), g, g.Time, g.Time+leastLife)
 			}
 		}
-	case kind == heldWaiting && e.Waiting != nil:
+	}
+	if e.Waiting != nil && (kind == heldAloft && e.hovers || kind == heldWaiting && !e.hovers) {
 		w, on := e.Waiting, cmp.Or(e.formerPad, e.Plan)
 		v, altitudeM := on.Volume(firstVolume(on)), float64(roundedHeight(float64(w.AltitudeM)))
 		v.FloorM, v.CeilingM = max(altitudeM-waitingBandM, geo.MinAltitudeM), min(altitudeM+waitingBandM, geo.MaxAltitudeM)
@@ -208,7 +209,7 @@ func (e *Entry) heldUntil() (until int64) {
 	if e.Waiting != nil && e.formerPad != nil {
 		until = e.waitsUntil()
 	}
-	if e.Older[0] == nil || e.State == Activated && e.Seen != nil {
+	if len(e.Older) == 0 || e.State == Activated && e.Seen != nil {
 		return until
 	}
 	return max(until, e.Older[0].Time+leastLife)
@@ -226,7 +227,9 @@ func newHold(flight *Entry, kind Drawing, volumes []geo.Volume) hold {
 	start, _ := p.Span()
 	e := flight.hazardAt(p, newToken(flight.Token, math.MaxUint64-uint64(kind)), start)
 	e.ID, e.Drawing, e.State, e.Priority = NewID(e.Token[:]), kind, Nonconforming, flight.Priority
-	return hold{volumes, newSlot(e)}
+	t := newSlot(e)
+	t.heldFor = flight.Plan
+	return hold{volumes, t}
 }
 
 // rehold brings a flight's holds up to date with its entry e, which may be nil. A new plan
@@ -284,7 +287,7 @@ func (s *state) loadHold(e *Entry) {
 // publishHold adds the places of older reports to the hazard of a flight that is being cancelled, since no report can follow.
 func (s *state) publishHold(e *Entry) {
 	volumes := slices.DeleteFunc(e.heldSky(heldAloft), func(v geo.Volume) bool { return v.End <= s.clock.now })
-	if e.Older[0] == nil || len(volumes) == 0 {
+	if len(e.Older) == 0 || len(volumes) == 0 {
 		return
 	}
 	if drawn := s.indexHazard(e.ID).entry; drawn != nil {

@@ -44,12 +44,12 @@ func (m model) withHolds(t require.TestingT, p pool) model {
 				v, until = e.formerPad.Volume(0), ((g.Time+310*second)/minute+1)*minute
 			}
 			v.FloorM, v.CeilingM = float64(g.AltitudeM-20), float64(g.AltitudeM+20)
-			keep(heldWaiting, v, e.Began.Time, until)
+			keep(map[bool]Drawing{false: heldWaiting, true: heldAloft}[e.hovers], v, e.Began.Time, until)
 		}
 		for _, g := range e.Older {
 			var v geo.Volume
 			switch {
-			case g == nil, g.In != 0 && e.Seen != nil && g.In == e.Seen.In && e.State == Activated && !e.Overdue:
+			case g.In != 0 && e.Seen != nil && g.In == e.Seen.In && e.State == Activated && !e.Overdue:
 				continue
 			case g.In != 0:
 				v = volumes[g.In-1]
@@ -70,19 +70,22 @@ func (m model) withHolds(t require.TestingT, p pool) model {
 	return all
 }
 
-// passes reports whether e is a waiting drone's hold that a commit need not heed: for its priority, or where it is late on its own pads.
+// passes reports whether e is a waiting drone's hold that a commit need not heed: for its priority, or where it is late on its own way.
 func (m model) passes(p pool, c *Commit, asked *geo.Plan, e *Entry) bool {
 	if e.Drawing != heldWaiting {
 		return false
 	}
 	old := p.Get(c.ID)
 	return m[e.Flight].Priority < c.Priority || old.underWay(p.Present()) && !slices.ContainsFunc(asked.Volumes(), func(v geo.Volume) bool {
-		return bruteOverlap(plan(v), e.Plan) && !isOnPad(old.Plan, v)
+		return bruteOverlap(plan(v), e.Plan) && !isOnWay(old.Plan, v, e.Plan)
 	})
 }
 
-func isOnPad(p *geo.Plan, v geo.Volume) bool {
-	return geo.SameOutline(p, firstVolume(p), plan(v), 0) || geo.SameOutline(p, lastVolume(p), plan(v), 0)
+func isOnWay(p *geo.Plan, v geo.Volume, hold *geo.Plan) bool {
+	return slices.ContainsFunc(p.Volumes(), func(old geo.Volume) bool {
+		old.Start, old.End = hold.Span()
+		return bruteOverlap(plan(old), hold) && geo.OutlinesOverlap(plan(old), 0, plan(v), 0)
+	})
 }
 
 // checkActivation judges one that was granted or refused. The traffic's are answered within five seconds.

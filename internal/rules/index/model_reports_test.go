@@ -1,6 +1,7 @@
 package index
 
 import (
+	"iter"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
@@ -23,6 +25,8 @@ type pilot struct {
 	pool
 	rng *rand.Rand
 	id  ID
+	// altitudeM is that of all its reports. Its plans' floors are at zero.
+	altitudeM float64
 	// newest is the place of the report with the latest date, and older are those that came after it.
 	newest place
 	dated  int64
@@ -31,6 +35,21 @@ type pilot struct {
 	parked    []float64
 	aloft     bool
 	cancelled bool
+}
+
+// pilots returns the same number of drones that wait high over their pads, and low.
+func pilots(t *testing.T, each, stream uint64) iter.Seq2[uint64, *pilot] {
+	return func(yield func(uint64, *pilot) bool) {
+		for seed := range 2 * each {
+			d := &pilot{pool: newPool(t), rng: rand.New(rand.NewPCG(seed, stream)), id: idOf("f"), altitudeM: 50, dated: -hour}
+			if seed >= each {
+				d.altitudeM = 30
+			}
+			if !yield(seed, d) {
+				return
+			}
+		}
+	}
 }
 
 func (d *pilot) now() int64 { return d.Present() - t0 }
@@ -56,10 +75,11 @@ func (d *pilot) report(f *Entry, dated int64) {
 		}
 	}
 	xM := v.Center.Lng*degreeM + v.RadiusM*pick(d.rng, 0, 0, 0, -0.9, 0.9, 0.9, -4)
-	c := reportOf(f, xM, 5000, 50, dated)
+	c := reportOf(f, xM, 5000, d.altitudeM, dated)
 	c.Early = c.Early && f.Seen == nil
 	require.True(d.t, d.send("a", c).Outcome.OK())
 	d.aloft = d.Get(d.id).Seen != nil
+	require.Equal(d.t, d.Get(d.id).Waiting != nil && d.altitudeM == 50, d.Get(d.id).hovers)
 	at := place{xM, d.now() + 5*minute, !d.aloft && (c.Early || slices.Contains(d.parked, xM))}
 	if at.waiting {
 		d.parked = append(d.parked, xM)
@@ -108,8 +128,8 @@ func (d *pilot) step() {
 
 // The oracle takes no hold, place or time of leaving from the index, and asks it as a rival would.
 func TestADronesPlacesAgainstItsReports(t *testing.T) {
-	for seed := range uint64(300) {
-		d := &pilot{pool: newPool(t), rng: rand.New(rand.NewPCG(seed, 3)), id: idOf("f"), dated: -hour}
+	effort.NeedsFull(t)
+	for seed, d := range pilots(t, 300, 3) {
 		d.fly("a", flight("f", d.corridor(5000, pick[int64](d.rng, -10, -10, 30)*second)...))
 		for step := range 80 {
 			d.step()
@@ -135,8 +155,9 @@ func TestADronesPlacesAgainstItsReports(t *testing.T) {
 
 // The traffic of TestAgainstBruteForce seldom meets a hold. Here rivals file, repeat, move and activate along one drone's way.
 func TestHoldsAgainstBruteForce(t *testing.T) {
-	for seed := range uint64(150) {
-		d, m := &pilot{pool: newPool(t), rng: rand.New(rand.NewPCG(seed, 4)), id: idOf("f"), dated: -hour}, model{}
+	effort.NeedsFull(t)
+	for _, d := range pilots(t, 150, 4) {
+		m := model{}
 		d.Observe(m)
 		d.fly("a", flight("f", d.corridor(5000, pick[int64](d.rng, -10, 60)*second)...))
 		orders := map[ID]*Commit{}

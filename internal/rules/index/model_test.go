@@ -96,14 +96,14 @@ func (m model) conflicts(in pool, c *Commit, p *geo.Plan, now int64) []*Entry {
 		mayKeep := old != nil && old.Kind == Reservation && (e.Drawing > ByIndex || old.State != Accepted && (e.Kind != Reservation || e.Priority > c.Priority))
 		next := p
 		if e.Drawing == heldWaiting && in.Get(c.ID).underWay(in.Present()) {
-			next = plan(slices.DeleteFunc(p.Volumes(), func(v geo.Volume) bool { return isOnPad(old.Plan, v) })...)
+			next = plan(slices.DeleteFunc(p.Volumes(), func(v geo.Volume) bool { return isOnWay(old.Plan, v, e.Plan) })...)
 		}
 		return m.displaced(e, c.Priority, p, now) || mayKeep && bruteKeeps(old.Plan, next, e.Plan)
 	})
 }
 
-// expect tries every delay that puts the start of a volume at the end of another, or at the start of one that it has.
-// It returns the plan that would be granted too.
+// expect tries every delay that puts the start of a volume at the end of another, or at the start of one that it has,
+// or that makes it just overlap one that it outranks. It returns the plan that would be granted too.
 func (m model) expect(p pool, party string, c *Commit) (*Verdict, *geo.Plan) {
 	now, window, tries := p.Now(), c.Window, []int64{0}
 	if p.Get(c.ID).underWay(p.Present()) { // Observers are not told of sightings.
@@ -118,6 +118,9 @@ func (m model) expect(p pool, party string, c *Commit) (*Verdict, *geo.Plan) {
 				if start, _ := c.Plan.Times(i); e.ID == c.ID && theirs.Start > start && theirs.Start-start <= window {
 					tries = append(tries, theirs.Start-start)
 				}
+				if _, end := c.Plan.Times(i); e.Priority < c.Priority && theirs.Start >= end && theirs.Start-end < window {
+					tries = append(tries, theirs.Start-end+1)
+				}
 			}
 		}
 	}
@@ -131,9 +134,6 @@ func (m model) expect(p pool, party string, c *Commit) (*Verdict, *geo.Plan) {
 		if !slices.ContainsFunc(m.blockers(p, c, rest), func(e *Entry) bool {
 			old := m[c.ID]
 			mayKeep := old != nil && old.Kind == Reservation && e.Drawing > ByIndex
-			if delay > 0 {
-				return !mayKeep || !bruteKeeps(old.Plan, rest, e.Plan)
-			}
 			return !m.displaced(e, c.Priority, rest, now) && (!mayKeep || !bruteKeeps(old.Plan, rest, e.Plan))
 		}) {
 			v.Delay, v.WindowFull = delay, false

@@ -66,6 +66,14 @@ func AtFirstPad(p *geo.Plan, at geo.LngLat, altitudeM float64) bool {
 	return findPad(p, func(i int, takeOff bool) bool { return takeOff && inOrUnder(p, i, at, altitudeM) }) != 0
 }
 
+// mayBeParked reports whether a height is near enough to the floor of the pad from which a plan begins to be that of the ground.
+func mayBeParked(p *geo.Plan, altitudeM float64) bool {
+	return findPad(p, func(i int, takeOff bool) bool {
+		floorM, _ := p.Altitudes(i)
+		return takeOff && altitudeM > floorM+parkedM
+	}) == 0
+}
+
 // samePad returns the pad of next that is the same space as a pad of old, or zero.
 func samePad(old *geo.Plan, pad int, next *geo.Plan) int {
 	if pad == 0 {

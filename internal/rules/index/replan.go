@@ -51,8 +51,9 @@ func leavesDrone() *Verdict {
 func (s *state) replan(r row, e *Entry, sh *shape) *Entry {
 	old := r.entry
 	e.Conduct = old.Conduct
-	for i, g := range e.Older {
-		e.Older[i] = g.under(old.Plan, e.Plan, s.present())
+	e.Older = nil
+	for _, g := range old.Older {
+		e.Older = append(e.Older, g.under(old.Plan, e.Plan, s.present()))
 	}
 	e.Seen, e.Waiting = old.Seen.under(old.Plan, e.Plan, s.present()), old.Waiting.under(old.Plan, e.Plan, s.present())
 	if pad := firstVolume(old.Plan); e.Waiting != nil && e.formerPad == nil && !geo.SameOutline(old.Plan, pad, e.Plan, firstVolume(e.Plan)) {

@@ -82,6 +82,8 @@ type slot struct {
 	born      uint64
 	died      atomic.Uint64
 	itinerary atomic.Pointer[itinerary]
+	// heldFor is the plan of the flight whose hold this is.
+	heldFor *geo.Plan
 }
 
 func newSlot(e *Entry) *slot {

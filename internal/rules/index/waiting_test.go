@@ -31,14 +31,14 @@ func TestRacedReportsHideNoTakeOff(t *testing.T) {
 func TestAWaitingDroneHoldsItsPlaceAgainstNewPlansAlone(t *testing.T) {
 	p := newPool(t)
 	f, g := p.fly("a", flight("f", pad(hour, 2*hour))), p.file("b", flight("g", pad(minute, 2*minute)))
-	require.Equal(t, Activated, p.must(Done, "a", reportOf(f, 1000, 1000, 60, 0)).Entry.State)
+	require.Equal(t, Activated, p.must(Done, "a", reportOf(f, 1000, 1000, 30, 0)).Entry.State)
 	p.must(Done, "b", &Activate{ID: g.ID})
 	p.reload()
 	p.tick(5 * minute)
 	require.True(t, p.refusesAt(1000, 1000))
 	require.Empty(t, p.Hazards(f.ID))
 	above := pad(5*minute, 6*minute)
-	above.FloorM = 80
+	above.FloorM = 50
 	p.file("b", flight("above", above))
 	p.tick(7 * minute)
 	require.False(t, p.refusesAt(1000, 1000))

@@ -48,15 +48,36 @@ type sweep struct {
 	solidTo int64
 	// witnesses are the slots that blocked some delay. If one leaves, an earlier delay may be clear.
 	witnesses []*slot
+	// displacing has, for each hold that was met, the delays at which the plan outranks its flight.
+	displacing map[*slot][]delays
 }
 
 // delays is a half-open range of delays.
 type delays struct{ from, to int64 }
 
+// meeting returns the delays at which the times of mine overlap those of theirs.
+func meeting(mine, theirs geo.Extent) delays {
+	return delays{theirs.Start - mine.End + 1, theirs.End - mine.Start}
+}
+
 // obstacle is a candidate, and the delays that it blocks if the outlines overlap.
 type obstacle struct {
 	delays
 	candidate
+}
+
+// appendLess appends what is left of o without some delays, which are in order of their starts.
+func (o obstacle) appendLess(to []obstacle, without []delays) []obstacle {
+	for _, d := range without {
+		if end := min(d.from, o.to); o.from < end {
+			to = append(to, obstacle{delays{o.from, end}, o.candidate})
+		}
+		o.from = max(o.from, d.to)
+	}
+	if o.from < o.to {
+		to = append(to, o)
+	}
+	return to
 }
 
 func inTurn(a, b obstacle) int {
@@ -190,6 +211,7 @@ func (v *survey) listObstacles(q *searcher, i int, gaps []delays) {
 	for _, c := range q.found {
 		stack, before := c.slot.plan.Stack(c.volume), len(q.obstacles)
 		mayKeep := v.rivalry.booked != nil && c.slot.entry.Load().isHold()
+		passes := v.displacing(c.slot)
 		for _, j := range stack {
 			parts := []geo.Extent{c.slot.plan.Extent(int(j))}
 			if mayKeep {
@@ -197,11 +219,11 @@ func (v *survey) listObstacles(q *searcher, i int, gaps []delays) {
 			}
 			for _, e := range parts {
 				if e.Start = max(e.Start, v.past()); e.Start < e.End && e.Meets(reach) {
-					q.obstacles = append(q.obstacles, obstacle{delays{e.Start - mine.End + 1, e.End - mine.Start}, c})
+					q.obstacles = obstacle{meeting(mine, e), c}.appendLess(q.obstacles, passes)
 				}
 			}
 		}
-		if !v.meter.Spend(pairWork*len(stack) + obstacleWork*(len(q.obstacles)-before)) {
+		if !v.meter.Spend(pairWork*len(stack)*(1+len(passes)) + obstacleWork*(len(q.obstacles)-before)) {
 			return
 		}
 	}
