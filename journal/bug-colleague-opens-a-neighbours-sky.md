@@ -5,5 +5,5 @@
 - **Cause:** The last step took it for granted that the earlier ones had written every zone.
 - **Fix:** A stand-in now holds its zone's old volumes, where it held the new. So stand-ins and zones that have gone are alike, and together hold all of the old edition that is changing. The last step spares those that meet the new volumes of a zone that was left alone, and a note names them.
 - **Not chosen:** Keeping the stand-in of A's new volumes would have closed sky that the colleague had just opened. Stopping the import would leave the same choice to its repeat.
-- **Next door:** A stand-in refused a flight that its zone admitted during the import. It now takes the zone's admissions as it is published, and each later admission is copied to it. An admission in the one round trip in which the stand-in is being published is still missed, which errs towards refusing, until the import ends.
+- **Next door:** A stand-in refused a flight that its zone admitted during the import. It now takes the zone's admissions as it is published, and again if they have changed meanwhile. Each later admission is copied to it.
 - **Test:** `provider.TestSkyThatWasToPassToAZoneChangedByHandStaysClosed`, `TestAFlightThatIsAdmittedDuringAnImportIsAdmittedByTheStandInToo`.

@@ -38,17 +38,20 @@ func (m *Import) standInFor(zone *index.Entry) standIn {
 
 // publishStandIn gives it the flights that its zone admits by now. A zone that has ended or been changed by hand needs none.
 func (m *Import) publishStandIn(ctx context.Context, s standIn) error {
-	zone := m.p.index.Get(s.of)
-	if zone == nil || m.leaves(s.of) {
-		return nil
-	}
 	notice := *s.Notice
-	notice.Admits = noticeOf(zone).Admits
-	err := m.publish(ctx, m.p.restriction(m.authority, s.ID, index.Token{}, s.Plan, notice))
-	if _, end := s.Plan.Span(); end <= m.p.index.Now() {
-		return nil
+	for published := false; ; published = true { // An admission that comes before it is in the index does not find it.
+		zone := m.p.index.Get(s.of)
+		if zone == nil || m.leaves(s.of) || published && slices.Equal(notice.Admits, noticeOf(zone).Admits) {
+			return nil
+		}
+		notice.Admits = noticeOf(zone).Admits
+		err := m.publish(ctx, m.p.restriction(m.authority, s.ID, index.Token{}, s.Plan, notice))
+		if _, end := s.Plan.Span(); end <= m.p.index.Now() {
+			return nil
+		} else if err != nil {
+			return err
+		}
 	}
-	return err
 }
 
 // keepOrphanedSky takes out of the last step whatever meets the new volumes of another zone that was left alone.

@@ -84,6 +84,7 @@ func TestSkyThatWasToPassToAZoneChangedByHandStaysClosed(t *testing.T) {
 func TestAFlightThatIsAdmittedDuringAnImportIsAdmittedByTheStandInToo(t *testing.T) {
 	for name, when := range map[string]func(*index.Commit) bool{
 		"before it is published": func(c *index.Commit) bool { return c.Notice.Zone == "land/new" },
+		"as it is published":     func(c *index.Commit) bool { return c.Notice.Zone == "land/a" },
 		"after it is published":  func(c *index.Commit) bool { return c.IfMatch != index.Token{} },
 	} {
 		inPool(t, options{}, func(w world) {

@@ -101,11 +101,23 @@ func (h *holds) release(r holdRelease) {
 // before returns what an operator's holds from before the one with this key ask for, by flight.
 // It leaves out those whose outcomes an index shows once it has applied seq.
 func (h *holds) before(key, operator string, seq uint64) map[index.ID]share {
+	return h.asked(operator, seq, func(other string, held hold) bool {
+		own := h.byKey[key].turn
+		return other != key && (held.turn < own || own == 0)
+	})
+}
+
+// lingering is before for a dry run. It counts only the holds that a filing would not wait out, as of one that got no verdict.
+func (h *holds) lingering(operator string, seq uint64) map[index.ID]share {
+	return h.asked(operator, seq, func(_ string, held hold) bool { return time.Since(held.arrived) >= holdPatience })
+}
+
+func (h *holds) asked(operator string, seq uint64, counts func(key string, held hold) bool) map[index.ID]share {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	asked, own := map[index.ID]share{}, h.byKey[key].turn
-	for other, held := range h.byKey {
-		if other != key && held.Operator == operator && (held.turn < own || own == 0) && !held.shownBy(seq) {
+	asked := map[index.ID]share{}
+	for key, held := range h.byKey {
+		if held.Operator == operator && !held.shownBy(seq) && counts(key, held) {
 			asked[held.ID] = asked[held.ID].atLeast(share{1, held.M2Hours, held.Bytes})
 		}
 	}

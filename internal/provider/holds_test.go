@@ -117,6 +117,8 @@ func TestAFilingWithNoVerdictKeepsItsHold(t *testing.T) {
 			_, _, err := b.File(w.asked(), mayHaveTwo, "2", w.request(0.02))
 			w.fails(504, err)
 			w.refused(403, a, mayHaveTwo, "3", w.request(0.03))
+			w.fails(403, errorOf(a.Check(w.ctx(), mayHaveTwo, "", w.request(0.03))))
+			require.NoError(w, errorOf(a.Check(w.ctx(), mayHaveTwo, "2", w.request(0.02))), "its repeat takes no more")
 
 			w.wait(21 * time.Second)
 			w.file(a, mayHaveTwo, "3", w.request(0.03))
