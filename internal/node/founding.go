@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/rules/charter"
 )
 
 // generationFile holds the generation of the book beside it. A first book has none.
@@ -34,27 +35,32 @@ func WriteGenesis(dir string, charters Charters) error {
 			return err
 		}
 	}
-	group, first := bookOrigin(charters, config)
+	group, first := bookOrigin(charters.First, config, charters.Present.BookOf(config.Provider))
 	return replica.Found(filepath.Join(dir, BookDir), group, first)
 }
 
-// bookOrigin returns the group and the first roster of the book that the charter names.
-func bookOrigin(charters Charters, config *Config) (group string, first *replica.Roster) {
-	group, founders := charters.First.Pool+"/book/"+config.Provider, config.Founders
-	if book := charters.Present.BookOf(config.Provider); book != nil {
+// bookOrigin returns the group and the first roster of a book, which is nil for its provider's first.
+func bookOrigin(pool *charter.Charter, config *Config, book *charter.Book) (group string, first *replica.Roster) {
+	group, founders := pool.Pool+"/book/"+config.Provider, config.Founders
+	if book != nil {
 		group, founders = fmt.Sprint(group, "/", book.Generation), book.Founders
 	}
-	return group, firstBookRoster(charters.First, founders)
+	return group, firstBookRoster(pool, founders)
 }
 
 // renewBook sets aside a book of an earlier generation than the charter's. The node
 // helps to found the new one only if it has just seen the generation rise. One that
 // merely finds it in the log may have an empty disk, and the new book a long history.
 func (n *node) renewBook() error {
-	n.bookGeneration = n.charters.Present.BookGeneration(n.config.Provider)
+	n.bookFounding, n.bookGeneration = n.charters.Present.BookOf(n.config.Provider), n.charters.Present.BookGeneration(n.config.Provider)
 	var stored uint64
 	if err := ReadJSON(n.path(generationFile), &stored); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
+	}
+	if stored > 0 && n.bookFounding == nil {
+		if n.bookFounding = n.droppedBook(stored); n.bookFounding != nil {
+			n.bookGeneration = stored
+		}
 	}
 	if stored >= n.bookGeneration {
 		return nil
@@ -62,9 +68,9 @@ func (n *node) renewBook() error {
 	if err := SetAside(n.path(BookDir)); err != nil {
 		return err
 	}
-	if n.foundsBook && slices.Contains(n.charters.Present.BookOf(n.config.Provider).Founders, n.config.Name) {
+	if n.foundsBook && slices.Contains(n.bookFounding.Founders, n.config.Name) {
 		n.log.Warn("founding the book again", "generation", n.bookGeneration)
-		group, first := bookOrigin(n.charters, n.config)
+		group, first := bookOrigin(n.charters.First, n.config, n.bookFounding)
 		if err := replica.Found(n.path(BookDir), group, first); err != nil {
 			return err
 		}

@@ -79,7 +79,7 @@ func (n *node) openLog(name string, config replica.Config) (*replica.Replica, er
 }
 
 func (n *node) openBook() error {
-	group, first := bookOrigin(n.charters, n.config)
+	group, first := bookOrigin(n.charters.First, n.config, n.bookFounding)
 	machine, err := book.OpenMachine(book.Options{Dir: n.path(bookCacheDir), FS: n.fs, Roster: first, Logger: n.log, OnFailure: n.stop})
 	if err != nil {
 		return err

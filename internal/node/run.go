@@ -81,9 +81,10 @@ type node struct {
 	certificate *servedCertificate // nil for plain HTTP; it outlasts this life
 	tracer      trace.Tracer       // nil without a collector
 
-	foundsBook     bool   // the life before this one saw the book's generation rise
-	diskFailed     bool   // the life before this one ended for its disk
-	bookGeneration uint64 // of the book that is open
+	foundsBook     bool          // the life before this one saw the book's generation rise
+	diskFailed     bool          // the life before this one ended for its disk
+	bookGeneration uint64        // of the book that is open
+	bookFounding   *charter.Book // likewise; nil for a first book
 	bookCuts       *provider.Cuts
 	freshCharter   atomic.Pointer[charter.Charter]
 

@@ -3,7 +3,6 @@ package e2e
 import (
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,9 +15,9 @@ import (
 	"github.com/airpact/airpact/internal/rules/charter"
 )
 
-// bookOpensAfterAReturn has a provider found its book again, be removed and admitted again, and restart.
-// Without remembers, the amendments are those of v0.4.0.
-func bookOpensAfterAReturn(t *testing.T, remembers bool) (opens bool) {
+// returnWithAFoundedBook has a provider found its book again, be removed and admitted again, and restart.
+// Without remembers, the amendments are those of v0.4.0. It returns the pool, and a client of that provider.
+func returnWithAFoundedBook(t *testing.T, remembers bool) (*pool.Pool, *client.Client) {
 	effort.NeedsFull(t)
 	t.Parallel()
 	p := startPool(t, pool.Options{Nodes: 1, Regions: pool.Larkmoor()[:4]})
@@ -69,22 +68,33 @@ func bookOpensAfterAReturn(t *testing.T, remembers bool) (opens bool) {
 	})
 
 	require.NoError(t, n.Restart())
-	awaitStatus(t, c, "it opens or refuses its book", func(s *client.Status) bool {
-		opens = s.Ready
-		return opens || s.Index.Ready && strings.Contains(s.Book.Waiting, "founded by other nodes")
-	})
-	if opens {
-		flight, err := c.Flight(patient(t), "flight-1")
-		require.NoError(t, err)
-		require.False(t, flight.DetailsMissing)
-	}
-	return opens
+	awaitStatus(t, c, "it opens its book", func(s *client.Status) bool { return s.Ready })
+	flight, err := c.Flight(patient(t), "flight-1")
+	require.NoError(t, err)
+	require.False(t, flight.DetailsMissing)
+	return p, c
 }
 
 func TestAProviderThatReturnsOpensTheBookThatItFounded(t *testing.T) {
-	require.True(t, bookOpensAfterAReturn(t, true))
+	returnWithAFoundedBook(t, true)
 }
 
-func TestKnownIssueAProviderThatV040RemovedCannotOpenTheBookThatItFounded(t *testing.T) {
-	known.Issue(t, bookOpensAfterAReturn(t, false), "its node refused its own book as another log's")
+func TestAProviderThatV040RemovedOpensItsBookAndCanFoundItAgain(t *testing.T) {
+	p, c := returnWithAFoundedBook(t, false)
+	n := p.Node("halden-1")
+	n.Stop()
+	require.NoError(t, os.RemoveAll(filepath.Join(n.Dir, node.DataDir)))
+	require.NoError(t, n.Start())
+	foundBook(t, filepath.Join(p.Dir, "halden"), c)
+	awaitStatus(t, c, "it votes", votes)
+	file(t, c, 2)
+}
+
+func TestKnownIssueANewNodeCannotJoinABookWhoseFoundingV040Dropped(t *testing.T) {
+	p, _ := returnWithAFoundedBook(t, false)
+	dir := filepath.Join(p.Dir, "halden")
+	airpact(t, "charter", "add-node", "--dir", dir, newPlace(t, "halden-2"))
+	added, err := node.ReadCharter(filepath.Join(dir, "halden-2", node.CharterFile))
+	require.NoError(t, err)
+	known.Issue(t, added.BookGeneration("halden") == 1, "its folder named the provider's first book, and not the one that its sibling holds")
 }
