@@ -17,6 +17,7 @@ import (
 func (n *node) hasApplied(version uint64) bool { return n.machine.Charter().Version >= version }
 
 func TestSeatsRecoverFromAPowerCutJustAfterTheLeaderHasLeftTheCharter(t *testing.T) {
+	t.Parallel()
 	for _, parties := range effort.Pick([]int{5}, []int{3, 4, 5}, []int{3, 4, 5, 6}) {
 		for _, how := range []string{"removed", "retired"} {
 			t.Run(fmt.Sprint(how, " of ", parties), func(t *testing.T) {

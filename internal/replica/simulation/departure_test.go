@@ -27,6 +27,7 @@ func withoutClaims(_ *node, env *wire.Envelope) *wire.Envelope {
 
 // The seats are counted while a newcomer has none, and the retirement is logged after it has taken one.
 func TestANewcomerTakesASeatAfterItsRetirementIsCounted(t *testing.T) {
+	t.Parallel()
 	for _, parties := range []int{1, 2, 3, 4} {
 		t.Run(fmt.Sprint(parties), func(t *testing.T) {
 			w := newPool(t, 1, shape{parties: parties, nodes: 2, roundTrip: 30 * time.Millisecond})

@@ -239,6 +239,7 @@ func TestASeatCannotBeClaimedForARival(t *testing.T) {
 }
 
 func TestADoctoredSnapshotIsRefused(t *testing.T) {
+	t.Parallel()
 	for name, doctor := range map[string]func(w *world, snapshot []byte) []byte{
 		"other state": func(_ *world, s []byte) []byte { s[len(s)-20] ^= 1; return s },
 		"other seats": func(w *world, s []byte) []byte {

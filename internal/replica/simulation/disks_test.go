@@ -307,6 +307,7 @@ func runDiskSchedule(t *testing.T, seed uint64, verbose bool) (repairs []string)
 }
 
 func TestDiskSchedules(t *testing.T) {
+	t.Parallel()
 	first, count, replay := seeds(t)
 	for seed := first; seed < first+(count+1)/2; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -29,6 +29,7 @@ func (x *nemesis) slowDown() {
 }
 
 func TestSchedulesWithHandoversAndSlowNodes(t *testing.T) {
+	t.Parallel()
 	first, count, replay := seeds(t)
 	for seed := first; seed < first+(count+1)/2; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -25,6 +25,7 @@ func (w *world) elect(nodes []*node) {
 // Four disks are put back and trusted, which is beyond the budget. The fifth returns once they have compacted their log.
 func TestANodeWithAnotherCertifiedHistoryStopsAlthoughItsPeersHaveCompacted(t *testing.T) {
 	effort.NeedsFull(t)
+	t.Parallel()
 	for _, elections := range []int{0, 1, 4} { // that only the fifth remembers
 		t.Run(fmt.Sprint(elections), func(t *testing.T) {
 			w := newPool(t, 1, shape{parties: 5, nodes: 1, roundTrip: time.Millisecond})

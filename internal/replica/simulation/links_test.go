@@ -43,6 +43,7 @@ func TestMirrorsWriteWhileTheirProviderIsCutFromTheLeader(t *testing.T) {
 }
 
 func TestAProviderThatIsCutFromTwoRivalsAnswersCertified(t *testing.T) {
+	t.Parallel()
 	for _, leads := range []bool{false, true} {
 		t.Run(fmt.Sprint("leads ", leads), func(t *testing.T) {
 			w := newPool(t, 1, five)

@@ -15,6 +15,7 @@ import (
 // other seats would hold the move. If it went ahead and both were then restored, the retired
 // node could answer their recovery, which would go on without the new holder and lose its answers.
 func TestARetiredNodeIsNoWitnessOfAMoveWhileASeatLacksIt(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 1, shape{parties: 5, nodes: 3, roundTrip: 30 * time.Millisecond})
 	w.startAll()
 	w.run(3 * time.Second)

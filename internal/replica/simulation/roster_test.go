@@ -134,6 +134,7 @@ func TestASeatAcceptsALeaderThatItLearnsOfLate(t *testing.T) {
 
 // A book refills a party that has lost its last node with another party's node, which may hold that party's seat.
 func TestASeatHolderThatChangesPartyLeavesThreeVoters(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"a0", "b0", "c0"} {
 		t.Run(name, func(t *testing.T) {
 			w := newPool(t, 1, shape{parties: 3, nodes: 1, roundTrip: time.Millisecond, trusted: true})
@@ -431,6 +432,7 @@ func TestAMirrorLearnsOfALeaderElectedBeforeAnAdmission(t *testing.T) {
 }
 
 func TestTwoDeparturesInOneMomentLeaveAMajority(t *testing.T) {
+	t.Parallel()
 	for _, parties := range []int{3, 4} {
 		w := newWorld(t, 1, shape{parties: parties, nodes: 2, roundTrip: 30 * time.Millisecond})
 		for _, n := range w.all {

@@ -246,6 +246,7 @@ func seeds(t *testing.T) (first, count uint64, replay bool) {
 }
 
 func TestSchedules(t *testing.T) {
+	t.Parallel()
 	first, count, replay := seeds(t)
 	for seed := first; seed < first+count; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -256,6 +257,7 @@ func TestSchedules(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	a, b := runSchedule(t, 7, false), runSchedule(t, 7, false)
 	require.Equal(t, a.seq, b.seq)
 	require.Equal(t, a.judge.history, b.judge.history)
@@ -263,6 +265,7 @@ func TestASeedReplaysExactly(t *testing.T) {
 }
 
 func TestASlowMajorityStillElectsAndCommits(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 1, shape{parties: 5, nodes: 1, roundTrip: time.Millisecond})
 	for _, n := range w.all {
 		n.start()

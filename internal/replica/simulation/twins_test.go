@@ -118,6 +118,7 @@ func (w *world) requireCertified(within time.Duration, nodes []*node) {
 }
 
 func TestTwins(t *testing.T) {
+	t.Parallel()
 	first, count, _ := seeds(t)
 	count = (count + 2) / 3 // Each takes several times as long as a schedule.
 	for seed := first; seed < first+count; seed++ {
