@@ -58,7 +58,7 @@ func (r *Replica) openFirst() (err error) {
 	if err := durable.MkdirAll(r.cfg.Dir, 0o700); err != nil {
 		return err
 	}
-	r.mark, err = disk.OpenMark(r.cfg.Dir, r.cfg.Group+"/"+r.cfg.Node)
+	r.mark, err = disk.OpenMark(r.cfg.Dir, host.MarkIdentity(r.cfg.Group, r.cfg.Node))
 	if err != nil {
 		r.cfg.Logger.Warn("running without a mark, so each restart will count as a reboot", "error", err)
 		r.mark = &disk.Mark{}

@@ -80,10 +80,14 @@ func Run(dir string, trusted *charter.Charter) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &c.Report, nil
+	if c.Fault == nil {
+		c.Fault, err = cutOff(dir, c)
+	}
+	return &c.Report, err
 }
 
 // Open is Run for a caller that wants the index too, which is of use only if there is no Fault.
+// It finds none in a log that has only lost its end, since that may be the best copy left.
 func Open(dir string, trusted *charter.Charter) (*Copy, error) {
 	charters, err := node.ReadCharters(dir)
 	if errors.Is(err, fs.ErrNotExist) {

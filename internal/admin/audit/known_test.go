@@ -8,6 +8,7 @@ import (
 	"github.com/airpact/airpact/internal/base/known"
 )
 
+// The folder has been handed over, so its mark is on another machine.
 func TestKnownIssueALogWhoseEndWasCutOffPassesTheAudit(t *testing.T) {
 	s := newStory(t, "")
 	s.file("c", 4)

@@ -32,7 +32,7 @@ func OpenMark(dir, identity string) (*Mark, error) {
 	if err != nil {
 		return nil, err
 	}
-	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id") // in case the folder is on a disk
+	boot, err := bootID()
 	if err != nil {
 		return &Mark{}, RemoveMark(dir)
 	}
@@ -52,6 +52,21 @@ func OpenMark(dir, identity string) (*Mark, error) {
 		return nil, fmt.Errorf("disk: open the mark %s: %w", path, err)
 	}
 	return newMark(memory, string(boot)+identity, func() error { return syscall.Munmap(memory) }), nil
+}
+
+// bootID is part of a mark's identity, in case the folder of marks is on a disk.
+func bootID() ([]byte, error) { return os.ReadFile("/proc/sys/kernel/random/boot_id") }
+
+// PeekMark returns a copy of the mark of the store in dir, which a node may be using. It changes
+// nothing. The copy is empty if this user can read none that was stored under the identity.
+func PeekMark(dir, identity string) *Mark {
+	path, pathErr := markPath(dir)
+	boot, bootErr := bootID()
+	memory, err := os.ReadFile(path)
+	if errors.Join(pathErr, bootErr, err) != nil || len(memory) < markBytes {
+		return &Mark{}
+	}
+	return newMark(memory, string(boot)+identity, func() error { return nil })
 }
 
 // makeCurrent notes, in a link, that an identity now uses the mark at path. If it last used another,

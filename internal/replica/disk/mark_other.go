@@ -6,6 +6,9 @@ package disk
 // memory that a Mark needs.
 func OpenMark(_, _ string) (*Mark, error) { return &Mark{}, nil }
 
+// PeekMark returns an empty mark.
+func PeekMark(_, _ string) *Mark { return &Mark{} }
+
 // RemoveMark has nothing to remove.
 func RemoveMark(string) error { return nil }
 
