@@ -79,6 +79,8 @@ type Reservation struct {
 	Admits    []string `json:"admits,omitempty"`
 	// Assurance is Certified or Majority when the reservation is a whole answer, and empty in lists and events.
 	Assurance string `json:"assurance,omitempty"`
+	// Undone, on a flight in custody, says that the pool has undone the custodian's last declaration.
+	Undone bool `json:"undone,omitzero"`
 }
 
 // ReservationRequest is a raw commit, for providers that do their own planning.

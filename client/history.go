@@ -88,7 +88,7 @@ func (c *Client) History(ctx context.Context, at time.Time, area Area) (*History
 type Step struct {
 	// At is the pool's time. An "unrecorded" step has none.
 	At time.Time `json:"at,omitzero"`
-	// AtLatest is set if the pool's clocks disagreed, or a flag was found late. The step was then taken between At and this.
+	// AtLatest is set if the pool's clocks disagreed, its log stalled, or a flag was found late. The step was then taken between At and this.
 	AtLatest time.Time `json:"at_latest,omitzero"`
 	// Event is filed, changed, activated, handoff, nonconforming, contingent, recovered, flagged,
 	// ended or cancelled. It is unrecorded where steps were taken that the provider has no record of.

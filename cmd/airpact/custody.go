@@ -29,7 +29,7 @@ func custodyListCommand() *cobra.Command {
 		return o.show(client.CustodyList{Reservations: held}, nil, func() {
 			rows := [][]string{{"RESERVATION", "PROVIDER", "STATE", "FROM", "UNTIL", "ALTITUDE"}}
 			for _, r := range held {
-				rows = append(rows, append([]string{r.ID, r.Provider, r.State}, extentOf(r.Volumes).cells()...))
+				rows = append(rows, append([]string{r.ID, r.Provider, heldState(&r)}, extentOf(r.Volumes).cells()...))
 			}
 			o.table(rows)
 		})
@@ -49,13 +49,20 @@ func custodyWatchCommand() *cobra.Command {
 	})
 }
 
+func heldState(r *client.Reservation) string {
+	if r.Undone {
+		return r.State + " (declaration undone)"
+	}
+	return r.State
+}
+
 // custodyLine describes an event of the custody stream. It is "" for any other.
 func custodyLine(e client.Event) string {
 	switch {
 	case e.Held != nil:
 		return fmt.Sprintf("held     %d in custody", len(e.Held.Reservations))
 	case e.Custody != nil:
-		return fmt.Sprintf("custody  %s  of %s, %s", e.Custody.ID, e.Custody.Provider, e.Custody.State)
+		return fmt.Sprintf("custody  %s  of %s, %s", e.Custody.ID, e.Custody.Provider, heldState(e.Custody))
 	case e.Position != nil:
 		at := e.Position
 		return fmt.Sprintf("position %s  %.6f,%.6f  %.0f m above the ellipsoid", at.Reservation, at.Point[0], at.Point[1], at.AltitudeM)

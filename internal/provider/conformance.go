@@ -26,6 +26,9 @@ func (p *Provider) Declare(ctx context.Context, c Caller, flight string, state i
 	if err == nil {
 		e, err = p.declare(ctx, e, state, volumes, false)
 	}
+	if err == nil {
+		err = lineage.recordDeclared(ctx, e)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -1,13 +1,15 @@
 package provider
 
 // This file serves the provider in whose custody a flight is. It shows only what the index
-// and position reports carry, so it needs neither the flight's home provider nor its book.
+// and position reports carry, so it needs neither the flight's home provider nor that one's book.
 
 import (
 	"context"
 	"maps"
 	"slices"
 	"sync"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/airpact/airpact/internal/base/admission"
 	"github.com/airpact/airpact/internal/rules/geo"
@@ -19,6 +21,9 @@ type inCustody struct {
 	mu       sync.Mutex
 	entries  map[index.ID]*index.Entry
 	watchers map[*CustodyWatcher]struct{}
+	// undone has the flights that are flagged, and reviewing is held while it is worked out (custody_undone.go).
+	undone    map[index.ID]bool
+	reviewing *semaphore.Weighted
 }
 
 // noteCustody takes in the present version of a flight, which is nil if it has gone.
@@ -76,7 +81,7 @@ func (p *Provider) freshCustody(ctx context.Context, c Caller) error {
 	}
 	select {
 	case <-p.tracker.inbox.caughtUp():
-		return nil
+		return p.reviewDeclared(ctx)
 	case <-ctx.Done():
 		return Explain(admission.ErrOverloaded)
 	}
@@ -100,6 +105,7 @@ func (p *Provider) DeclareInCustody(ctx context.Context, c Caller, id index.ID, 
 	if state != index.Nonconforming && state != index.Contingent {
 		return nil, invalid("state", "must be nonconforming or contingent; only the flight's operator can say that it is back inside its plan")
 	}
+	lineage := p.Lineage()
 	e, err := p.Reservation(ctx, id)
 	switch {
 	case err != nil:
@@ -110,7 +116,16 @@ func (p *Provider) DeclareInCustody(ctx context.Context, c Caller, id index.ID, 
 		return nil, notCustodian(e)
 	}
 	// A provider has one hazard for a flight, so for its own flight that holds the operator's volumes too.
-	return p.declare(ctx, e, state, volumes, e.Owner == p.id)
+	if e, err = p.declare(ctx, e, state, volumes, e.Owner == p.id); err == nil {
+		err = p.tellDeclared(ctx, lineage, e)
+	}
+	if err == nil && e.Owner == p.id {
+		err = lineage.recordDeclared(ctx, e)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return e, nil
 }
 
 // CustodyWatcher follows the flights in custody. It holds only which of them have news,
@@ -133,6 +148,8 @@ type CustodyNews struct {
 	Custodian string
 	// Changed is false if the flight has only moved.
 	Changed bool
+	// Undone is DeclarationUndone.
+	Undone bool
 	// Position has a zero Time if this node has had no report.
 	Position Position
 }
@@ -186,7 +203,7 @@ func (w *CustodyWatcher) take() (CustodyNews, bool) {
 		return CustodyNews{}, false
 	}
 	id := w.queue[0]
-	news := CustodyNews{ID: id, Entry: w.p.inCustody.entries[id], Changed: w.unread[id]}
+	news := CustodyNews{ID: id, Entry: w.p.inCustody.entries[id], Changed: w.unread[id], Undone: w.p.inCustody.undone[id]}
 	w.queue = w.queue[1:]
 	delete(w.unread, id)
 	return news, true

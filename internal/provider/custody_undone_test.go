@@ -6,39 +6,132 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-func TestACustodianHearsThatItsDeclarationWasUndone(t *testing.T) {
-	for _, before := range []index.State{index.Activated, index.Nonconforming} {
-		inPool(t, options{}, func(w world) {
-			a, b, watchman := w.Node("alpha-1"), w.Node("bravo-1"), provider.Caller{Custody: true}
-			f := w.launch(a, w.plan(0, time.Hour, inBravo))
+var custodian = provider.Caller{Custody: true}
+
+func (w world) declareAsCustodian(n *node, id index.ID, lng float64) {
+	require.NoError(w, errorOf(n.DeclareInCustody(w.ctx(), custodian, id, index.Nonconforming, w.plan(0, time.Minute, lng+0.005))))
+}
+
+// listedUndone reports whether the one flight in a node's custody is flagged.
+func (w world) listedUndone(n *node) bool {
+	held, err := n.Custody(w.ctx(), custodian, index.ID{})
+	require.NoError(w, err)
+	require.Len(w, held, 1)
+	return n.DeclarationUndone(held[0].ID)
+}
+
+func TestACustodianIsToldOfItsUndoneDeclarationUntilItDeclaresAgain(t *testing.T) {
+	inPool(t, twoNodes, func(w world) {
+		a, b, sibling := w.Node("alpha-1"), w.Node("bravo-1"), w.Node("bravo-2")
+		id := w.launch(a, w.plan(0, time.Hour, inBravo)).Entry.ID
+		w.wait(time.Second)
+		_, watcher, err := sibling.WatchCustody(w.ctx(), custodian)
+		require.NoError(w, err)
+		defer watcher.Close()
+		streamed := func() (undone bool) {
 			w.wait(time.Second)
-			if before == index.Nonconforming {
-				w.report(a, at(inBravo+0.01))
-			}
-			_, watcher, err := b.WatchCustody(w.ctx(), watchman)
-			require.NoError(w, err)
-			defer watcher.Close()
-			changed := func() (e *index.Entry) {
-				w.wait(time.Second)
-				watcher.Read(func(news provider.CustodyNews) bool {
-					if news.Changed {
-						e = news.Entry
-					}
-					return true
-				})
-				return e
-			}
-			w.Weaken()
-			require.NoError(w, errorOf(b.DeclareInCustody(w.ctx(), watchman, f.Entry.ID, index.Nonconforming, w.plan(0, time.Minute, inBravo+0.005))))
-			changed()
-			w.Undo()
-			e := changed()
-			require.NotNil(w, e, before)
-			require.Equal(w, before, e.State)
-		})
-	}
+			told := false
+			watcher.Read(func(news provider.CustodyNews) bool { told, undone = news.Changed, news.Undone; return true })
+			require.True(w, told)
+			return undone
+		}
+		w.Weaken()
+		w.declareAsCustodian(b, id, inBravo)
+		require.False(w, streamed())
+		require.False(w, w.listedUndone(b))
+
+		w.Undo()
+		require.True(w, w.listedUndone(b))
+		require.True(w, streamed())
+		for range 3 { // The operator's own word does not stand for the custodian's.
+			require.NoError(w, errorOf(a.Declare(w.ctx(), operator, "f", index.Nonconforming, nil)))
+		}
+		b.Kill()
+		b.Restart(t)
+		w.wait(3 * time.Second)
+		require.True(w, w.listedUndone(b))
+
+		w.declareAsCustodian(b, id, inBravo)
+		require.False(w, w.listedUndone(b))
+		require.False(w, streamed())
+	})
+}
+
+func TestALaterDeclarationOnTheWinningBranchHidesNoLossFromACustodian(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a, b := w.Node("alpha-1"), w.Node("bravo-1")
+		id := w.launch(a, w.plan(0, time.Hour, inBravo)).Entry.ID
+		w.wait(time.Second)
+		w.Weaken()
+		w.declareAsCustodian(b, id, inBravo)
+		w.Undo()
+		for range 3 {
+			require.NoError(w, errorOf(a.Declare(w.ctx(), operator, "f", index.Nonconforming, nil)))
+		}
+		require.True(w, w.listedUndone(b))
+	})
+}
+
+// flaggedBehindALaterDeclaration reports whether an operator is told of its lost declaration, if the winning branch has later ones.
+func flaggedBehindALaterDeclaration(t *testing.T, bySnapshot bool) (flagged bool) {
+	inPool(t, options{}, func(w world) {
+		a, b := w.Node("alpha-1"), w.Node("bravo-1")
+		id := w.launch(a, w.plan(0, time.Hour, inBravo)).Entry.ID
+		w.wait(time.Second)
+		w.Weaken()
+		require.NoError(w, errorOf(a.Declare(w.ctx(), operator, "f", index.Contingent, nil)))
+		w.Undo()
+		for range 3 {
+			w.declareAsCustodian(b, id, inBravo)
+		}
+		if bySnapshot {
+			w.ForgetBranches()
+		}
+		w.wait(5 * time.Second)
+		f := w.read(a, "f")
+		require.Equal(w, index.Nonconforming, f.Entry.State)
+		flagged = f.Undone
+	})
+	return flagged
+}
+
+func TestALaterDeclarationOnTheWinningBranchHidesNoLossFromAnOperator(t *testing.T) {
+	require.True(t, flaggedBehindALaterDeclaration(t, false))
+}
+
+func TestKnownIssueALaterDeclarationHidesAnUndoneOneBehindASnapshot(t *testing.T) {
+	known.Issue(t, flaggedBehindALaterDeclaration(t, true), "a flight that was answered contingent is nonconforming, and not flagged `undone`")
+}
+
+func TestADeclarationThatStandsIsNotFlaggedAtANodeThatLags(t *testing.T) {
+	inPool(t, twoNodes, func(w world) {
+		b, sibling := w.Node("bravo-1"), w.Node("bravo-2")
+		id := w.launch(w.Node("alpha-1"), w.plan(0, time.Hour, inBravo)).Entry.ID
+		w.wait(time.Second)
+		w.Weaken()
+		sibling.IndexLog.Lag(true)
+		w.declareAsCustodian(b, id, inBravo)
+		w.wait(time.Second)
+		require.False(w, sibling.DeclarationUndone(id))
+		w.Certify()
+		require.False(w, w.listedUndone(sibling))
+	})
+}
+
+func TestAnUndoneDeclarationAsCustodianFlagsTheProvidersOwnFlight(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		id := w.launch(a, w.plan(0, time.Hour, inAlpha)).Entry.ID
+		w.Weaken()
+		w.declareAsCustodian(a, id, inAlpha)
+		w.Undo()
+		w.wait(time.Second)
+		require.True(w, w.read(a, "f").Undone)
+		require.True(w, w.listedUndone(a))
+	})
 }

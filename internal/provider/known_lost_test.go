@@ -1,6 +1,6 @@
 package provider_test
 
-// These tests show open bugs that take a fork, or a book that is down or lost. Each has an entry under "Known issues" in the README.
+// These tests show open bugs that take a book that is down or lost. Each has an entry under "Known issues" in the README.
 
 import (
 	"testing"
@@ -33,23 +33,4 @@ func TestKnownIssueAnEarlierRemovalAnswersForAnIDThatWasReusedWhileTheBookWasDow
 		}
 	})
 	known.Issue(t, answer == nil, "the removal of a reservation that had expired was answered with an earlier one that had its id")
-}
-
-func TestKnownIssueACustodiansUndoneDeclarationHasNoFlag(t *testing.T) {
-	flagged := false
-	inPool(t, options{}, func(w world) {
-		a, b := w.Node("alpha-1"), w.Node("bravo-1")
-		f := w.launch(a, w.plan(0, time.Hour, inBravo))
-		w.wait(time.Second)
-		w.Weaken()
-		require.NoError(w, errorOf(b.DeclareInCustody(w.ctx(), provider.Caller{Custody: true}, f.Entry.ID, index.Nonconforming, w.plan(0, time.Minute, inBravo+0.005))))
-		w.wait(time.Second)
-		require.Equal(w, index.Nonconforming, a.Index.Get(f.Entry.ID).State) // If its operator read the flight now, it would get its flag.
-		w.Undo()
-		w.wait(5 * time.Second)
-		f = w.read(a, "f")
-		require.Equal(w, index.Activated, f.Entry.State)
-		flagged = f.Undone
-	})
-	known.Issue(t, flagged, "a declaration that was answered `majority` is gone, and the flight is not flagged `undone`")
 }

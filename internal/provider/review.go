@@ -20,6 +20,8 @@ import (
 
 const (
 	reviewInterval = 100 * time.Millisecond
+	// declaredInterval is the time between reviews of what was declared in custody.
+	declaredInterval = 250 * time.Millisecond
 	// undoneNewsFor is how long after its plan's end an undone flight is still news.
 	undoneNewsFor = 3600 * second
 )
@@ -40,6 +42,11 @@ func (p *Provider) startReview(ctx context.Context) (stop func()) {
 	stop = p.records.WatchTold(r.stale.add, r.stale.addAll)
 	p.every(ctx, reviewInterval, func() { p.review(ctx) })
 	p.every(ctx, sweepInterval, p.dropOldNews)
+	p.every(ctx, declaredInterval, func() {
+		ctx, cancel := context.WithTimeout(ctx, dutyTimeout)
+		defer cancel()
+		_ = p.reviewDeclared(ctx) // It is tried again.
+	})
 	return stop
 }
 

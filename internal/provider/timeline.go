@@ -49,6 +49,7 @@ type heldStep struct {
 	lifted uint64
 	// at is its date, and atLatest is later if that was in doubt.
 	at, atLatest int64
+	lateness
 	// sure is set once it is certified.
 	sure atomic.Bool
 	// turns is how often stepSaver has found it due.
@@ -98,8 +99,8 @@ func (h *heldStep) record() *records.Step {
 	e := h.entry
 	s := &records.Step{Step: stepTo(e, h.event()), Cursor: h.cursor(), Lifted: h.lifted > 0, Flight: e.ID}
 	s.At = time.UnixMicro(h.at).UTC()
-	if h.atLatest > h.at {
-		s.AtLatest = time.UnixMicro(h.atLatest).UTC()
+	if latest := h.latest(); latest > h.at {
+		s.AtLatest = time.UnixMicro(latest).UTC()
 	}
 	if h.old != nil {
 		s.After, s.Follows = h.old.Cursor, records.Mark(stepTo(h.old, ""))
@@ -122,9 +123,12 @@ func stepTo(e *index.Entry, event string) client.Step {
 type Steps struct {
 	provider string
 	index    *index.Index
+	// latest, once the provider has started, returns the latest time that it can be.
+	latest atomic.Pointer[func() int64]
 
 	mu    sync.Mutex
 	held  []*heldStep
+	late  []*heldStep // those whose lateness has yet to be narrowed, in order
 	bytes int
 	dates changeDates
 }
@@ -156,7 +160,7 @@ func (s *Steps) Reset(index.Position) {
 	s.drop(func(h *heldStep) bool { return !h.sure.Load() })
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.dates = changeDates{}
+	s.dates, s.late = changeDates{}, nil
 }
 
 func (s *Steps) add(h *heldStep) {
@@ -164,12 +168,15 @@ func (s *Steps) add(h *heldStep) {
 	defer s.mu.Unlock()
 	if h.flag != nil {
 		h.at, h.atLatest = s.dates.ofFlag(h, s.index.Present())
+	} else {
+		s.noteLateness(h)
 	}
 	s.held, s.bytes = append(s.held, h), s.bytes+h.size()
 	for s.bytes > heldStepBytes {
 		s.bytes -= s.held[0].size()
 		s.held[0], s.held = nil, s.held[1:]
 	}
+	s.late = s.late[max(0, len(s.late)-len(s.held)):]
 }
 
 // noteLifted notes the flags that a live flight has lost between two pieces of news, so that its
@@ -237,6 +244,7 @@ func (p *Provider) dueSteps() []*heldStep {
 
 // stepSaver returns the duty that lets go of the steps that the book has, and writes the rest.
 func (p *Provider) stepSaver(ctx context.Context) func() {
+	p.steps.latest.Store(new(p.proposer.Latest))
 	upToDate := false // The last turn wrote all that was due.
 	return func() {
 		now, leads := p.index.Now(), p.book.IsLeader()
@@ -251,7 +259,7 @@ func (p *Provider) stepSaver(ctx context.Context) func() {
 			step := h.record()
 			step.Unsure = !h.sure.Load()
 			done[h] = max(h.at, h.atLatest) < expired || (!upToDate || h.flag != nil) && p.records.HasStep(step)
-			if h.turns++; writes && !done[h] && (leads || missed(h)) {
+			if h.turns++; writes && !done[h] && !h.mayNarrow() && (leads || missed(h)) {
 				batch, txn.Puts, size = append(batch, h), append(txn.Puts, step.Put()), size+h.size()
 			}
 			if len(batch) > 0 && (size >= stepBatchBytes || i == len(due)-1) {
@@ -262,7 +270,7 @@ func (p *Provider) stepSaver(ctx context.Context) func() {
 				batch, txn, size = nil, book.Txn{}, 0
 			}
 		}
-		upToDate = leads && writes
+		upToDate = leads && writes && !slices.ContainsFunc(due, (*heldStep).mayNarrow)
 		p.steps.drop(func(h *heldStep) bool { return done[h] })
 	}
 }

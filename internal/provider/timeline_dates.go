@@ -5,8 +5,8 @@ package provider
 import "sort"
 
 const (
-	// flagFoundLate is how long after its change a flag may be found, and still be dated by that alone.
-	flagFoundLate = 2 * second
+	// foundLate is how long after its change a flag may be found or a step applied, and still be dated by that alone.
+	foundLate = 2 * second
 	// dateGrain is the least time between two remembered dates, and keptDates is how many are remembered.
 	dateGrain = second / 4
 	keptDates = 1 << 16
@@ -37,7 +37,7 @@ func (d *changeDates) ofFlag(h *heldStep, present int64) (earliest, latest int64
 	if after := sort.Search(len(d.marks), func(i int) bool { return d.marks[i].cursor > h.cursor() }); after > 0 {
 		earliest = max(earliest, d.marks[after-1].at)
 	}
-	if beingMade := len(d.marks) > 0 && h.cursor() > d.through; beingMade || present-earliest <= flagFoundLate {
+	if beingMade := len(d.marks) > 0 && h.cursor() > d.through; beingMade || present-earliest <= foundLate {
 		return present, present
 	}
 	return earliest, present

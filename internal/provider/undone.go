@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -38,6 +39,15 @@ func descends(e, was *index.Entry) bool {
 func bearsOut(e *index.Entry, told *records.Told) bool {
 	_, known := e.Succeeds(told.Entry)
 	return descends(e, told.Entry) && (known || !told.Forked || e.Token == told.Entry.Token)
+}
+
+// offBranch reports whether the local log is known to have another entry than a basis names. It cannot tell for an old one.
+func (p *Provider) offBranch(basis attempts.Basis) bool {
+	if basis.Seq() > p.index.Seq() {
+		return false
+	}
+	ours := attempts.BasisAt(p.log, basis.Seq())
+	return ours != 0 && ours != basis
 }
 
 // isUndone reports whether a record, which may be nil, flags this version of its flight as undone.
@@ -67,7 +77,7 @@ func (p *Provider) checkTold(ctx context.Context, id index.ID) (*records.Told, e
 		switch {
 		case err != nil:
 			return nil, err
-		case e == nil && told.Loss == records.FlightLost, e != nil && told.Loss != records.FlightLost && bearsOut(e, told):
+		case e == nil && told.Loss == records.FlightLost, e != nil && told.Loss != records.FlightLost && bearsOut(e, told) && !p.offBranch(attempts.Basis(told.Basis)):
 			return told, nil
 		case !suspect || lineage.ended():
 			continue
@@ -225,6 +235,22 @@ func (t telling) tellClosed(ctx context.Context, f *Flight) (*Flight, error) {
 // recordTold records a version, unless the book has that one, a later one, or one of another lineage.
 // A declaration does not replace the record of a loss, since it lifts no flag.
 func (p *Provider) recordTold(ctx context.Context, e *index.Entry) error {
+	return p.recordToldOn(ctx, 0, e)
+}
+
+// recordDeclared is recordTold for the version that a declaration has just made in a lineage, if that is not certified.
+func (h Lineage) recordDeclared(ctx context.Context, e *index.Entry) error {
+	if h.p.certified(e) {
+		return nil
+	}
+	basis := attempts.BasisAt(h.p.log, h.p.index.Seq())
+	if h.ended() || h.p.recordToldOn(ctx, basis, e) != nil {
+		return unknownOutcome()
+	}
+	return nil
+}
+
+func (p *Provider) recordToldOn(ctx context.Context, basis attempts.Basis, e *index.Entry) error {
 	for {
 		told, err := p.checkTold(ctx, e.ID)
 		if err != nil {
@@ -233,7 +259,7 @@ func (p *Provider) recordTold(ctx context.Context, e *index.Entry) error {
 		if told != nil && (!descends(e, told.Entry) || descends(told.Entry, e) || isUndone(told, e) && !e.State.Closed()) {
 			return nil
 		}
-		if err := p.book.Do(ctx, told.Replace(records.NothingLost, e)); !errors.Is(err, book.ErrCondition) {
+		if err := p.book.Do(ctx, told.ReplaceOn(uint64(basis), records.NothingLost, e)); !errors.Is(err, book.ErrCondition) {
 			return err
 		}
 	}

@@ -24,6 +24,8 @@ type group struct {
 	members []*Log
 	ordered uint64 // entries, on every branch
 	undos   int
+	// forgotten is how many entries' branches no node knows.
+	forgotten uint64
 	// While weak, only so many entries, and the index up to that cursor, are certified.
 	weak             bool
 	certifiedEntries int

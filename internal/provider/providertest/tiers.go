@@ -54,10 +54,19 @@ func (pool *Pool) rebuild(edit func(*group)) {
 func (l *Log) Branch(seq uint64) (uint64, bool) {
 	l.group.mu.Lock()
 	defer l.group.mu.Unlock()
-	if seq == 0 || seq > uint64(l.applied) {
-		return 0, seq != 0
+	if seq <= l.group.forgotten {
+		return 0, false
+	}
+	if seq > uint64(l.applied) {
+		return 0, true
 	}
 	return l.group.entries[seq-1].branch, true
+}
+
+// ForgetBranches makes every node know as little of the log so far as one that has just loaded a snapshot.
+func (pool *Pool) ForgetBranches() {
+	l := pool.anyLog()
+	l.change(func() { l.group.forgotten = uint64(len(l.group.entries)) })
 }
 
 // Undos implements provider.Log.

@@ -5,6 +5,7 @@ package records
 // A healthy pool writes none of these records.
 
 import (
+	"encoding/binary"
 	"strings"
 
 	"github.com/airpact/airpact/internal/provider/book"
@@ -28,6 +29,8 @@ const (
 	openFlightLost
 	// forked is added to a loss that is stored with Forked.
 	forked Loss = 0x80
+	// based is added to a loss that is followed by a Basis, in eight bytes.
+	based Loss = 0x40
 )
 
 // Told is the version of a flight that its operator goes by. After a VersionLost
@@ -39,6 +42,9 @@ type Told struct {
 	WasOpen bool
 	// Forked says that the flight has had a loss since it was last without a record.
 	Forked bool
+	// Basis is 0 unless the version is a declaration's answer. It then names the branch that had it,
+	// since a later declaration on another branch would pass for one that followed from it.
+	Basis uint64
 	// stored is the record as it was read, so that no transaction replaces a later one.
 	stored []byte
 }
@@ -51,16 +57,24 @@ func (s Store) Told(id index.ID) (*Told, error) {
 	switch {
 	case !found:
 		return nil, err
-	case len(value) == 0 || Loss(value[0])&^forked > openFlightLost:
+	case len(value) <= 8 || Loss(value[0])&^(forked|based) > openFlightLost:
 		return nil, ErrDamaged
 	}
-	e, err := index.DecodeEntry(value[1:])
-	loss := Loss(value[0]) &^ forked
-	return &Told{Loss: min(loss, FlightLost), Entry: e, WasOpen: loss == openFlightLost, Forked: Loss(value[0]) != NothingLost, stored: value}, err
+	head, entry := Loss(value[0]), value[1:]
+	loss := head &^ (forked | based)
+	told := &Told{Loss: min(loss, FlightLost), WasOpen: loss == openFlightLost, Forked: head&^based != NothingLost, stored: value}
+	if head&based != 0 {
+		told.Basis, entry = binary.BigEndian.Uint64(entry), entry[8:]
+	}
+	told.Entry, err = index.DecodeEntry(entry)
+	return told, err
 }
 
 // Replace returns the transaction that puts a record in the place of t, which may be nil.
-func (t *Told) Replace(loss Loss, e *index.Entry) book.Txn {
+func (t *Told) Replace(loss Loss, e *index.Entry) book.Txn { return t.ReplaceOn(0, loss, e) }
+
+// ReplaceOn is Replace for a record with a Basis.
+func (t *Told) ReplaceOn(basis uint64, loss Loss, e *index.Entry) book.Txn {
 	var stored []byte
 	if t != nil {
 		stored = t.stored
@@ -71,9 +85,13 @@ func (t *Told) Replace(loss Loss, e *index.Entry) book.Txn {
 			loss |= forked
 		}
 	}
+	head := []byte{byte(loss)}
+	if basis != 0 {
+		head = binary.BigEndian.AppendUint64([]byte{byte(loss | based)}, basis)
+	}
 	return book.Txn{
 		Urgent: true, Conditions: []book.Condition{book.Unchanged(toldKey(e.ID), stored)},
-		Puts: []book.Put{{Key: toldKey(e.ID), Value: e.Append([]byte{byte(loss)})}},
+		Puts: []book.Put{{Key: toldKey(e.ID), Value: e.Append(head)}},
 	}
 }
 

@@ -124,6 +124,7 @@ func (c *Clock) prepare(_ *state, party string) step {
 			s.hear(party, c)
 		}
 		s.date(before)
+		s.noteHeard()
 		s.endRound()
 		s.fence.age(s.seq, s.clock.steady)
 		s.lapseTickets()

@@ -29,6 +29,8 @@ type dating struct {
 	setBacks []int64
 	// turns are the present command's, and no part of the state.
 	turns []Turn
+	// heard and heardBy are the present command's too, if it is a reading: see Listener.
+	heard, heardBy int64
 }
 
 func (d *dating) fields(k *codec) {
@@ -59,6 +61,23 @@ type Timekeeper interface {
 	Observer
 	// Turned comes before the changes of the command that brought it. Every node is told at the same place in the log.
 	Turned(Turn)
+}
+
+// Listener is an Observer that must know by when changes had taken effect. Their dates say only how early that can have been.
+type Listener interface {
+	Observer
+	// Heard says that by some time a majority had applied the log up to a reading that brought this present.
+	Heard(present, by int64)
+}
+
+// noteHeard follows a reading.
+func (s *state) noteHeard() {
+	members, d := s.rules.Load().charter, &s.clock.dating
+	d.heard = s.freshWatches(members).ranked(func(w *watch) int64 { return w.last.Heard }).reachedBy(members.Majority())
+	d.heardBy = max(s.present(), s.clock.wanted)
+	if s.former.Load() { // Those readings do not say.
+		d.heard = s.present()
+	}
 }
 
 func (s *state) dated() int64 {
@@ -128,7 +147,15 @@ func (x *Index) tellTurns(s *state) {
 			}
 		}
 	}
-	s.clock.dating.turns = nil
+	d := &s.clock.dating
+	for _, o := range x.observers {
+		if d.heard == 0 {
+			break
+		} else if listener, ok := (*o).(Listener); ok {
+			listener.Heard(d.heard, d.heardBy)
+		}
+	}
+	d.turns, d.heard, d.heardBy = nil, 0, 0
 }
 
 // Dated returns the date of the changes that an Observer is being told of, and only an Observer may call it.

@@ -34,7 +34,7 @@ func (s *Server) listCustody(ctx context.Context, c *Call) error {
 			return nil
 		}
 		c.item(i)
-		c.out = AppendReservation(c.out, e)
+		c.out = appendHeld(c.out, e, s.provider.DeclarationUndone(e.ID))
 	}
 	c.closePage("")
 	return nil
@@ -111,13 +111,21 @@ func (s *stream) sendCustody(watcher *provider.CustodyWatcher) error {
 	return err
 }
 
+// appendHeld appends a flight in custody.
+func appendHeld(out []byte, e *index.Entry, undone bool) []byte {
+	if out = AppendReservation(out, e); undone {
+		return append(out[:len(out)-1], `,"undone":true}`...)
+	}
+	return out
+}
+
 func appendCustodyNews(out []byte, news provider.CustodyNews) []byte {
 	if news.Entry == nil {
 		out = AppendID(append(out, "event: released\ndata: {\"reservation\":"...), news.ID)
 		return append(appendOptional(out, `,"custodian":`, news.Custodian), "}\n\n"...)
 	}
 	if news.Changed {
-		out = append(AppendReservation(append(out, "event: custody\ndata: "...), news.Entry), "\n\n"...)
+		out = append(appendHeld(append(out, "event: custody\ndata: "...), news.Entry, news.Undone), "\n\n"...)
 	}
 	if at := news.Position; at.Time != 0 {
 		out = AppendID(append(out, "event: position\ndata: {\"reservation\":"...), news.ID)

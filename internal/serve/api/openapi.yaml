@@ -1304,6 +1304,7 @@ components:
         reservation: {type: string, format: uuid, description: "On a hazard, the flight that it is about."}
         volumes: {$ref: "#/components/schemas/Volumes"}
         assurance: {$ref: "#/components/schemas/Assurance"}
+        undone: {type: boolean, description: "In the list and stream of custody: the pool has undone the custodian's last declaration, so make it again."}
         authority: {type: string, description: The authority of the charter that published a restriction.}
         reason: {type: string, description: A restriction's.}
         zone: {type: string, description: The geozone that a restriction was imported from.}

@@ -1,0 +1,64 @@
+package provider
+
+// This file dates a step that has waited out a stall of the log.
+//
+// A change is dated by the clock readings before it in the log, which may be much older than its
+// commit. Only the node that applies it can see that, so it gives the step a latest time. A node that
+// merely lags would doubt every step, so the doubt is narrowed once the log shows that the others had applied it.
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+// lateTurns is for how many intervals a step that was applied late waits for that.
+const lateTurns = 8
+
+// lateness is zero unless this node applied a step long after its date.
+type lateness struct {
+	// present is the index's at the step.
+	present int64
+	// appliedBy is a time by which it had taken effect, and narrowed is set once the log has said one too.
+	appliedBy atomic.Int64
+	narrowed  atomic.Bool
+}
+
+// noteLateness needs mu.
+func (s *Steps) noteLateness(h *heldStep) {
+	now := time.Now().UnixMicro()
+	if latest := s.latest.Load(); latest != nil {
+		now = (*latest)()
+	}
+	if now > max(h.at, h.atLatest)+foundLate {
+		h.appliedBy.Store(now)
+		h.present = s.index.Present()
+		s.late = append(s.late, h)
+	}
+}
+
+// Heard implements index.Listener.
+func (s *Steps) Heard(present, by int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for ; len(s.late) > 0 && s.late[0].present < present; s.late = s.late[1:] {
+		s.late[0].appliedBy.Store(min(s.late[0].appliedBy.Load(), by))
+		s.late[0].narrowed.Store(true)
+	}
+}
+
+// latest returns the latest date that a step can have.
+func (h *heldStep) latest() int64 {
+	if by := h.appliedBy.Load(); by > h.at+foundLate {
+		return max(h.atLatest, by)
+	}
+	return h.atLatest
+}
+
+// mayNarrow reports whether a step should wait to be written.
+func (h *heldStep) mayNarrow() bool {
+	return h.appliedBy.Load() != 0 && !h.narrowed.Load() && h.turns < lateTurns
+}
+
+var _ index.Listener = (*Steps)(nil)
