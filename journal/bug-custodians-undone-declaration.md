@@ -1,17 +1,7 @@
-# A custodian was not told that its declaration had been undone
+# A custodian did not hear that its declaration was undone
 
-**Found by.** Reading, while an operator's undone declaration was fixed. It was shown in a test, and the fix on real processes.
-
-**How it showed.** A custodian declared a rival's flight off nominal, and was answered `majority`. A fork undid that, and nothing was flagged.
-
-**Cause.** The flag comes from the owner's record of what it has told its operator. The custodian kept no record.
-
-**Fix.** The custodian's book notes such a declaration before it is answered. Once a fresh index lacks it, the list and the stream of custody show the flight with `undone`, until it is declared again. If the flight is the provider's own, its operator gets the flag too.
-
-The first test wanted a rival owner's flag. That cannot be had: the owner may have been on the winning side, and never have seen the declaration. Declaring again automatically was not chosen, since the volumes may be stale by then, and the operator may have said since that the drone is back.
-
-**Next door.** An operator's lost declaration was found by comparing cursors, so a custodian's later one on the winning branch hid it. Both records now name the branch too, as a basis does.
-
-**What is left.** A node knows the branch only of its recent entries. If every node of the provider goes on from a peer's snapshot that is past the declaration's place, only the cursors are compared, and a later declaration on the winning branch still hides the loss. Closing that would need each flight to carry a list of its declarations, which was not built. `TestKnownIssueALaterDeclarationHidesAnUndoneOneBehindASnapshot` shows it.
-
-**Tests.** `TestACustodianIsToldOfItsUndoneDeclarationUntilItDeclaresAgain`, `TestALaterDeclarationOnTheWinningBranchHidesNoLossFromACustodian` and `...FromAnOperator`, `TestADeclarationThatStandsIsNotFlaggedAtANodeThatLags`, `TestAnUndoneDeclarationAsCustodianFlagsTheProvidersOwnFlight`.
+- **Found by:** reading the code for declarations.
+- **How it showed:** A custodian declared volumes for a flight that was already nonconforming. A fork undid that, and its stream said nothing.
+- **Cause:** The stream told only of a new token or state. The flag `undone` belongs to an operator's record of a flight, which a custodian does not have.
+- **Fix:** The stream also tells when the flight's last declaration changes, in either direction. [A flag came later](bug-custodians-undone-declaration-has-no-flag.md).
+- **Test:** `provider.TestACustodianHearsThatItsDeclarationWasUndone`.
