@@ -7,4 +7,3 @@ Each was noticed by reading while a neighbouring bug was fixed, and then shown b
 | `e2e`: `AProviderThatV040RemovedCannotOpenTheBookThatItFounded` | v0.4.0's amendments dropped the book's generation and founders, and must replay as they did | A node's folder has the generation but not the founders, and a sibling with an empty disk has neither. Running `found-book` again was tried, and it rightly refuses while a node holds a copy |
 | `e2e`: `ALostSectorAtTheEndOfAV040LogPassesForATornWrite` | Its segments do not say how much was synced | The bytes are those that a power cut leaves, so no fix exists |
 | `index`: `AChangedFlightsActivationIsNotRepeatedAfterAnUpgrade` | [Nothing records which token was used](bug-upgrade-refuses-repeated-activation.md) | Granting any token could send a drone along a replaced plan |
-| `provider`: `AnEarlierRemovalAnswersForAnIDThatWasReusedWhileTheBookWasDown` | Only the book knows of the removal, and raw commits do not wait for it | Waiting would stop raw reservations and restrictions whenever the book is down. The wrong answer frees no sky |

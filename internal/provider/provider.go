@@ -100,6 +100,7 @@ type Provider struct {
 	usage        usage
 	reviewer     reviewer
 	aside        aside
+	newRaw       newRaw
 	callers      atomic.Pointer[callers]
 	wrongSetting atomic.Pointer[Error]
 	stated       atomic.Bool // the book has the settings that this node was started with
@@ -138,9 +139,10 @@ func New(config Config) (*Provider, error) {
 	unwatch, stopCounting := p.watchCallers(), p.countUsage(ctx)
 	stopLogging, stopReview := p.followEvents(ctx), p.startReview(ctx)
 	p.followSettings(ctx, config.Rotated)
-	stopKeeping := p.keepAside(ctx)
+	stopKeeping, unfollowRaw := p.keepAside(ctx), p.followRaw(ctx)
 	p.stop = func() {
 		stopKeeping()
+		unfollowRaw()
 		unobserve()
 		unwatch()
 		stopCounting()

@@ -77,12 +77,12 @@ func (p *Provider) outdateRemoval(ctx context.Context, v *index.Verdict) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, optionalWriteWait)
 	defer cancel()
-	txn, noted := p.records.OutdateRemoval(v.Entry)
+	txn, noted := p.records.OutdateRemoval(v.Entry.ID, v.Entry.Cursor)
 	if !noted && p.index.Withdrawn(p.id, v.Entry.ID) && p.book.Barrier(ctx) == nil {
-		txn, noted = p.records.OutdateRemoval(v.Entry)
+		txn, noted = p.records.OutdateRemoval(v.Entry.ID, v.Entry.Cursor)
 	}
 	if noted {
-		_ = p.book.Do(ctx, txn) // The entry stands without it.
+		_ = p.book.Do(ctx, txn) // If this fails, followRaw does it later.
 	}
 }
 
@@ -121,7 +121,7 @@ func (p *Provider) removeRaw(ctx context.Context, id index.ID, token, authority 
 	ctx, cancel := context.WithTimeout(ctx, optionalWriteWait)
 	defer cancel()
 	if v.Outcome == index.NotFound && p.book.Barrier(ctx) == nil {
-		e, _ := p.records.Removed(id)
+		e := p.removed(id)
 		if ours(e) && e.State == index.Ended && p.recall(ctx) != nil { // The call was answered before the id was used again.
 			e.State, e.Cursor = index.Cancelled, p.index.Cursor()
 			return e, nil

@@ -2,9 +2,11 @@ package provider_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -41,4 +43,31 @@ func TestARepeatedRemovalHasTheTierOfTheRemoval(t *testing.T) {
 		w.file(n, operator, "since", w.request(-0.01))
 		require.True(t, certified(late))
 	})
+}
+
+func TestAnEarlierRemovalDoesNotAnswerForAnIDThatWasReusedWhileTheBookWasDown(t *testing.T) {
+	for _, then := range []string{"the book returns", "the book returns only as it is asked", "the node dies"} {
+		inPool(t, twoNodes, func(w world) {
+			a, b, id := w.Node("alpha-1"), w.Node("alpha-2"), index.ID{1}
+			commit := func(lng float64) {
+				_, _, err := a.Commit(w.ctx(), admin, id, &provider.Request{Plan: w.plan(0, time.Minute, lng)})
+				require.NoError(w, err)
+			}
+			cut := func(is bool) { a.BookLog.Cut(is); b.BookLog.Cut(is) }
+			commit(0.01)
+			require.NoError(w, errorOf(a.Remove(w.ctx(), admin, id, "")))
+			w.wait(2 * time.Second)
+			require.NoError(w, errorOf(b.Remove(w.ctx(), admin, id, "")), "a repeat")
+			cut(true)
+			commit(0.02)
+			if then == "the node dies" {
+				a.Kill()
+				a.Restart(t)
+			}
+			cut(then == "the book returns only as it is asked")
+			w.wait(3 * time.Minute)
+			cut(false)
+			w.fails(404, errorOf(a.Remove(w.ctx(), admin, id, "")))
+		})
+	}
 }

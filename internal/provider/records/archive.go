@@ -50,15 +50,15 @@ func (s Store) NoteRemoval(e index.Entry, now int64) (book.Txn, error) {
 	return txn, err
 }
 
-// OutdateRemoval returns the transaction that marks as Ended the note of an entry which had e's id before it, if there is one.
-func (s Store) OutdateRemoval(e *index.Entry) (_ book.Txn, noted bool) {
-	key := removedPrefix + string(e.ID[:])
+// OutdateRemoval returns the transaction that marks as Ended the note of an entry which had an id before a cursor, if there is one.
+func (s Store) OutdateRemoval(id index.ID, cursor uint64) (_ book.Txn, noted bool) {
+	key := removedPrefix + string(id[:])
 	seen, found, _ := s.Book.Get(key)
 	if !found {
 		return book.Txn{}, false
 	}
 	was, err := index.DecodeEntry(seen)
-	if err != nil || was.Cursor >= e.Cursor || was.State == index.Ended {
+	if err != nil || was.Cursor >= cursor || was.State == index.Ended {
 		return book.Txn{}, false
 	}
 	was.State = index.Ended
