@@ -10,4 +10,4 @@ Found by independent testing of subscriptions.
 
 **Again.** If other areas went both before and after the query, it had seen a later mark than the origin's, and the stream still got a `resync`. Numbering the marks would have needed a condition on the last, so an operator's concurrent moves would starve each other. But each node sees them in the book's order, so it now remembers an operator's last 1,024. One that has restarted since may still send the `resync`, which is safe.
 
-**Test.** `TestANamedStreamInAQuietPoolIsToldOnlyOfItsOwnLosses`.
+**Test.** `TestANamedStreamInAQuietPoolIsToldOnlyOfItsOwnLosses`, and `TestKnownIssueANodeThatRestartsAfterLossesAroundAQueryDisturbsANamedStream` for the rest.

@@ -25,4 +25,4 @@ Seals no longer follow from the order's nonce, so no order can bring back one th
 
 ## What is left
 
-A restore replaces passes needlessly if its backup has both a pending order and the draft of a flight that is first granted after the book's loss and before the restore. That was noticed by reading.
+A restore replaces passes needlessly if its backup has both a pending order and the draft of a flight that is first granted after the book's loss and before the restore. The new book knows of no order, so that seal names none. The earlier rule got this case right by the draft's basis, but that is what let a changed flight keep a revoked pass. Test: `TestKnownIssueARestoreResealsAFlightThatWasFirstGrantedSinceTheLoss`.

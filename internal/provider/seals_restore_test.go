@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -308,4 +309,29 @@ func TestTwoRevocationsOfOneOperatorOfWhichOneIsLostBothFinish(t *testing.T) {
 		require.Zero(w, w.records(a, "v1p"))
 		w.fails(401, errorOf(w.Node("bravo-1").EndWithSecret(w.ctx(), stolen.Entry.ID, stolen.Pass, stolen.EndSecret)))
 	})
+}
+
+func TestKnownIssueARestoreResealsAFlightThatWasFirstGrantedSinceTheLoss(t *testing.T) {
+	var kept bool
+	inPool(t, options{}, func(w world) {
+		a, acme := w.Node("alpha-1"), provider.Caller{Operator: "acme"}
+		issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
+		require.NoError(w, err)
+		w.file(a, operator, "other", w.request(inAlpha))
+		a.IndexLog.Intercept(on(always[*index.Commit](providertest.GiveUp)))
+		w.refused(504, a, acme, "f", w.request(inBravo))
+		a.IndexLog.Intercept(nil)
+		a.IndexLog.Cut(true)
+		w.passesPending(a.Revoke(w.ctx(), admin, issued.ID))
+		backup := w.backUp(a)
+		a.IndexLog.Cut(false)
+		w.loseBook(a, "")
+		before := w.file(a, acme, "f", w.request(inBravo))
+		w.restore(a, backup)
+		w.wait(5 * time.Second)
+		after, err := a.Flight(w.ctx(), acme, "f")
+		require.NoError(w, err)
+		kept = after.Pass == before.Pass
+	})
+	known.Issue(t, kept, "the restore replaced a pass that no revoked credential had read")
 }

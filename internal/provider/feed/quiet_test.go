@@ -4,6 +4,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/base/known"
+	"github.com/airpact/airpact/internal/provider/book"
 )
 
 // inQuietPool puts a subscription, queries, and streams that one from there, with no change between the put and the query.
@@ -33,4 +36,13 @@ func TestANamedStreamInAQuietPoolIsToldOnlyOfItsOwnLosses(t *testing.T) {
 		require.Equal(t, []string{resynced}, inQuietPool(t, before, away))
 		require.Equal(t, []string{resynced}, inQuietPool(t, before, again))
 	}
+}
+
+func TestKnownIssueANodeThatRestartsAfterLossesAroundAQueryDisturbsANamedStream(t *testing.T) {
+	got := inQuietPool(t, func(r *rig) { r.unsubscribe("other") }, func(r *rig) {
+		r.unsubscribe("third")
+		r.noteEdit(book.Event{Reset: true}) // It reads the book afresh.
+	})
+	require.Len(t, got, 1, "it misses nothing unawares")
+	known.Issue(t, got[0] == "put 2 [hub]", "a stream got a resync for subscriptions that it does not follow")
 }
