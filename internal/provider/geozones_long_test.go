@@ -120,6 +120,35 @@ func TestAnImportLeavesWhatWasChangedByHandWhileItsFileArrived(t *testing.T) {
 	}
 }
 
+func TestAThirdTryDoesNotTakeTheSecondForTheFirst(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		n := w.Node("alpha-1")
+		w.importNamed(n, map[string]float64{"a": 0.01})
+		send := func(repeats uint64) error {
+			ctx := w.try(n, "import", repeats)
+			m, err := n.BeginImport(ctx, admin, "land")
+			require.NoError(w, err)
+			stop, err := m.Arrive(ctx)
+			defer stop()
+			require.NoError(w, err)
+			return errorOf(m.Run(ctx, &geozone.File{Zones: []geozone.Zone{{Name: "a", Plan: w.plan(0, time.Hour, 0.01)}}}, false))
+		}
+		require.NoError(w, send(0))
+		_, _, err := n.Restrict(w.ctx(), admin, w.closers(0.01)[0].ID, "*", w.plan(0, time.Hour, 0.03), index.Notice{})
+		require.NoError(w, err)
+		var saved bytes.Buffer
+		write, release := n.Index.Snapshot()
+		defer release()
+		require.NoError(w, write(&saved))
+		require.NoError(w, n.Index.Restore(&saved, n.Index.Hash()))
+
+		second := n.Index.Seq() // It stands for a node that knows of a second try, and not of the first.
+		w.fails(http.StatusGatewayTimeout, send(second))
+		w.fails(http.StatusGatewayTimeout, send(second))
+		require.Len(w, w.closers(0.03), 1)
+	})
+}
+
 func TestAnImportStopsIfItsNodeCatchesUpFromASnapshot(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		n := w.Node("alpha-1")

@@ -82,8 +82,8 @@ func NewMember(dir string, region Region, places []Place, secret []byte) (_ *Mem
 	return m, m.Save()
 }
 
-// renewCard makes the card the provider's entry in c, so that admitting it again brings back no key or node that it has replaced.
-func (m *Member) renewCard(c *charter.Charter) error {
+// RenewCard makes the card the provider's entry in c, so that admitting it again brings back no key or node that it has replaced.
+func (m *Member) RenewCard(c *charter.Charter) error {
 	listed := c.Provider(m.ID)
 	if listed == nil {
 		return nil

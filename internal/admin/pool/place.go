@@ -97,7 +97,7 @@ func (m *Member) SignMove(present *charter.Charter, places []Place, path string)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(node.WriteJSON(path, u), m.renewCard(moved)); err != nil {
+	if err := errors.Join(node.WriteJSON(path, u), m.RenewCard(moved)); err != nil {
 		return err
 	}
 	return m.reconfigure(places)
@@ -110,7 +110,7 @@ func (m *Member) Relay(ctx context.Context, u *charter.Update) (*charter.Charter
 		return p != nil && p.Key.Equal(u.Key) && reflect.DeepEqual(p.Nodes, u.Nodes)
 	})
 	if err == nil && u.Provider == m.ID {
-		if err := m.renewCard(next); err != nil { // As a plain failure, this would have the new keys removed.
+		if err := m.RenewCard(next); err != nil { // As a plain failure, this would have the new keys removed.
 			return next, fmt.Errorf("%w: the charter has the change, but %s does not: %w", client.ErrOutcomeUnknown, CardFile, err)
 		}
 	}

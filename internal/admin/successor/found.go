@@ -125,7 +125,7 @@ func (p *Plan) Found() error {
 	if _, err := p.member.Key(p.New); err != nil {
 		return err
 	}
-	return p.member.DestroyFormerKeys() // Each would still have power in the old pool.
+	return errors.Join(p.member.RenewCard(p.New), p.member.DestroyFormerKeys()) // Each would still have power in the old pool.
 }
 
 // seed sets a node's log aside, and gives it the successor's.

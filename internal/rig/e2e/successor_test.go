@@ -17,6 +17,7 @@ import (
 	"github.com/airpact/airpact/internal/admin/pool"
 	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/node"
+	"github.com/airpact/airpact/internal/rules/charter"
 )
 
 // foundSuccessor runs the runbook's steps for providers whose nodes have stopped, and returns what they were told.
@@ -102,6 +103,12 @@ func TestASurvivorThatMissedNewKeysFoundsTheSameSuccessor(t *testing.T) {
 		n.Kill()
 	}
 	require.Contains(t, foundSuccessor(t, sky, corvid), "starts from ")
+
+	successor, err := node.ReadCharter(filepath.Join(p.Node("corvid-1").Dir, node.CharterFile))
+	require.NoError(t, err)
+	var card charter.Provider
+	require.NoError(t, node.ReadJSON(filepath.Join(corvid, pool.CardFile), &card))
+	require.Equal(t, successor.Provider("corvid").Keys(), card.Keys())
 }
 
 func TestTwoSurvivorsOfFiveFoundASuccessor(t *testing.T) {
