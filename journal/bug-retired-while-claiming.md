@@ -6,8 +6,6 @@
 
 **Cause.** Of two seats, neither moves without its holder, so a mirror's retirement was taken to be harmless. But a holder that is stopping helps its seat to move.
 
-**Fix.** Where a seat cannot move without its holder, a node refuses a retirement while it has lately claimed the seat, or sees the holder leaving or out of service.
+**Fix.** The ledger tells the index who holds the seats, and the index counts them again as it applies the change. The first fix refused a retirement while the node saw a handover under way. That only narrowed the race, and is gone.
 
-That narrows the race and does not end it. A handover can still begin after the count, if the request that the node take no seat is lost. The cure is for the ledger to void a departure when the seats have changed since the count, which was not built.
-
-**Test.** `TestInAPoolOfTwoAMirrorIsNotRetiredWhileItMayBeTakingTheSeat`. `TestKnownIssueInAPoolOfTwoARetirementThatAHandoverOvertakesStopsThePool` shows what is left.
+**Test.** `TestInAPoolOfTwoARetirementThatRacesAHandoverStopsNothing`.

@@ -27,7 +27,7 @@ Tests are in `internal/replica/simulation`, unless they name a package.
 | Shut a provider out, as leader | Peers relay stalled batches, and depose a leader that drops them | `TestALeaderThatCensorsAPartyIsReplaced` |
 | Lead and commit nothing | It is deposed after 1.5 s, or longer on a slow pool | `TestALeaderThatCommitsNothingIsReplaced` |
 | Move the lead by calling the leader slow, or itself quick | It takes a majority's complaints, and each seat judges candidates by its own timings | `TestTwoFalseComplaintsMoveNoLead`, `TestASlowLeaderThatIgnoresComplaintsIsReplaced` |
-| Spoil every election, or use up the terms | It may raise the term only so far, and ever more seldom | `TestALiarCannotSpoilEveryElection`, `TestALiarCannotSetTheTermOfAReturningSeat` |
+| Spoil every election, or use up the terms | It may raise the term only so far, and ever more seldom | `TestALiarCannotSpoilEveryElection`, `TestALiarCannotSpoilElectionsOneSeatAtATime`, `TestALiarCannotSetTheTermOfAReturningSeat` |
 | Stop the checkpoints, as leader | It is deposed after 4 s | `TestALeaderThatLogsNoCheckpointsIsReplaced` |
 | Serve a doctored snapshot or log | A snapshot needs a majority's signatures, counting its sender as one, and a mirror needs two rivals' word. While only two providers have had seats, one rival is believed, once every node of the newcomers has answered that it holds no more | `TestADoctoredSnapshotIsRefused`, `TestAMirrorDoesNotTakeOneRivalsWord`, `TestAWipedSeatDoesNotTakeTheFoundersWordBesideAnEmptyMirror` |
 | Hold a node with a snapshot that never ends | A turn lasts 10 s, and no provider may send 512 MiB more than another. A longer transfer alternates between two providers, and each goes on where it stopped | `TestALiarCannotHoldANodeWithASnapshotThatNeverEnds`, `TestATransferGoesOnWhereItStopped` |

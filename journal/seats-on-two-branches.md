@@ -48,6 +48,5 @@ Thirteen parts of the code were switched off in turn, and each failed a test in 
 
 ## Left open
 
-- **A lost disk.** A seat that has forgotten a promise breaks it, as a second liar would. Its new id could be left out until the other four certify it. But a reboot looks the same as a restore, so every reboot while one provider is down would cost the tier until that provider returned. It would also have to doubt every move that it may have forgotten, and two wiped seats would then never certify again. Not built.
-- **A seat that is retired while it runs, cut off.** If its word were still needed, two providers that each lost a machine for good would never certify again. The same goes for nodes that only a lost branch added, which nobody on the winning one knows to ask.
+- **A lost disk, or a seat that is retired while it runs,** has [a rule of its own](forgetful-providers.md).
 - **`certified_only` with two dead seats.** Seen from the other three, the two old holders may be moving *their* seats on another branch, with the liar. Both branches would then have five seats. Only mirrors that vote could tell the two apart, which is the protocol that [fourth-vote.md](fourth-vote.md) set aside.

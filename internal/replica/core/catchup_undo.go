@@ -196,9 +196,9 @@ func (cu *catchUp) resume(stored *wire.State) {
 	}
 	cu.leftFor = r.leftFor
 	stored.Commit, stored.Certified, stored.CertifiedPosition = r.state.Certified, r.state.Certified, r.state.CertifiedPosition
-	stored.Doubts, stored.CertifiedParties, stored.SettledMember = r.state.Doubts, r.state.CertifiedParties, r.state.SettledMember
+	stored.Doubts, stored.CertifiedParties, stored.CertifiedMoves = r.state.Doubts, r.state.CertifiedParties, r.state.CertifiedMoves
 	if r.Discard {
-		stored.CertifiedPosition, stored.RecoveredIn, stored.Tenures = 0, r.state.RecoveredIn, r.state.Tenures
+		stored.CertifiedPosition, stored.RecoveredIn, stored.Tenures, stored.SoundIn = 0, r.state.RecoveredIn, r.state.Tenures, r.state.SoundIn
 	}
 	if r.floor.Term != 0 {
 		stored.Member, stored.Term, stored.Vote = r.state.Member, r.state.Term, r.state.Vote

@@ -38,6 +38,7 @@ type commitRule struct {
 	tiers    tiers
 	copies   copies
 	settling settling
+	memory   memory
 	// sameRoster is an entry up to which no unapplied one changes the roster.
 	sameRoster ledger.Point
 }
@@ -53,7 +54,8 @@ func (cm *commitRule) start(stored *wire.State) {
 	cm.commit = cm.view.Applied.Index
 	cm.copies = copies{required: stored.Copied, released: cm.commit}
 	cm.tiers.position = stored.CertifiedPosition
-	cm.settling = settling{doubts: stored.Doubts, parties: stored.CertifiedParties, member: stored.SettledMember}
+	cm.settling = settling{doubts: stored.Doubts, parties: stored.CertifiedParties, through: stored.CertifiedMoves}
+	cm.memory.soundIn = stored.SoundIn
 	cm.excuses.until = map[uint64]uint64{}
 }
 

@@ -17,11 +17,7 @@ package core
 //
 // A liar can doubt anyone, and can make anyone doubt it. Either way the other four still certify.
 // A doubt ends once the log is certified as far as the move, which is then in force or never can be.
-// model/moves checks the rules.
-//
-// A bare majority can also add or drop a seat, and a branch without that change elects by the seats
-// before it. So until the change is certified, those that remain of them must be enough by themselves.
-// If too few remain, each must have committed the change, after which it no longer hears those that left.
+// commit_certify.go makes the count, and model/moves checks the rules.
 
 import (
 	"slices"
@@ -34,10 +30,11 @@ import (
 type settling struct {
 	// doubts has the last move that this node has dropped, for each party. A change replaces the slice.
 	doubts []*wire.Doubt
-	member uint64 // an id of this node's whose move is certified to its end
 	// parties had the last seats that were certified, and partiesAt is the entry that made those, plus one.
 	parties   []string
 	partiesAt uint64
+	// through is an entry such that each move which starts there or earlier is certified to its end.
+	through uint64
 	// awaited is an entry that has been committed, and not certified, since awaitedAt.
 	awaited   uint64
 	awaitedAt time.Duration
@@ -46,8 +43,8 @@ type settling struct {
 // noteCertified runs whenever an entry has been applied or certified.
 func (cm *commitRule) noteCertified() {
 	s, seats := &cm.settling, cm.view.Seats
-	if cm.certified >= seats.At && s.member != cm.member && cm.moveHasEnded() {
-		s.member = cm.member
+	if cm.certified >= seats.At {
+		s.through = max(s.through, seats.At-one(len(seats.Outgoing) > 0))
 	}
 	if cm.certified >= seats.At && len(seats.Outgoing) == 0 && s.partiesAt != seats.At+1 {
 		s.parties, s.partiesAt = nil, seats.At+1
@@ -60,14 +57,15 @@ func (cm *commitRule) noteCertified() {
 	}
 }
 
-// certifiedID reports whether the move that gave this node its id is certified to its end.
-func (cm *commitRule) certifiedID() bool {
-	return ledger.MadeBy(cm.member, 0) || cm.member == cm.settling.member
+// certifiedID reports whether the move that made a member id is certified to its end.
+func (cm *commitRule) certifiedID(member uint64) bool {
+	return ledger.MadeBy(member, cm.settling.through)
 }
 
 func (cm *commitRule) storeSettling(s *wire.State) {
+	s.SoundIn = cm.memory.soundIn
 	if s.Doubts = cm.settling.doubts; cm.settling.partiesAt != cm.view.Seats.At+1 {
-		s.CertifiedParties, s.SettledMember = cm.settling.parties, cm.settling.member
+		s.CertifiedParties, s.CertifiedMoves = cm.settling.parties, cm.settling.through
 	}
 }
 
@@ -78,7 +76,7 @@ func (cm *commitRule) moveHasEnded() bool {
 
 // unsettled reports whether this node's seat may have a second holder.
 func (cm *commitRule) unsettled() bool {
-	if cm.certifiedID() {
+	if cm.certifiedID(cm.member) {
 		return false
 	}
 	return !cm.moveHasEnded() || !cm.siblingsFollow(func(p *peer) bool { return p.commit.Index >= cm.view.Seats.At })
@@ -157,94 +155,12 @@ func (cm *commitRule) onSiblingsDoubts(doubts []*wire.Doubt) {
 	}
 }
 
+// settledByLog reports whether the log alone shows that a seat has one holder, or has it count beside the outgoing seats.
+func (cm *commitRule) settledByLog(seat ledger.Seat) bool {
+	return cm.certifiedID(seat.Member) || cm.view.Seats.Incoming(seat)
+}
+
 // settledAs reports whether a seat has one holder, given its node's status, or nil for this node's own.
 func (cm *commitRule) settledAs(seat ledger.Seat, said *wire.Status) bool {
-	seats := cm.view.Seats
-	return cm.certified >= seats.At || seats.Incoming(seat) || said == nil && !cm.unsettled() || said != nil && !said.Unsettled
-}
-
-// standing returns the status that came with a seat's last acknowledgement, or nil for this node's
-// own seat. A later one may speak of another term. It reports whether the seat's own id gave it.
-func (cm *commitRule) standing(seat ledger.Seat) (said *wire.Status, ok bool) {
-	if seat.Node == cm.Notary.Node {
-		return nil, seat.Member == cm.member
-	}
-	if p := cm.voter(seat); p != nil && p.acking.GetMember() == seat.Member {
-		return p.acking, true
-	}
-	return nil, false
-}
-
-// A dispute is one party's doubt about another, or about itself.
-type dispute struct{ by, about string }
-
-// disputes lists the doubts of the seats that have acknowledged something uncertified.
-func (cm *commitRule) disputes() (all []dispute) {
-	if cm.view.Roster.CertifiedOnly && cm.certified == cm.commit { // No bare majority has moved a seat since.
-		return nil
-	}
-	for _, seat := range cm.view.Seats.All() {
-		said, ok := cm.standing(seat)
-		doubts := cm.settling.doubts
-		if said != nil {
-			doubts = said.Doubts[:min(len(said.Doubts), 2*len(cm.known.Parties))]
-		}
-		for _, d := range doubts {
-			if ok && d.GetIndex() > cm.certified && cm.acknowledgedAt(seat) > cm.certified {
-				all = append(all, dispute{by: seat.Party, about: d.Party})
-			}
-		}
-	}
-	return all
-}
-
-// certifiable returns how much of this term's log enough settled seats hold.
-func (cm *commitRule) certifiable() uint64 {
-	disputes := cm.disputes()
-	held := cm.certifiableWithout("", disputes)
-	for _, d := range slices.CompactFunc(slices.Clone(disputes), func(a, b dispute) bool { return a.by == b.by }) {
-		held = max(held, cm.certifiableWithout(d.by, disputes))
-	}
-	return held
-}
-
-// certifiableWithout counts without one party, and so without its doubts.
-func (cm *commitRule) certifiableWithout(party string, disputes []dispute) uint64 {
-	holds := func(seat ledger.Seat) uint64 {
-		said, ok := cm.standing(seat)
-		doubted := slices.ContainsFunc(disputes, func(d dispute) bool { return d.about == seat.Party && d.by != party })
-		if !ok || seat.Party == party || !cm.settledAs(seat, said) || doubted && (said.GetDivided() || said == nil && !cm.united()) {
-			return 0
-		}
-		return cm.acknowledgedAt(seat)
-	}
-	seats, earlier := cm.view.Seats, cm.settling.parties
-	held := reached(seats, ledger.Certifying, holds)
-	if cm.certified >= seats.At {
-		return held
-	}
-	remaining := cm.remainingOf(seats)
-	if len(remaining) == 0 {
-		return held
-	}
-	need := ledger.Certifying(len(earlier))
-	return min(held, reached(&ledger.Seats{Current: remaining}, func(int) int { return need }, func(seat ledger.Seat) uint64 {
-		said, _ := cm.standing(seat)
-		return one(len(remaining) >= need || said == nil || said.Commit.GetIndex() >= seats.At) * holds(seat)
-	}))
-}
-
-// remainingOf returns the current seats of the parties that had the last certified seats.
-func (cm *commitRule) remainingOf(seats *ledger.Seats) []ledger.Seat {
-	return slices.DeleteFunc(slices.Clone(seats.Current), func(seat ledger.Seat) bool { return !slices.Contains(cm.settling.parties, seat.Party) })
-}
-
-// earlierSeatsElect reports whether an election stands without the newcomers whose seats are not certified.
-// Two of them, a liar and one honest seat could otherwise elect a leader that lacks what the rest have certified.
-func (cm *commitRule) earlierSeatsElect(electorate *ledger.Seats, backs func(ledger.Seat) uint64) bool {
-	remaining := cm.remainingOf(electorate)
-	if cm.Notary.Trusted || len(remaining) == 0 || len(electorate.Current)-len(remaining) < 2 {
-		return true
-	}
-	return reached(&ledger.Seats{Current: remaining}, func(int) int { return ledger.Majority(len(cm.settling.parties)) }, backs) == 1
+	return cm.settledByLog(seat) || said == nil && !cm.unsettled() || said != nil && !said.Unsettled
 }

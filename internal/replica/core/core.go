@@ -282,6 +282,7 @@ func (c *Core) Flush() *Output {
 	c.commits.advanceCopies()
 	tick := c.tick()
 	c.reads.advanceReads()
+	c.commits.advanceMemory()
 	c.order.seal()
 	c.order.lead()
 	if !c.halted() {

@@ -45,7 +45,6 @@ func (c *Core) describeSeats(seats []ledger.Seat) (rows []Peer) {
 	k := c.catchUp.checkpoint
 	for _, seat := range seats {
 		row := Peer{Party: seat.Party, Node: seat.Node, Heard: true, Votes: c.counts(), Commit: c.commit}
-		row.Contested = seat.Party == c.peers.party && c.seating.contested()
 		if seat.Node != c.Notary.Node {
 			p := c.peers.byName[seat.Node]
 			row.Heard, row.Commit = p != nil && c.alive(p), 0
@@ -108,6 +107,8 @@ func (c *Core) waiting() string {
 		return "a cosigned checkpoint, since only a bare majority answers"
 	case !c.reads.available():
 		return "the log, with which it is catching up"
+	case c.commits.awaitsEarlierNewcomer(c.peers.party):
+		return "a seat, which a newcomer gets once the present seats are certified: bring back any provider that is down, or remove it"
 	}
 	return ""
 }

@@ -43,6 +43,8 @@ type election struct {
 	campaignAt    time.Duration // when this seat stands, if it has no leader by then
 	attempts      int           // campaigns since there was last a new leader
 	stoodAt       time.Duration // when this node began to ask for pre-votes
+	votedAt       time.Duration // when this seat last stood, or entered a term of votedFor's
+	votedFor      string
 	roleAt        time.Duration // when this node's role last changed
 	abstainUntil  time.Duration // it has resigned, and does not stand before this
 	distrustUntil time.Duration // the leader is alive, but is treated as gone
@@ -206,6 +208,7 @@ func (el *election) roleChanged() {
 	case raft.StatePreCandidate:
 		el.stoodAt = el.now
 	case raft.StateCandidate:
+		el.votedAt, el.votedFor = el.now, el.peers.party
 		el.votes = []*wire.Signature{el.Notary.Sign(el.Notary.Vote(el.term, el.Notary.Node))}
 		el.candidacy = candidacy{promises: []*wire.Promise{el.promise(el.term)}}
 		// The votes will take as long as the pre-votes did, even if the timeout has yet to stretch.
@@ -317,6 +320,8 @@ func (el *election) beatElection() {
 		el.resign("the disk has stalled")
 	case el.leading() && el.now-el.roleAt > 2*el.patientTimeout() && el.now >= el.quietUntil && !el.hasQuorum():
 		el.resign("a majority does not answer")
+	case el.leading() && el.leaderIsStuck() && el.hearsStrandedSeat():
+		el.resign("nothing is committed without a seat that is in a later term")
 	case el.leading():
 		el.library.probing = true
 		el.raft.Tick()
@@ -324,6 +329,13 @@ func (el *election) beatElection() {
 	case el.counts() && el.led() && el.proof.Term == el.term && !el.Notary.Trusted && el.every(&el.endorsedAt, checkpointEvery):
 		el.envelope(el.leader, 0).Endorsement = el.Notary.Sign(el.Notary.Vote(el.term, el.leader.name))
 	}
+}
+
+func (el *election) hearsStrandedSeat() bool {
+	return slices.ContainsFunc(el.view.Seats.Current, func(seat ledger.Seat) bool {
+		p := el.voter(seat)
+		return p != nil && el.alive(p) && p.status.GetTerm() > el.term
+	})
 }
 
 // othersCanLead reports whether a majority could go on without this node. If not, a

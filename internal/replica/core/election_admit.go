@@ -17,6 +17,23 @@ import (
 // can use the terms up. A larger gap is crossed in several steps.
 const maxTermJump = 1024 * ledger.TermStep
 
+// maxPromiseLead bounds how far past the terms that other seats know of a seat may promise. A
+// recovery skips that far, and so voids what its seat has promised to a liar and forgotten.
+const maxPromiseLead = 16 * ledger.TermStep
+
+// mayPromise reports whether a term is near one that another honest seat has reached. Of three
+// seats or fewer, any two elect, so there is no third to ask.
+func (el *election) mayPromise(term uint64) bool {
+	n := len(el.view.Seats.Current)
+	ofTwoRivals := reached(el.view.Seats, func(int) int { return 2 }, func(seat ledger.Seat) uint64 {
+		if p := el.peers.byName[seat.Node]; p != nil && p.party != el.peers.party {
+			return p.status.GetTerm()
+		}
+		return 0
+	})
+	return el.Notary.Trusted || ledger.Certifying(n) == n || term <= max(el.log.last().Term, el.proof.GetTerm(), ofTwoRivals)+maxPromiseLead
+}
+
 // admitCandidate ignores a candidate while the leader is well, so that no party
 // can force an election alone.
 func (el *election) admitCandidate(p *peer, w *wire.Raft) bool {
@@ -25,11 +42,16 @@ func (el *election) admitCandidate(p *peer, w *wire.Raft) bool {
 	if led || el.now < p.limits.shunnedUntil || el.barred(p.party) || el.passesOver(p) || log.Before(el.seating.recovery.floor) {
 		return false
 	}
-	if el.seating.witnessesMoves() && el.seating.ended(w.From) {
+	if el.seating.witnessesMoves() && el.seating.ended(w.From) || !el.mayPromise(w.Term) {
 		return false
 	}
-	if raftpb.MessageType(w.Type) == raftpb.MsgVote && (!el.ownsTerm(p.name, w.Term) || !el.admitTerm(p, w.Term)) {
-		return false
+	if raftpb.MessageType(w.Type) == raftpb.MsgVote {
+		if !el.ownsTerm(p.name, w.Term) || !el.admitTerm(p, w.Term) {
+			return false
+		}
+		if w.Term > el.term {
+			el.votedAt, el.votedFor = el.now, p.party
+		}
 	}
 	// After a fork the longest branch gets its turns first. If it cannot win, this seat votes for any
 	// log that reaches its promise. The library would refuse one shorter than its own, so the
@@ -39,7 +61,7 @@ func (el *election) admitCandidate(p *peer, w *wire.Raft) bool {
 	}
 	// A pre-vote is granted only if the vote would be too. Otherwise a candidate could use up its
 	// allowance of raises at different seats at different times, and never gather a majority.
-	if w.Term > el.term && raftpb.MessageType(w.Type) == raftpb.MsgPreVote && p.limits.raises > freeRaises && el.now-p.limits.raisedAt < el.raiseGap(p) {
+	if w.Term > el.term && raftpb.MessageType(w.Type) == raftpb.MsgPreVote && el.waitsItsTurn(p) {
 		return false
 	}
 	if !log.Before(el.log.last()) && el.every(&p.limits.yieldedAt, max(el.timing.timeout, 6*el.timing.trip)) {
@@ -84,8 +106,16 @@ func (el *election) raiseGap(p *peer) time.Duration {
 	return el.timing.timeout / 2 << min(max(p.limits.raises-freeRaises, 0), maxDoublings)
 }
 
+// waitsItsTurn reports whether a party that has raised the term to no end must wait to do so again. It may not
+// break into an election in which this seat has just stood or voted, since that takes one raise and costs the
+// candidate one at every seat. Both ways to raise the term share a gap, or it would have two tries for each of theirs.
+func (el *election) waitsItsTurn(p *peer) bool {
+	breaksIn := p.limits.raises > 0 && el.now-el.votedAt < 3*el.timing.trip && el.votedFor != p.party
+	return !el.Notary.Trusted && breaksIn || p.limits.raises > freeRaises && el.now-max(p.limits.raisedAt, p.limits.targetAt) < el.raiseGap(p)
+}
+
 func (el *election) mayRaise(p *peer, last *time.Duration) bool {
-	if !el.every(last, el.raiseGap(p)) {
+	if el.waitsItsTurn(p) || !el.every(last, el.raiseGap(p)) {
 		return false
 	}
 	p.limits.raises++

@@ -180,7 +180,7 @@ func (c *Core) statusFor(p *peer) *wire.Status {
 		LeaderTerm: c.election.proof.GetTerm(), Leading: c.leading(), Led: c.election.ledFor(p), Served: c.reads.served(),
 		LeaderIsSlow: c.election.slowness.complains && c.election.slowness.term == c.election.proof.GetTerm(), Leaving: c.seating.leaving,
 		Ask: c.reads.askOf(p), Echo: p.status.GetAsk(), Delegate: p == c.peers.upstream,
-		FreshEcho: p.delegate.echo, FreshIndex: p.delegate.point.Index,
+		FreshEcho: p.delegate.echo, FreshIndex: p.delegate.point.Index, FreshSpared: p.delegate.spared,
 		Genesis: c.seating.holdsGenesis(), WriteMicros: uint64(c.writeTime().Microseconds()),
 		CertifiedPosition: c.commits.tiers.position, Unfit: c.election.fitness.unfit,
 	}
@@ -194,6 +194,7 @@ func (c *Core) statusFor(p *peer) *wire.Status {
 	}
 	c.describeRest(p, s)
 	c.commits.describeSettling(s)
+	c.commits.describeMemory(p, s)
 	c.election.describeFork(p, s)
 	c.catchUp.describeFollowing(p, s)
 	c.catchUp.describeHistory(p, s)

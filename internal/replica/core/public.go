@@ -57,13 +57,12 @@ func (s Status) Seated(node string) bool {
 
 // Holders gives each seat's node by its party, for each set of seats that must have a majority.
 // With voting, a seat that neither votes nor signs checkpoints just now has no node, like a vacant one.
-// Nor has a contested one, where there are too few seats to move it again if its next holder is retired.
 func (s Status) Holders(voting bool) (sets []map[string]string) {
 	for _, seats := range [][]Peer{s.Peers, s.Outgoing} {
 		holders := map[string]string{}
 		for _, seat := range seats {
 			holders[seat.Party] = seat.Node
-			if voting && !seat.Votes && !seat.Agrees || seat.Contested && (voting || len(seats) <= 2) {
+			if voting && !seat.Votes && !seat.Agrees {
 				holders[seat.Party] = ""
 			}
 		}
@@ -83,8 +82,6 @@ type Peer struct {
 	Votes  bool   // it is heard, and its disk is proved
 	Commit uint64 // as last heard
 	Agrees bool   // it signed the newest checkpoint that this node matches
-	// Contested says that it is this party's seat, and that a sibling of its holder may be claiming it.
-	Contested bool
 }
 
 // Checkpoint is a cosigned statement of the log and the state.

@@ -73,9 +73,10 @@ type answer struct {
 
 // delegate is the rounds that a mirror has asked this node to run.
 type delegate struct {
-	open  []delegated
-	echo  uint64 // the newest of the mirror's rounds that is proved
-	point ledger.Point
+	open   []delegated
+	echo   uint64 // the newest of the mirror's rounds that is proved
+	point  ledger.Point
+	spared bool // with a seat to spare
 }
 
 // delegated pairs a mirror's round with the round of this node's that will prove it.
@@ -154,7 +155,7 @@ func (rd *reads) onRounds(p *peer, old *wire.Status) {
 		}
 	}
 	if rd.valid(s.FreshEcho) && p.party == rd.peers.party {
-		rd.prove(s.FreshEcho, ledger.PointOf(&wire.Point{Index: s.FreshIndex, Chain: s.FreshChain}))
+		rd.prove(s.FreshEcho, ledger.PointOf(&wire.Point{Index: s.FreshIndex, Chain: s.FreshChain}), s.FreshSpared)
 	}
 }
 
@@ -221,7 +222,7 @@ func (rd *reads) countAnswers() {
 		rd.answered, rd.answeredAt = answered, rd.now
 	}
 	if rd.Notary.Trusted {
-		rd.prove(rd.answered, rd.committed())
+		rd.prove(rd.answered, rd.committed(), false)
 		return
 	}
 	if rd.answered <= rd.proved {
@@ -230,7 +231,7 @@ func (rd *reads) countAnswers() {
 	spare := func(n int) int { return ledger.Majority(n) + 1 }
 	if round := rd.settledQuorum(spare, own, covered); round > rd.proved {
 		rd.sparedAt = rd.now
-		rd.prove(round, rd.committed())
+		rd.prove(round, rd.committed(), true)
 	}
 	rd.throughLog = rd.now-rd.sparedAt > 2*rd.timing.heartbeat+rd.timing.trip
 }
@@ -253,7 +254,7 @@ func (rd *reads) wantsBatch() bool {
 // acknowledged before then is earlier in the log than the batch, so the batch's point proves the round.
 func (rd *reads) proveByBatch(round uint64, point ledger.Point) {
 	if rd.throughLog && rd.caughtUp() && rd.now-max(rd.catchUp.checkpoint.agreedAt, rd.sparedAt) < uncosignedFor {
-		rd.prove(round, point)
+		rd.prove(round, point, false)
 	}
 }
 
@@ -272,9 +273,12 @@ func (rd *reads) cover(a *answers) uint64 {
 }
 
 // prove records a proof, and passes it on to the mirrors that wait for that round.
-func (rd *reads) prove(round uint64, point ledger.Point) {
+func (rd *reads) prove(round uint64, point ledger.Point, spared bool) {
 	if round <= rd.proved {
 		return
+	}
+	if spared {
+		rd.commits.noteSparedRound(round, point.Index)
 	}
 	if !rd.served() {
 		rd.oweEveryone()
@@ -284,7 +288,7 @@ func (rd *reads) prove(round uint64, point ledger.Point) {
 	for _, p := range rd.peers.list {
 		d := &p.delegate
 		for len(d.open) > 0 && d.open[0].ours <= round {
-			d.echo, d.point = d.open[0].theirs, point
+			d.echo, d.point, d.spared = d.open[0].theirs, point, spared
 			p.owe(atOnce)
 			d.open = slices.Delete(d.open, 0, 1)
 		}

@@ -154,7 +154,6 @@ func (st *seating) becomeMember(member, vote uint64, floor ledger.Point) {
 	if member != 0 {
 		st.farewell = farewell{}
 	}
-	st.commits.noteCertified()
 	st.reads.forgetOwnAnswers()
 	st.TrustDisk = st.TrustDisk && member == 0
 	st.write(Write{Sync: true})
@@ -169,7 +168,7 @@ func (st *seating) beatSeat() {
 	if st.unseated() { // Its id was made on a branch that lost.
 		st.seatsChanged()
 	}
-	if st.returnToLeadersTerm(st.commits.certifiedID()) {
+	if st.returnToLeadersTerm(st.commits.certifiedID(st.member)) {
 		st.becomeMember(st.member, st.vote, st.recovery.floor)
 	}
 	s := &st.claim
@@ -197,7 +196,7 @@ func (st *seating) beatSeat() {
 	if s.vacantSince == 0 {
 		s.vacantSince = st.now
 	}
-	caughtUp := st.now-st.reads.freshAt < st.timing.timeout
+	caughtUp := st.now-st.reads.freshAt < st.timing.timeout || st.unblocksPool()
 	if st.now-s.vacantSince < wait || !caughtUp || st.seatsMoving() || st.election.leader == nil || st.diskStalled() || !st.every(&s.claimedAt, st.timing.timeout) {
 		return
 	}
@@ -209,14 +208,12 @@ func (st *seating) beatSeat() {
 	st.envelope(st.election.leader, 0).Claim = ledger.Encode(claim)
 }
 
-// contested reports whether a claim on this party's seat may be on its way to the log, as far as this node can tell.
-func (st *seating) contested() bool {
-	seat := st.view.Seats.OfParty(st.peers.party)
-	if seat.Node == st.Notary.Node {
-		return st.leaving
-	}
-	holder := st.peers.byName[seat.Node]
-	return seat.Member != 0 && (st.now-st.claim.claimedAt < commandLife || !st.inService(holder, seat) || !holder.status.GetServed())
+// unblocksPool reports whether this node may claim with no proved read, since a pool that commits nothing proves
+// none until its claim is certified (unblockingMove). It has all that the leader has committed.
+func (st *seating) unblocksPool() bool {
+	leader := st.election.leader
+	return st.view.Roster.CertifiedOnly && st.view.Seats.OfNode("").Member != 0 && leader != nil && st.alive(leader) &&
+		leader.commit.Index <= st.view.Applied.Index && leader.commit.Index < leader.held.Index
 }
 
 // mayClaim is false for a node that has changed party until its old party has
@@ -247,7 +244,7 @@ func (st *seating) onClaim(p *peer, data []byte) {
 		return
 	}
 	seat := st.view.Seats.OfParty(p.party)
-	if holder := st.voter(seat); (holder != p && st.inService(holder, seat)) || !st.canSpare(p, p.party) {
+	if holder := st.voter(seat); (holder != p && st.inService(holder, seat)) || !st.canSpare(p, p.party) || st.commits.awaitsEarlierNewcomer(p.party) {
 		return
 	}
 	if !st.every(&p.limits.claimedAt, st.timing.heartbeat) || claim.UnmarshalVT(data) != nil || claim.SeatsAt != st.view.Seats.At {

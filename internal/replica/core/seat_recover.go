@@ -18,11 +18,12 @@ import (
 // may be too old to say who the seats are, so it hears from every listed node, but
 // for those that seat_absent.go spares:
 //
-//  1. It asks each for its term, and picks a target term above them all.
+//  1. It asks each for its term, and picks a target term above them all, and above any that it may have promised.
 //  2. Each moves to that term, which voids anything still under way from older
 //     terms, stores the seat's new tenure (seat_tenure.go), and says what it holds.
 //  3. It resumes in that term, and backs no candidate with less than the most
-//     that anyone answers for, which is its floor.
+//     that anyone answers for, which is its floor. It may have forgotten a doubt
+//     (commit_settled.go), so it doubts itself while any move that it has heard of is not certified.
 //
 // model/return.pml checks the rule.
 type recovery struct {
@@ -131,6 +132,7 @@ func (st *seating) advanceRecovery() {
 	}
 	term, lowest, floor, complete := max(st.term, st.tenures.since), r.target, st.log.last(), true
 	var silent []string
+	var lastMove uint64
 	for i := 0; i < len(r.asking); i++ {
 		p := st.answered(r.asking[i])
 		if p == nil || p.reached() < r.target && !st.alive(p) {
@@ -148,7 +150,10 @@ func (st *seating) advanceRecovery() {
 		if p.status.Sole && p.status.Commit.GetIndex() > st.commit {
 			complete = false // what it has yet to apply may list more mirrors
 		}
-		term, lowest = max(term, p.status.Term), min(lowest, p.reached())
+		term, lowest, lastMove = max(term, p.status.Term), min(lowest, p.reached()), max(lastMove, p.status.SeatsAt)
+		for _, d := range p.status.Doubts {
+			lastMove = max(lastMove, d.GetIndex())
+		}
 		if floor.Before(p.answersFor()) {
 			floor = p.answersFor()
 		}
@@ -163,10 +168,10 @@ func (st *seating) advanceRecovery() {
 	switch {
 	case !complete || st.catchUp.fetching || r.lacks != "":
 	case r.target == 0 && len(r.asking) > 0:
-		r.target = term + 1
+		r.target = term + 1 + one(!st.Notary.Trusted)*maxPromiseLead
 		if st.TrustDisk && len(silent) > 0 {
 			// If the disk was wrongly trusted, a silent node may hold another history. Terms of its own tell the two apart.
-			r.target += st.Rand.Uint64N(maxTermJump/ledger.TermStep-1) * ledger.TermStep
+			r.target += st.Rand.Uint64N((maxTermJump-maxPromiseLead)/ledger.TermStep-1) * ledger.TermStep
 		}
 		st.tenures.since = r.target
 		st.oweEveryone()
@@ -176,6 +181,9 @@ func (st *seating) advanceRecovery() {
 		st.term = max(st.term, r.target)
 		r.restart()
 		r.waitingAt = st.now
+		if !st.TrustDisk {
+			st.commits.doubt(st.peers.party, min(lastMove, floor.Index+1))
+		}
 		// It may have voted in this term and forgotten, so it counts as having voted.
 		st.becomeMember(member, member, floor)
 		st.election.standAfter(st.timing.trip + st.jitter(4*st.timing.trip))

@@ -88,8 +88,16 @@ func New(notary Notary, machine Machine, roster func() *Roster) *Ledger {
 	l := &Ledger{notary: notary, machine: machine, rosterOf: roster, sessions: map[string]uint64{}}
 	l.weigher, _ = machine.(Weigher)
 	l.roster.Store(roster())
-	l.seats, l.origin = firstSeats(roster()), Origin(notary.Group, roster())
+	l.origin = Origin(notary.Group, roster())
+	l.setSeats(firstSeats(roster()))
 	return l
+}
+
+func (l *Ledger) setSeats(seats *Seats) {
+	l.seats = seats
+	if counter, ok := l.machine.(SeatCounter); ok {
+		counter.SetSeats(seats.holders(), Certifying)
+	}
 }
 
 // View returns the present view.
@@ -161,7 +169,9 @@ func (l *Ledger) Apply(e *Entry) Outcome {
 	o := Outcome{Cost: Cost{Bytes: len(e.Data)}}
 	switch {
 	case e.Kind == KindSeats:
-		l.seats, o.Forged = l.seats.After(e, p.roster, l.notary)
+		next, forged := l.seats.After(e, p.roster, l.notary)
+		l.setSeats(next)
+		o.Forged = forged
 	case p.party != "":
 		l.applyBatch(e, p, &o)
 	case p.payload.Batch == nil && p.payload.Checkpoint != nil:

@@ -52,3 +52,10 @@ type Weigher interface {
 	// applying it once that is done. It may differ between nodes, and is never zero.
 	Work(prepared any) time.Duration
 }
+
+// SeatCounter is a Machine that refuses a change of roster after which too few seats could vote.
+type SeatCounter interface {
+	// SetSeats is called between Applies, after each Reset or Restore and whenever the seats change.
+	// Each set gives its holders by their parties, and certifying is Certifying.
+	SetSeats(sets []map[string]string, certifying func(n int) int)
+}

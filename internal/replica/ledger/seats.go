@@ -88,6 +88,20 @@ func (s *Seats) All() []Seat {
 	return all
 }
 
+// holders gives each seat's node by its party, for each set of seats that must have a majority.
+func (s *Seats) holders() (sets []map[string]string) {
+	for _, set := range [2][]Seat{s.Current, s.Outgoing} {
+		holders := map[string]string{}
+		for _, seat := range set {
+			holders[seat.Party] = seat.Node
+		}
+		if len(set) > 0 {
+			sets = append(sets, holders)
+		}
+	}
+	return sets
+}
+
 // Find returns the first seat of All that matches, or the zero Seat.
 func (s *Seats) Find(match func(Seat) bool) Seat {
 	for _, set := range [2][]Seat{s.Current, s.Outgoing} {

@@ -71,7 +71,7 @@ func (l *Ledger) Restore(head *wire.Snapshot, body io.Reader) error {
 	}
 	l.applied, l.recent = PointOf(cert.Point), slices.Clone(state.Chains)
 	l.terms, l.signedTerms = termsOf(head), len(state.Terms)
-	l.seats = &Seats{Current: decode(state.Seats), Outgoing: decode(state.Outgoing), At: state.SeatsAt}
+	l.setSeats(&Seats{Current: decode(state.Seats), Outgoing: decode(state.Outgoing), At: state.SeatsAt})
 	l.sessionsMu.Lock()
 	clear(l.sessions)
 	for _, s := range state.Sessions {

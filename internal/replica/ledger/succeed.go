@@ -11,7 +11,7 @@ func (l *Ledger) Succeed() *wire.Snapshot {
 	state := l.machine.Hash()
 	l.applied = NewEntry(l.applied, l.applied.Term+1, KindPayload, state[:]).Point
 	l.recent, l.signedTerms = nil, 0
-	l.seats = firstSeats(l.roster.Load())
+	l.setSeats(firstSeats(l.roster.Load()))
 	l.seats.At = l.applied.Index
 	return &wire.Snapshot{Version: wire.Version, Certificate: l.statement(), Ledger: l.State()}
 }

@@ -185,16 +185,19 @@ func TestARivalThatTakesARetiredNodesNameCannotAnswerAReturningSeatForIt(t *test
 }
 
 // In a pool of two, a seat whose node is retired can never move again.
-func TestInAPoolOfTwoAMirrorIsNotRetiredWhileItMayBeTakingTheSeat(t *testing.T) {
-	w := newPool(t, 1, shape{parties: 2, nodes: 2, roundTrip: 30 * time.Millisecond})
-	holder := w.followers()[0]
-	mirror := w.byName[holder.party+"1"]
-	require.True(t, mirror.mayRetire(mirror))
-	holder.do((*core.Core).Leave)
-	require.False(t, holder.mayRetire(mirror))
-	w.run(10 * time.Millisecond)
-	require.True(t, w.runUntil(time.Second, func() bool {
-		require.False(t, mirror.mayRetire(mirror))
-		return mirror.status().Voter
-	}))
+func TestInAPoolOfTwoARetirementThatRacesAHandoverStopsNothing(t *testing.T) {
+	t.Parallel()
+	for delay := time.Duration(0); delay <= 300*time.Millisecond; delay += 20 * time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			w := newPool(t, 1, shape{parties: 2, nodes: 2, roundTrip: 30 * time.Millisecond})
+			leader, holder := w.leader(), w.followers()[0]
+			mirror := w.byName[holder.party+"1"]
+			require.True(t, mirror.mayRetire(mirror))
+			holder.do((*core.Core).Leave)
+			w.run(delay)
+			w.retire(mirror, mirror)
+			w.run(2 * time.Second)
+			require.True(t, w.serves(leader), leader.status().Waiting)
+		})
+	}
 }

@@ -10,9 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/base/known"
-	"github.com/airpact/airpact/internal/replica/core"
-	"github.com/airpact/airpact/internal/replica/ledger"
-	"github.com/airpact/airpact/internal/replica/wire"
+	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -63,56 +61,29 @@ func TestKnownIssueALiarAndACutClearOneSkyTwiceAsMajority(t *testing.T) {
 	known.Issue(t, second == nil, "%s and %s were both cleared into one sky", rest[0].name, rest[2].name)
 }
 
-// certifiesTwiceOnceAForgets has A help the liar's copy to a later term. A then loses its memory of that,
-// and its heir helps to certify in the earlier term.
-func certifiesTwiceOnceAForgets(t *testing.T, forget func(w *world, a, liar *node)) bool {
-	w := newPool(t, 1, five)
-	liar, rest := w.leader(), w.followers()
-	a, b, c, d := rest[0], rest[1], rest[2], rest[3]
-	x := newTwins(w, liar.party, 2)
+// Each side looks like a pool that has lost two providers for good, and has removed them.
+func TestKnownIssueTwoPairsThatRemoveEachOtherCertifyOneSkyTwice(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 5, nodes: 1, roundTrip: 30 * time.Millisecond})
+	rest, founding := w.followers(), w.newest
+	x := newTwins(w, w.leader().party, 2)
 	w.judge.beyondBudget = true // or the judge would end the test
-	away := slices.Concat(x.copies[1], w.nodesOf(b.party), []*node{a})
-	w.groups(slices.DeleteFunc(slices.Clone(w.all), func(n *node) bool { return slices.Contains(away, n) }), away)
-	silenced := false
-	for _, n := range slices.Concat(w.nodesOf(c.party), w.nodesOf(d.party)) { // They never learn that a fourth holds an entry.
-		n.hears = func(from *node, _ *wire.Envelope) bool {
-			return from.party != a.party || !silenced
-		}
-	}
-	seat := w.byName[a.party+"1"]
-	require.True(t, w.runUntil(5*time.Second, func() bool { return seat.status().Voter }))
-	silenced = true
-	a.enter(liar, liar.status().Term+64*ledger.TermStep) // far above any election on the other side
+	x.groups(slices.Concat(x.copies[0], rest[:2]), slices.Concat(x.copies[1], rest[2:]))
 	w.startAll()
-	require.True(t, w.serves(b))
-	forget(w, a, liar)
-	w.run(500 * time.Millisecond)
-	first := w.certifies(seat, w.fileOneSky(seat))
-
-	w.groups(slices.Concat(x.copies[1], w.nodesOf(b.party), w.nodesOf(c.party), w.nodesOf(d.party)))
-	w.run(10 * time.Second)
-	return first && w.certifies(b, w.fileOneSky(b))
-}
-
-func TestKnownIssueALiarAndALostDiskCertifyOneSkyTwice(t *testing.T) {
-	twice := certifiesTwiceOnceAForgets(t, func(w *world, a, _ *node) {
-		a.wipe()
-		a.start()
-		w.cutOff(a, w.all...)
-		heir := w.byName[a.party+"1"]
-		w.cut[[2]*node{a, heir}], w.cut[[2]*node{heir, a}] = false, false
-	})
-	known.Issue(t, !twice, "two flights were certified into one sky")
-}
-
-func TestKnownIssueALiarAndARetiredSeatCertifyOneSkyTwice(t *testing.T) {
-	twice := certifiesTwiceOnceAForgets(t, func(w *world, a, liar *node) { w.retire(liar, a) })
-	known.Issue(t, !twice, "two flights were certified into one sky")
-}
-
-// Without a lost disk or a retirement, the same steps certify one flight at most.
-func TestASeatThatHasPromisedALaterTermKeepsItsHeirFromCertifying(t *testing.T) {
-	require.False(t, certifiesTwiceOnceAForgets(t, func(*world, *node, *node) {}))
+	w.run(3 * time.Second)
+	certifiesWithout := func(through *node, others []*node) bool {
+		w.newest = founding
+		w.amend(through, func(c *charter.Charter) {
+			c.Providers = slices.DeleteFunc(c.Providers, func(p charter.Provider) bool { return p.ID == others[0].party || p.ID == others[1].party })
+		})
+		w.run(3 * time.Second)
+		return w.certifies(through, w.fileOneSky(through))
+	}
+	require.True(t, certifiesWithout(rest[0], rest[2:]))
+	for _, n := range slices.Concat(x.copies[0], rest[:2]) {
+		n.crash(false)
+	}
+	delete(w.rosters, founding.Version+1) // The world keeps one roster for each version.
+	known.Issue(t, !certifiesWithout(rest[2], rest[:2]), "two flights were certified into one sky")
 }
 
 func newCertifiedOnlyPool(t *testing.T) *world {
@@ -127,16 +98,6 @@ func TestKnownIssueUnderCertifiedOnlyTwoDeadSeatsStopThePool(t *testing.T) {
 	rest[0].crash(false)
 	rest[1].crash(false)
 	known.Issue(t, w.serves(rest[2]), "13 nodes of 15 wait for %s", rest[2].status().Waiting)
-}
-
-func TestKnownIssueUnderCertifiedOnlyADeadSeatKeepsAVacatedProviderOut(t *testing.T) {
-	w := newCertifiedOnlyPool(t)
-	rest := w.followers()
-	w.stopParty(rest[0].party)
-	w.run(longSilence)
-	rest[1].crash(false)
-	w.startParty(rest[0].party)
-	known.Issue(t, w.serves(rest[2]), "14 nodes of 15 wait for %s", rest[2].status().Waiting)
 }
 
 func TestKnownIssueThreeDeadSeatsStopThePool(t *testing.T) {
@@ -175,34 +136,4 @@ func TestKnownIssueAPowerCutInTheMomentOfARemovalStopsThePool(t *testing.T) {
 	w.cutPower()
 	start(w.members())
 	known.Issue(t, w.serves(rest[0]), "the providers that stay wait for %s", rest[0].status().Waiting)
-}
-
-// The seats are counted while the mirror has none, and its retirement is logged after it has taken the seat.
-func TestKnownIssueInAPoolOfTwoARetirementThatAHandoverOvertakesStopsThePool(t *testing.T) {
-	w := newPool(t, 1, shape{parties: 2, nodes: 2, roundTrip: 30 * time.Millisecond})
-	leader, holder := w.leader(), w.followers()[0]
-	mirror := w.byName[holder.party+"1"]
-	require.True(t, mirror.mayRetire(mirror))
-	holder.do((*core.Core).Leave)
-	require.True(t, w.runUntil(time.Second, func() bool { return mirror.status().Voter }))
-	w.retire(mirror, mirror)
-	require.True(t, w.runUntil(time.Second, func() bool { return !mirror.listedIn(w.newest) }))
-	w.run(time.Second)
-	known.Issue(t, w.serves(leader), "the pool waits for %s", leader.status().Waiting)
-}
-
-// The admissions cannot be certified while the third founder is away.
-func TestKnownIssueTwoNewcomersAdmittedOnABareMajorityElectNoLeader(t *testing.T) {
-	w := newPool(t, 1, shape{parties: 3, nodes: 1, roundTrip: 30 * time.Millisecond})
-	leader, rest := w.leader(), w.followers()
-	rest[0].crash(false)
-	w.run(time.Second)
-	for i, newcomer := range []string{"d", "e"} {
-		w.admit(leader, newcomer)
-		require.True(t, w.runUntil(20*time.Second, func() bool { return len(leader.seats().Current) == 4+i && len(leader.seats().Outgoing) == 0 }))
-	}
-	w.run(time.Second)
-	require.Less(t, w.leader().party, "d")
-	w.leader().crash(false)
-	known.Issue(t, w.serves(w.byName["d0"]), "three seats of five elect no leader")
 }

@@ -306,6 +306,28 @@ func TestANewcomerDoesNotCertifyItsOwnAdmission(t *testing.T) {
 	w.requireCertified(10*time.Second, w.running())
 }
 
+func TestASecondNewcomerGetsNoSeatUntilTheFirstIsCertified(t *testing.T) {
+	effort.NeedsFull(t)
+	w := newPool(t, 1, shape{parties: 3, nodes: 1, roundTrip: 30 * time.Millisecond})
+	leader, lost := w.leader(), w.followers()[0]
+	lost.crash(false)
+	w.run(time.Second)
+	w.admit(leader, "d")
+	require.True(t, w.runUntil(20*time.Second, func() bool { return len(leader.seats().Current) == 4 && len(leader.seats().Outgoing) == 0 }))
+	w.admit(leader, "e")
+	w.run(10 * time.Second)
+	second := w.byName["e0"]
+	require.Len(t, leader.seats().All(), 4)
+	require.Contains(t, second.status().Waiting, "bring back any provider that is down, or remove it")
+	require.True(t, w.serves(second))
+
+	w.remove(leader, lost.party)
+	require.True(t, w.runUntil(10*time.Second, func() bool { return second.status().Voter }))
+	w.requireCertified(5*time.Second, w.members())
+	w.leader().crash(false)
+	require.True(t, w.serves(w.followers()[0]))
+}
+
 // The three that are away may have certified another branch, with a liar among these four.
 func TestTwoNewcomersWhoseSeatsAreNotCertifiedDoNotDecideAnElection(t *testing.T) {
 	w := newPool(t, 1, shape{parties: 5, nodes: 1, roundTrip: 30 * time.Millisecond})
@@ -314,6 +336,17 @@ func TestTwoNewcomersWhoseSeatsAreNotCertifiedDoNotDecideAnElection(t *testing.T
 	rest[1].crash(false)
 	w.run(time.Second)
 	for i, newcomer := range []string{"f", "g"} {
+		if i == 1 { // The leader seats the second too, as if all that is committed were certified.
+			w.run(time.Second)
+			liar := w.leader()
+			w.judge.liar = liar.party
+			liar.hears = func(_ *node, env *wire.Envelope) bool {
+				if env.Status != nil {
+					env.Status.Certified, env.Status.CertifiedTerm = env.Status.Commit.GetIndex(), 0
+				}
+				return true
+			}
+		}
 		w.admit(leader, newcomer)
 		require.True(t, w.runUntil(20*time.Second, func() bool { return len(leader.seats().Current) == 6+i && len(leader.seats().Outgoing) == 0 }))
 	}
@@ -345,7 +378,10 @@ func TestASeatRemembersThatItsMoveWasCertified(t *testing.T) {
 }
 
 // Single nodes are dealt out, so that seats move on each side. The judge fails the test at two certified histories.
-func TestTwinsWhileSeatsMove(t *testing.T) {
+func TestTwinsWhileSeatsMove(t *testing.T) { twinsWhileSeatsMove(t, func(*twins, int, int) {}) }
+
+func twinsWhileSeatsMove(t *testing.T, between func(x *twins, round, rounds int)) {
+	t.Parallel()
 	first, count, _ := seeds(t)
 	count = (count + 9) / 10 // Each takes many times as long as a schedule.
 	for seed := first; seed < first+count; seed++ {
@@ -353,7 +389,9 @@ func TestTwinsWhileSeatsMove(t *testing.T) {
 			w := newPool(t, seed, five)
 			x := newTwins(w, w.leader().party, 2)
 			w.startAll()
-			for range 3 + w.rand.IntN(5) {
+			rounds := 3 + w.rand.IntN(5)
+			for round := range rounds {
+				between(x, round, rounds)
 				sides, party := [2][]*node{slices.Clone(x.copies[0]), slices.Clone(x.copies[1])}, x.evenly()
 				for _, n := range x.honest {
 					side := party(n.party)

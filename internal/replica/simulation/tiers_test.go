@@ -80,7 +80,7 @@ func TestACharterMayForbidTheWeakerTier(t *testing.T) {
 func TestASeatThatABareMajorityMovedCertifiesOnlyOnceItsSiblingsFollow(t *testing.T) {
 	w := newPool(t, 1, five)
 	w.stopParty("a")
-	w.byName["b0"].crash(true)
+	w.byName["b0"].crash(false)
 	heir := w.byName["b1"]
 	require.True(t, w.runUntil(10*time.Second, func() bool { return heir.status().Voter }))
 	w.run(time.Second)
@@ -109,6 +109,7 @@ func TestAClearanceTakesThreeTripsAndAQueryTwo(t *testing.T) {
 
 func TestABareMajorityKeepsItsDiskAndMemoryBounded(t *testing.T) {
 	effort.NeedsFull(t)
+	t.Parallel()
 	w := newWorld(t, 1, shape{parties: 5, nodes: 1, roundTrip: time.Millisecond})
 	w.startAll()
 	w.requireSeated(5 * time.Second)

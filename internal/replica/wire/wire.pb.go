@@ -375,6 +375,8 @@ type Status struct {
 	RestMillis        uint32                 `protobuf:"varint,83,opt,name=rest_millis,json=restMillis,proto3" json:"rest_millis,omitempty"`                      // the least gap that the sender wants between statuses that can wait
 	Doubts            []*Doubt               `protobuf:"bytes,90,rep,name=doubts,proto3" json:"doubts,omitempty"`                                                 // the sender's, and those that its siblings have passed on
 	Divided           bool                   `protobuf:"varint,91,opt,name=divided,proto3" json:"divided,omitempty"`                                              // some node of the sender's party has committed nothing of this term
+	Forgetful         bool                   `protobuf:"varint,92,opt,name=forgetful,proto3" json:"forgetful,omitempty"`                                          // the sender, or to a rival any node of its party, may not know who has voted for that party
+	FreshSpared       bool                   `protobuf:"varint,93,opt,name=fresh_spared,json=freshSpared,proto3" json:"fresh_spared,omitempty"`                   // fresh_echo was proved with a seat to spare
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -790,6 +792,20 @@ func (x *Status) GetDoubts() []*Doubt {
 func (x *Status) GetDivided() bool {
 	if x != nil {
 		return x.Divided
+	}
+	return false
+}
+
+func (x *Status) GetForgetful() bool {
+	if x != nil {
+		return x.Forgetful
+	}
+	return false
+}
+
+func (x *Status) GetFreshSpared() bool {
+	if x != nil {
+		return x.FreshSpared
 	}
 	return false
 }
@@ -2289,7 +2305,8 @@ type State struct {
 	Tenures           []*Tenure              `protobuf:"bytes,15,rep,name=tenures,proto3" json:"tenures,omitempty"`                                               // its peers', sorted by node
 	Doubts            []*Doubt               `protobuf:"bytes,30,rep,name=doubts,proto3" json:"doubts,omitempty"`
 	CertifiedParties  []string               `protobuf:"bytes,31,rep,name=certified_parties,json=certifiedParties,proto3" json:"certified_parties,omitempty"` // those of the last certified seats, if later seats are not certified
-	SettledMember     uint64                 `protobuf:"varint,32,opt,name=settled_member,json=settledMember,proto3" json:"settled_member,omitempty"`         // likewise, an id of this node's whose move is certified
+	CertifiedMoves    uint64                 `protobuf:"varint,32,opt,name=certified_moves,json=certifiedMoves,proto3" json:"certified_moves,omitempty"`      // likewise, each move that starts at this entry or before is certified to its end
+	SoundIn           uint64                 `protobuf:"varint,33,opt,name=sound_in,json=soundIn,proto3" json:"sound_in,omitempty"`                           // the version of the roster, plus one, under which this node is not forgetful
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2450,9 +2467,16 @@ func (x *State) GetCertifiedParties() []string {
 	return nil
 }
 
-func (x *State) GetSettledMember() uint64 {
+func (x *State) GetCertifiedMoves() uint64 {
 	if x != nil {
-		return x.SettledMember
+		return x.CertifiedMoves
+	}
+	return 0
+}
+
+func (x *State) GetSoundIn() uint64 {
+	if x != nil {
+		return x.SoundIn
 	}
 	return 0
 }
@@ -2550,7 +2574,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x05Point\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xbb\r\n" +
+	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xfc\r\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x16\n" +
@@ -2619,7 +2643,9 @@ const file_wire_proto_rawDesc = "" +
 	"\vrest_millis\x18S \x01(\rR\n" +
 	"restMillis\x12.\n" +
 	"\x06doubts\x18Z \x03(\v2\x16.airpact.replica.DoubtR\x06doubts\x12\x18\n" +
-	"\adivided\x18[ \x01(\bR\adivided\"3\n" +
+	"\adivided\x18[ \x01(\bR\adivided\x12\x1c\n" +
+	"\tforgetful\x18\\ \x01(\bR\tforgetful\x12!\n" +
+	"\ffresh_spared\x18] \x01(\bR\vfreshSpared\"3\n" +
 	"\x05Doubt\x12\x14\n" +
 	"\x05party\x18\x01 \x01(\tR\x05party\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb9\x01\n" +
@@ -2739,7 +2765,7 @@ const file_wire_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12>\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1c.airpact.replica.CertificateR\vcertificate\x12/\n" +
 	"\x06ledger\x18\x03 \x01(\v2\x17.airpact.replica.LedgerR\x06ledger\x12,\n" +
-	"\x05terms\x18\x04 \x03(\v2\x16.airpact.replica.PointR\x05terms\"\xfc\x04\n" +
+	"\x05terms\x18\x04 \x03(\v2\x16.airpact.replica.PointR\x05terms\"\x99\x05\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\x04R\x06member\x12\x12\n" +
@@ -2759,8 +2785,9 @@ const file_wire_proto_rawDesc = "" +
 	"\frecovered_in\x18\x0e \x01(\x04R\vrecoveredIn\x121\n" +
 	"\atenures\x18\x0f \x03(\v2\x17.airpact.replica.TenureR\atenures\x12.\n" +
 	"\x06doubts\x18\x1e \x03(\v2\x16.airpact.replica.DoubtR\x06doubts\x12+\n" +
-	"\x11certified_parties\x18\x1f \x03(\tR\x10certifiedParties\x12%\n" +
-	"\x0esettled_member\x18  \x01(\x04R\rsettledMember\"\x8d\x01\n" +
+	"\x11certified_parties\x18\x1f \x03(\tR\x10certifiedParties\x12'\n" +
+	"\x0fcertified_moves\x18  \x01(\x04R\x0ecertifiedMoves\x12\x19\n" +
+	"\bsound_in\x18! \x01(\x04R\asoundIn\"\x8d\x01\n" +
 	"\bEvidence\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12@\n" +
 	"\fcertificates\x18\x02 \x03(\v2\x1c.airpact.replica.CertificateR\fcertificates\x12)\n" +

@@ -342,6 +342,30 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FreshSpared {
+		i--
+		if m.FreshSpared {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.Forgetful {
+		i--
+		if m.Forgetful {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Divided {
 		i--
 		if m.Divided {
@@ -2243,8 +2267,15 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.SettledMember != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SettledMember))
+	if m.SoundIn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SoundIn))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.CertifiedMoves != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CertifiedMoves))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -2758,6 +2789,12 @@ func (m *Status) SizeVT() (n int) {
 		}
 	}
 	if m.Divided {
+		n += 3
+	}
+	if m.Forgetful {
+		n += 3
+	}
+	if m.FreshSpared {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3386,8 +3423,11 @@ func (m *State) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.SettledMember != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.SettledMember))
+	if m.CertifiedMoves != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CertifiedMoves))
+	}
+	if m.SoundIn != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SoundIn))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5395,6 +5435,46 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Divided = bool(v != 0)
+		case 92:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Forgetful", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Forgetful = bool(v != 0)
+		case 93:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FreshSpared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FreshSpared = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9374,9 +9454,9 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 32:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SettledMember", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CertifiedMoves", wireType)
 			}
-			m.SettledMember = 0
+			m.CertifiedMoves = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9386,7 +9466,26 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.SettledMember |= uint64(b&0x7F) << shift
+				m.CertifiedMoves |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SoundIn", wireType)
+			}
+			m.SoundIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SoundIn |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

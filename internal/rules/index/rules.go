@@ -167,6 +167,9 @@ func (s *state) recharter(judgedOn uint64, change func(*charter.Charter) (*chart
 		if counted && judgedOn != old.charter.Version && old.charter.Loses(next.charter) {
 			return because(WrongState, "the charter has changed since the seats were counted: send this again")
 		}
+		if v := s.checkSeats(old.charter, next.charter); v != nil {
+			return v
+		}
 		freed := newlyFreed(old.charter, next.charter)
 		if v := cmp.Or(s.checkFreed(old, freed), s.checkCards(old.charter, next.charter)); v != nil {
 			return v

@@ -22,6 +22,7 @@ type state struct {
 	seq    uint64
 	clock  clock
 	fence  fence
+	seats  logSeats
 	sum    trailingSum // of every entry and claim
 	claims *table      // by scoped(owner, id)
 	expiry expiry

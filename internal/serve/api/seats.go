@@ -7,6 +7,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/airpact/airpact/internal/provider"
@@ -17,9 +18,9 @@ import (
 // handoverWait bounds how long the answer to a retirement waits for the book to let the node go.
 const handoverWait = 2 * time.Second
 
-// changeSeats refuses a change that would stop a log for good. The index does not
-// know the seats, so it applies a departure only to the charter that it was judged
-// on here. Any other fault in the change is for apply to report.
+// changeSeats refuses a change that would stop a log for good. The index knows neither
+// the book nor which seats vote, so it applies a departure only to the charter that it was
+// judged on here. Any other fault in the change is for apply to report.
 func changeSeats[Change any](
 	s *Server,
 	preview func(*charter.Charter, *Change) (*charter.Charter, error),
@@ -55,10 +56,14 @@ func changeSeats[Change any](
 // checkSeats returns the nodes that would leave this provider's book.
 func (s *Server) checkSeats(ctx context.Context, present, next *charter.Charter) (retiring []string, err error) {
 	// Under certified_only, a seat that is down now could not move afterwards.
-	for _, seats := range s.config.IndexLog.Status().Holders(next.CertifiedOnly) {
+	status := s.config.IndexLog.Status()
+	for _, seats := range status.Holders(next.CertifiedOnly) {
 		if err := present.CheckSeats(next, seats, replica.Certifying); err != nil {
 			return nil, harmful("%v", err)
 		}
+	}
+	if err := checkVoters(status, next); err != nil {
+		return nil, err
 	}
 	for _, p := range present.Providers {
 		leavers := p.Leavers(next)
@@ -77,6 +82,30 @@ func (s *Server) checkSeats(ctx context.Context, present, next *charter.Charter)
 		return leavers, r.check()
 	}
 	return nil, nil
+}
+
+// checkVoters refuses to remove a provider whose vote the rest need, because others are down.
+// If those were lost for good, nobody could ever remove them.
+func checkVoters(status replica.Status, next *charter.Charter) error {
+	for _, seats := range status.Holders(true) {
+		var down []string
+		staying, leaver := 0, ""
+		for party, node := range seats {
+			switch {
+			case node == "":
+				down = append(down, party)
+			case next.Provider(party) == nil:
+				leaver = party
+			default:
+				staying++
+			}
+		}
+		if slices.Sort(down); leaver != "" && 2*staying <= len(seats) {
+			return undecided("without %s only %d of the %d seats would be voting, and the pool would stop: first bring back or remove %s",
+				leaver, staying, len(seats), strings.Join(down, ", "))
+		}
+	}
+	return nil
 }
 
 // awaitHandover waits for the book to drop retired nodes. That can need their

@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -13,6 +14,20 @@ import (
 )
 
 // Node a judges. Among the seats, a capital is a node that is down, and u one that runs with an unproved disk.
+func TestAProviderIsNotRemovedWhileTheRestNeedItsVote(t *testing.T) {
+	status := replica.Status{Peers: []replica.Peer{
+		{Party: "a", Node: "a-1", Votes: true}, {Party: "b", Node: "b-1", Votes: true}, {Party: "c", Node: "c-1"}, {Party: "d", Node: "d-1", Agrees: true},
+	}}
+	without := func(id string) *charter.Charter {
+		all := []charter.Provider{{ID: "a"}, {ID: "b"}, {ID: "c"}, {ID: "d"}}
+		return &charter.Charter{Providers: slices.DeleteFunc(all, func(p charter.Provider) bool { return p.ID == id })}
+	}
+	require.ErrorContains(t, checkVoters(status, without("b")), "first bring back or remove c")
+	require.NoError(t, checkVoters(status, without("c")))
+	status.Peers[2].Votes = true
+	require.NoError(t, checkVoters(status, without("b")))
+}
+
 func TestARetirementMustLeaveTheBookWholeAndRunning(t *testing.T) {
 	const allowed, never, notHere = 0, http.StatusBadRequest, http.StatusServiceUnavailable
 	stalled := func(r *retirement) { r.fresh = false }

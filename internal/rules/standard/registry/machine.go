@@ -130,6 +130,11 @@ func (m *Machine) Work(command any) time.Duration {
 	return command.(interface{ Work() time.Duration }).Work()
 }
 
+// SetSeats passes the log's seats on to the index.
+func (m *Machine) SetSeats(sets []map[string]string, certifying func(n int) int) {
+	m.index.SetSeats(sets, certifying)
+}
+
 func (m *Machine) applyStandard(s *state, party string, p *prepared) *Result {
 	if v := m.index.Pay(party, &p.Bill, p.bytes, p.read); v != nil {
 		return &Result{Outcome: Again, Reason: v.Reason, Unpaid: true}

@@ -9,7 +9,9 @@
 // search takes each tree in turn, and tries every order of the honest nodes' steps. An election
 // is one step, and so is a count of acknowledgements, by any seats that a node can have applied.
 //
-// Not modelled: harmed disks, recoveries with no leader, snapshots, and changes of the charter.
+// A lost disk, or a retired seat that runs on, is a provider whose word about its other node is worthless.
+//
+// Not modelled: recoveries with no leader, vacancies, snapshots, and other changes of the charter.
 package moves
 
 import (
@@ -31,6 +33,8 @@ type Bounds struct {
 	// Releases lets a seat promise less than it holds, as after a proved fork. That depends on
 	// what others hold, so nodes then also take entries, and enter terms, when nothing counts them.
 	Releases bool
+	// Forgetful lets the first provider's seat say anything about its sibling, and learn no doubt from it.
+	Forgetful bool
 }
 
 // Rule names a part of the protocol that a search can leave out.
@@ -46,6 +50,7 @@ const (
 	EndOfMove       Rule = "a seat is settled by the end of its move, and not by the start"
 	StopAtStart     Rule = "seats that have not applied the start of a move count no further"
 	MovedRival      Rule = "a rival whose seat moves before an entry does not release it"
+	OneMore         Rule = "a count that leans on a forgetful provider's word takes one seat more"
 )
 
 // Search tries every run within the bounds, and returns how many states it met. The error tells a run that breaks the promise.

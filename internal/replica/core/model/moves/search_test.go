@@ -11,9 +11,9 @@ import (
 
 func TestNoLiarContradictsACertifiedEntry(t *testing.T) {
 	effort.NeedsFull(t)
-	sizes := []Bounds{{Entries: 3, Terms: 3, Movers: 1}}
+	sizes := []Bounds{{Entries: 3, Terms: 3, Movers: 1}, {Entries: 3, Terms: 3, Movers: 1, Forgetful: true}}
 	if effort.Long() {
-		sizes = append(sizes, Bounds{Entries: 4, Terms: 3, Movers: 1})
+		sizes = append(sizes, Bounds{Entries: 4, Terms: 3, Movers: 1}, Bounds{Entries: 4, Terms: 3, Movers: 1, Forgetful: true})
 	}
 	for _, b := range sizes {
 		t.Run(fmt.Sprintf("%+v", b), func(t *testing.T) {
@@ -36,6 +36,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		GoBackCertified: {{0, 1, plain}, {0, 1, a1}, {2, 1, end}, {3, 1, a0}},
 		SiblingsDoubts:  {{0, 1, a0}, {0, 1, a1}, {1, 2, plain}, {2, 1, end}, {4, 2, plain}},
 		SiblingsTerm:    {{0, 1, plain}, {0, 1, a1}, {2, 1, end}, {3, 1, plain}},
+		OneMore:         {{0, 2, plain}, {0, 1, a1}, {2, 1, end}, {3, 1, plain}},
 		StopAtStart:     {{0, 1, a1}, {1, 1, plain}, {1, 1, end}, {3, 2, plain}},
 		MovedRival:      {{0, 1, a1}, {1, 1, end}, {2, 1, plain}, {2, 2, plain}},
 	}
@@ -45,7 +46,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 				effort.NeedsLong(t)
 			}
 			t.Parallel()
-			r := run{tree: tree{{term: 1, kind: plain, chain: 1}}, Bounds: Bounds{Terms: 3, Movers: 1, Releases: rule == MovedRival}}
+			r := run{tree: tree{{term: 1, kind: plain, chain: 1}}, Bounds: Bounds{Terms: 3, Movers: 1, Releases: rule == MovedRival, Forgetful: rule == OneMore}}
 			for _, e := range story {
 				r.tree = r.with(e.parent, e.term, e.kind)
 			}

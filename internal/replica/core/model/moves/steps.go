@@ -111,9 +111,16 @@ func (r *run) movedBy(n *node, e uint8) bool {
 	return n.seat == 0 || r.follows(e, n.seat) && (r.tree[e].moving != n.seat || r.off == EndOfMove)
 }
 
+func (r *run) forgets(id uint8) bool { return r.Forgetful && party(id) == 0 }
+
 // hear gives a seat its sibling's word, in a term.
 func (r *run) hear(s *state, id, term uint8) bool {
 	n, other := &s.nodes[id], &s.nodes[sibling(id)]
+	if r.forgets(id) && n.votes && term >= n.term {
+		n.raise(term)
+		n.heard = united
+		return true
+	}
 	if !n.votes || term < n.term || !r.follows(n.head, other.commit) || !r.movedBy(n, other.commit) {
 		return false
 	}
@@ -132,14 +139,14 @@ func (r *run) hear(s *state, id, term uint8) bool {
 }
 
 // settled reports whether a seat counts toward certifying, for a node that has applied an entry.
-func (r *run) settled(s *state, n *node, applied uint8, doubted bool) bool {
+func (r *run) settled(s *state, n *node, applied uint8, doubted, onWord bool) bool {
 	if doubted {
-		return n.heard == united
+		return onWord && n.heard == united
 	}
 	if n.seat == r.tree[applied].moving { // The outgoing seats are counted too.
 		return true
 	}
-	return n.heard != 0 || r.certifiedMove(s, n)
+	return onWord && n.heard != 0 || r.certifiedMove(s, n)
 }
 
 func (r *run) certifiedMove(s *state, n *node) bool {
@@ -216,9 +223,13 @@ func (r *run) count(s *state, applied, e uint8, nodes set) bool {
 	if last == e {
 		s.heldByThree |= 1 << e
 	}
-	if both(3, func(id, e uint8) bool {
-		return r.seated(s, id, e) && r.settled(s, &s.nodes[id], applied, doubted.has(party(id)))
-	}) {
+	certifies := func(spare int) bool {
+		return both(3+spare, func(id, e uint8) bool {
+			onWord := spare > 0 || !r.forgets(id) || r.off == OneMore
+			return r.seated(s, id, e) && r.settled(s, &s.nodes[id], applied, doubted.has(party(id)), onWord)
+		})
+	}
+	if certifies(0) || certifies(1) {
 		s.certified |= r.tree[last].chain
 		if last == e {
 			s.heldByFour |= 1 << e

@@ -1,0 +1,173 @@
+package simulation
+
+// This file has one provider lie while an honest one forgets what it has promised.
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/airpact/airpact/internal/base/effort"
+	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
+)
+
+// certifiesTwiceOnceAForgets has A help the liar's copy to a later term. A then loses its memory of that,
+// and its heir helps to certify in the earlier term.
+func certifiesTwiceOnceAForgets(t *testing.T, forget func(w *world, a, liar *node)) bool {
+	w := newPool(t, 1, five)
+	liar, rest := w.leader(), w.followers()
+	a, b, c, d := rest[0], rest[1], rest[2], rest[3]
+	x := newTwins(w, liar.party, 2)
+	away := slices.Concat(x.copies[1], w.nodesOf(b.party), []*node{a})
+	w.groups(slices.DeleteFunc(slices.Clone(w.all), func(n *node) bool { return slices.Contains(away, n) }), away)
+	silenced := false
+	for _, n := range slices.Concat(w.nodesOf(c.party), w.nodesOf(d.party)) { // They never learn that a fourth holds an entry.
+		n.hears = func(from *node, _ *wire.Envelope) bool {
+			return from.party != a.party || !silenced
+		}
+	}
+	seat := w.byName[a.party+"1"]
+	require.True(t, w.runUntil(5*time.Second, func() bool { return seat.status().Voter }))
+	silenced = true
+	a.enter(liar, liar.status().Term+64*ledger.TermStep) // far above any election on the other side
+	w.startAll()
+	require.True(t, w.serves(b))
+	forget(w, a, liar)
+	w.run(500 * time.Millisecond)
+	first := w.certifies(seat, w.fileOneSky(seat))
+
+	w.groups(slices.Concat(x.copies[1], w.nodesOf(b.party), w.nodesOf(c.party), w.nodesOf(d.party)))
+	w.run(10 * time.Second)
+	return first && w.certifies(b, w.fileOneSky(b))
+}
+
+func TestALiarAndAForgottenPromiseDoNotCertifyOneSkyTwice(t *testing.T) {
+	t.Parallel()
+	for name, forget := range map[string]func(w *world, a, liar *node){
+		"nothing is forgotten": func(*world, *node, *node) {},
+		"the seat is retired":  func(w *world, a, liar *node) { w.retire(liar, a) },
+		"the disk is wiped": func(w *world, a, _ *node) {
+			a.wipe()
+			a.start()
+			w.cutOff(a, w.all...)
+			heir := w.byName[a.party+"1"]
+			w.cut[[2]*node{a, heir}], w.cut[[2]*node{heir, a}] = false, false
+		},
+	} {
+		t.Run(name, func(t *testing.T) { require.False(t, certifiesTwiceOnceAForgets(t, forget)) })
+	}
+}
+
+// promisesTo reports whether a seat that is cut off from all others promises a term to a candidate.
+func (n *node) promisesTo(candidate *node, term uint64) (promised bool) {
+	n.says = func(_ *node, env *wire.Envelope) *wire.Envelope {
+		promised = promised || slices.ContainsFunc(env.Raft, func(m *wire.Raft) bool { return m.Promise.GetTerm() == term })
+		return env
+	}
+	defer func() { n.says = nil }()
+	n.w.run(2 * time.Second)
+	vote := &wire.Raft{Type: int32(raftpb.MsgVote), From: memberOf(candidate), To: memberOf(n), Term: term, LogTerm: term - 1, Index: 1 << 30}
+	n.do(func(c *core.Core) { c.Receive(candidate.name, n.w.stamp(&wire.Envelope{Raft: []*wire.Raft{vote}})) })
+	n.w.run(100 * time.Millisecond)
+	return promised
+}
+
+// A liar keeps a promise that nobody else has heard of. It would count later, beside one from a seat that lags.
+func TestARecoveryEndsAboveEveryTermThatItsSeatMayHavePromised(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 5, nodes: 1, roundTrip: 30 * time.Millisecond})
+	liar, seat := w.followers()[1], w.followers()[0]
+	w.cutOff(seat, w.all...)
+	term, promised := ledger.NextTerm(liar.name, w.leader().status().Term), uint64(0)
+	for _, steps := range []uint64{2, 14, 64} {
+		if seat.promisesTo(liar, term+steps*ledger.TermStep) {
+			promised = term + steps*ledger.TermStep
+		}
+	}
+	require.NotZero(t, promised)
+	w.cutPower()
+	seat.wipe()
+	clear(w.cut)
+	w.startAll()
+	w.requireCertified(10*time.Second, w.all)
+	require.Greater(t, seat.status().Term, promised)
+}
+
+// The seat that loses its disk is one of two that have dropped a move, and the other is away.
+func TestARecoveredSeatThatMayHaveForgottenADoubtCertifiesOnlyWithASeatToSpare(t *testing.T) {
+	effort.NeedsFull(t)
+	w := newPool(t, 1, five)
+	holder, claimant, rest := w.dropMove(0)
+	forgets, doubts := rest[0], rest[3]
+	w.cutOff(rest[1], w.all...) // so that nothing is certified
+	for _, n := range w.nodesOf(rest[1].party) {
+		n.crash(false)
+	}
+	w.run(2 * time.Second)
+	require.Less(t, doubts.status().Certified, doubts.status().Commit)
+	w.cutPower()
+	for _, n := range w.nodesOf(forgets.party) {
+		n.wipe()
+	}
+	clear(w.cut)
+	for _, n := range w.all { // The other doubter answers the recovery, and acknowledges nothing.
+		n.hears = func(from *node, env *wire.Envelope) bool {
+			return from != doubts || env.Status == nil || !env.Status.Acked
+		}
+	}
+	w.startAll()
+	require.True(t, w.serves(holder), w.describe())
+	require.False(t, w.certifies(holder, w.requireAnswer(holder)), "%s may have the seat on another branch", claimant.name)
+	for _, n := range w.all {
+		n.hears = nil
+	}
+	w.requireCertified(20*time.Second, w.all)
+}
+
+// That is how it looks to the rest when a liar, the lost disk and the provider that is away have elected another leader.
+func TestASeatThatRebootsAsAProviderStopsCertifiesOnlyWithThatProvider(t *testing.T) {
+	w := newPool(t, 1, five)
+	w.stopParty("a")
+	w.byName["b0"].crash(true)
+	heir := w.byName["b1"]
+	require.True(t, w.runUntil(10*time.Second, func() bool { return heir.status().Voter }))
+	w.byName["b0"].start()
+	require.False(t, w.certifies(heir, w.requireAnswer(heir)))
+	w.startParty("a")
+	w.requireCertified(10*time.Second, w.all)
+}
+
+func TestACertifiedVacancyStandsInForASeatThatIsNotSettled(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
+	for name, s := range map[string]shape{"by default": fifteen, "under certified_only": {parties: 5, nodes: 3, roundTrip: fifteen.roundTrip, certifiedOnly: true}} {
+		for _, returns := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", the provider returns: ", returns), func(t *testing.T) {
+				w := newPool(t, 1, s)
+				rest := w.followers()
+				w.stopParty(rest[0].party)
+				w.run(longSilence)
+				rest[1].wipe()
+				if returns {
+					w.startParty(rest[0].party)
+				}
+				w.requireCertified(15*time.Second, w.running())
+			})
+		}
+	}
+}
+
+// The judge fails the test at two certified histories.
+func TestTwinsWhileSeatsMoveAndADiskIsLost(t *testing.T) {
+	twinsWhileSeatsMove(t, func(x *twins, round, rounds int) {
+		if n := x.honest[x.rand.IntN(len(x.honest))]; round == rounds/2 {
+			n.wipe()
+			n.start()
+		}
+	})
+}
