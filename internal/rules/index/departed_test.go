@@ -102,3 +102,14 @@ func TestRestrictionsEndWithTheLastProviderOfAnAuthorityThatMovedFromAMember(t *
 	p.file("a", flight("f", pad(0, hour)))
 	p.must(Refused, "a", flight("g", pad(hour, 2*hour)))
 }
+
+func TestAnAuthorityThatMovedUsesTheIDOfARestrictionThatItLiftedAgain(t *testing.T) {
+	p := newPool(t, func(c *charter.Charter) {
+		c.Authorities = []charter.Authority{{ID: "fire", Name: "Fire", Provider: "d"}}
+	})
+	closed := p.file("d", restriction("closed", pad(0, hour)))
+	p.must(Done, "a", p.amendment(func(c *charter.Charter) { c.Authorities[0].Provider = "b" }))
+	p.must(Done, "b", &Close{ID: closed.ID, State: Cancelled, Source: FromRaw, Authority: "fire"})
+	p.reload()
+	p.file("b", restriction("closed", pad(0, hour)))
+}
