@@ -88,7 +88,7 @@ type Conduct struct {
 	// leaves is when the volume in which the drone was seen ends. lingers is set once that is near: see linger.go.
 	leaves  int64
 	lingers bool
-	// formerPad is the pad that Waiting came from, if the plan has begun elsewhere since.
+	// formerPad is the pad that Waiting came from, if the plan has begun elsewhere or at other heights since.
 	formerPad *geo.Plan
 	// hovers says that Waiting came from too high in its pad to be taken for parked.
 	hovers bool
@@ -227,7 +227,7 @@ func (c *Sight) prepare(_ *state, party string) step {
 		if c.Undated || seen.Dated != cmp.Or(e.Seen, e.Waiting, &seen).Dated { // It is no repeat.
 			e.Older = nil
 		}
-		if e.wasCarriedTo(&seen) {
+		if e.wasCarried() {
 			e.Began = nil
 		}
 		e.formerPad = nil
@@ -281,15 +281,19 @@ func (c *Sight) takeTurn(s *state, party string, e *Entry, seen *Sighting) (late
 // stillWaits reports whether a drone that is on its pad before its plan has yet to take off.
 func (e *Entry) stillWaits(seen *Sighting) bool {
 	first := cmp.Or(e.Began, seen)
-	return e.Seen == nil && e.State == Activated &&
+	return e.Seen == nil && e.State == Activated && seen.isNear(e.Plan) &&
 		seen.AltitudeM <= first.AltitudeM+waitingClimbM && first.box().Grown(waitingM).Meets(seen.box())
 }
 
-// wasCarriedTo reports whether a waiting drone has gone to a new pad, whose ground may be at another height.
-// One that may still be on its former pad has not, and its climb counts from its first report there.
-func (e *Entry) wasCarriedTo(seen *Sighting) bool {
-	return e.formerPad != nil &&
-		(!e.formerPad.Box(0).Meets(seen.box().Grown(roundingM)) || !geo.OutlinesOverlap(e.formerPad, 0, e.Plan, firstVolume(e.Plan)))
+// wasCarried reports whether a waiting drone has gone to a new pad, whose ground may be at another height.
+// A pad that overlaps the former one is that one redrawn, so the climb counts from the first report there.
+func (e *Entry) wasCarried() bool {
+	return e.formerPad != nil && !geo.OutlinesOverlap(e.formerPad, 0, e.Plan, firstVolume(e.Plan))
+}
+
+// isNear reports whether a report is near enough to a plan for its place to be held. That is judged once, as it comes.
+func (g *Sighting) isNear(p *geo.Plan) bool {
+	return withinReach(g.box().Grown(NonconformingRadiusM), p)
 }
 
 // onFormerPad reports whether a report is from where the drone waited before its plan was given another pad.
@@ -330,14 +334,15 @@ func (s *state) cameLate(r row, late Sighting, early bool) *Verdict {
 	return &Verdict{Outcome: Done, Entry: &e}
 }
 
-// noteOlder puts a report first in Older, in place of another from there, unless it repeats that or the sighting's hazard holds it.
+// noteOlder puts a report first in Older, in place of another from there, unless it repeats that,
+// is far from the plan, or the sighting's hazard holds it.
 func (e *Entry) noteOlder(late Sighting) {
 	late.AltitudeM = roundedHeight(float64(late.AltitudeM))
 	samePoint := func(g *Sighting) bool {
 		return g != nil && g.In == late.In && g.Pad == late.Pad && g.Point() == late.Point() && g.AltitudeM == late.AltitudeM
 	}
 	at := slices.IndexFunc(e.Older, samePoint)
-	if late.In == 0 && samePoint(e.Seen) || at >= 0 && e.Older[at].Dated == late.Dated {
+	if !late.isNear(e.Plan) || late.In == 0 && samePoint(e.Seen) || at >= 0 && e.Older[at].Dated == late.Dated {
 		return
 	}
 	// A volume is one place. Each of its points is kept, since a new plan may drop the volume.

@@ -25,7 +25,7 @@ func (s *state) takeOverDrones() {
 			}
 			e.Seen = &seen
 			e.locate(seen.Time)
-			if e.State == Activated && seen.Pad == 0 { // Later reports from near by were not logged, so all round it is held until the next.
+			if e.State == Activated && seen.Pad == 0 && seen.isNear(e.Plan) { // Later reports from near by were not logged, so all round it is held until the next.
 				e.Older = []*Sighting{new(seen)}
 				e.Older[0].Until = 0
 			}

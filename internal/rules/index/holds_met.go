@@ -108,34 +108,33 @@ func (f *filing) keepsHold(s *state, e *Entry) bool {
 	return f.standard.State == Accepted || !s.stopsActivation(e, f.survey.shape.Plan, f.AnswerBy)
 }
 
-// unbooked returns the parts of the extent of a hold's volume j in which no
-// volume of the plan in force has all the space that volume i shares with it.
+// unbooked returns the parts of the extent of a hold's volume j in which the
+// plan in force does not have all the space that volume i shares with it.
 func (v *survey) unbooked(i int, hold *geo.Plan, j int) (parts []geo.Extent) {
 	booked, mine, held, budget := v.rivalry.booked, v.asked.Extent(i), hold.Extent(j), keepBudget
-	floorM, ceilingM := max(mine.FloorM, held.FloorM), min(mine.CeilingM, held.CeilingM)
-	if floorM >= ceilingM {
+	shared := held
+	shared.FloorM, shared.CeilingM = max(mine.FloorM, held.FloorM), min(mine.CeilingM, held.CeilingM)
+	if !level(mine, held) || !v.meter.Spend(pairWork*booked.Len()) {
 		return []geo.Extent{held}
 	}
-	if !v.meter.Spend(pairWork * booked.Len()) {
-		return nil
-	}
-	var own []geo.Extent
+	var times []int64 // Between two of them, the same volumes are booked.
 	for n := range booked.Len() {
-		o := booked.Extent(n)
-		if !o.Meets(held) || floorM < o.FloorM || o.CeilingM < ceilingM || !booked.Box(n).Meets(v.asked.Box(i)) {
-			continue
-		}
-		if booked.Box(n) == v.asked.Box(i) && geo.SameOutline(booked, n, v.asked, i) ||
-			budget > 0 && v.meter.SharedLiesIn(v.asked, i, hold, j, booked, []int{n}, &budget) {
-			own = append(own, o)
+		if o := booked.Extent(n); o.Meets(shared) && booked.Box(n).Meets(v.asked.Box(i)) {
+			times = append(times, max(o.Start, held.Start), min(o.End, held.End))
 		}
 	}
-	v.meter.Spend(obstacleWork * len(own))
-	slices.SortFunc(own, func(a, b geo.Extent) int { return cmp.Compare(a.Start, b.Start) })
-	for _, o := range own {
-		part := held
-		part.End, held.Start = o.Start, max(held.Start, o.End)
-		parts = append(parts, part)
+	if len(times) == 0 || !v.meter.Spend(obstacleWork*len(times)+pairWork*booked.Len()) {
+		return []geo.Extent{held}
+	}
+	slices.Sort(times)
+	times = slices.Compact(times)
+	k := newKeeper(booked, v.firstShape(), false)
+	for n := 1; n < len(times) && budget >= 0; n++ {
+		if shared.Start, shared.End = times[n-1], times[n]; k.extentHeldFrom(shared.Start, shared, i, hold, j, &budget, v.meter) == shared.Start {
+			part := held
+			part.End, held.Start = shared.Start, shared.End
+			parts = append(parts, part)
+		}
 	}
 	return append(parts, held)
 }

@@ -289,3 +289,48 @@ func TestARepeatFromAFormerPadHoldsNoNeighbour(t *testing.T) {
 	p.must(Repeated, "a", reportOf(f, 1075, 1000, 1, second))
 	p.must(Done, "b", &Activate{ID: g.ID})
 }
+
+func TestAFormerPadIsHeldHoweverFarThePlanMoves(t *testing.T) {
+	p := newPool(t)
+	round := pad(3*minute, 4*minute)
+	round.Center = geo.LngLat{Lng: 0.009, Lat: 0.009}
+	f := p.must(Done, "a", reportOf(p.fly("a", flight("f", round)), 1000, 1000, 1, 0)).Entry
+	p.must(Done, "a", reportOf(f, 2000, 1000, 50, -second))
+	p.must(Repeated, "a", reportOf(f, 9000, 9000, 50, -second))
+	p.must(Done, "a", flight("f", disc(9000, 9000, 30, 3*minute, 4*minute)).over(f))
+	p.reload()
+	require.True(t, p.refusesAt(1000, 1000))
+	require.True(t, p.refusesAt(2000, 1000))
+	require.False(t, p.refusesAt(9000, 9000), "that report was out of reach")
+}
+
+func TestAPlanAtOtherHeightsTakesOverNoWaitingDronesPlace(t *testing.T) {
+	for floorM, held := range map[float64]bool{0: false, 60: true} {
+		p := newPool(t)
+		now := pad(0, second)
+		now.FloorM = floorM
+		p.must(Done, "a", flight("parked", now, disc(3000, 1000, 30, second, hour)).over(p.parked()))
+		p.tick(10 * second)
+		require.Equal(t, held, p.refusesAt(1000, 1000))
+	}
+}
+
+func TestAMuchWiderPadForgetsNoClimb(t *testing.T) {
+	p := newPool(t)
+	f := p.must(Done, "a", flight("parked", disc(1000, 1000, 300, 3*minute, 4*minute)).over(p.parked())).Entry
+	p.tick(second)
+	require.Equal(t, Nonconforming, p.must(Done, "a", reportOf(f, 1000, 1220, 60, second)).Entry.State)
+}
+
+func TestAPostponedFlightKeepsWhatSeveralVolumesHadInAHold(t *testing.T) {
+	low, high := pad(30*second, 90*second), pad(30*second, 90*second)
+	low.CeilingM, high.FloorM = 10, 10
+	west, east := rectangle(900, 900, 110, 200, 30*second, 90*second), rectangle(990, 900, 110, 200, 30*second, 90*second)
+	for _, booked := range [][]geo.Volume{{low, high}, {west, east}} {
+		p := newPool(t)
+		p.file("c", flight("ahead", pad(0, minute)))
+		g := p.file("b", flight("g", booked...).window(hour))
+		p.parked()
+		require.Equal(t, 30*second, p.must(Done, "b", flight("g", pad(30*second, 90*second)).window(hour).over(g)).Entry.Delay)
+	}
+}

@@ -131,7 +131,7 @@ func (e *Entry) heldSky(kind Drawing) (volumes []geo.Volume) {
 	}
 	keep := func(v geo.Volume, g *Sighting, from, until int64) {
 		v = g.simplified(v)
-		if v.Start, v.End = from, until; from < until && (v.Center != g.Point() || withinReach(g.box().Grown(v.RadiusM), e.Plan)) {
+		if v.Start, v.End = from, until; from < until {
 			volumes = append(volumes, v)
 		}
 	}

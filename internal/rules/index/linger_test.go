@@ -159,7 +159,7 @@ func TestAnOlderReportKeepsItsPlaceUntilTheNextOne(t *testing.T) {
 		require.Equal(t, Activated, p.must(Done, "a", reportOf(f, xM, 1000, 50, 5*second)).Entry.State)
 		p.must(Repeated, "a", reportOf(f, xM, 1000, 50, 5*second))
 	}
-	p.must(Done, "a", reportOf(f, 50_000, 1000, 50, 5*second))
+	p.must(Repeated, "a", reportOf(f, 50_000, 1000, 50, 5*second))
 	p.sight("a", f, 3000, 1000) // It repeats the newest.
 	p.reload()
 	p.tick(5 * minute)

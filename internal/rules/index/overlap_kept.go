@@ -70,11 +70,18 @@ func holder(old *geo.Plan, next *shape, after int64) func(i int) bool {
 }
 
 // heldFrom returns the first time, no earlier than after, from which the old plan holds all that new volume i shares with
-// volume j of other. It goes back from the end, in pieces within which no old volume begins or has its ceiling.
+// volume j of other.
 func (k *keeper) heldFrom(after int64, i int, other *geo.Plan, j int, budget *int, m *geo.Meter) int64 {
-	shared, b, box := k.next.Plan.Extent(i), other.Extent(j), k.next.Plan.Box(i)
+	shared, b := k.next.Plan.Extent(i), other.Extent(j)
 	shared.Start, shared.End = max(shared.Start, b.Start, after), min(shared.End, b.End)
 	shared.FloorM, shared.CeilingM = max(shared.FloorM, b.FloorM), min(shared.CeilingM, b.CeilingM)
+	return k.extentHeldFrom(after, shared, i, other, j, budget, m)
+}
+
+// extentHeldFrom is heldFrom for the outline that the two volumes share, at any times and heights.
+// It goes back from the end, in pieces within which no old volume begins or has its ceiling.
+func (k *keeper) extentHeldFrom(after int64, shared geo.Extent, i int, other *geo.Plan, j int, budget *int, m *geo.Meter) int64 {
+	box := k.next.Plan.Box(i)
 	if shared.Start >= shared.End || k.holds(shared, i, other, j, budget, m) {
 		return after
 	} else if k.former {

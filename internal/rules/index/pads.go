@@ -74,6 +74,17 @@ func mayBeParked(p *geo.Plan, altitudeM float64) bool {
 	}) == 0
 }
 
+// keepsPad reports whether a new plan begins on the same outline as the old, and at a height if that did.
+func keepsPad(old, next *geo.Plan, altitudeM float64) bool {
+	beginsAtHeight := func(p *geo.Plan) bool {
+		return findPad(p, func(i int, takeOff bool) bool {
+			floorM, ceilingM := p.Altitudes(i)
+			return takeOff && floorM <= altitudeM && altitudeM <= ceilingM
+		}) != 0
+	}
+	return geo.SameOutline(old, firstVolume(old), next, firstVolume(next)) && (beginsAtHeight(next) || !beginsAtHeight(old))
+}
+
 // samePad returns the pad of next that is the same space as a pad of old, or zero.
 func samePad(old *geo.Plan, pad int, next *geo.Plan) int {
 	if pad == 0 {

@@ -56,7 +56,7 @@ func (s *state) replan(r row, e *Entry, sh *shape) *Entry {
 		e.Older = append(e.Older, g.under(old.Plan, e.Plan, s.present()))
 	}
 	e.Seen, e.Waiting = old.Seen.under(old.Plan, e.Plan, s.present()), old.Waiting.under(old.Plan, e.Plan, s.present())
-	if pad := firstVolume(old.Plan); e.Waiting != nil && e.formerPad == nil && !geo.SameOutline(old.Plan, pad, e.Plan, firstVolume(e.Plan)) {
+	if pad := firstVolume(old.Plan); e.Waiting != nil && e.formerPad == nil && !keepsPad(old.Plan, e.Plan, float64(e.Waiting.AltitudeM)) {
 		e.formerPad, _ = geo.NewPlan([]geo.Volume{e.Waiting.simplified(old.Plan.Volume(pad))}) // It is part of a valid plan.
 	}
 	return s.retime(r, e, sh)
