@@ -92,6 +92,7 @@ func isOnWay(p *geo.Plan, v geo.Volume, hold *geo.Plan) bool {
 func (m model) checkActivation(t require.TestingT, p pool, v *Verdict) {
 	e, now := v.Entry, p.Now()
 	if _, end := e.Plan.Span(); end <= now {
+		require.Equal(t, Refused, v.Outcome, "its plan is over")
 		return
 	}
 	rest := withoutPast(e.Plan, now)
