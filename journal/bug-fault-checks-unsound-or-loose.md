@@ -17,11 +17,12 @@ A round that the machine keeps too busy to judge still passes, and says so.
 
 ## A second reading
 
-Faults were planted in histories, and judged by the checker before and after it was loosened.
+Faults were planted in histories and in the product, and judged by the checks before and after they were loosened.
 
 | Check | What it missed | Now | Test |
 |---|---|---|---|
 | Events beside a liar | After a fork, a repeated event of an earlier flight's change | A stream is also judged again from a change that was first asked for afterwards | `TestPlantedFaults` |
 | Drones | A rival at an older report, once a try of any newer one had got no verdict | That excuses it only if the try can still become the newest. The tries of one report count as one place | `TestPlantedFaults` |
+| History lost | Pages that a snapshot deletes, if nearly every node takes one soon after their minute | The excuse stays, since no log says which minutes a node passed over. A test of the pages covers the case | `TestSnapshotsAtEveryRunningNodeLoseNoEarlierMinute` |
 
 A rival at the last answered report is still excused after a newer report with no verdict. Reports are not fenced, so that one may be logged last, and the place is then rightly free.

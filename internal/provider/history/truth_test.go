@@ -147,6 +147,29 @@ func (w *world) restartFromSnapshot(name string) {
 	require.NoError(w, n.Index.Restore(&snapshot, n.Index.Hash()))
 }
 
+// Fault runs excuse a lost minute if nearly every node took a snapshot soon after it, so they would miss this.
+func TestSnapshotsAtEveryRunningNodeLoseNoEarlierMinute(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.file(8, 0, time.Hour)
+		w.wait(time.Second)
+		s := w.sample()
+		w.wait(70 * time.Second)
+		for _, name := range names {
+			n := w.Node(name)
+			n.IndexLog.Cut(true)
+			var snapshot bytes.Buffer
+			write, _ := n.Index.Snapshot()
+			require.NoError(w, write(&snapshot))
+			require.NoError(w, n.Index.Restore(&snapshot, n.Index.Hash()))
+			n.IndexLog.Cut(false)
+		}
+		w.wait(2 * time.Minute)
+		for _, name := range names {
+			w.requireShows(name, s)
+		}
+	})
+}
+
 func TestRestartsFromSnapshotsLoseNoMinute(t *testing.T) {
 	inWorld(t, func(w *world) {
 		var samples []sample
