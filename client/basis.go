@@ -31,9 +31,21 @@ type tries struct {
 	// of is the request's method, path and token, and body a hash of its body.
 	of   [3]string
 	body uint64
+	// began is what the body was made with, and unknown is set for the SameCall.
+	began   moment
+	unknown bool
 	// stated is the latest try's basis, and unanswered that of the first that may have taken effect, or "".
 	stated, unanswered string
 }
+
+// moment is all that goes into a request's body besides the caller's arguments.
+type moment struct {
+	now   time.Time
+	packs bool
+}
+
+// momentary is a Body that depends on the moment of its call. Any []byte that it gives is in the compact encoding.
+type momentary interface{ at(moment) any }
 
 // unsettled is the error of a call whose outcome is unknown.
 type unsettled struct {
@@ -49,26 +61,32 @@ var bodySeed = maphash.MakeSeed()
 
 // SameCall returns the context in which to repeat a call whose error wraps ErrOutcomeUnknown. Made again with
 // the same arguments, it gets the first one's answer if that took effect. Otherwise it is a new call,
-// which would undo what a colleague has done in between. For any other error, SameCall returns ctx.
+// which would undo what a colleague has done in between, or pass for a newer report. For any other error, SameCall returns ctx.
 func SameCall(ctx context.Context, err error) context.Context {
 	if u, ok := errors.AsType[*unsettled](err); ok && u.tries != nil {
-		return context.WithValue(ctx, sameCallKey{}, *u.tries)
+		earlier := *u.tries
+		earlier.unknown = true
+		return context.WithValue(ctx, sameCallKey{}, earlier)
 	}
 	return ctx
 }
 
-// named returns the request with a name, if it may be a write. That is new, unless ctx says that it is the SameCall.
-func (r Request) named(ctx context.Context, body []byte) Request {
-	if !r.bearsBasis() {
-		return r
+// prepare returns a request with its body, and with a name if it may be a write. The SameCall has
+// the first one's moment, and so its bytes and its name. Any other call has its own.
+func (c *Client) prepare(ctx context.Context, r Request) (Request, []byte, error) {
+	of := [3]string{r.Method, r.Path, r.IfMatch}
+	if earlier, ok := ctx.Value(sameCallKey{}).(tries); ok && earlier.of == of {
+		if body, err := r.encode(earlier.began); err == nil && maphash.Bytes(bodySeed, body) == earlier.body {
+			r.tries = &earlier
+			return r, body, nil
+		}
 	}
-	of, sum := [3]string{r.Method, r.Path, r.IfMatch}, maphash.Bytes(bodySeed, body)
-	if earlier, ok := ctx.Value(sameCallKey{}).(tries); ok && earlier.of == of && earlier.body == sum {
-		r.tries = &earlier
-	} else {
-		r.tries = &tries{call: rand.Text(), of: of, body: sum}
+	began := moment{time.Now(), c.packs.Load()}
+	body, err := r.encode(began)
+	if r.bearsBasis() {
+		r.tries = &tries{call: rand.Text(), of: of, body: maphash.Bytes(bodySeed, body), began: began}
 	}
-	return r
+	return r, body, err
 }
 
 // state puts a try's basis in its header, with what makes it known as a repeat.

@@ -64,19 +64,27 @@ const KeyProofHeader = "Airpact-Key-Proof"
 // successful answer into out, which may be nil. A *[]byte receives the answer
 // undecoded, in the space that it already has, and an io.Writer in one Write.
 func (c *Client) Do(ctx context.Context, request Request, out any) error {
-	body, ok := request.Body.([]byte)
-	if !ok && request.Body != nil {
-		var err error
-		body, err = encodeJSON(request.Body)
-		if err != nil {
-			return fmt.Errorf("client: encode the request: %w", err)
-		}
+	request, body, err := c.prepare(ctx, request)
+	if err != nil {
+		return fmt.Errorf("client: encode the request: %w", err)
 	}
-	request = request.named(ctx, body)
 	request.Path = c.inView(request.Path)
 	return c.retry(ctx, request, func(at *node) (int, error) {
 		return c.exchange(ctx, at, request, body, out)
 	})
+}
+
+// encode returns the body as it is at a moment, and notes its encoding.
+func (r *Request) encode(m moment) ([]byte, error) {
+	body := r.Body
+	if varies, ok := body.(momentary); ok {
+		body = varies.at(m)
+		_, r.isCompact = body.([]byte)
+	}
+	if raw, ok := body.([]byte); ok || body == nil {
+		return raw, nil
+	}
+	return encodeJSON(body)
 }
 
 func call[T any](ctx context.Context, c *Client, request Request) (*T, error) {
@@ -100,7 +108,7 @@ func (c *Client) remove(ctx context.Context, path string) error {
 
 // retry runs try at one node after another, until one gives a verdict or time is up.
 func (c *Client) retry(ctx context.Context, request Request, try func(*node) (int, error)) (err error) {
-	unanswered := request.tries != nil && request.tries.unanswered != ""
+	unanswered := request.tries != nil && request.tries.unknown
 	began, pause, backOff := time.Now(), firstPause, time.Duration(0)
 	var tried []*node
 	for number, now := 1, began; ; number, now = number+1, time.Now() {

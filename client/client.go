@@ -12,7 +12,7 @@
 //	}
 //
 // An *Error is a node's answer. An error that wraps ErrOutcomeUnknown means that a
-// write may or may not have taken effect: repeat the same call to find out.
+// write may or may not have taken effect: repeat it with SameCall to find out.
 package client
 
 import (

@@ -87,7 +87,7 @@ type FlightList struct {
 }
 
 // Position is where a drone was. In a report, a zero Time becomes the time of the call, by this
-// machine's clock. So a try that is repeated later cannot pass for a newer report.
+// machine's clock. So a later try, or a repeat with SameCall, cannot pass for a newer report.
 type Position struct {
 	Point     LngLat    `json:"point"`
 	AltitudeM float64   `json:"altitude_m"`
@@ -102,11 +102,14 @@ type Position struct {
 	TimeMarginS float64 `json:"time_margin_s,omitzero"`
 }
 
-func (p Position) dated() *Position {
-	if p.Time.IsZero() {
-		p.Time = time.Now()
+// report is a Position that its call dates, if need be.
+type report Position
+
+func (r report) at(m moment) any {
+	if r.Time.IsZero() {
+		r.Time = m.now
 	}
-	return &p
+	return (*Position)(&r)
 }
 
 // PositionResult answers a position report.
@@ -142,7 +145,7 @@ func (c *Client) File(ctx context.Context, id string, plan FlightRequest) (*Flig
 // Change replaces the plan of the flight whose current token is token. A
 // refusal leaves the old plan in force.
 func (c *Client) Change(ctx context.Context, id, token string, plan FlightRequest) (*Flight, error) {
-	return c.callFlight(ctx, Request{Method: http.MethodPut, Path: flightPath(id) + c.demand, IfMatch: token, Body: &plan})
+	return c.callFlight(ctx, Request{Method: http.MethodPut, Path: flightPath(id) + c.demand, IfMatch: token, Body: packable{&plan}})
 }
 
 // Flight reads a flight, with its details.
@@ -236,13 +239,13 @@ func (c *Client) Position(ctx context.Context, id string) (*Position, error) {
 
 // ReportPosition reports a position to the flight's home provider.
 func (c *Client) ReportPosition(ctx context.Context, id string, at Position) (*PositionResult, error) {
-	return call[PositionResult](ctx, c, Request{Method: http.MethodPost, Path: flightPath(id) + "/positions", Body: at.dated()})
+	return call[PositionResult](ctx, c, Request{Method: http.MethodPost, Path: flightPath(id) + "/positions", Body: report(at)})
 }
 
 // ReportPositionWithPass reports a position to the flight's custodian, whose
 // nodes c must name. The client's own credential is not sent.
 func (c *Client) ReportPositionWithPass(ctx context.Context, reservation, pass string, at Position) (*PositionResult, error) {
-	request := Request{Method: http.MethodPost, Path: reservationPath(reservation) + "/positions", Body: at.dated()}
+	request := Request{Method: http.MethodPost, Path: reservationPath(reservation) + "/positions", Body: report(at)}
 	return call[PositionResult](ctx, c.WithToken(pass), request)
 }
 

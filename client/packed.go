@@ -15,14 +15,21 @@ type packedFlight struct {
 	packed bool
 }
 
-// callFlight makes a call whose answer is a flight. Once a node has answered in the compact form, plans are sent so too.
-func (c *Client) callFlight(ctx context.Context, request Request) (*Flight, error) {
-	request.takesCompact = true
-	if plan, ok := request.Body.(*FlightRequest); ok && c.packs.Load() {
-		if body := packPlan(*plan); body != nil {
-			request.Body, request.isCompact = body, true
+// packable is a plan that is sent in the compact form, once a node has answered in that.
+type packable struct{ plan *FlightRequest }
+
+func (p packable) at(m moment) any {
+	if m.packs {
+		if body := packPlan(*p.plan); body != nil {
+			return body
 		}
 	}
+	return p.plan
+}
+
+// callFlight makes a call whose answer is a flight.
+func (c *Client) callFlight(ctx context.Context, request Request) (*Flight, error) {
+	request.takesCompact = true
 	answer, err := call[packedFlight](ctx, c, request)
 	if err != nil {
 		return nil, err

@@ -94,17 +94,17 @@ func (c *Client) ImportGeozones(ctx context.Context, set string, file []byte, op
 	if options.GeoidM != nil {
 		query.Set("geoid_m", fmt.Sprint(*options.GeoidM))
 	}
-	return c.sendGeozones(ctx, Request{Method: http.MethodPut, Path: "/v1/geozones/" + url.PathEscape(set) + "?" + query.Encode(), Body: file}, file)
+	return c.sendGeozones(ctx, Request{Method: http.MethodPut, Path: "/v1/geozones/" + url.PathEscape(set) + "?" + query.Encode(), Body: file})
 }
 
 // LiftGeozones lifts every zone of a set.
 func (c *Client) LiftGeozones(ctx context.Context, set string) (*Imported, error) {
-	return c.sendGeozones(ctx, Request{Method: http.MethodDelete, Path: "/v1/geozones/" + url.PathEscape(set)}, nil)
+	return c.sendGeozones(ctx, Request{Method: http.MethodDelete, Path: "/v1/geozones/" + url.PathEscape(set)})
 }
 
-func (c *Client) sendGeozones(ctx context.Context, request Request, file []byte) (*Imported, error) {
+func (c *Client) sendGeozones(ctx context.Context, request Request) (*Imported, error) {
 	var done Imported
-	request = request.named(ctx, file)
+	request, file, _ := c.prepare(ctx, request) // A file needs no encoding.
 	err := c.retry(ctx, request, func(at *node) (int, error) {
 		ctx, stop := c.whileAlive(ctx, at)
 		defer stop()
