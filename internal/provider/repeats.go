@@ -73,10 +73,11 @@ func (p *Provider) grantedBefore(ctx context.Context, id index.ID) *index.Verdic
 
 // mayHaveFiled reports whether an earlier try of a request's call may have filed a flight that now has another plan.
 // A first filing bears no name. The fence puts the basis of any change after it, and so after that try's basis.
-func (p *Provider) mayHaveFiled(ctx context.Context, id index.ID) bool {
+// Giving back moves no basis, but it leaves the filing's fingerprint.
+func (p *Provider) mayHaveFiled(ctx context.Context, filing *index.Commit) bool {
 	_, repeats := attempts.CallOf(ctx)
-	e := p.index.Get(id)
-	return repeats != 0 && e != nil && e.Version > 1 && e.PlannedOn > repeats
+	e := p.index.Get(filing.ID)
+	return repeats != 0 && e != nil && e.Version > 1 && (e.PlannedOn > repeats || e.Fingerprint == filing.Fingerprint)
 }
 
 // orEarlierChange passes on the verdict on a command, unless it refuses the token of a flight's change that an earlier try made,
@@ -84,7 +85,7 @@ func (p *Provider) mayHaveFiled(ctx context.Context, id index.ID) bool {
 func (p *Provider) orEarlierChange(ctx context.Context, command index.Command, v *index.Verdict) (*index.Verdict, error) {
 	call, repeats := attempts.CallOf(ctx)
 	commit, isCommit := command.(*index.Commit)
-	if isCommit && commit.Source == index.FromFlight && v.Outcome == index.NeedsToken && p.mayHaveFiled(ctx, commit.ID) {
+	if isCommit && commit.Source == index.FromFlight && v.Outcome == index.NeedsToken && p.mayHaveFiled(ctx, commit) {
 		return nil, errFilingOvertaken
 	}
 	if !isCommit || repeats == 0 || v.Outcome != index.WrongToken || index.Name(command) != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -62,5 +63,28 @@ func TestASuspendedCallersRepeatGetsItsAnswerAfterALaterVersion(t *testing.T) {
 		w.fails(http.StatusForbidden, errorOf(replace(w.try(n, "new", first))))
 		_, _, err = n.File(w.try(n, "change", first), barred, "g", w.request(0.06))
 		w.fails(http.StatusForbidden, err)
+	})
+}
+
+func TestTheRepeatOfAFilingThatHasGivenBackIsNotCalledRefused(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		n, asked := w.Node("alpha-1"), w.request(0.01)
+		asked.Plan = w.plan(0, 5*time.Minute, 0.01, 0.02)
+		w.file(n, operator, "other", w.request(0.04))
+		file := func(asked *provider.Request, repeats uint64) error {
+			_, _, err := n.File(w.try(n, "filing", repeats), operator, "f", asked)
+			return err
+		}
+		first := n.Index.Seq()
+		require.NoError(w, file(asked, 0))
+		require.NoError(w, errorOf(n.Activate(w.ctx(), operator, "f", "")))
+		w.until(40 * time.Second)
+		e, err := n.GiveBack(w.ctx(), w.report(n, at(0.02)), 0)
+		require.NoError(w, err)
+		require.True(w, e.GivenBack)
+		w.fails(http.StatusGatewayTimeout, file(asked, first))
+
+		w.fails(http.StatusPreconditionRequired, file(asked, 0))
+		w.fails(http.StatusPreconditionRequired, file(w.request(0.03), n.Index.Seq()))
 	})
 }
