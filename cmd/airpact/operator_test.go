@@ -61,7 +61,7 @@ func TestPublishNamesARestrictionThatMayStand(t *testing.T) {
 	}
 	var out strings.Builder
 	err := runAt(t, node, "", &out, "restrictions", "publish", "--near=1,1", "--permanent", "--json")
-	require.ErrorContains(t, err, "--replace "+strings.TrimPrefix(path, "/v1/restrictions/"))
+	require.ErrorContains(t, err, "--id "+strings.TrimPrefix(path, "/v1/restrictions/"))
 	require.Empty(t, out.String(), "it was not refused")
 }
 

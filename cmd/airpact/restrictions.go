@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -17,11 +18,21 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/geozone"
 )
 
 // A restriction that is given no heights reaches from beneath any ground to above any drone.
 const lowestClosedM, highestClosedM = -1000.0, 30_000.0
+
+// openFloorM is lowestClosedM from a datum, which may be nil. A take-off, or the ground that is given, may be far above a valley.
+func openFloorM(from *client.Datum) float64 {
+	elevations := []float64{0}
+	if from != nil {
+		elevations = slices.Concat(elevations, from.GroundElevationM, from.GroundM, []float64{*cmp.Or(from.TakeoffElevationM, new(0.0))})
+	}
+	return max(lowestClosedM-slices.Max(elevations), geo.MinAltitudeM)
+}
 
 func restrictionsCommand() *cobra.Command {
 	cmd := parentCommand("restrictions", "Close airspace as an authority, admit flights, and import geozones",
@@ -48,6 +59,7 @@ func publishCommand() *cobra.Command {
 		where    areaFlags
 		closed   client.RestrictionRequest
 		replaces string
+		id       string
 	)
 	cmd := &cobra.Command{
 		Use:     "publish",
@@ -60,28 +72,42 @@ func publishCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&closed.Permanent, "permanent", false, "keep it closed until it is lifted")
 	cmd.Flags().StringSliceVar(&closed.Admits, "admit", nil, "let in a `RESERVATION`")
 	cmd.Flags().StringVar(&replaces, "replace", "", "replace all of this `RESTRICTION`")
+	cmd.Flags().StringVar(&id, "id", "", "publish it under this `UUID`, unless a restriction has that; by default a new one")
 	where.register(cmd, &o.heights)
+	cmd.MarkFlagsMutuallyExclusive("id", "replace")
 	cmd.MarkFlagsOneRequired("near", "bbox")
 	cmd.MarkFlagsOneRequired("until", "permanent")
 	cmd.MarkFlagsMutuallyExclusive("until", "permanent")
 	return o.restrictionCommand(cmd, func(ctx context.Context, _ []string) error {
+		where.area.Start = cmp.Or(where.area.Start, time.Now())
 		areas, err := where.resolve(ctx, o.client)
 		if err != nil {
 			return err
 		}
 		for _, a := range areas {
 			closed.Volumes = append(closed.Volumes, client.Volume{
-				Polygon: a.Polygon, Circle: a.Circle, Datum: a.Datum, Start: cmp.Or(a.Start, time.Now()), End: a.End,
-				FloorM: *cmp.Or(a.FloorM, new(lowestClosedM)), CeilingM: *cmp.Or(a.CeilingM, new(highestClosedM)),
+				Polygon: a.Polygon, Circle: a.Circle, Datum: a.Datum, Start: a.Start, End: a.End,
+				FloorM: *cmp.Or(a.FloorM, new(openFloorM(a.Datum))), CeilingM: *cmp.Or(a.CeilingM, new(highestClosedM)),
 			})
 		}
 		if replaces != "" {
-			return o.showRestriction(o.client.PutRestriction(ctx, replaces, "*", closed))
+			err = o.showRestriction(o.client.PutRestriction(ctx, replaces, "*", closed))
+			if errors.Is(err, client.ErrOutcomeUnknown) {
+				err = fmt.Errorf("%w\nIt may be replaced. Look with 'airpact query' before you run this again, which would undo any change or admission since", err)
+			}
+			return err
 		}
-		id := uuid.NewString()
+		id = cmp.Or(id, uuid.NewString())
 		err = o.showRestriction(o.client.PutRestriction(ctx, id, "", closed))
-		if errors.Is(err, client.ErrOutcomeUnknown) {
-			err = fmt.Errorf("%w\nIt may be published. Run the same command with --replace %s, and without it only if there is no such restriction", err, id)
+		switch {
+		case errors.Is(err, client.ErrOutcomeUnknown):
+			repeat := "--id " + id + " --from " + where.area.Start.UTC().Format(time.RFC3339Nano)
+			if !where.area.End.IsZero() {
+				repeat += " --until " + where.area.End.UTC().Format(time.RFC3339Nano)
+			}
+			return fmt.Errorf("%w\nIt may be published. To find out, run the same command with %s\nThat publishes it if it is not there, even if it has been lifted since", err, repeat)
+		case client.StatusOf(err) == http.StatusPreconditionRequired:
+			return fmt.Errorf("%s is published already, but differs from this, and is left as it is; 'airpact query' shows it", id)
 		}
 		return err
 	})
