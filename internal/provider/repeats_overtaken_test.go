@@ -10,6 +10,7 @@ import (
 
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -69,7 +70,11 @@ func TestASuspendedCallersRepeatGetsItsAnswerAfterALaterVersion(t *testing.T) {
 func TestTheRepeatOfAFilingThatHasGivenBackIsNotCalledRefused(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		n, asked := w.Node("alpha-1"), w.request(0.01)
-		asked.Plan = w.plan(0, 5*time.Minute, 0.01, 0.02)
+		volumes := w.plan(0, 5*time.Minute, 0.01, 0.02).Volumes()
+		volumes[1].Start = volumes[0].Start + (10 * time.Second).Microseconds()
+		var err error
+		asked.Plan, err = geo.NewPlan(volumes)
+		require.NoError(w, err)
 		w.file(n, operator, "other", w.request(0.04))
 		file := func(asked *provider.Request, repeats uint64) error {
 			_, _, err := n.File(w.try(n, "filing", repeats), operator, "f", asked)
