@@ -98,7 +98,8 @@ func (cm *commitRule) siblingsFollow(enough func(*peer) bool) bool {
 // once it has taken a snapshot. The seat strands itself there, and so brings on an election above that term.
 func (cm *commitRule) joinSiblingsTerm() {
 	s := &cm.settling
-	if cm.certified >= s.awaited {
+	// One provider alone may have seen a count succeed, and its word convinces nobody.
+	if min(cm.certified, cm.quorum(ledger.Majority, cm.certified, func(p *peer) uint64 { return p.status.Certified })) >= s.awaited {
 		s.awaited, s.awaitedAt = cm.commit, cm.now
 	}
 	if cm.now-s.awaitedAt < cm.overdueAfter() || cm.quorum(ledger.Certifying, 1, func(p *peer) uint64 { return one(cm.alive(p)) }) == 0 {
