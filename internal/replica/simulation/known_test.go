@@ -137,3 +137,37 @@ func TestKnownIssueAPowerCutInTheMomentOfARemovalStopsThePool(t *testing.T) {
 	start(w.members())
 	known.Issue(t, w.serves(rest[0]), "the providers that stay wait for %s", rest[0].status().Waiting)
 }
+
+// The node that is retired has the second copy, and the one that stays is behind.
+func TestKnownIssueAPoolOfOneStopsIfItsSeatsDiskIsLostJustAfterARetirement(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 1, nodes: 3, roundTrip: time.Millisecond})
+	seat, leaver, behind := w.byName["a0"], w.byName["a1"], w.byName["a2"]
+	w.cutOff(behind, w.all...)
+	w.retire(seat, leaver)
+	require.True(t, w.runUntil(time.Second, func() bool { return seat.hasApplied(w.charter.Version + 1) }))
+	leaver.crash(false)
+	seat.wipe()
+	clear(w.cut)
+	seat.start()
+	known.Issue(t, w.serves(behind), "the nodes that stay wait for %s", seat.status().Waiting)
+}
+
+// A node stores how far the log is certified with its next write, and the other three cannot tell that a fourth holds the entry.
+func TestKnownIssueACertifiedAnswerReadsMajorityAfterEveryNodeIsKilled(t *testing.T) {
+	w := newPool(t, 1, shape{parties: 5, nodes: 1, roundTrip: 30 * time.Millisecond})
+	n, wentBack := w.all[0], false
+	for range 5 {
+		f := w.requireAnswer(n)
+		require.True(t, f.certified)
+		for _, m := range w.all {
+			m.crash(false)
+		}
+		w.run(time.Second)
+		start(w.all[:3])
+		require.True(t, w.serves(n))
+		wentBack = wentBack || !w.certifies(n, f)
+		w.startAll()
+		w.requireCertified(10*time.Second, w.all)
+	}
+	known.Issue(t, !wentBack, "the node that said certified says majority")
+}

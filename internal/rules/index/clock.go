@@ -10,7 +10,7 @@ import (
 //
 //   - now, pool time itself, frees sky. That cannot be taken back, so it trails when in doubt.
 //   - present is the best guess. It dates what happens (dating.go), and rings alarms.
-//   - latest is what a new clearance must allow for. Nothing lasting is done by it.
+//   - latest is what a new clearance must allow for, and what a hazard must outlast.
 //
 // readings.go says how they move. Only an amendment sets now and present back: see
 // charter.Charter.TimeSetBackTo.
@@ -163,6 +163,14 @@ func (s *state) setTimeBack(to time.Time) {
 	}
 }
 
+// latest is the present, or up to a day later while the pool's clocks allow that. It belongs to the ordered step.
+func (s *state) latest() int64 {
+	if present := s.present(); s.clock.latest <= present+ClockLead {
+		return present
+	}
+	return min(s.clock.latest, s.present()+MaxWindow)
+}
+
 // Latest is the latest time that the pool's clocks allow it to be.
 func (x *Index) Latest() int64 { return max(x.Present(), x.state.Load().shownLatest.Load()) }
 
@@ -183,6 +191,8 @@ func (x *Index) TimeAlarm() string {
 	case gap.Microseconds() < -alarmingGap:
 		return fmt.Sprintf("pool time stands still, because too few clocks have reached it, by %v: check every provider's clock, "+
 			"and if they are right, set pool time back with 'airpact charter propose --set-time-back now'", -gap.Round(time.Second))
+	case x.Latest() > x.Present()+alarmingGap:
+		return "two providers' clocks are ahead of pool time, and too few others run to tell which is right: check every provider's clock"
 	}
 	return ""
 }

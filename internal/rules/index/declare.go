@@ -26,7 +26,7 @@ func (c *Stray) prepare(s *state, party string) step {
 		if v := r.entry.checkWatcher(party); v != nil {
 			return v
 		}
-		if !r.entry.underWay(s.present() + HazardLife) {
+		if !r.entry.underWay(s.latest() + HazardLife) {
 			return because(WrongState, "the plan begins in over %d minutes, and the drone has not reported from the air: "+
 				"if it has taken off, report its position first", HazardLife/(60*second))
 		}
@@ -121,7 +121,7 @@ func (s *state) latestFor(party string) int64 {
 	if s.legacy.Load() {
 		return s.clock.now
 	}
-	return max(s.present(), min(s.accounts[party].watch.last.Now, s.present()+MaxWindow))
+	return max(s.latest(), min(s.accounts[party].watch.last.Now, s.present()+MaxWindow))
 }
 
 // hazardOf returns the hazard that party has published for a flight.

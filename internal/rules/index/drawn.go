@@ -56,8 +56,8 @@ func (s *state) drawHazard(e *Entry, why cause) {
 	if e.State == Activated {
 		v.Start = seen.Until
 	}
-	v.End = max(v.Start, seen.Dated) + HazardLife
-	if drawn != nil && !declared && old.End >= max(present, seen.Dated)+leastLife {
+	v.End = max(v.Start, seen.Dated, s.latest()) + HazardLife
+	if drawn != nil && !declared && old.End >= max(s.latest(), seen.Dated)+leastLife {
 		holds := seen.box().Grown(v.RadiusM/3).Meets(new(rounded(old.Center, 0)).box()) && math.Abs(old.CeilingM-v.CeilingM) < HazardAboveM/2
 		if atPad {
 			holds = old.Center == v.Center && slices.Equal(old.Polygon, v.Polygon) && old.CeilingM == v.CeilingM &&

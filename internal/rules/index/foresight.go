@@ -30,11 +30,11 @@ func (s *state) answeredBy(by int64) int64 {
 // It returns nil, or the verdict of a command that must be sent again.
 func (s *state) foresee(by, window int64, self ID, plans ...*geo.Plan) *Verdict {
 	by = s.answeredBy(by)
-	if s.alarms.next.Load() > by {
+	furthest, former := s.present()+MaxForesight, s.former.Load()
+	if s.alarms.next.Load() > by && (by <= furthest || former) {
 		return nil
 	}
-	furthest := s.present() + MaxForesight
-	if by > furthest && s.former.Load() {
+	if by > furthest && former {
 		return timeBehind()
 	}
 	var around geo.Box
@@ -47,6 +47,9 @@ func (s *state) foresee(by, window int64, self ID, plans ...*geo.Plan) *Verdict 
 		} else {
 			around = around.Union(p.BoxAround(0, p.Len()))
 		}
+	}
+	if by > furthest && first < by+HazardLife && s.hazardSeemsOver(min(by, last), around, self) {
+		return timeBehind()
 	}
 	var due []ID
 	tooFar := false
@@ -69,10 +72,24 @@ func (s *state) foresee(by, window int64, self ID, plans ...*geo.Plan) *Verdict 
 		work += hazardWork + r.entry.Plan.Len()
 		s.ring(r)
 	}
-	if len(due) > 0 && !s.former.Load() { // A drone's plan may end just after the volume in which it was seen.
+	if len(due) > 0 && !former { // A drone's plan may end just after the volume in which it was seen.
 		return s.foresee(by, window, self, plans...)
 	}
 	return nil
+}
+
+// hazardSeemsOver reports whether another flight's hazard in a box ends before a time, and has not by the present.
+// If the present is behind, the report that drew it may be from a moment ago.
+func (s *state) hazardSeemsOver(by int64, around geo.Box, self ID) bool {
+	for flight, ids := range s.hazards {
+		for _, id := range ids {
+			p := s.row(id).entry.Plan
+			if _, end := p.Span(); flight != self && s.present() < end && end < by && p.BoxAround(0, p.Len()).Meets(around) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // overdue returns when the hazard or hold that e is still to be given would start, or geo.Forever, and a box that holds it.

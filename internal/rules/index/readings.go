@@ -19,7 +19,7 @@ import (
 //     pool is stopped, so readings from before the stop still look fresh.
 //   - If two providers object, by reading an earlier time or by having seen their own clocks jump,
 //     the leap is disputed. From then on a silent provider counts against it, so an objection
-//     does not lapse because a seat has crashed.
+//     does not lapse because a seat has crashed. It ends once no majority's last readings want a leap.
 
 // slowestStopwatch is how many units a stopwatch must measure to be docked one, while it is ahead of
 // a majority's clocks. That is 200 parts in a million, which is more than a crystal gains.
@@ -44,7 +44,7 @@ func (s *state) hear(party string, c *Clock) {
 	case t.now == 0:
 		agreed = t.wanted // A new pool has nothing to free.
 	case t.wanted <= t.now+ClockLead && measured <= s.present()+ClockLead:
-		t.askedAt, t.disputed = 0, false
+		t.askedAt, t.disputed = 0, t.disputed && s.lastReadings(members).reachedBy(majority) > t.now+ClockLead
 	default:
 		var heard bool
 		if agreed, heard = s.weighLeap(members, fresh); !heard {
@@ -123,6 +123,15 @@ func (s *state) freshWatches(members *charter.Charter) (fresh watches) {
 		}
 	}
 	return fresh
+}
+
+// lastReadings includes those of providers that have since fallen silent.
+func (s *state) lastReadings(members *charter.Charter) ranking {
+	var all watches
+	for i := range members.Providers {
+		all = append(all, &s.accounts[members.Providers[i].ID].watch)
+	}
+	return all.ranked(reading)
 }
 
 // ranking is one time for each of some providers, the earliest first.

@@ -1,0 +1,79 @@
+package index
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/base/known"
+)
+
+const outage = 30 * minute
+
+// afterAnOutage switches a pool off. Some clocks stand still meanwhile, and some providers stay down.
+// It returns the time at which the pool is back, counted from t0.
+func afterAnOutage(t *testing.T, slow, down []string) (*seats, int64) {
+	s := newSeats(t)
+	s.truth += outage
+	s.skew(-outage, slow...)
+	s.start(parties...)
+	s.stop(down...)
+	s.run(5 * second)
+	require.Less(t, s.Present(), s.truth-outage/2)
+	return s, s.truth - t0
+}
+
+func TestADroneKeepsItsSkyWhileSlowClocksHoldThePresentBack(t *testing.T) {
+	for name, c := range map[string]struct {
+		slow, down []string
+		flagged    bool // Two clocks that run are right.
+	}{
+		"two of five":  {slow: []string{"d", "e"}, flagged: true},
+		"one of three": {slow: []string{"c"}, down: []string{"d", "e"}, flagged: true},
+		"two of three": {slow: []string{"a", "c"}, down: []string{"d", "e"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, now := afterAnOutage(t, c.slow, c.down)
+			f := s.fly("a", flight("f", disc(1000, 1000, 30, now-minute, now+hour)))
+			s.must(Done, "a", reportOf(f, 2000, 1000, 50, s.Present()-t0))
+			onto := flight("g", disc(2000, 1000, 5, now, now+minute)).with(func(c *Commit) { c.AnswerBy = s.truth + AnswerTime })
+			want := map[bool]Outcome{true: Refused, false: Deferred}[c.flagged]
+			require.Equal(t, want, s.send("b", s.fresh(onto)).Outcome)
+			if c.flagged {
+				require.NotEmpty(t, s.TimeAlarm())
+				g := s.fly("a", flight("h", disc(9000, 1000, 30, now-minute, now+hour)))
+				s.must(Done, "a", &Stray{ID: g.ID, State: Contingent})
+			}
+		})
+	}
+}
+
+// The log is the same as if the other three had come back half an hour fast.
+func TestKnownIssueTwoSlowClocksAfterAnOutageHoldThePresentBack(t *testing.T) {
+	s, now := afterAnOutage(t, []string{"d", "e"}, nil)
+	f := s.fly("a", flight("f", disc(1000, 1000, 700, now-minute, now+hour)))
+	state := s.must(Done, "a", reportOf(f, 1000, 1000, 50, s.Present()-t0)).Entry.State
+	known.Issue(t, state == Activated, "a drone inside its plan is %v", state)
+}
+
+func TestADisputedLeapOutlivesARestartOfEachWrongClock(t *testing.T) {
+	s := newSeats(t)
+	s.skew(year, "a", "b", "c")
+	s.run(5 * second)
+	s.stop("e")
+	for _, party := range []string{"a", "b", "c"} {
+		s.stop(party)
+		s.run(3 * second)
+		s.start(party)
+		s.run(3 * second)
+	}
+	require.LessOrEqual(t, s.Now(), s.truth)
+
+	s.skew(0, "a", "b", "c")
+	s.run(second)
+	s.stop("d")
+	s.truth += hour
+	s.start("a", "b", "c")
+	s.run(5 * second)
+	s.requireOnTime()
+}

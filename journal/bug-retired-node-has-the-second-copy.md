@@ -1,0 +1,9 @@
+# In a pool of one, a retired node had the only sound copy
+
+This is open.
+
+- **Found by:** the long simulation, in seed 619 of the schedules with handovers.
+- **How it showed:** A mirror was retired while the other was cut off, and the seat's disk was wiped 0.2 s later. The two that stayed waited for good.
+- **Cause:** The retired node's disk counted as the second copy of its own retirement.
+- **Why it is left:** A node learns what an entry does only by applying it. Not counting a copy for any entry that might retire its holder would let one refused update stop the log while the other mirror is down. A real node also refuses the retirement unless the others vote in the book, which the simulation does not model. The schedule took two of three disks, so it now harms none until a node that stays has heard of the retirement.
+- **Test:** `TestKnownIssueAPoolOfOneStopsIfItsSeatsDiskIsLostJustAfterARetirement`.
