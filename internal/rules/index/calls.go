@@ -83,6 +83,8 @@ type pastCall struct {
 	id, key ID // the entry's, and its name in the fence
 	// first is the Seq of the call's first verdict. Only one that changed nothing can have a second.
 	first uint64
+	// echoed is set if the verdict left an echo of a withdrawal.
+	echoed bool
 }
 
 // find needs mu.
@@ -126,7 +128,8 @@ func (x *Index) noteCall(party string, key ID, command Command, v *Verdict) {
 	if call == 0 {
 		return
 	}
-	m.newer[call] = pastCall{*v, id, key, cmp.Or(earlier.first, v.Seq)}
+	_, closes := command.(*Close)
+	m.newer[call] = pastCall{*v, id, key, cmp.Or(earlier.first, v.Seq), closes && v.Outcome == NotFound}
 	if v.Entry != nil {
 		m.bytes += v.Entry.weight.bytes
 	}
@@ -206,11 +209,14 @@ func (x *Index) Recall(party string, call, since uint64) (earlier *Verdict, sure
 	past, found := m.find(call)
 	forgotten := max(m.forgotten, x.callsSince.Load())
 	m.mu.Unlock()
-	switch {
-	case !found:
+	if !found {
 		return nil, since >= forgotten
-	case past.verdict.Outcome == NotFound && x.Get(past.id) == nil && x.Echoed(party, Echo{ID: past.key, Undoes: UndoesWithdrawal}) <= past.verdict.Seq:
-		return nil, true // It changed nothing, nor can its repeat. If it was an import's turn, no other has been taken since.
+	}
+	if past.verdict.Outcome == NotFound && x.Get(past.id) == nil {
+		// If its own echo is forgotten, a later one may be too.
+		if last := x.Echoed(party, Echo{ID: past.key, Undoes: UndoesWithdrawal}); last <= past.verdict.Seq && (last != 0 || !past.echoed) {
+			return nil, true // It changed nothing, nor can its repeat. If it was an import's turn, no other has been taken since.
+		}
 	}
 	return &past.verdict, true
 }
