@@ -102,12 +102,19 @@ func (c *Client) LiftGeozones(ctx context.Context, set string) (*Imported, error
 	return c.sendGeozones(ctx, Request{Method: http.MethodDelete, Path: "/v1/geozones/" + url.PathEscape(set)})
 }
 
+// A longer file is not sent just to ask for a basis. An import begins with its first try,
+// and a node may not remember that far back if the next comes a slow upload later.
+const longFileBytes = 64 << 10
+
 func (c *Client) sendGeozones(ctx context.Context, request Request) (*Imported, error) {
 	var done Imported
 	request, file, _ := c.prepare(ctx, request) // A file needs no encoding.
 	err := c.retry(ctx, request, func(at *node) (int, error) {
 		ctx, stop := c.whileAlive(ctx, at)
 		defer stop()
+		if len(file) > longFileBytes && c.basis.get() == "0" {
+			_, _ = c.ask(ctx, at, request, nil, nil) // An empty file is refused, and the refusal bears a basis.
+		}
 		return c.ask(ctx, at, request, file, &done)
 	})
 	if err != nil {

@@ -87,23 +87,22 @@ func (p *Provider) checkImportStamp(ctx context.Context, key string, note []book
 }
 
 // firstArrival returns the Seq at which an earlier try of the request's call arrived, or else notes and returns now.
+// A try that was answered counts too, such as one that was sent back for a basis.
 func (p *Provider) firstArrival(ctx context.Context, now uint64) (first uint64, err error) {
-	call, repeats := attempts.CallOf(ctx)
+	call, _ := attempts.CallOf(ctx)
 	if call == "" {
 		return now, nil
 	}
-	name := fmt.Sprintf("arrival\x00%016x", p.secret.callName(call))
-	if repeats != 0 {
-		if err := p.freshBook(ctx); err != nil {
-			return 0, err
-		}
-		var damage error
-		err = p.book.Scan(book.Prefix(records.NoteKey(name)), func(_ string, value []byte) bool {
-			damage = json.Unmarshal(value, &first)
-			return false
-		})
-		err = errors.Join(err, damage)
+	if err := p.freshBook(ctx); err != nil {
+		return 0, err
 	}
+	name := fmt.Sprintf("arrival\x00%016x", p.secret.callName(call))
+	var damage error
+	err = p.book.Scan(book.Prefix(records.NoteKey(name)), func(_ string, value []byte) bool {
+		damage = json.Unmarshal(value, &first)
+		return false
+	})
+	err = errors.Join(err, damage)
 	if err == nil && first == 0 {
 		first, err = now, p.book.Do(ctx, book.Txn{Puts: p.note(name, fmt.Append(nil, now))})
 	}
