@@ -106,11 +106,11 @@ func (el *election) raiseGap(p *peer) time.Duration {
 	return el.timing.timeout / 2 << min(max(p.limits.raises-freeRaises, 0), maxDoublings)
 }
 
-// waitsItsTurn reports whether a party that has raised the term to no end must wait to do so again. It may not
+// waitsItsTurn reports whether a party that keeps raising the term to no end must wait to do so again. It may not
 // break into an election in which this seat has just stood or voted, since that takes one raise and costs the
 // candidate one at every seat. Both ways to raise the term share a gap, or it would have two tries for each of theirs.
 func (el *election) waitsItsTurn(p *peer) bool {
-	breaksIn := p.limits.raises > 0 && el.now-el.votedAt < 3*el.timing.trip && el.votedFor != p.party
+	breaksIn := p.limits.raises >= freeRaises && el.now-el.votedAt < 3*el.timing.trip && el.votedFor != p.party
 	return !el.Notary.Trusted && breaksIn || p.limits.raises > freeRaises && el.now-max(p.limits.raisedAt, p.limits.targetAt) < el.raiseGap(p)
 }
 
