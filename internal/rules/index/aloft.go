@@ -88,7 +88,7 @@ type Conduct struct {
 	// leaves is when the volume in which the drone was seen ends. lingers is set once that is near: see linger.go.
 	leaves  int64
 	lingers bool
-	// formerPad is the pad that Waiting came from, if the plan has begun elsewhere or at other heights since.
+	// formerPad is the pad that Waiting came from, if the plan has begun elsewhere or at other heights since. It ends when its hold does.
 	formerPad *geo.Plan
 	// hovers says that Waiting came from too high in its pad to be taken for parked.
 	hovers bool
@@ -310,7 +310,7 @@ func (g *Sighting) levelWith(other *Sighting) bool {
 // the climb is judged again from it. A slower clock may have dated it, so its place is held until the next report.
 func (s *state) cameLate(r row, late Sighting, early bool) *Verdict {
 	e := *r.entry
-	early = early && e.Waiting != nil && e.formerPad == nil
+	early = early && e.Waiting != nil && !e.wasCarried()
 	if early && e.State == Activated && late.Dated < e.Began.Dated {
 		e.Began = new(late)
 		if newest := *e.Waiting; !e.stillWaits(&newest) {
@@ -320,7 +320,7 @@ func (s *state) cameLate(r row, late Sighting, early bool) *Verdict {
 			return &Verdict{Outcome: Done, Entry: s.settle(r, &e, nil, byReport)}
 		}
 	}
-	if waits := early && late.levelWith(e.Waiting) || e.onFormerPad(&late); !waits {
+	if waits := early && e.formerPad == nil && late.levelWith(e.Waiting) || e.onFormerPad(&late); !waits {
 		e.noteOlder(late)
 	}
 	if e.Began == r.entry.Began && slices.Equal(e.Older, r.entry.Older) {
@@ -369,7 +369,7 @@ func (g *Sighting) sharesVolume(others []*Sighting) bool {
 // see makes seen the sighting of a new version of a flight.
 func (e *Entry) see(seen *Sighting) {
 	e.Overdue = e.Overdue && e.Seen != nil && e.Seen.Until == seen.Until
-	e.Seen, e.Waiting, e.Began, e.hovers = seen, nil, nil, false
+	e.Seen, e.Waiting, e.Began, e.formerPad, e.hovers = seen, nil, nil, nil, false
 }
 
 // runsOut reports whether the plan of a drone in the air is about to pause or end, or does not hold it at all.

@@ -334,3 +334,25 @@ func TestAPostponedFlightKeepsWhatSeveralVolumesHadInAHold(t *testing.T) {
 		require.Equal(t, 30*second, p.must(Done, "b", flight("g", pad(30*second, 90*second)).window(hour).over(g)).Entry.Delay)
 	}
 }
+
+func TestAChangeOnTheWayHoldsThePadNoMore(t *testing.T) {
+	p := newPool(t)
+	f := p.fly("a", flight("f", pad(10*second, 20*second), disc(3000, 1000, 30, 20*second, hour)))
+	p.must(Done, "a", reportOf(f, 1000, 1000, 1, 0))
+	p.tick(30 * second)
+	f = p.must(Done, "a", flight("f", disc(3000, 1000, 40, 30*second, hour)).over(f)).Entry
+	p.reload()
+	p.must(Repeated, "a", reportOf(f, 1000, 1000, 1, 0))
+	require.False(t, p.refusesAt(1000, 1000))
+}
+
+func TestALateReportFromTheGroundShowsAClimbOnARedrawnPad(t *testing.T) {
+	p := newPool(t)
+	f := p.fly("a", flight("f", pad(hour, 2*hour)))
+	p.must(Done, "a", reportOf(f, 1000, 1000, 30, 0))
+	f = p.must(Done, "a", flight("f", disc(1000, 1000, 31, hour, 2*hour)).over(f)).Entry
+	for _, dated := range []int64{-9 * second, -8 * second} {
+		require.Equal(t, Nonconforming, p.must(Done, "a", reportOf(f, 1000, 1000, 1, dated)).Entry.State)
+	}
+	require.True(t, p.guards(f, 1000, 1000))
+}

@@ -166,12 +166,17 @@ func (e *Entry) heldSky(kind Drawing) (volumes []geo.Volume) {
 
 // waitsUntil is when a waiting drone's hold ends. The plan takes over its own pad when it begins, but not a former one.
 func (e *Entry) waitsUntil() int64 {
-	const step = 60 * second // So that most reports leave the hold as it is.
-	until := (e.Waiting.Time+leastLife)/step*step + step
-	if begins, _ := e.Plan.Span(); e.formerPad == nil {
-		return min(until, begins)
+	if e.formerPad != nil {
+		return e.formerPad.Extent(0).End
 	}
-	return until
+	begins, _ := e.Plan.Span()
+	return min(e.Waiting.lapses(), begins)
+}
+
+// lapses is when a report from a pad stops counting.
+func (g *Sighting) lapses() int64 {
+	const step = 60 * second // So that most reports leave the hold as it is.
+	return (g.Time+leastLife)/step*step + step
 }
 
 // simplified returns v, which holds the sighting, or a circle round the sighting if v is too intricate to be held.

@@ -42,6 +42,9 @@ func (m model) withHolds(t require.TestingT, p pool) model {
 			until := v.Start // No plan of the traffic's begins five minutes ahead.
 			if e.formerPad != nil {
 				v, until = e.formerPad.Volume(0), ((g.Time+310*second)/minute+1)*minute
+				if v.End <= p.Present() { // Its hold may have ended before the change.
+					until = min(until, v.End)
+				}
 			}
 			v.FloorM, v.CeilingM = float64(g.AltitudeM-20), float64(g.AltitudeM+20)
 			keep(map[bool]Drawing{false: heldWaiting, true: heldAloft}[e.hovers], v, e.Began.Time, until)

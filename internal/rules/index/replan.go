@@ -57,7 +57,12 @@ func (s *state) replan(r row, e *Entry, sh *shape) *Entry {
 	}
 	e.Seen, e.Waiting = old.Seen.under(old.Plan, e.Plan, s.present()), old.Waiting.under(old.Plan, e.Plan, s.present())
 	if pad := firstVolume(old.Plan); e.Waiting != nil && e.formerPad == nil && !keepsPad(old.Plan, e.Plan, float64(e.Waiting.AltitudeM)) {
-		e.formerPad, _ = geo.NewPlan([]geo.Volume{e.Waiting.simplified(old.Plan.Volume(pad))}) // It is part of a valid plan.
+		v, until := e.Waiting.simplified(old.Plan.Volume(pad)), e.Waiting.lapses()
+		if v.End <= s.present() { // The pad is free already, and the drone is presumably on its way.
+			until = min(until, v.Start)
+		}
+		v.Start, v.End = until-1, until
+		e.formerPad, _ = geo.NewPlan([]geo.Volume{v}) // It is part of a valid plan.
 	}
 	return s.retime(r, e, sh)
 }
