@@ -9,29 +9,44 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/rules/index"
 	"github.com/airpact/airpact/internal/serve/api"
 )
 
 const maxWards = 50
 
-// ward is a rival's flight in this provider's custody. Any credential can read as much of it in the API.
+// ward is a rival's flight in this provider's custody. Any credential can read as much of it in the API, but for Undone.
 type ward struct {
 	Reservation string `json:"reservation"`
 	Provider    string `json:"provider"`
 	State       string `json:"state"`
-	urgency     int
+	// Undone says that the pool has undone the custodian's last declaration.
+	Undone  bool `json:"undone,omitzero"`
+	urgency int
+}
+
+type wards struct {
+	Count int    `json:"count"`
+	First []ward `json:"first"`
 }
 
 func (c *console) custody(_ context.Context, call *api.Call) error {
-	own, wards := c.Provider.ID(), []ward{}
-	for _, e := range c.Provider.InCustody() {
+	undone := func(id index.ID) bool {
+		return (call.Caller.Provider || call.Caller.Custody) && c.Provider.DeclarationUndone(id)
+	}
+	return call.JSON(http.StatusOK, wardsOf(c.Provider.ID(), c.Provider.InCustody(), undone))
+}
+
+// wardsOf lists the most urgent of the flights that are not a provider's own.
+func wardsOf(own string, held []*index.Entry, undone func(index.ID) bool) wards {
+	all := []ward{}
+	for _, e := range held {
 		if e.Owner != own {
-			wards = append(wards, ward{e.ID.String(), e.Owner, e.State.String(), urgency(e.State)})
+			news := provider.News{Entry: e, Undone: undone(e.ID)}
+			all = append(all, ward{e.ID.String(), e.Owner, e.State.String(), news.Undone, urgencyOf(news)})
 		}
 	}
-	slices.SortFunc(wards, func(a, b ward) int { return cmp.Or(b.urgency-a.urgency, strings.Compare(a.Reservation, b.Reservation)) })
-	return call.JSON(http.StatusOK, struct {
-		Count int    `json:"count"`
-		First []ward `json:"first"`
-	}{len(wards), wards[:min(len(wards), maxWards)]})
+	slices.SortFunc(all, func(a, b ward) int { return cmp.Or(b.urgency-a.urgency, strings.Compare(a.Reservation, b.Reservation)) })
+	return wards{len(all), all[:min(len(all), maxWards)]}
 }

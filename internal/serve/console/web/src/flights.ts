@@ -68,7 +68,8 @@ async function loadCustody(): Promise<void> {
     follow("custody", first.map(({ reservation, provider, state }) => ({ path: `/v1/reservations/${reservation}`, label: nameOf(provider), state })));
     update("custody",
       count > 0 && make("h2", "", `In your custody (${count > first.length ? `${first.length} of ` : ""}${count})`),
-      ...first.map(({ reservation, provider, state }) => listRow(reservation, () => select({ reservation, fit: true }), providerLabel(provider), state)),
+      ...first.map(({ reservation, provider, state, undone }) => listRow(reservation, () => select({ reservation, fit: true }), providerLabel(provider), state,
+        undone === true && make("div", "warn", "The pool has undone your provider's last declaration for this flight. Declare it again"))),
     );
   } catch (error) {
     update("custody", make("p", "bad", `The flights in your custody are not known. ${messageOf(error)}`));

@@ -130,7 +130,7 @@ export interface Troubles {
 
 export interface Custody {
   count: number;
-  first: { reservation: string; provider: string; state: string }[];
+  first: { reservation: string; provider: string; state: string; undone?: boolean }[];
 }
 
 export interface Sketch {
