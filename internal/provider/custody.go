@@ -5,7 +5,9 @@ package provider
 
 import (
 	"context"
+	"errors"
 	"maps"
+	"net/http"
 	"slices"
 	"sync"
 
@@ -107,16 +109,20 @@ func (p *Provider) DeclareInCustody(ctx context.Context, c Caller, id index.ID, 
 	}
 	lineage := p.Lineage()
 	e, err := p.Reservation(ctx, id)
-	switch {
+	switch refusal, _ := errors.AsType[*Error](err); {
+	case refusal != nil && refusal.Status == http.StatusNotFound: // The flight may be over, and so need no note of its declaration.
+		return p.orEarlierAnswer(ctx, err)
 	case err != nil:
 		return nil, err
 	case e.Kind != index.Reservation || e.Source != index.FromFlight:
 		return nil, notFound("flight")
 	case e.Custodian != p.id:
-		return nil, notCustodian(e)
+		e, err = p.orEarlierAnswer(ctx, notCustodian(e))
+	default:
+		// A provider has one hazard for a flight, so for its own flight that holds the operator's volumes too.
+		e, err = p.declare(ctx, e, state, volumes, e.Owner == p.id)
 	}
-	// A provider has one hazard for a flight, so for its own flight that holds the operator's volumes too.
-	if e, err = p.declare(ctx, e, state, volumes, e.Owner == p.id); err == nil {
+	if err == nil {
 		err = p.tellDeclared(ctx, lineage, e)
 	}
 	if err == nil && e.Owner == p.id {

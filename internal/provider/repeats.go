@@ -53,6 +53,22 @@ func (p *Provider) recall(ctx context.Context) (earlier *index.Verdict) {
 	return earlier
 }
 
+// orEarlierAnswer passes on a refusal that comes before the log is asked, unless an earlier try of the request's call was granted.
+// It needs a fresh index.
+func (p *Provider) orEarlierAnswer(ctx context.Context, refusal error) (*index.Entry, error) {
+	call, repeats := attempts.CallOf(ctx)
+	if repeats == 0 {
+		return nil, refusal
+	}
+	switch earlier, sure := p.index.Recall(p.id, p.secret.callName(call), repeats); {
+	case !sure:
+		return nil, errCallForgotten
+	case earlier != nil && earlier.Outcome.OK():
+		return earlier.Entry, nil
+	}
+	return nil, refusal
+}
+
 // changeName names a call that changes one version of a flight. That cannot apply twice, so recall does not find it,
 // and its repeat is judged like any request.
 func (p *Provider) changeName(call string) uint64 { return p.secret.callName("change\x00" + call) }

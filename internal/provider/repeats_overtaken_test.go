@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/geo"
@@ -31,6 +32,21 @@ func TestTheRepeatOfAFilingThatWasChangedSinceIsNotCalledRefused(t *testing.T) {
 		w.fails(http.StatusPreconditionRequired, file("later", 0))
 		w.fails(http.StatusPreconditionRequired, file("later", later))
 	})
+}
+
+func TestKnownIssueAFilingsRepeatCannotLearnItsOutcomeOnceThePlanHasChanged(t *testing.T) {
+	answered := false
+	inPool(t, options{}, func(w world) {
+		n, asked := w.Node("alpha-1"), w.request(0.01)
+		w.file(n, operator, "other", w.request(0.04))
+		first := n.Index.Seq()
+		filed, _, err := n.File(w.try(n, "filing", 0), operator, "f", asked)
+		require.NoError(w, err)
+		w.file(n, operator, "f", replacing(filed, w.request(0.02)))
+		again, _, err := n.File(w.try(n, "filing", first), operator, "f", asked)
+		answered = err == nil && again.Entry.Token == filed.Entry.Token
+	})
+	known.Issue(t, answered, "the repeat of a granted filing got 504, and not the first try's answer")
 }
 
 func TestASuspendedCallersRepeatGetsItsAnswerAfterALaterVersion(t *testing.T) {
@@ -91,5 +107,33 @@ func TestTheRepeatOfAFilingThatHasGivenBackIsNotCalledRefused(t *testing.T) {
 
 		w.fails(http.StatusPreconditionRequired, file(asked, 0))
 		w.fails(http.StatusPreconditionRequired, file(w.request(0.03), n.Index.Seq()))
+	})
+}
+
+func TestACustodiansRepeatGetsItsAnswerAfterCustodyHasPassed(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		b := w.Node("bravo-1")
+		id := w.launch(w.Node("alpha-1"), w.plan(0, 20*time.Second, inBravo, inAlpha, inAlpha)).Entry.ID
+		w.wait(time.Second)
+		declare := func(call string, repeats uint64) (*index.Entry, error) {
+			return b.DeclareInCustody(w.try(b, call, repeats), custodian, id, index.Contingent, nil)
+		}
+		first := b.Index.Seq()
+		declared, err := declare("alarm", 0)
+		require.NoError(w, err)
+		w.until(25 * time.Second)
+		require.Equal(w, "alpha", b.Index.Get(id).Custodian)
+
+		again, err := declare("alarm", first)
+		require.NoError(w, err)
+		require.Equal(w, declared, again)
+		require.Equal(w, declared.Declared, b.Index.Get(id).Declared)
+		w.fails(http.StatusConflict, errorOf(declare("never landed", first)))
+
+		require.NoError(w, errorOf(w.Node("alpha-1").End(w.ctx(), operator, "f", "")))
+		again, err = declare("alarm", first)
+		require.NoError(w, err)
+		require.Equal(w, declared, again)
+		w.fails(http.StatusNotFound, errorOf(declare("never landed", first)))
 	})
 }

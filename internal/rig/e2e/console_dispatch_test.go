@@ -295,6 +295,14 @@ func testConsoleCustody(b *browser, own *client.Client, rival *pool.Node) {
 	require.NoError(t, err)
 	b.sees("#credit", markup)
 	b.sees(".leaflet-tile-pane:has(.leaflet-tile-loaded) ~ .leaflet-marker-pane .drone", "SkyLedger")
+	b.run(`const fetch = window.fetch; // The page is told what a fork would have left.
+		window.fetch = async (path, options) => {
+			const answer = await fetch(path, options);
+			if (path !== "/console/custody" || !answer.ok) return answer;
+			const { count, first } = await answer.json();
+			return Response.json({ count, first: first.map((ward) => ({ ...ward, undone: true })) });
+		}`)
+	b.sees("#custody", "has undone your provider's last declaration")
 	b.click("#custody button")
 	require.NotContains(t, b.sees("#selected", flight.Reservation), "ward")
 	_, err = own.End(patient(t), "ward")
