@@ -100,7 +100,7 @@ func (p *Provider) Restore(ctx context.Context, c Caller, from string, r io.Read
 	}
 	place := p.index.Position()
 	event := p.event(client.EventRestore, rand.Text(), "uploaded from "+from)
-	if err := p.changeSettings(ctx, func(s *settings) error { s.catchUp(contents.settings); return nil }, event, feed.NoteRestore(place)); err != nil {
+	if err := p.writeBook(ctx, book.Txn{Puts: []book.Put{event, feed.NoteRestore(place)}, Urgent: true}); err != nil {
 		return book.Restored{}, err
 	}
 	gone, err := p.superseded(backup, contents)
@@ -128,11 +128,11 @@ func (p *Provider) Restore(ctx context.Context, c Caller, from string, r io.Read
 			return !gone[plain] && !gone[p.brand.On(plain)]
 		}
 		return !strings.HasPrefix(key, settingsPrefix) && !strings.HasPrefix(key, entryPrefix) && !feed.IsMark(key) &&
-			!strings.HasPrefix(key, resealPrefix) && !contents.isPending(key)
+			!strings.HasPrefix(key, resealPrefix) && !contents.isPending(key) && !contents.revoked[key]
 	}
 	done, err := backup.Restore(ctx, standIns, wanted, p.judgeRestored(contents.shelves))
-	if err == nil && len(reseals) > 0 { // These go last, since they would cover every flight that still lacks its name.
-		err = p.book.Do(ctx, book.Txn{Puts: reseals, Urgent: true})
+	if err == nil {
+		err = p.restoreRevocations(ctx, backup, contents, reseals, &done)
 	}
 	if err != nil {
 		return done, unknownOutcome()
@@ -193,12 +193,6 @@ func (p *Provider) judgeRestored(shelves map[string][]byte) book.Judge {
 			_ = json.Unmarshal(current, &held) // A damaged one is not recalled.
 		}
 		switch key := record.Key; {
-		case strings.HasPrefix(key, credentialPrefix) && len(record.Value) == 0:
-			takes = !found || len(current) > 0
-			if takes { // A revocation is for good, so it needs no condition.
-				txn.Puts = append(txn.Puts, record)
-			}
-			return nil
 		case records.IsShelf(key):
 			record.Value, err = records.MergeShelves(current, record.Value, p.index.Seq()+1)
 			takes = !bytes.Equal(record.Value, current)
@@ -276,6 +270,8 @@ type backupContents struct {
 	reseals map[string][]byte
 	// orders are all that there had been, those too.
 	orders map[orderTag]bool
+	// revoked has the keys of the credentials that had been revoked.
+	revoked map[string]bool
 }
 
 // inspectBackup reads a backup, and refuses one whose flights this provider's secret cannot find.
@@ -283,6 +279,7 @@ func (p *Provider) inspectBackup(backup *book.Backup) (backupContents, error) {
 	contents := backupContents{
 		settings: settings{Secret: p.own.Secret}, entries: map[index.ID]*index.Entry{}, archived: map[index.ID]int64{},
 		unrecorded: map[index.ID]bool{}, shelves: map[string][]byte{}, reseals: map[string][]byte{}, orders: map[orderTag]bool{},
+		revoked: map[string]bool{},
 	}
 	err := backup.Each(func(key string, value []byte) error {
 		if id, at, ok := records.ParseExpiry(key, value); ok {
@@ -293,6 +290,8 @@ func (p *Provider) inspectBackup(backup *book.Backup) (backupContents, error) {
 		switch {
 		case key == settingsKey:
 			return json.Unmarshal(value, &contents.settings)
+		case strings.HasPrefix(key, credentialPrefix) && len(value) == 0:
+			contents.revoked[key] = true
 		case records.IsShelf(key):
 			contents.shelves[key] = bytes.Clone(value)
 		case strings.HasPrefix(key, resealPrefix):

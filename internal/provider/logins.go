@@ -4,6 +4,7 @@ package provider
 // The settings are in the book, so they need no rival's vote and no rival sees them.
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -19,6 +20,7 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/admission"
 	"github.com/airpact/airpact/internal/base/issuers"
+	"github.com/airpact/airpact/internal/provider/book"
 )
 
 const (
@@ -46,9 +48,16 @@ func (p *Provider) Logins(ctx context.Context, c Caller) (client.Logins, error) 
 }
 
 // SetLogins replaces those settings, and returns them with their defaults filled in.
+// Sending back the unconfirmed ones, just as they were read, confirms them.
 func (p *Provider) SetLogins(ctx context.Context, c Caller, want client.Logins) (client.Logins, error) {
-	err := c.mustBeProvider()
+	err, confirms := c.mustBeProvider(), want.Unconfirmed
 	want.Unconfirmed = false
+	if confirms && err == nil {
+		if err = p.confirmLogins(ctx, want); !errors.Is(err, errOtherLogins) {
+			return want, err
+		}
+		err = nil
+	}
 	if off := want.Issuer+want.Audience+want.KeysURL+want.OperatorClaim+want.RolesClaim == "" && len(want.Roles) == 0; err == nil && !off {
 		err = p.completeLogins(ctx, &want)
 	}
@@ -57,6 +66,25 @@ func (p *Provider) SetLogins(ctx context.Context, c Caller, want client.Logins) 
 		_, err = p.WriteRecord(ctx, loginsKey, value)
 	}
 	return want, err
+}
+
+var errOtherLogins = errors.New("the book has other settings for logins")
+
+// confirmLogins leaves no stamp, since it sets nothing: what a newer backup says is still the later.
+func (p *Provider) confirmLogins(ctx context.Context, want client.Logins) error {
+	if err := p.freshBook(ctx); err != nil {
+		return err
+	}
+	value, _ := json.Marshal(want) // It holds only strings, numbers and flags.
+	return p.retryBook(ctx, func() (book.Txn, error) {
+		record, _, err := p.book.Get(loginsKey)
+		if err != nil {
+			return book.Txn{}, unavailable(theBook, err)
+		} else if held, _ := edited(record, func(l *client.Logins) { l.Unconfirmed = false }); !bytes.Equal(held, value) {
+			return book.Txn{}, errOtherLogins
+		}
+		return book.Txn{Conditions: []book.Condition{book.Equals(loginsKey, record)}, Puts: []book.Put{{Key: loginsKey, Value: value}}}, nil
+	})
 }
 
 func (p *Provider) completeLogins(ctx context.Context, l *client.Logins) error {

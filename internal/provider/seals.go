@@ -16,6 +16,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -139,10 +140,11 @@ func (p *Provider) finishOrder(ctx context.Context, operator string) error {
 			more, err = p.reseal(ctx, operator)
 		}
 	}
-	if err != nil {
+	if err != nil || !strings.HasPrefix(operator, lostCredential) {
 		return err
 	}
-	holder, err := p.holderOfLost(operator)
+	flights, err := p.sealedFlights(ctx)
+	holder := p.holderOfLost(operator, flights)
 	if holder == "" || err != nil {
 		return err
 	}
@@ -180,13 +182,54 @@ func (p *Provider) firstSeal(operator string, id index.ID) (uint64, error) {
 	return p.secret.seal(id, tagOf(nonce)), err
 }
 
-// holderOfLost returns the operator that an order for a lost credential is for, if the book has flights of theirs by now, and otherwise "".
-func (p *Provider) holderOfLost(pending string) (string, error) {
-	id, lost := strings.CutPrefix(pending, lostCredential)
-	if !lost {
-		return "", nil
+// sealedFlights returns, by operator, the flights that have a pass or an end secret. Those whose names the book lacks are under "".
+// It goes by the index, since a restore that is under way has brought back only some of a flight's records.
+func (p *Provider) sealedFlights(ctx context.Context) (map[string][]index.ID, error) {
+	if _, err := p.Unnamed(ctx); err != nil { // It waits for names that are on their way.
+		return nil, err
 	}
-	return p.records.FindOperator(func(name string) bool { return p.secret.issuedTo(id, name) })
+	operators := map[index.ID]string{}
+	p.withUsage(func(u *usage) {
+		for id, flight := range u.flights {
+			if e := p.index.Get(id); e != nil && p.owns(e) {
+				operators[id] = flight.operator
+			}
+		}
+	})
+	// A secret withdraws a cancelled flight's hazards. These come second, since a flight may be cancelled meanwhile.
+	for _, hazard := range p.live(func(e *index.Entry) bool { return e.Kind == index.Hazard && e.EndHash != [32]byte{} }) {
+		if record, err := p.records.Any(hazard.Flight); err != nil {
+			return nil, err
+		} else if record != nil {
+			operators[hazard.Flight] = record.Operator
+		} else if p.ownsSecretOf(hazard.Flight) {
+			operators[hazard.Flight] = ""
+		}
+	}
+	flights := map[string][]index.ID{}
+	for _, id := range slices.SortedFunc(maps.Keys(operators), index.ID.Compare) {
+		flights[operators[id]] = append(flights[operators[id]], id)
+	}
+	return flights, nil
+}
+
+// ownsSecretOf reports whether a flight of this provider's has closed, and left hazards that its secret withdraws.
+func (p *Provider) ownsSecretOf(id index.ID) bool {
+	e := p.index.Get(id)
+	return (e == nil || p.owns(e) && e.State.Closed()) && slices.ContainsFunc(p.index.Hazards(id), func(hazard *index.Entry) bool {
+		return hazard.EndHash != [32]byte{} && (e != nil || id == p.brand.On(id) || hazard.Drawing == index.ByIndex && hazard.Owner == p.id)
+	})
+}
+
+// holderOfLost returns the operator that an order for a lost credential is for, if it has any of these flights, and otherwise "".
+func (p *Provider) holderOfLost(pending string, flights map[string][]index.ID) string {
+	id, lost := strings.CutPrefix(pending, lostCredential)
+	for name := range flights {
+		if lost && name != "" && p.secret.issuedTo(id, name) {
+			return name
+		}
+	}
+	return ""
 }
 
 // reseal makes one pass over an operator's flights, and drops its record once a pass finds nothing to do.
@@ -199,44 +242,29 @@ func (p *Provider) reseal(ctx context.Context, operator string) (more bool, err 
 	if !pending {
 		return false, err
 	}
-	// A flight whose name is lost may be this operator's. These come first, since one may regain its name meanwhile.
-	unnamed, err := p.Unnamed(ctx)
+	flights, err := p.sealedFlights(ctx)
 	if err != nil {
 		return false, err
-	}
-	var stale []index.Resealed
-	order := tagOf(nonce)
-	// The flight of a hazard that a secret withdraws has been cancelled, so it is not among those.
-	for _, hazard := range p.live(func(e *index.Entry) bool { return e.Kind == index.Hazard && e.EndHash != [32]byte{} }) {
-		if record, err := p.records.Any(hazard.Flight); err != nil {
-			return false, err
-		} else if record == nil && !slices.Contains(unnamed, hazard.Flight) {
-			unnamed = append(unnamed, hazard.Flight)
-		}
-	}
-	if holder, err := p.holderOfLost(operator); err != nil {
-		return false, err
-	} else if holder != "" {
+	} else if holder := p.holderOfLost(operator, flights); holder != "" {
 		return p.dropOrder(ctx, key, nonce, orderReseal(holder)...)
 	}
-	// Every order covers those, and two at once would undo each other's work for ever. So all help the first.
+	// A flight whose name is lost may be anyone's. So every order covers it, and two at once
+	// would undo each other's work for ever. All therefore help the first.
+	unnamed := flights[""]
 	if all, err := p.pendingReseals(); err != nil {
 		return false, err
 	} else if len(unnamed) > 0 && len(all) > 0 && all[0] < operator {
 		_, err := p.reseal(ctx, all[0])
 		return true, err
 	}
-	check := func(id index.ID, branded bool) {
-		e := p.index.Get(id)
-		if (e == nil || p.owns(e) && e.State.Closed()) && slices.ContainsFunc(p.index.Hazards(id), func(hazard *index.Entry) bool {
-			return hazard.EndHash != [32]byte{} && (e != nil || branded || hazard.Drawing == index.ByIndex && hazard.Owner == p.id)
-		}) {
-			stale = append(stale, index.Resealed{ID: id}) // The old secret must not withdraw a cancelled drone's hazards.
-		}
-		if e == nil || !p.owns(e) || e.State.Closed() {
-			return
-		}
-		if p.secret.orderOf(id, e.Seal) != order {
+	var stale []index.Resealed
+	order := tagOf(nonce)
+	for _, id := range slices.Concat(unnamed, flights[operator]) {
+		if e := p.index.Get(id); e == nil || !p.owns(e) || e.State.Closed() {
+			if p.ownsSecretOf(id) {
+				stale = append(stale, index.Resealed{ID: id}) // The old secret must not withdraw a cancelled drone's hazards.
+			}
+		} else if p.secret.orderOf(id, e.Seal) != order {
 			seal := p.secret.seal(id, order)
 			stale = append(stale, index.Resealed{
 				ID: id, PlannedOn: e.PlannedOn, Was: e.Seal, Seal: seal,
@@ -244,20 +272,7 @@ func (p *Provider) reseal(ctx context.Context, operator string) (more bool, err 
 			})
 		}
 	}
-	for _, id := range unnamed {
-		check(id, id == p.brand.On(id))
-	}
-	err = p.records.Flights(operator, "", func(flight string, _ bool) bool {
-		plain := p.secret.flightID(operator, flight)
-		branded := p.brand.On(plain)
-		check(branded, branded != plain)
-		check(plain, false)
-		return true
-	})
-	if err == nil {
-		err = p.freshBook(ctx)
-	}
-	if err != nil {
+	if err := p.freshBook(ctx); err != nil {
 		return false, err
 	}
 	// Seals from a later revocation may have been read above, and must not be replaced by these.

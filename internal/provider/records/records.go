@@ -138,21 +138,6 @@ func (s Store) first(suffix string) (record *Record, err error) {
 	return record, err
 }
 
-// FindOperator returns the first operator that has tried to file a flight and is wanted, or "".
-func (s Store) FindOperator(wanted func(operator string) bool) (string, error) {
-	for rest := book.Prefix(listPrefix); ; {
-		operator, found := "", false
-		err := s.Book.Scan(rest, func(key string, _ []byte) bool {
-			operator, _, found = strings.Cut(key[len(listPrefix):], "\x00")
-			return false
-		})
-		if err != nil || !found || wanted(operator) {
-			return operator, err
-		}
-		rest.Start = listPrefix + operator + "\x01"
-	}
-}
-
 // Flights visits, in order and until visit returns false, the ids above after
 // that an operator has tried to file. closed says that the book has only the
 // kept record of that flight.
