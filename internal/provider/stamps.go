@@ -26,10 +26,15 @@ func (p *Provider) WriteRecord(ctx context.Context, key string, value []byte) (e
 	return p.writeRecord(ctx, key, value, nil)
 }
 
-// Present returns the pool's time, once the pool has heard it since any stall. No one clock can move it far.
+// Present returns the time from which a lifetime counts, once the pool has heard it since any stall. That is the
+// pool's, or up to a day later while slow clocks may be holding it back. No one clock can move it far.
 func (p *Provider) Present(ctx context.Context) (int64, error) {
 	err := p.proposer.AwaitPresent(ctx)
-	return p.now(), Explain(err)
+	now := p.now()
+	if latest := p.index.Latest(); latest > now+index.ClockLead {
+		now = min(latest, now+index.MaxWindow)
+	}
+	return now, Explain(err)
 }
 
 // SubscriptionWriter returns WriteRecord for a caller's subscriptions, whose keys start with prefix.

@@ -47,6 +47,9 @@ func (f *forger) rewrite(env *wire.Envelope, from uint64, history map[uint64]led
 		if !known {
 			previous = history[m.Index]
 		}
+		if previous.Index != m.Index { // It follows an entry that is still under way. A wrong chain would make every head invalid.
+			continue
+		}
 		for _, e := range m.Entries {
 			if e.Index >= from {
 				f.edit(e)

@@ -48,6 +48,12 @@ func TestADroneKeepsItsSkyWhileSlowClocksHoldThePresentBack(t *testing.T) {
 	}
 }
 
+func TestAPlanThatMayHaveBegunIsNotFreedWhileSlowClocksHoldThePresentBack(t *testing.T) {
+	s, now := afterAnOutage(t, []string{"d", "e"}, nil)
+	require.False(t, s.state.Load().holdsNoDrone(s.file("a", flight("f", pad(now-minute, now+hour)))))
+	require.True(t, s.state.Load().holdsNoDrone(s.file("a", flight("g", pad(now+2*hour, now+3*hour)))))
+}
+
 // The log is the same as if the other three had come back half an hour fast.
 func TestKnownIssueTwoSlowClocksAfterAnOutageHoldThePresentBack(t *testing.T) {
 	s, now := afterAnOutage(t, []string{"d", "e"}, nil)
