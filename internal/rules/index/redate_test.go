@@ -1,0 +1,57 @@
+package index
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/rules/charter"
+)
+
+// leap runs every clock ahead, and calls during. It then corrects them, and sets time back.
+func (s *seats) leap(by int64, during func()) {
+	s.skew(by, parties...)
+	s.start(parties...) // They have been off, for all that their stopwatches can say.
+	s.run(5 * second)
+	require.Greater(s.t, s.Now(), s.truth+by-second)
+	during()
+	s.skew(0, parties...)
+	s.run(5 * second)
+	back := s.amendment(func(c *charter.Charter) { c.TimeSetBackTo = time.UnixMicro(s.truth).UTC() })
+	s.run(minute) // while it is being signed
+	s.must(Done, "a", back)
+	s.run(second)
+	s.requireOnTime()
+	s.reload()
+}
+
+func TestADroneThatWentSilentInALeapHasItsHazardOnceTimeIsSetBack(t *testing.T) {
+	for _, by := range []int64{hour, year} {
+		for _, cancelled := range []bool{false, true} {
+			s := newSeats(t)
+			f := s.sight("a", s.fly("a", flight("f", pad(0, 15*minute))), 1000, 1000)
+			s.leap(by, func() {
+				if cancelled {
+					s.must(Done, "a", &Close{ID: f.ID, State: Cancelled})
+				}
+			})
+			require.True(t, s.guards(f, 1000, 1000))
+			s.run(HazardLife / 2)
+			require.True(t, s.refusesAt(1000, 1000))
+			s.run(HazardLife)
+			require.Empty(t, s.Hazards(f.ID), "it must not last until the false date")
+		}
+	}
+}
+
+func TestADroneThatReportedInALeapKeepsItsPlaceOnceTimeIsSetBack(t *testing.T) {
+	s := newSeats(t)
+	var f *Entry
+	s.leap(hour, func() { f = s.sight("a", s.fly("a", flight("f", pad(hour-minute, 2*hour))), 1000, 1000) })
+	require.True(t, s.refusesAt(1000, 1000))
+	require.Equal(t, Activated, s.Get(f.ID).State)
+	s.run(LinkLife + second)
+	require.Equal(t, Nonconforming, s.Get(f.ID).State)
+	require.True(t, s.guards(f, 1000, 1000))
+}
