@@ -14,6 +14,8 @@ type Restored struct {
 	Added int `json:"added"`
 	// Kept were in the book already, and stay as they were.
 	Kept int `json:"kept"`
+	// Expired are the closed flights that were left out, since they are older than the nodes' retention_days.
+	Expired int `json:"expired,omitzero"`
 }
 
 // Backup copies the provider's book to w. It holds flight details and is not

@@ -78,6 +78,9 @@ The credentials that it adds are refused until 'airpact credentials confirm'.`,
 			return err
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Added %d records; the book already had the other %d.\n", done.Added, done.Kept)
+		if done.Expired > 0 {
+			fmt.Fprintf(cmd.OutOrStdout(), "Left out %d closed flights that are older than the nodes' retention_days. To keep them, raise that and restore again.\n", done.Expired)
+		}
 		if ids, logins, err := unconfirmed(cmd.Context(), c); err != nil {
 			fmt.Fprintf(cmd.OutOrStdout(), "Restored credentials are refused until they are confirmed, and could not be listed: %v.\n", err)
 		} else if len(ids) > 0 || logins.Unconfirmed {

@@ -105,9 +105,9 @@ func initProviderCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			var secret []byte
+			var former pool.Former
 			if formerDir != "" {
-				secret, err = pool.ReadSecret(formerDir, region.ID)
+				former, err = pool.ReadFormer(formerDir, region.ID)
 				if err != nil {
 					return fmt.Errorf("--secret-from: %w", err)
 				}
@@ -116,7 +116,7 @@ func initProviderCommand() *cobra.Command {
 			if err := trust(&trusting, caFile); err != nil {
 				return err
 			}
-			m, err := pool.NewMember(dir, region, places, secret)
+			m, err := pool.NewMember(dir, region, places, former)
 			if err != nil {
 				return err
 			}

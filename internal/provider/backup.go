@@ -103,7 +103,9 @@ func (p *Provider) Restore(ctx context.Context, c Caller, from string, r io.Read
 	if err := p.writeBook(ctx, book.Txn{Puts: []book.Put{event, feed.NoteRestore(place)}, Urgent: true}); err != nil {
 		return book.Restored{}, err
 	}
-	gone, err := p.superseded(backup, contents)
+	gone := p.expiredIn(contents)
+	expired := len(gone)
+	err = p.addSuperseded(backup, contents, gone)
 	if err != nil {
 		return book.Restored{}, err
 	}
@@ -131,7 +133,7 @@ func (p *Provider) Restore(ctx context.Context, c Caller, from string, r io.Read
 			!strings.HasPrefix(key, resealPrefix) && !contents.isPending(key) && !contents.revoked[key]
 	}
 	done, err := backup.Restore(ctx, standIns, wanted, p.judgeRestored(contents.shelves))
-	if err == nil {
+	if done.Expired = expired; err == nil {
 		err = p.restoreRevocations(ctx, backup, contents, reseals, &done)
 	}
 	if err != nil {
@@ -140,15 +142,20 @@ func (p *Provider) Restore(ctx context.Context, c Caller, from string, r io.Read
 	return done, nil
 }
 
-// superseded returns a backup's flights that have expired, or whose ids a later flight has taken
-// while the book lacked them. Their records would pass for that flight's, so none is restored.
-func (p *Provider) superseded(backup *book.Backup, contents backupContents) (map[index.ID]bool, error) {
+// expiredIn returns a backup's flights that closed over a retention period ago.
+func (p *Provider) expiredIn(contents backupContents) map[index.ID]bool {
 	gone, expired := map[index.ID]bool{}, p.index.Now()-p.retentionUS()
 	for id, archived := range contents.archived {
 		if archived < expired && contents.entries[id] == nil {
 			gone[id] = true
 		}
 	}
+	return gone
+}
+
+// addSuperseded adds to gone a backup's flights whose ids a later flight has taken
+// while the book lacked them. Their records would pass for that flight's, so none is restored.
+func (p *Provider) addSuperseded(backup *book.Backup, contents backupContents, gone map[index.ID]bool) error {
 	filedAt := map[index.ID]uint64{}
 	for _, h := range p.steps.matching(func(h *heldStep) bool { return h.flag == nil && h.old == nil }) {
 		filedAt[h.entry.ID] = h.entry.Cursor
@@ -168,10 +175,10 @@ func (p *Provider) superseded(backup *book.Backup, contents backupContents) (map
 	}
 	for _, last := range contents.entries {
 		if err := look(last); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return gone, backup.Each(func(key string, value []byte) error {
+	return backup.Each(func(key string, value []byte) error {
 		id, ok := records.ParseArchived(key)
 		if !ok || contents.entries[id] != nil {
 			return nil

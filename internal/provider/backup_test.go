@@ -48,3 +48,16 @@ func TestOneNodesShortRetentionDeletesNothing(t *testing.T) {
 		w.read(a, "f")
 	})
 }
+
+func TestARestoreSaysHowManyFlightsItLeavesOutForTheirAge(t *testing.T) {
+	inPool(t, options{Retention: 5 * time.Minute}, func(w world) {
+		a := w.Node("alpha-1")
+		w.file(a, operator, "f", w.request(inAlpha))
+		w.cancel(a, operator, "f")
+		w.wait(time.Minute)
+		backup := w.backUp(a)
+		require.Zero(w, w.restore(a, backup).Expired)
+		w.wait(6 * time.Minute)
+		require.Equal(w, 1, w.restore(a, backup).Expired)
+	})
+}

@@ -87,7 +87,7 @@ func Create(o Options) (_ *Pool, err error) {
 		}
 	}()
 	for i, region := range o.Regions {
-		m, err := NewMember(filepath.Join(o.Dir, region.ID), region, places[i*o.Nodes:][:o.Nodes], nil)
+		m, err := NewMember(filepath.Join(o.Dir, region.ID), region, places[i*o.Nodes:][:o.Nodes], Former{})
 		if err != nil {
 			return nil, fmt.Errorf("provider %s: %w", region.ID, err)
 		}

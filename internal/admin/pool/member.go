@@ -39,9 +39,9 @@ type Member struct {
 }
 
 // NewMember makes a provider's keys, credentials, card and nodes' folders in dir.
-// secret is nil, unless the provider has been in the pool before and wants its flights back.
-func NewMember(dir string, region Region, places []Place, secret []byte) (_ *Member, err error) {
-	m := &Member{Format: node.ConfigFormat, Secret: secret}
+// former is zero, unless the provider has been in the pool before and wants its flights back.
+func NewMember(dir string, region Region, places []Place, former Former) (_ *Member, err error) {
+	m := &Member{Format: node.ConfigFormat, Secret: former.secret}
 	if m.Dir, err = filepath.Abs(dir); err != nil {
 		return nil, err
 	}
@@ -53,7 +53,7 @@ func NewMember(dir string, region Region, places []Place, secret []byte) (_ *Mem
 			_ = os.RemoveAll(m.Dir) // it held nothing before
 		}
 	}()
-	if secret == nil {
+	if former.secret == nil {
 		m.Secret = make([]byte, 32)
 		_, _ = rand.Read(m.Secret)
 	}
@@ -67,7 +67,7 @@ func NewMember(dir string, region Region, places []Place, secret []byte) (_ *Mem
 		m.Founders = append(m.Founders, place.Name)
 	}
 	for _, place := range places {
-		listed, err := m.addNode(place)
+		listed, err := m.addNodeKeeping(place, former.retentionDays)
 		if err != nil {
 			return nil, err
 		}
@@ -132,7 +132,22 @@ func (m *Member) Client() (*client.Client, error) {
 
 // addNode makes a node's folder, which still lacks the charters, and returns the
 // node as the charter should list it. The caller saves m.
-func (m *Member) addNode(place Place) (listed charter.Node, err error) {
+// The longest retention counts, so the default would either lengthen it now, or shorten it once the other nodes have gone.
+func (m *Member) addNode(place Place) (charter.Node, error) {
+	return m.addNodeKeeping(place, m.longestRetention())
+}
+
+// longestRetention is the highest retention_days in the nodes' folders that are in the provider's.
+func (m *Member) longestRetention() (days uint16) {
+	for _, n := range m.Nodes {
+		if config, err := node.ReadConfig(m.NodeDir(n.Name)); err == nil {
+			days = max(days, config.RetentionDays)
+		}
+	}
+	return days
+}
+
+func (m *Member) addNodeKeeping(place Place, retentionDays uint16) (listed charter.Node, err error) {
 	if err := place.check(); err != nil {
 		return listed, err
 	}
@@ -145,11 +160,7 @@ func (m *Member) addNode(place Place) (listed charter.Node, err error) {
 	}
 	config := &node.Config{
 		Format: node.ConfigFormat, Name: place.Name, Provider: m.ID, Founders: m.Founders, Secret: m.Secret, Credentials: m.Credentials,
-	}
-	for _, sibling := range m.Nodes { // The longest counts, so the default would either lengthen it now, or shorten it once they have gone.
-		if theirs, err := node.ReadConfig(m.NodeDir(sibling.Name)); err == nil {
-			config.RetentionDays = max(config.RetentionDays, theirs.RetentionDays)
-		}
+		RetentionDays: retentionDays,
 	}
 	key, err := node.NewKey(filepath.Join(dir, node.KeyFile))
 	if err != nil {

@@ -110,3 +110,23 @@ func TestANewNodeKeepsRecordsForAsLongAsItsSiblings(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 90, config.RetentionDays)
 }
+
+func TestAProviderThatHasLostItsKeyKeepsRecordsForAsLongAsBefore(t *testing.T) {
+	p, err := Create(Options{Dir: t.TempDir()})
+	require.NoError(t, err)
+	old, err := node.ReadConfig(p.Nodes[1].Dir)
+	require.NoError(t, err)
+	old.RetentionDays = 365
+	require.NoError(t, old.Write(p.Nodes[1].Dir))
+
+	for _, dir := range []string{p.Nodes[1].Dir, filepath.Dir(p.Nodes[1].Dir)} {
+		former, err := ReadFormer(dir, old.Provider)
+		require.NoError(t, err)
+		m, err := NewMember(t.TempDir(), Region{ID: old.Provider, Name: "Again"}, []Place{{Name: "new", Host: "127.0.0.1", APIPort: 7001, PeerPort: 7002}}, former)
+		require.NoError(t, err)
+		config, err := node.ReadConfig(m.NodeDir("new"))
+		require.NoError(t, err)
+		require.Equal(t, old.Secret, config.Secret)
+		require.EqualValues(t, 365, config.RetentionDays)
+	}
+}

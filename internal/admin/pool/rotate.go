@@ -1,6 +1,6 @@
 package pool
 
-// This file replaces a provider's built-in credentials, and reuses its secret after the loss of its key.
+// This file replaces a provider's built-in credentials, and reuses its secret and its period of retention after the loss of its key.
 
 import (
 	"context"
@@ -109,13 +109,19 @@ func (m *Member) updatePoolFile(dir string) error {
 	return nil
 }
 
-// ReadSecret returns the secret in the folder of a provider with this id, or of one of its nodes.
-func ReadSecret(dir, id string) ([]byte, error) {
+// Former is what a provider that has lost its key keeps, so that its flights come back.
+type Former struct {
+	secret        []byte
+	retentionDays uint16
+}
+
+// ReadFormer reads the folder of a provider with this id, or of one of its nodes.
+func ReadFormer(dir, id string) (Former, error) {
 	if m, err := OpenMember(dir); err == nil && m.ID == id {
-		return m.Secret, nil
+		return Former{m.Secret, m.longestRetention()}, nil
 	}
 	if config, err := node.ReadConfig(dir); err == nil && config.Provider == id {
-		return config.Secret, nil
+		return Former{config.Secret, config.RetentionDays}, nil
 	}
-	return nil, fmt.Errorf("%s holds no readable %s or %s of %s", dir, memberFile, node.ConfigFile, id)
+	return Former{}, fmt.Errorf("%s holds no readable %s or %s of %s", dir, memberFile, node.ConfigFile, id)
 }

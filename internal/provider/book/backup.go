@@ -102,6 +102,8 @@ func (b *Backup) Each(visit func(key string, value []byte) error) error {
 type Restored struct {
 	Added int // the book lacked them
 	Kept  int // the book had a record under that key, or had deleted it, and stays as it was
+	// Expired is for the caller to set: the closed flights that it left out for their age.
+	Expired int
 }
 
 // A Judge decides what a record of a backup adds to a transaction, given the local book's record

@@ -38,7 +38,7 @@ func (s *Server) restore(_ context.Context, c *Call) error {
 	if err != nil {
 		return cmp.Or(refusal, err)
 	}
-	return c.JSON(http.StatusOK, client.Restored{Added: done.Added, Kept: done.Kept})
+	return c.JSON(http.StatusOK, client.Restored{Added: done.Added, Kept: done.Kept, Expired: done.Expired})
 }
 
 func (s *Server) rotate(ctx context.Context, c *Call) error {

@@ -827,7 +827,10 @@ paths:
                 type: object
                 additionalProperties: false
                 required: [added, kept]
-                properties: {added: {type: integer}, kept: {type: integer}}
+                properties:
+                  added: {type: integer}
+                  kept: {type: integer}
+                  expired: {type: integer, description: "How many closed flights were left out as older than `retention_days`, if any."}
         default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
