@@ -390,6 +390,11 @@ var errChangesForgotten = failure(http.StatusGatewayTimeout, "outcome_unknown",
 
 // publish adds or changes one restriction, which may have had an admission, a renewal or its end since compare.
 func (m *Import) publish(ctx context.Context, c *index.Commit) error {
+	return m.publishFor(ctx, c, index.ID{})
+}
+
+// publishFor is publish for the stand-in of a zone, if one is named. That admits what the zone does as it lands.
+func (m *Import) publishFor(ctx context.Context, c *index.Commit, zone index.ID) error {
 	p, left := m.p, false
 	defer p.index.EndWrite()
 	if err := p.beginWrite(ctx, replica.Ordinary, c.ID, c.Repeats); err != nil {
@@ -399,6 +404,16 @@ func (m *Import) publish(ctx context.Context, c *index.Commit) error {
 		if err := m.mayWrite(c.ID); err != nil {
 			left = errors.Is(err, errLeftAlone)
 			return nil, err
+		}
+		var copied index.Token
+		if zone != (index.ID{}) {
+			e := p.index.Get(zone)
+			if left = e == nil || m.leaves(zone); left { // A zone that has ended or been changed by hand needs none.
+				return nil, errLeftAlone
+			}
+			notice := *c.Notice
+			notice.Admits, copied = noticeOf(e).Admits, e.Token
+			*c = *p.restriction(m.authority, c.ID, c.IfMatch, c.Plan, notice)
 		}
 		switch e := p.index.Get(c.ID); {
 		case e == nil:
@@ -411,6 +426,7 @@ func (m *Import) publish(ctx context.Context, c *index.Commit) error {
 			*c = *p.restriction(m.authority, c.ID, e.Token, c.Plan, notice)
 		}
 		c.Basis, c.Import = basis, m.turnAt(0)
+		c.Import.Zone, c.Import.Copied = zone, copied
 		return c, nil
 	}, func(v *index.Verdict) bool {
 		outdated := v.Outcome == index.WrongToken && v.Entry != nil // With no entry, it has lost its turn.

@@ -36,22 +36,12 @@ func (m *Import) standInFor(zone *index.Entry) standIn {
 	return standIn{copyAs(m.idOf(zone.ID, copyAs(zone.ID).Fingerprint[:])), zone.ID}
 }
 
-// publishStandIn gives it the flights that its zone admits by now. A zone that has ended or been changed by hand needs none.
 func (m *Import) publishStandIn(ctx context.Context, s standIn) error {
-	notice := *s.Notice
-	for published := false; ; published = true { // An admission that comes before it is in the index does not find it.
-		zone := m.p.index.Get(s.of)
-		if zone == nil || m.leaves(s.of) || published && slices.Equal(notice.Admits, noticeOf(zone).Admits) {
-			return nil
-		}
-		notice.Admits = noticeOf(zone).Admits
-		err := m.publish(ctx, m.p.restriction(m.authority, s.ID, index.Token{}, s.Plan, notice))
-		if _, end := s.Plan.Span(); end <= m.p.index.Now() {
-			return nil
-		} else if err != nil {
-			return err
-		}
+	err := m.publishFor(ctx, s.Commit, s.of)
+	if _, end := s.Plan.Span(); end <= m.p.index.Now() {
+		return nil
 	}
+	return err
 }
 
 // keepOrphanedSky takes out of the last step whatever meets the new volumes of another zone that was left alone.

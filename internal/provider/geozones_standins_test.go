@@ -121,3 +121,31 @@ func TestAZoneThatEndsDuringAnImportNeedsNoStandIn(t *testing.T) {
 		require.ElementsMatch(w, []string{"land/a", "land/b"}, zonesAt(n))
 	})
 }
+
+// standInAdmissions notes whether each version of a zone's stand-ins admits a flight.
+type standInAdmissions struct {
+	zone   *index.Entry
+	flight index.ID
+	admits []bool
+}
+
+func (s *standInAdmissions) Changed(c index.Change) {
+	if e := c.New; e != nil && e.ID != s.zone.ID && e.Notice.Zone == s.zone.Notice.Zone {
+		s.admits = append(s.admits, e.Admits(s.flight))
+	}
+}
+
+func (*standInAdmissions) Reset(index.Position) {}
+
+func TestAStandInNeverLacksAnAdmissionThatOvertookIt(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		n := w.Node("alpha-1")
+		w.importNamed(n, map[string]float64{"a": 0.01, "b": 0.02})
+		seen := &standInAdmissions{zone: w.closers(0.01)[0], flight: index.NewID(make([]byte, 32))}
+		stop := n.Index.Observe(seen)
+		w.importWhile(map[string]float64{"a": 0.0101, "b": 0.0201}, func(c *index.Commit) bool { return c.Notice.Zone == "land/a" },
+			func() { assert.NoError(w, errorOf(n.Admit(w.ctx(), admin, seen.zone.ID, seen.flight, "", true))) })
+		stop()
+		require.Equal(w, []bool{true}, seen.admits)
+	})
+}

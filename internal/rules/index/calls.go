@@ -72,6 +72,7 @@ type calls struct {
 	// openedSeq is the Seq before the newer generation's first, and forgotten the Seq through which calls may have been dropped.
 	openedSeq, forgotten uint64
 	// byHand has the Seq at which each imported zone was last replaced or lifted other than by an import.
+	// Its keys have no brand, since a zone keeps its id when its authority moves.
 	// It is whole after the Seq byHandSince, which follows forgotten but passes none in kept.
 	byHand      map[ID]uint64
 	byHandSince uint64
@@ -123,7 +124,7 @@ func (x *Index) noteCall(party string, key ID, command Command, v *Verdict) {
 		if m.byHand == nil {
 			m.byHand = map[ID]uint64{}
 		}
-		m.byHand[id] = v.Seq
+		m.byHand[Brand{}.On(id)] = v.Seq
 	}
 	if call == 0 {
 		return
@@ -181,7 +182,7 @@ func (x *Index) ChangedByHand(party string, zone ID, since uint64) (changed, sur
 	m := x.calls.of(party)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	changed = m.byHand[zone] > since
+	changed = m.byHand[Brand{}.On(zone)] > since
 	return changed, changed || since >= max(m.byHandSince, x.callsSince.Load())
 }
 

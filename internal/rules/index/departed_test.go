@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/airpact/airpact/internal/rules/charter"
 )
 
@@ -112,4 +114,32 @@ func TestAnAuthorityThatMovedUsesTheIDOfARestrictionThatItLiftedAgain(t *testing
 	p.must(Done, "b", &Close{ID: closed.ID, State: Cancelled, Source: FromRaw, Authority: "fire"})
 	p.reload()
 	p.file("b", restriction("closed", pad(0, hour)))
+}
+
+func TestASuccessorLeavesAMovedAuthoritysRestrictionsToItsLastProvider(t *testing.T) {
+	p := newPool(t, func(c *charter.Charter) {
+		c.Authorities = []charter.Authority{{ID: "fire", Name: "Fire", Provider: "a"}}
+	})
+	p.file("a", restriction("closed", pad(0, hour)))
+	p.must(Done, "a", p.amendment(func(c *charter.Charter) { c.Authorities[0].Provider = "d" }))
+	next := p.Charter().Clone()
+	next.Remove("d")
+	require.NoError(t, p.Succeed(next))
+	p.reload()
+	p.must(Refused, "a", flight("f", pad(0, hour)))
+	p.must(Done, "a", p.amendment(func(c *charter.Charter) { c.Freed = []string{"d"} }))
+	p.file("a", flight("f", pad(0, hour)))
+}
+
+func TestAZoneThatIsLiftedByHandAfterAMoveIsKnownByItsNewProvidersID(t *testing.T) {
+	p := newPool(t, func(c *charter.Charter) {
+		c.Authorities = []charter.Authority{{ID: "fire", Name: "Fire", Provider: "a"}}
+	})
+	idAt := func(party string) ID { return p.state.Load().accounts[party].brand.On(idOf("zone")) }
+	p.file("a", restriction("zone", pad(0, hour)).with(func(c *Commit) { c.ID, c.Notice = idAt("a"), &Notice{Zone: "land/a"} }))
+	p.must(Done, "a", p.amendment(func(c *charter.Charter) { c.Authorities[0].Provider = "b" }))
+	began := p.Seq()
+	p.must(Done, "b", &Close{ID: idAt("a"), State: Cancelled, Source: FromRaw, Authority: "fire"})
+	changed, _ := p.ChangedByHand("b", idAt("b"), began)
+	require.True(t, changed)
 }

@@ -168,8 +168,8 @@ func (s *state) judge(party string, p *Prepared) *Verdict {
 	if s.rules.Load().members[party] == nil {
 		return notMember(party)
 	}
-	if s.overtaken(party, p.command) {
-		return because(WrongToken, "another import of this set has begun, or this one was held up for too long")
+	if v := s.checkImport(party, p.command); v != nil {
+		return v
 	}
 	if p.fenced && !s.fence.pass(p.key, p.basis, s.seq, s.clock.steady) {
 		return because(Superseded, "a later attempt has been answered, or this one is too old: build it again")

@@ -194,8 +194,11 @@ func (x *Index) Succeed(next *charter.Charter) error {
 	r, err := newRules(next, nil)
 	if err == nil {
 		old := s.rules.Load().charter
+		s.orphanRestrictions(old, next)
 		s.setRules(r.withTerms(s.termsUnder(r)))
 		s.noteKeys(old, next)
+		s.changes = nil // No log feeds this copy, so nothing observes it.
+		s.publish()
 	}
 	return err
 }
