@@ -1,6 +1,9 @@
 package history_test
 
 import (
+	"bytes"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -53,4 +56,28 @@ func TestKnownIssueAWriteThatWaitsOutAStallIsDatedAtItsStart(t *testing.T) {
 		right = err != nil || len(answer.Holdings) == 1
 	})
 	known.Issue(t, right, "history omits a flight at a time when its cancellation still waited, and a query showed it")
+}
+
+// v0.4.0 saved nothing of the present minute beside a snapshot, which removing that folder stands for.
+func TestKnownIssueASnapshotOfV040LosesItsMinuteUpToTheUpgrade(t *testing.T) {
+	var err error
+	inWorld(t, func(w *world) {
+		w.file(8, 0, time.Hour)
+		w.wait(time.Minute - time.Duration(w.now())*time.Microsecond%time.Minute + 5*time.Second)
+		before := w.sample()
+		w.wait(time.Second)
+		for _, name := range names {
+			n := w.Node(name)
+			n.IndexLog.Cut(true)
+			var snapshot bytes.Buffer
+			write, _ := n.Index.Snapshot()
+			require.NoError(w, write(&snapshot))
+			require.NoError(w, os.RemoveAll(filepath.Join(w.keeper(name).dir, "minutes")))
+			require.NoError(w, n.Index.Restore(&snapshot, n.Index.Hash()))
+			n.IndexLog.Cut(false)
+		}
+		w.wait(3 * time.Minute)
+		_, err = w.ask(names[0], before.at)
+	})
+	known.Issue(t, err == nil, "history lacks the part of a minute that came before a snapshot of v0.4.0")
 }

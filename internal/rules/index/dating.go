@@ -43,7 +43,7 @@ func (d *dating) fields(k *codec) {
 	list(k, &d.setBacks, maxSetBacks, func(to *int64) { number(k, to) })
 }
 
-// Turn ends one period of history and begins the next. There is one in each minute, and one at each end of a leap or a doubt.
+// Turn ends one period of history and begins the next. There is one in each minute, one at each end of a leap or a doubt, and one at an upgrade.
 type Turn struct {
 	// Before is the date until now, and At the new one.
 	Before, At int64
@@ -108,7 +108,7 @@ func (s *state) date(before int64) {
 		}
 		return
 	}
-	doubted := d.doubted
+	doubted, upgraded := d.doubted, d.at == 0 && before != 0
 	d.at, d.doubted = max(before, now), false
 	switch {
 	case now < before-ClockLead:
@@ -126,6 +126,9 @@ func (s *state) date(before int64) {
 	case now > before+alarmingGap && before != 0: // If the leap proves false, what came before it is still true.
 		s.turn(before, before+1, false)
 		s.turn(before+1, now, false)
+	case upgraded: // A snapshot of an earlier release has none of its minute, so no node may have seen all of this one.
+		d.at = max(before+1, now)
+		s.turn(before, d.at, false)
 	case now/turnEvery > before/turnEvery:
 		s.turn(before, now, false)
 	}
