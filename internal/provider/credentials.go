@@ -12,6 +12,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -156,8 +157,20 @@ func (p *Provider) Revoke(ctx context.Context, c Caller, id string) error {
 		if awaited, err = p.pendingReseals(); err != nil {
 			return unavailable(theBook, err)
 		}
+		owed, err := p.owedSeals(ctx, id)
+		if err != nil {
+			return err
+		}
+		for _, operator := range owed {
+			if !slices.Contains(awaited, operator) {
+				txn.Puts, awaited = append(txn.Puts, orderReseal(operator)...), append(awaited, operator)
+			}
+		}
 	default:
 		txn.Puts = append(txn.Puts, noteRevocation(holder.Operator))
+		if !p.secret.issuedTo(id, "") {
+			txn.Puts = append(txn.Puts, book.Put{Key: revokedSincePrefix + id, Value: []byte{}})
+		}
 		if !holder.ReadOnly {
 			reseal(holder.Operator)
 		}

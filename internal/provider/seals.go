@@ -126,11 +126,15 @@ func (p *Provider) resealSoon(ctx context.Context, operators ...string) error {
 	defer cancel()
 	for _, operator := range operators {
 		if p.finishOrder(ctx, operator) != nil {
-			return failure(http.StatusGatewayTimeout, client.CodePassesPending,
-				"the old credential is refused, but the pool has yet to replace the passes and end secrets that it could read; repeat the request until it succeeds")
+			return passesPending()
 		}
 	}
 	return nil
+}
+
+func passesPending() error {
+	return failure(http.StatusGatewayTimeout, client.CodePassesPending,
+		"the old credential is refused, but the pool has yet to replace the passes and end secrets that it could read; repeat the request until it succeeds")
 }
 
 func (p *Provider) finishOrder(ctx context.Context, operator string) error {
