@@ -87,6 +87,9 @@ func (t *tenure) run(ctx context.Context) {
 		return
 	}
 	t.holder = t.once.WithToken(issued.Token)
+	flown := uuid.NewString()
+	defer t.cancel(ctx, flown)
+	leaked := t.leak(ctx, flown)
 	var uses sync.WaitGroup
 	atEveryNode := func(list ...use) {
 		for node := range t.Nodes {
@@ -105,8 +108,34 @@ func (t *tenure) run(ctx context.Context) {
 		atEveryNode(append(harmless, t.harmful()...)...)
 	}
 	uses.Wait()
+	if leaked != nil && t.revoked.Load() && t.unrecorded.RevokeCredential(ctx, issued.ID) == nil {
+		for node := range t.Nodes {
+			uses.Go(func() { t.tryPass(ctx, node, leaked) })
+		}
+		uses.Wait()
+	}
 	if f, err := t.witness.Flight(ctx, id); t.succeeded("a read", err) && (f.Token != t.kept.Token || f.State != t.kept.State) {
 		t.fail("revoked credential changed something", "flight %s is %s, with another token", id, f.State)
+	}
+}
+
+// leak activates a flight, and returns it as the credential has read it, or nil.
+func (t *tenure) leak(ctx context.Context, id string) *client.Flight {
+	if !t.succeeded("a filing", errOf(t.witness.File(ctx, id, t.plan()))) || !t.succeeded("an activation", errOf(t.witness.Activate(ctx, id))) {
+		return nil
+	}
+	f, err := t.holder.Flight(ctx, id)
+	if !t.succeeded("a read", err) {
+		return nil
+	}
+	return f
+}
+
+// tryPass tries to end a flight with what a credential had read, once its revocation has been answered with 200.
+func (t *tenure) tryPass(ctx context.Context, node int, f *client.Flight) {
+	_, err := t.once.At(node).EndWithSecret(ctx, f.Reservation, f.Pass, f.EndSecret)
+	if status := client.StatusOf(err); answered(err) && status != http.StatusUnauthorized && status != http.StatusGone { // It may have run out.
+		t.fail("revoked pass taken", "ending flight %s at %s got %v", f.ID, t.Nodes[node].Name, cmp.Or(err, errors.New("what it asked for")))
 	}
 }
 
