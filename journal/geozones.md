@@ -22,7 +22,7 @@ The one library for sunrise that was tried could not be had, so `sun.go` has the
 
 ## Re-importing with no gap
 
-Changing zones one by one opens sky that passes from one zone to its neighbour. One command for a whole file would be unbounded work in the ordered step. Ids made from a zone's content need only "add, then lift", but every edition would change the id by which flights are admitted. So ids follow from names, and each changing zone has [a stand-in](bug-colleague-opens-a-neighbours-sky.md) until all have changed. That is three writes for a change. `TestAReimportChangesOnlyWhatDiffersAndLeavesNoGap` swaps two zones and watches every step.
+Changing zones one by one opens sky that passes from one zone to its neighbour. One command for a whole file would be unbounded work in the ordered step. Ids made from a zone's content need only "add, then lift", but every edition would change the id by which flights are admitted. So ids follow from names, and a zone that gives sky to another has [a stand-in](bug-lift-after-a-cut-import-leaves-a-stand-in.md) until all have changed. That is three writes for such a change. `TestAReimportChangesOnlyWhatDiffersAndLeavesNoGap` swaps two zones and watches every step.
 
 ## Reading files
 

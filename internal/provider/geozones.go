@@ -8,7 +8,7 @@ package provider
 // Sky that both editions close is closed throughout, even where it passes from one zone to
 // another. An import takes three steps, and finishes each before the next:
 //
-//  1. It publishes the new zones, and a stand-in with the old volumes of each zone that changes.
+//  1. It publishes the new zones, and a stand-in with the old volumes of each zone whose sky passes to another that changes.
 //  2. It changes those zones.
 //  3. It lifts the stand-ins, and the zones that have gone. See geozones_standins.go.
 //
@@ -22,9 +22,7 @@ package provider
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -261,8 +259,7 @@ func (m *Import) turnAt(seq uint64) index.Import {
 }
 
 func (m *Import) idOf(parts ...any) index.ID {
-	sum := sha256.Sum256(fmt.Appendf(nil, "airpact geozone %q %q", m.authority, parts))
-	return m.p.brand.On(index.NewID(sum[:]))
+	return m.p.brand.On(index.ImportedID(m.authority, parts...))
 }
 
 // sameZone maps the ids that different providers give one zone to the same id.
@@ -327,12 +324,10 @@ func (m *Import) compare(file *geozone.File) (*client.Imported, error) {
 		}
 		done.Zones = append(done.Zones, told)
 	}
-	if len(changing)+len(m.left) > 1 { // One change alone is atomic.
-		for _, old := range changing {
-			s := m.standInFor(old)
-			m.standIns, m.lifts = append(m.standIns, s), append(m.lifts, zoneSky{s.ID, s.Notice.Zone, s.Plan})
-			delete(gone, s.ID)
-		}
+	for _, old := range m.givingSky(changing) {
+		s := m.standInFor(old)
+		m.standIns, m.lifts = append(m.standIns, s), append(m.lifts, zoneSky{s.ID, s.Notice.Zone, s.Plan})
+		delete(gone, s.ID)
 	}
 	for id, e := range gone {
 		change := client.ZoneUnchanged

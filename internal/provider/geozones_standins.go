@@ -2,9 +2,10 @@ package provider
 
 // This file keeps sky closed while it passes from one zone to another.
 //
-// A stand-in is a restriction with the volumes that a zone had before an import changed it. So until the import's
-// last step, all that the old edition closed is closed by a stand-in, or by a zone that has gone. That step lifts them,
-// unless their sky was to pass to a zone that the import has left alone: nobody has asked to open that.
+// A stand-in is a restriction with the volumes that a zone had before an import changed it. A zone gets one only if
+// those meet the new volumes of another that is still to be written. So until the import's last step, what both editions
+// close is closed by a zone, a stand-in, or a zone that has gone. That step lifts the last two, unless their sky was to
+// pass to a zone that the import has left alone: nobody has asked to open that. The index keeps a stand-in level with its zone.
 
 import (
 	"context"
@@ -14,6 +15,7 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
+	"github.com/airpact/airpact/internal/rules/space"
 )
 
 // zoneSky is what one restriction closes, or is to close, for a zone.
@@ -27,6 +29,34 @@ type zoneSky struct {
 type standIn struct {
 	*index.Commit
 	of index.ID
+}
+
+// standInWork bounds the search for zones that need a stand-in, since an import's turn lasts only seconds between writes.
+const standInWork = 500_000_000
+
+// givingSky returns the changing zones that need a stand-in, and any that it has no time to look at.
+// An added zone takes its sky in the first step, before any is given up.
+func (m *Import) givingSky(changing []*index.Entry) []*index.Entry {
+	var takers space.Index[zoneSky]
+	for _, old := range changing {
+		takers.Insert(m.wanted[old.ID].plan, m.wanted[old.ID])
+	}
+	for id, zone := range m.wanted {
+		if m.left[id.String()] {
+			takers.Insert(zone.plan, zone)
+		}
+	}
+	var seeker space.Seeker[zoneSky]
+	meter := geo.NewMeter(standInWork)
+	return slices.DeleteFunc(changing, func(old *index.Entry) bool {
+		gives := false
+		seeker.Seek(&takers, old.Plan, meter, func(c space.Candidate[zoneSky]) {
+			if !gives && c.Value.id != old.ID {
+				_, gives = meter.StacksOverlap(old.Plan, int(c.Sought), c.Value.plan, int(c.Leader))
+			}
+		})
+		return !gives && !meter.Over()
+	})
 }
 
 func (m *Import) standInFor(zone *index.Entry) standIn {
@@ -95,19 +125,4 @@ func (m *Import) noteLeft(done *client.Imported) *client.Imported {
 		}
 	}
 	return done
-}
-
-// standInsOf returns the stand-ins of an imported zone.
-func (p *Provider) standInsOf(zone *index.Entry) (ids []index.ID) {
-	name := noticeOf(zone).Zone
-	if name == "" || sameZone(zone.ID) != sameZone((&Import{p: p, authority: zone.Authority}).idOf(name)) {
-		return nil
-	}
-	entries, _ := p.index.All()
-	for e := range entries {
-		if e.Notice != nil && e.Notice.Zone == name && e.Authority == zone.Authority && sameZone(e.ID) != sameZone(zone.ID) {
-			ids = append(ids, e.ID)
-		}
-	}
-	return ids
 }

@@ -91,7 +91,7 @@ func TestAFlightThatIsAdmittedDuringAnImportIsAdmittedByTheStandInToo(t *testing
 			n, flight := w.Node("alpha-1"), index.NewID(make([]byte, 32))
 			w.importNamed(n, map[string]float64{"a": 0.01, "b": 0.02})
 			a, b, seen := w.closers(0.01)[0].ID, w.closers(0.02)[0].ID, 0
-			w.importWhile(map[string]float64{"a": 0.0101, "b": 0.0201, "new": 0.04}, func(c *index.Commit) bool {
+			w.importWhile(map[string]float64{"a": 0.0101, "b": 0.0115, "new": 0.04}, func(c *index.Commit) bool {
 				if c.ID == b && seen == 0 {
 					defer func() {
 						time.Sleep(time.Second)
@@ -143,7 +143,7 @@ func TestAStandInNeverLacksAnAdmissionThatOvertookIt(t *testing.T) {
 		w.importNamed(n, map[string]float64{"a": 0.01, "b": 0.02})
 		seen := &standInAdmissions{zone: w.closers(0.01)[0], flight: index.NewID(make([]byte, 32))}
 		stop := n.Index.Observe(seen)
-		w.importWhile(map[string]float64{"a": 0.0101, "b": 0.0201}, func(c *index.Commit) bool { return c.Notice.Zone == "land/a" },
+		w.importWhile(map[string]float64{"a": 0.0101, "b": 0.0115}, func(c *index.Commit) bool { return c.Notice.Zone == "land/a" },
 			func() { assert.NoError(w, errorOf(n.Admit(w.ctx(), admin, seen.zone.ID, seen.flight, "", true))) })
 		stop()
 		require.Equal(w, []bool{true}, seen.admits)

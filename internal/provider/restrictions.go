@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -74,22 +73,8 @@ func noticeOf(e *index.Entry) (notice index.Notice) {
 }
 
 // Admit adds a reservation to those that a restriction admits, or takes it out, and leaves the rest as it is.
-// token, if not "", must be the restriction's present one. The stand-ins of an imported zone follow it.
+// token, if not "", must be the restriction's present one.
 func (p *Provider) Admit(ctx context.Context, c Caller, id, reservation index.ID, token string, admitted bool) (*index.Entry, error) {
-	e, err := p.admit(ctx, c, id, reservation, token, admitted)
-	if err != nil {
-		return nil, err
-	}
-	for _, standIn := range p.standInsOf(e) {
-		zone := p.index.Get(id) // e is a repeat's first answer, which a colleague may have reversed.
-		if _, err := p.admit(attempts.AsDuty(ctx), c, standIn, reservation, "", cmp.Or(zone, e).Admits(reservation)); err != nil && p.index.Get(standIn) != nil {
-			return nil, unknownOutcome()
-		}
-	}
-	return e, nil
-}
-
-func (p *Provider) admit(ctx context.Context, c Caller, id, reservation index.ID, token string, admitted bool) (*index.Entry, error) {
 	authority, err := p.authorityOf(ctx, c, id)
 	if err == nil && admitted {
 		err = p.refuseSuspended(ctx, c, id)

@@ -201,6 +201,7 @@ func (f *filing) apply(s *state) *Verdict {
 		outdated = s.standInHazards(e.ID)
 		_, e.Expires = e.Plan.Span()
 	}
+	s.bringStandIns(f.Commit, old.entry, e)
 	s.write(old, e, f.granted)
 	s.withdraw(outdated)
 	if old.entry == nil {

@@ -109,6 +109,9 @@ func (c *Close) prepare(_ *state, party string) step {
 		case c.IfMatch != Token{} && c.IfMatch != e.Token:
 			return wrongToken()
 		}
+		if c.Import == (Import{}) {
+			s.liftCopiesOf(e)
+		}
 		if c.State == Cancelled {
 			return &Verdict{Outcome: Done, Entry: s.cancel(r)}
 		}

@@ -99,12 +99,16 @@ func (s *state) endAdmissions(flight ID) {
 	})
 	for _, id := range admitting {
 		r := s.row(id)
-		e, notice := *r.entry, *r.entry.Notice
-		notice.Admits = slices.DeleteFunc(slices.Clone(notice.Admits), func(other ID) bool { return other == flight })
-		// No request made this version, so none repeats it.
-		e.Notice, e.Fingerprint, e.Replaced, e.Token = &notice, Fingerprint{}, e.Token, newToken(e.Token, s.seq)
-		s.write(r, &e, newShape(e.Plan))
+		s.setAdmits(r, slices.DeleteFunc(slices.Clone(r.entry.Notice.Admits), func(other ID) bool { return other == flight }))
 	}
+}
+
+// setAdmits gives a restriction a version that no request made, and so none repeats.
+func (s *state) setAdmits(r row, admits []ID) {
+	e, notice := *r.entry, *r.entry.Notice
+	notice.Admits = admits
+	e.Notice, e.Fingerprint, e.Replaced, e.Token = &notice, Fingerprint{}, e.Token, newToken(e.Token, s.seq)
+	s.write(r, &e, newShape(e.Plan))
 }
 
 // check accepts a nil notice.

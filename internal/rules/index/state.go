@@ -32,6 +32,7 @@ type state struct {
 	deeded map[ID]*account             // who has the deed to an id
 	// admissions pairs each reservation that a restriction admits with that restriction.
 	admissions *btree.BTreeG[admission]
+	standIns   *btree.BTreeG[standIn]
 	changes    []Change // made by the present command
 	paid       *Bill    // the present command's, or nil
 	// nextHistory is the Position.History of the change being written.
@@ -111,6 +112,7 @@ func newState() *state {
 		entries: btree.NewBTreeGOptions(byID, options), claims: btree.NewBTreeGOptions(byID, options),
 		hazards: map[ID][]ID{}, accounts: map[string]*account{}, alarms: newAlarms(), deeded: map[ID]*account{},
 		holds: map[ID][len(holdKinds)]hold{}, admissions: btree.NewBTreeGOptions(admission.less, options),
+		standIns: btree.NewBTreeGOptions(standIn.less, options),
 	}
 }
 
@@ -225,13 +227,14 @@ func (s *state) swap(t *table, old row, e *Entry, sh *shape, cursor uint64) {
 	}
 }
 
-// count adds e to its owner's account, the admissions and its flight's hazards, or takes it off.
+// count adds e to its owner's account, the admissions, the stand-ins and its flight's hazards, or takes it off.
 func (s *state) count(e *Entry, sign int64) {
 	if e == nil {
 		return
 	}
 	s.accounts[e.Owner].count(e, sign)
 	s.countAdmissions(e, sign)
+	s.countStandIn(e, sign)
 	if e.Flight == (ID{}) {
 		return
 	}
