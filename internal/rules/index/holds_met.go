@@ -18,20 +18,16 @@ const notSeenToLeave = "a drone has not been seen to leave this place: try again
 // yieldsTo reports whether e is the hold of a waiting drone of a lower priority, which is most likely on the ground.
 func (e *Entry) yieldsTo(priority int) bool { return e.Drawing == heldWaiting && e.Priority < priority }
 
-// staysOnItsWay reports whether e is a waiting drone's hold, and volume i touches a volume by which a flight that is
-// under way leads through that place already. A refusal would not keep a late drone away, but only leave it there with no plan.
-func (v *survey) staysOnItsWay(e *Entry, i int) bool {
+// staysOnItsPad reports whether e is a waiting drone's hold, and volume i is where a flight that is under way takes off or
+// lands already, level with the hold. A refusal would not keep a late drone off its pad, but only leave it there with no plan.
+func (v *survey) staysOnItsPad(e *Entry, i int) bool {
 	old := v.rivalry.flying
 	if e.Drawing != heldWaiting || !v.rivalry.underWay || old == nil || !v.meter.Spend(4*pairWork*old.Len()) {
 		return false
 	}
-	for n := range old.Len() {
-		if level(old.Extent(n), e.Plan.Extent(0)) && old.Box(n).Meets(e.Plan.Box(0)) &&
-			v.meter.RecallOverlap(old, n, e.Plan, 0) && v.meter.RecallOverlap(old, n, v.asked, i) {
-			return true
-		}
-	}
-	return false
+	return findPad(old, func(n int, _ bool) bool {
+		return level(old.Extent(n), e.Plan.Extent(0)) && geo.SameOutline(old, n, v.asked, i)
+	}) != 0
 }
 
 // level reports whether two extents share some height.

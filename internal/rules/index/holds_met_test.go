@@ -69,13 +69,22 @@ func TestAWaitingDroneStopsNoLateLanding(t *testing.T) {
 	g := p.sight("b", p.fly("b", flight("g", away, pad(10*second, 20*second))), 3000, 1000)
 	p.parked()
 	g = p.must(Done, "b", flight("g", away, pad(10*second, 40*second)).over(g)).Entry
-	g = p.must(Done, "b", flight("g", away, rectangle(980, 980, 1200, 1020, 10*second, 50*second), pad(20*second, minute)).over(g)).Entry
-	g = p.must(Done, "b", flight("g", away, disc(960, 1000, 15, 10*second, minute)).over(g)).Entry
 	p.must(Refused, "b", flight("g", away, disc(1010, 1000, 30, 10*second, minute)).over(g))
 	high := pad(10*second, minute)
 	high.FloorM = 30
 	g = p.must(Done, "b", flight("g", away, high).over(g)).Entry
 	p.must(Refused, "b", flight("g", away, pad(10*second, minute)).over(g))
+}
+
+func TestAPasserByAddsNoLandingOnAWaitingDrone(t *testing.T) {
+	for _, end := range []int64{-10 * second, 10 * second} {
+		p := newPool(t)
+		edge, away := disc(1079, 1000, 50, -minute, end), disc(3000, 1000, 30, -10*second, minute)
+		edge.FloorM = 16
+		g := p.sight("b", p.fly("b", flight("g", edge, away)), 3000, 1000)
+		p.parked()
+		p.must(Refused, "b", flight("g", away, pad(minute, 2*minute)).over(g))
+	}
 }
 
 func TestADroneThatIsOnTimeGroundsNoFollower(t *testing.T) {

@@ -164,10 +164,13 @@ func (e *Entry) heldSky(kind Drawing) (volumes []geo.Volume) {
 	return volumes
 }
 
-// waitsUntil is when a waiting drone's hold ends. The plan takes over its own pad when it begins, but not a former one.
+// waitsUntil is when a waiting drone's hold ends. The plan takes over its own pad when it begins,
+// but not a former one, nor the place of a drone that hovers.
 func (e *Entry) waitsUntil() int64 {
 	if e.formerPad != nil {
 		return e.formerPad.Extent(0).End
+	} else if e.hovers {
+		return e.Waiting.lapses()
 	}
 	begins, _ := e.Plan.Span()
 	return min(e.Waiting.lapses(), begins)
@@ -208,10 +211,10 @@ func (e *Entry) keepsWithSighting(older *Sighting) bool {
 		len(e.Plan.Volume(older.In-1).Polygon) <= heldVertices
 }
 
-// heldUntil is how long a flight must stay open for its former pad and its older reports.
+// heldUntil is how long a flight must stay open for its former pad, its hovering drone and its older reports.
 // While its drone keeps to its plan, an alarm comes first.
 func (e *Entry) heldUntil() (until int64) {
-	if e.Waiting != nil && e.formerPad != nil {
+	if e.Waiting != nil && (e.formerPad != nil || e.hovers) {
 		until = e.waitsUntil()
 	}
 	if len(e.Older) == 0 || e.State == Activated && e.Seen != nil {

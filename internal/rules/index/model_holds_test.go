@@ -40,9 +40,11 @@ func (m model) withHolds(t require.TestingT, p pool) model {
 		if g := e.Waiting; g != nil {
 			v := slices.MinFunc(volumes, func(a, b geo.Volume) int { return int(a.Start - b.Start) })
 			until := v.Start // No plan of the traffic's begins five minutes ahead.
+			if e.formerPad != nil || e.hovers {
+				until = lapse(g)
+			}
 			if e.formerPad != nil {
-				v, until = e.formerPad.Volume(0), ((g.Time+310*second)/minute+1)*minute
-				if v.End <= p.Present() { // Its hold may have ended before the change.
+				if v = e.formerPad.Volume(0); !e.hovers && v.End <= p.Present() { // pilot.replanOnPad checks whether it was free before the change.
 					until = min(until, v.End)
 				}
 			}
@@ -73,21 +75,24 @@ func (m model) withHolds(t require.TestingT, p pool) model {
 	return all
 }
 
-// passes reports whether e is a waiting drone's hold that a commit need not heed: for its priority, or where it is late on its own way.
+// lapse is when a report from a pad stops counting.
+func lapse(g *Sighting) int64 { return ((g.Time+310*second)/minute + 1) * minute }
+
+// passes reports whether e is a waiting drone's hold that a commit need not heed: for its priority, or where it is late on its own pads.
 func (m model) passes(p pool, c *Commit, asked *geo.Plan, e *Entry) bool {
 	if e.Drawing != heldWaiting {
 		return false
 	}
 	old := p.Get(c.ID)
 	return m[e.Flight].Priority < c.Priority || old.underWay(p.Present()) && !slices.ContainsFunc(asked.Volumes(), func(v geo.Volume) bool {
-		return bruteOverlap(plan(v), e.Plan) && !isOnWay(old.Plan, v, e.Plan)
+		return bruteOverlap(plan(v), e.Plan) && !isOnPad(old.Plan, v, e.Plan)
 	})
 }
 
-func isOnWay(p *geo.Plan, v geo.Volume, hold *geo.Plan) bool {
-	return slices.ContainsFunc(p.Volumes(), func(old geo.Volume) bool {
-		old.Start, old.End = hold.Span()
-		return bruteOverlap(plan(old), hold) && geo.OutlinesOverlap(plan(old), 0, plan(v), 0)
+func isOnPad(p *geo.Plan, v geo.Volume, hold *geo.Plan) bool {
+	return slices.ContainsFunc([]int{firstVolume(p), lastVolume(p)}, func(i int) bool {
+		own, held := p.Volume(i), hold.Volume(0)
+		return geo.SameOutline(p, i, plan(v), 0) && own.FloorM < held.CeilingM && held.FloorM < own.CeilingM
 	})
 }
 

@@ -83,12 +83,35 @@ func (d *pilot) report(f *Entry, dated int64) {
 	at := place{xM, d.now() + 5*minute, !d.aloft && (c.Early || slices.Contains(d.parked, xM))}
 	if at.waiting {
 		d.parked = append(d.parked, xM)
-		at.until = min(at.until, f.Plan.Extent(0).Start-t0)
+		if d.altitudeM <= parkedM {
+			at.until = min(at.until, f.Plan.Extent(0).Start-t0)
+		}
 	}
 	if dated > d.dated {
 		d.newest, d.dated, d.older = at, dated, nil
 	} else if !at.waiting {
 		d.older = append(d.older[max(0, len(d.older)-3):], at)
+	}
+}
+
+// replanOnPad changes the plan of a drone that has not been seen to leave. A pad that it gives up is held
+// for as long as the last report counts, unless the drone was low and the pad's time was over.
+func (d *pilot) replanOnPad(f *Entry, volumes []geo.Volume) {
+	d.send("a", d.fresh(flight("f", volumes...).over(f)))
+	e, was := d.Get(d.id), f.Plan.Volume(0)
+	switch {
+	case f.Waiting == nil || e.State.Closed():
+	case f.formerPad != nil:
+		require.Equal(d.t, f.formerPad.Volumes(), e.formerPad.Volumes())
+	case geo.SameOutline(f.Plan, 0, e.Plan, 0):
+		require.Nil(d.t, e.formerPad)
+	default:
+		until := lapse(f.Waiting)
+		if was.End <= d.Present() && d.altitudeM <= parkedM {
+			until = was.Start
+		}
+		require.True(d.t, geo.SameOutline(f.Plan, 0, e.formerPad, 0))
+		require.Equal(d.t, until, e.formerPad.Extent(0).End)
 	}
 }
 
@@ -107,7 +130,7 @@ func (d *pilot) step() {
 		d.send("a", d.fresh(flight("f", d.corridor(d.newest.xM, now)...).over(f)))
 	case n < 72:
 		start := max(f.Plan.Extent(0).Start-t0, now) + d.rng.Int64N(5)*second
-		d.send("a", d.fresh(flight("f", d.corridor(pick(d.rng, 5000.0, 5000, 6000), start)...).over(f)))
+		d.replanOnPad(f, d.corridor(pick(d.rng, 5000.0, 5000, 6000), start))
 	case n < 82 && f.Seen != nil:
 		cuts := make([]Cut, f.Plan.Len())
 		for i, v := range f.Plan.Volumes() {

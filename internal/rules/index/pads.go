@@ -85,6 +85,15 @@ func keepsPad(old, next *geo.Plan, altitudeM float64) bool {
 	return geo.SameOutline(old, firstVolume(old), next, firstVolume(next)) && (beginsAtHeight(next) || !beginsAtHeight(old))
 }
 
+// hasLeftPad reports whether a plan's first volume is over at a time, and none that is stacked on it has a height then.
+func hasLeftPad(p *geo.Plan, altitudeM float64, when int64) bool {
+	first := firstVolume(p)
+	return p.Extent(first).End <= when && lastToEnd(p, func(i int) bool {
+		floorM, ceilingM := p.Altitudes(i)
+		return runsAt(p, i, when) && floorM <= altitudeM && altitudeM <= ceilingM && geo.SameOutline(p, i, p, first)
+	}) == 0
+}
+
 // samePad returns the pad of next that is the same space as a pad of old, or zero.
 func samePad(old *geo.Plan, pad int, next *geo.Plan) int {
 	if pad == 0 {

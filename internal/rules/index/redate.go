@@ -52,6 +52,9 @@ func (s *state) redateFlight(r row, now int64) {
 	for _, g := range r.entry.Older {
 		e.Older = append(e.Older, back(g))
 	}
+	if e.formerPad != nil && e.Waiting != r.entry.Waiting {
+		e.holdFormerPad(e.formerPad.Volume(0), min(e.waitsUntil(), e.Waiting.lapses()))
+	}
 	if ahead {
 		e.StateSince, e.declaredAt = min(e.StateSince, now), min(e.declaredAt, now)
 		s.settle(r, &e, nil, byIndex)

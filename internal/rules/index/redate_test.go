@@ -55,3 +55,16 @@ func TestADroneThatReportedInALeapKeepsItsPlaceOnceTimeIsSetBack(t *testing.T) {
 	require.Equal(t, Nonconforming, s.Get(f.ID).State)
 	require.True(t, s.guards(f, 1000, 1000))
 }
+
+func TestAPadThatWasChangedInALeapIsNotHeldUntilTheFalseDate(t *testing.T) {
+	s := newSeats(t)
+	s.leap(hour, func() {
+		f := s.fly("a", flight("f", pad(2*hour, 3*hour)))
+		s.must(Done, "a", reportOf(f, 1000, 1000, 1, s.Present()-t0))
+		s.must(Done, "a", flight("f", disc(3000, 1000, 30, 2*hour, 3*hour)).over(f))
+	})
+	s.run(5 * minute)
+	require.True(t, s.refusesAt(1000, 1000))
+	s.run(2 * minute)
+	require.False(t, s.refusesAt(1000, 1000))
+}

@@ -57,14 +57,19 @@ func (s *state) replan(r row, e *Entry, sh *shape) *Entry {
 	}
 	e.Seen, e.Waiting = old.Seen.under(old.Plan, e.Plan, s.present()), old.Waiting.under(old.Plan, e.Plan, s.present())
 	if pad := firstVolume(old.Plan); e.Waiting != nil && e.formerPad == nil && !keepsPad(old.Plan, e.Plan, float64(e.Waiting.AltitudeM)) {
-		v, until := e.Waiting.simplified(old.Plan.Volume(pad)), e.Waiting.lapses()
-		if v.End <= s.present() { // The pad is free already, and the drone is presumably on its way.
-			until = min(until, v.Start)
+		until := e.Waiting.lapses()
+		if hasLeftPad(old.Plan, float64(e.Waiting.AltitudeM), s.present()) { // The drone is presumably on its way, so nothing is held anew.
+			until = old.waitsUntil()
 		}
-		v.Start, v.End = until-1, until
-		e.formerPad, _ = geo.NewPlan([]geo.Volume{v}) // It is part of a valid plan.
+		e.holdFormerPad(e.Waiting.simplified(old.Plan.Volume(pad)), until)
 	}
 	return s.retime(r, e, sh)
+}
+
+// holdFormerPad makes a volume of a valid plan the former pad, and says when its hold ends.
+func (e *Entry) holdFormerPad(v geo.Volume, until int64) {
+	v.Start, v.End = until-1, until
+	e.formerPad, _ = geo.NewPlan([]geo.Volume{v})
 }
 
 // retime puts in force a new plan to which e's reports refer already.

@@ -154,7 +154,7 @@ func (v *survey) find(q *searcher, delay int64, sh *shape) {
 // its stack, which is all the volumes of its plan with that outline.
 func (v *survey) meet(t *slot, i, j int) {
 	e, plan := t.entry.Load(), v.shape.Plan
-	if !v.concerns(e) || v.staysOnItsWay(e, i) {
+	if !v.concerns(e) || v.staysOnItsPad(e, i) {
 		return
 	}
 	if !v.meter.Replicated() { // What this saves depends on the order of the candidates.
