@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 )
 
 // CodePassesPending is the code of a 504 which says that only the first part is done.
@@ -29,7 +30,7 @@ func (c *Client) withdraw(ctx context.Context, request Request) error {
 		}
 	}
 	err := watched.Do(ctx, request, nil)
-	if err != nil && inForce {
+	if err != nil && inForce && StatusOf(err) != http.StatusGone { // A later rotation has then replaced this one's token.
 		return fmt.Errorf("%w: %w", ErrPassesPending, err)
 	}
 	return err

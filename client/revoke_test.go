@@ -36,3 +36,21 @@ func TestARevocationSaysThatItIsInForceWhateverItsLastTryGot(t *testing.T) {
 		require.Equal(t, inForce, errors.Is(err, client.ErrPassesPending), err)
 	}
 }
+
+func TestARotationThatAnotherReplacedWhileItWaitedIsNotInForce(t *testing.T) {
+	var tries atomic.Int32
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		status, code := http.StatusGatewayTimeout, client.CodePassesPending
+		if tries.Add(1) > 1 {
+			status, code = http.StatusGone, "gone"
+		}
+		w.WriteHeader(status)
+		_, _ = io.WriteString(w, `{"error":{"code":"`+code+`","message":"m"}}`)
+	}))
+	defer node.Close()
+	c, err := client.New(client.Config{URLs: []string{node.URL}})
+	require.NoError(t, err)
+	err = c.Rotate(t.Context(), client.Rotation{Role: "provider"})
+	require.ErrorContains(t, err, "gone")
+	require.NotErrorIs(t, err, client.ErrPassesPending)
+}
