@@ -104,6 +104,28 @@ func TestALaterDeclarationOnTheWinningBranchHidesNoLossFromAnOperator(t *testing
 	require.True(t, flaggedBehindALaterDeclaration(t, false))
 }
 
+func TestALaterDeclarationHidesNoLossOfOneThatAReadWasTheFirstToShow(t *testing.T) {
+	for _, undone := range []bool{true, false} {
+		inPool(t, options{}, func(w world) {
+			a, b := w.Node("alpha-1"), w.Node("bravo-1")
+			id := w.launch(a, w.plan(0, time.Hour, inBravo)).Entry.ID
+			w.wait(time.Second)
+			w.Weaken()
+			w.order(a, &index.Stray{ID: id, Basis: a.Index.Seq(), State: index.Contingent}) // Its answer is lost.
+			shown := w.read(a, "f").Entry
+			require.Equal(w, index.Contingent, shown.State)
+			if undone {
+				w.Undo()
+				for b.Index.Get(id).Declared <= shown.Declared {
+					w.declareAsCustodian(b, id, inBravo)
+				}
+			}
+			w.wait(5 * time.Second)
+			require.Equal(w, undone, w.read(a, "f").Undone)
+		})
+	}
+}
+
 func TestKnownIssueALaterDeclarationHidesAnUndoneOneBehindASnapshot(t *testing.T) {
 	known.Issue(t, flaggedBehindALaterDeclaration(t, true), "a flight that was answered contingent is nonconforming, and not flagged `undone`")
 }

@@ -200,7 +200,7 @@ func (t telling) tell(ctx context.Context, f *Flight) (*Flight, error) {
 		return nil, err
 	}
 	expired := f.Entry.State == index.Ended && f.Entry.Expires <= t.p.index.Now() // That happens in any lineage.
-	if !f.Certified && !expired && t.p.recordTold(ctx, f.Entry) != nil {
+	if !f.Certified && !expired && t.recordTold(ctx, f.Entry) != nil {
 		return nil, unknownOutcome()
 	}
 	return f, nil
@@ -226,38 +226,40 @@ func (t telling) tellClosed(ctx context.Context, f *Flight) (*Flight, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, optionalWriteWait)
 	defer cancel()
-	if t.p.recordTold(ctx, f.Entry) == nil && f.Undone {
+	if t.recordTold(ctx, f.Entry) == nil && f.Undone {
 		f.Undone = t.told.Entry.State.Closed()
 	}
 	return f, nil
 }
 
-// recordTold records a version, unless the book has that one, a later one, or one of another lineage.
-// A declaration does not replace the record of a loss, since it lifts no flag.
-func (p *Provider) recordTold(ctx context.Context, e *index.Entry) error {
-	return p.recordToldOn(ctx, 0, e)
-}
-
-// recordDeclared is recordTold for the version that a declaration has just made in a lineage, if that is not certified.
+// recordDeclared is recordTold for the version that a declaration has just made, if that is not certified.
 func (h Lineage) recordDeclared(ctx context.Context, e *index.Entry) error {
-	if h.p.certified(e) {
-		return nil
-	}
-	basis := attempts.BasisAt(h.p.log, h.p.index.Seq())
-	if h.ended() || h.p.recordToldOn(ctx, basis, e) != nil {
+	if !h.p.certified(e) && h.recordTold(ctx, e) != nil {
 		return unknownOutcome()
 	}
 	return nil
 }
 
-func (p *Provider) recordToldOn(ctx context.Context, basis attempts.Basis, e *index.Entry) error {
+// recordTold records a version that was seen in this lineage, unless the book has that one, a later one, or one of another lineage.
+// A declaration does not replace the record of a loss, since it lifts no flag.
+func (h Lineage) recordTold(ctx context.Context, e *index.Entry) error {
+	p, basis := h.p, attempts.Basis(0)
+	if !e.State.Closed() {
+		basis = attempts.BasisAt(p.log, e.DeclaredIn)
+	}
+	if h.ended() {
+		return unknownOutcome()
+	}
 	for {
 		told, err := p.checkTold(ctx, e.ID)
 		if err != nil {
 			return err
 		}
-		if told != nil && (!descends(e, told.Entry) || descends(told.Entry, e) || isUndone(told, e) && !e.State.Closed()) {
-			return nil
+		if told != nil {
+			has := descends(told.Entry, e) && (told.Basis != 0 || basis == 0) // A node that did not know the branch may have recorded it.
+			if has || !descends(e, told.Entry) || isUndone(told, e) && !e.State.Closed() {
+				return nil
+			}
 		}
 		if err := p.book.Do(ctx, told.ReplaceOn(uint64(basis), records.NothingLost, e)); !errors.Is(err, book.ErrCondition) {
 			return err

@@ -79,6 +79,8 @@ type Conduct struct {
 	// Restated is the Cursor of the last Change that made the flight off nominal or brought it back,
 	// or that a declaration made. Declared is that of the last declaration.
 	Restated, Declared uint64
+	// DeclaredIn is the Seq of that declaration, by which a node knows which branch of the log has it.
+	DeclaredIn uint64
 
 	declaredAt int64
 	// alarmed is the Seq of the last command that found the flight off nominal. Nothing older may lift that.
@@ -117,6 +119,7 @@ func (c *Conduct) fields(k *codec) {
 	k.flag(&c.lingers)
 	number(k, &c.Restated)
 	number(k, &c.Declared)
+	number(k, &c.DeclaredIn)
 	number(k, &c.declaredAt)
 	number(k, &c.alarmed)
 	number(k, &c.replanning)
@@ -415,7 +418,7 @@ func (s *state) settle(r row, e *Entry, sh *shape, why cause) *Entry {
 		}
 	}
 	if declared {
-		e.Declared, e.declaredAt = e.Restated, present
+		e.Declared, e.DeclaredIn, e.declaredAt = e.Restated, s.seq, present
 	}
 	e.Expires = s.expiryOf(e)
 	if sh != nil || e.Restated != old.Restated || e.Overdue != old.Overdue || e.Expires != old.Expires {
