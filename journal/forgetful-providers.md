@@ -22,11 +22,12 @@ A vacancy that is certified leaves a pool of four, in which three certify. So it
 A seat that recovers with no leader hears every node, and takes no new id. That left two more holes, both found by argument.
 
 - **A promise that only the liar has.** It stays good for a later term, beside one from a seat that lags. A new id after each recovery would void it, at five moves and an election for each power cut. Promising only after a second rival has entered the term would add half a trip to each election. Instead a seat promises at most 16 terms past what two rivals report, and a recovery skips 16.
-- **A forgotten doubt.** A recovered seat doubts itself while any move that it has heard of is not certified.
+- **A forgotten doubt.** A recovered seat doubts every move that any node doubts, or holds uncertified where its own log does not.
 
 ## Wrong guesses
 
 - **Every recovered seat can wait for a count of five.** After a power cut with one mirror dead, that mirror's seat never gives its word, so the tier was gone until the machine returned.
+- **A recovered seat can doubt itself in place of the provider that moved.** That is the same mistake, and a tester found it in an orderly shutdown, whose last handovers are not certified.
 - **A node stops being forgetful once the log is certified past where it rejoined.** A liar can show it a short log, and let the rest be certified later. It takes a read that four seats answered.
 - **Only seats that vote can bear out a term.** One below its floor does not vote yet, so pools with two wiped disks elected nobody. The simulation showed that at once.
 - **A node that discards its log to undo a fork is forgetful.** It carries its promises over in memory.
@@ -38,6 +39,8 @@ A seat that recovers with no leader hears every node, and takes no new id. That 
 ## Cost
 
 If a seat's machine reboots within about 6 s of another provider's going down, answers say `majority` until that provider returns or is removed. Before, they were certified once the machine was back. The rest cannot tell that from the attack. `TestASeatThatABareMajorityMovedCertifiesOnlyOnceItsSiblingsFollow` demanded the tier in just that state, so it now restarts a process, and a second test has the reboot.
+
+The same holds if two seats' machines fail together and only one returns, until the other is retired.
 
 ## Left open
 

@@ -122,6 +122,8 @@ func (o *operator) showNodes(reports []nodeReport) {
 		state := "ready"
 		if !s.Ready {
 			state = "NOT READY: waiting for " + cmp.Or(s.Index.Waiting, s.Book.Waiting, "its start or stop")
+		} else if s.Index.Waiting != "" {
+			state += ", but waiting for " + s.Index.Waiting
 		}
 		rows = append(rows, []string{r.Name, r.URL, roleIn(s.Index, s.Node), strconv.FormatUint(s.Index.Applied, 10), roleIn(s.Book, s.Node), state})
 	}
@@ -184,7 +186,7 @@ func (o *operator) showProviders(verdict health.Pool) {
 	case client.Certified:
 		o.sayf("New clearances are certified.")
 	case client.Majority:
-		o.sayf("New clearances have ONLY A MAJORITY: too few providers are voting to certify them.")
+		o.sayf("New clearances have ONLY A MAJORITY: too few providers are voting to certify them, or a seat waits for a node of its provider.")
 	}
 	switch c := verdict.Checkpoint; {
 	case c == nil:

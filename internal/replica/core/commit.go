@@ -54,7 +54,7 @@ func (cm *commitRule) start(stored *wire.State) {
 	cm.commit = cm.view.Applied.Index
 	cm.copies = copies{required: stored.Copied, released: cm.commit}
 	cm.tiers.position = stored.CertifiedPosition
-	cm.settling = settling{doubts: stored.Doubts, parties: stored.CertifiedParties, through: stored.CertifiedMoves}
+	cm.settling = settling{doubts: stored.Doubts, parties: stored.CertifiedParties, through: stored.CertifiedMoves, holdersHidden: true}
 	cm.memory.soundIn = stored.SoundIn
 	cm.excuses.until = map[uint64]uint64{}
 }
@@ -71,7 +71,7 @@ func (cm *commitRule) load(stored *wire.State) {
 
 // skipTo goes on from a peer's snapshot, which the machine has taken in place of the entries.
 func (cm *commitRule) skipTo(index uint64) {
-	cm.commit, cm.copies.released, cm.tiers.waiting = index, index, nil
+	cm.commit, cm.copies.released, cm.tiers.waiting, cm.settling.holdersHidden = index, index, nil, true
 	if cm.Notary.Trusted {
 		cm.certified = index
 	}

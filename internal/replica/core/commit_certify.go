@@ -85,7 +85,7 @@ func (cm *commitRule) certifiableWithout(party string, disputes []dispute) uint6
 			return math.MaxUint64
 		case !ok || seat.Party == party:
 			return 0
-		case !doubted && cm.settledByLog(seat):
+		case !doubted && (cm.settledByLog(seat) || spare && (said.GetHandedOver() || said == nil && cm.handedOver())):
 		case !cm.settledAs(seat, said) || doubted && (said.GetDivided() || said == nil && !cm.united()):
 			return 0
 		case !spare && (said.GetForgetful() || said == nil && cm.forgetfulParty()):

@@ -35,6 +35,9 @@ type settling struct {
 	partiesAt uint64
 	// through is an entry such that each move which starts there or earlier is certified to its end.
 	through uint64
+	// holders are the nodes that have had this party's seat since the last certified seats, unless a snapshot has hidden some.
+	holders       []string
+	holdersHidden bool
 	// awaited is an entry that has been committed, and not certified, since awaitedAt.
 	awaited   uint64
 	awaitedAt time.Duration
@@ -46,10 +49,17 @@ func (cm *commitRule) noteCertified() {
 	if cm.certified >= seats.At {
 		s.through = max(s.through, seats.At-one(len(seats.Outgoing) > 0))
 	}
-	if cm.certified >= seats.At && len(seats.Outgoing) == 0 && s.partiesAt != seats.At+1 {
-		s.parties, s.partiesAt = nil, seats.At+1
+	if cm.certified >= seats.At && len(seats.Outgoing) == 0 && (s.partiesAt != seats.At+1 || s.holdersHidden) {
+		s.parties, s.partiesAt, s.holders, s.holdersHidden = nil, seats.At+1, nil, false
 		for _, seat := range seats.Current {
 			s.parties = append(s.parties, seat.Party)
+		}
+	}
+	for _, set := range [2][]ledger.Seat{seats.Current, seats.Outgoing} {
+		for _, seat := range set {
+			if seat.Party == cm.peers.party && !slices.Contains(s.holders, seat.Node) {
+				s.holders = append(s.holders, seat.Node)
+			}
 		}
 	}
 	if over := func(d *wire.Doubt) bool { return d.Index <= cm.certified }; slices.ContainsFunc(s.doubts, over) {
@@ -79,7 +89,19 @@ func (cm *commitRule) unsettled() bool {
 	if cm.certifiedID(cm.member) {
 		return false
 	}
-	return !cm.moveHasEnded() || !cm.siblingsFollow(func(p *peer) bool { return p.commit.Index >= cm.view.Seats.At })
+	return !cm.moveHasEnded() || !cm.siblingsFollow(cm.followsMove)
+}
+
+func (cm *commitRule) followsMove(p *peer) bool { return p.commit.Index >= cm.view.Seats.At }
+
+// handedOver reports whether every node that has lately held this seat has followed its move. That is enough in a count with a
+// seat to spare. Any other sibling can only hold it by a move on another branch, which some seat in that count then doubts.
+func (cm *commitRule) handedOver() bool {
+	s := &cm.settling
+	return cm.moveHasEnded() && !s.holdersHidden && !slices.ContainsFunc(s.holders, func(node string) bool {
+		p := cm.peers.byName[node]
+		return p != nil && !cm.follows(p, cm.followsMove)
+	})
 }
 
 func (cm *commitRule) united() bool {
@@ -89,9 +111,11 @@ func (cm *commitRule) united() bool {
 // siblingsFollow reports whether each of this party's other nodes has committed enough of this
 // log, and is in the present term. In a later one it may have promised another branch.
 func (cm *commitRule) siblingsFollow(enough func(*peer) bool) bool {
-	return !slices.ContainsFunc(cm.peers.list, func(p *peer) bool {
-		return p.party == cm.peers.party && (p.status.GetTerm() != cm.term || !cm.log.has(p.commit) || !enough(p))
-	})
+	return !slices.ContainsFunc(cm.peers.list, func(p *peer) bool { return p.party == cm.peers.party && !cm.follows(p, enough) })
+}
+
+func (cm *commitRule) follows(p *peer, enough func(*peer) bool) bool {
+	return p.status.GetTerm() == cm.term && cm.log.has(p.commit) && enough(p)
 }
 
 // joinSiblingsTerm is for a seat that could help to certify, but for a sibling in a later term. An old holder is,
@@ -123,37 +147,56 @@ func (cm *commitRule) doubt(party string, index uint64) bool {
 	return true
 }
 
-// doubtMovesAfter is for a node that drops the entries after an index. The write that drops them stores the doubts.
-func (cm *commitRule) doubtMovesAfter(kept uint64) (news bool) {
+// movesAfter lists the moves that start in this log after an index.
+func (cm *commitRule) movesAfter(kept uint64) (moves []*wire.Doubt) {
 	for _, index := range cm.log.seatChangesAfter(kept) {
 		if party, _ := cm.known.Find(ledger.ClaimIn(cm.log.at(index)).GetNode()); party != nil {
-			news = cm.doubt(party.ID, index) || news
+			moves = append(moves, &wire.Doubt{Party: party.ID, Index: index})
 		}
+	}
+	return moves
+}
+
+// uncertifiedMoves lists those that this log could still lose.
+func (cm *commitRule) uncertifiedMoves() (moves []*wire.Doubt) {
+	for _, seat := range cm.view.Seats.Current {
+		if !ledger.MadeBy(seat.Member, cm.certified) {
+			moves = append(moves, &wire.Doubt{Party: seat.Party, Index: cm.view.Seats.At})
+		}
+	}
+	return append(moves, cm.movesAfter(cm.view.Applied.Index)...)
+}
+
+func (cm *commitRule) doubtAll(moves []*wire.Doubt) (news bool) {
+	for _, d := range moves {
+		news = cm.doubt(d.GetParty(), d.GetIndex()) || news
 	}
 	return news
 }
 
+// doubtMovesAfter is for a node that drops the entries after an index. The write that drops them stores the doubts.
+func (cm *commitRule) doubtMovesAfter(kept uint64) { cm.doubtAll(cm.movesAfter(kept)) }
+
 // doubtEveryMove is for a node that gives up its whole log, and cannot tell what the next one shares with it.
-func (cm *commitRule) doubtEveryMove() (news bool) {
-	for _, seat := range cm.view.Seats.Current {
-		if !ledger.MadeBy(seat.Member, cm.certified) {
-			news = cm.doubt(seat.Party, cm.view.Seats.At) || news
-		}
-	}
-	return cm.doubtMovesAfter(cm.view.Applied.Index) || news
-}
+func (cm *commitRule) doubtEveryMove() (news bool) { return cm.doubtAll(cm.uncertifiedMoves()) }
 
 func (cm *commitRule) describeSettling(s *wire.Status) {
 	s.Doubts = cm.settling.doubts
 	if s.Member != 0 && !cm.Notary.Trusted {
 		s.Unsettled, s.Divided = cm.unsettled(), !cm.united()
+		s.HandedOver = s.Unsettled && cm.handedOver()
 	}
 }
 
-func (cm *commitRule) onSiblingsDoubts(doubts []*wire.Doubt) {
-	for _, d := range doubts {
-		cm.doubt(d.GetParty(), d.GetIndex())
+// awaitedSibling names a silent node without whose word this seat may be left out of a count, while the log is not certified.
+func (cm *commitRule) awaitedSibling() string {
+	doubted := slices.ContainsFunc(cm.disputes(), func(d dispute) bool { return d.about == cm.peers.party })
+	for _, p := range cm.peers.list {
+		if p.party == cm.peers.party && cm.counts() && cm.now-p.heardAt > 2*linkEvery && cm.certified < cm.commit && (doubted || cm.unsettled()) {
+			return p.name
+		}
 	}
+	return ""
 }
 
 // settledByLog reports whether the log alone shows that a seat has one holder, or has it count beside the outgoing seats.

@@ -109,6 +109,8 @@ func (c *Core) waiting() string {
 		return "the log, with which it is catching up"
 	case c.commits.awaitsEarlierNewcomer(c.peers.party):
 		return "a seat, which a newcomer gets once the present seats are certified: bring back any provider that is down, or remove it"
+	case c.commits.awaitedSibling() != "":
+		return "the word of " + c.commits.awaitedSibling() + ", without which this seat does not help to certify: start it, or retire it"
 	}
 	return ""
 }

@@ -227,7 +227,7 @@ func (c *Core) onStatus(p *peer, s *wire.Status) {
 	}
 	if p.party == c.peers.party {
 		c.seating.keepNote(p, old)
-		c.commits.onSiblingsDoubts(s.Doubts)
+		c.commits.doubtAll(s.Doubts)
 	}
 	c.reads.onRounds(p, old)
 	c.catchUp.onFollowRequest(p)

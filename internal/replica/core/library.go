@@ -57,7 +57,8 @@ func (c *Core) restartRaft() {
 		ID: c.member, Storage: storage{c}, Applied: c.view.Applied.Index, Logger: silent,
 		ElectionTick: 10, HeartbeatTick: 1, // only a leader is ticked; election.go times the rest
 		PreVote: true, AsyncStorageWrites: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
-		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: 64 << 20,
+		DisableConfChangeValidation: true, // proposeSeats decides
+		MaxSizePerMsg:               maxMessageBytes, MaxCommittedSizePerReady: 64 << 20,
 		MaxInflightMsgs: 4096, MaxInflightBytes: 8 << 20, MaxUncommittedEntriesSize: maxBacklogBytes / 2,
 	})
 	if err != nil {

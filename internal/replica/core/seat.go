@@ -212,8 +212,11 @@ func (st *seating) beatSeat() {
 // none until its claim is certified (unblockingMove). It has all that the leader has committed.
 func (st *seating) unblocksPool() bool {
 	leader := st.election.leader
-	return st.view.Roster.CertifiedOnly && st.view.Seats.OfNode("").Member != 0 && leader != nil && st.alive(leader) &&
-		leader.commit.Index <= st.view.Applied.Index && leader.commit.Index < leader.held.Index
+	return st.mayNeedUnblocking() && leader != nil && st.alive(leader) && leader.commit.Index <= st.view.Applied.Index && leader.commit.Index < leader.held.Index
+}
+
+func (st *seating) mayNeedUnblocking() bool {
+	return st.view.Roster.CertifiedOnly && st.view.Seats.OfNode("").Member != 0
 }
 
 // mayClaim is false for a node that has changed party until its old party has
@@ -252,13 +255,17 @@ func (st *seating) onClaim(p *peer, data []byte) {
 	}
 	if claim.Node == p.name && st.Notary.Signer(st.view.Roster, st.Notary.Claim(&claim), p.name, claim.Signature) != "" {
 		st.proposeSeats(ledger.Encode(&wire.Claim{Node: claim.Node, Nonce: claim.Nonce, SeatsAt: claim.SeatsAt, Signature: claim.Signature}))
-		if st.seatsMoving() { // A claim that the library dropped does not use up the party's turn.
+		if st.seatsMoving() { // A claim that was dropped does not use up the party's turn.
 			p.limits.seatMovedAt = st.now
 		}
 	}
 }
 
+// proposeSeats starts a change once the last has ended and this term has opened. A claim that is dropped is sent again.
 func (st *seating) proposeSeats(claim []byte) {
-	_ = st.raft.ProposeConfChange(ledger.SeatProposal(claim)) // a dropped claim is sent again
+	if st.seatsMoving() || st.view.Applied.Term != st.term && !st.mayNeedUnblocking() {
+		return
+	}
+	_ = st.raft.ProposeConfChange(ledger.SeatProposal(claim))
 	st.drainRaft()
 }

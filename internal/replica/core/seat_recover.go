@@ -23,7 +23,7 @@ import (
 //     terms, stores the seat's new tenure (seat_tenure.go), and says what it holds.
 //  3. It resumes in that term, and backs no candidate with less than the most
 //     that anyone answers for, which is its floor. It may have forgotten a doubt
-//     (commit_settled.go), so it doubts itself while any move that it has heard of is not certified.
+//     (commit_settled.go), so it doubts every move that any of them doubts, or holds uncertified where this log does not.
 //
 // model/return.pml checks the rule.
 type recovery struct {
@@ -132,7 +132,7 @@ func (st *seating) advanceRecovery() {
 	}
 	term, lowest, floor, complete := max(st.term, st.tenures.since), r.target, st.log.last(), true
 	var silent []string
-	var lastMove uint64
+	var moves []*wire.Doubt
 	for i := 0; i < len(r.asking); i++ {
 		p := st.answered(r.asking[i])
 		if p == nil || p.reached() < r.target && !st.alive(p) {
@@ -150,10 +150,8 @@ func (st *seating) advanceRecovery() {
 		if p.status.Sole && p.status.Commit.GetIndex() > st.commit {
 			complete = false // what it has yet to apply may list more mirrors
 		}
-		term, lowest, lastMove = max(term, p.status.Term), min(lowest, p.reached()), max(lastMove, p.status.SeatsAt)
-		for _, d := range p.status.Doubts {
-			lastMove = max(lastMove, d.GetIndex())
-		}
+		term, lowest = max(term, p.status.Term), min(lowest, p.reached())
+		moves = append(moves, st.movesToDoubt(p)...)
 		if floor.Before(p.answersFor()) {
 			floor = p.answersFor()
 		}
@@ -181,8 +179,10 @@ func (st *seating) advanceRecovery() {
 		st.term = max(st.term, r.target)
 		r.restart()
 		r.waitingAt = st.now
-		if !st.TrustDisk {
-			st.commits.doubt(st.peers.party, min(lastMove, floor.Index+1))
+		for _, d := range moves {
+			if !st.TrustDisk && st.known.Has(d.GetParty()) { // No index that a liar names outlasts the first new entry.
+				st.commits.doubt(d.Party, min(d.Index, floor.Index+1))
+			}
 		}
 		// It may have voted in this term and forgotten, so it counts as having voted.
 		st.becomeMember(member, member, floor)
@@ -190,11 +190,22 @@ func (st *seating) advanceRecovery() {
 	}
 }
 
+// movesToDoubt lists the moves, known to a peer, that this seat may have dropped and forgotten. One that it holds it would doubt as it dropped it.
+func (st *seating) movesToDoubt(p *peer) []*wire.Doubt {
+	moves := p.status.Doubts
+	if !st.log.has(p.held) && (p.status.SeatsAt != st.lastSeats() || !slices.Equal(p.status.SeatNodes, st.seatNodes())) {
+		moves = slices.Concat(moves, p.status.Moves)
+	}
+	return moves[:min(len(moves), maxSeatNodes)]
+}
+
+func (st *seating) lastSeats() uint64 { return max(st.view.Seats.At, st.log.lastSeatChange()) }
+
 func (st *seating) describeRecovery(p *peer, s *wire.Status) {
 	s.Recovering, s.TargetTerm = st.recovery.after != 0, st.recovery.target
 	if p.status.GetRecovering() {
-		s.SeatsAt, s.SeatNodes, s.Departed = max(st.view.Seats.At, st.log.lastSeatChange()), st.seatNodes(), st.departed()
-		s.SyncedTenure = st.syncedTenure(p)
+		s.SeatsAt, s.SeatNodes, s.Departed = st.lastSeats(), st.seatNodes(), st.departed()
+		s.SyncedTenure, s.Moves = st.syncedTenure(p), st.commits.uncertifiedMoves()
 	}
 }
 

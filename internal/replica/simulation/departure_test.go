@@ -198,6 +198,7 @@ func TestInAPoolOfTwoARetirementThatRacesAHandoverStopsNothing(t *testing.T) {
 			w.retire(mirror, mirror)
 			w.run(2 * time.Second)
 			require.True(t, w.serves(leader), leader.status().Waiting)
+			require.Equal(t, leader.seats().OfNode(mirror.name).Member != 0, mirror.listedIn(w.newest), "it is retired unless it has the seat")
 		})
 	}
 }

@@ -117,7 +117,7 @@ func TestARecoveredSeatThatMayHaveForgottenADoubtCertifiesOnlyWithASeatToSpare(t
 	clear(w.cut)
 	for _, n := range w.all { // The other doubter answers the recovery, and acknowledges nothing.
 		n.hears = func(from *node, env *wire.Envelope) bool {
-			return from != doubts || env.Status == nil || !env.Status.Acked
+			return from.party != doubts.party || env.Status == nil || !env.Status.Acked
 		}
 	}
 	w.startAll()
@@ -142,19 +142,61 @@ func TestASeatThatRebootsAsAProviderStopsCertifiesOnlyWithThatProvider(t *testin
 	w.requireCertified(10*time.Second, w.all)
 }
 
+func TestAPowerCutAfterMovesOnABareMajorityNeedsNoMirrorThatNeverHadASeat(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
+	for name, of := range map[string]int{"of a provider that moved": 0, "of another": 2} {
+		t.Run(name, func(t *testing.T) {
+			w := newPool(t, 1, fifteen)
+			rest := w.followers()
+			rest[0].crash(true)
+			rest[1].crash(true)
+			w.run(3 * time.Second)
+			require.Less(t, rest[2].status().Certified, rest[2].seats().At)
+			mirrors := slices.DeleteFunc(w.nodesOf(rest[of].party), func(n *node) bool { return n == rest[of] || n.status().Voter })
+			w.cutPower()
+			start(slices.DeleteFunc(slices.Clone(w.all), func(n *node) bool { return n == mirrors[0] }))
+			w.requireCertified(20*time.Second, w.running())
+		})
+	}
+}
+
+// A liar, the disk that may have been put back and the machine that is silent could have elected another leader.
+func TestASeatNamesTheDeadMachineThatKeepsThePoolFromCertifying(t *testing.T) {
+	effort.NeedsFull(t)
+	w := newPool(t, 1, five)
+	rest := w.followers()
+	dead, heir := rest[1], w.byName[rest[1].party+"1"]
+	rest[0].crash(true)
+	dead.crash(true)
+	w.run(4 * time.Second)
+	rest[0].start()
+	w.run(10 * time.Second)
+	require.False(t, w.certifies(heir, w.requireAnswer(heir)))
+	require.Contains(t, heir.status().Waiting, "the word of "+dead.name)
+	w.retire(heir, dead)
+	w.requireCertified(10*time.Second, w.running())
+	require.Empty(t, heir.status().Waiting)
+}
+
 func TestACertifiedVacancyStandsInForASeatThatIsNotSettled(t *testing.T) {
 	effort.NeedsFull(t)
 	t.Parallel()
 	for name, s := range map[string]shape{"by default": fifteen, "under certified_only": {parties: 5, nodes: 3, roundTrip: fifteen.roundTrip, certifiedOnly: true}} {
-		for _, returns := range []bool{false, true} {
-			t.Run(fmt.Sprint(name, ", the provider returns: ", returns), func(t *testing.T) {
-				w := newPool(t, 1, s)
-				rest := w.followers()
-				w.stopParty(rest[0].party)
+		for seed := range uint64(8) {
+			returns, leads := seed%2 == 1, seed%4 >= 2
+			t.Run(fmt.Sprint(name, ", ", seed), func(t *testing.T) {
+				w := newPool(t, seed, s)
+				absent := w.followers()[0].party
+				w.stopParty(absent)
 				w.run(longSilence)
-				rest[1].wipe()
+				if leads {
+					w.leader().wipe()
+				} else {
+					w.followers()[0].wipe()
+				}
 				if returns {
-					w.startParty(rest[0].party)
+					w.startParty(absent)
 				}
 				w.requireCertified(15*time.Second, w.running())
 			})

@@ -377,6 +377,8 @@ type Status struct {
 	Divided           bool                   `protobuf:"varint,91,opt,name=divided,proto3" json:"divided,omitempty"`                                              // some node of the sender's party has committed nothing of this term
 	Forgetful         bool                   `protobuf:"varint,92,opt,name=forgetful,proto3" json:"forgetful,omitempty"`                                          // the sender, or to a rival any node of its party, may not know who has voted for that party
 	FreshSpared       bool                   `protobuf:"varint,93,opt,name=fresh_spared,json=freshSpared,proto3" json:"fresh_spared,omitempty"`                   // fresh_echo was proved with a seat to spare
+	HandedOver        bool                   `protobuf:"varint,94,opt,name=handed_over,json=handedOver,proto3" json:"handed_over,omitempty"`                      // the sender is unsettled, but only by nodes that have not held its seat
+	Moves             []*Doubt               `protobuf:"bytes,95,rep,name=moves,proto3" json:"moves,omitempty"`                                                   // for a recovering receiver: the uncertified moves in the sender's log
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -808,6 +810,20 @@ func (x *Status) GetFreshSpared() bool {
 		return x.FreshSpared
 	}
 	return false
+}
+
+func (x *Status) GetHandedOver() bool {
+	if x != nil {
+		return x.HandedOver
+	}
+	return false
+}
+
+func (x *Status) GetMoves() []*Doubt {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
 }
 
 // Doubt says that a node has dropped an entry which moves a party's seat, and which another branch may have kept.
@@ -2574,7 +2590,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x05Point\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xfc\r\n" +
+	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xcb\x0e\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x16\n" +
@@ -2645,7 +2661,10 @@ const file_wire_proto_rawDesc = "" +
 	"\x06doubts\x18Z \x03(\v2\x16.airpact.replica.DoubtR\x06doubts\x12\x18\n" +
 	"\adivided\x18[ \x01(\bR\adivided\x12\x1c\n" +
 	"\tforgetful\x18\\ \x01(\bR\tforgetful\x12!\n" +
-	"\ffresh_spared\x18] \x01(\bR\vfreshSpared\"3\n" +
+	"\ffresh_spared\x18] \x01(\bR\vfreshSpared\x12\x1f\n" +
+	"\vhanded_over\x18^ \x01(\bR\n" +
+	"handedOver\x12,\n" +
+	"\x05moves\x18_ \x03(\v2\x16.airpact.replica.DoubtR\x05moves\"3\n" +
 	"\x05Doubt\x12\x14\n" +
 	"\x05party\x18\x01 \x01(\tR\x05party\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb9\x01\n" +
@@ -2852,47 +2871,48 @@ var file_wire_proto_depIdxs = []int32{
 	2,  // 14: airpact.replica.Status.probe_echo:type_name -> airpact.replica.Point
 	2,  // 15: airpact.replica.Status.disowns:type_name -> airpact.replica.Point
 	4,  // 16: airpact.replica.Status.doubts:type_name -> airpact.replica.Doubt
-	5,  // 17: airpact.replica.Raft.entries:type_name -> airpact.replica.Entry
-	11, // 18: airpact.replica.Raft.promise:type_name -> airpact.replica.Promise
-	10, // 19: airpact.replica.Raft.head:type_name -> airpact.replica.Head
-	5,  // 20: airpact.replica.Feed.entries:type_name -> airpact.replica.Entry
-	2,  // 21: airpact.replica.Feed.committed:type_name -> airpact.replica.Point
-	10, // 22: airpact.replica.Feed.head:type_name -> airpact.replica.Head
-	2,  // 23: airpact.replica.Feed.first:type_name -> airpact.replica.Point
-	2,  // 24: airpact.replica.Feed.commit:type_name -> airpact.replica.Point
-	8,  // 25: airpact.replica.Election.votes:type_name -> airpact.replica.Signature
-	2,  // 26: airpact.replica.Head.point:type_name -> airpact.replica.Point
-	2,  // 27: airpact.replica.Promise.head:type_name -> airpact.replica.Point
-	11, // 28: airpact.replica.Opening.promises:type_name -> airpact.replica.Promise
-	10, // 29: airpact.replica.Fork.low:type_name -> airpact.replica.Head
-	10, // 30: airpact.replica.Fork.high:type_name -> airpact.replica.Head
-	5,  // 31: airpact.replica.Fork.entries:type_name -> airpact.replica.Entry
-	15, // 32: airpact.replica.Payload.batch:type_name -> airpact.replica.Batch
-	16, // 33: airpact.replica.Payload.checkpoint:type_name -> airpact.replica.Checkpoint
-	12, // 34: airpact.replica.Payload.opening:type_name -> airpact.replica.Opening
-	17, // 35: airpact.replica.Checkpoint.previous:type_name -> airpact.replica.Certificate
-	2,  // 36: airpact.replica.Certificate.point:type_name -> airpact.replica.Point
-	8,  // 37: airpact.replica.Certificate.signatures:type_name -> airpact.replica.Signature
-	8,  // 38: airpact.replica.Claim.witnesses:type_name -> airpact.replica.Signature
-	2,  // 39: airpact.replica.Farewell.last:type_name -> airpact.replica.Point
-	20, // 40: airpact.replica.Ledger.seats:type_name -> airpact.replica.Seat
-	20, // 41: airpact.replica.Ledger.outgoing:type_name -> airpact.replica.Seat
-	21, // 42: airpact.replica.Ledger.sessions:type_name -> airpact.replica.Session
-	2,  // 43: airpact.replica.Ledger.terms:type_name -> airpact.replica.Point
-	17, // 44: airpact.replica.Snapshot.certificate:type_name -> airpact.replica.Certificate
-	22, // 45: airpact.replica.Snapshot.ledger:type_name -> airpact.replica.Ledger
-	2,  // 46: airpact.replica.Snapshot.terms:type_name -> airpact.replica.Point
-	10, // 47: airpact.replica.State.head:type_name -> airpact.replica.Head
-	19, // 48: airpact.replica.State.farewell:type_name -> airpact.replica.Farewell
-	1,  // 49: airpact.replica.State.tenures:type_name -> airpact.replica.Tenure
-	4,  // 50: airpact.replica.State.doubts:type_name -> airpact.replica.Doubt
-	17, // 51: airpact.replica.Evidence.certificates:type_name -> airpact.replica.Certificate
-	13, // 52: airpact.replica.Evidence.fork:type_name -> airpact.replica.Fork
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	4,  // 17: airpact.replica.Status.moves:type_name -> airpact.replica.Doubt
+	5,  // 18: airpact.replica.Raft.entries:type_name -> airpact.replica.Entry
+	11, // 19: airpact.replica.Raft.promise:type_name -> airpact.replica.Promise
+	10, // 20: airpact.replica.Raft.head:type_name -> airpact.replica.Head
+	5,  // 21: airpact.replica.Feed.entries:type_name -> airpact.replica.Entry
+	2,  // 22: airpact.replica.Feed.committed:type_name -> airpact.replica.Point
+	10, // 23: airpact.replica.Feed.head:type_name -> airpact.replica.Head
+	2,  // 24: airpact.replica.Feed.first:type_name -> airpact.replica.Point
+	2,  // 25: airpact.replica.Feed.commit:type_name -> airpact.replica.Point
+	8,  // 26: airpact.replica.Election.votes:type_name -> airpact.replica.Signature
+	2,  // 27: airpact.replica.Head.point:type_name -> airpact.replica.Point
+	2,  // 28: airpact.replica.Promise.head:type_name -> airpact.replica.Point
+	11, // 29: airpact.replica.Opening.promises:type_name -> airpact.replica.Promise
+	10, // 30: airpact.replica.Fork.low:type_name -> airpact.replica.Head
+	10, // 31: airpact.replica.Fork.high:type_name -> airpact.replica.Head
+	5,  // 32: airpact.replica.Fork.entries:type_name -> airpact.replica.Entry
+	15, // 33: airpact.replica.Payload.batch:type_name -> airpact.replica.Batch
+	16, // 34: airpact.replica.Payload.checkpoint:type_name -> airpact.replica.Checkpoint
+	12, // 35: airpact.replica.Payload.opening:type_name -> airpact.replica.Opening
+	17, // 36: airpact.replica.Checkpoint.previous:type_name -> airpact.replica.Certificate
+	2,  // 37: airpact.replica.Certificate.point:type_name -> airpact.replica.Point
+	8,  // 38: airpact.replica.Certificate.signatures:type_name -> airpact.replica.Signature
+	8,  // 39: airpact.replica.Claim.witnesses:type_name -> airpact.replica.Signature
+	2,  // 40: airpact.replica.Farewell.last:type_name -> airpact.replica.Point
+	20, // 41: airpact.replica.Ledger.seats:type_name -> airpact.replica.Seat
+	20, // 42: airpact.replica.Ledger.outgoing:type_name -> airpact.replica.Seat
+	21, // 43: airpact.replica.Ledger.sessions:type_name -> airpact.replica.Session
+	2,  // 44: airpact.replica.Ledger.terms:type_name -> airpact.replica.Point
+	17, // 45: airpact.replica.Snapshot.certificate:type_name -> airpact.replica.Certificate
+	22, // 46: airpact.replica.Snapshot.ledger:type_name -> airpact.replica.Ledger
+	2,  // 47: airpact.replica.Snapshot.terms:type_name -> airpact.replica.Point
+	10, // 48: airpact.replica.State.head:type_name -> airpact.replica.Head
+	19, // 49: airpact.replica.State.farewell:type_name -> airpact.replica.Farewell
+	1,  // 50: airpact.replica.State.tenures:type_name -> airpact.replica.Tenure
+	4,  // 51: airpact.replica.State.doubts:type_name -> airpact.replica.Doubt
+	17, // 52: airpact.replica.Evidence.certificates:type_name -> airpact.replica.Certificate
+	13, // 53: airpact.replica.Evidence.fork:type_name -> airpact.replica.Fork
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }

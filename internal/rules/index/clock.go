@@ -41,6 +41,8 @@ type clock struct {
 	present int64
 	// latest is the latest time that two clocks read and no majority's contradict, or zero.
 	latest int64
+	// utmost is the same for a time that one clock reads. It is no earlier than the true time, unless a majority are slow.
+	utmost int64
 	// askedAt is the Seq of the reading that called for the leap that is still wanted, or zero.
 	askedAt uint64
 	// disputed is set once two providers have objected to that leap.
@@ -92,6 +94,7 @@ func (c *clock) fields(k *codec) {
 	}
 	if !k.former {
 		number(k, &c.latest)
+		number(k, &c.utmost)
 		number(k, &c.askedAt)
 		k.flag(&c.disputed)
 		c.dating.fields(k)
@@ -157,7 +160,7 @@ func (s *state) endRound() {
 func (s *state) setTimeBack(to time.Time) {
 	s.clock.now = min(s.clock.now, max(1, to.UnixMicro()))
 	s.clock.wanted, s.clock.present = s.clock.now, s.clock.now
-	s.clock.latest, s.clock.askedAt, s.clock.disputed = 0, 0, false
+	s.clock.latest, s.clock.utmost, s.clock.askedAt, s.clock.disputed = 0, 0, 0, false
 	for _, a := range s.accounts {
 		a.watch = watch{}
 	}
@@ -191,8 +194,8 @@ func (x *Index) TimeAlarm() string {
 	case gap.Microseconds() < -alarmingGap:
 		return fmt.Sprintf("pool time stands still, because too few clocks have reached it, by %v: check every provider's clock, "+
 			"and if they are right, set pool time back with 'airpact charter propose --set-time-back now'", -gap.Round(time.Second))
-	case x.Latest() > x.Present()+alarmingGap:
-		return "two providers' clocks are ahead of pool time, and too few others run to tell which is right: check every provider's clock"
+	case x.state.Load().shownDoubt.Load() > alarmingGap:
+		return "some clocks are ahead of pool time, and too few others run to tell which are right: check every provider's clock"
 	}
 	return ""
 }

@@ -63,7 +63,8 @@ func (s *state) drawHazard(e *Entry, why cause) {
 			holds = old.Center == v.Center && slices.Equal(old.Polygon, v.Polygon) && old.CeilingM == v.CeilingM &&
 				(old.FloorM <= v.FloorM || old.FloorM <= float64(seen.AltitudeM-altitudeStepM))
 		}
-		if holds && old.RadiusM == v.RadiusM && old.Start <= v.Start && drawn.State >= e.State {
+		outlasts := why == byReport && old.End > v.End+HazardLife // Wrong clocks dated it.
+		if holds && !outlasts && old.RadiusM == v.RadiusM && old.Start <= v.Start && drawn.State >= e.State {
 			return
 		} else if why == byIndex { // Nothing has been heard of the drone, so it is kept no longer.
 			v.End = old.End

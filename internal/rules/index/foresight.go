@@ -30,10 +30,13 @@ func (s *state) answeredBy(by int64) int64 {
 // It returns nil, or the verdict of a command that must be sent again.
 func (s *state) foresee(by, window int64, self ID, plans ...*geo.Plan) *Verdict {
 	by = s.answeredBy(by)
-	furthest, former := s.present()+MaxForesight, s.former.Load()
-	if s.alarms.next.Load() > by && (by <= furthest || former) {
+	if s.mayMeetMisdated(window, self, plans) {
+		return timeBehind()
+	}
+	if s.alarms.next.Load() > by {
 		return nil
 	}
+	furthest, former := s.present()+MaxForesight, s.former.Load()
 	if by > furthest && former {
 		return timeBehind()
 	}
@@ -47,9 +50,6 @@ func (s *state) foresee(by, window int64, self ID, plans ...*geo.Plan) *Verdict 
 		} else {
 			around = around.Union(p.BoxAround(0, p.Len()))
 		}
-	}
-	if by > furthest && first < by+HazardLife && s.hazardSeemsOver(min(by, last), around, self) {
-		return timeBehind()
 	}
 	var due []ID
 	tooFar := false
@@ -76,20 +76,6 @@ func (s *state) foresee(by, window int64, self ID, plans ...*geo.Plan) *Verdict 
 		return s.foresee(by, window, self, plans...)
 	}
 	return nil
-}
-
-// hazardSeemsOver reports whether another flight's hazard in a box ends before a time, and has not by the present.
-// If the present is behind, the report that drew it may be from a moment ago.
-func (s *state) hazardSeemsOver(by int64, around geo.Box, self ID) bool {
-	for flight, ids := range s.hazards {
-		for _, id := range ids {
-			p := s.row(id).entry.Plan
-			if _, end := p.Span(); flight != self && s.present() < end && end < by && p.BoxAround(0, p.Len()).Meets(around) {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // overdue returns when the hazard or hold that e is still to be given would start, or geo.Forever, and a box that holds it.

@@ -168,7 +168,7 @@ func (s *state) overstay(e *Entry) {
 	for i := 0; i < whole.Len() && (!s.former.Load() || len(last) < formerOverstayVolumes); i++ {
 		if _, end := whole.Times(i); end == e.Expires {
 			v := whole.Volume(i)
-			v.Start, v.End = end, max(end, s.latest())+overstayLife
+			v.Start, v.End = end, max(end, s.present())+overstayLife
 			last = append(last, v)
 		}
 	}

@@ -42,7 +42,7 @@ func (s *state) stillHeld(e *Entry) (held []geo.Volume) {
 		if v.End == last {
 			v.End = max(last+overstayLife, e.Expires)
 		}
-		held = appendDuring(held, v, s.clock.now, s.latest()+HazardLife)
+		held = appendDuring(held, v, s.clock.now, s.present()+HazardLife)
 	}
 	return held
 }

@@ -36,16 +36,43 @@ func TestADroneKeepsItsSkyWhileSlowClocksHoldThePresentBack(t *testing.T) {
 			s, now := afterAnOutage(t, c.slow, c.down)
 			f := s.fly("a", flight("f", disc(1000, 1000, 30, now-minute, now+hour)))
 			s.must(Done, "a", reportOf(f, 2000, 1000, 50, s.Present()-t0))
-			onto := flight("g", disc(2000, 1000, 5, now, now+minute)).with(func(c *Commit) { c.AnswerBy = s.truth + AnswerTime })
+			onto := flight("g", disc(2000, 1000, 5, now, now+minute)).with(func(c *Commit) { c.AnswerBy = s.Present() + AnswerTime })
 			want := map[bool]Outcome{true: Refused, false: Deferred}[c.flagged]
 			require.Equal(t, want, s.send("b", s.fresh(onto)).Outcome)
-			if c.flagged {
-				require.NotEmpty(t, s.TimeAlarm())
-				g := s.fly("a", flight("h", disc(9000, 1000, 30, now-minute, now+hour)))
-				s.must(Done, "a", &Stray{ID: g.ID, State: Contingent})
-			}
+			require.NotEmpty(t, s.TimeAlarm())
+			s.file("b", flight("beside", disc(2000, 5000, 5, now, now+minute), disc(6000, 1000, 5, now, now+minute)))
+
+			hovering := s.fly("a", flight("h", disc(9000, 1000, 30, now+minute, now+hour)))
+			s.must(Done, "a", reportOf(hovering, 9000, 1000, 50, s.Present()-t0))
+			s.must(Deferred, "b", s.fresh(flight("i", disc(9000, 1000, 5, now, now+30*second))))
 		})
 	}
+}
+
+func TestAFastClockThatOthersContradictKeepsNoPlanWaiting(t *testing.T) {
+	s := newSeats(t)
+	s.skew(hour, "b")
+	s.start("b")
+	s.run(5 * second)
+	f := s.fly("a", flight("f", disc(1000, 1000, 30, 0, hour)))
+	s.must(Done, "a", reportOf(f, 2000, 1000, 50, s.Present()-t0))
+	s.file("b", flight("g", disc(2000, 1000, 5, 20*minute, 30*minute)).with(func(c *Commit) { c.AnswerBy = s.truth + hour }))
+}
+
+func TestAHazardThatFastClocksLengthenedShrinksAtTheNextReport(t *testing.T) {
+	s := newSeats(t)
+	s.skew(20*hour, "a", "b")
+	s.start("a", "b")
+	s.stop("c")
+	s.run(5 * second)
+	f := s.fly("d", flight("f", disc(1000, 1000, 30, 0, hour)))
+	s.must(Done, "d", reportOf(f, 2000, 1000, 50, s.Present()-t0))
+	later := flight("g", disc(2000, 1000, 5, 8*hour, 9*hour))
+	s.must(Refused, "e", s.fresh(later))
+	s.skew(0, "a", "b")
+	s.run(second)
+	s.must(Done, "d", reportOf(f, 2000, 1000, 50, s.Present()-t0))
+	s.file("e", later)
 }
 
 func TestAPlanThatMayHaveBegunIsNotFreedWhileSlowClocksHoldThePresentBack(t *testing.T) {

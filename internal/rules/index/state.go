@@ -39,12 +39,12 @@ type state struct {
 	nextHistory uint64
 
 	// These may be read without a lock. The shown ones are as the last whole command left them.
-	rules                 atomic.Pointer[rules]
-	legacy, former        atomic.Bool // see editions.go
-	shownSeq, shownFloor  atomic.Uint64
-	shownNow, shownSteady atomic.Int64
-	shownPresent          atomic.Int64
-	shownGap, shownLatest atomic.Int64
+	rules                             atomic.Pointer[rules]
+	legacy, former                    atomic.Bool // see editions.go
+	shownSeq, shownFloor              atomic.Uint64
+	shownNow, shownSteady             atomic.Int64
+	shownPresent                      atomic.Int64
+	shownGap, shownLatest, shownDoubt atomic.Int64
 
 	sky sky
 	// surveyed is told when a ticket's survey is done, and queues lets each provider have one made at a time.
@@ -120,6 +120,7 @@ func (s *state) publish() {
 	s.shownNow.Store(s.clock.now)
 	s.shownPresent.Store(s.present())
 	s.shownLatest.Store(s.clock.latest)
+	s.shownDoubt.Store(s.clock.utmost - s.present())
 	s.shownSteady.Store(s.clock.steady)
 	s.shownGap.Store(cmp.Or(s.clock.wanted, s.clock.now) - s.clock.now)
 	s.shownFloor.Store(s.fence.floor)

@@ -62,7 +62,7 @@ func (s *Server) checkSeats(ctx context.Context, present, next *charter.Charter)
 			return nil, harmful("%v", err)
 		}
 	}
-	if err := checkVoters(status, next); err != nil {
+	if err := checkVoters(status, present, next); err != nil {
 		return nil, err
 	}
 	for _, p := range present.Providers {
@@ -84,18 +84,21 @@ func (s *Server) checkSeats(ctx context.Context, present, next *charter.Charter)
 	return nil, nil
 }
 
-// checkVoters refuses to remove a provider whose vote the rest need, because others are down.
-// If those were lost for good, nobody could ever remove them.
-func checkVoters(status replica.Status, next *charter.Charter) error {
+// checkVoters refuses to remove or retire a seat whose vote the rest need, because others are down.
+// If those were lost for good, nobody could ever remove them. Nor may certified_only be turned on while nothing is certified.
+func checkVoters(status replica.Status, present, next *charter.Charter) error {
+	if next.CertifiedOnly && !present.CertifiedOnly && status.Certified < status.Commit {
+		return undecided("the pool certifies nothing just now, so certified_only would stop it: see 'airpact status' at each provider")
+	}
 	for _, seats := range status.Holders(true) {
 		var down []string
 		staying, leaver := 0, ""
 		for party, node := range seats {
-			switch {
-			case node == "":
+			switch p := present.Provider(party); {
+			case node == "" || p == nil:
 				down = append(down, party)
-			case next.Provider(party) == nil:
-				leaver = party
+			case slices.Contains(p.Leavers(next), node):
+				leaver = node
 			default:
 				staying++
 			}

@@ -3,7 +3,6 @@ package api
 import (
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 	"testing"
 
@@ -14,18 +13,34 @@ import (
 )
 
 // Node a judges. Among the seats, a capital is a node that is down, and u one that runs with an unproved disk.
-func TestAProviderIsNotRemovedWhileTheRestNeedItsVote(t *testing.T) {
+func TestNoSeatLeavesWhileTheRestNeedItsVote(t *testing.T) {
 	status := replica.Status{Peers: []replica.Peer{
 		{Party: "a", Node: "a-1", Votes: true}, {Party: "b", Node: "b-1", Votes: true}, {Party: "c", Node: "c-1"}, {Party: "d", Node: "d-1", Agrees: true},
 	}}
-	without := func(id string) *charter.Charter {
-		all := []charter.Provider{{ID: "a"}, {ID: "b"}, {ID: "c"}, {ID: "d"}}
-		return &charter.Charter{Providers: slices.DeleteFunc(all, func(p charter.Provider) bool { return p.ID == id })}
+	without := func(gone string) *charter.Charter {
+		c := &charter.Charter{}
+		for _, id := range []string{"a", "b", "c", "d"} {
+			if id != gone {
+				nodes := []charter.Node{{Name: id + "-1", Leaving: gone == id+"-1"}, {Name: id + "-2", Leaving: gone == id+"-2"}}
+				c.Providers = append(c.Providers, charter.Provider{ID: id, Nodes: nodes})
+			}
+		}
+		return c
 	}
-	require.ErrorContains(t, checkVoters(status, without("b")), "first bring back or remove c")
-	require.NoError(t, checkVoters(status, without("c")))
+	for _, needed := range []string{"b", "b-1"} {
+		require.ErrorContains(t, checkVoters(status, without(""), without(needed)), "first bring back or remove c")
+	}
+	for _, spare := range []string{"c", "c-1", "b-2"} {
+		require.NoError(t, checkVoters(status, without(""), without(spare)))
+	}
 	status.Peers[2].Votes = true
-	require.NoError(t, checkVoters(status, without("b")))
+	require.NoError(t, checkVoters(status, without(""), without("b")))
+}
+
+func TestCertifiedOnlyIsNotTurnedOnWhileNothingIsCertified(t *testing.T) {
+	off, on := &charter.Charter{}, &charter.Charter{CertifiedOnly: true}
+	require.ErrorContains(t, checkVoters(replica.Status{Certified: 3, Commit: 9}, off, on), "would stop it")
+	require.NoError(t, checkVoters(replica.Status{Certified: 9, Commit: 9}, off, on))
 }
 
 func TestARetirementMustLeaveTheBookWholeAndRunning(t *testing.T) {

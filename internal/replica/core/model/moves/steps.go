@@ -149,6 +149,16 @@ func (r *run) settled(s *state, n *node, applied uint8, doubted, onWord bool) bo
 	return onWord && n.heard != 0 || r.certifiedMove(s, n)
 }
 
+// handedOver reports whether a node has made every move of its provider's seat in a log, from its own first one.
+func (r *run) handedOver(n *node, id, applied uint8) bool {
+	for e := range r.entries() {
+		if r.follows(applied, e) && r.holder(e, party(id)) != id {
+			return false
+		}
+	}
+	return r.movedBy(n, applied)
+}
+
 func (r *run) certifiedMove(s *state, n *node) bool {
 	for e := range r.entries() {
 		if s.certified.has(e) && r.movedBy(n, e) {
@@ -226,7 +236,8 @@ func (r *run) count(s *state, applied, e uint8, nodes set) bool {
 	certifies := func(spare int) bool {
 		return both(3+spare, func(id, e uint8) bool {
 			onWord := spare > 0 || !r.forgets(id) || r.off == OneMore
-			return r.seated(s, id, e) && r.settled(s, &s.nodes[id], applied, doubted.has(party(id)), onWord)
+			alone := spare > 0 && !doubted.has(party(id)) && r.handedOver(&s.nodes[id], id, applied)
+			return r.seated(s, id, e) && (alone || r.settled(s, &s.nodes[id], applied, doubted.has(party(id)), onWord))
 		})
 	}
 	if certifies(0) || certifies(1) {
