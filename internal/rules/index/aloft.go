@@ -40,7 +40,7 @@ const (
 	stepsPerDegree, altitudeStepM = 1000, 10
 	// A drone that waits on its pad stays within a step of its first report, and climbs no more than this.
 	waitingM, waitingClimbM = 120, 15
-	// parkedM is the furthest that the ground is taken to be above a pad's floor. A route's margins put it up to 22 m above.
+	// parkedM is the furthest that the ground is taken to be above a pad's floor. On even ground, a route's margins put it up to 22 m above.
 	parkedM = 40
 	// Older reports are kept from this many places, and from this many points in all.
 	olderPlaces, olderPoints = 4, 64
@@ -364,9 +364,9 @@ func (e *Entry) noteOlder(late Sighting) {
 	e.Older = kept
 }
 
-// sharesVolume reports whether one of some other sightings is from the same volume.
+// sharesVolume reports whether one of some other sightings is from the same volume. All that have left the plan count as one.
 func (g *Sighting) sharesVolume(others []*Sighting) bool {
-	return g.In != 0 && slices.ContainsFunc(others, func(other *Sighting) bool { return other.In == g.In })
+	return g.Until != 0 && slices.ContainsFunc(others, func(other *Sighting) bool { return other.Until != 0 && other.In == g.In })
 }
 
 // see makes seen the sighting of a new version of a flight.

@@ -87,6 +87,17 @@ func TestAPasserByAddsNoLandingOnAWaitingDrone(t *testing.T) {
 	}
 }
 
+func TestKnownIssueAParkedDroneRefusesALateLowApproach(t *testing.T) {
+	p := newPool(t)
+	late := func(by int64) *Commit {
+		return flight("g", disc(3000, 1000, 30, 0, 10*second+by), disc(1100, 1000, 90, 10*second+by, 20*second+by), pad(15*second+by, 30*second+by))
+	}
+	g := p.sight("b", p.fly("b", late(0)), 3000, 1000)
+	p.parked()
+	v := p.send("b", p.fresh(late(20*second).over(g)))
+	known.Issue(t, v.Outcome == Done, "a drone in the air could not put off its low approach by 20 s, since another is parked on the pad")
+}
+
 func TestADroneThatIsOnTimeGroundsNoFollower(t *testing.T) {
 	for start, want := range map[int64]Outcome{12 * second: Refused, 20 * second: Done} {
 		p := newPool(t)
@@ -284,6 +295,21 @@ func TestOlderReportsFromOneVolumeAreOnePlace(t *testing.T) {
 	require.Len(t, p.Get(f.ID).Older, olderPoints)
 	p.must(Done, "a", flight("f", disc(5000, 5000, 30, 0, hour)).over(f))
 	require.True(t, p.refusesAt(5500, 5100), "the volume has left the plan")
+}
+
+func TestOlderReportsFromAVolumeThatLeftThePlanAreStillOnePlace(t *testing.T) {
+	p := newPool(t)
+	f := p.sight("a", p.fly("a", flight("f", disc(5000, 5000, 900, -minute, hour))), 5000, 5000)
+	places := [][2]float64{{5000, 7000}, {4400, 4500}, {4700, 4500}, {5000, 4500}, {5300, 4500}, {5600, 4500}}
+	for _, at := range places {
+		p.must(Done, "a", reportOf(f, at[0], at[1], 50, -9*second))
+	}
+	f = p.must(Done, "a", flight("f", disc(5000, 5000, 30, 0, hour)).over(f)).Entry
+	p.reload()
+	p.must(Done, "a", reportOf(f, 3000, 5000, 50, -5*second))
+	for _, at := range places {
+		require.True(t, p.refusesAt(at[0], at[1]), at)
+	}
 }
 
 func TestARepeatFromAFormerPadHoldsNoNeighbour(t *testing.T) {

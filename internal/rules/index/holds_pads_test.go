@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
@@ -77,4 +78,32 @@ func TestAHoveringDronesNextReportOrItsEndFreesItsPad(t *testing.T) {
 		}
 		require.False(t, p.refusesOverPad(80))
 	}
+}
+
+// Over ground of 250 to 300 m, a route's default margins put the floor 52 m under a pad at 290 m.
+func TestKnownIssueADroneThatIsParkedOverADeepFloorGroundsItsPad(t *testing.T) {
+	p := newPool(t)
+	first := p.file("b", flight("first", padAt(238, 312, 40*second, 2*minute)))
+	next := p.fly("a", flight("next", padAt(238, 312, 10*minute, 11*minute)))
+	p.must(Done, "a", reportOf(next, 1000, 1000, 290, 0))
+	emergency := p.Check("b", flight("urgent", padAt(238, 312, 0, minute/2)).priority(100))
+	activation := p.send("b", p.fresh(&Activate{ID: first.ID}))
+	known.Issue(t, emergency.Outcome == Done && activation.Outcome == Done, "a parked drone refused an emergency, and the activation of the booking ahead of it")
+}
+
+func TestKnownIssueARouteThatStaysLongerOnItsPadGoesBehindAParkedDrone(t *testing.T) {
+	p := newPool(t)
+	p.file("c", flight("ahead", pad(0, minute)))
+	g := p.file("b", flight("g", pad(30*second, 90*second)).window(hour))
+	p.parked()
+	changed := p.must(Done, "b", flight("g", pad(30*second, 91*second)).window(hour).over(g)).Entry
+	known.Issue(t, changed.Delay == g.Delay, "a second more on the pad, as for a higher climb, put a flight behind a drone whose slot is a minute later")
+}
+
+func TestKnownIssueADockedDroneHoldsAllOfAWidePad(t *testing.T) {
+	p := newPool(t)
+	f := p.fly("a", flight("f", disc(1000, 1000, 450, 24*hour, 25*hour)))
+	p.must(Done, "a", reportOf(f, 1400, 1000, 1, 0))
+	require.True(t, p.refusesAt(1400, 1000))
+	known.Issue(t, !p.refusesAt(700, 1000), "a rival was refused 700 m from a docked drone whose plan is a day ahead")
 }
