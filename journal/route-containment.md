@@ -42,7 +42,7 @@ This is read from the source of ArduPilot (6fb4ba5) and PX4 (bd62df5), with thei
 | 31 loiter to a height | Climbs on the way and as it circles | Climbs once it is there | Both |
 | 22 take off | A copter climbs where it stands, and an aeroplane straight ahead. The position is ignored | A copter climbs, then flies to the position. An aeroplane climbs toward it | For a copter, a column. For an aeroplane, a circle as wide as it flies while it climbs |
 | 84, 85, 3000 VTOL take-off, landing and transition | A take-off climbs by the item's height, whatever its frame | A transition resets the speed | A column, and 20 s for each transition |
-| 21 land | A copter keeps its height until it is there. An aeroplane glides | The same | A column with 20 s for the slow last part, or the approach down to the ground |
+| 21 land | A copter keeps its height until it is there. An aeroplane glides | The same | A column with 20 s for the slow last part, or the approach down to the ground. [Landings](route-landings.md) has the cases that take more |
 | 20 return, copter | Climbs, flies at its own speed to home or the nearest rally point, waits 5 s and lands | The same with no wait, at the return height above that place | The way to home and to the nearest rally point, since a setting picks between them. The mission goes on only if a take-off comes next |
 | 20 return, aeroplane or VTOL | Flies there at the return height or the rally point's, and circles | Circles up, and flies the landing sequence if there is one. Otherwise it flies there and circles down | Those ways, every landing sequence (189), and the circle until `duration_s` |
 | After a last item in the air | A copter hovers. An aeroplane or VTOL returns | It hovers or circles there | That, until `duration_s` |

@@ -49,7 +49,7 @@ func (f *flight) finishBy(finish mission.Finish) {
 		f.returnHome(nil)
 	case mission.Land:
 		f.circle()
-		f.land(f.now, f.groundAt(f.now))
+		f.land(f.landingAt(f.now, f.groundAt(f.now)))
 	case mission.FirstWaypoint, mission.Reverse:
 		f.openEnd()
 		waypoints := slices.DeleteFunc(f.sequence(0), func(it *mission.Item) bool {
@@ -76,9 +76,9 @@ func (f *flight) remain() {
 // returnHome flies a return to launch, at the aircraft's own speeds. The rest of the mission follows it.
 func (f *flight) returnHome(rest []*mission.Item) {
 	for k := range f.speeds {
-		own := f.ownSpeeds()
-		f.speeds[k] = speeds{own[across], own[up].with(f.speeds[k][up]), own[down].with(f.speeds[k][down])}
+		f.speeds[k][across] = f.ownSpeeds()[across]
 	}
+	f.allowOwnVerticalSpeeds()
 	f.underWay = false
 	height := exactly(f.need("return_altitude_m", cmp.Or(f.request.ReturnAltitudeM, f.mission.ReturnAltitudeM)))
 	height = height.with(exactly(or(f.mission.ReturnAltitudeM, height.low)))
@@ -100,7 +100,7 @@ func (f *flight) returnHome(rest []*mission.Item) {
 			}
 			f.cruise(to, f.now.altitude)
 			f.lose(overHomeS)
-			f.land(f.now, ground)
+			f.land(f.landingAt(f.now, ground))
 			if next := nextPlace(rest); next != nil && isTakeOff(next) {
 				f.follow(rest)
 			}

@@ -116,6 +116,28 @@ func (f *flight) turn(to *place, lengthM float64) {
 	f.aheadM += aheadM
 }
 
+// goOnEarly allows for an item with no position. An aeroplane takes it to be where it counted the last one as reached.
+func (f *flight) goOnEarly() {
+	if aheadS := f.turnAheadS(math.Pi); f.lastMS > 0 {
+		f.now.radiusM += f.lastMS * aheadS
+		f.clock.low -= aheadS
+	}
+}
+
+// anywhereBetween widens a place to the least circle that also holds the way to it.
+func (f *flight) anywhereBetween(from, to place) place {
+	lengthM := geo.DistanceM(from.at, to.at)
+	radiusM := max(from.radiusM, to.radiusM, (from.radiusM+lengthM+to.radiusM)/2)
+	if lengthM >= 1 {
+		to.at = position(s2.Interpolate(min(1, (radiusM-from.radiusM)/lengthM), point(from.at), point(to.at)).Vector)
+	}
+	to.radiusM = radiusM
+	if to.follows != "" {
+		to.altitude = to.altitude.with(to.height.plus(f.neededLevel(to.follows, &geo.Volume{Center: to.at, RadiusM: min(radiusM, maxRadiusM)})))
+	}
+	return to
+}
+
 func (f *flight) turnAheadS(angle float64) (seconds float64) {
 	if f.may(mission.PX4Plane | mission.PX4VTOL) {
 		seconds = px4AheadS

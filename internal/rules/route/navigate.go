@@ -12,17 +12,12 @@ import (
 )
 
 const (
-	// A copter comes down the last slowM of a landing, and all of a payload drop, at no less than slowMS.
-	slowM  = 10
-	slowMS = 0.5
-	// releaseS is allowed for letting go of a payload.
-	releaseS = 10
 	// transitionS is allowed for a VTOL to change between hovering and flying on its wings.
 	transitionS = 20
 	// ArduCopter goes round a circle at 20° a second at most, and turns at no less than circleMS2.
 	copterLapS = 18
 	circleMS2  = 1
-	// copterCircleM is its radius when it is given none.
+	// copterCircleM is allowed for a circle that is given no radius.
 	copterCircleM = 10
 )
 
@@ -82,6 +77,8 @@ func (f *flight) navigate(it *mission.Item, rest []*mission.Item) {
 	}
 	if isTakeOff(it) || !f.flying {
 		f.takeOff(it)
+	} else if it.At == nil {
+		f.goOnEarly()
 	}
 	to := f.target(it)
 	switch it.Command {
@@ -102,10 +99,12 @@ func (f *flight) navigate(it *mission.Item, rest []*mission.Item) {
 		f.spline(to, next)
 		f.hold(it)
 	case mission.NavLand, mission.NavVTOLLand:
-		f.land(to, f.placeOf(it).altitude.with(f.groundAt(to)))
+		f.landBy(it, to)
 		f.arrive(it)
 	case mission.NavPayloadPlace:
+		speedMS, roomM := f.lastMS, geo.DistanceM(f.now.at, to.at)
 		f.goTo(to)
+		f.brake(speedMS, roomM)
 		f.arrive(it)
 		f.placePayload(it.Params[0])
 	case mission.NavLoiterForever, mission.NavLoiterTurns, mission.NavLoiterTime, mission.NavLoiterToAltitude:
@@ -228,8 +227,13 @@ func (f *flight) loiter(it *mission.Item, to place) {
 	if !f.may(mission.Winged) && it.Command != mission.NavLoiterToAltitude {
 		climbS = 0
 	}
+	from, earliestS := f.now, f.clock.low
 	f.cruise(to, to.altitude)
 	f.arrive(it)
+	if it.Command == mission.NavLoiterTurns && askedM < 1 && f.may(mission.ArduCopter) {
+		// With no radius it counts its turns from the start, keeps its height, and goes on from wherever it has got to.
+		to, f.clock.low = f.anywhereBetween(from, f.orAsNow(to)), earliestS
+	}
 	f.now = f.orAsNow(to)
 	m := move{to: f.now, altitude: f.now.altitude, moving: upTo(climbS)}
 	if it.Command == mission.NavLoiterToAltitude || !f.may(mission.ArduPlane|mission.ArduVTOL) {
@@ -271,45 +275,4 @@ func (f *flight) loiterRadiusM(it *mission.Item, to place, askedM float64) (radi
 	}
 	f.now = here
 	return radiusM
-}
-
-// land flies to a place and comes down. A copter keeps its height until it is there, and an aeroplane glides.
-func (f *flight) land(at place, ground span) {
-	glide := f.now.altitude
-	if f.may(mission.Winged) {
-		glide = ground
-	}
-	if at.at != f.now.at {
-		f.cruise(at, glide)
-	}
-	m := move{to: place{at: at.at, radiusM: f.now.radiusM, altitude: ground}, altitude: f.now.altitude.with(ground)}
-	m.straight = !f.may(mission.Winged)
-	m.atPad = !f.may(mission.Planes)
-	m.moving = f.verticalS(f.rise(m.to))
-	if !m.straight {
-		m.moving.low = 0
-	}
-	if f.may(mission.Copters | mission.VTOLs) {
-		m.waiting = upTo(slowM / slowMS)
-		f.transition(true)
-	}
-	f.add(m)
-	f.flying, f.underWay, f.asCopter, f.lastMS, f.aheadM = false, false, false, 0, 0
-}
-
-// placePayload comes down until the payload touches, by at most mostM if that is not zero, and goes back up.
-func (f *flight) placePayload(mostM float64) {
-	const keptM = 655 // ArduPilot keeps the depth in 16 bits of centimetres.
-	lowestM := f.now.altitude.low - mostM
-	if mostM < 1 || mostM > keptM {
-		lowestM = min(f.now.altitude.low, f.groundAt(f.now).low)
-	}
-	depthM := f.now.altitude.high - lowestM
-	downS := max(depthM/slowMS, f.verticalS(exactly(-depthM)).high)
-	upS := f.verticalS(exactly(max(1, depthM))).high
-	if f.may(mission.VTOLs) {
-		f.lose(2 * transitionS)
-	}
-	f.add(move{to: f.now, altitude: span{lowestM, f.now.altitude.high}, moving: upTo(downS + upS), waiting: upTo(releaseS + haltS(0, depthM, upS))})
-	f.underWay = false
 }

@@ -35,6 +35,14 @@ func (f *flight) resetSpeeds(of mission.Flyers) {
 	}
 }
 
+// allowOwnVerticalSpeeds allows for ArduCopter dropping commanded rates of climb and descent, as it does to return, land or place a payload.
+func (f *flight) allowOwnVerticalSpeeds() {
+	own := f.ownSpeeds()
+	for k := range f.speeds {
+		f.speeds[k][up], f.speeds[k][down] = own[up].with(f.speeds[k][up]), own[down].with(f.speeds[k][down])
+	}
+}
+
 // knownSpeed returns the range of every possible flyer's speed, which is NaN if any is unknown.
 func (f *flight) knownSpeed(direction int) span {
 	if f.flyers == 0 {

@@ -1,0 +1,165 @@
+// This file brings the aircraft down, as ArduPilot and PX4 do with their default settings and no rangefinder.
+
+package route
+
+import (
+	"math"
+
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/route/mission"
+)
+
+const (
+	// A copter comes down at no less than slowMS from slowM above where it expects the ground, and in all of a payload drop.
+	slowM  = 10
+	slowMS = 0.5
+	// releaseS is allowed for letting go of a payload.
+	releaseS = 10
+	// A VTOL brakes from its wings at brakeMS2, may rise by balloonM if it has too little room, and comes back at hoverMS.
+	brakeMS2 = 2
+	balloonM = 15
+	hoverMS  = 5
+	// glideRatio is how far an aeroplane may glide for each metre that it is too high at its landing point.
+	glideRatio = 20
+	// spiralApproach is the first parameter of a VTOL landing that a QuadPlane circles down to.
+	spiralApproach = 1
+)
+
+// landing is where the aircraft comes down. Its altitudes are above the ellipsoid.
+type landing struct {
+	place
+	ground span // all that is reserved for the ground
+	// lowestM is how low the ground may really be, and aimM the altitude for which an aeroplane or a QuadPlane makes.
+	lowestM, aimM float64
+}
+
+// landingAt returns a landing that no item describes.
+func (f *flight) landingAt(at place, ground span) landing {
+	l := landing{place: at, ground: ground, lowestM: f.groundAt(at).low, aimM: math.Inf(-1)}
+	if home := f.homePosition(); home != nil && f.homes == nil && geo.DistanceM(*home, at.at)+at.radiusM < 1 {
+		l.lowestM = f.homeAltitude().low // It has stood there.
+	}
+	return l
+}
+
+// landBy carries out a landing item.
+func (f *flight) landBy(it *mission.Item, to place) {
+	stated := f.placeOf(it).altitude
+	l := f.landingAt(to, stated.with(f.groundAt(to)))
+	l.aimM = stated.high
+	if it.AltitudeM != 0 {
+		l.lowestM = min(l.lowestM, stated.low)
+	} else if it.At == nil && f.may(mission.ArduPlane|mission.ArduVTOL) { // They take the altitude that they have.
+		l.aimM = f.now.altitude.high
+	}
+	if it.Command == mission.NavVTOLLand && math.Trunc(it.Params[0]) == spiralApproach && f.may(mission.ArduVTOL) {
+		from := f.now.altitude
+		f.loiter(&mission.Item{Command: mission.NavLoiterToAltitude}, to)
+		f.now.altitude, f.now.follows = f.now.altitude.with(from), "" // The other flyers keep their height.
+		l.aimM = f.homeOrNowM()
+	}
+	f.land(l)
+}
+
+// land flies to a place and comes down. A copter keeps its height until it is there, and an aeroplane glides.
+func (f *flight) land(l landing) {
+	glide, finalM, speedMS := f.now.altitude, geo.DistanceM(f.now.at, l.at), f.lastMS
+	if f.may(mission.Winged) {
+		glide = l.ground
+	}
+	if l.at != f.now.at {
+		f.cruise(l.place, glide)
+	}
+	f.brake(speedMS, finalM)
+	f.allowOwnVerticalSpeeds()
+	m := move{to: place{at: l.at, radiusM: f.now.radiusM, altitude: l.ground}}
+	if pastM := f.glidePastM(l, finalM); pastM > 0 {
+		m.to.radiusM += pastM
+		m.to.altitude = m.to.altitude.with(f.groundAt(m.to))
+		f.lose(pastM / min(arduPlaneMS.low, f.speed(across).low))
+	}
+	m.altitude = f.now.altitude.with(m.to.altitude)
+	m.straight = !f.may(mission.Winged)
+	m.atPad = !f.may(mission.Planes)
+	m.moving = f.verticalS(f.rise(m.to))
+	if !m.straight {
+		m.moving.low = 0
+	}
+	if f.may(mission.Copters | mission.VTOLs) {
+		m.waiting = upTo(slowM/slowMS + f.crawlS(l))
+		f.transition(true)
+	}
+	f.add(m)
+	f.flying, f.underWay, f.asCopter, f.lastMS, f.aheadM = false, false, false, 0, 0
+}
+
+// brake lets a VTOL that had less than its braking distance run past where it stops, and come back.
+func (f *flight) brake(speedMS, roomM float64) {
+	pastM := speedMS*speedMS/(2*brakeMS2) - roomM
+	if pastM <= 0 || !f.may(mission.VTOLs) {
+		return
+	}
+	stop := f.now
+	f.now.radiusM += pastM
+	backS := pastM/or(f.request.HoverSpeedMS, hoverMS) + f.verticalS(exactly(-balloonM)).high
+	f.add(move{to: f.now, altitude: f.now.altitude.plus(upTo(balloonM)), moving: upTo(speedMS/brakeMS2 + backS)})
+	f.now = stop
+}
+
+// glidePastM returns how far an aeroplane may fly beyond its landing point, where it cuts its motor however high it is.
+func (f *flight) glidePastM(l landing, finalM float64) float64 {
+	if !f.may(mission.Planes) {
+		return 0
+	}
+	sunkM := f.tolerated(f.acrossS(exactly(finalM))).low * f.speed(down).low
+	return glideRatio * aboveGroundM(max(l.aimM, f.now.altitude.high-sunkM), l)
+}
+
+// crawlS returns the time lost by slowing down for a ground that is higher than the real one.
+// A copter expects it level with home, and a QuadPlane at its landing's altitude.
+func (f *flight) crawlS(l landing) float64 {
+	expectedM := math.Inf(-1)
+	if f.may(mission.ArduPilot | mission.PX4) {
+		expectedM = f.homeOrNowM()
+	}
+	if f.may(mission.ArduVTOL) {
+		expectedM = max(expectedM, l.aimM)
+	}
+	depthM := aboveGroundM(min(expectedM, f.now.altitude.high), l)
+	return f.tolerated(upTo(max(0, depthM/slowMS-f.verticalS(exactly(-depthM)).high))).high
+}
+
+// aboveGroundM returns how far an altitude may be above a landing's ground. Within rounding, it is on it.
+func aboveGroundM(altitudeM float64, l landing) float64 {
+	if altitudeM-l.lowestM <= homeOffGroundM {
+		return 0
+	}
+	return altitudeM - l.lowestM
+}
+
+// homeOrNowM returns the highest that home may be. If the route does not say, the aircraft's own altitude is the worst case.
+func (f *flight) homeOrNowM() float64 {
+	needs, homeM := f.Needs, f.homeAltitude().high
+	if len(f.Needs) > len(needs) {
+		f.Needs, homeM = needs, f.now.altitude.high
+	}
+	return homeM
+}
+
+// placePayload comes down until the payload touches, by at most mostM if that is not zero, and goes back up.
+func (f *flight) placePayload(mostM float64) {
+	const keptM = 655 // ArduPilot keeps the depth in 16 bits of centimetres.
+	f.allowOwnVerticalSpeeds()
+	lowestM := f.now.altitude.low - mostM
+	if mostM < 1 || mostM > keptM {
+		lowestM = min(f.now.altitude.low, f.groundAt(f.now).low)
+	}
+	depthM := f.now.altitude.high - lowestM
+	downS := max(depthM/slowMS, f.verticalS(exactly(-depthM)).high)
+	upS := f.verticalS(exactly(max(1, depthM))).high
+	if f.may(mission.VTOLs) {
+		f.lose(2 * transitionS)
+	}
+	f.add(move{to: f.now, altitude: span{lowestM, f.now.altitude.high}, moving: upTo(downS + upS), waiting: upTo(releaseS + haltS(0, depthM, upS))})
+	f.underWay = false
+}

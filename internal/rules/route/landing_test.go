@@ -1,0 +1,86 @@
+package route
+
+import "testing"
+
+const (
+	riseUp     = "3 84 0 0 0 0 0 0 40"
+	vtolToHere = "3 85 0 0 0 0 0 0 0"
+)
+
+// offHome is a sighting so many metres east and north of home, and above it.
+func offHome(eastM, northM, heightM, seconds float64) sighting {
+	return sighting{longitudeAt(eastM), latitudeAt(northM), 222 + heightM, seconds}
+}
+
+func asAeroplane(r *Request) { r.Aircraft, r.SpeedMS = "aeroplane", new(20.0) }
+
+// One turn takes 18 s, in which it gets 150 m of the way from north to east.
+func TestACopterLeavesTurnsWithNoRadiusFromWhereverItHasGot(t *testing.T) {
+	cutsAcross := []sighting{offHome(75, 1500, 40, 195), offHome(0, 2000, 40, 245)}
+	for _, radius := range []string{"0", "0.5"} {
+		checkSightings(t, plan(arduCopter, "", takeOff, north, "3 18 1 0 "+radius+" 0 45.009 -92.98 40", further, landHere), cutsAcross, nil)
+	}
+	checkSightings(t, plan(arduCopter, "", takeOff, north, "3 18 1 0 10 0 45.009 -92.98 40", further, landHere), nil, cutsAcross)
+}
+
+func TestACopterKeepsItsHeightInTurnsWithNoRadius(t *testing.T) {
+	high := []sighting{offHome(0, 500, 100, 230)}
+	checkSightings(t, plan(arduCopter, "", "3 22 0 0 0 0 0 0 100", waypointAt(1000, 100), "3 18 1 0 0 0 45.009 -93 40", toLaunch), high, nil)
+	checkSightings(t, plan(arduCopter, "", "3 22 0 0 0 0 0 0 100", waypointAt(1000, 100), "3 18 1 0 10 0 45.009 -93 40", toLaunch), nil, high)
+}
+
+// At 25 m/s a waypoint counts as reached up to 102 m early, and braking takes 156 m.
+func TestAVTOLStopsShortOfItsLastWaypointOrRunsPastIt(t *testing.T) {
+	short, past := offHome(0, 910, 10, 140), offHome(0, 1140, 52, 75)
+	checkSightings(t, with(plan(arduVTOL, "", riseUp, north, vtolToHere), atSpeed(25)), []sighting{short, past}, nil)
+	checkSightings(t, with(plan(arduVTOL, "", riseUp, north, "3 94 0 0 0 0 0 0 0", "3 85 0 0 0 0 45 -93 0"), atSpeed(25)), []sighting{short, past}, nil)
+	for _, flyer := range []string{arduVTOL, px4VTOL} {
+		checkSightings(t, with(plan(flyer, "", riseUp, north, "3 85 0 0 0 0 45.009 -93 0"), atSpeed(25)), []sighting{past}, []sighting{short})
+		checkSightings(t, with(plan(flyer, "", riseUp, "3 85 0 0 0 0 45.009 -93 0"), atSpeed(25)), nil, []sighting{short, past})
+	}
+}
+
+// It is over the place after 200 s, and its own 2 m/s take 95 s down to 10 m.
+func TestACopterLandsAtItsOwnRateWhateverWasCommanded(t *testing.T) {
+	for rate, seen := range map[string]sighting{"8": offHome(0, 1000, 2, 311), "0.5": offHome(0, 1000, 12, 294)} {
+		checkSightings(t, plan(arduCopter, "", "3 22 0 0 0 0 0 0 200", "2 178 3 "+rate+" -1 0 0 0 0", waypointAt(1000, 200), landHere), []sighting{seen}, nil)
+	}
+}
+
+// From 120 m it takes 240 s at 0.5 m/s.
+func TestAQuadPlaneCrawlsDownFromItsLandingsAltitude(t *testing.T) {
+	late := []sighting{offHome(0, 1000, 2, 410)}
+	for _, landing := range []string{"3 85 0 0 0 0 45.009 -93 120", "3 21 0 0 0 0 45.009 -93 120"} {
+		checkSightings(t, plan(arduVTOL, "", "3 84 0 0 0 0 0 0 120", landing), late, nil)
+	}
+	checkSightings(t, plan(arduVTOL, "", "3 84 0 0 0 0 0 0 120", waypointAt(1000, 120), vtolToHere), late, nil)
+	checkSightings(t, plan(arduVTOL, "", "3 84 0 0 0 0 0 0 120", "3 85 0 0 0 0 45.009 -93 0"), nil, late)
+}
+
+// It is down to 10 m above home after 135 s, and has 110 m to go: at 0.5 m/s, or at PX4's 0.7.
+func TestACopterCrawlsDownToGroundBelowHome(t *testing.T) {
+	valley := func(r *Request) { r.GroundElevationM = []float64{150, 250} }
+	for flyer, seconds := range map[string]float64{arduCopter: 350, px4Copter: 290} {
+		checkSightings(t, with(plan(flyer, "", takeOff, north, landHere), valley), []sighting{offHome(0, 1000, -98, seconds)}, nil)
+		checkSightings(t, with(plan(flyer, "", takeOff, north, "3 21 0 0 0 0 45 -93 0"), valley), []sighting{offHome(0, 0, 2, 250)}, []sighting{offHome(0, 0, -98, 400)})
+	}
+}
+
+func TestAQuadPlaneMayCircleDownToItsLanding(t *testing.T) {
+	circling := []sighting{offHome(60, 1000, 30, 140), offHome(-60, 1000, 30, 160)}
+	checkSightings(t, plan(arduVTOL, "", riseUp, "3 85 1 0 0 0 45.009 -93 30"), circling, nil)
+	checkSightings(t, plan(arduVTOL, "", riseUp, "3 85 0 0 0 0 45.009 -93 30"), nil, circling)
+	checkSightings(t, plan(px4VTOL, "", riseUp, "3 85 1 0 0 0 45.009 -93 30"), nil, circling)
+	requireNeeds(t, with(plan(arduVTOL, "", riseUp, "3 85 1 0 0 0 45.009 -93 30"), func(r *Request) { r.LoiterRadiusM = nil }), "loiter_radius_m")
+}
+
+func TestAnAeroplaneThatIsTooHighGlidesPastItsLanding(t *testing.T) {
+	for _, landing := range []string{landHere, "3 21 0 0 0 0 45.018 -93 0", "3 21 0 0 0 0 45.019 -93 0"} {
+		checkSightings(t, with(plan(arduPlane, "", takeOff, further, landing), asAeroplane), []sighting{offHome(0, 2500, 3, 160)}, nil)
+	}
+	past := []sighting{offHome(0, 3400, 3, 200)}
+	for _, flyer := range []string{arduPlane, px4Plane} {
+		checkSightings(t, with(plan(flyer, "", takeOff, further, "3 21 0 0 0 0 45.027 -93 40"), asAeroplane), past, nil)
+		checkSightings(t, with(plan(flyer, "", takeOff, further, "3 21 0 0 0 0 45.027 -93 0"), asAeroplane), nil, past)
+	}
+}
