@@ -105,13 +105,19 @@ func (r *reader) readPeriod(period gjson.Result, shapes []geo.Volume) (spans []s
 	if err != nil {
 		return nil, err
 	}
+	schedule := slices.Concat(period.Get("schedule").Array(), period.Get("dailyPeriod").Array())
 	if permanent := word(period.Get("permanent")); permanent == "YES" || permanent == "TRUE" {
 		if end.Before(noEnd) {
 			r.note("It is marked permanent, so its end is ignored.")
 		}
+		if start.After(r.now) {
+			r.note("It is marked permanent, so its start is ignored.")
+		}
+		if len(schedule) > 0 {
+			r.note("It is marked permanent, so its daily schedule is ignored, and it is closed at all hours.")
+		}
 		return []span{{noStart, noEnd}}, nil
 	}
-	schedule := slices.Concat(period.Get("schedule").Array(), period.Get("dailyPeriod").Array())
 	if len(schedule) == 0 {
 		return []span{{start, end}}, nil
 	}
