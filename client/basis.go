@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -34,6 +35,8 @@ type tries struct {
 	// began is what the body was made with, and unknown is set for the SameCall.
 	began   moment
 	unknown bool
+	// ended, which the SameCall shares with its context, is set once it has had a final answer.
+	ended *atomic.Bool
 	// stated is the latest try's basis, and unanswered that of the first that may have taken effect, or "".
 	stated, unanswered string
 }
@@ -62,10 +65,13 @@ var bodySeed = maphash.MakeSeed()
 // SameCall returns the context in which to repeat a call whose error wraps ErrOutcomeUnknown. Made again with
 // the same arguments, it gets the first one's answer if that took effect. Otherwise it is a new call,
 // which would undo what a colleague has done in between, or pass for a newer report. For any other error, SameCall returns ctx.
+//
+// A report that has grown too old to be logged ends with a plain 400: make a new one.
+// Once the repeat has had a final answer, any call in its context is a new one.
 func SameCall(ctx context.Context, err error) context.Context {
 	if u, ok := errors.AsType[*unsettled](err); ok && u.tries != nil {
 		earlier := *u.tries
-		earlier.unknown = true
+		earlier.unknown, earlier.ended = true, new(atomic.Bool)
 		return context.WithValue(ctx, sameCallKey{}, earlier)
 	}
 	return ctx
@@ -75,7 +81,7 @@ func SameCall(ctx context.Context, err error) context.Context {
 // the first one's moment, and so its bytes and its name. Any other call has its own.
 func (c *Client) prepare(ctx context.Context, r Request) (Request, []byte, error) {
 	of := [3]string{r.Method, r.Path, r.IfMatch}
-	if earlier, ok := ctx.Value(sameCallKey{}).(tries); ok && earlier.of == of {
+	if earlier, ok := ctx.Value(sameCallKey{}).(tries); ok && earlier.of == of && !earlier.ended.Load() {
 		if body, err := r.encode(earlier.began); err == nil && maphash.Bytes(bodySeed, body) == earlier.body {
 			r.tries = &earlier
 			return r, body, nil
@@ -105,6 +111,13 @@ func (t *tries) state(header http.Header, basis string) {
 func (t *tries) noteUnanswered() {
 	if t != nil && t.unanswered == "" && t.stated != "0" {
 		t.unanswered = t.stated
+	}
+}
+
+// noteEnded says that the call has had its final answer.
+func (t *tries) noteEnded() {
+	if t != nil && t.ended != nil {
+		t.ended.Store(true)
 	}
 }
 

@@ -126,7 +126,8 @@ func (c *Client) retry(ctx context.Context, request Request, try func(*node) (in
 				Sent: now, Done: time.Now(), Status: status, Err: err, Unknown: unknown,
 			})
 		}
-		if isVerdict(status) && !fromProxy(err) {
+		if (isVerdict(status) || request.isSpentReport(status)) && !fromProxy(err) {
+			request.tries.noteEnded()
 			return err
 		}
 		if unknown {
@@ -175,6 +176,13 @@ func isVerdict(status int) bool {
 		return true
 	}
 	return status >= http.StatusOK && status < http.StatusMultipleChoices
+}
+
+// isSpentReport is whether an answer says that a report's SameCall cannot be logged, as when it has grown too old.
+// No further repeat would learn what became of the first, and the drone needs a new report either way.
+func (r *Request) isSpentReport(status int) bool {
+	_, isReport := r.Body.(report)
+	return isReport && r.tries.unknown && status == http.StatusBadRequest
 }
 
 // codeUnexpected is given to an error whose body is not a node's.

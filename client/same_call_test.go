@@ -55,6 +55,28 @@ func TestTheSameReportKeepsItsTimeAndItsName(t *testing.T) {
 	}
 }
 
+func TestTheSameReportEndsOnceItIsTooOldAndTheNextIsNew(t *testing.T) {
+	tries := make(chan heard, 3)
+	c := script(t, client.Config{NoRetry: true},
+		hearing(tries, hangUp), answer(400, "a proxy's page"), hearing(tries, answer(400, problem)), hearing(tries, answer(200, "{}")))
+	ctx := t.Context()
+	for range 2 {
+		_, err := c.ReportPosition(ctx, "f", client.Position{})
+		require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+		ctx = client.SameCall(ctx, err)
+	}
+	_, err := c.ReportPosition(ctx, "f", client.Position{})
+	require.NotErrorIs(t, err, client.ErrOutcomeUnknown)
+	require.Equal(t, http.StatusBadRequest, client.StatusOf(err))
+	_, err = c.ReportPosition(client.SameCall(ctx, err), "f", client.Position{})
+	require.NoError(t, err)
+
+	first, repeat, next := <-tries, <-tries, <-tries
+	require.Equal(t, first, repeat)
+	require.NotEqual(t, first.call, next.call)
+	require.NotEqual(t, first.body, next.body, "it has its own time")
+}
+
 func TestTheSameChangeKeepsItsNameOnceTheClientPacksPlans(t *testing.T) {
 	tries, now := make(chan heard, 4), time.Now()
 	packed := hearing(tries, answer(200, string(compact.AppendText([]byte{compact.Format}, ""))+"{}"))
