@@ -96,7 +96,7 @@ func (f *filing) checkVersion(s *state, old *Entry) *Verdict {
 		return nil
 	case f.Standard != nil:
 		return because(WrongToken, "the new token is the present one")
-	case f.Repeats(old) && (s.former.Load() || !f.formerlyGivenBack(old)):
+	case f.Repeats(old) && (s.former.Load() || f.replaced(old) || !f.formerlyGivenBack(old)):
 		return &Verdict{Outcome: Repeated, Delay: old.Delay}
 	case f.IfMatch == Token{}:
 		return because(NeedsToken, "this id has another plan: send its token in If-Match to change it")
@@ -106,11 +106,15 @@ func (f *filing) checkVersion(s *state, old *Entry) *Verdict {
 	return nil
 }
 
-// Repeats reports whether c is the request that made e, an entry with its ID, and e still holds what that was granted.
+// Repeats reports whether c is the request that made e, an entry with its ID. Once e has given back,
+// only the token that it replaced shows that, since any other request may be asking for the whole plan again.
 func (c *Commit) Repeats(e *Entry) bool {
-	return c.Fingerprint != Fingerprint{} && c.Fingerprint == e.Fingerprint && !e.GivenBack &&
-		(c.IfMatch == Token{} || c.IfMatch == anyToken || c.IfMatch == e.Replaced)
+	return c.Fingerprint != Fingerprint{} && c.Fingerprint == e.Fingerprint &&
+		(c.replaced(e) || !e.GivenBack && (c.IfMatch == Token{} || c.IfMatch == anyToken))
 }
+
+// replaced reports whether c names the token that e's last change replaced.
+func (c *Commit) replaced(e *Entry) bool { return c.IfMatch != Token{} && c.IfMatch == e.Replaced }
 
 func (c *Commit) checkRights(s *state, party string, old *Entry) *Verdict {
 	r := s.rules.Load()

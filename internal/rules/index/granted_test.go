@@ -97,6 +97,18 @@ func TestThePlanThatWasGivenBackIsNoRepeat(t *testing.T) {
 	p.must(Repeated, "a", again)
 }
 
+func TestAChangeThatHasGivenBackIsRepeatedByTheTokenThatItReplaced(t *testing.T) {
+	p := newPool(t)
+	f, c, give := p.halfway()
+	change := c.over(f).with(func(c *Commit) { c.Fingerprint[0]++ })
+	f = p.sight("a", p.must(Done, "a", change).Entry, 1000, 1000)
+	give.IfMatch, give.Sighted = f.Token, f.Seen.Seq
+	f = p.must(Done, "a", give).Entry
+	p.reload()
+	require.Equal(t, f.Token, p.must(Repeated, "a", change).Entry.Token)
+	p.must(WrongToken, "a", change.with(func(c *Commit) { c.Fingerprint[0]++ }))
+}
+
 func TestNothingIsGivenBackUnderAClaim(t *testing.T) {
 	p := newPool(t)
 	f, _, give := p.halfway()
