@@ -102,8 +102,7 @@ func (c *Client) LiftGeozones(ctx context.Context, set string) (*Imported, error
 	return c.sendGeozones(ctx, Request{Method: http.MethodDelete, Path: "/v1/geozones/" + url.PathEscape(set)})
 }
 
-// A longer file is not sent just to ask for a basis. An import begins with its first try,
-// and a node may not remember that far back if the next comes a slow upload later.
+// A longer file is not sent just to ask for a basis.
 const longFileBytes = 64 << 10
 
 func (c *Client) sendGeozones(ctx context.Context, request Request) (*Imported, error) {

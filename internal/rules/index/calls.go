@@ -150,8 +150,15 @@ func isByHand(command Command, v *Verdict) bool {
 	return false
 }
 
-// forgetByHand drops the changes by hand that are as old as forgotten calls, unless they are being kept. It needs mu.
+// fewByHand is how many zones' changes are remembered whatever their age. An import's tries may be
+// a slow upload apart and at different nodes, so no node knows when one is still needed.
+const fewByHand = 4096
+
+// forgetByHand drops the changes by hand that are as old as forgotten calls, unless they are few or being kept. It needs mu.
 func (m *calls) forgetByHand() {
+	if len(m.byHand) <= fewByHand {
+		return
+	}
 	m.byHandSince = m.forgotten
 	for since := range m.kept {
 		m.byHandSince = min(m.byHandSince, *since)
