@@ -138,8 +138,9 @@ func (x *nemesis) vouchForDisks() {
 		for _, m := range append(gone, n) {
 			m.crash(false)
 		}
-		if x.damaged[n.party] {
-			furthest := slices.MaxFunc(gone, func(a, b *node) int { return slices.Compare(a.lastStored(), b.lastStored()) })
+		// No disk that was wiped or put back may be trusted, so none is copied.
+		if sound := slices.DeleteFunc(slices.Clone(gone), func(m *node) bool { return x.damaged[m.party] && m.party != n.party }); x.damaged[n.party] && len(sound) > 0 {
+			furthest := slices.MaxFunc(sound, func(a, b *node) int { return slices.Compare(a.lastStored(), b.lastStored()) })
 			n.fs, n.mark = furthest.copyDisk(true), mark{}
 		}
 		n.trustDisk = true

@@ -30,9 +30,6 @@ func (s *state) answeredBy(by int64) int64 {
 // It returns nil, or the verdict of a command that must be sent again.
 func (s *state) foresee(by, window int64, self ID, plans ...*geo.Plan) *Verdict {
 	by = s.answeredBy(by)
-	if s.mayMeetMisdated(window, self, plans) {
-		return timeBehind()
-	}
 	if s.alarms.next.Load() > by {
 		return nil
 	}

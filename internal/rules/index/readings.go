@@ -55,8 +55,8 @@ func (s *state) hear(party string, c *Clock) {
 		t.now, t.steady = to, t.steady+min(to-t.now, hour)
 	}
 	t.present = max(t.present, t.now, measured)
-	told, unless := fresh.ranked(believed), len(fresh)-(len(members.Providers)-majority)
-	t.latest, t.utmost = told.reachedBy(max(min(2, majority), unless)), told.reachedBy(max(1, unless))
+	told, uncontradicted := fresh.ranked(believed), len(fresh)-majority+1
+	t.latest, t.utmost = told.reachedBy(max(min(2, majority), uncontradicted)), told.reachedBy(max(1, uncontradicted))
 }
 
 // weighLeap returns the time that the clocks agree on while a leap is wanted.

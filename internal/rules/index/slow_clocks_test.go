@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/base/known"
+	"github.com/airpact/airpact/internal/rules/charter"
 )
 
 const outage = 30 * minute
@@ -47,6 +48,45 @@ func TestADroneKeepsItsSkyWhileSlowClocksHoldThePresentBack(t *testing.T) {
 			s.must(Deferred, "b", s.fresh(flight("i", disc(9000, 1000, 5, now, now+30*second))))
 		})
 	}
+}
+
+func TestTwoSlowClocksOfFourAreNoMajority(t *testing.T) {
+	s := newSeats(t)
+	s.must(Done, "a", s.amendment(func(c *charter.Charter) { c.Providers = c.Providers[:4] }))
+	s.stop("e")
+	s.truth += outage
+	s.skew(-outage, "c", "d")
+	s.start("a", "b", "c", "d")
+	s.run(5 * second)
+	now := s.truth - t0
+	f := s.fly("a", flight("f", disc(1000, 1000, 30, now-minute, now+hour)))
+	s.must(Done, "a", reportOf(f, 2000, 1000, 50, s.Present()-t0))
+	s.must(Refused, "b", s.fresh(flight("g", disc(2000, 1000, 5, now, now+minute))))
+	require.NotEmpty(t, s.TimeAlarm())
+}
+
+func TestAClockThatIsSecondsFastKeepsOnlyPlansThatFollowAHoldClosely(t *testing.T) {
+	s := newSeats(t)
+	s.skew(10*second, "c")
+	s.start("c")
+	s.stop("d", "e")
+	s.run(5 * second)
+	f := s.fly("a", flight("f", pad(2*minute, 15*minute)))
+	s.must(Done, "a", reportOf(f, 1000, 1000, 1, s.Present()-t0))
+	next := flight("g", pad(minute, 3*minute)).with(func(c *Commit) { c.Window = hour })
+	s.must(Created, "b", s.fresh(next))
+}
+
+// Its hold was dated by the present, which leaps past it.
+func TestKnownIssueCorrectingSlowClocksFreesAHeldPlace(t *testing.T) {
+	s, now := afterAnOutage(t, []string{"d", "e"}, nil)
+	f := s.fly("a", flight("f", disc(9000, 1000, 30, now+hour, now+2*hour)))
+	s.must(Done, "a", reportOf(f, 9000, 1000, 50, s.Present()-t0))
+	s.skew(0, "d", "e")
+	s.run(5 * second)
+	s.requireOnTime()
+	got := s.send("b", s.fresh(flight("g", disc(9000, 1000, 5, now+10*second, now+minute)))).Outcome
+	known.Issue(t, got == Refused, "five seconds after a hovering drone's report, a rival is %v", got)
 }
 
 func TestAFastClockThatOthersContradictKeepsNoPlanWaiting(t *testing.T) {
