@@ -72,7 +72,7 @@ type Sighting struct {
 // Conduct is what the index keeps of a flight in the air, beside its state and its sighting.
 type Conduct struct {
 	// Waiting is set while the drone has reported only from its pad, before its plan. It is
-	// the newest such report, and Began is the oldest. Their heights are to a metre.
+	// the newest such report, and Began is the oldest, at the height from which a climb counts. Their heights are to a metre.
 	Waiting, Began *Sighting
 	// Older are the older reports that have come since the newest, the last to come first. Versions share the list.
 	Older []*Sighting
@@ -92,7 +92,7 @@ type Conduct struct {
 	lingers bool
 	// formerPad is the pad that Waiting came from, if the plan has begun elsewhere or at other heights since. It ends when its hold does.
 	formerPad *geo.Plan
-	// hovers says that Waiting came from too high in its pad to be taken for parked.
+	// hovers says that a report came from too high in its pad to be taken for parked, and none from clearly lower since.
 	hovers bool
 }
 
@@ -230,12 +230,13 @@ func (c *Sight) prepare(_ *state, party string) step {
 		if c.Undated || seen.Dated != cmp.Or(e.Seen, e.Waiting, &seen).Dated { // It is no repeat.
 			e.Older = nil
 		}
+		staysUp := e.staysUp(&seen)
 		if e.wasCarried() {
 			e.Began = nil
 		}
 		e.formerPad = nil
 		if c.Early && e.stillWaits(&seen) {
-			e.Waiting, e.Began, e.hovers = &seen, cmp.Or(e.Began, &seen), !mayBeParked(e.Plan, float64(seen.AltitudeM))
+			e.wait(&seen, staysUp || !mayBeParked(e.Plan, float64(seen.AltitudeM)))
 			return &Verdict{Outcome: Done, Entry: s.settle(r, &e, nil, byIndex)}
 		}
 		seen.AltitudeM = roundedHeight(float64(seen.AltitudeM))
@@ -288,6 +289,20 @@ func (e *Entry) stillWaits(seen *Sighting) bool {
 		seen.AltitudeM <= first.AltitudeM+waitingClimbM && first.box().Grown(waitingM).Meets(seen.box())
 }
 
+// staysUp reports whether a drone that hovered has yet to come clearly lower. The floor cannot tell, since a new plan may raise it.
+func (e *Entry) staysUp(seen *Sighting) bool {
+	return e.hovers && seen.AltitudeM > max(e.Began.AltitudeM, e.Waiting.AltitudeM)-waitingClimbM
+}
+
+// wait makes seen the newest report of a waiting drone. If it has come down from hovering, its next climb counts from there.
+func (e *Entry) wait(seen *Sighting, hovers bool) {
+	began := *cmp.Or(e.Began, seen)
+	if e.hovers && !hovers {
+		began.AltitudeM = min(began.AltitudeM, seen.AltitudeM)
+	}
+	e.Waiting, e.Began, e.hovers = seen, &began, hovers
+}
+
 // wasCarried reports whether a waiting drone has gone to a new pad, whose ground may be at another height.
 // A pad that overlaps the former one is that one redrawn, so the climb counts from the first report there.
 func (e *Entry) wasCarried() bool {
@@ -323,7 +338,8 @@ func (s *state) cameLate(r row, late Sighting, early bool) *Verdict {
 			return &Verdict{Outcome: Done, Entry: s.settle(r, &e, nil, byReport)}
 		}
 	}
-	if waits := early && e.formerPad == nil && late.levelWith(e.Waiting) || e.onFormerPad(&late); !waits {
+	waits := early && e.formerPad == nil && late.levelWith(e.Waiting) && (e.hovers || mayBeParked(e.Plan, float64(late.AltitudeM)))
+	if !waits && !e.onFormerPad(&late) {
 		e.noteOlder(late)
 	}
 	if e.Began == r.entry.Began && slices.Equal(e.Older, r.entry.Older) {

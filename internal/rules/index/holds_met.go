@@ -20,14 +20,24 @@ func (e *Entry) yieldsTo(priority int) bool { return e.Drawing == heldWaiting &&
 
 // staysOnItsPad reports whether e is a waiting drone's hold, and volume i is where a flight that is under way takes off or
 // lands already, level with the hold. A refusal would not keep a late drone off its pad, but only leave it there with no plan.
+// It may not come sooner than it has booked, or any flight could earn the pad by booking it for after the hold.
 func (v *survey) staysOnItsPad(e *Entry, i int) bool {
 	old := v.rivalry.flying
-	if e.Drawing != heldWaiting || !v.rivalry.underWay || old == nil || !v.meter.Spend(4*pairWork*old.Len()) {
+	if e.Drawing != heldWaiting || !v.rivalry.underWay || old == nil || !v.meter.Spend(pairWork*(5*old.Len()+v.asked.Len())) {
 		return false
 	}
-	return findPad(old, func(n int, _ bool) bool {
-		return level(old.Extent(n), e.Plan.Extent(0)) && geo.SameOutline(old, n, v.asked, i)
-	}) != 0
+	held := e.Plan.Extent(0)
+	inHold := func(p *geo.Plan, n int) bool { return level(p.Extent(n), held) && geo.SameOutline(p, n, v.asked, i) }
+	arrival := func(p *geo.Plan) int64 {
+		first := geo.Forever
+		for n := range p.Len() {
+			if inHold(p, n) {
+				first = min(first, p.Extent(n).Start)
+			}
+		}
+		return max(first, v.past())
+	}
+	return findPad(old, func(n int, _ bool) bool { return inHold(old, n) }) != 0 && arrival(old) <= arrival(v.asked)
 }
 
 // level reports whether two extents share some height.

@@ -245,7 +245,7 @@ func TestNobodyIsLetOntoADroneThatHoversBeforeItsPlan(t *testing.T) {
 		f := p.fly("a", flight("f", pad(hour, 2*hour)))
 		require.Equal(t, Activated, p.must(Done, "a", reportOf(f, 1000, 1000, altitudeM, 0)).Entry.State)
 		raised := pad(hour, 2*hour)
-		raised.FloorM = 30
+		raised.FloorM = 25
 		f = p.must(Done, "a", flight("f", raised).over(f)).Entry
 		p.reload()
 		require.Empty(t, p.Hazards(f.ID))
@@ -254,7 +254,7 @@ func TestNobodyIsLetOntoADroneThatHoversBeforeItsPlan(t *testing.T) {
 		p.must(want, "b", &Activate{ID: booked.ID})
 
 		p.tick(second)
-		p.must(Done, "a", reportOf(f, 1000, 1000, 31, second))
+		p.must(Done, "a", reportOf(f, 1000, 1000, parkedM+1-waitingClimbM, second))
 		require.Equal(t, Done, p.Check("b", flight("g", pad(minute, 2*minute)).priority(1)).Outcome, "it is down")
 	}
 }

@@ -85,15 +85,20 @@ func (m model) passes(p pool, c *Commit, asked *geo.Plan, e *Entry) bool {
 	}
 	old := p.Get(c.ID)
 	return m[e.Flight].Priority < c.Priority || old.underWay(p.Present()) && !slices.ContainsFunc(asked.Volumes(), func(v geo.Volume) bool {
-		return bruteOverlap(plan(v), e.Plan) && !isOnPad(old.Plan, v, e.Plan)
+		return bruteOverlap(plan(v), e.Plan) && !isOnPad(old.Plan, asked, v, e.Plan, p.Now())
 	})
 }
 
-func isOnPad(p *geo.Plan, v geo.Volume, hold *geo.Plan) bool {
-	return slices.ContainsFunc([]int{firstVolume(p), lastVolume(p)}, func(i int) bool {
-		own, held := p.Volume(i), hold.Volume(0)
-		return geo.SameOutline(p, i, plan(v), 0) && own.FloorM < held.CeilingM && held.FloorM < own.CeilingM
-	})
+// isOnPad reports whether v, a volume of next, is on a pad of p that is level with a hold, and next is there no sooner than p.
+func isOnPad(p, next *geo.Plan, v geo.Volume, hold *geo.Plan, now int64) bool {
+	there := func(own geo.Volume) bool {
+		held := hold.Volume(0)
+		return geo.SameOutline(plan(own), 0, plan(v), 0) && own.FloorM < held.CeilingM && held.FloorM < own.CeilingM
+	}
+	sooner := func(asked geo.Volume) bool {
+		return there(asked) && !slices.ContainsFunc(p.Volumes(), func(own geo.Volume) bool { return there(own) && own.Start <= max(asked.Start, now) })
+	}
+	return (there(p.Volume(firstVolume(p))) || there(p.Volume(lastVolume(p)))) && !slices.ContainsFunc(next.Volumes(), sooner)
 }
 
 // checkActivation judges one that was granted or refused. The traffic's are answered within five seconds.
