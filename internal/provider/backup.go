@@ -100,7 +100,7 @@ func (p *Provider) Restore(ctx context.Context, c Caller, from string, r io.Read
 	}
 	place := p.index.Position()
 	event := p.event(client.EventRestore, rand.Text(), "uploaded from "+from)
-	if err := p.writeBook(ctx, book.Txn{Puts: []book.Put{event, feed.NoteRestore(place)}, Urgent: true}); err != nil {
+	if err := p.refuseRevoked(ctx, contents, event, feed.NoteRestore(place)); err != nil {
 		return book.Restored{}, err
 	}
 	gone := p.expiredIn(contents)
@@ -111,6 +111,10 @@ func (p *Provider) Restore(ctx context.Context, c Caller, from string, r io.Read
 	}
 	maps.DeleteFunc(contents.entries, func(id index.ID, _ *index.Entry) bool { return gone[id] })
 	reseals, err := p.unfinishedReseals(backup, contents, gone)
+	if err != nil {
+		return book.Restored{}, err
+	}
+	revived, err := p.ordersForRevived(contents)
 	if err != nil {
 		return book.Restored{}, err
 	}
@@ -130,10 +134,13 @@ func (p *Provider) Restore(ctx context.Context, c Caller, from string, r io.Read
 			return !gone[plain] && !gone[p.brand.On(plain)]
 		}
 		return !strings.HasPrefix(key, settingsPrefix) && !strings.HasPrefix(key, entryPrefix) && !feed.IsMark(key) &&
-			!strings.HasPrefix(key, resealPrefix) && !contents.isPending(key) && !contents.revoked[key]
+			!strings.HasPrefix(key, resealPrefix) && !contents.isPending(key) && !contents.revoked[key] && revived[key] == nil
 	}
 	done, err := backup.Restore(ctx, standIns, wanted, p.judgeRestored(contents.shelves))
 	if done.Expired = expired; err == nil {
+		for _, key := range slices.Sorted(maps.Keys(revived)) {
+			reseals = append(reseals, revived[key]...)
+		}
 		err = p.restoreRevocations(ctx, backup, contents, reseals, &done)
 	}
 	if err != nil {
@@ -279,6 +286,8 @@ type backupContents struct {
 	orders map[orderTag]bool
 	// revoked has the keys of the credentials that had been revoked.
 	revoked map[string]bool
+	// inForce has the records under inForcePrefix.
+	inForce map[string]string
 }
 
 // inspectBackup reads a backup, and refuses one whose flights this provider's secret cannot find.
@@ -286,7 +295,7 @@ func (p *Provider) inspectBackup(backup *book.Backup) (backupContents, error) {
 	contents := backupContents{
 		settings: settings{Secret: p.own.Secret}, entries: map[index.ID]*index.Entry{}, archived: map[index.ID]int64{},
 		unrecorded: map[index.ID]bool{}, shelves: map[string][]byte{}, reseals: map[string][]byte{}, orders: map[orderTag]bool{},
-		revoked: map[string]bool{},
+		revoked: map[string]bool{}, inForce: map[string]string{},
 	}
 	err := backup.Each(func(key string, value []byte) error {
 		if id, at, ok := records.ParseExpiry(key, value); ok {
@@ -299,6 +308,8 @@ func (p *Provider) inspectBackup(backup *book.Backup) (backupContents, error) {
 			return json.Unmarshal(value, &contents.settings)
 		case strings.HasPrefix(key, credentialPrefix) && len(value) == 0:
 			contents.revoked[key] = true
+		case strings.HasPrefix(key, inForcePrefix):
+			contents.inForce[key] = string(value)
 		case records.IsShelf(key):
 			contents.shelves[key] = bytes.Clone(value)
 		case strings.HasPrefix(key, resealPrefix):

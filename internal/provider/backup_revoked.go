@@ -2,11 +2,14 @@ package provider
 
 // This file restores a backup's revocations and rotations.
 //
-// They come last, since an order for new seals covers every flight that still lacks its name. None reaches
-// the book before its order does, since a repeat of the revocation would then find nothing to wait for.
+// Their credentials are refused first, so that none reads what the backup brings. The orders for new seals come
+// last, since one covers every flight that still lacks its name. No revocation reaches the book before its
+// order does, since a repeat of it would then find nothing to wait for.
 
 import (
 	"context"
+	"crypto/rand"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -14,28 +17,102 @@ import (
 	"github.com/airpact/airpact/internal/provider/book"
 )
 
-// restoreRevocations writes the orders that were unfinished in a backup, and takes away what that says was
-// revoked. A credential that has been in force in this book may have read passes here, so it brings a new order.
-func (p *Provider) restoreRevocations(ctx context.Context, backup *book.Backup, contents backupContents, orders []book.Put, done *book.Restored) error {
+const (
+	// owedOrderPrefix and an operator's name are not empty from when a restore retires its built-in credential until there is an order.
+	owedOrderPrefix = "v1d"
+	// inForcePrefix, a credential's id, a dot and a nonce hold its operator's name. They say that the credential has been in
+	// force in a book that may have lacked its revocation. Its own record cannot, since every restore unconfirms it.
+	inForcePrefix = "v1f"
+)
+
+func noteInForce(c *Credential) []book.Put {
+	if c.ReadOnly {
+		return nil
+	}
+	return []book.Put{{Key: inForcePrefix + c.ID + "." + rand.Text(), Value: []byte(c.Operator)}}
+}
+
+// refuseRevoked retires the built-in credentials that a backup says were replaced, and unconfirms those that it says were revoked.
+func (p *Provider) refuseRevoked(ctx context.Context, contents backupContents, more ...book.Put) error {
 	for role, hash := range p.callers.Load().Credentials {
 		if slices.Contains(contents.settings.Retired, hash) {
-			orders = append(orders, orderReseal(builtInCallers[role].Operator)...)
+			more = append(more, book.Put{Key: owedOrderPrefix + builtInCallers[role].Operator, Value: []byte{1}})
 		}
 	}
-	if err := p.changeSettings(ctx, func(s *settings) error { s.catchUp(contents.settings); return nil }, orders...); err != nil {
+	if err := p.changeSettings(ctx, func(s *settings) error { s.catchUp(contents.settings); return nil }, more...); err != nil {
 		return err
 	}
-	withdrawn := 0
+	return p.changeRevoked(ctx, contents, func(key string) (book.Txn, error) {
+		held, record, err := p.issued(strings.TrimPrefix(key, credentialPrefix))
+		txn := book.Txn{Conditions: []book.Condition{book.Equals(key, record)}, Puts: []book.Put{{Key: key, Value: record}}, Urgent: true}
+		if held != nil && !held.Unconfirmed {
+			txn.Puts[0].Value, err = unconfirmed(key, record)
+			txn.Puts = append(txn.Puts, noteInForce(held)...)
+		}
+		return txn, err
+	}, new(int))
+}
+
+// changeRevoked changes and counts each credential that the book holds although a backup says that it was revoked.
+func (p *Provider) changeRevoked(ctx context.Context, contents backupContents, change func(key string) (book.Txn, error), count *int) error {
 	for _, key := range slices.Sorted(maps.Keys(contents.revoked)) {
 		if record, _, err := p.book.Get(key); err != nil {
 			return err
 		} else if len(record) == 0 {
 			continue
 		}
-		if err := p.retryBook(ctx, func() (book.Txn, error) { return p.revokeAsBackedUp(key) }); err != nil {
+		if err := p.retryBook(ctx, func() (book.Txn, error) { return change(key) }); err != nil {
 			return err
 		}
-		withdrawn++
+		*count++
+	}
+	return nil
+}
+
+// ordersForRevived returns an order for each of a backup's notes that a credential was in force, if the book's
+// revocation of it knew nothing of that. The note goes in with its order.
+func (p *Provider) ordersForRevived(contents backupContents) (map[string][]book.Put, error) {
+	orders := map[string][]book.Put{}
+	for key, operator := range contents.inForce {
+		id, _, _ := strings.Cut(strings.TrimPrefix(key, inForcePrefix), ".")
+		record, found, err := p.book.Get(credentialPrefix + id)
+		_, known, noteErr := p.book.Get(key)
+		if err := errors.Join(err, noteErr); err != nil {
+			return nil, err
+		} else if found && len(record) == 0 && !known && !contents.revoked[credentialPrefix+id] {
+			orders[key] = append(orderReseal(operator), book.Put{Key: key, Value: []byte(operator)})
+		}
+	}
+	return orders, nil
+}
+
+// owedOrder returns the order that a restore has put off for a built-in operator, if there is one.
+func (p *Provider) owedOrder(operator string) ([]book.Put, error) {
+	owed, _, err := p.book.Get(owedOrderPrefix + operator)
+	if len(owed) == 0 {
+		return nil, err
+	}
+	return append(orderReseal(operator), book.Put{Key: owedOrderPrefix + operator}), nil
+}
+
+// restoreRevocations writes the orders that were unfinished in a backup, and takes away what that says was
+// revoked. A credential that has been in force in this book may have read passes here, so it brings a new order.
+func (p *Provider) restoreRevocations(ctx context.Context, backup *book.Backup, contents backupContents, orders []book.Put, done *book.Restored) error {
+	for _, role := range slices.Sorted(maps.Keys(builtInCallers)) {
+		owed, err := p.owedOrder(builtInCallers[role].Operator)
+		if err != nil {
+			return err
+		}
+		orders = append(orders, owed...)
+	}
+	if len(orders) > 0 {
+		if err := p.writeBook(ctx, book.Txn{Puts: orders, Urgent: true}); err != nil {
+			return err
+		}
+	}
+	withdrawn := 0
+	if err := p.changeRevoked(ctx, contents, p.revokeAsBackedUp, &withdrawn); err != nil {
+		return err
 	}
 	rest, err := backup.Restore(ctx, nil, func(key string) bool { return contents.revoked[key] }, revokeForGood)
 	done.Added, done.Kept = done.Added+rest.Added+withdrawn, done.Kept+rest.Kept-withdrawn
@@ -47,7 +124,9 @@ func (p *Provider) revokeAsBackedUp(key string) (book.Txn, error) {
 	txn := book.Txn{Puts: []book.Put{{Key: key}}, Urgent: true}
 	if held != nil {
 		txn.Conditions = []book.Condition{book.Equals(key, record)}
-		if !held.Unconfirmed && !held.ReadOnly {
+		inForce := !held.Unconfirmed
+		err = p.book.Scan(book.Prefix(inForcePrefix+held.ID+"."), func(string, []byte) bool { inForce = true; return false })
+		if inForce && !held.ReadOnly {
 			txn.Puts = append(txn.Puts, orderReseal(held.Operator)...)
 		}
 	}

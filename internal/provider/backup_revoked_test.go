@@ -2,6 +2,7 @@ package provider_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -149,4 +150,87 @@ func TestARestoreTakesBackWhatABuiltInCredentialThatItRetiresCouldRead(t *testin
 		w.wait(5 * time.Second)
 		require.NoError(w, w.endAtRival(drones))
 	})
+}
+
+func TestARestoreRefusesWhatItsBackupTookAwayBeforeItBringsAnything(t *testing.T) {
+	for _, repeat := range []string{"restore", "requests"} {
+		inPool(t, options{}, func(w world) {
+			a := w.Node("alpha-1")
+			issued, _ := w.leak(a)
+			older := w.backUp(a)
+			w.file(a, operator, "g", w.request(inCharlie))
+			require.NoError(w, errorOf(a.Activate(w.ctx(), operator, "g", "")))
+			require.NoError(w, a.Revoke(w.ctx(), admin, issued.ID))
+			token, rotation := provider.NewRotation(a.Index.Charter().Pool, "alpha", "operator", []byte("secret"), providertest.Key("alpha"))
+			require.NoError(w, a.Rotate(w.ctx(), rotation, "test"))
+			w.file(a, operator, "later-flight", w.request(inAlpha))
+			newer := w.backUp(a)
+			w.loseBook(a, "")
+			a.Kill()
+			a.Restart(t) // Its folder is from before the rotation.
+			require.NoError(w, a.CheckSettings(w.ctx()))
+			w.restore(a, older)
+			require.NoError(w, a.Confirm(w.ctx(), admin, issued.ID))
+			f, err := a.Flight(w.ctx(), ofAcme, "f")
+			require.NoError(w, err)
+			g := w.read(a, "g")
+
+			a.BookLog.Intercept(func(command []byte) (fate providertest.Fate) {
+				if bytes.Contains(command, []byte("later-flight")) {
+					fate = providertest.Shed
+				}
+				return fate
+			})
+			w.fails(504, errorOf(a.Restore(w.ctx(), admin, "test", bytes.NewReader(newer))))
+			a.BookLog.Intercept(nil)
+			w.fails(401, errorOf(a.Authenticate(w.ctx(), issued.Token)))
+			require.NoError(w, errorOf(a.Authenticate(w.ctx(), token)), "it has taken the old one's place")
+
+			if repeat == "restore" {
+				w.restore(a, newer)
+				w.wait(5 * time.Second)
+			} else {
+				require.NoError(w, a.Rotate(w.ctx(), rotation, "test"))
+				w.fails(401, w.endAtRival(g))
+				require.NoError(w, a.Revoke(w.ctx(), admin, issued.ID))
+			}
+			w.fails(401, w.endAtRival(f))
+			w.fails(401, w.endAtRival(g))
+		})
+	}
+}
+
+func TestASecondLossOfTheBookDoesNotHideThatARevokedCredentialWasConfirmed(t *testing.T) {
+	for _, revocationFirst := range []bool{false, true} {
+		inPool(t, options{}, func(w world) {
+			a := w.Node("alpha-1")
+			issued, _ := w.leak(a)
+			older := w.backUp(a)
+			require.NoError(w, a.Revoke(w.ctx(), admin, issued.ID))
+			newer := w.backUp(a)
+			w.loseBook(a, "")
+			w.restore(a, older)
+			require.NoError(w, a.Confirm(w.ctx(), admin, issued.ID))
+			stolen, err := a.Flight(w.ctx(), ofAcme, "f")
+			require.NoError(w, err)
+			backups := [][]byte{w.backUp(a), newer}
+			if revocationFirst {
+				slices.Reverse(backups)
+			}
+			w.loseBook(a, "")
+			restore := func() {
+				for _, backup := range backups {
+					w.restore(a, backup)
+				}
+				require.NoError(w, a.Revoke(w.ctx(), admin, issued.ID))
+			}
+			restore()
+			w.fails(401, w.endAtRival(stolen))
+
+			drones, err := a.Flight(w.ctx(), ofAcme, "f")
+			require.NoError(w, err)
+			restore()
+			require.NoError(w, w.endAtRival(drones))
+		})
+	}
 }

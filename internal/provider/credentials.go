@@ -196,7 +196,11 @@ func (p *Provider) Confirm(ctx context.Context, c Caller, id string) error {
 		}
 		key := credentialPrefix + id
 		value, err := edited(record, func(c *Credential) { c.Unconfirmed = false })
-		return book.Txn{Conditions: []book.Condition{book.Equals(key, record)}, Puts: []book.Put{{Key: key, Value: value}}}, err
+		puts := []book.Put{{Key: key, Value: value}}
+		if issued.Unconfirmed {
+			puts = append(puts, noteInForce(issued)...)
+		}
+		return book.Txn{Conditions: []book.Condition{book.Equals(key, record)}, Puts: puts}, err
 	})
 }
 

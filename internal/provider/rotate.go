@@ -65,6 +65,10 @@ func (p *Provider) Rotate(ctx context.Context, r client.Rotation, from string) e
 	operator := builtInCallers[r.Role].Operator
 	if p.callers.Load().Credentials[r.Role] != r.Hash { // A repeat must not begin the work again.
 		puts = append(puts, orderReseal(operator)...)
+	} else if owed, err := p.owedOrder(operator); err != nil {
+		return unavailable(theBook, err)
+	} else {
+		puts = append(puts, owed...)
 	}
 	err := p.changeSettings(ctx, func(s *settings) error {
 		if slices.Contains(s.Retired, r.Hash) {
