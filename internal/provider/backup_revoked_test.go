@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
@@ -233,4 +234,25 @@ func TestASecondLossOfTheBookDoesNotHideThatARevokedCredentialWasConfirmed(t *te
 			require.NoError(w, w.endAtRival(drones))
 		})
 	}
+}
+
+func TestKnownIssueALostBookHidesThatARevokedCredentialWasConfirmed(t *testing.T) {
+	var kept bool
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		issued, _ := w.leak(a)
+		older := w.backUp(a)
+		require.NoError(w, a.Revoke(w.ctx(), admin, issued.ID))
+		newer := w.backUp(a)
+		w.loseBook(a, "")
+		w.restore(a, older)
+		require.NoError(w, a.Confirm(w.ctx(), admin, issued.ID))
+		stolen, err := a.Flight(w.ctx(), ofAcme, "f")
+		require.NoError(w, err)
+		w.loseBook(a, "")
+		w.restore(a, newer)
+		require.NoError(w, a.Revoke(w.ctx(), admin, issued.ID))
+		kept = w.endAtRival(stolen) != nil
+	})
+	known.Issue(t, kept, "a pass that a revoked credential had read ended its flight")
 }

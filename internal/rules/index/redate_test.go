@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/rules/charter"
 )
 
@@ -67,4 +68,18 @@ func TestAPadThatWasChangedInALeapIsNotHeldUntilTheFalseDate(t *testing.T) {
 	require.True(t, s.refusesAt(1000, 1000))
 	s.run(2 * minute)
 	require.False(t, s.refusesAt(1000, 1000))
+}
+
+func TestKnownIssueAHazardThatWasDeclaredInALeapStaysThere(t *testing.T) {
+	s := newSeats(t)
+	f := s.fly("a", flight("f", pad(0, 3*hour)))
+	declare := func() {
+		now := s.Present() - t0
+		s.must(Done, "a", stray(f, Contingent, disc(1400, 1000, 100, now, now+8*minute)))
+		require.True(t, s.refusesAt(1400, 1000))
+	}
+	s.leap(hour, declare)
+	kept := s.refusesAt(1400, 1000)
+	declare() // The manual advises this.
+	known.Issue(t, kept, "a rival was cleared into a contingent flight's declared volume once time was set back")
 }
