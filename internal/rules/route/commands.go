@@ -213,7 +213,8 @@ func (f *flight) obey(it *mission.Item) {
 	case mission.DoSetHome:
 		f.moveHome(it)
 	case mission.DoVTOLTransition:
-		f.transition(it.Params[0] == toCopter)
+		f.toldToHover = it.Params[0] == toCopter
+		f.transition(f.toldToHover)
 	case mission.DoParachute:
 		if it.Params[0] == releaseParachute {
 			f.fail("%s opens a parachute, whose drift the file does not fix; reserve the flight as volumes", it.Name)

@@ -79,11 +79,14 @@ type state struct {
 	open         *span
 	// lastMS is the most speed that it had on the last leg, and aheadM how much of the next legs it may be spared.
 	lastMS, aheadM float64
+	// sunkM is how far an aeroplane that lags behind a descent has come down from the top of now's altitude.
+	sunkM float64
 	// homes holds the take-off point, once a command has moved home, and the new homes.
 	homes []place
 
 	flying      bool
 	asCopter    bool // a VTOL is flying as a copter
+	toldToHover bool // the last command to make a transition was to a copter, which is what a QuadPlane goes by
 	conditional bool // a condition holds up the commands before the next waypoint
 	returning   bool // it is flying a landing sequence as part of a return
 	branches    int  // how many branches deep it is
@@ -168,7 +171,7 @@ func (f *flight) add(m move) {
 	if m.to.follows != "" {
 		m.fromHeight = f.heightOf(m.from, m.to.follows)
 	}
-	f.now, f.clock = m.to, f.clock.plus(m.seconds)
+	f.now, f.clock, f.sunkM = m.to, f.clock.plus(m.seconds), 0
 	f.expectedS += m.moving.middle() + m.waiting.middle()
 	f.moves = append(f.moves, m)
 	if len(f.moves) > MaxMoves {

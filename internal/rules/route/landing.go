@@ -53,6 +53,12 @@ func (f *flight) landBy(it *mission.Item, to place) {
 		l.aimM = f.now.altitude.high
 	}
 	if it.Command == mission.NavVTOLLand && math.Trunc(it.Params[0]) == spiralApproach && f.may(mission.ArduVTOL) {
+		switch {
+		case it.At == nil:
+			f.fail("%s circles down but has no position, so a QuadPlane flies off toward 0°N 0°E; give it a position, or set its first parameter to 0", it.Name)
+		case f.toldToHover:
+			f.fail("%s circles down after a transition to hovering, which makes a QuadPlane drift off; set its first parameter to 0, or remove the transition", it.Name)
+		}
 		from := f.now.altitude
 		f.loiter(&mission.Item{Command: mission.NavLoiterToAltitude}, to)
 		f.now.altitude, f.now.follows = f.now.altitude.with(from), "" // The other flyers keep their height.
@@ -67,13 +73,17 @@ func (f *flight) land(l landing) {
 	if f.may(mission.Winged) {
 		glide = l.ground
 	}
+	topM, sunkM := f.now.altitude.high, f.sunkM
 	if l.at != f.now.at {
 		f.cruise(l.place, glide)
+	}
+	if f.now.altitude.high > topM { // It follows ground that rises.
+		topM, sunkM = f.now.altitude.high, 0
 	}
 	f.brake(speedMS, finalM)
 	f.allowOwnVerticalSpeeds()
 	m := move{to: place{at: l.at, radiusM: f.now.radiusM, altitude: l.ground}}
-	if pastM := f.glidePastM(l, finalM); pastM > 0 {
+	if pastM := f.glidePastM(l, topM-sunkM, finalM); pastM > 0 {
 		m.to.radiusM += pastM
 		m.to.altitude = m.to.altitude.with(f.groundAt(m.to))
 		f.lose(pastM / min(arduPlaneMS.low, f.speed(across).low))
@@ -106,13 +116,20 @@ func (f *flight) brake(speedMS, roomM float64) {
 	f.now = stop
 }
 
+// stopInTheAir lets a VTOL brake to a hover wherever it has got to. It need not come back.
+func (f *flight) stopInTheAir() {
+	f.goOnEarly()
+	f.now.radiusM += f.lastMS * f.lastMS / (2 * brakeMS2)
+	f.now.altitude, f.now.follows = f.now.altitude.plus(upTo(balloonM)), ""
+	f.stay(upTo(f.lastMS/brakeMS2), span{})
+}
+
 // glidePastM returns how far an aeroplane may fly beyond its landing point, where it cuts its motor however high it is.
-func (f *flight) glidePastM(l landing, finalM float64) float64 {
+func (f *flight) glidePastM(l landing, fromM, finalM float64) float64 {
 	if !f.may(mission.Planes) {
 		return 0
 	}
-	sunkM := f.tolerated(f.acrossS(exactly(finalM))).low * f.speed(down).low
-	return glideRatio * aboveGroundM(max(l.aimM, f.now.altitude.high-sunkM), l)
+	return glideRatio * aboveGroundM(max(l.aimM, fromM-f.sinksM(finalM)), l)
 }
 
 // crawlS returns the time lost by slowing down for a ground that is higher than the real one.

@@ -1,6 +1,14 @@
 package route
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/base/known"
+	"github.com/airpact/airpact/internal/rules/geo"
+)
 
 const (
 	riseUp     = "3 84 0 0 0 0 0 0 40"
@@ -83,4 +91,70 @@ func TestAnAeroplaneThatIsTooHighGlidesPastItsLanding(t *testing.T) {
 		checkSightings(t, with(plan(flyer, "", takeOff, further, "3 21 0 0 0 0 45.027 -93 40"), asAeroplane), past, nil)
 		checkSightings(t, with(plan(flyer, "", takeOff, further, "3 21 0 0 0 0 45.027 -93 0"), asAeroplane), nil, past)
 	}
+}
+
+// At 20 m/s and 2 m/s down, it loses 15 m in every 150. The turn before the descent leaves its legs' times in doubt.
+func TestAnAeroplaneGlidesOnlyFromTheHeightThatItsDescentLeaves(t *testing.T) {
+	descent := func(spacingM float64) *Request {
+		items := []string{takeOff, waypointAt(4500, 120), waypointAt(3000, 120)}
+		for k := 1.0; k <= 7; k++ {
+			items = append(items, waypointAt(3000-k*spacingM, 120-k*15))
+		}
+		items = append(items, fmt.Sprintf("3 21 0 0 0 0 %.8f -93 0", latitudeAt(2700-7*spacingM)))
+		return with(plan(arduPlane, "", items...), asAeroplane)
+	}
+	checkSightings(t, descent(155), []sighting{offHome(0, 1615, 3, 400)}, []sighting{offHome(700, 1615, 3, 400)})
+	checkSightings(t, descent(50), []sighting{offHome(0, 1300, 3, 400)}, nil)
+}
+
+func TestACirclingLandingThatAQuadPlaneFliesAwayFromIsRefused(t *testing.T) {
+	const hover, wings, spiral = "2 3000 3 0 0 0 0 0 0", "2 3000 4 0 0 0 0 0 0", "3 85 1 0 0 0 45.018 -93 30"
+	hovers := func(r *Request) { r.HoverSpeedMS = new(5.0) }
+	requireRefusal(t, plan(arduVTOL, "", riseUp, north, "3 85 1 0 0 0 0 0 0"), "circles down but has no position")
+	requireRefusal(t, with(plan(arduVTOL, "", riseUp, hover, spiral), hovers), "circles down after a transition to hovering")
+	checkSightings(t, with(plan(arduVTOL, "", riseUp, hover, wings, spiral), hovers), []sighting{offHome(60, 2000, 30, 260)}, nil)
+	checkSightings(t, with(plan(px4VTOL, "", riseUp, hover, spiral), hovers), []sighting{offHome(0, 2000, 10, 440)}, nil)
+}
+
+func TestArduCopterLoitersDownToAnAltitudeOfZero(t *testing.T) {
+	low := []sighting{offHome(0, 1000, 2, 145)}
+	checkSightings(t, plan(arduCopter, "", takeOff, north, "3 31 0 0 0 0 45.009 -93 0", further, landHere), low, nil)
+	checkSightings(t, plan(arduCopter, "", takeOff, north, "3 19 30 0 0 0 45.009 -93 0", further, landHere), nil, low)
+}
+
+// It is up after 100 s, and its own 2 m/s take 95 s down to 10 m.
+func TestArduCopterLoitersToAnAltitudeAtItsOwnRate(t *testing.T) {
+	r := plan(arduCopter, "", "3 22 0 0 0 0 0 0 200", "2 178 3 20 -1 0 0 0 0", "3 31 0 0 0 0 0 0 10", waypointAt(1000, 10), landHere)
+	checkSightings(t, r, []sighting{offHome(0, 0, 30, 185), offHome(0, 1000, 10, 295)}, nil)
+}
+
+func TestTurnsThatArduPlaneMayNeverFinishAreRefused(t *testing.T) {
+	turns := func(flyer, radius string) *Request {
+		return with(plan(flyer, "", takeOff, north, "3 18 1 0 "+radius+" 0 0 0 40", "3 21 0 0 0 0 45 -93 0"), asAeroplane)
+	}
+	const remedy = "give it a radius of at least 31 m"
+	requireRefusal(t, turns(arduPlane, "10"), remedy)
+	requireRefusal(t, turns(arduPlane, "-25"), remedy)
+	requireRefusal(t, with(turns(arduPlane, "0"), func(r *Request) { r.LoiterRadiusM = new(20.0) }), remedy)
+	for _, r := range []*Request{turns(arduPlane, "31"), turns(arduPlane, "0"), turns(px4Plane, "10")} {
+		checkSightings(t, r, []sighting{offHome(40, 1000, 40, 80)}, nil)
+	}
+}
+
+func TestAVTOLThatTakesOffInMidFlightRunsOn(t *testing.T) {
+	past := []sighting{offHome(0, 1340, 45, 85)}
+	checkSightings(t, with(plan(arduVTOL, "", riseUp, north, riseUp, "3 85 0 0 0 0 45 -93 0"), atSpeed(25)), past, nil)
+	checkSightings(t, with(plan(arduVTOL, "", riseUp, north, "3 85 0 0 0 0 45 -93 0"), atSpeed(25)), nil, past)
+}
+
+func TestKnownIssueALandingBesideHomeHoldsAGlideToTheLowestGround(t *testing.T) {
+	holdsAGlide := func(landing string) bool {
+		r := with(plan(arduPlane, "", takeOff, north, landing), asAeroplane)
+		r.GroundElevationM = []float64{150, 300}
+		volumes, err := planOf(r)
+		require.NoError(t, err)
+		return volumes.Contains(geo.LngLat{Lng: longitudeAt(1200), Lat: 45}, 232, after(200))
+	}
+	require.False(t, holdsAGlide("3 21 0 0 0 0 45 -93 0"))
+	known.Issue(t, !holdsAGlide("3 21 0 0 0 0 45.00002 -93 0"), "a landing 2 m from home holds sky 1,200 m to its side")
 }

@@ -17,6 +17,10 @@ const (
 	gentleSlope = 0.2
 	// turnMS2 is the sideways acceleration of an aeroplane that banks by 30°, which is less than either autopilot allows by default.
 	turnMS2 = 5.66
+	// arduTurnMS2 is that of ArduPlane's steepest bank, which is 45° by default.
+	arduTurnMS2 = 9.81
+	// tightestShare is the least share of that bank's radius at which ArduPlane finishes its turns. See journal/bug-tight-turns-never-end.md.
+	tightestShare = 0.75
 	// An aeroplane goes on to its next leg before it reaches a waypoint: PX4 by px4AheadS, and ArduPlane by
 	// arduAheadS at a right angle or more, and less in step with a smaller one.
 	px4AheadS, arduAheadS = 2.3, 4.1
@@ -33,7 +37,12 @@ func (f *flight) goTo(to place) {
 		return
 	}
 	vertical := f.slopeS(rise, lengthM)
+	topM, runM, earliestS := f.now.altitude.high-f.sunkM, lengthM-to.radiusM, f.clock.low
+	if !f.underWay {
+		runM -= f.now.radiusM
+	}
 	m := f.leg(to)
+	runM -= 2 * (earliestS - f.clock.low) * f.lastMS // A corner that it cuts shortens both legs.
 	m.straight = f.mission.Flyers == 0
 	lags := !m.straight && f.may(mission.Winged) && f.tolerated(vertical).high > f.tolerated(m.moving).low
 	if lags { // An aeroplane may get there before it has climbed.
@@ -53,6 +62,14 @@ func (f *flight) goTo(to place) {
 		f.circle()
 		f.stay(upTo(f.lapS()), span{})
 	}
+	if lags {
+		f.sunkM = f.now.altitude.high - max(to.altitude.high, topM-f.sinksM(max(0, runM)))
+	}
+}
+
+// sinksM returns how far an aeroplane can come down while it flies a distance.
+func (f *flight) sinksM(lengthM float64) float64 {
+	return f.tolerated(f.acrossS(exactly(lengthM))).low * f.speed(down).low
 }
 
 // slopeS is verticalS along a leg. A gentle slope needs no vertical speed, and takes no time if none is given.

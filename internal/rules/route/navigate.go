@@ -75,6 +75,9 @@ func (f *flight) navigate(it *mission.Item, rest []*mission.Item) {
 	case it.Command == mission.NavPayloadPlace && !f.may(mission.ArduCopter|mission.ArduVTOL):
 		f.fail("%s places a payload, which only ArduPilot's copters and VTOLs do; replace it with plain waypoints", it.Name)
 	}
+	if isTakeOff(it) && f.flying && f.lastMS > 0 && f.may(mission.VTOLs) {
+		f.stopInTheAir()
+	}
 	if isTakeOff(it) || !f.flying {
 		f.takeOff(it)
 	} else if it.At == nil {
@@ -114,12 +117,13 @@ func (f *flight) navigate(it *mission.Item, rest []*mission.Item) {
 }
 
 // target is placeOf, with ArduPilot's reading of an altitude of zero: the one that the aircraft has.
+// ArduCopter flies to a loiter to altitude in that way, and then takes the zero as it stands.
 func (f *flight) target(it *mission.Item) place {
 	to := f.placeOf(it)
 	switch {
 	case it.AltitudeM != 0 || !f.may(mission.ArduPilot):
 		return to
-	case f.flyers == mission.ArduCopter && to.follows == "":
+	case f.flyers == mission.ArduCopter && to.follows == "" && it.Command != mission.NavLoiterToAltitude:
 		to.altitude = f.now.altitude
 		return to
 	}
@@ -214,8 +218,10 @@ func (f *flight) loiter(it *mission.Item, to place) {
 	switch it.Command {
 	case mission.NavLoiterToAltitude:
 		askedM = math.Abs(it.Params[1])
+		f.allowOwnVerticalSpeeds()
 	case mission.NavLoiterTurns:
 		turns = math.Abs(it.Params[0])
+		f.checkTurnsEnd(it, askedM)
 	}
 	radiusM := f.loiterRadiusM(it, to, askedM)
 	to.radiusM += radiusM
@@ -257,6 +263,21 @@ func (f *flight) loiter(it *mission.Item, to place) {
 	}
 	f.add(m)
 	f.underWay = false
+}
+
+// checkTurnsEnd refuses turns that are much tighter than ArduPlane can fly. It counts them by its bearing
+// from the middle, so they never end once it is on a loop that passes to one side of that.
+func (f *flight) checkTurnsEnd(it *mission.Item, askedM float64) {
+	if !f.may(mission.ArduPlane | mission.ArduVTOL) {
+		return
+	}
+	if askedM <= 1 {
+		askedM = or(f.request.LoiterRadiusM, math.NaN())
+	}
+	// An unknown speed or radius is asked for elsewhere.
+	if leastM := tightestShare * math.Pow(f.knownSpeed(across).high, 2) / arduTurnMS2; askedM < leastM {
+		f.fail("%s has turns of radius %v m, which ArduPlane cannot fly and may never finish; give it a radius of at least %.0f m, or name the aircraft as a copter", it.Name, askedM, math.Ceil(leastM))
+	}
 }
 
 // loiterRadiusM returns the widest circle that a flyer makes. A copter hovers, unless it is told to make turns.

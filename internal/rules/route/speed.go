@@ -35,7 +35,7 @@ func (f *flight) resetSpeeds(of mission.Flyers) {
 	}
 }
 
-// allowOwnVerticalSpeeds allows for ArduCopter dropping commanded rates of climb and descent, as it does to return, land or place a payload.
+// allowOwnVerticalSpeeds allows for ArduCopter dropping commanded rates of climb and descent, as it does to return, land, loiter to an altitude or place a payload.
 func (f *flight) allowOwnVerticalSpeeds() {
 	own := f.ownSpeeds()
 	for k := range f.speeds {
