@@ -232,6 +232,9 @@ func (r *Replica) Status() Status {
 	defer u.mu.Unlock()
 	if !u.stopped {
 		s := u.core.At(now()).Status()
+		if s.Ready && u.unrecorded.Load() { // After a power cut now, its disk could not be trusted.
+			s.Ready, s.Waiting = false, "the log, with which it is catching up"
+		}
 		if u.hung.Load() {
 			s.Ready, s.Voter, s.Waiting = false, false, waitingForHungDisk
 		}

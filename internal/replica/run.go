@@ -40,6 +40,8 @@ type run struct {
 
 	writing atomic.Bool // a write is under way
 	hung    atomic.Bool // that write has taken too long, so the node is silent (watch.go)
+	// unrecorded is set until noteCaughtUp has tried to record that a log which lacked entries has them.
+	unrecorded atomic.Bool
 
 	// These are written under mu, and spare each request from taking it.
 	availableUntil atomic.Int64
@@ -94,6 +96,7 @@ func startRun(r *Replica, h *host.Host, c *core.Core) *run {
 	u.tasks.Go(func() { u.cancel(u.applies.drain(u.ctx, u.apply)) })
 	u.tasks.Go(func() { u.cancel(u.reads.drain(u.ctx, u.read)) })
 	u.tasks.Go(u.watchDisk)
+	u.unrecorded.Store(u.host.Partial())
 	u.tasks.Go(u.noteCaughtUp)
 	u.tasks.Go(u.scrub)
 	for range min(runtime.GOMAXPROCS(0), 8) {

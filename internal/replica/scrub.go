@@ -28,7 +28,11 @@ const (
 // record that, so that a peer which is repairing its log may rely on this copy.
 func (u *run) noteCaughtUp() {
 	for u.pause(watchEvery) {
-		if now() < time.Duration(u.availableUntil.Load()) && u.host.CaughtUp() == nil {
+		if now() >= time.Duration(u.availableUntil.Load()) {
+			continue
+		}
+		err := u.host.CaughtUp()
+		if u.unrecorded.Store(false); err == nil {
 			return
 		}
 	}

@@ -50,6 +50,9 @@ func (h *Host) SaveIdle() (save func() error) {
 	return h.Cosigned(s.checkpoint)
 }
 
+// Partial reports whether the log began empty, or dropped damaged records, and CaughtUp has not been called since.
+func (h *Host) Partial() bool { return h.store.Partial() }
+
 // CaughtUp records that the node has held all that was committed, so that a log
 // that began empty, or dropped damaged records, counts as whole from now on.
 func (h *Host) CaughtUp() error {

@@ -183,7 +183,8 @@ func (f *filing) apply(s *state) *Verdict {
 		return v.about(old.entry)
 	} else if deferred {
 		return deferral().about(old.entry)
-	} else if f.Kind == Reservation && s.mayMeetMisdated(f.ID, f.granted.Plan) {
+	}
+	if f.Kind == Reservation && s.mayMeetMisdated(f.ID, f.granted.Plan) {
 		return timeBehind().about(old.entry)
 	}
 	e := f.entry(s, old.entry)
