@@ -97,6 +97,11 @@ func (h *History) open(ctx context.Context, at int64) (*opened, *client.History,
 
 func (o *opened) is(head *client.HistoryPage) bool { return o != nil && bytes.Equal(o.root, head.Root) }
 
+// mayYetCome reports whether a time's minute is not over, or so lately that peers are still being asked for its page.
+func mayYetCome(at, present int64) bool {
+	return timeOf(present).Before(timeOf(at).Truncate(time.Minute).Add(time.Minute + askAtMost))
+}
+
 // pagesFor returns the page that has a time. Unless that is the known one, those that it follows on from come before it.
 func (h *History) pagesFor(ctx context.Context, at int64, known *opened) ([]*page, error) {
 	h.mu.RLock()
@@ -109,7 +114,7 @@ func (h *History) pagesFor(ctx context.Context, at int64, known *opened) ([]*pag
 	switch {
 	case at < h.oldest():
 		return nil, ErrTooOld
-	case i == len(labels) && at > h.config.Index.Present()-(time.Minute+askAtMost).Microseconds():
+	case i == len(labels) && mayYetCome(at, h.config.Index.Present()):
 		return nil, ErrTooRecent
 	case i == len(labels) || labels[i].from > at:
 		return nil, ErrMissing
