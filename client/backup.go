@@ -43,7 +43,12 @@ func (c *Client) Backup(ctx context.Context, w io.Writer) error {
 // Restore adds the records of a backup that the provider's book lacks. It makes
 // one attempt, which may take as long as the node keeps answering, and is safe to call again with the same backup.
 func (c *Client) Restore(ctx context.Context, backup io.Reader) (*Restored, error) {
-	request := Request{Method: http.MethodPost, Path: "/v1/restore"}
+	return c.RestoreWithKey(ctx, backup, "")
+}
+
+// RestoreWithKey is Restore with a KeyProofHeader, which can finish a restore that has retired the provider's own credential.
+func (c *Client) RestoreWithKey(ctx context.Context, backup io.Reader, keyProof string) (*Restored, error) {
+	request := Request{Method: http.MethodPost, Path: "/v1/restore", KeyProof: keyProof}
 	at := c.pick(time.Now(), false)
 	ctx, stop := c.whileAlive(ctx, at)
 	defer stop()

@@ -67,6 +67,8 @@ var bodySeed = maphash.MakeSeed()
 // which would undo what a colleague has done in between, or pass for a newer report. For any other error, SameCall returns ctx.
 //
 // A report that has grown too old to be logged ends with a plain 400: make a new one.
+// Any other 400, 401 or 403 says nothing of the first try, so its error still wraps ErrOutcomeUnknown. StatusOf
+// gives that status. Repeating is then of no use until its cause is mended.
 // Once the repeat has had a final answer, any call in its context is a new one.
 func SameCall(ctx context.Context, err error) context.Context {
 	if u, ok := errors.AsType[*unsettled](err); ok && u.tries != nil {

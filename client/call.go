@@ -58,6 +58,7 @@ type Request struct {
 
 // KeyProofHeader shows that the caller holds its provider's key. While the provider's book has no
 // majority, no credential can be checked, and only that lets a caller read or change the charter.
+// It also lets one finish a restore that has retired the provider's credential.
 const KeyProofHeader = "Airpact-Key-Proof"
 
 // Do sends a request, repeating it at other nodes as needed, and decodes a

@@ -1,9 +1,12 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"iter"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -76,12 +79,26 @@ func (c *Client) History(ctx context.Context, at time.Time, area Area) (*History
 		if err != nil {
 			return nil, err
 		}
-		page.Holdings = append(all.Holdings, page.Holdings...)
-		all = page
+		if err := all.Add(page); err != nil {
+			return nil, err
+		}
 		if all.Next == "" {
 			return all, nil
 		}
 	}
+}
+
+// Add takes in another answer for the same time, which may be from another node. The newer proof then stands
+// for both, so it fails if they are from different records, as when a fork has undone the first.
+func (h *History) Add(more *History) error {
+	if h.Proof.Root != nil && !bytes.Equal(h.Proof.Root, more.Proof.Root) {
+		return errors.New("the record of that time changed while it was being read; ask again")
+	}
+	earlier := *h
+	*h = *more
+	h.Holdings = slices.Concat(earlier.Holdings, more.Holdings)
+	h.Dropped = slices.Compact(slices.Sorted(slices.Values(slices.Concat(earlier.Dropped, more.Dropped))))
+	return nil
 }
 
 // Step is one thing that happened to a flight.

@@ -100,3 +100,17 @@ func TestTheSameChangeKeepsItsNameOnceTheClientPacksPlans(t *testing.T) {
 	require.NotEqual(t, first.call, other.call)
 	require.Equal(t, compact.MediaType, other.encoding)
 }
+
+func TestARepeatThatIsTurnedAwayShowsWhyAndCanStillLearnItsOutcome(t *testing.T) {
+	for _, status := range []int{http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden} {
+		tries := make(chan heard, 3)
+		c := script(t, client.Config{NoRetry: true}, hearing(tries, hangUp), hearing(tries, answer(status, problem)), hearing(tries, answer(200, "{}")))
+		change := client.Request{Method: http.MethodPut, Path: "/v1/flights/f", IfMatch: "*", Body: []byte("{}")}
+		err := c.Do(client.SameCall(t.Context(), c.Do(t.Context(), change, nil)), change, nil)
+		require.ErrorIs(t, err, client.ErrOutcomeUnknown, "the first try may have taken effect")
+		require.Equal(t, status, client.StatusOf(err))
+		require.NoError(t, c.Do(client.SameCall(t.Context(), err), change, nil))
+		first := <-tries
+		require.Equal(t, []heard{first, first}, []heard{<-tries, <-tries})
+	}
+}

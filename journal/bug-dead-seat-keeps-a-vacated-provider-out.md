@@ -1,8 +1,11 @@
-# Under `certified_only`, a dead seat beside a vacant one stopped the pool
+# Under `certified_only`, a dead seat beside a vacant one stops the pool
+
+This is open. Its fix gave a wrong answer, and was undone.
 
 - **Found by:** independent testing of tiers and forks.
 - **How it showed:** One provider was long down, and then another's seat died. The pool stayed stopped with 14 nodes running, even after the first provider had returned.
-- **Cause:** A move took four seats, and three were left.
-- **Fix:** A certified vacancy can help no election, so the other three are enough against a liar. They may certify the log up to the start of a move. The claimant needs no proved read for that, and a leader that can commit nothing steps down for a seat in a later term. The entries that were waiting are certified one trip before a fourth provider holds them.
-- **The first attempt** worked only if the leader lived, as independent testing showed. The Raft library drops a change of seats until a new leader has applied its whole log, so the core now makes that check itself.
-- **Test:** `TestACertifiedVacancyStandsInForASeatThatIsNotSettled`.
+- **Cause:** A move takes four seats, and three are left.
+- **What was tried:** A certified vacancy can help no election, so the other three were let certify the log up to the start of a move. That ended the stop, but [called the waiting entries certified too](bug-three-providers-certify-beside-a-vacancy.md).
+- **Why it is left:** The claimant is a mirror, and gets only committed entries, so it cannot be the fourth holder. To commit the entries uncertified would show `majority` flights under `certified_only`. To vacate no seat under that setting would have a power cut wait for the absent provider.
+- **What ends it:** Start the node that held the seat, even with empty `data/`.
+- **Test:** `TestKnownIssueUnderCertifiedOnlyADeadSeatBesideAVacantOneStopsThePool`.

@@ -16,5 +16,5 @@ The pool has no sensor, and need have no map. A drone 30 m above the floor sends
 |---|---|
 | Give every waiting drone the stronger hold | This was the first rule. Each queue grounded its own head, and refused emergencies and late landings |
 | Call a high first report a stray | A flight with a deep floor is contingent before it takes off |
-| Leave a hazard when a high waiting drone's flight is cancelled | With a deep floor, cancelling and filing again is refused, and the pad's queue is flagged |
+| Leave a hazard when a low drone's flight is cancelled, as [for a high one](bug-cancelling-frees-a-hovering-drone.md) | Cancelling and filing again is refused, and the pad's queue is flagged |
 | Have a report say that it is from the ground | No present program says so, so this is the first rule again |

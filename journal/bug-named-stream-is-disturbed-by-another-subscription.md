@@ -11,3 +11,5 @@ Found by independent testing of subscriptions.
 **Again.** If other areas went both before and after the query, it had seen a later mark than the origin's, and the stream still got a `resync`. Numbering the marks would have needed a condition on the last, so an operator's concurrent moves would starve each other. But each node sees them in the book's order, so it now remembers an operator's last 1,024. One that has restarted since may still send the `resync`, which is safe.
 
 **Test.** `TestANamedStreamInAQuietPoolIsToldOnlyOfItsOwnLosses`, and `TestKnownIssueANodeThatRestartsAfterLossesAroundAQueryDisturbsANamedStream` for the rest.
+
+**In a new pool.** Independent testing of the clients saw it once more. A subscription that came before its operator's first mark had the zero place for "never", and that is also the place of a query before the index's first change. It now has a place that no history has. `TestANamedStreamInANewPoolIsToldOnlyOfItsOwnLosses` shows it.

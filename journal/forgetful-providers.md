@@ -15,7 +15,7 @@ The rules for [seats on two branches](seats-on-two-branches.md) take a provider'
 
 A node is forgetful from a start on an unproved disk, or a change of roster, until a read with a seat to spare is certified. `core/commit_forgetful.go` and `commit_certify.go` have the rules.
 
-A vacancy that is certified leaves a pool of four, in which three certify. So it stands in for the seat that is not settled, and a long outage of one provider costs a reboot nothing. The same argument lets a `certified_only` pool [move a dead seat beside a vacant one](bug-dead-seat-keeps-a-vacated-provider-out.md).
+A vacancy that is certified leaves a pool of four, in which three certify. So it stands in for the seat that is not settled, and a long outage of one provider costs a reboot nothing. Four providers must still hold the entry, so a `certified_only` pool [cannot move a dead seat beside a vacant one](bug-dead-seat-keeps-a-vacated-provider-out.md).
 
 ## A recovery keeps its id
 
@@ -38,7 +38,7 @@ A seat that recovers with no leader hears every node, and takes no new id. That 
 
 ## Cost
 
-If a seat's machine reboots within about 6 s of another provider's going down, answers say `majority` until that provider returns or is removed. Before, they were certified once the machine was back. The rest cannot tell that from the attack. `TestASeatThatABareMajorityMovedCertifiesOnlyOnceItsSiblingsFollow` demanded the tier in just that state, so it now restarts a process, and a second test has the reboot.
+If a seat's machine reboots within about 6 s of another provider's going down, answers say `majority` until that provider returns or is removed. Before, they were certified once the machine was back. The rest cannot tell that from the attack. `TestASeatThatABareMajorityMovedCertifiesOnlyOnceItsSiblingsFollow` demanded the tier in just that state, so it now restarts a process. The demand after a reboot is kept as `TestKnownIssueASeatThatRebootsAsAProviderStopsLeavesFourUncertified`, since it breaks the promise that a fourth holder certifies an answer.
 
 The same holds if two seats' machines fail together and only one returns, until the other is retired.
 

@@ -47,3 +47,7 @@ A later run, at 2eebf74, passed only 166 of the prober's 173. Subjects had since
 Everything then ran twice, at 364aa25 and at 1230b5c, on a busy machine, with the same results. This time that included the flight-planning scenarios, for which the modules of the planning, injection and versioning interfaces were regenerated. The mocks kept their default jurisdiction, which declines off-nominal states. The supporting scenario `PoolInfo` was left out, since the older library lacks its definitions.
 
 Under the default, a mock USS and a native flight were also made to want the same sky in 54 cases: priorities of 0, 50 and 100 on each side, either one first, the first planned or flying, and a native flight coming both before and after the mock's priority was learned. The second was cleared in six, each a higher native flight over a learned priority. A higher mock was never cleared over a native flight, since its subject had no priority in the charter.
+
+After the fixes that followed v0.4.0, everything ran at 1820c5c and at a9794bb, with v0.4.0's counts both times. The same tests failed, each from a 409 that is meant: two intents truly overlap, or a plan overlaps a Down manager's intent without its OVN. A further run of the qualifier at a9794bb reached the off-nominal steps, which its stock configuration skips, and they passed in both settings. For that it had the scopes for conformance monitoring and constraint processing, and the mocks had the locality `CHE`. `PoolInfo` was left out again.
+
+Two things kept those runs on their own ports. The suites' dummy base URL, one constant in their shared library, was pointed at a closed port on loopback. And the charter's `notification_hosts` were amended to the mocks' ports alone, since the prober's fixtures name `localhost:8080`, which a local pool's nodes would otherwise ask for priorities.

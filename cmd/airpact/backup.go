@@ -44,6 +44,9 @@ details and is not encrypted. It replaces FILE only once it has been verified.`,
 	})
 }
 
+const retiredAdvice = "A restore retires the provider's credential in this folder if the backup has a later one.\n" +
+	"Use a folder that has the later one, or run 'airpact rotate-credential', which needs only provider.key."
+
 func restoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore FILE",
@@ -67,14 +70,10 @@ The credentials that it adds are refused until 'airpact credentials confirm'.`,
 		if _, err := verifyBackup(file); err != nil {
 			return err
 		}
-		var done *client.Restored
-		for i := range m.Nodes { // Any answer but 503 would be the same at the next node.
-			done, err = c.At(i).Restore(cmd.Context(), wholeOf(file))
-			if status := client.StatusOf(err); err == nil || status != 0 && status != http.StatusServiceUnavailable {
-				break
-			}
-		}
-		if err != nil {
+		done, err := m.Restore(cmd.Context(), c, file)
+		if client.StatusOf(err) == http.StatusUnauthorized {
+			return fmt.Errorf("%w.\n%s", err, retiredAdvice)
+		} else if err != nil {
 			return err
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Added %d records; the book already had the other %d.\n", done.Added, done.Kept)
@@ -83,6 +82,9 @@ The credentials that it adds are refused until 'airpact credentials confirm'.`,
 		}
 		if ids, logins, err := unconfirmed(cmd.Context(), c); err != nil {
 			fmt.Fprintf(cmd.OutOrStdout(), "Restored credentials are refused until they are confirmed, and could not be listed: %v.\n", err)
+			if client.StatusOf(err) == http.StatusUnauthorized {
+				fmt.Fprintln(cmd.OutOrStdout(), retiredAdvice)
+			}
 		} else if len(ids) > 0 || logins.Unconfirmed {
 			fmt.Fprintf(cmd.OutOrStdout(), "The backup cannot know what was revoked after it, so %s are refused for now.\n"+
 				"Make those revocations and suspensions again, and then run, with your usual --dir:\n  airpact credentials confirm --provider %s --all\n", describeAccess(ids, logins), m.ID)
@@ -92,8 +94,6 @@ The credentials that it adds are refused until 'airpact credentials confirm'.`,
 }
 
 func verifyBackup(file *os.File) (records int, err error) {
-	_, records, err = book.VerifyBackup(wholeOf(file))
+	_, records, err = book.VerifyBackup(io.NewSectionReader(file, 0, math.MaxInt64))
 	return records, err
 }
-
-func wholeOf(file *os.File) io.Reader { return io.NewSectionReader(file, 0, math.MaxInt64) }

@@ -55,7 +55,11 @@ func charterProposeCommand() *cobra.Command {
 		a := present.Propose()
 		for i, edit := range charterEdits {
 			for _, value := range values[i] {
-				if err := edit.apply(a.Charter, value); err != nil {
+				err := edit.apply(a.Charter, value)
+				if err == nil && edit.flag == "admit" {
+					err = checkNewcomer(present, a.Charter.Providers[len(a.Charter.Providers)-1].ID)
+				}
+				if err != nil {
 					return fmt.Errorf("--%s %s: %w", edit.flag, value, err)
 				}
 			}
@@ -127,6 +131,14 @@ func editAdmit(c *charter.Charter, path string) error {
 	}
 	c.Providers = append(c.Providers, card)
 	c.Freed = slices.DeleteFunc(c.Freed, func(id string) bool { return id == card.ID })
+	return nil
+}
+
+// checkNewcomer refuses the card of a present member, whose old key and nodes would outlast the amendment.
+func checkNewcomer(present *charter.Charter, id string) error {
+	if present.Provider(id) != nil {
+		return fmt.Errorf("%s is a member: remove it first, by an amendment of its own", id)
+	}
 	return nil
 }
 

@@ -44,12 +44,13 @@ func historyCommand() *cobra.Command {
 		}
 		past := new(client.History)
 		for _, area := range areas {
-			earlier := past.Holdings
-			past, err = o.client.History(ctx, at, area)
+			more, err := o.client.History(ctx, at, area)
 			if err != nil {
 				return err
 			}
-			past.Holdings = append(past.Holdings, earlier...)
+			if err := past.Add(more); err != nil {
+				return err
+			}
 		}
 		slices.SortFunc(past.Holdings, func(a, b client.Holding) int { return int(a.Leaf - b.Leaf) })
 		past.Holdings = slices.CompactFunc(past.Holdings, func(a, b client.Holding) bool { return a.Leaf == b.Leaf })

@@ -47,6 +47,8 @@ type operatorRecord struct {
 	Revision uint64 `json:"revision,omitempty"`
 	// Recalled says that its suspension is from a node's folder.
 	Recalled bool `json:"recalled,omitempty"`
+	// Open has the settings that no change in this book has given, each with the Revision of the record that it is from, or 0.
+	Open map[string]uint64 `json:"open,omitempty"`
 }
 
 func (a *aside) open(folder string, cuts *Cuts) error {
@@ -150,12 +152,14 @@ func (p *Provider) recallAside(ctx context.Context) error {
 			var record operatorRecord
 			if found {
 				err = json.Unmarshal(was, &record)
+			} else {
+				record = blankOperator()
 			}
 			undated := revision == 0 && record.Revision == 0 // An earlier release wrote both.
 			if err == nil && found && record.Revision >= revision && (!undated || !cut || record.Suspended) {
 				err = errWritten
 			}
-			record.Suspended, record.Recalled, record.Revision = true, true, revision
+			record.recall(revision)
 			value, _ := json.Marshal(record) // It holds only numbers and flags.
 			return book.Txn{Conditions: []book.Condition{book.Unchanged(key, was)}, Puts: []book.Put{{Key: key, Value: value}}}, err
 		})

@@ -20,6 +20,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -31,8 +32,13 @@ import (
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-// entryPrefix and an id hold an entry of the index, in a backup only. It sorts after every key of the book.
-const entryPrefix = "z1"
+// These are in a backup only. They sort after every key of the book.
+const (
+	// entryPrefix and an id hold an entry of the index.
+	entryPrefix = "z1"
+	// generationKey holds the book's generation as JSON. A backup of v0.4.0 or earlier lacks it.
+	generationKey = "z2"
+)
 
 // bookOwner names the book in its backups, so that one is never restored at another provider.
 func (p *Provider) bookOwner() string { return p.index.Charter().Pool + "/" + p.id }
@@ -74,7 +80,7 @@ func (p *Provider) Backup(ctx context.Context, c Caller, from string, w io.Write
 		for id, e := range entries {
 			extra = append(extra, book.Put{Key: entryPrefix + string(id[:]), Value: e.Append(nil)})
 		}
-		return extra
+		return append(extra, book.Put{Key: generationKey, Value: strconv.AppendUint(nil, p.index.Charter().BookGeneration(p.id), 10)})
 	}, w)
 }
 
@@ -98,10 +104,17 @@ func (p *Provider) Restore(ctx context.Context, c Caller, from string, r io.Read
 	if err := p.freshLogs(ctx); err != nil {
 		return book.Restored{}, err
 	}
+	contents.skipsABook = contents.generation != nil && p.index.Charter().BookGeneration(p.id) > *contents.generation+1
+	if contents.skipsABook {
+		maps.Copy(contents.reseals, contents.latest)
+	}
 	place := p.index.Position()
 	event := p.event(client.EventRestore, rand.Text(), "uploaded from "+from)
 	if err := p.refuseRevoked(ctx, contents, event, feed.NoteRestore(place)); err != nil {
-		return book.Restored{}, err
+		return book.Restored{}, unknownOutcome()
+	}
+	if err := p.restoreAccess(ctx, backup, contents); err != nil {
+		return book.Restored{}, unknownOutcome()
 	}
 	gone := p.expiredIn(contents)
 	expired := len(gone)
@@ -133,8 +146,8 @@ func (p *Provider) Restore(ctx context.Context, c Caller, from string, r io.Read
 			plain := p.secret.flightID(name.Operator, name.Flight)
 			return !gone[plain] && !gone[p.brand.On(plain)]
 		}
-		return !strings.HasPrefix(key, settingsPrefix) && !strings.HasPrefix(key, entryPrefix) && !feed.IsMark(key) &&
-			!strings.HasPrefix(key, resealPrefix) && !contents.isPending(key) && !contents.revoked[key] && revived[key] == nil
+		return !strings.HasPrefix(key, settingsPrefix) && !strings.HasPrefix(key, entryPrefix) && key != generationKey && !feed.IsMark(key) &&
+			!strings.HasPrefix(key, resealPrefix) && !contents.isPending(key) && !contents.revoked[key] && !contents.isOwnBar(key) && revived[key] == nil
 	}
 	done, err := backup.Restore(ctx, standIns, wanted, p.judgeRestored(contents.shelves))
 	if done.Expired = expired; err == nil {
@@ -203,29 +216,28 @@ func (p *Provider) judgeRestored(shelves map[string][]byte) book.Judge {
 	return func(txn *book.Txn, record book.Put, current []byte, found bool) (err error) {
 		takes := !found
 		var held operatorRecord
-		if found && strings.HasPrefix(record.Key, operatorPrefix) {
-			_ = json.Unmarshal(current, &held) // A damaged one is not recalled.
+		isOperator := strings.HasPrefix(record.Key, operatorPrefix)
+		if isOperator && json.Unmarshal(current, &held) != nil { // It is missing or damaged.
+			held = blankOperator()
 		}
 		switch key := record.Key; {
 		case records.IsShelf(key):
 			record.Value, err = records.MergeShelves(current, record.Value, p.index.Seq()+1)
 			takes = !bytes.Equal(record.Value, current)
-		case key == loginsKey || strings.HasPrefix(key, operatorPrefix) || feed.IsSubscription(key):
+		case key == loginsKey || isOperator || feed.IsSubscription(key):
 			takes, err = p.isLaterInBackup(txn, key, found && !held.Recalled, shelves)
 		case !strings.HasPrefix(key, credentialPrefix):
 			return book.AddIfAbsent(txn, record, current, found)
+		}
+		if isOperator && err == nil {
+			record.Value, err = mergeOperator(held, record.Value, takes)
+			takes = record.Value != nil
 		}
 		switch {
 		case err != nil || !takes:
 			return err
 		case strings.HasPrefix(record.Key, credentialPrefix) || record.Key == loginsKey:
 			record.Value, err = unconfirmed(record.Key, record.Value)
-		case held.Recalled:
-			record.Value, err = edited(record.Value, func(o *operatorRecord) {
-				if o.Revision <= held.Revision { // The suspension is later than the backup.
-					o.Suspended, o.Recalled, o.Revision = true, true, held.Revision
-				}
-			})
 		}
 		txn.Conditions, txn.Puts = append(txn.Conditions, book.Unchanged(record.Key, current)), append(txn.Puts, record)
 		return err
@@ -282,7 +294,13 @@ type backupContents struct {
 	shelves map[string][]byte
 	// reseals has the nonce of each order for new seals that was pending, by what follows resealPrefix.
 	reseals map[string][]byte
-	// orders are all that there had been, those too.
+	// latest has the same of each operator's latest order, pending or not. v0.4.0 made none, so a revocation's nonce stands in.
+	latest map[string][]byte
+	// generation is that of the backup's book, if it names one. skipsABook says that another came between that and this one.
+	// Any revoked credential may have been in force there, so the latest orders then count as pending.
+	generation *uint64
+	skipsABook bool
+	// orders are all that there had been, the pending ones too.
 	orders map[orderTag]bool
 	// revoked has the keys of the credentials that had been revoked.
 	revoked map[string]bool
@@ -295,7 +313,7 @@ func (p *Provider) inspectBackup(backup *book.Backup) (backupContents, error) {
 	contents := backupContents{
 		settings: settings{Secret: p.own.Secret}, entries: map[index.ID]*index.Entry{}, archived: map[index.ID]int64{},
 		unrecorded: map[index.ID]bool{}, shelves: map[string][]byte{}, reseals: map[string][]byte{}, orders: map[orderTag]bool{},
-		revoked: map[string]bool{}, inForce: map[string]string{},
+		revoked: map[string]bool{}, inForce: map[string]string{}, latest: map[string][]byte{},
 	}
 	err := backup.Each(func(key string, value []byte) error {
 		if id, at, ok := records.ParseExpiry(key, value); ok {
@@ -314,6 +332,12 @@ func (p *Provider) inspectBackup(backup *book.Backup) (backupContents, error) {
 			contents.shelves[key] = bytes.Clone(value)
 		case strings.HasPrefix(key, resealPrefix):
 			contents.reseals[strings.TrimPrefix(key, resealPrefix)] = bytes.Clone(value)
+		case strings.HasPrefix(key, revokedPrefix) && len(value) >= revocationNonceBytes: // These sort before the latest orders.
+			contents.latest[strings.TrimPrefix(key, revokedPrefix)] = bytes.Clone(value[:revocationNonceBytes])
+		case strings.HasPrefix(key, latestOrderPrefix):
+			contents.latest[strings.TrimPrefix(key, latestOrderPrefix)] = bytes.Clone(value)
+		case key == generationKey:
+			return json.Unmarshal(value, &contents.generation)
 		case strings.HasPrefix(key, notedOrderPrefix):
 			contents.orders[tagOf([]byte(strings.TrimPrefix(key, notedOrderPrefix)))] = true
 		case strings.HasPrefix(key, entryPrefix):

@@ -23,6 +23,11 @@ const (
 	// inForcePrefix, a credential's id, a dot and a nonce hold its operator's name. They say that the credential has been in
 	// force in a book that may have lacked its revocation. Its own record cannot, since every restore unconfirms it.
 	inForcePrefix = "v1f"
+	// barredPrefix and a credential's id say that a backup has its revocation, and that this book has ordered no seals for it.
+	// So it cannot be confirmed, and revoking it again orders them: it may have been in force in records that are lost.
+	barredPrefix = "v1b"
+	// barsAtOnce keeps each write of those short.
+	barsAtOnce = 1000
 )
 
 func noteInForce(c *Credential) []book.Put {
@@ -32,8 +37,54 @@ func noteInForce(c *Credential) []book.Put {
 	return []book.Put{{Key: inForcePrefix + c.ID + "." + rand.Text(), Value: []byte(c.Operator)}}
 }
 
-// refuseRevoked retires the built-in credentials that a backup says were replaced, and unconfirms those that it says were revoked.
+// bar notes each of a backup's revocations that the book lacks.
+func (p *Provider) bar(ctx context.Context, contents backupContents) error {
+	var bars []book.Put
+	for _, key := range slices.Sorted(maps.Keys(contents.revoked)) {
+		if record, found, err := p.book.Get(key); err != nil {
+			return err
+		} else if !found || len(record) > 0 {
+			bars = append(bars, book.Put{Key: barredPrefix + strings.TrimPrefix(key, credentialPrefix), Value: []byte{}})
+		}
+	}
+	for batch := range slices.Chunk(bars, barsAtOnce) {
+		if err := p.writeBook(ctx, book.Txn{Puts: batch, Urgent: true}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *Provider) isBarred(id string) (bool, error) {
+	_, barred, err := p.book.Get(barredPrefix + id)
+	if err != nil {
+		return false, unavailable(theBook, err)
+	}
+	return barred, nil
+}
+
+// isOwnBar reports whether a key bars a credential whose revocation the backup has too. Only bar writes those.
+func (c backupContents) isOwnBar(key string) bool {
+	id, isBar := strings.CutPrefix(key, barredPrefix)
+	return isBar && c.revoked[credentialPrefix+id]
+}
+
+// restoreAccess brings operators' settings, and replaces older ones for logins, so that a suspension or a withdrawal holds while
+// the rest comes. The main pass judges them again, nearer to their stamps, in case an older backup is being restored too.
+func (p *Provider) restoreAccess(ctx context.Context, backup *book.Backup, contents backupContents) error {
+	_, hasLogins, err := p.book.Get(loginsKey)
+	if err == nil {
+		wanted := func(key string) bool { return key == loginsKey && hasLogins || strings.HasPrefix(key, operatorPrefix) }
+		_, err = backup.Restore(ctx, nil, wanted, p.judgeRestored(contents.shelves))
+	}
+	return err
+}
+
+// refuseRevoked retires the built-in credentials that a backup says were replaced, and bars and unconfirms those that it says were revoked.
 func (p *Provider) refuseRevoked(ctx context.Context, contents backupContents, more ...book.Put) error {
+	if err := p.bar(ctx, contents); err != nil {
+		return err
+	}
 	for role, hash := range p.callers.Load().Credentials {
 		if slices.Contains(contents.settings.Retired, hash) {
 			more = append(more, book.Put{Key: owedOrderPrefix + builtInCallers[role].Operator, Value: []byte{1}})
@@ -127,7 +178,7 @@ func (p *Provider) revokeAsBackedUp(key string) (book.Txn, error) {
 		inForce := !held.Unconfirmed
 		err = p.book.Scan(book.Prefix(inForcePrefix+held.ID+"."), func(string, []byte) bool { inForce = true; return false })
 		if inForce && !held.ReadOnly {
-			txn.Puts = append(txn.Puts, orderReseal(held.Operator)...)
+			txn.Puts, txn.Deletes = append(txn.Puts, orderReseal(held.Operator)...), []string{barredPrefix + held.ID}
 		}
 	}
 	return txn, err

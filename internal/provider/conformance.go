@@ -51,10 +51,11 @@ func (p *Provider) declare(ctx context.Context, e *index.Entry, state index.Stat
 		return nil, hazardTooLarge()
 	case err != nil:
 		return nil, err
-	case state == index.Activated:
-		return p.orderUrgent(ctx, func(basis uint64) index.Command { return &index.Recover{ID: e.ID, Basis: basis} })
 	}
 	v, err := p.decide(ctx, replica.Urgent, func(basis uint64, _ *index.Verdict) (index.Command, error) {
+		if state == index.Activated {
+			return &index.Recover{ID: e.ID, Basis: basis}, nil
+		}
 		c := &index.Stray{ID: e.ID, Basis: basis, State: state, Plan: volumes}
 		if adds && volumes != nil { // Each try looks afresh, so that it withdraws no declaration that has overtaken it.
 			var err error
@@ -65,7 +66,7 @@ func (p *Provider) declare(ctx context.Context, e *index.Entry, state index.Stat
 		return c, nil
 	}, isTemporary)
 	if err == nil {
-		err = verdictError(v)
+		err = errorOnLiveFlight(v)
 	}
 	if err != nil {
 		return nil, err
@@ -136,5 +137,5 @@ func (p *Provider) EndWithSecret(ctx context.Context, id index.ID, pass, secret 
 		}
 		return v.Entry, err
 	}
-	return nil, verdictError(v)
+	return nil, errorOnLiveFlight(v)
 }

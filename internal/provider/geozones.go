@@ -13,7 +13,8 @@ package provider
 //  3. It lifts the stand-ins, and the zones that have gone. See geozones_standins.go.
 //
 // Only a set's latest import can write: see index.Import. An import takes its turn on its request's
-// basis, so one that was sent before another took its own is refused.
+// basis, so one that was sent before another took its own is refused. Sent again, it learns from that
+// one's note which of them reached a node first, and the earlier gives up.
 //
 // An import counts as made when its call's first try reached a node, and all else comes after it. So it
 // leaves alone a zone that has been replaced or lifted by hand since, and goes on through any other change.
@@ -238,16 +239,24 @@ func (m *Import) takeTurn(ctx context.Context) error {
 	if err := m.p.proposer.GuardRecord(ctx, 0, index.UndoesWithdrawal); err != nil { // Any import may undo another.
 		return Explain(err)
 	}
+	if err := m.yieldToLater(ctx); err != nil {
+		return err
+	}
+	retract, err := m.noteTurn(ctx)
+	if err != nil {
+		return err
+	}
 	m.turn.Set = m.idOf(m.set)
 	v, err := m.p.order(ctx, replica.Ordinary, func(basis uint64) index.Command {
 		return &index.Close{ID: m.turn.Set, Basis: basis, State: index.Cancelled, Source: index.FromRaw, Authority: m.authority}
 	})
 	if err != nil {
+		retract()
 		return err
 	}
 	err = m.recallBeginning(ctx)
 	m.turn.Since, m.began = v.Seq, cmp.Or(m.began, v.Seq)
-	return err
+	return cmp.Or(err, m.yieldToLater(ctx)) // A later import may have left its note meanwhile.
 }
 
 // turnAt notes a Seq at which the import still had its turn, and returns the turn for its next write.

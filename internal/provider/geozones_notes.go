@@ -1,6 +1,6 @@
 package provider
 
-// This file lets a later try of an import know of an earlier one, through notes in the book.
+// This file lets an import know of its earlier tries, and of later imports, through notes in the book.
 
 import (
 	"cmp"
@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 
 	"github.com/airpact/airpact/client"
@@ -56,15 +57,17 @@ func (p *Provider) GuardImport(ctx context.Context, c Caller, set string) (end f
 		return func() {}, nil
 	}
 	note := p.note(importKey(c, set)+rand.Text(), nil)
-	end = func() {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), optionalWriteWait)
-		defer cancel()
-		_ = p.book.Do(ctx, book.Txn{Deletes: []string{note[0].Key, note[1].Key}}) // It expires anyway.
-	}
+	end = func() { p.dropNote(ctx, note) }
 	if err = p.checkImportStamp(ctx, importKey(c, set), note); err != nil {
 		end()
 	}
 	return end, err
+}
+
+func (p *Provider) dropNote(ctx context.Context, note []book.Put) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), optionalWriteWait)
+	defer cancel()
+	_ = p.book.Do(ctx, book.Txn{Deletes: []string{note[0].Key, note[1].Key}}) // It expires anyway.
 }
 
 func (p *Provider) checkImportStamp(ctx context.Context, key string, note []book.Put) error {
@@ -110,6 +113,44 @@ func (p *Provider) firstArrival(ctx context.Context, now uint64) (first uint64, 
 		return 0, unavailable(theBook, err)
 	}
 	return first, nil
+}
+
+var errOvertaken = failure(http.StatusPreconditionFailed, "wrong_token", "another import of this set has begun since this one did, and sending this one anew would undo it")
+
+// turnsName starts the notes of the set's imports that have had a turn, or are taking one. Each holds the Seq of one's arrival.
+func (m *Import) turnsName() string { return "turn\x00" + m.idOf(m.set).String() }
+
+// noteTurn comes before the turn, so an import whose basis is past that turn finds the note.
+// retract is for a try that does not get its turn, and so writes nothing.
+func (m *Import) noteTurn(ctx context.Context) (retract func(), err error) {
+	note := m.p.note(m.turnsName()+rand.Text(), fmt.Append(nil, cmp.Or(m.arrived, m.p.index.Seq())))
+	if err := m.p.book.Do(ctx, book.Txn{Puts: note}); err != nil {
+		return nil, unavailable(theBook, err)
+	}
+	return func() { m.p.dropNote(ctx, note) }, nil
+}
+
+// yieldToLater refuses the import if one that arrived after it has left such a note.
+// A Seq that the log has not reached is from a history that was undone.
+func (m *Import) yieldToLater(ctx context.Context) error {
+	p := m.p
+	if err := cmp.Or(p.freshBook(ctx), p.Fresh(ctx)); err != nil {
+		return err
+	}
+	now, overtaken := p.index.Seq(), false
+	var damage error
+	err := p.book.Scan(book.Prefix(records.NoteKey(m.turnsName())), func(_ string, value []byte) bool {
+		var arrived uint64
+		damage = json.Unmarshal(value, &arrived)
+		overtaken = cmp.Or(m.arrived, now) < arrived && arrived <= now
+		return damage == nil && !overtaken
+	})
+	if err = errors.Join(err, damage); err != nil {
+		return unavailable(theBook, err)
+	} else if overtaken {
+		return errOvertaken
+	}
+	return nil
 }
 
 // keepAnswer notes what a named call is about to change. A repeat finds some or all of that done,

@@ -10,7 +10,9 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/base64"
+	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -40,12 +42,39 @@ func NewKeyProof(pool, provider string, now time.Time, keys ...ed25519.PrivateKe
 
 // AuthenticateWithoutBook is Authenticate for the calls that bring back a book that has stopped.
 // It then takes a proof of the provider's key, which may be "", for the provider's own credential.
+// It goes by this node's charter, since on slow links a request has no time for a barrier besides its handler's.
 func (p *Provider) AuthenticateWithoutBook(ctx context.Context, token, proof string) (Caller, error) {
 	caller, err := p.Authenticate(ctx, token)
 	if err != nil && p.book.Available() != nil && p.provesKey(proof) {
 		return builtInCallers["provider"], nil
 	}
 	return caller, err
+}
+
+// AuthenticateForRestore is Authenticate, if proof is "". A restore that has retired the provider's own credential has yet to
+// order new seals, and until then a proof of the key stands for that credential. A rotation would let the key's
+// holder in too, but would replace the passes of every flight that the restore has yet to name.
+func (p *Provider) AuthenticateForRestore(ctx context.Context, token, proof string) (Caller, error) {
+	caller, refusal := p.Authenticate(ctx, token)
+	if e, _ := errors.AsType[*Error](refusal); e == nil || e.Status != http.StatusUnauthorized || proof == "" {
+		return caller, refusal
+	}
+	// A made-up proof is refused before the barriers, unless this node knows of a restore that waits for one.
+	if owed, _, _ := p.book.Get(owedOrderPrefix + builtInProvider); len(owed) == 0 && !p.provesKey(proof) {
+		return caller, refusal
+	}
+	if err := p.log.Barrier(ctx); err != nil { // The key may have been replaced.
+		return Caller{}, unavailable(thePool, err)
+	}
+	if err := p.freshAccess(ctx); err != nil {
+		return Caller{}, err
+	}
+	if owed, _, err := p.book.Get(owedOrderPrefix + builtInProvider); err != nil {
+		return Caller{}, unavailable(theBook, err)
+	} else if len(owed) == 0 || !p.provesKey(proof) {
+		return Caller{}, refusal
+	}
+	return builtInCallers["provider"], nil
 }
 
 func (p *Provider) provesKey(proof string) bool {

@@ -85,9 +85,11 @@ func (p *Provider) EditOperator(ctx context.Context, c Caller, name string, edit
 		if err != nil {
 			return unavailable(theBook, err)
 		}
-		_ = json.Unmarshal(record, &was) // If there is none, nothing was chosen.
+		if json.Unmarshal(record, &was) != nil { // If there is none, nothing was chosen.
+			was = blankOperator()
+		}
 		txn.Conditions = append(txn.Conditions, book.Unchanged(key, record))
-		next := operatorRecord{OperatorSettings: edit(was.OperatorSettings), Revision: max(was.Revision, p.index.Seq()) + 1}
+		next := operatorRecord{OperatorSettings: edit(was.OperatorSettings), Revision: max(was.Revision, p.index.Seq()) + 1, Open: was.openAfter(edit)}
 		txn.Puts[slices.IndexFunc(txn.Puts, func(put book.Put) bool { return put.Key == key })].Value, err = json.Marshal(next)
 		return err
 	})

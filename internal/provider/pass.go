@@ -67,7 +67,7 @@ func (p *Provider) admitPass(ctx context.Context, id index.ID, text string, secr
 	}
 	switch {
 	case e == nil:
-		return nil, failure(http.StatusGone, "gone", "the flight has ended or been cancelled")
+		return nil, flightOver()
 	case hashPass(pass) == e.PassHash, e.Seal == 0 && p.passSigner(id, pass) == e.Owner,
 		e.PassHash == index.PassHash{} && (secret.Hash() == e.EndHash || e.Owner == p.id && hmac.Equal(pass, p.secret.pass(id, e.Seal))):
 		return e, nil

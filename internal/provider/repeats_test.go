@@ -44,6 +44,24 @@ func TestANodeThatDoesNotRememberACallDoesNotGuess(t *testing.T) {
 	}
 }
 
+func TestARepeatThatFoundItsRestrictionPublishedUndoesNoLift(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		n, id, plan := w.Node("alpha-1"), index.ID{7}, w.plan(0, time.Hour, 0.01)
+		publish := func(ctx context.Context) (created bool) {
+			_, created, err := n.Restrict(ctx, admin, id, "", plan, index.Notice{})
+			require.NoError(w, err)
+			return created
+		}
+		require.True(w, publish(w.ctx()))
+		require.NoError(w, errorOf(n.Admit(w.ctx(), admin, id, index.ID{8}, "", true)))
+		first := n.Index.Seq()
+		require.False(w, publish(w.try(n, "rerun", 0)))
+		require.NoError(w, errorOf(n.Lift(w.ctx(), admin, id, "")))
+		require.False(w, publish(w.try(n, "rerun", first)))
+		require.Empty(w, w.closers(0.01))
+	})
+}
+
 // try is the context of a try of a named call, which states the newest basis.
 func (w world) try(n *node, call string, repeats uint64) context.Context {
 	return attempts.WithOrigin(w.ctx(), attempts.Origin{Basis: n.Index.Seq(), Stated: true, Call: call, Repeats: repeats})

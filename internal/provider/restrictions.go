@@ -36,7 +36,11 @@ func (p *Provider) Restrict(ctx context.Context, c Caller, id index.ID, token st
 	}
 	e, created, err = p.commitRaw(ctx, replica.Urgent, commit)
 	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Status == http.StatusPreconditionRequired {
-		if e := p.index.Get(id); e != nil && p.publishes(e, commit) {
+		e := p.index.Get(id)
+		if earlier := p.recall(ctx); earlier != nil { // A repeat is judged by what its first try found.
+			e = earlier.Entry
+		}
+		if e != nil && p.publishes(e, commit) {
 			return e, false, nil
 		}
 	}

@@ -63,14 +63,14 @@ func (p *Provider) Rotate(ctx context.Context, r client.Rotation, from string) e
 	}
 	puts := []book.Put{p.event(client.EventRotation, r.Hash, fmt.Sprintf("the %s credential, from %s", r.Role, from))}
 	operator := builtInCallers[r.Role].Operator
-	if p.callers.Load().Credentials[r.Role] != r.Hash { // A repeat must not begin the work again.
-		puts = append(puts, orderReseal(operator)...)
-	} else if owed, err := p.owedOrder(operator); err != nil {
+	order, err := p.owedOrder(operator)
+	if err != nil {
 		return unavailable(theBook, err)
-	} else {
-		puts = append(puts, owed...)
+	} else if order == nil && p.callers.Load().Credentials[r.Role] != r.Hash { // A repeat must not begin the work again.
+		order = orderReseal(operator)
 	}
-	err := p.changeSettings(ctx, func(s *settings) error {
+	puts = append(puts, order...)
+	err = p.changeSettings(ctx, func(s *settings) error {
 		if slices.Contains(s.Retired, r.Hash) {
 			return failure(http.StatusGone, "gone", "a later rotation has replaced this credential")
 		}

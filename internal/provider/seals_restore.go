@@ -24,12 +24,14 @@ func (p *Provider) unfinishedReseals(backup *book.Backup, contents backupContent
 		note := noteOrder(nonce)
 		if _, noted, err := p.book.Get(note.Key); err != nil {
 			return nil, err
+		} else if !noted && contents.skipsABook { // The flights of the book in between are not in the backup.
+			orders = append(append(orders, note), orderReseal(pending)...)
 		} else if !noted {
 			unknown[pending], orders = tagOf(nonce), append(orders, note)
 		}
 	}
 	if len(unknown) == 0 {
-		return nil, nil
+		return orders, nil
 	}
 	unfinished := map[string]bool{}
 	// look takes "" for the operator of a flight that has no name, which may be anyone's.

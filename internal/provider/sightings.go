@@ -75,6 +75,19 @@ func checkFlying(e *index.Entry) error {
 	return nil
 }
 
+func flightOver() *Error {
+	return failure(http.StatusGone, "gone", "the flight has ended or been cancelled")
+}
+
+// errorOnLiveFlight is verdictError for a flight that was live when its request began.
+// If the index no longer has it, it has closed and been archived meanwhile.
+func errorOnLiveFlight(v *index.Verdict) error {
+	if v.Outcome == index.NotFound {
+		return flightOver()
+	}
+	return verdictError(v)
+}
+
 // track logs a report. e is fresh.
 func (p *Provider) track(ctx context.Context, e *index.Entry, at Position) (Tracking, error) {
 	if err := p.proposer.AwaitPresent(ctx); err != nil {
@@ -101,15 +114,17 @@ func (p *Provider) track(ctx context.Context, e *index.Entry, at Position) (Trac
 		class = replica.Ordinary
 	}
 	var sight *index.Sight
+	_, first := attempts.CallOf(ctx)
 	v, err := p.order(ctx, class, func(basis uint64) index.Command {
 		sight = sightOf(cmp.Or(p.index.Get(e.ID), e), at, p.now())
-		sight.Undated, sight.Basis = undated, basis
+		first = min(cmp.Or(first, basis), basis)
+		sight.Undated, sight.Basis, sight.FirstBasis = undated, basis, first
 		return sight
 	})
 	if err == nil && v.Outcome == index.Forbidden && v.Entry != nil { // Custody has passed on meanwhile.
 		err = notCustodian(v.Entry)
 	} else if err == nil {
-		err = verdictError(v)
+		err = errorOnLiveFlight(v)
 	}
 	if err != nil {
 		return Tracking{}, err

@@ -96,9 +96,12 @@ type poisoned struct {
 	machines map[string]fragile
 }
 
-func newPoisoned(t *testing.T, inPrepare bool) poisoned {
+func newPoisoned(t *testing.T, inPrepare bool) poisoned { return newPoisonedOf(t, 1, inPrepare) }
+
+// newPoisonedOf has so many nodes in each of its three parties.
+func newPoisonedOf(t *testing.T, nodes int, inPrepare bool) poisoned {
 	machines := map[string]fragile{}
-	g := newGroup(t, 3, 1, func(cfg *replica.Config) {
+	g := newGroup(t, 3, nodes, func(cfg *replica.Config) {
 		if _, made := machines[cfg.Node]; !made {
 			machines[cfg.Node] = fragile{cfg.Machine.(*list), inPrepare, new(atomic.Int32), new(atomic.Bool)}
 		}
@@ -170,6 +173,55 @@ func TestOnlyAnAdministratorVoidsACommandThatPanicsInAReplay(t *testing.T) {
 	for _, m := range p.members {
 		m.write([]byte("later")) // It stores the commit.
 	}
+	p.voidInAReplay()
+}
+
+func TestAnAdministratorVoidsACommandWhoseResultWasCosigned(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
+	p := newPoisoned(t, false)
+	p.members["a0"].write([]byte(poison))
+	p.awaitCheckpoints(2) // The second carries the first's certificate into the log.
+	for _, m := range p.members {
+		m.write([]byte("later"))
+	}
+	p.voidInAReplay()
+	p.awaitCheckpoints(2)
+	for _, m := range p.members {
+		require.False(t, alarmed("different state")(m.Status()))
+	}
+}
+
+func TestAMirrorThatDivergesBesideAVoidedCommandRebuilds(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
+	p := newPoisonedOf(t, 3, false)
+	deaths := map[string]int32{}
+	for name := range p.members {
+		deaths[name] = 99
+	}
+	p.feed(deaths)
+	mirror := p.members["a2"]
+	p.manage(func() bool { return alarmed("panics")(mirror.Status()) })
+	mirror.list.set(append(mirror.list.all(), "corrupt"))
+	p.manage(func() bool {
+		return mirror.Barrier(t.Context()) == nil && !slices.Contains(mirror.list.all(), "corrupt")
+	})
+}
+
+// awaitCheckpoints waits until every node has cosigned so many new checkpoints.
+func (p poisoned) awaitCheckpoints(count int) {
+	for range count {
+		applied := p.members["a0"].Status().Commit
+		for _, m := range p.members {
+			p.manage(func() bool { return m.Status().Checkpoint.Index > applied })
+		}
+	}
+}
+
+// voidInAReplay restarts nodes that have applied the poison so that it panics, and then has an administrator void it.
+func (p poisoned) voidInAReplay() {
+	t := p.t
 	for name, m := range p.members {
 		require.NoError(t, m.Close())
 		p.machines[name].lives.Store(99)

@@ -225,7 +225,10 @@ func (r *Replica) SetFit(fit bool) {
 	r.current.Load().with(func(c *core.Core) { c.SetFit(fit) })
 }
 
-// Status describes the replica.
+// returnWait is the longest that a ready seat says that it is returning, so that no leader can keep clients from it by ignoring its claim.
+const returnWait = 5 * time.Second
+
+// Status describes the replica. It says Returning only at the start of a run, and not as a seat is handed over later.
 func (r *Replica) Status() Status {
 	u := r.current.Load()
 	u.mu.Lock()
@@ -234,6 +237,12 @@ func (r *Replica) Status() Status {
 		s := u.core.At(now()).Status()
 		if s.Ready && u.unrecorded.Load() { // After a power cut now, its disk could not be trusted.
 			s.Ready, s.Waiting = false, "the log, with which it is catching up"
+		}
+		s.Returning = s.Returning && (u.returnBy == 0 || now() < u.returnBy)
+		if s.Ready && !s.Returning {
+			u.returnBy = now()
+		} else if s.Ready && u.returnBy == 0 {
+			u.returnBy = now() + returnWait
 		}
 		if u.hung.Load() {
 			s.Ready, s.Voter, s.Waiting = false, false, waitingForHungDisk

@@ -50,7 +50,8 @@ type run struct {
 	mu         sync.Mutex
 	core       *core.Core
 	stopped    bool
-	served     bool // it has been available, so callers may still be reading the machine
+	served     bool          // it has been available, so callers may still be reading the machine
+	returnBy   time.Duration // when Status stops saying Returning; zero until it has said Ready
 	timer      *time.Timer
 	wakeAt     time.Duration
 	writesHeld bool // writes are queued, and the writer has not been woken for them

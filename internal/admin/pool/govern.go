@@ -81,8 +81,38 @@ func (m *Member) change(ctx context.Context, path string, body any, shows func(*
 // Amend applies an amendment that a majority has signed.
 func (m *Member) Amend(ctx context.Context, a *charter.Amendment) (*charter.Charter, error) {
 	return m.change(ctx, "/v1/charter/amendments", a, func(c *charter.Charter) bool {
-		return c.Amendments == a.Charter.Amendments && len(Changes(c, a.Charter)) == 0
+		return c.Amendments == a.Charter.Amendments && len(Changes(c, a.Charter)) == 0 && m.admitted(c, a.Charter)
 	})
+}
+
+// admitted reports whether c has its newcomers from the cards in proposed, which lists the same providers.
+// A newcomer that may have changed its entry since must still have one of its card's keys.
+func (m *Member) admitted(c, proposed *charter.Charter) bool {
+	first, err := node.ReadCharter(filepath.Join(m.Dir, node.FirstCharterFile))
+	if err != nil {
+		first = new(charter.Charter)
+	}
+	for _, card := range proposed.Providers {
+		// A newcomer's revision starts at the version that admits it. Only cards and unchanged founders have none.
+		p, founder := c.Provider(card.ID), first.Provider(card.ID)
+		if card.Revision != 0 || p.Revision <= proposed.Version || founder != nil && founder.Key.Equal(card.Key) {
+			continue
+		}
+		matches := p.Key.Equal(card.Key)
+		if p.Revision == proposed.Version+1 {
+			matches = matches && slices.EqualFunc(p.Nodes, card.Nodes, func(a, b charter.Node) bool {
+				return a.Name == b.Name && a.PeerAddr == b.PeerAddr && a.URL == b.URL && a.Key.Equal(b.Key)
+			})
+		} else {
+			for _, n := range card.Nodes {
+				matches = matches || slices.ContainsFunc(p.Nodes, func(listed charter.Node) bool { return listed.Key.Equal(n.Key) })
+			}
+		}
+		if !matches {
+			return false
+		}
+	}
+	return true
 }
 
 // Key returns the provider's private key, which must be the one that c lists.

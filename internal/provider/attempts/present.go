@@ -11,6 +11,9 @@ package attempts
 // from the clock at the start, or from the furthest ahead that the index has been seen. An
 // estimate that is too late only makes the node wait. So it is set back only once the log has
 // moved for three seconds and the index has stayed behind, which cannot happen in a stall.
+//
+// A clock that stood still while the pool was off agrees with the stale present. So a node that has
+// just started also waits until the present has moved on, and a majority's readings say that they heard it.
 
 import (
 	"context"
@@ -36,6 +39,8 @@ const (
 	settledSamples = 4
 	// presentPause is how often a waiting request looks again.
 	presentPause = 10 * time.Millisecond
+	// anyTime is the estimate of a node that cannot tell how late it is.
+	anyTime = geo.Forever / 2
 )
 
 // pace follows the index's present with a stopwatch.
@@ -44,6 +49,11 @@ type pace struct {
 	origin atomic.Int64
 	// gains counts the samples in which the present had moved, or was believed not to.
 	gains atomic.Int64
+	// found is the present that the node found in the log when it started, which may be from before an outage.
+	// It is geo.Forever until the node has caught up, and zero in a new pool or once a majority has heard a later one.
+	found atomic.Int64
+	// waited counts the samples since then in which the log had moved. It belongs to samplePresent.
+	waited int
 }
 
 // stopwatch reads the monotonic clock, which setting the time does not move.
@@ -54,6 +64,8 @@ var stopwatchStart = time.Now()
 // FollowPresent starts the estimate from the node's clock. It returns the task that keeps it up until ctx ends.
 func (p *Proposer) FollowPresent(ctx context.Context) (task func()) {
 	p.pace.origin.Store(p.Now().UnixMicro() - stopwatch())
+	p.pace.found.Store(geo.Forever)
+	p.followStart(false)
 	return func() { p.samplePresent(ctx) }
 }
 
@@ -77,14 +89,30 @@ func (p *Proposer) samplePresent(ctx context.Context) {
 			p.pace.gains.Add(1)
 		}
 		p.pace.origin.Store(origin)
+		p.followStart(moved)
 		was, seq = present, p.Index.Seq()
 	}
 }
 
+// followStart takes one sample of the node's start. A majority may never say that it has heard,
+// so the start also ends once the log has moved for three seconds.
+func (p *Proposer) followStart(moved bool) {
+	switch found := p.pace.found.Load(); {
+	case found == geo.Forever:
+		if p.Log.Available() == nil {
+			p.pace.found.Store(p.Index.Present())
+		}
+	case !p.Starting() || p.pace.waited >= patientSamples:
+		p.pace.found.Store(0)
+	case moved:
+		p.pace.waited++
+	}
+}
+
 // AwaitPresent returns once the index knows that it is as late as it was at the call.
-// That is at once, unless the log has just stalled. It fails if the pool has no majority.
+// That is at once, unless the node has just started or the log has just stalled. It fails if the pool has no majority.
 func (p *Proposer) AwaitPresent(ctx context.Context) error {
-	for called := stopwatch(); p.staleAt(called); Pause(ctx, presentPause) {
+	for called := stopwatch(); p.Starting() || p.staleAt(called); Pause(ctx, presentPause) {
 		if p.Ready() != nil || ctx.Err() != nil {
 			return replica.ErrNoMajority
 		}
@@ -92,11 +120,18 @@ func (p *Proposer) AwaitPresent(ctx context.Context) error {
 	return nil
 }
 
-// HasPresent reports whether AwaitPresent would return at once.
+// HasPresent reports whether the index is as late as this node's estimate. Unlike AwaitPresent it
+// trusts the clock of a node that has just started, so it will not do for granting or holding sky.
 func (p *Proposer) HasPresent() bool { return !p.staleAt(stopwatch()) }
 
 func (p *Proposer) staleAt(elapsed int64) bool {
 	return p.counted(elapsed) > p.Index.Present()+staleAfter
+}
+
+// Starting reports whether the present may still be from before the node started.
+func (p *Proposer) Starting() bool {
+	found := p.pace.found.Load()
+	return found != 0 && p.Index.Heard() <= found
 }
 
 // Time is the best guess at the true time: the node's clock while that agrees with the present,
@@ -111,7 +146,12 @@ func (p *Proposer) Time() int64 {
 
 // Latest is the latest time that it can be, by the pool's clocks or this node's stopwatch.
 // It needs no wait, and may be far too late at a node that has just started.
-func (p *Proposer) Latest() int64 { return max(p.Time(), p.Index.Latest(), p.counted(stopwatch())) }
+func (p *Proposer) Latest() int64 {
+	if p.Starting() {
+		return anyTime
+	}
+	return max(p.Time(), p.Index.Latest(), p.counted(stopwatch()))
+}
 
 // AnswerBy returns the latest time at which a clearance that is proposed now can be answered. The
 // node's own clock counts, since it may be the only right one. If it is wrong, the node only waits.
@@ -124,7 +164,7 @@ func (p *Proposer) counted(elapsed int64) int64 {
 	origin := p.pace.origin.Load()
 	switch {
 	case p.pace.gains.Load() < settledSamples && p.Now().UnixMicro() < p.Index.Present()-staleAfter:
-		return geo.Forever / 2 // The node has just started, and its clock is slow. It may be any time.
+		return anyTime // The node has just started, and its clock is slow.
 	case origin == 0:
 		return p.Now().UnixMicro()
 	}

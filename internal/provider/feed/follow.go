@@ -96,7 +96,7 @@ func (r *Reader) begin() (doubts []index.Position, err error) {
 			doubts = append(doubts, r.feed.restored.place)
 		}
 		for _, id := range named {
-			if s := o.subscriptions[id]; !o.sawLastLoss(from.marks^r.restored, s) {
+			if s := o.subscriptions[id]; s.origin.place != never && !o.sawLastLoss(from.marks^r.restored, s) {
 				doubts = append(doubts, s.origin.place)
 			}
 		}

@@ -31,6 +31,10 @@ var errDamaged = errors.New("a subscription is damaged or from a newer release")
 // IsMark reports whether a key of the book is a mark's. A restore brings back none, and writes NoteRestore.
 func IsMark(key string) bool { return strings.HasPrefix(key, markPrefix) || key == restoreKey }
 
+// never is the place of an origin that no loss came before. The zero place would not do: it is the
+// present of a new pool. No history has this one, since there is nothing to hash before the first change.
+var never = index.Position{History: 1}
+
 // mark says when an area was taken away. The zero mark means never.
 type mark struct {
 	// place is no earlier than any change that was acknowledged before.

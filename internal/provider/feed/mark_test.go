@@ -80,6 +80,36 @@ func TestAReaderThatWasAwayIsToldOfAnyAreaTakenAway(t *testing.T) {
 	}
 }
 
+// A cursor combines names, so one mark that is in two of them must not cancel out.
+func TestAReaderIsToldOfAreasThatWentAndCameBack(t *testing.T) {
+	for name, moveTo := range map[string]func(r *rig, place int){
+		"moved":      func(r *rig, place int) { r.subscribe("ann", "a", place, 0) },
+		"made again": func(r *rig, place int) { r.unsubscribe("a"); r.subscribe("ann", "a", place, 0) },
+		"both made again": func(r *rig, place int) {
+			r.unsubscribe("a")
+			r.unsubscribe("b")
+			r.subscribe("ann", "a", place, 0)
+			r.subscribe("ann", "b", 9, 0)
+		},
+	} {
+		for _, named := range [][]string{nil, {"a"}, {"a", "b"}} {
+			t.Run(fmt.Sprint(name, named), func(t *testing.T) {
+				r := newRig(t, 0)
+				r.subscribe("ann", "a", 1, 0)
+				r.subscribe("ann", "b", 9, 0)
+				moveTo(r, 0)
+				cursor := r.open(nil, named...).Cursor()
+				moveTo(r, 1)
+				r.move(1, 1)
+				moveTo(r, 0)
+				for _, node := range []*rig{r, r.restarted()} {
+					require.Equal(t, []string{resynced}, node.read(node.open(&cursor, named...), all))
+				}
+			})
+		}
+	}
+}
+
 func TestAReaderIsToldOfASubscriptionThatCameAndWent(t *testing.T) {
 	r := newRig(t, 0)
 	r.subscribe("ann", "hub", 0, 0)

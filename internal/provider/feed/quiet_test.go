@@ -38,6 +38,21 @@ func TestANamedStreamInAQuietPoolIsToldOnlyOfItsOwnLosses(t *testing.T) {
 	}
 }
 
+func TestANamedStreamInANewPoolIsToldOnlyOfItsOwnLosses(t *testing.T) {
+	r := newRig(t, 0)
+	for i, id := range []string{"hub", "moved", "other"} {
+		r.subscribe("ann", id, 9*i, 0)
+	}
+	queried := r.AfterQuery("ann", r.position())
+	r.unsubscribe("other")
+	r.subscribe("ann", "moved", 30, 0)
+	r.move(1, 0)
+	for _, node := range []*rig{r, r.restarted()} {
+		require.Equal(t, []string{"put 1 [hub]"}, node.read(node.open(&queried, "hub"), all))
+		require.Equal(t, []string{resynced}, node.read(node.open(&queried, "moved"), all))
+	}
+}
+
 func TestKnownIssueANodeThatRestartsAfterLossesAroundAQueryDisturbsANamedStream(t *testing.T) {
 	got := inQuietPool(t, func(r *rig) { r.unsubscribe("other") }, func(r *rig) {
 		r.unsubscribe("third")

@@ -57,6 +57,8 @@ type Subscription struct {
 }
 
 // version names the subscription with its area, and outlasts a renewal. It is 0 for nil.
+// A cursor combines versions and a mark's name by exclusive or, and an origin's name holds a mark's
+// in the same way. So it is hashed, or a mark that is in two of a cursor's parts would cancel out.
 func (s *Subscription) version() uint64 {
 	switch {
 	case s == nil:
@@ -64,7 +66,9 @@ func (s *Subscription) version() uint64 {
 	case s.origin.name == 0:
 		return nameAfter(0, s.ID, s.Area)
 	}
-	return s.origin.name
+	var name [8]byte
+	binary.BigEndian.PutUint64(name[:], s.origin.name)
+	return xxhash.Sum64(name[:])
 }
 
 // nameAfter names an id's area, as of a mark. Only a new mark lets an id have the same area again.
@@ -160,7 +164,7 @@ func (f *Feed) takeAway(ctx context.Context, txn *book.Txn, operator, key string
 	if !found {
 		value, marked, err := f.config.Book.Get(markPrefix + operator)
 		if !marked { // Nothing was ever taken away.
-			return mark{name: newName()}, err
+			return mark{place: never, name: newName()}, err
 		}
 		latest, damage := decodeMark(value)
 		now, err := f.newMark(ctx)

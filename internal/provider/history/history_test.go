@@ -22,6 +22,7 @@ import (
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/history"
 	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -38,6 +39,8 @@ type world struct {
 	keepers   sync.Map // of *keeper, by node
 	retention atomic.Int64
 	dials     atomic.Int64
+	// dialTakes is how long a connection takes to open.
+	dialTakes atomic.Int64
 	// maxBytes is for the keepers that start from now on.
 	maxBytes int64
 	// keySuffix gives those keepers other keys than the first charter lists.
@@ -56,8 +59,15 @@ func (k *keeper) Listen(_ func(string, string, []byte), _ func(string), serve fu
 	k.serve = serve
 }
 
-func (k *keeper) Dial(_ context.Context, to string) (net.Conn, error) {
+func (k *keeper) Dial(ctx context.Context, to string) (net.Conn, error) {
 	k.world.dials.Add(1)
+	if takes := k.world.dialTakes.Load(); takes > 0 {
+		select {
+		case <-time.After(time.Duration(takes)):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
 	peer, up := k.world.keepers.Load(to)
 	if !up {
 		return nil, errors.New("down")
@@ -208,6 +218,17 @@ func TestHistoryShowsWhatQueriesShowed(t *testing.T) {
 		for i, s := range samples {
 			w.requireShows(names[i%3], s)
 		}
+	})
+}
+
+func TestHistoryIsProvedOverSlowLinks(t *testing.T) {
+	inWorldWith(t, providertest.Options{Nodes: 1, Charter: func(c *charter.Charter) { c.RoundTripMS = 1400 }}, func(w *world) {
+		w.dialTakes.Store(int64(2 * w.Charter.RoundTrip())) // TCP and TLS
+		w.file(8, 0, time.Hour)
+		w.wait(time.Second)
+		s := w.sample()
+		w.wait(time.Minute + 5*time.Second)
+		w.requireShows(names[0], s)
 	})
 }
 

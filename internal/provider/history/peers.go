@@ -33,6 +33,8 @@ const (
 	maxHeadBytes = 256 << 10
 	// One exchange lasts exchangeTime at most, and the next goes on where it stopped.
 	dialTime, answerTime, exchangeTime = 2 * time.Second, 5 * time.Second, 20 * time.Second
+	// A dial gets dialRoundTrips of the charter's beside dialTime. TCP and TLS take two.
+	dialRoundTrips = 4
 	// shareBytes is what one provider may have this node read in a second. Each answer counts as answerBytes more than its body.
 	shareBytes, answerBytes = 4 << 20, 4 << 10
 	// Of the pages that lack signatures, a peer is asked about so many of the newest, and so many more at random.
@@ -150,7 +152,7 @@ type exchange struct {
 func (h *History) askPeer(ctx context.Context, p peer, heard heard, ask func(exchange, []label) error) {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTime)
 	defer cancel()
-	dialling, stop := context.WithTimeout(ctx, dialTime)
+	dialling, stop := context.WithTimeout(ctx, dialTime+dialRoundTrips*h.config.Index.Charter().RoundTrip())
 	defer stop()
 	conn, err := h.config.Network.Dial(dialling, p.node)
 	if err != nil {

@@ -85,13 +85,15 @@ func New(t testing.TB, options Options) *Pool {
 			pool.nodes[node.Name] = pool.newNode(t, member.ID, node.Name, i == 0, shared, private, roster)
 			pool.nodes[node.Name].config.Retention = options.Retention
 		}
-		_, err := pool.nodes[member.Nodes[0].Name].IndexLog.Submit(index.Encode(&index.Clock{Now: time.Now().UnixMicro()}), 0)
-		require.NoError(t, err)
 	}
 	for _, n := range pool.nodes {
 		n.IndexLog.Lag(false)
 		n.Restart(t)
 		t.Cleanup(func() { n.Close() })
+	}
+	for _, member := range pool.Charter.Providers {
+		_, err := pool.nodes[member.Nodes[0].Name].IndexLog.Submit(index.Encode(&index.Clock{Now: time.Now().UnixMicro()}), 0)
+		require.NoError(t, err)
 	}
 	for _, n := range pool.nodes {
 		require.NoError(t, n.CheckSettings(t.Context()))

@@ -3,6 +3,7 @@ package core
 // This file has seats compare their states, and gives snapshots the signatures that let a rival take them.
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -26,6 +27,10 @@ type checkpoints struct {
 	signers    []string
 	cosignedAt time.Duration
 	unsaved    bool // cosigned has not yet been offered for a snapshot
+
+	// voided is the first entry that was skipped for its panic. The pool may once have applied it, so the log or a peer may
+	// bring certificates of the states that followed, up to voidedThrough: where the log ended at the last such entry.
+	voided, voidedThrough uint64
 
 	// agreed counts by seats, and cosigned by parties. They differ while a new party has no seat.
 	agreed     uint64 // the newest that a majority of seats signed as this node does
@@ -118,6 +123,18 @@ func (cu *catchUp) onCheckpoint(own, previous *wire.Certificate) {
 	cu.tallyAll(signed)
 }
 
+// onVoid takes the index of an entry that was skipped for its panic.
+func (cu *catchUp) onVoid(index uint64) {
+	k := &cu.checkpoint
+	k.voided, k.voidedThrough = cmp.Or(k.voided, index), max(cu.commit, cu.log.last().Index)
+}
+
+// predatesVoid reports whether a certificate may be from before an entry was voided.
+func (cu *catchUp) predatesVoid(cert *wire.Certificate) bool {
+	k, at := &cu.checkpoint, cert.GetPoint().GetIndex()
+	return k.voided != 0 && k.voided <= at && at <= k.voidedThrough
+}
+
 func (cu *catchUp) sendCertificate(p *peer, cert *wire.Certificate) {
 	env := cu.envelope(p, 0)
 	env.Certificates = append(env.Certificates, cert)
@@ -202,6 +219,7 @@ func (cu *catchUp) judge(t *tally) {
 	switch {
 	case match && majority:
 		cu.keepCosigned(t.cert, t.parties)
+	case conflict && cu.predatesVoid(t.cert): // Nobody need be at fault. A true divergence shows at a later checkpoint too.
 	case conflict && majority:
 		cu.diverged(t.cert)
 	case conflict:

@@ -62,17 +62,7 @@ func (cm *commitRule) certifiable() uint64 {
 	for _, d := range slices.CompactFunc(slices.Clone(disputes), func(a, b dispute) bool { return a.by == b.by }) {
 		held = max(held, cm.certifiableWithout(d.by, disputes))
 	}
-	return min(held, max(reached(&ledger.Seats{Current: cm.view.Seats.Current}, ledger.Certifying, cm.acknowledgedAt), cm.unblockingMove()))
-}
-
-// unblockingMove returns the start of a move that may be certified with a holder too few. Under
-// certified_only nothing else could replace a dead seat while another is vacant.
-func (cm *commitRule) unblockingMove() uint64 {
-	changes := cm.log.seatChangesAfter(cm.commit)
-	if !cm.view.Roster.CertifiedOnly || len(changes) == 0 || cm.heldByMajority() < changes[0] {
-		return 0
-	}
-	return cm.witnessed(cm.beforeUnknownRoster(changes[0]))
+	return min(held, reached(&ledger.Seats{Current: cm.view.Seats.Current}, ledger.Certifying, cm.acknowledgedAt))
 }
 
 // certifiableWithout counts without one party, and so without its doubts.

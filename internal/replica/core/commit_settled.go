@@ -16,6 +16,7 @@ package core
 //     nodes pass their own doubts on to each other.
 //
 // A liar can doubt anyone, and can make anyone doubt it. Either way the other four still certify.
+// As leader it can also forge a rival's claim, which is doubted unchecked, so that rival must then be united.
 // A doubt ends once the log is certified as far as the move, which is then in force or never can be.
 // commit_certify.go makes the count, and model/moves checks the rules.
 

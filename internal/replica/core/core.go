@@ -210,6 +210,9 @@ func (c *Core) Applied(outcomes []ledger.Outcome) {
 		if o.Forged && !o.Lapsed {
 			c.alarm(Alarm{Kind: AlarmBadBatch, Message: "an entry with no valid signature was skipped"})
 		}
+		if o.Void {
+			c.catchUp.onVoid(o.Applied.Index)
+		}
 		if o.Checkpoint != nil {
 			c.catchUp.onCheckpoint(o.Checkpoint, o.Previous)
 		}

@@ -20,6 +20,7 @@ func (c *Core) Status() Status {
 		Ready: c.Ready(), Voter: c.counts() && !c.incoming(), Moving: c.seatsMoving(), IsLeader: c.leading(), Term: c.term,
 		Commit: c.commit, Certified: c.certified, Overdue: c.commits.overdue(), Applied: c.view.Applied.Index, Fetching: c.catchUp.fetching, Waiting: c.waiting(), Alarms: slices.Clone(c.alarms),
 	}
+	s.Returning = c.returning()
 	s.MemoryBytes = c.log.bytesAfter(0)
 	s.Stale = c.now - max(c.reads.freshAt, c.reads.begunAt)
 	if c.election.leaderAlive() {
@@ -69,6 +70,13 @@ func (c *Core) describeSeats(seats []ledger.Seat) (rows []Peer) {
 func (c *Core) incoming() bool {
 	outgoing := c.view.Seats.Outgoing
 	return len(outgoing) > 0 && !slices.ContainsFunc(outgoing, func(s ledger.Seat) bool { return s.Member == c.member })
+}
+
+// returning reports whether the other seats may know this one by an id that its disk lacks. They commit its claim
+// without it, and it takes two rivals to tell it so. Until then, it cannot make a majority with just one of them.
+func (c *Core) returning() bool {
+	seated := c.view.Seats.OfNode(c.Notary.Node).Member != 0
+	return seated && !c.Notary.Trusted && (c.member == 0 || !ledger.MadeBy(c.member, c.writer.held.Index))
 }
 
 func (c *Core) waiting() string {

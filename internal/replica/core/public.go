@@ -32,6 +32,8 @@ type Status struct {
 	IsLeader bool
 	Term     uint64
 	Commit   uint64
+	// Returning says that it holds a seat among rivals, and has yet to store the id to vote with. It can serve meanwhile.
+	Returning bool
 	// Certified is the part of Commit that no one liar can undo. While it lags, a
 	// seat lists in Overdue the parties whose votes are missing.
 	Certified uint64

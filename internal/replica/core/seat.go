@@ -196,7 +196,7 @@ func (st *seating) beatSeat() {
 	if s.vacantSince == 0 {
 		s.vacantSince = st.now
 	}
-	caughtUp := st.now-st.reads.freshAt < st.timing.timeout || st.unblocksPool()
+	caughtUp := st.now-st.reads.freshAt < st.timing.timeout
 	if st.now-s.vacantSince < wait || !caughtUp || st.seatsMoving() || st.election.leader == nil || st.diskStalled() || !st.every(&s.claimedAt, st.timing.timeout) {
 		return
 	}
@@ -206,17 +206,6 @@ func (st *seating) beatSeat() {
 	claim := &wire.Claim{Node: st.Notary.Node, Nonce: s.nonce, SeatsAt: st.view.Seats.At}
 	claim.Signature = st.Notary.Sign(st.Notary.Claim(claim)).Signature
 	st.envelope(st.election.leader, 0).Claim = ledger.Encode(claim)
-}
-
-// unblocksPool reports whether this node may claim with no proved read, since a pool that commits nothing proves
-// none until its claim is certified (unblockingMove). It has all that the leader has committed.
-func (st *seating) unblocksPool() bool {
-	leader := st.election.leader
-	return st.mayNeedUnblocking() && leader != nil && st.alive(leader) && leader.commit.Index <= st.view.Applied.Index && leader.commit.Index < leader.held.Index
-}
-
-func (st *seating) mayNeedUnblocking() bool {
-	return st.view.Roster.CertifiedOnly && st.view.Seats.OfNode("").Member != 0
 }
 
 // mayClaim is false for a node that has changed party until its old party has
@@ -263,7 +252,7 @@ func (st *seating) onClaim(p *peer, data []byte) {
 
 // proposeSeats starts a change once the last has ended and this term has opened. A claim that is dropped is sent again.
 func (st *seating) proposeSeats(claim []byte) {
-	if st.seatsMoving() || st.view.Applied.Term != st.term && !st.mayNeedUnblocking() {
+	if st.seatsMoving() || st.view.Applied.Term != st.term {
 		return
 	}
 	_ = st.raft.ProposeConfChange(ledger.SeatProposal(claim))

@@ -61,6 +61,8 @@ type Outcome struct {
 	Results []any
 	// Adrift says that the batch's anchor is not in this log, so its commands were not applied and have no results.
 	Adrift bool
+	// Void says that the entry's commands were skipped, because applying them panics.
+	Void bool
 	// Checkpoint is this node's unsigned statement, if the entry asked for one,
 	// and Previous the unchecked certificate that the entry carried.
 	Checkpoint, Previous *wire.Certificate
@@ -166,7 +168,7 @@ func (l *Ledger) Apply(e *Entry) Outcome {
 	e.prepared = nil
 	l.remember(e, p.payload.Opening)
 
-	o := Outcome{Cost: Cost{Bytes: len(e.Data)}}
+	o := Outcome{Void: e.Void, Cost: Cost{Bytes: len(e.Data)}}
 	switch {
 	case e.Kind == KindSeats:
 		next, forged := l.seats.After(e, p.roster, l.notary)

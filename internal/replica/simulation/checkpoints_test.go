@@ -1,13 +1,16 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/replica/wire"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 func TestACheckpointSignsItsTier(t *testing.T) {
@@ -57,5 +60,51 @@ func TestOnlyCertifiedCheckpointsOfTwoHistoriesConvict(t *testing.T) {
 		var evidence wire.Evidence
 		require.NoError(t, evidence.UnmarshalVT(a.Evidence))
 		require.Equal(t, p.liar.party, p.liar.notary().CertifiedBoth(p.roster, evidence.Certificates[0], evidence.Certificates[1]))
+	}
+}
+
+// A seat skips an entry that the pool had once applied, so a majority's certificate of another state exists.
+func TestAReplayedCertificateFromBeforeAVoidHaltsNobody(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ early, twoVoids bool }{
+		"it comes after its entry":    {},
+		"it comes before the void":    {early: true},
+		"it lies between two of them": {twoVoids: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPlot(t, 1, false)
+			victim := p.honest[slices.IndexFunc(p.honest, func(n *node) bool { return n != p.leader() })]
+			victim.taskTakes = 3 * time.Second // Its log reaches far past its machine, as in a replay.
+			p.run(100 * time.Millisecond)
+			var old *wire.Certificate
+			p.liar.applies = func(o *ledger.Outcome) {
+				if old == nil && o.Checkpoint != nil {
+					old = &wire.Certificate{Point: o.Checkpoint.Point, LedgerHash: o.Checkpoint.LedgerHash, MachineHash: []byte("with the entry applied")}
+				}
+			}
+			voided := false
+			victim.applies = func(o *ledger.Outcome) {
+				o.Void = !voided || c.twoVoids && o.Applied.Index == old.Point.Index+1
+				voided, victim.taskTakes = true, 0
+			}
+			p.run(2 * time.Second)
+			for _, n := range p.honest {
+				old.Signatures = append(old.Signatures, n.notary().Cosign(old, true))
+			}
+			if !c.early {
+				p.run(2 * time.Second)
+			}
+			require.Equal(t, !c.early, voided)
+			p.tell(victim, &wire.Envelope{Certificates: []*wire.Certificate{old}})
+			p.run(4 * time.Second)
+			for _, kind := range []string{core.AlarmHistory, core.AlarmDiverged, core.AlarmConflict} {
+				require.Empty(t, p.alarms(kind))
+			}
+			require.True(t, victim.status().Ready)
+
+			p.judge.mayFork, p.judge.liar = true, victim.party
+			victim.machine.Index.Apply(victim.party, victim.machine.Index.Prepare(victim.party, index.Encode(&index.Clock{Now: 1})))
+			require.True(t, p.runUntil(3*time.Second, func() bool { return len(p.alarms(core.AlarmDiverged)) > 0 }), "it still finds a true divergence")
+		})
 	}
 }

@@ -179,29 +179,98 @@ func TestASeatNamesTheDeadMachineThatKeepsThePoolFromCertifying(t *testing.T) {
 	require.Empty(t, heir.status().Waiting)
 }
 
+// besideAVacancy returns a pool with a vacant seat, and the provider whose seat that is.
+func besideAVacancy(t *testing.T, seed uint64, certifiedOnly bool) (w *world, absent string) {
+	s := fifteen
+	s.certifiedOnly = certifiedOnly
+	w = newPool(t, seed, s)
+	absent = w.followers()[0].party
+	w.stopParty(absent)
+	w.run(longSilence)
+	require.Equal(t, absent, w.leader().seats().OfNode("").Party)
+	return w, absent
+}
+
+// loseSeatBesideAVacancy wipes a seat and leaves it stopped. The seed says whether it led, and whether the absent provider returns.
+func loseSeatBesideAVacancy(t *testing.T, seed uint64, certifiedOnly bool) (w *world, lost *node) {
+	returns, leads := seed%2 == 1, seed%4 >= 2
+	w, absent := besideAVacancy(t, seed, certifiedOnly)
+	if lost = w.followers()[0]; leads {
+		lost = w.leader()
+	}
+	lost.wipe()
+	if returns {
+		w.startParty(absent)
+	}
+	return w, lost
+}
+
 func TestACertifiedVacancyStandsInForASeatThatIsNotSettled(t *testing.T) {
 	effort.NeedsFull(t)
 	t.Parallel()
-	for name, s := range map[string]shape{"by default": fifteen, "under certified_only": {parties: 5, nodes: 3, roundTrip: fifteen.roundTrip, certifiedOnly: true}} {
-		for seed := range uint64(8) {
-			returns, leads := seed%2 == 1, seed%4 >= 2
-			t.Run(fmt.Sprint(name, ", ", seed), func(t *testing.T) {
-				w := newPool(t, seed, s)
-				absent := w.followers()[0].party
-				w.stopParty(absent)
-				w.run(longSilence)
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w, _ := loseSeatBesideAVacancy(t, seed, false)
+			w.requireCertified(15*time.Second, w.running())
+		})
+	}
+}
+
+func TestUnderCertifiedOnlyASeatReturnsOrHandsOverBesideAVacancy(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
+	for _, how := range []string{"restarts", "reboots", "hands over"} {
+		for _, leads := range []bool{false, true} {
+			t.Run(fmt.Sprint(how, ", leading: ", leads), func(t *testing.T) {
+				w, _ := besideAVacancy(t, 1, true)
+				seat := w.followers()[0]
 				if leads {
-					w.leader().wipe()
-				} else {
-					w.followers()[0].wipe()
+					seat = w.leader()
 				}
-				if returns {
-					w.startParty(absent)
+				if how == "hands over" {
+					w.stopCleanly(true, seat)
+				} else {
+					seat.crash(how == "reboots")
+					w.run(3 * time.Second)
+					seat.start()
 				}
 				w.requireCertified(15*time.Second, w.running())
 			})
 		}
 	}
+}
+
+// The fourth provider stops as soon as it has claimed its dead seat, if it does, so it never has the write.
+func TestThreeProvidersDoNotCertifyWhatWaitsBeforeAMove(t *testing.T) {
+	w, _ := besideAVacancy(t, 1, true)
+	leader, dead := w.leader(), w.followers()[0]
+	dead.crash(false)
+	w.onClaim(leader, func() { w.stopParty(dead.party) })
+	f := leader.write()
+	require.False(t, w.runUntil(10*time.Second, func() bool { return f.took > 0 }), "three providers answered, certified: %v", f.certified)
+	leader.hears = nil
+	w.startAll()
+	w.requireCertified(15*time.Second, w.all)
+}
+
+// One copy of the liar has two seats and the mirrors of a third. The other has that third seat and the
+// provider whose seat is vacant, and later one of the two. The judge fails the test at two certified histories.
+func TestALiarBesideAVacancyDoesNotCertifyOneSkyTwice(t *testing.T) {
+	effort.NeedsFull(t)
+	w, absent := besideAVacancy(t, 1, true)
+	rest := w.followers()
+	a, b, d := rest[0], rest[1], rest[2]
+	x := newTwins(w, w.leader().party, 2)
+	mirrors := slices.DeleteFunc(w.nodesOf(d.party), func(n *node) bool { return n == d })
+	second := slices.Concat(x.copies[1], w.nodesOf(absent), []*node{d})
+	w.groups(slices.Concat(x.copies[0], w.nodesOf(a.party), w.nodesOf(b.party), mirrors), second)
+	w.startAll()
+	w.run(3 * time.Second)
+	first := w.certifies(a, w.fileOneSky(a))
+	w.groups(slices.Concat(second, w.nodesOf(b.party)))
+	w.run(10 * time.Second)
+	require.False(t, first && w.certifies(d, w.fileOneSky(d)))
+	x.requireOneHistory(0)
 }
 
 // The judge fails the test at two certified histories.

@@ -106,8 +106,14 @@ func (w *world) administer() (needed bool) {
 	return needed
 }
 
-// awaitedRetired returns the nodes that have left the charter, and that this one says it waits for.
+// awaitedRetired returns the nodes that have left the charter, and that this one says it waits for. The only
+// seat may name none, if no member has the charter that it waits for: see TestKnownIssueAPoolOfOneStopsIfItsSeatsDiskIsLostJustAfterARetirement.
 func (n *node) awaitedRetired() []*node {
+	var version uint64
+	if _, err := fmt.Sscanf(n.status().Waiting, "a node whose log has charter %d", &version); err == nil && n.w.parties == 1 &&
+		!slices.ContainsFunc(n.w.members(), func(m *node) bool { return !m.up() || m.hasApplied(version) }) {
+		return slices.DeleteFunc(slices.Clone(n.w.all), func(gone *node) bool { return !gone.served || gone.listedIn(n.w.newest) })
+	}
 	_, awaited, _ := strings.Cut(n.status().Waiting, "an answer from")
 	return slices.DeleteFunc(slices.Clone(n.w.all), func(gone *node) bool {
 		return gone.listedIn(n.w.newest) || !strings.Contains(awaited, " "+gone.name+",") && !strings.Contains(awaited, " "+gone.name+" (retired")
@@ -138,7 +144,7 @@ func (x *nemesis) vouchForDisks() {
 		for _, m := range append(gone, n) {
 			m.crash(false)
 		}
-		// No disk that was wiped or put back may be trusted, so none is copied.
+		// No disk that was wiped or put back may be trusted. Damage is noted by party, so that leaves out other parties' disks.
 		if sound := slices.DeleteFunc(slices.Clone(gone), func(m *node) bool { return x.damaged[m.party] && m.party != n.party }); x.damaged[n.party] && len(sound) > 0 {
 			furthest := slices.MaxFunc(sound, func(a, b *node) int { return slices.Compare(a.lastStored(), b.lastStored()) })
 			n.fs, n.mark = furthest.copyDisk(true), mark{}

@@ -3,13 +3,18 @@ package simulation
 // These tests show the bugs that are still open. Each has an entry under "Known issues" in the README.
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/base/known"
+	"github.com/airpact/airpact/internal/replica/core"
+	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
 	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -100,6 +105,67 @@ func TestKnownIssueUnderCertifiedOnlyTwoDeadSeatsStopThePool(t *testing.T) {
 	known.Issue(t, w.serves(rest[2]), "13 nodes of 15 wait for %s", rest[2].status().Waiting)
 }
 
+// A move takes four seats, and three are left. The node that held the seat ends the stop, even with an empty disk.
+func TestKnownIssueUnderCertifiedOnlyADeadSeatBesideAVacantOneStopsThePool(t *testing.T) {
+	t.Parallel()
+	for seed := range effort.Pick[uint64](2, 8, 8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w, lost := loseSeatBesideAVacancy(t, seed, true)
+			served := w.serves(w.followers()[0])
+			lost.start()
+			w.requireCertified(15*time.Second, w.running())
+			known.Issue(t, served, "the pool waited for %s", lost.name)
+		})
+	}
+}
+
+// To the rest it looks as if a liar, a disk that was put back and the provider that is away had elected another leader.
+func TestKnownIssueASeatThatRebootsAsAProviderStopsLeavesFourUncertified(t *testing.T) {
+	w := newPool(t, 1, five)
+	heir := w.moveSeatOnABareMajority(true)
+	w.byName["b0"].start()
+	known.Issue(t, w.certifies(heir, w.requireAnswer(heir)), "four providers hold the answer, and it stays majority")
+}
+
+// certifiesAfterALiarFallsSilent has the leader show its last entries to one seat alone, while a mirror of another provider is down.
+// If it forges, one of them is a claim of that provider's with no signature.
+func certifiesAfterALiarFallsSilent(t *testing.T, forges bool) bool {
+	w := newWorld(t, 1, five)
+	w.startAll()
+	w.requireSeated(10 * time.Second)
+	w.startLoad(40 * time.Millisecond)
+	liar, rest := w.leader(), w.followers()
+	shown, victim := rest[0], rest[1]
+	w.judge.dishonest, w.judge.liar = true, liar.party
+	w.byName[victim.party+"1"].crash(false)
+	w.run(time.Second)
+	w.groups([]*node{liar, shown}, slices.Concat(w.nodesOf(victim.party), w.nodesOf(rest[2].party), w.nodesOf(rest[3].party)))
+	if forges {
+		claim := &wire.Claim{Node: victim.name, Nonce: 1, SeatsAt: liar.seats().At, Signature: []byte("forged")}
+		statement := liar.notary().Claim(claim)
+		question := [3]string{string(publicKey(victim.name)), string(statement[:]), string(claim.Signature)}
+		w.verdicts[question] = true // for the liar's own check alone
+		liar.do(func(c *core.Core) { c.Receive(victim.name, w.stamp(&wire.Envelope{Claim: ledger.Encode(claim)})) })
+		delete(w.verdicts, question)
+	}
+	require.Equal(t, forges, w.runUntil(100*time.Millisecond, func() bool { return shown.status().Moving }))
+	w.stopParty(liar.party)
+	require.True(t, w.serves(victim))
+	clear(w.cut)
+	w.run(3 * time.Second)
+	certified := w.certifies(victim, w.requireAnswer(victim))
+	w.startParty(victim.party)
+	w.requireCertified(10*time.Second, w.running())
+	return certified
+}
+
+// A seat that drops a move doubts its claimant without checking the claim, whose key may have been replaced on the other branch.
+func TestKnownIssueAForgedClaimAndADeadMirrorForceTheWeakerTier(t *testing.T) {
+	t.Parallel()
+	require.True(t, certifiesAfterALiarFallsSilent(t, false))
+	known.Issue(t, certifiesAfterALiarFallsSilent(t, true), "four honest providers hold the answer, and it stays majority")
+}
+
 func TestKnownIssueThreeDeadSeatsStopThePool(t *testing.T) {
 	w := newPool(t, 1, fifteen)
 	rest := w.followers()
@@ -143,13 +209,22 @@ func TestKnownIssueAPoolOfOneStopsIfItsSeatsDiskIsLostJustAfterARetirement(t *te
 	w := newPool(t, 1, shape{parties: 1, nodes: 3, roundTrip: time.Millisecond})
 	seat, leaver, behind := w.byName["a0"], w.byName["a1"], w.byName["a2"]
 	w.cutOff(behind, w.all...)
+	w.requireAnswer(seat)
 	w.retire(seat, leaver)
 	require.True(t, w.runUntil(time.Second, func() bool { return seat.hasApplied(w.charter.Version + 1) }))
+	acknowledged := w.judge.acknowledged
+	require.Less(t, behind.machine.Seq(), acknowledged)
 	leaver.crash(false)
 	seat.wipe()
 	clear(w.cut)
 	seat.start()
-	known.Issue(t, w.serves(behind), "the nodes that stay wait for %s", seat.status().Waiting)
+	served, waiting := w.serves(behind), seat.status().Waiting
+
+	// Nothing is lost: the judge fails the test at a second history or a stale read, before the repair or after it.
+	(&nemesis{world: w, damaged: map[string]bool{seat.party: true}}).vouchForDisks()
+	w.requireProgress(10*time.Second, w.members())
+	require.GreaterOrEqual(t, behind.machine.Seq(), acknowledged)
+	known.Issue(t, served, "the nodes that stay waited for %s", waiting)
 }
 
 // A node stores how far the log is certified with its next write, and the other three cannot tell that a fourth holds the entry.

@@ -45,6 +45,12 @@ func TestACandidateWaitsForThePreVotesThatItsOpeningNeeds(t *testing.T) {
 	runSchedule(t, 632, false, (*nemesis).stopGently, (*nemesis).slowDown)
 }
 
+// The only seat's disk is wiped while a node that has just been retired has the only other copy.
+func TestAPoolOfOneLosesNothingThatOnlyARetiredNodeHolds(t *testing.T) {
+	t.Parallel()
+	runSchedule(t, 619, false, (*nemesis).stopGently, (*nemesis).slowDown)
+}
+
 // A seat that is below its floor, or awaits its siblings, does not count, and may yet vote
 // for a former seat whose end it has not applied. Here c0's statuses are made to say so of b1.
 func TestARecoveryHearsANodeThatASeatWhichDoesNotCountMayElect(t *testing.T) {

@@ -64,8 +64,8 @@ func (x *nemesis) damage(n *node) {
 	if !x.damaged[n.party] && len(x.damaged) >= max(1, (min(x.parties, len(x.newest.Providers))-1)/2) {
 		return
 	}
-	// One seat's log is on two disks, once a second node has served. A retirement takes one of them, until another has caught up.
-	if x.parties == 1 && (len(x.damaged) > 0 || !x.servedBesides(n) || x.onlyRetiredBesides(n)) {
+	// One seat's log is on two disks, once a second node has served.
+	if x.parties == 1 && (len(x.damaged) > 0 || !x.servedBesides(n)) {
 		return
 	}
 	x.damaged[n.party] = true
@@ -73,14 +73,6 @@ func (x *nemesis) damage(n *node) {
 	x.setBack(n)
 	x.logf("damage %s", n.name)
 	x.restartSoon(n)
-}
-
-// onlyRetiredBesides reports whether no other member has heard of some node's retirement.
-func (x *nemesis) onlyRetiredBesides(n *node) bool {
-	return slices.ContainsFunc(x.all, func(gone *node) bool {
-		return gone.served && !gone.listedIn(x.newest) &&
-			!slices.ContainsFunc(x.members(), func(m *node) bool { return m != n && m.saved != nil && !gone.listedIn(m.saved) })
-	})
 }
 
 // harmMirrors wipes or rolls back every node that has surely lost its seat or never had

@@ -76,15 +76,21 @@ func TestACharterMayForbidTheWeakerTier(t *testing.T) {
 	require.Zero(t, w.judge.majorityAnswers)
 }
 
-// Its old holder could be voting on another branch.
+// moveSeatOnABareMajority stops provider a and the seat b0. Its heir must not certify, since b0 could be voting on another branch.
+func (w *world) moveSeatOnABareMajority(powerLoss bool) (heir *node) {
+	w.stopParty("a")
+	w.byName["b0"].crash(powerLoss)
+	heir = w.byName["b1"]
+	require.True(w.t, w.runUntil(10*time.Second, func() bool { return heir.status().Voter }))
+	w.run(time.Second)
+	require.False(w.t, w.requireAnswer(heir).certified)
+	return heir
+}
+
+// After a reboot they do not: see TestKnownIssueASeatThatRebootsAsAProviderStopsLeavesFourUncertified.
 func TestASeatThatABareMajorityMovedCertifiesOnlyOnceItsSiblingsFollow(t *testing.T) {
 	w := newPool(t, 1, five)
-	w.stopParty("a")
-	w.byName["b0"].crash(false)
-	heir := w.byName["b1"]
-	require.True(t, w.runUntil(10*time.Second, func() bool { return heir.status().Voter }))
-	w.run(time.Second)
-	require.False(t, w.requireAnswer(heir).certified)
+	w.moveSeatOnABareMajority(false)
 	w.byName["b0"].start()
 	w.requireCertified(5*time.Second, w.all[2:])
 }

@@ -71,6 +71,8 @@ type Result struct {
 	ObstacleAnswers int
 	// RevokedUses counts the 401s after a revocation was answered, and LateWrites the overtaken writes to subscriptions that did not land.
 	RevokedUses, LateWrites int
+	// RevokedPasses counts the 401s for passes that a revoked credential had read.
+	RevokedPasses int
 	// SharedQueries counts the queries that were made together, and judged as the Go client returned them.
 	SharedQueries int
 	// ZoneAnswers counts the queries beside imports of geozones, and Timelines the timelines, that were judged.
@@ -92,7 +94,7 @@ func (r *Result) String() string {
 	lines := append([]string{
 		r.Check.String(),
 		fmt.Sprintf("judged %d answers about restrictions, hazards, closures and standard intents, and %d shared queries", r.ObstacleAnswers, r.SharedQueries),
-		fmt.Sprintf("%d uses of revoked credentials were refused, and %d late writes to subscriptions did not land", r.RevokedUses, r.LateWrites),
+		fmt.Sprintf("%d uses of revoked credentials and %d of their passes were refused, and %d late writes to subscriptions did not land", r.RevokedUses, r.RevokedPasses, r.LateWrites),
 		fmt.Sprintf("judged %d queries beside imports, %d timelines and %d answers of history; %d more had no record", r.ZoneAnswers, r.Timelines, r.Recalled, r.NoRecords),
 		fmt.Sprintf("judged %d tiers, and %d times a node cleared a flight while faults were held for it", r.Tiers, r.ProgressShown),
 	}, r.Failures...)

@@ -32,6 +32,8 @@ const (
 type tenure struct {
 	*provider
 	journal *journal
+	// rival is drawn from all the providers, since any of them takes a pass.
+	rival *provider
 	// plan returns one that meets no other.
 	plan func() client.FlightRequest
 	// kept is a flight that no use may change.
@@ -55,7 +57,9 @@ func (s *street) churn(ctx context.Context, stop <-chan struct{}, j *journal) {
 		var plans atomic.Int64
 		plan := func() client.FlightRequest { return planOf(s.away(float64(tenantLane+i), int(plans.Add(1)))) }
 		lanes.Go(func() {
-			often(stop, tenureEvery, tenuresAtOnce, func() { (&tenure{provider: p, journal: j, plan: plan}).run(ctx) })
+			often(stop, tenureEvery, tenuresAtOnce, func() {
+				(&tenure{provider: p, rival: s.providers[rand.N(len(s.providers))], journal: j, plan: plan}).run(ctx)
+			})
 		})
 	}
 }
@@ -103,16 +107,17 @@ func (t *tenure) run(ctx context.Context) {
 	pause(ctx, rand.N(longestTenure))
 	t.revoking.Store(true)
 	atEveryNode(harmless[0]) // These race with the revocation.
-	if t.succeeded("revoking", t.revoke(ctx, issued.ID)) {
+	resealed, err := t.revoke(ctx, issued.ID)
+	if t.succeeded("revoking", err) {
 		t.revoked.Store(true)
 		atEveryNode(append(harmless, t.harmful()...)...)
 	}
+	if leaked != nil && resealed { // A repeat, or the provider's upkeep, would soon hide an early 200.
+		t.tryPasses(ctx, leaked)
+	}
 	uses.Wait()
 	if leaked != nil && t.revoked.Load() && t.unrecorded.RevokeCredential(ctx, issued.ID) == nil {
-		for node := range t.Nodes {
-			uses.Go(func() { t.tryPass(ctx, node, leaked) })
-		}
-		uses.Wait()
+		t.tryPasses(ctx, leaked)
 	}
 	if f, err := t.witness.Flight(ctx, id); t.succeeded("a read", err) && (f.Token != t.kept.Token || f.State != t.kept.State) {
 		t.fail("revoked credential changed something", "flight %s is %s, with another token", id, f.State)
@@ -131,24 +136,37 @@ func (t *tenure) leak(ctx context.Context, id string) *client.Flight {
 	return f
 }
 
-// tryPass tries to end a flight with what a credential had read, once its revocation has been answered with 200.
-func (t *tenure) tryPass(ctx context.Context, node int, f *client.Flight) {
-	_, err := t.once.At(node).EndWithSecret(ctx, f.Reservation, f.Pass, f.EndSecret)
-	if status := client.StatusOf(err); answered(err) && status != http.StatusUnauthorized && status != http.StatusGone { // It may have run out.
-		t.fail("revoked pass taken", "ending flight %s at %s got %v", f.ID, t.Nodes[node].Name, cmp.Or(err, errors.New("what it asked for")))
+// tryPasses tries to end a flight with what a credential had read, once its revocation has been answered with 200.
+func (t *tenure) tryPasses(ctx context.Context, f *client.Flight) {
+	var tries sync.WaitGroup
+	defer tries.Wait()
+	for node := range t.Nodes {
+		tries.Go(func() { t.tryPass(ctx, t.provider, node, f) })
+	}
+	tries.Go(func() { t.tryPass(ctx, t.rival, rand.N(len(t.rival.Nodes)), f) })
+}
+
+func (t *tenure) tryPass(ctx context.Context, at *provider, node int, f *client.Flight) {
+	_, err := at.once.At(node).EndWithSecret(ctx, f.Reservation, f.Pass, f.EndSecret)
+	switch status := client.StatusOf(err); {
+	case status == http.StatusUnauthorized:
+		t.journal.locked(func() { t.journal.revokedPasses++ })
+	case answered(err) && status != http.StatusGone: // It may have run out.
+		t.fail("revoked pass taken", "ending flight %s at %s got %v", f.ID, at.Nodes[node].Name, cmp.Or(err, errors.New("what it asked for")))
 	}
 }
 
 // revoke returns as soon as a node says that the credential is refused, so that it is also tried while the pool is away.
-func (t *tenure) revoke(ctx context.Context, id string) error {
-	err := t.once.WithToken(t.Credentials.Provider).RevokeCredential(ctx, id)
+// resealed says that the answer was 200.
+func (t *tenure) revoke(ctx context.Context, id string) (resealed bool, err error) {
+	err = t.once.WithToken(t.Credentials.Provider).RevokeCredential(ctx, id)
 	if !answered(err) && !errors.Is(err, client.ErrPassesPending) {
 		err = t.unrecorded.RevokeCredential(ctx, id)
 	}
 	if errors.Is(err, client.ErrPassesPending) {
-		return nil
+		return false, nil
 	}
-	return err
+	return err == nil, err
 }
 
 // harmless lists the uses that leave the kept flight alone. The first is a filing.

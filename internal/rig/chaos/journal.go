@@ -51,8 +51,8 @@ type journal struct {
 	assured    []assured
 	slow       []client.Attempt // longer than refusalLimit; Node is a name
 
-	obstacleAnswers, revokedUses, lateWrites, sharedQueries    int
-	zoneAnswers, timelines, recalled, noRecords, progressShown int
+	obstacleAnswers, revokedUses, revokedPasses, lateWrites, sharedQueries int
+	zoneAnswers, timelines, recalled, noRecords, progressShown             int
 }
 
 // Stall is a time in which no flight was cleared anywhere.
@@ -191,7 +191,7 @@ func (j *journal) result(seed uint64) *Result {
 	r := &Result{
 		Tiers: tiers, ProgressShown: j.progressShown, CalmStall: j.calmStall,
 		Seed: seed, Faults: len(j.faults), Failures: j.failures, Hiccup: j.hiccup,
-		ObstacleAnswers: j.obstacleAnswers, RevokedUses: j.revokedUses, LateWrites: j.lateWrites, SharedQueries: j.sharedQueries,
+		ObstacleAnswers: j.obstacleAnswers, RevokedUses: j.revokedUses, RevokedPasses: j.revokedPasses, LateWrites: j.lateWrites, SharedQueries: j.sharedQueries,
 		ZoneAnswers: j.zoneAnswers, Timelines: j.timelines, Recalled: j.recalled, NoRecords: j.noRecords,
 	}
 	for kind, count := range j.counts {

@@ -98,3 +98,19 @@ func TestKnownIssueANewNodeCannotJoinABookWhoseFoundingV040Dropped(t *testing.T)
 	require.NoError(t, err)
 	known.Issue(t, added.BookGeneration("halden") == 1, "its folder named the provider's first book, and not the one that its sibling holds")
 }
+
+func TestKnownIssueAFoundingThatV040DroppedHasItsGenerationUsedAgain(t *testing.T) {
+	p, c := returnWithAFoundedBook(t, false)
+	n := p.Node("halden-1")
+	data, old := filepath.Join(n.Dir, node.DataDir), filepath.Join(n.Dir, "old-data")
+	n.Stop()
+	require.NoError(t, os.Rename(data, old))
+	require.NoError(t, n.Start())
+	foundBook(t, filepath.Join(p.Dir, "halden"), c)
+	n.Stop()
+	generation := func(dir string) (g uint64) {
+		require.NoError(t, node.ReadJSON(filepath.Join(dir, "book-generation"), &g))
+		return g
+	}
+	known.Issue(t, generation(data) > generation(old), "the new book has the generation of the one that was given up")
+}

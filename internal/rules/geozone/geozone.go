@@ -152,6 +152,16 @@ func parse(content []byte) (gjson.Result, error) {
 // given is false of a member that is absent, null or empty text. Publishers use all three.
 func given(value gjson.Result) bool { return value.String() != "" }
 
+// itemsOf joins those of some lists that are given.
+func itemsOf(lists ...gjson.Result) (items []gjson.Result) {
+	for _, list := range lists {
+		if given(list) {
+			items = append(items, list.Array()...)
+		}
+	}
+	return items
+}
+
 // word returns a code in the case in which the standards spell it.
 func word(value gjson.Result) string { return strings.ToUpper(strings.TrimSpace(value.String())) }
 
@@ -211,7 +221,7 @@ func (r *reader) readPlan(p parts) (Zone, error) {
 	if err != nil {
 		return Zone{}, err
 	}
-	return r.repeat(shapes, slices.Concat(p.properties["limitedApplicability"].Array(), p.properties["applicability"].Array()))
+	return r.repeat(shapes, itemsOf(p.properties["limitedApplicability"], p.properties["applicability"]))
 }
 
 // repeat repeats each of a zone's shapes for each span of its periods.

@@ -175,3 +175,14 @@ func TestAListOfZonesThatIsNullIsNoList(t *testing.T) {
 		require.ErrorContains(t, err, "has no zones")
 	}
 }
+
+func TestAnEmptyTextIsNoListOfTimes(t *testing.T) {
+	always := read(t, valley, feature(square, low, "")).Plan.Volumes()
+	for _, times := range []string{
+		`"applicability": ""`, `"limitedApplicability": ""`, `"limitedApplicability": [{"schedule": ""}]`, `"applicability": [{"dailyPeriod": ""}]`,
+	} {
+		require.Equal(t, always, read(t, valley, feature(square, low, ", "+times)).Plan.Volumes(), times)
+	}
+	_, err := Read([]byte(collection(feature(square, low, `, "applicability": "weekdays"`))), valley, today)
+	require.ErrorContains(t, err, "must be an object")
+}

@@ -105,7 +105,7 @@ func (r *reader) readPeriod(period gjson.Result, shapes []geo.Volume) (spans []s
 	if err != nil {
 		return nil, err
 	}
-	schedule := slices.Concat(period.Get("schedule").Array(), period.Get("dailyPeriod").Array())
+	schedule := itemsOf(period.Get("schedule"), period.Get("dailyPeriod"))
 	if permanent := word(period.Get("permanent")); permanent == "YES" || permanent == "TRUE" {
 		if end.Before(noEnd) {
 			r.note("It is marked permanent, so its end is ignored.")

@@ -70,6 +70,10 @@ type Listener interface {
 	Heard(present, by int64)
 }
 
+// Heard is the latest present that a majority had heard before they sent their last readings.
+// It is zero from a snapshot until the next reading.
+func (x *Index) Heard() int64 { return x.state.Load().shownHeard.Load() }
+
 // noteHeard follows a reading.
 func (s *state) noteHeard() {
 	members, d := s.rules.Load().charter, &s.clock.dating
@@ -114,7 +118,7 @@ func (s *state) date(before int64) {
 	case now < before-ClockLead:
 		d.at, d.setBacks = now, append(slices.Clip(d.setBacks), now)
 		s.turn(before, now, true)
-		s.redate(now)
+		s.redate(before, now)
 	case doubted:
 		d.at = max(before+1, now)
 		// The changes came after those clocks were read, and before now. If the two agree, that dates them.

@@ -43,7 +43,7 @@ type state struct {
 	legacy, former                    atomic.Bool // see editions.go
 	shownSeq, shownFloor              atomic.Uint64
 	shownNow, shownSteady             atomic.Int64
-	shownPresent                      atomic.Int64
+	shownPresent, shownHeard          atomic.Int64
 	shownGap, shownLatest, shownDoubt atomic.Int64
 
 	sky sky
@@ -120,6 +120,7 @@ func (s *state) publish() {
 	s.shownNow.Store(s.clock.now)
 	s.shownPresent.Store(s.present())
 	s.shownLatest.Store(s.clock.latest)
+	s.shownHeard.Store(s.clock.dating.heard)
 	s.shownDoubt.Store(s.clock.utmost - s.present())
 	s.shownSteady.Store(s.clock.steady)
 	s.shownGap.Store(cmp.Or(s.clock.wanted, s.clock.now) - s.clock.now)

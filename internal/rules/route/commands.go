@@ -198,10 +198,7 @@ func (f *flight) follow(items []*mission.Item) {
 
 // obey carries out a command that has no place.
 func (f *flight) obey(it *mission.Item) {
-	const (
-		releaseParachute = 2
-		toCopter         = 3
-	)
+	const releaseParachute = 2
 	switch it.Command {
 	case mission.NavReturn: // It is on the ground.
 	case mission.NavDelay:
@@ -213,8 +210,7 @@ func (f *flight) obey(it *mission.Item) {
 	case mission.DoSetHome:
 		f.moveHome(it)
 	case mission.DoVTOLTransition:
-		f.toldToHover = it.Params[0] == toCopter
-		f.transition(f.toldToHover)
+		f.obeyTransition(it)
 	case mission.DoParachute:
 		if it.Params[0] == releaseParachute {
 			f.fail("%s opens a parachute, whose drift the file does not fix; reserve the flight as volumes", it.Name)

@@ -79,6 +79,8 @@ type state struct {
 	open         *span
 	// lastMS is the most speed that it had on the last leg, and aheadM how much of the next legs it may be spared.
 	lastMS, aheadM float64
+	// overrunM is how far beyond now's position a VTOL may have run while it gathered speed.
+	overrunM float64
 	// sunkM is how far an aeroplane that lags behind a descent has come down from the top of now's altitude.
 	sunkM float64
 	// homes holds the take-off point, once a command has moved home, and the new homes.

@@ -100,7 +100,7 @@ func (f *flight) land(l landing) {
 		f.transition(true)
 	}
 	f.add(m)
-	f.flying, f.underWay, f.asCopter, f.lastMS, f.aheadM = false, false, false, 0, 0
+	f.flying, f.underWay, f.asCopter, f.lastMS, f.aheadM, f.overrunM = false, false, false, 0, 0, 0
 }
 
 // brake lets a VTOL that had less than its braking distance run past where it stops, and come back.
@@ -117,10 +117,10 @@ func (f *flight) brake(speedMS, roomM float64) {
 }
 
 // stopInTheAir lets a VTOL brake to a hover wherever it has got to. It need not come back.
-func (f *flight) stopInTheAir() {
+func (f *flight) stopInTheAir(riseM float64) {
 	f.goOnEarly()
 	f.now.radiusM += f.lastMS * f.lastMS / (2 * brakeMS2)
-	f.now.altitude, f.now.follows = f.now.altitude.plus(upTo(balloonM)), ""
+	f.now.altitude, f.now.follows = f.now.altitude.plus(upTo(riseM)), ""
 	f.stay(upTo(f.lastMS/brakeMS2), span{})
 }
 

@@ -87,6 +87,9 @@ func (f *flight) leg(to place) move {
 		f.turn(&to, lengthM)
 		f.setOff(to.at, lengthM)
 	}
+	// A waypoint that it has run past counts as reached. It is then beyond the line through that waypoint, square to the leg.
+	f.overrunM = math.Sqrt(max(0, f.overrunM*f.overrunM-lengthM*lengthM))
+	to.radiusM = max(to.radiusM, f.overrunM)
 	slackM := f.now.radiusM + to.radiusM
 	f.before, f.underWay, f.headingDoubt = f.now, lengthM >= 1, subtended(slackM, lengthM)
 	return move{to: to, altitude: f.now.altitude.with(to.altitude), moving: f.acrossS(span{lengthM - slackM, lengthM + slackM})}

@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// transitionS is allowed for a VTOL to change between hovering and flying on its wings.
-	transitionS = 20
 	// ArduCopter goes round a circle at 20° a second at most, and turns at no less than circleMS2.
 	copterLapS = 18
 	circleMS2  = 1
@@ -76,7 +74,7 @@ func (f *flight) navigate(it *mission.Item, rest []*mission.Item) {
 		f.fail("%s places a payload, which only ArduPilot's copters and VTOLs do; replace it with plain waypoints", it.Name)
 	}
 	if isTakeOff(it) && f.flying && f.lastMS > 0 && f.may(mission.VTOLs) {
-		f.stopInTheAir()
+		f.stopInTheAir(balloonM)
 	}
 	if isTakeOff(it) || !f.flying {
 		f.takeOff(it)
@@ -157,6 +155,10 @@ func (f *flight) takeOff(it *mission.Item) {
 	if f.may(mission.VTOLs) {
 		f.transition(it.Command != mission.NavVTOLTakeOff && f.may(mission.PX4VTOL))
 	}
+	if it.Command == mission.NavVTOLTakeOff && f.may(mission.PX4VTOL) {
+		f.gatherSpeed()
+		f.stay(span{}, span{})
+	}
 	// PX4 goes on to the take-off's position, and ArduPilot ignores it.
 	switch {
 	case !isTakeOff(it) || it.At == nil || *it.At == f.now.at || !f.may(mission.PX4):
@@ -167,14 +169,6 @@ func (f *flight) takeOff(it *mission.Item) {
 		f.now.radiusM = max(f.now.radiusM, distanceM)
 		f.lose(f.speed(across).high/acrossMS2 + easingS)
 		f.stay(f.acrossS(upTo(distanceM)), span{})
-	}
-}
-
-func (f *flight) transition(toCopter bool) {
-	if f.may(mission.VTOLs) {
-		f.asCopter = toCopter
-		f.resetSpeeds(mission.PX4VTOL)
-		f.lose(transitionS)
 	}
 }
 

@@ -36,7 +36,7 @@ func (f *flight) halts() bool {
 	if r := f.request; f.mission.Flyers == 0 {
 		return r.Aircraft != "aeroplane" && r.Aircraft != timetable
 	}
-	return f.may(mission.Copters) || f.asCopter
+	return f.may(mission.Copters) || f.hovers()
 }
 
 // haltS returns how much longer than steadyS a copter takes over a move from rest to rest.

@@ -75,7 +75,7 @@ func (f *flight) speed(direction int) span {
 		return exactly(f.need("speed_m_s", nil))
 	case math.IsNaN(speed.low):
 		return exactly(f.need("climb_m_s", nil))
-	case direction == across && f.asCopter && f.may(mission.VTOLs):
+	case direction == across && f.hovers():
 		return speed.with(exactly(f.need("hover_speed_m_s", f.request.HoverSpeedMS)))
 	}
 	return speed

@@ -84,7 +84,7 @@ func (s *Server) routes() map[string]Route {
 		"POST /v1/charter/updates":          {Serve: changeSeats(s, (*charter.Charter).Updated, s.provider.Update), Class: Urgent, Access: ProviderOnly, WithoutBook: true},
 		"POST /v1/rotations":                {Serve: s.rotate, Class: Urgent, Access: Public},
 		"GET /v1/backup":                    {Serve: s.backup, Lasting: true, Access: ProviderOnly, WithoutPool: true},
-		"POST /v1/restore":                  {Serve: s.restore, Class: Write, Lasting: true, Access: ProviderOnly, WithoutPool: true},
+		"POST /v1/restore":                  {Serve: s.restore, Class: Write, Restores: true, Lasting: true, Access: ProviderOnly, WithoutPool: true},
 		"GET /v1/evidence":                  {Serve: s.getEvidence, Access: ProviderOnly, WithoutPool: true},
 
 		"GET /v1/status":       {Serve: s.getStatus, Access: Public, Probe: true},

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider"
 )
 
@@ -24,10 +25,12 @@ var errLostRight = Fail(http.StatusUnauthorized, "unauthorized", "the credential
 
 // lease is a Lasting call's right to go on. It owns the deadlines of the call's connection.
 type lease struct {
-	call    *Call
-	token   string
-	caller  provider.Caller
-	control *http.ResponseController
+	call  *Call
+	token string
+	// keyProof is empty unless the route is that of a restore.
+	keyProof string
+	caller   provider.Caller
+	control  *http.ResponseController
 	// ctx is the request's, and also ends when the lease does.
 	ctx    context.Context //nolint:containedctx // Its timer needs it.
 	cancel context.CancelFunc
@@ -43,6 +46,9 @@ type lease struct {
 // beginLease has the call's credential checked again and again, until end is called.
 func (c *Call) beginLease() (end func()) {
 	l := &lease{call: c, token: c.Bearer(), caller: c.Caller, control: http.NewResponseController(c.conn)}
+	if c.route.Restores {
+		l.keyProof = c.Request.Header.Get(client.KeyProofHeader)
+	}
 	l.ctx, l.cancel = context.WithCancel(c.Request.Context())
 	c.lease, c.Request = l, c.Request.WithContext(l.ctx)
 	l.mu.Lock()
@@ -92,7 +98,7 @@ func (l *lease) check() (provider.Caller, error) {
 	defer cancel()
 	ctx, stop := l.call.patienceForBook(ctx)
 	defer stop()
-	now, err := l.call.server.provider.Authenticate(ctx, l.token)
+	now, err := l.call.server.provider.AuthenticateForRestore(ctx, l.token, l.keyProof)
 	if was := l.caller; err == nil && (now.Subscriber() != was.Subscriber() || now.Custody != was.Custody || now.Authority != was.Authority) {
 		err = errLostRight
 	}

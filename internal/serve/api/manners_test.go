@@ -2,6 +2,7 @@ package api
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"net"
@@ -166,5 +167,19 @@ func TestAnOperatorNamedWithDotsIsNotIssuedAndCanBeSuspended(t *testing.T) {
 		var set client.Operator
 		require.NoError(t, n.owner.Do(t.Context(), client.Request{Method: "PUT", Path: "/v1/operators/" + escaped, Body: client.OperatorSettings{Suspended: true}}, &set))
 		require.Equal(t, []any{name, true}, []any{set.Name, set.Suspended})
+	}
+}
+
+// Every 409 has the lists of a refusal, whichever call it answers.
+func TestTheOpenAPIFileAllowsEveryCallsConflict(t *testing.T) {
+	var bare any
+	require.NoError(t, json.Unmarshal([]byte(`{"error": {"code": "too_recent", "message": "wait"}, "conflicts": [], "missed": []}`), &bare))
+	doc, _ := spec()
+	for path, item := range doc.Paths.Map() {
+		for method, operation := range item.Operations() {
+			if answer := cmp.Or(operation.Responses.Status(http.StatusConflict), operation.Responses.Default()); answer != nil {
+				require.NoError(t, answer.Value.Content.Get("application/json").Schema.Value.VisitJSON(bare), "%s %s", method, path)
+			}
+		}
 	}
 }

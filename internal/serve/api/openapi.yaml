@@ -9,6 +9,7 @@ info:
     Every request is answered within 5 s. After 429 or 503 nothing has changed. After 504 or a
     broken connection, repeat the same request, at any node, to learn its outcome.
     Unknown fields and parameters are refused, and so are empty and repeated parameters.
+    A later release may add members to answers, so ignore any that you do not know.
     A long answer carries `next`, which is sent back as `page`.
     Each answer names its request in `X-Request-Id`. A request may carry a W3C `traceparent`.
 security:
@@ -64,7 +65,7 @@ paths:
     delete:
       operationId: cancelFlight
       summary: Cancel a flight
-      description: A drone that has reported from the air keeps a hazard for ten minutes, or until the flight is ended.
+      description: A drone that has reported from the air keeps a hazard for up to ten minutes, or until the flight is ended.
       parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats", $ref: "#/components/parameters/ifMatch"]
       responses:
         "200": {$ref: "#/components/responses/Flight"}
@@ -813,7 +814,7 @@ paths:
     post:
       operationId: restore
       summary: Add the records of a backup that the book lacks (the provider's credential)
-      parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
+      parameters: [$ref: "#/components/parameters/keyProof", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
       description: It has no limit of size or time, overwrites nothing, and is safe to repeat. A backup that is damaged, or was made with another secret, gets 400 and adds nothing.
       requestBody:
         required: true
@@ -938,7 +939,7 @@ components:
     keyProof:
       name: Airpact-Key-Proof
       in: header
-      description: Signed with the provider's key. `airpact charter` sends it, and it stands for a credential while the provider's book has no majority.
+      description: Signed with the provider's key. `airpact charter` sends it, and it stands for a credential while the provider's book has no majority. For `airpact restore` it does so only while a restore that has retired the provider's credential is unfinished.
       schema: {type: string}
     page: {name: page, in: query, description: The `next` of the previous answer., schema: {type: string}}
     live: {name: live, in: query, description: Leave out ended and cancelled flights., schema: {type: boolean}}
@@ -1157,6 +1158,7 @@ components:
     Error:
       description: |
         400, 413: bad or oversized input. 401, 403: no valid credential; not allowed. 404: unknown.
+        409: not now, or not in this state; only it has `conflicts` and `missed`.
         410: closed. 412, 428: an old token; none. 425: needs a newer `Airpact-Basis`.
         429: `over_share`, `over_limit`, `too_fast`, `overloaded` or `slow_body`.
         503: no majority, `not_certified`, or the request waited too long. 504: `outcome_unknown`, or
@@ -1171,6 +1173,8 @@ components:
             required: [error]
             properties:
               error: {$ref: "#/components/schemas/Problem"}
+              conflicts: {$ref: "#/components/schemas/Reservations"}
+              missed: {$ref: "#/components/schemas/Reservations"}
   schemas:
     Point: {type: array, minItems: 2, maxItems: 2, items: {type: number, format: double}, description: "[lng, lat] in degrees."}
     Time: {type: string, format: date-time, description: Kept to the microsecond.}

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"sync"
 	"time"
 
@@ -23,8 +24,8 @@ import (
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-// uploadWait is how long a file of geozones may take to arrive.
-const uploadWait = 2 * time.Minute
+// A file of geozones may pause for uploadPause, and must arrive within uploadWait, while the provider's notes of other imports last.
+const uploadPause, uploadWait = 2 * time.Minute, 30 * time.Minute
 
 type admitsInput []string
 
@@ -107,10 +108,6 @@ func (s *Server) importer() Handler {
 		if err != nil {
 			return err
 		}
-		if _, taken := busy.LoadOrStore(work.Authority(), nil); taken {
-			return Fail(http.StatusTooManyRequests, "overloaded", "this node is importing other geozones of this authority; try again shortly")
-		}
-		defer busy.Delete(work.Authority())
 		defer work.KeepBasis(ctx)()
 		defer func() { _ = c.lease.allowWriting(sendWait) }() // The router reports a lapse.
 		if !dry {
@@ -120,6 +117,10 @@ func (s *Server) importer() Handler {
 				return err
 			}
 		}
+		if _, taken := busy.LoadOrStore(work.Authority(), nil); taken {
+			return Fail(http.StatusTooManyRequests, "overloaded", "this node is importing other geozones of this authority; try again shortly")
+		}
+		defer busy.Delete(work.Authority())
 		read := func() (*geozone.File, error) { return &geozone.File{}, nil }
 		if c.Request.Method == http.MethodPut {
 			upload, err := work.NewScratch()
@@ -179,6 +180,23 @@ func (s *Server) importer() Handler {
 
 var errNoRoomForUpload = Fail(http.StatusServiceUnavailable, "not_ready", "this node cannot keep the file on its disk; try another")
 
+var errSlowUpload = Fail(http.StatusTooManyRequests, "slow_body",
+	"file: paused for %.0f minutes, or took over %.0f to arrive; nothing has changed, so try again", uploadPause.Minutes(), uploadWait.Minutes())
+
+// steadyBody is a body that may take until a time to arrive, as long as it keeps coming.
+type steadyBody struct {
+	io.ReadCloser
+	lease *lease
+	until time.Time
+}
+
+func (b steadyBody) Read(p []byte) (int, error) {
+	if err := b.lease.allowReading(min(uploadPause, time.Until(b.until))); err != nil {
+		return 0, err
+	}
+	return b.ReadCloser.Read(p)
+}
+
 // receiveGeozones takes in a request's file, and returns what reads it.
 func (c *Call) receiveGeozones(upload *book.Scratch) (read func() (*geozone.File, error), err error) {
 	datum, err := c.readDatum()
@@ -193,15 +211,16 @@ func (c *Call) receiveGeozones(upload *book.Scratch) (read func() (*geozone.File
 	if c.Request.ContentLength > geozone.MaxBytes {
 		return nil, tooLarge
 	}
-	if err := c.lease.allowReading(uploadWait); err != nil {
-		return nil, err
-	}
-	size, err := io.Copy(upload, http.MaxBytesReader(nil, c.Request.Body, geozone.MaxBytes))
-	if _, over := errors.AsType[*http.MaxBytesError](err); over {
+	body := steadyBody{c.Request.Body, c.lease, time.Now().Add(uploadWait)}
+	size, err := io.Copy(upload, http.MaxBytesReader(nil, body, geozone.MaxBytes))
+	switch _, over := errors.AsType[*http.MaxBytesError](err); {
+	case over:
 		return nil, tooLarge
-	} else if upload.Err() != nil {
+	case upload.Err() != nil:
 		return nil, errNoRoomForUpload
-	} else if err != nil {
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return nil, errSlowUpload
+	case err != nil:
 		return nil, invalid("file", "did not arrive whole")
 	}
 	c.bodyRead = true

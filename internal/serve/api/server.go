@@ -158,6 +158,8 @@ type Route struct {
 	// WithoutBook marks a route that must work while the book has no majority, in order to bring it back.
 	// Its caller must then show the provider's key.
 	WithoutBook bool
+	// Restores marks the route that takes the provider's key while a restore that has retired its credential is unfinished.
+	Restores bool
 	// WithoutPool marks a route that needs only the book, and so waits for it even while the pool has no majority.
 	WithoutPool bool
 	// Lasting marks a stream or a transfer. It may outlast the deadline, and its time does not count as a wait.
@@ -311,6 +313,8 @@ func (c *Call) authenticate(ctx context.Context) (err error) {
 		c.Caller, c.unconfirmed, err = p.AuthenticateMeanwhile(ctx, c.Bearer())
 	case c.route.WithoutBook:
 		c.Caller, err = p.AuthenticateWithoutBook(ctx, c.Bearer(), c.Request.Header.Get(client.KeyProofHeader))
+	case c.route.Restores:
+		c.Caller, err = p.AuthenticateForRestore(ctx, c.Bearer(), c.Request.Header.Get(client.KeyProofHeader))
 	default:
 		c.Caller, err = p.Authenticate(ctx, c.Bearer())
 	}

@@ -11,7 +11,8 @@ import (
 
 // Status is the node's account of itself.
 func (s *Server) Status() client.Status {
-	index, book := logStatus(s.config.IndexLog.Status()), logStatus(s.config.BookLog.Status())
+	log := s.config.IndexLog.Status()
+	index, book := logStatus(log), logStatus(s.config.BookLog.Status())
 	if message := s.config.Index.TimeAlarm(); message != "" {
 		index.Alarms = append(index.Alarms, client.Alarm{Kind: "clock", Message: message})
 	}
@@ -20,9 +21,10 @@ func (s *Server) Status() client.Status {
 	if index.Ready {
 		assurance = client.AssuranceOf(index.Certified >= index.Commit)
 	}
+	starting := log.Returning || s.provider.Proposer().Starting()
 	return client.Status{
 		Node: s.config.Node, Provider: s.provider.ID(), Version: s.config.Version, Pool: pact.Pool, Charter: pact.Version,
-		Ready: index.Ready && book.Ready && s.provider.Ready() == nil && s.stopping.Err() == nil, Voter: index.Voter, Leader: index.Leader,
+		Ready: index.Ready && book.Ready && !starting && s.provider.Ready() == nil && s.stopping.Err() == nil, Voter: index.Voter, Leader: index.Leader,
 		Assurance: assurance, PlainOverlap: pact.Standard.PlainOverlap, Index: index, Book: book,
 	}
 }

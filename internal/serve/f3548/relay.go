@@ -25,7 +25,9 @@ import (
 )
 
 const (
-	relayDialWait  = time.Second
+	// A dial gets relayDialWait, and relayDialRoundTrips of the charter's. TCP, TLS and the greeting take three.
+	relayDialWait, relayDialRoundTrips = time.Second, 3
+
 	maxAnswerBytes = 64 << 20
 	// relayDrainWait is how long a stopping node waits for the relayed writes that it has begun.
 	relayDrainWait = 1500 * time.Millisecond
@@ -56,14 +58,14 @@ func onlyHTTP2() *http.Protocols {
 	return &protocols
 }
 
-func newRelay(network replica.Network) *relay {
+func newRelay(network replica.Network, roundTrip func() time.Duration) *relay {
 	r := &relay{arrivals: make(chan net.Conn), closed: make(chan struct{})}
 	r.close = sync.OnceFunc(func() { close(r.closed) })
 	r.transport = &http.Transport{
 		Protocols: onlyHTTP2(), MaxConnsPerHost: 16, DisableCompression: true,
 		HTTP2: &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second},
 		DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
-			conn, err := dial(ctx, network, strings.TrimSuffix(addr, ":80"))
+			conn, err := dial(ctx, network, strings.TrimSuffix(addr, ":80"), roundTrip())
 			if err != nil {
 				return nil, errors.Join(errNotTaken, err)
 			}
@@ -81,8 +83,8 @@ func newRelay(network replica.Network) *relay {
 	return r
 }
 
-func dial(ctx context.Context, network replica.Network, node string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, relayDialWait)
+func dial(ctx context.Context, network replica.Network, node string, roundTrip time.Duration) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, relayDialWait+relayDialRoundTrips*roundTrip)
 	defer cancel()
 	conn, err := network.Dial(ctx, node)
 	if err != nil {

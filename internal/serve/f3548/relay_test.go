@@ -2,9 +2,12 @@ package f3548
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/rules/charter"
 )
 
 func TestAStoppingNodeFinishesRelayedWritesAndTurnsAwayNewOnes(t *testing.T) {
@@ -30,4 +33,14 @@ func TestANodeThatIsCutOffRelaysNothing(t *testing.T) {
 	r.mu.Unlock()
 	one.at("bravo").refused(503, r.intent(spot{}))
 	require.Zero(t, dials)
+}
+
+func TestAWriteIsRelayedOverASlowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTripMS = 600
+		r := newRig(t, func(c *charter.Charter) { c.RoundTripMS = roundTripMS })
+		one, _ := twoRivals(r)
+		r.nodes["bravo"].dialing = func() { time.Sleep(3 * roundTripMS * time.Millisecond) } // TCP, TLS and the greeting
+		one.at("bravo").create(r.intent(spot{}))
+	})
 }

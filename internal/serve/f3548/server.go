@@ -99,7 +99,8 @@ func New(config Config, to *api.Server) *Server {
 		s.Subjects.Oversee(s)
 	}
 	s.keys = issuers.NewKeys(s.Logger)
-	s.relay, s.usses, s.notifier, s.learner = newRelay(config.Network), newUSSes(s), newNotifier(s), newLearner(s)
+	s.relay = newRelay(config.Network, func() time.Duration { return s.Registry.Index().Charter().RoundTrip() })
+	s.usses, s.notifier, s.learner = newUSSes(s), newNotifier(s), newLearner(s)
 	for pattern, r := range s.routes() {
 		to.Handle(pattern, api.Route{
 			Access: api.Public, Class: r.class, Basisless: true, AnyQuery: true, Fail: s.fail,
