@@ -24,11 +24,11 @@ import (
 // worthGivingBack is the least cut to some volume that is worth a write and a new token.
 const worthGivingBack = 5 * second
 
-// GiveBack acts on a report that Report has just answered, unless a newer report, plan or declaration has come,
-// and returns the flight. With a margin above zero, it also tightens the times of what lies ahead.
+// GiveBack acts on a report that Report has just answered, unless a newer one has come, and returns
+// the flight. With a margin above zero, it also tightens the times of what lies ahead.
 func (p *Provider) GiveBack(ctx context.Context, t Tracking, marginUS int64) (*index.Entry, error) {
 	e, at := t.Entry, t.logged.Position
-	if t.logged.Seq == 0 || e.State != index.Activated || e.Outdated {
+	if t.logged.Seq == 0 || e.State != index.Activated {
 		return e, nil
 	}
 	command := &index.GiveBack{ID: e.ID, IfMatch: e.Token, Sighted: t.logged.Seq, CustodySince: e.CustodySince, Cuts: cutsAt(e.Plan, at, marginUS)}

@@ -114,11 +114,9 @@ func (p *Provider) track(ctx context.Context, e *index.Entry, at Position) (Trac
 		class = replica.Ordinary
 	}
 	var sight *index.Sight
-	_, first := attempts.CallOf(ctx)
 	v, err := p.order(ctx, class, func(basis uint64) index.Command {
 		sight = sightOf(cmp.Or(p.index.Get(e.ID), e), at, p.now())
-		first = min(cmp.Or(first, basis), basis)
-		sight.Undated, sight.Basis, sight.FirstBasis = undated, basis, first
+		sight.Undated, sight.Basis = undated, basis
 		return sight
 	})
 	if err == nil && v.Outcome == index.Forbidden && v.Entry != nil { // Custody has passed on meanwhile.

@@ -73,7 +73,7 @@ func TestFreeingSkyAsThePoolResumesSparesWhatBeganMeanwhile(t *testing.T) {
 }
 
 func TestACredentialThatExpiredDuringAnOutageNeverWorksAfterIt(t *testing.T) {
-	for _, offset := range []time.Duration{0, -26 * time.Second, -time.Hour} {
+	for _, offset := range []time.Duration{0, -time.Hour} {
 		inPool(t, options{}, func(w world) {
 			a := w.Node("alpha-1")
 			issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme", Expires: time.Now().Add(6 * time.Second)})
@@ -150,25 +150,5 @@ func TestAHandoffShowsAsOverdueWhilePoolTimeStandsStill(t *testing.T) {
 		w.launch(a, w.plan(0, 20*time.Second, inAlpha, inBravo))
 		w.until(35 * time.Second)
 		require.Equal(t, "bravo", w.read(a, "f").HandoffOverdue)
-	})
-}
-
-func TestCustodyFollowsTheLegsAgainOnceTimeIsSetBack(t *testing.T) {
-	inPool(t, options{}, func(w world) {
-		a := w.Node("alpha-1")
-		w.launch(a, w.plan(0, time.Minute, inAlpha, inBravo, inCharlie, inCharlie))
-		for _, offset := range []time.Duration{150 * time.Second, 0} {
-			for _, id := range threeProviders {
-				w.Node(id + "-1").SetClock(offset)
-			}
-			w.outage(time.Second, threeProviders...)
-			w.wait(5 * time.Second)
-			require.Equal(w, "charlie", w.read(a, "f").Entry.Custodian)
-		}
-		w.amendAt(a, func(c *charter.Charter) { c.TimeSetBackTo = time.Now().UTC() })
-		for i, due := range threeProviders {
-			w.until(time.Duration(i)*time.Minute + 30*time.Second)
-			require.Equal(w, due, w.read(a, "f").Entry.Custodian)
-		}
 	})
 }

@@ -173,7 +173,7 @@ func (s *state) cancel(r row) *Entry {
 		e = s.restated(e, max(e.State, Nonconforming))
 		s.drawHazard(e, byReport)
 		s.publishHold(e)
-	case len(e.Older) > 0 || e.hovers:
+	case len(e.Older) > 0:
 		s.publishHold(e)
 	case !e.isFlight() || !e.inTheAir() || s.former.Load():
 		return s.close(r, Cancelled)

@@ -19,9 +19,6 @@ import (
 // the plan that judged it, a new plan names the sighting that it was checked against, and either
 // is sent back if the other has changed.
 //
-// A new plan or a declaration outdates every report that may have been made before it. Such a report
-// still says where the drone was, but it gives nothing back, lifts no alarm and shrinks no hazard.
-//
 // Alarms go by the present, which is the pool's best guess at the true time (see clock.go).
 // It runs on while pool time stands still, which is safe because an early alarm only
 // reserves more. Hazards lapse by pool time, like all else.
@@ -38,8 +35,6 @@ const (
 	overstayLife = 300 * second
 	// ReportLead is how far ahead of its node's time a report may be dated.
 	ReportLead = 5 * second
-	// rightWithin is how far ahead of the present a right clock may date a report, since the present moves in steps.
-	rightWithin = second
 
 	// A sighting is rounded to about 100 m across, and 10 m in height.
 	stepsPerDegree, altitudeStepM = 1000, 10
@@ -77,7 +72,7 @@ type Sighting struct {
 // Conduct is what the index keeps of a flight in the air, beside its state and its sighting.
 type Conduct struct {
 	// Waiting is set while the drone has reported only from its pad, before its plan. It is
-	// the newest such report, and Began is the oldest, with the height and the date from which a climb counts. Their heights are to a metre.
+	// the newest such report, and Began is the oldest, at the height from which a climb counts. Their heights are to a metre.
 	Waiting, Began *Sighting
 	// Older are the older reports that have come since the newest, the last to come first. Versions share the list.
 	Older []*Sighting
@@ -86,12 +81,8 @@ type Conduct struct {
 	Restated, Declared uint64
 	// DeclaredIn is the Seq of that declaration, by which a node knows which branch of the log has it.
 	DeclaredIn uint64
-	// Outdated says that the newest report may have been made before the last declaration or change of plan.
-	Outdated bool
 
-	// saidAt and saidIn are the time and the Seq of that declaration or change.
-	saidAt int64
-	saidIn uint64
+	declaredAt int64
 	// alarmed is the Seq of the last command that found the flight off nominal. Nothing older may lift that.
 	alarmed uint64
 	// replanning is the steady time until which reports wait for a change of plan that one of them has passed.
@@ -129,9 +120,7 @@ func (c *Conduct) fields(k *codec) {
 	number(k, &c.Restated)
 	number(k, &c.Declared)
 	number(k, &c.DeclaredIn)
-	k.flag(&c.Outdated)
-	number(k, &c.saidAt)
-	number(k, &c.saidIn)
+	number(k, &c.declaredAt)
 	number(k, &c.alarmed)
 	number(k, &c.replanning)
 }
@@ -197,8 +186,6 @@ type Sight struct {
 	// report instead: it is Superseded if another, or an alarm, has come since its Basis.
 	Undated bool
 	Basis   uint64
-	// FirstBasis is the oldest basis that any try of the report is known to have had, or 0.
-	FirstBasis uint64
 	// Early says that the plan has not begun, and the drone is in or under its first pad. AltitudeM is then to a metre.
 	Early bool
 	// The index sets its Time and Seq.
@@ -213,7 +200,6 @@ func (c *Sight) fields(k *codec) {
 	k.array(c.Token[:])
 	k.flag(&c.Undated)
 	number(k, &c.Basis)
-	number(k, &c.FirstBasis)
 	k.flag(&c.Early)
 	c.Sighting.fields(k)
 }
@@ -241,12 +227,9 @@ func (c *Sight) prepare(_ *state, party string) step {
 		} else if late {
 			return s.cameLate(r, seen, c.Early)
 		}
-		was := cmp.Or(e.Seen, e.Waiting)
-		repeat := !c.Undated && was != nil && seen.Dated == was.Dated
-		if !repeat {
+		if c.Undated || seen.Dated != cmp.Or(e.Seen, e.Waiting, &seen).Dated { // It is no repeat.
 			e.Older = nil
 		}
-		e.Outdated = repeat && e.Outdated || c.mayPrecede(&e, &seen, was, s.latestFor(party)-s.present())
 		staysUp := e.staysUp(&seen)
 		if e.wasCarried() {
 			e.Began = nil
@@ -257,36 +240,15 @@ func (c *Sight) prepare(_ *state, party string) step {
 			return &Verdict{Outcome: Done, Entry: s.settle(r, &e, nil, byIndex)}
 		}
 		seen.AltitudeM = roundedHeight(float64(seen.AltitudeM))
-		if other := e.Seen; repeat && other != nil && other.Until == 0 && !seen.isAt(other) {
-			e.noteOlder(*other) // Either may be the later one.
-		}
 		e.see(&seen)
 		if seen.Until == 0 {
 			e.alarmed = s.seq
-		} else if e.State == Nonconforming && !e.runsOut(s.present()) && !e.Outdated && !repeat && !s.hasDeclaredVolumes(e.ID) {
+		} else if e.State == Nonconforming && !e.runsOut(s.present()) && seen.Dated >= e.declaredAt && !s.hasDeclaredVolumes(e.ID) {
 			e = *s.restated(&e, Activated)
 		}
 		return &Verdict{Outcome: Done, Entry: s.settle(r, &e, nil, byReport)}
 	})
 }
-
-// mayPrecede reports whether a report may have been made before its flight's last declaration or change of plan.
-// Its clock may be ahead by all that is allowed, unless neither it nor the report before came ahead of the present.
-func (c *Sight) mayPrecede(e *Entry, seen, before *Sighting, trails int64) bool {
-	from := e.saidAt
-	if !c.Undated { // The present that dated the word trailed the true time.
-		from += rightWithin
-	}
-	if !c.Undated && (before == nil || before.cameEarly() || seen.cameEarly()) {
-		from += ReportLead
-		if seen.heard() > seen.Time { // It goes by its provider's clock, which the present trails.
-			from += trails
-		}
-	}
-	return seen.Dated < from || c.FirstBasis != 0 && c.FirstBasis < e.saidIn
-}
-
-func (g *Sighting) cameEarly() bool { return g.Dated > g.Time+rightWithin }
 
 // takeTurn returns no verdict if the report can be acted on now. late says that the index has a newer one.
 // It completes the date of an undated one.
@@ -305,19 +267,11 @@ func (c *Sight) takeTurn(s *state, party string, e *Entry, seen *Sighting) (late
 	case c.Undated && c.Basis < max(was.Seq, e.alarmed):
 		return false, because(Superseded, "the report has no time, and may be older than one that has been answered")
 	case c.Undated:
-		seen.Dated = max(seen.Dated, was.Dated, e.saidAt)
-	case seen.Dated == was.Dated && e.Outdated && e.Seen != nil && seen.Until != 0: // The operator's word stands.
-		if seen.Point() == was.Point() && roundedHeight(float64(seen.AltitudeM)) == was.AltitudeM {
-			return false, &Verdict{Outcome: Repeated}
-		}
-		late = true
+		seen.Dated = max(seen.Dated, was.Dated, e.declaredAt)
 	case seen.Dated == was.Dated && e.onFormerPad(seen):
 		late = true
-	case seen.Dated == was.Dated && e.Waiting != nil && e.State != Activated && seen.Point() == was.Point() &&
-		(c.Early && seen.AltitudeM == was.AltitudeM || seen.inOrUnderPlan() && seen.levelWith(&was)): // It may have been dated ahead, into the plan.
-		return false, &Verdict{Outcome: Repeated} // Any other report of a declared drone is a sighting, and gets the hazard.
-	case seen.Dated < was.Dated, seen.Dated == was.Dated && e.Seen != nil && was.Until == 0 && (seen.Until != 0 || c.Early || seen.Pad != 0 && was.Pad == 0):
-		late = true // Of two with one time, the one that raises the wider alarm stands.
+	case seen.Dated < was.Dated, seen.Dated == was.Dated && e.Seen != nil && was.Until == 0 && (seen.Until != 0 || c.Early):
+		late = true // Of two with one time, the one that raises an alarm stands.
 	}
 	switch strays := e.State == Activated && seen.Until == 0; {
 	case c.Token != e.Token:
@@ -344,7 +298,7 @@ func (e *Entry) staysUp(seen *Sighting) bool {
 func (e *Entry) wait(seen *Sighting, hovers bool) {
 	began := *cmp.Or(e.Began, seen)
 	if e.hovers && !hovers {
-		began.AltitudeM, began.Dated = min(began.AltitudeM, seen.AltitudeM), seen.Dated
+		began.AltitudeM = min(began.AltitudeM, seen.AltitudeM)
 	}
 	e.Waiting, e.Began, e.hovers = seen, &began, hovers
 }
@@ -366,32 +320,26 @@ func (e *Entry) onFormerPad(g *Sighting) bool {
 		e.Began.box().Grown(waitingM).Meets(g.box())
 }
 
-// inOrUnderPlan reports whether the exact position was in the plan, or in or under one of its pads.
-func (g *Sighting) inOrUnderPlan() bool { return g.Until != 0 || g.Pad != 0 }
-
 func (g *Sighting) levelWith(other *Sighting) bool {
 	return max(g.AltitudeM-other.AltitudeM, other.AltitudeM-g.AltitudeM) < waitingClimbM
 }
 
-// cameLate takes a report that is dated before the flight's newest. If it is the first from the pad, or the first since a descent,
+// cameLate takes a report that is dated before the flight's newest. If it is the first from the pad,
 // the climb is judged again from it. A slower clock may have dated it, so its place is held until the next report.
 func (s *state) cameLate(r row, late Sighting, early bool) *Verdict {
 	e := *r.entry
 	early = early && e.Waiting != nil && !e.wasCarried()
 	if early && e.State == Activated && late.Dated < e.Began.Dated {
 		e.Began = new(late)
-		e.Began.AltitudeM = min(late.AltitudeM, r.entry.Began.AltitudeM) // It excuses no climb.
 		if newest := *e.Waiting; !e.stillWaits(&newest) {
 			newest.AltitudeM, newest.Until, newest.In = roundedHeight(float64(newest.AltitudeM)), 0, 0
 			e.see(&newest)
 			e.noteOlder(late)
 			return &Verdict{Outcome: Done, Entry: s.settle(r, &e, nil, byReport)}
-		} else if !e.hovers && !mayBeParked(e.Plan, float64(late.AltitudeM)) { // The drone has come down since.
-			e.Began = r.entry.Began
 		}
 	}
 	waits := early && e.formerPad == nil && late.levelWith(e.Waiting) && (e.hovers || mayBeParked(e.Plan, float64(late.AltitudeM)))
-	if !waits && (late.inOrUnderPlan() || !e.onFormerPad(&late)) { // onFormerPad also takes in what lies beside the pad.
+	if !waits && !e.onFormerPad(&late) {
 		e.noteOlder(late)
 	}
 	if e.Began == r.entry.Began && slices.Equal(e.Older, r.entry.Older) {
@@ -405,13 +353,15 @@ func (s *state) cameLate(r row, late Sighting, early bool) *Verdict {
 	return &Verdict{Outcome: Done, Entry: &e}
 }
 
-// noteOlder puts a report first in Older, in place of another from there, unless it repeats that or is far from the plan.
-// One that a hazard holds is noted too, since a recovery withdraws the hazard.
+// noteOlder puts a report first in Older, in place of another from there, unless it repeats that,
+// is far from the plan, or the sighting's hazard holds it.
 func (e *Entry) noteOlder(late Sighting) {
 	late.AltitudeM = roundedHeight(float64(late.AltitudeM))
-	samePoint := func(g *Sighting) bool { return g.In == late.In && g.isAt(&late) }
+	samePoint := func(g *Sighting) bool {
+		return g != nil && g.In == late.In && g.Pad == late.Pad && g.Point() == late.Point() && g.AltitudeM == late.AltitudeM
+	}
 	at := slices.IndexFunc(e.Older, samePoint)
-	if !late.isNear(e.Plan) || at >= 0 && e.Older[at].Dated == late.Dated {
+	if !late.isNear(e.Plan) || late.In == 0 && samePoint(e.Seen) || at >= 0 && e.Older[at].Dated == late.Dated {
 		return
 	}
 	// A volume is one place. Each of its points is kept, since a new plan may drop the volume.
@@ -428,11 +378,6 @@ func (e *Entry) noteOlder(late Sighting) {
 		}
 	}
 	e.Older = kept
-}
-
-// isAt reports whether two sightings give the same rough place and pad.
-func (g *Sighting) isAt(other *Sighting) bool {
-	return g.Pad == other.Pad && g.Point() == other.Point() && g.AltitudeM == other.AltitudeM
 }
 
 // sharesVolume reports whether one of some other sightings is from the same volume. All that have left the plan count as one.
@@ -477,9 +422,6 @@ func (s *state) settle(r row, e *Entry, sh *shape, why cause) *Entry {
 		e = s.restated(e, Contingent)
 	}
 	declared := why == byWord || why == byVolumes
-	if declared || sh != nil && !e.GivenBack {
-		e.Outdated, e.saidAt, e.saidIn = true, present, s.seq
-	}
 	if e.State == Activated && !e.Overdue {
 		s.withdraw(s.hazards[e.ID])
 	} else if e.Seen != nil || why == byWord || why == byIndex && e.State != old.State || why == byVolumes && s.indexHazard(e.ID).entry != nil {
@@ -492,7 +434,7 @@ func (s *state) settle(r row, e *Entry, sh *shape, why cause) *Entry {
 		}
 	}
 	if declared {
-		e.Declared, e.DeclaredIn = e.Restated, s.seq
+		e.Declared, e.DeclaredIn, e.declaredAt = e.Restated, s.seq, present
 	}
 	e.Expires = s.expiryOf(e)
 	if sh != nil || e.Restated != old.Restated || e.Overdue != old.Overdue || e.Expires != old.Expires {

@@ -43,10 +43,6 @@ type clock struct {
 	latest int64
 	// utmost is the same for a time that one clock reads. It is no earlier than the true time, unless a majority are slow.
 	utmost int64
-	// trailedFrom is the present just before wanted or any one clock went over ClockLead ahead of it, or zero if none is.
-	trailedFrom int64
-	// aheadAt is the Seq of the reading with which two clocks went over ClockLead ahead of the present, or zero if two are not.
-	aheadAt uint64
 	// askedAt is the Seq of the reading that called for the leap that is still wanted, or zero.
 	askedAt uint64
 	// disputed is set once two providers have objected to that leap.
@@ -99,8 +95,6 @@ func (c *clock) fields(k *codec) {
 	if !k.former {
 		number(k, &c.latest)
 		number(k, &c.utmost)
-		number(k, &c.trailedFrom)
-		number(k, &c.aheadAt)
 		number(k, &c.askedAt)
 		k.flag(&c.disputed)
 		c.dating.fields(k)
@@ -123,20 +117,16 @@ func (c *Clock) prepare(_ *state, party string) step {
 		return answer(because(Invalid, "the reading is not a time"))
 	}
 	return func(s *state) *Verdict {
-		before, present, leap := s.dated(), s.present(), int64(0)
+		before := s.dated()
 		switch {
 		case s.legacy.Load():
 			s.hearLegacy(party, c)
 		case s.former.Load():
 			s.hearFormer(party, c)
 		default:
-			leap = s.hear(party, c)
+			s.hear(party, c)
 		}
 		s.date(before)
-		if !s.former.Load() {
-			s.followLeap(present, leap)
-			s.noteAhead()
-		}
 		s.noteHeard()
 		s.endRound()
 		s.fence.age(s.seq, s.clock.steady)
@@ -182,14 +172,6 @@ func (s *state) latest() int64 {
 		return present
 	}
 	return min(s.clock.latest, s.present()+MaxWindow)
-}
-
-// utmost is latest, but it heeds a single clock too. It is for a step that frees sky for good.
-func (s *state) utmost() int64 {
-	if present := s.present(); s.clock.utmost <= present+ClockLead {
-		return present
-	}
-	return min(s.clock.utmost, s.present()+MaxWindow)
 }
 
 // Latest is the latest time that the pool's clocks allow it to be.

@@ -184,7 +184,7 @@ func (f *filing) apply(s *state) *Verdict {
 	} else if deferred {
 		return deferral().about(old.entry)
 	}
-	if f.Kind == Reservation && s.mayMeetMisdated(f.party, f.ID, f.granted.Plan) {
+	if f.Kind == Reservation && s.mayMeetMisdated(f.ID, f.granted.Plan) {
 		return timeBehind().about(old.entry)
 	}
 	e := f.entry(s, old.entry)
@@ -196,9 +196,6 @@ func (f *filing) apply(s *state) *Verdict {
 		return over.about(old.entry)
 	}
 	if e.isFlight() && e.State.Flying() && !s.former.Load() {
-		if f.cutsOffDrone(s, old.entry) {
-			return leavesDrone().about(old.entry)
-		}
 		return v.about(s.replan(old, e, f.granted))
 	}
 	// The new plan holds the drone, so the hazards that stood in for the old one can go.
@@ -270,7 +267,6 @@ func (f *filing) entry(s *state, old *Entry) *Entry {
 	}
 	if f.survey != nil {
 		e.Delay, e.Alternative = f.survey.delay, uint8(f.alternative)
-		e.backdating = s.backdatingOf(e.Plan, old)
 	}
 	if f.Source == FromFlight && !s.former.Load() {
 		e.Seal, e.PlannedOn = f.Seal, f.Basis

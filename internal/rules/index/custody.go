@@ -19,7 +19,7 @@ func DueCustodian(owner string, legs []geo.Leg, at int64) string {
 }
 
 // Custody is one field of one entry, so there is exactly one custodian whatever crashes.
-// A handoff only raises CustodySince, so the provider that a flight is leaving cannot take it back
+// CustodySince only rises, so the provider that a flight is leaving cannot take it back
 // from one that accepted a moment early.
 func (c *Handoff) prepare(s *state, party string) step {
 	s.mu.RLock()

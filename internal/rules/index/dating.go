@@ -118,7 +118,7 @@ func (s *state) date(before int64) {
 	case now < before-ClockLead:
 		d.at, d.setBacks = now, append(slices.Clip(d.setBacks), now)
 		s.turn(before, now, true)
-		s.redate(before, now)
+		s.redate(now)
 	case doubted:
 		d.at = max(before+1, now)
 		// The changes came after those clocks were read, and before now. If the two agree, that dates them.

@@ -48,7 +48,7 @@ func (s *state) drawHazard(e *Entry, why cause) {
 		v.RadiusM = ContingentRadiusM
 	}
 	// Whoever declares doubts where the drone is, and a contingent drone may only be passing over its pad.
-	atPad := seen.Pad != 0 && !declared && (e.State != Contingent && !e.Outdated || !isCylinder(old))
+	atPad := seen.Pad != 0 && !declared && (e.State != Contingent || !isCylinder(old))
 	if atPad {
 		v = overPad(e.Plan, seen)
 	}
@@ -63,9 +63,8 @@ func (s *state) drawHazard(e *Entry, why cause) {
 			holds = old.Center == v.Center && slices.Equal(old.Polygon, v.Polygon) && old.CeilingM == v.CeilingM &&
 				(old.FloorM <= v.FloorM || old.FloorM <= float64(seen.AltitudeM-altitudeStepM))
 		}
-		// Wrong clocks dated it, or it is from before the present began to trail, so that no leap would move it on.
-		misdated := why == byReport && (old.End > v.End+HazardLife || drawn.StateSince <= s.clock.trailedFrom && s.clock.trailedFrom < present)
-		if holds && !misdated && old.RadiusM == v.RadiusM && old.Start <= v.Start && drawn.State >= e.State {
+		outlasts := why == byReport && old.End > v.End+HazardLife // Wrong clocks dated it.
+		if holds && !outlasts && old.RadiusM == v.RadiusM && old.Start <= v.Start && drawn.State >= e.State {
 			return
 		} else if why == byIndex { // Nothing has been heard of the drone, so it is kept no longer.
 			v.End = old.End

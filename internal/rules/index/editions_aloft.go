@@ -17,7 +17,6 @@ func (s *state) takeOverDrones() {
 			continue
 		}
 		e := *r.entry
-		e.saidAt = s.present() // Its last alarm, declaration or change of plan may be as new as that.
 		if e.Seen != nil {
 			seen := *e.Seen
 			seen.Dated, seen.Seq, seen.Pad = seen.Time, s.seq, samePad(e.Plan, seen.Pad, e.Plan)
@@ -34,6 +33,10 @@ func (s *state) takeOverDrones() {
 		if e.State == Activated {
 			s.swap(s.entries, r, &e, nil, s.cursor)
 		} else {
+			e.declaredAt = e.StateSince // Its sighting may be older than what raised the alarm, which no earlier report may lift.
+			for _, id := range s.hazards[e.ID] {
+				e.declaredAt = max(e.declaredAt, s.row(id).entry.StateSince)
+			}
 			s.settle(r, &e, nil, byIndex)
 		}
 	}

@@ -277,7 +277,6 @@ func (e *Entry) fields(k *codec) {
 	if !k.former {
 		number(k, &e.Seal)
 		number(k, &e.PlannedOn)
-		e.backdating.fields(k)
 		if e.hasForebears() {
 			k.array(e.Forebears[:])
 		}

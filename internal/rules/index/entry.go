@@ -207,7 +207,7 @@ type Entry struct {
 	Notice *Notice
 	// StateSince is when State was set.
 	StateSince int64
-	// CustodySince is when custody last passed, or zero. It goes back only with the date: see redate.go.
+	// CustodySince is when custody last passed, or zero. It never goes back.
 	CustodySince int64
 	// Expires is the end of the plan, or of the flight's latest hazard if that is later.
 	Expires int64
@@ -220,8 +220,6 @@ type Entry struct {
 	Forebears Forebears
 
 	weight weight
-	// backdating is set only for a reservation.
-	backdating backdating
 	// Shared is set for an Undeclared one that was granted although it may overlap a reservation of declared priority.
 	Shared bool
 	// Plain is set for an Undeclared one that was granted under plain overlap, or keeps an overlap from then.

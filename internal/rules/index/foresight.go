@@ -20,8 +20,8 @@ const AnswerTime = 5 * second
 
 // answeredBy is a command's AnswerBy, or later if the proposer's clock may be one of the slow ones.
 func (s *state) answeredBy(by int64) int64 {
-	if latest := max(s.clock.latest, s.unanswered()); latest > s.present()+ClockLead {
-		return max(by, latest+AnswerTime)
+	if s.clock.latest > s.present()+ClockLead {
+		return max(by, s.clock.latest+AnswerTime)
 	}
 	return by
 }

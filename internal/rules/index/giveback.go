@@ -82,8 +82,6 @@ func (c *GiveBack) prepare(s *state, party string) step {
 			return because(WrongState, "only a drone that is in the air, and keeps to its plan, can give some back")
 		case old.Seen.Seq != c.Sighted:
 			return because(WrongState, "the drone has reported since")
-		case old.Outdated:
-			return because(WrongState, "the report may be older than the plan, or than a declaration")
 		case old.Seen.In == 0 && !s.former.Load(): // The cuts could hide which volume is to be held behind it.
 			return because(WrongState, "the drone has not reported from inside this plan")
 		case old.CustodySince != c.CustodySince && !s.former.Load():
@@ -110,7 +108,7 @@ func (c *GiveBack) prepare(s *state, party string) step {
 		e := *old
 		e.Plan, e.weight, e.Token = sh.Plan, weigh(sh.Plan), newToken(c.Nonce, s.seq)
 		if !s.former.Load() {
-			e.GivenBack, e.backdating = true, s.backdatingOf(e.Plan, old)
+			e.GivenBack = true
 			return &Verdict{Outcome: Done, Entry: s.retime(r, &e, sh)}
 		}
 		e.Expires = s.expiryOf(&e)

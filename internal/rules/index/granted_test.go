@@ -101,9 +101,7 @@ func TestAChangeThatHasGivenBackIsRepeatedByTheTokenThatItReplaced(t *testing.T)
 	p := newPool(t)
 	f, c, give := p.halfway()
 	change := c.over(f).with(func(c *Commit) { c.Fingerprint[0]++ })
-	f = p.must(Done, "a", change).Entry
-	p.tick(second)
-	f = p.sight("a", f, 1000, 1000)
+	f = p.sight("a", p.must(Done, "a", change).Entry, 1000, 1000)
 	give.IfMatch, give.Sighted = f.Token, f.Seen.Seq
 	f = p.must(Done, "a", give).Entry
 	p.reload()

@@ -21,27 +21,23 @@ func (e *Entry) yieldsTo(priority int) bool { return e.Drawing == heldWaiting &&
 // staysOnItsPad reports whether e is a waiting drone's hold, and volume i is where a flight that is under way takes off or
 // lands already, level with the hold. A refusal would not keep a late drone off its pad, but only leave it there with no plan.
 // It may not come sooner than it has booked, or any flight could earn the pad by booking it for after the hold.
-// Nor does a volume count that was over when it was booked.
 func (v *survey) staysOnItsPad(e *Entry, i int) bool {
 	old := v.rivalry.flying
-	if e.Drawing != heldWaiting || !v.rivalry.underWay || old == nil || !v.meter.Spend(pairWork*(6*old.Len()+v.asked.Len())) {
+	if e.Drawing != heldWaiting || !v.rivalry.underWay || old == nil || !v.meter.Spend(pairWork*(5*old.Len()+v.asked.Len())) {
 		return false
 	}
-	held, had := e.Plan.Extent(0), v.rivalry.flyingBackdating.held(old)
+	held := e.Plan.Extent(0)
 	inHold := func(p *geo.Plan, n int) bool { return level(p.Extent(n), held) && geo.SameOutline(p, n, v.asked, i) }
-	since := max(held.Start, v.rivalry.flyingBackdating.at, v.past()) // It is not ahead, and what is over by then takes nothing.
-	booked := func(n int) bool { return inHold(old, n) && had(n) }
-	asked := func(n int) bool { return inHold(v.asked, n) && v.asked.Extent(n).End > since }
-	arrival := func(p *geo.Plan, there func(int) bool) int64 {
+	arrival := func(p *geo.Plan) int64 {
 		first := geo.Forever
 		for n := range p.Len() {
-			if there(n) {
+			if inHold(p, n) {
 				first = min(first, p.Extent(n).Start)
 			}
 		}
-		return max(first, since)
+		return max(first, v.past())
 	}
-	return findPad(old, func(n int, _ bool) bool { return booked(n) }) != 0 && arrival(old, booked) <= arrival(v.asked, asked)
+	return findPad(old, func(n int, _ bool) bool { return inHold(old, n) }) != 0 && arrival(old) <= arrival(v.asked)
 }
 
 // level reports whether two extents share some height.

@@ -35,7 +35,7 @@ func (c *Activate) prepare(s *state, party string) step {
 		}
 		if v := c.admit(s, party, r.entry); v != nil {
 			return v
-		} else if s.mayMeetMisdated(party, c.ID, r.entry.Plan) {
+		} else if s.mayMeetMisdated(c.ID, r.entry.Plan) {
 			return timeBehind()
 		}
 		if survey == nil || survey.asked != r.entry.Plan || survey.rivalry.priority != r.entry.Priority {

@@ -94,15 +94,12 @@ func (g *Sighting) mayBeIn(p *geo.Plan, i int) bool {
 }
 
 // seenIn returns the volumes in which a drone may have been at a time. That is one, unless no node has said which.
-// Then any counts that has run from that time until the plan was put in force.
 func (e *Entry) seenIn(when int64) (volumes []int) {
 	if e.Seen.In != 0 {
 		return []int{e.Seen.In - 1}
 	}
-	begins, _ := e.Plan.Span()
-	inForce := max(begins, e.backdating.at)
 	for i := range e.Plan.Len() {
-		if start, end := e.Plan.Times(i); start <= max(when, inForce)+2*ClockLead && when < end && e.Seen.mayBeIn(e.Plan, i) {
+		if runsAt(e.Plan, i, when) && e.Seen.mayBeIn(e.Plan, i) {
 			volumes = append(volumes, i)
 		}
 	}
@@ -154,7 +151,7 @@ func (e *Entry) heldSky(kind Drawing) (volumes []geo.Volume) {
 		}
 		for _, g := range e.Older {
 			if !e.keepsWithSighting(g) {
-				keep(g.space(e.Plan), g, g.Time, g.heard()+leastLife)
+				keep(g.space(e.Plan), g, g.Time, g.Time+leastLife)
 			}
 		}
 	}
@@ -182,11 +179,8 @@ func (e *Entry) waitsUntil() int64 {
 // lapses is when a report from a pad stops counting.
 func (g *Sighting) lapses() int64 {
 	const step = 60 * second // So that most reports leave the hold as it is.
-	return (g.heard()+leastLife)/step*step + step
+	return (g.Time+leastLife)/step*step + step
 }
-
-// heard is when a report came, or later if its provider's clock vouched for a date that the present has not reached.
-func (g *Sighting) heard() int64 { return max(g.Time, g.Dated-ClockLead-ReportLead) }
 
 // simplified returns v, which holds the sighting, or a circle round the sighting if v is too intricate to be held.
 func (g *Sighting) simplified(v geo.Volume) geo.Volume {
@@ -223,13 +217,10 @@ func (e *Entry) heldUntil() (until int64) {
 	if e.Waiting != nil && (e.formerPad != nil || e.hovers) {
 		until = e.waitsUntil()
 	}
-	if e.State == Activated && e.Seen != nil {
+	if len(e.Older) == 0 || e.State == Activated && e.Seen != nil {
 		return until
 	}
-	for _, g := range e.Older {
-		until = max(until, g.heard()+leastLife)
-	}
-	return until
+	return max(until, e.Older[0].Time+leastLife)
 }
 
 // newHold makes one of a flight's holds. It has no slot if there are no volumes.
@@ -301,10 +292,10 @@ func (s *state) loadHold(e *Entry) {
 	}
 }
 
-// publishHold adds the places of older reports, and of a drone that hovers, to the hazard of a flight that is being cancelled, since no report can follow.
+// publishHold adds the places of older reports to the hazard of a flight that is being cancelled, since no report can follow.
 func (s *state) publishHold(e *Entry) {
 	volumes := slices.DeleteFunc(e.heldSky(heldAloft), func(v geo.Volume) bool { return v.End <= s.clock.now })
-	if len(e.Older) == 0 && !e.hovers || len(volumes) == 0 {
+	if len(e.Older) == 0 || len(volumes) == 0 {
 		return
 	}
 	if drawn := s.indexHazard(e.ID).entry; drawn != nil {

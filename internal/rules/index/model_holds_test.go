@@ -26,9 +26,8 @@ func (m model) withHolds(t require.TestingT, p pool) model {
 		if g := e.Seen; g != nil {
 			if e.State == Activated && e.leaves < g.Until {
 				require.True(t, e.lingers || p.Present() < e.leaves-6*second)
-				begins, _ := e.Plan.Span()
 				for i, v := range volumes {
-					near := v.Start <= max(e.leaves-1, e.backdating.at, begins)+2*ClockLead && v.End >= e.leaves && g.mayBeIn(e.Plan, i)
+					near := v.Start < e.leaves+2*ClockLead && v.End >= e.leaves && g.mayBeIn(e.Plan, i)
 					if e.lingers && (g.In == i+1 || g.In == 0 && near) {
 						keep(heldBehind, v, v.End, max(e.leaves, g.Time, e.StateSince)+70*second)
 					}
@@ -40,7 +39,7 @@ func (m model) withHolds(t require.TestingT, p pool) model {
 		}
 		if g := e.Waiting; g != nil {
 			v := slices.MinFunc(volumes, func(a, b geo.Volume) int { return int(a.Start - b.Start) })
-			until := min(v.Start, lapse(g))
+			until := v.Start // No plan of the traffic's begins five minutes ahead.
 			if e.formerPad != nil || e.hovers {
 				until = lapse(g)
 			}
@@ -86,34 +85,20 @@ func (m model) passes(p pool, c *Commit, asked *geo.Plan, e *Entry) bool {
 	}
 	old := p.Get(c.ID)
 	return m[e.Flight].Priority < c.Priority || old.underWay(p.Present()) && !slices.ContainsFunc(asked.Volumes(), func(v geo.Volume) bool {
-		return bruteOverlap(plan(v), e.Plan) && !isOnPad(old, c, v, e.Plan, p.Now())
+		return bruteOverlap(plan(v), e.Plan) && !isOnPad(old.Plan, asked, v, e.Plan, p.Now())
 	})
 }
 
-// isOnPad reports whether v, a volume that c asks for, is on a pad that old has had and that is level with a hold, and c is there no sooner than old.
-// TestAPadIsEarnedOnlyByTimeOnIt checks what an entry says that it has had.
-func isOnPad(old *Entry, c *Commit, v geo.Volume, hold *geo.Plan, now int64) bool {
-	p, held := old.Plan, hold.Volume(0)
-	first, since := p.Volume(firstVolume(p)), max(held.Start, old.backdating.at)
-	if begins, _ := c.Plan.Span(); c.Window > 0 && begins < now {
-		since = max(since, now)
-	}
+// isOnPad reports whether v, a volume of next, is on a pad of p that is level with a hold, and next is there no sooner than p.
+func isOnPad(p, next *geo.Plan, v geo.Volume, hold *geo.Plan, now int64) bool {
 	there := func(own geo.Volume) bool {
+		held := hold.Volume(0)
 		return geo.SameOutline(plan(own), 0, plan(v), 0) && own.FloorM < held.CeilingM && held.FloorM < own.CeilingM
 	}
-	atEnd := func(own, end geo.Volume) bool { return geo.SameOutline(plan(own), 0, plan(end), 0) }
-	takeOff := func(own geo.Volume) bool { return own.Start == first.Start && atEnd(own, first) }
-	had := slices.DeleteFunc(p.Volumes(), func(own geo.Volume) bool {
-		return !there(own) || own.End <= old.backdating.at && (!old.backdating.tookOff || !takeOff(own))
-	})
-	isPad := func(own geo.Volume) bool {
-		last := p.Volume(lastVolume(p))
-		return isSmall(plan(own), 0) && (takeOff(own) || own.End == last.End && atEnd(own, last))
-	}
 	sooner := func(asked geo.Volume) bool {
-		return there(asked) && asked.End > since && !slices.ContainsFunc(had, func(own geo.Volume) bool { return own.Start <= max(asked.Start, since) })
+		return there(asked) && !slices.ContainsFunc(p.Volumes(), func(own geo.Volume) bool { return there(own) && own.Start <= max(asked.Start, now) })
 	}
-	return slices.ContainsFunc(had, isPad) && !slices.ContainsFunc(c.Plan.Volumes(), sooner)
+	return (there(p.Volume(firstVolume(p))) || there(p.Volume(lastVolume(p)))) && !slices.ContainsFunc(next.Volumes(), sooner)
 }
 
 // checkActivation judges one that was granted or refused. The traffic's are answered within five seconds.

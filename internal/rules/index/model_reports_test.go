@@ -158,7 +158,7 @@ func TestADronesPlacesAgainstItsReports(t *testing.T) {
 			d.step()
 			places := append([]place{d.newest}, d.older...)
 			for _, g := range places {
-				if d.now() < g.until && (!g.waiting || !d.cancelled || d.altitudeM > parkedM) {
+				if d.now() < g.until && (!g.waiting || !d.cancelled) {
 					require.True(t, d.refusesAt(g.xM, 5000), "seed %d, step %d: %v is free", seed, step, g)
 				}
 			}

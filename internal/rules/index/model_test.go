@@ -96,7 +96,7 @@ func (m model) conflicts(in pool, c *Commit, p *geo.Plan, now int64) []*Entry {
 		mayKeep := old != nil && old.Kind == Reservation && (e.Drawing > ByIndex || old.State != Accepted && (e.Kind != Reservation || e.Priority > c.Priority))
 		next := p
 		if e.Drawing == heldWaiting && in.Get(c.ID).underWay(in.Present()) {
-			next = plan(slices.DeleteFunc(p.Volumes(), func(v geo.Volume) bool { return isOnPad(old, c, v, e.Plan, now) })...)
+			next = plan(slices.DeleteFunc(p.Volumes(), func(v geo.Volume) bool { return isOnPad(old.Plan, p, v, e.Plan, now) })...)
 		}
 		return m.displaced(e, c.Priority, p, now) || mayKeep && bruteKeeps(old.Plan, next, e.Plan)
 	})

@@ -38,7 +38,7 @@ func (f *filing) applyOffNominal(s *state, old row) *Verdict {
 	var hazard *Entry
 	if kept != nil {
 		sh = newShape(kept)
-		e.Kind, e.Plan, e.weight, e.backdating = Reservation, kept, weigh(kept), s.backdatingOf(kept, old.entry)
+		e.Kind, e.Plan, e.weight = Reservation, kept, weigh(kept)
 		e.Priority, e.Undeclared, e.Shared = old.entry.Priority, old.entry.Undeclared, old.entry.Shared
 		e.Plain, e.Under = old.entry.Plain, old.entry.Under
 		if old.entry.Learned { // That priority was the last version's, and may have been outranked.

@@ -12,17 +12,11 @@ func (c *Overrule) prepare(s *state, party string) step {
 	return func(s *state) *Verdict {
 		r := s.row(c.ID)
 		e := r.entry
-		if e == nil || e.Owner != party || e.Source != FromStandard || !e.InAir(s.utmost()) && e.State < Nonconforming {
+		if e == nil || e.Owner != party || e.Source != FromStandard || !e.InAir(s.present()) && e.State < Nonconforming {
 			return closing(s)
 		}
 		held, err := geo.NewPlan(s.stillHeld(e))
-		drawn := s.indexHazard(e.ID).entry
-		switch {
-		case err == nil && !e.Overdue: // stillHeld has the hazard of an overstay.
-			held = s.withIndexHazard(e.ID, held)
-		case err != nil && drawn != nil:
-			held = drawn.Plan
-		case err != nil: // It has no volume so soon.
+		if err != nil { // It has no volume so soon.
 			return closing(s)
 		}
 		flight := *e
@@ -48,7 +42,7 @@ func (s *state) stillHeld(e *Entry) (held []geo.Volume) {
 		if v.End == last {
 			v.End = max(last+overstayLife, e.Expires)
 		}
-		held = appendDuring(held, v, s.clock.now, s.utmost()+HazardLife)
+		held = appendDuring(held, v, s.clock.now, s.present()+HazardLife)
 	}
 	return held
 }

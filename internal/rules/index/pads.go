@@ -94,20 +94,6 @@ func hasLeftPad(p *geo.Plan, altitudeM float64, when int64) bool {
 	}) == 0
 }
 
-// backOnPad reports whether a plan's stay on its first pad at a time is a later one than its take-off, and when that stay ends.
-func backOnPad(p *geo.Plan, when int64) (leaves int64, back bool) {
-	var times [][2]int64
-	first := firstVolume(p)
-	for i := range p.Len() {
-		if start, end := p.Times(i); geo.SameOutline(p, i, p, first) {
-			times = append(times, [2]int64{start, end})
-		}
-	}
-	begins, _ := p.Span()
-	arrives, leaves := unbroken(times, when)
-	return leaves, arrives > begins
-}
-
 // samePad returns the pad of next that is the same space as a pad of old, or zero.
 func samePad(old *geo.Plan, pad int, next *geo.Plan) int {
 	if pad == 0 {
@@ -127,11 +113,6 @@ func Unbroken(p *geo.Plan, from int64) (start, end int64) {
 	for i := range times {
 		times[i][0], times[i][1] = p.Times(i)
 	}
-	return unbroken(times, from)
-}
-
-// unbroken is Unbroken for some starts and ends, which it sorts.
-func unbroken(times [][2]int64, from int64) (start, end int64) {
 	slices.SortFunc(times, func(a, b [2]int64) int { return cmp.Compare(a[0], b[0]) })
 	start, end = times[0][0], times[0][1]
 	for _, next := range times[1:] {

@@ -26,13 +26,12 @@ import (
 const slowestStopwatch = 5000
 
 // hear takes in one reading, and moves the pool's times as far as the rules allow.
-// It returns how much further the present went than the stopwatches measured.
-func (s *state) hear(party string, c *Clock) (leap int64) {
+func (s *state) hear(party string, c *Clock) {
 	members := s.rules.Load().charter
 	s.accounts[party].watch.take(c, s, len(members.Providers))
 	fresh, majority := s.freshWatches(members), members.Majority()
 	if len(fresh) < majority {
-		return 0
+		return
 	}
 	clocks, t := fresh.ranked(reading), &s.clock
 	if clocks.reachedBy(majority) > t.wanted+ClockLead {
@@ -49,17 +48,15 @@ func (s *state) hear(party string, c *Clock) (leap int64) {
 	default:
 		var heard bool
 		if agreed, heard = s.weighLeap(members, fresh); !heard {
-			return 0
+			return
 		}
 	}
-	paced := max(s.present(), measured)
 	if to := max(agreed, min(t.wanted, measured)); to > t.now {
 		t.now, t.steady = to, t.steady+min(to-t.now, hour)
 	}
 	t.present = max(t.present, t.now, measured)
 	told, uncontradicted := fresh.ranked(believed), len(fresh)-majority+1
 	t.latest, t.utmost = told.reachedBy(max(min(2, majority), uncontradicted)), told.reachedBy(max(1, uncontradicted))
-	return t.present - paced
 }
 
 // weighLeap returns the time that the clocks agree on while a leap is wanted.

@@ -56,29 +56,6 @@ func TestKnownIssueThreeClocksThatComeBackWrongEndReservations(t *testing.T) {
 	known.Issue(t, !s.Get(f.ID).State.Closed(), "the flight ended an hour early")
 }
 
-// keepsAFlightWhenARightClockIsLate restarts three providers with fast clocks, while the other two
-// run on with right ones. One of those two is heard again only after the given delay.
-func keepsAFlightWhenARightClockIsLate(t *testing.T, delay int64) bool {
-	s := newSeats(t)
-	f := s.file("d", flight("f", pad(0, hour)))
-	s.truth += 4 * second // The log takes no readings without a majority.
-	s.skew(24*hour, "a", "b", "c")
-	s.start("a", "b", "c")
-	s.down["e"] = true
-	s.run(delay)
-	s.down["e"] = false
-	s.run(5 * second)
-	return !s.Get(f.ID).State.Closed()
-}
-
-func TestThreeFastClocksEndNothingIfBothRightOnesAreSoonHeard(t *testing.T) {
-	require.True(t, keepsAFlightWhenARightClockIsLate(t, second/2))
-}
-
-func TestKnownIssueThreeFastClocksEndReservationsIfARightOneIsLate(t *testing.T) {
-	known.Issue(t, keepsAFlightWhenARightClockIsLate(t, 2*second), "the flight ended an hour early")
-}
-
 func TestAnAmendmentLetsADisputedLeapBeTaken(t *testing.T) {
 	s := newSeats(t)
 	s.stop("d", "e")

@@ -42,19 +42,6 @@ func (c *Commit) checkHoldsDrone(old *Entry, present int64) *Verdict {
 	return nil
 }
 
-// cutsOffDrone reports whether a plan has lost, with its past, a volume by which a node may have found it to hold old's drone.
-func (f *filing) cutsOffDrone(s *state, old *Entry) bool {
-	whole, g := f.survey.shape.Plan, old.Seen
-	if g == nil || f.granted.Plan == whole || g.under(old.Plan, f.granted.Plan, s.present()).In != 0 {
-		return false
-	}
-	begins, _ := f.granted.Plan.Span()
-	return lastToEnd(whole, func(i int) bool {
-		_, end := whole.Times(i)
-		return g.Time < end && end <= begins && g.mayBeIn(whole, i)
-	}) != 0
-}
-
 func leavesDrone() *Verdict {
 	return because(WrongState, "volumes: the drone is in the air, so the new plan must hold its last reported position "+
 		"from now on; if it does, report the position again first")
@@ -73,8 +60,6 @@ func (s *state) replan(r row, e *Entry, sh *shape) *Entry {
 		until := e.Waiting.lapses()
 		if hasLeftPad(old.Plan, float64(e.Waiting.AltitudeM), s.present()) { // The drone is presumably on its way, so nothing is held anew.
 			until = old.waitsUntil()
-		} else if leaves, back := backOnPad(old.Plan, s.present()); back { // The pad was free in between, so only this stay is kept.
-			until = max(old.waitsUntil(), min(until, leaves))
 		}
 		e.holdFormerPad(e.Waiting.simplified(old.Plan.Volume(pad)), until)
 	}
@@ -93,7 +78,7 @@ func (s *state) retime(r row, e *Entry, sh *shape) *Entry {
 	if e.Seen != nil {
 		e.Seen = new(*e.Seen)
 		_, e.Seen.Until = Unbroken(e.Plan, s.present())
-		e.locate(min(e.Seen.Time, s.present())) // A node checked the plan at some time since, and the volume that it went by may be over.
+		e.locate(s.present())
 	}
 	return s.settle(r, e, sh, byIndex)
 }

@@ -17,7 +17,6 @@ type rivalry struct {
 	booked, flying   *geo.Plan
 	flyingPriority   int
 	flyingUndeclared bool
-	flyingBackdating backdating
 	// underWay says that the flight cannot wait for a later slot.
 	underWay bool
 	// former and legacy are set while an earlier release's log is replayed.
@@ -33,7 +32,7 @@ func (r *rivalry) set(s *state, priority int, plain bool, old *Entry) bool {
 		next.booked = old.Plan
 	}
 	if old != nil && old.Kind == Reservation && old.State.Flying() && !old.Unactivated {
-		next.flying, next.flyingPriority, next.flyingUndeclared, next.flyingBackdating = old.Plan, old.Priority, old.Undeclared, old.backdating
+		next.flying, next.flyingPriority, next.flyingUndeclared = old.Plan, old.Priority, old.Undeclared
 	}
 	if s.legacy.Load() {
 		next.legacy = new(legacyRivalry)
@@ -41,8 +40,7 @@ func (r *rivalry) set(s *state, priority int, plain bool, old *Entry) bool {
 		next.underWay = old.underWay(s.shownPresent.Load())
 	}
 	if r.priority == priority && r.plain == plain && r.booked == next.booked && r.flying == next.flying && r.flyingPriority == next.flyingPriority &&
-		r.flyingUndeclared == next.flyingUndeclared && r.flyingBackdating == next.flyingBackdating && r.underWay == next.underWay &&
-		r.former == next.former && (r.legacy == nil) == (next.legacy == nil) {
+		r.flyingUndeclared == next.flyingUndeclared && r.underWay == next.underWay && r.former == next.former && (r.legacy == nil) == (next.legacy == nil) {
 		return false
 	}
 	*r = next

@@ -48,37 +48,6 @@ func TestReportsHaveOneEffectInEveryOrder(t *testing.T) {
 	}
 }
 
-// The drone dates its reports in whole seconds. A node that has applied a sighting calls no report early.
-func TestAReportFromThePadShrinksNoHazardOfOneWithItsTime(t *testing.T) {
-	for _, order := range [][]float64{{5005, 5017, 5005}, {5017, 5005}, {5005, 5017}} {
-		p := newPool(t)
-		f := p.fly("a", flight("f", disc(5000, 5000, 10, 2*minute, 3*minute)))
-		for _, xM := range order {
-			c := reportOf(f, xM, 5000, 20, 0)
-			c.Early = c.Early && p.Get(f.ID).Seen == nil
-			p.must(Done, "a", c)
-		}
-		p.reload()
-		require.True(t, p.guards(f, 5017, 5000), order)
-		require.NoError(t, p.Verify())
-	}
-}
-
-func TestOfTwoStrayReportsWithOneTimeBothPlacesAreKept(t *testing.T) {
-	p := newPool(t)
-	f := p.fly("a", flight("f", pad(0, hour)))
-	for _, xM := range []float64{3000, 5000, 3000, 3000} {
-		p.must(Done, "a", reportOf(f, xM, 1000, 50, 0))
-		p.reload()
-		require.True(t, p.refusesAt(3000, 1000))
-	}
-	require.True(t, p.refusesAt(5000, 1000))
-	require.NoError(t, p.Verify())
-	p.tick(second)
-	p.must(Done, "a", reportOf(f, 3000, 1000, 50, second))
-	require.False(t, p.refusesAt(5000, 1000), "a newer report frees the other place")
-}
-
 func TestOfTwoReportsWithOneTimeTheAlarmStands(t *testing.T) {
 	p := newPool(t)
 	f := p.fly("a", flight("f", survey3km(0, hour)))
@@ -309,7 +278,7 @@ func TestADroneThatStrayedBeforeV040RecoversByItsReports(t *testing.T) {
 		hazard := cylinder(at(7000, 5000), 50, radiusM)
 		hazard.Start, hazard.End = t0, t0+HazardLife
 		legacy("a", stray(f, Nonconforming, hazard))
-		p.tick(ReportLead + rightWithin)
+		p.tick(second)
 		require.Equal(t, want, p.sight("a", f, 5000, 5000).State)
 		require.Equal(t, want == Nonconforming, p.guards(f, 7000, 5000), "only declared volumes stay")
 	}
@@ -345,7 +314,6 @@ func TestADroneInTheAirKeepsItsSkyThroughAnUpgrade(t *testing.T) {
 	p.reload()
 	require.True(t, p.guards(paused, 5000, 5000))
 	require.True(t, p.guards(strayed, 27_000, 5000) && p.guards(strayed, 25_000, 5000), "either may be the newer")
-	require.Equal(t, p.Get(strayed.ID).Seen, p.must(Done, "a", reportOf(strayed, 25_000, 5000, 50, -second)).Entry.Seen)
 	p.must(Repeated, "a", reportOf(strayed, 25_000, 5000, 50, -second))
 	require.Equal(t, Nonconforming, p.must(Done, "a", reportOf(strayed, 25_000, 5000, 50, second)).Entry.State, "it is older than the alarm")
 	p.tick(LinkLife + 2*second)

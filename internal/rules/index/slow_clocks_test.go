@@ -77,6 +77,18 @@ func TestAClockThatIsSecondsFastKeepsOnlyPlansThatFollowAHoldClosely(t *testing.
 	s.must(Created, "b", s.fresh(next))
 }
 
+// Its hold was dated by the present, which leaps past it.
+func TestKnownIssueCorrectingSlowClocksFreesAHeldPlace(t *testing.T) {
+	s, now := afterAnOutage(t, []string{"d", "e"}, nil)
+	f := s.fly("a", flight("f", disc(9000, 1000, 30, now+hour, now+2*hour)))
+	s.must(Done, "a", reportOf(f, 9000, 1000, 50, s.Present()-t0))
+	s.skew(0, "d", "e")
+	s.run(5 * second)
+	s.requireOnTime()
+	got := s.send("b", s.fresh(flight("g", disc(9000, 1000, 5, now+10*second, now+minute)))).Outcome
+	known.Issue(t, got == Refused, "five seconds after a hovering drone's report, a rival is %v", got)
+}
+
 func TestAFastClockThatOthersContradictKeepsNoPlanWaiting(t *testing.T) {
 	s := newSeats(t)
 	s.skew(hour, "b")
@@ -104,10 +116,9 @@ func TestAHazardThatFastClocksLengthenedShrinksAtTheNextReport(t *testing.T) {
 }
 
 func TestAPlanThatMayHaveBegunIsNotFreedWhileSlowClocksHoldThePresentBack(t *testing.T) {
-	underSlowClocks(t, func(s *seats, now int64, _ func()) {
-		require.False(s.t, s.state.Load().holdsNoDrone(s.file("a", flight("f", pad(now-minute, now+hour)))))
-		require.True(s.t, s.state.Load().holdsNoDrone(s.file("a", flight("g", pad(now+2*hour, now+3*hour)))))
-	})
+	s, now := afterAnOutage(t, []string{"d", "e"}, nil)
+	require.False(t, s.state.Load().holdsNoDrone(s.file("a", flight("f", pad(now-minute, now+hour)))))
+	require.True(t, s.state.Load().holdsNoDrone(s.file("a", flight("g", pad(now+2*hour, now+3*hour)))))
 }
 
 // The log is the same as if the other three had come back half an hour fast.
@@ -138,16 +149,4 @@ func TestADisputedLeapOutlivesARestartOfEachWrongClock(t *testing.T) {
 	s.start("a", "b", "c")
 	s.run(5 * second)
 	s.requireOnTime()
-}
-
-// The flight's plan has begun, so only the slow clocks make it too early.
-func TestKnownIssueSlowClocksRefuseToDeclareAFlightThatHasNotReported(t *testing.T) {
-	for _, c := range []struct{ slow, down []string }{{slow: []string{"d", "e"}}, {slow: []string{"c"}, down: []string{"d", "e"}}} {
-		t.Run("", func(t *testing.T) {
-			s, now := afterAnOutage(t, c.slow, c.down)
-			f := s.fly("a", flight("f", disc(9000, 1000, 30, now-minute, now+hour)))
-			got := s.send("a", &Stray{ID: f.ID, State: Contingent}).Outcome
-			known.Issue(t, got == Done, "the declaration of a flight whose plan has begun is %v", got)
-		})
-	}
 }
