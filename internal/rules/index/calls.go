@@ -99,7 +99,7 @@ func (m *calls) find(call uint64) (past pastCall, found bool) {
 // noteCall remembers the verdict on a named command, if it is one that a repeat must not get again, and any change of a zone by hand.
 func (x *Index) noteCall(party string, key ID, command Command, v *Verdict) {
 	n, ok := command.(named)
-	if !ok || !v.Outcome.OK() && v.Outcome != NotFound {
+	if !ok || !x.state.Load().mayPassForSuccess(command, v) {
 		return
 	}
 	call, byHand := n.name().Call, isByHand(command, v)
@@ -134,6 +134,15 @@ func (x *Index) noteCall(party string, key ID, command Command, v *Verdict) {
 	if v.Entry != nil {
 		m.bytes += v.Entry.weight.bytes
 	}
+}
+
+// mayPassForSuccess reports whether a client may have been told that its command is carried out. It is
+// told so if there was nothing to remove, or if its restriction stood already, with more admissions.
+func (s *state) mayPassForSuccess(command Command, v *Verdict) bool {
+	if c, commits := command.(*Commit); commits && v.Outcome == NeedsToken {
+		return c.Kind == Restriction && !s.before4.Load()
+	}
+	return v.Outcome.OK() || v.Outcome == NotFound
 }
 
 // isByHand reports whether a command replaced or lifted an imported zone, and was no import's, renewal's or admission's.

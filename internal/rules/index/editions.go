@@ -10,8 +10,8 @@ import (
 // was written. This file holds all that differs for logs of earlier releases.
 //
 // Releases before v0.4.0 wrote legacyFormat, and took their edition (0, 1 or 2) from the
-// charter. v0.4.0 wrote formerFormat. The code has a switch for each: legacy is for the first
-// alone, and former is for both. A state starts with both set. The first command in a later
+// charter. v0.4.0 wrote formerFormat, and 280435f format 3. The code has a switch for each, which is
+// set for that format and all before it: legacy, former and before4. A state starts with all set. The first command in a later
 // format moves it to that format's rules for good, so an upgraded pool needs no amendment.
 // From then on a command in an earlier format is Invalid.
 //
@@ -19,11 +19,11 @@ import (
 
 const legacyFormat, formerFormat = 1, 2
 
-// edition is a format's two switches. The zero edition is the present one.
-type edition struct{ legacy, former bool }
+// edition is a format's switches. The zero edition is the present one.
+type edition struct{ legacy, former, before4 bool }
 
 func editionOf(format byte) (_ edition, known bool) {
-	return edition{legacy: format == legacyFormat, former: format <= formerFormat}, format >= legacyFormat && format <= Format
+	return edition{legacy: format == legacyFormat, former: format <= formerFormat, before4: format < 4}, format >= legacyFormat && format <= Format
 }
 
 func (e edition) number() byte {
@@ -32,15 +32,18 @@ func (e edition) number() byte {
 		return legacyFormat
 	case e.former:
 		return formerFormat
+	case e.before4:
+		return 3
 	}
 	return Format
 }
 
-func (s *state) edition() edition { return edition{s.legacy.Load(), s.former.Load()} }
+func (s *state) edition() edition { return edition{s.legacy.Load(), s.former.Load(), s.before4.Load()} }
 
 func (s *state) setEdition(e edition) {
 	s.legacy.Store(e.legacy)
 	s.former.Store(e.former)
+	s.before4.Store(e.before4)
 }
 
 // Legacy reports whether this copy is still replaying the log of a release before v0.4.0.
@@ -48,6 +51,9 @@ func (x *Index) Legacy() bool { return x.state.Load().legacy.Load() }
 
 // Former reports whether this copy is still replaying the log of v0.4.0 or an earlier release.
 func (x *Index) Former() bool { return x.state.Load().former.Load() }
+
+// Before4 reports whether this copy is still replaying the log of 280435f or an earlier release.
+func (x *Index) Before4() bool { return x.state.Load().before4.Load() }
 
 // BeforeSecondEdition reports whether that log was written under edition 0 or 1.
 func (x *Index) BeforeSecondEdition() bool { return x.state.Load().beforeSecondEdition() }
@@ -58,12 +64,17 @@ func (s *state) beforeSecondEdition() bool {
 
 // PrepareLegacy is PrepareCommand for a command that a release before v0.4.0 wrote.
 func (x *Index) PrepareLegacy(party string, c Command) *Prepared {
-	return x.prepare(party, c, &Prepared{writtenIn: edition{legacy: true, former: true}})
+	return x.prepare(party, c, &Prepared{writtenIn: edition{legacy: true, former: true, before4: true}})
 }
 
 // PrepareFormer is PrepareCommand for a command that v0.4.0 wrote.
 func (x *Index) PrepareFormer(party string, c Command) *Prepared {
-	return x.prepare(party, c, &Prepared{writtenIn: edition{former: true}})
+	return x.prepare(party, c, &Prepared{writtenIn: edition{former: true, before4: true}})
+}
+
+// PrepareFormat3 is PrepareCommand for a command that 280435f wrote.
+func (x *Index) PrepareFormat3(party string, c Command) *Prepared {
+	return x.prepare(party, c, &Prepared{writtenIn: edition{before4: true}})
 }
 
 // adopt brings the state and a command under one set of rules, in the ordered step. A command
@@ -75,12 +86,19 @@ func (s *state) adopt(party string, p *Prepared) {
 	case p.writtenIn.number() < s.edition().number():
 		p.step = answer(because(Invalid, "the command is from an earlier release"))
 	case p.writtenIn != p.preparedIn:
-		wasFormer := s.former.Load()
-		s.setEdition(p.writtenIn)
-		if wasFormer && !p.writtenIn.former {
+		s.migrateTo(p.writtenIn)
+		p.step = p.command.prepare(s, party)
+	}
+}
+
+// migrateTo takes the state through each format in turn, so that a migration meets only the format before it.
+func (s *state) migrateTo(target edition) {
+	for format := s.edition().number() + 1; format <= target.number(); format++ {
+		next, _ := editionOf(format)
+		s.setEdition(next)
+		if format == 3 {
 			s.takeOverDrones()
 		}
-		p.step = p.command.prepare(s, party)
 	}
 }
 

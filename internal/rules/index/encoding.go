@@ -15,7 +15,7 @@ import (
 // state's hash covers them, so a layout that has been released never changes.
 
 // Format is the first byte of every encoded command, entry and snapshot.
-const Format = 3
+const Format = 4
 
 // commandTypes is indexed by a command's second byte. Only ever append to it.
 var commandTypes = []reflect.Type{

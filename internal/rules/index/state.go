@@ -40,7 +40,7 @@ type state struct {
 
 	// These may be read without a lock. The shown ones are as the last whole command left them.
 	rules                             atomic.Pointer[rules]
-	legacy, former                    atomic.Bool // see editions.go
+	legacy, former, before4           atomic.Bool // see editions.go
 	shownSeq, shownFloor              atomic.Uint64
 	shownNow, shownSteady             atomic.Int64
 	shownPresent, shownHeard          atomic.Int64

@@ -25,8 +25,8 @@ import (
 )
 
 // Format is the first byte of a standard command. The index's own have lower ones.
-// v0.4.0 wrote formerFormat, and releases before it legacyFormat. Each is replayed by its own rules.
-const Format, formerFormat, legacyFormat = 0x82, 0x81, 0x80
+// 280435f wrote format3, v0.4.0 formerFormat, and releases before it legacyFormat. Each is replayed by its own rules.
+const Format, format3, formerFormat, legacyFormat = 0x83, 0x82, 0x81, 0x80
 
 // Machine is one copy of the index with the standard's state. It satisfies replica.Machine.
 type Machine struct {
@@ -146,7 +146,8 @@ func (m *Machine) applyStandard(s *state, party string, p *prepared) *Result {
 
 // read decodes and prepares a standard command, and fills in its bill.
 func (m *Machine) read(party string, data []byte, bill *index.Bill) step {
-	c := &command{Command: new(wire.Command), machine: m, party: party, bill: bill, legacy: data[0] == legacyFormat, former: data[0] < Format}
+	c := &command{Command: new(wire.Command), machine: m, party: party, bill: bill}
+	c.legacy, c.former, c.before4 = data[0] == legacyFormat, data[0] <= formerFormat, data[0] <= format3
 	if c.UnmarshalVT(data[1:]) != nil || len(c.Id) != len(c.id) || len(c.Nonce) != nonceBytes {
 		return answer(refuse(Invalid, "the command is damaged or of a newer format"))
 	}
@@ -187,8 +188,8 @@ type command struct {
 	party   string
 	id      index.ID
 	bill    *index.Bill
-	// legacy is set if a release before v0.4.0 wrote the command, and former if v0.4.0 or one before it did.
-	legacy, former bool
+	// These are the switches of the index's edition in which the command was written.
+	legacy, former, before4 bool
 }
 
 // prepareInIndex prepares one of the index's commands as a part of this one.
@@ -199,6 +200,8 @@ func (c *command) prepareInIndex(part index.Command) *index.Prepared {
 		return c.machine.index.PrepareLegacy(c.party, part)
 	case c.former:
 		return c.machine.index.PrepareFormer(c.party, part)
+	case c.before4:
+		return c.machine.index.PrepareFormat3(c.party, part)
 	}
 	return c.machine.index.PrepareCommand(c.party, part)
 }
