@@ -117,7 +117,7 @@ func (c *Clock) prepare(_ *state, party string) step {
 		return answer(because(Invalid, "the reading is not a time"))
 	}
 	return func(s *state) *Verdict {
-		before := s.dated()
+		before, was := s.dated(), s.clock
 		switch {
 		case s.legacy.Load():
 			s.hearLegacy(party, c)
@@ -127,6 +127,9 @@ func (c *Clock) prepare(_ *state, party string) step {
 			s.hear(party, c)
 		}
 		s.date(before)
+		if !s.before4.Load() && s.leaptSince(was) {
+			s.redrawAfterLeap()
+		}
 		s.noteHeard()
 		s.endRound()
 		s.fence.age(s.seq, s.clock.steady)
@@ -137,6 +140,17 @@ func (c *Clock) prepare(_ *state, party string) step {
 		return &Verdict{Outcome: Done}
 	}
 }
+
+// leaptSince reports whether pool time or the present has leapt. A new pool's first time is no leap.
+func (s *state) leaptSince(was clock) bool {
+	return was.now != 0 && max(s.clock.now-was.now, s.clock.present-was.present) > alarmingGap
+}
+
+// runTime is the pool's stopwatch, in microseconds. It never goes back, and stands still while the pool is off.
+func (s *state) runTime() int64 { return s.clock.steady }
+
+// latestPossible is the latest time that any uncontradicted clock reads, and never before the present.
+func (s *state) latestPossible() int64 { return max(s.present(), s.clock.utmost) }
 
 // endRound ends the present round, if a majority has been heard in it.
 func (s *state) endRound() {

@@ -60,3 +60,6 @@ func (s *state) redateFlight(r row, now int64) {
 		s.settle(r, &e, nil, byIndex)
 	}
 }
+
+// redrawAfterLeap is for the moment after pool time or the present has leapt. It comes before anything expires.
+func (s *state) redrawAfterLeap() {}
