@@ -86,12 +86,28 @@ type FlightList struct {
 	Next    string   `json:"next,omitempty"`
 }
 
+// What a report says of its drone.
+const (
+	StatusAirborne = "airborne"
+	StatusGround   = "ground"
+)
+
 // Position is where a drone was. In a report, a zero Time becomes the time of the call, by this
 // machine's clock. So a later try, or a repeat with SameCall, cannot pass for a newer report.
 type Position struct {
 	Point     LngLat    `json:"point"`
 	AltitudeM float64   `json:"altitude_m"`
 	Time      time.Time `json:"time,omitzero"`
+	// Status is StatusGround only if the autopilot says that the drone has landed, or has not yet taken off.
+	// Empty is StatusAirborne.
+	Status string `json:"status,omitempty"`
+	// Datum, unless it is nil, says what a report's AltitudeM is above. An answer's is above the ellipsoid.
+	*Datum
+	// SpeedMS is over the ground, and TrackDeg is clockwise from true north. AccuracyM is how far
+	// the drone may be from Point. Each is nil if it is not known.
+	SpeedMS   *float64 `json:"speed_m_s,omitempty"`
+	TrackDeg  *float64 `json:"track_deg,omitempty"`
+	AccuracyM *float64 `json:"accuracy_m,omitempty"`
 	// GiveBack, in a report to the flight's home, frees the volumes that are behind the drone.
 	// With TimeMarginS, those ahead allow it to be only that early or late from here on.
 	//

@@ -40,29 +40,39 @@ func stepCommand(use, short string, step func(*client.Client, context.Context, s
 
 func reportCommand() *cobra.Command {
 	var (
-		o      operator
-		report client.Position
-		at     []float64
+		o       operator
+		report  client.Position
+		at      []float64
+		heights heightFlags
 	)
 	cmd := &cobra.Command{
 		Use:               "report ID",
 		Short:             "Report where a flight's drone is, and give back what it has flown",
-		Example:           "  airpact report order-7 --at=-97.02,38.51,520 --give-back --time-margin 5",
+		Example:           "  airpact report order-7 --at=-97.02,38.51,430 --above sea_level --status ground\n  airpact report order-7 --at=-97.02,38.51,520 --give-back --time-margin 5",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: o.completeFlights,
 	}
-	cmd.Flags().Func("at", "the drone's `LNG,LAT,ALTITUDE`, in metres above the ellipsoid", setNumbers(&at, 3))
+	cmd.Flags().Func("at", "the drone's `LNG,LAT,ALTITUDE`, in metres above the ellipsoid or as --above says", setNumbers(&at, 3))
+	heights.register(cmd)
+	cmd.Flags().StringVar(&report.Status, "status", client.StatusAirborne, "airborne, or ground if the drone has landed or has not yet taken off")
+	_ = cmd.RegisterFlagCompletionFunc("status", cobra.FixedCompletions([]string{client.StatusAirborne, client.StatusGround}, cobra.ShellCompDirectiveNoFileComp))
+	cmd.Flags().Func("time", "when the drone was there, as an RFC 3339 `time`; now by default", func(text string) error { return report.Time.UnmarshalText([]byte(text)) })
+	cmd.Flags().Func("speed", "the drone's speed over the ground, in `metres` a second", setNumber(&report.SpeedMS))
+	cmd.Flags().Func("track", "the drone's course, in `degrees` clockwise from true north", setNumber(&report.TrackDeg))
+	cmd.Flags().Func("accuracy", "how many `metres` the drone may be from --at", setNumber(&report.AccuracyM))
 	cmd.Flags().BoolVar(&report.GiveBack, "give-back", false, "free the volumes that are behind the drone")
 	cmd.Flags().Float64Var(&report.TimeMarginS, "time-margin", 0, "with --give-back, the `seconds` early or late to allow from here on")
 	requireFlags(cmd, "at")
 	return o.command(cmd, func(ctx context.Context, args []string) error {
-		report.Point, report.AltitudeM = client.LngLat{at[0], at[1]}, at[2]
+		report.Point, report.AltitudeM, report.Datum = client.LngLat{at[0], at[1]}, at[2], &heights.given
 		result, err := o.client.ReportPosition(ctx, args[0], report)
 		switch {
 		case err != nil:
 			return err
 		case o.asJSON:
 			return o.json(result)
+		case report.Status == client.StatusGround:
+			o.sayf("The drone is on the ground. The flight is %s.", result.State)
 		case result.Conforming:
 			o.sayf("The drone is inside its plan. The flight is %s.", result.State)
 		default:

@@ -37,7 +37,7 @@ func TestADeliveryStaysInsideWhatItHasNotGivenBack(t *testing.T) {
 					pace = []float64{0.971, 1, 1.029}[r.IntN(3)]
 				}
 				northM, upM, nowS = northM+(move[0]-northM)/left, upM+(move[1]-upM)/left, nowS+move[2]/steps/pace
-				at := Position{geo.LngLat{Lat: northM / degreeM}, upM, depart.UnixMicro() + int64(nowS*1e6)}
+				at := Position{Point: geo.LngLat{Lat: northM / degreeM}, AltitudeM: upM, Time: depart.UnixMicro() + int64(nowS*1e6)}
 				require.True(t, plan.Contains(at.Point, at.AltitudeM, at.Time), "seed %d, move %d, at %.1f s", seed, k, nowS)
 				cuts, volumes := cutsAt(plan, at, marginS*second), plan.Volumes()
 				require.NotNil(t, cuts, "seed %d, move %d", seed, k)

@@ -25,6 +25,21 @@ type Position struct {
 	AltitudeM float64
 	// Time is zero in a report to mean now.
 	Time int64
+	// OnGround is the report's own word. Nothing infers it from a height.
+	OnGround bool
+	// SurfaceErrorM is how far AltitudeM may be wrong, either way, because it was given above a surface.
+	SurfaceErrorM float64
+	// SpeedMS is over the ground, TrackDeg is clockwise from true north, and AccuracyM is how far the drone may be from Point.
+	SpeedMS, TrackDeg, AccuracyM Measure
+}
+
+// NoHeightM is the altitude by which a drone says that it does not know its height, as in ASTM F3411.
+const NoHeightM = -1000
+
+// Measure is a number that a report may leave out.
+type Measure struct {
+	Value float64
+	Known bool
 }
 
 func (at Position) check(now int64) error {
@@ -121,7 +136,7 @@ func (p *Provider) ReservationPosition(ctx context.Context, c Caller, id index.I
 	return p.positions.get(id)
 }
 
-const positionFormat = 2
+const positionFormat = 3
 
 // positionMessage is all that passes between providers about a drone in the air.
 type positionMessage struct {

@@ -132,7 +132,11 @@ func appendCustodyNews(out []byte, news provider.CustodyNews) []byte {
 		out = strconv.AppendFloat(append(out, `,"point":[`...), at.Point.Lng, 'f', -1, 64)
 		out = strconv.AppendFloat(append(out, ','), at.Point.Lat, 'f', -1, 64)
 		out = strconv.AppendFloat(append(out, `],"altitude_m":`...), at.AltitudeM, 'f', -1, 64)
-		out = append(geo.AppendTimeJSON(append(out, `,"time":`...), at.Time), "}\n\n"...)
+		out = geo.AppendTimeJSON(append(out, `,"time":`...), at.Time)
+		out = appendOptional(out, `,"status":`, statusOf(at))
+		out = appendMeasure(out, `,"speed_m_s":`, at.SpeedMS)
+		out = appendMeasure(out, `,"track_deg":`, at.TrackDeg)
+		out = append(appendMeasure(out, `,"accuracy_m":`, at.AccuracyM), "}\n\n"...)
 	}
 	return out
 }

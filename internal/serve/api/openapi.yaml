@@ -369,7 +369,7 @@ paths:
         "200":
           description: >-
             Server-sent events, with no cursor. The first is `held`, whose `reservations` lists the ids of all that is in custody.
-            The data of `custody` is a Reservation. `position` has a `reservation` (its id), `point`, `altitude_m` and `time`.
+            The data of `custody` is a Reservation. `position` has a `reservation` (its id) and the fields of a Position.
             `released` has a `reservation` and, unless the flight is over, its new `custodian`.
           content: {text/event-stream: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
@@ -1431,6 +1431,15 @@ components:
         point: {$ref: "#/components/schemas/Point"}
         altitude_m: {type: number, format: double}
         time: {$ref: "#/components/schemas/Time"}
+        status: {type: string, enum: [airborne, ground], description: "Say `ground` only if the autopilot does. The default is `airborne`."}
+        above: {$ref: "#/components/schemas/Above"}
+        geoid_m: {$ref: "#/components/schemas/Geoid"}
+        takeoff_elevation_m: {$ref: "#/components/schemas/TakeoffElevation"}
+        ground_elevation_m: {$ref: "#/components/schemas/GroundElevation"}
+        ground_m: {$ref: "#/components/schemas/Ground"}
+        speed_m_s: {type: number, format: double, minimum: 0, maximum: 1000, description: Speed over the ground.}
+        track_deg: {type: number, format: double, minimum: 0, maximum: 360, description: Clockwise from true north.}
+        accuracy_m: {type: number, format: double, minimum: 0, maximum: 20000, description: How far the drone may be from `point`.}
         give_back: {type: boolean, description: "In a report to the flight's home, frees the volumes that are behind the drone."}
         time_margin_s: {type: number, format: double, minimum: 2, description: "With give_back, the volumes ahead allow the drone to be only this early or late from here on."}
     Problem:

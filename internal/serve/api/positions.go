@@ -36,34 +36,6 @@ func withPass(serve func(ctx context.Context, c *Call, id index.ID) error) Handl
 
 const passBodyBytes = 4 << 10
 
-// positionInput is a report. Only the flight's own operator may give anything back.
-type positionInput struct {
-	Point       *point  `json:"point"`
-	AltitudeM   number  `json:"altitude_m"`
-	Time        instant `json:"time"`
-	GiveBack    bool    `json:"give_back"`
-	TimeMarginS number  `json:"time_margin_s"`
-}
-
-// leastMarginS allows for a report that is timed by the pool, whose time trails a little.
-const leastMarginS = 2
-
-func (c *Call) readPosition() (at provider.Position, in positionInput, err error) {
-	err = c.Decode(&in)
-	switch {
-	case err != nil:
-	case in.Point == nil:
-		err = invalid("point", isMissing)
-	case !in.AltitudeM.given:
-		err = invalid("altitude_m", isMissing)
-	case in.TimeMarginS.given && (!in.GiveBack || in.TimeMarginS.value < leastMarginS || in.TimeMarginS.value > 86_400):
-		err = invalid("time_margin_s", "goes with give_back, and must be from 2 to 86400 seconds")
-	default:
-		at = provider.Position{Point: geo.LngLat(*in.Point), AltitudeM: in.AltitudeM.value, Time: in.Time.us}
-	}
-	return at, in, err
-}
-
 func (c *Call) answerTracking(tracking provider.Tracking, withToken bool, err error) error {
 	if err != nil {
 		return err
@@ -80,7 +52,7 @@ func (c *Call) answerPosition(at provider.Position, err error) error {
 	if err != nil {
 		return err
 	}
-	return c.JSON(http.StatusOK, client.Position{Point: client.LngLat{at.Point.Lng, at.Point.Lat}, AltitudeM: at.AltitudeM, Time: timeOf(at.Time)})
+	return c.JSON(http.StatusOK, shownPosition(at))
 }
 
 func (s *Server) reportPosition(ctx context.Context, c *Call) error {
