@@ -37,7 +37,7 @@ func aloftVolumes(at client.LngLat, radiusM float64, from time.Time, length time
 // Drones that were in the air under an earlier release keep their sky under this one.
 func TestDronesKeepTheirSkyThroughAnUpgrade(t *testing.T) {
 	t.Parallel()
-	archives, err := filepath.Glob("testdata/aloft-v*.zip")
+	archives, err := filepath.Glob("testdata/aloft-*.zip")
 	require.NoError(t, err)
 	require.NotEmpty(t, archives)
 	for _, archive := range archives {

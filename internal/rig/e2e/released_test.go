@@ -39,7 +39,7 @@ type answers struct {
 // and credentials are good in that pool only.
 func TestOpensTheDataOfEachRelease(t *testing.T) {
 	t.Parallel()
-	archives, err := filepath.Glob("testdata/pool-v*.zip")
+	archives, err := filepath.Glob("testdata/pool-*.zip")
 	require.NoError(t, err)
 	require.NotEmpty(t, archives)
 	for _, archive := range archives {
