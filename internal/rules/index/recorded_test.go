@@ -73,7 +73,7 @@ func (r *recording) requireRestores(t *testing.T, m *registry.Machine) {
 // If this fails, a verdict, an encoding or a price of work has changed for a stored log. Keep
 // the old rule for replay, as editions.go says. Never record the logs again.
 func TestLogsOf280435fReachTheirHashesAndThenTakeThePresentRules(t *testing.T) {
-	for _, r := range readRecordings(t, "280435f.logs.gz") {
+	for _, r := range append(readRecordings(t, "280435f.logs.gz"), readRecordings(t, "280435f-prices.logs.gz")...) {
 		t.Run(r.Name, func(t *testing.T) {
 			t.Parallel()
 			whole, resumed := r.empty(t), r.empty(t)

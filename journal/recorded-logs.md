@@ -1,0 +1,31 @@
+# Recorded logs that notice a changed rule
+
+## The problem
+
+A log's hashes are cosigned, so every later release must replay it to the same hashes. 280435f had no recorded log. Prices of work in `geo` and `space` are rules too, since what a search draws from a provider's budget is in the hashed state. With `candidateWork` changed from 100 to 80, the quick tests still passed.
+
+That had already happened to verdicts. Unreleased fixes changed how format 3 treats reports, holds and clocks, and added fields to its entries, all under the same format number. A node of that build would have failed to replay a released pool's log. Those patches were taken out again, and format 4 was opened.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| One seeded stream of random traffic, as for v0.4.0 | Small, and a known way | It reaches only the rules that its generator knows |
+| The log of a fault run | Real | No costly plan, and few corners of holds or clocks |
+| Tap the release's own tests | Each corner that someone thought worth a test becomes a log | Many logs are alike, and some tests change the state behind the log's back |
+
+We took the third. In a copy of the release, `Index.New` opened a file and `Apply` appended each party and command, while the tests of the index, the registry, the provider and the F3548 API ran. An unchanged build then replayed each file from an empty index. So the verdicts and hashes are the release's own for those bytes, whatever the test did beside them.
+
+That gave 789 logs, of 24 MB. We kept the small ones, at most two for each test and twelve for a property, and then added by new coverage for each byte. The 339 that stayed are 3.2 MB, and reach 5,168 of the 5,171 blocks that all 789 reach. Each also has the release's snapshot from two thirds of the way. They replay in under 2 s.
+
+Each command has one byte of the state's hash beside it. The last hash alone would not do, since a budget fills up again and then forgets what was drawn.
+
+## Do they notice a price?
+
+We lowered each of 23 prices by a fifth, one at a time. The logs noticed 20. They missed `stripWork`, `recallWork` and `rangeWork`, and so did all 789.
+
+Our wrong guess was that the tests of costly plans would cover every price. A price shows only if a command spends more than its free work and less than the most that it may draw. Those tests mostly go far over, where the draw is the same at any price. So two more logs were made to land in between, one of stacked layers and one of long borders. With them all 23 are noticed. The prices of reading a command, but for `byteWork`, and those of expiry were not tried.
+
+## For the next release
+
+Repeat the tap on the release's commit, and write a slice of `recording` from `recorded_test.go` with gob and gzip. Leave out any log with a command whose first byte the next format will take, since that command is invalid only for now.
