@@ -134,7 +134,6 @@ func TestAnAcceptedLossResumesFromAMirrorsLogIfThatIsTheLongest(t *testing.T) {
 	t.Parallel()
 	g := newGroup(t, 3, 2)
 	items := g.fill(10)
-	time.Sleep(200 * time.Millisecond) // A mirror gathers what comes together into one record.
 	g.members["a0"].write([]byte("the damaged one"))
 	for _, m := range g.members {
 		m.requireSees("the damaged one")

@@ -70,7 +70,7 @@ func TestALogThatFallsIdleDuringASaveStillGetsItsNextSnapshot(t *testing.T) {
 	m.write(make([]byte, 256<<10))
 	require.Eventually(t, func() bool { return saver.begun.Load() == 1 }, time.Minute, time.Millisecond)
 	m.write(make([]byte, 256<<10))
-	time.Sleep(1500 * time.Millisecond) // The log's last checkpoint passes.
+	m.await("passes the log's last checkpoint", func(s replica.Status) bool { return s.Checkpoint.Index == s.Commit })
 	close(saver.letGo)
 	require.Eventually(t, func() bool { return saver.begun.Load() == 2 }, 10*time.Second, time.Millisecond)
 }

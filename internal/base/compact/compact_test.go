@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	_ "github.com/airpact/airpact/internal/base/effort" // It fixes rapid's seed.
 )
 
 func TestEveryNumberReadsBackAsTheSameBits(t *testing.T) {

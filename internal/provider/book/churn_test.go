@@ -33,18 +33,19 @@ func TestChurnKeepsRecordsRightAndDiskBounded(t *testing.T) {
 	valueOf := func(n int) []byte { return bytes.Repeat(fmt.Appendf(nil, "%10d", n), valueBytes/10) }
 
 	var keys [slots]string
+	random := rand.New(rand.NewPCG(1, 0))
 	want, n := map[string]int{}, 0
 	for round := range rounds {
 		for range writesPerRound {
 			var txn book.Txn
-			key := &keys[rand.IntN(slots)]
-			if *key != "" && rand.IntN(2) == 0 {
+			key := &keys[random.IntN(slots)]
+			if *key != "" && random.IntN(2) == 0 {
 				txn.Deletes = []string{*key}
 				delete(want, *key)
 				*key = ""
 			}
 			if *key == "" {
-				*key = fmt.Sprintf("%016x", rand.Uint64())
+				*key = fmt.Sprintf("%016x", random.Uint64())
 			}
 			n++
 			txn.Puts, want[*key] = []book.Put{{Key: *key, Value: valueOf(n)}}, n

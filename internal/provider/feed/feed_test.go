@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/book/booktest"
 	"github.com/airpact/airpact/internal/replica"
@@ -248,6 +249,10 @@ func TestOpenRefusesWhatItCannotServe(t *testing.T) {
 
 // Readers that stall and reconnect at random, beside a running dispatcher, get exactly what a model says.
 func TestReadersGetEveryEventOnceAndInOrder(t *testing.T) {
+	effort.EachSeed(t, 1, checkUnevenReaders)
+}
+
+func checkUnevenReaders(t *testing.T, seed uint64) {
 	const places, changes, readers = 8, 4000, 6
 	r := newRig(t, 0)
 	ctx, cancel := context.WithCancel(t.Context())
@@ -259,8 +264,6 @@ func TestReadersGetEveryEventOnceAndInOrder(t *testing.T) {
 	}
 	running.Go(func() { r.Run(ctx) })
 
-	seed := rand.Uint64()
-	t.Log("seed", seed)
 	random, at := rand.New(rand.NewPCG(seed, 0)), map[int]int{}
 	var want []string
 	var moves [][2]int

@@ -7,7 +7,6 @@ package simulation
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -19,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/disk"
 	"github.com/airpact/airpact/internal/replica/disk/faults"
@@ -308,13 +308,10 @@ func runDiskSchedule(t *testing.T, seed uint64, verbose bool) (repairs []string)
 
 func TestDiskSchedules(t *testing.T) {
 	t.Parallel()
-	first, count, replay := seeds(t)
-	for seed := first; seed < first+(count+1)/2; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			for _, how := range runDiskSchedule(t, seed, replay) {
-				t.Log("repair:", how)
-			}
-		})
-	}
+	eachSeed(t, 2, func(t *testing.T, seed uint64) {
+		t.Parallel()
+		for _, how := range runDiskSchedule(t, seed, effort.Replaying()) {
+			t.Log("repair:", how)
+		}
+	})
 }

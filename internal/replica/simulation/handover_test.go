@@ -1,10 +1,10 @@
 package simulation
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/replica/core"
 )
 
@@ -30,11 +30,8 @@ func (x *nemesis) slowDown() {
 
 func TestSchedulesWithHandoversAndSlowNodes(t *testing.T) {
 	t.Parallel()
-	first, count, replay := seeds(t)
-	for seed := first; seed < first+(count+1)/2; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			runSchedule(t, seed, replay, (*nemesis).stopGently, (*nemesis).slowDown)
-		})
-	}
+	eachSeed(t, 2, func(t *testing.T, seed uint64) {
+		t.Parallel()
+		runSchedule(t, seed, effort.Replaying(), (*nemesis).stopGently, (*nemesis).slowDown)
+	})
 }

@@ -348,32 +348,29 @@ func (x *nemesis) outage() {
 
 func TestOutageSchedules(t *testing.T) {
 	t.Parallel()
-	first, count, replay := seeds(t)
-	for seed := first; seed < first+max(1, count/6); seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			s := fifteen
-			if seed%2 == 0 {
-				s.parties = 1 + int(seed/2%7)
+	eachSeed(t, 6, func(t *testing.T, seed uint64) {
+		t.Parallel()
+		s := fifteen
+		if seed%2 == 0 {
+			s.parties = 1 + int(seed/2%7)
+		}
+		x := &nemesis{world: newWorld(t, seed, s), backups: map[*node]*vfs.MemFS{}, damaged: map[string]bool{}}
+		x.verbose = effort.Replaying()
+		x.startAll()
+		x.requireSeated(10 * time.Second)
+		x.startLoad(100 * time.Millisecond)
+		for end := x.now + 40*time.Second; x.now < end; x.run(x.upTo(2 * time.Second)) {
+			if seed%3 == 0 && x.percent(50) {
+				x.govern()
+				x.run(x.upTo(8 * s.roundTrip))
 			}
-			x := &nemesis{world: newWorld(t, seed, s), backups: map[*node]*vfs.MemFS{}, damaged: map[string]bool{}}
-			x.verbose = replay
-			x.startAll()
-			x.requireSeated(10 * time.Second)
-			x.startLoad(100 * time.Millisecond)
-			for end := x.now + 40*time.Second; x.now < end; x.run(x.upTo(2 * time.Second)) {
-				if seed%3 == 0 && x.percent(50) {
-					x.govern()
-					x.run(x.upTo(8 * s.roundTrip))
-				}
-				x.outage()
-			}
-			x.heal()
-			x.startAll()
-			if x.changes > 0 {
-				x.mend()
-			}
-			x.requireWhole()
-		})
-	}
+			x.outage()
+		}
+		x.heal()
+		x.startAll()
+		if x.changes > 0 {
+			x.mend()
+		}
+		x.requireWhole()
+	})
 }

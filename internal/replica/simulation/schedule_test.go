@@ -1,7 +1,7 @@
 package simulation
 
 import (
-	"fmt"
+	"cmp"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -229,31 +229,19 @@ func runSchedule(t *testing.T, seed uint64, verbose bool, more ...func(*nemesis)
 	return x.world
 }
 
-// seeds returns AIRPACT_SEED alone if it is set, or else AIRPACT_SEEDS of them from AIRPACT_FIRST_SEED.
-func seeds(t *testing.T) (first, count uint64, replay bool) {
-	number := func(name string, otherwise uint64) uint64 {
-		if os.Getenv(name) == "" {
-			return otherwise
-		}
-		n, err := strconv.ParseUint(os.Getenv(name), 10, 64)
-		require.NoError(t, err, name)
-		return n
-	}
-	if seed := number("AIRPACT_SEED", 0); seed != 0 {
-		return seed, 1, true
-	}
-	return number("AIRPACT_FIRST_SEED", 1), number("AIRPACT_SEEDS", effort.Pick[uint64](4, 24, 3000)), false
+// eachSeed runs one seed for every oneIn that TestSchedules runs, which AIRPACT_SEEDS may set.
+func eachSeed(t *testing.T, oneIn uint64, run func(*testing.T, uint64)) {
+	count, err := strconv.ParseUint(cmp.Or(os.Getenv("AIRPACT_SEEDS"), effort.Pick("4", "24", "3000")), 10, 64)
+	require.NoError(t, err)
+	effort.EachSeed(t, (count+oneIn-1)/oneIn, run)
 }
 
 func TestSchedules(t *testing.T) {
 	t.Parallel()
-	first, count, replay := seeds(t)
-	for seed := first; seed < first+count; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			runSchedule(t, seed, replay)
-		})
-	}
+	eachSeed(t, 1, func(t *testing.T, seed uint64) {
+		t.Parallel()
+		runSchedule(t, seed, effort.Replaying())
+	})
 }
 
 func TestASeedReplaysExactly(t *testing.T) {

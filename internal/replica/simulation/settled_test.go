@@ -382,28 +382,24 @@ func TestTwinsWhileSeatsMove(t *testing.T) { twinsWhileSeatsMove(t, func(*twins,
 
 func twinsWhileSeatsMove(t *testing.T, between func(x *twins, round, rounds int)) {
 	t.Parallel()
-	first, count, _ := seeds(t)
-	count = (count + 9) / 10 // Each takes many times as long as a schedule.
-	for seed := first; seed < first+count; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			w := newPool(t, seed, five)
-			x := newTwins(w, w.leader().party, 2)
-			w.startAll()
-			rounds := 3 + w.rand.IntN(5)
-			for round := range rounds {
-				between(x, round, rounds)
-				sides, party := [2][]*node{slices.Clone(x.copies[0]), slices.Clone(x.copies[1])}, x.evenly()
-				for _, n := range x.honest {
-					side := party(n.party)
-					if w.percent(25) {
-						side = 1 - side
-					}
-					sides[side] = append(sides[side], n)
+	eachSeed(t, 10, func(t *testing.T, seed uint64) { // Each takes many times as long as a schedule.
+		w := newPool(t, seed, five)
+		x := newTwins(w, w.leader().party, 2)
+		w.startAll()
+		rounds := 3 + w.rand.IntN(5)
+		for round := range rounds {
+			between(x, round, rounds)
+			sides, party := [2][]*node{slices.Clone(x.copies[0]), slices.Clone(x.copies[1])}, x.evenly()
+			for _, n := range x.honest {
+				side := party(n.party)
+				if w.percent(25) {
+					side = 1 - side
 				}
-				w.groups(sides[0], sides[1])
-				w.run(time.Second + w.upTo(4*time.Second))
+				sides[side] = append(sides[side], n)
 			}
-			x.requireOneHistory(0)
-		})
-	}
+			w.groups(sides[0], sides[1])
+			w.run(time.Second + w.upTo(4*time.Second))
+		}
+		x.requireOneHistory(0)
+	})
 }

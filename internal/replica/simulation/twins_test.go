@@ -5,7 +5,6 @@ package simulation
 // yields double votes, forked terms and forgotten promises without scripting any of them.
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -119,24 +118,20 @@ func (w *world) requireCertified(within time.Duration, nodes []*node) {
 
 func TestTwins(t *testing.T) {
 	t.Parallel()
-	first, count, _ := seeds(t)
-	count = (count + 2) / 3 // Each takes several times as long as a schedule.
-	for seed := first; seed < first+count; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			w := newWorld(t, seed, shape{parties: 5, nodes: 1 + int(seed%2), roundTrip: 30 * time.Millisecond})
-			w.begin()
-			liar := w.anyNode().party
-			if w.percent(60) {
-				liar = w.leader().party
+	eachSeed(t, 3, func(t *testing.T, seed uint64) { // Each takes several times as long as a schedule.
+		w := newWorld(t, seed, shape{parties: 5, nodes: 1 + int(seed%2), roundTrip: 30 * time.Millisecond})
+		w.begin()
+		liar := w.anyNode().party
+		if w.percent(60) {
+			liar = w.leader().party
+		}
+		x := newTwins(w, liar, []int{2, 2, 3, 4}[w.rand.IntN(4)])
+		if w.percent(50) { // so that the copies stand for the same term
+			for _, n := range x.copies[0] {
+				n.crash(false)
 			}
-			x := newTwins(w, liar, []int{2, 2, 3, 4}[w.rand.IntN(4)])
-			if w.percent(50) { // so that the copies stand for the same term
-				for _, n := range x.copies[0] {
-					n.crash(false)
-				}
-			}
-			x.play()
-			x.requireOneHistory(w.rand.IntN(2 * len(x.copies)))
-		})
-	}
+		}
+		x.play()
+		x.requireOneHistory(w.rand.IntN(2 * len(x.copies)))
+	})
 }

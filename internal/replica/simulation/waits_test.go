@@ -55,18 +55,15 @@ func (w *world) waitsSince(since time.Duration, except ...string) (writes, reads
 // busyPool runs a test on three seeds of a pool with 200 writes and 400 reads a second.
 func busyPool(t *testing.T, test func(t *testing.T, w *world)) {
 	t.Parallel()
-	first, count, _ := seeds(t)
-	for seed := first; seed < first+max(1, count/8); seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			w := newWorld(t, seed, five)
-			w.startAll()
-			w.requireSeated(10 * time.Second)
-			w.startLoad(5 * ms)
-			w.run(w.upTo(100 * ms))
-			test(t, w)
-		})
-	}
+	eachSeed(t, 8, func(t *testing.T, seed uint64) {
+		t.Parallel()
+		w := newWorld(t, seed, five)
+		w.startAll()
+		w.requireSeated(10 * time.Second)
+		w.startLoad(5 * ms)
+		w.run(w.upTo(100 * ms))
+		test(t, w)
+	})
 }
 
 func (w *world) inParty(party string, do func(*node)) {

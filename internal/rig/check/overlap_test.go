@@ -8,6 +8,8 @@ import (
 	"github.com/golang/geo/s2"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	_ "github.com/airpact/airpact/internal/base/effort" // It fixes rapid's seed.
 )
 
 func outline(radiusM float64, numbers ...float64) solid {

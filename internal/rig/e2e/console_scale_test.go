@@ -38,8 +38,7 @@ func hubFlight(seed uint64, number int) (plan client.FlightRequest) {
 // TestConsoleAt300000Volumes logs how long frames and pictures take while the map is worked hard.
 func TestConsoleAt300000Volumes(t *testing.T) {
 	effort.NeedsLong(t)
-	b, p, seed := newBrowser(t), startPool(t, pool.Options{Nodes: 1}), rand.Uint64()
-	t.Log("seed", seed)
+	b, p, seed := newBrowser(t), startPool(t, pool.Options{Nodes: 1}), uint64(1)
 	var filing errgroup.Group
 	filing.SetLimit(64)
 	clients := operators(t, p.Describe())

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
@@ -43,6 +44,17 @@ func flipBit(t *testing.T, dir string, share float64) {
 	require.NoError(t, err)
 }
 
+// awaitInLog returns once some segment of a log holds these bytes.
+func awaitInLog(t *testing.T, dir string, written []byte) {
+	require.Eventually(t, func() bool {
+		paths, _ := filepath.Glob(filepath.Join(dir, "log-*")) // The pattern is valid.
+		return slices.ContainsFunc(paths, func(path string) bool {
+			data, err := os.ReadFile(path)
+			return err == nil && bytes.Contains(data, written)
+		})
+	}, patience, 20*time.Millisecond, dir)
+}
+
 func fileParcels(t *testing.T, c *client.Client, count int) (flights []*client.Flight) {
 	for number := range count {
 		request := plan(number)
@@ -70,7 +82,13 @@ func TestABadBitInEveryLogOfEveryNodeLosesNothing(t *testing.T) {
 	t.Parallel()
 	p := startPool(t, pool.Options{Regions: pool.Larkmoor()[:3]})
 	flights := fileParcels(t, operator(t, p.Describe().Providers[0]), 100)
-	time.Sleep(time.Second) // for the mirrors to write
+	last := uuid.MustParse(flights[99].Reservation)
+	for i, n := range p.Nodes {
+		awaitInLog(t, filepath.Join(n.Dir, node.IndexDir), last[:])
+		if i < 3 {
+			awaitInLog(t, filepath.Join(n.Dir, node.BookDir), []byte(`{"parcel":99}`))
+		}
+	}
 	for _, n := range p.Nodes {
 		n.Kill()
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"net/http"
 	"sync"
@@ -64,9 +65,10 @@ func startJudgedLoad(t *testing.T, p *pool.Pool) *judgedLoad {
 // a place of its own, and stays to the end.
 func compete(ctx context.Context, c *client.Client, provider string, round int64) error {
 	id, stays := fmt.Sprint("flight-", round), round%4 == 0
-	request := plan(rand.IntN(3))
+	random := rand.New(rand.NewPCG(uint64(round), uint64(crc32.ChecksumIEEE([]byte(provider)))))
+	request := plan(random.IntN(3))
 	if stays {
-		request = plan(3 + rand.IntN(9000))
+		request = plan(3 + random.IntN(9000))
 	}
 	request.Details = fmt.Appendf(nil, `{"payload":"%s%d"}`, check.Marker(provider), round)
 	_, err := c.File(ctx, id, request)

@@ -15,9 +15,13 @@ import (
 )
 
 func TestSearchesDuringChangesFindEachPlanThatStaysOnce(t *testing.T) {
+	effort.EachSeed(t, 1, checkSearchesDuringChanges)
+}
+
+func checkSearchesDuringChanges(t *testing.T, seed uint64) {
 	for name, staying := range map[string]int{"cells and grids come and go": 6, "pages split and merge": 400} {
 		t.Run(name, func(t *testing.T) {
-			s := sky{rand.New(rand.NewPCG(rand.Uint64(), 0)), metro, 6000, hour}
+			s := sky{rand.New(rand.NewPCG(seed, 0)), metro, 6000, hour}
 			var x Index[*geo.Plan]
 			stays := map[*geo.Plan]bool{}
 			for range staying {
@@ -73,7 +77,7 @@ func TestSearchesDuringChangesFindEachPlanThatStaysOnce(t *testing.T) {
 func TestAWideSearchFindsEachPlanOnceWhileTheTableOfCellsGrowsAndShrinks(t *testing.T) {
 	const side, staying, apartM = 50, 12, 5000
 	var pads []*geo.Plan
-	for _, n := range rand.Perm(side * side) {
+	for _, n := range rand.New(rand.NewPCG(1, 0)).Perm(side * side) {
 		pads = append(pads, mustPlan(t, geo.Volume{Center: offset(metro, float64(n%side*apartM), float64(n/side*apartM)), RadiusM: 10}, 0, today, today+hour))
 	}
 	everywhere := mustPlan(t, geo.Volume{Center: offset(metro, side*apartM/2, side*apartM/2), RadiusM: side * apartM}, 0, today, today+hour)

@@ -17,6 +17,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	_ "github.com/airpact/airpact/internal/base/effort" // It fixes rapid's seed.
 )
 
 // drainBytes is how much of an unread body fasthttp skips before it gives up the connection.

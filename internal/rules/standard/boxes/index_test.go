@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	_ "github.com/airpact/airpact/internal/base/effort" // It fixes rapid's seed.
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -36,7 +37,11 @@ func restored(t *testing.T, from *Tally) *Tally {
 // One copy is asked about every change. The other is never asked, and is now
 // and then rebuilt from its snapshot. Both must match plain counting.
 func TestCountsDoNotDependOnWhenTheyAreTaken(t *testing.T) {
-	rng, asked, left := rand.New(rand.NewPCG(rand.Uint64(), 0)), New(), New()
+	effort.EachSeed(t, 1, checkCounts)
+}
+
+func checkCounts(t *testing.T, seed uint64) {
+	rng, asked, left := rand.New(rand.NewPCG(seed, 0)), New(), New()
 	scopes, counts := map[index.ID]Scope{}, map[index.ID]uint32{}
 	for n := 1; n <= 3*epochEvents+100; n++ {
 		id, scope, other := index.ID{byte(rng.IntN(20))}, drawScope(rng), drawScope(rng).Box
