@@ -27,6 +27,9 @@ type Route struct {
 	// Finish is what follows a mission that ends in the air: "hover", "return",
 	// "land", "first_waypoint" or "reverse". By default it is up to the autopilot.
 	Finish string `json:"finish,omitempty"`
+	// TakesOff adds to a line a climb from the ground beneath its first point, and Lands a descent from its last.
+	TakesOff bool `json:"takes_off,omitzero"`
+	Lands    bool `json:"lands,omitzero"`
 	// Stops are the waypoints of a line at which the aircraft hovers.
 	Stops []Stop `json:"stops,omitempty"`
 

@@ -47,6 +47,7 @@ type planFlags struct {
 // routeFlags maps each option of a route to its flag.
 var routeFlags = map[string]string{
 	"waypoints": "via", "line": "line", "depart": "depart", "stops": "stop", "aircraft": "aircraft", "autopilot": "autopilot", "finish": "finish",
+	"takes_off": "takes-off", "lands": "lands",
 	"speed_m_s": "speed", "hover_speed_m_s": "hover-speed", "climb_m_s": "climb", "descent_m_s": "descent", "duration_s": "duration",
 	"above": "above", "altitude_m": "altitude", "cruise_heights_m": "cruise", "geoid_m": "geoid", "ground_m": "ground", "ground_elevation_m": "ground-elevation",
 	"home": "home", "home_altitude_m": "home-altitude", "takeoff_elevation_m": "takeoff-elevation",
@@ -70,6 +71,8 @@ func (f *planFlags) register(cmd *cobra.Command, heights *heightFlags) {
 	flags.StringVar(&r.Aircraft, "aircraft", "", "copter, aeroplane, vtol, or timetable for one that never halts on a line; by default the file's, or else any")
 	flags.StringVar(&r.Autopilot, "autopilot", "", "ardupilot or px4; by default the file's, or else either")
 	flags.StringVar(&r.Finish, "finish", "", "what follows a mission that ends in the air: hover, return, land, first_waypoint or reverse")
+	flags.BoolVar(&r.TakesOff, "takes-off", false, "add to a line a climb from the ground beneath its first point")
+	flags.BoolVar(&r.Lands, "lands", false, "add to a line a descent to the ground beneath its last point")
 	flags.Func("home", "the take-off point: `LNG,LAT`", setNumbers(&r.Home, 2))
 	for _, n := range []struct {
 		option string

@@ -143,3 +143,5 @@ func (b *browser) screenshot(name string) {
 		require.NoError(b.t, os.WriteFile(filepath.Join(dir, name+".png"), inBrowser(b, chromedp.CaptureScreenshot()), 0o600))
 	}
 }
+
+func (b *browser) reload() { inBrowser(b, chromedp.Reload()) }

@@ -68,6 +68,8 @@ func aNewRouteAsksForItsDeparture(d *desk) {
 	d.set("speed_m_s", "20")
 	d.set("altitude_m", "900")
 	d.set("above", "sea_level")
+	d.set("ends", "neither")
+	d.press("Use the usual margins")
 	d.until(`$("#verdict .needs")?.innerText.trim() === "Departure (UTC)"`)
 	d.sees("#plan-changing", clockOf(start))
 	d.set("depart", departure.Format(inputLayout))

@@ -33,16 +33,25 @@ func (b *browser) choose(id string) {
 	b.sees("#selected h3", id)
 }
 
-// typeRoute types a line of about 900 m along a latitude, and its height above sea level.
+// typeRoute types a line of about 900 m along a latitude, and its height above sea level. It has no climb or descent.
 func (b *browser) typeRoute(latitude string, heightM int) {
+	b.typePoints(latitude)
+	b.set("altitude_m", fmt.Sprint(heightM))
+	b.set("above", "sea_level")
+	b.set("ends", "neither")
+	if b.run(`return $("#plan-changing").innerText`) != "" {
+		b.until(`[...document.querySelectorAll("#verdict button")].some((b) => /usual margins/.test(b.innerText) && (b.click(), true))`)
+	}
+}
+
+// typePoints types that line, its departure and its speed.
+func (b *browser) typePoints(latitude string) {
 	for _, longitude := range []string{"-97.2", "-97.19"} {
 		b.run(`$("#plan-lat").focus()`)
 		inBrowser(b, chromedp.KeyEvent(latitude+"\t"+longitude+"\r"))
 	}
 	b.set("depart", departure.Format(inputLayout))
 	b.set("speed_m_s", "20")
-	b.set("altitude_m", fmt.Sprint(heightM))
-	b.set("above", "sea_level")
 }
 
 func (b *browser) plan(id, latitude string, heightM int) {
@@ -165,6 +174,8 @@ func testConsoleKeyboard(b *browser, own *client.Client) {
 	b.set("from", departure.Add(-10*time.Minute).Format(inputLayout))
 	b.until(`!$(".leaflet-zoom-anim, .leaflet-pan-anim")`)
 	b.tabTo("#map")
+	b.sees("#selected .list", "keyed")
+	b.tabTo("#selected .list button")
 	require.Contains(t, b.sees("#selected", "Where clicked"), "keyed")
 	b.screenshot("keyboard")
 	b.click("#live")

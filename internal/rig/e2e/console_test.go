@@ -181,7 +181,7 @@ func testConsoleMap(b *browser, provider *client.Client, flights []*client.Fligh
 		b.set("ceiling", fmt.Sprint(100*layer+70))
 		b.sees("#in-view", "1 volume of")
 		if layer == 0 {
-			b.sees("#selected", "Where clicked") // The choice of several has followed the map.
+			b.sees("#selected", "One is here") // The choice of several has followed the map.
 		}
 		b.clickAt("#map", 0, 0)
 		card := b.sees("#selected", flight.Reservation)
@@ -227,7 +227,8 @@ func testConsoleDraw(b *browser, own *client.Client) {
 	b.set("speed_m_s", "25")
 	b.set("altitude_m", "60")
 	b.set("above", "takeoff")
-	b.sees("#plan-asked label", "Take-off elevation")
+	b.set("ends", "neither")
+	b.sees("#plan-asked label:has([name=takeoff_elevation_m])", "Take-off elevation")
 	b.set("takeoff_elevation_m", "193")
 	b.set("flight", "drawn")
 	require.Contains(b.t, b.sees("#verdict", "1 conflict"), "m higher")
@@ -264,6 +265,7 @@ func testConsoleDrop(b *browser, own *client.Client) {
 	require.Equal(b.t, false, b.run(`return $("[name=above]").checkVisibility()`), "the file says what its heights are above")
 	b.screenshot("missing")
 	b.set("speed_m_s", "15")
+	b.set("ends", "neither")
 	b.set("flight", "drawn")
 	b.sees("#verdict", "588 to 612 m above sea level")
 	b.click("#verdict .primary")

@@ -95,7 +95,7 @@ func theLargestFileIsRead(d *desk) {
 		dataTransfer.items.add(new File([%q.padEnd(4 << 20)], "large.geojson"));
 		$("#map").dispatchEvent(new DragEvent("drop", {dataTransfer, bubbles: true}))`, `{"type":"LineString","coordinates":[[-97.2,38.8],[-97.19,38.8]]}`)
 	d.sees("#verdict", "More is needed")
-	for name, value := range map[string]string{"speed_m_s": "20", "altitude_m": "900", "above": "sea_level", "aircraft": "timetable"} {
+	for name, value := range map[string]string{"speed_m_s": "20", "altitude_m": "900", "above": "sea_level", "aircraft": "timetable", "ends": "neither"} {
 		d.set(name, value)
 	}
 	require.Equal(d.t, "timetable", d.valueOf("aircraft"))

@@ -16,7 +16,7 @@ func (f *flight) flyLine() {
 	if given && f.request.Above == "" && statesHeights(items) {
 		f.ask("above", "the file says what its own heights are above, but not what those that you give are; say ground, sea_level, takeoff or ellipsoid")
 	}
-	f.now, f.flying = f.placeOf(&items[0]), true
+	f.now, f.flying = f.lineStart(f.placeOf(&items[0])), true
 	for k := range items {
 		f.goTo(f.placeOf(&items[k]))
 		f.arrive(&items[k])
@@ -24,6 +24,9 @@ func (f *flight) flyLine() {
 			f.stop(&items[k], stops[0])
 			stops = stops[1:]
 		}
+	}
+	if f.request.Lands {
+		f.landLine()
 	}
 	if len(f.moves) == 0 {
 		f.stay(span{}, span{})

@@ -67,7 +67,7 @@ func (r *Request) fly(terrain *heights.Terrain, cut slicing) ([]Flight, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := r.checkFit(m, &site); err != nil {
+	if err := cmp.Or(r.checkFit(m, &site), r.checkEnds(m)); err != nil {
 		return nil, err
 	}
 	choices := r.CruiseHeightsM

@@ -1256,6 +1256,8 @@ components:
         aircraft: {type: string, enum: [copter, aeroplane, vtol, timetable], description: "By default the file's, or else any. A timetable is a line that is flown with no halt at a corner."}
         autopilot: {type: string, enum: [ardupilot, px4], description: "By default the file's, or else either."}
         finish: {type: string, enum: [hover, return, land, first_waypoint, reverse], description: What follows a mission that ends in the air.}
+        takes_off: {type: boolean, description: Adds to a line a climb from the ground beneath its first point.}
+        lands: {type: boolean, description: Adds to a line a descent to the ground beneath its last point.}
         stops:
           type: array
           maxItems: 100

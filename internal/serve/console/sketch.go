@@ -15,6 +15,8 @@ type sketch struct {
 	// NeedsHeight says that some waypoints have none, and NeedsAbove that the file does not say what some heights are above.
 	NeedsHeight bool `json:"needs_height"`
 	NeedsAbove  bool `json:"needs_above"`
+	// IsLine says that the file has no take-off or landing of its own, as a mission has.
+	IsLine bool `json:"is_line"`
 }
 
 // sketchFile answers a file that cannot be read with an empty sketch, and leaves it to POST /v1/route to say why.
@@ -31,6 +33,7 @@ func sketchFile(_ context.Context, call *api.Call) error {
 	}
 	drawn := sketch{Points: [][2]float64{}}
 	if m, err := mission.Read(string(request.File), request.Line); err == nil {
+		drawn.IsLine = m.Flyers == 0
 		for _, item := range m.Items {
 			if item.At != nil {
 				drawn.Points = append(drawn.Points, [2]float64{item.At.Lng, item.At.Lat})

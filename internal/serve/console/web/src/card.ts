@@ -3,7 +3,7 @@
 
 import { bySeaLevel, call, callForText, flightPath, messageOf, readFlight, readReservation, Refusal } from "./api";
 import { button, byId, type Child, type Fact, facts, make, showTab, update } from "./dom";
-import { filter, showTimeOf } from "./filter";
+import { filter, showTimeOf, someHeightsOnly } from "./filter";
 import { altitudes, clock, duration, iso, startOf, times } from "./format";
 import { fitVolumes, map, pastIsRecent, refreshSky, setMarks } from "./map";
 import { amber } from "./paint";
@@ -11,7 +11,7 @@ import { changeFlight } from "./plan";
 import { nameOf, now, pool, providerLabel } from "./pool";
 import { badgeOf, learnOwnIds, ownId, reservationRow, stateBadge, warnings } from "./rows";
 import { timelineOf } from "./timeline";
-import { type Flight, isClosed, type Obstacles, type Reservation, sameVolume, type Volume } from "./types";
+import { type Filter, type Flight, isClosed, type Obstacles, type Reservation, sameVolume, type Volume } from "./types";
 
 const clickPixels = 7;
 const maxChoices = 30;
@@ -22,8 +22,11 @@ const earlyMs = 15 * 60_000;
 
 /** A flight id is known only for the operator's own. Here holds the volumes that were clicked, and fit asks the map to move there once. */
 interface Thing { reservation: string; flight?: string; here?: Volume[]; fit?: boolean }
-/** In the past, a choice among several stays a place, since what was there may have gone or changed. */
-interface Place { circle: NonNullable<Volume["circle"]>; chosen?: string }
+/**
+ * Once its card is shown, a place stays one until the user chooses from it. In the past, even a
+ * choice stays a place, since what was there may have gone or changed.
+ */
+interface Place { circle: NonNullable<Volume["circle"]>; chosen?: string; shown?: boolean }
 
 let selected: Thing | Place | undefined;
 /** Readings are numbered as they begin, so that a slow one never replaces a later one. */
@@ -136,7 +139,14 @@ async function loadThing(thing: Thing): Promise<() => void> {
   return () => (showOwn(flight, causes, timeline, here), fit(flight.volumes));
 }
 
-async function loadPlace({ circle, chosen }: Place): Promise<() => void> {
+function placeTitle(count: number, { past, from_ms }: Filter): string {
+  if (count === 0) return past ? `Nothing is on record here at ${clock(from_ms)}` : "Nothing is here at the time shown";
+  if (count === 1) return "One is here";
+  return past ? `Several were here at ${clock(from_ms)}` : "Several are here";
+}
+
+async function loadPlace(place: Place): Promise<() => void> {
+  const { circle, chosen } = place;
   const shown = filter();
   const { past, from_ms, until_ms, floor_m, ceiling_m } = shown;
   const query = async (endMs: number) => {
@@ -144,19 +154,26 @@ async function loadPlace({ circle, chosen }: Place): Promise<() => void> {
     const [path, body] = past ? ["/console/held", { ...shown, circle }] : ["/v1/query", { area }];
     return (await call<{ reservations: Reservation[] }>("POST", `${path}?${bySeaLevel}`, body)).reservations;
   };
-  let found = await query(until_ms);
-  const later = found.length === 0 && !past;
-  if (later) found = await query(until_ms + hourMs); // A thin line is where a flight will be later.
+  const here = await query(until_ms);
+  const later = here.length === 0 && !past;
+  const found = later ? await query(until_ms + hourMs) : here; // A thin line is where a flight will be later.
   const listed = found.slice(0, maxChoices);
   await learnOwnIds(listed);
-  const choose = (r: Reservation) => select(past ? { circle, chosen: r.id } : { reservation: r.id, flight: ownId(r), here: r.volumes });
-  const only = found.length === 1 ? found[0] : found.find((r) => r.id === chosen);
+  const thingOf = (r: Reservation): Thing => ({ reservation: r.id, flight: ownId(r), here: r.volumes });
+  const only = here.length === 1 ? here[0] : here.find((r) => r.id === chosen);
   return () => {
+    const first = !place.shown;
+    place.shown = true;
     if (past && only) return showOther(only, undefined, from_ms);
-    if (found.length < 2) return found[0] ? choose(found[0]) : select(undefined);
-    card(past ? `Several were here at ${clock(from_ms)}` : later ? "Nothing is here at the time shown" : "Several are here", false,
-      later && make("p", "quiet", "These come within the hour after it."),
-      make("div", "list", ...listed.map((r) => reservationRow(r, () => choose(r)))),
+    if (first && only) { // The click was on one thing.
+      selected = thingOf(only);
+      return void loadSelected();
+    }
+    setMarks("selection");
+    card(placeTitle(here.length, shown), false,
+      someHeightsOnly() && make("p", "warn", "Only the heights on show were searched."),
+      later && make("p", "quiet", found.length > 0 ? "Within the hour after it:" : "Nothing comes within the hour after it."),
+      make("div", "list", ...listed.map((r) => reservationRow(r, () => select(past ? { circle, chosen: r.id } : thingOf(r))))),
       found.length > maxChoices && make("p", "quiet", "There are more. Zoom in, or narrow the time or height."),
     );
   };

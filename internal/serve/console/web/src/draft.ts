@@ -28,6 +28,8 @@ export interface Plan {
   shown: Volume[];
   /** For volumes that are moved, this is their start, which may be a time margin before the departure. */
   departMs: number;
+  /** What it does not hold of the way from the ground and back. */
+  lacks?: string;
 }
 
 /** Names the boxes that must be filled in before a plan can be checked. */
@@ -36,6 +38,8 @@ export class Needs extends Error {
     super("More is needed");
   }
 }
+
+export const margins = ["margin_m", "vertical_margin_m", "time_margin_s", "speed_tolerance"];
 
 export const boxes = () => [...form.querySelectorAll<HTMLInputElement>("[name]")];
 
@@ -77,6 +81,8 @@ export function arrange(original: Original | undefined): void {
   show(!moving, "depart");
   show(moving && (canRaise(original) || numberIn("raise") !== 0), "raise");
   show(moving && (!underWay(original) || numberIn("delay") !== 0), "delay");
+  // Only the dispatcher knows whether the new route of a drone in the air starts at its pad, or where it is.
+  if (!(original && underWay(original))) field(form, "ends").value ||= "both";
   field(form, "flight").readOnly = original !== undefined;
   for (const input of boxes()) {
     input.ariaInvalid = null;
@@ -115,23 +121,40 @@ function valueOf(input: HTMLInputElement): unknown {
   return input.name === "home" ? numbers.reverse() : numbers;
 }
 
-async function routePlan(priority: number): Promise<Plan> {
-  const { needs_height, needs_above } = await sketch(field(form, "line").value);
+function lackOf(ends: unknown, original?: Original): string | undefined {
+  if (ends === "neither") return "no climb or descent";
+  const flying = original !== undefined && underWay(original);
+  return ends === "lands" && !flying ? "no climb" : undefined;
+}
+
+async function routePlan(priority: number, original?: Original): Promise<Plan> {
+  const { needs_height, needs_above, is_line } = await sketch(field(form, "line").value);
   show(needs_height, "altitude_m");
   show(needs_above, "above");
+  show(is_line, "ends");
   const { file, waypoints } = path();
   const departMs = field(form, "depart").valueAsNumber;
-  const route: Record<string, unknown> = { ...(file ? { file_base64: file.base64 } : { waypoints }), depart: iso(departMs || now()) };
+  const given: Record<string, unknown> = {};
   for (const input of boxes()) {
-    if ("route" in input.dataset && !labelOf(input.name)!.hidden && input.value.trim() !== "") route[input.name] = valueOf(input);
+    if ("route" in input.dataset && !labelOf(input.name)!.hidden && input.value.trim() !== "") given[input.name] = valueOf(input);
   }
+  const { ends, ...options } = given;
+  const route: Record<string, unknown> = {
+    ...(file ? { file_base64: file.base64 } : { waypoints }),
+    ...options,
+    ...(is_line && { takes_off: ends === "both", lands: ends !== "neither" }),
+    depart: iso(departMs || now()),
+  };
   // The API would take heights with no reference to be on the ellipsoid, which no pilot means.
   const needs = needs_above && !route.above ? ["above"] : [];
+  if (is_line && !ends) needs.push("ends");
+  // A flight stores its volumes and not its margins, and the usual ones may be too narrow for its aircraft.
+  if (original) needs.push(...margins.filter((name) => !(name in route)));
   // With no departure, the route is still sent, to learn what else it needs.
   if (!departMs) needs.push("depart");
   try {
     const { volumes } = await call<{ volumes: Volume[] }>("POST", `/v1/route?${bySeaLevel}`, { route });
-    if (needs.length === 0) return { request: { route, priority }, shown: volumes, departMs };
+    if (needs.length === 0) return { request: { route, priority }, shown: volumes, departMs, lacks: is_line ? lackOf(ends, original) : undefined };
   } catch (error) {
     const named = error instanceof Refusal && error.field === "route" ? [...error.message.matchAll(/set (\w+) \(/g)] : [];
     if (named.length === 0 && !(needs.length > 0 && error instanceof Refusal && error.message.includes("set above"))) throw error;
@@ -146,13 +169,13 @@ function movedPlan({ flight, shown }: Original, priority: number): Plan {
   const later = (time: string) => (delayMs === 0 ? time : iso(Date.parse(time) + delayMs));
   const move = (v: Volume) => ({ ...v, start: later(v.start), end: later(v.end), floor_m: v.floor_m + raiseM, ceiling_m: v.ceiling_m + raiseM });
   const departMs = startOf(flight.volumes) + delayMs;
-  return { request: { volumes: flight.volumes.map(move), priority }, shown: shown.map(move), departMs };
+  return { request: { volumes: flight.volumes.map(move), priority }, shown: shown.map(move), departMs, lacks: raiseM === 0 ? undefined : "no climb or descent for its new height" };
 }
 
 export async function readPlan(original: Original | undefined): Promise<Plan> {
   const bad = boxes().find((input) => input.validity.badInput && !labelOf(input.name)!.hidden);
   if (bad) throw new Refusal(400, "is not filled in properly", bad.name);
-  const plan = original && !hasRoute() ? movedPlan(original, numberIn("priority")) : await routePlan(numberIn("priority"));
+  const plan = original && !hasRoute() ? movedPlan(original, numberIn("priority")) : await routePlan(numberIn("priority"), original);
   const refusal = leavesDrone(startOf(plan.shown), original);
   if (refusal) throw refusal;
   return plan;

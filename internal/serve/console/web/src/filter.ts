@@ -29,12 +29,14 @@ export function filter(): Filter {
 
 export const live = () => numberOr("ahead", 0) === 0 && field(form, "from").value === "";
 
+export const someHeightsOnly = () => filter().floor_m !== lowestM || filter().ceiling_m !== highestM;
+
 /** Says so if the map leaves out some of what is in the air now. */
 export function filterWarning(): string | undefined {
-  const { from_ms, floor_m, ceiling_m } = filter();
+  const { from_ms } = filter();
   const limits = [
     !live() && `Not live: ${clock(from_ms)} UTC`,
-    (floor_m !== lowestM || ceiling_m !== highestM) && "Some heights only",
+    someHeightsOnly() && "Some heights only",
   ];
   return limits.filter(Boolean).join(" · ") || undefined;
 }

@@ -4,7 +4,7 @@
 import { messageOf, parseExactly, poll, readFlight } from "./api";
 import { showFlight } from "./card";
 import { button, byId, currentTab, field, make, showTab, update } from "./dom";
-import { arrange, boxes, forget, form, type Original, readPlan } from "./draft";
+import { arrange, boxes, forget, form, margins, type Original, readPlan } from "./draft";
 import { type Filing, objectionTo, type Outcome, sendAgain, sendFirst } from "./filing";
 import { resumeLive } from "./filter";
 import { startOf, times } from "./format";
@@ -148,7 +148,7 @@ export function suggestDeparture(): void {
 }
 
 /** Margins are the operator's habit. Nothing else, and least of all a priority, carries over to another flight. */
-const isMargin = (name: string) => /margin|tolerance/.test(name);
+const isMargin = (name: string) => margins.includes(name);
 
 function reset(): void {
   original = undefined;
@@ -174,6 +174,7 @@ export async function changeFlight(id: string): Promise<void> {
   field(form, "note").value = noteOf(flight);
   // A plan does not say when its drone departs, and a guess would leave one that is on time outside the new route.
   field(form, "depart").value = "";
+  forget((name) => isMargin(name) || name === "ends"); // Those in the form are another flight's.
   departureChosen = true;
   showTab("plan");
   byId("tab-plan").focus();

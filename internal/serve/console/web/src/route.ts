@@ -60,7 +60,7 @@ export function setPath(wanted: Path = { waypoints: [] }, afresh = false): void 
 /** Draws a file's route, which needs no speed or height, and says what its heights lack. */
 export async function sketch(lineName: string): Promise<Sketch> {
   const drawn = file;
-  if (!drawn) return { points: [], needs_height: true, needs_above: true };
+  if (!drawn) return { points: [], needs_height: true, needs_above: true, is_line: true };
   if (drawn.fault) throw new Refusal(400, drawn.fault, "file");
   const found = await call<Sketch>("POST", "/console/sketch", { file_base64: drawn.base64, line: lineName });
   const points = found.points.map(([lng, lat]) => L.latLng(lat, lng));

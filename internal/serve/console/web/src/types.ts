@@ -137,6 +137,7 @@ export interface Sketch {
   points: LngLat[];
   needs_height: boolean;
   needs_above: boolean;
+  is_line: boolean;
 }
 
 export interface Filter {

@@ -2,7 +2,7 @@
 
 import { bySeaLevel, call, messageOf, readReservation, Refusal } from "./api";
 import { button, type Child, field, make, update } from "./dom";
-import { askFor, form, Needs, numberIn, type Original, type Plan, titleOf, underWay } from "./draft";
+import { askFor, form, margins, Needs, numberIn, type Original, type Plan, titleOf, underWay } from "./draft";
 import { showTimeOf } from "./filter";
 import { altitudes, clock, duration, plural, startOf, times } from "./format";
 import { fitVolumes, setMarks } from "./map";
@@ -72,7 +72,8 @@ export async function judge(plan: Plan, original?: Original): Promise<Judged> {
 export function showProblem(error: unknown, notice?: string): void {
   if (error instanceof Needs) {
     error.names.forEach(askFor);
-    return verdict("warn", error.message, make("div", "row needs", ...error.names.map((name) => button("", () => field(form, name)?.focus(), titleOf(name) ?? name))));
+    const asked = make("div", "row needs", ...error.names.map((name) => button("", () => field(form, name)?.focus(), titleOf(name) ?? name)));
+    return verdict("warn", error.message, asked, ...(error.names.some((name) => margins.includes(name)) ? offerUsualMargins() : []));
   }
   const named = error instanceof Refusal ? error.field : "";
   const name = named.replace("route.", "");
@@ -80,6 +81,21 @@ export function showProblem(error: unknown, notice?: string): void {
   askFor(name);
   const subject = name === "file" ? "The file" : titleOf(name);
   verdict("bad", "This cannot be checked", notice !== undefined && make("p", "warn", notice), make("p", "", subject !== undefined && make("b", "", `${subject} `), why));
+}
+
+function offerUsualMargins(): Child[] {
+  const fill = () => {
+    for (const name of margins) field(form, name).value ||= field(form, name).placeholder;
+    field(form, "margin_m").dispatchEvent(new Event("input", { bubbles: true }));
+  };
+  return [make("p", "quiet", "A flight does not store the margins with which it was filed, so a new route needs them again."), button("other", fill, "Use the usual margins")];
+}
+
+/** Margins carry over from the last flight, and their boxes may be folded away. */
+function marginsOf({ request: { route } }: Plan): Child {
+  const [side, vertical, time, share] = margins.map((name) => Number(route?.[name] ?? field(form, name).placeholder));
+  const percent = Number((100 * share!).toPrecision(6));
+  return route && make("p", "quiet", `Margins: ${side} m to each side, ${vertical} m above and below, ${time} s, and ${percent}% of speed`);
 }
 
 /** A button that puts a value in a box. */
@@ -123,12 +139,13 @@ export function showJudged({ plan, found, displaced }: Judged, original: Origina
   // Once a plan is under way, what was cut off is in the past, unless the plan was put off.
   const short = original !== undefined && (flying ? original.cut === "delayed" : original.cut !== false) && !plan.request.route;
   const mayOverlap = isClear(found) && original !== undefined && original.flight.state !== "accepted" && original.flight.flags.length > 0;
-  const said = (notice !== undefined || short || mayOverlap) && make("div", "",
+  const said = make("div", "",
     notice !== undefined && make("p", "warn", notice),
     short && make("p", "warn", "This plan may have been granted with its first part cut off, as one is whose departure has passed. A delay does not bring that part back, so the take-off point may not be held. Draw or open the route again to hold all of it."),
+    isClear(found) && plan.lacks !== undefined && make("p", "warn", `This plan holds ${plan.lacks}. A drone that leaves it to take off or land is off its plan, and may meet another.`),
     mayOverlap && make("p", "warn", "An activated flight may keep an overlap that it has, so its flags may stay."),
   );
-  const rest = [make("p", "quiet", `${times(plan.shown)} UTC · ${altitudes(plan.shown)}`), ...meetingList(plan, displaced ?? found)];
+  const rest = [make("p", "quiet", `${times(plan.shown)} UTC · ${altitudes(plan.shown)}`), marginsOf(plan), ...meetingList(plan, displaced ?? found)];
   const displaces = displaced !== undefined && displaced.conflicts.length > 0 && howMany(displaced, "flight");
   const verb = original ? "Change" : "File";
 
@@ -150,7 +167,7 @@ export function showJudged({ plan, found, displaced }: Judged, original: Origina
     return verdict("warn", "Its start may be gone", said, button("other", file, `${action} only what the map shows`), ...rest);
   }
   if (isClear(found)) {
-    const title = overdue ? "Checking again…" : mayOverlap ? "Allowed" : "Clear";
+    const title = overdue ? "Checking again…" : mayOverlap ? "Allowed" : plan.lacks ? "Clear aloft only" : "Clear";
     return verdict(title === "Clear" ? "good" : "warn", title, said, button("primary", file, `${verb} this flight`), ...rest);
   }
   const delay = flying ? undefined : found.earliest_delay_s;
