@@ -182,9 +182,10 @@ type subscription struct {
 	dependents []index.ID
 }
 
-func (s *Server) inUse(sub *registry.Subscription) subscription {
-	count, dependents := s.Registry.Usage(sub.ID)
-	return subscription{sub, count, dependents}
+// inUse returns false for a subscription that has gone since it was read, whose count is lost.
+func (s *Server) inUse(sub *registry.Subscription) (subscription, bool) {
+	count, dependents, ok := s.Registry.Usage(sub.ID)
+	return subscription{sub, count, dependents}, ok
 }
 
 func appendSubscription(dst []byte, sub subscription) []byte {

@@ -14,12 +14,7 @@ import (
 )
 
 // SubjectOf implements provider.Intents.
-func (s *Server) SubjectOf(id index.ID) string {
-	if r := s.Registry.Reference(id); r != nil {
-		return r.Manager
-	}
-	return ""
-}
+func (s *Server) SubjectOf(id index.ID) string { return s.Registry.Manager(id) }
 
 // Cancel implements provider.Intents.
 func (s *Server) Cancel(ctx context.Context, id index.ID, token index.Token) error {

@@ -23,13 +23,18 @@ func (s *Server) getSubscription(ctx context.Context, c *call) error {
 	} else if err := s.fresh(ctx); err != nil {
 		return err
 	}
-	switch sub := s.Registry.Subscription(id); {
-	case sub == nil:
+	var used subscription
+	sub, stands := s.Registry.Subscription(id), false
+	if sub != nil {
+		used, stands = s.inUse(sub)
+	}
+	switch {
+	case !stands:
 		return refuse(http.StatusNotFound, "there is no subscription with this id")
 	case sub.Provider != c.caller.Provider || sub.Manager != c.caller.Subject:
 		return refuse(http.StatusForbidden, "this subscription has another manager")
 	default:
-		c.answerSubscription(s.inUse(sub))
+		c.answerSubscription(used)
 		return nil
 	}
 }
@@ -43,10 +48,14 @@ func (s *Server) querySubscriptions(ctx context.Context, c *call) error {
 	if len(found) > registry.MaxResults {
 		return errTooMany
 	}
+	var standing []subscription
+	for _, sub := range found {
+		if used, stands := s.inUse(sub); stands {
+			standing = append(standing, used)
+		}
+	}
 	c.Append(http.StatusOK, func(dst []byte) []byte {
-		return append(appendList(append(dst, `{"subscriptions":`...), found, func(dst []byte, sub *registry.Subscription) []byte {
-			return appendSubscription(dst, s.inUse(sub))
-		}), '}')
+		return append(appendList(append(dst, `{"subscriptions":`...), standing, appendSubscription), '}')
 	})
 	return nil
 }
@@ -85,7 +94,7 @@ func (s *Server) putSubscription(ctx context.Context, c *call) error {
 // answerPut lists what is in the subscription's area. The search comes after the
 // write, so whatever it misses is notified. The write stands, so the list has no limit.
 func (s *Server) answerPut(ctx context.Context, c *call, sub *registry.Subscription, outline *geo.Plan) error {
-	used := s.inUse(sub)
+	used, _ := s.inUse(sub) // Only its manager can have deleted it since, and then it counts nothing.
 	area, err := sub.Area(outline)
 	if err != nil {
 		return err

@@ -88,7 +88,7 @@ func (f *filing) leaveToProposer(lacks func(*Reference) bool) *Result {
 	m, result := f.machine, tooCrowded()
 	cursor := m.index.Cursor()
 	result.CheckKey = func(ctx context.Context) (*Result, uint64, error) {
-		missing, err := m.state.Load().search(ctx, m.index, f.probe)
+		missing, err := m.search(ctx, f.probe)
 		maps.DeleteFunc(missing, func(_ index.ID, r *Reference) bool { return !lacks(r) || m.Availability(r) == wire.Availability_Down })
 		return lacking(missing), cursor, err
 	}

@@ -16,6 +16,7 @@ package registry
 
 import (
 	"crypto/sha256"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,6 +34,8 @@ type Machine struct {
 	index *index.Index
 	// provider is the one whose commands are answered here, and so need their audience.
 	provider string
+	// applying is held while the index and the state change. A reader that holds it sees the two agree.
+	applying sync.RWMutex
 	state    atomic.Pointer[state]
 	listener atomic.Pointer[func(News)]
 	replaced replaced
@@ -163,6 +166,8 @@ func (m *Machine) read(party string, data []byte, bill *index.Bill) step {
 
 // Apply implements replica.Machine. A standard command gives a *Result.
 func (m *Machine) Apply(party string, command any) (result any) {
+	m.applying.Lock()
+	defer m.applying.Unlock()
 	s := m.state.Load()
 	if standard, ok := command.(*prepared); ok {
 		result = m.applyStandard(s, party, standard)
@@ -171,11 +176,14 @@ func (m *Machine) Apply(party string, command any) (result any) {
 	}
 	s.lapse(m.index.Now())
 	s.forget(m.index.Now())
+	s.settled.Store(s.trail)
 	return result
 }
 
 // Reset implements replica.Machine.
 func (m *Machine) Reset() {
+	m.applying.Lock()
+	defer m.applying.Unlock()
 	m.interrupt()
 	m.index.Reset()
 	m.state.Store(newState())
@@ -272,6 +280,8 @@ func (o observer) Changed(change index.Change) {
 	if e == nil {
 		e = change.Closed
 	}
+	s.touched(e.ID)
+	s.touched(e.Flight)
 	switch old := change.Old; {
 	case e.Source == index.FromStandard:
 		if r := s.references.get(e.ID); change.New == nil && e.State == index.Ended && r != nil {

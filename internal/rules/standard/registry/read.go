@@ -13,12 +13,12 @@ import (
 // Reads may run on any goroutine. They show the local copy: take a replica
 // barrier first if they must be fresh.
 
-// Reference returns the open entry with this id, native or not, or nil.
+// Reference returns the open entry with this id, native or not, or nil. It waits for a command
+// that is being applied, so an observer must not call it.
 func (m *Machine) Reference(id index.ID) *Reference {
-	s := m.state.Load()
-	e := m.index.Get(id)
-	s.mu.RLock()
-	defer s.mu.RUnlock()
+	m.applying.RLock()
+	defer m.applying.RUnlock()
+	s, e := m.state.Load(), m.index.Get(id)
 	if r := s.references.get(id); r != nil || e == nil || e.Source == index.FromStandard || e.State.Closed() {
 		return r
 	} else if r := s.native(e); r.ID == id { // A stray's hazard is no reference.
@@ -27,13 +27,24 @@ func (m *Machine) Reference(id index.ID) *Reference {
 	return nil
 }
 
-// Search returns, by id, the constraints or the operational intents that match an area. It stops once ctx ends.
+// Manager returns the manager of a standard reference, or "". It waits for no command.
+func (m *Machine) Manager(id index.ID) string {
+	s := m.state.Load()
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if r := s.references.get(id); r != nil {
+		return r.Manager
+	}
+	return ""
+}
+
+// Search returns, by id, the constraints or the operational intents that match an area at one moment. It stops once ctx ends.
 func (m *Machine) Search(ctx context.Context, area *geo.Plan, constraints bool) ([]*Reference, error) {
 	q, err := newProbe(area)
 	if err != nil {
 		return nil, err
 	}
-	f, err := m.state.Load().search(ctx, m.index, q)
+	f, err := m.search(ctx, q)
 	if err != nil {
 		return nil, err
 	}
@@ -102,8 +113,8 @@ func (m *Machine) Subscriptions(provider, manager string, area *geo.Plan, now in
 	return subs
 }
 
-// Usage returns a subscription's notification index, and the intents that depend on it.
-func (m *Machine) Usage(id index.ID) (count uint32, dependents []index.ID) {
+// Usage returns a subscription's notification index, and the intents that depend on it. It returns false if the subscription has gone.
+func (m *Machine) Usage(id index.ID) (count uint32, dependents []index.ID, ok bool) {
 	s := m.state.Load()
 	s.mu.RLock()
 	counts := s.tally
@@ -113,9 +124,9 @@ func (m *Machine) Usage(id index.ID) (count uint32, dependents []index.ID) {
 	})
 	s.mu.RUnlock()
 	if counts != nil {
-		count, _ = counts.Count(id)
+		count, ok = counts.Count(id)
 	}
-	return count, dependents
+	return count, dependents, ok
 }
 
 // Area returns an area's outline during the subscription's times, at any altitude.

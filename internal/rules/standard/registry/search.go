@@ -25,8 +25,8 @@ func (f found) sorted() []*Reference {
 	return slices.SortedFunc(maps.Values(f), func(a, b *Reference) int { return a.ID.Compare(b.ID) })
 }
 
-// search returns the references that meet the probe. It misses none that does not change meanwhile.
-func (s *state) search(ctx context.Context, x *index.Index, q *probe) (found, error) {
+// gather returns the references that meet the probe. It is right only about those that do not change meanwhile.
+func (s *state) gather(ctx context.Context, x *index.Index, q *probe) (found, error) {
 	f := found{}
 	var page index.Page
 	for _, a := range q.areas {

@@ -96,6 +96,8 @@ func (m *Machine) Restore(r io.Reader, want [32]byte) error {
 			return index.ErrWrongHash
 		}
 	}
+	m.applying.Lock()
+	defer m.applying.Unlock()
 	if err := m.index.Restore(in, ofIndex); err != nil {
 		return err
 	}
