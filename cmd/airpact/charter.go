@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -58,7 +59,7 @@ func charterShowCommand() *cobra.Command {
 		}
 		shown, a := present, (*charter.Amendment)(nil)
 		if len(paths) > 0 {
-			a, err = readAmendment(paths[0])
+			a, err = readAmendment(paths[0], present)
 			if err != nil {
 				return err
 			}
@@ -99,7 +100,8 @@ func printCharter(out io.Writer, c *charter.Charter) error {
 	return table.Flush()
 }
 
-func readAmendment(path string) (*charter.Amendment, error) {
+// readAmendment reads what is proposed for the charter present.
+func readAmendment(path string, present *charter.Charter) (*charter.Amendment, error) {
 	var a charter.Amendment
 	if err := node.ReadJSON(path, &a); err != nil {
 		return nil, err
@@ -107,7 +109,7 @@ func readAmendment(path string) (*charter.Amendment, error) {
 	if a.Charter == nil {
 		return nil, fmt.Errorf("%s is not an amendment: make one with 'airpact charter propose'", path)
 	}
-	if err := a.Charter.Validate(); err != nil {
+	if err := cmp.Or(present.CheckNewKeys(a.Charter), a.Charter.Validate()); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return &a, nil
@@ -140,16 +142,17 @@ func charterSignCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "sign AMENDMENT", Short: "Add this provider's signature to an amendment's file", Args: cobra.ExactArgs(1)}
 	against := cmd.Flags().String("against", "", "a file with the charter in force, to sign on a machine that cannot reach the pool")
 	return memberCommand(cmd, func(m *pool.Member, paths []string) error {
-		a, err := readAmendment(paths[0])
-		if err != nil {
-			return err
-		}
 		var present *charter.Charter
+		var err error
 		if *against != "" {
 			present, err = node.ReadCharter(*against)
 		} else {
 			present, err = m.Charter(cmd.Context())
 		}
+		if err != nil {
+			return err
+		}
+		a, err := readAmendment(paths[0], present)
 		if err != nil {
 			return err
 		}
@@ -178,7 +181,7 @@ func charterApplyCommand() *cobra.Command {
 		}
 		merged := &charter.Amendment{Signatures: map[string][]byte{}}
 		for _, path := range paths {
-			a, err := readAmendment(path)
+			a, err := readAmendment(path, present)
 			if err != nil {
 				return err
 			}

@@ -66,7 +66,7 @@ func charterProposeCommand() *cobra.Command {
 		}
 		// Earlier command lines cannot read Remembers, and only a removal needs it. That provider may found a book before this applies.
 		a.Remembers = slices.ContainsFunc(present.Providers, func(p charter.Provider) bool { return a.Charter.Provider(p.ID) == nil })
-		if err := a.Charter.Validate(); err != nil {
+		if err := cmp.Or(present.CheckNewKeys(a.Charter), a.Charter.Validate()); err != nil {
 			return err
 		}
 		if len(pool.Changes(present, a.Charter)) == 0 {

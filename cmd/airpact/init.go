@@ -201,6 +201,11 @@ provider's nodes. A provider admitted to a live pool needs the two files that
 		if charters.First.Version != 1 || charters.First.Pool != charters.Present.Pool {
 			return errors.New("give the pool's first charter (version 1), and then its present one if that differs")
 		}
+		if len(paths) == 1 { // A founding charter may have been edited by hand.
+			if err := new(charter.Charter).CheckNewKeys(charters.First); err != nil {
+				return err
+			}
+		}
 		if err := m.Join(charters); err != nil {
 			return err
 		}

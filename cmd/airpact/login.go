@@ -36,7 +36,7 @@ $AIRPACT_CLIENT_SECRET.`,
 	flags.StringVar(&config.ClientID, "client-id", "airpact", "this program's name at the issuer")
 	flags.StringSliceVar(&config.Scopes, "scope", []string{"openid"}, "the scopes to ask for")
 	port := flags.Int("port", 0, "the port to be redirected to (default: any that is free)")
-	idToken := flags.Bool("id-token", false, "print the ID token, for an issuer whose access tokens are not signed for your provider")
+	idToken := flags.Bool("id-token", false, "print the ID token, for a provider whose logins have id_tokens set")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx, cancel := context.WithTimeout(cmd.Context(), operatorPatience)
 		defer cancel()

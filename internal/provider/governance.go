@@ -64,6 +64,11 @@ func (p *Provider) Charter(ctx context.Context) (*charter.Charter, error) {
 // Amend applies an amendment that a majority has signed, and returns the new charter.
 // judgedOn is the Version of the charter under which the caller counted the seats.
 func (p *Provider) Amend(ctx context.Context, c Caller, amendment *charter.Amendment, judgedOn uint64) (*charter.Charter, error) {
+	if amendment.Charter != nil {
+		if err := p.index.Charter().CheckNewKeys(amendment.Charter); err != nil {
+			return nil, invalid("body", "%v", err)
+		}
+	}
 	return p.changeCharter(ctx, c, charter.Change{Amendment: amendment}, judgedOn)
 }
 

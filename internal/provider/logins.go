@@ -137,10 +137,13 @@ func (p *Provider) login(token string) (Caller, error) {
 		return Caller{}, badLogin("the provider has recovered from a loss of its records, and has yet to confirm the settings for logins")
 	}
 	claims := jwt.MapClaims{}
-	until, err := p.loginKeys.Verify(token, issuers.Issuer{Name: l.Issuer, KeysURL: l.KeysURL, Audiences: []string{l.Audience}}, claims, time.UnixMicro(p.expiryTime()))
+	by := issuers.Issuer{Name: l.Issuer, KeysURL: l.KeysURL, Audiences: []string{l.Audience}, IDTokens: l.IDTokens}
+	until, err := p.loginKeys.Verify(token, by, claims, time.UnixMicro(p.expiryTime()))
 	switch {
 	case errors.Is(err, issuers.ErrNoKeys):
 		return Caller{}, failure(http.StatusServiceUnavailable, "no_issuer", "the login cannot be judged yet: %v", issuers.ErrNoKeys)
+	case errors.Is(err, issuers.ErrIDToken):
+		return Caller{}, badLogin("%v, unless the provider sets id_tokens for its logins", issuers.ErrIDToken)
 	case errors.Is(err, jwt.ErrTokenExpired):
 		return Caller{}, p.expired(badLogin("%v", err))
 	case err != nil:

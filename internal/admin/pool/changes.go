@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/airpact/airpact/internal/rules/charter"
 )
@@ -43,6 +44,9 @@ func differences(path string, before, after any) []string {
 	was, wasOrder := fields(before)
 	is, isOrder := fields(after)
 	if was == nil || is == nil {
+		if strings.Contains(text(before), "PRIVATE KEY") { // An earlier release may have let one in.
+			before = "a private key"
+		}
 		return []string{fmt.Sprintf("change %s from %s to %s", path, text(before), text(after))}
 	}
 	var lines []string

@@ -37,7 +37,9 @@ func TestOnlyAFewForgedTokensAreCheckedAtOnce(t *testing.T) {
 	jwt.RegisterSigningMethod(method.Alg(), func() jwt.SigningMethod { return method })
 	forged, err := jwt.NewWithClaims(method, jwt.MapClaims{"iss": "issuer"}).SignedString(nil)
 	require.NoError(t, err)
-	by := Issuer{Name: "issuer", Key: &rsa.PublicKey{N: new(big.Int).Lsh(big.NewInt(1), leastKeyBits)}, Methods: []string{method.Alg()}}
+	by := Issuer{Name: "issuer", Key: &rsa.PublicKey{N: new(big.Int).Lsh(big.NewInt(1), leastKeyBits)}}
+	defer func(usual []string) { publicKeyMethods = usual }(publicKeyMethods)
+	publicKeyMethods = []string{method.Alg()}
 	keys := NewKeys(slog.New(slog.DiscardHandler))
 	defer keys.Close()
 	var flood sync.WaitGroup

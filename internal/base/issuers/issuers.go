@@ -3,7 +3,7 @@
 package issuers
 
 import (
-	"crypto/rsa"
+	"crypto"
 	"errors"
 	"fmt"
 	"net"
@@ -33,11 +33,11 @@ type Issuer struct {
 	Name string
 	// KeysURL is where it publishes its keys. Without one, Key is its only key.
 	KeysURL string
-	Key     *rsa.PublicKey
+	Key     crypto.PublicKey
 	// Audiences has at least one name, and a token's "aud" must include one of them.
 	Audiences []string
-	// Methods are the algorithms that it may sign with. The default is any with a public key.
-	Methods []string
+	// IDTokens takes its ID tokens, as well as its access tokens.
+	IDTokens bool
 }
 
 // checking holds an item for each token that is being checked. Anyone can send one, and its operator
@@ -50,13 +50,10 @@ func (k *Keys) Verify(text string, by Issuer, claims jwt.Claims, now time.Time) 
 	if len(text) > maxTokenBytes {
 		return until, fmt.Errorf("it is over %d bytes", maxTokenBytes)
 	}
-	if by.Methods == nil {
-		by.Methods = publicKeyMethods
-	}
 	checking <- struct{}{}
 	defer func() { <-checking }()
 	_, err = jwt.ParseWithClaims(text, claims, func(t *jwt.Token) (any, error) { return k.keyFor(by, t) },
-		jwt.WithValidMethods(by.Methods), jwt.WithExpirationRequired(), jwt.WithLeeway(Leeway), jwt.WithTimeFunc(func() time.Time { return now }))
+		jwt.WithValidMethods(publicKeyMethods), jwt.WithExpirationRequired(), jwt.WithLeeway(Leeway), jwt.WithTimeFunc(func() time.Time { return now }))
 	if err != nil {
 		return until, err
 	}
@@ -73,14 +70,19 @@ func (k *Keys) keyFor(by Issuer, t *jwt.Token) (key jwt.VerificationKey, err err
 	if name, _ := t.Claims.GetIssuer(); name != by.Name {
 		return nil, fmt.Errorf("its iss must be %q", by.Name)
 	}
+	all := jwt.MapClaims{}
+	_, _, _ = jwt.NewParser().ParseUnverified(t.Raw, all) // It has just been parsed into the caller's claims.
+	if err := checkKind(t.Header, all, by.IDTokens); err != nil {
+		return nil, err
+	}
 	key = by.Key
 	if by.KeysURL != "" {
 		if key, err = k.follow(by.KeysURL).signer(t); err != nil {
 			return nil, err
 		}
 	}
-	if key, isRSA := key.(*rsa.PublicKey); isRSA && (key == nil || key.N.BitLen() < leastKeyBits) {
-		return nil, fmt.Errorf("it needs an RSA key of %d bits or more", leastKeyBits)
+	if err := checkStrength(key); err != nil {
+		return nil, fmt.Errorf("its issuer's key %w", err)
 	}
 	return key, nil
 }

@@ -20,6 +20,9 @@ import (
 const (
 	// A set is read at least every refresh, or retryPause after a failure, and never twice within rereadPause.
 	refresh, retryPause, rereadPause = time.Minute, 5 * time.Second, 500 * time.Millisecond
+	// keepKeys is how long keys stand that cannot be read again. Whoever keeps a node from its issuer
+	// could otherwise use a withdrawn key for ever. A day outlasts nearly every outage.
+	keepKeys = 24 * time.Hour
 	// maxWithdrawn is about how many of a set's former keys are remembered.
 	maxWithdrawn = 16
 	// keysWait is how long a token waits for a reading, which itself may go on for fetchWait.
@@ -32,7 +35,7 @@ var ErrNoKeys = errors.New("its issuer's published keys could not be read")
 // web follows no redirect, which could lead to a host that nobody agreed to.
 var web = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 
-// Keys holds JSON Web Key Sets by URL. It keeps the last good copy of each while its server is down.
+// Keys holds JSON Web Key Sets by URL. It keeps the last good copy of each for keepKeys while its server is down.
 type Keys struct {
 	logger *slog.Logger
 	mu     sync.Mutex
@@ -49,7 +52,18 @@ type keySet struct {
 }
 
 // known is the keys of the latest reading that succeeded, and some that earlier ones had.
-type known struct{ published, withdrawn keyring }
+type known struct {
+	published, withdrawn keyring
+	read                 time.Time
+}
+
+// signer returns the key that signed a token, if that was published lately.
+func (k *known) signer(t *jwt.Token) jwt.VerificationKey {
+	if time.Since(k.read) > keepKeys {
+		return nil
+	}
+	return k.published.signer(t)
+}
 
 // reading is one attempt to read a set. Once done is closed, keys is nil if it failed.
 type reading struct {
@@ -126,14 +140,14 @@ func (k *known) after(published keyring) *known {
 			withdrawn[key] = public
 		}
 	}
-	return &known{published, withdrawn}
+	return &known{published, withdrawn, time.Now()}
 }
 
 // signer returns the published key that signed a token. If it knows of none, it reads the set again
 // first, and gives up its item of checking meanwhile.
 func (s *keySet) signer(t *jwt.Token) (jwt.VerificationKey, error) {
 	next := s.next.Load()
-	if key := s.known.Load().published.signer(t); key != nil {
+	if key := s.known.Load().signer(t); key != nil {
 		return key, nil
 	}
 	select {
@@ -149,7 +163,7 @@ func (s *keySet) signer(t *jwt.Token) (jwt.VerificationKey, error) {
 	}
 	checking <- struct{}{}
 	now := s.known.Load()
-	switch key := now.published.signer(t); {
+	switch key := now.signer(t); {
 	case key != nil:
 		return key, nil
 	case heard, now.withdrawn.signer(t) != nil: // While the issuer is silent, only a key that it has withdrawn is known to be bad.

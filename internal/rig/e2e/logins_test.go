@@ -145,6 +145,11 @@ func TestLogins(t *testing.T) {
 		require.Contains(t, airpact(t, "operators", "whose", flight.Reservation, "--dir", p.Dir), "auth0~7Cann")
 		again := savedAs(t, "token", issuer.signIn(t, &mockoidc.MockUser{Subject: "auth0|ann"}, "--id-token")+"\n")
 		require.Contains(t, airpact(t, "flights", "--dir", p.Dir, "--token-file", again), flight.ID)
+		identity := issuer.token(t, "ann", jwt.MapClaims{"at_hash": "of an access token"})
+		everywhere(t, 401, identity, "an ID token")
+		set(t, client.Logins{Issuer: settings.Issuer, Audience: settings.Audience, IDTokens: true})
+		everywhere(t, 0, identity, "the provider asked for ID tokens")
+		set(t, settings)
 		for _, other := range []string{"bob", "auth0~7Cann", "@provider"} {
 			_, err := owner.WithToken(issuer.token(t, other, nil)).Flight(patient(t), flight.ID)
 			require.Equal(t, 404, client.StatusOf(err), other)

@@ -144,7 +144,7 @@ type Issuer struct {
 	// Name is the tokens' "iss" claim.
 	Name     string `json:"name"`
 	Provider string `json:"provider"`
-	// PublicKeyPEM is the RSA key that verifies the tokens.
+	// PublicKeyPEM is the key that verifies the tokens.
 	PublicKeyPEM string `json:"public_key_pem,omitempty"`
 	// KeysURL, in its place, is where the issuer publishes its keys as a JSON Web Key Set.
 	KeysURL string `json:"keys_url,omitempty"`

@@ -1589,6 +1589,7 @@ components:
         issuer: {type: string, description: "Its URL, as in a token's `iss`."}
         audience: {type: string, description: "A token's `aud` must include this."}
         keys_url: {type: string, description: "Where it publishes its keys. If this is left out, the node asks the issuer."}
+        id_tokens: {type: boolean, description: "Take its ID tokens too, for an issuer whose access tokens cannot be checked."}
         operator_claim: {type: string, description: "The claim, or path of claims, that names the operator. The default is `sub`."}
         roles_claim: {type: string, description: "The one that names its roles. The default is `roles`."}
         roles:

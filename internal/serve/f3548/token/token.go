@@ -1,4 +1,4 @@
-// Package token makes and checks the RS256 access tokens of the ASTM F3548 API.
+// Package token makes and checks the access tokens of the ASTM F3548 API.
 package token
 
 import (

@@ -1,7 +1,7 @@
 package token
 
 import (
-	"crypto/rsa"
+	"crypto"
 	"errors"
 	"net/netip"
 	"net/url"
@@ -39,7 +39,7 @@ func (c *Caller) May(scopes ...string) bool {
 type Verifier struct {
 	// Charter is that version.
 	Charter   *charter.Charter
-	keys      []*rsa.PublicKey // beside its issuers; nil for one that has none in the charter
+	keys      []crypto.PublicKey // beside its issuers; nil for one that has no usable key in the charter
 	published *issuers.Keys
 	hosts     []string // of the provider's nodes
 	good      *lru.Cache[string, *Caller]
@@ -50,7 +50,7 @@ func NewVerifier(c *charter.Charter, provider string, published *issuers.Keys) *
 	v := &Verifier{Charter: c, published: published}
 	v.good, _ = lru.New[string, *Caller](cached) // Only a size below 1 is an error.
 	for _, issuer := range c.Standard.Issuers {
-		key, _ := jwt.ParseRSAPublicKeyFromPEM([]byte(issuer.PublicKeyPEM))
+		key, _ := issuers.ParseKey(issuer.PublicKeyPEM)
 		v.keys = append(v.keys, key)
 	}
 	if p := c.Provider(provider); p != nil {
@@ -105,7 +105,7 @@ func (v *Verifier) check(text string, i int, now time.Time) (*Caller, error) {
 	var c claims
 	recheck, err := v.published.Verify(text, issuers.Issuer{
 		Name: issuer.Name, KeysURL: issuer.KeysURL, Key: v.keys[i],
-		Audiences: slices.Concat(v.hosts, issuer.Audiences), Methods: []string{jwt.SigningMethodRS256.Name},
+		Audiences: slices.Concat(v.hosts, issuer.Audiences),
 	}, &c, now)
 	if err != nil {
 		return nil, err
