@@ -53,10 +53,12 @@ func (s *socket) Read(p []byte) (int, error) {
 	case s.read.moved == 0:
 		return 0, io.EOF
 	}
+	filled(p[:s.read.moved])
 	return s.read.moved, nil
 }
 
 func (s *socket) Write(p []byte) (n int, err error) {
+	sent(p)
 	for ; n < len(p); n += s.write.moved {
 		s.write.bytes = p[n:]
 		if err := s.raw.Write(s.write.try); err != nil {
@@ -70,6 +72,7 @@ func (s *socket) Write(p []byte) (n int, err error) {
 }
 
 func (s *socket) offer(p []byte) int {
+	sent(p)
 	s.offered.bytes = p
 	if len(p) == 0 || s.raw.Write(s.offered.try) != nil || s.offered.errno != 0 {
 		return 0

@@ -1,0 +1,6 @@
+//go:build !race
+
+package rawtcp
+
+func filled([]byte) {}
+func sent([]byte)   {}
