@@ -57,7 +57,9 @@ func (v *volume) checkPositions(positions []LngLat) *FieldError {
 		}
 	}
 	if v.isCircle() && !(v.radiusM >= MinRadiusM && v.radiusM <= MaxRadiusM) {
-		return fieldError(".circle.radius_m", "must be between %v and %v metres", MinRadiusM, MaxRadiusM)
+		wrong := fieldError(".circle.radius_m", "must be between %v and %v metres", MinRadiusM, MaxRadiusM)
+		wrong.TooLarge = v.radiusM > MaxRadiusM
+		return wrong
 	}
 	return nil
 }
@@ -72,7 +74,9 @@ func checkRing(ring []vec, positions []LngLat) *FieldError {
 	for _, corner := range ring[1:] {
 		next := corner.minus(ring[0])
 		if next.dot(next) > maxReach*maxReach {
-			return fieldError(".polygon", "is too large: every vertex must be within %d km of the first", maxReachM/1000)
+			wrong := fieldError(".polygon", "is too large: every vertex must be within %d km of the first", maxReachM/1000)
+			wrong.TooLarge = true
+			return wrong
 		}
 		twiceArea = twiceArea.plus(spoke.cross(next))
 		perimeter += next.minus(spoke).taxicab()

@@ -52,6 +52,8 @@ type Volume struct {
 type FieldError struct {
 	Field   string // such as "volumes[3].polygon"
 	Problem string
+	// TooLarge says that the problem is an outline's size, so that its parts might do.
+	TooLarge bool
 }
 
 func (e *FieldError) Error() string { return e.Field + ": " + e.Problem }

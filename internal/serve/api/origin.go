@@ -106,6 +106,9 @@ func (c *Call) origin() (attempts.Origin, error) {
 	if err != nil {
 		return origin, invalid(client.BasisHeader, "must be 0, or the value from an earlier answer")
 	}
+	if !origin.Relayed { // Its basis dates it, so a client that has only finished sending is served (RFC 9112, 9.6).
+		origin.HungUp = nil
+	}
 	origin.State(attempts.Basis(basis), c.server.config.Index, c.server.config.IndexLog)
 	if name := c.Request.Header[client.CallHeader]; len(name) > 0 && name[0] != "" {
 		origin.Call = strings.Join([]string{c.Caller.Operator, c.Request.Method, c.Request.URL.Path, name[0]}, "\x00")

@@ -54,7 +54,9 @@ const (
 	requestWait = 4 * time.Second
 	// sendWait is how long a client has to take its answer, from when it asked.
 	sendWait = 20 * time.Second
-	idleWait = 2 * time.Minute
+	// idleWait outlasts the time for which load balancers keep an idle connection: 600 s on Google Cloud, and an
+	// hour in Envoy. A request that crosses the node's close is lost. Package web bounds how many are open.
+	idleWait = 65 * time.Minute
 )
 
 // Log is a replicated log, as the API reads it.

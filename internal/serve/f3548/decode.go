@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/http"
 	"strings"
 	"time"
 
@@ -166,23 +167,27 @@ var standardNames = strings.NewReplacer(
 	".floor_m", ".volume.altitude_lower", ".ceiling_m", ".volume.altitude_upper", ".start", ".time_start", ".end", ".time_end",
 )
 
-// checked words geo's errors with the standard's names, and limits each outline's area.
-func checked(field string, p *geo.Plan, err error, limitKm2 float64) (*geo.Plan, error) {
+// checked words geo's errors with the standard's names, and limits each outline's area. One that is too large gets the status tooLarge.
+func checked(field string, p *geo.Plan, err error, limitKm2 float64, tooLarge int) (*geo.Plan, error) {
 	if wrong, ok := errors.AsType[*geo.FieldError](err); ok {
-		return nil, invalid(strings.Replace(standardNames.Replace(wrong.Field), "area", field, 1), wrong.Problem)
+		status := http.StatusBadRequest
+		if wrong.TooLarge {
+			status = tooLarge
+		}
+		return nil, refuse(status, "%s: %s", strings.Replace(standardNames.Replace(wrong.Field), "area", field, 1), wrong.Problem)
 	} else if err != nil {
 		return nil, err
 	}
 	for i := range p.Len() {
 		if p.AreaKm2(i) > limitKm2 {
-			return nil, invalid(field, fmt.Sprintf("an outline may cover at most %v km²", limitKm2))
+			return nil, refuse(tooLarge, "%s: an outline may cover at most %v km²", field, limitKm2)
 		}
 	}
 	return p, nil
 }
 
 // readArea reads a volume that only selects. One with no duration or no height is given the least.
-func readArea(field string, in *volume4D) (*geo.Plan, error) {
+func readArea(field string, in *volume4D, tooLarge int) (*geo.Plan, error) {
 	v, err := in.read(field)
 	if err != nil {
 		return nil, err
@@ -194,7 +199,7 @@ func readArea(field string, in *volume4D) (*geo.Plan, error) {
 		v.CeilingM = math.Nextafter(v.CeilingM, math.Inf(1))
 	}
 	area, err := geo.NewArea(v)
-	return checked(field, area, err, maxAreaKm2)
+	return checked(field, area, err, maxAreaKm2, tooLarge)
 }
 
 // readQuery reads a search's body, and waits until the search will be fresh.
@@ -205,7 +210,7 @@ func (s *Server) readQuery(ctx context.Context, c *call) (*geo.Plan, error) {
 	if err := c.decode(&in); err != nil {
 		return nil, err
 	}
-	area, err := readArea("area_of_interest", in.Area)
+	area, err := readArea("area_of_interest", in.Area, http.StatusRequestEntityTooLarge)
 	if err != nil {
 		return nil, err
 	} else if err := s.fresh(ctx); err != nil {
@@ -237,5 +242,5 @@ func readExtents(extents []volume4D, k kind, now time.Time) (plan *geo.Plan, err
 		return nil, invalid("extents", "are wholly in the past")
 	}
 	plan, err = geo.NewPlan(volumes)
-	return checked("extents", plan, err, k.maxAreaKm2)
+	return checked("extents", plan, err, k.maxAreaKm2, http.StatusRequestEntityTooLarge)
 }

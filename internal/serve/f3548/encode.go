@@ -1,6 +1,7 @@
 package f3548
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 
@@ -42,14 +43,22 @@ func appendTimes(dst []byte, start, end int64) []byte {
 // view writes references as one caller may see them.
 type view struct {
 	registry *registry.Machine
-	// caller is nil for one who sees every OVN.
+	// caller is nil for a notification.
 	caller *token.Caller
+	// showsOVNs is set where this node speaks as the references' USS.
+	showsOVNs bool
 	// nodeURL is where native entries' details are: here, since every node has them.
 	nodeURL string
+	// nativeManager, if set, is shown as the manager of every native entry. A USS takes news of a
+	// reference only from its manager, and a node with client credentials can post under no other name.
+	nativeManager string
 }
 
 func (s *Server) view(caller *token.Caller) *view {
 	v := &view{registry: s.Registry, caller: caller}
+	if caller == nil || caller.Provider == s.Provider { // A rival's USS is notified by its own provider's node.
+		v.nativeManager = s.usses.subject()
+	}
 	if n, _ := s.Registry.Index().Charter().Node(s.Node); n != nil {
 		v.nodeURL = n.URL
 	}
@@ -57,15 +66,15 @@ func (s *Server) view(caller *token.Caller) *view {
 }
 
 func (v *view) appendReference(dst []byte, r *registry.Reference) []byte {
-	ovn, url := hiddenOVN, r.URL
-	if v.caller == nil || r.Manager == v.caller.Subject && r.Owner == v.caller.Provider {
+	ovn, url, manager := hiddenOVN, r.URL, r.ManagerName()
+	if v.showsOVNs || r.Manager == v.caller.Subject && r.Owner == v.caller.Provider {
 		ovn = r.OVN()
 	}
 	if r.IsNative() {
-		url = v.nodeURL
+		url, manager = v.nodeURL, cmp.Or(v.nativeManager, manager)
 	}
 	dst = api.AppendID(append(dst, `{"id":`...), r.ID)
-	dst = api.AppendString(append(dst, `,"manager":`...), r.ManagerName())
+	dst = api.AppendString(append(dst, `,"manager":`...), manager)
 	dst = api.AppendString(append(dst, `,"uss_availability":`...), v.registry.Availability(r).String())
 	dst = strconv.AppendUint(append(dst, `,"version":`...), uint64(r.Revision), 10)
 	dst = api.AppendString(append(dst, `,"ovn":`...), ovn)
@@ -103,6 +112,7 @@ func (v *view) appendObstacles(dst []byte, result *registry.Result) []byte {
 
 // appendDetails appends a native entry's reference and details.
 func (v *view) appendDetails(dst []byte, r *registry.Reference) []byte {
+	v.showsOVNs = true
 	dst = v.appendReference(append(dst, `{"reference":`...), r)
 	nominal, offNominal := r.Volumes()
 	dst = appendList(append(dst, `,"details":{"volumes":`...), nominal, appendVolume)

@@ -279,7 +279,7 @@ func (s *Server) details(k kind) handler {
 		r, err := s.findNative(ctx, c, k)
 		if err == nil {
 			c.Append(http.StatusOK, func(dst []byte) []byte {
-				return append(s.view(nil).appendDetails(append(dst, `{"`+k.name+`":`...), r), '}')
+				return append(s.view(c.caller).appendDetails(append(dst, `{"`+k.name+`":`...), r), '}')
 			})
 		}
 		return err

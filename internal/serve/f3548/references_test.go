@@ -134,7 +134,8 @@ func TestOffNominalIsAHazardAndComingBackIsACommit(t *testing.T) {
 	state := func(name string, at spot) object {
 		return with(r.intent(at), "state", name, "new_subscription", implicit)
 	}
-	one.refused(400, state("Activated", spot{}))
+	one.refused(400, state("Nonconforming", spot{}))
+	one.refused(400, state("Contingent", spot{}))
 	f, other := one.create(r.intent(spot{})), two.create(with(r.intent(spot{eastM: 1000}), "priority", 0))
 	one.call(400, http.MethodPut, f.next, with(r.intent(spot{}), "state", "Activated"))
 	r.client("alpha", "one", token.StrategicCoordination).call(403, http.MethodPut, f.next, state("Nonconforming", spot{}))
@@ -226,7 +227,7 @@ func TestBadInputIsRefusedByName(t *testing.T) {
 	good, _ := json.Marshal(r.intent(spot{}))
 	for old, bad := range map[string][2]string{
 		`"M"`: {`"FT"`, "outline_circle"}, `"W84"`: {`"SFC"`, "altitude_lower"}, `"lat":0`: {`"lat":91`, "outline_circle"},
-		`"RFC3339"`: {`"ISO"`, "time_start"}, `"value":30`: {`"value":-5`, "altitude_upper"}, `"value":100`: {`"value":100000`, "km²"},
+		`"RFC3339"`: {`"ISO"`, "time_start"}, `"value":30`: {`"value":-5`, "altitude_upper"},
 		`"time_end"`: {`"x"`, "time_end"}, `"altitude_upper"`: {`"x"`, "altitude_upper"}, `"Accepted"`: {`"Ended"`, "state"},
 		`https:`: {`http:`, "uss_base_url"}, `"state"`: {`"key":1,"state"`, "key"}, `{"extents"`: {`{{`, "body"},
 		`"outline_circle"`: {`"outline_polygon":{"vertices":[]},"outline_circle"`, "either"},
@@ -234,7 +235,7 @@ func TestBadInputIsRefusedByName(t *testing.T) {
 		body := strings.Replace(string(good), old, bad[0], 1)
 		require.Contains(t, one.call(400, http.MethodPut, intents+uuid.NewString(), []byte(body)).Get("message").String(), bad[1], body)
 	}
-	for _, ring := range []string{`[[0,0],[0,0.01],[0.01,0],[0,0]]`, `[[0,0],[0.01,0.01],[0,0.01],[0.01,0]]`, `[[0,0],[0,1],[1,1],[1,0]]`} {
+	for _, ring := range []string{`[[0,0],[0,0.01],[0.01,0],[0,0]]`, `[[0,0],[0.01,0.01],[0,0.01],[0.01,0]]`} {
 		var points [][2]float64
 		var vertices []object
 		require.NoError(t, json.Unmarshal([]byte(ring), &points))

@@ -2,6 +2,7 @@ package f3548
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
@@ -110,6 +111,11 @@ type testNode struct {
 }
 
 func newRig(t *testing.T, edits ...func(*charter.Charter)) *rig {
+	return newRigWith(t, nil, edits...)
+}
+
+// newRigWith gives some providers' nodes another source of tokens than their own key.
+func newRigWith(t *testing.T, tokens map[string]token.Source, edits ...func(*charter.Charter)) *rig {
 	r := &rig{T: t, nodes: map[string]*testNode{}, start: time.Now().Add(time.Hour).Truncate(time.Second)}
 	var members []charter.Provider
 	var standard charter.Standard
@@ -136,7 +142,7 @@ func newRig(t *testing.T, edits ...func(*charter.Charter)) *rig {
 		s := New(Config{
 			Node: id, Provider: id, Version: "v1", Registry: n.machine, Log: n, Network: n, Notifies: func() bool { return !n.offDuty.Load() },
 			Undos:  n.Undos,
-			Tokens: issuerKeys()[id].Signer, Now: now, Logger: logger, Proposer: &attempts.Proposer{Provider: id, Index: x, Log: n, Now: frozen},
+			Tokens: cmp.Or[token.Source](tokens[id], issuerKeys()[id].Signer), Now: now, Logger: logger, Proposer: &attempts.Proposer{Provider: id, Index: x, Log: n, Now: frozen},
 		}, n.api)
 		n.server = s
 		var running sync.WaitGroup

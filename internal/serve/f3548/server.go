@@ -121,16 +121,19 @@ func (s *Server) Run(ctx context.Context) {
 	parts.Go(func() { s.relay.serve(ctx, s.api.HTTPServer()) })
 	parts.Go(func() { s.notifier.run(ctx) })
 	parts.Go(func() { s.showForks(ctx) })
+	parts.Go(func() { s.usses.learnSubject(ctx) })
 	parts.Go(func() { s.learner.run(ctx) })
 	parts.Wait()
 	s.keys.Close()
 	s.usses.client.CloseIdleConnections()
 }
 
+// flying has the scopes with which intents are read and written.
+var flying = []string{token.StrategicCoordination, token.ConformanceMonitoring}
+
 func (s *Server) routes() map[string]route {
 	const intents, constraints, subscriptions = "/dss/v1/operational_intent_references", "/dss/v1/constraint_references", "/dss/v1/subscriptions"
 	var (
-		flying      = []string{token.StrategicCoordination, token.ConformanceMonitoring}
 		managing    = []string{token.ConstraintManagement}
 		constrained = []string{token.ConstraintManagement, token.ConstraintProcessing}
 		subscribing = []string{token.StrategicCoordination, token.ConstraintProcessing}

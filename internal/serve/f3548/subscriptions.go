@@ -3,6 +3,7 @@ package f3548
 import (
 	"context"
 	"net/http"
+	"strings"
 
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/geo"
@@ -75,7 +76,10 @@ func (s *Server) putSubscription(ctx context.Context, c *call) error {
 	} else if err := checkURL("uss_base_url", in.URL); err != nil {
 		return err
 	}
-	area, err := readArea("extents", in.Extents)
+	if in.Intents && !c.caller.May(flying...) { // Its answer and its notifications show intents.
+		return refuse(http.StatusForbidden, "notify_for_operational_intents: needs one of the scopes %s", strings.Join(flying, ", "))
+	}
+	area, err := readArea("extents", in.Extents, http.StatusBadRequest) // The standard gives this call no 413.
 	if err != nil {
 		return err
 	} else if err := c.Wide(area.AreaKm2(0)); err != nil { // for the answer's search

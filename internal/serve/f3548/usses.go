@@ -78,6 +78,30 @@ func (u *usses) request(ctx context.Context, method, to, subject, scope string) 
 	return request, nil
 }
 
+// subject returns the one subject of this node's tokens, or "" if it can sign as any manager.
+func (u *usses) subject() (name string) {
+	if u.Tokens != nil {
+		name, _ = u.Tokens.Subject()
+	}
+	return name
+}
+
+// learnSubject asks for a token before any call needs one, since references show its subject from the start.
+func (u *usses) learnSubject(ctx context.Context) {
+	for ; u.Tokens != nil && ctx.Err() == nil; attempts.Pause(ctx, time.Second) {
+		if _, known := u.Tokens.Subject(); known {
+			return
+		}
+		for _, host := range u.Registry.Index().Charter().Standard.NotificationHosts[u.Provider] {
+			wanted := token.Wanted{Audience: (&url.URL{Host: host}).Hostname(), Scope: token.StrategicCoordination}
+			if _, err := u.token(ctx, wanted); err == nil {
+				break
+			}
+			attempts.Pause(ctx, callWait)
+		}
+	}
+}
+
 // token uses each for half of its life.
 func (u *usses) token(ctx context.Context, wanted token.Wanted) (string, error) {
 	now := u.now()

@@ -30,6 +30,20 @@ func (s *state) availability(uss string) wire.Availability {
 	return s.status(uss).Availability
 }
 
+// checkUp refuses a manager that is marked Down.
+//
+// Any provider can issue itself an arbiter's token, and could then ground a rival's USS. So a mark binds
+// only if it came through the manager's own provider, or through one that acts for an authority.
+func (c *command) checkUp(s *state) *Result {
+	if c.before4 || s.availability(c.Manager) != wire.Availability_Down {
+		return nil
+	}
+	if by := s.status(c.Manager).Provider; by != c.party && !c.machine.hasAuthority(by) {
+		return nil
+	}
+	return refuse(Down, "this USS is marked Down, so it may only report intents off nominal until an arbiter marks it otherwise")
+}
+
 func (c *command) setAvailability(set *wire.SetAvailability) step {
 	if !isText(set.GetUss(), MaxNameBytes) || c.id != StatusID(set.Uss) || set.Availability < 0 || set.Availability > wire.Availability_Down {
 		return answer(refuse(Invalid, "it needs the name of a USS, of 1 to %d bytes, and an availability", MaxNameBytes))

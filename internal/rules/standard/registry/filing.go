@@ -46,8 +46,8 @@ func (f *filing) check() *Result {
 		return refuse(Invalid, "the command's fields do not go together")
 	case len(put.Key) > index.MaxKey*len(index.Token{}):
 		return refuse(Invalid, "key: the limit is %d OVNs", index.MaxKey)
-	case f.Version == "" && index.State(put.State) != index.Accepted:
-		return refuse(Invalid, "state: a new operational intent must be Accepted")
+	case f.Version == "" && index.State(put.State) > f.lastFirstState():
+		return refuse(Invalid, "state: a new operational intent must be Accepted or Activated, since only a cleared one can go off nominal")
 	case len(put.Subscription) > 0 && put.NewSubscription != nil:
 		return refuse(Invalid, "subscription_id: cannot go with new_subscription")
 	case !subscribes && index.State(put.State) != index.Accepted:
@@ -56,6 +56,14 @@ func (f *filing) check() *Result {
 		return cmp.Or(checkURL("uss_base_url", put.Url), checkURL("new_subscription.uss_base_url", put.NewSubscription.Url))
 	}
 	return checkURL("uss_base_url", put.Url)
+}
+
+// lastFirstState is the highest state in which an intent may be created.
+func (f *filing) lastFirstState() index.State {
+	if f.before4 {
+		return index.Accepted
+	}
+	return index.Activated
 }
 
 func (f *filing) prepare() (err error) {
@@ -103,6 +111,9 @@ func (f *filing) apply(s *state) *Result {
 	}
 	old, refusal := f.present(s, f.put.Constraint, absent)
 	refusal = cmp.Or(f.checkAuthority(), refusal)
+	if refusal == nil && f.probe != nil { // Word that a drone has strayed is taken from anyone.
+		refusal = f.checkUp(s)
+	}
 	if refusal != nil {
 		return refusal
 	}
@@ -159,11 +170,15 @@ func (f *filing) apply(s *state) *Result {
 
 // checkAuthority keeps a provider from closing the sky with a token that it issued to itself.
 func (f *filing) checkAuthority() *Result {
-	vouches := func(a charter.Authority) bool { return a.Provider == f.party }
-	if f.put.Constraint && !slices.ContainsFunc(f.machine.index.Charter().Authorities, vouches) {
+	if f.put.Constraint && !f.machine.hasAuthority(f.party) {
 		return refuse(Forbidden, "constraints come from authorities, and the charter names none at %s", f.party)
 	}
 	return nil
+}
+
+// hasAuthority reports whether an authority of the charter acts through a provider.
+func (m *Machine) hasAuthority(provider string) bool {
+	return slices.ContainsFunc(m.index.Charter().Authorities, func(a charter.Authority) bool { return a.Provider == provider })
 }
 
 // tether refuses off-nominal volumes that are far from what the intent was last cleared for,

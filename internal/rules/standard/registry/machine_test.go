@@ -187,7 +187,26 @@ func busyMachine(t testing.TB) (*Machine, *traffic) {
 func TestTheHashOfAFixedLogIsFixed(t *testing.T) {
 	m, _ := busyMachine(t)
 	hash := m.state.Load().hash([32]byte{})
-	require.Equal(t, "6fe1dcde87ffced909dd2670f0211bfe01294c8a20f3f4966eec739b594669d3", hex.EncodeToString(hash[:]))
+	require.Equal(t, "2ebc968ca7b51f4369f1a3d2b0513d578861808e5c5d501e11d94920f411250e", hex.EncodeToString(hash[:]))
+}
+
+func TestFormat3KnowsNeitherDownNorAnActivatedStart(t *testing.T) {
+	m := newMachine(t)
+	replay := func(id index.ID, c *wire.Command) Outcome {
+		c.Id, c.Manager, c.Nonce, c.Basis = id[:], "uss", make([]byte, nonceBytes), m.Seq()
+		data := Encode(c)
+		data[0] = format3
+		return m.run("a", data).(*Result).Outcome
+	}
+	create := func(id byte, state index.State) Outcome {
+		return replay(index.ID{id}, &wire.Command{Action: &wire.Command_PutReference{PutReference: &wire.PutReference{
+			Plan: diskAt(0).AppendBinary(nil), Url: "https://u", State: uint32(state), NewSubscription: &wire.ImplicitSubscription{Url: "https://u"},
+		}}})
+	}
+	down := &wire.SetAvailability{Uss: "uss", Availability: wire.Availability_Down}
+	require.Equal(t, Done, replay(StatusID("uss"), &wire.Command{Action: &wire.Command_SetAvailability{SetAvailability: down}}))
+	require.Equal(t, Invalid, create(1, index.Activated))
+	require.Equal(t, Done, create(2, index.Accepted))
 }
 
 func TestWithNoRecordsItIsTheIndex(t *testing.T) {

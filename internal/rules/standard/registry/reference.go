@@ -181,6 +181,9 @@ func (c *command) deleteReference(deletion *wire.DeleteReference) step {
 	closing := c.prepareInIndex(part)
 	return func(s *state) *Result {
 		old, refusal := c.present(s, deletion.GetConstraint(), NotFound)
+		if refusal == nil && !old.IsConstraint() && !byProvider {
+			refusal = c.checkUp(s)
+		}
 		if refusal != nil {
 			return refusal
 		}

@@ -51,6 +51,7 @@ const (
 	Forbidden Outcome = http.StatusForbidden
 	NotFound  Outcome = http.StatusNotFound
 	Conflict  Outcome = http.StatusConflict
+	Down      Outcome = http.StatusPreconditionFailed
 	TooLarge  Outcome = http.StatusRequestEntityTooLarge
 	// Again means "not this attempt": build the command anew if its client still waits.
 	Again Outcome = http.StatusServiceUnavailable

@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"net/url"
 	"os"
+	"sync/atomic"
 	"time"
 
+	"github.com/golang-jwt/jwt/v5"
 	"golang.org/x/oauth2/clientcredentials"
 
 	"github.com/airpact/airpact/internal/base/issuers"
@@ -24,6 +26,9 @@ type Wanted struct{ Subject, Audience, Scope string }
 // Source issues tokens, and says how long each lasts.
 type Source interface {
 	Issue(ctx context.Context, wanted Wanted, now time.Time) (text string, life time.Duration, err error)
+	// Subject returns the one subject of all its tokens, or "" if each has the one that was wanted.
+	// While known is false that is a guess, which the first token settles.
+	Subject() (name string, known bool)
 }
 
 // ReadSource returns the server named in one file, or else a signer with the key in the other. It is nil if neither exists.
@@ -42,6 +47,9 @@ func (s *Signer) Issue(_ context.Context, wanted Wanted, now time.Time) (string,
 	return text, MaxLife / 2, err
 }
 
+// Subject implements Source.
+func (*Signer) Subject() (string, bool) { return "", true }
+
 // Server is an OAuth 2.0 authorisation server, at which the node has client credentials.
 type Server struct {
 	URL          string `json:"token_url"`
@@ -49,6 +57,9 @@ type Server struct {
 	ClientSecret string `json:"client_secret"`
 	// AudienceParameter is the parameter that names the USS's host. Servers differ in it.
 	AudienceParameter string `json:"audience_parameter"`
+
+	// subject is that of the last token, or nil before the first.
+	subject atomic.Pointer[string]
 }
 
 func readServer(path string) (*Server, error) {
@@ -67,6 +78,14 @@ func readServer(path string) (*Server, error) {
 	return s, nil
 }
 
+// Subject implements Source. RFC 9068 has a client's own tokens name the client, but some servers name an account.
+func (s *Server) Subject() (string, bool) {
+	if subject := s.subject.Load(); subject != nil {
+		return *subject, true
+	}
+	return s.ClientID, false
+}
+
 // Issue implements Source. The server chooses the subject.
 func (s *Server) Issue(ctx context.Context, wanted Wanted, _ time.Time) (string, time.Duration, error) {
 	issued, err := (&clientcredentials.Config{
@@ -75,7 +94,11 @@ func (s *Server) Issue(ctx context.Context, wanted Wanted, _ time.Time) (string,
 	}).Token(ctx)
 	if err != nil {
 		return "", 0, err
-	} else if issued.Expiry.IsZero() {
+	}
+	var said jwt.RegisteredClaims
+	_, _, _ = jwt.NewParser().ParseUnverified(issued.AccessToken, &said) // It came from the server itself. An opaque token names nobody.
+	s.subject.Store(new(cmp.Or(said.Subject, s.ClientID)))
+	if issued.Expiry.IsZero() {
 		return issued.AccessToken, time.Minute, nil
 	}
 	return issued.AccessToken, time.Until(issued.Expiry), nil
