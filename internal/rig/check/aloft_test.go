@@ -1,18 +1,13 @@
 package check
 
-import "time"
+import (
+	"maps"
+	"net/http"
+	"time"
+)
 
 // now makes minute 0 of the script begin ten seconds ago.
 func (s *script) now() { s.t0 = time.Now().Add(-10 * time.Second) }
-
-// takeOff files and activates a flight of one cell, and reports from inside it.
-func (s *script) takeOff(t trip) {
-	s.now()
-	s.file(t)
-	s.activate(t, ok)
-	s.exchange(t.provider, "POST", "/v1/flights/"+t.id+"/positions", "",
-		object{"point": []float64{t.cells[0].x/1000 + 0.0004, 45.0005}, "altitude_m": 15}, ok, object{"conforming": true})
-}
 
 // startingAt returns a flight's volumes with what comes before a time cut off the first.
 func (s *script) startingAt(t trip, start time.Time) object {
@@ -21,94 +16,193 @@ func (s *script) startingAt(t trip, start time.Time) object {
 	return object{"volumes": volumes, "legs": []object{{"region": t.provider, "start": start, "end": volumes[len(volumes)-1]["end"]}}}
 }
 
-var hovering = newTrip("a", "hovering", cell{0, 0})
+// hovering holds place 0 for minute 0, and onward then moves on to place 1.
+var (
+	hovering = newTrip("a", "hovering", cell{0, 0})
+	onward   = hovering.moved(hovering.token, cell{0, 0}, cell{1, 1})
+)
 
-// reportAt sends a dated report of the flight hovering.
-func (s *script) reportAt(lng float64, dated time.Time, status int) {
-	s.exchange("a", "POST", "/v1/flights/hovering/positions", "",
-		object{"point": []float64{lng, 45.0005}, "altitude_m": 15, "time": dated}, status, object{"conforming": lng < 0.001})
+// launch files and activates a flight whose first minute has begun.
+func (s *script) launch(t trip) {
+	s.now()
+	s.file(t)
+	s.activate(t, ok)
+}
+
+// takeOff launches a flight, and reports from inside its first cell.
+func (s *script) takeOff(t trip) {
+	s.launch(t)
+	s.report(0, inside, nil)
+}
+
+// The answers to a report.
+var (
+	inside  = object{"conforming": true, "state": stateActivated}
+	outside = object{"conforming": false, "state": "nonconforming"}
+)
+
+// report says that the drone of the flight hovering is in the air at the x-th place now, unless other says otherwise.
+// With no answer, it has no outcome.
+func (s *script) report(x float64, answer, other object) {
+	request, status := object{"point": []float64{(x + 0.4) / 1000, 45.0005}, "altitude_m": 15, "time": time.Now()}, ok
+	if maps.Copy(request, other); answer == nil {
+		status = http.StatusGatewayTimeout
+	}
+	s.exchange("a", http.MethodPost, "/v1/flights/hovering/positions", "", request, status, answer)
+}
+
+func rivalAt(x float64, minute int) trip { return newTrip("b", "rival", cell{x, minute}) }
+
+func (t trip) urgent() trip { return t.with(func(t *trip) { t.priority = 100 }) }
+
+// overdue has a drone report from its plan, and then another report follow once that plan has ended. A rival is cleared
+// at the first position, which is right only if the other report frees it.
+func overdue(other func(s *script, first time.Time)) func(*script) {
+	return func(s *script) {
+		s.launch(hovering)
+		time.Sleep(45 * time.Second)
+		first := time.Now()
+		s.report(0, inside, nil)
+		time.Sleep(10 * time.Second)
+		other(s, first)
+		s.file(rivalAt(0, 1))
+	}
 }
 
 var skyFaults = []fault{
-	{"a rival is cleared at an overdue drone", KeepsSky, func(s *script) {
-		s.takeOff(hovering)
-		time.Sleep(time.Minute)
+	{"a rival is cleared at an overdue drone", KeepsSky, overdue(func(s *script, _ time.Time) {
 		if !s.planted {
 			s.exchange("a", "POST", "/v1/flights/hovering/end", "", nil, ok, nil)
 		}
-		s.file(newTrip("b", "rival", cell{0, 1}))
+	})},
+	{"a refused end frees a drone's place", KeepsSky, overdue(func(s *script, _ time.Time) {
+		s.exchange("a", "POST", "/v1/flights/hovering/end", "", nil, pick(s, http.StatusGatewayTimeout, http.StatusServiceUnavailable), nil)
+	})},
+	{"an older report frees a drone's place", KeepsSky, overdue(func(s *script, first time.Time) {
+		s.report(4, outside, object{"time": first.Add(pick(s, time.Microsecond, -time.Second))})
+	})},
+	{"a report with the same time frees a drone's place", KeepsSky, overdue(func(s *script, first time.Time) {
+		s.report(4, outside, object{"time": first.Add(pick(s, time.Microsecond, 0))})
+	})},
+	{"an older report with no outcome frees a drone's place", KeepsSky, overdue(func(s *script, first time.Time) {
+		s.report(4, nil, object{"time": first.Add(pick(s, time.Second, -time.Second))})
+	})},
+	{"an older report from the ground frees a drone's place", KeepsSky, overdue(func(s *script, first time.Time) {
+		s.report(0, inside, object{"status": "ground", "time": first.Add(pick(s, time.Second, -time.Second))})
+	})},
+	{"a report from 1970 frees a drone's place", KeepsSky, overdue(func(s *script, _ time.Time) {
+		s.report(4, outside, object{"time": pick(s, time.Now(), time.Unix(0, 0))})
+	})},
+	{"a report from 0, 0 frees a drone's place", KeepsSky, overdue(func(s *script, _ time.Time) {
+		s.report(4, outside, pick(s, nil, object{"point": []float64{0, 0}}))
+	})},
+	{"a report with no height frees a drone's place", KeepsSky, overdue(func(s *script, _ time.Time) {
+		s.report(4, outside, object{"status": "ground", "altitude_m": pick(s, 0, -1000)})
+	})},
+	{"a jump that no drone can make frees its place", KeepsSky, overdue(func(s *script, _ time.Time) {
+		s.report(pick(s, 4.0, 1000), outside, nil)
+	})},
+	{"a report from the same position frees it", KeepsSky, overdue(func(s *script, _ time.Time) {
+		s.report(0, outside, object{"status": pick(s, "ground", "airborne")})
+	})},
+	{"a rival is cleared at the second of two reports with one time", KeepsSky, func(s *script) {
+		s.launch(hovering)
+		tied := object{"time": time.Now()}
+		s.report(0, inside, tied)
+		s.report(4, outside, tied)
+		s.file(rivalAt(pick(s, 2.0, 4), 0))
+	}},
+	{"a rival is cleared at a drone that gave its height above sea level", KeepsSky, func(s *script) {
+		s.launch(hovering)
+		s.report(4, outside, object{"altitude_m": 45, "above": "sea_level", "geoid_m": pick(s, 0, -30)})
+		s.file(rivalAt(4, 0))
+	}},
+	{"a rival is cleared at a drone that reported with its pass", KeepsSky, func(s *script) {
+		s.launch(hovering)
+		at := object{"point": []float64{0.0044, 45.0005}, "altitude_m": 15, "time": time.Now()}
+		s.exchange("c", "POST", "/v1/reservations/r-hovering/positions", "", at, pick(s, http.StatusServiceUnavailable, ok), outside)
+		s.file(rivalAt(4, 0))
+	}},
+	{"a rival is cleared at a drone that hovers before its plan begins", KeepsSky, func(s *script) {
+		s.launch(hovering.moved(hovering.token, cell{0, 5}))
+		s.report(0, outside, object{"status": pick(s, "ground", "airborne")})
+		s.file(rivalAt(0, 0))
 	}},
 	{"a rival is cleared at the drone of a cancelled flight", KeepsSky, func(s *script) {
 		s.takeOff(hovering)
 		s.cancel(hovering, ok)
-		s.file(newTrip("b", "rival", cell{pick(s, 2.0, 0), 0}))
+		s.file(rivalAt(pick(s, 2.0, 0), 0))
+	}},
+	{"a rival is cleared at a drone that its new plan has left", KeepsSky, func(s *script) {
+		s.takeOff(hovering)
+		s.put(hovering.activated().moved("later", cell{1, 0}), "hovering-active", ok)
+		s.file(rivalAt(pick(s, 2.0, 0), 0))
 	}},
 	{"a rival is cleared behind a drone that has not been seen to move on", KeepsSky, func(s *script) {
-		s.takeOff(hovering.moved(hovering.token, cell{0, 0}, cell{1, 1}))
+		s.takeOff(onward)
 		time.Sleep(time.Minute)
 		if !s.planted {
-			s.exchange("a", "POST", "/v1/flights/hovering/positions", "", object{"point": []float64{0.0014, 45.0005}, "altitude_m": 15}, ok, object{"conforming": true})
+			s.report(1, inside, nil)
 		}
-		s.file(newTrip("b", "rival", cell{0, 1}))
+		s.file(rivalAt(0, 1))
 	}},
-	{"a rival is cleared where a drone lost its link", KeepsSky, func(s *script) {
-		s.takeOff(hovering.moved(hovering.token, cell{0, 0}, cell{1, 1}))
-		time.Sleep(70 * time.Second)
-		s.file(newTrip("b", "rival", cell{pick(s, 2.0, 0), 1}))
-	}},
-	{"a rival is cleared at a drone whose older report came last", KeepsSky, func(s *script) {
+	{"a rival is cleared at a drone that has been silent for under five minutes", KeepsSky, func(s *script) {
 		s.takeOff(hovering)
-		now := time.Now()
-		for i, dated := range []time.Time{now, now.Add(pick(s, time.Millisecond, -time.Second))} {
-			s.exchange("a", "POST", "/v1/flights/hovering/positions", "",
-				object{"point": []float64{0.0004 + 0.02*float64(i), 45.0005}, "altitude_m": 15, "time": dated}, ok, object{"conforming": i == 0})
+		time.Sleep(pick(s, 301*time.Second, 299*time.Second))
+		s.file(rivalAt(0, 5))
+	}},
+	{"a rival is cleared to be at a stray drone within 70 s", KeepsSky, func(s *script) {
+		s.launch(hovering)
+		time.Sleep(pick(s, 39*time.Second, 41*time.Second))
+		s.report(4, outside, nil)
+		s.file(rivalAt(4, 2))
+	}},
+	{"a rival is cleared to follow a drone whose plan has ended", KeepsSky, func(s *script) {
+		s.takeOff(hovering)
+		time.Sleep(pick(s, 45*time.Second, 51*time.Second))
+		s.file(rivalAt(0, 2))
+	}},
+	{"an emergency is cleared at a drone where there is no plan to flag", KeepsSky, func(s *script) {
+		s.takeOff(hovering)
+		time.Sleep(pick(s, 0, time.Minute))
+		s.file(newTrip("b", "rival", cell{0, 0}, cell{0, 1}).urgent().with(func(t *trip) {
+			t.more = object{"outranks": []string{"r-hovering"}}
+		}))
+	}},
+	{"an earlier booking is activated at an overdue drone", KeepsSky, func(s *script) {
+		s.takeOff(hovering)
+		s.file(rivalAt(0, 1))
+		time.Sleep(pick(s, 0, time.Minute))
+		s.activate(rivalAt(0, 1), ok)
+	}},
+	{"a flight under way is diverted into a stray drone", KeepsSky, func(s *script) {
+		s.launch(hovering)
+		rival := rivalAt(pick(s, 4.0, 3), 0)
+		s.file(rival)
+		s.activate(rival, ok)
+		s.report(4, outside, nil)
+		s.put(rival.activated().moved("diverted", cell{4, 0}, cell{2, 1}), "rival-active", ok)
+	}},
+	{"a report from inside the plan is called outside", Conformance, func(s *script) {
+		s.launch(hovering)
+		s.report(0, pick(s, inside, outside), nil)
+	}},
+	{"a report from outside the plan is called inside", Conformance, func(s *script) {
+		s.launch(hovering)
+		s.report(4, pick(s, outside, inside), nil)
+	}},
+	{"a late report is judged by the present", Conformance, func(s *script) {
+		s.launch(onward)
+		time.Sleep(time.Minute)
+		s.report(0, pick(s, inside, outside), object{"time": time.Now().Add(-20 * time.Second)})
+	}},
+	{"a flight that was only silent does not recover", Conformance, func(s *script) {
+		s.takeOff(hovering.moved(hovering.token, cell{0, 0}, cell{0, 1}, cell{0, 2}))
+		if !s.planted {
+			s.report(4, outside, nil)
 		}
-		time.Sleep(time.Minute)
-		s.file(newTrip("b", "rival", cell{0, 1}))
-	}},
-	{"a rival is cleared at the place of an older report that came last", KeepsSky, func(s *script) {
-		s.takeOff(hovering)
-		now := time.Now()
-		for i, dated := range []time.Time{now, now.Add(-time.Second), now.Add(time.Second)}[:pick(s, 3, 2)] {
-			s.exchange("a", "POST", "/v1/flights/hovering/positions", "",
-				object{"point": []float64{0.0004 + 0.02*float64(1-i%2), 45.0005}, "altitude_m": 15, "time": dated}, ok, object{"conforming": i == 1})
-		}
-		time.Sleep(time.Minute)
-		s.file(newTrip("b", "rival", cell{0, 1}))
-	}},
-	{"a rival is cleared at an older report, after earlier ones got no verdict", KeepsSky, func(s *script) {
-		s.takeOff(hovering)
-		for range olderPlaces {
-			s.reportAt(0.0004, time.Now().Add(-3*time.Second), 504)
-		}
-		s.reportAt(0.0204, time.Now(), ok)
-		s.reportAt(0.0004, time.Now().Add(-time.Second), ok)
-		time.Sleep(time.Minute)
-		s.file(newTrip("b", "rival", cell{pick(s, 2.0, 0), 1}))
-	}},
-	{"a rival is cleared at an older report, after a newer one's first tries got no verdict", KeepsSky, func(s *script) {
-		s.takeOff(hovering)
-		now := time.Now()
-		for range olderPlaces {
-			s.reportAt(0.0204, now, 504)
-		}
-		s.reportAt(0.0204, now, ok)
-		s.reportAt(0.0004, now.Add(-time.Second), ok)
-		time.Sleep(time.Minute)
-		s.file(newTrip("b", "rival", cell{pick(s, 2.0, 0), 1}))
-	}},
-	{"a rival is cleared at an older report, which one with no verdict cannot have freed", KeepsSky, func(s *script) {
-		s.takeOff(hovering)
-		now := time.Now()
-		s.reportAt(0.0204, now.Add(pick(s, time.Millisecond, -time.Millisecond)), 504)
-		s.reportAt(0.0204, now, ok)
-		s.reportAt(0.0004, now.Add(-time.Second), ok)
-		time.Sleep(time.Minute)
-		s.file(newTrip("b", "rival", cell{0, 1}))
-	}},
-	{"a new plan leaves its drone", KeepsSky, func(s *script) {
-		s.takeOff(hovering)
-		s.put(hovering.activated().moved("later", cell{0, pick(s, 0, 5)}, cell{1, 6}), "hovering-active", ok)
+		time.Sleep(130 * time.Second)
+		s.report(0, object{"conforming": true, "state": "contingent"}, nil)
 	}},
 	{"a plan is cut by more than has passed", Volumes, func(s *script) {
 		s.now()

@@ -20,7 +20,9 @@ func (w *worker) judgeFlight(f *flight) {
 		}
 	}
 	w.judgeCustody(f)
+	slices.SortStableFunc(f.reports, func(a, b *report) int { return cmp.Compare(a.Dated, b.Dated) })
 	w.judgeDrone(f)
+	w.judgeConformance(f)
 	w.judgeOrder(f)
 }
 

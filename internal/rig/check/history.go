@@ -13,7 +13,7 @@ import (
 // History is what one load machine's clients sent and got.
 type History struct{ data records }
 
-const historyFormat = 2
+const historyFormat = 3
 
 // records is a history's content. Its types export their fields for encoding/gob.
 type records struct {
@@ -26,6 +26,8 @@ type records struct {
 	// Obstructed says that the run made obstacles that the checker does not
 	// follow: hazards, restrictions or closed regions.
 	Obstructed bool
+	// Declared says that the run declared the state of some flight, which the checker does not follow either.
+	Declared bool
 	// Faults is kept only so that the history can be judged again.
 	Faults Faults
 

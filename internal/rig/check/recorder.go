@@ -89,7 +89,9 @@ func (r *Recorder) Record(x Exchange) {
 		r.recordCall(&x, &call{Verb: verbCheck})
 	case "flights", "reservations":
 		id, action, _ := strings.Cut(rest, "/")
-		if v, ok := verbs[x.Method+" "+action]; ok && id != "" {
+		if action == "declare" {
+			r.update(func(d *records) { d.Declared = true })
+		} else if v, ok := verbs[x.Method+" "+action]; ok && id != "" {
 			r.recordCall(&x, &call{Verb: v, Raw: collection == "reservations", ID: strings.Clone(id)})
 		}
 	case "subscriptions":

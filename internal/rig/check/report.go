@@ -24,7 +24,8 @@ const (
 	AllOrNone    Rule = "all or none"           // a flight has all its volumes, and legs in order over its whole time
 	Outlives     Rule = "outlives its provider" // a dead provider's reservations still show and block
 	NoGuessing   Rule = "no guessing"           // a node with no majority gives no verdict
-	KeepsSky     Rule = "keeps its sky"         // nobody is cleared at a drone in the air, and no new plan leaves it
+	KeepsSky     Rule = "keeps its sky"         // nobody is cleared at a drone in the air
+	Conformance  Rule = "conformance"           // a report is judged by its plan, and a drone that keeps to it raises no alarm
 	Assurance    Rule = "assurance"             // a certified answer stays so, and a majority's has a cause and is not undone in silence
 	Private      Rule = "private"               // no marker or subscription reaches a rival
 	TrueRefusal  Rule = "true refusal"          // every refusal has a real obstacle, and lists only real ones
@@ -59,6 +60,8 @@ type Report struct {
 	Reads    int `json:"reads"`    // reads of flights judged
 	Queries  int `json:"queries"`  // queries and dry runs judged
 	Events   int `json:"events"`   // events judged
+	// Reports counts the answers to position reports that were judged.
+	Reports int `json:"reports,omitempty"`
 	// Positions counts the reports from the air whose place was watched for intruders.
 	Positions int `json:"positions,omitempty"`
 	// KeptOverlaps counts the overlaps with a higher priority that a plan made in the air kept.
@@ -87,6 +90,7 @@ func (r *Report) String() string {
 			fmt.Fprintf(&b, "(%d %s) ", count, what)
 		}
 	}
+	note(r.Reports, "reports judged")
 	note(r.Positions, "drones' positions watched")
 	note(r.KeptOverlaps, "overlaps kept in the air")
 	note(r.Majority, "answers with only a majority")

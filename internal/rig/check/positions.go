@@ -1,0 +1,160 @@
+package check
+
+// This file reads position reports, and judges what their answers say of the drone and its flight.
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/tidwall/gjson"
+)
+
+const (
+	// noHeightM, like the point 0, 0, says that a drone has no fix.
+	noHeightM = -1000
+	// A report cannot be true if it is further from another than jumpM, and jumpMS for each second between them.
+	jumpM, jumpMS = 10_000, 1000
+	// punctual is the age up to which a report tells how its flight stands now.
+	punctual = int64(5 * time.Second / time.Microsecond)
+)
+
+// report is one attempt to report a drone's position, which was answered or may have been logged.
+type report struct {
+	Caller
+	Raw        bool // ID is a reservation's id
+	ID         string
+	At         volume // the drone, as a point at all times
+	Sent, Done int64
+	Dated      int64 // by its sender
+	Grounded   bool
+	NoFix      bool
+	// Unplaced says that its height is above a surface that only the pool can place, and Rough that it has an accuracy.
+	Unplaced, Rough bool
+
+	Answered, Conforming bool
+	// Nominal says that the answer called the flight activated.
+	Nominal bool
+}
+
+func parseReport(c *call, request []byte, answer gjson.Result) *report {
+	const sizeM = 0.001
+	r := &report{
+		Caller: c.Caller, Raw: c.Raw, ID: c.ID, Sent: c.Sent, Done: c.Done, Dated: c.Sent,
+		Answered: c.success(), Conforming: answer.Get("conforming").Bool(), Nominal: answer.Get("state").Str == stateActivated,
+	}
+	var point []float64
+	var altitudeM, surfaceM float64
+	var aboveSea, seaGiven bool
+	gjson.Parse(view(request)).ForEach(func(key, value gjson.Result) bool {
+		switch key.Str {
+		case "point":
+			point = appendNumbers(make([]float64, 0, 2), value)
+		case "altitude_m":
+			altitudeM = value.Num
+		case "time":
+			r.Dated = parseTime(value)
+		case "status":
+			r.Grounded = value.Str == "ground"
+		case "above":
+			aboveSea, r.Unplaced = value.Str == "sea_level" || value.Str == "takeoff", value.Str == "ground"
+		case "geoid_m", "takeoff_elevation_m":
+			surfaceM, seaGiven = surfaceM+value.Num, seaGiven || key.Str == "geoid_m"
+		case "accuracy_m":
+			r.Rough = true
+		}
+		return true
+	})
+	if len(point) != 2 {
+		point = []float64{0, 0}
+	}
+	r.NoFix = altitudeM == noHeightM || point[0] == 0 && point[1] == 0
+	r.Unplaced = r.Unplaced || aboveSea && !seaGiven
+	r.At = volume{point, sizeM, altitudeM + surfaceM, math.Nextafter(altitudeM+surfaceM, math.Inf(1)), always, forever}
+	return r
+}
+
+func (r *report) span() span { return span{r.Sent, r.Done} }
+
+func (r *report) String() string {
+	return fmt.Sprintf("%v at %s, dated %s, from %v and %g m: conforming %t, activated %t",
+		r.span(), r.Node, clock(r.Dated), r.At.Outline, r.At.FloorM, r.Conforming, r.Nominal)
+}
+
+// placesDrone reports whether the report says that its drone is in the air at r.At.
+func (r *report) placesDrone() bool { return !r.Grounded && !r.NoFix && !r.Unplaced }
+
+// widened returns a circle round the drone, at all heights and times.
+func (r *report) widened(radiusM float64) volume {
+	return volume{r.At.Outline, radiusM, math.Inf(-1), math.Inf(1), always, forever}
+}
+
+// mayFollow reports whether r can be true of a drone that was where an earlier report says.
+func (r *report) mayFollow(earlier *report) bool {
+	apartM := distanceM(newSolid(&r.At, nil).points[0], newSolid(&earlier.At, nil).points[0])
+	return !r.NoFix && apartM <= jumpM+jumpMS*float64(r.Dated-earlier.Dated)/1e6
+}
+
+// judgeConformance checks the answers to a flight's reports, which are in the order of their dates.
+// A drone that has only ever reported from inside its plan is not called off nominal when it does so again.
+func (w *worker) judgeConformance(f *flight) {
+	inside := make([]contact, len(f.reports))
+	faultless, answered := forever, 0 // faultless is when the first report that may have been astray was sent
+	for i, r := range f.reports {
+		if inside[i] = w.liesInPlan(f, r); inside[i] != overlapping && !r.Grounded {
+			faultless = min(faultless, r.Sent)
+		}
+	}
+	for i, r := range f.reports {
+		if !r.Answered {
+			continue
+		}
+		answered++
+		switch {
+		case r.Grounded || inside[i] == unsure:
+		case r.Conforming != (inside[i] == overlapping):
+			w.broke(Conformance, "the plan does not bear out the report %v, of %v", r, f.later(r.Done))
+		case r.Nominal || w.Declared:
+		case r.Done < faultless && r.Done < r.Dated+punctual:
+			w.broke(Conformance, "a drone that has kept to its plan is called off nominal by the answer to %v, of %v", r, f.later(r.Done))
+		}
+	}
+	if answered > 0 {
+		w.tally(func(r *Report) { r.Reports += answered })
+	}
+}
+
+// liesInPlan says whether a report lies, at its date, inside every plan that its flight can have had
+// while it was judged, or outside them all. One with no outcome can be judged at any later time.
+func (w *worker) liesInPlan(f *flight, r *report) contact {
+	if r.NoFix || r.Unplaced || r.Rough {
+		return unsure
+	}
+	judged := r.span()
+	if !r.Answered {
+		judged.to = forever
+	}
+	w.probe.aim(newSolid(&r.At, nil))
+	var met [overlapping + 1]bool
+	for _, s := range f.states {
+		if !s.absent && s.possible(judged) {
+			met[w.holdsProbe(s, span{r.Dated, r.Dated})] = true
+			met[unsure] = met[unsure] || s.mayHaveLost(r.Dated)
+		}
+	}
+	switch {
+	case met[unsure] || met[apart] == met[overlapping]:
+		return unsure
+	case met[apart]:
+		return apart
+	}
+	return overlapping
+}
+
+// mayHaveLost reports whether a moment had passed when a plan was made, so that the plan says nothing of it.
+func (s *state) mayHaveLost(moment int64) bool {
+	if s.ghost || s.plan == nil {
+		return true
+	}
+	return moment < min(s.plan.start()+s.delay, s.firstSeen+expirySlack)
+}
