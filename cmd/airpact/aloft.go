@@ -56,7 +56,7 @@ func reportCommand() *cobra.Command {
 	heights.register(cmd)
 	cmd.Flags().StringVar(&report.Status, "status", client.StatusAirborne, "airborne, or ground if the drone has landed or has not yet taken off")
 	_ = cmd.RegisterFlagCompletionFunc("status", cobra.FixedCompletions([]string{client.StatusAirborne, client.StatusGround}, cobra.ShellCompDirectiveNoFileComp))
-	cmd.Flags().Func("time", "when the drone was there, as an RFC 3339 `time`; now by default", func(text string) error { return report.Time.UnmarshalText([]byte(text)) })
+	cmd.Flags().Func("time", "the `time` at which the drone was there (default now)", setMoment(&report.Time))
 	cmd.Flags().Func("speed", "the drone's speed over the ground, in `metres` a second", setNumber(&report.SpeedMS))
 	cmd.Flags().Func("track", "the drone's course, in `degrees` clockwise from true north", setNumber(&report.TrackDeg))
 	cmd.Flags().Func("accuracy", "how many `metres` the drone may be from --at", setNumber(&report.AccuracyM))

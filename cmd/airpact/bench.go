@@ -71,6 +71,7 @@ Exit with 1 if any answer is wrong or any request fails. Each scenario runs on t
 	flags.Float64Var(&f.config.QueriesPerS, "queries", 0, "queries a second (default: 20,000 times the scale)")
 	flags.IntVar(&f.config.Subscriptions, "subscriptions", 0, "standing subscriptions (default: 10,000 times the scale)")
 	flags.BoolVar(&f.config.Issued, "issued", true, "send the load with issued credentials, as real operators do, and not with those in pool.json")
+	flags.BoolVar(&f.config.Bare, "bare", false, "leave out the drones aloft and the many operators, to compare with earlier builds")
 	flags.StringVar(&f.config.Client, "client", sim.GoClient, "go, or plain: JSON to each node in turn, with no header of Airpact's own")
 	flags.StringSliceVar(&f.cases, "case", f.cases, "the cases of neighbours to run")
 	flags.Lookup("case").DefValue = "all"
@@ -189,7 +190,7 @@ func (f *benchFlags) resolve(cmd *cobra.Command, scenario, neighbour string) (si
 	given := cmd.Flags().Changed
 	config := sim.NewConfig(scenario, f.config.Scale, f.config.Seed, f.config.Duration)
 	config.Progress, config.WarmUp, config.Issued = cmd.ErrOrStderr(), f.config.WarmUp, f.config.Issued
-	config.Case, config.Client = neighbour, f.config.Client
+	config.Case, config.Client, config.Bare = neighbour, f.config.Client, f.config.Bare
 	if !given("seed") {
 		config.Seed = rand.Uint64N(1e9)
 	}

@@ -81,11 +81,19 @@ func Bench(ctx context.Context, config Config, target Target) (*Result, error) {
 		add(l, target)
 	}
 
+	launched, err := parts.commonTime(ctx, "launch")
+	if err == nil {
+		err = l.launch(ctx, launched)
+	}
+	if err != nil {
+		return nil, err
+	}
+
 	procs := runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), l.procsNeeded())) // idle ones would spin against the nodes
 	resumeCollector := meter.PostponeCollection(l.requests())
 	defer resumeCollector()
 	resumeReading := recorder.Postpone(meter.HeapBudget() / 3)
-	start, err := parts.startTime(ctx)
+	start, err := parts.commonTime(ctx, "readiness")
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,8 @@ import (
 // DefaultWarmUp is enough for connections to open on one machine.
 const DefaultWarmUp = 3 * time.Second
 
+const peakWritesPerS, peakQueriesPerS, peakSubscriptions = 1500, 20_000, 10_000
+
 // Config describes the load of one run.
 type Config struct {
 	Scenario string `json:"scenario"`
@@ -25,13 +27,15 @@ type Config struct {
 	Duration time.Duration `json:"-"`
 	// WarmUp is load that is sent and checked but not timed, while connections open.
 	WarmUp time.Duration `json:"-"`
-	// Scale sets the live volumes, the hubs and a scenario's own load.
+	// Scale sets the live volumes, the hubs, the drones aloft and a scenario's own load.
 	Scale         float64 `json:"scale"`
 	WritesPerS    float64 `json:"writes_per_s"`
 	QueriesPerS   float64 `json:"queries_per_s"`
 	Subscriptions int     `json:"subscriptions"`
 	// Issued sends the operators' load with issued credentials, and not the configured ones.
 	Issued bool `json:"issued_credentials"`
+	// Bare leaves out the drones aloft and the many operators.
+	Bare bool `json:"bare"`
 	// Client is GoClient or PlainClient.
 	Client string `json:"client"`
 	// Part is this load machine's number, from 0, among Parts.
@@ -47,7 +51,7 @@ type Config struct {
 func NewConfig(scenario string, scale float64, seed uint64, duration time.Duration) Config {
 	return Config{
 		Scenario: scenario, Seed: seed, Duration: duration, WarmUp: DefaultWarmUp, Scale: scale,
-		WritesPerS: 1500 * scale, QueriesPerS: 20_000 * scale, Subscriptions: int(math.Round(10_000 * scale)),
+		WritesPerS: peakWritesPerS * scale, QueriesPerS: peakQueriesPerS * scale, Subscriptions: int(math.Round(peakSubscriptions * scale)),
 		Client: GoClient, Parts: 1, Progress: io.Discard,
 	}
 }
@@ -69,7 +73,7 @@ func (c Config) validate() (Scenario, error) {
 		err = fmt.Errorf("the client must be %s or %s", GoClient, PlainClient)
 	case c.Part < 0 || c.Part >= c.Parts:
 		err = errors.New("a part is written I/N, with I from 1 to N")
-	case (c.WritesPerS+c.QueriesPerS)*c.Duration.Seconds() > mostRequests:
+	case (c.WritesPerS+c.QueriesPerS+float64(c.drones()))*c.Duration.Seconds() > mostRequests:
 		err = errors.New("over 500 million requests are too many to record: lower the rates or the duration")
 	case c.Parts > 1 && scenario.setUp != nil && c.Scenario != "peak":
 		err = fmt.Errorf("%s runs from one load machine; only peak, corridor and failover can be split", c.Scenario)
@@ -77,6 +81,14 @@ func (c Config) validate() (Scenario, error) {
 		_, err = findCase(c.Case)
 	}
 	return scenario, err
+}
+
+// drones says how many drones are aloft.
+func (c Config) drones() int {
+	if c.Bare {
+		return 0
+	}
+	return int(math.Round(traffic.PeakDrones * c.Scale))
 }
 
 // sharers says how many parts send to a provider. Each part keeps to as few

@@ -17,14 +17,15 @@ type flight struct {
 	mu       sync.Mutex
 	id       string // set by Load.name
 	provider int
+	owner    *client.Client
 	token    string // empty while it holds no sky
 	volumes  int
 	unsure   bool // its last write failed, and may have taken effect
 }
 
-// name gives a flight its private id.
+// name gives a flight its private id, and the operator that has no limits.
 func (l *Load) name(f *flight, provider int, kind string, number int) *flight {
-	f.provider = provider
+	f.provider, f.owner = provider, l.operators[provider].writes
 	f.id = fmt.Sprintf("%s%s-%s-%d", l.operators[provider].marker, kind, l.terms.RunID, number)
 	return f
 }
@@ -49,10 +50,9 @@ func (l *Load) put(ctx context.Context, f *flight, volumes []geo.Volume, window 
 
 // send is put for a whole request. It needs f.mu, and returns nil for a refusal.
 func (l *Load) send(ctx context.Context, f *flight, request client.FlightRequest, s *sample) (*client.Flight, error) {
-	o := l.operators[f.provider]
 	s.Provider, s.Verb, s.Size = uint8(f.provider), filed, uint16(len(request.Volumes))
 	if f.unsure {
-		known, err := o.writes.Flight(ctx, f.id)
+		known, err := f.owner.Flight(ctx, f.id)
 		if err != nil && client.StatusOf(err) != http.StatusNotFound {
 			return nil, err
 		}
@@ -61,7 +61,7 @@ func (l *Load) send(ctx context.Context, f *flight, request client.FlightRequest
 	if f.token != "" {
 		s.Verb = changed
 	}
-	cleared, err := o.writes.Change(ctx, f.id, f.token, request)
+	cleared, err := f.owner.Change(ctx, f.id, f.token, request)
 	switch {
 	case err == nil:
 		l.acknowledged.note(cleared.Token, s.Class)
@@ -81,7 +81,7 @@ func (l *Load) cancel(ctx context.Context, f *flight, s *sample) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	s.Provider, s.Verb = uint8(f.provider), cancelled
-	_, err := l.operators[f.provider].writes.Cancel(ctx, f.id)
+	_, err := f.owner.Cancel(ctx, f.id)
 	if s.Refused = client.StatusOf(err) == http.StatusNotFound; err != nil && !s.Refused {
 		f.unsure = true
 		return err

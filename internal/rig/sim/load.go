@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -43,7 +44,8 @@ type Load struct {
 	metro     *traffic.Metro
 	recorder  *check.Recorder // nil to record nothing
 	operators []*operator
-	served    []int // the providers that this part sends to
+	sizes     traffic.Operators // of each one's accounts
+	served    []int             // the providers that this part sends to
 
 	// Set up before the run.
 	streams  []*stream
@@ -51,7 +53,13 @@ type Load struct {
 	findings []func(*measurement)                         // called after the run
 	undo     []func(context.Context) error                // each removes something that the run left in the pool
 	revoke   []func(context.Context) error                // each revokes a credential, which undo needs
+	issuing  sync.Mutex                                   // guards revoke
 	flights  [][]flight
+	// What is flown keeps real time. So launches are called just before the run, with a moment that all
+	// parts agree on, lateStreams once its start is known, and landings when its last request has returned.
+	launches    []func(ctx context.Context, at time.Time) error
+	lateStreams []func(start time.Time) *stream
+	landings    []func(context.Context) error
 
 	ends         time.Time // of the timed load
 	listeners    *listeners
@@ -81,6 +89,9 @@ func Drive(ctx context.Context, config Config, providers []client.PoolProvider, 
 	defer l.close()
 	if config.Scenario != "aloft" {
 		l.addMishaps()
+	}
+	if err := l.launch(ctx, time.Now()); err != nil {
+		return nil, err
 	}
 	begin()
 	return summarize(config, providers, l.run(ctx, time.Now())), nil
@@ -148,8 +159,21 @@ func (l *Load) arrivals(purpose string, perSecond float64) []time.Duration {
 	return meter.Arrivals(traffic.Rand(l.config.Seed, purpose, 0), perSecond, l.config.WarmUp+l.config.Duration)
 }
 
+func newStream(due []time.Duration, send func(context.Context, int, *sample) error) *stream {
+	return &stream{due: due, send: send, samples: make([]sample, len(due))}
+}
+
 func (l *Load) addStream(due []time.Duration, send func(context.Context, int, *sample) error) {
-	l.streams = append(l.streams, &stream{due: due, send: send, samples: make([]sample, len(due))})
+	l.streams = append(l.streams, newStream(due, send))
+}
+
+func (l *Load) launch(ctx context.Context, at time.Time) error {
+	for _, launch := range l.launches {
+		if err := launch(ctx, at); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // newFlights returns flights that tidy will cancel.
@@ -163,6 +187,9 @@ func (l *Load) run(ctx context.Context, start time.Time) *measurement {
 	m := &measurement{VolumesBefore: l.liveVolumes.Load()}
 	timed := start.Add(l.config.WarmUp)
 	l.ends = timed.Add(l.config.Duration)
+	for _, late := range l.lateStreams {
+		l.streams = append(l.streams, late(start))
+	}
 	var all sync.WaitGroup
 	for _, s := range l.streams {
 		all.Go(func() { l.fire(ctx, start, s) })
@@ -176,6 +203,11 @@ func (l *Load) run(ctx context.Context, start time.Time) *measurement {
 	m.GeneratorCores = meter.OwnCores(ctx, timed, l.config.Duration)
 	m.Collections = meter.Collections() - collections
 	all.Wait()
+	for _, land := range l.landings {
+		if err := land(ctx); err != nil {
+			l.config.sayf("some drones' flights were not ended: %v", err)
+		}
+	}
 	l.listeners.drain(ctx)
 	l.close()
 
@@ -257,10 +289,12 @@ func (l *Load) tidy(ctx context.Context) error {
 		}
 		return nil
 	})
-	for _, revoke := range l.revoke {
-		err = errors.Join(err, revoke(ctx))
-	}
-	return err
+	failures := make([]error, len(l.revoke)) // One that fails must not stop the others.
+	_ = inParallel(ctx, len(l.revoke), func(ctx context.Context, i int) error {
+		failures[i] = l.revoke[i](ctx)
+		return nil
+	})
+	return errors.Join(err, cmp.Or(failures...))
 }
 
 // inParallel calls do for each number below count, many at a time, until one fails.

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,8 +28,11 @@ const (
 // operator stands for all the operators of one provider.
 type operator struct {
 	client.PoolProvider
-	// Writes and queries have their own connections, so neither queues behind the other.
-	writes, queries, events *client.Client
+	// account has no limits, and sends a scenario's own load. accounts send the peak's, and may be only that one.
+	account
+	accounts []account
+	// open makes the clients of one more operator.
+	open func(name, token string) (account, error)
 	// second is another operator of the provider, for a scenario's own subscriptions.
 	second *client.Client
 	// configured is the operator's credential in pool.json, even if the load uses an issued one.
@@ -47,25 +51,32 @@ func newOperator(provider client.PoolProvider, recorder *check.Recorder, connect
 	if recorder != nil {
 		marker = check.Marker(provider.ID)
 	}
-	var errs []error
-	connect := func(name, token string, connections int) *client.Client {
+	var names sync.Map // of operators, by their Authorization headers
+	via := func(name string, connections int) http.RoundTripper {
 		recorded := newTransport(provider, name, recorder, connections)
-		config := client.Config{URLs: provider.URLs(), Token: token, RetryFor: giveUpAfter, OnAttempt: countAttempt, Transport: recorded}
-		if plain {
-			config.Transport = newPlainTransport(provider, recorded)
+		if recorded.names = &names; plain {
+			return newPlainTransport(provider, recorded)
 		}
-		c, err := client.New(config)
-		errs = append(errs, err)
-		return c
+		return recorded
 	}
-	return &operator{
-		PoolProvider: provider,
-		marker:       marker,
-		writes:       connect("operator", provider.Credentials.Operator, connections/3),
-		queries:      connect("operator", provider.Credentials.Operator, connections-connections/3),
-		events:       connect("operator", provider.Credentials.Operator, 0),
-		second:       connect("emergency", provider.Credentials.Emergency, 0),
-	}, errors.Join(errs...)
+	connect := func(token string, via http.RoundTripper) (*client.Client, error) {
+		return client.New(client.Config{URLs: provider.URLs(), Token: token, RetryFor: giveUpAfter, OnAttempt: countAttempt, Transport: via})
+	}
+	writes, queries, events := via("operator", connections/3), via("operator", connections-connections/3), via("operator", 0)
+	o := &operator{PoolProvider: provider, marker: marker}
+	o.open = func(name, token string) (a account, err error) {
+		names.Store("Bearer "+token, name)
+		var errs [3]error
+		a.writes, errs[0] = connect(token, writes)
+		a.queries, errs[1] = connect(token, queries)
+		a.events, errs[2] = connect(token, events)
+		return a, errors.Join(errs[:]...)
+	}
+	var errs [2]error
+	o.account, errs[0] = o.open("operator", provider.Credentials.Operator)
+	o.second, errs[1] = connect(provider.Credentials.Emergency, via("emergency", 0))
+	o.accounts = []account{o.account}
+	return o, errors.Join(errs[:]...)
 }
 
 // benchOperator is the same in all parts and runs.
@@ -102,6 +113,8 @@ func (l *Load) issueCredential(ctx context.Context, provider client.PoolProvider
 	if err != nil {
 		return "", err
 	}
+	l.issuing.Lock()
+	defer l.issuing.Unlock()
 	l.revoke = append(l.revoke, func(ctx context.Context) error {
 		defer owner.Close()
 		return owner.RevokeCredential(ctx, issued.ID)
@@ -122,6 +135,19 @@ type transport struct {
 	connections *http.Transport
 	recorded    http.RoundTripper
 	hosts       map[string]*host
+	// names, unless it is nil, has the operators that differ from a host's caller, by their Authorization headers.
+	names *sync.Map
+}
+
+func (t *transport) caller(r *http.Request) check.Caller {
+	caller := t.hosts[r.URL.Host].caller
+	if t.names == nil {
+		return caller
+	}
+	if name, ok := t.names.Load(r.Header.Get("Authorization")); ok {
+		caller.Operator = name.(string)
+	}
+	return caller
 }
 
 type host struct {
@@ -155,7 +181,7 @@ func newTransport(provider client.PoolProvider, operator string, recorder *check
 	}
 	t.recorded = t.connections
 	if recorder != nil {
-		t.recorded = recorder.Transport(t.connections, func(r *http.Request) check.Caller { return t.hosts[r.URL.Host].caller })
+		t.recorded = recorder.Transport(t.connections, t.caller)
 	}
 	return t
 }

@@ -17,7 +17,7 @@ import (
 )
 
 // partsFormat is the version of what the parts of a run say to each other.
-const partsFormat = 2
+const partsFormat = 3
 
 // meeting joins the load machines of one run. It goes in rounds: each part
 // hands something to the first part's table, and waits until all have.
@@ -200,8 +200,9 @@ func (m *meeting) agree(ctx context.Context, config Config) (terms, error) {
 		Run   string
 		Terms terms
 	}
-	run := fmt.Sprintf("format %d: %s, seed %d, scale %g, %v, %g writes, %g queries, %d subscriptions, %d parts", partsFormat,
-		config.Scenario, config.Seed, config.Scale, config.Duration, config.WritesPerS, config.QueriesPerS, config.Subscriptions, config.Parts)
+	run := fmt.Sprintf("format %d: %s, seed %d, scale %g, %v, %g writes, %g queries, %d subscriptions, %d parts, bare %t, issued %t", partsFormat,
+		config.Scenario, config.Seed, config.Scale, config.Duration, config.WritesPerS, config.QueriesPerS, config.Subscriptions, config.Parts,
+		config.Bare, config.Issued)
 	offers, err := exchange(ctx, m, "terms", offer{run, newTerms(config)}, true)
 	if err != nil {
 		return terms{}, err
@@ -212,8 +213,8 @@ func (m *meeting) agree(ctx context.Context, config Config) (terms, error) {
 	return offers[0].Terms, nil
 }
 
-// startTime waits until every part is ready, and returns one moment, by this machine's clock.
-func (m *meeting) startTime(ctx context.Context) (time.Time, error) {
+// commonTime waits until every part has come to a round, and returns one moment, by this machine's clock.
+func (m *meeting) commonTime(ctx context.Context, round string) (time.Time, error) {
 	type ready struct {
 		At          time.Time // by the first part's clock
 		Least, Most time.Duration
@@ -231,7 +232,7 @@ func (m *meeting) startTime(ctx context.Context) (time.Time, error) {
 		m.ahead = (own.Least + own.Most) / 2
 	}
 	own.At = time.Now().Add(-m.ahead)
-	all, err := exchange(ctx, m, "readiness", own, true)
+	all, err := exchange(ctx, m, round, own, true)
 	if err != nil {
 		return time.Time{}, err
 	}
@@ -265,7 +266,7 @@ func (m *meeting) gather(ctx context.Context, own *partResult) error {
 		r, o := own.Report, other.Report
 		r.Writes, r.Unknown, r.Refusals = r.Writes+o.Writes, r.Unknown+o.Unknown, r.Refusals+o.Refusals
 		r.Reads, r.Queries, r.Events = r.Reads+o.Reads, r.Queries+o.Queries, r.Events+o.Events
-		r.Majority += o.Majority
+		r.Majority, r.Reports, r.Positions = r.Majority+o.Majority, r.Reports+o.Reports, r.Positions+o.Positions
 		r.Violations = append(r.Violations, o.Violations...)
 		for rule, times := range o.Broken {
 			if r.Broken == nil {

@@ -57,7 +57,7 @@ func TestPartsShareTermsAndMergeResults(t *testing.T) {
 		if agreed[config.Part], err = m.agree(t.Context(), config); err != nil {
 			return err
 		}
-		if _, err = m.startTime(t.Context()); err != nil {
+		if _, err = m.commonTime(t.Context(), "readiness"); err != nil {
 			return err
 		}
 		own := &results[config.Part]
@@ -88,7 +88,7 @@ func TestAPartThatStopsEndsTheOthers(t *testing.T) {
 		if _, err := m.agree(t.Context(), config); err != nil || config.Part == 1 {
 			return err
 		}
-		if _, err := m.startTime(t.Context()); err == nil {
+		if _, err := m.commonTime(t.Context(), "readiness"); err == nil {
 			return fmt.Errorf("part %d started without part 2", config.Part+1)
 		}
 		return nil

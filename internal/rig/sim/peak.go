@@ -20,6 +20,9 @@ var flightClasses = [...]class{traffic.Ordinary: ordinary, traffic.Hub: hub, tra
 
 // setUpPeak draws and preloads the load that every scenario stands on.
 func (l *Load) setUpPeak(ctx context.Context, corridorShare float64) error {
+	if err := l.openAccounts(ctx); err != nil {
+		return err
+	}
 	began := time.Now()
 	due := l.arrivals("writes", l.config.WritesPerS)
 	schedule, err := l.metro.Schedule(ctx, traffic.Mix{
@@ -33,7 +36,7 @@ func (l *Load) setUpPeak(ctx context.Context, corridorShare float64) error {
 
 	flights := l.newFlights(schedule.Flights)
 	for _, w := range slices.Concat(schedule.Preload, schedule.Writes) {
-		l.name(&flights[w.Flight], w.Provider, "f", w.Flight)
+		l.name(&flights[w.Flight], w.Provider, "f", w.Flight).owner = l.account(w.Provider, "flight's operator", w.Flight).writes
 	}
 	write := func(ctx context.Context, w traffic.Write, s *sample) error {
 		if s.Class = flightClasses[w.Class]; w.Plan == nil {
@@ -47,6 +50,9 @@ func (l *Load) setUpPeak(ctx context.Context, corridorShare float64) error {
 	}
 	l.addStream(ownDue, func(ctx context.Context, i int, s *sample) error { return write(ctx, own[i], s) })
 	l.addQueries()
+	if err := l.addFleet(ctx); err != nil {
+		return err
+	}
 
 	began = time.Now()
 	preload := schedule.Preload
@@ -76,7 +82,7 @@ func (l *Load) addQueries() {
 		if o.querying.Add(1) > queriesWhileDown && o.down.Load() {
 			return errors.New("the provider is down")
 		}
-		size, err := l.readArea(ctx, o.queries, wireArea(area))
+		size, err := l.readArea(ctx, o.accounts[l.sizes.Pick(rng)].queries, wireArea(area))
 		s.Size = uint16(min((size+answerUnitBytes/2)/answerUnitBytes, 1<<16-1))
 		return err
 	})
@@ -103,15 +109,20 @@ func (l *Load) readArea(ctx context.Context, c *client.Client, area client.Area)
 }
 
 // addStandingSubscriptions spreads subscriptions as queries are spread, with
-// no limit in time, and reads each provider's over one stream.
+// no limit in time, and reads each operator's over one stream.
 func (l *Load) addStandingSubscriptions(ctx context.Context) error {
 	providers, began := len(l.operators), time.Now()
 	var wanted []subscription
+	var subscribers []*account
 	for i := range l.config.Subscriptions {
 		if p := i % providers; l.config.owns(p, providers, 0) {
 			area, _ := l.metro.Query(traffic.Rand(l.config.Seed, "subscription", i))
 			area.Start, area.End = 0, 0
-			wanted = append(wanted, subscription{l.operators[p].writes, fmt.Sprint("s", i), wireArea(area)})
+			owner := l.account(p, "subscriber", i)
+			wanted = append(wanted, subscription{owner.writes, fmt.Sprint("s", i), wireArea(area)})
+			if !slices.Contains(subscribers, owner) {
+				subscribers = append(subscribers, owner)
+			}
 		}
 	}
 	if len(wanted) == 0 {
@@ -121,14 +132,12 @@ func (l *Load) addStandingSubscriptions(ctx context.Context) error {
 		return err
 	}
 	var readers []*reader
-	for p := range min(providers, l.config.Subscriptions) {
-		if l.config.owns(p, providers, 0) {
-			r := new(reader)
-			if err := l.listen(r, l.operators[p].events, nil); err != nil {
-				return err
-			}
-			readers = append(readers, r)
+	for _, owner := range subscribers {
+		r := new(reader)
+		if err := l.listen(r, owner.events, nil); err != nil {
+			return err
 		}
+		readers = append(readers, r)
 	}
 	l.findings = append(l.findings, func(m *measurement) {
 		for _, r := range readers {

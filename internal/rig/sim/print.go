@@ -31,6 +31,9 @@ func (r *Result) Print(w io.Writer) {
 		100*m.Refused, 100*m.Crossing, m.OrdinaryVolumes, m.CorridorVolumes, m.VolumesBefore, m.VolumesAfter)
 	sayf("queries: %.0f a second, %.1f%% at hubs; answers of %.1f kB, and %.1f kB at hubs; %d standing subscriptions",
 		m.QueriesPerS, 100*m.QueriesAtHubs, m.AnswerKB, m.HubAnswerKB, r.Subscriptions)
+	if m.ReportsPerS > 0 {
+		sayf("reports: %.0f a second, p50 %v ms, p99 %v ms", m.ReportsPerS, r.ReportP50, r.ReportP99)
+	}
 	if r.NodeMostMB == 0 {
 		sayf("nodes: no CPU or memory figures at /metrics")
 	} else {

@@ -24,10 +24,17 @@ const (
 	watched
 	emergency
 	roundTrip
+	report
+	departure
+	activation
+	landing
 	classes
 )
 
-var classNames = [classes]string{"", "ordinary", "hub", "corridor", "query", "hub query", "rush", "contested", "watched", "emergency", "delivery"}
+var classNames = [classes]string{
+	"", "ordinary", "hub", "corridor", "query", "hub query", "rush", "contested", "watched", "emergency", "delivery",
+	"report", "filing to fly now", "activation", "landing",
+}
 
 type verb uint8
 
@@ -107,6 +114,9 @@ type Result struct {
 	ClearanceP99 meter.Wait `json:"clearance_p99_ms"`
 	// QueryP99 is the 99th percentile of all queries.
 	QueryP99 meter.Wait `json:"query_p99_ms"`
+	// ReportP50 and ReportP99 are of the position reports of the peak's drones.
+	ReportP50 meter.Wait `json:"report_p50_ms"`
+	ReportP99 meter.Wait `json:"report_p99_ms"`
 	// Failed counts failed requests and timings, except at lost providers.
 	Failed  int     `json:"failed"`
 	Classes []Group `json:"classes"`
@@ -160,6 +170,7 @@ type Mix struct {
 	QueriesAtHubs   float64 `json:"queries_at_hubs"`
 	AnswerKB        float64 `json:"answer_kb"`
 	HubAnswerKB     float64 `json:"hub_answer_kb"`
+	ReportsPerS     float64 `json:"reports_per_s"`
 	VolumesBefore   int64   `json:"live_volumes_before"`
 	VolumesAfter    int64   `json:"live_volumes_after"`
 }
@@ -237,6 +248,9 @@ func (r *Result) addClasses(samples []sample) {
 		if c <= corridor {
 			r.ClearanceP99 = max(r.ClearanceP99, g.P99)
 		}
+		if c == report {
+			r.ReportP50, r.ReportP99 = g.P50, g.P99
+		}
 		r.Classes = append(r.Classes, g)
 	}
 	r.Classes = slices.DeleteFunc(append(r.Classes, cancellations.group("cancellation")), func(g Group) bool { return g.Count == 0 })
@@ -268,10 +282,9 @@ func mixOf(m *measurement, seconds float64) Mix {
 	var verbs [cancelled + 1]float64
 	var refused, cleared, crossing float64
 	for _, s := range m.Samples {
-		if s.Class > hubQuery {
+		if all[s.Class]++; s.Class > hubQuery {
 			continue
 		}
-		all[s.Class]++
 		verbs[s.Verb]++
 		if s.Verb == cancelled || s.Wait == meter.Forever {
 			continue
@@ -295,8 +308,8 @@ func mixOf(m *measurement, seconds float64) Mix {
 		Refused: per(refused, refused+cleared), Crossing: per(crossing, cleared),
 		OrdinaryVolumes: per(size[ordinary], sized[ordinary]), CorridorVolumes: per(size[corridor], sized[corridor]),
 		QueriesPerS: verbs[queried] / seconds, QueriesAtHubs: per(all[hubQuery], verbs[queried]),
-		AnswerKB:      per(size[query], sized[query]) * answerUnitBytes / 1000,
-		HubAnswerKB:   per(size[hubQuery], sized[hubQuery]) * answerUnitBytes / 1000,
-		VolumesBefore: m.VolumesBefore, VolumesAfter: m.VolumesAfter,
+		AnswerKB:    per(size[query], sized[query]) * answerUnitBytes / 1000,
+		HubAnswerKB: per(size[hubQuery], sized[hubQuery]) * answerUnitBytes / 1000,
+		ReportsPerS: all[report] / seconds, VolumesBefore: m.VolumesBefore, VolumesAfter: m.VolumesAfter,
 	}
 }

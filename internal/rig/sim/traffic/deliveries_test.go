@@ -30,7 +30,7 @@ func serve(t *testing.T, l Layout, perHour float64, seed uint64) (s served) {
 	for i, after := range meter.Arrivals(Rand(seed, "orders", 0), perHour/3600, 2*time.Hour) {
 		send(index.Encode(&index.Clock{Now: m.first + (after - time.Minute).Microseconds()}))
 		send(index.Encode(&index.Forget{Through: x.Cursor()}))
-		order := site.Order(Rand(seed, "order", i), l, after)
+		order := site.Order(Rand(seed, "order", i), l, first.Add(after))
 		c := &index.Commit{ID: index.NewID(fmt.Appendf(nil, "%16d", i)), Window: DeliveryWindow.Microseconds(), ArchivedThrough: x.Cursor()}
 		for _, offer := range append([]client.Alternative{{Route: order.Route}}, order.Alternatives...) {
 			flights, err := route.Fly((*route.Request)(offer.Route), nil)

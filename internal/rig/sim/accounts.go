@@ -1,0 +1,50 @@
+package sim
+
+// This file shares the peak's load among many operators, each with its own credential and default limits.
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/rig/sim/traffic"
+)
+
+// account is one credential's clients. Writes and queries have their own connections, so neither queues behind the other.
+type account struct{ writes, queries, events *client.Client }
+
+// openAccounts gives each provider that this part sends to its operators. They share its connections.
+func (l *Load) openAccounts(ctx context.Context) error {
+	c := l.config
+	if c.Bare || !c.Issued {
+		return nil
+	}
+	const peakRequestsPerS = peakWritesPerS + peakQueriesPerS
+	load := max(c.Scale, (c.WritesPerS+c.QueriesPerS)/peakRequestsPerS, float64(c.Subscriptions)/peakSubscriptions)
+	l.sizes = traffic.NewOperators(load, len(l.operators))
+	for _, p := range l.served {
+		o := l.operators[p]
+		o.accounts = make([]account, len(l.sizes))
+		err := inParallel(ctx, len(o.accounts), func(ctx context.Context, i int) error {
+			name := fmt.Sprintf("%s-%d", benchOperator, i+1)
+			token, err := l.issueCredential(ctx, o.PoolProvider, name)
+			if err == nil {
+				o.accounts[i], err = o.open(name, token)
+			}
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("issue a credential at %s: %w", o.ID, err)
+		}
+	}
+	return nil
+}
+
+// account returns the operator, at a provider, of the nth thing of a kind.
+func (l *Load) account(provider int, kind string, n int) *account {
+	accounts := l.operators[provider].accounts
+	if len(accounts) == 1 {
+		return &accounts[0]
+	}
+	return &accounts[l.sizes.Pick(traffic.Rand(l.config.Seed, kind, n))]
+}

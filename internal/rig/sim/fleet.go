@@ -1,0 +1,193 @@
+package sim
+
+// This file flies the peak's drones, which keep to their plans and report once a second.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/rig/sim/traffic"
+)
+
+// launchAllowance is the longest that a launch may take before the fleet runs out of sorties.
+const launchAllowance = time.Minute
+
+// sortie is what an operator knows of a traffic.Sortie.
+type sortie struct {
+	traffic.Sortie
+	id       string
+	provider int
+	owner    *client.Client
+
+	mu     sync.RWMutex // Reports share it, so that the flight is ended only after the last.
+	filed  bool         // it may hold sky
+	flying bool
+}
+
+// step is a write in the life of a sortie.
+type step struct {
+	*sortie
+	class class // departure, activation or landing
+	at    time.Duration
+}
+
+// fleet is this part's drones. Its times count from launched.
+type fleet struct {
+	*Load
+	launched time.Time
+	drones   [][]*sortie
+	steps    []step // in order
+}
+
+func (l *Load) addFleet(ctx context.Context) error {
+	length := l.config.WarmUp + l.config.Duration
+	drawn, err := l.metro.Fleet(ctx, l.config.Seed, l.config.drones(), launchAllowance+length)
+	if err != nil {
+		return err
+	}
+	f := &fleet{Load: l}
+	var phases, due []time.Duration
+	for i, d := range drawn {
+		if l.config.owns(d.Provider, len(l.operators), i) {
+			f.add(i, d)
+			phases = append(phases, d.Phase)
+		}
+	}
+	if len(phases) == 0 {
+		return nil
+	}
+	slices.SortStableFunc(f.steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
+	for i := 0; ; i++ {
+		at := time.Duration(i/len(phases))*traffic.ReportEvery + phases[i%len(phases)]
+		if at >= length {
+			break
+		}
+		due = append(due, at)
+	}
+	l.addStream(due, func(ctx context.Context, i int, s *sample) error { return f.report(ctx, f.drones[i%len(f.drones)], s) })
+	l.launches, l.landings = append(l.launches, f.launch), append(l.landings, f.land)
+	l.lateStreams = append(l.lateStreams, f.turnover)
+	return nil
+}
+
+func (f *fleet) add(number int, d traffic.Drone) {
+	owner := f.account(d.Provider, "drone's operator", number).writes
+	var sorties []*sortie
+	for n, drawn := range d.Sorties {
+		s := &sortie{Sortie: drawn, provider: d.Provider, owner: owner, id: f.name(new(flight), d.Provider, fmt.Sprint("a", number), n).id}
+		filed, activated, ended := s.Steps()
+		f.steps = append(f.steps, step{s, departure, filed}, step{s, activation, activated}, step{s, landing, ended})
+		sorties = append(sorties, s)
+	}
+	f.drones = append(f.drones, sorties)
+}
+
+// launch files and activates the flights that are under way when the run begins.
+func (f *fleet) launch(ctx context.Context, at time.Time) error {
+	began := time.Now()
+	f.launched = at
+	past := slices.IndexFunc(f.steps, func(s step) bool { return s.at > 0 })
+	for _, c := range []class{departure, activation} {
+		err := inParallel(ctx, past, func(ctx context.Context, i int) error {
+			if f.steps[i].class != c {
+				return nil
+			}
+			return f.take(ctx, f.steps[i], new(sample))
+		})
+		if err != nil {
+			return fmt.Errorf("launch the drones: %w", err)
+		}
+	}
+	f.steps = f.steps[past:]
+	f.config.sayf("launched %d drones in %.1f s", len(f.drones), time.Since(began).Seconds())
+	return nil
+}
+
+// turnover returns the steps that fall in the run.
+func (f *fleet) turnover(start time.Time) *stream {
+	var due []time.Duration
+	for _, s := range f.steps {
+		if at := f.launched.Add(s.at); at.Before(f.ends) {
+			due = append(due, at.Sub(start))
+		}
+	}
+	return newStream(due, func(ctx context.Context, i int, s *sample) error { return f.take(ctx, f.steps[i], s) })
+}
+
+// take makes a step's write. A drone whose flight is refused stays on the ground.
+func (f *fleet) take(ctx context.Context, st step, s *sample) (err error) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if st.class != departure && !st.filed {
+		return nil
+	}
+	s.Class, s.Provider = st.class, uint8(st.provider)
+	switch st.class {
+	case departure:
+		_, err = st.owner.File(ctx, st.id, f.operators[st.provider].request(st.id, st.Volumes(f.launched.Add(st.Departs))))
+		st.filed = client.Refusal(err) == nil
+	case activation:
+		_, err = st.owner.Activate(ctx, st.id)
+		st.flying = err == nil
+	default:
+		err = closeFlight(ctx, st.owner, st.id, st.flying)
+		st.filed, st.flying = false, false
+	}
+	if s.Refused = client.Refusal(err) != nil; s.Refused {
+		return nil
+	}
+	return err
+}
+
+// closeFlight ends a flight that has been activated, and cancels any other.
+func closeFlight(ctx context.Context, owner *client.Client, id string, activated bool) (err error) {
+	if activated {
+		_, err = owner.End(ctx, id)
+	} else {
+		_, err = owner.Cancel(ctx, id)
+	}
+	return err
+}
+
+// report says where a drone is now, if it has a flight.
+func (f *fleet) report(ctx context.Context, drone []*sortie, s *sample) error {
+	now := time.Now()
+	since := now.Sub(f.launched)
+	i := slices.IndexFunc(drone, func(s *sortie) bool { return since < s.Departs+s.Flown() })
+	if i < 0 {
+		return nil
+	}
+	current := drone[i]
+	current.mu.RLock()
+	defer current.mu.RUnlock()
+	if !current.flying {
+		return nil
+	}
+	s.Class, s.Provider = report, uint8(current.provider)
+	_, err := current.owner.ReportPosition(ctx, current.id, wirePosition(current.Fix(since-current.Departs), now))
+	return err
+}
+
+// land closes the flights that are open when the run is over, but for those of a provider that is down.
+func (f *fleet) land(ctx context.Context) error {
+	all := slices.Concat(f.drones...)
+	return inParallel(ctx, len(all), func(ctx context.Context, i int) error {
+		if f.operators[all[i].provider].down.Load() {
+			return nil
+		}
+		return f.take(ctx, step{sortie: all[i], class: landing}, new(sample))
+	})
+}
+
+func wirePosition(fix traffic.Fix, at time.Time) client.Position {
+	p := client.Position{Point: client.LngLat{fix.At.Lng, fix.At.Lat}, AltitudeM: fix.AltitudeM, Time: at.UTC(), Status: client.StatusAirborne}
+	if fix.OnGround {
+		p.Status = client.StatusGround
+	}
+	return p
+}
