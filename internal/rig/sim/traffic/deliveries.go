@@ -75,9 +75,10 @@ type turn struct {
 func (l Layout) RoundTrip(arrivals []client.Arrival, alternative int) RoundTrip {
 	layers := l.LayersM[alternative%len(l.LayersM)]
 	at := func(i int, heightM float64) turn { return turn{arrivals[i].Point, heightM, arrivals[i].Expected} }
-	leaves := at(2, layers[1])
+	lowered, leaves := at(2, layers[0]), at(2, layers[1])
+	lowered.time = lowered.time.Add(stopFor)
 	leaves.time = arrivals[3].Expected.Add(-arrivals[2].Expected.Sub(arrivals[1].Expected))
-	return RoundTrip{at(0, 0), at(1, layers[0]), at(2, layers[0]), leaves, at(3, layers[1]), at(4, 0)}
+	return RoundTrip{at(0, 0), at(1, layers[0]), at(2, layers[0]), lowered, leaves, at(3, layers[1]), at(4, 0)}
 }
 
 // Times returns when the drone leaves its pad, and when it is back.

@@ -107,3 +107,21 @@ func TestCompareLayouts(t *testing.T) {
 		})
 	}
 }
+
+func TestARoundTripsDroneKeepsToEachPlanThatItMayBeGranted(t *testing.T) {
+	site := larkmoor(t, 1, 1).NewSite(Rand(1, "site", 0))
+	for i := range 20 {
+		flights, err := route.Fly((*route.Request)(site.Order(Rand(1, "order", i), DeliveryHub, first).Route), nil)
+		require.NoError(t, err)
+		for alternative, f := range flights {
+			way := DeliveryHub.RoundTrip(f.Arrivals, alternative)
+			departs, lands := way.Times()
+			require.True(t, way.Fix(departs.Add(-time.Second)).OnGround && way.Fix(lands).OnGround)
+			for now := departs.Add(time.Millisecond); now.Before(lands); now = now.Add(ReportEvery / 2) {
+				if fix := way.Fix(now); fix.OnGround || !f.Plan.Contains(fix.At, fix.AltitudeM, now.UnixMicro()) {
+					t.Fatalf("%v after its departure, the drone is at %+v", now.Sub(departs), fix)
+				}
+			}
+		}
+	}
+}
