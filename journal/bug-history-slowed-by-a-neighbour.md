@@ -6,6 +6,6 @@
 
 **Cause.** Every question decoded and hashed all that was in force in its minute.
 
-**Fix.** The last minute that was decoded is kept for all who ask, and `stored_mib` bounds what one operator can add. The script's three questions took 0.1 to 0.3 s, in one run. The first question about a minute still pays for everything in it. A leaf's hash covers its times in that minute, so it differs in every page. Storing all of them would add 32 bytes a minute for each flight in force, and a question would still unpack every plan of the hour, since a page is one compressed stream. A cure needs bodies that can be read in parts, with an index of their bounds. That was not built. The answer is right, and the question runs as costly work, in its asker's own turns.
+**Fix.** The last minute that was decoded is kept for all who ask, and `stored_mib` bounds what one operator can add. The script's three questions took 0.1 to 0.3 s, in one run. The first question about a minute still pays for everything in it. A leaf's hash covers its times in that minute, so it differs in every page. Storing all of them would add 32 bytes a minute for each flight in force, and a question would still unpack every plan of the hour, since a page is one compressed stream. A cure needs bodies that can be read in parts, with an index of their bounds. That was not built. A box for each holding, kept only by the reader, would not do: every answer carries a Merkle path, which needs the hash of every other leaf, and a leaf is hashed from its volumes. The answer is right, and the question runs as costly work, in its asker's own turns.
 
 **Test.** `history.TestAMinuteIsDecodedOnceForAllWhoAsk`. `history.TestKnownIssueTheFirstQuestionAboutAMinuteDecodesEveryFlightInIt` is expected to fail.

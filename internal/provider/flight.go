@@ -207,6 +207,11 @@ func (p *Provider) archived(ctx context.Context, id index.ID) (*index.Entry, err
 	return closed, err
 }
 
+// ReservationOf returns the id that the caller's flight has in the index, or would have. It proves nothing fresh.
+func (p *Provider) ReservationOf(ctx context.Context, c Caller, flight string) (index.ID, error) {
+	return p.flightID(ctx, c, flight)
+}
+
 // flightID returns the reservation id of the caller's flight. Part of the id, its brand, names
 // this provider, so that the index lets no rival take it. A flight that an earlier release
 // filed has no brand, and keeps its id for as long as it has a record.

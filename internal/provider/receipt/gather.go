@@ -40,29 +40,54 @@ const (
 //
 // If providers fail just as an entry is certified, the rest may never see that it was. Its receipt is then for the lower tier.
 func (s *Service) Gather(ctx context.Context, id index.ID) (*client.Receipt, error) {
-	if err := s.config.Barrier(ctx); err != nil {
+	return s.GatherAfter(ctx, id, s.config.Barrier)
+}
+
+// GatherAfter is Gather for a caller that has a fresh read of its own to make, which stands in for the barrier.
+//
+// That read, the question to a rival and the rival's own barrier take a round trip each, and over the slowest
+// links three outlast a request. So rivals are asked first, about the version that this node has. Their
+// answers are used only if the fresh index has the same.
+func (s *Service) GatherAfter(ctx context.Context, id index.ID, freshRead func(context.Context) error) (*client.Receipt, error) {
+	var early *gathering
+	if g, err := s.look(id, false); err == nil && g.begin(ctx) == nil {
+		early = g
+		defer g.forget()
+	}
+	if err := freshRead(ctx); err != nil {
 		return nil, err
 	}
-	for lower := false; ; {
-		g := gathering{Service: s, charter: s.config.Index.Charter(), signed: map[string]client.Witness{}}
-		_, own := g.charter.Node(s.config.Node)
-		if own == nil {
-			return nil, ErrTooFew
+	for lower := false; ; early = nil {
+		g, err := s.look(id, lower)
+		if err != nil {
+			return nil, err
 		}
-		g.entry, g.at = s.held(id, own.ID)
-		if g.entry == nil {
-			return nil, ErrNotHeld
-		}
-		g.certifies = !lower && s.config.IsCertified(g.entry.Granted)
-		if g.certifies && !s.certified(g.entry) {
-			continue // It has just been replaced.
-		}
-		if !s.turns.take(admission.Of(ctx).Name(), 1+g.entry.Plan.SizeBytes()/signatureBytes, gatheringRate(g.charter, own)) {
-			return nil, ErrBusy
+		if early != nil && early.isAbout(g) {
+			early.entry, early.at, g = g.entry, g.at, early
+		} else if err := g.begin(ctx); err != nil {
+			return nil, err
 		}
 		r, err := g.run(ctx)
 		if lower = errors.Is(err, errUnseen); !lower && !errors.Is(err, errReplaced) {
 			return r, err
+		}
+	}
+}
+
+// look returns a gathering, not yet begun, for the version that this node has. lower keeps it to the lower tier.
+func (s *Service) look(id index.ID, lower bool) (*gathering, error) {
+	for {
+		g := &gathering{Service: s, charter: s.config.Index.Charter(), signed: map[string]client.Witness{}}
+		if _, g.own = g.charter.Node(s.config.Node); g.own == nil {
+			return nil, ErrTooFew
+		}
+		g.entry, g.at = s.held(id, g.own.ID)
+		if g.entry == nil {
+			return nil, ErrNotHeld
+		}
+		g.certifies = !lower && s.config.IsCertified(g.entry.Granted)
+		if !g.certifies || s.certified(g.entry) { // Otherwise it has just been replaced.
+			return g, nil
 		}
 	}
 }
@@ -76,6 +101,7 @@ var (
 type gathering struct {
 	*Service
 	charter *charter.Charter
+	own     *charter.Provider
 	entry   *index.Entry
 	at      time.Time
 	// certifies says that the receipt is for the higher tier.
@@ -84,18 +110,32 @@ type gathering struct {
 	signed    map[string]client.Witness // by provider
 	answers   chan client.Witness
 	open      []question
+	// turn picks the node of each provider that is asked first.
+	turn int
+}
+
+// isAbout reports whether two gatherings ask rivals the same question.
+func (g *gathering) isAbout(other *gathering) bool {
+	return g.entry.Token == other.entry.Token && g.certifies == other.certifies && g.charter == other.charter
+}
+
+// begin asks the rivals. Their answers wait until run takes them.
+func (g *gathering) begin(ctx context.Context) error {
+	if !g.turns.take(admission.Of(ctx).Name(), 1+g.entry.Plan.SizeBytes()/signatureBytes, gatheringRate(g.charter, g.own)) {
+		return ErrBusy
+	}
+	g.answers, g.turn = make(chan client.Witness, 4*len(g.charter.Providers)), rand.IntN(1<<16)
+	g.ask(g.turn)
+	return nil
 }
 
 func (g *gathering) run(ctx context.Context) (*client.Receipt, error) {
 	r := unsigned(g.charter, g.entry, g.certifies)
 	g.sum = digest(r)
 	g.take(g.sign(g.sum, g.at))
-	g.answers = make(chan client.Witness, 4*len(g.charter.Providers))
 	defer g.forget()
 	rounds := time.NewTicker(roundSlack + 2*g.charter.RoundTrip())
 	defer rounds.Stop()
-	turn := rand.IntN(1 << 16)
-	g.ask(turn)
 	for round := 0; len(g.signed) < len(g.charter.Providers) && (round < roundsForAll || !g.enough()); {
 		select {
 		case w := <-g.answers:
@@ -109,7 +149,7 @@ func (g *gathering) run(ctx context.Context) (*client.Receipt, error) {
 				return nil, errUnseen
 			}
 			if round < roundsForAll || !g.enough() {
-				g.ask(turn + round)
+				g.ask(g.turn + round)
 			}
 		case <-ctx.Done():
 			round = roundsForAll
@@ -130,10 +170,10 @@ func (g *gathering) take(w client.Witness) {
 	}
 }
 
-// ask turns to one node of each provider that has not signed.
+// ask turns to one node of each rival that has not signed.
 func (g *gathering) ask(turn int) {
 	for _, p := range g.charter.Providers {
-		if _, signed := g.signed[p.ID]; signed {
+		if _, signed := g.signed[p.ID]; signed || p.ID == g.own.ID {
 			continue
 		}
 		q := question{node: p.Nodes[turn%len(p.Nodes)].Name, nonce: rand.Uint64()}

@@ -3,11 +3,10 @@ package receipt
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/airpact/airpact/internal/base/known"
 )
 
 // slowLinks makes a message take half a round trip, and a barrier a whole one, which is the least it can.
@@ -37,15 +36,22 @@ func TestAReceiptIsGatheredOverSlowLinks(t *testing.T) {
 	})
 }
 
-func TestKnownIssueNoReceiptIsGatheredOverTheSlowestLinks(t *testing.T) {
-	var err error
+func TestAReceiptIsGatheredOverTheSlowestLinks(t *testing.T) {
 	inPool(t, func(t *testing.T, p *pool) {
 		p.slowLinks(1400)
-		_, err = p.gather(t, "a-2")
-		time.Sleep(time.Minute) // The late answers arrive.
+		p.requireSigners(t, providers...)
 	})
-	if err != nil {
-		require.ErrorIs(t, err, ErrTooFew)
-	}
-	known.Issue(t, err == nil, "every provider is up, but: %v", err)
+}
+
+func TestALaggingNodeGivesNoReceiptForAReplacedPlan(t *testing.T) {
+	inPool(t, func(t *testing.T, p *pool) {
+		own, change := p.nodes["a-2"], commit(t, 500)
+		change.IfMatch, change.Basis = own.index.Get(flightID).Token, own.index.Seq()
+		own.config.Barrier = func(context.Context) error {
+			synctest.Wait() // Every rival has signed for the old plan.
+			p.at(func(n *testNode) { n.apply("a", change) }, "")
+			return nil
+		}
+		require.InDelta(t, 500, p.requireSigners(t, providers...).Volumes[0].CeilingM, 0)
+	})
 }

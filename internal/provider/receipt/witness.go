@@ -115,7 +115,7 @@ func (s *Service) spend(provider string, signatures int) bool {
 // witness signs what this node's own fresh index holds. It takes nothing but the
 // id, the token and the tier from the request, and signs for no higher tier than it sees.
 func (s *Service) witness(to, provider string, r *request) {
-	ctx, cancel := context.WithTimeout(context.Background(), witnessWait)
+	ctx, cancel := context.WithTimeout(context.Background(), witnessWait+2*s.config.Index.Charter().RoundTrip())
 	defer cancel()
 	if s.config.Barrier(ctx) != nil {
 		return

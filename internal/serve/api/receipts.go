@@ -5,23 +5,30 @@ import (
 	"errors"
 	"net/http"
 
+	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider/receipt"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
 func (s *Server) getFlightReceipt(ctx context.Context, c *Call) error {
-	flight, err := s.provider.Flight(ctx, c.Caller, c.id())
+	id, err := s.provider.ReservationOf(ctx, c.Caller, c.id())
 	if err != nil {
 		return err
 	}
-	if state := flight.Entry.State; state.Closed() {
-		return Fail(http.StatusGone, "gone", "the flight is %s, and a receipt can be had only while it is open", state)
-	}
-	return s.getReceipt(ctx, c, flight.Entry.ID)
+	return c.answerReceipt(s.config.Receipts.GatherAfter(ctx, id, func(ctx context.Context) error {
+		flight, err := s.provider.Flight(ctx, c.Caller, c.id())
+		if err == nil && flight.Entry.State.Closed() {
+			return Fail(http.StatusGone, "gone", "the flight is %s, and a receipt can be had only while it is open", flight.Entry.State)
+		}
+		return err
+	}))
 }
 
 func (s *Server) getReceipt(ctx context.Context, c *Call, id index.ID) error {
-	r, err := s.config.Receipts.Gather(ctx, id)
+	return c.answerReceipt(s.config.Receipts.Gather(ctx, id))
+}
+
+func (c *Call) answerReceipt(r *client.Receipt, err error) error {
 	switch {
 	case errors.Is(err, receipt.ErrNotHeld):
 		return Fail(http.StatusNotFound, "not_found", "%v", err)
