@@ -31,6 +31,8 @@ A rival's node cannot know that subject, so a USS that reads there and is notifi
 
 **Keys of a silent issuer** stand for a day. Without a bound, whoever cuts a node off from its issuer keeps a stolen key good. An hour would turn an outage of the key server into one of flying.
 
+**A node that has just started** cannot tell how late it is. Two scripts that write as soon as a pool is up got 503 for a good token, so the request now waits for the pool's time and is judged again. Its test then failed in 5 of 200 runs with a 401: the time was read twice, and a doubt that ended in between made the first verdict look sure. It is now read once.
+
 ## HTTP
 
 **Idle connections** stay for 65 minutes, past Google's 600 s and Envoy's hour. The bound on open connections already replaces idle ones, so the timeout protected nothing.

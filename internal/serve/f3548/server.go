@@ -193,6 +193,9 @@ func (s *Server) serve(ctx context.Context, c *call, r *route) (err error) {
 		return r.serve(ctx, c)
 	}
 	c.caller, err = s.authenticate(c.Bearer())
+	if errors.Is(err, errTimeInDoubt) && s.Proposer.AwaitPresent(ctx) == nil { // A node that has just started soon learns the time.
+		c.caller, err = s.authenticate(c.Bearer())
+	}
 	if err != nil {
 		return err
 	}
@@ -233,6 +236,8 @@ func (s *Server) expiryTime() time.Time {
 	return own
 }
 
+var errTimeInDoubt = refuse(http.StatusServiceUnavailable, "this node's clock and the pool's differ, so it cannot tell whether the access token has expired")
+
 func (s *Server) authenticate(bearer string) (*token.Caller, error) {
 	if bearer == "" {
 		return nil, refuse(http.StatusUnauthorized, `send an access token, as "Authorization: Bearer TOKEN"`)
@@ -242,14 +247,15 @@ func (s *Server) authenticate(bearer string) (*token.Caller, error) {
 		verifier = token.NewVerifier(pact, s.Provider, s.keys)
 		s.verifier.Store(verifier)
 	}
-	caller, err := verifier.Verify(bearer, s.expiryTime())
+	latest := s.expiryTime() // It is read once, since it falls back when a doubt ends.
+	caller, err := verifier.Verify(bearer, latest)
 	if errors.Is(err, issuers.ErrNoKeys) {
 		return nil, refuse(http.StatusServiceUnavailable, "the access token cannot be judged yet: %v", issuers.ErrNoKeys)
 	} else if err != nil {
-		if pool := s.poolTime(); s.expiryTime().Sub(pool) > clockDoubt {
+		if pool := s.poolTime(); latest.Sub(pool) > clockDoubt {
 			// A node with no majority may not know the pool's time either.
 			if _, err := verifier.Verify(bearer, pool); err == nil || s.Log.Available() != nil {
-				return nil, refuse(http.StatusServiceUnavailable, "this node's clock and the pool's differ, so it cannot tell whether the access token has expired")
+				return nil, errTimeInDoubt
 			}
 		}
 		return nil, refuse(http.StatusUnauthorized, "the access token is no good: %v", err)

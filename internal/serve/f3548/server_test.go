@@ -3,6 +3,7 @@ package f3548
 import (
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/rules/charter"
+	"github.com/airpact/airpact/internal/rules/index"
 	"github.com/airpact/airpact/internal/serve/f3548/token"
 )
 
@@ -125,4 +127,26 @@ func TestReportsVersionsAndThePool(t *testing.T) {
 	require.Equal(t, "test", c.at("bravo").call(200, http.MethodGet, "/aux/v1/pool", nil).Get("dar_id").String())
 	c.call(200, http.MethodGet, "/aux/v1/validate_oauth?owner=one", nil)
 	c.call(403, http.MethodGet, "/aux/v1/validate_oauth?owner=two", nil)
+}
+
+func TestANodeThatHasJustStartedWaitsForTheTimeToJudgeAToken(t *testing.T) {
+	r := newRig(t)
+	uss, n := r.client("alpha", "uss", allScopes), r.nodes["alpha"]
+	n.server.Proposer.FollowPresent(t.Context())
+	var readings sync.WaitGroup
+	defer readings.Wait()
+	ownClock, first := n.server.Now, sync.OnceFunc(func() {
+		readings.Go(func() {
+			for range 2 {
+				for _, id := range providers {
+					r.apply(id, index.Encode(&index.Clock{Now: time.Now().UnixMicro(), Heard: n.machine.Index().Present()}))
+				}
+			}
+		})
+	})
+	n.server.Now = func() time.Time { // The readings come while the token is being judged.
+		first()
+		return ownClock()
+	}
+	uss.search(intents, spot{})
 }
