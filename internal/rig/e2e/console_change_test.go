@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/chromedp/chromedp"
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
@@ -118,7 +117,7 @@ func aMoveLapsesOnceUnderWay(d *desk) {
 	d.set("raise", "100")
 	d.set("delay", "3")
 	d.sees("#verdict h3", "Clear")
-	inBrowser(d.browser, chromedp.Reload())
+	d.reload()
 	d.sees("#verdict h3", "Clear")
 	d.setClock(departure.Add(2 * time.Minute).Truncate(time.Minute))
 	for _, name := range []string{"delay", "raise"} {
@@ -146,7 +145,7 @@ func aMovedHazardInTheLastMinute(d *desk) {
 		require.NoError(d.t, errOf(d.own.Activate(patient(d.t), id)))
 		defer func() { require.NoError(d.t, errOf(d.own.End(patient(d.t), id))) }()
 		report := func(latitude float64) {
-			require.NoError(d.t, errOf(d.own.ReportPosition(patient(d.t), id, client.Position{Point: client.LngLat{-97, latitude}, AltitudeM: 820})))
+			require.NoError(d.t, errOf(d.own.ReportPosition(patient(d.t), id, client.Position{Point: client.LngLat{-97, latitude}, AltitudeM: 820, Time: time.Now(), Status: client.StatusAirborne})))
 		}
 		report(38.5)
 		at := time.Now().UTC().Add(time.Second).Truncate(time.Second)

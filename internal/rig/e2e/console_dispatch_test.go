@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/chromedp/chromedp"
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
@@ -48,7 +47,7 @@ func (b *browser) typeRoute(latitude string, heightM int) {
 func (b *browser) typePoints(latitude string) {
 	for _, longitude := range []string{"-97.2", "-97.19"} {
 		b.run(`$("#plan-lat").focus()`)
-		inBrowser(b, chromedp.KeyEvent(latitude+"\t"+longitude+"\r"))
+		b.keys(latitude + "\t" + longitude + "\r")
 	}
 	b.set("depart", departure.Format(inputLayout))
 	b.set("speed_m_s", "20")
@@ -134,7 +133,7 @@ func testConsoleLostAnswer(b *browser, own *client.Client) {
 	b.click("#verdict .primary")
 	b.sees("#verdict", "No verdict yet")
 	filed := mustRead(b.t, own, "lost")
-	inBrowser(b, chromedp.Reload())
+	b.reload()
 	b.sees("#verdict", "No verdict yet")
 	b.clickAt("#map", 50, 50)
 	b.sees("#plan-source", "2 waypoints")
@@ -149,9 +148,9 @@ func (b *browser) tabTo(selector string) {
 	b.t.Helper()
 	for tabs := 0; b.run(`return document.activeElement.matches(%q)`, selector) == false; tabs++ {
 		require.Less(b.t, tabs, 80, "Tab never reaches %s", selector)
-		inBrowser(b, chromedp.KeyEvent("\t"))
+		b.keys("\t")
 	}
-	inBrowser(b, chromedp.KeyEvent("\r"))
+	b.keys("\r")
 }
 
 func testConsoleKeyboard(b *browser, own *client.Client) {
@@ -219,10 +218,10 @@ func testConsolePhone(b *browser, own *client.Client) {
 	require.NoError(t, err)
 	_, err = own.Activate(patient(t), "aloft")
 	require.NoError(t, err)
-	_, err = own.ReportPosition(patient(t), "aloft", client.Position{Point: client.LngLat{-97.195, 38.67}, AltitudeM: 870})
+	_, err = own.ReportPosition(patient(t), "aloft", client.Position{Point: client.LngLat{-97.195, 38.67}, AltitudeM: 870, Time: time.Now(), Status: client.StatusAirborne})
 	require.NoError(t, err)
-	inBrowser(b, chromedp.EmulateViewport(390, 720))
-	defer inBrowser(b, chromedp.EmulateViewport(1440, 860))
+	b.resize(390, 720)
+	defer b.resize(1440, 860)
 	inSight := func(selector string) {
 		require.Equal(t, true, b.run(`const r = $(%q).getBoundingClientRect(); return r.top >= 0 && r.bottom <= 720 && r.right <= 390`, selector), selector)
 	}
@@ -256,7 +255,7 @@ func testConsolePhone(b *browser, own *client.Client) {
 	inSight("[name=from]")
 	b.screenshot("phone-needs")
 	require.Equal(t, true, b.run(`const e = $("[name=speed_m_s]"), r = e.getBoundingClientRect(); return document.elementFromPoint(r.x + 9, r.y + 9) === e`))
-	inBrowser(b, chromedp.KeyEvent("20"))
+	b.keys("20")
 	b.sees("#verdict", "Your flight lost")
 	inSight("#verdict .primary")
 	b.screenshot("phone-plan")
@@ -302,7 +301,7 @@ func testConsoleCustody(b *browser, own *client.Client, rival *pool.Node) {
 	desk, err := atRival.IssueCredential(patient(t), client.CredentialRequest{Operator: "desk", Custody: true, ReadOnly: true})
 	require.NoError(t, err)
 	b.open(rival.URL, desk.Token)
-	_, err = own.ReportPosition(patient(t), "ward", client.Position{Point: client.LngLat{-97.195, 38.69}, AltitudeM: 870})
+	_, err = own.ReportPosition(patient(t), "ward", client.Position{Point: client.LngLat{-97.195, 38.69}, AltitudeM: 870, Time: time.Now(), Status: client.StatusAirborne})
 	require.NoError(t, err)
 	b.sees("#credit", markup)
 	b.sees(".leaflet-tile-pane:has(.leaflet-tile-loaded) ~ .leaflet-marker-pane .drone", "SkyLedger")

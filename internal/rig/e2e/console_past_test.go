@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/client"
@@ -87,7 +86,7 @@ func TestConsoleShowsThePastOverStreetsFromAFile(t *testing.T) {
 	require.Regexp(t, "(?s)Filed.*Activated.*Ended", b.sees("#selected .timeline", "Ended"))
 	b.screenshot("timeline")
 
-	inBrowser(b, chromedp.EmulateViewport(390, 720))
+	b.resize(390, 720)
 	b.set("from", during.Add(-time.Hour).Format(inputLayout))
 	require.NotContains(t, b.sees("#in-view", "no record of that time"), "0 volumes")
 	b.screenshot("phone-no-record")

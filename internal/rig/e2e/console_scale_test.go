@@ -81,8 +81,8 @@ func (b *browser) zoom(ways ...string) {
 
 func (b *browser) dragAbout() {
 	for range 3 {
-		inBrowser(b, chromedp.DragAndDropXY(450, 400, 600, 450, 20))
-		inBrowser(b, chromedp.DragAndDropXY(600, 450, 450, 400, 20))
+		require.NoError(b.t, errOf(inChromium(b.driver.(chromium), chromedp.DragAndDropXY(450, 400, 600, 450, 20))))
+		require.NoError(b.t, errOf(inChromium(b.driver.(chromium), chromedp.DragAndDropXY(600, 450, 450, 400, 20))))
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/chromedp/chromedp"
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
@@ -140,7 +139,7 @@ func testConsoleGuards(t *testing.T, home *pool.Node, flights []*client.Flight) 
 }
 
 func testConsoleSignIn(b *browser, home *pool.Node) {
-	inBrowser(b, chromedp.Navigate(home.URL))
+	b.visit(home.URL)
 	b.sees("#sign-in", "Paste a credential")
 	b.sees("#pool-providers", "agrees")
 	b.set("token", "mistyped")
@@ -148,12 +147,7 @@ func testConsoleSignIn(b *browser, home *pool.Node) {
 	b.sees("#sign-in", "the credential is unknown here")
 	b.screenshot("sign-in")
 	b.run(`window.old = true; location.hash = "token=stray%%E2%%80%%8B"`)
-	eventually(b.t, "the page starts afresh", func() error {
-		if old, err := chromedp.Run(b.ctx, chromedp.Evaluate[bool]("window.old === true")); err != nil || old {
-			return errors.New("it has not")
-		}
-		return nil
-	})
+	b.until("!window.old")
 	b.sees("#sign-in", "the credential is unknown here")
 	b.open(home.URL, home.Credentials().Operator)
 	require.Equal(b.t, home.URL+"/", b.run("return location.href"))

@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/chromedp/chromedp"
 	"github.com/golang-jwt/jwt/v5"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -32,10 +31,12 @@ type desk struct {
 }
 
 // atDesks runs cases in turn on one pool, whose map has Larkmoor's middle at its own. Each keeps to its own sky.
-func atDesks(t *testing.T, cases ...func(*desk)) {
+func atDesks(t *testing.T, cases ...func(*desk)) { atDesksIn(t, newBrowser, cases...) }
+
+func atDesksIn(t *testing.T, start func(*testing.T) *browser, cases ...func(*desk)) {
 	effort.NeedsFull(t)
 	t.Parallel()
-	b, all := newBrowser(t), pool.Larkmoor()
+	b, all := start(t), pool.Larkmoor()
 	p := startPool(t, pool.Options{Nodes: 1, Regions: []pool.Region{all[0], all[1], all[3]}})
 	members := p.Describe().Providers
 	provider, rival := operator(t, members[0]).WithToken(members[0].Credentials.Provider), operator(t, members[1])
@@ -44,7 +45,7 @@ func atDesks(t *testing.T, cases ...func(*desk)) {
 		t.Run(name, func(t *testing.T) {
 			d := &desk{browser: b.in(t), home: p.Nodes[0], rival: rival, provider: provider, operator: name}
 			d.own, d.credential = provider.WithToken(d.issue().Token), d.issue()
-			inBrowser(d.browser, chromedp.Navigate("about:blank"))
+			d.visit("about:blank")
 			d.open(d.home.URL, d.credential.Token)
 			run(d)
 		})
@@ -210,7 +211,7 @@ func anElevationStaysWithItsRoute(d *desk) {
 	draw("38.80")
 	d.set("takeoff_elevation_m", "420")
 	d.sees("#verdict", "Clear")
-	inBrowser(d.browser, chromedp.Reload())
+	d.reload()
 	d.sees("#verdict", "Clear")
 	require.Equal(d.t, true, d.run(`return $("[name=takeoff_elevation_m]").checkVisibility()`), "what counts is in sight")
 	d.click("#plan-clear")
@@ -223,7 +224,7 @@ func untouchedDetailsStay(d *desk) {
 	d.file(d.own, "kept", request)
 	d.change("kept")
 	d.set("delay", "60")
-	inBrowser(d.browser, chromedp.Reload())
+	d.reload()
 	d.press("Change this flight")
 	d.sees("#selected", "Hub 7")
 	require.Equal(d.t, string(request.Details), string(mustRead(d.t, d.own, "kept").Details))
@@ -241,9 +242,10 @@ func typingLosesNothing(d *desk) {
 	d.click("#plan-more summary")
 	for name, text := range map[string]string{"home": "38.86, -97.2", "ground_elevation_m": "400, 420"} {
 		d.run(`$("[name=%s]").focus()`, name)
-		inBrowser(d.browser, chromedp.KeyEvent(text[:1]))
+		first := strings.Index(text, ",") + 1 // Half of a pair is refused.
+		d.keys(text[:first])
 		d.until(`$("[name=%s]").ariaInvalid`, name)
-		inBrowser(d.browser, chromedp.KeyEvent(text[1:]))
+		d.keys(text[first:])
 		require.Equal(d.t, text, d.valueOf(name))
 	}
 	d.set("home", "")
@@ -258,6 +260,7 @@ func typingLosesNothing(d *desk) {
 func aBadFileHasItsOwnVerdict(d *desk) {
 	d.plan("earlier", "38.90", 900)
 	d.sees("#verdict", "File this flight")
+	d.run("window.confirm = () => true")
 	d.run(drop, "", "empty.kml")
 	require.NotContains(d.t, d.sees("#verdict", "The file is empty"), "File this flight")
 	require.Equal(d.t, "empty.kml", d.sees("#plan-source", "empty.kml"))
@@ -382,7 +385,7 @@ func anEndedCredentialLeavesNothing(d *desk) {
 
 func backAfterSigningOut(d *desk) {
 	secrets := d.withSecrets(38.72)
-	inBrowser(d.browser, chromedp.Navigate(d.home.URL+"/?again"))
+	d.visit(d.home.URL + "/?again")
 	d.sees("#plan-source", "2 waypoints")
 	d.click("#sign-out")
 	d.sees("#sign-in", "Paste a credential")
@@ -522,7 +525,7 @@ func aHazardLeadsToYourFlight(d *desk) {
 	request.Volumes[0].Start = time.Now()
 	d.file(d.own, "stray", request)
 	require.NoError(d.t, errOf(d.own.Activate(patient(d.t), "stray")))
-	require.NoError(d.t, errOf(d.own.ReportPosition(patient(d.t), "stray", client.Position{Point: client.LngLat{-97, 38.5}, AltitudeM: 820})))
+	require.NoError(d.t, errOf(d.own.ReportPosition(patient(d.t), "stray", client.Position{Point: client.LngLat{-97, 38.5}, AltitudeM: 820, Time: time.Now(), Status: client.StatusAirborne})))
 	d.onlyLayer(8)
 	d.sees("#troubles", "stray")
 	d.clickAt("#map", 0, 0)

@@ -109,7 +109,6 @@ type member struct {
 	ID      string       `json:"id"`
 	Name    string       `json:"name"`
 	Region  [][2]float64 `json:"region"`
-	Entries int64        `json:"entries"`
 	Volumes int64        `json:"volumes"`
 }
 
@@ -118,8 +117,7 @@ type member struct {
 func (c *console) session(_ context.Context, call *api.Call) error {
 	var members []member
 	for _, p := range c.Index.Charter().Providers {
-		usage := c.Index.Usage(p.ID)
-		members = append(members, member{p.ID, p.Name, p.Region, usage.Entries, usage.Volumes})
+		members = append(members, member{p.ID, p.Name, p.Region, c.Index.Usage(p.ID).Volumes})
 	}
 	who := call.Caller
 	return call.JSON(http.StatusOK, struct {

@@ -96,9 +96,12 @@ func (f *filter) hasHeightsOf(plan *geo.Plan, i int) bool {
 // picture is what a view holds. Providers are given by their place in Providers.
 type picture struct {
 	Providers []string `json:"providers"`
-	// Entries and Volumes count all that is in the view; Dotted of the volumes are in
-	// Cells alone, and Rough are in Shapes with only some of their vertices.
-	Entries int     `json:"entries"`
+	// ReservationsBy counts each provider's reservations in the view.
+	ReservationsBy []int `json:"reservations_by"`
+	Restrictions   int   `json:"restrictions"`
+	Hazards        int   `json:"hazards"`
+	// Volumes counts those of every kind. Dotted of them are in Cells
+	// alone, and Rough are in Shapes with only some of their vertices.
 	Volumes int     `json:"volumes"`
 	Dotted  int     `json:"dotted"`
 	Rough   int     `json:"rough"`
@@ -160,7 +163,7 @@ func draw(entries iter.Seq[*index.Entry], pact *charter.Charter, regions *geo.Re
 	p.cellHeight = (v.North - v.South) * stepsPerDegree / float64(v.Rows)
 	p.Cells = make([]byte, 2*v.Columns*v.Rows)
 	for _, member := range pact.Providers {
-		p.Providers = append(p.Providers, member.ID)
+		p.ordinal(member.ID)
 	}
 	for e := range entries {
 		p.addEntry(e)
@@ -185,7 +188,7 @@ func (p *painter) ordinal(provider string) int {
 	if i := slices.Index(p.Providers, provider); i >= 0 {
 		return i
 	}
-	p.Providers = append(p.Providers, provider)
+	p.Providers, p.ReservationsBy = append(p.Providers, provider), append(p.ReservationsBy, 0)
 	return len(p.Providers) - 1
 }
 
@@ -203,7 +206,14 @@ func (p *painter) addEntry(e *index.Entry) {
 	if p.Volumes == before {
 		return
 	}
-	p.Entries++
+	switch e.Kind {
+	case index.Reservation:
+		p.ReservationsBy[provider]++
+	case index.Hazard:
+		p.Hazards++
+	default:
+		p.Restrictions++
+	}
 	if e.Kind == index.Reservation && len(p.tracked) <= maxTracks {
 		p.tracked = append(p.tracked, e)
 	}

@@ -1,9 +1,12 @@
 // Calls to the node that served the page, and the credential that goes with them.
 
+import { memberOf } from "./details";
 import type { Flight, Reservation } from "./types";
 
 const storageKey = "airpact-credential";
 const answerWithinMs = 6000;
+/** No credential or login's token is longer. */
+export const maxCredentialLength = 8 << 10;
 
 /** An answer other than success. Status 0 means that none came. */
 export class Refusal extends Error {
@@ -12,12 +15,15 @@ export class Refusal extends Error {
   }
 }
 
+/** Whether an error shows that its call changed nothing. After any other, the outcome is unknown. */
+export const isRefused = (error: unknown): error is Refusal => error instanceof Refusal && Math.floor(error.status / 100) === 4 && error.status !== 429;
+
 export const messageOf = (error: unknown) => (error instanceof Error ? error.message : String(error));
 
 export const signedIn = () => sessionStorage.getItem(storageKey) !== null;
 
-/** A character that no header can carry becomes one that the node refuses, so that the fault is seen to be the credential's. */
-const keep = (token: string) => sessionStorage.setItem(storageKey, token.trim().replace(/[^!-~]/g, "?"));
+/** What no header can carry becomes a credential that the node refuses, so that the fault is seen to be the credential's. */
+const keep = (token: string) => sessionStorage.setItem(storageKey, token.trim().slice(0, maxCredentialLength + 1).replace(/[^!-~]/g, "?"));
 
 /** Keeps a credential for this tab. The page starts afresh, so nothing of the last user's stays on it. */
 export function signIn(token: string): void {
@@ -40,8 +46,8 @@ export function takeLinkCredential(): boolean {
   return true;
 }
 
-/** With a token, the call is refused unless that is still the flight's. */
-export async function callForText(method: string, path: string, body?: unknown, token?: string): Promise<string> {
+/** The body is JSON text. With a token, the call is refused unless that is still the flight's. */
+export async function callForText(method: string, path: string, body?: string, token?: string): Promise<string> {
   let response: Response;
   let text: string;
   try {
@@ -51,7 +57,7 @@ export async function callForText(method: string, path: string, body?: unknown, 
         ...(signedIn() && { Authorization: `Bearer ${sessionStorage.getItem(storageKey)}` }),
         ...(token && { "If-Match": `"${token}"` }),
       },
-      body: JSON.stringify(body),
+      body,
       cache: "no-store",
       signal: AbortSignal.timeout(answerWithinMs),
     });
@@ -64,13 +70,7 @@ export async function callForText(method: string, path: string, body?: unknown, 
   throw new Refusal(response.status, problem?.message ?? response.statusText, problem?.field);
 }
 
-/** As JSON.parse, but every number stays as it was written, so that an operator's details go back as they came. */
-export function parseExactly<T>(text: string): T {
-  const { rawJSON } = JSON as unknown as { rawJSON(source: string): unknown };
-  return JSON.parse(text, (_, value, context?: { source: string }) => (typeof value === "number" ? rawJSON(context!.source) : value));
-}
-
-export const call = async <T>(method: string, path: string, body?: unknown): Promise<T> => JSON.parse(await callForText(method, path, body));
+export const call = async <T>(method: string, path: string, body?: unknown): Promise<T> => JSON.parse(await callForText(method, path, JSON.stringify(body)));
 
 /** Asks for an answer's heights above sea level, which is how the page shows them all. */
 export const bySeaLevel = "above=sea_level";
@@ -79,7 +79,7 @@ export const flightPath = (id: string) => `/v1/flights/${encodeURIComponent(id)}
 
 export async function readFlight(id: string, query = bySeaLevel): Promise<Flight> {
   const text = await callForText("GET", `${flightPath(id)}?${query}`);
-  return { ...JSON.parse(text), details: parseExactly<Flight>(text).details };
+  return { ...JSON.parse(text), detailsText: memberOf(text, "details") };
 }
 
 export const readReservation = (id: string) => call<Reservation>("GET", `/v1/reservations/${id}?${bySeaLevel}`);

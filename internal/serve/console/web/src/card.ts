@@ -1,14 +1,15 @@
 // The card of whatever is selected: a flight, another's reservation, or a place on the map.
 // It is read again at every poll, so it never outlives what it shows.
 
-import { bySeaLevel, call, callForText, flightPath, messageOf, readFlight, readReservation, Refusal } from "./api";
+import { actionsOf, settle, unsettled } from "./actions";
+import { bySeaLevel, call, messageOf, readFlight, readReservation, Refusal } from "./api";
+import { membersOf } from "./details";
 import { button, byId, type Child, type Fact, facts, make, showTab, update } from "./dom";
 import { filter, showTimeOf, someHeightsOnly } from "./filter";
 import { altitudes, clock, duration, iso, startOf, times } from "./format";
 import { fitVolumes, map, pastIsRecent, refreshSky, setMarks } from "./map";
-import { amber } from "./paint";
-import { changeFlight } from "./plan";
-import { nameOf, now, pool, providerLabel } from "./pool";
+import { markOf } from "./paint";
+import { nameOf, pool, providerLabel } from "./pool";
 import { badgeOf, learnOwnIds, ownId, reservationRow, stateBadge, warnings } from "./rows";
 import { timelineOf } from "./timeline";
 import { type Filter, type Flight, isClosed, type Obstacles, type Reservation, sameVolume, type Volume } from "./types";
@@ -17,8 +18,6 @@ const clickPixels = 7;
 const maxChoices = 30;
 const maxCauses = 10;
 const hourMs = 3_600_000;
-/** Activating a flight longer than this before it starts is taken for a slip. */
-const earlyMs = 15 * 60_000;
 
 /** A flight id is known only for the operator's own. Here holds the volumes that were clicked, and fit asks the map to move there once. */
 interface Thing { reservation: string; flight?: string; here?: Volume[]; fit?: boolean }
@@ -31,6 +30,8 @@ interface Place { circle: NonNullable<Volume["circle"]>; chosen?: string; shown?
 let selected: Thing | Place | undefined;
 /** Readings are numbered as they begin, so that a slow one never replaces a later one. */
 let [lastBegun, lastShown] = [0, 0];
+/** Shows the last reading again, with no call to the node. */
+let showAgain = () => {};
 
 function card(title: Child, badge: Child, ...body: Child[]): void {
   const close = button("", () => select(undefined), "×");
@@ -43,29 +44,10 @@ function whereAndWhen(volumes: Volume[], here?: Volume[]): Fact[] {
   return [stillHere && ["Where clicked", `${times(stillHere)} · ${altitudes(stillHere)}`], ["When (UTC)", times(volumes)], ["Heights", altitudes(volumes)]];
 }
 
-function actions(flight: Flight): HTMLElement {
-  const act = (label: string, method: string, suffix: string, question: () => string | false) => button("", async () => {
-    const asked = question();
-    if (asked && !confirm(asked)) return;
-    // The token is that of the card on show, so nothing is done to a flight that a colleague has changed meanwhile.
-    await callForText(method, flightPath(flight.id) + suffix, undefined, flight.token).catch((error) => {
-      const stale = error instanceof Refusal && error.status === 412;
-      alert(`${flight.id}: ${stale ? "it has just been changed or activated, so nothing was done. Look at it again." : messageOf(error)}`);
-    });
-    void loadSelected();
-    refreshSky();
-  }, label);
-  const start = startOf(flight.volumes);
-  const row = make("div", "row actions",
-    button("change", () => changeFlight(flight.id).catch((error) => alert(messageOf(error))), "Change"),
-    ...(flight.state === "accepted"
-      ? [
-        act("Activate", "POST", "/activate", () => start - now() > earlyMs && `${flight.id} does not start until ${clock(start)} UTC. Activate it now?`),
-        act("Cancel flight", "DELETE", "", () => `Cancel ${flight.id}, and give up its airspace?`),
-      ]
-      : [act("End flight", "POST", "/end", () => `End ${flight.id}? Others may then be cleared into its airspace, so it must be on the ground.`)]));
-  row.dataset.token = flight.token; // so that update replaces it when only the token has changed
-  return row;
+function afterAction(): void {
+  showAgain();
+  void loadSelected();
+  refreshSky();
 }
 
 /** Takes the map to where and when a flight meets the cause of its flag. */
@@ -81,13 +63,15 @@ async function showCause(flight: Flight, cause: Reservation): Promise<void> {
 }
 
 function showOwn(flight: Flight, causes: Reservation[], timeline: HTMLElement, here?: Volume[]): void {
-  const details = Object.entries(flight.details ?? {}).map(([key, value]): Fact => [key, typeof value === "string" ? value : JSON.stringify(value)]);
+  const details = membersOf(flight.detailsText).map(([key, value]): Fact => [JSON.parse(key), value.startsWith('"') ? JSON.parse(value) : value]);
+  settle(flight);
   const causeList = make("div", "list causes", ...causes.map((cause) => reservationRow(cause, () => showCause(flight, cause))));
   causeList.dataset.token = flight.token;
   card(flight.id, stateBadge(flight.state),
     ...warnings(flight),
     causeList,
-    !isClosed(flight) && !pool.session?.read_only && actions(flight),
+    !isClosed(flight) && !pool.session?.read_only && actionsOf(flight, afterAction),
+    unsettled(flight.id),
     facts(
       ...whereAndWhen(flight.volumes, here),
       flight.delay_s > 0 && ["Delayed by", duration(flight.delay_s)],
@@ -102,7 +86,7 @@ function showOwn(flight: Flight, causes: Reservation[], timeline: HTMLElement, h
     details.length > 0 && facts(...details),
     timeline,
   );
-  setMarks("selection", { volumes: causes.flatMap((r) => r.volumes), colour: amber }, { volumes: isClosed(flight) ? [] : flight.volumes, colour: "#fff" });
+  setMarks("selection", ...causes.map(markOf), { volumes: isClosed(flight) ? [] : flight.volumes, colour: "#fff" });
 }
 
 function showOther(r: Reservation, here?: Volume[], pastMs?: number): void {
@@ -183,17 +167,20 @@ export async function loadSelected(): Promise<void> {
   const wanted = selected;
   if (!wanted) return;
   const mine = ++lastBegun;
+  const id = "circle" in wanted ? undefined : wanted.flight;
   const show = await ("circle" in wanted ? loadPlace(wanted) : loadThing(wanted)).catch((error) => () => {
-    card(error instanceof Refusal && error.status === 404 ? "It has left the sky" : messageOf(error), false);
+    card(error instanceof Refusal && error.status === 404 ? "It has left the sky" : messageOf(error), false, id !== undefined && unsettled(id));
     setMarks("selection");
   });
   if (selected !== wanted || mine < lastShown) return;
   lastShown = mine;
+  showAgain = show;
   show();
 }
 
 export function select(wanted: Thing | Place | undefined): void {
   selected = wanted;
+  showAgain = () => {};
   update("selected");
   setMarks("selection");
   if (!wanted) return;

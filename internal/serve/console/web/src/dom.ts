@@ -36,6 +36,18 @@ for (const name of ["pointerup", "pointercancel", "contextmenu", "blur"]) addEve
 
 const keyOf = (element: HTMLElement) => element.dataset.key ?? element.textContent;
 
+let lastClicked: string | null | undefined;
+
+// The first click of a double click may put another button under the pointer: End in place of Activate, or File in place of an offer.
+addEventListener("click", (event) => {
+  const control = (event.target as Element).closest("button");
+  if (event.detail < 2) lastClicked = control && keyOf(control);
+  else if (control && keyOf(control) !== lastClicked) {
+    event.stopPropagation();
+    event.preventDefault();
+  }
+}, true);
+
 /**
  * Replaces an element's content, unless it looks the same, so that a poll takes no click, focus or selected text away.
  * Buttons that stay still take the new ones' actions, which may be about other places and times.

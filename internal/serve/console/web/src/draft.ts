@@ -115,9 +115,13 @@ export function forget(unwanted: (name: string) => boolean): void {
 
 function valueOf(input: HTMLInputElement): unknown {
   if (input.type === "number") return input.valueAsNumber;
-  const numbers = input.value.split(",").map((part) => Number(part.trim() || NaN));
   if (input.name !== "home" && input.name !== "ground_elevation_m") return input.value;
-  if (numbers.some(Number.isNaN) || numbers.length !== 2) throw new Refusal(400, `must be two numbers: ${input.placeholder}`, input.name);
+  const text = input.value.trim();
+  // To some, "1,200" is one number, and "38,5" to others.
+  if (/^-?\d+,\d+$/.test(text)) throw new Refusal(400, "could be one number or two. Write each with no comma in it, and put a space between two", input.name);
+  const numbers = text.split(/\s*,\s*|\s+/).map((part) => Number(part || NaN));
+  if (input.name === "ground_elevation_m" && numbers.length === 1) numbers.push(numbers[0]!); // Level ground.
+  if (!numbers.every(Number.isFinite) || numbers.length !== 2) throw new Refusal(400, `must be two numbers: ${input.placeholder}`, input.name);
   return input.name === "home" ? numbers.reverse() : numbers;
 }
 
@@ -172,9 +176,13 @@ function movedPlan({ flight, shown }: Original, priority: number): Plan {
   return { request: { volumes: flight.volumes.map(move), priority }, shown: shown.map(move), departMs, lacks: raiseM === 0 ? undefined : "no climb or descent for its new height" };
 }
 
+const isOutOfRange = ({ validity }: HTMLInputElement) => validity.rangeOverflow || validity.rangeUnderflow;
+
 export async function readPlan(original: Original | undefined): Promise<Plan> {
   const bad = boxes().find((input) => input.validity.badInput && !labelOf(input.name)!.hidden);
   if (bad) throw new Refusal(400, "is not filled in properly", bad.name);
+  const far = [field(form, "depart"), field(form, "delay")].find((input) => isOutOfRange(input) && !labelOf(input.name)!.hidden);
+  if (far) throw new Refusal(400, "is too far from now", far.name);
   const plan = original && !hasRoute() ? movedPlan(original, numberIn("priority")) : await routePlan(numberIn("priority"), original);
   const refusal = leavesDrone(startOf(plan.shown), original);
   if (refusal) throw refusal;

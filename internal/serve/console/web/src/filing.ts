@@ -1,14 +1,16 @@
 // Sending a plan, and finding out what became of one whose answer was lost.
 
-import { call, callForText, flightPath, messageOf, readFlight, Refusal } from "./api";
+import { call, callForText, flightPath, isRefused, messageOf, readFlight, type Refusal } from "./api";
+import { withMember } from "./details";
 import { leavesDrone, type Original, type Plan } from "./draft";
 import { type Flight, sameVolume, type Volume } from "./types";
 import { type Judged, judge, warningsOf } from "./verdict";
+import { inPageWords } from "./wording";
 
 export interface Filing {
   id: string;
   request: Plan["request"];
-  details: Flight["details"];
+  detailsText?: string;
   departMs: number;
   startMs: number;
   /** That of the flight which it changes. */
@@ -22,15 +24,17 @@ export type Outcome = Flight | string;
 
 /** Gives back an error that says that this try changed nothing, and throws any other. */
 function refusalIn(error: unknown): Refusal {
-  if (error instanceof Refusal && error.status >= 400 && error.status < 500 && error.status !== 429) return error;
+  if (isRefused(error)) return error;
   throw error;
 }
 
-const put = async (sent: Filing): Promise<Flight> => JSON.parse(await callForText("PUT", flightPath(sent.id), { ...sent.request, details: sent.details }, sent.token));
+async function put({ id, request, detailsText, token }: Filing): Promise<Flight> {
+  return JSON.parse(await callForText("PUT", flightPath(id), withMember(JSON.stringify(request), "details", detailsText), token));
+}
 
 function notFiled(refusal: Refusal): string {
   const why = { 428: "you have another flight with this id", 412: "it has been changed or activated meanwhile. Open it again from its card" }[refusal.status];
-  return `Not filed: ${why ?? messageOf(refusal)}.`;
+  return `Not filed: ${why ?? inPageWords(messageOf(refusal))}.`;
 }
 
 /** Says why a request that has not taken effect must not be sent now. Every such try asks this, with no wait before it is sent. */
@@ -52,10 +56,10 @@ async function readIfTouched({ id, token }: Filing): Promise<Flight | undefined>
   }
 }
 
-async function isInForce({ request, details }: Filing, flight: Flight): Promise<boolean> {
+async function isInForce({ request, detailsText }: Filing, flight: Flight): Promise<boolean> {
   const { route, volumes, priority } = request;
   const asked = volumes ?? (await call<{ volumes: Volume[] }>("POST", "/v1/route", { route }).catch((error) => void refusalIn(error)))?.volumes;
-  return priority === flight.priority && JSON.stringify(details) === JSON.stringify(flight.details)
+  return priority === flight.priority && detailsText === flight.detailsText
     && asked?.length === flight.volumes.length && asked.every((v, i) => sameVolume(v, flight.volumes[i]!));
 }
 

@@ -7,6 +7,7 @@ import type { Filter, Volume } from "./types";
 
 const form = byId<HTMLFormElement>("filter");
 const [lowestM, highestM] = [-9000, 90_000];
+const latestMs = Date.parse(`${field(form, "from").max}Z`);
 /** Ended flights leave the index, so a time further back than this is shown from history, a moment at a time. */
 const pastMs = 5000;
 
@@ -16,7 +17,7 @@ function numberOr(name: string, otherwise: number): number {
 }
 
 export function filter(): Filter {
-  const from_ms = numberOr("from", now()) + 1000 * numberOr("ahead", 0);
+  const from_ms = Math.min(Math.max(numberOr("from", now()), 0), latestMs) + 1000 * numberOr("ahead", 0);
   const past = from_ms < now() - pastMs;
   return {
     past,

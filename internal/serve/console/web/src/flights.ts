@@ -6,8 +6,8 @@ import { button, byId, field, make, update } from "./dom";
 import { plural, startOf } from "./format";
 import { nameOf, pool, providerLabel } from "./pool";
 import { follow } from "./positions";
-import { listRow, summary, warnings } from "./rows";
-import type { Custody, Flight, Troubles } from "./types";
+import { learnNotes, listRow, noteLine, summary, warnings } from "./rows";
+import type { Custody, Flight, News, Troubles } from "./types";
 
 const pageSize = 200;
 
@@ -16,6 +16,8 @@ const finder = byId<HTMLFormElement>("flight-finder");
 const pages: string[] = [];
 let refresh = () => {};
 let troubles: Troubles = { count: 0, first: [], current: true };
+
+const droneOf = ({ id, state }: News) => ({ path: flightPath(id), label: id, state });
 
 /**
  * Lists the flights that need attention, whichever page they are on. Only a node that is current, and
@@ -26,11 +28,12 @@ export function showTroubles(latest: Troubles | undefined): void {
   const first = trusted ? latest.first : [...new Map([...troubles.first, ...(latest?.first ?? [])].map((news) => [news.id, news])).values()];
   const count = trusted ? latest.count : Math.max(troubles.count, first.length);
   troubles = { count, first, current: latest?.current ?? false };
+  follow("troubles", first.map(droneOf));
   update("tab-flights", "Flights ", (count > 0 || !trusted) && make("span", "badge warn", `${count || ""}${trusted ? "" : "?"}`));
   update("troubles",
     (count > 0 || !trusted) && make("h2", "warn", count > first.length ? `Needs attention (${first.length} of ${count})` : "Needs attention"),
     !trusted && make("p", "warn", "This node cannot tell just now. This is the last that was known."),
-    ...first.map((news) => listRow(news.id, () => showFlight(news), news.id, news.state, ...warnings(news))),
+    ...first.map((news) => listRow(news.id, () => showFlight(news), news.id, news.state, noteLine(news.id), ...warnings(news))),
   );
 }
 
@@ -45,8 +48,11 @@ async function loadList(): Promise<void> {
     const found = flights.filter((f) => `${f.id} ${f.details?.note ?? ""}`.toLowerCase().includes(sought.toLowerCase()));
     found.sort((a, b) => startOf(a.volumes) - startOf(b.volumes));
     if (sought && !found.some((f) => f.id === sought)) found.unshift(...(await readFlight(sought).then((f) => (f.volumes ? [f] : []), () => [])));
-    follow("own", found.map(({ id, state }) => ({ path: flightPath(id), label: id, state })));
-    const rows = found.map((f) => listRow(f.id, () => showFlight(f), f.id, f.state, summary(f.volumes), ...warnings(f)));
+    const live = page || field(finder, "closed").checked ? (await call<{ flights: Flight[] }>("GET", `/v1/flights?live=true&limit=${pageSize}`)).flights : flights;
+    follow("live", live.map(droneOf));
+    follow("listed", found.map(droneOf));
+    learnNotes([...live, ...flights, ...found]);
+    const rows = found.map((f) => listRow(f.id, () => showFlight(f), f.id, f.state, noteLine(f.id), summary(f.volumes), ...warnings(f)));
     const paged = pages.length > 0 || next !== undefined;
     const none = paged ? "None on this page, but there may be some on another." : "None here. Click anything on the map to see what it is.";
     const lost = unnamed.length > 0 && make("p", "warn", `This list may lack some of yours: the provider has lost the names of ${plural(unnamed.length, "live flight")}. Search for a flight's whole id to bring it back.`);

@@ -15,6 +15,8 @@ export const count = (n: number) => n.toLocaleString("en");
 
 export const plural = (n: number, noun: string) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
 
+export const listed = (items: string[]) => new Intl.ListFormat("en-GB").format(items);
+
 export function duration(seconds: number): string {
   const whole = Math.ceil(seconds);
   const parts = [[Math.floor(whole / 3600), "h"], [Math.floor(whole / 60) % 60, "min"], [whole % 60, "s"]];

@@ -2,7 +2,7 @@
 
 import { call } from "./api";
 import { byId, facts, make, update } from "./dom";
-import { count } from "./format";
+import { count, listed } from "./format";
 import { nameOf, pool, providerLabel, stateOf, troubleOf } from "./pool";
 import type { Health, LogStatus } from "./types";
 
@@ -19,9 +19,11 @@ function announceHealth({ status, pool: { agreed, assurance, providers } }: Heal
   const agreeing = providers.filter((p) => p.state === "agrees").length;
   const alarms = status.index.alarms.length + status.book.alarms.length;
   const alerts = providers.filter((p) => troubleOf(p.id)).map((p) => `${nameOf(p.id)} ${p.state === "silent" ? "is silent" : "signed a different index"}.`);
+  const unheard = providers.filter((p) => stateOf(p.id) === "not heard").map((p) => nameOf(p.id));
+  if (unheard.length > 0) alerts.push(`This node does not hear ${listed(unheard)}.`);
   if (!status.ready) alerts.push(`This node cannot clear flights, and its map may be out of date. It is waiting for ${status.index.waiting ?? status.book.waiting ?? "its start"}.`);
   else if (assurance === "majority") alerts.push("The pool is still clearing flights, but with only a majority: too few providers are voting to certify them.");
-  else if (alerts.length > 0) alerts.push("The pool is still clearing flights.");
+  else if (alerts.length > 0 && agreeing > 0) alerts.push("The pool is still clearing flights.");
   const summary = !status.ready || agreeing === 0 ? "Agreement not known" : agreed ? `All ${providers.length} providers agree` : `${agreeing} of ${providers.length} providers agree`;
   announce(alerts.length > 0 ? "bad" : agreed && alarms === 0 ? "good" : "warn", summary + (alarms > 0 ? " · alarms" : ""), alerts.join(" "));
 }

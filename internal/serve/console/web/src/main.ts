@@ -1,6 +1,6 @@
 // Starts the page. The pool's health needs no credential; everything else waits for one.
 
-import { call, poll, Refusal, signedIn, signIn, signOut, takeLinkCredential } from "./api";
+import { call, maxCredentialLength, poll, Refusal, signedIn, signIn, signOut, takeLinkCredential } from "./api";
 import { selectAt } from "./card";
 import { byId, currentTab, field, showTab, update } from "./dom";
 import { showFilter, startFilter } from "./filter";
@@ -25,7 +25,9 @@ function askForCredential(problem = ""): void {
   form.hidden = false;
   form.onsubmit = (event) => {
     event.preventDefault();
-    signIn(field(form, "token").value);
+    const token = field(form, "token").value.trim();
+    if (token.length > maxCredentialLength) update("sign-in-problem", "That is too long to be a credential. Paste the credential alone.");
+    else signIn(token);
   };
   showTab("pool");
   field(form, "token").focus();

@@ -4,7 +4,7 @@
 import { call, messageOf, poll } from "./api";
 import { button, byId, currentTab, make, update } from "./dom";
 import { filter, filterWarning } from "./filter";
-import { count, plural } from "./format";
+import { count, listed, plural } from "./format";
 import { cellImage, type Mark, paintCells, paintGrid, paintMark, paintPicture, paintRegionNames, paintRegions } from "./paint";
 import { Pen } from "./pen";
 import { nameOf, pool, providerLabel, troubleOf } from "./pool";
@@ -79,14 +79,15 @@ const recordTexts: Record<PastRecord["state"], [tone: string, text: string]> = {
 /** Whether the present index stands in for the past time on show. */
 export const pastIsRecent = () => latest?.picture.record?.state === "recent";
 
-function describe({ record, volumes, entries, dotted, rough }: Picture, view: View): void {
+function describe({ record, volumes, reservations_by, restrictions, hazards, dotted, rough }: Picture, view: View): void {
   const [tone, text] = record ? recordTexts[record.state] : [];
   const left = record?.incomplete && ` Some brief plans of ${record.incomplete.map(nameOf).join(" and ")} were not recorded.`;
   const dropped = record?.dropped && ` This node's history was full, and no longer has what ${record.dropped.map(nameOf).join(" and ")} held then. The sky may have been fuller than is shown.`;
   const warning = [filterWarning(), view.hidden.length > 0 && `Hidden: ${view.hidden.map(nameOf).join(", ")}`].filter(Boolean).join(" · ") || undefined;
+  const kinds = [plural(reservations_by.reduce((sum, n) => sum + n, 0), "reservation"), restrictions > 0 ? plural(restrictions, "restriction") : [], hazards > 0 ? plural(hazards, "hazard") : []].flat();
   const unknown = tone === "bad";
   update("in-view", record && make("b", `record ${left || dropped ? "warn" : tone}`, text, left, dropped), warning && make("b", "warn", warning, !unknown && " · "),
-    !unknown && `${plural(volumes, "volume")} of ${plural(entries, "reservation")} in and near the view`,
+    !unknown && `${plural(volumes, "volume")} of ${listed(kinds)} in and near the view`,
     dotted > 0 && ` · ${count(dotted)} shown as dots: zoom in for outlines`,
     rough > 0 && ` · ${count(rough)} drawn with fewer corners: zoom in for all`);
   byId("map").classList.toggle("unknown", unknown);
@@ -119,17 +120,18 @@ async function fetchPicture(): Promise<void> {
 }
 
 export function showLegend(): void {
-  const rows = (pool.session?.providers ?? []).map(({ id, entries }) => {
+  const inView = latest?.picture;
+  const rows = (pool.session?.providers ?? []).map(({ id }) => {
     const toggle = () => {
       if (!hidden.delete(id)) hidden.add(id);
       showLegend();
       refreshSky();
     };
     const trouble = troubleOf(id);
-    const row = button("", toggle, providerLabel(id), make("span", trouble ? "bad" : "quiet", trouble ?? (!filter().past && count(entries))));
+    const row = button("", toggle, providerLabel(id), make("span", trouble ? "bad" : "quiet", trouble ?? (inView && !hidden.has(id) && count(inView.reservations_by[inView.providers.indexOf(id)] ?? 0))));
     row.ariaPressed = String(!hidden.has(id));
     row.dataset.key = id;
-    row.title = "Show or hide its reservations";
+    row.title = "Its reservations in and near the view. Click to show or hide them";
     return row;
   });
   update("legend-providers", ...rows);
@@ -143,6 +145,7 @@ export function startMap(): void {
   byId("whole-pool").onclick = showWholePool;
   map.on("mousemove", ({ latlng }) => update("pointer", `lng ${latlng.wrap().lng.toFixed(5)}, lat ${latlng.lat.toFixed(5)}`));
   byId("legend").hidden = byId("in-view").hidden = false;
+  byId<HTMLDetailsElement>("legend").open = map.getSize().x > 700 && map.getSize().y > 400;
   refreshSky = poll(1000, fetchPicture);
   map.on("zoomanim", () => (zooming = true));
   map.on("moveend", () => {

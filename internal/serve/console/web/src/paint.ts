@@ -2,10 +2,10 @@
 
 import { outlineOf, type Pen } from "./pen";
 import { colourOf, troubleOf } from "./pool";
-import type { Filter, Member, Picture, View, Volume } from "./types";
+import type { Filter, Member, Picture, Reservation, View, Volume } from "./types";
 
 export const red = "#ff7479";
-export const amber = "#ffc247";
+const amber = "#ffc247";
 /** What a cell has in place of a provider. */
 const [restrictionCell, hazardCell] = [254, 255];
 
@@ -107,6 +107,11 @@ export function paintPicture(pen: Pen, picture: Picture): void {
 export interface Mark {
   volumes: Volume[];
   colour: string;
+}
+
+/** Something that is in a flight's way keeps the colour that it has on the map. */
+export function markOf({ kind, provider, volumes }: Reservation): Mark {
+  return { volumes, colour: { restriction: red, hazard: amber, reservation: colourOf(provider) }[kind] };
 }
 
 export function paintMark(pen: Pen, { volumes, colour }: Mark, shown: Filter): void {

@@ -1,10 +1,11 @@
 // The tab in which a flight is filed or changed. The plan is checked as it is edited, and again every
 // few seconds. What is filed is exactly what was checked, and nothing can be edited until it has a verdict.
 
-import { messageOf, parseExactly, poll, readFlight } from "./api";
+import { messageOf, poll, readFlight } from "./api";
 import { showFlight } from "./card";
+import { withMember } from "./details";
 import { button, byId, currentTab, field, make, showTab, update } from "./dom";
-import { arrange, boxes, forget, form, margins, type Original, readPlan } from "./draft";
+import { arrange, boxes, forget, form, margins, numberIn, type Original, readPlan } from "./draft";
 import { type Filing, objectionTo, type Outcome, sendAgain, sendFirst } from "./filing";
 import { resumeLive } from "./filter";
 import { startOf, times } from "./format";
@@ -106,8 +107,8 @@ function file(): void {
   const [id, note] = [field(form, "flight").value.trim(), field(form, "note").value];
   if (!/^[\w.~-]+$/.test(id)) return edited("A flight's id is made of letters, digits and - . _ ~");
   const flight = original?.flight;
-  const details = note === noteOf(flight) ? flight?.details : { ...flight?.details, note: note || undefined };
-  const sent = { id, request: plan.request, details, departMs: plan.departMs, startMs: startOf(plan.shown), token: flight?.token, warnings };
+  const detailsText = note === noteOf(flight) ? flight?.detailsText : withMember(flight?.detailsText, "note", note ? JSON.stringify(note) : undefined);
+  const sent = { id, request: plan.request, detailsText, departMs: plan.departMs, startMs: startOf(plan.shown), token: flight?.token, warnings };
   if (objectionTo(sent, judged, original)) return edited();
   void send(sent, sendFirst);
 }
@@ -158,15 +159,27 @@ function reset(): void {
   setPath();
 }
 
+/** Whether the form holds anything that its user would have to draw or type again. */
+function hasWork(): boolean {
+  const { file, waypoints } = path();
+  const flight = original?.flight;
+  return [
+    file !== undefined || waypoints.length > 0,
+    numberIn("delay") !== 0 || numberIn("raise") !== 0,
+    numberIn("priority") !== (flight?.priority ?? 0),
+    field(form, "note").value !== noteOf(flight),
+  ].includes(true);
+}
+
 /** Opens a flight to be delayed, moved up or down, or given a new route. */
 export async function changeFlight(id: string): Promise<void> {
   if (filing) return showTab("plan");
-  if (hasRoute() && !confirm("Drop the route that you were planning?")) return;
   const mine = ++openings;
   const [flight, bySea] = await Promise.all([readFlight(id, ""), readFlight(id)]);
   const cut = await mayBeCut(flight).catch(() => true);
   if (mine !== openings || filing) return;
   if (flight.token !== bySea.token) throw new Error(`${id} has just been changed. Look at it again.`);
+  if (hasWork() && !confirm(original ? `Drop your changes to ${original.flight.id}?` : "Drop the flight that you were planning?")) return;
   reset();
   original = { flight, shown: bySea.volumes, cut };
   field(form, "flight").value = id;
@@ -182,9 +195,7 @@ export async function changeFlight(id: string): Promise<void> {
 }
 
 function restore(text: string): void {
-  const [saved, exact] = [JSON.parse(text) as Saved, parseExactly<Saved>(text)];
-  if (saved.original) saved.original.flight.details = exact.original?.flight.details;
-  if (saved.filing) saved.filing.details = exact.filing?.details;
+  const saved: Saved = JSON.parse(text);
   original = saved.original;
   departureChosen = true;
   for (const input of boxes()) input.value = new Map(saved.values).get(input.name) ?? "";
@@ -202,8 +213,9 @@ export function startPlan(): () => void {
   form.oninput = ({ target }) => {
     const input = target as HTMLInputElement;
     departureChosen ||= input.name === "depart";
-    const judgedById = input.name === "flight" && shown?.judged.found.reservation !== undefined;
-    if ("label" in input.dataset && !judgedById) save();
+    // A restriction may admit a flight by its id, and a notice may be about the id.
+    const idCounts = notice !== undefined || shown?.judged.found.reservation !== undefined;
+    if (input.name === "note" || (input.name === "flight" && !idCounts)) save();
     else if (input.name) edited();
   };
   startRoute((afresh) => {

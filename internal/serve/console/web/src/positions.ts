@@ -15,16 +15,23 @@ const staleS = 10;
 /** The path is that of the flight or reservation in the API. */
 interface Drone { path: string; label: string; state: string }
 
+type List = "troubles" | "live" | "custody" | "listed";
+
 const layer = L.layerGroup().addTo(map);
-const lists = new Map<string, Drone[]>();
+const lists = new Map<List, Drone[]>();
 
-export const follow = (list: "own" | "custody", drones: Drone[]) => lists.set(list, drones);
+export const follow = (list: List, drones: Drone[]) => lists.set(list, drones);
 
-/** Those that may be in the air, and those off nominal first. */
-function followed(): Drone[] {
-  const inState = (...states: string[]) => [...lists.values()].flat().filter(({ state }) => states.includes(state));
-  return [...inState("contingent", "nonconforming"), ...inState("activated")].slice(0, maxFollowed);
+const once = (drones: Drone[]) => [...new Map(drones.map((drone) => [drone.path, drone])).values()];
+
+/** Those of some lists that may be in the air, and those off nominal first. */
+function mostUrgent(...names: List[]): Drone[] {
+  const inState = (...states: string[]) => names.flatMap((name) => lists.get(name) ?? []).filter(({ state }) => states.includes(state));
+  return once([...inState("contingent", "nonconforming"), ...inState("activated")]).slice(0, maxFollowed);
 }
+
+/** A search or a turn of the page can add drones to the map, and takes none off it. */
+const followed = () => once([...mostUrgent("troubles", "live", "custody"), ...mostUrgent("listed")]);
 
 async function markerOf({ path, label: name }: Drone): Promise<L.Marker> {
   const { point: [lng, lat], time } = await call<{ point: LngLat; time: string }>("GET", `${path}/positions`);

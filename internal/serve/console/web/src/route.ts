@@ -74,6 +74,7 @@ export async function sketch(lineName: string): Promise<Sketch> {
 async function open(chosen: File | undefined): Promise<void> {
   if (!chosen || locked()) return;
   showTab("plan");
+  if (markers.length > 0 && !confirm(`Replace the route that you drew with ${chosen.name}?`)) return;
   const fault = chosen.size === 0 ? "is empty." : chosen.size > maxFileBytes && "is over the limit of 4 MiB.";
   if (fault) return setPath({ waypoints: [], file: { name: chosen.name, base64: "", fault } }, true);
   const saved = new Uint8Array(await chosen.arrayBuffer());

@@ -4,9 +4,11 @@ import { call } from "./api";
 import { button, type Child, make } from "./dom";
 import { altitudes, times } from "./format";
 import { nameOf, pool, providerLabel } from "./pool";
-import type { News, Reservation, Volume } from "./types";
+import type { Flight, News, Reservation, Volume } from "./types";
 
 const ownIds = new Map<string, string>();
+
+let notes = new Map<string, unknown>();
 
 const flagTexts: Record<string, string> = {
   outranked: "Flagged: a flight of higher priority is in its way",
@@ -28,6 +30,14 @@ export async function learnOwnIds(list: Reservation[]): Promise<void> {
 
 export const ownId = (r: Reservation) => ownIds.get(r.id);
 
+export const learnNotes = (flights: Flight[]) => void (notes = new Map(flights.map(({ id, details }) => [id, details?.note])));
+
+/** The note of one of the operator's flights, if the list has read it. */
+export function noteLine(id: string): Child {
+  const note = notes.get(id);
+  return typeof note === "string" && note !== "" && make("div", "note", note);
+}
+
 export function stateBadge(state: string): HTMLElement {
   const tone = { activated: "good", nonconforming: "warn", contingent: "bad", restriction: "bad", hazard: "warn" }[state];
   return make("span", `badge ${tone ?? "quiet"}`, state);
@@ -47,8 +57,9 @@ export const badgeOf = (r: Reservation) => (r.kind === "reservation" ? r.state :
 export function reservationRow(r: Reservation, onClick: () => void, when?: string): HTMLElement {
   const own = ownId(r);
   return listRow(r.id, onClick, own ? `Your flight ${own}` : r.authority ?? providerLabel(r.provider), badgeOf(r),
+    own !== undefined && noteLine(own),
     r.reason !== undefined && make("div", "", r.reason),
-    // A refusal also lists held sky as a hazard, which is on no map.
+    // A refusal also lists the place of a drone in the air as a hazard, which is on no map.
     r.kind === "hazard" && make("div", "", "A drone may be here: it is off its plan, or has not been seen to leave."),
     summary(r.volumes, when));
 }

@@ -47,7 +47,9 @@ export interface Flight {
   assurance: "certified" | "majority";
   flags: { reason: string; reservation: string }[];
   handoff_overdue?: string;
-  details?: Record<string, unknown>;
+  details?: { note?: unknown };
+  /** The details as they are written. Only readFlight gives this. */
+  detailsText?: string;
   details_missing?: boolean;
 }
 
@@ -106,7 +108,6 @@ export interface Member {
   id: string;
   name: string;
   region: LngLat[];
-  entries: number;
   volumes: number;
 }
 
@@ -172,7 +173,10 @@ export interface Outline {
 
 export interface Picture {
   providers: string[];
-  entries: number;
+  /** In the order of providers. */
+  reservations_by: number[];
+  restrictions: number;
+  hazards: number;
   volumes: number;
   dotted: number;
   rough: number;

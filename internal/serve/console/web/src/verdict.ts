@@ -6,10 +6,11 @@ import { askFor, form, margins, Needs, numberIn, type Original, type Plan, title
 import { showTimeOf } from "./filter";
 import { altitudes, clock, duration, plural, startOf, times } from "./format";
 import { fitVolumes, setMarks } from "./map";
-import { amber, red } from "./paint";
+import { markOf, red } from "./paint";
 import { nameOf, now } from "./pool";
 import { learnOwnIds, reservationRow } from "./rows";
 import type { Obstacles } from "./types";
+import { inPageWords } from "./wording";
 
 const maxListed = 50;
 
@@ -76,10 +77,10 @@ export function showProblem(error: unknown, notice?: string): void {
     return verdict("warn", error.message, asked, ...(error.names.some((name) => margins.includes(name)) ? offerUsualMargins() : []));
   }
   const named = error instanceof Refusal ? error.field : "";
-  const name = named.replace("route.", "");
-  const why = messageOf(error).replace(`${named}: `, "").replace(/\b[a-z]+(_[a-z]+)+\b/g, (word) => `“${titleOf(word) ?? word}”`);
+  const name = named.replace("route.", "").replace(/^(takes_off|lands)$/, "ends");
+  const why = inPageWords(messageOf(error).replace(`${named}: `, ""));
   askFor(name);
-  const subject = name === "file" ? "The file" : titleOf(name);
+  const subject = { file: "The file", waypoints: "The route" }[name] ?? titleOf(name);
   verdict("bad", "This cannot be checked", notice !== undefined && make("p", "warn", notice), make("p", "", subject !== undefined && make("b", "", `${subject} `), why));
 }
 
@@ -123,7 +124,7 @@ function offerHeight(byM: number): Child {
 function meetingList(plan: Plan, { conflicts, meetings = [] }: Obstacles): Child[] {
   const volumesOf = (some: typeof meetings) => [...new Set(some.map((m) => m.volume))].flatMap((i) => plan.shown[i] ?? []);
   const listed = conflicts.slice(0, maxListed);
-  setMarks("plan", { volumes: listed.flatMap((r) => r.volumes), colour: amber }, { volumes: plan.shown, colour: "#fff" }, { volumes: volumesOf(meetings), colour: red });
+  setMarks("plan", ...listed.map(markOf), { volumes: plan.shown, colour: "#fff" }, { volumes: volumesOf(meetings), colour: red });
   const rows = listed.map((r) => {
     const own = meetings.filter((m) => m.reservation === r.id);
     const spans = own.length > 0 ? own : r.volumes;

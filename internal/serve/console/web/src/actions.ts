@@ -1,0 +1,81 @@
+// The buttons that change, activate, end or cancel a flight, and what is known of a press that has had no answer.
+
+import { callForText, flightPath, isRefused, messageOf } from "./api";
+import { button, type Child, make } from "./dom";
+import { clock, startOf } from "./format";
+import { changeFlight } from "./plan";
+import { now } from "./pool";
+import type { Flight } from "./types";
+
+/** Activating a flight longer than this before it starts is taken for a slip. */
+const earlyMs = 15 * 60_000;
+
+interface Action { label: string; method: string; suffix: string; doing: string; done: string; question: (flight: Flight) => string | false }
+
+const activate: Action = {
+  label: "Activate", method: "POST", suffix: "/activate", doing: "Activating", done: "activated",
+  question: ({ id, volumes }) => startOf(volumes) - now() > earlyMs && `${id} does not start until ${clock(startOf(volumes))} UTC. Activate it now?`,
+};
+const cancel: Action = {
+  label: "Cancel flight", method: "DELETE", suffix: "", doing: "Cancelling", done: "cancelled",
+  question: ({ id }) => `Cancel ${id}, and give up its airspace?`,
+};
+const end: Action = {
+  label: "End flight", method: "POST", suffix: "/end", doing: "Ending", done: "ended",
+  question: ({ id }) => `End ${id}? Others may then be cleared into its airspace, so it must be on the ground.`,
+};
+
+/** A press is kept until it is refused, or its flight is seen to have moved on from the token and state that it had. */
+interface Press { action: Action; token: string; state: string; lost?: string }
+
+const presses = new Map<string, Press>();
+
+async function press(flight: Flight, action: Action, onChange: () => void): Promise<void> {
+  const { id, token, state } = flight;
+  const asked = action.question(flight);
+  if (asked && !confirm(asked)) return;
+  const pressed: Press = { action, token, state };
+  presses.set(id, pressed);
+  onChange();
+  try {
+    // The token is that of the card on show, so nothing is done to a flight that a colleague has changed meanwhile.
+    await callForText(action.method, flightPath(id) + action.suffix, undefined, token);
+  } catch (error) {
+    pressed.lost = messageOf(error);
+    if (isRefused(error)) {
+      presses.delete(id);
+      alert(`${id}: ${error.status === 412 ? "it has just been changed or activated, so nothing was done. Look at it again." : error.message}`);
+    }
+  }
+  onChange();
+}
+
+/** Says what is known of a press whose effect has not been seen. */
+export function unsettled(id: string): Child {
+  const pressed = presses.get(id);
+  if (!pressed) return false;
+  const { action, lost } = pressed;
+  const doubt = `No verdict yet: ${id} may or may not be ${action.done}. This card will show it if it is, and pressing again is safe. ${lost}`;
+  const note = lost === undefined ? make("p", "quiet", `${action.doing}…`) : make("p", "warn", doubt);
+  note.setAttribute("role", "status");
+  return note;
+}
+
+/** Forgets a press once a reading of its flight shows that it has taken effect, or no longer can. */
+export function settle({ id, token, state }: Flight): void {
+  const pressed = presses.get(id);
+  if (pressed?.token !== token || pressed.state !== state) presses.delete(id);
+}
+
+/** Calls onChange as a press begins, and again as it ends. */
+export function actionsOf(flight: Flight, onChange: () => void): HTMLElement {
+  const buttons = [
+    button("change", () => changeFlight(flight.id).catch((error) => alert(messageOf(error))), "Change"),
+    ...(flight.state === "accepted" ? [activate, cancel] : [end]).map((action) => button("", () => press(flight, action, onChange), action.label)),
+  ];
+  const pressed = presses.get(flight.id);
+  for (const control of buttons) control.disabled = pressed !== undefined && pressed.lost === undefined;
+  const row = make("div", "row actions", ...buttons);
+  row.dataset.token = flight.token; // so that update replaces it when only the token has changed
+  return row;
+}
