@@ -23,7 +23,7 @@ Three things followed.
 
 ## Margins that a change forgot
 
-A flight stores volumes, and not the margins that made them. Keeping them in `details` would write into the operator's own data. Keeping them in the tab fails for a colleague. Working them out from the volumes is a guess. So a new route asks for all four, with one button for the usual ones, and every verdict on a route states the margins that it used.
+A flight stores volumes, and not the margins that made them. Keeping them in `details` would write into the operator's own data. Keeping them in the tab fails for a colleague. Working them out from the volumes is a guess. So a new route asks for all four, with one button for the defaults, and every verdict on a route states the margins that it used. The margins of new flights are kept apart, since a reload or a change of another flight lost those too.
 
 ## The rest
 
@@ -33,7 +33,7 @@ A flight stores volumes, and not the margins that made them. Keeping them in `de
 | A double click on Activate asked to end the flight | The first click replaced the button | The second click of a double click reaches only the button that had the first. That covers an offer that turns into "File this flight" too |
 | A lost answer read as a failure | Every error was an alert | Only a 4xx is a refusal. Any other press is in doubt until the flight's token or state moves |
 | A search took dots off the map | The dots were the list's rows | The list can only add to them |
-| The banner dropped the first provider to die | It printed the node's reason for waiting, which named only the last two | It names every provider that is not heard |
+| The banner dropped the first provider to die | It printed the node's reason for waiting, which named only the last two to die | It names every provider that is not heard |
 | "1,200" was a range from 1 to 200 | A comma parted two numbers | Digits, a comma and digits are refused as doubtful. "38,5" as a take-off point had the same fault |
 | Restrictions counted as reservations | The picture and the legend counted entries | The picture counts each kind, and the legend takes its counts from that. The index's own count mixes the kinds |
 

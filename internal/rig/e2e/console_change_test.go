@@ -68,7 +68,7 @@ func aNewRouteAsksForItsDeparture(d *desk) {
 	d.set("altitude_m", "900")
 	d.set("above", "sea_level")
 	d.set("ends", "neither")
-	d.press("Use the usual margins")
+	d.press("Use the default margins")
 	d.until(`$("#verdict .needs")?.innerText.trim() === "Departure (UTC)"`)
 	d.sees("#plan-changing", clockOf(start))
 	d.set("depart", departure.Format(inputLayout))

@@ -39,7 +39,7 @@ func (b *browser) typeRoute(latitude string, heightM int) {
 	b.set("above", "sea_level")
 	b.set("ends", "neither")
 	if b.run(`return $("#plan-changing").innerText`) != "" {
-		b.until(`[...document.querySelectorAll("#verdict button")].some((b) => /usual margins/.test(b.innerText) && (b.click(), true))`)
+		b.until(`[...document.querySelectorAll("#verdict button")].some((b) => /default margins/.test(b.innerText) && (b.click(), true))`)
 	}
 }
 

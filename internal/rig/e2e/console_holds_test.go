@@ -140,6 +140,11 @@ func aNewRouteAsksForItsMargins(d *desk) {
 	}
 	d.fileClear("wide")
 	require.Equal(d.t, filed, mustRead(d.t, d.own, "wide").Volumes)
+
+	d.reload()
+	d.sees("#in-view", "in and near the view")
+	d.planFromPad("next", "38.86")
+	d.sees("#verdict", "5 m to each side, 40 m above and below, 900 s") // Those of the last new flight.
 }
 
 func heightsMayBeAboveTheEllipsoid(d *desk) {
@@ -156,7 +161,7 @@ func aDroneInTheAirIsAskedWhereItStarts(d *desk) {
 	d.setClock(departure.Add(time.Minute))
 	d.change("flying")
 	d.planFromPad("flying", "38.84")
-	d.press("Use the usual margins")
+	d.press("Use the default margins")
 	d.until(`$("#verdict .needs")?.innerText.trim() === "The drone"`)
 	d.set("ends", "lands")
 	d.fileClear("flying")

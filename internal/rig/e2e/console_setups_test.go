@@ -159,7 +159,7 @@ func TestConsoleInAnOutage(t *testing.T) {
 		for _, down := range regions[1:4] {
 			b.sees("#alert", down.Name)
 		}
-		require.NotContains(t, b.sees("#alert", regions[1].Name), regions[4].Name)
+		b.until(`!$("#alert").innerText.includes(%q)`, regions[4].Name)
 		b.screenshot("three-down")
 	})
 }

@@ -152,7 +152,7 @@ async function routePlan(priority: number, original?: Original): Promise<Plan> {
   // The API would take heights with no reference to be on the ellipsoid, which no pilot means.
   const needs = needs_above && !route.above ? ["above"] : [];
   if (is_line && !ends) needs.push("ends");
-  // A flight stores its volumes and not its margins, and the usual ones may be too narrow for its aircraft.
+  // A flight stores its volumes and not its margins, and the defaults may be too narrow for its aircraft.
   if (original) needs.push(...margins.filter((name) => !(name in route)));
   // With no departure, the route is still sent, to learn what else it needs.
   if (!departMs) needs.push("depart");

@@ -21,7 +21,9 @@ function announceHealth({ status, pool: { agreed, assurance, providers } }: Heal
   const alerts = providers.filter((p) => troubleOf(p.id)).map((p) => `${nameOf(p.id)} ${p.state === "silent" ? "is silent" : "signed a different index"}.`);
   const unheard = providers.filter((p) => stateOf(p.id) === "not heard").map((p) => nameOf(p.id));
   if (unheard.length > 0) alerts.push(`This node does not hear ${listed(unheard)}.`);
-  if (!status.ready) alerts.push(`This node cannot clear flights, and its map may be out of date. It is waiting for ${status.index.waiting ?? status.book.waiting ?? "its start"}.`);
+  // The node's own reason names only those that still have seats.
+  const waiting = (unheard.length > 0 ? status.index.waiting?.replace(/; it does not hear.*/, "") : status.index.waiting) ?? status.book.waiting ?? "its start";
+  if (!status.ready) alerts.push(`This node cannot clear flights, and its map may be out of date. It is waiting for ${waiting}.`);
   else if (assurance === "majority") alerts.push("The pool is still clearing flights, but with only a majority: too few providers are voting to certify them.");
   else if (alerts.length > 0 && agreeing > 0) alerts.push("The pool is still clearing flights.");
   const summary = !status.ready || agreeing === 0 ? "Agreement not known" : agreed ? `All ${providers.length} providers agree` : `${agreeing} of ${providers.length} providers agree`;

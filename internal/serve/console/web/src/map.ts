@@ -145,7 +145,10 @@ export function startMap(): void {
   byId("whole-pool").onclick = showWholePool;
   map.on("mousemove", ({ latlng }) => update("pointer", `lng ${latlng.wrap().lng.toFixed(5)}, lat ${latlng.lat.toFixed(5)}`));
   byId("legend").hidden = byId("in-view").hidden = false;
-  byId<HTMLDetailsElement>("legend").open = map.getSize().x > 700 && map.getSize().y > 400;
+  const roomy = matchMedia("(min-width: 861px) and (min-height: 501px)");
+  const foldLegend = () => (byId<HTMLDetailsElement>("legend").open = roomy.matches);
+  roomy.onchange = foldLegend;
+  foldLegend();
   refreshSky = poll(1000, fetchPicture);
   map.on("zoomanim", () => (zooming = true));
   map.on("moveend", () => {

@@ -151,10 +151,14 @@ export function suggestDeparture(): void {
 /** Margins are the operator's habit. Nothing else, and least of all a priority, carries over to another flight. */
 const isMargin = (name: string) => margins.includes(name);
 
+/** The margins of new flights are kept apart from the draft, so that neither a reload nor a change of another flight loses them. */
+const habitKey = (name: string) => `airpact-habit ${pool.session?.operator} ${name}`;
+
 function reset(): void {
   original = undefined;
   departureChosen = false;
-  forget((name) => !isMargin(name));
+  forget(() => true);
+  for (const name of margins) field(form, name).value = sessionStorage.getItem(habitKey(name)) ?? "";
   field(form, "flight").value = `flight-${crypto.getRandomValues(new Uint32Array(1))[0]!.toString(16)}`;
   setPath();
 }
@@ -213,6 +217,7 @@ export function startPlan(): () => void {
   form.oninput = ({ target }) => {
     const input = target as HTMLInputElement;
     departureChosen ||= input.name === "depart";
+    if (!original && isMargin(input.name)) sessionStorage.setItem(habitKey(input.name), input.value);
     // A restriction may admit a flight by its id, and a notice may be about the id.
     const idCounts = notice !== undefined || shown?.judged.found.reservation !== undefined;
     if (input.name === "note" || (input.name === "flight" && !idCounts)) save();

@@ -74,7 +74,7 @@ export function showProblem(error: unknown, notice?: string): void {
   if (error instanceof Needs) {
     error.names.forEach(askFor);
     const asked = make("div", "row needs", ...error.names.map((name) => button("", () => field(form, name)?.focus(), titleOf(name) ?? name)));
-    return verdict("warn", error.message, asked, ...(error.names.some((name) => margins.includes(name)) ? offerUsualMargins() : []));
+    return verdict("warn", error.message, asked, ...(error.names.some((name) => margins.includes(name)) ? offerDefaultMargins() : []));
   }
   const named = error instanceof Refusal ? error.field : "";
   const name = named.replace("route.", "").replace(/^(takes_off|lands)$/, "ends");
@@ -84,12 +84,12 @@ export function showProblem(error: unknown, notice?: string): void {
   verdict("bad", "This cannot be checked", notice !== undefined && make("p", "warn", notice), make("p", "", subject !== undefined && make("b", "", `${subject} `), why));
 }
 
-function offerUsualMargins(): Child[] {
+function offerDefaultMargins(): Child[] {
   const fill = () => {
     for (const name of margins) field(form, name).value ||= field(form, name).placeholder;
     field(form, "margin_m").dispatchEvent(new Event("input", { bubbles: true }));
   };
-  return [make("p", "quiet", "A flight does not store the margins with which it was filed, so a new route needs them again."), button("other", fill, "Use the usual margins")];
+  return [make("p", "quiet", "A flight does not store the margins with which it was filed, so a new route needs them again."), button("other", fill, "Use the default margins")];
 }
 
 /** Margins carry over from the last flight, and their boxes may be folded away. */
