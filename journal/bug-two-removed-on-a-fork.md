@@ -1,5 +1,7 @@
 # Three seats certified after two providers were removed on a fork
 
+The known issue below is fixed by [the forfeit](removals-on-a-bare-majority.md).
+
 - **Found by:** independent testing of the fix for seats on two branches.
 - **How it showed:** A liar and two honest providers removed the two that were cut off, and certified a flight. One of them, which had not learned of the commit, then joined the liar and the removed pair, and they certified another in the same sky.
 - **Cause:** Where too few of the earlier seats remain, all that remain certify. That took their acknowledgements for knowledge of the removal.

@@ -80,10 +80,14 @@ func describeSuccessor(out io.Writer, plan *successor.Plan) {
 	fmt.Fprintf(out, `The successor is of %s. It starts from %s, with %d reservations,
 at entry %d. A majority signed its state at entry %d.
 
-Missing: whatever %s cleared without the survivors, from about %s.
+`, strings.Join(stay, ", "), plan.From, plan.Reservations, plan.Last, plan.Cosigned)
+	if len(gone) == 0 {
+		return
+	}
+	fmt.Fprintf(out, `Missing: whatever %s cleared without the survivors, from about %s.
 Their drones may be flying those plans. Their reservations that are here go on blocking.
 Any %d of them that return could still run the old pool, and clear the same sky.
-`, strings.Join(stay, ", "), plan.From, plan.Reservations, plan.Last, plan.Cosigned, strings.Join(gone, ", "), utc(plan.PoolTime), plan.Old.Majority())
+`, strings.Join(gone, ", "), utc(plan.PoolTime), plan.Old.Majority())
 	if len(stay) > 1 {
 		fmt.Fprint(out, "Their nodes stop only once they reach the successor's, at the present addresses.\n\n")
 	} else {

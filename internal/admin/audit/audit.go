@@ -30,6 +30,8 @@ type Report struct {
 	LastTerm uint64 `json:"last_term"`
 	// Certified is the last entry that the node had saved as certified. That is its own word, which nobody signs.
 	Certified uint64 `json:"certified"`
+	// Forfeited says that the node had saved that its pool certifies no more, since too few providers certified a removal.
+	Forfeited bool `json:"forfeited,omitempty"`
 	// Batches counts those with a valid signature. Lapsed counts those that every
 	// replica skipped because the key had been replaced or removed meanwhile.
 	Batches int `json:"batches"`

@@ -77,7 +77,7 @@ func (r *replay) run(store *disk.Store) error {
 	}
 	r.committed = r.points[min(max(state.Commit, r.report.Snapshot), r.report.Last)-r.report.Snapshot]
 	r.report.LastTerm = r.points[len(r.points)-1].Term
-	r.report.Certified = min(state.Certified, r.report.Last)
+	r.report.Certified, r.report.Forfeited = min(state.Certified, r.report.Last), state.ForfeitedAt != 0
 	if err := r.index.Verify(); err != nil {
 		return faultAt(r.report.Last, "%v", err)
 	}

@@ -1,4 +1,5 @@
-// Package successor lets a minority of providers go on after the others have gone for good.
+// Package successor lets a minority of providers go on after the others have gone for good. It also
+// gives the tier certified back to a pool that has forfeited it, by removing too many providers that were down.
 //
 // Each survivor exports its longest copy of the index, with new keys. Each then verifies all the
 // exports, and gives its own nodes the longest as a snapshot, under a charter of the survivors alone.

@@ -76,6 +76,10 @@ func Draw(m *pool.Member, others []string) (*Plan, error) {
 	if p.New, err = p.Old.Succeeded(updates); err != nil {
 		return nil, err
 	}
+	// A majority can govern the old pool, and needs a successor only if that will never certify again.
+	if len(p.New.Providers) >= p.Old.Majority() && !slices.ContainsFunc(exports.sound, func(s source) bool { return s.Forfeited }) {
+		return nil, errors.New("these providers are a majority: start their nodes, and remove the others by an amendment")
+	}
 	if err := p.findPending(); err != nil {
 		return nil, err
 	}

@@ -386,7 +386,7 @@ func (cu *catchUp) confirm() {
 			return word.Index <= cu.commit
 		})
 	}
-	certified := cu.commits.believed(cu.vouchedCertified)
+	certified := cu.commits.believedCertified(cu.vouchedCertified)
 	if through := cu.commits.permitted(cu.commits.believed((*peer).vouched), certified); through > cu.commit {
 		cu.adopt(cu.offered[:through-cu.commit])
 		cu.commits.certifyTo(min(certified, cu.commit))

@@ -13,7 +13,7 @@ package core
 //     (commit_excuse.go).
 //
 // The two entries that move a seat have rules of their own: see witnessed and vouchedEndOfMove.
-// So has one that changes the roster (seat_departed.go).
+// So has one that changes the roster (seat_departed.go, commit_forfeit.go).
 //
 // A node that has not seen the acknowledgements takes the word of a node that it trusts, or of
 // two rivals, for either. In a trusted log a majority certifies. Where there is one seat, an
@@ -39,6 +39,8 @@ type commitRule struct {
 	copies   copies
 	settling settling
 	memory   memory
+	// forfeitedAt is a removal that those who stay cannot certify by themselves, or zero (commit_forfeit.go).
+	forfeitedAt uint64
 	// sameRoster is an entry up to which no unapplied one changes the roster.
 	sameRoster ledger.Point
 }
@@ -55,7 +57,7 @@ func (cm *commitRule) start(stored *wire.State) {
 	cm.copies = copies{required: stored.Copied, released: cm.commit}
 	cm.tiers.position = stored.CertifiedPosition
 	cm.settling = settling{doubts: stored.Doubts, parties: stored.CertifiedParties, through: stored.CertifiedMoves, holdersHidden: true}
-	cm.memory.soundIn = stored.SoundIn
+	cm.memory.soundIn, cm.forfeitedAt = stored.SoundIn, stored.ForfeitedAt
 	cm.excuses.until = map[uint64]uint64{}
 }
 
@@ -115,12 +117,13 @@ func (cm *commitRule) advanceCommit() {
 	if cm.raft != nil && last.Term == cm.term {
 		cm.countAcknowledgements()
 	}
-	cm.certifyTo(cm.believed(func(p *peer) uint64 {
+	cm.certifyTo(cm.believedCertified(func(p *peer) uint64 {
 		word := p.word.within(&cm.log)
 		return min(word.Index, word.certified)
 	}))
 	cm.commitTo(cm.permitted(cm.believed(func(p *peer) uint64 { return p.word.matched.Index }), cm.certified))
 	cm.learnPosition()
+	cm.learnForfeit()
 }
 
 // permitted returns how much of what peers call committed this node may commit. They may

@@ -10,7 +10,8 @@ package core
 //
 // A bare majority can also add or drop a seat, and a branch without that change elects by the seats
 // before it. So until the change is certified, those that remain of them must be enough by themselves.
-// If too few remain, each must have committed the change, after which it no longer hears those that left.
+// If too few remain, the earlier seats must have certified the removal (commit_forfeit.go), and each that
+// remains must have committed the change, after which it no longer hears those that left.
 
 import (
 	"math"
@@ -57,6 +58,9 @@ func (cm *commitRule) disputes() (all []dispute) {
 
 // certifiable returns how much of this term's log enough settled seats hold.
 func (cm *commitRule) certifiable() uint64 {
+	if cm.forfeited() {
+		return 0
+	}
 	disputes := cm.disputes()
 	held := cm.certifiableWithout("", disputes)
 	for _, d := range slices.CompactFunc(slices.Clone(disputes), func(a, b dispute) bool { return a.by == b.by }) {
@@ -73,7 +77,7 @@ func (cm *commitRule) certifiableWithout(party string, disputes []dispute) uint6
 		switch {
 		case seat.Node == "" && !doubted && cm.certifiedID(seat.Member):
 			return math.MaxUint64
-		case !ok || seat.Party == party:
+		case !ok || seat.Party == party || said.GetForfeitedAt() > cm.certified:
 			return 0
 		case !doubted && (cm.settledByLog(seat) || spare && (said.GetHandedOver() || said == nil && cm.handedOver())):
 		case !cm.settledAs(seat, said) || doubted && (said.GetDivided() || said == nil && !cm.united()):
@@ -117,7 +121,10 @@ func (cm *commitRule) remainingOf(seats *ledger.Seats) []ledger.Seat {
 // Two of them, a liar and one honest seat could otherwise elect a leader that lacks what the rest have certified.
 func (cm *commitRule) earlierSeatsElect(electorate *ledger.Seats, backs func(ledger.Seat) uint64) bool {
 	remaining := cm.remainingOf(electorate)
-	if cm.Notary.Trusted || len(remaining) == 0 || len(electorate.Current)-len(remaining) < 2 {
+	if cm.Notary.Trusted || cm.forfeited() { // After a forfeit, no newcomer's seat is ever certified.
+		return true
+	}
+	if len(remaining) == 0 || len(electorate.Current)-len(remaining) < 2 {
 		return true
 	}
 	return reached(&ledger.Seats{Current: remaining}, func(int) int { return ledger.Majority(len(cm.settling.parties)) }, backs) == 1
@@ -127,5 +134,8 @@ func (cm *commitRule) earlierSeatsElect(electorate *ledger.Seats, backs func(led
 // would make the pool look stronger than earlierSeatsElect lets it be.
 func (cm *commitRule) awaitsEarlierNewcomer(party string) bool {
 	seats := cm.view.Seats
+	if cm.forfeited() {
+		return false
+	}
 	return seats.OfParty(party).Member == 0 && cm.certified < seats.At && len(cm.remainingOf(seats)) < len(seats.Current)
 }

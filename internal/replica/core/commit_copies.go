@@ -101,3 +101,11 @@ func (cm *commitRule) advanceCopies() {
 func (cm *commitRule) awaitsCopy() bool {
 	return cm.copying() && cm.copies.released < cm.commit && !slices.ContainsFunc(cm.peers.list, cm.alive)
 }
+
+// uncopied reports whether this seat has applied entries whose second copy has left with a retired node.
+func (cm *commitRule) uncopied() bool {
+	if !cm.copying() || cm.view.Seats.OfNode(cm.Notary.Node).Member == 0 {
+		return false
+	}
+	return !slices.ContainsFunc(cm.peers.list, func(p *peer) bool { return p.commit.Index >= cm.view.Applied.Index })
+}

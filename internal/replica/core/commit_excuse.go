@@ -42,7 +42,7 @@ func (cm *commitRule) excused(seat ledger.Seat) bool {
 
 // certifies reports whether this seat hears enough others to certify by its own count.
 func (cm *commitRule) certifies() bool {
-	return cm.counts() && cm.settledQuorum(ledger.Certifying, 1, func(p *peer) uint64 { return one(cm.alive(p)) }) == 1
+	return cm.counts() && !cm.forfeited() && cm.settledQuorum(ledger.Certifying, 1, func(p *peer) uint64 { return one(cm.alive(p)) }) == 1
 }
 
 // leavesToRivals reports whether this seat can certify only by the word of rivals, and they can give it.

@@ -74,7 +74,7 @@ func (cm *commitRule) certifiedID(member uint64) bool {
 }
 
 func (cm *commitRule) storeSettling(s *wire.State) {
-	s.SoundIn = cm.memory.soundIn
+	s.SoundIn, s.ForfeitedAt = cm.memory.soundIn, cm.standingForfeit()
 	if s.Doubts = cm.settling.doubts; cm.settling.partiesAt != cm.view.Seats.At+1 {
 		s.CertifiedParties, s.CertifiedMoves = cm.settling.parties, cm.settling.through
 	}
@@ -182,7 +182,7 @@ func (cm *commitRule) doubtMovesAfter(kept uint64) { cm.doubtAll(cm.movesAfter(k
 func (cm *commitRule) doubtEveryMove() (news bool) { return cm.doubtAll(cm.uncertifiedMoves()) }
 
 func (cm *commitRule) describeSettling(s *wire.Status) {
-	s.Doubts = cm.settling.doubts
+	s.Doubts, s.ForfeitedAt = cm.settling.doubts, cm.standingForfeit()
 	if s.Member != 0 && !cm.Notary.Trusted {
 		s.Unsettled, s.Divided = cm.unsettled(), !cm.united()
 		s.HandedOver = s.Unsettled && cm.handedOver()

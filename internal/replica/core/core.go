@@ -205,7 +205,11 @@ func (c *Core) Applied(outcomes []ledger.Outcome) {
 			c.order.resolve(o)
 		}
 		c.order.charge(o.Cost)
+		roster := c.view.Roster
 		c.setView(o.View)
+		if o.Roster != roster {
+			c.commits.noteRemovals(roster)
+		}
 		c.commits.notePosition()
 		if o.Forged && !o.Lapsed {
 			c.alarm(Alarm{Kind: AlarmBadBatch, Message: "an entry with no valid signature was skipped"})

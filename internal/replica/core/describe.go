@@ -20,7 +20,7 @@ func (c *Core) Status() Status {
 		Ready: c.Ready(), Voter: c.counts() && !c.incoming(), Moving: c.seatsMoving(), IsLeader: c.leading(), Term: c.term,
 		Commit: c.commit, Certified: c.certified, Overdue: c.commits.overdue(), Applied: c.view.Applied.Index, Fetching: c.catchUp.fetching, Waiting: c.waiting(), Alarms: slices.Clone(c.alarms),
 	}
-	s.Returning = c.returning()
+	s.Returning, s.Uncopied = c.returning(), c.commits.uncopied()
 	s.MemoryBytes = c.log.bytesAfter(0)
 	s.Stale = c.now - max(c.reads.freshAt, c.reads.begunAt)
 	if c.election.leaderAlive() {
@@ -115,6 +115,8 @@ func (c *Core) waiting() string {
 		return "a cosigned checkpoint, since only a bare majority answers"
 	case !c.reads.available():
 		return "the log, with which it is catching up"
+	case c.commits.forfeited():
+		return "a successor: too few providers certified a removal, so this pool's answers say majority"
 	case c.commits.awaitsEarlierNewcomer(c.peers.party):
 		return "a seat, which a newcomer gets once the present seats are certified: bring back any provider that is down, or remove it"
 	case c.commits.awaitedSibling() != "":

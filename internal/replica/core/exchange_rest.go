@@ -49,23 +49,25 @@ func (c *Core) describeRest(p *peer, s *wire.Status) {
 	s.RestMillis = uint32(c.wantedRest(p).Milliseconds())
 }
 
-// lighten takes the entries out of a large probe that the library repeats, as it does at every heartbeat until
-// one is answered. The first may still be on its way. If it was lost, the answer to an empty one brings them.
-func (c *Core) lighten(p *peer, m *raftpb.Message) {
-	if m.GetType() != raftpb.MsgApp || len(m.Entries) == 0 {
-		return
+// lighten returns the entries to send with a message. It leaves out those of a large probe that the library repeats, as it does
+// at every heartbeat until one is answered. The first may still be on its way. If it was lost, the answer to an empty one brings them.
+func (c *Core) lighten(p *peer, m *raftpb.Message) []*raftpb.Entry {
+	entries := m.Entries
+	if m.GetType() != raftpb.MsgApp || len(entries) == 0 {
+		return entries
 	}
 	repeat, bytes := p.probe.appendedAfter == m.GetIndex(), 0
 	p.probe.appendedAfter = m.GetIndex()
-	for _, e := range m.Entries {
-		bytes += len(e.Data)
+	for _, e := range entries {
+		bytes += len(c.dataOf(e))
 	}
 	if !repeat || bytes <= firstFeedBytes || c.raft == nil {
-		return
+		return entries
 	}
 	c.raft.WithProgress(func(member uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if member == m.GetTo() && progress.State == tracker.StateProbe {
-			m.Entries = nil
+			entries = nil
 		}
 	})
+	return entries
 }

@@ -29,6 +29,8 @@ type libraryState struct {
 	// are dropped, since they only announce a commit that the seats have seen for themselves.
 	probing bool
 	commit  uint64 // the library's own commit index, which decides nothing
+	// opening stands in for the empty entry with which the library starts its term as leader, in the log and in messages.
+	opening *wire.Entry
 	// run and head are the checked entries of the append that it is being given.
 	run  []*ledger.Entry
 	head *wire.Head
@@ -57,7 +59,10 @@ func (c *Core) restartRaft() {
 		ID: c.member, Storage: storage{c}, Applied: c.view.Applied.Index, Logger: silent,
 		ElectionTick: 10, HeartbeatTick: 1, // only a leader is ticked; election.go times the rest
 		PreVote: true, AsyncStorageWrites: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
-		DisableConfChangeValidation: true, // proposeSeats decides
+		// The library allows this to those who "have a reliable mechanism (above raft) that serializes and verifies
+		// configuration changes". Here proposeSeats serializes them, and ledger.Seats.After works each one out. Its own
+		// check goes by its own commit index, which may trail the Core's. If the option is removed, this will not compile.
+		DisableConfChangeValidation: true,
 		MaxSizePerMsg:               maxMessageBytes, MaxCommittedSizePerReady: 64 << 20,
 		MaxInflightMsgs: 4096, MaxInflightBytes: 8 << 20, MaxUncommittedEntriesSize: maxBacklogBytes / 2,
 	})
@@ -132,10 +137,17 @@ func (c *Core) enterRole(rd *raft.Ready) bool {
 			c.restartRaft()
 			return false
 		}
-		// The library starts a term with an empty entry, which its log and its messages share.
-		rd.Entries[0].Data = ledger.Encode(&wire.Payload{Opening: c.election.opening()})
+		c.library.opening = &wire.Entry{Index: rd.Entries[0].GetIndex(), Term: rd.Entries[0].GetTerm(), Data: ledger.Encode(&wire.Payload{Opening: c.election.opening()})}
 	}
 	return true
+}
+
+// dataOf returns what one of the library's entries holds in the Core's log.
+func (c *Core) dataOf(e *raftpb.Entry) []byte {
+	if o := c.library.opening; o != nil && o.Index == e.GetIndex() && o.Term == e.GetTerm() {
+		return o.Data
+	}
+	return e.Data
 }
 
 // chain turns the library's new entries into the Core's, which have chain hashes.
@@ -151,7 +163,7 @@ func (c *Core) chain(entries []*raftpb.Entry) []*ledger.Entry {
 	out := make([]*ledger.Entry, len(entries))
 	previous, _ := c.log.point(entries[0].GetIndex() - 1)
 	for i, e := range entries {
-		out[i] = ledger.NewEntry(previous, e.GetTerm(), uint8(e.GetType()), e.Data)
+		out[i] = ledger.NewEntry(previous, e.GetTerm(), uint8(e.GetType()), c.dataOf(e))
 		previous = out[i].Point
 	}
 	return out
@@ -240,13 +252,12 @@ func (c *Core) sendRaft(m *raftpb.Message) {
 	if p == nil {
 		return
 	}
-	c.lighten(p, m)
 	w := &wire.Raft{
 		Type: int32(m.GetType()), To: m.GetTo(), From: m.GetFrom(), Term: m.GetTerm(), LogTerm: m.GetLogTerm(),
 		Index: m.GetIndex(), Commit: m.GetCommit(), Reject: m.GetReject(), RejectHint: m.GetRejectHint(),
 	}
-	for _, e := range m.Entries {
-		w.Entries = append(w.Entries, &wire.Entry{Index: e.GetIndex(), Term: e.GetTerm(), Kind: uint32(e.GetType()), Data: e.Data})
+	for _, e := range c.lighten(p, m) {
+		w.Entries = append(w.Entries, &wire.Entry{Index: e.GetIndex(), Term: e.GetTerm(), Kind: uint32(e.GetType()), Data: c.dataOf(e)})
 	}
 	if m.GetType() == raftpb.MsgVoteResp && !m.GetReject() {
 		w.Signature = c.Notary.Sign(c.Notary.Vote(m.GetTerm(), p.name)).Signature

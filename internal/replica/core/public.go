@@ -38,6 +38,8 @@ type Status struct {
 	// seat lists in Overdue the parties whose votes are missing.
 	Certified uint64
 	Overdue   []string
+	// Uncopied says that this is the only seat, and that no listed node is known to hold all that it has applied, as after a retirement.
+	Uncopied bool
 	// MemoryBytes is the size of the part of the log that is in memory.
 	MemoryBytes int
 	Applied     uint64

@@ -74,3 +74,15 @@ func Majority(n int) int { return n/2 + 1 }
 // Certifying returns the least count that shares two of n with every majority, and
 // so an honest one if at most one lies. It is never more than n.
 func Certifying(n int) int { return min(n, n-Majority(n)+2) }
+
+// CertifyTheirRemoval reports whether those that stay of n parties may certify, by themselves, that the rest were removed.
+//
+// They must be enough to certify among the n. And where a majority is too few for that, a bare one can drop the
+// seats, while a branch without that change certifies an entry. So every majority of those that stay must include an
+// honest holder of that entry, which it does only if it is as large as before.
+func CertifyTheirRemoval(staying, n int) bool {
+	if staying < Certifying(n) {
+		return false
+	}
+	return Majority(n) == Certifying(n) || Majority(staying) == Majority(n)
+}

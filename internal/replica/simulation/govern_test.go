@@ -107,7 +107,7 @@ func (w *world) administer() (needed bool) {
 }
 
 // awaitedRetired returns the nodes that have left the charter, and that this one says it waits for. The only
-// seat may name none, if no member has the charter that it waits for: see TestKnownIssueAPoolOfOneStopsIfItsSeatsDiskIsLostJustAfterARetirement.
+// seat may name none, if no member has the charter that it waits for: see TestAPoolOfOneLosesNothingWithItsSeatsDiskDuringARetirement.
 func (n *node) awaitedRetired() []*node {
 	var version uint64
 	if _, err := fmt.Sscanf(n.status().Waiting, "a node whose log has charter %d", &version); err == nil && n.w.parties == 1 &&

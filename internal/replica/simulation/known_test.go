@@ -15,7 +15,6 @@ import (
 	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/ledger"
 	"github.com/airpact/airpact/internal/replica/wire"
-	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -64,31 +63,6 @@ func TestKnownIssueALiarAndACutClearOneSkyTwiceAsMajority(t *testing.T) {
 	require.NotNil(t, first)
 	require.False(t, first.certified || second != nil && second.certified)
 	known.Issue(t, second == nil, "%s and %s were both cleared into one sky", rest[0].name, rest[2].name)
-}
-
-// Each side looks like a pool that has lost two providers for good, and has removed them.
-func TestKnownIssueTwoPairsThatRemoveEachOtherCertifyOneSkyTwice(t *testing.T) {
-	w := newPool(t, 1, shape{parties: 5, nodes: 1, roundTrip: 30 * time.Millisecond})
-	rest, founding := w.followers(), w.newest
-	x := newTwins(w, w.leader().party, 2)
-	w.judge.beyondBudget = true // or the judge would end the test
-	x.groups(slices.Concat(x.copies[0], rest[:2]), slices.Concat(x.copies[1], rest[2:]))
-	w.startAll()
-	w.run(3 * time.Second)
-	certifiesWithout := func(through *node, others []*node) bool {
-		w.newest = founding
-		w.amend(through, func(c *charter.Charter) {
-			c.Providers = slices.DeleteFunc(c.Providers, func(p charter.Provider) bool { return p.ID == others[0].party || p.ID == others[1].party })
-		})
-		w.run(3 * time.Second)
-		return w.certifies(through, w.fileOneSky(through))
-	}
-	require.True(t, certifiesWithout(rest[0], rest[2:]))
-	for _, n := range slices.Concat(x.copies[0], rest[:2]) {
-		n.crash(false)
-	}
-	delete(w.rosters, founding.Version+1) // The world keeps one roster for each version.
-	known.Issue(t, !certifiesWithout(rest[2], rest[:2]), "two flights were certified into one sky")
 }
 
 func newCertifiedOnlyPool(t *testing.T) *world {
@@ -202,29 +176,6 @@ func TestKnownIssueAPowerCutInTheMomentOfARemovalStopsThePool(t *testing.T) {
 	w.cutPower()
 	start(w.members())
 	known.Issue(t, w.serves(rest[0]), "the providers that stay wait for %s", rest[0].status().Waiting)
-}
-
-// The node that is retired has the second copy, and the one that stays is behind.
-func TestKnownIssueAPoolOfOneStopsIfItsSeatsDiskIsLostJustAfterARetirement(t *testing.T) {
-	w := newPool(t, 1, shape{parties: 1, nodes: 3, roundTrip: time.Millisecond})
-	seat, leaver, behind := w.byName["a0"], w.byName["a1"], w.byName["a2"]
-	w.cutOff(behind, w.all...)
-	w.requireAnswer(seat)
-	w.retire(seat, leaver)
-	require.True(t, w.runUntil(time.Second, func() bool { return seat.hasApplied(w.charter.Version + 1) }))
-	acknowledged := w.judge.acknowledged
-	require.Less(t, behind.machine.Seq(), acknowledged)
-	leaver.crash(false)
-	seat.wipe()
-	clear(w.cut)
-	seat.start()
-	served, waiting := w.serves(behind), seat.status().Waiting
-
-	// Nothing is lost: the judge fails the test at a second history or a stale read, before the repair or after it.
-	(&nemesis{world: w, damaged: map[string]bool{seat.party: true}}).vouchForDisks()
-	w.requireProgress(10*time.Second, w.members())
-	require.GreaterOrEqual(t, behind.machine.Seq(), acknowledged)
-	known.Issue(t, served, "the nodes that stay waited for %s", waiting)
 }
 
 // A node stores how far the log is certified with its next write, and the other three cannot tell that a fourth holds the entry.

@@ -247,10 +247,11 @@ func TestARemovalOnABareMajorityIsCertifiedOnlyByAllThatRemain(t *testing.T) {
 			require.False(t, w.certifies(rest[2], w.requireAnswer(rest[2])))
 			if returns {
 				rest[1].start()
-			} else {
-				w.remove(leader, rest[1].party)
+				w.requireCertified(10*time.Second, w.running())
+				return
 			}
-			w.requireCertified(10*time.Second, w.running())
+			w.removeAll(leader, rest[1])
+			w.requireMajorityOnly(w.running()...)
 		})
 	}
 }
@@ -259,11 +260,6 @@ func TestARemovalOnABareMajorityIsCertifiedOnlyByAllThatRemain(t *testing.T) {
 func TestThreeThatRemainCertifyOnlyOnceEachHasCommittedTheRemovals(t *testing.T) {
 	w := newPool(t, 1, shape{parties: 5, nodes: 1, roundTrip: 30 * time.Millisecond})
 	leader, rest := w.leader(), w.followers()
-	rest[0].crash(false)
-	rest[1].crash(false)
-	w.run(time.Second)
-	w.remove(leader, rest[0].party)
-	w.run(2 * time.Second)
 	before := rest[2].status().Commit
 	rest[2].says = func(_ *node, env *wire.Envelope) *wire.Envelope { // as if it heard of no later commit
 		if env.Status != nil {
@@ -271,8 +267,7 @@ func TestThreeThatRemainCertifyOnlyOnceEachHasCommittedTheRemovals(t *testing.T)
 		}
 		return env
 	}
-	w.remove(leader, rest[1].party)
-	require.True(t, w.runUntil(time.Second, func() bool { return len(leader.seats().All()) == 3 }))
+	w.removeAll(leader, rest[:2]...)
 	require.False(t, w.runUntil(5*time.Second, func() bool { return leader.status().Certified >= leader.seats().At }))
 	rest[2].says = nil
 	w.requireCertified(10*time.Second, w.running())
@@ -323,7 +318,7 @@ func TestASecondNewcomerGetsNoSeatUntilTheFirstIsCertified(t *testing.T) {
 
 	w.remove(leader, lost.party)
 	require.True(t, w.runUntil(10*time.Second, func() bool { return second.status().Voter }))
-	w.requireCertified(5*time.Second, w.members())
+	w.requireMajorityOnly(w.members()...) // Two of the first three cannot certify that the third is gone.
 	w.leader().crash(false)
 	require.True(t, w.serves(w.followers()[0]))
 }

@@ -379,6 +379,7 @@ type Status struct {
 	FreshSpared       bool                   `protobuf:"varint,93,opt,name=fresh_spared,json=freshSpared,proto3" json:"fresh_spared,omitempty"`                   // fresh_echo was proved with a seat to spare
 	HandedOver        bool                   `protobuf:"varint,94,opt,name=handed_over,json=handedOver,proto3" json:"handed_over,omitempty"`                      // the sender is unsettled, but only by nodes that have not held its seat
 	Moves             []*Doubt               `protobuf:"bytes,95,rep,name=moves,proto3" json:"moves,omitempty"`                                                   // for a recovering receiver: the uncertified moves in the sender's log
+	ForfeitedAt       uint64                 `protobuf:"varint,96,opt,name=forfeited_at,json=forfeitedAt,proto3" json:"forfeited_at,omitempty"`                   // an uncertified removal, until whose certifying the sender helps to certify nothing
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -824,6 +825,13 @@ func (x *Status) GetMoves() []*Doubt {
 		return x.Moves
 	}
 	return nil
+}
+
+func (x *Status) GetForfeitedAt() uint64 {
+	if x != nil {
+		return x.ForfeitedAt
+	}
+	return 0
 }
 
 // Doubt says that a node has dropped an entry which moves a party's seat, and which another branch may have kept.
@@ -2323,6 +2331,7 @@ type State struct {
 	CertifiedParties  []string               `protobuf:"bytes,31,rep,name=certified_parties,json=certifiedParties,proto3" json:"certified_parties,omitempty"` // those of the last certified seats, if later seats are not certified
 	CertifiedMoves    uint64                 `protobuf:"varint,32,opt,name=certified_moves,json=certifiedMoves,proto3" json:"certified_moves,omitempty"`      // likewise, each move that starts at this entry or before is certified to its end
 	SoundIn           uint64                 `protobuf:"varint,33,opt,name=sound_in,json=soundIn,proto3" json:"sound_in,omitempty"`                           // the version of the roster, plus one, under which this node is not forgetful
+	ForfeitedAt       uint64                 `protobuf:"varint,34,opt,name=forfeited_at,json=forfeitedAt,proto3" json:"forfeited_at,omitempty"`               // as in Status
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2497,6 +2506,13 @@ func (x *State) GetSoundIn() uint64 {
 	return 0
 }
 
+func (x *State) GetForfeitedAt() uint64 {
+	if x != nil {
+		return x.ForfeitedAt
+	}
+	return 0
+}
+
 // Evidence holds signed statements that cannot all be true.
 type Evidence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2590,7 +2606,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x05Point\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xcb\x0e\n" +
+	"\x05chain\x18\x03 \x01(\fR\x05chain\"\xee\x0e\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x16\n" +
@@ -2664,7 +2680,8 @@ const file_wire_proto_rawDesc = "" +
 	"\ffresh_spared\x18] \x01(\bR\vfreshSpared\x12\x1f\n" +
 	"\vhanded_over\x18^ \x01(\bR\n" +
 	"handedOver\x12,\n" +
-	"\x05moves\x18_ \x03(\v2\x16.airpact.replica.DoubtR\x05moves\"3\n" +
+	"\x05moves\x18_ \x03(\v2\x16.airpact.replica.DoubtR\x05moves\x12!\n" +
+	"\fforfeited_at\x18` \x01(\x04R\vforfeitedAt\"3\n" +
 	"\x05Doubt\x12\x14\n" +
 	"\x05party\x18\x01 \x01(\tR\x05party\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb9\x01\n" +
@@ -2784,7 +2801,7 @@ const file_wire_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12>\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1c.airpact.replica.CertificateR\vcertificate\x12/\n" +
 	"\x06ledger\x18\x03 \x01(\v2\x17.airpact.replica.LedgerR\x06ledger\x12,\n" +
-	"\x05terms\x18\x04 \x03(\v2\x16.airpact.replica.PointR\x05terms\"\x99\x05\n" +
+	"\x05terms\x18\x04 \x03(\v2\x16.airpact.replica.PointR\x05terms\"\xbc\x05\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\x04R\x06member\x12\x12\n" +
@@ -2806,7 +2823,8 @@ const file_wire_proto_rawDesc = "" +
 	"\x06doubts\x18\x1e \x03(\v2\x16.airpact.replica.DoubtR\x06doubts\x12+\n" +
 	"\x11certified_parties\x18\x1f \x03(\tR\x10certifiedParties\x12'\n" +
 	"\x0fcertified_moves\x18  \x01(\x04R\x0ecertifiedMoves\x12\x19\n" +
-	"\bsound_in\x18! \x01(\x04R\asoundIn\"\x8d\x01\n" +
+	"\bsound_in\x18! \x01(\x04R\asoundIn\x12!\n" +
+	"\fforfeited_at\x18\" \x01(\x04R\vforfeitedAt\"\x8d\x01\n" +
 	"\bEvidence\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12@\n" +
 	"\fcertificates\x18\x02 \x03(\v2\x1c.airpact.replica.CertificateR\fcertificates\x12)\n" +

@@ -342,6 +342,13 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ForfeitedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForfeitedAt))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.Moves) > 0 {
 		for iNdEx := len(m.Moves) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Moves[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2293,6 +2300,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ForfeitedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForfeitedAt))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.SoundIn != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SoundIn))
 		i--
@@ -2831,6 +2845,9 @@ func (m *Status) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ForfeitedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForfeitedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3463,6 +3480,9 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.SoundIn != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SoundIn))
+	}
+	if m.ForfeitedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForfeitedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5564,6 +5584,25 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 96:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForfeitedAt", wireType)
+			}
+			m.ForfeitedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForfeitedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9575,6 +9614,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SoundIn |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForfeitedAt", wireType)
+			}
+			m.ForfeitedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForfeitedAt |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

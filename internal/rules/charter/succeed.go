@@ -3,7 +3,6 @@ package charter
 // This file makes the charter under which a minority go on, after the others have gone for good.
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 )
@@ -36,9 +35,6 @@ func (c *Charter) Succeeded(updates []*Update) (*Charter, error) {
 		if next.Provider(p.ID).Revision == p.Revision {
 			next.Remove(p.ID)
 		}
-	}
-	if len(next.Providers) >= c.Majority() {
-		return nil, errors.New("these providers are a majority: start their nodes, and remove the others by an amendment")
 	}
 	next.Amendments++
 	return next, next.Validate()

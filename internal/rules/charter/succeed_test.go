@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestOnlyAMinorityWithItsOwnSignaturesMakesASuccessor(t *testing.T) {
+func TestOnlyProvidersOwnSignaturesMakeASuccessor(t *testing.T) {
 	c := three(t)
 	keys := func(member int, signer string) *Update {
 		u := c.ProposeUpdate(&c.Providers[member])
@@ -15,9 +15,7 @@ func TestOnlyAMinorityWithItsOwnSignaturesMakesASuccessor(t *testing.T) {
 		return u
 	}
 	first, second := c.Providers[0].ID, c.Providers[1].ID
-	_, err := c.Succeeded([]*Update{keys(0, first), keys(1, second)})
-	require.ErrorContains(t, err, "are a majority")
-	_, err = c.Succeeded([]*Update{keys(0, second)})
+	_, err := c.Succeeded([]*Update{keys(0, second)})
 	require.ErrorContains(t, err, "not signed")
 
 	next, err := c.Succeeded([]*Update{keys(0, first)})

@@ -8,5 +8,5 @@
 //	farewell.pml  how siblings vouch for a seat that stopped cleanly
 //	move.pml      a seat that moves while leaders change
 //
-// The folder rivals models a lying provider, and moves models one that hides the moves of seats.
+// The folder rivals models a lying provider, moves one that hides the moves of seats, and removals one that hides a removal.
 package model

@@ -1,0 +1,67 @@
+package core
+
+// This file keeps a pool from certifying once a bare majority has removed those that it needed for that.
+//
+// A liar cuts the four honest providers into pairs, and signs with each pair the removal of the other. Each
+// side is then a pool of three, and looks just like one that has lost two providers for good. If three
+// could certify, both sides would. So a node that applies such a removal forfeits the tier: it certifies
+// nothing, and its seat helps nobody else to, until it learns that the earlier seats certified the removal.
+// They do so at once if they are up. If they are gone, only a successor certifies again.
+//
+// ledger.CertifyTheirRemoval says which removals forfeit, and model/removals checks it for pools of every size.
+//
+// Invariants:
+//
+//   - A forfeit outlasts a restart and a rebuild. Only a log that is certified as far as the removal ends it.
+//   - A node that skips the removal, by a snapshot, takes the forfeit over from the peers that it believes.
+
+import (
+	"slices"
+
+	"github.com/airpact/airpact/internal/replica/ledger"
+)
+
+func (cm *commitRule) forfeited() bool { return cm.forfeitedAt > cm.certified }
+
+// noteRemovals runs when an entry has changed the roster, before any count by the new one.
+func (cm *commitRule) noteRemovals(old *ledger.Roster) {
+	parties, roster := cm.settling.parties, cm.view.Roster
+	if !slices.ContainsFunc(parties, func(party string) bool { return old.Has(party) && !roster.Has(party) }) {
+		return
+	}
+	staying := slices.DeleteFunc(slices.Clone(parties), func(party string) bool { return !roster.Has(party) })
+	if !ledger.CertifyTheirRemoval(len(staying), len(parties)) {
+		cm.forfeit(cm.view.Applied.Index)
+	}
+}
+
+// learnForfeit takes the word of peers whose commits this log holds.
+func (cm *commitRule) learnForfeit() {
+	cm.forfeit(cm.believed(func(p *peer) uint64 {
+		removal := p.status.GetForfeitedAt()
+		return one(removal <= min(p.word.matched.Index, cm.commit)) * removal
+	}))
+}
+
+func (cm *commitRule) forfeit(removal uint64) {
+	if removal > max(cm.forfeitedAt, cm.certified) {
+		cm.Logger.Warn("too few providers have certified a removal, so answers say majority until the pool founds a successor", "entry", removal)
+		cm.forfeitedAt = removal
+		cm.write(Write{Sync: true})
+	}
+}
+
+// standingForfeit returns the removal to store, and to tell peers of, or zero.
+func (cm *commitRule) standingForfeit() uint64 { return one(cm.forfeited()) * cm.forfeitedAt }
+
+// believedCertified is believed, for how far the log is certified. A pool of two takes its one rival's
+// word, but not to end a forfeit: that rival may be saying the same to the provider that was removed.
+func (cm *commitRule) believedCertified(value func(*peer) uint64) uint64 {
+	return cm.believed(func(p *peer) uint64 {
+		certified := value(p)
+		if cm.forfeited() && p.party != cm.peers.party && cm.catchUp.believes(p) {
+			return 0
+		}
+		return certified
+	})
+}
