@@ -29,7 +29,8 @@ func TestBuiltInCredentials(t *testing.T) {
 			_, confirm, err := a.AuthenticateMeanwhile(w.ctx(), token)
 			require.NoError(w, err)
 			w.fails(503, confirm(w.ctx()))
-			w.fails(503, errorOf(a.AuthenticateWithoutBook(w.ctx(), token, "")))
+			_, _, err = a.AuthenticateWithoutBook(w.ctx(), token, "")
+			w.fails(503, err)
 		}
 		for _, token := range []string{"", ".", "junk.junk", w.Node("bravo-1").Credentials.Provider} {
 			w.fails(401, errorOf(a.Authenticate(w.ctx(), token)))

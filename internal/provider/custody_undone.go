@@ -7,6 +7,7 @@ package provider
 // lacks it, the flight is flagged in custody until it is declared again. A healthy pool writes no note.
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -22,9 +23,10 @@ const declaredPrefix = "declared/"
 // declaredNote is a custodian's last declaration for a flight.
 type declaredNote struct {
 	Flight index.ID `json:"flight"`
-	// Declared is the flight's, after it.
-	Declared uint64 `json:"declared"`
-	// Basis names the branch that had it, or is 0. It shows a loss that a later declaration on another branch would hide.
+	// Declared and DeclaredIn are the flight's, after it.
+	Declared   uint64 `json:"declared"`
+	DeclaredIn uint64 `json:"declared_in,omitzero"`
+	// Basis names the branch that had it, or is 0 once it is certified. It shows a loss that a later declaration on another branch would hide.
 	Basis  attempts.Basis `json:"basis"`
 	Undone bool           `json:"undone,omitzero"`
 	// stored is the note as it was read.
@@ -63,9 +65,9 @@ func (p *Provider) tellDeclared(ctx context.Context, lineage Lineage, e *index.E
 		if err != nil || lineage.ended() {
 			return unknownOutcome()
 		}
-		note := declaredNote{Flight: e.ID, Declared: e.Declared}
+		note := declaredNote{Flight: e.ID, Declared: e.Declared, DeclaredIn: e.DeclaredIn}
 		if !certified {
-			note.Basis = basis
+			note.Basis = cmp.Or(basis, unknownBranch)
 		}
 		if len(notes) == 0 && certified {
 			return nil
@@ -96,18 +98,19 @@ func (p *Provider) reviewDeclared(ctx context.Context) error {
 	}
 	undone := map[index.ID]bool{}
 	for _, note := range notes {
-		if !note.Undone && p.lacking(note) != nil {
+		if !note.Undone && p.Lineage().lacking(note) != nil {
 			lineage := p.Lineage()
 			if err := p.Fresh(ctx); err != nil {
 				return err
 			}
-			if e := p.lacking(note); e != nil && !lineage.ended() {
+			if e := lineage.lacking(note); e != nil && !lineage.ended() {
 				p.logger.Warn("the pool has undone a custodian's declaration", "reservation", e.ID)
 				note.Undone = true
-				briefly, cancel := context.WithTimeout(ctx, optionalWriteWait)
-				_ = p.putDeclared(briefly, note, e) // The next review finds it again.
-				cancel()
+				lineage.tryToPut(ctx, note, e)
 			}
+		} else if lineage := p.Lineage(); lineage.certifies(note) {
+			note.Basis = 0 // No node needs to prove it again.
+			lineage.tryToPut(ctx, note, p.index.Get(note.Flight))
 		}
 		if note.Undone {
 			undone[note.Flight] = true
@@ -117,12 +120,33 @@ func (p *Provider) reviewDeclared(ctx context.Context) error {
 	return nil
 }
 
-// lacking returns a note's flight, if that is in the air and the local index lacks the declaration.
-func (p *Provider) lacking(note declaredNote) *index.Entry {
-	if e := p.index.Get(note.Flight); flying(e) && (e.Declared < note.Declared || p.offBranch(note.Basis)) {
+// tryToPut stores what a review has found about a note, whose flight is e. If that fails, the next review finds it again.
+func (h Lineage) tryToPut(ctx context.Context, note declaredNote, e *index.Entry) {
+	ctx, cancel := context.WithTimeout(ctx, optionalWriteWait)
+	defer cancel()
+	if e != nil && !h.ended() {
+		_ = h.p.putDeclared(ctx, note, e)
+	}
+}
+
+// lacking returns a note's flight, if that is in the air and the local index cannot show the declaration.
+func (h Lineage) lacking(note declaredNote) *index.Entry {
+	e := h.p.index.Get(note.Flight)
+	if !flying(e) {
+		return nil
+	}
+	if e.Declared < note.Declared || h.p.reviewer.custodyProofs.mayBeUndone(h, declaration{note.Basis, note.Declared, note.DeclaredIn}, e) {
 		return e
 	}
 	return nil
+}
+
+// certifies reports whether a note that still names its branch is of a declaration that stands, and is now certified.
+func (h Lineage) certifies(note declaredNote) bool {
+	if note.Undone || note.Basis == 0 || !flying(h.p.index.Get(note.Flight)) {
+		return false
+	}
+	return h.lacking(note) == nil && h.p.log.IsCertified(note.Declared)
 }
 
 // flag replaces the set of flights whose declarations are undone.

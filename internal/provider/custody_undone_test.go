@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -126,8 +125,52 @@ func TestALaterDeclarationHidesNoLossOfOneThatAReadWasTheFirstToShow(t *testing.
 	}
 }
 
-func TestKnownIssueALaterDeclarationHidesAnUndoneOneBehindASnapshot(t *testing.T) {
-	known.Issue(t, flaggedBehindALaterDeclaration(t, true), "a flight that was answered contingent is nonconforming, and not flagged `undone`")
+func TestASnapshotAndALaterDeclarationHideNoLossFromAnOperator(t *testing.T) {
+	require.True(t, flaggedBehindALaterDeclaration(t, true))
+}
+
+func TestASnapshotAndALaterDeclarationHideNoLossFromACustodian(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a, b := w.Node("alpha-1"), w.Node("bravo-1")
+		id := w.launch(a, w.plan(0, time.Hour, inBravo)).Entry.ID
+		w.wait(time.Second)
+		w.Weaken()
+		w.declareAsCustodian(b, id, inBravo)
+		w.Undo()
+		for range 3 {
+			require.NoError(w, errorOf(a.Declare(w.ctx(), operator, "f", index.Nonconforming, nil)))
+		}
+		w.ForgetBranches()
+		require.True(w, w.listedUndone(b))
+	})
+}
+
+// The operator and the custodian each declare, the log forgets those places, and each declares again.
+func TestADeclarationThatWasProvedIsNotFlaggedOnceItsBranchIsForgotten(t *testing.T) {
+	for _, certified := range []bool{false, true} {
+		inPool(t, options{}, func(w world) {
+			a, b := w.Node("alpha-1"), w.Node("bravo-1")
+			id := w.launch(a, w.plan(0, time.Hour, inBravo)).Entry.ID
+			w.wait(time.Second)
+			w.Weaken()
+			require.NoError(w, errorOf(a.Declare(w.ctx(), operator, "f", index.Nonconforming, nil)))
+			w.declareAsCustodian(b, id, inBravo)
+			w.wait(time.Second)
+			if certified { // The proof then outlasts a restart.
+				w.Certify()
+				w.wait(time.Second)
+				b.Kill()
+			}
+			w.ForgetBranches()
+			if certified {
+				b.Restart(t)
+			}
+			require.NoError(w, errorOf(a.Declare(w.ctx(), operator, "f", index.Contingent, nil)))
+			w.wait(3 * time.Second)
+			require.False(w, w.read(a, "f").Undone)
+			require.False(w, w.listedUndone(b))
+		})
+	}
 }
 
 func TestADeclarationThatStandsIsNotFlaggedAtANodeThatLags(t *testing.T) {

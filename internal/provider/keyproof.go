@@ -42,13 +42,27 @@ func NewKeyProof(pool, provider string, now time.Time, keys ...ed25519.PrivateKe
 
 // AuthenticateWithoutBook is Authenticate for the calls that bring back a book that has stopped.
 // It then takes a proof of the provider's key, which may be "", for the provider's own credential.
-// It goes by this node's charter, since on slow links a request has no time for a barrier besides its handler's.
-func (p *Provider) AuthenticateWithoutBook(ctx context.Context, token, proof string) (Caller, error) {
-	caller, err := p.Authenticate(ctx, token)
-	if err != nil && p.book.Available() != nil && p.provesKey(proof) {
-		return builtInCallers["provider"], nil
+//
+// This node's charter may list a key that has been replaced, and on slow links a request has no time for a barrier
+// besides its handler's. So a proof comes with confirm: call that after the handler's barrier, and before acting on the call.
+func (p *Provider) AuthenticateWithoutBook(ctx context.Context, token, proof string) (_ Caller, confirm func(context.Context) error, _ error) {
+	caller, refusal := p.Authenticate(ctx, token)
+	if refusal == nil || proof == "" || p.book.Available() == nil {
+		return caller, nil, refusal
 	}
-	return caller, err
+	confirm = func(context.Context) error {
+		if !p.provesKey(proof) {
+			return refusal
+		}
+		return nil
+	}
+	if !p.provesKey(proof) && p.log.Barrier(ctx) != nil { // The key may be newer than this node's charter.
+		return Caller{}, nil, refusal
+	}
+	if err := confirm(ctx); err != nil {
+		return Caller{}, nil, err
+	}
+	return builtInCallers["provider"], confirm, nil
 }
 
 // AuthenticateForRestore is Authenticate, if proof is "". A restore that has retired the provider's own credential has yet to

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/providertest"
@@ -46,22 +45,15 @@ func TestANodeThatLagsTakesNoProofOfAReplacedKey(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAReplacedKeyReadsTheCharterAtALaggingNodeWithoutItsBook(t *testing.T) {
-	taken := false
-	inPool(t, options{Nodes: 2}, func(w world) {
-		lagging := w.replaceKeyBehind()
-		lagging.BookLog.Cut(true)
-		caller, err := lagging.AuthenticateWithoutBook(w.ctx(), "retired", proofBy("alpha"))
-		if taken = err == nil; !taken {
-			return
-		}
-		pact, err := lagging.Charter(w.ctx())
-		require.NoError(w, err)
-		u := pact.ProposeUpdate(pact.Provider("alpha"))
-		u.FoundBook = true
-		u.Sign(providertest.Key("alpha"))
-		require.ErrorContains(w, errorOf(lagging.Update(w.ctx(), caller, u, pact.Version)), "sign")
-		require.Equal(w, pact.Version, w.Node("alpha-1").Index.Charter().Version)
-	})
-	known.Issue(t, !taken, "a proof of a replaced key is taken on the charter's routes")
+func TestANodeThatLagsWithoutItsBookTakesTheNewKeyAndNotTheReplacedOne(t *testing.T) {
+	for _, signer := range []string{"alpha", "next"} {
+		inPool(t, options{Nodes: 2}, func(w world) {
+			lagging := w.replaceKeyBehind()
+			lagging.BookLog.Cut(true)
+			_, confirm, err := lagging.AuthenticateWithoutBook(w.ctx(), "retired", proofBy(signer))
+			require.NoError(w, err)
+			require.NoError(w, errorOf(lagging.Charter(w.ctx())))
+			require.Equal(w, signer == "next", confirm(w.ctx()) == nil)
+		})
+	}
 }

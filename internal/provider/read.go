@@ -60,6 +60,9 @@ func (p *Provider) readFlight(ctx context.Context, c Caller, flight string) (tel
 	}
 	if e == nil && err == nil {
 		err = notFound("flight")
+		if spent, _ := p.isSpent(id); spent {
+			err = errRecordLost
+		}
 	}
 	return t, e, err
 }

@@ -16,6 +16,9 @@ const spentBatch = 1024
 
 var errSpent = failure(http.StatusGone, "gone", "the flight has closed, and its provider has lost its record; file a new one under another id")
 
+// errRecordLost answers a read, which has nothing to show.
+var errRecordLost = failure(http.StatusNotFound, "not_found", "the flight has closed, and its provider has lost its record")
+
 func spentName(id index.ID) string { return "spent\x00" + string(id[:]) }
 
 // isSpent looks in the local book, for a flight that is not in its archive. An id that still has a cancelled

@@ -42,6 +42,7 @@ func TestKnownIssueALiveCopyOfALoneNodeTakesAwayClosedFlights(t *testing.T) {
 		_, err = a.Flight(w.ctx(), operator, "f")
 		if err != nil {
 			w.fails(404, err)
+			require.ErrorContains(w, err, "has lost its record")
 		}
 		known.Issue(w, err == nil, "a flight whose cancellation was confirmed cannot be read: %v", err)
 	})

@@ -41,13 +41,10 @@ func bearsOut(e *index.Entry, told *records.Told) bool {
 	return descends(e, told.Entry) && (known || !told.Forked || e.Token == told.Entry.Token)
 }
 
-// offBranch reports whether the local log is known to have another entry than a basis names. It cannot tell for an old one.
-func (p *Provider) offBranch(basis attempts.Basis) bool {
-	if basis.Seq() > p.index.Seq() {
-		return false
-	}
-	ours := attempts.BasisAt(p.log, basis.Seq())
-	return ours != 0 && ours != basis
+// stands reports whether e, as seen in a lineage, is what a record says or followed from it, with any declaration that the record has.
+func (h Lineage) stands(e *index.Entry, told *records.Told) bool {
+	declared := declaration{attempts.Basis(told.Basis), told.Entry.Declared, told.Entry.DeclaredIn}
+	return told.Loss != records.FlightLost && bearsOut(e, told) && !h.p.reviewer.proofs.mayBeUndone(h, declared, e)
 }
 
 // isUndone reports whether a record, which may be nil, flags this version of its flight as undone.
@@ -77,7 +74,7 @@ func (p *Provider) checkTold(ctx context.Context, id index.ID) (*records.Told, e
 		switch {
 		case err != nil:
 			return nil, err
-		case e == nil && told.Loss == records.FlightLost, e != nil && told.Loss != records.FlightLost && bearsOut(e, told) && !p.offBranch(attempts.Basis(told.Basis)):
+		case e == nil && told.Loss == records.FlightLost, e != nil && lineage.stands(e, told):
 			return told, nil
 		case !suspect || lineage.ended():
 			continue
@@ -244,8 +241,8 @@ func (h Lineage) recordDeclared(ctx context.Context, e *index.Entry) error {
 // A declaration does not replace the record of a loss, since it lifts no flag.
 func (h Lineage) recordTold(ctx context.Context, e *index.Entry) error {
 	p, basis := h.p, attempts.Basis(0)
-	if !e.State.Closed() {
-		basis = attempts.BasisAt(p.log, e.DeclaredIn)
+	if !e.State.Closed() && !p.log.IsCertified(e.Declared) {
+		basis = cmp.Or(attempts.BasisAt(p.log, e.DeclaredIn), unknownBranch)
 	}
 	if h.ended() {
 		return unknownOutcome()
@@ -256,7 +253,8 @@ func (h Lineage) recordTold(ctx context.Context, e *index.Entry) error {
 			return err
 		}
 		if told != nil {
-			has := descends(told.Entry, e) && (told.Basis != 0 || basis == 0) // A node that did not know the branch may have recorded it.
+			// A node that did not know the branch may have recorded it.
+			has := descends(told.Entry, e) && (attempts.Basis(told.Basis) > unknownBranch || basis <= unknownBranch)
 			if has || !descends(e, told.Entry) || isUndone(told, e) && !e.State.Closed() {
 				return nil
 			}

@@ -5,7 +5,6 @@ import (
 	"net/http"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/rules/charter"
 )
 
@@ -66,7 +65,7 @@ func (s *Server) putLogins(ctx context.Context, c *Call) error {
 }
 
 func (s *Server) getCharter(ctx context.Context, c *Call) error {
-	return c.answerCharter(s.provider.Charter(ctx))
+	return c.answerCharter(c.freshCharter(ctx))
 }
 
 func (c *Call) answerCharter(pact *charter.Charter, err error) error {
@@ -78,7 +77,7 @@ func (c *Call) answerCharter(pact *charter.Charter, err error) error {
 }
 
 // changeCharter serves one kind of signed change. The charter's own decoder reads it, as it does for the signers.
-func changeCharter[Change any](apply func(context.Context, provider.Caller, *Change) (*charter.Charter, error)) Handler {
+func changeCharter[Change any](apply func(context.Context, *Call, *Change) (*charter.Charter, error)) Handler {
 	return func(ctx context.Context, c *Call) error {
 		change := new(Change)
 		err := c.Body(func(body []byte) error {
@@ -90,6 +89,6 @@ func changeCharter[Change any](apply func(context.Context, provider.Caller, *Cha
 		if err != nil {
 			return err
 		}
-		return c.answerCharter(apply(ctx, c.Caller, change))
+		return c.answerCharter(apply(ctx, c, change))
 	}
 }

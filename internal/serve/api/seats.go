@@ -26,9 +26,9 @@ func changeSeats[Change any](
 	preview func(*charter.Charter, *Change) (*charter.Charter, error),
 	apply func(context.Context, provider.Caller, *Change, uint64) (*charter.Charter, error),
 ) Handler {
-	return changeCharter(func(ctx context.Context, c provider.Caller, change *Change) (*charter.Charter, error) {
+	return changeCharter(func(ctx context.Context, c *Call, change *Change) (*charter.Charter, error) {
 		for {
-			present, err := s.provider.Charter(ctx)
+			present, err := c.freshCharter(ctx)
 			if err != nil {
 				return nil, err
 			}
@@ -42,9 +42,13 @@ func changeSeats[Change any](
 			for _, name := range retiring {
 				s.config.IndexLog.Relieve(name)
 			}
-			next, err := apply(ctx, c, change, present.Version)
+			next, err := apply(ctx, c.Caller, change, present.Version)
 			if err == nil {
 				s.awaitHandover(ctx, retiring)
+				s.awaitRemovals(ctx, present, next)
+			}
+			if err == nil && !s.awaitCopy(ctx) {
+				return nil, Fail(http.StatusGatewayTimeout, "outcome_unknown", "no node that stays has copied the log yet: keep the retired node's folder, and repeat the request")
 			}
 			if err == nil || Problem(err).Status != http.StatusConflict || s.config.Index.Charter().Version == present.Version {
 				return next, err
@@ -72,6 +76,9 @@ func (s *Server) checkSeats(ctx context.Context, present, next *charter.Charter)
 		}
 		if p.ID != s.provider.ID() {
 			return nil, harmful("send this to a node of %s: no other can see whether its book can spare %s", p.ID, leavers[0])
+		}
+		if len(present.Providers) == 1 && !next.Lists(s.config.Node) {
+			return nil, undecided("send this to a node that stays: no other can tell when one has copied the log")
 		}
 		if len(leavers) > 1 || slices.ContainsFunc(next.Provider(p.ID).Nodes, func(n charter.Node) bool { return !present.Lists(n.Name) }) {
 			return nil, harmful("retire one node at a time, and add none in the same change")

@@ -314,7 +314,7 @@ func (c *Call) authenticate(ctx context.Context) (err error) {
 	case c.route.ReadsIndex:
 		c.Caller, c.unconfirmed, err = p.AuthenticateMeanwhile(ctx, c.Bearer())
 	case c.route.WithoutBook:
-		c.Caller, err = p.AuthenticateWithoutBook(ctx, c.Bearer(), c.Request.Header.Get(client.KeyProofHeader))
+		c.Caller, c.unconfirmed, err = p.AuthenticateWithoutBook(ctx, c.Bearer(), c.Request.Header.Get(client.KeyProofHeader))
 	case c.route.Restores:
 		c.Caller, err = p.AuthenticateForRestore(ctx, c.Bearer(), c.Request.Header.Get(client.KeyProofHeader))
 	default:

@@ -1,0 +1,69 @@
+package api
+
+import (
+	"crypto/ed25519"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/rules/charter"
+)
+
+var readCharter = client.Request{Method: http.MethodGet, Path: "/v1/charter"}
+
+// newKeyOf returns the update that replaces alpha's key by "next".
+func newKeyOf(pact *charter.Charter) *charter.Update {
+	u := pact.ProposeUpdate(pact.Provider("alpha"))
+	u.Key = providertest.Key("next").Public().(ed25519.PublicKey)
+	u.Sign(providertest.Key("alpha"))
+	return u
+}
+
+// uncopiedLog is that of a seat which has no second copy of its log while uncopied says so.
+type uncopiedLog struct {
+	Log
+	uncopied func() bool
+}
+
+func (l uncopiedLog) Status() replica.Status {
+	status := l.Log.Status()
+	status.Uncopied = l.uncopied()
+	return status
+}
+
+func TestAChangeOfTheCharterIsNeitherAnsweredNorShownUntilItIsOnTwoDisks(t *testing.T) {
+	t.Parallel()
+	var copied atomic.Bool
+	n := serve(t, providertest.New(t, providertest.Options{}), "alpha-1", func(c *Config) {
+		before := c.Index.Charter().Version
+		c.IndexLog = uncopiedLog{c.IndexLog, func() bool { return c.Index.Charter().Version > before && !copied.Load() }}
+	})
+	update := client.Request{Method: http.MethodPost, Path: "/v1/charter/updates", Body: newKeyOf(n.Index.Charter())}
+	require.Contains(t, failure(t, http.StatusGatewayTimeout, n.owner.Do(t.Context(), update, nil)).Message, "keep the retired node's folder")
+	failure(t, http.StatusServiceUnavailable, n.owner.Do(t.Context(), readCharter, nil))
+	copied.Store(true)
+	require.NoError(t, n.owner.Do(t.Context(), readCharter, nil))
+}
+
+func TestAReplacedKeyDoesNotReadTheCharterAtALaggingNodeWithoutItsBook(t *testing.T) {
+	t.Parallel()
+	for signer, status := range map[string]int{"alpha": http.StatusServiceUnavailable, "next": 0} {
+		pool := providertest.New(t, providertest.Options{Nodes: 2})
+		ahead, lagging := pool.Node("alpha-1"), serve(t, pool, "alpha-2")
+		lagging.IndexLog.Lag(true)
+		lagging.BookLog.Cut(true)
+		pact := ahead.Index.Charter()
+		require.NoError(t, ahead.ChangeCharter(attempts.AsDuty(t.Context()), charter.Change{Update: newKeyOf(pact)}, pact.Version))
+		request := readCharter
+		request.KeyProof = provider.NewKeyProof(pact.Pool, "alpha", time.Now(), providertest.Key(signer))
+		require.Equal(t, status, client.StatusOf(lagging.owner.Do(t.Context(), request, nil)), signer)
+	}
+}
