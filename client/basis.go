@@ -26,6 +26,10 @@ const (
 	RepeatsHeader = "Airpact-Repeats"
 )
 
+// WaitedHeader goes with an import of geozones, and has the milliseconds since its call's first try.
+// It keeps an import that no node has heard of meanwhile from passing for newer than it is.
+const WaitedHeader = "Airpact-Waited"
+
 // tries is what one write's tries share.
 type tries struct {
 	call string
@@ -39,6 +43,8 @@ type tries struct {
 	ended *atomic.Bool
 	// stated is the latest try's basis, and unanswered that of the first that may have taken effect, or "".
 	stated, unanswered string
+	// asks is set if the request only asks for a basis, and so states 0.
+	asks bool
 }
 
 // moment is all that goes into a request's body besides the caller's arguments.
@@ -99,6 +105,9 @@ func (c *Client) prepare(ctx context.Context, r Request) (Request, []byte, error
 
 // state puts a try's basis in its header, with what makes it known as a repeat.
 func (t *tries) state(header http.Header, basis string) {
+	if t != nil && t.asks {
+		basis = "0"
+	}
 	header[BasisHeader] = []string{basis}
 	if t == nil {
 		return

@@ -4,9 +4,11 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 )
 
 // RestrictionRequest closes volumes to new flights. Only an authority named in
@@ -102,17 +104,19 @@ func (c *Client) LiftGeozones(ctx context.Context, set string) (*Imported, error
 	return c.sendGeozones(ctx, Request{Method: http.MethodDelete, Path: "/v1/geozones/" + url.PathEscape(set)})
 }
 
-// A longer file is not sent just to ask for a basis.
-const longFileBytes = 64 << 10
-
 func (c *Client) sendGeozones(ctx context.Context, request Request) (*Imported, error) {
 	var done Imported
+	request.isImport = true
 	request, file, _ := c.prepare(ctx, request) // A file needs no encoding.
+	placed := false
 	err := c.retry(ctx, request, func(at *node) (int, error) {
 		ctx, stop := c.whileAlive(ctx, at)
 		defer stop()
-		if len(file) > longFileBytes && c.basis.get() == "0" {
-			_, _ = c.ask(ctx, at, request, nil, nil) // An empty file is refused, and the refusal bears a basis.
+		if !placed {
+			if status, err := c.renewBasis(ctx, at, request.Path); err != nil {
+				return status, err
+			}
+			placed = true
 		}
 		return c.ask(ctx, at, request, file, &done)
 	})
@@ -120,4 +124,21 @@ func (c *Client) sendGeozones(ctx context.Context, request Request) (*Imported, 
 		return nil, err
 	}
 	return &done, nil
+}
+
+// renewBasis comes before an import's first try. That try's basis is its place among the set's editions, so it must be
+// from after every change that has been answered. The refusal of a dry run with no file and no basis bears such a one.
+func (c *Client) renewBasis(ctx context.Context, at *node, path string) (int, error) {
+	set, _, _ := strings.Cut(path, "?")
+	probe := Request{Method: http.MethodPut, Path: set + "?dry_run=true", tries: &tries{call: rand.Text(), asks: true}}
+	response, err := c.open(ctx, at, probe, http.NoBody) //nolint:bodyclose // readAnswer closes it.
+	if err != nil {
+		return 0, err
+	}
+	c.basis.learn(response.Header)
+	status, err := readAnswer(response, nil)
+	if status < http.StatusTooManyRequests { // Any other refusal will meet the import too.
+		return status, nil
+	}
+	return status, err
 }

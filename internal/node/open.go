@@ -1,9 +1,11 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/airpact/airpact/internal/base/durable"
@@ -11,6 +13,7 @@ import (
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/feed"
 	"github.com/airpact/airpact/internal/provider/history"
+	"github.com/airpact/airpact/internal/provider/restrictions"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/replica/mesh"
 	"github.com/airpact/airpact/internal/rules/charter"
@@ -135,6 +138,14 @@ func (n *node) openProvider() (err error) {
 	if err != nil {
 		return err
 	}
-	n.closers = append(n.closers, n.provider.Close)
+	n.closers = append(n.closers, n.provider.Close, n.renewZones())
 	return nil
+}
+
+// renewZones keeps the times of imported geozones exact, until stop is called.
+func (n *node) renewZones() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var renewing sync.WaitGroup
+	renewing.Go(func() { restrictions.New(provider.WriterOf(n.provider)).RenewZones(ctx, n.log) })
+	return func() { cancel(); renewing.Wait() }
 }

@@ -61,7 +61,7 @@
 //	In the air      position.go, conformance.go, hazard.go, sightings.go, giveback.go
 //	Custody         handoff.go, custody.go, pass.go, seals.go
 //	Flags and news  tracker.go, tracker_turns.go, tracker_slow.go, news.go, review.go
-//	Authorities     restrictions.go, geozones.go
+//	Authorities     writer.go, through which package restrictions writes
 //	Callers         credentials.go, logins.go, rotate.go, reissue.go, subjects.go
 //	The provider    operators.go, usage.go, holds.go, oversight.go, governance.go, settings.go, clock.go
 //	The book        stamps.go, backup.go, aside.go, access.go

@@ -12,9 +12,7 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/book"
-	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/geo"
-	"github.com/airpact/airpact/internal/rules/index"
 )
 
 func TestAnEndSecretIsForOneGrantOfAPlan(t *testing.T) {
@@ -141,31 +139,6 @@ func TestPutsThatAreUnderWayTogetherKeepToTheLimitOnSubscriptions(t *testing.T) 
 		require.EqualValues(w, 7, refused.Load())
 		require.Equal(w, 3, w.records(nodes[0], "sacme/"))
 		require.NoError(w, errorOf(nodes[0].SubscriptionWriter(acme, "sacme/")(w.ctx(), "sacme/0", []byte{2}, asItIs)), "a renewal needs no room")
-	})
-}
-
-func TestAMovedAuthorityTakesItsZonesWithIt(t *testing.T) {
-	inPool(t, options{}, func(w world) {
-		a, b := w.Node("alpha-1"), w.Node("bravo-1")
-		require.NoError(w, w.importZone(a, "kept", "zone"))
-		require.NoError(w, w.importZone(a, "renamed", "old"))
-		w.amend(func(c *charter.Charter) { c.Authorities[0].Provider = "bravo" })
-		kept := func() (id index.ID) {
-			entries, _ := b.Index.All()
-			for e := range entries {
-				if e.Notice.Zone == "kept/zone" {
-					id = e.ID
-				}
-			}
-			return id
-		}
-		id, flight := kept(), index.ID{1}
-		require.NoError(w, errorOf(b.Admit(w.ctx(), admin, id, flight, "", true)))
-		require.NoError(w, w.importZone(b, "kept", "zone"))
-		require.NoError(w, w.importZone(b, "renamed", "new"))
-		require.ElementsMatch(w, []string{"kept/zone", "renamed/new"}, zonesAt(b))
-		require.Equal(w, id, kept())
-		require.True(w, b.Index.Get(id).Admits(flight))
 	})
 }
 

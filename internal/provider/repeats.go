@@ -26,9 +26,9 @@ func (p *Provider) note(name string, value []byte) []book.Put {
 }
 
 // nameCall gives a command the name of its request's call, if it takes one. It refuses a command that may
-// have been applied already, as far as this node can tell. An alarm goes ahead even so, since it frees no sky.
+// have been applied already, as far as this node can tell.
 func (p *Provider) nameCall(ctx context.Context, command index.Command) error {
-	call, repeats := attempts.CallOf(ctx)
+	call, _ := attempts.CallOf(ctx)
 	name := index.Name(command)
 	if change, ok := command.(*index.Commit); ok && name == nil && call != "" && change.IfMatch != (index.Token{}) {
 		change.Call = p.changeName(call)
@@ -37,10 +37,12 @@ func (p *Provider) nameCall(ctx context.Context, command index.Command) error {
 		return nil
 	}
 	name.Call = p.secret.callName(call)
-	if _, alarm := command.(*index.Stray); repeats != 0 && !alarm {
-		if _, sure := p.index.Recall(p.id, name.Call, repeats); !sure {
-			return errCallForgotten
-		}
+	switch command.(type) {
+	case *index.Stray: // An alarm frees no sky.
+	case *index.Switch: // The index refuses an edition that has been in force.
+	default:
+		_, err := WriterOf(p).Earlier(ctx)
+		return err
 	}
 	return nil
 }

@@ -58,7 +58,7 @@ func TestARepeatThatFoundItsRestrictionPublishedUndoesNoLift(t *testing.T) {
 		require.False(w, publish(w.try(n, "rerun", 0)))
 		require.NoError(w, errorOf(n.Lift(w.ctx(), admin, id, "")))
 		require.False(w, publish(w.try(n, "rerun", first)))
-		require.Empty(w, w.closers(0.01))
+		require.Nil(w, n.Index.Get(id))
 	})
 }
 

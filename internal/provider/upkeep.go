@@ -42,8 +42,6 @@ func (p *Provider) startUpkeep(ctx context.Context) {
 	p.every(ctx, archiveInterval, func() { p.lead(ctx, reseal) })
 	expire := p.expirer()
 	p.every(ctx, sweepInterval, func() { p.lead(ctx, p.settler(), p.sweeper(), expire) })
-	renew := p.zoneRenewer()
-	p.every(ctx, renewalInterval, func() { p.lead(ctx, renew) })
 }
 
 func (p *Provider) every(ctx context.Context, interval time.Duration, duty func()) {

@@ -19,6 +19,7 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/restrictions"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -51,6 +52,7 @@ type Pool struct {
 // Node is one node. Each provider's first holds its seat and leads its book.
 type Node struct {
 	*provider.Provider
+	*restrictions.Desk
 	Name        string
 	Credentials client.PoolCredentials
 	Index       *index.Index
@@ -167,6 +169,7 @@ func (n *Node) Restart(t testing.TB) {
 	var err error
 	n.Provider, err = provider.New(n.config)
 	require.NoError(t, err)
+	n.Desk = restrictions.New(provider.WriterOf(n.Provider))
 	_ = n.CheckSettings(t.Context()) // So that a node with the right ones is ready at once.
 }
 

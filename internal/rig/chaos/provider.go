@@ -104,7 +104,7 @@ func connect(ctx context.Context, described client.PoolProvider, recorder *check
 	p.emergency, p.own = p.operator.WithToken(credentials.Emergency), p.operator.WithToken(credentials.Provider)
 	p.street, p.witness = p.operator.WithToken(streetToken), p.unrecorded.WithToken(p.witnessToken)
 	p.once, err = client.New(client.Config{
-		URLs: described.URLs(), NoRetry: true, AttemptTimeout: answerLimit + time.Second, Transport: timed(transit(p.connections), j, nodeOf),
+		URLs: described.URLs(), NoRetry: true, AttemptTimeout: answerLimit + time.Second, Transport: holding{timed(transit(p.connections), j, nodeOf)},
 	})
 	return p, err
 }

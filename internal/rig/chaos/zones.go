@@ -1,12 +1,12 @@
 package chaos
 
-// This file imports editions of a set of geozones, two at a time at different nodes. Every
-// edition closes the same cells, each under other names, so no query may find a cell open.
+// This file imports editions of a set of geozones, two at a time at different nodes. The older of the two
+// may be held up on its way, or cut short. The checker judges what a rival's queries show meanwhile.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"net/http"
 	"strings"
@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/rig/check"
 )
 
 const (
@@ -22,18 +23,16 @@ const (
 	importsApart, lookAtZonesEvery = 40 * time.Millisecond, 5 * time.Millisecond
 )
 
-// edition has the centre of each zone, by its name.
-type edition map[string]client.LngLat
-
-func (s *street) edition() edition {
-	e := edition{}
+// edition closes the same cells as every other, under other names. Its number tells it from the rest.
+func (s *street) edition(number int) check.Edition {
+	e := check.Edition{fmt.Sprint("N", number): s.away(zoneLane, 0).Polygon[0]}
 	for cell, name := range rand.Perm(zoneNames)[:zoneCells] {
 		e[fmt.Sprint("Z", name)] = s.away(float64(zoneLane+cell), 0).Polygon[0]
 	}
 	return e
 }
 
-func (e edition) file() []byte {
+func fileOf(e check.Edition) []byte {
 	var features []string
 	for name, at := range e {
 		features = append(features, fmt.Sprintf(`{"properties": {"identifier": %q, "country": "XXX", "type": "PROHIBITED"},
@@ -58,70 +57,101 @@ func (s *street) reimport(ctx context.Context, stop <-chan struct{}, j *journal)
 	})
 }
 
-func (s *street) raceImports(ctx context.Context, set string, j *journal) error {
-	home, rival := s.providers[0], s.providers[rand.N(len(s.providers))]
-	first := rand.N(len(home.Nodes))
-	send := func(node int, e edition) (*client.Imported, error) {
-		return home.once.WithToken(home.Credentials.Provider).At(node%len(home.Nodes)).ImportGeozones(ctx, set, e.file(), client.ImportOptions{})
-	}
-	from := time.Now()
-	imported, err := send(first, s.edition())
-	if err != nil {
-		return nil
-	}
-	j.noteTier("an import", imported.Assurance, from)
-	editions, results, done := []edition{s.edition(), s.edition()}, make([]error, 2), make(chan struct{})
-	var imports sync.WaitGroup
-	for i, e := range editions {
-		imports.Go(func() {
-			pause(ctx, time.Duration(i)*rand.N(importsApart))
-			results[i] = errOf(send(first+i, e))
-		})
-	}
-	go func() { imports.Wait(); close(done) }()
-	defer imports.Wait()
+// holdKey marks the context of an import that is to be held up. Its value is called just before the file is sent.
+type holdKey struct{}
 
-	for over := false; ; {
+// holding is a link that does that.
+type holding struct{ http.RoundTripper }
+
+func (h holding) RoundTrip(r *http.Request) (*http.Response, error) {
+	if hold, ok := r.Context().Value(holdKey{}).(func()); ok && r.Header.Get(client.WaitedHeader) != "" {
+		hold()
+	}
+	return h.RoundTripper.RoundTrip(r)
+}
+
+// importInto makes one try of an import at a node. hold runs once the try has its basis, and before it is sent.
+func (s *street) importInto(ctx context.Context, set string, node, number int, j *journal, hold func()) check.Import {
+	home, m := s.providers[0], check.Import{Edition: s.edition(number), Sent: time.Now()}
+	ctx = context.WithValue(ctx, holdKey{}, sync.OnceFunc(func() { m.Begun = time.Now(); hold() }))
+	done, err := home.once.WithToken(home.Credentials.Provider).At(node%len(home.Nodes)).ImportGeozones(ctx, set, fileOf(m.Edition), client.ImportOptions{})
+	m.Done, m.Status = time.Now(), client.StatusOf(err)
+	if m.Begun = cmp.Or(m.Begun, m.Done); err == nil {
+		m.Status, m.Certified = http.StatusOK, done.Assurance == client.Certified
+		j.noteTier("an import", done.Assurance, m.Sent)
+	}
+	return m
+}
+
+// race imports two more editions. The older goes freely, waits until the newer has ended, or is cut short.
+func (s *street) race(ctx context.Context, set string, node int, j *journal) (older, newer check.Import) {
+	olderCtx, cut := context.WithCancel(ctx)
+	defer cut()
+	begun, newerDone := make(chan struct{}), make(chan struct{})
+	noteBegun, fate := sync.OnceFunc(func() { close(begun) }), rand.N(3)
+	go func() {
+		defer close(newerDone)
+		<-begun
+		pause(ctx, rand.N(importsApart))
+		newer = s.importInto(ctx, set, node+1, 2, j, func() {})
+	}()
+	older = s.importInto(olderCtx, set, node, 1, j, func() {
+		noteBegun()
+		switch fate {
+		case 1:
+			<-newerDone
+		case 2:
+			time.AfterFunc(rand.N(importsApart), cut)
+		}
+	})
+	noteBegun()
+	<-newerDone
+	return older, newer
+}
+
+func (s *street) raceImports(ctx context.Context, set string, j *journal) error {
+	rival, node := s.providers[rand.N(len(s.providers))], rand.N(len(s.providers[0].Nodes))
+	imports, done := make([]check.Import, 3), make(chan struct{})
+	go func() {
+		defer close(done)
+		if imports[0] = s.importInto(ctx, set, node, 0, j, func() {}); imports[0].Status == http.StatusOK {
+			imports[1], imports[2] = s.race(ctx, set, node, j)
+		}
+	}()
+	var looks []check.Look
+	for over := false; !over; {
 		select {
 		case <-done:
 			over = true
 		case <-time.After(lookAtZonesEvery):
 		}
-		shown, zones, cells, err := s.zonesOf(ctx, rival.unrecorded, set)
-		if err != nil {
-			return nil
+		sent := time.Now()
+		if shown, err := s.zonesOf(ctx, rival.unrecorded, set); err == nil {
+			looks = append(looks, check.Look{Edition: shown, Sent: sent, Done: time.Now()})
+			j.locked(func() { j.zoneAnswers++ })
 		}
-		j.locked(func() { j.zoneAnswers++ })
-		if cells != zoneCells {
-			return fmt.Errorf("a query showed %d of %d cells closed: %v", cells, zoneCells, shown)
-		}
-		if !over {
-			continue
-		}
-		if !answered(results[0]) || !answered(results[1]) {
-			return nil
-		}
-		for i, e := range editions {
-			if results[i] == nil && zones == zoneCells && maps.Equal(shown, e) {
-				return nil
-			}
-		}
-		return fmt.Errorf("the set is no file that was imported: it has %d zones, %v, after %v got %v", zones, shown, editions, results)
 	}
+	if broken := check.JudgeEditions(imports, looks); broken != nil {
+		return fmt.Errorf("%s: %s", broken.Rule, broken.Message)
+	}
+	refused := func(m check.Import) bool { return m.Status == http.StatusPreconditionFailed }
+	if refused(imports[0]) || refused(imports[1]) && refused(imports[2]) {
+		return fmt.Errorf("imports got 412 with no newer change: they got %d, %d and %d", imports[0].Status, imports[1].Status, imports[2].Status)
+	}
+	return nil
 }
 
-// zonesOf returns what one query shows of a set, with the numbers of its zones and of the cells that they close.
-func (s *street) zonesOf(ctx context.Context, c *client.Client, set string) (shown edition, zones, cells int, err error) {
+// zonesOf returns what one query shows of a set.
+func (s *street) zonesOf(ctx context.Context, c *client.Client, set string) (check.Edition, error) {
 	west, east := s.away(zoneLane-1, 0).Polygon, s.away(zoneLane+zoneCells, 0).Polygon
 	area := client.Area{Polygon: []client.LngLat{west[0], east[1], east[2], west[3]}}
 	var found struct{ Reservations []client.Reservation } // In JSON, a centre is exactly what the file gave.
-	err = c.Do(ctx, client.Request{Method: http.MethodPost, Path: "/v1/query", Body: client.QueryRequest{Area: area}}, &found)
-	shown, closed := edition{}, map[client.LngLat]bool{}
+	err := c.Do(ctx, client.Request{Method: http.MethodPost, Path: "/v1/query", Body: client.QueryRequest{Area: area}}, &found)
+	shown := check.Edition{}
 	for _, r := range found.Reservations {
 		if name, ours := strings.CutPrefix(r.Zone, set+"/XXX/"); ours {
-			shown[name], closed[r.Volumes[0].Circle.Center] = r.Volumes[0].Circle.Center, true
-			zones++
+			shown[name] = r.Volumes[0].Circle.Center
 		}
 	}
-	return shown, zones, len(closed), err
+	return shown, err
 }

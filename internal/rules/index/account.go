@@ -29,6 +29,7 @@ type account struct {
 	// Derived from its entries.
 	usage      Usage
 	claims     int64
+	staged     int64    // the bytes of its sheaves
 	tombstones []*Entry // by Cursor
 }
 
@@ -48,7 +49,7 @@ func (u *Usage) add(e *Entry, sign int64) {
 	if e == nil {
 		return
 	}
-	u.StoredBytes += sign * (e.weight.bytes + e.Notice.bytes())
+	u.StoredBytes += sign * e.storedBytes()
 	if e.State.Closed() {
 		return
 	}

@@ -1,9 +1,7 @@
 package index
 
 import (
-	"cmp"
 	"encoding/binary"
-	"maps"
 	"sync"
 )
 
@@ -61,7 +59,7 @@ func Name(command Command) *Named {
 }
 
 // A generation of calls ends after callLife, or once its verdicts keep callMemory from being freed.
-const callLife, callMemory, verdictBytes = 60 * second, 16 << 20, 512
+const callLife, callMemory, verdictBytes, zoneChangeBytes = 60 * second, 16 << 20, 512, 64
 
 // calls remembers one provider's recent calls, in two generations.
 type calls struct {
@@ -71,19 +69,11 @@ type calls struct {
 	bytes        int64
 	// openedSeq is the Seq before the newer generation's first, and forgotten the Seq through which calls may have been dropped.
 	openedSeq, forgotten uint64
-	// byHand has the Seq at which each imported zone was last replaced or lifted other than by an import.
-	// Its keys have no brand, since a zone keeps its id when its authority moves.
-	// It is whole after the Seq byHandSince, which follows forgotten but passes none in kept.
-	byHand      map[ID]uint64
-	byHandSince uint64
-	kept        map[*uint64]struct{}
 }
 
 type pastCall struct {
 	verdict Verdict
 	id, key ID // the entry's, and its name in the fence
-	// first is the Seq of the call's first verdict. Only one that changed nothing can have a second.
-	first uint64
 	// echoed is set if the verdict left an echo of a withdrawal.
 	echoed bool
 }
@@ -96,41 +86,30 @@ func (m *calls) find(call uint64) (past pastCall, found bool) {
 	return past, found
 }
 
-// noteCall remembers the verdict on a named command, if it is one that a repeat must not get again, and any change of a zone by hand.
+// noteCall remembers the verdict on a named command, if it is one that a repeat must not get again.
 func (x *Index) noteCall(party string, key ID, command Command, v *Verdict) {
 	n, ok := command.(named)
 	if !ok || !x.state.Load().mayPassForSuccess(command, v) {
 		return
 	}
-	call, byHand := n.name().Call, isByHand(command, v)
-	if call == 0 && !byHand {
+	call := n.name().Call
+	if call == 0 {
 		return
 	}
 	m, now := x.calls.of(party), x.Now()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	earlier, _ := m.find(call)
 	if m.newer == nil || now-m.opened >= callLife || m.bytes >= callMemory {
 		if m.older != nil {
 			m.forgotten = m.openedSeq
-			m.forgetByHand()
 		}
 		m.newer, m.older = map[uint64]pastCall{}, m.newer
 		m.opened, m.openedSeq, m.bytes = now, v.Seq-1, 0
 	}
 	id, _, _ := n.fence()
-	m.bytes += verdictBytes
-	if byHand {
-		if m.byHand == nil {
-			m.byHand = map[ID]uint64{}
-		}
-		m.byHand[Brand{}.On(id)] = v.Seq
-	}
-	if call == 0 {
-		return
-	}
+	m.bytes += verdictBytes + zoneChangeBytes*int64(len(v.Switched))
 	_, closes := command.(*Close)
-	m.newer[call] = pastCall{*v, id, key, cmp.Or(earlier.first, v.Seq), closes && v.Outcome == NotFound}
+	m.newer[call] = pastCall{*v, id, key, closes && v.Outcome == NotFound}
 	if v.Entry != nil {
 		m.bytes += v.Entry.weight.bytes
 	}
@@ -143,73 +122,6 @@ func (s *state) mayPassForSuccess(command Command, v *Verdict) bool {
 		return c.Kind == Restriction && !s.before4.Load()
 	}
 	return v.Outcome.OK() || v.Outcome == NotFound
-}
-
-// isByHand reports whether a command replaced or lifted an imported zone, and was no import's, renewal's or admission's.
-func isByHand(command Command, v *Verdict) bool {
-	if v.Outcome != Done || v.Entry == nil || v.Entry.Notice.zone() == "" {
-		return false
-	}
-	switch c := command.(type) {
-	case *Commit:
-		return c.Notice.zone() == ""
-	case *Close:
-		return c.Import == Import{}
-	}
-	return false
-}
-
-// fewByHand is how many zones' changes are remembered whatever their age. An import's tries may be
-// a slow upload apart and at different nodes, so no node knows when one is still needed.
-const fewByHand = 4096
-
-// forgetByHand drops the changes by hand that are as old as forgotten calls, unless they are few or being kept. It needs mu.
-func (m *calls) forgetByHand() {
-	if len(m.byHand) <= fewByHand {
-		return
-	}
-	m.byHandSince = m.forgotten
-	for since := range m.kept {
-		m.byHandSince = min(m.byHandSince, *since)
-	}
-	maps.DeleteFunc(m.byHand, func(_ ID, seq uint64) bool { return seq <= m.byHandSince })
-}
-
-// KeepChangesByHand keeps party's changes of imported zones, from as far back as this node now remembers calls, until stop is called.
-func (x *Index) KeepChangesByHand(party string) (stop func()) {
-	m := x.calls.of(party)
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.kept == nil {
-		m.kept = map[*uint64]struct{}{}
-	}
-	since := new(m.forgotten)
-	m.kept[since] = struct{}{}
-	return func() {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		delete(m.kept, since)
-	}
-}
-
-// ChangedByHand reports whether party has replaced or lifted an imported zone since a Seq.
-// sure is false if this node knows of no such change, and does not remember that far back.
-func (x *Index) ChangedByHand(party string, zone ID, since uint64) (changed, sure bool) {
-	m := x.calls.of(party)
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	changed = m.byHand[Brand{}.On(zone)] > since
-	return changed, changed || since >= max(m.byHandSince, x.callsSince.Load())
-}
-
-// FirstTry returns the Seq of the first verdict on party's call, or 0 if this node knows of none.
-// sure is false if it does not remember all that has happened since.
-func (x *Index) FirstTry(party string, call uint64) (seq uint64, sure bool) {
-	m := x.calls.of(party)
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	past, found := m.find(call)
-	return past.first, !found || past.first >= m.forgotten
 }
 
 // forgetCalls is for a state that did not come of the commands that this node has applied.
@@ -232,7 +144,7 @@ func (x *Index) Recall(party string, call, since uint64) (earlier *Verdict, sure
 	if past.verdict.Outcome == NotFound && x.Get(past.id) == nil {
 		// If its own echo is forgotten, a later one may be too.
 		if last := x.Echoed(party, Echo{ID: past.key, Undoes: UndoesWithdrawal}); last <= past.verdict.Seq && (last != 0 || !past.echoed) {
-			return nil, true // It changed nothing, nor can its repeat. If it was an import's turn, no other has been taken since.
+			return nil, true // It changed nothing, nor can its repeat.
 		}
 	}
 	return &past.verdict, true

@@ -109,7 +109,7 @@ type Commit struct {
 	Authority string
 	// Notice is a restriction's. One that has a notice may start and end at any time ahead.
 	Notice *Notice
-	// Import is encoded only with a Notice.
+	// Import is only in logs before format 4: see editions_imports.go.
 	Import Import
 	// Standard is set, with Source FromStandard, by the F3548 registry alone. It is never encoded.
 	Standard *Standard
@@ -176,7 +176,7 @@ type Close struct {
 	Secret Secret
 	// Authority must be a restriction's, and otherwise empty.
 	Authority string
-	// Import is encoded only with an Authority.
+	// Import is as in Commit.
 	Import Import
 	// Standard is set, with Source FromStandard, by the F3548 registry alone. It is never encoded.
 	Standard bool

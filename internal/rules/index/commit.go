@@ -205,6 +205,9 @@ func (f *filing) apply(s *state) *Verdict {
 		_, e.Expires = e.Plan.Span()
 	}
 	s.bringStandIns(f.Commit, old.entry, e)
+	if f.Notice.zone() == "" { // An admission or a renewal names the zone.
+		s.changeByHand(old.entry)
+	}
 	s.write(old, e, f.granted)
 	s.withdraw(outdated)
 	if old.entry == nil {

@@ -130,16 +130,3 @@ func TestASuccessorLeavesAMovedAuthoritysRestrictionsToItsLastProvider(t *testin
 	p.must(Done, "a", p.amendment(func(c *charter.Charter) { c.Freed = []string{"d"} }))
 	p.file("a", flight("f", pad(0, hour)))
 }
-
-func TestAZoneThatIsLiftedByHandAfterAMoveIsKnownByItsNewProvidersID(t *testing.T) {
-	p := newPool(t, func(c *charter.Charter) {
-		c.Authorities = []charter.Authority{{ID: "fire", Name: "Fire", Provider: "a"}}
-	})
-	idAt := func(party string) ID { return p.state.Load().accounts[party].brand.On(idOf("zone")) }
-	p.file("a", restriction("zone", pad(0, hour)).with(func(c *Commit) { c.ID, c.Notice = idAt("a"), &Notice{Zone: "land/a"} }))
-	p.must(Done, "a", p.amendment(func(c *charter.Charter) { c.Authorities[0].Provider = "b" }))
-	began := p.Seq()
-	p.must(Done, "b", &Close{ID: idAt("a"), State: Cancelled, Source: FromRaw, Authority: "fire"})
-	changed, _ := p.ChangedByHand("b", idAt("b"), began)
-	require.True(t, changed)
-}

@@ -65,8 +65,8 @@
 //     linger.go, declare.go and reach.go.
 //   - A provider's limits: rate.go on writes, toll.go on the size of commands, budget.go on
 //     searches, and account.go and quota.go on what it holds.
-//   - The charter, closed regions, restrictions and ids: rules.go, departed.go, notice.go,
-//     imports.go and deeds.go.
+//   - The charter, closed regions, restrictions and ids: rules.go, departed.go, notice.go and deeds.go.
+//   - Editions of geozones: sheaves.go, switch.go and sets.go.
 //   - What the ASTM F3548 registry, which wraps the index, needs of it: learn.go and offnominal.go.
 //   - Observers, checkpoints and old logs: changes.go, hash.go, snapshot.go and editions.go.
 package index

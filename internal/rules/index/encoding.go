@@ -24,7 +24,7 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[*Forget](), reflect.TypeFor[*Amend](), reflect.TypeFor[*Update](),
 	reflect.TypeFor[*Revoked](), reflect.TypeFor[*Presuming](), reflect.TypeFor[*formerSight](),
 	reflect.TypeFor[*Surveyed](), reflect.TypeFor[*GiveBack](), reflect.TypeFor[*Sight](),
-	reflect.TypeFor[*Reseal](),
+	reflect.TypeFor[*Reseal](), reflect.TypeFor[*Stage](), reflect.TypeFor[*Switch](),
 }
 
 // Encode returns the bytes to propose. It does not change c.
@@ -239,7 +239,7 @@ func (k *codec) plan(v **geo.Plan) {
 func (e *Entry) fields(k *codec) {
 	k.format(&e.edition)
 	k.array(e.ID[:])
-	enum(k, &e.Kind, claim)
+	enum(k, &e.Kind, staged)
 	enum(k, &e.Source, FromStandard)
 	enum(k, &e.State, Cancelled)
 	k.flag(&e.Undeclared)

@@ -96,10 +96,13 @@ const (
 	Restriction             // closed by an authority; blocks all
 	Hazard                  // where a stray drone may be; blocks all
 	claim                   // defers lower priorities for a second, and no read shows it: see settleClaim
+	staged                  // a zone of a sheaf, which is not in the sky: see sheaves.go
 )
 
 // String gives the name that the API uses.
-func (k Kind) String() string { return [...]string{"reservation", "restriction", "hazard", "claim"}[k] }
+func (k Kind) String() string {
+	return [...]string{"reservation", "restriction", "hazard", "claim", "staged"}[k]
+}
 
 // Source says through which interface an entry was made. Only that one can change it.
 type Source uint8

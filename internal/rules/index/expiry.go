@@ -68,6 +68,7 @@ func (s *state) expire() {
 	for work := 0; settled && work < expiryBudget && len(s.expiry) > 0 && s.expiry[0].at <= s.clock.now; {
 		work += entryWork + s.close(s.row(s.expiry[0].slot.entry.Load().ID), Ended).Plan.Len()
 	}
+	s.expireSheaves()
 	for id, a := range s.accounts {
 		if s.rules.Load().members[id] == nil {
 			s.forget(a, s.abandonedThrough(a))

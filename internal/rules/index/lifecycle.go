@@ -114,6 +114,7 @@ func (c *Close) prepare(_ *state, party string) step {
 		if c.Import == (Import{}) {
 			s.liftCopiesOf(e)
 		}
+		s.changeByHand(e)
 		if c.State == Cancelled {
 			return &Verdict{Outcome: Done, Entry: s.cancel(r)}
 		}

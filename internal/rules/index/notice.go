@@ -57,6 +57,14 @@ func (n *Notice) zone() string {
 	return n.Zone
 }
 
+// admits returns the Admits of a notice that may be nil.
+func (n *Notice) admits() []ID {
+	if n == nil {
+		return nil
+	}
+	return n.Admits
+}
+
 // after returns the notice that n gives a restriction which had was. A zone that is replaced by hand stays in its set.
 func (n *Notice) after(was *Notice) *Notice {
 	if n.zone() != "" || was.zone() == "" {
@@ -144,7 +152,7 @@ func (n *Notice) bytes() int64 {
 
 // notice codes a notice, which takes no room in anything but a restriction.
 func (k *codec) notice(kind Kind, v **Notice) {
-	if !k.legacy && kind == Restriction && optional(k, v) {
+	if has := kind == Restriction || kind == staged; has && !k.legacy && optional(k, v) {
 		n := *v
 		k.text(&n.Reason)
 		k.text(&n.Zone)

@@ -56,7 +56,7 @@ type moment struct {
 // since appends the plans now in the sky that arrived after lastMove and may meet b, or with
 // halo, may add to the cost of a search of b. It returns false if it no longer knows them all.
 func (s *state) since(dst []arrival, lastMove uint64, b space.Bounds, halo bool) ([]arrival, moment, bool) {
-	s.mu.RLock()
+	s.lockWhole()
 	defer s.mu.RUnlock()
 	r, now := &s.recent, moment{s.recent.lastMove, s.position()}
 	if r.lastMove-lastMove > recentMoves {

@@ -20,7 +20,7 @@ import (
 )
 
 // A snapshot is a series of blocks, each after its length in four bytes: the
-// head (state.fields), the entries and then the claims by ID, and an empty block.
+// head (state.fields), the entries, the claims and then the staged zones, each by ID, and an empty block.
 const (
 	blockBytes    = 256 << 10
 	maxHeadBytes  = 64 << 20
@@ -31,7 +31,7 @@ const (
 // ErrWrongHash reports a snapshot that is not of the state that it should be.
 var ErrWrongHash = errors.New("index: the snapshot does not have the expected hash: fetch it from another node")
 
-// fields covers all of the state but its entries and claims.
+// fields covers all of the state but its entries, claims and sheaves.
 func (s *state) fields(k *codec) {
 	rules := s.edition()
 	k.format(&rules)
@@ -45,6 +45,7 @@ func (s *state) fields(k *codec) {
 	s.clock.fields(k)
 	s.fence.fields(k)
 	s.ticketFields(k)
+	s.setFields(k)
 	terms := s.accountFields(k)
 	switch {
 	case k.hashing:
@@ -106,7 +107,7 @@ func (x *Index) Snapshot() (write func(io.Writer) error, release func()) {
 	s := x.state.Load()
 	head := &state{seq: s.seq, cursor: s.cursor, history: s.history, clock: s.clock, accounts: map[string]*account{}}
 	head.fence = fence{s.fence.floor, slices.Clone(s.fence.generations)}
-	head.solids = slices.Clone(s.solids)
+	head.solids, head.sets = slices.Clone(s.solids), maps.Clone(s.sets)
 	head.rules.Store(s.rules.Load())
 	head.setEdition(s.edition())
 	for id, a := range s.accounts {
@@ -116,7 +117,7 @@ func (x *Index) Snapshot() (write func(io.Writer) error, release func()) {
 		head.tickets = append(head.tickets, new(*t))
 	}
 	entries, _ := s.frozen()
-	claims := s.claims.IsoCopy()
+	claims, sheaves := s.claims.IsoCopy(), s.sheaves.IsoCopy()
 	var carried []func()
 	for _, o := range x.observers {
 		if carrier, ok := (*o).(Carrier); ok {
@@ -127,7 +128,7 @@ func (x *Index) Snapshot() (write func(io.Writer) error, release func()) {
 		for _, save := range carried {
 			save()
 		}
-		return writeSnapshot(w, head, entries, claims)
+		return writeSnapshot(w, head, entries, claims, sheaves)
 	}, func() {}
 }
 
@@ -260,7 +261,7 @@ func readSnapshot(r io.Reader) (*state, []*Entry, error) {
 	}
 	for i := 1; i < len(entries); i++ { // Strict order also rules out repeats, which the lattice could miss.
 		a, b := entries[i-1], entries[i]
-		if cmp.Or(cmp.Compare(a.Kind/claim, b.Kind/claim), a.ID.Compare(b.ID)) >= 0 {
+		if cmp.Or(cmp.Compare(max(a.Kind, Hazard), max(b.Kind, Hazard)), a.ID.Compare(b.ID)) >= 0 {
 			return nil, nil, errEncoding
 		}
 	}
@@ -285,6 +286,10 @@ func readBatches(r io.Reader) ([]*batch, error) {
 // load derives everything from entries that the hash has vouched for.
 func (s *state) load(entries []*Entry) {
 	for _, e := range entries {
+		if e.Kind == staged {
+			s.loadStaged(e)
+			continue
+		}
 		r, t := row{id: e.ID, entry: e}, s.entries
 		if e.Kind == claim {
 			t = s.claims

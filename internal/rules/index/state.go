@@ -19,17 +19,18 @@ import (
 // Only the ordered step writes it, so the ordered step reads it without a lock.
 type state struct {
 	// The ordered step's alone.
-	seq    uint64
-	clock  clock
-	fence  fence
-	seats  logSeats
-	sum    trailingSum // of every entry and claim
-	claims *table      // by scoped(owner, id)
-	expiry expiry
-	alarms alarms
-	solids []solid                     // the least lately used first
-	holds  map[ID][len(holdKinds)]hold // by flight
-	deeded map[ID]*account             // who has the deed to an id
+	seq     uint64
+	clock   clock
+	fence   fence
+	seats   logSeats
+	sum     trailingSum // of every entry and claim
+	claims  *table      // by scoped(owner, id)
+	sheaves *table      // by Sheaf.place
+	expiry  expiry
+	alarms  alarms
+	solids  []solid                     // the least lately used first
+	holds   map[ID][len(holdKinds)]hold // by flight
+	deeded  map[ID]*account             // who has the deed to an id
 	// admissions pairs each reservation that a restriction admits with that restriction.
 	admissions *btree.BTreeG[admission]
 	standIns   *btree.BTreeG[standIn]
@@ -61,6 +62,9 @@ type state struct {
 	tickets  []*ticket           // oldest first
 	hazards  map[ID][]ID         // by flight, sorted
 	accounts map[string]*account // of everyone who is or was a member
+	sets     map[string]sets     // by authority
+	// switching is set while a Switch writes, and is closed after that.
+	switching chan struct{}
 }
 
 // table is ordered by ID, and copies itself lazily for snapshots and wide reads.
@@ -112,6 +116,7 @@ func newState() *state {
 		entries: btree.NewBTreeGOptions(byID, options), claims: btree.NewBTreeGOptions(byID, options),
 		hazards: map[ID][]ID{}, accounts: map[string]*account{}, alarms: newAlarms(), deeded: map[ID]*account{},
 		holds: map[ID][len(holdKinds)]hold{}, admissions: btree.NewBTreeGOptions(admission.less, options),
+		sheaves: btree.NewBTreeGOptions(byID, options), sets: map[string]sets{},
 		standIns: btree.NewBTreeGOptions(standIn.less, options),
 	}
 }
@@ -142,7 +147,7 @@ func (s *state) get(id ID) *Entry {
 
 // frozen returns a copy of the entries that can be read with no lock, and its position.
 func (s *state) frozen() (*table, Position) {
-	s.mu.RLock()
+	s.lockWhole()
 	defer s.mu.RUnlock()
 	s.copying.Lock()
 	defer s.copying.Unlock()

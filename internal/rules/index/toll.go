@@ -182,6 +182,9 @@ func (x *Index) pay(party string, b *Bill, bytes int, read func()) *Verdict {
 
 // RareWork is the rare part of a command's toll, as far as its plans and key make it.
 func RareWork(c Command) (work int64) {
+	if stage, ok := c.(*Stage); ok {
+		return stage.Plan.RareWork()
+	}
 	if commit, ok := c.(*Commit); ok {
 		work = int64(TokenWork * len(commit.Key))
 		for n := range 1 + len(commit.Alternatives) {

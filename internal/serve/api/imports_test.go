@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"context"
 	"io"
 	"net/http"
 	"sync"
@@ -26,12 +25,12 @@ func (n *testNode) official(t *testing.T, name string) (c *client.Client, creden
 	return c, issued.ID
 }
 
-// duringImport calls meanwhile when an import has taken its turn, and is about to publish a zone.
+// duringImport calls meanwhile when an import is about to stage a zone.
 func (n *testNode) duringImport(meanwhile func()) {
 	var once sync.Once
 	n.IndexLog.Intercept(func(command []byte) providertest.Fate {
 		if c, _ := index.Decode(command, false, nil); c != nil {
-			if _, ok := c.(*index.Commit); ok {
+			if _, ok := c.(*index.Stage); ok {
 				once.Do(meanwhile)
 			}
 		}
@@ -81,14 +80,6 @@ func TestAnImportWithNoNameAndABasisOfZeroIsPlain(t *testing.T) {
 		require.NoError(t, answer.Body.Close())
 		require.Equal(t, c.status, answer.StatusCode)
 	}
-}
-
-func TestARefusalOfWorkThatIsPartDoneIsNotFenced(t *testing.T) {
-	c := &Call{route: &Route{Fence: func(context.Context, *Call) error {
-		return Fail(http.StatusTooEarly, "needs_basis", "nothing has changed")
-	}}}
-	partDone := Fail(http.StatusPreconditionFailed, "over_quota", "the import may be part done")
-	require.Equal(t, http.StatusPreconditionFailed, Problem(c.settleRefusal(t.Context(), partDone)).Status)
 }
 
 func TestOneAuthoritysSlowUploadHoldsUpNoOthers(t *testing.T) {

@@ -10,6 +10,9 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -222,7 +225,11 @@ func eachLateOrder(t *testing.T, transport http.RoundTripper, early, late func(*
 				pool := providertest.New(t, providertest.Options{Nodes: 2})
 				near, d := serve(t, pool, "alpha-1"), &delayer{t: t, to: serve(t, pool, "alpha-2")}
 				gaveUp := make(chan context.CancelFunc, 1)
-				proxy := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+				proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					if r.URL.Query().Get("dry_run") == "true" { // An import asks for its basis so.
+						httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: strings.TrimPrefix(near.web.URL, "http://")}).ServeHTTP(w, r)
+						return
+					}
 					if r.Write(&d.kept) == nil {
 						(<-gaveUp)()
 					}

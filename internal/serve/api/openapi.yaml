@@ -465,12 +465,16 @@ paths:
     parameters:
       - $ref: "#/components/parameters/name"
       - {name: dry_run, in: query, description: Change nothing., schema: {type: boolean}}
+      - name: Airpact-Waited
+        in: header
+        description: The milliseconds since the call's first try. An import then counts from that try, even if no node heard it.
+        schema: {type: integer, minimum: 0, maximum: 4294967295}
     put:
       operationId: importGeozones
       summary: Make an ED-318 or ED-269 file the whole of a named set of zones (an authority's credential)
       description: |
         The file may have 64 MiB and 50,000 zones, and the answer may take more than 5 s. A file that cannot be read gets 400 and changes nothing.
-        After any other error the import may be part done, with nothing opened that both editions close. Sending it again finishes it.
+        An import is all or nothing. It gets 412, and changes nothing, if the set has had a newer change since it began.
       parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats", $ref: "#/components/parameters/groundElevation", $ref: "#/components/parameters/geoid"]
       requestBody:
         required: true

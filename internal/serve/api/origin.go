@@ -85,7 +85,7 @@ func (s *Server) fenceImports(ctx context.Context, c *Call) error {
 	if dry, err := c.flag("dry_run"); dry || err != nil {
 		return err
 	}
-	return s.provider.FenceImports(ctx, c.Caller, c.id())
+	return s.desk.FenceImports(ctx, c.Caller, c.id())
 }
 
 func (s *Server) fenceSubscription(ctx context.Context, c *Call) error {
@@ -97,6 +97,13 @@ func (s *Server) fenceSubscription(ctx context.Context, c *Call) error {
 func (c *Call) origin() (attempts.Origin, error) {
 	conn, _ := c.Request.Context().Value(connKey{}).(net.Conn)
 	origin := attempts.Origin{HungUp: func() bool { return hungUp(conn) }, Relayed: IsRelayed(c.Request.Context())}
+	if waited := c.Request.Header[client.WaitedHeader]; len(waited) > 0 {
+		ms, err := strconv.ParseUint(waited[0], 10, 32)
+		if err != nil {
+			return origin, invalid(client.WaitedHeader, "must be the whole milliseconds since the call's first try")
+		}
+		origin.FirstTried = time.Now().Add(-silentFor(conn) - time.Duration(ms)*time.Millisecond)
+	}
 	stated := c.Request.Header[client.BasisHeader]
 	if len(stated) == 0 || c.route.Basisless && !origin.Relayed || c.route.ZeroIsPlain && stated[0] == "0" && c.Request.Header.Get(client.CallHeader) == "" {
 		origin.Arrived = time.Now().Add(-silentFor(conn))

@@ -80,7 +80,9 @@ func TestARefusedRepeatEndsOnlyItsOwnOperatorsImport(t *testing.T) {
 	require.NoError(t, errOf(near.owner.SetOperator(t.Context(), "bob", client.OperatorSettings{})))
 	firstTry, _ := near.official(t, "bob")
 	near.duringImport(refuseBob)
-	failure(t, http.StatusPreconditionFailed, importZones(5, 6, 7)(t.Context(), firstTry))
+	cursor := near.Index.Cursor()
+	failure(t, http.StatusForbidden, importZones(5, 6, 7)(t.Context(), firstTry))
+	require.Equal(t, cursor, near.Index.Cursor())
 }
 
 func TestAGrantedChangeIsNotCalledRefusedOnceItsTokenHasMovedOn(t *testing.T) {

@@ -54,8 +54,6 @@ func TestARepeatDoesNotUndoWhatAColleagueDidAfterItsFirstTry(t *testing.T) {
 	for name, c := range map[string]struct {
 		before        []try
 		call, reverse try
-		// status is the call's, if that is no success.
-		status int
 	}{
 		"a recovery":      {before: []try{contingent}, call: recovered, reverse: contingent},
 		"an alarm":        {call: contingent, reverse: recovered},
@@ -64,7 +62,7 @@ func TestARepeatDoesNotUndoWhatAColleagueDidAfterItsFirstTry(t *testing.T) {
 		"a second lift":   {before: []try{restrict, unrestrict}, call: unrestrict, reverse: restrict},
 		"an admission":    {before: []try{restrict}, call: admit, reverse: unadmit},
 		"terms":           {call: closeRegion(1), reverse: closeRegion(50)},
-		"an import":       {call: importZones(3), reverse: importZones(3, 4), status: http.StatusPreconditionFailed},
+		"an import":       {call: importZones(3), reverse: importZones(3, 4)},
 		"a reinstatement": {call: suspend(false), reverse: suspend(true)},
 		"a subscription":  {call: subscribeAt(0), reverse: unsubscribe},
 		"its deletion":    {before: []try{subscribeAt(0)}, call: unsubscribe, reverse: subscribeAt(1)},
@@ -86,11 +84,7 @@ func TestARepeatDoesNotUndoWhatAColleagueDidAfterItsFirstTry(t *testing.T) {
 				require.NoError(t, c.reverse(t.Context(), near.owner))
 				reversed = near.held(t)
 			}
-			if err := c.call(t.Context(), caller); c.status == 0 {
-				require.NoError(t, err)
-			} else {
-				failure(t, c.status, err)
-			}
+			require.NoError(t, c.call(t.Context(), caller))
 			require.Equal(t, reversed, near.held(t))
 		})
 	}
@@ -114,7 +108,7 @@ func TestTheRepeatOfAnImportFinishesIt(t *testing.T) {
 	var cut atomic.Bool
 	near.IndexLog.Intercept(func(command []byte) providertest.Fate {
 		c, _ := index.Decode(command, false, nil)
-		if _, isZone := c.(*index.Commit); !isZone || cut.Swap(true) {
+		if _, isZone := c.(*index.Stage); !isZone || cut.Swap(true) {
 			return providertest.Deliver
 		}
 		link.hangUp.Load().(context.CancelFunc)()

@@ -24,7 +24,7 @@ import (
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-// A file of geozones may pause for uploadPause, and must arrive within uploadWait, while the provider's notes of other imports last.
+// A file of geozones may pause for uploadPause, and must arrive within uploadWait.
 const uploadPause, uploadWait = 2 * time.Minute, 30 * time.Minute
 
 type admitsInput []string
@@ -66,7 +66,7 @@ func (s *Server) putRestriction(ctx context.Context, c *Call, id index.ID) error
 			return err
 		}
 	}
-	e, created, err := s.provider.Restrict(ctx, c.Caller, id, c.ifMatch(), plan, notice)
+	e, created, err := s.desk.Restrict(ctx, c.Caller, id, c.ifMatch(), plan, notice)
 	return c.answerReservation(ctx, createdOrOK(created), e, err)
 }
 
@@ -79,7 +79,7 @@ func parseAdmitted(field, text string) (index.ID, error) {
 }
 
 func (s *Server) deleteRestriction(ctx context.Context, c *Call, id index.ID) error {
-	e, err := s.provider.Lift(ctx, c.Caller, id, c.ifMatch())
+	e, err := s.desk.Lift(ctx, c.Caller, id, c.ifMatch())
 	return c.answerReservation(ctx, http.StatusOK, e, err)
 }
 
@@ -89,7 +89,7 @@ func (s *Server) setAdmission(ctx context.Context, c *Call, id index.ID) error {
 	if err != nil {
 		return err
 	}
-	e, err := s.provider.Admit(ctx, c.Caller, id, reservation, c.ifMatch(), c.Request.Method == http.MethodPut)
+	e, err := s.desk.Admit(ctx, c.Caller, id, reservation, c.ifMatch(), c.Request.Method == http.MethodPut)
 	return c.answerReservation(ctx, http.StatusOK, e, err)
 }
 
@@ -104,26 +104,19 @@ func (s *Server) importer() Handler {
 		if err != nil {
 			return err
 		}
-		work, err := s.provider.BeginImport(ctx, c.Caller, c.id())
+		work, err := s.desk.BeginImport(ctx, c.Caller, c.id())
 		if err != nil {
 			return err
 		}
-		defer work.KeepBasis(ctx)()
+		defer work.Close()
 		defer func() { _ = c.lease.allowWriting(sendWait) }() // The router reports a lapse.
-		if !dry {
-			stop, err := work.Arrive(ctx)
-			defer stop()
-			if err != nil {
-				return err
-			}
-		}
 		if _, taken := busy.LoadOrStore(work.Authority(), nil); taken {
 			return Fail(http.StatusTooManyRequests, "overloaded", "this node is importing other geozones of this authority; try again shortly")
 		}
 		defer busy.Delete(work.Authority())
 		read := func() (*geozone.File, error) { return &geozone.File{}, nil }
 		if c.Request.Method == http.MethodPut {
-			upload, err := work.NewScratch()
+			upload, err := s.config.Book.NewScratch()
 			if err != nil {
 				return errNoRoomForUpload
 			}
@@ -152,28 +145,23 @@ func (s *Server) importer() Handler {
 		if err != nil {
 			return err
 		}
-		if err := work.Recheck(watched, caller); err != nil {
-			return err
-		}
-		if !dry {
-			end, err := s.provider.GuardImport(watched, caller, c.id())
+		if dry {
+			done, err := work.Try(watched, caller, file)
 			if err != nil {
 				return err
 			}
-			defer end()
+			return c.JSON(http.StatusOK, done)
 		}
 		lineage := s.provider.Lineage()
-		done, err := work.Run(watched, file, dry)
+		done, err := work.Run(watched, caller, file)
 		if err != nil {
 			return err
 		}
-		if !dry {
-			certified, err := lineage.AllCertified()
-			if err != nil {
-				return err
-			}
-			done.Assurance = client.AssuranceOf(certified)
+		certified, err := lineage.AllCertified()
+		if err != nil {
+			return err
 		}
+		done.Assurance = client.AssuranceOf(certified)
 		return c.JSON(http.StatusOK, done)
 	}
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -69,11 +70,14 @@ func zonesOver(pads ...int) []byte {
 	return []byte(`{"features": [` + strings.Join(features, ",") + `]}`)
 }
 
-// gapFinder follows which pads are closed, and notes each that opens.
+// gapFinder follows which pads are closed, and notes each that a command opens and does not close again.
 type gapFinder struct {
 	mu       sync.Mutex
 	covering map[geo.LngLat]int
 	opened   []geo.LngLat
+	index    *index.Index
+	// openedAt is the Seq of the command that last opened each pad.
+	openedAt map[geo.LngLat]uint64
 }
 
 func (*gapFinder) Reset(index.Position) {}
@@ -81,20 +85,23 @@ func (*gapFinder) Reset(index.Position) {}
 func (g *gapFinder) Changed(c index.Change) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	seq, _ := g.index.Place()
 	if c.New != nil && c.New.Kind == index.Restriction {
-		g.covering[c.New.Plan.Volume(0).Center]++
+		at := c.New.Plan.Volume(0).Center
+		g.covering[at]++
+		g.opened = slices.DeleteFunc(g.opened, func(open geo.LngLat) bool { return open == at && g.openedAt[at] == seq })
 	}
 	if c.Old != nil && c.Old.Kind == index.Restriction {
 		at := c.Old.Plan.Volume(0).Center
 		if g.covering[at]--; g.covering[at] == 0 {
-			g.opened = append(g.opened, at)
+			g.opened, g.openedAt[at] = append(g.opened, at), seq
 		}
 	}
 }
 
 func TestAReimportChangesOnlyWhatDiffersAndLeavesNoGap(t *testing.T) {
 	n, ctx := serveOne(t), t.Context()
-	gaps := &gapFinder{covering: map[geo.LngLat]int{}}
+	gaps := &gapFinder{covering: map[geo.LngLat]int{}, index: n.Index, openedAt: map[geo.LngLat]uint64{}}
 	n.Index.Observe(gaps)
 	load := func(set string, content []byte, options client.ImportOptions) (changes []string, done *client.Imported) {
 		done, err := n.owner.ImportGeozones(ctx, set, content, options)

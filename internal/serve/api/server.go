@@ -44,6 +44,7 @@ import (
 	"github.com/airpact/airpact/internal/provider/feed"
 	"github.com/airpact/airpact/internal/provider/history"
 	"github.com/airpact/airpact/internal/provider/receipt"
+	"github.com/airpact/airpact/internal/provider/restrictions"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/heights"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -99,6 +100,7 @@ type Config struct {
 type Server struct {
 	config    Config
 	provider  *provider.Provider
+	desk      *restrictions.Desk
 	mux       *http.ServeMux
 	scheduler *admission.Scheduler
 	// strangers is for calls that have shown no credential.
@@ -179,7 +181,7 @@ func New(config Config) *Server {
 	config.Registry = cmp.Or(config.Registry, prometheus.NewRegistry())
 	s := &Server{
 		config: config, provider: config.Provider, mux: http.NewServeMux(), scheduler: admission.New(min(runtime.GOMAXPROCS(0), runtime.NumCPU())),
-		strangers: admission.New(1), handled: map[string]*Route{},
+		strangers: admission.New(1), handled: map[string]*Route{}, desk: restrictions.New(provider.WriterOf(config.Provider)),
 	}
 	s.scheduler.SpareDuring(config.Collecting)
 	s.stopping, s.stop = context.WithCancel(context.Background())

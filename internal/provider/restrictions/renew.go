@@ -1,4 +1,4 @@
-package provider
+package restrictions
 
 // This file keeps the times of imported geozones exact. A restriction holds some weeks of a
 // daily schedule and is closed without a break after them, so each day the book's leader
@@ -6,6 +6,7 @@ package provider
 
 import (
 	"context"
+	"log/slog"
 	"time"
 
 	"github.com/airpact/airpact/internal/replica"
@@ -15,24 +16,29 @@ import (
 
 const renewalInterval = 10 * time.Minute
 
+// RenewZones keeps the zones' times exact until ctx ends.
+func (d *Desk) RenewZones(ctx context.Context, logger *slog.Logger) {
+	d.pool.Every(ctx, renewalInterval, d.zoneRenewer(logger))
+}
+
 // zoneRenewer returns a duty that passes once a day over the zones with a schedule, and again at each turn until all are done.
-func (p *Provider) zoneRenewer() dutyStep {
+func (d *Desk) zoneRenewer(logger *slog.Logger) func(context.Context) (more bool, err error) {
 	var done, day time.Time
 	var left []index.ID
 	return func(ctx context.Context) (bool, error) {
-		now := time.UnixMicro(p.index.Now())
+		now := time.UnixMicro(d.index.Now())
 		if len(left) == 0 {
 			day = now.Truncate(24 * time.Hour)
 			if day.Equal(done) {
 				return false, nil
-			} else if err := p.Fresh(ctx); err != nil {
+			} else if err := d.pool.Fresh(ctx); err != nil {
 				return false, err
 			}
-			done, left = day, p.scheduledZones()
+			done, left = day, d.scheduledZones()
 			return len(left) > 0, nil
 		}
-		if err := p.renewZone(ctx, left[0], now); err != nil { // One zone must not hold up the rest.
-			p.logger.Warn("a geozone's times could not be renewed", "restriction", left[0].String(), "error", err)
+		if err := d.renewZone(ctx, left[0], now); err != nil { // One zone must not hold up the rest.
+			logger.Warn("a geozone's times could not be renewed", "restriction", left[0].String(), "error", err)
 			done = time.Time{}
 		}
 		left = left[1:]
@@ -40,13 +46,13 @@ func (p *Provider) zoneRenewer() dutyStep {
 	}
 }
 
-func (p *Provider) scheduledZones() (ids []index.ID) {
-	entries, _ := p.index.All()
+func (d *Desk) scheduledZones() (ids []index.ID) {
+	entries, _ := d.index.All()
 	for e := range entries {
 		if e.Notice == nil || e.Notice.Schedule == "" {
 			continue
 		}
-		if a := p.index.Charter().Authority(e.Authority); a != nil && a.Provider == p.id {
+		if a := d.index.Charter().Authority(e.Authority); a != nil && a.Provider == d.proposer.Provider {
 			ids = append(ids, e.ID)
 		}
 	}
@@ -54,8 +60,8 @@ func (p *Provider) scheduledZones() (ids []index.ID) {
 }
 
 // renewZone replaces only the version that it read, so it undoes no import, admission or lift.
-func (p *Provider) renewZone(ctx context.Context, id index.ID, now time.Time) error {
-	e := p.index.Get(id)
+func (d *Desk) renewZone(ctx context.Context, id index.ID, now time.Time) error {
+	e := d.index.Get(id)
 	notice := noticeOf(e)
 	if notice.Schedule == "" {
 		return nil
@@ -65,8 +71,8 @@ func (p *Provider) renewZone(ctx context.Context, id index.ID, now time.Time) er
 		return err
 	}
 	notice.Schedule = zone.Schedule
-	if commit := p.restriction(e.Authority, id, e.Token, zone.Plan, notice); commit.Fingerprint != e.Fingerprint {
-		_, _, err = p.commitRaw(ctx, replica.Ordinary, commit)
+	if !isZone(e, zone.Plan, notice) {
+		_, _, err = d.pool.Commit(ctx, replica.Ordinary, d.restriction(e.Authority, id, e.Token, zone.Plan, notice))
 	}
 	return err
 }

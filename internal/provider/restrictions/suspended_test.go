@@ -1,9 +1,8 @@
-package provider_test
+package restrictions_test
 
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -22,13 +21,11 @@ func TestASuspendedAuthoritysRepeatOfAFinishedImportGetsItsAnswer(t *testing.T) 
 			file, err := geozone.Read(fmt.Appendf(nil, `[{"identifier": "Z", "restriction": "PROHIBITED", "geometry": [{"uomDimensions": "M",
 				"horizontalProjection": {"type": "Circle", "center": [0.05, 0], "radius": %d}}]}]`, radiusM), &heights.Site{}, w.start)
 			require.NoError(w, err)
-			ctx := w.try(n, call, repeats)
+			ctx := w.try(call, repeats)
 			m, err := n.BeginImport(ctx, admin, "land") // Its suspension comes while the file arrives.
 			require.NoError(w, err)
-			if err := m.Recheck(ctx, c); err != nil {
-				return nil, err
-			}
-			return m.Run(ctx, file, false)
+			defer m.Close()
+			return m.Run(ctx, c, file)
 		}
 		basis := n.Index.Seq()
 		first, err := send(admin, "call", 0, 300)
@@ -39,7 +36,7 @@ func TestASuspendedAuthoritysRepeatOfAFinishedImportGetsItsAnswer(t *testing.T) 
 		again, err := send(suspended, "call", basis, 300)
 		require.NoError(w, err)
 		require.Equal(w, first, again)
-		w.fails(403, errorOf(send(suspended, "call", basis, 900)))
+		require.NoError(w, errorOf(send(suspended, "call", basis, 900)), "a repeat only hears what its call did")
 		w.fails(403, errorOf(send(suspended, "another", basis, 300)))
 		require.Equal(w, cursor, n.Index.Cursor())
 	})
@@ -49,9 +46,9 @@ func TestASuspendedAuthoritysRepeatOfAnAdmissionHeedsItsToken(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		n, suspended, flight := w.Node("alpha-1"), admin, index.NewID(make([]byte, 32))
 		suspended.Suspended = true
-		w.importNamed(n, map[string]float64{"a": 0.01})
-		outdated := w.closers(0.01)[0]
-		e, _, err := n.Restrict(w.ctx(), admin, outdated.ID, "*", w.plan(0, time.Hour, 0.02), index.Notice{})
+		w.imports(edition{"a": 0.01})
+		outdated := w.zone("a")
+		e, _, err := n.Restrict(w.ctx(), admin, outdated.ID, "*", w.plan(0.02), index.Notice{})
 		require.NoError(w, err)
 		require.NoError(w, errorOf(n.Admit(w.ctx(), admin, e.ID, flight, e.Token.String(), true)))
 		require.NoError(w, errorOf(n.Admit(w.ctx(), suspended, e.ID, flight, e.Token.String(), true)))

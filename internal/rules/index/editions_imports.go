@@ -1,20 +1,57 @@
 package index
 
-// While sky passes from one imported zone to another, a stand-in keeps it closed: a second restriction with
-// the first zone's name and old volumes. An import that is cut short leaves it. So that the two never
-// disagree, what is done to the zone by hand reaches its stand-ins in the same step.
+// This file replays the imports of geozones in logs before format 4, which wrote an edition one zone at a time.
+//
+// An import began with a command about an id that stood for its set, and the fence then refused any earlier
+// import's. While sky passed from one zone to another, a stand-in kept it closed: a second restriction with the
+// first zone's name and old volumes. What was done to the zone by hand reached its stand-ins in the same step.
+//
+// A stand-in that such a log leaves is from then on an ordinary restriction of its set, which the next import lifts.
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"fmt"
 	"slices"
 )
 
-// ImportedID returns the id, before its brand, of what an authority's import names by parts. A zone's one part is its name.
-func ImportedID(authority string, parts ...any) ID {
-	sum := sha256.Sum256(fmt.Appendf(nil, "airpact geozone %q %q", authority, parts))
-	return Brand{}.On(NewID(sum[:]))
+// Import says which import a command was a part of. The zero Import is none.
+type Import struct {
+	// Set is the id that stands for the set, and Since a Seq at which this import was the set's latest.
+	Set   ID
+	Since uint64
+	// Zone is set in a stand-in's commit, and Copied is the token of the version whose admissions it has.
+	Zone   ID
+	Copied Token
+}
+
+func (m *Import) fields(k *codec) {
+	if k.before4 && !k.legacy {
+		k.array(m.Set[:])
+		number(k, &m.Since)
+	}
+	if k.before4 && !k.former && m.Set != (ID{}) {
+		k.array(m.Zone[:])
+		k.array(m.Copied[:])
+	}
+}
+
+// checkImport refuses a part of an import that may no longer be its set's latest, and a stand-in that is out of date.
+func (s *state) checkImport(party string, c Command) *Verdict {
+	var m Import
+	switch c := c.(type) {
+	case *Commit:
+		m = c.Import
+	case *Close:
+		m = c.Import
+	}
+	if m != (Import{}) && !s.fence.clear(scoped(party, m.Set), m.Since) {
+		return because(WrongToken, "another import of this set has begun, or this one was held up for too long")
+	}
+	if m.Zone != (ID{}) {
+		if zone := s.row(m.Zone).entry; zone == nil || zone.Token != m.Copied {
+			return because(Behind, "the zone has changed since it was copied: copy it again")
+		}
+	}
+	return nil
 }
 
 // zoneID returns the ImportedID of the zone that e names, if any, and whether e is a stand-in for that.
@@ -32,6 +69,9 @@ type standIn struct{ zone, id ID }
 func (a standIn) less(b standIn) bool { return cmp.Or(a.zone.Compare(b.zone), a.id.Compare(b.id)) < 0 }
 
 func (s *state) countStandIn(e *Entry, sign int64) {
+	if !s.before4.Load() {
+		return
+	}
 	if zone, standsIn := e.zoneID(); standsIn && sign > 0 {
 		s.standIns.Set(standIn{zone, e.ID})
 	} else if standsIn {
@@ -41,7 +81,7 @@ func (s *state) countStandIn(e *Entry, sign int64) {
 
 // standInsOf returns the stand-ins of e, which may be nil or no zone.
 func (s *state) standInsOf(e *Entry) (rows []row) {
-	if e == nil || s.former.Load() {
+	if e == nil || s.former.Load() || !s.before4.Load() {
 		return nil
 	}
 	if zone, standsIn := e.zoneID(); zone != (ID{}) && !standsIn {

@@ -1,12 +1,14 @@
-package provider_test
+package restrictions_test
 
 import (
 	"fmt"
+	"log/slog"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/geozone"
 	"github.com/airpact/airpact/internal/rules/heights"
@@ -14,25 +16,19 @@ import (
 )
 
 // importMornings imports a zone that is closed from 10:00 to 11:00 each day, as it was read at some time.
-func (w world) importMornings(n *node, readAt time.Time, morePeriods string) *index.Entry {
+func (w world) importMornings(n *providertest.Node, readAt time.Time, morePeriods string) *index.Entry {
 	file, err := geozone.Read(fmt.Appendf(nil, `[{"identifier": "Z", "restriction": "PROHIBITED",
 		"applicability": [{"dailyPeriod": [{"startTime": "10:00Z", "endTime": "11:00Z"}]}%s],
 		"geometry": [{"uomDimensions": "M", "horizontalProjection": {"type": "Circle", "center": [0.05, 0], "radius": 300}}]}]`, morePeriods), &heights.Site{}, readAt)
 	require.NoError(w, err)
-	m, err := n.BeginImport(w.ctx(), admin, "land")
-	require.NoError(w, err)
-	_, err = m.Run(w.ctx(), file, false)
-	require.NoError(w, err)
-	entries, _ := n.Index.All()
-	for e := range entries {
-		return e
-	}
-	return nil
+	require.NoError(w, errorOf(send(w.ctx(), n, file, nil)))
+	return w.zone("Z")
 }
 
 func TestAGeozonesTimesStayExactWithNoNewImport(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		n, admitted := w.Node("alpha-1"), index.NewID([]byte("a flight that is let in to the zone"))
+		go n.RenewZones(w.Context(), slog.New(slog.DiscardHandler))
 		e := w.importMornings(n, w.start.AddDate(0, -3, 0), "")
 		_, err := n.Admit(w.ctx(), admin, e.ID, admitted, "", true)
 		require.NoError(t, err)

@@ -1,0 +1,128 @@
+package restrictions
+
+// This file compares an edition with what its set holds. Each zone is one restriction, whose id follows from its name.
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/geozone"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+// difference is what makes a set hold an edition. lifts and strangers are as in index.Switch.
+type difference struct {
+	authority        string
+	stages           []*index.Stage
+	lifts, strangers []index.ID
+	// changes are what the switch is expected to report.
+	changes []index.ZoneChange
+	// told has every zone of the file, as unchanged or skipped.
+	told []client.ImportedZone
+}
+
+// unbranded maps the ids that different providers give one zone to the same id.
+func unbranded(id index.ID) index.ID { return index.Brand{}.On(id) }
+
+// held returns the restrictions of the set. Some may be from a provider that vouched for its authority before.
+func (m *Import) held() map[index.ID]*index.Entry {
+	held := map[index.ID]*index.Entry{}
+	entries, _ := m.index.All()
+	for e := range entries {
+		if e.Authority == m.authority && e.Set() == m.set {
+			held[e.ID] = e
+		}
+	}
+	return held
+}
+
+func (m *Import) compare(file *geozone.File) *difference {
+	diff, gone, early := &difference{authority: m.authority}, m.held(), !file.ValidFrom.IsZero()
+	inherited := map[index.ID]index.ID{}
+	// Earlier releases named namesakes by their place in the file, as R12 and R12#2.
+	// So a name that had a second, and has none now, may be another zone's.
+	dropped := map[string]bool{}
+	for id, e := range gone {
+		inherited[unbranded(id)], dropped[e.Notice.Zone] = id, true
+	}
+	for _, zone := range file.Zones {
+		delete(dropped, m.set+"/"+zone.Name)
+	}
+	brand := index.BrandOf(m.proposer.Provider)
+	for _, zone := range file.Zones {
+		name := m.set + "/" + zone.Name
+		id := brand.On(index.ImportedID(m.authority, name))
+		if gone[id] == nil {
+			id = cmp.Or(inherited[unbranded(id)], id)
+		}
+		old, stranger := gone[id], dropped[name+"#2"]
+		notice := index.Notice{Reason: zone.Reason, Zone: name, Schedule: zone.Schedule}
+		switch {
+		case early && old != nil && zone.Continues(old):
+		case zone.Plan == nil:
+			diff.told = append(diff.told, client.ImportedZone{Zone: name, Change: client.ZoneSkipped, Notes: zone.Notes})
+			continue
+		case old == nil, !isZone(old, zone.Plan, notice), stranger && len(old.Notice.Admits) > 0:
+			commit := m.restriction(m.authority, id, index.Token{}, zone.Plan, notice)
+			diff.stages = append(diff.stages, &index.Stage{Authority: m.authority, ID: id, Fingerprint: commit.Fingerprint, Notice: commit.Notice, Plan: zone.Plan})
+			diff.changes = append(diff.changes, index.ZoneChange{ID: id, Zone: name, Was: old != nil, Is: true})
+			if stranger {
+				diff.strangers = append(diff.strangers, id)
+			}
+		}
+		delete(gone, id)
+		diff.told = append(diff.told, client.ImportedZone{Zone: name, Restriction: id.String(), Change: client.ZoneUnchanged, Notes: zone.Notes})
+	}
+	diff.lifts = slices.SortedFunc(maps.Keys(gone), index.ID.Compare)
+	for _, id := range diff.lifts {
+		diff.changes = append(diff.changes, index.ZoneChange{ID: id, Zone: gone[id].Notice.Zone, Was: true})
+	}
+	return diff
+}
+
+// isZone reports whether e has a plan and a notice, whatever it admits.
+func isZone(e *index.Entry, plan *geo.Plan, notice index.Notice) bool {
+	return e.Notice.Reason == notice.Reason && e.Notice.Schedule == notice.Schedule && bytes.Equal(e.Plan.AppendBinary(nil), plan.AppendBinary(nil))
+}
+
+// checkDate refuses a file that would change or lift a zone before it is valid.
+func (d *difference) checkDate(file *geozone.File) error {
+	if file.ValidFrom.IsZero() || !slices.ContainsFunc(d.changes, func(c index.ZoneChange) bool { return c.Was }) {
+		return nil
+	}
+	return invalid("file", "is not valid until %s, so it cannot yet change or lift zones; until then, import it under another name",
+		file.ValidFrom.UTC().Format("2006-01-02 15:04Z"))
+}
+
+// answer tells of every zone of the file, and of every zone that changes lift.
+func (d *difference) answer(changes []index.ZoneChange) *client.Imported {
+	zones, places := append([]client.ImportedZone{}, d.told...), make(map[string]int, len(d.told))
+	for i, zone := range zones {
+		places[zone.Restriction] = i
+	}
+	for _, c := range changes {
+		told := client.ImportedZone{Zone: c.Zone, Restriction: c.ID.String(), Change: wordFor(c)}
+		if i, listed := places[told.Restriction]; listed {
+			zones[i].Change = told.Change
+		} else if unbranded(c.ID) == index.ImportedID(d.authority, c.Zone) { // Any other is a stand-in that an earlier release left.
+			zones = append(zones, told)
+		}
+	}
+	slices.SortStableFunc(zones, func(a, b client.ImportedZone) int { return strings.Compare(a.Zone, b.Zone) })
+	return &client.Imported{Zones: zones}
+}
+
+func wordFor(c index.ZoneChange) string {
+	switch {
+	case !c.Is:
+		return client.ZoneLifted
+	case c.Was:
+		return client.ZoneChanged
+	}
+	return client.ZoneAdded
+}

@@ -1,0 +1,236 @@
+package restrictions
+
+// This file imports one edition of an authority's set of geozones.
+//
+// An import notes when it began, and waits for its file. It compares that with the set (compare.go), stages
+// the zones that differ, and switches to them in one command. So it is all or nothing, and one that is cut
+// short leaves nothing to finish. The index refuses the switch unless the import began after the set's last change did.
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/google/uuid"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/geozone"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+const (
+	// stagesAtOnce is the most zones that an import has on their way. Together they
+	// have no more vertices than one plan may, so they hold up a clearance no longer than one could.
+	stagesAtOnce = 64
+	// stepWait bounds each wait for the pool, so that a node which is cut off answers as soon as for any other request.
+	stepWait = 4 * time.Second
+)
+
+var (
+	errOvertaken = failure(http.StatusPreconditionFailed, "wrong_token",
+		"the set may have been changed since this import began, by another import or by hand; "+
+			"nothing was changed, so import this edition again only if it should replace what stands")
+	errNotStaged = failure(http.StatusServiceUnavailable, "no_majority",
+		"this node could not get the zones to the pool; nothing has changed, so try again or use another node")
+)
+
+// Import is one try of an authority's import into one set.
+type Import struct {
+	*Desk
+	authority, set string
+	// sender stands for the set and the operator, in the index's fence.
+	sender index.ID
+	// The import began no earlier than since, and no later than began.
+	since, began index.Beginning
+	// earlier is the verdict with which an earlier try of the same call switched, or nil.
+	// forgotten is set if this node cannot tell whether one did.
+	earlier   *index.Verdict
+	forgotten error
+	// stopKeeping ends the keeping of the request's basis, which would not outlast a long upload.
+	stopKeeping func()
+}
+
+// BeginImport gives an import its place among the set's editions, before its file is read. The caller closes it.
+func (d *Desk) BeginImport(ctx context.Context, c provider.Caller, set string) (*Import, error) {
+	ctx, cancel := context.WithTimeout(ctx, stepWait)
+	defer cancel()
+	authority, err := d.authorityOf(ctx, c, index.ID{})
+	if err == nil {
+		err = cmp.Or(provider.CheckName("id", set), provider.Explain(d.proposer.Ready()))
+	}
+	m := &Import{Desk: d, authority: authority, set: set, sender: d.senderOf(c, set)}
+	if err == nil {
+		err = m.admit(ctx, c)
+	}
+	if err == nil {
+		err = m.place(ctx)
+	}
+	if err != nil {
+		return nil, provider.Explain(err)
+	}
+	m.stopKeeping = d.proposer.KeepBasis(ctx, m.sender)
+	return m, nil
+}
+
+// place works out when the import began. A try that was turned away counts too, such as one that is sent back for a basis.
+func (m *Import) place(ctx context.Context) error {
+	arrived, err := m.proposer.Arrival(ctx)
+	if err == nil {
+		m.began, err = m.pool.FirstArrival(ctx, arrived)
+	}
+	if err != nil {
+		return err
+	}
+	heard, err := m.proposer.HeardBefore(ctx)
+	m.since = index.Beginning{Seq: min(m.began.Seq, heard), At: m.began.At}
+	return err
+}
+
+// senderOf returns an id that is no flight's, since no flight's name has a slash.
+func (d *Desk) senderOf(c provider.Caller, set string) index.ID {
+	return d.pool.PrivateID(c.Operator, "geozones/"+set)
+}
+
+// FenceImports ends the caller's earlier tries to import into a set, and no colleague's.
+func (d *Desk) FenceImports(ctx context.Context, c provider.Caller, set string) error {
+	return d.pool.Fence(ctx, d.senderOf(c, set))
+}
+
+// Close ends the import.
+func (m *Import) Close() { m.stopKeeping() }
+
+// Authority returns whose import it is.
+func (m *Import) Authority() string { return m.authority }
+
+// admit makes the index fresh, and refuses a suspended caller, unless its call has been carried out already.
+func (m *Import) admit(ctx context.Context, c provider.Caller) error {
+	ctx, cancel := context.WithTimeout(ctx, stepWait)
+	defer cancel()
+	if err := m.pool.Fresh(ctx); err != nil {
+		return err
+	}
+	if m.recall(ctx); m.earlier != nil {
+		return nil
+	}
+	return m.pool.RefuseSuspended(ctx, c)
+}
+
+func (m *Import) recall(ctx context.Context) {
+	if m.earlier == nil {
+		m.earlier, m.forgotten = m.pool.Earlier(ctx)
+	}
+}
+
+// Try says what Run would do, and changes nothing.
+func (m *Import) Try(ctx context.Context, c provider.Caller, file *geozone.File) (*client.Imported, error) {
+	if err := m.admit(ctx, c); err != nil {
+		return nil, err
+	}
+	diff := m.compare(file)
+	return diff.answer(diff.changes), diff.checkDate(file)
+}
+
+// Run replaces the set by a file's zones. c is the caller as it stands now that the file has arrived.
+func (m *Import) Run(ctx context.Context, c provider.Caller, file *geozone.File) (*client.Imported, error) {
+	if err := m.admit(ctx, c); err != nil {
+		return nil, err
+	}
+	for {
+		last := m.index.LastChange(m.authority, m.set)
+		diff := m.compare(file)
+		if !last.YieldsTo(m.since, m.index.Present()) { // Any try of this call that has switched is such a change.
+			return m.answerOvertaken(ctx, diff)
+		}
+		if err := diff.checkDate(file); err != nil {
+			return nil, err
+		}
+		switch v, err := m.switchTo(ctx, diff, last); {
+		case err != nil:
+			return nil, err
+		case v.Outcome.OK():
+			return diff.answer(v.Switched), nil
+		case v.Outcome != index.Behind && v.Outcome != index.WrongToken: // After those two, the set's last change says what to do.
+			return nil, provider.VerdictError(v)
+		}
+	}
+}
+
+// answerOvertaken answers an import that can no longer switch.
+func (m *Import) answerOvertaken(ctx context.Context, diff *difference) (*client.Imported, error) {
+	if m.recall(ctx); m.earlier != nil {
+		return diff.answer(m.earlier.Switched), nil
+	}
+	return nil, cmp.Or[error](m.forgotten, errOvertaken)
+}
+
+// switchTo stages a difference from the set as last left it, and switches to that.
+func (m *Import) switchTo(ctx context.Context, diff *difference, last index.SetChange) (v *index.Verdict, err error) {
+	command := &index.Switch{
+		Authority: m.authority, Set: m.set, Sheaf: m.index.NewSheaf(index.ID(uuid.New())), Zones: len(diff.stages),
+		Lifts: diff.lifts, Strangers: diff.strangers, Since: m.since, Began: m.began, Follows: last.Seq, Sender: m.sender,
+	}
+	defer func() {
+		if unsent := err != nil && !attempts.MayStillLand(ctx); unsent && len(diff.stages) > 0 { // A sheaf lapses by itself too.
+			m.pool.Announce(&index.Switch{Sheaf: command.Sheaf, Abandons: true})
+		}
+	}()
+	if err := m.stage(attempts.AsDuty(ctx), command.Sheaf, diff.stages); err != nil {
+		return nil, err
+	}
+	m.stopKeeping()
+	defer func() { m.stopKeeping = m.proposer.KeepBasis(ctx, m.sender) }()
+	deciding, cancel := context.WithTimeout(ctx, stepWait)
+	defer cancel()
+	// A request with no basis waits a moment, to see whether it is a late try whose close is just behind.
+	if err := m.proposer.GuardRecord(deciding, 0, index.UndoesWithdrawal); err != nil {
+		return nil, provider.Explain(err)
+	}
+	return m.pool.Decide(deciding, replica.Ordinary, 0, func(basis uint64, _ *index.Verdict) (index.Command, error) {
+		command.Basis = basis
+		return command, nil
+	}, func(v *index.Verdict) bool { return v.Outcome == index.Superseded || v.Outcome == index.TooFast })
+}
+
+// stage sends zones side by side, and stops at the first that fails.
+func (m *Import) stage(ctx context.Context, sheaf index.Sheaf, zones []*index.Stage) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	room := semaphore.NewWeighted(geo.MaxVertices)
+	for number, zone := range zones {
+		size := int64(max(zone.Plan.Vertices(), geo.MaxVertices/stagesAtOnce))
+		if room.Acquire(groupCtx, size) != nil {
+			return cmp.Or[error](group.Wait(), errNotStaged)
+		}
+		zone.Sheaf, zone.Number = sheaf, number
+		group.Go(func() error {
+			defer room.Release(size)
+			return m.stageOne(groupCtx, zone)
+		})
+	}
+	return group.Wait()
+}
+
+// stageOne waits its turn if the node is busy. No outcome is unknown to the caller, since a sheaf changes nothing.
+func (m *Import) stageOne(ctx context.Context, zone *index.Stage) error {
+	ctx, cancel := context.WithTimeout(ctx, stepWait)
+	defer cancel()
+	for {
+		v, err := m.pool.Decide(ctx, replica.Ordinary, index.RareWork(zone),
+			func(uint64, *index.Verdict) (index.Command, error) { return zone, nil }, provider.IsTemporary)
+		switch {
+		case err == nil:
+			return provider.VerdictError(v)
+		case hasStatus(err, http.StatusGatewayTimeout):
+			return errNotStaged
+		case !hasStatus(err, http.StatusTooManyRequests) || ctx.Err() != nil:
+			return err
+		}
+		attempts.Pause(ctx, attempts.RetryPause)
+	}
+}

@@ -1,0 +1,129 @@
+package provider
+
+// This file lends a provider's ways of writing to the index to the packages that are built on it.
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/records"
+	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+// Writer writes to the index in a provider's name. It checks no caller's rights.
+type Writer struct{ p *Provider }
+
+// WriterOf returns a provider's.
+func WriterOf(p *Provider) Writer { return Writer{p} }
+
+// Proposer is Provider.Proposer.
+func (w Writer) Proposer() *attempts.Proposer { return w.p.proposer }
+
+// Fresh is Provider.Fresh.
+func (w Writer) Fresh(ctx context.Context) error { return w.p.Fresh(ctx) }
+
+// Fence is Provider.Fence.
+func (w Writer) Fence(ctx context.Context, id index.ID) error { return w.p.Fence(ctx, id) }
+
+// Decide proposes what build makes of a basis and the last verdict, until one gets a verdict for which
+// again is false. rare is the commands' index.RareWork.
+func (w Writer) Decide(ctx context.Context, class replica.Class, rare int64, build func(uint64, *index.Verdict) (index.Command, error),
+	again func(*index.Verdict) bool,
+) (*index.Verdict, error) {
+	return w.p.decideRare(ctx, class, func() int64 { return rare }, build, again)
+}
+
+// Announce proposes a command whose verdict nobody needs.
+func (w Writer) Announce(command index.Command) { w.p.announce(command) }
+
+// Commit makes a raw commit, and reports whether its entry is new.
+func (w Writer) Commit(ctx context.Context, class replica.Class, c *index.Commit) (*index.Entry, bool, error) {
+	return w.p.commitRaw(ctx, class, c)
+}
+
+// Remove lifts an authority's restriction, and returns its last version.
+func (w Writer) Remove(ctx context.Context, id index.ID, token, authority string) (*index.Entry, error) {
+	return w.p.removeRaw(ctx, id, token, authority)
+}
+
+// Earlier returns the verdict on an earlier try of a request's call, or nil. Its error says that this node cannot tell.
+func (w Writer) Earlier(ctx context.Context) (*index.Verdict, error) {
+	call, repeats := attempts.CallOf(ctx)
+	if repeats == 0 {
+		return nil, nil
+	}
+	earlier, sure := w.p.index.Recall(w.p.id, w.p.secret.callName(call), repeats)
+	if !sure {
+		return nil, errCallForgotten
+	}
+	return earlier, nil
+}
+
+// FirstArrival returns when the first try of a request's call arrived at any of the provider's nodes. If this
+// try is the first, it notes and returns arrived.
+func (w Writer) FirstArrival(ctx context.Context, arrived index.Beginning) (index.Beginning, error) {
+	call, _ := attempts.CallOf(ctx)
+	if call == "" {
+		return arrived, nil
+	}
+	if err := w.p.freshBook(ctx); err != nil {
+		return arrived, err
+	}
+	name := fmt.Sprintf("began\x00%016x", w.p.secret.callName(call))
+	var first index.Beginning
+	var damage error
+	err := w.p.book.Scan(book.Prefix(records.NoteKey(name)), func(_ string, value []byte) bool {
+		damage = json.Unmarshal(value, &first)
+		return false
+	})
+	if err = errors.Join(err, damage); err == nil && first == (index.Beginning{}) {
+		value, _ := json.Marshal(arrived) // It holds only numbers.
+		first, err = arrived, w.p.book.Do(ctx, book.Txn{Puts: w.p.note(name, value)})
+	}
+	if err != nil {
+		return arrived, unavailable(theBook, err)
+	}
+	return index.Beginning{Seq: min(first.Seq, arrived.Seq), At: min(first.At, arrived.At)}, nil
+}
+
+// MayCertify refuses a write that demands a certification which the pool cannot now give, unless it repeats what id holds.
+func (w Writer) MayCertify(ctx context.Context, id index.ID, repeats func(*index.Entry) bool) error {
+	return w.p.mayCertify(ctx, id, repeats)
+}
+
+// RefuseSuspended refuses a caller that is suspended.
+func (w Writer) RefuseSuspended(ctx context.Context, c Caller) error {
+	return w.p.refuseSuspended(ctx, c, index.ID{})
+}
+
+// Fingerprint is the keyed hash of a request for id.
+func (w Writer) Fingerprint(id index.ID, plan *geo.Plan, details []byte) index.Fingerprint {
+	return w.p.secret.fingerprint(id, &Request{Plan: plan, Details: details})
+}
+
+// PrivateID is an id that stands for one of an operator's names, and tells a rival neither.
+func (w Writer) PrivateID(operator, name string) index.ID {
+	return w.p.brand.On(w.p.secret.flightID(operator, name))
+}
+
+// Every runs a duty to its end at each interval, while this node leads the book, until ctx ends.
+// A step does a bounded part of it, and reports whether more is left.
+func (w Writer) Every(ctx context.Context, interval time.Duration, step func(context.Context) (more bool, err error)) {
+	ctx = attempts.AsDuty(ctx)
+	for attempts.Pause(ctx, interval); ctx.Err() == nil; attempts.Pause(ctx, interval) {
+		w.p.lead(ctx, step)
+	}
+}
+
+// VerdictError returns the error that a request gets for a verdict, or nil for one that is OK.
+func VerdictError(v *index.Verdict) error { return verdictError(v) }
+
+// IsTemporary reports whether a verdict says only "not this attempt".
+func IsTemporary(v *index.Verdict) bool { return isTemporary(v) }

@@ -1,0 +1,39 @@
+package check
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestEditionsAreWholeAndInOrder(t *testing.T) {
+	s := func(second int64) time.Time { return time.Unix(second, 0) }
+	older, newer, mixed := Edition{"a": {1}, "b": {2}}, Edition{"a": {2}, "b": {1}}, Edition{"a": {2}, "b": {2}}
+	for name, c := range map[string]struct {
+		olderBegun, lookSent int64
+		olderStatus          int
+		shown                Edition
+		broken               Rule
+	}{
+		"the newer":                       {2, 9, 412, newer, ""},
+		"half of each":                    {2, 9, 0, mixed, AllOrNone},
+		"a refused one":                   {2, 3, 412, older, Phantom},
+		"the older, before the newer":     {2, 4, 0, older, ""},
+		"the older, after the newer":      {2, 9, 200, older, Fresh},
+		"the older, which may be a later": {4, 9, 200, older, ""},
+		"none, before any":                {2, 4, 0, nil, ""},
+		"none, after one":                 {2, 9, 0, nil, Fresh},
+	} {
+		found := JudgeEditions([]Import{
+			{Edition: older, Sent: s(1), Begun: s(c.olderBegun), Done: s(8), Status: c.olderStatus},
+			{Edition: newer, Sent: s(3), Begun: s(5), Done: s(5), Status: 200, Certified: true},
+		}, []Look{{c.shown, s(c.lookSent), s(c.lookSent + 1)}})
+		if c.broken == "" {
+			require.Nil(t, found, name)
+		} else {
+			require.NotNil(t, found, name)
+			require.Equal(t, c.broken, found.Rule, name)
+		}
+	}
+}

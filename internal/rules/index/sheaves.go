@@ -1,0 +1,160 @@
+package index
+
+// This file keeps sheaves. A sheaf is the new and changed zones of one edition of geozones, on their way
+// to a Switch (switch.go). They come one to a command, so that each pays its own toll, and close no sky meanwhile.
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/airpact/airpact/internal/rules/geo"
+)
+
+const (
+	// MaxSheafZones is the most zones in a sheaf.
+	MaxSheafZones = 50_000
+	// sheafLife is how long a sheaf waits for its Switch.
+	sheafLife = 15 * 60 * second
+)
+
+// Sheaf names one of a provider's sheaves.
+type Sheaf struct {
+	// Opened is the run time at which the sheaf was begun, in seconds.
+	Opened uint32
+	Nonce  ID
+}
+
+// NewSheaf names a sheaf that begins now. random must differ from that of any other.
+func (x *Index) NewSheaf(random ID) Sheaf {
+	return Sheaf{Opened: uint32(x.state.Load().shownSteady.Load() / second), Nonce: random}
+}
+
+func (d *Sheaf) fields(k *codec) {
+	if k.before4 {
+		k.fail(errEncoding)
+	}
+	number(k, &d.Opened)
+	k.array(d.Nonce[:])
+}
+
+// place is the id under which party's sheaf keeps its zone number n. So the oldest sheaves come first, and each lies together.
+func (d Sheaf) place(party string, n int) (id ID) {
+	owned := scoped(party, d.Nonce)
+	binary.BigEndian.PutUint32(id[:4], d.Opened)
+	copy(id[4:14], owned[:])
+	binary.BigEndian.PutUint16(id[14:], uint16(n))
+	return id
+}
+
+// openedAt is the run time at which the sheaf of a place was begun.
+func openedAt(place ID) int64 { return int64(binary.BigEndian.Uint32(place[:4])) * second }
+
+func sheafLapsed() *Verdict {
+	return because(Invalid, "file: its zones did not all reach the pool within %.0f minutes; import it again, or in parts", (time.Duration(sheafLife) * time.Microsecond).Minutes())
+}
+
+// Stage puts a zone in a sheaf. It changes nothing that any read shows, so a late or repeated one does no harm.
+type Stage struct {
+	Sheaf Sheaf
+	// Number is the zone's place in the sheaf, from 0.
+	Number    int
+	Authority string
+	// ID is that of the restriction that the zone is to be, and Fingerprint is as in Commit.
+	ID          ID
+	Fingerprint Fingerprint
+	// Notice names the zone, and admits nobody.
+	Notice *Notice
+	Plan   *geo.Plan
+}
+
+func (c *Stage) fields(k *codec) {
+	c.Sheaf.fields(k)
+	number(k, &c.Number)
+	k.text(&c.Authority)
+	k.array(c.ID[:])
+	k.array(c.Fingerprint[:])
+	k.notice(Restriction, &c.Notice)
+	k.plan(&c.Plan)
+}
+
+func (c *Stage) prepare(_ *state, party string) step {
+	asCommit := &Commit{ID: c.ID, Kind: Restriction, Source: FromRaw, Authority: c.Authority, Notice: c.Notice, Plan: c.Plan}
+	switch v := asCommit.check(); {
+	case v != nil:
+		return answer(v)
+	case c.Notice.zone() == "" || len(c.Notice.Admits) > 0:
+		return answer(because(Invalid, "a staged zone has a name, and admits nobody"))
+	case c.Number < 0 || c.Number >= MaxSheafZones:
+		return answer(because(Invalid, "an edition may add and change %d zones", MaxSheafZones))
+	}
+	weight := weigh(c.Plan)
+	return func(s *state) *Verdict {
+		if v := asCommit.checkRights(s, party, nil); v != nil {
+			return v
+		}
+		owner := s.accounts[party].id
+		return s.stage(&Entry{
+			ID: c.Sheaf.place(party, c.Number), Kind: staged, Source: FromRaw, Owner: owner, Custodian: owner, Flight: c.ID,
+			Authority: c.Authority, Notice: c.Notice, Fingerprint: c.Fingerprint, Plan: c.Plan, weight: weight, edition: s.edition(),
+		})
+	}
+}
+
+// stage stores a staged zone. That is an entry whose ID is its place, and whose Flight is the id that it is to have.
+func (s *state) stage(e *Entry) *Verdict {
+	age, quotaMiB := s.runTime()-openedAt(e.ID), s.rules.Load().quotas(e.Owner).StoredMiB
+	switch _, taken := s.sheaves.Get(row{id: e.ID}); {
+	case taken:
+		return &Verdict{Outcome: Repeated}
+	case age < 0 || age > sheafLife:
+		return sheafLapsed()
+	case s.accounts[e.Owner].staged+e.storedBytes() > quotaMiB<<20: // Sheaves have a quota of their own, so they crowd out no flight.
+		return because(OverQuota, "%s may store %d MiB of plans: import fewer zones", e.Owner, quotaMiB)
+	}
+	if v := s.spend(e.Owner); v != nil {
+		return v
+	}
+	s.sum.replace(nil, e)
+	s.loadStaged(e)
+	return &Verdict{Outcome: Done}
+}
+
+func (e *Entry) storedBytes() int64 { return e.weight.bytes + e.Notice.bytes() }
+
+func (s *state) loadStaged(e *Entry) {
+	s.sheaves.Set(row{id: e.ID, entry: e})
+	s.accounts[e.Owner].staged += e.storedBytes()
+}
+
+func (s *state) unstage(e *Entry) {
+	s.sum.replace(e, nil)
+	s.sheaves.Delete(row{id: e.ID})
+	s.accounts[e.Owner].staged -= e.storedBytes()
+}
+
+// takeSheaf removes one of party's sheaves, and returns its zones in order.
+func (s *state) takeSheaf(party string, d Sheaf) (zones []*Entry) {
+	last := d.place(party, MaxSheafZones)
+	s.sheaves.Ascend(row{id: d.place(party, 0)}, func(r row) bool {
+		within := idLess(r.id, last)
+		if within && r.entry.Owner == party {
+			zones = append(zones, r.entry)
+		}
+		return within
+	})
+	for _, e := range zones {
+		s.unstage(e)
+	}
+	return zones
+}
+
+// expireSheaves drops a few zones of the sheaves that have waited too long.
+func (s *state) expireSheaves() {
+	for range expiryBudget / entryWork {
+		oldest, found := s.sheaves.Min()
+		if !found || s.runTime()-openedAt(oldest.id) <= sheafLife {
+			return
+		}
+		s.unstage(oldest.entry)
+	}
+}

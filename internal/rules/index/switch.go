@@ -1,0 +1,238 @@
+package index
+
+// This file puts an edition of geozones in force, all in one command.
+//
+// Its zones have been staged (sheaves.go), so they are decoded, checked, weighed and paid for. What is left for
+// the ordered step is to check every id and the quota, and then to write. Reads wait meanwhile, so none sees half of it.
+
+import "slices"
+
+const (
+	// MaxLifts is the most zones that one edition lifts.
+	MaxLifts = 1 << 17
+	// switchZoneWork is the part of Bill.Work for each zone that a Switch writes.
+	switchZoneWork = 10_000
+)
+
+// Switch makes an authority's set hold a sheaf's zones, and lifts others. It does all of that or none.
+// Any verdict but Superseded and TooFast uses the sheaf up.
+type Switch struct {
+	Named
+
+	Authority, Set string
+	Sheaf          Sheaf
+	// Zones is how many the sheaf has. One that replaces a restriction keeps its admissions, unless it is in Strangers.
+	Zones            int
+	Lifts, Strangers []ID
+	// The import began no earlier than Since, and no later than Began. The verdict is WrongToken unless the set's last change YieldsTo it.
+	Since, Began Beginning
+	// Follows is the Seq of the last change of the set that the edition was compared with. After any other, the verdict is Behind.
+	Follows uint64
+	// Sender is an id that stands for the set and the operator. The command is Superseded by a verdict on Sender
+	// since Basis. It leaves no such verdict itself, since editions have an order of their own.
+	Sender ID
+	Basis  uint64
+	// Abandons only drops the sheaf.
+	Abandons bool
+}
+
+// ZoneChange is what a Switch did to one restriction.
+type ZoneChange struct {
+	ID   ID
+	Zone string
+	// Was and Is say whether the restriction stood before, and whether it does now.
+	Was, Is bool
+}
+
+func (c *Switch) fence() (ID, uint64, bool) { return c.Sender, c.Basis, false }
+
+func (c *Switch) fields(k *codec) {
+	c.Sheaf.fields(k)
+	k.text(&c.Authority)
+	k.text(&c.Set)
+	number(k, &c.Zones)
+	list(k, &c.Lifts, MaxLifts, func(id *ID) { k.array(id[:]) })
+	list(k, &c.Strangers, MaxSheafZones, func(id *ID) { k.array(id[:]) })
+	c.Since.fields(k)
+	c.Began.fields(k)
+	number(k, &c.Follows)
+	k.array(c.Sender[:])
+	number(k, &c.Basis)
+	k.flag(&c.Abandons)
+}
+
+func (c *Switch) prepare(_ *state, party string) step {
+	strangers := make(map[ID]bool, len(c.Strangers))
+	for _, id := range c.Strangers {
+		strangers[id] = true
+	}
+	return func(s *state) *Verdict {
+		refusal := c.admit(s, party)
+		if refusal != nil && refusal.Outcome == Superseded {
+			return refusal
+		}
+		sheaf := s.takeSheaf(party, c.Sheaf)
+		if s.paid != nil {
+			s.paid.worked += int64(switchZoneWork * (len(sheaf) + len(c.Lifts)))
+		}
+		if refusal != nil {
+			return refusal
+		} else if len(sheaf) != c.Zones {
+			return sheafLapsed()
+		}
+		e := &edit{Switch: c, s: s, account: s.accounts[party], strangers: strangers, named: make(map[ID]bool, len(sheaf)+len(c.Lifts))}
+		if v := e.plan(sheaf); v != nil {
+			return v
+		}
+		return e.apply()
+	}
+}
+
+// admit gives any verdict that does not depend on the zones.
+func (c *Switch) admit(s *state, party string) *Verdict {
+	if c.Abandons {
+		return because(Gone, "the sheaf is abandoned")
+	}
+	if v := s.checkAuthority(party, c.Authority); v != nil {
+		return v
+	}
+	switch last := s.sets[c.Authority].last(ImportedID(c.Authority, c.Set)); {
+	case !last.YieldsTo(c.Since, s.present()):
+		return because(WrongToken, "the set has been changed since this import began")
+	case !s.fence.clear(scoped(party, c.Sender), c.Basis):
+		return because(Superseded, "a later attempt has been answered, or this one is too old: build it again")
+	case last.Seq != c.Follows:
+		return because(Behind, "an older import has finished meanwhile: compare the edition again")
+	}
+	return nil
+}
+
+// edit is a Switch with the writes that it comes to.
+type edit struct {
+	*Switch
+	s       *state
+	account *account
+	// strangers is Switch.Strangers, and named has the ids that have been planned for.
+	strangers, named map[ID]bool
+	puts             []zonePut
+	lifts            []row
+	// grown is what the writes add to the provider's stored bytes.
+	grown int64
+}
+
+type zonePut struct {
+	old  row
+	next *Entry
+}
+
+// plan works out every write, or gives the verdict that refuses them all. It changes nothing.
+func (e *edit) plan(sheaf []*Entry) *Verdict {
+	for _, zone := range sheaf {
+		if zone.Authority != e.Authority || zone.Set() != e.Set {
+			return because(Invalid, "the sheaf has a zone of another set")
+		}
+		if v := e.planZone(zone.Flight, zone); v != nil {
+			return v
+		}
+	}
+	for _, id := range e.Lifts {
+		if v := e.planZone(id, nil); v != nil {
+			return v
+		}
+	}
+	quotaMiB := e.s.rules.Load().quotas(e.account.id).StoredMiB
+	if e.grown > 0 && e.account.usage.StoredBytes+e.grown > quotaMiB<<20 {
+		return because(OverQuota, "%s may store %d MiB of plans: cancel some, or import fewer zones", e.account.id, quotaMiB)
+	}
+	return nil
+}
+
+// planZone plans for id to be a staged zone, or to be lifted if that is nil.
+func (e *edit) planZone(id ID, zone *Entry) *Verdict {
+	old := e.s.row(id)
+	switch was := old.entry; {
+	case e.named[id]:
+		return because(Invalid, "the edition names a restriction twice")
+	case was == nil && zone != nil && e.s.isRivals(e.account.id, id):
+		return notYours()
+	case was != nil && (was.Source != FromRaw || was.Authority != e.Authority): // Only a restriction has an authority.
+		return notYours()
+	case was != nil && was.Owner == e.account.id:
+		e.grown -= was.storedBytes()
+	}
+	e.named[id] = true
+	if zone != nil {
+		if _, end := zone.Plan.Span(); end > e.s.clock.now { // Otherwise its times have run out while it was staged.
+			next := e.restriction(zone, old.entry)
+			e.puts, e.grown = append(e.puts, zonePut{old, next}), e.grown+next.storedBytes()
+			return nil
+		}
+	}
+	if old.entry != nil {
+		e.lifts = append(e.lifts, old)
+	}
+	return nil
+}
+
+// restriction makes the version that a staged zone puts in the place of old, which may be nil.
+func (e *edit) restriction(zone, old *Entry) *Entry {
+	_, end := zone.Plan.Span()
+	next := &Entry{
+		ID: zone.Flight, Kind: Restriction, Source: FromRaw, Owner: zone.Owner, Custodian: zone.Owner, Token: newToken(zone.ID, e.s.seq),
+		Plan: zone.Plan, Fingerprint: zone.Fingerprint, Authority: zone.Authority, Notice: zone.Notice,
+		StateSince: e.s.present(), Expires: end, weight: zone.weight,
+	}
+	if old == nil {
+		return next
+	}
+	next.Replaced, next.StateSince = old.Token, old.StateSince
+	if admits := old.Notice.admits(); len(admits) > 0 && !e.strangers[old.ID] {
+		notice := *zone.Notice
+		notice.Admits = slices.Clip(admits)
+		next.Notice, next.Fingerprint = &notice, Fingerprint{}
+	}
+	return next
+}
+
+// apply makes the writes. Lifts come last, so that a stream too shows a zone's sky taken before it shows it given up.
+func (e *edit) apply() *Verdict {
+	s, v := e.s, &Verdict{Outcome: Done, Switched: make([]ZoneChange, 0, len(e.puts)+len(e.lifts))}
+	defer s.holdReads()()
+	note := func(was, is *Entry, named *Entry) {
+		v.Switched = append(v.Switched, ZoneChange{named.ID, named.Notice.zone(), was != nil, is != nil})
+		s.fence.pass(scoped(e.account.id, named.ID), s.seq, s.seq, s.runTime()) // A late try about the zone must not land now.
+	}
+	for _, put := range e.puts {
+		s.write(put.old, put.next, newShape(put.next.Plan))
+		note(put.old.entry, put.next, put.next)
+	}
+	for _, r := range e.lifts {
+		s.close(r, Cancelled)
+		note(r.entry, nil, r.entry)
+	}
+	s.changeSet(e.Authority, e.Set, e.Began)
+	return v
+}
+
+// holdReads makes lockWhole wait, until release is called.
+func (s *state) holdReads() (release func()) {
+	over := make(chan struct{})
+	s.mu.Lock()
+	s.switching = over
+	s.mu.Unlock()
+	return func() {
+		s.mu.Lock()
+		s.switching = nil
+		s.mu.Unlock()
+		close(over)
+	}
+}
+
+// lockWhole read-locks mu at a moment when no Switch is half done. Any read of more than one entry takes its moment so.
+func (s *state) lockWhole() {
+	for s.mu.RLock(); s.switching != nil; s.mu.RLock() {
+		over := s.switching
+		s.mu.RUnlock()
+		<-over
+	}
+}
