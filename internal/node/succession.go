@@ -124,15 +124,20 @@ func (s *succession) hear(provider string) bool {
 	return true
 }
 
-// Turned finds an outage in the log, where it is a leap of the date. That comes before any write is judged.
-func (s *succession) Turned(turn index.Turn) {
-	from, until := time.UnixMicro(turn.Before), time.UnixMicro(turn.At)
-	if gap := until.Sub(from); turn.Before == 0 || gap <= shortOutage || gap < longOutage && from.After(s.started) {
+var _ index.Waker = (*succession)(nil)
+
+// Leapt finds an outage in the log, where it is a leap of the present. That comes before any write is judged.
+func (s *succession) Leapt(before, after int64) {
+	from, until := time.UnixMicro(before), time.UnixMicro(after)
+	if gap := until.Sub(from); gap <= shortOutage || gap < longOutage && from.After(s.started) {
 		return
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.returned = until
+	if now := s.now(); until.After(now) { // Fast clocks must not keep the pool returning until their time.
+		s.returned = now
+	}
 	s.decide()
 }
 

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/airpact/airpact/internal/rules/index"
 )
 
 func TestOneRivalsNoticeCountsOnlyAsThePoolReturns(t *testing.T) {
@@ -34,7 +32,7 @@ func TestOneRivalsNoticeCountsOnlyAsThePoolReturns(t *testing.T) {
 				n.hear("rival")
 			}
 			now = started.Add(max(c.until, 0))
-			n.Turned(index.Turn{Before: started.Add(c.from).UnixMicro(), At: started.Add(c.until).UnixMicro()})
+			n.Leapt(started.Add(c.from).UnixMicro(), started.Add(c.until).UnixMicro())
 			now = started.Add(max(c.until, c.notice))
 			n.hear("rival")
 			require.Equal(t, c.stops && dismissed == nil, n.over.Load(), name)

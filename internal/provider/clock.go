@@ -24,7 +24,7 @@ func (p *Provider) sendReading(w stopwatch) {
 	seated := p.log.Status().Voter
 	p.seated.Store(seated)
 	if seated {
-		heard := p.index.Present() // It must have been heard by the time that the stopwatch is read.
+		heard := p.index.Earliest() // It must have been heard by the time that the stopwatch is read.
 		p.announce(&index.Clock{Now: p.clock().UnixMicro(), Stopwatch: w.name, Elapsed: time.Since(w.started).Microseconds(), Heard: heard})
 	}
 }

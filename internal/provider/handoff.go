@@ -8,6 +8,7 @@ package provider
 
 import (
 	"container/heap"
+	"maps"
 	"slices"
 
 	"github.com/airpact/airpact/internal/rules/geo"
@@ -67,11 +68,22 @@ func (t *tracker) attend(id index.ID) {
 	}
 }
 
+// followSetBack looks at every flight again once the present has gone back, since their timers were set by the false one.
+func (t *tracker) followSetBack() {
+	was := t.present
+	if t.present = t.p.index.Present(); t.present >= was {
+		return
+	}
+	for _, id := range slices.Collect(maps.Keys(t.watches)) {
+		t.watches[id].due = ""
+		t.attend(id)
+	}
+}
+
 // attendCustody returns a time after now at which to look again.
 func (t *tracker) attendCustody(w *watch, e *index.Entry, now int64) int64 {
 	p, next := t.p, geo.Forever
-	// A provider whose clock is a little ahead may have accepted already.
-	at := max(now, e.CustodySince)
+	at := e.CustodyTime(now)
 	if i := slices.IndexFunc(w.legs, func(leg geo.Leg) bool { return leg.Start > at }); i >= 0 {
 		next = w.legs[i].Start
 	}

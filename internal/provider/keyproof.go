@@ -95,7 +95,7 @@ func (p *Provider) provesKey(proof string) bool {
 	parts, pact := strings.SplitN(proof, ".", 1+keyProofKeys), p.index.Charter()
 	until, err := strconv.ParseInt(parts[0], 10, 64)
 	self := pact.Provider(p.id)
-	if err != nil || self == nil || until < time.UnixMicro(p.index.Now()).Unix() {
+	if err != nil || self == nil || until < time.UnixMicro(p.index.Present()).Unix() {
 		return false
 	}
 	return slices.ContainsFunc(parts[1:], func(text string) bool {

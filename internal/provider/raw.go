@@ -109,7 +109,7 @@ func (p *Provider) removeRaw(ctx context.Context, id index.ID, token, authority 
 	var noted *book.Pending
 	v, err := p.order(ctx, replica.Urgent, func(basis uint64) index.Command {
 		if e := p.index.Get(id); noted == nil && ours(e) {
-			if txn, err := p.records.NoteRemoval(*e, p.index.Now()); err == nil {
+			if txn, err := p.records.NoteRemoval(*e, p.index.Present()); err == nil {
 				noted, _ = p.book.Submit(txn)
 			}
 		}
@@ -129,7 +129,7 @@ func (p *Provider) removeRaw(ctx context.Context, id index.ID, token, authority 
 			if !e.State.Closed() {
 				e.State, e.Cursor = index.Cancelled, p.index.Cursor()
 				if p.certified(e) && p.index.Get(id) == nil { // So that no later repeat gets a lower tier.
-					_ = p.retryBook(ctx, func() (book.Txn, error) { return p.records.NoteRemoval(*e, p.index.Now()) })
+					_ = p.retryBook(ctx, func() (book.Txn, error) { return p.records.NoteRemoval(*e, p.index.Present()) })
 				}
 			}
 			return e, nil
@@ -142,7 +142,7 @@ func (p *Provider) removeRaw(ctx context.Context, id index.ID, token, authority 
 		if !p.certified(v.Entry) {
 			last.State = index.Accepted
 		}
-		_ = p.retryBook(ctx, func() (book.Txn, error) { return p.records.NoteRemoval(last, p.index.Now()) })
+		_ = p.retryBook(ctx, func() (book.Txn, error) { return p.records.NoteRemoval(last, p.index.Present()) })
 	}
 	return v.Entry, nil
 }

@@ -73,7 +73,7 @@ func TestFreeingSkyAsThePoolResumesSparesWhatBeganMeanwhile(t *testing.T) {
 }
 
 func TestACredentialThatExpiredDuringAnOutageNeverWorksAfterIt(t *testing.T) {
-	for _, offset := range []time.Duration{0, -time.Hour} {
+	for _, offset := range []time.Duration{0, -26 * time.Second, -time.Hour} {
 		inPool(t, options{}, func(w world) {
 			a := w.Node("alpha-1")
 			issued, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme", Expires: time.Now().Add(6 * time.Second)})
@@ -89,8 +89,8 @@ func TestACredentialThatExpiredDuringAnOutageNeverWorksAfterIt(t *testing.T) {
 	}
 }
 
-// The pool's present trails by the outage, since nothing tells which clocks are the wrong ones.
-func TestNobodyIsClearedOntoAnOverdueDroneWhileThePresentTrails(t *testing.T) {
+// Pool time trails by the outage, since nothing tells which clocks are the wrong ones.
+func TestNobodyIsClearedOntoAnOverdueDroneWhilePoolTimeTrails(t *testing.T) {
 	for name, c := range map[string]struct{ slow, rivals []string }{
 		"one slow clock":  {[]string{"charlie"}, []string{"bravo", "charlie"}},
 		"two slow clocks": {[]string{"alpha", "charlie"}, []string{"bravo"}},
@@ -108,7 +108,7 @@ func TestNobodyIsClearedOntoAnOverdueDroneWhileThePresentTrails(t *testing.T) {
 				}
 				w.outage(time.Minute, threeProviders...)
 				w.wait(5 * time.Second)
-				require.Less(t, a.Index.Present(), w.start.Add(10*time.Second).UnixMicro())
+				require.Less(t, a.Index.Now(), w.start.Add(10*time.Second).UnixMicro())
 				for _, id := range c.rivals {
 					rival := w.Node(id + "-1")
 					_, _, err := rival.File(w.ctx(), operator, "onto", w.here(0.01))
@@ -150,5 +150,41 @@ func TestAHandoffShowsAsOverdueWhilePoolTimeStandsStill(t *testing.T) {
 		w.launch(a, w.plan(0, 20*time.Second, inAlpha, inBravo))
 		w.until(35 * time.Second)
 		require.Equal(t, "bravo", w.read(a, "f").HandoffOverdue)
+	})
+}
+
+func TestCustodyFollowsTheLegsAgainOnceTimeIsSetBack(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		w.launch(a, w.plan(0, time.Minute, inAlpha, inBravo, inCharlie, inCharlie))
+		for _, offset := range []time.Duration{150 * time.Second, 0} {
+			for _, id := range threeProviders {
+				w.Node(id + "-1").SetClock(offset)
+			}
+			w.outage(time.Second, threeProviders...)
+			w.wait(5 * time.Second)
+			require.Equal(w, "charlie", w.read(a, "f").Entry.Custodian)
+		}
+		w.amendAt(a, func(c *charter.Charter) { c.TimeSetBackTo = time.Now().UTC() })
+		for i, due := range threeProviders {
+			w.until(time.Duration(i)*time.Minute + 30*time.Second)
+			require.Equal(w, due, w.read(a, "f").Entry.Custodian)
+		}
+	})
+}
+
+// The false present falls in the last leg, which is the owner's too. So the flight does not change, and nothing wakes a tracker.
+func TestCustodyPassesOnALegThatFastClocksHadSkipped(t *testing.T) {
+	inPool(t, options{Providers: 5}, func(w world) {
+		a := w.Node("alpha-1")
+		w.launch(a, w.plan(0, time.Minute, inAlpha, inBravo, inAlpha, inAlpha))
+		for _, offset := range []time.Duration{150 * time.Second, 0} {
+			for _, id := range fiveProviders[2:] {
+				w.Node(id + "-1").SetClock(offset)
+			}
+			w.wait(10 * time.Second)
+		}
+		w.until(90 * time.Second)
+		require.Equal(w, "bravo", w.read(a, "f").Entry.Custodian)
 	})
 }

@@ -18,8 +18,8 @@ const lateTurns = 8
 
 // lateness is zero unless this node applied a step long after its date.
 type lateness struct {
-	// present is the index's at the step.
-	present int64
+	// earliest is Index.Earliest at the step.
+	earliest int64
 	// appliedBy is a time by which it had taken effect, and narrowed is set once the log has said one too.
 	appliedBy atomic.Int64
 	narrowed  atomic.Bool
@@ -33,16 +33,16 @@ func (s *Steps) noteLateness(h *heldStep) {
 	}
 	if now > max(h.at, h.atLatest)+foundLate {
 		h.appliedBy.Store(now)
-		h.present = s.index.Present()
+		h.earliest = s.index.Earliest()
 		s.late = append(s.late, h)
 	}
 }
 
 // Heard implements index.Listener.
-func (s *Steps) Heard(present, by int64) {
+func (s *Steps) Heard(earliest, by int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for ; len(s.late) > 0 && s.late[0].present < present; s.late = s.late[1:] {
+	for ; len(s.late) > 0 && s.late[0].earliest < earliest; s.late = s.late[1:] {
 		s.late[0].appliedBy.Store(min(s.late[0].appliedBy.Load(), by))
 		s.late[0].narrowed.Store(true)
 	}

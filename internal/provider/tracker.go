@@ -103,6 +103,7 @@ type tracker struct {
 	// watches holds the flights in the air that this provider has a part in.
 	watches map[index.ID]*watch
 	timers  timers
+	present int64 // the index's, at the last turn
 	// above holds the entries that have come or gone, and may flag flights, by whose share they are searched under.
 	above map[string][]*index.Entry
 	// worked is about how long all searches have taken.
@@ -162,6 +163,7 @@ func (t *tracker) turn() {
 		t.charter = version
 		t.startOver()
 	}
+	t.followSetBack()
 	for _, c := range changes {
 		t.notice(c)
 	}

@@ -141,7 +141,7 @@ func (p *Provider) loss(told *records.Told, e *index.Entry) book.Txn {
 		lost.State = index.Cancelled
 	}
 	txn := told.Replace(records.FlightLost, &lost)
-	txn.Puts = append(txn.Puts, records.ArchiveLost(&lost, p.index.Now())...)
+	txn.Puts = append(txn.Puts, records.ArchiveLost(&lost, p.index.Present())...)
 	return txn
 }
 

@@ -95,7 +95,7 @@ func (p *Provider) archive(ctx context.Context) (bool, error) {
 		return true, p.catchUpWatermark(ctx, forgotten)
 	}
 	tombstones := p.index.Tombstones(p.id, watermark, index.MaxForget)
-	now := p.index.Now()
+	now := p.index.Present()
 	if i := slices.IndexFunc(tombstones, func(e *index.Entry) bool { return !p.certified(e) && now < e.StateSince+tombstonePatience }); i >= 0 {
 		tombstones = tombstones[:i]
 	}

@@ -49,7 +49,7 @@ type pace struct {
 	origin atomic.Int64
 	// gains counts the samples in which the present had moved, or was believed not to.
 	gains atomic.Int64
-	// found is the present that the node found in the log when it started, which may be from before an outage.
+	// found is the Index.Earliest that the node found in the log when it started, which may be from before an outage.
 	// It is geo.Forever until the node has caught up, and zero in a new pool or once a majority has heard a later one.
 	found atomic.Int64
 	// waited counts the samples since then in which the log had moved. It belongs to samplePresent.
@@ -100,7 +100,7 @@ func (p *Proposer) followStart(moved bool) {
 	switch found := p.pace.found.Load(); {
 	case found == geo.Forever:
 		if p.Log.Available() == nil {
-			p.pace.found.Store(p.Index.Present())
+			p.pace.found.Store(p.Index.Earliest())
 		}
 	case !p.Starting() || p.pace.waited >= patientSamples:
 		p.pace.found.Store(0)
@@ -131,7 +131,8 @@ func (p *Proposer) staleAt(elapsed int64) bool {
 // Starting reports whether the present may still be from before the node started.
 func (p *Proposer) Starting() bool {
 	found := p.pace.found.Load()
-	return found != 0 && p.Index.Heard() <= found
+	undecided := p.Index.Latest() > p.Index.Present()+index.ClockLead // Readings from before an outage may be holding it back.
+	return found != 0 && (p.Index.Heard() <= found || undecided)
 }
 
 // Time is the best guess at the true time: the node's clock while that agrees with the present,
@@ -142,6 +143,12 @@ func (p *Proposer) Time() int64 {
 		return present
 	}
 	return own
+}
+
+// Earliest is the time by which a request is refused as past. Fast clocks at others may have put the present ahead,
+// so it is the node's own clock if that is earlier, and has not surely passed.
+func (p *Proposer) Earliest() int64 {
+	return max(p.Index.Earliest(), min(p.Now().UnixMicro(), p.Time()))
 }
 
 // Latest is the latest time that it can be, by the pool's clocks or this node's stopwatch.

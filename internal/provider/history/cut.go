@@ -81,13 +81,13 @@ func (m *minute) heldFrom(e *index.Entry) int64 { return max(m.from, startOf(e),
 func (c *cutter) Turned(turn index.Turn) {
 	c.setBacks.Store(&turn.SetBacks)
 	c.turnedAt.Store(turn.At)
-	if m := c.present; m != nil && !turn.Broken && m.from < turn.At { // An earlier release's log can go back unannounced.
-		m.until, m.open = turn.At, turn.Open
+	if m := c.present; m != nil && m.from < turn.Until {
+		m.until, m.open = turn.Until, turn.Open
 		c.drafts.add(&draft{Cursor: turn.Cursor, minute: m})
 	}
 	c.askSoon()
 	c.present = &minute{
-		from: turn.At, whole: turn.Broken || turn.Before/wholeEvery != turn.At/wholeEvery, setBacks: len(turn.SetBacks), after: turn.Cursor,
+		from: turn.At, whole: turn.Until != turn.At || turn.Began/wholeEvery != turn.At/wholeEvery, setBacks: len(turn.SetBacks), after: turn.Cursor,
 		came: map[uint64]int64{}, brief: map[string]int{},
 	}
 }

@@ -130,7 +130,7 @@ func (w *world) skip(total time.Duration) {
 	w.wait(time.Second)
 }
 
-func (w *world) now() int64 { return w.Node(names[0]).Index.Now() }
+func (w *world) now() int64 { return w.Node(names[0]).Index.Present() }
 
 func (w *world) area(at int64) *geo.Plan {
 	area, err := geo.NewArea(geo.Volume{Center: geo.LngLat{Lng: 0.1}, RadiusM: 8000, CeilingM: 1000, Start: at, End: at + 1})

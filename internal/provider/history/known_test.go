@@ -10,8 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/base/known"
-	"github.com/airpact/airpact/internal/provider/attempts"
-	"github.com/airpact/airpact/internal/provider/providertest"
 )
 
 func TestKnownIssueClocksThatAreWrongAlikeMisdateHistory(t *testing.T) {
@@ -33,29 +31,6 @@ func TestKnownIssueClocksThatAreWrongAlikeMisdateHistory(t *testing.T) {
 		}
 	})
 	known.Issue(t, listed == 1, "a flight is proved to have held its sky ten minutes after it did, and is not listed at the true time")
-}
-
-func TestKnownIssueAWriteThatWaitsOutAStallIsDatedAtItsStart(t *testing.T) {
-	right := false
-	inWorld(t, func(w *world) {
-		w.file(9, 0, time.Hour)
-		w.wait(time.Second)
-		for _, name := range names {
-			w.Node(name).IndexLog.Intercept(func([]byte) providertest.Fate { return providertest.Hold })
-		}
-		go func() { _, _ = w.Node(names[0]).Cancel(attempts.AsDuty(w.Context()), operator, "9", "") }()
-		w.wait(3 * time.Second)
-		during := time.Now().Add(-time.Second)
-		require.Len(t, w.sample().held, 1)
-		for _, name := range names {
-			w.Node(name).IndexLog.Intercept(nil)
-			w.Node(name).IndexLog.Release()
-		}
-		w.wait(2 * time.Minute)
-		answer, err := w.ask(names[0], during.UnixMicro())
-		right = err != nil || len(answer.Holdings) == 1
-	})
-	known.Issue(t, right, "history omits a flight at a time when its cancellation still waited, and a query showed it")
 }
 
 // v0.4.0 saved nothing of the present minute beside a snapshot, which removing that folder stands for.

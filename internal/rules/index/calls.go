@@ -96,7 +96,7 @@ func (x *Index) noteCall(party string, key ID, command Command, v *Verdict) {
 	if call == 0 {
 		return
 	}
-	m, now := x.calls.of(party), x.Now()
+	m, now := x.calls.of(party), x.RunTime()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.newer == nil || now-m.opened >= callLife || m.bytes >= callMemory {

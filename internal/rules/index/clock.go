@@ -5,17 +5,16 @@ import (
 	"time"
 )
 
-// Pool time is made from the providers' clock readings, as they come in the log. Sky is freed by
-// the earliest time that it can be, and protected by the latest, so the index keeps three:
+// The pool's times are made from the providers' clock readings, as they come in the log. Each has one job:
 //
-//   - now, pool time itself, frees sky. That cannot be taken back, so it trails when in doubt.
-//   - present is the best guess. It dates what happens (dating.go), and rings alarms.
-//   - latest is what a new clearance must allow for, and what a hazard must outlast.
+//   - Run time counts lifetimes. It never leaps or goes back, and stands still while the pool is off.
+//   - Pool time frees sky. That cannot be taken back, so it trails when in doubt.
+//   - The present is the best guess. It drives handoffs and states, may go back, and frees nothing.
+//   - The latest possible time is what a new clearance must allow for.
 //
-// readings.go says how they move. Only an amendment sets now and present back: see
-// charter.Charter.TimeSetBackTo.
+// readings.go says how they move. Only an amendment sets pool time back: see charter.Charter.TimeSetBackTo.
 //
-// A reading's freshness is counted in rounds, since the log has no other measure that a wrong
+// A reading's age is counted in rounds, since the log has no other measure that a wrong
 // clock cannot bend. A round is over once a majority has sent any reading at all.
 
 const (
@@ -24,30 +23,30 @@ const (
 	// leastRound is below the real length of a round, with a reading from each
 	// provider every 250 ms.
 	leastRound = second / 10
+	// longestStep is the most that run time gains from one reading, and so from a stall or a leap.
+	longestStep = 2 * second
 	// alarmingGap is how far pool time may be from a majority's clocks with no alarm.
 	alarmingGap = 3 * second
 )
 
-// clock is the pool's time.
+// clock is the pool's time. From format 4, now <= earliest <= present.
 type clock struct {
-	// now is pool time, or zero until a majority has sent a reading.
+	// now is pool time: the earliest time, as far as a majority's clocks have reached it. It is zero until a majority has sent a reading.
 	now int64
-	// steady is the time for things that must lapse even while pool time stands still or is set back:
-	// claims, tickets, the fence and every rate. It gains what now gains, and at least leastRound in each round.
+	// earliest is a time that has surely come: two stopwatches have measured it, or a quorum of clocks has read it.
+	earliest int64
+	// steady is run time. It gains what earliest gains, up to longestStep, and at least leastRound in each round.
 	steady, steadyAtRound int64
-	// wanted is the latest time that a majority's fresh readings had reached, or zero.
+	// wanted is the latest time that a majority's recent readings had reached, or zero.
 	wanted int64
-	// present is now, except that while now trails it goes on by stopwatches.
+	// present is the middle of the recent readings, unless that is before earliest. It goes back only by over ClockLead.
 	present int64
 	// latest is the latest time that two clocks read and no majority's contradict, or zero.
 	latest int64
 	// utmost is the same for a time that one clock reads. It is no earlier than the true time, unless a majority are slow.
 	utmost int64
-	// askedAt is the Seq of the reading that called for the leap that is still wanted, or zero.
-	askedAt uint64
-	// disputed is set once two providers have objected to that leap.
-	disputed bool
-	dating   dating
+	dating dating
+	clock3
 }
 
 // watch is what the log has shown of one provider's clock.
@@ -55,17 +54,16 @@ type watch struct {
 	// last is its latest reading, and heard says that it came in the present round.
 	last  Clock
 	heard bool
-	// roundsLeft is for how long last stays fresh. At zero it counts for nothing.
+	// roundsLeft is for how long last stays recent. At zero it counts for nothing.
 	roundsLeft int
-	// seq is last's place in the log.
-	seq uint64
-	// counted is a present that the provider had heard, plus what its stopwatch has measured since.
+	// seq is last's place in the log. brokeAt is that of the last reading which followed a restart, a pause or a jump.
+	seq, brokeAt uint64
+	// counted is an earliest time that the provider had heard, plus what its stopwatch has measured since.
 	// So it is no later than the true time of last, whatever the provider's clock says.
 	counted int64
-	// jumped is set while its clock is ahead of the present by a step that its own stopwatch did not measure.
+	// jumped is 280435f's, and paced v0.4.0's: see hear3 and hearFormer.
 	jumped bool
-	// paced is v0.4.0's: see hearFormer.
-	paced int64
+	paced  int64
 }
 
 func (w *watch) fields(k *codec) {
@@ -78,9 +76,14 @@ func (w *watch) fields(k *codec) {
 		}
 		number(k, &w.counted)
 	}
-	if !k.former {
+	switch {
+	case k.former:
+	case k.before4:
 		number(k, &w.seq)
 		k.flag(&w.jumped)
+	default:
+		number(k, &w.seq)
+		number(k, &w.brokeAt)
 	}
 }
 
@@ -95,8 +98,12 @@ func (c *clock) fields(k *codec) {
 	if !k.former {
 		number(k, &c.latest)
 		number(k, &c.utmost)
-		number(k, &c.askedAt)
-		k.flag(&c.disputed)
+		if k.before4 {
+			number(k, &c.askedAt)
+			k.flag(&c.disputed)
+		} else {
+			number(k, &c.earliest)
+		}
 		c.dating.fields(k)
 	}
 }
@@ -117,20 +124,14 @@ func (c *Clock) prepare(_ *state, party string) step {
 		return answer(because(Invalid, "the reading is not a time"))
 	}
 	return func(s *state) *Verdict {
-		before, was := s.dated(), s.clock
-		switch {
-		case s.legacy.Load():
-			s.hearLegacy(party, c)
-		case s.former.Load():
-			s.hearFormer(party, c)
-		default:
+		if s.before4.Load() {
+			s.hearBefore4(party, c)
+		} else {
+			was := s.clock
 			s.hear(party, c)
+			s.date(&was)
+			s.followLeap(&was)
 		}
-		s.date(before)
-		if !s.before4.Load() && s.leaptSince(was) {
-			s.redrawAfterLeap()
-		}
-		s.noteHeard()
 		s.endRound()
 		s.fence.age(s.seq, s.clock.steady)
 		s.lapseTickets()
@@ -141,16 +142,37 @@ func (c *Clock) prepare(_ *state, party string) step {
 	}
 }
 
-// leaptSince reports whether pool time or the present has leapt. A new pool's first time is no leap.
-func (s *state) leaptSince(was clock) bool {
-	return was.now != 0 && max(s.clock.now-was.now, s.clock.present-was.present) > alarmingGap
+// followLeap brings what the index has dated into line with a time that has leapt or gone back. A new pool's first time is no leap.
+func (s *state) followLeap(was *clock) {
+	t := &s.clock
+	if was.now == 0 {
+		return
+	}
+	if s.latestPossible() < max(was.present, was.utmost)-ClockLead {
+		s.redate(s.latestPossible())
+	}
+	if t.now > was.now+alarmingGap || t.presentLeaptFrom(was) {
+		s.redrawAfterLeap()
+	}
 }
 
-// runTime is the pool's stopwatch, in microseconds. It never goes back, and stands still while the pool is off.
+func (c *clock) presentLeaptFrom(was *clock) bool {
+	return c.present > was.present+alarmingGap || c.present < was.present
+}
+
+// runTime is the pool's stopwatch, in microseconds. It never leaps or goes back, and stands still while the pool is off.
 func (s *state) runTime() int64 { return s.clock.steady }
 
 // latestPossible is the latest time that any uncontradicted clock reads, and never before the present.
 func (s *state) latestPossible() int64 { return max(s.present(), s.clock.utmost) }
+
+// earliestPossible is what a reading says that its node has heard.
+func (s *state) earliestPossible() int64 {
+	if s.before4.Load() {
+		return s.present()
+	}
+	return s.clock.earliest
+}
 
 // endRound ends the present round, if a majority has been heard in it.
 func (s *state) endRound() {
@@ -170,13 +192,16 @@ func (s *state) endRound() {
 	}
 }
 
-// setTimeBack makes pool time no later than to, and forgets the readings so far.
+// setTimeBack makes pool time no later than to, and forgets what the stopwatches have counted. The next reading moves the present.
 func (s *state) setTimeBack(to time.Time) {
 	s.clock.now = min(s.clock.now, max(1, to.UnixMicro()))
-	s.clock.wanted, s.clock.present = s.clock.now, s.clock.now
-	s.clock.latest, s.clock.utmost, s.clock.askedAt, s.clock.disputed = 0, 0, 0, false
+	if s.before4.Load() {
+		s.setTimeBack3()
+		return
+	}
+	s.clock.earliest, s.clock.dating.waiting = s.clock.now, unheard{}
 	for _, a := range s.accounts {
-		a.watch = watch{}
+		a.watch.counted = 0
 	}
 }
 
@@ -188,11 +213,17 @@ func (s *state) latest() int64 {
 	return min(s.clock.latest, s.present()+MaxWindow)
 }
 
-// Latest is the latest time that the pool's clocks allow it to be.
+// Earliest is a time that has surely come. Unlike pool time it goes on while a majority's clocks are slow.
+func (x *Index) Earliest() int64 { return x.state.Load().shownEarliest.Load() }
+
+// Latest is the latest time that two of the pool's clocks allow it to be.
 func (x *Index) Latest() int64 { return max(x.Present(), x.state.Load().shownLatest.Load()) }
 
+// RunTime is the pool's stopwatch, in microseconds. It never leaps or goes back, and stands still while the pool is off.
+func (x *Index) RunTime() int64 { return x.state.Load().shownSteady.Load() }
+
 // TimeGap is how far a majority's clocks are ahead of pool time. It is above zero
-// while a jump is disputed, and below zero while pool time stands still.
+// while too few clocks agree on a leap, and below zero while pool time stands still.
 func (x *Index) TimeGap() time.Duration {
 	const most = 100 * 365 * 24 * hour // keeps it within a Duration
 	return time.Duration(max(-most, min(x.state.Load().shownGap.Load(), most))) * time.Microsecond
@@ -200,14 +231,16 @@ func (x *Index) TimeGap() time.Duration {
 
 // TimeAlarm says what is wrong with pool time, or returns "".
 func (x *Index) TimeAlarm() string {
-	switch gap := x.TimeGap(); {
+	switch gap, trails := x.TimeGap(), x.Present()-x.Now(); {
 	case gap.Microseconds() > alarmingGap:
-		return fmt.Sprintf("a majority's clocks are %v ahead of pool time, which waits because two providers dispute that or saw their own clocks jump: "+
-			"check every provider's clock",
+		return fmt.Sprintf("a majority's clocks are %v ahead of pool time, so old sky is freed late until more providers agree: "+
+			"check every provider's clock, and bring back those that are down",
 			gap.Round(time.Second))
 	case gap.Microseconds() < -alarmingGap:
 		return fmt.Sprintf("pool time stands still, because too few clocks have reached it, by %v: check every provider's clock, "+
 			"and if they are right, set pool time back with 'airpact charter propose --set-time-back now'", -gap.Round(time.Second))
+	case trails > alarmingGap:
+		return "pool time trails the present, because some clocks are slow, so old sky is freed late: check every provider's clock"
 	case x.state.Load().shownDoubt.Load() > alarmingGap:
 		return "some clocks are ahead of pool time, and too few others run to tell which are right: check every provider's clock"
 	}

@@ -53,7 +53,7 @@ func (s *seats) skew(by int64, parties ...string) {
 }
 
 func (s *seats) reading(party string) *Clock {
-	return &Clock{Now: s.truth + s.offset[party], Stopwatch: uint64(s.started[party]), Elapsed: s.truth - s.started[party], Heard: s.Present()}
+	return &Clock{Now: s.truth + s.offset[party], Stopwatch: uint64(s.started[party]), Elapsed: s.truth - s.started[party], Heard: s.Earliest()}
 }
 
 func (s *seats) run(length int64) {
@@ -83,11 +83,12 @@ func TestAStoppedProvidersReadingStopsCounting(t *testing.T) {
 	s.skew(year, "c")
 	s.run(second)
 	s.requireOnTime()
+	s.requirePresent()
 	require.Same(t, f, s.Get(f.ID))
-	require.Empty(t, s.TimeAlarm())
+	require.Contains(t, s.TimeAlarm(), "too few others run")
 }
 
-func TestAJumpWaitsWhileTwoProvidersDisputeIt(t *testing.T) {
+func TestThreeClocksThatJumpDoNotMovePoolTime(t *testing.T) {
 	s := newSeats(t)
 	f := s.file("d", flight("f", pad(0, hour)))
 	s.skew(year, "a", "b", "c")
@@ -121,9 +122,9 @@ func TestTwoSlowClocksDoNotHoldPoolTimeThroughRestarts(t *testing.T) {
 
 func TestAPoolThatWasSwitchedOffResumes(t *testing.T) {
 	for name, fault := range map[string]func(*seats){
-		"whole":              func(*seats) {},
-		"with a slow clock":  func(s *seats) { s.skew(-year, "b") },
-		"with two providers": func(s *seats) { s.stop("a", "e") },
+		"whole":                func(*seats) {},
+		"with a slow clock":    func(s *seats) { s.skew(-year, "b") },
+		"with a provider down": func(s *seats) { s.stop("e") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSeats(t)
@@ -137,6 +138,30 @@ func TestAPoolThatWasSwitchedOffResumes(t *testing.T) {
 			require.Empty(t, s.TimeAlarm())
 		})
 	}
+}
+
+func TestThreeProvidersClearFlightsAfterAnOutageAndFreeOldSkyOnceAFourthIsBack(t *testing.T) {
+	s := newSeats(t)
+	old := s.file("d", flight("old", pad(0, hour)))
+	s.truth += 40 * 24 * hour
+	s.start(parties...)
+	s.stop("a", "e")
+	s.run(2 * second)
+	s.requirePresent()
+	require.Contains(t, s.TimeAlarm(), "freed late")
+	now := s.truth - t0
+	s.fly("b", flight("new", pad(now, now+hour)))
+	s.file("b", flight("next month", pad(now+maxAhead-hour, now+maxAhead)))
+	s.must(Invalid, "b", flight("too far ahead", pad(now+maxAhead+hour, now+maxAhead+2*hour)))
+	require.Same(t, old, s.Get(old.ID))
+	require.Less(t, s.RunTime(), 10*second)
+
+	s.start("e")
+	s.run(second)
+	s.requireOnTime()
+	require.True(t, s.Get(old.ID).State.Closed())
+	require.Empty(t, s.TimeAlarm())
+	require.Less(t, s.RunTime(), 15*second)
 }
 
 func TestThePresentGoesOnWhilePoolTimeStandsStill(t *testing.T) {
@@ -209,11 +234,12 @@ func TestPoolTimeUnderDrawnClockSteps(t *testing.T) {
 				s.must(Done, liar, &Clock{Now: 1 + r.Int64N(2*t0), Stopwatch: 1, Elapsed: r.Int64N(t0), Heard: r.Int64N(2 * t0)})
 			}
 			require.GreaterOrEqual(t, s.Now(), before, "seed %d", seed)
-			require.LessOrEqual(t, max(s.Now(), s.Present()), s.truth+ClockLead, "seed %d", seed)
+			require.LessOrEqual(t, max(s.Now(), s.Earliest()), s.truth, "seed %d", seed)
 		}
 		s.skew(0, parties...)
 		s.start(parties...)
 		s.run(4 * second)
 		s.requireOnTime()
+		s.requirePresent()
 	}
 }

@@ -242,7 +242,7 @@ type Clock struct {
 	// Stopwatch names it, since a restart or another node has a new one.
 	Stopwatch uint64
 	Elapsed   int64
-	// Heard is the present as the sender's copy showed it when it read its stopwatch.
+	// Heard is Index.Earliest as the sender's copy showed it when it read its stopwatch.
 	Heard int64
 }
 

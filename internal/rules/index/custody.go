@@ -18,9 +18,16 @@ func DueCustodian(owner string, legs []geo.Leg, at int64) string {
 	return due
 }
 
+// CustodyTime is the time by which custody is due. A provider may have accepted a moment early, and the one that the
+// flight is leaving must not take it back. But a handoff that is further ahead was made before the present went back.
+func (e *Entry) CustodyTime(present int64) int64 {
+	if e.CustodySince > present+ClockLead {
+		return present
+	}
+	return max(present, e.CustodySince)
+}
+
 // Custody is one field of one entry, so there is exactly one custodian whatever crashes.
-// CustodySince only rises, so the provider that a flight is leaving cannot take it back
-// from one that accepted a moment early.
 func (c *Handoff) prepare(s *state, party string) step {
 	s.mu.RLock()
 	ahead := s.row(c.ID)
@@ -39,7 +46,10 @@ func (c *Handoff) prepare(s *state, party string) step {
 		if s.former.Load() {
 			present = s.clock.now
 		}
-		at := max(c.At, present, r.entry.CustodySince)
+		at := max(c.At, r.entry.CustodyTime(present))
+		if s.before4.Load() {
+			at = max(at, r.entry.CustodySince)
+		}
 		if at > present+ClockLead || DueCustodian(r.entry.Owner, r.slot.legsIn(s.rules.Load().regions), at) != party {
 			return because(WrongState, "custody is not due to pass to %s", party)
 		}

@@ -1,10 +1,11 @@
 package index
 
-// This file keeps the time by which history and timelines date changes. Pool time will not do, since it
-// trails when in doubt, and an amendment can put it back to a time that has truly passed.
+// This file keeps the time by which history and timelines date changes, and says when it cannot be trusted.
 //
-// The date follows the present. It stands still while the pool's clocks allow a much later time,
-// and goes back only once they have shown that it had run ahead.
+// A change took effect after the reading before it in the log, and before a majority had heard the reading
+// after it. It is dated by the first, which is the present. That can be far out in three ways: the log
+// stalls in between, the clocks disagree, or the present leaps. Each begins a period of doubt. The period
+// keeps its history unless a change waited out a stall, or the present leapt after a change.
 
 import (
 	"iter"
@@ -12,43 +13,65 @@ import (
 )
 
 const (
-	// maxSetBacks is far more than the amendments of any pool's life.
+	// maxSetBacks is far more than any pool's life has.
 	maxSetBacks = 1 << 16
 	turnEvery   = 60 * second
+	// longestGap is how long after its date a change may take effect, before history says that it does not know.
+	longestGap = 2 * second
+	// leastDoubt is how long a period of doubt lasts at least, in run time, so that a clock which flickers cuts few pages.
+	leastDoubt = second
 )
 
 type dating struct {
-	// at is the date, or zero before the first reading in this edition.
-	at int64
-	// doubted is set while the true time may be far from at, and doubtedAt is the cursor at which that began.
-	doubted   bool
-	doubtedAt uint64
-	// quietUntil is, while doubted, the latest time that the clocks allowed before the first change.
-	quietUntil int64
+	// at is the date, and began the date at which the period began. Both are zero before the first reading.
+	at, began int64
+	// doubted is set in a period of doubt, which began at the cursor doubtedAt and the run time doubtedSince.
+	// broken is set once its dates have proved wrong.
+	doubted, broken bool
+	doubtedAt       uint64
+	doubtedSince    int64
+	// seen is the cursor at the last reading.
+	seen    uint64
+	waiting unheard
 	// setBacks are the times to which the date has gone back, in the order in which it did. The list is never edited.
 	setBacks []int64
-	// turns are the present command's, and no part of the state.
-	turns []Turn
-	// heard and heardBy are the present command's too, if it is a reading: see Listener.
-	heard, heardBy int64
+	// quietUntil is 280435f's: see date3.
+	quietUntil int64
+
+	// The rest are the present command's, and no part of the state. heard is for a Listener, and leaptFrom for a Waker.
+	turns            []Turn
+	heard, leaptFrom int64
+}
+
+// unheard stands for the changes that no majority is yet known to have applied. It is zero if there are none.
+type unheard struct {
+	// first and last are the earliest possible time at the first and the last of them, and date is the first one's date.
+	first, last, date int64
 }
 
 func (d *dating) fields(k *codec) {
 	number(k, &d.at)
 	k.flag(&d.doubted)
 	number(k, &d.doubtedAt)
-	if d.doubted {
+	if k.before4 && d.doubted {
 		number(k, &d.quietUntil)
 	}
 	list(k, &d.setBacks, maxSetBacks, func(to *int64) { number(k, to) })
+	if !k.before4 {
+		k.flag(&d.broken)
+		number(k, &d.seen)
+		for _, t := range []*int64{&d.began, &d.doubtedSince, &d.waiting.first, &d.waiting.last, &d.waiting.date} {
+			number(k, t)
+		}
+	}
 }
 
-// Turn ends one period of history and begins the next. There is one in each minute, one at each end of a leap or a doubt, and one at an upgrade.
+// Turn ends one period of history and begins the next. There is one in each minute, and one at each end of a doubt.
 type Turn struct {
-	// Before is the date until now, and At the new one.
-	Before, At int64
-	// Broken says that the dates of the period that ends cannot be trusted.
-	Broken bool
+	// Began is a date in the minute in which the period that ends began, and At is the date at which the next one does.
+	Began, At int64
+	// Until is At, or the earlier date from which the period that ends cannot be trusted. It is zero if none of it can.
+	Until int64
 	// SetBacks is what Index.SetBacks gives in the period that begins.
 	SetBacks []int64
 	// Open has the entries that are in force, after the change Cursor.
@@ -63,126 +86,166 @@ type Timekeeper interface {
 	Turned(Turn)
 }
 
+// Waker is an Observer that must know of outages.
+type Waker interface {
+	Observer
+	// Leapt says that the present has leapt ahead. It comes before any command is judged by the new time.
+	Leapt(from, to int64)
+}
+
 // Listener is an Observer that must know by when changes had taken effect. Their dates say only how early that can have been.
 type Listener interface {
 	Observer
-	// Heard says that by some time a majority had applied the log up to a reading that brought this present.
-	Heard(present, by int64)
+	// Heard says that by some time a majority had applied the log up to a reading that brought this Index.Earliest.
+	Heard(earliest, by int64)
 }
 
-// Heard is the latest present that a majority had heard before they sent their last readings.
+// Heard is the latest Earliest that a majority had heard before they sent their last readings.
 // It is zero from a snapshot until the next reading.
 func (x *Index) Heard() int64 { return x.state.Load().shownHeard.Load() }
 
-// noteHeard follows a reading.
-func (s *state) noteHeard() {
-	members, d := s.rules.Load().charter, &s.clock.dating
-	d.heard = s.freshWatches(members).ranked(func(w *watch) int64 { return w.last.Heard }).reachedBy(members.Majority())
-	d.heardBy = max(s.present(), s.clock.wanted)
-	if s.former.Load() { // Those readings do not say.
-		d.heard = s.present()
-	}
+func (s *state) heardByMajority() int64 {
+	members := s.rules.Load().charter
+	return s.recentWatches(members).ranked(func(w *watch) int64 { return w.last.Heard }).reachedBy(members.Majority())
 }
 
-func (s *state) dated() int64 {
-	if s.clock.dating.at == 0 {
-		return s.clock.now
-	}
-	return s.clock.dating.at
-}
-
-// date follows a reading, before which the date was before.
-func (s *state) date(before int64) {
-	t, d, now := &s.clock, &s.clock.dating, s.present()
-	switch {
-	case s.former.Load():
-		if t.now/turnEvery > before/turnEvery {
-			s.turn(before, t.now, false)
-		}
-		return
-	case t.wanted > t.now+ClockLead && !t.disputed, !s.heardSinceSetBack():
-		return // The next readings settle it, and no node proposes a write until they have.
-	case max(t.wanted, t.latest) > now+ClockLead:
-		if !d.doubted {
-			d.at, d.doubted, d.doubtedAt = before+1, true, s.cursor
-			s.turn(before, d.at, false)
-		}
-		if s.cursor == d.doubtedAt {
-			d.quietUntil = max(t.wanted, t.latest)
-		}
+// date follows a reading, before which the clock was as was.
+func (s *state) date(was *clock) {
+	t, d := &s.clock, &s.clock.dating
+	d.heard = s.heardByMajority()
+	if t.now == 0 {
 		return
 	}
-	doubted, upgraded := d.doubted, d.at == 0 && before != 0
-	d.at, d.doubted = max(before, now), false
+	moving := s.noteChanges(was)
+	stalled := d.waiting.date != 0 && t.present > d.waiting.date+longestGap
+	leapt := was.now != 0 && t.presentLeaptFrom(was)
+	if leapt && t.present > was.present {
+		d.leaptFrom = was.present
+	}
+	earliest, latest := s.dateBounds()
+	unsure := stalled || leapt || latest > earliest
+	if unsure && !d.doubted {
+		s.beginDoubt()
+	}
+	d.broken = d.broken || stalled || leapt && s.cursor != d.doubtedAt
 	switch {
-	case now < before-ClockLead:
-		d.at, d.setBacks = now, append(slices.Clip(d.setBacks), now)
-		s.turn(before, now, true)
-		s.redate(now)
-	case doubted:
-		d.at = max(before+1, now)
-		// The changes came after those clocks were read, and before now. If the two agree, that dates them.
-		broken := s.cursor != d.doubtedAt
-		if broken && d.quietUntil <= now+ClockLead && now <= d.quietUntil+ClockLead {
-			d.at, broken = max(d.at, min(d.quietUntil+1, now+ClockLead)), false
+	case d.doubted && (unsure || s.runTime() < d.doubtedSince+leastDoubt):
+		d.at = t.present
+	case d.doubted:
+		s.endDoubt()
+	default:
+		d.at = max(d.at, t.present)
+		if moving && d.at/turnEvery > d.began/turnEvery { // A page that has ended could not be cut short for a stall.
+			s.turn(Turn{Began: d.began, Until: d.at, At: d.at})
 		}
-		s.turn(before, d.at, broken)
-	case now > before+alarmingGap && before != 0: // If the leap proves false, what came before it is still true.
-		s.turn(before, before+1, false)
-		s.turn(before+1, now, false)
-	case upgraded: // A snapshot of an earlier release has none of its minute, so no node may have seen all of this one.
-		d.at = max(before+1, now)
-		s.turn(before, d.at, false)
-	case now/turnEvery > before/turnEvery:
-		s.turn(before, now, false)
 	}
 }
 
-// heardSinceSetBack is false while the present is only the time that an amendment named.
-func (s *state) heardSinceSetBack() bool { return s.clock.latest != 0 }
+// noteChanges brings waiting up to date. It reports false if changes wait, and this reading does not show the log moving.
+func (s *state) noteChanges(was *clock) (moving bool) {
+	d, w := &s.clock.dating, &s.clock.dating.waiting
+	if s.cursor != d.seen {
+		if w.date == 0 {
+			w.first, w.date = was.earliest, d.at
+		}
+		d.seen, w.last = s.cursor, was.earliest
+	}
+	switch {
+	case d.heard > w.last || w.date == 0:
+		*w = unheard{}
+	case d.heard > w.first:
+		w.first, w.date = d.heard, min(w.date+d.heard-w.first, d.at)
+	default:
+		return false
+	}
+	return true
+}
 
-func (s *state) turn(before, at int64, broken bool) {
+// dateBounds returns the present twice, unless the clocks disagree by over ClockLead. One slow clock is no disagreement.
+func (s *state) dateBounds() (earliest, latest int64) {
+	members, present := s.rules.Load().charter, s.present()
+	clocks := s.recentWatches(members).ranked(reading)
+	earliest = max(s.clock.earliest, clocks.reachedBy(max(members.Majority(), len(clocks)-1)))
+	if earliest >= present-ClockLead && s.latestPossible() <= present+ClockLead {
+		return present, present
+	}
+	return min(earliest, present), s.latestPossible()
+}
+
+// beginDoubt ends the period, so that what it has dated stands whatever comes of the doubt.
+// Changes that still wait may yet prove to have waited out a stall, so the period is cut short at the first.
+func (s *state) beginDoubt() {
 	d := &s.clock.dating
-	open, cursor := s.all()
-	d.turns = append(d.turns, Turn{Before: before, At: at, Broken: broken, SetBacks: d.setBacks, Open: open, Cursor: cursor})
+	turn := Turn{Began: d.began, Until: d.at + 1, At: d.at + 1}
+	if d.waiting.date != 0 {
+		turn.Until = d.waiting.date
+	}
+	s.turn(turn)
+	d.doubted, d.doubtedAt, d.doubtedSince = true, s.cursor, s.runTime()
+}
+
+func (s *state) endDoubt() {
+	d, now := &s.clock.dating, s.present()
+	d.at = max(now, d.began+1)
+	if now < d.began-ClockLead && len(d.setBacks) < maxSetBacks { // The date had run ahead before the doubt began.
+		d.at, d.broken, d.setBacks = now, true, append(slices.Clip(d.setBacks), now)
+	}
+	turn := Turn{Began: d.began, Until: d.at, At: d.at}
+	if d.broken {
+		turn.Until = 0
+	}
+	d.doubted, d.broken = false, false
+	s.turn(turn)
+}
+
+func (s *state) turn(turn Turn) {
+	d := &s.clock.dating
+	turn.SetBacks = d.setBacks
+	turn.Open, turn.Cursor = s.all()
+	d.turns = append(d.turns, turn)
+	if !s.before4.Load() {
+		d.began = turn.At
+	}
 }
 
 func (x *Index) tellTurns(s *state) {
-	for _, turn := range s.clock.dating.turns {
-		for _, o := range x.observers {
-			if keeper, ok := (*o).(Timekeeper); ok {
+	d := &s.clock.dating
+	for _, o := range x.observers {
+		if keeper, ok := (*o).(Timekeeper); ok {
+			for _, turn := range d.turns {
 				keeper.Turned(turn)
 			}
 		}
-	}
-	d := &s.clock.dating
-	for _, o := range x.observers {
-		if d.heard == 0 {
-			break
-		} else if listener, ok := (*o).(Listener); ok {
-			listener.Heard(d.heard, d.heardBy)
+		if waker, ok := (*o).(Waker); ok && d.leaptFrom != 0 {
+			waker.Leapt(d.leaptFrom, s.present())
+		}
+		if listener, ok := (*o).(Listener); ok && d.heard != 0 {
+			listener.Heard(d.heard, max(s.present(), s.clock.wanted))
 		}
 	}
-	d.turns, d.heard, d.heardBy = nil, 0, 0
+	d.turns, d.heard, d.leaptFrom = nil, 0, 0
 }
 
 // Dated returns the date of the changes that an Observer is being told of, and only an Observer may call it.
-// While the time is in doubt, it returns the earliest and the latest that it can be.
+// While the clocks disagree, it returns the earliest and the latest that it can be.
 func (x *Index) Dated() (earliest, latest int64) {
 	s := x.state.Load()
-	if s.clock.dating.doubted {
-		return s.present(), max(s.present(), s.clock.wanted, s.clock.latest)
+	switch {
+	case s.before4.Load():
+		return s.dated3()
+	case s.clock.dating.doubted:
+		return s.dateBounds()
 	}
-	return s.dated(), s.dated()
+	return s.clock.dating.at, s.clock.dating.at
 }
 
-// Recorded is Dated for history, which needs one time. One from a period of doubt is good unless its Turn is Broken.
+// Recorded is Dated for history, which needs one time. It is good if it is before the next Turn's Until.
 func (x *Index) Recorded() int64 {
 	s := x.state.Load()
-	if d := &s.clock.dating; d.doubted {
-		return max(d.at, d.quietUntil)
+	if s.before4.Load() {
+		return s.recorded3()
 	}
-	return s.dated()
+	return s.clock.dating.at
 }
 
 // SetBacks returns the times to which the date has gone back, because the pool's clocks had run ahead.

@@ -16,6 +16,6 @@ func TestAPeriodOfHistoryBeginsAtAnUpgradeHoweverShortItsStop(t *testing.T) {
 		}
 	}
 	require.Len(t, c.turns, 1)
-	require.False(t, c.turns[0].Broken)
+	require.Equal(t, c.turns[0].At, c.turns[0].Until)
 	require.InDelta(t, stopped, c.turns[0].At, 2)
 }

@@ -26,7 +26,7 @@ func (c *Stray) prepare(s *state, party string) step {
 		if v := r.entry.checkWatcher(party); v != nil {
 			return v
 		}
-		if !r.entry.underWay(s.present() + HazardLife) {
+		if !r.entry.underWay(s.mayBe(s.present()) + HazardLife) {
 			return because(WrongState, "the plan begins in over %d minutes, and the drone has not reported from the air: "+
 				"if it has taken off, report its position first", HazardLife/(60*second))
 		}

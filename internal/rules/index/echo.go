@@ -50,7 +50,7 @@ var echoSeed = maphash.MakeSeed()
 
 // NoteEcho remembers a verdict that party had at seq.
 func (x *Index) NoteEcho(party string, e Echo, seq uint64) {
-	m, now := x.echoes.of(party), x.Now()
+	m, now := x.echoes.of(party), x.RunTime()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if n := len(m.newer); n == 0 || n >= mostEchoes || n >= leastEchoes && now-m.opened >= echoLife {

@@ -99,6 +99,9 @@ func (s *state) migrateTo(target edition) {
 		if format == 3 {
 			s.takeOverDrones()
 		}
+		if format == 4 {
+			s.takeOverClock()
+		}
 	}
 }
 

@@ -210,7 +210,7 @@ type Entry struct {
 	Notice *Notice
 	// StateSince is when State was set.
 	StateSince int64
-	// CustodySince is when custody last passed, or zero. It never goes back.
+	// CustodySince is when custody last passed, or zero. It goes back only if the present has.
 	CustodySince int64
 	// Expires is the end of the plan, or of the flight's latest hazard if that is later.
 	Expires int64

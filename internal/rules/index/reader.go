@@ -46,7 +46,7 @@ func (r *Reader) Check(party string, c *Commit) (*Verdict, error) {
 	if v := dry.checkPlan(); v != nil {
 		return v, nil
 	}
-	if v := cmp.Or(dry.checkRights(s, party, old), dry.checkTimes(s.shownNow.Load()), dry.checkHoldsDrone(old, present)); v != nil {
+	if v := cmp.Or(dry.checkRights(s, party, old), dry.checkTimes(s.shownNow.Load(), present), dry.checkHoldsDrone(old, present)); v != nil {
 		return v, nil
 	}
 	return result(r, r.judge(&filing{Commit: dry, party: party}, old, present).about(old))

@@ -6,133 +6,104 @@ import (
 	"github.com/airpact/airpact/internal/rules/charter"
 )
 
-// This file moves the times of clock.go as readings come. There are two kinds of evidence.
+// This file moves the times of clock.go as readings come, by one rule: any clock may start
+// protection, but only stopwatches or a quorum of clocks end it. journal/three-times.md says why.
 //
-// Stopwatches show how much time has passed, whatever the clocks say. Pool time and the present
-// follow the second-fastest, so that one false stopwatch counts for nothing.
-//
-// Clocks alone can show how long the pool was switched off. Pool time never passes a majority's,
-// and goes to a time that at most one provider disputes. A move of over ClockLead is a leap, and
-// needs more:
-//
-//   - A majority must have been heard since it was called for. No round passes while the
-//     pool is stopped, so readings from before the stop still look fresh.
-//   - If two providers object, by reading an earlier time or by having seen their own clocks jump,
-//     the leap is disputed. From then on a silent provider counts against it, so an objection
-//     does not lapse because a seat has crashed. It ends once no majority's last readings want a leap.
+// A reading is recent for a few rounds. No round passes while the pool is stopped, so the last reading
+// of a provider that has not come back is recent too. What gives it away is that other providers'
+// readings have broken off since. A recent reading is current until two providers' have.
 
-// slowestStopwatch is how many units a stopwatch must measure to be docked one, while it is ahead of
-// a majority's clocks. That is 200 parts in a million, which is more than a crystal gains.
+// slowestStopwatch is how many units a stopwatch must measure to be docked one, while it is ahead
+// of any clock. That is 200 parts in a million, which is more than a crystal gains.
 const slowestStopwatch = 5000
 
-// hear takes in one reading, and moves the pool's times as far as the rules allow.
-func (s *state) hear(party string, c *Clock) {
-	members := s.rules.Load().charter
-	s.accounts[party].watch.take(c, s, len(members.Providers))
-	fresh, majority := s.freshWatches(members), members.Majority()
-	if len(fresh) < majority {
-		return
-	}
-	clocks, t := fresh.ranked(reading), &s.clock
-	if clocks.reachedBy(majority) > t.wanted+ClockLead {
-		t.askedAt = s.seq
-	}
-	t.wanted = clocks.reachedBy(majority)
-	measured := min(clocks.reachedBy(1), fresh.ranked(func(w *watch) int64 { return w.counted }).reachedBy(min(2, majority)))
-	agreed := clocks.reachedBy(max(majority, len(fresh)-1))
-	switch {
-	case t.now == 0:
-		agreed = t.wanted // A new pool has nothing to free.
-	case t.wanted <= t.now+ClockLead && measured <= s.present()+ClockLead:
-		t.askedAt, t.disputed = 0, t.disputed && s.lastReadings(members).reachedBy(majority) > t.now+ClockLead
-	default:
-		var heard bool
-		if agreed, heard = s.weighLeap(members, fresh); !heard {
-			return
-		}
-	}
-	if to := max(agreed, min(t.wanted, measured)); to > t.now {
-		t.now, t.steady = to, t.steady+min(to-t.now, hour)
-	}
-	t.present = max(t.present, t.now, measured)
-	told, uncontradicted := fresh.ranked(believed), len(fresh)-majority+1
-	t.latest, t.utmost = told.reachedBy(max(min(2, majority), uncontradicted)), told.reachedBy(max(1, uncontradicted))
+// leapQuorum is how many clocks must read a time that no stopwatch has measured, before sky is freed by it.
+// That is one more than a majority, so four of five, but never so many that one provider can hold time back.
+func leapQuorum(members *charter.Charter) int {
+	return max(members.Majority(), min(members.Majority()+1, len(members.Providers)-1))
 }
 
-// weighLeap returns the time that the clocks agree on while a leap is wanted.
-// heard is false until enough of them have been read since it was called for.
-func (s *state) weighLeap(members *charter.Charter, fresh watches) (agreed int64, heard bool) {
-	t, majority, all := &s.clock, members.Majority(), len(members.Providers)
-	if t.askedAt == 0 {
-		t.askedAt = s.seq
+// hear takes in one reading, and moves the pool's times as far as the rule allows.
+func (s *state) hear(party string, c *Clock) {
+	members, t := s.rules.Load().charter, &s.clock
+	s.take(party, c, members)
+	recent, majority := s.recentWatches(members), members.Majority()
+	if len(recent) < majority {
+		return
 	}
-	clocks := fresh.ranked(reading)
-	since := slices.DeleteFunc(slices.Clone(fresh), func(w *watch) bool { return w.seq < t.askedAt })
-	objections := 0
-	for _, w := range since {
-		if w.jumped || w.last.Now < t.wanted-ClockLead {
-			objections++
-		}
+	two := min(2, majority) // One provider's word counts for nothing, unless it is the whole pool.
+	broke := recent.ranked(brokeAt).reachedBy(two)
+	current := recent.since(broke).ranked(reading)
+	clocks := recent.ranked(reading)
+	t.wanted = clocks.reachedBy(majority)
+
+	measured := min(recent.ranked(counted).reachedBy(two), clocks.reachedBy(1))
+	// The first provider back from a stop must not make a quorum with readings from before it.
+	together := recent.since(max(broke, brokeAt(&s.accounts[party].watch))).ranked(reading)
+	agreed := together.reachedBy(leapQuorum(members))
+	if t.now == 0 {
+		agreed = t.wanted // A new pool has nothing to free.
 	}
-	t.disputed = t.disputed || objections >= 2
-	counted := len(fresh)
-	if t.disputed {
-		counted = all
+	if gain := max(measured, agreed) - t.earliest; gain > 0 {
+		t.earliest, t.steady = t.earliest+gain, t.steady+min(gain, longestStep)
 	}
-	agreed = min(clocks.reachedBy(max(majority, counted-1)), since.ranked(reading).reachedBy(majority))
-	unanimous := clocks.reachedBy(all)
-	return max(agreed, unanimous), len(since) >= majority || unanimous > t.now+ClockLead
+	t.now = max(t.now, min(t.earliest, t.wanted))
+
+	middle := max(t.earliest, clocks.reachedBy(len(recent)/2+1))
+	if middle > t.present || middle < t.present-ClockLead {
+		t.present = middle
+	}
+
+	uncontradicted := len(current) - majority + 1
+	latest, utmost := current.reachedBy(max(two, uncontradicted)), current.reachedBy(max(1, uncontradicted))
+	if len(current) < majority { // Too few have been heard to take back what others read.
+		latest, utmost = max(latest, t.latest), max(utmost, t.utmost)
+	}
+	t.latest, t.utmost = latest, utmost
 }
 
 // take makes c the provider's latest reading.
-func (w *watch) take(c *Clock, s *state, providers int) {
-	if passed := c.Elapsed - w.last.Elapsed; c.Stopwatch == w.last.Stopwatch && w.last.Now != 0 {
-		w.jumped = w.jumped || c.Now > w.last.Now+passed+ClockLead
-		if w.counted > s.clock.wanted {
-			passed -= passed / slowestStopwatch
-		}
+func (s *state) take(party string, c *Clock, members *charter.Charter) {
+	w := &s.accounts[party].watch
+	passed, restarted := c.Elapsed-w.last.Elapsed, c.Stopwatch != w.last.Stopwatch
+	if restarted || max(passed, c.Now-w.last.Now, w.last.Now-c.Now) > ClockLead {
+		w.brokeAt = s.seq
+	}
+	switch recent := s.recentWatches(members); {
+	case restarted || w.last.Now == 0:
+		w.counted = 0
+	case len(recent) > 0 && w.counted > recent.ranked(reading)[0]:
+		w.counted += passed - passed/slowestStopwatch
+	default:
 		w.counted += passed
-	} else {
-		w.counted, w.jumped = 0, false
 	}
 	// The count starts from what the node had heard when it read its stopwatch. If it started
-	// from the present at the reading's turn, the reading's wait in a queue would be counted twice.
-	w.counted = min(max(w.counted, min(c.Heard, s.present()), 0), lastTime)
-	w.jumped = w.jumped && c.Now > s.present()+ClockLead
+	// from the time at the reading's turn, the reading's wait in a queue would be counted twice.
+	w.counted = min(max(w.counted, min(c.Heard, s.clock.earliest), 0), lastTime)
 	w.last, w.heard, w.seq = *c, true, s.seq
 	// A minority that sends readings without pause ends a round with each of the
 	// others' readings. Even then, no provider's next one is this many rounds away.
-	w.roundsLeft = providers + 1
+	w.roundsLeft = len(members.Providers) + 1
 }
 
 func reading(w *watch) int64 { return w.last.Now }
-
-// believed is a provider's reading, unless its own stopwatch contradicts that.
-func believed(w *watch) int64 {
-	if w.jumped {
-		return w.counted
-	}
-	return w.last.Now
-}
+func counted(w *watch) int64 { return w.counted }
+func brokeAt(w *watch) int64 { return int64(w.brokeAt) }
 
 type watches []*watch
 
-func (s *state) freshWatches(members *charter.Charter) (fresh watches) {
+func (s *state) recentWatches(members *charter.Charter) (recent watches) {
 	for i := range members.Providers {
 		if w := &s.accounts[members.Providers[i].ID].watch; w.roundsLeft > 0 {
-			fresh = append(fresh, w)
+			recent = append(recent, w)
 		}
 	}
-	return fresh
+	return recent
 }
 
-// lastReadings includes those of providers that have since fallen silent.
-func (s *state) lastReadings(members *charter.Charter) ranking {
-	var all watches
-	for i := range members.Providers {
-		all = append(all, &s.accounts[members.Providers[i].ID].watch)
-	}
-	return all.ranked(reading)
+// since returns those whose last reading is at a Seq or after it.
+func (ws watches) since(seq int64) watches {
+	return slices.DeleteFunc(slices.Clone(ws), func(w *watch) bool { return int64(w.seq) < seq })
 }
 
 // ranking is one time for each of some providers, the earliest first.

@@ -4,23 +4,21 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/base/known"
-	"github.com/airpact/airpact/internal/rules/charter"
 )
 
 func (s *seats) requirePresent() {
 	require.InDelta(s.t, s.truth-second/2, s.Present(), float64(second/2))
 }
 
-func TestAnObjectionToALeapOutlivesItsSeat(t *testing.T) {
+func TestThreeFastClocksMakeNoLeapOnceTheRightOnesAreDown(t *testing.T) {
 	for _, restarted := range []bool{false, true} {
 		s := newSeats(t)
 		s.skew(year, "a", "b", "c")
-		if restarted { // Their stopwatches then show no jump.
+		if restarted {
 			s.start("a", "b", "c")
 		}
 		s.run(5 * second)
@@ -34,18 +32,22 @@ func TestAnObjectionToALeapOutlivesItsSeat(t *testing.T) {
 	}
 }
 
-func TestClocksThatAreSeenToJumpMoveNothingWhileTheOthersAreDown(t *testing.T) {
+func TestClocksThatJumpWhileTheOthersAreDownMoveThePresentOnlyUntilTheyAreCorrected(t *testing.T) {
 	s := newSeats(t)
 	s.stop("d", "e")
 	s.run(5 * second)
 	s.skew(year, "a", "b", "c")
 	s.run(minute)
 	s.requireOnTime()
-	require.Less(t, s.state.Load().clock.latest, s.truth+second)
 	require.Contains(t, s.TimeAlarm(), "ahead of pool time")
+	s.skew(0, "a", "b", "c")
+	s.run(second)
+	s.requirePresent()
+	require.LessOrEqual(t, s.state.Load().latestPossible(), s.truth)
+	require.Empty(t, s.TimeAlarm())
 }
 
-func TestKnownIssueThreeClocksThatComeBackWrongEndReservations(t *testing.T) {
+func TestThreeClocksThatComeBackWrongEndNoReservation(t *testing.T) {
 	s := newSeats(t)
 	f := s.file("d", flight("f", pad(0, hour)))
 	s.stop("d", "e")
@@ -53,34 +55,54 @@ func TestKnownIssueThreeClocksThatComeBackWrongEndReservations(t *testing.T) {
 	s.skew(year, "a", "b", "c")
 	s.start("a", "b", "c")
 	s.run(5 * second)
+	require.Same(t, f, s.Get(f.ID))
+}
+
+// The log is that of a pool that was switched off for a year, and came back with one provider down.
+func TestKnownIssueFourClocksThatAreWrongAlikeEndReservations(t *testing.T) {
+	s := newSeats(t)
+	f := s.file("d", flight("f", pad(0, hour)))
+	s.stop("e")
+	s.skew(year, "a", "b", "c", "d")
+	s.start("a", "b", "c", "d")
+	s.run(5 * second)
 	known.Issue(t, !s.Get(f.ID).State.Closed(), "the flight ended an hour early")
 }
 
-func TestAnAmendmentLetsADisputedLeapBeTaken(t *testing.T) {
-	s := newSeats(t)
-	s.stop("d", "e")
-	s.truth += hour // The machines sleep, and their stopwatches with them.
-	for _, party := range parties {
-		s.started[party] += hour
+func TestThreeFastClocksEndNothingHoweverLateARightOneIs(t *testing.T) {
+	for _, delay := range []int64{second / 2, 2 * second, minute} {
+		s := newSeats(t)
+		f := s.file("d", flight("f", pad(0, hour)))
+		s.truth += 4 * second // The log takes no readings without a majority.
+		s.skew(24*hour, "a", "b", "c")
+		s.start("a", "b", "c")
+		s.down["e"] = true
+		s.run(delay)
+		s.down["e"] = false
+		s.run(5 * second)
+		require.Same(t, f, s.Get(f.ID))
 	}
-	sleeper := func(party string) *Clock {
-		c := s.reading(party)
-		c.Stopwatch -= uint64(hour)
-		return c
-	}
-	run := func() {
-		for range 20 {
-			s.truth += readingEvery
-			for _, party := range parties[:3] {
-				s.must(Done, party, sleeper(party))
+}
+
+// Their last readings are from before the outage, and still recent.
+func TestProvidersThatStayDownDoNotContradictTheRightClocksAfterAnOutage(t *testing.T) {
+	for _, order := range [][]string{{"a", "b", "c"}, {"b", "a", "c"}, {"b", "c", "a"}, {"c", "a", "b"}} {
+		for _, slow := range [][]string{{"a"}, {"a", "b"}} {
+			s := newSeats(t)
+			s.truth += 2 * minute
+			s.skew(-2*minute, slow...)
+			s.start(order...)
+			s.stop("d", "e")
+			for _, party := range order {
+				s.must(Done, party, s.reading(party))
+			}
+			for range 12 {
+				s.reload()
+				require.Greater(t, s.state.Load().latestPossible(), s.truth-second, order)
+				s.run(readingEvery)
 			}
 		}
 	}
-	run()
-	require.Less(t, s.Now(), s.truth-hour)
-	s.must(Done, "a", s.amendment(func(c *charter.Charter) { c.TimeSetBackTo = time.UnixMicro(s.truth).UTC() }))
-	run()
-	s.requireOnTime()
 }
 
 func TestReadingsFromBeforeAStopDoNotJoinThoseFromAfterIt(t *testing.T) {
@@ -98,6 +120,10 @@ func TestReadingsFromBeforeAStopDoNotJoinThoseFromAfterIt(t *testing.T) {
 				s.must(Done, party, s.reading(party))
 			}
 			s.run(3 * second)
+			require.LessOrEqual(t, s.Now(), s.truth)
+			s.skew(0, parties...)
+			s.start("a")
+			s.run(second)
 			s.requireOnTime()
 		}
 	}
@@ -174,6 +200,23 @@ func TestCustodyPassesWhilePoolTimeStandsStill(t *testing.T) {
 	require.Equal(t, "b", s.must(Done, "b", &Handoff{ID: f.ID, At: s.Present()}).Entry.Custodian)
 }
 
+func TestCustodyThatPassedInALeapPassesAgainOnceThePresentIsBack(t *testing.T) {
+	s := newSeats(t)
+	f := s.fly("a", flight("f", pad(0, 10*minute), disc(stripM+1000, 1000, 30, 10*minute, 20*minute), disc(2*stripM+1000, 1000, 30, 20*minute, 2*hour)))
+	handoff := func(want Outcome, party string) { s.must(want, party, &Handoff{ID: f.ID, At: s.Present()}) }
+	s.skew(hour, "a", "b", "c")
+	s.run(second)
+	handoff(Done, "c")
+	s.skew(0, "a", "b", "c")
+	s.run(second)
+	handoff(WrongState, "b")
+	handoff(Done, "a")
+	s.run(10 * minute)
+	handoff(WrongState, "c")
+	handoff(Done, "b")
+	require.NoError(t, s.Verify())
+}
+
 // Any providers stop, the pool stops with them, and readings wait through the stop. At most
 // two clocks are wrong at any moment, but which two keeps changing.
 func TestTwoWrongClocksNeverMovePoolTimeWhateverElseIsDown(t *testing.T) {
@@ -197,7 +240,7 @@ func TestTwoWrongClocksNeverMovePoolTimeWhateverElseIsDown(t *testing.T) {
 				for _, party := range running {
 					s.truth += readingEvery / int64(len(running))
 					s.must(Done, party, s.reading(party))
-					require.LessOrEqual(t, s.Present(), s.truth, "seed %d", seed)
+					require.LessOrEqual(t, max(s.Now(), s.Earliest()), s.truth, "seed %d", seed)
 				}
 			}
 		}

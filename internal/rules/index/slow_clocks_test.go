@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/rules/charter"
 )
 
@@ -20,7 +19,7 @@ func afterAnOutage(t *testing.T, slow, down []string) (*seats, int64) {
 	s.start(parties...)
 	s.stop(down...)
 	s.run(5 * second)
-	require.Less(t, s.Present(), s.truth-outage/2)
+	require.Less(t, s.Now(), s.truth-outage/2)
 	return s, s.truth - t0
 }
 
@@ -45,7 +44,7 @@ func TestADroneKeepsItsSkyWhileSlowClocksHoldThePresentBack(t *testing.T) {
 
 			hovering := s.fly("a", flight("h", disc(9000, 1000, 30, now+minute, now+hour)))
 			s.must(Done, "a", reportOf(hovering, 9000, 1000, 50, s.Present()-t0))
-			s.must(Deferred, "b", s.fresh(flight("i", disc(9000, 1000, 5, now, now+30*second))))
+			s.must(want, "b", s.fresh(flight("i", disc(9000, 1000, 5, now, now+30*second))))
 		})
 	}
 }
@@ -77,8 +76,7 @@ func TestAClockThatIsSecondsFastKeepsOnlyPlansThatFollowAHoldClosely(t *testing.
 	s.must(Created, "b", s.fresh(next))
 }
 
-// Its hold was dated by the present, which leaps past it.
-func TestKnownIssueCorrectingSlowClocksFreesAHeldPlace(t *testing.T) {
+func TestCorrectingTwoSlowClocksOfFiveFreesNoHeldPlace(t *testing.T) {
 	s, now := afterAnOutage(t, []string{"d", "e"}, nil)
 	f := s.fly("a", flight("f", disc(9000, 1000, 30, now+hour, now+2*hour)))
 	s.must(Done, "a", reportOf(f, 9000, 1000, 50, s.Present()-t0))
@@ -86,7 +84,7 @@ func TestKnownIssueCorrectingSlowClocksFreesAHeldPlace(t *testing.T) {
 	s.run(5 * second)
 	s.requireOnTime()
 	got := s.send("b", s.fresh(flight("g", disc(9000, 1000, 5, now+10*second, now+minute)))).Outcome
-	known.Issue(t, got == Refused, "five seconds after a hovering drone's report, a rival is %v", got)
+	require.Equal(t, Refused, got)
 }
 
 func TestAFastClockThatOthersContradictKeepsNoPlanWaiting(t *testing.T) {
@@ -121,15 +119,27 @@ func TestAPlanThatMayHaveBegunIsNotFreedWhileSlowClocksHoldThePresentBack(t *tes
 	require.True(t, s.state.Load().holdsNoDrone(s.file("a", flight("g", pad(now+2*hour, now+3*hour)))))
 }
 
-// The log is the same as if the other three had come back half an hour fast.
-func TestKnownIssueTwoSlowClocksAfterAnOutageHoldThePresentBack(t *testing.T) {
-	s, now := afterAnOutage(t, []string{"d", "e"}, nil)
-	f := s.fly("a", flight("f", disc(1000, 1000, 700, now-minute, now+hour)))
-	state := s.must(Done, "a", reportOf(f, 1000, 1000, 50, s.Present()-t0)).Entry.State
-	known.Issue(t, state == Activated, "a drone inside its plan is %v", state)
+func TestTwoSlowClocksAfterAnOutageDoNotHoldThePresentBack(t *testing.T) {
+	for _, c := range []struct{ slow, down []string }{{slow: []string{"d", "e"}}, {slow: []string{"c"}, down: []string{"d", "e"}}} {
+		s, now := afterAnOutage(t, c.slow, c.down)
+		s.requirePresent()
+		f := s.fly("a", flight("f", disc(1000, 1000, 700, now-minute, now+hour)))
+		require.Equal(t, Activated, s.must(Done, "a", reportOf(f, 1000, 1000, 50, now)).Entry.State)
+	}
 }
 
-func TestADisputedLeapOutlivesARestartOfEachWrongClock(t *testing.T) {
+func TestSlowClocksLetAFlightBeDeclaredThatHasNotReported(t *testing.T) {
+	for _, c := range []struct{ slow, down []string }{
+		{slow: []string{"d", "e"}}, {slow: []string{"c"}, down: []string{"d", "e"}}, {slow: []string{"b", "c"}, down: []string{"d", "e"}},
+	} {
+		s, now := afterAnOutage(t, c.slow, c.down)
+		f := s.fly("a", flight("f", disc(9000, 1000, 30, now-minute, now+hour)))
+		require.False(t, s.state.Load().holdsNoDrone(s.file("a", flight("g", pad(now-minute, now+hour)))))
+		s.must(Done, "a", &Stray{ID: f.ID, State: Contingent})
+	}
+}
+
+func TestThreeFastClocksMakeNoLeapThroughARestartOfEach(t *testing.T) {
 	s := newSeats(t)
 	s.skew(year, "a", "b", "c")
 	s.run(5 * second)
@@ -144,9 +154,8 @@ func TestADisputedLeapOutlivesARestartOfEachWrongClock(t *testing.T) {
 
 	s.skew(0, "a", "b", "c")
 	s.run(second)
-	s.stop("d")
 	s.truth += hour
-	s.start("a", "b", "c")
+	s.start("a", "b", "c", "d")
 	s.run(5 * second)
 	s.requireOnTime()
 }

@@ -45,6 +45,7 @@ type state struct {
 	shownSeq, shownFloor              atomic.Uint64
 	shownNow, shownSteady             atomic.Int64
 	shownPresent, shownHeard          atomic.Int64
+	shownEarliest                     atomic.Int64
 	shownGap, shownLatest, shownDoubt atomic.Int64
 
 	sky sky
@@ -124,6 +125,7 @@ func newState() *state {
 func (s *state) publish() {
 	s.shownNow.Store(s.clock.now)
 	s.shownPresent.Store(s.present())
+	s.shownEarliest.Store(s.earliestPossible())
 	s.shownLatest.Store(s.clock.latest)
 	s.shownHeard.Store(s.clock.dating.heard)
 	s.shownDoubt.Store(s.clock.utmost - s.present())

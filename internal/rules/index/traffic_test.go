@@ -123,7 +123,8 @@ func (g *traffic) housekeeping() Command {
 			c.Providers[0].Region, c.Providers[1].Region = c.Providers[1].Region, c.Providers[0].Region
 		})
 	}
-	return &Clock{Now: g.Now() + r.Int64N(4*second)}
+	now := g.Now() + r.Int64N(2*second)
+	return &Clock{Now: now, Elapsed: now} // Its stopwatch vouches for the step.
 }
 
 // record makes n commands, and applies each at once.

@@ -122,7 +122,7 @@ func (s *Server) put(k kind) handler {
 		} else if err := c.decode(&in); err != nil {
 			return err
 		}
-		plan, err := readExtents(in.Extents, k, s.now())
+		plan, err := readExtents(in.Extents, k, s.earliest())
 		if err != nil {
 			return err
 		}

@@ -181,8 +181,10 @@ func (r *rig) apply(party string, command []byte) (result any) {
 }
 
 func (r *rig) setClock(now time.Time) {
-	for _, id := range providers {
-		r.apply(id, index.Encode(&index.Clock{Now: now.UnixMicro()}))
+	for range 2 { // Clocks that have jumped are read again before pool time follows.
+		for _, id := range providers {
+			r.apply(id, index.Encode(&index.Clock{Now: now.UnixMicro()}))
+		}
 	}
 }
 

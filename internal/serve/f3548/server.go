@@ -226,6 +226,9 @@ func (s *Server) poolTime() time.Time { return time.UnixMicro(s.Registry.Index()
 // now is the best guess at the true time, whatever this node's clock says.
 func (s *Server) now() time.Time { return time.UnixMicro(s.Proposer.Time()) }
 
+// earliest is the time by which something counts as past.
+func (s *Server) earliest() time.Time { return time.UnixMicro(s.Proposer.Earliest()) }
+
 // expiryTime is the later of the node's clock, which may be slow, and the pool's, which lag
 // after a stop. Either alone could let an expired token pass.
 func (s *Server) expiryTime() time.Time {

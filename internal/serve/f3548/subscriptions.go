@@ -45,7 +45,7 @@ func (s *Server) querySubscriptions(ctx context.Context, c *call) error {
 	if err != nil {
 		return err
 	}
-	found := s.Registry.Subscriptions(c.caller.Provider, c.caller.Subject, area, s.now().UnixMicro())
+	found := s.Registry.Subscriptions(c.caller.Provider, c.caller.Subject, area, s.earliest().UnixMicro())
 	if len(found) > registry.MaxResults {
 		return errTooMany
 	}

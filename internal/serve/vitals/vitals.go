@@ -28,7 +28,7 @@ var (
 	seatHeard      = describe("log_seat_heard", "Whether this node hears a seat directly. Only voters hear all.", "log", "party")
 	seatAgrees     = describe("log_seat_agrees", "Whether a seat has just signed the state that this node has or, while none is signed, is heard and votes.", "log", "party")
 	charterVersion = describe("charter_version", "The version of the charter in force.")
-	clockAhead     = describe("clock_ahead_seconds", "The node's clock minus pool time, which trails by about a quarter of a second.")
+	clockAhead     = describe("clock_ahead_seconds", "The node's clock minus the pool's present, which trails by about a quarter of a second.")
 	timeGap        = describe("pool_time_gap_seconds", "A majority's clocks minus pool time: above zero while a jump is disputed, below while pool time stands still.")
 	volumes        = describe("live_volumes", "Volumes in the index, by their owner.", "owner")
 	quotaUsed      = describe("quota_used_ratio", "The share of a quota that the node's provider uses.", "quota")
@@ -70,8 +70,8 @@ func (c Collector) collectIndex(out gauges) {
 	pact := c.Index.Charter()
 	out.set(charterVersion, float64(pact.Version))
 	out.set(timeGap, c.Index.TimeGap().Seconds())
-	if poolTime := c.Index.Now(); poolTime != 0 {
-		out.set(clockAhead, c.Now().Sub(time.UnixMicro(poolTime)).Seconds())
+	if present := c.Index.Present(); present != 0 {
+		out.set(clockAhead, c.Now().Sub(time.UnixMicro(present)).Seconds())
 	}
 	for i := range pact.Providers {
 		p := &pact.Providers[i]

@@ -189,7 +189,7 @@ func (f *filing) tether(old *Reference) *Result {
 	}
 	f.next.cleared = cmp.Or(old.cleared, old.extent.wire())
 	cleared, x := fromWire(f.next.cleared), f.next.extent
-	if !cleared.box.Grown(index.HazardReachM).Holds(x.box) || x.end > max(cleared.end, f.machine.index.Now())+hazardOverrun {
+	if !cleared.box.Grown(index.HazardReachM).Holds(x.box) || x.end > max(cleared.end, f.latest())+hazardOverrun {
 		return refuse(Invalid, "extents: off nominal, they must stay within %d m of the box round the last cleared ones, "+
 			"and end within %d minutes of those or of now", index.HazardReachM, hazardOverrun/minute)
 	}

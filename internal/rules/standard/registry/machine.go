@@ -200,6 +200,14 @@ type command struct {
 	legacy, former, before4 bool
 }
 
+// latest is the time from which a limit on how far ahead counts. Pool time, which served before format 4, may trail by a whole outage.
+func (c *command) latest() int64 {
+	if c.before4 {
+		return c.machine.index.Now()
+	}
+	return c.machine.index.Latest()
+}
+
 // prepareInIndex prepares one of the index's commands as a part of this one.
 func (c *command) prepareInIndex(part index.Command) *index.Prepared {
 	c.bill.Cover(part)

@@ -78,7 +78,7 @@ func (w *traffic) next() (party string, command []byte) {
 	switch roll := w.IntN(20); {
 	case roll < 2:
 		w.now += minute / 2
-		return party, index.Encode(&index.Clock{Now: w.now})
+		return party, index.Encode(&index.Clock{Now: w.now, Elapsed: w.now, Heard: w.index.Earliest()}) // Its stopwatch vouches for the step.
 	case roll < 5:
 		commit := &index.Commit{ID: index.ID{99, id[0]}, Basis: c.Basis, Source: index.FromRaw, Plan: w.plan(), Nonce: [16]byte(nonce)}
 		if e := w.index.Get(commit.ID); e != nil {
@@ -187,7 +187,7 @@ func busyMachine(t testing.TB) (*Machine, *traffic) {
 func TestTheHashOfAFixedLogIsFixed(t *testing.T) {
 	m, _ := busyMachine(t)
 	hash := m.state.Load().hash([32]byte{})
-	require.Equal(t, "2ebc968ca7b51f4369f1a3d2b0513d578861808e5c5d501e11d94920f411250e", hex.EncodeToString(hash[:]))
+	require.Equal(t, "319d5d846494a703d6ac31f315aaae73d09b9681ca369420ced9fc9176bfe25b", hex.EncodeToString(hash[:]))
 }
 
 func TestFormat3KnowsNeitherDownNorAnActivatedStart(t *testing.T) {
@@ -257,7 +257,7 @@ func TestATombstoneLastsAsLongAsItsSuffixCouldComeBack(t *testing.T) {
 	w, id := &traffic{rand.New(rand.NewPCG(1, 2)), m, epoch}, index.ID{1}
 	at := func(minutes int64) {
 		w.now = epoch + minutes*minute
-		for _, party := range []string{"a", "b"} {
+		for _, party := range []string{"a", "b", "a"} { // A clock that has jumped is read again before pool time follows.
 			m.run(party, index.Encode(&index.Clock{Now: w.now}))
 		}
 	}

@@ -154,7 +154,7 @@ func (c *command) putSubscription(put *wire.PutSubscription) step {
 			return tooManySubscriptions(c.party)
 		}
 		x, now := extentOf(area), c.machine.index.Now()
-		if refusal := x.settleTimes(old, min(max(put.Now, now-lateness), now+lateness)); refusal != nil {
+		if refusal := x.settleTimes(old, min(max(put.Now, now-lateness), c.latest()+lateness)); refusal != nil {
 			return refusal
 		}
 		sub := c.newSubscription(c.id, x, &wire.Subscription{Url: put.Url, Intents: put.Intents, Constraints: put.Constraints})

@@ -62,10 +62,10 @@ func (f *filing) checkSuffix(s *state, old *Reference) *Result {
 	if t := s.tombstones.get(f.id); t != nil && last == "" {
 		last = t.suffix
 	}
-	switch age := f.machine.index.Now() - suffixTime(suffix); {
-	case age >= suffixLife:
+	switch made := suffixTime(suffix); {
+	case made <= f.machine.index.Now()-suffixLife:
 		return refuse(Invalid, "requested_ovn_suffix: is too old by the pool's time")
-	case age < -suffixLife: // Pool time lags for a moment after a stop.
+	case made > f.latest()+suffixLife: // The pool's time lags for a moment after a stop.
 		return refuse(Again, "requested_ovn_suffix: is too far ahead of the pool's time")
 	}
 	return checkLater(suffix, last)
