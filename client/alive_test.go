@@ -36,7 +36,7 @@ func TestALongCallWaitsForABusyNodeAndNotForAFrozenOne(t *testing.T) {
 	for name, call := range map[string]func(context.Context, *client.Client) error{
 		"backup": func(ctx context.Context, c *client.Client) error { return c.Backup(ctx, io.Discard) },
 		"restore": func(ctx context.Context, c *client.Client) error {
-			_, err := c.Restore(ctx, strings.NewReader("records"))
+			_, err := c.Restore(ctx, strings.NewReader("records"), "proof")
 			return err
 		},
 		"import": func(ctx context.Context, c *client.Client) error {

@@ -8,14 +8,22 @@ import (
 	"time"
 )
 
-// Restored counts the records of a restored backup.
+// WaitsForRestore is what a book's LogStatus waits for while the book is closed.
+const WaitsForRestore = "a restore"
+
+// Restored says what a restore did.
 type Restored struct {
-	// Added were missing from the book.
-	Added int `json:"added"`
-	// Kept were in the book already, and stay as they were.
-	Kept int `json:"kept"`
+	// Added and LeftOut add up to the backup's records. Those left out meant something only in the old book, or belong to Expired flights.
+	Added   int `json:"added"`
+	LeftOut int `json:"left_out"`
 	// Expired are the closed flights that were left out, since they are older than the nodes' retention_days.
 	Expired int `json:"expired,omitzero"`
+	// Repeated says that this backup had filled the book already, so that nothing has changed.
+	Repeated bool `json:"repeated,omitzero"`
+	// Retired has the roles that have no built-in credential until they are rotated.
+	Retired []string `json:"retired,omitempty"`
+	// Changed has the operators whose settings were changed while the book waited. Those changes stand.
+	Changed []string `json:"changed,omitempty"`
 }
 
 // Backup copies the provider's book to w. It holds flight details and is not
@@ -40,14 +48,9 @@ func (c *Client) Backup(ctx context.Context, w io.Writer) error {
 	})
 }
 
-// Restore adds the records of a backup that the provider's book lacks. It makes
-// one attempt, which may take as long as the node keeps answering, and is safe to call again with the same backup.
-func (c *Client) Restore(ctx context.Context, backup io.Reader) (*Restored, error) {
-	return c.RestoreWithKey(ctx, backup, "")
-}
-
-// RestoreWithKey is Restore with a KeyProofHeader, which can finish a restore that has retired the provider's own credential.
-func (c *Client) RestoreWithKey(ctx context.Context, backup io.Reader, keyProof string) (*Restored, error) {
+// Restore fills the provider's book from a backup, unless the book has been used. It needs a value for KeyProofHeader, and no credential.
+// It makes one attempt, which may take as long as the node keeps answering, and is safe to call again with the same backup.
+func (c *Client) Restore(ctx context.Context, backup io.Reader, keyProof string) (*Restored, error) {
 	request := Request{Method: http.MethodPost, Path: "/v1/restore", KeyProof: keyProof}
 	at := c.pick(time.Now(), false)
 	ctx, stop := c.whileAlive(ctx, at)

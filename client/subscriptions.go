@@ -20,6 +20,8 @@ type Subscription struct {
 	ID      string    `json:"id"`
 	Area    Area      `json:"area"`
 	Expires time.Time `json:"expires"`
+	// Unconfirmed says that it came from a backup, and may have been moved or removed since. It lapses within an hour unless it is put again.
+	Unconfirmed bool `json:"unconfirmed,omitzero"`
 }
 
 // SubscriptionList is one page of the caller's subscriptions.

@@ -1,11 +1,15 @@
 package main
 
 import (
+	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
-	"net/http"
 	"os"
+	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -19,9 +23,11 @@ func backupCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "backup FILE",
 		Short: "Save a provider's book from its running nodes",
-		Long: `Save every record of a provider's book, as of one moment. The file holds flight
-details and is not encrypted. It replaces FILE only once it has been verified.`,
-		Args: cobra.ExactArgs(1),
+		Long: `Save every record of a provider's book, as of one moment. The backup holds flight
+details and is not encrypted. It replaces FILE only once it has been verified.
+FILE may be a pipe, or - for standard output. What went there is whole only if the command succeeds.`,
+		Example: "  airpact backup --dir corvid - | age -r RECIPIENT > book.backup.age",
+		Args:    cobra.ExactArgs(1),
 	}
 	return memberCommand(cmd, func(m *pool.Member, paths []string) error {
 		c, err := m.Client()
@@ -30,70 +36,142 @@ details and is not encrypted. It replaces FILE only once it has been verified.`,
 		}
 		defer c.Close()
 		var records int
-		err = durable.Replace(paths[0], func(file *os.File) (err error) {
-			if err = c.Backup(cmd.Context(), file); err == nil {
-				records, err = verifyBackup(file)
-			}
+		streamed, err := writeTo(paths[0], cmd.OutOrStdout(), func(w io.Writer) (err error) {
+			records, err = download(cmd.Context(), c, w)
 			return err
 		})
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "Saved %d records of %s in %s.\n", records, m.ID, paths[0])
+		out := cmd.OutOrStdout()
+		if streamed { // The stream may be standard output under another name.
+			out = cmd.ErrOrStderr()
+		}
+		fmt.Fprintf(out, "Saved %d records of %s in %s.\n", records, m.ID, paths[0])
 		return nil
 	})
 }
 
-const retiredAdvice = "A restore retires the provider's credential in this folder if the backup has a later one.\n" +
-	"Use a folder that has the later one, or run 'airpact rotate-credential', which needs only provider.key."
+// writeTo has fill write into a pipe or a device. It replaces a file only once fill has succeeded.
+func writeTo(path string, stdout io.Writer, fill func(io.Writer) error) (streamed bool, err error) {
+	if path == "-" {
+		return true, fill(stdout)
+	}
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		stream, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if err != nil {
+			return true, err
+		}
+		return true, errors.Join(fill(stream), stream.Close())
+	}
+	if target, err := filepath.EvalSymlinks(path); err == nil { // A link must not be replaced either.
+		path = target
+	}
+	return false, durable.Replace(path, func(file *os.File) error { return fill(file) })
+}
+
+// download copies a backup to w, and verifies it on the way.
+func download(ctx context.Context, c *client.Client, w io.Writer) (records int, err error) {
+	arrived, sent := io.Pipe()
+	fetched := make(chan error, 1)
+	go func() {
+		err := c.Backup(ctx, io.MultiWriter(w, sent))
+		_ = sent.CloseWithError(err) // It never fails.
+		fetched <- err
+	}()
+	_, records, err = book.VerifyBackup(arrived)
+	_ = arrived.CloseWithError(err) // It never fails.
+	if failure := <-fetched; failure != nil {
+		return 0, failure
+	}
+	return records, err
+}
 
 func restoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "restore FILE",
-		Short: "Add a backup's records to a provider's book",
-		Long: `Add, through the provider's running nodes, each record of a backup that its book
-lacks. Records that the book has stay as they are. It is safe to run again.
-The credentials that it adds are refused until 'airpact credentials confirm'.`,
-		Args: cobra.ExactArgs(1),
+		Use:   "restore {FILE | --no-backup}",
+		Short: "Fill a provider's new book from a backup, and open it",
+		Long: `Fill the book that 'airpact charter found-book' has started, and open it. It needs provider.key.
+It replaces the built-in credentials, and every live flight's pass and end secret. The backup's
+credentials are refused until 'airpact credentials confirm'. It is safe to run again, and
+refuses a book that is in use. FILE may be a pipe, or - for standard input, which is read into memory.`,
+		Args: cobra.MaximumNArgs(1),
 	}
-	return memberCommand(cmd, func(m *pool.Member, paths []string) error {
-		c, err := m.Client()
+	none := cmd.Flags().Bool("no-backup", false, "open the book empty, since there is no backup")
+	return memberCommand(cmd, func(m *pool.Member, paths []string) (err error) {
+		var backup io.ReaderAt
+		switch {
+		case *none == (len(paths) > 0):
+			return errors.New("name the backup, or else give --no-backup")
+		case *none:
+			backup, err = m.EmptyBackup()
+		default:
+			backup, err = openBackup(paths[0], cmd.InOrStdin())
+		}
 		if err != nil {
 			return err
 		}
-		defer c.Close()
-		file, err := os.Open(paths[0])
+		if file, isFile := backup.(io.Closer); isFile {
+			defer file.Close()
+		}
+		if _, _, err := book.VerifyBackup(io.NewSectionReader(backup, 0, math.MaxInt64)); err != nil {
+			return err
+		}
+		done, err := m.Restore(cmd.Context(), backup)
 		if err != nil {
 			return err
 		}
-		defer file.Close()
-		if _, err := verifyBackup(file); err != nil {
-			return err
-		}
-		done, err := m.Restore(cmd.Context(), c, file)
-		if client.StatusOf(err) == http.StatusUnauthorized {
-			return fmt.Errorf("%w.\n%s", err, retiredAdvice)
-		} else if err != nil {
-			return err
-		}
-		fmt.Fprintf(cmd.OutOrStdout(), "Added %d records; the book already had the other %d.\n", done.Added, done.Kept)
-		if done.Expired > 0 {
-			fmt.Fprintf(cmd.OutOrStdout(), "Left out %d closed flights that are older than the nodes' retention_days. To keep them, raise that and restore again.\n", done.Expired)
-		}
-		if ids, logins, err := unconfirmed(cmd.Context(), c); err != nil {
-			fmt.Fprintf(cmd.OutOrStdout(), "Restored credentials are refused until they are confirmed, and could not be listed: %v.\n", err)
-			if client.StatusOf(err) == http.StatusUnauthorized {
-				fmt.Fprintln(cmd.OutOrStdout(), retiredAdvice)
-			}
-		} else if len(ids) > 0 || logins.Unconfirmed {
-			fmt.Fprintf(cmd.OutOrStdout(), "The backup cannot know what was revoked after it, so %s are refused for now.\n"+
-				"Make those revocations and suspensions again, and then run, with your usual --dir:\n  airpact credentials confirm --provider %s --all\n", describeAccess(ids, logins), m.ID)
-		}
-		return nil
+		describeRestore(cmd.OutOrStdout(), m, done)
+		return adviseConfirming(cmd.Context(), cmd.OutOrStdout(), m)
 	})
 }
 
-func verifyBackup(file *os.File) (records int, err error) {
-	_, records, err = book.VerifyBackup(io.NewSectionReader(file, 0, math.MaxInt64))
-	return records, err
+// openBackup returns a backup that can be sent to one node after another. One from a pipe may have been decrypted, so it is kept off the disk.
+func openBackup(path string, stream io.Reader) (io.ReaderAt, error) {
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			return file, nil
+		}
+		defer file.Close()
+		stream = file
+	}
+	whole, err := io.ReadAll(stream)
+	return bytes.NewReader(whole), err
+}
+
+func describeRestore(out io.Writer, m *pool.Member, done *client.Restored) {
+	if done.Repeated {
+		fmt.Fprintln(out, "This backup has filled the book already, so nothing was restored again.")
+	} else {
+		fmt.Fprintf(out, "The book is open. Of the backup's %d records, it took %d, and has no use for the other %d.\n", done.Added+done.LeftOut, done.Added, done.LeftOut)
+		fmt.Fprintln(out, "Every live flight has a new pass and end secret, which its operator gets by reading it.")
+	}
+	if done.Expired > 0 {
+		fmt.Fprintf(out, "Left out %d closed flights that are older than the nodes' retention_days.\n", done.Expired)
+	}
+	if len(done.Changed) > 0 {
+		fmt.Fprintf(out, "Kept the changes that were made to these operators while the book waited; check that they were yours: %s.\n", strings.Join(done.Changed, ", "))
+	}
+	if len(done.Retired) > 0 {
+		fmt.Fprintf(out, "These built-in credentials are new, and are in %s: %s.\n", m.Dir, strings.Join(done.Retired, ", "))
+	}
+}
+
+func adviseConfirming(ctx context.Context, out io.Writer, m *pool.Member) error {
+	c, err := m.Client()
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	if ids, logins, err := unconfirmed(ctx, c); err != nil {
+		fmt.Fprintf(out, "Restored credentials are refused until they are confirmed, and could not be listed: %v.\n", err)
+	} else if len(ids) > 0 || logins.Unconfirmed {
+		fmt.Fprintf(out, "The backup cannot know what was revoked after it, so %s are refused for now.\n"+
+			"Make those revocations and suspensions again, and then run, with your usual --dir:\n  airpact credentials confirm --provider %s --all\n", describeAccess(ids, logins), m.ID)
+	}
+	return nil
 }

@@ -276,14 +276,15 @@ func foundBookCommand() *cobra.Command {
 		Short: "Start an empty book, after every copy of this provider's was lost",
 		Long: `Start an empty book, after every copy of this provider's was lost. Nodes with
 empty data folders never do so by themselves. Start all of the provider's nodes
-first. The command refuses while any of them holds a copy of the old book.`,
+first. The command refuses while any of them holds a copy of the old book.
+The new book serves nobody until 'airpact restore' has opened it.`,
 		Args: cobra.NoArgs,
 	}
 	return memberCommand(cmd, func(m *pool.Member, _ []string) error {
 		if err := m.FoundBook(cmd.Context()); err != nil {
 			return err
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "%s has a new, empty book. Now run 'airpact restore' with its latest backup.\n", m.ID)
+		fmt.Fprintf(cmd.OutOrStdout(), "%s has a new, empty book, which serves nobody yet.\nNow run 'airpact restore' with its latest backup, or with --no-backup if it has none.\n", m.ID)
 		return nil
 	})
 }

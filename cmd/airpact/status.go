@@ -122,8 +122,8 @@ func (o *operator) showNodes(reports []nodeReport) {
 		state := "ready"
 		if !s.Ready {
 			state = "NOT READY: waiting for " + cmp.Or(s.Index.Waiting, s.Book.Waiting, "its start or stop")
-		} else if s.Index.Waiting != "" {
-			state += ", but waiting for " + s.Index.Waiting
+		} else if waiting := cmp.Or(s.Index.Waiting, s.Book.Waiting); waiting != "" {
+			state += ", but waiting for " + waiting
 		}
 		rows = append(rows, []string{r.Name, r.URL, roleIn(s.Index, s.Node), strconv.FormatUint(s.Index.Applied, 10), roleIn(s.Book, s.Node), state})
 	}

@@ -34,8 +34,8 @@ type aside struct {
 	// turn is held to use suspended, which is what its file says.
 	turn      chan struct{}
 	suspended map[string]uint64
-	// recalled is set once the book has what the folder said at the start.
-	recalled atomic.Bool
+	// recalled is the era of the book (package backup) in which it was last given what the folder says, or 0.
+	recalled atomic.Uint64
 	// changed is set if the book's suspensions may differ from the file's.
 	changed atomic.Bool
 }
@@ -45,15 +45,10 @@ type operatorRecord struct {
 	client.OperatorSettings
 	// Revision rises with each write, and is above the pool's position then, so it does even if the book loses writes.
 	Revision uint64 `json:"revision,omitempty"`
-	// Recalled says that its suspension is from a node's folder.
-	Recalled bool `json:"recalled,omitempty"`
-	// Open has the settings that no change in this book has given, each with the Revision of the record that it is from, or 0.
-	Open map[string]uint64 `json:"open,omitempty"`
 }
 
 func (a *aside) open(folder string, cuts *Cuts) error {
 	a.folder, a.cuts, a.turn = folder, cuts, make(chan struct{}, 1)
-	a.recalled.Store(folder == "")
 	if folder == "" {
 		return nil
 	}
@@ -67,19 +62,21 @@ func (a *aside) open(folder string, cuts *Cuts) error {
 	return nil
 }
 
-// settled reports whether the book has all that the folder says.
-func (a *aside) settled() bool { return a.recalled.Load() && len(a.cuts.names()) == 0 }
+// settled reports whether the book of an era has all that the folder says.
+func (a *aside) settled(era uint64) bool {
+	return (a.folder == "" || a.recalled.Load() == era) && len(a.cuts.names()) == 0
+}
 
 // keepAside keeps the folder level with the book, until ctx ends and stop has been called.
 func (p *Provider) keepAside(ctx context.Context) (stop func()) {
 	a := &p.aside
 	p.every(ctx, settingsInterval, func() {
-		if a.folder == "" || a.settled() && !a.changed.Load() {
+		if a.folder == "" || a.settled(p.Backups.Era()) && !a.changed.Load() {
 			return
 		}
 		ctx, cancel := context.WithTimeout(ctx, dutyTimeout)
 		defer cancel()
-		if p.Unsettled() != nil || p.freshAccess(ctx) != nil {
+		if p.Unsettled() != nil || p.Backups.Closed() || p.freshAccess(ctx) != nil {
 			return
 		}
 		a.changed.Store(false)
@@ -101,6 +98,10 @@ func (p *Provider) saveSuspended() error {
 		}
 		return true
 	})
+	if p.Backups.Closed() || !a.settled(p.Backups.Era()) { // A restore may have emptied the book before that scan.
+		a.changed.Store(true)
+		return nil
+	}
 	if err != nil || maps.Equal(names, a.suspended) {
 		return err
 	}
@@ -121,8 +122,8 @@ func (p *Provider) freshAccess(ctx context.Context) error {
 
 // settleAside must follow the barrier of a decision on who may do what.
 func (p *Provider) settleAside(ctx context.Context) error {
-	a := &p.aside
-	if a.settled() {
+	a, era := &p.aside, p.Backups.Era()
+	if a.settled(era) {
 		return nil
 	}
 	select {
@@ -131,11 +132,11 @@ func (p *Provider) settleAside(ctx context.Context) error {
 	case <-ctx.Done():
 		return unavailable(theBook, ctx.Err())
 	}
-	if !a.settled() {
+	if !a.settled(era) {
 		if err := p.recallAside(ctx); err != nil {
 			return unavailable(theBook, err)
 		}
-		a.recalled.Store(true)
+		a.recalled.Store(era)
 	}
 	return nil
 }
@@ -152,14 +153,12 @@ func (p *Provider) recallAside(ctx context.Context) error {
 			var record operatorRecord
 			if found {
 				err = json.Unmarshal(was, &record)
-			} else {
-				record = blankOperator()
 			}
 			undated := revision == 0 && record.Revision == 0 // An earlier release wrote both.
 			if err == nil && found && record.Revision >= revision && (!undated || !cut || record.Suspended) {
 				err = errWritten
 			}
-			record.recall(revision)
+			record.Suspended, record.Revision = true, revision
 			value, _ := json.Marshal(record) // It holds only numbers and flags.
 			return book.Txn{Conditions: []book.Condition{book.Unchanged(key, was)}, Puts: []book.Put{{Key: key, Value: value}}}, err
 		})

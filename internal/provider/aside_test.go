@@ -117,8 +117,9 @@ func TestASuspensionOutlastsTheLossOfTheBook(t *testing.T) {
 			require.NoError(w, errorOf(a.SetOperator(w.ctx(), admin, name, client.OperatorSettings{Suspended: suspended, Limits: client.Limits{Flights: 7}})))
 			w.wait(time.Second)
 		}
+		token := a.Credentials.Operator
 		caller := func() provider.Caller {
-			c, err := a.Authenticate(w.ctx(), a.Credentials.Operator)
+			c, err := a.Authenticate(w.ctx(), token)
 			require.NoError(w, err)
 			return c
 		}
@@ -142,6 +143,7 @@ func TestASuspensionOutlastsTheLossOfTheBook(t *testing.T) {
 		require.NoError(w, a.AdmitConstraint(w.ctx(), "pardoned"))
 		require.True(w, caller().Suspended)
 		w.restore(a, backup)
+		token = w.rotate(a, "operator")
 		require.True(w, caller().Suspended, "it is later than the backup")
 		require.Equal(w, 7, caller().Limits.Flights)
 
@@ -179,7 +181,7 @@ func TestANodeThatWasAwayUndoesNoResumption(t *testing.T) {
 			if loss != "cut" {
 				w.restore(a, backup)
 			}
-			c, err := away.Authenticate(w.ctx(), away.Credentials.Operator)
+			c, err := away.Authenticate(w.ctx(), w.rotate(a, "operator"))
 			require.NoError(w, err)
 			require.False(w, c.Suspended, loss)
 		})
@@ -198,7 +200,7 @@ func TestASuspensionIsRecalledOverAnOlderBackupThatWasRestoredFirst(t *testing.T
 		require.NoError(w, a.Book.Do(w.ctx(), book.Txn{DeleteRanges: []book.Range{book.Prefix("o1"), book.Prefix("v1s")}}))
 		w.restore(a, backup)
 		away.Restart(t)
-		c, err := away.Authenticate(w.ctx(), away.Credentials.Operator)
+		c, err := away.Authenticate(w.ctx(), w.rotate(a, "operator"))
 		require.NoError(w, err)
 		require.True(w, c.Suspended)
 	})

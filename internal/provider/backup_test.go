@@ -17,13 +17,13 @@ func TestRestoredFlightsOutlastTheSweepAndExpireWithTheRest(t *testing.T) {
 		w.file(a, operator, "cancelled", w.request(inAlpha))
 		changed := w.file(a, operator, "changed", w.request(inBravo))
 		var backup bytes.Buffer
-		require.NoError(w, a.Backup(w.ctx(), admin, "test", &backup))
+		require.NoError(w, a.Backups.Save(w.ctx(), "test", &backup))
 		w.cancel(a, operator, "cancelled")
 		w.file(a, operator, "changed", replacing(changed, w.request(inCharlie)))
 		w.wait(5 * time.Second)
 		require.NoError(w, a.Book.Do(w.ctx(), book.Txn{DeleteRanges: []book.Range{{}}}))
 		require.NoError(w, a.CheckSettings(w.ctx()))
-		require.NoError(w, errorOf(a.Restore(w.ctx(), admin, "test", &backup)))
+		w.restore(a, backup.Bytes())
 
 		w.wait(time.Minute)
 		require.Equal(w, w.request(inAlpha).Details, w.read(a, "cancelled").Details)
@@ -58,6 +58,7 @@ func TestARestoreSaysHowManyFlightsItLeavesOutForTheirAge(t *testing.T) {
 		backup := w.backUp(a)
 		require.Zero(w, w.restore(a, backup).Expired)
 		w.wait(6 * time.Minute)
+		w.foundBook(a)
 		require.Equal(w, 1, w.restore(a, backup).Expired)
 	})
 }

@@ -27,7 +27,7 @@ const (
 	PageSize = 500
 
 	// credentialPrefix ends in the records' format version. A revoked credential
-	// keeps an empty record, so that restoring a backup cannot bring it back.
+	// keeps an empty record, so that its revocation can be repeated.
 	credentialPrefix = "c1"
 )
 
@@ -142,11 +142,7 @@ func (p *Provider) Revoke(ctx context.Context, c Caller, id string) error {
 	} else if !found && !p.secret.issuedTo(id, "") {
 		return notFound("credential")
 	}
-	barred, err := p.isBarred(id)
-	if err != nil {
-		return err
-	}
-	txn := book.Txn{Puts: []book.Put{{Key: key}}, Deletes: []string{barredPrefix + id}, Urgent: true}
+	txn := book.Txn{Puts: []book.Put{{Key: key}}, Urgent: true}
 	var (
 		holder  Credential
 		awaited []string
@@ -161,11 +157,7 @@ func (p *Provider) Revoke(ctx context.Context, c Caller, id string) error {
 		if awaited, err = p.pendingReseals(); err != nil {
 			return unavailable(theBook, err)
 		}
-		whose := p.owedSeals
-		if barred {
-			whose = p.possibleHolders
-		}
-		owed, err := whose(ctx, id)
+		owed, err := p.owedSeals(ctx, id)
 		if err != nil {
 			return err
 		}
@@ -202,16 +194,9 @@ func (p *Provider) Confirm(ctx context.Context, c Caller, id string) error {
 		if issued == nil {
 			return book.Txn{}, cmp.Or[error](err, notFound("credential"))
 		}
-		if barred, err := p.isBarred(id); barred || err != nil {
-			return book.Txn{}, cmp.Or[error](err, notFound("credential"))
-		}
 		key := credentialPrefix + id
 		value, err := edited(record, func(c *Credential) { c.Unconfirmed = false })
-		puts := []book.Put{{Key: key, Value: value}}
-		if issued.Unconfirmed {
-			puts = append(puts, noteInForce(issued)...)
-		}
-		return book.Txn{Conditions: []book.Condition{book.Equals(key, record), book.Absent(barredPrefix + id)}, Puts: puts}, err
+		return book.Txn{Conditions: []book.Condition{book.Equals(key, record)}, Puts: []book.Put{{Key: key, Value: value}}}, err
 	})
 }
 
@@ -223,25 +208,14 @@ func (p *Provider) Credentials(ctx context.Context, c Caller, page string) (list
 	if err := p.freshBook(ctx); err != nil {
 		return nil, "", err
 	}
-	barred := map[string]bool{}
-	err = p.book.Scan(book.Prefix(barredPrefix), func(key string, _ []byte) bool {
-		barred[credentialPrefix+strings.TrimPrefix(key, barredPrefix)] = true
-		return true
-	})
-	if err != nil {
-		return nil, "", unavailable(theBook, err)
-	}
 	var damage error
-	err = p.book.Scan(book.Prefix(credentialPrefix).After(credentialPrefix+page), func(key string, value []byte) bool {
+	err = p.book.Scan(book.Prefix(credentialPrefix).After(credentialPrefix+page), func(_ string, value []byte) bool {
 		if len(value) == 0 {
 			return true
 		}
 		var issued Credential
 		if damage = json.Unmarshal(value, &issued); damage != nil {
 			return false
-		}
-		if barred[key] && issued.Unconfirmed { // A barred one works until its restore has unconfirmed it.
-			return true
 		}
 		if len(list) == PageSize {
 			next = list[PageSize-1].ID

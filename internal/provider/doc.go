@@ -64,5 +64,5 @@
 //	Authorities     writer.go, through which package restrictions writes
 //	Callers         credentials.go, logins.go, rotate.go, reissue.go, subjects.go
 //	The provider    operators.go, usage.go, holds.go, oversight.go, governance.go, settings.go, clock.go
-//	The book        stamps.go, backup.go, aside.go, access.go
+//	The book        stamps.go, restore.go, unnamed.go, aside.go, access.go
 package provider

@@ -10,7 +10,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -65,30 +64,20 @@ func (p *Provider) AuthenticateWithoutBook(ctx context.Context, token, proof str
 	return builtInCallers["provider"], confirm, nil
 }
 
-// AuthenticateForRestore is Authenticate, if proof is "". A restore that has retired the provider's own credential has yet to
-// order new seals, and until then a proof of the key stands for that credential. A rotation would let the key's
-// holder in too, but would replace the passes of every flight that the restore has yet to name.
-func (p *Provider) AuthenticateForRestore(ctx context.Context, token, proof string) (Caller, error) {
-	caller, refusal := p.Authenticate(ctx, token)
-	if e, _ := errors.AsType[*Error](refusal); e == nil || e.Status != http.StatusUnauthorized || proof == "" {
-		return caller, refusal
-	}
-	// A made-up proof is refused before the barriers, unless this node knows of a restore that waits for one.
-	if owed, _, _ := p.book.Get(owedOrderPrefix + builtInProvider); len(owed) == 0 && !p.provesKey(proof) {
-		return caller, refusal
+// AuthenticateForRestore takes only a proof of the provider's key. A new book has the credentials of
+// the folder from which its nodes started, which may have been replaced since, and the restore retires them all.
+func (p *Provider) AuthenticateForRestore(ctx context.Context, proof string) (Caller, error) {
+	refusal := failure(http.StatusUnauthorized, "unauthorized", "a restore needs a proof of the key that the charter lists for the provider, which 'airpact restore' makes from provider.key")
+	if proof == "" {
+		return Caller{}, refusal
 	}
 	if err := p.log.Barrier(ctx); err != nil { // The key may have been replaced.
 		return Caller{}, unavailable(thePool, err)
 	}
-	if err := p.freshAccess(ctx); err != nil {
-		return Caller{}, err
-	}
-	if owed, _, err := p.book.Get(owedOrderPrefix + builtInProvider); err != nil {
-		return Caller{}, unavailable(theBook, err)
-	} else if len(owed) == 0 || !p.provesKey(proof) {
+	if !p.provesKey(proof) {
 		return Caller{}, refusal
 	}
-	return builtInCallers["provider"], nil
+	return builtInCallers["provider"], p.CheckSettings(ctx)
 }
 
 func (p *Provider) provesKey(proof string) bool {

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/provider"
-	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/charter"
 )
@@ -16,7 +15,6 @@ import (
 // replaceKeyBehind replaces alpha's key by "next", and returns a node that has yet to hear of that.
 func (w world) replaceKeyBehind() *node {
 	a, lagging := w.Node("alpha-1"), w.Node("alpha-2")
-	require.NoError(w, a.Book.Do(w.ctx(), book.Txn{Puts: []book.Put{{Key: "v1d" + admin.Operator, Value: []byte{1}}}}))
 	w.wait(time.Second)
 	lagging.IndexLog.Lag(true)
 	pact := a.Index.Charter()
@@ -35,7 +33,7 @@ func proofBy(signer string) string {
 func TestANodeThatLagsTakesNoProofOfAReplacedKey(t *testing.T) {
 	for _, signer := range []string{"alpha", "next"} {
 		inPool(t, options{Nodes: 2}, func(w world) {
-			_, err := w.replaceKeyBehind().AuthenticateForRestore(w.ctx(), "retired", proofBy(signer))
+			_, err := w.replaceKeyBehind().AuthenticateForRestore(w.ctx(), proofBy(signer))
 			if signer == "next" {
 				require.NoError(w, err)
 			} else {

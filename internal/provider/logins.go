@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	// loginsKey holds client.Logins. Turning logins off leaves an empty one, so that restoring a backup cannot turn them on.
+	// loginsKey holds client.Logins. Turning logins off leaves an empty one.
 	loginsKey = "l1"
 	maxRoles  = 100
 	// discoveryWait leaves a request time to save what it has found.
@@ -70,7 +70,7 @@ func (p *Provider) SetLogins(ctx context.Context, c Caller, want client.Logins) 
 
 var errOtherLogins = errors.New("the book has other settings for logins")
 
-// confirmLogins leaves no stamp, since it sets nothing: what a newer backup says is still the later.
+// confirmLogins sets nothing, so it needs neither the pool nor the issuer.
 func (p *Provider) confirmLogins(ctx context.Context, want client.Logins) error {
 	if err := p.freshBook(ctx); err != nil {
 		return err

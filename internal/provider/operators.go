@@ -62,18 +62,27 @@ func (p *Provider) localOperator(name string) (client.Operator, error) {
 
 // SetOperator replaces an operator's settings. A lower limit cancels nothing.
 func (p *Provider) SetOperator(ctx context.Context, c Caller, name string, set client.OperatorSettings) (*client.Operator, error) {
-	return p.EditOperator(ctx, c, name, func(client.OperatorSettings) client.OperatorSettings { return set })
+	return p.EditOperator(ctx, c, name, ChangeTo(set))
 }
 
-// EditOperator is SetOperator for settings that may keep some of those that were chosen before.
-func (p *Provider) EditOperator(ctx context.Context, c Caller, name string, edit func(was client.OperatorSettings) client.OperatorSettings) (*client.Operator, error) {
+// ChangeTo returns the change that gives every setting.
+func ChangeTo(set client.OperatorSettings) client.OperatorChange {
+	l := &set.Limits
+	return client.OperatorChange{Suspended: &set.Suspended, Limits: client.LimitsChange{
+		HeldKm2Hours: &l.HeldKm2Hours, VolumeKm2: &l.VolumeKm2, Flights: &l.Flights, Subscriptions: &l.Subscriptions,
+		StoredMiB: &l.StoredMiB, FiledMiBPerDay: &l.FiledMiBPerDay, Streams: &l.Streams, RequestsPerSecond: &l.RequestsPerSecond,
+	}}
+}
+
+// EditOperator changes the settings that are given, and keeps the others.
+func (p *Provider) EditOperator(ctx context.Context, c Caller, name string, change client.OperatorChange) (*client.Operator, error) {
 	if err := cmp.Or(c.mustBeProvider(), checkOperator(name)); err != nil {
 		return nil, err
 	}
 	if name == builtInProvider {
 		return nil, invalid("operator", "is the provider itself, which has no limits")
 	}
-	l := edit(client.OperatorSettings{}).Limits
+	l := changed(client.OperatorSettings{}, change).Limits
 	limits := []int{l.HeldKm2Hours, l.VolumeKm2, l.Flights, l.StoredMiB, l.FiledMiBPerDay, l.Subscriptions, l.Streams, l.RequestsPerSecond}
 	if slices.Min(limits) < 0 || slices.Max(limits) > client.MaxLimit {
 		return nil, invalid("limits", "must each be from 1 to %d, or be left out for the default", client.MaxLimit)
@@ -85,11 +94,12 @@ func (p *Provider) EditOperator(ctx context.Context, c Caller, name string, edit
 		if err != nil {
 			return unavailable(theBook, err)
 		}
-		if json.Unmarshal(record, &was) != nil { // If there is none, nothing was chosen.
-			was = blankOperator()
+		_ = json.Unmarshal(record, &was) // If there is none, nothing was chosen.
+		if err := (restorer{p}).addEarlyChange(txn, name, change); err != nil {
+			return err
 		}
 		txn.Conditions = append(txn.Conditions, book.Unchanged(key, record))
-		next := operatorRecord{OperatorSettings: edit(was.OperatorSettings), Revision: max(was.Revision, p.index.Seq()) + 1, Open: was.openAfter(edit)}
+		next := operatorRecord{OperatorSettings: changed(was.OperatorSettings, change), Revision: max(was.Revision, p.index.Seq()) + 1}
 		txn.Puts[slices.IndexFunc(txn.Puts, func(put book.Put) bool { return put.Key == key })].Value, err = json.Marshal(next)
 		return err
 	})

@@ -19,6 +19,7 @@ import (
 	"github.com/airpact/airpact/internal/base/admission"
 	"github.com/airpact/airpact/internal/base/issuers"
 	"github.com/airpact/airpact/internal/provider/attempts"
+	"github.com/airpact/airpact/internal/provider/backup"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/replica"
@@ -59,6 +60,8 @@ type Config struct {
 	Folder string
 	// Cuts, if set, are that folder's, and the book's log uses them.
 	Cuts *Cuts
+	// ReplacesABook says that the provider has lost an earlier book, so that an empty one must wait for a restore.
+	ReplacesABook bool
 	// Log feeds Index.
 	Index   *index.Index
 	Log     Log
@@ -74,6 +77,9 @@ type Config struct {
 
 // Provider is safe for concurrent use.
 type Provider struct {
+	// Backups saves and restores the book, and says whether that is open.
+	Backups *backup.Keeper
+
 	id        string
 	brand     index.Brand
 	key       ed25519.PrivateKey
@@ -89,6 +95,8 @@ type Provider struct {
 	clock     func() time.Time
 	logger    *slog.Logger
 	retention time.Duration
+
+	replacesABook bool
 
 	seated       atomic.Bool // this node held the provider's seat at the last reading
 	proposer     *attempts.Proposer
@@ -118,6 +126,7 @@ func New(config Config) (*Provider, error) {
 		id: config.ID, brand: index.BrandOf(config.ID), key: config.Key, secret: newSecret(config.Secret), node: config.Node,
 		index: config.Index, log: config.Log, book: config.Book, records: records.Store{Book: config.Book},
 		steps: config.Steps, network: config.Network, clock: config.Now, logger: config.Logger, retention: config.Retention,
+		replacesABook: config.ReplacesABook,
 	}
 	if err := p.aside.open(config.Folder, config.Cuts); err != nil {
 		return nil, err
@@ -132,6 +141,8 @@ func New(config Config) (*Provider, error) {
 	p.inCustody.reviewing = semaphore.NewWeighted(1)
 	p.loginKeys = issuers.NewKeys(p.logger)
 	p.proposer = &attempts.Proposer{Provider: p.id, Index: p.index, Log: p.log, Now: p.clock}
+	var stopBackups func()
+	p.Backups, stopBackups = backup.New(p.id, restorer{p}, p.index, p.book)
 	p.tracker = newTracker(p)
 	p.network.Listen(p.receivePosition, nil, nil)
 	unobserve := p.index.Observe(&p.tracker.inbox)
@@ -141,6 +152,7 @@ func New(config Config) (*Provider, error) {
 	p.followSettings(ctx, config.Rotated)
 	stopKeeping, unfollowRaw := p.keepAside(ctx), p.followRaw(ctx)
 	p.stop = func() {
+		stopBackups()
 		stopKeeping()
 		unfollowRaw()
 		unobserve()

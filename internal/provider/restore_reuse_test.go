@@ -39,7 +39,7 @@ func TestTheLossOfABookDoesNotFreeAClosedFlightsID(t *testing.T) {
 	})
 }
 
-func TestARestoreLeavesALaterFlightWithTheSameIDAlone(t *testing.T) {
+func TestARestoreDoesNotShowAnEarlierFlightAsALaterOneWithItsID(t *testing.T) {
 	for name, bookIsLost := range map[string]bool{"the first has expired": false, "the first was lost": true} {
 		t.Run(name, func(t *testing.T) {
 			inPool(t, options{Retention: 5 * time.Minute}, func(w world) {
@@ -54,18 +54,15 @@ func TestARestoreLeavesALaterFlightWithTheSameIDAlone(t *testing.T) {
 					w.wait(2 * time.Minute)
 				}
 				request := w.request(inBravo)
-				later := w.file(a, operator, "f", request)
+				w.file(a, operator, "f", request)
 				w.cancel(a, operator, "f")
-				w.wait(5 * time.Second)
+				w.loseBook(a, "f1s") // as if the nodes had replayed its steps
 				w.restore(a, backup)
 				w.wait(3 * time.Minute)
 
-				f := w.read(a, "f")
-				require.Equal(w, []any{later.Entry.Token, request.Details}, []any{f.Entry.Token, f.Details})
+				w.fails(404, errorOf(a.Flight(w.ctx(), operator, "f")))
 				w.refused(410, a, operator, "f", request)
-				_, events := w.timeline(a)
-				require.Equal(w, []string{"filed", "cancelled"}, events)
-				require.Equal(w, 1, w.records(a, "f1k"), "the first flight's details stay away")
+				require.Zero(w, w.records(a, "f1k"), "the first flight's details stay away")
 				w.wait(3 * time.Minute)
 				require.Equal(w, 1, w.records(a, "f1"), "only the archive's mark is left")
 			})
@@ -93,6 +90,7 @@ func TestARestoreGivesALiveFlightNoneOfAnEarlierOnesRecords(t *testing.T) {
 				_, events := w.timeline(a)
 				require.Equal(w, []string{"filed"}, events)
 				require.Zero(w, w.records(a, "f1k")+w.records(a, "f1a"))
+				require.True(w, w.read(a, "f").DetailsMissing)
 				require.Equal(w, []string{"f"}, w.listed(a))
 			})
 		})

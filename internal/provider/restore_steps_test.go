@@ -16,7 +16,7 @@ func TestARestoreKnowsHowAFlightClosedFromStepsThatTheBookHasYetToGet(t *testing
 		w.file(a, operator, "f", w.request(inAlpha))
 		backup := w.backUp(a)
 		a.BookLog.Intercept(func(command []byte) providertest.Fate {
-			if bytes.Contains(command, []byte("f1s")) {
+			if bytes.Contains(command, []byte(`"follows"`)) {
 				return providertest.Hold
 			}
 			return providertest.Deliver

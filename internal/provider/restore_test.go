@@ -19,7 +19,7 @@ import (
 
 func (w world) backUp(n *node) []byte {
 	var backup bytes.Buffer
-	require.NoError(w, n.Backup(w.ctx(), admin, "test", &backup))
+	require.NoError(w, n.Backups.Save(w.ctx(), "test", &backup))
 	return backup.Bytes()
 }
 
@@ -34,8 +34,22 @@ func (w world) loseBook(n *node, spared string) {
 	require.NoError(w, n.CheckSettings(w.ctx()))
 }
 
-func (w world) restore(n *node, backup []byte) book.Restored {
-	done, err := n.Restore(w.ctx(), admin, "test", bytes.NewReader(backup))
+// foundBook is loseBook as 'airpact charter found-book' leaves it: closed, at a node that has restarted.
+func (w world) foundBook(n *node) {
+	w.wait(5 * time.Second)
+	n.Kill()
+	n.BookLog.Cut(false)
+	require.NoError(w, n.Book.Do(w.ctx(), book.Txn{DeleteRanges: []book.Range{{}}}))
+	n.Reconfigure(w, func(c *provider.Config) { c.ReplacesABook = true })
+}
+
+func (w world) tryRestore(n *node, backup []byte) (client.Restored, error) {
+	return n.Backups.RestoreFile(w.ctx(), "test", bytes.NewReader(backup))
+}
+
+func (w world) restore(n *node, backup []byte) client.Restored {
+	w.Helper()
+	done, err := w.tryRestore(n, backup)
 	require.NoError(w, err)
 	return done
 }
@@ -62,9 +76,6 @@ func TestARestoredCredentialIsRefusedUntilItIsConfirmed(t *testing.T) {
 		require.NoError(w, a.Revoke(w.ctx(), admin, before.ID))
 		backup := w.backUp(a)
 		require.NoError(w, a.Revoke(w.ctx(), admin, since.ID))
-		w.restore(a, backup)
-		require.NoError(w, use(good), "a book that was not lost knows better")
-
 		w.loseBook(a, "")
 		w.restore(a, backup)
 		for _, c := range []*provider.Credential{before, since, good} {
@@ -92,62 +103,14 @@ func TestRestoredLoginsAreRefusedUntilTheyAreSetAgain(t *testing.T) {
 	ctx := attempts.AsDuty(t.Context())
 	require.NoError(t, errorOf(n.SetLogins(ctx, admin, client.Logins{Issuer: issuer.Issuer(), Audience: "airpact"})))
 	var backup bytes.Buffer
-	require.NoError(t, n.Backup(ctx, admin, "test", &backup))
-	require.NoError(t, n.Book.Do(ctx, book.Txn{Deletes: []string{"l1"}, DeleteRanges: []book.Range{book.Prefix("v1s")}}))
-	require.NoError(t, errorOf(n.Restore(ctx, admin, "test", &backup)))
+	require.NoError(t, n.Backups.Save(ctx, "test", &backup))
+	require.NoError(t, errorOf(n.Backups.RestoreFile(ctx, "test", &backup)))
 	require.ErrorContains(t, errorOf(n.Authenticate(ctx, token)), "yet to confirm")
 	restored, err := n.Logins(ctx, admin)
 	require.NoError(t, err)
 	require.True(t, restored.Unconfirmed)
 	require.NoError(t, errorOf(n.SetLogins(ctx, admin, restored)))
 	require.NoError(t, errorOf(n.Authenticate(ctx, token)))
-}
-
-func TestARestoreBringsBackARevocationThatTheBookHasLost(t *testing.T) {
-	inPool(t, options{}, func(w world) {
-		a := w.Node("alpha-1")
-		c, err := a.Issue(w.ctx(), admin, provider.Credential{Operator: "acme"})
-		require.NoError(w, err)
-		record, _, err := a.Book.Get("c1" + c.ID)
-		require.NoError(w, err)
-		require.NoError(w, a.Revoke(w.ctx(), admin, c.ID))
-		backup := w.backUp(a)
-		require.NoError(w, a.Book.Do(w.ctx(), book.Txn{Puts: []book.Put{{Key: "c1" + c.ID, Value: record}}}))
-		w.restore(a, backup)
-		w.fails(401, errorOf(a.Authenticate(w.ctx(), c.Token)))
-	})
-}
-
-func TestARestoreReplacesSettingsThatAreOlderThanItsOwnAndNoOthers(t *testing.T) {
-	inPool(t, options{}, func(w world) {
-		a := w.Node("alpha-1")
-		set := func(name string, s client.OperatorSettings) {
-			require.NoError(w, errorOf(a.SetOperator(w.ctx(), admin, name, s)))
-		}
-		get := func(name string) client.OperatorSettings {
-			o, err := a.Operator(w.ctx(), admin, name)
-			require.NoError(w, err)
-			return client.OperatorSettings{Suspended: o.Suspended, Limits: o.Chosen}
-		}
-		limited, suspended, newest := client.OperatorSettings{Limits: client.Limits{Flights: 50}}, client.OperatorSettings{Suspended: true}, client.OperatorSettings{}
-		set("rogue", limited)
-		set("other", limited)
-		older, cutShort := w.backUp(a), book.Txn{DeleteRanges: []book.Range{{}}}
-		require.NoError(w, a.Book.Scan(book.Range{}, func(key string, value []byte) bool {
-			cutShort.Puts = append(cutShort.Puts, book.Put{Key: key, Value: bytes.Clone(value)})
-			return true
-		}))
-		set("rogue", suspended)
-		set("other", suspended)
-		backup := w.backUp(a)
-		w.wait(time.Second)
-		require.NoError(w, a.Book.Do(w.ctx(), cutShort))
-		set("other", newest)
-		for _, restored := range [][]byte{backup, older, backup} {
-			w.restore(a, restored)
-			require.Equal(w, []any{suspended, newest}, []any{get("rogue"), get("other")})
-		}
-	})
 }
 
 // The index's cursor goes back when its log is cut short, and the book's watermark does not.
@@ -171,37 +134,9 @@ func TestANodeWhoseIndexIsBehindItsBookMakesNoBackup(t *testing.T) {
 		w.file(a, operator, "f", w.request(inAlpha))
 		w.cancel(a, operator, "f")
 		w.wait(5 * time.Second)
-		w.fails(503, behind.Backup(w.ctx(), admin, "test", io.Discard))
+		w.fails(503, behind.Backups.Save(w.ctx(), "test", io.Discard))
 		a.IndexLog.Cut(true)
 		w.backUp(a)
-	})
-}
-
-func TestARestoreRevivesNoSubscriptionThatTheBookHasSeenRemoved(t *testing.T) {
-	inPool(t, options{}, func(w world) {
-		a := w.Node("alpha-1")
-		write := func(id string, value []byte) {
-			require.NoError(w, errorOf(a.WriteRecord(w.ctx(), "sacme\x00"+id, value)))
-		}
-		has := func(id string) bool { return w.records(a, "sacme\x00"+id) > 0 }
-		area := []byte("area")
-		write("again", area)
-		write("again", nil)
-		older := w.backUp(a)
-		w.file(a, operator, "f", w.request(inAlpha)) // It moves the log on.
-		for _, id := range []string{"again", "early", "late"} {
-			write(id, area)
-		}
-		backup := w.backUp(a)
-		w.loseBook(a, "")
-		write("early", nil)
-		w.restore(a, older)
-		w.restore(a, backup)
-		require.Equal(w, []bool{true, false, true}, []bool{has("again"), has("early"), has("late")})
-		write("again", nil)
-		write("late", nil)
-		require.Zero(w, w.restore(a, backup).Added)
-		require.Zero(w, w.records(a, "sacme"))
 	})
 }
 

@@ -63,14 +63,10 @@ func (p *Provider) Rotate(ctx context.Context, r client.Rotation, from string) e
 	}
 	puts := []book.Put{p.event(client.EventRotation, r.Hash, fmt.Sprintf("the %s credential, from %s", r.Role, from))}
 	operator := builtInCallers[r.Role].Operator
-	order, err := p.owedOrder(operator)
-	if err != nil {
-		return unavailable(theBook, err)
-	} else if order == nil && p.callers.Load().Credentials[r.Role] != r.Hash { // A repeat must not begin the work again.
-		order = orderReseal(operator)
+	if p.callers.Load().Credentials[r.Role] != r.Hash { // A repeat must not begin the work again.
+		puts = append(puts, orderReseal(operator)...)
 	}
-	puts = append(puts, order...)
-	err = p.changeSettings(ctx, func(s *settings) error {
+	err := p.changeSettings(ctx, func(s *settings) error {
 		if slices.Contains(s.Retired, r.Hash) {
 			return failure(http.StatusGone, "gone", "a later rotation has replaced this credential")
 		}
@@ -93,19 +89,10 @@ func (p *Provider) Rotate(ctx context.Context, r client.Rotation, from string) e
 }
 
 func (s *settings) replace(role, hash string) {
-	if old := s.Credentials[role]; old != hash {
-		s.Credentials[role], s.Retired = hash, append(s.Retired, old)
+	if old, held := s.Credentials[role]; held && old != hash { // A restore leaves a role with none.
+		s.Retired = append(s.Retired, old)
 	}
-}
-
-// catchUp takes the rotations that s has missed from the settings in a backup.
-func (s *settings) catchUp(backup settings) {
-	for role, hash := range backup.Credentials {
-		if slices.Contains(backup.Retired, s.Credentials[role]) && !slices.Contains(s.Retired, hash) {
-			s.replace(role, hash)
-		}
-	}
-	s.Retired = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Retired, backup.Retired))))
+	s.Credentials[role] = hash
 }
 
 // changeSettings edits the agreed settings, and writes more records with them.

@@ -7,7 +7,7 @@ package provider
 // the operator names it. The revocation succeeds only then, and a duty does what it could not.
 //
 // A seal names its operator's latest order, and is otherwise random. So it shows whether it was made
-// after a revocation, also to a restore (seals_restore.go), and none that was taken away is ever made again.
+// after a revocation, and none that was taken away is ever made again.
 
 import (
 	"bytes"
@@ -34,8 +34,8 @@ const (
 	resealPrefix = "v1p"
 	// latestOrderPrefix and an operator's name hold that nonce for good, until there is another.
 	latestOrderPrefix = "v1r"
-	// notedOrderPrefix and a nonce say that there has been such an order, and that a restore need not take it on.
-	notedOrderPrefix = "v1q"
+	// everyOperator stands for the name of an operator in a restore's order. It sorts before any name.
+	everyOperator = "!"
 	// lostCredential and a credential's id stand for the name of its operator, if the book has lost that credential.
 	lostCredential = "#"
 	// resealWait is how long a revocation waits for the pool.
@@ -57,11 +57,7 @@ func tagOf(nonce []byte) orderTag {
 
 func orderReseal(operator string) []book.Put {
 	nonce := []byte(rand.Text())
-	return []book.Put{{Key: resealPrefix + operator, Value: nonce}, {Key: latestOrderPrefix + operator, Value: nonce}, noteOrder(nonce)}
-}
-
-func noteOrder(nonce []byte) book.Put {
-	return book.Put{Key: notedOrderPrefix + string(nonce), Value: []byte{}}
+	return []book.Put{{Key: resealPrefix + operator, Value: nonce}, {Key: latestOrderPrefix + operator, Value: nonce}}
 }
 
 // seal gives a command that publishes the hash of a pass or an end secret the flight's seal, as this node knows it.
@@ -182,12 +178,14 @@ func (p *Provider) resealer() dutyStep {
 
 // firstSeal returns the seal for a new flight. If it did not name a pending order, that would not end while the operator kept filing.
 func (p *Provider) firstSeal(operator string, id index.ID) (uint64, error) {
-	nonce, _, err := p.book.Get(latestOrderPrefix + operator)
+	nonce, pending, err := p.book.Get(resealPrefix + everyOperator) // A fork can bring that back after its restore has ended.
+	if !pending && err == nil {
+		nonce, _, err = p.book.Get(latestOrderPrefix + operator)
+	}
 	return p.secret.seal(id, tagOf(nonce)), err
 }
 
 // sealedFlights returns, by operator, the flights that have a pass or an end secret. Those whose names the book lacks are under "".
-// It goes by the index, since a restore that is under way has brought back only some of a flight's records.
 func (p *Provider) sealedFlights(ctx context.Context) (map[string][]index.ID, error) {
 	if _, err := p.Unnamed(ctx); err != nil { // It waits for names that are on their way.
 		return nil, err
@@ -253,17 +251,22 @@ func (p *Provider) reseal(ctx context.Context, operator string) (more bool, err 
 		return p.dropOrder(ctx, key, nonce, orderReseal(holder)...)
 	}
 	// A flight whose name is lost may be anyone's. So every order covers it, and two at once
-	// would undo each other's work for ever. All therefore help the first.
-	unnamed := flights[""]
-	if all, err := p.pendingReseals(); err != nil {
+	// would undo each other's work for ever. All therefore help the first. So they do if the first covers every flight.
+	all, err := p.pendingReseals()
+	if err != nil || len(all) == 0 {
 		return false, err
-	} else if len(unnamed) > 0 && len(all) > 0 && all[0] < operator {
+	}
+	if shared := len(flights[""]) > 0 || all[0] == everyOperator; shared && all[0] < operator {
 		_, err := p.reseal(ctx, all[0])
 		return true, err
 	}
+	covered := slices.Concat(flights[""], flights[operator])
+	if operator == everyOperator {
+		covered = slices.Concat(slices.Collect(maps.Values(flights))...)
+	}
 	var stale []index.Resealed
 	order := tagOf(nonce)
-	for _, id := range slices.Concat(unnamed, flights[operator]) {
+	for _, id := range covered {
 		if e := p.index.Get(id); e == nil || !p.owns(e) || e.State.Closed() {
 			if p.ownsSecretOf(id) {
 				stale = append(stale, index.Resealed{ID: id}) // The old secret must not withdraw a cancelled drone's hazards.

@@ -6,9 +6,7 @@ package provider
 import (
 	"context"
 	"slices"
-	"strings"
 
-	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -36,22 +34,6 @@ func (p *Provider) owedSeals(ctx context.Context, id string) (operators []string
 		} else if revoked && slices.ContainsFunc(ids, p.lacksSeal) {
 			operators = append(operators, operator)
 		}
-	}
-	return operators, nil
-}
-
-// possibleHolders returns the names under which to order seals for a revoked credential. The id of one
-// that v0.4.0 issued does not say whose it is, so it may be any operator's that has had a revocation.
-func (p *Provider) possibleHolders(_ context.Context, id string) (operators []string, _ error) {
-	if p.secret.issuedTo(id, "") {
-		return []string{lostCredential + id}, nil
-	}
-	err := p.book.Scan(book.Prefix(revokedPrefix), func(key string, _ []byte) bool {
-		operators = append(operators, strings.TrimPrefix(key, revokedPrefix))
-		return true
-	})
-	if err != nil {
-		return nil, unavailable(theBook, err)
 	}
 	return operators, nil
 }

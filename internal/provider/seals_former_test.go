@@ -37,30 +37,3 @@ func TestRepeatingARevocationOfV040ReplacesThePassesThatItLeft(t *testing.T) {
 		require.Equal(w, []uint64{replaced, 0}, []uint64{acmes(), zeniths()})
 	})
 }
-
-func TestRepeatingARestoredRevocationReplacesThePassesOfACredentialOfV040(t *testing.T) {
-	inPool(t, options{}, func(w world) {
-		a := w.Node("alpha-1")
-		w.leak(a)
-		others := w.file(a, operator, "named", w.request(inCharlie))
-		require.NoError(w, a.Book.Do(w.ctx(), book.Txn{Puts: []book.Put{{Key: "c1FORMER", Value: []byte(`{"id": "FORMER", "operator": "acme"}`)}}}))
-		older := w.backUp(a)
-		require.NoError(w, a.Revoke(w.ctx(), admin, "FORMER"))
-		newer := w.backUp(a)
-		w.loseBook(a, "")
-		w.restore(a, older)
-		require.NoError(w, a.Confirm(w.ctx(), admin, "FORMER"))
-		stolen, err := a.Flight(w.ctx(), ofAcme, "f")
-		require.NoError(w, err)
-		w.loseBook(a, "")
-		w.restore(a, newer)
-		require.NoError(w, a.Revoke(w.ctx(), admin, "FORMER"))
-		w.fails(401, w.endAtRival(stolen))
-		require.Equal(w, others.EndSecret, w.read(a, "named").EndSecret)
-
-		drones, err := a.Flight(w.ctx(), ofAcme, "f")
-		require.NoError(w, err)
-		require.NoError(w, a.Revoke(w.ctx(), admin, "FORMER"))
-		require.NoError(w, w.endAtRival(drones))
-	})
-}

@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	// settingsPrefix starts the keys that describe this book's own nodes, which a restore leaves alone.
+	// settingsPrefix starts the keys that describe this book's own nodes, which a restore leaves alone. Package backup has one too.
 	settingsPrefix = "g1"
 	settingsKey    = settingsPrefix + "s"
 	// statementPrefix and a node's name hold that node's statement.
@@ -164,7 +164,12 @@ func (p *Provider) agree(ctx context.Context) error {
 	}
 	p.stated.Store(true)
 	if p.callers.Load().stored == nil && p.seconded(own) {
-		if err := p.book.Do(ctx, book.Txn{Puts: []book.Put{{Key: settingsKey, Value: own, IfAbsent: true}}, Urgent: true}); err != nil {
+		puts, err := restorer{p}.firstState()
+		if err == nil {
+			puts = append(puts, book.Put{Key: settingsKey, Value: own})
+			err = p.book.Do(ctx, book.Txn{Conditions: []book.Condition{book.Absent(settingsKey)}, Puts: puts, Urgent: true})
+		}
+		if err != nil && !errors.Is(err, book.ErrCondition) { // A sibling may have been first.
 			return unavailable(theBook, err)
 		}
 	}

@@ -48,7 +48,12 @@ func (p *Provider) refuseSpent(id index.ID) error {
 func (p *Provider) noteSpent(ctx context.Context) error {
 	var txn book.Txn
 	spent, expired := p.index.Spent(p.id), p.index.Now()-p.retentionUS()
+	last := map[index.ID]int64{} // An id that was used again stays spent until its later flight would have expired.
+	for _, flight := range spent {
+		last[flight.ID] = max(last[flight.ID], flight.Closed)
+	}
 	for i, flight := range spent {
+		flight.Closed = last[flight.ID]
 		closed, err := p.records.Archived(flight.ID)
 		if err != nil {
 			return err

@@ -50,6 +50,9 @@ func (p *Provider) subject(ctx context.Context, name string) (Caller, error) {
 	if err := p.freshAccess(ctx); err != nil {
 		return Caller{}, err
 	}
+	if isNew := p.callers.Load().stored == nil; p.Backups.Closed() || isNew && p.replacesABook {
+		return Caller{}, ErrBookClosed
+	}
 	operator, err := p.localOperator(subjectPrefix + name)
 	return Caller{Operator: operator.Name, Limits: operator.Limits, Suspended: operator.Suspended}, err
 }

@@ -13,7 +13,7 @@ import (
 // foundingWait is many times as long as nodes take to restart and elect a leader.
 const foundingWait = 30 * time.Second
 
-// FoundBook founds the provider's book again, empty, and waits until it serves. Every
+// FoundBook founds the provider's book again, empty, and waits until it can take a restore. Every
 // node must be running and hold none of the old book, so that no copy is given up.
 func (m *Member) FoundBook(ctx context.Context) error {
 	c, err := m.Client()
@@ -47,9 +47,7 @@ func (m *Member) FoundBook(ctx context.Context) error {
 			}
 			return nil
 		})
-		if err == nil {
-			return m.checkCredentials(ctx, c)
-		} else if ctx.Err() != nil || time.Now().After(deadline) {
+		if err == nil || ctx.Err() != nil || time.Now().After(deadline) {
 			return err
 		}
 	}

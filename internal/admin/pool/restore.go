@@ -1,27 +1,63 @@
 package pool
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math"
 	"net/http"
+	"path/filepath"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/node"
+	"github.com/airpact/airpact/internal/provider/backup"
+	"github.com/airpact/airpact/internal/provider/book"
 )
 
 // restoreBases is how often one node is sent a backup while it asks for a newer basis.
 // A try that was cut short at another node has outdated the one that it bore.
 const restoreBases = 3
 
-// Restore sends a backup to each of the provider's nodes in turn, until one has restored it or refuses it.
-// It shows the provider's key, since a try that is cut short may have retired the provider's credential.
-func (m *Member) Restore(ctx context.Context, c *client.Client, backup io.ReaderAt) (done *client.Restored, err error) {
+// Restore fills the provider's book from a backup, and then makes the built-in credentials that the restore has retired.
+// It needs only the provider's key, so after a failure it can be run again.
+func (m *Member) Restore(ctx context.Context, backup io.ReaderAt) (*client.Restored, error) {
+	c, err := m.Client()
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	done, err := m.sendBackup(ctx, c, backup)
+	if err != nil {
+		return nil, err
+	}
+	for _, role := range done.Retired {
+		// The restore has replaced every pass, and no credential has been able to read one since.
+		if err := m.RotateCredential(ctx, role); err != nil && !errors.Is(err, client.ErrPassesPending) {
+			return nil, fmt.Errorf("the book is restored, but has no %s credential yet, so run the same command again: %w", role, err)
+		}
+	}
+	return done, nil
+}
+
+// EmptyBackup returns a backup with no records, for a provider that has no other.
+func (m *Member) EmptyBackup() (io.ReaderAt, error) {
+	first, err := node.ReadCharter(filepath.Join(m.Dir, node.FirstCharterFile))
+	if err != nil {
+		return nil, err
+	}
+	var empty bytes.Buffer
+	err = book.WriteEmptyBackup(&empty, backup.Owner(first.Pool, m.ID))
+	return bytes.NewReader(empty.Bytes()), err
+}
+
+// sendBackup sends a backup to each of the provider's nodes in turn, until one has restored it or refuses it.
+func (m *Member) sendBackup(ctx context.Context, c *client.Client, backup io.ReaderAt) (done *client.Restored, err error) {
 	cutShort := false
 	for i := range m.Nodes {
 		for range restoreBases {
-			done, err = c.At(i).RestoreWithKey(ctx, io.NewSectionReader(backup, 0, math.MaxInt64), m.keyProof())
+			done, err = c.At(i).Restore(ctx, io.NewSectionReader(backup, 0, math.MaxInt64), m.keyProof())
 			if client.StatusOf(err) != http.StatusTooEarly {
 				break
 			}
@@ -36,7 +72,7 @@ func (m *Member) Restore(ctx context.Context, c *client.Client, backup io.Reader
 		}
 	}
 	if cutShort {
-		err = fmt.Errorf("%w: the restore was cut short, and part of the backup may be in the book, so run it again.\nOf the last try alone: %w", client.ErrOutcomeUnknown, err)
+		err = fmt.Errorf("%w: the restore was cut short, and the book may serve nobody until it has been run again.\nOf the last try alone: %w", client.ErrOutcomeUnknown, err)
 	}
 	return nil, err
 }

@@ -43,7 +43,7 @@ func restoreAt(t *testing.T, statuses ...int) (*client.Restored, error) {
 	c, err := m.Client()
 	require.NoError(t, err)
 	defer c.Close()
-	return m.Restore(t.Context(), c, strings.NewReader("backup"))
+	return m.sendBackup(t.Context(), c, strings.NewReader("backup"))
 }
 
 func TestARestoreThatIsCutShortGoesOnAtTheNextNode(t *testing.T) {

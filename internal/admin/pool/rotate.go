@@ -70,18 +70,6 @@ func (m *Member) updateNodeFiles(role, hash string) (failed error) {
 	return failed
 }
 
-// checkCredentials asks whether the nodes take the built-in credentials that the provider's folder has.
-func (m *Member) checkCredentials(ctx context.Context, c *client.Client) (failed error) {
-	for role, token := range m.Credentials.ByRole() {
-		err := c.WithToken(*token).Do(ctx, client.Request{Method: http.MethodGet, Path: "/v1/charter"}, nil)
-		if *token != "" && client.StatusOf(err) == http.StatusUnauthorized {
-			failed = errors.Join(failed, fmt.Errorf("the book is founded, but the nodes' folders have another %s credential than %s, "+
-				"and one that was rotated out may work: run 'airpact rotate-credential %[1]s' now", role, memberFile))
-		}
-	}
-	return failed
-}
-
 // announce shows a new token to each node that answers, which makes it catch up with the book.
 func (m *Member) announce(ctx context.Context, token string) {
 	for _, url := range m.URLs() {

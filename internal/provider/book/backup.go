@@ -1,7 +1,6 @@
 package book
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,10 +8,6 @@ import (
 	"slices"
 	"strings"
 )
-
-// restoreBatchBytes keeps each step of a restore short, so that flights being
-// filed meanwhile do not wait long behind it.
-const restoreBatchBytes = 128 << 10
 
 var (
 	// ErrBadBackup means that a backup is damaged, cut short, not a backup, or
@@ -41,7 +36,12 @@ func (b *Book) Backup(ctx context.Context, owner string, more func() []Put, w io
 		extra = more()
 	}
 	slices.SortFunc(extra, func(a, b Put) int { return strings.Compare(a.Key, b.Key) })
-	return v.writeBackup(w, []byte(owner), extra)
+	return writeBackup(w, []byte(owner), v.each, extra)
+}
+
+// WriteEmptyBackup writes the backup of a book that has no records.
+func WriteEmptyBackup(w io.Writer, owner string) error {
+	return writeBackup(w, []byte(owner), func(func(key, value []byte) bool) error { return nil }, nil)
 }
 
 // VerifyBackup reads a whole backup, and returns its owner and record count.
@@ -96,100 +96,4 @@ func (b *Backup) Each(visit func(key string, value []byte) error) error {
 		return err
 	}
 	return in.each(func(key, value []byte) error { return visit(string(key), value) })
-}
-
-// Restored counts the records of a backup.
-type Restored struct {
-	Added int // the book lacked them
-	Kept  int // the book had a record under that key, or had deleted it, and stays as it was
-	// Expired is for the caller to set: the closed flights that it left out for their age.
-	Expired int
-}
-
-// A Judge decides what a record of a backup adds to a transaction, given the local book's record
-// under its key. It is asked again if the transaction's conditions fail.
-type Judge func(txn *Txn, record Put, current []byte, found bool) error
-
-// AddIfAbsent is the Judge that adds a record unless the book has its key. It brings back deleted records.
-func AddIfAbsent(txn *Txn, record Put, _ []byte, found bool) error {
-	if !found {
-		txn.Puts = append(txn.Puts, Put{Key: record.Key, Value: record.Value, IfAbsent: true})
-	}
-	return nil
-}
-
-// Restore puts through the log what judge makes of the records of first, and then of those of the
-// backup that wanted accepts. An error can leave some added and not others. It is safe to run again.
-func (b *Backup) Restore(ctx context.Context, first []Put, wanted func(key string) bool, judge Judge) (Restored, error) {
-	s := restorer{book: b.book, judge: judge}
-	for _, put := range first {
-		if err := s.add(ctx, put.Key, put.Value); err != nil {
-			return s.done, err
-		}
-	}
-	err := b.Each(func(key string, value []byte) error {
-		if !wanted(key) {
-			return nil
-		}
-		return s.add(ctx, key, value)
-	})
-	if err == nil {
-		err = s.flush(ctx)
-	}
-	return s.done, err
-}
-
-type restorer struct {
-	book       *Book
-	judge      Judge
-	batch      []Put
-	batchBytes int
-	done       Restored
-}
-
-func (s *restorer) add(ctx context.Context, key string, value []byte) error {
-	if s.batchBytes+len(value) > restoreBatchBytes {
-		if err := s.flush(ctx); err != nil {
-			return err
-		}
-	}
-	s.batch = append(s.batch, Put{Key: key, Value: bytes.Clone(value)})
-	s.batchBytes += recordHeadBytes + len(key) + len(value)
-	return nil
-}
-
-func (s *restorer) flush(ctx context.Context) error {
-	added, err := s.try(ctx)
-	for errors.Is(err, ErrCondition) {
-		added, err = s.try(ctx)
-	}
-	if err != nil {
-		return err
-	}
-	s.done.Added += added
-	s.done.Kept += len(s.batch) - added
-	s.batch, s.batchBytes = s.batch[:0], 0
-	return nil
-}
-
-func (s *restorer) try(ctx context.Context) (added int, err error) {
-	var txn Txn
-	for _, record := range s.batch {
-		current, found, err := s.book.Get(record.Key)
-		if err == nil {
-			err = s.judge(&txn, record, current, found)
-		}
-		if err != nil {
-			return 0, err
-		}
-	}
-	if len(txn.Puts) == 0 {
-		return 0, ctx.Err()
-	}
-	pending, err := s.book.Submit(txn)
-	if err != nil {
-		return 0, err
-	}
-	o, err := pending.outcome(ctx)
-	return o.puts, err
 }

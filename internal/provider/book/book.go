@@ -54,21 +54,16 @@ type Pending struct{ waiter replica.Pending }
 // Wait returns nil once the transaction is saved on a majority and applied
 // here, or a *ConditionError if it changed nothing.
 func (p *Pending) Wait(ctx context.Context) error {
-	_, err := p.outcome(ctx)
-	return err
-}
-
-func (p *Pending) outcome(ctx context.Context) (outcome, error) {
 	defer admission.Of(ctx).Count(admission.Book, time.Now())
 	result, err := p.waiter.Wait(ctx)
 	if err != nil {
-		return outcome{}, err
+		return err
 	}
 	o, ok := result.(outcome)
 	if !ok {
-		return outcome{}, fmt.Errorf("%w: the book's log gave a %T", replica.ErrUnknown, result)
+		return fmt.Errorf("%w: the book's log gave a %T", replica.ErrUnknown, result)
 	}
-	return o, o.err
+	return o.err
 }
 
 // Submit proposes txn without waiting. After an error it was never proposed.

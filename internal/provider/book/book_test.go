@@ -313,7 +313,7 @@ func TestFailureStopsTheMachine(t *testing.T) {
 	}
 }
 
-func TestBackupRestoresOnlyWhatIsMissing(t *testing.T) {
+func TestABackupOpensOnlyWholeAndAtItsOwner(t *testing.T) {
 	source, sourceLog := booktest.New(t)
 	for i := range 300 {
 		put(t, source, fmt.Sprint(i), strings.Repeat("v", 2000))
@@ -327,36 +327,21 @@ func TestBackupRestoresOnlyWhatIsMissing(t *testing.T) {
 	sourceLog.Refuse(replica.ErrNoMajority)
 	require.ErrorIs(t, source.Backup(t.Context(), "pool/a", nil, io.Discard), replica.ErrNoMajority)
 
-	b, log := booktest.New(t)
-	put(t, b, "7", "newer")
+	b, _ := booktest.New(t)
 	try := func(owner string, stream []byte) error {
-		_, err := restoreBackup(t, b, owner, stream)
+		_, err := b.OpenBackup(owner, bytes.NewReader(stream))
 		return err
 	}
 	require.ErrorIs(t, try("pool/b", stream), book.ErrOtherOwner)
 	require.ErrorIs(t, try("pool/a", snapshot(t, sourceLog.Machine)), book.ErrBadBackup)
-	log.Refuse(replica.ErrNoMajority)
-	require.ErrorIs(t, try("pool/a", stream), replica.ErrNoMajority)
-	log.Refuse(nil)
 	require.ErrorIs(t, try("pool/a", stream[:300_000]), book.ErrBadBackup)
 	_, _, err = book.VerifyBackup(bytes.NewReader(stream[:len(stream)-1]))
 	require.ErrorIs(t, err, book.ErrBadBackup)
 
-	had := len(records(t, b, book.Range{}))
-	require.Equal(t, 1, had, "a backup that is cut short adds nothing")
-	restored, err := restoreBackup(t, b, "pool/a", stream)
+	opened, err := b.OpenBackup("pool/a", bytes.NewReader(stream))
 	require.NoError(t, err)
-	require.Equal(t, book.Restored{Added: 301 - had, Kept: had}, restored)
-	want := records(t, source, book.Range{})
-	want["7"] = "newer"
-	require.True(t, maps.Equal(want, records(t, b, book.Range{})))
-}
-
-func restoreBackup(t *testing.T, b *book.Book, owner string, stream []byte) (book.Restored, error) {
-	backup, err := b.OpenBackup(owner, bytes.NewReader(stream))
-	if err != nil {
-		return book.Restored{}, err
-	}
-	defer backup.Close()
-	return backup.Restore(t.Context(), nil, func(string) bool { return true }, book.AddIfAbsent)
+	defer opened.Close()
+	got := map[string]string{}
+	require.NoError(t, opened.Each(func(key string, value []byte) error { got[key] = string(value); return nil }))
+	require.True(t, maps.Equal(records(t, source, book.Range{}), got))
 }

@@ -1,6 +1,7 @@
 package book_test
 
 import (
+	"bytes"
 	"os"
 	"testing"
 
@@ -30,7 +31,10 @@ func TestReadsFormat1(t *testing.T) {
 
 	stream, err = os.ReadFile("testdata/format1.backup")
 	require.NoError(t, err)
-	_, err = restoreBackup(t, b, "pool/a", stream)
+	backup, err := b.OpenBackup("pool/a", bytes.NewReader(stream))
 	require.NoError(t, err)
-	require.Equal(t, map[string]string{"a": "1", "b": "2", "c": "3", "d": "4"}, records(t, b, book.Range{}))
+	defer backup.Close()
+	saved := map[string]string{}
+	require.NoError(t, backup.Each(func(key string, value []byte) error { saved[key] = string(value); return nil }))
+	require.Equal(t, map[string]string{"a": "1", "b": "2", "c": "3"}, saved)
 }

@@ -65,10 +65,7 @@ var (
 var ErrStoreFailed = errors.New("this node's copy of the book failed")
 
 // outcome is the result of Apply.
-type outcome struct {
-	puts int // records written
-	err  error
-}
+type outcome struct{ err error }
 
 // OpenMachine returns an empty machine.
 func OpenMachine(o Options) (*Machine, error) {
@@ -200,7 +197,6 @@ func (m *Machine) transact(s *store, ops []op) outcome {
 		return outcome{err: err}
 	}
 	batch := s.db.NewBatch()
-	puts := 0
 	for _, o := range writes {
 		switch o.kind {
 		case opDeleteRange:
@@ -209,7 +205,6 @@ func (m *Machine) transact(s *store, ops []op) outcome {
 			err = errors.Join(err, batch.Delete(o.key, nil))
 		default:
 			err = errors.Join(err, batch.Set(o.key, o.value, nil))
-			puts++
 		}
 	}
 	if err != nil {
@@ -222,7 +217,7 @@ func (m *Machine) transact(s *store, ops []op) outcome {
 		c.changed = append(c.changed, writes...)
 	}
 	m.announce(writes)
-	return outcome{puts: puts}
+	return outcome{}
 }
 
 // decide tests the conditions and returns the writes that take effect.

@@ -264,7 +264,7 @@ func (m *Machine) restoreRecords(r io.Reader) error {
 	return m.replace(m.newDir("store"), roster, func(db *pebble.DB) error {
 		batch := db.NewBatch()
 		err := records.each(func(key, value []byte) error {
-			if err := batch.Set(key, value, nil); err != nil || batch.Len() < restoreBatchBytes {
+			if err := batch.Set(key, value, nil); err != nil || batch.Len() < loadBatchBytes {
 				return err
 			}
 			full := batch
@@ -304,3 +304,6 @@ func (m *Machine) replace(dir string, roster *replica.Roster, fill func(*pebble.
 	m.announce([]op{{kind: opDeleteRange, key: []byte(keysStart), value: []byte(keysEnd)}})
 	return nil
 }
+
+// loadBatchBytes is how much of an earlier release's snapshot goes into the store at once.
+const loadBatchBytes = 128 << 10

@@ -21,7 +21,7 @@ var (
 // recordHeadBytes holds the lengths of a key (2 bytes) and a value (4).
 const recordHeadBytes = 6
 
-func (v view) writeBackup(w io.Writer, preamble []byte, extra []Put) error {
+func writeBackup(w io.Writer, preamble []byte, each func(func(key, value []byte) bool) error, extra []Put) error {
 	out := backupFormat.NewWriter(w)
 	head := make([]byte, 0, recordHeadBytes+MaxKeyBytes)
 	write := func(key, value []byte) bool {
@@ -32,7 +32,7 @@ func (v view) writeBackup(w io.Writer, preamble []byte, extra []Put) error {
 		return headErr == nil && valueErr == nil // Close returns the error
 	}
 	write(nil, preamble)
-	if err := v.each(write); err != nil {
+	if err := each(write); err != nil {
 		return err
 	}
 	for _, put := range extra {

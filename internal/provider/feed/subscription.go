@@ -33,8 +33,10 @@ const (
 	keyPrefix = "s"
 	// A record is its format, its expiry, its origin and its area. One in plainFormat has no origin.
 	plainFormat, recordFormat = 1, 2
-	recordHead                = 9
-	sweepBatch                = 256
+	// unconfirmedBit is added to the format of one that came from a backup.
+	unconfirmedBit = 0x80
+	recordHead     = 9
+	sweepBatch     = 256
 )
 
 var (
@@ -51,6 +53,8 @@ type Subscription struct {
 	// Expires is in pool time. A subscription counts until the book drops it,
 	// shortly afterwards, so that all nodes agree on whether it exists.
 	Expires int64
+	// Unconfirmed says that it came from a backup, and so may have been moved or removed. Putting it again confirms it.
+	Unconfirmed bool
 	// origin is made whenever the id gets an area. No area was taken away from the id after its place,
 	// nor after the mark that was then its operator's latest, from which nameAfter makes its name.
 	origin mark
@@ -95,17 +99,33 @@ func (s *Subscription) encode() []byte {
 		head[0] = recordFormat
 		head = s.origin.append(head)
 	}
+	if s.Unconfirmed {
+		head[0] |= unconfirmedBit
+	}
 	return s.Area.AppendBinary(head)
 }
 
+// Unconfirmed returns a backup's record as that of a subscription which lapses by a pool time, unless it is put again.
+func Unconfirmed(record []byte, until int64) []byte {
+	s, err := decode(keyOf("", ""), record)
+	if err != nil {
+		return record // Whoever reads it reports the damage.
+	}
+	s.Unconfirmed, s.Expires = true, min(s.Expires, until)
+	return s.encode()
+}
+
 func decode(key string, value []byte) (s *Subscription, err error) {
-	s = new(Subscription)
+	if len(value) < recordHead {
+		return nil, errDamaged
+	}
+	s = &Subscription{Unconfirmed: value[0]&unconfirmedBit != 0}
 	head := recordHead
-	switch {
-	case len(value) >= recordHead+markBytes && value[0] == recordFormat:
+	switch format := value[0] &^ unconfirmedBit; {
+	case len(value) >= recordHead+markBytes && format == recordFormat:
 		head += markBytes
 		s.origin, _ = decodeMark(value[recordHead:head]) // It has the right length.
-	case len(value) < recordHead || value[0] != plainFormat:
+	case format != plainFormat:
 		return nil, errDamaged
 	}
 	s.Area, err = geo.DecodeArea(value[head:])

@@ -28,7 +28,7 @@ import (
 const (
 	draftPrefix   = "f1d" // id, fingerprint, basis: operator NUL flight NUL details
 	keptPrefix    = "f1k" // id, fingerprint: the same, for a closed flight
-	listPrefix    = "f1l" // operator NUL flight NUL, then a draft's fingerprint and basis: empty
+	ListPrefix    = "f1l" // operator NUL flight NUL, then a draft's fingerprint and basis: empty
 	archivePrefix = "f1a" // id: the closed flight's entry
 	removedPrefix = "f1r" // id: a raw reservation or restriction that was removed
 	expiryPrefix  = "f1x" // time, id: empty for an archived flight, or else the key to drop
@@ -50,7 +50,7 @@ var ErrDamaged = errors.New("records: a record is damaged")
 // Name is what an operator calls a flight. Neither part has a NUL.
 type Name struct{ Operator, Flight string }
 
-func (n Name) listKey() string { return listPrefix + n.Operator + "\x00" + n.Flight + "\x00" }
+func (n Name) listKey() string { return ListPrefix + n.Operator + "\x00" + n.Flight + "\x00" }
 
 // Record is the private part of one version of a flight.
 type Record struct {
@@ -142,7 +142,7 @@ func (s Store) first(suffix string) (record *Record, err error) {
 // that an operator has tried to file. closed says that the book has only the
 // kept record of that flight.
 func (s Store) Flights(operator, after string, visit func(flight string, closed bool) bool) error {
-	prefix := listPrefix + operator + "\x00"
+	prefix := ListPrefix + operator + "\x00"
 	rows := book.Prefix(prefix)
 	if after != "" {
 		rows.Start = prefix + after + "\x01"

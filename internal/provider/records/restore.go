@@ -24,9 +24,6 @@ func ParseVersion(key string, value []byte) (v Version, ok bool) {
 	return Version{ID: index.ID([]byte(key[len(draftPrefix):])), Name: decodeRecord(value).Name}, true
 }
 
-// IsShelf reports whether a key is that of a shelf of stamps.
-func IsShelf(key string) bool { return strings.HasPrefix(key, stampsPrefix) }
-
 // ParseArchived returns the id in a key, if the key is of the archive.
 func ParseArchived(key string) (index.ID, bool) { return parseID(key, archivePrefix) }
 
@@ -49,7 +46,7 @@ func ParseExpiry(key string, value []byte) (id index.ID, archived int64, ok bool
 
 // ParseFlight returns the id in a key, if the key is of one flight's records and has it.
 func ParseFlight(key string) (id index.ID, ok bool) {
-	for _, prefix := range [...]string{draftPrefix, keptPrefix, archivePrefix, stepPrefix, toldPrefix, unrecordedPrefix} {
+	for _, prefix := range [...]string{draftPrefix, keptPrefix, archivePrefix, StepPrefix, toldPrefix, unrecordedPrefix} {
 		if rest, ok := strings.CutPrefix(key, prefix); ok && len(rest) >= len(id) {
 			return index.ID([]byte(rest)), true
 		}
@@ -60,7 +57,7 @@ func ParseFlight(key string) (id index.ID, ok bool) {
 
 // ParseListed returns the name in a key, if the key is of an operator's list.
 func ParseListed(key string) (Name, bool) {
-	rest, ok := strings.CutPrefix(key, listPrefix)
+	rest, ok := strings.CutPrefix(key, ListPrefix)
 	if !ok {
 		return Name{}, false
 	}
@@ -91,20 +88,6 @@ func ArchiveLost(e *index.Entry, now int64) []book.Put {
 func ExpireFlight(id index.ID, closed int64) book.Put {
 	return book.Put{Key: expiryKey(closed) + string(id[:])}
 }
-
-// ReplaceUnrecorded returns the transaction that archives e in place of an entry that was made from
-// a backup's. The flight stays unrecorded unless e is the very entry that closed.
-func ReplaceUnrecorded(e *index.Entry, recorded bool) book.Txn {
-	id := string(e.ID[:])
-	txn := book.Txn{Conditions: []book.Condition{book.Present(unrecordedPrefix + id)}, Puts: []book.Put{{Key: archivePrefix + id, Value: e.Append(nil)}}}
-	if recorded {
-		txn.Deletes = []string{unrecordedPrefix + id}
-	}
-	return txn
-}
-
-// ParseUnrecorded returns the id in a key, if the key is of a note by NoteUnrecorded.
-func ParseUnrecorded(key string) (index.ID, bool) { return parseID(key, unrecordedPrefix) }
 
 // NoteUnrecorded returns the records that say, until it expires, that a flight's archived entry was made from a backup's.
 func NoteUnrecorded(id index.ID, now int64) []book.Put {

@@ -8,8 +8,6 @@ package records
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
-	"math"
 	"slices"
 )
 
@@ -86,14 +84,6 @@ func (s Shelf) Get(name uint64) (Stamp, bool) {
 	return Stamp{Name: name, Basis: s.Floor}, false
 }
 
-// IsLater reports whether the shelf shows a later write of a record than another copy of it does.
-// Two writes can share a basis, and the shelf that has had more is then the later.
-func (s Shelf) IsLater(other Shelf, name uint64) bool {
-	ours, known := s.Get(name)
-	theirs, _ := other.Get(name)
-	return known && (ours.Basis > theirs.Basis || ours.Basis == theirs.Basis && s.Writes > other.Writes)
-}
-
 // With returns the shelf's value after a write that leaves some stamps.
 func (s Shelf) With(added ...Stamp) []byte {
 	stamps := slices.Clone(s.stamps)
@@ -107,20 +97,4 @@ func (s Shelf) With(added ...Stamp) []byte {
 	value, _ := binary.Append(nil, binary.BigEndian, s.shelfHead) // Both are of fixed size.
 	value, _ = binary.Append(value, binary.BigEndian, stamps)
 	return value
-}
-
-// MergeShelves returns the book's shelf with the later stamps of a backup's, or as it is if there are none.
-// highest is as for DecodeShelf.
-func MergeShelves(inBook, inBackup []byte, highest uint64) ([]byte, error) {
-	if len(inBook) == 0 {
-		return inBackup, nil
-	}
-	ours, oursErr := DecodeShelf(inBook, math.MaxUint64)
-	theirs, theirsErr := DecodeShelf(inBackup, highest)
-	later := slices.DeleteFunc(slices.Clone(theirs.stamps), func(s Stamp) bool { return !theirs.IsLater(ours, s.Name) })
-	if err := errors.Join(oursErr, theirsErr); err != nil || len(later) == 0 {
-		return inBook, err
-	}
-	ours.Writes = max(ours.Writes, theirs.Writes)
-	return ours.With(later...), nil
 }

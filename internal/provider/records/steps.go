@@ -14,8 +14,8 @@ import (
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-// stepPrefix, an id, a cursor, and any flag's id or an unsure step's Mark, hold a Step: a line of JSON, and then any plan, packed.
-const stepPrefix = "f1s"
+// StepPrefix is followed by an id, a cursor, and any flag's id or an unsure step's Mark. It holds a Step: a line of JSON, and then any plan, packed.
+const StepPrefix = "f1s"
 
 // Step is one thing that happened to a flight.
 type Step struct {
@@ -50,7 +50,7 @@ func (s *Step) Place() string {
 	return string(place)
 }
 
-func stepsOf(flight index.ID) string { return stepPrefix + string(flight[:]) }
+func stepsOf(flight index.ID) string { return StepPrefix + string(flight[:]) }
 
 // Put returns the step's record.
 func (s *Step) Put() book.Put {

@@ -227,6 +227,10 @@ func (r *run) perform(ctx context.Context, kinds []kind) (err error) {
 		r.past.recallOnceHealed(ctx, r.cluster.snapshots())
 		r.cluster.inspect(ctx)
 		r.cluster.awaitRightTime(ctx)
+		if r.draws("restore") {
+			streams.close()
+			r.cluster.loseBook(ctx)
+		}
 	}
 	return ctx.Err()
 }

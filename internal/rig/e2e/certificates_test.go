@@ -155,10 +155,11 @@ func TestCommandsAndRenewalsUnderAPrivateAuthority(t *testing.T) {
 	n.Kill() // Each command tries this one first.
 	backup := filepath.Join(t.TempDir(), "book.backup")
 	for _, command := range [][]string{
-		{"flights"}, {"status"}, {"charter", "show"}, {"backup", backup}, {"restore", backup}, {"charter", "rotate-key"}, {"rotate-credential"},
+		{"flights"}, {"status"}, {"charter", "show"}, {"backup", backup}, {"charter", "rotate-key"}, {"rotate-credential"},
 	} {
 		airpact(t, append(command, "--dir", dir, "--ca", a.root)...)
 	}
+	refused(t, "is in use", "restore", backup, "--dir", dir, "--ca", a.root)
 	airpact(t, "charter", "add-node", "--dir", dir, "--ca", a.root, newPlace(t, "corvid-4"))
 	airpact(t, "charter", "show", "--dir", dir) // The folder has kept the authority.
 	load.awaitMore(t, []string{"corvid"})

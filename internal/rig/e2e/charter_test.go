@@ -200,5 +200,5 @@ func TestProviderRecoversFromLostMachines(t *testing.T) {
 	require.NoError(t, last.Start())
 	foundBook(t, sky, survivor)
 	airpact(t, "restore", "--dir", sky, backup)
-	requireKept(survivor)
+	requireKept(operator(t, memberOf(t, sky)))
 }

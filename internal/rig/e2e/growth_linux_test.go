@@ -15,11 +15,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/airpact/airpact/internal/admin/pool"
 	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/node"
+	"github.com/airpact/airpact/internal/provider/backup"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/book/booktest"
 )
@@ -32,49 +32,36 @@ var (
 // recordsPerFlight are a closed flight's entry, its details, its row in a list and its expiry.
 const recordsPerFlight = 4
 
-// addClosedFlights restores made-up records through a node, in the shape of closed flights
-// with 1 KiB of details. Each backup is small, so the keys arrive in no order, as real ones do.
-func addClosedFlights(t testing.TB, n *pool.Node, owner string, count int) {
-	const perBackup = 2000
-	c, err := n.Client(n.Credentials().Provider)
-	require.NoError(t, err)
-	var all errgroup.Group
-	all.SetLimit(4)
-	for range count / perBackup {
-		var records []book.Put
-		expiry := encoding.BigEndian.AppendUint64([]byte("f1x"), uint64(time.Now().UnixMicro()))
-		for range perBackup {
-			random := make([]byte, 32+512+1024)
-			_, _ = rand.Read(random)
-			id := string(random[:16])
-			records = append(records,
-				book.Put{Key: "f1a" + id, Value: random[32:][:512]},
-				// A restore would check a real kept record against the provider's secret.
-				book.Put{Key: "f1K" + string(random[:32]), Value: random[32+512:]},
-				book.Put{Key: fmt.Sprintf("f1loperator\x00%x\x00", id)},
-				book.Put{Key: string(expiry) + id})
-		}
-		all.Go(func() error {
-			var backup bytes.Buffer
-			empty, _ := booktest.New(t)
-			if err := empty.Backup(t.Context(), owner, func() []book.Put { return records }, &backup); err != nil {
-				return err
-			}
-			// At full speed the disk may stall, and a restore is safe to repeat.
-			for began := time.Now(); ; time.Sleep(time.Second) {
-				if _, err := c.Restore(t.Context(), bytes.NewReader(backup.Bytes())); err == nil || time.Since(began) > patience {
-					return err
-				}
-			}
-		})
+// restoreClosedFlights fills an unused book with made-up records, in the shape of closed flights
+// with 1 KiB of details. It returns the provider's new credential.
+func restoreClosedFlights(t testing.TB, n *pool.Node, count int) (token string) {
+	var records []book.Put
+	expiry := encoding.BigEndian.AppendUint64([]byte("f1x"), uint64(time.Now().UnixMicro()))
+	for range count {
+		random := make([]byte, 32+512+1024)
+		_, _ = rand.Read(random)
+		id := string(random[:16])
+		records = append(records,
+			book.Put{Key: "f1a" + id, Value: random[32:][:512]},
+			// A restore would check a real kept record against the provider's secret.
+			book.Put{Key: "f1K" + string(random[:32]), Value: random[32+512:]},
+			book.Put{Key: fmt.Sprintf("f1loperator\x00%x\x00", id)},
+			book.Put{Key: string(expiry) + id})
 	}
-	require.NoError(t, all.Wait())
-}
-
-func bookOwner(t testing.TB, n *pool.Node) string {
 	charters, err := node.ReadCharters(n.Dir)
 	require.NoError(t, err)
-	return charters.First.Pool + "/" + charters.First.Providers[0].ID
+	var saved bytes.Buffer
+	empty, _ := booktest.New(t)
+	require.NoError(t, empty.Backup(t.Context(), backup.Owner(charters.First.Pool, n.Provider), func() []book.Put { return records }, &saved))
+	member, err := pool.OpenMember(filepath.Dir(n.Dir))
+	require.NoError(t, err)
+	// At full speed the disk may stall, and a restore is safe to repeat.
+	for began := time.Now(); ; time.Sleep(time.Second) {
+		if _, err := member.Restore(t.Context(), bytes.NewReader(saved.Bytes())); err == nil || time.Since(began) > patience {
+			require.NoError(t, err)
+			return member.Credentials.Provider
+		}
+	}
 }
 
 // BenchmarkRestart kills a node with a large book, and reports the worst of five returns. Use -benchtime 1x.
@@ -92,12 +79,18 @@ func BenchmarkRestart(b *testing.B) {
 		require.NoError(b, err)
 		return number
 	}
-	addClosedFlights(b, n, bookOwner(b, n), *closedFlights)
+	c, err := n.Client(restoreClosedFlights(b, n, *closedFlights))
+	require.NoError(b, err)
+	details := fmt.Appendf(nil, `{"manifest":"%060000d"}`, 0)
 	b.ReportMetric(figure("io", "write_bytes")/1e3/float64(*closedFlights), "written-kB/flight")
 	b.ReportMetric(figure("status", "VmHWM")/1e3, "filling-MB")
 	var seconds, megabytes float64
-	for range 5 {
-		addClosedFlights(b, n, bookOwner(b, n), 6000) // Each start finds another length of log.
+	for turn := range 5 {
+		for i := range 160 { // Each start finds another length of log.
+			request := plan(160*turn + i)
+			request.Details = details
+			require.NoError(b, errOf(c.File(b.Context(), fmt.Sprint(turn, "-", i), request)))
+		}
 		n.Kill()
 		began := time.Now()
 		require.NoError(b, n.Start())
@@ -116,7 +109,7 @@ func TestABooksTablesAreMendedOrFetchedFromASibling(t *testing.T) {
 	t.Setenv("AIRPACT_SNAPSHOT_BYTES", "262144")
 	const flights = 6000
 	p := startPool(t, pool.Options{Regions: pool.Larkmoor()[:1]})
-	addClosedFlights(t, p.Nodes[0], bookOwner(t, p.Nodes[0]), flights)
+	token := restoreClosedFlights(t, p.Nodes[0], flights)
 	tables := func(n *pool.Node) []string {
 		paths, err := filepath.Glob(filepath.Join(n.Dir, node.BookDir, "file-*.blob"))
 		require.NoError(t, err)
@@ -133,7 +126,7 @@ func TestABooksTablesAreMendedOrFetchedFromASibling(t *testing.T) {
 	// A backup reads every record at the node that gives it.
 	requireWhole := func() {
 		for _, n := range p.Nodes {
-			c, err := n.Client(n.Credentials().Provider)
+			c, err := n.Client(token)
 			require.NoError(t, err)
 			var backup bytes.Buffer
 			require.Eventually(t, func() bool {

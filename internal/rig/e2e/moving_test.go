@@ -73,6 +73,7 @@ func TestANodeMovesAndThenItsProviderComesBackFromALostSite(t *testing.T) {
 	}
 	airpact(t, "charter", "found-book", "--dir", sky)
 	airpact(t, "restore", "--dir", sky, backup)
+	back = operator(t, memberOf(t, sky))
 	requireBook(t, back)
 	requireBlocks(t, own, rivals["corvid"])
 

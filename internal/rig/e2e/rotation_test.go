@@ -20,7 +20,8 @@ func TestARotationOutlastsTheLossOfEveryNodesMachine(t *testing.T) {
 	t.Parallel()
 	p := startPool(t, pool.Options{Nodes: 1, Regions: pool.Larkmoor()[:3]})
 	sky, lost := filepath.Join(p.Dir, "skyledger"), p.Node("skyledger-1")
-	leaked := operator(t, memberOf(t, sky)).WithToken(memberOf(t, sky).Credentials.Provider)
+	token := memberOf(t, sky).Credentials.Provider
+	leaked := operator(t, memberOf(t, sky)).WithToken(token)
 	stale, err := node.ReadConfig(lost.Dir)
 	require.NoError(t, err)
 
@@ -43,10 +44,15 @@ func TestARotationOutlastsTheLossOfEveryNodesMachine(t *testing.T) {
 	}
 	startAfresh(kept)
 	airpact(t, "charter", "found-book", "--dir", office)
+	airpact(t, "restore", "--no-backup", "--dir", office)
 	require.Equal(t, http.StatusUnauthorized, client.StatusOf(leaked.Backup(patient(t), io.Discard)))
 
 	startAfresh(stale)
-	refused(t, "rotate-credential provider", "charter", "found-book", "--dir", office)
-	airpact(t, "rotate-credential", "--dir", office, "provider")
+	airpact(t, "charter", "found-book", "--dir", office)
+	once, err := lost.Client(token)
+	require.NoError(t, err)
+	require.Equal(t, http.StatusServiceUnavailable, client.StatusOf(once.Backup(patient(t), io.Discard)))
+	airpact(t, "restore", "--no-backup", "--dir", office)
+	airpact(t, "backup", "--dir", office, filepath.Join(t.TempDir(), "book.backup"))
 	require.Equal(t, http.StatusUnauthorized, client.StatusOf(leaked.Backup(patient(t), io.Discard)))
 }

@@ -81,7 +81,8 @@ func TestBackupBringsBackALostBook(t *testing.T) {
 	require.NoError(t, node.RemoveMarks(lost.Dir))
 	require.NoError(t, lost.Start())
 	foundBook(t, sky, c)
-	requireBlocks(t, flight, c)
+	requireBlocks(t, flight, operator(t, memberOf(t, corvid)))
+	require.Contains(t, airpact(t, "status", "--dir", p.Dir), "waiting for a restore")
 
 	whole, err := os.ReadFile(backup)
 	require.NoError(t, err)
@@ -92,7 +93,7 @@ func TestBackupBringsBackALostBook(t *testing.T) {
 	require.Equal(t, http.StatusUnauthorized, client.StatusOf(err))
 	airpact(t, "credentials", "confirm", "--dir", p.Dir, "--provider", "skyledger", "--all")
 	file(t, acme, 2)
-	got, err := c.Flight(patient(t), "kept")
+	got, err := operator(t, memberOf(t, sky)).Flight(patient(t), "kept")
 	require.NoError(t, err)
 	require.JSONEq(t, string(request.Details), string(got.Details))
 }

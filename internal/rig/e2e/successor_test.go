@@ -181,7 +181,7 @@ func TestTwoSurvivorsOfFiveFoundASuccessor(t *testing.T) {
 	require.Equal(t, kept.Reservation, nextOf(t, stream, client.EventChange).Change.Reservation.ID)
 	require.NoError(t, errOf(medic.Cancel(ctx, "kept")))
 	file(t, clients["skyledger"], 9002)
-	airpact(t, "restore", "--dir", corvid, backup)
+	refused(t, "is in use", "restore", "--dir", corvid, backup) // The successor knows the backup for its own.
 
 	// A majority of the old pool return, and each stops for good. So does a survivor's old self.
 	for _, id := range gone {
@@ -225,7 +225,7 @@ func TestTwoSurvivorsOfFiveFoundASuccessor(t *testing.T) {
 	back := operator(t, memberOf(t, again))
 	awaitStatus(t, back, "the provider is back", votes)
 	airpact(t, "restore", "--dir", again, tesselsBackup)
-	require.NoError(t, errOf(back.End(patient(t), "flown")))
+	require.NoError(t, errOf(operator(t, memberOf(t, again)).End(patient(t), "flown")))
 
 	// An old node stays stopped with no successor in reach.
 	for _, n := range nodes {

@@ -13,12 +13,15 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider"
+	"github.com/airpact/airpact/internal/provider/backup"
+	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
 func (s *Server) backup(ctx context.Context, c *Call) error {
 	c.Writer.Header().Set("Content-Type", "application/octet-stream")
-	return s.provider.Backup(ctx, c.Caller, c.Request.RemoteAddr, download{c})
+	return s.provider.Backups.Save(ctx, c.Request.RemoteAddr, download{c})
 }
 
 func (s *Server) restore(_ context.Context, c *Call) error {
@@ -27,18 +30,70 @@ func (s *Server) restore(_ context.Context, c *Call) error {
 	defer stop()
 	var refusal error
 	body := upload{c.lease, bufio.NewReader(c.Request.Body), sync.OnceValue(func() error {
-		// The work that follows is not cut off, since a restore may itself replace the credential.
+		// The work that follows is not cut off, since that would leave the book closed.
 		if refusal = c.lease.settle(); refusal == nil {
 			refusal = arrived(ctx)
 		}
 		return refusal
 	})}
-	done, err := s.provider.Restore(ctx, c.Caller, c.Request.RemoteAddr, body)
+	done, err := s.provider.Backups.RestoreFile(ctx, c.Request.RemoteAddr, body)
 	_ = c.lease.allowWriting(sendWait) // The work may have taken any time. The router reports a lapse.
 	if err != nil {
-		return cmp.Or(refusal, err)
+		return cmp.Or(refusal, explainRestore(err))
 	}
-	return c.JSON(http.StatusOK, client.Restored{Added: done.Added, Kept: done.Kept, Expired: done.Expired})
+	return c.JSON(http.StatusOK, done)
+}
+
+func explainRestore(err error) error {
+	switch {
+	case errors.Is(err, backup.ErrCutShort):
+		return Fail(http.StatusGatewayTimeout, "outcome_unknown", "%v; repeat it, and it begins again", err)
+	case errors.Is(err, backup.ErrInUse), errors.Is(err, backup.ErrOvertaken):
+		refusal := Fail(http.StatusConflict, "wrong_state", "%v", err)
+		refusal.Obstacles = &provider.Obstacles{}
+		return refusal
+	case errors.Is(err, book.ErrBadBackup), errors.Is(err, book.ErrOtherOwner):
+		return invalid("body", err.Error()+"; nothing was restored")
+	}
+	return err
+}
+
+// BookUse says what a route does with a book that a restore is filling, or may yet fill.
+type BookUse uint8
+
+// The uses.
+const (
+	// NeedsOpenBook is refused while the book is closed. Unless its class is Read, no restore can follow it.
+	NeedsOpenBook BookUse = iota
+	// ConfirmsAccess is refused too. A restore may follow it, and then asks for the confirmation again.
+	ConfirmsAccess
+	// OutlastsRestore is NeedsOpenBook while the book is open. Before a restore, its handler keeps the change for afterwards.
+	OutlastsRestore
+	// IgnoresBook works whatever the book holds.
+	IgnoresBook
+)
+
+// refuseClosed must follow the barrier by which the call's credential was checked.
+func (c *Call) refuseClosed() error {
+	if use := c.route.BookUse; (use == NeedsOpenBook || use == ConfirmsAccess) && c.server.provider.Backups.Closed() {
+		return provider.ErrBookClosed
+	}
+	return nil
+}
+
+// useBook keeps any later restore from losing what the call writes.
+func (c *Call) useBook(ctx context.Context) error {
+	use := c.route.BookUse
+	if c.route.Class == Read || use == ConfirmsAccess || use == IgnoresBook {
+		return nil
+	}
+	switch err := c.server.provider.Backups.Use(ctx); {
+	case err == nil, errors.Is(err, backup.ErrClosed) && use == OutlastsRestore:
+		return nil
+	case errors.Is(err, backup.ErrClosed):
+		return provider.ErrBookClosed
+	}
+	return Fail(http.StatusServiceUnavailable, "no_majority", "this node cannot reach a majority of the provider's book; nothing was proposed, so try again or use another node")
 }
 
 func (s *Server) rotate(ctx context.Context, c *Call) error {

@@ -28,7 +28,7 @@ func TestAReadOnlyCredentialChangesNothingOfItsOperators(t *testing.T) {
 
 	reads := []string{"POST /v1/check", "POST /v1/route", "POST /v1/query", "POST /v1/history", "PUT /v1/subscriptions/{id}", "DELETE /v1/subscriptions/{id}"}
 	for pattern, route := range n.server.routes() {
-		if method, path, _ := strings.Cut(pattern, " "); method != http.MethodGet && route.Access != Public {
+		if method, path, _ := strings.Cut(pattern, " "); method != http.MethodGet && route.Access != Public && !route.Restores {
 			err := reader.Do(ctx, client.Request{Method: method, Path: strings.Replace(path, "{id}", flight.Reservation, 1)}, nil)
 			require.Equal(t, !slices.Contains(reads, pattern), client.StatusOf(err) == http.StatusForbidden, "%s: %v", pattern, err)
 		}

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"testing"
 	"time"
@@ -34,50 +33,4 @@ func TestANodeWithoutItsBookTakesTheProvidersKeyAndNoCredential(t *testing.T) {
 	failure(t, 503, read("/v1/charter", time.Now().Add(-2*time.Hour), "alpha"))
 	failure(t, 503, read("/v1/flights", time.Now(), "alpha"))
 	require.NoError(t, read("/v1/charter", time.Now(), "bravo", "alpha"))
-}
-
-func TestTheProvidersKeyFinishesARestoreThatRetiredItsCredential(t *testing.T) {
-	t.Parallel()
-	for _, rotates := range []bool{false, true} {
-		pool := providertest.New(t, providertest.Options{})
-		n, ctx := serve(t, pool, "alpha-1"), t.Context()
-		filed := file(t, n.operator, "later-flight", plan(pad(0)))
-		token, r := rotation("provider", "alpha")
-		require.NoError(t, n.owner.Rotate(ctx, r))
-		var backup bytes.Buffer
-		require.NoError(t, n.owner.WithToken(token).Backup(ctx, &backup))
-		n.Close()
-		n.forget(t, "")
-		n.Reconfigure(t, func(*provider.Config) {}) // Its folder is from before the rotation.
-		n = serve(t, pool, "alpha-1")
-		restore := func(signer string) error {
-			proof := provider.NewKeyProof("test", "alpha", time.Now(), providertest.Key(signer))
-			return errOf(n.owner.RestoreWithKey(ctx, bytes.NewReader(backup.Bytes()), proof))
-		}
-		n.BookLog.Intercept(func(command []byte) (fate providertest.Fate) {
-			if bytes.Contains(command, []byte("later-flight")) {
-				fate = providertest.Shed
-			}
-			return fate
-		})
-		failure(t, 504, restore("alpha"))
-		n.BookLog.Intercept(nil)
-
-		failure(t, 401, errOf(n.owner.Restore(ctx, bytes.NewReader(backup.Bytes()))))
-		failure(t, 401, restore("bravo"))
-		proof := provider.NewKeyProof("test", "alpha", time.Now(), providertest.Key("alpha"))
-		for _, path := range []string{"/v1/backup", "/v1/credentials", "/v1/charter"} {
-			failure(t, 401, n.owner.Do(ctx, client.Request{Method: "GET", Path: path, KeyProof: proof}, nil))
-		}
-		if rotates {
-			_, r = rotation("provider", "alpha")
-			require.NoError(t, n.owner.Rotate(ctx, r))
-		} else {
-			require.NoError(t, restore("alpha"))
-			got, err := n.operator.Flight(ctx, "later-flight")
-			require.NoError(t, err)
-			require.Equal(t, filed.EndSecret, got.EndSecret)
-		}
-		failure(t, 401, restore("alpha"))
-	}
 }

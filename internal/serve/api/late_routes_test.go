@@ -114,12 +114,13 @@ func thenStrays(report func(*client.Flight, any) try) lateOrder {
 	}
 }
 
+// lateRestore loses a restore of a book that is unused, and so would take it. A later one is refused for its file.
 func lateRestore(restore func(backup []byte) try) lateOrder {
 	return func(t *testing.T, c *client.Client, lose func(try)) {
-		require.NoError(t, subscribeAt(0)(t.Context(), c))
 		var backup bytes.Buffer
 		require.NoError(t, c.Backup(t.Context(), &backup))
-		then(restore(backup.Bytes()), unsubscribe)(t, c, lose)
+		lose(restore(backup.Bytes()))
+		failure(t, 400, restore(backup.Bytes()[:backup.Len()-1])(t.Context(), c))
 	}
 }
 
@@ -174,9 +175,9 @@ var otherLateOrders = map[string]lateOrder{
 
 // statedLateOrders are for a client that states a basis. No alarm or report is held back, and nor is a cancellation of a flight that is on its plan.
 var statedLateOrders = map[string]lateOrder{
-	"a restore, after its retry and a deletion": lateRestore(func(backup []byte) try {
+	"a restore, after another": lateRestore(func(backup []byte) try {
 		return func(ctx context.Context, c *client.Client) error {
-			return errOf(c.Restore(ctx, bytes.NewReader(backup)))
+			return errOf(c.Restore(ctx, bytes.NewReader(backup), keyProofOf("alpha")))
 		}
 	}),
 	"a custodian's alarm, after its retry and a recovery": lateAlarm,

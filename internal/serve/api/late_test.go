@@ -216,7 +216,11 @@ func eachLateOrder(t *testing.T, transport http.RoundTripper, early, late func(*
 	if transport != (plain{}) {
 		maps.Copy(orders, statedLateOrders)
 	} else { // The Go client's own restore would first ask for a basis.
-		orders["a restore, after its retry and a deletion"] = lateRestore(func(backup []byte) try { return send("POST", "/v1/restore", backup) })
+		orders["a restore, after another"] = lateRestore(func(backup []byte) try {
+			return func(ctx context.Context, c *client.Client) error {
+				return c.Do(ctx, client.Request{Method: "POST", Path: "/v1/restore", Body: backup, KeyProof: keyProofOf("alpha")}, nil)
+			}
+		})
 	}
 	for name, order := range orders {
 		t.Run(name, func(t *testing.T) {

@@ -98,7 +98,11 @@ func (l *lease) check() (provider.Caller, error) {
 	defer cancel()
 	ctx, stop := l.call.patienceForBook(ctx)
 	defer stop()
-	now, err := l.call.server.provider.AuthenticateForRestore(ctx, l.token, l.keyProof)
+	if l.call.route.Restores {
+		return l.call.server.provider.AuthenticateForRestore(ctx, l.keyProof)
+	}
+	now, err := l.call.server.provider.Authenticate(ctx, l.token)
+	err = cmp.Or(l.call.refuseClosed(), err)
 	if was := l.caller; err == nil && (now.Subscriber() != was.Subscriber() || now.Custody != was.Custody || now.Authority != was.Authority) {
 		err = errLostRight
 	}

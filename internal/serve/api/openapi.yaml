@@ -817,24 +817,31 @@ paths:
   /v1/restore:
     post:
       operationId: restore
-      summary: Add the records of a backup that the book lacks (the provider's credential)
+      summary: Fill a book that nobody has used from a backup, and open it (the provider's key)
       parameters: [$ref: "#/components/parameters/keyProof", $ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
-      description: It has no limit of size or time, overwrites nothing, and is safe to repeat. A backup that is damaged, or was made with another secret, gets 400 and adds nothing.
+      security: []
+      description: >-
+        It needs `Airpact-Key-Proof`, and has no limit of size or time. It replaces every live flight's pass and end secret, and retires
+        the built-in credentials. One that is cut short leaves the book closed, so repeat it. A backup that is damaged, or was made with
+        another secret, gets 400. A book that is in use gets 409, unless this very backup filled it.
       requestBody:
         required: true
         content: {application/octet-stream: {schema: {type: string, format: binary}}}
       responses:
         "200":
-          description: How many records were added, and how many the book had already.
+          description: The book is open. `added` and `left_out` add up to the records of the backup.
           content:
             application/json:
               schema:
                 type: object
                 additionalProperties: false
-                required: [added, kept]
+                required: [added, left_out]
                 properties:
                   added: {type: integer}
-                  kept: {type: integer}
+                  left_out: {type: integer}
+                  repeated: {type: boolean, description: "This backup had filled the book already, so nothing has changed."}
+                  retired: {type: array, items: {type: string}, description: The roles that have no built-in credential until they are rotated.}
+                  changed: {type: array, items: {type: string}, description: The operators whose settings were changed while the book waited.}
                   expired: {type: integer, description: "How many closed flights were left out as older than `retention_days`, if any."}
         default: {$ref: "#/components/responses/Error"}
   /v1/status:
@@ -943,7 +950,7 @@ components:
     keyProof:
       name: Airpact-Key-Proof
       in: header
-      description: Signed with the provider's key. `airpact charter` sends it, and it stands for a credential while the provider's book has no majority. For `airpact restore` it does so only while a restore that has retired the provider's credential is unfinished.
+      description: Signed with the provider's key. `airpact charter` sends it, and it stands for a credential while the provider's book has no majority. A restore takes nothing else.
       schema: {type: string}
     page: {name: page, in: query, description: The `next` of the previous answer., schema: {type: string}}
     live: {name: live, in: query, description: Leave out ended and cancelled flights., schema: {type: boolean}}
@@ -1508,6 +1515,7 @@ components:
         id: {type: string}
         area: {$ref: "#/components/schemas/Area"}
         expires: {$ref: "#/components/schemas/Time"}
+        unconfirmed: {type: boolean, description: "It came from a backup, and may have been moved or removed since. It lapses within an hour of the restore, unless it is put again."}
     Change:
       type: object
       additionalProperties: false

@@ -3,7 +3,6 @@ package api
 // This file serves a provider's oversight of its own operators.
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 
@@ -33,11 +32,9 @@ func (s *Server) putOperator(ctx context.Context, c *Call) error {
 	if err := c.Decode(&in); err != nil {
 		return err
 	}
-	return c.answer(s.provider.EditOperator(ctx, c.Caller, c.id(), func(was client.OperatorSettings) client.OperatorSettings {
-		limits := in.Limits.Limits
-		limits.StoredMiB, limits.FiledMiBPerDay = *cmp.Or(in.Limits.StoredMiB, &was.Limits.StoredMiB), *cmp.Or(in.Limits.FiledMiBPerDay, &was.Limits.FiledMiBPerDay)
-		return client.OperatorSettings{Limits: limits, Suspended: in.Suspended}
-	}))
+	change := provider.ChangeTo(client.OperatorSettings{Limits: in.Limits.Limits, Suspended: in.Suspended})
+	change.Limits.StoredMiB, change.Limits.FiledMiBPerDay = in.Limits.StoredMiB, in.Limits.FiledMiBPerDay
+	return c.answer(s.provider.EditOperator(ctx, c.Caller, c.id(), change))
 }
 
 func (s *Server) patchOperator(ctx context.Context, c *Call) error {
@@ -45,17 +42,7 @@ func (s *Server) patchOperator(ctx context.Context, c *Call) error {
 	if err := c.Decode(&in); err != nil {
 		return err
 	}
-	return c.answer(s.provider.EditOperator(ctx, c.Caller, c.id(), func(set client.OperatorSettings) client.OperatorSettings {
-		given, l := &in.Limits, &set.Limits
-		for limit, value := range map[*int]*int{
-			&l.HeldKm2Hours: given.HeldKm2Hours, &l.VolumeKm2: given.VolumeKm2, &l.Flights: given.Flights, &l.Subscriptions: given.Subscriptions,
-			&l.StoredMiB: given.StoredMiB, &l.FiledMiBPerDay: given.FiledMiBPerDay, &l.Streams: given.Streams, &l.RequestsPerSecond: given.RequestsPerSecond,
-		} {
-			*limit = *cmp.Or(value, limit)
-		}
-		set.Suspended = *cmp.Or(in.Suspended, &set.Suspended)
-		return set
-	}))
+	return c.answer(s.provider.EditOperator(ctx, c.Caller, c.id(), in))
 }
 
 func (s *Server) listOperatorFlights(ctx context.Context, c *Call) error {

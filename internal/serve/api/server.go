@@ -162,8 +162,10 @@ type Route struct {
 	// WithoutBook marks a route that must work while the book has no majority, in order to bring it back.
 	// Its caller must then show the provider's key.
 	WithoutBook bool
-	// Restores marks the route that takes the provider's key while a restore that has retired its credential is unfinished.
+	// Restores marks the route that takes the provider's key, and no credential.
 	Restores bool
+	// BookUse matters unless Access is Public.
+	BookUse BookUse
 	// WithoutPool marks a route that needs only the book, and so waits for it even while the pool has no majority.
 	WithoutPool bool
 	// Lasting marks a stream or a transfer. It may outlast the deadline, and its time does not count as a wait.
@@ -283,6 +285,7 @@ func (c *Call) confirm() error {
 	ctx, cancel := c.patienceForBook(&c.ticket)
 	defer cancel()
 	err := check(ctx)
+	err = cmp.Or(c.refuseClosed(), err)
 	if err != nil {
 		c.Writer.Header().Del("Etag")
 	}
@@ -291,10 +294,13 @@ func (c *Call) confirm() error {
 
 // admit checks the call's credential, and counts the call against its operator.
 func (c *Call) admit(ctx context.Context) error {
-	if c.Bearer() == "" {
+	if c.Bearer() == "" && !c.route.Restores {
 		return errNoCredential
 	}
 	if err := c.authenticate(ctx); err != nil {
+		return cmp.Or(c.refuseClosed(), err) // A closed book lacks credentials that its restore will bring back.
+	}
+	if err := c.refuseClosed(); err != nil && c.unconfirmed == nil {
 		return err
 	}
 	c.tellLoad()
@@ -303,6 +309,9 @@ func (c *Call) admit(ctx context.Context) error {
 	}
 	if c.Caller.ReadOnly && c.route.Class != Read && !c.route.Subscribes {
 		return Fail(http.StatusForbidden, "read_only", "this credential is read-only")
+	}
+	if err := c.useBook(ctx); err != nil {
+		return err
 	}
 	limits := c.Caller.Limits
 	caller := admission.Caller{Name: c.Caller.Operator, RequestsPerSecond: limits.RequestsPerSecond, Streams: limits.Streams}
@@ -318,7 +327,7 @@ func (c *Call) authenticate(ctx context.Context) (err error) {
 	case c.route.WithoutBook:
 		c.Caller, c.unconfirmed, err = p.AuthenticateWithoutBook(ctx, c.Bearer(), c.Request.Header.Get(client.KeyProofHeader))
 	case c.route.Restores:
-		c.Caller, err = p.AuthenticateForRestore(ctx, c.Bearer(), c.Request.Header.Get(client.KeyProofHeader))
+		c.Caller, err = p.AuthenticateForRestore(ctx, c.Request.Header.Get(client.KeyProofHeader))
 	default:
 		c.Caller, err = p.Authenticate(ctx, c.Bearer())
 	}

@@ -231,13 +231,11 @@ func TestABackupRestoresOnlyAtItsOwnProvider(t *testing.T) {
 	var backup bytes.Buffer
 	failure(t, 403, alpha.operator.Backup(ctx, &backup))
 	require.NoError(t, alpha.owner.Backup(ctx, &backup))
-	alpha.forget(t, "s")
-	alpha.forget(t, "v1s")
+	alpha = alpha.foundBook(t, pool)
 
-	failure(t, 400, errOf(bravo.owner.Restore(ctx, io.MultiReader(bytes.NewReader(backup.Bytes())))))
-	done, err := alpha.owner.Restore(ctx, &backup)
-	require.NoError(t, err)
-	require.Equal(t, 3, done.Added, "the subscription, its stamp and its call's")
+	failure(t, 400, errOf(bravo.owner.Restore(ctx, io.MultiReader(bytes.NewReader(backup.Bytes())), keyProofOf("bravo"))))
+	alpha.restore(t, backup.Bytes())
+	require.NoError(t, send("GET", "/v1/subscriptions/s", nil)(ctx, alpha.operator))
 	require.NoError(t, alpha.operator.Unsubscribe(ctx, "s"))
 }
 

@@ -98,19 +98,6 @@ func TestARotationReachesEveryNodeAndCannotBeUndone(t *testing.T) {
 	file(t, again.operator, "g", plan(pad(1)))
 }
 
-func TestARestoreBringsBackARotationThatTheNodesHaveLost(t *testing.T) {
-	t.Parallel()
-	n, ctx := serveOne(t), t.Context()
-	token, r := rotation("provider", "alpha")
-	require.NoError(t, n.owner.Rotate(ctx, r))
-	var backup bytes.Buffer
-	require.NoError(t, n.owner.WithToken(token).Backup(ctx, &backup))
-	n.forget(t, "")
-	require.NoError(t, errOf(n.owner.Restore(ctx, &backup)))
-	failure(t, 401, n.owner.Backup(ctx, &backup))
-	require.NoError(t, n.owner.WithToken(token).Backup(ctx, &backup))
-}
-
 func TestStatusShowsBackupsAndNodesToTheProviderAlone(t *testing.T) {
 	t.Parallel()
 	h, ctx := newHolder(t), t.Context()
@@ -147,7 +134,7 @@ func TestARestoreThatCannotMatchItsFlightsRefuses(t *testing.T) {
 	n.Reconfigure(t, mistypeSecret)
 	n = serve(t, pool, "alpha-1")
 	for _, backup := range []*bytes.Buffer{&present, &earlier} {
-		require.Equal(t, "secret", failure(t, 400, errOf(n.owner.Restore(ctx, backup))).Field)
+		require.Equal(t, "secret", failure(t, 400, errOf(n.owner.Restore(ctx, backup, keyProofOf("alpha")))).Field)
 	}
 	require.NoError(t, n.Book.Scan(book.Prefix("f1d"), func(string, []byte) bool { require.Fail(t, "a flight was restored"); return false }))
 }
@@ -170,7 +157,7 @@ func TestARestoreListsEveryLiveFlightAndBringsBackThoseThatClosedSince(t *testin
 	n.Reconfigure(t, func(*provider.Config) {})
 	n = serve(t, pool, "alpha-1")
 	for range 2 {
-		require.NoError(t, errOf(n.owner.Restore(ctx, bytes.NewReader(backup.Bytes()))))
+		n.restore(t, backup.Bytes())
 	}
 	got, err := n.operator.Flight(ctx, "cancelled")
 	require.NoError(t, err)

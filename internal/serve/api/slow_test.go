@@ -2,7 +2,6 @@ package api
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -117,28 +116,16 @@ func TestABodyThatNeverStartsIsAnswered(t *testing.T) {
 func TestAnUploadDoesNotOutliveItsCredential(t *testing.T) {
 	t.Parallel()
 	n, ctx := serveOne(t), t.Context()
-	require.NoError(t, subscribeAt(0)(ctx, n.operator))
-	var backup bytes.Buffer
-	require.NoError(t, n.owner.Backup(ctx, &backup))
-	require.NoError(t, unsubscribe(ctx, n.operator))
-	uploads := map[net.Conn][]byte{}
-	for line, body := range map[string][]byte{"PUT /v1/geozones/land": zonesOver(0), "POST /v1/restore": backup.Bytes()} {
-		conn := n.begin(t, line, n.Credentials.Provider, len(body))
-		_, err := conn.Write(body[:len(body)-1])
-		require.NoError(t, err)
-		uploads[conn] = body[len(body)-1:]
-	}
-	require.Eventually(t, func() bool { return n.server.scheduler.InProgress(Write) == len(uploads) }, time.Minute, time.Millisecond)
+	body := zonesOver(0)
+	conn := n.begin(t, "PUT /v1/geozones/land", n.Credentials.Provider, len(body))
+	_, err := conn.Write(body[:len(body)-1])
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return n.server.scheduler.InProgress(Write) == 1 }, time.Minute, time.Millisecond)
 	token, r := rotation("provider", "alpha")
 	require.NoError(t, n.owner.Rotate(ctx, r))
-	for conn, last := range uploads {
-		_, _ = conn.Write(last) // It may have been refused already.
-		require.Equal(t, http.StatusUnauthorized, statusAt(t, conn))
-	}
+	_, _ = conn.Write(body[len(body)-1:]) // It may have been refused already.
+	require.Equal(t, http.StatusUnauthorized, statusAt(t, conn))
 	file(t, n.owner.WithToken(token), "f", plan(pad(0)))
-	for restored, err := range n.operator.Subscriptions(ctx) {
-		t.Fatal("the restore took effect", restored, err)
-	}
 }
 
 func TestAStreamThatIsNotReadEndsWithItsCredential(t *testing.T) {

@@ -16,6 +16,9 @@ func (s *Server) Status() client.Status {
 	if message := s.config.Index.TimeAlarm(); message != "" {
 		index.Alarms = append(index.Alarms, client.Alarm{Kind: "clock", Message: message})
 	}
+	if book.Ready && s.provider.Backups.Closed() { // It counts as ready, since the restore must be able to reach it.
+		book.Waiting = client.WaitsForRestore
+	}
 	pact := s.config.Index.Charter()
 	assurance := ""
 	if index.Ready {

@@ -108,5 +108,8 @@ func (s *Server) listSubscriptions(ctx context.Context, c *Call) error {
 func appendSubscription(dst []byte, s *feed.Subscription) []byte {
 	dst = appendName(append(dst, `{"id":`...), s.ID)
 	dst = s.Area.AppendVolumeJSON(append(dst, `,"area":`...), 0)
+	if s.Unconfirmed {
+		dst = append(dst, `,"unconfirmed":true`...)
+	}
 	return append(geo.AppendTimeJSON(append(dst, `,"expires":`...), s.Expires), '}')
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/admin/pool"
 	"github.com/airpact/airpact/internal/base/effort"
-	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/node"
 	"github.com/airpact/airpact/internal/rules/charter"
 )
@@ -25,7 +24,7 @@ func returnWithAFoundedBook(t *testing.T, remembers bool) (*pool.Pool, *client.C
 	n.Stop()
 	require.NoError(t, os.RemoveAll(filepath.Join(n.Dir, node.DataDir)))
 	require.NoError(t, n.Start())
-	foundBook(t, filepath.Join(p.Dir, "halden"), c)
+	c = foundEmptyBook(t, filepath.Join(p.Dir, "halden"), c)
 	awaitStatus(t, c, "it votes", votes)
 	file(t, c, 1)
 
@@ -85,32 +84,14 @@ func TestAProviderThatV040RemovedOpensItsBookAndCanFoundItAgain(t *testing.T) {
 	n.Stop()
 	require.NoError(t, os.RemoveAll(filepath.Join(n.Dir, node.DataDir)))
 	require.NoError(t, n.Start())
-	foundBook(t, filepath.Join(p.Dir, "halden"), c)
+	c = foundEmptyBook(t, filepath.Join(p.Dir, "halden"), c)
 	awaitStatus(t, c, "it votes", votes)
 	file(t, c, 2)
 }
 
-func TestKnownIssueANewNodeCannotJoinABookWhoseFoundingV040Dropped(t *testing.T) {
-	p, _ := returnWithAFoundedBook(t, false)
-	dir := filepath.Join(p.Dir, "halden")
-	airpact(t, "charter", "add-node", "--dir", dir, newPlace(t, "halden-2"))
-	added, err := node.ReadCharter(filepath.Join(dir, "halden-2", node.CharterFile))
-	require.NoError(t, err)
-	known.Issue(t, added.BookGeneration("halden") == 1, "its folder named the provider's first book, and not the one that its sibling holds")
-}
-
-func TestKnownIssueAFoundingThatV040DroppedHasItsGenerationUsedAgain(t *testing.T) {
-	p, c := returnWithAFoundedBook(t, false)
-	n := p.Node("halden-1")
-	data, old := filepath.Join(n.Dir, node.DataDir), filepath.Join(n.Dir, "old-data")
-	n.Stop()
-	require.NoError(t, os.Rename(data, old))
-	require.NoError(t, n.Start())
-	foundBook(t, filepath.Join(p.Dir, "halden"), c)
-	n.Stop()
-	generation := func(dir string) (g uint64) {
-		require.NoError(t, node.ReadJSON(filepath.Join(dir, "book-generation"), &g))
-		return g
-	}
-	known.Issue(t, generation(data) > generation(old), "the new book has the generation of the one that was given up")
+// foundEmptyBook is foundBook for a provider that has no backup. It returns a client with the new credential.
+func foundEmptyBook(t *testing.T, dir string, c *client.Client) *client.Client {
+	foundBook(t, dir, c)
+	airpact(t, "restore", "--no-backup", "--dir", dir)
+	return operator(t, memberOf(t, dir))
 }

@@ -1,0 +1,153 @@
+// Package backup saves a provider's book, and brings it back after every copy was lost.
+//
+// A backup knows nothing of what came after it. A credential in it may have been revoked since, and a
+// pass may have been read by a thief. Nor can it be mixed with a book that has gone on without it,
+// since nothing says which of two records is the later. So there is one rule:
+//
+// A restore fills a book that nobody has used, all or nothing, and trusts nothing from before.
+//
+// The book serves nobody while it is filled (state.go). The last step replaces every pass and end secret,
+// retires the built-in credentials, and opens the book (restore.go). Flights are the one thing
+// that a restore can learn more of, since the index has moved on without the book (flights.go).
+package backup
+
+import (
+	"context"
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/records"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+const (
+	// extraPrefix starts the keys that are in a backup only. They sort after every key of the book.
+	extraPrefix = "z"
+	// entryPrefix and an id hold an entry of the index. The book has a flight's plan only once the
+	// flight has closed, so without these a flight that closed after the backup could not be read.
+	entryPrefix = extraPrefix + "1"
+	// poolPatience is how long a backup waits for the pool, which it can do without.
+	poolPatience = time.Second
+)
+
+// Source is a whole backup, from a file or from anywhere else.
+type Source interface {
+	// Each visits the records in key order until visit fails. A value is valid only during its visit.
+	// Each is called several times, and must give the same records every time.
+	Each(visit func(key string, value []byte) error) error
+}
+
+// Provider is what a Keeper needs of the provider whose book it keeps.
+type Provider interface {
+	// Fresh returns once the local index shows all that was acknowledged before.
+	Fresh(ctx context.Context) error
+	// Owns reports whether an entry is one of the provider's flights.
+	Owns(*index.Entry) bool
+	// FlightIDs returns the ids that a flight with this name may have.
+	FlightIDs(records.Name) []index.ID
+	// Unsaved returns the changes of flights that this node has seen in the pool's log, and the book may lack.
+	Unsaved() []Change
+	// Retention is how long a closed flight's records are kept.
+	Retention() time.Duration
+	// Event returns the record that tells the provider of a backup or a restore.
+	Event(kind, what string) book.Put
+
+	// Spared returns the prefixes of the records that outlast a restore.
+	Spared() []string
+	// Recognise refuses a backup that is not this provider's. Otherwise it returns the
+	// function that builds the provider's part of the transaction which opens the book.
+	Recognise(Source) (opening func() (book.Txn, error), err error)
+	// Distrust returns a backup's record as the book is to have it, or false if it is to be left out.
+	Distrust(key string, value []byte) (_ []byte, keep bool, _ error)
+	// ReplacePasses gives every flight a new pass and end secret. It begins only if the condition holds.
+	ReplacePasses(context.Context, book.Condition) error
+	// Describe adds to the answer of a restore what its administrator must do or check.
+	Describe(*client.Restored)
+}
+
+// Change is one change of a flight in the index.
+type Change struct {
+	Entry *index.Entry
+	// Filed says that it is the flight's first.
+	Filed bool
+}
+
+// Keeper backs up and restores one provider's book, at one node. It is safe for concurrent use.
+type Keeper struct {
+	id       string
+	provider Provider
+	index    *index.Index
+	book     *book.Book
+	records  records.Store
+	watched
+}
+
+// New returns the Keeper of the provider with this id. Call stop once it is no longer needed.
+func New(id string, provider Provider, x *index.Index, b *book.Book) (_ *Keeper, stop func()) {
+	k := &Keeper{id: id, provider: provider, index: x, book: b, records: records.Store{Book: b}}
+	return k, b.Watch(stateKey, func(book.Event) { k.readState() })
+}
+
+// Owner names a book in its backups, so that none is restored at another provider.
+func Owner(pool, provider string) string { return pool + "/" + provider }
+
+func (k *Keeper) owner() string { return Owner(k.index.Charter().Pool, k.id) }
+
+// Save writes every record of the book to w, once it has recorded where the request came from.
+// While the pool has no majority, it takes the index's entries as this node last saw them.
+func (k *Keeper) Save(ctx context.Context, from string, w io.Writer) error {
+	if err := k.book.Do(ctx, book.Txn{Puts: []book.Put{k.provider.Event(client.EventBackup, "downloaded from "+from)}}); err != nil {
+		return err
+	}
+	freshen := func() error {
+		ctx, cancel := context.WithTimeout(ctx, poolPatience)
+		defer cancel()
+		return k.provider.Fresh(ctx)
+	}
+	stale := freshen()
+	if stale != nil {
+		// An index that was emptied, or is far behind the book, would leave flights out.
+		if archived, err := k.records.Watermark(); err != nil || k.index.Cursor() < max(archived, 1) {
+			return stale
+		}
+	}
+	// The index is read before the book's moment, for flights that leave it, and after, for those that are filed or changed.
+	entries := map[index.ID]*index.Entry{}
+	k.readFlights(entries)
+	return k.book.Backup(ctx, k.owner(), func() (extra []book.Put) {
+		if stale == nil {
+			_ = freshen() // If the pool has just stopped, this node's copy must do.
+		}
+		k.readFlights(entries)
+		for id, e := range entries {
+			extra = append(extra, book.Put{Key: entryPrefix + string(id[:]), Value: e.Append(nil)})
+		}
+		return extra
+	}, w)
+}
+
+// readFlights reads live flights first, so one that closes meanwhile is among the tombstones, or else in the archive.
+func (k *Keeper) readFlights(into map[index.ID]*index.Entry) {
+	live, _ := k.index.All()
+	for e := range live {
+		if k.provider.Owns(e) {
+			into[e.ID] = e
+		}
+	}
+	for _, e := range k.index.Tombstones(k.id, 0, math.MaxInt) {
+		into[e.ID] = e
+	}
+}
+
+// outside returns the ranges of keys that have none of some prefixes.
+func outside(prefixes []string) (ranges []book.Range) {
+	start := ""
+	for _, prefix := range slices.Sorted(slices.Values(prefixes)) {
+		ranges, start = append(ranges, book.Range{Start: start, End: prefix}), book.Prefix(prefix).End
+	}
+	return append(ranges, book.Range{Start: start})
+}

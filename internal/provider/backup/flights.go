@@ -1,0 +1,154 @@
+package backup
+
+// This file fits a backup's flights to an index that has moved on.
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/records"
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+// flights is what a backup says of its flights.
+type flights struct {
+	// entries are those that were in the index.
+	entries map[index.ID]*index.Entry
+	// archived has the cursor at which each archived flight closed, or 0 if its entry cannot be read.
+	archived map[index.ID]uint64
+	// archivedAt says when each was last archived.
+	archivedAt map[index.ID]int64
+}
+
+func readFlights(source Source) (*flights, error) {
+	f := &flights{entries: map[index.ID]*index.Entry{}, archived: map[index.ID]uint64{}, archivedAt: map[index.ID]int64{}}
+	return f, source.Each(func(key string, value []byte) error {
+		if id, at, ok := records.ParseExpiry(key, value); ok {
+			f.archivedAt[id] = at
+		}
+		if id, ok := records.ParseArchived(key); ok {
+			f.archived[id] = 0
+			if e, err := index.DecodeEntry(value); err == nil { // One damaged entry must not keep out all the rest.
+				f.archived[id] = e.Cursor
+			}
+		}
+		if strings.HasPrefix(key, entryPrefix) {
+			e, err := index.DecodeEntry(value)
+			if err != nil {
+				return fmt.Errorf("%w: %w", book.ErrBadBackup, err)
+			}
+			f.entries[e.ID] = e
+		}
+		return nil
+	})
+}
+
+// reconcile returns the flights to leave out, and the records that archive those which have closed since the backup.
+func (k *Keeper) reconcile(f *flights, done *client.Restored) (gone map[index.ID]bool, standIns []book.Put, err error) {
+	gone = map[index.ID]bool{}
+	expired := k.index.Now() - k.provider.Retention().Microseconds()
+	for id, at := range f.archivedAt {
+		if at < expired && f.entries[id] == nil {
+			gone[id] = true
+		}
+	}
+	done.Expired = len(gone)
+	unsaved := k.provider.Unsaved()
+	if err := k.addSuperseded(f, unsaved, gone); err != nil {
+		return nil, nil, err
+	}
+	for _, change := range unsaved { // This is the very entry that closed.
+		if e := change.Entry; e.State.Closed() && f.entries[e.ID] != nil {
+			f.entries[e.ID] = e
+		}
+	}
+	for id, last := range f.entries {
+		if _, archived := f.archived[id]; archived || gone[id] {
+			continue
+		}
+		if e := k.index.Get(id); e != nil && k.provider.Owns(e) {
+			continue
+		}
+		if !last.State.Closed() {
+			standIns = append(standIns, records.NoteUnrecorded(id, k.index.Now())...)
+			if last, err = k.closedSince(*last); err != nil {
+				return nil, nil, err
+			}
+		}
+		standIns = append(standIns, records.ArchiveLost(last, k.index.Now())...)
+	}
+	return gone, standIns, nil
+}
+
+// addSuperseded adds to gone the flights whose ids a later flight has taken. Their records would pass for that flight's.
+func (k *Keeper) addSuperseded(f *flights, unsaved []Change, gone map[index.ID]bool) error {
+	filedAt := map[index.ID]uint64{}
+	for _, change := range unsaved {
+		if change.Filed {
+			filedAt[change.Entry.ID] = change.Entry.Cursor
+		}
+	}
+	look := func(id index.ID, last uint64) error {
+		filed := filedAt[id]
+		err := k.records.Steps(id, (&records.Step{Cursor: last}).Place(), func(s *records.Step) bool {
+			if s.Flag == nil && s.After == 0 && !s.Unsure {
+				filed = max(filed, s.Cursor)
+			}
+			return true
+		})
+		if filed > last {
+			gone[id] = true
+		}
+		return err
+	}
+	for id, e := range f.entries {
+		if err := look(id, e.Cursor); err != nil {
+			return err
+		}
+	}
+	for id, closed := range f.archived {
+		if f.entries[id] != nil || closed == 0 {
+			continue
+		}
+		if err := look(id, closed); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// closedSince closes the entry of a flight that has left the index unrecorded. If the nodes saw it close
+// as they replayed the log, its timeline says how. Otherwise one that was on the ground and has not run out
+// of time counts as cancelled, and any other as ended, at a cursor that is after any step that it took.
+func (k *Keeper) closedSince(e index.Entry) (*index.Entry, error) {
+	backedUp := e.Cursor
+	if e.State == index.Accepted && e.Expires > k.index.Now() {
+		e.State = index.Cancelled
+	} else {
+		e.State = index.Ended
+	}
+	e.Cursor = max(k.index.Forgotten(k.id), backedUp+1)
+	return &e, k.records.Steps(e.ID, "", func(s *records.Step) bool {
+		for _, closed := range []index.State{index.Ended, index.Cancelled} {
+			if s.Flag == nil && s.Cursor > backedUp && s.State == closed.String() {
+				e.State, e.Cursor = closed, s.Cursor
+			}
+		}
+		return true
+	})
+}
+
+// isOfAny reports whether a record belongs to one of some flights.
+func (k *Keeper) isOfAny(flights map[index.ID]bool, key string) bool {
+	if len(flights) == 0 {
+		return false
+	}
+	if id, ok := records.ParseFlight(key); ok {
+		return flights[id]
+	}
+	name, listed := records.ParseListed(key)
+	return listed && slices.ContainsFunc(k.provider.FlightIDs(name), func(id index.ID) bool { return flights[id] })
+}
