@@ -25,7 +25,7 @@ Only the first had been guessed from reading. `TestASearchDuringAMoveShowsOnlyAV
 
 ## Options
 
-Only the last was built.
+Only the last two were built.
 
 | Option | Why not |
 |---|---|
@@ -33,8 +33,9 @@ Only the last was built.
 | Hold off commands for a whole search | A query of 2,500 km² would stall the log |
 | Search again if any command came | A wide search in a busy pool never ends |
 | Freeze both structures | The spatial indexes cannot be copied cheaply, so every query would be a scan |
-| **Keep a trail of touched ids, and retake those between two commands** | Chosen |
+| Keep a trail of touched ids, and read those again under a lock that each command holds | It was right. But readers who wait out one command get the lock before the next, which must then wait until each has been scheduled. That is from how `sync.RWMutex` works: the machine was too loaded to measure it |
+| **Have each command leave what it touched in the trail** | Chosen |
 
-The loose search is right about whatever was not touched, so the work under the lock grows with the commands that came during the search, and not with its area. The exact tests come after the lock. Each command pays one lock, and a small allocation for each entry that it changes.
+The loose search is right about whatever was not touched, so a reader corrects it by the commands that came meanwhile, and waits only for the one in progress. No command waits for a reader. Each pays one small allocation, and, while anyone is reading, a few look-ups for each entry that it changed.
 
-A read by id takes the same lock, since a stray flight's state and its OVN are also in two places. A subscription that is deleted between two reads is now left out, where it showed a `notification_index` of 0. That one is from reading, and has no test. The provider's count of each subject's sky asks only for a manager's name, and takes no such lock, so that it can never wait for the ordered step.
+A read by id follows the same trail, since a stray flight's state and its OVN are also in two places. A subscription that is deleted between two reads is now left out, where it showed a `notification_index` of 0. That one is from reading, and has no test. The provider's count of each subject's sky asks only for a manager's name, and follows no trail, so that it can never wait for the ordered step.

@@ -185,12 +185,13 @@ func (p *Provider) expiryTime() int64 {
 	return p.proposer.Latest()
 }
 
-// expired returns the refusal of a token that expiryTime has passed, unless the node cannot be sure of the time.
-func (p *Provider) expired(refusal error) error {
+// expired returns the refusal of a token that was judged by an expiryTime, unless the node could not be sure of that time.
+// A second reading would not do, since expiryTime falls back when a doubt ends.
+func (p *Provider) expired(judgedBy int64, refusal error) error {
 	if err := p.log.Available(); err != nil {
 		return unavailable(thePool, err)
 	}
-	if p.expiryTime() > p.now()+index.ClockLead {
+	if judgedBy > p.now()+index.ClockLead {
 		return failure(http.StatusServiceUnavailable, "no_majority", "the pool's time is in doubt, so this node cannot tell whether the credential has expired; try again")
 	}
 	return refusal
@@ -211,9 +212,9 @@ func (p *Provider) bearer(builtIn map[string]string, token string) (Caller, erro
 		return Caller{}, err
 	}
 	caller, err := p.holder(id)
-	if caller.until != 0 && p.expiryTime() >= caller.until {
+	if latest := p.expiryTime(); caller.until != 0 && latest >= caller.until {
 		at := time.UnixMicro(caller.until).UTC().Format(time.RFC3339)
-		return Caller{}, p.expired(failure(http.StatusUnauthorized, "unauthorized", "the credential expired at %s", at))
+		return Caller{}, p.expired(latest, failure(http.StatusUnauthorized, "unauthorized", "the credential expired at %s", at))
 	}
 	return caller, err
 }

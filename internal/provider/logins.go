@@ -138,14 +138,15 @@ func (p *Provider) login(token string) (Caller, error) {
 	}
 	claims := jwt.MapClaims{}
 	by := issuers.Issuer{Name: l.Issuer, KeysURL: l.KeysURL, Audiences: []string{l.Audience}, IDTokens: l.IDTokens}
-	until, err := p.loginKeys.Verify(token, by, claims, time.UnixMicro(p.expiryTime()))
+	latest := p.expiryTime()
+	until, err := p.loginKeys.Verify(token, by, claims, time.UnixMicro(latest))
 	switch {
 	case errors.Is(err, issuers.ErrNoKeys):
 		return Caller{}, failure(http.StatusServiceUnavailable, "no_issuer", "the login cannot be judged yet: %v", issuers.ErrNoKeys)
 	case errors.Is(err, issuers.ErrIDToken):
 		return Caller{}, badLogin("%v, unless the provider sets id_tokens for its logins", issuers.ErrIDToken)
 	case errors.Is(err, jwt.ErrTokenExpired):
-		return Caller{}, p.expired(badLogin("%v", err))
+		return Caller{}, p.expired(latest, badLogin("%v", err))
 	case err != nil:
 		return Caller{}, badLogin("%v", err)
 	}

@@ -16,7 +16,6 @@ package registry
 
 import (
 	"crypto/sha256"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,8 +33,7 @@ type Machine struct {
 	index *index.Index
 	// provider is the one whose commands are answered here, and so need their audience.
 	provider string
-	// applying is held while the index and the state change. A reader that holds it sees the two agree.
-	applying sync.RWMutex
+	trail    trail
 	state    atomic.Pointer[state]
 	listener atomic.Pointer[func(News)]
 	replaced replaced
@@ -67,6 +65,7 @@ func (n *News) Reference() *Reference {
 func New(x *index.Index, provider string) *Machine {
 	m := &Machine{index: x, provider: provider}
 	m.state.Store(newState())
+	m.trail.last.Store(new(link))
 	x.Observe(observer{m})
 	return m
 }
@@ -166,8 +165,8 @@ func (m *Machine) read(party string, data []byte, bill *index.Bill) step {
 
 // Apply implements replica.Machine. A standard command gives a *Result.
 func (m *Machine) Apply(party string, command any) (result any) {
-	m.applying.Lock()
-	defer m.applying.Unlock()
+	l := m.trail.begin()
+	defer l.applied.Done()
 	s := m.state.Load()
 	if standard, ok := command.(*prepared); ok {
 		result = m.applyStandard(s, party, standard)
@@ -176,14 +175,13 @@ func (m *Machine) Apply(party string, command any) (result any) {
 	}
 	s.lapse(m.index.Now())
 	s.forget(m.index.Now())
-	s.settled.Store(s.trail)
+	m.fill(l)
 	return result
 }
 
 // Reset implements replica.Machine.
 func (m *Machine) Reset() {
-	m.applying.Lock()
-	defer m.applying.Unlock()
+	defer m.trail.begin().applied.Done()
 	m.interrupt()
 	m.index.Reset()
 	m.state.Store(newState())
@@ -288,8 +286,8 @@ func (o observer) Changed(change index.Change) {
 	if e == nil {
 		e = change.Closed
 	}
-	s.touched(e.ID)
-	s.touched(e.Flight)
+	o.trail.touch(e.ID)
+	o.trail.touch(e.Flight)
 	switch old := change.Old; {
 	case e.Source == index.FromStandard:
 		if r := s.references.get(e.ID); change.New == nil && e.State == index.Ended && r != nil {

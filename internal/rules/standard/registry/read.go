@@ -16,9 +16,16 @@ import (
 // Reference returns the open entry with this id, native or not, or nil. It waits for a command
 // that is being applied, so an observer must not call it.
 func (m *Machine) Reference(id index.ID) *Reference {
-	m.applying.RLock()
-	defer m.applying.RUnlock()
-	s, e := m.state.Load(), m.index.Get(id)
+	f, _ := m.atOneMoment(func(s *state) (found, error) { // It has no error to give.
+		return found{id: s.reference(id, m.index.Get(id))}, nil
+	}, func(p part) bool { return p.of.ID == id })
+	return f[id]
+}
+
+// reference returns the one with this id, given the index's entry for it. Either may be nil.
+func (s *state) reference(id index.ID, e *index.Entry) *Reference {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
 	if r := s.references.get(id); r != nil || e == nil || e.Source == index.FromStandard || e.State.Closed() {
 		return r
 	} else if r := s.native(e); r.ID == id { // A stray's hazard is no reference.

@@ -96,8 +96,7 @@ func (m *Machine) Restore(r io.Reader, want [32]byte) error {
 			return index.ErrWrongHash
 		}
 	}
-	m.applying.Lock()
-	defer m.applying.Unlock()
+	defer m.trail.begin().applied.Done()
 	if err := m.index.Restore(in, ofIndex); err != nil {
 		return err
 	}

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"math"
 	"sync"
-	"sync/atomic"
 
 	"github.com/tidwall/btree"
 
@@ -34,10 +33,6 @@ type state struct {
 	// wide counts each provider's subscriptions to each wide box.
 	wide map[string]map[geo.Box]int
 
-	// trail is the last id that was touched, and settled the last of a command that is over (moment.go).
-	trail   *touch
-	settled atomic.Pointer[touch]
-
 	tally *tally.Tally // nil until there has been a subscription
 
 	// mu guards tally's pointer and the rest. Native commands take it only to expire something here.
@@ -63,8 +58,7 @@ type dependent struct{ subscription, intent index.ID }
 var noLocks = btree.Options{NoLocks: true}
 
 func newState() *state {
-	s := &state{
-		trail:      new(touch),
+	return &state{
 		references: newTable[*Reference](), subscriptions: newTable[*Subscription](), statuses: newTable[*Status](),
 		strays:    newTable[*stray](),
 		nextLapse: math.MaxInt64, subscribed: map[string]int{}, wide: map[string]map[geo.Box]int{}, reported: map[string]int{},
@@ -73,8 +67,6 @@ func newState() *state {
 			return cmp.Or(a.subscription.Compare(b.subscription), a.intent.Compare(b.intent)) < 0
 		}, noLocks),
 	}
-	s.settled.Store(s.trail)
-	return s
 }
 
 // stored is a record that is hashed and saved.
@@ -131,7 +123,6 @@ func digest(r *wire.Record) [32]byte {
 
 // replaceReference puts r in the place of old. Either may be nil.
 func (s *state) replaceReference(old, r *Reference) {
-	s.touched(cmp.Or(r, old).ID)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if old != nil {
