@@ -42,7 +42,7 @@ func TestBenchScenariosRunClean(t *testing.T) {
 	for scenario, row := range map[string]string{
 		"hub": "rush", "deliveries": "delivery", "contested": "contested", "fanout-connections": "healthy readers: acknowledgement to delivery",
 		"handoff": "custody: falling due to the operator's being told", "failover": "ordinary", "restart": "empty disk to voting",
-		"f3548": "ordinary", "aloft": "flown: a rival's try at the drone's place",
+		"peak": "report", "f3548": "ordinary", "aloft": "flown: a rival's try at the drone's place",
 	} {
 		t.Run(scenario, func(t *testing.T) {
 			if scenario == "failover" || scenario == "contested" {
