@@ -43,10 +43,11 @@ The page parsed a flight twice, once with every number wrapped by `JSON.rawJSON`
 
 ## Firefox
 
-The tests drive either browser through seven calls. Firefox's built-in Marionette protocol is a length and JSON over TCP, so it needs no driver program and no new module. Its profile turns off name lookups, and sends whatever is not loopback to a proxy in the test that refuses it. No fault showed only in Firefox. Unlike Chromium's, its tests do not fail on an uncaught exception, and Safari has not been tried.
+The tests drive either browser through seven calls. Firefox's built-in Marionette protocol is a length and JSON over TCP, so it needs no driver program and no new module. Its profile turns off name lookups, and sends whatever is not loopback to a proxy in the test that refuses it. Under `strace`, all 24 of its connections by IP in one test went to 127.0.0.1. No fault showed only in Firefox. Unlike Chromium's, its tests do not fail on an uncaught exception, and Safari has not been tried.
 
 ## Wrong guesses
 
 - The warning about a missing climb was first shown on every verdict. On a phone it pushed a blocked plan's offer off the screen, so only a plan that is clear has it.
 - The first test of a provider of three nodes had two providers. Killing the node with the seat left no majority to move it, which is right.
+- Pictures showed what no test did: a legend that stayed open over a phone's map after the screen shrank, and a button that read "Clea" and "r" on two lines.
 - Wrapping the bar under the map put every control in reach at 360 by 640, but took three rows. A grid takes two.
