@@ -1,5 +1,7 @@
 # Outages that end by themselves
 
+The six outages that are left have [models of their own](witnesses.md).
+
 ## Problem
 
 Seven ordinary outages, with 9 to 15 of 15 nodes up, waited for an administrator. All have one root: only a seat knows what its provider has promised, and after a reboot its disk looks the same as an old copy. Since [one-history.md](one-history.md), a recovery also heard every listed node, so one dead mirror stalled the pool after a power cut.
