@@ -18,7 +18,7 @@ type FlightRequest struct {
 	// clears with the least delay is granted. Each further cruising height of a Route counts as one.
 	Alternatives []Alternative `json:"alternatives,omitempty"`
 	Priority     int           `json:"priority,omitempty"`
-	// Details is any JSON object. It never leaves the provider.
+	// Details is any JSON object. It never leaves the provider. A change that has none keeps the flight's.
 	Details json.RawMessage `json:"details,omitempty"`
 	// DelayUpToS lets the pool grant the earliest clear departure within this many seconds.
 	DelayUpToS float64 `json:"delay_up_to_s,omitempty"`

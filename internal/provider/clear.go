@@ -26,7 +26,7 @@ type Request struct {
 	Priority int
 	// WindowUS is the longest acceptable delay.
 	WindowUS int64
-	// Details is a flight's private JSON object, if it has one.
+	// Details is a flight's private JSON object. A change that has none keeps the flight's.
 	Details []byte
 	// IfMatch is the token of the version to replace, or "" for something new.
 	IfMatch string
@@ -95,6 +95,9 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 	if err == nil {
 		err = t.refuseLost()
 	}
+	if err == nil && r.IfMatch != "" && len(r.Details) == 0 {
+		r, err = p.keepingDetails(ctx, id, *r)
+	}
 	if err != nil {
 		return nil, false, err
 	}
@@ -136,6 +139,34 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 	}
 	f, err = p.afterVerdict(ctx, t, flight, v)
 	return f, v.Outcome == index.Created, err
+}
+
+// keepingDetails returns a change with the details of the version that it replaces.
+// A repeat finds the same in the version that its first try made, so it has the same fingerprint.
+func (p *Provider) keepingDetails(ctx context.Context, id index.ID, r Request) (*Request, error) {
+	look := func() (settled bool, err error) {
+		r.Details = nil
+		e := p.index.Get(id)
+		if e == nil {
+			return false, nil
+		}
+		record, err := p.records.Version(id, e.Fingerprint)
+		if err != nil {
+			return false, unavailable(theBook, err)
+		} else if record == nil {
+			return false, nil
+		}
+		r.Details = record.Details
+		return e.Token == ifMatch(r.IfMatch), nil
+	}
+	if settled, err := look(); settled || err != nil {
+		return &r, err
+	}
+	if err := p.freshLogs(ctx); err != nil {
+		return nil, err
+	}
+	_, err := look()
+	return &r, err
 }
 
 // unlessClosed returns an error about a flight, but 410 in place of a 403 if the flight is closed: no limit or resumption would help that.

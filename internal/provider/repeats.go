@@ -30,8 +30,8 @@ func (p *Provider) note(name string, value []byte) []book.Put {
 func (p *Provider) nameCall(ctx context.Context, command index.Command) error {
 	call, _ := attempts.CallOf(ctx)
 	name := index.Name(command)
-	if change, ok := command.(*index.Commit); ok && name == nil && call != "" && change.IfMatch != (index.Token{}) {
-		change.Call = p.changeName(call)
+	if flight, ok := command.(*index.Commit); ok && name == nil && call != "" {
+		flight.Call = p.changeName(call)
 	}
 	if name == nil || call == "" {
 		return nil
@@ -71,7 +71,7 @@ func (p *Provider) orEarlierAnswer(ctx context.Context, refusal error) (*index.E
 	return nil, refusal
 }
 
-// changeName names a call that changes one version of a flight. That cannot apply twice, so recall does not find it,
+// changeName names a call that files a flight, or changes one version of it. That cannot apply twice, so recall does not find it,
 // and its repeat is judged like any request.
 func (p *Provider) changeName(call string) uint64 { return p.secret.callName("change\x00" + call) }
 
@@ -86,11 +86,25 @@ func (p *Provider) grantedBefore(ctx context.Context, id index.ID) *index.Verdic
 			return v
 		}
 	}
-	return nil
+	return p.filedBefore(ctx, id)
+}
+
+// filedBefore returns the verdict with which an earlier try of a request's call filed a flight, or nil. It is as for a repeat.
+func (p *Provider) filedBefore(ctx context.Context, id index.ID) *index.Verdict {
+	call, repeats := attempts.CallOf(ctx)
+	if repeats == 0 {
+		return nil
+	}
+	v, _ := p.index.Recall(index.FilingsOf(p.id), p.changeName(call), repeats)
+	if v == nil || v.Entry == nil || v.Entry.ID != id {
+		return nil
+	}
+	v.Outcome = index.Done
+	return v
 }
 
 // mayHaveFiled reports whether an earlier try of a request's call may have filed a flight that now has another plan.
-// A first filing bears no name. The fence puts the basis of any change after it, and so after that try's basis.
+// It is for a node that has forgotten that try. The fence puts the basis of any change after it, and so after that try's basis.
 // Giving back moves no basis, but it leaves the filing's fingerprint.
 func (p *Provider) mayHaveFiled(ctx context.Context, filing *index.Commit) bool {
 	_, repeats := attempts.CallOf(ctx)
@@ -103,8 +117,12 @@ func (p *Provider) mayHaveFiled(ctx context.Context, filing *index.Commit) bool 
 func (p *Provider) orEarlierChange(ctx context.Context, command index.Command, v *index.Verdict) (*index.Verdict, error) {
 	call, repeats := attempts.CallOf(ctx)
 	commit, isCommit := command.(*index.Commit)
-	if isCommit && commit.Source == index.FromFlight && v.Outcome == index.NeedsToken && p.mayHaveFiled(ctx, commit) {
-		return nil, errFilingOvertaken
+	if isCommit && commit.Source == index.FromFlight && v.Outcome == index.NeedsToken {
+		if earlier := p.filedBefore(ctx, commit.ID); earlier != nil && earlier.Entry.Fingerprint == commit.Fingerprint {
+			return earlier, nil
+		} else if p.mayHaveFiled(ctx, commit) {
+			return nil, errFilingOvertaken
+		}
 	}
 	if !isCommit || repeats == 0 || v.Outcome != index.WrongToken || index.Name(command) != nil {
 		return v, nil

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/providertest"
 	"github.com/airpact/airpact/internal/rules/geo"
@@ -26,27 +25,13 @@ func TestTheRepeatOfAFilingThatWasChangedSinceIsNotCalledRefused(t *testing.T) {
 		first := n.Index.Seq()
 		require.NoError(w, file("filing", 0))
 		w.file(n, operator, "f", replacing(w.file(n, operator, "f", asked), w.request(0.02)))
-		w.fails(http.StatusGatewayTimeout, file("filing", first))
+		require.NoError(w, file("filing", first))
+		w.fails(http.StatusGatewayTimeout, file("one that the node does not know", first))
 
 		later := n.Index.Seq()
 		w.fails(http.StatusPreconditionRequired, file("later", 0))
 		w.fails(http.StatusPreconditionRequired, file("later", later))
 	})
-}
-
-func TestKnownIssueAFilingsRepeatCannotLearnItsOutcomeOnceThePlanHasChanged(t *testing.T) {
-	answered := false
-	inPool(t, options{}, func(w world) {
-		n, asked := w.Node("alpha-1"), w.request(0.01)
-		w.file(n, operator, "other", w.request(0.04))
-		first := n.Index.Seq()
-		filed, _, err := n.File(w.try(n, "filing", 0), operator, "f", asked)
-		require.NoError(w, err)
-		w.file(n, operator, "f", replacing(filed, w.request(0.02)))
-		again, _, err := n.File(w.try(n, "filing", first), operator, "f", asked)
-		answered = err == nil && again.Entry.Token == filed.Entry.Token
-	})
-	known.Issue(t, answered, "the repeat of a granted filing got 504, and not the first try's answer")
 }
 
 func TestASuspendedCallersRepeatGetsItsAnswerAfterALaterVersion(t *testing.T) {
@@ -103,7 +88,7 @@ func TestTheRepeatOfAFilingThatHasGivenBackIsNotCalledRefused(t *testing.T) {
 		e, err := n.GiveBack(w.ctx(), w.report(n, at(0.02)), 0)
 		require.NoError(w, err)
 		require.True(w, e.GivenBack)
-		w.fails(http.StatusGatewayTimeout, file(asked, first))
+		require.NoError(w, file(asked, first))
 
 		w.fails(http.StatusPreconditionRequired, file(asked, 0))
 		w.fails(http.StatusPreconditionRequired, file(w.request(0.03), n.Index.Seq()))
@@ -135,5 +120,22 @@ func TestACustodiansRepeatGetsItsAnswerAfterCustodyHasPassed(t *testing.T) {
 		require.NoError(w, err)
 		require.Equal(w, declared, again)
 		w.fails(http.StatusNotFound, errorOf(declare("never landed", first)))
+	})
+}
+
+func TestAFilingsRepeatGetsItsFirstAnswerOnceThePlanHasChanged(t *testing.T) {
+	inPool(t, twoNodes, func(w world) {
+		n, sibling, asked := w.Node("alpha-1"), w.Node("alpha-2"), w.request(0.01)
+		w.file(n, operator, "other", w.request(0.04))
+		first := n.Index.Seq()
+		filed, _, err := n.File(w.try(n, "filing", 0), operator, "f", asked)
+		require.NoError(w, err)
+		changed := w.file(n, operator, "f", replacing(filed, w.request(0.02)))
+		for _, c := range []provider.Caller{operator, barred} {
+			again, created, err := sibling.File(w.try(sibling, "filing", first), c, "f", asked)
+			require.NoError(w, err)
+			require.Equal(w, []any{filed.Entry.Token, false}, []any{again.Entry.Token, created})
+		}
+		require.Equal(w, changed.Entry.Token, w.read(n, "f").Entry.Token)
 	})
 }

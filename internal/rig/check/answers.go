@@ -98,11 +98,26 @@ func (w *worker) judgeDetails(f *flight, read *call) {
 			return o.success() && o.Done < read.Sent && o.Ask.same(c.Ask) &&
 				(o.Got.Token == read.Got.Token || !f.replacedBetween(o, c))
 		})
-		if read.Got.Details == c.Ask.Details || read.Got.Details == 0 && !acknowledged {
+		if f.mayHaveSet(c, read.Got.Details) || read.Got.Details == 0 && !acknowledged {
 			return
 		}
 	}
 	w.broke(Details, "lost or wrong details came with %v of %v", read, f.later(read.Done))
+}
+
+// mayHaveSet reports whether a request can have left a flight with some details. A change that gives none keeps those
+// of the version that it replaces. If no answer shows which request made that version, any earlier one may have.
+func (f *flight) mayHaveSet(put *call, details uint64) bool {
+	if put.Ask.Details != 0 || put.IfMatch == "" {
+		return put.Ask.Details == details
+	}
+	others := slices.DeleteFunc(f.puts(), func(c *call) bool { return c.Sent >= put.Sent })
+	if made := slices.IndexFunc(others, func(c *call) bool { return c.Got != nil && c.Got.Token == put.IfMatch }); made >= 0 {
+		return f.mayHaveSet(others[made], details)
+	}
+	return slices.ContainsFunc(f.puts(), func(c *call) bool {
+		return (c.Ask.Details != 0 || c.IfMatch == "") && c.Ask.Details == details
+	})
 }
 
 // replacedBetween reports whether an answer showed another plan in force between

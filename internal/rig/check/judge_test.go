@@ -269,6 +269,11 @@ var faults = []fault{
 		s.put(a2.with(func(t *trip) { t.details = "new" }), a.token, ok)
 		s.get(a2.with(func(t *trip) { t.details = pick(s, "new", "old") }), ok)
 	}},
+	{"a change that gives no details erases them", Details, func(s *script) {
+		s.file(a.with(func(t *trip) { t.details = "blood" }))
+		s.put(a2, a.token, ok)
+		s.get(a2.with(func(t *trip) { t.details = pick(s, "blood", "") }), ok)
+	}},
 	{"two flights get one token", UniqueTokens, func(s *script) {
 		s.file(a, b.moved(pick(s, b.token, a.token), b.cells...))
 	}},

@@ -86,6 +86,10 @@ func (m *calls) find(call uint64) (past pastCall, found bool) {
 	return past, found
 }
 
+// FilingsOf is what Recall takes for a party, to find the first filing of one of its flights.
+// Those are remembered apart, since they are so many that they would push out the party's other calls.
+func FilingsOf(party string) string { return party + "\x00filings" }
+
 // noteCall remembers the verdict on a named command, if it is one that a repeat must not get again.
 func (x *Index) noteCall(party string, key ID, command Command, v *Verdict) {
 	n, ok := command.(named)
@@ -95,6 +99,9 @@ func (x *Index) noteCall(party string, key ID, command Command, v *Verdict) {
 	call := n.name().Call
 	if call == 0 {
 		return
+	}
+	if c, commits := command.(*Commit); commits && c.Source == FromFlight && c.IfMatch == (Token{}) {
+		party = FilingsOf(party)
 	}
 	m, now := x.calls.of(party), x.RunTime()
 	m.mu.Lock()
