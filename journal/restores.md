@@ -1,5 +1,7 @@
 # What a restore cannot know
 
+Replaced by [a restore fills an unused book](restore-fills-an-unused-book.md). Only the last section still holds.
+
 A restore added every record that the book lacked, as if nothing had happened since the backup. Four bugs came of that. The rule is now that **a backup takes the safe side of what it cannot know, says so, and undoes nothing that the book has been told**.
 
 | Record | Chosen | Not chosen |

@@ -1,5 +1,7 @@
 # A seal names its operator's latest revocation
 
+A restore now [replaces every seal](restore-fills-an-unused-book.md), and no longer reads them. Revocations still use this design.
+
 A restore must tell whether a revocation that was pending in its backup has since given a flight a new seal. It compared the flight with the backup's entry, and guessed if there was none. That was wrong both ways:
 
 | Case | Result | Test |
