@@ -19,4 +19,6 @@ Only what the request itself says can date it, so each thing that a plain one ma
 
 A refusal with a challenge, such as 425, would be exact, but a program that follows the standard does not answer it. `TestAPlainClientMayMeanWhatLooksLate` sends the same requests and demands that they land, so no rule can pass both tests.
 
+Why credentials and settings do not demand a basis is in [a later page](standard-field.md#http).
+
 **Test.** `api.TestKnownIssueALatePlainWriteLandsIfItsConnectionStaysOpen` is expected to fail.

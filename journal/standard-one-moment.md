@@ -38,4 +38,6 @@ Only the last two were built.
 
 The loose search is right about whatever was not touched, so a reader corrects it by the commands that came meanwhile, and waits only for the one in progress. No command waits for a reader. Each pays one small allocation, and, while anyone is reading, a few look-ups for each entry that it changed.
 
+Each of the two built designs then gave no wrong answer in ten runs of that benchmark. Other work shared the cores, so two runs of the first and one of the second had failed requests, the first of them a 429, and the latencies say nothing.
+
 A read by id follows the same trail, since a stray flight's state and its OVN are also in two places. A subscription that is deleted between two reads is now left out, where it showed a `notification_index` of 0. That one is from reading, and has no test. The provider's count of each subject's sky asks only for a manager's name, and follows no trail, so that it can never wait for the ordered step.
