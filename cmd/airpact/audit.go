@@ -13,6 +13,11 @@ import (
 	"github.com/airpact/airpact/internal/rules/charter"
 )
 
+// errEndUnproved has an exit code of its own, since the log may well be whole.
+var errEndUnproved = errors.New("the log's end is unproved, so this may be an old copy: give a checkpoint from 'airpact status' with --through ENTRY:HASH")
+
+const endUnprovedExit = 3
+
 func auditCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "audit {--dir NODE_DIR | --charter FILE EVIDENCE...}",
@@ -25,13 +30,20 @@ explain any evidence of cheating that the node has kept. The node may be running
 To audit someone else's folder, pass your own copy of the charter with --charter.
 With files of evidence in place of --dir, check just those.
 
+Nothing in a log shows whether it has lost its end. On the node's own machine,
+until that reboots, the node's mark does. Elsewhere, take a checkpoint from
+'airpact status' at your own node before you ask for the folder, and pass it
+with --through.
+
 It exits with 1 if the log is bad, if the node has kept evidence, or if a file
-that you name proves nothing.`,
+that you name proves nothing. It exits with 3 if all else holds, but the log's
+end is unproved.`,
 		Example: "  airpact audit --dir .airpact/corvid/corvid-1",
 	}
 	var p printer
 	dir := cmd.Flags().String("dir", "", "a node's folder")
 	charterFile := cmd.Flags().String("charter", "", "a charter to trust, in place of the folder's own")
+	through := cmd.Flags().String("through", "", "a checkpoint that the log must reach, as `ENTRY:HASH`")
 	cmd.Flags().BoolVar(&p.asJSON, "json", false, "print JSON")
 	_ = cmd.MarkFlagDirname("dir")
 	cmd.RunE = func(cmd *cobra.Command, files []string) (err error) {
@@ -45,7 +57,7 @@ that you name proves nothing.`,
 		}
 		switch {
 		case *dir != "" && len(files) == 0:
-			return auditFolder(&p, *dir, trusted)
+			return auditFolder(&p, *dir, trusted, *through)
 		case *dir == "" && len(files) > 0 && trusted != nil:
 			return auditEvidence(&p, files, trusted)
 		}
@@ -54,8 +66,14 @@ that you name proves nothing.`,
 	return cmd
 }
 
-func auditFolder(p *printer, dir string, trusted *charter.Charter) error {
-	report, err := audit.Run(dir, trusted)
+func auditFolder(p *printer, dir string, trusted *charter.Charter, through string) (err error) {
+	var checkpoint *audit.Checkpoint
+	if through != "" {
+		if checkpoint, err = audit.ParseCheckpoint(through); err != nil {
+			return err
+		}
+	}
+	report, err := audit.Run(dir, trusted, checkpoint)
 	if err != nil {
 		return err
 	}
@@ -67,6 +85,8 @@ func auditFolder(p *printer, dir string, trusted *charter.Charter) error {
 		return fmt.Errorf("the audit failed: %s", plain(report.Fault.Error()))
 	case len(report.Evidence) > 0:
 		return errors.New("the log is sound, but the node has kept evidence: show it to the other providers, then move it elsewhere")
+	case report.EndProof == audit.Unproved:
+		return errEndUnproved
 	}
 	return nil
 }
@@ -109,7 +129,9 @@ func (p *printer) auditReport(r *audit.Report) {
 	}
 	p.table(rows)
 	if r.Fault == nil {
-		p.sayf("The log is sound: signatures, hashes and the no-overlap rule all hold.")
+		p.sayf("The log is sound%s: signatures, hashes and the no-overlap rule all hold.", map[audit.EndProof]string{
+			audit.Unproved: " as far as it goes", audit.ByMark: ", and has all that its node has written", audit.ByCheckpoint: ", and reaches the given checkpoint",
+		}[r.EndProof])
 	}
 	p.evidence(r.Evidence)
 }

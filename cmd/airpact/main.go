@@ -10,6 +10,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -25,6 +26,9 @@ func main() {
 	context.AfterFunc(ctx, stop)
 	if err := execute(ctx, rootCommand(), os.Stdout); err != nil {
 		fmt.Fprintln(os.Stderr, "airpact:", err)
+		if errors.Is(err, errEndUnproved) {
+			os.Exit(endUnprovedExit)
+		}
 		os.Exit(1)
 	}
 }

@@ -13,6 +13,8 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/durable"
 	"github.com/airpact/airpact/internal/replica/disk"
@@ -219,10 +221,7 @@ func CopyMarks(dir, from string) (err error) {
 	return err
 }
 
-// SetAside renames a folder that is being replaced, if it exists, so that nothing in it is lost.
+// SetAside empties the folder of a log that is being replaced, and keeps its files beside it.
 func SetAside(dir string) error {
-	if err := durable.Rename(dir, fmt.Sprintf("%s.replaced-%d", dir, time.Now().UnixMicro())); !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	return nil
+	return disk.SetAside(vfs.Default, dir, fmt.Sprintf("%s.replaced-%d", dir, time.Now().UnixMicro()))
 }

@@ -25,6 +25,7 @@ type Replica struct {
 	current       atomic.Pointer[run] // never nil, but stopped while the disk is being reopened
 	contacts      atomic.Pointer[Roster]
 	saved         atomic.Pointer[Roster]
+	resets        atomic.Int64
 	tiers         tiers // which of the machine's states are certified
 	branches      branches
 	resume        atomic.Pointer[core.Resume] // what the last run left for the next

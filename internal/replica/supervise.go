@@ -30,8 +30,7 @@ const (
 	// second. Fault runs lower it, through AIRPACT_SNAPSHOT_BYTES, to compact often.
 	defaultSnapshotBytes = 64 << 20
 	minSnapshotBytes     = 64 << 10
-	// readersLeave is the wait before reopening, and is longer than any request lives. Opening
-	// resets the machine, which a reader that has passed its barrier must not see.
+	// readersLeave is the wait before reopening, which resets the machine. It lets requests end first, and Resets catches any that does not.
 	readersLeave = 5 * time.Second
 	reopenEvery  = time.Second
 	// mendEvery is short, since nodes that start together must first find each other.
@@ -123,7 +122,7 @@ func (r *Replica) open(alarm *Alarm) error {
 func (r *Replica) supervise() error {
 	defer r.mark.Close()
 	defer r.keeping.Wait()
-	if trouble := r.trouble.Load(); trouble != nil && !r.reopen(*trouble, 0) {
+	if trouble := r.trouble.Load(); trouble != nil && !r.reopen(*trouble) {
 		return nil
 	}
 	for {
@@ -144,17 +143,23 @@ func (r *Replica) supervise() error {
 		if u.served {
 			wait = readersLeave
 		}
-		if !r.reopen(alarm, wait) {
+		if !r.pause(wait) {
+			return nil
+		}
+		if u.served {
+			r.resets.Add(1)
+		}
+		if !r.reopen(alarm) {
 			return nil
 		}
 	}
 }
 
 // reopen tries to start a run until it can, and returns false if the replica closes first.
-func (r *Replica) reopen(alarm Alarm, wait time.Duration) bool {
+func (r *Replica) reopen(alarm Alarm) bool {
 	resume := r.resume.Load()
 	discard := resume != nil && resume.Discard
-	for ; r.pause(wait); wait = reopenEvery {
+	for wait := time.Duration(0); r.pause(wait); wait = reopenEvery {
 		var err error
 		if discard {
 			err = disk.Discard(r.cfg.FS, r.cfg.Dir)

@@ -28,6 +28,8 @@ type Report struct {
 	Last     uint64 `json:"last"`
 	// LastTerm is the term of Last. Of two logs, the one with the later term goes further, and then the longer.
 	LastTerm uint64 `json:"last_term"`
+	// EndProof says what shows that no entry is missing after Last.
+	EndProof EndProof `json:"end_proof"`
 	// Certified is the last entry that the node had saved as certified. That is its own word, which nobody signs.
 	Certified uint64 `json:"certified"`
 	// Forfeited says that the node had saved that its pool certifies no more, since too few providers certified a removal.
@@ -75,15 +77,15 @@ func faultAt(entry uint64, format string, args ...any) *Fault {
 const attempts = 3
 
 // Run audits the node's folder dir. trusted is a charter that the auditor has
-// from elsewhere; if it is nil, the folder's own are believed. An error means
-// that the audit could not be made.
-func Run(dir string, trusted *charter.Charter) (*Report, error) {
+// from elsewhere; if it is nil, the folder's own are believed. through, if not nil, is a
+// checkpoint that the log must reach. An error means that the audit could not be made.
+func Run(dir string, trusted *charter.Charter, through *Checkpoint) (*Report, error) {
 	c, err := Open(dir, trusted)
 	if err != nil {
 		return nil, err
 	}
 	if c.Fault == nil {
-		c.Fault, err = cutOff(dir, c)
+		err = c.checkEnd(dir, through)
 	}
 	return &c.Report, err
 }
@@ -122,7 +124,7 @@ func Open(dir string, trusted *charter.Charter) (*Copy, error) {
 			return nil, err
 		}
 		report.Evidence, err = keptEvidence(logDir+".evidence", believed)
-		return &Copy{Report: *report, Machine: r.machine, Ledger: r.ledger, points: r.points, committed: r.committed}, err
+		return &Copy{Report: *report, Machine: r.machine, Ledger: r.ledger, points: r.points, committed: r.committed, statements: r.statements}, err
 	}
 }
 

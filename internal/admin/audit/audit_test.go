@@ -38,7 +38,7 @@ func TestAnHonestLogPasses(t *testing.T) {
 	report := s.audit()
 	require.Equal(t, firstMicros, int(report.PoolTime.UnixMicro()))
 	require.Equal(t, &Report{
-		Pool: "test", Snapshot: s.snapshotAt, LastTerm: 1, Last: s.carrier, Batches: 3, Checkpoints: 2, Cosigned: s.signed,
+		Pool: "test", EndProof: Unproved, Snapshot: s.snapshotAt, LastTerm: 1, Last: s.carrier, Batches: 3, Checkpoints: 2, Cosigned: s.signed,
 		Signers: []string{"b", "c"}, PoolTime: report.PoolTime, Reservations: 3,
 	}, report)
 
@@ -123,7 +123,7 @@ func TestAFlippedBitFailsTheAudit(t *testing.T) {
 			require.NoError(t, os.WriteFile(file, data, 0o600))
 		}
 	}
-	report, err := Run(dir, nil)
+	report, err := Run(dir, nil, nil)
 	require.NoError(t, err)
 	require.NotNil(t, report.Fault)
 }
@@ -131,17 +131,17 @@ func TestAFlippedBitFailsTheAudit(t *testing.T) {
 func TestAFolderCannotVouchForItself(t *testing.T) {
 	genuine, forged := keys("").charter(t), newStory(t, "forger")
 	for name, dir := range map[string]string{"with a snapshot": forged.save(), "with nothing cosigned": newHistory(t, "forger").save()} {
-		report, err := Run(dir, genuine)
+		report, err := Run(dir, genuine, nil)
 		require.NoError(t, err)
 		require.ErrorContains(t, report.Fault, "no checkpoint is signed by a majority", name)
 	}
 
 	forged.first = genuine // Only the snapshot holds the forger's charter.
-	report, err := Run(forged.save(), genuine)
+	report, err := Run(forged.save(), genuine, nil)
 	require.NoError(t, err)
 	require.ErrorContains(t, report.Fault, "no checkpoint is signed by a majority")
 
-	report, err = Run(newStory(t, "").save(), genuine)
+	report, err = Run(newStory(t, "").save(), genuine, nil)
 	require.NoError(t, err)
 	require.Nil(t, report.Fault)
 }
@@ -190,12 +190,12 @@ func TestAnOverlapIsCaught(t *testing.T) {
 
 func TestWhatIsNoNodesFolderIsRefused(t *testing.T) {
 	dir := t.TempDir()
-	_, err := Run(dir, nil)
+	_, err := Run(dir, nil, nil)
 	require.ErrorContains(t, err, "not a node's folder")
 
 	first := keys("").charter(t)
 	require.NoError(t, node.Charters{First: first, Present: first}.Write(dir))
-	_, err = Run(dir, nil)
+	_, err = Run(dir, nil, nil)
 	require.ErrorContains(t, err, "no log to audit")
 }
 
@@ -235,7 +235,7 @@ func TestEvidenceIsExplained(t *testing.T) {
 			require.NoError(t, os.WriteFile(filepath.Join(kept, "1.pb"), proof, 0o600))
 			require.NoError(t, os.WriteFile(filepath.Join(kept, "2.pb"), proof[:len(proof)-1], 0o600))
 
-			report, err := Run(dir, nil)
+			report, err := Run(dir, nil, nil)
 			require.NoError(t, err)
 			require.Len(t, report.Evidence, 2)
 			require.Equal(t, test.proved, report.Evidence[0].Proved)

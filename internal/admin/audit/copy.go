@@ -2,6 +2,7 @@ package audit
 
 import (
 	"github.com/airpact/airpact/internal/replica/ledger"
+	"github.com/airpact/airpact/internal/replica/wire"
 	"github.com/airpact/airpact/internal/rules/standard/registry"
 )
 
@@ -14,6 +15,8 @@ type Copy struct {
 	points []ledger.Point
 	// committed is the last entry that the node had saved as committed.
 	committed ledger.Point
+	// statements are the snapshot's, and those that the replay made at each checkpoint, by entry.
+	statements map[uint64]*wire.Certificate
 }
 
 // End is the point of the last entry.

@@ -170,7 +170,7 @@ func (h *history) save() (dir string) {
 }
 
 func (h *history) audit() *Report {
-	report, err := Run(h.save(), nil)
+	report, err := Run(h.save(), nil, nil)
 	require.NoError(h.t, err)
 	return report
 }

@@ -57,7 +57,7 @@ func newReplay(charters node.Charters, trusted *charter.Charter) (*replay, error
 	r := &replay{
 		notary: ledger.Notary{Group: node.IndexGroup(charters.First.Pool)}, machine: machine, index: machine.Index(),
 		first: charters.First, trusted: trusted, charters: []*charter.Charter{cmp.Or(trusted, charters.Present)},
-		statements: map[uint64]*wire.Certificate{}, report: Report{Pool: charters.First.Pool},
+		statements: map[uint64]*wire.Certificate{}, report: Report{Pool: charters.First.Pool, EndProof: Unproved},
 	}
 	r.ledger = ledger.New(r.notary, machine, node.RosterOf(r.index, nil))
 	r.sky = watchExclusion(r.index)
@@ -107,7 +107,7 @@ func (r *replay) restore(store *disk.Store) error {
 		return nil
 	}
 	at := cert.GetPoint().GetIndex()
-	r.report.Snapshot, r.report.Last = at, at
+	r.report.Snapshot, r.report.Last, r.statements[at] = at, at, cert
 	signers, majority := signersOf(r.notary, cert, r.charters)
 	if !majority {
 		return faultAt(at, "the snapshot taken here lacks a majority's signatures")

@@ -55,7 +55,9 @@ func (m *Machine) openStore(dir string) (*store, error) {
 		MaxOpenFiles:                256,
 		Logger:                      storeLogger{m},
 		CompactionConcurrencyRange: func() (int, int) {
-			if !opened.Load() { // Open would wait for any compaction that had begun.
+			// Pebble says that "lower and upper must be greater than 0". But Open waits for any compaction that has begun,
+			// which took 18 s for a large book, and no other option can be lifted afterwards. library_test.go checks this.
+			if !opened.Load() {
 				return 0, 1
 			}
 			return 2, 2

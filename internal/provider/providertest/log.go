@@ -212,6 +212,9 @@ func (l *Log) Barrier(ctx context.Context) error {
 	return nil
 }
 
+// Resets is zero, since this log is never reopened.
+func (l *Log) Resets() int { return 0 }
+
 // Relieve does nothing, since this log has no seats.
 func (l *Log) Relieve(string) {}
 

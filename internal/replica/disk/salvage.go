@@ -1,12 +1,10 @@
 package disk
 
-// This file reads what is left in a folder that does not open, and swaps in a
-// folder that was built from that. It deletes nothing, and changes only a file that
-// its parity mends.
+// This file reads what is left in a folder that does not open, and begins the store that
+// will replace it (swap.go). It deletes nothing, and changes only a file that its parity mends.
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	iofs "io/fs"
 	"slices"
@@ -15,12 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/airpact/airpact/internal/replica/disk/checked"
-)
-
-const (
-	damagedSuffix = ".damaged"
-	mendingSuffix = ".mending" // a replacement that is being built
-	mendedSuffix  = ".mended"  // one that is complete
 )
 
 // Remains is what can still be read of a log.
@@ -158,65 +150,6 @@ func (s *Store) copyFrom(file io.Reader, to *Store) error {
 		_, err := io.Copy(w, body)
 		return err
 	}, s.files...)
-}
-
-// Replace sets a damaged folder aside, and gives its name to the closed store
-// that Salvage opened for it. If a crash interrupts that, Open completes it.
-func Replace(fs vfs.FS, dir string) error {
-	f := folder{fs, fs.PathJoin(dir)}
-	if err := f.move(f.dir+mendingSuffix, f.dir+mendedSuffix); err != nil {
-		return err
-	}
-	return f.completeReplacement()
-}
-
-func (f folder) completeReplacement() error {
-	if waiting, err := f.exists(f.dir + mendedSuffix); !waiting {
-		return err
-	}
-	if err := Discard(f.fs, f.dir); err != nil {
-		return err
-	}
-	return f.move(f.dir+mendedSuffix, f.dir)
-}
-
-// Discard sets a closed store's folder aside, so that Open starts empty.
-func Discard(fs vfs.FS, dir string) error {
-	f := folder{fs, fs.PathJoin(dir)} // without a trailing separator
-	if present, err := f.exists(f.dir); !present {
-		return err
-	}
-	aside, err := f.asideName()
-	if err != nil {
-		return err
-	}
-	return f.move(f.dir, aside)
-}
-
-// asideName returns the first unused name of dir.damaged, dir.damaged-2 and so on.
-func (f folder) asideName() (string, error) {
-	for n, name := 2, f.dir+damagedSuffix; ; n++ {
-		if taken, err := f.exists(name); !taken {
-			return name, err
-		}
-		name = fmt.Sprintf("%s%s-%d", f.dir, damagedSuffix, n)
-	}
-}
-
-func (f folder) exists(path string) (bool, error) {
-	_, err := f.fs.Stat(path)
-	if errors.Is(err, iofs.ErrNotExist) {
-		return false, nil
-	}
-	return err == nil, err
-}
-
-// move durably renames the folder or one beside it.
-func (f folder) move(from, to string) error {
-	if err := f.fs.Rename(from, to); err != nil {
-		return err
-	}
-	return f.parent().sync()
 }
 
 // Partial reports whether the log may lack entries that its node once held. An empty file records that.

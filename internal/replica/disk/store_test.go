@@ -123,7 +123,7 @@ func TestMissingFileIsCorruptAndDiscardRecovers(t *testing.T) {
 	}
 	names, err := fs.List(fs.PathDir(testDir))
 	require.NoError(t, err)
-	require.ElementsMatch(t, []string{"index.damaged", "index.damaged-2", "index.damaged-3"}, names)
+	require.ElementsMatch(t, []string{"index", "index.damaged", "index.damaged-2", "index.damaged-3"}, names)
 }
 
 func TestNewerFormatIsNotDamage(t *testing.T) {

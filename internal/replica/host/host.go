@@ -50,8 +50,10 @@ type Host struct {
 	Ledger    *ledger.Ledger
 	store     *disk.Store
 	lastWrite writeID
-	saver     saver
-	panics    panics
+	// syncedMark is the mark as of the last synced write.
+	syncedMark []byte
+	saver      saver
+	panics     panics
 
 	downloads downloads
 	loans     loans
@@ -146,6 +148,7 @@ func Replay(store *disk.Store, after ledger.Point, visit func(*ledger.Entry) err
 func (h *Host) Write(writes []core.Write) error {
 	err := h.write(writes)
 	if err != nil {
+		h.syncedMark = nil
 		h.Mark.Store(nil)
 	}
 	return err

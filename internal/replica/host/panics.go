@@ -37,8 +37,13 @@ const (
 	relapsed // it is panicking, but may have been applied before a restart
 )
 
-// panicsSuffix names the notes' file. It lies beside the log's folder, which a rebuild replaces.
-const panicsSuffix = ".panics"
+const (
+	// panicsSuffix names the notes' file. It lies beside the log's folder, which a rebuild empties.
+	panicsSuffix = ".panics"
+	// unsyncedSuffix names the notes as a panicking process left them. It must end at once, so it syncs nothing, and
+	// must not replace the synced file: a loss of power could then take earlier notes. The next start syncs them.
+	unsyncedSuffix = ".new"
+)
 
 type note struct {
 	Entry ledger.Point
@@ -59,25 +64,68 @@ type panics struct {
 
 func (p *panics) load(fs vfs.FS, dir string, committed uint64) error {
 	p.fs, p.path, p.replayed = fs, fs.PathJoin(dir)+panicsSuffix, committed
-	notes := map[ledger.Point]note{}
-	p.notes.Store(&notes)
-	file, err := fs.Open(p.path)
-	if errors.Is(err, iofs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
+	stored, err := p.read(p.path + unsyncedSuffix)
+	if err == nil && stored != nil {
+		err = p.keep(stored) // before any peer is told of them
+	} else if err == nil {
+		stored, err = p.read(p.path)
 	}
-	defer file.Close()
-	data, err := io.ReadAll(file)
-	var stored []note
-	_ = json.Unmarshal(data, &stored) // A lost note is learnt again, by panicking.
+	notes := map[ledger.Point]note{}
 	for _, n := range stored {
 		notes[n.Entry] = n
 		if n.Fate != voided && !n.Replayed {
 			p.replayed = min(p.replayed, n.Entry.Index-1)
 		}
 	}
+	p.notes.Store(&notes)
 	return err
+}
+
+// read returns nil for a file that is missing or torn.
+func (p *panics) read(path string) (stored []note, err error) {
+	file, err := p.fs.Open(path)
+	if errors.Is(err, iofs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(file)
+	_ = json.Unmarshal(data, &stored) // A lost note is learnt again, by panicking.
+	return stored, err
+}
+
+// write makes these the newest notes.
+func (p *panics) write(stored []note, finish func(vfs.File) error) error {
+	data, _ := json.Marshal(stored) // It holds only numbers.
+	file, err := p.fs.Create(p.path+".tmp", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err := errors.Join(err, finish(file), file.Close()); err != nil {
+		return err
+	}
+	return p.fs.Rename(p.path+".tmp", p.path+unsyncedSuffix)
+}
+
+func (p *panics) jot(stored []note) error {
+	return p.write(stored, func(vfs.File) error { return nil })
+}
+
+// keep is jot, and returns once the notes would survive a loss of power.
+func (p *panics) keep(stored []note) error {
+	if err := p.write(stored, vfs.File.Sync); err != nil {
+		return err
+	}
+	if err := p.fs.Rename(p.path+unsyncedSuffix, p.path); err != nil {
+		return err
+	}
+	dir, err := p.fs.OpenDir(p.fs.PathDir(p.path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }
 
 func (p *panics) noted(e ledger.Point) fate { return (*p.notes.Load())[e].Fate }
@@ -93,7 +141,7 @@ func (p *panics) fate(e ledger.Point) fate {
 	}
 }
 
-func (p *panics) note(e ledger.Point, f fate) error {
+func (p *panics) note(e ledger.Point, f fate, save func([]note) error) error {
 	p.noting.Lock()
 	defer p.noting.Unlock()
 	notes := maps.Clone(*p.notes.Load())
@@ -104,25 +152,17 @@ func (p *panics) note(e ledger.Point, f fate) error {
 			stored = append(stored, n)
 		}
 	}
-	data, _ := json.Marshal(stored) // It holds only numbers.
-	// A panicking process must end at once, so the file is not synced. If a loss of
-	// power takes a note, the node panics again and learns the same from its peers.
-	file, err := p.fs.Create(p.path+".tmp", vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(data)
-	if err := errors.Join(err, file.Close()); err != nil {
+	if err := save(stored); err != nil {
 		return err
 	}
 	p.notes.Store(&notes)
-	return p.fs.Rename(p.path+".tmp", p.path)
+	return nil
 }
 
 // watch is deferred around the machine's work on an entry. It does not stop the panic.
 func (p *panics) watch(e *ledger.Entry, before fate, finished *bool) {
 	if !*finished && before != voided {
-		_ = p.note(e.Point, min(before+1, panicking)) // The process is ending, with the panic's own message.
+		_ = p.note(e.Point, min(before+1, panicking), p.jot) // The process is ending, with the panic's own message.
 	}
 }
 
@@ -152,7 +192,7 @@ func (h *Host) applyWatched(e *ledger.Entry) ledger.Outcome {
 	case voided: // No node must be fed this entry again, to replay under a release that applies it.
 		_ = h.store.Condemn()
 	case panickedOnce, panicking:
-		_ = h.panics.note(e.Point, applied)
+		_ = h.panics.note(e.Point, applied, h.panics.keep)
 	default:
 	}
 	return o
@@ -183,7 +223,7 @@ func (h *Host) Settle(e *ledger.Entry, peers Peers, acceptLoss bool) (bool, erro
 	case !acceptLoss || stopped < max(ledger.Majority(len(p.roster.Parties)), p.parties(func(r *Report) bool { return r.Fate != closed })):
 		return false, nil
 	}
-	return true, h.panics.note(e.Point, voided)
+	return true, h.panics.note(e.Point, voided, h.panics.keep)
 }
 
 // everyNode reports whether every listed node makes a claim.

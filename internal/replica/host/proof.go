@@ -25,12 +25,12 @@ type Mark interface {
 // this test starts a new series, so that no copy from before can ever pass.
 type writeID struct{ series, serial uint64 }
 
-const writeIDBytes = 16
+const writeIDBytes, serialBytes = 16, 8
 
 // mark returns the id, and then the hash that ends the log if the log has it. A disk
 // that is behind the id but ends in that hash has lost its vote, and no entry.
 func (s writeID) mark(head disk.Head) []byte {
-	b := make([]byte, 0, writeIDBytes+len(head.Chain))
+	b := make([]byte, 0, writeIDBytes+len(head.Chain)+serialBytes)
 	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, s.series), s.serial)
 	if head.Chain == (disk.Head{}).Chain {
 		return b
@@ -38,9 +38,19 @@ func (s writeID) mark(head disk.Head) []byte {
 	return append(b, head.Chain[:]...)
 }
 
+// splitMark separates the serial of the last write, which follows the rest of a mark while that write is not synced.
+// A mirror syncs seldom, so only this shows an audit that its log has lost its end. It has no part in a start.
+func splitMark(value []byte) (synced, unsynced []byte) {
+	if len(value)%writeIDBytes != serialBytes {
+		return value, nil
+	}
+	return value[:len(value)-serialBytes], value[len(value)-serialBytes:]
+}
+
 // markAgainst compares a stored state with the mark. A disk of the mark's series that is behind it has lost synced writes.
 func markAgainst(m Mark, state *wire.State) (mark []byte, related, behind bool) {
 	mark, _ = m.Load()
+	mark, _ = splitMark(mark)
 	related = len(mark) >= writeIDBytes && binary.BigEndian.Uint64(mark) == state.Series
 	return mark, related, related && binary.BigEndian.Uint64(mark[8:]) > state.Serial
 }
@@ -76,7 +86,10 @@ func (h *Host) append(state *wire.State, entries []disk.Entry, sync bool) error 
 		return err
 	}
 	if sync {
-		h.Mark.Store(h.lastWrite.mark(h.store.Head()))
+		h.syncedMark = h.lastWrite.mark(h.store.Head())
+		h.Mark.Store(h.syncedMark)
+	} else if h.syncedMark != nil {
+		h.Mark.Store(binary.BigEndian.AppendUint64(h.syncedMark, h.lastWrite.serial))
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ package host
 
 import (
 	"bytes"
+	"encoding/binary"
 
 	"github.com/airpact/airpact/internal/replica/disk"
 )
@@ -11,13 +12,23 @@ import (
 // MarkIdentity is that under which a node stores its mark for a log.
 func MarkIdentity(group, node string) string { return group + "/" + node }
 
-// LostItsEnd reports whether a mark, which was read before the store was opened, shows that the store has lost synced entries.
-func LostItsEnd(m Mark, store *disk.Store) bool {
+// CompareEnd reports whether a mark, which was read before the store was opened, shows that the store
+// has all that its node has written, or that it has lost some. A mark from another boot shows neither.
+func CompareEnd(m Mark, store *disk.Store) (whole, lost bool) {
 	state, err := decodeState(store.State())
 	if err != nil {
-		return false
+		return false, false
 	}
-	mark, _, behind := markAgainst(m, state)
+	mark, related, behind := markAgainst(m, state)
+	if !related {
+		return false, false
+	}
+	value, _ := m.Load()
 	head := store.Head()
-	return behind && !bytes.Equal(mark[writeIDBytes:], head.Chain[:])
+	if _, unsynced := splitMark(value); unsynced != nil {
+		lost = binary.BigEndian.Uint64(unsynced) > state.Serial
+	} else {
+		lost = behind && !bytes.Equal(mark[writeIDBytes:], head.Chain[:])
+	}
+	return !lost && !store.Partial(), lost
 }

@@ -66,6 +66,7 @@ type Log interface {
 	Barrier(ctx context.Context) error
 	Available() error
 	Status() replica.Status
+	Resets() int
 	// Relieve moves any seat off a node that is about to be retired, or gives up after a moment.
 	Relieve(node string)
 }
@@ -251,6 +252,7 @@ func Plain(handler http.Handler) Handler {
 func (c *Call) serve(began time.Time) error {
 	ctx, cancel := c.server.deadlines.after(c.Request.Context(), began)
 	defer cancel()
+	resets := c.server.resets()
 	c.ticket.Context = ctx
 	if c.route.Lasting { // It outlives its deadline, and takes a turn only where it says so.
 		c.ticket.Context = c.Request.Context()
@@ -272,7 +274,7 @@ func (c *Call) serve(began time.Time) error {
 	if err != nil && c.lease != nil {
 		return cmp.Or(c.lease.lapse(), c.trueReason(ctx, err))
 	}
-	return c.trueReason(ctx, cmp.Or(c.confirm(), err))
+	return c.trueReason(ctx, cmp.Or(c.confirm(), c.outlasted(resets), err))
 }
 
 // confirm finishes the check of the credential, on a route that reads the index.

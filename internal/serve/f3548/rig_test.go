@@ -217,6 +217,7 @@ func (n *testNode) SubmitSince(_ int, command []byte, class replica.Class) (repl
 func (n *testNode) Undos() int { return int(n.undos.Load()) }
 
 func (n *testNode) Relieve(string) {}
+func (n *testNode) Resets() int    { return 0 }
 
 func (n *testNode) Branch(seq uint64) (uint64, bool) { return seq, true }
 
