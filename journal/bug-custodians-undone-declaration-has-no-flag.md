@@ -1,5 +1,7 @@
 # A custodian's undone declaration had no flag
 
+What this leaves open has since been [fixed](audits-and-departures.md).
+
 **Found by.** Reading, while an operator's undone declaration was fixed. It was shown in a test, and the fix on real processes.
 
 **How it showed.** A custodian declared a rival's flight off nominal, and was answered `majority`. A fork undid that, and nothing was flagged.

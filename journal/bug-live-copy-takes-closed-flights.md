@@ -1,5 +1,7 @@
 # A live copy of a lone node takes away closed flights
 
+[A later page](audits-and-departures.md#a-live-copy-of-a-lone-node-no-fix) gives the two runs that nobody can tell apart.
+
 **Found by** `airpact chaos --nodes 1 --duration 70s --seed 11 --faults twins,bare-majority,snapshot,kill,partition`. It failed in two runs of three.
 
 **How it showed.** A flight of the twinned provider was cancelled or ended, and a later read got 404. The node logged "the book has lost the records of some closed flights".

@@ -39,6 +39,7 @@ Each removal is judged against the last *certified* seats, so removals in turn a
 
 - **A wiped node forgets.** It skips the amendment by a snapshot. So it takes the forfeit over from a sibling or two rivals, and no count includes a seat that says that it has forfeited.
 - **A pool of two believes its one rival.** The first version was ended by the liar simply saying that the log was certified. That word no longer ends a forfeit.
+- **The answer came too soon.** On real processes, a test killed the removed provider of three as soon as `charter apply` returned. In 4 runs of 12 its acknowledgement, which waits for a tick, had reached only the proposer, and the third provider forfeited. The simulation had not stopped the removed nodes. The answer now waits up to 2 s for the seat to be dropped and that to be certified, and 12 runs of 12 passed.
 - **Newcomers waited for good.** A second newcomer gets no seat until the first is certified. That rule protects certified entries, so a forfeit lifts it.
 - **A majority could not found a successor.** Now it can, if an export's node had forfeited.
 
@@ -47,6 +48,6 @@ Each removal is judged against the last *certified* seats, so removals in turn a
 - A pool of three that removes a dead provider answers `majority` until it founds a successor. Before, it certified on two.
 - The forfeiting side still clears flights as `majority`. If one of its honest seats went over before it had committed the removal, the other side has four, and certifies. The two are then separate pools, as with a successor.
 - After a pool of three has forfeited, one honest provider remembers it. If the liar denies it to two newcomers that start from a snapshot, those three certify among four.
-- If the removed providers die in the moment between one node's count and another's, the second may never learn that the amendment was certified.
+- If a removed provider is heard by one that stays and not by another, as when it dies in that moment, the second may never learn that the amendment was certified.
 
 Three tests had demanded that such a pool certifies, and now demand that it does not, or remove running providers: `TestARemovalOnABareMajorityIsCertifiedOnlyByAllThatRemain`, `TestASecondNewcomerGetsNoSeatUntilTheFirstIsCertified` and `TestThreeThatRemainCertifyOnlyOnceEachHasCommittedTheRemovals`. The new ones are in `simulation/forfeit_test.go` and `e2e/forfeit_test.go`.
