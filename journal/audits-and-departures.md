@@ -51,3 +51,7 @@ Run A: an administrator copies the node's folder to a new machine, and the old m
 | A reader was kept from an emptied index only by a wait of 5 s | The replica counts its resets, and the API drops the answer of a request that spans one |
 | The note of a voided entry was not synced | It is. A panicking process still syncs nothing, so it writes a second file, which the next start syncs. Otherwise its unsynced rename could have taken the older notes with it |
 | Every sync rewrites a segment's first page | Not changed. A power cut that garbles that sector makes the log damaged, so it is mended from peers, and never misread. A fix needs a new segment format: either the count in a sector of its own, twice, or no count, with blanks laid ahead that tell a torn write from a lost sector. The second also saves a sync |
+
+## A test that stalled for 60 s
+
+`TestOnlyAnAdministratorVoidsACommandThatPanicsInAReplay` had stalled once under the race detector. Twelve copies were run on two cores, 25 times each. At 280435f one stalled, with `diverged` and `history` at every node. That is [the voided entry that contradicts old checkpoints](bug-voided-entry-contradicts-old-checkpoints.md): on a slow machine a checkpoint is cosigned before the test restarts its nodes. With that fix, all 300 passed.

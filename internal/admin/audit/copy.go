@@ -15,6 +15,8 @@ type Copy struct {
 	points []ledger.Point
 	// committed is the last entry that the node had saved as committed.
 	committed ledger.Point
+	// nodes holds the name of every node in a charter that the audit met, retired ones included.
+	nodes map[string]bool
 	// statements are the snapshot's, and those that the replay made at each checkpoint, by entry.
 	statements map[uint64]*wire.Certificate
 }

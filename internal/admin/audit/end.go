@@ -83,10 +83,8 @@ func (c *Copy) reaches(want *Checkpoint) *Fault {
 func (c *Copy) compareMarks(dir string) (whole, lost bool, err error) {
 	logDir := filepath.Join(dir, node.IndexDir)
 	var marks []*disk.Mark
-	for _, provider := range c.Machine.Index().Charter().Providers { // The files that an audit reads do not say whose they are.
-		for _, n := range provider.Nodes {
-			marks = append(marks, disk.PeekMark(logDir, host.MarkIdentity(node.IndexGroup(c.Pool), n.Name)))
-		}
+	for name := range c.nodes { // The files that an audit reads do not say whose they are.
+		marks = append(marks, disk.PeekMark(logDir, host.MarkIdentity(node.IndexGroup(c.Pool), name)))
 	}
 	store, err := disk.OpenReadOnly(vfs.Default, logDir)
 	if err != nil {

@@ -181,6 +181,18 @@ func (r *replay) noteCharter() {
 	}
 }
 
+func (r *replay) nodes() map[string]bool {
+	names := map[string]bool{}
+	for _, c := range append(slices.Clip(r.charters), r.first) {
+		for _, provider := range c.Providers {
+			for _, n := range provider.Nodes {
+				names[n.Name] = true
+			}
+		}
+	}
+	return names
+}
+
 // lapsed reports whether a skipped entry was well signed under another charter,
 // as happens to one that is on its way while a key is replaced.
 func (r *replay) lapsed(e *ledger.Entry) bool {

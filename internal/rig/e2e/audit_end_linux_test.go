@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,7 +26,14 @@ func TestAnAuditOnANodesMachineFindsThatItsLogHasLostItsEnd(t *testing.T) {
 		awaitStatus(t, nodeClient(t, n), "it is ready", func(s *client.Status) bool { return s.Ready })
 		eventually(t, "the running node's log is copied", func() error { return errors.Join(os.RemoveAll(old), os.CopyFS(old, os.DirFS(log))) })
 		file(t, nodeClient(t, n), 10+i)
-		require.Contains(t, airpact(t, "audit", "--dir", n.Dir), "has all that its node has written", "it runs")
+		eventually(t, "the running node has written the flight, which a mirror does later", func() error {
+			told := airpact(t, "audit", "--dir", n.Dir)
+			require.Contains(t, told, "has all that its node has written")
+			if !strings.Contains(told, fmt.Sprint(i+1, " reservations")) {
+				return errors.New(told)
+			}
+			return nil
+		})
 		n.Kill()
 		require.Contains(t, airpact(t, "audit", "--dir", n.Dir), "has all that its node has written", "it was killed")
 

@@ -98,6 +98,6 @@ func TestUpgradeReplaysTheLastReleasesFaultRun(t *testing.T) {
 	p, err := pool.Open(dir)
 	require.NoError(t, err)
 	for _, n := range p.Nodes {
-		airpact(t, "audit", "--dir", n.Dir)
+		refused(t, "the log's end is unproved", "audit", "--dir", n.Dir) // The run has removed its marks. Any fault is named instead.
 	}
 }
