@@ -75,6 +75,8 @@ type Route struct {
 	// the ground under the route. Either replaces the provider's elevation tiles.
 	GroundElevationM []float64 `json:"ground_elevation_m,omitempty"`
 	GroundM          []float64 `json:"ground_m,omitempty"`
+	// LandingElevationM is the lowest and the highest ground at a mission's landings, above sea level.
+	LandingElevationM []float64 `json:"landing_elevation_m,omitempty"`
 	// ReturnAltitudeM is the height above home at which the aircraft returns to launch.
 	ReturnAltitudeM *float64 `json:"return_altitude_m,omitempty"`
 	// LoiterRadiusM is the aircraft's own, for loiters that give none; 0 if it hovers.

@@ -50,7 +50,7 @@ var routeFlags = map[string]string{
 	"takes_off": "takes-off", "lands": "lands",
 	"speed_m_s": "speed", "hover_speed_m_s": "hover-speed", "climb_m_s": "climb", "descent_m_s": "descent", "duration_s": "duration",
 	"above": "above", "altitude_m": "altitude", "cruise_heights_m": "cruise", "geoid_m": "geoid", "ground_m": "ground", "ground_elevation_m": "ground-elevation",
-	"home": "home", "home_altitude_m": "home-altitude", "takeoff_elevation_m": "takeoff-elevation",
+	"home": "home", "home_altitude_m": "home-altitude", "takeoff_elevation_m": "takeoff-elevation", "landing_elevation_m": "landing-elevation",
 	"return_altitude_m": "return-altitude", "loiter_radius_m": "loiter-radius", "margin_m": "margin", "pad_margin_m": "pad-margin",
 	"vertical_margin_m": "vertical-margin", "time_margin_s": "time-margin", "speed_tolerance": "speed-tolerance", "slice_s": "slice",
 }
@@ -73,6 +73,7 @@ func (f *planFlags) register(cmd *cobra.Command, heights *heightFlags) {
 	flags.StringVar(&r.Finish, "finish", "", "what follows a mission that ends in the air: hover, return, land, first_waypoint or reverse")
 	flags.BoolVar(&r.TakesOff, "takes-off", false, "add to a line a climb from the ground beneath its first point")
 	flags.BoolVar(&r.Lands, "lands", false, "add to a line a descent to the ground beneath its last point")
+	flags.Func("landing-elevation", "the ground at a mission's landing, in metres above sea level: `LOWEST,HIGHEST`", setNumbers(&r.LandingElevationM, 2))
 	flags.Func("home", "the take-off point: `LNG,LAT`", setNumbers(&r.Home, 2))
 	for _, n := range []struct {
 		option string

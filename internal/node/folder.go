@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/durable"
+	"github.com/airpact/airpact/internal/base/outlines"
 	"github.com/airpact/airpact/internal/replica/disk"
 	"github.com/airpact/airpact/internal/rules/charter"
 	"github.com/airpact/airpact/internal/serve/console"
@@ -108,7 +110,7 @@ func ReadJSON(path string, v any) error {
 	}
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(v); err != nil {
+	if err := cmp.Or(decoder.Decode(v), outlines.Check(data)); err != nil {
 		return fmt.Errorf("read %s: %w", path, err)
 	}
 	return nil

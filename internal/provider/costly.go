@@ -12,6 +12,7 @@ package provider
 import (
 	"context"
 	"errors"
+	"net/http"
 	"time"
 
 	"github.com/airpact/airpact/internal/base/admission"
@@ -23,6 +24,7 @@ import (
 func (p *Provider) decideCommit(ctx context.Context, class replica.Class, c *index.Commit, build attempt, again func(*index.Verdict) bool) (*index.Verdict, error) {
 	var local *index.Verdict
 	var failed error
+	var searched time.Duration
 	first := p.index.Undoes(p.id, c) == index.UndoesNothing
 	v, err := p.decideRare(ctx, class, func() int64 { return index.RareWork(c) }, build, func(v *index.Verdict) bool {
 		// If a commit that named a least delay finds its window full, the verdict lists what blocks
@@ -35,7 +37,9 @@ func (p *Provider) decideCommit(ctx context.Context, class replica.Class, c *ind
 		if c.OutOfLine && p.awaitTicket(ctx, c.ID) {
 			return true
 		}
-		local, failed = p.judgeAlone(ctx, c)
+		reader := p.index.Reader(ctx)
+		local, failed = p.judgeAlone(ctx, reader, c)
+		searched = max(searched, reader.Cost())
 		return local == nil && failed == nil
 	})
 	if local != nil {
@@ -45,17 +49,34 @@ func (p *Provider) decideCommit(ctx context.Context, class replica.Class, c *ind
 	if _, overloaded := errors.AsType[*admission.Refusal](failed); overloaded {
 		return nil, Explain(failed)
 	} else if failed != nil {
-		return nil, ErrTooLong
+		return nil, outOfTime(searched)
+	}
+	if e, ok := errors.AsType[*Error](err); ok && e.Status == http.StatusTooManyRequests && searched > longestSearch {
+		return nil, outOfTime(searched)
 	}
 	return v, err
 }
 
+// longestSearch is the most that a plan's search may cost, by the meter, and be sure to fit in a request.
+// That must wait for it three times: at its own node, at every node, and as long again for the slower ones.
+const longestSearch = time.Second
+
+// outOfTime is the answer to a plan whose request ran out of time after a search of some cost. A repeat
+// searches afresh, so it helps only if the search is within the limit, and the time went on something else.
+func outOfTime(searched time.Duration) error {
+	if searched <= longestSearch {
+		return ErrTooLong
+	}
+	return invalid("volumes", "comparing them with the outlines beside them takes at least %.1f s of work, and the limit is %.0f s; "+
+		"file the flight in shorter parts, or with fewer vertices", searched.Seconds(), longestSearch.Seconds())
+}
+
 // judgeAlone returns c's verdict if that changes nothing. Otherwise it readies c for its next attempt.
-func (p *Provider) judgeAlone(ctx context.Context, c *index.Commit) (*index.Verdict, error) {
+func (p *Provider) judgeAlone(ctx context.Context, reader *index.Reader, c *index.Commit) (*index.Verdict, error) {
 	if err := admission.Of(ctx).WorkLong(); err != nil {
 		return nil, err
 	}
-	v, err := p.index.Reader(ctx).Check(p.id, c)
+	v, err := reader.Check(p.id, c)
 	if err != nil {
 		return nil, err
 	}

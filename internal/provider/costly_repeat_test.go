@@ -3,43 +3,65 @@ package provider_test
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/internal/base/known"
+	"github.com/airpact/airpact/internal/base/effort"
+	"github.com/airpact/airpact/internal/provider"
 	"github.com/airpact/airpact/internal/provider/providertest"
+	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-// clearsOnARepeat files a plan whose search takes every node so long, up to five times.
-func clearsOnARepeat(t *testing.T, search time.Duration) (cleared bool) {
+// holdSurveys makes every node's background search take so long.
+func (w world) holdSurveys(search time.Duration) {
+	for _, name := range []string{"alpha-1", "bravo-1", "charlie-1"} {
+		log := w.Node(name).IndexLog
+		log.Intercept(on(func(*index.Surveyed) providertest.Fate {
+			time.AfterFunc(search, log.Release) // A search takes no simulated time of its own.
+			return providertest.Hold
+		}))
+	}
+}
+
+func TestAPlanThatIsOnlyHeldUpIsToldToTryAgain(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		_, blanket := w.fill(w.Node("bravo-1"))
 		blanket.Priority = 100
-		for _, name := range []string{"alpha-1", "bravo-1", "charlie-1"} {
-			log := w.Node(name).IndexLog
-			log.Intercept(on(func(*index.Surveyed) providertest.Fate {
-				time.AfterFunc(search, log.Release) // A search takes no simulated time of its own.
-				return providertest.Hold
-			}))
-		}
-		for try := 0; try < 5 && !cleared; try++ {
-			_, _, err := w.Node("alpha-1").File(w.ctx(), emergency, "f", blanket)
-			if cleared = err == nil; !cleared {
-				w.fails(http.StatusTooManyRequests, err)
-			}
-			w.wait(2 * search)
-		}
+		w.holdSurveys(6 * time.Second)
+		w.refused(http.StatusTooManyRequests, w.Node("alpha-1"), emergency, "f", blanket)
+		w.wait(12 * time.Second)
+		w.holdSurveys(time.Second)
+		w.file(w.Node("alpha-1"), emergency, "f", blanket)
 	})
-	return cleared
 }
 
-func TestKnownIssueAPlanWhoseSearchOutlastsARequestIsNeverCleared(t *testing.T) {
-	require.True(t, clearsOnARepeat(t, time.Second))
-	known.Issue(t, clearsOnARepeat(t, 6*time.Second), "a valid plan got 429 on each of five tries")
+func TestAPlanWhoseSearchOutlastsARequestIsRefusedWithTheLimit(t *testing.T) {
+	effort.NeedsFull(t)
+	inPool(t, options{}, func(w world) {
+		// Each is a bundle of thin diagonals, so every box meets every other, and no outline does.
+		diagonals := func(west float64) *provider.Request {
+			volumes := slices.Repeat(w.plan(0, time.Hour, inAlpha).Volumes(), 2000)
+			for i := range volumes {
+				at := west + float64(i)*1e-6
+				volumes[i].Center, volumes[i].RadiusM = geo.LngLat{}, 0
+				volumes[i].Polygon = []geo.LngLat{{Lng: at}, {Lng: at + 1e-5}, {Lng: at + 0.04001, Lat: 0.04}, {Lng: at + 0.04, Lat: 0.04}}
+			}
+			plan, err := geo.NewPlan(volumes)
+			require.NoError(w, err)
+			return &provider.Request{Plan: plan}
+		}
+		w.file(w.Node("bravo-1"), operator, "held", diagonals(0.01))
+		w.holdSurveys(6 * time.Second)
+		refusal := w.refused(http.StatusBadRequest, w.Node("alpha-1"), operator, "f", diagonals(0.015))
+		require.Contains(w, refusal.Message, "the limit is 1 s")
+		w.wait(12 * time.Second)
+		require.Zero(w, w.Node("alpha-1").Index.Usage("alpha").Entries)
+	})
 }
 
 // hasty says once, when it is due, that it has no time left. A search takes no simulated time of its own.

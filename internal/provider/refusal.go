@@ -108,9 +108,10 @@ func (p *Provider) dryRun(ctx context.Context, commit *index.Commit) (*index.Ver
 		return nil, err
 	}
 	p.markLeaving(ctx, commit)
-	v, err := p.index.Reader(ctx).Check(p.id, commit)
+	reader := p.index.Reader(ctx)
+	v, err := reader.Check(p.id, commit)
 	if err != nil {
-		return nil, ErrTooLong
+		return nil, outOfTime(reader.Cost())
 	}
 	if v.Outcome != index.Done && v.Outcome != index.Refused {
 		return nil, p.refusal(ctx, v, commit, nil)

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/base/outlines"
 )
 
 // Region is a provider of a new pool, with the airspace in its custody.
@@ -129,7 +130,11 @@ func readGeoJSON(path string) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read regions: %w", err)
 	}
-	return bytes.TrimPrefix(data, []byte("\ufeff")), nil
+	data = bytes.TrimPrefix(data, []byte("\ufeff"))
+	if err := outlines.Check(data); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return data, nil
 }
 
 // soleGeometry returns nil unless data is a geometry, a feature, or a collection of one feature.

@@ -60,3 +60,13 @@ func TestAnIDKeepsAccentedLetters(t *testing.T) {
 		require.Equal(t, want, region.ID)
 	}
 }
+
+func TestANullInARegionIsRefused(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "regions.geojson")
+	require.NoError(t, os.WriteFile(path, []byte(`{"type": "FeatureCollection", "features": [{"type": "Feature", "properties": {"name": "one"},
+		"geometry": {"type": "Polygon", "coordinates": [[[10, 50], [11, 50], [null, 51], [10, 50]]]}}]}`), 0o600))
+	_, err := ReadRegions(path)
+	require.ErrorContains(t, err, "features.0.geometry.coordinates.0.2 is [null,51]")
+	_, err = ReadRegion("one", path)
+	require.ErrorContains(t, err, "must be [longitude, latitude]")
+}

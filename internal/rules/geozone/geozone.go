@@ -194,7 +194,7 @@ func (r *reader) readZone(p parts) (zone Zone, err error) {
 		return zone, fmt.Errorf("it %w", err)
 	}
 	member := "type"
-	if properties["restriction"].Exists() {
+	if given(properties["restriction"]) {
 		member = "restriction"
 	}
 	switch kind := word(properties[member]); {

@@ -130,17 +130,17 @@ func partsOf(feature gjson.Result) parts {
 			p.layer = p.properties[name].Map()
 		}
 	}
-	if p.layer == nil && p.properties[ed269.unit].Exists() {
-		p.layer = p.properties
+	if p.layer == nil {
+		p.layer = limitsAmong(p.properties)
 	}
 	switch volumes := p.properties["geometry"].Array(); {
-	case len(volumes) > 1 && volumes[0].Get("horizontalProjection").Exists():
+	case len(volumes) > 1 && given(volumes[0].Get("horizontalProjection")):
 		p.geometry = []gjson.Result{p.properties["geometry"]}
 	case len(volumes) == 1 && volumes[0].IsObject() && volumes[0].Get(ed269.unit).Exists():
 		p.layer = volumes[0].Map()
 		// The feature's outline is closed as well if it is another, unless it only marks the middle.
 		projection, own := p.layer["horizontalProjection"], outer["geometry"]
-		if projection.Exists() {
+		if given(projection) {
 			p.geometry = volumes
 			if kind := word(own.Get("type")); kind != "" && kind != "POINT" && canonical(own.Get("coordinates")) != canonical(projection.Get("coordinates")) {
 				p.geometry = append(p.geometry, own)
@@ -148,6 +148,24 @@ func partsOf(feature gjson.Result) parts {
 		}
 	}
 	return p
+}
+
+// limitsAmong returns the limits that stand among a zone's other properties, or nil. They count only beside
+// their unit, since one under another name would pass unseen, and feet would be read as metres.
+func limitsAmong(properties members) members {
+	for _, names := range []layerNames{ed269, ed318, ed318Capitals} {
+		if !given(properties[names.unit]) {
+			continue
+		}
+		layer := members{}
+		for _, name := range names.all() {
+			layer[name] = properties[name]
+		}
+		if given(layer[names.lower]) || given(layer[names.upper]) {
+			return layer
+		}
+	}
+	return nil
 }
 
 // canonical is a value's text, however it was spaced and ordered.
@@ -164,7 +182,7 @@ func (p parts) mark() string {
 		values = append(values, p.properties[name])
 	}
 	for _, names := range []layerNames{ed318, ed318Capitals, ed269} {
-		for _, name := range []string{names.unit, names.lower, names.lowerReference, names.upper, names.upperReference} {
+		for _, name := range names.all() {
 			values = append(values, p.layer[name])
 		}
 	}

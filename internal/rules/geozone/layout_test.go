@@ -35,6 +35,10 @@ func TestEveryLayoutGivesTheSameZone(t *testing.T) {
 		collection(fmt.Sprintf(dressed, who+`, "geometry": [`+volume+`]`)),
 		collection(fmt.Sprintf(dressed, who+`, "geometry": {`+limits+`}`)),
 		collection(fmt.Sprintf(dressed, who+`, `+limits)),
+		collection(fmt.Sprintf(dressed, who+`, `+layer+`, "uom": "FT"`)),
+		collection(fmt.Sprintf(dressed, who+`, `+layer+`, "UOM": "ft", "uom": null, "uomDimensions": "", "layer": ""`)),
+		collection(fmt.Sprintf(dressed, `"identifier": "Z1", "country": "CHE", "type": "PROHIBITED", "restriction": "", "limitedApplicability": "",
+			"applicability": null, "geometry": "", "layer": {`+layer+`, "uom": "ft", "uomDimensions": "", "lowerLimit": null}`)),
 		collection(`{"type": "Feature", "geometry": {"type": "Point", "coordinates": [8, 47]}, "properties": {` + who + `, "geometry": ` + volume + `}}`),
 		collection(fmt.Sprintf(dressed, `"UASZone": {"identifier": "Z1", "country": "CHE", "type": "PROHIBITED"}, "verticalLayer": {`+layer+`, "UOM": "FT"},
 			"datasetMetadata": {"validFrom": "", "validTo": ""}, "limitedApplicability": [{"startDateTime": ""}]`)),
@@ -185,4 +189,11 @@ func TestAnEmptyTextIsNoListOfTimes(t *testing.T) {
 	}
 	_, err := Read([]byte(collection(feature(square, low, `, "applicability": "weekdays"`))), valley, today)
 	require.ErrorContains(t, err, "must be an object")
+}
+
+func TestLimitsAmongPropertiesCountOnlyBesideTheirUnit(t *testing.T) {
+	zone := read(t, valley, `{"type": "Feature", "geometry": {`+square+`}, "properties": {"identifier": "Z1", "type": "PROHIBITED",
+		"lower": 3000, "lowerReference": "AMSL", "upper": 4000, "upperReference": "AMSL", "units": "ft"}}`)
+	floorM, _ := zone.Plan.Altitudes(0)
+	require.EqualValues(t, geo.MinAltitudeM, floorM)
 }

@@ -31,6 +31,10 @@ const (
 // layerNames are what each standard calls the unit, and the lower and the upper limit with their references.
 type layerNames struct{ unit, lower, lowerReference, upper, upperReference string }
 
+func (n layerNames) all() []string {
+	return []string{n.unit, n.lower, n.lowerReference, n.upper, n.upperReference}
+}
+
 var (
 	ed318         = layerNames{"uom", "lower", "lowerReference", "upper", "upperReference"}
 	ed318Capitals = layerNames{"UOM", "lower", "lowerReference", "upper", "upperReference"}
@@ -70,14 +74,14 @@ func (r *reader) readGeometry(geometry gjson.Result, outer members) (shapes []ge
 	for _, part := range parts {
 		outline := part.Map()
 		layer, names := outer, ed318
-		if projection := outline["horizontalProjection"]; projection.Exists() {
+		if projection := outline["horizontalProjection"]; given(projection) {
 			outline, layer, names = projection.Map(), outline, ed269
 		} else if outline["layer"].IsObject() {
 			layer = outline["layer"].Map()
 		}
-		if layer[ed269.unit].Exists() {
+		if slices.ContainsFunc(ed269.all(), func(name string) bool { return given(layer[name]) }) {
 			names = ed269
-		} else if layer["UOM"].Exists() && names == ed318 {
+		} else if given(layer["UOM"]) && names == ed318 {
 			names = ed318Capitals
 		}
 		some, err := r.readOutlines(outline)
@@ -274,8 +278,8 @@ func hullOf(ring []geo.LngLat) (hull []geo.LngLat) {
 func (r *reader) readHeights(v *geo.Volume, layer members, names layerNames) error {
 	unitM, known := map[string]float64{"M": 1, "FT": footM}[word(layer[names.unit])]
 	if names != ed269 {
-		for name := range layer { // A misspelt unit would otherwise turn feet into metres.
-			if !slices.Contains([]string{names.unit, names.lower, names.lowerReference, names.upper, names.upperReference}, name) {
+		for name, value := range layer { // A misspelt unit would otherwise turn feet into metres.
+			if given(value) && !slices.Contains(names.all(), name) {
 				return errors.New("a layer may have only uom, lower, lowerReference, upper and upperReference")
 			}
 		}

@@ -154,6 +154,17 @@ func (s *Site) FromEllipsoid(v *geo.Volume) *geo.FieldError {
 	return err
 }
 
+// Reaches reports whether a valid volume may lie between two heights above s.Above. Above the sea or the take-off,
+// that is whether FromEllipsoid shows it so. The ground is less sure, so its error counts too.
+func (s *Site) Reaches(v *geo.Volume, floorM, ceilingM float64) bool {
+	level, lacking := s.Level(s.Above, v)
+	if s.Above != client.AboveGround {
+		level.ErrorM = 0
+	}
+	lowM, highM := Outward(v.FloorM-level.HighM-level.ErrorM, v.CeilingM-level.LowM+level.ErrorM)
+	return lacking != "" || lowM < ceilingM && floorM < highM
+}
+
 func (s *Site) checkedLevel(v *geo.Volume) (Level, *geo.FieldError) {
 	if err := cmp.Or(s.Check(), s.Idle()); err != nil {
 		return Level{}, err

@@ -5,6 +5,7 @@ package route
 import (
 	"cmp"
 	"fmt"
+	"math"
 
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/heights"
@@ -134,13 +135,34 @@ func (f *flight) homeAltitude() span {
 	}
 	at := cmp.Or(f.homePosition(), f.firstAt, &f.now.at)
 	home := f.neededLevel(mission.Sea, &geo.Volume{Center: *at}).plus(exactly(*elevationM))
-	// The file's figure never reaches the aircraft, and may be left over from another site.
-	if ground, known := f.level(mission.Ground, &geo.Volume{Center: *at}); known && r.TakeoffElevationM == nil {
-		if offM := max(ground.low-home.high, home.low-ground.high); offM > homeOffGroundM {
-			f.ask(string(heights.NoTakeoff), fmt.Sprintf("the file's home, at %.0f m, is %.0f m from the ground there; give the take-off's true height above sea level", *elevationM, offM))
-		}
+	if r.TakeoffElevationM != nil {
+		return home
+	}
+	// The file's figure never reaches the aircraft. It may be left over from another site, or be a copy of the flying height.
+	const advice = "give the take-off's true height above sea level"
+	ground, known := f.level(mission.Ground, &geo.Volume{Center: *at})
+	switch offM := max(ground.low-home.high, home.low-ground.high); {
+	case known && offM > homeOffGroundM:
+		f.ask(string(heights.NoTakeoff), fmt.Sprintf("the file's home, at %.0f m, is %.0f m from the ground there; %s", *elevationM, offM, advice))
+	case known && f.likeHome != nil:
+		return home.with(ground)
+	case f.likeHome != nil:
+		f.ask(string(heights.NoTakeoff), fmt.Sprintf("the file's home has the height of %s, %.0f m, as some tools write it; %s", f.likeHome.Name, *elevationM, advice))
 	}
 	return home
+}
+
+// firstLikeHome returns the first item in the air whose altitude is the very number that the file gives for home, or nil.
+func (f *flight) firstLikeHome() *mission.Item {
+	const sameM = 0.01
+	homeM := or(f.mission.HomeElevationM, math.NaN())
+	for k := range f.mission.Items {
+		it := &f.mission.Items[k]
+		if hasPlace(it) && !isLanding(*it) && math.Abs(it.AltitudeM-homeM) < sameM {
+			return it
+		}
+	}
+	return nil
 }
 
 func (f *flight) firstPosition() *geo.LngLat {

@@ -49,6 +49,10 @@ func isTakeOff(it *mission.Item) bool {
 	return it.Command == mission.NavTakeOff || it.Command == mission.NavVTOLTakeOff
 }
 
+func isLanding(it mission.Item) bool {
+	return it.Command == mission.NavLand || it.Command == mission.NavVTOLLand
+}
+
 // nextPlace returns the first of some items that has a place, or nil.
 func nextPlace(items []*mission.Item) *mission.Item {
 	if k := slices.IndexFunc(items, hasPlace); k >= 0 {
@@ -131,8 +135,8 @@ func (f *flight) sequence(k int) (order []*mission.Item) {
 		}
 		f.steps++
 	}
-	isJump := func(it mission.Item) bool { return it.Command == mission.DoJump || it.Command == mission.DoJumpTag }
 	reached := map[int]float64{}
+	var leaving *mission.Item // the last item that the aircraft has carried out for itself
 	for count := 0; k < len(items) && f.err == nil; count++ {
 		f.steps++
 		if count == MaxMoves || f.steps > 4*MaxMoves {
@@ -140,10 +144,14 @@ func (f *flight) sequence(k int) (order []*mission.Item) {
 		}
 		it := &items[k]
 		if !isJump(*it) {
+			if isNavigation(*it) {
+				leaving = it
+			}
 			order = append(order, it)
 			k++
 			continue
 		}
+		jump := k
 		target, found := targets[[2]float64{float64(it.Command), it.Params[0]}]
 		repeats, endless := math.Trunc(it.Params[1]), it.Params[1] < 0
 		reached[k]++
@@ -162,8 +170,48 @@ func (f *flight) sequence(k int) (order []*mission.Item) {
 		default:
 			k++
 		}
+		if k != jump+1 && f.err == nil {
+			f.checkLookAhead(leaving, jump, target)
+		}
 	}
 	return order
+}
+
+func isJump(it mission.Item) bool {
+	return it.Command == mission.DoJump || it.Command == mission.DoJumpTag
+}
+
+// isNavigation reports whether a command holds up the mission until it is done. MAVLink numbers those first.
+func isNavigation(it mission.Item) bool {
+	const last = 95
+	return it.Command > 0 && it.Command <= last
+}
+
+// checkLookAhead refuses a jump that is taken, if it may lead ArduCopter astray.
+//
+// So as not to halt at a waypoint, ArduCopter looks ahead to the next, and flies on to that. If it meets a jump to a tag or to
+// any other item that is no navigation, it looks on from after the jump instead. It then flies to one waypoint, and counts another.
+func (f *flight) checkLookAhead(leaving *mission.Item, jump, target int) {
+	items := f.mission.Items
+	flownThrough := leaving != nil && (leaving.Command == mission.NavWaypoint || leaving.Command == mission.NavSpline) && !(leaving.Params[0] >= 1)
+	if !flownThrough || !f.may(mission.ArduCopter) || isNavigation(items[target]) {
+		return
+	}
+	firstFrom := func(k int) int {
+		for ; k < len(items) && !isNavigation(items[k]) && !isJump(items[k]); k++ {
+			f.steps++
+		}
+		return k
+	}
+	seen := firstFrom(jump + 1)
+	if seen == len(items) || seen == firstFrom(target) {
+		return
+	}
+	switch items[seen].Command {
+	case mission.NavWaypoint, mission.NavSpline, mission.NavLoiterForever, mission.NavLoiterTime, mission.NavPayloadPlace, mission.DoJump, mission.DoJumpTag:
+		f.fail("%s jumps to an item that is no waypoint, so ArduCopter may fly on past the jump and then lose its way; "+
+			"give %s a hold time of 1 s, or jump straight to a waypoint", items[jump].Name, leaving.Name)
+	}
 }
 
 // follow carries out items, and then what comes after the last.

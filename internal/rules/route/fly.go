@@ -107,7 +107,9 @@ type flight struct {
 	// seaErrorM is the geoid's error, if it was used. It is the same all along the route, so it is kept out of the climbs.
 	seaErrorM float64
 	// firstAt is the first position in the mission, or nil.
-	firstAt   *geo.LngLat
+	firstAt *geo.LngLat
+	// likeHome is an item whose altitude makes that of the file's home doubtful, or nil.
+	likeHome  *mission.Item
 	steps     int
 	followedM float64
 	moves     []move
@@ -122,7 +124,7 @@ func (f *flight) plan(cut slicing) (Flight, error) {
 	if r.Depart.IsZero() {
 		f.need("depart", nil)
 	}
-	f.firstAt = f.firstPosition()
+	f.firstAt, f.likeHome = f.firstPosition(), f.firstLikeHome()
 	f.resetSpeeds(^mission.Flyers(0))
 	if f.mission.Flyers == 0 {
 		f.flyLine()

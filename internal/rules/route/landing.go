@@ -46,6 +46,15 @@ func (f *flight) landingAt(at place, ground span) landing {
 func (f *flight) landBy(it *mission.Item, to place) {
 	stated := f.placeOf(it).altitude
 	l := f.landingAt(to, stated.with(f.groundAt(to)))
+	if given := f.request.LandingElevationM; given != nil {
+		strip := f.neededLevel(mission.Sea, &geo.Volume{Center: to.at}).plus(span{given[0], given[1]})
+		if it.Reference == mission.Ground {
+			stated = strip.plus(exactly(it.AltitudeM))
+		}
+		l.ground, l.lowestM = l.ground.with(strip).with(stated), strip.low
+	} else {
+		f.askLandingElevation(l, stated.high)
+	}
 	l.aimM = stated.high
 	if it.AltitudeM != 0 {
 		l.lowestM = min(l.lowestM, stated.low)
@@ -65,6 +74,20 @@ func (f *flight) landBy(it *mission.Item, to place) {
 		l.aimM = f.homeOrNowM()
 	}
 	f.land(l)
+}
+
+// askLandingElevation is for a landing that makes for an altitude within a wide range of ground. The ground there may be at
+// the bottom of the range, as under a cliff, and an aeroplane that glides down to it would hold kilometres of sky.
+func (f *flight) askLandingElevation(l landing, aimM float64) {
+	const longestGlideM = 500
+	ranged := f.request.GroundM != nil || f.request.GroundElevationM != nil
+	if !ranged || !f.may(mission.Planes) {
+		return
+	}
+	withinRange := aimM <= f.groundAt(l.place).high+homeOffGroundM
+	if withinRange && glideRatio*aboveGroundM(aimM, l) > longestGlideM {
+		f.need("landing_elevation_m", nil)
+	}
 }
 
 // land flies to a place and comes down. A copter keeps its height until it is there, and an aeroplane glides.

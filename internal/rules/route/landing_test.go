@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
@@ -147,14 +146,25 @@ func TestAVTOLThatTakesOffInMidFlightRunsOn(t *testing.T) {
 	checkSightings(t, with(plan(arduVTOL, "", riseUp, north, "3 85 0 0 0 0 45 -93 0"), atSpeed(25)), nil, past)
 }
 
-func TestKnownIssueALandingBesideHomeHoldsAGlideToTheLowestGround(t *testing.T) {
-	holdsAGlide := func(landing string) bool {
+func TestALandingInARangeOfGroundIsAskedForItsElevation(t *testing.T) {
+	holdsAGlide := func(landing string, elevationM ...float64) (bool, error) {
 		r := with(plan(arduPlane, "", takeOff, north, landing), asAeroplane)
-		r.GroundElevationM = []float64{150, 300}
+		r.GroundElevationM, r.LandingElevationM = []float64{150, 300}, elevationM
+		r.DescentMS = new(5.0) // It can get down from any hill before the landing.
 		volumes, err := planOf(r)
-		require.NoError(t, err)
-		return volumes.Contains(geo.LngLat{Lng: longitudeAt(1200), Lat: 45}, 232, after(200))
+		return err == nil && volumes.Contains(geo.LngLat{Lng: longitudeAt(1200), Lat: 45}, 232, after(200)), err
 	}
-	require.False(t, holdsAGlide("3 21 0 0 0 0 45 -93 0"))
-	known.Issue(t, !holdsAGlide("3 21 0 0 0 0 45.00002 -93 0"), "a landing 2 m from home holds sky 1,200 m to its side")
+	held, err := holdsAGlide("3 21 0 0 0 0 45 -93 0")
+	require.NoError(t, err)
+	require.False(t, held, "it has stood at home")
+	for _, landing := range []string{"3 21 0 0 0 0 45.00002 -93 0", "10 21 0 0 0 0 45.00002 -93 0"} {
+		_, err := holdsAGlide(landing)
+		require.ErrorContains(t, err, "set landing_elevation_m")
+		held, err := holdsAGlide(landing, 249, 251)
+		require.NoError(t, err)
+		require.False(t, held, landing)
+	}
+	held, err = holdsAGlide("3 21 0 0 0 0 45.00002 -93 0", 150, 150)
+	require.NoError(t, err)
+	require.True(t, held, "it lands under a cliff")
 }

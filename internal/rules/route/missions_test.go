@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/cmplx"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -128,6 +129,9 @@ func TestVolumesContainWhatEachAutopilotFlies(t *testing.T) {
 			File: saved(t, mission, a, asPlan), Depart: depart, GeoidM: new(0.0),
 			SpeedMS: &a.settings.speed, ClimbMS: &a.climb, DescentMS: &a.descent, ReturnAltitudeM: &a.returnM, LoiterRadiusM: &a.loiterM,
 			MarginM: new(15.0), VerticalMarginM: new(1.0), TimeMarginS: new(3.0), SpeedTolerance: new(0.05),
+		}
+		if slices.ContainsFunc(mission, func(c command) bool { return c.heightM == 100 }) { // That makes home's own height doubtful.
+			q.TakeoffElevationM = new(100.0)
 		}
 		flights, err := route.Fly(q, nil)
 		if _, open := errors.AsType[*route.Missing](err); open {

@@ -160,7 +160,7 @@ func TestHowAFileWasSavedMakesNoDifference(t *testing.T) {
 func TestLoops(t *testing.T) {
 	for _, file := range []string{
 		rows(takeOff, north, further, "3 177 2 2 0 0 0 0 0", beyond, landHere),
-		rows(takeOff, "2 600 7 0 0 0 0 0 0", north, further, "2 601 7 2 0 0 0 0 0", beyond, landHere),
+		rows(takeOff, "2 600 7 0 0 0 0 0 0", north, further, "2 601 7 2 0 0 0 0 0", "2 93 1 -1 -1 -1 0 0 0", beyond, landHere),
 	} {
 		checkSightings(t, request(file), []sighting{{-93, 45.009, 262, 320}, {-93, 45.009, 262, 520}, {-93, 45.027, 262, 720}},
 			[]sighting{{-93, 45.009, 262, 420}, {-93, 45.009, 262, 720}, {-93, 45.027, 262, 320}})

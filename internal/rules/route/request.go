@@ -165,9 +165,12 @@ func (r *Request) checkRanges() error {
 // checkShapes refuses options that are malformed, or that contradict each other.
 func (r *Request) checkShapes() error {
 	notHeight := func(m float64) bool { return !(m >= geo.MinAltitudeM && m <= geo.MaxAltitudeM) }
+	isRange := func(m []float64) bool { return len(m) == 2 && m[0] <= m[1] && !slices.ContainsFunc(m, notHeight) }
 	switch {
 	case r.Home != nil && (len(r.Home) != 2 || !(geo.LngLat{Lng: r.Home[0], Lat: r.Home[1]}).Valid()):
 		return refuse("home", "must be [longitude, latitude]")
+	case r.LandingElevationM != nil && !isRange(r.LandingElevationM):
+		return refuse("landing_elevation_m", "must be [lowest, highest]")
 	case r.HomeAltitudeM != nil && r.TakeoffElevationM != nil:
 		return refuse("home_altitude_m", "cannot stand beside takeoff_elevation_m; give one of them")
 	case aircraftNamed[r.Aircraft] == 0 && r.Aircraft != "" && r.Aircraft != timetable:
@@ -219,6 +222,7 @@ func (r *Request) checkFit(m *mission.Mission, site *heights.Site) error {
 		{r.CruiseHeightsM != nil && lacks == 0, "cruise_heights_m", "is for waypoints with no altitude, and these all have one"},
 		{r.Above != "" && lacks+unstated == 0 && !lowers(r.Stops), "above", "is for heights that you give, and this file says what its own are above; leave it out"},
 		{r.Home != nil && isLine, "home", "is for a ground station's mission; make it this route's first waypoint"},
+		{r.LandingElevationM != nil && !slices.ContainsFunc(m.Items, isLanding), "landing_elevation_m", "is for a mission that has a landing item; leave it out"},
 		{r.Finish != "" && isLine, "finish", "is for a ground station's mission; add the rest of the flight to this line"},
 		{r.Autopilot != "" && m.Flyers&(mission.ArduPilot|mission.PX4) == 0, "autopilot", "is for a .plan or a .waypoints file; leave it out"},
 		{r.Aircraft == timetable && !isLine, "aircraft", "may be timetable only for a line, since an autopilot flies a mission at its own pace"},

@@ -7,7 +7,9 @@ package api
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -17,6 +19,7 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/heights"
+	"github.com/airpact/airpact/internal/rules/index"
 )
 
 // datumInput is a client.Datum as it is read.
@@ -50,6 +53,34 @@ func (in *volumeInput) toEllipsoid(v *geo.Volume, name string, terrain *heights.
 		return invalid(name+"."+err.Field, err.Problem)
 	}
 	return nil
+}
+
+// keepAtHeights takes out of a page what its areas found only because a surface is not level. An area's ceiling
+// is converted by the highest sea or ground anywhere in it, so each volume is measured again, from what lies under that volume.
+func keepAtHeights(ctx context.Context, page *index.Page, asked []volumeInput, areas []*geo.Plan, terrain *heights.Terrain) error {
+	if !slices.ContainsFunc(asked, func(in volumeInput) bool { return in.Datum != nil }) {
+		return nil
+	}
+	meets := func(a int, plan *geo.Plan, volume int) bool {
+		in := &asked[a]
+		if len(areas) > 1 && !geo.Overlap(areas[a], 0, plan, volume) {
+			return false
+		}
+		return in.Datum == nil || in.Datum.site(terrain).Reaches(new(plan.Volume(volume)), in.FloorM.or(math.Inf(-1)), in.CeilingM.or(math.Inf(1)))
+	}
+	for i := range page.Matches {
+		m := &page.Matches[i]
+		m.Volumes = slices.DeleteFunc(m.Volumes, func(volume int) bool {
+			for a := 0; a < len(areas) && ctx.Err() == nil; a++ {
+				if meets(a, m.Entry.Plan, volume) {
+					return false
+				}
+			}
+			return true
+		})
+	}
+	page.Matches = slices.DeleteFunc(page.Matches, func(m index.Match) bool { return len(m.Volumes) == 0 })
+	return ctx.Err()
 }
 
 // onEllipsoid converts the plan that was made from the list as it was sent.

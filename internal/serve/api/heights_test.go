@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -113,10 +114,42 @@ func TestARoutesListsAreBounded(t *testing.T) {
 	for field, route := range map[string]string{
 		"route.waypoints":    `"waypoints":[` + strings.Repeat("[],", 1<<20) + "[]]",
 		"route.waypoints[0]": `"waypoints":[[` + strings.Repeat("0,", 1<<20) + "0]]",
-		"route.stops":        `"stops":[` + strings.Repeat("{},", 1<<20) + "{}]",
+		"route.stops":        `"stops":[` + strings.Repeat(`{"waypoint":0},`, 1<<17) + "{}]",
 		"route.ground_m[1]":  `"ground_m":[1,null]`,
 	} {
 		err := n.operator.Do(t.Context(), client.Request{Method: http.MethodPost, Path: "/v1/route", Body: []byte(`{"route":{` + route + "}}")}, nil)
 		require.Equal(t, field, failure(t, http.StatusBadRequest, err).Field)
+	}
+}
+
+// Sea level differs by metres across a wide area, and no flight may be listed for that.
+func TestAQueryAboveSeaLevelListsWhatItWouldShowAtThoseHeights(t *testing.T) {
+	n, sea := serveOne(t), client.Datum{Above: client.AboveSeaLevel}
+	var inside []string
+	for number, floorM := range []float64{200, 278, 281, 313, 315, 318} { // Each is shown from 2 m lower, to 22 m higher.
+		f := file(t, n.operator, fmt.Sprint("f", number), plan(raised(pad(number), floorM, floorM+20, sea)))
+		if floorM == 281 || floorM == 313 {
+			inside = append(inside, f.Reservation)
+		}
+	}
+	wide := client.Area{Polygon: []client.LngLat{{-3, -3}, {3, -3}, {3, 3}, {-3, 3}}, FloorM: new(301.0), CeilingM: new(312.0), Datum: &sea}
+	elsewhere := client.Area{Circle: &client.Circle{Center: client.LngLat{5, 5}, RadiusM: 100}}
+	for _, areas := range [][]client.Area{{wide}, {elsewhere, wide}} {
+		found, err := n.operator.QueryAreas(t.Context(), areas[0], areas[1:]...)
+		require.NoError(t, err)
+		var listed []string
+		for _, r := range found.Reservations {
+			listed = append(listed, r.ID)
+		}
+		require.ElementsMatch(t, inside, listed)
+	}
+}
+
+func TestAStopNamesItsWaypoint(t *testing.T) {
+	for _, stop := range []string{`{"waypoint": null, "hover_s": 5}`, `{"hover_s": 5}`} {
+		var in struct {
+			Route *routeInput `json:"route"`
+		}
+		require.ErrorContains(t, decodeJSON([]byte(`{"route": {"stops": [`+stop+`]}}`), &in), "route.stops[0].waypoint: must be a number")
 	}
 }

@@ -1307,6 +1307,7 @@ components:
         home: {$ref: "#/components/schemas/Point"}
         home_altitude_m: {type: number, format: double, description: The height of the take-off above the ellipsoid.}
         ground_m: {$ref: "#/components/schemas/Ground"}
+        landing_elevation_m: {type: array, minItems: 2, maxItems: 2, items: {type: number, format: double}, description: "The lowest and highest ground at a mission's landings, above sea level."}
         return_altitude_m: {type: number, format: double, description: The height above home of a return to launch.}
         loiter_radius_m: {type: number, format: double}
     Reservation:

@@ -122,6 +122,9 @@ func (s *Server) query(ctx context.Context, c *Call) error {
 	if err != nil {
 		return provider.ErrTooLong
 	}
+	if err := keepAtHeights(ctx, found, append(in.More, *in.Area), append(more, area), c.server.config.Terrain); err != nil {
+		return provider.ErrTooLong
+	}
 	if first {
 		page.cursor = s.config.Feed.AfterQuery(c.Caller.Subscriber(), found.Position)
 	}

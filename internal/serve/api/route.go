@@ -20,7 +20,24 @@ var routeLists = json.WithUnmarshalers(json.JoinUnmarshalers(
 	json.UnmarshalFromFunc(func(in *jsontext.Decoder, list *[]float64) error { return readNumbers(in, list, route.MaxStops+1) }),
 	json.UnmarshalFromFunc(func(in *jsontext.Decoder, list *[][]float64) error { return readList(in, list, route.MaxMoves) }),
 	json.UnmarshalFromFunc(func(in *jsontext.Decoder, list *[]client.Stop) error { return readList(in, list, route.MaxStops) }),
+	json.UnmarshalFromFunc(readStop),
 ))
+
+// readStop keeps a waypoint that is null or left out from being read as the first.
+func readStop(in *jsontext.Decoder, stop *client.Stop) error {
+	var given struct {
+		Waypoint *int     `json:"waypoint"`
+		HoverS   float64  `json:"hover_s"`
+		LowerToM *float64 `json:"lower_to_m"`
+	}
+	if err := json.UnmarshalDecode(in, &given); err != nil {
+		return err
+	} else if given.Waypoint == nil {
+		return &json.SemanticError{JSONPointer: in.StackPointer().AppendToken("waypoint"), Err: mustBe("a number")}
+	}
+	*stop = client.Stop{Waypoint: *given.Waypoint, HoverS: given.HoverS, LowerToM: given.LowerToM}
+	return nil
+}
 
 func readNumbers(in *jsontext.Decoder, list *[]float64, most int) error {
 	if in.PeekKind() == 'n' {
