@@ -178,11 +178,14 @@ func (m *Import) switchTo(ctx context.Context, diff *difference, last index.SetC
 	}
 	defer func() {
 		if unsent := err != nil && !attempts.MayStillLand(ctx); unsent && len(diff.stages) > 0 { // A sheaf lapses by itself too.
-			m.pool.Announce(&index.Switch{Sheaf: command.Sheaf, Abandons: true})
+			m.pool.Announce(&index.Switch{Sheaf: command.Sheaf, Zones: command.Zones, Abandons: true})
 		}
 	}()
 	if err := m.stage(attempts.AsDuty(ctx), command.Sheaf, diff.stages); err != nil {
 		return nil, err
+	}
+	for m.index.RestBefore(m.proposer.Provider, command) > 0 && m.proposer.Ready() == nil && ctx.Err() == nil {
+		attempts.Pause(ctx, attempts.RetryPause)
 	}
 	m.stopKeeping()
 	defer func() { m.stopKeeping = m.proposer.KeepBasis(ctx, m.sender) }()

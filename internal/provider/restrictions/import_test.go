@@ -89,6 +89,21 @@ func TestAnImportMayOutlastTheFence(t *testing.T) {
 	})
 }
 
+func TestALargeImportWaitsOutItsProvidersRest(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		large := &index.Switch{Abandons: true, Zones: index.MaxSheafZones}
+		provider.WriterOf(w.far.Provider).Announce(large)
+		w.wait(time.Second)
+		require.Greater(w, w.near.Index.RestBefore("alpha", large), 5*time.Second)
+		zones := edition{}
+		for i := range 300 {
+			zones[fmt.Sprint(i)] = 0.05
+		}
+		require.NoError(w, errorOf(send(w.try("call", 0), w.near, w.file(zones), nil)))
+		w.holds(zones)
+	})
+}
+
 func TestAnImportThatMeetsAQuotaChangesNothingAndLeavesNoSheaf(t *testing.T) {
 	inPool(t, options{Charter: func(c *charter.Charter) { c.Quotas.StoredMiB = 1 }}, func(w world) {
 		var volumes []geo.Volume

@@ -18,6 +18,8 @@ type account struct {
 	tolls  tolls
 	// debt counts its recent writes, in millionths of one, as of the steady time debtAt: see rate.go.
 	debt, debtAt int64
+	// restsUntil is the run time from which it may send a large Switch.
+	restsUntil int64
 	// forgotten is the Cursor of the last tombstone dropped.
 	forgotten uint64
 	// deeds keep the ids that it has used: those of restrictions in the second, and all others in the first.

@@ -132,9 +132,9 @@ func (s *state) unstage(e *Entry) {
 	s.accounts[e.Owner].staged -= e.storedBytes()
 }
 
-// takeSheaf removes one of party's sheaves, and returns its zones in order.
-func (s *state) takeSheaf(party string, d Sheaf) (zones []*Entry) {
-	last := d.place(party, MaxSheafZones)
+// takeSheaf removes the zones numbered below count from one of party's sheaves, and returns them in order.
+func (s *state) takeSheaf(party string, d Sheaf, count int) (zones []*Entry) {
+	last := d.place(party, count)
 	s.sheaves.Ascend(row{id: d.place(party, 0)}, func(r row) bool {
 		within := idLess(r.id, last)
 		if within && r.entry.Owner == party {

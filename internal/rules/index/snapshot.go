@@ -94,6 +94,9 @@ func (s *state) accountFields(k *codec) map[string][]Closure {
 			a.spent.fields(k)
 			a.keys.fields(k)
 		}
+		if !k.before4 {
+			number(k, &a.restsUntil)
+		}
 		k.closures(&closures)
 		terms[*id] = closures
 	})

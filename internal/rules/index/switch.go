@@ -4,14 +4,21 @@ package index
 //
 // Its zones have been staged (sheaves.go), so they are decoded, checked, weighed and paid for. What is left for
 // the ordered step is to check every id and the quota, and then to write. Reads wait meanwhile, so none sees half of it.
+//
+// Every other command waits too, for about 10 ms a thousand zones. So a provider must rest between large switches.
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// MaxLifts is the most zones that one edition lifts.
 	MaxLifts = 1 << 17
 	// switchZoneWork is the part of Bill.Work for each zone that a Switch writes.
 	switchZoneWork = 10_000
+	// A Switch of over fewZones is large. After one, its provider rests for restTimes as long as that work before the next.
+	fewZones, restTimes = 200, 20
 )
 
 // Switch makes an authority's set hold a sheaf's zones, and lifts others. It does all of that or none.
@@ -21,7 +28,7 @@ type Switch struct {
 
 	Authority, Set string
 	Sheaf          Sheaf
-	// Zones is how many the sheaf has. One that replaces a restriction keeps its admissions, unless it is in Strangers.
+	// Zones is how many of the sheaf's it takes. One that replaces a restriction keeps its admissions, unless it is in Strangers.
 	Zones            int
 	Lifts, Strangers []ID
 	// The import began no earlier than Since, and no later than Began. The verdict is WrongToken unless the set's last change YieldsTo it.
@@ -62,6 +69,9 @@ func (c *Switch) fields(k *codec) {
 }
 
 func (c *Switch) prepare(_ *state, party string) step {
+	if c.Zones < 0 || c.Zones > MaxSheafZones {
+		return answer(because(Invalid, "an edition may add and change %d zones", MaxSheafZones))
+	}
 	strangers := make(map[ID]bool, len(c.Strangers))
 	for _, id := range c.Strangers {
 		strangers[id] = true
@@ -70,11 +80,10 @@ func (c *Switch) prepare(_ *state, party string) step {
 		refusal := c.admit(s, party)
 		if refusal != nil && refusal.Outcome == Superseded {
 			return refusal
+		} else if v := c.pay(s, s.accounts[party]); v != nil {
+			return v
 		}
-		sheaf := s.takeSheaf(party, c.Sheaf)
-		if s.paid != nil {
-			s.paid.worked += int64(switchZoneWork * (len(sheaf) + len(c.Lifts)))
-		}
+		sheaf := s.takeSheaf(party, c.Sheaf, c.Zones)
 		if refusal != nil {
 			return refusal
 		} else if len(sheaf) != c.Zones {
@@ -86,6 +95,34 @@ func (c *Switch) prepare(_ *state, party string) step {
 		}
 		return e.apply()
 	}
+}
+
+func (c *Switch) size() int64 { return int64(c.Zones + len(c.Lifts)) }
+
+// pay charges for the command's work, or refuses a large one whose provider has yet to rest.
+func (c *Switch) pay(s *state, a *account) *Verdict {
+	work := switchZoneWork * c.size()
+	if c.size() > fewZones {
+		if s.runTime() < a.restsUntil {
+			return because(TooFast, "the provider has just switched to another large edition: try again shortly")
+		}
+		s.mu.Lock()
+		a.restsUntil = s.runTime() + restTimes*time.Duration(work).Microseconds()
+		s.mu.Unlock()
+	}
+	if s.paid != nil {
+		s.paid.worked += work
+	}
+	return nil
+}
+
+// RestBefore returns how long party must still rest before it may send c.
+func (x *Index) RestBefore(party string, c *Switch) time.Duration {
+	if c.size() <= fewZones {
+		return 0
+	}
+	until := fromAccount(x, party, func(a *account) int64 { return a.restsUntil })
+	return time.Duration(max(0, until-x.state.Load().shownSteady.Load())) * time.Microsecond
 }
 
 // admit gives any verdict that does not depend on the zones.

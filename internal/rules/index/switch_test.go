@@ -28,6 +28,9 @@ func (p pool) staging(plans ...*geo.Plan) *Switch {
 			p.run(second)
 		}
 	}
+	for p.RestBefore("a", c) > 0 {
+		p.run(second)
+	}
 	c.Basis = p.Seq()
 	return c
 }
@@ -109,7 +112,26 @@ func TestASwitchKeepsWithinTheQuota(t *testing.T) {
 		p.must(Done, "a", &Stage{Sheaf: more.Sheaf, Number: more.Zones, Authority: "fire", ID: zoneIDOf(zones + more.Zones), Notice: &Notice{Zone: "land/x"}, Plan: plan(pad(0, hour))})
 		more.Zones++
 	}
+	p.run(second)
 	p.must(OverQuota, "a", more)
+}
+
+func TestAProviderRestsBetweenLargeSwitches(t *testing.T) {
+	p := newPool(t)
+	switchTo := func(want Outcome, lifts int) {
+		c := p.staging()
+		for n := range lifts {
+			c.Lifts = append(c.Lifts, zoneIDOf(n))
+		}
+		p.must(want, "a", c)
+		p.reload()
+	}
+	switchTo(Done, 10_000)
+	switchTo(Done, fewZones)
+	p.run(second)
+	switchTo(TooFast, fewZones+1)
+	p.run(2 * second)
+	switchTo(Done, fewZones+1)
 }
 
 func TestNoReadSeesHalfOfASwitch(t *testing.T) {
