@@ -1,0 +1,36 @@
+package index_test
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/airpact/airpact/internal/rules/index"
+)
+
+// The log has two imports, of which the second is cut short and leaves two stand-ins. Before that, an
+// admission and a lift by hand reach stand-ins, and the first import's turn and a stale copy are refused.
+func TestAStandInOf280435fStaysUntilASwitchLiftsIt(t *testing.T) {
+	r := readRecordings(t, "280435f-imports.logs.gz")[0]
+	whole, resumed := r.empty(t), r.empty(t)
+	r.replay(t, whole, 0)
+	require.NoError(t, resumed.Restore(bytes.NewReader(r.Snapshot), r.MiddleHash))
+	r.replay(t, resumed, r.Middle)
+
+	x := whole.Index()
+	id := func(name string) index.ID { return index.BrandOf("a").On(index.ImportedID("fire", name)) }
+	standIns := []index.ID{id("copy land/a"), id("copy land/b")}
+	for _, zone := range []string{"land/a", "land/b"} {
+		byHand := &index.Close{ID: id(zone), Basis: x.Seq(), State: index.Cancelled, Source: index.FromRaw, Authority: "fire"}
+		require.Equal(t, "done", outcomeOf(whole, "a", index.Encode(byHand)))
+	}
+	for _, standIn := range standIns {
+		require.Equal(t, "land", x.Get(standIn).Set())
+	}
+	began := x.Beginning(0)
+	next := &index.Switch{Authority: "fire", Set: "land", Lifts: standIns, Since: began, Began: began, Follows: x.LastChange("fire", "land").Seq, Basis: x.Seq()}
+	require.Equal(t, "done", outcomeOf(whole, "a", index.Encode(next)))
+	require.Zero(t, x.Usage("a").Entries)
+	r.requireRestores(t, whole)
+}
