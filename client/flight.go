@@ -130,10 +130,12 @@ func (r report) at(m moment) any {
 
 // PositionResult answers a position report.
 type PositionResult struct {
-	// Conforming is whether the position lies inside the flight's volumes, or the drone waits on its pad.
+	// Conforming is whether the position lies inside the flight's volumes at its time, or the drone is on the ground.
 	Conforming bool   `json:"conforming"`
 	State      string `json:"state"`
 	Custodian  string `json:"custodian"`
+	// Doubt, if it is not empty, says why the report has left the drone's earlier place blocked.
+	Doubt string `json:"doubt,omitempty"`
 	// Token is the flight's. It comes after a report with GiveBack, which may change it.
 	Token string `json:"token,omitempty"`
 }
@@ -258,7 +260,7 @@ func (c *Client) ReportPosition(ctx context.Context, id string, at Position) (*P
 	return call[PositionResult](ctx, c, Request{Method: http.MethodPost, Path: flightPath(id) + "/positions", Body: report(at)})
 }
 
-// ReportPositionWithPass reports a position to the flight's custodian, whose
+// ReportPositionWithPass reports a position at any provider, whose
 // nodes c must name. The client's own credential is not sent.
 func (c *Client) ReportPositionWithPass(ctx context.Context, reservation, pass string, at Position) (*PositionResult, error) {
 	request := Request{Method: http.MethodPost, Path: reservationPath(reservation) + "/positions", Body: report(at)}

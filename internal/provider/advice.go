@@ -21,7 +21,7 @@ func (p *Provider) adviseHeights(ctx context.Context, o *Obstacles, commit *inde
 	if r.AtHeight == nil || len(o.Conflicts) == 0 {
 		return
 	}
-	if e := p.index.Get(commit.ID); e != nil && e.Seen != nil {
+	if e := p.index.Get(commit.ID); e != nil && e.Places.Newest() != nil {
 		return
 	}
 	nearest := func(sign float64) float64 {

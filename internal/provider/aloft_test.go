@@ -132,8 +132,9 @@ func TestADroneThatWaitsOnItsPadHasNotStrayed(t *testing.T) {
 		a, rival := w.Node("alpha-1"), w.Node("bravo-1")
 		f := w.launch(a, w.plan(2*time.Minute, time.Minute, 0.01, 0.02))
 		onPad := at(0.01)
-		onPad.AltitudeM = 95
+		onPad.AltitudeM, onPad.OnGround = 95, true
 		for range 90 {
+			onPad.Time = time.Now().UnixMicro()
 			require.True(w, w.report(a, onPad).Conforming)
 			w.wait(time.Second)
 		}
@@ -155,19 +156,17 @@ func TestNoChangeOfPlanTakesAwayTheDronesPlace(t *testing.T) {
 
 		w.report(a, at(0.01))
 		w.refused(409, a, operator, "f", blocked)
-		for _, plan := range []*geo.Plan{w.plan(time.Minute, time.Hour, 0.01), w.plan(0, time.Hour, 0.012), w.plan(0, time.Hour, 0.05)} {
-			require.Equal(w, "leaves_drone", w.refused(409, a, operator, "f", replacing(f, &provider.Request{Plan: plan})).Code)
+		for _, plan := range []*geo.Plan{w.plan(time.Minute, time.Hour, 0.01), w.plan(0, time.Hour, 0.012), w.plan(0, time.Hour, 0.09)} {
+			f = w.file(a, operator, "f", replacing(f, &provider.Request{Plan: plan}))
+			w.refused(409, rival, operator, "rival", w.here(0.01))
 		}
-		w.refused(409, rival, operator, "rival", w.here(0.01))
 
-		// Nor may it once it is off nominal, or at a node that has forgotten where it is.
-		require.NoError(w, errorOf(a.Declare(w.ctx(), operator, "f", index.Nonconforming, nil)))
-		w.refused(409, a, operator, "f", replacing(f, &provider.Request{Plan: w.plan(0, time.Hour, 0.09)}))
+		// It is now 9 km from its plan, and is still followed.
 		a.Kill()
 		a.Restart(w)
-		w.refused(409, a, operator, "f", replacing(f, &provider.Request{Plan: w.plan(0, time.Hour, 0.012)}))
-		w.report(a, at(0.01))
-		w.file(a, operator, "f", replacing(f, &provider.Request{Plan: w.plan(0, time.Minute, 0.0105, 0.03)}))
+		w.wait(20 * time.Second)
+		require.Equal(w, index.Nonconforming, w.report(a, at(0.005)).Entry.State)
+		require.True(w, w.hazardHolds(a, f, 0.005))
 	})
 }
 

@@ -205,7 +205,6 @@ func (a *filing) verdict(ctx context.Context) (*index.Verdict, error) {
 	if err := a.p.beginWrite(ctx, classOf(a.commit.Priority), a.commit.ID, a.commit.Repeats); err != nil {
 		return nil, err
 	}
-	a.p.markLeaving(ctx, &a.commit)
 	return a.p.decideCommit(ctx, classOf(a.commit.Priority), &a.commit, func(basis uint64, last *index.Verdict) (index.Command, error) {
 		if err := a.save(ctx, basis, last != nil && last.Outcome == index.Behind); err != nil {
 			return nil, err
@@ -214,13 +213,7 @@ func (a *filing) verdict(ctx context.Context) (*index.Verdict, error) {
 			return nil, ErrTooLong
 		}
 		return &a.commit, nil
-	}, func(v *index.Verdict) bool {
-		if !isTemporaryOrMissed(v) {
-			return false
-		}
-		a.p.markLeaving(ctx, &a.commit)
-		return true
-	})
+	}, isTemporaryOrMissed)
 }
 
 // save starts saving an attempt's draft, waits for that if it is of a change, and puts the commit on the same basis. behind says

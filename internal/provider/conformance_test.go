@@ -13,13 +13,14 @@ import (
 )
 
 func at(lng float64) provider.Position {
-	return provider.Position{Point: geo.LngLat{Lng: lng}, AltitudeM: 120}
+	return provider.Position{Point: geo.LngLat{Lng: lng}, AltitudeM: 120, Time: time.Now().UnixMicro()}
 }
 
 func (w world) report(n *node, position provider.Position) provider.Tracking {
 	w.Helper()
 	tracking, err := n.Report(w.ctx(), operator, "f", position)
 	require.NoError(w, err)
+	time.Sleep(time.Microsecond) // So the next is dated later.
 	return tracking
 }
 
@@ -128,17 +129,15 @@ func TestAHazardFollowsADroneOnlyAsFarAsItMay(t *testing.T) {
 	inPool(t, options{}, func(w world) {
 		a := w.Node("alpha-1")
 		f := w.launch(a, w.plan(0, time.Hour, 179.99))
-		for _, lng := range []float64{-179.5, -90} {
-			require.Equal(w, index.Nonconforming, w.report(a, at(lng)).Entry.State)
-			require.True(w, w.hazardHolds(a, f, -179.965), "4.9 km from the plan, across the antimeridian")
-			require.False(w, w.hazardHolds(a, f, -179.955))
-		}
+		require.Equal(w, index.Nonconforming, w.report(a, at(-90)).Entry.State)
+		require.True(w, w.hazardHolds(a, f, -179.965), "4.9 km from the plan, across the antimeridian")
+		require.False(w, w.hazardHolds(a, f, -179.955))
 		require.NoError(w, errorOf(a.Declare(w.ctx(), operator, "f", index.Contingent, nil)))
 		for lng := -179.999; lng < -179.965; lng += 0.001 {
 			w.report(a, at(lng))
 			require.True(w, w.hazardHolds(a, f, lng))
 		}
-		w.report(a, at(-0.01)) // the antipode
+		w.fails(400, errorOf(a.Report(w.ctx(), operator, "f", at(-0.01)))) // the antipode
 		require.Len(w, a.Index.Hazards(f.Entry.ID), 1)
 	})
 }
@@ -177,8 +176,8 @@ func TestBadReports(t *testing.T) {
 		w.launch(a, w.plan(0, time.Hour, 0.01))
 		for field, position := range map[string]provider.Position{
 			"point":      {Point: geo.LngLat{Lat: 91}},
-			"altitude_m": {AltitudeM: 1e9},
-			"time":       {Time: w.start.Add(time.Minute).UnixMicro()},
+			"altitude_m": {Point: geo.LngLat{Lng: 0.01}, AltitudeM: 1e9},
+			"time":       dated(0.01, w.start.Add(time.Minute)),
 		} {
 			require.Equal(w, field, w.fails(400, errorOf(a.Report(w.ctx(), operator, "f", position))).Field)
 		}

@@ -12,61 +12,54 @@ package provider
 
 import (
 	"context"
-	"errors"
-	"net/http"
 	"slices"
 
-	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-// worthGivingBack is the least cut to some volume that is worth a write and a new token.
+// worthGivingBack is the least cut to some volume that is worth a new token.
 const worthGivingBack = 5 * second
 
-// GiveBack acts on a report that Report has just answered, unless a newer one has come, and returns
-// the flight. With a margin above zero, it also tightens the times of what lies ahead.
-func (p *Provider) GiveBack(ctx context.Context, t Tracking, marginUS int64) (*index.Entry, error) {
-	e, at := t.Entry, t.logged.Position
-	if t.logged.Seq == 0 || e.State != index.Activated {
-		return e, nil
+// GiveBack is Report for a report that gives back. With a margin above zero, it also tightens the times of what lies ahead.
+func (p *Provider) GiveBack(ctx context.Context, c Caller, flight string, at Position, marginUS int64) (Tracking, error) {
+	e, err := p.freshFlight(ctx, c, flight)
+	if err != nil {
+		return Tracking{}, err
 	}
-	command := &index.GiveBack{ID: e.ID, IfMatch: e.Token, Sighted: t.logged.Seq, CustodySince: e.CustodySince, Cuts: cutsAt(e.Plan, at, marginUS)}
-	p.keepLegsBegun(e, command)
-	if !slices.ContainsFunc(command.Cuts, func(c index.Cut) bool { return c.Later+c.Sooner >= worthGivingBack }) {
-		return e, nil
+	telling, unknown := p.beginTelling(ctx, e.ID)
+	t, err := p.track(ctx, e, report{Position: at, cuts: func(e *index.Entry) []index.Cut {
+		// A new token would lift the flag of an undone flight, which only its operator may do.
+		if unknown != nil || isUndone(telling.told, e) {
+			return nil
+		}
+		cuts := p.keepLegsBegun(e, cutsAt(e.Plan, at, marginUS))
+		if !slices.ContainsFunc(cuts, func(c index.Cut) bool { return c.Later+c.Sooner >= worthGivingBack }) {
+			return nil
+		}
+		return cuts
+	}})
+	if err == nil && unknown == nil && t.Entry.Token != e.Token {
+		_, err = telling.tell(ctx, &Flight{Entry: t.Entry})
 	}
-	// A new token would lift the flag of an undone flight, which only its operator may do.
-	telling, err := p.beginTelling(ctx, e.ID)
-	if err != nil || isUndone(telling.told, e) {
-		return e, nil //nolint:nilerr // The report stands, and the next one tries again.
-	}
-	v, err := p.order(ctx, replica.Ordinary, func(uint64) index.Command { return command })
-	if failed, ok := errors.AsType[*Error](err); ok && failed.Status == http.StatusGatewayTimeout {
-		return nil, err // The token may have changed.
-	} else if err != nil || v.Entry == nil {
-		return e, nil //nolint:nilerr // As above.
-	}
-	if _, err := telling.tell(ctx, &Flight{Entry: v.Entry}); err != nil {
-		return nil, err
-	}
-	return v.Entry, nil
+	return t, err
 }
 
 // keepLegsBegun takes the later starts out of the cuts if they would put off a leg that has begun, and so send custody backwards.
-func (p *Provider) keepLegsBegun(e *index.Entry, c *index.GiveBack) {
-	if !slices.ContainsFunc(c.Cuts, func(cut index.Cut) bool { return cut.Later > 0 }) {
-		return
+func (p *Provider) keepLegsBegun(e *index.Entry, cuts []index.Cut) []index.Cut {
+	if !slices.ContainsFunc(cuts, func(cut index.Cut) bool { return cut.Later > 0 }) {
+		return cuts
 	}
 	at := max(p.now(), e.CustodySince)
 	begun := func(plan *geo.Plan) int {
 		return len(slices.DeleteFunc(p.index.Regions().Legs(plan), func(leg geo.Leg) bool { return leg.Start > at }))
 	}
-	if shorter := c.Shortened(e.Plan); shorter != nil && begun(shorter) < begun(e.Plan) {
-		for i := range c.Cuts {
-			c.Cuts[i].Later = 0
+	if shorter := index.Shortened(e.Plan, cuts); shorter != nil && begun(shorter) < begun(e.Plan) {
+		for i := range cuts {
+			cuts[i].Later = 0
 		}
 	}
+	return cuts
 }
 
 // cutsAt returns nil if the position is outside the plan, or the volumes are not in order.

@@ -229,7 +229,7 @@ func TestAFlightOutlivesItsHomeProvider(t *testing.T) {
 		for _, pass := range []string{"", other.Pass, altered} {
 			w.fails(401, errorOf(custodian.ReportWithPass(w.ctx(), id, pass, at(inBravo))))
 		}
-		require.Equal(w, "not_custodian", w.fails(409, errorOf(bystander.ReportWithPass(w.ctx(), id, f.Pass, at(inBravo)))).Code)
+		require.NoError(w, errorOf(bystander.ReportWithPass(w.ctx(), id, f.Pass, at(inBravo))))
 		tracking, err := custodian.ReportWithPass(w.ctx(), id, f.Pass, at(inBravo+0.01))
 		require.NoError(w, err)
 		require.Equal(w, index.Nonconforming, tracking.Entry.State)

@@ -13,15 +13,23 @@ import (
 
 // withinReach returns a position itself, unless it is further from a flight's plan than a
 // hazard may be centred. It then returns the last place on the way there that is not.
-func withinReach(flight *geo.Plan, at geo.LngLat) geo.LngLat {
-	allowed := func(center geo.LngLat) bool {
+func withinReach(e *index.Entry, at geo.LngLat) geo.LngLat {
+	const closeEnoughM, roundingM = 10, 100
+	flight := e.Plan
+	within := func(center geo.LngLat, metres float64) bool {
 		spot, err := geo.NewPlan([]geo.Volume{{Center: center, RadiusM: 1, CeilingM: 1, End: 1}})
-		return err == nil && geo.StaysWithin(spot, 0, flight, index.HazardReachM)
+		return err == nil && geo.StaysWithin(spot, 0, flight, metres)
 	}
+	allowed := func(center geo.LngLat) bool { return within(center, index.HazardReachM) }
 	if allowed(at) {
 		return at
 	}
-	const closeEnoughM = 10
+	// A new plan has left the drone far behind, so it is followed from its last place.
+	if last := e.Places.Newest(); last != nil && !within(last.Point(), index.HazardReachM+roundingM) {
+		if geo.DistanceM(last.Point(), at) < index.HazardReachM-roundingM {
+			return at
+		}
+	}
 	far := pointOf(at)
 	near := nearestCorner(flight, far)
 	for metres(near, far) > closeEnoughM {

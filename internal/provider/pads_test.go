@@ -19,9 +19,9 @@ func TestADeliveryHasItsPadsAndNoPause(t *testing.T) {
 	}, nil)
 	require.NoError(t, err)
 	plan := flights[0].Plan
-	require.True(t, index.AtFirstPad(plan, geo.LngLat{}, 0))
-	require.Equal(t, plan.Len(), index.PadAt(plan, geo.LngLat{Lng: 0.001}, 0))
-	require.Zero(t, index.PadAt(plan, geo.LngLat{Lat: 0.02}, 0))
+	require.Equal(t, 1, (&index.Entry{Plan: plan}).PadAt(geo.LngLat{}, 0))
+	require.Equal(t, plan.Len(), (&index.Entry{Plan: plan}).PadAt(geo.LngLat{Lng: 0.001}, 0))
+	require.Zero(t, (&index.Entry{Plan: plan}).PadAt(geo.LngLat{Lat: 0.02}, 0))
 	begins, ends := plan.Span()
 	_, until := index.Unbroken(plan, begins)
 	require.Equal(t, ends, until)

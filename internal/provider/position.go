@@ -1,6 +1,6 @@
 package provider
 
-// This file keeps the exact position behind each drone's sighting, and shares it between the flight's home provider and its custodian.
+// This file keeps the exact position of each drone, and shares it between the flight's home provider and its custodian.
 
 import (
 	"context"
@@ -23,8 +23,7 @@ const (
 type Position struct {
 	Point     geo.LngLat
 	AltitudeM float64
-	// Time is zero in a report to mean now.
-	Time int64
+	Time      int64
 	// OnGround is the report's own word. Nothing infers it from a height.
 	OnGround bool
 	// SurfaceErrorM is how far AltitudeM may be wrong, either way, because it was given above a surface.
@@ -42,61 +41,57 @@ type Measure struct {
 	Known bool
 }
 
-func (at Position) check(now int64) error {
+// check refuses a report that cannot be true. now is the present, and latest is the latest that it may be.
+func (at Position) check(now, latest int64) error {
 	switch {
 	case !at.Point.Valid():
 		return invalid("point", "must be [longitude, latitude] within ±180 and ±90")
 	case !(at.AltitudeM >= geo.MinAltitudeM && at.AltitudeM <= geo.MaxAltitudeM):
 		return invalid("altitude_m", "must be between %d and %d metres", geo.MinAltitudeM, geo.MaxAltitudeM)
-	case at.Time < now-maxReportAge || at.Time > now+index.ReportLead:
+	case at.Point == geo.LngLat{}:
+		return invalid("point", "0, 0 means that the drone has no fix, so its last place stays blocked: send no report until it has one")
+	case at.AltitudeM == NoHeightM:
+		return invalid("altitude_m", "%d means that the height is not known, so the drone's last place stays blocked: send no report until it is", NoHeightM)
+	case at.AccuracyM.Value > index.NonconformingRadiusM:
+		return invalid("accuracy_m", "a fix that is worse than %d m says too little, so the drone's last place stays blocked", index.NonconformingRadiusM)
+	case at.Time < now-maxReportAge || at.Time > latest+index.ReportLead:
 		return invalid("time", "must be at most %d seconds old and %d ahead; check the clock that dated the report", maxReportAge/second, index.ReportLead/second)
 	}
 	return nil
 }
 
-// sighted is a report that the index has taken, with the Seq that names its sighting.
-type sighted struct {
-	Position
-	Seq uint64
-}
-
 // positions holds the last report that this node has heard of, for each flight that its provider follows.
-// Nothing that keeps a drone its sky depends on it: a node that lacks one only refuses to change the plan.
+// Nothing that keeps a drone its sky depends on it.
 type positions struct {
 	mu      sync.Mutex
-	reports map[index.ID]sighted
+	reports map[index.ID]Position
 }
 
-// notePosition takes in a report. A later one has a lower Seq if the pool has undone entries in between.
-func (p *Provider) notePosition(id index.ID, at sighted) {
-	s := &p.positions
+// notePosition takes in a report, unless it has a later one whose date can be true.
+func (p *Provider) notePosition(id index.ID, at Position) {
+	s, latest := &p.positions, max(p.now(), p.index.Latest())+index.MaxForesight
 	s.mu.Lock()
-	if was := s.reports[id]; at.Seq > was.Seq || at.Time > was.Time {
+	if was := s.reports[id]; at.Time >= was.Time || was.Time > latest {
 		s.reports[id] = at
 	}
 	s.mu.Unlock()
 	p.inCustody.moved(id)
 }
 
-// last returns a zero Seq if there is none.
-func (s *positions) last(id index.ID) sighted {
+func (s *positions) get(id index.ID) (Position, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.reports[id]
-}
-
-func (s *positions) get(id index.ID) (Position, error) {
-	at := s.last(id)
-	if at.Seq == 0 {
+	at, known := s.reports[id]
+	if !known {
 		return Position{}, failure(http.StatusNotFound, "no_position", "this node has had no position report for the flight")
 	}
-	return at.Position, nil
+	return at, nil
 }
 
 func (s *positions) keep(wanted func(index.ID) bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.DeleteFunc(s.reports, func(id index.ID, _ sighted) bool { return !wanted(id) })
+	maps.DeleteFunc(s.reports, func(id index.ID, _ Position) bool { return !wanted(id) })
 }
 
 // follows reports whether a flight is in the air and this provider answers for it.
@@ -142,12 +137,14 @@ const positionFormat = 3
 type positionMessage struct {
 	Format uint8
 	ID     index.ID
-	Report sighted
+	Report Position
+	// Proof is zero unless the sender is neither owner nor custodian.
+	Proof index.PassProof
 }
 
 // sharePosition sends a report to the nodes of the flight's owner and custodian.
-func (p *Provider) sharePosition(e *index.Entry, at sighted) {
-	message, _ := binary.Append(nil, binary.BigEndian, positionMessage{positionFormat, e.ID, at}) // Its size is fixed.
+func (p *Provider) sharePosition(e *index.Entry, at Position, proof index.PassProof) {
+	message, _ := binary.Append(nil, binary.BigEndian, positionMessage{positionFormat, e.ID, at, proof}) // Its size is fixed.
 	for _, member := range p.index.Charter().Providers {
 		for _, node := range member.Nodes {
 			if answersFor(member.ID, e) && !node.Key.Equal(p.key.Public()) {
@@ -163,11 +160,15 @@ func (p *Provider) receivePosition(from, provider string, message []byte) {
 		return
 	}
 	// Its sender's clock may differ from this node's.
-	if m.Report.check(min(m.Report.Time, p.now()+index.MaxForesight)) != nil {
+	if m.Report.check(m.Report.Time, max(p.now(), p.index.Latest())+index.MaxForesight) != nil {
 		return
 	}
 	_, sender := p.index.Charter().Node(from)
-	if e := p.index.Get(m.ID); e != nil && sender != nil && answersFor(provider, e) && answersFor(p.id, e) {
+	e := p.index.Get(m.ID)
+	if e == nil || sender == nil || !answersFor(p.id, e) {
+		return
+	}
+	if answersFor(provider, e) || e.PassKey != (index.PassKey{}) && m.Proof.Key(m.ID, provider) == e.PassKey {
 		p.notePosition(m.ID, m.Report)
 	}
 }

@@ -136,7 +136,7 @@ func New(config Config) (*Provider, error) {
 		p.retention = defaultRetention
 	}
 	p.news.standing, p.news.watchers = map[index.ID]operatorNews{}, map[string]map[*Watcher]struct{}{}
-	p.positions.reports = map[index.ID]sighted{}
+	p.positions.reports = map[index.ID]Position{}
 	p.inCustody.entries, p.inCustody.watchers = map[index.ID]*index.Entry{}, map[*CustodyWatcher]struct{}{}
 	p.inCustody.reviewing = semaphore.NewWeighted(1)
 	p.loginKeys = issuers.NewKeys(p.logger)

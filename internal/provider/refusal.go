@@ -107,7 +107,6 @@ func (p *Provider) dryRun(ctx context.Context, commit *index.Commit) (*index.Ver
 	if err := p.Fresh(ctx); err != nil {
 		return nil, err
 	}
-	p.markLeaving(ctx, commit)
 	reader := p.index.Reader(ctx)
 	v, err := reader.Check(p.id, commit)
 	if err != nil {
@@ -153,9 +152,7 @@ func (p *Provider) admitted(r *index.Reader, commit *index.Commit, delay int64) 
 func (p *Provider) refusal(ctx context.Context, v *index.Verdict, commit *index.Commit, request *Request) error {
 	err := verdictError(v)
 	e, _ := errors.AsType[*Error](err)
-	if v.Outcome == index.WrongState {
-		e.Code, e.Field = "leaves_drone", "volumes"
-	} else if v.Outcome == index.Refused {
+	if v.Outcome == index.Refused {
 		e.Code, e.Obstacles = refusalCode(v), p.obstacles(ctx, v, commit, request)
 	} else if field, _, named := strings.Cut(v.Reason, ": "); named && !strings.Contains(field, " ") {
 		e.Field = field

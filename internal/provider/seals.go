@@ -79,7 +79,8 @@ func (p *Provider) seal(command index.Command) {
 		}
 	case *index.Activate:
 		c.Seal = sealOf(c.ID, 0)
-		c.PassHash = hashPass(p.secret.pass(c.ID, c.Seal))
+		pass := p.secret.pass(c.ID, c.Seal)
+		c.PassHash, c.PassKey = hashPass(pass), index.KeyOfPass(pass)
 	}
 }
 
@@ -276,6 +277,7 @@ func (p *Provider) reseal(ctx context.Context, operator string) (more bool, err 
 			stale = append(stale, index.Resealed{
 				ID: id, PlannedOn: e.PlannedOn, Was: e.Seal, Seal: seal,
 				EndHash: p.secret.endSecret(id, e.Fingerprint, seal, e.PlannedOn).Hash(), PassHash: hashPass(p.secret.pass(id, seal)),
+				PassKey: index.KeyOfPass(p.secret.pass(id, seal)),
 			})
 		}
 	}

@@ -304,7 +304,7 @@ func TestGivingBackLiftsNoFlagOfAnUndoneFlight(t *testing.T) {
 		w.file(a, operator, "f", replacing(f, &provider.Request{Plan: w.plan(0, time.Hour, 0.02)}))
 		w.Undo()
 		w.wait(5 * time.Second)
-		_, err = a.GiveBack(w.ctx(), w.report(a, at(0.02)), 0)
+		_, err = a.GiveBack(w.ctx(), operator, "f", at(0.02), 0)
 		require.NoError(t, err)
 		require.True(t, w.read(a, "f").Undone)
 	})

@@ -63,8 +63,7 @@ type record struct {
 }
 
 func appendHolding(body []byte, h holding) []byte {
-	e := *h.entry
-	e.Seen, e.Waiting, e.Began, e.Older = nil, nil, nil, nil // A drone's positions are not kept.
+	e := h.entry.WithoutPositions()
 	encoded := e.Append(nil)
 	body, _ = binary.Append(body, be, record{e.Cursor, h.from, h.until, h.stays, uint32(len(encoded))}) // Its size is fixed.
 	return append(body, encoded...)

@@ -37,7 +37,7 @@ func TestTheHubGuide(t *testing.T) {
 	}
 	require.NotContains(t, run(scripts[0][1]), "Alternative")
 	require.Regexp(t, `Alternative +3\n`, run(strings.NewReplacer("order-7", "order-8", "38.52", "38.48").Replace(scripts[0][1])))
-	require.Contains(t, run("airpact activate order-7; airpact report order-7 --at=-97,38.5,395 --give-back"), "inside its plan")
+	require.Contains(t, run("airpact activate order-7; airpact report order-7 --at=-97,38.5,395 --status ground --give-back"), "on the ground. The flight is activated")
 	require.Contains(t, run("airpact end order-7; airpact cancel order-8"), "ended")
 
 	operator, err := p.Nodes[0].Client(p.Nodes[0].Credentials().Operator)

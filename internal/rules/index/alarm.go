@@ -10,7 +10,7 @@ import (
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
-// This file holds the alarms that aloft.go describes, of which a flight has at most one,
+// This file holds the alarms and timers by which a flight's state changes when nothing is heard of it,
 // and publishes and withdraws the index's own hazards.
 
 // alarm is when the index must act for a flight, unless it hears more.
@@ -27,20 +27,22 @@ type alarms struct {
 	*btree.BTreeG[alarm]
 	// next is the earliest's time, or geo.Forever. Any goroutine may read it.
 	next *atomic.Int64
+	// of is Entry.alarm or Entry.timer.
+	of func(*Entry) (at int64, ok bool)
 }
 
-func newAlarms() alarms {
+func newAlarms(of func(*Entry) (int64, bool)) alarms {
 	a := alarms{btree.NewBTreeGOptions(func(a, b alarm) bool {
 		return cmp.Or(cmp.Compare(a.at, b.at), a.id.Compare(b.id)) < 0
-	}, btree.Options{NoLocks: true}), new(atomic.Int64)}
+	}, btree.Options{NoLocks: true}), new(atomic.Int64), of}
 	a.next.Store(geo.Forever)
 	return a
 }
 
 // replace follows a change of entry. Either may be nil.
 func (a alarms) replace(old, e *Entry) {
-	was, had := old.alarm()
-	at, has := e.alarm()
+	was, had := a.of(old)
+	at, has := a.of(e)
 	if !had && !has {
 		return
 	}
@@ -68,40 +70,52 @@ func (e *Entry) alarm() (at int64, ok bool) {
 		return e.Expires - OverdueLead, !e.Overdue
 	case e.former:
 		return e.alarmFormer()
-	case e.State == Nonconforming:
-		return e.StateSince + contingentAfter, true
-	case e.Seen == nil || e.State == Contingent:
-		return 0, false
-	case e.fliesOn() && !e.lingers:
-		return min(e.leaves-lingerLead, e.silentFrom()), true
-	case e.Overdue:
-		return min(e.Seen.Until, e.silentFrom()), true
+	case e.before4:
+		return e.alarmFormat3()
 	}
-	return min(e.Seen.Until-OverdueLead, e.silentFrom()), true
+	return e.until, e.State == Activated && e.Places.Newest() != nil
 }
 
-// silentFrom is when the drone's link counts as lost. It starts again when the flight's state
-// changes, so that an operator who has just activated it has time to report.
-func (e *Entry) silentFrom() int64 { return max(e.Seen.Time, e.StateSince) + LinkLife }
+// timer is alarm for what is counted in run time: the lapse of a place, silence, and the time off nominal.
+func (e *Entry) timer() (at int64, ok bool) {
+	if e == nil || e.before4 {
+		return 0, false
+	}
+	at = geo.Forever
+	for _, p := range e.Places {
+		at = min(at, p.lapses)
+	}
+	switch {
+	case !e.isFlight():
+	case e.State == Activated && e.Places.Newest() != nil:
+		at = min(at, e.heard+LinkLife)
+	case e.State == Nonconforming && e.brief:
+		at = min(at, e.offSince+briefly)
+	case e.State == Nonconforming:
+		at = min(at, e.offSince+contingentAfter)
+	}
+	return at, at != geo.Forever
+}
 
 // ringAlarms acts on a few of the alarms that are due, and reports whether none is
 // left. Nothing may expire until then, since it might be a drone's last sky.
 func (s *state) ringAlarms() (done bool) {
-	for work := 0; !s.legacy.Load(); {
-		first, ok := s.alarms.Min()
-		if !ok || first.at > s.present() {
-			break
-		} else if work >= 4*expiryBudget {
-			return false
+	work := 0
+	ringDue := func(due alarms, now int64) bool {
+		for first, ok := due.Min(); ok && first.at <= now; first, ok = due.Min() {
+			if work >= 4*expiryBudget {
+				return false
+			}
+			r := s.row(first.id)
+			work += hazardWork + r.entry.Plan.Len()
+			s.ring(r)
 		}
-		r := s.row(first.id)
-		work += hazardWork + r.entry.Plan.Len()
-		s.ring(r)
+		return true
 	}
-	return true
+	return s.legacy.Load() || ringDue(s.alarms, s.present()) && ringDue(s.timers, s.runTime())
 }
 
-// ring acts on an alarm that is due, or on the end of a volume or a plan ahead of its time. That leaves the flight with a later alarm, or none.
+// ring acts on an alarm or a timer that is due, or on the end of a standard intent ahead of its time. That leaves the entry with a later alarm, or none.
 func (s *state) ring(r row) {
 	e := *r.entry
 	switch {
@@ -111,12 +125,13 @@ func (s *state) ring(r row) {
 		s.write(r, &e, nil)
 	case s.former.Load():
 		s.ringFormer(r)
-	case e.fliesOn() && !e.lingers:
-		e.lingers = true
-		s.settle(r, &e, nil, byIndex)
+	case s.before4.Load():
+		s.ringFormat3(r)
+	case e.Kind == Hazard:
+		e.Places = e.Places.without(func(p *Place) bool { return p.lapses <= s.runTime() })
+		s.swap(s.entries, r, &e, nil, s.cursor)
 	default:
-		e.Overdue = e.Overdue || e.State == Activated && s.present() < e.silentFrom()
-		s.settle(r, &e, nil, byIndex)
+		s.follow(r, &e, nil, byIndex)
 	}
 }
 
@@ -167,14 +182,10 @@ func (s *state) withdraw(hazards []ID) {
 // cancel closes a flight or any other entry, but leaves a drone in the air its sky.
 func (s *state) cancel(r row) *Entry {
 	switch e := r.entry; {
-	case e.Seen != nil && s.former.Load():
-		s.keepSkyFormer(e, s.clock.now)
-	case e.Seen != nil:
-		e = s.restated(e, max(e.State, Nonconforming))
-		s.drawHazard(e, byReport)
-		s.publishHold(e)
-	case len(e.Older) > 0:
-		s.publishHold(e)
+	case e.Seen != nil || len(e.Older) > 0:
+		s.keepSkyFormat3(e)
+	case e.isFlight() && len(e.Places) > 0:
+		s.leavePlaces(e)
 	case !e.isFlight() || !e.inTheAir() || s.former.Load():
 		return s.close(r, Cancelled)
 	}

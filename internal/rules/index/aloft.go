@@ -1,49 +1,32 @@
 package index
 
 import (
-	"cmp"
-	"math"
 	"slices"
 
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
-// A drone that has reported from the air keeps its sky until it is ended, and the
-// index sees to that by itself, so that it holds while the drone's provider is down.
+// This file works out a flying flight's state from its places, its plan and what has been declared. That is news for
+// operators and neighbours, and the index sees to it by itself, so that it goes on while the drone's provider is down.
 //
-// Every report is logged, as a Sight, before it is answered. Only a newer report replaces the
-// flight's Sighting. From the sighting, the plan and the time, settle alone works out the flight's
-// state and the hazard round its drone (drawn.go), and when it must look again (alarm.go).
+//	Activated     → Nonconforming  its newest report is astray, its plan pauses or ends, it is silent, or it is declared so
+//	Nonconforming → Contingent     after contingentAfter, or it is declared so
+//	either        → Activated      by a report from inside the plan or from the ground (recoversBy), or its owner's word
 //
-// A sighting is rough, so it is a node that compares the exact position with a plan. A report names
-// the plan that judged it, a new plan names the sighting that it was checked against, and either
-// is sent back if the other has changed.
-//
-// Alarms go by the present, which is the pool's best guess at the true time (see clock.go).
-// It runs on while pool time stands still, which is safe because an early alarm only
-// reserves more. Hazards lapse by pool time, like all else.
+// Silence and the time off nominal are counted in run time, so no leap of a clock escalates a flight.
 
 const (
-	// LinkLife is how long after its last sighting an activated flight becomes nonconforming.
+	// LinkLife is how long after its last logged report an activated flight becomes nonconforming.
 	LinkLife = 60 * second
 	// contingentAfter is how long a flight may stay nonconforming.
 	contingentAfter = 60 * second
-	// OverdueLead is how long before a plan ends its drone's hazard is published, so that
+	// briefly is how long a drone may be near its plan before its hazard grows. ASTM F3548 allows spells of 10 s.
+	briefly = 12 * second
+	// OverdueLead is how long before a standard intent ends its hazard is published, so that
 	// those who have booked its place hear in time. A new clearance does not rely on it: see foresight.go.
 	OverdueLead = second
 	// overstayLife is how long a standard intent in the air keeps its last volumes past its end.
 	overstayLife = 300 * second
-	// ReportLead is how far ahead of its node's time a report may be dated.
-	ReportLead = 5 * second
-
-	// A sighting is rounded to about 100 m across, and 10 m in height.
-	stepsPerDegree, altitudeStepM = 1000, 10
-	// A drone that waits on its pad stays within a step of its first report, and climbs no more than this.
-	waitingM, waitingClimbM = 120, 15
-	// parkedM is the furthest that the ground is taken to be above a pad's floor. On even ground, a route's margins put it up to 22 m above.
-	parkedM = 40
-	// Older reports are kept from this many places, and from this many points in all.
-	olderPlaces, olderPoints = 4, 64
 )
 
 // present is the best guess at the true time. It belongs to the ordered step.
@@ -52,401 +35,215 @@ func (s *state) present() int64 { return max(s.clock.now, s.clock.present) }
 // Present is pool time, or a later time while that stands still. Nothing is freed by it.
 func (x *Index) Present() int64 { return x.state.Load().shownPresent.Load() }
 
-// Sighting is roughly where a drone was. It is immutable.
-type Sighting struct {
-	// Time is when the index heard of it, and Seq is that of the Sight, which names it.
-	Time int64
-	Seq  uint64
-	// Dated is the time of the report, by which reports are ordered.
-	Dated int64
-	// Lng and Lat are in thousandths of a degree.
-	Lng, Lat, AltitudeM int
-	// Pad is what PadAt gave for the exact position.
-	Pad int
-	// In is what VolumeAt gave for it, or zero if that is not known.
-	In int
-	// Until is zero if the position is outside the plan. Otherwise it is when the plan next pauses or ends.
-	Until int64
-}
-
-// Conduct is what the index keeps of a flight in the air, beside its state and its sighting.
+// Conduct is what the index keeps of a flight in the air, beside its state.
 type Conduct struct {
-	// Waiting is set while the drone has reported only from its pad, before its plan. It is
-	// the newest such report, and Began is the oldest, at the height from which a climb counts. Their heights are to a metre.
-	Waiting, Began *Sighting
-	// Older are the older reports that have come since the newest, the last to come first. Versions share the list.
-	Older []*Sighting
+	// Places are where its drone may be. A hazard has those that were declared, or that a cancelled flight left.
+	Places Places
 	// Restated is the Cursor of the last Change that made the flight off nominal or brought it back,
 	// or that a declaration made. Declared is that of the last declaration.
 	Restated, Declared uint64
 	// DeclaredIn is the Seq of that declaration, by which a node knows which branch of the log has it.
 	DeclaredIn uint64
 
-	declaredAt int64
+	// declaredAt and changedAt are the latest that it can have been at the last declaration, and at the last change of plan.
+	declaredAt, changedAt int64
 	// alarmed is the Seq of the last command that found the flight off nominal. Nothing older may lift that.
 	alarmed uint64
-	// replanning is the steady time until which reports wait for a change of plan that one of them has passed.
-	replanning int64
-	// leaves is when the volume in which the drone was seen ends. lingers is set once that is near: see linger.go.
-	leaves  int64
-	lingers bool
-	// formerPad is the pad that Waiting came from, if the plan has begun elsewhere or at other heights since. It ends when its hold does.
-	formerPad *geo.Plan
-	// hovers says that a report came from too high in its pad to be taken for parked, and none from clearly lower since.
-	hovers bool
+	// until is when the plan that held the newest report pauses or ends.
+	until int64
+	// These are run times: from when silence counts, when the flight went off nominal, and when a declaration's hazard ends.
+	heard, offSince, declaredUntil int64
+	// declared is set while a declaration keeps the flight off nominal, and sticks while only its owner's word brings it back.
+	declared, sticks bool
+	// brief is set while the drone has been astray only briefly, and only near its plan.
+	brief bool
+	// beginsAloft says that the plan was changed in the air, and that its first volume is no pad.
+	beginsAloft bool
+
+	sightings
 }
 
 func (c *Conduct) fields(k *codec) {
-	if optional(k, &c.Waiting) {
-		c.Waiting.fields(k)
-		if k.reading {
-			c.Began = new(Sighting)
-		}
-		c.Began.fields(k)
-		k.flag(&c.hovers)
-		moved := c.formerPad != nil
-		if k.flag(&moved); moved {
-			k.plan(&c.formerPad)
-		}
-	}
-	list(k, &c.Older, olderPoints, func(g **Sighting) {
-		if k.reading {
-			*g = new(Sighting)
-		}
-		(*g).fields(k)
-	})
-	number(k, &c.leaves)
-	k.flag(&c.lingers)
-	number(k, &c.Restated)
-	number(k, &c.Declared)
-	number(k, &c.DeclaredIn)
-	number(k, &c.declaredAt)
-	number(k, &c.alarmed)
-	number(k, &c.replanning)
-}
-
-// Sighted rounds a valid position of a drone that flies a plan.
-func Sighted(p *geo.Plan, at geo.LngLat, altitudeM float64, dated int64) Sighting {
-	g := rounded(at, altitudeM)
-	g.Dated, g.Pad = dated, PadAt(p, at, altitudeM)
-	return g
-}
-
-func rounded(at geo.LngLat, altitudeM float64) Sighting {
-	return Sighting{Lng: int(math.Round(at.Lng * stepsPerDegree)), Lat: int(math.Round(at.Lat * stepsPerDegree)), AltitudeM: roundedHeight(altitudeM)}
-}
-
-func roundedHeight(altitudeM float64) int {
-	return altitudeStepM * int(math.Round(altitudeM/altitudeStepM))
-}
-
-// Point returns the sighting's place.
-func (g *Sighting) Point() geo.LngLat {
-	return geo.LngLat{Lng: float64(g.Lng) / stepsPerDegree, Lat: float64(g.Lat) / stepsPerDegree}
-}
-
-func (g *Sighting) box() geo.Box {
-	const turn = 360 * stepsPerDegree
-	lat := int32(int64(g.Lat) << 32 / turn)
-	return geo.Box{West: uint32(int64(g.Lng) << 32 / turn), South: lat, North: lat}
-}
-
-// offPad returns the sighting, which may be nil, with no pad.
-func (g *Sighting) offPad() *Sighting {
-	if g == nil {
-		return nil
-	}
-	next := *g
-	next.Pad = 0
-	return &next
-}
-
-func (g *Sighting) fields(k *codec) {
-	number(k, &g.Time)
-	number(k, &g.Lng)
-	number(k, &g.Lat)
-	number(k, &g.AltitudeM)
-	number(k, &g.Pad)
-	if !k.former {
-		number(k, &g.Seq)
-		number(k, &g.Dated)
-		number(k, &g.Until)
-		number(k, &g.In)
-	}
-}
-
-// Sight is one position report, from a flight's owner or custodian. If the index has a newer one,
-// it frees nothing: see cameLate. It does not enter the fence, where it would keep
-// the basis of the flight's operator stale.
-type Sight struct {
-	ID ID
-	// Token names the plan that Pad, In, Until and Early refer to. Under another, the verdict is Behind.
-	Token Token
-	// Undated says that the node chose the date. Clocks differ, so the log orders such a
-	// report instead: it is Superseded if another, or an alarm, has come since its Basis.
-	Undated bool
-	Basis   uint64
-	// Early says that the plan has not begun, and the drone is in or under its first pad. AltitudeM is then to a metre.
-	Early bool
-	// The index sets its Time and Seq.
-	Sighting
-}
-
-func (c *Sight) fields(k *codec) {
-	if k.former {
-		k.fail(errEncoding)
-	}
-	k.array(c.ID[:])
-	k.array(c.Token[:])
-	k.flag(&c.Undated)
-	number(k, &c.Basis)
-	k.flag(&c.Early)
-	c.Sighting.fields(k)
-}
-
-func (c *Sight) prepare(_ *state, party string) step {
-	if !c.Point().Valid() || c.AltitudeM < geo.MinAltitudeM || c.AltitudeM > geo.MaxAltitudeM || c.Until < 0 {
-		return answer(because(Invalid, "point: is not a position"))
-	}
-	return on(c.ID, func(s *state, r row) *Verdict {
-		if v := r.entry.checkWatcher(party); v != nil {
-			return v
-		}
-		e, seen := *r.entry, c.Sighting
-		_, end := e.Plan.Span()
-		seen.Time, seen.Seq, seen.Until = s.present(), s.seq, min(seen.Until, end)
-		if !isSmall(e.Plan, seen.Pad-1) {
-			seen.Pad = 0
-		}
-		if seen.Until == 0 || seen.In < 1 || seen.In > e.Plan.Len() || !seen.mayBeIn(e.Plan, seen.In-1) {
-			seen.In = 0
-		}
-		late, v := c.takeTurn(s, party, &e, &seen)
-		if v != nil {
-			return v
-		} else if late {
-			return s.cameLate(r, seen, c.Early)
-		}
-		if c.Undated || seen.Dated != cmp.Or(e.Seen, e.Waiting, &seen).Dated { // It is no repeat.
-			e.Older = nil
-		}
-		staysUp := e.staysUp(&seen)
-		if e.wasCarried() {
-			e.Began = nil
-		}
-		e.formerPad = nil
-		if c.Early && e.stillWaits(&seen) {
-			e.wait(&seen, staysUp || !mayBeParked(e.Plan, float64(seen.AltitudeM)))
-			return &Verdict{Outcome: Done, Entry: s.settle(r, &e, nil, byIndex)}
-		}
-		seen.AltitudeM = roundedHeight(float64(seen.AltitudeM))
-		e.see(&seen)
-		if seen.Until == 0 {
-			e.alarmed = s.seq
-		} else if e.State == Nonconforming && !e.runsOut(s.present()) && seen.Dated >= e.declaredAt && !s.hasDeclaredVolumes(e.ID) {
-			e = *s.restated(&e, Activated)
-		}
-		return &Verdict{Outcome: Done, Entry: s.settle(r, &e, nil, byReport)}
-	})
-}
-
-// takeTurn returns no verdict if the report can be acted on now. late says that the index has a newer one.
-// It completes the date of an undated one.
-func (c *Sight) takeTurn(s *state, party string, e *Entry, seen *Sighting) (late bool, _ *Verdict) {
-	latest, was := s.latestFor(party)+ClockLead+ReportLead, *cmp.Or(e.Seen, e.Waiting, new(Sighting))
-	// Only the provider's own clock may vouch for a date. That yields to one which the pool's clocks bear out, if that
-	// raises an alarm or is too much earlier to have merely come late.
-	borneOut := max(s.present(), s.clock.latest) + ClockLead + ReportLead
-	yields := seen.Dated <= borneOut && borneOut < was.Dated && (seen.Dated < was.Dated-LinkLife || seen.Until == 0 && was.Until != 0)
-	if was.Dated > latest || yields { // It was dated by a wrong clock, and must not shut out all that follow.
-		was.Dated = 0
-	}
-	switch {
-	case seen.Dated > latest:
-		return false, because(Invalid, "time: is ahead of the pool's")
-	case c.Undated && c.Basis < max(was.Seq, e.alarmed):
-		return false, because(Superseded, "the report has no time, and may be older than one that has been answered")
-	case c.Undated:
-		seen.Dated = max(seen.Dated, was.Dated, e.declaredAt)
-	case seen.Dated == was.Dated && e.onFormerPad(seen):
-		late = true
-	case seen.Dated < was.Dated, seen.Dated == was.Dated && e.Seen != nil && was.Until == 0 && (seen.Until != 0 || c.Early):
-		late = true // Of two with one time, the one that raises an alarm stands.
-	}
-	switch strays := e.State == Activated && seen.Until == 0; {
-	case c.Token != e.Token:
-		return false, because(Behind, "the report was judged by another plan: judge it again")
-	case s.clock.steady < e.replanning && !strays && !late:
-		return false, because(Deferred, "the flight's plan is being changed: try again in a moment")
-	}
-	return late, nil
-}
-
-// stillWaits reports whether a drone that is on its pad before its plan has yet to take off.
-func (e *Entry) stillWaits(seen *Sighting) bool {
-	first := cmp.Or(e.Began, seen)
-	return e.Seen == nil && e.State == Activated && seen.isNear(e.Plan) &&
-		seen.AltitudeM <= first.AltitudeM+waitingClimbM && first.box().Grown(waitingM).Meets(seen.box())
-}
-
-// staysUp reports whether a drone that hovered has yet to come clearly lower. The floor cannot tell, since a new plan may raise it.
-func (e *Entry) staysUp(seen *Sighting) bool {
-	return e.hovers && seen.AltitudeM > max(e.Began.AltitudeM, e.Waiting.AltitudeM)-waitingClimbM
-}
-
-// wait makes seen the newest report of a waiting drone. If it has come down from hovering, its next climb counts from there.
-func (e *Entry) wait(seen *Sighting, hovers bool) {
-	began := *cmp.Or(e.Began, seen)
-	if e.hovers && !hovers {
-		began.AltitudeM = min(began.AltitudeM, seen.AltitudeM)
-	}
-	e.Waiting, e.Began, e.hovers = seen, &began, hovers
-}
-
-// wasCarried reports whether a waiting drone has gone to a new pad, whose ground may be at another height.
-// A pad that overlaps the former one is that one redrawn, so the climb counts from the first report there.
-func (e *Entry) wasCarried() bool {
-	return e.formerPad != nil && !geo.OutlinesOverlap(e.formerPad, 0, e.Plan, firstVolume(e.Plan))
-}
-
-// isNear reports whether a report is near enough to a plan for its place to be held. That is judged once, as it comes.
-func (g *Sighting) isNear(p *geo.Plan) bool {
-	return withinReach(g.box().Grown(NonconformingRadiusM), p)
-}
-
-// onFormerPad reports whether a report is from where the drone waited before its plan was given another pad.
-func (e *Entry) onFormerPad(g *Sighting) bool {
-	return e.formerPad != nil && g.levelWith(e.Waiting) && e.formerPad.Box(0).Meets(g.box().Grown(roundingM)) &&
-		e.Began.box().Grown(waitingM).Meets(g.box())
-}
-
-func (g *Sighting) levelWith(other *Sighting) bool {
-	return max(g.AltitudeM-other.AltitudeM, other.AltitudeM-g.AltitudeM) < waitingClimbM
-}
-
-// cameLate takes a report that is dated before the flight's newest. If it is the first from the pad,
-// the climb is judged again from it. A slower clock may have dated it, so its place is held until the next report.
-func (s *state) cameLate(r row, late Sighting, early bool) *Verdict {
-	e := *r.entry
-	early = early && e.Waiting != nil && !e.wasCarried()
-	if early && e.State == Activated && late.Dated < e.Began.Dated {
-		e.Began = new(late)
-		if newest := *e.Waiting; !e.stillWaits(&newest) {
-			newest.AltitudeM, newest.Until, newest.In = roundedHeight(float64(newest.AltitudeM)), 0, 0
-			e.see(&newest)
-			e.noteOlder(late)
-			return &Verdict{Outcome: Done, Entry: s.settle(r, &e, nil, byReport)}
-		}
-	}
-	waits := early && e.formerPad == nil && late.levelWith(e.Waiting) && (e.hovers || mayBeParked(e.Plan, float64(late.AltitudeM)))
-	if !waits && !e.onFormerPad(&late) {
-		e.noteOlder(late)
-	}
-	if e.Began == r.entry.Began && slices.Equal(e.Older, r.entry.Older) {
-		return &Verdict{Outcome: Repeated}
-	}
-	if e.Expires = s.expiryOf(&e); e.Expires != r.entry.Expires {
-		s.write(r, &e, nil)
-	} else {
-		s.swap(s.entries, r, &e, nil, s.cursor)
-	}
-	return &Verdict{Outcome: Done, Entry: &e}
-}
-
-// noteOlder puts a report first in Older, in place of another from there, unless it repeats that,
-// is far from the plan, or the sighting's hazard holds it.
-func (e *Entry) noteOlder(late Sighting) {
-	late.AltitudeM = roundedHeight(float64(late.AltitudeM))
-	samePoint := func(g *Sighting) bool {
-		return g != nil && g.In == late.In && g.Pad == late.Pad && g.Point() == late.Point() && g.AltitudeM == late.AltitudeM
-	}
-	at := slices.IndexFunc(e.Older, samePoint)
-	if !late.isNear(e.Plan) || late.In == 0 && samePoint(e.Seen) || at >= 0 && e.Older[at].Dated == late.Dated {
+	if k.before4 {
+		c.fieldsFormat3(k)
 		return
 	}
-	// A volume is one place. Each of its points is kept, since a new plan may drop the volume.
-	kept, places := []*Sighting{&late}, 1
-	for _, g := range e.Older {
-		switch {
-		case samePoint(g):
-		case g.sharesVolume(kept):
-			if len(kept)-places < olderPoints-olderPlaces {
-				kept = append(kept, g)
-			}
-		case places < olderPlaces:
-			kept, places = append(kept, g), places+1
-		}
+	c.Places.fields(k)
+	for _, n := range []*uint64{&c.Restated, &c.Declared, &c.DeclaredIn, &c.alarmed} {
+		number(k, n)
 	}
-	e.Older = kept
+	for _, n := range []*int64{&c.declaredAt, &c.changedAt, &c.until, &c.heard, &c.offSince, &c.declaredUntil} {
+		number(k, n)
+	}
+	for _, set := range []*bool{&c.declared, &c.sticks, &c.brief, &c.beginsAloft} {
+		k.flag(set)
+	}
 }
 
-// sharesVolume reports whether one of some other sightings is from the same volume. All that have left the plan count as one.
-func (g *Sighting) sharesVolume(others []*Sighting) bool {
-	return g.Until != 0 && slices.ContainsFunc(others, func(other *Sighting) bool { return other.Until != 0 && other.In == g.In })
+// WithoutPositions returns a copy of e that says nothing of where its drone was.
+func (e *Entry) WithoutPositions() *Entry {
+	bare := *e
+	bare.Places, bare.Seen, bare.Waiting, bare.Began, bare.Older = nil, nil, nil, nil, nil
+	return &bare
 }
 
-// see makes seen the sighting of a new version of a flight.
-func (e *Entry) see(seen *Sighting) {
-	e.Overdue = e.Overdue && e.Seen != nil && e.Seen.Until == seen.Until
-	e.Seen, e.Waiting, e.Began, e.formerPad, e.hovers = seen, nil, nil, nil, false
+// surelyAfter reports whether a report was made after a word of the operator's, although its clock may be ahead and the present behind.
+func surelyAfter(dated, word int64) bool { return dated > word+ReportLead+second }
+
+// isNews reports whether a report from the air is newer than all that the flight has heard.
+func (e *Entry) isNews(dated int64, course Course) bool {
+	newest := e.Places.Newest()
+	switch {
+	case newest == nil:
+		return true
+	case dated < e.changedAt && course.Astray(): // It may have been inside the plan of its time.
+		return false
+	case dated == newest.Dated:
+		return course > newest.Course
+	}
+	return dated > newest.Dated
 }
 
-// runsOut reports whether the plan of a drone in the air is about to pause or end, or does not hold it at all.
-func (e *Entry) runsOut(present int64) bool { return e.Overdue || present >= e.Seen.Until-OverdueLead }
+// recoversBy reports whether a newest report, from a plan that goes on until a time, makes the flight activated again. Declared volumes stop that too.
+func (e *Entry) recoversBy(dated, until, present int64) bool {
+	if e.State == Activated || e.sticks || until <= present {
+		return false
+	}
+	return !e.declared || surelyAfter(dated, e.declaredAt)
+}
 
-// cause says why a flight is being settled.
+// cause says why a flight is being followed.
 type cause uint8
 
 const (
-	byIndex   cause = iota // an alarm or a new plan
-	byReport               // a newer sighting
+	byIndex   cause = iota // an alarm, a new plan, or a report that is no news
+	byReport               // the newest report
 	byWord                 // a declaration with no volumes
 	byVolumes              // a declaration with some
 )
 
-// settle puts e in force in place of r's entry, with the state and the drawn hazard that its sighting
-// and the time call for. Every change of a flight in the air that bears on them ends here.
-// A new plan comes with its shape.
-func (s *state) settle(r row, e *Entry, sh *shape, why cause) *Entry {
-	old, present := r.entry, s.present()
-	if e.Seen != nil && (old.Seen == nil || e.Seen.Seq != old.Seen.Seq) {
-		e.locate(min(e.Seen.Dated, present))
-	}
+func (why cause) declares() bool { return why == byWord || why == byVolumes }
+
+// followReport is follow for a flight that has a new newest place. until is that report's.
+func (s *state) followReport(r row, e *Entry, sh *shape, until int64) *Entry {
+	newest := e.Places.Newest()
+	_, end := e.Plan.Span()
+	e.heard, e.until = s.runTime(), min(until, end)
 	switch {
-	case e.State == Activated && e.Seen != nil && present >= min(e.Seen.Until, e.silentFrom()):
-		e = s.restated(e, Nonconforming)
-	case e.State == Activated && e.Seen != nil:
-		e.Overdue = e.runsOut(present)
-		e.lingers = e.lingers || e.Overdue || present >= e.leaves-lingerLead
-	case e.State == Nonconforming && present >= e.StateSince+contingentAfter:
-		e = s.restated(e, Contingent)
+	case newest.Course.Astray():
+		e.brief, e.alarmed = e.brief || e.State == Activated, s.seq
+		e = s.restated(e, max(e.State, Nonconforming))
+	case e.recoversBy(newest.Dated, e.until, s.present()) && !s.hasDeclaredVolumes(e.ID):
+		e = s.restated(e, Activated)
 	}
-	declared := why == byWord || why == byVolumes
-	if e.State == Activated && !e.Overdue {
+	return s.follow(r, e, sh, byReport)
+}
+
+// followLanding is follow after a report from the ground. Once that has freed every place, only a declaration keeps a hazard.
+func (s *state) followLanding(r row, e *Entry) *Entry {
+	if len(e.Places) == 0 && len(r.entry.Places) > 0 && !e.declared {
+		if drawn := s.indexHazard(e.ID); drawn.entry != nil {
+			s.close(drawn, Ended)
+		}
+		if !e.sticks {
+			e = s.restated(e, Activated)
+		}
+	}
+	return s.follow(r, e, nil, byIndex)
+}
+
+// followNewPlan is follow for a version of a flying flight that has a new plan. That need not hold the drone, whose places stay.
+func (s *state) followNewPlan(r row, e *Entry, sh *shape) *Entry {
+	old, first := r.entry, firstVolume(e.Plan)
+	e.Conduct = old.Conduct
+	e.Places, e.changedAt = old.Places.unbooked(), s.latestPossible()
+	_, e.until = Unbroken(e.Plan, s.present())
+	wasPad := findPad(old.Plan, func(i int, _ bool) bool { return old.mayBePad(i) && geo.SameOutline(old.Plan, i, e.Plan, first) }) != 0
+	e.beginsAloft = old.underWay(s.present()) && !wasPad
+	return s.follow(r, e, sh, byIndex)
+}
+
+// follow puts e in force in place of r's entry, with the state and the drawn hazard that its places
+// and the time call for. Every change of a flying flight that bears on them ends here.
+// A new plan comes with its shape.
+func (s *state) follow(r row, e *Entry, sh *shape, why cause) *Entry {
+	old, run := r.entry, s.runTime()
+	e.Places = e.Places.without(func(p *Place) bool { return p.lapses <= run })
+	if why.declares() {
+		e.declared, e.sticks, e.declaredAt, e.declaredUntil = true, e.State == Contingent, s.latestPossible(), run+HazardLife
+	}
+	e = s.escalated(old, e)
+	if e.State == Activated {
+		e.declared, e.sticks, e.declaredUntil = false, false, 0
 		s.withdraw(s.hazards[e.ID])
-	} else if e.Seen != nil || why == byWord || why == byIndex && e.State != old.State || why == byVolumes && s.indexHazard(e.ID).entry != nil {
-		s.drawHazard(e, why)
+	} else if s.needsHazard(old, e, why) {
+		s.drawHazard(e, why.declares())
 	}
-	if e.State != old.State || declared {
+	if e.State != old.State || why.declares() {
 		e.Restated = s.cursor + 1
 		if e.State != Activated {
 			e.alarmed = s.seq
 		}
 	}
-	if declared {
-		e.Declared, e.DeclaredIn, e.declaredAt = e.Restated, s.seq, present
+	if why.declares() {
+		e.Declared, e.DeclaredIn = e.Restated, s.seq
 	}
 	e.Expires = s.expiryOf(e)
-	if sh != nil || e.Restated != old.Restated || e.Overdue != old.Overdue || e.Expires != old.Expires {
+	if sh != nil || e.Restated != old.Restated || e.Expires != old.Expires {
 		s.write(r, e, sh)
 	} else {
-		s.swap(s.entries, r, e, nil, s.cursor) // A sighting alone is no Change.
+		s.swap(s.entries, r, e, nil, s.cursor) // A place alone is no Change.
 	}
 	return e
 }
 
-// inTheAir reports whether a flight's drone has reported from the air, or has been declared to be off nominal.
-func (e *Entry) inTheAir() bool { return e.State.Flying() && (e.Seen != nil || e.State != Activated) }
+// escalated returns e in the state that time has brought it to.
+func (s *state) escalated(old, e *Entry) *Entry {
+	run, newest := s.runTime(), e.Places.Newest()
+	if e.State == Activated && newest != nil && (s.present() >= e.until || run >= e.heard+LinkLife) {
+		e = s.restated(e, Nonconforming)
+	}
+	if old.State == Activated && e.State != Activated {
+		e.offSince = run
+	}
+	if e.State == Nonconforming && run >= e.offSince+contingentAfter {
+		e = s.restated(e, Contingent)
+		e.sticks = e.declared || e.hasStrayed()
+	}
+	onlyNear := newest != nil && newest.Course == nearPlan && !e.declared
+	e.brief = e.brief && onlyNear && e.State == Nonconforming
+	if run >= e.offSince+briefly {
+		e.brief = false
+	}
+	return e
+}
+
+// hasStrayed tells a drone that has left its plan from one that has only fallen silent, perhaps in a brief excursion.
+func (e *Entry) hasStrayed() bool {
+	newest := e.Places.Newest()
+	if newest == nil {
+		return false
+	}
+	return newest.Course == offPlan || newest.Course == nearPlan && e.heard >= e.offSince+briefly
+}
+
+// needsHazard reports whether the index draws a hazard for a flight that is off nominal. Declared volumes
+// say where a drone with no place is, so it gets one only if it has one already, or once it is contingent.
+func (s *state) needsHazard(old, e *Entry, why cause) bool {
+	switch {
+	case e.Places.Newest() != nil, why == byWord:
+		return true
+	case !e.declared:
+		return false
+	}
+	return s.indexHazard(e.ID).entry != nil || why == byIndex && e.State != old.State
+}
+
+// inTheAir reports whether a flight's drone has a place, or has been declared to be off nominal.
+func (e *Entry) inTheAir() bool {
+	reported := e.Places.Newest() != nil || e.Seen != nil
+	return e.State.Flying() && (reported || e.State != Activated)
+}
 
 // underWay reports whether e, which may be nil, is a flight that cannot wait for a later slot.
 func (e *Entry) underWay(present int64) bool {
@@ -455,4 +252,31 @@ func (e *Entry) underWay(present int64) bool {
 	}
 	start, _ := e.Plan.Span()
 	return e.inTheAir() || start <= present+ClockLead
+}
+
+// leavePlaces gives the places of a flight that is being cancelled to a hazard, since no report can follow.
+func (s *state) leavePlaces(flight *Entry) {
+	e := s.restated(flight, max(flight.State, Nonconforming))
+	e.brief = false
+	s.drawHazard(e, false)
+	if r := s.indexHazard(e.ID); r.entry != nil {
+		hazard := *r.entry
+		hazard.Places = e.Places.unbooked()
+		s.swap(s.entries, r, &hazard, nil, s.cursor)
+	}
+}
+
+// placesLeft returns the run time until the last place of an entry, or of its hazards, lapses.
+func (s *state) placesLeft(e *Entry) int64 {
+	lapses := e.Places.lapse()
+	for _, id := range s.hazards[e.ID] {
+		lapses = max(lapses, s.row(id).entry.Places.lapse())
+	}
+	return lapses - s.runTime()
+}
+
+func isDeclared(hazard *Entry) bool { return hazard.DeclaredVolumes() > 0 }
+
+func (s *state) hasDeclaredVolumes(flight ID) bool {
+	return slices.ContainsFunc(s.hazards[flight], func(id ID) bool { return isDeclared(s.row(id).entry) })
 }

@@ -9,19 +9,19 @@ import (
 )
 
 func (p pool) sight(party string, f *Entry, xM, yM float64) *Entry {
-	return p.must(Done, party, reportOf(f, xM, yM, 50, p.Present()-t0)).Entry
+	return p.must(Done, party, p.reportOf(f, xM, yM, 50, p.Present()-t0)).Entry
 }
 
-// reportOf judges a position, at a time after t0, as a node would.
-func reportOf(f *Entry, xM, yM, altitudeM float64, dated int64) *Sight {
-	c := &Sight{ID: f.ID, Token: f.Token, Sighting: Sighted(f.Plan, at(xM, yM), altitudeM, t0+dated)}
-	if begins, _ := f.Plan.Span(); f.Plan.Contains(at(xM, yM), altitudeM, c.Dated) {
-		_, c.Until = Unbroken(f.Plan, c.Dated)
-		c.In = VolumeAt(f.Plan, at(xM, yM), altitudeM, c.Dated)
-	} else if c.Dated < begins && AtFirstPad(f.Plan, at(xM, yM), altitudeM) {
-		c.Early, c.AltitudeM = true, int(altitudeM)
-	}
+// reportOf judges a position in the air, at a time after t0, as a node would.
+func (p pool) reportOf(f *Entry, xM, yM, altitudeM float64, dated int64) *Sight {
+	c, _ := p.Judge(p.Get(f.ID), Report{Point: at(xM, yM), AltitudeM: altitudeM, Time: t0 + dated})
 	return c
+}
+
+// refusesAt reports whether a rival is refused a place for this moment.
+func (p pool) refusesAt(xM, yM float64) bool {
+	now := p.Present() - t0
+	return p.Check("b", flight("rival", disc(xM, yM, 2, now, now+second))).Outcome == Refused
 }
 
 func TestTheIndexAloneKeepsAnOverdueDronesPad(t *testing.T) {
@@ -29,7 +29,7 @@ func TestTheIndexAloneKeepsAnOverdueDronesPad(t *testing.T) {
 	f := p.fly("a", flight("f", pad(0, 5*second)))
 	cursor := p.Cursor()
 	p.sight("a", f, 1000, 1000)
-	require.Equal(t, cursor, p.Cursor(), "a sighting is no change")
+	require.Equal(t, cursor, p.Cursor(), "a place is no change")
 	p.reload()
 
 	p.tick(4 * second)
@@ -43,21 +43,22 @@ func TestTheIndexAloneKeepsAnOverdueDronesPad(t *testing.T) {
 
 	p.tick(5*second + contingentAfter)
 	require.Equal(t, Contingent, p.Get(f.ID).State)
-	p.tick(5*second + HazardLife - 1)
-	p.must(Refused, "b", flight("g", pad(HazardLife, hour)))
-	p.tick(5*second + HazardLife)
+	p.tick(HazardLife - 1)
+	require.True(t, p.refusesAt(1000, 1000))
+	p.tick(HazardLife + 2*second)
 	require.Equal(t, Ended, p.Get(f.ID).State)
 	require.Empty(t, p.Hazards(f.ID))
 }
 
-func TestALongerPlanWithdrawsTheHazardOfItsLastSecond(t *testing.T) {
+func TestALongerPlanPutsOffTheHazard(t *testing.T) {
 	p := newPool(t)
 	f := p.sight("a", p.fly("a", flight("f", pad(0, 5*second))), 1000, 1000)
 	p.tick(4 * second)
-	require.Len(t, p.Hazards(f.ID), 1)
 	p.must(Done, "a", flight("f", pad(0, 30*second)).over(f))
+	p.tick(29 * second)
 	require.Empty(t, p.Hazards(f.ID))
 	p.tick(30 * second)
+	require.Len(t, p.Hazards(f.ID), 1)
 	p.must(Refused, "b", flight("g", pad(30*second, minute)))
 }
 
@@ -68,8 +69,10 @@ func TestAJumpInTimeLeavesNoDroneWithoutSky(t *testing.T) {
 		x := float64(1000 + 70*i)
 		flights = append(flights, p.sight("a", p.fly("a", flight(i, disc(x, 1000, 30, 0, minute))), x, 1000))
 	}
-	for range 3 {
-		p.tick(hour)
+	for range 6 {
+		for _, party := range parties {
+			p.send(party, &Clock{Now: t0 + hour})
+		}
 	}
 	for _, f := range flights {
 		require.Equal(t, Nonconforming, p.Get(f.ID).State)
@@ -81,9 +84,9 @@ func TestAJumpInTimeLeavesNoDroneWithoutSky(t *testing.T) {
 func TestOnlyAWatcherSightsADroneAndNeverFarFromItsPlan(t *testing.T) {
 	p := newPool(t)
 	f := p.fly("a", flight("f", pad(0, hour)))
-	p.must(Forbidden, "b", reportOf(f, 1000, 1000, 50, 0))
-	p.must(Invalid, "a", &Sight{ID: f.ID, Token: f.Token, Sighting: Sighting{Lat: 91_000}})
-	require.Equal(t, Nonconforming, p.sight("a", f, 50_000, 1000).State)
+	p.must(Forbidden, "b", p.reportOf(f, 1000, 1000, 50, 0))
+	p.must(Invalid, "a", &Sight{ID: f.ID, Token: f.Token, Fix: Fix{Lat: 910_000}})
+	p.must(Invalid, "a", p.reportOf(f, 50_000, 1000, 50, 0))
 	p.tick(LinkLife)
 	p.file("c", flight("g", disc(50_000, 1000, 30, 0, hour)))
 }

@@ -301,19 +301,22 @@ func BenchmarkCostliest(b *testing.B) {
 	}
 }
 
-// BenchmarkSightings is what every node spends on one report from inside a plan.
+// BenchmarkSightings is what every node spends on one report that is logged.
 func BenchmarkSightings(b *testing.B) {
 	m := newMetro(b, 100_000)
 	var reports []*Sight
 	for _, e := range m.live {
 		if v := m.send(e.Owner, m.fresh(&Activate{ID: e.ID})); v.Outcome == Done && e.Owner == "a" {
-			c := &Sight{ID: e.ID, Token: v.Entry.Token, Sighting: Sighted(e.Plan, e.Plan.Volume(0).Polygon[0], 5, t0)}
-			_, c.Until = e.Plan.Span()
+			v := v.Entry.Plan.Volume(0)
+			c, _ := m.Judge(m.Get(e.ID), Report{Point: v.Polygon[0], AltitudeM: v.FloorM, Time: t0})
 			reports = append(reports, c)
 		}
 	}
 	for i := 0; b.Loop(); i++ {
-		m.send("a", reports[i%len(reports)])
+		c := reports[i%len(reports)]
+		c.Dated++
+		c.Through = c.Dated // So each frees the one before.
+		m.send("a", c)
 	}
 }
 

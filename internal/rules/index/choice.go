@@ -8,8 +8,8 @@ import (
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
-// A commit may offer several plans. Of those that hold its drone, it is granted the one
-// that clears with the least delay, and the earlier on a tie. If none clears, its refusal
+// A commit may offer several plans. It is granted the one that
+// clears with the least delay, and the earlier on a tie. If none clears, its refusal
 // is that of the first.
 //
 // Each plan has a survey, and one meter pays for them all. They are first tried in order
@@ -22,14 +22,14 @@ const MaxAlternatives = 16
 // Alternative is a plan that a commit would also accept.
 type Alternative struct {
 	Plan *geo.Plan
-	// LeavesDrone is as in Commit.
-	LeavesDrone bool
+	// leavesDrone is as in Commit.
+	leavesDrone bool
 }
 
 // Offered returns plan n of a commit: its own for 0, and then its alternatives.
 func (c *Commit) Offered(n int) Alternative {
 	if n == 0 {
-		return Alternative{c.Plan, c.LeavesDrone}
+		return Alternative{c.Plan, c.leavesDrone}
 	}
 	return c.Alternatives[n-1]
 }
@@ -89,7 +89,9 @@ func (c *Commit) checkAlternatives() *Verdict {
 func (c *Commit) alternativeFields(k *codec) {
 	number(k, &c.Only)
 	list(k, &c.Alternatives, MaxAlternatives, func(a *Alternative) {
-		k.flag(&a.LeavesDrone)
+		if k.before4 {
+			k.flag(&a.leavesDrone)
+		}
 		k.plan(&a.Plan)
 		if k.reading && k.err == nil && c.TooMany() != "" { // The rest is not worth decoding.
 			k.fail(errEncoding)

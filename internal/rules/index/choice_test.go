@@ -40,18 +40,16 @@ func TestTheLeastDelayIsGrantedAndTheEarlierPlanOnATie(t *testing.T) {
 	require.NoError(t, p.Verify())
 }
 
-func TestAnAlternativeKeepsOutOfClosedRegionsAndHoldsItsDrone(t *testing.T) {
+func TestAnAlternativeKeepsOutOfClosedRegionsAndOffOtherDrones(t *testing.T) {
 	p := newPool(t)
 	p.must(Done, "a", &Terms{Closures: []Closure{{geo.Always, geo.Forever, 1}}})
 	there := func(xM float64) geo.Volume { return disc(stripM+xM, 1000, 30, 0, hour) }
 	f := p.sight("b", p.fly("b", flight("f", pad(0, hour)).or(there(1000))), stripM+1000, 1000)
 	require.EqualValues(t, 1, f.Alternative)
 
-	rival := p.file("c", flight("rival", there(3000)))
-	away := flight("f", there(9000)).over(f)
-	p.must(WrongState, "b", away.or(there(8000)))
-	require.Equal(t, []*Entry{rival}, p.must(Refused, "b", away.or(there(1000), there(3000))).Conflicts)
-	require.EqualValues(t, 2, p.must(Done, "b", away.or(there(1000), there(3000)).or(there(1000), there(4000))).Entry.Alternative)
+	p.must(Done, "b", flight("f", there(9000)).over(f))
+	g := p.file("c", flight("g", there(1000)).or(there(3000)))
+	require.EqualValues(t, 1, g.Alternative, "the drone has not been seen to leave the first")
 }
 
 func TestAnAlternativeCanBeJudgedOutOfLine(t *testing.T) {
@@ -140,7 +138,7 @@ func TestAClearanceIsJudgedAsOfItsAnswer(t *testing.T) {
 	by := func(c *Commit, at int64) *Commit { return c.with(func(c *Commit) { c.AnswerBy = t0 + at }) }
 	next := p.file("b", by(flight("booked ahead", pad(20*second, 30*second)), 5*second))
 	after := flight("g", pad(30*second, minute))
-	p.must(Deferred, "c", by(after, 31*second))
+	p.must(Refused, "c", by(after, 31*second))
 	p.tick(16 * second)
 	p.file("c", by(flight("next door", padN(1, 20*second, minute)), 21*second))
 	require.Empty(t, p.Hazards(f.ID))
@@ -153,21 +151,24 @@ func TestAClearanceIsJudgedAsOfItsAnswer(t *testing.T) {
 
 func TestAFlightGivesBackOnlyWhatItHolds(t *testing.T) {
 	p := newPool(t)
-	f := p.fly("a", flight("f", padN(0, 0, minute), padN(1, 0, 2*minute), padN(20, minute, 4*minute)))
-	var sighted uint64
-	give := func(cuts ...Cut) *GiveBack {
-		return &GiveBack{ID: f.ID, IfMatch: f.Token, Sighted: sighted, Cuts: cuts}
-	}
-	p.must(WrongState, "a", give(Cut{}, Cut{}, Cut{}))
+	f := p.file("a", flight("f", padN(0, 0, minute), padN(1, 0, 2*minute), padN(20, minute, 4*minute)))
+	f = p.must(Done, "a", &Activate{ID: f.ID, PassKey: KeyOfPass(nil)}).Entry
 	p.tick(10 * second)
-	sighted = p.sight("a", f, 1100, 1000).Seen.Seq
-	p.must(Forbidden, "b", give(Cut{}, Cut{}, Cut{}))
-	p.must(Invalid, "a", give(Cut{}, Cut{}, Cut{Sooner: -1}))
-	p.must(Invalid, "a", give(Cut{}, Cut{}, Cut{2 * minute, minute}))
-	p.must(WrongState, "a", give(Cut{0, 55 * second}, Cut{0, 115 * second}, Cut{}))
-	e := p.must(Done, "a", give(Cut{0, 50 * second}, Cut{}, Cut{minute, minute})).Entry
+	give := func(party string, cuts ...Cut) *Entry {
+		c := p.givingBack(f, 1100)
+		c.Volumes = c.Volumes[:1]
+		c.Cuts, c.Through, c.Proof = cuts, c.Dated, ProvePass(nil, f.ID, party)
+		e := p.must(Done, party, c).Entry
+		p.tick(p.Now() - t0 + 1)
+		return e
+	}
+	require.Equal(t, f.Token, give("b", Cut{0, 50 * second}, Cut{}, Cut{}).Token, "a pass gives nothing back")
+	require.Equal(t, f.Token, give("a", Cut{}, Cut{}, Cut{Sooner: -1}).Token)
+	require.Equal(t, f.Token, give("a", Cut{}, Cut{}, Cut{2 * minute, minute}).Token)
+	stale := p.givingBack(f, 1100)
+	e := give("a", Cut{0, 50 * second}, Cut{}, Cut{minute, minute})
 	require.Equal(t, []geo.Volume{padN(0, 0, 10*second), padN(1, 0, 2*minute), padN(20, 2*minute, 3*minute)}, e.Plan.Volumes())
-	p.must(WrongToken, "a", give(Cut{}, Cut{}, Cut{}))
+	p.must(Behind, "a", stale)
 	p.file("b", flight("g", padN(0, 10*second, minute), padN(20, 3*minute, hour)))
 	require.NoError(t, p.Verify())
 }

@@ -37,6 +37,8 @@ type clock struct {
 	earliest int64
 	// steady is run time. It gains what earliest gains, up to longestStep, and at least leastRound in each round.
 	steady, steadyAtRound int64
+	// lent is what rounds have lately added to steady. Gains of earliest repay it, or run time would be a quarter fast.
+	lent int64
 	// wanted is the latest time that a majority's recent readings had reached, or zero.
 	wanted int64
 	// present is the middle of the recent readings, unless that is before earliest. It goes back only by over ClockLead.
@@ -103,6 +105,7 @@ func (c *clock) fields(k *codec) {
 			k.flag(&c.disputed)
 		} else {
 			number(k, &c.earliest)
+			number(k, &c.lent)
 		}
 		c.dating.fields(k)
 	}
@@ -185,7 +188,10 @@ func (s *state) endRound() {
 	if heard < members.Majority() {
 		return
 	}
-	s.clock.steady = max(s.clock.steady, s.clock.steadyAtRound+leastRound)
+	short := max(0, s.clock.steadyAtRound+leastRound-s.clock.steady)
+	if s.clock.steady += short; !s.before4.Load() {
+		s.clock.lent = min(s.clock.lent+short, longestStep/2)
+	}
 	s.clock.steadyAtRound = s.clock.steady
 	for _, a := range s.accounts {
 		a.watch.heard, a.watch.roundsLeft = false, max(0, a.watch.roundsLeft-1)

@@ -99,10 +99,6 @@ type Commit struct {
 	// ArchivedThrough is the Cursor of the last tombstone that the proposer's book has archived.
 	// If the index has forgotten later ones, the id may be a closed flight's, and the commit is Behind.
 	ArchivedThrough uint64
-	// LeavesDrone says that the plan does not hold the exact position behind the sighting whose Seq is Sighted.
-	// If the flight has another sighting, the commit is Behind.
-	LeavesDrone bool
-	Sighted     uint64
 	// Trial makes a commit that would be accepted Deferred instead. So it can be refused, but changes no entry.
 	Trial bool
 	// Authority names who publishes a restriction.
@@ -115,6 +111,9 @@ type Commit struct {
 	Standard *Standard
 
 	bill *Bill // see Bill.Cover
+	// These are read only from a log before format 4: see editions_replan.go.
+	leavesDrone bool
+	sighted     uint64
 }
 
 // Standard goes with a Commit whose version, key and scope the F3548 registry has
@@ -155,6 +154,8 @@ type Activate struct {
 	Trial bool
 	// PassHash lets any provider check the flight's pass, whatever becomes of its owner's keys.
 	PassHash PassHash
+	// PassKey is the same pass's: see pass.go.
+	PassKey PassKey
 	// Seal is the one that the pass was made with: see seal.go.
 	Seal uint64
 }

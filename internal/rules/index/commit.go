@@ -21,6 +21,8 @@ type filing struct {
 	// choice is set if there are alternatives. The survey is then that of the plan with this number.
 	choice      *choice
 	alternative int
+	// places is the test of drones' places, from the commit's turn on.
+	places *placeTest
 	// granted is the plan at the delay last found, and weight is its weight. barring lists the
 	// regions that are closed to it under the rules barredUnder.
 	granted     *shape
@@ -113,6 +115,18 @@ func (f *filing) consider(s *state, old *Entry, present int64) {
 	}
 }
 
+// meetPlaces follows consider. A survey needs to know of places only if it may find a later delay or another plan.
+func (f *filing) meetPlaces(s *state) {
+	f.places = s.placeTest(f.ID, f.survey.rivalry.flying, f.AnswerBy)
+	if f.choice != nil {
+		for _, o := range f.choice.options {
+			f.places.bar(o.survey)
+		}
+	} else if f.survey.window > f.survey.from {
+		f.places.bar(f.survey)
+	}
+}
+
 // derive works out what follows from the granted plan, unless it has already.
 func (f *filing) derive(r *rules) {
 	granted := f.granted
@@ -139,6 +153,7 @@ func (f *filing) conclude(s *state, old *Entry) *Verdict {
 		where = eitherLane
 	}
 	f.consider(s, old, s.present())
+	f.meetPlaces(s)
 	if f.choice != nil {
 		return f.concludeChoice(s)
 	}
@@ -171,6 +186,9 @@ func (f *filing) apply(s *state) *Verdict {
 	if v == nil {
 		v, deferred = f.weighUp(s, f.Standard == nil)
 	}
+	if f.places != nil {
+		s.draw(f.party, f.places.work-baseWork)
+	}
 	if f.Trial && v.Outcome == Done {
 		deferred = true
 	} else if v.Outcome != Costly {
@@ -195,7 +213,11 @@ func (f *filing) apply(s *state) *Verdict {
 	if over := s.accounts[f.party].afford(s.quotasAt(f.party, e.Priority), counted, e); over != nil {
 		return over.about(old.entry)
 	}
-	if e.isFlight() && e.State.Flying() && !s.former.Load() {
+	switch {
+	case !e.isFlight() || !e.State.Flying():
+	case !s.before4.Load():
+		return v.about(s.followNewPlan(old, e, f.granted))
+	case !s.former.Load():
 		return v.about(s.replan(old, e, f.granted))
 	}
 	// The new plan holds the drone, so the hazards that stood in for the old one can go.
@@ -239,6 +261,11 @@ func (f *filing) weighUp(s *state, needsKey bool) (v *Verdict, deferred bool) {
 			f.weight = weigh(f.granted.Plan)
 		}
 	}
+	places := f.places.against(f.survey.shape)
+	if places.crowded {
+		return tooManyPlaces(), false
+	}
+	v.Conflicts = places.joinedTo(v.Conflicts)
 	f.overlapped, v.Standing = entriesOf(hits), f.survey.standing(s, after)
 	for _, e := range f.overlapped {
 		if needsKey && !f.key[e.Token] || f.Standard != nil && f.Standard.Lacks != nil && f.Standard.Lacks(e) {
@@ -276,7 +303,7 @@ func (f *filing) entry(s *state, old *Entry) *Entry {
 	}
 	if old != nil {
 		e.Replaced, e.Custodian, e.CustodySince = old.Token, old.Custodian, old.CustodySince
-		e.PassHash, e.Seal, e.Seen = old.PassHash, old.Seal, old.Seen.offPad()
+		e.PassHash, e.PassKey, e.Seal, e.Seen = old.PassHash, old.PassKey, old.Seal, old.Seen.offPad()
 		if !s.former.Load() {
 			e.Notice = e.Notice.after(old.Notice)
 		}

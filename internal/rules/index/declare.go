@@ -26,6 +26,10 @@ func (c *Stray) prepare(s *state, party string) step {
 		if v := r.entry.checkWatcher(party); v != nil {
 			return v
 		}
+		settle := s.follow
+		if s.before4.Load() {
+			settle = s.settle
+		}
 		if !r.entry.underWay(s.mayBe(s.present()) + HazardLife) {
 			return because(WrongState, "the plan begins in over %d minutes, and the drone has not reported from the air: "+
 				"if it has taken off, report its position first", HazardLife/(60*second))
@@ -34,13 +38,13 @@ func (c *Stray) prepare(s *state, party string) step {
 		if v := publish(s, r.entry); v != nil {
 			return v
 		}
-		return &Verdict{Outcome: Done, Entry: s.settle(r, e, nil, why)}
+		return &Verdict{Outcome: Done, Entry: settle(r, e, nil, why)}
 	})
 }
 
 // prepareVolumes returns a step that makes c's volumes the sender's hazard for a flight, or else refuses them.
 func (c *Stray) prepareVolumes(s *state, party string) func(*state, *Entry) *Verdict {
-	sh, w := newShape(c.Plan), weigh(c.Plan)
+	sh, w, spaces := newShape(c.Plan), weigh(c.Plan), spacesOf(c.Plan)
 	near := byPlan(s.get(c.ID), func(flight *geo.Plan) bool { return c.staysNear(flight, false) })
 	return func(s *state, flight *Entry) *Verdict {
 		if v := c.checkVolumes(s, party, flight, near); v != nil {
@@ -52,6 +56,9 @@ func (c *Stray) prepareVolumes(s *state, party string) func(*state, *Entry) *Ver
 			Token: newToken(c.Nonce, s.seq), Plan: c.Plan, Flight: c.ID, StateSince: s.present(), weight: w,
 		}
 		_, hazard.Expires = c.Plan.Span()
+		if !s.before4.Load() {
+			hazard.Places = s.placesOver(c.Plan, spaces)
+		}
 		if v := owner.afford(s.rules.Load().quotas(party), old.entry, hazard); v != nil {
 			v.Reason += ": declare volumes with at most 128 vertices in all, which no quota refuses"
 			return v
@@ -156,20 +163,24 @@ func (c *Recover) prepare(s *state, party string) step {
 		case c.Basis < r.entry.alarmed:
 			return because(Superseded, "the flight has been found off nominal since")
 		}
+		if s.before4.Load() {
+			return s.recoverFormat3(r)
+		}
 		e, present := s.restated(r.entry, Activated), s.present()
-		if e.Seen != nil { // The operator's word is newer than the sighting.
-			seen := *e.Seen
+		if e.Places.Newest() != nil { // The operator's word is newer than the last report, but frees none of its places.
 			start, end := Unbroken(e.Plan, present)
-			seen.Until = end
-			if e.see(&seen); start > present+2*ClockLead || e.runsOut(present) {
-				return because(WrongState, "the plan holds no sky now, and the drone is still in the air: change the plan, or end the flight")
-			} else if start > present { // The present trails, so the plan may have begun.
-				return because(Deferred, "the plan is about to begin: try again in a moment")
+			if start > s.latestPossible()+2*ClockLead || end <= present {
+				return noSkyNow()
 			}
+			e.until, e.heard = end, s.runTime()
 		}
 		if r.entry.State == Activated && len(s.hazards[c.ID]) == 0 {
 			return &Verdict{Outcome: Repeated}
 		}
-		return &Verdict{Outcome: Done, Entry: s.settle(r, e, nil, byWord)}
+		return &Verdict{Outcome: Done, Entry: s.follow(r, e, nil, byWord)}
 	})
+}
+
+func noSkyNow() *Verdict {
+	return because(WrongState, "the plan holds no sky now, and the drone is still in the air: change the plan, or end the flight")
 }

@@ -35,12 +35,12 @@
 //  3. The provider pays the toll, or the verdict is TooFast.
 //  4. The sender must be a member, and the fence must let the command pass. That drops a
 //     delayed try whose retry has been answered (fence.go).
-//  5. A nearby drone that will be overdue by the time of the answer gets its hazard now
+//  5. A nearby standard intent that will be overdue by the time of the answer gets its hazard now
 //     (foresight.go). Then come the checks that need no search (commit_checks.go).
 //  6. The survey is compared with the plans that have come or gone since it was made
 //     (recent.go), or made again if that is not enough. A meter limits this work (budget.go).
-//  7. The commit is Refused if anything blocks the plan, if its key lacks the token of anything
-//     that it overlaps, or if it enters a closed region. It is Deferred while a higher priority
+//  7. The commit is Refused if an entry or a drone's place blocks the plan, if its key lacks the token of
+//     anything that it overlaps, or if it enters a closed region. It is Deferred while a higher priority
 //     has a claim on the place. Otherwise, if its provider is within its quotas, the entry is
 //     written with a new token (commit.go, state.go).
 //
@@ -61,8 +61,8 @@
 // # The rest
 //
 //   - After the clearance: lifecycle.go, custody.go, giveback.go, seal.go and expiry.go.
-//   - Drones in the air, and their hazards: aloft.go, then alarm.go, drawn.go, pads.go, replan.go,
-//     linger.go, declare.go and reach.go.
+//   - Drones in the air: place.go, then report.go, sight.go, place_blocks.go and pass.go.
+//   - Their states and hazards: aloft.go, then alarm.go, drawn.go, pads.go, declare.go, reach.go and redate.go.
 //   - A provider's limits: rate.go on writes, toll.go on the size of commands, budget.go on
 //     searches, and account.go and quota.go on what it holds.
 //   - The charter, closed regions, restrictions and ids: rules.go, departed.go, notice.go and deeds.go.

@@ -21,67 +21,101 @@ const (
 	ContingentRadiusM = 1500
 	// underPadM is how far below a drone that is under its pad's volume the hazard reaches.
 	underPadM = 40
+	// altitudeStepM is what reported heights are rounded to.
+	altitudeStepM = 10
+	// briefLife is how long the hazard of a brief excursion lasts. It is withdrawn or has grown well before that.
+	briefLife = 30 * second
 	// leastLife is what a hazard has left after any report: five minutes, and all that the present may trail by.
 	leastLife = HazardLife/2 + MaxForesight
 	// hazardWork is what publishing a hazard costs, in the units of expiryBudget.
 	hazardWork = 16
 )
 
-// drawHazard gives a flight the hazard that its sighting and its state call for. One that is there is moved only
-// once the drone has used a third to a half of its margin, since each new token disturbs the neighbours.
-func (s *state) drawHazard(e *Entry, why cause) {
+// drawHazard gives a flight the hazard that its places and its state call for. Unless it is drawn anew, one that is
+// there stays while it is near enough in space and time, since each new token disturbs the neighbours.
+func (s *state) drawHazard(e *Entry, anew bool) {
 	present, drawn := s.present(), s.indexHazard(e.ID).entry
-	var old geo.Volume
-	if drawn != nil {
-		old = drawn.Plan.Volume(0)
+	left := max(e.Places.lapse(), e.declaredUntil) - s.runTime()
+	if e.brief {
+		left = briefLife
 	}
-	declared, seen := why == byWord || why == byVolumes, e.Seen
-	switch {
-	case seen != nil:
-	case drawn != nil:
-		seen = new(rounded(old.Center, old.CeilingM-HazardAboveM))
-	default:
-		seen = e.expected(present)
+	volumes := e.hazardSpace(drawn, present)
+	for i := range volumes {
+		volumes[i].Start, volumes[i].End = present, s.latest()+left
 	}
-	v := cylinder(seen.Point(), float64(seen.AltitudeM), NonconformingRadiusM)
-	if e.State == Contingent {
-		v.RadiusM = ContingentRadiusM
+	if left <= 0 || drawn != nil && !anew && drawn.servesFor(e.State, volumes) {
+		return
 	}
-	// Whoever declares doubts where the drone is, and a contingent drone may only be passing over its pad.
-	atPad := seen.Pad != 0 && !declared && (e.State != Contingent || !isCylinder(old))
-	if atPad {
-		v = overPad(e.Plan, seen)
-	}
-	v.Start = present
-	if e.State == Activated {
-		v.Start = seen.Until
-	}
-	v.End = max(v.Start, seen.Dated, s.latest()) + HazardLife
-	if drawn != nil && !declared && old.End >= max(s.latest(), seen.Dated)+leastLife {
-		holds := seen.box().Grown(v.RadiusM/3).Meets(new(rounded(old.Center, 0)).box()) && math.Abs(old.CeilingM-v.CeilingM) < HazardAboveM/2
-		if atPad {
-			holds = old.Center == v.Center && slices.Equal(old.Polygon, v.Polygon) && old.CeilingM == v.CeilingM &&
-				(old.FloorM <= v.FloorM || old.FloorM <= float64(seen.AltitudeM-altitudeStepM))
-		}
-		outlasts := why == byReport && old.End > v.End+HazardLife // Wrong clocks dated it.
-		if holds && !outlasts && old.RadiusM == v.RadiusM && old.Start <= v.Start && drawn.State >= e.State {
-			return
-		} else if why == byIndex { // Nothing has been heard of the drone, so it is kept no longer.
-			v.End = old.End
-		}
-	}
-	if p, err := geo.NewPlan([]geo.Volume{v}); err == nil && withinReach(p.Box(0), e.Plan) {
+	if p, err := geo.NewPlan(volumes); err == nil {
 		s.publishHazard(e, p)
 	}
 }
 
-// expected guesses the place of a drone that has not reported from the air: its pad if it waited
-// there, and else the top of the volume that it should be in.
-func (e *Entry) expected(present int64) *Sighting {
-	begins, _ := e.Plan.Span()
-	if e.Waiting != nil && present < begins {
-		return e.Waiting.offPad()
+// hazardSpace returns the volumes of a flight's hazard, that of its newest place first. drawn may be nil.
+func (e *Entry) hazardSpace(drawn *Entry, present int64) (volumes []geo.Volume) {
+	radiusM, newest := float64(NonconformingRadiusM), e.Places.Newest()
+	if e.State == Contingent {
+		radiusM = ContingentRadiusM
 	}
+	round := func(at Fix) []geo.Volume { return []geo.Volume{cylinder(at.Point(), float64(at.AltitudeM), radiusM)} }
+	switch {
+	case newest != nil:
+	case !e.declared: // It has only what an upgrade kept of its holds.
+		return e.Places[0].Space.Volumes()
+	case drawn != nil && isCylinder(drawn.Plan.Volume(0)):
+		old := drawn.Plan.Volume(0)
+		return round(fixAt(old.Center, old.CeilingM-HazardAboveM, 1))
+	default:
+		return round(e.dueAt(present))
+	}
+	// Whoever declares doubts where the drone is, and a contingent drone may only be passing over its pad.
+	passesOver := e.State == Contingent && drawn != nil && isCylinder(drawn.Plan.Volume(0))
+	padWillDo := !e.declared && !passesOver
+	for _, p := range slices.Concat(Places{newest}, e.Places) {
+		space := round(p.Fix)
+		switch {
+		case p.Course == noCourse, p.Course == inPlan && newest.Course.Astray():
+			continue
+		case p.onPad && padWillDo, p.Course == nearPlan && e.brief:
+			space = p.Space.Volumes()
+		}
+		for _, v := range space {
+			if !slices.ContainsFunc(volumes, func(other geo.Volume) bool { return nearlyAlike(v, other) }) {
+				volumes = append(volumes, v)
+			}
+		}
+	}
+	return volumes
+}
+
+// servesFor reports whether a drawn hazard is near enough to some volumes, which all have the same times.
+func (e *Entry) servesFor(state State, volumes []geo.Volume) bool {
+	start, end := e.Plan.Span()
+	wanted := volumes[0]
+	switch {
+	case e.State < state, start > wanted.Start:
+		return false
+	case end < wanted.End-min(HazardLife-leastLife, (wanted.End-wanted.Start)/2):
+		return false
+	case end > wanted.End+HazardLife: // Wrong clocks dated it.
+		return false
+	}
+	return slices.EqualFunc(e.Plan.Volumes(), volumes, nearlyAlike)
+}
+
+// nearlyAlike reports whether two volumes are the same space, or are cylinders of which each holds a drone that the other was drawn for.
+func nearlyAlike(a, b geo.Volume) bool {
+	if a.RadiusM != b.RadiusM || !slices.Equal(a.Polygon, b.Polygon) {
+		return false
+	}
+	if isCylinder(a) && isCylinder(b) {
+		return geo.DistanceM(a.Center, b.Center) <= a.RadiusM/4 && math.Abs(a.CeilingM-b.CeilingM) <= driftHeightM
+	}
+	return a.Center == b.Center && a.FloorM == b.FloorM && a.CeilingM == b.CeilingM
+}
+
+// dueAt guesses where a drone is that has no place: at the top of the volume that it should be in.
+func (e *Entry) dueAt(present int64) Fix {
 	best, least := 0, geo.Forever
 	for i := range e.Plan.Len() {
 		start, end := e.Plan.Times(i)
@@ -89,24 +123,28 @@ func (e *Entry) expected(present int64) *Sighting {
 			best, least = i, off
 		}
 	}
-	const turn = 360 * stepsPerDegree
+	const steps = 10
+	const turn = 360 * fixSteps / steps
 	v, box := e.Plan.Volume(best), e.Plan.Box(best)
-	seen := rounded(v.Center, v.CeilingM)
+	at := fixAt(v.Center, v.CeilingM, steps)
 	if v.Polygon != nil {
-		seen.Lng = int((int64(int32(box.West+box.Width/2))*turn + 1<<31) >> 32)
-		seen.Lat = int(((int64(box.South)+int64(box.North))/2*turn + 1<<31) >> 32)
+		at.Lng = steps * int((int64(int32(box.West+box.Width/2))*turn+1<<31)>>32)
+		at.Lat = steps * int(((int64(box.South)+int64(box.North))/2*turn+1<<31)>>32)
 	}
-	return &seen
+	return at
 }
 
-// overPad returns the space of a hazard at a pad. It is the pad's own volume, and
+func roundedHeight(altitudeM float64) int {
+	return altitudeStepM * int(math.Round(altitudeM/altitudeStepM))
+}
+
+// overPad returns the space of a drone at a pad. It is the pad's own volume, and
 // reaches lower only for a drone that is at its floor or under it.
-func overPad(p *geo.Plan, seen *Sighting) geo.Volume {
-	v, altitudeM := p.Volume(seen.Pad-1), float64(seen.AltitudeM)
-	if altitudeM < v.FloorM+altitudeStepM {
-		v.FloorM = max(min(altitudeM, v.FloorM)-underPadM, geo.MinAltitudeM)
+func overPad(pad geo.Volume, altitudeM float64) geo.Volume {
+	if altitudeM < pad.FloorM+altitudeStepM {
+		pad.FloorM = max(min(altitudeM, pad.FloorM)-underPadM, geo.MinAltitudeM)
 	}
-	return v
+	return pad
 }
 
 // cylinder returns the space of a hazard anywhere else.
@@ -139,8 +177,4 @@ func (e *Entry) DeclaredVolumes() int {
 		return last
 	}
 	return last + 1
-}
-
-func (s *state) hasDeclaredVolumes(flight ID) bool {
-	return slices.ContainsFunc(s.hazards[flight], func(id ID) bool { return s.row(id).entry.DeclaredVolumes() > 0 })
 }

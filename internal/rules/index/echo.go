@@ -114,9 +114,6 @@ func (x *Index) Undoes(party string, command Command) Undoing {
 		refused = x.Echoed(party, Echo{scoped(party, c.ID), UndoesRefusal, echoActivate}) > 0
 	case *Recover: // It would withdraw the hazards of a later alarm.
 		refused = x.Echoed(party, Echo{scoped(party, c.ID), UndoesRefusal, echoRecover}) > 0
-	case *Sight: // So would a report with no time, from inside the plan.
-		e := x.Get(c.ID)
-		refused = c.Undated && c.Until != 0 && e != nil && e.State == Nonconforming
 	case *Close:
 		e := x.Get(c.ID) // An end may also have been sent before its flight went off nominal.
 		refused = c.IfMatch == (Token{}) && e != nil && (x.Withdrawn(party, c.ID) || e.State == Nonconforming || e.State == Contingent)

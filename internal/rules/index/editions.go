@@ -101,6 +101,7 @@ func (s *state) migrateTo(target edition) {
 		}
 		if format == 4 {
 			s.takeOverClock()
+			s.givePlaces()
 		}
 	}
 }

@@ -132,7 +132,7 @@ func (s *state) ringFormer(r row) {
 func (s *state) keepSkyFormer(e *Entry, from int64) {
 	v := cylinder(e.Seen.Point(), float64(e.Seen.AltitudeM), NonconformingRadiusM)
 	if e.Seen.Pad != 0 {
-		v = overPad(e.Plan, e.Seen)
+		v = e.Seen.overPad(e.Plan)
 	}
 	v.Start, v.End = from, max(from, s.present())+HazardLife
 	if p, err := geo.NewPlan([]geo.Volume{v}); err == nil && withinReach(p.Box(0), e.Plan) {

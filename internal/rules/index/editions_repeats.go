@@ -9,7 +9,8 @@ func (e *Entry) formerlyActivatedAsFiled() bool {
 
 // formerlyGivenBack reports whether an earlier release granted c, which e repeats, and its drone holds other times than that by now.
 func (c *Commit) formerlyGivenBack(e *Entry) bool {
-	if e.Source != FromFlight || e.PlannedOn != 0 || e.Seen == nil || int(e.Alternative) > len(c.Alternatives) {
+	reported := e.Seen != nil || len(e.Places) > 0
+	if e.Source != FromFlight || e.PlannedOn != 0 || !reported || int(e.Alternative) > len(c.Alternatives) {
 		return false
 	}
 	asked := c.Offered(int(e.Alternative)).Plan

@@ -23,8 +23,8 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[*Recover](), reflect.TypeFor[*Handoff](), reflect.TypeFor[*Terms](), reflect.TypeFor[*Clock](),
 	reflect.TypeFor[*Forget](), reflect.TypeFor[*Amend](), reflect.TypeFor[*Update](),
 	reflect.TypeFor[*Revoked](), reflect.TypeFor[*Presuming](), reflect.TypeFor[*formerSight](),
-	reflect.TypeFor[*Surveyed](), reflect.TypeFor[*GiveBack](), reflect.TypeFor[*Sight](),
-	reflect.TypeFor[*Reseal](), reflect.TypeFor[*Stage](), reflect.TypeFor[*Switch](),
+	reflect.TypeFor[*Surveyed](), reflect.TypeFor[*formerGiveBack](), reflect.TypeFor[*format3Sight](),
+	reflect.TypeFor[*Reseal](), reflect.TypeFor[*Stage](), reflect.TypeFor[*Switch](), reflect.TypeFor[*Sight](),
 }
 
 // Encode returns the bytes to propose. It does not change c.
@@ -80,8 +80,10 @@ func (c *Commit) fields(k *codec) {
 	if c.Notice != nil {
 		c.Import.fields(k)
 	}
+	if !k.legacy && k.before4 {
+		k.flag(&c.leavesDrone)
+	}
 	if !k.legacy {
-		k.flag(&c.LeavesDrone)
 		k.flag(&c.Trial)
 	}
 	k.key(&c.Key)
@@ -90,8 +92,10 @@ func (c *Commit) fields(k *codec) {
 		number(k, &c.AnswerBy)
 		c.alternativeFields(k)
 	}
+	if !k.former && k.before4 {
+		number(k, &c.sighted)
+	}
 	if !k.former {
-		number(k, &c.Sighted)
 		number(k, &c.Seal)
 	}
 }
@@ -109,6 +113,9 @@ func (c *Activate) fields(k *codec) {
 	}
 	if !k.former {
 		number(k, &c.Seal)
+	}
+	if !k.before4 {
+		k.array(c.PassKey[:])
 	}
 }
 
@@ -296,7 +303,9 @@ func (e *Entry) flyingFields(k *codec) {
 	k.flag(&e.Overdue)
 	enum(k, &e.Drawing, ByIndex)
 	k.array(e.PassHash[:])
-	if optional(k, &e.Seen) {
+	if !k.before4 {
+		k.array(e.PassKey[:])
+	} else if optional(k, &e.Seen) {
 		e.Seen.fields(k)
 	}
 	if !k.former {

@@ -146,7 +146,8 @@ const (
 	ByOperator Drawing = iota // all were declared
 	ByNode                    // by an earlier release: the last is round a reported position, and the rest were declared
 	ByIndex                   // it is round the drone: see drawn.go
-	// The rest are never published or stored: see linger.go.
+	// The rest are never published or stored. The first is a place as a refusal shows it, and the others are format 3's holds.
+	asPlace
 	heldBehind
 	heldAloft
 	heldWaiting
@@ -166,7 +167,7 @@ type Entry struct {
 	Undeclared bool
 	// Learned says that its Priority has since been read from its details: see learn.go.
 	Learned bool
-	// Overdue says that the index has published its hazard for the end of this plan, or for its next pause.
+	// Overdue says that the index has published a standard intent's hazard for the end of this plan.
 	Overdue bool
 	// Drawing is set only for a hazard.
 	Drawing Drawing
@@ -190,6 +191,8 @@ type Entry struct {
 	EndHash [32]byte
 	// PassHash is the hash of the pass with which positions are reported. Activation sets it.
 	PassHash PassHash
+	// PassKey lets a provider show that it has been given that pass. It is zero if an earlier release activated the flight.
+	PassKey PassKey
 	// Seal goes into the pass and the secret, so that they are this flight's alone. It is zero if an earlier release filed it.
 	// A hazard has its flight's, if it has that flight's EndHash.
 	Seal uint64
@@ -199,7 +202,7 @@ type Entry struct {
 	ActivatedWith Token
 	// GivenBack says that Plan is less than was granted.
 	GivenBack bool
-	// Seen is where the drone last was, or nil if it has never reported from the air.
+	// Seen is where the drone last was, in an entry from before format 4.
 	Seen *Sighting
 	Conduct
 	// Flight is the flight that a hazard is about.
@@ -234,3 +237,6 @@ type Entry struct {
 	// edition's switches are set if an earlier release wrote this version: see editions.go.
 	edition
 }
+
+// unlisted reports whether e is in the sky, but shows in no query.
+func (e *Entry) unlisted() bool { return e.Kind == claim || e.isHold() }

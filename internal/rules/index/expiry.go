@@ -66,7 +66,15 @@ const departedWait = 30 * 24 * 3600 * 1_000_000
 func (s *state) expire() {
 	settled := s.ringAlarms()
 	for work := 0; settled && work < expiryBudget && len(s.expiry) > 0 && s.expiry[0].at <= s.clock.now; {
-		work += entryWork + s.close(s.row(s.expiry[0].slot.entry.Load().ID), Ended).Plan.Len()
+		r := s.row(s.expiry[0].slot.entry.Load().ID)
+		work += entryWork + r.entry.Plan.Len()
+		if left := s.placesLeft(r.entry); left > 0 { // Pool time frees no place.
+			e := *r.entry
+			e.Expires = s.clock.now + max(left, second)
+			s.write(r, &e, nil)
+		} else {
+			s.close(r, Ended)
+		}
 	}
 	s.expireSheaves()
 	for id, a := range s.accounts {

@@ -5,8 +5,8 @@ import "github.com/airpact/airpact/internal/rules/geo"
 // The index's present trails true time: by a reading and a round as a rule, and by any
 // amount while the log stalls. So a clearance is never judged by the present alone. It
 // carries AnswerBy, the latest time at which its proposer will still give the answer, and
-// every drone whose plan pauses or ends by then holds its place against it. How long the command
-// takes to be ordered then makes no difference.
+// every standard intent in the air that ends by then keeps its last volumes against it. How long the
+// command takes to be ordered then makes no difference. A drone that reports has places instead: see place.go.
 //
 // The hazard is published early only for a drone whose place the plan may want, so a
 // slot that was booked after it is not flagged for nothing.
@@ -75,34 +75,16 @@ func (s *state) foresee(by, window int64, self ID, plans ...*geo.Plan) *Verdict 
 	return nil
 }
 
-// overdue returns when the hazard or hold that e is still to be given would start, or geo.Forever, and a box that holds it.
+// overdue returns when the hazard that a standard intent is still to be given would start, or geo.Forever, and a box that holds it.
 func (e *Entry) overdue() (from int64, place geo.Box) {
 	switch {
 	case e.Overdue:
-		return geo.Forever, place
 	case e.Source == FromStandard:
 		return e.Expires, e.Plan.BoxAround(0, e.Plan.Len()).Grown(HazardReachM)
-	case e.State != Activated:
-		return geo.Forever, place
-	case e.former:
-		_, from = e.Plan.Span()
-	default:
-		from = e.Seen.Until
+	case e.before4:
+		return e.overdueFormat3()
 	}
-	place = e.Seen.box().Grown(NonconformingRadiusM + 10)
-	if e.Seen.Pad != 0 {
-		place = e.Plan.Box(e.Seen.Pad - 1)
-	}
-	if e.Seen.In != 0 && (e.fliesOn() || len(e.Older) > 0) {
-		place = place.Union(e.Plan.Box(e.Seen.In - 1))
-	}
-	if !e.fliesOn() {
-		return from, place
-	}
-	if e.lingers {
-		return min(from, e.lingersUntil()), place
-	}
-	return e.leaves, place
+	return geo.Forever, place
 }
 
 func timeBehind() *Verdict {

@@ -6,113 +6,62 @@ import (
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
-// A flight in the air can give back what it no longer needs. Only times change, and only
+// A report can give back what its flight no longer needs. Only times change, and only
 // inward, so that needs no search and can conflict with nothing. Every volume stays in
 // the plan, and so its pads are still its pads.
-
-// GiveBack shortens the volumes of the owner's activated flight, and gives it a new token.
-type GiveBack struct {
-	ID ID
-	// IfMatch must be the present token.
-	IfMatch Token
-	// Sighted is the Seq of the sighting that the cuts follow from, which must be the present one.
-	Sighted uint64
-	// CustodySince must be the flight's. The sender has checked that the cuts undo no handoff up to then.
-	CustodySince int64
-	// Nonce goes into the new token. Encode draws one if it is zero.
-	Nonce [16]byte
-	// Cuts has one element for each volume.
-	Cuts []Cut
-}
 
 // Cut is how much later a volume starts, and how much sooner it ends. Some of it must be left.
 type Cut struct{ Later, Sooner int64 }
 
-func (c *GiveBack) fields(k *codec) {
-	k.array(c.ID[:])
-	k.array(c.IfMatch[:])
-	k.nonce(&c.Nonce)
-	if !k.former {
-		number(k, &c.Sighted)
-		number(k, &c.CustodySince)
-	}
-	list(k, &c.Cuts, geo.MaxVolumes, func(cut *Cut) {
+func (k *codec) cuts(v *[]Cut) {
+	list(k, v, geo.MaxVolumes, func(cut *Cut) {
 		number(k, &cut.Later)
 		number(k, &cut.Sooner)
 	})
 }
 
-// Shortened returns what the cuts leave of a plan, or nil if they do not fit it.
-func (c *GiveBack) Shortened(p *geo.Plan) *geo.Plan {
-	if sh := c.shorten(p); sh != nil {
-		return sh.Plan
+// Shortened returns what cuts leave of a plan, or nil if they do not fit it. There is one for each volume.
+func Shortened(p *geo.Plan, cuts []Cut) *geo.Plan {
+	outOfRange := func(cut Cut) bool { return min(cut.Later, cut.Sooner) < 0 || max(cut.Later, cut.Sooner) > lastTime }
+	if len(cuts) != p.Len() || slices.ContainsFunc(cuts, outOfRange) {
+		return nil
+	}
+	volumes := p.Volumes()
+	for i, cut := range cuts {
+		volumes[i].Start += cut.Later
+		volumes[i].End -= cut.Sooner
+	}
+	shorter, _ := geo.NewPlan(volumes)
+	return shorter
+}
+
+func shorten(p *geo.Plan, cuts []Cut) *shape {
+	if shorter := Shortened(p, cuts); shorter != nil {
+		return newShape(shorter)
 	}
 	return nil
 }
 
-// shorten returns nil if the cuts do not fit the plan.
-func (c *GiveBack) shorten(p *geo.Plan) *shape {
-	if len(c.Cuts) != p.Len() || slices.ContainsFunc(c.Cuts, func(cut Cut) bool {
-		return min(cut.Later, cut.Sooner) < 0 || max(cut.Later, cut.Sooner) > lastTime
-	}) {
-		return nil
-	}
-	volumes := p.Volumes()
-	for i, cut := range c.Cuts {
-		volumes[i].Start += cut.Later
-		volumes[i].End -= cut.Sooner
-	}
-	shorter, err := geo.NewPlan(volumes)
-	if err != nil {
-		return nil
-	}
-	return newShape(shorter)
+// mayBeCut reports whether a report from inside the plan may shorten it. Each place that the report leaves
+// may stand for a later one. And the operator's word outweighs a report that may have been made before it.
+func (e *Entry) mayBeCut(left Places, dated int64) bool {
+	return len(left) == 0 && e.State == Activated && surelyAfter(dated, max(e.changedAt, e.declaredAt))
 }
 
-func (c *GiveBack) prepare(s *state, party string) step {
-	shortened := byPlan(s.get(c.ID), c.shorten)
-	return on(c.ID, func(s *state, r row) *Verdict {
-		old := r.entry
-		switch {
-		case old.Owner != party || !old.isFlight():
-			return notYours()
-		case old.Token != c.IfMatch:
-			return wrongToken()
-		case old.State != Activated || old.Seen == nil || old.Overdue:
-			return because(WrongState, "only a drone that is in the air, and keeps to its plan, can give some back")
-		case old.Seen.Seq != c.Sighted:
-			return because(WrongState, "the drone has reported since")
-		case old.Seen.In == 0 && !s.former.Load(): // The cuts could hide which volume is to be held behind it.
-			return because(WrongState, "the drone has not reported from inside this plan")
-		case old.CustodySince != c.CustodySince && !s.former.Load():
-			return because(WrongState, "custody has passed since")
-		}
-		if v := s.spend(party); v != nil {
-			return v
-		}
-		if !s.former.Load() && s.claimed(old) {
-			return because(WrongState, "a higher priority has a claim on the plan, so its token must stay for now")
-		}
-		sh := shortened(old)
-		if sh == nil {
-			return because(Invalid, "the cuts do not fit the plan")
-		}
-		// Its alarm must still be ahead, or the drone's sky would have a gap.
-		_, end := sh.Plan.Span()
-		if !s.former.Load() {
-			_, end = Unbroken(sh.Plan, min(old.Seen.Dated, s.present()))
-		}
-		if end <= s.present()+OverdueLead || !(Alternative{Plan: sh.Plan}).holdsDrone(old, s.present()) {
-			return leavesDrone()
-		}
-		e := *old
-		e.Plan, e.weight, e.Token = sh.Plan, weigh(sh.Plan), newToken(c.Nonce, s.seq)
-		if !s.former.Load() {
-			e.GivenBack = true
-			return &Verdict{Outcome: Done, Entry: s.retime(r, &e, sh)}
-		}
-		e.Expires = s.expiryOf(&e)
-		s.write(r, &e, sh)
-		return &Verdict{Outcome: Done, Entry: &e}
-	})
+// mayGiveBack spends one of the provider's writes if it says yes. e has the places that the report leaves.
+func (c *Sight) mayGiveBack(s *state, party string, e *Entry) bool {
+	switch {
+	case party != e.Owner, c.Course != inPlan, !e.mayBeCut(e.Places, c.Dated):
+		return false
+	case e.CustodySince != c.CustodySince: // The cuts might send custody backwards.
+		return false
+	}
+	return s.spend(party) == nil && !s.claimed(e) // A higher priority's claim needs the token to stay.
+}
+
+// giveBack gives e a shortened plan, if there is one, and a new token.
+func (c *Sight) giveBack(s *state, e *Entry, sh *shape) {
+	if sh != nil {
+		e.Plan, e.weight, e.Token, e.GivenBack = sh.Plan, weigh(sh.Plan), newToken(c.Nonce, s.seq), true
+	}
 }

@@ -80,10 +80,15 @@ func TestAnOldSecretEndsNothingEvenAtTheFlightsOwnProvider(t *testing.T) {
 }
 
 // halfway returns a drone in the air, the request that filed it, and one that gives back half of its time.
-func (p pool) halfway() (*Entry, *Commit, *GiveBack) {
+func (p pool) halfway() (*Entry, *Commit, *Sight) {
 	c := flight("f", pad(0, hour)).with(func(c *Commit) { c.Fingerprint = Fingerprint{1} })
-	f := p.sight("a", p.fly("a", c), 1000, 1000)
-	return f, c, &GiveBack{ID: f.ID, IfMatch: f.Token, Sighted: f.Seen.Seq, Cuts: []Cut{{Sooner: 30 * minute}}}
+	f := p.fly("a", c)
+	return f, c, p.givingBack(f, 1000, Cut{Sooner: 30 * minute})
+}
+
+func (p pool) givingBack(f *Entry, xM float64, cuts ...Cut) *Sight {
+	c, _ := p.Judge(p.Get(f.ID), Report{Point: at(xM, 1000), AltitudeM: 50, Time: p.Present(), GivesBack: true, Cuts: cuts})
+	return c
 }
 
 func TestThePlanThatWasGivenBackIsNoRepeat(t *testing.T) {
@@ -99,11 +104,12 @@ func TestThePlanThatWasGivenBackIsNoRepeat(t *testing.T) {
 
 func TestAChangeThatHasGivenBackIsRepeatedByTheTokenThatItReplaced(t *testing.T) {
 	p := newPool(t)
-	f, c, give := p.halfway()
+	f, c, _ := p.halfway()
 	change := c.over(f).with(func(c *Commit) { c.Fingerprint[0]++ })
-	f = p.sight("a", p.must(Done, "a", change).Entry, 1000, 1000)
-	give.IfMatch, give.Sighted = f.Token, f.Seen.Seq
-	f = p.must(Done, "a", give).Entry
+	p.must(Done, "a", change)
+	p.tick(7 * second)
+	f = p.must(Done, "a", p.givingBack(f, 1000, Cut{Sooner: 30 * minute})).Entry
+	require.True(t, f.GivenBack)
 	p.reload()
 	require.Equal(t, f.Token, p.must(Repeated, "a", change).Entry.Token)
 	p.must(WrongToken, "a", change.with(func(c *Commit) { c.Fingerprint[0]++ }))
@@ -114,16 +120,18 @@ func TestNothingIsGivenBackUnderAClaim(t *testing.T) {
 	f, _, give := p.halfway()
 	urgent := flight("urgent", pad(minute, 2*minute)).priority(1)
 	p.must(Refused, "b", urgent)
-	p.must(WrongState, "a", give)
+	require.Equal(t, f.Token, p.must(Done, "a", give).Entry.Token)
 	p.file("b", urgent.key(f))
-	p.must(Done, "a", give)
+	p.tick(10 * second)
+	require.NotEqual(t, f.Token, p.must(Done, "a", p.givingBack(f, 1000, give.Cuts...)).Entry.Token)
 }
 
 func TestNothingIsGivenBackAcrossAHandoff(t *testing.T) {
 	p := newPool(t)
-	f := p.sight("b", p.fly("b", flight("f", pad(0, hour))), 1000, 1000)
+	f := p.fly("b", flight("f", pad(0, hour)))
+	give := p.givingBack(f, 1000, Cut{Sooner: minute})
 	p.must(Done, "a", &Handoff{ID: f.ID})
-	p.must(WrongState, "b", &GiveBack{ID: f.ID, IfMatch: f.Token, Sighted: f.Seen.Seq, Cuts: []Cut{{Sooner: minute}}})
+	require.Equal(t, f.Token, p.must(Done, "b", give).Entry.Token)
 }
 
 func TestAFlightAboveALoweredPriorityMayStillShrink(t *testing.T) {
@@ -168,11 +176,10 @@ func TestWhatV040GrantedIsRepeatedAfterAnUpgrade(t *testing.T) {
 	}
 	whole, filed, _ := fly(1000)
 	halved, _, f := fly(9000)
-	former("a", &GiveBack{ID: f.ID, IfMatch: f.Token, Sighted: f.Seen.Seq, Cuts: []Cut{{Sooner: 30 * minute}}})
+	former("a", &formerGiveBack{ID: f.ID, IfMatch: f.Token, Sighted: f.Seen.Seq, Cuts: []Cut{{Sooner: 30 * minute}}})
 	p.reload()
 
 	p.must(Repeated, "a", &Activate{ID: filed.ID, IfMatch: filed.Token})
 	p.must(Repeated, "a", whole)
-	halved.Sighted = p.Get(f.ID).Seen.Seq
 	require.Equal(t, halved.Plan.Volumes(), p.must(Done, "a", halved).Entry.Plan.Volumes())
 }

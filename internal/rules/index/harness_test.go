@@ -2,7 +2,6 @@ package index
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -100,7 +99,7 @@ func (c *Commit) priority(p int) *Commit  { return c.with(func(c *Commit) { c.Pr
 func (c *Commit) window(us int64) *Commit { return c.with(func(c *Commit) { c.Window = us }) }
 
 func (c *Commit) over(e *Entry) *Commit {
-	return c.with(func(c *Commit) { c.IfMatch, c.Sighted = e.Token, cmp.Or(e.Seen, new(Sighting)).Seq })
+	return c.with(func(c *Commit) { c.IfMatch = e.Token })
 }
 
 func (c *Commit) key(entries ...*Entry) *Commit {

@@ -91,6 +91,9 @@ func (x *Index) read(party string, p *Prepared) {
 	if _, activates := c.(*Activate); activates {
 		p.bill.usual += baseWork
 	}
+	if _, reports := c.(*Sight); reports {
+		p.bill.usual += sightWork
+	}
 	p.bill.Cover(c)
 	p.writtenIn, _ = editionOf(p.data[0])
 	x.prepare(party, c, p)

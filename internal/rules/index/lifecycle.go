@@ -3,7 +3,7 @@ package index
 import "github.com/airpact/airpact/internal/rules/geo"
 
 // This file judges the commands that follow a clearance: Activate and Close. Those for a flight
-// in the air are in aloft.go and declare.go.
+// in the air are in sight.go and declare.go.
 
 // on makes a step out of a rule about one existing entry.
 func on(id ID, rule func(*state, row) *Verdict) step {
@@ -55,8 +55,13 @@ func (c *Activate) prepare(s *state, party string) step {
 			v.Reason = "the flight is flagged: move it, or wait for the conflict to go"
 			return v
 		}
-		if holds := survey.holdsAgainstActivation(s, c.AnswerBy); len(holds) > 0 {
-			v.Outcome, v.Conflicts, v.Flags, v.Reason = Refused, holds, holds, notSeenToLeave
+		test := s.placeTest(c.ID, nil, c.AnswerBy)
+		places := test.against(survey.shape)
+		s.draw(party, test.work-baseWork)
+		if places.crowded {
+			return tooManyPlaces()
+		} else if drones := places.joinedTo(survey.holdsAgainstActivation(s, c.AnswerBy)); len(drones) > 0 {
+			v.Outcome, v.Conflicts, v.Flags, v.Reason = Refused, drones, drones, notSeenToLeave
 			return v
 		} else if deferred || c.Trial {
 			return deferral()
@@ -65,7 +70,7 @@ func (c *Activate) prepare(s *state, party string) step {
 		if !s.former.Load() {
 			e.ActivatedWith = e.Token
 		}
-		e.Token, e.Replaced, e.PassHash = newToken(c.Nonce, s.seq), Token{}, c.PassHash
+		e.Token, e.Replaced, e.PassHash, e.PassKey = newToken(c.Nonce, s.seq), Token{}, c.PassHash, c.PassKey
 		s.write(r, e, nil)
 		return v.about(e)
 	})

@@ -52,9 +52,9 @@ func (m model) overlapping(id ID, p *geo.Plan, keep func(*Entry) bool) []*Entry 
 }
 
 // blockers are what a plan that keeps no overlap must avoid.
-func (m model) blockers(in pool, c *Commit, p *geo.Plan) []*Entry {
+func (m model) blockers(c *Commit, p *geo.Plan) []*Entry {
 	return m.overlapping(c.ID, p, func(e *Entry) bool {
-		return (e.Kind != Reservation || e.Priority >= c.Priority) && !m.passes(in, c, p, e)
+		return e.Kind != Reservation || e.Priority >= c.Priority
 	})
 }
 
@@ -90,23 +90,20 @@ func bruteKeeps(old, next, other *geo.Plan) bool {
 }
 
 // conflicts are the blockers of a plan, less those that it may keep.
-func (m model) conflicts(in pool, c *Commit, p *geo.Plan, now int64) []*Entry {
+func (m model) conflicts(in pool, c *Commit, p *geo.Plan) []*Entry {
 	old := m[c.ID]
-	return slices.DeleteFunc(m.blockers(in, c, p), func(e *Entry) bool {
-		mayKeep := old != nil && old.Kind == Reservation && (e.Drawing > ByIndex || old.State != Accepted && (e.Kind != Reservation || e.Priority > c.Priority))
-		next := p
-		if e.Drawing == heldWaiting && in.Get(c.ID).underWay(in.Present()) {
-			next = plan(slices.DeleteFunc(p.Volumes(), func(v geo.Volume) bool { return isOnPad(old.Plan, p, v, e.Plan, now) })...)
-		}
-		return m.displaced(e, c.Priority, p, now) || mayKeep && bruteKeeps(old.Plan, next, e.Plan)
-	})
+	return m.withDrones(in, c.ID, p, slices.DeleteFunc(m.blockers(c, p), func(e *Entry) bool {
+		mayKeep := old != nil && old.Kind == Reservation && old.State != Accepted && (e.Kind != Reservation || e.Priority > c.Priority)
+		return mayKeep && bruteKeeps(old.Plan, p, e.Plan)
+	}))
 }
 
-// expect tries every delay that puts the start of a volume at the end of another, or at the start of one that it has,
-// or that makes it just overlap one that it outranks. It returns the plan that would be granted too.
+// expect tries every delay that puts the start of a volume at the end of another, and the least that drones allow.
+// It returns the plan that would be granted too.
 func (m model) expect(p pool, party string, c *Commit) (*Verdict, *geo.Plan) {
-	now, window, tries := p.Now(), c.Window, []int64{0}
-	if p.Get(c.ID).underWay(p.Present()) { // Observers are not told of sightings.
+	now, window, least := p.Now(), c.Window, m.leastDelay(p, c)
+	tries := []int64{least}
+	if p.Get(c.ID).underWay(p.Present()) { // Observers are not told of places.
 		window = 0
 	}
 	for _, e := range m {
@@ -114,12 +111,6 @@ func (m model) expect(p pool, party string, c *Commit) (*Verdict, *geo.Plan) {
 			for i := range c.Plan.Len() {
 				if start, _ := c.Plan.Times(i); theirs.End > start && theirs.End-start <= window {
 					tries = append(tries, theirs.End-start)
-				}
-				if start, _ := c.Plan.Times(i); e.ID == c.ID && theirs.Start > start && theirs.Start-start <= window {
-					tries = append(tries, theirs.Start-start)
-				}
-				if _, end := c.Plan.Times(i); e.Priority < c.Priority && theirs.Start >= end && theirs.Start-end < window {
-					tries = append(tries, theirs.Start-end+1)
 				}
 			}
 		}
@@ -131,28 +122,25 @@ func (m model) expect(p pool, party string, c *Commit) (*Verdict, *geo.Plan) {
 			break
 		}
 		rest := withoutPast(c.Plan.Shift(delay), now)
-		if !slices.ContainsFunc(m.blockers(p, c, rest), func(e *Entry) bool {
-			old := m[c.ID]
-			mayKeep := old != nil && old.Kind == Reservation && e.Drawing > ByIndex
-			return !m.displaced(e, c.Priority, rest, now) && (!mayKeep || !bruteKeeps(old.Plan, rest, e.Plan))
-		}) {
+		if least <= delay && delay <= window && len(m.blockers(c, rest)) == 0 {
 			v.Delay, v.WindowFull = delay, false
 			break
 		}
 	}
 	whole := c.Plan.Shift(v.Delay)
 	granted := whole
-	if _, end := whole.Span(); end > now && (len(m.conflicts(p, c, whole, now)) > 0 || len(closedTo(p, party, c, whole, geo.Always)) > 0) {
+	published := slices.DeleteFunc(m.conflicts(p, c, whole), (*Entry).unlisted)
+	if _, end := whole.Span(); end > now && (len(published) > 0 || len(closedTo(p, party, c, whole, geo.Always)) > 0) {
 		granted = withoutPast(whole, now)
 	}
-	v.Conflicts, v.ClosedRegions = m.conflicts(p, c, granted, now), closedTo(p, party, c, whole, now)
+	v.Conflicts, v.ClosedRegions = m.conflicts(p, c, granted), closedTo(p, party, c, whole, now)
 	v.WindowFull = v.WindowFull && len(v.Conflicts) > 0
-	v.Missed = m.overlapping(c.ID, granted, func(e *Entry) bool { return e.Drawing <= ByIndex && !slices.Contains(c.Key, e.Token) })
+	v.Missed = m.overlapping(c.ID, granted, func(e *Entry) bool { return !slices.Contains(c.Key, e.Token) })
 	return v, granted
 }
 
 func (m model) checkCommit(t require.TestingT, p pool, party string, c *Commit) {
-	want, granted := m.withHolds(t, p).expect(p, party, c)
+	want, granted := m.expect(p, party, c)
 	dry := p.Check(party, c)
 	got := p.send(party, c)
 	if !slices.Contains([]Outcome{Created, Done, Refused, Deferred}, got.Outcome) {
@@ -206,7 +194,7 @@ func TestAgainstBruteForce(t *testing.T) {
 				m.checkCommit(t, p, party, commit)
 			} else if _, ok := c.(*Activate); ok {
 				if v := p.send(party, c); v.Outcome == Done || v.Outcome == Refused {
-					m.withHolds(t, p).checkActivation(t, p, v)
+					m.checkActivation(t, p, v)
 				}
 			} else {
 				p.send(party, c)

@@ -51,60 +51,22 @@ func findPad(p *geo.Plan, wanted func(i int, takeOff bool) bool) int {
 	return 0
 }
 
+// mayBePad reports whether a volume of a flight's plan can be a pad. The first of a plan that was changed in the air is not.
+func (e *Entry) mayBePad(i int) bool {
+	if e.beginsAloft && geo.SameOutline(e.Plan, i, e.Plan, firstVolume(e.Plan)) {
+		return false
+	}
+	return mayCopy(e.Plan, []int{i})
+}
+
+// PadAt returns one more than the number of the flight's pad that a position is in or under, or zero.
+func (e *Entry) PadAt(at geo.LngLat, altitudeM float64) int {
+	return findPad(e.Plan, func(i int, _ bool) bool { return e.mayBePad(i) && inOrUnder(e.Plan, i, at, altitudeM) })
+}
+
 func inOrUnder(p *geo.Plan, i int, at geo.LngLat, altitudeM float64) bool {
 	floorM, ceilingM := p.Altitudes(i)
 	return altitudeM < ceilingM && altitudeM >= floorM-HazardBelowM && p.OutlineHolds(i, at)
-}
-
-// PadAt returns one more than the number of the pad that a position is in or under, or zero.
-func PadAt(p *geo.Plan, at geo.LngLat, altitudeM float64) int {
-	return findPad(p, func(i int, _ bool) bool { return inOrUnder(p, i, at, altitudeM) })
-}
-
-// AtFirstPad reports whether a position is in or under the pad from which a plan begins.
-func AtFirstPad(p *geo.Plan, at geo.LngLat, altitudeM float64) bool {
-	return findPad(p, func(i int, takeOff bool) bool { return takeOff && inOrUnder(p, i, at, altitudeM) }) != 0
-}
-
-// mayBeParked reports whether a height is near enough to the floor of the pad from which a plan begins to be that of the ground.
-func mayBeParked(p *geo.Plan, altitudeM float64) bool {
-	return findPad(p, func(i int, takeOff bool) bool {
-		floorM, _ := p.Altitudes(i)
-		return takeOff && altitudeM > floorM+parkedM
-	}) == 0
-}
-
-// keepsPad reports whether a new plan begins on the same outline as the old, and at a height if that did.
-func keepsPad(old, next *geo.Plan, altitudeM float64) bool {
-	beginsAtHeight := func(p *geo.Plan) bool {
-		return findPad(p, func(i int, takeOff bool) bool {
-			floorM, ceilingM := p.Altitudes(i)
-			return takeOff && floorM <= altitudeM && altitudeM <= ceilingM
-		}) != 0
-	}
-	return geo.SameOutline(old, firstVolume(old), next, firstVolume(next)) && (beginsAtHeight(next) || !beginsAtHeight(old))
-}
-
-// hasLeftPad reports whether a plan's first volume is over at a time, and none that is stacked on it has a height then.
-func hasLeftPad(p *geo.Plan, altitudeM float64, when int64) bool {
-	first := firstVolume(p)
-	return p.Extent(first).End <= when && lastToEnd(p, func(i int) bool {
-		floorM, ceilingM := p.Altitudes(i)
-		return runsAt(p, i, when) && floorM <= altitudeM && altitudeM <= ceilingM && geo.SameOutline(p, i, p, first)
-	}) == 0
-}
-
-// samePad returns the pad of next that is the same space as a pad of old, or zero.
-func samePad(old *geo.Plan, pad int, next *geo.Plan) int {
-	if pad == 0 {
-		return 0
-	}
-	return findPad(next, func(i int, _ bool) bool { return sameSpace(old, pad-1, next, i) })
-}
-
-func sameSpace(a *geo.Plan, i int, b *geo.Plan, j int) bool {
-	v, w := a.Extent(i), b.Extent(j)
-	return v.FloorM == w.FloorM && v.CeilingM == w.CeilingM && geo.SameOutline(a, i, b, j)
 }
 
 // Unbroken returns the first stretch of a plan's time that ends after from, or else its last. A plan pauses between two stretches.

@@ -25,10 +25,12 @@ func ReachM(while int64) float64 {
 	return float64(min(nearReachM+topSpeed*(max(0, while)/second), HazardReachM))
 }
 
-// whereabouts returns a box that held the drone, and when. Without a sighting, it
+// whereabouts returns a box that held the drone, and when. Without a report, it
 // is that of the volumes which the drone should have been in.
 func (e *Entry) whereabouts(present int64) (box geo.Box, since int64) {
-	if e.Seen != nil {
+	if newest := e.Places.Newest(); newest != nil { // Later reports from near by were not logged.
+		return newest.box().Grown(driftShare * NonconformingRadiusM), min(newest.Dated, present)
+	} else if e.Seen != nil {
 		return e.Seen.box(), e.Seen.Time
 	}
 	since = present

@@ -36,17 +36,17 @@ func result[T any](r *Reader, value T) (T, error) {
 }
 
 // Check judges a reservation's plan as a Commit from party would be judged now,
-// with a whole key, and changes nothing. The outcome is Done, Refused, WrongState,
-// Invalid or Forbidden. Only Priority, the plans, Window and LeavesDrone are used, and ID
+// with a whole key, and changes nothing. The outcome is Done, Refused,
+// Invalid or Forbidden. Only Priority, the plans, Window and AnswerBy are used, and ID
 // if it is party's, so that a flight does not conflict with its own plan.
 func (r *Reader) Check(party string, c *Commit) (*Verdict, error) {
 	s, present := r.s, r.s.shownPresent.Load()
 	id, old := s.own(party, c.ID)
-	dry := &Commit{ID: id, Priority: c.Priority, Plan: c.Plan, Alternatives: c.Alternatives, Window: c.Window, LeavesDrone: c.LeavesDrone}
+	dry := &Commit{ID: id, Priority: c.Priority, Plan: c.Plan, Alternatives: c.Alternatives, Window: c.Window, AnswerBy: c.AnswerBy}
 	if v := dry.checkPlan(); v != nil {
 		return v, nil
 	}
-	if v := cmp.Or(dry.checkRights(s, party, old), dry.checkTimes(s.shownNow.Load(), present), dry.checkHoldsDrone(old, present)); v != nil {
+	if v := cmp.Or(dry.checkRights(s, party, old), dry.checkTimes(s.shownNow.Load(), present)); v != nil {
 		return v, nil
 	}
 	return result(r, r.judge(&filing{Commit: dry, party: party}, old, present).about(old))
@@ -56,6 +56,7 @@ func (r *Reader) Check(party string, c *Commit) (*Verdict, error) {
 func (r *Reader) judge(f *filing, old *Entry, present int64) *Verdict {
 	s := r.s
 	f.consider(s, old, present)
+	f.meetPlaces(s)
 	if f.choice == nil {
 		f.survey.read(s, r.meter)
 	} else {
@@ -90,9 +91,11 @@ func (r *Reader) EarliestDelay(party string, c *Commit) (int64, bool) {
 	v.lastMove = s.sky.lastMove.Load()
 	q := s.searcher()
 	defer q.release()
-	least := geo.Forever
+	least, places := geo.Forever, s.placeTest(id, v.rivalry.flying, c.AnswerBy)
 	for _, v.asked = range c.Plans() {
-		v.from, v.window = 0, min(least-1, longestWindow(v.asked))
+		v.from, v.window, v.first = 0, min(least-1, longestWindow(v.asked)), nil
+		places.bar(v)
+		v.s = s
 		if delay, found := v.sweep(q); found && delay < least {
 			least = delay
 		}

@@ -45,7 +45,8 @@ func (s *state) hear(party string, c *Clock) {
 		agreed = t.wanted // A new pool has nothing to free.
 	}
 	if gain := max(measured, agreed) - t.earliest; gain > 0 {
-		t.earliest, t.steady = t.earliest+gain, t.steady+min(gain, longestStep)
+		repaid := min(gain, t.lent)
+		t.earliest, t.steady, t.lent = t.earliest+gain, t.steady+min(gain-repaid, longestStep), t.lent-repaid
 	}
 	t.now = max(t.now, min(t.earliest, t.wanted))
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/rules/charter"
 )
 
@@ -57,20 +56,7 @@ func TestADroneThatReportedInALeapKeepsItsPlaceOnceTimeIsSetBack(t *testing.T) {
 	require.True(t, s.guards(f, 1000, 1000))
 }
 
-func TestAPadThatWasChangedInALeapIsNotHeldUntilTheFalseDate(t *testing.T) {
-	s := newSeats(t)
-	s.leap(hour, func() {
-		f := s.fly("a", flight("f", pad(2*hour, 3*hour)))
-		s.must(Done, "a", reportOf(f, 1000, 1000, 1, s.Present()-t0))
-		s.must(Done, "a", flight("f", disc(3000, 1000, 30, 2*hour, 3*hour)).over(f))
-	})
-	s.run(5 * minute)
-	require.True(t, s.refusesAt(1000, 1000))
-	s.run(2 * minute)
-	require.False(t, s.refusesAt(1000, 1000))
-}
-
-func TestKnownIssueAHazardThatWasDeclaredInALeapStaysThere(t *testing.T) {
+func TestAHazardThatWasDeclaredInALeapComesBackWithTheTime(t *testing.T) {
 	s := newSeats(t)
 	f := s.fly("a", flight("f", pad(0, 3*hour)))
 	declare := func() {
@@ -79,7 +65,9 @@ func TestKnownIssueAHazardThatWasDeclaredInALeapStaysThere(t *testing.T) {
 		require.True(t, s.refusesAt(1400, 1000))
 	}
 	s.leap(hour, declare)
-	kept := s.refusesAt(1400, 1000)
-	declare() // The manual advises this.
-	known.Issue(t, kept, "a rival was cleared into a contingent flight's declared volume once time was set back")
+	require.True(t, s.refusesAt(1400, 1000) && s.guards(f, 1400, 1000))
+	s.run(8 * minute)
+	require.False(t, s.hasDeclared(f), "it must not last until the false date")
 }
+
+func (p pool) hasDeclared(f *Entry) bool { return p.state.Load().hasDeclaredVolumes(f.ID) }

@@ -19,6 +19,7 @@ type Resealed struct {
 	Was, Seal uint64
 	EndHash   [32]byte
 	PassHash  PassHash
+	PassKey   PassKey
 }
 
 func (c *Reseal) fields(k *codec) {
@@ -32,6 +33,9 @@ func (c *Reseal) fields(k *codec) {
 		number(k, &f.Seal)
 		k.array(f.EndHash[:])
 		k.array(f.PassHash[:])
+		if !k.before4 {
+			k.array(f.PassKey[:])
+		}
 	})
 }
 
@@ -51,7 +55,7 @@ func (c *Reseal) prepare(_ *state, party string) step {
 			}
 			e.Seal, e.EndHash = f.Seal, f.EndHash
 			if e.State.Flying() {
-				e.PassHash = f.PassHash
+				e.PassHash, e.PassKey = f.PassHash, f.PassKey
 			}
 			s.swap(s.entries, r, &e, nil, s.cursor)
 		}

@@ -1,7 +1,6 @@
 package index
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,10 +31,10 @@ func TestReportsHaveOneEffectInEveryOrder(t *testing.T) {
 		newest := -1
 		for _, n := range order {
 			newest = max(newest, n)
-			v := p.send("a", reportOf(f, places[n], 5000, 50, int64(n)*10*second))
+			v := p.send("a", p.reportOf(f, places[n], 5000, 50, int64(n)*10*second))
 			require.True(t, v.Outcome.OK())
 			f = v.Entry
-			require.Equal(t, t0+int64(newest)*10*second, f.Seen.Dated)
+			require.Equal(t, t0+int64(newest)*10*second, f.Places.Newest().Dated)
 			p.reload()
 		}
 		require.Equal(t, newest == 3, f.State == Nonconforming, order)
@@ -51,9 +50,9 @@ func TestReportsHaveOneEffectInEveryOrder(t *testing.T) {
 func TestOfTwoReportsWithOneTimeTheAlarmStands(t *testing.T) {
 	p := newPool(t)
 	f := p.fly("a", flight("f", survey3km(0, hour)))
-	p.must(Done, "a", reportOf(f, 5000, 5000, 50, 0))
-	p.must(Done, "a", reportOf(f, 7000, 5000, 50, 0))
-	require.Equal(t, Nonconforming, p.must(Done, "a", reportOf(f, 5000, 5000, 50, 0)).Entry.State)
+	p.must(Done, "a", p.reportOf(f, 5000, 5000, 50, 0))
+	p.must(Done, "a", p.reportOf(f, 7000, 5000, 50, 0))
+	require.Equal(t, Nonconforming, p.must(Done, "a", p.reportOf(f, 5000, 5000, 50, 0)).Entry.State)
 	require.True(t, p.guards(f, 7000, 5000))
 }
 
@@ -61,55 +60,12 @@ func TestAReportFromTheFutureShutsOutNoOther(t *testing.T) {
 	p := newPool(t)
 	f := p.fly("a", flight("f", disc(30_000, 5000, 1500, 0, 2*hour)))
 	p.must(Done, "b", &Handoff{ID: f.ID})
-	p.must(Invalid, "b", reportOf(f, 30_000, 5000, 50, hour))
+	p.must(Invalid, "b", p.reportOf(f, 30_000, 5000, 50, hour))
+	p.tick(second)
 	p.send("b", &Clock{Now: t0 + hour})
-	p.must(Done, "b", reportOf(f, 30_000, 5000, 50, hour))
-	p.must(Done, "a", reportOf(f, 32_000, 5000, 50, 0))
+	p.must(Done, "b", p.reportOf(f, 30_000, 5000, 50, hour))
+	p.must(Done, "a", p.reportOf(f, 32_000, 5000, 50, 0))
 	require.True(t, p.guards(f, 32_000, 5000))
-}
-
-func TestAnUndatedReportOrARecoveryFromBeforeAnAlarmIsSuperseded(t *testing.T) {
-	p := newPool(t)
-	f := p.fly("a", flight("f", survey3km(0, hour)))
-	undated := func(xM float64, basis uint64, dated int64) Outcome {
-		c := reportOf(f, xM, 5000, 50, dated)
-		c.Undated, c.Basis = true, basis
-		return p.send("a", c).Outcome
-	}
-	before := p.Seq()
-	require.Equal(t, Done, undated(7000, before, 2*second))
-	require.Equal(t, Superseded, undated(5000, before, 3*second))
-	require.Equal(t, Superseded, p.send("a", &Recover{ID: f.ID, Basis: before}).Outcome)
-	require.True(t, p.guards(f, 7000, 5000))
-	require.Equal(t, Done, undated(5000, p.Seq(), 0), "a node with a slower clock has dated the next")
-	require.Empty(t, p.Hazards(f.ID))
-
-	before = p.Seq()
-	p.tick(10 * second)
-	p.must(Done, "a", &Stray{ID: f.ID, State: Nonconforming})
-	require.Equal(t, Superseded, undated(5000, before, 10*second))
-	require.Equal(t, Nonconforming, p.must(Done, "a", reportOf(f, 5000, 5000, 50, 9*second)).Entry.State)
-	require.Equal(t, Activated, p.must(Done, "a", reportOf(f, 5000, 5000, 50, 11*second)).Entry.State)
-}
-
-func TestAReportAndAPlanCannotPassEachOther(t *testing.T) {
-	p := newPool(t)
-	f := p.sight("a", p.fly("a", flight("f", survey3km(0, hour))), 5000, 5000)
-	narrower := flight("f", disc(5000, 5000, 20, 0, hour))
-	moved := p.sight("a", f, 5040, 5000)
-	p.must(Behind, "a", narrower.over(f))
-	p.must(WrongState, "a", &GiveBack{ID: f.ID, IfMatch: f.Token, Sighted: f.Seen.Seq, Cuts: []Cut{{Sooner: minute}}})
-
-	// The next report waits, so that the plan gets its turn.
-	p.must(Deferred, "a", reportOf(f, 5080, 5000, 50, 0))
-	p.reload()
-	changed := p.must(Done, "a", flight("f", disc(5000, 5000, 60, 0, hour)).over(moved)).Entry
-	p.must(Behind, "a", reportOf(f, 5080, 5000, 50, 0))
-	require.Equal(t, Nonconforming, p.sight("a", changed, 5080, 5000).State)
-
-	p.must(Behind, "a", narrower.over(changed))
-	p.tick(claimLife)
-	p.sight("a", changed, 5000, 5000)
 }
 
 func TestAReportLeavesWhatWasDeclared(t *testing.T) {
@@ -119,7 +75,7 @@ func TestAReportLeavesWhatWasDeclared(t *testing.T) {
 		p.must(Done, "b", &Handoff{ID: f.ID})
 		p.sight("a", f, 32_000, 5000)
 		p.must(Done, "b", stray(f, state, disc(33_800, 5000, 50, 0, minute)))
-		p.tick(second)
+		p.tick(20 * second)
 		require.Equal(t, state, p.sight("a", f, 29_000, 5000).State)
 		require.True(t, p.guards(f, 33_800, 5000) && p.guards(f, 29_000, 5000))
 		require.False(t, p.guards(f, 32_000, 5000))
@@ -152,7 +108,7 @@ func TestNobodyIsClearedBehindADroneThatHasNotBeenSeenToLeave(t *testing.T) {
 			p.tick(20 * second)
 			p.reload()
 			p.file("b", at("further back", 3400, 20*second))
-			p.file("b", at("later", 5020, 80*second))
+			p.file("b", at("later", 5020, 95*second))
 			for _, priority := range []int{0, 1} {
 				now, cursor := at("now", 5022, 20*second).priority(priority), p.Cursor()
 				conflicts := p.must(Refused, "b", now).Conflicts
@@ -182,33 +138,17 @@ func TestADroneThatLingersAndFallsSilentGetsItsWholeHazard(t *testing.T) {
 	require.True(t, p.guards(f, 5400, 5000))
 }
 
-func TestTheIndexSeesAnEarlyTakeOff(t *testing.T) {
-	for name, c := range map[string]struct {
-		xM, altitudeM float64
-		want          State
-	}{"wobbles": {1020, 19, Activated}, "climbs": {1000, 21, Nonconforming}, "crosses a wide pad": {1300, 5, Nonconforming}} {
-		p := newPool(t)
-		f := p.fly("a", flight("f", disc(1000, 1000, 400, hour, 2*hour)))
-		for now := range int64(3) {
-			p.tick(now * LinkLife)
-			require.Nil(t, p.must(Done, "a", reportOf(f, 1000, 1000, float64(5+now), now*LinkLife)).Entry.Seen)
-		}
-		p.reload()
-		require.Equal(t, c.want, p.must(Done, "a", reportOf(f, c.xM, 1000, c.altitudeM, 2*LinkLife+1)).Entry.State, name)
-		require.Equal(t, c.want == Nonconforming, p.guards(f, c.xM, 1000), name)
-	}
-}
-
 func TestOnlyASmallFirstOrLastVolumeIsAPad(t *testing.T) {
 	var corridor []geo.Volume
 	for i := range 9 {
 		corridor = append(corridor, disc(float64(300*i), 0, 200, 0, minute))
 	}
-	for xM, want := range map[float64]int{0: 1, 1200: 0, 2400: 9} {
-		require.Equal(t, want, PadAt(plan(corridor...), at(xM, 0), 50))
-		require.Equal(t, want == 1, AtFirstPad(plan(corridor...), at(xM, 0), 50))
+	p := newPool(t)
+	f, wide := p.fly("a", flight("f", corridor...)), p.fly("a", flight("wide", survey3km(0, minute)))
+	for xM, want := range map[float64]bool{0: true, 1200: false, 2400: true} {
+		require.Equal(t, want, p.reportOf(f, xM, 0, 50, 0).OnPad)
 	}
-	require.False(t, AtFirstPad(plan(survey3km(0, minute)), at(5000, 5000), 50))
+	require.False(t, p.reportOf(wide, 5000, 5000, 50, 0).OnPad)
 }
 
 func TestALatePadKeepsItsNeighboursOpenThroughAChangeOfPlan(t *testing.T) {
@@ -278,7 +218,7 @@ func TestADroneThatStrayedBeforeV040RecoversByItsReports(t *testing.T) {
 		hazard := cylinder(at(7000, 5000), 50, radiusM)
 		hazard.Start, hazard.End = t0, t0+HazardLife
 		legacy("a", stray(f, Nonconforming, hazard))
-		p.tick(second)
+		p.tick(10 * second)
 		require.Equal(t, want, p.sight("a", f, 5000, 5000).State)
 		require.Equal(t, want == Nonconforming, p.guards(f, 7000, 5000), "only declared volumes stay")
 	}
@@ -314,37 +254,46 @@ func TestADroneInTheAirKeepsItsSkyThroughAnUpgrade(t *testing.T) {
 	p.reload()
 	require.True(t, p.guards(paused, 5000, 5000))
 	require.True(t, p.guards(strayed, 27_000, 5000) && p.guards(strayed, 25_000, 5000), "either may be the newer")
-	p.must(Repeated, "a", reportOf(strayed, 25_000, 5000, 50, -second))
-	require.Equal(t, Nonconforming, p.must(Done, "a", reportOf(strayed, 25_000, 5000, 50, second)).Entry.State, "it is older than the alarm")
-	p.tick(LinkLife + 2*second)
+	p.must(Done, "a", p.reportOf(strayed, 25_000, 5000, 50, -second))
+	require.Equal(t, Nonconforming, p.must(Done, "a", p.reportOf(strayed, 25_000, 5000, 50, second)).Entry.State, "it is older than the alarm")
+	p.tick(LinkLife + 4*second)
 	require.True(t, p.guards(silent, 15_000, 5000))
 	require.Equal(t, Contingent, p.Get(strayed.ID).State)
 	require.True(t, p.guards(strayed, 27_000, 5000))
 	require.NoError(t, p.Verify())
 }
 
-func TestRacingFirstReportsHideNoTakeOff(t *testing.T) {
-	heights := []float64{5, 15, 25, 60}
-	for _, order := range [][]int{{0, 3}, {3, 0}, {1, 0, 2}, {1, 0, 1}} {
-		p := newPool(t)
-		f := p.fly("a", flight("f", pad(hour, 2*hour)))
-		p.tick(5 * second)
-		for _, n := range order {
-			require.True(t, p.send("a", reportOf(f, 1000, 1000, heights[n], int64(n)*second)).Outcome.OK())
-			p.reload()
-		}
-		require.Equal(t, slices.Max(order) > 1, p.guards(f, 1000, 1000), order)
-	}
-}
-
 func TestAProvidersFastClockShutsOutNoTrueReport(t *testing.T) {
 	for _, fast := range []int64{30 * second, 10 * minute} {
 		p := newPool(t)
 		f := p.fly("a", flight("f", survey3km(0, hour)))
+		p.tick(second)
 		p.send("a", &Clock{Now: t0 + fast})
-		p.must(Done, "a", reportOf(f, 5000, 5000, 50, fast))
-		require.Equal(t, t0+fast, p.must(Done, "a", reportOf(f, 5100, 5000, 50, fast-second)).Entry.Seen.Dated)
-		p.must(Done, "a", reportOf(f, 7000, 5000, 50, 0))
+		p.must(Done, "a", p.reportOf(f, 5000, 5000, 50, fast))
+		require.Equal(t, t0+fast, p.must(Done, "a", p.reportOf(f, 5100, 5000, 50, fast-second)).Entry.Places.Newest().Dated)
+		p.must(Done, "a", p.reportOf(f, 7000, 5000, 50, 0))
 		require.True(t, p.guards(f, 7000, 5000))
+	}
+}
+
+func TestARecoveryFromBeforeAnAlarmIsSuperseded(t *testing.T) {
+	p := newPool(t)
+	f := p.fly("a", flight("f", survey3km(0, hour)))
+	before := p.Seq()
+	p.sight("a", f, 7000, 5000)
+	require.Equal(t, Superseded, p.send("a", &Recover{ID: f.ID, Basis: before}).Outcome)
+	require.True(t, p.guards(f, 7000, 5000))
+}
+
+func TestOnlyAReportThatIsSurelyLaterLiftsADeclaration(t *testing.T) {
+	p := newPool(t)
+	f := p.fly("a", flight("f", survey3km(0, hour)))
+	p.tick(10 * second)
+	p.must(Done, "a", &Stray{ID: f.ID, State: Nonconforming})
+	p.tick(17 * second)
+	for dated, want := range []State{9: Nonconforming, 15: Nonconforming, 17: Activated} {
+		if want != Accepted {
+			require.Equal(t, want, p.must(Done, "a", p.reportOf(f, 5000, 5000, 50, int64(dated)*second)).Entry.State, dated)
+		}
 	}
 }

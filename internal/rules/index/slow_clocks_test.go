@@ -26,25 +26,23 @@ func afterAnOutage(t *testing.T, slow, down []string) (*seats, int64) {
 func TestADroneKeepsItsSkyWhileSlowClocksHoldThePresentBack(t *testing.T) {
 	for name, c := range map[string]struct {
 		slow, down []string
-		flagged    bool // Two clocks that run are right.
 	}{
-		"two of five":  {slow: []string{"d", "e"}, flagged: true},
-		"one of three": {slow: []string{"c"}, down: []string{"d", "e"}, flagged: true},
+		"two of five":  {slow: []string{"d", "e"}},
+		"one of three": {slow: []string{"c"}, down: []string{"d", "e"}},
 		"two of three": {slow: []string{"a", "c"}, down: []string{"d", "e"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, now := afterAnOutage(t, c.slow, c.down)
 			f := s.fly("a", flight("f", disc(1000, 1000, 30, now-minute, now+hour)))
-			s.must(Done, "a", reportOf(f, 2000, 1000, 50, s.Present()-t0))
+			s.must(Done, "a", s.reportOf(f, 2000, 1000, 50, s.Present()-t0))
 			onto := flight("g", disc(2000, 1000, 5, now, now+minute)).with(func(c *Commit) { c.AnswerBy = s.Present() + AnswerTime })
-			want := map[bool]Outcome{true: Refused, false: Deferred}[c.flagged]
-			require.Equal(t, want, s.send("b", s.fresh(onto)).Outcome)
+			s.must(Refused, "b", onto)
 			require.NotEmpty(t, s.TimeAlarm())
 			s.file("b", flight("beside", disc(2000, 5000, 5, now, now+minute), disc(6000, 1000, 5, now, now+minute)))
 
 			hovering := s.fly("a", flight("h", disc(9000, 1000, 30, now+minute, now+hour)))
-			s.must(Done, "a", reportOf(hovering, 9000, 1000, 50, s.Present()-t0))
-			s.must(want, "b", s.fresh(flight("i", disc(9000, 1000, 5, now, now+30*second))))
+			s.must(Done, "a", s.reportOf(hovering, 9000, 1000, 50, s.Present()-t0))
+			s.must(Refused, "b", s.fresh(flight("i", disc(9000, 1000, 5, now, now+30*second))))
 		})
 	}
 }
@@ -59,7 +57,7 @@ func TestTwoSlowClocksOfFourAreNoMajority(t *testing.T) {
 	s.run(5 * second)
 	now := s.truth - t0
 	f := s.fly("a", flight("f", disc(1000, 1000, 30, now-minute, now+hour)))
-	s.must(Done, "a", reportOf(f, 2000, 1000, 50, s.Present()-t0))
+	s.must(Done, "a", s.reportOf(f, 2000, 1000, 50, s.Present()-t0))
 	s.must(Refused, "b", s.fresh(flight("g", disc(2000, 1000, 5, now, now+minute))))
 	require.NotEmpty(t, s.TimeAlarm())
 }
@@ -71,30 +69,29 @@ func TestAClockThatIsSecondsFastKeepsOnlyPlansThatFollowAHoldClosely(t *testing.
 	s.stop("d", "e")
 	s.run(5 * second)
 	f := s.fly("a", flight("f", pad(2*minute, 15*minute)))
-	s.must(Done, "a", reportOf(f, 1000, 1000, 1, s.Present()-t0))
+	s.must(Done, "a", s.reportOf(f, 1000, 1000, 1, s.Present()-t0))
 	next := flight("g", pad(minute, 3*minute)).with(func(c *Commit) { c.Window = hour })
 	s.must(Created, "b", s.fresh(next))
 }
 
-func TestCorrectingTwoSlowClocksOfFiveFreesNoHeldPlace(t *testing.T) {
+func TestCorrectingSlowClocksFreesNoPlace(t *testing.T) {
 	s, now := afterAnOutage(t, []string{"d", "e"}, nil)
 	f := s.fly("a", flight("f", disc(9000, 1000, 30, now+hour, now+2*hour)))
-	s.must(Done, "a", reportOf(f, 9000, 1000, 50, s.Present()-t0))
+	s.must(Done, "a", s.reportOf(f, 9000, 1000, 50, s.Present()-t0))
 	s.skew(0, "d", "e")
 	s.run(5 * second)
 	s.requireOnTime()
-	got := s.send("b", s.fresh(flight("g", disc(9000, 1000, 5, now+10*second, now+minute)))).Outcome
-	require.Equal(t, Refused, got)
+	s.must(Refused, "b", flight("g", disc(9000, 1000, 5, now+10*second, now+minute)))
 }
 
-func TestAFastClockThatOthersContradictKeepsNoPlanWaiting(t *testing.T) {
+func TestAFastClockThatOthersContradictKeepsNoOtherProvidersPlanWaiting(t *testing.T) {
 	s := newSeats(t)
 	s.skew(hour, "b")
 	s.start("b")
 	s.run(5 * second)
 	f := s.fly("a", flight("f", disc(1000, 1000, 30, 0, hour)))
-	s.must(Done, "a", reportOf(f, 2000, 1000, 50, s.Present()-t0))
-	s.file("b", flight("g", disc(2000, 1000, 5, 20*minute, 30*minute)).with(func(c *Commit) { c.AnswerBy = s.truth + hour }))
+	s.must(Done, "a", s.reportOf(f, 2000, 1000, 50, s.Present()-t0))
+	s.file("c", flight("g", disc(2000, 1000, 5, 20*minute, 30*minute)).with(func(c *Commit) { c.AnswerBy = s.truth + AnswerTime }))
 }
 
 func TestAHazardThatFastClocksLengthenedShrinksAtTheNextReport(t *testing.T) {
@@ -104,12 +101,12 @@ func TestAHazardThatFastClocksLengthenedShrinksAtTheNextReport(t *testing.T) {
 	s.stop("c")
 	s.run(5 * second)
 	f := s.fly("d", flight("f", disc(1000, 1000, 30, 0, hour)))
-	s.must(Done, "d", reportOf(f, 2000, 1000, 50, s.Present()-t0))
+	s.must(Done, "d", s.reportOf(f, 2000, 1000, 50, s.Present()-t0))
 	later := flight("g", disc(2000, 1000, 5, 8*hour, 9*hour))
 	s.must(Refused, "e", s.fresh(later))
 	s.skew(0, "a", "b")
 	s.run(second)
-	s.must(Done, "d", reportOf(f, 2000, 1000, 50, s.Present()-t0))
+	s.must(Done, "d", s.reportOf(f, 2000, 1000, 50, s.Present()-t0))
 	s.file("e", later)
 }
 
@@ -124,7 +121,7 @@ func TestTwoSlowClocksAfterAnOutageDoNotHoldThePresentBack(t *testing.T) {
 		s, now := afterAnOutage(t, c.slow, c.down)
 		s.requirePresent()
 		f := s.fly("a", flight("f", disc(1000, 1000, 700, now-minute, now+hour)))
-		require.Equal(t, Activated, s.must(Done, "a", reportOf(f, 1000, 1000, 50, now)).Entry.State)
+		require.Equal(t, Activated, s.must(Done, "a", s.reportOf(f, 1000, 1000, 50, now)).Entry.State)
 	}
 }
 

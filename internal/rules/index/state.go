@@ -28,8 +28,9 @@ type state struct {
 	sheaves *table      // by Sheaf.place
 	expiry  expiry
 	alarms  alarms
+	timers  alarms
 	solids  []solid                     // the least lately used first
-	holds   map[ID][len(holdKinds)]hold // by flight
+	holds   map[ID][len(holdKinds)]hold // by flight, while format 3's log is replayed
 	deeded  map[ID]*account             // who has the deed to an id
 	// admissions pairs each reservation that a restriction admits with that restriction.
 	admissions *btree.BTreeG[admission]
@@ -48,7 +49,8 @@ type state struct {
 	shownEarliest                     atomic.Int64
 	shownGap, shownLatest, shownDoubt atomic.Int64
 
-	sky sky
+	sky    sky
+	places placeIndex
 	// surveyed is told when a ticket's survey is done, and queues lets each provider have one made at a time.
 	surveyed *atomic.Pointer[func(*Surveyed)]
 	queues   byProvider[turn]
@@ -115,7 +117,8 @@ func newState() *state {
 	byID := func(a, b row) bool { return idLess(a.id, b.id) }
 	return &state{
 		entries: btree.NewBTreeGOptions(byID, options), claims: btree.NewBTreeGOptions(byID, options),
-		hazards: map[ID][]ID{}, accounts: map[string]*account{}, alarms: newAlarms(), deeded: map[ID]*account{},
+		hazards: map[ID][]ID{}, accounts: map[string]*account{}, alarms: newAlarms((*Entry).alarm), timers: newAlarms((*Entry).timer),
+		places: placeIndex{handles: map[*Place]space.Handle{}}, deeded: map[ID]*account{},
 		holds: map[ID][len(holdKinds)]hold{}, admissions: btree.NewBTreeGOptions(admission.less, options),
 		sheaves: btree.NewBTreeGOptions(byID, options), sets: map[string]sets{},
 		standIns: btree.NewBTreeGOptions(standIn.less, options),
@@ -131,6 +134,7 @@ func (s *state) publish() {
 	s.shownDoubt.Store(s.clock.utmost - s.present())
 	s.shownSteady.Store(s.clock.steady)
 	s.shownGap.Store(cmp.Or(s.clock.wanted, s.clock.now) - s.clock.now)
+	s.places.shownLatest.Store(s.latestPossible())
 	s.shownFloor.Store(s.fence.floor)
 	s.shownSeq.Store(s.seq)
 }
@@ -173,7 +177,7 @@ func (s *state) write(old row, e *Entry, sh *shape) {
 	s.inherit(e, old.entry)
 	change, kept := Change{Position: s.position().next(e, s.legacy.Load()), Old: old.entry, New: e}, e
 	if e.State.Closed() {
-		change.New, change.Closed = nil, e
+		change.New, change.Closed, e.Places = nil, e, nil
 		if e.Kind != Reservation || e.Source != FromFlight || s.former.Load() && s.rules.Load().members[e.Owner] == nil {
 			kept = nil
 		}
@@ -222,6 +226,8 @@ func (s *state) swap(t *table, old row, e *Entry, sh *shape, cursor uint64) {
 	}
 	s.alarms.replace(old.entry, e)
 	s.mu.Unlock()
+	s.timers.replace(old.entry, e)
+	s.places.replace(old.entry, e)
 	s.expiry.replace(old, next)
 	if leaving != nil {
 		s.forgetSolids(leaving.plan)
@@ -231,7 +237,7 @@ func (s *state) swap(t *table, old row, e *Entry, sh *shape, cursor uint64) {
 	}
 	s.sky.queue(arriving, leaving)
 	s.tellTickets(old.entry, e, arrival{arriving, sh})
-	if t == s.entries {
+	if t == s.entries && old.entry.mayHaveHolds(s) {
 		s.rehold(next.id, e, sh != nil)
 	}
 }
@@ -276,7 +282,7 @@ func (s *state) restated(e *Entry, to State) *Entry {
 	return &next
 }
 
-// expiryOf keeps a late drone's flight open for as long as it has a hazard, or an older report is held.
+// expiryOf keeps a late drone's flight open for as long as it has a hazard.
 func (s *state) expiryOf(e *Entry) int64 {
 	_, end := e.Plan.Span()
 	end = max(end, e.heldUntil())

@@ -84,6 +84,8 @@ type survey struct {
 	keeper *keeper
 	// skip is how far past from the pad is known to be blocked. The ordered step sets it: see solid.go.
 	skip int64
+	// barred is the delay below which drones' places block the plan: see placeTest.bar.
+	barred int64
 }
 
 // hit is an entry that a plan overlaps.
@@ -239,7 +241,7 @@ func (v *survey) read(s *state, m *geo.Meter) *survey {
 
 // blocked errs towards yes for a survey with no window, which does not know what is past.
 func (v *survey) blocked(hits []hit) bool {
-	return slices.ContainsFunc(hits, func(h hit) bool {
+	return v.delay < v.barred || slices.ContainsFunc(hits, func(h hit) bool {
 		e := h.slot.entry.Load()
 		passed := e.isHold() && h.keeping.keptAfter(v.past()) || v.window > v.from && v.displaces(e, v.past())
 		return h.until > v.past() && v.rivalry.blocks(e) && !passed

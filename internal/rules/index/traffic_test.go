@@ -66,6 +66,7 @@ func (g *traffic) commit(party string, id ID, old *Entry) *Commit {
 	if old != nil && old.State.Flying() && old.Plan.Len() < 20 && r.IntN(2) == 0 { // It keeps most of its plan.
 		c.Plan = plan(append(old.Plan.Volumes(), g.volume())[r.IntN(2):]...)
 	}
+	c.Trial = g.sent%11 == 0
 	if r.IntN(6) > 0 {
 		c.Key = g.Key(c)
 	}
@@ -85,12 +86,7 @@ func (g *traffic) next() (party string, c Command) {
 		c = g.commit(party, id, old)
 	case n < 51 && old != nil:
 		v := old.Plan.Volume(0)
-		sight := &Sight{ID: id, Token: old.Token, Sighting: Sighted(old.Plan, append(v.Polygon, v.Center)[0], v.FloorM, g.Now()-r.Int64N(minute))}
-		sight.Until, sight.Early = v.End*int64(id[1]%2), id[2]%2 == 0
-		if id[3]%4 > 0 && sight.Until != 0 { // It is inside a plan that may go on.
-			_, sight.Until = old.Plan.Span()
-			sight.In = int(id[4] % 2)
-		}
+		sight, _ := g.Judge(old, Report{Point: append(v.Polygon, v.Center)[0], AltitudeM: v.FloorM, Time: g.Now() - r.Int64N(minute), OnGround: id[1]%8 == 0})
 		c = sight
 	case n < 62:
 		c = &Activate{ID: id, Nonce: [16]byte{1}}

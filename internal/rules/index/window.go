@@ -95,7 +95,7 @@ func (v *survey) sweep(q *searcher) (delay int64, found bool) {
 	stretch := min(shortest(v.asked), MaxWindow)
 	portion, lead, closer := stretch, 0, 0
 	v.swept.solidTo = v.from
-	for from := v.skipSolid(v.from); from <= v.window && !v.meter.Over(); from, stretch = v.skipSolid(v.swept.to), 4*stretch {
+	for from := v.skipSolid(max(v.from, v.barred)); from <= v.window && !v.meter.Over(); from, stretch = v.skipSolid(v.swept.to), 4*stretch {
 		v.swept.to = min(from+stretch, v.window+1)
 		gaps, left := v.cut(q, lead, []delays{{from, v.swept.to}}), int64(0)
 		if lead == 0 && from == v.swept.solidTo {

@@ -166,7 +166,7 @@ func TestPositionsAndThePass(t *testing.T) {
 	pool := providertest.New(t, providertest.Options{})
 	alpha, bravo, ctx := serve(t, pool, "alpha-1"), serve(t, pool, "bravo-1"), t.Context()
 	aloft := pad(0)
-	aloft.Start = departure.Add(-2 * time.Hour)
+	aloft.Start = time.Now().Add(-time.Minute)
 	file(t, alpha.operator, "f", plan(aloft))
 	flight, err := alpha.operator.Activate(ctx, "f")
 	require.NoError(t, err)

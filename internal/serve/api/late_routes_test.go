@@ -105,12 +105,12 @@ func thenContingent(lost func(*client.Flight) try) lateOrder {
 	}
 }
 
-// thenStrays is the order in which an undated report from inside a plan is lost, and the drone then reports from outside it.
+// thenStrays is the order in which a report from inside a plan is lost, and the drone then reports from outside it.
 func thenStrays(report func(*client.Flight, any) try) lateOrder {
 	return func(t *testing.T, c *client.Client, lose func(try)) {
 		flight := takeOff(t, c)
-		lose(report(flight, map[string]any{"point": pad(0).Circle.Center, "altitude_m": 220}))
-		require.NoError(t, report(flight, map[string]any{"point": pad(5).Circle.Center, "altitude_m": 220})(t.Context(), c))
+		lose(report(flight, map[string]any{"point": pad(0).Circle.Center, "altitude_m": 220, "time": time.Now()}))
+		require.NoError(t, report(flight, map[string]any{"point": pad(5).Circle.Center, "altitude_m": 220, "time": time.Now()})(t.Context(), c))
 	}
 }
 

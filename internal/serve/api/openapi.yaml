@@ -45,8 +45,8 @@ paths:
       summary: File a flight, or change its plan
       description: |
         A change needs `If-Match`: without it the answer is 428, and with an old token 412.
-        An activated flight whose plan has begun is never delayed. Once its drone has reported, a plan
-        that does not hold the last position from now on is 409 `leaves_drone`. A plan that conflicts
+        An activated flight whose plan has begun is never delayed. A new plan need not hold its drone,
+        whose place stays blocked until it reports from later. A plan that conflicts
         only in the past is granted with that part cut off.
         Repeating the latest successful request answers 200 and changes nothing. A closed flight answers 410.
       parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats", $ref: "#/components/parameters/ifMatch", $ref: "#/components/parameters/refusalPage", $ref: "#/components/parameters/assurance"]
@@ -117,8 +117,9 @@ paths:
       summary: Report a position to the home provider
       parameters: [$ref: "#/components/parameters/basis", $ref: "#/components/parameters/call", $ref: "#/components/parameters/repeats"]
       description: |
-        From its first report in the air, a drone keeps its sky until its flight is ended. The flight
-        becomes nonconforming, with a hazard, if its plan ends or no report comes for 45 to 60 s.
+        A drone in the air keeps its place until it reports from later, or its flight is ended. The flight
+        becomes nonconforming, with a hazard, if its plan ends or no report comes for 46 to 60 s.
+        A report with no `time` or no fix gets 400, and frees nothing.
       requestBody: {$ref: "#/components/requestBodies/Position"}
       responses:
         "200": {$ref: "#/components/responses/Conformance"}
@@ -1143,7 +1144,7 @@ components:
       description: The position.
       content: {application/json: {schema: {$ref: "#/components/schemas/Position"}}}
     Conformance:
-      description: Whether the position is inside the flight's volumes or the drone waits on its pad, and how the flight stands.
+      description: Whether the position is inside the flight's volumes at its time, or the drone is on the ground, and how the flight stands.
       content:
         application/json:
           schema:
@@ -1152,6 +1153,7 @@ components:
             required: [conforming, state, custodian]
             properties:
               conforming: {type: boolean}
+              doubt: {type: string, description: Why the report has left the drone's earlier place blocked.}
               token: {type: string, description: "The flight's, after a report with give_back, which may change it."}
               state: {$ref: "#/components/schemas/State"}
               custodian: {type: string}
@@ -1439,8 +1441,8 @@ components:
     Position:
       type: object
       additionalProperties: false
-      description: Where a drone was. A report with no time is of now.
-      required: [point, altitude_m]
+      description: Where a drone was, and when.
+      required: [point, altitude_m, time]
       properties:
         point: {$ref: "#/components/schemas/Point"}
         altitude_m: {type: number, format: double}

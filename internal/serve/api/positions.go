@@ -41,7 +41,7 @@ func (c *Call) answerTracking(tracking provider.Tracking, withToken bool, err er
 		return err
 	}
 	e := tracking.Entry
-	result := client.PositionResult{Conforming: tracking.Conforming, State: e.State.String(), Custodian: e.Custodian}
+	result := client.PositionResult{Conforming: tracking.Conforming, State: e.State.String(), Custodian: e.Custodian, Doubt: tracking.Doubt}
 	if withToken {
 		result.Token = e.Token.String()
 	}
@@ -60,11 +60,12 @@ func (s *Server) reportPosition(ctx context.Context, c *Call) error {
 	if err != nil {
 		return err
 	}
-	tracking, err := s.provider.Report(ctx, c.Caller, c.id(), at)
-	if err == nil && in.GiveBack {
-		tracking.Entry, err = s.provider.GiveBack(ctx, tracking, int64(in.TimeMarginS.value*1e6))
+	if in.GiveBack {
+		tracking, err := s.provider.GiveBack(ctx, c.Caller, c.id(), at, int64(in.TimeMarginS.value*1e6))
+		return c.answerTracking(tracking, true, err)
 	}
-	return c.answerTracking(tracking, in.GiveBack, err)
+	tracking, err := s.provider.Report(ctx, c.Caller, c.id(), at)
+	return c.answerTracking(tracking, false, err)
 }
 
 func (s *Server) reportWithPass(ctx context.Context, c *Call, id index.ID) error {

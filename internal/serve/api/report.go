@@ -66,6 +66,8 @@ func (in *positionInput) check() error {
 		return invalid("point", "must be [longitude, latitude] within ±180 and ±90")
 	case !in.AltitudeM.given:
 		return invalid("altitude_m", isMissing)
+	case !in.Time.given:
+		return invalid("time", "is missing: give the time at which the drone was there, by one clock for each flight")
 	case in.TimeMarginS.given && !in.GiveBack, margin < leastMarginS, margin > 86_400:
 		return invalid("time_margin_s", "goes with give_back, and must be from 2 to 86400 seconds")
 	}

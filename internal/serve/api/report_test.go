@@ -11,7 +11,7 @@ import (
 
 func TestAReportKeepsItsStatusAndMeasuresAndIsPlacedOnTheEllipsoid(t *testing.T) {
 	n, aloft := serveOne(t), pad(0)
-	aloft.Start = departure.Add(-2 * time.Hour)
+	aloft.Start = time.Now().Add(-time.Minute)
 	file(t, n.operator, "f", plan(aloft))
 	require.NoError(t, errOf(n.operator.Activate(t.Context(), "f")))
 

@@ -133,10 +133,7 @@ func TestANativeFlightChoosesAndGivesBackAmongStandardIntents(t *testing.T) {
 	if lane.Polygon != nil {
 		at = lane.Polygon[0]
 	}
-	sight := &index.Sight{ID: id, Token: f.Token, Sighting: index.Sighted(f.Plan, at, lane.FloorM, x.Present())}
-	sight.Until, sight.In = lane.End, 2
-	sighted := r.native(func(uint64) index.Command { return sight }).Seq
-	giveBack := &index.GiveBack{ID: id, IfMatch: f.Token, Sighted: sighted, Cuts: []index.Cut{{Sooner: pad.End - pad.Start}, {}}}
-	require.Equal(t, index.Done, r.native(func(uint64) index.Command { return giveBack }).Outcome)
+	sight, _ := x.Judge(f, index.Report{Point: at, AltitudeM: lane.FloorM, Time: x.Present(), Cuts: []index.Cut{{Sooner: pad.End - pad.Start}, {}}})
+	require.True(t, r.native(func(uint64) index.Command { return sight }).Entry.GivenBack)
 	one.create(r.intentIn("Accepted", pad))
 }

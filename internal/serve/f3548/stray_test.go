@@ -91,7 +91,8 @@ func TestAnOffNominalNativeFlightIsOneIntent(t *testing.T) {
 	// A drone that is cancelled in the air leaves its hazards, as intents of their own.
 	x := r.nodes["bravo"].machine.Index()
 	do(func(uint64) index.Command {
-		return &index.Sight{ID: id, Token: x.Get(id).Token, Sighting: index.Sighted(planOf(planned), r.geo(astray).Center, 10, x.Present())}
+		sight, _ := x.Judge(x.Get(id), index.Report{Point: r.geo(astray).Center, AltitudeM: 10, Time: x.Present()})
+		return sight
 	})
 	shown("Contingent", 0, 3)
 	do(func(basis uint64) index.Command { return &index.Close{ID: id, Basis: basis, State: index.Cancelled} })

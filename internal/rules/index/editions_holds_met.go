@@ -8,12 +8,10 @@ import (
 	"github.com/airpact/airpact/internal/rules/space"
 )
 
-// This file says whom a hold stops. It stops a plan from taking sky, and takes none from a plan in
+// This file says whom format 3's holds stop, for replay alone.
+// A hold stops a plan from taking sky, and takes none from a plan in
 // force: a change may keep the overlap, as a flying drone may keep one with a hazard. It stops an
 // activation only if its drone may be there against its plan.
-
-// notSeenToLeave is the reason of a refusal that a hold has caused.
-const notSeenToLeave = "a drone has not been seen to leave this place: try again after its next report"
 
 // yieldsTo reports whether e is the hold of a waiting drone of a lower priority, which is most likely on the ground.
 func (e *Entry) yieldsTo(priority int) bool { return e.Drawing == heldWaiting && e.Priority < priority }
@@ -39,9 +37,6 @@ func (v *survey) staysOnItsPad(e *Entry, i int) bool {
 	}
 	return findPad(old, func(n int, _ bool) bool { return inHold(old, n) }) != 0 && arrival(old) <= arrival(v.asked)
 }
-
-// level reports whether two extents share some height.
-func level(a, b geo.Extent) bool { return a.FloorM < b.CeilingM && b.FloorM < a.CeilingM }
 
 // displaces reports whether e is the hold of a flight that the plan outranks after a time. That flight is flagged, and must make way.
 func (v *survey) displaces(e *Entry, after int64) bool {

@@ -2,6 +2,8 @@ package index
 
 import "github.com/airpact/airpact/internal/rules/geo"
 
+// This file is format 3's, for replay alone.
+//
 // Hazards and holds are dated by the present. While slow clocks may be holding that back, each may
 // truly last longer, by as much. So a plan waits if it would then meet one. Nothing lasting is done by
 // that, and it takes clocks that too few others run to contradict.
@@ -9,7 +11,7 @@ import "github.com/airpact/airpact/internal/rules/geo"
 // mayMeetMisdated reports whether a plan that would be granted comes to another flight's hazard or hold just after its end.
 func (s *state) mayMeetMisdated(self ID, p *geo.Plan) bool {
 	behind := s.clock.utmost - s.present()
-	if behind <= ClockLead {
+	if behind <= ClockLead || !s.before4.Load() {
 		return false
 	}
 	meets := func(held *geo.Plan) bool {

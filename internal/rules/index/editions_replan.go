@@ -2,12 +2,12 @@ package index
 
 import "github.com/airpact/airpact/internal/rules/geo"
 
-// This file holds what a change of plan must respect while the flight is in the air: see aloft.go.
+// This file holds what a change of plan had to respect in the air until format 4, for replay alone. No flight has a sighting since.
 
 // checkSighted sends back a commit whose plans were not checked against the flight's sighting. Reports
 // then wait for a moment, or a drone that reports often enough would never let its plan be changed.
 func (c *Commit) checkSighted(s *state, old *Entry) *Verdict {
-	if old == nil || old.Seen == nil || old.Seen.Seq == c.Sighted || s.former.Load() {
+	if old == nil || old.Seen == nil || old.Seen.Seq == c.sighted || s.former.Load() {
 		return nil
 	}
 	if old.replanning <= s.clock.steady {
@@ -19,14 +19,14 @@ func (c *Commit) checkSighted(s *state, old *Entry) *Verdict {
 }
 
 // holdsDrone reports whether a new plan holds the place where old's drone is, if that is in the air.
-// The proposer knows that place exactly, and says so in LeavesDrone; the index checks it roughly.
+// The proposer knows that place exactly, and says so in leavesDrone; the index checks it roughly.
 // This applies to a flight that is off nominal too, since a hazard can follow its drone only near the plan.
 func (a Alternative) holdsDrone(old *Entry, present int64) bool {
 	if old == nil || old.Seen == nil {
 		return true
 	}
 	around := old.Seen.box().Grown(NonconformingRadiusM)
-	for i := 0; i < a.Plan.Len() && !a.LeavesDrone; i++ {
+	for i := 0; i < a.Plan.Len() && !a.leavesDrone; i++ {
 		if start, end := a.Plan.Times(i); start <= present+2*ClockLead && present < end && around.Meets(a.Plan.Box(i)) {
 			return true
 		}
@@ -81,4 +81,45 @@ func (s *state) retime(r row, e *Entry, sh *shape) *Entry {
 		e.locate(s.present())
 	}
 	return s.settle(r, e, sh, byIndex)
+}
+
+// mayBeParked reports whether a height is near enough to the floor of the pad from which a plan begins to be that of the ground.
+func mayBeParked(p *geo.Plan, altitudeM float64) bool {
+	return findPad(p, func(i int, takeOff bool) bool {
+		floorM, _ := p.Altitudes(i)
+		return takeOff && altitudeM > floorM+parkedM
+	}) == 0
+}
+
+// keepsPad reports whether a new plan begins on the same outline as the old, and at a height if that did.
+func keepsPad(old, next *geo.Plan, altitudeM float64) bool {
+	beginsAtHeight := func(p *geo.Plan) bool {
+		return findPad(p, func(i int, takeOff bool) bool {
+			floorM, ceilingM := p.Altitudes(i)
+			return takeOff && floorM <= altitudeM && altitudeM <= ceilingM
+		}) != 0
+	}
+	return geo.SameOutline(old, firstVolume(old), next, firstVolume(next)) && (beginsAtHeight(next) || !beginsAtHeight(old))
+}
+
+// hasLeftPad reports whether a plan's first volume is over at a time, and none that is stacked on it has a height then.
+func hasLeftPad(p *geo.Plan, altitudeM float64, when int64) bool {
+	first := firstVolume(p)
+	return p.Extent(first).End <= when && lastToEnd(p, func(i int) bool {
+		floorM, ceilingM := p.Altitudes(i)
+		return runsAt(p, i, when) && floorM <= altitudeM && altitudeM <= ceilingM && geo.SameOutline(p, i, p, first)
+	}) == 0
+}
+
+// samePad returns the pad of next that is the same space as a pad of old, or zero.
+func samePad(old *geo.Plan, pad int, next *geo.Plan) int {
+	if pad == 0 {
+		return 0
+	}
+	return findPad(next, func(i int, _ bool) bool { return sameSpace(old, pad-1, next, i) })
+}
+
+func sameSpace(a *geo.Plan, i int, b *geo.Plan, j int) bool {
+	v, w := a.Extent(i), b.Extent(j)
+	return v.FloorM == w.FloorM && v.CeilingM == w.CeilingM && geo.SameOutline(a, i, b, j)
 }

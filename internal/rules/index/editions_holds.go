@@ -9,6 +9,8 @@ import (
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
+// This file holds format 3's holds, for replay alone: see editions.go.
+//
 // A drone may be in sky that neither its plan nor a published hazard holds, although nothing shows
 // that it has strayed. Its flight has up to three holds on that sky:
 //
@@ -17,7 +19,7 @@ import (
 //     them, the volume of a report that was dated ahead, until that begins, and its place while it waits high over its pad;
 //   - heldWaiting: its place while it waits lower than that, since even that may be in the air.
 //
-// Only a newer report, the flight's end or time frees a place that is held. Whom a hold stops is in holds_met.go.
+// Only a newer report, the flight's end or time frees a place that is held. Whom a hold stops is in editions_holds_met.go.
 //
 // A hold is a hazard in the sky, so filings, windows, alternatives, activations and advice all meet it in
 // their one search. But it is not published: it flags nobody, needs no token, and no query finds it.
@@ -45,28 +47,6 @@ var holdKinds = [...]Drawing{heldBehind, heldAloft, heldWaiting}
 
 // isHold reports whether e is a hold.
 func (e *Entry) isHold() bool { return e.Drawing > ByIndex }
-
-// unlisted reports whether e is in the sky, but shows in no query.
-func (e *Entry) unlisted() bool { return e.Kind == claim || e.isHold() }
-
-// VolumeAt returns one more than the number of the volume that holds a valid position
-// at a time, or zero. Of several it is the one that ends last.
-func VolumeAt(p *geo.Plan, at geo.LngLat, altitudeM float64, when int64) int {
-	return lastToEnd(p, func(i int) bool {
-		e := p.Extent(i)
-		floorM, ceilingM := p.Altitudes(i)
-		return e.Start <= when && when < e.End && floorM <= altitudeM && altitudeM < ceilingM && p.OutlineHolds(i, at)
-	})
-}
-
-func lastToEnd(p *geo.Plan, wanted func(i int) bool) (found int) {
-	for i := range p.Len() {
-		if (found == 0 || p.Extent(i).End > p.Extent(found-1).End) && wanted(i) {
-			found = i + 1
-		}
-	}
-	return found
-}
 
 // runsAt reports whether a volume is in force at a time, or may be by a clock that is ahead.
 func runsAt(p *geo.Plan, i int, when int64) bool {
@@ -196,7 +176,7 @@ func (g *Sighting) space(p *geo.Plan) geo.Volume {
 	case g.In != 0:
 		return p.Volume(g.In - 1)
 	case g.Pad != 0:
-		return overPad(p, g)
+		return g.overPad(p)
 	case g.Until != 0: // Its volume has left the plan.
 		return cylinder(g.Point(), float64(g.AltitudeM), roundingM)
 	}
@@ -305,3 +285,6 @@ func (s *state) publishHold(e *Entry) {
 		s.publishHazard(e, p)
 	}
 }
+
+// mayHaveHolds reports whether a change of e, which may be nil, can bear on holds. They go as format 4 takes over its flight.
+func (e *Entry) mayHaveHolds(s *state) bool { return s.before4.Load() || e != nil && e.before4 }

@@ -1,0 +1,258 @@
+package index
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/airpact/airpact/internal/rules/geo"
+)
+
+// A drone keeps its place until it reports from later.
+//
+// A report from the air gives its flight a Place: some space, and the last report time that it stands
+// for. Only a logged report that is dated after that time frees the place. Plans, cancellations,
+// declarations and clocks free nothing. A place blocks everyone else whenever its flight's plan is
+// not holding it (place_blocks.go).
+//
+// So take any report from the air that has been answered. It lies in some place, and is dated no later
+// than that place's Through. Whatever frees the place is dated after Through, and so is a later report.
+// That needs no order of arrival and no memory at a node, and a report for which a place stands already
+// needs no write (report.go).
+//
+// States and published hazards follow from the places (aloft.go). They are news, and the rule does not rest on them.
+
+const (
+	// placeLife is the run time after which a place lapses. A node lets one stand for a report only while it has leastLife left.
+	placeLife = HazardLife
+	// maxPlaces is the most that a flight has. From roomyPlaces on, a new one stands for no later report,
+	// so only reports with one time can fill them up.
+	maxPlaces, roomyPlaces = 8, 4
+	// placeVolumes and placeVertices bound the part of a plan that one place copies.
+	placeVolumes, placeVertices = 16, 256
+	// spaceSpan is the time that every volume of a place's space lasts, from zero. It has no meaning until a refusal shows the place.
+	spaceSpan = HazardLife
+
+	// A drone is no faster than this, in metres a second, and a fix no further from the truth than jumpSlackM.
+	fastestMS, jumpSlackM = 150, 1000
+	// fixSteps is how many steps of a Fix make a degree.
+	fixSteps = 10_000
+)
+
+// Fix is roughly where a drone was: to 100 m inside its plan, to 10 m outside it, and to 10 m in height.
+type Fix struct{ Lng, Lat, AltitudeM int }
+
+// fixAt rounds a valid position to a multiple of so many steps.
+func fixAt(at geo.LngLat, altitudeM float64, steps int) Fix {
+	round := func(degrees float64) int { return steps * int(math.Round(degrees*float64(fixSteps/steps))) }
+	return Fix{round(at.Lng), round(at.Lat), roundedHeight(altitudeM)}
+}
+
+// Point returns the fix's longitude and latitude.
+func (f Fix) Point() geo.LngLat {
+	return geo.LngLat{Lng: float64(f.Lng) / fixSteps, Lat: float64(f.Lat) / fixSteps}
+}
+
+func (f Fix) valid() bool {
+	return f.Point().Valid() && f.AltitudeM >= geo.MinAltitudeM && f.AltitudeM <= geo.MaxAltitudeM
+}
+
+func (f Fix) box() geo.Box {
+	const turn = 360 * fixSteps
+	lat := int32(int64(f.Lat) << 32 / turn)
+	return geo.Box{West: uint32(int64(f.Lng) << 32 / turn), South: lat, North: lat}
+}
+
+func (f *Fix) fields(k *codec) {
+	number(k, &f.Lng)
+	number(k, &f.Lat)
+	number(k, &f.AltitudeM)
+}
+
+// Course is how a report lies in its flight's plan.
+type Course uint8
+
+// The courses. All from nearPlan on are astray.
+const (
+	noCourse Course = iota // from the ground, or of a place that no report made
+	inPlan
+	nearPlan // within nearPlanM of it
+	offPlan
+)
+
+// Astray reports whether the report was from the air, and outside the plan in space or in time.
+func (c Course) Astray() bool { return c >= nearPlan }
+
+// Place is sky in which a drone may be. It is immutable.
+type Place struct {
+	// Fix, Dated and Course are those of the report that made it, and seq is that Sight's Seq.
+	Fix
+	Dated  int64
+	Course Course
+	seq    uint64
+	// Through is the last report time that it stands for. Dated <= Through.
+	Through int64
+	// Space is some of the plan's volumes, or a cylinder. digest is its weight's.
+	Space  *geo.Plan
+	digest [32]byte
+	// The flight's plan holds, from since until due, every position that the place stands for. Otherwise due is zero.
+	since, due int64
+	// within is one more than the number of the volume that holds those positions, if Space is a cylinder in its stead.
+	within int
+	// onPad says that Space is a pad, and so is all the hazard that its drone needs.
+	onPad bool
+	// lapses is a run time.
+	lapses int64
+}
+
+func (p *Place) fields(k *codec) {
+	p.Fix.fields(k)
+	number(k, &p.Dated)
+	enum(k, &p.Course, offPlan)
+	number(k, &p.seq)
+	number(k, &p.Through)
+	number(k, &p.since)
+	number(k, &p.due)
+	number(k, &p.within)
+	k.flag(&p.onPad)
+	number(k, &p.lapses)
+	if k.hashing {
+		k.array(p.digest[:])
+		return
+	}
+	k.plan(&p.Space)
+	if k.reading && k.err == nil {
+		p.digest = weigh(p.Space).digest
+	}
+}
+
+// placeOver returns a place that has only its space, or nil if the volumes make no plan.
+func placeOver(volumes ...geo.Volume) *Place {
+	for i := range volumes {
+		volumes[i].Start, volumes[i].End = 0, spaceSpan
+	}
+	space, err := geo.NewPlan(volumes)
+	if err != nil {
+		return nil
+	}
+	return &Place{Space: space, digest: weigh(space).digest}
+}
+
+// Reaches reports whether a drone could fly between the place's report and another.
+func (p *Place) Reaches(at geo.LngLat, altitudeM float64, dated int64) bool {
+	seconds := min(max(dated-p.Dated, p.Dated-dated), hour) / second
+	reachM := float64(jumpSlackM + fastestMS*seconds)
+	return math.Abs(altitudeM-float64(p.AltitudeM)) <= reachM && geo.DistanceM(p.Point(), at) <= reachM
+}
+
+// freedBy is the one test by which a report frees a place. A jump that no drone can make frees none.
+func (p *Place) freedBy(at Fix, dated int64) bool {
+	return p.Through < dated && p.Reaches(at.Point(), float64(at.AltitudeM), dated)
+}
+
+// Places are an entry's, in the order of logging. Versions share the list, so it is never changed in place.
+type Places []*Place
+
+func (ps *Places) fields(k *codec) {
+	list(k, (*[]*Place)(ps), MaxHazardVolumes, func(p **Place) {
+		if k.reading {
+			*p = new(Place)
+		}
+		(*p).fields(k)
+	})
+}
+
+func (ps Places) without(gone func(*Place) bool) Places {
+	if !slices.ContainsFunc(ps, gone) {
+		return ps
+	}
+	return slices.Clip(slices.DeleteFunc(slices.Clone(ps), gone))
+}
+
+func (ps Places) edited(edit func(*Place)) (next Places) {
+	for _, p := range ps {
+		own := *p
+		edit(&own)
+		next = append(next, &own)
+	}
+	return next
+}
+
+// unbooked returns the places as they are once their flight's plan has been changed or has gone.
+func (ps Places) unbooked() Places {
+	return ps.edited(func(p *Place) { p.since, p.due, p.within = 0, 0, 0 })
+}
+
+// misdated reports whether a place's report is dated later than a true one can be.
+func (ps Places) misdated(latest int64) bool {
+	return slices.ContainsFunc(ps, func(p *Place) bool { return p.Dated > latest })
+}
+
+// redated mends the dates that a wrong clock gave. Such a place then stands for every true report so far, of which none is
+// dated after latest. So later ones free it. It counts as made at a time that has passed, so that the next report is the newest.
+func (ps Places) redated(made, latest int64) Places {
+	if !ps.misdated(latest) {
+		return ps
+	}
+	return ps.edited(func(p *Place) {
+		if p.Dated > latest {
+			p.Dated, p.Through = made, latest
+		}
+	})
+}
+
+// Newest returns the place of the latest report, or nil. Of two with one time, that further off the plan is the newer.
+func (ps Places) Newest() (newest *Place) {
+	for _, p := range ps {
+		if p.Course != noCourse && (newest == nil || cmp.Or(cmp.Compare(p.Dated, newest.Dated), cmp.Compare(p.Course, newest.Course)) >= 0) {
+			newest = p
+		}
+	}
+	return newest
+}
+
+// BookedAt reports whether there are places, and their flight's plan still holds all of them at a time.
+func (ps Places) BookedAt(when int64) bool {
+	return len(ps) > 0 && !slices.ContainsFunc(ps, func(p *Place) bool { return p.due <= when })
+}
+
+// with adds a place. If there is no room, one goes that a logged report has overtaken. If none has been, it returns nil.
+func (ps Places) with(added *Place) Places {
+	if len(ps) >= maxPlaces {
+		first := slices.MinFunc(ps, func(a, b *Place) int { return cmp.Compare(a.Through, b.Through) })
+		overtakes := func(p *Place) bool { return p.Dated > first.Through }
+		if !overtakes(added) && !slices.ContainsFunc(ps, overtakes) {
+			return nil
+		}
+		ps = ps.without(func(p *Place) bool { return p == first })
+	}
+	return append(slices.Clip(ps), added)
+}
+
+// lapse returns the run time at which the last of the places lapses, or zero.
+func (ps Places) lapse() (at int64) {
+	for _, p := range ps {
+		at = max(at, p.lapses)
+	}
+	return at
+}
+
+// placesOver returns a place for each of a hazard's volumes that is not over. It lasts as long as that has left, and no report frees it.
+func (s *state) placesOver(hazard *geo.Plan, spaces Places) (places Places) {
+	for i, space := range spaces {
+		if left := hazard.Extent(i).End - s.present(); left > 0 && space != nil {
+			p := *space
+			p.lapses = s.runTime() + min(left, placeLife)
+			places = append(places, &p)
+		}
+	}
+	return places
+}
+
+// spacesOf is the part of placesOver that can be done ahead.
+func spacesOf(hazard *geo.Plan) (spaces Places) {
+	for i := range min(hazard.Len(), MaxHazardVolumes) {
+		spaces = append(spaces, placeOver(hazard.Volume(i)))
+	}
+	return spaces
+}

@@ -1,0 +1,222 @@
+package index
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/airpact/airpact/internal/rules/geo"
+	"github.com/airpact/airpact/internal/rules/space"
+)
+
+// One test says whom a place blocks. It serves filings, changes, activations, dry runs, windows and advice.
+//
+// A place is booked if its flight's plan is sure to hold it whenever the command is answered. It then blocks nothing,
+// since the plan does that. So a punctual drone takes no sky beyond its plan. Any other place blocks each volume of
+// another flight that overlaps it, is not over, and starts within placeGuard of the answer. That holds at every
+// priority. A drone in the air may keep an overlap that it has, as with a hazard.
+//
+// A place is not published: it flags nobody, needs no token, and no query finds it.
+
+const (
+	// placeGuard is how far past the answer a place blocks. By then silence has given its drone a published hazard.
+	placeGuard = LinkLife + 2*AnswerTime
+	// maxPlacePairs bounds the work of one test, and maxPlacesShown what a refusal lists.
+	maxPlacePairs, maxPlacesShown = 1 << 16, 64
+	// placePairWork is what a volume and a place near it cost before their outlines are compared.
+	placePairWork = 30
+)
+
+// notSeenToLeave is the reason of a refusal that only places have caused.
+const notSeenToLeave = "a drone has not been seen to leave this place: try again after its next report"
+
+// placeIndex finds places by where they are. It follows from the entries, so no snapshot holds it.
+type placeIndex struct {
+	// mu lets a read see one place give way to the next at once.
+	mu      sync.RWMutex
+	index   space.Index[placed]
+	handles map[*Place]space.Handle
+	count   atomic.Int64
+	// shownLatest is the latest possible time, as the last whole command left it.
+	shownLatest atomic.Int64
+}
+
+// placed is a place, and whose it is.
+type placed struct {
+	*Place
+	flight ID
+	owner  string
+}
+
+// replace follows a change of entry. Either may be nil.
+func (x *placeIndex) replace(old, e *Entry) {
+	var was, is Places
+	if old != nil {
+		was = old.Places
+	}
+	if e != nil {
+		is = e.Places
+	}
+	if slices.Equal(was, is) {
+		return
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for _, p := range was {
+		if !slices.Contains(is, p) {
+			x.index.Remove(x.handles[p])
+			delete(x.handles, p)
+		}
+	}
+	for _, p := range is {
+		if !slices.Contains(was, p) {
+			x.handles[p] = x.index.Insert(p.Space, placed{p, cmp.Or(e.Flight, e.ID), e.Owner})
+		}
+	}
+	x.count.Store(int64(len(x.handles)))
+}
+
+// placeTest is that test, as of one command.
+type placeTest struct {
+	places *placeIndex
+	self   ID
+	// flying is the plan in force, if the flight's drone may be in the air.
+	flying *geo.Plan
+	// now is pool time, and by is the latest time at which the command can be answered.
+	now, by int64
+	// work is what the test has cost so far, which is the same at every node.
+	work int64
+}
+
+// placeTest reads the times as the last whole command left them. Only a reading of a clock moves them.
+func (s *state) placeTest(self ID, flying *geo.Plan, answerBy int64) *placeTest {
+	by := max(min(answerBy, lastTime), s.places.shownLatest.Load()+AnswerTime)
+	return &placeTest{places: &s.places, self: self, flying: flying, now: s.shownNow.Load(), by: by}
+}
+
+func (t *placeTest) booked(p *Place) bool { return p.since <= t.now && t.by < p.due }
+
+// placePair is volume i of a plan, and volume j of a place whose box and heights it meets.
+type placePair struct {
+	placed
+	i, j int
+}
+
+// pairs returns those that may block a plan, in an order that every node shares. It returns false if there are too many.
+func (t *placeTest) pairs(p *geo.Plan) (pairs []placePair, ok bool) {
+	t.places.mu.RLock()
+	defer t.places.mu.RUnlock()
+	near := 0
+	for i := 0; i < p.Len() && near <= maxPlacePairs; i++ {
+		mine := p.Extent(i)
+		if mine.End <= t.now || mine.Start >= t.by+placeGuard {
+			continue
+		}
+		t.places.index.Search(p, i, 0, spaceSpan, func(found placed, j int) bool {
+			if level(mine, found.Space.Extent(j)) && p.Box(i).Meets(found.Space.Box(j)) {
+				near++
+				if found.flight != t.self && !t.booked(found.Place) {
+					pairs = append(pairs, placePair{found, i, j})
+				}
+			}
+			return near <= maxPlacePairs
+		})
+	}
+	t.work += int64(placePairWork * near)
+	slices.SortFunc(pairs, func(a, b placePair) int {
+		return cmp.Or(a.flight.Compare(b.flight), slices.Compare(a.digest[:], b.digest[:]), a.i-b.i, a.j-b.j)
+	})
+	return pairs, near <= maxPlacePairs
+}
+
+// blocking is what the test finds.
+type blocking struct {
+	// places has one of each flight's, as a refusal shows it.
+	places []*Entry
+	// delay is how much later the plan must be to pass them all.
+	delay int64
+	// crowded says that there were too many places near the plan to tell.
+	crowded bool
+}
+
+// against finds the places that block a plan. Once its work is spent, any whose box meets a volume's does.
+func (t *placeTest) against(sh *shape) (b blocking) {
+	if t.places.count.Load() == 0 {
+		return b
+	}
+	p := sh.Plan
+	pairs, ok := t.pairs(p)
+	if !ok || len(pairs) == 0 {
+		return blocking{crowded: !ok}
+	}
+	m, budget := geo.NewMeter(maxDraw), keepBudget
+	var k *keeper
+	if t.flying != nil {
+		k = newKeeper(t.flying, sh, false)
+	}
+	kept := func(pair placePair) bool {
+		shared, theirs := p.Extent(pair.i), pair.Space.Extent(pair.j)
+		shared.Start, shared.End = max(shared.Start, t.now), min(shared.End, t.by+placeGuard)
+		shared.FloorM, shared.CeilingM = max(shared.FloorM, theirs.FloorM), min(shared.CeilingM, theirs.CeilingM)
+		return k != nil && k.extentHeldFrom(t.now, shared, pair.i, pair.Space, pair.j, &budget, m) == t.now
+	}
+	for _, pair := range pairs {
+		passes := !m.Over() && (!m.OutlinesOverlap(p, pair.i, pair.Space, pair.j) || kept(pair))
+		if passes && !m.Over() {
+			continue
+		}
+		b.delay = max(b.delay, t.by+placeGuard-p.Extent(pair.i).Start)
+		if n := len(b.places); n == 0 || n < maxPlacesShown && b.places[n-1].Flight != pair.flight {
+			b.places = append(b.places, t.shown(pair.placed))
+		}
+	}
+	t.work += min(m.Spent(), maxDraw)
+	return b
+}
+
+// shown returns a place as a hazard that lasts for as long as it blocks.
+func (t *placeTest) shown(p placed) *Entry {
+	until := t.by + placeGuard
+	token := newToken(p.flight, math.MaxUint64)
+	return &Entry{
+		ID: NewID(token[:]), Kind: Hazard, State: Nonconforming, Drawing: asPlace, Owner: p.owner, Custodian: p.owner, Token: token, Version: 1,
+		Plan: p.Space.Shift(until - spaceSpan), Flight: p.flight, StateSince: t.now, Expires: until,
+	}
+}
+
+// bar tells a survey up to which delay places block its plan. That is rounded up, so that it is still
+// the same when a command is sent again. A survey that was made with another must be made afresh.
+func (t *placeTest) bar(v *survey) {
+	var barred int64
+	if t.places.count.Load() > 0 {
+		if delay := t.against(v.firstShape()).delay; delay > 0 {
+			barred = (v.from+delay)/AnswerTime*AnswerTime + AnswerTime
+		}
+	}
+	if barred != v.barred {
+		v.barred, v.s = barred, nil
+	}
+}
+
+// joinedTo adds the places to a refusal's conflicts, but not where those name the same flight already.
+func (b blocking) joinedTo(conflicts []*Entry) []*Entry {
+	if len(b.places) == 0 {
+		return conflicts
+	}
+	named := map[ID]bool{}
+	for _, e := range conflicts {
+		named[cmp.Or(e.Flight, e.ID)] = true
+	}
+	conflicts = append(conflicts, slices.DeleteFunc(b.places, func(e *Entry) bool { return named[e.Flight] })...)
+	slices.SortStableFunc(conflicts, func(a, b *Entry) int { return a.ID.Compare(b.ID) })
+	return conflicts
+}
+
+func tooManyPlaces() *Verdict {
+	return because(Invalid, "volumes: too many drones are in the air round them: ask for less")
+}
+
+// level reports whether two extents share some height.
+func level(a, b geo.Extent) bool { return a.FloorM < b.CeilingM && b.FloorM < a.CeilingM }

@@ -1,0 +1,184 @@
+package index
+
+import (
+	"math"
+	"slices"
+
+	"github.com/airpact/airpact/internal/rules/geo"
+)
+
+// This file is a node's part of the rule in place.go. It judges an exact position against a fresh copy
+// of its flight, and chooses the place. Nothing here runs in the ordered step.
+
+const (
+	// renewalLead is how long before a place is due it stops standing for reports: the time in which a rival is answered, one report and one write.
+	renewalLead = AnswerTime + 2*second
+	// A place stands for reports for so long if they give back, are off the plan, or are near it.
+	givingStand, offPlanStand, nearPlanStand = 7 * second, 5 * second, 2 * second
+	// nearPlanM is how far outside its plan a drone is still near it, if its position is good to nearErrorM.
+	nearPlanM, nearErrorM = 40, 15
+	// A drone that has gone this share of a hazard's radius, or so far up or down, is logged again. So a hazard that is drawn later still holds it.
+	driftShare, driftHeightM = 0.6, 40
+)
+
+// Report is what a drone has said, exactly.
+type Report struct {
+	Point     geo.LngLat
+	AltitudeM float64
+	Time      int64
+	OnGround  bool
+	// ErrorM is how far the position may be wrong, or zero if that is not known.
+	ErrorM float64
+	// GivesBack says that the drone's reports may have cuts, and Cuts are this one's.
+	GivesBack bool
+	Cuts      []Cut
+}
+
+// Judge returns the command that logs a valid report, and whether that would change anything. If not,
+// the report may be answered with no write. e must be a flying flight, read after the report came.
+func (x *Index) Judge(e *Entry, r Report) (c *Sight, needed bool) {
+	s := x.state.Load()
+	c = &Sight{ID: e.ID, Token: e.Token, Fix: fixAt(r.Point, r.AltitudeM, 10), Dated: r.Time, Through: r.Time}
+	// The plan may have been changed since the report was made, for one that begins at the change.
+	begins, _ := e.Plan.Span()
+	when, own := max(r.Time, min(begins, e.changedAt)), 0
+	latest := s.places.shownLatest.Load() + ClockLead + ReportLead
+	if r.Time > latest { // The pool's clocks contradict its date, so they say where the drone should be.
+		when = s.shownPresent.Load()
+	}
+	if !r.OnGround {
+		own = VolumeAt(e.Plan, r.Point, r.AltitudeM, when)
+	}
+	if own == 0 && !r.OnGround {
+		c.judgeStray(e, r, when)
+	}
+	left := e.Places.without(func(p *Place) bool { return p.freedBy(c.Fix, c.Dated) })
+	if own != 0 {
+		c.judgeInPlan(e, r, left, when, s.shownNow.Load())
+	}
+	switch {
+	case e.before4: // The next command gives the flight its places.
+		return c, true
+	case e.Places.misdated(latest):
+		return c, true
+	case r.OnGround:
+		return c, len(left) < len(e.Places)
+	}
+	c.Stands = x.standing(e, left, r, c)
+	return c, c.Stands == 0 || len(left) < len(e.Places)
+}
+
+// judgeStray chooses the place of a report from outside the plan.
+func (c *Sight) judgeStray(e *Entry, r Report, when int64) {
+	c.Course, c.Through = offPlan, r.Time+offPlanStand
+	if pad := e.PadAt(r.Point, r.AltitudeM); pad != 0 {
+		c.Volumes, c.OnPad = []int{pad - 1}, true
+		return
+	}
+	c.Fix = fixAt(r.Point, r.AltitudeM, 1)
+	if r.ErrorM <= nearErrorM && comesNear(e.Plan, r, when) {
+		c.Course, c.Through = nearPlan, r.Time+nearPlanStand
+	}
+}
+
+// comesNear reports whether a plan is within nearPlanM of a report at a time.
+func comesNear(p *geo.Plan, r Report, when int64) bool {
+	around, err := geo.NewPlan([]geo.Volume{{
+		Center: r.Point, RadiusM: nearPlanM, FloorM: r.AltitudeM - nearPlanM, CeilingM: r.AltitudeM + nearPlanM, Start: when, End: when + 1,
+	}})
+	return err == nil && lastToEnd(p, func(i int) bool { return geo.Overlap(around, 0, p, i) }) != 0
+}
+
+// judgeInPlan chooses the place of a report from inside the plan. That is the volume which holds it and
+// ends last, and those near by that have begun and last until the place is renewed. now is pool time.
+func (c *Sight) judgeInPlan(e *Entry, r Report, left Places, when, now int64) {
+	plan, stand := e.Plan, longestStand
+	if r.GivesBack {
+		stand = givingStand
+	}
+	if e.mayBeCut(left, r.Time) {
+		if shorter := Shortened(plan, r.Cuts); shorter != nil && VolumeAt(shorter, r.Point, r.AltitudeM, when) != 0 {
+			plan, c.Cuts, c.CustodySince = shorter, r.Cuts, e.CustodySince
+		}
+	}
+	own := VolumeAt(plan, r.Point, r.AltitudeM, when) - 1
+	due := min(plan.Extent(own).End, r.Time+stand+renewalLead)
+	c.Course, c.Through, c.Volumes = inPlan, max(r.Time, due-renewalLead), []int{own}
+	c.OnPad = e.mayBePad(own) && findPad(e.Plan, func(i int, _ bool) bool { return i == own }) != 0
+	_, c.Until = Unbroken(plan, when)
+	around := c.box().Grown(driftShare * NonconformingRadiusM)
+	for i := range plan.Len() {
+		start, end := plan.Times(i)
+		switch {
+		case i == own, start > min(when, now), end < due:
+		case !plan.Box(i).Meets(around), c.OnPad && !geo.SameOutline(plan, i, plan, own):
+		case mayCopy(plan, append(c.Volumes, i)):
+			c.Volumes = append(c.Volumes, i)
+		}
+	}
+}
+
+// standing returns the Seq of one of the places left that stands for a report from the air, or zero. For
+// a report that is news, only the newest does, and only if the report would leave state and hazard as they are.
+func (x *Index) standing(e *Entry, left Places, r Report, c *Sight) uint64 {
+	s, newest := x.state.Load(), e.Places.Newest()
+	stands := func(p *Place) bool {
+		return c.Dated <= p.Through && p.lapses >= x.RunTime()+leastLife && p.holds(e.Plan, r)
+	}
+	if !e.isNews(c.Dated, c.Course) {
+		if at := slices.IndexFunc(left, stands); at >= 0 {
+			return left[at].seq
+		}
+		return 0
+	}
+	switch {
+	case !slices.Contains(left, newest), newest.Course != c.Course, newest.onPad != c.OnPad:
+		return 0
+	case !stands(newest), newest.hasDrifted(r):
+		return 0
+	case c.Course.Astray() && e.State == Activated:
+		return 0
+	case c.Course == inPlan && e.recoversBy(c.Dated, c.Until, s.shownPresent.Load()) && !slices.ContainsFunc(x.Hazards(e.ID), isDeclared):
+		return 0
+	}
+	return newest.seq
+}
+
+// holds reports whether a position is in the place, and in what the plan holds of it.
+func (p *Place) holds(plan *geo.Plan, r Report) bool {
+	if p.within != 0 && !spaceHolds(plan, p.within-1, r.Point, r.AltitudeM) {
+		return false
+	}
+	return p.Space.Contains(r.Point, r.AltitudeM, 0)
+}
+
+func (p *Place) hasDrifted(r Report) bool {
+	radiusM := float64(NonconformingRadiusM)
+	if p.Course == nearPlan {
+		radiusM = nearRadiusM
+	}
+	return math.Abs(r.AltitudeM-float64(p.AltitudeM)) > driftHeightM || geo.DistanceM(p.Point(), r.Point) > driftShare*radiusM
+}
+
+// VolumeAt returns one more than the number of the volume that holds a valid position
+// at a time, or zero. Of several it is the one that ends last.
+func VolumeAt(p *geo.Plan, at geo.LngLat, altitudeM float64, when int64) int {
+	return lastToEnd(p, func(i int) bool {
+		start, end := p.Times(i)
+		return start <= when && when < end && spaceHolds(p, i, at, altitudeM)
+	})
+}
+
+func spaceHolds(p *geo.Plan, i int, at geo.LngLat, altitudeM float64) bool {
+	floorM, ceilingM := p.Altitudes(i)
+	return floorM <= altitudeM && altitudeM < ceilingM && p.OutlineHolds(i, at)
+}
+
+func lastToEnd(p *geo.Plan, wanted func(i int) bool) (found int) {
+	for i := range p.Len() {
+		if (found == 0 || p.Extent(i).End > p.Extent(found-1).End) && wanted(i) {
+			found = i + 1
+		}
+	}
+	return found
+}

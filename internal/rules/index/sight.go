@@ -1,0 +1,211 @@
+package index
+
+import (
+	"slices"
+
+	"github.com/airpact/airpact/internal/rules/geo"
+)
+
+// This file applies a logged report. Index.Judge builds one from the exact position, which the index never sees.
+
+const (
+	// ReportLead is how far ahead of the true time a report may be dated.
+	ReportLead = 5 * second
+	// longestStand is the most by which a place's Through follows its report. A drone that reports every 45 s is then logged within LinkLife.
+	longestStand = 14 * second
+	// The cylinder of a report that is near its plan has this radius, and reaches so far above and below it.
+	nearRadiusM, nearHeightM = 50, 20
+	// sightWork is the toll for copying a place's volumes, and for checking a proof.
+	sightWork = 60_000
+)
+
+// Sight is a position report that changes its flight's places. It does not enter the fence, where it
+// would keep the basis of the flight's operator stale. A repeat, however late, frees nothing new.
+type Sight struct {
+	ID ID
+	// Token names the plan that the rest refers to. Under another, the verdict is Behind.
+	Token Token
+	// Proof is needed from a provider that is neither the flight's owner nor its custodian.
+	Proof PassProof
+	Fix
+	Dated, Through int64
+	Course         Course
+	// Volumes are the numbers of those that make the place. In the plan, the first holds the position.
+	// Outside it, there is the pad that the position is in or under, if any.
+	Volumes []int
+	// OnPad says that they are a pad.
+	OnPad bool
+	// Until is when the plan next pauses or ends, for a report from inside it.
+	Until int64
+	// Stands is the Seq of a place that stands for the report already, or zero. If that is still there, none is added.
+	Stands uint64
+	// Cuts, if there are any, give back some of the plan. The sender has checked that they undo no handoff up to CustodySince.
+	Cuts         []Cut
+	CustodySince int64
+	// Nonce goes into the new token, and is encoded only with Cuts. Encode draws one if it is zero.
+	Nonce [16]byte
+}
+
+func (c *Sight) fields(k *codec) {
+	if k.before4 {
+		k.fail(errEncoding)
+	}
+	k.array(c.ID[:])
+	k.array(c.Token[:])
+	c.Proof.fields(k)
+	c.Fix.fields(k)
+	number(k, &c.Dated)
+	number(k, &c.Through)
+	enum(k, &c.Course, offPlan)
+	list(k, &c.Volumes, placeVolumes, func(i *int) { number(k, i) })
+	k.flag(&c.OnPad)
+	number(k, &c.Until)
+	number(k, &c.Stands)
+	k.cuts(&c.Cuts)
+	if len(c.Cuts) > 0 {
+		number(k, &c.CustodySince)
+		k.nonce(&c.Nonce)
+	}
+}
+
+func (c *Sight) prepare(s *state, party string) step {
+	switch {
+	case !c.valid():
+		return answer(because(Invalid, "point: is not a position"))
+	case c.Dated < 0 || c.Dated > lastTime:
+		return answer(because(Invalid, "time: is not a time"))
+	case c.Through < c.Dated || c.Through > c.Dated+longestStand:
+		return answer(because(Invalid, "a place cannot stand for so long"))
+	}
+	ahead, proved := s.get(c.ID), c.Proof.Key(c.ID, party)
+	space, shortened := byPlan(ahead, c.space), byPlan(ahead, func(p *geo.Plan) *shape { return shorten(p, c.Cuts) })
+	return on(c.ID, func(s *state, r row) *Verdict {
+		if v := c.admit(s, party, proved, r.entry); v != nil {
+			return v
+		}
+		e := *r.entry
+		if c.Dated <= s.latestDate() {
+			e.Places = e.Places.redated(min(c.Dated, s.present())-1, s.latestDate())
+		}
+		e.Places = e.Places.without(func(p *Place) bool { return p.freedBy(c.Fix, c.Dated) })
+		switch {
+		case c.Course == noCourse:
+			return &Verdict{Outcome: Done, Entry: s.followLanding(r, &e)}
+		case c.isStoodFor(&e):
+			return &Verdict{Outcome: Done, Entry: s.follow(r, &e, nil, byIndex)}
+		case space(r.entry) == nil:
+			return because(Invalid, "the place does not fit the plan")
+		}
+		var sh *shape
+		if len(c.Cuts) > 0 && c.mayGiveBack(s, party, &e) {
+			sh = shortened(r.entry)
+			c.giveBack(s, &e, sh)
+		}
+		added := c.place(s, &e, space(r.entry))
+		if e.Places = e.Places.with(added); e.Places == nil {
+			return because(OverQuota, "the flight has %d places from reports with about this time: date each report as it is made", maxPlaces)
+		}
+		if e.Places.Newest() != added {
+			return &Verdict{Outcome: Done, Entry: s.follow(r, &e, sh, byIndex)}
+		}
+		return &Verdict{Outcome: Done, Entry: s.followReport(r, &e, sh, c.Until)}
+	})
+}
+
+// latestDate is the latest that a true report can have, by the pool's clocks.
+func (s *state) latestDate() int64 { return s.latestPossible() + ClockLead + ReportLead }
+
+func (c *Sight) admit(s *state, party string, proved PassKey, e *Entry) *Verdict {
+	v := e.checkFlying()
+	if proved == (PassKey{}) || proved != e.PassKey {
+		v = e.checkWatcher(party)
+	}
+	switch {
+	case v != nil:
+		return v
+	case c.Dated > max(s.latestDate(), s.latestFor(party)+ClockLead+ReportLead): // Most clocks may be slow, so the sender's own may vouch for it.
+		return because(Invalid, "time: is ahead of the pool's")
+	case c.Token != e.Token:
+		return because(Behind, "the report was judged by another plan: judge it again")
+	case c.Course != noCourse && !e.mayReportFrom(c.Fix):
+		return because(Invalid, "point: is too far from the flight's plan")
+	}
+	return nil
+}
+
+// mayReportFrom keeps a false report from closing sky far from its flight. A new plan may be far from the drone.
+func (e *Entry) mayReportFrom(at Fix) bool {
+	if withinReach(at.box().Grown(NonconformingRadiusM), e.Plan) {
+		return true
+	}
+	newest := e.Places.Newest()
+	return newest != nil && geo.DistanceM(newest.Point(), at.Point()) <= HazardReachM
+}
+
+// isStoodFor reports whether the place that the sender found is still there, and no report that was logged since makes this one news.
+func (c *Sight) isStoodFor(e *Entry) bool {
+	at := slices.IndexFunc(e.Places, func(p *Place) bool { return p.seq == c.Stands && c.Dated <= p.Through })
+	if c.Stands == 0 || at < 0 {
+		return false
+	}
+	return e.Places[at] == e.Places.Newest() || !e.isNews(c.Dated, c.Course)
+}
+
+// space returns the report's place with nothing but its space, or nil if the report does not fit the plan.
+func (c *Sight) space(p *geo.Plan) *Place {
+	around := c.box().Grown(NonconformingRadiusM)
+	var volumes []geo.Volume
+	for _, i := range c.Volumes {
+		if i < 0 || i >= p.Len() || !p.Box(i).Meets(around) {
+			return nil
+		}
+		volumes = append(volumes, p.Volume(i))
+	}
+	at, altitudeM := c.Point(), float64(c.AltitudeM)
+	switch copied := mayCopy(p, c.Volumes); {
+	case c.Course == noCourse, c.Course == inPlan && len(volumes) == 0:
+		return nil
+	case c.Course == inPlan && copied:
+		return placeOver(volumes...)
+	case c.Course != inPlan && copied:
+		return placeOver(overPad(volumes[0], altitudeM))
+	case c.Course == nearPlan:
+		floorM, ceilingM := max(altitudeM-nearHeightM, geo.MinAltitudeM), min(altitudeM+nearHeightM, geo.MaxAltitudeM)
+		return placeOver(geo.Volume{Center: at, RadiusM: nearRadiusM, FloorM: floorM, CeilingM: ceilingM})
+	}
+	return placeOver(cylinder(at, altitudeM, NonconformingRadiusM))
+}
+
+// mayCopy reports whether some volumes are small and plain enough to be a place's space.
+func mayCopy(p *geo.Plan, volumes []int) bool {
+	vertices := 0
+	for _, i := range volumes {
+		if !isSmall(p, i) {
+			return false
+		}
+		vertices += len(p.Volume(i).Polygon)
+	}
+	return len(volumes) > 0 && len(volumes) <= placeVolumes && vertices <= placeVertices
+}
+
+// place completes a space. e has the plan that will be in force, and the places that stay.
+func (c *Sight) place(s *state, e *Entry, space *Place) *Place {
+	p, copied := *space, mayCopy(e.Plan, c.Volumes)
+	p.Fix, p.Dated, p.Through, p.Course, p.onPad = c.Fix, c.Dated, c.Through, c.Course, c.OnPad && copied
+	p.seq, p.lapses = s.seq, s.runTime()+placeLife
+	if len(e.Places) >= roomyPlaces {
+		p.Through = p.Dated
+	}
+	if c.Course != inPlan {
+		return &p
+	}
+	p.since, p.due = geo.Always, geo.Forever
+	for _, i := range c.Volumes {
+		start, end := e.Plan.Times(i)
+		p.since, p.due = max(p.since, start), min(p.due, end)
+	}
+	if !copied {
+		p.within = c.Volumes[0] + 1
+	}
+	return &p
+}
