@@ -56,7 +56,8 @@ func benchCommand() *cobra.Command {
 		Use:   "bench SCENARIO",
 		Short: "Load a pool with simulated operators, time it and check every answer",
 		Long: `Send Larkmoor's peak, open loop, to a fresh local pool or the one in --pool.
-Exit with 1 if any answer is wrong or any request fails. Each scenario runs on top of the peak:
+Exit with 1 if any answer is wrong or any request fails. A run in which the generator
+itself was late is marked void, and that is no failure. Each scenario runs on top of the peak:
 ` + list.String(),
 		Args:      cobra.ExactArgs(1),
 		ValidArgs: names,
@@ -76,6 +77,7 @@ Exit with 1 if any answer is wrong or any request fails. Each scenario runs on t
 	flags.StringSliceVar(&f.cases, "case", f.cases, "the cases of neighbours to run")
 	flags.Lookup("case").DefValue = "all"
 	flags.BoolVar(&f.asJSON, "json", false, "print the result as JSON, with figures for each node and each second")
+	flags.StringVar(&f.config.Profile, "profile", "", "write a CPU profile of the generator, while it sends, to this file")
 
 	flags.StringVar(&f.poolFile, "pool", "", "load the running pool that this pool.json describes")
 	flags.BoolVar(&f.keep, "keep", false, "leave the run's flights and subscriptions in that pool")
@@ -162,7 +164,7 @@ func (f *benchFlags) runCases(cmd *cobra.Command) error {
 
 func (f *benchFlags) bench(cmd *cobra.Command, config sim.Config) (*sim.Result, error) {
 	target := sim.Target{Meet: f.meet, Keep: f.keep}
-	if f.poolFile != "" {
+	if f.poolFile != "" && config.Scenario != sim.Echo {
 		described, err := client.ReadPool(f.poolFile)
 		if err != nil {
 			return nil, err
@@ -190,7 +192,7 @@ func (f *benchFlags) resolve(cmd *cobra.Command, scenario, neighbour string) (si
 	given := cmd.Flags().Changed
 	config := sim.NewConfig(scenario, f.config.Scale, f.config.Seed, f.config.Duration)
 	config.Progress, config.WarmUp, config.Issued = cmd.ErrOrStderr(), f.config.WarmUp, f.config.Issued
-	config.Case, config.Client, config.Bare = neighbour, f.config.Client, f.config.Bare
+	config.Case, config.Client, config.Bare, config.Profile = neighbour, f.config.Client, f.config.Bare, f.config.Profile
 	if !given("seed") {
 		config.Seed = rand.Uint64N(1e9)
 	}
@@ -227,6 +229,11 @@ func (f *benchFlags) startPool(cmd *cobra.Command, config sim.Config, target *si
 	options.RoundTrip, options.TLS = f.network.RoundTrip, options.TLS || config.Scenario == "handshakes"
 	if f.providers > 0 {
 		options.Regions = pool.Grid(f.providers)
+	} else if options.Regions == nil {
+		options.Regions = pool.Larkmoor()
+	}
+	if config.Scenario == sim.Echo {
+		return f.startEcho(cmd, options, target)
 	}
 	temporary := ""
 	if options.Dir == "" {

@@ -65,6 +65,6 @@ func rootCommand() *cobra.Command {
 		benchCommand(),
 		chaosCommand(),
 	)
-	root.AddCommand(versionCommand())
+	root.AddCommand(versionCommand(), echoServerCommand())
 	return root
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,6 +23,15 @@ type benchResult struct {
 		Count int
 	}
 	Check check.Report
+}
+
+func (r benchResult) count(name string) int {
+	for _, row := range slices.Concat(r.Classes, r.Timings) {
+		if row.Name == name {
+			return row.Count
+		}
+	}
+	return 0
 }
 
 // bench fails if any answer is wrong or any request fails.
@@ -54,12 +64,20 @@ func TestBenchScenariosRunClean(t *testing.T) {
 			result, err := bench(t, scenario, "--nodes", "1")
 			require.NoError(t, err)
 			require.Greater(t, result.Check.Queries, 500)
-			counts := map[string]int{}
-			for _, r := range append(result.Classes, result.Timings...) {
-				counts[r.Name] = r.Count
-			}
-			require.Positive(t, counts[row])
+			require.Positive(t, result.count(row))
 		})
+	}
+}
+
+func TestBenchEchoTakesTheWholePeak(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
+	for _, sender := range []string{sim.GoClient, sim.PlainClient} {
+		result, err := bench(t, "echo", "--client", sender, "--round-trip", "5ms")
+		require.NoError(t, err)
+		for _, row := range []string{"ordinary", "query", "report", "standing subscriptions: acknowledgement to delivery"} {
+			require.Positive(t, result.count(row), row)
+		}
 	}
 }
 

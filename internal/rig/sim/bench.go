@@ -7,8 +7,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"runtime"
+	"runtime/pprof"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/airpact/airpact/client"
@@ -89,9 +92,11 @@ func Bench(ctx context.Context, config Config, target Target) (*Result, error) {
 		return nil, err
 	}
 
-	procs := runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), l.procsNeeded())) // idle ones would spin against the nodes
-	resumeCollector := meter.PostponeCollection(l.requests())
-	defer resumeCollector()
+	resume, err := l.clearTheWay()
+	if err != nil {
+		return nil, err
+	}
+	defer resume()
 	resumeReading := recorder.Postpone(meter.HeapBudget() / 3)
 	start, err := parts.commonTime(ctx, "readiness")
 	if err != nil {
@@ -99,11 +104,12 @@ func Bench(ctx context.Context, config Config, target Target) (*Result, error) {
 	}
 	config.sayf("warming up for %v; the timed load starts at %s", config.WarmUp, start.Add(config.WarmUp).Format("15:04:05.000"))
 	own := partResult{Measurement: l.run(ctx, start)}
-	if ctx.Err() != nil {
+	if resume(); ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	resumeCollector()
-	runtime.GOMAXPROCS(procs)
+	if config.Scenario == Echo {
+		return summarize(config, target.Providers, own.Measurement), nil
+	}
 	resumeReading()
 	if own.Report, err = judge(ctx, config, parts, recorder.History()); err != nil {
 		return nil, err
@@ -117,6 +123,29 @@ func Bench(ctx context.Context, config Config, target Target) (*Result, error) {
 	result := summarize(config, target.Providers, own.Measurement)
 	result.Check = own.Report
 	return result, nil
+}
+
+// clearTheWay readies this process for timing, until resume.
+func (l *Load) clearTheWay() (resume func(), err error) {
+	var profile *os.File
+	if l.config.Profile != "" {
+		if profile, err = os.Create(l.config.Profile); err != nil {
+			return nil, err
+		}
+	}
+	procs := runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), l.procsNeeded())) // idle ones would spin against the nodes
+	resumeCollector := meter.PostponeCollection(l.requests())
+	if profile != nil {
+		_ = pprof.StartCPUProfile(profile) // It fails only if a profile is being taken already.
+	}
+	return sync.OnceFunc(func() {
+		if profile != nil {
+			pprof.StopCPUProfile()
+			_ = profile.Close()
+		}
+		resumeCollector()
+		runtime.GOMAXPROCS(procs)
+	}), nil
 }
 
 // requireEmpty refuses a pool that holds other flights, since check would take
@@ -193,9 +222,9 @@ func judge(ctx context.Context, config Config, parts *meeting, history *check.Hi
 	return report, nil
 }
 
-// Err says why a run is no good, if it is not.
+// Err says what the pool did wrong, if anything. A void run is no fault of the pool's.
 func (r *Result) Err() error {
-	if !r.Check.OK() {
+	if r.Check != nil && !r.Check.OK() {
 		return errors.New("the pool gave wrong answers")
 	}
 	if r.Failed > 0 {

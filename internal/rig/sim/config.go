@@ -41,6 +41,8 @@ type Config struct {
 	// Part is this load machine's number, from 0, among Parts.
 	Part  int `json:"-"`
 	Parts int `json:"parts"`
+	// Profile, if set, is the file for a CPU profile of the generator.
+	Profile string `json:"-"`
 	// Progress gets a line now and then.
 	Progress io.Writer `json:"-"`
 

@@ -58,6 +58,16 @@ func (r *reader) trails(other *reader) bool {
 	return r.last.Load() != other.last.Load() && r.resyncs.Load()+other.resyncs.Load() == 0
 }
 
+// heardBetween counts the plans that it heard of.
+func (r *reader) heardBetween(from, to time.Time) (count int) {
+	for _, d := range r.heard {
+		if from.Sub(epoch) <= d.at && d.at < to.Sub(epoch) {
+			count++
+		}
+	}
+	return count
+}
+
 type delivery struct {
 	token uint64
 	at    time.Duration

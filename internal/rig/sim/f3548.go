@@ -5,12 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/airpact/airpact/internal/rig/sim/meter"
 	"github.com/airpact/airpact/internal/rig/sim/traffic"
 	"github.com/airpact/airpact/internal/rules/geo"
 )
@@ -88,11 +86,13 @@ func benchStandard(ctx context.Context, config Config, target Target) (*Result, 
 	} else if err := l.setUp(ctx); err != nil {
 		return nil, err
 	}
-	procs, resumeCollector := runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), l.procsNeeded())), meter.PostponeCollection(l.requests())
+	resume, err := l.clearTheWay()
+	if err != nil {
+		return nil, err
+	}
 	config.sayf("warming up for %v", config.WarmUp)
 	m := l.run(ctx, time.Now())
-	resumeCollector()
-	if runtime.GOMAXPROCS(procs); ctx.Err() != nil {
+	if resume(); ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
 	result := summarize(config, target.Providers, m)

@@ -199,9 +199,7 @@ func (l *Load) run(ctx context.Context, start time.Time) *measurement {
 	}
 	all.Go(func() { m.Nodes = meter.Watch(ctx, l.servers(), timed, l.config.Duration) })
 	all.Go(func() { l.showProgress(ctx, timed) })
-	collections := meter.Collections()
-	m.GeneratorCores = meter.OwnCores(ctx, timed, l.config.Duration)
-	m.Collections = meter.Collections() - collections
+	m.Generator = meter.Own(ctx, timed, l.config.Duration)
 	all.Wait()
 	for _, land := range l.landings {
 		if err := land(ctx); err != nil {
@@ -219,6 +217,7 @@ func (l *Load) run(ctx context.Context, start time.Time) *measurement {
 			}
 		}
 	}
+	m.WorstLateness = lateness(m.Samples).P99
 	for _, find := range l.findings {
 		find(m)
 	}

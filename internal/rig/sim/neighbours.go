@@ -85,5 +85,8 @@ func PrintCases(w io.Writer, results []CaseResult) {
 		if c.Problem != "" {
 			_, _ = fmt.Fprintf(w, "%s FAILED: %s\n", c.Case, c.Problem)
 		}
+		if c.Run != nil && c.Run.Void {
+			_, _ = fmt.Fprintf(w, "%s VOID: %s\n", c.Case, c.Run.whyVoid())
+		}
 	}
 }

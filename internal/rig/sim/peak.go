@@ -142,6 +142,7 @@ func (l *Load) addStandingSubscriptions(ctx context.Context) error {
 	l.findings = append(l.findings, func(m *measurement) {
 		for _, r := range readers {
 			m.addWaits(standingTiming, l.acknowledged.lags(r, flightClasses[:]...)...)
+			m.Events += r.heardBetween(l.ends.Add(-l.config.Duration), l.ends)
 			m.addCount("standing subscriptions: resyncs", int(r.resyncs.Load()))
 		}
 	})

@@ -29,8 +29,8 @@ func (r *Result) Print(w io.Writer) {
 		m.WritesPerS, 100*m.New, 100*m.Changed, 100*m.Cancelled, 100*m.AtHubs, 100*m.Corridors)
 	sayf("plans: %.1f%% refused, %.1f%% crossing; %.1f volumes if ordinary, %.0f if a corridor; live volumes %d before, %d after",
 		100*m.Refused, 100*m.Crossing, m.OrdinaryVolumes, m.CorridorVolumes, m.VolumesBefore, m.VolumesAfter)
-	sayf("queries: %.0f a second, %.1f%% at hubs; answers of %.1f kB, and %.1f kB at hubs; %d standing subscriptions",
-		m.QueriesPerS, 100*m.QueriesAtHubs, m.AnswerKB, m.HubAnswerKB, r.Subscriptions)
+	sayf("queries: %.0f a second, %.1f%% at hubs; answers of %.1f kB, and %.1f kB at hubs; %d standing subscriptions hear of %.0f plans a second",
+		m.QueriesPerS, 100*m.QueriesAtHubs, m.AnswerKB, m.HubAnswerKB, r.Subscriptions, m.EventsPerS)
 	if m.ReportsPerS > 0 {
 		sayf("reports: %.0f a second, p50 %v ms, p99 %v ms", m.ReportsPerS, r.ReportP50, r.ReportP99)
 	}
@@ -39,7 +39,8 @@ func (r *Result) Print(w io.Writer) {
 	} else {
 		sayf("nodes: %.2f cores in all %d, at most %d MB each", r.NodeCores, len(r.Nodes), r.NodeMostMB)
 	}
-	sayf("generator: %.2f cores, %d garbage collections", r.GeneratorCores, r.Collections)
+	sayf("generator: %.2f cores, %.1f µs and %.0f bytes for each request, %d garbage collections",
+		r.GeneratorCores, r.GeneratorUs, r.GeneratorBytes, r.Collections)
 	for _, provider := range slices.Sorted(maps.Keys(r.Errors)) {
 		sayf("first failure at %s: %s", provider, r.Errors[provider])
 	}
@@ -61,6 +62,13 @@ func (r *Result) Print(w io.Writer) {
 		sayf("%v", r.Check)
 	}
 	sayf("clearance p99 %v ms in the worst class, query p99 %v ms, %d failed", r.ClearanceP99, r.QueryP99, r.Failed)
+	if r.Void {
+		sayf("VOID: %s", r.whyVoid())
+	}
+}
+
+func (r *Result) whyVoid() string {
+	return fmt.Sprintf("the generator's lateness had a p99 of %v ms, which is over %v, so these waits do not measure the pool", r.WorstLateness, mostLateness)
 }
 
 func printGroups(w io.Writer, heading string, groups []Group) {

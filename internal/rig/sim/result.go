@@ -47,6 +47,17 @@ const (
 
 const answerUnitBytes = 64
 
+// mostLateness is the most that the 99th percentile of a load machine's lateness may be, in a run that is not void.
+const mostLateness meter.Wait = 2000
+
+func lateness(samples []sample) meter.Summary {
+	late := make([]meter.Wait, len(samples))
+	for i := range samples {
+		late[i] = samples[i].Late
+	}
+	return meter.Summarize(late)
+}
+
 // sample is one request, retries included. It holds no pointer, so millions
 // cost the garbage collector nothing. Its fields are exported for gob.
 type sample struct {
@@ -68,8 +79,9 @@ type measurement struct {
 	Errors                      map[string]string // the first of each provider
 	Lost                        []int             // providers that were killed, and are left out of the classes
 	Nodes                       []meter.Usage
-	GeneratorCores              float64
-	Collections                 int
+	Generator                   meter.Spent
+	Events                      int        // that came in the timed load
+	WorstLateness               meter.Wait // the p99 of the part that was latest
 	VolumesBefore, VolumesAfter int64
 }
 
@@ -99,8 +111,9 @@ func (m *measurement) merge(other *measurement) {
 		m.Errors = map[string]string{}
 	}
 	maps.Copy(m.Errors, other.Errors)
-	m.GeneratorCores += other.GeneratorCores
-	m.Collections += other.Collections
+	m.Generator.Add(other.Generator)
+	m.Events += other.Events
+	m.WorstLateness = max(m.WorstLateness, other.WorstLateness)
 	m.VolumesBefore += other.VolumesBefore
 	m.VolumesAfter += other.VolumesAfter
 }
@@ -110,6 +123,8 @@ func (m *measurement) merge(other *measurement) {
 type Result struct {
 	Config
 	DurationS float64 `json:"duration_s"`
+	// Void says that the generator was late, so the waits say nothing of the pool. The answers are judged all the same.
+	Void bool `json:"void"`
 	// ClearanceP99 is the worst 99th percentile of ordinary, hub and corridor plans.
 	ClearanceP99 meter.Wait `json:"clearance_p99_ms"`
 	// QueryP99 is the 99th percentile of all queries.
@@ -132,10 +147,15 @@ type Result struct {
 	NodeMostMB     int           `json:"node_most_mb"`
 	Nodes          []meter.Usage `json:"nodes"`
 	GeneratorCores float64       `json:"generator_cores"`
+	// The generator's processor time and new memory, for each request. They include what its events cost.
+	GeneratorUs    float64 `json:"generator_us_per_request"`
+	GeneratorBytes float64 `json:"generator_bytes_per_request"`
 	// Collections counts the generator's garbage collections, each of which delays some requests.
 	Collections int `json:"generator_collections"`
 	// Lateness is how long after they were due requests were sent. It is part of their waits.
 	Lateness meter.Summary `json:"lateness"`
+	// WorstLateness is its 99th percentile at the load machine that was latest.
+	WorstLateness meter.Wait `json:"worst_lateness_p99_ms"`
 	// Seconds has the peak's requests by the second in which they were due.
 	Seconds []Second      `json:"seconds"`
 	Check   *check.Report `json:"check"`
@@ -171,6 +191,7 @@ type Mix struct {
 	AnswerKB        float64 `json:"answer_kb"`
 	HubAnswerKB     float64 `json:"hub_answer_kb"`
 	ReportsPerS     float64 `json:"reports_per_s"`
+	EventsPerS      float64 `json:"events_per_s"`
 	VolumesBefore   int64   `json:"live_volumes_before"`
 	VolumesAfter    int64   `json:"live_volumes_after"`
 }
@@ -196,8 +217,11 @@ func (t *tally) group(name string) Group {
 func summarize(config Config, providers []client.PoolProvider, m *measurement) *Result {
 	r := &Result{
 		Config: config, DurationS: config.Duration.Seconds(), Errors: m.Errors, Counts: m.Counts,
-		Nodes: m.Nodes, GeneratorCores: m.GeneratorCores, Collections: m.Collections, Mix: mixOf(m, config.Duration.Seconds()),
+		Nodes: m.Nodes, Mix: mixOf(m, config.Duration.Seconds()), Void: m.WorstLateness > mostLateness, WorstLateness: m.WorstLateness,
 	}
+	requests := float64(max(1, len(m.Samples)))
+	r.GeneratorCores, r.Collections = m.Generator.CPU.Seconds()/r.DurationS, m.Generator.Collections
+	r.GeneratorUs, r.GeneratorBytes = float64(m.Generator.CPU.Microseconds())/requests, float64(m.Generator.Bytes)/requests
 	r.NodeCores, r.NodeMostMB = meter.Total(m.Nodes)
 	scenario, _ := findScenario(config.Scenario)
 	byProvider := make([]tally, len(providers))
@@ -219,6 +243,7 @@ func summarize(config Config, providers []client.PoolProvider, m *measurement) *
 			r.Lost = append(r.Lost, provider.ID)
 		}
 	}
+	r.Lateness = lateness(m.Samples)
 	r.addClasses(surviving)
 	r.addSeconds(surviving)
 	for _, name := range slices.Sorted(maps.Keys(m.Waits)) {
@@ -232,16 +257,13 @@ func summarize(config Config, providers []client.PoolProvider, m *measurement) *
 func (r *Result) addClasses(samples []sample) {
 	var byClass [classes]tally
 	var cancellations tally
-	late := make([]meter.Wait, len(samples))
 	for i := range samples {
 		if s := &samples[i]; s.Verb == cancelled && s.Class <= corridor {
 			cancellations.add(s)
 		} else {
 			byClass[s.Class].add(s)
 		}
-		late[i] = samples[i].Late
 	}
-	r.Lateness = meter.Summarize(late)
 	r.QueryP99 = meter.Summarize(slices.Concat(byClass[query].waits, byClass[hubQuery].waits)).P99
 	for c := ordinary; c < classes; c++ {
 		g := byClass[c].group(classNames[c])
@@ -310,6 +332,7 @@ func mixOf(m *measurement, seconds float64) Mix {
 		QueriesPerS: verbs[queried] / seconds, QueriesAtHubs: per(all[hubQuery], verbs[queried]),
 		AnswerKB:    per(size[query], sized[query]) * answerUnitBytes / 1000,
 		HubAnswerKB: per(size[hubQuery], sized[hubQuery]) * answerUnitBytes / 1000,
-		ReportsPerS: all[report] / seconds, VolumesBefore: m.VolumesBefore, VolumesAfter: m.VolumesAfter,
+		ReportsPerS: all[report] / seconds, EventsPerS: float64(m.Events) / seconds,
+		VolumesBefore: m.VolumesBefore, VolumesAfter: m.VolumesAfter,
 	}
 }

@@ -8,6 +8,9 @@ import (
 	"github.com/airpact/airpact/internal/rig/sim/traffic"
 )
 
+// Echo is the scenario whose target is no pool, so that its answers are recorded and not judged.
+const Echo = "echo"
+
 // Scenario is something that happens on top of the peak.
 type Scenario struct {
 	Name, About   string
@@ -24,6 +27,7 @@ func Scenarios() []Scenario {
 	peakClasses := []class{ordinary, hub, corridor, query, hubQuery}
 	return []Scenario{
 		{"peak", "Larkmoor's peak alone", usual, setUpMoves, nil},
+		{Echo, "the peak, to a server that does no work: what the generator can send", usual, nil, nil},
 		{"hub", "600 flights ask for one pad at once, with departure windows", usual, setUpRush, []class{rush}},
 		{"deliveries", "two rivals file an hour of a hub's 600 round trips, as routes with alternatives", usual, setUpDeliveries, []class{roundTrip}},
 		{"contested", "five providers write to one cell 10,000 times a second", usual, setUpContested, []class{contested}},

@@ -68,10 +68,3 @@ func touch(bytes int) {
 	}
 	all.Wait()
 }
-
-// Collections counts this process's garbage collections so far.
-func Collections() int {
-	cycles := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
-	metrics.Read(cycles)
-	return int(cycles[0].Value.Uint64())
-}

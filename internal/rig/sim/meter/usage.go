@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net/http"
+	"runtime/metrics"
 	"sync"
 	"time"
 
@@ -99,16 +100,31 @@ func Total(usage []Usage) (cores float64, mostMB int) {
 	return cores, mostMB
 }
 
-// OwnCores returns the CPU seconds a second that this process uses from start to start+length.
-func OwnCores(ctx context.Context, start time.Time, length time.Duration) float64 {
-	sleepUntil(ctx, start)
-	before := ownCPU()
-	sleepUntil(ctx, start.Add(length))
-	return (ownCPU() - before).Seconds() / length.Seconds()
+// Spent is what this process has used.
+type Spent struct {
+	CPU         time.Duration
+	Bytes       uint64 // allocated
+	Collections int
 }
 
-func ownCPU() time.Duration {
+// Add adds another process's share.
+func (s *Spent) Add(other Spent) {
+	s.CPU, s.Bytes, s.Collections = s.CPU+other.CPU, s.Bytes+other.Bytes, s.Collections+other.Collections
+}
+
+// Own returns what this process uses from start to start+length.
+func Own(ctx context.Context, start time.Time, length time.Duration) Spent {
+	sleepUntil(ctx, start)
+	before := spentSoFar()
+	sleepUntil(ctx, start.Add(length))
+	after := spentSoFar()
+	return Spent{after.CPU - before.CPU, after.Bytes - before.Bytes, after.Collections - before.Collections}
+}
+
+func spentSoFar() Spent {
 	var usage unix.Rusage
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // fails only on a bad argument
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	heap := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
+	metrics.Read(heap)
+	return Spent{time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), heap[0].Value.Uint64(), int(heap[1].Value.Uint64())}
 }
