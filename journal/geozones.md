@@ -1,5 +1,7 @@
 # Restrictions and geozones
 
+Its way of re-importing is replaced by [switching editions](switching-editions.md).
+
 A restriction was volumes and nothing else. It could not say why, had to end within a year, and refused the fire service's drone at its own fire. Authorities publish their zones as ED-318 or ED-269 files, which nothing read. The limit on every choice was that a clearance must cost no more.
 
 Only the chosen designs were built and measured. The others lost on argument.

@@ -1,5 +1,7 @@
 # What an import leaves alone
 
+Replaced by [switching editions](switching-editions.md).
+
 An import is many writes, worked out at its start. Other changes to its zones went wrong in both directions: a repeat overwrote a colleague's, and the harmless end of an admission stopped it.
 
 **The rule:** an import counts as made when its call's first try reached a node. A zone that was replaced or lifted by hand after that is left alone. Any other new token (an admission, its end, a renewal, an expiry) is followed, and the write is built again.

@@ -186,7 +186,7 @@ func importCommand() *cobra.Command {
 		Use:   "import NAME FILE",
 		Short: "Import ED-318 or ED-269 geozones, or a new edition of them",
 		Long: `Make a file the whole of the set of geozones with this name. Zones that differ are
-changed, and those that the file no longer has are lifted. Nothing that both editions close is open meanwhile.`,
+changed, and those that the file no longer has are lifted. It is all or nothing, and never undoes a later change.`,
 		Example: `  airpact restrictions import national zones.json --ground-elevation 380,520 --dry-run`,
 		Args:    cobra.ExactArgs(2),
 	}

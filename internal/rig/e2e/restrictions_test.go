@@ -91,7 +91,7 @@ func TestAnAuthorityAtWork(t *testing.T) {
 		airpact(t, authority("admit", school.ID, intent)...)
 	}
 
-	// Every zone moves to its neighbour's place, and the importing node dies part-way.
+	// Every zone moves to its neighbour's place, and the importing node dies as soon as that shows.
 	importer, stopped := oneTry(t, home, issued.Token), make(chan error)
 	go func() {
 		stopped <- errOf(importer.ImportGeozones(patient(t), "land", []byte(geozonesOver(zones, 1)), client.ImportOptions{GroundElevationM: []float64{400, 420}}))
