@@ -117,8 +117,13 @@ func TestAForfeitOutlastsAPowerCutAndTheLossOfEachDiskInTurn(t *testing.T) {
 	effort.NeedsFull(t)
 	w := loseForGood(t, shape{parties: 5, nodes: 1, roundTrip: 30 * time.Millisecond})
 	w.compacting() // so that no node applies the removal again
-	start(w.cutPower())
+	w.cutPower()
+	w.run(time.Second) // so that no message from before tells of it
+	start(w.members())
 	w.requireMajorityOnly(w.members()...)
+	for _, n := range w.members() {
+		require.Contains(t, n.status().Waiting, "a successor")
+	}
 	for _, n := range w.members() {
 		n.wipe()
 		n.start()

@@ -1,7 +1,9 @@
 package api
 
 import (
+	"bytes"
 	"crypto/ed25519"
+	"encoding/json"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -53,17 +55,36 @@ func TestAChangeOfTheCharterIsNeitherAnsweredNorShownUntilItIsOnTwoDisks(t *test
 	require.NoError(t, n.owner.Do(t.Context(), readCharter, nil))
 }
 
-func TestAReplacedKeyDoesNotReadTheCharterAtALaggingNodeWithoutItsBook(t *testing.T) {
+func TestOnlyThePresentKeyActsAtALaggingNodeWithoutItsBook(t *testing.T) {
 	t.Parallel()
-	for signer, status := range map[string]int{"alpha": http.StatusServiceUnavailable, "next": 0} {
-		pool := providertest.New(t, providertest.Options{Nodes: 2})
-		ahead, lagging := pool.Node("alpha-1"), serve(t, pool, "alpha-2")
-		lagging.IndexLog.Lag(true)
-		lagging.BookLog.Cut(true)
-		pact := ahead.Index.Charter()
-		require.NoError(t, ahead.ChangeCharter(attempts.AsDuty(t.Context()), charter.Change{Update: newKeyOf(pact)}, pact.Version))
-		request := readCharter
-		request.KeyProof = provider.NewKeyProof(pact.Pool, "alpha", time.Now(), providertest.Key(signer))
-		require.Equal(t, status, client.StatusOf(lagging.owner.Do(t.Context(), request, nil)), signer)
+	for signer, status := range map[string]int{"alpha": http.StatusServiceUnavailable, "next": http.StatusOK} {
+		for _, relays := range []bool{false, true} {
+			pool := providertest.New(t, providertest.Options{Nodes: 2})
+			ahead, lagging := pool.Node("alpha-1"), serve(t, pool, "alpha-2")
+			lagging.IndexLog.Lag(true)
+			lagging.BookLog.Cut(true)
+			pact := ahead.Index.Charter()
+			require.NoError(t, ahead.ChangeCharter(attempts.AsDuty(t.Context()), charter.Change{Update: newKeyOf(pact)}, pact.Version))
+			pact = ahead.Index.Charter()
+			u := pact.ProposeUpdate(pact.Provider("bravo"))
+			u.Sign(providertest.Key("bravo"))
+			body, err := json.Marshal(u)
+			require.NoError(t, err)
+			// The Go client would first ask for a basis, and so have the node catch up.
+			method, path := http.MethodPost, "/v1/charter/updates"
+			if !relays {
+				method, path, body = http.MethodGet, "/v1/charter", nil
+			}
+			request, err := http.NewRequestWithContext(t.Context(), method, lagging.web.URL+path, bytes.NewReader(body))
+			require.NoError(t, err)
+			request.Header.Set("Authorization", "Bearer "+lagging.Credentials.Provider)
+			request.Header.Set(client.KeyProofHeader, provider.NewKeyProof(pact.Pool, "alpha", time.Now(), providertest.Key(signer)))
+			answer, err := http.DefaultClient.Do(request)
+			require.NoError(t, err)
+			require.NoError(t, answer.Body.Close())
+			require.Equal(t, status, answer.StatusCode, signer)
+			require.NoError(t, ahead.Fresh(t.Context()))
+			require.Equal(t, relays && signer == "next", ahead.Index.Charter().Version > pact.Version)
+		}
 	}
 }
