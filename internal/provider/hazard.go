@@ -14,18 +14,14 @@ import (
 // withinReach returns a position itself, unless it is further from a flight's plan than a
 // hazard may be centred. It then returns the last place on the way there that is not.
 func withinReach(e *index.Entry, at geo.LngLat) geo.LngLat {
-	const closeEnoughM, roundingM = 10, 100
+	const closeEnoughM = 10
 	flight := e.Plan
-	within := func(center geo.LngLat, metres float64) bool {
-		spot, err := geo.NewPlan([]geo.Volume{{Center: center, RadiusM: 1, CeilingM: 1, End: 1}})
-		return err == nil && geo.StaysWithin(spot, 0, flight, metres)
-	}
-	allowed := func(center geo.LngLat) bool { return within(center, index.HazardReachM) }
+	allowed := func(center geo.LngLat) bool { return within(flight, center, index.HazardReachM) }
 	if allowed(at) {
 		return at
 	}
 	// A new plan has left the drone far behind, so it is followed from its last place.
-	if last := e.Places.Newest(); last != nil && !within(last.Point(), index.HazardReachM+roundingM) {
+	if last := e.Places.Newest(); last != nil && !within(flight, last.Point(), index.HazardReachM+roundingM) {
 		if geo.DistanceM(last.Point(), at) < index.HazardReachM-roundingM {
 			return at
 		}
@@ -40,6 +36,26 @@ func withinReach(e *index.Entry, at geo.LngLat) geo.LngLat {
 		}
 	}
 	return lngLatOf(near)
+}
+
+// roundingM is more than a logged position is from the true one.
+const roundingM = 100
+
+func within(flight *geo.Plan, at geo.LngLat, metres float64) bool {
+	spot, err := geo.NewPlan([]geo.Volume{{Center: at, RadiusM: 1, CeilingM: 1, End: 1}})
+	return err == nil && geo.StaysWithin(spot, 0, flight, metres)
+}
+
+// hasJumped reports whether no drone can have flown from a flight's newest place to a position, which withinReach has moved to kept.
+func hasJumped(e *index.Entry, at Position, kept geo.LngLat) bool {
+	last := e.Places.Newest()
+	if last == nil {
+		return false
+	}
+	if kept != at.Point && !within(e.Plan, last.Point(), index.HazardReachM-roundingM) { // That one was moved too.
+		at.Point = kept
+	}
+	return !last.Reaches(at.Point, at.AltitudeM, at.Time)
 }
 
 func nearestCorner(flight *geo.Plan, to s2.Point) (nearest s2.Point) {

@@ -128,11 +128,11 @@ func (p *Provider) judgeReport(e *index.Entry, r report) (t Tracking, sight *ind
 	}
 	sight, needed = p.index.Judge(e, exact)
 	t = Tracking{Conforming: !sight.Course.Astray(), Entry: e}
-	if newest := e.Places.Newest(); newest != nil && !newest.Reaches(r.Point, r.AltitudeM, r.Time) {
-		t.Doubt = "no drone can fly so far from its last report in that time, so that report's place stays blocked"
-	}
 	if sight.Course.Astray() {
 		exact.Point = withinReach(e, r.Point)
+	}
+	if hasJumped(e, r.Position, exact.Point) {
+		t.Doubt = "no drone can fly so far from its last report in that time, so that report's place stays blocked"
 	}
 	if exact.Point != r.Point && t.Doubt != "" { // The index would not see how far it has jumped.
 		return t, nil, false, invalid("point", "%s", t.Doubt)

@@ -166,3 +166,66 @@ func TestADryRunAtANodeThatLagsGoesByTheLastReport(t *testing.T) {
 		require.Len(w, found.Conflicts, 1)
 	})
 }
+
+func TestAReportThatCannotBeTrueFreesNothing(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		w.launch(a, w.plan(0, time.Hour, 0.01))
+		w.report(a, at(0.02))
+		w.wait(10 * time.Second)
+		for _, c := range []struct {
+			field string
+			edit  func(*provider.Position)
+		}{
+			{"point", func(p *provider.Position) { p.Point = geo.LngLat{} }},
+			{"point", func(p *provider.Position) { p.Point.Lat = 40 }},
+			{"altitude_m", func(p *provider.Position) { p.AltitudeM = provider.NoHeightM }},
+			{"accuracy_m", func(p *provider.Position) { p.AccuracyM.Value = 1852 }},
+			{"time", func(p *provider.Position) { p.Time = 0 }},
+		} {
+			position := at(0.01)
+			c.edit(&position)
+			require.Equal(w, c.field, w.fails(400, errorOf(a.Report(w.ctx(), operator, "f", position))).Field)
+		}
+		require.NotEmpty(w, w.report(a, at(-0.02)).Doubt)
+		w.refused(409, w.Node("bravo-1"), operator, "rival", w.here(0.02))
+	})
+}
+
+func TestADroneThatFliesAwayIsHeardBeyondItsHazardsReach(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		a := w.Node("alpha-1")
+		w.launch(a, w.plan(0, time.Hour, 0.01))
+		for lng := 0.05; lng < 0.09; lng += 0.0005 {
+			require.Empty(w, w.report(a, at(lng)).Doubt)
+			w.wait(time.Second)
+		}
+	})
+}
+
+func TestAnyProviderKeepsAFlightActivatedWhileItsOwnIsDown(t *testing.T) {
+	inPool(t, options{}, func(w world) {
+		home, other, writes := w.Node("alpha-1"), w.Node("charlie-1"), 0
+		f := w.launch(home, w.plan(0, time.Hour, 0.01))
+		other.IndexLog.Intercept(on(func(*index.Sight) providertest.Fate {
+			writes++
+			return providertest.Deliver
+		}))
+		home.Kill()
+		const reports = 150
+		for range reports {
+			tracking, err := other.ReportWithPass(w.ctx(), f.Entry.ID, f.Pass, at(0.01))
+			require.NoError(w, err)
+			require.Equal(w, index.Activated, tracking.Entry.State)
+			w.wait(time.Second)
+		}
+		require.Equal(w, reports/15, writes)
+
+		home.Restart(w)
+		require.NoError(w, errorOf(other.ReportWithPass(w.ctx(), f.Entry.ID, f.Pass, at(0.0101))))
+		w.wait(time.Second)
+		last, err := home.Position(w.ctx(), operator, "f")
+		require.NoError(w, err)
+		require.Equal(w, at(0.0101).Point, last.Point)
+	})
+}

@@ -45,7 +45,7 @@ type Conduct struct {
 	// DeclaredIn is the Seq of that declaration, by which a node knows which branch of the log has it.
 	DeclaredIn uint64
 
-	// declaredAt and changedAt are the latest that it can have been at the last declaration, and at the last change of plan.
+	// declaredAt is the latest that it can have been at the last declaration, and changedAt the present at the last change of plan.
 	declaredAt, changedAt int64
 	// alarmed is the Seq of the last command that found the flight off nominal. Nothing older may lift that.
 	alarmed uint64
@@ -156,7 +156,7 @@ func (s *state) followLanding(r row, e *Entry) *Entry {
 func (s *state) followNewPlan(r row, e *Entry, sh *shape) *Entry {
 	old, first := r.entry, firstVolume(e.Plan)
 	e.Conduct = old.Conduct
-	e.Places, e.changedAt = old.Places.unbooked(), s.latestPossible()
+	e.Places, e.changedAt = old.Places.unbooked(), s.present()
 	_, e.until = Unbroken(e.Plan, s.present())
 	wasPad := findPad(old.Plan, func(i int, _ bool) bool { return old.mayBePad(i) && geo.SameOutline(old.Plan, i, e.Plan, first) }) != 0
 	e.beginsAloft = old.underWay(s.present()) && !wasPad

@@ -70,10 +70,7 @@ func (f *filing) admit(s *state, old *Entry) *Verdict {
 	if v := old.checkSeal(f.Seal); v != nil {
 		return v
 	}
-	if v := f.checkSighted(s, old); v != nil {
-		return v
-	}
-	if v := f.checkHoldsDrone(old, s.present()); v != nil {
+	if v := f.admitFormat3(s, old); v != nil {
 		return v
 	}
 	return s.spend(f.party)

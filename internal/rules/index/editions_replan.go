@@ -4,6 +4,14 @@ import "github.com/airpact/airpact/internal/rules/geo"
 
 // This file holds what a change of plan had to respect in the air until format 4, for replay alone. No flight has a sighting since.
 
+// admitFormat3 passes every commit from format 4 on.
+func (c *Commit) admitFormat3(s *state, old *Entry) *Verdict {
+	if v := c.checkSighted(s, old); v != nil {
+		return v
+	}
+	return c.checkHoldsDrone(old, s.present())
+}
+
 // checkSighted sends back a commit whose plans were not checked against the flight's sighting. Reports
 // then wait for a moment, or a drone that reports often enough would never let its plan be changed.
 func (c *Commit) checkSighted(s *state, old *Entry) *Verdict {

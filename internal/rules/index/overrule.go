@@ -12,10 +12,13 @@ func (c *Overrule) prepare(s *state, party string) step {
 	return func(s *state) *Verdict {
 		r := s.row(c.ID)
 		e := r.entry
-		if e == nil || e.Owner != party || e.Source != FromStandard || !e.InAir(s.present()) && e.State < Nonconforming {
+		if e == nil || e.Owner != party || e.Source != FromStandard || !e.InAir(s.mayBe(s.present())) && e.State < Nonconforming {
 			return closing(s)
 		}
 		held, err := geo.NewPlan(s.stillHeld(e))
+		if drawn := s.indexHazard(e.ID).entry; drawn != nil && !e.Overdue && !s.before4.Load() { // See coverIntent.
+			held, err = geo.NewPlan(append(s.stillHeld(e), drawn.Plan.Volumes()...))
+		}
 		if err != nil { // It has no volume so soon.
 			return closing(s)
 		}
@@ -42,7 +45,7 @@ func (s *state) stillHeld(e *Entry) (held []geo.Volume) {
 		if v.End == last {
 			v.End = max(last+overstayLife, e.Expires)
 		}
-		held = appendDuring(held, v, s.clock.now, s.present()+HazardLife)
+		held = appendDuring(held, v, s.clock.now, s.mayBe(s.present())+HazardLife)
 	}
 	return held
 }

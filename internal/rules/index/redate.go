@@ -5,45 +5,71 @@ import "github.com/airpact/airpact/internal/rules/geo"
 // Places count run time, so they need nothing when pool time leaps or is set back. But hazards have dates,
 // and this file draws them afresh round the new time. Plans keep their owners' times.
 
-// redate is for the moment at which time is set back to now.
+// redate is for the moment at which the latest possible time goes back to now.
 func (s *state) redate(now int64) {
 	if s.before4.Load() {
 		s.redateFormat3(now)
 		return
 	}
-	s.redraw(func(e *Entry) {
-		e.Places = e.Places.redated(now, now+ClockLead+ReportLead)
+	latest := now + ClockLead + ReportLead
+	for _, id := range s.idsOf(func(e *Entry) bool { return e.isDatedAfter(now) || e.isFlight() && e.Places.misdated(latest) }) {
+		r := s.row(id)
+		if r.entry.Source == FromStandard {
+			s.coverIntent(r.entry, now)
+			continue
+		}
+		e := *r.entry
+		e.Places = e.Places.redated(now, latest)
 		e.StateSince, e.declaredAt, e.changedAt = min(e.StateSince, now), min(e.declaredAt, now), min(e.changedAt, now)
-	})
+		s.follow(r, &e, nil, byIndex)
+	}
+	s.redrawAfterLeap()
 }
 
-// redrawAfterLeap is for the moment after pool time or the present has leapt. It comes before anything expires.
-func (s *state) redrawAfterLeap() { s.redraw(nil) }
+// isDatedAfter reports whether e is a flying flight, or an intent that is off nominal, whose last word has a later date.
+func (e *Entry) isDatedAfter(now int64) bool {
+	switch {
+	case !e.State.Flying() || e.Flight != ID{}:
+		return false
+	case e.Source == FromStandard:
+		return e.State != Activated && e.StateSince > now
+	}
+	return max(e.StateSince, e.declaredAt, e.changedAt) > now
+}
 
-// redraw retimes each hazard that no flight will draw again, and follows each flight in the air, after an edit if there is one.
-func (s *state) redraw(edit func(*Entry)) {
-	var hazards, flights []ID
+// coverIntent holds from now on the volumes that an intent had at the false date. It does so
+// with a hazard of the index's own, since only the intent's manager may give it a new version.
+func (s *state) coverIntent(e *Entry, now int64) {
+	var volumes []geo.Volume
+	for _, v := range s.whole(e).Volumes() {
+		v.Start, v.End = min(now, s.present()), min(v.End, now+HazardLife)
+		volumes = appendDuring(volumes, v, v.Start, v.End)
+	}
+	if p, err := geo.NewPlan(volumes); err == nil {
+		s.publishHazard(e, p)
+	}
+}
+
+// redrawAfterLeap is for the moment after pool time or the present has leapt, either way. It comes before anything expires.
+func (s *state) redrawAfterLeap() {
+	misdated := func(e *Entry) bool { return e.Drawing == ByIndex && e.StateSince > s.present() }
+	for _, id := range s.idsOf(func(e *Entry) bool { return e.Kind == Hazard && (len(e.Places) > 0 || misdated(e)) }) {
+		s.retimeHazard(s.row(id))
+	}
+	for _, id := range s.idsOf(func(e *Entry) bool { return e.isFlight() && e.State.Flying() && e.State != Activated }) {
+		r := s.row(id)
+		s.follow(r, new(*r.entry), nil, byIndex)
+	}
+}
+
+func (s *state) idsOf(wanted func(*Entry) bool) (ids []ID) {
 	s.entries.Scan(func(r row) bool {
-		switch e := r.entry; {
-		case e.Kind == Hazard && (len(e.Places) > 0 || e.Drawing == ByIndex && e.StateSince > s.present()):
-			hazards = append(hazards, r.id)
-		case !e.isFlight() || !e.State.Flying():
-		case edit != nil || e.State != Activated:
-			flights = append(flights, r.id)
+		if wanted(r.entry) {
+			ids = append(ids, r.id)
 		}
 		return true
 	})
-	for _, id := range hazards {
-		s.retimeHazard(s.row(id))
-	}
-	for _, id := range flights {
-		r := s.row(id)
-		e := *r.entry
-		if edit != nil {
-			edit(&e)
-		}
-		s.follow(r, &e, nil, byIndex)
-	}
+	return ids
 }
 
 // retimeHazard makes a hazard last from the present for as long as its places do, or for HazardLife if it has none.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/airpact/airpact/internal/rules/charter"
+	"github.com/airpact/airpact/internal/rules/geo"
 )
 
 // leap runs every clock ahead, and calls during. It then corrects them, and sets time back.
@@ -71,3 +72,58 @@ func TestAHazardThatWasDeclaredInALeapComesBackWithTheTime(t *testing.T) {
 }
 
 func (p pool) hasDeclared(f *Entry) bool { return p.state.Load().hasDeclaredVolumes(f.ID) }
+
+// intend puts a standard intent of a's in a state.
+func (p pool) intend(state State, volumes ...geo.Volume) *Entry {
+	c := flight("intent", volumes...)
+	if c.Source, c.Standard = FromStandard, (&Standard{State: state}); state >= Nonconforming {
+		c.Kind = Hazard
+	}
+	c.Key = p.Key(c)
+	v := p.ApplyPrepared("a", p.PrepareCommand("a", p.fresh(c)))
+	require.True(p.t, v.Outcome.OK(), v.Reason)
+	return v.Entry
+}
+
+func (p pool) overrule(intent *Entry) {
+	c := &Overrule{Close{ID: intent.ID, State: Cancelled, Source: FromStandard, Standard: true}}
+	require.Equal(p.t, Done, p.ApplyPrepared("a", p.PrepareCommand("a", c)).Outcome)
+}
+
+func TestAnIntentThatWentOffNominalInALeapIsHeldOnceTimeIsSetBack(t *testing.T) {
+	for _, state := range []State{Nonconforming, Contingent} {
+		for _, overruled := range []bool{false, true} {
+			s := newSeats(t)
+			var intent *Entry
+			s.leap(hour, func() {
+				now := s.Present() - t0
+				volumes := []geo.Volume{disc(1400, 1000, 100, now, now+8*minute), pad(now, now+20*minute)}
+				s.intend(Activated, volumes[1])
+				if state == Contingent {
+					volumes = volumes[:1]
+				}
+				intent = s.intend(state, volumes...)
+			})
+			require.Equal(t, intent.Token, s.Get(intent.ID).Token, "its manager knows no other")
+			if overruled {
+				s.overrule(intent)
+			}
+			require.True(t, s.refusesAt(1400, 1000))
+			s.run(HazardLife - minute)
+			require.True(t, s.refusesAt(1400, 1000))
+			require.NoError(t, s.Verify())
+		}
+	}
+}
+
+// By the time that the amendment is signed, the declaration's false date has truly passed.
+func TestAHazardThatWasDeclaredInAShortLeapComesBackWithTheTime(t *testing.T) {
+	s := newSeats(t)
+	f := s.fly("a", flight("f", pad(0, hour)))
+	s.leap(2*minute, func() {
+		now := s.Present() - t0
+		s.must(Done, "a", stray(f, Contingent, disc(1400, 1000, 100, now, now+3*minute), disc(1700, 1000, 100, now+3*minute, now+8*minute)))
+		s.run(2 * minute)
+	})
+	require.True(t, s.refusesAt(1700, 1000))
+}

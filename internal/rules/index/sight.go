@@ -101,11 +101,11 @@ func (c *Sight) prepare(s *state, party string) step {
 			sh = shortened(r.entry)
 			c.giveBack(s, &e, sh)
 		}
-		added := c.place(s, &e, space(r.entry))
+		added, isNews := c.place(s, &e, space(r.entry)), e.isNews(c.Dated, c.Course)
 		if e.Places = e.Places.with(added); e.Places == nil {
 			return because(OverQuota, "the flight has %d places from reports with about this time: date each report as it is made", maxPlaces)
 		}
-		if e.Places.Newest() != added {
+		if !isNews {
 			return &Verdict{Outcome: Done, Entry: s.follow(r, &e, sh, byIndex)}
 		}
 		return &Verdict{Outcome: Done, Entry: s.followReport(r, &e, sh, c.Until)}

@@ -15,6 +15,8 @@ import (
 // node. Once up to date, it has spent at least what a fresh search would: budget.go relies on that.
 // A read has a local meter, which only stops it at its deadline.
 
+// Whatever here concerns holds is for replaying format 3: see editions_holds.go. Places are in no survey's hits.
+
 // hitWork is what an overlapped entry costs to list and judge.
 const hitWork = 300
 

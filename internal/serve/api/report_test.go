@@ -50,3 +50,12 @@ func TestABadReportNamesItsField(t *testing.T) {
 		require.Equal(t, field, failure(t, 400, errOf(n.operator.ReportPosition(t.Context(), "f", report))).Field)
 	}
 }
+
+func TestAReportNeedsATimeAndThatOf1970IsTooOld(t *testing.T) {
+	n := serveOne(t)
+	takeOff(t, n.operator)
+	body := map[string]any{"point": pad(0).Circle.Center, "altitude_m": 220}
+	require.Contains(t, failure(t, 400, send("POST", "/v1/flights/f/positions", body)(t.Context(), n.operator)).Message, "time: is missing")
+	body["time"] = time.Unix(0, 0).UTC()
+	require.Contains(t, failure(t, 400, send("POST", "/v1/flights/f/positions", body)(t.Context(), n.operator)).Message, "at most 60 seconds old")
+}
