@@ -47,7 +47,7 @@ func (h Lineage) ended() bool { return h.p.tracker.inbox.resets.Load() != h.rese
 // demands that, it waits. Every error leaves the outcome of a write unknown.
 func (h Lineage) Certified(ctx context.Context, e *index.Entry) (bool, error) {
 	certified := h.p.certified(e)
-	if !certified && demandsCertified(ctx) {
+	if !certified && (demandsCertified(ctx) || h.p.index.Charter().CertifiedOnly) {
 		admission.Of(ctx).StepAside()
 		if h.p.log.AwaitCertified(ctx, decidedAt(e)) != nil {
 			return false, failure(http.StatusGatewayTimeout, "outcome_unknown",

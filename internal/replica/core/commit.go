@@ -129,7 +129,7 @@ func (cm *commitRule) advanceCommit() {
 // permitted returns how much of what peers call committed this node may commit. They may
 // have shown that an entry is committed before they have shown that it is certified.
 func (cm *commitRule) permitted(committed, certified uint64) uint64 {
-	if cm.view.Roster.CertifiedOnly && !cm.Notary.Trusted {
+	if cm.view.Roster.CertifiedOnly && !cm.Notary.Trusted && !cm.seating.mayNeedUnblocking() {
 		return min(committed, certified)
 	}
 	return committed
@@ -147,7 +147,11 @@ func (cm *commitRule) countAcknowledgements() {
 		return
 	}
 	cm.certifyTo(min(limit, cm.certifiable()))
-	if held <= cm.commit || cm.view.Roster.CertifiedOnly {
+	if held <= cm.commit {
+		return
+	}
+	if cm.view.Roster.CertifiedOnly {
+		cm.commitTo(min(limit, cm.unblockingMove()))
 		return
 	}
 	for _, seat := range cm.view.Seats.All() {

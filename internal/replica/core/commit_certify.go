@@ -58,6 +58,11 @@ func (cm *commitRule) disputes() (all []dispute) {
 
 // certifiable returns how much of this term's log enough settled seats hold.
 func (cm *commitRule) certifiable() uint64 {
+	return min(cm.heldBySettled(), reached(&ledger.Seats{Current: cm.view.Seats.Current}, ledger.Certifying, cm.acknowledgedAt))
+}
+
+// heldBySettled is certifiable, but a certified vacancy may stand in for a holder.
+func (cm *commitRule) heldBySettled() uint64 {
 	if cm.forfeited() {
 		return 0
 	}
@@ -66,7 +71,7 @@ func (cm *commitRule) certifiable() uint64 {
 	for _, d := range slices.CompactFunc(slices.Clone(disputes), func(a, b dispute) bool { return a.by == b.by }) {
 		held = max(held, cm.certifiableWithout(d.by, disputes))
 	}
-	return min(held, reached(&ledger.Seats{Current: cm.view.Seats.Current}, ledger.Certifying, cm.acknowledgedAt))
+	return held
 }
 
 // certifiableWithout counts without one party, and so without its doubts.

@@ -287,6 +287,7 @@ func (c *Core) Flush() *Output {
 	c.releaseWithheld()
 	c.commits.advanceCommit()
 	c.commits.advanceCopies()
+	c.order.releaseAnswers()
 	tick := c.tick()
 	c.reads.advanceReads()
 	c.commits.advanceMemory()

@@ -35,6 +35,8 @@ type proposer struct {
 	bytes   int
 	sealAt  time.Duration
 	resend  bool
+	// unanswered are applied, and wait to be certified (commit_unblock.go).
+	unanswered []unanswered
 	// movedAt is when one of its batches last reached the log. If none does for a while, it sends
 	// the oldest through every seat. Once that lands, the rest follow, and until relayUntil each
 	// batch also goes through one seat. Resending everything at once would feed an overload.
@@ -195,7 +197,7 @@ func (od *ordering) resolve(o *ledger.Outcome) {
 		if o.Adrift {
 			od.finish(cmd, nil, ErrUnknown)
 		} else {
-			od.finish(cmd, o.Results[j], nil)
+			od.answer(cmd, o.Applied.Index, o.Results[j])
 		}
 	}
 	od.reads.proveByBatch(p.batches[i].round, o.Applied)
@@ -267,6 +269,10 @@ func (od *ordering) releaseWaiters() {
 // abandon ends every command, so that none is put in a new batch.
 func (od *ordering) abandon() {
 	od.releaseWaiters()
+	for _, u := range od.proposer.unanswered {
+		od.finish(u.command, nil, ErrUnknown)
+	}
+	od.proposer.unanswered = nil
 	for _, cmd := range od.proposer.queue {
 		od.finish(cmd, nil, ErrUnknown)
 	}

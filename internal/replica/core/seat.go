@@ -196,7 +196,7 @@ func (st *seating) beatSeat() {
 	if s.vacantSince == 0 {
 		s.vacantSince = st.now
 	}
-	caughtUp := st.now-st.reads.freshAt < st.timing.timeout
+	caughtUp := st.now-st.reads.freshAt < st.timing.timeout || st.unblocksPool()
 	if st.now-s.vacantSince < wait || !caughtUp || st.seatsMoving() || st.election.leader == nil || st.diskStalled() || !st.every(&s.claimedAt, st.timing.timeout) {
 		return
 	}
@@ -252,7 +252,7 @@ func (st *seating) onClaim(p *peer, data []byte) {
 
 // proposeSeats starts a change once the last has ended and this term has opened. A claim that is dropped is sent again.
 func (st *seating) proposeSeats(claim []byte) {
-	if st.seatsMoving() || st.view.Applied.Term != st.term {
+	if st.seatsMoving() || st.view.Applied.Term != st.term && !st.mayNeedUnblocking() {
 		return
 	}
 	_ = st.raft.ProposeConfChange(ledger.SeatProposal(claim))

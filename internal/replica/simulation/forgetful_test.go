@@ -216,6 +216,17 @@ func TestACertifiedVacancyStandsInForASeatThatIsNotSettled(t *testing.T) {
 	}
 }
 
+func TestUnderCertifiedOnlyAMirrorTakesADeadSeatBesideAVacancy(t *testing.T) {
+	t.Parallel()
+	for seed := range effort.Pick[uint64](2, 8, 8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w, _ := loseSeatBesideAVacancy(t, seed, true)
+			w.requireCertified(15*time.Second, w.running())
+			require.Zero(t, w.judge.majorityAnswers)
+		})
+	}
+}
+
 func TestUnderCertifiedOnlyASeatReturnsOrHandsOverBesideAVacancy(t *testing.T) {
 	effort.NeedsFull(t)
 	t.Parallel()

@@ -3,14 +3,12 @@ package simulation
 // These tests show the bugs that are still open. Each has an entry under "Known issues" in the README.
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/airpact/airpact/internal/base/effort"
 	"github.com/airpact/airpact/internal/base/known"
 	"github.com/airpact/airpact/internal/replica/core"
 	"github.com/airpact/airpact/internal/replica/ledger"
@@ -77,20 +75,6 @@ func TestKnownIssueUnderCertifiedOnlyTwoDeadSeatsStopThePool(t *testing.T) {
 	rest[0].crash(false)
 	rest[1].crash(false)
 	known.Issue(t, w.serves(rest[2]), "13 nodes of 15 wait for %s", rest[2].status().Waiting)
-}
-
-// A move takes four seats, and three are left. The node that held the seat ends the stop, even with an empty disk.
-func TestKnownIssueUnderCertifiedOnlyADeadSeatBesideAVacantOneStopsThePool(t *testing.T) {
-	t.Parallel()
-	for seed := range effort.Pick[uint64](2, 8, 8) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			w, lost := loseSeatBesideAVacancy(t, seed, true)
-			served := w.serves(w.followers()[0])
-			lost.start()
-			w.requireCertified(15*time.Second, w.running())
-			known.Issue(t, served, "the pool waited for %s", lost.name)
-		})
-	}
 }
 
 // To the rest it looks as if a liar, a disk that was put back and the provider that is away had elected another leader.
