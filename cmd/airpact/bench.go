@@ -12,6 +12,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/paulmach/orb"
+	"github.com/paulmach/orb/geojson"
 	"github.com/spf13/cobra"
 
 	"github.com/airpact/airpact/client"
@@ -64,7 +66,7 @@ itself was late is marked void, and that is no failure. Each scenario runs on to
 		RunE:      func(cmd *cobra.Command, args []string) error { return f.run(cmd, args[0]) },
 	}
 	flags := cmd.Flags()
-	flags.Float64Var(&f.config.Scale, "scale", 1, "the load, as a multiple of Larkmoor's peak")
+	flags.Float64Var(&f.config.Scale, "scale", 1, "the load, as a multiple of Larkmoor's peak, or of the nation's")
 	flags.Uint64Var(&f.config.Seed, "seed", 0, "the seed of the traffic (default: a new one)")
 	flags.DurationVar(&f.config.Duration, "duration", time.Minute, "how long the timed load lasts")
 	flags.DurationVar(&f.config.WarmUp, "warm-up", sim.DefaultWarmUp, "how long the load runs before it is timed; thousands of TLS connections need longer")
@@ -88,7 +90,7 @@ itself was late is marked void, and that is no failure. Each scenario runs on to
 	flags.IntVar(&f.local.options.Port, "port", 0, "the local pool's first port (default: free ones)")
 	flags.IntVar(&f.local.options.Nodes, "nodes", 3, "nodes for each provider")
 	flags.StringVar(&f.local.regionsFile, "regions", "", "a GeoJSON file of regions, as for 'up'")
-	flags.IntVar(&f.providers, "providers", 0, "this many providers in a grid (default: Larkmoor's five)")
+	flags.IntVar(&f.providers, "providers", 0, "this many providers in a grid (default: Larkmoor's five, or the nation's 15)")
 	flags.DurationVar(&f.network.RoundTrip, "round-trip", 0, "add this round trip between providers, through proxies")
 	flags.DurationVar(&f.network.Unequal, "unequal", 0, "add up to this much more, the further apart two providers are listed")
 	flags.DurationVar(&f.network.Jitter, "jitter", 0, "add up to this much to each round trip, at random")
@@ -209,6 +211,9 @@ func (f *benchFlags) resolve(cmd *cobra.Command, scenario, neighbour string) (si
 		return config, fmt.Errorf("--part %q is not of the form I/N, such as 2/5", f.part)
 	}
 	config.Part--
+	if scenario == sim.Nation && !given("round-trip") && !given("unequal") {
+		f.network.RoundTrip, f.network.Unequal = nationLeastTrip, nationLongestTrip-nationLeastTrip
+	}
 	switch {
 	case config.Parts > 1 && (f.poolFile == "" || f.meet == "" || !given("seed")):
 		return config, errors.New("--part needs the same --pool, --meet and --seed at every part")
@@ -227,10 +232,17 @@ func (f *benchFlags) startPool(cmd *cobra.Command, config sim.Config, target *si
 		return nil, err
 	}
 	options.RoundTrip, options.TLS = f.network.RoundTrip, options.TLS || config.Scenario == "handshakes"
-	if f.providers > 0 {
+	switch {
+	case options.Regions != nil:
+	case config.Scenario == sim.Nation:
+		options.Regions = nationRegions(f.providers)
+	case f.providers > 0:
 		options.Regions = pool.Grid(f.providers)
-	} else if options.Regions == nil {
+	default:
 		options.Regions = pool.Larkmoor()
+	}
+	if config.Scenario == sim.Nation {
+		options.RoundTrip += f.network.Unequal
 	}
 	if config.Scenario == sim.Echo {
 		return f.startEcho(cmd, options, target)
@@ -280,10 +292,31 @@ func (f *benchFlags) layOut(cmd *cobra.Command, options pool.Options) (*pool.Poo
 		return pool.Create(options)
 	case options.TLS:
 		return nil, errors.New("a pool that --binary lays out cannot serve HTTPS on loopback")
-	case f.providers > 0:
-		return pool.CreateBy(cmd.Context(), f.binary, options, "--providers", fmt.Sprint(f.providers))
 	}
-	return pool.CreateBy(cmd.Context(), f.binary, options, "--regions", f.local.regionsFile)
+	regions, err := os.CreateTemp("", "airpact-regions-")
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = os.Remove(regions.Name()) }()
+	if err := errors.Join(json.NewEncoder(regions).Encode(featuresOf(options.Regions)), regions.Close()); err != nil {
+		return nil, err
+	}
+	return pool.CreateBy(cmd.Context(), f.binary, options, "--regions", regions.Name())
+}
+
+// featuresOf returns regions as --regions takes them.
+func featuresOf(regions []pool.Region) *geojson.FeatureCollection {
+	features := geojson.NewFeatureCollection()
+	for _, region := range regions {
+		var ring orb.Ring
+		for _, vertex := range region.Polygon {
+			ring = append(ring, vertex)
+		}
+		feature := geojson.NewFeature(orb.Polygon{ring})
+		feature.Properties = geojson.Properties{"id": region.ID, "name": region.Name}
+		features.Append(feature)
+	}
+	return features
 }
 
 func slowDisks(p *pool.Pool, syncTakes time.Duration) error {

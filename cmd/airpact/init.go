@@ -225,6 +225,7 @@ func initTestPoolCommand() *cobra.Command {
 	var (
 		flags     poolFlags
 		providers int
+		nation    bool
 	)
 	cmd := &cobra.Command{
 		Use:   "test-pool HOST...",
@@ -245,6 +246,9 @@ DIR/pool.json tells clients and 'airpact bench' about the pool.`,
 				}
 				options.Regions = pool.Grid(providers)
 			}
+			if nation {
+				options.Regions = nationRegions(providers)
+			}
 			options.Hosts = hosts
 			p, err := pool.Create(options)
 			if err != nil {
@@ -259,6 +263,8 @@ DIR/pool.json tells clients and 'airpact bench' about the pool.`,
 	}
 	flags.register(cmd)
 	cmd.Flags().IntVar(&providers, "providers", 0, "this many providers in a grid, in place of Larkmoor's five")
+	cmd.Flags().BoolVar(&nation, "nation", false, "tile the country of 'airpact bench nation', with 15 providers or --providers")
 	cmd.MarkFlagsMutuallyExclusive("providers", "regions")
+	cmd.MarkFlagsMutuallyExclusive("nation", "regions")
 	return cmd
 }

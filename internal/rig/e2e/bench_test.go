@@ -22,7 +22,8 @@ type benchResult struct {
 		Name  string
 		Count int
 	}
-	Check check.Report
+	Metros []struct{ Clearance, Queries, Reports struct{ Count int } }
+	Check  check.Report
 }
 
 func (r benchResult) count(name string) int {
@@ -79,6 +80,21 @@ func TestBenchEchoTakesTheWholePeak(t *testing.T) {
 			require.Positive(t, result.count(row), row)
 		}
 	}
+}
+
+func TestBenchNationLoadsEveryMetro(t *testing.T) {
+	effort.NeedsFull(t)
+	t.Parallel()
+	result, err := bench(t, "nation", "--scale", "0.004", "--duration", "4s", "--providers", "4", "--nodes", "1")
+	require.NoError(t, err)
+	require.Equal(t, 60, result.count("weather hold"))
+	require.Len(t, result.Metros, 40)
+	for i, m := range result.Metros {
+		require.Positive(t, m.Queries.Count+m.Reports.Count, "metro %d", i+1)
+	}
+	require.Greater(t, result.Metros[29].Queries.Count, 2*result.Metros[19].Queries.Count, "the smaller one surged")
+	require.Greater(t, result.Check.Reports, 1500)
+	require.Greater(t, result.Check.Queries, 2000)
 }
 
 // TestBenchNeighboursFailNobody runs the cases at a twentieth of their size. It judges answers, and not speed.

@@ -19,12 +19,12 @@ func (l *Load) openAccounts(ctx context.Context) error {
 	if c.Bare || !c.Issued {
 		return nil
 	}
-	const peakRequestsPerS = peakWritesPerS + peakQueriesPerS
-	load := max(c.Scale, (c.WritesPerS+c.QueriesPerS)/peakRequestsPerS, float64(c.Subscriptions)/peakSubscriptions)
-	l.sizes = traffic.NewOperators(load, len(l.operators))
+	requests := (c.WritesPerS + c.QueriesPerS) / (peakSize.writesPerS + peakSize.queriesPerS)
+	peaks := max(c.volumes()/peakSize.volumes, requests, float64(c.Subscriptions)/peakSize.subscriptions)
 	for _, p := range l.served {
 		o := l.operators[p]
-		o.accounts = make([]account, len(l.sizes))
+		o.sizes = traffic.NewOperators(peaks * l.country.Share(p))
+		o.accounts = make([]account, len(o.sizes))
 		err := inParallel(ctx, len(o.accounts), func(ctx context.Context, i int) error {
 			name := fmt.Sprintf("%s-%d", benchOperator, i+1)
 			token, err := l.issueCredential(ctx, o.PoolProvider, name)
@@ -42,9 +42,6 @@ func (l *Load) openAccounts(ctx context.Context) error {
 
 // account returns the operator, at a provider, of the nth thing of a kind.
 func (l *Load) account(provider int, kind string, n int) *account {
-	accounts := l.operators[provider].accounts
-	if len(accounts) == 1 {
-		return &accounts[0]
-	}
-	return &accounts[l.sizes.Pick(traffic.Rand(l.config.Seed, kind, n))]
+	o := l.operators[provider]
+	return &o.accounts[o.sizes.Pick(traffic.Rand(l.config.Seed, kind, n))]
 }

@@ -16,7 +16,20 @@ import (
 // DefaultWarmUp is enough for connections to open on one machine.
 const DefaultWarmUp = 3 * time.Second
 
-const peakWritesPerS, peakQueriesPerS, peakSubscriptions = 1500, 20_000, 10_000
+// size is a load at scale 1.
+type size struct{ volumes, writesPerS, queriesPerS, subscriptions, drones float64 }
+
+var (
+	peakSize   = size{300_000, 1500, 20_000, 10_000, traffic.PeakDrones}
+	nationSize = size{traffic.NationPeaks * peakSize.volumes, 7500, 100_000, 50_000, 100_000}
+)
+
+func sizeOf(scenario string) size {
+	if scenario == Nation {
+		return nationSize
+	}
+	return peakSize
+}
 
 // Config describes the load of one run.
 type Config struct {
@@ -49,11 +62,12 @@ type Config struct {
 	rogue *rogue // set in the cases that have one
 }
 
-// NewConfig returns a scenario on top of scale times Larkmoor's peak, sent by one machine.
+// NewConfig returns a scenario on top of scale times Larkmoor's peak, or the nation at a scale, sent by one machine.
 func NewConfig(scenario string, scale float64, seed uint64, duration time.Duration) Config {
+	s := sizeOf(scenario)
 	return Config{
 		Scenario: scenario, Seed: seed, Duration: duration, WarmUp: DefaultWarmUp, Scale: scale,
-		WritesPerS: peakWritesPerS * scale, QueriesPerS: peakQueriesPerS * scale, Subscriptions: int(math.Round(peakSubscriptions * scale)),
+		WritesPerS: s.writesPerS * scale, QueriesPerS: s.queriesPerS * scale, Subscriptions: int(math.Round(s.subscriptions * scale)),
 		Client: GoClient, Parts: 1, Progress: io.Discard,
 	}
 }
@@ -78,7 +92,7 @@ func (c Config) validate() (Scenario, error) {
 	case (c.WritesPerS+c.QueriesPerS+float64(c.drones()))*c.Duration.Seconds() > mostRequests:
 		err = errors.New("over 500 million requests are too many to record: lower the rates or the duration")
 	case c.Parts > 1 && scenario.setUp != nil && c.Scenario != "peak":
-		err = fmt.Errorf("%s runs from one load machine; only peak, corridor and failover can be split", c.Scenario)
+		err = fmt.Errorf("%s runs from one load machine; only peak, nation, corridor and failover can be split", c.Scenario)
 	case c.Scenario == "neighbours":
 		_, err = findCase(c.Case)
 	}
@@ -90,8 +104,11 @@ func (c Config) drones() int {
 	if c.Bare {
 		return 0
 	}
-	return int(math.Round(traffic.PeakDrones * c.Scale))
+	return int(math.Round(sizeOf(c.Scenario).drones * c.Scale))
 }
+
+// volumes says how many volumes are live.
+func (c Config) volumes() float64 { return sizeOf(c.Scenario).volumes * c.Scale }
 
 // sharers says how many parts send to a provider. Each part keeps to as few
 // providers as it can, so that it can sit next to them.

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -22,6 +23,7 @@ type sortie struct {
 	traffic.Sortie
 	id       string
 	provider int
+	metro    uint8
 	owner    *client.Client
 
 	mu     sync.RWMutex // Reports share it, so that the flight is ended only after the last.
@@ -44,9 +46,37 @@ type fleet struct {
 	steps    []step // in order
 }
 
+// drone is one of a metro's fleet.
+type drone struct {
+	traffic.Drone
+	metro int
+}
+
+// drawDrones returns the drones of every metro, in the order of their phases.
+func (l *Load) drawDrones(ctx context.Context, length time.Duration) ([]drone, error) {
+	// Each metro takes the rounding of those before it, so that the total is right.
+	counts, share, counted := make([]int, len(l.country.Metros)), 0.0, 0
+	for i, m := range l.country.Metros {
+		share += m.Share
+		counts[i] = int(math.Round(share*float64(l.config.drones()))) - counted
+		counted += counts[i]
+	}
+	byMetro := make([][]drone, len(counts))
+	err := inParallel(ctx, len(counts), func(ctx context.Context, i int) error {
+		drawn, err := l.country.Metros[i].Fleet(ctx, l.config.Seed, counts[i], length)
+		for _, d := range drawn {
+			byMetro[i] = append(byMetro[i], drone{d, i})
+		}
+		return err
+	})
+	all := slices.Concat(byMetro...)
+	slices.SortStableFunc(all, func(a, b drone) int { return cmp.Compare(a.Phase, b.Phase) })
+	return all, err
+}
+
 func (l *Load) addFleet(ctx context.Context) error {
 	length := l.config.WarmUp + l.config.Duration
-	drawn, err := l.metro.Fleet(ctx, l.config.Seed, l.config.drones(), launchAllowance+length)
+	drawn, err := l.drawDrones(ctx, launchAllowance+length)
 	if err != nil {
 		return err
 	}
@@ -75,11 +105,11 @@ func (l *Load) addFleet(ctx context.Context) error {
 	return nil
 }
 
-func (f *fleet) add(number int, d traffic.Drone) {
+func (f *fleet) add(number int, d drone) {
 	owner := f.account(d.Provider, "drone's operator", number).writes
 	var sorties []*sortie
 	for n, drawn := range d.Sorties {
-		s := &sortie{Sortie: drawn, provider: d.Provider, owner: owner, id: f.name(new(flight), d.Provider, fmt.Sprint("a", number), n).id}
+		s := &sortie{Sortie: drawn, provider: d.Provider, metro: uint8(d.metro), owner: owner, id: f.name(new(flight), d.Provider, fmt.Sprint("a", number), n).id}
 		filed, activated, ended := s.Steps()
 		f.steps = append(f.steps, step{s, departure, filed}, step{s, activation, activated}, step{s, landing, ended})
 		sorties = append(sorties, s)
@@ -126,7 +156,7 @@ func (f *fleet) take(ctx context.Context, st step, s *sample) (err error) {
 	if st.class != departure && !st.filed {
 		return nil
 	}
-	s.Class, s.Provider = st.class, uint8(st.provider)
+	s.Class, s.Provider, s.Metro = st.class, uint8(st.provider), st.metro
 	switch st.class {
 	case departure:
 		_, err = st.owner.File(ctx, st.id, f.operators[st.provider].request(st.id, st.Volumes(f.launched.Add(st.Departs))))
@@ -168,7 +198,7 @@ func (f *fleet) report(ctx context.Context, drone []*sortie, s *sample) error {
 	if !current.flying {
 		return nil
 	}
-	s.Class, s.Provider = report, uint8(current.provider)
+	s.Class, s.Provider, s.Metro = report, uint8(current.provider), current.metro
 	_, err := current.owner.ReportPosition(ctx, current.id, wirePosition(current.Fix(since-current.Departs), now))
 	return err
 }

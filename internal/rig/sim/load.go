@@ -41,11 +41,11 @@ func newTerms(config Config) terms {
 type Load struct {
 	config    Config
 	terms     terms
-	metro     *traffic.Metro
+	country   *traffic.Country
+	metro     *traffic.Metro  // its first, which has a scenario's own load
 	recorder  *check.Recorder // nil to record nothing
 	operators []*operator
-	sizes     traffic.Operators // of each one's accounts
-	served    []int             // the providers that this part sends to
+	served    []int // the providers that this part sends to
 
 	// Set up before the run.
 	streams  []*stream
@@ -122,12 +122,12 @@ func newLoad(ctx context.Context, config Config, t terms, providers []client.Poo
 	if len(providers) == 0 || len(providers) > 255 {
 		return nil, errors.New("the pool must list from 1 to 255 providers")
 	}
-	metro, err := traffic.NewMetro(providers, config.Scale, config.Seed, t.First)
+	country, err := config.country(providers, t.First)
 	if err != nil {
 		return nil, err
 	}
 	rawtcp.ReserveFiles()
-	l := &Load{config: config, terms: t, metro: metro, recorder: recorder}
+	l := &Load{config: config, terms: t, country: country, metro: country.Metros[0], recorder: recorder}
 	l.notes.firstErrors, l.notes.waits = map[string]string{}, map[string][]meter.Wait{}
 	nodes := 0
 	for p, provider := range providers {
@@ -154,9 +154,16 @@ func newLoad(ctx context.Context, config Config, t terms, providers []client.Poo
 	return l, nil
 }
 
-// arrivals draws the due times of a stream that lasts the whole run.
-func (l *Load) arrivals(purpose string, perSecond float64) []time.Duration {
-	return meter.Arrivals(traffic.Rand(l.config.Seed, purpose, 0), perSecond, l.config.WarmUp+l.config.Duration)
+func (c Config) country(providers []client.PoolProvider, first time.Time) (*traffic.Country, error) {
+	if c.Scenario == Nation {
+		return traffic.NewNation(len(providers), c.Scale, c.Seed, first)
+	}
+	return traffic.NewPeak(providers, c.Scale, c.Seed, first)
+}
+
+// arrivals draws the due times of a stream that lasts the whole run, in a metro.
+func (l *Load) arrivals(purpose string, metro int, perSecond float64) []time.Duration {
+	return meter.Arrivals(traffic.Rand(l.config.Seed, purpose, metro), perSecond, l.config.WarmUp+l.config.Duration)
 }
 
 func newStream(due []time.Duration, send func(context.Context, int, *sample) error) *stream {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/rig/check"
+	"github.com/airpact/airpact/internal/rig/sim/traffic"
 	"github.com/airpact/airpact/internal/rules/geo"
 )
 
@@ -31,6 +32,7 @@ type operator struct {
 	// account has no limits, and sends a scenario's own load. accounts send the peak's, and may be only that one.
 	account
 	accounts []account
+	sizes    traffic.Weights // of accounts
 	// open makes the clients of one more operator.
 	open func(name, token string) (account, error)
 	// second is another operator of the provider, for a scenario's own subscriptions.

@@ -17,7 +17,7 @@ import (
 )
 
 // partsFormat is the version of what the parts of a run say to each other.
-const partsFormat = 3
+const partsFormat = 4
 
 // meeting joins the load machines of one run. It goes in rounds: each part
 // hands something to the first part's table, and waits until all have.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,12 +12,46 @@ import (
 	"github.com/airpact/airpact/internal/rig/sim/traffic"
 )
 
-const (
-	peakLiveVolumes = 300_000
-	standingTiming  = "standing subscriptions: acknowledgement to delivery"
-)
+const standingTiming = "standing subscriptions: acknowledgement to delivery"
 
 var flightClasses = [...]class{traffic.Ordinary: ordinary, traffic.Hub: hub, traffic.Corridor: corridor}
+
+// write is a scheduled write. Its flight is numbered among those of all metros.
+type write struct {
+	traffic.Write
+	metro int
+}
+
+// drawWrites returns this part's writes in every metro, and how many flight numbers are used.
+func (l *Load) drawWrites(ctx context.Context, corridorShare float64) (preload, timed []write, flights int, _ error) {
+	schedules := make([]*traffic.Schedule, len(l.country.Metros))
+	err := inParallel(ctx, len(schedules), func(ctx context.Context, i int) (err error) {
+		m := l.country.Metros[i]
+		perSecond := l.config.WritesPerS * m.Share
+		schedules[i], err = m.Schedule(ctx, traffic.Mix{
+			Seed: l.config.Seed, LiveVolumes: int(l.config.volumes() * m.Share), CorridorShare: corridorShare, Held: l.config.weatherHold(i),
+			Due:     append(l.arrivals("writes", i, perSecond), l.config.surge("writes", i, perSecond)...),
+			Foreign: func(w traffic.Write) bool { return !l.config.owns(w.Provider, len(l.operators), w.Flight) },
+		})
+		return err
+	})
+	if err != nil {
+		return nil, nil, 0, err
+	}
+	for metro, s := range schedules {
+		add := func(to []write, writes []traffic.Write) []write {
+			for _, w := range writes {
+				w.Flight += flights
+				to = append(to, write{w, metro})
+			}
+			return to
+		}
+		preload, timed = add(preload, s.Preload), add(timed, s.Writes)
+		flights += s.Flights
+	}
+	slices.SortStableFunc(timed, func(a, b write) int { return cmp.Compare(a.Due, b.Due) })
+	return preload, timed, flights, nil
+}
 
 // setUpPeak draws and preloads the load that every scenario stands on.
 func (l *Load) setUpPeak(ctx context.Context, corridorShare float64) error {
@@ -24,39 +59,37 @@ func (l *Load) setUpPeak(ctx context.Context, corridorShare float64) error {
 		return err
 	}
 	began := time.Now()
-	due := l.arrivals("writes", l.config.WritesPerS)
-	schedule, err := l.metro.Schedule(ctx, traffic.Mix{
-		Seed: l.config.Seed, LiveVolumes: int(peakLiveVolumes * l.config.Scale), Due: due, CorridorShare: corridorShare,
-		Foreign: func(w traffic.Write) bool { return !l.config.owns(w.Provider, len(l.operators), w.Flight) },
-	})
+	preload, timed, count, err := l.drawWrites(ctx, corridorShare)
 	if err != nil {
 		return err
 	}
-	l.config.sayf("drew %d flights and %d writes in %.1f s", len(schedule.Preload), len(schedule.Writes), time.Since(began).Seconds())
+	l.config.sayf("drew %d flights and %d writes in %.1f s", len(preload), len(timed), time.Since(began).Seconds())
 
-	flights := l.newFlights(schedule.Flights)
-	for _, w := range slices.Concat(schedule.Preload, schedule.Writes) {
+	flights := l.newFlights(count)
+	for _, w := range slices.Concat(preload, timed) {
 		l.name(&flights[w.Flight], w.Provider, "f", w.Flight).owner = l.account(w.Provider, "flight's operator", w.Flight).writes
 	}
-	write := func(ctx context.Context, w traffic.Write, s *sample) error {
-		if s.Class = flightClasses[w.Class]; w.Plan == nil {
+	send := func(ctx context.Context, w write, s *sample) error {
+		if s.Class, s.Metro = flightClasses[w.Class], uint8(w.metro); w.Plan == nil {
 			return l.cancel(ctx, &flights[w.Flight], s)
+		}
+		if w.Held {
+			s.Class = weatherHold
 		}
 		return l.put(ctx, &flights[w.Flight], traffic.Volumes(w.Plan), 0, s)
 	}
-	own, ownDue := schedule.Writes, make([]time.Duration, len(schedule.Writes))
-	for i, w := range own {
-		ownDue[i] = w.Due
+	due := make([]time.Duration, len(timed))
+	for i, w := range timed {
+		due[i] = w.Due
 	}
-	l.addStream(ownDue, func(ctx context.Context, i int, s *sample) error { return write(ctx, own[i], s) })
+	l.addStream(due, func(ctx context.Context, i int, s *sample) error { return send(ctx, timed[i], s) })
 	l.addQueries()
 	if err := l.addFleet(ctx); err != nil {
 		return err
 	}
 
 	began = time.Now()
-	preload := schedule.Preload
-	err = inParallel(ctx, len(preload), func(ctx context.Context, i int) error { return write(ctx, preload[i], new(sample)) })
+	err = inParallel(ctx, len(preload), func(ctx context.Context, i int) error { return send(ctx, preload[i], new(sample)) })
 	if err != nil {
 		return fmt.Errorf("preload: %w", err)
 	}
@@ -64,25 +97,49 @@ func (l *Load) setUpPeak(ctx context.Context, corridorShare float64) error {
 	return l.addStandingSubscriptions(ctx)
 }
 
-func (l *Load) addQueries() {
-	share := 0.0
+// slot is when, where and at whom a query is due.
+type slot struct {
+	due             time.Duration
+	provider, metro uint8
+}
+
+// querySlots returns this part's queries, in order.
+func (l *Load) querySlots() (slots []slot) {
 	for _, p := range l.served {
-		share += 1 / float64(len(l.operators)*l.config.sharers(p, len(l.operators)))
+		purpose := fmt.Sprintf("queries of part %d at %d", l.config.Part, p)
+		perSecond := l.config.QueriesPerS / float64(l.config.sharers(p, len(l.operators)))
+		rng := traffic.Rand(l.config.Seed, "metros of "+purpose, 0)
+		for _, due := range l.arrivals(purpose, 0, perSecond*l.country.Share(p)) {
+			slots = append(slots, slot{due, uint8(p), uint8(l.country.MetroOf(rng, p))})
+		}
+		for metro := range l.country.Metros {
+			for _, due := range l.config.surge(purpose, metro, perSecond*l.country.ShareIn(metro, p)) {
+				slots = append(slots, slot{due, uint8(p), uint8(metro)})
+			}
+		}
 	}
-	purpose := fmt.Sprint("queries of part ", l.config.Part)
-	l.addStream(l.arrivals(purpose, l.config.QueriesPerS*share), func(ctx context.Context, i int, s *sample) error {
-		rng := traffic.Rand(l.config.Seed, purpose, 1+i)
-		area, atHub := l.metro.Query(rng)
-		provider := l.served[rng.IntN(len(l.served))]
-		if s.Class, s.Provider = query, uint8(provider); atHub {
+	slices.SortFunc(slots, func(a, b slot) int { return cmp.Compare(a.due, b.due) })
+	return slots
+}
+
+func (l *Load) addQueries() {
+	slots, purpose := l.querySlots(), fmt.Sprint("queries of part ", l.config.Part)
+	due := make([]time.Duration, len(slots))
+	for i, s := range slots {
+		due[i] = s.due
+	}
+	l.addStream(due, func(ctx context.Context, i int, s *sample) error {
+		rng := traffic.Rand(l.config.Seed, purpose, i)
+		area, atHub := l.country.Metros[slots[i].metro].Query(rng)
+		if s.Class, s.Provider, s.Metro = query, slots[i].provider, slots[i].metro; atHub {
 			s.Class = hubQuery
 		}
-		o := l.operators[provider]
+		o := l.operators[s.Provider]
 		defer o.querying.Add(-1)
 		if o.querying.Add(1) > queriesWhileDown && o.down.Load() {
 			return errors.New("the provider is down")
 		}
-		size, err := l.readArea(ctx, o.accounts[l.sizes.Pick(rng)].queries, wireArea(area))
+		size, err := l.readArea(ctx, o.accounts[o.sizes.Pick(rng)].queries, wireArea(area))
 		s.Size = uint16(min((size+answerUnitBytes/2)/answerUnitBytes, 1<<16-1))
 		return err
 	})
@@ -115,8 +172,10 @@ func (l *Load) addStandingSubscriptions(ctx context.Context) error {
 	var wanted []subscription
 	var subscribers []*account
 	for i := range l.config.Subscriptions {
-		if p := i % providers; l.config.owns(p, providers, 0) {
-			area, _ := l.metro.Query(traffic.Rand(l.config.Seed, "subscription", i))
+		rng := traffic.Rand(l.config.Seed, "subscription", i)
+		metro := l.country.Metros[l.country.AnyMetro(rng)]
+		if p := metro.Provider(rng, i%providers); l.config.owns(p, providers, 0) {
+			area, _ := metro.Query(rng)
 			area.Start, area.End = 0, 0
 			owner := l.account(p, "subscriber", i)
 			wanted = append(wanted, subscription{owner.writes, fmt.Sprint("s", i), wireArea(area)})

@@ -15,6 +15,7 @@ func (r *Result) Print(w io.Writer) {
 	sayf("%s at scale %g, seed %d, %v, with the %s client\n", r.Scenario, r.Scale, r.Seed, r.Duration, r.Client)
 	printGroups(w, "class", r.Classes)
 	printGroups(w, "provider", r.Providers)
+	r.printMetros(w)
 	timings := []string{"timing\t" + meter.Columns}
 	for _, row := range r.Timings {
 		timings = append(timings, row.Cells())

@@ -28,12 +28,13 @@ const (
 	departure
 	activation
 	landing
+	weatherHold
 	classes
 )
 
 var classNames = [classes]string{
 	"", "ordinary", "hub", "corridor", "query", "hub query", "rush", "contested", "watched", "emergency", "delivery",
-	"report", "filing to fly now", "activation", "landing",
+	"report", "filing to fly now", "activation", "landing", "weather hold",
 }
 
 type verb uint8
@@ -66,7 +67,7 @@ type sample struct {
 	Size             uint16 // a plan's volumes, or a query's answer in answerUnitBytes
 	Class            class
 	Verb             verb
-	Provider         uint8
+	Provider, Metro  uint8
 	Retries          uint8
 	Refused, Crosses bool
 }
@@ -136,12 +137,15 @@ type Result struct {
 	Failed  int     `json:"failed"`
 	Classes []Group `json:"classes"`
 	// Providers has the scenario's own classes, for each provider.
-	Providers []Group           `json:"providers,omitempty"`
-	Lost      []string          `json:"lost_providers,omitempty"`
-	Errors    map[string]string `json:"first_errors,omitempty"`
-	Timings   []meter.Row       `json:"timings,omitempty"`
-	Counts    map[string]int    `json:"counts,omitempty"`
-	Mix       Mix               `json:"mix"`
+	Providers []Group `json:"providers,omitempty"`
+	// Metros and HoldThrough are for the nation. The latter runs from the weather hold's start to its last answer.
+	Metros      []MetroResult     `json:"metros,omitempty"`
+	HoldThrough meter.Wait        `json:"hold_through_ms,omitempty"`
+	Lost        []string          `json:"lost_providers,omitempty"`
+	Errors      map[string]string `json:"first_errors,omitempty"`
+	Timings     []meter.Row       `json:"timings,omitempty"`
+	Counts      map[string]int    `json:"counts,omitempty"`
+	Mix         Mix               `json:"mix"`
 
 	NodeCores      float64       `json:"node_cores"`
 	NodeMostMB     int           `json:"node_most_mb"`
@@ -246,6 +250,9 @@ func summarize(config Config, providers []client.PoolProvider, m *measurement) *
 	r.Lateness = lateness(m.Samples)
 	r.addClasses(surviving)
 	r.addSeconds(surviving)
+	if config.Scenario == Nation {
+		r.addMetros(surviving)
+	}
 	for _, name := range slices.Sorted(maps.Keys(m.Waits)) {
 		row := meter.Row{Name: name, Summary: meter.Summarize(m.Waits[name])}
 		r.Timings, r.Failed = append(r.Timings, row), r.Failed+row.Failed

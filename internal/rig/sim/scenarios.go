@@ -8,8 +8,12 @@ import (
 	"github.com/airpact/airpact/internal/rig/sim/traffic"
 )
 
-// Echo is the scenario whose target is no pool, so that its answers are recorded and not judged.
-const Echo = "echo"
+const (
+	// Echo is the scenario whose target is no pool, so that its answers are recorded and not judged.
+	Echo = "echo"
+	// Nation is the scenario that has its own country and load, in place of the peak's.
+	Nation = "nation"
+)
 
 // Scenario is something that happens on top of the peak.
 type Scenario struct {
@@ -27,6 +31,7 @@ func Scenarios() []Scenario {
 	peakClasses := []class{ordinary, hub, corridor, query, hubQuery}
 	return []Scenario{
 		{"peak", "Larkmoor's peak alone", usual, setUpMoves, nil},
+		{Nation, "40 metros and 100,000 drones, with a weather hold and a surge, in place of the peak", usual, nil, peakClasses},
 		{Echo, "the peak, to a server that does no work: what the generator can send", usual, nil, nil},
 		{"hub", "600 flights ask for one pad at once, with departure windows", usual, setUpRush, []class{rush}},
 		{"deliveries", "two rivals file an hour of a hub's 600 round trips, as routes with alternatives", usual, setUpDeliveries, []class{roundTrip}},

@@ -69,11 +69,12 @@ type Drone struct {
 func (m *Metro) Fleet(ctx context.Context, seed uint64, count int, length time.Duration) ([]Drone, error) {
 	p, fleet := planner{m, space.New[*booking]()}, make([]Drone, count)
 	for i := range fleet {
-		rng, d := Rand(seed, "drone", i), &fleet[i]
-		d.Provider = rng.IntN(len(m.regions))
+		rng, d := Rand(seed+m.salt, "drone", i), &fleet[i]
+		home := rng.IntN(len(m.regions))
+		d.Provider = m.Provider(rng, home)
 		d.Phase = time.Duration((float64(i) + rng.Float64()) / float64(count) * float64(ReportEvery))
 		for free := time.Duration(0); free < length; {
-			s, err := p.sortie(rng, d.Provider, free)
+			s, err := p.sortie(rng, home, free)
 			if err != nil {
 				return nil, fmt.Errorf("a flight drawn over these regions is not valid: %w", err)
 			}

@@ -40,7 +40,7 @@ func TestEachDroneFliesThroughoutAndKeepsToAClearPlan(t *testing.T) {
 func TestOperatorsAreUnevenAndKeepToTheirDefaultLimits(t *testing.T) {
 	const providers, defaultRequestsPerS, draws = 5, 1000, 200_000
 	for _, scale := range []float64{0.1, 1, 1.25, 20} {
-		operators, rng := NewOperators(scale, providers), Rand(1, "operators", 0)
+		operators, rng := NewOperators(scale/providers), Rand(1, "operators", 0)
 		sent := make([]float64, len(operators))
 		for range draws {
 			sent[operators.Pick(rng)] += (1500 + 20_000 + PeakDrones) * scale / providers / draws

@@ -87,6 +87,10 @@ func (m *Metro) corridor(rng *rand.Rand, end orb.Point, giant bool, departure in
 		km, pieceM = between(rng, 260, 790), 400 // a slanting kilometre meets about 1.27 cells
 	}
 	turns := []orb.Point{end}
+	if m.joined != nil && rng.IntN(2) == 0 { // It comes straight from another metro.
+		from := step(*m.joined, anyHeading(rng), between(rng, 0, 10_000))
+		turns, km = append(turns, step(end, heading(end, from), pieceM*math.Ceil(planar.Distance(end, from)/pieceM))), 0
+	}
 	for leftM := km * 1000; leftM > 0; {
 		from, to := turns[len(turns)-1], m.anyPlace(rng)
 		if len(turns)%2 == 1 {

@@ -1,4 +1,4 @@
-// Package traffic draws Larkmoor's flights, queries and subscriptions from a
+// Package traffic draws Larkmoor's or a nation's flights, queries and subscriptions from a
 // seed. It does no I/O: the same regions, scale, seed and first departure give
 // the same traffic on every load machine.
 package traffic
@@ -28,6 +28,12 @@ const (
 
 // Metro is the ground that traffic flies over, as a flat map in metres.
 type Metro struct {
+	// Share is its part of its country's traffic.
+	Share     float64
+	salt      uint64     // is added to a seed, so that metros differ
+	providers Weights    // nil if its regions are the providers' own
+	joined    *orb.Point // the middle of a metro from which half of its corridors come, or nil
+
 	centre     geo.LngLat
 	eastScale  float64 // metres in a degree of longitude
 	regions    []region
@@ -63,6 +69,7 @@ func NewMetro(providers []client.PoolProvider, scale float64, seed uint64, first
 	}
 	centre := corners.Bound().Center()
 	m := &Metro{
+		Share:     1,
 		centre:    geo.LngLat{Lng: centre.Lon(), Lat: centre.Lat()},
 		eastScale: metresPerDegree * math.Cos(centre.Lat()*math.Pi/180),
 		borders:   borders,

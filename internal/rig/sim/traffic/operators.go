@@ -2,11 +2,7 @@ package traffic
 
 // This file draws how a provider's traffic is shared among its operators.
 
-import (
-	"math"
-	"math/rand/v2"
-	"slices"
-)
+import "math"
 
 const (
 	operatorsAtScaleOne = 400
@@ -15,25 +11,11 @@ const (
 	operatorSizes = 80
 )
 
-// Operators is the running total of the sizes of one provider's operators.
-type Operators []float64
-
-// NewOperators returns the operators that each provider has, at a multiple of the peak's load.
-func NewOperators(scale float64, providers int) Operators {
-	all, total := make(Operators, max(3, int(math.Ceil(operatorsAtScaleOne*scale/float64(providers))))), 0.0
-	for i := range all {
+// NewOperators returns the sizes of a provider's operators, if it has this multiple of the whole peak's load.
+func NewOperators(load float64) (sizes Weights) {
+	for i := range max(3, int(math.Ceil(operatorsAtScaleOne*load-1e-9))) {
 		rank := float64(8 + i%operatorSizes)
-		total += 1 / (rank * rank)
-		all[i] = total
+		sizes = sizes.with(1 / (rank * rank))
 	}
-	return all
-}
-
-// Pick returns an operator's number, in proportion to its size. It draws nothing if there is only one.
-func (o Operators) Pick(rng *rand.Rand) int {
-	if len(o) < 2 {
-		return 0
-	}
-	i, _ := slices.BinarySearch(o, rng.Float64()*o[len(o)-1])
-	return i
+	return sizes
 }

@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"github.com/paulmach/orb"
 
@@ -13,6 +14,7 @@ import (
 type booking struct {
 	number   int
 	class    Class
+	home     int // the region that it starts in
 	provider int
 	hub      orb.Point
 	plan     *geo.Plan // nil until its first plan is cleared
@@ -26,6 +28,7 @@ type job struct {
 	booking *booking
 	cross   bool
 	giant   bool
+	held    bool      // the flight is to keep its route and wait for the weather
 	collide bool      // the plan should truly conflict
 	victim  *geo.Plan // with this one, unless it is from a hub
 
@@ -44,6 +47,9 @@ type planner struct {
 
 // plan does a job. It only reads the sky, so jobs can run side by side.
 func (p *planner) plan(j *job) (err error) {
+	if j.held {
+		return p.hold(j)
+	}
 	if old := j.booking.plan; old != nil && !j.collide && j.rng.IntN(2) == 0 {
 		// Half of all changes keep the route and move it by a few slots.
 		volumes := Volumes(old.Shift(int64(1+j.rng.IntN(6)) * int64(1-2*j.rng.IntN(2)) * padSlot.Microseconds()))
@@ -53,6 +59,16 @@ func (p *planner) plan(j *job) (err error) {
 	}
 	for range 20 {
 		if err = p.try(j, p.volumes(p.draw(j))); err != nil || j.clear != j.collide {
+			break
+		}
+	}
+	return err
+}
+
+// hold puts a flight off by half an hour, or by as many more slots as it takes to be clear.
+func (p *planner) hold(j *job) (err error) {
+	for slots := range int64(20) {
+		if err = p.try(j, Volumes(j.booking.plan.Shift((30*time.Minute).Microseconds()+slots*padSlot.Microseconds()))); err != nil || j.clear {
 			break
 		}
 	}
@@ -76,7 +92,7 @@ func (p *planner) draw(j *job) *sketch {
 		s = p.corridor(j.rng, end, j.giant, departure)
 		meets = len(s.pieces) - 1
 	} else {
-		s = p.ordinary(j.rng, j.booking.provider, j.cross, departure)
+		s = p.ordinary(j.rng, j.booking.home, j.cross, departure)
 		meets = j.rng.IntN(len(s.pieces))
 	}
 	if j.victim != nil {

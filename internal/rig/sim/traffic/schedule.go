@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -43,6 +44,7 @@ type Write struct {
 	Provider int // its place in the list of regions
 	Plan     *geo.Plan
 	Due      time.Duration // zero in the preload
+	Held     bool          // it is part of a weather hold
 }
 
 // Mix says what to schedule.
@@ -50,11 +52,26 @@ type Mix struct {
 	Seed        uint64
 	LiveVolumes int
 	Due         []time.Duration // when each write after the preload is sent
+	Held        []time.Duration // when each flight of a weather hold is put off
 	// CorridorShare is the corridors' share of those writes. Above the peak's,
 	// one corridor in ten is a giant.
 	CorridorShare float64
 	// Foreign, if set, names the writes that another load machine sends. They are planned round, and not kept.
 	Foreign func(Write) bool
+}
+
+// moment is when a write is due that is yet to be chosen.
+type moment struct {
+	at   time.Duration
+	held bool
+}
+
+func (m Mix) moments() (moments []moment) {
+	for i, at := range slices.Concat(m.Due, m.Held) {
+		moments = append(moments, moment{at, i >= len(m.Due)})
+	}
+	slices.SortStableFunc(moments, func(a, b moment) int { return cmp.Compare(a.at, b.at) })
+	return moments
 }
 
 // Schedule is every write of a run.
@@ -89,6 +106,7 @@ type scheduler struct {
 // Schedule draws the flights to preload, then a burst of re-planning that
 // keeps their number steady.
 func (m *Metro) Schedule(ctx context.Context, mix Mix) (*Schedule, error) {
+	mix.Seed += m.salt
 	s := &scheduler{planner: planner{m, space.New[*booking]()}, mix: mix, rng: Rand(mix.Seed, "schedule", 0)}
 	if mix.Foreign == nil {
 		mix.Foreign = func(Write) bool { return false }
@@ -112,16 +130,16 @@ func (m *Metro) Schedule(ctx context.Context, mix Mix) (*Schedule, error) {
 	for i := range s.fleets {
 		s.fleets[i].target = s.fleets[i].live
 	}
-	for due := mix.Due; len(due) > 0; {
-		n := min(len(due), s.batchSize())
-		writes, err := s.replan(ctx, due[:n])
+	for moments := mix.moments(); len(moments) > 0; {
+		n := min(len(moments), s.batchSize())
+		writes, err := s.replan(ctx, moments[:n])
 		if err != nil {
 			return nil, err
 		}
 		for i := range writes {
-			writes[i].Due = due[i]
+			writes[i].Due = moments[i].at
 		}
-		out.Writes, due = append(out.Writes, slices.DeleteFunc(writes, mix.Foreign)...), due[n:]
+		out.Writes, moments = append(out.Writes, slices.DeleteFunc(writes, mix.Foreign)...), moments[n:]
 	}
 	out.Flights = s.flights
 	return &out, nil
@@ -146,7 +164,8 @@ func (s *scheduler) pickClass(corridorShare float64) Class {
 
 func (s *scheduler) newBooking(class Class) *booking {
 	s.flights++
-	return &booking{number: s.flights - 1, class: class, provider: s.rng.IntN(len(s.regions)), hub: s.busyHub(s.rng)}
+	home := s.rng.IntN(len(s.regions))
+	return &booking{number: s.flights - 1, class: class, home: home, provider: s.Provider(s.rng, home), hub: s.busyHub(s.rng)}
 }
 
 // ask queues a job. Hub flights and corridors cross as their routes fall;
@@ -158,13 +177,13 @@ func (s *scheduler) ask(b *booking) *job {
 	return j
 }
 
-// replan chooses a write for each due time.
-func (s *scheduler) replan(ctx context.Context, due []time.Duration) ([]Write, error) {
-	writes := make([]Write, len(due))
+// replan chooses a write for each moment.
+func (s *scheduler) replan(ctx context.Context, moments []moment) ([]Write, error) {
+	writes := make([]Write, len(moments))
 	var planned []int
-	for i, at := range due {
+	for i, t := range moments {
 		class := s.pickClass(s.mix.CorridorShare)
-		b, cancel := s.fleets[class].pick(s.rng, at.Seconds())
+		b, cancel := s.fleets[class].pick(s.rng, t)
 		if cancel {
 			s.release(b)
 			writes[i] = Write{Flight: b.number, Class: class, Provider: b.provider}
@@ -173,14 +192,16 @@ func (s *scheduler) replan(ctx context.Context, due []time.Duration) ([]Write, e
 		if b == nil {
 			b = s.newBooking(class)
 		}
-		b.freeAt = at.Seconds() + restSeconds
+		b.freeAt = t.at.Seconds() + restSeconds
 		j := s.ask(b)
+		if planned, j.held = append(planned, i), t.held && b.plan != nil; j.held {
+			continue
+		}
 		j.giant = s.mix.CorridorShare > PeakCorridorShare && s.rng.IntN(10) == 0
 		j.collide = s.rng.Float64() < conflictShare+s.conflictsWanted/s.catchUp()
 		if others := s.fleets[Ordinary].idle; j.collide && len(others) > 0 {
 			j.victim = others[s.rng.IntN(len(others))].plan
 		}
-		planned = append(planned, i)
 	}
 	jobs, err := s.planBatch(ctx)
 	if err != nil {
@@ -188,18 +209,20 @@ func (s *scheduler) replan(ctx context.Context, due []time.Duration) ([]Write, e
 	}
 	for n, j := range jobs {
 		s.settle(j)
-		s.conflictsWanted += conflictShare - one(!j.clear)
+		if !j.held {
+			s.conflictsWanted += conflictShare - one(!j.clear)
+		}
 		writes[planned[n]] = j.write()
 	}
 	return writes, nil
 }
 
 // pick takes a booking to change or cancel, or returns nil if a new flight is due.
-func (f *fleet) pick(rng *rand.Rand, now float64) (b *booking, cancel bool) {
-	for len(f.resting) > 0 && (f.resting[0].freeAt <= now || len(f.idle) == 0) {
+func (f *fleet) pick(rng *rand.Rand, t moment) (b *booking, cancel bool) {
+	for len(f.resting) > 0 && (f.resting[0].freeAt <= t.at.Seconds() || len(f.idle) == 0) {
 		f.idle, f.resting = append(f.idle, f.resting[0]), f.resting[1:]
 	}
-	change := rng.Float64() < changeShare
+	change := t.held || rng.Float64() < changeShare
 	shortfall := float64(f.target-f.live) / float64(f.target+1)
 	if len(f.idle) == 0 || !change && rng.Float64() < 0.5+5*shortfall {
 		return nil, false
@@ -253,7 +276,7 @@ func (s *scheduler) release(b *booking) {
 }
 
 func (j *job) write() Write {
-	return Write{Flight: j.booking.number, Class: j.booking.class, Provider: j.booking.provider, Plan: j.plan}
+	return Write{Flight: j.booking.number, Class: j.booking.class, Provider: j.booking.provider, Plan: j.plan, Held: j.held}
 }
 
 func one(b bool) float64 {
