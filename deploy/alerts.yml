@@ -144,7 +144,7 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from pool time"
+          summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from the pool's present"
 
       - alert: AirpactQuota
         expr: max by (job, quota) (airpact_quota_used_ratio) > 0.8

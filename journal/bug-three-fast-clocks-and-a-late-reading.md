@@ -1,5 +1,7 @@
 # Three fast clocks end reservations if a right one is heard late
 
+[Three times](three-times.md) has since fixed this, by deleting objections.
+
 **This is open, and no fix was tried.** Independent testing of the core found it.
 
 **What happens.** Three of five providers stop, and start again with clocks a day ahead. The other two run throughout with right clocks, which [the fault budget](../docs/promises.md) says is enough. But if one of the two is heard about 1.5 s late as the pool resumes, pool time leaps a day, and the reservations of that day end for good.

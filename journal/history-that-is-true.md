@@ -1,5 +1,7 @@
 # History is right, or says that it does not know
 
+[Three times](three-times.md) replaces the first rule here.
+
 Six bugs came of three habits: pages were dated by pool time, signed as soon as they were cut, and begun again after every snapshot.
 
 ## The rules

@@ -1,5 +1,7 @@
 # Pool time that wrong clocks cannot run away with
 
+[Three times](three-times.md) replaces the rule for leaps that this page describes.
+
 ## The problem
 
 Pool time was the latest time that a majority's last readings had reached. A review set one provider's clock a year ahead for a second and stopped it, did the same to a second, and later put a third ahead for 0.6 s. The first two readings still counted, so every reservation ended and every plan was refused for a year. No two clocks had been wrong at once. There were two holes: a reading never went stale, and a jump had no bound.

@@ -1,5 +1,7 @@
 # Sky is freed by the earliest time, and protected by the latest
 
+[Three times](three-times.md) replaces the rule for leaps that this page describes.
+
 Pool time is a lower bound, which is right for freeing sky. v0.4.0 also dated hazards, ends and expiries by it, let old readings join new ones, and forgot an objection as soon as its seat fell silent. Eleven bugs came of that. `internal/rules/index/readings.go` and `internal/provider/attempts/present.go` have the rules.
 
 ## The rules

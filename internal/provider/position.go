@@ -41,7 +41,7 @@ type Measure struct {
 	Known bool
 }
 
-// check refuses a report that cannot be true. now is the present, and latest is the latest that it may be.
+// check refuses a report that cannot be true. now is the earliest that it may be, and latest the latest.
 func (at Position) check(now, latest int64) error {
 	switch {
 	case !at.Point.Valid():

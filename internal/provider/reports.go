@@ -96,8 +96,8 @@ func (p *Provider) track(ctx context.Context, e *index.Entry, r report) (Trackin
 		return Tracking{}, Explain(err)
 	}
 	// The present may lag, so any clock may vouch for a date here. The index refuses one that the pool's clocks contradict.
-	now := p.now()
-	if err := cmp.Or(r.check(now, max(now, p.index.Latest(), p.clock().UnixMicro())), checkFlying(e)); err != nil {
+	latest := max(p.now(), p.index.LatestPossible(), p.clock().UnixMicro())
+	if err := cmp.Or(r.check(p.proposer.Earliest(), latest), checkFlying(e)); err != nil {
 		return Tracking{}, err
 	}
 	t, sight, needed, err := p.judgeReport(cmp.Or(p.index.Get(e.ID), e), r)

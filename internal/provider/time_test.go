@@ -182,9 +182,30 @@ func TestCustodyPassesOnALegThatFastClocksHadSkipped(t *testing.T) {
 			for _, id := range fiveProviders[2:] {
 				w.Node(id + "-1").SetClock(offset)
 			}
+			w.outage(time.Second, fiveProviders[2:]...)
 			w.wait(10 * time.Second)
 		}
 		w.until(90 * time.Second)
 		require.Equal(w, "bravo", w.read(a, "f").Entry.Custodian)
 	})
+}
+
+// To the pool, either looks like the other.
+func TestATrueReportIsTakenWhileTwoClocksOfThreeAreWrong(t *testing.T) {
+	for _, offset := range []time.Duration{10 * time.Minute, -10 * time.Minute} {
+		inPool(t, options{Providers: 5}, func(w world) {
+			a := w.Node("alpha-1")
+			w.launch(a, w.plan(0, time.Hour, 0.01))
+			for _, id := range fiveProviders[3:] {
+				w.Node(id + "-1").Kill()
+			}
+			w.Node("bravo-1").SetClock(offset)
+			w.Node("charlie-1").SetClock(offset)
+			w.outage(10*time.Minute, threeProviders...)
+			w.wait(10 * time.Second)
+			now := at(0.01)
+			now.Time = time.Now().UnixMicro()
+			require.True(w, w.report(a, now).Conforming)
+		})
+	}
 }

@@ -147,7 +147,8 @@ func (p *past) checkTimeline(ctx context.Context, home *client.Client, f *client
 		return wrong
 	}
 	p.journal.locked(func() { p.journal.timelines++ })
-	if !slices.ContainsFunc(steps, func(s client.Step) bool { return s.Event == "unrecorded" }) {
+	undated := func(s client.Step) bool { return s.Event == "unrecorded" || !s.AtLatest.IsZero() } // Then At is only a lower bound.
+	if !slices.ContainsFunc(steps, undated) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.moments = append(append(p.moments, moments...), present)

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -34,12 +35,28 @@ func newTimeMachine(t *testing.T, p *pool.Pool) timeMachine {
 
 // skip puts the clocks so far ahead, and returns once history has the present.
 func (m timeMachine) skip(ahead time.Duration, at time.Time, area client.Area, providers ...client.PoolProvider) (past *client.History) {
+	m.awaitReadings(providers[0])
 	require.NoError(m.t, os.WriteFile(m.file+".new", []byte(ahead.String()), 0o600))
 	require.NoError(m.t, os.Rename(m.file+".new", m.file))
 	for _, p := range providers {
 		past = provedHistory(m.t, p, at, area)
 	}
 	return past
+}
+
+// awaitReadings lets the log show that the last change has been heard. If it still waited, the leap would look like a stall, which history does not know.
+func (m timeMachine) awaitReadings(p client.PoolProvider) {
+	var first uint64
+	eventually(m.t, "eight rounds of readings are logged", func() error {
+		status, err := operator(m.t, p).Status(patient(m.t))
+		if err != nil {
+			return err
+		}
+		if first = cmp.Or(first, status.Index.Applied); status.Index.Applied < first+8*uint64(len(m.pool.Nodes)) {
+			return errors.New("too few are")
+		}
+		return nil
+	})
 }
 
 // provedHistory waits until each of a provider's nodes has a majority's signatures.

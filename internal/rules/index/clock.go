@@ -41,7 +41,7 @@ type clock struct {
 	lent int64
 	// wanted is the latest time that a majority's recent readings had reached, or zero.
 	wanted int64
-	// present is the middle of the recent readings, unless that is before earliest. It goes back only by over ClockLead.
+	// present is the middle of the recent readings, less their steps, unless that is before earliest. It goes back only by over ClockLead.
 	present int64
 	// latest is the latest time that two clocks read and no majority's contradict, or zero.
 	latest int64
@@ -63,6 +63,8 @@ type watch struct {
 	// counted is an earliest time that the provider had heard, plus what its stopwatch has measured since.
 	// So it is no later than the true time of last, whatever the provider's clock says.
 	counted int64
+	// stepped is how far its clock has been set ahead under a running stopwatch. It is zero while the clock agrees with the present.
+	stepped int64
 	// jumped is 280435f's, and paced v0.4.0's: see hear3 and hearFormer.
 	jumped bool
 	paced  int64
@@ -86,6 +88,7 @@ func (w *watch) fields(k *codec) {
 	default:
 		number(k, &w.seq)
 		number(k, &w.brokeAt)
+		number(k, &w.stepped)
 	}
 }
 
@@ -224,6 +227,9 @@ func (x *Index) Earliest() int64 { return x.state.Load().shownEarliest.Load() }
 
 // Latest is the latest time that two of the pool's clocks allow it to be.
 func (x *Index) Latest() int64 { return max(x.Present(), x.state.Load().shownLatest.Load()) }
+
+// LatestPossible is the latest time that any uncontradicted clock reads.
+func (x *Index) LatestPossible() int64 { return x.state.Load().places.shownLatest.Load() }
 
 // RunTime is the pool's stopwatch, in microseconds. It never leaps or goes back, and stands still while the pool is off.
 func (x *Index) RunTime() int64 { return x.state.Load().shownSteady.Load() }

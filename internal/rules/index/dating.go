@@ -16,8 +16,9 @@ const (
 	// maxSetBacks is far more than any pool's life has.
 	maxSetBacks = 1 << 16
 	turnEvery   = 60 * second
-	// longestGap is how long after its date a change may take effect, before history says that it does not know.
-	longestGap = 2 * second
+	// longestGap is how long a change may go unheard, before history says that it does not know.
+	// That is a stall of 2 s, and the 250 ms between readings on each side of it.
+	longestGap = 2*second + second/2
 	// leastDoubt is how long a period of doubt lasts at least, in run time, so that a clock which flickers cuts few pages.
 	leastDoubt = second
 )
@@ -128,14 +129,15 @@ func (s *state) date(was *clock) {
 		s.beginDoubt()
 	}
 	d.broken = d.broken || stalled || leapt && s.cursor != d.doubtedAt
+	mayEnd := moving && !unsure // A period that has ended could not be cut short for a stall.
 	switch {
-	case d.doubted && (unsure || s.runTime() < d.doubtedSince+leastDoubt):
-		d.at = t.present
-	case d.doubted:
+	case d.doubted && mayEnd && s.runTime() >= d.doubtedSince+leastDoubt:
 		s.endDoubt()
+	case d.doubted:
+		d.at = t.present
 	default:
 		d.at = max(d.at, t.present)
-		if moving && d.at/turnEvery > d.began/turnEvery { // A page that has ended could not be cut short for a stall.
+		if mayEnd && d.at/turnEvery > d.began/turnEvery {
 			s.turn(Turn{Began: d.began, Until: d.at, At: d.at})
 		}
 	}
@@ -166,10 +168,13 @@ func (s *state) dateBounds() (earliest, latest int64) {
 	members, present := s.rules.Load().charter, s.present()
 	clocks := s.recentWatches(members).ranked(reading)
 	earliest = max(s.clock.earliest, clocks.reachedBy(max(members.Majority(), len(clocks)-1)))
-	if earliest >= present-ClockLead && s.latestPossible() <= present+ClockLead {
-		return present, present
+	if earliest >= present-ClockLead {
+		earliest = present
 	}
-	return min(earliest, present), s.latestPossible()
+	if latest = s.latestPossible(); latest <= present+ClockLead {
+		latest = present
+	}
+	return earliest, latest
 }
 
 // beginDoubt ends the period, so that what it has dated stands whatever comes of the doubt.

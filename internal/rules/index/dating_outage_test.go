@@ -11,20 +11,35 @@ type chronicle struct {
 	x     *Index
 	dates []int64
 	turns []Turn
+	// datedBefore has how many changes came before each turn.
+	datedBefore []int
 }
 
-func (c *chronicle) Changed(Change)   { c.dates = append(c.dates, c.x.Recorded()) }
-func (*chronicle) Reset(Position)     {}
-func (c *chronicle) Turned(turn Turn) { c.turns = append(c.turns, turn) }
+func (c *chronicle) Changed(Change) { c.dates = append(c.dates, c.x.Recorded()) }
+func (*chronicle) Reset(Position)   {}
+func (c *chronicle) Turned(turn Turn) {
+	c.turns, c.datedBefore = append(c.turns, turn), append(c.datedBefore, len(c.dates))
+}
 
-// knows reports whether a period that has ended covers a time.
-func (c *chronicle) knows(at int64) bool {
+// shows returns how many changes a page would show as made by a time, if a period that has ended covers it.
+func (c *chronicle) shows(at int64) (changes int, known bool) {
 	for i := 1; i < len(c.turns); i++ {
 		if c.turns[i-1].At <= at && at < c.turns[i].Until {
-			return true
+			changes = c.datedBefore[i-1]
+			for _, date := range c.dates[changes:c.datedBefore[i]] {
+				if date <= at {
+					changes++
+				}
+			}
+			return changes, true
 		}
 	}
-	return false
+	return 0, false
+}
+
+func (c *chronicle) knows(at int64) bool {
+	_, known := c.shows(at)
+	return known
 }
 
 // chronicled returns a pool with two providers down, in a period of history that began a moment ago.

@@ -47,7 +47,9 @@ func (s *state) takeOverClock() {
 	d.seen, d.quietUntil = s.cursor, 0
 	d.broken = d.doubted && s.cursor != d.doubtedAt
 	for _, a := range s.accounts {
-		a.watch.jumped = false
+		if w := &a.watch; w.jumped {
+			w.jumped, w.stepped = false, max(0, w.last.Now-t.present)
+		}
 	}
 }
 

@@ -20,8 +20,8 @@ const AnswerTime = 5 * second
 
 // answeredBy is a command's AnswerBy, or later if the proposer's clock may be one of the slow ones.
 func (s *state) answeredBy(by int64) int64 {
-	if s.clock.latest > s.present()+ClockLead {
-		return max(by, s.clock.latest+AnswerTime)
+	if latest := s.mayBe(s.clock.latest); latest > s.present()+ClockLead {
+		return max(by, latest+AnswerTime)
 	}
 	return by
 }

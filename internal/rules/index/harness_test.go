@@ -140,11 +140,16 @@ func newPool(t require.TestingT, edits ...func(*charter.Charter)) pool {
 
 // tick moves every clock on. The pool is taken to have run meanwhile, so run time gains as much.
 func (p pool) tick(sinceT0 int64) {
-	if s := p.state.Load(); s.clock.now != 0 && !s.before4.Load() {
+	s := p.state.Load()
+	moves := s.clock.now != 0 && !s.before4.Load() && t0+sinceT0 > s.clock.earliest
+	if moves {
 		s.clock.steady += max(0, t0+sinceT0-s.clock.earliest-longestStep)
 	}
 	for range 2 { // Clocks that have jumped are read again before pool time follows.
 		for _, member := range p.Charter().Providers {
+			if moves { // The rounds add nothing to that.
+				s.clock.steadyAtRound = s.clock.steady - leastRound
+			}
 			p.send(member.ID, &Clock{Now: t0 + sinceT0})
 		}
 		if p.Now() >= t0+sinceT0 {

@@ -33,7 +33,7 @@ func (s *state) hear(party string, c *Clock) {
 	}
 	two := min(2, majority) // One provider's word counts for nothing, unless it is the whole pool.
 	broke := recent.ranked(brokeAt).reachedBy(two)
-	current := recent.since(broke).ranked(reading)
+	current := recent.since(broke)
 	clocks := recent.ranked(reading)
 	t.wanted = clocks.reachedBy(majority)
 
@@ -50,13 +50,14 @@ func (s *state) hear(party string, c *Clock) {
 	}
 	t.now = max(t.now, min(t.earliest, t.wanted))
 
-	middle := max(t.earliest, clocks.reachedBy(len(recent)/2+1))
+	middle := max(t.earliest, recent.ranked(unstepped).reachedBy(len(recent)/2+1))
 	if middle > t.present || middle < t.present-ClockLead {
 		t.present = middle
 	}
 
 	uncontradicted := len(current) - majority + 1
-	latest, utmost := current.reachedBy(max(two, uncontradicted)), current.reachedBy(max(1, uncontradicted))
+	latest := current.ranked(unstepped).reachedBy(max(two, uncontradicted))
+	utmost := current.ranked(reading).reachedBy(max(1, uncontradicted))
 	if len(current) < majority { // Too few have been heard to take back what others read.
 		latest, utmost = max(latest, t.latest), max(utmost, t.utmost)
 	}
@@ -69,6 +70,12 @@ func (s *state) take(party string, c *Clock, members *charter.Charter) {
 	passed, restarted := c.Elapsed-w.last.Elapsed, c.Stopwatch != w.last.Stopwatch
 	if restarted || max(passed, c.Now-w.last.Now, w.last.Now-c.Now) > ClockLead {
 		w.brokeAt = s.seq
+	}
+	switch step := c.Now - w.last.Now - passed; {
+	case restarted || w.last.Now == 0 || c.Now <= s.present()+ClockLead:
+		w.stepped = 0
+	case max(step, -step) > ClockLead:
+		w.stepped = min(max(w.stepped+step, 0), c.Now-s.present())
 	}
 	switch recent := s.recentWatches(members); {
 	case restarted || w.last.Now == 0:
@@ -90,6 +97,9 @@ func (s *state) take(party string, c *Clock, members *charter.Charter) {
 func reading(w *watch) int64 { return w.last.Now }
 func counted(w *watch) int64 { return w.counted }
 func brokeAt(w *watch) int64 { return int64(w.brokeAt) }
+
+// unstepped is a reading less any step ahead that its own stopwatch did not measure.
+func unstepped(w *watch) int64 { return w.last.Now - w.stepped }
 
 type watches []*watch
 

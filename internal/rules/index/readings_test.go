@@ -32,13 +32,17 @@ func TestThreeFastClocksMakeNoLeapOnceTheRightOnesAreDown(t *testing.T) {
 	}
 }
 
-func TestClocksThatJumpWhileTheOthersAreDownMoveThePresentOnlyUntilTheyAreCorrected(t *testing.T) {
+func TestClocksThatAreSeenToJumpMoveNothingWhileTheOthersAreDown(t *testing.T) {
 	s := newSeats(t)
 	s.stop("d", "e")
 	s.run(5 * second)
 	s.skew(year, "a", "b", "c")
 	s.run(minute)
 	s.requireOnTime()
+	s.reload()
+	s.run(second)
+	s.requirePresent()
+	require.Less(t, s.Latest(), s.truth+second)
 	require.Contains(t, s.TimeAlarm(), "ahead of pool time")
 	s.skew(0, "a", "b", "c")
 	s.run(second)
@@ -205,6 +209,7 @@ func TestCustodyThatPassedInALeapPassesAgainOnceThePresentIsBack(t *testing.T) {
 	f := s.fly("a", flight("f", pad(0, 10*minute), disc(stripM+1000, 1000, 30, 10*minute, 20*minute), disc(2*stripM+1000, 1000, 30, 20*minute, 2*hour)))
 	handoff := func(want Outcome, party string) { s.must(want, party, &Handoff{ID: f.ID, At: s.Present()}) }
 	s.skew(hour, "a", "b", "c")
+	s.start("a", "b", "c")
 	s.run(second)
 	handoff(Done, "c")
 	s.skew(0, "a", "b", "c")
@@ -245,4 +250,15 @@ func TestTwoWrongClocksNeverMovePoolTimeWhateverElseIsDown(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The log is that of a pool that never lost a second, in which two clocks have since gone two minutes fast.
+func TestKnownIssueThreeClocksThatStoodStillHideAnOutage(t *testing.T) {
+	s := newSeats(t)
+	s.truth += 2 * minute
+	s.skew(-2*minute, "a", "b", "c")
+	s.start(parties...)
+	s.run(5 * second)
+	behind := s.truth - s.state.Load().latestPossible()
+	known.Issue(t, behind < second, "a clearance allows for a time that is %d s behind", behind/second)
 }

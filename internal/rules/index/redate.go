@@ -11,6 +11,7 @@ func (s *state) redate(now int64) {
 		s.redateFormat3(now)
 		return
 	}
+	s.rearmIntents() // It would take back what coverIntent publishes, so it comes first.
 	latest := now + ClockLead + ReportLead
 	for _, id := range s.idsOf(func(e *Entry) bool { return e.isDatedAfter(now) || e.isFlight() && e.Places.misdated(latest) }) {
 		r := s.row(id)
@@ -52,6 +53,7 @@ func (s *state) coverIntent(e *Entry, now int64) {
 
 // redrawAfterLeap is for the moment after pool time or the present has leapt, either way. It comes before anything expires.
 func (s *state) redrawAfterLeap() {
+	s.rearmIntents()
 	misdated := func(e *Entry) bool { return e.Drawing == ByIndex && e.StateSince > s.present() }
 	for _, id := range s.idsOf(func(e *Entry) bool { return e.Kind == Hazard && (len(e.Places) > 0 || misdated(e)) }) {
 		s.retimeHazard(s.row(id))
@@ -70,6 +72,26 @@ func (s *state) idsOf(wanted func(*Entry) bool) (ids []ID) {
 		return true
 	})
 	return ids
+}
+
+// rearmIntents takes back the hazard of each standard intent that only a false present made overdue, so that its alarm rings when it truly ends.
+func (s *state) rearmIntents() {
+	early := func(e *Entry) bool {
+		if e.Source != FromStandard || !e.Overdue {
+			return false
+		}
+		_, end := s.whole(e).Span()
+		return end > s.present()+MaxForesight+ClockLead
+	}
+	for _, id := range s.idsOf(early) {
+		if drawn := s.indexHazard(id); drawn.entry != nil {
+			s.close(drawn, Ended)
+		}
+		r := s.row(id)
+		e := *r.entry
+		e.Overdue, e.Expires = false, s.expiryOf(&e)
+		s.write(r, &e, nil)
+	}
 }
 
 // retimeHazard makes a hazard last from the present for as long as its places do, or for HazardLife if it has none.

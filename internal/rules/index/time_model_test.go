@@ -27,14 +27,15 @@ const (
 	fastestStopwatch  mistake = "one stopwatch is believed"
 	countsFromItsTurn mistake = "a count starts at its reading's turn in the log"
 	bareMiddle        mistake = "the present is the middle of the clocks and no more"
+	stepsCount        mistake = "a clock that is set ahead under a running stopwatch moves the present"
 	presentOnlyRises  mistake = "the present never goes back"
 	runTimeLeaps      mistake = "run time gains a whole leap"
 )
 
 type modelWatch struct {
-	last                      Clock
-	count, at, broke, expires int64
-	inRound                   bool
+	last                               Clock
+	count, stepped, at, broke, expires int64
+	inRound                            bool
 }
 
 type timeModel struct {
@@ -73,8 +74,11 @@ func (m *timeModel) hear(provider int, c Clock) {
 	m.turn++
 	w, all := &m.watches[provider], len(m.watches)
 	passed := c.Elapsed - w.last.Elapsed
+	if step := c.Now - w.last.Now - passed; max(step, -step) > 2*second || c.Now <= m.t.present+2*second {
+		w.stepped = max(0, min(w.stepped+step, c.Now-m.t.present))
+	}
 	if c.Stopwatch != w.last.Stopwatch {
-		w.count, w.broke = 0, m.turn
+		w.count, w.stepped, w.broke = 0, 0, m.turn
 	} else if w.count += passed; max(passed, c.Now-w.last.Now, w.last.Now-c.Now) > 2*second {
 		w.broke = m.turn
 	}
@@ -121,7 +125,8 @@ func (m *timeModel) move(ownBreak int64) {
 	t.earliest, t.run = t.earliest+gain, t.run+unless(m, runTimeLeaps, gain, min(gain, 2*second))
 	t.pool = max(t.pool, min(t.earliest, clock(majority, 0)))
 
-	middle := max(unless(m, bareMiddle, 0, t.earliest), clock(recent/2+1, 0))
+	middle, _ := m.highest(recent/2+1, 0, func(w modelWatch) int64 { return w.last.Now - unless(m, stepsCount, 0, w.stepped) })
+	middle = max(unless(m, bareMiddle, 0, t.earliest), middle)
 	t.present = unless(m, presentOnlyRises, max(t.present, middle), middle)
 
 	_, current := m.highest(1, broke, func(modelWatch) int64 { return 0 })

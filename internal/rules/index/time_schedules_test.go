@@ -24,6 +24,8 @@ type seat struct {
 	zero int64
 	// slept says that its stopwatch stood still in the last outage, and wasWrong that its clock was wrong before that.
 	slept, wasWrong bool
+	// startedRight says that its clock and stopwatch have been right since it started.
+	startedRight bool
 	// late holds its readings back for the whole phase. queue has those that have yet to reach the log.
 	late  bool
 	queue []Clock
@@ -39,7 +41,9 @@ type schedule struct {
 	truth int64
 	// quorum is how many right clocks must bring pool time up to date.
 	quorum int
-	broken error
+	// anyStartedFast is set once a node has started with a fast clock, which looks like an outage.
+	anyStartedFast bool
+	broken         error
 }
 
 func (s *schedule) majority() int { return len(s.seats)/2 + 1 }
@@ -91,7 +95,9 @@ func (s *schedule) hasLiar() bool {
 	return false
 }
 
-func (s *schedule) restart(p *seat) { p.up, p.name, p.zero = true, s.r.Uint64(), s.truth }
+func (s *schedule) restart(p *seat) {
+	p.up, p.name, p.zero, p.startedRight = true, s.r.Uint64(), s.truth, true
+}
 
 func (s *schedule) beginPhase(outage int64, suspects []int, mayBeLate bool) {
 	s.truth += outage
@@ -118,6 +124,11 @@ func (s *schedule) beginPhase(outage int64, suspects []int, mayBeLate bool) {
 		case s.r.IntN(2) == 0:
 			p.wrong, p.stoppedAt = true, s.truth-outage
 		}
+	}
+	for i := range s.seats {
+		p := &s.seats[i]
+		p.startedRight = p.startedRight && !p.wrong && !p.slept
+		s.anyStartedFast = s.anyStartedFast || p.offset > 0 && p.zero == s.truth
 	}
 }
 
@@ -166,6 +177,7 @@ func (s *schedule) deliver(i int, afterOutage bool) {
 		s.rule.hear(i, c)
 		t := s.rule.times()
 		s.check(t.pool <= s.truth && t.earliest <= s.truth, "no sky is freed early")
+		s.check(t.present <= s.truth+ClockLead || s.anyStartedFast, "clocks that go wrong under running nodes never put the present ahead")
 		s.check(t.pool >= was.pool, "pool time never goes back")
 		s.check(t.run >= was.run && t.run <= was.run+2*second+second/10, "run time never leaps or goes back")
 		s.check(t.run <= 2*(s.truth-t0)+2*second, "run time never outruns true time by much")
@@ -196,7 +208,10 @@ func (s *schedule) checkSettled(secondAgo times) {
 	isNow := func(at int64) bool { return at > s.truth-second && at <= s.truth }
 	s.check(t.run > secondAgo.run+second/4, "run time goes on")
 	if right > running/2 {
-		s.check(isNow(t.present), "the present is right if most running clocks are")
+		s.check(t.present <= s.truth, "the present comes back once most running clocks are right")
+	}
+	if s.count(func(p *seat) bool { return isRight(p) && p.startedRight }) > running/2 {
+		s.check(isNow(t.present), "the present is right if most running clocks have been since they started")
 	}
 	if right >= s.majority() {
 		s.check(isNow(t.latest), "a majority's right clocks contradict any others")
@@ -221,7 +236,8 @@ func TestTheModelOfTimeKeepsItsPromises(t *testing.T) {
 
 func TestTheSchedulesOfTimeFindEachPlantedMistake(t *testing.T) {
 	for _, m := range []mistake{
-		majorityLeaps, allButOneLeap, noBreaks, oneBreak, noOwnBreak, fewTakeBack, fastestStopwatch, countsFromItsTurn, bareMiddle, presentOnlyRises, runTimeLeaps,
+		majorityLeaps, allButOneLeap, noBreaks, oneBreak, noOwnBreak, fewTakeBack, fastestStopwatch, countsFromItsTurn, bareMiddle,
+		stepsCount, presentOnlyRises, runTimeLeaps,
 	} {
 		found, seeds := 0, uint64(5000)
 		for seed := uint64(0); seed < seeds && (found == 0 || effort.Long()); seed++ {

@@ -1374,7 +1374,7 @@ components:
             holdings: {type: integer}
             root: {type: string, format: byte}
             incomplete: {type: array, items: {type: string}, description: Providers some of whose short-lived plans are left out.}
-            set_backs: {type: integer, description: How often pool time had been set back after running ahead.}
+            set_backs: {type: integer, description: How often the pool's time had gone back after running ahead.}
             whole: {type: boolean}
             body_bytes: {type: integer}
             body_sum: {type: string, format: byte}

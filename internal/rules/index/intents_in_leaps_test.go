@@ -1,0 +1,47 @@
+package index
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// activeIntent puts a standard intent of a's in the air.
+func (p pool) activeIntent(start, end int64) *Entry {
+	c := flight("intent", pad(start, end))
+	c.Source, c.Standard = FromStandard, &Standard{State: Activated}
+	v := p.ApplyPrepared("a", p.PrepareCommand("a", p.fresh(c)))
+	require.True(p.t, v.Outcome.OK(), v.Reason)
+	return v.Entry
+}
+
+func TestAnIntentThatAFalsePresentMadeOverdueKeepsItsSkyWhenItTrulyIs(t *testing.T) {
+	s := newSeats(t)
+	intent := s.activeIntent(0, 20*minute)
+	s.skew(hour, "a", "b", "c")
+	s.start("a", "b", "c")
+	s.run(5 * second)
+	require.Len(t, s.Hazards(intent.ID), 1)
+	s.skew(0, "a", "b", "c")
+	s.run(5 * second)
+	require.Empty(t, s.Hazards(intent.ID))
+	require.NoError(t, s.Verify())
+
+	s.run(21 * minute)
+	require.True(t, s.refusesAt(1000, 1000))
+	s.run(overstayLife)
+	require.False(t, s.refusesAt(1000, 1000))
+}
+
+func TestOneRightClockOfThreeKeepsARivalOffAnIntentThatEndedInAnOutage(t *testing.T) {
+	s := newSeats(t)
+	s.activeIntent(0, minute)
+	s.truth += 2 * minute
+	s.skew(-2*minute, "a", "b")
+	s.start("a", "b", "c")
+	s.stop("d", "e")
+	s.run(5 * second)
+	now := s.truth - t0
+	s.must(Deferred, "b", s.fresh(flight("rival", pad(now, now+minute)).with(func(c *Commit) { c.AnswerBy = s.Present() + AnswerTime })))
+	s.file("b", flight("elsewhere", disc(90_000, 1000, 30, now, now+minute)))
+}

@@ -1,0 +1,83 @@
+# Any clock may start protection, but only stopwatches or four clocks end it
+
+This replaces the rule for leaps in [what time it is](what-time-it-is.md), and the dating in [history that is true](history-that-is-true.md). `internal/rules/index/readings.go` and `dating.go` have the rules, and `editions_clock3.go` the old ones.
+
+## The problem
+
+Five known issues had the same excuse: another run gives the same log. Three clocks that came back fast ended reservations, since that is the log of an outage. Two that came back slow made punctual drones nonconforming, since that is the log of three fast ones. Both excuses were true, and neither mattered. The two runs need different answers only while one time both frees sky and judges drones.
+
+A script showed the cost with no wrong clock at all. Three providers were slow to replay after 65 s down, and the index waited for their readings before it moved any time. So the other two judged true reports by a present that was 65 s old.
+
+## The rule
+
+| Time | Is | May be wrong |
+|---|---|---|
+| Earliest | What two stopwatches have measured, or a quorum of clocks reads | Only too early |
+| Pool time | The earliest, as far as a majority's clocks have reached it | Only too early |
+| Run time | What the earliest gains, at most 2 s for one reading | Only in its pace |
+| The present | The middle recent clock, and no earlier than the earliest | Either way, and it comes back |
+| The latest possible | The latest clock that no majority contradicts | Only too late, unless a majority are slow |
+
+Objections, disputed leaps, asking twice for a leap and the watch for jumps are gone. One idea is new. A provider's readings *break* when it restarts, pauses or jumps, and a reading is out of date once two others have broken since. That tells a reading from before an outage, which nothing else in the log does.
+
+## The model
+
+`time_model_test.go` has the rule again in about 60 lines. `time_schedules_test.go` runs it, and the real index, through pools of 1, 2, 3, 5 and 25. Schedules have outages, machines that sleep, clocks that are fast, slow, stopped or changing, late readings and one liar. The design was worked out on paper, and the model and the index's code were then written together, so the model's finds were mended in both.
+
+It broke one draft. That took a leap at once if every provider's last reading agreed, as the old rule did. Readings from different sides of two short runs then made up such a set: 341 of 20,000 schedules freed sky early, 339 of them in pools of two. Without that shortcut none did.
+
+Each planted mistake fails, in so many of 5,000 schedules:
+
+| Mistake | Fails |
+|---|---|
+| A majority's clocks are enough for a leap | 493 |
+| A leap needs all providers but one. That was the first plan, and a pool of 25 would seldom catch up | 6 |
+| The present is the middle clock and no more. That was the first plan too, and three slow clocks would stop handoffs | 1,516 |
+| The present never goes back | 245 |
+| Breaks are ignored | 937 |
+| One provider's break outdates the others' readings | 142 |
+| The first provider back may make a quorum with old readings | 113 |
+| Fewer than a majority can lower the latest time | 151 |
+| One stopwatch is believed | 1,419 |
+| A count starts at its reading's turn in the log | 855 |
+| Run time gains a whole leap | 4,996 |
+
+One promise had to be narrowed. One right clock protects sky at once only if two providers show the outage. A machine that slept with its clock stopped shows nothing, and the old readings then stand for their usual second or so.
+
+## Options that fell to argument
+
+| Idea | Why not |
+|---|---|
+| Run time is the second-fastest stopwatch itself | Two providers that outlive an outage measure all of it, so lifetimes would end just as drones can report again |
+| A second count for each stopwatch, for run time | It needs a second field in each reading. Cutting the earliest time's steps to 2 s does the same |
+| Add run time's gains to pool time | A leap and a stopwatch can both cover one stall, which is then counted twice |
+| Of an even number of clocks, take the later middle one | Two fast clocks would move the present whenever one provider is down. Two slow ones hold it back only after an outage |
+| Take the present from readings since the last breaks | Two fast providers that restart together would be most of those, for a moment |
+| Outdate all readings at a break, for every purpose | If every provider's readings came over 2 s apart, time would stop |
+
+## History
+
+The first plan was to find a stall as a gap between readings. There is none: readings wait in the same queue as the write, and are dated all through the stall. But each says what its node had heard. So the index keeps the oldest change that no majority has heard, and once that is 2.5 s old the page is cut short at it. That is 2 s and the 250 ms on each side, so that a shorter stall, which fault runs do not excuse, keeps its history. Pages and proofs have the same format as before.
+
+While clocks disagree, changes are dated by the present, and the page stays open. If the others come round, it is kept.
+
+A seeded test of the real index found a hole: a period of doubt could end on a reading that had itself waited in a stall. Now no period ends while a change waits, unless the reading shows the log moving.
+
+## What it costs
+
+- After an outage with three providers back, or two slow clocks, old reservations keep their quota, and `clock` is up.
+- Three clocks that jump under running nodes now move the present, where the watch for jumps held it. Nothing is freed, but custody passes early and credentials that can expire are refused, until the clocks are corrected.
+- A busy pool nearly always has a change waiting when it stalls, so it has no history of that stall, anywhere. Marking only the holdings in doubt would need a new format of page.
+- A node that has just started still waits for a majority's readings. No rule in the index can spare it, since before them the log is that of a pool which never stopped. So `attempts/present.go` is no simpler.
+
+## Runs that nobody can tell apart
+
+| One run | The other | So |
+|---|---|---|
+| Four clocks go a year ahead, and the fifth provider is down | The pool was off for a year | Reservations end. Plans that are filed meanwhile have their owners' times, and nothing says whose clock made those |
+| Three clocks stand still through an outage of two minutes | The pool restarts at once, and two clocks go two minutes ahead | The three may clear a flight onto an overdue drone. Otherwise two clocks could stop every clearance near a drone |
+| A stall begins just as a page ends | The log goes on | That page shows the waiting write for its last quarter of a second. To know, it would have to stay open after its end |
+
+## Tests that changed
+
+Tests that jump every clock now read them twice. The index's `tick` also adds the jump to run time, since it stands for a pool that ran. Two tests demanded that wrong clocks never put the present ahead, and now demand that of the earliest time. The amendment that let a disputed leap be taken has no use, and its test is gone.
