@@ -102,6 +102,9 @@ var skyFaults = []fault{
 	{"a jump that no drone can make frees its place", KeepsSky, overdue(func(s *script, _ time.Time) {
 		s.report(pick(s, 4.0, 1000), outside, nil)
 	})},
+	{"a climb that no drone can make frees its place", KeepsSky, overdue(func(s *script, _ time.Time) {
+		s.report(0, outside, object{"altitude_m": pick(s, 100, 60_000)})
+	})},
 	{"a report from the same position frees it", KeepsSky, overdue(func(s *script, _ time.Time) {
 		s.report(0, outside, object{"status": pick(s, "ground", "airborne")})
 	})},

@@ -92,6 +92,7 @@ func (r *report) widened(radiusM float64) volume {
 // mayFollow reports whether r can be true of a drone that was where an earlier report says.
 func (r *report) mayFollow(earlier *report) bool {
 	apartM := distanceM(newSolid(&r.At, nil).points[0], newSolid(&earlier.At, nil).points[0])
+	apartM = math.Hypot(apartM, r.At.FloorM-earlier.At.FloorM)
 	return !r.NoFix && apartM <= jumpM+jumpMS*float64(r.Dated-earlier.Dated)/1e6
 }
 

@@ -88,7 +88,7 @@ func (l *Load) demoTrip(rng *rand.Rand, n int) trip {
 	case roll < 44:
 		t.mishap = asksForTime
 	}
-	t.landAfter = t.Length() + late
+	t.landAfter, t.usesPads = t.Length()+late, t.strayAfter == 0 && t.mishap != fliesLate && t.mishap != fallsSilent
 	return t
 }
 

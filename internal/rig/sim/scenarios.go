@@ -40,7 +40,7 @@ func Scenarios() []Scenario {
 		{"fanout", "10,000 subscriptions on one area, over 100 streams", usual, fanout{100, 100}.setUp, nil},
 		{"fanout-connections", "10,000 subscriptions on one area, a stream each", usual, fanout{1, 10}.setUp, nil},
 		{"handoff", "flights are flown across boundaries", usual, setUpHandoff, nil},
-		{"aloft", "drones fly late, fall silent and re-plan, while rivals ask for their places", usual, setUpMishaps, nil},
+		{"aloft", "drones fly late, stray, re-plan and report badly, while rivals ask for their places", usual, setUpMishaps, nil},
 		{"failover", "the leader's whole provider is killed", usual, nil, peakClasses},
 		{"frozen", "the leader's provider freezes, and then the next leader's", usual, nil, peakClasses},
 		{"slow", "the leader's provider slows to a round trip of 160 ms", usual, nil, peakClasses},

@@ -3,10 +3,8 @@ package sim
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -26,12 +24,19 @@ type trip struct {
 	priority  int
 	window    time.Duration
 
-	reportEvery time.Duration
-	landAfter   time.Duration // since departure
-	strayAfter  time.Duration // when the drone starts to drift off its track; 0 for never
+	activateLead time.Duration // how long before its departure it is activated
+	reportEvery  time.Duration
+	// These count from its departure.
+	landAfter  time.Duration
+	strayAfter time.Duration // when the drone starts to drift off its track; 0 for never
+	hoverAfter time.Duration // when it stops where it is; 0 for never
+	// usesPads says that it is flown from the ground to the ground. Any other is in the air throughout.
+	usesPads bool
+
 	mishap      mishap
-	backlog     bool      // older reports race each new one, and follow it
-	rival       *operator // who tries to take the drone's place; nil for nobody
+	habit       habit
+	rng         *rand.Rand // for a habit and a rival
+	rival       *rival     // who tries to take the drone's place; nil for nobody
 	onActivated func(*client.Flight)
 }
 
@@ -57,7 +62,7 @@ func (l *Load) fly(ctx context.Context, t trip) {
 		return
 	}
 	t.departure = t.departure.Add(time.Duration(f.DelayS * float64(time.Second)))
-	if !pause(ctx, time.Until(t.departure)) {
+	if !pause(ctx, time.Until(t.departure)-t.activateLead) {
 		return
 	}
 	if !step("activation", func() (*client.Flight, error) { return t.pilot.Activate(ctx, t.id) }) {
@@ -67,61 +72,48 @@ func (l *Load) fly(ctx context.Context, t trip) {
 	if t.onActivated != nil {
 		t.onActivated(f)
 	}
-	var at client.Position
-	for n, custodian := 0, f.Custodian; time.Since(t.departure)+t.reportEvery < t.landAfter; n++ {
+	if t.rival != nil {
+		l.prepareRival(ctx, t, f)
+		defer l.dismissRival(ctx, t.rival)
+	}
+	var places []client.Position
+	radio := &radio{Load: l, trip: t, flight: f, custodian: f.Custodian}
+	for n := 0; time.Since(t.departure)+t.reportEvery < t.landAfter; n++ {
 		if !pause(ctx, t.reportEvery) {
 			return
 		}
-		if n < 2 || t.mishap != fallsSilent && t.mishap != cancelsAloft {
-			at = t.position()
-			custodian = l.reportAmidBacklog(ctx, t, f, custodian, at)
+		if n < 2 || !t.mishap.silences() {
+			places = radio.report(ctx)
 		}
 		if n == 1 && time.Since(t.departure) < t.Length()-time.Second {
-			switch t.mishap {
-			case asksForTime:
-				step("change", func() (*client.Flight, error) { return t.pilot.Change(ctx, t.id, f.Token, t.replan(0, 2*time.Second)) })
-			case asksToJump:
-				step("change", func() (*client.Flight, error) {
-					return t.pilot.Change(ctx, t.id, f.Token, t.replan(5*time.Minute, 5*time.Minute))
-				})
-			case cancelsAloft:
+			if plan, ok := t.changeOfPlan(); ok {
+				step("change", func() (*client.Flight, error) { return t.pilot.Change(ctx, t.id, f.Token, plan) })
+			} else if t.mishap == cancelsAloft {
 				step("cancellation", func() (*client.Flight, error) { return t.pilot.Cancel(ctx, t.id) })
-			default:
 			}
 		}
 		if t.rival != nil {
-			l.intrude(ctx, t, fmt.Sprintf("%s%s-%s-%d", t.rival.marker, l.terms.RunID, f.Reservation, n), at)
+			l.intrude(ctx, t, f, oneOf(t.rng, places...))
 		}
 	}
 	step("ending", func() (*client.Flight, error) { return t.pilot.End(ctx, t.id) })
 }
 
-func (t trip) position() client.Position {
+// position returns the report of where the drone is at a time.
+func (t trip) position(now time.Time) client.Position {
 	const driftMS, mostDriftM = 5, 400
-	now := time.Now()
 	flown, driftM := now.Sub(t.departure), 0.0
+	if t.usesPads {
+		return wirePosition(t.Fix(flown), now)
+	}
 	if t.strayAfter > 0 {
 		driftM = min(max(0, driftMS*(flown-t.strayAfter).Seconds()), mostDriftM)
 	}
+	if t.hoverAfter > 0 {
+		flown = min(flown, t.hoverAfter)
+	}
 	at, altitudeM := t.Position(flown, driftM)
-	return client.Position{Point: client.LngLat{at.Lng, at.Lat}, AltitudeM: altitudeM, Time: now.UTC()}
-}
-
-// reportPosition returns who has custody now.
-func (l *Load) reportPosition(ctx context.Context, t trip, f *client.Flight, custodian string, position client.Position) string {
-	now := time.Now()
-	var answer *client.PositionResult
-	var err error
-	if i := slices.IndexFunc(l.operators, func(o *operator) bool { return o.ID == custodian }); i >= 0 && l.operators[i] != t.home {
-		answer, err = l.operators[i].second.ReportPositionWithPass(ctx, f.Reservation, f.Pass, position)
-	}
-	if answer == nil && err == nil || client.StatusOf(err) == http.StatusConflict { // Custody may have passed on.
-		answer, err = t.pilot.ReportPosition(ctx, t.id, position)
-	}
-	if l.notes.time("flown: position report", now, custodian, err); err != nil {
-		return t.home.ID
-	}
-	return answer.Custodian
+	return wirePosition(traffic.Fix{At: at, AltitudeM: altitudeM}, now)
 }
 
 const (

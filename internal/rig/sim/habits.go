@@ -1,0 +1,146 @@
+package sim
+
+// This file sends a drone's reports as bad links and receivers do.
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/airpact/airpact/client"
+)
+
+// habit is how a drone's reports reach the pool.
+type habit uint8
+
+const (
+	// plainly sends each once, to whoever has custody.
+	plainly habit = iota
+	// backlogged also sends an older report from off the track at the same moment, and another once both are answered.
+	backlogged
+	// repeating sends each again, and then the one before it.
+	repeating
+	// tied also sends a report with the same time from beside the track.
+	tied
+	// losingFix follows each with a later one that cannot be true.
+	losingFix
+	// roaming sends each to any provider, with the flight's pass.
+	roaming
+	// lagging dates each some seconds ago, and leading dates each a little ahead.
+	lagging
+	leading
+	// hopping follows each with a report from the ground, which is dated before, with or after it.
+	hopping
+	// fromAutopilot gives heights above sea level, with a speed and a track.
+	fromAutopilot
+	habits
+)
+
+// radio sends one flight's reports.
+type radio struct {
+	*Load
+	trip      trip
+	flight    *client.Flight
+	custodian string
+	previous  client.Position
+}
+
+// report says where the drone is, and returns the positions that its reports have left it at.
+func (r *radio) report(ctx context.Context) []client.Position {
+	t := r.trip
+	at := t.position(time.Now().Add(map[habit]time.Duration{lagging: -12 * time.Second, leading: 3 * time.Second}[t.habit]))
+	defer func() { r.previous = at }()
+	switch t.habit {
+	case backlogged:
+		older := shifted(at, oneOf(t.rng, 0.0002, 0.008), -t.reportEvery/2)
+		r.race(ctx, at, older)
+		r.send(ctx, shifted(older, 0, t.reportEvery/2-time.Millisecond))
+	case repeating:
+		r.race(ctx, at, at)
+		if !r.previous.Time.IsZero() {
+			r.send(ctx, r.previous)
+		}
+	case tied:
+		twin := shifted(at, oneOf(t.rng, 0.0002, 0.0006), 0)
+		r.race(ctx, at, twin)
+		return []client.Position{at, twin}
+	case losingFix:
+		r.send(ctx, at)
+		r.sendUntrue(ctx, at)
+	case roaming:
+		r.custodian = oneOf(t.rng, r.operators...).ID
+		r.send(ctx, at)
+	case hopping:
+		landed := shifted(at, 0, oneOf(t.rng, -time.Millisecond, 0, time.Millisecond))
+		landed.Status = client.StatusGround
+		r.send(ctx, at)
+		r.send(ctx, landed)
+	case fromAutopilot:
+		const seaLevelM = -28
+		told := at
+		told.AltitudeM, told.Datum = at.AltitudeM-seaLevelM, &client.Datum{Above: client.AboveSeaLevel, GeoidM: new(float64(seaLevelM))}
+		told.SpeedMS, told.TrackDeg = new(20.0), new(360*t.rng.Float64())
+		r.send(ctx, told)
+	case plainly, lagging, leading, habits:
+		r.send(ctx, at)
+	}
+	return []client.Position{at}
+}
+
+func shifted(at client.Position, northDegrees float64, later time.Duration) client.Position {
+	at.Point[1], at.Time = at.Point[1]+northDegrees, at.Time.Add(later)
+	return at
+}
+
+// race sends two reports at once, and the second of them to the flight's home.
+func (r *radio) race(ctx context.Context, at, other client.Position) {
+	home := radio{Load: r.Load, trip: r.trip, flight: r.flight, custodian: r.trip.home.ID}
+	var racing sync.WaitGroup
+	racing.Go(func() { home.send(ctx, other) })
+	r.send(ctx, at)
+	racing.Wait()
+}
+
+// sendUntrue sends a report such as a receiver with no fix makes. It may be refused.
+func (r *radio) sendUntrue(ctx context.Context, last client.Position) {
+	at := shifted(last, 0, oneOf(r.trip.rng, time.Millisecond, 4*time.Second))
+	at.Status = oneOf(r.trip.rng, client.StatusAirborne, client.StatusGround)
+	switch r.trip.rng.IntN(5) {
+	case 0:
+		at.Point = client.LngLat{0, 0}
+	case 1:
+		at.AltitudeM = -1000
+	case 2:
+		at.Point[1] += 0.5
+	case 3:
+		at.AltitudeM += 60_000
+	default:
+		at.Time = time.Unix(0, 0).UTC()
+	}
+	began := time.Now()
+	_, err := r.deliver(ctx, at)
+	if client.StatusOf(err) == http.StatusBadRequest {
+		err = nil
+	}
+	r.notes.time("flown: a report that cannot be true", began, r.custodian, err)
+}
+
+// send makes a report, and learns who has custody now.
+func (r *radio) send(ctx context.Context, at client.Position) {
+	began := time.Now()
+	answer, err := r.deliver(ctx, at)
+	r.notes.time("flown: position report", began, r.custodian, err)
+	if r.custodian = r.trip.home.ID; err == nil {
+		r.custodian = answer.Custodian
+	}
+}
+
+func (r *radio) deliver(ctx context.Context, at client.Position) (*client.PositionResult, error) {
+	i := slices.IndexFunc(r.operators, func(o *operator) bool { return o.ID == r.custodian })
+	if i < 0 || r.operators[i] == r.trip.home {
+		return r.trip.pilot.ReportPosition(ctx, r.trip.id, at)
+	}
+	return r.operators[i].second.ReportPositionWithPass(ctx, r.flight.Reservation, r.flight.Pass, at)
+}
