@@ -19,6 +19,8 @@ const (
 	keptAhead = int64(70 * time.Second / time.Microsecond)
 	// promisedReachM is how far from its plan a drone keeps its sky.
 	promisedReachM = 5000
+	// hazardReach is longer than any hazard lasts, unless it is declared.
+	hazardReach = 3 * keptFor
 	// hazardReachM is further than any hazard lies from where its drone reported, and a tenth of it is higher.
 	hazardReachM = 10_000
 )
@@ -153,11 +155,25 @@ func (w *worker) keepsProbe(s *state) bool {
 	})
 }
 
+// judgeHazardLives checks that no hazard in a refusal reaches further ahead than any drone is known to.
+// One that did would refuse flights for hours on account of where a drone is now.
+func (w *worker) judgeHazardLives(c *call, what lazy) {
+	if w.Declared || w.options.Shared {
+		return
+	}
+	for _, n := range c.Obstacles.Conflicts {
+		e, p := w.Entries[w.sights[n].entry], w.Sightings[n].Plan
+		if e.Kind == kindHazard && p != nil && p.end() > c.Done+hazardReach {
+			w.broke(TrueRefusal, "%+v lasts until %v, and so refuses %v", e, time.UnixMicro(p.end()).UTC(), what)
+		}
+	}
+}
+
 // mayBeObstructed reports whether a plan may have met something that the checker does not follow.
 func (w *worker) mayBeObstructed(p *solids) bool {
 	start := p.start()
 	return w.Obstructed || w.options.Shared || slices.ContainsFunc(w.Reports, func(r *report) bool {
-		if r.Grounded || r.Done+3*keptFor <= start {
+		if r.Grounded || r.Done+hazardReach <= start {
 			return false
 		}
 		around := r.widened(hazardReachM)

@@ -207,6 +207,19 @@ var skyFaults = []fault{
 		time.Sleep(130 * time.Second)
 		s.report(0, object{"conforming": true, "state": "contingent"}, nil)
 	}},
+	{"a drone is called overdue while its plan goes on", Conformance, func(s *script) {
+		s.launch(pick(s, hovering, onward))
+		time.Sleep(51 * time.Second)
+		s.report(0, object{"conforming": true, "state": "nonconforming"}, object{"time": time.Now().Add(-2 * time.Second)})
+	}},
+	{"a drone's place refuses a flight that is an hour ahead", TrueRefusal, func(s *script) {
+		s.takeOff(hovering)
+		rival := rivalAt(0, pick(s, 1, 60))
+		place := s.entries(rival.moved("place", rival.cells...))
+		place[0]["id"], place[0]["kind"] = "place", kindHazard
+		refusal := object{"error": object{"code": "conflict"}, "conflicts": place, "missed": []object{}}
+		s.exchange("b", http.MethodPut, "/v1/flights/rival", "", s.request(rival), conflict, refusal)
+	}},
 	{"a plan is cut by more than has passed", Volumes, func(s *script) {
 		s.now()
 		s.file(a.with(func(t *trip) { t.more = s.startingAt(a, time.Now().Add(pick(s, 0, 10*time.Second))) }))

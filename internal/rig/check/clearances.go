@@ -155,6 +155,7 @@ func (w *worker) judgeObstacles(f *flight, c *call) {
 			w.judgeFresh(s, during, c)
 		}
 	}
+	w.judgeHazardLives(c, what)
 	switch {
 	case c.Ask == nil:
 		w.judgeRefusedActivation(f, c, what)

@@ -152,7 +152,7 @@ type entry struct {
 	Priority                         int
 }
 
-const kindReservation = "reservation"
+const kindReservation, kindHazard = "reservation", "hazard"
 
 // sighting is an entry with the volumes that some answer showed. Answers that
 // show the same bytes share one.

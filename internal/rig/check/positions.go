@@ -5,6 +5,7 @@ package check
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tidwall/gjson"
@@ -97,7 +98,8 @@ func (r *report) mayFollow(earlier *report) bool {
 }
 
 // judgeConformance checks the answers to a flight's reports, which are in the order of their dates.
-// A drone that has only ever reported from inside its plan is not called off nominal when it does so again.
+// A drone that has only ever reported from inside its plan is not called off nominal when it does so again,
+// unless that plan has ended by the answer.
 func (w *worker) judgeConformance(f *flight) {
 	inside := make([]contact, len(f.reports))
 	faultless, answered := forever, 0 // faultless is when the first report that may have been astray was sent
@@ -116,13 +118,33 @@ func (w *worker) judgeConformance(f *flight) {
 		case r.Conforming != (inside[i] == overlapping):
 			w.broke(Conformance, "the plan does not bear out the report %v, of %v", r, f.later(r.Done))
 		case r.Nominal || w.Declared:
-		case r.Done < faultless && r.Done < r.Dated+punctual:
+		case r.Done < faultless && r.Done < r.Dated+punctual && f.fliesOn(r):
 			w.broke(Conformance, "a drone that has kept to its plan is called off nominal by the answer to %v, of %v", r, f.later(r.Done))
 		}
 	}
 	if answered > 0 {
 		w.tally(func(r *Report) { r.Reports += answered })
 	}
+}
+
+// fliesOn reports whether each plan that the flight can have had holds some sky, with no pause, from a report's date until its answer.
+func (f *flight) fliesOn(r *report) bool {
+	return !slices.ContainsFunc(f.states, func(s *state) bool {
+		return !s.absent && s.possible(r.span()) && s.unbrokenFrom(r.Dated) <= r.Done+expirySlack
+	})
+}
+
+// unbrokenFrom returns when a state's plan first holds no sky, from a time on.
+func (s *state) unbrokenFrom(t int64) int64 {
+	for moved := s.plan != nil; moved; {
+		moved = false
+		for _, v := range s.plan.all {
+			if v.Start+s.delay <= t && t < v.End+s.delay {
+				t, moved = v.End+s.delay, true
+			}
+		}
+	}
+	return t
 }
 
 // liesInPlan says whether a report lies, at its date, inside every plan that its flight can have had
