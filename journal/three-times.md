@@ -15,10 +15,10 @@ A script showed the cost with no wrong clock at all. Three providers were slow t
 | Earliest | What two stopwatches have measured, or a quorum of clocks reads | Only too early |
 | Pool time | The earliest, as far as a majority's clocks have reached it | Only too early |
 | Run time | What the earliest gains, at most 2 s for one reading | Only in its pace |
-| The present | The middle recent clock, and no earlier than the earliest | Either way, and it comes back |
+| The present | The middle recent clock, less any step ahead that its stopwatch did not measure, and no earlier than the earliest | Either way, and it comes back |
 | The latest possible | The latest clock that no majority contradicts | Only too late, unless a majority are slow |
 
-Objections, disputed leaps, asking twice for a leap and the watch for jumps are gone. One idea is new. A provider's readings *break* when it restarts, pauses or jumps, and a reading is out of date once two others have broken since. That tells a reading from before an outage, which nothing else in the log does.
+Objections, disputed leaps and asking twice for a leap are gone. The watch for jumps no longer bears on pool time. One idea is new. A provider's readings *break* when it restarts, pauses or jumps, and a reading is out of date once two others have broken since. That tells a reading from before an outage, which nothing else in the log does.
 
 ## The model
 
@@ -32,17 +32,26 @@ Each planted mistake fails, in so many of 5,000 schedules:
 |---|---|
 | A majority's clocks are enough for a leap | 493 |
 | A leap needs all providers but one. That was the first plan, and a pool of 25 would seldom catch up | 6 |
-| The present is the middle clock and no more. That was the first plan too, and three slow clocks would stop handoffs | 1,516 |
-| The present never goes back | 245 |
+| The present is the middle clock and no more. That was the first plan too, and three slow clocks would stop handoffs | 2,987 |
+| A clock that is set ahead under a running node moves the present | 132 |
+| The present never goes back | 41 |
 | Breaks are ignored | 937 |
 | One provider's break outdates the others' readings | 142 |
 | The first provider back may make a quorum with old readings | 113 |
-| Fewer than a majority can lower the latest time | 151 |
+| Fewer than a majority can lower the latest time | 163 |
 | One stopwatch is believed | 1,419 |
 | A count starts at its reading's turn in the log | 855 |
 | Run time gains a whole leap | 4,996 |
 
 One promise had to be narrowed. One right clock protects sky at once only if two providers show the outage. A machine that slept with its clock stopped shows nothing, and the old readings then stand for their usual second or so.
+
+## A wrong guess
+
+The first build deleted the watch for jumps altogether, since a present that is too late frees nothing. But two clocks that jump while two providers are down are within the budget, and would then pass custody early, ring every alarm and refuse credentials. So each reading now loses its steps ahead before it counts for the present.
+
+Fault runs with wrong clocks prompted that, by calling punctual drones off nominal. They were no evidence for it: they did so afterwards too, and with no wrong clock at all. The reports in question were from one to five seconds old, and followed a provider's restart.
+
+A present that had been ahead left two things behind. A standard intent that it had made overdue never got its hazard when it truly was, and a tracker's timers skipped legs. Both are now reset when the present goes back.
 
 ## Options that fell to argument
 
@@ -66,7 +75,8 @@ A seeded test of the real index found a hole: a period of doubt could end on a r
 ## What it costs
 
 - After an outage with three providers back, or two slow clocks, old reservations keep their quota, and `clock` is up.
-- Three clocks that jump under running nodes now move the present, where the watch for jumps held it. Nothing is freed, but custody passes early and credentials that can expire are refused, until the clocks are corrected.
+- If most running providers restart with fast clocks, the present goes with them, where objections held it. Nothing is freed, but custody passes early and credentials that can expire are refused, until the clocks are corrected.
+- If most running clocks were slow and are corrected by a step, the present stays behind until four providers agree or those nodes restart. Reports and clearances go by the latest possible time meanwhile.
 - A busy pool nearly always has a change waiting when it stalls, so it has no history of that stall, anywhere. Marking only the holdings in doubt would need a new format of page.
 - A node that has just started still waits for a majority's readings. No rule in the index can spare it, since before them the log is that of a pool which never stopped. So `attempts/present.go` is no simpler.
 
@@ -80,4 +90,4 @@ A seeded test of the real index found a hole: a period of doubt could end on a r
 
 ## Tests that changed
 
-Tests that jump every clock now read them twice. The index's `tick` also adds the jump to run time, since it stands for a pool that ran. Two tests demanded that wrong clocks never put the present ahead, and now demand that of the earliest time. The amendment that let a disputed leap be taken has no use, and its test is gone.
+Tests that jump every clock now read them twice. The index's `tick` also adds the jump to run time, since it stands for a pool that ran. Two tests demanded that wrong clocks never put the present ahead, and now demand that of the earliest time. The test of an incident waits for readings before it skips time. Fault runs no longer ask history about the `at` of a step that has `at_latest`, since that is only a lower bound. The amendment that let a disputed leap be taken has no use, and its test is gone.
