@@ -1,5 +1,7 @@
 # Sky that a drone may be in
 
+Replaced by [places](a-drone-keeps-its-place.md).
+
 **Problem.** The guard behind a corridor ran after the search. Alternatives, windows and advice did not know of it, its horizon moved with the present, and it guessed the volume from a rounded position. Two more families had the same shape. A drone over its pad before its plan might be in the air, and a report with an older date might be the newer. Each time the pool had to choose between a false alarm and free sky.
 
 **Rule.** It need not choose. Sky that a drone may be in is its flight's *hold*: a hazard that is in the spatial index, but is not published. Every search for a clearance meets it, and nothing else does. It is a function of the flight's entry, so snapshots and hashes do not contain it. That deleted the second search, the index of drones by latitude, and the guesses about which report came first.

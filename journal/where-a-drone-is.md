@@ -1,5 +1,7 @@
 # Where a drone is
 
+Replaced by [places](a-drone-keeps-its-place.md).
+
 In v0.4.0 five copies of a drone's position each claimed to be the newest: a node's memory, its unsent batch, the index's sighting, and the hazards that the owner and the custodian drew. Independent testing found about thirty ways to clear a rival onto a drone, and most were an older copy replacing a newer.
 
 **The rule.** Every report is logged before it is answered. Only a newer report replaces the sighting. The index alone draws the hazard from it. One function, `settle`, derives the state, the hazard and the alarm after every change of a flight in the air.

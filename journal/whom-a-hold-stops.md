@@ -1,5 +1,7 @@
 # Whom a hold stops, and what frees it
 
+Replaced by [places](a-drone-keeps-its-place.md).
+
 **Problem.** Independent testing of [holds](sky-a-drone-may-be-in.md) found seven refusals and alarms in ordinary use, and eight ways to clear a rival onto a drone. A flight had one hold for three purposes, so it was as strong as the strongest, or as weak as the weakest. And a change of plan or a declaration worked it out afresh.
 
 **Rules.**

@@ -216,17 +216,19 @@ func (ps Places) BookedAt(when int64) bool {
 	return len(ps) > 0 && !slices.ContainsFunc(ps, func(p *Place) bool { return p.due <= when })
 }
 
-// with adds a place. If there is no room, one goes that a logged report has overtaken. If none has been, it returns nil.
+// with adds a place. If there is no room, those go that a logged report would have freed, had it come after them. If none would, it returns nil.
 func (ps Places) with(added *Place) Places {
-	if len(ps) >= maxPlaces {
-		first := slices.MinFunc(ps, func(a, b *Place) int { return cmp.Compare(a.Through, b.Through) })
-		overtakes := func(p *Place) bool { return p.Dated > first.Through }
-		if !overtakes(added) && !slices.ContainsFunc(ps, overtakes) {
-			return nil
-		}
-		ps = ps.without(func(p *Place) bool { return p == first })
+	all := append(slices.Clip(ps), added)
+	if len(all) <= maxPlaces {
+		return all
 	}
-	return append(slices.Clip(ps), added)
+	kept := all.without(func(p *Place) bool {
+		return p != added && slices.ContainsFunc(all, func(other *Place) bool { return other.Course != noCourse && p.freedBy(other.Fix, other.Dated) })
+	})
+	if len(kept) > maxPlaces {
+		return nil
+	}
+	return kept
 }
 
 // lapse returns the run time at which the last of the places lapses, or zero.

@@ -208,6 +208,10 @@ func TestANinthPlaceIsRefusedOnlyIfNoneHasBeenOvertaken(t *testing.T) {
 		p.report(f, float64(1100+100*i), 50, int64(i), false)
 	}
 	require.LessOrEqual(t, len(p.Get(f.ID).Places), roomyPlaces+1)
+	for i := range 40 { // A backlog comes newest first.
+		p.report(f, float64(5000-100*i), 50, -int64(i)*second, false)
+	}
+	require.True(t, p.refusesAt(5000, 1000))
 	p.tick(minute)
 	for i := range maxPlaces {
 		p.must(Done, "a", p.reportOf(f, float64(1000+550*i), 2000, 50, minute))
