@@ -67,6 +67,20 @@ The scripts that showed the bugs pass unchanged. The one for a cut restore now t
 
 Two known issues concerned only a founding that an amendment of v0.4.0 dropped. They are now a step in the changelog.
 
+## What a second check found
+
+The manual's steps were followed on real processes, by a model that had not written the code. It used a backup and a pool of 280435f, a folder from before a rotation, and files that were cut, changed, empty or another provider's. Restores were raced, and cut by killing the command, by killing, wiping or pausing nodes, and by pausing the pool. After each, old passes and built-in credentials got 401, new passes 200, and every sampled flight had its details. Three things were wrong:
+
+| Case | What went wrong | Now |
+|---|---|---|
+| The command dies between a rotation and saving its token | The repeat makes only the credentials that the book lacks, so it reported success and left a dead one in `provider.json`. That happened after 2 of 7 kills in a restore's first 0.3 s | The token is saved before it is sent. The one that it replaces is retired already, so nothing is lost |
+| A nightly job runs `airpact backup - >> file` | The reader stopped at the first backup's end, so the oldest was restored, with success | Bytes after the end refuse the file |
+| A restore is held up while its node reads the file, and the administrator restores another | The first looked at the book only afterwards, found it unused, and replaced the second's records, passes and credentials. This was found by reading, and shown in simulation | A restore notes the book's attempt when its request begins, and yields to any other |
+
+Deriving the new tokens from the provider's key and the attempt would make a repeat exact too, but needs a new field in the answer. Rotating whichever credential the folder cannot use was rejected: a repeat from an old folder would then replace credentials and passes that are in use.
+
+One cost is larger than it reads above. From the moment that the passes are replaced, a drone in the air gets 401 until its operator has been confirmed, has read the flight and has passed the new one on. The pool and the book are two logs, so a restore that is cut between that step and the opening has already stopped the old passes, and nobody can read the new ones until it has been run again.
+
 ## Two small ones beside it
 
 **A change that left out `details` erased them.** Keeping them is what the command line already did by hand. The node copies them from the version that the change names, before it takes the fingerprint, so a repeat is still known. `{}` erases them. Under `If-Match: *` no version is named, so a change of the details that lands in the same moment can be overwritten, as it can by any such request.

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"io"
 	"maps"
 	"strings"
 	"testing"
@@ -124,6 +125,24 @@ func TestARestoreThatAnotherHasOvertakenWritesNothingMore(t *testing.T) {
 		require.ErrorIs(w, <-overtaken, backup.ErrOvertaken)
 		require.Equal(w, []string{"in-both"}, w.listed(a))
 		require.False(w, a.Backups.Closed())
+	})
+}
+
+func TestARestoreThatWasHeldUpDoesNotReplaceALaterOne(t *testing.T) {
+	inPool(t, twoNodes, func(w world) {
+		a, b := w.Node("alpha-1"), w.Node("alpha-2")
+		wrong := w.backUp(a)
+		w.file(a, operator, "f", w.request(inAlpha))
+		wanted := w.backUp(a)
+		w.loseSharedBook(a, b)
+		file, sender := io.Pipe()
+		heldUp := make(chan error)
+		go func() { heldUp <- errorOf(b.Backups.RestoreFile(w.ctx(), "test", file)) }()
+		require.NoError(w, errorOf(sender.Write(wrong)))
+		w.restore(a, wanted)
+		require.NoError(w, sender.Close())
+		require.ErrorIs(w, <-heldUp, backup.ErrOvertaken)
+		require.Equal(w, []string{"f"}, w.listed(a))
 	})
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 func TestAProviderCanSignAfterTheRotationsOfItsKeyAreUndone(t *testing.T) {
-	p, err := Create(Options{Dir: t.TempDir(), Port: 7400, Regions: Grid(2), Nodes: 1})
+	p, err := Create(Options{Dir: t.TempDir(), Regions: Grid(2), Nodes: 1})
 	require.NoError(t, err)
 	m, err := OpenMember(filepath.Join(p.Dir, p.Charter.Providers[0].ID))
 	require.NoError(t, err)

@@ -33,12 +33,28 @@ func (m *Member) Restore(ctx context.Context, backup io.ReaderAt) (*client.Resto
 		return nil, err
 	}
 	for _, role := range done.Retired {
-		// The restore has replaced every pass, and no credential has been able to read one since.
-		if err := m.RotateCredential(ctx, role); err != nil && !errors.Is(err, client.ErrPassesPending) {
-			return nil, fmt.Errorf("the book is restored, but has no %s credential yet, so run the same command again: %w", role, err)
+		if err := m.replaceRetired(ctx, c, role); err != nil {
+			return nil, fmt.Errorf("the book is restored, but may have no %s credential yet, so run the same command again: %w", role, err)
 		}
 	}
 	return done, nil
+}
+
+// replaceRetired makes a credential for a role that has none. A repeat makes only those that the book still lacks,
+// so the token is saved before it is sent: otherwise a command that died in between would leave one that nobody has.
+func (m *Member) replaceRetired(ctx context.Context, c *client.Client, role string) error {
+	token, rotation, err := m.newRotation(role)
+	if err == nil {
+		err = m.saveCredential(role, token)
+	}
+	if err != nil {
+		return err
+	}
+	// The restore has replaced every pass, and no credential has been able to read one since.
+	if err := c.Rotate(ctx, rotation); err != nil && !errors.Is(err, client.ErrPassesPending) {
+		return err
+	}
+	return m.updateNodeFiles(role, rotation.Hash)
 }
 
 // EmptyBackup returns a backup with no records, for a provider that has no other.

@@ -1,10 +1,15 @@
 package pool
 
 import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -62,4 +67,39 @@ func TestALaterRefusalDoesNotHideThatARestoreWasCutShort(t *testing.T) {
 			require.Equal(t, unknown, errors.Is(err, client.ErrOutcomeUnknown), err)
 		}
 	}
+}
+
+func TestARepeatedRestoreLeavesTheFolderWithTheCredentialsThatAreInForce(t *testing.T) {
+	dir := t.TempDir()
+	_, err := Create(Options{Dir: dir, Nodes: 1})
+	require.NoError(t, err)
+	first, die := context.WithCancel(t.Context())
+	defer die()
+	var inForce atomic.Value
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var answer client.Restored
+		var rotation client.Rotation
+		if r.URL.Path == "/v1/rotations" && json.NewDecoder(r.Body).Decode(&rotation) == nil {
+			inForce.Store(rotation.Hash)
+			die() // The command never hears that the rotation took effect.
+			panic(http.ErrAbortHandler)
+		} else if inForce.Load() == nil {
+			answer.Retired = []string{"provider"}
+		}
+		_ = json.NewEncoder(w).Encode(answer)
+	}))
+	defer node.Close()
+	restore := func(ctx context.Context) (*Member, error) {
+		m, err := OpenMember(filepath.Join(dir, "skyledger"))
+		require.NoError(t, err)
+		m.Nodes[0].URL = node.URL
+		_, err = m.Restore(ctx, strings.NewReader("backup"))
+		return m, err
+	}
+
+	_, err = restore(first)
+	require.Error(t, err)
+	m, err := restore(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, inForce.Load(), fmt.Sprintf("sha256:%x", sha256.Sum256([]byte(m.Credentials.Provider))))
 }

@@ -18,30 +18,20 @@ import (
 // RotateCredential replaces the built-in credential of a role at every node, and in the
 // provider's files. It needs only the provider's key, so after a failure it can be run again.
 func (m *Member) RotateCredential(ctx context.Context, role string) error {
-	saved := m.Credentials.ByRole()[role]
-	if saved == nil {
-		return fmt.Errorf("%q is no built-in credential: they are provider, operator and emergency", role)
-	}
-	first, err := node.ReadCharter(filepath.Join(m.Dir, node.FirstCharterFile))
-	if err != nil {
-		return err
-	}
-	key, err := node.ReadKey(filepath.Join(m.Dir, ProviderKeyFile))
-	if err != nil {
-		return err
-	}
 	c, err := m.Client()
 	if err != nil {
 		return err
 	}
 	defer c.Close()
-	token, rotation := provider.NewRotation(first.Pool, m.ID, role, m.Secret, key)
+	token, rotation, err := m.newRotation(role)
+	if err != nil {
+		return err
+	}
 	unfinished := c.Rotate(ctx, rotation)
 	if unfinished != nil && !errors.Is(unfinished, client.ErrPassesPending) {
 		return fmt.Errorf("ask the nodes of %s: %w", m.ID, unfinished)
 	}
-	*saved = token
-	if err := errors.Join(m.Save(), m.updateNodeFiles(role, rotation.Hash), m.updatePoolFile(m.Dir), m.updatePoolFile(filepath.Dir(m.Dir))); err != nil {
+	if err := errors.Join(m.saveCredential(role, token), m.updateNodeFiles(role, rotation.Hash)); err != nil {
 		return err
 	}
 	m.announce(ctx, token)
@@ -50,6 +40,29 @@ func (m *Member) RotateCredential(ctx context.Context, role string) error {
 			"To be sure of that, run the same command until it succeeds", client.ErrPassesPending, role, m.Dir)
 	}
 	return nil
+}
+
+// newRotation returns a new token for a role, and the request that puts it in force.
+func (m *Member) newRotation(role string) (token string, rotation client.Rotation, err error) {
+	if m.Credentials.ByRole()[role] == nil {
+		return "", rotation, fmt.Errorf("%q is no built-in credential: they are provider, operator and emergency", role)
+	}
+	first, err := node.ReadCharter(filepath.Join(m.Dir, node.FirstCharterFile))
+	if err != nil {
+		return "", rotation, err
+	}
+	key, err := node.ReadKey(filepath.Join(m.Dir, ProviderKeyFile))
+	if err != nil {
+		return "", rotation, err
+	}
+	token, rotation = provider.NewRotation(first.Pool, m.ID, role, m.Secret, key)
+	return token, rotation, nil
+}
+
+// saveCredential writes a role's token in the files that clients read.
+func (m *Member) saveCredential(role, token string) error {
+	*m.Credentials.ByRole()[role] = token
+	return errors.Join(m.Save(), m.updatePoolFile(m.Dir), m.updatePoolFile(filepath.Dir(m.Dir)))
 }
 
 // updateNodeFiles gives a credential's hash to the nodes' folders here. Nodes that run elsewhere

@@ -36,17 +36,31 @@ var (
 
 // RestoreFile is Restore for what Save wrote. It takes in and verifies the whole file before it changes anything.
 func (k *Keeper) RestoreFile(ctx context.Context, from string, file io.Reader) (client.Restored, error) {
+	found, err := k.freshState(ctx)
+	if err != nil {
+		return client.Restored{}, err
+	}
 	source, err := k.book.OpenBackup(k.owner(), file)
 	if err != nil {
 		return client.Restored{}, err
 	}
 	defer source.Close()
-	return k.Restore(ctx, from, source)
+	return k.restore(ctx, from, source, found)
 }
 
 // Restore empties the book, fills it from a backup, and opens it. It refuses a book that has been used.
 // If this very backup has filled the book already, it changes nothing and gives the same counts.
 func (k *Keeper) Restore(ctx context.Context, from string, source Source) (client.Restored, error) {
+	found, err := k.freshState(ctx)
+	if err != nil {
+		return client.Restored{}, err
+	}
+	return k.restore(ctx, from, source, found)
+}
+
+// restore is given the state that the book had when its request began. Reading a backup takes long. If that is held up, the
+// administrator may restore another file meanwhile, which this one must not replace.
+func (k *Keeper) restore(ctx context.Context, from string, source Source, found *state) (client.Restored, error) {
 	digest, err := digestOf(source)
 	if err != nil {
 		return client.Restored{}, err
@@ -71,6 +85,8 @@ func (k *Keeper) Restore(ctx context.Context, from string, source Source) (clien
 		return done, nil
 	case was.Stage == used:
 		return client.Restored{}, ErrInUse
+	case was.Attempt != found.Attempt:
+		return client.Restored{}, ErrOvertaken
 	}
 	r := &restore{Keeper: k, source: source, own: state{Stage: filling, Attempt: rand.Text()}}
 	err = k.book.Do(ctx, book.Txn{

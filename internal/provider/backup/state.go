@@ -83,6 +83,12 @@ func (k *Keeper) readState() {
 	}
 }
 
+// freshState returns a state that is no older than the call.
+func (k *Keeper) freshState(ctx context.Context) (*state, error) {
+	err := k.book.Barrier(ctx)
+	return k.state.Load(), err
+}
+
 // First returns the state of a book that has no caller's records yet. replaces says that an earlier book was lost.
 func First(replaces bool) book.Put {
 	if replaces {

@@ -50,10 +50,24 @@ func VerifyBackup(r io.Reader) (owner string, records int, err error) {
 	if err == nil {
 		err = in.each(func(_, _ []byte) error { records++; return nil })
 	}
+	if err == nil {
+		err = expectEnd(r)
+	}
 	if err != nil {
 		return "", 0, fmt.Errorf("%w: %w", ErrBadBackup, err)
 	}
 	return string(in.preamble), records, nil
+}
+
+// expectEnd refuses a file to which later backups were appended, since the oldest would pass for it.
+func expectEnd(r io.Reader) error {
+	switch _, err := io.ReadFull(r, make([]byte, 1)); {
+	case err == nil:
+		return errors.New("more follows its end, as when backups are appended to one file")
+	case !errors.Is(err, io.EOF):
+		return err
+	}
+	return nil
 }
 
 // Backup is a verified backup in the machine's scratch folder, so that all of it

@@ -335,6 +335,7 @@ func TestABackupOpensOnlyWholeAndAtItsOwner(t *testing.T) {
 	require.ErrorIs(t, try("pool/b", stream), book.ErrOtherOwner)
 	require.ErrorIs(t, try("pool/a", snapshot(t, sourceLog.Machine)), book.ErrBadBackup)
 	require.ErrorIs(t, try("pool/a", stream[:300_000]), book.ErrBadBackup)
+	require.ErrorIs(t, try("pool/a", bytes.Repeat(stream, 2)), book.ErrBadBackup, "a later backup was appended")
 	_, _, err = book.VerifyBackup(bytes.NewReader(stream[:len(stream)-1]))
 	require.ErrorIs(t, err, book.ErrBadBackup)
 
