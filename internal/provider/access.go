@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
 )
 
@@ -33,8 +34,8 @@ func (p *Provider) event(kind, name, what string) book.Put {
 
 // followEvents logs events and notes new nodes, until ctx ends and stop has been called.
 func (p *Provider) followEvents(ctx context.Context) (stop func()) {
-	p.every(ctx, nodesInterval, func() {
-		ctx, cancel := context.WithTimeout(ctx, dutyTimeout)
+	p.duties.Every(ctx, nodesInterval, func() {
+		ctx, cancel := context.WithTimeout(ctx, attempts.DutyTimeout)
 		defer cancel()
 		_ = p.noteNodes(ctx) // The next turn tries again.
 	})

@@ -17,6 +17,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/durable"
+	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/records"
 )
@@ -70,11 +71,11 @@ func (a *aside) settled(era uint64) bool {
 // keepAside keeps the folder level with the book, until ctx ends and stop has been called.
 func (p *Provider) keepAside(ctx context.Context) (stop func()) {
 	a := &p.aside
-	p.every(ctx, settingsInterval, func() {
+	p.duties.Every(ctx, settingsInterval, func() {
 		if a.folder == "" || a.settled(p.Backups.Era()) && !a.changed.Load() {
 			return
 		}
-		ctx, cancel := context.WithTimeout(ctx, dutyTimeout)
+		ctx, cancel := context.WithTimeout(ctx, attempts.DutyTimeout)
 		defer cancel()
 		if p.Unsettled() != nil || p.Backups.Closed() || p.freshAccess(ctx) != nil {
 			return
@@ -114,7 +115,7 @@ func (p *Provider) saveSuspended() error {
 
 // freshAccess is freshBook for a decision on who may do what.
 func (p *Provider) freshAccess(ctx context.Context) error {
-	if err := p.freshBook(ctx); err != nil {
+	if err := p.FreshBook(ctx); err != nil {
 		return err
 	}
 	return p.settleAside(ctx)
@@ -147,7 +148,7 @@ func (p *Provider) recallAside(ctx context.Context) error {
 	cuts := p.aside.cuts.names()
 	cut := len(cuts) > 0
 	for name, revision := range p.aside.suspended {
-		err := p.retryBook(ctx, func() (book.Txn, error) {
+		err := p.RetryBook(ctx, func() (book.Txn, error) {
 			key := operatorPrefix + name
 			was, found, err := p.book.Get(key)
 			var record operatorRecord
@@ -156,13 +157,13 @@ func (p *Provider) recallAside(ctx context.Context) error {
 			}
 			undated := revision == 0 && record.Revision == 0 // An earlier release wrote both.
 			if err == nil && found && record.Revision >= revision && (!undated || !cut || record.Suspended) {
-				err = errWritten
+				err = errRecalled
 			}
 			record.Suspended, record.Revision = true, revision
 			value, _ := json.Marshal(record) // It holds only numbers and flags.
 			return book.Txn{Conditions: []book.Condition{book.Unchanged(key, was)}, Puts: []book.Put{{Key: key, Value: value}}}, err
 		})
-		if err != nil && !errors.Is(err, errWritten) {
+		if err != nil && !errors.Is(err, errRecalled) {
 			return err
 		}
 	}
@@ -212,3 +213,6 @@ func (p *Provider) unconfirmAll(ctx context.Context, rest book.Range, done strin
 		}
 	}
 }
+
+// errRecalled means that the book has a suspension already, or something later.
+var errRecalled = errors.New("the book is no older than the folder")

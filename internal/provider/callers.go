@@ -218,3 +218,7 @@ func (p *Provider) bearer(builtIn map[string]string, token string) (Caller, erro
 	}
 	return caller, err
 }
+
+func unauthorized() *Error {
+	return failure(http.StatusUnauthorized, "unauthorized", "the credential is unknown here or has been revoked")
+}

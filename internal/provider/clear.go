@@ -9,6 +9,7 @@ import (
 
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/records"
+	"github.com/airpact/airpact/internal/provider/secret"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -102,7 +103,7 @@ func (p *Provider) File(ctx context.Context, c Caller, flight string, r *Request
 		return nil, false, err
 	}
 	a := &filing{p: p, record: records.Record{Name: records.Name{Operator: c.Operator, Flight: flight}, Details: r.Details}, commit: *r.commit(), replaces: r.IfMatch != ""}
-	a.commit.ID, a.commit.Source, a.commit.IfMatch, a.commit.Fingerprint = id, index.FromFlight, ifMatch(r.IfMatch), p.secret.fingerprint(id, r)
+	a.commit.ID, a.commit.Source, a.commit.IfMatch, a.commit.Fingerprint = id, index.FromFlight, ifMatch(r.IfMatch), r.fingerprint(p.secret, id)
 	refuse := func(err error) (*Flight, bool, error) {
 		err = p.unlessClosed(ctx, id, err)
 		if earlier := p.grantedBefore(ctx, id); earlier != nil && isForbidden(err) {
@@ -162,7 +163,7 @@ func (p *Provider) keepingDetails(ctx context.Context, id index.ID, r Request) (
 	if settled, err := look(); settled || err != nil {
 		return &r, err
 	}
-	if err := p.freshLogs(ctx); err != nil {
+	if err := p.FreshLogs(ctx); err != nil {
 		return nil, err
 	}
 	_, err := look()
@@ -244,7 +245,7 @@ func (a *filing) save(ctx context.Context, basis uint64, behind bool) error {
 // The 410 for a closed flight comes only from a book that is known to be fresh.
 func (p *Provider) notArchived(ctx context.Context, id index.ID, barrier bool) (uint64, error) {
 	if barrier {
-		if err := p.freshBook(ctx); err != nil {
+		if err := p.FreshBook(ctx); err != nil {
 			return 0, err
 		}
 	} else if p.isLive(id) { // The index looks at the watermark only if it has forgotten the flight since.
@@ -288,4 +289,8 @@ func (p *Provider) lookInArchive(id index.ID) (watermark uint64, closed *index.E
 		return 0, nil, unavailable(theBook, err)
 	}
 	return watermark, closed, nil
+}
+
+func (r *Request) fingerprint(s *secret.Secret, id index.ID) index.Fingerprint {
+	return s.Fingerprint(id, r.Priority, r.WindowUS, r.Plan, r.Alternatives, r.Details)
 }

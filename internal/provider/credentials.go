@@ -6,9 +6,7 @@ package provider
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/subtle"
-	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -37,7 +35,7 @@ type Credential = client.Credential
 // credentialID returns the id in a token that this provider made.
 func (p *Provider) credentialID(token string) (string, error) {
 	id, _, _ := strings.Cut(token, ".")
-	if subtle.ConstantTimeCompare([]byte(token), []byte(p.secret.token(id))) != 1 {
+	if subtle.ConstantTimeCompare([]byte(token), []byte(p.secret.Token(id))) != 1 {
 		return "", unauthorized()
 	}
 	return id, nil
@@ -73,12 +71,6 @@ func (p *Provider) holder(id string) (Caller, error) {
 	return caller, nil
 }
 
-// token returns the credential with this id. Its form lets a made-up one be refused without asking the book.
-func (s *secret) token(id string) string {
-	proof := s.credentialProof(id)
-	return id + "." + base64.RawURLEncoding.EncodeToString(proof[:])
-}
-
 // Issue makes a credential like want, with its own ID, Issued and Token.
 // Credentials of one operator share its flights.
 func (p *Provider) Issue(ctx context.Context, c Caller, want Credential) (*Credential, error) {
@@ -100,12 +92,12 @@ func (p *Provider) Issue(ctx context.Context, c Caller, want Credential) (*Crede
 	if err := p.checkRights("", want.MaxPriority, want.Authority); err != nil {
 		return nil, err
 	}
-	want.ID, want.Issued = p.secret.credentialID(rand.Text()[:idNonceChars], want.Operator), time.UnixMicro(p.now()).UTC()
+	want.ID, want.Issued = p.secret.NewCredentialID(want.Operator), time.UnixMicro(p.now()).UTC()
 	value, _ := json.Marshal(want) // It holds only strings, numbers and a valid time.
 	if err := p.putUnlessRevokedSince(ctx, want.Operator, book.Put{Key: credentialPrefix + want.ID, Value: value}); err != nil {
 		return nil, err
 	}
-	want.Token = p.secret.token(want.ID)
+	want.Token = p.secret.Token(want.ID)
 	return &want, nil
 }
 
@@ -132,14 +124,14 @@ func (p *Provider) Revoke(ctx context.Context, c Caller, id string) error {
 	if err := CheckName("id", id); err != nil {
 		return err
 	}
-	if err := p.freshBook(ctx); err != nil {
+	if err := p.FreshBook(ctx); err != nil {
 		return err
 	}
 	key := credentialPrefix + id
 	record, found, err := p.book.Get(key)
 	if err != nil {
 		return unavailable(theBook, err)
-	} else if !found && !p.secret.issuedTo(id, "") {
+	} else if !found && !p.secret.IssuedTo(id, "") {
 		return notFound("credential")
 	}
 	txn := book.Txn{Puts: []book.Put{{Key: key}}, Urgent: true}
@@ -168,14 +160,14 @@ func (p *Provider) Revoke(ctx context.Context, c Caller, id string) error {
 		}
 	default:
 		txn.Puts = append(txn.Puts, noteRevocation(holder.Operator))
-		if !p.secret.issuedTo(id, "") {
+		if !p.secret.IssuedTo(id, "") {
 			txn.Puts = append(txn.Puts, book.Put{Key: revokedSincePrefix + id, Value: []byte{}})
 		}
 		if !holder.ReadOnly {
 			reseal(holder.Operator)
 		}
 	}
-	if err := p.writeBook(ctx, txn); err != nil {
+	if err := p.WriteBook(ctx, txn); err != nil {
 		return err
 	}
 	return p.resealSoon(ctx, awaited...)
@@ -186,10 +178,10 @@ func (p *Provider) Confirm(ctx context.Context, c Caller, id string) error {
 	if err := cmp.Or(c.mustBeProvider(), CheckName("id", id)); err != nil {
 		return err
 	}
-	if err := p.freshBook(ctx); err != nil {
+	if err := p.FreshBook(ctx); err != nil {
 		return err
 	}
-	return p.retryBook(ctx, func() (book.Txn, error) {
+	return p.RetryBook(ctx, func() (book.Txn, error) {
 		issued, record, err := p.issued(id)
 		if issued == nil {
 			return book.Txn{}, cmp.Or[error](err, notFound("credential"))
@@ -205,7 +197,7 @@ func (p *Provider) Credentials(ctx context.Context, c Caller, page string) (list
 	if err := c.mustBeProvider(); err != nil {
 		return nil, "", err
 	}
-	if err := p.freshBook(ctx); err != nil {
+	if err := p.FreshBook(ctx); err != nil {
 		return nil, "", err
 	}
 	var damage error

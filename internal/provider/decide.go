@@ -103,7 +103,7 @@ func isTemporaryOrMissed(v *index.Verdict) bool {
 
 // IsEmergency reports whether a caller's flight has a priority, as far as this node has heard.
 func (p *Provider) IsEmergency(c Caller, flight string) bool {
-	e := p.index.Get(p.brand.On(p.secret.flightID(c.Operator, flight)))
+	e := p.index.Get(p.brand.On(p.secret.FlightID(c.Operator, flight)))
 	return e != nil && e.Priority > 0
 }
 

@@ -1,112 +1,38 @@
 package provider
 
-// This file turns every failure into an HTTP status and a code that tell the caller what to do next.
+// This file turns the index's verdicts into errors, and gives short names to those of package fail.
 
 import (
-	"context"
-	"errors"
-	"fmt"
 	"net/http"
 
-	"github.com/airpact/airpact/internal/base/admission"
-	"github.com/airpact/airpact/internal/provider/attempts"
-	"github.com/airpact/airpact/internal/replica"
+	"github.com/airpact/airpact/internal/provider/fail"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
-// Error is the type of every error that a request can get.
-type Error struct {
-	// Status is the HTTP status. After 504 the request may have taken effect;
-	// after any other it has not.
-	Status  int
-	Code    string
-	Field   string // the input at fault, if one is
-	Message string
-	// Obstacles is set whenever Status is 409.
-	Obstacles *Obstacles
-}
+type (
+	// Error is the type of every error that a request can get.
+	Error = fail.Error
+	// Obstacles is what stands in a plan's way.
+	Obstacles = fail.Obstacles
+)
 
-func (e *Error) Error() string { return e.Message }
+const thePool, theBook = fail.ThePool, fail.TheBook
 
 func failure(status int, code, format string, args ...any) *Error {
-	e := &Error{Status: status, Code: code, Message: fmt.Sprintf(format, args...)}
-	if status == http.StatusConflict {
-		e.Obstacles = &Obstacles{}
-	}
-	return e
+	return fail.New(status, code, format, args...)
 }
+func invalid(field, format string, args ...any) *Error { return fail.Invalid(field, format, args...) }
+func forbidden(format string, args ...any) *Error      { return fail.Forbidden(format, args...) }
+func notFound(what string) *Error                      { return fail.NotFound(what) }
+func unknownOutcome() *Error                           { return fail.UnknownOutcome() }
+func unavailable(of string, cause error) *Error        { return fail.Unavailable(of, cause) }
+func afterProposal(err error) error                    { return fail.AfterProposal(err) }
 
-func invalid(field, format string, args ...any) *Error {
-	e := failure(http.StatusBadRequest, "invalid", field+": "+format, args...)
-	e.Field = field
-	return e
-}
-
-func forbidden(format string, args ...any) *Error {
-	return failure(http.StatusForbidden, "forbidden", format, args...)
-}
-
-func notFound(what string) *Error {
-	return failure(http.StatusNotFound, "not_found", "there is no such %s", what)
-}
+// Explain is fail.Explain.
+func Explain(err error) error { return fail.Explain(err) }
 
 func gone(e *index.Entry) *Error {
 	return failure(http.StatusGone, "gone", "the flight is %s; file a new one under another id", e.State)
-}
-
-func unauthorized() *Error {
-	return failure(http.StatusUnauthorized, "unauthorized", "the credential is unknown here or has been revoked")
-}
-
-func unknownOutcome() *Error {
-	return failure(http.StatusGatewayTimeout, "outcome_unknown", "the request was proposed and its outcome is unknown; repeat it to learn the outcome")
-}
-
-// unavailable reports that a log, named by of, did not serve a request that has proposed nothing.
-func unavailable(of string, cause error) *Error {
-	if errors.Is(cause, replica.ErrOverloaded) {
-		return failure(http.StatusTooManyRequests, "overloaded", "%s is overloaded; nothing was proposed, so try again shortly", of)
-	}
-	return failure(http.StatusServiceUnavailable, "no_majority",
-		"this node cannot reach a majority of %s; nothing was proposed, so try again or use another node", of)
-}
-
-const (
-	thePool = "the pool"
-	theBook = "the provider's book"
-)
-
-// Explain turns an error of packages admission, attempts or replica, or of a request's
-// context, into an *Error. It returns any other as it is.
-func Explain(err error) error {
-	if refusal, ok := errors.AsType[*admission.Refusal](err); ok {
-		return failure(http.StatusTooManyRequests, refusal.Code, "%v", err)
-	}
-	switch {
-	case errors.Is(err, attempts.ErrNeedsBasis):
-		return failure(http.StatusTooEarly, "needs_basis", "%v", err)
-	case errors.Is(err, attempts.ErrTooLate):
-		return failure(http.StatusServiceUnavailable, "too_late", "%v", err)
-	case errors.Is(err, attempts.ErrTooFast):
-		return failure(http.StatusTooManyRequests, "too_fast", "%v", err)
-	case errors.Is(err, attempts.ErrClosed):
-		return failure(http.StatusBadRequest, "connection_closed", "%v", err)
-	case errors.Is(err, replica.ErrUnknown):
-		return unknownOutcome()
-	case errors.Is(err, replica.ErrOverloaded), errors.Is(err, replica.ErrNoMajority),
-		errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
-		return unavailable(thePool, err) // Only a wait that has proposed nothing ends in its context's error.
-	}
-	return err
-}
-
-// afterProposal is Explain for a request that has already proposed something. An error that
-// would say "nothing was proposed" becomes "outcome unknown".
-func afterProposal(err error) error {
-	if e, ok := errors.AsType[*Error](Explain(err)); ok && (errors.Is(err, attempts.ErrClosed) || e.Status == http.StatusServiceUnavailable || e.Status == http.StatusTooManyRequests) {
-		return unknownOutcome()
-	}
-	return Explain(err)
 }
 
 var outcomeStatus = map[index.Outcome]int{

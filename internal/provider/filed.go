@@ -67,14 +67,14 @@ func (f *filed) add(c Caller, bytes int) draining {
 
 // saveFiled adds this node's counts to the book's. One whose write gets no answer may be added twice.
 func (p *Provider) saveFiled(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, dutyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, attempts.DutyTimeout)
 	defer cancel()
 	f := &p.usage.filed
 	f.mu.Lock()
 	unsaved := maps.Clone(f.unsaved)
 	f.mu.Unlock()
 	for operators := range slices.Chunk(slices.Collect(maps.Keys(unsaved)), records.BatchRecords) {
-		err := p.retryBook(ctx, func() (txn book.Txn, _ error) {
+		err := p.RetryBook(ctx, func() (txn book.Txn, _ error) {
 			for _, operator := range operators {
 				key := filedPrefix + operator
 				record, _, err := p.book.Get(key)
@@ -110,7 +110,7 @@ func (p *Provider) refuseOverFiled(ctx context.Context, c Caller, commit *index.
 		return nil
 	}
 	var saved draining
-	if err := p.readJSON(filedPrefix+c.Operator, &saved); err != nil {
+	if err := p.ReadJSON(filedPrefix+c.Operator, &saved); err != nil {
 		return err
 	}
 	count, limit := int64(saved.plus(p.usage.filed.add(c, 0), p.now()).Bytes), int64(c.Limits.FiledMiBPerDay)<<20

@@ -70,7 +70,7 @@ func (p *Provider) afterVerdict(ctx context.Context, t telling, flight string, v
 
 func (p *Provider) withPass(f *Flight) *Flight {
 	if e := f.Entry; !e.State.Closed() {
-		secret := p.secret.endSecret(e.ID, e.Fingerprint, e.Seal, e.PlannedOn)
+		secret := p.secret.EndSecret(e.ID, e.Fingerprint, e.Seal, e.PlannedOn)
 		f.Pass, f.EndSecret = p.passFor(e), hex.EncodeToString(secret[:])
 	}
 	return f
@@ -200,7 +200,7 @@ func (p *Provider) archived(ctx context.Context, id index.ID) (*index.Entry, err
 	if err != nil || watermark >= forgotten {
 		return closed, err
 	}
-	if err := p.freshBook(ctx); err != nil {
+	if err := p.FreshBook(ctx); err != nil {
 		return nil, err
 	}
 	_, closed, err = p.lookInArchive(id)
@@ -219,7 +219,7 @@ func (p *Provider) flightID(ctx context.Context, c Caller, flight string) (index
 	if err := CheckName("id", flight); err != nil {
 		return index.ID{}, err
 	}
-	plain := p.secret.flightID(c.Operator, flight)
+	plain := p.secret.FlightID(c.Operator, flight)
 	branded := p.brand.On(plain)
 	if p.index.Get(branded) != nil {
 		return branded, nil

@@ -23,7 +23,7 @@ func (p *Provider) expirer() dutyStep {
 	moved := time.Now()
 	return func(ctx context.Context) (bool, error) {
 		var horizon int64
-		if err := p.readJSON(horizonKey, &horizon); err != nil {
+		if err := p.ReadJSON(horizonKey, &horizon); err != nil {
 			return false, err
 		}
 		now := p.index.Now()

@@ -6,6 +6,7 @@ import (
 	"go/token"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -16,9 +17,10 @@ import (
 // A duty that scans one kind of record must never meet another kind.
 func TestNoKindOfRecordHasAKeyThatStartsAnothers(t *testing.T) {
 	own, _ := filepath.Glob("*.go")
-	records, _ := filepath.Glob("records/*.go")
+	parts, _ := filepath.Glob("*/*.go")
+	parts = slices.DeleteFunc(parts, func(path string) bool { return filepath.Dir(path) == "backup" }) // Its records are among the settings.
 	isKey, keys := regexp.MustCompile(`^[a-z]\d[a-z]?$`), map[string]string{}
-	for _, path := range append(own, records...) {
+	for _, path := range append(own, parts...) {
 		file, err := parser.ParseFile(token.NewFileSet(), path, nil, 0)
 		require.NoError(t, err)
 		for node := range ast.Preorder(file) {

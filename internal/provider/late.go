@@ -5,6 +5,7 @@ package provider
 import (
 	"context"
 
+	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/replica"
@@ -21,11 +22,11 @@ func (p *Provider) holdIfPlain(ctx context.Context) error {
 // That refuses a restore whose request was sent before another arrived, which could bring
 // back what has been deleted since. Call stop in any case.
 func (p *Provider) BeginRestore(ctx context.Context) (arrived func(context.Context) error, stop func()) {
-	id := p.brand.On(p.secret.flightID("@restore", "")) // No operator has this name, and no flight this id.
+	id := p.brand.On(p.secret.FlightID("@restore", "")) // No operator has this name, and no flight this id.
 	stop = p.proposer.KeepBasis(ctx, id)
 	return func(ctx context.Context) error {
 		stop()
-		ctx, cancel := context.WithTimeout(ctx, dutyTimeout)
+		ctx, cancel := context.WithTimeout(ctx, attempts.DutyTimeout)
 		defer cancel()
 		if err := p.holdIfPlain(ctx); err != nil {
 			return err
@@ -57,13 +58,13 @@ func (p *Provider) FenceFlight(ctx context.Context, c Caller, flight string) err
 
 // FenceRecord is Fence for a record of the book. It takes the place of WriteRecord, and writes only the stamp.
 func (p *Provider) FenceRecord(ctx context.Context, key string, _ []byte) (existed bool, err error) {
-	err = p.retryBook(ctx, func() (book.Txn, error) {
+	err = p.RetryBook(ctx, func() (book.Txn, error) {
 		shelfKey, name := records.ShelfOf(key)
 		seen, _, err := p.book.Get(shelfKey)
 		if err != nil {
 			return book.Txn{}, unavailable(theBook, err)
 		}
-		next, err := p.nextStamp(ctx)
+		next, err := p.NextStamp(ctx)
 		if err != nil {
 			return book.Txn{}, err
 		}

@@ -35,13 +35,13 @@ const (
 func isLogin(token string) bool { return strings.Count(token, ".") == 2 }
 
 func (p *Provider) localLogins() (logins client.Logins, err error) {
-	err = p.readJSON(loginsKey, &logins)
+	err = p.ReadJSON(loginsKey, &logins)
 	return logins, err
 }
 
 // Logins returns the provider's settings for logins.
 func (p *Provider) Logins(ctx context.Context, c Caller) (client.Logins, error) {
-	if err := cmp.Or(c.mustBeProvider(), p.freshBook(ctx)); err != nil {
+	if err := cmp.Or(c.mustBeProvider(), p.FreshBook(ctx)); err != nil {
 		return client.Logins{}, err
 	}
 	return p.localLogins()
@@ -63,7 +63,7 @@ func (p *Provider) SetLogins(ctx context.Context, c Caller, want client.Logins) 
 	}
 	if err == nil {
 		value, _ := json.Marshal(want) // It holds only strings, numbers and flags.
-		_, err = p.WriteRecord(ctx, loginsKey, value)
+		_, err = p.WriteRecord(ctx, loginsKey, value, nil)
 	}
 	return want, err
 }
@@ -72,11 +72,11 @@ var errOtherLogins = errors.New("the book has other settings for logins")
 
 // confirmLogins sets nothing, so it needs neither the pool nor the issuer.
 func (p *Provider) confirmLogins(ctx context.Context, want client.Logins) error {
-	if err := p.freshBook(ctx); err != nil {
+	if err := p.FreshBook(ctx); err != nil {
 		return err
 	}
 	value, _ := json.Marshal(want) // It holds only strings, numbers and flags.
-	return p.retryBook(ctx, func() (book.Txn, error) {
+	return p.RetryBook(ctx, func() (book.Txn, error) {
 		record, _, err := p.book.Get(loginsKey)
 		if err != nil {
 			return book.Txn{}, unavailable(theBook, err)

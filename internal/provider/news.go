@@ -125,7 +125,7 @@ func (p *Provider) AwaitNews(ctx context.Context, c Caller) error {
 	if err := p.Ready(); err != nil {
 		return err
 	}
-	if err := p.freshLogs(ctx); err != nil {
+	if err := p.FreshLogs(ctx); err != nil {
 		return err
 	}
 	admission.Of(ctx).StepAside()

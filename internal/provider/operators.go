@@ -35,7 +35,7 @@ func checkOperator(name string) error {
 // localOperator reads an operator's settings from the local book, and leaves out its usage.
 func (p *Provider) localOperator(name string) (client.Operator, error) {
 	var set client.OperatorSettings
-	if err := p.readJSON(operatorPrefix+name, &set); err != nil {
+	if err := p.ReadJSON(operatorPrefix+name, &set); err != nil {
 		return client.Operator{}, err
 	}
 	usual := DefaultLimits
@@ -88,7 +88,7 @@ func (p *Provider) EditOperator(ctx context.Context, c Caller, name string, chan
 		return nil, invalid("limits", "must each be from 1 to %d, or be left out for the default", client.MaxLimit)
 	}
 	key := operatorPrefix + name
-	_, err := p.writeRecord(ctx, key, []byte{}, func(txn *book.Txn, _ bool) error {
+	_, err := p.WriteRecord(ctx, key, []byte{}, func(txn *book.Txn, _ bool) error {
 		var was operatorRecord
 		record, _, err := p.book.Get(key)
 		if err != nil {
@@ -120,7 +120,7 @@ func (p *Provider) Operator(ctx context.Context, c Caller, name string) (*client
 			return nil, err
 		}
 	}
-	if err := p.freshLogs(ctx); err != nil {
+	if err := p.FreshLogs(ctx); err != nil {
 		return nil, err
 	}
 	described, err := p.describeOperators([]string{name})
@@ -135,7 +135,7 @@ func (p *Provider) Operators(ctx context.Context, c Caller, page string) (*clien
 	if err := c.mustBeProvider(); err != nil {
 		return nil, err
 	}
-	if err := p.freshLogs(ctx); err != nil {
+	if err := p.FreshLogs(ctx); err != nil {
 		return nil, err
 	}
 	known := map[string]bool{}

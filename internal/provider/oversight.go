@@ -29,7 +29,7 @@ func (p *Provider) Whose(ctx context.Context, c Caller, id index.ID) (*Owned, er
 		return nil, err
 	}
 	lineage := p.Lineage()
-	if err := p.freshLogs(ctx); err != nil {
+	if err := p.FreshLogs(ctx); err != nil {
 		return nil, err
 	}
 	if owned, err := p.intentAsFlight(ctx, lineage, id); owned != nil || err != nil {

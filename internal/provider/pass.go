@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/airpact/airpact/internal/provider/secret"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -31,9 +32,9 @@ const (
 	signedPassBytes = passSignedAt + ed25519.SignatureSize
 )
 
-func (s *secret) pass(id index.ID, seal uint64) []byte {
-	sum := s.sum(usePass, func(b []byte) []byte { return appendSeal(append(b, id[:]...), seal) })
-	return slices.Concat([]byte{passFormat}, id[:], sum[:])
+func makePass(s *secret.Secret, id index.ID, seal uint64) []byte {
+	proof := s.PassProof(id, seal)
+	return slices.Concat([]byte{passFormat}, id[:], proof[:])
 }
 
 func hashPass(pass []byte) index.PassHash {
@@ -45,7 +46,7 @@ func (p *Provider) passFor(e *index.Entry) string {
 	if e.State.Flying() && e.PassHash == (index.PassHash{}) {
 		return base64.RawURLEncoding.EncodeToString(p.signPass(e.ID))
 	}
-	return base64.RawURLEncoding.EncodeToString(p.secret.pass(e.ID, e.Seal))
+	return base64.RawURLEncoding.EncodeToString(makePass(p.secret, e.ID, e.Seal))
 }
 
 // admitPass returns the flight that a pass is for, freshly. Only its owner can
@@ -69,7 +70,7 @@ func (p *Provider) admitPass(ctx context.Context, id index.ID, text string, secr
 	case e == nil:
 		return nil, flightOver()
 	case hashPass(pass) == e.PassHash, e.Seal == 0 && p.passSigner(id, pass) == e.Owner,
-		e.PassHash == index.PassHash{} && (secret.Hash() == e.EndHash || e.Owner == p.id && hmac.Equal(pass, p.secret.pass(id, e.Seal))):
+		e.PassHash == index.PassHash{} && (secret.Hash() == e.EndHash || e.Owner == p.id && hmac.Equal(pass, makePass(p.secret, id, e.Seal))):
 		return e, nil
 	}
 	return nil, badPass()

@@ -1,27 +1,26 @@
 package provider
 
-// This file wires a Provider together, and holds the barriers and the clock that every other file uses.
+// This file wires a Provider together.
 
 import (
 	"context"
 	"crypto/ed25519"
-	"encoding/json"
 	"fmt"
 	"log/slog"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/airpact/airpact/client"
-	"github.com/airpact/airpact/internal/base/admission"
 	"github.com/airpact/airpact/internal/base/issuers"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/backup"
 	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/logs"
 	"github.com/airpact/airpact/internal/provider/records"
+	"github.com/airpact/airpact/internal/provider/secret"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -77,13 +76,15 @@ type Config struct {
 
 // Provider is safe for concurrent use.
 type Provider struct {
+	// Pair has the barriers, and writes the book. The provider's parts share it.
+	*logs.Pair
 	// Backups saves and restores the book, and says whether that is open.
 	Backups *backup.Keeper
 
 	id        string
 	brand     index.Brand
 	key       ed25519.PrivateKey
-	secret    *secret
+	secret    *secret.Secret
 	node      string
 	own       settings // as this node was given them
 	index     *index.Index
@@ -114,16 +115,16 @@ type Provider struct {
 	stated       atomic.Bool // the book has the settings that this node was started with
 
 	stop   func()
-	duties sync.WaitGroup
+	duties attempts.Duties
 }
 
 // New starts the provider's background duties. Close it before its logs.
 func New(config Config) (*Provider, error) {
-	if len(config.Secret) < minSecretBytes {
-		return nil, fmt.Errorf("provider: the secret has %d bytes and needs %d", len(config.Secret), minSecretBytes)
+	if len(config.Secret) < secret.MinBytes {
+		return nil, fmt.Errorf("provider: the secret has %d bytes and needs %d", len(config.Secret), secret.MinBytes)
 	}
 	p := &Provider{
-		id: config.ID, brand: index.BrandOf(config.ID), key: config.Key, secret: newSecret(config.Secret), node: config.Node,
+		id: config.ID, brand: index.BrandOf(config.ID), key: config.Key, secret: secret.New(config.Secret), node: config.Node,
 		index: config.Index, log: config.Log, book: config.Book, records: records.Store{Book: config.Book},
 		steps: config.Steps, network: config.Network, clock: config.Now, logger: config.Logger, retention: config.Retention,
 		replacesABook: config.ReplacesABook,
@@ -141,6 +142,7 @@ func New(config Config) (*Provider, error) {
 	p.inCustody.reviewing = semaphore.NewWeighted(1)
 	p.loginKeys = issuers.NewKeys(p.logger)
 	p.proposer = &attempts.Proposer{Provider: p.id, Index: p.index, Log: p.log, Now: p.clock}
+	p.Pair = logs.New(p.proposer, p.book, p.secret)
 	var stopBackups func()
 	p.Backups, stopBackups = backup.New(p.id, restorer{p}, p.index, p.book)
 	p.tracker = newTracker(p)
@@ -188,11 +190,8 @@ func (p *Provider) Retention() time.Duration {
 
 // Ready reports why this node would refuse a write now, if it would.
 func (p *Provider) Ready() error {
-	if err := p.poolReady(); err != nil {
+	if err := p.Writable(); err != nil {
 		return err
-	}
-	if err := p.book.Available(); err != nil {
-		return unavailable(theBook, err)
 	}
 	if why := p.Unsettled(); why != nil {
 		return why
@@ -200,42 +199,5 @@ func (p *Provider) Ready() error {
 	return nil
 }
 
-func (p *Provider) poolReady() error { return Explain(p.proposer.Ready()) }
-
-// Fresh returns once the local index shows all that was acknowledged before.
-func (p *Provider) Fresh(ctx context.Context) error {
-	if err := admission.Await(ctx, admission.Pool, p.log.Barrier); err != nil {
-		return unavailable(thePool, err)
-	}
-	return Explain(admission.Of(ctx).Work())
-}
-
-func (p *Provider) freshBook(ctx context.Context) error {
-	if err := p.book.Barrier(ctx); err != nil {
-		return unavailable(theBook, err)
-	}
-	return nil
-}
-
-// freshLogs returns once the local index and book both show all that was acknowledged before.
-func (p *Provider) freshLogs(ctx context.Context) error {
-	if err := p.Fresh(ctx); err != nil {
-		return err
-	}
-	return p.freshBook(ctx)
-}
-
 // now is the best guess at the true time.
 func (p *Provider) now() int64 { return p.proposer.Time() }
-
-// readJSON decodes a record of the local book. It leaves into as it is if there is none.
-func (p *Provider) readJSON(key string, into any) error {
-	value, found, err := p.book.Get(key)
-	if found {
-		err = json.Unmarshal(value, into)
-	}
-	if err != nil {
-		return unavailable(theBook, err)
-	}
-	return nil
-}

@@ -41,7 +41,7 @@ func (p *Provider) rawCommit(c Caller, id index.ID, r *Request) (*index.Commit, 
 		return nil, err
 	}
 	commit := &index.Commit{
-		ID: id, Source: index.FromRaw, IfMatch: ifMatch(r.IfMatch), Fingerprint: p.secret.fingerprint(id, r),
+		ID: id, Source: index.FromRaw, IfMatch: ifMatch(r.IfMatch), Fingerprint: r.fingerprint(p.secret, id),
 		Priority: r.Priority, Plan: r.Plan, Window: r.WindowUS, Key: make([]index.Token, len(r.Key)),
 	}
 	for i, token := range r.Key {
@@ -129,7 +129,7 @@ func (p *Provider) removeRaw(ctx context.Context, id index.ID, token, authority 
 			if !e.State.Closed() {
 				e.State, e.Cursor = index.Cancelled, p.index.Cursor()
 				if p.certified(e) && p.index.Get(id) == nil { // So that no later repeat gets a lower tier.
-					_ = p.retryBook(ctx, func() (book.Txn, error) { return p.records.NoteRemoval(*e, p.index.Present()) })
+					_ = p.RetryBook(ctx, func() (book.Txn, error) { return p.records.NoteRemoval(*e, p.index.Present()) })
 				}
 			}
 			return e, nil
@@ -142,7 +142,7 @@ func (p *Provider) removeRaw(ctx context.Context, id index.ID, token, authority 
 		if !p.certified(v.Entry) {
 			last.State = index.Accepted
 		}
-		_ = p.retryBook(ctx, func() (book.Txn, error) { return p.records.NoteRemoval(last, p.index.Present()) })
+		_ = p.RetryBook(ctx, func() (book.Txn, error) { return p.records.NoteRemoval(last, p.index.Present()) })
 	}
 	return v.Entry, nil
 }

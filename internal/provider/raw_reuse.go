@@ -9,6 +9,7 @@ import (
 	"maps"
 	"sync"
 
+	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -45,11 +46,11 @@ func (n *newRaw) Reset(at index.Position) {
 func (p *Provider) followRaw(ctx context.Context) (stop func()) {
 	n := &p.newRaw
 	n.provider, n.made = p.id, map[index.ID]uint64{}
-	p.every(ctx, archiveInterval, func() {
+	p.duties.Every(ctx, archiveInterval, func() {
 		n.mu.Lock()
 		made := maps.Clone(n.made)
 		n.mu.Unlock()
-		ctx, cancel := context.WithTimeout(ctx, dutyTimeout)
+		ctx, cancel := context.WithTimeout(ctx, attempts.DutyTimeout)
 		defer cancel()
 		if len(made) == 0 || p.book.Barrier(ctx) != nil {
 			return

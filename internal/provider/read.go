@@ -53,7 +53,7 @@ func (p *Provider) readFlight(ctx context.Context, c Caller, flight string) (tel
 	}
 	t, e, err := p.findForTelling(ctx, lineage, id)
 	if e == nil && err == nil { // It may have been undone, and only a fresh book can deny that.
-		err = p.freshBook(ctx)
+		err = p.FreshBook(ctx)
 		if err == nil {
 			t, e, err = p.findForTelling(ctx, lineage, id)
 		}
@@ -136,7 +136,7 @@ func (p *Provider) withFreshDetails(ctx context.Context, flight string, e *index
 	if err != nil || !f.DetailsMissing {
 		return f, err
 	}
-	if err := p.freshBook(ctx); err != nil {
+	if err := p.FreshBook(ctx); err != nil {
 		return nil, err
 	}
 	return p.withDetails(ctx, flight, e)
@@ -162,7 +162,7 @@ func (p *Provider) Flights(ctx context.Context, c Caller, l Listing) (flights []
 		l.Limit = PageSize
 	}
 	lineage := p.Lineage()
-	if err := p.freshLogs(ctx); err != nil {
+	if err := p.FreshLogs(ctx); err != nil {
 		return nil, "", err
 	}
 	if isSubject(c.Operator) {
@@ -210,7 +210,7 @@ func (p *Provider) listed(ctx context.Context, lineage Lineage, c Caller, flight
 
 // indexed reports whether either id that the caller's flight may have is in the local index, or has just been undone there.
 func (p *Provider) indexed(c Caller, flight string) bool {
-	plain := p.secret.flightID(c.Operator, flight)
+	plain := p.secret.FlightID(c.Operator, flight)
 	branded := p.brand.On(plain)
 	return p.index.Get(branded) != nil || p.index.Get(plain) != nil || p.undoneNews(branded) != nil
 }

@@ -23,23 +23,6 @@ const adviceTime = time.Second
 // ErrTooLong is the answer to a request whose search met its deadline, and that has changed nothing.
 var ErrTooLong = failure(http.StatusTooManyRequests, "overloaded", "the search did not finish in time: try again, or ask for less")
 
-// Obstacles is what stands in a plan's way. Its lists are whole.
-type Obstacles struct {
-	// Conflicts block the plan, and Missed are what its key lacked. Both are sorted by ID.
-	Conflicts, Missed []*index.Entry
-	// Reservation is the id that the plan would have, or zero in a dry run that names no flight.
-	Reservation index.ID
-	// Plan is the one that the lists are about, for index.Meetings.
-	Plan          *geo.Plan
-	ClosedRegions []string
-	// EarliestDelayUS is the least delay of the plan as asked that would clear it, if one was found.
-	EarliestDelayUS *int64
-	// ClearHigherM and ClearLowerM are how much higher, and lower, the first route could cruise. Zero says that none was found.
-	ClearHigherM, ClearLowerM float64
-	// Alternative is the plan that a dry run would be granted, or nil.
-	Alternative *int
-}
-
 // Check is a dry run of File. flight may be "", or names the flight whose own
 // plan is not in the way. A plan that would be cleared has only EarliestDelayUS and Alternative.
 func (p *Provider) Check(ctx context.Context, c Caller, flight string, r *Request) (*Obstacles, error) {

@@ -39,12 +39,12 @@ func (p *Provider) stampedRevocation(ctx context.Context, key string) (record []
 		case len(record) == revocationNonceBytes+8:
 			return record, binary.BigEndian.Uint64(record[revocationNonceBytes:]), nil
 		}
-		stamp, err = p.nextStamp(ctx)
+		stamp, err = p.NextStamp(ctx)
 		if err != nil {
 			return nil, 0, err
 		}
 		stamped := book.Put{Key: key, Value: binary.BigEndian.AppendUint64(record, stamp)}
-		err = p.writeBook(ctx, book.Txn{Conditions: []book.Condition{book.Equals(key, record)}, Puts: []book.Put{stamped}, Urgent: true})
+		err = p.WriteBook(ctx, book.Txn{Conditions: []book.Condition{book.Equals(key, record)}, Puts: []book.Put{stamped}, Urgent: true})
 		if err != nil && !errors.Is(err, book.ErrCondition) {
 			return nil, 0, unavailable(theBook, err)
 		}
@@ -54,12 +54,12 @@ func (p *Provider) stampedRevocation(ctx context.Context, key string) (record []
 // putUnlessRevokedSince saves a credential, unless one of its operator's has been revoked since its request was sent.
 func (p *Provider) putUnlessRevokedSince(ctx context.Context, operator string, credential book.Put) error {
 	key := revokedPrefix + operator
-	return p.retryBook(ctx, func() (book.Txn, error) {
+	return p.RetryBook(ctx, func() (book.Txn, error) {
 		seen, stamp, err := p.stampedRevocation(ctx, key)
 		if err != nil {
 			return book.Txn{}, err
 		}
-		next, err := p.nextStamp(ctx)
+		next, err := p.NextStamp(ctx)
 		if err != nil {
 			return book.Txn{}, err
 		}

@@ -8,12 +8,10 @@ import (
 
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/fail"
 	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/rules/index"
 )
-
-var errCallForgotten = failure(http.StatusGatewayTimeout, "outcome_unknown",
-	"this node cannot tell whether an earlier try of this call took effect; repeat it at another node, or read what stands and make a new call")
 
 var errFilingOvertaken = failure(http.StatusGatewayTimeout, "outcome_unknown",
 	"an earlier try of this call may have filed the flight, and its plan has been changed since; read the flight")
@@ -36,7 +34,7 @@ func (p *Provider) nameCall(ctx context.Context, command index.Command) error {
 	if name == nil || call == "" {
 		return nil
 	}
-	name.Call = p.secret.callName(call)
+	name.Call = p.secret.CallName(call)
 	switch command.(type) {
 	case *index.Stray: // An alarm frees no sky.
 	case *index.Switch: // The index refuses an edition that has been in force.
@@ -50,7 +48,7 @@ func (p *Provider) nameCall(ctx context.Context, command index.Command) error {
 // recall returns the verdict on an earlier try of a request's call, or nil.
 func (p *Provider) recall(ctx context.Context) (earlier *index.Verdict) {
 	if call, repeats := attempts.CallOf(ctx); repeats != 0 {
-		earlier, _ = p.index.Recall(p.id, p.secret.callName(call), repeats)
+		earlier, _ = p.index.Recall(p.id, p.secret.CallName(call), repeats)
 	}
 	return earlier
 }
@@ -62,9 +60,9 @@ func (p *Provider) orEarlierAnswer(ctx context.Context, refusal error) (*index.E
 	if repeats == 0 {
 		return nil, refusal
 	}
-	switch earlier, sure := p.index.Recall(p.id, p.secret.callName(call), repeats); {
+	switch earlier, sure := p.index.Recall(p.id, p.secret.CallName(call), repeats); {
 	case !sure:
-		return nil, errCallForgotten
+		return nil, fail.ErrCallForgotten
 	case earlier != nil && earlier.Outcome.OK():
 		return earlier.Entry, nil
 	}
@@ -73,7 +71,7 @@ func (p *Provider) orEarlierAnswer(ctx context.Context, refusal error) (*index.E
 
 // changeName names a call that files a flight, or changes one version of it. That cannot apply twice, so recall does not find it,
 // and its repeat is judged like any request.
-func (p *Provider) changeName(call string) uint64 { return p.secret.callName("change\x00" + call) }
+func (p *Provider) changeName(call string) uint64 { return p.secret.CallName("change\x00" + call) }
 
 // grantedBefore returns the verdict with which an earlier try of a request's call was granted a commit of id, or nil.
 func (p *Provider) grantedBefore(ctx context.Context, id index.ID) *index.Verdict {
@@ -81,7 +79,7 @@ func (p *Provider) grantedBefore(ctx context.Context, id index.ID) *index.Verdic
 	if repeats == 0 {
 		return nil
 	}
-	for _, name := range []uint64{p.secret.callName(call), p.changeName(call)} {
+	for _, name := range []uint64{p.secret.CallName(call), p.changeName(call)} {
 		if v, _ := p.index.Recall(p.id, name, repeats); v != nil && v.Outcome.OK() && v.Entry != nil && v.Entry.ID == id {
 			return v
 		}
@@ -129,7 +127,7 @@ func (p *Provider) orEarlierChange(ctx context.Context, command index.Command, v
 	}
 	switch earlier, sure := p.index.Recall(p.id, p.changeName(call), repeats); {
 	case !sure:
-		return nil, errCallForgotten
+		return nil, fail.ErrCallForgotten
 	case earlier != nil && earlier.Outcome.OK():
 		return earlier, nil
 	}

@@ -43,7 +43,7 @@ type restorer struct{ *Provider }
 func (r restorer) Owns(e *index.Entry) bool { return r.owns(e) }
 
 func (r restorer) FlightIDs(name records.Name) []index.ID {
-	plain := r.secret.flightID(name.Operator, name.Flight)
+	plain := r.secret.FlightID(name.Operator, name.Flight)
 	return []index.ID{plain, r.brand.On(plain)}
 }
 
@@ -124,7 +124,7 @@ func (r restorer) Distrust(key string, value []byte) (_ []byte, keep bool, err e
 func (r restorer) ReplacePasses(ctx context.Context, stillFilling book.Condition) error {
 	err := r.book.Do(ctx, book.Txn{Conditions: []book.Condition{stillFilling}, Puts: orderReseal(everyOperator), Urgent: true})
 	for more := true; more && err == nil; {
-		stepCtx, cancel := context.WithTimeout(attempts.AsDuty(ctx), dutyTimeout)
+		stepCtx, cancel := context.WithTimeout(attempts.AsDuty(ctx), attempts.DutyTimeout)
 		more, err = r.reseal(stepCtx, everyOperator)
 		cancel()
 	}

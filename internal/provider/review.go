@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/rules/index"
@@ -42,10 +43,10 @@ func (p *Provider) startReview(ctx context.Context) (stop func()) {
 	r := &p.reviewer
 	r.begun = p.Lineage()
 	stop = p.records.WatchTold(r.stale.add, r.stale.addAll)
-	p.every(ctx, reviewInterval, func() { p.review(ctx) })
-	p.every(ctx, sweepInterval, p.dropOldNews)
-	p.every(ctx, declaredInterval, func() {
-		ctx, cancel := context.WithTimeout(ctx, dutyTimeout)
+	p.duties.Every(ctx, reviewInterval, func() { p.review(ctx) })
+	p.duties.Every(ctx, sweepInterval, p.dropOldNews)
+	p.duties.Every(ctx, declaredInterval, func() {
+		ctx, cancel := context.WithTimeout(ctx, attempts.DutyTimeout)
 		defer cancel()
 		_ = p.reviewDeclared(ctx) // It is tried again.
 	})
@@ -83,7 +84,7 @@ func (p *Provider) reviewed() bool {
 
 func (p *Provider) reviewEach(ctx context.Context, ids []index.ID) error {
 	for _, id := range ids {
-		stepCtx, cancel := context.WithTimeout(ctx, dutyTimeout)
+		stepCtx, cancel := context.WithTimeout(ctx, attempts.DutyTimeout)
 		told, err := p.checkTold(stepCtx, id)
 		cancel()
 		if err != nil {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/secret"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -38,8 +39,8 @@ func hashText(hash [sha256.Size]byte) string { return hashPrefix + hex.EncodeToS
 
 // NewRotation returns a new token for a role, and the request that puts it in force.
 // The token has the form of an issued one, so a node that has not heard of it asks the book.
-func NewRotation(pool, provider, role string, secret []byte, key ed25519.PrivateKey) (token string, r client.Rotation) {
-	token = newSecret(secret).token(rand.Text())
+func NewRotation(pool, provider, role string, providerSecret []byte, key ed25519.PrivateKey) (token string, r client.Rotation) {
+	token = secret.New(providerSecret).Token(rand.Text())
 	r = client.Rotation{Role: role, Hash: hashToken(token)}
 	r.Signature = ed25519.Sign(key, rotationMessage(pool, provider, r))
 	return token, r
@@ -54,7 +55,7 @@ func (p *Provider) Rotate(ctx context.Context, r client.Rotation, from string) e
 	if _, known := builtInCallers[r.Role]; !known {
 		return invalid("role", "must be provider, operator or emergency")
 	}
-	if err := p.freshLogs(ctx); err != nil {
+	if err := p.FreshLogs(ctx); err != nil {
 		return err
 	}
 	pact := p.index.Charter()
@@ -71,7 +72,7 @@ func (p *Provider) Rotate(ctx context.Context, r client.Rotation, from string) e
 			return failure(http.StatusGone, "gone", "a later rotation has replaced this credential")
 		}
 		// A late try would replace a later rotation's credential by one that nobody has kept.
-		next, err := p.nextStamp(ctx)
+		next, err := p.NextStamp(ctx)
 		if err != nil {
 			return err
 		}
@@ -97,10 +98,10 @@ func (s *settings) replace(role, hash string) {
 
 // changeSettings edits the agreed settings, and writes more records with them.
 func (p *Provider) changeSettings(ctx context.Context, edit func(*settings) error, more ...book.Put) error {
-	if err := p.freshBook(ctx); err != nil {
+	if err := p.FreshBook(ctx); err != nil {
 		return err
 	}
-	return p.retryBook(ctx, func() (book.Txn, error) {
+	return p.RetryBook(ctx, func() (book.Txn, error) {
 		now := p.callers.Load()
 		if now.stored == nil {
 			return book.Txn{}, errUnagreed

@@ -25,6 +25,7 @@ import (
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/secret"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -42,17 +43,12 @@ const (
 	resealWait = 2 * time.Second
 )
 
-// orderTag names an order in a seal.
-type orderTag uint32
-
-const noOrder orderTag = 0
-
-func tagOf(nonce []byte) orderTag {
+func tagOf(nonce []byte) secret.Order {
 	if len(nonce) == 0 {
-		return noOrder
+		return secret.NoOrder
 	}
 	sum := sha256.Sum256(nonce)
-	return orderTag(max(1, binary.BigEndian.Uint32(sum[:])))
+	return secret.Order(max(1, binary.BigEndian.Uint32(sum[:])))
 }
 
 func orderReseal(operator string) []book.Put {
@@ -69,17 +65,17 @@ func (p *Provider) seal(command index.Command) {
 		} else if first != 0 {
 			return first
 		}
-		return p.secret.seal(id, noOrder)
+		return p.secret.Seal(id, secret.NoOrder)
 	}
 	switch c := command.(type) {
 	case *index.Commit:
 		if c.Source == index.FromFlight {
 			c.Seal = sealOf(c.ID, c.Seal)
-			c.EndHash = p.secret.endSecret(c.ID, c.Fingerprint, c.Seal, c.Basis).Hash()
+			c.EndHash = p.secret.EndSecret(c.ID, c.Fingerprint, c.Seal, c.Basis).Hash()
 		}
 	case *index.Activate:
 		c.Seal = sealOf(c.ID, 0)
-		pass := p.secret.pass(c.ID, c.Seal)
+		pass := makePass(p.secret, c.ID, c.Seal)
 		c.PassHash, c.PassKey = hashPass(pass), index.KeyOfPass(pass)
 	}
 }
@@ -105,7 +101,7 @@ func (p *Provider) GuardPass(ctx context.Context, c Caller, token string, f *Fli
 
 // isRevoked reports whether a fresh book lacks a credential that was good. One that has only expired is not revoked.
 func (p *Provider) isRevoked(ctx context.Context, token string) (bool, error) {
-	if err := p.freshBook(ctx); err != nil {
+	if err := p.FreshBook(ctx); err != nil {
 		return true, err
 	}
 	if _, err := p.localCaller(token); err == nil {
@@ -137,7 +133,7 @@ func passesPending() error {
 func (p *Provider) finishOrder(ctx context.Context, operator string) error {
 	_, more, err := p.book.Get(resealPrefix + operator) // A sibling that reaches the pool may have done it.
 	for more && err == nil {
-		if err = p.poolReady(); err == nil {
+		if err = p.PoolReady(); err == nil {
 			more, err = p.reseal(ctx, operator)
 		}
 	}
@@ -183,7 +179,7 @@ func (p *Provider) firstSeal(operator string, id index.ID) (uint64, error) {
 	if !pending && err == nil {
 		nonce, _, err = p.book.Get(latestOrderPrefix + operator)
 	}
-	return p.secret.seal(id, tagOf(nonce)), err
+	return p.secret.Seal(id, tagOf(nonce)), err
 }
 
 // sealedFlights returns, by operator, the flights that have a pass or an end secret. Those whose names the book lacks are under "".
@@ -228,7 +224,7 @@ func (p *Provider) ownsSecretOf(id index.ID) bool {
 func (p *Provider) holderOfLost(pending string, flights map[string][]index.ID) string {
 	id, lost := strings.CutPrefix(pending, lostCredential)
 	for name := range flights {
-		if lost && name != "" && p.secret.issuedTo(id, name) {
+		if lost && name != "" && p.secret.IssuedTo(id, name) {
 			return name
 		}
 	}
@@ -237,7 +233,7 @@ func (p *Provider) holderOfLost(pending string, flights map[string][]index.ID) s
 
 // reseal makes one pass over an operator's flights, and drops its record once a pass finds nothing to do.
 func (p *Provider) reseal(ctx context.Context, operator string) (more bool, err error) {
-	if err := p.freshLogs(ctx); err != nil {
+	if err := p.FreshLogs(ctx); err != nil {
 		return false, err
 	}
 	key := resealPrefix + operator
@@ -272,16 +268,16 @@ func (p *Provider) reseal(ctx context.Context, operator string) (more bool, err 
 			if p.ownsSecretOf(id) {
 				stale = append(stale, index.Resealed{ID: id}) // The old secret must not withdraw a cancelled drone's hazards.
 			}
-		} else if p.secret.orderOf(id, e.Seal) != order {
-			seal := p.secret.seal(id, order)
+		} else if p.secret.OrderOf(id, e.Seal) != order {
+			seal := p.secret.Seal(id, order)
 			stale = append(stale, index.Resealed{
 				ID: id, PlannedOn: e.PlannedOn, Was: e.Seal, Seal: seal,
-				EndHash: p.secret.endSecret(id, e.Fingerprint, seal, e.PlannedOn).Hash(), PassHash: hashPass(p.secret.pass(id, seal)),
-				PassKey: index.KeyOfPass(p.secret.pass(id, seal)),
+				EndHash: p.secret.EndSecret(id, e.Fingerprint, seal, e.PlannedOn).Hash(), PassHash: hashPass(makePass(p.secret, id, seal)),
+				PassKey: index.KeyOfPass(makePass(p.secret, id, seal)),
 			})
 		}
 	}
-	if err := p.freshBook(ctx); err != nil {
+	if err := p.FreshBook(ctx); err != nil {
 		return false, err
 	}
 	// Seals from a later revocation may have been read above, and must not be replaced by these.

@@ -18,10 +18,10 @@ const revokedSincePrefix = "v1n"
 func (p *Provider) owedSeals(ctx context.Context, id string) (operators []string, _ error) {
 	if _, since, err := p.book.Get(revokedSincePrefix + id); err != nil {
 		return nil, unavailable(theBook, err)
-	} else if since || p.secret.issuedTo(id, "") {
+	} else if since || p.secret.IssuedTo(id, "") {
 		return nil, nil
 	}
-	if p.poolReady() != nil || p.Fresh(ctx) != nil {
+	if p.PoolReady() != nil || p.Fresh(ctx) != nil {
 		return nil, passesPending()
 	}
 	flights, err := p.sealedFlights(ctx)

@@ -19,8 +19,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/records"
+	"github.com/airpact/airpact/internal/provider/secret"
 	"github.com/airpact/airpact/internal/rules/index"
 )
 
@@ -55,8 +57,8 @@ type statement struct {
 	RetentionUS int64 `json:"retention_us"`
 }
 
-func ownSettings(config Config, s *secret) settings {
-	check := s.sum(useCheck, func(b []byte) []byte { return b })
+func ownSettings(config Config, s *secret.Secret) settings {
+	check := s.Check()
 	own := settings{Secret: hex.EncodeToString(check[:]), Credentials: map[string]string{}}
 	for role, token := range config.Credentials.ByRole() {
 		own.Credentials[role] = hashToken(*token)
@@ -145,7 +147,7 @@ func (p *Provider) CheckSettings(ctx context.Context) error {
 }
 
 func (p *Provider) agree(ctx context.Context) error {
-	if err := p.freshBook(ctx); err != nil {
+	if err := p.FreshBook(ctx); err != nil {
 		return err
 	}
 	if p.callers.Load().stored == nil {
@@ -184,7 +186,7 @@ func (p *Provider) matchesFlights(each func(visit func(index.ID, records.Name) b
 	tried, matched := 0, false
 	err := each(func(id index.ID, name records.Name) bool {
 		tried++
-		own := p.secret.flightID(name.Operator, name.Flight)
+		own := p.secret.FlightID(name.Operator, name.Flight)
 		matched = [8]byte(own[:]) == [8]byte(id[:]) // The rest may bear the provider's brand.
 		return !matched && tried < secretSamples
 	})
@@ -225,10 +227,10 @@ func (p *Provider) retentionUS() int64 {
 // followSettings checks the settings until they are agreed, and passes on each rotation of a credential.
 func (p *Provider) followSettings(ctx context.Context, rotated func(role, hash string)) {
 	saved := maps.Clone(p.own.Credentials)
-	p.every(ctx, settingsInterval, func() {
+	p.duties.Every(ctx, settingsInterval, func() {
 		now := p.callers.Load()
 		if now.refusal != nil || !p.stated.Load() {
-			ctx, cancel := context.WithTimeout(ctx, dutyTimeout)
+			ctx, cancel := context.WithTimeout(ctx, attempts.DutyTimeout)
 			defer cancel()
 			_ = p.CheckSettings(ctx) // Ready reports the outcome.
 			return

@@ -9,6 +9,7 @@ import (
 
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/fail"
 	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -28,7 +29,7 @@ func cancellationName(id index.ID) string { return "cancel\x00" + string(id[:]) 
 // cancellationOf returns what the local book's note says of an id, or nil, and the name of the call that left it.
 func (p *Provider) cancellationOf(id index.ID) (_ *Owned, call uint64) {
 	var noted cancellation
-	_ = p.readJSON(records.NoteKey(cancellationName(id)), &noted) // Without one, there is no entry.
+	_ = p.ReadJSON(records.NoteKey(cancellationName(id)), &noted) // Without one, there is no entry.
 	e, err := index.DecodeEntry(noted.Entry)
 	if err != nil {
 		return nil, 0
@@ -46,9 +47,9 @@ func (p *Provider) cancelIntent(ctx context.Context, asked index.ID, owned *Owne
 		return nil, ErrIntentChanged
 	}
 	call, repeats := attempts.CallOf(ctx)
-	name := p.secret.callName(call)
+	name := p.secret.CallName(call)
 	if earlier, by := p.cancellationOf(asked); repeats != 0 && by == name && earlier.Entry.Token != e.Token {
-		return nil, errCallForgotten // Its first try may have worked, and the id may since have been used again.
+		return nil, fail.ErrCallForgotten // Its first try may have worked, and the id may since have been used again.
 	}
 	value, _ := json.Marshal(cancellation{owned.Operator, name, e.Append(nil)}) // It holds only text, a number and bytes.
 	noting, cancel := context.WithTimeout(ctx, optionalWriteWait)

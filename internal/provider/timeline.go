@@ -22,6 +22,7 @@ import (
 
 	"github.com/airpact/airpact/client"
 	"github.com/airpact/airpact/internal/base/admission"
+	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/receipt"
 	"github.com/airpact/airpact/internal/provider/records"
@@ -276,13 +277,13 @@ func (p *Provider) stepSaver(ctx context.Context) func() {
 }
 
 func (p *Provider) bookIsFresh(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, dutyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, attempts.DutyTimeout)
 	defer cancel()
 	return p.book.Barrier(ctx) == nil
 }
 
 func (p *Provider) saveSteps(ctx context.Context, txn book.Txn) error {
-	ctx, cancel := context.WithTimeout(ctx, dutyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, attempts.DutyTimeout)
 	defer cancel()
 	return p.book.Do(ctx, txn)
 }
@@ -409,7 +410,7 @@ func (p *Provider) stepsAfter(ctx context.Context, flight index.ID, after string
 			found[step.Place()] = step
 		}
 	}
-	if err := p.freshBook(ctx); err != nil {
+	if err := p.FreshBook(ctx); err != nil {
 		return nil, false, err
 	}
 	if err := admission.Of(ctx).WorkLong(); err != nil { // A page may hold many plans.

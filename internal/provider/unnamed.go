@@ -27,13 +27,13 @@ func (p *Provider) Unnamed(ctx context.Context) (ids []index.ID, err error) {
 	// The name of a flight that is being filed may still be on its way.
 	recent := func(id index.ID) bool {
 		e := p.index.Get(id)
-		return e != nil && e.StateSince > p.index.Now()-dutyTimeout.Microseconds()
+		return e != nil && e.StateSince > p.index.Now()-attempts.DutyTimeout.Microseconds()
 	}
 	for try := 0; try < detailsTries && len(ids) > 0 && (try == 0 || slices.ContainsFunc(ids, recent)); try++ {
 		if try > 0 {
 			attempts.Pause(ctx, attempts.RetryPause)
 		}
-		if err := p.freshBook(ctx); err != nil {
+		if err := p.FreshBook(ctx); err != nil {
 			return nil, err
 		}
 		p.withUsage(func(u *usage) {

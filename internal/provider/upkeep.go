@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
 	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/replica"
@@ -26,37 +27,20 @@ const (
 	// tombstonePatience is how long a tombstone waits to be certified. The index must not
 	// fill with them while the pool runs on a bare majority, so it is then archived early.
 	tombstonePatience = 60 * second
-	// dutyTimeout bounds one step of a background duty.
-	dutyTimeout = 5 * time.Second
 )
 
 func (p *Provider) startUpkeep(ctx context.Context) {
 	p.index.OnSurveyed(p.sendSurveyed)
 	watch := newStopwatch()
-	p.every(ctx, readingInterval, func() { p.sendReading(watch) })
-	p.every(ctx, sweepInterval, func() { p.positions.keep(p.follows) })
-	p.every(ctx, filedInterval, func() { p.saveFiled(ctx) })
-	p.every(ctx, timelineInterval, p.stepSaver(ctx))
-	p.every(ctx, archiveInterval, func() { p.lead(ctx, p.forget, p.archive) })
+	p.duties.Every(ctx, readingInterval, func() { p.sendReading(watch) })
+	p.duties.Every(ctx, sweepInterval, func() { p.positions.keep(p.follows) })
+	p.duties.Every(ctx, filedInterval, func() { p.saveFiled(ctx) })
+	p.duties.Every(ctx, timelineInterval, p.stepSaver(ctx))
+	p.duties.Every(ctx, archiveInterval, func() { p.lead(ctx, p.forget, p.archive) })
 	reseal := p.resealer()
-	p.every(ctx, archiveInterval, func() { p.lead(ctx, reseal) })
+	p.duties.Every(ctx, archiveInterval, func() { p.lead(ctx, reseal) })
 	expire := p.expirer()
-	p.every(ctx, sweepInterval, func() { p.lead(ctx, p.settler(), p.sweeper(), expire) })
-}
-
-func (p *Provider) every(ctx context.Context, interval time.Duration, duty func()) {
-	p.duties.Go(func() {
-		ticker := time.NewTicker(interval)
-		defer ticker.Stop()
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case <-ticker.C:
-				duty()
-			}
-		}
-	})
+	p.duties.Every(ctx, sweepInterval, func() { p.lead(ctx, p.settler(), p.sweeper(), expire) })
 }
 
 // dutyStep does a bounded part of a duty, and reports whether more is left.
@@ -66,10 +50,10 @@ type dutyStep func(ctx context.Context) (more bool, err error)
 // waits for its next turn. None runs on a book that is new or closed, since it would judge by records that a restore has yet to bring.
 func (p *Provider) lead(ctx context.Context, duties ...dutyStep) {
 	isOpen := func() bool { return p.callers.Load().stored != nil && !p.Backups.Closed() }
-	mayLead := func() bool { return p.book.IsLeader() && p.poolReady() == nil && isOpen() }
+	mayLead := func() bool { return p.book.IsLeader() && p.PoolReady() == nil && isOpen() }
 	for _, duty := range duties {
 		for more := true; more && ctx.Err() == nil && mayLead(); {
-			stepCtx, cancel := context.WithTimeout(ctx, dutyTimeout)
+			stepCtx, cancel := context.WithTimeout(ctx, attempts.DutyTimeout)
 			left, err := duty(stepCtx)
 			cancel()
 			if errors.Is(err, records.ErrDamaged) || errors.Is(err, book.ErrInvalid) {

@@ -8,6 +8,7 @@ package provider
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -15,6 +16,8 @@ import (
 	"time"
 
 	"github.com/airpact/airpact/client"
+	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/feed"
 	"github.com/airpact/airpact/internal/rules/geo"
 	"github.com/airpact/airpact/internal/rules/index"
 )
@@ -150,7 +153,7 @@ func (p *Provider) countUsage(ctx context.Context) (stop func()) {
 	unobserve := p.index.Observe(&u.stale)
 	unwatch := p.records.WatchNames(u.stale.name, u.stale.addAll)
 	unwatchHolds := p.watchHolds()
-	p.every(ctx, recountInterval, func() { p.withUsage(func(*usage) {}); p.dropHolds() })
+	p.duties.Every(ctx, recountInterval, func() { p.withUsage(func(*usage) {}); p.dropHolds() })
 	return func() { unobserve(); unwatch(); unwatchHolds() }
 }
 
@@ -290,4 +293,36 @@ func (p *Provider) checkLimits(c Caller, id index.ID, priority int, asked share,
 		}
 	})
 	return err
+}
+
+// SubscriptionWriter returns WriteRecord for a caller's subscriptions, whose keys start with prefix.
+// The book itself counts them, so puts that are under way together cannot pass the caller's limit.
+func (p *Provider) SubscriptionWriter(c Caller, prefix string) feed.Writer {
+	limit := c.Limits.Subscriptions
+	full := func() (bool, error) {
+		held := 0
+		err := p.book.Scan(book.Prefix(prefix), func(string, []byte) bool { held++; return held < limit })
+		return held >= limit, err
+	}
+	return func(ctx context.Context, key string, value []byte, amend func(*book.Txn) error) (bool, error) {
+		return p.WriteRecord(ctx, key, value, func(txn *book.Txn, adds bool) error {
+			if err := amend(txn); err != nil || !adds || limit == 0 {
+				return Explain(err)
+			}
+			txn.Conditions = append(txn.Conditions, book.Fewer(prefix, uint32(limit)))
+			if seems, _ := full(); !seems { // The condition decides.
+				return nil
+			} else if err := p.FreshBook(ctx); err != nil {
+				return err
+			}
+			is, err := full()
+			_, exists, getErr := p.book.Get(key)
+			if err := errors.Join(err, getErr); err != nil {
+				return unavailable(theBook, err)
+			} else if is && !exists {
+				return OverLimit("subscriptions", limit)
+			}
+			return nil
+		})
+	}
 }

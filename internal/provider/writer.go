@@ -11,6 +11,7 @@ import (
 
 	"github.com/airpact/airpact/internal/provider/attempts"
 	"github.com/airpact/airpact/internal/provider/book"
+	"github.com/airpact/airpact/internal/provider/fail"
 	"github.com/airpact/airpact/internal/provider/records"
 	"github.com/airpact/airpact/internal/replica"
 	"github.com/airpact/airpact/internal/rules/geo"
@@ -59,9 +60,9 @@ func (w Writer) Earlier(ctx context.Context) (*index.Verdict, error) {
 	if repeats == 0 {
 		return nil, nil
 	}
-	earlier, sure := w.p.index.Recall(w.p.id, w.p.secret.callName(call), repeats)
+	earlier, sure := w.p.index.Recall(w.p.id, w.p.secret.CallName(call), repeats)
 	if !sure {
-		return nil, errCallForgotten
+		return nil, fail.ErrCallForgotten
 	}
 	return earlier, nil
 }
@@ -73,10 +74,10 @@ func (w Writer) FirstArrival(ctx context.Context, arrived index.Beginning) (inde
 	if call == "" {
 		return arrived, nil
 	}
-	if err := w.p.freshBook(ctx); err != nil {
+	if err := w.p.FreshBook(ctx); err != nil {
 		return arrived, err
 	}
-	name := fmt.Sprintf("began\x00%016x", w.p.secret.callName(call))
+	name := fmt.Sprintf("began\x00%016x", w.p.secret.CallName(call))
 	var first index.Beginning
 	var damage error
 	err := w.p.book.Scan(book.Prefix(records.NoteKey(name)), func(_ string, value []byte) bool {
@@ -105,12 +106,12 @@ func (w Writer) RefuseSuspended(ctx context.Context, c Caller) error {
 
 // Fingerprint is the keyed hash of a request for id.
 func (w Writer) Fingerprint(id index.ID, plan *geo.Plan, details []byte) index.Fingerprint {
-	return w.p.secret.fingerprint(id, &Request{Plan: plan, Details: details})
+	return w.p.secret.Fingerprint(id, 0, 0, plan, nil, details)
 }
 
 // PrivateID is an id that stands for one of an operator's names, and tells a rival neither.
 func (w Writer) PrivateID(operator, name string) index.ID {
-	return w.p.brand.On(w.p.secret.flightID(operator, name))
+	return w.p.brand.On(w.p.secret.FlightID(operator, name))
 }
 
 // Every runs a duty to its end at each interval, while this node leads the book, until ctx ends.

@@ -27,6 +27,8 @@ var layers = [][]string{
 	{"internal/serve"},
 	{"internal/serve/web"},
 	{"internal/provider"},
+	{"internal/provider/logs"},
+	{"internal/provider/fail", "internal/provider/secret"},
 	{"internal/provider/attempts"},
 	{"internal/provider/book"},
 	{"internal/replica"},

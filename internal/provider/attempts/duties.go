@@ -1,0 +1,31 @@
+package attempts
+
+// This file runs a node's background duties.
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// DutyTimeout bounds one step of a background duty.
+const DutyTimeout = 5 * time.Second
+
+// Duties are the goroutines that a provider waits for as it closes.
+type Duties struct{ sync.WaitGroup }
+
+// Every calls duty at each interval, until ctx ends.
+func (d *Duties) Every(ctx context.Context, interval time.Duration, duty func()) {
+	d.Go(func() {
+		ticker := time.NewTicker(interval)
+		defer ticker.Stop()
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-ticker.C:
+				duty()
+			}
+		}
+	})
+}
