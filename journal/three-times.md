@@ -91,3 +91,5 @@ A seeded test of the real index found a hole: a period of doubt could end on a r
 ## Tests that changed
 
 Tests that jump every clock now read them twice. The index's `tick` also adds the jump to run time, since it stands for a pool that ran. Two tests demanded that wrong clocks never put the present ahead, and now demand that of the earliest time. The test of an incident waits for readings before it skips time. Fault runs no longer ask history about the `at` of a step that has `at_latest`, since that is only a lower bound. The amendment that let a disputed leap be taken has no use, and its test is gone.
+
+The script with the slow replay fills its log with position reports. It passed while every report was a write. Most now write nothing, and it ran for ten minutes without a verdict, so it needs other traffic.

@@ -73,12 +73,12 @@ func (k *Keeper) reconcile(f *flights, done *client.Restored) (gone map[index.ID
 			continue
 		}
 		if !last.State.Closed() {
-			standIns = append(standIns, records.NoteUnrecorded(id, k.index.Now())...)
+			standIns = append(standIns, records.NoteUnrecorded(id, k.index.Present())...)
 			if last, err = k.closedSince(*last); err != nil {
 				return nil, nil, err
 			}
 		}
-		standIns = append(standIns, records.ArchiveLost(last, k.index.Now())...)
+		standIns = append(standIns, records.ArchiveLost(last, k.index.Present())...)
 	}
 	return gone, standIns, nil
 }
