@@ -92,5 +92,8 @@ Each of the last four fails a test in `index/place_test.go`.
 |---|---|---|
 | `escalation-frees-overdue-drone`, `restart-hides-early-take-off` | A drone on its pad must say `ground` | `TestARestartedNodeSeesAnEarlyTakeOff`, `TestTheIndexAloneKeepsAnOverdueDronesPad` |
 | `paused-node-replays-abandoned-report` | Its report needs a time | `TestALateTryOfTheGoClientNeverLands` |
+| `hazards-crowd-out`, `hazards-crowd-out-at-rival`, `swarm-stalls-tracker`, `flight-news-fills-memory` | Their reports need a time | `TestNoQuotaRefusesADroneItsHazard`, and the tests of the tracker and the streams |
 | `replan-at-node-that-missed-a-report` | The plan is granted, and the rival is refused all the same | `TestAReportThatOvertakesAPlanKeepsItsPlace` |
-| `outage-makes-drones-contingent` | Punctual reports no longer fill the log that it needs | `TestOnlyAFlightThatStrayedOrWasDeclaredStaysContingent` |
+| `outage-makes-drones-contingent` | Punctual reports no longer fill the log that it needs, so its traffic must stray at every other report | `TestOnlyAFlightThatStrayedOrWasDeclaredStaysContingent` |
+
+With those changes to their set-up all pass, but for `replan-at-node-that-missed-a-report`, which takes the grant itself for the bug.

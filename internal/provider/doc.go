@@ -58,7 +58,7 @@
 // # The other files
 //
 //	On the ground   flight.go, raw.go, advice.go, timeline.go
-//	In the air      position.go, conformance.go, hazard.go, sightings.go, giveback.go
+//	In the air      position.go, conformance.go, hazard.go, reports.go, giveback.go
 //	Custody         handoff.go, custody.go, pass.go, seals.go
 //	Flags and news  tracker.go, tracker_turns.go, tracker_slow.go, news.go, review.go
 //	Authorities     writer.go, through which package restrictions writes

@@ -157,7 +157,7 @@ func isCylinder(v geo.Volume) bool {
 	return (v.RadiusM == NonconformingRadiusM || v.RadiusM == ContingentRadiusM) && math.Round(v.CeilingM-v.FloorM) == HazardAboveM+HazardBelowM
 }
 
-// withinReach keeps a false sighting from closing sky far from its flight.
+// withinReach keeps a false report from closing sky far from its flight.
 func withinReach(hazard geo.Box, flight *geo.Plan) bool {
 	around := hazard.Grown(HazardReachM)
 	for i := range flight.Len() {
